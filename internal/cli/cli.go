@@ -81,9 +81,10 @@ func (a *app) rootCommand() *cobra.Command {
 
 New here? "strandline demo" shows it working. To start for real, keep "strandline node"
 running, and use "create" or "join" in another terminal.`,
-		Version:       version(),
-		SilenceUsage:  true,
-		SilenceErrors: true,
+		Version:           version(),
+		SilenceUsage:      true,
+		SilenceErrors:     true,
+		PersistentPreRunE: refuseEmptyFlags,
 	}
 	root.PersistentFlags().StringVar(&a.data, "data", "", "use the data folder `DIR` (default $STRANDLINE_DATA, or your user's)")
 	root.PersistentFlags().BoolVar(&a.json, "json", false, "print one JSON object, for programs")
@@ -183,7 +184,15 @@ func (a *app) answer(value any, forPeople func() error) error {
 
 // tell is answer for a result that people read as a sentence.
 func (a *app) tell(value any, format string, args ...any) error {
-	return a.answer(value, func() error { return say(a.stdout, format, args...) })
+	return unprinted(a.answer(value, func() error { return say(a.stdout, format, args...) }), "the command succeeded")
+}
+
+// unprinted keeps a failure to print a result from being taken for a failure of what was done, and that from being repeated.
+func unprinted(err error, done string) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%s, but its result could not be printed: %w", done, err)
 }
 
 // say prints a line. Only the format is trusted: it may break lines, but the strings that fill it are made safe.

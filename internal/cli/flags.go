@@ -5,12 +5,26 @@ import (
 	"math"
 	"net"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 )
+
+// refuseEmptyFlags keeps an unset variable from choosing a flag's default: no key, another data folder, or wider rights.
+func refuseEmptyFlags(cmd *cobra.Command, _ []string) (err error) {
+	cmd.Flags().Visit(func(f *pflag.Flag) {
+		list, repeats := f.Value.(pflag.SliceValue)
+		if repeats && slices.Contains(list.GetSlice(), "") || f.Value.Type() == "string" && f.Value.String() == "" {
+			err = usagef("--%s can't be empty", f.Name)
+		}
+	})
+	return err
+}
 
 // hostPort is a flag that holds HOST:PORT.
 type hostPort string

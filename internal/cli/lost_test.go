@@ -2,10 +2,13 @@ package cli
 
 import (
 	"context"
+	"io"
 	"strings"
 	"sync/atomic"
 	"testing"
 
+	"github.com/strandline/strandline"
+	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -42,5 +45,37 @@ func TestACommitThatCannotBeSettledNamesItsKey(t *testing.T) {
 	interrupt()
 	if hint := describe(s.statement(interrupted, "COMMIT"), s.name).Hint; !strings.Contains(hint, wire.AutomaticKey) || !strings.Contains(hint, "withdraw") {
 		t.Errorf("the hint is %q", hint)
+	}
+}
+
+func TestAJoinThatLosesItsNodeHasAnUnknownOutcome(t *testing.T) {
+	var breaks atomic.Int32
+	s, _, _ := openBehindProxy(t, &breaks)
+	breaks.Store(beforeTheNodeHears)
+	_, err := s.join(t.Context(), s.node, "a link", strandline.JoinOptions{})
+	if p := describe(err, ""); p.Code != failure.UnknownOutcome || !strings.Contains(p.Hint, "same link") {
+		t.Errorf("it gave %+v", p)
+	}
+}
+
+func TestAWriteWhoseResultCannotBePrintedIsSaidToHaveBeenMade(t *testing.T) {
+	s, _, _ := openBehindProxy(t, new(atomic.Int32))
+	reader, closed := io.Pipe()
+	reader.Close()
+	s.stdout = closed
+	for _, s.json = range []bool{false, true} {
+		for _, c := range []struct {
+			sql, says string
+			queue     bool
+		}{
+			{sql: "INSERT INTO t VALUES (1)", says: "the transaction committed at position"},
+			{sql: "INSERT INTO t VALUES (1)", says: "the command succeeded", queue: true},
+			{sql: "SELECT * FROM t", says: io.ErrClosedPipe.Error()},
+		} {
+			err := s.transact(t.Context(), s.node.Strand(s.name), s.name, c.sql, sqlOptions{queue: c.queue})
+			if err == nil || !strings.HasPrefix(err.Error(), c.says) {
+				t.Errorf("%+v gave %v", c, err)
+			}
+		}
 	}
 }

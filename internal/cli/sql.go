@@ -53,12 +53,9 @@ A read is fresh unless you say otherwise: it reflects every commit acknowledged 
   strandline sql club < migration.sql
   strandline sql club --queue "INSERT INTO notes(body) VALUES ('written on a train')"`,
 		Args: arguments(1, 2), ValidArgsFunction: a.completing(strandNames),
-		PreRunE: func(cmd *cobra.Command, _ []string) error {
+		PreRunE: func(*cobra.Command, []string) error {
 			if o.expires != 0 && !o.queue {
 				return usagef("--expires needs --queue")
-			}
-			if cmd.Flags().Changed("key") && o.key == "" { // as from an unset variable; a repeat would then write twice
-				return usagef("--key can't be empty")
 			}
 			return nil
 		},
@@ -157,7 +154,10 @@ func (a *app) transact(ctx context.Context, s *client.Strand, name, script strin
 	if len(statements) == 0 {
 		a.note("There was no statement to run, only comments or nothing.")
 	}
-	return a.showResult(result, wrote)
+	if err = a.showResult(result, wrote); wrote {
+		return unprinted(err, fmt.Sprint("the transaction committed at position ", result.Position))
+	}
+	return err
 }
 
 // repeatHint says how to repeat a write whose answer was lost.

@@ -112,7 +112,7 @@ func (a *app) join(ctx context.Context, node *client.Client, link string, o stra
 	case errors.Is(err, failure.NoQuorum):
 		err = withHint(err, "Try the same link again when the strand's storage devices are online.")
 	case errors.Is(uncertain(err), failure.UnknownOutcome):
-		err = withHint(err, "Run the command again with the same link, and it will carry on.")
+		err = withHint(uncertain(err), "Run the command again with the same link, and it will carry on.")
 	}
 	return s, err
 }
