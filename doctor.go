@@ -92,7 +92,7 @@ func (s *Strand) examine(ctx context.Context, wake bool) []Finding {
 		return s.examine(ctx, true) // it is idle only because it has missed something
 	}
 	status := s.status()
-	findings := []Finding{diagnose(status, err, wake)}
+	findings := []Finding{s.diagnose(status, err, wake)}
 	known := s.strand().Status()
 	if known.DiskRefuses && errors.Is(err, ErrCatchingUp) { // waiting won't mend that
 		findings[0].Severity, findings[0].Summary = Problem, "A majority answers, but this device is behind, since its disk takes no writes."
@@ -154,8 +154,9 @@ func (s *Strand) examine(ctx context.Context, wake bool) []Finding {
 const meanwhile = " Until then, stale reads and queued writes work."
 
 // diagnose names the most likely cause of an attempt's outcome.
-func diagnose(status Status, err error, woken bool) Finding {
+func (s *Strand) diagnose(status Status, err error, woken bool) Finding {
 	f := Finding{Strand: status.Strand, Severity: Problem}
+	leader, unled := s.strand().Unled()
 	switch {
 	case err == nil && status.NoCopy:
 		f.Severity, f.Summary = Healthy, "A majority answers. This device keeps no copy."
@@ -173,6 +174,12 @@ func diagnose(status Status, err error, woken bool) Finding {
 	case len(status.Relays) > 0 && !slices.ContainsFunc(status.Relays, func(r RelayState) bool { return r.Reserved }):
 		f.Summary = fmt.Sprintf("None of the strand's relays can be used from here, so %v.", err)
 		f.Advice = "Check this device's internet connection. If it works, ask the relays' operators whether they are running." + meanwhile
+	case !leader.IsZero():
+		f.Summary = fmt.Sprintf("A majority answers, but this device can't reach its leader, storage device %s.", s.describeDevice(leader.String()))
+		f.Advice = "Check that both devices can use the same relay, or have the leader's owner stop it until another leads." + meanwhile
+	case unled:
+		f.Summary = "A majority answers, but none of those storage devices leads."
+		f.Advice = "Ask their owners to run `strandline doctor` there. They may not reach one another, or may have a leader that this device can't reach." + meanwhile
 	default:
 		f.Summary = fmt.Sprintf("The strand has no majority: %v.", err)
 		f.Advice = "Ask the owners of the storage devices to bring them online." + meanwhile +

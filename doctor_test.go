@@ -37,6 +37,19 @@ func TestTheDoctorLetsIdleStrandsSleep(t *testing.T) {
 	})
 }
 
+func TestTheDoctorNamesALeaderThatIsOutOfReach(t *testing.T) {
+	simulate(t, broadband, load.Economy{Accounts: 2, Members: 1}, func(b *busyStrand) {
+		leader := must(must(b.voters[0].Strand("busy")).Status(b.Context())).Leader
+		b.parted.Store(&[2]string{leader, b.devices[0].Device()})
+		defer b.parted.Store(nil)
+		time.Sleep(time.Minute)
+		findings := b.devices[0].Doctor(b.Context())
+		if f := findings[0]; !strings.Contains(f.Summary, "can't reach its leader") || !strings.Contains(f.Summary, leader[:8]) || strings.Contains(fmt.Sprint(findings), "`strandline recover`") {
+			b.Error("the doctor finds", findings)
+		}
+	})
+}
+
 func TestDoctorNamesAWrongClock(t *testing.T) {
 	n := newNetwork(t)
 	slow := n.open(strandline.Config{Now: func() time.Time { return time.Now().Add(-time.Hour) }})

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -57,6 +58,8 @@ type busyStrand struct {
 	journal load.Journal
 	// silenced names a device whose messages are all lost.
 	silenced atomic.Pointer[string]
+	// parted names two devices between which all messages are lost.
+	parted atomic.Pointer[[2]string]
 	// slowFeed makes the feed 100 ms late.
 	slowFeed atomic.Bool
 	// lostFeed loses it.
@@ -107,6 +110,9 @@ func simulate(t *testing.T, p profile, economy load.Economy, test func(*busyStra
 			}
 			silenced := b.silenced.Load()
 			lost := silenced != nil && (from.String() == *silenced || to.String() == *silenced)
+			if parted := b.parted.Load(); parted != nil && slices.Contains(parted[:], from.String()) && slices.Contains(parted[:], to.String()) {
+				lost = true
+			}
 			if e := new(wire.Envelope); b.lostFeed.Load() && wire.Unmarshal(message, e) == nil && e.GetFeed() != nil {
 				lost = true
 			}

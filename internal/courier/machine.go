@@ -165,13 +165,8 @@ func (m *machine) searchEnds(began time.Time) time.Time {
 }
 
 func (m *machine) noQuorum(now time.Time) error {
-	answering, voters := m.answering(now), len(m.council.GetDevices())
-	for d, a := range m.answers {
-		// A voter that is about to be asked again has not failed to answer.
-		if a.GetVoting() && !m.isRecent(now, a) && a.round >= m.probed[d].round && now.Sub(a.at) < timing.Search {
-			answering++
-		}
-	}
+	answered := m.answered(now)
+	answering, voters := len(answered), len(m.council.GetDevices())
 	switch room := m.room(now); {
 	case m.crowded:
 		return failure.New(failure.NoQuorum,
@@ -179,7 +174,10 @@ func (m *machine) noQuorum(now time.Time) error {
 	case room.full > 0:
 		return room.failure(failure.NoQuorum)
 	case answering >= council.Majority(m.council):
-		return failure.New(failure.NoQuorum, "%d of %d storage members answered, but none of them can lead", answering, voters)
+		if leader := m.unreachedLeader(answered); !leader.IsZero() {
+			return failure.New(failure.NoQuorum, "%d of %d storage members answered, but this device can't reach their leader, %s", answering, voters, leader.Short())
+		}
+		return failure.New(failure.NoQuorum, "%d of %d storage members answered, but none of them leads", answering, voters)
 	}
 	return failure.New(failure.NoQuorum, "%d of %d storage members answered, which is no majority", answering, voters)
 }

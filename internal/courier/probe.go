@@ -26,6 +26,8 @@ const (
 type probed struct {
 	round round
 	need  wire.Probe_Need
+	// owed is the first of the rounds in a row, up to that one, that were sent with no answer in between.
+	owed round
 }
 
 // round names a round of probes by when it was sent, in nanoseconds since the machine's birth. No two are equal, and none is 0.
@@ -268,7 +270,11 @@ func (m *machine) sendProbes(now time.Time, targets []ids.Device, need wire.Prob
 	}
 	for _, d := range targets {
 		if council.Has(m.council, d) {
-			m.probed[d] = probed{m.issued, need}
+			owed := m.probed[d].owed
+			if owed <= m.answers[d].round {
+				owed = m.issued
+			}
+			m.probed[d] = probed{m.issued, need, owed}
 		}
 		m.messages = append(m.messages, Message{
 			To: d, Lane: link.Early, Envelope: &wire.Envelope{Body: &wire.Envelope_Probe{Probe: probe}},

@@ -1,6 +1,7 @@
 package courier
 
 import (
+	"bytes"
 	"cmp"
 	"maps"
 	"slices"
@@ -45,6 +46,8 @@ type answer struct {
 	*wire.Standing
 	round round
 	at    time.Time
+	// follows is the leader that the voter named when it was last asked insistently.
+	follows []byte
 }
 
 // quorum is what the device knows of the voters.
@@ -109,9 +112,13 @@ func (m *machine) standing(now time.Time, from ids.Device, s *wire.Standing) boo
 		if !s.GetLeading() || latest.GetLeading() || s.GetTerm() < latest.GetTerm() {
 			return true
 		}
-		m.probed[from] = probed{r, m.probed[from].need}
+		m.probed[from] = probed{r, m.probed[from].need, r}
 	}
-	m.answers[from] = answer{s, r, now}
+	follows := s.GetFollows()
+	if follows == nil && s.GetTerm() == m.answers[from].GetTerm() {
+		follows = m.answers[from].follows
+	}
+	m.answers[from] = answer{s, r, now, follows}
 	if s.GetCrowded() && s.GetLeading() && s.GetTerm() >= m.route.term {
 		m.turnAway(now)
 	}
@@ -267,6 +274,42 @@ func (m *machine) answering(now time.Time) (n int) {
 
 func (m *machine) isRecent(now time.Time, a answer) bool {
 	return now.Sub(a.at) < answerLife+m.delay && now.Sub(m.timeOf(a.round)) < timing.Search+answerLife
+}
+
+// answered returns the voters that have not failed to answer. One that is about to be asked again, or just has been, has not.
+func (m *machine) answered(now time.Time) (voters []ids.Device) {
+	for _, d := range council.Devices(m.council) {
+		a, p := m.answers[d], m.probed[d]
+		overdue := a.round < p.round && now.Sub(m.timeOf(p.owed)) >= m.probePatience()
+		if a.GetVoting() && (m.isRecent(now, a) || !overdue && now.Sub(a.at) < timing.Search) {
+			voters = append(voters, d)
+		}
+	}
+	return voters
+}
+
+// unreachedLeader returns a voter that doesn't answer, but makes a majority with those that say that they follow it, or zero.
+func (m *machine) unreachedLeader(answered []ids.Device) ids.Device {
+	for _, leader := range council.Devices(m.council) {
+		followers := slices.DeleteFunc(slices.Clone(answered), func(d ids.Device) bool { return !bytes.Equal(m.answers[d].follows, leader[:]) })
+		if !slices.Contains(answered, leader) && len(followers)+1 >= council.Majority(m.council) {
+			return leader
+		}
+	}
+	return ids.Device{}
+}
+
+// Unled reports whether a majority has just answered, which after a failed search means that none of them leads.
+// If they follow a voter that doesn't answer, it returns that too.
+func (c *Courier) Unled() (leader ids.Device, unled bool) {
+	leader = look(c, func(m *machine) ids.Device {
+		answered := m.answered(time.Now())
+		if unled = len(answered) >= council.Majority(m.council); !unled {
+			return ids.Device{}
+		}
+		return m.unreachedLeader(answered)
+	})
+	return leader, unled
 }
 
 // vouched returns the voters' answers of the last trustedFor, if they are a majority.

@@ -157,6 +157,8 @@ type Network interface {
 	Path(peer ids.Device) Path
 	// Relays reports on a strand's relays, or on all of them for the zero strand.
 	Relays(strand ids.Strand) []RelayState
+	// RetryRelays cuts short the rest of a strand's relays that have failed, when they are known to serve others. It doesn't block.
+	RetryRelays(strand ids.Strand)
 
 	// StandAside leaves all peers to another running copy of this device, for as long as that has its place at one of
 	// a strand's relays. Meanwhile no message is sent or received.

@@ -234,6 +234,19 @@ func (m *Mesh) Relays(strand ids.Strand) (states []link.RelayState) {
 	return states
 }
 
+// RetryRelays implements [link.Network].
+func (m *Mesh) RetryRelays(strand ids.Strand) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.awake == nil {
+		return
+	}
+	for _, a := range m.directory.relaysOf(strand) {
+		m.relays.Conn(a).RetrySoon(time.Now())
+	}
+	m.kick()
+}
+
 // Suspend implements [link.Network]. What is queued gets a moment to leave.
 func (m *Mesh) Suspend() {
 	m.switching.Lock()

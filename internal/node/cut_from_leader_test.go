@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -40,6 +41,18 @@ func TestAMemberThatReachesEveryVoterButTheLeaderCommits(t *testing.T) {
 		for range 20 {
 			if _, err := member.exec(increment); !errors.Is(err, failure.NoQuorum) {
 				w.Fatalf("the write gave %v: %s", err, faultIsGone)
+			}
+		}
+	})
+}
+
+func TestAMemberThatCannotReachTheLeaderIsToldSo(t *testing.T) {
+	runWorld(t, 2, func(w *world) {
+		member, leader, _ := w.cutFromLeader()
+		for range 10 {
+			_, err := member.exec(increment)
+			if want := "can't reach their leader, " + leader.id.Short(); err == nil || !strings.Contains(err.Error(), want) {
+				w.Fatalf("the write gave %v, want %q", err, want)
 			}
 		}
 	})

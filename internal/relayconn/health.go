@@ -122,6 +122,13 @@ func (c *Conn) Retry(now time.Time, needed bool) bool {
 	return due && c.pings > 0
 }
 
+// RetrySoon checks a relay that is down after the briefest rest, however long it has been in trouble.
+func (c *Conn) RetrySoon(now time.Time) {
+	if c.down && now.Sub(c.failedAt) >= timing.TryElsewhere {
+		c.Check(now)
+	}
+}
+
 // retryAt lets a relay rest for longer the longer it has been in trouble, so that one that flaps is left alone.
 func (c *Conn) retryAt(needed bool) time.Time {
 	trouble := c.failedAt.Sub(c.troubleSince)

@@ -127,6 +127,9 @@ func (s *Strand) Absent(ctx context.Context, since time.Time) []ids.Device {
 // NoRoom says so if the voters that were just asked are too full to be a majority.
 func (s *Strand) NoRoom() error { return s.local.Courier.NoRoom() }
 
+// Unled is [courier.Courier.Unled].
+func (s *Strand) Unled() (leader ids.Device, unled bool) { return s.local.Courier.Unled() }
+
 // ClockError returns how far this device's clock is ahead of the strand's time, or 0 if no leader has been heard lately.
 func (s *Strand) ClockError() time.Duration {
 	leaders, known := s.local.Courier.LeaderTime()

@@ -11,6 +11,7 @@ import (
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/local"
+	"github.com/strandline/strandline/internal/timing"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -34,8 +35,11 @@ func (s *Seat) ReceiveProbe(from ids.Device, history uint64, p *wire.Probe) {
 		switch {
 		case p.GetNeed() == wire.Probe_INSISTENT:
 			// A new leader has no tenure until a majority takes its first entry, which a cramped voter may be refusing.
-			if v.group.Wake(); v.group.Status().Leader == s.Device.Self {
+			v.group.Wake()
+			if leader := v.group.Status().Leader; leader == s.Device.Self {
 				v.callOnCramped()
+			} else if !leader.IsZero() && leader != from && from != s.Device.Self {
+				v.volunteerUnasked(leader)
 			}
 		case p.GetReading() && !p.GetWriting():
 			v.group.WarmForReading()
@@ -117,6 +121,9 @@ func (s *Seat) answerProbe(to ids.Device, a asker) {
 			standing.Voting = false
 		}
 		v.showDisks(standing, a.probe)
+		if a.probe.GetNeed() == wire.Probe_INSISTENT {
+			standing.Follows = s.liveLeader(status.Leader)
+		}
 	}
 	if q := s.sequencer.Load(); q != nil {
 		standing.TimeMs, standing.ClockMs = q.Time().UnixMilli(), q.ClockMs()
@@ -141,6 +148,14 @@ func (s *Seat) answerProbe(to ids.Device, a asker) {
 		s.giveReadIndex(to, standing, index)
 		send()
 	})
+}
+
+// liveLeader names a leader to a device that can't find it, unless that is this device or may have died. It is never nil.
+func (s *Seat) liveLeader(leader ids.Device) []byte {
+	if leader.IsZero() || leader == s.Device.Self || time.Since(s.Device.Network.Heard(leader)) > timing.Search {
+		return []byte{}
+	}
+	return leader[:]
 }
 
 // showDisks lets a reader refuse the word of a voter that was rolled back or ousted, as the other voters would.

@@ -43,6 +43,7 @@ func (s *Seat) ReceivePeer(from ids.Device, m *wire.Peer) {
 		s.Send(from, link.Urgent, &wire.Envelope{Body: &wire.Envelope_Peer{Peer: &wire.Peer{Claims: claims, Stamp: s.Device.Witness.Stamp()}}})
 	} else if v := s.voter.Load(); v != nil {
 		v.receive(from, m)
+		v.hearUplink(from, m)
 	} else if len(m.GetRaft()) > 0 {
 		s.expected() // the feed has the entry that gives this device its seat, or takes it away
 	} else if m.GetPing() {

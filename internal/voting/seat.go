@@ -69,13 +69,17 @@ type Seat struct {
 	// askedAt is the replica's index when a subscriber last asked for news.
 	askedAt atomic.Uint64
 	arrears arrears
+	uplink  uplink
 	// admitting is shared while a storage member's message is checked against the claims and delivered.
 	admitting sync.RWMutex
 }
 
 // NewSeat returns an empty Seat.
 func NewSeat(strand *local.Strand, o Options) *Seat {
-	return &Seat{Strand: strand, shared: o.Shared, roleLock: o.RoleLock, applied: o.Applied, expected: o.Expected}
+	return &Seat{
+		Strand: strand, shared: o.Shared, roleLock: o.RoleLock, applied: o.Applied, expected: o.Expected,
+		uplink: uplink{unasked: rate.Sometimes{Interval: timing.Search}},
+	}
 }
 
 // Start starts the Raft group, unless the disk is still being checked or the last group has only just failed.

@@ -202,7 +202,10 @@ func (v *voter) Distance() time.Duration {
 		if v.Device.Metered.Load() {
 			nearest += meteredHandicap
 		}
-		v.distance.Store(int64(nearest + v.slowness()))
+		if nearest += v.slowness(); v.sequencer.Load() == nil && v.stranded() {
+			nearest = 0 // a follower that remote members couldn't find must not draw the lead
+		}
+		v.distance.Store(int64(nearest))
 	}
 	return time.Duration(v.distance.Load())
 }

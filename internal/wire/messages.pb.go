@@ -834,7 +834,9 @@ type Standing struct {
 	// From a leader that has room for an upload of the asker's: the id of the one that it holds, if any, and the next index.
 	Upload *Upload `protobuf:"bytes,47,opt,name=upload,proto3" json:"upload,omitempty"`
 	// To a probe that is reading, as in Peer. A voter whose disk is not the one that has claimed its seat doesn't count.
-	Claims        []*Claim `protobuf:"bytes,48,rep,name=claims,proto3" json:"claims,omitempty"`
+	Claims []*Claim `protobuf:"bytes,48,rep,name=claims,proto3" json:"claims,omitempty"`
+	// To an insistent probe: the other device that the voter follows and has just heard from, or empty if there is none.
+	Follows       []byte `protobuf:"bytes,90,opt,name=follows,proto3,oneof" json:"follows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1026,6 +1028,13 @@ func (x *Standing) GetUpload() *Upload {
 func (x *Standing) GetClaims() []*Claim {
 	if x != nil {
 		return x.Claims
+	}
+	return nil
+}
+
+func (x *Standing) GetFollows() []byte {
+	if x != nil {
+		return x.Follows
 	}
 	return nil
 }
@@ -2216,6 +2225,12 @@ type Peer struct {
 	TransientPages uint32 `protobuf:"varint,83,opt,name=transient_pages,json=transientPages,proto3" json:"transient_pages,omitempty"`
 	// How many pages the sender's memory would hold for a write that it led. 0 if that is no limit.
 	MemoryPages uint32 `protobuf:"varint,84,opt,name=memory_pages,json=memoryPages,proto3" json:"memory_pages,omitempty"`
+	// From a leader that has no relay: asks who has one, and could take over.
+	AskVolunteers bool `protobuf:"varint,91,opt,name=ask_volunteers,json=askVolunteers,proto3" json:"ask_volunteers,omitempty"`
+	// To a leader: the sender has a relay, and could take over. It says so unasked when a member can't find the leader.
+	Volunteer bool `protobuf:"varint,92,opt,name=volunteer,proto3" json:"volunteer,omitempty"`
+	// With volunteer, in answer to ask_volunteers: a majority of the voters has just answered the sender.
+	Electable bool `protobuf:"varint,93,opt,name=electable,proto3" json:"electable,omitempty"`
 	// From a leader: whether it keeps the strand from growing past the receiver's room.
 	Curbed *bool `protobuf:"varint,22,opt,name=curbed,proto3,oneof" json:"curbed,omitempty"`
 	// The latest claim that the sender knows on each seat in the group.
@@ -2364,6 +2379,27 @@ func (x *Peer) GetMemoryPages() uint32 {
 		return x.MemoryPages
 	}
 	return 0
+}
+
+func (x *Peer) GetAskVolunteers() bool {
+	if x != nil {
+		return x.AskVolunteers
+	}
+	return false
+}
+
+func (x *Peer) GetVolunteer() bool {
+	if x != nil {
+		return x.Volunteer
+	}
+	return false
+}
+
+func (x *Peer) GetElectable() bool {
+	if x != nil {
+		return x.Electable
+	}
+	return false
 }
 
 func (x *Peer) GetCurbed() bool {
@@ -3683,7 +3719,7 @@ const file_messages_proto_rawDesc = "" +
 	"\x04Need\x12\v\n" +
 	"\aCURIOUS\x10\x00\x12\r\n" +
 	"\tEXPECTANT\x10\x01\x12\r\n" +
-	"\tINSISTENT\x10\x02\"\xfb\x05\n" +
+	"\tINSISTENT\x10\x02\"\xa6\x06\n" +
 	"\bStanding\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x16\n" +
@@ -3712,8 +3748,11 @@ const file_messages_proto_rawDesc = "" +
 	"\x04full\x18N \x01(\bR\x04full\x12\x18\n" +
 	"\acrowded\x18\x18 \x01(\bR\acrowded\x12/\n" +
 	"\x06upload\x18/ \x01(\v2\x17.strandline.wire.UploadR\x06upload\x12.\n" +
-	"\x06claims\x180 \x03(\v2\x16.strandline.wire.ClaimR\x06claimsB\v\n" +
-	"\t_checksum\"\x8b\x01\n" +
+	"\x06claims\x180 \x03(\v2\x16.strandline.wire.ClaimR\x06claims\x12\x1d\n" +
+	"\afollows\x18Z \x01(\fH\x01R\afollows\x88\x01\x01B\v\n" +
+	"\t_checksumB\n" +
+	"\n" +
+	"\b_follows\"\x8b\x01\n" +
 	"\x06Upload\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x12\n" +
@@ -3815,7 +3854,7 @@ const file_messages_proto_rawDesc = "" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04type\x18\x03 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04data\x18\x04 \x01(\fR\x04data\x12\x18\n" +
-	"\askipped\x18\x05 \x01(\x04R\askipped\"\xfa\x04\n" +
+	"\askipped\x18\x05 \x01(\x04R\askipped\"\xdd\x05\n" +
 	"\x04Peer\x12,\n" +
 	"\x05stamp\x18\x01 \x01(\v2\x16.strandline.wire.StampR\x05stamp\x12\x12\n" +
 	"\x04raft\x18\x02 \x01(\fR\x04raft\x12\x12\n" +
@@ -3837,7 +3876,10 @@ const file_messages_proto_rawDesc = "" +
 	"want_pages\x18K \x01(\rR\twantPages\x12\x1b\n" +
 	"\twant_used\x18L \x01(\rR\bwantUsed\x12'\n" +
 	"\x0ftransient_pages\x18S \x01(\rR\x0etransientPages\x12!\n" +
-	"\fmemory_pages\x18T \x01(\rR\vmemoryPages\x12\x1b\n" +
+	"\fmemory_pages\x18T \x01(\rR\vmemoryPages\x12%\n" +
+	"\x0eask_volunteers\x18[ \x01(\bR\raskVolunteers\x12\x1c\n" +
+	"\tvolunteer\x18\\ \x01(\bR\tvolunteer\x12\x1c\n" +
+	"\telectable\x18] \x01(\bR\telectable\x12\x1b\n" +
 	"\x06curbed\x18\x16 \x01(\bH\x01R\x06curbed\x88\x01\x01\x12.\n" +
 	"\x06claims\x18( \x03(\v2\x16.strandline.wire.ClaimR\x06claimsB\x0f\n" +
 	"\r_answers_roomB\t\n" +

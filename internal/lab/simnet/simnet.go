@@ -268,3 +268,5 @@ func (p *port) Path(to ids.Device) link.Path {
 func (*port) Relays(ids.Strand) []link.RelayState {
 	return []link.RelayState{{Address: "simulated", Reserved: true, RoundTrip: 20 * time.Millisecond}}
 }
+
+func (*port) RetryRelays(ids.Strand) {}
