@@ -1,12 +1,12 @@
 # A member that reaches every voter but the leader commits nothing
 
-A model found it, testing the core (`core`). **The outage is open.**
+A model found it, testing the core (`core`). **The outage is open,** unless [the leader has no relay at all](bug-leader-loses-uplink.md).
 
 **How it shows.** The leader can't reach one of two relays, and a phone can't reach the other. The phone gets `no_quorum` for as long as that lasts, while all others commit. `recover` on that phone went through beside the working majority.
 
 **Cause.** Writes and read indexes go only to the leader, and the followers hear it, so they elect no other. `recover` took any failed read for a lost majority.
 
-**Fix.** Only for `recover`. It refuses while most voters say that they vote, unless `--lost` names them.
+**Fix.** Only for `recover` and [the diagnosis](bug-leader-loses-uplink.md). `recover` refuses while most voters say that they vote, unless `--lost` names them.
 
 **Cost.** If most voters run but can elect nobody, `recover` needs `--lost`. Its error gives the flags.
 
