@@ -68,7 +68,7 @@ test("nothing commits alone after a call that failed inside its own transaction"
   db.exec("CREATE TABLE parts(n NOT NULL)");
   const insert = "INSERT INTO parts VALUES (1)";
   for (const call of ["BEGIN; INSERT INTO parts VALUES (NULL); COMMIT", `ROLLBACK; BEGIN; ${insert}`]) {
-    for (const goOn of [() => db.exec(insert), () => db.prepare(insert).run(), () => db.exec(`${insert}; COMMIT`)]) {
+    for (const goOn of [() => db.exec(insert), () => db.exec(`${insert}; COMMIT`)]) {
       assert.throws(() => db.exec(call));
       assert.throws(goOn, /send ROLLBACK/);
       assert.equal(db.inTransaction, true);

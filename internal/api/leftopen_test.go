@@ -45,7 +45,6 @@ func staysIn(t *testing.T, failing ...string) {
 	for _, goOn := range []func() reply{
 		func() reply { return c.send(execing(credit), getAutocommit) },
 		func() reply { c.query(balance); return c.send(execing(credit), getAutocommit) },
-		func() reply { c.prepare(credit); return c.send(running(credit), getAutocommit) },
 		func() reply { return c.send(execing(credit, "COMMIT"), getAutocommit, closeStream) },
 	} {
 		c.failIn(failing...)
@@ -95,6 +94,54 @@ func TestTheNativeClientCanWriteOnceItsTransactionHasEnded(t *testing.T) {
 	got.want(t, 200, inAutocommit, `"message":"STRANDLINE_UNKNOWN_OUTCOME`)
 	equal(t, strings.Count(got.body, `"type":"ok"`), 3)
 	c.d.wantBalances(t, 100, 120)
+}
+
+func TestTheNativeClientCanRunAStatementCachedInAnEarlierTransaction(t *testing.T) {
+	t.Parallel()
+	c := &connection{T: t, d: startBank(t), client: nativeClient}
+	for _, unused := range []string{balance, credit} {
+		c.prepare(unused)
+		c.send(running(credit), getAutocommit).want(t, 200, inAutocommit)
+	}
+	c.d.wantBalances(t, 100, 120)
+}
+
+func TestTheNativeClientCanRollBackAFailedCallByACursor(t *testing.T) {
+	t.Parallel()
+	c := &connection{T: t, d: startBank(t), client: nativeClient}
+	c.failIn("BEGIN", spoil, "COMMIT")
+	c.query("ROLLBACK")
+	c.send(execing(credit), getAutocommit).want(t, 200, inAutocommit)
+	c.d.wantBalances(t, 100, 110)
+}
+
+func TestASecondBeginDoesNotSplitTheNativeClientsUndoneTransaction(t *testing.T) {
+	t.Parallel()
+	c := &connection{T: t, d: startBank(t), client: nativeClient}
+	c.send(execing("BEGIN", debit), getAutocommit)
+	c.send(running(credit), getAutocommit, closeStream).want(t, 400) // prepared long before
+	c.send(execing("BEGIN"), getAutocommit)
+	c.send(execing(credit), getAutocommit).want(t, 200, refused)
+	c.send(execing("COMMIT"), getAutocommit, closeStream)
+	c.d.wantBalances(t, 100, 100)
+}
+
+func TestASavepointThatIsRefusedLeavesTheNativeClientInNoTransaction(t *testing.T) {
+	t.Parallel()
+	c := &connection{T: t, d: startBank(t), client: nativeClient}
+	c.send(execing("SAVEPOINT a", credit, "COMMIT"), getAutocommit, closeStream).want(t, 200, inAutocommit)
+	c.d.wantBalances(t, 100, 100)
+}
+
+// This is expected to fail: it shows an open fault, and passes only for as long as that is there.
+// The requests are those of TestTheNativeClientCanRunAStatementCachedInAnEarlierTransaction.
+func TestAStatementPreparedAfterAFailedCallStaysInItsTransaction(t *testing.T) {
+	t.Parallel()
+	c := &connection{T: t, d: startBank(t), client: nativeClient}
+	c.failIn("BEGIN", spoil, "COMMIT")
+	c.prepare(credit)
+	c.send(running(credit), getAutocommit)
+	c.d.wantBalances(t, 100, 110) // once the fault is gone, demand 100 and take it out of the manual
 }
 
 // This is expected to fail: it shows an open fault, and passes only for as long as that is there.

@@ -123,5 +123,5 @@ func (s *stream) discard() {
 		s.note(s.tx.Stamp())
 		s.tx.Discard()
 	}
-	s.tx, s.aborted, s.unbegun = nil, false, nil
+	s.tx, s.aborted, s.rejoined, s.unbegun = nil, false, false, nil
 }
