@@ -30,25 +30,49 @@ func (f *plainFile) copyWithRowIDs(ctx context.Context, path, target string) err
 	if err := f.vacuumInto(target); err != nil || !isLegacy(path) {
 		return err
 	}
-	tables, err := f.query(`SELECT name FROM pragma_table_list WHERE schema = 'main' AND type = 'table' AND NOT wr AND name NOT LIKE 'sqlite\_%' ESCAPE '\'`)
-	if err != nil {
-		return err
-	}
+	return f.checkRowIDsIn(ctx, target)
+}
+
+// checkRowIDsIn compares f with its copy. Another program may have written to f since, so it looks only at the tables at risk.
+func (f *plainFile) checkRowIDsIn(ctx context.Context, target string) error {
 	return withFile(ctx, target, "ro", func(copied *plainFile) error {
+		tables, err := copied.query(renumberedTables)
+		if err != nil {
+			return err
+		}
 		for _, row := range tables {
-			table := sqlite3.QuoteIdentifier(text(row[0]))
-			ends := "SELECT (SELECT min(_rowid_) FROM " + table + "), (SELECT max(_rowid_) FROM " + table + ")" // new ids have no gaps
-			before, err := f.query(ends)
-			if err != nil {
+			if err := f.checkRowIDs(copied, text(row[0]), text(row[1])); err != nil {
 				return err
-			}
-			if after, err := copied.query(ends); err != nil {
-				return err
-			} else if !reflect.DeepEqual(before, after) {
-				return failure.New(failure.Invalid, "the row ids of %s would change, since the file is in SQLite's legacy format: "+
-					"use the output of `sqlite3 FILE '.dump --preserve-rowids'` instead", text(row[0]))
 			}
 		}
 		return nil
 	})
+}
+
+// renumberedTables lists the tables that have a DESC index and no INTEGER PRIMARY KEY, each with a name for its row id that no column hides.
+const renumberedTables = `SELECT t.name, min(id.column1) FROM pragma_table_list t, (VALUES ('_rowid_'), ('oid'), ('rowid')) id
+	WHERE t.schema = 'main' AND t.type = 'table' AND NOT t.wr
+	AND EXISTS (SELECT 1 FROM pragma_index_list(t.name) i, pragma_index_xinfo(i.name) c WHERE c."desc")
+	AND (EXISTS (SELECT 1 FROM pragma_index_list(t.name) WHERE origin = 'pk') OR NOT EXISTS (SELECT 1 FROM pragma_table_xinfo(t.name) WHERE pk))
+	AND id.column1 NOT IN (SELECT lower(name) FROM pragma_table_xinfo(t.name))
+	GROUP BY t.name`
+
+// checkRowIDs fails unless the table's ids began at 1 and had no gaps, as its copy's. Rows that have been appended since don't count.
+func (f *plainFile) checkRowIDs(copied *plainFile, table, id string) error {
+	from := " FROM " + sqlite3.QuoteIdentifier(table)
+	last, err := copied.query("SELECT CAST(max(" + id + ") AS TEXT)" + from + " HAVING count(*) > 0")
+	if err != nil || len(last) == 0 {
+		return err
+	}
+	summary := "SELECT min(" + id + "), count(*)" + from + " WHERE " + id + " <= " + text(last[0][0])
+	before, err := f.query(summary)
+	if err != nil {
+		return err
+	}
+	after, err := copied.query(summary)
+	if err != nil || reflect.DeepEqual(before, after) {
+		return err
+	}
+	return failure.New(failure.Invalid, "the row ids of %s would change, since the file is in SQLite's legacy format: "+
+		"use the output of `sqlite3 FILE '.dump --preserve-rowids'` instead", table)
 }
