@@ -9,6 +9,11 @@ import (
 const (
 	copyUsers    = `CREATE TABLE next(id INTEGER PRIMARY KEY, name DEFAULT 'someone'); INSERT INTO next SELECT * FROM users; `
 	replaceUsers = `DROP TABLE "Users"; ALTER TABLE next RENAME TO users; `
+
+	rebuildPayments = `CREATE TABLE np(payer REFERENCES users ON DELETE CASCADE); INSERT INTO np SELECT * FROM "Payments";
+		DROP TABLE payments; ALTER TABLE np RENAME TO payments; CREATE INDEX by_payer ON payments(payer); `
+	keepPayments    = `CREATE TEMP TABLE kept AS SELECT * FROM payments; `
+	restorePayments = `INSERT INTO payments SELECT * FROM kept; `
 )
 
 func withPayments(t *testing.T, action string) *testStrand {
@@ -67,4 +72,37 @@ func TestADropThatFailedDoesNotCountAsARebuild(t *testing.T) {
 	tx.Close()
 	must(t, s.commit(admin, tx))
 	s.want(`SELECT count(payer) FROM payments`, "2")
+}
+
+func TestRebuildingAParentAndThenItsChildDoesNotSilentlyEmptyIt(t *testing.T) {
+	for _, action := range []string{"CASCADE", "SET NULL"} {
+		s := withPayments(t, action)
+		wantFailure(t, s.migrate(copyUsers+replaceUsers+rebuildPayments), failure.Rejected, "rows of payments")
+		s.want(`SELECT count(payer) FROM payments`, "2")
+		must(t, s.migrate(keepPayments+copyUsers+replaceUsers+rebuildPayments+restorePayments))
+		s.want(`SELECT count(payer) FROM payments`, "2")
+		must(t, s.migrate(`DROP TABLE users; CREATE TABLE users(id INTEGER PRIMARY KEY); INSERT INTO users VALUES(1), (2); DROP TABLE payments`))
+	}
+}
+
+func TestARebuildIsJudgedByItsKeysActionsAndNotByTriggers(t *testing.T) {
+	s := withPayments(t, "CASCADE")
+	s.exec(`CREATE TABLE kinds(id INTEGER PRIMARY KEY); CREATE TABLE log(kind REFERENCES kinds ON DELETE CASCADE);
+		CREATE TRIGGER gone AFTER DELETE ON payments BEGIN INSERT INTO log VALUES(NULL); END`)
+	must(t, s.migrate(keepPayments+copyUsers+replaceUsers+restorePayments))
+	s.want(`SELECT count(payer) FROM payments`, "2")
+
+	s.exec(`CREATE TABLE orders(id INTEGER PRIMARY KEY, buyer REFERENCES USERS ON DELETE CASCADE); INSERT INTO orders VALUES(1, 1);
+		CREATE TABLE items(part REFERENCES Orders ON DELETE CASCADE); INSERT INTO items VALUES(1)`)
+	wantFailure(t, s.migrate(keepPayments+copyUsers+replaceUsers+restorePayments+`INSERT INTO orders VALUES(1, 1)`), failure.Rejected, "rows of items")
+}
+
+// This is expected to fail: it shows an open fault, and passes only for as long as that is there.
+// Nothing remembers which rows were lost, so whatever might have restored them is taken to have done so.
+func TestARebuildThatGoesOnToTouchItsChildDoesNotSilentlyEmptyIt(t *testing.T) {
+	for _, then := range []string{`UPDATE payments SET payer = 1`, `SAVEPOINT s; ROLLBACK TO s; RELEASE s`} {
+		s := withPayments(t, "CASCADE")
+		must(t, s.migrate(copyUsers+replaceUsers+then))
+		s.want(`SELECT count(*) FROM payments`, "0") // once the fault is gone, demand a rejection and take it out of the manual
+	}
 }

@@ -295,6 +295,9 @@ func (c *conn) perform(p *prepared, args []byte) (e effect, err error) {
 		return e, c.rows.violation
 	}
 	if err == nil {
+		err = c.keepKeyActions(cascaded)
+	}
+	if err == nil {
 		c.excuseCascades(p)
 	} else {
 		c.cascades = c.cascades[:cascaded]
