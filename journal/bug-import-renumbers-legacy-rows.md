@@ -6,8 +6,8 @@ A model found it, testing the operator's tools.
 
 **Cause.** That format ignores `DESC`. The copy's index differs, so `VACUUM INTO` inserts row by row, with new ids.
 
-**Fix.** For such a file, each table's lowest and highest id are compared with the copy's. If they differ, the import or restore is refused, and names a dump that keeps them.
+**Fix.** For such a file, the ids of [each table at risk](bug-live-legacy-import-refused.md) are compared with the copy's. If they differ, the import or restore is refused, and names a dump that keeps them.
 
-**Cost.** It is refused even if nothing relies on those ids, or if a program adds a row to a legacy file just after the copy.
+**Cost.** It is refused even if nothing relies on those ids, or if a program deletes a row of such a table during the copy.
 
 **Test.** `TestAnImportDoesNotRenumberTheRowsOfALegacyFile`.

@@ -12,17 +12,17 @@ The client sends that form at three other times, and each had to be told apart:
 
 | When | How it is told |
 |---|---|
-| A statement that was prepared in an earlier transaction runs outside any | It wants rows, as `exec` doesn't. So a prepared statement counts only straight after a `describe`, which the baton records |
-| A cursor has run the `COMMIT`, which the client doesn't notice | The baton records that too |
+| A statement that was prepared in an earlier transaction runs outside any | It wants rows, as `exec` doesn't. So only `exec` counts |
+| A cursor has run the `COMMIT` or `ROLLBACK`, which the client doesn't notice | The baton records that |
 | Its `ROLLBACK` met an expired stream, and it ignored the rest of the reply | That error is now a step's, so `inTransaction` turns false |
 
-**Cost.** A program that ignores such a failure has its writes refused until it rolls back or begins again. So has one that prepares a statement outside a transaction, and next runs another that it prepared inside an earlier one.
+**Cost.** A program that ignores such a failure has its writes refused until it rolls back or begins again. That holds after `OR ROLLBACK` too, as in any transaction here. The first form of this fix [refused correct programs](bug-libsql-cached-statement-wedges.md).
 
 **Test.** `TestTheNativeClientStaysInAWholeTransactionThatFailed`, `TestTheNativeClientCanBeginAfterACallThatFailed` and `TestTheNativeClientCanWriteOnceItsTransactionHasEnded`. `clients/js/native.test.js` runs the real client.
 
 ## Still open
 
-`TestAStatementPreparedBeforeAFailedCallStaysInItsTransaction` is expected to fail. If the next write was prepared earlier, or runs by `get()` or `all()`, its request is byte for byte that of a client in no transaction.
+`TestAStatementPreparedBeforeAFailedCallStaysInItsTransaction` and `TestAStatementPreparedAfterAFailedCallStaysInItsTransaction` are expected to fail. If the next write is a prepared statement, its request is byte for byte that of a client in no transaction.
 The client keeps four things from one call to the next, and none can carry the difference:
 
 | What | Why not |

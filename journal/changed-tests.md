@@ -37,6 +37,7 @@ A verdict that names no run or planted bug comes from reading. [fault-testing.md
 | 9662f80: three packets a payment on a lossy link, not two | A lone packet is now sent twice on purpose, and it takes 2.6. The limit on the wait fell from 250 to 180 ms |
 | `storm`'s phones repeat a refused first payment | A refusal within 5 s is promised, so one can't be forbidden. They are counted as `first_refusals`, which nothing bounds |
 | The last full-size runs have no tenfold phase, and two audits of `overload` were cut off | Runs, not tests. They show less, and were not repeated |
+| `staysIn` and `native.test.js` lose the case of a write that is prepared after a failed `exec` | Refusing it also [refused correct programs](bug-libsql-cached-statement-wedges.md). It is a known issue again, with `TestAStatementPreparedAfterAFailedCallStaysInItsTransaction`. This account is that of the change's author |
 
 ## As strict, or stricter
 
@@ -94,3 +95,5 @@ A verdict that names no run or planted bug comes from reading. [fault-testing.md
 | a189d80: `TestTheNativeClientIsToldOfATransactionThatItsCloseUndoes` gains a batch with a failing statement | Stricter. The new batch has a stream of its own, and must get the refusal that the statement's error used to hide. The balances are now read after both batches, but the second can't undo a debit that the first leaked |
 | 2334f7a: `restored-disk` runs `join` if the backup is older than the recovery | The old fault was wrong: it waited for a device to follow without [consent](consent.md). The new one adds only that step, and draws the same random numbers. At its judge's request the step now runs within the 90 s to be whole, and takes the address from a voter. A second judge found that form (f0f84d9) as strict: the `join` is left out for a newer backup, and a `join` that fails is a violation. 29 restores among 4 recoveries were clean |
 | 82dd9da: `TestATransactionThatHasShownNothingOutlastsItsCopy` lets a transaction outlast a drop after `Stamp` | The old assertion demanded the cause of the fault, since the HTTP interface calls `Stamp` before each statement. The same refusal is now demanded after `Describe`. The promise is narrower, as the comment on `Stamp` says: a stamp taken before the first statement may change. A result's stamp is taken afterwards. This test and `TestAnUpdateBeginsAgainAfterEachDrop` fail without the fix |
+| e087a5a: `TestTheNativeClientIsRidOfAnExpiredBaton` takes the error from the step, not the response | As strict. It demands the same code, no baton and the same balances |
+| e087a5a, dc6c294, 77312e4: four expected failures demand their fixes | Sound. They are `TestTheNativeClientStaysInAWholeTransactionThatFailed`, `TestTheNativeClientStaysInATransactionBegunWithARollback`, `TestATriggerMayPruneAParentWithoutRowIDsUnderOrReplace` and `TestAScriptThatWritesOnAfterBreakingADeferredKeyKeepsItsStart`. What is left of each fault has a narrower expected failure. The first two lost a case after this verdict, as listed above |

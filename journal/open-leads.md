@@ -12,6 +12,7 @@ Models saw each of these once, or found it by reading. They are where to look ne
 - A leader of an earlier release can still fill its voters' disks by refilling free pages.
 - A deadline is counted in one tenure's ticks. A request that is held up until the same voter leads again can run after it, and so can [a host's request to leave](bug-readded-host-stores-nothing.md).
 - A restored host [doesn't get back](bug-restored-host-misses-strands.md) an idle strand whose ticket and voters it both lacks, until that is next used. In one run of three, an emptied host of 400 idle strands had only 380 after a minute: `limited` may drop tickets.
+- A first copy can make no progress for 100 to 240 s or more on a link that slows to 10 kbit/s, or on a steady 32 kbit/s with a 30 kB buffer. It does so in some runs only, and in 9df918d too. At 256 kbit/s it was ready in 60 s. Replies to an abandoned attempt probably keep the link full, so that the next ones time out too. [The cap on a donor's silence](bug-copy-stalls-after-freeze.md) may make the first timeout likelier: 3 runs of 4 stalled with it and 1 of 4 before, which is too few to say.
 
 ## Tests
 
