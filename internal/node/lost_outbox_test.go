@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"strings"
@@ -8,12 +9,14 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/outbox"
 	"github.com/strandline/strandline/internal/strand"
+	"github.com/strandline/strandline/internal/wire"
 )
 
 // This is expected to fail: it shows an open fault, and passes only for as long as that is there.
@@ -189,4 +192,104 @@ func TestAWriteThatIsQueuedAfterARestoreCommits(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAWriteCommitsFromTheMovedFolderOfADeviceWithNoCopy(t *testing.T) {
+	for _, online := range []string{"reads", "writes", "reads and restarts", "drops its copy"} {
+		t.Run(online, func(t *testing.T) {
+			run(t, 1, 1, func(c *cluster) {
+				phone := c.devices[1]
+				drop := func() {
+					c.must(phone.strand().DropCopy(c.Context()))
+					time.Sleep(time.Second)
+					c.must(phone.node.Reopen(phone.strand()))
+				}
+				if online != "drops its copy" {
+					drop()
+				}
+				backup := phone.backUp()
+				phone.start()
+				phone.settled(phone.queue(increment))
+				switch phone.restore(backup); online {
+				case "writes":
+					phone.mustExec("UPDATE t SET n = n")
+				case "drops its copy":
+					phone.awaitCount(1)
+					drop()
+				default:
+					_, err := phone.strand().Remote(c.Context(), phone.program("SELECT n FROM t"))
+					c.must(err)
+				}
+				time.Sleep(time.Second)
+				if c.isolate(phone); online == "reads and restarts" {
+					phone.stop()
+					phone.start()
+				}
+				later := phone.queue(increment)
+				phone.stop()
+				phone.copyFolder()
+				c.net.SetFate(healthy)
+				phone.start()
+				phone.wantOutcome(later, outbox.Committed)
+			})
+		})
+	}
+}
+
+// This is expected to fail: it shows an open fault, and passes only for as long as that is there.
+func TestARevivedWriteNeverCommitsLate(t *testing.T) {
+	for _, how := range []string{"an earlier release", "an unnoticed rollback", "a key that was used again"} {
+		t.Run(how, func(t *testing.T) {
+			run(t, 1, 1, func(c *cluster) {
+				phone := c.devices[1]
+				without := phone.backUp()
+				c.isolate(phone)
+				phone.start()
+				_, err := phone.queueWithin("k", "UPDATE t SET n = n")
+				c.must(err)
+				phone.stop()
+				phone.start()
+				old := phone.queue("UPDATE t SET n = 5")
+				with := phone.backUp()
+				c.net.SetFate(healthy)
+				phone.startFrom(without)
+				phone.settled(phone.queue("UPDATE t SET n = 20"))
+				switch how {
+				case "an earlier release":
+					c.net.SetFate(hidingUnknownFrom)
+					phone.restore(with)
+				case "an unnoticed rollback":
+					phone.stop()
+					phone.fs = with
+					phone.start()
+				default:
+					again, err := phone.queueWithin("k", "UPDATE t SET n = n")
+					c.must(err)
+					phone.wantOutcome(again, outbox.Committed)
+					phone.restore(with)
+				}
+				if w := phone.settled(old); w.State != outbox.Committed {
+					c.Fatalf("the write is %s, so the fault is gone: have this test demand that, and take the fault out of the manual", w.State)
+				}
+				c.devices[0].wantCount(strand.Fresh, 5)
+			})
+		})
+	}
+}
+
+// hidingUnknownFrom renumbers that field of a queued write, which an earlier release neither sends nor reads.
+func hidingUnknownFrom(_, _ ids.Device, _ link.Lane, message []byte) (time.Duration, bool) {
+	e := new(wire.Envelope)
+	if wire.Unmarshal(message, e) != nil {
+		return oneWay, false
+	}
+	for _, tx := range e.GetSubmit().GetTransactions() {
+		if from := tx.GetUnknownFrom(); from != 0 {
+			field := func(number protowire.Number) []byte {
+				return protowire.AppendVarint(protowire.AppendTag(nil, number, protowire.VarintType), from)
+			}
+			copy(message, bytes.ReplaceAll(message, field(64), field(2000)))
+		}
+	}
+	return oneWay, false
 }

@@ -129,6 +129,7 @@ type Outbox struct {
 	committed []uint64
 	// latestCommit is the highest position at which one has, even if it has been dismissed.
 	latestCommit uint64
+	heard        heard
 	underWay     bool // the leader has been told of the present backlog; only the sender touches this
 	// recall ends the delivery in progress, whose copies of the writes may have been outdated by a cancellation.
 	recall context.CancelFunc
@@ -143,8 +144,9 @@ const (
 	byID      = 'i'
 	byKey     = 'k'
 	byPart    = 'p'
-	// ofLatestCommit is one record for the whole outbox.
+	// These are one record each for the whole outbox.
 	ofLatestCommit = 'c'
+	ofHeard        = 'h'
 )
 
 // KeyPrefix starts every key that an outbox stores.
@@ -166,7 +168,7 @@ func Open(options Options) (*Outbox, error) {
 	o.sender = task.NewWorker(o.send)
 	o.retry = time.AfterFunc(time.Hour, o.sender.Kick)
 	o.retry.Stop()
-	if err := errors.Join(o.mend(), o.loadLatestCommit()); err != nil {
+	if err := errors.Join(o.mend(), o.loadLatestCommit(), o.loadHeard()); err != nil {
 		return o, err
 	}
 	err := o.each(func(ordinal uint64, w *wire.QueuedWrite) {
@@ -260,9 +262,9 @@ func (o *Outbox) Add(ctx context.Context, program []byte, key string, expires ti
 	if !expires.IsZero() {
 		tx.ExpiresMs = max(expires.UnixMilli(), 1) // 0 means never
 	}
-	var known uint64
+	known := o.heard.position.Load()
 	if o.Known != nil {
-		known = o.Known()
+		known = max(known, o.Known())
 	}
 	var id ID
 	var written atomic.Bool

@@ -19,6 +19,7 @@ func (o *Outbox) Recheck(after uint64) (resume func(), err error) {
 	o.writing.Lock()
 	defer o.writing.Unlock()
 	o.held++
+	o.forgetHeard(after)
 	o.outdated = true
 	o.recall()
 	resume = func() {

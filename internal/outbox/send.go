@@ -37,6 +37,7 @@ func (o *Outbox) Kick() {
 }
 
 func (o *Outbox) send() {
+	o.saveHeard()
 	if err := o.recordLateDoubts(); err != nil && o.ctx.Err() == nil {
 		o.retry.Reset(timing.BackgroundRetry)
 		return

@@ -27,6 +27,7 @@ func (s *Strand) DropCopy(ctx context.Context) error {
 	case s.local.Replica.MustAbandon():
 		return failure.New(failure.CatchingUp, "this device holds commits that the strand lacks, and has yet to save them to a file")
 	}
+	s.submitter.Outbox.Heard(s.local.Replica.State().Position) // the replica will no longer tell
 	if err := s.MakeRoom(); err != nil {
 		return err
 	}

@@ -113,7 +113,7 @@ func (s *Strand) assemble(l *local.Strand, d *Device) (_ *steward, err error) {
 	if s.submitter, err = txn.OpenSubmitter(l, s.feed); err != nil {
 		return nil, err
 	}
-	s.remote = txn.NewRemoteClient(l)
+	s.remote = txn.NewRemoteClient(l, s.submitter.Heard)
 	s.reader = txn.NewReader(l, s.feed, s.copier, s.remote, s.submitter.Outbox, s.seat.ConfirmWhileRead)
 	s.queries = txn.NewServer(s.reader, d.Serving, s.seat.Occupied)
 	s.transactions = txn.New(s.reader, s.submitter)

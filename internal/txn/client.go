@@ -39,10 +39,13 @@ type RemoteClient struct {
 	// outlined is the history that the outline was fetched from.
 	outlined atomic.Uint64
 	renewing atomic.Bool
+	heard    func(position uint64)
 }
 
-// NewRemoteClient returns a strand's client.
-func NewRemoteClient(strand *local.Strand) *RemoteClient { return &RemoteClient{Strand: strand} }
+// NewRemoteClient returns a strand's client, which tells heard of the position of each answer.
+func NewRemoteClient(strand *local.Strand, heard func(position uint64)) *RemoteClient {
+	return &RemoteClient{Strand: strand, heard: heard}
+}
 
 // Run runs a read-only program, fresh, on a storage member.
 func (c *RemoteClient) Run(ctx context.Context, program []byte) (Receipt, error) {
@@ -144,6 +147,9 @@ func (c *RemoteClient) askAny(ctx context.Context, call callFor) (_ *wire.Reply,
 			return nil, answered, context.Cause(ctx)
 		}
 		reply, answered, err = c.ask(ctx, call, c.targets(), remoteTimeout)
+	}
+	if err == nil {
+		c.heard(reply.GetPosition())
 	}
 	c.HeedRemoval(membership, err) // the voter speaks of a fresh state
 	return reply, answered, err

@@ -217,7 +217,15 @@ func (s *Submitter) settled(id outbox.ID, answer courier.Answer) {
 		s.feed.Yield()
 		if why == nil {
 			s.Own.Note(answer.Index)
+			s.Heard(answer.Verdict.GetPosition())
 		}
+	}
+}
+
+// Heard notes a position that a voter has told of, unless the device has a replica to go by.
+func (s *Submitter) Heard(position uint64) {
+	if s.KeepsNoCopy() {
+		s.Outbox.Heard(position)
 	}
 }
 
