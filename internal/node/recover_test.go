@@ -3,7 +3,9 @@ package node_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -42,6 +44,34 @@ func TestRecoveryKeepsACommitThatASurvivorHasOnlyStored(t *testing.T) {
 		}
 		admin.wantCount(strand.Fresh, 1)
 	})
+}
+
+func TestRecoveryTakesAStoredCommitFromWhicheverSurvivorCanReadIt(t *testing.T) {
+	for broken := range 2 {
+		t.Run(fmt.Sprint(broken), func(t *testing.T) {
+			var unreadable atomic.Value
+			runRelayed(t, 5, failingReads(func(device string, _ int64) bool { return unreadable.Load() == device }), func(c *cluster, _ *relays) {
+				admin, leader := c.join("admin"), c.leader()
+				others := slices.DeleteFunc(slices.Clone(c.devices[:5]), func(d *device) bool { return d == leader })
+				others[2].crash()
+				others[3].crash()
+				leader.mustExec("UPDATE t SET pad = 0")
+				admin.wantCount(strand.Fresh, 0)
+				cut := time.Now().Add(oneWay)
+				c.net.SetFate(func(from, _ ids.Device, _ link.Lane, _ []byte) (time.Duration, bool) {
+					return oneWay, from == leader.id && time.Now().After(cut)
+				})
+				leader.mustExec(increment)
+				leader.crash()
+				c.net.SetFate(healthy)
+				time.Sleep(2 * time.Minute) // the replicas forget their pages
+				unreadable.Store(others[broken].name)
+				_, err := admin.strand().Recover(c.Context(), leader.id, others[2].id, others[3].id)
+				c.must(err)
+				admin.wantCount(strand.Fresh, 1)
+			})
+		})
+	}
 }
 
 func TestRecoveryIsRefusedToAnAdminWhoseRemovalIsOnlyStored(t *testing.T) {

@@ -341,7 +341,7 @@ func (s Survivor) checkDead(ctx context.Context, m Move) error {
 // adoptStored continues the draft with the best log within reach.
 func (s Survivor) adoptStored(ctx context.Context, draft *replica.Draft, answers []progress) error {
 	own := s.Replica.Log().State()
-	best, end := s.Self, &wire.Reply{Index: own.GetLastIndex(), Term: own.GetLastTerm()}
+	best, end := []ids.Device{s.Self}, &wire.Reply{Index: own.GetLastIndex(), Term: own.GetLastTerm()}
 	for _, a := range answers {
 		if !slices.ContainsFunc(draft.Config.GetSeats(), func(seat *wire.Seat) bool { return bytes.Equal(seat.GetDevice(), a.device[:]) }) {
 			continue
@@ -350,15 +350,23 @@ func (s Survivor) adoptStored(ctx context.Context, draft *replica.Draft, answers
 		if err != nil {
 			return err
 		}
-		if cmp.Or(cmp.Compare(reply.GetTerm(), end.GetTerm()), cmp.Compare(reply.GetIndex(), end.GetIndex())) > 0 {
-			best, end = a.device, reply
+		switch order := cmp.Or(cmp.Compare(reply.GetTerm(), end.GetTerm()), cmp.Compare(reply.GetIndex(), end.GetIndex())); {
+		case order > 0:
+			best, end = []ids.Device{a.device}, reply
+		case order == 0:
+			best = append(best, a.device)
 		}
 	}
-	if best == s.Self {
+	if best[0] == s.Self {
 		return draft.AddStored()
 	}
 	for draft.Index < end.GetIndex() {
-		reply, err := s.askHolder(ctx, best, entriesTime, &wire.Call{Request: &wire.Call_LogEntries{LogEntries: s.endOf(draft)}})
+		reply, err := s.askHolder(ctx, best[0], entriesTime, &wire.Call{Request: &wire.Call_LogEntries{LogEntries: s.endOf(draft)}})
+		// A device whose disk has failed still knows where its log ends, and logs that end alike are alike.
+		if errors.Is(err, failure.Internal) && len(best) > 1 {
+			best = best[1:]
+			continue
+		}
 		if err != nil {
 			return err
 		}
