@@ -106,11 +106,11 @@ func (s *Strand) examine(ctx context.Context, wake bool) []Finding {
 		})
 	}
 	if s.strand().NoRoom() != nil && errors.Is(err, ErrNoQuorum) {
-		findings[0].Advice = "Ask the owners of the storage devices to free some disk, or to raise their quotas." + meanwhile
+		findings[0].Advice = "Ask the owners of the storage devices to free some disk, or to raise their quotas." + s.meanwhile()
 	}
 	if advice := s.strand().Advice(); advice != "" && errors.Is(err, ErrNoQuorum) {
 		summary, next, _ := strings.Cut(advice, ". ")
-		findings[0].Summary, findings[0].Advice = "The strand has no majority, and "+summary+".", sentence(next)+meanwhile
+		findings[0].Summary, findings[0].Advice = "The strand has no majority, and "+summary+".", sentence(next)+s.meanwhile()
 		status.Warnings = slices.DeleteFunc(status.Warnings, func(w string) bool { return w == advice })
 	}
 	if status.State == Removed {
@@ -151,7 +151,13 @@ func (s *Strand) examine(ctx context.Context, wake bool) []Finding {
 	return findings
 }
 
-const meanwhile = " Until then, stale reads and queued writes work."
+// meanwhile says what works without a majority.
+func (s *Strand) meanwhile() string {
+	if s.strand().ReadsStale() {
+		return " Until then, stale reads and queued writes work."
+	}
+	return " Until then, only queued writes work."
+}
 
 // diagnose names the most likely cause of an attempt's outcome.
 func (s *Strand) diagnose(status Status, err error, woken bool) Finding {
@@ -173,16 +179,16 @@ func (s *Strand) diagnose(status Status, err error, woken bool) Finding {
 		f.Summary = sentence(err.Error())
 	case len(status.Relays) > 0 && !slices.ContainsFunc(status.Relays, func(r RelayState) bool { return r.Reserved }):
 		f.Summary = fmt.Sprintf("None of the strand's relays can be used from here, so %v.", err)
-		f.Advice = "Check this device's internet connection. If it works, ask the relays' operators whether they are running." + meanwhile
+		f.Advice = "Check this device's internet connection. If it works, ask the relays' operators whether they are running." + s.meanwhile()
 	case !leader.IsZero():
 		f.Summary = fmt.Sprintf("A majority answers, but this device can't reach its leader, storage device %s.", s.describeDevice(leader.String()))
-		f.Advice = "Check that both devices can use the same relay, or have the leader's owner stop it until another leads." + meanwhile
+		f.Advice = "Check that both devices can use the same relay, or have the leader's owner stop it until another leads." + s.meanwhile()
 	case unled:
 		f.Summary = "A majority answers, but none of those storage devices leads."
-		f.Advice = "Ask their owners to run `strandline doctor` there. They may not reach one another, or may have a leader that this device can't reach." + meanwhile
+		f.Advice = "Ask their owners to run `strandline doctor` there. They may not reach one another, or may have a leader that this device can't reach." + s.meanwhile()
 	default:
 		f.Summary = fmt.Sprintf("The strand has no majority: %v.", err)
-		f.Advice = "Ask the owners of the storage devices to bring them online." + meanwhile +
+		f.Advice = "Ask the owners of the storage devices to bring them online." + s.meanwhile() +
 			" If they are gone for good, an admin can run `strandline recover`."
 	}
 	return f

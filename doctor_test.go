@@ -61,3 +61,16 @@ func TestDoctorNamesAWrongClock(t *testing.T) {
 		t.Error("the right device's findings are", findings)
 	}
 }
+
+func TestTheDoctorPromisesStaleReadsOnlyWhereTheyWork(t *testing.T) {
+	n := newNetwork(t)
+	with, without := n.join("with", "write"), n.joinWithoutCopy("without", "write")
+	n.is(n.root.node.Close(), nil)
+	for p, works := range map[*peer]bool{with: true, without: false} {
+		_, err := p.Query(n.ctx, strandline.SQL("SELECT 1"), strandline.Stale())
+		findings := fmt.Sprint(p.Doctor(n.ctx))
+		if (err == nil) != works || strings.Contains(findings, "stale reads") != works || !strings.Contains(findings, "queued writes") {
+			t.Errorf("a stale read gives %v, and the doctor finds %s", err, findings)
+		}
+	}
+}

@@ -88,6 +88,11 @@ func (s *Strand) Idle() bool {
 	return seat.Voting && !seat.Awake && s.local.Verified()
 }
 
+// ReadsStale reports whether the device has a copy that it would show to a stale read.
+func (s *Strand) ReadsStale() bool {
+	return s.local.Replica.State().Usable() && !s.local.KeepsNoCopy() && !s.reader.MayHaveGoneBack()
+}
+
 // Behind reports whether a voter has lately said that it has commits that the replica lacks.
 func (s *Strand) Behind() bool {
 	for _, answer := range s.local.Courier.Vouched() {

@@ -74,8 +74,7 @@ func (r *Reader) Stale(ctx context.Context, wait time.Duration) (*Reading, error
 	if r.KeepsNoCopy() {
 		return nil, r.errNoCopy()
 	}
-	// A device that has been removed can never catch up, so what it holds is all that it will ever have to show.
-	if !r.Verified() && !r.Removed() && !r.Device.Witness.FateOf(r.Membership().GetVerifiedDisk()).Intact && r.Replica.State().Roster != nil {
+	if r.MayHaveGoneBack() {
 		return nil, failure.New(failure.CatchingUp, "this device's data was restored or copied, and it has not reached the strand's storage members since")
 	}
 	r.feed.Need(0)
@@ -87,6 +86,12 @@ func (r *Reader) Stale(ctx context.Context, wait time.Duration) (*Reading, error
 		}
 	}
 	return r.reading(ctx, r.Device.Self, Stale)
+}
+
+// MayHaveGoneBack reports whether the replica may be older than what the device has shown.
+// A device that has been removed can never catch up, so what it holds is all that it will ever have to show.
+func (r *Reader) MayHaveGoneBack() bool {
+	return !r.Verified() && !r.Removed() && !r.Device.Witness.FateOf(r.Membership().GetVerifiedDisk()).Intact && r.Replica.State().Roster != nil
 }
 
 func (r *Reader) reading(ctx context.Context, reader ids.Device, level Level) (*Reading, error) {
