@@ -97,3 +97,4 @@ A verdict that names no run or planted bug comes from reading. [fault-testing.md
 | 82dd9da: `TestATransactionThatHasShownNothingOutlastsItsCopy` lets a transaction outlast a drop after `Stamp` | The old assertion demanded the cause of the fault, since the HTTP interface calls `Stamp` before each statement. The same refusal is now demanded after `Describe`. The promise is narrower, as the comment on `Stamp` says: a stamp taken before the first statement may change. A result's stamp is taken afterwards. This test and `TestAnUpdateBeginsAgainAfterEachDrop` fail without the fix |
 | e087a5a: `TestTheNativeClientIsRidOfAnExpiredBaton` takes the error from the step, not the response | As strict. It demands the same code, no baton and the same balances |
 | e087a5a, dc6c294, 77312e4: four expected failures demand their fixes | Sound. They are `TestTheNativeClientStaysInAWholeTransactionThatFailed`, `TestTheNativeClientStaysInATransactionBegunWithARollback`, `TestATriggerMayPruneAParentWithoutRowIDsUnderOrReplace` and `TestAScriptThatWritesOnAfterBreakingADeferredKeyKeepsItsStart`. What is left of each fault has a narrower expected failure. The first two lost a case after this verdict, as listed above |
+| 61d5d7c: the 1 s case of the new `TestVotersWhoseDisksAreAllSlowSettleOnALeader` | It passes without the fix, so it only guards. The cases of 2 s and 3.5 s fail without it |
