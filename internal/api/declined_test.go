@@ -114,3 +114,30 @@ func TestADeclineStandsIfALaterRequestCommitsUnderItsKey(t *testing.T) {
 	}
 	equal(t, []int64{d.payments(t, "a"), d.payments(t, "b")}, []int64{0, 1})
 }
+
+func TestACommitThatWritesNothingLeavesAnEarlierDeclineFree(t *testing.T) {
+	d := startPayments(t)
+	requests := []hrana.Request{declining["writes and rolls back"]("a"), declining["skips inside and commits"]("a")}
+	d.pipeline(t, "k", requests...)
+	must(d.DB("bank", client.Fresh).Exec(t.Context(), payment("gate-a")))
+	d.pipeline(t, "k", requests...)
+	equal(t, d.payments(t, "a"), 2)
+}
+
+// This is expected to fail: it shows an open fault, and passes only for as long as that is there.
+func TestACommitThatHasAConflictLeavesAnEarlierDeclineFree(t *testing.T) {
+	d := startPayments(t)
+	db := d.DB("bank", client.Fresh)
+	requests := []hrana.Request{declining["writes and rolls back"]("a"), executing("BEGIN"), executing("SELECT balance FROM accounts"), executing(payment("b"))}
+	open, _, err := db.Pipeline(t.Context(), hrana.Pipeline{Requests: requests}, "k")
+	check(err)
+	must(db.Exec(t.Context(), debit))
+	end, _, err := db.Pipeline(t.Context(), hrana.Pipeline{Baton: open.Baton, Requests: []hrana.Request{executing("COMMIT")}}, "")
+	check(err)
+	wantCode(t, errorOf(end.Responses[0].Err), failure.Conflict)
+	must(db.Exec(t.Context(), payment("gate-a")))
+	if d.pipeline(t, "k", append(requests, executing("COMMIT"))...); d.payments(t, "a") != 0 {
+		t.Error("the fault is gone: have this test demand that, and take the fault out of the manual")
+	}
+	equal(t, d.payments(t, "b"), 1)
+}

@@ -219,9 +219,9 @@ func (s *stream) keyTransaction(begunEarlier bool) {
 }
 
 // keyRemainder lets a transaction that outlasts its request span the rest of that.
-func (s *stream) keyRemainder(ctx context.Context) {
+func (s *stream) keyRemainder() {
 	if s.tx != nil && s.open.first != 0 {
-		s.closeDeclined(ctx) // the request in which it commits will know nothing of them
+		s.inherited, s.unclosed = append(s.inherited, s.unclosed...), nil // it commits in a later request
 		s.extendKey(s.places)
 	}
 }

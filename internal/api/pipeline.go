@@ -159,7 +159,7 @@ func (s *Server) runPipeline(ctx context.Context, stream *stream, asked http.Hea
 	if strings.HasPrefix(p.Baton, openBaton) && closesUnasked(requests) {
 		// If it fails before its COMMIT, the transaction stays open, and the client must keep its baton: see cutsOff.
 		if handle(ctx, requests[:1], responses); !stream.autocommit() {
-			stream.keyRemainder(ctx)
+			stream.keyRemainder()
 			s.streams.putBack(p.Baton, stream)
 			return hrana.Reply{}, firstFailure(responses[0])
 		}
@@ -173,7 +173,7 @@ func (s *Server) runPipeline(ctx context.Context, stream *stream, asked http.Hea
 			responses[0] = hrana.Response{Err: hrana.ErrorFrom(errPooledRollback)}
 		}
 	}
-	stream.keyRemainder(ctx)
+	stream.keyRemainder()
 	if stamp, ok := stream.stamp(); ok {
 		setStamp(header, stamp)
 	}

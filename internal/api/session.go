@@ -68,7 +68,10 @@ func (s *stream) applySettings(ctx context.Context, tx *strandline.Tx) error {
 
 // commitAlone commits a one-shot transaction with the stream's settings. Its results and errors leave those out.
 func (s *stream) commitAlone(ctx context.Context, statements []strandline.Statement) (strandline.Reply, error) {
-	opts := s.oneShotKey(statements)
+	opts := s.oneShotKey(statements) // first, so that later numbers are the same whether or not it is sent
+	if err := s.closeDeclined(ctx); err != nil {
+		return strandline.Reply{}, err
+	}
 	prelude := s.session.Prelude()
 	if prelude != nil {
 		statements = append(each(prelude, bare), statements...)

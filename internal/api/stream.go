@@ -27,6 +27,8 @@ type stream struct {
 	tx         *strandline.Tx
 	optimistic bool // tx is validated at its commit even if it only read
 	keyed      bool // tx has an idempotency key
+	// inherited holds the keys of the declines that the open transaction's first keyed request left unclosed.
+	inherited []string
 	// aborted is set between a one-shot chain's failed statement and the ROLLBACK that the client owes. In SQLite the
 	// transaction would still be open, so what follows must not commit on its own.
 	aborted  bool
@@ -207,7 +209,6 @@ func (s *stream) runAlone(ctx context.Context, statements []strandline.Statement
 		s.ran = true
 	}
 	if writes {
-		s.closeDeclined(ctx)
 		reply, err = s.commitAlone(ctx, statements)
 	} else {
 		reply, err = s.strand.Run(ctx, statements, withLevel(nil, s.level)...)

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -85,14 +86,14 @@ func (s *stream) commit(ctx context.Context) error {
 
 // commitWith ends the open transaction after its last statements.
 func (s *stream) commitWith(ctx context.Context, last []strandline.Statement) (strandline.Reply, error) {
-	counting, committed := ctx, s.committed
+	counting, committed := txn.BeforeWriting(ctx, func() error { return s.closeDeclined(ctx) }), s.committed
 	if s.open.last != 0 { // its key is this request's
-		s.closeDeclined(ctx)
-		counting = txn.CountingKeyedCommit(ctx, &s.committed)
+		counting = txn.CountingKeyedCommit(counting, &s.committed)
 	}
 	reply, err := s.tx.CommitWith(counting, last)
+	s.inherited = nil
 	if s.committed == committed && (err == nil || errors.Is(err, failure.Rejected) || errors.Is(err, failure.SQL)) {
-		s.noteDecline(ctx)
+		err = cmp.Or(s.noteDecline(ctx), err)
 	}
 	stamp := s.tx.Stamp()
 	if (err == nil || reply.Position != 0) && (s.optimistic || reply.Position != stamp.Position) { // the leader has judged what it read
@@ -111,11 +112,10 @@ func (s *stream) rollback(ctx context.Context) error {
 	if s.tx == nil {
 		return nil
 	}
-	err := s.tx.Rollback()
-	if err == nil {
-		s.noteDecline(ctx)
+	if err := s.tx.Rollback(); err != nil {
+		return err
 	}
-	return err
+	return s.noteDecline(ctx)
 }
 
 func (s *stream) discard() {
@@ -123,5 +123,5 @@ func (s *stream) discard() {
 		s.note(s.tx.Stamp())
 		s.tx.Discard()
 	}
-	s.tx, s.aborted, s.rejoined, s.unbegun = nil, false, false, nil
+	s.tx, s.aborted, s.rejoined, s.unbegun, s.inherited = nil, false, false, nil, nil
 }

@@ -29,7 +29,7 @@ func (t *Tx) finish(ctx context.Context, commit bool) (Receipt, error) {
 		return Receipt{Index: index}, err
 	}
 	t.askEffects()
-	tx, err := t.transaction(t.local.Program(write), write)
+	tx, err := t.transaction(ctx, t.local.Program(write), write)
 	if err != nil {
 		return Receipt{}, err
 	}
@@ -106,9 +106,14 @@ func renumber(err error, before int) error {
 	return &renumbered
 }
 
-func (t *Tx) transaction(program []byte, write bool) (*wire.Transaction, error) {
+func (t *Tx) transaction(ctx context.Context, program []byte, write bool) (*wire.Transaction, error) {
 	tx := &wire.Transaction{Program: program}
 	if t.sentKey = write; write {
+		if prepare, ok := ctx.Value(beforeWritingKey{}).(func() error); ok {
+			if err := prepare(); err != nil {
+				return nil, err
+			}
+		}
 		return tx, tx.SetKey(t.options.Key)
 	}
 	return tx, nil
@@ -186,7 +191,7 @@ func (t *Tx) finishRemote(ctx context.Context, commit bool) (Receipt, error) {
 		return Receipt{Position: r.position, Index: r.needs}, nil
 	}
 	t.askEffects()
-	tx, err := t.transaction(r.Program(true), true)
+	tx, err := t.transaction(ctx, r.Program(true), true)
 	if err != nil {
 		return Receipt{}, err
 	}

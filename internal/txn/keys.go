@@ -39,6 +39,13 @@ func CountingKeyedCommit(ctx context.Context, count *uint32) context.Context {
 	return context.WithValue(ctx, countKey{}, count)
 }
 
+type beforeWritingKey struct{}
+
+// BeforeWriting has [Tx.Finish] call prepare if it has writes to send. If that fails, so does the transaction, unsent.
+func BeforeWriting(ctx context.Context, prepare func() error) context.Context {
+	return context.WithValue(ctx, beforeWritingKey{}, prepare)
+}
+
 // unasked words an error that came before the key could be asked for its outcome.
 func (t *Tx) unasked(err error) error {
 	if !t.AsksKey() {
