@@ -23,6 +23,7 @@ A verdict that names no run or planted bug comes from reading. [fault-testing.md
 | 8880ce3 deleted `heavy_test.go` | By accident | Three tests of large writes and full disks | They are back, and pass unchanged |
 | 1f1310a: the test of unsaved pages counts page files | A short disk now saves pages at once, and the old test's disk forgot them, so it was wrong | It passed with unsaved pages left out of the count | A second case puts the checkpoints off, and fails without the count |
 | 3a53bc8: `TestEachWriteOfARequestCommitsOnceAndAWithdrawalEndsThemAll` skips its last write inside a transaction | A write skipped outside one [now has an outcome](bug-skipped-step-commits-in-repeat.md), so the old form gets `invalid` and no longer shows what a withdrawal does | It no longer showed that a withdrawal ends a write outside a transaction | `TestAWithdrawalEndsAWriteThatARepeatWouldRunAlone` does. Both fail if the withdrawal's seal is ignored |
+| 363c95e: the checker judges a rejection for order apart from one for credit | It took every rejection for a want of credit | An out-of-order rejection of a write that was queued after its device had caught up, which the manual forbids | That is a breach if a stale read had shown the earlier commit. A device with no copy has no such reads, and is still excused. The new rule has had no second judge |
 
 ## Less strict, and left so
 
@@ -98,3 +99,4 @@ A verdict that names no run or planted bug comes from reading. [fault-testing.md
 | e087a5a: `TestTheNativeClientIsRidOfAnExpiredBaton` takes the error from the step, not the response | As strict. It demands the same code, no baton and the same balances |
 | e087a5a, dc6c294, 77312e4: four expected failures demand their fixes | Sound. They are `TestTheNativeClientStaysInAWholeTransactionThatFailed`, `TestTheNativeClientStaysInATransactionBegunWithARollback`, `TestATriggerMayPruneAParentWithoutRowIDsUnderOrReplace` and `TestAScriptThatWritesOnAfterBreakingADeferredKeyKeepsItsStart`. What is left of each fault has a narrower expected failure. The first two lost a case after this verdict, as listed above |
 | 61d5d7c: the 1 s case of the new `TestVotersWhoseDisksAreAllSlowSettleOnALeader` | It passes without the fix, so it only guards. The cases of 2 s and 3.5 s fail without it |
+| c283b8e: two tests of withdrawal abandon a transaction where they rolled it back | They used the fault to leave places free. Their final assertions are the same, and the first checks its `COMMIT` step in place of the `ROLLBACK` that it no longer sends |
