@@ -100,3 +100,6 @@ A verdict that names no run or planted bug comes from reading. [fault-testing.md
 | e087a5a, dc6c294, 77312e4: four expected failures demand their fixes | Sound. They are `TestTheNativeClientStaysInAWholeTransactionThatFailed`, `TestTheNativeClientStaysInATransactionBegunWithARollback`, `TestATriggerMayPruneAParentWithoutRowIDsUnderOrReplace` and `TestAScriptThatWritesOnAfterBreakingADeferredKeyKeepsItsStart`. What is left of each fault has a narrower expected failure. The first two lost a case after this verdict, as listed above |
 | 61d5d7c: the 1 s case of the new `TestVotersWhoseDisksAreAllSlowSettleOnALeader` | It passes without the fix, so it only guards. The cases of 2 s and 3.5 s fail without it |
 | c283b8e: two tests of withdrawal abandon a transaction where they rolled it back | They used the fault to leave places free. Their final assertions are the same, and the first checks its `COMMIT` step in place of the `ROLLBACK` that it no longer sends |
+| 7e93bc6: five tests force their evictions, and one expected failure demands its fix | Right: those evictions are now refused without force. The inverted test fails without the fix |
+| 516fbbf: the test of a late leaving demands its fix | Stricter. Its cases of 8 s and 14 s fail without the fix |
+| 2783cb4, 5b3b8df, 1764a29: the checker loses an excuse, two tests of stale indexes are mended, and a skip is narrowed | Stricter. The first was judged by reading. The others fail with their fixes taken out |

@@ -30,11 +30,7 @@ type Copier struct {
 	*local.Strand
 	doze     *feed.Doze
 	progress atomic.Pointer[catchup.Progress]
-	offered  atomic.Pointer[offer]
 }
-
-// offer is the size in bytes of the state that a donor last offered, and of its pages that are in use.
-type offer struct{ bytes, used int64 }
 
 // NewCopier returns an idle Copier, which dozes when the strand's Feed would.
 func NewCopier(f *Feed) *Copier { return &Copier{Strand: f.strand, doze: &f.doze} }
@@ -47,7 +43,6 @@ func (c *Copier) Progress() *catchup.Progress { return c.progress.Load() }
 func (c *Copier) FromVoters(ctx context.Context, floor uint64) error {
 	c.progress.Store(new(catchup.Progress))
 	defer c.progress.Store(nil)
-	c.offered.Store(nil)
 	err := c.fetch(ctx, catchup.Options{
 		Trusted: c.donors, Failed: c.ProbeSoon, Lag: c.Courier.Lag, AtLeast: max(floor, c.lowestAcceptable()),
 		Replica: catchingUp{feed.Backlog{Replica: c.Replica}, c.Strand}, Await: c.awaitNeed, Vet: c.vet,
@@ -214,7 +209,6 @@ func (c *Copier) donors() []ids.Device {
 
 // reserveCopy refuses a copy that could never be finished, and would only fill the disk.
 func (c *Copier) reserveCopy(bytes, used int64) error {
-	c.offered.Store(&offer{bytes, used})
 	room := int64(c.Replica.Pages().Extent())*pages.Size + c.Device.Disk.SpareForCopy()
 	if used > room && used > store.SmallStrand {
 		if bytes <= c.Device.Quota.Room(c.ID) {
@@ -223,12 +217,6 @@ func (c *Copier) reserveCopy(bytes, used int64) error {
 		return failure.New(failure.DiskFull, "the strand takes %.1f MB, and this device's disk has room for %.1f MB", float64(used)/1e6, float64(room)/1e6)
 	}
 	return c.Device.Quota.Reserve(c.ID, bytes, council.Has(c.Courier.Voters(), c.Device.Self))
-}
-
-// Crowded reports whether the state that was last offered has no room, only because the old pages are kept beside it.
-func (c *Copier) Crowded() bool {
-	o := c.offered.Load()
-	return o != nil && o.bytes <= c.Device.Quota.Room(c.ID) && c.Device.Disk.FitsOnlyAlone(c.ID, o.bytes, o.used)
 }
 
 // Stuck reports whether the replica is held up by a full disk, a long copy or a metered network,

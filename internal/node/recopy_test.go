@@ -6,7 +6,6 @@ package node_test
 
 import (
 	"fmt"
-	"sync"
 	"testing"
 	"time"
 
@@ -16,7 +15,6 @@ import (
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/node"
 	"github.com/strandline/strandline/internal/strand"
-	"github.com/strandline/strandline/internal/task"
 )
 
 // fillingDisk is a file system whose files count against its size.
@@ -77,84 +75,5 @@ func TestADeviceWithRoomForOneCopyCatchesUpAfterARewrite(t *testing.T) {
 		phone.stop()
 		phone.startOnDiskOf(72 * megabyte)
 		c.eventually("the copy, with room for both", func() bool { return reads(1) })
-	})
-}
-
-// incrementFirst leaves the large rows alone, which a small disk could not save twice.
-const incrementFirst = increment + " WHERE rowid = 1"
-
-// crowdedVoter has a voter with a disk for one copy miss the rewriting of every row. It returns once that disk has filled.
-func (c *cluster) crowdedVoter() *device {
-	const rows = 20
-	writer, voter := c.devices[0], c.devices[2]
-	for range rows {
-		writer.mustExec("INSERT INTO t VALUES (0, randomblob(1000000))")
-	}
-	voter.wantCount(strand.Fresh, 0)
-	time.Sleep(10 * time.Minute)
-	voter.stop()
-	voter.startOnDiskOf(52 * megabyte) // so that it gives back the disk that its log took
-	voter.wantCount(strand.Stale, 0)
-	time.Sleep(time.Minute)
-	voter.stop()
-	c.eventually("a commit", func() bool { _, err := writer.exec(incrementFirst); return err == nil })
-	for i := range rows {
-		writer.mustExec(fmt.Sprintf("UPDATE t SET pad = randomblob(1000000) WHERE rowid = %d", i+2))
-	}
-	time.Sleep(10 * time.Minute)
-	// This disk refuses no write, so pages must not arrive faster than the voter measures it.
-	var mu sync.Mutex
-	var free time.Time
-	c.net.SetFate(func(_, _ ids.Device, lane link.Lane, message []byte) (time.Duration, bool) {
-		if lane != link.Bulk {
-			return oneWay, false
-		}
-		mu.Lock()
-		defer mu.Unlock()
-		free = task.Later(free, time.Now()).Add(time.Duration(len(message)) * time.Second / 4_000_000)
-		return oneWay + time.Until(free), false
-	})
-	voter.startOnDiskOf(38 * megabyte)
-	if time.Sleep(20 * time.Second); !voter.warnsOf("disk is full") {
-		c.Fatal("the disk has not filled")
-	}
-	voter.wantCount(strand.Stale, 0)
-	return voter
-}
-
-func (d *device) awaitVacated() {
-	d.Helper()
-	d.eventually("the old pages go", func() bool { _, err := d.count(strand.Stale); return err != nil })
-}
-
-// wantNeeded checks that the voter finishes its copy, and votes, with only one other left.
-func (d *device) wantNeeded() {
-	d.Helper()
-	d.devices[1].crash()
-	d.eventually("a commit that needs it", func() bool { _, err := d.devices[0].exec(incrementFirst); return err == nil })
-	d.wantCount(strand.Fresh, 2)
-}
-
-func TestAVoterWithRoomForOneCopyCatchesUpAfterARewrite(t *testing.T) {
-	run(t, 3, 0, func(c *cluster) {
-		voter := c.crowdedVoter()
-		time.Sleep(30 * time.Second)
-		voter.wantCount(strand.Stale, 0)
-		voter.awaitVacated()
-		voter.wantNeeded()
-	})
-}
-
-func TestAVoterKeepsItsOldPagesUntilAMajorityHasNewerOnes(t *testing.T) {
-	run(t, 3, 0, func(c *cluster) {
-		voter := c.crowdedVoter()
-		c.devices[1].crash()
-		time.Sleep(3 * time.Minute)
-		voter.wantCount(strand.Stale, 0)
-		c.devices[1].start()
-		voter.awaitVacated()
-		voter.crash()
-		voter.start()
-		voter.wantNeeded()
 	})
 }

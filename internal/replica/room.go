@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"errors"
 	"sync/atomic"
 	"time"
 
@@ -79,19 +78,6 @@ func (r *Replica) Takes(entries []*raftpb.Entry) bool {
 	}
 	r.refusal.Store(nil)
 	return r.Quota.Takes(r.Strand, next)
-}
-
-var errInTheWay = errors.New("its pages were deleted, since the disk had no room for newer ones beside them")
-
-// Vacate deletes the pages, so that a copy of later ones fits. The log stays, and with it all that a voter has promised.
-// The replica then counts as damaged. Nothing may be applying entries or installing pages.
-func (r *Replica) Vacate() error {
-	// The pages may be all that says how far the next copy must reach.
-	if err := r.log.secure(r.State().Index); err != nil {
-		return err
-	}
-	r.withdraw(errInTheWay)
-	return r.pages.Clear()
 }
 
 // maxLightPages bounds the pages that one entry may change on a device that could copy them instead.

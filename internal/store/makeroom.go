@@ -39,29 +39,6 @@ func (s *Store) PageFileBytes(strand ids.Strand) int64 {
 	return cmp.Or(allocated(info), info.Size())
 }
 
-// FitsOnlyAlone reports whether the disk is too full for a copy of a strand, but would hold it in place of the strand's
-// present pages, with room to commit. The copy has so many bytes, and so many of those in use.
-func (s *Store) FitsOnlyAlone(strand ids.Strand, bytes, used int64) bool {
-	return s.FullFor(bytes) && used <= s.PageFileBytes(strand)+s.beyond(reserveFor(used)+useMargin)
-}
-
-// Clear leaves the pages empty, with nothing staged, and frees their disk. Every snapshot expires.
-func (p *Pages) Clear() error {
-	defer p.store.measureSoon()
-	return p.writing("clear the pages", func() error {
-		if err := p.findFreeSlots(); err != nil {
-			return err
-		}
-		// The file is emptied first, so that it is sound whether or not it then goes.
-		empty := state{head: p.emptyTable(), staged: p.emptyTable()}
-		if err := p.commit(empty, func() { p.install(empty); p.expireThrough(len(p.old) - 1) }); err != nil {
-			return err
-		}
-		p.stage, p.root.linked = nil, false
-		return p.file.remove() // not every system can free part of a file
-	})
-}
-
 // leastShrink is the least disk that is worth a compaction.
 const leastShrink = 2 << 20
 

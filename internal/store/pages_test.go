@@ -306,24 +306,3 @@ func TestDropPages(t *testing.T) {
 		t.Errorf("still listed: %v", listed)
 	}
 }
-
-func TestClearedPagesFreeTheirFileAndCanBeFilledAgain(t *testing.T) {
-	fs := vfs.NewCrashableMem()
-	s, p := openStrand(t, fs)
-	rng := rand.New(rand.NewPCG(5, 0))
-	_, c := model{}.advance(p, rng, 200, 200).change(rng, 200, 100)
-	g, err := p.Stage()
-	old := p.Head()
-	ok(t, errors.Join(err, stage(g, c), g.Flush(), g.Write(7, randomPage(rng)), p.Clear()))
-	if err := old.Read(0, new(pages.Page)); !errors.Is(err, ErrSnapshotExpired) || s.PageFileBytes(strand) != 0 || p.Extent() != 0 {
-		t.Fatal("a read gave", err, "and", s.PageFileBytes(strand), "bytes are left")
-	}
-	old.Release()
-	if _, cut := openStrand(t, fs.CrashClone(vfs.CrashCloneCfg{})); cut.Extent() != 0 {
-		t.Fatal("a power cut brought the pages back")
-	}
-	after, c := model{}.change(rng, 50, 50)
-	ok(t, errors.Join(stage(g, c), g.Install(after.mark(), 50)))
-	_, cut := openStrand(t, fs.CrashClone(vfs.CrashCloneCfg{}))
-	ok(t, after.compareHead(cut))
-}

@@ -92,17 +92,6 @@ func (f *slotFile) release(final bool) error {
 	return file.Close()
 }
 
-// remove deletes the file. Using it again makes another.
-func (f *slotFile) remove() error {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if f.file != nil {
-		_ = f.file.Close() // nothing in it is wanted
-		f.file = nil
-	}
-	return f.folder.remove(f.name)
-}
-
 func (f *slotFile) stat() (vfs.FileInfo, error) { return f.folder.fs.Stat(f.folder.path(f.name)) }
 
 func offset(slot uint32) int64 { return int64(slot) * pages.Size }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"sync/atomic"
-	"time"
 
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/follow"
@@ -113,13 +112,7 @@ func (s *steward) copyPages(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	var needed, crowded atomic.Bool
-	s.Go(func() {
-		if s.awaitCrowding(ctx) {
-			crowded.Store(true)
-			cancel()
-		}
-	})
+	var needed atomic.Bool
 	s.Go(func() {
 		if s.awaitNeedOfVote(ctx) {
 			needed.Store(true)
@@ -130,35 +123,7 @@ func (s *steward) copyPages(ctx context.Context) error {
 		s.Copied() // the next leader says whether a copy is still needed
 		return nil
 	}
-	if err != nil && crowded.Load() && s.mayVacate() {
-		return s.Replica.Vacate()
-	}
 	return err
-}
-
-// crowdedFor is how long a copy waits for room before the old pages go. Another program may only have borrowed the disk.
-const crowdedFor = time.Minute
-
-// awaitCrowding reports whether the old pages must make way for the copy. That takes the word of a majority, which has
-// every commit that they hold: a device that is copying is no part of one.
-func (s *steward) awaitCrowding(ctx context.Context) bool {
-	for since := time.Now(); task.Sleep(ctx, timing.Search); {
-		if !s.mayVacate() {
-			since = time.Now()
-		} else if time.Since(since) >= crowdedFor {
-			if index, err := s.reader.ReadIndex(ctx); err == nil && index > s.Replica.State().Index {
-				return true
-			}
-		}
-	}
-	return false
-}
-
-// mayVacate is true only of storage, whose absence the whole strand pays for. Any other device keeps its stale reads,
-// and its user can drop the copy.
-func (s *steward) mayVacate() bool {
-	facts := s.Facts()
-	return facts.Continuable() && facts.Replica.Roster.Devices[facts.Self].Storage && !s.Removed() && !s.Device.Metered.Load() && s.copier.Crowded()
 }
 
 // awaitNeedOfVote reports whether a voter that is copying only because it lags must go back to its seat. That is when the
