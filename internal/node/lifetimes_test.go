@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/invite"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -80,22 +81,38 @@ func TestARejoinInDoubtDoesNotPointToTheOutbox(t *testing.T) {
 	})
 }
 
+// moveToAServerThatWasAhead makes a link, and then leaves the second of two voters alone. Its clock has been corrected.
+func (c *cluster) moveToAServerThatWasAhead() (*device, invite.Link) {
+	founder, server := c.devices[0], c.devices[1]
+	server.clockError.Store(int64(72 * time.Hour))
+	server.stop()
+	server.start()
+	server.stop()
+	server.clockError.Store(0)
+	server.start()
+
+	c.awaitVoters(2, founder, server)
+	link := founder.invite("write")
+	founder.grant(founder, "admin")
+	c.awaitVoters(1, server)
+	link.View = server.strand().View()
+	return server, link
+}
+
 func TestALinkOutlivesAMoveToAServerWhoseClockWasOnceAhead(t *testing.T) {
 	runRelayed(t, 2, nil, func(c *cluster, _ *relays) {
-		founder, server := c.devices[0], c.devices[1]
-		server.clockError.Store(int64(72 * time.Hour))
-		server.stop()
-		server.start()
-		server.stop()
-		server.clockError.Store(0)
-		server.start()
-
-		c.awaitVoters(2, founder, server)
-		link := founder.invite("write")
-		founder.grant(founder, "admin")
-		c.awaitVoters(1, server)
-		link.View = server.strand().View()
+		_, link := c.moveToAServerThatWasAhead()
 		_, err := c.newDevice().node.Join(c.Context(), link, "phone")
 		c.must(err)
+	})
+}
+
+// This is expected to fail: it shows an open fault, and passes only for as long as that is there.
+func TestALinkOutlivesTheRestartOfAServerWhoseClockWasOnceAhead(t *testing.T) {
+	runRelayed(t, 2, nil, func(c *cluster, _ *relays) {
+		server, link := c.moveToAServerThatWasAhead()
+		server.stop()
+		server.start()
+		c.newDevice().isRefused(link, failure.InviteExpired)
 	})
 }

@@ -73,15 +73,17 @@ func TestALinkAgesWhileTheVotersAreOffAfterAClockWasCorrected(t *testing.T) {
 func TestALinkSurvivesAMoveToAnOnlyVoterWhoseClockWasOnceAhead(t *testing.T) {
 	const day = 24 * time.Hour
 	for name, c := range map[string]struct {
-		timedBy ids.Device
-		relays  []time.Duration // how far ahead of the voter's wall clock
-		want    error
+		timedBy   ids.Device
+		restarted bool
+		relays    []time.Duration // how far ahead of the voter's wall clock
+		want      error
 	}{
-		"timed by another only voter":      {device("founder"), []time.Duration{0}, nil},
-		"timed by several voters":          {ids.Device{}, []time.Duration{0}, nil},
-		"the relay bears the lead out":     {device("founder"), []time.Duration{day}, failure.InviteExpired},
-		"there is no relay to ask":         {device("founder"), nil, failure.InviteExpired},
-		"set back together with its relay": {device("server"), []time.Duration{0}, failure.InviteExpired},
+		"timed by another only voter":      {device("founder"), false, []time.Duration{0}, nil},
+		"timed by several voters":          {ids.Device{}, false, []time.Duration{0}, nil},
+		"the relay bears the lead out":     {device("founder"), false, []time.Duration{day}, failure.InviteExpired},
+		"restarted since":                  {device("founder"), true, []time.Duration{0}, failure.InviteExpired},
+		"there is no relay to ask":         {device("founder"), false, nil, failure.InviteExpired},
+		"set back together with its relay": {device("server"), false, []time.Duration{0}, failure.InviteExpired},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t)
@@ -95,6 +97,9 @@ func TestALinkSurvivesAMoveToAnOnlyVoterWhoseClockWasOnceAhead(t *testing.T) {
 			offer := Offer{Kind: NewMember, Key: l.PublicKey(), Lifetime: time.Hour}
 			w.ok(apply("root", Invite(offer), SoleClock{Voter: c.timedBy}))
 			sole := SoleClock{Voter: device("server"), Steady: w.now.Add(day), LeadsSince: w.position}
+			if c.restarted {
+				sole.VotesSince = w.position
+			}
 			for _, ahead := range c.relays {
 				sole.Relays = append(sole.Relays, w.now.Add(ahead))
 			}

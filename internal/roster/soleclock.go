@@ -17,6 +17,8 @@ type SoleClock struct {
 	Steady time.Time
 	// LeadsSince is the position at which the voter last began to lead, which it does at each start.
 	LeadsSince uint64
+	// VotesSince is the position at which it last began to vote. Its monotonic clock times every later invitation.
+	VotesSince uint64
 	// Relays holds what the clocks of the strand's relays say.
 	Relays []time.Time
 }
@@ -25,10 +27,12 @@ var errExpiredOutside = failure.New(failure.InviteExpired, "the invitation has e
 	"though not by that of its only storage device: check those clocks, and ask for a new one")
 
 // endedBySteadyClock reports whether an invitation has run out by the only voter's steady clock. That stays ahead for
-// good once the wall clock has been, so it gives way to the relays' clocks for an invitation that other voters timed.
+// good once the wall clock has been, so it gives way to the monotonic clock and the relays' for an invitation
+// that other voters timed. After a restart it can't: the lead may then be a wall clock that has been set back.
 func (c *change) endedBySteadyClock(v Invitation) bool {
 	timedElsewhere := v.timedBy != "" && v.timedBy != string(c.Sole.Voter[:])
-	return !c.Sole.Steady.Before(v.byClocks) && (!timedElsewhere || len(c.Sole.Relays) == 0)
+	givesWay := timedElsewhere && v.position > c.Sole.VotesSince && len(c.Sole.Relays) > 0
+	return !givesWay && !c.Sole.Steady.Before(v.byClocks)
 }
 
 // mayHaveMissedTime reports whether the only voter has been stopped since an invitation was made, or has had its clock

@@ -93,7 +93,7 @@ func (s *Seat) Start(seat uint64) (started bool) {
 		return false
 	}
 	state, m := s.Replica.State(), s.Membership()
-	v := &voter{Seat: s, seat: seat, disk: m.GetSeatDisk(), began: state.Index, shortages: rate.Sometimes{Interval: timing.Complaint}}
+	v := &voter{Seat: s, seat: seat, disk: m.GetSeatDisk(), began: state.Index, beganAt: state.Position, shortages: rate.Sometimes{Interval: timing.Complaint}}
 	var err error
 	v.group, err = consensus.Open(consensus.Options{
 		Strand: s.ID, Key: s.Device.Key, Seat: seat, Applied: state.Index, Config: state.Config,

@@ -30,6 +30,7 @@ type voter struct {
 	seat      uint64
 	disk      uint64
 	began     uint64 // the index that had been applied
+	beganAt   uint64 // and the position
 	halted    atomic.Pointer[halt]
 	oversized sequencer.Oversized
 	lifetimes roster.Lifetimes
@@ -146,7 +147,7 @@ func (v *voter) Lead(t consensus.Tenure) {
 		Room:        gauge{v, &v.rooms},
 		Disks:       gauge{v, &v.disks},
 		Transients:  gauge{v, &v.transients},
-		Oversized:   &v.oversized, Strain: &v.strain, Seated: v.group.Seated, Now: v.votersTime, SoleClock: v.soleClock(v.Replica.State().Position), Send: v.Strand.Send, Logger: v.Log,
+		Oversized:   &v.oversized, Strain: &v.strain, Seated: v.group.Seated, Now: v.votersTime, SoleClock: v.soleClock(v.beganAt, v.Replica.State().Position), Send: v.Strand.Send, Logger: v.Log,
 	}))
 	v.Device.Metrics.Tenures.Inc()
 	v.Go(v.answerAskers)
@@ -233,12 +234,13 @@ func (s *Seat) votersTime() (earliest, latest time.Time) {
 }
 
 // soleClock returns the source of what an only voter knows of the time, in a tenure that begins at a position.
-func (s *Seat) soleClock(leadsSince uint64) func() roster.SoleClock {
+func (s *Seat) soleClock(votesSince, leadsSince uint64) func() roster.SoleClock {
 	return func() (c roster.SoleClock) {
 		if len(s.otherVoters()) > 0 {
 			return c
 		}
 		c.Voter, c.Steady, c.LeadsSince = s.Device.Self, s.Device.Witness.SteadyTime(), leadsSince
+		c.VotesSince = votesSince
 		for _, relay := range s.Device.Network.Relays(s.ID) {
 			if !relay.Time.IsZero() {
 				c.Relays = append(c.Relays, relay.Time)
