@@ -83,6 +83,7 @@ func Force() EvictOption { return func(o *evictOptions) { o.force = true } }
 // Evict deletes a guest, given its name or id, or all that a creator has brought, given that device's id.
 // Without [Force] it fails with [ErrForbidden] unless the host can leave the strand, or a majority answers without it:
 // it may hold the last copy of a commit. A creator's other strands are still deleted, and are returned with the error.
+// It also fails so, even with [Force], if it leaves a guest that may be the creator's but has no recorded one, as after a restore.
 // The strand or the creator can't use this host again until [Node.Unbar].
 func (n *Node) Evict(ctx context.Context, what string, opts ...EvictOption) ([]Eviction, error) {
 	var options evictOptions
@@ -114,6 +115,10 @@ func (n *Node) Evict(ctx context.Context, what string, opts ...EvictOption) ([]E
 	}
 	for _, o := range slices.Concat(unopened, eachStrand(n, func(s *Strand) outcome {
 		part := s.strand().Strand
+		if !creator.IsZero() && inner.MayHaveBrought(creator, part) {
+			return outcome{err: failure.New(ErrForbidden, "%q (%s) was not deleted: that device may have brought it, "+
+				"but this host has no record of who did. Evict it by its name or id", s.Name(), s.ID())}
+		}
 		if part.ID() != named && (creator.IsZero() || inner.Creator(part) != creator) {
 			return outcome{}
 		}

@@ -33,9 +33,11 @@ type errands struct {
 	stalled      atomic.Bool
 }
 
-func (e *errands) open(host *node.HostQuota) *strandline.Node {
+func (e *errands) open(host *node.HostQuota) *strandline.Node { return e.openOn(vfs.NewMem(), host) }
+
+func (e *errands) openOn(fs vfs.FS, host *node.HostQuota) *strandline.Node {
 	relays := []string{relay.Address{HostPort: "relay.invalid:1"}.String()}
-	n := must(node.Open(node.Config{Dir: "/data", FS: vfs.NewMem(), Connect: e.net.Connect, Relays: relays, Host: host}))
+	n := must(node.Open(node.Config{Dir: "/data", FS: fs, Connect: e.net.Connect, Relays: relays, Host: host}))
 	e.Cleanup(func() { n.Close() })
 	return strandline.Wrap(n)
 }

@@ -42,6 +42,6 @@ func TestTheRowsOfACommittedWriteDoNotFailForGood(t *testing.T) {
 	cancel()
 	n.eventually("the rows fail", func() bool { return rows.Err() != nil })
 	if n.shows(n.root, firstBalance, "[[99]]"); errors.Is(rows.Err(), strandline.ErrUnknownOutcome) {
-		t.Error("the fault is gone: have this test demand that, and take the fault out of the manual")
+		t.Error(faultIsGone)
 	}
 }

@@ -90,9 +90,12 @@ func (a *app) evictCommand() *cobra.Command {
 				return err
 			}
 			evicted, err := node.Evict(ctx, clean(args[0]), force)
-			if errors.Is(err, failure.Forbidden) {
+			switch {
+			case errors.Is(err, failure.Forbidden) && force:
+				return withHint(err, "See what is left with `strandline guests`.")
+			case errors.Is(err, failure.Forbidden):
 				return withHint(err, "To delete it regardless, add --force.")
-			} else if err != nil {
+			case err != nil:
 				return err
 			}
 			return a.answer(object{"evicted": evicted}, func() error {

@@ -69,6 +69,20 @@ func (n *Node) recordedCreator(id ids.Strand) ids.Device {
 	return creator
 }
 
+// MayHaveBrought reports whether a strand has no recorded creator, as after a restore, and its roster doesn't rule the device out.
+// That is no ground for deleting it: a roster names only the member who added the host, and any of its devices may have.
+func (n *Node) MayHaveBrought(device ids.Device, s *strand.Strand) bool {
+	if !n.Creator(s).IsZero() {
+		return false
+	}
+	r, err := s.Roster()
+	if err != nil {
+		return n.config.Host != nil // its copy has yet to come
+	}
+	self := r.Devices[n.device.Self]
+	return self.Host && self.AddedBy == r.Devices[device].Member
+}
+
 // IsGuest tells the strands that this node stores for others from those of its own member.
 func (n *Node) IsGuest(s *strand.Strand) bool {
 	if r, err := s.Roster(); err == nil && r.Devices[n.device.Self].Host {
