@@ -20,4 +20,4 @@ A commit by two voters then takes four hops, which is just the 4 s that a device
 
 **Not covered.** An eviction that is interrupted leaves its request those 15 s. A deadline is in the ticks of one tenure, so it ends later if the same voter is elected again meanwhile. Repeating `hosts add` mends either.
 
-**Tests.** `TestAHostStaysIfItIsAddedWhileItsLeavingHasYetToCommit`, `TestAHostStaysIfItsLeavingArrivesWhileItIsAddedAgain`.
+**Tests.** `TestAHostStaysIfItIsAddedWhileItsLeavingHasYetToCommit`, `TestAHostStaysIfItsLeavingArrivesWhileItIsAddedAgain`. `TestAHostStaysIfItIsAddedAgainAfterAnInterruptedEviction` is expected to fail.

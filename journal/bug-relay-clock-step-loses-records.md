@@ -12,4 +12,4 @@ A model found it, testing the core (`core`).
 
 **Test.** `TestAStepOfTheRelaysClockAgesNoRecord`.
 
-**What is left.** Across a restart there is only the wall clock. Marks are still lost if the relay's clock is over 400 days ahead after one, or if they were filed that far behind and it restarts before the next sweep.
+**What is left.** Across a restart there is only the wall clock. Marks are still lost if the relay's clock is over 400 days ahead after one, or if they were filed that far behind and it restarts before the next sweep. `TestAMarkSurvivesARestartWithTheClockFarAhead` shows the first, and is expected to fail.

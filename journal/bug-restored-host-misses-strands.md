@@ -12,4 +12,4 @@ A model found it, in the operator's tools.
 
 **Not covered.** A strand whose ticket is missing, and none of whose voters the backup knows, still waits for its next request. So does one whose voters are away for all four rounds, or if the host restarts in between with all its seats renewed.
 
-**Tests.** `TestARestoredHostGetsBackTheIdleStrandsThatItTookOnSince`, `TestAHostFilesItsTicketsAgainAtEachStart`. The finder's script passes for all three causes.
+**Tests.** `TestARestoredHostGetsBackTheIdleStrandsThatItTookOnSince`, `TestAHostFilesItsTicketsAgainAtEachStart`. The finder's script passes for all three causes. `TestARestoredHostGetsBackAnIdleStrandWhoseTicketAndVotersItLacks` is expected to fail.

@@ -10,8 +10,8 @@ Models saw each of these once, or found it by reading. They are where to look ne
 
 - If the voter with more memory is short of disk for a write, the lead went back and forth at each retry. Offers have since been [limited](bug-refused-write-stalls-payments.md), and that case has not been run again.
 - A leader of an earlier release can still fill its voters' disks by refilling free pages.
-- A deadline is counted in one tenure's ticks. A request that is held up until the same voter leads again can run after it, and so can [a host's request to leave](bug-readded-host-stores-nothing.md).
-- A restored host [doesn't get back](bug-restored-host-misses-strands.md) an idle strand whose ticket and voters it both lacks, until that is next used. In one run of three, an emptied host of 400 idle strands had only 380 after a minute: `limited` may drop tickets.
+- A deadline is counted in one tenure's ticks. A request that is held up until the same voter leads again can run after it, and so can [a host's request to leave](bug-readded-host-stores-nothing.md). That is from reading: a test that cut the leader off for 18 s did not show it.
+- In one run of three, [an emptied host](bug-restored-host-misses-strands.md) of 400 idle strands had only 380 after a minute: `limited` may drop tickets.
 - A first copy can make no progress for 100 to 240 s or more on a link that slows to 10 kbit/s, or on a steady 32 kbit/s with a 30 kB buffer. It does so in some runs only, and in 9df918d too. At 256 kbit/s it was ready in 60 s. Replies to an abandoned attempt probably keep the link full, so that the next ones time out too. [The cap on a donor's silence](bug-copy-stalls-after-freeze.md) may make the first timeout likelier: 3 runs of 4 stalled with it and 1 of 4 before, which is too few to say.
 
 ## Tests
@@ -22,7 +22,8 @@ Models saw each of these once, or found it by reading. They are where to look ne
 
 ## Wrong refusals and messages
 
-- `forget` [can't delete](bug-unopened-guest-stays.md) a strand that can't be opened.
+- Evicting a creator [says nothing](bug-restored-host-forgets-creators.md) of a guest that has no recorded creator and can't be opened.
+- After a move, `doctor` on [an only device](bug-moved-lone-folder-needs-recover.md) that refuses stale reads says that they work, and speaks of other storage devices.
 - A write that waited behind [another on a slow relay](bug-slow-relay-holds-up-payments.md) failed with "is a copy of this device running?", which is said of any leader that answers probes but gives no verdict for 15 s. In three later stalls the write committed.
 - A storage device held a payment and a remote read for 25 s, and then said `catching_up`, though it was current all the while (`strandlab faults`, seed 44001, on a machine at three times its load).
 - With no network, `--expires` [goes by the device's clock](bug-expires-by-wrong-clock.md), as `invitations` always does.

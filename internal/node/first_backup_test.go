@@ -1,9 +1,11 @@
 package node_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/strand"
 )
 
@@ -57,4 +59,33 @@ func TestABackupFromBeforeTheStrandHadARelayDoesNotVote(t *testing.T) {
 		founder.restore(backup)
 		founder.wantIncrementLost()
 	})
+}
+
+// This test is expected to fail: it passes only for as long as the fault is there. See journal/bug-moved-lone-folder-needs-recover.md.
+func TestAnOnlyDeviceThatWasMovedGoesOnWithoutItsRelaysWord(t *testing.T) {
+	for name, silence := range map[string]func(*relays){
+		"one relay is dead": func(r *relays) { r.setDown(0, true) },
+		"its relays have lost marks": func(r *relays) {
+			for i := range r.addresses {
+				r.restart(i, false)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runRelayed(t, 1, nil, func(c *cluster, r *relays) {
+				d := c.devices[0]
+				d.mustExec(increment)
+				d.stop()
+				silence(r)
+				d.copyFolder()
+				d.start()
+				time.Sleep(10 * time.Minute)
+				if _, err := d.count(strand.Fresh); !errors.Is(err, failure.NoQuorum) {
+					c.Fatalf("a read gave %v: %s", err, faultIsGone)
+				}
+				d.mustRecover()
+				d.wantCount(strand.Fresh, 1)
+			})
+		})
+	}
 }

@@ -59,3 +59,26 @@ func TestAHostFilesItsTicketsAgainAtEachStart(t *testing.T) {
 		c.awaitVoters(3, host)
 	})
 }
+
+// This test is expected to fail: it passes only for as long as the fault is there. See journal/bug-restored-host-misses-strands.md.
+func TestARestoredHostGetsBackAnIdleStrandWhoseTicketAndVotersItLacks(t *testing.T) {
+	run(t, 1, 0, func(c *cluster) {
+		restored := c.hostedOnly(0)[0]
+		backup := restored.backUp()
+		restored.start()
+		founder := c.newFounder()
+		for _, host := range []*device{restored, c.newHost(node.HostQuota{})} {
+			c.must(founder.enlist(host, 0))
+		}
+		holds := func() bool { _, err := restored.node.Strand(founder.strand().ID().String()); return err == nil }
+		time.Sleep(time.Hour)
+		restored.stop()
+		restored.startFrom(backup)
+		time.Sleep(3 * time.Hour)
+		if holds() {
+			c.Fatal(faultIsGone)
+		}
+		founder.mustExec("CREATE TABLE used (x)")
+		c.eventually("a use of the strand brings it back", holds)
+	})
+}

@@ -85,3 +85,24 @@ func TestAStepOfTheRelaysClockAgesNoRecord(t *testing.T) {
 		want(b, LastingLifetime+time.Minute, 0)
 	}
 }
+
+// This test is expected to fail: it passes only for as long as the fault is there. See journal/bug-relay-clock-step-loses-records.md.
+func TestAMarkSurvivesARestartWithTheClockFarAhead(t *testing.T) {
+	now := time.Now()
+	mark := Lasting(Secret{}).tag(ids.Device{}, now)
+	var board Board
+	board.File(ids.Device{1}, 0, Filing{mark, []byte("mark")}, now)
+	survives := func(ahead time.Duration) bool {
+		var restarted Board
+		restarted.Restore(board.AllLasting())
+		restarted.Sweep(now.Add(ahead))
+		found, _ := restarted.find([]Tag{mark}, now) // the clock has been put right
+		return len(found) == 1
+	}
+	if !survives(LastingLifetime - time.Hour) {
+		t.Error("a clock that was less far ahead lost the mark")
+	}
+	if survives(LastingLifetime + time.Hour) {
+		t.Error("the fault is gone: have this test demand that, and take the fault out of the manual")
+	}
+}
