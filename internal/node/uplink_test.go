@@ -144,3 +144,13 @@ func TestTheLeadIsNotOfferedToAVoterThatCannotBeElected(t *testing.T) {
 		leader.leadsThroughout(90 * time.Second)
 	})
 }
+
+func TestTheLeadStaysWhileOnlyAMinorityHasARelay(t *testing.T) {
+	runWorld(t, 1, func(w *world) {
+		_, leader, phone := w.onOneLAN(3)
+		w.cutUplink(leader, true)
+		w.cutUplink(w.followers(leader)[0], true)
+		defer phone.keepTrying()()
+		leader.leadsThroughout(90 * time.Second)
+	})
+}

@@ -60,17 +60,21 @@ func (u *uplink) note(d ids.Device) {
 	u.volunteers[d] = volunteer{run.first, now}
 }
 
-// steady returns the volunteers that may be handed the lead.
-func (u *uplink) steady() (devices []ids.Device) {
+// steady returns the volunteers that may be handed the lead. There are none unless a majority has relays: a remote
+// member needs one, and a move that can't help it would only strand those with a direct path to this leader.
+func (u *uplink) steady(majority int) (devices []ids.Device) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	maps.DeleteFunc(u.heirs, func(_ ids.Device, at time.Time) bool { return time.Since(at) > heirPause })
 	for d, run := range u.volunteers {
-		if run.last.Sub(run.first) >= volunteerFor && time.Since(run.last) <= volunteerLapse && u.heirs[d].IsZero() {
+		if run.last.Sub(run.first) >= volunteerFor && time.Since(run.last) <= volunteerLapse {
 			devices = append(devices, d)
 		}
 	}
-	return devices
+	if len(devices) < majority {
+		return nil
+	}
+	return slices.DeleteFunc(devices, func(d ids.Device) bool { return !u.heirs[d].IsZero() })
 }
 
 // lapsed reports whether nobody volunteers any more.
@@ -162,7 +166,7 @@ func (v *voter) askForVolunteers(ctx context.Context) {
 }
 
 func (v *voter) handToVolunteer(ctx context.Context) bool {
-	for _, heir := range v.uplink.steady() {
+	for _, heir := range v.uplink.steady(council.Majority(v.Courier.Voters())) {
 		if v.Cramped(heir) {
 			continue
 		}
