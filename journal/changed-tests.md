@@ -103,3 +103,5 @@ A verdict that names no run or planted bug comes from reading. [fault-testing.md
 | 7e93bc6: five tests force their evictions, and one expected failure demands its fix | Right: those evictions are now refused without force. The inverted test fails without the fix |
 | 516fbbf: the test of a late leaving demands its fix | Stricter. Its cases of 8 s and 14 s fail without the fix |
 | 2783cb4, 5b3b8df, 1764a29: the checker loses an excuse, two tests of stale indexes are mended, and a skip is narrowed | Stricter. The first was judged by reading. The others fail with their fixes taken out |
+| 5332ad2: `TestAReplicaThatARolledBackStrandHasOvertakenSavesItsCommits` demands its fix | Stricter, with the same workload. It fails with the comparison off |
+| 849264b: `afterSleep` becomes `timingtest.Stepped` | Only a helper moved |

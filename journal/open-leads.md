@@ -8,6 +8,7 @@ Models saw each of these once, or found it by reading. They are where to look ne
 
 ## Could stop a strand or a device
 
+- [A replica that a rollback has overtaken](bug-staged-pages-leave-no-room-to-abandon.md) answers nothing while it lacks the disk for three copies.
 - If the voter with more memory is short of disk for a write, the lead went back and forth at each retry. Offers have since been [limited](bug-refused-write-stalls-payments.md), and that case has not been run again.
 - A leader of an earlier release can still fill its voters' disks by refilling free pages.
 - A deadline is counted in one tenure's ticks. A request that is held up until the same voter leads again can run after it, and so can [a host's request to leave](bug-readded-host-stores-nothing.md). That is from reading: a test that cut the leader off for 18 s did not bring about an election.

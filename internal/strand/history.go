@@ -200,7 +200,8 @@ func (h *histories) reportLosses() {
 // warnings tells the user what this device has had to abandon, and of a recovery that may yet prove false.
 func (h *histories) warnings() (warnings []string) {
 	if h.Replica.State().Diverged {
-		warnings = append(warnings, "this device holds commits that the strand lacks. It answers nothing until it has saved them and copied the strand afresh")
+		warnings = append(warnings, "this device holds commits that the strand lacks. It answers nothing until it has saved them and copied the strand afresh, "+
+			"which can take free disk of twice the strand's size")
 	}
 	if advice := h.arbiter.Advice(); advice != "" {
 		warnings = append(warnings, advice)
