@@ -105,3 +105,5 @@ A verdict that names no run or planted bug comes from reading. [fault-testing.md
 | 2783cb4, 5b3b8df, 1764a29: the checker loses an excuse, two tests of stale indexes are mended, and a skip is narrowed | Stricter. The first was judged by reading. The others fail with their fixes taken out |
 | 5332ad2: `TestAReplicaThatARolledBackStrandHasOvertakenSavesItsCommits` demands its fix | Stricter, with the same workload. It fails with the comparison off |
 | 849264b: `afterSleep` becomes `timingtest.Stepped` | Only a helper moved |
+| beba4d4: `staysIn` and `native.test.js` lose the case of a statement prepared after the failure | **Weaker,** by a second model's verdict, and accepted. Refusing it also refused correct programs. Both releases have the same fault, and an expected failure now shows it |
+| 73df680: `no_quorum.txt`, and the `parted` hook | Only wording, and a new hook, by reading |

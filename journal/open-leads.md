@@ -10,6 +10,7 @@ Models saw each of these once, or found it by reading. They are where to look ne
 
 - [A replica that a rollback has overtaken](bug-staged-pages-leave-no-room-to-abandon.md) answers nothing while it lacks the disk for three copies.
 - If the voter with more memory is short of disk for a write, the lead went back and forth at each retry. Offers have since been [limited](bug-refused-write-stalls-payments.md), and that case has not been run again.
+- A member that has lost its relay, and has direct paths to the leader and one follower, lost that follower after about a minute in 3 runs of 7. Nobody traced it.
 - A leader of an earlier release can still fill its voters' disks by refilling free pages.
 - A deadline is counted in one tenure's ticks. A request that is held up until the same voter leads again can run after it, and so can [a host's request to leave](bug-readded-host-stores-nothing.md). That is from reading: a test that cut the leader off for 18 s did not bring about an election.
 - In one run of three, [an emptied host](bug-restored-host-misses-strands.md) of 400 idle strands had only 380 after a minute: `limited` may drop tickets.
@@ -24,7 +25,7 @@ Models saw each of these once, or found it by reading. They are where to look ne
 ## Wrong refusals and messages
 
 - Evicting a creator [says nothing](bug-restored-host-forgets-creators.md) of a guest that has no recorded creator and can't be opened.
-- After a move, `doctor` on [an only device](bug-moved-lone-folder-needs-recover.md) that refuses stale reads says that they work, and speaks of other storage devices.
+- After a move, `doctor` on [an only device](bug-moved-lone-folder-needs-recover.md) speaks of other storage devices.
 - A write that waited behind [another on a slow relay](bug-slow-relay-holds-up-payments.md) failed with "is a copy of this device running?", which is said of any leader that answers probes but gives no verdict for 15 s. In three later stalls the write committed.
 - A storage device held a payment and a remote read for 25 s, and then said `catching_up`, though it was current all the while (`strandlab faults`, seed 44001, on a machine at three times its load).
 - With no network, `--expires` [goes by the device's clock](bug-expires-by-wrong-clock.md), as `invitations` always does.
