@@ -107,3 +107,4 @@ A verdict that names no run or planted bug comes from reading. [fault-testing.md
 | 849264b: `afterSleep` becomes `timingtest.Stepped` | Only a helper moved |
 | beba4d4: `staysIn` and `native.test.js` lose the case of a statement prepared after the failure | **Weaker,** by a second model's verdict, and accepted. Refusing it also refused correct programs. Both releases have the same fault, and an expected failure now shows it |
 | 73df680: `no_quorum.txt`, and the `parted` hook | Only wording, and a new hook, by reading |
+| 363c95e, cddca9e: the checker accepts a rejection for order after a lost disk | The old rule was wrong, since that rejection is now promised. Two other models found the new one sound, but [looser than the manual](open-leads.md#tests) |

@@ -293,3 +293,40 @@ What all the fixes cost at 5f20ce4, in three runs that alternated with 9df918d o
 | The same, a join | 349; 346; 345 | 344; 360; 344 |
 
 One-shot payments are 10 to 27% slower. At fa10517 they were 6 to 14% slower, and profiles of the two showed no single cause.
+
+## After the last round of fixes
+
+Runs of 30 minutes, side by side, with the flags above. The load on 32 cores was 100 to 200 for the first column, and 60 to 150 for the second.
+
+| Seed | At 2cb30b7 | At 4b07fc0 |
+|---|---|---|
+| 44001 | V, and stopped at 18 min; 360,033 operations | Clean; 1,700,483 |
+| 44002 | Clean; 800,830 | Y; 860,038 |
+| 44003 | Clean; 662,011 | Z; 660,973 |
+| 44004 | W, X; 1,234,298 | Clean; 1,800,568 |
+| 74001, `--rate 400` | | Clean; 806,224 |
+
+None showed a lost or doubled commit. A seed does not fix a run's timing, so a clean one doesn't show that an earlier breach is gone.
+
+| | Breach | Now |
+|---|---|---|
+| V | [A fresh link expired on a new only voter](bug-link-expires-on-new-voter.md) | Fixed, unless that has restarted or has no relay |
+| W | A voter's `catching_up` reached the caller of a remote read | Fixed (e629369) |
+| X | `no_quorum` after 5.05 s, where two searches added up | Fixed (e629369) |
+| Y | [A removed device's stale reads didn't say that they lacked its commit](bug-removed-repeat-not-own.md) | Fixed |
+| Z | A new voter's copy was not done in 90 s, nor in 280 | **Open**, and [not traced](open-leads.md) |
+
+Of the earlier breaches, R, S and U are fixed in the forms that showed, and T is still untraced.
+
+A model that wrote none of the code checked a record of its own at b4fa4df and 9c5784e: 500,444 records, 55,167 commits, 299 faults and 14 recoveries, with power cuts, 3 and 5 voters, and rolling upgrades from 9df918d. Its checker caught 19 of 19 doctored records. No commit was lost and no answer was wrong. It found [one breach](bug-idle-grant.md). It could not judge scale, overload, hosts, the Go interface, rollbacks beneath the file system or disputed recoveries.
+
+What all the fixes cost, in three runs that alternated with 9df918d on an idle machine:
+
+| | 9df918d | 4b07fc0 |
+|---|---|---|
+| `peak --clients 256`, commits a second | 16,414; 19,020; 18,893 | 12,189; 13,090; 15,204 |
+| `peak --clients 40 --shape payer` | 3,013; 3,106; 3,008 | 2,747; 2,751; 2,538 |
+| `hammer --shape rowid` | 372; 375; 374 | 367; 368; 366 |
+| A small `cold`, at 350561b: far behind through Go, median ms | 240; 239; 238 | 227; 225; 230 |
+
+One-shot payments are 20 to 31% slower, and interactive ones 9 to 16%. The cause is not known.
