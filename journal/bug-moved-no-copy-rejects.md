@@ -8,6 +8,6 @@ A model found it, testing [the fix for revived writes](bug-revived-write-commits
 
 **Fix.** Such a device notes the position of each commit of its own and each remote read, and that of a copy that it drops. It stores the first of each run, which is enough to cover earlier runs.
 
-**Cost.** One small write in each run, with no sync. A crash can lose it, and the write is then placed by an older position. A device that has neither read nor written since its upgrade is still exposed, as is one whose copy has not caught up. The rejection still takes the write's key.
+**Cost.** One small write in each run, with no sync. A crash can lose it, and the write is then placed by an older position. A device that has neither read nor written since it was restored is still exposed, as is one whose copy has not caught up. [An upgrade](bug-upgraded-moved.md) no longer exposes it. The rejection still takes the write's key.
 
 **Test.** `TestAWriteCommitsFromTheMovedFolderOfADeviceWithNoCopy`.

@@ -236,37 +236,103 @@ func TestAWriteCommitsFromTheMovedFolderOfADeviceWithNoCopy(t *testing.T) {
 	}
 }
 
+// An earlier release keeps no record of a commit that has been dismissed. The backup gives an outbox that has none either.
+func TestAWriteThatIsQueuedJustAfterAnUpgradeCommitsFromAMovedFolder(t *testing.T) {
+	run(t, 1, 1, func(c *cluster) {
+		phone := c.devices[1]
+		upgraded := phone.backUp()
+		c.net.SetFate(hidingUnknownFrom)
+		phone.start()
+		phone.wantOutcome(phone.queue(increment), outbox.Committed)
+		c.isolate(phone)
+		phone.restore(upgraded)
+		later := phone.queue(increment)
+		moved := phone.backUp()
+		c.net.SetFate(healthy)
+		phone.startFrom(moved)
+		phone.wantOutcome(later, outbox.Committed)
+	})
+}
+
+func TestAnotherAttemptsCommitDoesNotPlaceTheRevivedWritesBehindAKey(t *testing.T) {
+	for name, test := range map[string]struct {
+		direct, restarts, restoresTwice bool
+		behind                          int // so many make a second message, after which the leader drops the key's verdict from the session
+	}{
+		"queued again":                {},
+		"made directly":               {direct: true},
+		"told before a restart":       {restarts: true},
+		"told by the session":         {restoresTwice: true},
+		"told from beneath its floor": {restoresTwice: true, behind: 9},
+	} {
+		t.Run(name, func(t *testing.T) {
+			run(t, 1, 1, func(c *cluster) {
+				phone := c.devices[1]
+				without := phone.backUp()
+				c.isolate(phone)
+				phone.start()
+				keyed, err := phone.queueWithin("k", increment)
+				c.must(err)
+				for range test.behind {
+					phone.queue(increment)
+				}
+				phone.stop()
+				phone.start()
+				old := phone.queue("UPDATE t SET n = length('" + strings.Repeat("x", 2000) + "')")
+				with := phone.backUp()
+				c.net.SetFate(func(from, _ ids.Device, _ link.Lane, message []byte) (time.Duration, bool) {
+					return oneWay, from == phone.id && len(message) > 2000 // which holds old back
+				})
+				phone.startFrom(without)
+				phone.settled(phone.queue("UPDATE t SET n = 20"))
+				if test.direct {
+					_, err = phone.strand().Submit(c.Context(), strand.Request{Program: phone.program(increment), Key: "k"})
+				} else {
+					_, err = phone.queueWithin("k", increment)
+				}
+				c.must(err)
+				c.must(phone.strand().Outbox().Drain(c.Context()))
+				phone.stop()
+				phone.startFrom(with)
+				phone.wantOutcome(keyed, outbox.Committed)
+				time.Sleep(time.Second)
+				if test.restoresTwice {
+					phone.stop()
+					phone.startFrom(with)
+				} else if test.restarts {
+					phone.stop()
+					phone.start()
+				}
+				c.net.SetFate(healthy)
+				phone.wantOutcome(keyed, outbox.Committed)
+				phone.wantOutcome(old, outbox.Rejected)
+				phone.wantCount(strand.Fresh, 21)
+			})
+		})
+	}
+}
+
 // This is expected to fail: it shows an open fault, and passes only for as long as that is there.
 func TestARevivedWriteNeverCommitsLate(t *testing.T) {
-	for _, how := range []string{"an earlier release", "an unnoticed rollback", "a key that was used again"} {
+	for _, how := range []string{"an earlier release", "an unnoticed rollback"} {
 		t.Run(how, func(t *testing.T) {
 			run(t, 1, 1, func(c *cluster) {
 				phone := c.devices[1]
 				without := phone.backUp()
 				c.isolate(phone)
 				phone.start()
-				_, err := phone.queueWithin("k", "UPDATE t SET n = n")
-				c.must(err)
-				phone.stop()
-				phone.start()
 				old := phone.queue("UPDATE t SET n = 5")
 				with := phone.backUp()
 				c.net.SetFate(healthy)
 				phone.startFrom(without)
 				phone.settled(phone.queue("UPDATE t SET n = 20"))
-				switch how {
-				case "an earlier release":
+				if how == "an earlier release" {
 					c.net.SetFate(hidingUnknownFrom)
 					phone.restore(with)
-				case "an unnoticed rollback":
+				} else {
 					phone.stop()
 					phone.fs = with
 					phone.start()
-				default:
-					again, err := phone.queueWithin("k", "UPDATE t SET n = n")
-					c.must(err)
-					phone.wantOutcome(again, outbox.Committed)
-					phone.restore(with)
 				}
 				if w := phone.settled(old); w.State != outbox.Committed {
 					c.Fatalf("the write is %s, so the fault is gone: have this test demand that, and take the fault out of the manual", w.State)

@@ -176,7 +176,7 @@ func Open(options Options) (*Outbox, error) {
 			o.line(w, ordinal)
 		} else if isCommittedInOrder(w) {
 			o.committed = append(o.committed, ordinal)
-			o.latestCommit = max(o.latestCommit, w.GetVerdict().GetPosition()) // damage may have taken the record
+			o.latestCommit = max(o.latestCommit, ownCommit(w)) // damage may have taken the record
 			o.unconfirmed.Store(w.GetVerdict().GetPosition() > o.Applied)
 		}
 	})

@@ -74,7 +74,7 @@ func setVerdict(w *wire.QueuedWrite, v *wire.Verdict) {
 	case earlier.GetFailure() != nil && !w.GetTransaction().GetCancel() && v.GetFailure().GetMessage() == "cancelled":
 		w.Verdict = &wire.Verdict{Failure: wire.FailureOf(errLeftBehind)}
 	default:
-		w.Verdict = &wire.Verdict{Position: v.GetPosition(), Failure: v.GetFailure()}
+		w.Verdict = &wire.Verdict{Position: v.GetPosition(), Failure: v.GetFailure(), OfKey: v.GetOfKey()}
 	}
 	w.Recheck = false
 }

@@ -2,6 +2,7 @@ package outbox
 
 import (
 	"encoding/binary"
+	"math"
 
 	"github.com/strandline/strandline/internal/store"
 	"github.com/strandline/strandline/internal/wire"
@@ -14,7 +15,7 @@ import (
 // unknownFrom gives [wire.Transaction.UnknownFrom] for an entry. The caller holds o.writing.
 func (o *Outbox) unknownFrom(w *wire.QueuedWrite) uint64 {
 	if w.GetDisk() == 0 || w.GetDisk() == o.Disk.DiskID() {
-		return 0
+		return math.MaxUint64
 	}
 	return max(w.GetQueuedAfter(), o.latestCommit) + 1
 }
@@ -28,8 +29,16 @@ func (o *Outbox) loadLatestCommit() error {
 // keepLatestCommit stores the position of the latest commit apart from its entry, which may be dismissed.
 // The caller holds o.writing.
 func (o *Outbox) keepLatestCommit(batch *store.Batch, w *wire.QueuedWrite) {
-	if v := w.GetVerdict(); v.GetFailure() == nil && v.GetPosition() > o.latestCommit {
-		o.latestCommit = v.GetPosition()
+	if position := ownCommit(w); position > o.latestCommit {
+		o.latestCommit = position
 		batch.Set(storeKey(o.Strand, ofLatestCommit), binary.AppendUvarint(nil, o.latestCommit))
 	}
+}
+
+// ownCommit returns where an entry itself committed, or 0. Another attempt under its key may have come after later writes.
+func ownCommit(w *wire.QueuedWrite) uint64 {
+	if v := w.GetVerdict(); v.GetFailure() == nil && !v.GetOfKey() {
+		return v.GetPosition()
+	}
+	return 0
 }

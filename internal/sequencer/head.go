@@ -278,7 +278,7 @@ func (h *head) deny(j *job, denial error) error {
 		case former == "" && device.Removed && first.GetPosition() < device.Since:
 			return h.answer(j, first, nil)
 		default:
-			verdict = &wire.Verdict{Position: first.GetPosition(), ResultsLost: first.GetResultsLost() || first.GetResults() != nil}
+			verdict = &wire.Verdict{Position: first.GetPosition(), ResultsLost: first.GetResultsLost() || first.GetResults() != nil, OfKey: true}
 		}
 	}
 	h.hand(j, verdict)

@@ -276,7 +276,9 @@ func (m *memory) verdictOfUse(u use) (*wire.Verdict, error) {
 		return nil, err
 	}
 	verdict := new(wire.Verdict)
-	return verdict, wire.Unmarshal(column[[]byte](row, 0), verdict)
+	err = wire.Unmarshal(column[[]byte](row, 0), verdict)
+	verdict.OfKey = verdict.GetFailure() == nil
+	return verdict, err
 }
 
 // recallKey returns the verdict that a member's idempotency key gives a transaction, or nil if the key is free for it.
@@ -308,7 +310,7 @@ func (m *memory) recallKey(member string, tx *wire.Transaction) (*wire.Verdict, 
 	case err != nil:
 		return nil, err
 	case own == withdrawn:
-		return &wire.Verdict{Position: outcome.GetPosition(), Failure: outcome.GetFailure()}, nil
+		return &wire.Verdict{Position: outcome.GetPosition(), Failure: outcome.GetFailure(), OfKey: outcome.GetOfKey()}, nil
 	}
 	return &wire.Verdict{Failure: wire.FailureOf(failure.KeyUsed(outcome.GetFailure() == nil, outcome.GetPosition()))}, nil
 }

@@ -258,6 +258,7 @@ func Upholds(v, earlier *wire.Verdict) bool {
 // verdictOf leaves all but the smallest results for [head.answer] to find.
 func verdictOf(o *wire.Outcome) *wire.Verdict {
 	verdict := &wire.Verdict{Position: o.GetPosition(), Failure: o.GetFailure(), Results: o.GetResults(), ResultsLost: o.GetHasResults() && o.GetResults() == nil}
+	verdict.OfKey = o.GetOfKey()
 	if f := verdict.GetFailure(); f.Is(failure.Conflict) {
 		seer := "the transaction"
 		if f.GetStatement() > 0 {
@@ -270,7 +271,7 @@ func verdictOf(o *wire.Outcome) *wire.Verdict {
 
 // record remembers a new verdict, and forgets those that the device has confirmed.
 func (m *memory) record(s *session, j *job, v *wire.Verdict) error {
-	o := &wire.Outcome{Sequence: j.tx.GetSequence(), Position: v.GetPosition(), Failure: brief(v.GetFailure())}
+	o := &wire.Outcome{Sequence: j.tx.GetSequence(), Position: v.GetPosition(), Failure: brief(v.GetFailure()), OfKey: v.GetOfKey()}
 	o.HasResults = len(v.GetResults()) > 0 || v.GetResultsLost()
 	if !j.tx.GetCancel() {
 		o.Digest = uint32(digest(j.tx))
@@ -292,7 +293,7 @@ func (m *memory) record(s *session, j *job, v *wire.Verdict) error {
 			return err
 		}
 	}
-	if j.tx.GetCancel() || j.submit.GetOrdered() && o.GetFailure() != nil {
+	if j.tx.GetCancel() || j.submit.GetOrdered() && (o.GetFailure() != nil || o.GetOfKey()) {
 		if err := m.keepForEver(s, o, o.GetSequence()); err != nil {
 			return err
 		}

@@ -1318,7 +1318,8 @@ type Transaction struct {
 	// With a write of a former membership: the member whose key it has.
 	Member string `protobuf:"bytes,63,opt,name=member,proto3" json:"member,omitempty"`
 	// With a queued write that a backup or copy has brought back: if another run of its device has committed a queued write
-	// at this position or later, that may have been queued after it, and this one is rejected. 0 for any other.
+	// at this position or later, that may have been queued after it, and this one is rejected. Any other queued write has
+	// the highest number there is, and one from an earlier release has 0.
 	UnknownFrom   uint64 `protobuf:"varint,64,opt,name=unknown_from,json=unknownFrom,proto3" json:"unknown_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1676,7 +1677,9 @@ type Verdict struct {
 	// To a check: the leader doesn't hold the transaction. That is no refusal, since its verdict may have been lost.
 	Missing bool `protobuf:"varint,10,opt,name=missing,proto3" json:"missing,omitempty"`
 	// In a row under a numbered key: its places are known. They are those of a part, or else all.
-	Placed        bool `protobuf:"varint,11,opt,name=placed,proto3" json:"placed,omitempty"`
+	Placed bool `protobuf:"varint,11,opt,name=placed,proto3" json:"placed,omitempty"`
+	// The commit is that of another attempt under the transaction's key.
+	OfKey         bool `protobuf:"varint,12,opt,name=of_key,json=ofKey,proto3" json:"of_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1791,6 +1794,13 @@ func (x *Verdict) GetMissing() bool {
 func (x *Verdict) GetPlaced() bool {
 	if x != nil {
 		return x.Placed
+	}
+	return false
+}
+
+func (x *Verdict) GetOfKey() bool {
+	if x != nil {
+		return x.OfKey
 	}
 	return false
 }
@@ -3807,7 +3817,7 @@ const file_messages_proto_rawDesc = "" +
 	"\bclock_ms\x18\x05 \x01(\x03R\aclockMs\x12\x12\n" +
 	"\x04busy\x18\x06 \x01(\bR\x04busy\x12\x1f\n" +
 	"\vnot_leading\x18\a \x01(\bR\n" +
-	"notLeading\"\xe5\x02\n" +
+	"notLeading\"\xfc\x02\n" +
 	"\aVerdict\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1a\n" +
@@ -3821,7 +3831,8 @@ const file_messages_proto_rawDesc = "" +
 	"\arest_ms\x18\x14 \x01(\rR\x06restMs\x12\x18\n" +
 	"\amissing\x18\n" +
 	" \x01(\bR\amissing\x12\x16\n" +
-	"\x06placed\x18\v \x01(\bR\x06placed\"K\n" +
+	"\x06placed\x18\v \x01(\bR\x06placed\x12\x15\n" +
+	"\x06of_key\x18\f \x01(\bR\x05ofKey\"K\n" +
 	"\x05Check\x12B\n" +
 	"\ftransactions\x18\x01 \x03(\v2\x1e.strandline.wire.TransactionIdR\ftransactions\"e\n" +
 	"\rTransactionId\x12 \n" +

@@ -1138,7 +1138,9 @@ type Outcome struct {
 	Failure    *Failure               `protobuf:"bytes,4,opt,name=failure,proto3" json:"failure,omitempty"`
 	HasResults bool                   `protobuf:"varint,5,opt,name=has_results,json=hasResults,proto3" json:"has_results,omitempty"`
 	// The results themselves, if they are only a few counts.
-	Results       []byte `protobuf:"bytes,60,opt,name=results,proto3" json:"results,omitempty"`
+	Results []byte `protobuf:"bytes,60,opt,name=results,proto3" json:"results,omitempty"`
+	// As in a Verdict.
+	OfKey         bool `protobuf:"varint,61,opt,name=of_key,json=ofKey,proto3" json:"of_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1213,6 +1215,13 @@ func (x *Outcome) GetResults() []byte {
 		return x.Results
 	}
 	return nil
+}
+
+func (x *Outcome) GetOfKey() bool {
+	if x != nil {
+		return x.OfKey
+	}
+	return false
 }
 
 // QueuedWrite is an entry of the outbox.
@@ -1462,7 +1471,7 @@ const file_records_proto_rawDesc = "" +
 	"\rlatest_commit\x18\b \x01(\x04R\flatestCommit\"9\n" +
 	"\vPositionRun\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x14\n" +
-	"\x05steps\x18\x02 \x03(\x12R\x05steps\"\xc8\x01\n" +
+	"\x05steps\x18\x02 \x03(\x12R\x05steps\"\xdf\x01\n" +
 	"\aOutcome\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\aR\x06digest\x12\x1a\n" +
@@ -1470,7 +1479,8 @@ const file_records_proto_rawDesc = "" +
 	"\afailure\x18\x04 \x01(\v2\x18.strandline.wire.FailureR\afailure\x12\x1f\n" +
 	"\vhas_results\x18\x05 \x01(\bR\n" +
 	"hasResults\x12\x18\n" +
-	"\aresults\x18< \x01(\fR\aresults\"\x8b\x03\n" +
+	"\aresults\x18< \x01(\fR\aresults\x12\x15\n" +
+	"\x06of_key\x18= \x01(\bR\x05ofKey\"\x8b\x03\n" +
 	"\vQueuedWrite\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x18\n" +
 	"\aordered\x18\x02 \x01(\bR\aordered\x12>\n" +
