@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -27,6 +28,7 @@ func TestARequestOfManyStepsWaitsOnceForAMajority(t *testing.T) {
 		t.Fatalf("it took %v, and gave %v", took, err)
 	}
 	wantCode(t, reply.Responses[0].Err.Failure(), failure.NoQuorum)
+	equal(t, strings.Count(reply.Responses[0].Err.Failure().Error(), "an earlier attempt under this key"), 1)
 	wantCode(t, reply.Responses[steps].Err.Failure(), failure.NoQuorum)
 	d.node.Resume()
 	must(d.DB("bank", client.Fresh).Exec(t.Context(), write.SQL))

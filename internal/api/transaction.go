@@ -60,8 +60,12 @@ func (s *stream) begin(ctx context.Context, kind engine.Kind) error {
 		opts = append(withLevel(nil, s.level), strandline.Deferred())
 	}
 	tx, err := s.strand.Begin(ctx, opts...)
-	if mayWrite := kind == engine.BeginImmediate || kind == engine.BeginDeferred && s.level != jsonapi.Remote && s.level != jsonapi.WithQueued; err == nil && mayWrite {
+	mayWrite := kind == engine.BeginImmediate || kind == engine.BeginDeferred && s.level != jsonapi.Remote && s.level != jsonapi.WithQueued
+	if err == nil && mayWrite {
 		err = s.applySettings(ctx, tx)
+	}
+	if err != nil && mayWrite && s.key != "" { // it gets its key only once it has begun
+		err = failure.OfOneAttempt(err)
 	}
 	if s.unbegun = err; err == nil {
 		s.tx, s.optimistic, s.keyed = tx, optimistic, false

@@ -82,10 +82,10 @@ type Options struct {
 	MaySend func() bool
 	// Removed reports whether the device has been told of its removal. It may be nil.
 	Removed func() bool
-	// Sending is called before writes leave, and Committed with the log index of each commit, before the outbox shows it.
+	// Sending is called before writes leave, and Committed with each commit, before the outbox shows it.
 	// Both may be nil.
 	Sending   func()
-	Committed func(index uint64)
+	Committed func(courier.Answer)
 	// Settled is called with each verdict, once it is on disk, but for those of a former membership.
 	Settled func(ID, courier.Answer)
 }

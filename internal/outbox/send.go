@@ -122,7 +122,7 @@ func (o *Outbox) sendOldest(line *[]uint64) error {
 	}
 	for _, answer := range answers {
 		if o.Committed != nil && answer.Verdict != nil && answer.Verdict.GetFailure() == nil {
-			o.Committed(answer.Index)
+			o.Committed(answer)
 		}
 	}
 	if slices.ContainsFunc(answers, func(a courier.Answer) bool { return a.Verdict != nil }) {

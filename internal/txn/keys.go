@@ -137,7 +137,7 @@ func (s *Submitter) ask(ctx context.Context, question *wire.Transaction) (Receip
 func (s *Submitter) answerRemoved(ctx context.Context, tx *wire.Transaction) (Receipt, error) {
 	if tx.GetKey() != "" && s.Joined() {
 		receipt, err := s.ask(ctx, &wire.Transaction{Key: tx.GetKey(), Part: tx.GetPart(), Digest: sequencer.KeyDigest(tx)})
-		if err == nil && !s.Own.Acknowledge(ctx, receipt.Index) { // stale reads must say that they lack it, after a crash too
+		if err == nil && !s.Own.Acknowledge(ctx, s.indexOfEarlier(receipt.Position, receipt.Index)) { // stale reads must say that they lack it, after a crash too
 			return Receipt{}, failure.New(failure.UnknownOutcome, "the transaction committed at position %d, but %v", receipt.Position, errDiskHoldsVerdict)
 		}
 		if err == nil || errors.Is(err, failure.UnknownOutcome) || errors.Is(err, failure.Invalid) {

@@ -54,8 +54,9 @@ func OpenSubmitter(strand *local.Strand, feed *follow.Feed) (_ *Submitter, err e
 	s := &Submitter{Strand: strand, feed: feed, direct: newNumbering()}
 	s.Outbox, err = outbox.Open(outbox.Options{
 		Strand: s.ID, Disk: s.Device.Disk, Courier: s.Courier, Now: s.Device.Now, Logger: s.Log, MaySend: s.maySend, Removed: s.Removed,
-		Applied: s.Replica.State().Position, Sending: func() { s.Own.Expect() }, Committed: s.Own.AcknowledgeLate, Settled: s.settled,
-		Known: func() uint64 { return max(s.Replica.State().Position, s.Membership().GetJoinedAt()) },
+		Applied: s.Replica.State().Position, Sending: func() { s.Own.Expect() }, Settled: s.settled,
+		Committed: func(a courier.Answer) { s.Own.AcknowledgeLate(s.indexOf(a)) },
+		Known:     func() uint64 { return max(s.Replica.State().Position, s.Membership().GetJoinedAt()) },
 	})
 	return s, err
 }
@@ -161,15 +162,34 @@ func (s *Submitter) conclude(ctx context.Context, m *wire.Submit, i int, answer 
 	if answer.InDoubt || verdict.GetResultsLost() && !engine.ShowedAll(m.GetTransactions()[i].GetProgram()) {
 		return Receipt{}, s.doubt(ctx, id, m.GetTransactions()[i], undelivered, settle)
 	}
-	if settle && verdict != nil && verdict.GetFailure() == nil && !s.Own.Acknowledge(ctx, answer.Index) {
-		// After a crash the device's stale reads would lack the commit, and not say so.
-		return Receipt{}, s.doubt(ctx, id, m.GetTransactions()[i], errDiskHoldsVerdict, settle)
+	if verdict != nil && verdict.GetFailure() == nil && (settle || verdict.GetOfKey()) {
+		// Without this, after a crash the device's stale reads would lack the commit, and not say so.
+		// A withdrawal is answered all the same, since it is how a caller ends the doubts that such a disk causes.
+		if !s.Own.Acknowledge(ctx, s.indexOf(answer)) && settle {
+			return Receipt{}, s.doubt(ctx, id, m.GetTransactions()[i], errDiskHoldsVerdict, settle)
+		}
 	}
 	s.settled(id, answer)
 	if verdict == nil {
 		return Receipt{}, undelivered
 	}
 	return receiptOf(verdict.GetPosition(), answer.Index, verdict.GetResults(), verdict.GetFailure().Err())
+}
+
+// indexOf returns a log index that covers the commit which an answer tells of.
+func (s *Submitter) indexOf(a courier.Answer) uint64 {
+	if a.Verdict.GetOfKey() {
+		return s.indexOfEarlier(a.Verdict.GetPosition(), a.Index)
+	}
+	return a.Index
+}
+
+// indexOfEarlier is indexOf for an earlier attempt's commit. A removed device may hold that, and never reach the repeat's verdict.
+func (s *Submitter) indexOfEarlier(position, verdict uint64) uint64 {
+	if held := s.Replica.State(); position != 0 && position <= held.Position {
+		return min(verdict, held.Index)
+	}
+	return verdict
 }
 
 var errDiskHoldsVerdict = errors.New("this device's disk is not answering")
@@ -216,7 +236,7 @@ func (s *Submitter) settled(id outbox.ID, answer courier.Answer) {
 		s.feed.Wrote(answer.Index)
 		s.feed.Yield()
 		if why == nil {
-			s.Own.Note(answer.Index)
+			s.Own.Note(s.indexOf(answer))
 			s.Heard(answer.Verdict.GetPosition())
 		}
 	}
