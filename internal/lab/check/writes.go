@@ -143,6 +143,7 @@ func (c *checker) checkOutboxes() {
 		}
 	}
 	slices.SortStableFunc(queued, byStart)
+	c.checkRevived(queued)
 	seq := func(op *Op) int64 { return c.byID[op.Transfer.ID].seq }
 	latest := highest{}
 	sweep(queued, opSpan, func(op *Op) {
