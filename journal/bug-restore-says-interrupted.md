@@ -11,3 +11,7 @@
 **Cost.** None.
 
 **Test.** `TestWorkOnAFileThatIsInterruptedGivesItsContextsError`.
+
+## While the file was being opened
+
+The same test showed it again on a loaded machine. The context's error was given for the work, but not for the statements that set the connection up. It now is for both: `TestAFileThatIsInterruptedAsItOpensGivesItsContextsError`.

@@ -43,7 +43,9 @@ func withFile(ctx context.Context, path, mode string, fn func(*plainFile) error)
 			err = fmt.Errorf("SQLite gave up: %v", p)
 			return
 		}
-		m.restoreStack()
+		if m.restoreStack(); err != nil && ctx.Err() != nil { // SQLite says only that it was interrupted
+			err = context.Cause(ctx)
+		}
 		err = errors.Join(err, db.Close())
 	}()
 	f := &plainFile{db: db}
@@ -63,10 +65,7 @@ func withFile(ctx context.Context, path, mode string, fn func(*plainFile) error)
 	if err := f.exec(`PRAGMA foreign_keys=OFF; PRAGMA secure_delete=ON; PRAGMA trusted_schema=ON`); err != nil {
 		return err
 	}
-	if err = fn(f); err != nil && ctx.Err() != nil { // SQLite says only that it was interrupted
-		return context.Cause(ctx)
-	}
-	return err
+	return fn(f)
 }
 
 func (f *plainFile) exec(sql string) error { return f.world.explain(f.db.Exec(sql)) }

@@ -18,3 +18,11 @@ func TestWorkOnAFileThatIsInterruptedGivesItsContextsError(t *testing.T) {
 		t.Error("it gave", err)
 	}
 }
+
+func TestAFileThatIsInterruptedAsItOpensGivesItsContextsError(t *testing.T) {
+	ctx, cancel := context.WithCancel(background)
+	cancel()
+	if err := withFile(ctx, filepath.Join(t.TempDir(), "file.db"), "rwc", func(*plainFile) error { return nil }); !errors.Is(err, context.Canceled) {
+		t.Error("it gave", err)
+	}
+}
