@@ -185,3 +185,60 @@ func TestWritesOnAHungDiskEndByTheirDeadlinesAndAreSettledLater(t *testing.T) {
 		phone.wantCount(strand.Fresh, 2)
 	})
 }
+
+func TestAwaitDoesNotDenyAWriteThatAHungDiskIsStillTaking(t *testing.T) {
+	run(t, 1, 1, func(c *cluster) {
+		phone := c.devices[1]
+		hung := phone.hangable()
+		phone.wantCount(strand.Fresh, 0)
+		hung.Store(true)
+		defer hung.Store(false)
+		padding := "SELECT '" + strings.Repeat("x", 900_000) + "'" // two need a new log, and so hold up the entry behind them
+		_, err := phone.queueWithin("", increment, padding, padding+" AS again")
+		c.wantCode(err, failure.UnknownOutcome)
+		id := failure.From(err).ID
+		_, err = phone.strand().Outbox().Get(id)
+		c.wantCode(err, failure.NotFound)
+		err = c.within("awaiting", func(ctx context.Context) error { _, err := phone.strand().Await(ctx, id); return err })
+		if !errors.Is(err, context.DeadlineExceeded) {
+			c.Error("awaiting it gave", err)
+		}
+		time.AfterFunc(time.Second, func() { hung.Store(false) })
+		phone.wantOutcome(id, outbox.Committed)
+	})
+}
+
+func TestAnUnrecordedDoubtGetsItsKeysOutcomeAfterARestart(t *testing.T) {
+	for key, want := range map[string]outbox.State{"paid/ é": outbox.Committed, "free": outbox.Rejected} {
+		t.Run(string(want), func(t *testing.T) {
+			run(t, 1, 1, func(c *cluster) {
+				phone := c.devices[1]
+				hung := phone.hangable()
+				pay := func(key string) error {
+					return c.within("paying", func(ctx context.Context) error {
+						_, err := phone.strand().Submit(ctx, strand.Request{Program: phone.program(increment), Key: key})
+						return err
+					})
+				}
+				c.must(pay("paid/ é"))
+				hung.Store(true)
+				defer hung.Store(false)
+				c.isolate(phone)
+				doubt := pay(key)
+				c.wantCode(doubt, failure.UnknownOutcome)
+				survived := phone.fs.CrashClone(vfs.CrashCloneCfg{})
+				hung.Store(false)
+				phone.stop()
+				phone.fs = survived
+				c.net.SetFate(healthy)
+				phone.start()
+				if list, err := phone.strand().Outbox().List(); len(list) > 0 || err != nil {
+					c.Fatal("the outbox holds", list, err)
+				}
+				phone.wantOutcome(failure.From(doubt).ID, want)
+				c.must(phone.strand().Outbox().Dismiss(c.Context(), failure.From(doubt).ID))
+				phone.wantCount(strand.Fresh, 1)
+			})
+		})
+	}
+}

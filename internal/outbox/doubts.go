@@ -2,8 +2,10 @@ package outbox
 
 import (
 	"context"
+	"encoding/base64"
 	"errors"
 	"slices"
+	"strings"
 
 	"github.com/strandline/strandline/internal/store"
 	"github.com/strandline/strandline/internal/wire"
@@ -13,8 +15,7 @@ import (
 // it never does. If it has a key, an earlier attempt's outcome is its own.
 // If the disk can't take it now, Settle fails, and the outbox records it later unless it is closed first.
 func (o *Outbox) Settle(ctx context.Context, id ID, tx *wire.Transaction) error {
-	doubt := &wire.QueuedWrite{Incarnation: id.Incarnation, Transaction: cancellationOf(&wire.QueuedWrite{Transaction: tx})}
-	doubt.Transaction.Sequence = id.Sequence
+	doubt := doubtOf(id, tx)
 	o.mu.Lock()
 	o.unrecorded = append(o.unrecorded, doubt) // the device bounds its transactions that have no verdict
 	o.mu.Unlock()
@@ -32,8 +33,45 @@ func (o *Outbox) Settle(ctx context.Context, id ID, tx *wire.Transaction) error 
 	return err
 }
 
+func doubtOf(id ID, tx *wire.Transaction) *wire.QueuedWrite {
+	doubt := &wire.QueuedWrite{Incarnation: id.Incarnation, Transaction: cancellationOf(&wire.QueuedWrite{Transaction: tx})}
+	doubt.Transaction.Sequence = id.Sequence
+	return doubt
+}
+
+// unrecordedMark ends the id of a transaction in doubt that [Outbox.Settle] could not record.
+const unrecordedMark = "-unrecorded"
+
+// Unrecorded is the form of the id for which [Outbox.Await] asks the leader, though the outbox lacks it. Only such
+// a transaction may be asked after so: the leader has forgotten the commits that their device has heard of.
+// The id carries any key, since nothing else will after a restart, and an earlier attempt may have committed under that.
+func (id ID) Unrecorded(tx *wire.Transaction) string {
+	if tx.GetKey() == "" {
+		return id.String() + unrecordedMark
+	}
+	key := &wire.Transaction{Key: tx.GetKey(), Part: tx.GetPart(), Digest: doubtOf(id, tx).GetTransaction().GetDigest()}
+	return id.String() + "." + base64.RawURLEncoding.EncodeToString(wire.Marshal(key)) + unrecordedMark
+}
+
+// parseUnrecorded returns the entry that settles an id from [ID.Unrecorded], or nil for any other text.
+func parseUnrecorded(text string) *wire.QueuedWrite {
+	text = strings.TrimSpace(text)
+	id, ok := ParseID(text)
+	_, packed, _ := strings.Cut(strings.TrimSuffix(text, unrecordedMark), ".")
+	key, err := base64.RawURLEncoding.DecodeString(packed)
+	tx := new(wire.Transaction)
+	if err == nil && len(key) > 0 {
+		err = wire.Unmarshal(key, tx)
+	}
+	if !ok || err != nil || wire.CheckKey(wire.RequestKey(tx.GetKey())) != nil || id.Unrecorded(tx) != text {
+		return nil
+	}
+	return doubtOf(id, tx)
+}
+
 // settleUnrecorded is Settle for a transaction that the outbox may have after all.
-func (o *Outbox) settleUnrecorded(ctx context.Context, id ID) error {
+func (o *Outbox) settleUnrecorded(ctx context.Context, doubt *wire.QueuedWrite) error {
+	id := idOf(doubt)
 	if _, known, err := o.withID(id); known != nil || err != nil {
 		return err
 	}
@@ -47,7 +85,7 @@ func (o *Outbox) settleUnrecorded(ctx context.Context, id ID) error {
 		if _, known, err := o.withID(id); known != nil || err != nil {
 			return err
 		}
-		return o.insert(&wire.QueuedWrite{Incarnation: id.Incarnation, Transaction: &wire.Transaction{Sequence: id.Sequence, Cancel: true}})
+		return o.insert(doubt)
 	})
 }
 

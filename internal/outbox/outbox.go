@@ -30,13 +30,6 @@ type ID struct{ Incarnation, Sequence uint64 }
 
 func (id ID) String() string { return fmt.Sprintf("%016x-%d", id.Incarnation, id.Sequence) }
 
-// unrecordedMark ends the id of a transaction in doubt that [Outbox.Settle] could not record.
-const unrecordedMark = "-unrecorded"
-
-// Unrecorded is the form of the id for which [Outbox.Await] asks the leader, though the outbox lacks it. Only such
-// a transaction may be asked after so: the leader has forgotten the commits that their device has heard of.
-func (id ID) Unrecorded() string { return id.String() + unrecordedMark }
-
 // ParseID reverses [ID.String], and ignores what follows.
 func ParseID(text string) (id ID, ok bool) {
 	_, err := fmt.Sscanf(strings.TrimSpace(text), "%x-%d", &id.Incarnation, &id.Sequence)
@@ -114,6 +107,9 @@ type Outbox struct {
 	awaited map[uint64]*task.Signal // by ordinal
 	// unrecorded holds the doubts that the disk has yet to take, in order.
 	unrecorded []*wire.QueuedWrite
+	// entering is the write whose id has been given out while the disk takes its entry, until entered is broadcast.
+	entering ID
+	entered  task.Signal
 
 	// writing is held across writes to the disk, so only work that can wait for ever takes it. It guards the rest.
 	writing task.LongLock
@@ -319,6 +315,8 @@ func (o *Outbox) enqueue(tx *wire.Transaction, known uint64, begin func(ID) erro
 		return errNoRoom
 	}
 	id := ID{o.last.Incarnation, o.last.Sequence + 1}
+	o.setEntering(id)
+	defer o.setEntering(ID{})
 	if err := begin(id); err != nil {
 		return err
 	}

@@ -2,7 +2,6 @@ package outbox
 
 import (
 	"context"
-	"strings"
 	"time"
 
 	"github.com/strandline/strandline/internal/store"
@@ -37,10 +36,12 @@ func (o *Outbox) Watch(ctx context.Context, show func([]Write) bool) error {
 
 // Await returns a write once it has its verdict. Other writes' changes don't wake it.
 func (o *Outbox) Await(ctx context.Context, id string) (Write, error) {
-	if doubt, ok := ParseID(id); ok && doubt.Unrecorded() == strings.TrimSpace(id) {
+	if doubt := parseUnrecorded(id); doubt != nil {
 		if err := o.settleUnrecorded(ctx, doubt); err != nil {
 			return Write{}, err
 		}
+	} else if err := o.awaitEntry(ctx, id); err != nil {
+		return Write{}, err
 	}
 	for {
 		w, settled, err := o.follow(id)
@@ -51,6 +52,25 @@ func (o *Outbox) Await(ctx context.Context, id string) (Write, error) {
 			return Write{}, err
 		}
 	}
+}
+
+// awaitEntry waits while the disk is taking a write. Until then it can't be found, and yet may commit.
+func (o *Outbox) awaitEntry(ctx context.Context, text string) error {
+	id, ok := ParseID(text)
+	o.mu.Lock()
+	entering, entered := ok && id.Sequence != 0 && id == o.entering, o.entered.Next()
+	o.mu.Unlock()
+	if !entering {
+		return nil
+	}
+	return wait(ctx, o, entered)
+}
+
+func (o *Outbox) setEntering(id ID) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.entering = id
+	o.entered.Broadcast()
 }
 
 // follow returns a write and, if it is still queued, a channel that is closed when it no longer is.
