@@ -3,6 +3,7 @@ package strandline
 import (
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"time"
 
 	"github.com/strandline/strandline/internal/failure"
@@ -26,6 +27,7 @@ type RecoveryKey struct {
 
 // NewRecoveryKey commits a key that an admin keeps on paper, against the loss of this device. With it, [Node.Join] admits
 // a new device and removes this one. It works once and doesn't expire. It ends when this device makes another, or is removed.
+// So after [ErrUnknownOutcome] the earlier key may have ended: await the error's ID, and then make another.
 func (s *Strand) NewRecoveryKey(ctx context.Context) (RecoveryKey, error) {
 	key := invite.NewRecoveryKey(s.strand().ID())
 	private, err := key.Private(s.strand().ID())
@@ -33,7 +35,11 @@ func (s *Strand) NewRecoveryKey(ctx context.Context) (RecoveryKey, error) {
 		return RecoveryKey{}, err
 	}
 	l, _, err := s.issueWith(ctx, private, roster.Offer{Kind: roster.Recovery})
-	if err != nil {
+	if errors.Is(err, ErrUnknownOutcome) {
+		doubt := *failure.From(err)
+		doubt.Message += ". If it commits, any earlier recovery key of this device ends, and nobody has the new one: once the outcome is known, make a key again"
+		return RecoveryKey{}, &doubt
+	} else if err != nil {
 		return RecoveryKey{}, err
 	}
 	return RecoveryKey{ID: l.ID(), Key: key.String(), Address: l.Address()}, nil

@@ -2,10 +2,12 @@ package cli
 
 import (
 	"context"
+	"errors"
 
 	"github.com/spf13/cobra"
 
 	"github.com/strandline/strandline/internal/api/client"
+	"github.com/strandline/strandline/internal/failure"
 )
 
 func deviceNameFlag(cmd *cobra.Command, name *string) {
@@ -45,8 +47,10 @@ func (a *app) recoveryKeyCommand() *cobra.Command {
 				return err
 			}
 			key, err := s.NewRecoveryKey(ctx)
-			if err != nil {
-				return uncertain(err)
+			if err = uncertain(err); errors.Is(err, failure.UnknownOutcome) {
+				return withHint(err, "Your earlier key may have ended. Once `strandline outbox "+shellWord(args[0])+"` shows nothing waiting, run this again until it prints a key.")
+			} else if err != nil {
+				return err
 			}
 			defer a.note("\nWrite it down, and keep it away from this device. Whoever has it can take your place as admin.\n"+
 				"If this device is lost, run `strandline join ADDRESS --recovery-key KEY` on a new one.\n"+
