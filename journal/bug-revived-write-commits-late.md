@@ -22,3 +22,11 @@ A leader of an earlier release ignores the field, and a write that such a releas
 The case was also run on the programs, with `cp -a` for backups, and with the second release as either device.
 
 The checker took every rejection for a want of credit, and so had flagged the first one too. It now demands of these that the disk was lost and another write went ahead: `TestAWriteIsPassedOverOnlyIfItsDiskWasLostAndAnotherWentAhead`.
+
+## What the lab demands
+
+Its checker skipped the order of queued writes across any lost disk. It now flags one that commits after a later one, if the ledger shows that it did so after a further loss had begun: `TestARevivedWriteMustNotCommitAfterALaterOne`.
+A write that lands after only one loss is still let pass, since it may have been on its way, and the leader can't place that.
+
+The rule found nothing in two long runs' records, a run of disk faults, and 420 seeds of the simulation. Those seldom revive a write, so only its stories have been seen to fail it.
+Rejections for order are judged as before. A record can't show when another write committed, or whether a crash lost a position that a device with no copy had heard, so a stricter rule could raise false alarms.

@@ -4,6 +4,7 @@ Models saw each of these once, or found it by reading. They are where to look ne
 
 ## Could lose data or answer wrongly
 
+- A queued write that was on its way as its disk was lost could commit after the next run's, if it were held up for as long as the restore takes. That is from reading.
 - In a strand of mixed versions: strands' names can still swap under an old leader.
 
 ## Could stop a strand or a device
@@ -20,7 +21,7 @@ Models saw each of these once, or found it by reading. They are where to look ne
 
 ## Tests
 
-- The lab's checker is looser than the manual about queued writes across a lost disk. It skips their order there, so a revived write that commits late would pass, and it accepts some rejections for order that the manual doesn't.
+- The lab's checker is looser than the manual about queued writes across a lost disk. It accepts [some rejections for order](bug-revived-write-commits-late.md#what-the-lab-demands) that the manual doesn't.
 - `TestANodeMendsItsRecordsBeneathItsCallers` once got `no_quorum` in its first join, under the race detector beside five fault runs, at a load of about 100.
 - `interruptEverywhere` sometimes leaves its network stalled, at a second a hop. A command that needs a commit of two voters then [fails now and then](bug-readded-host-stores-nothing.md).
 - `FuzzFrames` and `TestAStrandWhoseOnlyRelayIsGoneCanBeMended` each failed once, and left no record. They have since passed 300,000 inputs, and some 400 runs on a loaded machine.
