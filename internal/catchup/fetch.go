@@ -29,12 +29,15 @@ const (
 	forever      = 1000 * time.Hour
 	// lookAgainEvery bounds a wait, since the lists of donors may change.
 	lookAgainEvery = time.Second
+	// reviewEvery is how often a transfer checks that its anchor is still a storage member.
+	reviewEvery = 5 * time.Second
 	// Pages that took less than this to fetch are recent enough for the live feed to go on from.
 	freshFor = 3 * time.Second
 )
 
 var (
 	errNoDonor  = errors.New("no storage member is known yet")
+	errRetired  = errors.New("it no longer stores the strand")
 	errBadReply = errors.New("the donor sent wrong pages or a malformed reply")
 )
 
@@ -52,6 +55,8 @@ type Options struct {
 	Spread func(donor ids.Device, way int)
 	// Failed, which may be nil, is called when a storage member has failed, since Trusted may then be out of date.
 	Failed func()
+	// Retired, which may be nil, is asked now and then whether a donor has ceased to be a storage member. It must not block.
+	Retired func(donor ids.Device) bool
 	// Lag, which may be nil, is how long storage members have lately taken to answer anything.
 	Lag func() time.Duration
 	// AtLeast is the lowest acceptable Mark.Index.

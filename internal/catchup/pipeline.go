@@ -18,6 +18,8 @@ type source struct {
 	credit
 	// heard is when it last answered, or was asked something after it had answered everything.
 	heard time.Time
+	// reviewed is when it was last taken for a storage member.
+	reviewed time.Time
 	// arrived counts the pages that it has not been told of.
 	arrived int
 }
@@ -25,7 +27,7 @@ type source struct {
 // sourceFor starts on a storage member that has made an offer.
 func (f *fetch) sourceFor(anchor ids.Device) *source {
 	r := f.recordOf(anchor)
-	return &source{device: anchor, credit: credit{size: cmp.Or(r.credit, firstCredit), opening: r.opening}}
+	return &source{device: anchor, credit: credit{size: cmp.Or(r.credit, firstCredit), opening: r.opening}, reviewed: time.Now()}
 }
 
 // checkSilence returns an error once a storage member has sent nothing for too long. The network resends what is lost,
@@ -44,6 +46,18 @@ func (f *fetch) checkSilence(s *source, now time.Time) error {
 	}
 	f.recordOf(s.device).credit = credit
 	return &donorError{donor: s.device, err: context.DeadlineExceeded}
+}
+
+// checkRetired returns an error once an anchor has given up its storage, and one that has it can be asked. A device that
+// stored the strand for want of a better one, as after a recovery, would otherwise send a whole copy over its own poor link.
+func (f *fetch) checkRetired(s *source, now time.Time) error {
+	if f.Retired == nil || now.Sub(s.reviewed) < reviewEvery {
+		return nil
+	}
+	if s.reviewed = now; !f.Retired(s.device) || len(f.available(f.Trusted())) == 0 {
+		return nil
+	}
+	return &donorError{donor: s.device, err: errRetired}
 }
 
 // pipeline runs exchanges with results of type T on their own goroutines, within their sources' credit.
@@ -91,13 +105,16 @@ func (p *pipeline[T]) start(ctx context.Context, s *source, weight int, exchange
 	}()
 }
 
-// await passes on the next outcome, or returns nil when it is time to look around. It fails if the anchor is silent.
+// await passes on the next outcome, or returns nil when it is time to look around. It fails if the anchor is silent or retired.
 func (p *pipeline[T]) await(ctx context.Context, anchor *source, tick <-chan time.Time, settle func(outcome[T]) error) error {
 	select {
 	case o := <-p.outcomes:
 		return settle(o)
 	case now := <-tick:
-		return p.checkSilence(anchor, now)
+		if err := p.checkSilence(anchor, now); err != nil {
+			return err
+		}
+		return p.checkRetired(anchor, now)
 	case <-ctx.Done():
 		return ctx.Err()
 	}
