@@ -1,11 +1,13 @@
 # An idle member that is given storage doesn't vote until it is used
 
-A model found it, in the last check of a record (`final`). **It is open,** and 9df918d has it too.
+A model found it, in the last check of a record (`final`). 9df918d has it too.
 
-**How it shows.** The voter that feeds a running, unused member is killed and restarted. The member is then given `storage`, and was not voting 10 minutes later, though `doctor` counts it. One read on it cures that. Nothing is lost, but an operator who takes another voter out without waiting is left one short.
+**How it showed.** The voter that feeds a running, unused member is killed. The member is then given `storage`, and was not voting 10 minutes later, though `doctor` counted it. An operator who took another voter out without waiting was left one short.
 
-**Cause, by reading.** A device asks for its seat once its feed tells it of the grant. A killed source forgets its followers, and the leader calls members only about relays.
+**Cause.** A device asks for its seat once its feed tells it of the grant. A killed source forgets its followers, and nobody else called the member.
 
-**Fix.** None was tried. The leader could summon a storage device that has no seat.
+**Fix.** Every voter sends a storage device that has no seat a `Summons` with `to_seat`, nine times over 20 minutes, and again after a restart. The device then checks its feed.
 
-**Test.** `TestAnIdleMemberVotesOnceItIsGivenStorageThoughItsFeedWasLost` is expected to fail. Without the crash, the member votes.
+**Cost.** Those messages, to a device that takes over a second to ask for its seat. A member of an earlier release still waits until it is used.
+
+**Tests.** The three in `internal/node/idle_grant_test.go` fail without it.

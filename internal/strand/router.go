@@ -68,13 +68,20 @@ func (r *Router) Receive(from ids.Device, e *wire.Envelope) {
 	case *wire.Envelope_Check:
 		r.seat.ReceiveCheck(from, body.Check)
 	case *wire.Envelope_Summons:
-		if relays := body.Summons.GetRelays(); body.Summons.GetReceipt() {
-			r.herald.noteReceipt(from, body.Summons)
-		} else if len(relays) > 0 && e.GetHistory() == r.History() {
-			r.heardOfRelays(from, relays)
-		} else if r.Replica.State().Admits(from) {
-			r.Courier.Introduce(from)
-		}
+		r.summoned(from, body.Summons, e.GetHistory() == r.History())
+	}
+}
+
+func (r *Router) summoned(from ids.Device, s *wire.Summons, sameHistory bool) {
+	switch {
+	case s.GetReceipt():
+		r.herald.noteReceipt(from, s)
+	case len(s.GetRelays()) > 0 && sameHistory:
+		r.heardOfRelays(from, s.GetRelays())
+	case s.GetToSeat() && sameHistory:
+		r.heardOfSeat(from)
+	case r.Replica.State().Admits(from):
+		r.Courier.Introduce(from)
 	}
 }
 

@@ -29,6 +29,7 @@ type steward struct {
 	joiner    *join.Joiner
 	circle    *circle
 	histories *histories
+	usher     *usher
 	readmit   func()
 
 	// running says which tasks are being performed.
@@ -50,6 +51,7 @@ func (s *steward) adjust() {
 		return
 	}
 	s.circle.update()
+	s.usher.review()
 	s.histories.arbiter.TellFormerVoters()
 	if _, again := s.JoinedAgain(); again && !s.Removed() {
 		s.readmit()

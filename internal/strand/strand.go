@@ -132,7 +132,7 @@ func (s *Strand) assemble(l *local.Strand, d *Device) (_ *steward, err error) {
 	}
 	return &steward{
 		Strand: l, roles: s.roles, seat: s.seat, copier: s.copier, reader: s.reader, submitter: s.submitter, remote: s.remote,
-		joiner: s.admission.joiner, circle: s.circle, histories: s.histories,
+		joiner: s.admission.joiner, circle: s.circle, histories: s.histories, usher: &usher{Strand: l, seat: s.seat},
 	}, nil
 }
 

@@ -1120,14 +1120,16 @@ func (x *Upload) GetDigest() []byte {
 	return nil
 }
 
-// Summons tells a device that the sender has recovered the strand, or leads it to other relays, and is worth probing.
+// Summons tells a device that the sender has recovered the strand, leads it to other relays or has a seat for it, and is worth probing.
 type Summons struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// From a leader: the strand's relays, which have just changed.
 	Relays []string `protobuf:"bytes,1,rep,name=relays,proto3" json:"relays,omitempty"`
 	// This is a member's answer: it has that list. From the leader to a voter, with for_all: so has every member.
-	Receipt       bool `protobuf:"varint,2,opt,name=receipt,proto3" json:"receipt,omitempty"`
-	ForAll        bool `protobuf:"varint,3,opt,name=for_all,json=forAll,proto3" json:"for_all,omitempty"`
+	Receipt bool `protobuf:"varint,2,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	ForAll  bool `protobuf:"varint,3,opt,name=for_all,json=forAll,proto3" json:"for_all,omitempty"`
+	// From a voter: the device has been given storage, and has not asked for its seat.
+	ToSeat        bool `protobuf:"varint,4,opt,name=to_seat,json=toSeat,proto3" json:"to_seat,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1179,6 +1181,13 @@ func (x *Summons) GetReceipt() bool {
 func (x *Summons) GetForAll() bool {
 	if x != nil {
 		return x.ForAll
+	}
+	return false
+}
+
+func (x *Summons) GetToSeat() bool {
+	if x != nil {
+		return x.ToSeat
 	}
 	return false
 }
@@ -2235,11 +2244,12 @@ type Peer struct {
 	TransientPages uint32 `protobuf:"varint,83,opt,name=transient_pages,json=transientPages,proto3" json:"transient_pages,omitempty"`
 	// How many pages the sender's memory would hold for a write that it led. 0 if that is no limit.
 	MemoryPages uint32 `protobuf:"varint,84,opt,name=memory_pages,json=memoryPages,proto3" json:"memory_pages,omitempty"`
-	// From a leader that has no relay: asks who has one, and could take over.
+	// From a leader that has no relay: asks who has one, and could take over. A follower passes it on, to ask who has one.
 	AskVolunteers bool `protobuf:"varint,91,opt,name=ask_volunteers,json=askVolunteers,proto3" json:"ask_volunteers,omitempty"`
 	// To a leader: the sender has a relay, and could take over. It says so unasked when a member can't find the leader.
+	// To a follower that has passed the question on: the sender has a relay.
 	Volunteer bool `protobuf:"varint,92,opt,name=volunteer,proto3" json:"volunteer,omitempty"`
-	// With volunteer, in answer to ask_volunteers: a majority of the voters has just answered the sender.
+	// With volunteer, in answer to ask_volunteers: the sender and the voters that have just told it so are a majority.
 	Electable bool `protobuf:"varint,93,opt,name=electable,proto3" json:"electable,omitempty"`
 	// From a leader: whether it keeps the strand from growing past the receiver's room.
 	Curbed *bool `protobuf:"varint,22,opt,name=curbed,proto3,oneof" json:"curbed,omitempty"`
@@ -3768,11 +3778,12 @@ const file_messages_proto_rawDesc = "" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12/\n" +
 	"\x06submit\x18\x04 \x01(\v2\x17.strandline.wire.SubmitR\x06submit\x12\x16\n" +
-	"\x06digest\x18\x05 \x01(\fR\x06digest\"T\n" +
+	"\x06digest\x18\x05 \x01(\fR\x06digest\"m\n" +
 	"\aSummons\x12\x16\n" +
 	"\x06relays\x18\x01 \x03(\tR\x06relays\x12\x18\n" +
 	"\areceipt\x18\x02 \x01(\bR\areceipt\x12\x17\n" +
-	"\afor_all\x18\x03 \x01(\bR\x06forAll\"\x8a\x02\n" +
+	"\afor_all\x18\x03 \x01(\bR\x06forAll\x12\x17\n" +
+	"\ato_seat\x18\x04 \x01(\bR\x06toSeat\"\x8a\x02\n" +
 	"\x06Submit\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
 	"\x05floor\x18\x02 \x01(\x04R\x05floor\x12\x18\n" +
