@@ -200,6 +200,11 @@ func (c *circuit) timedOut(now time.Time, pinged bool) (goOn bool) {
 	if c.probedAt.Before(now.Add(-silence)) {
 		c.probes = 0
 	}
+	// A direct path is left when it falls idle, and only a relay can arrange another. Without one, the old path may still work.
+	// No relay carries this probe, so it takes nothing from the budget, which a dead relay soon uses up.
+	if c == p.current && at != nil && at.Suspect() && c.punch.proven.IsValid() && c.mayGoDirect() {
+		c.probe(now, route{direct: c.punch.proven})
+	}
 	// A server leaves it to a phone to move first, or every stall would be probed from both ends.
 	routeInDoubt := at == nil || at.Suspect() && (!p.isSleeper() || p.mesh.directory.storing == 0) || silence > timing.TryElsewhere+2*delay
 	due := now.Sub(c.probedAt) >= task.Backoff(c.probes, timing.PingGap, 2*timing.MaxResendGap)

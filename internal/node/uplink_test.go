@@ -11,18 +11,23 @@ import (
 	"github.com/strandline/strandline/internal/node"
 )
 
+// goDirect restarts a device so that it may have direct paths.
+func (w *world) goDirect(d *device) {
+	d.stop()
+	listen := w.hosts[d].String() + ":0"
+	d.adapt = func(c *node.Config) {
+		c.Connect = func(key ed25519.PrivateKey, h link.Handler) (link.Network, error) {
+			return mesh.New(key, h, mesh.Options{Listen: listen, Sockets: w.packets.Listen, Logger: c.Logger})
+		}
+	}
+	d.start()
+}
+
 // onOneLAN founds a strand whose voters have direct paths, and adds a phone that needs the relay.
 func (w *world) onOneLAN(count int) (voters []*device, leader, phone *device) {
 	voters = w.foundWith(count)
 	for _, d := range voters {
-		d.stop()
-		listen := w.hosts[d].String() + ":0"
-		d.adapt = func(c *node.Config) {
-			c.Connect = func(key ed25519.PrivateKey, h link.Handler) (link.Network, error) {
-				return mesh.New(key, h, mesh.Options{Listen: listen, Sockets: w.packets.Listen, Logger: c.Logger})
-			}
-		}
-		d.start()
+		w.goDirect(d)
 	}
 	voters[0].commitsWithin(time.Minute)
 	phone = w.admit(voters[0], w.newNode(), "write")
@@ -153,4 +158,34 @@ func TestTheLeadStaysWhileOnlyAMinorityHasARelay(t *testing.T) {
 		defer phone.keepTrying()()
 		leader.leadsThroughout(90 * time.Second)
 	})
+}
+
+// A busy till needs the follower only now and then, to vouch for the leader, so that path falls idle. A quiet one's all do.
+func TestAMemberWithNoRelayKeepsDirectPathsThatFallIdle(t *testing.T) {
+	for _, gap := range []time.Duration{time.Second, 45 * time.Second} {
+		t.Run(gap.String(), func(t *testing.T) {
+			runWorld(t, 1, func(w *world) {
+				voters, leader, till := w.onOneLAN(3)
+				far := w.followers(leader)[0]
+				w.block(w.hosts[till], w.hosts[far], true)
+				w.goDirect(till)
+				site := slices.DeleteFunc(voters, func(d *device) bool { return d == far })
+				till.commitsWithin(time.Minute)
+				for _, d := range site {
+					w.eventually("a direct path", func() bool {
+						till.node.Network().Send(d.id, link.Message{Lane: link.Urgent, Data: []byte{}})
+						return till.node.Network().Path(d.id).Kind == link.Direct
+					})
+				}
+				for _, d := range append(site, till) {
+					w.cutUplink(d, true)
+				}
+				for began := time.Now(); time.Since(began) < 2*time.Minute; time.Sleep(gap) {
+					if _, err := till.exec(increment); err != nil {
+						w.Fatalf("after %v: %v", time.Since(began), err)
+					}
+				}
+			})
+		})
+	}
 }
