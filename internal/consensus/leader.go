@@ -26,6 +26,8 @@ type leadership struct {
 	committing, applying stall
 	proposed             time.Time // when the last entry was
 	promptAt             time.Time // when one last committed promptly
+	// doubted is when a follower asked whether this member leads, until most voters' nodes have been heard.
+	doubted time.Time
 	// abandoned counts the tenures in a row that ended with nothing proposed. The next begins no sooner than resumeAt.
 	abandoned int
 	resumeAt  time.Time
@@ -73,7 +75,7 @@ func (g *Group) stir() {
 
 // restIfDone spares a leader its look back, if that would find nothing to do.
 func (g *Group) restIfDone() {
-	done := g.leading && g.Applied == g.last && g.abandoned == 0
+	done := g.leading && g.Applied == g.last && g.abandoned == 0 && g.doubted.IsZero()
 	if done {
 		g.node.WithProgress(func(_ uint64, _ raft.ProgressType, p tracker.Progress) { done = done && p.Match == g.last })
 	}
@@ -116,7 +118,7 @@ func (g *Group) remind() {
 }
 
 func (g *Group) lookAsLeader() {
-	if g.cutOff() {
+	if g.cutOff() || g.deserted() {
 		g.stepDown()
 		return
 	}
@@ -136,6 +138,27 @@ func (g *Group) cutOff() bool {
 	}
 	g.lookIn(beat)
 	return stalled > 0 && !g.majorityLives() && stalled >= 2*overdue
+}
+
+// deserted is cutOff for a leader that has no work. It gets none, since nobody who reaches it finds a majority, and a
+// follower that hears it would keep the others from electing another for ever.
+func (g *Group) deserted() bool {
+	if !g.stillDoubted() {
+		return false
+	}
+	g.lookIn(beat)
+	return !g.majorityLives() && time.Since(g.doubted) >= 2*overdue
+}
+
+// stillDoubted reports whether a follower's doubt stands, and ends it if most voters' nodes have been heard since just before it.
+func (g *Group) stillDoubted() bool {
+	heard := func(seat uint64) bool {
+		return seat == g.Seat || g.doubted.Sub(g.Liveness.paths.Heard(g.devices[seat])) < overdue
+	}
+	if !g.doubted.IsZero() && g.countVoters(heard) > g.voters()/2 {
+		g.doubted = time.Time{}
+	}
+	return !g.doubted.IsZero()
 }
 
 func (g *Group) stepDown() {
@@ -247,6 +270,8 @@ func (g *Group) pinged(from ids.Device) {
 	}
 	if !answered {
 		g.post(from, link.Urgent, &wire.Peer{NotLeading: true})
+	} else if g.doubted = cmp.Or(g.doubted, time.Now()); g.stillDoubted() {
+		g.lookIn(beat)
 	}
 }
 
