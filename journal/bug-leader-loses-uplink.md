@@ -10,7 +10,7 @@ A model found it, testing the core (`core`).
 
 At first a flapping link still moved the lead, since the leader rested its relay for up to 15 s and so missed its return. It now tries the relay again while it asks.
 
-A second model (`late-last`) found that the lead also moved when only one voter of three had a relay. That helped no remote member, and stopped one that had a direct path only to the old leader. The volunteers must now be a majority. `TestTheLeadStaysWhileOnlyAMinorityHasARelay` fails without that.
+A second model (`late-last`) found that the lead also moved when only one voter of three had a relay. That helped no remote member, and stopped one that had a direct path only to the old leader. A majority must now have relays, [as a volunteer counts them](bug-stranded-leader-keeps-lead.md). `TestTheLeadStaysWhileOnlyAMinorityHasARelay` fails without that.
 
 **The diagnosis.** Followers name their leader to an insistent probe, so the error and `doctor` name it in [the case that stays open](bug-member-cut-from-leader.md). `doctor` no longer advises `recover` while a majority answers. The test of this showed another fault: a voter that had just been asked again counted as silent, which gave "0 of 3 answered" in 5 runs of 20. It now gets the time to answer.
 

@@ -21,6 +21,9 @@ import (
 // A follower that has a relay volunteers when a member insists on a leader. A leader that has none then keeps asking
 // for volunteers, and hands over to one that has gone on answering. So nothing moves unless someone has been waiting,
 // and the heir had a relay for the whole time that the leader had none.
+//
+// A volunteer answers only while a majority has relays. A remote member needs one, and a move that can't help it would
+// only strand those with a direct path to this leader. The volunteer does the counting, since the leader may not reach them all.
 
 const (
 	// volunteerFor is how long that time is. It is more than it takes to notice that a relay has gone, or has come back,
@@ -42,6 +45,8 @@ type uplink struct {
 	volunteers map[ids.Device]volunteer
 	// heirs says when each was last handed the lead, if that was lately.
 	heirs map[ids.Device]time.Time
+	// seconders says when each other voter last told this follower that it has a relay.
+	seconders map[ids.Device]time.Time
 }
 
 // volunteer is an unbroken run of one voter's answers.
@@ -60,21 +65,36 @@ func (u *uplink) note(d ids.Device) {
 	u.volunteers[d] = volunteer{run.first, now}
 }
 
-// steady returns the volunteers that may be handed the lead. There are none unless a majority has relays: a remote
-// member needs one, and a move that can't help it would only strand those with a direct path to this leader.
-func (u *uplink) steady(majority int) (devices []ids.Device) {
+// steady returns the volunteers that may be handed the lead.
+func (u *uplink) steady() (devices []ids.Device) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	maps.DeleteFunc(u.heirs, func(_ ids.Device, at time.Time) bool { return time.Since(at) > heirPause })
 	for d, run := range u.volunteers {
-		if run.last.Sub(run.first) >= volunteerFor && time.Since(run.last) <= volunteerLapse {
+		if run.last.Sub(run.first) >= volunteerFor && time.Since(run.last) <= volunteerLapse && u.heirs[d].IsZero() {
 			devices = append(devices, d)
 		}
 	}
-	if len(devices) < majority {
-		return nil
+	return devices
+}
+
+func (u *uplink) noteSeconder(d ids.Device) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.seconders == nil {
+		u.seconders = map[ids.Device]time.Time{}
 	}
-	return slices.DeleteFunc(devices, func(d ids.Device) bool { return !u.heirs[d].IsZero() })
+	u.seconders[d] = time.Now()
+}
+
+// seconded counts the voters that have lately said that they have a relay.
+func (u *uplink) seconded(voters *wire.Council) int {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	maps.DeleteFunc(u.seconders, func(d ids.Device, at time.Time) bool {
+		return time.Since(at) > volunteerLapse || !council.Has(voters, d)
+	})
+	return len(u.seconders)
 }
 
 // lapsed reports whether nobody volunteers any more.
@@ -125,25 +145,38 @@ func (v *voter) couldLead() bool {
 	return status.Voting && !status.Hung && v.Current() && !v.Replica.Full() && v.hasRelay()
 }
 
-// reachesMajority reports whether this voter could win an election. If not, a handover would only depose the leader.
-func (v *voter) reachesMajority() bool {
-	v.ProbeSoon() // for the next time that it is asked
-	voters := v.Courier.Voters()
-	return len(voters.GetDevices())-len(v.Courier.Absent(time.Now().Add(-volunteerLapse))) >= council.Majority(voters)
+// volunteerAsked answers the leader if a majority has relays and is within this voter's reach. If it couldn't win an election,
+// a handover would only depose the leader.
+func (v *voter) volunteerAsked(leader ids.Device) {
+	if !v.couldLead() {
+		return
+	}
+	for _, voter := range v.otherVoters() {
+		if voter != leader { // for the next time that it is asked
+			v.Send(voter, link.Urgent, &wire.Peer{AskVolunteers: true})
+		}
+	}
+	if voters := v.Courier.Voters(); 1+v.uplink.seconded(voters) >= council.Majority(voters) {
+		v.Send(leader, link.Urgent, &wire.Peer{Volunteer: true, Electable: true})
+	}
 }
 
-// hearUplink takes a leader's question, or a follower's answer.
+// hearUplink takes a question for volunteers, or an answer.
 func (v *voter) hearUplink(from ids.Device, m *wire.Peer) {
 	switch {
+	case m.GetAskVolunteers() && from == v.group.Status().Leader:
+		v.volunteerAsked(from)
 	case m.GetAskVolunteers():
-		if v.couldLead() && v.reachesMajority() {
-			v.Send(from, link.Urgent, &wire.Peer{Volunteer: true, Electable: true})
+		if v.Status().Voting && v.hasRelay() {
+			v.Send(from, link.Urgent, &wire.Peer{Volunteer: true})
 		}
 	case m.GetVolunteer() && v.leadsStranded():
 		if m.GetElectable() {
 			v.uplink.note(from)
 		}
 		v.Once(&v.uplink.asking, v.askForVolunteers)
+	case m.GetVolunteer() && council.Has(v.Courier.Voters(), from):
+		v.uplink.noteSeconder(from)
 	}
 }
 
@@ -166,7 +199,7 @@ func (v *voter) askForVolunteers(ctx context.Context) {
 }
 
 func (v *voter) handToVolunteer(ctx context.Context) bool {
-	for _, heir := range v.uplink.steady(council.Majority(v.Courier.Voters())) {
+	for _, heir := range v.uplink.steady() {
 		if v.Cramped(heir) {
 			continue
 		}
