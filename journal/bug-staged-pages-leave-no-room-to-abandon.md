@@ -4,8 +4,8 @@ A model found it, testing the check before a page copy (`late-copy`). **It is op
 
 **How it shows.** After a real rollback of a 200 MB strand, a phone with 370 MB free answers `catching_up` to every read until space is freed. Nothing is lost. Before the check, it lost the commits silently, which was worse.
 
-**Cause.** The replica learns that it has diverged only once the new pages are staged, and then saves its `abandoned-*` file beside both.
+**Cause.** The replica saves its `abandoned-*` file beside its old pages and the new ones that differ.
 
-**What was done.** The warning now says how much disk it can take. Discarding the staged pages when the file doesn't fit would do, and was not tried.
+**What was done.** The warning says how much disk it can take. Discarding the staged pages would let the file be saved, but the old pages stay until the new ones are whole, so fetching those again needs the same room. A fix must delete the old pages first, which was tried for a crowded disk and undone (d196afb).
 
-**Test.** None. It takes a strand of over 128 MB on a disk that really fills.
+**Test.** `TestAnOvertakenReplicaNeedsNoRoomForAThirdCopy` is expected to fail. It adds up what the device takes, since the simulated disk can't refuse that file.

@@ -77,3 +77,36 @@ func TestADeviceWithRoomForOneCopyCatchesUpAfterARewrite(t *testing.T) {
 		c.eventually("the copy, with room for both", func() bool { return reads(1) })
 	})
 }
+
+// This test is expected to fail: it passes only for as long as the fault is there. See journal/bug-staged-pages-leave-no-room-to-abandon.md.
+// The saved file goes to a real folder, which the simulated disk can't fill, so the test adds the two up.
+func TestAnOvertakenReplicaNeedsNoRoomForAThirdCopy(t *testing.T) {
+	const oneCopy, diskSize = 2 * megabyte, 5_700_000
+	run(t, 1, 1, func(c *cluster) {
+		voter, phone := c.devices[0], c.devices[1]
+		rewrite := fmt.Sprintf("UPDATE t SET pad = randomblob(%d)", oneCopy)
+		phone.stop()
+		voter.mustExec(rewrite)
+		image := voter.image()
+		voter.commitsWithin(time.Minute)
+		time.Sleep(10 * time.Minute) // until the log is trimmed
+		phone.startOnDiskOf(diskSize)
+		phone.awaitFresh(1)
+		phone.stop()
+		voter.crash()
+		voter.fs = image
+		voter.start()
+		voter.eventually("a rewrite", func() bool { _, err := voter.exec(rewrite); return err == nil })
+		voter.mustExec(rewrite)
+		time.Sleep(10 * time.Minute)
+		phone.start()
+		c.eventually("the copy", func() bool { n, err := phone.count(strand.Fresh); return err == nil && n == 0 })
+		saved := phone.abandoned()
+		if len(saved) != 1 {
+			c.Fatal("it has saved", saved)
+		}
+		if taken := (fillingDisk{FS: phone.fs}).used("/data") + (fillingDisk{FS: vfs.Default}).used(saved[0]); taken <= diskSize {
+			c.Errorf("it took %d bytes: %s", taken, faultIsGone)
+		}
+	})
+}

@@ -441,6 +441,30 @@ func TestBulkOnAShortPathIsNotHeldDownByBusyMachines(t *testing.T) {
 	}
 }
 
+// This is expected to fail: it shows an open fault, and passes only for as long as that is there.
+// See journal/bug-wandering-delay-slows-copy.md.
+func TestBulkOnALongPathIsNotHeldDownByAWanderingDelay(t *testing.T) {
+	const seconds, piece, rate, spell = 20, 32 << 10, 1_000_000, 200 * time.Millisecond
+	speed := func(meanDelay time.Duration) int {
+		p, data := connect(1), make([]byte, piece)
+		p.rate, p.inOrder = rate, true
+		for range seconds * rate / piece {
+			p.send(p.a, link.Message{Lane: link.Bulk, Data: data})
+		}
+		for range seconds * time.Second / spell {
+			p.delay = 30*time.Millisecond + time.Duration(p.random.ExpFloat64()*float64(meanDelay))
+			p.run(spell)
+		}
+		return len(p.b.got) * piece / seconds
+	}
+	steady, wandering := speed(0), speed(2*time.Millisecond)
+	if t.Logf("%d bytes a second, and %d with a steady delay", wandering, steady); steady < rate/2 {
+		t.Error("it is slow with a steady delay too")
+	} else if wandering >= rate/2 {
+		t.Error("the fault is gone: make this an ordinary test, and take the fault out of the README")
+	}
+}
+
 // A full queue lets only the first packet of each burst through, and no acknowledgement comes in time.
 func TestAQuorumsBurstsOfResendsStartWithDifferentChunks(t *testing.T) {
 	p := connect(1)
