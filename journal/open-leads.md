@@ -9,10 +9,7 @@ Models saw each of these once, or found it by reading. They are where to look ne
 
 ## Could stop a strand or a device
 
-- [A replica that a rollback has overtaken](bug-staged-pages-leave-no-room-to-abandon.md) answers nothing while it lacks the disk for three copies.
 - If the voter with more memory is short of disk for a write, the lead went back and forth at each retry. Offers have since been [limited](bug-refused-write-stalls-payments.md), and that case has not been run again.
-- A member that has lost its relay, and has direct paths to the leader and one follower, lost that follower after about a minute in 3 runs of 7. Nobody traced it.
-- A server that joined just after a recovery copied 68 MB at under 200 kB/s, and was not done after 280 s (`strandlab faults`, seed 44003). It probably stayed with the admin's lossy device as its donor, though a fast voter took over in that same second. Nobody traced it, or ruled out the latest changes to catch-up.
 - A voter that was emptied within a second of joining an idle strand stayed out for over 60 s.
 - A leader of an earlier release can still fill its voters' disks by refilling free pages.
 - A deadline is counted in one tenure's ticks. A request that is held up until the same voter leads again can run after it, and so can [a host's request to leave](bug-readded-host-stores-nothing.md). That is from reading: a test that cut the leader off for 18 s did not bring about an election.
