@@ -23,7 +23,6 @@ import (
 const faultIsGone = "the fault is gone: have this test demand that, and take the fault out of the manual"
 
 func uninterrupted(t *testing.T, story func(*errands)) {
-	t.Parallel()
 	interruptEverywhere(t, func(e *errands, _ func(func(context.Context) error) error) { story(e) })
 }
 

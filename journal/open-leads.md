@@ -20,7 +20,6 @@ Models saw each of these once, or found it by reading. They are where to look ne
 ## Tests
 
 - The lab's checker is looser than the manual about queued writes across a lost disk. It accepts [some rejections for order](bug-revived-write-commits-late.md#what-the-lab-demands) that the manual doesn't.
-- `TestANodeMendsItsRecordsBeneathItsCallers` once got `no_quorum` in its first join, under the race detector beside five fault runs, at a load of about 100.
 - `interruptEverywhere` sometimes leaves its network stalled, at a second a hop. A command that needs a commit of two voters then [fails now and then](bug-readded-host-stores-nothing.md).
 - `FuzzFrames` and `TestAStrandWhoseOnlyRelayIsGoneCanBeMended` each failed once, and left no record. They have since passed 300,000 inputs, and some 400 runs on a loaded machine.
 - Two runs of `strandlab faults` lost a volume to EIO after a power cut, probably because another mount namespace held it.
