@@ -67,7 +67,7 @@ func (w *world) enter(db *sqlite3.Conn, env Env) {
 
 // install gives db Strandline's dialect.
 func (w *world) install(db *sqlite3.Conn, m module) error {
-	errs := []error{m.setClock(w.unixMilli), m.screenDateModifiers(w.allowModifiers), m.keepSignOfZero(), fts5.Register(db), rtree.Register(db)}
+	errs := []error{m.setClock(w.unixMilli), m.screenDateModifiers(w.allowModifiers), m.keepSignOfZero(), m.keepAddedDefaults(db), fts5.Register(db), rtree.Register(db)}
 	define := func(name string, args int, fn sqlite3.ScalarFunction) {
 		errs = append(errs, db.CreateFunction(name, args, sqlite3.INNOCUOUS, fn))
 	}

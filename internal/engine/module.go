@@ -12,7 +12,7 @@ import (
 )
 
 // module is one connection's instance of SQLite, which is WebAssembly translated to Go, as an extension sees it.
-// This file holds all that depends on how the library is built.
+// This file and addeddefault.go hold all that depends on how the library is built.
 type module struct {
 	*sqlite3.ExtEnv
 	ownStack, stackEnd int32 // the top of the stack that the module was built with, and the bottom of the one in use

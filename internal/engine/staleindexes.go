@@ -80,7 +80,8 @@ func errStale(table string, reason *failure.Error) error {
 var changedResults = regexp.MustCompile(`(?i)regexp|json|decimal|[-+*/%]|` +
 	`\b(date|time|datetime|timediff|julianday|unixepoch|strftime|round|abs|substr|substring|printf|format|cast)\W*\(`)
 
-var decimalCollation = regexp.MustCompile(`(?i)collate\W+decimal`)
+// changedColumn matches a column whose order has changed, or whose value may have in the rows that are older than it.
+var changedColumn = regexp.MustCompile(`(?i)collate\W+decimal|\bdefault[\s(+-]*(cast\b|-\s*x?')`)
 
 // suspectIndexes lists those of a table's indexes that may hold such results. Its primary key comes first, since that may be the table itself.
 func (c *conn) suspectIndexes(table, definition string) (names []string, _ error) {
@@ -94,7 +95,7 @@ func (c *conn) suspectIndexes(table, definition string) (names []string, _ error
 		return nil, err
 	}
 	computes := slices.ContainsFunc(columns, func(column []any) bool { return column[6] == virtualColumn })
-	all := computes && changedResults.MatchString(definition) || decimalCollation.MatchString(definition)
+	all := computes && changedResults.MatchString(definition) || changedColumn.MatchString(definition)
 	for _, index := range indexes {
 		name := text(index[1])
 		own, err := c.query(`SELECT sql FROM main.sqlite_schema WHERE type = 'index' AND name = ?`, name)
