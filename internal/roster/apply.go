@@ -31,7 +31,7 @@ type Context struct {
 	Now    time.Time
 	// Latest is how late it may really be, when the voters' clocks disagree. It is before Now if a clock once ran ahead.
 	Latest time.Time
-	// Sole is zero unless the strand has one voter. ActorsClock is the time that a joiner claims.
+	// Sole is zero, but for LeadsSince, unless the strand has one voter. ActorsClock is the time that a joiner claims.
 	Sole        SoleClock
 	ActorsClock time.Time
 	Position    uint64

@@ -41,7 +41,7 @@ func (c *change) invite(m *rosterpb.Invite) ([]byte, error) {
 		return nil, err
 	}
 	secret := binary.BigEndian.AppendUint64(v.Secret[:], uint64(v.byWall.Unix()))
-	secret = append(secret, c.Sole.Voter[:]...)
+	secret = binary.BigEndian.AppendUint64(append(secret, c.Sole.Voter[:]...), uint64(v.byMost.Unix()))
 	if err := c.write(`INSERT INTO strand_private_invitations VALUES (?, ?, ?, ?)`, v.ID, secret, c.Position, v.byClocks.Unix()); err != nil {
 		return nil, err
 	}
@@ -67,7 +67,7 @@ func (c *change) draft(m *rosterpb.Invite) (v Invitation, err error) {
 	v = Invitation{
 		ID: invite.IDOf(m.Key), Secret: invite.SecretOf(m.Key), Kind: Kind(m.Kind), Issuer: c.member, IssuerDevice: c.Actor,
 		Expires: after(c.Now), byClocks: after(task.Later(c.Latest, c.Sole.Steady)),
-		byWall: after(task.Later(c.Latest, median(c.Latest, c.Sole.Relays...))),
+		byWall: after(task.Later(c.Latest, median(c.Latest, c.Sole.Relays...))), byMost: after(earlyMedian(c.Latest, c.Sole.Relays...)),
 	}
 	if v.Caps, err = caps.Parse(m.Can); err != nil {
 		return v, err
@@ -81,7 +81,8 @@ func (c *change) draft(m *rosterpb.Invite) (v Invitation, err error) {
 	case NewHost:
 		v.Caps = caps.Of(caps.Read, caps.Storage)
 	case Recovery:
-		v.Member, v.Name, v.Caps, v.Expires, v.byClocks, v.byWall = c.member, "", caps.Set{}, never, never, never
+		v.Member, v.Name, v.Caps = c.member, "", caps.Set{}
+		v.Expires, v.byClocks, v.byWall, v.byMost = never, never, never, never
 	case NewDevice:
 		if !v.Caps.Without(caps.Storage).IsZero() || v.Name != "" {
 			return v, failure.New(failure.Invalid, "a device has its member's name and capabilities: only storage can be added")
@@ -226,9 +227,9 @@ var errExpired = failure.New(failure.InviteExpired, "the invitation has expired:
 func (c *change) mayRedeem(v Invitation) error {
 	known, returning := c.Devices[c.Actor]
 	switch {
-	case c.expired(v):
+	case c.expired(v), c.endedBeforeThisLeader(v):
 		return errExpired
-	case c.mayHaveMissedTime(v) && (!c.outsideTime(c.Now).Before(v.Expires) || !c.outsideTime(c.Latest).Before(v.byWall)):
+	case c.endedByOutsideClocks(v):
 		return errExpiredOutside
 	case !c.Latest.Before(v.Expires):
 		return failure.New(failure.Overloaded, "the storage members' clocks disagree on whether the invitation has expired; try again later")

@@ -108,6 +108,7 @@ type Invitation struct {
 	issuedAt int64     // in Unix seconds of the strand's time
 	byClocks time.Time // Expires, as the voters' clocks had it, or Unix time 0 once that has been seen to pass
 	byWall   time.Time // Expires, by the wall clocks as they stood, whatever they had shown before
+	byMost   time.Time // Expires, by a median in which the relays can outvote a fast voter
 	// timedBy is the id of the only voter when it was issued: zeros if there were several, and empty if nothing says.
 	timedBy string
 }

@@ -6,10 +6,11 @@ import (
 
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/task"
 )
 
 // SoleClock is what a strand's only voter knows of the time besides its wall clock, which no other voter can outvote.
-// It can end an invitation, and never prolong one.
+// It can end an invitation, and never prolong one. With other voters, only LeadsSince is set.
 type SoleClock struct {
 	// Voter is whose clocks these are.
 	Voter ids.Device
@@ -42,18 +43,38 @@ func (c *change) mayHaveMissedTime(v Invitation) bool {
 	return v.position <= c.Sole.LeadsSince || c.Sole.Steady.After(c.Latest.Add(slack))
 }
 
-// outsideTime is the median of the voter's own time and its relays'.
+// endedByOutsideClocks reports whether the only voter may have missed the end of an invitation, which other clocks show.
 // The joiner has an interest in the answer, so its clock counts only where there is no relay's.
-func (c *change) outsideTime(own time.Time) time.Time {
-	if len(c.Sole.Relays) == 0 {
-		return median(own, c.ActorsClock)
+func (c *change) endedByOutsideClocks(v Invitation) bool {
+	if c.Sole.Steady.IsZero() || !c.mayHaveMissedTime(v) {
+		return false
 	}
-	return median(own, c.Sole.Relays...)
+	others := c.Sole.Relays
+	if len(others) == 0 {
+		others = []time.Time{c.ActorsClock}
+	}
+	return !median(c.Now, others...).Before(v.Expires) || !median(c.Latest, others...).Before(v.byWall) ||
+		!earlyMedian(c.Latest, others...).Before(v.byMost)
+}
+
+// endedBeforeThisLeader is for several voters. One that didn't lead when an invitation was made may have begun to time it late,
+// and Expires carries any lead that the strand's time then had.
+func (c *change) endedBeforeThisLeader(v Invitation) bool {
+	return c.Sole.Steady.IsZero() && v.position <= c.Sole.LeadsSince && !task.Earlier(c.Now, c.Latest).Before(v.byMost)
 }
 
 // median takes the later of two.
 func median(own time.Time, others ...time.Time) time.Time {
+	return inOrder(own, others)[(len(others)+1)/2]
+}
+
+// earlyMedian takes the earlier of two.
+func earlyMedian(own time.Time, others ...time.Time) time.Time {
+	return inOrder(own, others)[len(others)/2]
+}
+
+func inOrder(own time.Time, others []time.Time) []time.Time {
 	clocks := append([]time.Time{own}, others...)
 	slices.SortFunc(clocks, time.Time.Compare)
-	return clocks[len(clocks)/2]
+	return clocks
 }

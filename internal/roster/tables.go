@@ -159,11 +159,14 @@ func (r *Roster) addInvitation(w *row) {
 	}
 	secret := next[[]byte](w)
 	v.Secret, v.position, v.issuedAt = w.key(secret), uint64(next[int64](w)), next[int64](w)
-	v.byClocks, v.byWall = time.Unix(next[int64](w), 0).UTC(), never
+	v.byClocks, v.byWall, v.byMost = time.Unix(next[int64](w), 0).UTC(), never, never
 	// These follow the secret, where earlier releases neither write nor read them.
 	if n := len(v.Secret); len(secret) >= n+8 {
 		v.byWall = time.Unix(int64(binary.BigEndian.Uint64(secret[n:])), 0).UTC()
 		v.timedBy = string(secret[n+8:])
+	}
+	if n := len(v.Secret) + 8 + len(ids.Device{}); len(secret) >= n+8 {
+		v.timedBy, v.byMost = v.timedBy[:len(ids.Device{})], time.Unix(int64(binary.BigEndian.Uint64(secret[n:])), 0).UTC()
 	}
 	r.Invitations = append(r.Invitations, v)
 }

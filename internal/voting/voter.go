@@ -236,11 +236,10 @@ func (s *Seat) votersTime() (earliest, latest time.Time) {
 // soleClock returns the source of what an only voter knows of the time, in a tenure that begins at a position.
 func (s *Seat) soleClock(votesSince, leadsSince uint64) func() roster.SoleClock {
 	return func() (c roster.SoleClock) {
-		if len(s.otherVoters()) > 0 {
+		if c.LeadsSince = leadsSince; len(s.otherVoters()) > 0 {
 			return c
 		}
-		c.Voter, c.Steady, c.LeadsSince = s.Device.Self, s.Device.Witness.SteadyTime(), leadsSince
-		c.VotesSince = votesSince
+		c.Voter, c.Steady, c.VotesSince = s.Device.Self, s.Device.Witness.SteadyTime(), votesSince
 		for _, relay := range s.Device.Network.Relays(s.ID) {
 			if !relay.Time.IsZero() {
 				c.Relays = append(c.Relays, relay.Time)
