@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"log/slog"
+	"os/signal"
 	"syscall"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -30,6 +31,7 @@ func (o *logOptions) register(cmd *cobra.Command) {
 
 // serverSetup returns the log and the metrics of a process with a long life.
 func (a *app) serverSetup(o logOptions) (*slog.Logger, *prometheus.Registry) {
+	signal.Ignore(syscall.SIGPIPE) // or the process would end with whatever reads its log
 	options := &slog.HandlerOptions{Level: o.level}
 	out := &logWriter{out: a.stderr}
 	log := slog.New(slog.NewTextHandler(out, options))
