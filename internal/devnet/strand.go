@@ -53,11 +53,14 @@ func (n *Network) Join(ctx context.Context, p *Process) error {
 func (n *Network) JoinBy(ctx context.Context, p, inviter *Process, o strandline.InviteOptions) error {
 	status, err := n.StrandOn(p).Status(ctx)
 	if errors.Is(err, failure.NotFound) || status.State == strandline.Removed {
+		// An invitation that fixed the name would keep it from the next run, if this one were interrupted.
+		join := strandline.JoinOptions{As: o.Name}
+		o.Name = ""
 		var invitation strandline.Invitation
 		if invitation, err = n.StrandOn(inviter).Invite(ctx, o); err != nil {
 			return fmt.Errorf("invite: %w", err)
 		}
-		status, err = p.client.Join(ctx, invitation.Link, strandline.JoinOptions{})
+		status, err = p.client.Join(ctx, invitation.Link, join)
 	}
 	if err != nil {
 		return fmt.Errorf("join: %w", err)
