@@ -88,6 +88,33 @@ func within[T any](n *Node, timeout time.Duration, fn func(context.Context) (T, 
 	return v, coded(err)
 }
 
+// lingering is how long a call has to end by itself, with its own error, once its time is up.
+const lingering = 500 * time.Millisecond
+
+// abandoning returns a form of fn that leaves it behind if it outlasts its context, as on a disk that hangs.
+func abandoning[T any](fn func(context.Context) (T, error)) func(context.Context) (T, error) {
+	return func(ctx context.Context) (none T, _ error) {
+		var v T
+		done := make(chan error, 1)
+		go func() {
+			var err error
+			v, err = fn(ctx)
+			done <- err
+		}()
+		select {
+		case err := <-done:
+			return v, err
+		case <-ctx.Done():
+		}
+		select {
+		case err := <-done:
+			return v, err
+		case <-time.After(lingering):
+			return none, ctx.Err()
+		}
+	}
+}
+
 // bounded holds a call that takes no context, and that waits only for the disk, to the node's timeout.
 func (n *Node) bounded(fn func() error) error {
 	done := make(chan error, 1)

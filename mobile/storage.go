@@ -83,13 +83,13 @@ func (s *Strand) Export(path, level string, timeoutMillis int64) (*Stamp, error)
 	if err != nil {
 		return nil, err
 	}
-	return within(s.node, millis(timeoutMillis), func(ctx context.Context) (*Stamp, error) {
+	return within(s.node, millis(timeoutMillis), abandoning(func(ctx context.Context) (*Stamp, error) {
 		stamp, err := s.strand.Export(ctx, path, opts...)
 		if err != nil {
 			return nil, err
 		}
 		return stampFrom(stamp), nil
-	})
+	}))
 }
 
 // Restore puts an export's data back, in one commit, and keeps the members. It returns the commit's position.

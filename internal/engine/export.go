@@ -2,6 +2,7 @@ package engine
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -49,7 +50,7 @@ func export(ctx context.Context, path string, fill func(io.Writer) error) error 
 	if err == nil && sparse {
 		err = compact(ctx, partial.Name())
 	}
-	if err == nil {
+	if err = cmp.Or(err, ctx.Err()); err == nil { // the caller may have given up, and exported again
 		err = secretfile.Install(partial.Name(), path)
 	}
 	if errors.Is(err, syscall.ENOSPC) {
