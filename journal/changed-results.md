@@ -14,9 +14,10 @@ The two versions' code was compared function by function, and half a million ran
 | The text `inf` as a number | 0 | Infinity |
 | `substr` of an empty blob | NULL | An empty blob |
 | `REGEXP` with `^` before an alternative, or with more after `$` | Misses matches | Right |
+| [The default of an added column](bug-upgrade-changes-added-default.md), in older rows | `'0.00'` | `'0.0'` |
 | JSON5's hexadecimal numbers of 64 bits, and some malformed JSONB | | Other values |
 
-Only the first comes of ordinary values, and neither of its results is a wrong number. So [it stays as it was](bug-old-phone-misreads-rebuilt-index.md). For the rest, the leader [checks and rebuilds indexes](bug-write-runs-before-reindex.md) before any write.
+Only the first and the default come of ordinary values, and neither of their results is a wrong number. So [they stay as they were](bug-old-phone-misreads-rebuilt-index.md), but for rare defaults. For the rest, the leader [checks and rebuilds indexes](bug-write-runs-before-reindex.md) before any write.
 
 | Option | Why not |
 |---|---|

@@ -5,6 +5,7 @@ Models saw each of these once, or found it by reading. They are where to look ne
 ## Could lose data or answer wrongly
 
 - A queued write that was on its way as its disk was lost could commit after the next run's, if it were held up for as long as the restore takes. That is from reading.
+- An index on `NOT x`, `x IS TRUE`, `iif(x, …)` or `WHERE x` goes [stale at the upgrade](changed-results.md) if `x` is the text `inf`, and the leader doesn't check it. `REINDEX` mends it.
 - In a strand of mixed versions: strands' names can still swap under an old leader.
 
 ## Could stop a strand or a device
@@ -26,6 +27,10 @@ Models saw each of these once, or found it by reading. They are where to look ne
 
 ## Wrong refusals and messages
 
+- On a voter whose unfinished copy has filled its disk, the first `recover` fails with `disk_full`, and a second works 15 s later (4 runs of 4). The cause was not traced.
+- `guests evict CREATOR` advises `--force` for a guest with no recorded creator, which doesn't delete it. A host that was upgraded from the first release knows no guest's creator.
+- On a full disk with no majority, `doctor` says that queued writes work. On a restored folder, `sql` and `export` advise `--stale`, which can't work. `doctor` says nothing of an only voter's clock that is hours from its relays'.
+- `dev` leaves `network.json` after SIGHUP.
 - Evicting a creator [says nothing](bug-restored-host-forgets-creators.md) of a guest that has no recorded creator and can't be opened.
 - After a move, `doctor` on [an only device](bug-moved-lone-folder-needs-recover.md) speaks of other storage devices.
 - A write that waited behind [another on a slow relay](bug-slow-relay-holds-up-payments.md) failed with "is a copy of this device running?", which is said of any leader that answers probes but gives no verdict for 15 s. In three later stalls the write committed.
