@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"errors"
 	"net/http"
 	"strings"
@@ -42,6 +43,21 @@ func answerExpired(w http.ResponseWriter, p hrana.Pipeline, keyed bool, err erro
 	reply.PrefixCodes()
 	writeBody(w, hrana.AppendReply(nil, reply))
 	return nil
+}
+
+// preparesWayOut recognizes how the libsql package prepares a ROLLBACK or a BEGIN, the only statements that rid it of an expired baton.
+func preparesWayOut(requests []hrana.Request) bool {
+	if len(requests) != 1 || requests[0].Op != hrana.Describe {
+		return false
+	}
+	kind := engine.Classify(requests[0].Stmt.SQL)
+	return kind == engine.Rollback || kind.IsBegin()
+}
+
+// describeWayOut answers that with no database. The client keeps its baton, so the rest of the lost transaction still fails.
+func describeWayOut(ctx context.Context, w http.ResponseWriter, p hrana.Pipeline) {
+	described := new(stream).handle(ctx, &p.Requests[0])
+	writeBody(w, hrana.AppendReply(nil, hrana.Reply{Baton: p.Baton, Responses: []hrana.Response{described}}))
 }
 
 // mayCommit reports whether a pipeline could commit anything, on the stream that its baton named.

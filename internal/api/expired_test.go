@@ -1,6 +1,8 @@
 package api_test
 
 import (
+	"fmt"
+	"net/http"
 	"testing"
 
 	"github.com/strandline/strandline/internal/api/client"
@@ -35,4 +37,20 @@ func TestTheNativeClientIsRidOfAnExpiredBaton(t *testing.T) {
 	equal(t, reply.Baton, "")
 	equal(t, reply.Responses[0].Steps[0].Err.Code, hrana.StreamExpired)
 	d.wantBalances(t, 100, 100)
+}
+
+func TestTheNativeClientCanPrepareItsWayOutOfAnExpiredBaton(t *testing.T) {
+	t.Parallel()
+	d := startBank(t)
+	describe := func(sql, version string) reply {
+		body := fmt.Sprintf(`{"baton":"open-forgotten","requests":[{"type":"describe","sql":%q}]}`, sql)
+		return d.raw(t, http.MethodPost, "/strands/bank/v3/pipeline", body, "X-Libsql-Client-Version", version)
+	}
+	for _, sql := range []string{"rollback", "begin", "BEGIN IMMEDIATE"} {
+		describe(sql, "libsql-remote-0.9").want(t, http.StatusOK, `"baton":"open-forgotten"`, `"type":"describe"`) // so the rest of the lost transaction still fails
+		describe(sql, "another").want(t, http.StatusBadRequest, hrana.StreamExpired)
+	}
+	for _, sql := range []string{"commit", "rollback to s", debit} {
+		describe(sql, "libsql-remote-0.9").want(t, http.StatusBadRequest, hrana.StreamExpired)
+	}
 }

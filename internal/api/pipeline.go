@@ -87,6 +87,10 @@ func (s *Server) serveHrana(w http.ResponseWriter, r *http.Request, p hranaPath)
 		pipeline.Baton = "" // its ROLLBACK may have been sent while the node was down, and will never come again
 		stream, err = s.streams.take("", strand, p.level)
 	}
+	if isExpiry(err) && isForgetful(r.Header.Get(clientHeader)) && preparesWayOut(pipeline.Requests) {
+		describeWayOut(r.Context(), w, pipeline)
+		return nil
+	}
 	if isExpiry(err) {
 		return answerExpired(w, pipeline, keyed, err)
 	} else if err != nil {
