@@ -51,7 +51,7 @@ type keyring struct {
 	numbered  int
 	committed uint32
 	twins     map[uint64]uint32
-	// astray says that the last number was another transaction's in an earlier attempt.
+	// astray says that the last number was another transaction's in an earlier attempt, or a withdrawal's.
 	astray bool
 	declines
 }
@@ -67,7 +67,7 @@ func (k *keyring) nextNumber() int {
 
 // noteOutcome follows a one-shot transaction.
 func (k *keyring) noteOutcome(err error) {
-	if k.astray = k.astray || failure.IsKeyUsed(err); err == nil {
+	if k.astray = k.astray || failure.IsKeyUsed(err) || failure.IsKeyWithdrawn(err); err == nil {
 		k.committed++
 	}
 }

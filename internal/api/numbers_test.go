@@ -17,3 +17,12 @@ func TestARepeatThatHasMetAnothersNumberTriesNoFreeOne(t *testing.T) {
 		t.Errorf("the second write has the number %d, and the third %d", taken, next)
 	}
 }
+
+func TestARequestThatHasMetAWithdrawalTriesNoFreeNumber(t *testing.T) {
+	var k keyring
+	withdrawn := k.nextNumber()
+	k.noteOutcome(failure.New(failure.Rejected, failure.KeyWithdrawn))
+	if next := k.nextNumber(); next != withdrawn {
+		t.Errorf("the first write has the number %d, and the second %d", withdrawn, next)
+	}
+}

@@ -38,3 +38,11 @@ func OfOneAttempt(err error) error {
 	worded.Message = err.Error() + "; an earlier attempt under this key, if there was one, may still have committed"
 	return &worded
 }
+
+// KeyWithdrawn is the reason for which every release rejects what comes under a key that was withdrawn unused.
+const KeyWithdrawn = "no transaction had committed under this key when it was withdrawn, and now none will"
+
+// IsKeyWithdrawn reports whether err is that rejection.
+func IsKeyWithdrawn(err error) bool {
+	return errors.Is(err, Rejected) && From(err).Message == KeyWithdrawn
+}

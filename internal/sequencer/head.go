@@ -374,7 +374,7 @@ func (h *head) runOnce(j *job, env engine.Env) (*wire.Verdict, error) {
 	case outOfTurn:
 		verdict = rejection(failure.Rejected, reasonOutOfTurn)
 	case isWithdrawal(tx):
-		verdict = rejection(failure.Rejected, "no transaction had committed under this key when it was withdrawn, and now none will")
+		verdict = rejection(failure.Rejected, failure.KeyWithdrawn)
 	case tx.GetOp() != nil:
 		verdict, err = h.runOp(j)
 	default:

@@ -1,0 +1,13 @@
+# Half of a request committed under a withdrawn key, in a rolling upgrade
+
+A model found it, testing the core.
+
+**How it showed.** An upgraded leader withdrew a key, and the lead passed to a voter of the second release. A late request of two writes had its first refused, and its second committed.
+
+**Cause.** That release knows a request's writes only by their numbers, and a withdrawal takes only the first.
+
+**Fix.** A request that meets a withdrawal keeps to that number, as it does [when it meets another's](bug-shifted-number-commits-twice.md). This costs nothing.
+
+**Still open.** Under such a leader the rest can still commit if the request's first transaction is interactive, or had its outcome before the withdrawal. That leader's code can't be changed, and only its program shows the fault, so it has no test.
+
+**Test.** `TestARequestThatHasMetAWithdrawalTriesNoFreeNumber`. The case was also run on the programs.
