@@ -27,6 +27,7 @@ Models saw each of these once, or found it by reading. They are where to look ne
 
 ## Wrong refusals and messages
 
+- An upgraded device's repeat of a keyed transaction of two requests gets `invalid`, which names the commit, if either attempt met a leader of the second release. Nobody traced it.
 - On a voter whose unfinished copy has filled its disk, the first `recover` fails with `disk_full`, and a second works 15 s later (4 runs of 4). The cause was not traced.
 - `guests evict CREATOR` advises `--force` for a guest with no recorded creator, which doesn't delete it. A host that was upgraded from the first release knows no guest's creator.
 - On a full disk with no majority, `doctor` says that queued writes work. On a restored folder, `sql` and `export` advise `--stale`, which can't work. `doctor` says nothing of an only voter's clock that is hours from its relays'.
