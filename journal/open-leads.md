@@ -11,7 +11,6 @@ Models saw each of these once, or found it by reading. They are where to look ne
 ## Could stop a strand or a device
 
 - If the voter with more memory is short of disk for a write, the lead went back and forth at each retry. Offers have since been [limited](bug-refused-write-stalls-payments.md), and that case has not been run again.
-- On a voter whose unfinished copy has filled its disk, the first `recover` fails with `disk_full`, and one 15 s later works (4 runs of 4). Nobody traced it.
 - A voter that was emptied within a second of joining an idle strand stayed out for over 60 s.
 - A leader of an earlier release can still fill its voters' disks by refilling free pages.
 - A deadline is counted in one tenure's ticks. A request that is held up until the same voter leads again can run after it, and so can [a host's request to leave](bug-readded-host-stores-nothing.md). That is from reading: a test that cut the leader off for 18 s did not bring about an election.
@@ -28,7 +27,6 @@ Models saw each of these once, or found it by reading. They are where to look ne
 ## Wrong refusals and messages
 
 - An upgraded device's repeat of a keyed transaction of two requests gets `invalid`, which names the commit, if either attempt met a leader of the second release. Nobody traced it.
-- On a voter whose unfinished copy has filled its disk, the first `recover` fails with `disk_full`, and a second works 15 s later (4 runs of 4). The cause was not traced.
 - `guests evict CREATOR` advises `--force` for a guest with no recorded creator, which doesn't delete it. A host that was upgraded from the first release knows no guest's creator.
 - On a full disk with no majority, `doctor` says that queued writes work. On a restored folder, `sql` and `export` advise `--stale`, which can't work. `doctor` says nothing of an only voter's clock that is hours from its relays'.
 - `dev` leaves `network.json` after SIGHUP.
