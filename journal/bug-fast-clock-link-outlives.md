@@ -4,6 +4,8 @@ A model found it, testing the operator's tools (`tops`).
 
 **How it showed.** An only voter's clock was two hours fast as it made a link for 10 s. It was stopped, corrected and started, and the link admitted a device after 29 s. Both relays always had the right time.
 
+It did so too if it was handed to another voter, with no restart (`new-voter-times-link-afresh`).
+
 **Cause.** The relays' clocks could only postpone a link's expiries, so each carried the voter's lead.
 
 **Fix.** A link has another expiry, by the median of the voter's clock and its relays', taking the earlier of two. A voter that may have missed time compares it with the same median. So a clock that stays wrong ends no link early. It only refuses a join, and never closes the link.
