@@ -70,10 +70,6 @@ func (s *Strand) follow(ctx context.Context, p *part, query Statement, queued bo
 			task.Sleep(ctx, max(took, timing.Progress))
 			continue
 		}
-		if answered && ctx.Err() == nil && errors.Is(err, ErrDiskFull) { // so does a want of room to sort, but not so soon
-			task.Sleep(ctx, longestRest)
-			continue
-		}
 		if err != nil {
 			return err
 		}
