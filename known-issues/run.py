@@ -12,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
-FIRST_RELEASE = "ae54dc6"
+RELEASES = {"OLD_BIN": "ae54dc6", "SECOND_BIN": "9df918d"}
 LIMIT_S = 400
 # Some of the bugs are races, and one run that shows a bug is proof of it.
 ATTEMPTS = 3
@@ -24,13 +24,17 @@ def listed():
 
 
 def build(folder):
-    """Builds today's programs and the first release's, and returns the environment that names them."""
+    """Builds today's programs and each release's, and returns the environment that names them."""
     subprocess.run(["go", "build", "-o", f"{folder}/new/", "./cmd/..."], cwd=HERE.parent, check=True)
-    (folder / "source").mkdir()
-    archive = subprocess.run(["git", "archive", FIRST_RELEASE], cwd=HERE.parent, check=True, stdout=subprocess.PIPE).stdout
-    subprocess.run(["tar", "-x"], cwd=folder / "source", input=archive, check=True)
-    subprocess.run(["go", "build", "-o", f"{folder}/old/", "./cmd/strandline"], cwd=folder / "source", check=True)
-    return {**os.environ, "BIN": f"{folder}/new", "OLD_BIN": f"{folder}/old", "SRC": str(HERE.parent), "PYTHONDONTWRITEBYTECODE": "1"}
+    env = {**os.environ, "BIN": f"{folder}/new", "SRC": str(HERE.parent), "PYTHONDONTWRITEBYTECODE": "1"}
+    for name, commit in RELEASES.items():
+        source = folder / commit
+        source.mkdir()
+        archive = subprocess.run(["git", "archive", commit], cwd=HERE.parent, check=True, stdout=subprocess.PIPE).stdout
+        subprocess.run(["tar", "-x"], cwd=source, input=archive, check=True)
+        env[name] = f"{source}/bin/"
+        subprocess.run(["go", "build", "-o", env[name], "./cmd/strandline"], cwd=source, check=True)
+    return env
 
 
 def attempt(command, env):

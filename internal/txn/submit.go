@@ -217,8 +217,11 @@ func (s *Submitter) doubt(ctx context.Context, id outbox.ID, tx *wire.Transactio
 	if err := s.Outbox.Settle(ctx, id, tx); err != nil {
 		s.Log.Error("a transaction in doubt could not be put in the outbox", "id", id, "error", err)
 		e.ID = id.Unrecorded(tx)
-		e.Message = fmt.Sprintf("the transaction may have committed, and the outbox can't record it now: %v. "+
-			"Wait there for %s once the disk works, or the node runs again", err, e.ID)
+		advice := "Wait there for " + e.ID
+		if tx.GetKey() != "" { // under a leader of an earlier release, the id speaks only for this attempt
+			advice = "Repeat it under its key, or withdraw that,"
+		}
+		e.Message = fmt.Sprintf("the transaction may have committed, and the outbox can't record it now: %v. %s once the disk works, or the node runs again", err, advice)
 	}
 	return e
 }
