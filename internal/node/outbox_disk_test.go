@@ -242,3 +242,21 @@ func TestAnUnrecordedDoubtGetsItsKeysOutcomeAfterARestart(t *testing.T) {
 		})
 	}
 }
+
+func TestADrainDoesNotWaitOutThePauseOfEarlierRefusals(t *testing.T) {
+	run(t, 1, 1, func(c *cluster) {
+		voter, phone := c.devices[0], c.devices[1]
+		free := voter.startWithFree(20 * megabyte)
+		queued := phone.queue(increment)
+		time.Sleep(10 * time.Minute)
+		box := phone.strand().Outbox()
+		if box.Refusal() == nil {
+			c.Fatal("the write has not been refused")
+		}
+		time.AfterFunc(time.Second, func() { free.Store(900 * megabyte) })
+		ctx, cancel := context.WithTimeout(c.Context(), 15*time.Second)
+		defer cancel()
+		c.must(box.Drain(ctx))
+		phone.wantOutcome(queued, outbox.Committed)
+	})
+}

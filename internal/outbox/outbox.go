@@ -101,6 +101,8 @@ type Outbox struct {
 	unreachable atomic.Bool
 	// refusal is what [Outbox.Refusal] gives.
 	refusal atomic.Pointer[error]
+	// drainBegan is when Drain was last called.
+	drainBegan atomic.Pointer[time.Time]
 
 	// mu is never held while waiting for the disk.
 	mu      sync.Mutex
@@ -423,6 +425,7 @@ func (o *Outbox) Changed() <-chan struct{} { return o.changed.Next() }
 
 // Drain returns once every write has a verdict.
 func (o *Outbox) Drain(ctx context.Context) error {
+	o.drainBegan.Store(new(time.Now()))
 	o.Kick()
 	err := o.changed.Until(ctx, func() bool { return o.Waiting() == 0 || o.ctx.Err() != nil })
 	if err == nil && o.ctx.Err() != nil {

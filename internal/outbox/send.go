@@ -65,7 +65,7 @@ func (o *Outbox) send() {
 	}
 	if err != nil {
 		o.failures++
-		o.retry.Reset(max(task.Backoff(o.failures, timing.FirstRetry, timing.OutageRetry), failure.From(err).RetryAfter))
+		o.retry.Reset(max(task.Backoff(o.failures, timing.FirstRetry, o.longestPause()), failure.From(err).RetryAfter))
 		o.Logger.Debug("queued writes stay queued", "reason", err)
 		return
 	}
@@ -75,6 +75,14 @@ func (o *Outbox) send() {
 	} else {
 		o.underWay = false
 	}
+}
+
+// longestPause keeps earlier failures from making a Drain wait idle. It grows again, since a refusal may cost the leader a whole run.
+func (o *Outbox) longestPause() time.Duration {
+	if began := o.drainBegan.Load(); began != nil {
+		return min(max(time.Since(*began), timing.AwaitedRetry), timing.OutageRetry)
+	}
+	return timing.OutageRetry
 }
 
 // Refusal returns why the oldest queued write keeps being refused for want of room or time, if it does.
