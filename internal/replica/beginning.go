@@ -37,6 +37,11 @@ func (b Beginning) Install(ctx context.Context, pool *engine.Pool, p *store.Page
 	if err != nil {
 		return err
 	}
+	// An unfinished copy may have filled the disk, and each of its pages would have to be written over.
+	if err := staging.Discard(); err != nil {
+		return err
+	}
+	p.Shrink()
 	if err := stageDifferences(ctx, staging, whole); err != nil {
 		return errors.Join(err, staging.Discard())
 	}

@@ -175,6 +175,7 @@ func (p *Pages) Shrink() {
 	defer p.writer.Unlock()
 	if p.stage == nil {
 		p.reclaim(false)
+		p.store.measureAgain()
 	}
 }
 
