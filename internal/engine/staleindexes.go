@@ -80,6 +80,20 @@ func errStale(table string, reason *failure.Error) error {
 var changedResults = regexp.MustCompile(`(?i)regexp|json|decimal|[-+*/%]|` +
 	`\b(date|time|datetime|timediff|julianday|unixepoch|strftime|round|abs|substr|substring|printf|format|cast)\W*\(`)
 
+// That text is now true, too. truthTest matches whatever may ask that of a value, and plainCondition the usual ways of
+// writing a partial index that don't: comparisons of a column with a constant.
+const plainComparison = `(\w+|"\w+")(\s+is(\s+not)?\s+null|\s*(==?|!=|<>|[<>]=?)\s*(\w+|'[^']*'))`
+
+var (
+	truthTest      = regexp.MustCompile(`(?i)\b(where|not|and|or|case|i?if|true|false)\b`)
+	plainCondition = regexp.MustCompile(`(?i)\bwhere\s+` + plainComparison + `(\s+(and|or)\s+` + plainComparison + `)*\s*$|\bnot\s+null\b`)
+)
+
+// mayHaveChanged reports whether a definition may give another result than it did in SQLite 3.54.
+func mayHaveChanged(definition string) bool {
+	return changedResults.MatchString(definition) || truthTest.MatchString(plainCondition.ReplaceAllString(definition, " "))
+}
+
 // changedColumn matches a column whose order has changed, or whose value may have in the rows that are older than it.
 var changedColumn = regexp.MustCompile(`(?i)collate\W+decimal|\bdefault[\s(+-]*(cast\b|-\s*x?')`)
 
@@ -95,14 +109,14 @@ func (c *conn) suspectIndexes(table, definition string) (names []string, _ error
 		return nil, err
 	}
 	computes := slices.ContainsFunc(columns, func(column []any) bool { return column[6] == virtualColumn })
-	all := computes && changedResults.MatchString(definition) || changedColumn.MatchString(definition)
+	all := computes && mayHaveChanged(definition) || changedColumn.MatchString(definition)
 	for _, index := range indexes {
 		name := text(index[1])
 		own, err := c.query(`SELECT sql FROM main.sqlite_schema WHERE type = 'index' AND name = ?`, name)
 		switch {
 		case err != nil:
 			return nil, err
-		case !all && (len(own) == 0 || !changedResults.MatchString(text(own[0][0]))):
+		case !all && (len(own) == 0 || !mayHaveChanged(text(own[0][0]))):
 		case index[3] == "pk":
 			names = slices.Insert(names, 0, name)
 		default:

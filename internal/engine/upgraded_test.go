@@ -5,6 +5,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/strandline/strandline/internal/failure"
@@ -187,5 +188,37 @@ func TestDecimalResultsAreStoredInTheStrandsEncoding(t *testing.T) {
 		s.exec(`INSERT INTO results VALUES(decimal_sub('100.50', '10')), (decimal_add('-1.50', '1.5')), (decimal_mul('-2', '1.5')), (decimal_add('1', '-1'));
 			INSERT INTO results SELECT decimal_sum(a) FROM terms; INSERT INTO results SELECT decimal_sum(a) OVER (ROWS UNBOUNDED PRECEDING) FROM terms`)
 		s.want(`SELECT r FROM results`, "90.50 -0.00 -3 0 -2.00 -1.50 -0.00 -2.00")
+	}
+}
+
+func TestAScrubRebuildsIndexesThatTookTheTextInfForFalse(t *testing.T) {
+	const was = `nullif(a, a) IS 1` // false, as the text was
+	for _, definition := range []string{
+		`CREATE TABLE t(a); CREATE INDEX i ON t(NOT @)`,
+		`CREATE TABLE t(a); CREATE INDEX i ON t((@) IS TRUE)`,
+		`CREATE TABLE t(a); CREATE INDEX i ON t(iif(@, 1, 2)) WHERE a IS NOT NULL`,
+		`CREATE TABLE t(a); CREATE INDEX i ON t(CASE WHEN @ THEN 1 END)`,
+		`CREATE TABLE t(a); CREATE INDEX i ON t(a) WHERE @`,
+		`CREATE TABLE t(a); CREATE INDEX i ON t(a) WHERE a <> '' AND @`,
+		`CREATE TABLE t(a, b AS (NOT @) UNIQUE)`,
+	} {
+		s := writtenByPlainSQLite(t, strings.Replace(definition, "@", was, 1)+`; INSERT INTO t(a) VALUES('inf')`+redefine(was, "a"))
+		before := show(s.query(`PRAGMA integrity_check`))
+		s.scrub()
+		if after := show(s.query(`PRAGMA integrity_check`)); before == "ok" || after != "ok" {
+			t.Errorf("%s: the check gave %q before, and %q after", definition, before, after)
+		}
+	}
+}
+
+func TestTheUsualPartialIndexesHoldUpNoUpgrade(t *testing.T) {
+	for _, definition := range []string{
+		`CREATE INDEX i ON t(lower(email)) WHERE deleted IS NULL`,
+		`CREATE UNIQUE INDEX i ON t(a) WHERE "state" = 'open' AND b IS NOT NULL OR c>=1`,
+		`CREATE TABLE t(a TEXT NOT NULL, b AS (lower(a)) UNIQUE)`,
+	} {
+		if mayHaveChanged(definition) {
+			t.Error("it would check", definition)
+		}
 	}
 }
