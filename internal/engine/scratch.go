@@ -11,6 +11,9 @@ import (
 // maxScratchMemory is how much of a scratch file stays in memory before it moves to disk.
 const maxScratchMemory = 16 << 20
 
+// createTemp is replaced by a test, for a disk that hangs.
+var createTemp = os.CreateTemp
+
 // scratchFile is a rollback journal, or a temporary file of a sort or an intermediate table. It is cheaper than
 // SQLite's own memory journal, and doesn't count against the module's memory.
 type scratchFile struct {
@@ -86,7 +89,7 @@ func (s *scratchFile) moveTo(dir string, contents io.ReaderAt) error {
 	if dir == s.owner.spareDir {
 		_ = os.Mkdir(dir, 0o700) // it may exist, and any other failure shows below
 	}
-	next, err := os.CreateTemp(dir, "strandline-")
+	next, err := createTemp(dir, "strandline-")
 	if err != nil {
 		return err
 	}

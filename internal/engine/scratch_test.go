@@ -2,10 +2,12 @@ package engine
 
 import (
 	"bytes"
+	"context"
 	"os"
 	"path/filepath"
 	"syscall"
 	"testing"
+	"time"
 )
 
 func TestTemporaryFilesMoveToTheSpareFolder(t *testing.T) {
@@ -50,5 +52,32 @@ func TestAMachinesTroubleIsNoVerdict(t *testing.T) {
 	must(t, scratch.disk.Close())
 	if _, err := scratch.ReadAt(make([]byte, 1), 0); err == nil || !IsShortage(scratch.owner.err) {
 		t.Errorf("an unreadable temporary file gave %v, because of %v", err, scratch.owner.err)
+	}
+}
+
+// This is expected to fail: it shows an open fault, and passes only for as long as that is there.
+func TestALargeSortOnAHungDiskEndsWithItsContext(t *testing.T) {
+	tx := newStrand(t, "").begin(admin)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	returned, held := make(chan struct{}), make(chan bool, 1)
+	t.Cleanup(func() { createTemp = os.CreateTemp })
+	createTemp = func(dir, pattern string) (*os.File, error) {
+		if ctx.Err() == nil {
+			cancel()
+			select {
+			case <-returned:
+			case <-time.After(time.Second):
+				held <- true
+			}
+		}
+		return os.CreateTemp(dir, pattern)
+	}
+	_, err := tx.Run(ctx, stmt(`SELECT count(*) FROM (SELECT 1 FROM generate_series(1, 100) GROUP BY zeroblob(250000 - value))`))
+	if close(returned); ctx.Err() == nil {
+		t.Fatal("the sort needed no file, and gave", err)
+	}
+	if len(held) == 0 {
+		t.Error("the fault is gone: have this test demand that, and take the fault out of the manual")
 	}
 }

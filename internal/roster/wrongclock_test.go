@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -78,5 +79,13 @@ func TestALinkEndsInTimeThoughNoOtherClockTimedIt(t *testing.T) {
 	_, asleep := redeemAfter(t, 61*time.Minute, clocks{strand: lead, several: true}, clocks{several: true, sameLeader: true})
 	if alone != nil || asleep != nil {
 		t.Error("the fault is gone: have this test demand that, and take the fault out of the manual")
+	}
+}
+
+// This is expected to fail: it shows an open fault, and passes only for as long as that is there.
+func TestALinkLastsOverARestartThoughTheOnlyRelayIsFast(t *testing.T) {
+	fast := clocks{relays: []time.Duration{48 * time.Hour}}
+	if _, err := redeemAfter(t, time.Minute, fast, fast); !errors.Is(err, failure.InviteExpired) {
+		t.Errorf("it gave %v, so the fault is gone: have this test demand that, and take the fault out of the manual", err)
 	}
 }
