@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	ossignal "os/signal"
 	"regexp"
 	"strconv"
 	"strings"
@@ -26,6 +27,7 @@ func TestMain(m *testing.M) { testscript.Main(m, map[string]func(){"strandline":
 // TestScripts runs the sessions in testdata. Beside testscript's own commands, they use the ones below.
 func TestScripts(t *testing.T) {
 	t.Parallel()
+	ossignal.Notify(make(chan os.Signal, 1), syscall.SIGHUP) // or under nohup the programs would ignore it too
 	testscript.Run(t, testscript.Params{
 		Dir:                 "testdata",
 		RequireExplicitExec: true,
@@ -65,11 +67,11 @@ func serve(ts *testscript.TestScript, _ bool, args []string) {
 	fmt.Fprint(ts.Stdout(), ts.ReadFile(name+".out"))
 }
 
-// signal TERM|KILL NAME ends what serve started. After TERM it must exit with status 0.
+// signal TERM|HUP|KILL NAME ends what serve started. Unless it is killed, it must exit with status 0.
 func signal(ts *testscript.TestScript, _ bool, args []string) {
 	cmd := running(ts)[args[1]]
-	ts.Check(cmd.Process.Signal(map[string]os.Signal{"TERM": syscall.SIGTERM, "KILL": syscall.SIGKILL}[args[0]]))
-	if err := cmd.Wait(); err != nil && args[0] == "TERM" {
+	ts.Check(cmd.Process.Signal(map[string]os.Signal{"TERM": syscall.SIGTERM, "HUP": syscall.SIGHUP, "KILL": syscall.SIGKILL}[args[0]]))
+	if err := cmd.Wait(); err != nil && args[0] != "KILL" {
 		ts.Fatalf("%s: %v\n%s", args[1], err, ts.ReadFile(args[1]+".log"))
 	}
 }

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os/signal"
 	"path/filepath"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -45,6 +47,11 @@ that starts it again: dev itself restarts nothing. With the same DIR, a later ru
 func (a *app) runDev(ctx context.Context, o devnet.Options) (err error) {
 	if err := o.Check(); err != nil {
 		return usageError{err}
+	}
+	if !signal.Ignored(syscall.SIGHUP) { // as it is under nohup
+		var stop func()
+		ctx, stop = signal.NotifyContext(ctx, syscall.SIGHUP)
+		defer stop()
 	}
 	a.note("Starting %s, %s and %s...", screen.Count(o.Relays, "relay"), screen.Count(o.Storage, "storage node"), screen.Count(o.Devices, "device"))
 	starting, cancel := context.WithTimeout(ctx, devStartLimit)
