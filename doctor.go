@@ -1,6 +1,7 @@
 package strandline
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -121,10 +122,14 @@ func (s *Strand) examine(ctx context.Context, wake bool) []Finding {
 	}
 	findings = append(findings, relayFindings(status.Strand, status.Relays)...)
 	if off := s.strand().ClockError(); err == nil && wake && off.Abs() > tolerableClockError {
-		direction := map[bool]string{true: "ahead of", false: "behind"}[off > 0]
 		findings = append(findings, Finding{
-			Strand: status.Strand, Severity: Warning, Summary: fmt.Sprintf("This device's clock is %v %s the strand's time.", off.Abs().Round(time.Second), direction),
+			Strand: status.Strand, Severity: Warning, Summary: describeClock(off, "the strand's time"),
 			Advice: "Have it set automatically. If it is right, ask the owners of the storage devices to check theirs.",
+		})
+	} else if off := s.offRelays(status); off.Abs() > tolerableClockError {
+		findings = append(findings, Finding{
+			Strand: status.Strand, Severity: Warning, Summary: describeClock(off, "its relays'"),
+			Advice: "Have it set automatically. If it is right, ask the relays' operators to check theirs. Links may expire at the wrong time until then.",
 		})
 	}
 	var absent []ids.Device
@@ -151,12 +156,37 @@ func (s *Strand) examine(ctx context.Context, wake bool) []Finding {
 	return findings
 }
 
+// offRelays is how far a storage device's clock is ahead of the closest of its relays'. Its own may be the strand's time,
+// and an idle strand has none to compare.
+func (s *Strand) offRelays(status Status) time.Duration {
+	var errs []time.Duration
+	for _, r := range status.Relays {
+		if r.Reserved && !r.Time.IsZero() {
+			errs = append(errs, s.owner.node().Now().Sub(r.Time))
+		}
+	}
+	if len(errs) == 0 || !slices.Contains(status.Storage, status.Device) {
+		return 0
+	}
+	return slices.MinFunc(errs, func(a, b time.Duration) int { return cmp.Compare(a.Abs(), b.Abs()) })
+}
+
+func describeClock(off time.Duration, other string) string {
+	direction := map[bool]string{true: "ahead of", false: "behind"}[off > 0]
+	return fmt.Sprintf("This device's clock is %v %s %s.", off.Abs().Round(time.Second), direction, other)
+}
+
 // meanwhile says what works without a majority.
 func (s *Strand) meanwhile() string {
-	if s.strand().ReadsStale() {
+	switch reads, queues := s.strand().ReadsStale(), !s.owner.node().Disk().Exhausted(); {
+	case reads && queues:
 		return " Until then, stale reads and queued writes work."
+	case reads:
+		return " Until then, only stale reads work, since the disk is full."
+	case queues:
+		return " Until then, only queued writes work."
 	}
-	return " Until then, only queued writes work."
+	return " Until then, nothing can be read here, and the disk is too full to queue a write."
 }
 
 // diagnose names the most likely cause of an attempt's outcome.

@@ -427,3 +427,6 @@ func (n *Node) rouse() {
 		s.Rouse()
 	}
 }
+
+// Now reads the device's wall clock.
+func (n *Node) Now() time.Time { return n.device.Now() }
