@@ -27,7 +27,7 @@ type RecoveryKey struct {
 
 // NewRecoveryKey commits a key that an admin keeps on paper, against the loss of this device. With it, [Node.Join] admits
 // a new device and removes this one. It works once and doesn't expire. It ends when this device makes another, or is removed.
-// So after [ErrUnknownOutcome] the earlier key may have ended: await the error's ID, and then make another.
+// So after [ErrUnknownOutcome] keep both the earlier key and the error's RecoveryKey: the new one works if the error's ID commits, and the earlier one if not.
 func (s *Strand) NewRecoveryKey(ctx context.Context) (RecoveryKey, error) {
 	key := invite.NewRecoveryKey(s.strand().ID())
 	private, err := key.Private(s.strand().ID())
@@ -37,7 +37,8 @@ func (s *Strand) NewRecoveryKey(ctx context.Context) (RecoveryKey, error) {
 	l, _, err := s.issueWith(ctx, private, roster.Offer{Kind: roster.Recovery})
 	if errors.Is(err, ErrUnknownOutcome) {
 		doubt := *failure.From(err)
-		doubt.Message += ". If it commits, any earlier recovery key of this device ends, and nobody has the new one: once the outcome is known, make a key again"
+		doubt.Message += ". If it commits, any earlier recovery key of this device ends: unless you were given the new one, make a key again once the outcome is known"
+		doubt.RecoveryKey = key.String()
 		return RecoveryKey{}, &doubt
 	} else if err != nil {
 		return RecoveryKey{}, err

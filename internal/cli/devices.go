@@ -47,7 +47,9 @@ func (a *app) recoveryKeyCommand() *cobra.Command {
 				return err
 			}
 			key, err := s.NewRecoveryKey(ctx)
-			if err = uncertain(err); errors.Is(err, failure.UnknownOutcome) {
+			if doubt := failure.From(err); doubt != nil && doubt.RecoveryKey != "" {
+				return a.showKeyInDoubt(doubt, args[0])
+			} else if err = uncertain(err); errors.Is(err, failure.UnknownOutcome) {
 				return withHint(err, "Your earlier key may have ended. Once `strandline outbox "+shellWord(args[0])+"` shows nothing waiting, run this again until it prints a key.")
 			} else if err != nil {
 				return err
@@ -60,6 +62,17 @@ func (a *app) recoveryKeyCommand() *cobra.Command {
 	}
 	yesFlag(cmd, &agreed)
 	return cmd
+}
+
+// showKeyInDoubt returns the error to report. It keeps the key off standard error, which may be a log.
+func (a *app) showKeyInDoubt(doubt *failure.Error, strand string) error {
+	if !a.json {
+		if err := say(a.stdout, "%s", doubt.RecoveryKey); err != nil {
+			return withHint(doubt, "The new key could not be printed: "+err.Error())
+		}
+	}
+	return withHint(doubt, "Write down the new key, and keep any earlier one too. The new one works if `strandline outbox "+shellWord(strand)+
+		"` comes to show this as committed, and the earlier one if not. `strandline address "+shellWord(strand)+"` prints the address that goes with them.")
 }
 
 func (a *app) strandAddressCommand() *cobra.Command {

@@ -51,9 +51,9 @@ var hints = map[failure.Code]string{
 	failure.SnapshotExpired: "Nothing was changed. Run the transaction again, and keep it open for less time.",
 	failure.Forbidden:       "See who may do what with `strandline members NAME`. An admin can change that with `strandline grant`.",
 	failure.Removed:         "Your copy stays readable with `strandline sql NAME --stale`. To come back, ask a member for a new invitation.",
-	failure.NoQuorum:        "`strandline doctor` explains why. Meanwhile `strandline sql NAME` can read with --stale, and write with --queue.",
+	failure.NoQuorum:        "`strandline doctor` explains why, and whether `strandline sql NAME` can meanwhile read with --stale, and write with --queue.",
 	failure.UnknownOutcome:  "Don't repeat it: it may have committed. `strandline outbox NAME` shows the outcome once it is known.",
-	failure.CatchingUp:      "`strandline status NAME` shows the progress. Meanwhile `strandline sql NAME --remote` can read.",
+	failure.CatchingUp:      "`strandline status NAME` shows the progress. If a majority answers, `strandline sql NAME --remote` can read meanwhile.",
 	failure.InviteUsed:      "A link admits one device. Ask for a new one.",
 	failure.InviteExpired:   "Ask for a new link.",
 	failure.InviteInvalid:   "Check that the whole link was copied, or ask for a new one.",
@@ -64,16 +64,17 @@ var hints = map[failure.Code]string{
 
 // problem is a failure as it is reported.
 type problem struct {
-	Code      failure.Code `json:"code"`
-	Message   string       `json:"message"`
-	ID        string       `json:"id,omitempty"`
-	Statement int          `json:"statement,omitempty"`
-	Hint      string       `json:"hint,omitempty"`
+	Code        failure.Code `json:"code"`
+	Message     string       `json:"message"`
+	ID          string       `json:"id,omitempty"`
+	Statement   int          `json:"statement,omitempty"`
+	Hint        string       `json:"hint,omitempty"`
+	RecoveryKey string       `json:"recovery_key,omitempty"`
 }
 
 func describe(err error, strand string) problem {
 	f := failure.From(err)
-	p := problem{Code: f.Code, Message: err.Error(), ID: f.ID, Statement: f.Statement, Hint: hints[f.Code]}
+	p := problem{Code: f.Code, Message: err.Error(), ID: f.ID, Statement: f.Statement, Hint: hints[f.Code], RecoveryKey: f.RecoveryKey}
 	if f.Code == failure.Internal && errors.Is(err, context.Canceled) {
 		p.Code, p.Message = codeInterrupted, "interrupted"
 	}

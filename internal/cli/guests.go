@@ -12,6 +12,7 @@ import (
 	"github.com/strandline/strandline/internal/api/client"
 	"github.com/strandline/strandline/internal/cli/screen"
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/ids"
 )
 
 func (a *app) guestsCommand() *cobra.Command {
@@ -90,9 +91,12 @@ func (a *app) evictCommand() *cobra.Command {
 				return err
 			}
 			evicted, err := node.Evict(ctx, clean(args[0]), force)
+			_, noDevice := ids.ParseDevice(clean(args[0]))
 			switch {
 			case errors.Is(err, failure.Forbidden) && force:
 				return withHint(err, "See what is left with `strandline guests`.")
+			case errors.Is(err, failure.Forbidden) && noDevice == nil: // --force passes over a guest with no recorded creator
+				return withHint(err, "To delete one that is left, evict it by its name or id, with --force if that is refused.")
 			case errors.Is(err, failure.Forbidden):
 				return withHint(err, "To delete it regardless, add --force.")
 			case err != nil:

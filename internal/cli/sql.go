@@ -212,9 +212,12 @@ func (a *app) exportCommand() *cobra.Command {
 				return err
 			}
 			stamp, err := s.Export(ctx, args[1], o.level())
-			if errors.Is(err, failure.NoQuorum) || errors.Is(err, failure.Removed) {
+			switch {
+			case errors.Is(err, failure.NoQuorum):
+				return withHint(err, "`strandline doctor` explains why. If it says that stale reads work, add --stale to export this device's copy as it is.")
+			case errors.Is(err, failure.Removed):
 				return withHint(err, "Add --stale to export this device's copy as it is.")
-			} else if err != nil {
+			case err != nil:
 				return err
 			}
 			return a.tell(stamp, "Wrote %s, at %s.", args[1], describeStamp(stamp))

@@ -40,6 +40,8 @@ type Error struct {
 	Message string
 	// ID names the transaction whose outcome is unknown.
 	ID string
+	// RecoveryKey is the new key, if the unknown outcome is that of making one. It is kept out of the message, which may be logged.
+	RecoveryKey string
 	// SQLite is SQLite's extended result code, if SQLite raised the error.
 	SQLite int
 	// Statement counts, from 1, the statement of the transaction that failed. It is 0 if no single one did.

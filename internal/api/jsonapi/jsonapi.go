@@ -54,6 +54,8 @@ type Error struct {
 	Message string       `json:"message"`
 	// ID names the transaction whose outcome is unknown.
 	ID string `json:"id,omitempty"`
+	// RecoveryKey is the new key, if the unknown outcome is that of making one.
+	RecoveryKey string `json:"recovery_key,omitempty"`
 	// Statement counts, from 1, the statement that failed.
 	Statement int `json:"statement,omitempty"`
 	// RetryAfterMs is how long to stay away after an overloaded error.
@@ -63,13 +65,16 @@ type Error struct {
 // FailureFrom describes err.
 func FailureFrom(err error) Failure {
 	f := failure.From(err)
-	return Failure{Error{Code: f.Code, Message: f.Message, ID: f.ID, Statement: f.Statement, RetryAfterMs: f.RetryAfter.Milliseconds()}}
+	return Failure{Error{Code: f.Code, Message: f.Message, ID: f.ID, RecoveryKey: f.RecoveryKey, Statement: f.Statement, RetryAfterMs: f.RetryAfter.Milliseconds()}}
 }
 
 // Err is the inverse of FailureFrom.
 func (f Failure) Err() error {
 	e := f.Error
-	return &failure.Error{Code: e.Code, Message: e.Message, ID: e.ID, Statement: e.Statement, RetryAfter: time.Duration(e.RetryAfterMs) * time.Millisecond}
+	return &failure.Error{
+		Code: e.Code, Message: e.Message, ID: e.ID, RecoveryKey: e.RecoveryKey, Statement: e.Statement,
+		RetryAfter: time.Duration(e.RetryAfterMs) * time.Millisecond,
+	}
 }
 
 // Statement is one SQL statement and its arguments.
