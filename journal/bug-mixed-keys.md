@@ -8,6 +8,6 @@ A model found it, testing the core.
 
 **Fix.** A request that meets a withdrawal keeps to that number, as it does [when it meets another's](bug-shifted-number-commits-twice.md). This costs nothing.
 
-**Still open.** Under such a leader the rest can still commit if the request's first transaction is interactive, or had its outcome before the withdrawal. That leader's code can't be changed, and only its program shows the fault, so it has no test.
+**Still open.** Under such a leader the rest can still commit if the request's first transaction is interactive, or had its outcome before the withdrawal. That leader's code can't be changed. `TestAnEarlierLeaderFindsTheSecondWriteOfAWithdrawnKeyClosed` is expected to fail: it looks for the row as that leader does, and doesn't run its program.
 
 **Test.** `TestARequestThatHasMetAWithdrawalTriesNoFreeNumber`. The case was also run on the programs.

@@ -10,6 +10,6 @@ A model found it, testing the clients.
 
 **Cost.** It is run again every 2 s while the disk is full, and shows its last answer meanwhile.
 
-**Still open.** A single such read is `disk_full`, since a phone hasn't the memory to sort in. On a hung disk it waits past its deadline, because SQLite writes the file on the caller's goroutine. No fix was tried for that, and only a frozen file system shows it, so it has no test.
+**Still open.** A single such read is `disk_full`, since a phone hasn't the memory to sort in. On a hung disk it waits past its deadline, because SQLite writes the file on the caller's goroutine. No fix was tried for that. `TestALargeSortOnAHungDiskEndsWithItsContext` is expected to fail.
 
 **Test.** `TestALiveQueryOutlastsADiskWithNoRoomForItsSort`.

@@ -1,11 +1,15 @@
-# `recover` is held up by the device's own unfinished copy
+# `recover` was held up by the device's own unfinished copy
 
-A model found it, testing the operator's tools (`tops`). It is still open.
+A model found it, testing the operator's tools. It is fixed in part.
 
 **How it showed.** A voter with room for one copy had filled its disk with the start of a second, and then outlived the other voters. The first `recover` there failed with `disk_full`. A second, 15 s later, worked with nothing freed by hand. Nothing was lost.
 
-**Cause.** A recovery needs a little room for its own records, and doesn't first give back what the unfinished copy takes. On a simulated disk it waits in `Survivor.startHistory` until it is given room. What frees the real disk after the first try was not traced.
+**Cause.** A recovery stages only the pages that differ from what is staged, and the unfinished copy's all did. Only its failure dropped that copy.
 
-**No fix was tried.** A recovery may itself go on with that copy, if a holder of later commits answers, so when to drop it needs care.
+**Fix.** It drops the copy first, and gives its disk back. By then it has copied all that it will from others. On the programs the first `recover` worked in 2 runs of 2, and before the fix in none of 3.
 
-**Test.** `TestADeviceRecoversThoughItsUnfinishedCopyFillsItsDisk` is expected to fail.
+**Cost.** If the recovery then fails and the voters return, the copy starts again.
+
+**Still open.** Only on Linux does the page file give disk back. And a disk that is full to its last reserve refuses the recovery's own records before that step. If the same voter catches up by the log and not by pages, the log can fill the disk so, and no repeat helps. That was seen before the fix too.
+
+**Tests.** `TestABeginningTakesNoDiskBesideAnUnfinishedCopy`. `TestADeviceRecoversThoughItsUnfinishedCopyFillsItsDisk` is expected to fail, on a simulated disk that gives nothing back.

@@ -5,12 +5,12 @@ Models saw each of these once, or found it by reading. They are where to look ne
 ## Could lose data or answer wrongly
 
 - A queued write that was on its way as its disk was lost could commit after the next run's, if it were held up for as long as the restore takes. That is from reading.
-- An index on `NOT x`, `x IS TRUE`, `iif(x, …)` or `WHERE x` goes [stale at the upgrade](changed-results.md) if `x` is the text `inf`, and the leader doesn't check it. `REINDEX` mends it.
 - In a strand of mixed versions: strands' names can still swap under an old leader.
 
 ## Could stop a strand or a device
 
 - If the voter with more memory is short of disk for a write, the lead went back and forth at each retry. Offers have since been [limited](bug-refused-write-stalls-payments.md), and that case has not been run again.
+- A voter with room for one copy that catches up on a rewrite by the log can fill its disk to the last byte. Its checkpoints then fail, and [so does `recover`](bug-stuck-voter-cannot-recover.md). That was 6 runs of 9.
 - A voter that was emptied within a second of joining an idle strand stayed out for over 60 s.
 - A leader of an earlier release can still fill its voters' disks by refilling free pages.
 - A deadline is counted in one tenure's ticks. A request that is held up until the same voter leads again can run after it, and so can [a host's request to leave](bug-readded-host-stores-nothing.md). That is from reading: a test that cut the leader off for 18 s did not bring about an election.
@@ -27,9 +27,6 @@ Models saw each of these once, or found it by reading. They are where to look ne
 ## Wrong refusals and messages
 
 - An upgraded device's repeat of a keyed transaction of two requests gets `invalid`, which names the commit, if either attempt met a leader of the second release. Nobody traced it.
-- `guests evict CREATOR` advises `--force` for a guest with no recorded creator, which doesn't delete it. A host that was upgraded from the first release knows no guest's creator.
-- On a full disk with no majority, `doctor` says that queued writes work. On a restored folder, `sql` and `export` advise `--stale`, which can't work. `doctor` says nothing of an only voter's clock that is hours from its relays'.
-- `dev` leaves `network.json` after SIGHUP.
 - Evicting a creator [says nothing](bug-restored-host-forgets-creators.md) of a guest that has no recorded creator and can't be opened.
 - After a move, `doctor` on [an only device](bug-moved-lone-folder-needs-recover.md) speaks of other storage devices.
 - A write that waited behind [another on a slow relay](bug-slow-relay-holds-up-payments.md) failed with "is a copy of this device running?", which is said of any leader that answers probes but gives no verdict for 15 s. In three later stalls the write committed.
