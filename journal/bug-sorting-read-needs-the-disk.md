@@ -6,10 +6,8 @@ A model found it, testing the clients.
 
 **Cause.** A live query waited out only `overloaded` and `catching_up`.
 
-**Fix.** One that has answered before waits out `disk_full` too.
+**A fix that was undone.** A live query that had answered before was run again every 2 s until there was room. A second model showed that each run filled the disk to zero, since temporary files ignore the reserve. On an only voter with 170 MB free, 215 of 1,360 small writes were then refused, and none without the fix. That was worse than an error that names its cause.
 
-**Cost.** It is run again every 2 s while the disk is full, and shows its last answer meanwhile.
+**Still open.** Such a read is `disk_full`, since a phone hasn't the memory to sort in, and that ends a live query. On a hung disk it waits past its deadline, because SQLite writes the file on the caller's goroutine. No fix was tried for that.
 
-**Still open.** A single such read is `disk_full`, since a phone hasn't the memory to sort in. On a hung disk it waits past its deadline, because SQLite writes the file on the caller's goroutine. No fix was tried for that. `TestALargeSortOnAHungDiskEndsWithItsContext` is expected to fail.
-
-**Test.** `TestALiveQueryOutlastsADiskWithNoRoomForItsSort`.
+**Tests.** `TestALiveQueryOutlastsADiskWithNoRoomForItsSort` and `TestALargeSortOnAHungDiskEndsWithItsContext` are expected to fail.

@@ -108,3 +108,7 @@ A verdict that names no run or planted bug comes from reading. [fault-testing.md
 | beba4d4: `staysIn` and `native.test.js` lose the case of a statement prepared after the failure | **Weaker,** by a second model's verdict, and accepted. Refusing it also refused correct programs. Both releases have the same fault, and an expected failure now shows it |
 | 73df680: `no_quorum.txt`, and the `parted` hook | Only wording, and a new hook, by reading |
 | 363c95e, cddca9e: the checker accepts a rejection for order after a lost disk | The old rule was wrong, since that rejection is now promised. Two other models found the new one sound, but [looser than the manual](open-leads.md#tests) |
+| e407219: the race step gives each test a process | A second model ran it on a toy module, where it failed on failures, races and build errors. It missed a race by a goroutine that outlived its test, so the detector's wait at exit was put back |
+| 004f193: `TestARevivedWriteNeverCommitsLate` loses its fixed case | That became a stricter ordinary test |
+| 2e02ee2: the lab flags a revived write that commits late | Sound by reading. But 400 seeds of the simulation stayed clean with the product's guard off, so they never reach the case |
+| c8299e1: the test of an idle grant demands its fix | Stricter. It fails without the fix |
