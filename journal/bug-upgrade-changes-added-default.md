@@ -20,7 +20,7 @@ A model found it, testing the operator's tools (`tops`). The move to SQLite 3.55
 
 | Default | 3.54 | Now |
 |---|---|---|
-| With a `CAST`, as `(CAST(1.50 AS TEXT))` | `'1.50'` | `'1.5'` |
+| With a `CAST` of a literal, as `(CAST(1.50 AS TEXT))` | `'1.50'` | `'1.5'` |
 | `-'inf'`, or in UTF-16 a negated blob | 0, or its digits | Minus infinity, or 0 |
 | `-0.0`, or the least 64-bit integer with a point, in a numeric column | | An equal number of the other type, in new rows too |
 

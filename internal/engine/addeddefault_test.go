@@ -62,6 +62,12 @@ func TestAScrubRebuildsAnIndexOnADefaultThatHasChanged(t *testing.T) {
 	}
 }
 
+func TestADefaultThatCastsTheTimeHoldsUpNoUpgrade(t *testing.T) {
+	if changedColumn.MatchString(`CREATE TABLE t(at INTEGER DEFAULT (cast(unixepoch('subsecond') * 1000 as integer)))`) {
+		t.Error("it would check the table's indexes")
+	}
+}
+
 // This is expected to fail: it shows an open fault, and passes only for as long as that is there.
 func TestARowKeepsADefaultThatAnotherSQLiteWorkedOut(t *testing.T) {
 	cast := writtenByPlainSQLite(t, indexedByEarlierSQLite(`(CAST(0.00 AS TEXT))`))

@@ -95,7 +95,7 @@ func mayHaveChanged(definition string) bool {
 }
 
 // changedColumn matches a column whose order has changed, or whose value may have in the rows that are older than it.
-var changedColumn = regexp.MustCompile(`(?i)collate\W+decimal|\bdefault[\s(+-]*(cast\b|-\s*x?')`)
+var changedColumn = regexp.MustCompile(`(?i)collate\W+decimal|\bdefault[\s(+-]*(cast[\s(+-]*([\d.']|x'|cast\b)|-\s*x?')`)
 
 // suspectIndexes lists those of a table's indexes that may hold such results. Its primary key comes first, since that may be the table itself.
 func (c *conn) suspectIndexes(table, definition string) (names []string, _ error) {
