@@ -40,6 +40,22 @@ func TestSleepIsNoticedByTheWallClock(t *testing.T) {
 	}
 }
 
+func TestARelaysClockIsUnknownAfterASleepUntilItSpeaksAgain(t *testing.T) {
+	c, now := newSet().Conn(addressOf(1)), time.Now()
+	c.noteStatus(now, hop.Status{Time: 1000})
+	if got := c.State(now.Add(time.Minute), addressOf(1)).Time; got.Unix() != 1060 {
+		t.Error("after a minute awake it reads", got.Unix())
+	}
+	woke := timingtest.Stepped(t, now, time.Hour)
+	if got := c.State(woke, addressOf(1)).Time; !got.IsZero() {
+		t.Error("after an hour asleep it reads", got.Unix())
+	}
+	c.noteStatus(woke, hop.Status{Time: 4600})
+	if got := c.State(woke, addressOf(1)).Time; got.Unix() != 4600 {
+		t.Error("once it has spoken it reads", got.Unix())
+	}
+}
+
 func TestRelayCannotNameSuccessorsWithoutEnd(t *testing.T) {
 	s := newSet()
 	s.Conn(addressOf(1))

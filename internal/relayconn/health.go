@@ -71,8 +71,9 @@ func (c *Conn) State(now time.Time, listed relay.Address) link.RelayState {
 		Address: listed.Public(), Reserved: c.wanted && c.standing == hop.Reserved && (!c.down || c.leaving),
 		Crowded: now.Before(c.busyUntil), Problem: c.problem, Displaced: c.standing == hop.Displaced,
 	}
-	if !c.relayTimeAt.IsZero() {
-		s.Time = c.relayTime.Add(now.Sub(c.relayTimeAt))
+	// The monotonic clock stands still in a sleep, so a reading from before one would pass for that of a slow relay.
+	if since := now.Sub(c.relayTimeAt); !c.relayTimeAt.IsZero() && now.Round(0).Sub(c.relayTimeAt)-since < time.Second {
+		s.Time = c.relayTime.Add(since)
 	}
 	if c.active {
 		s.RoundTrip = c.trip

@@ -31,6 +31,8 @@ type Context struct {
 	Now    time.Time
 	// Latest is how late it may really be, when the voters' clocks disagree. It is before Now if a clock once ran ahead.
 	Latest time.Time
+	// Earliest is how early it may be.
+	Earliest time.Time
 	// Sole is zero, but for LeadsSince, unless the strand has one voter. ActorsClock is the time that a joiner claims.
 	Sole        SoleClock
 	ActorsClock time.Time

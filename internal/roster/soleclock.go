@@ -6,7 +6,6 @@ import (
 
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
-	"github.com/strandline/strandline/internal/task"
 )
 
 // SoleClock is what a strand's only voter knows of the time besides its wall clock, which no other voter can outvote.
@@ -60,7 +59,7 @@ func (c *change) endedByOutsideClocks(v Invitation) bool {
 // endedBeforeThisLeader is for several voters. One that didn't lead when an invitation was made may have begun to time it late,
 // and Expires carries any lead that the strand's time then had.
 func (c *change) endedBeforeThisLeader(v Invitation) bool {
-	return c.Sole.Steady.IsZero() && v.position <= c.Sole.LeadsSince && !task.Earlier(c.Now, c.Latest).Before(v.byMost)
+	return c.Sole.Steady.IsZero() && v.position <= c.Sole.LeadsSince && !c.Earliest.Before(v.byMost)
 }
 
 // median takes the later of two.

@@ -15,6 +15,7 @@ type clocks struct {
 	relays        []time.Duration
 	several       bool // voters, whose median is voter
 	sameLeader    bool
+	undecided     bool // only the wrong clock and a right one are in touch
 }
 
 // redeemAfter makes a link for an hour, and redeems it once so much real time has passed.
@@ -39,6 +40,9 @@ func redeemAfter(t *testing.T, passed time.Duration, atIssue, later clocks) (*wo
 		}
 		w.position++
 		c := Context{Strand: strand, Actor: device(actor), Now: reached, Latest: actual.Add(k.voter), Sole: sole, ActorsClock: actual, Position: w.position}
+		if c.Earliest = c.Latest; k.undecided {
+			c.Earliest = actual
+		}
 		r := w.roster()
 		return w.writer.System(func(s engine.System) error { _, err := r.Apply(s, c, op); return err })
 	}
@@ -61,6 +65,7 @@ func TestALinkLastsItsLifetimeOverARestartThoughOneClockWasWrong(t *testing.T) {
 		"one of two relays is corrected":     {clocks{relays: []time.Duration{-day, 0}}, clocks{relays: two}},
 		"the strand's time has an old lead":  {clocks{strand: lead, several: true}, clocks{several: true}},
 		"and one voter made it in that time": {clocks{strand: lead}, clocks{several: true}},
+		"a fast voter is one of two left":    {clocks{strand: day, several: true}, clocks{voter: day, several: true, undecided: true}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			for passed, want := range map[time.Duration]error{59 * time.Minute: nil, 61 * time.Minute: failure.InviteExpired} {

@@ -428,12 +428,12 @@ func (h *head) runOp(j *job) (*wire.Verdict, error) {
 	if h.lacksRoomToInvite(j) {
 		return h.refuseForRoom(j)
 	}
-	_, latest := h.Now()
+	earliest, latest := h.Now()
 	if err := h.lapseInvitations(latest); err != nil {
 		return nil, err
 	}
 	context := roster.Context{Strand: h.Strand, Actor: j.from, Now: h.open.now, Latest: latest, Position: h.position + 1, Seated: h.mayBeSeated}
-	context.Applied = h.Replica.State().Index
+	context.Earliest, context.Applied = earliest, h.Replica.State().Index
 	if h.SoleClock != nil {
 		context.Sole, context.ActorsClock = h.SoleClock(), time.Unix(j.tx.GetClock(), 0)
 	}
