@@ -29,15 +29,12 @@ const (
 	forever      = 1000 * time.Hour
 	// lookAgainEvery bounds a wait, since the lists of donors may change.
 	lookAgainEvery = time.Second
-	// reviewEvery is how often a transfer checks that its anchor is still a storage member.
-	reviewEvery = 5 * time.Second
 	// Pages that took less than this to fetch are recent enough for the live feed to go on from.
 	freshFor = 3 * time.Second
 )
 
 var (
 	errNoDonor  = errors.New("no storage member is known yet")
-	errRetired  = errors.New("it no longer stores the strand")
 	errBadReply = errors.New("the donor sent wrong pages or a malformed reply")
 )
 
@@ -144,6 +141,8 @@ type fetch struct {
 	offered    time.Time // when its state first was
 	// partial is the start of the next entry, as the incumbent sent it.
 	partial []byte
+
+	succession
 }
 
 // attempt catches up with one storage member.
@@ -174,6 +173,9 @@ func (f *fetch) attempt(ctx context.Context) (err error) {
 		f.unfinished, f.partial = nil, nil // whatever failed here may have lost some of it
 	} else {
 		f.blame(failure, false)
+		if errors.Is(failure.err, errOutpaced) {
+			f.incumbent, f.partial = f.former, nil
+		}
 	}
 	if err != nil {
 		return errors.Join(err, f.staging.Flush())
@@ -308,7 +310,7 @@ func (f *fetch) whomToAsk() (donors []ids.Device) {
 			}
 		}
 	}
-	f.helped, donors = helped, f.available(trusted)
+	f.helped, donors = helped, f.available(f.withFormer(trusted))
 	if i := slices.Index(donors, f.incumbent); i > 0 {
 		donors = slices.Insert(slices.Delete(donors, i, i+1), 0, f.incumbent)
 	}

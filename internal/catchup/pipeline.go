@@ -26,6 +26,7 @@ type source struct {
 
 // sourceFor starts on a storage member that has made an offer.
 func (f *fetch) sourceFor(anchor ids.Device) *source {
+	f.anchorAt(anchor)
 	r := f.recordOf(anchor)
 	return &source{device: anchor, credit: credit{size: cmp.Or(r.credit, firstCredit), opening: r.opening}, reviewed: time.Now()}
 }
@@ -46,18 +47,6 @@ func (f *fetch) checkSilence(s *source, now time.Time) error {
 	}
 	f.recordOf(s.device).credit = credit
 	return &donorError{donor: s.device, err: context.DeadlineExceeded}
-}
-
-// checkRetired returns an error once an anchor has given up its storage, and one that has it can be asked. A device that
-// stored the strand for want of a better one, as after a recovery, would otherwise send a whole copy over its own poor link.
-func (f *fetch) checkRetired(s *source, now time.Time) error {
-	if f.Retired == nil || now.Sub(s.reviewed) < reviewEvery {
-		return nil
-	}
-	if s.reviewed = now; !f.Retired(s.device) || len(f.available(f.Trusted())) == 0 {
-		return nil
-	}
-	return &donorError{donor: s.device, err: errRetired}
 }
 
 // pipeline runs exchanges with results of type T on their own goroutines, within their sources' credit.
@@ -105,13 +94,16 @@ func (p *pipeline[T]) start(ctx context.Context, s *source, weight int, exchange
 	}()
 }
 
-// await passes on the next outcome, or returns nil when it is time to look around. It fails if the anchor is silent or retired.
+// await passes on the next outcome, or returns nil when it is time to look around. It fails if the anchor is silent, outpaced or retired.
 func (p *pipeline[T]) await(ctx context.Context, anchor *source, tick <-chan time.Time, settle func(outcome[T]) error) error {
 	select {
 	case o := <-p.outcomes:
 		return settle(o)
 	case now := <-tick:
 		if err := p.checkSilence(anchor, now); err != nil {
+			return err
+		}
+		if err := p.checkPace(now); err != nil {
 			return err
 		}
 		return p.checkRetired(anchor, now)
@@ -146,6 +138,7 @@ func (p *pipeline[T]) landed(o outcome[T]) {
 		s.arrived += o.weight
 		if s.heard = time.Now(); !s.peer {
 			p.proved(s.device)
+			p.tally.pages += o.weight
 		}
 	}
 	p.pending--
