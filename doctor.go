@@ -13,6 +13,7 @@ import (
 
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/node"
+	"github.com/strandline/strandline/internal/roster"
 )
 
 // Severity grades a [Finding].
@@ -135,6 +136,7 @@ func (s *Strand) examine(ctx context.Context, wake bool) []Finding {
 	var absent []ids.Device
 	if err == nil && !isGuest { // a host has thousands of strands, and can do nothing about their other voters
 		absent = s.strand().Absent(ctx, began)
+		findings = append(findings, s.unseated()...)
 	}
 	for _, device := range status.Storage {
 		if path := status.Paths[device]; path.Kind == "none" && path.Problem != "" {
@@ -152,6 +154,22 @@ func (s *Strand) examine(ctx context.Context, wake bool) []Finding {
 	for _, warning := range status.Warnings {
 		summary, advice, _ := strings.Cut(warning, ". ")
 		findings = append(findings, Finding{Strand: status.Strand, Severity: Warning, Summary: sentence(summary), Advice: sentence(advice)})
+	}
+	return findings
+}
+
+// unseated names the other devices that were granted storage and are not voters. A member list counts them, but no commit does.
+func (s *Strand) unseated() (findings []Finding) {
+	r, err := s.strand().Roster()
+	if err != nil {
+		return nil
+	}
+	self, voters := s.strand().node.Device(), s.strand().Status().Storage
+	for _, d := range r.Active(func(d roster.Device) bool { return d.Storage && d.ID != self && !slices.Contains(voters, d.ID) }) {
+		findings = append(findings, Finding{
+			Strand: s.Name(), Severity: Warning, Summary: fmt.Sprintf("Storage device %s doesn't vote yet, so commits can't count on it.", r.Describe(d.ID)),
+			Advice: "Ask its owner to run `strandline doctor` there. It may be away, be copying the strand, or keep no copy.",
+		})
 	}
 	return findings
 }
