@@ -8,6 +8,6 @@ A model found it, testing the network (`late-last`), in the controls of this scr
 
 **Fix.** When a packet times out at a relay that is down or late, the session also probes the last direct address that worked.
 
-**Cost.** One small packet for each such timeout, and a round trip or two before the first message after a pause. A new session still needs a relay, so a restart during the outage ends the path.
+**Cost.** One small packet for each such timeout, and a round trip or two before the first message after a pause. A new session still needs a relay, so a restart during the outage ends the path. A quiet strand can now [keep a leader that has no relay](bug-revived-path-keeps-stranded-leader.md), and a member [may have no path to revive](bug-till-never-had-a-second-path.md).
 
 **Test.** `TestAMemberWithNoRelayKeepsDirectPathsThatFallIdle` fails without it, for a busy till and a quiet one.
