@@ -112,3 +112,5 @@ A verdict that names no run or planted bug comes from reading. [fault-testing.md
 | 004f193: `TestARevivedWriteNeverCommitsLate` loses its fixed case | That became a stricter ordinary test |
 | 2e02ee2: the lab flags a revived write that commits late | Sound by reading. But 400 seeds of the simulation stayed clean with the product's guard off, so they never reach the case |
 | c8299e1: the test of an idle grant demands its fix | Stricter. It fails without the fix |
+| 8577296: the test of a live query on a full disk becomes an expected failure | Sound, since its fix was undone. It fails if that is put back |
+| 013bf8e: `dev.txtar` ends with SIGHUP | As strict, by reading. SIGTERM is still sent earlier in it |

@@ -81,12 +81,17 @@ var changedResults = regexp.MustCompile(`(?i)regexp|json|decimal|[-+*/%]|` +
 	`\b(date|time|datetime|timediff|julianday|unixepoch|strftime|round|abs|substr|substring|printf|format|cast)\W*\(`)
 
 // That text is now true, too. truthTest matches whatever may ask that of a value, and plainCondition the usual ways of
-// writing a partial index that don't: comparisons of a column with a constant.
-const plainComparison = `(\w+|"\w+")(\s+is(\s+not)?\s+null|\s*(==?|!=|<>|[<>]=?)\s*(\w+|'[^']*'))`
+// writing a partial index that don't: comparisons of columns and constants, joined by AND, OR and NOT.
+const (
+	plainWord       = `(\w+|"[^"]*"|\x60[^\x60]*\x60|\[[^]]*\])`
+	plainValue      = `\s*(` + plainWord + `(\.` + plainWord + `)?|('[^']*')+)\s*`
+	plainComparison = `([\s(]|\bnot\b)*` + plainValue + `(\bis(\s+not)?\s+null|(==?|!=|<>|[<>]=?)` + plainValue +
+		`|\b(not\s+)?(in\s*\(` + plainValue + `(,` + plainValue + `)*\)|between\b` + plainValue + `\band\b` + plainValue + `))[\s)]*`
+)
 
 var (
 	truthTest      = regexp.MustCompile(`(?i)\b(where|not|and|or|case|i?if|true|false)\b`)
-	plainCondition = regexp.MustCompile(`(?i)\bwhere\s+` + plainComparison + `(\s+(and|or)\s+` + plainComparison + `)*\s*$|\bnot\s+null\b`)
+	plainCondition = regexp.MustCompile(`(?i)\bwhere\b` + plainComparison + `(\b(and|or)\b` + plainComparison + `)*$|\bnot\s+null\b`)
 )
 
 // mayHaveChanged reports whether a definition may give another result than it did in SQLite 3.54.

@@ -215,10 +215,21 @@ func TestTheUsualPartialIndexesHoldUpNoUpgrade(t *testing.T) {
 	for _, definition := range []string{
 		`CREATE INDEX i ON t(lower(email)) WHERE deleted IS NULL`,
 		`CREATE UNIQUE INDEX i ON t(a) WHERE "state" = 'open' AND b IS NOT NULL OR c>=1`,
+		`CREATE INDEX i ON t(a) WHERE state IN ('pending', 'held') AND b NOT IN (1,2)`,
+		`CREATE INDEX i ON t(a) WHERE "t"."deleted" is null`,
+		"CREATE INDEX `i` ON `t` (`a`) WHERE (`t`.`b` = 1 OR ([c] = 'it''s' AND NOT (d BETWEEN 1 AND 2.5)))",
 		`CREATE TABLE t(a TEXT NOT NULL, b AS (lower(a)) UNIQUE)`,
 	} {
 		if mayHaveChanged(definition) {
 			t.Error("it would check", definition)
+		}
+	}
+}
+
+func TestAValueAmongComparisonsIsStillATestOfTruth(t *testing.T) {
+	for _, condition := range []string{`(a)`, `b = 1 OR (a)`, `NOT a`, `b IN (1) AND NOT (t.a)`, `b BETWEEN 1 AND 2 AND a`, `b = NOT a`, `a IS TRUE`} {
+		if !mayHaveChanged("CREATE INDEX i ON t(b) WHERE " + condition) {
+			t.Error("it would not check", condition)
 		}
 	}
 }
