@@ -322,11 +322,11 @@ A model that wrote none of the code checked a record of its own at b4fa4df and 9
 
 What all the fixes cost, in three runs that alternated with 9df918d on an idle machine:
 
-| | 9df918d | 4b07fc0 |
+| | 9df918d | 1012539 |
 |---|---|---|
-| `peak --clients 256`, commits a second | 16,414; 19,020; 18,893 | 12,189; 13,090; 15,204 |
-| `peak --clients 40 --shape payer` | 3,013; 3,106; 3,008 | 2,747; 2,751; 2,538 |
-| `hammer --shape rowid` | 372; 375; 374 | 367; 368; 366 |
+| `peak --clients 256`, commits a second | 18,117; 20,157; 16,005 | 13,729; 9,895; 12,304 |
+| `peak --clients 40 --shape payer` | 3,266; 3,192; 2,982 | 2,974; 2,345; 2,509 |
+| `hammer --shape rowid` | 373; 373; 373 | 369; 367; 366 |
 | A small `cold`, at 350561b: far behind through Go, median ms | 240; 239; 238 | 227; 225; 230 |
 
-One-shot payments are 20 to 31% slower, and interactive ones 9 to 16%. The cause is not known.
+One-shot payments are 23 to 51% slower, and interactive ones 9 to 27%. The cause is not known. In the worst run the machine waited 15 s for its host's cores, and in the others under one. At 4b07fc0 the same comparison gave 20 to 31%, and 9 to 16%.

@@ -1,0 +1,11 @@
+# A restored device refused stale reads a second time
+
+`strandlab faults` found it, on seed 44004 with five voters, and a model traced it from the node's log.
+
+**How it showed.** A restored voter had caught up. Two stale reads, a tenth of a second apart, were then refused as `catching_up`. One relay had just been down and another capped.
+
+**Cause.** The folder had taken a new id when it saw that it was restored, and the strand had verified that. A relay's mark came later, and showed the same rollback. The device took yet another id, and refused stale reads until that was verified too.
+
+**Still open.** No fix was tried. The refusal is safe and ends with the next read from a majority, and this is the code that keeps a rolled-back disk from voting. A fix would have to tell a mark of the rollback that is already known from that of another.
+
+**Test.** `TestALateMarkTellsARestoredFolderNothingNew` is expected to fail.
