@@ -6,8 +6,8 @@ A model found it, testing the network (`late-net`). The fix for [a copy that sta
 
 **Cause.** A copy left a retired donor for any voter, whatever their speeds, and then asked only voters.
 
-**Fix.** It remembers that donor and its pace, also if it was left for a silence. It asks it again once every voter has failed. A voter that sends at under half that pace for 10 s counts as failed.
+**A second fix, which failed too.** The copy remembered that donor and its pace, and went back once every voter had failed or had sent at under half that pace for 10 s. Those runs then took 53 to 96 s. Another model showed that a 25 s outage of the copier itself then sent it back to a slow donor for good, and that among three slow voters it went back late or never. It also seemed to fetch from a donor that had been removed.
 
-**Cost.** The same runs now take 53 to 96 s. A copy that has gone back stays there, even if the voter returns, until that donor fails or there is a new voter. The donor is trusted for the rest of that one copy, as it was when the copy began. A restart forgets it.
+**Fix.** Both were undone, so no release has this fault. Each only moved the slow case, and the code without them at least finishes.
 
-**Tests.** `TestACopyGoesBackToARetiredDonorIfItsHeirIsDeadOrSlower` and `TestACopyGoesBackToARetiredDonorThatWasSilentForAMoment` fail without it.
+**Test.** None is left, since the mechanism is gone.

@@ -6,8 +6,6 @@ A model found it in catch-up, tracing a slow copy in `strandlab faults` (seed 44
 
 **Cause.** A transfer left its donor only for silence or a refusal, and a former voter gives neither.
 
-**Fix.** Every 5 s a transfer probes the voters. It leaves a donor that is no longer one of them, if another can be asked. The same run then moved after 5 s, and was done in 48.
+**Still open. A fix was built, and undone.** Every 5 s a transfer probed the voters, and left a donor that was no longer one of them. The same run then moved after 5 s, and was done in 48. But [other copies became slower, or stood still](bug-copy-leaves-good-donor.md). A sound fix would compare donors' speeds all along, whether they have retired or not.
 
-**Cost.** Those probes, and one more comparison of the pages after a move. A slow donor that still votes is kept, though a faster one is there.
-
-**Tests.** `TestAFirstCopyLeavesASlowDonorThatHasGivenUpItsStorage` and `TestARetiredDonorIsLeftOnlyForOneThatCanBeAsked` fail without it.
+**Test.** `TestAFirstCopyLeavesASlowDonorThatHasGivenUpItsStorage` is expected to fail. It finished in time with that fix.

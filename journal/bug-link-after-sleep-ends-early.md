@@ -8,6 +8,8 @@ A model found it, testing the fixes to the operator's tools. [An earlier fix](bu
 
 **Fix.** A reading counts for nothing once the wall clock has jumped ahead of the monotonic one, until the relay's next answer.
 
-**Cost.** For those seconds the voter is like one with no relay in reach. That includes the seconds after its clock is set forward, so a link that is made then can still carry that lead.
+**Cost.** Until then the voter is like one with no relay in reach, also after its clock is set forward. A link that is made then carries that lead, and a voter that has restarted goes by the joiner's clock. I guessed that this lasts seconds. A second model measured 15 to over 62 s, since traffic stands in for pings.
+
+**Still open.** That wait. A ping at the jump should end it, but was not tried. `TestAClockThatIsSetForwardAsksTheRelaysForTheirs` is expected to fail.
 
 **Test.** `TestARelaysClockIsUnknownAfterASleepUntilItSpeaksAgain`.

@@ -114,3 +114,4 @@ A verdict that names no run or planted bug comes from reading. [fault-testing.md
 | c8299e1: the test of an idle grant demands its fix | Stricter. It fails without the fix |
 | 8577296: the test of a live query on a full disk becomes an expected failure | Sound, since its fix was undone. It fails if that is put back |
 | 013bf8e: `dev.txtar` ends with SIGHUP | As strict, by reading. SIGTERM is still sent earlier in it |
+| The test of a copy from a retired donor becomes an expected failure, and three others go | Their fix was undone, with the code that they tested. Nobody else judged this |

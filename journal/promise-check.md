@@ -314,7 +314,7 @@ None showed a lost or doubled commit. A seed does not fix a run's timing, so a c
 | W | A voter's `catching_up` reached the caller of a remote read | Fixed (e629369) |
 | X | `no_quorum` after 5.05 s, where two searches added up | Fixed (e629369) |
 | Y | [A removed device's stale reads didn't say that they lacked its commit](bug-removed-repeat-not-own.md) | Fixed. The seed was then clean at 67789f8, over 931,649 operations |
-| Z | A new voter's copy was not done in 90 s, nor in 280 | Partly fixed. A copy now [leaves a donor that has retired](bug-copy-stays-with-retired-donor.md), but [a wandering delay](bug-wandering-delay-slows-copy.md) can still slow it from any |
+| Z | A new voter's copy was not done in 90 s, nor in 280 | **Open.** A copy [stays with a donor that has retired](bug-copy-stays-with-retired-donor.md), and [a wandering delay](bug-wandering-delay-slows-copy.md) can slow it from any |
 
 Of the earlier breaches, R, S and U are fixed in the forms that showed, and T is still untraced.
 

@@ -52,8 +52,6 @@ type Options struct {
 	Spread func(donor ids.Device, way int)
 	// Failed, which may be nil, is called when a storage member has failed, since Trusted may then be out of date.
 	Failed func()
-	// Retired, which may be nil, is asked now and then whether a donor has ceased to be a storage member. It must not block.
-	Retired func(donor ids.Device) bool
 	// Lag, which may be nil, is how long storage members have lately taken to answer anything.
 	Lag func() time.Duration
 	// AtLeast is the lowest acceptable Mark.Index.
@@ -141,8 +139,6 @@ type fetch struct {
 	offered    time.Time // when its state first was
 	// partial is the start of the next entry, as the incumbent sent it.
 	partial []byte
-
-	succession
 }
 
 // attempt catches up with one storage member.
@@ -173,9 +169,6 @@ func (f *fetch) attempt(ctx context.Context) (err error) {
 		f.unfinished, f.partial = nil, nil // whatever failed here may have lost some of it
 	} else {
 		f.blame(failure, false)
-		if errors.Is(failure.err, errOutpaced) {
-			f.incumbent, f.partial = f.former, nil
-		}
 	}
 	if err != nil {
 		return errors.Join(err, f.staging.Flush())
@@ -310,7 +303,7 @@ func (f *fetch) whomToAsk() (donors []ids.Device) {
 			}
 		}
 	}
-	f.helped, donors = helped, f.available(f.withFormer(trusted))
+	f.helped, donors = helped, f.available(trusted)
 	if i := slices.Index(donors, f.incumbent); i > 0 {
 		donors = slices.Insert(slices.Delete(donors, i, i+1), 0, f.incumbent)
 	}

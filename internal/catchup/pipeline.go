@@ -18,17 +18,14 @@ type source struct {
 	credit
 	// heard is when it last answered, or was asked something after it had answered everything.
 	heard time.Time
-	// reviewed is when it was last taken for a storage member.
-	reviewed time.Time
 	// arrived counts the pages that it has not been told of.
 	arrived int
 }
 
 // sourceFor starts on a storage member that has made an offer.
 func (f *fetch) sourceFor(anchor ids.Device) *source {
-	f.anchorAt(anchor)
 	r := f.recordOf(anchor)
-	return &source{device: anchor, credit: credit{size: cmp.Or(r.credit, firstCredit), opening: r.opening}, reviewed: time.Now()}
+	return &source{device: anchor, credit: credit{size: cmp.Or(r.credit, firstCredit), opening: r.opening}}
 }
 
 // checkSilence returns an error once a storage member has sent nothing for too long. The network resends what is lost,
@@ -94,19 +91,13 @@ func (p *pipeline[T]) start(ctx context.Context, s *source, weight int, exchange
 	}()
 }
 
-// await passes on the next outcome, or returns nil when it is time to look around. It fails if the anchor is silent, outpaced or retired.
+// await passes on the next outcome, or returns nil when it is time to look around. It fails if the anchor is silent.
 func (p *pipeline[T]) await(ctx context.Context, anchor *source, tick <-chan time.Time, settle func(outcome[T]) error) error {
 	select {
 	case o := <-p.outcomes:
 		return settle(o)
 	case now := <-tick:
-		if err := p.checkSilence(anchor, now); err != nil {
-			return err
-		}
-		if err := p.checkPace(now); err != nil {
-			return err
-		}
-		return p.checkRetired(anchor, now)
+		return p.checkSilence(anchor, now)
 	case <-ctx.Done():
 		return ctx.Err()
 	}
@@ -138,7 +129,6 @@ func (p *pipeline[T]) landed(o outcome[T]) {
 		s.arrived += o.weight
 		if s.heard = time.Now(); !s.peer {
 			p.proved(s.device)
-			p.tally.pages += o.weight
 		}
 	}
 	p.pending--

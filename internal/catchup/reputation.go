@@ -20,8 +20,6 @@ type record struct {
 	notBefore time.Time
 	queueing  bool // it is only a seat that must be waited for
 	pause     time.Duration
-	// failed says that it has sent nothing since it last failed.
-	failed bool
 	// credit, if set, is what to start with, since the last transfer from it fell silent.
 	credit int
 	// opening is as in [credit].
@@ -113,8 +111,7 @@ func (f *fetch) recordOf(donor ids.Device) *record {
 
 // proved notes that a storage member is sending.
 func (f *fetch) proved(anchor ids.Device) {
-	r := f.recordOf(anchor)
-	f.incumbent, f.fruitful, f.patience, r.pause, r.failed = anchor, true, firstPatience, 0, false
+	f.incumbent, f.fruitful, f.patience, f.recordOf(anchor).pause = anchor, true, firstPatience, 0
 }
 
 // blame decides how long to leave a donor alone.
@@ -137,7 +134,6 @@ func (f *fetch) blame(e *donorError, peer bool) {
 		r.notBefore = until
 	}
 	if r.queueing = e.busy(); !peer && !e.busy() {
-		r.failed = true
 		f.Failed()
 	}
 }

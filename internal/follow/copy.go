@@ -44,7 +44,7 @@ func (c *Copier) FromVoters(ctx context.Context, floor uint64) error {
 	c.progress.Store(new(catchup.Progress))
 	defer c.progress.Store(nil)
 	err := c.fetch(ctx, catchup.Options{
-		Trusted: c.donors, Failed: c.ProbeSoon, Retired: c.isRetired, Lag: c.Courier.Lag, AtLeast: max(floor, c.lowestAcceptable()),
+		Trusted: c.donors, Failed: c.ProbeSoon, Lag: c.Courier.Lag, AtLeast: max(floor, c.lowestAcceptable()),
 		Replica: catchingUp{feed.Backlog{Replica: c.Replica}, c.Strand}, Await: c.awaitNeed, Vet: c.vet,
 	})
 	if err == nil {
@@ -205,12 +205,6 @@ func (c *Copier) donors() []ids.Device {
 		voters = append(slices.Delete(voters, i, i+1), leader)
 	}
 	return voters
-}
-
-// isRetired reports whether a donor has left the voters. It also asks them, for the next time: a device that only copies hears no news.
-func (c *Copier) isRetired(donor ids.Device) bool {
-	c.ProbeSoon()
-	return !council.Has(c.Courier.Voters(), donor)
 }
 
 // reserveCopy refuses a copy that could never be finished, and would only fill the disk.
