@@ -17,6 +17,13 @@ Models saw each of these once, or found it by reading. They are where to look ne
 - In one run of three, [an emptied host](bug-restored-host-misses-strands.md) of 400 idle strands had only 380 after a minute: `limited` may drop tickets.
 - A first copy can make no progress for 100 to 240 s or more on a link that slows to 10 kbit/s, or on a steady 32 kbit/s with a 30 kB buffer. It does so in some runs only, and in 9df918d too. At 256 kbit/s it was ready in 60 s. Replies to an abandoned attempt probably keep the link full, so that the next ones time out too. [The cap on a donor's silence](bug-copy-stalls-after-freeze.md) may make the first timeout likelier: 3 runs of 4 stalled with it and 1 of 4 before, which is too few to say.
 
+## Not traced
+
+- A read on a host that is being added again can get `internal`, "the node is closed".
+- A handover for distance may pick a voter that can't be elected. That is from reading.
+- Storage can be granted to a member that keeps no copy. It never votes, and `doctor` only warns.
+- Go's `Strand.Export` waits past its deadline on a disk that hangs.
+
 ## Tests
 
 - The lab's checker is looser than the manual about queued writes across a lost disk. It accepts [some rejections for order](bug-revived-write-commits-late.md#what-the-lab-demands) that the manual doesn't.

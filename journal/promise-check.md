@@ -320,6 +320,18 @@ Of the earlier breaches, R, S and U are fixed in the forms that showed, and T is
 
 A model that wrote none of the code checked a record of its own at b4fa4df and 9c5784e: 500,444 records, 55,167 commits, 299 faults and 14 recoveries, with power cuts, 3 and 5 voters, and rolling upgrades from 9df918d. Its checker caught 19 of 19 doctored records. No commit was lost and no answer was wrong. It found [one breach](bug-idle-grant.md). It could not judge scale, overload, hosts, the Go interface, rollbacks beneath the file system or disputed recoveries.
 
+The same runs were made once more, on a machine at three to four times its load:
+
+| Seed | At | Operations | Faults | Breaches |
+|---|---|--:|--:|---|
+| 44001 | 1012539 | 1,332,838 | 701 | None |
+| 44002 | 1012539 | 801,143 | 618 | None |
+| 44003 | 1012539 | 668,110 | 550 | None. That code had a fix for part of Z, which was then undone |
+| 44004 | 975d36b | 1,384,734 | 721 | [Two stale reads were refused](bug-late-mark-refuses-stale-reads.md). **Open** |
+| 75001, `--rate 400` | 1012539 | 684,735 | 699 | None |
+
+Two more models that wrote none of the code checked records of their own, with five voters, one-way cuts, hosts as voters and mixed releases. At 98e08e5 there were 765,135 records, 78,460 commits and 404 faults. At 1012539 there were 395,501 records, 42,225 commits and 206 faults, and the checker caught 17 of 17 planted faults. No commit was lost or doubled, and no read was wrong. The first found [an outage](bug-stranded-leader-keeps-lead.md), now fixed. In the second, a device of 9df918d was told that a committed key's repeat was rejected, which is probably [the fault under an earlier leader](bug-await-old-leader.md). They didn't judge speed, scale, the SQL dialect, the Go and mobile interfaces, quotas, or rollbacks beneath the file system, and mostly ignored reads that failed.
+
 What all the fixes cost, in three runs that alternated with 9df918d on an idle machine:
 
 | | 9df918d | 1012539 |
