@@ -103,6 +103,16 @@ func (s *story) refuseAmidReads(code failure.Code, level Level, steady bool) {
 	}
 }
 
+// refuseFreshReadAmid refuses a fresh read among the same node's steady reads.
+func (s *story) refuseFreshReadAmid(level Level) {
+	for i := range 16 {
+		if s.now += 400 * time.Millisecond; i == 8 {
+			s.read("a", Fresh, 0).Code = failure.NoQuorum
+		}
+		s.read("a", level, 0)
+	}
+}
+
 func (s *story) invite() {
 	s.add(Op{Kind: Invite, Subject: "i", Lifetime: time.Minute})
 }
@@ -435,6 +445,14 @@ var stories = []struct {
 	{"no_quorum beside a majority, with no copy", Answered, func(s *story, flawed bool) {
 		s.fault("a", JoinedWithoutCopy, time.Hour)
 		s.refuseAmidReads(failure.NoQuorum, Remote, flawed)
+	}},
+	{"a fresh read's no_quorum beside a leader that has a majority", Answered, func(s *story, flawed bool) {
+		s.fault(pick(flawed, "b", "a"), Parted, time.Hour)
+		s.refuseFreshReadAmid(Remote)
+	}},
+	{"a fresh read's no_quorum among fresh reads", Answered, func(s *story, flawed bool) {
+		s.fault("a", Parted, time.Hour)
+		s.refuseFreshReadAmid(pick(flawed, Fresh, Remote))
 	}},
 	{"catching_up on a current replica", Answered, func(s *story, flawed bool) { s.refuseAmidReads(failure.CatchingUp, Fresh, flawed) }},
 	{"a node with a copy asks a voter unbidden", Monotonic, func(s *story, flawed bool) {

@@ -30,6 +30,9 @@ func (c *checker) checkExcuses() {
 		case op.Kind != Pay && op.Kind != Read && op.Kind != Look && op.Kind != Decline:
 		case op.Code != failure.NoQuorum && op.Code != failure.CatchingUp:
 		case c.suffered(op.Node, op.Start-doubtPeriod, op.End, Down, DiskLost, NoCopy, NoMajority): // each can be over between two proofs
+		case op.Code == failure.NoQuorum && (op.Kind == Look || op.Kind == Read) && op.Level == Fresh && c.suffered(op.Node, op.Start, op.End, Parted):
+			// A fresh read asks a majority itself, as does a look, which begins with one. Other requests may have gone through a leader that had one.
+			c.expect(!throughout(current[op.Node], op), Answered, "a node said that it had no majority, and read from one all the while", op)
 		case op.Code == failure.NoQuorum:
 			c.expect(!throughout(majority[op.Node], op), Answered, "a node said that it had no majority, and reached one all the while", op)
 		default:

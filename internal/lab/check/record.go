@@ -183,6 +183,8 @@ const (
 	NoMajority Effect = "no_majority"
 	// CutOff: from Start to End nothing that the node sent arrived, though what was sent to it before might.
 	CutOff Effect = "cut_off"
+	// Parted: the node was cut off from a majority of the voters, though perhaps not from a leader that had one.
+	Parted Effect = "parted"
 	// Calm: from Start to End nothing was wrong anywhere, and the node had been working for a while.
 	Calm Effect = "calm"
 	// WrongClock: the node's wall clock was wrong.

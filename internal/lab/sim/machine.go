@@ -43,6 +43,8 @@ type machine struct {
 	fs            *vfs.MemFS // belongs to the holder of process
 	backup        atomic.Pointer[vfs.MemFS]
 	life          atomic.Pointer[life] // nil while down
+	// endParted is set while the barriers keep the machine from a majority. The network's lock guards it.
+	endParted func()
 }
 
 type claim struct{ held atomic.Bool }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/lab/check"
 	"github.com/strandline/strandline/internal/lab/simnet"
 	"github.com/strandline/strandline/internal/link"
 )
@@ -69,10 +70,31 @@ func (n *network) mend() { n.change(func() { n.lossOdds, n.strayOdds = 0, 0 }) }
 // raise puts up barriers until lift is called.
 func (n *network) raise(barriers ...*barrier) (lift func()) {
 	n.change(func() { n.barriers = append(n.barriers, barriers...) })
+	n.noteParted()
 	return func() {
+		defer n.noteParted()
 		n.change(func() {
 			n.barriers = slices.DeleteFunc(n.barriers, func(b *barrier) bool { return slices.Contains(barriers, b) })
 		})
+	}
+}
+
+// noteParted records which machines the barriers, taken together, keep from a majority of the voters.
+func (n *network) noteParted() {
+	members, voters := n.world.all(isMember), n.world.all(isStorage)
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, m := range members {
+		reached := slices.DeleteFunc(slices.Clone(voters), func(v *machine) bool {
+			return v != m && slices.ContainsFunc(n.barriers, func(b *barrier) bool { return b.lossOdds == 1 && (b.stops(m, v) || b.stops(v, m)) })
+		})
+		switch end, parted := m.endParted, len(reached) <= len(voters)/2; {
+		case parted && end == nil:
+			m.endParted = n.world.suffer(m, check.Parted)
+		case !parted && end != nil:
+			end()
+			m.endParted = nil
+		}
 	}
 }
 
