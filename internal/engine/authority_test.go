@@ -173,7 +173,7 @@ func TestTableCapabilities(t *testing.T) {
 		{"write", `DROP TABLE hidden`, "schema"},
 		{"write", `DELETE FROM sqlite_sequence`, "schema"},
 		{"schema", `DELETE FROM sqlite_sequence`, ""},
-		{"schema", `DROP TABLE t`, ""},
+		{"schema", `DROP TABLE hidden`, ""},
 		{"schema", `DELETE FROM t`, "delete:t"},
 	} {
 		t.Run(fmt.Sprint(c.can, " ", c.sql), func(t *testing.T) {

@@ -27,7 +27,13 @@ func (s *testStrand) migrate(script string) error {
 	must(s.t, err)
 	tx := s.begin(admin)
 	for _, sql := range statements {
-		s.run(tx, sql)
+		if _, err := tx.Run(background, Statement{SQL: sql}); err != nil {
+			tx.Close()
+			if s.commit(admin, tx) == nil {
+				s.t.Fatalf("the transaction committed all the same")
+			}
+			return err
+		}
 	}
 	tx.Close()
 	return s.commit(admin, tx)
@@ -48,13 +54,9 @@ func TestARebuildDoesNotSilentlyEmptyAChildTable(t *testing.T) {
 
 func TestATableMayBeDroppedWhereItsChildrenLoseNothingUnasked(t *testing.T) {
 	for script, left := range map[string]string{
-		`PRAGMA foreign_keys = OFF; ` + copyUsers + replaceUsers:                                                                    "2",
-		`CREATE TEMP TABLE kept AS SELECT * FROM payments; ` + copyUsers + replaceUsers + `INSERT INTO Payments SELECT * FROM kept`: "2",
-		`SAVEPOINT s; DROP TABLE users; ROLLBACK TO s; RELEASE s`:                                                                   "2",
-		copyUsers + `DELETE FROM users; ` + replaceUsers:                                                                            "0",
-		copyUsers + replaceUsers + `DROP TABLE PAYMENTS; CREATE TABLE payments(payer)`:                                              "0",
-		`DROP TABLE users; CREATE TABLE users(id INTEGER PRIMARY KEY)`:                                                              "0",
-		`DROP TABLE users`: "0",
+		`PRAGMA foreign_keys = OFF; ` + copyUsers + replaceUsers:              "2",
+		copyUsers + `DELETE FROM users; ` + replaceUsers:                      "0",
+		`DROP TABLE payments; DROP TABLE users; CREATE TABLE payments(payer)`: "0",
 	} {
 		s := withPayments(t, "CASCADE")
 		must(t, s.migrate(script))
@@ -74,35 +76,16 @@ func TestADropThatFailedDoesNotCountAsARebuild(t *testing.T) {
 	s.want(`SELECT count(payer) FROM payments`, "2")
 }
 
-func TestRebuildingAParentAndThenItsChildDoesNotSilentlyEmptyIt(t *testing.T) {
-	for _, action := range []string{"CASCADE", "SET NULL"} {
-		s := withPayments(t, action)
-		wantFailure(t, s.migrate(copyUsers+replaceUsers+rebuildPayments), failure.Rejected, "rows of payments")
-		s.want(`SELECT count(payer) FROM payments`, "2")
-		must(t, s.migrate(keepPayments+copyUsers+replaceUsers+rebuildPayments+restorePayments))
-		s.want(`SELECT count(payer) FROM payments`, "2")
-		must(t, s.migrate(`DROP TABLE users; CREATE TABLE users(id INTEGER PRIMARY KEY); INSERT INTO users VALUES(1), (2); DROP TABLE payments`))
-	}
-}
-
-func TestARebuildIsJudgedByItsKeysActionsAndNotByTriggers(t *testing.T) {
-	s := withPayments(t, "CASCADE")
-	s.exec(`CREATE TABLE kinds(id INTEGER PRIMARY KEY); CREATE TABLE log(kind REFERENCES kinds ON DELETE CASCADE);
-		CREATE TRIGGER gone AFTER DELETE ON payments BEGIN INSERT INTO log VALUES(NULL); END`)
-	must(t, s.migrate(keepPayments+copyUsers+replaceUsers+restorePayments))
-	s.want(`SELECT count(payer) FROM payments`, "2")
-
-	s.exec(`CREATE TABLE orders(id INTEGER PRIMARY KEY, buyer REFERENCES USERS ON DELETE CASCADE); INSERT INTO orders VALUES(1, 1);
-		CREATE TABLE items(part REFERENCES Orders ON DELETE CASCADE); INSERT INTO items VALUES(1)`)
-	wantFailure(t, s.migrate(keepPayments+copyUsers+replaceUsers+restorePayments+`INSERT INTO orders VALUES(1, 1)`), failure.Rejected, "rows of items")
-}
-
-// This is expected to fail: it shows an open fault, and passes only for as long as that is there.
-// Nothing remembers which rows were lost, so whatever might have restored them is taken to have done so.
 func TestARebuildThatGoesOnToTouchItsChildDoesNotSilentlyEmptyIt(t *testing.T) {
-	for _, then := range []string{`UPDATE payments SET payer = 1`, `SAVEPOINT s; ROLLBACK TO s; RELEASE s`} {
-		s := withPayments(t, "CASCADE")
-		must(t, s.migrate(copyUsers+replaceUsers+then))
-		s.want(`SELECT count(*) FROM payments`, "0") // once the fault is gone, demand a rejection and take it out of the manual
+	for _, then := range []string{
+		`UPDATE payments SET payer = 1`, `SAVEPOINT s; ROLLBACK TO s; RELEASE s`, `CREATE TABLE np AS SELECT * FROM payments; DROP TABLE payments`,
+		rebuildPayments, restorePayments,
+	} {
+		for _, action := range []string{"CASCADE", "SET NULL"} {
+			s := withPayments(t, action)
+			wantFailure(t, s.migrate(keepPayments+copyUsers+replaceUsers+then), failure.Rejected, "rows of payments")
+			wantFailure(t, s.try(admin, keepPayments+copyUsers+replaceUsers+then), failure.Rejected, "rows of payments")
+			s.want(`SELECT count(payer) FROM payments`, "2")
+		}
 	}
 }

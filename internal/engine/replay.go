@@ -93,10 +93,6 @@ func (c *conn) finishProgram(r *programReader, now time.Time) (committed bool, e
 	case c.queried && !c.world.env.Caps.ChangesData():
 		// Its results would be stored on every replica, and all writes would wait for it.
 		return false, forbidden(readersQuery)
-	case r.mode != modeOneShot: // a script leaves what it would in SQLite
-		if err := c.refuseCascadingRebuild(); err != nil {
-			return false, err
-		}
 	}
 	err = c.commit()
 	return err == nil, err

@@ -24,8 +24,8 @@ type transaction struct {
 	used   []string // see noteUses
 	mended []int64  // the stale tables that are so no longer
 
-	dropping string // the table that the running statement drops
-	cascades []cascade
+	dropping string   // the table that the running statement drops
+	cascades []string // the other tables whose rows that has changed
 
 	quotedBodies []string // the new views and triggers that have double quotes in them
 	newTables    []string // those that it has created from a list of columns
@@ -272,8 +272,7 @@ func (c *conn) perform(p *prepared, args []byte) (e effect, err error) {
 	totalWas := c.db.TotalChanges()
 	c.world.writing, c.world.sql = p.class != classQuery, p.sql
 	c.noteWrites(p)
-	cascaded := len(c.cascades)
-	c.dropping = p.dropsTable()
+	c.dropping, c.cascades = p.dropsTable(), nil
 	switch {
 	case p.class == classSchema:
 		err = c.changeSchema(p, args)
@@ -295,12 +294,7 @@ func (c *conn) perform(p *prepared, args []byte) (e effect, err error) {
 		return e, c.rows.violation
 	}
 	if err == nil {
-		err = c.keepKeyActions(cascaded)
-	}
-	if err == nil {
-		c.excuseCascades(p)
-	} else {
-		c.cascades = c.cascades[:cascaded]
+		err = c.refuseCascades(p.dropsTable())
 	}
 	if e.lastInsertID = c.db.LastInsertRowID(); p.class == classChange {
 		e.rowsAffected = min(c.db.Changes(), c.db.TotalChanges()-totalWas) // one that never started leaves an older count
