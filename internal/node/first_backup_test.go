@@ -47,7 +47,6 @@ func TestAnOnlyDeviceThatWasMovedGoesOnAtItsRelaysWord(t *testing.T) {
 	})
 }
 
-// This test is expected to fail: it passes only for as long as the fault is there. See journal/bug-restored-founder-forks-strand.md.
 func TestABackupFromBeforeTheStrandHadARelayDoesNotVote(t *testing.T) {
 	run(t, 1, 0, func(c *cluster) {
 		founder := c.devices[0]
@@ -57,7 +56,10 @@ func TestABackupFromBeforeTheStrandHadARelayDoesNotVote(t *testing.T) {
 		c.join("write").mustExec(increment)
 		c.devices[1].stop()
 		founder.restore(backup)
-		founder.wantIncrementLost()
+		time.Sleep(time.Minute)
+		if n, err := founder.count(strand.Fresh); err == nil {
+			c.Error("it read", n)
+		}
 	})
 }
 

@@ -11,9 +11,8 @@ import (
 // copyStanding is what a copy of a voter's disk, or one that is known to be old, knows of its original.
 type copyStanding struct {
 	voters int
-	// alone says that the strand has no other device, nor a relay by which one could have joined since the copy was made.
 	// changing says that some log holds a change of voters.
-	alone, changing bool
+	changing bool
 	// The original has been seen to run, has come to a relay, never said that it stopped, or stopped where the copy starts.
 	rivalled, displaced, unstopped, moved bool
 	// outwaited says that the other copy has had [rivalPause] to take the seat, and has this one's place at no relay.
@@ -21,9 +20,9 @@ type copyStanding struct {
 }
 
 func (s *Seat) copyOf(disk uint64, voters *wire.Council) copyStanding {
-	w, r := s.Device.Witness, s.Replica.State().Roster
+	w := s.Device.Witness
 	c := copyStanding{
-		voters: len(voters.GetDevices()), alone: r != nil && len(r.Devices) == 1 && len(r.Relays) == 0,
+		voters:   len(voters.GetDevices()),
 		rivalled: w.FateOf(disk).Rivalled, displaced: w.WasDisplaced(), unstopped: w.MayHaveRival(disk),
 		moved: w.WasMoved(disk) && w.HeardAll(),
 	}
@@ -42,13 +41,13 @@ func (c copyStanding) mayCallRoll() bool { return !c.rivalled || c.voters == 2 &
 
 // mayResume reports whether the copy may stand in for its original, given whether the other voters honour its claim.
 // Among fewer than three voters, one that is cloned is no minority. An only voter has no other log to fall back on,
-// so if any other device may rely on it, it needs its relays' word that the copy is no old backup.
+// so it needs its relays' word that the copy is no old backup.
 func (c copyStanding) mayResume(claimed bool) bool {
 	switch {
 	case !c.mayCallRoll():
 		return false
 	case c.voters == 1:
-		return !c.unstopped && (c.moved || c.alone)
+		return !c.unstopped && c.moved
 	case c.voters == 2 && (c.rivalled || c.displaced):
 		// After a change of voters, the other copy may have no need of the one that holds it to the claim.
 		return claimed && c.outwaited && !c.changing

@@ -27,8 +27,6 @@ func TestWhenACopyMayStandInForItsOriginal(t *testing.T) {
 		"an only voter whose rival has gone":      {copyStanding{voters: 1, rivalled: true, outwaited: true, moved: true}, true, false},
 		"an only voter that was moved":            {copyStanding{voters: 1, moved: true}, true, true},
 		"an only voter that may be a backup":      {copyStanding{voters: 1}, true, false},
-		"an only device":                          {copyStanding{voters: 1, alone: true}, true, true},
-		"an only device after a crash":            {copyStanding{voters: 1, alone: true, unstopped: true}, true, false},
 	} {
 		if got := c.mayResume(c.claimed); got != c.want {
 			t.Errorf("%s: got %v", name, got)
