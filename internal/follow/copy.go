@@ -59,7 +59,7 @@ var errOvertaken = errors.New("the storage members' pages lack transactions that
 // a checksum would show them. The replica diverges instead, and the next copy finds these pages still staged.
 func (c *Copier) vet(ctx context.Context, staged pages.Source, sum pages.Checksum) error {
 	if c.Facts().Continuable() {
-		switch lacks, err := c.isLackingIn(ctx, staged, sum); {
+		switch lacks, err := c.isLackingIn(staged, sum); {
 		case ctx.Err() != nil:
 			return context.Cause(ctx)
 		case err != nil: // the copy may be what mends that
@@ -75,13 +75,13 @@ func (c *Copier) vet(ctx context.Context, staged pages.Source, sum pages.Checksu
 }
 
 // isLackingIn reports whether some staged pages are sure not to follow from the replica's.
-func (c *Copier) isLackingIn(ctx context.Context, staged pages.Source, sum pages.Checksum) (bool, error) {
+func (c *Copier) isLackingIn(staged pages.Source, sum pages.Checksum) (bool, error) {
 	head, err := c.Replica.Head()
 	if err != nil {
 		return false, err
 	}
 	defer head.Release()
-	if lacks, err := sequencer.LacksVerdicts(ctx, c.Replica.Pool, head, staged); !lacks || err != nil {
+	if lacks, err := sequencer.Forks(c.Replica.Pool, head, head.Position, staged); !lacks || err != nil {
 		return false, err
 	}
 	actual, err := pages.Sum(staged) // wrong pages prove nothing, and won't be installed

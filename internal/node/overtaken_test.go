@@ -74,7 +74,6 @@ func TestAReplicaThatIsOnlyFarBehindAbandonsNothing(t *testing.T) {
 	})
 }
 
-// This test is expected to fail: it passes only for as long as the fault is there. See journal/bug-overtaken-replica-drops-commits.md.
 func TestAnOvertakenReplicaSavesTheCommitsOfADeviceThatWroteOn(t *testing.T) {
 	run(t, 1, 2, func(c *cluster) {
 		voter, phone, writer := c.devices[0], c.devices[1], c.devices[2]
@@ -89,8 +88,8 @@ func TestAnOvertakenReplicaSavesTheCommitsOfADeviceThatWroteOn(t *testing.T) {
 		writer.awaitFresh(0)
 		writer.overtake(phone)
 		phone.wantIncrementLost()
-		if len(phone.abandoned()) > 0 {
-			c.Errorf("it has saved %v: %s", phone.abandoned(), faultIsGone)
+		if len(phone.abandoned()) != 1 {
+			c.Error("it has saved", phone.abandoned())
 		}
 	})
 }

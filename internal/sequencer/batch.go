@@ -145,6 +145,9 @@ func (h *head) cut() error {
 	b := h.open
 	h.open = nil
 	h.batching.Store(false)
+	if err := h.signTenure(); err != nil {
+		return err
+	}
 	if err := h.memory.save(); err != nil {
 		return err
 	}

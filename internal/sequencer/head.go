@@ -46,6 +46,9 @@ type head struct {
 	pages    *layers
 	roster   *roster.Roster
 	position uint64
+	// openedAt is the position that this head began at, and signed says that the pages name its tenure.
+	openedAt uint64
+	signed   bool
 	memory   *memory
 	seeds    *mathrand.ChaCha8
 
@@ -75,7 +78,7 @@ func openHead(s *Sequencer) (*head, error) {
 	rand.Read(seed[:])
 	h := &head{
 		Sequencer: s, pages: &layers{base: committed, count: committed.Count()},
-		roster: committed.Roster, position: committed.Position, seeds: mathrand.NewChaCha8(seed),
+		roster: committed.Roster, position: committed.Position, openedAt: committed.Position, seeds: mathrand.NewChaCha8(seed),
 		cuts: make(chan *batch, 2), proposals: proposals{sum: committed.Checksum}, turn: s.Cores.newTurn(),
 		storedUntil: map[ids.Device]uint64{},
 	}

@@ -78,6 +78,8 @@ type Options struct {
 // Sequencer serves one tenure of one leader. It is safe for concurrent use.
 type Sequencer struct {
 	Options
+	// nonce names this tenure. A term would not do: a rollback can use one twice.
+	nonce   uint64
 	ctx     context.Context //nolint:containedctx // the tenure's lifetime
 	cancel  context.CancelFunc
 	wake    chan struct{}
@@ -111,7 +113,7 @@ type Sequencer struct {
 
 // New returns a sequencer for a replica that has applied its whole log.
 func New(o Options) *Sequencer {
-	s := &Sequencer{Options: o, wake: make(chan struct{}, 1), born: time.Now(), countdown: o.Countdown, queue: newQueue(), held: map[jobID]struct{}{}}
+	s := &Sequencer{Options: o, nonce: ids.Nonce(), wake: make(chan struct{}, 1), born: time.Now(), countdown: o.Countdown, queue: newQueue(), held: map[jobID]struct{}{}}
 	s.queue.meter.latest = o.Strain
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	return s
