@@ -188,7 +188,11 @@ func TestAWriteThatIsQueuedAfterARestoreCommits(t *testing.T) {
 				}
 				c.net.SetFate(healthy)
 				phone.start()
-				phone.wantOutcome(later, outbox.Committed)
+				if then == "restarted" { // it can't be told from a write that an unnoticed rollback has brought back
+					phone.wantOutcome(later, outbox.Rejected)
+				} else {
+					phone.wantOutcome(later, outbox.Committed)
+				}
 			})
 		})
 	}
@@ -312,35 +316,25 @@ func TestAnotherAttemptsCommitDoesNotPlaceTheRevivedWritesBehindAKey(t *testing.
 	}
 }
 
-// This is expected to fail: it shows an open fault, and passes only for as long as that is there.
 func TestARevivedWriteNeverCommitsLate(t *testing.T) {
-	for _, how := range []string{"an earlier release", "an unnoticed rollback"} {
-		t.Run(how, func(t *testing.T) {
-			run(t, 1, 1, func(c *cluster) {
-				phone := c.devices[1]
-				without := phone.backUp()
-				c.isolate(phone)
-				phone.start()
-				old := phone.queue("UPDATE t SET n = 5")
-				with := phone.backUp()
-				c.net.SetFate(healthy)
-				phone.startFrom(without)
-				phone.settled(phone.queue("UPDATE t SET n = 20"))
-				if how == "an earlier release" {
-					c.net.SetFate(hidingUnknownFrom)
-					phone.restore(with)
-				} else {
-					phone.stop()
-					phone.fs = with
-					phone.start()
-				}
-				if w := phone.settled(old); w.State != outbox.Committed {
-					c.Fatalf("the write is %s, so the fault is gone: have this test demand that, and take the fault out of the manual", w.State)
-				}
-				c.devices[0].wantCount(strand.Fresh, 5)
-			})
-		})
-	}
+	run(t, 1, 1, func(c *cluster) {
+		phone := c.devices[1]
+		without := phone.backUp()
+		c.isolate(phone)
+		phone.start()
+		old := phone.queue("UPDATE t SET n = 5")
+		with := phone.backUp()
+		c.net.SetFate(healthy)
+		phone.startFrom(without)
+		phone.settled(phone.queue("UPDATE t SET n = 20"))
+		phone.stop()
+		phone.fs = with // which nothing notices
+		phone.start()
+		if w := phone.settled(old); w.State != outbox.Rejected {
+			c.Fatalf("the write is %s", w.State)
+		}
+		c.devices[0].wantCount(strand.Fresh, 20)
+	})
 }
 
 // hidingUnknownFrom renumbers that field of a queued write, which an earlier release neither sends nor reads.

@@ -9,12 +9,12 @@ import (
 )
 
 // A backup may bring back a write that the disk had lost, after later ones have committed. So a write that was queued
-// under another disk id tells the leader how far its device's commits are known to come before it. The leader rejects it
+// in an earlier run tells the leader how far its device's commits are known to come before it. The leader rejects it
 // if there is one beyond that. No clock is asked, so one that can't be placed either way is rejected too.
 
 // unknownFrom gives [wire.Transaction.UnknownFrom] for an entry. The caller holds o.writing.
 func (o *Outbox) unknownFrom(w *wire.QueuedWrite) uint64 {
-	if w.GetDisk() == 0 || w.GetDisk() == o.Disk.DiskID() {
+	if w.GetIncarnation() == o.last.Incarnation {
 		return math.MaxUint64
 	}
 	return max(w.GetQueuedAfter(), o.latestCommit) + 1
