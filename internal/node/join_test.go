@@ -102,12 +102,13 @@ func TestALinkOutlivesARecoveryByTheVoterThatMadeIt(t *testing.T) {
 }
 
 func TestALinkOutlivesARecoveryByTheAdminWhoMadeIt(t *testing.T) {
-	run(t, 1, 0, func(c *cluster) {
+	run(t, 2, 0, func(c *cluster) {
 		admin, phone := c.join("admin"), c.newDevice()
 		l := admin.invite("write")
 		l.Admin = admin.id
 		admin.wantCount(strand.Fresh, 0)
 		c.devices[0].crash()
+		c.devices[1].crash()
 		time.Sleep(time.Minute)
 		_, err := admin.strand().Recover(c.Context())
 		c.must(err)

@@ -69,6 +69,9 @@ func (c *change) draft(m *rosterpb.Invite) (v Invitation, err error) {
 		Expires: after(c.Now), byClocks: after(task.Later(c.Latest, c.Sole.Steady)),
 		byWall: after(task.Later(c.Latest, median(c.Latest, c.Sole.Relays...))), byMost: after(earlyMedian(c.Latest, c.Sole.Relays...)),
 	}
+	if !c.Sole.Steady.IsZero() && len(c.Sole.Relays) == 0 {
+		v.byMost = oneClock
+	}
 	if v.Caps, err = caps.Parse(m.Can); err != nil {
 		return v, err
 	}
@@ -227,7 +230,7 @@ var errExpired = failure.New(failure.InviteExpired, "the invitation has expired:
 func (c *change) mayRedeem(v Invitation) error {
 	known, returning := c.Devices[c.Actor]
 	switch {
-	case c.expired(v), c.endedBeforeThisLeader(v):
+	case c.expired(v), c.endedByMost(v):
 		return errExpired
 	case c.endedByOutsideClocks(v):
 		return errExpiredOutside

@@ -53,13 +53,19 @@ func (c *change) endedByOutsideClocks(v Invitation) bool {
 		others = []time.Time{c.ActorsClock}
 	}
 	return !median(c.Now, others...).Before(v.Expires) || !median(c.Latest, others...).Before(v.byWall) ||
-		!earlyMedian(c.Latest, others...).Before(v.byMost)
+		!v.byMost.Equal(oneClock) && !earlyMedian(c.Latest, others...).Before(v.byMost)
 }
 
-// endedBeforeThisLeader is for several voters. One that didn't lead when an invitation was made may have begun to time it late,
-// and Expires carries any lead that the strand's time then had.
-func (c *change) endedBeforeThisLeader(v Invitation) bool {
-	return c.Sole.Steady.IsZero() && v.position <= c.Sole.LeadsSince && !c.Earliest.Before(v.byMost)
+// oneClock stands in for byMost if no second clock saw the invitation made.
+var oneClock = time.Unix(1, 0).UTC()
+
+// endedByMost ends an invitation when most clocks say so, whoever leads. One that only one clock has seen lasts only
+// as long as that clock's monotonic count does.
+func (c *change) endedByMost(v Invitation) bool {
+	if v.byMost.Equal(oneClock) {
+		return v.position <= c.Sole.LeadsSince
+	}
+	return c.Sole.Steady.IsZero() && !c.Earliest.Before(v.byMost)
 }
 
 // median takes the later of two.

@@ -64,7 +64,7 @@ func TestALinkLastsItsLifetimeOverARestartThoughOneClockWasWrong(t *testing.T) {
 		"an only relay stays slow":           {clocks{relays: []time.Duration{-day}}, clocks{relays: []time.Duration{-day}}},
 		"one of two relays is corrected":     {clocks{relays: []time.Duration{-day, 0}}, clocks{relays: two}},
 		"the strand's time has an old lead":  {clocks{strand: lead, several: true}, clocks{several: true}},
-		"and one voter made it in that time": {clocks{strand: lead}, clocks{several: true}},
+		"and one voter made it in that time": {clocks{strand: lead, relays: one}, clocks{several: true}},
 		"a fast voter is one of two left":    {clocks{strand: day, several: true}, clocks{voter: day, several: true, undecided: true}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -76,14 +76,13 @@ func TestALinkLastsItsLifetimeOverARestartThoughOneClockWasWrong(t *testing.T) {
 	}
 }
 
-// This is expected to fail: it shows an open fault, and passes only for as long as that is there.
 // The same leader has no count of its own here, as when every voter's machine has slept.
 func TestALinkEndsInTimeThoughNoOtherClockTimedIt(t *testing.T) {
 	const lead = 40 * time.Minute
 	_, alone := redeemAfter(t, 61*time.Minute, clocks{voter: lead}, clocks{})
 	_, asleep := redeemAfter(t, 61*time.Minute, clocks{strand: lead, several: true}, clocks{several: true, sameLeader: true})
-	if alone != nil || asleep != nil {
-		t.Error("the fault is gone: have this test demand that, and take the fault out of the manual")
+	if !errors.Is(alone, failure.InviteExpired) || !errors.Is(asleep, failure.InviteExpired) {
+		t.Error("it gave", alone, "and", asleep)
 	}
 }
 
