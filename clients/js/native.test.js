@@ -63,18 +63,15 @@ test("a transaction stays open after a call that fails before its COMMIT", () =>
   assert.deepEqual(db.prepare("SELECT n FROM halves").raw().all(), [[1], [2]]);
 });
 
-test("nothing commits alone after a call that failed inside its own transaction", () => {
+test("a call that holds a whole transaction is refused, and leaves none open", () => {
   const db = new Database(phone.url, { authToken: phone.authToken });
   db.exec("CREATE TABLE parts(n NOT NULL)");
   const insert = "INSERT INTO parts VALUES (1)";
-  for (const call of ["BEGIN; INSERT INTO parts VALUES (NULL); COMMIT", `ROLLBACK; BEGIN; ${insert}`]) {
-    for (const goOn of [() => db.exec(insert), () => db.exec(`${insert}; COMMIT`)]) {
-      assert.throws(() => db.exec(call));
-      assert.throws(goOn, /send ROLLBACK/);
-      assert.equal(db.inTransaction, true);
-      db.exec("ROLLBACK");
-    }
+  for (const call of ["BEGIN; INSERT INTO parts VALUES (NULL); COMMIT", `BEGIN; ${insert}; COMMIT`, `ROLLBACK; BEGIN; ${insert}`]) {
+    assert.throws(() => db.exec(call), /nothing was run/);
+    assert.equal(db.inTransaction, false);
   }
-  db.transaction(() => db.prepare("INSERT INTO parts VALUES (2)"))().run();
-  assert.deepEqual(db.prepare("SELECT n FROM parts").raw().all(), [[2]]);
+  assert.throws(db.transaction(() => db.exec(`${insert}; INSERT INTO parts VALUES (NULL)`)), /NOT NULL/);
+  db.transaction(() => db.exec("INSERT INTO parts VALUES (2); INSERT INTO parts VALUES (3)"))();
+  assert.deepEqual(db.prepare("SELECT n FROM parts").raw().all(), [[2], [3]]);
 });

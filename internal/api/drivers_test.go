@@ -142,9 +142,9 @@ func TestTheNativeClientCanBeginAfterItsRollbackWasLost(t *testing.T) {
 func TestTheNativeClientIsToldOfATransactionThatItsCloseUndoes(t *testing.T) {
 	t.Parallel()
 	c := &connection{T: t, d: startBank(t), client: nativeClient}
-	c.send(batching(true, []string{"ROLLBACK", "BEGIN", debit}), getAutocommit, closeStream).want(t, 200, "would have no effect")
+	c.send(batching(true, []string{"ROLLBACK", "BEGIN", debit}), getAutocommit, closeStream).want(t, 400, "nothing was run")
 	c.baton = ""
-	c.send(batching(true, []string{"ROLLBACK", "BEGIN", debit, spoil, credit}), getAutocommit, closeStream).want(t, 200, "would have no effect")
+	c.send(batching(true, []string{"ROLLBACK", "BEGIN", debit, spoil, credit}), getAutocommit, closeStream).want(t, 400, "nothing was run")
 	c.d.wantBalances(t, 100, 100)
 }
 

@@ -78,6 +78,14 @@ func closesUnasked(requests []hrana.Request) bool {
 	return len(requests) == 3 && requests[0].Op == hrana.Batch && requests[1].Op == hrana.GetAutocommit && requests[2].Op == hrana.Close
 }
 
+var errWholeCall = failure.New(failure.SQL, "this client closes its stream after a call that holds both BEGIN and its end, and after a failure "+
+	"would commit later statements alone, so nothing was run: use db.transaction(), or send BEGIN in a call of its own")
+
+// beginsAndCloses recognizes a call of the libsql package that could fail inside a transaction for which it then has no baton.
+func beginsAndCloses(requests []hrana.Request) bool {
+	return closesUnasked(requests) && slices.ContainsFunc(requests[0].Steps, func(s hrana.Step) bool { return engine.Classify(s.Stmt.SQL).IsBegin() })
+}
+
 // cutsOff recognizes a statement that the libsql package prepared outside the transaction in which it now runs.
 // The answer must be an HTTP error. After any other, the client drops its baton, and the rest of its transaction would commit alone.
 func (s *stream) cutsOff(p hrana.Pipeline) bool {

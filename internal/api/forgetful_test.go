@@ -3,6 +3,7 @@ package api_test
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -31,11 +32,13 @@ func TestAForgetfulClientLeavesNoSettingForALaterCall(t *testing.T) {
 			}
 			body := fmt.Sprintf(`{"requests": [{"type": "batch", "batch": {"steps": [%s]}}%s]}`, strings.Join(steps, ","), ending)
 			got := d.raw(t, "POST", "/strands/bank/v2/pipeline", body, "X-Libsql-Client-Version", client)
-			if got.status != 200 || strings.Contains(got.body, `"message"`) != c.refused {
+			if ending != "" && slices.Contains(c.texts, "BEGIN") {
+				got.want(t, 400, "nothing was run")
+			} else if got.status != 200 || strings.Contains(got.body, `"message"`) != c.refused {
 				t.Errorf("%s sent %q and got %d %s", client, c.texts, got.status, got.body)
 			}
 		}
-		d.wantBalances(t, 100, 140)
+		d.wantBalances(t, 100, map[bool]int64{true: 140, false: 110}[ending == ""])
 	}
 }
 

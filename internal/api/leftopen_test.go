@@ -31,51 +31,7 @@ func (c *connection) query(text string) {
 	c.baton = next.Baton
 }
 
-// failIn sends a call that fails inside a transaction, and closes its stream.
-func (c *connection) failIn(texts ...string) {
-	c.Helper()
-	c.send(execing(texts...), getAutocommit, closeStream).want(c.T, 200, `"is_autocommit":false`, `"baton":null`)
-}
-
 const refused, inAutocommit = "send ROLLBACK", `"is_autocommit":true`
-
-func staysIn(t *testing.T, failing ...string) {
-	t.Helper()
-	c := &connection{T: t, d: startBank(t), client: nativeClient}
-	for _, goOn := range []func() reply{
-		func() reply { return c.send(execing(credit), getAutocommit) },
-		func() reply { c.query(balance); return c.send(execing(credit), getAutocommit) },
-		func() reply { return c.send(execing(credit, "COMMIT"), getAutocommit, closeStream) },
-	} {
-		c.failIn(failing...)
-		goOn().want(t, 200, refused, `"is_autocommit":false`)
-		c.send(execing(credit), getAutocommit).want(t, 200, refused)
-		c.send(running(credit), getAutocommit, closeStream).want(t, 400) // prepared long before
-		c.send(execing("ROLLBACK"), getAutocommit, closeStream).want(t, 200, inAutocommit)
-		c.d.wantBalances(t, 100, 100)
-	}
-}
-
-func TestTheNativeClientStaysInAWholeTransactionThatFailed(t *testing.T) {
-	t.Parallel()
-	staysIn(t, "BEGIN", spoil, "COMMIT")
-}
-
-func TestTheNativeClientStaysInATransactionBegunWithARollback(t *testing.T) {
-	t.Parallel()
-	staysIn(t, "ROLLBACK", "BEGIN", debit, spoil)
-}
-
-func TestTheNativeClientCanBeginAfterACallThatFailed(t *testing.T) {
-	t.Parallel()
-	c := &connection{T: t, d: startBank(t), client: nativeClient}
-	c.failIn("BEGIN", spoil, "COMMIT")
-	c.send(execing("BEGIN", debit, "COMMIT"), getAutocommit).want(t, 200, inAutocommit)
-	c.failIn("BEGIN", spoil, "COMMIT")
-	c.send(execing(credit), getAutocommit).want(t, 200, refused)
-	c.send(execing("BEGIN", debit, "COMMIT"), getAutocommit).want(t, 200, inAutocommit)
-	c.d.wantBalances(t, 80, 100)
-}
 
 func TestTheNativeClientCanWriteOnceItsTransactionHasEnded(t *testing.T) {
 	t.Parallel()
@@ -106,15 +62,6 @@ func TestTheNativeClientCanRunAStatementCachedInAnEarlierTransaction(t *testing.
 	c.d.wantBalances(t, 100, 120)
 }
 
-func TestTheNativeClientCanRollBackAFailedCallByACursor(t *testing.T) {
-	t.Parallel()
-	c := &connection{T: t, d: startBank(t), client: nativeClient}
-	c.failIn("BEGIN", spoil, "COMMIT")
-	c.query("ROLLBACK")
-	c.send(execing(credit), getAutocommit).want(t, 200, inAutocommit)
-	c.d.wantBalances(t, 100, 110)
-}
-
 func TestASecondBeginDoesNotSplitTheNativeClientsUndoneTransaction(t *testing.T) {
 	t.Parallel()
 	c := &connection{T: t, d: startBank(t), client: nativeClient}
@@ -133,24 +80,11 @@ func TestASavepointThatIsRefusedLeavesTheNativeClientInNoTransaction(t *testing.
 	c.d.wantBalances(t, 100, 100)
 }
 
-// This is expected to fail: it shows an open fault, and passes only for as long as that is there.
-// The requests are those of TestTheNativeClientCanRunAStatementCachedInAnEarlierTransaction.
-func TestAStatementPreparedAfterAFailedCallStaysInItsTransaction(t *testing.T) {
+func TestTheNativeClientCannotBeLeftInATransactionThatHasNoStream(t *testing.T) {
 	t.Parallel()
 	c := &connection{T: t, d: startBank(t), client: nativeClient}
-	c.failIn("BEGIN", spoil, "COMMIT")
-	c.prepare(credit)
-	c.send(running(credit), getAutocommit)
-	c.d.wantBalances(t, 100, 110) // once the fault is gone, demand 100 and take it out of the manual
-}
-
-// This is expected to fail: it shows an open fault, and passes only for as long as that is there.
-// The request is the very one that a client outside any transaction sends.
-func TestAStatementPreparedBeforeAFailedCallStaysInItsTransaction(t *testing.T) {
-	t.Parallel()
-	c := &connection{T: t, d: startBank(t), client: nativeClient}
-	c.prepare(credit)
-	c.failIn("BEGIN", spoil, "COMMIT")
-	c.send(running(credit), getAutocommit, closeStream)
-	c.d.wantBalances(t, 100, 110) // once the fault is gone, demand 100 and take it out of the manual
+	for _, call := range [][]string{{"BEGIN", spoil, "COMMIT"}, {"BEGIN", debit, "COMMIT"}, {"ROLLBACK", "BEGIN", debit}} {
+		c.send(execing(call...), getAutocommit, closeStream).want(t, 400, "nothing was run")
+	}
+	c.d.wantBalances(t, 100, 100)
 }

@@ -81,6 +81,9 @@ func (s *Server) serveHrana(w http.ResponseWriter, r *http.Request, p hranaPath)
 			return err
 		}
 	}
+	if isForgetful(r.Header.Get(clientHeader)) && !strings.HasPrefix(pipeline.Baton, openBaton) && beginsAndCloses(pipeline.Requests) {
+		return errWholeCall
+	}
 	keyed := r.Header.Get(hrana.KeyHeader) != ""
 	stream, err := s.streams.take(pipeline.Baton, strand, p.level)
 	if isExpiry(err) && (!keyed || !mayCommit(pipeline)) && isForgetful(r.Header.Get(clientHeader)) && beginsAnew(pipeline.Requests) {
@@ -147,11 +150,8 @@ func readPipeline(w http.ResponseWriter, r *http.Request, endpoint string) (pipe
 func (s *Server) runPipeline(ctx context.Context, stream *stream, asked http.Header, p hrana.Pipeline, header http.Header) (hrana.Reply, error) {
 	requests := p.Requests
 	isGo := strings.HasPrefix(asked.Get(clientHeader), goClient)
-	isNative := isForgetful(asked.Get(clientHeader)) && !isGo
 	if isGo {
 		stream.dropAddedRollback(requests)
-	} else if isNative {
-		stream.rejoinFailedTransaction(p)
 	}
 	stream.turn = turn{keyring: stream.newKeyring(asked.Get(hrana.KeyHeader), requests), forgetful: isForgetful(asked.Get(clientHeader))}
 	stream.keyTransaction(true)
@@ -187,11 +187,7 @@ func (s *Server) runPipeline(ctx context.Context, stream *stream, asked http.Hea
 		stream.close()
 		return hrana.Reply{Baton: expiredBaton, Responses: responses}, nil
 	}
-	baton := s.streams.put(stream)
-	if isNative {
-		baton = annotate(baton, p)
-	}
-	return hrana.Reply{Baton: baton, Responses: responses}, nil
+	return hrana.Reply{Baton: s.streams.put(stream), Responses: responses}, nil
 }
 
 func writeBody(w http.ResponseWriter, body []byte) {

@@ -31,9 +31,8 @@ type stream struct {
 	inherited []string
 	// aborted is set between a one-shot chain's failed statement and the ROLLBACK that the client owes. In SQLite the
 	// transaction would still be open, so what follows must not commit on its own.
-	aborted  bool
-	rejoined bool // it was aborted by rejoinFailedTransaction
-	session  engine.Session
+	aborted bool
+	session engine.Session
 
 	stored      map[int32]string
 	storedBytes int

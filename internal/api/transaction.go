@@ -127,5 +127,5 @@ func (s *stream) discard() {
 		s.note(s.tx.Stamp())
 		s.tx.Discard()
 	}
-	s.tx, s.aborted, s.rejoined, s.unbegun, s.inherited = nil, false, false, nil, nil
+	s.tx, s.aborted, s.unbegun, s.inherited = nil, false, nil, nil
 }
