@@ -28,6 +28,7 @@ const (
 	ErrTooLarge        = failure.TooLarge        // past a stated limit of size or time
 	ErrOverloaded      = failure.Overloaded      // certainly not committed; try again later
 	ErrDiskFull        = failure.DiskFull        // the node's disk has too little space
+	ErrUpgradeRequired = failure.UpgradeRequired // this device or another needs a newer program; certainly not committed
 	ErrNotFound        = failure.NotFound        // no such strand, member, invitation or queued write
 	ErrInvalid         = failure.Invalid         // a malformed argument, or a use after Commit or Rollback
 )

@@ -59,6 +59,7 @@ var hints = map[failure.Code]string{
 	failure.InviteInvalid:   "Check that the whole link was copied, or ask for a new one.",
 	failure.TooLarge:        "Do the work in smaller parts.",
 	failure.Overloaded:      "Try again in a moment.",
+	failure.UpgradeRequired: "`strandline doctor` names the devices to upgrade. Queued writes wait until then.",
 	failure.DiskFull:        "Writes work again by themselves once there is room.",
 }
 

@@ -27,9 +27,10 @@ const (
 	TooLarge        Code = "too_large"  // past a stated limit of size or time
 	Overloaded      Code = "overloaded" // certainly not committed; try again later
 	DiskFull        Code = "disk_full"
-	NotFound        Code = "not_found" // no such strand, member, invitation or queued write
-	Invalid         Code = "invalid"   // a malformed argument
-	Internal        Code = "internal"  // anything else
+	UpgradeRequired Code = "upgrade_required" // this device or another is too old for the request; certainly not committed
+	NotFound        Code = "not_found"        // no such strand, member, invitation or queued write
+	Invalid         Code = "invalid"          // a malformed argument
+	Internal        Code = "internal"         // anything else
 )
 
 func (c Code) Error() string { return string(c) }

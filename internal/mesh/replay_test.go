@@ -316,7 +316,7 @@ func TestPeerOfAnotherVersionIsExplained(t *testing.T) {
 		if b.fromRelay(r, hop.Frame{Type: hop.TypeCalled, Conn: 1, Device: a.id, Body: call}); b.counted().sentPackets != sent+1 || b.counted().handshakes > 0 {
 			t.Errorf("the callee should only answer: %+v", b.counted())
 		}
-		if a.fromRelay(r, hop.Frame{Type: hop.TypeSend, Conn: 1, Body: answer}); !strings.Contains(a.Path(b.id).Problem, "version 3") {
+		if a.fromRelay(r, hop.Frame{Type: hop.TypeSend, Conn: 1, Body: answer}); !strings.Contains(a.Path(b.id).Problem, "version 4") {
 			t.Errorf("path = %+v", a.Path(b.id))
 		}
 	})

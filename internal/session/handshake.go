@@ -17,8 +17,9 @@ import (
 	"github.com/strandline/strandline/internal/noisekey"
 )
 
-// Version covers sessions and the messages in them.
-const Version = 2
+// Version covers sessions and the frozen core of the messages in them. Devices of different versions can't talk at all,
+// so it is not to be raised again: any other change is a new level. See package level.
+const Version = 3
 
 // Kind says what a packet is.
 type Kind uint8

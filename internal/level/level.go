@@ -1,0 +1,66 @@
+// Package level holds the one numbered list of levels.
+//
+// A program has one level, which it sends in its handshake. A strand has one too, in its pages, and only a program of
+// that very level leads it. So one program decides what a write means, and no program imitates another.
+// docs/formats/levels.md has the rules, and says how to add a level.
+package level
+
+import "strconv"
+
+// Level numbers the meaning of a strand's data and requests. A strand's level never falls.
+type Level uint8
+
+// The levels. A new one goes above the line of trials, and becomes [Latest].
+const (
+	// None is the level of a strand that was made before there were any, and of a peer that has not been heard.
+	None Level = iota
+	// First froze the core of the protocol.
+	First
+
+	// The trials exist for tests of upgrades. No released program has one.
+
+	// TrialMigration only has a migration.
+	TrialMigration
+	// TrialRequests changes the requests outside the core.
+	TrialRequests
+	// TrialSQLite stands for a change of SQLite.
+	TrialSQLite
+)
+
+// Latest is the level of a released build of this program.
+const Latest = First
+
+// changes says what each level changes that a peer must know of. Migrations are in package sequencer.
+// A change of SQLite changes what a recorded transaction saw, so it counts as a change of the requests too.
+var changes = map[Level]struct{ requests, sqlite bool }{
+	TrialRequests: {requests: true},
+	TrialSQLite:   {sqlite: true},
+}
+
+// Requests returns the last level up to l that changed the requests outside the core, or None.
+// Two programs understand each other's requests if this is the same for both.
+func (l Level) Requests() Level {
+	for l > None && !changes[l].requests && !changes[l].sqlite {
+		l--
+	}
+	return l
+}
+
+// SQLite returns the last level up to l that changed SQLite, or None. No program below it may read the pages that l writes.
+func (l Level) SQLite() Level {
+	for l > None && !changes[l].sqlite {
+		l--
+	}
+	return l
+}
+
+// trial is the number of a trial level, in a program that a test has linked with -X. It is empty in any other.
+var trial string
+
+// Own returns this program's level.
+func Own() Level {
+	if n, err := strconv.ParseUint(trial, 10, 8); err == nil {
+		return Level(n)
+	}
+	return Latest
+}
