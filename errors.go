@@ -29,6 +29,7 @@ const (
 	ErrOverloaded      = failure.Overloaded      // certainly not committed; try again later
 	ErrDiskFull        = failure.DiskFull        // the node's disk has too little space
 	ErrUpgradeRequired = failure.UpgradeRequired // this device or another needs a newer program; certainly not committed
+	ErrFrozen          = failure.Frozen          // a person must first choose between two histories of the strand; certainly not committed
 	ErrNotFound        = failure.NotFound        // no such strand, member, invitation or queued write
 	ErrInvalid         = failure.Invalid         // a malformed argument, or a use after Commit or Rollback
 )

@@ -32,6 +32,7 @@ var statuses = map[failure.Code]int{
 	failure.CatchingUp:      http.StatusServiceUnavailable,
 	failure.Overloaded:      http.StatusServiceUnavailable,
 	failure.UpgradeRequired: http.StatusServiceUnavailable, // 426 would ask the client to change its own protocol
+	failure.Frozen:          http.StatusServiceUnavailable,
 	failure.UnknownOutcome:  http.StatusGatewayTimeout,
 	failure.DiskFull:        http.StatusInsufficientStorage,
 }

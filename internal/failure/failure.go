@@ -28,6 +28,7 @@ const (
 	Overloaded      Code = "overloaded" // certainly not committed; try again later
 	DiskFull        Code = "disk_full"
 	UpgradeRequired Code = "upgrade_required" // this device or another is too old for the request; certainly not committed
+	Frozen          Code = "frozen"           // the strand takes no writes until a person has chosen between two histories; certainly not committed
 	NotFound        Code = "not_found"        // no such strand, member, invitation or queued write
 	Invalid         Code = "invalid"          // a malformed argument
 	Internal        Code = "internal"         // anything else
