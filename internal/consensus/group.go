@@ -115,6 +115,9 @@ type Options struct {
 	Floor Position
 	Log   Log
 	Host  Host
+	// Barred, unless nil, reports whether a voter must not lead. If elected it begins no tenure, and only hands over.
+	// It is asked under the group's lock.
+	Barred func(ids.Device) bool
 	// Liveness and Elections are the same for all the groups of a node.
 	Liveness  *Liveness
 	Elections *Elections
@@ -248,6 +251,10 @@ func (g *Group) endTenure() {
 
 func (g *Group) maybeBeginTenure() {
 	if g.leading || g.halted || !g.isLeader() || g.Applied < g.barrier || g.handingOver() {
+		return
+	}
+	if g.barred(g.Seat) {
+		g.passOn()
 		return
 	}
 	if time.Now().Before(g.resumeAt) {

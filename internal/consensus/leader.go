@@ -34,6 +34,8 @@ type leadership struct {
 	// heir is the voter that was last asked to take over, at handedOver.
 	heir       uint64
 	handedOver time.Time
+	// passAt is when a barred leader next looks for an heir.
+	passAt time.Time
 	// offered says when Offer last chose each voter, if that was lately.
 	offered map[ids.Device]time.Time
 	// heirless is since when a leader whose disk doesn't answer has found nobody to ask.
@@ -308,6 +310,21 @@ func (g *Group) checkFitness() {
 	}
 }
 
+func (g *Group) barred(seat uint64) bool { return g.Barred != nil && g.Barred(g.devices[seat]) }
+
+// passOn is all that a barred leader does, for as long as a leader is wanted. It may not refuse to be elected, or step
+// down: its log may be the only whole one in a majority, and then only it can bring an heir up to date.
+func (g *Group) passOn() {
+	if time.Since(g.active) >= timing.Pursuit {
+		return
+	}
+	if !time.Now().Before(g.passAt) {
+		g.passAt = time.Now().Add(beat)
+		g.handOver()
+	}
+	g.lookAt(g.passAt)
+}
+
 func (g *Group) handingOver() bool { return g.node.BasicStatus().LeadTransferee != none }
 
 // handOver asks the voter that is furthest along to lead, and reports whether there was one.
@@ -318,7 +335,7 @@ func (g *Group) handOverTo(fit func(ids.Device) bool) bool {
 	var heir, best uint64
 	for _, seat := range g.Config.GetSeats() {
 		id := seat.GetId()
-		if id == g.Seat || !seat.GetVoting() || !g.present(id) || !fit(g.devices[id]) {
+		if id == g.Seat || !seat.GetVoting() || !g.present(id) || !fit(g.devices[id]) || g.barred(id) {
 			continue
 		}
 		merit := g.matches()[id] + 3
@@ -353,7 +370,9 @@ func (g *Group) compareDistance(seat uint64, theirs time.Duration) {
 		g.rival, g.rivalSince = seat, time.Now()
 	case seat == g.rival && time.Since(g.rivalSince) > nearerFor && g.caughtUp(seat):
 		g.rival = none
-		g.transfer(seat)
+		if !g.barred(seat) {
+			g.transfer(seat)
+		}
 	}
 }
 

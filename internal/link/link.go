@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/level"
 )
 
 // MaxMessage is the size of the largest message in bytes.
@@ -101,6 +102,9 @@ type Path struct {
 	Problem string `json:"problem,omitempty"`
 	// Offline says that the problem was no silence: the peer's relays answered that it is not there.
 	Offline bool `json:"-"`
+	// OtherVersion, unless zero, is the version of the protocol that the peer speaks and this device doesn't.
+	// It is not authenticated, so it is only for explaining.
+	OtherVersion uint8 `json:"other_version,omitempty"`
 }
 
 // RelayState describes this device's standing with one relay.
@@ -138,6 +142,8 @@ type Network interface {
 	Delay(peer ids.Device) time.Duration
 	// Heard returns when a packet last came from a peer, or the zero time.
 	Heard(peer ids.Device) time.Time
+	// Level returns this device's own level, or the one in the handshake of the session by which a peer was last heard.
+	Level(device ids.Device) level.Level
 	// Spread moves a relayed session with a server to one of that server's relays, by number. Devices that are given
 	// consecutive numbers end up at different relays. It may be called as often as is convenient.
 	Spread(server ids.Device, way int)

@@ -10,6 +10,7 @@ import (
 	"github.com/strandline/strandline/internal/catchup"
 	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/level"
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/quota"
 	"github.com/strandline/strandline/internal/store"
@@ -22,6 +23,7 @@ import (
 type Device struct {
 	Key     ed25519.PrivateKey
 	Self    ids.Device
+	Level   level.Level
 	Disk    *store.Store
 	Pool    *engine.Pool
 	Witness *witness.Witness

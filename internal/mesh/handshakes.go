@@ -79,7 +79,9 @@ func (m *Mesh) greeting(peer ids.Device, now time.Time) session.Greeting {
 		index++
 	}
 	m.calls.stamp = max(m.calls.stamp+1, uint64(now.UnixNano()))
-	return session.Greeting{Index: index, Run: m.run, Stamp: m.calls.stamp, Token: session.TokenFor(m.key, peer, index), Flags: m.flags()}
+	return session.Greeting{
+		Index: index, Run: m.run, Stamp: m.calls.stamp, Token: session.TokenFor(m.key, peer, index), Flags: m.flags(), Level: m.options.Level,
+	}
 }
 
 // call opens a session. Its first packet takes the Early messages from the queue, unless that is nil.
@@ -148,6 +150,9 @@ func (c *circuit) keepForKeys(packet []byte) {
 func (m *Mesh) called(now time.Time, from route, caller ids.Device, index uint32, packet []byte) {
 	if session.VersionOf(packet) != session.Version {
 		m.send(now, nil, from, hop.Live, session.OtherVersion(index))
+		if m.directory.knows(caller) {
+			m.peer(caller, now).otherVersion = session.VersionOf(packet)
+		}
 		return
 	}
 	// A call from before this run began may have been answered by the last. Once the caller has been heard, its own

@@ -20,6 +20,7 @@ import (
 
 	"github.com/strandline/strandline/internal/datagram"
 	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/level"
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/noisekey"
 	"github.com/strandline/strandline/internal/relay"
@@ -43,6 +44,8 @@ type Options struct {
 	Metrics     prometheus.Registerer
 	// Sockets is for simulations, which have no TCP.
 	Sockets datagram.Listener
+	// Level is for simulations too. It stands in for the program's.
+	Level level.Level
 }
 
 // Mesh is a [link.Network].
@@ -85,7 +88,7 @@ func New(key ed25519.PrivateKey, h link.Handler, o Options) (*Mesh, error) {
 			return nil, err
 		}
 	}
-	o.Listen = cmp.Or(o.Listen, ":0")
+	o.Listen, o.Level = cmp.Or(o.Listen, ":0"), cmp.Or(o.Level, level.Own())
 	if _, _, err := net.SplitHostPort(o.Listen); err != nil {
 		return nil, fmt.Errorf("start networking: can't listen on %q: it should be HOST:PORT", o.Listen)
 	}

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/level"
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/session"
 	"github.com/strandline/strandline/internal/timing"
@@ -48,6 +49,9 @@ type peer struct {
 	flags session.Flags
 	stamp uint64
 	delay time.Duration
+	level level.Level
+	// otherVersion is the version that the peer is said to speak, until it is heard or its relays say that it has gone.
+	otherVersion uint8
 
 	heardAt, usedAt time.Time
 	renewAfter      time.Time
@@ -193,7 +197,7 @@ func (p *peer) sleep(now time.Time) {
 
 // isExpectingAnswer reports whether messages are under way to a peer that seems to be there.
 func (p *peer) isExpectingAnswer(now time.Time) bool {
-	if p.search.problem != "" || !p.hasWork(now) {
+	if p.search.problem != "" || p.otherVersion != 0 || !p.hasWork(now) {
 		return false
 	}
 	return p.current == nil || p.current.Silence(now) < timing.Linger+p.delay
@@ -202,6 +206,8 @@ func (p *peer) isExpectingAnswer(now time.Time) bool {
 func (p *peer) path(now time.Time) link.Path {
 	c := p.current
 	switch {
+	case p.otherVersion != 0:
+		return pathToVersion(p.otherVersion)
 	case p.search.problem != "":
 		return link.Path{Kind: link.NoPath, Problem: p.search.problem, Offline: p.search.problem == problemOffline}
 	case c == nil || !c.Established() || !c.route.isProven():

@@ -1,7 +1,6 @@
 package mesh
 
 import (
-	"fmt"
 	"time"
 
 	"github.com/strandline/strandline/internal/datagram"
@@ -105,7 +104,7 @@ func (m *Mesh) receivePacket(now time.Time, from route, f hop.Frame) {
 	case kind == session.KindAnswer:
 		c.answered(from, f.Body)
 	case kind == session.KindOtherVersion && !c.Established():
-		c.peer.search.problem = fmt.Sprintf("it speaks version %d of the protocol and this device %d; upgrade the older", session.VersionOf(f.Body), session.Version)
+		c.peer.otherVersion = session.VersionOf(f.Body)
 	}
 }
 
@@ -164,7 +163,7 @@ func (c *circuit) follow(now time.Time, from route, a *session.Arrival) {
 func (c *circuit) heard(now time.Time, a *session.Arrival) {
 	p, m := c.peer, c.peer.mesh
 	c.activeAt, p.heardAt, p.usedAt, p.flags, p.search = now.Round(0), now, now, a.Flags, search{}
-	p.retries = 0
+	p.retries, p.level, p.otherVersion = 0, c.Peer.Level, 0
 	if delay := c.Delay(); delay > 0 {
 		p.delay = delay
 	}

@@ -122,7 +122,7 @@ func (p *peer) endRound(now time.Time, hasRelays bool) {
 	}
 	s.asked, s.denials, s.problem = nil, 0, problemNoRelays
 	if hasRelays {
-		s.problem = problemOffline
+		s.problem, p.otherVersion = problemOffline, 0
 	}
 	s.retryAt = now.Add(task.Backoff(s.rounds, timing.FirstRetry, timing.MaxResendGap))
 	if p.isSleeper() {

@@ -176,6 +176,7 @@ func (n *Node) start() (err error) {
 	if d.Network, err = n.config.Connect(d.Key, n); err != nil {
 		return err
 	}
+	d.Level = d.Network.Level(d.Self)
 	d.Liveness = consensus.NewLiveness(d.Network)
 	d.OldSeats = map[uint64]bool{}
 	for id, s := range n.slots {

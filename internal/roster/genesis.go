@@ -8,6 +8,7 @@ import (
 	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/level"
 )
 
 // Founding describes a new strand and its first member.
@@ -22,6 +23,7 @@ type Founding struct {
 	DefaultCaps caps.Set
 	Relays      []string
 	Now         time.Time
+	Level       level.Level
 }
 
 // Genesis creates the system tables. The founder is an admin, and its device the only storage device.
@@ -34,6 +36,7 @@ func Genesis(s engine.System, f Founding) error {
 		Roster:  &Roster{Name: f.Name, DefaultCaps: cmp.Or(f.DefaultCaps, caps.Of(caps.Write)), defaultStorage: f.Device},
 		db:      s,
 	}
+	c.Level, c.ReadLevel = f.Level, f.Level.SQLite()
 	for _, address := range f.Relays {
 		if err := c.listRelay(address); err != nil {
 			return err

@@ -7,11 +7,13 @@ import (
 
 	"github.com/strandline/strandline/internal/caps"
 	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/level"
 )
 
 // outline is a roster as a device that keeps no copy of the strand gets it from a voter.
 type outline struct {
 	Name        string
+	Level       level.Level
 	DefaultCaps caps.Set
 	Relays      []string
 	Members     []Member
@@ -27,6 +29,7 @@ type outline struct {
 // to judge a recovery: its own member, the admins (with their removed devices), the storage members and the recovery keys.
 func (r *Roster) Outline(reader ids.Device, whole bool) ([]byte, error) {
 	o := outline{Name: r.Name, DefaultCaps: r.DefaultCaps, Relays: r.Relays, DiscoveryKeys: r.DiscoveryKeysOf(reader), AdminsAtRecovery: r.adminsAtRecovery}
+	o.Level = r.Level
 	listed := map[string]bool{}
 	for _, d := range r.Devices {
 		matters := !d.Removed && (d.Member == r.Devices[reader].Member || d.Storage) || r.Members[d.Member].Caps.Has(caps.Admin)
@@ -60,7 +63,7 @@ func FromOutline(encoded []byte) (*Roster, error) {
 		return nil, errors.New("the roster's outline has no discovery key")
 	}
 	r := &Roster{
-		Name: o.Name, DefaultCaps: o.DefaultCaps, Relays: o.Relays, Invitations: o.Invitations, DiscoveryKeys: o.DiscoveryKeys,
+		Name: o.Name, Level: o.Level, DefaultCaps: o.DefaultCaps, Relays: o.Relays, Invitations: o.Invitations, DiscoveryKeys: o.DiscoveryKeys,
 		Members: map[string]Member{}, Devices: map[ids.Device]Device{}, adminsAtRecovery: o.AdminsAtRecovery,
 		eras: []int64{1, 0}[:min(len(o.DiscoveryKeys), 2)], // every device is taken to have joined under the older key
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/strandline/strandline/internal/caps"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/level"
 )
 
 // Roster is the system tables at one position. It never changes once loaded.
@@ -21,6 +22,8 @@ type Roster struct {
 	Name        string
 	DefaultCaps caps.Set
 	Relays      []string
+	// Level is the strand's. ReadLevel, which is no higher, is the last at which SQLite changed: see [Roster.Readable].
+	Level, ReadLevel level.Level
 	// Members and Devices include those that were removed.
 	Members map[string]Member
 	Devices map[ids.Device]Device

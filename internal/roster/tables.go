@@ -15,6 +15,7 @@ import (
 	"github.com/strandline/strandline/internal/caps"
 	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/level"
 	"github.com/strandline/strandline/internal/roster/rosterpb"
 )
 
@@ -127,6 +128,7 @@ func (r *Roster) addSettings(w *row) {
 		w.fail(fmt.Errorf("the strand's tables are version %d, and this program reads version %d", s.Version, version))
 	}
 	r.Name, r.Relays, r.namesDevices, r.hasAliases = s.Name, s.Relays, s.NamesDevices, s.HasAliases
+	r.Level, r.ReadLevel = level.Level(s.Level), level.Level(s.ReadLevel)
 	r.defaultStorage, _ = ids.DeviceFrom(s.DefaultStorage)
 	r.adminsAtRecovery, r.promoted = ids.DevicesFrom(s.AdminsAtRecovery), s.Promoted
 	w.fail(r.DefaultCaps.UnmarshalText([]byte(s.DefaultCan)))
@@ -173,6 +175,7 @@ func (r *Roster) addInvitation(w *row) {
 
 func (r *Roster) saveSettings(s engine.System) error {
 	m := &rosterpb.Settings{Version: version, Name: r.Name, DefaultCan: r.DefaultCaps.String(), Relays: r.Relays}
+	m.Level, m.ReadLevel = uint32(r.Level), uint32(r.ReadLevel)
 	m.NamesDevices, m.HasAliases, m.DefaultStorage = r.namesDevices, r.hasAliases, r.defaultStorage[:]
 	m.AdminsAtRecovery, m.Promoted = ids.BytesOf(r.adminsAtRecovery), r.promoted
 	for i := range r.DiscoveryKeys {

@@ -116,6 +116,9 @@ func (h *head) runNext() (bool, error) {
 	if h.open != nil && h.open.full(h.writer) {
 		return false, nil
 	}
+	if raised, err := h.raiseLevel(); raised || err != nil {
+		return raised, err
+	}
 	if checked, err := h.checkIndexes(); checked || err != nil || !h.hasWaiting() {
 		return checked, err
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/pages"
+	"github.com/strandline/strandline/internal/roster"
 )
 
 // shortPages fails as a machine that is short of space does.
@@ -54,7 +55,7 @@ func upgradedHead(t *testing.T, row []byte) (*head, *shortPages) {
 	}
 	t.Cleanup(writer.Close)
 	s := New(Options{Logger: slog.New(slog.DiscardHandler), Room: ampleRoom{}})
-	h := &head{Sequencer: s, writer: writer, turn: new(turn), open: newBatch(time.Now(), time.Now())}
+	h := &head{roster: new(roster.Roster), Sequencer: s, writer: writer, turn: new(turn), open: newBatch(time.Now(), time.Now())}
 	if h.memory, err = openMemory(writer, nil); err != nil {
 		t.Fatal(err)
 	}

@@ -18,6 +18,7 @@ import (
 	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/level"
 	"github.com/strandline/strandline/internal/replica"
 	"github.com/strandline/strandline/internal/roster"
 	"github.com/strandline/strandline/internal/task"
@@ -40,6 +41,8 @@ var ErrNotLeading = failure.New(failure.NoQuorum, "the storage member that was a
 // Options configure a Sequencer.
 type Options struct {
 	Strand ids.Strand
+	// Level is the program's. The strand is raised to it before anything else is done.
+	Level level.Level
 	// Term is the Raft term of every entry that Propose appends.
 	Term    uint64
 	Replica *replica.Replica

@@ -13,6 +13,7 @@ import (
 
 	"github.com/strandline/strandline/internal/hop"
 	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/level"
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/noisekey"
 )
@@ -40,7 +41,7 @@ const (
 	// A call starts with its kind, the caller's index and the version. An answer has the first two.
 	answerHeader = 1 + 4
 	callHeader   = answerHeader + 1
-	greetingSize = 4 + 8 + 8 + len(Token{}) + 1
+	greetingSize = 4 + 8 + 8 + len(Token{}) + 1 + 1
 	// firstFrames is the room for Early messages in a call.
 	firstFrames = hop.MaxFirstBody - callHeader - 2*(32+tagSize) - greetingSize
 )
@@ -97,18 +98,19 @@ type Greeting struct {
 	Stamp uint64
 	Token Token
 	Flags Flags
+	Level level.Level
 }
 
 func (g Greeting) append(b []byte) []byte {
 	b = binary.BigEndian.AppendUint32(b, g.Index)
 	b = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, g.Run), g.Stamp)
-	return append(append(b, g.Token[:]...), byte(g.Flags))
+	return append(append(b, g.Token[:]...), byte(g.Flags), byte(g.Level))
 }
 
 func readGreeting(r *reader) (g Greeting) {
 	g.Index, g.Run, g.Stamp = uint32(r.fixed(4)), r.fixed(8), r.fixed(8)
 	copy(g.Token[:], r.bytes(len(g.Token)))
-	g.Flags = Flags(r.fixed(1))
+	g.Flags, g.Level = Flags(r.fixed(1)), level.Level(r.fixed(1))
 	return g
 }
 

@@ -23,6 +23,7 @@ func Found(ctx context.Context, d *Device, f roster.Founding, from pages.Source,
 	}
 	var first *wire.Council
 	f.Strand, first = council.First(d.Self)
+	f.Level = d.Level
 	f.Device, f.Seat, f.Consent, f.Now = d.Self, ids.Nonce(), roster.SignConsent(d.Key, f.Strand), d.Now()
 	if err := begin(f.Strand); err != nil {
 		return nil, err

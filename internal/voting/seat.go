@@ -98,7 +98,7 @@ func (s *Seat) Start(seat uint64) (started bool) {
 	v.group, err = consensus.Open(consensus.Options{
 		Strand: s.ID, Key: s.Device.Key, Seat: seat, Applied: state.Index, Config: state.Config,
 		Floor: consensus.Position{Term: m.GetFloorTerm(), Index: m.GetFloorIndex()},
-		Log:   witnessedLog{s.Replica.Log(), s.Device.Witness, v.disk}, Host: v, Logger: s.Log,
+		Log:   witnessedLog{s.Replica.Log(), s.Device.Witness, v.disk}, Host: v, Barred: v.barred, Logger: s.Log,
 		Liveness: s.shared.Liveness, Elections: &s.shared.elections,
 	})
 	if err != nil {

@@ -42,6 +42,8 @@ type voter struct {
 	// distance is the round trip to this device's relay, as of the second in measured.
 	distance atomic.Int64
 	measured atomic.Int64
+	// counted is the second in which it last compared the voters' levels.
+	counted atomic.Int64
 	// confirmed is the period in which the voter last checked that it still is one.
 	confirmed atomic.Int64
 	// refusing says that it had no room for the last entries that it was sent, so that it is falling behind.
@@ -117,6 +119,7 @@ func (v *voter) receive(from ids.Device, m *wire.Peer) {
 	if m.GetApplied() != 0 && v.group.Status().Leader == from {
 		v.Replica.Expect(m.GetApplied(), pages.Checksum(m.GetChecksum()))
 	}
+	v.yieldToNewer()
 }
 
 // Apply implements [consensus.Host].
@@ -137,8 +140,8 @@ func (v *voter) Apply(entries []*raftpb.Entry) (*wire.Config, error) {
 // Lead implements [consensus.Host].
 func (v *voter) Lead(t consensus.Tenure) {
 	v.refusing.Store(false)
-	v.sequencer.Store(sequencer.New(sequencer.Options{
-		Strand: v.ID, Term: t.Term, Replica: v.Replica, Pool: v.Device.Pool, Cores: v.shared.Cores, Memory: v.shared.Memory, Intake: &v.shared.intake,
+	q := sequencer.New(sequencer.Options{
+		Strand: v.ID, Level: v.Device.Level, Term: t.Term, Replica: v.Replica, Pool: v.Device.Pool, Cores: v.shared.Cores, Memory: v.shared.Memory, Intake: &v.shared.intake,
 		Propose:     func(data []byte) (uint64, error) { return v.group.Propose(t, data) },
 		Abandon:     func() { v.group.Abandon(t) },
 		SeekResults: v.seekResults,
@@ -148,7 +151,11 @@ func (v *voter) Lead(t consensus.Tenure) {
 		Disks:       gauge{v, &v.disks},
 		Transients:  gauge{v, &v.transients},
 		Oversized:   &v.oversized, Strain: &v.strain, Seated: v.group.Seated, Now: v.votersTime, SoleClock: v.soleClock(v.beganAt, v.Replica.State().Position), Send: v.Strand.Send, Logger: v.Log,
-	}))
+	})
+	v.sequencer.Store(q)
+	if v.Replica.State().Roster.Level < v.Device.Level {
+		q.Warm() // which raises the level
+	}
 	v.Device.Metrics.Tenures.Inc()
 	v.Go(v.answerAskers)
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/level"
 	"github.com/strandline/strandline/internal/link"
 )
 
@@ -72,14 +73,20 @@ func (n *Net) Unplug(d ids.Device) {
 
 // Connect attaches a device, in place of any earlier connection with its key.
 func (n *Net) Connect(key ed25519.PrivateKey, h link.Handler) (link.Network, error) {
+	return n.ConnectAt(level.Latest, key, h), nil
+}
+
+// ConnectAt is Connect for a program of a given level.
+func (n *Net) ConnectAt(own level.Level, key ed25519.PrivateKey, h link.Handler) link.Network {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	p := &port{
 		net: n, self: ids.DeviceOf(key), handler: h, pipes: map[pipeName]*pipe{},
 		delays: map[ids.Device]time.Duration{}, heard: map[ids.Device]time.Time{},
 	}
+	p.levels = map[ids.Device]level.Level{p.self: own}
 	n.ports[p.self] = p
-	return p, nil
+	return p
 }
 
 type port struct {
@@ -92,6 +99,8 @@ type port struct {
 	// delays holds how long the latest Early or Urgent message to each peer took.
 	delays map[ids.Device]time.Duration
 	heard  map[ids.Device]time.Time
+	// levels holds its own, and those of the peers that it has heard.
+	levels map[ids.Device]level.Level
 }
 
 type pipeName struct {
@@ -184,6 +193,12 @@ func (p *port) Heard(peer ids.Device) time.Time {
 	return p.heard[peer]
 }
 
+func (p *port) Level(d ids.Device) level.Level {
+	p.net.mu.Lock()
+	defer p.net.mu.Unlock()
+	return p.levels[d]
+}
+
 func (p *port) carry(name pipeName, through *pipe) {
 	for {
 		p.net.mu.Lock()
@@ -205,7 +220,7 @@ func (p *port) deliver(name pipeName, message []byte) {
 	target := p.net.ports[name.to]
 	up := target.up()
 	if up {
-		target.heard[p.self] = time.Now()
+		target.heard[p.self], target.levels[p.self] = time.Now(), p.levels[p.self]
 	}
 	p.net.mu.Unlock()
 	if up {

@@ -681,6 +681,8 @@ type Settings struct {
 	HasAliases       bool                   `protobuf:"varint,8,opt,name=has_aliases,json=hasAliases,proto3" json:"has_aliases,omitempty"`                                                      // strand_private_aliases exists
 	AdminsAtRecovery [][]byte               `protobuf:"bytes,9,rep,name=admins_at_recovery,json=adminsAtRecovery,proto3" json:"admins_at_recovery,omitempty"`                                   // the devices whose members were admins when the strand was recovered, any time
 	Promoted         map[string]uint64      `protobuf:"bytes,10,rep,name=promoted,proto3" json:"promoted,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // for each member that a grant has made an admin, a log index from just before the last such grant
+	Level            uint32                 `protobuf:"varint,20,opt,name=level,proto3" json:"level,omitempty"`                                                                                 // the strand's; see package level
+	ReadLevel        uint32                 `protobuf:"varint,21,opt,name=read_level,json=readLevel,proto3" json:"read_level,omitempty"`                                                        // no program of a lower level may read the application's tables
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -783,6 +785,20 @@ func (x *Settings) GetPromoted() map[string]uint64 {
 		return x.Promoted
 	}
 	return nil
+}
+
+func (x *Settings) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
+	}
+	return 0
+}
+
+func (x *Settings) GetReadLevel() uint32 {
+	if x != nil {
+		return x.ReadLevel
+	}
+	return 0
 }
 
 type DiscoveryKey struct {
@@ -944,7 +960,7 @@ const file_roster_proto_rawDesc = "" +
 	"\x06member\x18\x04 \x01(\tR\x06member\x12\x16\n" +
 	"\x06issuer\x18\x05 \x01(\tR\x06issuer\x12\x12\n" +
 	"\x04name\x18\x06 \x01(\tR\x04name\x12\x12\n" +
-	"\x04kind\x18\a \x01(\tR\x04kind\"\xda\x03\n" +
+	"\x04kind\x18\a \x01(\tR\x04kind\"\x8f\x04\n" +
 	"\bSettings\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1f\n" +
@@ -958,7 +974,10 @@ const file_roster_proto_rawDesc = "" +
 	"hasAliases\x12,\n" +
 	"\x12admins_at_recovery\x18\t \x03(\fR\x10adminsAtRecovery\x12E\n" +
 	"\bpromoted\x18\n" +
-	" \x03(\v2).strandline.roster.Settings.PromotedEntryR\bpromoted\x1a;\n" +
+	" \x03(\v2).strandline.roster.Settings.PromotedEntryR\bpromoted\x12\x14\n" +
+	"\x05level\x18\x14 \x01(\rR\x05level\x12\x1d\n" +
+	"\n" +
+	"read_level\x18\x15 \x01(\rR\treadLevel\x1a;\n" +
 	"\rPromotedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"2\n" +

@@ -1,0 +1,30 @@
+package mesh
+
+import (
+	"fmt"
+
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/level"
+	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/session"
+)
+
+// Level implements [link.Network].
+func (m *Mesh) Level(device ids.Device) level.Level {
+	if device == m.key.Device {
+		return m.options.Level
+	}
+	return aboutPeer(m, device, func(p *peer) level.Level { return p.level })
+}
+
+// pathToVersion describes a peer that is there, but with which no session can be had.
+func pathToVersion(theirs uint8) link.Path {
+	age, remedy := "an older", "upgrade it"
+	if theirs > session.Version {
+		age, remedy = "a newer", "upgrade this device"
+	}
+	return link.Path{
+		Kind: link.NoPath, OtherVersion: theirs,
+		Problem: fmt.Sprintf("it runs %s program, which speaks version %d of the protocol where this device speaks %d: %s", age, theirs, session.Version, remedy),
+	}
+}

@@ -1,0 +1,30 @@
+package roster
+
+import (
+	"github.com/strandline/strandline/internal/engine"
+	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/level"
+)
+
+// Raise records the strand's next level. Only its leader does that, and no Op can.
+func (r *Roster) Raise(s engine.System, to level.Level) (Outcome, error) {
+	next := r.clone()
+	next.Level, next.ReadLevel = to, to.SQLite()
+	return Outcome{Roster: next}, next.saveSettings(s)
+}
+
+// Readable fails with upgrade_required if a program of the given level has an older SQLite than the one that wrote
+// these pages. Its answers could be wrong, since an index holds what that SQLite computed. r may be nil.
+func (r *Roster) Readable(by level.Level) error {
+	if r == nil || by >= r.ReadLevel {
+		return nil
+	}
+	return failure.New(failure.UpgradeRequired, "the strand's data needs a program of level %d or higher, and this device's has level %d: upgrade it",
+		r.ReadLevel, by)
+}
+
+// IsTakeSeat reports whether op is a [TakeSeat].
+func IsTakeSeat(op []byte) bool {
+	m, err := decode(op)
+	return err == nil && m.GetTakeSeat() != 0
+}
