@@ -19,7 +19,7 @@ import (
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/invite"
 	"github.com/strandline/strandline/internal/link"
-	"github.com/strandline/strandline/internal/relay"
+	"github.com/strandline/strandline/internal/relayaddr"
 	"github.com/strandline/strandline/internal/rendezvous"
 	"github.com/strandline/strandline/internal/roster"
 	"github.com/strandline/strandline/internal/task"
@@ -191,9 +191,9 @@ func sortHints(listed, hints []string) (aliases, others []string) {
 	if len(hints) == 0 {
 		return nil, nil
 	}
-	seen, weights := map[relay.Address]bool{}, map[ids.Device]int{}
+	seen, weights := map[relayaddr.Address]bool{}, map[ids.Device]int{}
 	for i, text := range slices.Concat(listed, hints) {
-		a, err := relay.ParseAddress(text)
+		a, err := relayaddr.ParseAddress(text)
 		weight := a.Weight
 		a.Weight = 0
 		switch {
@@ -244,7 +244,7 @@ func (p *Presence) publish(secrets map[[32]byte]bool) {
 	// Its first few are enough to reach this device, and a host files a record for each strand at every relay.
 	var record []byte
 	for named := maxNamed; record == nil || len(record) > rendezvous.MaxRecord; named-- { // three very long names don't fit
-		record = wire.Marshal(&wire.Whereabouts{Relays: relay.Hints(p.view.Membership.GetRelays(), []ids.Device{p.Self}, named)})
+		record = wire.Marshal(&wire.Whereabouts{Relays: relayaddr.Hints(p.view.Membership.GetRelays(), []ids.Device{p.Self}, named)})
 	}
 	for secret := range secrets {
 		if secret == lastResort(p.Strand) {
@@ -313,9 +313,9 @@ func (p *Presence) Replacements() map[string]string {
 	p.mu.Unlock()
 	replacements := map[string]string{}
 	for _, r := range p.Network.Relays(p.Strand) {
-		next, err := relay.ParseAddress(r.Replacement)
+		next, err := relayaddr.ParseAddress(r.Replacement)
 		needsIt := func(text string) bool {
-			a, _ := relay.ParseAddress(text) // one that doesn't parse matches nothing
+			a, _ := relayaddr.ParseAddress(text) // one that doesn't parse matches nothing
 			// The network may have a new pass from any strand, and one strand must not learn what another was told.
 			return a.Public() == r.Address && (a.Key != next.Key || a.Pass != next.Pass && hasPass(told, next))
 		}
@@ -327,9 +327,9 @@ func (p *Presence) Replacements() map[string]string {
 }
 
 // hasPass reports whether some addresses include a relay's with its pass.
-func hasPass(addresses []string, of relay.Address) bool {
+func hasPass(addresses []string, of relayaddr.Address) bool {
 	return slices.ContainsFunc(addresses, func(text string) bool {
-		a, err := relay.ParseAddress(text)
+		a, err := relayaddr.ParseAddress(text)
 		return err == nil && a.Key == of.Key && a.Pass == of.Pass
 	})
 }

@@ -12,31 +12,32 @@ import (
 
 	"github.com/strandline/strandline/internal/caps"
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/sqltext"
 )
 
 // columnEditOf recognizes libSQL's ALTER TABLE t ALTER COLUMN c TO c ..., which replaces a column's whole definition.
 func columnEditOf(sql string) edit {
-	l := lexer{text: sql[:cutStatement(sql).end]}
-	l.skipSemicolons()
-	if !l.accept("alter") || !l.accept("table") {
+	l := sqltext.Lexer{Text: sql[:sqltext.CutStatement(sql).End]}
+	l.SkipSemicolons()
+	if !l.Accept("alter") || !l.Accept("table") {
 		return nil
 	}
-	table := l.qualifiedName()
-	if !l.accept("alter") {
+	table := l.QualifiedName()
+	if !l.Accept("alter") {
 		return nil
 	}
-	l.accept("column")
-	column := l.next().name()
-	if !l.accept("to") {
+	l.Accept("column")
+	column := l.Next().Name()
+	if !l.Accept("to") {
 		return nil
 	}
-	replacement := l.text[l.end+spaceLen(l.text[l.end:]):]
+	replacement := l.Text[l.End+sqltext.SpaceLen(l.Text[l.End:]):]
 	return func(c *conn) error { return c.replaceColumn(table, column, replacement) }
 }
 
 func (c *conn) replaceColumn(table, column, replacement string) error {
 	if isSystem(table) || isInternal(table) {
-		return errSystem(table)
+		return sqltext.ErrSystem(table)
 	}
 	found, err := c.query(`SELECT sql FROM main.sqlite_schema WHERE type = 'table' AND rootpage > 0 AND name = ? COLLATE NOCASE`, table)
 	if err != nil {
@@ -185,22 +186,22 @@ func (c *conn) refill(table, changed string) error {
 
 // findColumn locates a column's definition in the first parentheses of sql. start equals end if there is none.
 func findColumn(sql, column string) (start, end int) {
-	l := lexer{text: sql}
+	l := sqltext.Lexer{Text: sql}
 	for depth, first := 0, false; ; {
-		t := l.next()
+		t := l.Next()
 		switch {
-		case t.kind == tokenEnd, t.kind == tokenUnclosed:
+		case t.Kind == sqltext.TokenEnd, t.Kind == sqltext.TokenUnclosed:
 			return 0, 0
-		case depth == 1 && (t.is(",") || t.is(")")) && start > 0:
+		case depth == 1 && (t.Is(",") || t.Is(")")) && start > 0:
 			return start, end
-		case first && t.name() == column:
-			start = l.start
-		case t.is("("):
+		case first && t.Name() == column:
+			start = l.Start
+		case t.Is("("):
 			depth++
-		case t.is(")"):
+		case t.Is(")"):
 			depth--
 		}
-		end, first = l.end, depth == 1 && (t.is("(") || t.is(","))
+		end, first = l.End, depth == 1 && (t.Is("(") || t.Is(","))
 	}
 }
 

@@ -4,12 +4,12 @@ import (
 	"cmp"
 	"maps"
 	"slices"
-	"strings"
 
 	"github.com/ncruces/go-sqlite3"
 
 	"github.com/strandline/strandline/internal/caps"
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/sqltext"
 )
 
 func forbidden(format string, args ...any) *failure.Error {
@@ -27,36 +27,36 @@ func errLacks(verb caps.Verb, table string) *failure.Error {
 }
 
 // permit checks a statement's shape against the capabilities of the member who runs it now.
-func (c *conn) permit(s *shape) error {
+func (c *conn) permit(s *sqltext.Shape) error {
 	held := c.world.env.Caps
 	switch {
 	case !held.Has(caps.Read):
 		return forbidden("running SQL needs the read capability")
-	case s.class == classQuery:
+	case s.Class == sqltext.ClassQuery:
 		return nil
 	case c.readOnly:
 		f := failure.New(failure.SQL, "this transaction is read-only")
 		f.SQLite = int(sqlite3.READONLY)
 		return f
-	case s.temporary && held.Has(caps.Write) && !c.foreignKeysOff:
+	case s.Temporary && held.Has(caps.Write) && !c.foreignKeysOff:
 		return nil
 	case c.foreignKeysOff && !held.Has(caps.Schema):
 		return forbidden("writing with foreign keys off needs the schema capability")
-	case s.class == classSchema || isInternal(s.table):
+	case s.Class == sqltext.ClassSchema || isInternal(s.Table):
 		if !held.Has(caps.Schema) {
 			return forbidden("changing the schema or its settings needs the schema capability")
 		}
 		return nil
-	case isSystem(s.table):
-		return errSystem(s.table)
+	case isSystem(s.Table):
+		return sqltext.ErrSystem(s.Table)
 	case held.Has(caps.Write):
 		return nil
-	case !held.Allows(s.verb, s.table):
-		return errLacks(s.verb, s.table)
-	case s.override != "":
-		return forbidden("%s needs the write capability: it overrides the conflict clauses inside triggers", s.override)
-	case s.upsert && !held.Allows(caps.Update, s.table):
-		return forbidden("an upsert needs the capability write or update:%s", s.table)
+	case !held.Allows(s.Verb, s.Table):
+		return errLacks(s.Verb, s.Table)
+	case s.Override != "":
+		return forbidden("%s needs the write capability: it overrides the conflict clauses inside triggers", s.Override)
+	case s.Upsert && !held.Allows(caps.Update, s.Table):
+		return forbidden("an upsert needs the capability write or update:%s", s.Table)
 	}
 	return nil
 }
@@ -93,35 +93,35 @@ type rowWatch struct {
 
 // watchRows prepares to check each row that p changes.
 func (c *conn) watchRows(p *prepared) (err error) {
-	restricted := p.class == classChange && !c.world.env.Caps.Has(caps.Write) && !isInternal(p.table)
-	c.rows = rowWatch{table: p.table, restricted: restricted}
-	c.rows.mayErase = p.class == classChange && p.verb != caps.Delete && !c.world.env.Caps.Has(caps.Schema)
+	restricted := p.Class == sqltext.ClassChange && !c.world.env.Caps.Has(caps.Write) && !isInternal(p.Table)
+	c.rows = rowWatch{table: p.Table, restricted: restricted}
+	c.rows.mayErase = p.Class == sqltext.ClassChange && p.Verb != caps.Delete && !c.world.env.Caps.Has(caps.Schema)
 	if c.rows.mayErase {
 		c.rows.totalDue = c.db.TotalChanges()
 		if c.rows.replacing, err = c.tablesReplaced(p); err != nil {
 			return err
 		}
 	}
-	if p.verb == caps.Insert && p.target == nil {
-		if p.target, err = c.describeTable(p.table); err != nil {
+	if p.Verb == caps.Insert && p.target == nil {
+		if p.target, err = c.describeTable(p.Table); err != nil {
 			return err
 		}
 	}
 	// FTS5 caches the settings that a command can change.
-	command := p.target != nil && p.target.virtual && slices.Contains(p.columns, p.table)
-	c.spoiled = c.spoiled || command && slices.Contains(p.columns, "rank")
+	command := p.target != nil && p.target.virtual && slices.Contains(p.Columns, p.Table)
+	c.spoiled = c.spoiled || command && slices.Contains(p.Columns, "rank")
 	switch t := p.target; {
 	case !c.rows.restricted:
 	case p.setsRowID:
-		return errChosenRowID(p.table)
-	case p.joins:
-		return c.permitJoin(p.table)
+		return errChosenRowID(p.Table)
+	case p.Joins:
+		return c.permitJoin(p.Table)
 	case t == nil:
 	case command:
-		return forbidden("a command to %s needs the write capability", p.table)
-	case t.hasRowID && slices.ContainsFunc(p.columns, t.isHiddenRowID):
-		return errChosenRowID(p.table)
-	case t.rowIDColumn != "" && (p.columns == nil || slices.Contains(p.columns, t.rowIDColumn)):
+		return forbidden("a command to %s needs the write capability", p.Table)
+	case t.hasRowID && slices.ContainsFunc(p.Columns, t.isHiddenRowID):
+		return errChosenRowID(p.Table)
+	case t.rowIDColumn != "" && (p.Columns == nil || slices.Contains(p.Columns, t.rowIDColumn)):
 		c.rows.checkIDs = true
 		if c.rows.lastID, err = c.lastRowID(t); err == nil {
 			c.rows.reach, err = c.rows.lastID, c.compileNoting(p)
@@ -130,11 +130,9 @@ func (c *conn) watchRows(p *prepared) (err error) {
 	return err
 }
 
-func (s *shape) replaces() bool { return strings.HasSuffix(s.override, "REPLACE") }
-
 // tablesReplaced lists the tables in which a statement's triggers may erase rows though they don't say so.
 func (c *conn) tablesReplaced(p *prepared) (names []string, _ error) {
-	if p.replaces() {
+	if p.Replaces() {
 		return p.fills, nil
 	}
 	for _, name := range p.fills {
@@ -151,10 +149,10 @@ func (c *conn) tablesReplaced(p *prepared) (names []string, _ error) {
 
 // hasReplaceClause reports whether a table's definition says ON CONFLICT REPLACE of a key. Of NOT NULL, that erases no row.
 func hasReplaceClause(definition string) bool {
-	l := lexer{text: definition}
-	var last token
-	for t := l.next(); t.kind != tokenEnd; last, t = t, l.next() {
-		if t.is("on") && !last.is("null") && l.accept("conflict") && l.accept("replace") {
+	l := sqltext.Lexer{Text: definition}
+	var last sqltext.Token
+	for t := l.Next(); t.Kind != sqltext.TokenEnd; last, t = t, l.Next() {
+		if t.Is("on") && !last.Is("null") && l.Accept("conflict") && l.Accept("replace") {
 			return true
 		}
 	}
@@ -188,7 +186,7 @@ func (c *conn) change(p *prepared, args []byte) error {
 	if failed != nil {
 		return failed
 	}
-	return c.verifyStoredChecks(p.table, p.skippedChecks)
+	return c.verifyStoredChecks(p.Table, p.skippedChecks)
 }
 
 // noteErasure tells a row that REPLACE erases from one that a trigger deletes. SQLite adds to its total as each step of a
@@ -274,8 +272,8 @@ func (c *conn) checkErased(p *prepared) error {
 // RETURNING fail between a row and its AFTER triggers. Other statements are found wanting only once they have run.
 func (c *conn) mustBeAtomic(p *prepared) bool {
 	held := c.world.env.Caps
-	return p.class == classSchema || p.class == classChange &&
-		(!held.Has(caps.Write) || p.skippedChecks != nil || !held.Has(caps.Schema) && (p.result != nil || p.replaces()))
+	return p.Class == sqltext.ClassSchema || p.Class == sqltext.ClassChange &&
+		(!held.Has(caps.Write) || p.skippedChecks != nil || !held.Has(caps.Schema) && (p.result != nil || p.Replaces()))
 }
 
 // beforeRowChange is SQLite's preupdate hook. Triggers and cascades, which are deeper than the statement itself,
@@ -298,7 +296,7 @@ func (c *conn) beforeRowChange(row sqlite3.PreUpdateData) {
 	switch {
 	case c.trusted || w.violation != nil:
 	case isSystem(row.Table):
-		w.violation = errSystem(row.Table)
+		w.violation = sqltext.ErrSystem(row.Table)
 	case len(row.Table) != len(w.table) || caps.Fold(row.Table) != w.table:
 	default:
 		direct, insert := row.Depth() == 0, row.Op == sqlite3.AUTH_INSERT

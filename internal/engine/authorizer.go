@@ -8,25 +8,13 @@ import (
 
 	"github.com/strandline/strandline/internal/caps"
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/sqltext"
 )
 
-// Members can read the system's tables, except the private ones, and can't change them in any way.
-const (
-	systemPrefix  = "strand_"
-	privatePrefix = "strand_private_"
-)
-
-func hasPrefix(name, prefix string) bool {
-	return len(name) >= len(prefix) && strings.EqualFold(name[:len(prefix)], prefix)
-}
-
-func isSystem(name string) bool { return hasPrefix(name, systemPrefix) }
-
-// IsPrivate reports whether a table is one that no member can query.
-func IsPrivate(name string) bool { return hasPrefix(name, privatePrefix) }
+func isSystem(name string) bool { return sqltext.HasPrefix(name, sqltext.SystemPrefix) }
 
 // isInternal reports whether a table is SQLite's own, such as sqlite_sequence.
-func isInternal(name string) bool { return hasPrefix(name, "sqlite_") }
+func isInternal(name string) bool { return sqltext.HasPrefix(name, "sqlite_") }
 
 // authorize is SQLite's authorizer. It refuses what no member may do, in a trigger or not. It can't consider
 // capabilities, since it runs only when a statement is compiled.
@@ -81,7 +69,7 @@ func forbid(action sqlite3.AuthorizerActionCode, name, detail, schema string) *f
 	case sqlite3.AUTH_SELECT, sqlite3.AUTH_RECURSIVE, sqlite3.AUTH_SAVEPOINT, sqlite3.AUTH_ANALYZE, sqlite3.AUTH_REINDEX:
 		return nil
 	case sqlite3.AUTH_TRANSACTION:
-		return errNested()
+		return sqltext.ErrNested()
 	case sqlite3.AUTH_ATTACH, sqlite3.AUTH_DETACH:
 		return unsupported("ATTACH", "a transaction can't reach outside its strand")
 	case sqlite3.AUTH_ALTER_TABLE:
@@ -99,14 +87,14 @@ func forbid(action sqlite3.AuthorizerActionCode, name, detail, schema string) *f
 
 func forbidSystem(names ...string) *failure.Error {
 	if i := slices.IndexFunc(names, isSystem); i >= 0 {
-		return errSystem(names[i])
+		return sqltext.ErrSystem(names[i])
 	}
 	return nil
 }
 
 func forbidRead(table string) *failure.Error {
 	switch {
-	case IsPrivate(table):
+	case sqltext.IsPrivate(table):
 		return errPrivate(table)
 	case strings.EqualFold(table, "pragma_data_version"):
 		return forbidPragma("data_version", false)
@@ -139,8 +127,8 @@ func (p *prepared) note(action sqlite3.AuthorizerActionCode, name, detail, schem
 		if action != sqlite3.AUTH_DELETE && inner != "" {
 			p.fills = addName(p.fills, name)
 		}
-		if p.writes = addName(p.writes, name); inner == "" && name == p.table {
-			p.sawTarget = p.sawTarget || verbs[action] == p.verb
+		if p.writes = addName(p.writes, name); inner == "" && name == p.Table {
+			p.sawTarget = p.sawTarget || verbs[action] == p.Verb
 			p.setsRowID = p.setsRowID || action == sqlite3.AUTH_UPDATE && detail == "ROWID"
 		}
 	}

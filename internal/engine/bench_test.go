@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/ncruces/go-sqlite3"
+
+	"github.com/strandline/strandline/internal/sqltext"
 )
 
 const ledger = `CREATE TABLE accounts(id INTEGER PRIMARY KEY, balance INT NOT NULL CHECK(balance >= -1e12));
@@ -173,7 +175,7 @@ func BenchmarkTx(b *testing.B) {
 				if base.Index++; c.cold {
 					s.pool.Rest(base.Strand)
 				}
-				tx, err := s.pool.Begin(base, admin, Writes(c.statements[0].SQL))
+				tx, err := s.pool.Begin(base, admin, sqltext.Writes(c.statements[0].SQL))
 				for i := 0; err == nil && i < len(c.statements); i++ {
 					_, err = tx.Run(b.Context(), c.statements[i])
 				}

@@ -6,6 +6,7 @@ import (
 	"github.com/ncruces/go-sqlite3"
 
 	"github.com/strandline/strandline/internal/caps"
+	"github.com/strandline/strandline/internal/sqltext"
 )
 
 // AnyTable stands in a list of tables for all of them.
@@ -93,9 +94,9 @@ func (c *conn) lastRowID(t *table) (int64, error) {
 // or of a virtual table, which may read any other, gets [AnyTable].
 func (c *conn) tablesScanned(p *prepared) ([]string, error) {
 	switch {
-	case p.pragma != "":
+	case p.Pragma != "":
 		return []string{AnyTable}, nil
-	case p.scanned != nil || p.class != classQuery || p.kind != Other || p.explain || p.stmt == nil:
+	case p.scanned != nil || p.Class != sqltext.ClassQuery || p.Kind != sqltext.Other || p.Explain || p.stmt == nil:
 		return p.scanned, nil
 	}
 	names, err := c.tablesOpened(p)
@@ -123,7 +124,7 @@ func (c *conn) tablesScanned(p *prepared) ([]string, error) {
 const opcode = 1
 
 func (c *conn) codeOf(p *prepared) ([][]any, error) {
-	return c.query("EXPLAIN "+p.text[cutStatement(p.text).start:], make([]any, p.params)...)
+	return c.query("EXPLAIN "+p.text[sqltext.CutStatement(p.text).Start:], make([]any, p.params)...)
 }
 
 // tablesOpened names the tables of the main database that a statement's code reads, through views and triggers too.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/strandline/strandline/internal/caps"
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/sqltext"
 )
 
 // circumstantial lists the functions whose answer depends on the transaction, and not only on their arguments.
@@ -33,28 +34,28 @@ func (k check) isFact() bool { return !k.asksWho && !k.asksWhen }
 
 // checksIn returns those checks of a definition that are wanted.
 func checksIn(sql string, wanted func(check) bool) (checks []check) {
-	l := lexer{text: sql}
-	for t := l.next(); t.kind != tokenEnd; t = l.next() {
-		if !t.is("check") || !l.accept("(") {
+	l := sqltext.Lexer{Text: sql}
+	for t := l.Next(); t.Kind != sqltext.TokenEnd; t = l.Next() {
+		if !t.Is("check") || !l.Accept("(") {
 			continue
 		}
 		var k check
-		start := l.start
-		for depth := 1; depth > 0 && t.kind != tokenEnd; {
+		start := l.Start
+		for depth := 1; depth > 0 && t.Kind != sqltext.TokenEnd; {
 			before := t
-			switch t = l.next(); {
-			case t.is("("):
+			switch t = l.Next(); {
+			case t.Is("("):
 				depth++
-				k.asksWho = k.asksWho || slices.Contains(circumstantial, before.name())
-				k.asksWhen = k.asksWhen || slices.Contains(clockWords, before.name())
-				k.inexact = k.inexact || inexactUnary[before.name()] != nil || inexactBinary[before.name()] != nil
-			case t.is(")"):
+				k.asksWho = k.asksWho || slices.Contains(circumstantial, before.Name())
+				k.asksWhen = k.asksWhen || slices.Contains(clockWords, before.Name())
+				k.inexact = k.inexact || inexactUnary[before.Name()] != nil || inexactBinary[before.Name()] != nil
+			case t.Is(")"):
 				depth--
-			case slices.ContainsFunc(clockWords, t.is):
+			case slices.ContainsFunc(clockWords, t.Is):
 				k.asksWhen = true
 			}
 		}
-		if k.text = sql[start:l.end]; wanted(k) {
+		if k.text = sql[start:l.End]; wanted(k) {
 			checks = append(checks, k)
 		}
 	}
@@ -66,7 +67,7 @@ func verifyChecks(query queryFunc, table string, checks []check) error {
 	for _, k := range checks {
 		rows, err := query("SELECT 1 FROM " + sqlite3.QuoteIdentifier(table) + " WHERE NOT " + k.text + " LIMIT 1")
 		if len(rows) > 0 || errors.Is(err, failure.Rejected) {
-			f := failure.New(failure.Rejected, "CHECK constraint failed: a row of %s breaks %s: correct the row or the check", table, shorten(k.text, 200))
+			f := failure.New(failure.Rejected, "CHECK constraint failed: a row of %s breaks %s: correct the row or the check", table, failure.Shorten(k.text, 200))
 			f.SQLite = int(sqlite3.CONSTRAINT_CHECK)
 			return f
 		} else if err != nil {
@@ -91,20 +92,20 @@ func (c *conn) addColumn(p *prepared, args []byte) error {
 	if err := c.withoutChecks(func() error { return c.execute(p, args, &c.out) }); err != nil {
 		return err
 	}
-	if err := c.resolveColumn(p.object, p.sql); err != nil {
+	if err := c.resolveColumn(p.Object, p.sql); err != nil {
 		return err
 	}
-	return verifyChecks(c.query, p.object, checksIn(p.sql, func(check) bool { return true }))
+	return verifyChecks(c.query, p.Object, checksIn(p.sql, func(check) bool { return true }))
 }
 
 // resolveColumn compiles the expressions in a column's new definition. SQLite reads them only as part of a stored schema,
 // where a quoted name that is missing passes for a string, and a parameter for NULL.
 func (c *conn) resolveColumn(table, definition string) error {
-	l := lexer{text: definition}
-	for t := l.nextOuter(); t.kind != tokenEnd; t = l.nextOuter() {
-		if start, ahead := l.end, l; (t.is("as") || t.is("check") || t.is("default")) && ahead.accept("(") {
-			l.nextOuter()
-			if err := c.exec("SELECT " + definition[start:l.end] + " FROM " + sqlite3.QuoteIdentifier(table) + " WHERE 0"); err != nil {
+	l := sqltext.Lexer{Text: definition}
+	for t := l.NextOuter(); t.Kind != sqltext.TokenEnd; t = l.NextOuter() {
+		if start, ahead := l.End, l; (t.Is("as") || t.Is("check") || t.Is("default")) && ahead.Accept("(") {
+			l.NextOuter()
+			if err := c.exec("SELECT " + definition[start:l.End] + " FROM " + sqlite3.QuoteIdentifier(table) + " WHERE 0"); err != nil {
 				return err
 			}
 		}
@@ -115,21 +116,21 @@ func (c *conn) resolveColumn(table, definition string) error {
 // planCopy decides whether INSERT INTO a SELECT * FROM b may copy whole records. That is how a rebuild keeps hidden
 // row ids, but it skips the checks that the tables share. Into an empty table, those can be run afterwards.
 func (c *conn) planCopy(p *prepared) error {
-	found, err := c.query(`SELECT sql FROM main.sqlite_schema WHERE type = 'table' AND rootpage > 0 AND name = ? COLLATE NOCASE`, p.table)
+	found, err := c.query(`SELECT sql FROM main.sqlite_schema WHERE type = 'table' AND rootpage > 0 AND name = ? COLLATE NOCASE`, p.Table)
 	if len(found) > 0 && c.hasTemporary && !c.world.env.Caps.Has(caps.Schema) {
 		return nil // the member may have defined the source, and given it rows or index entries that break its own rules
 	}
 	if len(found) == 0 && err == nil && c.hasTemporary {
-		found, err = c.query(`SELECT sql FROM temp.sqlite_schema WHERE type = 'table' AND name = ? COLLATE NOCASE`, p.table)
+		found, err = c.query(`SELECT sql FROM temp.sqlite_schema WHERE type = 'table' AND name = ? COLLATE NOCASE`, p.Table)
 	}
 	if len(found) == 0 {
 		return err
 	}
 	checks := checksIn(text(found[0][0]), func(k check) bool { return !k.isFact() })
-	if checks != nil && p.override != "" {
+	if checks != nil && p.Override != "" {
 		return nil // a row that fails one is to be skipped, or to keep those before it
 	}
-	rows, err := c.query("SELECT 1 FROM " + sqlite3.QuoteIdentifier(p.table) + " LIMIT 1")
+	rows, err := c.query("SELECT 1 FROM " + sqlite3.QuoteIdentifier(p.Table) + " LIMIT 1")
 	if p.copiesRecords = len(rows) == 0; p.copiesRecords {
 		p.skippedChecks = checks
 	}
@@ -141,7 +142,7 @@ func (p *prepared) inspectsIntegrity() bool {
 		name = strings.TrimPrefix(name, "pragma_")
 		return name == "integrity_check" || name == "quick_check"
 	}
-	return p.class == classQuery && (isInspection(p.pragma) || slices.ContainsFunc(p.reads, isInspection))
+	return p.Class == sqltext.ClassQuery && (isInspection(p.Pragma) || slices.ContainsFunc(p.reads, isInspection))
 }
 
 // withoutChecks runs fn on rows that passed their checks as they were written, perhaps by another member.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/pages"
+	"github.com/strandline/strandline/internal/programs"
 )
 
 const databaseName = "strand"
@@ -57,7 +58,7 @@ type conn struct {
 	stale staleTables
 
 	transaction
-	reader  programReader
+	reader  programs.Reader
 	out     output
 	scratch []byte
 
@@ -182,7 +183,7 @@ func (c *conn) explainPanic(p any) error {
 	case c.module.stackOverflowed():
 		return failure.New(failure.TooLarge, "the statement is nested too deeply: simplify it")
 	case strings.HasSuffix(text, "out of memory"):
-		return errTooLarge("the transaction's memory", MaxMemory, "work on fewer rows at a time")
+		return programs.ErrTooLarge("the transaction's memory", MaxMemory, "work on fewer rows at a time")
 	}
 	return failure.New(failure.SQL, "SQLite could not run the statement: %s", text)
 }

@@ -7,59 +7,20 @@ import (
 	"github.com/ncruces/go-sqlite3"
 
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/sqltext"
 )
 
-// definition is what the text of a CREATE, DROP or ALTER says about its object.
-type definition struct {
-	action      string // create, drop or alter
-	objectType  string // as in sqlite_schema
-	object      string
-	subject     string // the table of a new index
-	conditional bool   // IF EXISTS or IF NOT EXISTS
-	// listsColumns says that it creates an ordinary table from a list of columns, and addsColumn that it is ADD COLUMN.
-	listsColumns, addsColumn bool
-	// reparses says that it renames or drops something, for which SQLite parses every stored definition again.
-	reparses bool
-	// temporary is set by the text if it says so, and by [conn.locate] if the object turns out to be.
-	temporary bool
-}
-
-func (d *definition) read(l *lexer, action token) {
-	d.action = action.name()
-	d.temporary = l.accept("temp") || l.accept("temporary")
-	virtual := l.accept("virtual")
-	l.accept("unique")
-	d.objectType = l.next().name()
-	if d.conditional = l.accept("if"); d.conditional {
-		l.accept("not")
-		l.accept("exists")
-	}
-	if d.object = l.next().name(); l.accept(".") {
-		d.temporary, d.object = d.temporary || d.object == "temp", l.next().name()
-	}
-	if d.objectType == "index" && l.accept("on") {
-		d.subject = l.next().name()
-	}
-	d.listsColumns = d.action == "create" && d.objectType == "table" && !virtual && l.accept("(")
-	d.reparses = d.action == "alter" && (l.accept("rename") || l.accept("drop"))
-	d.addsColumn = !d.reparses && d.action == "alter" && l.accept("add") && !l.accept("constraint") && !l.accept("check")
-	// The authorizer refuses these two in the temporary schema.
-	d.temporary = d.temporary && !virtual && d.objectType != "trigger"
-}
-
-func (d definition) createsTemporary() bool { return d.temporary && d.action == "create" }
-
 // locate finds out whether a definition is about a temporary object. No name is in both schemas.
-func (c *conn) locate(d *definition) error {
-	if !c.hasTemporary || d.temporary || d.action == "" || d.action == "create" && d.subject == "" {
+func (c *conn) locate(d *sqltext.Definition) error {
+	if !c.hasTemporary || d.Temporary || d.Action == "" || d.Action == "create" && d.Subject == "" {
 		return nil
 	}
-	name := d.object
-	if d.subject != "" {
-		name = d.subject
+	name := d.Object
+	if d.Subject != "" {
+		name = d.Subject
 	}
 	found, err := c.query(`SELECT 1 FROM temp.sqlite_schema WHERE name = ? COLLATE NOCASE`, name)
-	d.temporary = len(found) > 0
+	d.Temporary = len(found) > 0
 	return err
 }
 
@@ -79,28 +40,28 @@ func (c *conn) checkTemporaryNames() error {
 
 // changesNothing reports whether an IF EXISTS or IF NOT EXISTS leaves a definition with nothing to do.
 // Programs send those whenever they start, whoever runs them.
-func (c *conn) changesNothing(d *definition) (bool, error) {
-	if !d.conditional || d.temporary {
+func (c *conn) changesNothing(d *sqltext.Definition) (bool, error) {
+	if !d.Conditional || d.Temporary {
 		return false, nil
 	}
-	found, err := c.query(`SELECT 1 FROM main.sqlite_schema WHERE type = ? AND name = ? COLLATE NOCASE`, d.objectType, d.object)
-	return (len(found) > 0) == (d.action == "create"), err
+	found, err := c.query(`SELECT 1 FROM main.sqlite_schema WHERE type = ? AND name = ? COLLATE NOCASE`, d.ObjectType, d.Object)
+	return (len(found) > 0) == (d.Action == "create"), err
 }
 
 var dateFunctions = []string{"date", "time", "datetime", "julianday", "unixepoch", "strftime"}
 
 // screenTimeZones refuses a definition whose default, trigger or view would fail whenever it was used.
-func screenTimeZones(l lexer) *failure.Error {
+func screenTimeZones(l sqltext.Lexer) *failure.Error {
 	var dated []bool // for each open parenthesis, whether it holds a date function's arguments
-	var last token
-	for t := l.next(); t.kind != tokenEnd; last, t = t, l.next() {
+	var last sqltext.Token
+	for t := l.Next(); t.Kind != sqltext.TokenEnd; last, t = t, l.Next() {
 		switch {
-		case t.is("("):
-			dated = append(dated, slices.ContainsFunc(dateFunctions, last.is))
-		case t.is(")"):
+		case t.Is("("):
+			dated = append(dated, slices.ContainsFunc(dateFunctions, last.Is))
+		case t.Is(")"):
 			dated = dated[:max(len(dated)-1, 0)]
-		case t.kind == tokenString && len(dated) > 0 && dated[len(dated)-1] && isTimeZoneModifier(t.unquoted()):
-			return errTimeZone(t.unquoted())
+		case t.Kind == sqltext.TokenString && len(dated) > 0 && dated[len(dated)-1] && isTimeZoneModifier(t.Unquoted()):
+			return errTimeZone(t.Unquoted())
 		}
 	}
 	return nil

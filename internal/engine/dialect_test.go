@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/sqltext"
 )
 
 // Each script runs interactively, is replayed, and leaves what the query then finds.
@@ -37,7 +38,7 @@ func TestDialect(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := newStrand(t, "")
 			tx := s.begin(admin)
-			statements, err := Split(c.script)
+			statements, err := sqltext.Split(c.script)
 			must(t, err)
 			for _, sql := range statements {
 				s.run(tx, sql)
@@ -196,7 +197,7 @@ func TestDescribe(t *testing.T) {
 	s := newStrand(t, `CREATE TABLE t(v TEXT)`)
 	tx := s.begin(member("eve", "read"))
 	for sql, want := range map[string]Description{
-		`SELECT v, ? AS x FROM t WHERE v = :v`: {Columns: []Column{{"v", "TEXT"}, {"x", ""}}, Params: []string{"", ":v"}, ReadOnly: true},
+		`SELECT v, ? AS x FROM t WHERE v = :v`: {Columns: []Column{{Name: "v", DeclType: "TEXT"}, {Name: "x", DeclType: ""}}, Params: []string{"", ":v"}, ReadOnly: true},
 		`DELETE FROM t`:                        {},
 		`BEGIN`:                                {ReadOnly: true},
 	} {

@@ -21,7 +21,7 @@ func (w *world) byRelease(fn sqlite3.ScalarFunction, name string) sqlite3.Scalar
 		return fn
 	}
 	return func(ctx sqlite3.Context, args ...sqlite3.Value) {
-		if w.mathDiffers = true; w.env.earlierMath {
+		if w.mathDiffers = true; w.env.EarlierMath {
 			earlier(ctx, args...)
 		} else {
 			fn(ctx, args...)
@@ -36,7 +36,7 @@ func asEitherRelease(env Env, run func(Env) Outcome) Outcome {
 	if !first.MathDiffers || !errors.Is(first.Err, failure.Conflict) {
 		return first
 	}
-	env.earlierMath = true
+	env.EarlierMath = true
 	if second := run(env); !errors.Is(second.Err, failure.Conflict) {
 		return second
 	}

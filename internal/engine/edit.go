@@ -4,6 +4,7 @@ import (
 	"github.com/ncruces/go-sqlite3"
 
 	"github.com/strandline/strandline/internal/caps"
+	"github.com/strandline/strandline/internal/sqltext"
 )
 
 // An edit carries out a change of schema that tools send and that this build of SQLite refuses. Each one writes the
@@ -11,15 +12,15 @@ import (
 type edit func(*conn) error
 
 // editOf returns nil for a statement that SQLite should run itself.
-func editOf(sql string, s *shape) edit {
+func editOf(sql string, s *sqltext.Shape) edit {
 	switch {
-	case s.explain:
+	case s.Explain:
 		return nil
-	case s.action == "create" && s.conditional && s.object == "sqlite_sequence":
+	case s.Action == "create" && s.Conditional && s.Object == "sqlite_sequence":
 		return (*conn).createSequences
-	case s.action == "alter":
+	case s.Action == "alter":
 		return columnEditOf(sql)
-	case s.verb == caps.Insert && (s.table == "sqlite_schema" || s.table == "sqlite_master"):
+	case s.Verb == caps.Insert && (s.Table == "sqlite_schema" || s.Table == "sqlite_master"):
 		return dumpedTableOf(sql)
 	}
 	return nil
@@ -68,25 +69,25 @@ func (c *conn) writeSchema(sql string, args ...any) error {
 // dumpedTableOf recognizes how the sqlite3 shell dumps a virtual table. It bypasses CREATE, so that the tables
 // behind the virtual one can follow as ordinary ones, with their rows.
 func dumpedTableOf(sql string) edit {
-	l := lexer{text: sql[:cutStatement(sql).end]}
-	var values []token
-	for t := l.next(); t.kind != tokenEnd; t = l.next() {
-		if t.is("values") {
-			values = []token{}
-		} else if values != nil && t.kind != tokenOther {
+	l := sqltext.Lexer{Text: sql[:sqltext.CutStatement(sql).End]}
+	var values []sqltext.Token
+	for t := l.Next(); t.Kind != sqltext.TokenEnd; t = l.Next() {
+		if t.Is("values") {
+			values = []sqltext.Token{}
+		} else if values != nil && t.Kind != sqltext.TokenOther {
 			values = append(values, t)
 		}
 	}
-	if len(values) != 5 || values[0].text != "'table'" || values[3].text != "0" || values[4].kind != tokenString {
+	if len(values) != 5 || values[0].Text != "'table'" || values[3].Text != "0" || values[4].Kind != sqltext.TokenString {
 		return nil
 	}
-	name, create := values[1].unquoted(), values[4].unquoted()
-	if !hasPrefix(create, "CREATE VIRTUAL TABLE ") || cutStatement(create).end != len(create) || shapeOf(create).object != caps.Fold(name) {
+	name, create := values[1].Unquoted(), values[4].Unquoted()
+	if !sqltext.HasPrefix(create, "CREATE VIRTUAL TABLE ") || sqltext.CutStatement(create).End != len(create) || sqltext.ShapeOf(create).Object != caps.Fold(name) {
 		return nil
 	}
 	return func(c *conn) error {
 		if isSystem(name) {
-			return errSystem(name)
+			return sqltext.ErrSystem(name)
 		}
 		c.dumped = true
 		return c.writeSchema(`INSERT INTO main.sqlite_schema VALUES('table', ?1, ?1, 0, ?2)`, name, create)
@@ -111,7 +112,7 @@ func (c *conn) loadDumpedTables() error {
 
 // reloadAfter follows a statement about savepoints, in a transaction that has had the schema reloaded.
 func (c *conn) reloadAfter(sql string) error {
-	if verb, _ := savepointOf(sql); verb != "rollback" {
+	if verb, _ := sqltext.SavepointOf(sql); verb != "rollback" {
 		return nil
 	}
 	return c.reloadSchema()

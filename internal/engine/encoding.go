@@ -10,12 +10,13 @@ import (
 	"golang.org/x/text/transform"
 
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/sqltext"
 )
 
 // DecodeText returns a reader of r's text in UTF-8, without its byte order mark. It is UTF-16 if that mark says so.
 func DecodeText(r io.Reader) io.Reader {
 	text := bufio.NewReader(r)
-	start, _ := text.Peek(len(byteOrderMark)) // an error shows when the rest is read
+	start, _ := text.Peek(len(sqltext.ByteOrderMark)) // an error shows when the rest is read
 	decoder := &utf16Decoder{line: 1}
 	switch string(start[:min(len(start), 2)]) {
 	case "\xff\xfe":
@@ -23,7 +24,7 @@ func DecodeText(r io.Reader) io.Reader {
 	case "\xfe\xff":
 		decoder.order = binary.BigEndian
 	default:
-		if string(start) == byteOrderMark {
+		if string(start) == sqltext.ByteOrderMark {
 			_, _ = text.Discard(len(start)) // they have been peeked at
 		}
 		return text

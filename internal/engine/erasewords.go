@@ -8,6 +8,8 @@ import (
 	"strings"
 
 	"github.com/ncruces/go-sqlite3"
+
+	"github.com/strandline/strandline/internal/sqltext"
 )
 
 // FTS5's secure-delete takes a word off its leaf. But the index finds each leaf by a key, which is the start of the word that was
@@ -130,11 +132,11 @@ func (c *conn) moduleOf(table string) (string, error) {
 	if len(found) == 0 {
 		return "", err
 	}
-	l := lexer{text: text(found[0][0])}
-	for t := l.next(); !t.is("using") && t.kind != tokenEnd; t = l.next() {
+	l := sqltext.Lexer{Text: text(found[0][0])}
+	for t := l.Next(); !t.Is("using") && t.Kind != sqltext.TokenEnd; t = l.Next() {
 		continue
 	}
-	return l.next().name(), nil
+	return l.Next().Name(), nil
 }
 
 func shadowTable(index, suffix string) string { return "main." + sqlite3.QuoteIdentifier(index+suffix) }

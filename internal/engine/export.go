@@ -14,6 +14,7 @@ import (
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/pages"
 	"github.com/strandline/strandline/internal/secretfile"
+	"github.com/strandline/strandline/internal/sqltext"
 )
 
 // Export writes src as an ordinary SQLite file that only its owner can read, without the system's private tables.
@@ -45,7 +46,7 @@ func export(ctx context.Context, path string, fill func(io.Writer) error) error 
 		sparse, err = isSparse(partial.Name())
 	}
 	if err == nil {
-		err = withFile(ctx, partial.Name(), "rw", func(f *plainFile) error { return f.dropAll(privatePrefix) })
+		err = withFile(ctx, partial.Name(), "rw", func(f *plainFile) error { return f.dropAll(sqltext.PrivatePrefix) })
 	}
 	if err == nil && sparse {
 		err = compact(ctx, partial.Name())

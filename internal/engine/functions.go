@@ -16,6 +16,7 @@ import (
 	"github.com/ncruces/go-sqlite3/ext/rtree"
 
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/programs"
 )
 
 // world is all that SQL can learn from outside the database. It is the same when a transaction is replayed.
@@ -133,7 +134,7 @@ func (w *world) position(ctx sqlite3.Context, _ ...sqlite3.Value) {
 		ctx.ResultInt64(int64(w.own))
 		return
 	}
-	w.used |= flagPosition
+	w.used |= programs.FlagPosition
 	ctx.ResultInt64(int64(w.env.Position))
 }
 
@@ -142,12 +143,12 @@ func (w *world) stale(ctx sqlite3.Context, _ ...sqlite3.Value) {
 		w.fail(ctx, failure.New(failure.SQL, "strand_stale() describes a read, and can't be used in a write"))
 		return
 	}
-	w.used |= flagPosition
+	w.used |= programs.FlagPosition
 	ctx.ResultBool(w.env.Stale)
 }
 
 func (w *world) unixMilli() int64 {
-	w.used |= flagClock
+	w.used |= programs.FlagClock
 	return w.env.Now.UnixMilli()
 }
 
@@ -175,7 +176,7 @@ func (w *world) source() *rand.ChaCha8 {
 		}
 		w.random.Seed(sha256.Sum256(input[:]))
 		w.seededFor = w.statement
-		w.used |= flagSeed
+		w.used |= programs.FlagSeed
 	}
 	return w.random
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/sqltext"
 )
 
 // attack runs a program as a member who may only pay and say, and checks that it gained nothing.
@@ -76,10 +77,10 @@ func FuzzSplit(f *testing.F) {
 	f.Add(wallet)
 	f.Add("SELECT ';', $a::b(;) /* ; */; PRAGMA a.[b]('c'")
 	f.Fuzz(func(t *testing.T, text string) {
-		statements, _ := Split(text)
+		statements, _ := sqltext.Split(text)
 		for _, sql := range statements {
-			shapeOf(sql)
-			again, err := Split(sql)
+			sqltext.ShapeOf(sql)
+			again, err := sqltext.Split(sql)
 			must(t, err)
 			equal(t, again, []string{sql})
 		}

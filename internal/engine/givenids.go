@@ -9,6 +9,7 @@ import (
 	"github.com/ncruces/go-sqlite3"
 
 	"github.com/strandline/strandline/internal/caps"
+	"github.com/strandline/strandline/internal/sqltext"
 )
 
 // A member without write may not choose a row id. The preupdate hook shows only the id that a row ended up with, and
@@ -50,14 +51,14 @@ func (c *conn) noteGivenID(ctx sqlite3.Context, args ...sqlite3.Value) {
 
 // compileNoting gives an INSERT that names its table's row id the form that notes the ids given.
 func (c *conn) compileNoting(p *prepared) error {
-	s := shapeOf(p.text)
-	l := lexer{text: p.text, end: s.source}
-	if ahead := l; p.noting != nil || p.givesNoID || ahead.accept("default") {
+	s := sqltext.ShapeOf(p.text)
+	l := sqltext.Lexer{Text: p.text, End: s.Source}
+	if ahead := l; p.noting != nil || p.givesNoID || ahead.Accept("default") {
 		return nil
 	}
-	columns := p.columns
+	columns := p.Columns
 	if columns == nil {
-		stored, err := c.query(pragmaOn("table_info", p.table)) // which leaves out generated columns
+		stored, err := c.query(pragmaOn("table_info", p.Table)) // which leaves out generated columns
 		if err != nil {
 			return err
 		}
@@ -66,7 +67,7 @@ func (c *conn) compileNoting(p *prepared) error {
 		}
 	}
 	end := endOfSource(l)
-	source := p.text[s.source:end]
+	source := p.text[s.Source:end]
 	if !mayGiveID(source, columns, p.target.rowIDColumn) {
 		p.givesNoID = true
 		return nil
@@ -79,8 +80,8 @@ func (c *conn) compileNoting(p *prepared) error {
 		return forbidden("giving row ids from a query whose inner VALUES of several rows holds a CAST or a subquery, or starts a compound, needs the write capability: " +
 			"give NULL, or use a plain list")
 	}
-	noting := &prepared{shape: p.shape, sql: p.sql}
-	noting.text = p.text[:s.source] + " " + notingSource(source, columns, p.target.rowIDColumn) + " " + p.text[end:]
+	noting := &prepared{Shape: p.Shape, sql: p.sql}
+	noting.text = p.text[:s.Source] + " " + notingSource(source, columns, p.target.rowIDColumn) + " " + p.text[end:]
 	if _, err := c.compile(noting, &c.members); err != nil {
 		return err
 	}
@@ -90,13 +91,13 @@ func (c *conn) compileNoting(p *prepared) error {
 
 // notingSource returns a VALUES or SELECT that gives the same rows as source, and notes the values of one of their columns.
 func notingSource(source string, columns []string, id string) string {
-	l := lexer{text: source}
-	first := l.next()
-	if first.is("with") {
-		first = l.skipCommonTables()
+	l := sqltext.Lexer{Text: source}
+	first := l.Next()
+	if first.Is("with") {
+		first = l.SkipCommonTables()
 	}
 	compound := isCompound(l)
-	if first.is("values") && !compound {
+	if first.Is("values") && !compound {
 		return notingRows(l, columns, id)
 	}
 	names, values := make([]string, len(columns)), make([]string, len(columns))
@@ -116,16 +117,16 @@ func notingSource(source string, columns []string, id string) string {
 }
 
 // partsOf returns a lexer at the start of each part of a query.
-func partsOf(query string) []lexer {
-	l := lexer{text: query}
-	first := l.next()
-	if first.is("with") {
-		l.skipCommonTables()
+func partsOf(query string) []sqltext.Lexer {
+	l := sqltext.Lexer{Text: query}
+	first := l.Next()
+	if first.Is("with") {
+		l.SkipCommonTables()
 	}
-	parts := []lexer{{text: query, end: l.start}}
-	for t := l.nextOuter(); t.kind != tokenEnd; t = l.nextOuter() {
+	parts := []sqltext.Lexer{{Text: query, End: l.Start}}
+	for t := l.NextOuter(); t.Kind != sqltext.TokenEnd; t = l.NextOuter() {
 		if joinsParts(t) {
-			l.accept("all")
+			l.Accept("all")
 			parts = append(parts, l)
 		}
 	}
@@ -136,7 +137,7 @@ func partsOf(query string) []lexer {
 func mayGiveID(query string, columns []string, id string) bool {
 	parts := partsOf(query)
 	for i, column := range columns {
-		if column == id && slices.ContainsFunc(parts, func(part lexer) bool { return !givesNull(part, i) }) {
+		if column == id && slices.ContainsFunc(parts, func(part sqltext.Lexer) bool { return !givesNull(part, i) }) {
 			return true
 		}
 	}
@@ -146,10 +147,10 @@ func mayGiveID(query string, columns []string, id string) bool {
 // combinesLaterList reports whether a VALUES of several rows follows a compound's operator, at any depth.
 // SQLite makes such a list a subquery, whose affinity and collation depend on all that is around it.
 func combinesLaterList(query string) bool {
-	l, compound := lexer{text: query}, false
-	for t := l.next(); t.kind != tokenEnd; t = l.next() {
+	l, compound := sqltext.Lexer{Text: query}, false
+	for t := l.Next(); t.Kind != sqltext.TokenEnd; t = l.Next() {
 		compound = compound || joinsParts(t)
-		if list := l; compound && t.is("values") && list.nextOuter().is(")") && list.accept(",") {
+		if list := l; compound && t.Is("values") && list.NextOuter().Is(")") && list.Accept(",") {
 			return true
 		}
 	}
@@ -159,20 +160,20 @@ func combinesLaterList(query string) bool {
 // nestsTypedList reports whether an inner VALUES of several rows may get an affinity, from a value or a later part.
 // Whether SQLite imposes that on the other rows depends on all that is around it too.
 func nestsTypedList(query string) bool {
-	l, depth := lexer{text: query}, 0
-	for t := l.next(); t.kind != tokenEnd; t = l.next() {
+	l, depth := sqltext.Lexer{Text: query}, 0
+	for t := l.Next(); t.Kind != sqltext.TokenEnd; t = l.Next() {
 		switch {
-		case t.is("("):
+		case t.Is("("):
 			depth++
-		case t.is(")"):
+		case t.Is(")"):
 			depth--
-		case depth > 0 && t.is("values"):
+		case depth > 0 && t.Is("values"):
 			list, rows := l, 0
-			for more := true; more; more = list.accept(",") {
-				list.nextOuter()
+			for more := true; more; more = list.Accept(",") {
+				list.NextOuter()
 				rows++
 			}
-			if values := query[l.end:list.end]; rows > 1 && (hasWord(values, "cast") || hasWord(values, "select") || joinsParts(list.next())) {
+			if values := query[l.End:list.End]; rows > 1 && (hasWord(values, "cast") || hasWord(values, "select") || joinsParts(list.Next())) {
 				return true
 			}
 		}
@@ -180,55 +181,55 @@ func nestsTypedList(query string) bool {
 	return false
 }
 
-func joinsParts(t token) bool { return t.is("union") || t.is("except") || t.is("intersect") }
+func joinsParts(t sqltext.Token) bool { return t.Is("union") || t.Is("except") || t.Is("intersect") }
 
 // givesNull reports whether a part of a query has the bare word NULL in a column of every row.
-func givesNull(part lexer, column int) bool {
-	if !part.accept("values") {
-		part.accept("select")
-		_ = part.accept("distinct") || part.accept("all")
+func givesNull(part sqltext.Lexer, column int) bool {
+	if !part.Accept("values") {
+		part.Accept("select")
+		_ = part.Accept("distinct") || part.Accept("all")
 		return isNullAt(part, column)
 	}
 	for {
-		if row := part; !row.accept("(") || !isNullAt(row, column) {
+		if row := part; !row.Accept("(") || !isNullAt(row, column) {
 			return false
 		}
-		if part.nextOuter(); !part.accept(",") {
+		if part.NextOuter(); !part.Accept(",") {
 			return true
 		}
 	}
 }
 
 // isNullAt reports whether an item of a list is that word. A star before it could stand for any number of items.
-func isNullAt(list lexer, item int) bool {
-	for last := (token{}); item > 0; {
-		t := list.nextOuter()
-		if t.kind == tokenEnd || t.is("from") || t.is(",") && last.is("*") {
+func isNullAt(list sqltext.Lexer, item int) bool {
+	for last := (sqltext.Token{}); item > 0; {
+		t := list.NextOuter()
+		if t.Kind == sqltext.TokenEnd || t.Is("from") || t.Is(",") && last.Is("*") {
 			return false
 		}
-		if last = t; t.is(",") {
+		if last = t; t.Is(",") {
 			item--
 		}
 	}
-	if !list.accept("null") {
+	if !list.Accept("null") {
 		return false
 	}
-	next := list.next()
-	return next.kind == tokenEnd || slices.ContainsFunc([]string{",", ")", "as", "from", "where", "union", "except", "intersect"}, next.is)
+	next := list.Next()
+	return next.Kind == sqltext.TokenEnd || slices.ContainsFunc([]string{",", ")", "as", "from", "where", "union", "except", "intersect"}, next.Is)
 }
 
 // notingRows is notingSource for a lexer that has just passed the word VALUES.
-func notingRows(l lexer, columns []string, id string) string {
+func notingRows(l sqltext.Lexer, columns []string, id string) string {
 	var noting strings.Builder
 	copied := 0
-	for more := true; more && l.accept("("); more = l.accept(",") {
+	for more := true; more && l.Accept("("); more = l.Accept(",") {
 		for _, column := range columns {
-			start := l.end
-			if l.skipExpression(); column == id {
-				noting.WriteString(l.text[copied:start] + noteGivenID + "(" + l.text[start:l.start] + ")")
-				copied = l.start
+			start := l.End
+			if l.SkipExpression(); column == id {
+				noting.WriteString(l.Text[copied:start] + noteGivenID + "(" + l.Text[start:l.Start] + ")")
+				copied = l.Start
 			}
 		}
 	}
-	return noting.String() + l.text[copied:]
+	return noting.String() + l.Text[copied:]
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/pages"
+	"github.com/strandline/strandline/internal/sqltext"
 )
 
 // memory is a database whose pages are all in a map.
@@ -111,7 +112,7 @@ func oneShot(t fataler, statements ...Statement) []byte {
 
 func script(t fataler, text string) []byte {
 	t.Helper()
-	texts, err := Split(text)
+	texts, err := sqltext.Split(text)
 	must(t, err)
 	var statements []Statement
 	for _, sql := range texts {

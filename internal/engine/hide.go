@@ -9,6 +9,7 @@ import (
 
 	"github.com/strandline/strandline/internal/caps"
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/sqltext"
 )
 
 // ownCatalogs maps the tables that list a database's objects to the column that names each one's table.
@@ -17,63 +18,61 @@ var ownCatalogs = map[string]string{"sqlite_master": "tbl_name", "sqlite_schema"
 // withoutSystemTables rewrites a query of the schema so that it lists only the members' own objects. Migration tools
 // would otherwise try to drop the system's. A common table expression takes the catalog's name, which leaves the query's
 // own text, and so its column names, as they are. It returns "" if there is nothing to hide.
-func withoutSystemTables(sql string, s *shape) string {
-	if s.pragma == "table_list" && !s.hasValue {
+func withoutSystemTables(sql string, s *sqltext.Shape) string {
+	if s.Pragma == "table_list" && !s.HasValue {
 		sql = "SELECT * FROM pragma_table_list"
 	}
-	l := lexer{text: sql}
-	l.skipSemicolons()
+	l := sqltext.Lexer{Text: sql}
+	l.SkipSemicolons()
 	start := l
-	if verb := l.next(); s.class != classQuery || !verb.is("select") && !verb.is("with") {
+	if verb := l.Next(); s.Class != sqltext.ClassQuery || !verb.Is("select") && !verb.Is("with") {
 		return ""
 	}
 	var catalogs []string
-	for t := l.next(); t.kind != tokenEnd; t = l.next() {
+	for t := l.Next(); t.Kind != sqltext.TokenEnd; t = l.Next() {
 		switch {
-		case t.is("rowid"), t.is("_rowid_"), t.is("oid"):
+		case t.Is("rowid"), t.Is("_rowid_"), t.Is("oid"):
 			return "" // which only the real table has
-		case t.kind == tokenString || len(t.text) < len("sqlite_master"):
-		case ownCatalogs[t.name()] != "" && !l.accept("("):
-			catalogs = addName(catalogs, t.name())
+		case t.Kind == sqltext.TokenString || len(t.Text) < len("sqlite_master"):
+		case ownCatalogs[t.Name()] != "" && !l.Accept("("):
+			catalogs = addName(catalogs, t.Name())
 		}
 	}
 	if catalogs == nil {
 		return ""
 	}
 	for i, name := range catalogs {
-		catalogs[i] = name + " AS NOT MATERIALIZED (SELECT * FROM main." + name + " WHERE " + ownCatalogs[name] + " NOT GLOB '" + systemPrefix + "*')"
+		catalogs[i] = name + " AS NOT MATERIALIZED (SELECT * FROM main." + name + " WHERE " + ownCatalogs[name] + " NOT GLOB '" + sqltext.SystemPrefix + "*')"
 	}
 	joint := " "
-	if start.accept("with") {
-		start.accept("recursive") // a word that SQLite doesn't need
+	if start.Accept("with") {
+		start.Accept("recursive") // a word that SQLite doesn't need
 		joint = ", "
 	}
-	return "WITH " + strings.Join(catalogs, ", ") + joint + sql[start.end:]
+	return "WITH " + strings.Join(catalogs, ", ") + joint + sql[start.End:]
 }
 
 // screenPrivateNames backs up the authorizer, which isn't told of a table that is only joined with USING.
 //
 // SQLite takes a string for a name wherever a name belongs. In a definition, which isn't resolved until it is used, the
 // prefix is therefore refused in any form. In other statements, [conn.screenPrivateTables] tells names from data.
-func screenPrivateNames(l lexer, definition bool) error {
-	for t := l.next(); t.kind != tokenEnd; t = l.next() {
-		if len(t.text) < len(privatePrefix) {
+func screenPrivateNames(l sqltext.Lexer, definition bool) error {
+	for t := l.Next(); t.Kind != sqltext.TokenEnd; t = l.Next() {
+		if len(t.Text) < len(sqltext.PrivatePrefix) {
 			continue
 		}
-		if definition && strings.Contains(t.name(), privatePrefix) || t.kind != tokenString && t.isPrivate() {
-			return errPrivate(t.name())
+		if definition && strings.Contains(t.Name(), sqltext.PrivatePrefix) || t.Kind != sqltext.TokenString && t.IsPrivate() {
+			return errPrivate(t.Name())
 		}
 	}
 	return nil
 }
 
-func (t token) isPrivate() bool { return IsPrivate(strings.TrimLeft(t.text, "'\"`[")) }
-
 // hasPrivateString reports whether a statement has a string that may be the name of a private table, or only data.
 func hasPrivateString(sql string) bool {
-	l := lexer{text: sql}
-	for t := l.next(); t.kind != tokenEnd; t = l.next() {
-		if t.kind == tokenString && t.isPrivate() {
+	l := sqltext.Lexer{Text: sql}
+	for t := l.Next(); t.Kind != sqltext.TokenEnd; t = l.Next() {
+		if t.Kind == sqltext.TokenString && t.IsPrivate() {
 			return true
 		}
 	}
@@ -89,13 +88,13 @@ func (c *conn) screenPrivateTables(p *prepared) error {
 			return err
 		}
 	}
-	if p.stmt == nil || p.pragma != "" || p.class == classSchema && p.action != "create" && p.verb == "" || !*c.namesPrivate && !hasPrivateString(p.text) {
+	if p.stmt == nil || p.Pragma != "" || p.Class == sqltext.ClassSchema && p.Action != "create" && p.Verb == "" || !*c.namesPrivate && !hasPrivateString(p.text) {
 		return nil
 	}
-	l := lexer{text: p.text}
-	l.skipSemicolons()
-	l.acceptExplain()
-	tables, err := c.tablesOpened(&prepared{text: p.text[l.end:], params: p.params})
+	l := sqltext.Lexer{Text: p.text}
+	l.SkipSemicolons()
+	l.AcceptExplain()
+	tables, err := c.tablesOpened(&prepared{text: p.text[l.End:], params: p.params})
 	if i := slices.IndexFunc(tables, IsPrivate); i >= 0 {
 		return errPrivate(tables[i])
 	}
@@ -105,7 +104,7 @@ func (c *conn) screenPrivateTables(p *prepared) error {
 // findPrivateViews lists the views that read a private table. FTS5 compiles its own statements on a view that is its
 // content, and only the authorizer sees those.
 func (c *conn) findPrivateViews() error {
-	found, err := c.query(`SELECT 1 FROM main.sqlite_schema WHERE type IN ('view', 'trigger') AND instr(lower(sql), ?)`, privatePrefix)
+	found, err := c.query(`SELECT 1 FROM main.sqlite_schema WHERE type IN ('view', 'trigger') AND instr(lower(sql), ?)`, sqltext.PrivatePrefix)
 	var views [][]any
 	if len(found) > 0 {
 		views, err = c.query(`SELECT name FROM main.sqlite_schema WHERE type = 'view'`)

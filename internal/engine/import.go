@@ -17,6 +17,7 @@ import (
 
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/pages"
+	"github.com/strandline/strandline/internal/sqltext"
 )
 
 const sqliteMagic = "SQLite format 3\x00"
@@ -146,16 +147,16 @@ func (f *plainFile) runScript(script io.Reader) error {
 	chunks.Buffer(make([]byte, 1<<20), math.MaxInt32)
 	chunks.Split(splitWholeStatements)
 	for line := 1; chunks.Scan() && chunks.Err() == nil; { // after an error, the last chunk is cut short
-		rest := AsTyped(chunks.Text())
-		if err := checkScript(rest); err != nil {
+		rest := sqltext.AsTyped(chunks.Text())
+		if err := sqltext.CheckScript(rest); err != nil {
 			return err
 		}
 		for rest != "" {
-			s := cutStatement(rest)
-			if err := f.runStatement(rest[s.start:s.end]); err != nil {
-				return fmt.Errorf("line %d: %w", line+strings.Count(rest[:s.start], "\n"), err)
+			s := sqltext.CutStatement(rest)
+			if err := f.runStatement(rest[s.Start:s.End]); err != nil {
+				return fmt.Errorf("line %d: %w", line+strings.Count(rest[:s.Start], "\n"), err)
 			}
-			line, rest = line+strings.Count(rest[:s.next], "\n"), rest[s.next:]
+			line, rest = line+strings.Count(rest[:s.Next], "\n"), rest[s.Next:]
 		}
 	}
 	if chunks.Err() == nil && !f.db.GetAutocommit() {
@@ -188,8 +189,8 @@ func splitWholeStatements(data []byte, atEOF bool) (advance int, chunk []byte, e
 		advance = len(data)
 	} else {
 		script := string(data)
-		for s := cutStatement(script); s.terminated; s = cutStatement(script[advance:]) {
-			advance += s.next
+		for s := sqltext.CutStatement(script); s.Terminated; s = sqltext.CutStatement(script[advance:]) {
+			advance += s.Next
 		}
 	}
 	if advance == 0 {
@@ -217,7 +218,7 @@ func (f *plainFile) authorizeScript(action sqlite3.AuthorizerActionCode, name, v
 
 // becomeStrand checks an imported file and clears the way for the system's tables.
 func (f *plainFile) becomeStrand(exported bool) error {
-	if err := f.dropAll(systemPrefix); err != nil {
+	if err := f.dropAll(sqltext.SystemPrefix); err != nil {
 		return err
 	}
 	// Renaming a column makes SQLite put every double-quoted string of the schema in single quotes.

@@ -14,6 +14,7 @@ import (
 
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/pages"
+	"github.com/strandline/strandline/internal/sqltext"
 )
 
 func importStrand(t *testing.T, path string) *testStrand {
@@ -72,7 +73,7 @@ func TestImportScript(t *testing.T) {
 	importStrand(t, writeFile(t, "CREATE TABLE t AS SELECT 'a\r\nb\u00a0\n.c'\r\n")).want(`SELECT * FROM t`, "a\nb\u00a0\n.c")
 
 	// The rows outgrow the buffer that the script is read through. The virtual table is spelled as the sqlite3 shell dumps it.
-	dump := byteOrderMark + "PRAGMA page_size=1024; PRAGMA journal_mode=WAL; PRAGMA foreign_keys=OFF;\r\nBEGIN TRANSACTION;\r\n" + wallet +
+	dump := sqltext.ByteOrderMark + "PRAGMA page_size=1024; PRAGMA journal_mode=WAL; PRAGMA foreign_keys=OFF;\r\nBEGIN TRANSACTION;\r\n" + wallet +
 		"CREATE TABLE t(v CHECK(require(v != '', 'empty')));\n" + strings.Repeat("INSERT INTO t VALUES('a;"+strings.Repeat("b", 998)+"');\r\n", 1500) +
 		`PRAGMA writable_schema=ON;
 		INSERT INTO sqlite_schema(type,name,tbl_name,rootpage,sql)VALUES('table','r','r',0,'CREATE VIRTUAL TABLE r USING fts5vocab(f, row)');

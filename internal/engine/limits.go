@@ -6,17 +6,8 @@ import (
 	"github.com/ncruces/go-sqlite3"
 )
 
-// The stated limits. Passing one is a failure with the code too_large.
+// The stated limits on what SQLite may use.
 const (
-	// MaxSQL bounds the text of one statement, in bytes.
-	MaxSQL = 1 << 20
-	// MaxValue bounds one string, blob or row, in bytes.
-	MaxValue = 16 << 20
-	// MaxProgram bounds a transaction's statements and arguments together, in bytes.
-	MaxProgram = 32 << 20
-	// MaxResult bounds the rows of one statement in a Tx, and of all the statements of a one-shot program, in bytes.
-	// Each value counts 16 bytes more than its length.
-	MaxResult = 64 << 20
 	// MaxMemory bounds SQLite's memory for one transaction: 256 MiB, or 96 MiB in a 32-bit process.
 	// Each connection reserves this much address space, and touches only what it needs.
 	MaxMemory = (96 + 160*is64Bit) << 20

@@ -15,6 +15,7 @@ import (
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/lab/bubble"
 	"github.com/strandline/strandline/internal/pages"
+	"github.com/strandline/strandline/internal/sqltext"
 )
 
 // Each of these would run for minutes. All but the first spend them inside one step of SQLite's VM, or a few.
@@ -67,8 +68,7 @@ func TestSchemaTimeIsForSchemaWorkOnly(t *testing.T) {
 	tx := s.begin(eve)
 	_, err := tx.Run(background, stmt(`CREATE TABLE t(v)`))
 	wantFailure(t, err, failure.Forbidden, "schema")
-	tx.record.add(slowStatements["loop"], []byte{0, 0})
-	tx.record.addSeen(nil, false)
+	tx.AddStep(slowStatements["loop"], []byte{0, 0}, nil, false)
 	wantFailure(t, s.commit(eve, tx), failure.TooLarge, "100ms")
 }
 
@@ -112,7 +112,7 @@ func TestSizeLimits(t *testing.T) {
 
 	s.budget.MaxResult = 1000
 	wantFailure(t, s.try(admin, `SELECT NULL FROM generate_series(1, 100)`), failure.TooLarge, "1000 bytes")
-	if err := s.try(admin, `SELECT require(0, hex(zeroblob(1e6)))`); len(err.Error()) > 2*maxMessage {
+	if err := s.try(admin, `SELECT require(0, hex(zeroblob(1e6)))`); len(err.Error()) > 2*failure.MaxMessage {
 		t.Errorf("an error of %d bytes", len(err.Error()))
 	}
 }
@@ -276,9 +276,9 @@ func TestWaitingSpendsNoneOfTheBudget(t *testing.T) {
 
 // Each part costs a few microseconds if it is independent of those before it, and the whole takes minutes if not.
 func TestALongScriptTakesLinearTime(t *testing.T) {
-	texts, err := Split(strings.Repeat(`BEGIN; INSERT INTO t VALUES(0); ROLLBACK; BEGIN; SAVEPOINT a; INSERT INTO t VALUES(1); COMMIT;`, 30_000))
+	texts, err := sqltext.Split(strings.Repeat(`BEGIN; INSERT INTO t VALUES(0); ROLLBACK; BEGIN; SAVEPOINT a; INSERT INTO t VALUES(1); COMMIT;`, 30_000))
 	must(t, err)
-	flat, err := new(Session).Flattened(texts)
+	flat, err := new(sqltext.Session).Flattened(texts)
 	must(t, err)
 	statements := make([]Statement, len(flat))
 	for i, sql := range flat {

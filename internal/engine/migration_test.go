@@ -66,7 +66,7 @@ func TestARolledBackEditLeavesNoColumnsBehind(t *testing.T) {
 			s.run(tx, sql)
 		}
 		r := s.run(tx, `SELECT * FROM accounts`)
-		equal(t, []any{r.Columns, show(r.Rows)}, []any{[]Column{{"fax", "INT"}, {"name", "TEXT"}}, "7|ada"})
+		equal(t, []any{r.Columns, show(r.Rows)}, []any{[]Column{{Name: "fax", DeclType: "INT"}, {Name: "name", DeclType: "TEXT"}}, "7|ada"})
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/pages"
 )
 
@@ -113,7 +114,7 @@ func TestAScrubMergesAnIndexWithinTheRoomThatThereIs(t *testing.T) {
 	s.writer.LimitScrub(size)
 	for short := false; !short; s.cut() {
 		next, err := s.writer.Scrub(at)
-		if short = IsShortage(err); !short {
+		if short = failure.IsShortage(err); !short {
 			must(t, err)
 			at = next
 		}

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/ncruces/go-sqlite3"
+
+	"github.com/strandline/strandline/internal/sqltext"
 )
 
 // plainFile is a connection to an ordinary SQLite file, in Strandline's dialect.
@@ -91,7 +93,7 @@ func (f *plainFile) dropAll(prefix string) error {
 	}
 	var script strings.Builder
 	for _, o := range objects {
-		if name := text(o[1]); hasPrefix(name, prefix) {
+		if name := text(o[1]); sqltext.HasPrefix(name, prefix) {
 			fmt.Fprintf(&script, "DROP %s IF EXISTS %s;", o[0], sqlite3.QuoteIdentifier(name))
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/ncruces/go-sqlite3/ext/fts5"
 
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/sqltext"
 )
 
 // plain is SQLite in memory with nothing of ours, as the oracle.
@@ -35,7 +36,7 @@ func (p plain) run(s Statement) (*Result, error) {
 	}
 	r := &Result{}
 	for i := range stmt.ColumnCount() {
-		r.Columns = append(r.Columns, Column{stmt.ColumnName(i), stmt.ColumnDeclType(i)})
+		r.Columns = append(r.Columns, Column{Name: stmt.ColumnName(i), DeclType: stmt.ColumnDeclType(i)})
 	}
 	for stmt.Step() {
 		row := make([]any, stmt.ColumnCount())
@@ -120,7 +121,7 @@ func (m *model) step(tx *Tx) {
 	r, err := tx.Run(background, o.Statement)
 	if o.seen = sight(r, err); err == nil {
 		o.count, o.id = r.RowsAffected, r.LastInsertID
-		if o.tookCount = shapeOf(o.SQL).class == classChange && m.random.IntN(3) == 0; o.tookCount {
+		if o.tookCount = sqltext.ShapeOf(o.SQL).Class == sqltext.ClassChange && m.random.IntN(3) == 0; o.tookCount {
 			tx.TookRowsAffected(r)
 		}
 		if o.tookID = r.HasLastInsertID && m.random.IntN(3) == 0; o.tookID {

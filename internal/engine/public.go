@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/strandline/strandline/internal/pages"
+	"github.com/strandline/strandline/internal/sqltext"
 )
 
 // The pages of a snapshot hold the private tables, which no application may read. Dropping those would take memory or
@@ -24,7 +25,7 @@ func (p *Pool) Public(ctx context.Context, base Base) (pages.Source, error) {
 	}
 	public := &publicPages{Source: base.Pages}
 	for _, o := range objects {
-		if root, _ := o[1].(int64); hasPrefix(text(o[0]), privatePrefix) {
+		if root, _ := o[1].(int64); sqltext.HasPrefix(text(o[0]), sqltext.PrivatePrefix) {
 			public.roots = append(public.roots, uint32(root))
 			if err := public.freeBelow(ctx, uint32(root)); err != nil {
 				return nil, err

@@ -6,6 +6,8 @@ import (
 	"strings"
 
 	"github.com/ncruces/go-sqlite3"
+
+	"github.com/strandline/strandline/internal/sqltext"
 )
 
 // Most builds of SQLite take a double-quoted word that names no column for a string, and people's scripts rely on it.
@@ -23,18 +25,18 @@ type quotedValue struct {
 }
 
 // definesOwnColumns reports whether every column that a statement can name was defined by it, or in its transaction.
-func (c *conn) definesOwnColumns(d *definition) bool {
-	return d.listsColumns || d.subject != "" && slices.Contains(c.newTables, d.subject)
+func (c *conn) definesOwnColumns(d *sqltext.Definition) bool {
+	return d.ListsColumns || d.Subject != "" && slices.Contains(c.newTables, d.Subject)
 }
 
 // noteNewTable precedes a statement of classSchema.
-func (c *conn) noteNewTable(d *definition) error {
-	if !d.listsColumns {
+func (c *conn) noteNewTable(d *sqltext.Definition) error {
+	if !d.ListsColumns {
 		return nil
 	}
 	idle, err := c.changesNothing(d)
 	if !idle {
-		c.newTables = append(c.newTables, d.object)
+		c.newTables = append(c.newTables, d.Object)
 	}
 	return err
 }
@@ -64,7 +66,7 @@ func requote(sql string, ownColumns bool, err error) (string, bool) {
 	for _, v := range values {
 		if v.start == at || v.certain {
 			changed.WriteString(sql[copied:v.start])
-			changed.WriteString(sqlite3.Quote(token{tokenName, sql[v.start:v.end]}.unquoted()))
+			changed.WriteString(sqlite3.Quote(sqltext.Token{Kind: sqltext.TokenName, Text: sql[v.start:v.end]}.Unquoted()))
 			copied = v.end
 		}
 	}
@@ -77,25 +79,25 @@ func quotedValues(sql string) (values []quotedValue) {
 	var (
 		lists  []bool // for each open parenthesis, whether it holds a list of values
 		inRows bool   // between the rows of an outermost VALUES
-		last   token
+		last   sqltext.Token
 	)
-	l := lexer{text: sql}
-	for t := l.next(); t.kind != tokenEnd; last, t = t, l.next() {
+	l := sqltext.Lexer{Text: sql}
+	for t := l.Next(); t.Kind != sqltext.TokenEnd; last, t = t, l.Next() {
 		switch {
-		case t.is("("):
-			lists = append(lists, last.is("in") || last.is("values") || inRows && len(lists) == 0)
-		case t.is(")"):
+		case t.Is("("):
+			lists = append(lists, last.Is("in") || last.Is("values") || inRows && len(lists) == 0)
+		case t.Is(")"):
 			lists = lists[:max(len(lists)-1, 0)]
-		case t.is("select") && len(lists) > 0:
+		case t.Is("select") && len(lists) > 0:
 			lists[len(lists)-1] = false
-		case t.kind == tokenWord && len(lists) == 0:
-			inRows = t.is("values")
-		case t.kind == tokenName && t.text[0] == '"':
+		case t.Kind == sqltext.TokenWord && len(lists) == 0:
+			inRows = t.Is("values")
+		case t.Kind == sqltext.TokenName && t.Text[0] == '"':
 			ahead := l
-			next := ahead.next()
-			listed := len(lists) > 0 && lists[len(lists)-1] && (last.is("(") || last.is(",")) && (next.is(")") || next.is(","))
-			if listed || slices.ContainsFunc(beforeValue, last.is) && !next.is(".") && !next.is("(") {
-				values = append(values, quotedValue{l.start, l.end, listed && inRows && len(lists) == 1})
+			next := ahead.Next()
+			listed := len(lists) > 0 && lists[len(lists)-1] && (last.Is("(") || last.Is(",")) && (next.Is(")") || next.Is(","))
+			if listed || slices.ContainsFunc(beforeValue, last.Is) && !next.Is(".") && !next.Is("(") {
+				values = append(values, quotedValue{l.Start, l.End, listed && inRows && len(lists) == 1})
 			}
 		}
 	}

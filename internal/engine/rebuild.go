@@ -29,11 +29,3 @@ func (c *conn) refuseCascades(parent string) error {
 	return failure.New(failure.Rejected, "dropping %[1]s with foreign keys on would delete or change rows of %[2]s: "+
 		"run PRAGMA foreign_keys = OFF inside the transaction, or if that is meant, DELETE FROM %[1]s before dropping it", parent, slices.Min(c.cascades))
 }
-
-// dropsTable returns the lasting table that the statement drops, or "".
-func (d definition) dropsTable() string {
-	if d.action != "drop" || d.objectType != "table" || d.temporary {
-		return ""
-	}
-	return d.object
-}

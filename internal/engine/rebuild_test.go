@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/sqltext"
 )
 
 const (
@@ -23,7 +24,7 @@ func withPayments(t *testing.T, action string) *testStrand {
 
 // migrate runs statements one by one in a transaction, as a migration tool does.
 func (s *testStrand) migrate(script string) error {
-	statements, err := Split(script)
+	statements, err := sqltext.Split(script)
 	must(s.t, err)
 	tx := s.begin(admin)
 	for _, sql := range statements {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/strandline/strandline/internal/caps"
+	"github.com/strandline/strandline/internal/sqltext"
 )
 
 // RecallsAcross reports whether a script may ask, in one of its transactions, for the effect of a statement in an earlier one.
@@ -14,25 +15,25 @@ func RecallsAcross(script, schema []string) bool {
 	var defined recalls // any statement may run a trigger, view or default
 	skips := false      // an INSERT may set no row id, whatever it says
 	for _, sql := range slices.Concat(schema, script) {
-		if s := shapeOf(sql); s.action != "" {
+		if s := sqltext.ShapeOf(sql); s.Action != "" {
 			defined = defined.with(sql)
 			skips = skips || hasWord(sql, "ignore", "instead", "without", "virtual")
 		}
 	}
 	var open, changed, inserted bool
 	for _, sql := range script {
-		s := shapeOf(sql)
+		s := sqltext.ShapeOf(sql)
 		if !open {
 			changed, inserted = false, false
 		}
-		if s.kind == Other && s.objectType != "trigger" { // whose body doesn't run as it is defined
+		if s.Kind == sqltext.Other && s.ObjectType != "trigger" { // whose body doesn't run as it is defined
 			if r := defined.with(sql); r.total || r.changes && !changed || r.rowID && !inserted {
 				return true
 			}
 		}
-		changed = changed || s.class == classChange
-		inserted = inserted || !skips && s.verb == caps.Insert && !s.upsert && s.override != "OR IGNORE" && listsRows(sql[s.source:])
-		open = s.kind.IsBegin() || open && s.kind != Commit && s.kind != Rollback
+		changed = changed || s.Class == sqltext.ClassChange
+		inserted = inserted || !skips && s.Verb == caps.Insert && !s.Upsert && s.Override != "OR IGNORE" && listsRows(sql[s.Source:])
+		open = s.Kind.IsBegin() || open && s.Kind != sqltext.Commit && s.Kind != sqltext.Rollback
 	}
 	return false
 }
@@ -46,14 +47,14 @@ func (r recalls) with(sql string) recalls {
 
 // listsRows reports whether the source of an INSERT is sure to have a row.
 func listsRows(source string) bool {
-	l := lexer{text: source}
-	return (l.accept("values") || l.accept("default")) && !hasWord(source, "except", "intersect", "limit")
+	l := sqltext.Lexer{Text: source}
+	return (l.Accept("values") || l.Accept("default")) && !hasWord(source, "except", "intersect", "limit")
 }
 
 func hasWord(sql string, words ...string) bool {
-	l := lexer{text: sql}
-	for t := l.next(); t.kind != tokenEnd; t = l.next() {
-		if slices.ContainsFunc(words, t.is) {
+	l := sqltext.Lexer{Text: sql}
+	for t := l.Next(); t.Kind != sqltext.TokenEnd; t = l.Next() {
+		if slices.ContainsFunc(words, t.Is) {
 			return true
 		}
 	}
@@ -62,9 +63,9 @@ func hasWord(sql string, words ...string) bool {
 
 // calls reports whether a statement calls a function with no arguments. A table of that name has columns in its brackets.
 func calls(sql, function string) bool {
-	l := lexer{text: sql}
-	for t := l.next(); t.kind != tokenEnd; t = l.next() {
-		if (t.is(function) || t.kind == tokenName && t.name() == function) && l.accept("(") && l.accept(")") {
+	l := sqltext.Lexer{Text: sql}
+	for t := l.Next(); t.Kind != sqltext.TokenEnd; t = l.Next() {
+		if (t.Is(function) || t.Kind == sqltext.TokenName && t.Name() == function) && l.Accept("(") && l.Accept(")") {
 			return true
 		}
 	}

@@ -1,6 +1,10 @@
 package engine
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/strandline/strandline/internal/sqltext"
+)
 
 func TestOnlyAScriptThatRecallsAcrossItsTransactionsMustStayWhole(t *testing.T) {
 	const parent, child = "INSERT INTO a VALUES (NULL);", "INSERT INTO b VALUES (last_insert_rowid());"
@@ -18,7 +22,7 @@ func TestOnlyAScriptThatRecallsAcrossItsTransactionsMustStayWhole(t *testing.T) 
 		"CREATE TABLE changes(what); INSERT INTO changes(what) VALUES (1)": false,
 		"CREATE TRIGGER t AFTER INSERT ON a BEGIN " + child + " END":       false,
 	} {
-		statements, err := Split(script)
+		statements, err := sqltext.Split(script)
 		if got := RecallsAcross(statements, nil); got != want || err != nil {
 			t.Errorf("%s: got %v, %v", script, got, err)
 		}
@@ -39,8 +43,8 @@ func TestAScriptMayRecallThroughTheSchemaOrPastAnInsertOfNoRow(t *testing.T) {
 		{"", "BEGIN; INSERT INTO a SELECT * FROM c" + child},
 		{"", "BEGIN; INSERT INTO a VALUES (1) EXCEPT VALUES (1)" + child},
 	} {
-		script, _ := Cut(c.script)
-		whole, _ := Cut(c.definition + ";" + c.script)
+		script, _ := sqltext.Cut(c.script)
+		whole, _ := sqltext.Cut(c.definition + ";" + c.script)
 		if !RecallsAcross(script, []string{c.definition}) || !RecallsAcross(whole, nil) {
 			t.Errorf("%+v would run in parts", c)
 		}

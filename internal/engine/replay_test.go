@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/programs"
 )
 
 const bank = `CREATE TABLE accounts(id INTEGER PRIMARY KEY, balance INT NOT NULL CHECK(balance >= 0));
@@ -88,10 +89,9 @@ func TestEndedTransactionNeverCommits(t *testing.T) {
 	wantFailure(t, s.commit(admin, tx), failure.Rejected, "rolled back")
 
 	// A forged record that carries on after the rollback would run outside any transaction.
-	tx.err = nil
+	_ = tx.End(nil)
 	wantFailure(t, s.commit(admin, tx), failure.Rejected, "rolled back")
-	tx.record.add(`INSERT INTO notes(body) VALUES('b')`, []byte{0, 0})
-	tx.record.addSeen([]byte{0, 0}, false)
+	tx.AddStep(`INSERT INTO notes(body) VALUES('b')`, []byte{0, 0}, []byte{0, 0}, false)
 	wantFailure(t, s.commit(admin, tx), failure.Rejected, "rolled back")
 	s.want(`SELECT * FROM notes`, "")
 }
@@ -114,7 +114,7 @@ func TestOneShotResults(t *testing.T) {
 	must(t, err)
 	equal(t, results, []Result{
 		{Statement: 1, RowsAffected: 1, LastInsertID: 1, HasLastInsertID: true},
-		{Statement: 2, RowsAffected: 2, LastInsertID: 1, Columns: []Column{{"balance", "INT"}}, Rows: [][]any{{int64(101)}, {int64(101)}}},
+		{Statement: 2, RowsAffected: 2, LastInsertID: 1, Columns: []Column{{Name: "balance", DeclType: "INT"}}, Rows: [][]any{{int64(101)}, {int64(101)}}},
 		{Statement: 3, LastInsertID: 1, Columns: []Column{{Name: "?"}, {Name: "?"}, {Name: "a"}, {Name: "b"}, {Name: "c"}},
 			Rows: [][]any{{nil, 1.5, []byte{}, []byte{}, ""}}},
 	})
@@ -196,6 +196,6 @@ func TestClockAndRandomnessSurviveReplay(t *testing.T) {
 
 func TestOneShotCannotChooseItsTime(t *testing.T) {
 	s := newStrand(t, "")
-	forged := header{mode: modeOneShot, flags: flagClock, now: testTime}
-	wantFailure(t, s.submit(admin, forged.append(nil)).Err, failure.SQL, "malformed")
+	forged := programs.Header{Mode: programs.ModeOneShot, Flags: programs.FlagClock, Now: testTime}
+	wantFailure(t, s.submit(admin, forged.Append(nil)).Err, failure.SQL, "malformed")
 }

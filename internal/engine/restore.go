@@ -15,6 +15,7 @@ import (
 	"github.com/strandline/strandline/internal/caps"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/pages"
+	"github.com/strandline/strandline/internal/programs"
 )
 
 // A restore is one transaction that makes a strand's own tables equal to a file's, and leaves the system's alone.
@@ -140,7 +141,7 @@ type restore struct {
 	file         *plainFile
 	exported     bool
 	wanted, held []object
-	steps        stepWriter
+	steps        programs.StepWriter
 	args         []byte
 	// err is the first failure, after which nothing more is written.
 	err error
@@ -201,8 +202,8 @@ func (o object) owner() string {
 
 // write returns a program that runs only if the expression guard still has a value.
 func (r *restore) write(guard string, value any, kept map[string]bool) ([]byte, error) {
-	h := header{mode: modeOneShot, flags: flagForeignKeysOff | flagRestore}
-	r.steps, r.err = stepWriter{steps: h.append(nil)}, nil
+	h := programs.Header{Mode: programs.ModeOneShot, Flags: programs.FlagForeignKeysOff | programs.FlagRestore}
+	r.steps, r.err = programs.StepWriter{Steps: h.Append(nil)}, nil
 	r.add("SELECT require("+guard+" = ?, ?)", value, overtaken)
 	each := func(objects []object, kind string, do func(object)) {
 		for _, o := range objects {
@@ -245,18 +246,18 @@ func (r *restore) write(guard string, value any, kept map[string]bool) ([]byte, 
 		r.add(`SELECT require(0, printf('FOREIGN KEY constraint failed: a row of %s refers to a missing row of %s', "table", parent))
 			FROM pragma_foreign_key_check`)
 	}
-	return r.steps.steps, r.err
+	return r.steps.Steps, r.err
 }
 
 func (r *restore) add(sql string, args ...any) {
 	if r.err != nil {
 		return
 	}
-	if r.args, r.err = appendArgs(r.args[:0], args, nil); r.err == nil {
-		r.err = r.steps.checkRoom(sql, r.args, 0)
+	if r.args, r.err = programs.AppendArgs(r.args[:0], args, nil); r.err == nil {
+		r.err = r.steps.CheckRoom(sql, r.args, 0)
 	}
 	if r.err == nil {
-		r.steps.add(sql, r.args)
+		r.steps.Add(sql, r.args)
 	}
 }
 

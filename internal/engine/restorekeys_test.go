@@ -4,6 +4,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/strandline/strandline/internal/programs"
 )
 
 // Each kind of key has rows that only its own collation tells apart.
@@ -63,11 +65,11 @@ func TestARestoreFindsChangedRowsThoughTheStatisticsAreStale(t *testing.T) {
 		// A copy of the strand runs the program up to its first DELETE, and explains that.
 		before, remove, _ := strings.Cut(string(program), `DELETE FROM main."t"`)
 		remove, _, _ = strings.Cut(remove, "?)))")
-		start := stepWriter{steps: []byte(before[:strings.LastIndexByte(before, 0)])}
-		noArgs, err := appendArgs(nil, nil, nil)
+		start := programs.StepWriter{Steps: []byte(before[:strings.LastIndexByte(before, 0)])}
+		noArgs, err := programs.AppendArgs(nil, nil, nil)
 		must(t, err)
-		start.add(`EXPLAIN QUERY PLAN DELETE FROM t`+strings.ReplaceAll(remove+"?)))", "?", "1"), noArgs)
-		plan := openStrand(t, s.head.clone()).submit(admin, start.steps)
+		start.Add(`EXPLAIN QUERY PLAN DELETE FROM t`+strings.ReplaceAll(remove+"?)))", "?", "1"), noArgs)
+		plan := openStrand(t, s.head.clone()).submit(admin, start.Steps)
 		if must(t, plan.Err); !strings.Contains(string(plan.Results), "SEARCH t USING") {
 			t.Errorf("in t%s, rows are deleted by: %q", table, plan.Results)
 		}

@@ -8,6 +8,7 @@ import (
 	"github.com/ncruces/go-sqlite3"
 
 	"github.com/strandline/strandline/internal/caps"
+	"github.com/strandline/strandline/internal/sqltext"
 )
 
 // startSchemaWork notes that the transaction has begun a permitted change to the schema or to a setting,
@@ -21,9 +22,9 @@ func (c *conn) startSchemaWork() {
 // applyPragma carries out the pragmas that SQLite isn't given.
 func (c *conn) applyPragma(p *prepared) error {
 	switch {
-	case p.kind == ForeignKeysOff, p.kind == ForeignKeysOn && !c.keysStayOff:
-		return c.setForeignKeys(p.kind == ForeignKeysOn)
-	case p.pragma == "writable_schema" && p.hasValue && !isOn(p.value):
+	case p.Kind == sqltext.ForeignKeysOff, p.Kind == sqltext.ForeignKeysOn && !c.keysStayOff:
+		return c.setForeignKeys(p.Kind == sqltext.ForeignKeysOn)
+	case p.Pragma == "writable_schema" && p.HasValue && !sqltext.IsOn(p.Value):
 		return c.loadDumpedTables()
 	}
 	return nil
@@ -42,22 +43,22 @@ func (c *conn) setForeignKeys(on bool) error {
 
 // changeSchema runs a statement of classSchema.
 func (c *conn) changeSchema(p *prepared, args []byte) error {
-	if p.pragma != "" {
+	if p.Pragma != "" {
 		// Switching defer_foreign_keys off makes SQLite forget the violations that it has counted.
-		c.checkForeignKeys = c.checkForeignKeys || p.pragma == "defer_foreign_keys"
-		c.deferring = c.deferring || p.pragma == "defer_foreign_keys"
+		c.checkForeignKeys = c.checkForeignKeys || p.Pragma == "defer_foreign_keys"
+		c.deferring = c.deferring || p.Pragma == "defer_foreign_keys"
 		return c.execute(p, args, &c.out)
 	}
 	// Reading the whole schema after each statement would make a long migration quadratic.
 	var before [][]any
-	namesSystem := strings.Contains(caps.Fold(p.sql), strings.TrimSuffix(systemPrefix, "_")) // FTS5 adds the underscore
+	namesSystem := strings.Contains(caps.Fold(p.sql), strings.TrimSuffix(sqltext.SystemPrefix, "_")) // FTS5 adds the underscore
 	if namesSystem {
 		var err error
 		if before, err = c.systemSchema(); err != nil {
 			return err
 		}
 	}
-	if err := c.noteNewTable(&p.definition); err != nil {
+	if err := c.noteNewTable(&p.Definition); err != nil {
 		return err
 	}
 	if err := c.defineWithoutHiding(p, args); err != nil {
@@ -72,15 +73,15 @@ func (c *conn) changeSchema(p *prepared, args []byte) error {
 	if err := c.checkTemporaryNames(); err != nil {
 		return err
 	}
-	if p.action == "create" && (p.objectType == "view" || p.objectType == "trigger") && !c.restoring && strings.Contains(p.sql, `"`) {
-		c.quotedBodies = append(c.quotedBodies, p.object)
+	if p.Action == "create" && (p.ObjectType == "view" || p.ObjectType == "trigger") && !c.restoring && strings.Contains(p.sql, `"`) {
+		c.quotedBodies = append(c.quotedBodies, p.Object)
 	}
 	if p.searchTable != "" {
 		if err := c.deleteSecurely(p.searchTable); err != nil {
 			return err
 		}
 	}
-	if p.analyze {
+	if p.Analyze {
 		return c.announceSchema() // new statistics change query plans
 	}
 	if !namesSystem {
@@ -124,9 +125,9 @@ func (c *conn) defineWithoutHiding(p *prepared, args []byte) error {
 
 func (c *conn) executeDefinition(p *prepared, args []byte) error {
 	switch {
-	case p.addsColumn:
+	case p.AddsColumn:
 		return c.addColumn(p, args)
-	case p.reparses: // earlier releases let ADD COLUMN store a string in double quotes
+	case p.Reparses: // earlier releases let ADD COLUMN store a string in double quotes
 		return c.configured(map[sqlite3.DBConfig]bool{sqlite3.DBCONFIG_DQS_DDL: true}, func() error { return c.execute(p, args, &c.out) })
 	}
 	return c.execute(p, args, &c.out)
@@ -144,7 +145,7 @@ func (c *conn) checkSystemSchema(before [][]any) error {
 		return err
 	}
 	if !reflect.DeepEqual(before, after) {
-		return forbidden("names that start with %s belong to the system", systemPrefix)
+		return forbidden("names that start with %s belong to the system", sqltext.SystemPrefix)
 	}
 	return checkSystemReferences(c.query)
 }

@@ -6,6 +6,7 @@ import (
 	"os"
 
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/programs"
 )
 
 // maxScratchMemory is how much of a scratch file stays in memory before it moves to disk.
@@ -62,7 +63,7 @@ func (s *scratchFile) grow(size int64) error {
 	s.size = size
 	switch {
 	case s.owner.scratchBytes > MaxTemp:
-		return errTooLarge("the statement's temporary space", MaxTemp, "add an index, or work on fewer rows")
+		return programs.ErrTooLarge("the statement's temporary space", MaxTemp, "add an index, or work on fewer rows")
 	case s.disk != nil:
 		return nil
 	case size > maxScratchMemory || s.owner.scratchBytes > 4*maxScratchMemory:

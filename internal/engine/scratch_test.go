@@ -8,6 +8,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/strandline/strandline/internal/failure"
 )
 
 func TestTemporaryFilesMoveToTheSpareFolder(t *testing.T) {
@@ -42,7 +44,7 @@ func TestTemporaryFilesMoveToTheSpareFolder(t *testing.T) {
 func TestAMachinesTroubleIsNoVerdict(t *testing.T) {
 	s := newStrand(t, "")
 	c := s.begin(admin).conn
-	if err := c.guard(background, func() error { panic(syscall.ENOMEM) }); !IsShortage(err) {
+	if err := c.guard(background, func() error { panic(syscall.ENOMEM) }); !failure.IsShortage(err) {
 		t.Errorf("being refused memory gave %s: %v", codeOf(err), err)
 	}
 
@@ -50,7 +52,7 @@ func TestAMachinesTroubleIsNoVerdict(t *testing.T) {
 	defer scratch.Close()
 	must(t, scratch.grow(maxScratchMemory+1))
 	must(t, scratch.disk.Close())
-	if _, err := scratch.ReadAt(make([]byte, 1), 0); err == nil || !IsShortage(scratch.owner.err) {
+	if _, err := scratch.ReadAt(make([]byte, 1), 0); err == nil || !failure.IsShortage(scratch.owner.err) {
 		t.Errorf("an unreadable temporary file gave %v, because of %v", err, scratch.owner.err)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/sqltext"
 )
 
 func TestSplit(t *testing.T) {
@@ -11,9 +12,9 @@ func TestSplit(t *testing.T) {
 	for text, want := range map[string][]string{
 		"":                      nil,
 		" ;; -- nothing; \n/*;": nil,
-		byteOrderMark + "SELECT 1;\r\nSELECT 2 -- two\r\n":    {"SELECT 1", "SELECT 2"},
-		"SELECT ';''', \";\", [;], `;` /* ; */;;SELECT $a(;)": {"SELECT ';''', \";\", [;], `;`", "SELECT $a(;)"},
-		"BEGIN; " + trigger + "; END":                         {"BEGIN", trigger, "END"},
+		sqltext.ByteOrderMark + "SELECT 1;\r\nSELECT 2 -- two\r\n": {"SELECT 1", "SELECT 2"},
+		"SELECT ';''', \";\", [;], `;` /* ; */;;SELECT $a(;)":      {"SELECT ';''', \";\", [;], `;`", "SELECT $a(;)"},
+		"BEGIN; " + trigger + "; END":                              {"BEGIN", trigger, "END"},
 	} {
 		got, err := Split(text)
 		must(t, err)
@@ -26,21 +27,21 @@ func TestSplit(t *testing.T) {
 		"": false, "SELECT 1": false, "SELECT 1; -- done": true, "SELECT 1; SELECT ';": false,
 		trigger: false, trigger[:len(trigger)-3]: false, trigger + ";": true,
 	} {
-		if Complete(text) != want {
+		if sqltext.Complete(text) != want {
 			t.Errorf("Complete(%q) = %v", text, !want)
 		}
 	}
 }
 
 func TestClassify(t *testing.T) {
-	for sql, want := range map[string]Kind{
-		"-- nothing": Empty, "begin": BeginDeferred, "BEGIN DEFERRED TRANSACTION;": BeginDeferred,
-		"BEGIN IMMEDIATE": BeginImmediate, "begin exclusive": BeginImmediate,
-		"BEGIN TRANSACTION READONLY": BeginReadOnly, "BEGIN READ ONLY": BeginReadOnly,
-		"/**/COMMIT": Commit, "END TRANSACTION": Commit, "ROLLBACK;": Rollback,
-		"ROLLBACK TRANSACTION TO SAVEPOINT a": Savepoint, "SAVEPOINT a": Savepoint, "RELEASE 'a'": Savepoint,
-		"PRAGMA foreign_keys=OFF;": ForeignKeysOff, "pragma main.foreign_keys('no')": ForeignKeysOff, "PRAGMA foreign_keys = 1": ForeignKeysOn,
-		"PRAGMA foreign_keys": Other, "BEGIN; DELETE FROM t": Other, "COMMIT nonsense": Other, "SELECT 1": Other,
+	for sql, want := range map[string]sqltext.Kind{
+		"-- nothing": sqltext.Empty, "begin": sqltext.BeginDeferred, "BEGIN DEFERRED TRANSACTION;": sqltext.BeginDeferred,
+		"BEGIN IMMEDIATE": sqltext.BeginImmediate, "begin exclusive": sqltext.BeginImmediate,
+		"BEGIN TRANSACTION READONLY": sqltext.BeginReadOnly, "BEGIN READ ONLY": sqltext.BeginReadOnly,
+		"/**/COMMIT": sqltext.Commit, "END TRANSACTION": sqltext.Commit, "ROLLBACK;": sqltext.Rollback,
+		"ROLLBACK TRANSACTION TO SAVEPOINT a": sqltext.Savepoint, "SAVEPOINT a": sqltext.Savepoint, "RELEASE 'a'": sqltext.Savepoint,
+		"PRAGMA foreign_keys=OFF;": sqltext.ForeignKeysOff, "pragma main.foreign_keys('no')": sqltext.ForeignKeysOff, "PRAGMA foreign_keys = 1": sqltext.ForeignKeysOn,
+		"PRAGMA foreign_keys": sqltext.Other, "BEGIN; DELETE FROM t": sqltext.Other, "COMMIT nonsense": sqltext.Other, "SELECT 1": sqltext.Other,
 	} {
 		if got := Classify(sql); got != want {
 			t.Errorf("Classify(%q) = %v, want %v", sql, got, want)
@@ -51,7 +52,7 @@ func TestClassify(t *testing.T) {
 		"PRAGMA user_version": false, "PRAGMA table_info(t)": false,
 		"WITH a(x) AS (SELECT (1)), b AS (SELECT 2) DELETE FROM t": true, "PRAGMA user_version = 2": true, "DROP TABLE t": true,
 	} {
-		if Writes(sql) != want {
+		if sqltext.Writes(sql) != want {
 			t.Errorf("Writes(%q) = %v", sql, !want)
 		}
 	}
@@ -64,7 +65,7 @@ func TestSplitRefusesACommentThatSwallowsLines(t *testing.T) {
 		"SELECT 1; -- next\r\nSELECT 2;":      false,
 		"SELECT 1;\rSELECT '--\rx'; -- end\r": false,
 	} {
-		if _, err := Split(script); (err != nil) != swallows {
+		if _, err := sqltext.Split(script); (err != nil) != swallows {
 			t.Errorf("%q: %v", script, err)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/pages"
+	"github.com/strandline/strandline/internal/sqltext"
 )
 
 // Plain SQLite, and so the first two releases, leave bytes of deleted rows behind. Before 3.55 it also left the old words of a long
@@ -75,7 +76,7 @@ func (w *Writer) Scrub(at Scrub) (next Scrub, _ error) {
 		}
 		return err
 	})
-	if f, ok := errors.AsType[*failure.Error](err); ok && (f.SQLite != 0 || f.Code == failure.TooLarge) && !IsShortage(err) && at.Table != scrubbed {
+	if f, ok := errors.AsType[*failure.Error](err); ok && (f.SQLite != 0 || f.Code == failure.TooLarge) && !failure.IsShortage(err) && at.Table != scrubbed {
 		if at.SearchesWords() { // the rest may yet work
 			at.Row = searched
 			return at, nil
@@ -187,10 +188,10 @@ func searchCommand(index, command string) string {
 // contentOption returns the table that an FTS5 definition names for its content, which is empty if it has none at all.
 // FTS5 takes any start of an option's name for the option.
 func contentOption(definition string) (table string, given bool) {
-	l := lexer{text: definition}
-	for t := l.next(); t.kind != tokenEnd; t = l.next() {
-		if t.kind == tokenWord && strings.HasPrefix("content", t.name()) && l.accept("=") { //nolint:gocritic // the word is the prefix
-			return l.next().name(), true
+	l := sqltext.Lexer{Text: definition}
+	for t := l.Next(); t.Kind != sqltext.TokenEnd; t = l.Next() {
+		if t.Kind == sqltext.TokenWord && strings.HasPrefix("content", t.Name()) && l.Accept("=") { //nolint:gocritic // the word is the prefix
+			return l.Next().Name(), true
 		}
 	}
 	return "", false

@@ -7,10 +7,10 @@ import (
 	"slices"
 
 	"github.com/ncruces/go-sqlite3"
-	"github.com/zeebo/xxh3"
 
 	"github.com/strandline/strandline/internal/caps"
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/sqltext"
 )
 
 // Speculation runs a transaction behind others that have yet to commit, and still shows it only committed data.
@@ -60,14 +60,14 @@ func (s *Speculation) Run(ctx context.Context, statement Statement) (_ *Result, 
 	shown := s.Record
 	ids := s.idsBefore(ctx, statement.SQL)
 	guess, guessErr := s.Tx.Run(ctx, statement)
-	before := len(s.committed.record.steps)
+	before := s.committed.Record
 	truth, err := s.committed.Run(ctx, statement)
 	if s.agrees(ctx, guess, truth, guessErr, err, ids) {
 		return guess, false, guessErr
 	}
 	// Both have run the same texts in the same order, so the twin's last step fits behind the steps that were shown.
 	twin := s.committed
-	twin.record.steps, twin.takings = slices.Concat(shown.record.steps, twin.record.steps[before:]), shown.takings
+	twin.ReplaceStart(&before, &shown)
 	s.Tx.Close()
 	s.Tx, s.committed = twin, nil
 	return truth, true, err
@@ -81,8 +81,8 @@ type rowIDs struct {
 
 // idsBefore returns the zero value unless sql inserts into a table whose next id the pending transactions have raised.
 func (s *Speculation) idsBefore(ctx context.Context, sql string) (ids rowIDs) {
-	shape := shapeOf(sql)
-	if shape.verb != caps.Insert {
+	shape := sqltext.ShapeOf(sql)
+	if shape.Verb != caps.Insert {
 		return ids
 	}
 	last := func(t *Tx) (id int64, err error) {
@@ -90,7 +90,7 @@ func (s *Speculation) idsBefore(ctx context.Context, sql string) (ids rowIDs) {
 			return 0, err
 		}
 		err = t.conn.guard(ctx, func() (err error) {
-			if ids.table, err = t.conn.describeTable(shape.table); err == nil && ids.table.rowIDColumn != "" {
+			if ids.table, err = t.conn.describeTable(shape.Table); err == nil && ids.table.rowIDColumn != "" {
 				id, err = t.conn.lastRowID(ids.table)
 			}
 			return err
@@ -107,7 +107,7 @@ func (s *Speculation) idsBefore(ctx context.Context, sql string) (ids rowIDs) {
 
 func (s *Speculation) agrees(ctx context.Context, guess, truth *Result, guessErr, err error, ids rowIDs) bool {
 	if guessErr != nil || err != nil {
-		return guessErr != nil && err != nil && *failure.From(guessErr) == *failure.From(err) && (s.err == nil) == (s.committed.err == nil)
+		return guessErr != nil && err != nil && *failure.From(guessErr) == *failure.From(err) && (s.Err() == nil) == (s.committed.Err() == nil)
 	}
 	expected, n := *truth, truth.RowsAffected
 	// The last id tells that every row of the statement took the next automatic one.
@@ -175,16 +175,4 @@ func (c *conn) renumber(ids rowIDs, inserted int64) (err error) {
 	}
 	c.db.SetLastInsertRowID(ids.pending + inserted)
 	return c.exec("RELEASE strand_statement")
-}
-
-// FormOf returns a hash that is the same for statements that differ only in their literal values.
-func FormOf(sql string) uint64 {
-	var form xxh3.Hasher
-	l := lexer{text: sql}
-	for t := l.next(); t.kind != tokenEnd; t = l.next() {
-		if t.kind == tokenName || t.kind == tokenWord && (t.text[0] < '0' || t.text[0] > '9') {
-			_, _ = form.WriteString(t.text) // never fails
-		}
-	}
-	return form.Sum64()
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/strandline/strandline/internal/pages"
+	"github.com/strandline/strandline/internal/sqltext"
 )
 
 const speculationSchema = `CREATE TABLE account(id INTEGER PRIMARY KEY, balance INT CHECK (balance >= 0));
@@ -96,8 +97,8 @@ func TestASpeculationShowsNothingPending(t *testing.T) {
 }
 
 func TestFormOfIgnoresOnlyValues(t *testing.T) {
-	form := FormOf("SELECT a FROM t WHERE b = 1 AND c = 'x'")
-	if form != FormOf("SELECT a FROM t WHERE b = 25.5 AND c = 'other'") || form == FormOf("SELECT a FROM u WHERE b = 1 AND c = 'x'") {
+	form := sqltext.FormOf("SELECT a FROM t WHERE b = 1 AND c = 'x'")
+	if form != sqltext.FormOf("SELECT a FROM t WHERE b = 25.5 AND c = 'other'") || form == sqltext.FormOf("SELECT a FROM u WHERE b = 1 AND c = 'x'") {
 		t.Error("the forms are wrong")
 	}
 }

@@ -68,7 +68,7 @@ func (w *Writer) CheckIndexes(ctx context.Context, at Scrub) (next Scrub, stale,
 
 func errStale(table string, reason *failure.Error) error {
 	code := failure.Rejected
-	if IsShortage(reason) {
+	if failure.IsShortage(reason) {
 		code = reason.Code
 	}
 	return failure.New(code, "an index of %s holds results that have changed since an earlier release, and could not be rebuilt (%s): "+

@@ -9,12 +9,14 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/programs"
+	"github.com/strandline/strandline/internal/sqltext"
 )
 
 // prepared is a compiled statement and what was learned while compiling it. None of that depends on who runs it,
 // so members with different capabilities share it, and each run is checked by [conn.permit].
 type prepared struct {
-	shape
+	sqltext.Shape
 	sql      string
 	text     string        // what SQLite compiles, which is sql unless that had to be rewritten
 	edit     edit          // runs in place of stmt
@@ -73,7 +75,7 @@ func (s *statementCache) touch(p *prepared) *prepared {
 // wants reports whether p is short and likely to come again. A full cache waits to see it twice, since a script with
 // its values in its text misses every time.
 func (s *statementCache) wants(p *prepared) bool {
-	if len(p.sql) > maxCachedSQL || p.class == classSchema {
+	if len(p.sql) > maxCachedSQL || p.Class == sqltext.ClassSchema {
 		return false
 	}
 	hash := xxh3.HashString(p.sql)
@@ -90,7 +92,7 @@ func (s *statementCache) wants(p *prepared) bool {
 // add keeps p if it was wanted. Pragmas are never kept, since some act when they are prepared, nor is a definition that had nothing to do,
 // nor a copy, whose code depends on the rows that were there.
 func (s *statementCache) add(p *prepared) {
-	if !p.wanted || p.pragma != "" || p.action != "" || p.copies {
+	if !p.wanted || p.Pragma != "" || p.Action != "" || p.Copies {
 		return
 	}
 	if len(s.bySQL) >= maxCached {
@@ -137,7 +139,7 @@ func (c *conn) compile(p *prepared, cache *statementCache) (tail string, err err
 	c.compiling = p
 	p.stmt, tail, err = c.db.PrepareFlags(p.text, flags)
 	for range maxRequotes {
-		requoted, ok := requote(p.text, err != nil && c.definesOwnColumns(&p.definition), err)
+		requoted, ok := requote(p.text, err != nil && c.definesOwnColumns(&p.Definition), err)
 		if !ok {
 			break
 		}
@@ -151,10 +153,10 @@ func (c *conn) compile(p *prepared, cache *statementCache) (tail string, err err
 	if p.readOnly = p.stmt == nil || p.stmt.ReadOnly(); p.stmt != nil {
 		p.params = p.stmt.BindCount()
 		for i := range p.stmt.ColumnCount() {
-			p.result = append(p.result, Column{p.stmt.ColumnName(i), p.stmt.ColumnDeclType(i)})
+			p.result = append(p.result, Column{Name: p.stmt.ColumnName(i), DeclType: p.stmt.ColumnDeclType(i)})
 		}
 	}
-	p.header = appendColumns(nil, p.result)
+	p.header = programs.AppendColumns(nil, p.result)
 	return tail, nil
 }
 
@@ -194,8 +196,8 @@ func (c *conn) collectRows(p *prepared, out *output) (err error) {
 
 // bind sets every parameter, so that nothing is left of the last member's arguments.
 func (p *prepared) bind(args []byte) error {
-	d := decoder{rest: args}
-	given := d.count()
+	d := programs.Decoder{Rest: args}
+	given := d.Count()
 	if given > p.params {
 		return p.errArguments(given)
 	}
@@ -204,9 +206,9 @@ func (p *prepared) bind(args []byte) error {
 			return err
 		}
 	}
-	switch named := d.count(); {
-	case d.bad:
-		return errMalformed()
+	switch named := d.Count(); {
+	case d.Bad:
+		return programs.ErrMalformed()
 	case named > 0:
 		return p.bindNamed(&d, named, args)
 	case given < p.params:
@@ -220,10 +222,10 @@ func (p *prepared) errArguments(given int) error {
 }
 
 // bindNamed ignores names that the statement lacks, so that a batch's statements can share their arguments.
-func (p *prepared) bindNamed(d *decoder, named int, args []byte) error {
+func (p *prepared) bindNamed(d *programs.Decoder, named int, args []byte) error {
 	bound := make([]bool, p.params)
 	for range named {
-		name := d.bytes()
+		name := d.Bytes()
 		for _, i := range p.indexesOf(name) {
 			if bound[i-1] && p.stmt.BindName(i) != string(name) {
 				continue // a name with its prefix outranks one without
@@ -234,8 +236,8 @@ func (p *prepared) bindNamed(d *decoder, named int, args []byte) error {
 			}
 			bound[i-1] = true
 		}
-		if d.value(); d.bad {
-			return errMalformed()
+		if d.Value(); d.Bad {
+			return programs.ErrMalformed()
 		}
 	}
 	return p.bindRest(bound, args)
@@ -244,8 +246,8 @@ func (p *prepared) bindNamed(d *decoder, named int, args []byte) error {
 // bindRest follows the named arguments. If those have taken places that were numbered too, as in SELECT :b, ?, then the
 // numbered arguments are for the parameters that remain.
 func (p *prepared) bindRest(bound []bool, args []byte) error {
-	d := decoder{rest: args}
-	given := d.count()
+	d := programs.Decoder{Rest: args}
+	given := d.Count()
 	missing := slices.Index(bound[given:], false)
 	if missing < 0 {
 		return nil
@@ -281,20 +283,20 @@ func (p *prepared) indexesOf(name []byte) []int {
 	return p.byName[string(name)]
 }
 
-func bindValue(stmt *sqlite3.Stmt, i int, d *decoder) (err error) {
-	switch d.byte() {
-	case tagNull:
+func bindValue(stmt *sqlite3.Stmt, i int, d *programs.Decoder) (err error) {
+	switch d.Byte() {
+	case programs.TagNull:
 		err = stmt.BindNull(i)
-	case tagInteger:
-		err = stmt.BindInt64(i, d.varint())
-	case tagFloat:
-		err = stmt.BindFloat(i, d.float())
-	case tagText:
-		err = stmt.BindRawText(i, d.bytes())
-	case tagBlob:
-		err = stmt.BindBlob(i, d.bytes())
+	case programs.TagInteger:
+		err = stmt.BindInt64(i, d.Varint())
+	case programs.TagFloat:
+		err = stmt.BindFloat(i, d.Float())
+	case programs.TagText:
+		err = stmt.BindRawText(i, d.Bytes())
+	case programs.TagBlob:
+		err = stmt.BindBlob(i, d.Bytes())
 	default:
-		d.fail()
+		d.Fail()
 	}
 	if err != nil {
 		return fromSQLite(err)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/pages"
+	"github.com/strandline/strandline/internal/sqltext"
 )
 
 // syntaxMessages end, or start, the errors of SQLite's parser.
@@ -29,7 +30,7 @@ func (p *Pool) CheckSyntax(ctx context.Context, statements []string) error {
 				continue
 			}
 			if err := c.checkSyntax(sql); err != nil {
-				return atStatement(err, i+1)
+				return failure.AtStatement(err, i+1)
 			}
 		}
 		return nil
@@ -37,16 +38,16 @@ func (p *Pool) CheckSyntax(ctx context.Context, statements []string) error {
 }
 
 func (c *conn) checkSyntax(sql string) error {
-	s := shapeOf(sql)
+	s := sqltext.ShapeOf(sql)
 	if err := screen(sql, &s, false); errors.Is(err, failure.SQL) {
 		return err
 	}
-	if s.pragma != "" || editOf(sql, &s) != nil { // compiling a pragma may set it
+	if s.Pragma != "" || editOf(sql, &s) != nil { // compiling a pragma may set it
 		return nil
 	}
 	err := c.parse(sql)
 	// The parser gives up on a trigger or an ALTER as soon as it misses the table, so it is lent one.
-	if _, table, missed := strings.Cut(errorText(err), "no such table: "); missed && s.action != "" {
+	if _, table, missed := strings.Cut(errorText(err), "no such table: "); missed && s.Action != "" {
 		c.spoiled = true
 		if c.exec("CREATE TABLE "+sqlite3.QuoteIdentifier(strings.TrimPrefix(table, "main."))+"(strand_lent)") == nil {
 			err = c.parse(sql)

@@ -4,6 +4,9 @@ import (
 	"context"
 	"math"
 	"time"
+
+	"github.com/strandline/strandline/internal/programs"
+	"github.com/strandline/strandline/internal/sqltext"
 )
 
 // system implements [System] on a connection whose transaction is open.
@@ -33,17 +36,17 @@ func (c *conn) query(sql string, args ...any) ([][]any, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := decoder{rest: c.systemOut.buf[len(p.header):]}
-	return d.rows(len(p.result)), nil
+	d := programs.Decoder{Rest: c.systemOut.buf[len(p.header):]}
+	return d.Rows(len(p.result)), nil
 }
 
 func (c *conn) runTrusted(sql string, args []any) (p *prepared, err error) {
-	if c.systemArgs, err = appendArgs(reuse(c.systemArgs), args, nil); err != nil {
+	if c.systemArgs, err = programs.AppendArgs(reuse(c.systemArgs), args, nil); err != nil {
 		return nil, err
 	}
 	c.trusted = true
 	defer func() { c.trusted = false }()
-	for more := true; more; more = Classify(sql) != Empty {
+	for more := true; more; more = sqltext.Classify(sql) != sqltext.Empty {
 		if p, sql, err = c.prepareTrusted(sql); err != nil {
 			return nil, err
 		}
@@ -61,12 +64,12 @@ func (c *conn) prepareTrusted(sql string) (p *prepared, tail string, err error) 
 	if p = c.system.touch(c.system.bySQL[sql]); p != nil {
 		return p, "", nil
 	}
-	p = &prepared{sql: sql, text: sql, shape: shapeOf(sql[:cutStatement(sql).end])}
-	if p.class == classSchema {
+	p = &prepared{sql: sql, text: sql, Shape: sqltext.ShapeOf(sql[:sqltext.CutStatement(sql).End])}
+	if p.Class == sqltext.ClassSchema {
 		c.spoiled = true
 		c.system.clear()
 	}
-	if tail, err = c.compile(p, &c.system); err == nil && Classify(tail) == Empty {
+	if tail, err = c.compile(p, &c.system); err == nil && sqltext.Classify(tail) == sqltext.Empty {
 		c.system.add(p)
 	}
 	return p, tail, err

@@ -1,5 +1,9 @@
 package engine
 
+import (
+	"github.com/strandline/strandline/internal/programs"
+)
+
 // Tally holds results that are kept together to the limit of one, as a one-shot program's are. The zero value is empty.
 type Tally struct {
 	bytes   int
@@ -10,12 +14,12 @@ type Tally struct {
 func (t *Tally) Add(rows [][]any) error {
 	for _, row := range rows {
 		for _, value := range row {
-			t.scratch, _ = appendValue(t.scratch[:0], value) // it came from SQLite, so it has an encoding
+			t.scratch, _ = programs.AppendValue(t.scratch[:0], value) // it came from SQLite, so it has an encoding
 			t.bytes += len(t.scratch)
 		}
 	}
 	if t.bytes > MaxResult {
-		return errTooLarge("the result of these statements together", MaxResult, "run fewer at a time")
+		return programs.ErrTooLarge("the result of these statements together", MaxResult, "run fewer at a time")
 	}
 	return nil
 }

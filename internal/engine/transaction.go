@@ -9,6 +9,8 @@ import (
 
 	"github.com/strandline/strandline/internal/caps"
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/programs"
+	"github.com/strandline/strandline/internal/sqltext"
 )
 
 // transaction is the state of a connection's open transaction. A [Tx] and a replay run their statements through
@@ -64,8 +66,8 @@ func (c *conn) beginReading(env Env, budget Budget) {
 }
 
 // beginBefore tells SQLite of the transaction, unless this statement is its first and a plain query.
-func (c *conn) beginBefore(s *shape) error {
-	if !c.unbegun || c.world.statement == 1 && s.class == classQuery && s.kind == Other && s.pragma == "" {
+func (c *conn) beginBefore(s *sqltext.Shape) error {
+	if !c.unbegun || c.world.statement == 1 && s.Class == sqltext.ClassQuery && s.Kind == sqltext.Other && s.Pragma == "" {
 		return nil
 	}
 	c.unbegun = false
@@ -115,7 +117,7 @@ func (c *conn) rollback() {
 }
 
 func (c *conn) noteWrites(p *prepared) {
-	if p.class == classChange {
+	if p.Class == sqltext.ClassChange {
 		for _, name := range p.writes {
 			c.written = addName(c.written, name)
 		}
@@ -123,34 +125,34 @@ func (c *conn) noteWrites(p *prepared) {
 }
 
 // prepare returns a member's statement, which the caller must release. allow sees its shape before SQLite sees its text.
-func (c *conn) prepare(sql []byte, allow func(*conn, *shape) error) (*prepared, error) {
+func (c *conn) prepare(sql []byte, allow func(*conn, *sqltext.Shape) error) (*prepared, error) {
 	if p := c.members.touch(c.members.bySQL[string(sql)]); p != nil {
-		if err := allow(c, &p.shape); err != nil {
+		if err := allow(c, &p.Shape); err != nil {
 			return nil, err
 		}
 		return p, nil
 	}
-	if err := checkSQLSize(len(sql)); err != nil {
+	if err := programs.CheckSQLSize(len(sql)); err != nil {
 		return nil, err
 	}
 	p := &prepared{sql: string(sql)}
-	p.shape = shapeOf(p.sql)
-	if err := screen(p.sql, &p.shape, c.restoring); err != nil {
+	p.Shape = sqltext.ShapeOf(p.sql)
+	if err := screen(p.sql, &p.Shape, c.restoring); err != nil {
 		return nil, err
 	}
 	if err := c.interpret(p); err != nil {
 		return nil, err
 	}
-	if err := allow(c, &p.shape); err != nil {
+	if err := allow(c, &p.Shape); err != nil {
 		return nil, err
 	}
-	if p.copies && p.class == classChange && c.world.env.Caps.Has(caps.Write) {
+	if p.Copies && p.Class == sqltext.ClassChange && c.world.env.Caps.Has(caps.Write) {
 		if err := c.planCopy(p); err != nil {
 			return nil, err
 		}
 	}
 	tail, err := c.compile(p, &c.members)
-	if err == nil && p.temporary && p.writesMain { // a virtual table prepares writes of its own when it is first used
+	if err == nil && p.Temporary && p.writesMain { // a virtual table prepares writes of its own when it is first used
 		p.release()
 		p.writesMain = false
 		tail, err = c.compile(p, &c.members)
@@ -171,35 +173,35 @@ func (c *conn) prepare(sql []byte, allow func(*conn, *shape) error) (*prepared, 
 
 // interpret decides what SQLite is given for a member's statement.
 func (c *conn) interpret(p *prepared) error {
-	if err := c.locate(&p.definition); err != nil {
+	if err := c.locate(&p.Definition); err != nil {
 		return err
 	}
-	if p.temporary && raises(lexer{text: p.sql}) { // a later statement could run it
+	if p.Temporary && raises(sqltext.Lexer{Text: p.sql}) { // a later statement could run it
 		return errRaise()
 	}
-	c.mayDefineTemporary = p.temporary
-	if p.edit = editOf(p.sql, &p.shape); p.edit != nil {
-		p.class, p.temporary, p.verb, p.text = classSchema, false, "", noStatement
+	c.mayDefineTemporary = p.Temporary
+	if p.edit = editOf(p.sql, &p.Shape); p.edit != nil {
+		p.Class, p.Temporary, p.Verb, p.text = sqltext.ClassSchema, false, "", sqltext.NoStatement
 		return nil
 	}
 	if !c.world.env.Caps.Has(caps.Schema) {
-		if idle, err := c.changesNothing(&p.definition); idle || err != nil {
-			p.class, p.text = classQuery, noStatement
+		if idle, err := c.changesNothing(&p.Definition); idle || err != nil {
+			p.Class, p.text = sqltext.ClassQuery, sqltext.NoStatement
 			return err
 		}
 	}
-	p.text = cmp.Or(p.standIn(), withoutSystemTables(p.sql, &p.shape), p.sql)
+	p.text = cmp.Or(p.StandIn(), withoutSystemTables(p.sql, &p.Shape), p.sql)
 	return nil
 }
 
 // admit is how a statement that is about to run is allowed.
-func (c *conn) admit(s *shape) error {
+func (c *conn) admit(s *sqltext.Shape) error {
 	err := cmp.Or(c.permit(s), c.beginBefore(s))
 	switch {
-	case err != nil || s.class == classQuery:
-	case s.temporary:
+	case err != nil || s.Class == sqltext.ClassQuery:
+	case s.Temporary:
 		c.spoiled, c.hasTemporary = true, true
-	case s.class == classSchema || c.foreignKeysOff:
+	case s.Class == sqltext.ClassSchema || c.foreignKeysOff:
 		c.startSchemaWork()
 	}
 	return err
@@ -207,7 +209,7 @@ func (c *conn) admit(s *shape) error {
 
 // run runs a member's next statement, and appends its columns and rows to c.out. The statement is returned if it
 // compiled. mayContinue says that the transaction goes on if the statement fails, unless c.ended.
-func (c *conn) run(sql, args []byte, mayContinue bool) (p *prepared, e effect, err error) {
+func (c *conn) run(sql, args []byte, mayContinue bool) (p *prepared, e programs.Effect, err error) {
 	c.world.statement++
 	c.world.refusal = nil
 	if p, err = c.prepare(sql, (*conn).admit); err == nil {
@@ -220,7 +222,7 @@ func (c *conn) run(sql, args []byte, mayContinue bool) (p *prepared, e effect, e
 		}
 		p.release()
 		c.forgetSchemaAfter(p)
-		c.undid = c.undid || err != nil || p.kind == Savepoint
+		c.undid = c.undid || err != nil || p.Kind == sqltext.Savepoint
 	}
 	if err != nil && (!c.unbegun && c.db.GetAutocommit() || errors.Is(err, failure.TooLarge)) {
 		c.ended = true
@@ -230,7 +232,7 @@ func (c *conn) run(sql, args []byte, mayContinue bool) (p *prepared, e effect, e
 
 // forgetSchemaAfter drops what was learned of a schema that p may have changed, or rolled back.
 func (c *conn) forgetSchemaAfter(p *prepared) {
-	if p.class == classSchema || p.kind == Savepoint && (c.schemaChanged || c.hasTemporary) {
+	if p.Class == sqltext.ClassSchema || p.Kind == sqltext.Savepoint && (c.schemaChanged || c.hasTemporary) {
 		c.members.clear()
 		clear(c.tables)
 		if c.namesPrivate != nil && *c.namesPrivate {
@@ -239,9 +241,9 @@ func (c *conn) forgetSchemaAfter(p *prepared) {
 	}
 }
 
-func (c *conn) performAtomically(p *prepared, args []byte) (effect, error) {
+func (c *conn) performAtomically(p *prepared, args []byte) (programs.Effect, error) {
 	if err := c.exec("SAVEPOINT strand_statement"); err != nil {
-		return effect{}, err
+		return programs.Effect{}, err
 	}
 	e, err := c.perform(p, args)
 	if err != nil && c.db.GetAutocommit() {
@@ -249,7 +251,7 @@ func (c *conn) performAtomically(p *prepared, args []byte) (effect, error) {
 	}
 	if err != nil {
 		c.ended = c.exec("ROLLBACK TO strand_statement") != nil || c.ended
-		if p.class == classChange {
+		if p.Class == sqltext.ClassChange {
 			c.world.changes = 0
 		}
 	}
@@ -259,51 +261,51 @@ func (c *conn) performAtomically(p *prepared, args []byte) (effect, error) {
 	return e, err
 }
 
-func (c *conn) perform(p *prepared, args []byte) (e effect, err error) {
+func (c *conn) perform(p *prepared, args []byte) (e programs.Effect, err error) {
 	if err := c.watchRows(p); err != nil {
 		return e, err
 	}
-	if c.world.counted = nil; p.class == classChange && slices.Contains(p.nestedUses, "changes()") {
+	if c.world.counted = nil; p.Class == sqltext.ClassChange && slices.Contains(p.nestedUses, "changes()") {
 		if err := c.forgetChanges(); err != nil {
 			return e, err
 		}
 		c.world.counted = new(countsOf(c.db))
 	}
 	totalWas := c.db.TotalChanges()
-	c.world.writing, c.world.sql = p.class != classQuery, p.sql
+	c.world.writing, c.world.sql = p.Class != sqltext.ClassQuery, p.sql
 	c.noteWrites(p)
-	c.dropping, c.cascades = p.dropsTable(), nil
+	c.dropping, c.cascades = p.DropsTable(), nil
 	switch {
-	case p.class == classSchema:
+	case p.Class == sqltext.ClassSchema:
 		err = c.changeSchema(p, args)
-	case p.class == classChange:
+	case p.Class == sqltext.ClassChange:
 		err = c.change(p, args)
 	case p.inspectsIntegrity():
 		err = c.inspect(p, args)
 	default:
-		if err = c.execute(p, args, &c.out); err == nil && p.pragma != "" {
+		if err = c.execute(p, args, &c.out); err == nil && p.Pragma != "" {
 			err = c.applyPragma(p)
-		} else if err == nil && p.kind == Savepoint && c.reloaded {
+		} else if err == nil && p.Kind == sqltext.Savepoint && c.reloaded {
 			err = c.reloadAfter(p.sql)
 		}
 	}
-	if err == nil && p.ending != goesOn {
+	if err == nil && p.Ending != sqltext.GoesOn {
 		err = c.endPart(p)
 	}
 	if c.dropping = ""; c.rows.violation != nil {
 		return e, c.rows.violation
 	}
 	if err == nil {
-		err = c.refuseCascades(p.dropsTable())
+		err = c.refuseCascades(p.DropsTable())
 	}
-	if e.lastInsertID = c.db.LastInsertRowID(); p.class == classChange {
-		e.rowsAffected = min(c.db.Changes(), c.db.TotalChanges()-totalWas) // one that never started leaves an older count
-		c.world.changes, c.world.changed = e.rowsAffected, true
-		c.world.inserted = c.world.inserted || p.verb == caps.Insert
+	if e.LastInsertID = c.db.LastInsertRowID(); p.Class == sqltext.ClassChange {
+		e.RowsAffected = min(c.db.Changes(), c.db.TotalChanges()-totalWas) // one that never started leaves an older count
+		c.world.changes, c.world.changed = e.RowsAffected, true
+		c.world.inserted = c.world.inserted || p.Verb == caps.Insert
 	}
 	if t := p.target; t != nil && t.hasRowID {
-		e.inserted = c.rows.inserted || t.virtual && e.rowsAffected > 0
-		e.declaredID = t.rowIDColumn != ""
+		e.Inserted = c.rows.inserted || t.virtual && e.RowsAffected > 0
+		e.DeclaredID = t.rowIDColumn != ""
 	}
 	return e, err
 }

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/programs"
+	"github.com/strandline/strandline/internal/sqltext"
 )
 
 // Tx is a transaction on a snapshot. Its writes go to a private overlay, and are only ever committed by sending its
@@ -19,7 +21,7 @@ type Tx struct {
 	ran  []*prepared // to name the tables read
 	last *prepared   // the latest that compiled
 	// replayed has the effect of each statement that [Pool.Resume] ran again.
-	replayed []effect
+	replayed []programs.Effect
 }
 
 // maxRan bounds the statements that a Tx remembers for [Tx.Tables].
@@ -51,8 +53,7 @@ func (p *Pool) Begin(base Base, env Env, writable bool) (*Tx, error) {
 		return nil, err
 	}
 	c.keysStayOff = true
-	h := header{now: env.Now, seed: env.Seed, position: env.Position, stale: env.Stale}
-	return &Tx{pool: p, conn: c, Record: Record{writable: writable, header: h}}, nil
+	return &Tx{pool: p, conn: c, Record: programs.NewRecord(env, writable)}, nil
 }
 
 // Run runs one statement, and records its rows or its error as seen. After a failed statement the transaction
@@ -63,34 +64,31 @@ func (t *Tx) Run(ctx context.Context, s Statement) (*Result, error) {
 	}
 	c := t.conn
 	var err error
-	if t.args, err = appendArgs(reuse(t.args), s.Args, s.Named); err == nil {
-		err = t.record.checkRoom(s.SQL, t.args, len(t.takings)*maxTakingSize)
-	}
-	if err != nil {
-		return nil, t.Unfit(atStatement(err, c.world.statement+1)) // nothing ran, and the data had no part in it
+	if t.args, err = t.EncodeArgs(reuse(t.args), s); err != nil {
+		return nil, t.Unfit(failure.AtStatement(err, c.world.statement+1)) // nothing ran, and the data had no part in it
 	}
 	var p *prepared
-	var e effect
+	var e programs.Effect
 	c.scratch = append(reuse(c.scratch), s.SQL...)
 	c.out.reset(MaxResult)
 	err = c.guard(ctx, func() (err error) {
 		p, e, err = c.run(c.scratch, t.args, true)
 		return err
 	})
-	t.header.flags, t.statements = c.world.used, c.world.statement
+	t.NoteUse(c.world.used)
+	t.NoteRun(c.world.statement)
 	if err != nil {
 		return nil, t.failed(s.SQL, p, err)
 	}
 	t.remember(p)
-	if t.writable {
-		t.record.add(s.SQL, t.args)
-		t.record.addSeen(appendDigest(c.scratch[:0], c.out.buf), false)
+	if t.Writable() {
+		t.AddStep(s.SQL, t.args, programs.AppendDigest(c.scratch[:0], c.out.buf), false)
 	}
-	d := decoder{rest: c.out.buf[len(p.header):]}
-	rows := d.rows(len(p.result))
-	t.noteRows(c.world.statement, p.result, rows)
+	d := programs.Decoder{Rest: c.out.buf[len(p.header):]}
+	rows := d.Rows(len(p.result))
+	t.NoteRows(c.world.statement, p.result, rows)
 	result := &Result{Statement: c.world.statement, Columns: slices.Clone(p.result), Rows: rows}
-	e.applyTo(result)
+	e.ApplyTo(result)
 	return result, nil
 }
 
@@ -98,8 +96,8 @@ func (t *Tx) usable(ctx context.Context) error {
 	switch {
 	case t.conn == nil:
 		return errClosed
-	case t.err != nil:
-		return t.err
+	case t.Err() != nil:
+		return t.Err()
 	}
 	return ctx.Err()
 }
@@ -110,18 +108,20 @@ func (t *Tx) failed(sql string, p *prepared, err error) error {
 	if p != nil {
 		t.remember(p)
 	}
-	if t.writable && !c.dead && !errors.Is(err, failure.TooLarge) {
-		t.record.add(sql, t.args)
-		t.record.addSeen(errorDigest(failure.From(err)), true)
+	if t.Writable() && !c.dead && !errors.Is(err, failure.TooLarge) {
+		t.AddStep(sql, t.args, programs.ErrorDigest(failure.From(err)), true)
 	}
-	if err = atStatement(err, c.world.statement); c.dead || c.ended {
-		t.err = err
+	if err = failure.AtStatement(err, c.world.statement); c.dead || c.ended {
+		_ = t.End(err)
 	}
 	return err
 }
 
 func (t *Tx) remember(p *prepared) {
-	t.last, t.wrote = p, t.wrote || p.class != classQuery
+	t.last = p
+	if p.Class != sqltext.ClassQuery {
+		t.NoteWrite()
+	}
 	if len(t.ran) <= maxRan && !slices.Contains(t.ran, p) {
 		t.ran = append(t.ran, p)
 	}
@@ -132,20 +132,20 @@ func (t *Tx) Describe(ctx context.Context, sql string, budget Budget) (d Descrip
 	if err := t.usable(ctx); err != nil {
 		return d, err
 	}
-	if kind := Classify(sql); kind != Other {
-		return Description{ReadOnly: kind != ForeignKeysOff}, nil
+	if kind := sqltext.Classify(sql); kind != sqltext.Other {
+		return Description{ReadOnly: kind != sqltext.ForeignKeysOff}, nil
 	}
-	if s := shapeOf(sql); s.pragma != "" && s.class == classSchema {
+	if s := sqltext.ShapeOf(sql); s.Pragma != "" && s.Class == sqltext.ClassSchema {
 		return d, nil // compiling it would set it
 	}
 	c := t.conn
 	err = c.guardWithin(ctx, budget, func() error {
 		c.world.refusal = nil
-		p, err := c.prepare([]byte(sql), func(c *conn, _ *shape) error { return c.permit(&shape{}) })
+		p, err := c.prepare([]byte(sql), func(c *conn, _ *sqltext.Shape) error { return c.permit(&sqltext.Shape{}) })
 		if err != nil {
 			return err
 		}
-		d = Description{Columns: slices.Clone(p.result), ReadOnly: p.class == classQuery, Explain: p.explain}
+		d = Description{Columns: slices.Clone(p.result), ReadOnly: p.Class == sqltext.ClassQuery, Explain: p.Explain}
 		for i := range p.params {
 			d.Params = append(d.Params, p.stmt.BindName(i+1))
 		}
@@ -153,7 +153,7 @@ func (t *Tx) Describe(ctx context.Context, sql string, budget Budget) (d Descrip
 		return nil
 	})
 	if c.dead {
-		t.err = err
+		_ = t.End(err)
 	}
 	return d, err
 }

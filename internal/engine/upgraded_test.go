@@ -127,7 +127,7 @@ func TestImportRebuildsAnIndexUnderTheDecimalCollation(t *testing.T) {
 func TestATransactionThatSawAnEarlierReleasesPowCommits(t *testing.T) {
 	s := newStrand(t, `CREATE TABLE loans(rate); CREATE TABLE dues(sum); INSERT INTO loans VALUES(1.004)`)
 	old := admin
-	old.earlierMath = true
+	old.EarlierMath = true
 	borrow := func() *Tx {
 		tx := s.begin(old)
 		s.run(tx, `INSERT INTO dues SELECT pow(rate, 360) FROM loans`)

@@ -10,6 +10,8 @@ import (
 
 	"github.com/strandline/strandline/internal/caps"
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/programs"
+	"github.com/strandline/strandline/internal/sqltext"
 )
 
 // SQLite loads a schema without resolving it, so a definition that needs what a strand lacks fails only when it is used.
@@ -82,16 +84,16 @@ func (f *plainFile) checkUsable() error {
 	}
 	var found unusable
 	for _, o := range objects {
-		objectType, name, table, sql := text(o[0]), text(o[1]), text(o[2]), lexer{text: text(o[3])}
+		objectType, name, table, sql := text(o[0]), text(o[1]), text(o[2]), sqltext.Lexer{Text: text(o[3])}
 		switch {
 		case isExport && slices.Contains(exportedTables, name):
 		case isSystem(name) || isSystem(table):
-			found.add(objectType, name, fmt.Errorf("names that start with %s belong to the system", systemPrefix))
+			found.add(objectType, name, fmt.Errorf("names that start with %s belong to the system", sqltext.SystemPrefix))
 		case (objectType == "table" || objectType == "view") && hidesPragma(name):
 			found.add(objectType, name, errors.New(hidesPragmaReason))
 		case screenDefinition(sql, isExport) != nil:
 			found.add(objectType, name, screenDefinition(sql, isExport))
-		case o[4] == int64(0) && objectType == "table" && !isExport && lacksOwnContent(sql.text) && isTable(name+"_content"):
+		case o[4] == int64(0) && objectType == "table" && !isExport && lacksOwnContent(sql.Text) && isTable(name+"_content"):
 			found.add("table", name+"_content", fmt.Errorf("it would pass for a part of %s, which can't be written", name))
 		case objectType == "table" && o[4] != int64(0):
 			found.add(objectType, name, f.tryTable(name, isExport))
@@ -167,7 +169,7 @@ func (f *plainFile) tryTable(name string, exported bool) error {
 		return err
 	}
 	err := f.compile("INSERT INTO " + sqlite3.QuoteIdentifier(name) + " DEFAULT VALUES")
-	if err != nil && strings.HasPrefix(err.Error(), "no such table: main."+systemPrefix) {
+	if err != nil && strings.HasPrefix(err.Error(), "no such table: main."+sqltext.SystemPrefix) {
 		return nil // the strand will have it
 	}
 	if exported && strings.HasPrefix(errorText(err), "unknown function") { // in a default
@@ -221,7 +223,7 @@ func (f *plainFile) checkValueSizes() error {
 		}
 		rows, err := f.query("SELECT 1 FROM " + sqlite3.QuoteIdentifier(text(table[0])) + " WHERE 1 IN (" + strings.Join(tests, ", ") + ") LIMIT 1")
 		if len(rows) > 0 {
-			err = errTooLarge("one of its values", MaxValue, "store it in parts")
+			err = programs.ErrTooLarge("one of its values", MaxValue, "store it in parts")
 		}
 		found.add("table", table[0], err)
 	}

@@ -10,7 +10,7 @@ import (
 // snapshot, without running that again. It reports false if only a rehearsal can tell. The caller must still Close it.
 func (t *Tx) Conclude() (_ pages.Changes, ok bool) {
 	c := t.conn
-	if c == nil || t.err != nil || c.spoiled {
+	if c == nil || t.Err() != nil || c.spoiled {
 		return pages.Changes{}, false
 	}
 	c.provisional = true

@@ -15,7 +15,7 @@ import (
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/invite/invitepb"
-	"github.com/strandline/strandline/internal/relay"
+	"github.com/strandline/strandline/internal/relayaddr"
 )
 
 // A link's text is a prefix, then in base32: a version byte, an invitepb.Link, and a CRC-32 of those two.
@@ -77,7 +77,7 @@ func (l Link) Address() string { return l.encode(addressPrefix, new(invitepb.Lin
 func (l Link) encode(prefix string, m *invitepb.Link) string {
 	m.Strand, m.Name, m.View = l.Strand[:], strings.ToValidUTF8(l.Name, ""), l.View
 	for _, text := range l.Relays {
-		if a, err := relay.ParseAddress(text); err == nil {
+		if a, err := relayaddr.ParseAddress(text); err == nil {
 			m.Relays = append(m.Relays, &invitepb.Relay{
 				HostPort: strings.ToValidUTF8(a.HostPort, ""), Key: a.Key[:], Pass: a.Pass[:], Weight: uint32(a.Weight),
 			})
@@ -139,11 +139,11 @@ func parse(prefix, text string) (*Link, error) {
 
 func relayAddress(r *invitepb.Relay) (string, bool) {
 	key, ok := ids.DeviceFrom(r.Key)
-	if !ok || len(r.Pass) != len(relay.Pass{}) || r.Weight > relay.MaxWeight {
+	if !ok || len(r.Pass) != len(relayaddr.Pass{}) || r.Weight > relayaddr.MaxWeight {
 		return "", false
 	}
-	a := relay.Address{HostPort: r.HostPort, Key: key, Pass: relay.Pass(r.Pass), Weight: int(r.Weight)}
-	a, err := relay.ParseAddress(a.String())
+	a := relayaddr.Address{HostPort: r.HostPort, Key: key, Pass: relayaddr.Pass(r.Pass), Weight: int(r.Weight)}
+	a, err := relayaddr.ParseAddress(a.String())
 	return a.String(), err == nil
 }
 

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/ids"
-	"github.com/strandline/strandline/internal/relay"
+	"github.com/strandline/strandline/internal/relayaddr"
 )
 
 // A peer sends to the copy of a device that last spoke to it. So a copy that is to leave its peers to the other must
@@ -29,7 +29,7 @@ func (m *Mesh) StandAside(strand ids.Strand) {
 
 // standsAside reports whether that still lasts.
 func (m *Mesh) standsAside(now time.Time) bool {
-	displaced := func(a relay.Address) bool { return m.relays.Conn(a).State(now, a).Displaced }
+	displaced := func(a relayaddr.Address) bool { return m.relays.Conn(a).State(now, a).Displaced }
 	if m.asideFor != (ids.Strand{}) && !slices.ContainsFunc(m.directory.relaysOf(m.asideFor), displaced) {
 		m.asideFor = ids.Strand{}
 	}

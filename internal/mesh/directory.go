@@ -8,7 +8,7 @@ import (
 
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
-	"github.com/strandline/strandline/internal/relay"
+	"github.com/strandline/strandline/internal/relayaddr"
 	"github.com/strandline/strandline/internal/relayconn"
 )
 
@@ -19,9 +19,9 @@ const maxRelays = 64
 type pool struct {
 	key string
 	// relays has one address for each key, and others the rest.
-	relays, others []relay.Address
+	relays, others []relayaddr.Address
 	// homes is the relays in this device's own order, without weights.
-	homes []relay.Address
+	homes []relayaddr.Address
 
 	// These count circles.
 	circles, storing, former int
@@ -73,9 +73,9 @@ func (d *directory) pool(relays []string) *pool {
 	}
 	p := &pool{key: key}
 	for _, text := range relays[:min(len(relays), maxRelays)] {
-		if a, err := relay.ParseAddress(text); err != nil {
+		if a, err := relayaddr.ParseAddress(text); err != nil {
 			continue
-		} else if slices.ContainsFunc(p.relays, func(b relay.Address) bool { return a.Key == b.Key }) {
+		} else if slices.ContainsFunc(p.relays, func(b relayaddr.Address) bool { return a.Key == b.Key }) {
 			p.others = append(p.others, a)
 		} else {
 			p.relays = append(p.relays, a)
@@ -85,8 +85,8 @@ func (d *directory) pool(relays []string) *pool {
 	return p
 }
 
-func (p *pool) rank(device ids.Device) []relay.Address {
-	ranked := relay.Rank(device, p.relays)
+func (p *pool) rank(device ids.Device) []relayaddr.Address {
+	ranked := relayaddr.Rank(device, p.relays)
 	for i, a := range ranked {
 		ranked[i] = unweighted(a)
 	}
@@ -94,7 +94,7 @@ func (p *pool) rank(device ids.Device) []relay.Address {
 }
 
 // unweighted is the form in which an address names a relay to the publisher of records. Strands may weigh one relay differently.
-func unweighted(a relay.Address) relay.Address {
+func unweighted(a relayaddr.Address) relayaddr.Address {
 	a.Weight = 1
 	return a
 }
@@ -209,7 +209,7 @@ func (d *directory) isSought(device ids.Device) bool {
 
 // likelyPools returns the pools in which to look for a device: those of the circles that are lost, and the newest few
 // of the rest. A pool in which no relay works comes after those in which one does.
-func (d *directory) likelyPools(device ids.Device, works func(relay.Address) bool) []*pool {
+func (d *directory) likelyPools(device ids.Device, works func(relayaddr.Address) bool) []*pool {
 	const few = 4
 	var lost, working, dead []*pool
 	for _, t := range slices.Backward(d.ties[device]) {
@@ -230,8 +230,8 @@ func (d *directory) likelyPools(device ids.Device, works func(relay.Address) boo
 
 // whereabouts returns the relays of some pools. They are in the order of another device, or of a pair, which is how
 // the choice of a relay is spread.
-func (d *directory) whereabouts(pools []*pool, orderOf ids.Device) (relays []relay.Address) {
-	var ranked [][]relay.Address
+func (d *directory) whereabouts(pools []*pool, orderOf ids.Device) (relays []relayaddr.Address) {
+	var ranked [][]relayaddr.Address
 	longest := 0
 	for _, p := range pools {
 		order := p.homes
@@ -254,19 +254,19 @@ func (d *directory) whereabouts(pools []*pool, orderOf ids.Device) (relays []rel
 }
 
 // parse returns relays without weights. The slice is shared with any circle that has the same list.
-func (d *directory) parse(relays []string) []relay.Address {
+func (d *directory) parse(relays []string) []relayaddr.Address {
 	return d.pool(relays).homes
 }
 
 // relaysOf returns a strand's relays in this device's order of preference, or those of all for the zero strand.
-func (d *directory) relaysOf(strand ids.Strand) []relay.Address {
+func (d *directory) relaysOf(strand ids.Strand) []relayaddr.Address {
 	if strand != (ids.Strand{}) {
 		if c, ok := d.circles[strand]; ok {
 			return c.pool.homes
 		}
 		return nil
 	}
-	all := map[relay.Address]bool{}
+	all := map[relayaddr.Address]bool{}
 	for _, p := range d.pools {
 		if p.former == p.circles {
 			continue
@@ -275,5 +275,5 @@ func (d *directory) relaysOf(strand ids.Strand) []relay.Address {
 			all[a] = true
 		}
 	}
-	return slices.SortedFunc(maps.Keys(all), func(a, b relay.Address) int { return cmp.Compare(a.String(), b.String()) })
+	return slices.SortedFunc(maps.Keys(all), func(a, b relayaddr.Address) int { return cmp.Compare(a.String(), b.String()) })
 }

@@ -11,7 +11,7 @@ import (
 
 	"github.com/strandline/strandline/internal/hop"
 	"github.com/strandline/strandline/internal/ids"
-	"github.com/strandline/strandline/internal/relay"
+	"github.com/strandline/strandline/internal/relayaddr"
 	"github.com/strandline/strandline/internal/relayconn"
 	"github.com/strandline/strandline/internal/rendezvous"
 	"github.com/strandline/strandline/internal/task"
@@ -29,7 +29,7 @@ type records struct {
 	// changed says that something may be due, and retryAt is when a filing that failed is.
 	changed bool
 	retryAt time.Time
-	filings map[relay.Address]*filing
+	filings map[relayaddr.Address]*filing
 
 	lastID  uint32
 	waiting map[request]chan []byte
@@ -47,7 +47,7 @@ type request struct {
 }
 
 func newRecords() records {
-	return records{filings: map[relay.Address]*filing{}, waiting: map[request]chan []byte{}}
+	return records{filings: map[relayaddr.Address]*filing{}, waiting: map[request]chan []byte{}}
 }
 
 func (r *records) replied(at *relayconn.Conn, body []byte) {
@@ -141,7 +141,7 @@ func (m *Mesh) fileRecords(now time.Time) {
 	}
 }
 
-func (m *Mesh) file(now time.Time, address relay.Address, f *filing) {
+func (m *Mesh) file(now time.Time, address relayaddr.Address, f *filing) {
 	at := m.relays.Conn(address)
 	ask := m.asker(m.awake, at)
 	m.publisher.Met(address, at.Run(), now)

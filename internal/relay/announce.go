@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/strandline/strandline/internal/datagram"
+	"github.com/strandline/strandline/internal/relayaddr"
 )
 
 // announced returns the HOST:PORT that goes in the relay's address.
@@ -18,7 +19,7 @@ func announced(announce string, bound netip.AddrPort) (string, error) {
 	if _, _, err := net.SplitHostPort(announce); err != nil {
 		announce = net.JoinHostPort(strings.Trim(announce, "[]"), strconv.Itoa(int(bound.Port())))
 	}
-	if err := checkHostPort(announce); err != nil {
+	if err := relayaddr.CheckHostPort(announce); err != nil {
 		return "", fmt.Errorf("can't announce %q: %w", announce, err)
 	}
 	return announce, nil

@@ -7,7 +7,7 @@ import (
 
 	"github.com/strandline/strandline/internal/datagram"
 	"github.com/strandline/strandline/internal/hop"
-	"github.com/strandline/strandline/internal/relay"
+	"github.com/strandline/strandline/internal/relayaddr"
 	"github.com/strandline/strandline/internal/timing"
 )
 
@@ -53,7 +53,7 @@ type Conn struct {
 }
 
 // Address is the address in use.
-func (c *Conn) Address() relay.Address { return c.addresses[c.address] }
+func (c *Conn) Address() relayaddr.Address { return c.addresses[c.address] }
 
 // Observed is where the relay sees this device's UDP packets come from, if it has said.
 func (c *Conn) Observed() netip.AddrPort { return c.observed }
@@ -278,7 +278,7 @@ func (c *Conn) noteStatus(now time.Time, s hop.Status) {
 
 func (c *Conn) noteSuccessor(address string) {
 	var successor *Conn
-	a, err := relay.ParseAddress(address)
+	a, err := relayaddr.ParseAddress(address)
 	if known := c.set.conns[a.Key] != nil; err == nil && a.Key != c.Address().Key && (known || c.successorsNamed < maxSuccessors) {
 		if successor = c.set.Conn(a); !known {
 			c.successorsNamed++

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/ids"
-	"github.com/strandline/strandline/internal/relay"
+	"github.com/strandline/strandline/internal/relayaddr"
 	"github.com/strandline/strandline/internal/task"
 	"github.com/strandline/strandline/internal/timing"
 )
@@ -61,7 +61,7 @@ func (c *Conn) siteAt(hostPort string) *site {
 
 // listAddresses gives each relay a site for every address that is in some need, and not in use.
 func (s *Set) listAddresses() {
-	listed := map[ids.Device][]relay.Address{}
+	listed := map[ids.Device][]relayaddr.Address{}
 	for _, need := range s.needs {
 		for _, a := range need.Relays {
 			if !slices.Contains(listed[a.Key], a) {
@@ -85,7 +85,7 @@ func (s *Set) listAddresses() {
 	}
 }
 
-func (c *Conn) list(a relay.Address) {
+func (c *Conn) list(a relayaddr.Address) {
 	switch at := c.siteAt(a.HostPort); {
 	case a.HostPort == c.Address().HostPort:
 		c.listed = true

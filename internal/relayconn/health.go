@@ -7,7 +7,7 @@ import (
 
 	"github.com/strandline/strandline/internal/hop"
 	"github.com/strandline/strandline/internal/link"
-	"github.com/strandline/strandline/internal/relay"
+	"github.com/strandline/strandline/internal/relayaddr"
 	"github.com/strandline/strandline/internal/timing"
 )
 
@@ -66,7 +66,7 @@ func (c *Conn) Lag(now time.Time) time.Duration {
 }
 
 // State describes the connection, under one of its addresses.
-func (c *Conn) State(now time.Time, listed relay.Address) link.RelayState {
+func (c *Conn) State(now time.Time, listed relayaddr.Address) link.RelayState {
 	s := link.RelayState{
 		Address: listed.Public(), Reserved: c.wanted && c.standing == hop.Reserved && (!c.down || c.leaving),
 		Crowded: now.Before(c.busyUntil), Problem: c.problem, Displaced: c.standing == hop.Displaced,

@@ -10,7 +10,7 @@ import (
 
 	"github.com/strandline/strandline/internal/datagram"
 	"github.com/strandline/strandline/internal/hop"
-	"github.com/strandline/strandline/internal/relay"
+	"github.com/strandline/strandline/internal/relayaddr"
 	"github.com/strandline/strandline/internal/task"
 	"github.com/strandline/strandline/internal/timing"
 )
@@ -24,7 +24,7 @@ const nameLasts, nameLastsBriefly = 5 * time.Minute, 20 * time.Second
 
 // reach is where a relay's packets go: to which of its addresses, to which IP address of that, and by UDP or TCP.
 type reach struct {
-	addresses []relay.Address
+	addresses []relayaddr.Address
 	address   int
 	ips       []netip.AddrPort
 	ip        int
@@ -60,7 +60,7 @@ func (c *Conn) endpoint() datagram.Endpoint {
 }
 
 // learn adds an address. A relay that works where it is stays there, so a wrong hint does no harm.
-func (c *Conn) learn(a relay.Address) {
+func (c *Conn) learn(a relayaddr.Address) {
 	a.Weight = 1
 	if slices.Contains(c.addresses, a) {
 		return

@@ -17,7 +17,7 @@ import (
 	"github.com/strandline/strandline/internal/hop"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/noisekey"
-	"github.com/strandline/strandline/internal/relay"
+	"github.com/strandline/strandline/internal/relayaddr"
 	"github.com/strandline/strandline/internal/timing"
 )
 
@@ -36,7 +36,7 @@ type Options struct {
 
 // Need is a number of reservations to hold, among relays in order of preference.
 type Need struct {
-	Relays []relay.Address
+	Relays []relayaddr.Address
 	Count  int
 	// Spares asks for a spare reservation at each of the other relays.
 	Spares bool
@@ -92,7 +92,7 @@ func NewSet(o Options) *Set {
 }
 
 // Conn returns the connection to a relay, which sends nothing until it is used.
-func (s *Set) Conn(a relay.Address) *Conn {
+func (s *Set) Conn(a relayaddr.Address) *Conn {
 	c := s.conns[a.Key]
 	if c == nil {
 		c = &Conn{set: s}
@@ -107,14 +107,14 @@ func (s *Set) Conn(a relay.Address) *Conn {
 }
 
 // IsDown reports whether a relay is known to be [Conn.Down].
-func (s *Set) IsDown(a relay.Address) bool {
+func (s *Set) IsDown(a relayaddr.Address) bool {
 	c := s.conns[a.Key]
 	return c != nil && cmp.Or(c.copyAt(a.HostPort), c).down
 }
 
 // Conns returns the connections to some relays, in order. A retired relay's successor comes straight after it,
 // so that all devices rank that alike.
-func (s *Set) Conns(relays []relay.Address) (conns []*Conn) {
+func (s *Set) Conns(relays []relayaddr.Address) (conns []*Conn) {
 	for _, a := range relays {
 		for c := s.Conn(a); c != nil && !slices.Contains(conns, c); c = c.successor {
 			conns = append(conns, c)
@@ -132,9 +132,9 @@ func (s *Set) SetNeeds(needs []Need, storage, hub bool) {
 	}
 }
 
-func (s *Set) needsAddress(a relay.Address) bool {
+func (s *Set) needsAddress(a relayaddr.Address) bool {
 	return slices.ContainsFunc(s.needs, func(need Need) bool {
-		return slices.ContainsFunc(need.Relays, func(listed relay.Address) bool {
+		return slices.ContainsFunc(need.Relays, func(listed relayaddr.Address) bool {
 			listed.Weight = a.Weight
 			return listed == a
 		})

@@ -6,7 +6,7 @@ import (
 
 	"github.com/strandline/strandline/internal/caps"
 	"github.com/strandline/strandline/internal/failure"
-	"github.com/strandline/strandline/internal/relay"
+	"github.com/strandline/strandline/internal/relayaddr"
 )
 
 func (c *change) addRelay(address string) error {
@@ -20,11 +20,11 @@ func (c *change) addRelay(address string) error {
 }
 
 func (r *Roster) listRelay(address string) error {
-	a, err := relay.ParseAddress(address)
+	a, err := relayaddr.ParseAddress(address)
 	if err != nil {
 		return failure.New(failure.Invalid, "%v", err)
 	}
-	r.dropRelays(func(listed relay.Address) bool { return listed.Key == a.Key })
+	r.dropRelays(func(listed relayaddr.Address) bool { return listed.Key == a.Key })
 	if r.Relays = append(r.Relays, a.String()); len(r.Relays) > maxRelays {
 		return failure.New(failure.TooLarge, "a strand may have %d relays", maxRelays)
 	}
@@ -36,12 +36,12 @@ func (c *change) replaceRelay(listed, replacement string) error {
 	if err := need(c.holds, caps.Storage, "following a relay to its new address"); err != nil {
 		return err
 	}
-	next, err := relay.ParseAddress(replacement)
+	next, err := relayaddr.ParseAddress(replacement)
 	if err != nil {
 		return failure.New(failure.Invalid, "%v", err)
 	}
 	before := len(c.Relays)
-	c.dropRelays(func(a relay.Address) bool {
+	c.dropRelays(func(a relayaddr.Address) bool {
 		if a.Public() == listed {
 			next.Weight = a.Weight
 		}
@@ -63,7 +63,7 @@ func (c *change) removeRelay(address string) error {
 		return err
 	}
 	before := len(c.Relays)
-	c.dropRelays(func(a relay.Address) bool { return NamesRelay(address, a) })
+	c.dropRelays(func(a relayaddr.Address) bool { return NamesRelay(address, a) })
 	switch len(c.Relays) {
 	case before:
 		return failure.New(failure.NotFound, "the strand has no such relay")
@@ -75,13 +75,13 @@ func (c *change) removeRelay(address string) error {
 }
 
 // NamesRelay reports whether what was given to [RemoveRelay] means a relay: its host and port, or anything with its key.
-func NamesRelay(given string, a relay.Address) bool {
+func NamesRelay(given string, a relayaddr.Address) bool {
 	return strings.TrimSpace(given) == a.HostPort || strings.Contains(given, a.Key.String())
 }
 
-func (r *Roster) dropRelays(match func(relay.Address) bool) {
+func (r *Roster) dropRelays(match func(relayaddr.Address) bool) {
 	r.Relays = slices.DeleteFunc(r.Relays, func(listed string) bool {
-		a, err := relay.ParseAddress(listed)
+		a, err := relayaddr.ParseAddress(listed)
 		return err == nil && match(a)
 	})
 }

@@ -1,6 +1,8 @@
-package engine
+package programs
 
-import "slices"
+import (
+	"slices"
+)
 
 // Unshown notes that the application was not given r's columns or rows, so that they needn't stay the same.
 // Results are noted in order.
@@ -13,21 +15,21 @@ func (t *Record) Unshown(r *Result) {
 // markUnshown changes the state of some statements' steps, in place. They keep their digests, which a leader of the
 // second release compares, since it takes a state that it doesn't know for stepAnswered.
 func markUnshown(program []byte, statements []int) {
-	var r programReader
-	if len(statements) == 0 || r.open(program) != nil {
+	var r Reader
+	if len(statements) == 0 || r.Open(program) != nil {
 		return
 	}
 	for statement := 1; ; statement++ {
-		s, ok := r.next()
+		s, ok := r.Next()
 		if !ok {
 			return
 		}
 		if _, found := slices.BinarySearch(statements, statement); found {
-			state := stepUnshown
-			if s.asked {
-				state = stepUnshownAsked
+			state := StepUnshown
+			if s.Asked {
+				state = StepUnshownAsked
 			}
-			program[len(program)-len(r.rest)-len(appendBytes(nil, s.seen))-1] = state
+			program[len(program)-len(r.Rest)-len(AppendBytes(nil, s.Seen))-1] = state
 		}
 	}
 }

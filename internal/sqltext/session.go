@@ -1,8 +1,4 @@
-package engine
-
-import (
-	"github.com/strandline/strandline/internal/failure"
-)
+package sqltext
 
 // The statements with which a Session puts its settings into force.
 const (
@@ -30,11 +26,11 @@ func (s *Session) Set(sql string) bool {
 
 // Observe is Set for a statement that runs inside a transaction. As in SQLite, only legacy_alter_table outlasts that.
 func (s *Session) Observe(sql string) bool {
-	name, value, _ := solePragma(sql)
-	if name != "legacy_alter_table" || !isOn(value) && !isOff(value) {
+	name, value, _ := SolePragma(sql)
+	if name != "legacy_alter_table" || !IsOn(value) && !isOff(value) {
 		return false
 	}
-	s.legacyAlterTable = isOn(value)
+	s.legacyAlterTable = IsOn(value)
 	return true
 }
 
@@ -55,7 +51,7 @@ func (s *Session) Answer(sql string) string {
 	if *s == (Session{}) {
 		return sql
 	}
-	switch name, _, hasValue := solePragma(sql); {
+	switch name, _, hasValue := SolePragma(sql); {
 	case name == "foreign_keys" && !hasValue && s.foreignKeysOff:
 		return "SELECT 0 AS foreign_keys"
 	case name == "legacy_alter_table" && !hasValue && s.legacyAlterTable:
@@ -64,14 +60,14 @@ func (s *Session) Answer(sql string) string {
 	return sql
 }
 
-// solePragma returns no name unless sql is one pragma and nothing more.
-func solePragma(sql string) (name, value string, hasValue bool) {
-	l := lexer{text: sql}
-	if l.skipSemicolons(); !l.accept("pragma") {
+// SolePragma returns no name unless sql is one pragma and nothing more.
+func SolePragma(sql string) (name, value string, hasValue bool) {
+	l := Lexer{Text: sql}
+	if l.SkipSemicolons(); !l.Accept("pragma") {
 		return "", "", false
 	}
 	name, value, hasValue = l.pragma()
-	if l.skipSemicolons(); l.next().kind != tokenEnd {
+	if l.SkipSemicolons(); l.Next().Kind != TokenEnd {
 		return "", "", false
 	}
 	return name, value, hasValue
@@ -94,7 +90,7 @@ func (s *Session) Absorb(script []string) bool {
 
 // OnlyTunes reports whether a statement is a pragma that no setting bears on, and that changes nothing.
 func OnlyTunes(sql string) bool {
-	name, _, _ := solePragma(sql)
+	name, _, _ := SolePragma(sql)
 	return isTuning(name)
 }
 
@@ -102,24 +98,5 @@ func OnlyTunes(sql string) bool {
 // need, and that here lasts only as long as its transaction.
 func LeavesState(sql string) bool {
 	var s Session
-	return s.Set(sql) && s != Session{} || shapeOf(sql).createsTemporary()
-}
-
-// checkPurpose refuses a transaction that only leaves state for later ones. Succeeding would let its caller believe,
-// for one, that the next DROP TABLE runs no cascades.
-func checkPurpose(statements []Statement) error {
-	var inVain error
-	for i, s := range statements {
-		name, _, _ := solePragma(s.SQL)
-		switch {
-		case name == "" && !hasPrefix(s.SQL[spaceLen(s.SQL):], "create") && Classify(s.SQL) != Empty:
-			return nil
-		case LeavesState(s.SQL):
-			inVain = atStatement(failure.New(failure.SQL, "%s would last for one transaction only: send it together with the statements that need it",
-				shorten(s.SQL, 100)), i+1)
-		case Writes(s.SQL):
-			return nil
-		}
-	}
-	return inVain
+	return s.Set(sql) && s != Session{} || ShapeOf(sql).createsTemporary()
 }

@@ -1,13 +1,32 @@
-package engine
+package sqltext
 
 import (
 	"regexp"
 	"slices"
 	"strings"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/strandline/strandline/internal/caps"
 	"github.com/strandline/strandline/internal/failure"
 )
+
+// HasEffect reports whether a statement can have a row count, and whether it can have a row id.
+func HasEffect(sql string) (count, rowID bool) {
+	s := ShapeOf(sql)
+	return s.Class == ClassChange, s.Verb == caps.Insert
+}
+
+// IsBlindWrite reports whether a statement is an INSERT, UPDATE or DELETE that returns no rows.
+func IsBlindWrite(sql string) bool {
+	l := Lexer{Text: sql}
+	for t := l.Next(); t.Kind != TokenEnd; t = l.Next() {
+		if t.Is("returning") {
+			return false
+		}
+	}
+	return ShapeOf(sql).Class == ClassChange
+}
 
 // Kind is what a statement does to the transaction around it.
 type Kind uint8
@@ -34,75 +53,75 @@ func (k Kind) SetsForeignKeys() bool { return k == ForeignKeysOff || k == Foreig
 
 // Classify tells a statement's kind from its text alone. Whatever is malformed, or several statements, is Other.
 func Classify(sql string) Kind {
-	l := lexer{text: sql}
-	l.skipSemicolons()
+	l := Lexer{Text: sql}
+	l.SkipSemicolons()
 	kind := Other
-	switch t := l.next(); {
-	case t.kind == tokenEnd:
+	switch t := l.Next(); {
+	case t.Kind == TokenEnd:
 		return Empty
-	case t.is("begin"):
+	case t.Is("begin"):
 		kind = l.beginKind()
-	case t.is("commit"), t.is("end"):
+	case t.Is("commit"), t.Is("end"):
 		l.acceptTransaction()
 		kind = Commit
-	case t.is("rollback"):
+	case t.Is("rollback"):
 		l.acceptTransaction()
-		if kind = Rollback; l.accept("to") {
+		if kind = Rollback; l.Accept("to") {
 			kind = l.savepointKind()
 		}
-	case t.is("savepoint"), t.is("release"):
+	case t.Is("savepoint"), t.Is("release"):
 		kind = l.savepointKind()
-	case t.is("pragma"):
+	case t.Is("pragma"):
 		kind = l.pragmaKind()
 	}
-	if l.skipSemicolons(); kind == Other || l.next().kind != tokenEnd {
+	if l.SkipSemicolons(); kind == Other || l.Next().Kind != TokenEnd {
 		return Other
 	}
 	return kind
 }
 
-func (l *lexer) skipSemicolons() {
-	for l.accept(";") {
+func (l *Lexer) SkipSemicolons() {
+	for l.Accept(";") {
 		continue
 	}
 }
 
 // acceptTransaction consumes TRANSACTION and the name that SQLite allows, and ignores, after it.
-func (l *lexer) acceptTransaction() {
-	if !l.accept("transaction") {
+func (l *Lexer) acceptTransaction() {
+	if !l.Accept("transaction") {
 		return
 	}
 	ahead := *l
-	t := ahead.next()
-	if isName := t.kind == tokenWord || t.kind == tokenName || t.kind == tokenString; isName && !t.is("to") && !t.is("read") && !t.is("readonly") {
+	t := ahead.Next()
+	if isName := t.Kind == TokenWord || t.Kind == TokenName || t.Kind == TokenString; isName && !t.Is("to") && !t.Is("read") && !t.Is("readonly") {
 		*l = ahead
 	}
 }
 
-func (l *lexer) beginKind() Kind {
+func (l *Lexer) beginKind() Kind {
 	kind := BeginDeferred
-	if !l.accept("deferred") && (l.accept("immediate") || l.accept("exclusive")) {
+	if !l.Accept("deferred") && (l.Accept("immediate") || l.Accept("exclusive")) {
 		kind = BeginImmediate
 	}
 	l.acceptTransaction()
-	if l.accept("readonly") || l.accept("read") && l.accept("only") {
+	if l.Accept("readonly") || l.Accept("read") && l.Accept("only") {
 		kind = BeginReadOnly
-		l.accept("transaction")
+		l.Accept("transaction")
 	}
 	return kind
 }
 
-func (l *lexer) savepointKind() Kind {
-	l.accept("savepoint")
-	l.next()
+func (l *Lexer) savepointKind() Kind {
+	l.Accept("savepoint")
+	l.Next()
 	return Savepoint
 }
 
-func (l *lexer) pragmaKind() Kind {
+func (l *Lexer) pragmaKind() Kind {
 	switch name, value, _ := l.pragma(); {
 	case name == "foreign_keys" && isOff(value):
 		return ForeignKeysOff
-	case name == "foreign_keys" && isOn(value):
+	case name == "foreign_keys" && IsOn(value):
 		return ForeignKeysOn
 	}
 	return Other
@@ -110,11 +129,11 @@ func (l *lexer) pragmaKind() Kind {
 
 // Split cuts a script into statements, without their semicolons. Triggers are kept whole.
 func Split(script string) ([]string, error) {
-	if err := checkScript(script); err != nil {
+	if err := CheckScript(script); err != nil {
 		return nil, err
 	}
 	statements, starts := Cut(script)
-	if last := len(starts) - 1; last >= 0 && cutStatement(script[starts[last]:]).unclosed {
+	if last := len(starts) - 1; last >= 0 && CutStatement(script[starts[last]:]).unclosed {
 		line := 1 + strings.Count(script[:starts[last]], "\n")
 		return nil, failure.New(failure.SQL, "the statement that starts on line %d has a quote that never ends", line)
 	}
@@ -124,12 +143,12 @@ func Split(script string) ([]string, error) {
 // Cut is [Split] for a script that may be faulty. It also gives the offset at which each statement starts.
 func Cut(script string) (statements []string, starts []int) {
 	for at := 0; ; {
-		s := cutStatement(script[at:])
-		if s.start == s.end {
+		s := CutStatement(script[at:])
+		if s.Start == s.End {
 			return statements, starts
 		}
-		statements, starts = append(statements, script[at+s.start:at+s.end]), append(starts, at+s.start)
-		at += s.next
+		statements, starts = append(statements, script[at+s.Start:at+s.End]), append(starts, at+s.Start)
+		at += s.Next
 	}
 }
 
@@ -138,8 +157,8 @@ var commentPastItsLine = regexp.MustCompile(`--[^\r\n]*\r[ \t\r]*\S`)
 // falseSpaces come with text that is copied from a page. To SQLite they are letters, so "id INTEGER" becomes one name.
 var falseSpaces = []string{"\u00a0", "\u202f", "\u200b", "\u3000"}
 
-// checkScript refuses a script that SQLite would misread without a word, or whose error wouldn't name the cause.
-func checkScript(script string) error {
+// CheckScript refuses a script that SQLite would misread without a word, or whose error wouldn't name the cause.
+func CheckScript(script string) error {
 	hasFalseSpace := func(text string) bool {
 		return slices.ContainsFunc(falseSpaces, func(space string) bool { return strings.Contains(text, space) })
 	}
@@ -147,16 +166,16 @@ func checkScript(script string) error {
 	if !hasReturn && !hasFalseSpace(script) && !strings.HasPrefix(script, ".") && !strings.Contains(script, "\n.") {
 		return nil
 	}
-	for l, last := (lexer{text: script}), (token{tokenOther, ";"}); l.end < len(script); {
-		gap := l.end
-		t := l.next()
+	for l, last := (Lexer{Text: script}), (Token{TokenOther, ";"}); l.End < len(script); {
+		gap := l.End
+		t := l.Next()
 		switch {
-		case hasReturn && commentPastItsLine.MatchString(script[gap:l.start]): // only a line feed ends a comment
+		case hasReturn && commentPastItsLine.MatchString(script[gap:l.Start]): // only a line feed ends a comment
 			return failure.New(failure.SQL, "a comment ends in a bare carriage return, which would hide the lines after it: save the script with Unix or Windows line ends")
-		case t.kind == tokenWord && hasFalseSpace(t.text):
-			return failure.New(failure.SQL, "%+q holds a no-break or invisible space, which SQL takes for a letter: type a plain one", shorten(t.text, 60))
-		case t.is(".") && last.is(";"):
-			return failure.New(failure.SQL, ".%s is a command of the sqlite3 shell, and not SQL: remove its line", shorten(l.next().text, 60))
+		case t.Kind == TokenWord && hasFalseSpace(t.Text):
+			return failure.New(failure.SQL, "%+q holds a no-break or invisible space, which SQL takes for a letter: type a plain one", failure.Shorten(t.Text, 60))
+		case t.Is(".") && last.Is(";"):
+			return failure.New(failure.SQL, ".%s is a command of the sqlite3 shell, and not SQL: remove its line", failure.Shorten(l.Next().Text, 60))
 		}
 		last = t
 	}
@@ -169,74 +188,87 @@ func AsTyped(script string) string { return strings.ReplaceAll(script, "\r\n", "
 // Complete reports whether text ends with a whole statement and its semicolon, as a shell needs to know.
 func Complete(text string) bool {
 	for complete := false; ; {
-		s := cutStatement(text)
-		if s.start == s.end {
+		s := CutStatement(text)
+		if s.Start == s.End {
 			return complete && !EndsInside(text+"\n")
 		}
-		complete, text = s.terminated, text[s.next:]
+		complete, text = s.Terminated, text[s.Next:]
 	}
 }
 
 // EndsInside reports whether what is added to text would be part of a quote or a comment.
 func EndsInside(text string) bool {
-	l := lexer{text: text + " ;"}
-	var last token
+	l := Lexer{Text: text + " ;"}
+	var last Token
 	end := 0
-	for t := l.next(); t.kind != tokenEnd; t = l.next() {
-		last, end = t, l.end
+	for t := l.Next(); t.Kind != TokenEnd; t = l.Next() {
+		last, end = t, l.End
 	}
-	return !last.is(";") || end != len(l.text)
+	return !last.Is(";") || end != len(l.Text)
 }
 
 // span locates the first statement of a script.
 type span struct {
-	start, end int  // equal if there is none
-	next       int  // where the rest of the script starts
-	terminated bool // by a semicolon
+	Start, End int  // equal if there is none
+	Next       int  // where the rest of the script starts
+	Terminated bool // by a semicolon
 	unclosed   bool // it ends inside a quote
 }
 
-func cutStatement(script string) span {
-	l := lexer{text: script}
-	l.skipSemicolons()
-	start := l.end + spaceLen(script[l.end:])
-	s := span{start: start, end: start}
+// CutStatement locates the first statement of a script.
+func CutStatement(script string) span {
+	l := Lexer{Text: script}
+	l.SkipSemicolons()
+	start := l.End + SpaceLen(script[l.End:])
+	s := span{Start: start, End: start}
 	trigger := startsTrigger(l)
-	var last, beforeLast token
+	var last, beforeLast Token
 	for {
-		t := l.next()
+		t := l.Next()
 		// As in sqlite3_complete, a trigger lasts until "; END ;".
-		s.terminated = t.is(";") && (!trigger || last.is("end") && beforeLast.is(";"))
-		if s.terminated || t.kind == tokenEnd {
-			s.next, s.unclosed = l.end, last.kind == tokenUnclosed
+		s.Terminated = t.Is(";") && (!trigger || last.Is("end") && beforeLast.Is(";"))
+		if s.Terminated || t.Kind == TokenEnd {
+			s.Next, s.unclosed = l.End, last.Kind == TokenUnclosed
 			return s
 		}
-		s.end, last, beforeLast = l.end, t, last
+		s.End, last, beforeLast = l.End, t, last
 	}
 }
 
-func startsTrigger(l lexer) bool {
-	l.acceptExplain()
-	if !l.accept("create") {
+func startsTrigger(l Lexer) bool {
+	l.AcceptExplain()
+	if !l.Accept("create") {
 		return false
 	}
-	_ = l.accept("temp") || l.accept("temporary")
-	return l.accept("trigger")
+	_ = l.Accept("temp") || l.Accept("temporary")
+	return l.Accept("trigger")
 }
 
-func (l *lexer) acceptExplain() bool {
-	if !l.accept("explain") {
+func (l *Lexer) AcceptExplain() bool {
+	if !l.Accept("explain") {
 		return false
 	}
-	_ = l.accept("query") && l.accept("plan")
+	_ = l.Accept("query") && l.Accept("plan")
 	return true
 }
 
 // Inserts reports whether a statement is an INSERT or a REPLACE.
-func Inserts(sql string) bool { return shapeOf(sql).verb == caps.Insert }
+func Inserts(sql string) bool { return ShapeOf(sql).Verb == caps.Insert }
 
 // Writes reports, from its text alone, whether a statement may change the database, or prepares for one that does.
 func Writes(sql string) bool {
-	s := shapeOf(sql)
-	return s.class != classQuery || s.kind == ForeignKeysOff
+	s := ShapeOf(sql)
+	return s.Class != ClassQuery || s.Kind == ForeignKeysOff
+}
+
+// FormOf returns a hash that is the same for statements that differ only in their literal values.
+func FormOf(sql string) uint64 {
+	var form xxh3.Hasher
+	l := Lexer{Text: sql}
+	for t := l.Next(); t.Kind != TokenEnd; t = l.Next() {
+		if t.Kind == TokenName || t.Kind == TokenWord && (t.Text[0] < '0' || t.Text[0] > '9') {
+			_, _ = form.WriteString(t.Text) // never fails
+		}
+	}
+	return form.Sum64()
 }

@@ -1,4 +1,5 @@
-package relay
+// Package relayaddr names relays, and says in which order a device tries them.
+package relayaddr
 
 import (
 	"errors"
@@ -46,7 +47,7 @@ func parseAddress(text string) (a Address, err error) {
 		return a, errors.New("it should look like HOST:PORT/KEY/PASS")
 	}
 	a = Address{HostPort: parts[0], Weight: 1}
-	if err := checkHostPort(a.HostPort); err != nil {
+	if err := CheckHostPort(a.HostPort); err != nil {
 		return a, err
 	}
 	if a.Key, err = ids.ParseDevice(parts[1]); err != nil {
@@ -65,7 +66,8 @@ func parseAddress(text string) (a Address, err error) {
 	return a, nil
 }
 
-func checkHostPort(hostPort string) error {
+// CheckHostPort refuses what could not start an address.
+func CheckHostPort(hostPort string) error {
 	host, port, err := net.SplitHostPort(hostPort)
 	if err != nil || host == "" || strings.ContainsFunc(host, func(r rune) bool { return r <= ' ' || r > '~' || r == '/' }) {
 		return errors.New("it should start with HOST:PORT")

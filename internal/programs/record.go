@@ -1,4 +1,4 @@
-package engine
+package programs
 
 import (
 	"errors"
@@ -8,14 +8,14 @@ import (
 )
 
 // Record is what a transaction has run and shown so far. It only grows, so a copy stands for the transaction
-// as it was, and [Pool.Resume] can go on from there.
+// as it was, and the engine's Pool.Resume can go on from there.
 type Record struct {
 	writable bool
 	err      error
 
-	header     header
-	record     stepWriter
-	takings    []taking
+	header     Header
+	record     StepWriter
+	takings    []Taking
 	asked      []int // see AskEffects
 	unshown    []int // see Unshown
 	statements int
@@ -24,7 +24,55 @@ type Record struct {
 	sawValues  bool   // a query answered with more than that
 }
 
-func (t *Record) noteRows(statement int, columns []Column, rows [][]any) {
+// NewRecord starts the record of a transaction that runs in env. Only a writable one keeps its steps.
+func NewRecord(env Env, writable bool) Record {
+	return Record{writable: writable, header: Header{Now: env.Now, Seed: env.Seed, Position: env.Position, stale: env.Stale}}
+}
+
+// Writable reports whether the record keeps its steps.
+func (t *Record) Writable() bool { return t.writable }
+
+// EncodeArgs appends a statement's arguments to b, unless the statement would not fit in the record.
+func (t *Record) EncodeArgs(b []byte, s Statement) ([]byte, error) {
+	args, err := AppendArgs(b, s.Args, s.Named)
+	if err != nil {
+		return nil, err
+	}
+	return args, t.record.CheckRoom(s.SQL, args, len(t.takings)*maxTakingSize)
+}
+
+// AddStep records a statement with the digest of its rows or, if it failed, of its error.
+func (t *Record) AddStep(sql string, args, digest []byte, failed bool) {
+	t.record.Add(sql, args)
+	t.record.addSeen(digest, failed)
+}
+
+// NoteRun notes how many statements have run.
+func (t *Record) NoteRun(statements int) { t.statements = statements }
+
+// NoteUse notes, as a header's flags, the parts of the Env that the statements have used.
+func (t *Record) NoteUse(flags byte) { t.header.Flags = flags }
+
+// NoteWrite notes that a statement that can write has run.
+func (t *Record) NoteWrite() { t.wrote = true }
+
+// Continue takes over all but the header of an earlier record, which stays as it is.
+func (t *Record) Continue(earlier Record) {
+	earlier.header = t.header
+	earlier.record = StepWriter{Steps: slices.Clip(earlier.record.Steps), texts: slices.Clip(earlier.record.texts)}
+	earlier.takings = slices.Clone(earlier.takings)
+	*t = earlier
+}
+
+// ReplaceStart puts other's steps and takings in place of those of start, which is an earlier copy of t.
+// Both must have run the same texts in the same order, since later steps refer back to them.
+func (t *Record) ReplaceStart(start, other *Record) {
+	t.record.Steps = slices.Concat(other.record.Steps, t.record.Steps[len(start.record.Steps):])
+	t.takings = other.takings
+}
+
+// NoteRows notes what kind of answer a statement gave.
+func (t *Record) NoteRows(statement int, columns []Column, rows [][]any) {
 	guard := len(rows) == 1 && len(columns) == 1 && (rows[0][0] == int64(0) || rows[0][0] == int64(1))
 	if guard {
 		t.guards |= 1 << statement
@@ -54,18 +102,18 @@ func (t *Record) Unfit(err error) error {
 func (t *Record) SawValues() bool { return t.sawValues }
 
 // TookRowsAffected notes that the application saw r.RowsAffected, so that it is validated.
-func (t *Record) TookRowsAffected(r *Result) { t.take(taking{r.Statement, tookCount, r.RowsAffected}) }
+func (t *Record) TookRowsAffected(r *Result) { t.take(Taking{r.Statement, TookCount, r.RowsAffected}) }
 
 // TookLastInsertID notes that the application saw r.LastInsertID, or that r has none, so that it is validated.
 func (t *Record) TookLastInsertID(r *Result) {
-	kind := tookNoRowID
+	kind := TookNoRowID
 	if r.HasLastInsertID {
-		kind = tookRowID
+		kind = TookRowID
 	}
-	t.take(taking{r.Statement, kind, r.LastInsertID})
+	t.take(Taking{r.Statement, kind, r.LastInsertID})
 }
 
-func (t *Record) take(taken taking) {
+func (t *Record) take(taken Taking) {
 	if t.writable && !slices.Contains(t.takings[max(0, len(t.takings)-2):], taken) {
 		t.takings = append(t.takings, taken)
 	}
@@ -84,15 +132,15 @@ func (t *Record) Err() error { return t.err }
 // nothing. A transaction that ended early is rejected rather than committed, as is one that kept no record.
 func (t *Record) Program(commit bool) []byte {
 	h := t.header
-	switch h.taken = encodeTakings(t.takings); {
+	switch h.Taken = encodeTakings(t.takings); {
 	case !t.writable || commit && t.err != nil:
-		h.mode = modeAbandoned
+		h.Mode = ModeAbandoned
 	case commit:
-		h.mode = modeCommit
+		h.Mode = ModeCommit
 	default:
-		h.mode = modeValidate
+		h.Mode = ModeValidate
 	}
-	program := append(h.append(make([]byte, 0, maxHeader+len(h.taken)+len(t.record.steps))), t.record.steps...)
+	program := append(h.Append(make([]byte, 0, maxHeader+len(h.Taken)+len(t.record.Steps))), t.record.Steps...)
 	if commit {
 		markAsked(program, t.asked)
 	}
