@@ -168,7 +168,8 @@ func (t *tallyfield) conduct(ctx context.Context, c *crowd.Conductor) (tallyfiel
 	if err != nil {
 		return r, err
 	}
-	r.CalmP99Ms = load.Summarize(warmup.Select(isLive), load.Window{From: s.warmup.From.Add(t.warmup / 3), To: s.warmup.To}).P99Ms
+	calm := load.Summarize(warmup.Select(isLive), load.Window{From: s.warmup.From.Add(t.warmup / 3), To: s.warmup.To})
+	r.CalmP50Ms, r.CalmP99Ms = calm.P50Ms, calm.P99Ms
 	log.Printf("the warm-up ended with a p99 of %.0f ms", r.CalmP99Ms)
 	for _, p := range s.phases {
 		if err := t.measure(ctx, c, p, &r); err != nil {
@@ -189,10 +190,10 @@ func (t *tallyfield) measure(ctx context.Context, c *crowd.Conductor, p phase, r
 	r.LoadAverage = max(r.LoadAverage, rig.LoadAverage())
 	result := t.sumUp(c, p, during)
 	if p.Name == steadyPhase {
-		r.CalmP99Ms = min(r.CalmP99Ms, result.All.P99Ms)
+		r.CalmP50Ms, r.CalmP99Ms = min(r.CalmP50Ms, result.All.P50Ms), min(r.CalmP99Ms, result.All.P99Ms)
 	}
 	// A fault lasts the whole phase, so the network must get over it meanwhile. An overload must end first.
-	result.RecoveredS, result.Recovered = load.Recovery(during.Select(p.counts(c)), p.Window, r.CalmP99Ms)
+	result.RecoveredS, result.Recovered = load.Recovery(during.Select(p.counts(c)), p.Window, r.CalmP50Ms)
 	if p.rest.Seconds() > 0 {
 		after, err := c.Interim(ctx, p.rest)
 		if err != nil {
@@ -200,7 +201,7 @@ func (t *tallyfield) measure(ctx context.Context, c *crowd.Conductor, p phase, r
 		}
 		records := after.Select(p.counts(c))
 		if result.Rest = load.Summarize(records, p.rest.Window); p.multiple > 1 {
-			result.RecoveredS, result.Recovered = load.Recovery(records, p.rest.Window, r.CalmP99Ms)
+			result.RecoveredS, result.Recovered = load.Recovery(records, p.rest.Window, r.CalmP50Ms)
 		}
 	}
 	r.add(result)

@@ -21,6 +21,7 @@ type tallyfieldResult struct {
 	ColdP99Ms     float64 `json:"cold_p99_ms"`
 	// RecoveredS is the worst of all phases.
 	RecoveredS  float64         `json:"recovered_s"`
+	CalmP50Ms   float64         `json:"calm_p50_ms"`
 	CalmP99Ms   float64         `json:"calm_p99_ms"`
 	Levelling   crowd.Levelling `json:"levelling"`
 	Phases      []phaseResult   `json:"phases"`

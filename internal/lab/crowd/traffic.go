@@ -68,7 +68,7 @@ func (p *Part) Pay(ctx context.Context, s *Seat, payment load.Payment, start tim
 // PayImpatiently is Pay for a payer who tries again.
 func (p *Part) PayImpatiently(ctx context.Context, s *Seat, payment load.Payment, start time.Time, linger time.Duration) load.Record {
 	return p.awake(s, linger, func() load.Record {
-		return p.Teller(s).PayImpatiently(ctx, load.Embedded{Strand: s.Strand}, payment, start)
+		return p.Teller(s).PayImpatiently(ctx, payment.Client(load.Embedded{Strand: s.Strand}), payment, start)
 	})
 }
 

@@ -124,11 +124,16 @@ func NewZipf(n int) Zipf {
 	if known, ok := zipfs.Load(n); ok {
 		return known.(Zipf)
 	}
+	totals := skewedZipf(n, zipfSkew)
+	zipfs.Store(n, totals)
+	return totals
+}
+
+func skewedZipf(n int, skew float64) Zipf {
 	totals := make(Zipf, n+1)
 	for rank := 1; rank <= n; rank++ {
-		totals[rank] = totals[rank-1] + math.Pow(float64(rank), -zipfSkew)
+		totals[rank] = totals[rank-1] + math.Pow(float64(rank), -skew)
 	}
-	zipfs.Store(n, totals)
 	return totals
 }
 

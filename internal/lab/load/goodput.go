@@ -14,17 +14,15 @@ const (
 	promptShed = 500 * time.Millisecond
 
 	recoveryWindow, recoveryStep = 5 * time.Second, 250 * time.Millisecond
-	recoveredP99Ratio            = 1.5
-	// leastCalmP99Ms keeps the scheduler's jitter on loopback from counting as a failure to recover.
-	leastCalmP99Ms = 30
+	recoveredMedianRatio         = 1.5
 )
 
 // Good reports whether a payment counts as goodput: it was committed or declined within a second.
 func (r Record) Good() bool { return r.Answered() && r.Wait() <= goodWait }
 
-// Recovery returns how many seconds into w it took until every later five had sustained goodput, and a p99 near the calm one.
+// Recovery returns how many seconds into w it took until every later five had sustained goodput, and a median near the calm one.
 // If w ended first, it returns w's length and false.
-func Recovery(records []Record, w Window, calmP99Ms float64) (seconds float64, recovered bool) {
+func Recovery(records []Record, w Window, calmP50Ms float64) (seconds float64, recovered bool) {
 	records = slices.DeleteFunc(slices.Clone(records), func(r Record) bool { return !w.holds(r.Start) })
 	slices.SortFunc(records, func(a, b Record) int { return cmp.Compare(a.Start, b.Start) })
 	indexAt := func(moment time.Time) int {
@@ -35,7 +33,7 @@ func Recovery(records []Record, w Window, calmP99Ms float64) (seconds float64, r
 	for from := w.To.Add(-length); !from.Before(w.From); from = from.Add(-recoveryStep) {
 		span := Window{from, from.Add(length)}
 		s := Summarize(records[indexAt(span.From):indexAt(span.To)], span)
-		if s.Offered > 0 && (s.GoodputShare < Sustained || s.P99Ms > recoveredP99Ratio*max(calmP99Ms, leastCalmP99Ms)) {
+		if s.Offered > 0 && (s.GoodputShare < Sustained || s.P50Ms > recoveredMedianRatio*calmP50Ms) {
 			break
 		}
 		seconds, recovered = from.Sub(w.From).Seconds(), true

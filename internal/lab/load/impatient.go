@@ -2,6 +2,7 @@ package load
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/strandline/strandline/internal/failure"
@@ -35,4 +36,29 @@ func (t Teller) PayImpatiently(ctx context.Context, db KeyedDB, p Payment, start
 			return r
 		}
 	}
+}
+
+// StatesDeadline is true of half of all payments. The others' clients only hang up, as every stock client does.
+func (p Payment) StatesDeadline() bool { return p.ID[1]%2 == 0 }
+
+// Client returns db as the payment's client uses it.
+func (p Payment) Client(db KeyedDB) KeyedDB {
+	if p.StatesDeadline() {
+		return db
+	}
+	return hangingUp{db}
+}
+
+// hangingUp keeps each call's deadline to itself, and cancels the call when that has come.
+type hangingUp struct{ db KeyedDB }
+
+func (h hangingUp) BatchOnce(ctx context.Context, key string, statements []Statement) error {
+	call, hangUp := context.WithCancel(context.WithoutCancel(ctx))
+	defer hangUp()
+	stop := context.AfterFunc(ctx, hangUp)
+	defer stop()
+	if err := h.db.BatchOnce(call, key, statements); err != nil {
+		return errors.Join(err, ctx.Err())
+	}
+	return nil
 }

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"log"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -15,7 +14,6 @@ import (
 
 	"github.com/strandline/strandline/internal/api/client"
 	"github.com/strandline/strandline/internal/devnet"
-	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/lab/load"
 	"github.com/strandline/strandline/internal/lab/netlab"
 	"github.com/strandline/strandline/internal/lab/rig"
@@ -34,18 +32,9 @@ type network struct {
 	bottleneck string
 	slowdown   int
 	leader     *devnet.Process
-	busy       *ledger
-	quiet      *ledger
+	busy       *load.Book
+	quiet      *load.Book
 	streams    int
-}
-
-// ledger is a strand, and all that was offered to it.
-type ledger struct {
-	economy          load.Economy
-	payers, replicas []load.DB
-	journal          load.Journal
-	// places bounds the payments in flight.
-	places chan struct{}
 }
 
 func (s *Scenario) start(ctx context.Context, env rig.Env, bottleneck string) (*network, error) {
@@ -74,26 +63,28 @@ func (s *Scenario) start(ctx context.Context, env rig.Env, bottleneck string) (*
 func (n *network) populate(ctx context.Context, members int) (err error) {
 	// Over HTTP each payment in flight holds a socket, and a process may open only so many.
 	const mostOverHTTP, mostEmbedded = 8000, 200_000
-	n.busy = &ledger{economy: load.Economy{Accounts: max(60, members), Members: members}, places: make(chan struct{}, mostOverHTTP)}
-	n.busy.replicas, n.busy.payers = n.bed.DBs(n.bed.Nodes()...), n.bed.Applications(client.Fresh, n.device())
+	n.busy = load.NewBook(load.Economy{Accounts: max(60, members), Members: members})
+	n.busy.Places = make(chan struct{}, mostOverHTTP)
+	n.busy.Replicas, n.busy.Payers = n.bed.DBs(n.bed.Nodes()...), n.bed.Applications(client.Fresh, n.device())
 	if n.bottleneck != Device {
-		if n.busy.payers, err = n.bed.Embed(ctx, members); err != nil {
+		if n.busy.Payers, err = n.bed.Embed(ctx, members); err != nil {
 			return err
 		}
-		n.busy.replicas, n.busy.places = append(n.busy.replicas, n.busy.payers...), make(chan struct{}, mostEmbedded)
+		n.busy.Replicas, n.busy.Places = append(n.busy.Replicas, n.busy.Payers...), make(chan struct{}, mostEmbedded)
 	}
 	if err := n.bed.AddStrand(ctx, quietStrand); err != nil {
 		return err
 	}
-	n.quiet = &ledger{economy: load.Economy{Accounts: 6, Members: 4}, places: make(chan struct{}, mostOverHTTP)}
+	n.quiet = load.NewBook(load.Economy{Accounts: 6, Members: 4})
+	n.quiet.Places = make(chan struct{}, mostOverHTTP)
 	for _, p := range n.bed.Nodes() {
 		db := load.HTTP{DB: p.Client().DB(quietStrand, client.Fresh)}
-		if n.quiet.replicas = append(n.quiet.replicas, db); p == n.device() {
-			n.quiet.payers = []load.DB{db}
+		if n.quiet.Replicas = append(n.quiet.Replicas, db); p == n.device() {
+			n.quiet.Payers = []load.DB{db}
 		}
 	}
-	for _, l := range []*ledger{n.busy, n.quiet} {
-		if err := l.replicas[0].Batch(ctx, l.economy.Schema()); err != nil {
+	for _, l := range []*load.Book{n.busy, n.quiet} {
+		if err := l.Replicas[0].Batch(ctx, l.Economy.Schema()); err != nil {
 			return err
 		}
 	}
@@ -109,39 +100,13 @@ func (n *network) constrict(ctx context.Context) (release func() error, err erro
 	if n.bottleneck == Link {
 		return func() error { return n.uncapRelay(ctx) }, nil
 	}
-	cores, err := rig.Cores()
-	if err != nil || len(cores) < 2 {
-		return nil, errors.Join(err, errors.New("a bottleneck needs a core of its own, and the rest another"))
-	}
-	own := cores[os.Getpid()%len(cores)] // so that runs side by side seldom collide
-	others := slices.DeleteFunc(slices.Clone(cores), func(core int) bool { return core == own })
-	confineAll := func(cores []int) error {
-		err := rig.Confine(os.Getpid(), cores...)
-		for _, p := range n.bed.Processes() {
-			if p.Running() {
-				err = errors.Join(err, rig.Confine(p.PID(), cores...))
-			}
-		}
-		return err
-	}
-	err = errors.Join(confineAll(others), rig.Confine(victim.PID(), own))
-
-	ctx, stop := context.WithCancel(ctx)
-	var loops sync.WaitGroup
-	for i := 1; i < n.slowdown && err == nil; i++ {
-		loop := exec.CommandContext(ctx, "sh", "-c", "while :; do :; done")
-		loop.SysProcAttr = rig.Tethered()
-		if err = loop.Start(); err == nil {
-			loops.Go(func() { _ = loop.Wait() }) // it ends only by being killed
-			err = rig.Confine(loop.Process.Pid, own)
-		}
-	}
-	release = func() error {
-		stop()
-		loops.Wait()
-		return confineAll(cores)
-	}
+	core, restore, err := n.bed.VacateCore()
 	if err != nil {
+		return nil, err
+	}
+	loops := rig.BusyLoops{Core: core}
+	release = func() error { return errors.Join(loops.Set(0), restore()) }
+	if err := errors.Join(rig.Confine(victim.PID(), core), loops.Set(n.slowdown-1)); err != nil {
 		return nil, errors.Join(err, release())
 	}
 	time.Sleep(1500 * time.Millisecond) // Go notices within a second that it has other cores
@@ -202,11 +167,7 @@ func (n *network) nameOf(p *devnet.Process) string {
 
 // audit checks both strands on every replica. A process that has crashed is a violation.
 func (n *network) audit(ctx context.Context) (v rig.Verdict, err error) {
-	for _, p := range n.bed.Processes() {
-		if !p.Running() {
-			v.Violate("%s crashed while the %s was overloaded; see %s", p.Name, n.bottleneck, p.Log)
-		}
-	}
+	v = n.bed.Crashes()
 	if v.Violations > 0 {
 		return v, nil
 	}
@@ -214,16 +175,16 @@ func (n *network) audit(ctx context.Context) (v rig.Verdict, err error) {
 		v.Violate("%s: %v", n.bottleneck, err)
 		return v, ctx.Err()
 	}
-	if err := n.awaitReplicas(ctx); err != nil {
+	if err := n.busy.AwaitReplicas(ctx); err != nil {
 		v.Violate("%s: %v", n.bottleneck, err)
 		return v, ctx.Err()
 	}
-	for _, l := range []*ledger{n.busy, n.quiet} {
-		race, err := l.economy.RaceForLastCredit(ctx, n.random(), load.OneShot, l.replicas, &l.journal)
+	for _, l := range []*load.Book{n.busy, n.quiet} {
+		race, err := l.Economy.RaceForLastCredit(ctx, n.random(), load.OneShot, l.Replicas, &l.Journal)
 		if err != nil {
 			return v, err
 		}
-		_, audit, err := load.Audit{Economy: l.economy, Records: l.journal.Records()}.Replicas(ctx, l.replicas)
+		_, audit, err := load.Audit{Economy: l.Economy, Records: l.Journal.Records()}.Replicas(ctx, l.Replicas)
 		if err != nil {
 			return v, err
 		}
@@ -231,22 +192,4 @@ func (n *network) audit(ctx context.Context) (v rig.Verdict, err error) {
 		v.Add(audit)
 	}
 	return v, nil
-}
-
-// awaitReplicas waits for what the pulses committed to reach every device, since feeds yield to payments.
-func (n *network) awaitReplicas(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, calmPatience)
-	defer cancel()
-	for i, db := range n.busy.replicas {
-		for {
-			_, err := db.Query(ctx, load.Statement{SQL: "SELECT 1"})
-			if err == nil {
-				break
-			}
-			if !errors.Is(err, failure.CatchingUp) {
-				return fmt.Errorf("replica %d never caught up: %w", i+1, err)
-			}
-		}
-	}
-	return nil
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/strandline/strandline/internal/lab/load"
@@ -51,7 +52,9 @@ type Figures struct {
 	ShedShare float64 `json:"shed_share"`
 	// RecoveredS is the whole rest if that was not enough.
 	RecoveredS float64 `json:"recovered_s"`
-	Elections  int64   `json:"elections"`
+	// ControlRecoveredS is the same for a rest that follows no overload. Unless it is 0, the machine was too unsteady to tell.
+	ControlRecoveredS float64 `json:"control_recovered_s"`
+	Elections         int64   `json:"elections"`
 	// MemoryRatio is the most that a process grew, from the largest that it was while the capacity was found.
 	MemoryRatio float64 `json:"memory_ratio"`
 	// QuietGoodput is the share of goodput in another strand on the same nodes.
@@ -61,7 +64,7 @@ type Figures struct {
 func (f Figures) worst(g Figures) Figures {
 	return Figures{
 		min(f.Goodput2x, g.Goodput2x), min(f.Goodput10x, g.Goodput10x), min(f.ShedShare, g.ShedShare), max(f.RecoveredS, g.RecoveredS),
-		max(f.Elections, g.Elections), max(f.MemoryRatio, g.MemoryRatio), min(f.QuietGoodput, g.QuietGoodput),
+		max(f.ControlRecoveredS, g.ControlRecoveredS), max(f.Elections, g.Elections), max(f.MemoryRatio, g.MemoryRatio), min(f.QuietGoodput, g.QuietGoodput),
 	}
 }
 
@@ -90,8 +93,10 @@ type Trial struct {
 type Pulse struct {
 	Multiple float64 `json:"multiple"`
 	load.Summary
-	RecoveredS float64 `json:"recovered_s"`
-	Recovered  bool    `json:"recovered"`
+	// NoDeadlineGoodputPerS is the part of the goodput that went to the half of the payers who state no deadline.
+	NoDeadlineGoodputPerS float64 `json:"no_deadline_goodput_per_s"`
+	RecoveredS            float64 `json:"recovered_s"`
+	Recovered             bool    `json:"recovered"`
 	// Cores shows whether the intended process was the one that ran out. "lab" makes the load, and holds the embedded devices.
 	Cores map[string]float64 `json:"cores"`
 }
@@ -155,7 +160,9 @@ func (s *Scenario) measure(ctx context.Context, n *network) (t Trial, err error)
 	log.Printf("%s: the capacity is %.0f a second", n.bottleneck, t.Capacity)
 
 	calm := load.Window{To: time.Now()}.After(s.Pulse)
-	steps, whole := []step{{calm, t.Capacity / 2}}, calm
+	control := calm.After(s.Rest)
+	whole := load.Window{From: calm.From, To: control.To}
+	steps := []step{{whole, t.Capacity / 2}}
 	for _, multiple := range []float64{2, 10} {
 		pulse := whole.After(s.Pulse)
 		rest := pulse.After(s.Rest)
@@ -165,13 +172,16 @@ func (s *Scenario) measure(ctx context.Context, n *network) (t Trial, err error)
 	meters := n.meter(ctx, calm.To, steps[1].Window, steps[3].Window)
 	busy, quiet := n.offer(ctx, whole, steps...)
 	cores, memoryRatio := meters()
-	trace(whole, busy, quiet)
+	load.Trace(whole, busy, quiet)
 
 	t.Calm, t.MemoryRatio = load.Summarize(busy, calm), memoryRatio
+	t.ControlRecoveredS, _ = load.Recovery(busy, control, t.Calm.P50Ms)
+	hangingUp := slices.DeleteFunc(slices.Clone(busy), load.Record.StatesDeadline)
 	for i := range t.Pulses {
 		p, pulse, rest := &t.Pulses[i], steps[2*i+1].Window, steps[2*i+2].Window
 		p.Summary, p.Cores = load.Summarize(busy, pulse), cores[i]
-		p.RecoveredS, p.Recovered = load.Recovery(busy, rest, t.Calm.P99Ms)
+		p.NoDeadlineGoodputPerS = load.Summarize(hangingUp, pulse).GoodputPerS
+		p.RecoveredS, p.Recovered = load.Recovery(busy, rest, t.Calm.P50Ms)
 		t.RecoveredS = max(t.RecoveredS, p.RecoveredS)
 		t.QuietGoodput = min(t.QuietGoodput, load.Summarize(quiet, pulse).GoodputShare)
 		if p.GoodputShare < 1 {
@@ -182,45 +192,4 @@ func (s *Scenario) measure(ctx context.Context, n *network) (t Trial, err error)
 	after, err := n.bed.Leaderships(ctx)
 	t.Elections = after - leaderships
 	return t, errors.Join(err, ctx.Err())
-}
-
-// findCapacity returns the highest rate at which goodput is sustained, to within a tenth.
-// It starts from what closed-loop clients get, since a long search from above would itself be an overload.
-func (n *network) findCapacity(ctx context.Context) (float64, error) {
-	const stride, precision, leastRate = 1.5, 1.11, 5
-	held, failed := 0.0, math.Inf(1)
-	for rate := max(n.saturate(ctx), leastRate); failed > held*precision; {
-		if rate < leastRate {
-			return 0, errors.New("no rate was sustained")
-		}
-		ok, err := n.sustainsOnce(ctx, rate)
-		if err != nil {
-			return 0, err
-		}
-		log.Printf("%s: %.0f a second is sustained: %v", n.bottleneck, rate, ok)
-		if ok {
-			held = rate
-		} else {
-			failed = rate
-		}
-		switch {
-		case held == 0:
-			rate /= stride
-		case math.IsInf(failed, 1):
-			rate *= stride
-		default:
-			rate = math.Sqrt(held * failed)
-		}
-	}
-	return math.Round(held), nil
-}
-
-// sustainsOnce gives a rate two trials. A hiccup of the machine's would otherwise lower the capacity, and flatter every figure.
-func (n *network) sustainsOnce(ctx context.Context, rate float64) (bool, error) {
-	for range 2 {
-		if err := n.awaitCalm(ctx); err != nil || n.sustains(ctx, rate) {
-			return err == nil, err
-		}
-	}
-	return false, nil
 }

@@ -16,7 +16,7 @@ import (
 // peerPort is where every process listens for peers. Each has an address to itself.
 const peerPort = 4001
 
-// Options describes a testbed. Of what Place returns, only Flags count.
+// Options describes a testbed. Of what Place returns, only Prefix and Flags count.
 type Options struct {
 	devnet.Options
 	Seed    uint64
@@ -72,7 +72,7 @@ func (b *Bed) place(name string, role devnet.Role) (at devnet.Placement, err err
 		return at, err
 	}
 	b.hosts.Store(name, host)
-	at.Prefix = host.Wrap()
+	at.Prefix = append(at.Prefix, host.Wrap()...)
 	if role == devnet.Relay {
 		at.Listen = netip.AddrPortFrom(host.Public(), peerPort).String()
 		return at, nil
@@ -105,6 +105,16 @@ func (b *Bed) Leaderships(ctx context.Context) (total int64, _ error) {
 		total += n
 	}
 	return total, nil
+}
+
+// Crashes has a violation for each process that has ended.
+func (b *Bed) Crashes() (v rig.Verdict) {
+	for _, p := range b.Processes() {
+		if !p.Running() {
+			v.Violate("%s crashed; see %s", p.Name, p.Log)
+		}
+	}
+	return v
 }
 
 // Close stops the processes, and then removes their network.

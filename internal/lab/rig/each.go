@@ -1,0 +1,28 @@
+package rig
+
+import (
+	"context"
+	"fmt"
+
+	"golang.org/x/sync/errgroup"
+)
+
+const strandsAtOnce = 48
+
+// Each visits so many strands by index, a few dozen at a time, until a visit fails.
+func Each(ctx context.Context, strands int, visit func(context.Context, int) error) error {
+	group, visiting := errgroup.WithContext(ctx)
+	group.SetLimit(strandsAtOnce)
+	for i := 0; i < strands && visiting.Err() == nil; i++ {
+		group.Go(func() error {
+			if err := visit(visiting, i); err != nil {
+				return fmt.Errorf("strand %d: %w", i, err)
+			}
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return ctx.Err()
+}
