@@ -32,7 +32,7 @@ func faultsCommand() *cobra.Command {
 	flags.IntVar(&o.Phones, "phones", 2, "devices that use the Go API, and suspend")
 	flags.IntVar(&o.Quiet, "quiet", 4, "further strands on the same devices, which are seldom used")
 	flags.BoolVar(&o.Relayed, "relayed", false, "forbid direct paths")
-	flags.Var(&o.Profile, "profile", "the links during the faults: loopback, broadband or mobile")
+	flags.Var(&o.Profile, "profile", "the links during the faults")
 	flags.StringSliceVar(&o.Only, "only", nil, "inject only these faults, of: "+strings.Join(faults.Kinds(), ", "))
 	flags.StringSliceVar(&o.Skip, "skip", nil, "don't inject these faults")
 	flags.IntVar(&o.Failovers, "failovers", 5, "afterwards, time this many failovers each from a killed and a silent leader, on broadband")

@@ -141,6 +141,7 @@ func (m *machine) place(t *ticket) (*netlab.Host, error) {
 	}
 	host, err := m.lab.AddHost(t.ID.String(), nat, m.Layout.Profile.Link(string(t.ID.Role)))
 	if err == nil {
+		host.Share()
 		t.Listen = net.JoinHostPort(host.Public().String(), port)
 	}
 	return host, err

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
 	"net/netip"
 	"os"
@@ -21,7 +22,7 @@ type Host struct {
 	nat       NAT
 	namespace *os.File
 	tun       tun
-	up, down  bottleneck
+	up, down  lines
 
 	sentBytes, sentPackets, receivedBytes, receivedPackets atomic.Int64
 
@@ -29,6 +30,7 @@ type Host struct {
 	public    netip.Addr
 	local     netip.Addr
 	link      Link
+	shared    bool
 	cut       Direction
 	listeners []net.Listener
 }
@@ -56,7 +58,7 @@ func (l *Lab) AddHost(name string, nat NAT, link Link) (*Host, error) {
 }
 
 // AddSelf makes a host of this process's own namespace, so that the sockets it opens are in the lab.
-// The process must have been through Isolate.
+// It is shared, as by [Host.Share]. The process must have been through Isolate.
 func (l *Lab) AddSelf(name string, nat NAT, link Link) (*Host, error) {
 	if !isolated() {
 		return nil, errors.New("this process still shares the machine's network")
@@ -65,7 +67,7 @@ func (l *Lab) AddSelf(name string, nat NAT, link Link) (*Host, error) {
 	if err != nil {
 		return nil, err
 	}
-	return l.attach(&Host{lab: l, name: name, nat: nat, link: link, namespace: namespace})
+	return l.attach(&Host{lab: l, name: name, nat: nat, link: link, namespace: namespace, shared: true})
 }
 
 func (l *Lab) attach(h *Host) (*Host, error) {
@@ -78,6 +80,8 @@ func (l *Lab) attach(h *Host) (*Host, error) {
 	}
 	l.mu.Lock()
 	l.assign(h)
+	seeds := rand.NewPCG(l.seed, uint64(wireCount+len(l.hosts)))
+	h.up.whole.seed, h.down.whole.seed = seeds.Uint64(), seeds.Uint64()
 	l.hosts = append(l.hosts, h)
 	err = errors.Join(l.tuneOffload(), l.wires[len(l.hosts)%len(l.wires)].watch(h))
 	l.mu.Unlock()
@@ -152,6 +156,13 @@ func (h *Host) SetLink(link Link) error {
 	defer h.lab.mu.Unlock()
 	h.link = link
 	return h.lab.tuneOffload()
+}
+
+// Share says that many devices run in the host. On a cellular link, each of its sockets then has a link to itself.
+func (h *Host) Share() {
+	h.lab.mu.Lock()
+	defer h.lab.mu.Unlock()
+	h.shared = true
 }
 
 // Cut silently drops all packets in the given directions, in place of any earlier cut. Cut(0) reconnects the host.

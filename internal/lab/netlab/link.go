@@ -1,8 +1,8 @@
 package netlab
 
 import (
+	"cmp"
 	"fmt"
-	"sync"
 	"time"
 )
 
@@ -10,13 +10,21 @@ import (
 type Link struct {
 	// Delay is added each way.
 	Delay time.Duration
+	// Wander is the most that is added to that, each way, in steps and drifts.
+	Wander time.Duration
 	// Loss is the share of packets dropped each way, from 0 to 1.
 	Loss float64
 	// Up and Down cap what the host sends and receives. Zero is no cap.
 	Up, Down Rate
+	// Buffer is how much a cap queues before it drops packets. The default is a home router's.
+	Buffer time.Duration
+	// Cellular says that devices which share a host don't share its caps or its wander: see [Host.Share].
+	Cellular bool
 	// MTU, unless zero, is the size above which packets vanish, as they do in a tunnel that sends no ICMP.
 	MTU int
 }
+
+func (l Link) buffer() time.Duration { return cmp.Or(l.Buffer, 50*time.Millisecond) }
 
 func (l Link) carries(packet []byte) bool { return l.MTU == 0 || len(packet) <= l.MTU }
 
@@ -37,6 +45,14 @@ var (
 	Loopback  = Profile{Name: "loopback"}
 	Broadband = Profile{"broadband", Link{Delay: 20 * time.Millisecond}, Link{Delay: 10 * time.Millisecond}}
 	Mobile    = Profile{"mobile", Link{Delay: 40 * time.Millisecond, Loss: 0.01}, Link{Delay: 15 * time.Millisecond}}
+	LTE       = Profile{"lte", Link{
+		Delay: 32500 * time.Microsecond, Wander: 12500 * time.Microsecond, Loss: 0.01,
+		Down: 30 * Mbit, Up: 5 * Mbit, Buffer: time.Second, Cellular: true,
+	}, Broadband.Storage}
+	ThreeG = Profile{"3g", Link{
+		Delay: 100 * time.Millisecond, Wander: 100 * time.Millisecond, Loss: 0.04,
+		Down: 2 * Mbit, Up: Mbit / 2, Buffer: 2 * time.Second, Cellular: true,
+	}, Broadband.Storage}
 )
 
 // Link returns the link for the role "device", "storage" or "relay".
@@ -51,39 +67,16 @@ func (p Profile) Floor() time.Duration {
 
 // Set selects a profile by name, so that a *Profile can be a command-line flag.
 func (p *Profile) Set(name string) error {
-	for _, known := range []Profile{Loopback, Broadband, Mobile} {
+	for _, known := range []Profile{Loopback, Broadband, Mobile, LTE, ThreeG} {
 		if known.Name == name {
 			*p = known
 			return nil
 		}
 	}
-	return fmt.Errorf("no profile %q: use loopback, broadband or mobile", name)
+	return fmt.Errorf("no profile %q: use %s", name, p.Type())
 }
 
 func (p Profile) String() string { return p.Name }
 
 // Type names the flag's value in help texts.
-func (Profile) Type() string { return "loopback|broadband|mobile" }
-
-// bufferTime is how much a capped link queues before it drops packets, as a home router does.
-const bufferTime = 50 * time.Millisecond
-
-// bottleneck is the queue in front of one direction of a link.
-type bottleneck struct {
-	mu   sync.Mutex
-	free time.Duration // when the last queued packet has left
-}
-
-// admit returns when a packet that arrives now has left, or false if the queue is full.
-func (b *bottleneck) admit(now time.Duration, bytes int, rate Rate) (time.Duration, bool) {
-	if rate == 0 {
-		return now, true
-	}
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if b.free-now > bufferTime {
-		return 0, false
-	}
-	b.free = max(b.free, now) + time.Duration(bytes)*8*time.Second/time.Duration(rate)
-	return b.free, true
-}
+func (Profile) Type() string { return "loopback|broadband|mobile|lte|3g" }

@@ -24,6 +24,7 @@ var publicRange = netip.MustParsePrefix("198.18.0.0/15")
 
 // Lab is a set of hosts and the network between them. Its methods may be called concurrently.
 type Lab struct {
+	seed  uint64
 	wires []*wire
 
 	mu      sync.RWMutex
@@ -48,12 +49,12 @@ func Available() error {
 	return nil
 }
 
-// New returns a lab with no hosts. The seed decides which packets are lost.
+// New returns a lab with no hosts. The seed decides which packets are lost, and how delays wander.
 func New(seed uint64) (*Lab, error) {
 	if err := Available(); err != nil {
 		return nil, err
 	}
-	l := &Lab{routes: map[netip.Addr]*Host{}, blocked: map[route]bool{}, last: publicRange.Addr()}
+	l := &Lab{seed: seed, routes: map[netip.Addr]*Host{}, blocked: map[route]bool{}, last: publicRange.Addr()}
 	for i := range uint64(wireCount) {
 		w, err := startWire(l, seed, i)
 		if err != nil {

@@ -161,7 +161,7 @@ func (w *wire) plan(from *Host, packet []byte) (to *Host, due time.Duration, ok 
 		return nil, 0, false
 	}
 	now := time.Since(epoch)
-	left, ok := from.up.admit(now, len(packet), from.link.Up)
+	left, ok := from.up.of(from, packet, sourcePort).admit(now, len(packet), from.link.Up, from.link)
 	if !ok {
 		return nil, 0, false
 	}
@@ -170,7 +170,7 @@ func (w *wire) plan(from *Host, packet []byte) (to *Host, due time.Duration, ok 
 	if w.random.Float64() >= (1-from.link.Loss)*(1-to.link.Loss) {
 		return nil, 0, false
 	}
-	arrived, ok := to.down.admit(now, len(packet), to.link.Down)
+	arrived, ok := to.down.of(to, packet, destinationPort).admit(now, len(packet), to.link.Down, to.link)
 	return to, max(left, arrived) + from.link.Delay + to.link.Delay, ok
 }
 
