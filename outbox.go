@@ -72,8 +72,8 @@ func (s *Strand) WatchOutbox(ctx context.Context) iter.Seq2[[]Write, error] {
 	}
 }
 
-// Await waits until a write in the outbox is Committed or Rejected. If the device's folder has been restored or damaged,
-// it also finds the verdict of a write that the outbox has lost, provided that the strand has one.
+// Await waits until a write is Committed or Rejected. That works even if the device's disk has since lost the write:
+// the strand then says that it committed, or sees to it that it never does.
 func (s *Strand) Await(ctx context.Context, id string) (Write, error) {
 	var w outbox.Write
 	if err := s.outlast(ctx, func(p *part) (err error) {

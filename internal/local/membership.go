@@ -64,11 +64,10 @@ func (s *Strand) Remember(change func(*wire.Membership)) error {
 	defer s.record.saving.Unlock()
 	before := s.Membership()
 	next := proto.CloneOf(before)
-	if change(next); proto.Equal(before, next) {
+	change(next)
+	s.noteRestore(before, next)
+	if proto.Equal(before, next) {
 		return nil
-	}
-	if was := before.GetVerifiedDisk(); was != 0 && was != next.GetVerifiedDisk() && s.Device.Witness.FateOf(was).Change >= store.Copied {
-		next.RestoredMs = s.Device.Now().UnixMilli()
 	}
 	batch := s.Device.Disk.NewBatch()
 	PutMembership(batch, s.ID, next)
@@ -81,6 +80,20 @@ func (s *Strand) Remember(change func(*wire.Membership)) error {
 	s.Changed()
 	s.Replica.Advanced().Broadcast()
 	return nil
+}
+
+// noteRestore records when the folder turned out to be a copy, so that the user is warned of queued writes that it may lack.
+func (s *Strand) noteRestore(before, next *wire.Membership) {
+	next.SavedDisk = 0
+	if next.GetNoCopy() {
+		next.SavedDisk = s.Device.Witness.Disk()
+	}
+	copied := func(was, is uint64) bool {
+		return was != 0 && was != is && s.Device.Witness.FateOf(was).Change >= store.Copied
+	}
+	if copied(before.GetVerifiedDisk(), next.GetVerifiedDisk()) || copied(before.GetSavedDisk(), s.Device.Witness.Disk()) {
+		next.RestoredMs = s.Device.Now().UnixMilli()
+	}
 }
 
 // RememberWithin is Remember for an application's call, which can't wait for ever. The change may still be made after an error.

@@ -19,28 +19,78 @@ import (
 	"github.com/strandline/strandline/internal/wire"
 )
 
-// This is expected to fail: it shows an open fault, and passes only for as long as that is there.
-// A write that is queued offline is on one disk, so nothing knows of it once an older backup has replaced that.
 func TestAQueuedWriteThatARestoredDiskLacksGetsAVerdict(t *testing.T) {
-	run(t, 3, 1, func(c *cluster) {
-		phone := c.devices[3]
-		phone.stop()
-		backup := phone.fs.CrashClone(vfs.CrashCloneCfg{})
+	for _, how := range []string{"restored", "rolled back unnoticed", "restored with no copy"} {
+		t.Run(how, func(t *testing.T) {
+			run(t, 3, 1, func(c *cluster) {
+				phone := c.devices[3]
+				if how == "restored with no copy" {
+					c.must(phone.strand().DropCopy(c.Context()))
+					time.Sleep(time.Second)
+				}
+				without := phone.backUp()
+				c.isolate(phone)
+				phone.start()
+				lost := phone.queue(increment)
+				with := phone.backUp()
+				phone.fs = without
+				if how != "rolled back unnoticed" {
+					phone.copyFolder()
+				}
+				c.net.SetFate(healthy)
+				phone.start()
+				phone.wantOutcome(lost, outbox.Rejected)
+				phone.restore(with) // the verdict is final, though the write itself comes back
+				phone.wantOutcome(lost, outbox.Rejected)
+				phone.settled(phone.queue("UPDATE t SET n = n + 10"))
+				c.devices[0].wantCount(strand.Fresh, 10)
+				c.eventually("the warning", func() bool { return phone.warnsOf("restored, copied or emptied") })
+			})
+		})
+	}
+}
+
+func TestAwaitingALostWriteLetsTheEarlierOnesOfItsRunCommit(t *testing.T) {
+	run(t, 1, 1, func(c *cluster) {
+		phone := c.devices[1]
 		c.isolate(phone)
-		phone.start()
-		lost := phone.queue(increment)
-		phone.stop()
-		phone.fs = backup
-		phone.copyFolder()
-		c.net.SetFate(healthy)
-		phone.start()
-		phone.settled(phone.queue("UPDATE t SET n = n + 10"))
-		if w, err := phone.strand().Await(c.Context(), lost); err == nil {
-			c.Errorf("the write is %s, so the fault is gone: have this test demand a verdict, and take the fault out of the manual", w.State)
+		for range 20 { // more than the first message carries
+			phone.queue(increment)
 		}
-		// Meanwhile it must not commit unseen, and the user must be warned.
-		phone.wantCount(strand.Fresh, 10)
-		c.eventually("the warning", func() bool { return phone.warnsOf("restored, copied or emptied") })
+		midway := phone.fs.CrashClone(vfs.CrashCloneCfg{})
+		lost := phone.queue("UPDATE t SET n = n + 100")
+		phone.stop()
+		c.net.SetFate(healthy)
+		phone.startFrom(midway)
+		phone.wantOutcome(lost, outbox.Rejected)
+		c.must(phone.strand().Outbox().Drain(c.Context()))
+		c.devices[0].wantCount(strand.Fresh, 20)
+	})
+}
+
+func TestALostWriteIsCommittedIfAnotherAttemptUnderItsKeyWas(t *testing.T) {
+	run(t, 1, 1, func(c *cluster) {
+		phone := c.devices[1]
+		without := phone.backUp()
+		phone.start()
+		paid, err := phone.strand().Submit(c.Context(), strand.Request{Program: phone.program(increment), Key: "paid"})
+		c.must(err)
+		c.isolate(phone)
+		repeat, err := phone.queueWithin("paid", increment)
+		c.must(err)
+		unpaid, err := phone.queueWithin("unpaid", increment)
+		c.must(err)
+		phone.stop()
+		c.net.SetFate(healthy)
+		phone.startFrom(without)
+		if w, _ := phone.strand().Await(c.Context(), repeat); w.State != outbox.Committed || w.Position != paid.Position || w.Key != "paid" {
+			c.Errorf("the repeat of the commit at %d is %+v", paid.Position, w)
+		}
+		phone.wantOutcome(unpaid, outbox.Rejected)
+		again, err := phone.queueWithin("unpaid", increment) // nobody gave it up, so its key is still free
+		c.must(err)
+		phone.wantOutcome(again, outbox.Committed)
+		c.devices[0].wantCount(strand.Fresh, 2)
 	})
 }
 
@@ -71,9 +121,14 @@ func TestAWriteThatARestoredDiskLacksGetsTheVerdictThatTheStrandRemembers(t *tes
 			if err != nil || got.ID != want.ID || got.State != want.State || got.Position != want.Position || fmt.Sprint(got.Reason) != fmt.Sprint(want.Reason) {
 				c.Errorf("%s was %s at %d, and is now %+v, %v", want.ID, want.State, want.Position, got, err)
 			}
+			bare := want.ID[:strings.LastIndex(want.ID, "-")]
+			if got, err := phone.strand().Await(c.Context(), bare); err != nil || got.State != want.State || got.Position != want.Position {
+				c.Errorf("%s was %s at %d, and is now %+v, %v", bare, want.State, want.Position, got, err)
+			}
 		}
+		mistyped := strings.Replace(lost[0].ID, "-1-", "-61-", 1)
 		run, _, _ := strings.Cut(lost[0].ID, "-")
-		for _, unknown := range []string{others, run + "-0", run + "-61", "nonsense"} {
+		for _, unknown := range []string{others, mistyped, run + "-0", run + "-61", "nonsense"} {
 			if w, err := phone.strand().Await(c.Context(), unknown); !errors.Is(err, failure.NotFound) {
 				c.Errorf("%s is %+v, %v", unknown, w, err)
 			}

@@ -2,10 +2,8 @@ package outbox
 
 import (
 	"context"
-	"encoding/base64"
 	"errors"
 	"slices"
-	"strings"
 
 	"github.com/strandline/strandline/internal/store"
 	"github.com/strandline/strandline/internal/wire"
@@ -13,10 +11,20 @@ import (
 
 // Settle takes over a transaction whose outcome is unknown. The leader will say that it committed, or see to it that
 // it never does. If it has a key, an earlier attempt's outcome is its own.
-// If the disk can't take it now, Settle fails, and the outbox records it later unless it is closed first.
-func (o *Outbox) Settle(ctx context.Context, id ID, tx *wire.Transaction) error {
+// It returns the transaction's ticket, also if it fails because the disk can't take the entry now. The outbox then records
+// that later, unless it is closed first, and the ticket works either way.
+func (o *Outbox) Settle(ctx context.Context, id ID, tx *wire.Transaction) (string, error) {
 	doubt := doubtOf(id, tx)
+	doubt.TicketTail = o.tailFor(doubt)
+	if err := o.takeOver(ctx, doubt); err != nil {
+		return ticketOf(doubt) + unrecordedMark, err
+	}
+	return ticketOf(doubt), nil
+}
+
+func (o *Outbox) takeOver(ctx context.Context, doubt *wire.QueuedWrite) error {
 	o.mu.Lock()
+	o.incarnations[doubt.GetIncarnation()] = true
 	o.unrecorded = append(o.unrecorded, doubt) // the device bounds its transactions that have no verdict
 	o.mu.Unlock()
 	err := o.change(ctx, func(begin func() error) error {
@@ -37,36 +45,6 @@ func doubtOf(id ID, tx *wire.Transaction) *wire.QueuedWrite {
 	doubt := &wire.QueuedWrite{Incarnation: id.Incarnation, Transaction: cancellationOf(&wire.QueuedWrite{Transaction: tx})}
 	doubt.Transaction.Sequence = id.Sequence
 	return doubt
-}
-
-// unrecordedMark ends the id of a transaction in doubt that [Outbox.Settle] could not record.
-const unrecordedMark = "-unrecorded"
-
-// Unrecorded is the form of the id for which [Outbox.Await] asks the leader, though the outbox lacks it. Only such
-// a transaction may be asked after so: the leader has forgotten the commits that their device has heard of.
-// The id carries any key, since nothing else will after a restart, and an earlier attempt may have committed under that.
-func (id ID) Unrecorded(tx *wire.Transaction) string {
-	if tx.GetKey() == "" {
-		return id.String() + unrecordedMark
-	}
-	key := &wire.Transaction{Key: tx.GetKey(), Part: tx.GetPart(), Digest: doubtOf(id, tx).GetTransaction().GetDigest()}
-	return id.String() + "." + base64.RawURLEncoding.EncodeToString(wire.Marshal(key)) + unrecordedMark
-}
-
-// parseUnrecorded returns the entry that settles an id from [ID.Unrecorded], or nil for any other text.
-func parseUnrecorded(text string) *wire.QueuedWrite {
-	text = strings.TrimSpace(text)
-	id, ok := ParseID(text)
-	_, packed, _ := strings.Cut(strings.TrimSuffix(text, unrecordedMark), ".")
-	key, err := base64.RawURLEncoding.DecodeString(packed)
-	tx := new(wire.Transaction)
-	if err == nil && len(key) > 0 {
-		err = wire.Unmarshal(key, tx)
-	}
-	if !ok || err != nil || wire.CheckKey(wire.RequestKey(tx.GetKey())) != nil || id.Unrecorded(tx) != text {
-		return nil
-	}
-	return doubtOf(id, tx)
 }
 
 // settleUnrecorded is Settle for a transaction that the outbox may have after all.

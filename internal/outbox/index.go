@@ -32,7 +32,7 @@ func isKeyed(w *wire.QueuedWrite) bool {
 // put stores an entry with its index keys.
 func (o *Outbox) put(batch *store.Batch, ordinal uint64, w *wire.QueuedWrite) {
 	pointer := binary.BigEndian.AppendUint64(nil, ordinal)
-	trace := &wire.QueuedWrite{Ordered: w.GetOrdered(), QueuedMs: w.GetQueuedMs(), Former: w.GetFormer(), Transaction: cancellationOf(w)}
+	trace := &wire.QueuedWrite{Ordered: w.GetOrdered(), QueuedMs: w.GetQueuedMs(), Former: w.GetFormer(), TicketTail: w.GetTicketTail(), Transaction: cancellationOf(w)}
 	batch.Set(storeKey(o.Strand, byOrdinal, ordinal), wire.Marshal(w))
 	batch.Set(o.idIndex(idOf(w)), slices.Concat(pointer, wire.Marshal(trace)))
 	if isKeyed(w) {

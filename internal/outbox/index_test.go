@@ -44,7 +44,8 @@ func TestAnIDNamesOneWriteWhateverDamageTakes(t *testing.T) {
 				return false
 			}
 			for i, text := range ids {
-				id, _ := ParseID(text)
+				ticket, _ := parseTicket(text)
+				id := ticket.ID
 				hasEntry[i], hasID[i] = survives(storeKey(o.Strand, byOrdinal, uint64(i+1))), survives(o.idIndex(id))
 				survives(o.keyIndex(key(i)))
 			}

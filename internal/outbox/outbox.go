@@ -6,10 +6,8 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"log/slog"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,17 +22,6 @@ import (
 
 // MaxQueued bounds the writes that wait in one strand's outbox.
 const MaxQueued = 100_000
-
-// ID names a transaction among those of its device.
-type ID struct{ Incarnation, Sequence uint64 }
-
-func (id ID) String() string { return fmt.Sprintf("%016x-%d", id.Incarnation, id.Sequence) }
-
-// ParseID reverses [ID.String], and ignores what follows.
-func ParseID(text string) (id ID, ok bool) {
-	_, err := fmt.Sscanf(strings.TrimSpace(text), "%x-%d", &id.Incarnation, &id.Sequence)
-	return id, err == nil
-}
 
 // State is how far a write has got.
 type State string
@@ -63,6 +50,7 @@ type Write struct {
 // Options configure an Outbox.
 type Options struct {
 	Strand  ids.Strand
+	Device  ids.Device
 	Disk    *store.Store
 	Courier *courier.Courier
 	Now     func() time.Time
@@ -75,6 +63,8 @@ type Options struct {
 	MaySend func() bool
 	// Removed reports whether the device has been told of its removal. It may be nil.
 	Removed func() bool
+	// MayHaveLost reports whether the disk is known to have been restored, emptied or damaged. It may be nil.
+	MayHaveLost func() bool
 	// Sending is called before writes leave, and Committed with each commit, before the outbox shows it.
 	// Both may be nil.
 	Sending   func()
@@ -104,9 +94,14 @@ type Outbox struct {
 	// drainBegan is when Drain was last called.
 	drainBegan atomic.Pointer[time.Time]
 
+	// mayAsk holds a token unless the leader is being asked about a missing write. The courier carries an id only once at a time.
+	mayAsk chan struct{}
+
 	// mu is never held while waiting for the disk.
 	mu      sync.Mutex
 	awaited map[uint64]*task.Signal // by ordinal
+	// incarnations are those of the tickets that this run has given out.
+	incarnations map[uint64]bool
 	// unrecorded holds the doubts that the disk has yet to take, in order.
 	unrecorded []*wire.QueuedWrite
 	// entering is the write whose id has been given out while the disk takes its entry, until entered is broadcast.
@@ -161,6 +156,9 @@ func storeKey(strand ids.Strand, kind byte, parts ...uint64) []byte {
 // Open loads the outbox. It sends nothing until the first Kick or Add.
 func Open(options Options) (*Outbox, error) {
 	o := &Outbox{Options: options, last: ID{Incarnation: ids.Nonce()}, recall: func() {}, awaited: map[uint64]*task.Signal{}}
+	o.incarnations = map[uint64]bool{o.last.Incarnation: true}
+	o.mayAsk = make(chan struct{}, 1)
+	o.mayAsk <- struct{}{}
 	o.writing = task.NewLongLock()
 	o.ctx, o.cancel = context.WithCancel(context.Background())
 	o.sender = task.NewWorker(o.send)
@@ -240,12 +238,16 @@ func (o *Outbox) load(ordinal uint64) (*wire.QueuedWrite, error) {
 }
 
 func (o *Outbox) find(text string) (uint64, *wire.QueuedWrite, error) {
-	if id, ok := ParseID(text); ok {
-		if ordinal, w, err := o.withID(id); w != nil || err != nil {
+	if t, ok := parseTicket(text); ok {
+		if ordinal, w, err := o.withID(t.ID); t.names(w) || err != nil {
 			return ordinal, w, err
 		}
 	}
-	return 0, nil, failure.New(failure.NotFound, "the outbox has no write %q", text)
+	return 0, nil, notFound(text)
+}
+
+func notFound(text string) error {
+	return failure.New(failure.NotFound, "the outbox has no write %q", text)
 }
 
 func idOf(w *wire.QueuedWrite) ID { return ID{w.GetIncarnation(), w.GetTransaction().GetSequence()} }
@@ -264,38 +266,38 @@ func (o *Outbox) Add(ctx context.Context, program []byte, key string, expires ti
 	if o.Known != nil {
 		known = max(known, o.Known())
 	}
-	var id ID
+	var id string
 	var written atomic.Bool
 	err := o.change(ctx, func(begin func() error) error {
-		err := o.enqueue(tx, known, func(given ID) error { id = given; return begin() })
+		err := o.enqueue(tx, known, func(given string) error { id = given; return begin() })
 		written.Store(err == nil)
 		return err
 	})
 	switch {
 	case err == nil:
-		return id.String(), nil
+		return id, nil
 	case written.Load() || errors.Is(err, failure.UnknownOutcome):
 		return "", mayBeQueued(id, err)
 	case key == "" || !errors.Is(err, store.ErrHung) && !errors.Is(err, store.ErrFull):
 		return "", err
 	}
 	if earlier, _ := o.withKey(key); earlier != nil && slices.Equal(earlier.GetTransaction().GetProgram(), program) {
-		return "", mayBeQueued(idOf(earlier), store.ErrUnfinished)
+		return "", mayBeQueued(ticketOf(earlier), store.ErrUnfinished)
 	}
 	return "", failure.OfOneAttempt(err)
 }
 
 // mayBeQueued is the error for an entry that may yet reach the disk.
-func mayBeQueued(id ID, err error) error {
+func mayBeQueued(id string, err error) error {
 	doubt := failure.New(failure.UnknownOutcome, "%v. The write is queued only if the outbox lists %s once the disk works, or the node is open again", err, id)
-	doubt.ID = id.String()
+	doubt.ID = id
 	return doubt
 }
 
 var errNoRoom = failure.New(failure.DiskFull, "this device's disk has no room for the write, so it was not queued")
 
-// enqueue gives the write's id to begin before it changes anything. The caller holds o.writing.
-func (o *Outbox) enqueue(tx *wire.Transaction, known uint64, begin func(ID) error) error {
+// enqueue gives the write's ticket to begin before it changes anything. The caller holds o.writing.
+func (o *Outbox) enqueue(tx *wire.Transaction, known uint64, begin func(string) error) error {
 	if tx.GetKey() != "" {
 		switch earlier, err := o.withKey(tx.GetKey()); {
 		case err != nil:
@@ -304,7 +306,7 @@ func (o *Outbox) enqueue(tx *wire.Transaction, known uint64, begin func(ID) erro
 		case !slices.Equal(earlier.GetTransaction().GetProgram(), tx.GetProgram()):
 			return failure.New(failure.Invalid, "the key %q already names a different queued write", tx.GetKey())
 		default:
-			if err := begin(idOf(earlier)); !errors.Is(err, failure.DiskFull) { // it needs no room, only a sync
+			if err := begin(ticketOf(earlier)); !errors.Is(err, failure.DiskFull) { // it needs no room, only a sync
 				return err
 			}
 			return nil
@@ -319,11 +321,12 @@ func (o *Outbox) enqueue(tx *wire.Transaction, known uint64, begin func(ID) erro
 	id := ID{o.last.Incarnation, o.last.Sequence + 1}
 	o.setEntering(id)
 	defer o.setEntering(ID{})
-	if err := begin(id); err != nil {
+	tx.Sequence = id.Sequence
+	w := &wire.QueuedWrite{Incarnation: id.Incarnation, Ordered: true, Transaction: tx, QueuedAfter: known}
+	w.TicketTail = o.tailFor(w)
+	if err := begin(ticketOf(w)); err != nil {
 		return err
 	}
-	tx.Sequence = id.Sequence
-	w := &wire.QueuedWrite{Incarnation: id.Incarnation, Ordered: true, Transaction: tx, Disk: o.Disk.DiskID(), QueuedAfter: known}
 	if err := o.insert(w); err != nil {
 		return err
 	}
@@ -386,20 +389,13 @@ func (o *Outbox) Get(id string) (Write, error) {
 	return describe(w), err
 }
 
-// Settled describes a write of which only the id and the verdict are known.
-func Settled(id ID, verdict *wire.Verdict) Write {
-	write := describe(&wire.QueuedWrite{Incarnation: id.Incarnation, Transaction: &wire.Transaction{Sequence: id.Sequence}, Verdict: verdict})
-	write.QueuedAt = time.Time{}
-	return write
-}
-
 func describe(w *wire.QueuedWrite) Write {
 	tx, verdict := w.GetTransaction(), w.GetVerdict()
 	if awaitsVerdict(w) {
 		verdict = nil
 	}
 	write := Write{
-		ID: idOf(w).String(), State: Queued, Position: verdict.GetPosition(), Reason: verdict.GetFailure().Err(),
+		ID: ticketOf(w), State: Queued, Position: verdict.GetPosition(), Reason: verdict.GetFailure().Err(),
 		Program: tx.GetProgram(), Key: tx.GetKey(), QueuedAt: time.UnixMilli(w.GetQueuedMs()),
 	}
 	if tx.GetExpiresMs() != 0 {

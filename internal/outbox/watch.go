@@ -1,11 +1,13 @@
 package outbox
 
 import (
+	"cmp"
 	"context"
 	"time"
 
 	"github.com/strandline/strandline/internal/store"
 	"github.com/strandline/strandline/internal/task"
+	"github.com/strandline/strandline/internal/wire"
 )
 
 // A watcher is given the whole list each time, so one that was told of every change would cost the square of the writes.
@@ -34,31 +36,37 @@ func (o *Outbox) Watch(ctx context.Context, show func([]Write) bool) error {
 	}
 }
 
-// Await returns a write once it has its verdict. Other writes' changes don't wake it.
+// Await returns a write once it has its verdict, even if the disk has lost it. Other writes' changes don't wake it.
 func (o *Outbox) Await(ctx context.Context, id string) (Write, error) {
-	if doubt := parseUnrecorded(id); doubt != nil {
-		if err := o.settleUnrecorded(ctx, doubt); err != nil {
-			return Write{}, err
-		}
-	} else if err := o.awaitEntry(ctx, id); err != nil {
+	t, ok := parseTicket(id)
+	if !ok {
+		return Write{}, notFound(id)
+	}
+	if err := o.awaitEntry(ctx, t); err != nil {
 		return Write{}, err
 	}
-	for {
-		w, settled, err := o.follow(id)
-		if settled == nil {
-			return w, err
-		}
-		if err := wait(ctx, o, settled); err != nil {
-			return Write{}, err
-		}
+	ordinal, w, err := o.awaitListed(ctx, t)
+	if err != nil {
+		return Write{}, err
 	}
+	if w != nil {
+		err = o.loadParts(ordinal, w)
+		return describe(w), err
+	}
+	w, err = o.awaitMissing(ctx, t)
+	if w == nil || err != nil {
+		return Write{}, cmp.Or(err, notFound(id))
+	}
+	return describeMissing(w), nil
 }
 
-// awaitEntry waits while the disk is taking a write. Until then it can't be found, and yet may commit.
-func (o *Outbox) awaitEntry(ctx context.Context, text string) error {
-	id, ok := ParseID(text)
+// awaitEntry waits for the disk to take a write whose ticket is out already. Until then it can't be found, and yet may commit.
+func (o *Outbox) awaitEntry(ctx context.Context, t ticket) error {
+	if doubt := o.standIn(t); t.unrecorded && doubt != nil && !doubt.GetOrdered() {
+		return o.settleUnrecorded(ctx, doubt)
+	}
 	o.mu.Lock()
-	entering, entered := ok && id.Sequence != 0 && id == o.entering, o.entered.Next()
+	entering, entered := t.ID == o.entering, o.entered.Next()
 	o.mu.Unlock()
 	if !entering {
 		return nil
@@ -73,21 +81,23 @@ func (o *Outbox) setEntering(id ID) {
 	o.entered.Broadcast()
 }
 
-// follow returns a write and, if it is still queued, a channel that is closed when it no longer is.
-func (o *Outbox) follow(id string) (Write, <-chan struct{}, error) {
-	ordinal, w, err := o.find(id)
-	if err == nil && awaitsVerdict(w) {
-		settled := o.expect(ordinal)
-		if _, w, err = o.find(id); err == nil && awaitsVerdict(w) { // the verdict may have come in between
-			return describe(w), settled, nil
+// awaitListed returns a ticket's entry once that has its verdict, or nil if the outbox lacks it.
+func (o *Outbox) awaitListed(ctx context.Context, t ticket) (uint64, *wire.QueuedWrite, error) {
+	for {
+		ordinal, w, err := o.withID(t.ID)
+		if err != nil || !t.names(w) {
+			return 0, nil, err
 		}
-		o.wake(ordinal)
+		settled := o.expect(ordinal)
+		_, w, err = o.withID(t.ID) // the verdict may have come in between
+		if w == nil || err != nil || !awaitsVerdict(w) {
+			o.wake(ordinal)
+			return ordinal, w, err
+		}
+		if err := wait(ctx, o, settled); err != nil {
+			return 0, nil, err
+		}
 	}
-	if err != nil {
-		return Write{}, nil, err
-	}
-	err = o.loadParts(ordinal, w)
-	return describe(w), nil, err
 }
 
 // expect returns a channel that wake closes.

@@ -2,7 +2,6 @@ package sequencer
 
 import (
 	"github.com/strandline/strandline/internal/engine"
-	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/wire"
 )
@@ -31,21 +30,4 @@ func (v *Verdicts) Cover(w *wire.QueuedWrite) (bool, error) {
 	}
 	first, err := v.memory.recallKey(v.member, tx)
 	return first != nil, err
-}
-
-// Of returns the verdict that the state remembers for one of the device's ids, or nil.
-func (v *Verdicts) Of(incarnation, sequence uint64) (*wire.Verdict, error) {
-	s, err := v.memory.load(sessionName{device: v.device, incarnation: incarnation})
-	if err != nil || sequence == 0 {
-		return nil, err
-	}
-	// As after damage, it is not known whether the write was a queued one.
-	verdict, err := v.memory.recall(s, &job{tx: &wire.Transaction{Sequence: sequence, Cancel: true, Cause: wire.Cause_CAUSE_DAMAGE}}, false)
-	switch f := verdict.GetFailure(); {
-	case f.Is(failure.UnknownOutcome):
-		return nil, err
-	case f.GetMessage() == reasonPassedOver:
-		return rejection(failure.Rejected, reasonPassedOver+"; if it had an idempotency key, another attempt under that may have committed"), err
-	}
-	return verdict, err
 }

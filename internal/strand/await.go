@@ -6,7 +6,7 @@ import (
 	"github.com/strandline/strandline/internal/outbox"
 )
 
-// Await returns a write once it has its verdict. See [txn.Manager.Await].
+// Await returns a write once it has its verdict. See [outbox.Outbox.Await].
 func (s *Strand) Await(ctx context.Context, id string) (outbox.Write, error) {
-	return s.transactions.Await(ctx, id)
+	return s.Outbox().Await(ctx, id)
 }

@@ -172,7 +172,9 @@ func (s *Strand) Start() {
 	if s.seat.Occupied() {
 		s.local.Courier.Probe(wire.Probe_CURIOUS)
 	}
-	// A device with no copy has no record of its disk, by which to tell that it has been restored.
+	if s.local.KeepsNoCopy() { // nothing else may save its membership, which is when a restore is noted
+		s.local.Go(func() { _ = s.local.Remember(func(*wire.Membership) {}) })
+	}
 	if s.local.KeepsNoCopy() || s.local.Membership().GetVerifiedDisk() != 0 && !s.local.Verified() {
 		s.router.doubtRemoval()
 	}

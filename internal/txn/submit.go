@@ -53,8 +53,8 @@ type Submitter struct {
 func OpenSubmitter(strand *local.Strand, feed *follow.Feed) (_ *Submitter, err error) {
 	s := &Submitter{Strand: strand, feed: feed, direct: newNumbering()}
 	s.Outbox, err = outbox.Open(outbox.Options{
-		Strand: s.ID, Disk: s.Device.Disk, Courier: s.Courier, Now: s.Device.Now, Logger: s.Log, MaySend: s.maySend, Removed: s.Removed,
-		Applied: s.Replica.State().Position, Sending: func() { s.Own.Expect() }, Settled: s.settled,
+		Strand: s.ID, Device: s.Device.Self, Disk: s.Device.Disk, Courier: s.Courier, Now: s.Device.Now, Logger: s.Log, MaySend: s.maySend, Removed: s.Removed,
+		Applied: s.Replica.State().Position, Sending: func() { s.Own.Expect() }, Settled: s.settled, MayHaveLost: s.mayHaveLostWrites,
 		Committed: func(a courier.Answer) { s.Own.AcknowledgeLate(s.indexOf(a)) },
 		Known:     func() uint64 { return max(s.Replica.State().Position, s.Membership().GetJoinedAt()) },
 	})
@@ -152,6 +152,11 @@ func (s *Submitter) deliver(ctx context.Context, tx *wire.Transaction, settle bo
 // Those of a device whose join has failed go too, for their verdicts.
 func (s *Submitter) maySend() bool { return (s.Joined() || s.Removed()) && !s.Device.Suspended.Load() }
 
+func (s *Submitter) mayHaveLostWrites() bool {
+	membership := s.Membership()
+	return !s.Verified() || membership.GetRestoredMs() != 0 || membership.GetSalvagedMs() != 0
+}
+
 func idIn(m *wire.Submit, i int) outbox.ID {
 	return outbox.ID{Incarnation: m.GetIncarnation(), Sequence: m.GetTransactions()[i].GetSequence()}
 }
@@ -210,18 +215,14 @@ func (s *Submitter) doubt(ctx context.Context, id outbox.ID, tx *wire.Transactio
 		}
 		return e
 	}
-	if cause != nil {
-		e = failure.New(failure.UnknownOutcome, "no verdict came: %v. The outbox will show whether %s committed", cause, id)
-	}
-	e.ID = id.String()
-	if err := s.Outbox.Settle(ctx, id, tx); err != nil {
+	ticket, err := s.Outbox.Settle(ctx, id, tx)
+	e.ID = ticket
+	switch {
+	case err != nil:
 		s.Log.Error("a transaction in doubt could not be put in the outbox", "id", id, "error", err)
-		e.ID = id.Unrecorded(tx)
-		advice := "Wait there for " + e.ID
-		if tx.GetKey() != "" { // under a leader of an earlier release, the id speaks only for this attempt
-			advice = "Repeat it under its key, or withdraw that,"
-		}
-		e.Message = fmt.Sprintf("the transaction may have committed, and the outbox can't record it now: %v. %s once the disk works, or the node runs again", err, advice)
+		e.Message = fmt.Sprintf("the transaction may have committed, and the outbox can't record it now: %v. Wait there for %s once the disk works, or the node runs again", err, ticket)
+	case cause != nil:
+		e.Message = fmt.Sprintf("no verdict came: %v. The outbox will show whether %s committed", cause, ticket)
 	}
 	return e
 }

@@ -548,6 +548,8 @@ type Membership struct {
 	SalvagedMs int64 `protobuf:"varint,15,opt,name=salvaged_ms,json=salvagedMs,proto3" json:"salvaged_ms,omitempty"`
 	// When the folder was last found to be a copy or a backup, or to have been emptied, which may have lost them too.
 	RestoredMs int64 `protobuf:"varint,60,opt,name=restored_ms,json=restoredMs,proto3" json:"restored_ms,omitempty"`
+	// With no_copy: the disk id as this was last saved. There is no replica whose verified_disk would show a restore.
+	SavedDisk uint64 `protobuf:"fixed64,160,opt,name=saved_disk,json=savedDisk,proto3" json:"saved_disk,omitempty"`
 	// The log index of a commit that this device had made, but not applied, when it last stopped.
 	Acknowledged uint64 `protobuf:"varint,16,opt,name=acknowledged,proto3" json:"acknowledged,omitempty"`
 	// There may be later ones: the device had crashed, and stopped again before it had reached a majority.
@@ -740,6 +742,13 @@ func (x *Membership) GetSalvagedMs() int64 {
 func (x *Membership) GetRestoredMs() int64 {
 	if x != nil {
 		return x.RestoredMs
+	}
+	return 0
+}
+
+func (x *Membership) GetSavedDisk() uint64 {
+	if x != nil {
+		return x.SavedDisk
 	}
 	return 0
 }
@@ -1239,9 +1248,10 @@ type QueuedWrite struct {
 	ProgramHash  uint64 `protobuf:"fixed64,32,opt,name=program_hash,json=programHash,proto3" json:"program_hash,omitempty"`
 	// It was made under a membership that has ended, and the device has begun another since.
 	Former bool `protobuf:"varint,60,opt,name=former,proto3" json:"former,omitempty"`
-	// The folder's disk id when it was queued, and a position that had committed by then. Earlier releases left both 0.
-	Disk          uint64 `protobuf:"fixed64,61,opt,name=disk,proto3" json:"disk,omitempty"`
-	QueuedAfter   uint64 `protobuf:"varint,62,opt,name=queued_after,json=queuedAfter,proto3" json:"queued_after,omitempty"`
+	// A position that had committed by the time that it was queued, or 0 if none is known.
+	QueuedAfter uint64 `protobuf:"varint,62,opt,name=queued_after,json=queuedAfter,proto3" json:"queued_after,omitempty"`
+	// What follows the incarnation and sequence number in the id that the application was given.
+	TicketTail    string `protobuf:"bytes,63,opt,name=ticket_tail,json=ticketTail,proto3" json:"ticket_tail,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1339,18 +1349,18 @@ func (x *QueuedWrite) GetFormer() bool {
 	return false
 }
 
-func (x *QueuedWrite) GetDisk() uint64 {
-	if x != nil {
-		return x.Disk
-	}
-	return 0
-}
-
 func (x *QueuedWrite) GetQueuedAfter() uint64 {
 	if x != nil {
 		return x.QueuedAfter
 	}
 	return 0
+}
+
+func (x *QueuedWrite) GetTicketTail() string {
+	if x != nil {
+		return x.TicketTail
+	}
+	return ""
 }
 
 var File_records_proto protoreflect.FileDescriptor
@@ -1402,7 +1412,7 @@ const file_records_proto_rawDesc = "" +
 	"Divergence\x12\b\n" +
 	"\x04NONE\x10\x00\x12\t\n" +
 	"\x05FOUND\x10\x01\x12\b\n" +
-	"\x04KEPT\x10\x02\"\x96\t\n" +
+	"\x04KEPT\x10\x02\"\xb6\t\n" +
 	"\n" +
 	"Membership\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -1427,7 +1437,9 @@ const file_records_proto_rawDesc = "" +
 	"\vsalvaged_ms\x18\x0f \x01(\x03R\n" +
 	"salvagedMs\x12\x1f\n" +
 	"\vrestored_ms\x18< \x01(\x03R\n" +
-	"restoredMs\x12\"\n" +
+	"restoredMs\x12\x1e\n" +
+	"\n" +
+	"saved_disk\x18\xa0\x01 \x01(\x06R\tsavedDisk\x12\"\n" +
 	"\facknowledged\x18\x10 \x01(\x04R\facknowledged\x12\x1c\n" +
 	"\tforgetful\x18\x11 \x01(\bR\tforgetful\x12\x1d\n" +
 	"\n" +
@@ -1480,7 +1492,7 @@ const file_records_proto_rawDesc = "" +
 	"\vhas_results\x18\x05 \x01(\bR\n" +
 	"hasResults\x12\x18\n" +
 	"\aresults\x18< \x01(\fR\aresults\x12\x15\n" +
-	"\x06of_key\x18= \x01(\bR\x05ofKey\"\x8b\x03\n" +
+	"\x06of_key\x18= \x01(\bR\x05ofKey\"\x9e\x03\n" +
 	"\vQueuedWrite\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x18\n" +
 	"\aordered\x18\x02 \x01(\bR\aordered\x12>\n" +
@@ -1490,9 +1502,10 @@ const file_records_proto_rawDesc = "" +
 	"\arecheck\x18\x1e \x01(\bR\arecheck\x12#\n" +
 	"\rprogram_bytes\x18\x1f \x01(\rR\fprogramBytes\x12!\n" +
 	"\fprogram_hash\x18  \x01(\x06R\vprogramHash\x12\x16\n" +
-	"\x06former\x18< \x01(\bR\x06former\x12\x12\n" +
-	"\x04disk\x18= \x01(\x06R\x04disk\x12!\n" +
-	"\fqueued_after\x18> \x01(\x04R\vqueuedAfterB0Z.github.com/strandline/strandline/internal/wireb\x06proto3"
+	"\x06former\x18< \x01(\bR\x06former\x12!\n" +
+	"\fqueued_after\x18> \x01(\x04R\vqueuedAfter\x12\x1f\n" +
+	"\vticket_tail\x18? \x01(\tR\n" +
+	"ticketTailJ\x04\b=\x10>B0Z.github.com/strandline/strandline/internal/wireb\x06proto3"
 
 var (
 	file_records_proto_rawDescOnce sync.Once
