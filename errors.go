@@ -22,6 +22,8 @@ const (
 	ErrNoQuorum        = failure.NoQuorum        // no majority is reachable; certainly not committed
 	ErrUnknownOutcome  = failure.UnknownOutcome  // may have committed; the outbox settles it under Error.ID
 	ErrCatchingUp      = failure.CatchingUp      // the local replica can't answer yet; see [Remote]
+	ErrUndone          = failure.Undone          // the key's transaction committed, and [Strand.Restore] has undone it
+	ErrMaybeUndone     = failure.MaybeUndone     // it committed, and a restore of a file that names no position may have undone it
 	ErrInviteUsed      = failure.InviteUsed      // another device redeemed the invitation
 	ErrInviteExpired   = failure.InviteExpired   // the invitation is past its expiry
 	ErrInviteInvalid   = failure.InviteInvalid   // the link is damaged, or the invitation was cancelled

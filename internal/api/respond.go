@@ -24,6 +24,8 @@ var statuses = map[failure.Code]int{
 	failure.NotFound:        http.StatusNotFound,
 	failure.Conflict:        http.StatusConflict,
 	failure.SnapshotExpired: http.StatusConflict,
+	failure.Undone:          http.StatusGone,
+	failure.MaybeUndone:     http.StatusGone,
 	failure.InviteUsed:      http.StatusGone,
 	failure.InviteExpired:   http.StatusGone,
 	failure.TooLarge:        http.StatusRequestEntityTooLarge,

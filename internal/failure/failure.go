@@ -21,6 +21,8 @@ const (
 	UnknownOutcome  Code = "unknown_outcome"  // may have committed; the outbox settles it
 	CatchingUp      Code = "catching_up"      // the local replica can't answer yet
 	SnapshotExpired Code = "snapshot_expired" // an open transaction has lost the state that it was reading
+	Undone          Code = "undone"           // it committed, and a restore has undone it
+	MaybeUndone     Code = "maybe_undone"     // it committed, and a restore may have undone it
 	InviteUsed      Code = "invite_used"
 	InviteExpired   Code = "invite_expired"
 	InviteInvalid   Code = "invite_invalid"
