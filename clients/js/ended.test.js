@@ -2,6 +2,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { createClient } from "@libsql/client";
+import { connect } from "@tursodatabase/serverless";
 import Database from "libsql";
 import { behindProxy, mishaps } from "./mishaps.js";
 import { phone } from "./network.js";
@@ -22,6 +23,11 @@ const clients = {
     const tx = await createClient(proxied).transaction("write");
     return { run: (sql) => tx.execute(sql), commit: () => tx.commit() };
   },
+  serverless: async () => {
+    const db = connect(proxied);
+    await db.exec("BEGIN");
+    return { run: (sql) => db.run(sql), commit: () => db.exec("COMMIT") };
+  },
   "libsql's exec": native((db, sql) => db.exec(sql)),
   "libsql's run": native((db, sql) => db.prepare(sql).run()),
   "libsql's all": native((db, sql) => db.prepare(sql).all()),
@@ -29,6 +35,7 @@ const clients = {
 
 for (const [client, begin] of Object.entries(clients)) {
   for (const [name, mishap] of Object.entries(mishaps)) {
+    if (client === "serverless" && name === "the answer is lost") continue; // see serverless.test.js
     test(`${client}, when ${name}`, async () => {
       await direct.executeMultiple(`DROP TABLE IF EXISTS purses;
         CREATE TABLE purses(id INTEGER PRIMARY KEY, coins INT CHECK (coins >= 0)); INSERT INTO purses VALUES (1, 100), (2, 0)`);

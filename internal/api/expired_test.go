@@ -15,7 +15,8 @@ func TestARepeatedKeyedCommitIsNotSaidToBeRolledBack(t *testing.T) {
 	db := startBank(t).DB("bank", client.Fresh)
 	send := func(baton, sql string) (string, error) {
 		reply, _, err := db.Pipeline(t.Context(), hrana.Pipeline{Baton: baton, Requests: []hrana.Request{{Op: hrana.Execute, Stmt: client.SQL(sql)}}}, "order-1")
-		return reply.Baton, err
+		check(err)
+		return reply.Baton, errorOf(reply.Responses[0].Err)
 	}
 	begun := must(send("", "BEGIN"))
 	written := must(send(begun, debit))
@@ -24,7 +25,7 @@ func TestARepeatedKeyedCommitIsNotSaidToBeRolledBack(t *testing.T) {
 	wantCode(t, errOf(send(written, "COMMIT")), failure.UnknownOutcome)
 
 	set := must(send("", "PRAGMA foreign_keys = OFF"))
-	must(send(set, credit))
+	wantCode(t, errOf(send(set, credit)), failure.Invalid) // the key is used, and now the baton is too
 	wantCode(t, errOf(send(set, credit)), failure.UnknownOutcome)
 	wantCode(t, errOf(send("expired", "COMMIT")), failure.SnapshotExpired)
 }
@@ -48,7 +49,7 @@ func TestTheNativeClientCanPrepareItsWayOutOfAnExpiredBaton(t *testing.T) {
 	}
 	for _, sql := range []string{"rollback", "begin", "BEGIN IMMEDIATE"} {
 		describe(sql, "libsql-remote-0.9").want(t, http.StatusOK, `"baton":"open-forgotten"`, `"type":"describe"`) // so the rest of the lost transaction still fails
-		describe(sql, "another").want(t, http.StatusBadRequest, hrana.StreamExpired)
+		describe(sql, "another").want(t, http.StatusOK, `"baton":"open-forgotten"`, hrana.StreamExpired)
 	}
 	for _, sql := range []string{"commit", "rollback to s", debit} {
 		describe(sql, "libsql-remote-0.9").want(t, http.StatusBadRequest, hrana.StreamExpired)

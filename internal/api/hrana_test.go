@@ -209,12 +209,13 @@ func TestBatons(t *testing.T) {
 	send := func(level client.Level, baton, text string) (hrana.Reply, error) {
 		reply, _, err := d.DB("bank", level).Pipeline(ctx,
 			hrana.Pipeline{Baton: baton, Requests: []hrana.Request{{Op: hrana.Execute, Stmt: client.SQL(text)}}}, "")
-		return reply, err
+		check(err)
+		return reply, errorOf(reply.Responses[0].Err)
 	}
 	idle := must(send(client.Fresh, "", balance)).Baton
 	begun := must(send(client.Fresh, idle, "BEGIN")).Baton
 	written := must(send(client.Fresh, begun, debit)).Baton
-	d.raw(t, "POST", "/strands/bank/v2/pipeline", `{"baton":"`+begun+`","requests":[]}`).want(t, 400, "STREAM_EXPIRED")
+	d.raw(t, "POST", "/strands/bank/v2/pipeline", `{"baton":"`+begun+`","requests":[`+sending(debit)+`]}`).want(t, 200, "STREAM_EXPIRED")
 	wantCode(t, errOf(send(client.Stale, written, "COMMIT")), failure.Invalid)
 
 	open := must(send(client.Fresh, "", "BEGIN")).Baton

@@ -2,12 +2,14 @@ package api
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
 	"strconv"
 	"strings"
 
+	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/api/hrana"
 	"github.com/strandline/strandline/internal/api/jsonapi"
 	"github.com/strandline/strandline/internal/courier"
@@ -58,24 +60,32 @@ const (
 	goClient     = "libsql-remote-go"
 )
 
-func (s *Server) serveHrana(w http.ResponseWriter, r *http.Request, p hranaPath) error {
+// serveHrana returns the error to send, unless it has replied. badHeader is why the request's headers are refused, if they are.
+func (s *Server) serveHrana(w http.ResponseWriter, r *http.Request, p hranaPath, badHeader error) error {
 	if err := p.check(); err != nil {
 		return err
 	}
-	strand, err := s.node.Strand(p.name)
+	strand, missing := s.node.Strand(p.name)
 	switch {
-	case err != nil:
-		return err
 	case r.Method == http.MethodGet && p.endpoint == "":
-		return nil // success says that the version is supported
-	case r.Method != http.MethodPost || p.endpoint != "pipeline" && p.endpoint != "cursor":
-		return failure.New(failure.NotFound, "Hrana takes a POST to pipeline or cursor")
+		return cmp.Or(badHeader, missing) // success says that the version is supported
+	case r.Method != http.MethodPost || (p.endpoint != "pipeline" && p.endpoint != "cursor"):
+		return cmp.Or[error](missing, failure.New(failure.NotFound, "Hrana takes a POST to pipeline or cursor"))
 	}
-
-	pipeline, err := readPipeline(w, r, p.endpoint)
-	if err != nil {
+	pipeline, unreadable := readPipeline(w, r, p.endpoint)
+	err := cmp.Or(badHeader, missing, unreadable)
+	if err == nil {
+		err = s.servePipeline(w, r, p, strand, pipeline)
+	}
+	if err == nil || !needsBatonBack(r.Header, pipeline) {
 		return err
 	}
+	s.streams.expire(pipeline.Baton)
+	writeReply(w, p.endpoint, refuseInTransaction(pipeline, err))
+	return nil
+}
+
+func (s *Server) servePipeline(w http.ResponseWriter, r *http.Request, p hranaPath, strand *strandline.Strand, pipeline hrana.Pipeline) error {
 	if pipeline.Baton == "" || strings.HasPrefix(pipeline.Baton, blankBaton) { // what has been started is finished
 		if err := s.admit(r, p.name); err != nil {
 			return err
@@ -116,24 +126,28 @@ func (s *Server) serveHrana(w http.ResponseWriter, r *http.Request, p hranaPath)
 	if strings.HasPrefix(r.Header.Get(clientHeader), goClient) {
 		reply.PrefixCodes() // that driver drops them, and its users couldn't tell a conflict from a rejection
 	}
+	writeReply(w, p.endpoint, reply)
+	return nil
+}
 
+func writeReply(w http.ResponseWriter, endpoint string, reply hrana.Reply) {
 	buffer := buffers.Get().(*bytes.Buffer)
 	defer recycle(buffer)
-	if p.endpoint == "cursor" {
+	if endpoint == "cursor" {
 		writeBody(w, hrana.AppendCursor(buffer.AvailableBuffer(), reply.Baton, reply.Responses[0]))
 	} else {
 		writeBody(w, hrana.AppendReply(buffer.AvailableBuffer(), reply))
 	}
-	return nil
 }
 
 // readPipeline reads a request's body. A cursor is a pipeline of one batch, with a reply in another form.
+// If it fails, it returns the request's [hrana.Outline].
 func readPipeline(w http.ResponseWriter, r *http.Request, endpoint string) (pipeline hrana.Pipeline, err error) {
 	buffer, err := readBody(w, r)
-	if err != nil {
-		return pipeline, err
-	}
 	defer recycle(buffer)
+	if err != nil {
+		return hrana.Outline(buffer.Bytes()), err
+	}
 	if endpoint == "pipeline" {
 		pipeline, err = hrana.ParsePipeline(buffer.Bytes())
 	} else {
@@ -142,7 +156,7 @@ func readPipeline(w http.ResponseWriter, r *http.Request, endpoint string) (pipe
 		pipeline = hrana.Pipeline{Baton: cursor.Baton, Requests: []hrana.Request{{Op: hrana.Batch, Steps: cursor.Steps}}}
 	}
 	if err != nil {
-		return pipeline, malformed(err)
+		return hrana.Outline(buffer.Bytes()), malformed(err)
 	}
 	return pipeline, nil
 }
@@ -184,8 +198,12 @@ func (s *Server) runPipeline(ctx context.Context, stream *stream, asked http.Hea
 	// A client whose time ran out is still there, and keeps its stream. Any other has probably gone. In case it hasn't, it gets
 	// a baton that will be refused: given none, it would open a new stream, and commit the rest of its transaction piece by piece.
 	if ctx.Err() != nil && !errors.Is(context.Cause(ctx), errTimeout) && !stream.closed {
+		baton := expiredBaton
+		if !stream.autocommit() {
+			baton = openBaton + baton
+		}
 		stream.close()
-		return hrana.Reply{Baton: expiredBaton, Responses: responses}, nil
+		return hrana.Reply{Baton: baton, Responses: responses}, nil
 	}
 	return hrana.Reply{Baton: s.streams.put(stream), Responses: responses}, nil
 }
@@ -201,11 +219,16 @@ func writeHranaError(w http.ResponseWriter, status int, err error) {
 	writeJSON(w, status, hranaErrorBody(err))
 }
 
-func hranaErrorBody(err error) any {
+func hranaError(err error) *hrana.Error {
 	e := hrana.ErrorFrom(err)
 	if isExpiry(err) {
 		e.Code = hrana.StreamExpired // as libSQL says it
 	}
+	return e
+}
+
+func hranaErrorBody(err error) any {
+	e := hranaError(err)
 	return struct {
 		*hrana.Error
 		Text string `json:"error"` // all that libSQL's Go driver shows

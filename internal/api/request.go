@@ -28,18 +28,20 @@ var buffers = sync.Pool{New: func() any { return bytes.NewBuffer(make([]byte, 0,
 const maxPooledBuffer = 256 << 10
 
 // readBody returns a request's body in a buffer, which the caller should pass to [recycle].
+// Beside an error, the buffer has as much of the body's start as was read.
 func readBody(w http.ResponseWriter, r *http.Request) (*bytes.Buffer, error) {
-	if r.ContentLength > maxBodyBytes {
-		discardLargeBody(w, r)
-		return nil, malformed(new(http.MaxBytesError))
-	}
 	buffer := buffers.Get().(*bytes.Buffer)
+	if r.ContentLength > maxBodyBytes {
+		_, _ = io.CopyN(buffer, r.Body, bytes.MinRead) // enough for a baton; the refusal stands anyway
+		discardLargeBody(w, r)
+		return buffer, malformed(new(http.MaxBytesError))
+	}
 	buffer.Grow(int(max(r.ContentLength, 0)) + bytes.MinRead)
 	if _, err := buffer.ReadFrom(http.MaxBytesReader(w, r.Body, maxBodyBytes)); err != nil {
-		return nil, malformed(err)
+		return buffer, malformed(err)
 	}
 	if err := checkEscapes(buffer.Bytes()); err != nil {
-		return nil, malformed(err)
+		return buffer, malformed(err)
 	}
 	return buffer, nil
 }

@@ -167,24 +167,24 @@ func (s *Server) Shutdown(ctx context.Context) error {
 
 func (s *Server) serve(w http.ResponseWriter, r *http.Request) {
 	target, isHrana := parseHranaPath(r.URL.Path)
-	status, refusal := s.guard.check(w, r)
-	if refusal != nil {
+	if status, refusal := s.guard.check(w, r); refusal != nil {
 		w.Header().Set("Connection", "close") // a stranger doesn't get to keep one of the connections
-	} else {
-		var cancel func()
-		r, cancel, refusal = withTimeout(r)
-		status = http.StatusBadRequest
-		defer cancel()
+		if isHrana {
+			writeHranaError(w, status, refusal)
+		} else {
+			writeJSON(w, status, jsonapi.FailureFrom(refusal))
+		}
+		return
 	}
+	r, cancel, badHeader := withTimeout(r)
+	defer cancel()
 	switch {
-	case refusal != nil && isHrana:
-		writeHranaError(w, status, refusal)
-	case refusal != nil:
-		writeJSON(w, status, jsonapi.FailureFrom(refusal))
 	case isHrana:
-		if err := s.serveHrana(w, r, target); err != nil {
+		if err := s.serveHrana(w, r, target, badHeader); err != nil {
 			writeHranaError(w, statusOf(err), err)
 		}
+	case badHeader != nil:
+		writeFailure(w, badHeader)
 	default:
 		s.routes.ServeHTTP(w, r)
 	}

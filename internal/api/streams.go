@@ -77,7 +77,7 @@ func (t *streams) take(baton string, strand *strandline.Strand, level jsonapi.Le
 func (t *streams) explainAbsence(baton string) error {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if baton == expiredBaton || slices.Contains(t.lapsed, baton) {
+	if strings.TrimPrefix(baton, openBaton) == expiredBaton || slices.Contains(t.lapsed, baton) {
 		return errStreamExpired
 	}
 	return errBatonUnknown
@@ -115,15 +115,18 @@ func (t *streams) insert(baton string, s *stream) (evicted *stream) {
 	if len(t.waiting) >= t.limit {
 		evicted = t.expireLocked(t.oldestLocked())
 	}
-	t.waiting[baton] = waitingStream{s, time.Now(), time.AfterFunc(t.timeout, func() {
-		t.mu.Lock()
-		s := t.expireLocked(baton)
-		t.mu.Unlock()
-		if s != nil {
-			s.close()
-		}
-	})}
+	t.waiting[baton] = waitingStream{s, time.Now(), time.AfterFunc(t.timeout, func() { t.expire(baton) })}
 	return evicted
+}
+
+// expire rolls back the stream that waits under a baton, if one does.
+func (t *streams) expire(baton string) {
+	t.mu.Lock()
+	s := t.expireLocked(baton)
+	t.mu.Unlock()
+	if s != nil {
+		s.close()
+	}
 }
 
 func (t *streams) expireLocked(baton string) *stream {

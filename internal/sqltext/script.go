@@ -36,7 +36,7 @@ const (
 	Other          Kind = iota
 	Empty               // only spaces, comments and semicolons
 	BeginDeferred       // BEGIN
-	BeginImmediate      // BEGIN IMMEDIATE or EXCLUSIVE
+	BeginImmediate      // BEGIN IMMEDIATE, EXCLUSIVE or, as in Turso, CONCURRENT
 	BeginReadOnly       // BEGIN [TRANSACTION] READONLY
 	Commit              // COMMIT or END
 	Rollback            // but not ROLLBACK TO
@@ -100,7 +100,7 @@ func (l *Lexer) acceptTransaction() {
 
 func (l *Lexer) beginKind() Kind {
 	kind := BeginDeferred
-	if !l.Accept("deferred") && (l.Accept("immediate") || l.Accept("exclusive")) {
+	if !l.Accept("deferred") && (l.Accept("immediate") || l.Accept("exclusive") || l.Accept("concurrent")) {
 		kind = BeginImmediate
 	}
 	l.acceptTransaction()

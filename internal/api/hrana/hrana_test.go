@@ -182,9 +182,13 @@ func FuzzParsePipeline(f *testing.F) {
 	f.Fuzz(func(t *testing.T, text []byte) {
 		_, _ = ParseCursor(text)
 		_, _ = ParseReply(text)
+		outline := Outline(text)
 		p, err := ParsePipeline(text)
 		if err != nil {
 			return
+		}
+		if outline.Baton != p.Baton || len(outline.Requests) < len(p.Requests) {
+			t.Fatalf("the outline has the baton %q and %d requests", outline.Baton, len(outline.Requests))
 		}
 		if !json.Valid(text) {
 			t.Fatal("accepted text that is not JSON")

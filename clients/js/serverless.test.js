@@ -1,0 +1,69 @@
+// Turso's serverless client, which drops its stream after any HTTP error.
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { connect } from "@tursodatabase/serverless";
+import { behindProxy, mishaps } from "./mishaps.js";
+import { phone } from "./network.js";
+
+const debit = "UPDATE tins SET coins = coins - 5 WHERE id = 1";
+const credit = "UPDATE tins SET coins = coins + 5 WHERE id = 2";
+const coins = async (db) => (await db.all("SELECT coins FROM tins")).map((row) => row.coins);
+
+async function withTins(device) {
+  const db = connect(device);
+  await db.exec(`DROP TABLE IF EXISTS tins;
+    CREATE TABLE tins(id INTEGER PRIMARY KEY, coins INT CHECK (coins >= 0)); INSERT INTO tins VALUES (1, 100), (2, 0)`);
+  return db;
+}
+
+test("statements, batches and transactions of each mode", async () => {
+  const db = await withTins(phone);
+  const pay = db.transactionAsync(async (tx) => {
+    await (await tx.prepare(debit)).run();
+    await tx.run(credit);
+  });
+  for (const mode of ["deferred", "immediate", "exclusive", "concurrent"]) {
+    await pay[mode]();
+    await db.batch([debit, credit], mode);
+    await assert.rejects(db.batch([credit, "UPDATE tins SET coins = -1"], mode), { code: "SQLITE_CONSTRAINT", batchIndex: 1 });
+  }
+  assert.deepEqual(await coins(db), [60, 40]);
+});
+
+test("a request with a key commits once", async () => {
+  const db = await withTins(phone);
+  const under = (key) => ({ requestHeaders: { "Idempotency-Key": `serverless-${key}` } });
+  for (let attempt = 0; attempt < 2; attempt++) {
+    assert.equal((await db.get(`${debit} RETURNING coins`, under("statement"))).coins, 95);
+    await db.exec(`${debit}; ${credit}`, under("script"));
+    await assert.rejects(db.batch([credit, "UPDATE tins SET coins = -1", credit], undefined, under("steps")), { batchIndex: 1 });
+  }
+  assert.deepEqual(await coins(db), [90, 10]);
+});
+
+const refusals = {
+  "a string is cut inside an emoji": ["SELECT ?", "thanks 😀".slice(0, -1)],
+  "the stream has expired": [mishaps["the stream has expired"]],
+  "its time has run out as it arrives": [mishaps["its time has run out as it arrives"]],
+};
+
+for (const [name, refused] of Object.entries(refusals)) {
+  test(`a transaction commits nothing, and the next one works, when ${name}`, async () => {
+    const db = await withTins(await behindProxy(phone));
+    await assert.rejects(db.transaction(() => Promise.all([db.run(debit), db.run(...refused), db.run(credit)]))());
+    assert.equal(db.inTransaction, false);
+    assert.deepEqual(await coins(db), [100, 0]);
+    await db.transaction(() => Promise.all([db.run(debit), db.run(credit)]))();
+    assert.deepEqual(await coins(db), [95, 5]);
+  });
+}
+
+// With no answer at all, the client forgets its transaction. The node can't tell what follows from any other statement.
+test("after a lost answer, only inTransaction says that the next statement would commit alone", async () => {
+  const db = await withTins(await behindProxy(phone));
+  await db.exec("BEGIN");
+  await db.run(debit);
+  await assert.rejects(db.run(mishaps["the answer is lost"]));
+  assert.equal(db.inTransaction, false);
+  assert.deepEqual(await coins(db), [100, 0]);
+});
