@@ -15,7 +15,9 @@ func TestARepeatedKeyedCommitIsNotSaidToBeRolledBack(t *testing.T) {
 	db := startBank(t).DB("bank", client.Fresh)
 	send := func(baton, sql string) (string, error) {
 		reply, _, err := db.Pipeline(t.Context(), hrana.Pipeline{Baton: baton, Requests: []hrana.Request{{Op: hrana.Execute, Stmt: client.SQL(sql)}}}, "order-1")
-		check(err)
+		if err != nil {
+			return "", err
+		}
 		return reply.Baton, errorOf(reply.Responses[0].Err)
 	}
 	begun := must(send("", "BEGIN"))
