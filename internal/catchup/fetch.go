@@ -64,7 +64,7 @@ type Options struct {
 	Reserve func(bytes, used int64) error
 	// Vet, which may be nil, can refuse a state whose pages are all here, before they replace the present ones.
 	// They have yet to be compared with the checksum.
-	Vet func(ctx context.Context, staged pages.Source, sum pages.Checksum) error
+	Vet func(ctx context.Context, staged pages.Source, mark store.Mark) error
 	// Progress, which may be nil, is called a few times a second from Fetch's goroutine.
 	Progress func(Progress)
 }
@@ -215,15 +215,16 @@ func (f *fetch) copyPages(ctx context.Context, anchor ids.Device, offer *catchup
 	}
 	f.unfinished, f.partial = nil, nil
 	state := offer.GetState()
+	mark := store.Mark{
+		Index: state.GetIndex(), Term: offer.GetTerm(), Position: offer.GetPosition(),
+		Checksum: pages.Checksum(state.GetChecksum()), Meta: offer.GetMeta(),
+	}
 	if f.Vet != nil {
-		if err := f.Vet(ctx, stagedState{f.staging.Staging, offer.GetCount()}, pages.Checksum(state.GetChecksum())); err != nil {
+		if err := f.Vet(ctx, stagedState{f.staging.Staging, offer.GetCount()}, mark); err != nil {
 			return err
 		}
 	}
-	err = f.staging.Install(store.Mark{
-		Index: state.GetIndex(), Term: offer.GetTerm(), Position: offer.GetPosition(),
-		Checksum: pages.Checksum(state.GetChecksum()), Meta: offer.GetMeta(),
-	}, offer.GetCount())
+	err = f.staging.Install(mark, offer.GetCount())
 	if errors.Is(err, store.ErrWrongChecksum) {
 		return &donorError{donor: anchor, err: err}
 	}

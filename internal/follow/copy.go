@@ -1,6 +1,7 @@
 package follow
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -53,39 +54,41 @@ func (c *Copier) FromVoters(ctx context.Context, floor uint64) error {
 	return err
 }
 
-var errOvertaken = errors.New("the storage members' pages lack transactions that its own hold")
+// ErrOvertaken says that a copy waits until the replica has been saved.
+var ErrOvertaken = errors.New("the pages that are to replace its own can't be shown to hold all its transactions")
 
 // vet keeps a copy from overwriting commits that the strand has lost. A copy leaps over every index at which
 // a checksum would show them. The replica diverges instead, and the next copy finds these pages still staged.
-func (c *Copier) vet(ctx context.Context, staged pages.Source, sum pages.Checksum) error {
+func (c *Copier) vet(ctx context.Context, staged pages.Source, mark store.Mark) error {
 	if c.Facts().Continuable() {
-		switch lacks, err := c.isLackingIn(staged, sum); {
+		switch lacks, err := c.isLackingIn(ctx, staged, mark); {
 		case ctx.Err() != nil:
 			return context.Cause(ctx)
 		case err != nil: // the copy may be what mends that
 			c.Log.Warn("the replica could not be compared with the pages that replace it", "error", err)
 		case lacks:
-			c.Replica.Diverge(errOvertaken)
+			c.Replica.Diverge(ErrOvertaken)
 		}
 	}
 	if c.Replica.MustAbandon() {
-		return errOvertaken
+		return ErrOvertaken
 	}
 	return nil
 }
 
-// isLackingIn reports whether some staged pages are sure not to follow from the replica's.
-func (c *Copier) isLackingIn(staged pages.Source, sum pages.Checksum) (bool, error) {
+// isLackingIn reports whether some staged pages may not follow from the replica's.
+func (c *Copier) isLackingIn(ctx context.Context, staged pages.Source, mark store.Mark) (bool, error) {
 	head, err := c.Replica.Head()
 	if err != nil {
 		return false, err
 	}
 	defer head.Release()
-	if lacks, err := sequencer.Forks(c.Replica.Pool, head, head.Position, staged); !lacks || err != nil {
+	own, theirs := sequencer.State{Pages: head, Position: head.Position}, sequencer.State{Pages: staged, Position: mark.Position}
+	if descends, err := sequencer.Descends(ctx, c.Replica.Pool, own, theirs); descends || err != nil {
 		return false, err
 	}
 	actual, err := pages.Sum(staged) // wrong pages prove nothing, and won't be installed
-	return actual == sum, err
+	return actual == mark.Checksum, err
 }
 
 // awaitNeed holds a copy back while only this device's readers could want it, and it dozes. In moments of a few seconds
@@ -96,11 +99,20 @@ func (c *Copier) awaitNeed(ctx context.Context) {
 	}
 }
 
-// From takes the pages of a device that needn't be a voter, as of a log index or later.
+// From takes the pages of a device that needn't be a voter, as of a log index or later. It may fail with [ErrOvertaken].
 func (c *Copier) From(ctx context.Context, donor ids.Device, index uint64) error {
 	defer c.progress.Store(nil)
-	if err := c.fetch(ctx, catchup.Options{Trusted: func() []ids.Device { return []ids.Device{donor} }, AtLeast: index}); err != nil {
+	fetching, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	vet := func(ctx context.Context, staged pages.Source, mark store.Mark) error {
+		err := c.vet(ctx, staged, mark)
+		if errors.Is(err, ErrOvertaken) {
+			stop(err) // or the fetch would try again for ever
+		}
 		return err
+	}
+	if err := c.fetch(fetching, catchup.Options{Trusted: func() []ids.Device { return []ids.Device{donor} }, AtLeast: index, Vet: vet}); err != nil {
+		return cmp.Or(context.Cause(fetching), err)
 	}
 	return c.Replica.Replaced()
 }

@@ -87,9 +87,31 @@ func TestAnOvertakenReplicaSavesTheCommitsOfADeviceThatWroteOn(t *testing.T) {
 		time.Sleep(time.Minute)
 		writer.awaitFresh(0)
 		writer.overtake(phone)
-		phone.wantIncrementLost()
+		phone.wantCount(strand.Fresh, 0)
 		if len(phone.abandoned()) != 1 {
 			c.Error("it has saved", phone.abandoned())
+		}
+	})
+}
+
+func TestAnOvertakenAdminThatRecoversSavesItsCommits(t *testing.T) {
+	run(t, 1, 1, func(c *cluster) {
+		voter, phone, admin := c.devices[0], c.devices[1], c.join("admin")
+		phone.stop()
+		image := voter.image()
+		voter.commitsWithin(time.Minute)
+		admin.awaitFresh(1)
+		admin.stop()
+		voter.crash()
+		voter.fs = image
+		voter.start()
+		voter.overtake(phone)
+		voter.crash()
+		admin.start()
+		admin.mustRecover(voter)
+		admin.wantCount(strand.Fresh, 0)
+		if len(admin.abandoned()) != 1 || !admin.warnsOf(admin.copies) {
+			c.Error("it has saved", admin.abandoned())
 		}
 	})
 }

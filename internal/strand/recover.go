@@ -10,6 +10,7 @@ import (
 
 	"github.com/strandline/strandline/internal/council"
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/follow"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/recovery"
 	"github.com/strandline/strandline/internal/replica"
@@ -112,6 +113,14 @@ func (h *histories) checkMajorityGone(since time.Time, lost []ids.Device) error 
 
 // copyFrom takes the pages of a device that needn't be a voter. The caller holds the role lock.
 func (h *histories) copyFrom(ctx context.Context, from ids.Device, index uint64) error {
+	err := h.tryCopy(ctx, from, index)
+	if errors.Is(err, follow.ErrOvertaken) {
+		return h.tryCopy(ctx, from, index) // which first saves the replica, and finds the pages still staged
+	}
+	return err
+}
+
+func (h *histories) tryCopy(ctx context.Context, from ids.Device, index uint64) error {
 	if err := h.leave(ctx); err != nil {
 		return err
 	}
