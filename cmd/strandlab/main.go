@@ -28,6 +28,7 @@ func commands() []*cobra.Command {
 		tallyfieldCommand(),
 		idleCommand(),
 		sizesCommand(),
+		densityCommand(),
 		faultsCommand(),
 		simCommand(),
 	}

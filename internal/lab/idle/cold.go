@@ -10,11 +10,11 @@ import (
 	"sync"
 	"time"
 
-	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/api/client"
 	"github.com/strandline/strandline/internal/devnet"
 	"github.com/strandline/strandline/internal/lab/load"
 	"github.com/strandline/strandline/internal/lab/rig"
+	"github.com/strandline/strandline/internal/lab/testbed"
 )
 
 // settleTime is how long a strand that has been used takes to write its pages and rest again.
@@ -36,20 +36,15 @@ func (r *run) joinEverywhere(ctx context.Context, device *devnet.Process) error 
 	if _, err := device.Client().DB(strandName(r.Strands-1), client.Stale).Exec(ctx, "SELECT 1"); err == nil {
 		return nil
 	}
-	return r.eachStrand(ctx, func(ctx context.Context, i int) error {
-		founder := r.servers[i%len(r.servers)].Client()
-		invitation, err := founder.Strand(strandName(i)).Invite(ctx, strandline.InviteOptions{Name: device.Name, Can: "write"})
-		if err == nil {
-			_, err = device.Client().Join(ctx, invitation.Link, strandline.JoinOptions{})
-		}
-		return err
+	return rig.Each(ctx, r.Strands, func(ctx context.Context, i int) error {
+		return testbed.Admit(ctx, strandName(i), r.servers[i%len(r.servers)], device)
 	})
 }
 
 // payCold pays into the idle strands in turn, and goes round them as often as the scenario says.
 func (r *run) payCold(ctx context.Context, device *devnet.Process) (*Cold, error) {
 	// A first round trip finds or elects each leader, which a strand that is merely idle has kept.
-	err := r.eachStrand(ctx, func(ctx context.Context, i int) error {
+	err := rig.Each(ctx, r.Strands, func(ctx context.Context, i int) error {
 		return insist(ctx, func() error { _, err := secretIn(ctx, device.Client().DB(strandName(i), client.Fresh)); return err })
 	})
 	if err != nil {

@@ -8,17 +8,15 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/api/client"
 	"github.com/strandline/strandline/internal/devnet"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/lab/load"
+	"github.com/strandline/strandline/internal/lab/rig"
 )
 
 const (
-	strandsAtOnce = 48
 	// wakeEvery is the share of the strands that the audit also writes to.
 	wakeEvery = 50
 	patience  = time.Minute
@@ -29,26 +27,12 @@ func strandName(i int) string { return fmt.Sprintf("idle-%05d", i) }
 // secret is the number that a strand keeps, by which the audit knows it.
 func (r *run) secret(i int) int64 { return r.env.Random(100 + i).Int64() }
 
-func (r *run) eachStrand(ctx context.Context, visit func(context.Context, int) error) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(strandsAtOnce)
-	for i := 0; i < r.Strands && ctx.Err() == nil; i++ {
-		group.Go(func() error {
-			if err := visit(ctx, i); err != nil {
-				return fmt.Errorf("%s: %w", strandName(i), err)
-			}
-			return nil
-		})
-	}
-	return group.Wait()
-}
-
 func (r *run) formStrands(ctx context.Context) error {
 	if _, err := r.servers[0].Client().DB(strandName(r.Strands-1), client.Stale).Exec(ctx, "SELECT 1"); err == nil {
 		return nil
 	}
 	began := time.Now()
-	return r.eachStrand(ctx, func(ctx context.Context, i int) error {
+	return rig.Each(ctx, r.Strands, func(ctx context.Context, i int) error {
 		if i%1000 == 0 {
 			log.Printf("making strands: %d of %d after %v", i, r.Strands, time.Since(began).Round(time.Second))
 		}
@@ -58,33 +42,8 @@ func (r *run) formStrands(ctx context.Context) error {
 
 // form makes one strand, with a ledger's schema and all the servers as its voters. They take turns to found and so to lead.
 func (r *run) form(ctx context.Context, i int) error {
-	name, founder := strandName(i), r.servers[i%len(r.servers)].Client()
-	if _, err := founder.Create(ctx, name, strandline.CreateOptions{}); err != nil {
-		return err
-	}
 	schema := append(load.Economy{Accounts: 10}.Schema(), strandline.SQL(fmt.Sprintf("CREATE TABLE secret AS SELECT %d AS n", r.secret(i))))
-	if err := (load.HTTP{DB: founder.DB(name, client.Fresh)}).Batch(ctx, schema); err != nil {
-		return err
-	}
-	for _, p := range r.servers {
-		if p.Client() == founder {
-			continue
-		}
-		invitation, err := founder.Strand(name).Invite(ctx, strandline.InviteOptions{Name: p.Name, Can: "write,storage"})
-		if err == nil {
-			_, err = p.Client().Join(ctx, invitation.Link, strandline.JoinOptions{})
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return insist(ctx, func() error {
-		status, err := founder.Strand(name).Status(ctx)
-		if err == nil && len(status.Storage) < len(r.servers) {
-			return failure.New(failure.CatchingUp, "%d servers vote", len(status.Storage))
-		}
-		return err
-	})
+	return r.bed.Found(ctx, strandName(i), r.servers[i%len(r.servers)], schema)
 }
 
 // insist repeats a step for as long as it fails in a way that passes.
@@ -125,7 +84,7 @@ func (r *run) auditStrands(ctx context.Context) error {
 			r.result.Violate("%s on %s gave %d (%v), not %d", strandName(i), p.Name, got, err, r.secret(i))
 		}
 	}
-	return r.eachStrand(ctx, func(ctx context.Context, i int) error {
+	return rig.Each(ctx, r.Strands, func(ctx context.Context, i int) error {
 		for _, p := range r.servers {
 			got, err := secretIn(ctx, p.Client().DB(strandName(i), client.Stale))
 			check(p, i, got, err)

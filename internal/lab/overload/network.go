@@ -72,21 +72,17 @@ func (n *network) populate(ctx context.Context, members int) (err error) {
 		}
 		n.busy.Replicas, n.busy.Places = append(n.busy.Replicas, n.busy.Payers...), make(chan struct{}, mostEmbedded)
 	}
-	if err := n.bed.AddStrand(ctx, quietStrand); err != nil {
-		return err
-	}
 	n.quiet = load.NewBook(load.Economy{Accounts: 6, Members: 4})
 	n.quiet.Places = make(chan struct{}, mostOverHTTP)
-	for _, p := range n.bed.Nodes() {
-		db := load.HTTP{DB: p.Client().DB(quietStrand, client.Fresh)}
-		if n.quiet.Replicas = append(n.quiet.Replicas, db); p == n.device() {
-			n.quiet.Payers = []load.DB{db}
-		}
+	n.quiet.Replicas, n.quiet.Payers = testbed.DBsOf(quietStrand, n.bed.Nodes()...), testbed.DBsOf(quietStrand, n.device())
+	if err := n.bed.Found(ctx, quietStrand, n.bed.Admin(), n.quiet.Economy.Schema()); err != nil {
+		return err
 	}
-	for _, l := range []*load.Book{n.busy, n.quiet} {
-		if err := l.Replicas[0].Batch(ctx, l.Economy.Schema()); err != nil {
-			return err
-		}
+	if err := testbed.Admit(ctx, quietStrand, n.bed.Admin(), n.device()); err != nil {
+		return err
+	}
+	if err := n.busy.Replicas[0].Batch(ctx, n.busy.Economy.Schema()); err != nil {
+		return err
 	}
 	n.leader, err = n.bed.Leader(ctx)
 	return err

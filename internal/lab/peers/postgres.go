@@ -14,11 +14,15 @@ import (
 	"github.com/strandline/strandline/internal/lab/load"
 )
 
-// postgres is a load.DB whose writes are SERIALIZABLE. An interactive payment takes two round trips, which is its best case.
-type postgres struct{ pool *pgxpool.Pool }
+// Postgres is a load.DB whose writes are SERIALIZABLE. An interactive payment takes two round trips, which is its best case.
+type Postgres struct{ pool *pgxpool.Pool }
 
 // DialPostgres connects to the database postgres as the user postgres. $PGPASSWORD is used if it is set.
 func DialPostgres(ctx context.Context, address string, connections int) (Peer, error) {
+	return dialPostgres(ctx, address, connections)
+}
+
+func dialPostgres(ctx context.Context, address string, connections int) (*Postgres, error) {
 	if err := onLoopback(address); err != nil {
 		return nil, err
 	}
@@ -27,20 +31,21 @@ func DialPostgres(ctx context.Context, address string, connections int) (Peer, e
 		return nil, err
 	}
 	config.MinConns, config.MaxConns = int32(connections), int32(connections)
+	config.ShouldPing = func(context.Context, pgxpool.ShouldPingParams) bool { return false } // it would count as the server's work
 	pool, err := pgxpool.NewWithConfig(ctx, config)
-	return &postgres{pool}, err
+	return &Postgres{pool}, err
 }
 
 // Close ends the connections.
-func (p *postgres) Close() { p.pool.Close() }
+func (p *Postgres) Close() { p.pool.Close() }
 
 // Batch implements load.DB.
-func (p *postgres) Batch(ctx context.Context, statements []load.Statement) error {
+func (p *Postgres) Batch(ctx context.Context, statements []load.Statement) error {
 	return p.Update(ctx, func(tx load.Tx) error { return tx.Finish(statements) })
 }
 
 // Update implements load.DB.
-func (p *postgres) Update(ctx context.Context, fn func(load.Tx) error) error {
+func (p *Postgres) Update(ctx context.Context, fn func(load.Tx) error) error {
 	return retry(ctx, func() error {
 		return translate(p.pool.AcquireFunc(ctx, func(conn *pgxpool.Conn) error {
 			tx := &postgresTx{ctx: ctx, conn: conn, pending: new(pgx.Batch)}
@@ -59,7 +64,7 @@ func (p *postgres) Update(ctx context.Context, fn func(load.Tx) error) error {
 }
 
 // Query implements load.DB.
-func (p *postgres) Query(ctx context.Context, query load.Statement) ([][]any, error) {
+func (p *Postgres) Query(ctx context.Context, query load.Statement) ([][]any, error) {
 	rows, err := p.pool.Query(ctx, numbered(query.SQL), query.Args...)
 	if err != nil {
 		return nil, err

@@ -70,7 +70,48 @@ func UsageOf(pid int) Usage {
 		n, _ := strconv.ParseInt(fields[number-3], 10, 64)
 		return n
 	}
-	return Usage{CPU: time.Duration(field(14)+field(15)) * tick, Memory: field(24) * int64(os.Getpagesize())}
+	return Usage{
+		CPU: time.Duration(field(14)+field(15)) * tick, ChildrenCPU: time.Duration(field(16)+field(17)) * tick,
+		Memory: field(24) * int64(os.Getpagesize()),
+	}
+}
+
+// WrittenBytes is what a process and its ended children have given the disk to write, as the kernel counts it.
+// It counts a whole folio of the page cache for any byte that changes, and a folio may be megabytes.
+func WrittenBytes(pid int) int64 { return procFigure(pid, "io", "\nwrite_bytes:") }
+
+// DeviceBytes is what the block device that holds a folder has written, for anyone. It is zero if there is no such device.
+func DeviceBytes(dir string) int64 {
+	const sectorsWritten, sectorBytes = 6, 512 // see the kernel's Documentation/block/stat.rst
+	var info unix.Stat_t
+	if unix.Stat(dir, &info) != nil {
+		return 0
+	}
+	text, _ := os.ReadFile(fmt.Sprintf("/sys/dev/block/%d:%d/stat", unix.Major(info.Dev), unix.Minor(info.Dev)))
+	fields := strings.Fields(string(text))
+	if len(fields) <= sectorsWritten {
+		return 0
+	}
+	sectors, _ := strconv.ParseInt(fields[sectorsWritten], 10, 64)
+	return sectors * sectorBytes
+}
+
+// procFigure reads the number after a label in one of a process's files. It is zero if the process has gone.
+func procFigure(pid int, file, label string) (n int64) {
+	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/%s", pid, file))
+	_, rest, _ := strings.Cut(string(text), label)
+	_, _ = fmt.Sscan(rest, &n)
+	return n
+}
+
+// Children lists the living children of a process that has one thread.
+func Children(pid int) (pids []int) {
+	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/task/%[1]d/children", pid))
+	for field := range strings.FieldsSeq(string(text)) {
+		child, _ := strconv.Atoi(field)
+		pids = append(pids, child)
+	}
+	return pids
 }
 
 // LoadAverage is the machine's, over the last minute.
@@ -115,12 +156,7 @@ func Freeze(p *os.Process, frozen bool) error {
 }
 
 // PeakMemory is the largest resident size that a process has had, in bytes.
-func PeakMemory(pid int) (bytes int64) {
-	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
-	_, rest, _ := strings.Cut(string(text), "VmHWM:")
-	_, _ = fmt.Sscan(rest, &bytes)
-	return bytes << 10
-}
+func PeakMemory(pid int) int64 { return procFigure(pid, "status", "VmHWM:") << 10 }
 
 // DenyDescriptors lets a process open no more files or sockets, until lift is called.
 func DenyDescriptors(pid int) (lift func() error, err error) {

@@ -21,6 +21,15 @@ func Confine(int, ...int) error { return errors.ErrUnsupported }
 // UsageOf is zero here.
 func UsageOf(int) Usage { return Usage{} }
 
+// WrittenBytes is zero here.
+func WrittenBytes(int) int64 { return 0 }
+
+// DeviceBytes is zero here.
+func DeviceBytes(string) int64 { return 0 }
+
+// Children knows of none.
+func Children(int) []int { return nil }
+
 // LoadAverage is zero here.
 func LoadAverage() float64 { return 0 }
 

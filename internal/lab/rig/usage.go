@@ -11,6 +11,8 @@ import (
 // Usage is what a process has spent so far, and what it holds.
 type Usage struct {
 	CPU time.Duration
+	// ChildrenCPU is that of its children that have ended.
+	ChildrenCPU time.Duration
 	// Memory is its resident size in bytes.
 	Memory int64
 }
@@ -28,6 +30,15 @@ func Meter(pid int) func() Cost {
 		after := UsageOf(pid)
 		return Cost{float64(max(after.CPU-before.CPU, 0)*100/time.Since(start)) / 100, after.Memory / 1e6}
 	}
+}
+
+// OnCores is the start of a command line that runs a program on some cores only.
+func OnCores(cores ...int) []string {
+	names := make([]string, len(cores))
+	for i, core := range cores {
+		names[i] = strconv.Itoa(core)
+	}
+	return []string{"taskset", "--cpu-list", strings.Join(names, ",")}
 }
 
 // InterfaceOf names the network interface that has one of this machine's names or addresses, or is empty.

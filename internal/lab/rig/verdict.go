@@ -24,3 +24,12 @@ func (v *Verdict) Add(other Verdict) {
 
 // Breaches describes the first violations.
 func (v Verdict) Breaches() []string { return v.Details }
+
+// Of returns the verdict with each description saying which part of a run it is about.
+func (v Verdict) Of(part string) Verdict {
+	named := Verdict{Violations: v.Violations}
+	for _, detail := range v.Details {
+		named.Details = append(named.Details, part+": "+detail)
+	}
+	return named
+}

@@ -108,30 +108,10 @@ func (b *Bed) embed(ctx context.Context, count int, open func(dir string) (io.Cl
 	return dbs, group.Wait()
 }
 
-// AddStrand has the admin create a further strand, and returns once every node has joined it and the storage nodes vote.
-func (b *Bed) AddStrand(ctx context.Context, name string) error {
-	admin := b.Admin().Client()
-	if _, err := admin.Create(ctx, name, strandline.CreateOptions{}); err != nil {
-		return fmt.Errorf("create %s: %w", name, err)
+// EmbeddedNodes returns the devices that Embed or EmbedWith started.
+func (b *Bed) EmbeddedNodes() (nodes []*strandline.Node) {
+	for _, device := range b.embedded {
+		nodes = append(nodes, device.(*strandline.Node))
 	}
-	for _, p := range b.Nodes()[1:] {
-		can := "write"
-		if p.Role == devnet.Storage {
-			can += ",storage"
-		}
-		invitation, err := admin.Strand(name).Invite(ctx, strandline.InviteOptions{Name: p.Name, Can: can})
-		if err == nil {
-			_, err = p.Client().Join(ctx, invitation.Link, strandline.JoinOptions{})
-		}
-		if err != nil {
-			return fmt.Errorf("join %s to %s: %w", p.Name, name, err)
-		}
-	}
-	for {
-		status, err := admin.Strand(name).Status(ctx)
-		if err != nil || len(status.Storage) == len(b.Processes(devnet.Storage)) {
-			return err
-		}
-		time.Sleep(50 * time.Millisecond)
-	}
+	return nodes
 }
