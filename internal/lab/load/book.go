@@ -16,8 +16,8 @@ const catchUpPatience = 3 * time.Minute
 
 // The lab's own reasons for a miss.
 const (
-	timedOut failure.Code = "timeout"
-	unsent   failure.Code = "unsent"
+	errTimeout failure.Code = "timeout"
+	errUnsent  failure.Code = "unsent"
 )
 
 // Book is a strand whose payers are impatient, and all that was offered to it.
@@ -44,7 +44,7 @@ func (b *Book) Pay(ctx context.Context, p Payment, start time.Time) (r Record) {
 		case b.Places <- struct{}{}:
 			defer func() { <-b.Places }()
 		default:
-			return Record{Payment: p, Start: start.UnixNano(), End: time.Now().UnixNano(), Outcome: Refused, Code: unsent}
+			return Record{Payment: p, Start: start.UnixNano(), End: time.Now().UnixNano(), Outcome: Refused, Code: errUnsent}
 		}
 	}
 	device := b.Payers[b.PayerOf(p)].(KeyedDB)
@@ -88,7 +88,7 @@ func (b *Book) Audit(ctx context.Context) (v rig.Verdict, err error) {
 func CheckMisses(records []Record) (v rig.Verdict) {
 	for _, r := range records {
 		switch r.Code {
-		case "", timedOut, unsent, failure.Overloaded, failure.NoQuorum, failure.UnknownOutcome:
+		case "", errTimeout, errUnsent, failure.Overloaded, failure.NoQuorum, failure.UnknownOutcome:
 		default:
 			v.Violate("payment %v failed with %s", r.ID, r.Code)
 		}

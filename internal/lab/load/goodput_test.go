@@ -57,12 +57,12 @@ func (s silent) BatchOnce(ctx context.Context, key string, _ []Statement) error 
 
 func TestHalfOfThePayersOnlyHangUp(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		db, book := silent{told: map[string][]bool{}}, NewBook(Economy{Accounts: 5})
+		db, book := silent{told: map[string][]bool{}}, NewBook(Economy{Accounts: 6, Members: 6})
 		book.Payers = []DB{db}
 		payments, stated := book.Economy.Payments(rand.New(rand.NewPCG(1, 1))), 0
 		for range 1000 {
 			r := book.Pay(t.Context(), payments.Next(), time.Now())
-			if r.Code != timedOut || r.Wait() != Tries*TryPatience {
+			if r.Code != errTimeout || r.Wait() != Tries*TryPatience {
 				t.Fatalf("the payment ended as %+v", r)
 			}
 			if told := db.told[r.ID.String()]; !slices.Equal(told, slices.Repeat([]bool{r.StatesDeadline()}, Tries)) {
@@ -79,7 +79,7 @@ func TestHalfOfThePayersOnlyHangUp(t *testing.T) {
 }
 
 func TestOnlySlownessExcusesAMiss(t *testing.T) {
-	records := []Record{{}, {Code: timedOut}, {Code: failure.Overloaded}, {Code: failure.Internal}, {Code: failure.Invalid}}
+	records := []Record{{}, {Code: errTimeout}, {Code: failure.Overloaded}, {Code: failure.Internal}, {Code: failure.Invalid}}
 	if v := CheckMisses(records); v.Violations != 2 {
 		t.Errorf("the verdict is %+v", v)
 	}

@@ -38,8 +38,8 @@ func (t Teller) PayImpatiently(ctx context.Context, db KeyedDB, p Payment, start
 	}
 }
 
-// StatesDeadline is true of half of all payments. The others' clients only hang up, as every stock client does.
-func (p Payment) StatesDeadline() bool { return p.ID[1]%2 == 0 }
+// StatesDeadline is true of half of the payers. The others' clients only hang up, as every stock client does.
+func (p Payment) StatesDeadline() bool { return p.Payer%2 == 0 }
 
 // Client returns db as the payment's client uses it.
 func (p Payment) Client(db KeyedDB) KeyedDB {

@@ -119,7 +119,7 @@ func classify(err error) (Outcome, failure.Code) {
 	case code != failure.UnknownOutcome && code != failure.Internal:
 		return Refused, code
 	case errors.Is(err, context.DeadlineExceeded):
-		return Unknown, timedOut
+		return Unknown, errTimeout
 	default:
 		return Unknown, code
 	}
