@@ -83,7 +83,7 @@ func TestAStrandThatWasLeftAndCannotBeOpenedCanBeForgotten(t *testing.T) {
 	})
 }
 
-// This test is expected to fail: it passes only for as long as the fault is there. See journal/bug-readded-host-stores-nothing.md.
+// The request to leave arrives after the host has been added again.
 func TestAHostStaysIfItIsAddedAgainAfterAnInterruptedEviction(t *testing.T) {
 	uninterrupted(t, func(e *errands) {
 		host := e.open(new(node.HostQuota))
@@ -108,11 +108,8 @@ func TestAHostStaysIfItIsAddedAgainAfterAnInterruptedEviction(t *testing.T) {
 		if _, err := host.Evict(ctx, "s"); err == nil {
 			e.Fatal("the eviction was not interrupted")
 		}
-		if votesOnceAdded() {
-			e.Error(faultIsGone)
-		}
 		if !votesOnceAdded() {
-			e.Error("adding it once more did not mend it")
+			e.Error("the old request to leave has taken the host's storage")
 		}
 	})
 }

@@ -45,6 +45,16 @@ func (g *Group) Seated(d ids.Device) bool {
 		slices.ContainsFunc(g.Config.GetSeats(), func(s *wire.Seat) bool { return g.devices[s.GetId()] == d })
 }
 
+// CanGoOnWith reports whether the voters that stay have a majority that takes the leader's entries, and holds them up to an index.
+func (g *Group) CanGoOnWith(stays func(ids.Device) bool, index uint64) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	staying := func(seat uint64) bool { return stays(g.devices[seat]) }
+	holds := map[uint64]bool{}
+	g.node.WithProgress(func(seat uint64, _ raft.ProgressType, p tracker.Progress) { holds[seat] = p.Match >= index })
+	return g.countVoters(func(seat uint64) bool { return staying(seat) && holds[seat] && g.works(seat) }) > g.countVoters(staying)/2
+}
+
 func (g *Group) noteSeats() {
 	for _, seat := range g.Config.GetSeats() {
 		g.devices[seat.GetId()], _ = ids.DeviceFrom(seat.GetDevice())
@@ -78,8 +88,10 @@ func (g *Group) present(seat uint64) bool {
 
 // workingVoters counts those that take the leader's entries. One that has no room for them still answers.
 func (g *Group) workingVoters(except uint64) int {
-	return g.countVoters(func(seat uint64) bool { return seat != except && (seat == g.Seat || g.caughtUp(seat)) })
+	return g.countVoters(func(seat uint64) bool { return seat != except && g.works(seat) })
 }
+
+func (g *Group) works(seat uint64) bool { return seat == g.Seat || g.caughtUp(seat) }
 
 // unsettled reports whether the seats are not yet those that are wanted.
 func (g *Group) unsettled() bool {

@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -94,4 +95,32 @@ func TestAHostThatIsTooFullToLeaveEndsNoMajority(t *testing.T) {
 		time.Sleep(time.Minute)
 		host.evictByForceAlone(func() {})
 	})
+}
+
+func TestARemovedHostDeletesItsCopyIfTwoVotersHoldIt(t *testing.T) {
+	for _, test := range []struct {
+		voters        int
+		away, deletes bool
+	}{{2, false, true}, {3, true, true}, {1, false, false}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			run(t, test.voters, 0, func(c *cluster) {
+				admin, host := c.devices[0], c.newHost(node.HostQuota{})
+				for range 2 {
+					c.must(admin.node.Enlist(c.Context(), host.node.HostAddress(), admin.hostLink(), 0))
+					c.awaitVoters(test.voters+1, host)
+					if test.away {
+						host.stop()
+					}
+					admin.remove(host)
+					if test.away {
+						host.start()
+					}
+					time.Sleep(10 * time.Second)
+					if _, usage := host.node.HostUsage(); host.holdsStrand() == test.deletes || (usage.Strands == 0) != test.deletes {
+						c.Fatalf("the host holds the strand: %v, and counts %+v", host.holdsStrand(), usage)
+					}
+				}
+			})
+		})
+	}
 }

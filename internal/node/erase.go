@@ -26,9 +26,10 @@ func erasingKey(id ids.Strand) []byte { return append([]byte{erasingPrefix}, id[
 type erasure struct {
 	// next replaces the membership, given that as the strand left it. If it returns nil, none remains.
 	next func(last *wire.Membership) *wire.Membership
-	// keepsOutbox is for a device that joins again. creator is then the device that has asked for it as a host, if any.
+	// keepsOutbox is for a device that joins again.
 	keepsOutbox bool
-	creator     ids.Device
+	// creator, unless zero, is recorded as the device that brought the strand to this host.
+	creator ids.Device
 	// refusal, if set, is a further reason to leave the strand as it is.
 	refusal func() error
 }
@@ -52,7 +53,9 @@ func (e erasure) check(s *strand.Strand) error {
 
 // Forget deletes a strand from this device. It first saves any commits that only this device holds, and refuses
 // while queued writes have no outcome.
-func (n *Node) Forget(s *strand.Strand) error {
+func (n *Node) Forget(s *strand.Strand) error { return n.forget(s, erasure{next: forgotten}) }
+
+func (n *Node) forget(s *strand.Strand, e erasure) error {
 	if err := s.Preserve(nil); err != nil {
 		return err
 	}
@@ -61,7 +64,7 @@ func (n *Node) Forget(s *strand.Strand) error {
 	}
 	n.changing.Lock()
 	defer n.changing.Unlock()
-	return n.erase(s, erasure{next: forgotten})
+	return n.erase(s, e)
 }
 
 // ForgetUnjoined is Forget for a strand whose join has not finished. It refuses if that finishes first.
@@ -118,7 +121,7 @@ func (n *Node) erase(s *strand.Strand, e erasure) error {
 		return err
 	}
 	s.Withdraw()
-	if e.creator.IsZero() {
+	if e.creator.IsZero() || !e.keepsOutbox {
 		n.device.Quota.Release(slot.id)
 	}
 	if e.keepsOutbox {

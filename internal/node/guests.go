@@ -1,7 +1,6 @@
 package node
 
 import (
-	"context"
 	"errors"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -10,11 +9,7 @@ import (
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/quota"
-	"github.com/strandline/strandline/internal/roster"
 	"github.com/strandline/strandline/internal/strand"
-	"github.com/strandline/strandline/internal/task"
-	"github.com/strandline/strandline/internal/timing"
-	"github.com/strandline/strandline/internal/txn"
 )
 
 // A guest is a strand that this node stores as a host, and its creator is the device that asked for that.
@@ -117,97 +112,6 @@ func (n *Node) Barred() (barred []string, err error) {
 		return true
 	})
 	return barred, err
-}
-
-// Evict deletes a guest and bars it. It reports whether the strand has been told, and so counts on this host no more.
-// Without force it refuses if the strand may rely on this host, however often it is asked.
-func (n *Node) Evict(ctx context.Context, s *strand.Strand, force bool) (told bool, err error) {
-	if !n.IsGuest(s) {
-		return false, failure.New(failure.Invalid, "%q is a strand of this device's own member, and no guest: leave it instead", s.Name())
-	}
-	if err := s.Preserve(nil); err != nil {
-		return false, err
-	}
-	if err := n.checkErasable(s); err != nil { // before the farewell and the bar, which would stand
-		return false, err
-	}
-	if errors.Is(n.device.Disk.Writable(), failure.DiskFull) {
-		// Nothing can be recorded until the pages have gone, and after that it is too late to refuse.
-		if ctx = context.WithoutCancel(ctx); !force {
-			if err := s.Reliance(ctx); err != nil {
-				return false, refuseEviction(s, err)
-			}
-		}
-		if err := n.readyToErase(s); err != nil {
-			return false, err
-		}
-		force = true
-	}
-	told = s.Removed() || farewell(ctx, s)
-	if !told && !force {
-		err = s.Reliance(ctx)
-	}
-	if !told && ctx.Err() != nil {
-		return false, context.Cause(ctx) // the strand may have a majority, and count on this host for it
-	}
-	if err != nil {
-		return false, refuseEviction(s, err)
-	}
-	id := s.ID()
-	if err := n.Bar(id[:], true); err != nil {
-		return false, err
-	}
-	return told, n.Forget(s)
-}
-
-// EvictUnopened deletes a guest that can't be opened, and bars it. Nothing can tell what the strand loses by that, so it takes force.
-func (n *Node) EvictUnopened(u Unopened, force bool) error {
-	if u.Creator.IsZero() { // it may be a strand of the device's own member
-		return u.Err()
-	}
-	if !force {
-		return failure.New(failure.Forbidden, "%v. Only a forced eviction deletes it now", u.Err())
-	}
-	if err := n.device.Disk.Writable(); err != nil {
-		return err
-	}
-	if err := n.Bar(u.ID[:], true); err != nil {
-		return err
-	}
-	return n.eraseUnopened(u.ID)
-}
-
-// refuseEviction has a code that no client retries.
-func refuseEviction(s *strand.Strand, why error) error {
-	return failure.New(failure.Forbidden, "%q was not deleted: %v. Its admin can add storage, bring the rest online, or run `hosts remove`. "+
-		"Only a forced eviction deletes it now", s.Name(), why)
-}
-
-// farewell has the host leave, and reports whether it has. That takes a majority and other storage. The strand may need
-// the host's vote to replace it, which takes many round trips. With no majority it fails sooner by itself.
-func farewell(ctx context.Context, s *strand.Strand) bool {
-	ctx, cancel := context.WithTimeout(ctx, timing.Pursuit)
-	defer cancel()
-	for _, op := range [][]byte{roster.Unseat(roster.Self), roster.Remove(roster.Self)} {
-		if pursue(ctx, s, op) != nil {
-			return s.Removed()
-		}
-	}
-	return true
-}
-
-// pursue repeats a step of leaving, which is overloaded until other storage has a copy, and until the host's vote has gone.
-// One that got no answer is pursued to its deadline, after which the leader drops it. It could otherwise arrive when
-// the host has been added again.
-func pursue(ctx context.Context, s *strand.Strand, op []byte) error {
-	for onItsWay := false; ; {
-		_, err := s.Submit(ctx, strand.Request{Op: op, Harmless: true})
-		onItsWay = onItsWay || err == txn.ErrUnanswered //nolint:errorlint // any failure with its code would match
-		again := errors.Is(err, failure.Overloaded) || onItsWay && errors.Is(err, failure.NoQuorum)
-		if !again || !task.Sleep(ctx, timing.FirstRetry) {
-			return err
-		}
-	}
 }
 
 // RenewHostAddress makes the present host address useless for bringing more strands.

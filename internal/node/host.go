@@ -15,8 +15,6 @@ import (
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/quota"
 	"github.com/strandline/strandline/internal/strand"
-	"github.com/strandline/strandline/internal/task"
-	"github.com/strandline/strandline/internal/timing"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -145,25 +143,4 @@ func (n *Node) makeRoom(id ids.Strand, creator ids.Device, bytes int64) error {
 		return quota.ErrFull
 	}
 	return n.device.Quota.Admit(id, creator, bytes)
-}
-
-// reclaimRoom runs on a host, and deletes the strands that have dismissed it when others grow into their room.
-func (n *Node) reclaimRoom() {
-	for task.Sleep(n.ctx, timing.FirstRetry) { // one that can't be deleted yet would be tried at each commit
-		select {
-		case <-n.device.Quota.Crowded():
-			n.forgetDismissed(ids.Strand{})
-		case <-n.ctx.Done():
-		}
-	}
-}
-
-func (n *Node) forgetDismissed(but ids.Strand) {
-	for _, s := range n.Strands() {
-		if r, err := s.Roster(); err == nil && s.ID() != but && s.Removed() && r.Devices[n.device.Self].Host {
-			if err := n.Forget(s); err != nil {
-				n.device.Logger.Warn("a strand that has dismissed this host could not be deleted", "strand", s.Name(), "error", err)
-			}
-		}
-	}
 }

@@ -200,17 +200,25 @@ func (n *Node) invited(j joining, m *wire.Membership) (s *strand.Strand, undo fu
 
 var errWorthKeeping = errors.New("the strand has been joined, or has something to show")
 
+// worthKeeping fails if a strand has an outbox or a saved copy that its user may not have seen.
+func worthKeeping(s *strand.Strand) error {
+	writes, err := s.Outbox().List()
+	if len(writes) > 0 || s.Membership().GetAbandonedCopy() != "" {
+		return errWorthKeeping
+	}
+	return err
+}
+
 // giveUp leaves no trace of a join that has failed, unless it has an outbox or a saved copy to show.
 // It then stays, as a strand that the device was removed from.
 func (n *Node) giveUp(s *strand.Strand, hadLeft bool) {
 	n.changing.Lock()
 	defer n.changing.Unlock()
 	e := erasure{next: forgotten, refusal: func() error {
-		writes, err := s.Outbox().List()
-		if len(writes) > 0 || s.Admission().Joined() || s.Membership().GetAbandonedCopy() != "" {
+		if s.Admission().Joined() {
 			return errWorthKeeping
 		}
-		return err
+		return worthKeeping(s)
 	}}
 	if !hadLeft { // it may be a member that has lost its disk, and must still take its ticket
 		e.next = func(*wire.Membership) *wire.Membership { return nil }
@@ -249,7 +257,7 @@ func (n *Node) restore(from ids.Device, id ids.Strand, t *wire.Ticket) {
 		relays = n.inUse(relays)
 	}
 	n.recall(id)
-	if n.hasLeft(id) { // a former fellow could say that it has joined again
+	if n.hasLeft(id) && !n.mayReturn(id) { // a former fellow could say that it has joined again
 		return
 	}
 	s, err := n.restored(id, &wire.Membership{Name: t.GetName(), Relays: relays, Council: voters, JoinedAt: max(t.GetJoinedAt(), 1)})
@@ -292,5 +300,11 @@ func (n *Node) restored(id ids.Strand, m *wire.Membership) (*strand.Strand, erro
 	n.naming.Lock()
 	defer n.naming.Unlock()
 	m.Name, m.SalvagedMs, m.RestoredMs = n.returningName(m.GetName(), id), n.salvagedMs, n.device.Now().UnixMilli()
-	return n.add(n.device.Disk.NewBatch(), id, m, n.recordedCreator(id))
+	creator := n.recordedCreator(id)
+	if left && !creator.IsZero() && n.device.Quota != nil { // its place was given up
+		if err := n.device.Quota.Admit(id, creator, 0); err != nil {
+			return nil, err
+		}
+	}
+	return n.add(n.device.Disk.NewBatch(), id, m, creator)
 }

@@ -87,6 +87,8 @@ type Node struct {
 	backlog atomic.Int64
 	// rerouted says that the node's own tickets may be out of date, and moved that one leads to a history which it has left.
 	rerouted, moved chan struct{}
+	// dismissed says that a strand has removed this node as a host.
+	dismissed chan struct{}
 	// joins is broadcast as each call of join returns.
 	joins task.Signal
 	// displacements counts the times that a copy of the node has come to its relays, while checkSeats runs.
@@ -125,7 +127,7 @@ func Open(c Config) (*Node, error) {
 	}
 	n := &Node{
 		config: c, ready: make(chan struct{}), calls: newCalls(), recalling: task.NewLongLock(),
-		rerouted: make(chan struct{}, 1), moved: make(chan struct{}, 1),
+		dismissed: make(chan struct{}, 1), rerouted: make(chan struct{}, 1), moved: make(chan struct{}, 1),
 		slots: map[ids.Strand]*slot{}, names: map[string]*slot{}, left: map[ids.Strand]bool{}, ticketed: map[ids.Device]time.Time{},
 	}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
@@ -146,6 +148,7 @@ func Open(c Config) (*Node, error) {
 	})
 	n.device.Rerouted = func() { task.Notify(n.rerouted) }
 	n.device.Moved = func() { task.Notify(n.moved); n.device.Rerouted() }
+	n.device.Dismissed = func() { task.Notify(n.dismissed) }
 	n.device.Rename = n.rename
 	n.device.Donor.OnDamage = n.damaged
 	if err := n.start(); err != nil {
@@ -193,6 +196,7 @@ func (n *Node) start() (err error) {
 	close(n.ready)
 	n.spawn(func() { n.resumeErasures(unfinished) })
 	n.spawn(n.keepTickets)
+	n.spawn(n.deleteSpareCopies)
 	if d.Quota != nil {
 		n.spawn(n.reclaimRoom)
 	}

@@ -41,6 +41,10 @@ type Context struct {
 	Applied uint64
 	// Seated reports whether a device may still be in the Raft group.
 	Seated func(ids.Device) bool
+	// CanGoOnWith reports whether the voters that stay have a majority that works, and that holds the log up to an index.
+	CanGoOnWith func(stays func(ids.Device) bool, index uint64) bool
+	// JoinsWithoutCopy says, of a Redeem, that the device is to keep no copy.
+	JoinsWithoutCopy bool
 }
 
 // change is one Op being applied. Its roster is the state before the Op, and is its own to scribble on.
@@ -103,6 +107,10 @@ func (c *change) apply(m *rosterpb.Op) (result []byte, err error) {
 		return nil, c.grant(op.Grant)
 	case *rosterpb.Op_Unseat:
 		return nil, c.unseat(op.Unseat)
+	case *rosterpb.Op_Retire:
+		return nil, c.retire(op.Retire)
+	case *rosterpb.Op_KeepCopy:
+		return nil, c.setNoCopy(!op.KeepCopy)
 	case *rosterpb.Op_Remove:
 		return nil, c.remove(op.Remove)
 	case *rosterpb.Op_AddRelay:

@@ -219,7 +219,7 @@ func (c *change) redeem(m *rosterpb.Redeem) (result string, err error) {
 	}); err != nil {
 		return "", err
 	}
-	if err := c.close(v.ID, stateUsed); err != nil {
+	if err := cmp.Or(c.setNoCopy(c.JoinsWithoutCopy), c.close(v.ID, stateUsed)); err != nil {
 		return "", err
 	}
 	return member, c.write(`UPDATE strand_invitations SET member = ?2, device = ?3 WHERE id = ?1`, v.ID, member, c.Actor.String())

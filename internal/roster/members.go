@@ -160,7 +160,7 @@ func (c *change) grant(m *rosterpb.Grant) error {
 	case can.Has(caps.Storage) && len(devices) != 1:
 		return failure.New(failure.Invalid, "storage belongs to one device, and %s has %d: name the device", m.Who, len(devices))
 	case can.Has(caps.Storage):
-		return cmp.Or(c.chooseStorage(devices[0].ID), c.write(`UPDATE strand_devices SET storage = 1 WHERE id = ?`, devices[0].ID.String()))
+		return c.grantStorage(devices[0])
 	case !t.Device.IsZero():
 		return c.dropStorage(t)
 	default:

@@ -113,6 +113,13 @@ func Unseat(who string) []byte {
 	return encode(&rosterpb.Op{Change: &rosterpb.Op_Unseat{Unseat: text(who)}})
 }
 
+// Retire is [Unseat] for a host that leaves by itself. It takes the log index of the verdict on the last attempt,
+// so the first attempt always fails. It fails with failure.Overloaded if storage has been granted since or, unless insist
+// is set, if too few of the other voters have stored that verdict.
+func Retire(index uint64, insist bool) []byte {
+	return encode(&rosterpb.Op{Change: &rosterpb.Op_Retire{Retire: &rosterpb.Retire{Index: index, Insist: insist}}})
+}
+
 // Remove removes a member or a device. While one of the devices has storage or is still seated, it fails with
 // failure.Overloaded: send [Unseat], and repeat Remove until it commits.
 func Remove(who string) []byte {

@@ -40,6 +40,12 @@ type Roster struct {
 	// defaultStorage created or recovered the strand, and so stores it whenever there are too few hosts.
 	// It is zero once an admin has granted that device storage, or taken it away.
 	defaultStorage ids.Device
+	// hasStoodIn says that defaultStorage has been given storage again since the hosts first took over.
+	hasStoodIn bool
+	// storageGrantedAt is a log index from just before the last grant of storage, to any device.
+	storageGrantedAt uint64
+	// listsNoCopy says that the table of the devices that keep no copy exists.
+	listsNoCopy bool
 	// adminsAtRecovery are the devices whose members were admins at any recovery. Earlier releases recorded none.
 	adminsAtRecovery []ids.Device
 	// promoted holds a log index from just before a grant last made a member an admin. Earlier releases recorded none.
@@ -65,6 +71,8 @@ type Device struct {
 	Seat    uint64
 	Removed bool
 	Host    bool
+	// NoCopy says that the device keeps no copy of the strand, by its own last word.
+	NoCopy bool
 	// AddedBy is the member who invited it.
 	AddedBy string
 	Joined  time.Time

@@ -11,6 +11,7 @@ import (
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/invite"
+	"github.com/strandline/strandline/internal/roster/rosterpb"
 )
 
 func (c *change) takeSeat(seat uint64, endorsement []byte) error {
@@ -25,7 +26,35 @@ func (c *change) takeSeat(seat uint64, endorsement []byte) error {
 		return errUnknownOp
 	}
 	signatures := slices.Concat(c.Devices[c.Actor].Consent, endorsement)
-	return c.write(`UPDATE strand_private_devices SET seat = ?2, consent = ?3 WHERE id = ?1`, c.Actor.String(), seat, signatures)
+	if err := c.write(`UPDATE strand_private_devices SET seat = ?2, consent = ?3 WHERE id = ?1`, c.Actor.String(), seat, signatures); err != nil {
+		return err
+	}
+	return c.reviewStandIn()
+}
+
+func (c *change) grantStorage(d Device) error {
+	if d.NoCopy {
+		return failure.New(failure.Invalid, "device %s keeps no copy of the strand, so it can't store it: have it fetch a copy first", d.ID.Short())
+	}
+	c.storageGrantedAt = c.Applied
+	return cmp.Or(c.saveSettings(c.db), c.chooseStorage(d.ID), c.addStorage(d.ID))
+}
+
+// retire takes storage from a host that asks for that. Giving it up can't be taken back by the host, so it is refused
+// unless leaving can be expected to finish. Safety doesn't rest on that guess: see [change.remove].
+func (c *change) retire(m *rosterpb.Retire) error {
+	// A request that was long on its way must not undo an admin's later adding of the host.
+	if m.GetIndex() <= max(c.storageGrantedAt, c.Devices[c.Actor].LogFrom) {
+		return failure.New(failure.Overloaded, "the request to leave is out of date")
+	}
+	stored := c.Devices[c.Actor].Storage
+	if err := c.unseat(Self); err != nil || !stored || m.GetInsist() {
+		return err
+	}
+	if !c.CanGoOnWith(func(d ids.Device) bool { return c.Devices[d].Storage }, m.GetIndex()) {
+		return failure.New(failure.Overloaded, "too few of its other voters are online and up to date to take over")
+	}
+	return nil
 }
 
 // dropStorage takes storage from t's devices, provided that another device is there to keep the strand.
@@ -50,7 +79,7 @@ func (c *change) dropStorage(t Target) error {
 			return err
 		}
 	}
-	return c.standIn(len(staying))
+	return c.reviewStandIn()
 }
 
 // enoughHosts can spare one of their number. A fourth voter would add nothing, and while it slept they could spare none.
@@ -75,13 +104,20 @@ func (c *change) handToHosts() error {
 	return c.setStorage(c.defaultStorage, 0)
 }
 
-// standIn gives storage back to the device that has it by default, if too few others would be left.
-// Swapping one of three hosts for another so ends with as many voters as it began with.
-func (c *change) standIn(staying int) error {
-	if d, known := c.Devices[c.defaultStorage]; !known || d.Storage || staying >= enoughHosts {
-		return nil
+// reviewStandIn follows a change in the storage devices. Once hosts have taken over from the device that has storage by
+// default, that stands in only to make three voters. It is often a phone, and as one of two it would stop the strand
+// whenever it slept. [change.handToHosts] relieves it when there are three without it.
+func (c *change) reviewStandIn() error {
+	d, known := c.Devices[c.defaultStorage]
+	others := c.Active(func(other Device) bool { return other.Storage && other.ID != d.ID })
+	switch {
+	case known && !d.Storage && !d.NoCopy && len(others) == enoughHosts-1:
+		c.hasStoodIn = true
+		return cmp.Or(c.saveSettings(c.db), c.addStorage(d.ID))
+	case d.Storage && c.hasStoodIn && len(others) == 1 && others[0].Host && others[0].Seat != 0:
+		return c.setStorage(d.ID, 0)
 	}
-	return c.write(`UPDATE strand_devices SET storage = 1 WHERE id = ?`, c.defaultStorage.String())
+	return nil
 }
 
 // chooseStorage notes that whether d has storage is no longer a matter of default.
@@ -93,8 +129,16 @@ func (c *change) chooseStorage(d ids.Device) error {
 	return c.saveSettings(c.db)
 }
 
+// addStorage gives a device storage. It takes a seat by itself, once it has a copy.
+func (c *change) addStorage(d ids.Device) error {
+	return c.write(`UPDATE strand_devices SET storage = 1 WHERE id = ?`, d.String())
+}
+
 // setStorage gives a device storage and a seat, or takes both away if seat is 0.
 func (c *change) setStorage(d ids.Device, seat uint64) error {
+	device := c.Devices[d]
+	device.Storage, device.Seat = seat != 0, seat
+	c.Devices[d] = device
 	if err := c.write(`UPDATE strand_devices SET storage = ?2 WHERE id = ?1`, d.String(), seat != 0); err != nil {
 		return err
 	}
@@ -134,7 +178,7 @@ func Recover(s engine.System, survivor, authority ids.Device, seat uint64) error
 			return err
 		}
 	}
-	c.defaultStorage = survivor
+	c.defaultStorage, c.hasStoodIn = survivor, false
 	for id, d := range r.Devices {
 		if r.Members[d.Member].Caps.Has(caps.Admin) && !slices.Contains(r.adminsAtRecovery, id) {
 			r.adminsAtRecovery = append(r.adminsAtRecovery, id)

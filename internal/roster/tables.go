@@ -97,6 +97,9 @@ func (r *Roster) complete(s engine.System, read func(table) error) (*Roster, err
 	if r.namesDevices {
 		err = cmp.Or(err, read(namesTable))
 	}
+	if r.listsNoCopy {
+		err = cmp.Or(err, read(noCopyTable))
+	}
 	if r.hasAliases {
 		err = cmp.Or(err, read(aliasesTable))
 	}
@@ -129,6 +132,7 @@ func (r *Roster) addSettings(w *row) {
 	}
 	r.Name, r.Relays, r.namesDevices, r.hasAliases = s.Name, s.Relays, s.NamesDevices, s.HasAliases
 	r.Level, r.ReadLevel = level.Level(s.Level), level.Level(s.ReadLevel)
+	r.hasStoodIn, r.storageGrantedAt, r.listsNoCopy = s.HasStoodIn, s.StorageGrantedAt, s.ListsNoCopy
 	r.defaultStorage, _ = ids.DeviceFrom(s.DefaultStorage)
 	r.adminsAtRecovery, r.promoted = ids.DevicesFrom(s.AdminsAtRecovery), s.Promoted
 	w.fail(r.DefaultCaps.UnmarshalText([]byte(s.DefaultCan)))
@@ -177,6 +181,7 @@ func (r *Roster) saveSettings(s engine.System) error {
 	m := &rosterpb.Settings{Version: version, Name: r.Name, DefaultCan: r.DefaultCaps.String(), Relays: r.Relays}
 	m.Level, m.ReadLevel = uint32(r.Level), uint32(r.ReadLevel)
 	m.NamesDevices, m.HasAliases, m.DefaultStorage = r.namesDevices, r.hasAliases, r.defaultStorage[:]
+	m.HasStoodIn, m.StorageGrantedAt, m.ListsNoCopy = r.hasStoodIn, r.storageGrantedAt, r.listsNoCopy
 	m.AdminsAtRecovery, m.Promoted = ids.BytesOf(r.adminsAtRecovery), r.promoted
 	for i := range r.DiscoveryKeys {
 		m.DiscoveryKeys = append(m.DiscoveryKeys, &rosterpb.DiscoveryKey{Era: r.eras[i], Key: r.DiscoveryKeys[i][:]})

@@ -440,6 +440,7 @@ func (h *head) runOp(j *job) (*wire.Verdict, error) {
 	}
 	context := roster.Context{Strand: h.Strand, Actor: j.from, Now: h.open.now, Latest: latest, Position: h.position + 1, Seated: h.mayBeSeated}
 	context.Earliest, context.Applied = earliest, h.Replica.State().Index
+	context.CanGoOnWith, context.JoinsWithoutCopy = h.CanGoOnWith, j.tx.GetRoomPages() == 0
 	if h.SoleClock != nil {
 		context.Sole, context.ActorsClock = h.SoleClock(), time.Unix(j.tx.GetClock(), 0)
 	}

@@ -65,6 +65,8 @@ type Options struct {
 	// Strain, which does too, is set whenever the leader has had no time to spare. It may be nil.
 	Strain *atomic.Pointer[Strain]
 	Seated func(ids.Device) bool
+	// CanGoOnWith is as in [roster.Context].
+	CanGoOnWith func(stays func(ids.Device) bool, index uint64) bool
 	// Now bounds the real time by the voters' clocks.
 	Now func() (earliest, latest time.Time)
 	// Countdown has timed the invitations that were open before the tenure.

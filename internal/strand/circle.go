@@ -15,15 +15,16 @@ import (
 // circle tells the network, and the rest of the node, who is in the strand and where.
 type circle struct {
 	*local.Strand
-	presence *discovery.Presence
-	herald   *herald
+	presence    *discovery.Presence
+	herald      *herald
+	onDismissal func()
 	// lock is held while the roster is passed on.
 	lock      task.LongLock
 	lookingUp atomic.Bool
 }
 
 func newCircle(l *local.Strand, d *Device, seat *voting.Seat) *circle {
-	c := &circle{Strand: l, herald: &herald{Strand: l, seat: seat}, lock: task.NewLongLock()}
+	c := &circle{Strand: l, herald: &herald{Strand: l, seat: seat}, onDismissal: d.Dismissed, lock: task.NewLongLock()}
 	c.presence = discovery.New(discovery.Options{
 		Strand: l.ID, Self: d.Self, Network: d.Network, OwnRelays: d.Relays, Hidden: d.Hidden, Now: d.Now, Logger: l.Log,
 		Introduce: l.Courier.Introduce,
@@ -62,7 +63,11 @@ func (c *circle) update() {
 		})
 	}
 	c.herald.review()
-	c.Device.Quota.Dismiss(c.ID, c.Removed() && r != nil && r.Devices[c.Device.Self].Host)
+	dismissed := c.dismissed()
+	c.Device.Quota.Dismiss(c.ID, dismissed)
+	if dismissed {
+		c.onDismissal()
+	}
 	c.Device.Witness.Times(c.ID, r != nil && r.Devices[c.Device.Self].Storage && len(r.Invitations) > 0)
 	for _, d := range c.presence.Update(discovery.View{Membership: c.Membership(), Voters: voters, Roster: c.KnownState().Roster}) {
 		c.Device.Donor.Drop(c.ID, d)

@@ -50,3 +50,27 @@ func (s *steward) handToHosts(ctx context.Context) error {
 	}
 	return s.reader.WaitApplied(ctx, receipt.Index)
 }
+
+func (c *circle) dismissed() bool {
+	r := c.Replica.State().Roster
+	return c.Removed() && r != nil && r.Devices[c.Device.Self].Host
+}
+
+// Dismissed reports whether this device was a host of the strand, and has been removed.
+func (s *Strand) Dismissed() bool { return s.circle.dismissed() }
+
+// Spare reports whether this is a dismissed host's copy, all of which at least two other disks hold.
+//
+// Its removal committed on a majority of the voters that stayed, and so did every entry before. With one voter left, this
+// copy may be all that a recovery from that one's backup could be checked against. A removal that was learned from
+// another history says nothing of what this one holds.
+func (s *Strand) Spare() bool {
+	if !s.Dismissed() || !s.local.Verified() { // a restored host may have been added again since
+		return false
+	}
+	state, voters := s.local.Replica.State(), s.local.Courier.Voters()
+	if state.Diverged || state.History() != council.History(voters) {
+		return false
+	}
+	return !council.Has(voters, s.local.Device.Self) && len(voters.GetDevices()) >= 2
+}

@@ -44,6 +44,31 @@ func (s *Strand) FetchCopy() error {
 	return s.local.Remember(func(m *wire.Membership) { m.NoCopy = false })
 }
 
+// owesCopyReport reports whether the roster is wrong about whether this device keeps a copy.
+func (s *steward) owesCopyReport() bool {
+	fetching := !s.KeepsNoCopy() && s.Replica.State().Roster == nil // which reports first, so that a whole copy can be given storage
+	if s.Removed() || !s.Joined() || fetching {
+		return false
+	}
+	if reported := s.reportedNoCopy.Load(); reported != nil {
+		return *reported != s.KeepsNoCopy()
+	}
+	r := s.KnownState().Roster
+	return r != nil && r.Devices[s.Device.Self].NoCopy != s.KeepsNoCopy()
+}
+
+func (s *steward) reportCopy(ctx context.Context) error {
+	noCopy := s.KeepsNoCopy()
+	if reported := s.reportedNoCopy.Load(); reported != nil && *reported == noCopy {
+		return nil
+	}
+	_, err := s.submitter.Submit(ctx, Request{Op: roster.KeepCopy(!noCopy), Harmless: true})
+	if err == nil {
+		s.reportedNoCopy.Store(&noCopy)
+	}
+	return err
+}
+
 // WholeRoster asks a voter for the present roster.
 func (s *Strand) WholeRoster(ctx context.Context) (*roster.Roster, error) {
 	r, _, err := s.remote.AskOutline(ctx, true)

@@ -37,6 +37,9 @@ type steward struct {
 	handingOver atomic.Bool
 	// aliased says that this run has recorded the strand's name here, which the replica may not show yet.
 	aliasing, aliased atomic.Bool
+	// reportedNoCopy is what this run last told the roster of keeping no copy, which the replica may not show yet.
+	reportedNoCopy atomic.Pointer[bool]
+	reportingCopy  atomic.Bool
 }
 
 // adjust brings everything in line with the replica and the membership.
@@ -55,6 +58,9 @@ func (s *steward) adjust() {
 	s.histories.arbiter.TellFormerVoters()
 	if _, again := s.JoinedAgain(); again && !s.Removed() {
 		s.readmit()
+	}
+	if s.owesCopyReport() {
+		s.Chore(&s.reportingCopy, s.reportCopy)
 	}
 	if s.owesAlias() {
 		s.Chore(&s.aliasing, s.recordAlias)
@@ -165,6 +171,9 @@ func (s *steward) takeSeat(ctx context.Context) error {
 func (s *steward) floorAfterNoCopy(ctx context.Context) (uint64, error) {
 	if s.Replica.State().Roster != nil || s.Outline() == nil {
 		return 0, nil
+	}
+	if err := s.reportCopy(ctx); err != nil {
+		return 0, err
 	}
 	disk := s.Device.Witness.Disk()
 	index, err := s.reader.ReadIndex(ctx)

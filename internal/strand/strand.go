@@ -40,6 +40,8 @@ type Device struct {
 	Rerouted func()
 	// Moved is called when the device has moved to another history of a strand. It must not block.
 	Moved func()
+	// Dismissed is called at each change in a strand that has removed this device as a host. It must not block.
+	Dismissed func()
 	// Rename gives an open strand its former name, or one like it if that is taken, provided that save succeeds.
 	Rename func(id ids.Strand, former string, save func(name string) error) error
 }

@@ -146,6 +146,7 @@ func (v *voter) Lead(t consensus.Tenure) {
 		Abandon:     func() { v.group.Abandon(t) },
 		SeekResults: v.seekResults,
 		Short:       v.short,
+		CanGoOnWith: v.group.CanGoOnWith,
 		Countdown:   v.lifetimes.Countdown(),
 		Room:        gauge{v, &v.rooms},
 		Disks:       gauge{v, &v.disks},

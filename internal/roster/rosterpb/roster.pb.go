@@ -39,6 +39,8 @@ type Op struct {
 	//	*Op_HandToHosts
 	//	*Op_ReplaceRelay
 	//	*Op_SetAlias
+	//	*Op_Retire
+	//	*Op_KeepCopy
 	Change        isOp_Change `protobuf_oneof:"change"`
 	Endorsement   []byte      `protobuf:"bytes,11,opt,name=endorsement,proto3" json:"endorsement,omitempty"` // with take_seat: the device's signature on the last recovery's council, if there is one
 	unknownFields protoimpl.UnknownFields
@@ -206,6 +208,24 @@ func (x *Op) GetSetAlias() string {
 	return ""
 }
 
+func (x *Op) GetRetire() *Retire {
+	if x != nil {
+		if x, ok := x.Change.(*Op_Retire); ok {
+			return x.Retire
+		}
+	}
+	return nil
+}
+
+func (x *Op) GetKeepCopy() bool {
+	if x != nil {
+		if x, ok := x.Change.(*Op_KeepCopy); ok {
+			return x.KeepCopy
+		}
+	}
+	return false
+}
+
 func (x *Op) GetEndorsement() []byte {
 	if x != nil {
 		return x.Endorsement
@@ -269,6 +289,14 @@ type Op_SetAlias struct {
 	SetAlias string `protobuf:"bytes,40,opt,name=set_alias,json=setAlias,proto3,oneof"` // what the actor calls the strand
 }
 
+type Op_Retire struct {
+	Retire *Retire `protobuf:"bytes,50,opt,name=retire,proto3,oneof"`
+}
+
+type Op_KeepCopy struct {
+	KeepCopy bool `protobuf:"varint,51,opt,name=keep_copy,json=keepCopy,proto3,oneof"` // whether the actor keeps a copy of the strand
+}
+
 func (*Op_Invite) isOp_Change() {}
 
 func (*Op_Revoke) isOp_Change() {}
@@ -294,6 +322,10 @@ func (*Op_HandToHosts) isOp_Change() {}
 func (*Op_ReplaceRelay) isOp_Change() {}
 
 func (*Op_SetAlias) isOp_Change() {}
+
+func (*Op_Retire) isOp_Change() {}
+
+func (*Op_KeepCopy) isOp_Change() {}
 
 type Invite struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -523,6 +555,59 @@ func (x *Grant) GetCan() string {
 	return ""
 }
 
+// Retire is a host's request to give up its own storage.
+type Retire struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`   // the log index of the verdict on its last attempt, or 0
+	Insist        bool                   `protobuf:"varint,2,opt,name=insist,proto3" json:"insist,omitempty"` // even if the other voters can't take over now
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Retire) Reset() {
+	*x = Retire{}
+	mi := &file_roster_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Retire) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Retire) ProtoMessage() {}
+
+func (x *Retire) ProtoReflect() protoreflect.Message {
+	mi := &file_roster_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Retire.ProtoReflect.Descriptor instead.
+func (*Retire) Descriptor() ([]byte, []int) {
+	return file_roster_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Retire) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Retire) GetInsist() bool {
+	if x != nil {
+		return x.Insist
+	}
+	return false
+}
+
 type NameDevice struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Who           string                 `protobuf:"bytes,1,opt,name=who,proto3" json:"who,omitempty"` // a device, if not the actor
@@ -533,7 +618,7 @@ type NameDevice struct {
 
 func (x *NameDevice) Reset() {
 	*x = NameDevice{}
-	mi := &file_roster_proto_msgTypes[4]
+	mi := &file_roster_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -545,7 +630,7 @@ func (x *NameDevice) String() string {
 func (*NameDevice) ProtoMessage() {}
 
 func (x *NameDevice) ProtoReflect() protoreflect.Message {
-	mi := &file_roster_proto_msgTypes[4]
+	mi := &file_roster_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -558,7 +643,7 @@ func (x *NameDevice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NameDevice.ProtoReflect.Descriptor instead.
 func (*NameDevice) Descriptor() ([]byte, []int) {
-	return file_roster_proto_rawDescGZIP(), []int{4}
+	return file_roster_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *NameDevice) GetWho() string {
@@ -591,7 +676,7 @@ type Issued struct {
 
 func (x *Issued) Reset() {
 	*x = Issued{}
-	mi := &file_roster_proto_msgTypes[5]
+	mi := &file_roster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -603,7 +688,7 @@ func (x *Issued) String() string {
 func (*Issued) ProtoMessage() {}
 
 func (x *Issued) ProtoReflect() protoreflect.Message {
-	mi := &file_roster_proto_msgTypes[5]
+	mi := &file_roster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -616,7 +701,7 @@ func (x *Issued) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Issued.ProtoReflect.Descriptor instead.
 func (*Issued) Descriptor() ([]byte, []int) {
-	return file_roster_proto_rawDescGZIP(), []int{5}
+	return file_roster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Issued) GetId() string {
@@ -681,6 +766,9 @@ type Settings struct {
 	HasAliases       bool                   `protobuf:"varint,8,opt,name=has_aliases,json=hasAliases,proto3" json:"has_aliases,omitempty"`                                                      // strand_private_aliases exists
 	AdminsAtRecovery [][]byte               `protobuf:"bytes,9,rep,name=admins_at_recovery,json=adminsAtRecovery,proto3" json:"admins_at_recovery,omitempty"`                                   // the devices whose members were admins when the strand was recovered, any time
 	Promoted         map[string]uint64      `protobuf:"bytes,10,rep,name=promoted,proto3" json:"promoted,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // for each member that a grant has made an admin, a log index from just before the last such grant
+	HasStoodIn       bool                   `protobuf:"varint,30,opt,name=has_stood_in,json=hasStoodIn,proto3" json:"has_stood_in,omitempty"`                                                   // default_storage has been given storage again since the hosts first took over
+	StorageGrantedAt uint64                 `protobuf:"varint,31,opt,name=storage_granted_at,json=storageGrantedAt,proto3" json:"storage_granted_at,omitempty"`                                 // a log index from just before the last grant of storage
+	ListsNoCopy      bool                   `protobuf:"varint,32,opt,name=lists_no_copy,json=listsNoCopy,proto3" json:"lists_no_copy,omitempty"`                                                // strand_private_no_copy exists
 	Level            uint32                 `protobuf:"varint,20,opt,name=level,proto3" json:"level,omitempty"`                                                                                 // the strand's; see package level
 	ReadLevel        uint32                 `protobuf:"varint,21,opt,name=read_level,json=readLevel,proto3" json:"read_level,omitempty"`                                                        // no program of a lower level may read the application's tables
 	unknownFields    protoimpl.UnknownFields
@@ -689,7 +777,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_roster_proto_msgTypes[6]
+	mi := &file_roster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -701,7 +789,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_roster_proto_msgTypes[6]
+	mi := &file_roster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -714,7 +802,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_roster_proto_rawDescGZIP(), []int{6}
+	return file_roster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Settings) GetVersion() uint32 {
@@ -787,6 +875,27 @@ func (x *Settings) GetPromoted() map[string]uint64 {
 	return nil
 }
 
+func (x *Settings) GetHasStoodIn() bool {
+	if x != nil {
+		return x.HasStoodIn
+	}
+	return false
+}
+
+func (x *Settings) GetStorageGrantedAt() uint64 {
+	if x != nil {
+		return x.StorageGrantedAt
+	}
+	return 0
+}
+
+func (x *Settings) GetListsNoCopy() bool {
+	if x != nil {
+		return x.ListsNoCopy
+	}
+	return false
+}
+
 func (x *Settings) GetLevel() uint32 {
 	if x != nil {
 		return x.Level
@@ -811,7 +920,7 @@ type DiscoveryKey struct {
 
 func (x *DiscoveryKey) Reset() {
 	*x = DiscoveryKey{}
-	mi := &file_roster_proto_msgTypes[7]
+	mi := &file_roster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -823,7 +932,7 @@ func (x *DiscoveryKey) String() string {
 func (*DiscoveryKey) ProtoMessage() {}
 
 func (x *DiscoveryKey) ProtoReflect() protoreflect.Message {
-	mi := &file_roster_proto_msgTypes[7]
+	mi := &file_roster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -836,7 +945,7 @@ func (x *DiscoveryKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscoveryKey.ProtoReflect.Descriptor instead.
 func (*DiscoveryKey) Descriptor() ([]byte, []int) {
-	return file_roster_proto_rawDescGZIP(), []int{7}
+	return file_roster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DiscoveryKey) GetEra() int64 {
@@ -863,7 +972,7 @@ type ReplaceRelay struct {
 
 func (x *ReplaceRelay) Reset() {
 	*x = ReplaceRelay{}
-	mi := &file_roster_proto_msgTypes[8]
+	mi := &file_roster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -875,7 +984,7 @@ func (x *ReplaceRelay) String() string {
 func (*ReplaceRelay) ProtoMessage() {}
 
 func (x *ReplaceRelay) ProtoReflect() protoreflect.Message {
-	mi := &file_roster_proto_msgTypes[8]
+	mi := &file_roster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -888,7 +997,7 @@ func (x *ReplaceRelay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceRelay.ProtoReflect.Descriptor instead.
 func (*ReplaceRelay) Descriptor() ([]byte, []int) {
-	return file_roster_proto_rawDescGZIP(), []int{8}
+	return file_roster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReplaceRelay) GetListed() string {
@@ -909,7 +1018,7 @@ var File_roster_proto protoreflect.FileDescriptor
 
 const file_roster_proto_rawDesc = "" +
 	"\n" +
-	"\froster.proto\x12\x11strandline.roster\"\xe6\x04\n" +
+	"\froster.proto\x12\x11strandline.roster\"\xba\x05\n" +
 	"\x02Op\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x123\n" +
 	"\x06invite\x18\x02 \x01(\v2\x19.strandline.roster.InviteH\x00R\x06invite\x12\x18\n" +
@@ -926,7 +1035,9 @@ const file_roster_proto_rawDesc = "" +
 	"nameDevice\x12$\n" +
 	"\rhand_to_hosts\x18\x15 \x01(\bH\x00R\vhandToHosts\x12F\n" +
 	"\rreplace_relay\x18\x1e \x01(\v2\x1f.strandline.roster.ReplaceRelayH\x00R\freplaceRelay\x12\x1d\n" +
-	"\tset_alias\x18( \x01(\tH\x00R\bsetAlias\x12 \n" +
+	"\tset_alias\x18( \x01(\tH\x00R\bsetAlias\x123\n" +
+	"\x06retire\x182 \x01(\v2\x19.strandline.roster.RetireH\x00R\x06retire\x12\x1d\n" +
+	"\tkeep_copy\x183 \x01(\bH\x00R\bkeepCopy\x12 \n" +
 	"\vendorsement\x18\v \x01(\fR\vendorsementB\b\n" +
 	"\x06change\"\x8d\x01\n" +
 	"\x06Invite\x12\x10\n" +
@@ -948,7 +1059,10 @@ const file_roster_proto_rawDesc = "" +
 	"wants_name\x18\a \x01(\bR\twantsName\"+\n" +
 	"\x05Grant\x12\x10\n" +
 	"\x03who\x18\x01 \x01(\tR\x03who\x12\x10\n" +
-	"\x03can\x18\x02 \x01(\tR\x03can\"2\n" +
+	"\x03can\x18\x02 \x01(\tR\x03can\"6\n" +
+	"\x06Retire\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
+	"\x06insist\x18\x02 \x01(\bR\x06insist\"2\n" +
 	"\n" +
 	"NameDevice\x12\x10\n" +
 	"\x03who\x18\x01 \x01(\tR\x03who\x12\x12\n" +
@@ -960,7 +1074,7 @@ const file_roster_proto_rawDesc = "" +
 	"\x06member\x18\x04 \x01(\tR\x06member\x12\x16\n" +
 	"\x06issuer\x18\x05 \x01(\tR\x06issuer\x12\x12\n" +
 	"\x04name\x18\x06 \x01(\tR\x04name\x12\x12\n" +
-	"\x04kind\x18\a \x01(\tR\x04kind\"\x8f\x04\n" +
+	"\x04kind\x18\a \x01(\tR\x04kind\"\x83\x05\n" +
 	"\bSettings\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1f\n" +
@@ -974,7 +1088,11 @@ const file_roster_proto_rawDesc = "" +
 	"hasAliases\x12,\n" +
 	"\x12admins_at_recovery\x18\t \x03(\fR\x10adminsAtRecovery\x12E\n" +
 	"\bpromoted\x18\n" +
-	" \x03(\v2).strandline.roster.Settings.PromotedEntryR\bpromoted\x12\x14\n" +
+	" \x03(\v2).strandline.roster.Settings.PromotedEntryR\bpromoted\x12 \n" +
+	"\fhas_stood_in\x18\x1e \x01(\bR\n" +
+	"hasStoodIn\x12,\n" +
+	"\x12storage_granted_at\x18\x1f \x01(\x04R\x10storageGrantedAt\x12\"\n" +
+	"\rlists_no_copy\x18  \x01(\bR\vlistsNoCopy\x12\x14\n" +
 	"\x05level\x18\x14 \x01(\rR\x05level\x12\x1d\n" +
 	"\n" +
 	"read_level\x18\x15 \x01(\rR\treadLevel\x1a;\n" +
@@ -1000,32 +1118,34 @@ func file_roster_proto_rawDescGZIP() []byte {
 	return file_roster_proto_rawDescData
 }
 
-var file_roster_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_roster_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_roster_proto_goTypes = []any{
 	(*Op)(nil),           // 0: strandline.roster.Op
 	(*Invite)(nil),       // 1: strandline.roster.Invite
 	(*Redeem)(nil),       // 2: strandline.roster.Redeem
 	(*Grant)(nil),        // 3: strandline.roster.Grant
-	(*NameDevice)(nil),   // 4: strandline.roster.NameDevice
-	(*Issued)(nil),       // 5: strandline.roster.Issued
-	(*Settings)(nil),     // 6: strandline.roster.Settings
-	(*DiscoveryKey)(nil), // 7: strandline.roster.DiscoveryKey
-	(*ReplaceRelay)(nil), // 8: strandline.roster.ReplaceRelay
-	nil,                  // 9: strandline.roster.Settings.PromotedEntry
+	(*Retire)(nil),       // 4: strandline.roster.Retire
+	(*NameDevice)(nil),   // 5: strandline.roster.NameDevice
+	(*Issued)(nil),       // 6: strandline.roster.Issued
+	(*Settings)(nil),     // 7: strandline.roster.Settings
+	(*DiscoveryKey)(nil), // 8: strandline.roster.DiscoveryKey
+	(*ReplaceRelay)(nil), // 9: strandline.roster.ReplaceRelay
+	nil,                  // 10: strandline.roster.Settings.PromotedEntry
 }
 var file_roster_proto_depIdxs = []int32{
-	1, // 0: strandline.roster.Op.invite:type_name -> strandline.roster.Invite
-	2, // 1: strandline.roster.Op.redeem:type_name -> strandline.roster.Redeem
-	3, // 2: strandline.roster.Op.grant:type_name -> strandline.roster.Grant
-	4, // 3: strandline.roster.Op.name_device:type_name -> strandline.roster.NameDevice
-	8, // 4: strandline.roster.Op.replace_relay:type_name -> strandline.roster.ReplaceRelay
-	7, // 5: strandline.roster.Settings.discovery_keys:type_name -> strandline.roster.DiscoveryKey
-	9, // 6: strandline.roster.Settings.promoted:type_name -> strandline.roster.Settings.PromotedEntry
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	1,  // 0: strandline.roster.Op.invite:type_name -> strandline.roster.Invite
+	2,  // 1: strandline.roster.Op.redeem:type_name -> strandline.roster.Redeem
+	3,  // 2: strandline.roster.Op.grant:type_name -> strandline.roster.Grant
+	5,  // 3: strandline.roster.Op.name_device:type_name -> strandline.roster.NameDevice
+	9,  // 4: strandline.roster.Op.replace_relay:type_name -> strandline.roster.ReplaceRelay
+	4,  // 5: strandline.roster.Op.retire:type_name -> strandline.roster.Retire
+	8,  // 6: strandline.roster.Settings.discovery_keys:type_name -> strandline.roster.DiscoveryKey
+	10, // 7: strandline.roster.Settings.promoted:type_name -> strandline.roster.Settings.PromotedEntry
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_roster_proto_init() }
@@ -1047,6 +1167,8 @@ func file_roster_proto_init() {
 		(*Op_HandToHosts)(nil),
 		(*Op_ReplaceRelay)(nil),
 		(*Op_SetAlias)(nil),
+		(*Op_Retire)(nil),
+		(*Op_KeepCopy)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1054,7 +1176,7 @@ func file_roster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_roster_proto_rawDesc), len(file_roster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
