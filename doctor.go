@@ -139,7 +139,11 @@ func (s *Strand) examine(ctx context.Context, wake bool) []Finding {
 		findings = append(findings, s.unseated()...)
 	}
 	for _, device := range status.Storage {
-		if path := status.Paths[device]; path.Kind == "none" && path.Problem != "" {
+		path := status.Paths[device]
+		if path.OtherVersion != 0 {
+			continue // a warning names it, and it is not to be removed
+		}
+		if path.Kind == "none" && path.Problem != "" {
 			findings = append(findings, Finding{
 				Strand: status.Strand, Severity: Warning, Summary: fmt.Sprintf("Storage device %s can't be reached: %s.", s.describeDevice(device), path.Problem),
 				Advice: "Ask its owner whether it is on and online. If it is gone for good, an admin should remove it and add another.",
@@ -223,6 +227,8 @@ func (s *Strand) diagnose(status Status, err error, woken bool) Finding {
 	case errors.Is(err, ErrCatchingUp):
 		f.Severity, f.Summary = Warning, "A majority answers, but this device is still copying the data."
 		f.Advice = "Wait, on a network that isn't metered. One-shot writes and remote reads work meanwhile."
+	case errors.Is(err, ErrUpgradeRequired):
+		f.Summary, f.Advice = sentence(err.Error()), "Nothing is lost: finish the upgrade."+s.meanwhile()
 	case !errors.Is(err, ErrNoQuorum):
 		f.Summary = sentence(err.Error())
 	case len(status.Relays) > 0 && !slices.ContainsFunc(status.Relays, func(r RelayState) bool { return r.Reserved }):

@@ -31,6 +31,8 @@ type Status struct {
 	Can      string   `json:"can"`
 	State    State    `json:"state"`
 	Position Position `json:"position"`
+	// Level is the strand's. Only a program of that level leads it, and one below it may be refused with [ErrUpgradeRequired].
+	Level int `json:"level"`
 	// NoCopy says that the device keeps no replica, so that it has no position, checksum or size.
 	NoCopy bool `json:"no_copy,omitempty"`
 	// Checksum is equal on replicas that hold the same state.
@@ -116,6 +118,10 @@ func (s *Strand) status() Status {
 			status.Paths[d.String()] = network.Path(d)
 		}
 	}
+	status.Level = int(known.Level)
+	if !known.Removed {
+		status.Warnings = s.withUpgradeWarnings(status)
+	}
 	return status
 }
 
@@ -125,6 +131,8 @@ type NodeStatus struct {
 	HostAddress string       `json:"host_address,omitempty"`
 	Relays      []RelayState `json:"relays"`
 	Strands     []Status     `json:"strands"`
+	// Level is that of the node's program.
+	Level int `json:"level"`
 	// Warnings name the strands that can't be opened, and so are not listed.
 	Warnings []string `json:"warnings,omitempty"`
 }
@@ -136,7 +144,7 @@ func (n *Node) Status(ctx context.Context) (NodeStatus, error) {
 		warnings = append(warnings, u.Err().Error())
 	}
 	return NodeStatus{
-		Device: n.Device(), HostAddress: n.HostAddress(), Warnings: warnings,
+		Device: n.Device(), HostAddress: n.HostAddress(), Warnings: warnings, Level: n.level(),
 		Relays: append([]RelayState{}, n.node().Network().Relays(ids.Strand{})...), Strands: convert(n.Strands(), (*Strand).status),
 	}, ctx.Err()
 }

@@ -48,6 +48,7 @@ func (a *app) showNode(status strandline.NodeStatus, url string) error {
 	var table screen.Table
 	table.Add("device", status.Device)
 	table.Add("api", url)
+	table.Add("level", fmt.Sprint(status.Level))
 	addRelays(&table, status.Relays)
 	if err := table.Write(a.stdout); err != nil {
 		return err
@@ -84,6 +85,7 @@ func (a *app) showStrand(s strandline.Status, members []strandline.Member) error
 		table.Add("copying", bar(*s.CatchUp))
 	}
 	table.Add("position", fmt.Sprint(s.Position))
+	table.Add("level", fmt.Sprint(s.Level))
 	table.Add("size", humanize.Bytes(uint64(s.Bytes)))
 	table.Add("you", fmt.Sprintf("%s on device %s", cmp.Or(owners[s.Device], short(s.Member)), short(s.Device)))
 	if s.Can != "" { // which is not known until the copy has arrived

@@ -1,6 +1,7 @@
 package courier
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -38,6 +39,8 @@ type Options struct {
 	Crowded func() bool
 	// Advice, unless it is nil or empty, says what the user can do about a missing majority.
 	Advice func() string
+	// Mismatch, unless it is nil or returns nil, gives the error for a majority that is missing only for want of an upgrade.
+	Mismatch func() error
 	// Now is the device's wall clock, by which a sleep of the machine shows. It defaults to [time.Now].
 	Now func() time.Time
 }
@@ -140,12 +143,17 @@ func (c *Courier) await(ctx context.Context, r *request, giveUp func(m *machine,
 		c.step(func(m *machine, now time.Time) { giveUp(m, now, context.Cause(ctx)) })
 	}
 	err := r.err
+	if c.options.Mismatch != nil && errors.Is(err, failure.NoQuorum) {
+		err = cmp.Or(c.options.Mismatch(), err)
+	}
 	if c.options.Advice != nil && errors.Is(err, failure.NoQuorum) {
 		if advice := c.options.Advice(); advice != "" {
 			err = failure.New(failure.NoQuorum, "%v; %s", err, advice)
 		}
 	}
-	c.noteOutage(ctx, err)
+	if errors.Is(r.err, failure.NoQuorum) {
+		c.noteOutage(ctx, err)
+	}
 	return err
 }
 

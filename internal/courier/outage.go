@@ -16,6 +16,11 @@ type outage struct {
 	err     error
 }
 
+// Unreached reports whether err may be that of a search that found no leader.
+func Unreached(err error) bool {
+	return errors.Is(err, failure.NoQuorum) || errors.Is(err, failure.UpgradeRequired)
+}
+
 type outageKey struct{}
 
 // WithOneSearch returns a context for a request of many steps. Once one has failed for want of a quorum, those that
@@ -28,9 +33,6 @@ func WithOneSearch(ctx context.Context) context.Context {
 }
 
 func (c *Courier) noteOutage(ctx context.Context, err error) {
-	if !errors.Is(err, failure.NoQuorum) {
-		return
-	}
 	if last, ok := ctx.Value(outageKey{}).(*atomic.Pointer[outage]); ok {
 		last.Store(&outage{c, time.Now(), err})
 	}

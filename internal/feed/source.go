@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/level"
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/replica"
 	"github.com/strandline/strandline/internal/roster"
@@ -42,6 +43,7 @@ type Paths interface {
 	UnsentOf(to ids.Device, strand ids.Strand) int
 	Heard(peer ids.Device) time.Time
 	Path(peer ids.Device) link.Path
+	Level(peer ids.Device) level.Level
 }
 
 // SourceOptions configure a Source.
@@ -223,7 +225,7 @@ func (s *Source) push() {
 		if rosterChanged {
 			sub.wanted = max(sub.wanted, t.Index)
 		}
-		if !serving || !t.Admits(device) {
+		if !serving || !t.Admits(device) || t.Roster.MayGetPages(device, s.Paths.Level) != nil {
 			s.drop(device, &wire.Feed{Declined: true})
 		} else if next := s.serve(device, sub, t); s.subscribers[device] != nil {
 			due = task.Earlier(due, next)

@@ -1,6 +1,7 @@
 package follow
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/strandline/strandline/internal/catchup"
@@ -15,6 +16,9 @@ import (
 // ServePages answers a member that is copying the strand from this device. source knows whom else it might ask.
 func ServePages(ctx context.Context, s *local.Strand, source *feed.Source, to ids.Device, call *wire.Call) (*wire.Reply, error) {
 	state := s.Replica.State()
+	if err := state.Roster.MayGetPages(to, s.Device.Network.Level); err != nil {
+		return nil, err
+	}
 	body, err := s.Device.Donor.Serve(ctx, to, s.ID, catchup.Holdings{
 		Head: func() *store.Snapshot {
 			head, _ := s.Replica.Head() // nil says that it can't serve
@@ -31,5 +35,5 @@ func ServePages(ctx context.Context, s *local.Strand, source *feed.Source, to id
 		return nil, failure.New(failure.CatchingUp, "this device holds another history of the strand")
 	}
 	// The pages may be newer than the roster that admitted the request.
-	return &wire.Reply{Body: body}, s.CheckMember(to)
+	return &wire.Reply{Body: body}, cmp.Or(s.CheckMember(to), s.Replica.State().Roster.MayGetPages(to, s.Device.Network.Level))
 }

@@ -102,6 +102,8 @@ type Path struct {
 	Problem string `json:"problem,omitempty"`
 	// Offline says that the problem was no silence: the peer's relays answered that it is not there.
 	Offline bool `json:"-"`
+	// Level is that of the peer's program, if it has been heard.
+	Level level.Level `json:"level,omitempty"`
 	// OtherVersion, unless zero, is the version of the protocol that the peer speaks and this device doesn't.
 	// It is not authenticated, so it is only for explaining.
 	OtherVersion uint8 `json:"other_version,omitempty"`

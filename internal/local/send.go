@@ -1,6 +1,7 @@
 package local
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/strandline/strandline/internal/council"
@@ -52,6 +53,9 @@ func (s *Strand) Transmit(to ids.Device, e *wire.Envelope, m link.Message) {
 		return
 	}
 	s.stamp(e)
+	if submit := cmp.Or(e.GetSubmit(), e.GetUpload().GetSubmit()); submit != nil {
+		submit.Form = uint32(s.Device.Level.Requests())
+	}
 	if to == s.Device.Self {
 		s.hooks.Receive(to, e)
 		return

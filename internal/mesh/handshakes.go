@@ -151,7 +151,7 @@ func (m *Mesh) called(now time.Time, from route, caller ids.Device, index uint32
 	if session.VersionOf(packet) != session.Version {
 		m.send(now, nil, from, hop.Live, session.OtherVersion(index))
 		if m.directory.knows(caller) {
-			m.peer(caller, now).otherVersion = session.VersionOf(packet)
+			m.peer(caller, now).noteVersion(now, packet)
 		}
 		return
 	}

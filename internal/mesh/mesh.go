@@ -196,7 +196,9 @@ func (m *Mesh) Path(device ids.Device) link.Path {
 		return link.Path{Kind: link.NoPath, Problem: errSuspended.Error()}
 	}
 	if p := m.peers.byID[device]; p != nil {
-		return p.path(time.Now())
+		path := p.path(time.Now())
+		path.Level = p.level
+		return path
 	}
 	return link.Path{Kind: link.NoPath}
 }

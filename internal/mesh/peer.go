@@ -50,8 +50,10 @@ type peer struct {
 	stamp uint64
 	delay time.Duration
 	level level.Level
-	// otherVersion is the version that the peer is said to speak, until it is heard or its relays say that it has gone.
-	otherVersion uint8
+	// otherVersion is the version that the peer is said to speak, and otherVersionAt when that was last said.
+	// It is forgotten once the peer is heard, is not at its relays, or leaves a call unanswered.
+	otherVersion   uint8
+	otherVersionAt time.Time
 
 	heardAt, usedAt time.Time
 	renewAfter      time.Time

@@ -104,7 +104,7 @@ func (m *Mesh) receivePacket(now time.Time, from route, f hop.Frame) {
 	case kind == session.KindAnswer:
 		c.answered(from, f.Body)
 	case kind == session.KindOtherVersion && !c.Established():
-		c.peer.otherVersion = session.VersionOf(f.Body)
+		c.peer.noteVersion(now, f.Body)
 	}
 }
 

@@ -194,6 +194,9 @@ func (c *circuit) timedOut(now time.Time, pinged bool) (goOn bool) {
 			return false
 		}
 		p.search = search{problem: problemSilent}
+		if now.Sub(p.otherVersionAt) > timing.GiveUp {
+			p.otherVersion = 0
+		}
 		p.giveUp(now)
 		return false
 	}

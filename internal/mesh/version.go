@@ -2,6 +2,7 @@ package mesh
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/level"
@@ -15,6 +16,11 @@ func (m *Mesh) Level(device ids.Device) level.Level {
 		return m.options.Level
 	}
 	return aboutPeer(m, device, func(p *peer) level.Level { return p.level })
+}
+
+// noteVersion takes a call or an answer of another version.
+func (p *peer) noteVersion(now time.Time, packet []byte) {
+	p.otherVersion, p.otherVersionAt = session.VersionOf(packet), now
 }
 
 // pathToVersion describes a peer that is there, but with which no session can be had.

@@ -92,6 +92,7 @@ func (c *calls) cancel(key callID) {
 
 // call sends a request once, and waits for the reply until ctx ends.
 func (n *Node) call(ctx context.Context, to ids.Device, lane link.Lane, id ids.Strand, call *wire.Call, promised local.Promise) (*wire.Reply, error) {
+	call.Form = uint32(n.device.Level.Requests())
 	if slot := n.slotOf(id); to == n.device.Self && slot != nil {
 		s, err := n.open(slot)
 		if err != nil {

@@ -51,14 +51,15 @@ func (o *Outbox) send() {
 	}
 	err := o.sendOldest(&o.doubts) // they have no order, so no queued write that is held up may keep them waiting
 	var queuedErr error
-	if !errors.Is(err, failure.NoQuorum) {
+	if !courier.Unreached(err) {
 		queuedErr = o.sendQueued()
 		err = cmp.Or(queuedErr, err)
 	}
 	o.writing.Lock()
 	defer o.writing.Unlock()
-	o.unreachable.Store(errors.Is(err, failure.NoQuorum))
-	if o.failures >= refusalsToTell && (errors.Is(queuedErr, failure.Overloaded) || errors.Is(queuedErr, failure.DiskFull)) {
+	o.unreachable.Store(courier.Unreached(err))
+	refused := errors.Is(queuedErr, failure.Overloaded) || errors.Is(queuedErr, failure.DiskFull) || errors.Is(queuedErr, failure.UpgradeRequired)
+	if o.failures >= refusalsToTell && refused {
 		o.refusal.Store(&queuedErr)
 	} else {
 		o.refusal.Store(nil)
@@ -85,7 +86,7 @@ func (o *Outbox) longestPause() time.Duration {
 	return timing.OutageRetry
 }
 
-// Refusal returns why the oldest queued write keeps being refused for want of room or time, if it does.
+// Refusal returns why the oldest queued write keeps being refused for want of room, time or an upgrade, if it does.
 func (o *Outbox) Refusal() error {
 	if cause := o.refusal.Load(); cause != nil && o.Waiting() > 0 {
 		return *cause

@@ -3,6 +3,7 @@ package roster
 import (
 	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/level"
 )
 
@@ -27,4 +28,13 @@ func (r *Roster) Readable(by level.Level) error {
 func IsTakeSeat(op []byte) bool {
 	m, err := decode(op)
 	return err == nil && m.GetTakeSeat() != 0
+}
+
+// MayGetPages is [Roster.Readable] for another device. One that is sent nothing keeps a copy that it can still read.
+// Storage gets the pages whatever its level, since the strand needs its vote. It applies them, and shows them to nobody.
+func (r *Roster) MayGetPages(d ids.Device, levelOf func(ids.Device) level.Level) error {
+	if r == nil || r.ReadLevel == level.None || r.Devices[d].Storage {
+		return nil
+	}
+	return r.Readable(levelOf(d))
 }

@@ -2,10 +2,9 @@ package strand
 
 import (
 	"context"
-	"errors"
 
 	"github.com/strandline/strandline/internal/council"
-	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/courier"
 	"github.com/strandline/strandline/internal/task"
 	"github.com/strandline/strandline/internal/timing"
 	"github.com/strandline/strandline/internal/wire"
@@ -40,7 +39,7 @@ func (r *Router) settleDoubt(ctx context.Context) (answered bool) {
 	standing, err := r.Courier.ReadIndex(ctx)
 	// A leader may be a moment behind this replica in applying the removal itself.
 	if err != nil || standing.GetIndex() <= r.Replica.State().Index {
-		return !errors.Is(err, failure.NoQuorum)
+		return !courier.Unreached(err)
 	}
 	err = r.Remember(func(m *wire.Membership) {
 		if council.History(m.GetCouncil()) == history {

@@ -108,6 +108,9 @@ func (r *Router) Serve(ctx context.Context, from ids.Device, call *wire.Call, pr
 		return r.queries.Outline(ctx, from, call, promise)
 	}
 	if step := call.GetStep(); step != nil {
+		if err := r.Device.Understands(call.GetForm()); err != nil {
+			return nil, err
+		}
 		return r.queries.Step(ctx, from, step, promise)
 	}
 	if err := r.CheckMember(from); err != nil {

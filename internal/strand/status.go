@@ -9,6 +9,7 @@ import (
 	"github.com/strandline/strandline/internal/council"
 	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/level"
 	"github.com/strandline/strandline/internal/task"
 	"github.com/strandline/strandline/internal/timing"
 	"github.com/strandline/strandline/internal/txn"
@@ -20,6 +21,7 @@ type Status struct {
 	Ready, Removed     bool
 	Position, Checksum uint64
 	Bytes              int64
+	Level              level.Level
 	// Leader is the device last known to lead, or zero.
 	Leader ids.Device
 	// Storage lists the voters. This device is among them only while it can vote.
@@ -37,7 +39,7 @@ type Status struct {
 func (s *Strand) Status() Status {
 	state, seat := s.local.Replica.State(), s.seat.Status()
 	status := Status{
-		Ready: s.local.Ready(), Removed: s.local.Removed(), Position: state.Position, Checksum: uint64(state.Checksum),
+		Level: s.local.Level(), Ready: s.local.Ready(), Removed: s.local.Removed(), Position: state.Position, Checksum: uint64(state.Checksum),
 		Leader: s.local.Courier.Leader(), Storage: council.Devices(s.local.Courier.Voters()), Queued: s.submitter.Outbox.Waiting(), CatchUp: s.copier.Progress(),
 	}
 	if head, err := s.reader.Show(s.local.Context(), txn.Stale); err == nil {
@@ -90,7 +92,8 @@ func (s *Strand) Idle() bool {
 
 // ReadsStale reports whether the device has a copy that it would show to a stale read.
 func (s *Strand) ReadsStale() bool {
-	return s.local.Replica.State().Usable() && !s.local.KeepsNoCopy() && !s.reader.MayHaveGoneBack()
+	state := s.local.Replica.State()
+	return state.Usable() && state.Roster.Readable(s.local.Device.Level) == nil && !s.local.KeepsNoCopy() && !s.reader.MayHaveGoneBack()
 }
 
 // Behind reports whether a voter has lately said that it has commits that the replica lacks.

@@ -131,6 +131,9 @@ func (r *Reader) Show(ctx context.Context, level Level) (replica.Snapshot, error
 }
 
 func (r *Reader) env(snapshot replica.Snapshot, d ids.Device) (env engine.Env, err error) {
+	if err := snapshot.Roster.Readable(r.Device.Level); err != nil {
+		return env, err
+	}
 	env.Device, env.Position = d, snapshot.Position
 	r.freshen(&env)
 	env.Member, env.Caps, err = snapshot.Roster.Authority(d)
@@ -221,6 +224,9 @@ func (r *Reader) WaitApplied(ctx context.Context, index uint64) error {
 		state := r.Replica.State()
 		if state.Usable() && state.Index >= index {
 			return nil
+		}
+		if err := r.Outgrown(); err != nil {
+			return err
 		}
 		r.feed.Need(index)
 		wait, cancel := context.WithTimeout(ctx, timing.Search)

@@ -191,6 +191,6 @@ func (r *remote) hangUp() {
 
 // passing reports whether another voter might do better than one that gave err.
 func passing(err error) bool {
-	return errors.Is(err, failure.NoQuorum) || errors.Is(err, failure.CatchingUp) ||
+	return errors.Is(err, failure.NoQuorum) || errors.Is(err, failure.CatchingUp) || errors.Is(err, failure.UpgradeRequired) ||
 		errors.Is(err, failure.Overloaded) || errors.Is(err, failure.Internal) || errors.Is(err, failure.SnapshotExpired)
 }

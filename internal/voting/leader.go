@@ -23,6 +23,10 @@ func (s *Seat) ReceiveSubmit(from ids.Device, m *wire.Submit) {
 			v.group.Warm() // a leader that was resting now finds that it must hand over
 		}
 	default:
+		if err := s.checkLevel(from, m); err != nil {
+			sequencer.Refuse(s.Send, from, m, err)
+			return
+		}
 		s.scheduleBacklog(from, m)
 		q.Submit(from, m)
 	}

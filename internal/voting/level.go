@@ -4,9 +4,13 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/council"
+	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/level"
+	"github.com/strandline/strandline/internal/programs"
+	"github.com/strandline/strandline/internal/roster"
 	"github.com/strandline/strandline/internal/timing"
+	"github.com/strandline/strandline/internal/wire"
 )
 
 // census goes by the voters' last handshakes. A leader has just heard from the majority that elected it.
@@ -32,4 +36,25 @@ func (v *voter) yieldToNewer() {
 	if due := v.census().Due(); due > v.Device.Level {
 		v.group.Offer(func(d ids.Device) bool { return v.Device.Network.Level(d) == due }, timing.Pursuit)
 	}
+}
+
+// checkLevel is the leader's check that it and the sender mean the same by some transactions. They are refused
+// together, since each may depend on the one before. A refusal is no verdict, so a queued write stays queued.
+func (s *Seat) checkLevel(from ids.Device, m *wire.Submit) error {
+	misunderstood := s.Device.Understands(m.GetForm())
+	for _, tx := range m.GetTransactions() {
+		switch {
+		case tx.GetCancel():
+		case tx.GetOp() != nil && roster.IsTakeSeat(tx.GetOp()):
+			// A leader's level is the strand's by the time that it runs anything.
+			if theirs := s.Device.Network.Level(from); theirs < s.Device.Level {
+				return failure.New(failure.UpgradeRequired, "a new voter needs a program of level %d or higher, and this device's has level %d",
+					s.Device.Level, theirs)
+			}
+		case misunderstood == nil:
+		case tx.GetOp() != nil, len(tx.GetProgram()) > 0 && !programs.IsPlain(tx.GetProgram()):
+			return misunderstood
+		}
+	}
+	return nil
 }

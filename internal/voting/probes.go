@@ -184,6 +184,7 @@ func (s *Seat) standingFor(to ids.Device, a asker) *wire.Standing {
 		standing.RemovedAt = state.Roster.Devices[to].Since
 	} else if current && state.Usable() && state.Admits(to) {
 		standing.Applied, standing.RoomPages, standing.DiskPages = state.Index, s.Room(), s.DiskRoom()
+		standing.Level, standing.ReadLevel = uint32(state.Roster.Level), uint32(state.Roster.ReadLevel)
 	}
 	for _, seat := range state.Config.GetSeats() {
 		if bytes.Equal(seat.GetDevice(), to[:]) {

@@ -27,7 +27,6 @@ const roomPatience = time.Second
 // It does so in an append even before its tenure, which may begin only once the receiver has taken that.
 func (v *voter) tellRoom(to ids.Device, m *wire.Peer, isAppend bool) {
 	v.nameRoom(m)
-	m.AnswersRoom = new(m.GetAnswersRoom())
 	v.noteRoom(v.Device.Self, m, true)
 	if isAppend || v.sequencer.Load() != nil {
 		limit := gauge{v, &v.rooms}.MaxPages()
@@ -46,13 +45,13 @@ func (v *voter) nameRoom(m *wire.Peer) *wire.Peer {
 
 // hearRoom takes in what [voter.tellRoom] has added.
 func (v *voter) hearRoom(from ids.Device, m *wire.Peer) {
-	v.noteRoom(from, m, m.AnswersRoom == nil || m.GetAnswersRoom())
+	v.noteRoom(from, m, m.GetAnswersRoom())
 	if m.Curbed != nil { // so it is from a leader
 		v.leaderless.Store(false)
 		v.Device.Quota.Curb(v.ID, m.GetCurbed())
 	}
 	if v.heedWant(m); m.GetAskRoom() {
-		v.Send(from, link.Urgent, &wire.Peer{AnswersRoom: new(true)})
+		v.Send(from, link.Urgent, &wire.Peer{AnswersRoom: true})
 	}
 }
 

@@ -836,7 +836,10 @@ type Standing struct {
 	// To a probe that is reading, as in Peer. A voter whose disk is not the one that has claimed its seat doesn't count.
 	Claims []*Claim `protobuf:"bytes,48,rep,name=claims,proto3" json:"claims,omitempty"`
 	// To an insistent probe: the other device that the voter follows and has just heard from, or empty if there is none.
-	Follows       []byte `protobuf:"bytes,90,opt,name=follows,proto3,oneof" json:"follows,omitempty"`
+	Follows []byte `protobuf:"bytes,90,opt,name=follows,proto3,oneof" json:"follows,omitempty"`
+	// The strand's level as of applied, and the lowest that may read its pages.
+	Level         uint32 `protobuf:"varint,9,opt,name=level,proto3" json:"level,omitempty"`
+	ReadLevel     uint32 `protobuf:"varint,19,opt,name=read_level,json=readLevel,proto3" json:"read_level,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1039,6 +1042,20 @@ func (x *Standing) GetFollows() []byte {
 	return nil
 }
 
+func (x *Standing) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
+	}
+	return 0
+}
+
+func (x *Standing) GetReadLevel() uint32 {
+	if x != nil {
+		return x.ReadLevel
+	}
+	return 0
+}
+
 // Upload is one part of a large Submit of queued writes. The leader keeps the parts, so that a device that is online
 // only in short spells goes on where it stopped. Together they encode a Submit that has only transactions.
 type Upload struct {
@@ -1208,7 +1225,9 @@ type Submit struct {
 	// These queued writes open a backlog, for which the sender asks an appointment.
 	Backlog bool `protobuf:"varint,7,opt,name=backlog,proto3" json:"backlog,omitempty"`
 	// The reading of the leader's monotonic clock after which the transactions are refused if they have not run. 0 for none.
-	DeadlineMs    int64 `protobuf:"varint,8,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
+	DeadlineMs int64 `protobuf:"varint,8,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
+	// The last level, up to the sender's, that changed the requests outside the frozen core. Those are refused unless the receiver's is the same.
+	Form          uint32 `protobuf:"varint,15,opt,name=form,proto3" json:"form,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1299,6 +1318,13 @@ func (x *Submit) GetDeadlineMs() int64 {
 	return 0
 }
 
+func (x *Submit) GetForm() uint32 {
+	if x != nil {
+		return x.Form
+	}
+	return 0
+}
+
 type Transaction struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Sequence uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
@@ -1328,7 +1354,7 @@ type Transaction struct {
 	Member string `protobuf:"bytes,63,opt,name=member,proto3" json:"member,omitempty"`
 	// With a queued write that a backup or copy has brought back: if another run of its device has committed a queued write
 	// at this position or later, that may have been queued after it, and this one is rejected. Any other queued write has
-	// the highest number there is, and one from an earlier release has 0.
+	// the highest number there is.
 	UnknownFrom   uint64 `protobuf:"varint,64,opt,name=unknown_from,json=unknownFrom,proto3" json:"unknown_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2234,8 +2260,8 @@ type Peer struct {
 	DiskPages uint32 `protobuf:"varint,73,opt,name=disk_pages,json=diskPages,proto3" json:"disk_pages,omitempty"`
 	// Asks for a message in return, for the sake of its room_pages and disk_pages.
 	AskRoom bool `protobuf:"varint,21,opt,name=ask_room,json=askRoom,proto3" json:"ask_room,omitempty"`
-	// Whether this message is that return. Earlier releases leave it out, and any message of theirs passes for one.
-	AnswersRoom *bool `protobuf:"varint,74,opt,name=answers_room,json=answersRoom,proto3,oneof" json:"answers_room,omitempty"`
+	// Whether this message is that return.
+	AnswersRoom bool `protobuf:"varint,74,opt,name=answers_room,json=answersRoom,proto3" json:"answers_room,omitempty"`
 	// The size, and the pages in use, to which a write would bring the strand. With ask_room, the receiver keeps that room
 	// from its other strands if it has so much. Without, the write has been refused, and the room is given back.
 	WantPages uint32 `protobuf:"varint,75,opt,name=want_pages,json=wantPages,proto3" json:"want_pages,omitempty"`
@@ -2367,8 +2393,8 @@ func (x *Peer) GetAskRoom() bool {
 }
 
 func (x *Peer) GetAnswersRoom() bool {
-	if x != nil && x.AnswersRoom != nil {
-		return *x.AnswersRoom
+	if x != nil {
+		return x.AnswersRoom
 	}
 	return false
 }
@@ -2657,6 +2683,8 @@ type Call struct {
 	//	*Call_RollCall
 	//	*Call_ResultsAt
 	Request isCall_Request `protobuf_oneof:"request"`
+	// As in Submit.
+	Form uint32 `protobuf:"varint,15,opt,name=form,proto3" json:"form,omitempty"`
 	// With pages, results or an outline: the history that they must be of.
 	History uint64 `protobuf:"fixed64,31,opt,name=history,proto3" json:"history,omitempty"`
 	// With a roll call: the seat that the caller is about to take again.
@@ -2806,6 +2834,13 @@ func (x *Call) GetResultsAt() *ResultsAt {
 		}
 	}
 	return nil
+}
+
+func (x *Call) GetForm() uint32 {
+	if x != nil {
+		return x.Form
+	}
+	return 0
 }
 
 func (x *Call) GetHistory() uint64 {
@@ -3739,7 +3774,7 @@ const file_messages_proto_rawDesc = "" +
 	"\x04Need\x12\v\n" +
 	"\aCURIOUS\x10\x00\x12\r\n" +
 	"\tEXPECTANT\x10\x01\x12\r\n" +
-	"\tINSISTENT\x10\x02\"\xa6\x06\n" +
+	"\tINSISTENT\x10\x02\"\xdb\x06\n" +
 	"\bStanding\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x16\n" +
@@ -3769,7 +3804,10 @@ const file_messages_proto_rawDesc = "" +
 	"\acrowded\x18\x18 \x01(\bR\acrowded\x12/\n" +
 	"\x06upload\x18/ \x01(\v2\x17.strandline.wire.UploadR\x06upload\x12.\n" +
 	"\x06claims\x180 \x03(\v2\x16.strandline.wire.ClaimR\x06claims\x12\x1d\n" +
-	"\afollows\x18Z \x01(\fH\x01R\afollows\x88\x01\x01B\v\n" +
+	"\afollows\x18Z \x01(\fH\x01R\afollows\x88\x01\x01\x12\x14\n" +
+	"\x05level\x18\t \x01(\rR\x05level\x12\x1d\n" +
+	"\n" +
+	"read_level\x18\x13 \x01(\rR\treadLevelB\v\n" +
 	"\t_checksumB\n" +
 	"\n" +
 	"\b_follows\"\x8b\x01\n" +
@@ -3783,7 +3821,7 @@ const file_messages_proto_rawDesc = "" +
 	"\x06relays\x18\x01 \x03(\tR\x06relays\x12\x18\n" +
 	"\areceipt\x18\x02 \x01(\bR\areceipt\x12\x17\n" +
 	"\afor_all\x18\x03 \x01(\bR\x06forAll\x12\x17\n" +
-	"\ato_seat\x18\x04 \x01(\bR\x06toSeat\"\x8a\x02\n" +
+	"\ato_seat\x18\x04 \x01(\bR\x06toSeat\"\x9e\x02\n" +
 	"\x06Submit\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
 	"\x05floor\x18\x02 \x01(\x04R\x05floor\x12\x18\n" +
@@ -3793,7 +3831,8 @@ const file_messages_proto_rawDesc = "" +
 	"\x05chain\x18\x06 \x01(\bR\x05chain\x12\x18\n" +
 	"\abacklog\x18\a \x01(\bR\abacklog\x12\x1f\n" +
 	"\vdeadline_ms\x18\b \x01(\x03R\n" +
-	"deadlineMs\"\xce\x03\n" +
+	"deadlineMs\x12\x12\n" +
+	"\x04form\x18\x0f \x01(\rR\x04form\"\xce\x03\n" +
 	"\vTransaction\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x18\n" +
 	"\aprogram\x18\x02 \x01(\fR\aprogram\x12\x0e\n" +
@@ -3876,7 +3915,7 @@ const file_messages_proto_rawDesc = "" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04type\x18\x03 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04data\x18\x04 \x01(\fR\x04data\x12\x18\n" +
-	"\askipped\x18\x05 \x01(\x04R\askipped\"\xdd\x05\n" +
+	"\askipped\x18\x05 \x01(\x04R\askipped\"\xc7\x05\n" +
 	"\x04Peer\x12,\n" +
 	"\x05stamp\x18\x01 \x01(\v2\x16.strandline.wire.StampR\x05stamp\x12\x12\n" +
 	"\x04raft\x18\x02 \x01(\fR\x04raft\x12\x12\n" +
@@ -3892,8 +3931,8 @@ const file_messages_proto_rawDesc = "" +
 	"room_pages\x18\x14 \x01(\rR\troomPages\x12\x1d\n" +
 	"\n" +
 	"disk_pages\x18I \x01(\rR\tdiskPages\x12\x19\n" +
-	"\bask_room\x18\x15 \x01(\bR\aaskRoom\x12&\n" +
-	"\fanswers_room\x18J \x01(\bH\x00R\vanswersRoom\x88\x01\x01\x12\x1d\n" +
+	"\bask_room\x18\x15 \x01(\bR\aaskRoom\x12!\n" +
+	"\fanswers_room\x18J \x01(\bR\vanswersRoom\x12\x1d\n" +
 	"\n" +
 	"want_pages\x18K \x01(\rR\twantPages\x12\x1b\n" +
 	"\twant_used\x18L \x01(\rR\bwantUsed\x12'\n" +
@@ -3902,9 +3941,8 @@ const file_messages_proto_rawDesc = "" +
 	"\x0eask_volunteers\x18[ \x01(\bR\raskVolunteers\x12\x1c\n" +
 	"\tvolunteer\x18\\ \x01(\bR\tvolunteer\x12\x1c\n" +
 	"\telectable\x18] \x01(\bR\telectable\x12\x1b\n" +
-	"\x06curbed\x18\x16 \x01(\bH\x01R\x06curbed\x88\x01\x01\x12.\n" +
-	"\x06claims\x18( \x03(\v2\x16.strandline.wire.ClaimR\x06claimsB\x0f\n" +
-	"\r_answers_roomB\t\n" +
+	"\x06curbed\x18\x16 \x01(\bH\x00R\x06curbed\x88\x01\x01\x12.\n" +
+	"\x06claims\x18( \x03(\v2\x16.strandline.wire.ClaimR\x06claimsB\t\n" +
 	"\a_curbed\"\xa3\x01\n" +
 	"\x05Stamp\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\x06R\x04disk\x12\x10\n" +
@@ -3921,7 +3959,7 @@ const file_messages_proto_rawDesc = "" +
 	"\x05Claim\x12\x12\n" +
 	"\x04seat\x18\x02 \x01(\x06R\x04seat\x12\x12\n" +
 	"\x04disk\x18\x03 \x01(\x06R\x04disk\x12\x16\n" +
-	"\x06number\x18\x05 \x01(\x04R\x06numberJ\x04\b\x01\x10\x02J\x04\b\x04\x10\x05\"\xdb\x04\n" +
+	"\x06number\x18\x05 \x01(\x04R\x06numberJ\x04\b\x01\x10\x02J\x04\b\x04\x10\x05\"\xef\x04\n" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
 	"\x05pages\x18\x02 \x01(\fH\x00R\x05pages\x12!\n" +
@@ -3937,7 +3975,8 @@ const file_messages_proto_rawDesc = "" +
 	"\x06appeal\x18\x1e \x01(\v2\x17.strandline.wire.AppealH\x00R\x06appeal\x12\x1d\n" +
 	"\troll_call\x18( \x01(\bH\x00R\brollCall\x12;\n" +
 	"\n" +
-	"results_at\x182 \x01(\v2\x1a.strandline.wire.ResultsAtH\x00R\tresultsAt\x12\x18\n" +
+	"results_at\x182 \x01(\v2\x1a.strandline.wire.ResultsAtH\x00R\tresultsAt\x12\x12\n" +
+	"\x04form\x18\x0f \x01(\rR\x04form\x12\x18\n" +
 	"\ahistory\x18\x1f \x01(\x06R\ahistory\x12,\n" +
 	"\x05claim\x18) \x01(\v2\x16.strandline.wire.ClaimR\x05claimB\t\n" +
 	"\arequest\"\x18\n" +

@@ -277,7 +277,7 @@ func (p *port) Path(to ids.Device) link.Path {
 	if !p.net.ports[to].up() {
 		return link.Path{Kind: link.NoPath, Offline: true}
 	}
-	return link.Path{Kind: link.Relayed}
+	return link.Path{Kind: link.Relayed, Level: p.levels[to]}
 }
 
 func (*port) Relays(ids.Strand) []link.RelayState {
