@@ -33,12 +33,12 @@ type Invitation struct {
 	ExpiresUnixMillis int64
 }
 
-// Invite commits a single-use invitation. The link works while the inviter is offline. o may be nil.
-func (s *Strand) Invite(o *InviteOptions) (*Invitation, error) {
-	o = cmp.Or(o, NewInviteOptions())
+// Invite commits a single-use invitation. The link works while the inviter is offline. The options may be nil.
+func (s *Strand) Invite(options *InviteOptions) (*Invitation, error) {
+	options = cmp.Or(options, NewInviteOptions())
 	return call(s, func(ctx context.Context) (*Invitation, error) {
 		i, err := s.strand.Invite(ctx,
-			strandline.InviteOptions{Can: o.Can, Expires: millis(o.ExpiresMillis), Name: o.Name, Device: o.Device, For: o.ForMember})
+			strandline.InviteOptions{Can: options.Can, Expires: millis(options.ExpiresMillis), Name: options.Name, Device: options.Device, For: options.ForMember})
 		if err != nil {
 			return nil, err
 		}

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/strandline/strandline"
+	"github.com/strandline/strandline/internal/api"
 	"github.com/strandline/strandline/internal/collector"
 	"github.com/strandline/strandline/internal/store"
 	"github.com/strandline/strandline/internal/timing"
@@ -51,6 +52,7 @@ func (w logWriter) Write(line []byte) (int, error) {
 // Node is this device. An app opens one, and keeps it for as long as its process lives.
 type Node struct {
 	node    *strandline.Node
+	routes  api.InProcess
 	timeout time.Duration
 	open    context.Context // ends at Close, and with it every call and subscription
 	stop    context.CancelFunc
@@ -72,6 +74,7 @@ func Open(c *Config) (*Node, error) {
 	collector.TuneForPhone()
 	n := &Node{node: node, timeout: cmp.Or(millis(c.TimeoutMillis), timing.Call)}
 	n.open, n.stop = context.WithCancel(context.Background())
+	n.routes = api.NewInProcess(n.open, node)
 	return n, nil
 }
 
@@ -169,12 +172,12 @@ type CreateOptions struct {
 // NewCreateOptions returns the defaults.
 func NewCreateOptions() *CreateOptions { return &CreateOptions{} }
 
-// Create starts a strand, with this device as its admin and storage. o may be nil.
-func (n *Node) Create(name string, o *CreateOptions) (*Strand, error) {
-	o = cmp.Or(o, NewCreateOptions())
+// Create starts a strand, with this device as its admin and storage. The options may be nil.
+func (n *Node) Create(name string, options *CreateOptions) (*Strand, error) {
+	options = cmp.Or(options, NewCreateOptions())
 	return within(n, n.timeout, func(ctx context.Context) (*Strand, error) {
 		return n.wrap(n.node.Create(ctx, name,
-			strandline.CreateOptions{As: o.MemberName, From: o.From, DefaultCan: o.DefaultCan, Hosts: strings.Fields(o.Hosts)}))
+			strandline.CreateOptions{As: options.MemberName, From: options.From, DefaultCan: options.DefaultCan, Hosts: strings.Fields(options.Hosts)}))
 	})
 }
 

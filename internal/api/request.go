@@ -106,7 +106,7 @@ var errHungUp = failure.New(failure.Invalid, "the client closed its side of the 
 // checkAwaited returns an error if nobody waits for a request any more. Its body must have been read.
 // Package http notices a closed connection only in the background, which on a busy node is after the commit.
 func checkAwaited(r *http.Request) error {
-	if hungUp(passageOf(r).Conn) {
+	if p := passageOf(r); p.socket != nil && hungUp(p.Conn) { // a call in process has no socket
 		return errHungUp
 	}
 	if errors.Is(context.Cause(r.Context()), errTimeout) {
