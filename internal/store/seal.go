@@ -7,8 +7,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
-	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/zeebo/xxh3"
@@ -18,16 +16,13 @@ import (
 
 // A restored backup passes every checksum, so two small files watch for one.
 //
-// The seal is written once. No copy can have its inode and change time, which the key-value space remembers.
+// The seal is written once for each format. No copy can have its inode and change time, which the key-value space remembers.
 // A restore that skips unchanged files leaves the seal alone, so the pulse changes after every sync. If the restore
 // skips it too, it is ahead of the key-value space. If not, it is a new file, or its times no longer agree:
 // only a tool that sets the modification time makes that differ from the change time.
 const (
 	sealFile  = "seal"
 	pulseFile = "pulse"
-
-	sealPrefix  = "strandline data folder, format "
-	sealVersion = "1\n"
 )
 
 var (
@@ -57,22 +52,6 @@ type seal struct {
 	// copiedFrom is the id that the folder had until this start found it copied.
 	copiedFrom uint64
 	lastStop   lastStop
-}
-
-// sealText adds a line with the checksum of the rest. Every format ends so, which tells a later one from a flipped bit.
-func sealText(body string) []byte {
-	return fmt.Appendf(nil, "%s%08x\n", body, crc32.ChecksumIEEE([]byte(body)))
-}
-
-// checkFormat refuses a folder from a later version, which might otherwise be set aside as damaged.
-func checkFormat(f folder) error {
-	const checksumLine = 9
-	text, err := f.read(sealFile)
-	body := string(text[:max(len(text)-checksumLine, 0)])
-	if bytes.Equal(text, sealText(body)) && !strings.HasPrefix(body, sealPrefix+sealVersion) {
-		return errors.New("a newer version of Strandline made this folder; upgrade to use it")
-	}
-	return err
 }
 
 // check sets the disk id, and returns the count of commits. If the id is new, it says why.
@@ -150,6 +129,7 @@ func (s *seal) inspect() (found sealFiles, err error) {
 		}
 	}
 	text, err1 := s.folder.read(sealFile)
+	text = withoutFormat(text)
 	sealed, err2 := identify(s.folder.fs, s.folder.path(sealFile))
 	pulse, err3 := identify(s.folder.fs, s.folder.path(pulseFile))
 	fingerprint := func(changed int64, backdated bool) []byte {
@@ -174,6 +154,13 @@ func (s *seal) arm(db *pebble.DB, commits uint64) error {
 			return fmt.Errorf("seal the folder: %w", err)
 		}
 	}
+	raised, err := raiseFormat(s.folder)
+	if raised && err == nil {
+		err = s.renew(db)
+	}
+	if err != nil {
+		return fmt.Errorf("raise the folder's format: %w", err)
+	}
 	if err := s.folder.remove(stoppedFile); err != nil {
 		return err
 	}
@@ -186,7 +173,7 @@ func (s *seal) renew(db *pebble.DB) error {
 		if err := settleFiles(s.folder); err != nil { // while the next start would still do it again
 			return err
 		}
-		if err := s.folder.write(sealFile, sealText(sealPrefix+sealVersion+rand.Text()+"\n")); err != nil {
+		if err := s.folder.write(sealFile, sealText(formatLine+rand.Text()+"\n")); err != nil {
 			return err
 		}
 		if err := s.folder.write(pulseFile, beat{}.encode()); err != nil {

@@ -1,0 +1,67 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// The seal's first line names the folder's format, and a program refuses a format that it doesn't know.
+// Format 2 has the files of format 1, but records of which a program without levels would ignore a part.
+const (
+	formatLine      = "strandline data folder, format 2\n"
+	firstFormatLine = "strandline data folder, format 1\n"
+)
+
+// sealText adds a line with the checksum of the rest. Every format ends so, which tells a later one from a flipped bit.
+func sealText(body string) []byte {
+	return fmt.Appendf(nil, "%s%08x\n", body, crc32.ChecksumIEEE([]byte(body)))
+}
+
+// splitSeal returns a seal's first line and the rest of its body, or nothing if it is damaged.
+func splitSeal(text []byte) (format, rest string) {
+	const checksumLine = 9
+	body := string(text[:max(len(text)-checksumLine, 0)])
+	if !bytes.Equal(text, sealText(body)) {
+		return "", ""
+	}
+	format, rest, _ = strings.Cut(body, "\n")
+	return format + "\n", rest
+}
+
+// checkFormat refuses a folder of a later format, which might otherwise be set aside as damaged.
+func checkFormat(f folder) error {
+	text, err := f.read(sealFile)
+	if format, _ := splitSeal(text); format != "" && format != formatLine && format != firstFormatLine {
+		return errors.New("a newer version of Strandline has used this folder; upgrade to use it")
+	}
+	return err
+}
+
+// withoutFormat returns a seal as the first format had it. Fingerprints go by that, so raising the format leaves it the same seal.
+func withoutFormat(text []byte) []byte {
+	if format, rest := splitSeal(text); format != "" {
+		return sealText(firstFormatLine + rest)
+	}
+	return text
+}
+
+// raiseFormat overwrites a seal of the first format, and reports whether it had to. It stays the same file, so a crash
+// before its new times are recorded leaves the folder touched, as a chown does, and not copied.
+func raiseFormat(f folder) (raised bool, err error) {
+	text, err := f.read(sealFile)
+	format, rest := splitSeal(text)
+	if format != firstFormatLine {
+		return false, err
+	}
+	file, err := f.fs.OpenReadWrite(f.path(sealFile), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return false, err
+	}
+	_, err = file.WriteAt(sealText(formatLine+rest), 0)
+	return true, errors.Join(err, file.Sync(), file.Close())
+}
