@@ -40,8 +40,7 @@ func (s *Strand) Restore(ctx context.Context, path string) (Position, error) {
 			return receipt.Position, err
 		}
 	}
-	return 0, failure.New(ErrConflict, "nothing was restored, because the strand kept changing. A large one must be quiet meanwhile: "+
-		"choose a quiet time, or grant the members only read until it is done")
+	return 0, failure.New(ErrConflict, "nothing was restored, because the strand kept changing. A large one must be quiet meanwhile, so choose a quiet time")
 }
 
 func (s *Strand) planRestore(ctx context.Context, backup *engine.Backup) ([]byte, error) {

@@ -32,7 +32,7 @@ UPDATE "odd ""%s" SET v = 1 WHERE v = 1; ALTER TABLE accounts ADD COLUMN extra I
 func (n *network) contents(p *peer) (all string) {
 	for _, query := range []string{
 		"SELECT type, name, sql FROM sqlite_schema ORDER BY 1, 2", "SELECT * FROM wallet", "SELECT * FROM said", "SELECT rowid, * FROM child",
-		`SELECT oid, quote(rowid), typeof(v), hex(v) FROM "odd ""%s"`, "SELECT * FROM accounts", "SELECT * FROM sqlite_sequence",
+		`SELECT oid, quote(rowid), typeof(v), hex(v) FROM "odd ""%s"`, "SELECT * FROM accounts",
 		"SELECT rowid, rank FROM words('hello OR later')", "PRAGMA user_version", "PRAGMA integrity_check",
 	} {
 		all += fmt.Sprintln(must(p.Query(n.ctx, strandline.SQL(query))).Rows)
@@ -66,7 +66,7 @@ func TestRestorePutsAnExportBackAndKeepsTheMembers(t *testing.T) {
 			n.is(errOf(cleo.Exec(n.ctx, "INSERT INTO said(author) VALUES ('ben')")), strandline.ErrRejected)
 			n.is(errOf(cleo.Exec(n.ctx, "DELETE FROM said")), strandline.ErrRejected)
 			must(cleo.Exec(n.ctx, "INSERT INTO said(author, body) VALUES (strand_member(), 'hello again')"))
-			n.shows(ben, "SELECT rowid FROM words('hello')", "[[1] [2]]")
+			n.shows(ben, "SELECT rowid FROM words('hello')", "[[1] [3]]") // 2 was given to a row that is undone
 		})
 	}
 }

@@ -219,5 +219,9 @@ func (s *Strand) Export(ctx context.Context, path string, opts ...Option) (Stamp
 		return Stamp{}, err
 	}
 	defer reading.Release()
-	return Stamp(reading.Stamp()), engine.Export(ctx, reading.Base.Pages, path)
+	mark, err := s.strand().MarkOf(reading)
+	if err != nil {
+		return Stamp{}, err
+	}
+	return Stamp(reading.Stamp()), engine.ExportAt(ctx, reading.Base.Pages, mark, path)
 }

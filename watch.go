@@ -66,7 +66,7 @@ func (s *Strand) follow(ctx context.Context, p *part, query Statement, queued bo
 			return err
 		})
 		// These pass, and an application whose live query had ended would go on showing its last answer.
-		if answered && ctx.Err() == nil && (errors.Is(err, ErrOverloaded) || errors.Is(err, ErrCatchingUp)) {
+		if (answered || engine.IsUnchecked(err)) && ctx.Err() == nil && (errors.Is(err, ErrOverloaded) || errors.Is(err, ErrCatchingUp)) {
 			task.Sleep(ctx, max(took, timing.Progress))
 			continue
 		}

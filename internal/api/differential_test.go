@@ -112,7 +112,7 @@ func inShell(t *testing.T, script string) string {
 
 // contents lists a database's own objects and rows, in an order that doesn't depend on how they got there.
 func contents(t *testing.T, path string) string {
-	const own = `FROM sqlite_schema WHERE name NOT GLOB 'sqlite_[as][ut]*' AND name NOT IN ('strand_members', 'strand_devices', 'strand_invitations')`
+	const own = `FROM sqlite_schema WHERE name NOT GLOB 'sqlite_[as][ut]*' AND name NOT IN ('strand_members', 'strand_devices', 'strand_invitations', 'strand_export', 'strand_quarantine')`
 	list := shell(t, path, `PRAGMA user_version; SELECT type, name, tbl_name `+own+` ORDER BY name;`)
 	// The tables behind an FTS5 index differ by its settings, so cases probe those with a search.
 	queries := shell(t, path, `SELECT printf('PRAGMA table_xinfo(%Q); PRAGMA foreign_key_list(%Q); SELECT * FROM "%w";', name, name, name) `+

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -103,7 +104,8 @@ func (s *Server) snapshotPages(ctx context.Context, c call) (any, error) {
 		return nil, err
 	}
 	public, err := held.PublicPages(ctx, reading)
-	if err != nil {
+	mark, unmarked := held.MarkOf(reading)
+	if err := cmp.Or(err, unmarked); err != nil {
 		reading.Release()
 		return nil, err
 	}
@@ -111,6 +113,8 @@ func (s *Server) snapshotPages(ctx context.Context, c call) (any, error) {
 		defer reading.Release()
 		stamp, _ := json.Marshal(strandline.Stamp(reading.Stamp())) // it has only numbers and flags
 		w.Header().Set(jsonapi.StampHeader, string(stamp))
+		marked, _ := json.Marshal(mark) // likewise
+		w.Header().Set(jsonapi.MarkHeader, string(marked))
 		w.Header().Set("Content-Type", "application/octet-stream")
 		w.Header().Set("Content-Length", strconv.FormatInt(int64(public.Count())*pages.Size, 10))
 		if err := engine.WritePages(ctx, public, w); err != nil && ctx.Err() == nil {

@@ -54,9 +54,18 @@ func (c *conn) replaceColumn(table, column, replacement string) error {
 		return failure.New(failure.SQL, "TO must be followed by one definition of the column %s: to rename it, use RENAME COLUMN", column)
 	}
 	changed := create[:start] + replacement + create[end:]
+	suspects, err := c.suspectsOn(table)
+	if err != nil {
+		return err
+	}
 	// No value changes but by its type, so neither triggers nor the checks that ask who writes apply.
 	err = c.configured(map[sqlite3.DBConfig]bool{sqlite3.DBCONFIG_ENABLE_TRIGGER: false, sqlite3.DBCONFIG_ENABLE_FKEY: false}, func() error {
-		return c.withoutChecks(func() error { return c.redefine(table, column, create, changed) })
+		return c.withoutChecks(func() error {
+			if suspects != nil {
+				return c.settleDefault(table, column, changed, suspects)
+			}
+			return c.redefine(table, column, create, changed)
+		})
 	})
 	if err == nil {
 		// Loading a schema doesn't look a collation up, and comparing does.

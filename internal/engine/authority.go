@@ -284,8 +284,8 @@ func (c *conn) beforeRowChange(row sqlite3.PreUpdateData) {
 	if w.mayErase && !c.trusted && (row.Op == sqlite3.AUTH_DELETE || w.doubted != nil) {
 		c.noteErasure(&row)
 	}
-	if c.dropping != "" && !c.restoring {
-		c.noteCascade(&row)
+	if c.dropping != nil {
+		c.dropping.note(&row)
 	}
 	if row.Op == sqlite3.AUTH_INSERT && !c.trusted {
 		w.noteNode(row.Table, row.NewRowID)

@@ -224,7 +224,7 @@ func TestSystemTablesAreUntouchable(t *testing.T) {
 	wantFailure(t, err, failure.Forbidden, "system")
 	s.run(tx, `INSERT INTO owned SELECT id, id FROM strand_members`)
 	must(t, s.commit(admin, tx))
-	s.want(`SELECT count(*) FROM main.sqlite_schema WHERE name LIKE 'strand%'`, "3")
+	s.want(`SELECT count(*) FROM main.sqlite_schema WHERE name LIKE 'strand%'`, "4")
 	s.want(`SELECT 'strand_private_marks' IN ('x', 'strand_private_marks')`, "1") // as data it is only text
 	must(t, s.writer.System(func(sys System) error { return sys.Exec(`UPDATE strand_members SET name = id`) }))
 }

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"strings"
@@ -92,7 +93,7 @@ func (c *conn) addColumn(p *prepared, args []byte) error {
 	if err := c.withoutChecks(func() error { return c.execute(p, args, &c.out) }); err != nil {
 		return err
 	}
-	if err := c.resolveColumn(p.Object, p.sql); err != nil {
+	if err := cmp.Or(c.resolveColumn(p.Object, p.sql), c.checkAddedDefault(p.Object)); err != nil {
 		return err
 	}
 	return verifyChecks(c.query, p.Object, checksIn(p.sql, func(check) bool { return true }))

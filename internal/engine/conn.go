@@ -42,6 +42,7 @@ type conn struct {
 	members, system statementCache
 	tables          map[string]*table
 	schema          schemaPages
+	quarantine      quarantineCache
 	// namesPrivate says whether any view or trigger names a private table. It is nil until that has been looked up.
 	namesPrivate *bool
 	privateViews []string
@@ -53,9 +54,6 @@ type conn struct {
 	lastAction sqlite3.AuthorizerActionCode
 	// mayDefineTemporary is set while the statement in hand is a temporary table's, view's or index's definition.
 	mayDefineTemporary bool
-
-	// stale is set while a [Writer] runs a program.
-	stale staleTables
 
 	transaction
 	reader  programs.Reader

@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"slices"
+
 	"github.com/ncruces/go-sqlite3"
 
 	"github.com/strandline/strandline/internal/caps"
@@ -89,22 +91,26 @@ func dumpedTableOf(sql string) edit {
 		if isSystem(name) {
 			return sqltext.ErrSystem(name)
 		}
-		c.dumped = true
+		c.dumped = append(c.dumped, caps.Fold(name))
 		return c.writeSchema(`INSERT INTO main.sqlite_schema VALUES('table', ?1, ?1, 0, ?2)`, name, create)
 	}
 }
 
 // loadDumpedTables puts a dump's virtual tables to use, once all their parts are there.
 func (c *conn) loadDumpedTables() error {
-	if !c.dumped {
+	dumped := c.dumped
+	if dumped == nil {
 		return nil
 	}
-	c.dumped = false
+	c.dumped = nil
 	c.members.clear()
 	clear(c.tables)
 	err := c.reloadSchema()
 	if err == nil {
 		err = checkVirtualTables(c.query)
+	}
+	if err == nil && !c.restoring {
+		err = c.checkCopiedSearches(func(table string) bool { return slices.Contains(dumped, table) })
 	}
 	c.ended = c.ended || err != nil
 	return err

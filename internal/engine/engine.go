@@ -58,6 +58,8 @@ type Outcome struct {
 	OutOfResults bool
 	// Wrote reports that the program committed, rather than failing or only being validated.
 	Wrote bool
+	// Restored is set if a [Writer] has committed a restore. It is zero unless the file was an export, and unchanged.
+	Restored *Mark
 	// MathDiffers reports that the program failed after calling a function whose last bits were others in an earlier release.
 	MathDiffers bool
 }

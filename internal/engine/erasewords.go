@@ -8,8 +8,6 @@ import (
 	"strings"
 
 	"github.com/ncruces/go-sqlite3"
-
-	"github.com/strandline/strandline/internal/sqltext"
 )
 
 // FTS5's secure-delete takes a word off its leaf. But the index finds each leaf by a key, which is the start of the word that was
@@ -124,19 +122,6 @@ func readVarint(b []byte, at int) (value, end int) {
 		}
 	}
 	return 0, len(b)
-}
-
-// moduleOf returns "" unless the table is virtual.
-func (c *conn) moduleOf(table string) (string, error) {
-	found, err := c.query(`SELECT sql FROM main.sqlite_schema WHERE type = 'table' AND rootpage = 0 AND name = ? COLLATE NOCASE`, table)
-	if len(found) == 0 {
-		return "", err
-	}
-	l := sqltext.Lexer{Text: text(found[0][0])}
-	for t := l.Next(); !t.Is("using") && t.Kind != sqltext.TokenEnd; t = l.Next() {
-		continue
-	}
-	return l.Next().Name(), nil
 }
 
 func shadowTable(index, suffix string) string { return "main." + sqlite3.QuoteIdentifier(index+suffix) }

@@ -20,10 +20,15 @@ import (
 // Export writes src as an ordinary SQLite file that only its owner can read, without the system's private tables.
 // It replaces any database at path, and only once the new one is whole.
 func Export(ctx context.Context, src pages.Source, path string) error {
-	return export(ctx, path, func(file io.Writer) error { return WritePages(ctx, src, file) })
+	return ExportAt(ctx, src, Mark{}, path)
 }
 
-func export(ctx context.Context, path string, fill func(io.Writer) error) error {
+// ExportAt is [Export] for a state that has a mark.
+func ExportAt(ctx context.Context, src pages.Source, mark Mark, path string) error {
+	return export(ctx, mark, path, func(file io.Writer) error { return WritePages(ctx, src, file) })
+}
+
+func export(ctx context.Context, mark Mark, path string, fill func(io.Writer) error) error {
 	if target, err := filepath.EvalSymlinks(path); err == nil {
 		path = target // or the link would go, and its target stay as it was
 	} else if target, notLink := os.Readlink(path); notLink == nil { // as when the disk for backups isn't mounted
@@ -46,10 +51,13 @@ func export(ctx context.Context, path string, fill func(io.Writer) error) error 
 		sparse, err = isSparse(partial.Name())
 	}
 	if err == nil {
-		err = withFile(ctx, partial.Name(), "rw", func(f *plainFile) error { return f.dropAll(sqltext.PrivatePrefix) })
+		err = withFile(ctx, partial.Name(), "rw", func(f *plainFile) error { return cmp.Or(f.dropAll(sqltext.PrivatePrefix), f.writeMark(mark)) })
 	}
 	if err == nil && sparse {
 		err = compact(ctx, partial.Name())
+	}
+	if err == nil {
+		err = mark.sealFile(partial.Name())
 	}
 	if err = cmp.Or(err, ctx.Err()); err == nil { // the caller may have given up, and exported again
 		err = secretfile.Install(partial.Name(), path)

@@ -66,7 +66,7 @@ func newStrand(t fataler, schema string) *testStrand {
 	t.Helper()
 	s := openStrand(t, newMemory())
 	must(t, s.writer.System(func(sys System) error {
-		return sys.Exec(`CREATE TABLE strand_members(id TEXT PRIMARY KEY, name TEXT) WITHOUT ROWID;
+		return sys.Exec(quarantineOf(nil) + `; CREATE TABLE strand_members(id TEXT PRIMARY KEY, name TEXT) WITHOUT ROWID;
 			CREATE TABLE strand_invitations(id TEXT PRIMARY KEY);
 			CREATE TABLE strand_private_marks(id INTEGER PRIMARY KEY, seq INT);
 			INSERT INTO strand_private_marks VALUES(1, 1);

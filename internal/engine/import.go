@@ -71,6 +71,21 @@ func describeImportError(ctx context.Context, path string, err error) error {
 type origin struct {
 	exported bool
 	members  [][]any
+	// mark is set if it is an export that is unchanged, and sound if nothing in that was in quarantine.
+	mark  Mark
+	sound bool
+}
+
+// readOrigin describes the file of which f is a copy, given that file's header.
+func (f *plainFile) readOrigin(header string) (origin, error) {
+	exported, err := f.isExport()
+	if !exported {
+		return origin{}, err
+	}
+	mark := f.readMark(header)
+	suspects, unlisted := f.query(`SELECT 1 FROM ` + quarantineView)
+	members, err := f.query(`SELECT id FROM strand_members`)
+	return origin{exported: true, members: members, mark: mark, sound: mark != Mark{} && unlisted == nil && len(suspects) == 0}, err
 }
 
 func importInto(ctx context.Context, path, target string, tmp TempSpace) (o origin, err error) {
@@ -80,7 +95,10 @@ func importInto(ctx context.Context, path, target string, tmp TempSpace) (o orig
 	}
 	defer func() { _ = input.Close() }() // only read
 	script := bufio.NewReader(input)
-	if magic, _ := script.Peek(len(sqliteMagic)); string(magic) != sqliteMagic {
+	peeked, _ := script.Peek(validFor) // a shorter file is a script
+	header := string(peeked)
+	isScript := !strings.HasPrefix(header, sqliteMagic)
+	if isScript {
 		err = withFile(ctx, target, "rwc", func(f *plainFile) error { return tmp.bounding(f, func() error { return f.runScript(script) }) })
 		if err == nil {
 			err = withFile(ctx, target, "rwc", (*plainFile).checkUsable)
@@ -95,11 +113,20 @@ func importInto(ctx context.Context, path, target string, tmp TempSpace) (o orig
 	}
 	if err == nil {
 		err = withFile(ctx, target, "rwc", func(f *plainFile) (err error) {
-			if o.exported, err = f.isExport(); err != nil {
+			if o, err = f.readOrigin(header); err != nil {
 				return err
 			}
-			o.members, _ = f.query(`SELECT id FROM strand_members`) // an ordinary database has none
-			return f.becomeStrand(o.exported)
+			ambiguous := column.hasAmbiguousDefault
+			if !isScript && !o.exported {
+				ambiguous = column.isAmbiguousElsewhere
+			}
+			if err := f.checkDefaults(target, ambiguous); err != nil {
+				return err
+			}
+			if err := f.becomeStrand(o.exported); err != nil || !o.sound {
+				return err
+			}
+			return f.exec(quarantineOf(nil))
 		})
 	}
 	return o, err
@@ -179,6 +206,8 @@ func (f *plainFile) runStatement(sql string) error {
 		return errors.New("it is neither a SQLite database nor SQL in UTF-8")
 	case strings.EqualFold(sql, "vacuum"): // it attaches a file, and changes no data
 		return nil
+	case sqltext.HasPrefix(sql, "drop"):
+		return f.runDrop(sql)
 	}
 	return f.exec(sql)
 }
@@ -275,21 +304,22 @@ func (f *plainFile) partialRebuilds() (script string) {
 
 // searchRebuilds returns a script that rebuilds each FTS5 table that has its own content and fails its check.
 func (f *plainFile) searchRebuilds() (script string) {
-	tables, _ := f.query(`SELECT name, sql FROM sqlite_schema WHERE type = 'table' AND rootpage = 0 AND sql LIKE '%fts5%'`) // then the file stays damaged
+	tables, _ := f.query(`SELECT name, sql FROM sqlite_schema WHERE type = 'table' AND rootpage = 0`) // then the file stays damaged
 	for _, table := range tables {
-		if _, external := contentOption(text(table[1])); !external && f.exec(searchCommand(text(table[0]), "integrity-check")) != nil {
+		module, _ := moduleIn(text(table[1]))
+		if _, external := contentOption(text(table[1])); module == "fts5" && !external && f.exec(searchCommand(text(table[0]), "integrity-check")) != nil {
 			script += searchCommand(text(table[0]), "rebuild") + ";"
 		}
 	}
 	return script
 }
 
-// recheckAfter returns the problems that remain after a repair, or those given if that fails.
+// recheckAfter returns the problems that remain after a repair, or those given, with the reason, if that fails.
 func (f *plainFile) recheckAfter(repair string, problems [][]any) ([][]any, error) {
-	if f.exec(repair) == nil {
-		return f.query(`PRAGMA integrity_check(1)`)
+	if err := f.exec(repair); err != nil {
+		return [][]any{{fmt.Sprintf("%s, and rebuilding failed (%v): drop that index in the file, or mend its rows", problems[0][0], err)}}, nil
 	}
-	return problems, nil
+	return f.query(`PRAGMA integrity_check(1)`)
 }
 
 // pageFile is a [pages.Source] in an ordinary file.

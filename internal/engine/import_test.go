@@ -30,6 +30,8 @@ func importStrand(t *testing.T, path string) *testStrand {
 	must(t, cleanUp())
 	wantEmpty(t, tmp)
 	s := openStrand(t, head)
+	must(t, s.writer.System(StartQuarantine))
+	s.checkQuarantine()
 	s.exec(`CREATE TABLE added(v); INSERT INTO added VALUES(zeroblob(1e4)); DROP TABLE added`)
 	s.want(`SELECT * FROM pragma_integrity_check, pragma_page_size, pragma_auto_vacuum`, "ok|4096|0")
 	return s

@@ -3,6 +3,7 @@ package engine
 import (
 	"bytes"
 	"compress/gzip"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -28,8 +29,10 @@ func writtenByPlainSQLite(t *testing.T, script string) *testStrand {
 //   - notes has had fillNotes and removeNotes.
 //   - words had 3,000 documents such as w0001secret0 on small leaves, and those that ended in 1 were deleted.
 //   - edited has 'the end'. Rows 2 and 3 had 'the rent' 140 times and were updated, and then row 2 was deleted.
-func olderSQLitesFile(t *testing.T) []byte {
-	packed, err := os.ReadFile("testdata/sqlite-3.54.db.gz")
+func olderSQLitesFile(t *testing.T) []byte { return unpack(t, "testdata/sqlite-3.54.db.gz") }
+
+func unpack(t *testing.T, path string) []byte {
+	packed, err := os.ReadFile(path)
 	must(t, err)
 	r, err := gzip.NewReader(bytes.NewReader(packed))
 	must(t, err)
@@ -47,18 +50,27 @@ func openPages(t *testing.T, file []byte) *testStrand {
 	return openStrand(t, head)
 }
 
-func (s *testStrand) checkIndexes(at Scrub) Scrub {
-	for at.ChecksIndexes() {
+// checkQuarantine does what a leader does before its first program.
+func (s *testStrand) checkQuarantine() *testStrand {
+	for at := (Checking{}); !at.Done; s.cut() {
 		var err error
-		at, _, err = s.writer.CheckIndexes(background, at)
-		must(s.t, err)
-		s.cut()
+		at, err = s.writer.CheckQuarantine(background, at)
+		must(s.t, errors.Join(err, at.Shortage))
 	}
-	return at
+	return s
+}
+
+// unscreened returns what a query would give if there were no quarantine.
+func (s *testStrand) unscreened(sql string) string {
+	s.t.Helper()
+	var rows [][]any
+	must(s.t, s.pool.System(s.base(), func(sys System) (err error) { rows, err = sys.Query(sql); return err }))
+	return show(rows)
 }
 
 func (s *testStrand) scrub() {
-	for at := s.checkIndexes(Scrub{}); !at.Done(); {
+	s.checkQuarantine()
+	for at := (Scrub{}); !at.Done(); {
 		var err error
 		at, err = s.writer.Scrub(at)
 		must(s.t, err)
@@ -97,7 +109,7 @@ func TestOldPagesAreClearedOfDeletedRows(t *testing.T) {
 
 func TestAScrubDropsTheOldWordsOfEditedDocuments(t *testing.T) {
 	s := openPages(t, olderSQLitesFile(t))
-	s.want(`SELECT rowid FROM edited('rent')`, "2 3")
+	equal(t, s.unscreened(`SELECT rowid FROM edited('rent')`), "2 3")
 	s.scrub()
 	s.exec(`DELETE FROM edited WHERE rowid = 3`)
 	s.want(`SELECT rowid FROM edited('the OR rent')`, "1")
@@ -110,23 +122,18 @@ func TestAScrubMergesAnIndexWithinTheRoomThatThereIs(t *testing.T) {
 		script += fmt.Sprintf(`INSERT INTO f(rowid, a) SELECT value, %s FROM generate_series(%d, %d);`, words, part*30000+1, part*30000+30000)
 	}
 	s := writtenByPlainSQLite(t, script+`VACUUM`)
-	at, size := s.checkIndexes(Scrub{}), s.writer.Size()
-	s.writer.LimitScrub(size)
-	for short := false; !short; s.cut() {
-		next, err := s.writer.Scrub(at)
-		if short = failure.IsShortage(err); !short {
-			must(t, err)
-			at = next
-		}
-		if at.Done() || s.writer.Size() > size {
-			t.Fatalf("with no room, the scrub got to %+v, and from %d pages to %d", at, size, s.writer.Size())
-		}
-	}
-	for s.writer.LimitScrub(size + 3*leavesPerMerge); !at.Done(); s.cut() {
+	at, size := Checking{}, s.writer.Size()
+	for s.writer.LimitScrub(size); !at.Done; s.cut() {
 		var err error
-		at, err = s.writer.Scrub(at)
+		at, err = s.writer.CheckQuarantine(background, at)
 		must(t, err)
 	}
+	if at.PutOff != 1 || !errors.Is(at.Shortage, failure.DiskFull) || s.writer.Size() > size {
+		t.Fatalf("with no room, the check got to %+v, and from %d pages to %d", at, size, s.writer.Size())
+	}
+	wantFailure(t, s.try(admin, `SELECT rowid FROM f('w0')`), failure.Overloaded, "lacks the disk") // which is no verdict
+	s.writer.LimitScrub(size + 3*leavesPerMerge)
+	s.scrub()
 	s.want(`SELECT count(DISTINCT id >> 37) FROM f_data WHERE id > 10`, "1")
 	s.want(`SELECT rowid FROM f(printf('w%x', 77777 * 2654435761))`, "77777")
 	s.want(`PRAGMA integrity_check`, "ok")

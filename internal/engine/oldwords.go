@@ -1,148 +1,164 @@
 package engine
 
 import (
-	"encoding/binary"
-	"maps"
-	"math"
-	"regexp"
-	"slices"
+	"bytes"
+	"cmp"
 	"strings"
 
 	"github.com/ncruces/go-sqlite3"
+
+	"github.com/strandline/strandline/internal/caps"
 )
 
-// An index that can't be rebuilt may have words of documents that an earlier release deleted. Its table of sizes says which
-// documents there are. FTS5 has no command for a stray word, but deleting a document that consists of it covers up all its entries.
+// Before 3.55, with secure-delete on, editing a document left its old entry for a word beneath the new one, if the list of that
+// word's places took 64 bytes or more. Deleting the document then uncovered the old entry, and searches found it.
+// A merge drops the entries that are still covered. Those that were uncovered are only ever too many, so they can be counted.
 
 const (
 	sizesSuffix = "_docsize"
 	// totalsID is that of the row beside the leaves which holds the number of documents, and then that of each column's words.
 	totalsID = 1
-
-	// One step reads about so many occurrences of words.
-	occurrencesPerScrub = 1 << 16
-
-	// A step ends between words that differ within so many bytes, since a row id must say where the next begins.
-	wordCursorBytes = 7
+	// A merge writes about so many leaves before it frees those that it has read.
+	leavesPerMerge = 64
+	// FTS5 gives a table this version when it first deletes an entry securely.
+	versionAfterSecureDelete = 5
+	// With detail = column, a word's list takes a byte for each column that has it.
+	maxColumnsOfShortList = 32
 )
 
-// FTS5 takes any start of "columnsize" for that option.
-var keepsNoSizes = regexp.MustCompile(`(?i)\Wcol\w*\s*=\W*0`)
+func everyTable(string) bool { return true }
 
-// wordCursor keeps the order of words.
-func wordCursor(word string) int64 {
-	var start [8]byte
-	copy(start[8-wordCursorBytes:], word)
-	return int64(binary.BigEndian.Uint64(start[:]))
+// suspectSearches lists those of some FTS5 tables that keep the places of words.
+func suspectSearches(query queryFunc, among func(table string) bool) (list []suspect, _ error) {
+	tables, err := query(`SELECT leaves.rootpage, t.sql, t.name FROM main.sqlite_schema t JOIN main.sqlite_schema leaves ON leaves.name = t.name || '` + leavesSuffix + `'
+		WHERE t.type = 'table' AND t.rootpage = 0 AND leaves.type = 'table' AND leaves.rootpage > 0 ORDER BY 1`)
+	for _, t := range tables {
+		if module, _ := moduleIn(text(t[1])); module == "fts5" && !hasDetail(text(t[1]), "none") && among(caps.Fold(text(t[2]))) {
+			list = append(list, suspect{root: integer(t[0]), kind: oldWords})
+		}
+	}
+	return list, err
 }
 
-func wordAt(cursor int64) []byte {
-	start := binary.BigEndian.AppendUint64(nil, uint64(cursor))[8-wordCursorBytes:]
-	return []byte(strings.TrimRight(string(start), "\x00"))
+// hasDetail takes any start of a value for the value, as FTS5 does.
+func hasDetail(definition, detail string) bool {
+	value, _ := searchOption(definition, "detail")
+	return value != "" && strings.HasPrefix(detail, value)
 }
 
-// dropStrayWords goes through some of an index's words, and returns the cursor of the next, or 0 at the end.
-func (c *conn) dropStrayWords(index string, cursor int64) (next int64, _ error) {
-	definition, err := c.definitionOf(index)
-	if err != nil || keepsNoSizes.MatchString(definition) {
-		return 0, err
-	}
-	// In UTF-16 a cursor would name another word, and could lead back to itself.
-	if encoding, err := c.query("PRAGMA encoding"); err != nil || encoding[0][0] != "UTF-8" {
-		return 0, err
-	}
-	if err := c.exec("CREATE VIRTUAL TABLE temp.strand_words USING fts5vocab(main, " + sqlite3.QuoteIdentifier(index) + ", instance)"); err != nil {
-		return 0, err
-	}
-	const words = " FROM temp.strand_words WHERE term >= CAST(? AS TEXT)"
-	last, err := c.query("SELECT term"+words+" LIMIT 1 OFFSET ?", wordAt(cursor), int64(occurrencesPerScrub))
-	if err != nil {
-		return 0, err
-	}
-	end := []byte{0xff} // which is no UTF-8
-	if len(last) > 0 && text(last[0][0]) < string(end) {
-		next = wordCursor(text(last[0][0])) + 1
-		end = wordAt(next)
-	}
-	found, err := c.query("SELECT DISTINCT doc, term"+words+" AND term < CAST(? AS TEXT) AND doc NOT IN (SELECT id FROM "+shadowTable(index, sizesSuffix)+")", wordAt(cursor), end)
+// searchSetting returns nil for one that was never set.
+func (c *conn) searchSetting(index, name string) (any, error) {
+	found, err := c.query("SELECT v FROM "+shadowTable(index, "_config")+" WHERE k = ?", name)
 	if len(found) == 0 {
-		return next, err
+		return nil, err
 	}
-	if listed, err := c.listsAllDocuments(index); !listed {
-		return 0, err
-	}
-	strays := map[int64][]string{}
-	for _, row := range found {
-		id, _ := row[0].(int64)
-		word := text(row[1])
-		strays[id] = append(strays[id], word, word+"e", word+"ate") // a stemmer would shorten some stems again
-	}
-	_, external := contentOption(definition)
-	return next, c.coverUp(index, external, strays)
+	return found[0][0], nil
 }
 
-// listsAllDocuments reports whether an index's sizes account for all the documents and words that were inserted and not deleted.
-// If only some of a row id's words were deleted, it has no size but the others are wanted. A contentless index is their only record.
-func (c *conn) listsAllDocuments(index string) (bool, error) {
-	found, err := c.query("SELECT block, (SELECT count(*) FROM "+shadowTable(index, sizesSuffix)+") FROM "+shadowTable(index, leavesSuffix)+" WHERE id = ?", int64(totalsID))
-	if len(found) == 0 {
+// mergeOldWords takes a step of a merge of all segments, and reports whether there was one. All at once would take as much room again as the index.
+func (c *conn) mergeOldWords(index string) (bool, error) {
+	if secure, err := c.searchSetting(index, "secure-delete"); secure == nil {
 		return false, err
 	}
-	totals, _ := found[0][0].([]byte)
-	documents, end := readVarint(totals, 0)
-	if found[0][1] != int64(documents) {
+	before := c.db.TotalChanges()
+	err := c.exec(rankedCommand(index, "merge"), int64(-leavesPerMerge))
+	return c.db.TotalChanges()-before > 1, err // the command itself counts as one
+}
+
+// checkOldWords proves that a merged index has no uncovered entry, or rebuilds it. Otherwise it returns the reason why it can't.
+func (c *conn) checkOldWords(index string) (reason string, _ error) {
+	if version, err := c.searchSetting(index, "version"); integer(version) != versionAfterSecureDelete {
+		return "", err
+	}
+	definition, err := c.definitionOf(index)
+	if err != nil {
+		return "", err
+	}
+	if sound, err := c.hasNoSpareWords(index, definition); sound || err != nil {
+		return "", err
+	}
+	content, external := contentOption(definition)
+	if external && content == "" {
+		return "it has no content to compare them with", nil
+	}
+	if err := c.exec(rankedCommand(index, "integrity-check"), int64(1)); !isDataFault(err) {
+		return "", err
+	}
+	if external {
+		return c.rebuildIfAlike(index)
+	}
+	return "", c.exec(searchCommand(index, "rebuild"))
+}
+
+// hasNoSpareWords reports whether an index has just as many entries as words were inserted and not deleted, or could never have had more.
+func (c *conn) hasNoSpareWords(index, definition string) (sound bool, _ error) {
+	if hasDetail(definition, "columns") {
+		columns, err := columnsOf(c.query, index)
+		return len(columns) <= maxColumnsOfShortList, err
+	}
+	if _, prefixes := searchOption(definition, "prefix"); prefixes { // whose entries FTS5 doesn't show
 		return false, nil
 	}
-	words, err := c.sumSizes(index)
-	return err == nil && words == sumVarints(totals[end:]), err
-}
-
-// sumSizes counts the words of the documents that an index lists.
-func (c *conn) sumSizes(index string) (words int64, _ error) {
-	for after := any(-math.MaxFloat64); ; {
-		found, err := c.query("SELECT max(id), unhex(group_concat(hex(sz), '')) FROM (SELECT id, sz FROM "+shadowTable(index, sizesSuffix)+
-			" WHERE id > ? ORDER BY id LIMIT 4096)", after)
-		if err != nil || found[0][0] == nil {
-			return words, err
-		}
-		sizes, _ := found[0][1].([]byte)
-		after, words = found[0][0], words+sumVarints(sizes)
-	}
-}
-
-func sumVarints(b []byte) (sum int64) {
-	for at := 0; at < len(b); {
-		var value int
-		value, at = readVarint(b, at)
-		sum += int64(value)
-	}
-	return sum
-}
-
-// coverUp inserts and deletes documents. With secure-delete on, that would take out only the entries that it had put in.
-func (c *conn) coverUp(index string, external bool, documents map[int64][]string) error {
-	table, command := shadowTable(index, ""), sqlite3.QuoteIdentifier(index)
-	columns, err := c.query(pragmaOn("table_info", index))
+	totals, err := c.totalsOf(index)
 	if err != nil {
+		return false, err
+	}
+	var words int64
+	for _, at := readVarint(totals, 0); at < len(totals); {
+		var n int
+		n, at = readVarint(totals, at)
+		words += int64(n)
+	}
+	err = c.withWordsOf(index, func() error {
+		entries, err := c.query(`SELECT sum(cnt) FROM temp.strand_words`)
+		sound = err == nil && integer(entries[0][0]) == words
+		return err
+	})
+	return sound, err
+}
+
+func (c *conn) totalsOf(index string) ([]byte, error) {
+	found, err := c.query("SELECT block FROM "+shadowTable(index, leavesSuffix)+" WHERE id = ?", int64(totalsID))
+	if len(found) == 0 {
+		return nil, err
+	}
+	totals, _ := found[0][0].([]byte)
+	return totals, nil
+}
+
+// withWordsOf lends fn the table temp.strand_words, which counts each word of an index.
+func (c *conn) withWordsOf(index string, fn func() error) error {
+	if err := c.exec("CREATE VIRTUAL TABLE temp.strand_words USING fts5vocab(main, " + sqlite3.QuoteIdentifier(index) + ", row)"); err != nil {
 		return err
 	}
-	var names, values string // every column, as some may not be indexed
-	for _, column := range columns {
-		names, values = names+", "+sqlite3.QuoteIdentifier(text(column[1])), values+", ?2"
+	return cmp.Or(fn(), c.exec(`DROP TABLE temp.strand_words`))
+}
+
+// rebuildIfAlike keeps a rebuild from external content only if that has merely dropped entries that no document accounts for.
+// An application may index just some of its rows, or other text than theirs.
+func (c *conn) rebuildIfAlike(index string) (reason string, _ error) {
+	before, err := c.totalsOf(index)
+	if err != nil {
+		return "", err
 	}
-	remove := "DELETE FROM " + table + " WHERE rowid = ?1 AND ?2 NOT NULL"
-	if external {
-		remove = "INSERT INTO " + table + "(" + command + ", rowid" + names + ") VALUES('delete', ?1" + values + ")"
-	}
-	if err := c.exec(setSecureDelete(index), int64(0)); err != nil {
-		return err
-	}
-	for _, sql := range []string{"INSERT INTO " + table + "(rowid" + names + ") VALUES(?1" + values + ")", remove} {
-		for _, id := range slices.Sorted(maps.Keys(documents)) {
-			if err := c.exec(sql, id, strings.Join(documents[id], " ")); err != nil {
-				return err
-			}
+	err = c.withWordsOf(index, func() error {
+		// FTS5 writes out what it holds in memory at a savepoint.
+		err := c.exec(`SAVEPOINT strand_rebuild; CREATE TABLE temp.strand_before(term PRIMARY KEY, doc, cnt) WITHOUT ROWID;
+			INSERT INTO temp.strand_before SELECT * FROM temp.strand_words;` + searchCommand(index, "rebuild") + `; SAVEPOINT strand_flush`)
+		var gained [][]any
+		var after []byte
+		if err == nil {
+			gained, err = c.query(`SELECT 1 FROM temp.strand_words w LEFT JOIN temp.strand_before b USING (term)
+				WHERE b.doc IS NULL OR b.doc < w.doc OR b.cnt < w.cnt LIMIT 1`)
 		}
-	}
-	return c.exec(setSecureDelete(index), int64(1))
+		if err == nil {
+			after, err = c.totalsOf(index)
+		}
+		if err == nil && len(gained) == 0 && bytes.Equal(before, after) {
+			return c.exec(`DROP TABLE temp.strand_before; RELEASE strand_rebuild`)
+		}
+		reason, c.undid = "it differs from its content in more than those", true
+		return cmp.Or(c.exec(`ROLLBACK TO strand_rebuild; RELEASE strand_rebuild`), err)
+	})
+	return reason, err
 }

@@ -3,7 +3,10 @@ package engine
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
+
+	"github.com/strandline/strandline/internal/failure"
 )
 
 // oldIndexWithNoContent has the words of its deleted row 2, as SQLite 3.54 left them.
@@ -18,20 +21,24 @@ func oldIndexWithNoContent(t *testing.T) *testStrand {
 	return openPages(t, file)
 }
 
-func TestAnOldIndexWithNoContentForgetsADeletedDocument(t *testing.T) {
-	s := oldIndexWithNoContent(t)
-	s.want(`SELECT rowid FROM edited('rent')`, "2 3")
-	s.scrub()
-	s.exec(`INSERT INTO edited(rowid, body) VALUES(2, 'milk')`)
-	s.want(`SELECT rowid FROM edited('rent')`, "3")
-	s.want(`SELECT rowid FROM edited('the')`, "1 3")
-	s.want(`SELECT v FROM edited_config WHERE k = 'secure-delete'`, "1")
+func TestAnOldIndexForgetsADocumentWhoseRowIDWasUsedAgain(t *testing.T) {
+	const search = `SELECT rowid FROM edited('rent')`
+	for _, id := range []string{"2", "4"} {
+		s := oldIndexWithNoContent(t)
+		s.exec(`INSERT INTO edited(rowid, body) VALUES(` + id + `, 'milk')`)
+		equal(t, s.unscreened(search), "2 3")
+		wantFailure(t, s.read(search), failure.CatchingUp, "another version of SQLite")
+		s.scrub()
+		wantFailure(t, s.read(search), failure.Rejected, "delete-all")
+		s.exec(`INSERT INTO edited(edited) VALUES('delete-all'); INSERT INTO edited(rowid, body) VALUES(3, 'rent')`)
+		s.want(search, "3")
+	}
 }
 
-// Each index is compared with one that never had the deleted documents. It takes several steps.
+// Each index is compared with one that never had the deleted documents.
 func TestAScrubDropsStrayWordsAndNoOthers(t *testing.T) {
 	for _, options := range []string{
-		`content = ''`, `content = docs, prefix = 2`, `content = docs, tokenize = porter`, `content = '', tokenize = trigram`, `content = '', detail = none`,
+		`content = ''`, `content = docs, prefix = 2`, `content = docs, tokenize = porter`, `content = '', tokenize = trigram`, `content = '', prefix = 2`,
 	} {
 		t.Run(options, func(t *testing.T) {
 			t.Parallel()
@@ -40,13 +47,17 @@ func TestAScrubDropsStrayWordsAndNoOthers(t *testing.T) {
 				CREATE VIRTUAL TABLE f USING fts5(a UNINDEXED, b, `+options+`); INSERT INTO f(f, rank) VALUES('secure-delete', 1);
 				CREATE VIRTUAL TABLE g USING fts5(a UNINDEXED, b, `+options+`);
 				INSERT INTO f(rowid, b) SELECT rowid, b FROM docs; DELETE FROM docs WHERE rowid % 1000 = 7; INSERT INTO g(rowid, b) SELECT rowid, b FROM docs;
-				DELETE FROM f_docsize WHERE id % 1000 = 7; UPDATE f_data SET block = (SELECT block FROM g_data WHERE id = 1) WHERE id = 1;
+				UPDATE f_config SET v = 5 WHERE k = 'version'; DELETE FROM f_docsize WHERE id % 1000 = 7; UPDATE f_data SET block = (SELECT block FROM g_data WHERE id = 1) WHERE id = 1;
 				CREATE VIRTUAL TABLE f_words USING fts5vocab(f, row); CREATE VIRTUAL TABLE g_words USING fts5vocab(g, row)`)
 			const differences = `SELECT term FROM (SELECT * FROM f_words EXCEPT SELECT * FROM g_words) UNION SELECT term FROM (SELECT * FROM g_words EXCEPT SELECT * FROM f_words)`
-			if len(s.query(differences)) == 0 {
+			if s.unscreened(differences) == "" {
 				t.Fatal("there are no stray words")
 			}
 			s.scrub()
+			if strings.HasPrefix(options, `content = ''`) {
+				wantFailure(t, s.read(differences), failure.Rejected, "no content")
+				s.exec(`INSERT INTO f(f) VALUES('delete-all'); INSERT INTO f(rowid, b) SELECT rowid, b FROM docs`)
+			}
 			s.want(differences, "")
 			s.want(`SELECT f.block = g.block FROM f_data f JOIN g_data g USING (id) WHERE id = 1`, "1") // the totals
 			s.want(`PRAGMA integrity_check`, "ok")
@@ -88,27 +99,12 @@ func TestAScrubMergesAnIndexThatItCannotSearch(t *testing.T) {
 	s.want(`SELECT count(DISTINCT id >> 37) FROM f_data WHERE id > 10`, "1")
 }
 
-// This is expected to fail: it shows an open fault, and passes only for as long as that is there.
-// Without content of its own, nothing says which of a row id's words belong to the document that had it before.
-func TestAnOldIndexForgetsADocumentWhoseRowIDWasUsedAgain(t *testing.T) {
-	s := oldIndexWithNoContent(t)
-	s.exec(`INSERT INTO edited(rowid, body) VALUES(2, 'milk')`)
-	if s.scrub(); show(s.query(`SELECT rowid FROM edited('rent')`)) != "2 3" {
-		t.Error("the fault is gone: have this test demand that, and take the fault out of the manual")
-	}
-}
-
-// Read as UTF-16, the UTF-8 of this word comes before the word itself.
-func TestAScrubOfAnIndexInUTF16Ends(t *testing.T) {
-	s := writtenByPlainSQLite(t, `PRAGMA encoding = 'UTF-16le'; CREATE VIRTUAL TABLE f USING fts5(a, content = ''); INSERT INTO f(f, rank) VALUES('secure-delete', 1);
-		INSERT INTO f(rowid, a) SELECT value / 100, group_concat('헴', ' ') FROM generate_series(1, 70000) GROUP BY 1`)
-	at := s.checkIndexes(Scrub{})
-	for steps := 0; !at.Done(); steps++ {
-		if steps == 20 {
-			t.Fatalf("it is still at %+v", at)
-		}
-		var err error
-		at, err = s.writer.Scrub(at)
-		must(t, err)
-	}
+func TestAnIndexInUTF16IsCheckedToo(t *testing.T) {
+	const index = `PRAGMA encoding = 'UTF-16le'; CREATE VIRTUAL TABLE f USING fts5(a, content = ''); INSERT INTO f(f, rank) VALUES('secure-delete', 1);
+		INSERT INTO f(rowid, a) SELECT value / 100, group_concat('헴', ' ') FROM generate_series(1, 70000) GROUP BY 1;
+		INSERT INTO f(f, rowid, a) VALUES('delete', 700, '헴');`
+	const search = `SELECT count(*) FROM f('헴')`
+	writtenByPlainSQLite(t, index).checkQuarantine().want(search, "700")
+	spare := writtenByPlainSQLite(t, index+`INSERT INTO f(f, rowid, a) VALUES('delete', 1, 'other')`)
+	wantFailure(t, spare.checkQuarantine().read(search), failure.Rejected, "no content")
 }

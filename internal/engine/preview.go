@@ -11,6 +11,7 @@ import (
 func (p *Pool) Preview(ctx context.Context, base Base, env Env, program []byte, budget Budget) (changes pages.Changes, o Outcome) {
 	changes = pages.Changes{Count: base.Pages.Count(), Pages: map[uint32]*pages.Page{}}
 	o = p.try(ctx, base, env, program, false, budget, func(c *conn) { c.file.moveTo(&changes) })
+	o.Err = asShortage(o.Err)
 	return changes, o
 }
 

@@ -45,9 +45,6 @@ const firstTrunk, freeCount = 32, 36
 // trunkSpan is a trunk of the free list and as many free pages as SQLite would have it name.
 const trunkSpan = 1 + pages.Size/4 - 8
 
-// The first byte of a b-tree page gives its kind.
-const interiorIndex, interiorTable, leafIndex, leafTable = 2, 5, 10, 13
-
 // publicPages shows some b-trees as empty, and their other pages at the front of the free list.
 type publicPages struct {
 	pages.Source
@@ -89,15 +86,13 @@ func (p *publicPages) trunkAt(i int) uint32 {
 	return p.freed[i]
 }
 
-var errMalformedTree = errors.New("a private table is malformed")
-
 // freeBelow adds all the pages that a b-tree page leads to.
 func (p *publicPages) freeBelow(ctx context.Context, number uint32) error {
 	var page pages.Page
 	if err := errors.Join(ctx.Err(), p.Source.Read(number-1, &page)); err != nil {
 		return err
 	}
-	children, overflows := linksOf(&page)
+	children, cells := contentsOf(&page)
 	for _, child := range children {
 		if err := p.free(child); err != nil {
 			return err
@@ -106,8 +101,8 @@ func (p *publicPages) freeBelow(ctx context.Context, number uint32) error {
 			return err
 		}
 	}
-	for _, next := range overflows {
-		for ; next != 0; next = binary.BigEndian.Uint32(page[:]) {
+	for _, cell := range cells {
+		for next := cell.overflow; next != 0; next = binary.BigEndian.Uint32(page[:]) {
 			if err := p.free(next); err != nil {
 				return err
 			}
@@ -125,43 +120,4 @@ func (p *publicPages) free(number uint32) error {
 	}
 	p.freed = append(p.freed, number)
 	return nil
-}
-
-// linksOf returns a b-tree page's children, and the first overflow page of each cell that has one.
-// See "B-tree Pages" in SQLite's file format.
-func linksOf(page *pages.Page) (children, overflows []uint32) {
-	const minLocal = (pages.Size-12)*32/255 - 23
-	short := func(at int) int { return int(binary.BigEndian.Uint16(page[at:])) }
-	kind, header, maxLocal := page[0], 8, (pages.Size-12)*64/255-23
-	interior := kind == interiorIndex || kind == interiorTable
-	if interior {
-		children, header = append(children, binary.BigEndian.Uint32(page[header:])), 12
-	} else if kind == leafTable {
-		maxLocal = pages.Size - 35
-	}
-	for i := range short(3) {
-		at := short(header + 2*i)
-		if interior {
-			children, at = append(children, binary.BigEndian.Uint32(page[at:])), at+4
-		}
-		if kind == interiorTable {
-			continue
-		}
-		size, at := readVarint(page[:], at) // no row comes near its limit of 256 MiB
-		if size <= maxLocal {
-			continue
-		}
-		if kind == leafTable { // the row id follows, in up to nine bytes
-			for last := at + 8; at < last && page[at] >= 0x80; {
-				at++
-			}
-			at++
-		}
-		local := minLocal + (size-minLocal)%(pages.Size-4)
-		if local > maxLocal {
-			local = minLocal
-		}
-		overflows = append(overflows, binary.BigEndian.Uint32(page[at+local:]))
-	}
-	return children, overflows
 }

@@ -90,3 +90,63 @@ func TestARebuildThatGoesOnToTouchItsChildDoesNotSilentlyEmptyIt(t *testing.T) {
 		}
 	}
 }
+
+func TestADropChangesNoOtherTableByAnyPath(t *testing.T) {
+	const parent = `CREATE TABLE "Us ers"(id INTEGER PRIMARY KEY, boss REFERENCES "Us ers" ON DELETE CASCADE); INSERT INTO "Us ers" VALUES(1, NULL), (2, 1);`
+	const trigger = `; CREATE TRIGGER gone AFTER DELETE ON "Us ers" BEGIN DELETE FROM other; END`
+	for _, other := range []string{
+		`CREATE TABLE other(a REFERENCES "us ERS" ON DELETE SET NULL)`,
+		`CREATE TABLE other(a REFERENCES "Us ers" ON DELETE SET DEFAULT)`,
+		`CREATE TABLE other(a PRIMARY KEY REFERENCES "Us ers" ON DELETE CASCADE DEFERRABLE INITIALLY DEFERRED) WITHOUT ROWID`,
+		`CREATE TABLE other(a)` + trigger,
+		`CREATE VIRTUAL TABLE other USING fts5(a)` + trigger,
+		// The child's trigger keeps its row, so that only the trigger's own work shows.
+		`CREATE VIRTUAL TABLE other USING fts5(a); CREATE TABLE child(a REFERENCES "Us ers" ON DELETE CASCADE DEFERRABLE INITIALLY DEFERRED); INSERT INTO child VALUES(1);
+			CREATE TRIGGER stays BEFORE DELETE ON child BEGIN DELETE FROM other; SELECT RAISE(IGNORE); END`,
+		// A statement that fails in this way keeps what it has done.
+		`CREATE TABLE other(a REFERENCES "Us ers" ON DELETE CASCADE); CREATE TRIGGER stops AFTER DELETE ON other BEGIN SELECT RAISE(FAIL, 'no'); END`,
+	} {
+		for _, drop := range []string{`DROP TABLE "Us ers"`, `; /* c */ drop table if exists MAIN.[US ERS]`, `DROP TABLE 'us ers'`} {
+			s := newStrand(t, parent+other+`; INSERT INTO other VALUES(1)`)
+			_ = s.try(admin, drop+`; DROP TABLE IF EXISTS child`)
+			tx := s.begin(admin) // which ignores its errors
+			for _, sql := range []string{drop, `DROP TABLE IF EXISTS child`} {
+				_, _ = tx.Run(background, stmt(sql))
+			}
+			_ = s.commit(admin, tx)
+			if got := show(s.query(`SELECT a FROM other`)); got != "1" {
+				t.Errorf("%s: %s left %q", other, drop, got)
+			}
+		}
+	}
+}
+
+func TestADropOfATablesOwnRowsAndPartsIsAllowed(t *testing.T) {
+	for _, table := range []string{
+		`CREATE TABLE t(a PRIMARY KEY, b REFERENCES t ON DELETE CASCADE, c REFERENCES t ON DELETE SET NULL)`,
+		`CREATE TABLE t(a PRIMARY KEY, b, c); CREATE TABLE child(a REFERENCES t ON DELETE CASCADE); INSERT INTO child VALUES(NULL)`,
+		`CREATE VIRTUAL TABLE t USING fts5(a, b, c)`, `CREATE VIRTUAL TABLE t USING rtree(a, b, c)`,
+	} {
+		newStrand(t, table).exec(`INSERT INTO t VALUES(1, 1, 1); INSERT INTO t VALUES(2, 1, 1); DROP TABLE t`)
+	}
+	// FTS5 writes out an earlier statement's words as the DROP begins.
+	newStrand(t, `CREATE VIRTUAL TABLE f USING fts5(a); CREATE TABLE t(a PRIMARY KEY); CREATE TABLE u(a REFERENCES t); INSERT INTO t VALUES(1)`).
+		exec(`INSERT INTO f VALUES('word'); DROP TABLE t`)
+}
+
+func TestADropOfATemporaryTableChangesNoOtherEither(t *testing.T) {
+	wantFailure(t, newStrand(t, "").try(admin, `CREATE TEMP TABLE p(id PRIMARY KEY); CREATE TEMP TABLE c(a REFERENCES p ON DELETE CASCADE);
+		INSERT INTO p VALUES(1); INSERT INTO c VALUES(1); DROP TABLE p`), failure.Rejected, "rows of c")
+}
+
+func TestAScriptThatIsImportedDoesNotSilentlyEmptyAChildTable(t *testing.T) {
+	const tables = `CREATE TABLE users(id INTEGER PRIMARY KEY); CREATE TABLE payments(payer REFERENCES users ON DELETE CASCADE);
+		INSERT INTO users VALUES(1); INSERT INTO payments VALUES(1);`
+	const rebuild = `BEGIN; PRAGMA foreign_keys = OFF; -- which SQLite ignores here
+		DROP TABLE users; CREATE TABLE users(id INTEGER PRIMARY KEY); INSERT INTO users VALUES(1); COMMIT`
+	importStrand(t, writeFile(t, tables+rebuild)).want(`SELECT payer FROM payments`, "1")
+	withKeys := writeFile(t, `PRAGMA foreign_keys = ON;`+tables+rebuild)
+	_, _, err := Import(background, withKeys, TempSpace{Dir: t.TempDir()})
+	wantFailure(t, err, failure.Rejected, "before any BEGIN")
+	wantFailure(t, newStrand(t, "").restoreFrom(t, withKeys, false), failure.Rejected, "rows of payments")
+}

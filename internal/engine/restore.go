@@ -47,7 +47,25 @@ func (c *conn) beginRestore() error {
 	_, quotes := c.db.Config(sqlite3.DBCONFIG_DQS_DDL, true) // as when a stored schema is loaded
 	_, triggers := c.db.Config(sqlite3.DBCONFIG_ENABLE_TRIGGER, false)
 	_, defensive := c.db.Config(sqlite3.DBCONFIG_DEFENSIVE, false)
-	return errors.Join(quotes, triggers, defensive, c.exec("PRAGMA ignore_check_constraints = ON"))
+	return errors.Join(quotes, triggers, defensive, c.exec("PRAGMA ignore_check_constraints = ON"),
+		c.db.CreateFunction(noteOrigin, 3, sqlite3.DIRECTONLY, c.noteOrigin))
+}
+
+// noteOrigin is the function by which a restore's program says what its file was.
+const noteOrigin = "strand_restore_of"
+
+func (c *conn) noteOrigin(_ sqlite3.Context, args ...sqlite3.Value) {
+	c.restored = origin{mark: Mark{uint64(args[0].Int64()), uint64(args[1].Int64())}, sound: args[2].Bool()}
+}
+
+// finishRestore precedes the commit. The indexes and rows have been built afresh, but FTS5's parts were copied as they are.
+func (c *conn) finishRestore() error {
+	if !c.restored.sound {
+		if err := c.checkCopiedSearches(everyTable); err != nil {
+			return err
+		}
+	}
+	return inTurn(c.scrubVirtualTables, c.restoreCounters)
 }
 
 // Backup is a file that has been checked, and can be restored. Close it.
@@ -86,6 +104,10 @@ func (b *Backup) Program(ctx context.Context, current pages.Source, position uin
 	if err := Export(ctx, current, held); err != nil {
 		return nil, err
 	}
+	suspect, err := tablesInQuarantine(ctx, current)
+	if err != nil {
+		return nil, err
+	}
 	err = withFile(ctx, b.wanted(), "ro", func(f *plainFile) error {
 		if err := f.exec(`ATTACH ` + sqlite3.Quote(held) + ` AS held`); strings.Contains(errorText(err), "same text encoding") {
 			return failure.New(failure.Invalid, "%s stores its text in another encoding than the strand: "+
@@ -93,7 +115,7 @@ func (b *Backup) Program(ctx context.Context, current pages.Source, position uin
 		} else if err != nil {
 			return err
 		}
-		r := &restore{file: f, exported: b.exported}
+		r := &restore{file: f, origin: b.origin, suspect: suspect}
 		if err := errors.Join(b.checkOrigin(f), r.listObjects()); err != nil {
 			return err
 		}
@@ -138,8 +160,10 @@ func (o object) quoted() string { return sqlite3.QuoteIdentifier(o.name) }
 
 // restore writes one program. Its connection has the file as main, and the strand's snapshot as held.
 type restore struct {
-	file         *plainFile
-	exported     bool
+	file *plainFile
+	origin
+	// suspect names the held tables that can't be trusted to differ from the file's only as they seem to.
+	suspect      []string
 	wanted, held []object
 	steps        programs.StepWriter
 	args         []byte
@@ -184,7 +208,7 @@ func (r *restore) patch(position uint64) ([]byte, error) {
 	kept := map[string]bool{}
 	for _, kind := range []string{"virtual", "table", "index"} {
 		for _, o := range r.held {
-			if o.kind == kind && slices.Contains(r.wanted, o) {
+			if o.kind == kind && slices.Contains(r.wanted, o) && !slices.Contains(r.suspect, o.table) {
 				kept[o.name] = kind == "virtual" || kind == "table" && !o.shadow || kept[o.owner()]
 			}
 		}
@@ -205,6 +229,7 @@ func (r *restore) write(guard string, value any, kept map[string]bool) ([]byte, 
 	h := programs.Header{Mode: programs.ModeOneShot, Flags: programs.FlagForeignKeysOff | programs.FlagRestore}
 	r.steps, r.err = programs.StepWriter{Steps: h.Append(nil)}, nil
 	r.add("SELECT require("+guard+" = ?, ?)", value, overtaken)
+	r.add("SELECT "+noteOrigin+"(?, ?, ?)", int64(r.mark.Position), int64(r.mark.Tenure), r.sound)
 	each := func(objects []object, kind string, do func(object)) {
 		for _, o := range objects {
 			// Triggers have names of their own, which may be a table's.
@@ -396,7 +421,7 @@ func (r *restore) copyRows(query, template string) error {
 	return r.err
 }
 
-// putSettings restores AUTOINCREMENT's counters, the version by which migration tools go, and the application's mark.
+// putSettings restores AUTOINCREMENT's counters, which the commit raises again, the version by which migration tools go, and the application's mark.
 func (r *restore) putSettings() error {
 	rows, err := r.file.query(`SELECT user_version, EXISTS (SELECT 1 FROM main.sqlite_schema WHERE name = 'sqlite_sequence'), application_id
 		FROM pragma_user_version, pragma_application_id`)

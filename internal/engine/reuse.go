@@ -85,7 +85,7 @@ func (c *conn) adopt(src pages.Source, sameSchema bool) bool {
 		c.members.clear()
 		c.system.clear()
 		clear(c.tables)
-		c.namesPrivate = nil
+		c.namesPrivate, c.quarantine = nil, quarantineCache{}
 		return c.observeSchema(func() error { return c.exec("PRAGMA writable_schema = RESET") })
 	}) == nil
 }

@@ -97,11 +97,7 @@ func (c *conn) deleteSecurely(index string) error {
 	if err != nil || slices.ContainsFunc(sizes, func(column []any) bool { return column[1] == "origin" }) {
 		return err
 	}
-	return c.exec(setSecureDelete(index), int64(1))
-}
-
-func setSecureDelete(index string) string {
-	return "INSERT INTO " + shadowTable(index, "") + "(" + sqlite3.QuoteIdentifier(index) + ", rank) VALUES('secure-delete', ?)"
+	return c.exec(rankedCommand(index, "secure-delete"), int64(1))
 }
 
 // defineWithoutHiding runs a definition, unless that gives something the name of a pragma's function.

@@ -46,7 +46,7 @@ func TestSkipListsSurviveAnyDeletes(t *testing.T) {
 }
 
 func TestOldSkipListsGiveNoWrongRow(t *testing.T) {
-	openPages(t, olderSQLitesFile(t)).want(searchNotes, "12")
+	openPages(t, olderSQLitesFile(t)).checkQuarantine().want(searchNotes, "12")
 }
 
 func TestASearchFollowsDeletesThatLeaveNoOtherTrace(t *testing.T) {

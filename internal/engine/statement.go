@@ -27,15 +27,16 @@ type prepared struct {
 	params   int
 	byName   map[string][]int // built on first use
 
-	reads, writes []string // tables and views, through triggers too
-	writesMain    bool     // rather than only the temporary schema
-	sawTarget     bool     // the authorizer agrees with shape
-	setsRowID     bool     // an UPDATE of the hidden row id
-	inexact       bool     // it calls a function whose last bit depends on the processor
-	searchTable   string   // the FTS5 table that it creates
-	target        *table   // of an INSERT, once it has been looked up
-	scanned       []string // see tablesScanned
-	fills         []string // those of writes that its triggers insert into or update
+	reads, writes []string  // tables and views, through triggers too
+	writesMain    bool      // rather than only the temporary schema
+	sawTarget     bool      // the authorizer agrees with shape
+	setsRowID     bool      // an UPDATE of the hidden row id
+	inexact       bool      // it calls a function whose last bit depends on the processor
+	searchTable   string    // the FTS5 table that it creates
+	target        *table    // of an INSERT, once it has been looked up
+	scanned       []string  // see tablesScanned
+	cures         []suspect // what it takes out of quarantine
+	fills         []string  // those of writes that its triggers insert into or update
 
 	// What its triggers, and its views, use: columns as TABLE.COLUMN, and functions as NAME().
 	nestedUses []string

@@ -23,18 +23,16 @@ type transaction struct {
 
 	leaves rowSet // see noteLeaf
 
-	used   []string // see noteUses
-	mended []int64  // the stale tables that are so no longer
+	restored origin // of the file that it restores
 
-	dropping string   // the table that the running statement drops
-	cascades []string // the other tables whose rows that has changed
+	dropping *drop // the running statement, if it is one
 
 	quotedBodies []string // the new views and triggers that have double quotes in them
+	dumped       []string // a dump's virtual tables, which wait for loadDumpedTables
 	newTables    []string // those that it has created from a list of columns
 
 	schemaChanged    bool
 	hasTemporary     bool // a temporary object has been defined
-	dumped           bool // a dump's virtual tables wait for loadDumpedTables
 	restoring        bool // it puts a file back as it is, whatever is wrong with that
 	queried          bool // a step whose result goes back to the device was a query
 	undid            bool // a statement or savepoint may have been rolled back
@@ -87,12 +85,9 @@ func (c *conn) commit() error {
 		}
 	}
 	if c.restoring {
-		if err := c.scrubVirtualTables(); err != nil {
+		if err := c.finishRestore(); err != nil {
 			return err
 		}
-	}
-	if err := c.refuseStaleTables(); err != nil {
-		return err
 	}
 	if err := c.exec("COMMIT"); err != nil {
 		return err
@@ -163,6 +158,9 @@ func (c *conn) prepare(sql []byte, allow func(*conn, *sqltext.Shape) error) (*pr
 	if err = p.screenCompiled(tail); err == nil {
 		err = c.screenPrivateTables(p)
 	}
+	if err == nil {
+		err = c.screenSuspects(p)
+	}
 	if err != nil {
 		p.release()
 		return nil, err
@@ -213,7 +211,6 @@ func (c *conn) run(sql, args []byte, mayContinue bool) (p *prepared, e programs.
 	c.world.statement++
 	c.world.refusal = nil
 	if p, err = c.prepare(sql, (*conn).admit); err == nil {
-		c.noteUses(p)
 		if mayContinue && c.mustBeAtomic(p) {
 			e, err = c.performAtomically(p, args)
 		} else {
@@ -232,9 +229,10 @@ func (c *conn) run(sql, args []byte, mayContinue bool) (p *prepared, e programs.
 
 // forgetSchemaAfter drops what was learned of a schema that p may have changed, or rolled back.
 func (c *conn) forgetSchemaAfter(p *prepared) {
-	if p.Class == sqltext.ClassSchema || p.Kind == sqltext.Savepoint && (c.schemaChanged || c.hasTemporary) {
+	if p.Class == sqltext.ClassSchema || p.cures != nil || p.Kind == sqltext.Savepoint && (c.schemaChanged || c.hasTemporary) {
 		c.members.clear()
 		clear(c.tables)
+		c.quarantine = quarantineCache{}
 		if c.namesPrivate != nil && *c.namesPrivate {
 			c.namesPrivate = nil // which views reach a private table may have changed
 		}
@@ -274,7 +272,15 @@ func (c *conn) perform(p *prepared, args []byte) (e programs.Effect, err error) 
 	totalWas := c.db.TotalChanges()
 	c.world.writing, c.world.sql = p.Class != sqltext.ClassQuery, p.sql
 	c.noteWrites(p)
-	c.dropping, c.cascades = p.DropsTable(), nil
+	counters, err := c.countersAtRisk(p)
+	if err != nil {
+		return e, err
+	}
+	if p.cures != nil {
+		c.startSchemaWork()
+	}
+	dropping := dropOf(p)
+	c.dropping = dropping
 	switch {
 	case p.Class == sqltext.ClassSchema:
 		err = c.changeSchema(p, args)
@@ -292,11 +298,12 @@ func (c *conn) perform(p *prepared, args []byte) (e programs.Effect, err error) 
 	if err == nil && p.Ending != sqltext.GoesOn {
 		err = c.endPart(p)
 	}
-	if c.dropping = ""; c.rows.violation != nil {
+	c.dropping = nil
+	if c.rows.violation != nil {
 		return e, c.rows.violation
 	}
 	if err == nil {
-		err = c.refuseCascades(p.DropsTable())
+		err = c.refuseCascades(dropping)
 	}
 	if e.LastInsertID = c.db.LastInsertRowID(); p.Class == sqltext.ClassChange {
 		e.RowsAffected = min(c.db.Changes(), c.db.TotalChanges()-totalWas) // one that never started leaves an older count
@@ -306,6 +313,10 @@ func (c *conn) perform(p *prepared, args []byte) (e programs.Effect, err error) 
 	if t := p.target; t != nil && t.hasRowID {
 		e.Inserted = c.rows.inserted || t.virtual && e.RowsAffected > 0
 		e.DeclaredID = t.rowIDColumn != ""
+	}
+	if err == nil {
+		err = cmp.Or(c.followCounters(p, counters), c.releaseSuspects(p))
+		c.ended = c.ended || err != nil // the statement has had its effect
 	}
 	return e, err
 }

@@ -32,9 +32,9 @@ func WritePages(ctx context.Context, src pages.Source, to io.Writer) error {
 	return out.Flush()
 }
 
-// ExportStream is [Export] for so many bytes from [WritePages].
-func ExportStream(ctx context.Context, from io.Reader, size int64, path string) error {
-	return export(ctx, path, func(file io.Writer) error {
+// ExportStream is [ExportAt] for so many bytes from [WritePages].
+func ExportStream(ctx context.Context, from io.Reader, size int64, mark Mark, path string) error {
+	return export(ctx, mark, path, func(file io.Writer) error {
 		_, err := io.CopyN(file, from, size)
 		if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
 			return errors.New("the node stopped sending it; its log says why")

@@ -57,7 +57,7 @@ func TestAnInputThatChangesWhileItIsReadIsRefused(t *testing.T) {
 
 func TestAnExportThatIsCutShortLeavesNoFile(t *testing.T) {
 	dir := t.TempDir()
-	err := ExportStream(t.Context(), bytes.NewReader(make([]byte, 4096)), 8192, filepath.Join(dir, "out.db"))
+	err := ExportStream(t.Context(), bytes.NewReader(make([]byte, 4096)), 8192, Mark{}, filepath.Join(dir, "out.db"))
 	if left, _ := os.ReadDir(dir); err == nil || len(left) > 0 {
 		t.Fatalf("it gave %v, and left %v", err, left)
 	}

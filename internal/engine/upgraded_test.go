@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"errors"
 	"math"
 	"os"
 	"path/filepath"
@@ -44,13 +43,11 @@ func TestAScrubRebuildsOnlyStaleIndexesAndLargeOnesToo(t *testing.T) {
 	s := writtenByPlainSQLite(t, `CREATE TABLE sound(a); CREATE INDEX start ON sound(substr(a, 1, 3)); INSERT INTO sound VALUES('A');
 		CREATE TABLE large(a COLLATE rtrim, b); CREATE INDEX wide ON large(a, b); INSERT INTO large SELECT CAST(value AS TEXT), zeroblob(1 << 20) FROM generate_series(1, 17)`+
 		redefine("rtrim", "decimal"))
-	var changed []string
-	for at := (Scrub{}); at.ChecksIndexes(); changed = append(changed, s.cut()...) {
-		next, stale, err := s.writer.CheckIndexes(background, at)
-		must(t, errors.Join(stale, err))
-		at = next
+	root := uint32(integer(s.query(`SELECT rootpage FROM sqlite_schema WHERE name = 'start'`)[0][0])) - 1
+	before := s.head.Changes.Pages[root]
+	if s.checkQuarantine(); s.head.Changes.Pages[root] != before {
+		t.Error("the sound index was written again")
 	}
-	equal(t, changed, []string{"large"})
 	s.want(`PRAGMA integrity_check`, "ok")
 }
 
@@ -64,37 +61,37 @@ func withCollision(t *testing.T) *testStrand {
 func TestNoWriteUsesAnIndexThatCannotBeRebuilt(t *testing.T) {
 	for _, remedy := range []string{
 		`DROP INDEX i`,
-		`DELETE FROM twice WHERE rowid = 1; REINDEX twice`,
+		`DROP INDEX i; DELETE FROM twice WHERE rowid = 1; CREATE UNIQUE INDEX i ON twice(a COLLATE decimal)`,
 		`CREATE TABLE once(a); INSERT INTO once SELECT a FROM twice NOT INDEXED; DROP VIEW v; DROP TABLE twice; ALTER TABLE once RENAME TO twice`,
 	} {
 		s := withCollision(t)
-		at := s.checkIndexes(Scrub{})
+		s.checkQuarantine()
 		s.want(`SELECT a FROM t ORDER BY a`, "9 10")
 		s.exec(`INSERT INTO t VALUES('11'); ALTER TABLE twice RENAME TO other`)
-		wantFailure(t, s.try(admin, `DELETE FROM other WHERE a = '0.50' COLLATE decimal`), failure.Rejected, "an index of other")
+		wantFailure(t, s.try(admin, `DELETE FROM other WHERE a = '0.50' COLLATE decimal`), failure.Rejected, "index i of other")
 		s.exec(`ALTER TABLE other RENAME TO twice`)
 
 		s = openStrand(t, s.head) // as the next leader does
-		s.checkIndexes(at.Again())
+		s.checkQuarantine()
 		for _, write := range []string{
-			`INSERT INTO twice VALUES('7')`, `INSERT INTO v VALUES('7')`, `INSERT INTO t SELECT max(a) FROM twice`, `CREATE TABLE u(a); INSERT INTO twice VALUES('7')`,
+			`INSERT INTO twice VALUES('7')`, `INSERT INTO v VALUES('7')`, `INSERT INTO t SELECT max(a COLLATE decimal) FROM twice`, `CREATE TABLE u(a); INSERT INTO twice VALUES('7')`,
 		} {
 			wantFailure(t, s.try(admin, write), failure.Rejected, "UNIQUE constraint failed")
 		}
 		s.exec(remedy)
 		s.exec(`INSERT INTO twice VALUES('7')`)
 		s.want(`PRAGMA integrity_check`, "ok")
-		equal(t, s.checkIndexes(at.Again()).Stale, int64(0))
+		s.want(`SELECT * FROM strand_quarantine`, "")
 	}
 }
 
-// This is expected to fail: it shows an open fault, and passes only for as long as that is there.
-// A reader can't tell which version of SQLite built an index.
 func TestAReadDoesNotUseAStaleIndex(t *testing.T) {
+	const ordered = `SELECT a FROM twice ORDER BY a COLLATE decimal`
 	s := withCollision(t)
-	if s.scrub(); show(s.query(`SELECT a FROM twice ORDER BY a COLLATE decimal`)) != "0.01 0.5 1e-2" {
-		t.Error("the fault is gone: have this test demand that, and take the fault out of the manual")
-	}
+	equal(t, s.unscreened(ordered), "0.01 0.5 1e-2")
+	wantFailure(t, s.read(ordered), failure.CatchingUp, "another version of SQLite")
+	s.scrub()
+	wantFailure(t, s.read(ordered), failure.Rejected, "index i of twice")
 }
 
 // The results are those of SQLite 3.54.1.

@@ -59,7 +59,7 @@ func checkVirtualTables(query queryFunc) error {
 const exportedMembers = "CREATE TABLE strand_members(id TEXT PRIMARY KEY, name TEXT"
 
 // exportedTables are the system's tables that an export holds.
-var exportedTables = []string{"strand_members", "strand_devices", "strand_invitations"}
+var exportedTables = []string{"strand_members", "strand_devices", "strand_invitations", quarantineView, markTable}
 
 func (f *plainFile) isExport() (bool, error) {
 	found, err := f.query(`SELECT 1 FROM sqlite_schema WHERE instr(sql, ` + sqlite3.Quote(exportedMembers) + `) = 1`)

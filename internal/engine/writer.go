@@ -28,7 +28,6 @@ type Writer struct {
 	conn   *pooled       // nil until it is next needed, after one was spoiled or given back
 	batch  pages.Overlay // the head, with everything committed since the last cut
 	tables map[string]struct{}
-	stale  staleTables
 	closed bool
 
 	scrubLimit uint32 // in pages, or 0
@@ -37,7 +36,7 @@ type Writer struct {
 // NewWriter returns a Writer on head. After each [Writer.Cut], the caller makes head include those changes
 // before the next call. Nothing else may change head.
 func (p *Pool) NewWriter(head pages.Source) (*Writer, error) {
-	w := &Writer{tables: map[string]struct{}{}, stale: staleTables{}, pool: p}
+	w := &Writer{tables: map[string]struct{}{}, pool: p}
 	w.batch.Base = head
 	w.batch.Changes = pages.Changes{Count: head.Count(), Pages: map[uint32]*pages.Page{}}
 	if err := w.connect(); err != nil {
@@ -76,12 +75,10 @@ func (w *Writer) RunUntil(ctx context.Context, env Env, program []byte, b Budget
 		if err := w.connect(); err != nil {
 			return Outcome{Err: err}
 		}
-		w.conn.stale = w.stale
 		o := w.conn.runProgram(ctx, env, program, false, b)
-		if w.conn.stale = nil; o.Wrote {
-			for _, root := range w.conn.mended {
-				delete(w.stale, root)
-			}
+		o.Err = asShortage(o.Err)
+		if o.Wrote && w.conn.restoring {
+			o.Restored = new(w.conn.restored.mark)
 		}
 		w.settle(o.Wrote)
 		return o
@@ -101,7 +98,7 @@ func (w *Writer) System(fn func(System) error) error {
 // LimitScrub has the steps of a scrub fail with a shortage if they would take the database past a size.
 func (w *Writer) LimitScrub(maxPages uint32) { w.scrubLimit = maxPages }
 
-// guarded is System for a step of a scrub.
+// guarded is System for a step of a scrub, or of a check of the quarantine.
 func (w *Writer) guarded(ctx context.Context, fn func(*conn) error) error {
 	if err := w.connect(); err != nil {
 		return err

@@ -13,7 +13,7 @@ import (
 
 func TestAStrandOfAnEarlierReleaseIsScrubbedOnceItIsUsed(t *testing.T) {
 	const done = `SELECT count(*) FROM strand_private_sessions WHERE name = CAST('scrub' AS BLOB) AND
-		hex(state) GLOB '7FFFFFFFFFFFFFFF*7FFFFFFFFFFFFFFF7FFFFFFFFFFFFFFF0000000000000000'`
+		hex(state) GLOB '7FFFFFFFFFFFFFFF*7FFFFFFFFFFFFFFF' AND NOT EXISTS (SELECT 1 FROM strand_quarantine)`
 	bubble.Test(t, func(t *testing.T) {
 		c := &cluster{T: t, net: simnet.New(healthy)}
 		defer c.stop()

@@ -60,7 +60,7 @@ func (s *Sequencer) loadTime() error {
 	return s.Pool.System(committed.Base(), func(sys engine.System) error {
 		reached, err := storedTime(sys)
 		s.clock.set(reached)
-		if scrub, unread := storedScrub(sys); unread == nil && !scrub.Done() { // a strand that is only read needs it too
+		if scrub, unread := storedScrub(sys); unread == nil && (!scrub.Done() || !scrub.checking.Done) { // a strand that is only read needs it too
 			s.Warm()
 		}
 		return err

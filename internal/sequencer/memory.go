@@ -45,6 +45,7 @@ func CreateTables(s engine.System) error {
 		// Row 0 is the strand's clock. It shares a page with the sessions, which every batch changes anyway.
 		s.Exec(`INSERT INTO strand_private_sessions VALUES(0, x'', ?)`, make([]byte, 8)),
 		storeScrub(s, scrub),
+		engine.StartQuarantine(s),
 	)
 }
 
@@ -97,7 +98,7 @@ func openMemory(w *engine.Writer, r *replica.Replica) (*memory, error) {
 	m := &memory{writer: w, sessions: map[sessionName]*session{}, recentResults: recentResults{replica: r}}
 	err := w.System(func(s engine.System) (err error) {
 		if m.clock, err = storedTime(s); err == nil {
-			m.scrub.Scrub, err = storedScrub(s)
+			m.scrub, err = storedScrub(s)
 		}
 		return err
 	})

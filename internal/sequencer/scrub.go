@@ -15,8 +15,9 @@ const (
 	upsertScrub = `INSERT INTO strand_private_sessions(name, state) VALUES(CAST('scrub' AS BLOB), ?) ON CONFLICT DO UPDATE SET state = excluded.state`
 )
 
-// scrubbing is the scrub's progress, and the last batch that took a step of it.
+// scrubbing is the progress of the check of the quarantine and then of the scrub, and the last batch that took a step of the second.
 type scrubbing struct {
+	checking engine.Checking
 	engine.Scrub
 	batch *batch
 	// A step that this machine lacked the means for is tried again from retryAt on, unless that is zero.
@@ -36,23 +37,28 @@ func storeScrub(s engine.System, at engine.Scrub) error {
 	return s.Exec(upsertScrub, state)
 }
 
-func storedScrub(s engine.System) (at engine.Scrub, _ error) {
+func storedScrub(s engine.System) (at scrubbing, _ error) {
+	quarantine, err := engine.QuarantineIn(s)
+	if err != nil {
+		return at, err
+	}
+	at.checking.Done = !quarantine.Unchecked
 	rows, err := s.Query(selectScrub)
 	if len(rows) > 0 {
-		state := make([]byte, binary.Size(at)) // what a shorter row lacks has not begun
+		state := make([]byte, binary.Size(at.Scrub)) // the third release's row is longer
 		copy(state, column[[]byte](rows[0], 0))
-		_, err = binary.Decode(state, binary.BigEndian, &at)
+		_, err = binary.Decode(state, binary.BigEndian, &at.Scrub)
 	}
-	return at.Again(), err
+	return at, err
 }
 
-// checkIndexes takes one of the steps that every job waits for, and reports whether there was one.
+// checkIndexes takes a step of the check of the quarantine, which every job waits for, and reports whether there was one.
 func (h *head) checkIndexes() (bool, error) {
 	s := &h.memory.scrub
 	if !s.retryAt.IsZero() && time.Now().After(s.retryAt) {
-		s.Scrub, s.retryAt = s.Again(), time.Time{}
+		s.checking, s.retryAt = engine.Checking{Done: s.checking.PutOff == 0}, time.Time{}
 	}
-	if !s.ChecksIndexes() {
+	if s.checking.Done {
 		return false, nil
 	}
 	h.turn.release() // it may take minutes, and only its own strand need wait for that
@@ -61,32 +67,34 @@ func (h *head) checkIndexes() (bool, error) {
 	}
 	h.beginWork()
 	h.limitScrub()
-	next, stale, err := h.writer.CheckIndexes(h.ctx, s.Scrub)
+	next, err := h.writer.CheckQuarantine(h.ctx, s.checking)
 	h.mu.Lock()
 	h.endWork()
 	h.mu.Unlock()
 	if err != nil {
 		return false, err
 	}
-	if stale != nil {
-		h.Logger.Warn("writes that use a table will be refused", "error", stale)
+	s.checking = next
+	if !next.Done {
+		return true, nil
 	}
-	if engine.IsShortage(stale) {
+	if next.Shortage != nil {
+		h.Logger.Warn("the check of old data is put off, and statements that need that data are refused", "error", next.Shortage)
 		s.retryAt = time.Now().Add(scrubRetry)
 	}
-	return true, h.advanceScrub(next)
+	return true, h.writer.System(func(sys engine.System) error {
+		quarantine, err := engine.QuarantineIn(sys)
+		for _, refusal := range quarantine.Refusals {
+			h.Logger.Warn("some statements will be refused", "reason", refusal)
+		}
+		return err
+	})
 }
 
-// maxSearches keeps a join from holding up all writes for more than a few seconds.
-const maxSearches = 32
-
-// scrub takes a step for each batch, and goes on until the batch has changed so many pages, or has searched for long.
+// scrub takes a step for each batch, and goes on until the batch has changed so many pages.
 func (h *head) scrub(maxPages int) error {
 	s := &h.memory.scrub
-	for searches := 0; !s.resting() && (s.batch != h.open || h.writer.Dirty() < maxPages && searches < maxSearches); s.batch = h.open {
-		if s.SearchesWords() {
-			searches++
-		}
+	for ; !s.resting() && (s.batch != h.open || h.writer.Dirty() < maxPages); s.batch = h.open {
 		h.limitScrub()
 		next, err := h.writer.Scrub(s.Scrub)
 		if engine.IsShortage(err) { // the batch's own writes may need less, and make room

@@ -42,7 +42,7 @@ func upgradedHead(t *testing.T, row []byte) (*head, *shortPages) {
 		t.Fatal(err)
 	}
 	err = first.System(func(s engine.System) error {
-		return errors.Join(CreateTables(s), s.Exec(upsertScrub, row), s.Exec(`CREATE TABLE t(a); CREATE INDEX i ON t(round(a))`))
+		return errors.Join(CreateTables(s), s.Exec(upsertScrub, row), s.Exec(`DROP VIEW strand_quarantine; CREATE TABLE t(a); CREATE INDEX i ON t(round(a))`))
 	})
 	changes, _ := first.Cut()
 	source := &shortPages{Source: pages.Overlay{Base: pages.Empty{}, Changes: changes}}
@@ -73,37 +73,23 @@ func (h *head) runAll(t *testing.T) {
 
 func TestIndexesAreCheckedBeforeAnyJobAndAgainAfterAShortage(t *testing.T) {
 	done := append([]byte{0x7f}, bytes.Repeat([]byte{0xff}, 7)...)
-	h, source := upgradedHead(t, bytes.Repeat(done, 3)) // a row without the fields about indexes
+	h, source := upgradedHead(t, bytes.Repeat(done, 4)) // the third release had finished, but an earlier one may have led since
 	source.short = true
 	h.runAll(t)
 	scrub := &h.memory.scrub
-	if scrub.ChecksIndexes() || scrub.Stale == 0 || source.refused != 1 {
+	if !scrub.checking.Done || scrub.checking.PutOff != 1 || source.refused != 1 {
 		t.Fatalf("after %d refused reads the scrub is at %+v", source.refused, scrub.Scrub)
 	}
-	if next, err := openMemory(h.writer, nil); err != nil || !next.scrub.ChecksIndexes() {
+	if next, err := openMemory(h.writer, nil); err != nil || next.scrub.checking.Done {
 		t.Errorf("the next leader would not check the index: %v", err)
 	}
 	if scrub.retryAt.IsZero() {
 		t.Fatal("this leader would not check it again")
 	}
 	source.short, scrub.retryAt = false, scrub.retryAt.Add(-2*scrubRetry)
-	if h.runAll(t); !scrub.Done() || scrub.Stale != 0 {
-		t.Errorf("with room again, the scrub is at %+v", scrub.Scrub)
-	}
-}
-
-func TestAJoinDoesNotWaitForALargeIndexToBeSearched(t *testing.T) {
-	h, _ := upgradedHead(t, []byte{})
 	h.runAll(t)
-	err := h.writer.System(func(s engine.System) error {
-		return s.Exec(`CREATE VIRTUAL TABLE f USING fts5(a, content = ''); INSERT INTO f(f, rank) VALUES('secure-delete', 1);
-			INSERT INTO f(rowid, a) SELECT value, replace(hex(zeroblob(70000)), '00', value || ' ') FROM generate_series(1, 36)`)
-	})
-	if err == nil {
-		err = h.scrub(joinSweepPages)
-	}
-	if err != nil || !h.memory.scrub.SearchesWords() {
-		t.Errorf("after one batch the scrub is at %+v: %v", h.memory.scrub.Scrub, err)
+	if next, err := openMemory(h.writer, nil); err != nil || !next.scrub.checking.Done {
+		t.Errorf("with room again, the index is unchecked: %v", err)
 	}
 }
 

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"io"
@@ -53,7 +54,11 @@ func (s *Strand) Export(ctx context.Context, path string, level Level) (stamp st
 	if err := json.Unmarshal([]byte(response.Header.Get(jsonapi.StampHeader)), &stamp); err != nil {
 		return stamp, err
 	}
-	return stamp, engine.ExportStream(ctx, response.Body, response.ContentLength, path)
+	var mark engine.Mark // an export without one is still whole
+	if err := json.Unmarshal([]byte(cmp.Or(response.Header.Get(jsonapi.MarkHeader), "{}")), &mark); err != nil {
+		return stamp, err
+	}
+	return stamp, engine.ExportStream(ctx, response.Body, response.ContentLength, mark, path)
 }
 
 func upload[T any](ctx context.Context, c *Client, path string, request any, file io.Reader) (reply T, err error) {

@@ -5,4 +5,6 @@ const (
 	RequestParameter = "request"
 	// StampHeader holds the JSON of the stamp of a reply whose body is a snapshot's pages.
 	StampHeader = "Strandline-Stamp"
+	// MarkHeader holds the JSON of the mark that an export of those pages bears.
+	MarkHeader = "Strandline-Mark"
 )
