@@ -80,8 +80,9 @@ func (l *Lab) attach(h *Host) (*Host, error) {
 	}
 	l.mu.Lock()
 	l.assign(h)
-	seeds := rand.NewPCG(l.seed, uint64(wireCount+len(l.hosts)))
-	h.up.whole.seed, h.down.whole.seed = seeds.Uint64(), seeds.Uint64()
+	// Both ways wander together. Apart, the round trip would seldom be near either end of its range.
+	seed := rand.NewPCG(l.seed, uint64(wireCount+len(l.hosts))).Uint64()
+	h.up.whole.seed, h.down.whole.seed = seed, seed
 	l.hosts = append(l.hosts, h)
 	err = errors.Join(l.tuneOffload(), l.wires[len(l.hosts)%len(l.wires)].watch(h))
 	l.mu.Unlock()
