@@ -2,10 +2,8 @@ package main
 
 import (
 	"context"
-	"crypto/sha256"
 	"fmt"
 	"log"
-	"math/rand/v2"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -16,10 +14,8 @@ import (
 )
 
 const (
-	// A batch of messages is about a megabyte.
-	messageBytes, messagesPerBatch = 16_000, 64
-	batchesAtOnce                  = 3
-	growthPatience                 = 15 * time.Minute
+	batchesAtOnce  = 3
+	growthPatience = 15 * time.Minute
 )
 
 // The stages of a growth end in these meetings.
@@ -88,7 +84,7 @@ var lastMessage = strandline.SQL("SELECT coalesce(max(id), 0) FROM message")
 func (sp spurt) write(ctx context.Context, p *crowd.Part, s *crowd.Seat) error {
 	var had int64
 	err := p.Step(ctx, "count messages", func(ctx context.Context) error {
-		if _, err := s.Strand.Exec(ctx, "CREATE TABLE IF NOT EXISTS message(id INTEGER PRIMARY KEY, body BLOB NOT NULL)"); err != nil {
+		if _, err := s.Strand.Exec(ctx, load.MessageTable); err != nil {
 			return err
 		}
 		rows, err := s.DB().Query(ctx, lastMessage)
@@ -102,16 +98,10 @@ func (sp spurt) write(ctx context.Context, p *crowd.Part, s *crowd.Seat) error {
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(batchesAtOnce)
-	wanted := max(int64(sp.leastMB)*1e6, had*messageBytes+int64(sp.moreMB)*1e6)
-	for last := had; last*messageBytes < wanted && ctx.Err() == nil; last += messagesPerBatch {
+	wanted := max(int64(sp.leastMB)*1e6, had*load.MessageBytes+int64(sp.moreMB)*1e6)
+	for last := had; last*load.MessageBytes < wanted && ctx.Err() == nil; last += load.MessagesPerBatch {
 		group.Go(func() error {
-			noise := rand.NewChaCha8(sha256.Sum256(fmt.Appendln(nil, p.Env.Seed, s.Index, last)))
-			batch := make([]strandline.Statement, messagesPerBatch)
-			for i := range batch {
-				body := make([]byte, messageBytes)
-				_, _ = noise.Read(body)
-				batch[i] = strandline.SQL("INSERT OR IGNORE INTO message VALUES (?, ?)", last+1+int64(i), body)
-			}
+			batch := load.Messages{Seed: p.Env.Seed, Strand: s.Index}.Batch(last)
 			return p.Step(ctx, "write messages", func(ctx context.Context) error { return s.DB().Batch(ctx, batch) })
 		})
 	}

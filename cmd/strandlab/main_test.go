@@ -47,6 +47,10 @@ func TestWrongUsageIsExplained(t *testing.T) {
 		"sizes --megabytes 20,0":                  "--megabytes must be above zero",
 		"tallyfield --phases dusk":                "no phase",
 		"overload --bottlenecks moon":             "--bottlenecks takes",
+		"gray --cases relay:disk":                 "no case",
+		"gray --onset slyly":                      "--onset takes",
+		"density --rates 400,0":                   "--rates must be above zero",
+		"copy --profile broadband":                "--megabytes",
 		"up":                                      `"dir" not set`,
 	} {
 		if status, _, stderr := strandlab(t, line); status != 2 || !strings.Contains(stderr, want) {

@@ -5,14 +5,16 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/lab/rig"
 )
 
-// catchUpPatience is far longer than a replica should take to catch up once the load has ended.
-const catchUpPatience = 3 * time.Minute
+// calmPatience is far longer than a recovery should take.
+const calmPatience = 3 * time.Minute
 
 // The lab's own reasons for a miss.
 const (
@@ -54,9 +56,30 @@ func (b *Book) Pay(ctx context.Context, p Payment, start time.Time) (r Record) {
 // PayerOf returns the index of the device that makes a payment.
 func (b *Book) PayerOf(p Payment) int { return p.Payer % len(b.Payers) }
 
+// AwaitCalm waits until every device has had a few payments in a row answered in good time.
+func (b *Book) AwaitCalm(ctx context.Context, random *rand.Rand) error {
+	const inARow = 3
+	payments := b.Economy.Payments(random)
+	for good, deadline := 0, time.Now().Add(calmPatience); good < inARow; good++ {
+		if time.Now().After(deadline) || !SleepUntil(ctx, time.Now().Add(250*time.Millisecond)) {
+			return errors.Join(ctx.Err(), fmt.Errorf("payments still fail %v after the load ended", calmPatience))
+		}
+		var round sync.WaitGroup
+		var missed atomic.Bool
+		for payer := range b.Payers {
+			p := payments.By(payer + 1)
+			round.Go(func() { missed.CompareAndSwap(false, !b.Pay(ctx, p, time.Now()).Good()) })
+		}
+		if round.Wait(); missed.Load() {
+			good = -1
+		}
+	}
+	return nil
+}
+
 // AwaitReplicas waits for what was committed to reach every replica, since feeds yield to payments.
 func (b *Book) AwaitReplicas(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, catchUpPatience)
+	ctx, cancel := context.WithTimeout(ctx, calmPatience)
 	defer cancel()
 	for i, db := range b.Replicas {
 		for {

@@ -27,6 +27,9 @@ func (t Teller) PayImpatiently(ctx context.Context, db KeyedDB, p Payment, start
 		if r.Repeats == 0 && r.Code == failure.Overloaded {
 			r.ShedAfter = began.Sub(start)
 		}
+		if r.Outcome == Refused {
+			r.Refusals++
+		}
 		// A refusal speaks only for its own try.
 		if inDoubt = inDoubt || r.Outcome == Unknown; inDoubt && r.Outcome == Refused {
 			r.Outcome = Unknown

@@ -58,6 +58,8 @@ type Record struct {
 	Aborts int
 	// Repeats counts the times that an impatient payer sent it again.
 	Repeats int
+	// Refusals counts its tries that were refused.
+	Refusals int
 	// ShedAfter is how long it took until the first try was refused as overloaded, or zero if it wasn't.
 	ShedAfter time.Duration
 	// Class lets a scenario report some payments apart from others.

@@ -2,22 +2,15 @@ package overload
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"log"
 	"math/rand/v2"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/strandline/strandline/internal/lab/load"
 )
 
-const (
-	quietRate = 10
-	// calmPatience is far longer than a recovery should take.
-	calmPatience = 3 * time.Minute
-)
+const quietRate = 10
 
 // step is a stretch of load at one rate a second.
 type step struct {
@@ -80,23 +73,4 @@ func (n *network) findCapacity(ctx context.Context) (float64, error) {
 	})
 }
 
-// awaitCalm waits until every device has had a few payments in a row answered in good time.
-func (n *network) awaitCalm(ctx context.Context) error {
-	const inARow = 3
-	payments := n.busy.Economy.Payments(n.random())
-	for good, deadline := 0, time.Now().Add(calmPatience); good < inARow; good++ {
-		if time.Now().After(deadline) || !load.SleepUntil(ctx, time.Now().Add(250*time.Millisecond)) {
-			return errors.Join(ctx.Err(), fmt.Errorf("payments still fail %v after the load ended", calmPatience))
-		}
-		var round sync.WaitGroup
-		var missed atomic.Bool
-		for payer := range n.busy.Payers {
-			p := payments.By(payer + 1)
-			round.Go(func() { missed.CompareAndSwap(false, !n.busy.Pay(ctx, p, time.Now()).Good()) })
-		}
-		if round.Wait(); missed.Load() {
-			good = -1
-		}
-	}
-	return nil
-}
+func (n *network) awaitCalm(ctx context.Context) error { return n.busy.AwaitCalm(ctx, n.random()) }

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package phonecopy
+
+import "errors"
+
+func preferBBR(uintptr) (string, error) { return "", errors.ErrUnsupported }
