@@ -124,3 +124,34 @@ func TestARemovedHostDeletesItsCopyIfTwoVotersHoldIt(t *testing.T) {
 		})
 	}
 }
+
+func TestAHostRestoredFromAfterItDeletedItsCopyVotesIfItWasAddedAgain(t *testing.T) {
+	story := func(c *cluster, afterRestore func()) {
+		admin, host := c.devices[0], c.newHost(node.HostQuota{})
+		host.stop()
+		host.adapt = admin.adapt // which gives it the relays, if there are any
+		host.start()
+		add := func() {
+			c.must(admin.node.Enlist(c.Context(), host.node.HostAddress(), admin.hostLink(), 0))
+			c.awaitVoters(3, host)
+			time.Sleep(time.Minute)
+		}
+		add()
+		admin.remove(host)
+		c.eventually("the deletion", func() bool { return !host.holdsStrand() })
+		backup := host.image()
+		add()
+		host.restore(backup)
+		afterRestore()
+		c.awaitVoters(3, host)
+		time.Sleep(time.Minute)
+		c.devices[1].crash()
+		admin.commitsSoon()
+	}
+	t.Run("by its own ticket, though the strand is idle", func(t *testing.T) {
+		runRelayed(t, 2, nil, func(c *cluster, _ *relays) { story(c, func() {}) })
+	})
+	t.Run("by a fellow's ticket", func(t *testing.T) {
+		run(t, 2, 0, func(c *cluster) { story(c, c.devices[0].commitsSoon) })
+	})
+}

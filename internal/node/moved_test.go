@@ -54,16 +54,17 @@ func TestAnOnlyVoterThatStoppedOutOfItsRelaysReachCanBeMoved(t *testing.T) {
 func TestAHostRestoredFromWhileItWasRemovedVotes(t *testing.T) {
 	for name, addedAgain := range map[string]bool{"it has been added again": true, "it has not": false} {
 		t.Run(name, func(t *testing.T) {
-			run(t, 2, 0, func(c *cluster) {
+			run(t, 1, 0, func(c *cluster) { // beside one voter, a removed host keeps its copy
 				admin, host := c.devices[0], c.newHost(node.HostQuota{})
 				add := func() {
 					c.must(admin.node.Enlist(c.Context(), host.node.HostAddress(), admin.hostLink(), 0))
-					c.awaitVoters(3, host)
+					c.awaitVoters(len(c.devices), host)
 				}
 				add()
 				admin.remove(host)
 				c.eventually("the host hears", host.strand().Removed)
 				backup := host.image()
+				other := c.join("write,storage")
 				if addedAgain {
 					add()
 				}
@@ -73,7 +74,7 @@ func TestAHostRestoredFromWhileItWasRemovedVotes(t *testing.T) {
 					c.Fatal("the host is removed:", addedAgain)
 				} else if addedAgain {
 					c.awaitVoters(3, host)
-					c.devices[1].crash()
+					other.crash()
 					admin.awaitCount(0)
 					admin.mustExec(increment)
 				}
