@@ -1714,7 +1714,10 @@ type Verdict struct {
 	// In a row under a numbered key: its places are known. They are those of a part, or else all.
 	Placed bool `protobuf:"varint,11,opt,name=placed,proto3" json:"placed,omitempty"`
 	// The commit is that of another attempt under the transaction's key.
-	OfKey         bool `protobuf:"varint,12,opt,name=of_key,json=ofKey,proto3" json:"of_key,omitempty"`
+	OfKey bool `protobuf:"varint,12,opt,name=of_key,json=ofKey,proto3" json:"of_key,omitempty"`
+	// The position of a restore that has undone the commit since or, if maybe_undone, may have.
+	UndoneBy      uint64 `protobuf:"varint,30,opt,name=undone_by,json=undoneBy,proto3" json:"undone_by,omitempty"`
+	MaybeUndone   bool   `protobuf:"varint,31,opt,name=maybe_undone,json=maybeUndone,proto3" json:"maybe_undone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1836,6 +1839,20 @@ func (x *Verdict) GetPlaced() bool {
 func (x *Verdict) GetOfKey() bool {
 	if x != nil {
 		return x.OfKey
+	}
+	return false
+}
+
+func (x *Verdict) GetUndoneBy() uint64 {
+	if x != nil {
+		return x.UndoneBy
+	}
+	return 0
+}
+
+func (x *Verdict) GetMaybeUndone() bool {
+	if x != nil {
+		return x.MaybeUndone
 	}
 	return false
 }
@@ -3867,7 +3884,7 @@ const file_messages_proto_rawDesc = "" +
 	"\bclock_ms\x18\x05 \x01(\x03R\aclockMs\x12\x12\n" +
 	"\x04busy\x18\x06 \x01(\bR\x04busy\x12\x1f\n" +
 	"\vnot_leading\x18\a \x01(\bR\n" +
-	"notLeading\"\xfc\x02\n" +
+	"notLeading\"\xbc\x03\n" +
 	"\aVerdict\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1a\n" +
@@ -3882,7 +3899,9 @@ const file_messages_proto_rawDesc = "" +
 	"\amissing\x18\n" +
 	" \x01(\bR\amissing\x12\x16\n" +
 	"\x06placed\x18\v \x01(\bR\x06placed\x12\x15\n" +
-	"\x06of_key\x18\f \x01(\bR\x05ofKey\"K\n" +
+	"\x06of_key\x18\f \x01(\bR\x05ofKey\x12\x1b\n" +
+	"\tundone_by\x18\x1e \x01(\x04R\bundoneBy\x12!\n" +
+	"\fmaybe_undone\x18\x1f \x01(\bR\vmaybeUndone\"K\n" +
 	"\x05Check\x12B\n" +
 	"\ftransactions\x18\x01 \x03(\v2\x1e.strandline.wire.TransactionIdR\ftransactions\"e\n" +
 	"\rTransactionId\x12 \n" +

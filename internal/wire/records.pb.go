@@ -1250,6 +1250,8 @@ type QueuedWrite struct {
 	Former bool `protobuf:"varint,60,opt,name=former,proto3" json:"former,omitempty"`
 	// A position that had committed by the time that it was queued, or 0 if none is known.
 	QueuedAfter uint64 `protobuf:"varint,62,opt,name=queued_after,json=queuedAfter,proto3" json:"queued_after,omitempty"`
+	// The transaction in doubt is an Op, which no restore undoes.
+	ChangesMembers bool `protobuf:"varint,80,opt,name=changes_members,json=changesMembers,proto3" json:"changes_members,omitempty"`
 	// What follows the incarnation and sequence number in the id that the application was given.
 	TicketTail    string `protobuf:"bytes,63,opt,name=ticket_tail,json=ticketTail,proto3" json:"ticket_tail,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1354,6 +1356,13 @@ func (x *QueuedWrite) GetQueuedAfter() uint64 {
 		return x.QueuedAfter
 	}
 	return 0
+}
+
+func (x *QueuedWrite) GetChangesMembers() bool {
+	if x != nil {
+		return x.ChangesMembers
+	}
+	return false
 }
 
 func (x *QueuedWrite) GetTicketTail() string {
@@ -1492,7 +1501,7 @@ const file_records_proto_rawDesc = "" +
 	"\vhas_results\x18\x05 \x01(\bR\n" +
 	"hasResults\x12\x18\n" +
 	"\aresults\x18< \x01(\fR\aresults\x12\x15\n" +
-	"\x06of_key\x18= \x01(\bR\x05ofKey\"\x9e\x03\n" +
+	"\x06of_key\x18= \x01(\bR\x05ofKey\"\xc7\x03\n" +
 	"\vQueuedWrite\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x18\n" +
 	"\aordered\x18\x02 \x01(\bR\aordered\x12>\n" +
@@ -1503,7 +1512,8 @@ const file_records_proto_rawDesc = "" +
 	"\rprogram_bytes\x18\x1f \x01(\rR\fprogramBytes\x12!\n" +
 	"\fprogram_hash\x18  \x01(\x06R\vprogramHash\x12\x16\n" +
 	"\x06former\x18< \x01(\bR\x06former\x12!\n" +
-	"\fqueued_after\x18> \x01(\x04R\vqueuedAfter\x12\x1f\n" +
+	"\fqueued_after\x18> \x01(\x04R\vqueuedAfter\x12'\n" +
+	"\x0fchanges_members\x18P \x01(\bR\x0echangesMembers\x12\x1f\n" +
 	"\vticket_tail\x18? \x01(\tR\n" +
 	"ticketTailJ\x04\b=\x10>B0Z.github.com/strandline/strandline/internal/wireb\x06proto3"
 
