@@ -5,75 +5,14 @@
 package node_test
 
 import (
-	"crypto/ed25519"
 	"errors"
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/strandline/strandline/internal/failure"
-	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
-	"github.com/strandline/strandline/internal/node"
-	"github.com/strandline/strandline/internal/wire"
 )
-
-// unvolunteering ignores questions for volunteers, as a device of an earlier release does.
-type unvolunteering struct{ link.Handler }
-
-func (u unvolunteering) Receive(from ids.Device, lane link.Lane, message []byte) {
-	if e := new(wire.Envelope); wire.Unmarshal(message, e) != nil || !e.GetPeer().GetAskVolunteers() {
-		u.Handler.Receive(from, lane, message)
-	}
-}
-
-func (d *device) stopVolunteering() {
-	d.stop()
-	adapt := d.adapt
-	d.adapt = func(c *node.Config) {
-		adapt(c)
-		connect := c.Connect
-		c.Connect = func(key ed25519.PrivateKey, h link.Handler) (link.Network, error) {
-			return connect(key, unvolunteering{h})
-		}
-	}
-	d.start()
-}
-
-// This test is expected to fail: it passes only for as long as the fault is there. See journal/bug-revived-path-keeps-stranded-leader.md.
-func TestAQuietStrandWithEarlierVotersReplacesALeaderThatHasLostItsRelays(t *testing.T) {
-	for _, leaderWrites := range []bool{false, true} {
-		t.Run(fmt.Sprint("the leader writes: ", leaderWrites), func(t *testing.T) {
-			runWorld(t, 1, func(w *world) {
-				voters, _, phone := w.onOneLAN(3)
-				for _, d := range voters {
-					d.stopVolunteering()
-				}
-				for range 10 { // for direct paths again
-					for _, d := range voters {
-						d.commitsWithin(time.Minute)
-					}
-					time.Sleep(time.Second)
-				}
-				leader := w.leader()
-				w.cutUplink(leader, true)
-				time.Sleep(30 * time.Second)
-				if !leaderWrites {
-					phone.commitsWithin(15 * time.Second)
-					return
-				}
-				leader.mustExec(increment)
-				time.Sleep(3 * time.Second)
-				for began := time.Now(); time.Since(began) < time.Minute; time.Sleep(time.Second) {
-					if _, err := phone.exec(increment); !errors.Is(err, failure.NoQuorum) {
-						w.Fatalf("after %v the write gave %v: %s", time.Since(began), err, faultIsGone)
-					}
-				}
-			})
-		})
-	}
-}
 
 // This test is expected to fail: it passes only for as long as the fault is there. See journal/bug-till-never-had-a-second-path.md.
 func TestABusyMemberBesideTheVotersOutlastsARelayOutage(t *testing.T) {

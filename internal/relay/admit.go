@@ -146,8 +146,8 @@ func (t *turn) refuseOtherVersion(p *datagram.Packet) {
 	switch {
 	case prefix.Version >= quicBit && len(p.Data) >= quicInitialSize:
 		t.metrics.refusals[hop.OtherVersion].Inc()
-		t.oldRelease.Do(func() {
-			t.log.Warn("a device of an older release may be calling; it must be upgraded to use this relay")
+		t.oldVersion.Do(func() {
+			t.log.Warn("a device that speaks an older version of the protocol may be calling; it must be upgraded to use this relay")
 		})
 	case prefix.Version < quicBit && prefix.Version != hop.Version && prefix.Kind != hop.KindRefusal && len(p.Data) > 2*hop.RefusalSize:
 		t.refuse(p, prefix.Conn, hop.OtherVersion)

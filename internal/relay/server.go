@@ -86,7 +86,7 @@ type Server struct {
 	// held counts the frames that wait for an address to be proved.
 	held       atomic.Int32
 	leaving    atomic.Bool
-	oldRelease rate.Sometimes
+	oldVersion rate.Sometimes
 
 	ctx     context.Context
 	stop    context.CancelFunc
@@ -112,7 +112,7 @@ func Start(c Config) (*Server, error) {
 		hellos:     make(chan datagram.Packet, helloQueue),
 		registry:   newRegistry(cmp.Or(c.MaxReservations, DefaultMaxReservations)),
 		favours:    newFavours(),
-		oldRelease: rate.Sometimes{Interval: time.Hour},
+		oldVersion: rate.Sometimes{Interval: time.Hour},
 	}
 	s.bans.dir = c.Dir
 	s.metrics = newMetrics(s)

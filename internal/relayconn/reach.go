@@ -228,7 +228,7 @@ func (c *Conn) silence() string {
 	case c.lookupError != nil:
 		return "its name can't be looked up: " + c.lookupError.Error()
 	case c.heardAt.IsZero():
-		return "it doesn't answer; it may be down, blocked, or of an older release"
+		return "it doesn't answer; it may be down or blocked, or speak an older version of the protocol"
 	default:
 		return "it has stopped answering in time"
 	}

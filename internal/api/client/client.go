@@ -220,7 +220,7 @@ func (c *Client) exchange(ctx context.Context, via http.RoundTripper, method, pa
 		return nil, fmt.Errorf("%s is not answering as a node does: %s", c.url, response.Status)
 	}
 	if strings.HasPrefix(f.Error.Message, "the API has no route") {
-		f.Error.Message = "the node is of an earlier release than this program, and can't do that: restart it with this one"
+		f.Error.Code, f.Error.Message = failure.UpgradeRequired, "the node runs an older program, and can't do that: restart it with this one"
 	}
 	return nil, f.Err()
 }

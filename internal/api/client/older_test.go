@@ -1,11 +1,13 @@
 package client
 
 import (
+	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
-	"strings"
 	"testing"
+
+	"github.com/strandline/strandline/internal/failure"
 )
 
 func TestANodeThatLacksARouteIsSaidToBeOlder(t *testing.T) {
@@ -14,7 +16,7 @@ func TestANodeThatLacksARouteIsSaidToBeOlder(t *testing.T) {
 		_, _ = io.WriteString(w, `{"error": {"code": "not_found", "message": "the API has no route GET /v1/strands/s/pages; see docs/http.md"}}`)
 	}))
 	defer node.Close()
-	if _, err := (&Client{url: node.URL}).Strand("s").Export(t.Context(), t.TempDir()+"/s.db", Fresh); err == nil || !strings.Contains(err.Error(), "earlier release") {
+	if _, err := (&Client{url: node.URL}).Strand("s").Export(t.Context(), t.TempDir()+"/s.db", Fresh); !errors.Is(err, failure.UpgradeRequired) {
 		t.Error(err)
 	}
 }
