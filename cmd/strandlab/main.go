@@ -33,6 +33,7 @@ func commands() []*cobra.Command {
 		sizesCommand(),
 		densityCommand(),
 		faultsCommand(),
+		upgradeCommand(),
 		simCommand(),
 	}
 }

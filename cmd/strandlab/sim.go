@@ -25,6 +25,8 @@ func simCommand() *cobra.Command {
 	flags.IntVar(&o.Seeds, "seeds", 1, "how many seeds to play")
 	flags.IntVar(&o.Jobs, "jobs", runtime.GOMAXPROCS(0), "how many to play at once")
 	flags.BoolVar(&o.Pulses, "pulses", false, "play pulses of load and loss over the real transport and relays; any eight seeds in a row have every kind")
+	flags.BoolVar(&o.Upgrades, "upgrades", false, "upgrade the devices to a trial level, one by one, among the faults")
+	cmd.MarkFlagsMutuallyExclusive("pulses", "upgrades")
 	flags.BoolVar(&o.Twice, "twice", false, "play each seed twice, and demand the same trace")
 	flags.BoolVar(&trace, "trace", false, "print every message, request and log line")
 	flags.StringVar(&plant, "plant", "", "first put a bug in the product, one of: "+strings.Join(exact.Plants(), ", "))

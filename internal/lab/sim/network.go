@@ -3,6 +3,7 @@ package sim
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/strandline/strandline/internal/ids"
@@ -31,8 +32,9 @@ func (b *barrier) stops(from, to *machine) bool {
 // network decides the fate of each message.
 type network struct {
 	*simnet.Net
-	world   *world
-	latency time.Duration
+	upgrading atomic.Bool
+	world     *world
+	latency   time.Duration
 
 	mu       sync.Mutex
 	machines map[ids.Device]*machine

@@ -66,13 +66,20 @@ type world struct {
 }
 
 // Run plays one seed, and tells its story to trace unless that is nil. Watching a run doesn't change it.
-func Run(t *testing.T, seed uint64, trace io.Writer) exact.Result {
+func Run(t *testing.T, seed uint64, trace io.Writer) exact.Result { return run(t, seed, false, trace) }
+
+// RunUpgrade is Run for a strand whose devices are upgraded to the next level meanwhile.
+func RunUpgrade(t *testing.T, seed uint64, trace io.Writer) exact.Result {
+	return run(t, seed, true, trace)
+}
+
+func run(t *testing.T, seed uint64, upgrades bool, trace io.Writer) exact.Result {
 	var w *world
 	inBubble(t, seed, func() {
 		w = &world{dice: newDice(seed), journal: newJournal()}
 		watchdog := time.AfterFunc(hangAfter, func() { w.hang(trace) })
 		defer watchdog.Stop()
-		w.play()
+		w.play(upgrades)
 		last := w.histories[len(w.histories)-1]
 		last.Findings = w.recorder.Finish(last.Audit).Findings // closing the nodes may add some
 	})
@@ -114,7 +121,7 @@ func (w *world) hang(trace io.Writer) {
 	panic(fmt.Sprintf("the run hangs, having found %v\n%s", w.recorder.Finish(check.Audit{}).Findings, &stacks))
 }
 
-func (w *world) play() {
+func (w *world) play(upgrades bool) {
 	w.network = newNetwork(w)
 	w.minVoters = oneOf(w.dice, 1, 2, 3, 3, 3, 3, 3, 3, 4, 5)
 	if w.hasBallast = w.oneIn(8); w.hasBallast {
@@ -133,6 +140,9 @@ func (w *world) play() {
 	w.network.worsen()
 	w.chaos.Go(w.injectFaults)
 	w.chaos.Go(w.changeMembers)
+	if upgrades {
+		w.chaos.Go(w.upgrade)
+	}
 	for range 2 + w.IntN(3) {
 		w.idle.Store(false)
 		time.Sleep(w.between(time.Second, 8*time.Second))

@@ -24,6 +24,14 @@ func TestSeeds(t *testing.T) {
 	})
 }
 
+func TestUpgrades(t *testing.T) {
+	play(t, RunUpgrade, 3, func(t *testing.T, result exact.Result) {
+		if result.Counts["raising the strand's level"] == 0 {
+			t.Error("the strand was not raised")
+		}
+	})
+}
+
 // One pulse takes as long as a dozen seeds, so `strandlab sim --pulses` plays the rest, side by side.
 func TestPulses(t *testing.T) {
 	play(t, RunPulse, 1, func(t *testing.T, result exact.Result) { t.Log(result.Counts) })

@@ -33,6 +33,8 @@ func (o Options) Play(ctx context.Context, seed uint64, trace io.Writer) Result 
 	test := "TestSeeds"
 	if o.Pulses {
 		test = "TestPulses"
+	} else if o.Upgrades {
+		test = "TestUpgrades"
 	}
 	ctx, cancel := context.WithTimeout(ctx, runLimit)
 	defer cancel()

@@ -20,6 +20,8 @@ type Options struct {
 	Seeds, Jobs int
 	// Pulses plays pulses of load and loss on the real transport, in place of random faults.
 	Pulses bool
+	// Upgrades has the devices upgraded to the next level among the random faults.
+	Upgrades bool
 	// Twice plays each seed again, and compares the traces.
 	Twice bool
 	Trace io.Writer
