@@ -3,7 +3,6 @@ package api
 import (
 	"context"
 	"errors"
-	"slices"
 
 	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/api/hrana"
@@ -14,40 +13,20 @@ import (
 
 // batch runs steps one by one, but for each chain among them, which it sends to the leader whole.
 func (s *stream) batch(ctx context.Context, steps []hrana.Step) []hrana.Outcome {
-	outcomes, undecided := make([]hrana.Outcome, len(steps)), make([]bool, len(steps))
-	var (
-		ending  chain
-		scanned int
-		noted   int
-	)
-	noteFailures := func(end int) {
-		for ; noted < end; noted++ {
-			s.noteFailure(outcomes[noted].Err)
-		}
-	}
-	defer noteFailures(len(steps))
+	outcomes := make([]hrana.Outcome, len(steps))
+	scanned := 0 // no run that starts before this step can share a round trip
 	for i := 0; i < len(steps); i++ {
-		noteFailures(i)
 		if !steps[i].If.Holds(outcomes[:i], s.autocommit()) {
-			i = s.checkSkipped(ctx, steps, i, outcomes, undecided)
 			continue
 		}
-		s.reach(&steps[i].Stmt, &steps[i].Stmt)
 		if s.upcoming = (hrana.Stmt{}); i+1 < len(steps) {
 			s.upcoming = steps[i+1].Stmt
 		}
-		if i >= scanned {
-			ending, scanned = s.endingAt(steps, i)
-		}
-		if i > 0 && i == ending.commit {
-			s.commitEnding(ctx, ending, steps, outcomes)
-		} else if c, ok := s.chainAt(steps, i); ok {
+		if c, ok := s.chainAt(steps, i); ok {
 			s.runChain(ctx, c, steps, outcomes)
 			i = c.commit
-			c.noteDoubt(outcomes, undecided)
-		} else if c, ok := s.remoteRunAt(steps, i); ok {
+		} else if c, ok := s.remoteRunAt(steps, i, &scanned); ok {
 			i = s.runRemotely(ctx, c, steps, outcomes)
-			c.noteDoubt(outcomes, undecided)
 		} else if result, err := s.execute(ctx, &steps[i].Stmt); err != nil {
 			outcomes[i].Err = hrana.ErrorFrom(explainEnd(ctx, err))
 		} else {
@@ -64,16 +43,6 @@ type chain struct {
 	statements    []strandline.Statement
 	steps         []int // of each statement
 	writes        bool
-}
-
-// noteDoubt marks all of a chain's steps as undecided if any is, since they share its outcome.
-func (c chain) noteDoubt(outcomes []hrana.Outcome, undecided []bool) {
-	if !slices.ContainsFunc(c.steps, func(i int) bool { return isPassing(outcomes[i].Err) }) {
-		return
-	}
-	for i := c.steps[0]; i <= max(c.commit, c.steps[len(c.steps)-1]); i++ {
-		undecided[i] = true
-	}
 }
 
 // chainAt recognizes a chain that starts at steps[begin] and is worth running as one.
@@ -112,7 +81,6 @@ func (s *stream) chainAt(steps []hrana.Step, begin int) (c chain, ok bool) {
 // If it is not known that the statements ran and were undone, as after unknown_outcome, the first has the error.
 // No second step may have one: @libsql/client leaves its promise unhandled, which ends a Node.js process.
 func (s *stream) runChain(ctx context.Context, c chain, steps []hrana.Step, outcomes []hrana.Outcome) {
-	s.reach(&steps[c.begin].Stmt, &steps[c.commit].Stmt)
 	reply, err := s.runAlone(ctx, c.statements, c.writes)
 	s.concludeChain(c, reply, err, steps, outcomes)
 }

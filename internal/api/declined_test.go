@@ -1,9 +1,7 @@
 package api_test
 
 import (
-	"cmp"
 	"fmt"
-	"slices"
 	"testing"
 
 	"github.com/strandline/strandline/internal/api/client"
@@ -41,103 +39,44 @@ var declining = map[string]func(name string) hrana.Request{
 		undo := "INSERT OR ROLLBACK INTO accounts SELECT * FROM accounts WHERE NOT " + isPaid("gate-"+name)
 		return batchOf(always("BEGIN"), always(undo), stepIf(hrana.After(1), payment(name)), always("COMMIT"))
 	},
+	"skips": func(name string) hrana.Request {
+		return batchOf(always(guard(name)), stepIf(hrana.After(0), payment(name)), always("SELECT 1"), stepIf(hrana.After(0), payment(name)))
+	},
+	"skips before a transaction that reads": func(name string) hrana.Request {
+		return batchOf(always(guard(name)), stepIf(hrana.After(0), payment(name)), always("BEGIN"), always("SELECT 1"), always("COMMIT"))
+	},
 	"skips just before": func(name string) hrana.Request {
 		return batchOf(always(guard(name)), stepIf(hrana.After(0), payment(name)), always("BEGIN"), always(payment("undone")), always("ROLLBACK"))
 	},
 }
 
-func TestARepeatDoesNotRunWhatATransactionSkippedAndRolledBack(t *testing.T) {
+func TestARepeatGetsTheFirstOutcomeOfWhatWasDeclined(t *testing.T) {
 	d := startPayments(t)
 	for how, decline := range declining {
-		for _, other := range []string{"before", "after", "in a later transaction", "in a later script"} {
+		for _, other := range []string{"before", "after", "in a later transaction", "in a later script", "in an earlier script", "nothing else"} {
 			name := how + ", pays " + other
+			pay := payment("other " + name)
 			requests := map[string][]hrana.Request{
-				"before":                 {executing(payment("other " + name)), decline(name)},
-				"after":                  {decline(name), executing(payment("other " + name))},
-				"in a later transaction": {decline(name), executing("BEGIN"), executing(payment("other " + name)), executing("COMMIT")},
-				"in a later script":      {decline(name), scriptOf("UPDATE accounts SET balance = balance", payment("other "+name))},
+				"before":                 {executing(pay), decline(name)},
+				"after":                  {decline(name), executing(pay)},
+				"in a later transaction": {decline(name), executing("BEGIN"), executing(pay), executing("COMMIT")},
+				"in a later script":      {decline(name), scriptOf("UPDATE accounts SET balance = balance", pay)},
+				"in an earlier script":   {scriptOf("UPDATE accounts SET balance = balance", pay), decline(name)},
+				"nothing else":           {decline(name), decline(name)},
 			}[other]
 			first := told(d.pipeline(t, name, requests...))
-			if again := told(d.pipeline(t, name, requests...)); !slices.Equal(again, first) {
-				t.Errorf("%s: it was told\n%q, and its repeat\n%q", name, first, again)
-			}
+			equal(t, told(d.pipeline(t, name, requests...)), first)
 			must(d.DB("bank", client.Fresh).Exec(t.Context(), payment("gate-"+name)))
-			refused := slices.ContainsFunc(d.pipeline(t, name, requests...), func(r hrana.Response) bool {
-				return slices.ContainsFunc(r.Steps, func(o hrana.Outcome) bool { return failure.IsKeyUsed(errorOf(o.Err)) })
-			})
-			if paid, others := d.payments(t, name), d.payments(t, "other "+name); !refused || paid != 0 || others != 1 {
-				t.Errorf("%s: %d payments, and %d others; refused: %t", name, paid, others, refused)
+			equal(t, told(d.pipeline(t, name, requests...)), first)
+
+			others, withdrawal := int64(1), errOf(d.Strand("bank").Withdraw(t.Context(), name))
+			if other == "nothing else" {
+				others = 0
+				wantCode(t, withdrawal, failure.Rejected)
+			} else {
+				check(withdrawal)
 			}
+			equal(t, []int64{d.payments(t, name), d.payments(t, "other "+name)}, []int64{0, others})
 		}
 	}
-}
-
-func TestARequestThatOnlyDeclinesLeavesItsKeyFree(t *testing.T) {
-	d := startPayments(t)
-	for name, decline := range declining {
-		requests := []hrana.Request{decline(name), declining["writes and rolls back"](name)}
-		d.pipeline(t, name, requests...)
-		must(d.DB("bank", client.Fresh).Exec(t.Context(), payment("gate-"+name)))
-		for range 2 {
-			if d.pipeline(t, name, requests...); d.payments(t, name) != 2 {
-				t.Errorf("%s: %d payments after the top-up", name, d.payments(t, name))
-			}
-		}
-	}
-}
-
-func TestWhatATransactionSkippedAfterAConflictRunsInARepeat(t *testing.T) {
-	d := startPayments(t)
-	db := d.DB("bank", client.Fresh)
-	start := batchOf(always("BEGIN"), always("SELECT balance FROM accounts"))
-	rest := batchOf(always(payment("a")), always("COMMIT"), always("BEGIN"), stepIf(hrana.After(1), payment("b")), always("COMMIT"), always(payment("c")))
-	open, _, err := db.Pipeline(t.Context(), hrana.Pipeline{Requests: []hrana.Request{start}}, "")
-	check(err)
-	must(db.Exec(t.Context(), debit))
-	first, _, err := db.Pipeline(t.Context(), hrana.Pipeline{Baton: open.Baton, Requests: []hrana.Request{rest}}, "k")
-	check(err)
-	wantCode(t, errorOf(first.Responses[0].Steps[1].Err), failure.Conflict)
-	d.pipeline(t, "k", start, rest)
-	equal(t, []int64{d.payments(t, "a"), d.payments(t, "b"), d.payments(t, "c")}, []int64{1, 1, 1})
-}
-
-func TestADeclineStandsIfALaterRequestCommitsUnderItsKey(t *testing.T) {
-	d := startPayments(t)
-	db := d.DB("bank", client.Fresh)
-	requests := []hrana.Request{declining["writes and rolls back"]("a"), executing("BEGIN"), executing(payment("b"))}
-	for range 2 {
-		open, _, err := db.Pipeline(t.Context(), hrana.Pipeline{Requests: requests}, "k")
-		check(err)
-		end, _, err := db.Pipeline(t.Context(), hrana.Pipeline{Baton: open.Baton, Requests: []hrana.Request{executing("COMMIT")}}, "")
-		check(cmp.Or(err, errorOf(end.Responses[0].Err)))
-		must(db.Exec(t.Context(), payment("gate-a")))
-	}
-	equal(t, []int64{d.payments(t, "a"), d.payments(t, "b")}, []int64{0, 1})
-}
-
-func TestACommitThatWritesNothingLeavesAnEarlierDeclineFree(t *testing.T) {
-	d := startPayments(t)
-	requests := []hrana.Request{declining["writes and rolls back"]("a"), declining["skips inside and commits"]("a")}
-	d.pipeline(t, "k", requests...)
-	must(d.DB("bank", client.Fresh).Exec(t.Context(), payment("gate-a")))
-	d.pipeline(t, "k", requests...)
-	equal(t, d.payments(t, "a"), 2)
-}
-
-// This is expected to fail: it shows an open fault, and passes only for as long as that is there.
-func TestACommitThatHasAConflictLeavesAnEarlierDeclineFree(t *testing.T) {
-	d := startPayments(t)
-	db := d.DB("bank", client.Fresh)
-	requests := []hrana.Request{declining["writes and rolls back"]("a"), executing("BEGIN"), executing("SELECT balance FROM accounts"), executing(payment("b"))}
-	open, _, err := db.Pipeline(t.Context(), hrana.Pipeline{Requests: requests}, "k")
-	check(err)
-	must(db.Exec(t.Context(), debit))
-	end, _, err := db.Pipeline(t.Context(), hrana.Pipeline{Baton: open.Baton, Requests: []hrana.Request{executing("COMMIT")}}, "")
-	check(err)
-	wantCode(t, errorOf(end.Responses[0].Err), failure.Conflict)
-	must(db.Exec(t.Context(), payment("gate-a")))
-	if d.pipeline(t, "k", append(requests, executing("COMMIT"))...); d.payments(t, "a") != 0 {
-		t.Error("the fault is gone: have this test demand that, and take the fault out of the manual")
-	}
-	equal(t, d.payments(t, "b"), 1)
 }

@@ -42,6 +42,9 @@ func runBatch(t *testing.T, db *client.DB, key string, steps []hrana.Step) (summ
 	t.Helper()
 	reply, stamp, err := db.Pipeline(t.Context(), hrana.Pipeline{Requests: []hrana.Request{{Op: hrana.Batch, Steps: steps}, {Op: hrana.Close}}}, key)
 	check(err)
+	if whole := reply.Responses[0].Err; whole != nil {
+		return "all " + string(whole.Failure().Code), stamp
+	}
 	var words []string
 	for _, step := range reply.Responses[0].Steps {
 		switch {

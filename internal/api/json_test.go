@@ -158,7 +158,7 @@ func TestWithoutAMajority(t *testing.T) {
 	got, _ := runBatch(t, ben.DB("bank", client.Fresh), "", chain("BEGIN", debit, credit, "COMMIT"))
 	equal(t, got, "ok no_quorum skipped skipped") // a second error would end a program that uses @libsql/client
 	got, _ = runBatch(t, ben.DB("bank", client.Fresh), "key", chain("BEGIN", debit, "COMMIT", credit))
-	equal(t, got, "ok no_quorum skipped skipped")
+	equal(t, got, "all no_quorum")
 	equal(t, must(ben.DB("bank", client.Stale).Exec(ctx, balance)).Stale, true)
 	id := must(ben.Strand("bank").Queue(ctx, client.Transaction{SQL: credit}))
 

@@ -108,15 +108,22 @@ var endings = []ending{
 	}},
 	{"after a bonus for the paid", paid, false, func(p *payer, key string) error {
 		bonus := stepIf(hrana.After(0), payment(key))
-		steps := p.pipeline(p.T, key, batchOf(stepIf(hrana.Cond{}, "SELECT require("+isPaid(key)+", 'new')"), bonus, stepIf(hrana.Cond{}, payment(key))))[0].Steps
+		r := p.pipeline(p.T, key, batchOf(stepIf(hrana.Cond{}, "SELECT require("+isPaid(key)+", 'new')"), bonus, stepIf(hrana.Cond{}, payment(key))))[0]
+		if r.Err != nil {
+			return errorOf(r.Err)
+		}
+		steps := r.Steps
 		if steps[1].Result != nil && steps[2].Result != nil {
 			p.Errorf("under %s, two writes are said to have committed", key)
 		}
 		return errorOf(steps[2].Err)
 	}},
 	{"unless paid", paid, false, func(p *payer, key string) error {
-		steps := p.pipeline(p.T, key, batchOf(stepIf(hrana.Cond{}, "SELECT require(NOT "+isPaid(key)+", 'old')"), stepIf(hrana.After(0), payment(key))))[0].Steps
-		return cmp.Or(errorOf(steps[1].Err), errorOf(steps[0].Err))
+		r := p.pipeline(p.T, key, batchOf(stepIf(hrana.Cond{}, "SELECT require(NOT "+isPaid(key)+", 'old')"), stepIf(hrana.After(0), payment(key))))[0]
+		if r.Err != nil {
+			return errorOf(r.Err)
+		}
+		return cmp.Or(errorOf(r.Steps[1].Err), errorOf(r.Steps[0].Err))
 	}},
 	{"script", paid, false, func(p *payer, key string) error {
 		return errorOf(p.pipeline(p.T, key, scriptOf("UPDATE accounts SET balance = balance", payment(key)))[0].Err)

@@ -1,8 +1,6 @@
 package api_test
 
 import (
-	"fmt"
-	"strings"
 	"testing"
 
 	"github.com/strandline/strandline/internal/api/client"
@@ -29,8 +27,6 @@ func TestAKeyedTransactionCanBeRepeatedInAnotherPlace(t *testing.T) {
 	}
 }
 
-// This is expected to fail: it shows an open fault, and passes only for as long as that is there.
-// The leader keeps no answers of statements that ran on the replica, and the repeat's are those of another row.
 func TestAKeyedRepeatOnTheReplicaGetsTheFirstRowID(t *testing.T) {
 	d := startPayments(t)
 	db := d.DB("bank", client.Fresh)
@@ -42,9 +38,7 @@ func TestAKeyedRepeatOnTheReplicaGetsTheFirstRowID(t *testing.T) {
 		return tx.Commit(t.Context(), client.SQL("INSERT INTO receipts DEFAULT VALUES RETURNING id"))
 	}
 	first := must(pay())
-	_, err := pay()
-	if !failure.IsKeyUsed(err) || !strings.HasSuffix(err.Error(), fmt.Sprint("committed at position ", first.Position)) {
-		t.Errorf("the repeat gave %v. If the fault is gone, have this test demand the first results, and take it out of the README", err)
-	}
+	equal(t, first.Rows(), [][]any{{int64(1)}})
+	equal(t, must(pay()), first)
 	d.wantBalances(t, 90, 100)
 }

@@ -18,7 +18,7 @@ func TestARequestOfManyStepsWaitsOnceForAMajority(t *testing.T) {
 	d.node.Suspend()
 	write := client.SQL("UPDATE accounts SET balance = balance + 1")
 	requests := []hrana.Request{{Op: hrana.Execute, Stmt: client.SQL("BEGIN IMMEDIATE")}}
-	for range steps / 2 { // writes that are skipped, whose keys are asked after, and writes that are tried
+	for range steps / 2 { // writes that are skipped, and writes that are tried
 		skipped := hrana.Step{If: hrana.Cond{Kind: hrana.Not, Of: []hrana.Cond{{Kind: hrana.IsAutocommit}}}, Stmt: write}
 		requests = append(requests, hrana.Request{Op: hrana.Batch, Steps: []hrana.Step{skipped}}, hrana.Request{Op: hrana.Execute, Stmt: write})
 	}

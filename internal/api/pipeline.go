@@ -167,8 +167,8 @@ func (s *Server) runPipeline(ctx context.Context, stream *stream, asked http.Hea
 	if isGo {
 		stream.dropAddedRollback(requests)
 	}
-	stream.turn = turn{keyring: stream.newKeyring(asked.Get(hrana.KeyHeader), requests), forgetful: isForgetful(asked.Get(clientHeader))}
-	stream.keyTransaction(true)
+	stream.turn = turn{node: s.node, forgetful: isForgetful(asked.Get(clientHeader))}
+	stream.applyKey(asked.Get(hrana.KeyHeader), requests)
 	responses := make([]hrana.Response, len(requests))
 	handle := stream.handleAll
 	if stream.forgetful {
@@ -177,7 +177,6 @@ func (s *Server) runPipeline(ctx context.Context, stream *stream, asked http.Hea
 	if strings.HasPrefix(p.Baton, openBaton) && closesUnasked(requests) {
 		// If it fails before its COMMIT, the transaction stays open, and the client must keep its baton: see cutsOff.
 		if handle(ctx, requests[:1], responses); !stream.autocommit() {
-			stream.keyRemainder()
 			s.streams.putBack(p.Baton, stream)
 			return hrana.Reply{}, firstFailure(responses[0])
 		}
@@ -191,7 +190,6 @@ func (s *Server) runPipeline(ctx context.Context, stream *stream, asked http.Hea
 			responses[0] = hrana.Response{Err: hrana.ErrorFrom(errPooledRollback)}
 		}
 	}
-	stream.keyRemainder()
 	if stamp, ok := stream.stamp(); ok {
 		setStamp(header, stamp)
 	}

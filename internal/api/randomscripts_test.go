@@ -162,22 +162,34 @@ func TestRandomScriptsMatchTheSQLiteShell(t *testing.T) {
 					}
 				}
 				if !want.strayRollback { // which clients send after any error, so a stream takes it
-					compareRandomScript(t, d, route{name: "batch", run: runAsBatch}, script, want)
+					compareRandomScript(t, d, route{name: "batch", run: asBatch("")}, script, want)
+					if !want.leftOpen { // which a key refuses
+						compareRandomScript(t, d, route{name: "batch", run: asBatch(fmt.Sprint(seed))}, script, want)
+					}
 				}
 			}
 		})
 	}
 }
 
+func asBatch(key string) func(t *testing.T, d *device, strand, script string) error {
+	return func(t *testing.T, d *device, strand, script string) error {
+		return runAsBatch(t, d, strand, script, key)
+	}
+}
+
 // runAsBatch sends each statement as a step that runs only if the one before it succeeded.
-func runAsBatch(t *testing.T, d *device, strand, script string) error {
+func runAsBatch(t *testing.T, d *device, strand, script, key string) error {
 	var steps []hrana.Step
 	for i, sql := range must(engine.Split(script)) {
 		steps = append(steps, hrana.Step{If: hrana.After(i - 1), Stmt: client.SQL(sql)})
 	}
 	pipeline := hrana.Pipeline{Requests: []hrana.Request{{Op: hrana.Batch, Steps: steps}, {Op: hrana.Close}}}
-	reply, _, err := d.DB(strand, client.Fresh).Pipeline(t.Context(), pipeline, "")
+	reply, _, err := d.DB(strand, client.Fresh).Pipeline(t.Context(), pipeline, key)
 	check(err)
+	if refusal := reply.Responses[0].Err; refusal != nil {
+		return refusal.Failure()
+	}
 	for _, step := range reply.Responses[0].Steps {
 		if step.Err != nil {
 			return step.Err.Failure()

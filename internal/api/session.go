@@ -1,9 +1,7 @@
 package api
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"slices"
 
 	"github.com/strandline/strandline"
@@ -68,16 +66,14 @@ func (s *stream) applySettings(ctx context.Context, tx *strandline.Tx) error {
 
 // commitAlone commits a one-shot transaction with the stream's settings. Its results and errors leave those out.
 func (s *stream) commitAlone(ctx context.Context, statements []strandline.Statement) (strandline.Reply, error) {
-	opts := s.oneShotKey(statements) // first, so that later numbers are the same whether or not it is sent
-	if err := s.closeDeclined(ctx); err != nil {
+	if err := s.spendKey(); err != nil {
 		return strandline.Reply{}, err
 	}
 	prelude := s.session.Prelude()
 	if prelude != nil {
 		statements = append(each(prelude, bare), statements...)
 	}
-	reply, err := s.strand.Batch(ctx, statements, opts...)
-	s.noteOutcome(err)
+	reply, err := s.strand.Batch(ctx, statements, strandline.Key(s.key))
 	if f := failure.From(err); f != nil && f.Statement > 0 {
 		renumbered := *f
 		renumbered.Statement = max(f.Statement-len(prelude), 0)
@@ -99,18 +95,20 @@ func (s *stream) sequence(ctx context.Context, q *hrana.Stmt) error {
 	if err != nil {
 		return err
 	}
-	steps := make([]hrana.Step, len(texts))
-	for i, text := range texts {
-		steps[i] = hrana.Step{If: hrana.After(i - 1), Stmt: hrana.Stmt{SQL: text, NoRows: true}}
-	}
-	s.placeScript(steps)
-	if done, err := s.runWhole(ctx, texts, steps); done {
-		return err
+	if s.autocommit() && s.unbegun == nil {
+		if s.session.Absorb(texts) {
+			return nil
+		}
+		// As one program it is one commit in place of many. That is also the only way in which a temporary table, or a
+		// table that is rebuilt with foreign keys off, can last from one statement to the next.
+		if w := s.newWhole(s.key); w.addScript(s.session, texts) {
+			return s.runWhole(ctx, w)
+		}
 	}
 	s.scripted = true
 	defer func() { s.scripted = false }()
 	end, stray := s.strayRollback(texts)
-	outcomes := s.batch(ctx, steps[:end])
+	outcomes := s.batch(ctx, scriptSteps(texts[:end]))
 	if i := slices.IndexFunc(outcomes, func(o hrana.Outcome) bool { return o.Err != nil }); i >= 0 {
 		return outcomes[i].Err.Failure()
 	}
@@ -129,102 +127,20 @@ func (s *stream) strayRollback(texts []string) (at int, err error) {
 	return len(texts), nil
 }
 
-// runWhole tries a script as one transaction. That is one commit in place of many, and the only way in which a temporary
-// table, or a table that is rebuilt with foreign keys off, can last from one statement to the next.
-// If any other script fails, it keeps what came before the failure, as in SQLite. One that is too large is not done.
-func (s *stream) runWhole(ctx context.Context, texts []string, steps []hrana.Step) (done bool, err error) {
-	if !s.autocommit() || s.unbegun != nil {
-		return false, nil
+func (s *stream) runWhole(ctx context.Context, script *whole) error {
+	script.err = s.spendKey()
+	response, err := s.answerFrom(ctx, script, hrana.Sequence)
+	if response.Err != nil {
+		return response.Err.Failure()
 	}
-	if s.session.Absorb(texts) {
-		return true, nil
-	}
-	after := s.session
-	flat, unpaired := after.Flattened(texts)
-	if unpaired != nil || len(texts) < 2 || !slices.ContainsFunc(texts, engine.Writes) {
-		return false, nil
-	}
-	s.divisible = true
-	_, err = s.runAlone(ctx, each(flat, bare), true)
-	if s.divisible = false; err == nil {
-		s.session = after
-		return true, nil
-	}
-	needsState := s.session != (engine.Session{}) || slices.ContainsFunc(texts, engine.LeavesState)
-	if errors.Is(err, failure.TooLarge) {
-		if needsState { // in parts, it would fail halfway through
-			return true, err
-		}
-		schema, reading := s.schema(ctx)
-		return reading != nil || engine.RecallsAcross(texts, schema), cmp.Or(reading, err)
-	}
-	refused := errors.Is(err, failure.Rejected) || errors.Is(err, failure.SQL) || errors.Is(err, failure.Forbidden)
-	failed := failure.From(err).Statement
-	if failed == 0 && engine.BreaksForeignKey(err) && !needsState && s.key == "" { // a key's repeat might find another statement
-		failed = s.firstToBreakKey(ctx, texts)
-	}
-	if failed == 0 && engine.BreaksForeignKey(err) { // a deferred one, as the script's last write or COMMIT ended
-		failed = min(len(flat)+1, len(texts))
-		for failed > 1 && engine.Classify(texts[failed-1]) == engine.Other && !engine.Writes(texts[failed-1]) {
-			failed--
-		}
-	}
-	if refused && failed > 0 && !needsState {
-		err = cmp.Or(s.keepStart(ctx, texts[:failed-1], steps), err)
-		if s.aborted || engine.Writes(texts[failed-1]) {
-			s.nextNumber() // the second release went on to try that statement alone
-		}
-	}
-	return true, err
+	return err
 }
 
-// firstToBreakKey returns the number of the statement at which SQLite would find a deferred key broken, or 0 if that can't be told.
-// It tries the script with a last transaction that always fails, which also has keys checked after each statement outside one.
-func (s *stream) firstToBreakKey(ctx context.Context, texts []string) int {
-	trial, err := new(engine.Session).Flattened(append(slices.Clip(texts), "BEGIN", "SELECT require(0, 'only a trial')", "COMMIT"))
-	if err == nil {
-		_, err = s.strand.Batch(ctx, each(trial, bare))
+// scriptSteps makes each of a script's statements depend on the one before.
+func scriptSteps(texts []string) []hrana.Step {
+	steps := make([]hrana.Step, len(texts))
+	for i, text := range texts {
+		steps[i] = hrana.Step{If: hrana.After(i - 1), Stmt: hrana.Stmt{SQL: text, NoRows: true}}
 	}
-	if !engine.BreaksForeignKey(err) || failure.From(err).Statement > len(texts) {
-		return 0
-	}
-	return failure.From(err).Statement
-}
-
-// schema returns the strand's definitions, without waiting for the replica.
-func (s *stream) schema(ctx context.Context) (definitions []string, _ error) {
-	reply, err := s.strand.Run(ctx, []strandline.Statement{bare("SELECT sql FROM sqlite_schema WHERE sql NOT NULL")}, strandline.Remote())
-	if err != nil {
-		return nil, err
-	}
-	for _, row := range reply.Results[0].Rows {
-		definition, _ := row[0].(string)
-		definitions = append(definitions, definition)
-	}
-	return definitions, nil
-}
-
-// keepStart commits, as one transaction, the statements that came before a script's failure. If they end in a transaction
-// of their own, that is left out, and waits for its ROLLBACK as it would in SQLite.
-func (s *stream) keepStart(ctx context.Context, texts []string, steps []hrana.Step) error {
-	for end := len(texts); end > 0; end-- {
-		if end < len(texts) {
-			if kind := engine.Classify(texts[end]); !kind.IsBegin() && kind != engine.Savepoint {
-				continue
-			}
-		}
-		after := s.session
-		flat, unpaired := after.Flattened(texts[:end])
-		if unpaired != nil {
-			continue
-		}
-		if s.aborted = end < len(texts); !slices.ContainsFunc(texts[:end], engine.Writes) {
-			return nil
-		}
-		s.reach(&steps[0].Stmt, &steps[end-1].Stmt)
-		_, err := s.runAlone(ctx, each(flat, bare), true)
-		return err
-	}
-	s.aborted = len(texts) > 0
-	return nil
+	return steps
 }

@@ -27,8 +27,6 @@ type stream struct {
 	tx         *strandline.Tx
 	optimistic bool // tx is validated at its commit even if it only read
 	keyed      bool // tx has an idempotency key
-	// inherited holds the keys of the declines that the open transaction's first keyed request left unclosed.
-	inherited []string
 	// aborted is set between a one-shot chain's failed statement and the ROLLBACK that the client owes. In SQLite the
 	// transaction would still be open, so what follows must not commit on its own.
 	aborted bool
@@ -42,7 +40,11 @@ type stream struct {
 
 // turn is what a stream knows only during one HTTP request.
 type turn struct {
-	keyring
+	requestKey
+	node *strandline.Node
+	// whole is set if one program answers all of the request's statements.
+	whole *whole
+
 	upcoming   hrana.Stmt // the next step of the batch in progress, if any
 	ran        bool       // a statement has reached the database, since the last setting was changed
 	scripted   bool       // the batch in progress is a script, whose results nobody sees
@@ -93,21 +95,20 @@ func (s *stream) handle(ctx context.Context, q *hrana.Request) hrana.Response {
 	switch {
 	case s.closed:
 		err = failure.New(failure.Invalid, "the stream is closed")
+	case s.whole != nil && statementsOf(q) != nil:
+		response, err = s.answerFrom(ctx, s.whole, q.Op)
 	case q.Op == hrana.Execute:
-		s.reach(&q.Stmt, &q.Stmt)
 		response.Result, err = s.execute(ctx, &q.Stmt)
 	case q.Op == hrana.Batch:
 		response.Steps = s.batch(ctx, q.Steps)
 	case q.Op == hrana.Sequence:
-		s.reach(&q.Stmt, &q.Stmt)
 		err = s.sequence(ctx, &q.Stmt)
 	case q.Op == hrana.Describe:
 		response.Description, err = s.describe(ctx, &q.Stmt)
 	case q.Op == hrana.StoreSQL:
 		err = s.store(q.Stmt.ID, q.Stmt.SQL)
 	case q.Op == hrana.CloseSQL:
-		s.storedBytes -= len(s.stored[q.Stmt.ID])
-		delete(s.stored, q.Stmt.ID)
+		s.forget(q.Stmt.ID)
 	case q.Op == hrana.GetAutocommit:
 		response.Autocommit = s.autocommit()
 	case q.Op == hrana.Close:
@@ -116,7 +117,6 @@ func (s *stream) handle(ctx context.Context, q *hrana.Request) hrana.Response {
 	}
 	if err != nil {
 		response = hrana.Response{Err: hrana.ErrorFrom(explainEnd(ctx, err))}
-		s.noteFailure(response.Err)
 	}
 	return response
 }
@@ -136,6 +136,11 @@ func (s *stream) store(id int32, text string) error {
 	return nil
 }
 
+func (s *stream) forget(id int32) {
+	s.storedBytes -= len(s.stored[id])
+	delete(s.stored, id)
+}
+
 // resolve returns the statement that q gives or names.
 func (s *stream) resolve(q *hrana.Stmt) (strandline.Statement, error) {
 	statement := strandline.Statement{SQL: q.SQL, Args: q.Args, Named: q.Named}
@@ -151,13 +156,21 @@ func (s *stream) resolve(q *hrana.Stmt) (strandline.Statement, error) {
 	return statement, nil
 }
 
+// set applies a statement that changes a setting outside any transaction, and reports false for any other.
+func (s *stream) set(sql string) bool {
+	if !s.autocommit() || !s.session.Set(sql) {
+		return false
+	}
+	s.ran = s.ran && !engine.LeavesState(sql)
+	return true
+}
+
 func (s *stream) execute(ctx context.Context, q *hrana.Stmt) (*hrana.Result, error) {
 	statement, err := s.resolve(q)
 	if err != nil {
 		return nil, err
 	}
-	if s.autocommit() && s.session.Set(statement.SQL) {
-		s.ran = s.ran && !engine.LeavesState(statement.SQL)
+	if s.set(statement.SQL) {
 		return noResult, nil
 	}
 	if kind := engine.Classify(statement.SQL); kind != engine.Other && (s.autocommit() || !runsInside(kind)) {
@@ -170,7 +183,7 @@ func (s *stream) execute(ctx context.Context, q *hrana.Stmt) (*hrana.Result, err
 	var result *strandline.Result
 	switch {
 	case s.aborted:
-		err = errAborted
+		err = engine.ErrAborted
 	case s.unbegun != nil:
 		err = s.unbegun
 	case s.replyBytes > maxReplyBytes:
@@ -198,7 +211,6 @@ var (
 	// noResult is shared by all the statements that have nothing to say. It is never changed.
 	noResult = &hrana.Result{}
 
-	errAborted       = failure.New(failure.SQL, "an earlier statement failed, which undid the transaction; send ROLLBACK")
 	errReplyTooLarge = failure.New(failure.TooLarge, "the reply is already over %d MiB; send fewer queries in one request", maxReplyBytes>>20)
 )
 

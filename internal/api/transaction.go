@@ -1,7 +1,6 @@
 package api
 
 import (
-	"cmp"
 	"context"
 	"errors"
 
@@ -9,7 +8,6 @@ import (
 	"github.com/strandline/strandline/internal/api/jsonapi"
 	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
-	"github.com/strandline/strandline/internal/txn"
 )
 
 // runsInside reports whether a transaction passes a statement on to the database.
@@ -30,18 +28,21 @@ func (s *stream) control(ctx context.Context, kind engine.Kind) error {
 		// a ROLLBACK, which must not replace the error that matters with one of its own.
 		return s.rollback(ctx)
 	case kind == engine.Savepoint:
-		refusal := failure.New(failure.SQL, "savepoints work only inside a transaction; send BEGIN first")
 		if s.autocommit() { // SQLite would have begun one
-			s.unbegun = refusal
+			s.unbegun = engine.ErrLoneSavepoint
 		}
-		return refusal
+		return engine.ErrLoneSavepoint
 	}
 	return nil
 }
 
 func (s *stream) begin(ctx context.Context, kind engine.Kind) error {
 	if !s.autocommit() {
-		return failure.New(failure.SQL, "cannot start a transaction within a transaction")
+		return engine.ErrAlreadyBegun
+	}
+	if err := s.spendKey(); err != nil {
+		s.unbegun = err
+		return err
 	}
 	var opts []strandline.Option
 	optimistic := kind == engine.BeginImmediate && s.level == jsonapi.Optimistic
@@ -69,7 +70,7 @@ func (s *stream) begin(ctx context.Context, kind engine.Kind) error {
 	}
 	if s.unbegun = err; err == nil {
 		s.tx, s.optimistic, s.keyed = tx, optimistic, false
-		s.keyTransaction(false)
+		s.keyTransaction()
 	}
 	return err
 }
@@ -82,7 +83,7 @@ func (s *stream) commit(ctx context.Context) error {
 	case s.unbegun != nil:
 		return s.unbegun
 	case s.tx == nil:
-		return failure.New(failure.SQL, "cannot commit - no transaction is active")
+		return engine.ErrNotBegun
 	}
 	_, err := s.commitWith(ctx, nil)
 	return err
@@ -90,15 +91,7 @@ func (s *stream) commit(ctx context.Context) error {
 
 // commitWith ends the open transaction after its last statements.
 func (s *stream) commitWith(ctx context.Context, last []strandline.Statement) (strandline.Reply, error) {
-	counting, committed := txn.BeforeWriting(ctx, func() error { return s.closeDeclined(ctx) }), s.committed
-	if s.open.last != 0 { // its key is this request's
-		counting = txn.CountingKeyedCommit(counting, &s.committed)
-	}
-	reply, err := s.tx.CommitWith(counting, last)
-	s.inherited = nil
-	if s.committed == committed && (err == nil || errors.Is(err, failure.Rejected) || errors.Is(err, failure.SQL)) {
-		err = cmp.Or(s.noteDecline(ctx), err)
-	}
+	reply, err := s.tx.CommitWith(ctx, last)
 	stamp := s.tx.Stamp()
 	if (err == nil || reply.Position != 0) && (s.optimistic || reply.Position != stamp.Position) { // the leader has judged what it read
 		stamp = reply.Stamp
@@ -116,10 +109,7 @@ func (s *stream) rollback(ctx context.Context) error {
 	if s.tx == nil {
 		return nil
 	}
-	if err := s.tx.Rollback(); err != nil {
-		return err
-	}
-	return s.noteDecline(ctx)
+	return s.tx.Rollback()
 }
 
 func (s *stream) discard() {
@@ -127,5 +117,5 @@ func (s *stream) discard() {
 		s.note(s.tx.Stamp())
 		s.tx.Discard()
 	}
-	s.tx, s.aborted, s.unbegun, s.inherited = nil, false, nil, nil
+	s.tx, s.aborted, s.unbegun = nil, false, nil
 }

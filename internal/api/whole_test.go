@@ -46,14 +46,16 @@ func TestAFailedScriptKeepsWhatCameBeforeItsFailure(t *testing.T) {
 		script, rows string
 		open         bool
 	}{
-		"at the top":        {order + overdraft + ";" + credit, kept, false},
-		"after a savepoint": {order + "SAVEPOINT s; INSERT INTO ledger VALUES ('more', changes()); RELEASE s;" + overdraft, both, false},
-		"in a transaction":  {order + "BEGIN;" + credit + "; SAVEPOINT s;" + overdraft + "; COMMIT", kept, true},
-		"in a savepoint":    {order + "SAVEPOINT s;" + credit + ";" + overdraft + "; RELEASE s", kept, true},
-		"on a deferred key": {order + orphan, kept, false},
-		"before a query":    {order + orphan + "; SELECT 1; SELECT 2", kept, false},
-		"at its COMMIT":     {order + "BEGIN;" + credit + ";" + orphan + "; COMMIT", kept, true},
-		"in its only one":   {"BEGIN;" + order + overdraft + "; COMMIT", "[]", true},
+		"at the top":         {order + overdraft + ";" + credit, kept, false},
+		"after a savepoint":  {order + "SAVEPOINT s; INSERT INTO ledger VALUES ('more', changes()); RELEASE s;" + overdraft, both, false},
+		"in a transaction":   {order + "BEGIN;" + credit + "; SAVEPOINT s;" + overdraft + "; COMMIT", kept, true},
+		"in a savepoint":     {order + "SAVEPOINT s;" + credit + ";" + overdraft + "; RELEASE s", kept, true},
+		"on a deferred key":  {order + orphan, kept, false},
+		"before a query":     {order + orphan + "; SELECT 1; SELECT 2", kept, false},
+		"at its COMMIT":      {order + "BEGIN;" + credit + ";" + orphan + "; COMMIT", kept, true},
+		"by OR ROLLBACK":     {order + "UPDATE OR ROLLBACK accounts SET balance = -1;" + credit, kept, false},
+		"after a broken key": {order + orphan + ";" + credit + ";" + overdraft, kept, false},
+		"in its only one":    {"BEGIN;" + order + overdraft + "; COMMIT", "[]", true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -89,12 +91,9 @@ func TestAScriptThatWritesOnAfterBreakingADeferredKeyKeepsItsStart(t *testing.T)
 	equal(t, keepsStartBeforeBrokenKey(t, ""), true)
 }
 
-// This is expected to fail: it shows an open fault, and passes only for as long as that is there.
 func TestAKeyedScriptThatWritesOnAfterBreakingADeferredKeyKeepsItsStart(t *testing.T) {
 	t.Parallel()
-	if keepsStartBeforeBrokenKey(t, "migration-1") {
-		t.Error("the fault is gone: have this test demand that, and take the fault out of the manual")
-	}
+	equal(t, keepsStartBeforeBrokenKey(t, "migration-1"), true)
 }
 
 func TestAScriptInATransactionDoesNotConflictOnWhatItNeverShowed(t *testing.T) {

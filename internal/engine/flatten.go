@@ -16,10 +16,8 @@ func (c *conn) endPart(p *prepared) error {
 			return err
 		}
 	}
-	if unresolved, _, err := c.db.Status(sqlite3.DBSTATUS_DEFERRED_FKS, false); err != nil {
-		return c.world.explain(err)
-	} else if unresolved != 0 {
-		return errForeignKey("a deferred key still refers to a missing row as its transaction ends")
+	if err := c.checkDeferredKeys(); err != nil {
+		return err
 	}
 	if c.deferring {
 		if err := c.exec("PRAGMA defer_foreign_keys = OFF"); err != nil {
@@ -31,6 +29,14 @@ func (c *conn) endPart(p *prepared) error {
 		return c.setForeignKeys(true)
 	}
 	return nil
+}
+
+func (c *conn) checkDeferredKeys() error {
+	unresolved, _, err := c.db.Status(sqlite3.DBSTATUS_DEFERRED_FKS, false)
+	if unresolved != 0 {
+		return errForeignKey("a deferred key still refers to a missing row as its transaction ends")
+	}
+	return c.world.explain(err)
 }
 
 // FirstTransaction counts the statements from a BEGIN or SAVEPOINT to the end of its transaction. Any other statement stands alone.

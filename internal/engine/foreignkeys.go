@@ -89,12 +89,6 @@ func errForeignKey(detail string) error {
 	return f
 }
 
-// BreaksForeignKey reports whether that is why a program was rejected.
-func BreaksForeignKey(err error) bool {
-	f, ok := errors.AsType[*failure.Error](err)
-	return ok && f.SQLite == int(sqlite3.CONSTRAINT_FOREIGNKEY)
-}
-
 // orphans counts the rows that break a key, by the values that they refer to. Row ids won't do, as a rebuild may change them.
 // It stops after limit different values, unless that is negative.
 func (c *conn) orphans(key foreignKey, limit int) (map[string]int64, error) {

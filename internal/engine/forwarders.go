@@ -263,11 +263,6 @@ func DecodeDescription(b []byte) (Description, error) { return programs.DecodeDe
 //go:fix inline
 type Record = programs.Record
 
-// Reopened is [programs.Reopened].
-//
-//go:fix inline
-func Reopened(program []byte, first int) ([]byte, error) { return programs.Reopened(program, first) }
-
 // MaxClockAhead is [programs.MaxClockAhead].
 //
 //go:fix inline

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/programs"
 	"github.com/strandline/strandline/internal/sqltext"
 )
 
@@ -19,8 +20,10 @@ func attack(t *testing.T, start *memory, program []byte) {
 	o := s.writer.Run(eve, program, Budget{Time: time.Second, MaxDirtyPages: 1000})
 	switch code := codeOf(o.Err); code {
 	case "":
-		_, err := DecodeResults(o.Results)
-		must(t, err)
+		if len(o.Results) == 0 || o.Results[0] != programs.OutcomesFormat {
+			_, err := DecodeResults(o.Results)
+			must(t, err)
+		}
 	case failure.Conflict, failure.Rejected, failure.SQL, failure.Forbidden, failure.TooLarge:
 		if strings.HasPrefix(o.Err.Error(), "SQLite could not run") {
 			t.Fatalf("a panic: %v", o.Err)

@@ -101,10 +101,12 @@ func (p *Pool) Rehearse(ctx context.Context, base Base, env Env, program []byte,
 }
 
 func (p *Pool) try(ctx context.Context, base Base, env Env, program []byte, readOnly bool, budget Budget, wrote func(*conn)) Outcome {
-	return asEitherRelease(env, func(env Env) Outcome { return p.tryOnce(ctx, base, env, program, readOnly, budget, wrote) })
+	return aroundSetbacks(budget, func(budget Budget, known []setback) Outcome {
+		return asEitherRelease(env, func(env Env) Outcome { return p.tryOnce(ctx, base, env, program, readOnly, budget, known, wrote) })
+	})
 }
 
-func (p *Pool) tryOnce(ctx context.Context, base Base, env Env, program []byte, readOnly bool, budget Budget, wrote func(*conn)) Outcome {
+func (p *Pool) tryOnce(ctx context.Context, base Base, env Env, program []byte, readOnly bool, budget Budget, known []setback, wrote func(*conn)) Outcome {
 	if err := ctx.Err(); err != nil {
 		return Outcome{Err: err}
 	}
@@ -116,7 +118,7 @@ func (p *Pool) tryOnce(ctx context.Context, base Base, env Env, program []byte, 
 	if budget.MaxDirtyPages == 0 {
 		budget.MaxDirtyPages = maxOverlayPages
 	}
-	o := c.runProgram(ctx, env, program, readOnly, budget)
+	o := c.runProgram(ctx, env, program, readOnly, budget, known)
 	if o.Wrote {
 		c.provisional = true
 		wrote(c.conn)

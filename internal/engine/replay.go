@@ -16,11 +16,16 @@ import (
 )
 
 // runProgram runs a program as one transaction. If it wrote, its pages are in c.file.written.
-func (c *conn) runProgram(ctx context.Context, env Env, program []byte, readOnly bool, budget Budget) (o Outcome) {
+// known has the setbacks of its earlier runs: see [aroundSetbacks].
+func (c *conn) runProgram(ctx context.Context, env Env, program []byte, readOnly bool, budget Budget, known []setback) (o Outcome) {
 	r := &c.reader
 	defer r.Release()
 	if err := r.Open(program); err != nil {
 		return Outcome{Err: err}
+	}
+	var q *request
+	if r.Mode == programs.ModeRequest {
+		q = &request{c: c, r: r, known: known}
 	}
 	c.world.statement = 0
 	err := c.guardWithin(ctx, budget, func() (err error) {
@@ -28,17 +33,28 @@ func (c *conn) runProgram(ctx context.Context, env Env, program []byte, readOnly
 			return asFault(err)
 		}
 		c.world.own = env.Position + 1 // whatever snapshot the device had
-		if o.Wrote, err = c.finishProgram(r, env.Now); !o.Wrote {
+		if q != nil {
+			o.Wrote, err = q.finish()
+		} else {
+			o.Wrote, err = c.finishProgram(r, env.Now)
+		}
+		if !o.Wrote {
 			c.rollback()
 		}
 		return err
 	})
+	if q != nil && q.setback != nil && !c.dead {
+		return Outcome{Err: q.setback}
+	}
 	if err != nil {
 		return Outcome{Err: failure.AtStatement(err, c.world.statement), OutOfTime: c.timedOut, OutOfPages: c.file.outOfPages, OutOfResults: c.out.check() != nil,
 			OutOfDirtyPages: c.file.outOfWritten, MathDiffers: c.world.mathDiffers}
 	}
 	if r.Mode == programs.ModeOneShot || len(c.out.buf) > 1 {
 		o.Results = bytes.Clone(c.out.buf)
+	}
+	if q != nil && !o.Wrote {
+		o.Err = q.rejection()
 	}
 	c.out.reset(0)
 	return o
@@ -122,8 +138,13 @@ func (c *conn) runOneShot(s programs.Step) error {
 	if err != nil {
 		return err
 	}
-	c.queried = c.queried || p.Class == sqltext.ClassQuery && p.result != nil && p.StandIn() == ""
+	c.noteQuery(p)
 	return c.out.addEffect(e)
+}
+
+// noteQuery follows a statement whose rows go back to the device.
+func (c *conn) noteQuery(p *prepared) {
+	c.queried = c.queried || (p.Class == sqltext.ClassQuery && p.result != nil && p.StandIn() == "")
 }
 
 // replay runs a recorded statement, and checks that the application would have seen the same.

@@ -71,11 +71,15 @@ func (w *Writer) Run(env Env, program []byte, b Budget) Outcome {
 
 // RunUntil is Run for a caller that may give up.
 func (w *Writer) RunUntil(ctx context.Context, env Env, program []byte, b Budget) Outcome {
+	return aroundSetbacks(b, func(b Budget, known []setback) Outcome { return w.runOnce(ctx, env, program, b, known) })
+}
+
+func (w *Writer) runOnce(ctx context.Context, env Env, program []byte, b Budget, known []setback) Outcome {
 	return asEitherRelease(env, func(env Env) Outcome {
 		if err := w.connect(); err != nil {
 			return Outcome{Err: err}
 		}
-		o := w.conn.runProgram(ctx, env, program, false, b)
+		o := w.conn.runProgram(ctx, env, program, false, b, known)
 		o.Err = asShortage(o.Err)
 		if o.Wrote && w.conn.restoring {
 			o.Restored = new(w.conn.restored.mark)

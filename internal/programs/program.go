@@ -24,6 +24,7 @@ const (
 	ModeCommit                // commit it if the application would see the same
 	ModeValidate              // only check that the application would see the same
 	ModeAbandoned             // reject it: the transaction failed before its commit
+	ModeRequest               // run each of its actions, and keep those that succeed
 )
 
 // Flags of a program's header.
@@ -100,6 +101,9 @@ type Step struct {
 	Asked bool
 	// Unshown says that the application was told that it succeeded, but was not given its rows.
 	Unshown bool
+	// Role and If are set in a request.
+	Role Role
+	If   Condition
 }
 
 // What became of a recorded program's step on the device.
@@ -228,7 +232,8 @@ func (r *Reader) Open(program []byte) error {
 	}
 	r.Taken = r.Bytes()
 	choosesEnv := r.Mode == ModeOneShot && r.Flags&^(FlagForeignKeysOff|FlagRestore) != 0
-	if r.Bad || r.Mode > ModeAbandoned || r.Flags&^FlagsKnown != 0 || choosesEnv {
+	choosesEnv = choosesEnv || (r.Mode == ModeRequest && r.Flags != 0)
+	if r.Bad || r.Mode > ModeRequest || r.Flags&^FlagsKnown != 0 || choosesEnv {
 		return ErrMalformed()
 	}
 	return nil
@@ -250,7 +255,9 @@ func (r *Reader) Next() (s Step, ok bool) {
 		}
 	}
 	s.Args, s.Open = r.Bytes(), true
-	if r.Mode != ModeOneShot {
+	if r.Mode == ModeRequest {
+		s.Role, s.If = Role(r.Byte()), r.Bytes()
+	} else if r.Mode != ModeOneShot {
 		state := r.Byte()
 		s.Failed, s.Open, s.Asked, s.Seen = state == StepFailed, state == StepOpen, state == StepAsked || state == StepUnshownAsked, r.Bytes()
 		s.Unshown = state == StepUnshown || state == StepUnshownAsked

@@ -12,8 +12,7 @@ func (t *Record) Unshown(r *Result) {
 	}
 }
 
-// markUnshown changes the state of some statements' steps, in place. They keep their digests, which a leader of the
-// second release compares, since it takes a state that it doesn't know for stepAnswered.
+// markUnshown changes the state of some statements' steps, in place. They keep their digests, which are part of [HashOfWork].
 func markUnshown(program []byte, statements []int) {
 	var r Reader
 	if len(statements) == 0 || r.Open(program) != nil {

@@ -6,7 +6,7 @@ import (
 
 // HashOfWork is the XXH3 of a program without the time, seed and position that its device happened to have, its hidden
 // row ids, or its requests for effects. So it is the same whenever the application runs the same statements and is shown
-// the same. A one-shot program has none of these.
+// the same. A one-shot program has none of these. Keys store it, so it must never change.
 func HashOfWork(program []byte) uint64 {
 	var r Reader
 	if r.Open(program) != nil {
@@ -18,7 +18,7 @@ func HashOfWork(program []byte) uint64 {
 	_, _ = h.Write(r.Append(nil)) // never fails
 	unhashed := r.Rest
 	for s, ok := r.Next(); ok; s, ok = r.Next() {
-		if s.Asked || s.Unshown { // the second release had neither state
+		if s.Asked || s.Unshown {
 			state := len(unhashed) - len(r.Rest) - len(AppendBytes(nil, s.Seen)) - 1
 			_, _ = h.Write(unhashed[:state])
 			_, _ = h.Write([]byte{StepAnswered})
@@ -29,8 +29,7 @@ func HashOfWork(program []byte) uint64 {
 	return h.Sum64()
 }
 
-// shownTakings leaves out those of the lack of a row id. Each holds the hidden one, for a leader of the second release to
-// compare, and that differs in a repeat.
+// shownTakings leaves out those of the lack of a row id. Each holds the hidden one, which differs in a repeat.
 func shownTakings(encoded []byte) (shown []byte) {
 	d := Decoder{Rest: encoded}
 	for len(d.Rest) > 0 {

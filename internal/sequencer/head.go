@@ -299,10 +299,10 @@ func (h *head) answer(j *job, verdict *wire.Verdict, err error) error {
 	if j.submit.GetOrdered() && j.tx.GetCancel() {
 		verdict.Results = nil
 	} else if verdict.GetResultsLost() && !j.submit.GetOrdered() {
-		if verdict.Results, err = h.findResults(j, verdict.GetPosition()); isDiskFault(err) {
+		if verdict.Results, err = h.findResults(j, verdict); isDiskFault(err) {
 			return err
 		}
-		verdict.ResultsLost = verdict.GetResults() == nil
+		verdict.ResultsLost = verdict.GetResults() == nil && verdict.GetFailure() == nil // a rejection can do without
 	}
 	if verdict.GetResultsLost() && j.chain == nil && j.wantsResults() && h.SeekResults != nil {
 		h.open.addLacking(j.from, j.label(verdict))
@@ -500,7 +500,7 @@ func (h *head) conclude(o engine.Outcome) (*wire.Verdict, error) {
 		if !isVerdict(o.Err) {
 			return nil, o.Err
 		}
-		return &wire.Verdict{Failure: wire.FailureOf(o.Err)}, nil
+		return &wire.Verdict{Failure: wire.FailureOf(o.Err), Results: o.Results}, nil
 	}
 	if o.Wrote {
 		h.position++

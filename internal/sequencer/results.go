@@ -36,14 +36,16 @@ func (r *recentResults) remember(position uint64, results []byte) {
 	r.bytes += overhead + len(results)
 }
 
-// findResults returns nil if neither the log nor the transaction's key has the results of its commit.
-func (h *head) findResults(j *job, position uint64) ([]byte, error) {
-	results, err := h.memory.results(position)
+// findResults returns nil if neither the log nor the transaction's key has the results of its verdict.
+func (h *head) findResults(j *job, v *wire.Verdict) (results []byte, err error) {
+	if v.GetFailure() == nil { // the position of a rejection is that of another's commit
+		results, err = h.memory.results(v.GetPosition())
+	}
 	if results != nil || err != nil || j.tx.GetKey() == "" {
 		return results, err
 	}
 	first, err := h.memory.recallKey(h.roster.Devices[j.from].Member, j.tx)
-	if first.GetPosition() != position {
+	if first.GetPosition() != v.GetPosition() || first.GetFailure().GetCode() != v.GetFailure().GetCode() {
 		return nil, err
 	}
 	return first.GetResults(), err

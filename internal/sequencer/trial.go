@@ -37,6 +37,7 @@ type trial struct {
 	// failure is the program's verdict. It changes nothing, so it may rest on any state since the program's turn came.
 	failure  error
 	position uint64 // of that state
+	results  []byte // that came with it
 	// shortage is set instead if this machine lacked the means to run it.
 	shortage error
 	// noRoom says that the voters have none for it, or for its records, and noKeptResults that its key must do without results.
@@ -129,7 +130,7 @@ func (s *Sequencer) try(ctx context.Context, j *job, env engine.Env, inline int)
 	if engine.IsShortage(outcome.Err) {
 		result.shortage = outcome.Err
 	} else if isVerdict(outcome.Err) {
-		result.failure = outcome.Err
+		result.failure, result.results = outcome.Err, outcome.Results
 	}
 	if !outcome.Wrote {
 		changes = pages.Changes{Count: committed.Count()}
@@ -189,7 +190,7 @@ func (h *head) runTried(j *job, env engine.Env) (*wire.Verdict, error) {
 		return nil, errNoVerdict
 	case tried.failure != nil:
 		h.giveRoomBack(j)
-		return &wire.Verdict{Failure: wire.FailureOf(tried.failure), Position: tried.position}, nil
+		return &wire.Verdict{Failure: wire.FailureOf(tried.failure), Position: tried.position, Results: tried.results}, nil
 	case tried.shortage != nil:
 		return h.concludeProgram(j, engine.Outcome{Err: tried.shortage})
 	}

@@ -20,11 +20,12 @@ func ErrSystem(name string) *failure.Error {
 // A script's transactions become parts of one. A part that must be undone, or that ends with savepoints open,
 // is a savepoint itself. The engine follows undoPart with releasePart, since every write costs more for each savepoint that is left open.
 const (
-	partName    = "strand_script"
-	beginPart   = "SAVEPOINT " + partName
-	UndoPart    = "ROLLBACK TO " + partName
-	ReleasePart = "RELEASE " + partName
-	commitPart  = "-- COMMIT"
+	PartName    = "strand_script"
+	BeginPart   = "SAVEPOINT " + PartName
+	UndoPart    = "ROLLBACK TO " + PartName
+	ReleasePart = "RELEASE " + PartName
+	CommitPart  = "-- COMMIT"
+	KeepPart    = markEnd + ReleasePart
 )
 
 // Any other statement that ends a part says so in a comment before it.
@@ -45,7 +46,7 @@ const (
 
 func endingOf(sql string) ending {
 	switch {
-	case sql == commitPart, sql == UndoPart, strings.HasPrefix(sql, markEnd):
+	case sql == CommitPart, sql == UndoPart, strings.HasPrefix(sql, markEnd):
 		return Ends
 	case strings.HasPrefix(sql, MarkEndKeysOn):
 		return EndsWithKeysOn
@@ -59,19 +60,36 @@ func endingOf(sql string) ending {
 //
 // It fails, and names the statement at fault, if the script's transactions don't pair up.
 func (s *Session) Flattened(script []string) ([]string, error) {
-	f := Flattener{Session: s, Script: script, Flat: slices.Clone(script), Opener: -1}
-	end := min(len(script), 1)
+	f, end, err := s.flatten(script)
+	if err != nil {
+		return nil, err
+	}
+	return f.Flat[:end], nil
+}
+
+// FlattenedInFull is Flattened for a script that others may follow, and so drops nothing from its end.
+// inside says, for each statement, whether it comes while one of the script's transactions is open.
+func (s *Session) FlattenedInFull(script []string) (flat []string, inside []bool, _ error) {
+	f, _, err := s.flatten(script)
+	return f.Flat, f.inside, err
+}
+
+// flatten also counts the statements that matter if nothing follows the script.
+func (s *Session) flatten(script []string) (f Flattener, end int, _ error) {
+	f = Flattener{Session: s, Script: script, Flat: slices.Clone(script), Opener: -1, inside: make([]bool, len(script))}
+	end = min(len(script), 1)
 	for i, sql := range script {
 		kind := Classify(sql)
+		f.inside[i] = f.Opener >= 0
 		if err := f.Take(i, kind); err != nil {
-			return nil, failure.AtStatement(err, i+1)
+			return f, 0, failure.AtStatement(err, i+1)
 		}
 		if kind != Commit && kind != ForeignKeysOn {
 			end = i + 1
 		}
 	}
 	if f.Opener >= 0 {
-		return nil, failure.AtStatement(failure.New(failure.SQL, "%s starts a transaction that never ends, so nothing was run: "+
+		return f, 0, failure.AtStatement(failure.New(failure.SQL, "%s starts a transaction that never ends, so nothing was run: "+
 			"send it together with its COMMIT or RELEASE, or use the client's own transactions", failure.Shorten(script[f.Opener], 100)), f.Opener+1)
 	}
 	// A script that has no transaction of its own is one. In any other, as in SQLite, so is each statement outside them.
@@ -80,7 +98,7 @@ func (s *Session) Flattened(script []string) ([]string, error) {
 			f.Flat[i] = markEnd + script[i]
 		}
 	}
-	return f.Flat[:end], nil
+	return f, end, nil
 }
 
 // Flattener follows a script's transactions as SQLite would.
@@ -88,9 +106,10 @@ type Flattener struct {
 	Session      *Session
 	Script, Flat []string
 
-	hasOwn    bool  // transactions
-	alone     []int // the statements outside them, at whose end something may be due
-	deferring bool  // defer_foreign_keys was set outside them, and waits for the next statement
+	inside    []bool // see FlattenedInFull
+	hasOwn    bool   // transactions
+	alone     []int  // the statements outside them, at whose end something may be due
+	deferring bool   // defer_foreign_keys was set outside them, and waits for the next statement
 
 	Opener      int      // the BEGIN or SAVEPOINT that began the open transaction, or -1
 	savepoints  []string // the names of those that are open
@@ -140,7 +159,7 @@ func (f *Flattener) takeAlone(i int) {
 
 func (f *Flattener) takeSavepoint(i int) error {
 	verb, name := SavepointOf(f.Script[i])
-	if name == partName {
+	if name == PartName {
 		return ErrSystem(name)
 	}
 	if verb == "savepoint" {
@@ -177,13 +196,13 @@ func (f *Flattener) end(i int, kind Kind) error {
 	}
 	if kind == Commit && len(f.savepoints) == 0 {
 		f.Flat[f.Opener] = "-- BEGIN"
-		f.close(i, commitPart)
+		f.close(i, CommitPart)
 		return nil
 	}
 	// The script's own names won't do, since an inner savepoint may have the same.
-	f.Flat[f.Opener] = beginPart
+	f.Flat[f.Opener] = BeginPart
 	for _, back := range f.toOpener {
-		f.Flat[back] = "ROLLBACK TO SAVEPOINT " + partName // which is not undoPart, and so stays open
+		f.Flat[back] = "ROLLBACK TO SAVEPOINT " + PartName // which is not undoPart, and so stays open
 	}
 	if kind == Rollback {
 		f.close(i, UndoPart)
@@ -196,7 +215,7 @@ func (f *Flattener) end(i int, kind Kind) error {
 // close makes sql the statement at i, which ends the open transaction.
 func (f *Flattener) close(i int, sql string) {
 	switch {
-	case f.switchedOff && sql == commitPart:
+	case f.switchedOff && sql == CommitPart:
 		sql = markEnd + switchKeysOn
 	case f.switchedOff:
 		sql = MarkEndKeysOn + sql

@@ -136,11 +136,15 @@ func (t *Tx) withholdEffects() {
 func (t *Tx) learnEffects(results []byte) error {
 	var learned []engine.Result
 	answered := t.record().Statements()
-	if t.remote == nil {
+	open := t.ending
+	if t.remote != nil {
+		open = t.remote.Proxy
+	}
+	if open == nil {
 		learned = t.local.Effects(results)
 	} else {
-		learned = t.remote.Effects(results)
-		if err := t.remote.Committed(results); err != nil {
+		learned = open.Effects(results)
+		if err := open.Committed(results); err != nil {
 			return err
 		}
 	}

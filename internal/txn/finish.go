@@ -21,7 +21,7 @@ func (t *Tx) finish(ctx context.Context, commit bool) (Receipt, error) {
 	if err := t.Err(); failure.BeginAgain(err) {
 		return Receipt{}, err
 	}
-	write := commit && t.local.Wrote()
+	write := commit && (t.local.Wrote() || t.ending != nil)
 	if !write && t.options.Level < Optimistic && !t.ahead {
 		return Receipt{Position: t.reading.Env.Position}, nil
 	}
@@ -29,7 +29,7 @@ func (t *Tx) finish(ctx context.Context, commit bool) (Receipt, error) {
 		return Receipt{Index: index}, err
 	}
 	t.askEffects()
-	tx, err := t.transaction(ctx, t.local.Program(write), write)
+	tx, err := t.transaction(t.localProgram(write), write)
 	if err != nil {
 		return Receipt{}, err
 	}
@@ -62,7 +62,8 @@ func (t *Tx) finish(ctx context.Context, commit bool) (Receipt, error) {
 }
 
 // FinishWith runs a transaction's last statements and commits it. If one of them fails, nothing is committed.
-// On a voter they travel with the commit, unless the transaction only reads.
+// On a voter they travel with the commit, unless the transaction only reads. So they do under a key, wherever it runs:
+// a repeat then sends the same program, and gets the first attempt's results.
 // If there are any, an error's Statement counts only among them.
 func (t *Tx) FinishWith(ctx context.Context, last []engine.Statement) (results []*engine.Result, _ Receipt, err error) {
 	defer t.Close()
@@ -70,9 +71,12 @@ func (t *Tx) FinishWith(ctx context.Context, last []engine.Statement) (results [
 	if before := t.record().Statements(); len(last) > 0 {
 		defer func() { err = renumber(err, before) }()
 	}
-	if t.remote != nil && !t.options.ReadOnly && (t.remote.writes || slices.ContainsFunc(last, writes)) {
+	switch {
+	case t.remote != nil && !t.options.ReadOnly && (t.remote.writes || slices.ContainsFunc(last, writes)):
 		results, err = t.remote.add(last)
-	} else {
+	case t.remote == nil && t.AsksKey() && len(last) > 0 && (t.local.Wrote() || slices.ContainsFunc(last, writes)):
+		results, err = t.endWith(last)
+	default:
 		results, err = t.RunAll(ctx, last)
 		for _, r := range results { // they have just been answered, so neither can fail
 			_, _ = t.RowsAffected(ctx, r)
@@ -86,12 +90,30 @@ func (t *Tx) FinishWith(ctx context.Context, last []engine.Statement) (results [
 		return nil, Receipt{}, err
 	}
 	receipt, err := t.Finish(ctx, true)
-	if errors.Is(err, failure.Invalid) && t.sentKey && t.AsksKey() {
-		if results, receipt, ok := t.recallOtherForm(ctx, last, results); ok {
-			return results, receipt, nil
-		}
-	}
 	return results, receipt, err
+}
+
+// endWith keeps a local transaction's last statements for the leader to run.
+func (t *Tx) endWith(last []engine.Statement) (results []*engine.Result, _ error) {
+	ending := &engine.Proxy{Record: t.local.Record}
+	for _, s := range last {
+		result, err := ending.Add(s)
+		if err != nil {
+			return nil, err
+		}
+		results = append(results, result)
+	}
+	t.ending = ending
+	return results, nil
+}
+
+// localProgram is the record, and then any statements that travel with the commit.
+func (t *Tx) localProgram(write bool) []byte {
+	if t.ending == nil {
+		return t.local.Program(write)
+	}
+	t.ending.Record = t.local.Record // which has since asked for effects
+	return t.ending.Program(write)
 }
 
 func writes(s engine.Statement) bool { return engine.Writes(s.SQL) }
@@ -106,14 +128,9 @@ func renumber(err error, before int) error {
 	return &renumbered
 }
 
-func (t *Tx) transaction(ctx context.Context, program []byte, write bool) (*wire.Transaction, error) {
+func (t *Tx) transaction(program []byte, write bool) (*wire.Transaction, error) {
 	tx := &wire.Transaction{Program: program}
 	if t.sentKey = write; write {
-		if prepare, ok := ctx.Value(beforeWritingKey{}).(func() error); ok {
-			if err := prepare(); err != nil {
-				return nil, err
-			}
-		}
 		return tx, tx.SetKey(t.options.Key)
 	}
 	return tx, nil
@@ -191,7 +208,7 @@ func (t *Tx) finishRemote(ctx context.Context, commit bool) (Receipt, error) {
 		return Receipt{Position: r.position, Index: r.needs}, nil
 	}
 	t.askEffects()
-	tx, err := t.transaction(ctx, r.Program(true), true)
+	tx, err := t.transaction(r.Program(true), true)
 	if err != nil {
 		return Receipt{}, err
 	}

@@ -22,28 +22,11 @@ func (t *Tx) Finish(ctx context.Context, commit bool) (Receipt, error) {
 	receipt, err := t.finish(ctx, commit)
 	switch err = t.manager.explainClosing(err); {
 	case t.sentKey:
-		if count, ok := ctx.Value(countKey{}).(*uint32); ok && err == nil {
-			*count++
-		}
 		return receipt, err
 	case err != nil:
 		return receipt, t.unasked(err)
 	}
 	return receipt, t.CheckKey(ctx)
-}
-
-type countKey struct{}
-
-// CountingKeyedCommit has [Tx.Finish] add to count if the transaction commits writes, which makes that its key's outcome.
-func CountingKeyedCommit(ctx context.Context, count *uint32) context.Context {
-	return context.WithValue(ctx, countKey{}, count)
-}
-
-type beforeWritingKey struct{}
-
-// BeforeWriting has [Tx.Finish] call prepare if it has writes to send. If that fails, so does the transaction, unsent.
-func BeforeWriting(ctx context.Context, prepare func() error) context.Context {
-	return context.WithValue(ctx, beforeWritingKey{}, prepare)
 }
 
 // unasked words an error that came before the key could be asked for its outcome.
@@ -104,8 +87,6 @@ func (s *Submitter) checkKey(ctx context.Context, key string, failed uint64) err
 	switch {
 	case receipt.Index != 0 && errors.Is(err, failure.NoQuorum): // the verdict of a cancellation that found none
 		return nil
-	case question.GetPart() != nil && !question.GetPart().GetSkipped() && failure.IsKeyUsedInVain(err):
-		return nil // a first attempt that declined too leaves a rejection, if its request committed something else
 	case receipt.Index == 0 || errors.Is(err, failure.Removed):
 		return failure.OfOneAttempt(err)
 	}
@@ -136,7 +117,7 @@ func (s *Submitter) ask(ctx context.Context, question *wire.Transaction) (Receip
 // answerRemoved ends a transaction of a device that knows of its removal. An earlier attempt may have committed before that.
 func (s *Submitter) answerRemoved(ctx context.Context, tx *wire.Transaction) (Receipt, error) {
 	if tx.GetKey() != "" && s.Joined() {
-		receipt, err := s.ask(ctx, &wire.Transaction{Key: tx.GetKey(), Part: tx.GetPart(), Digest: sequencer.KeyDigest(tx)})
+		receipt, err := s.ask(ctx, &wire.Transaction{Key: tx.GetKey(), Digest: sequencer.KeyDigest(tx)})
 		if err == nil && !s.Own.Acknowledge(ctx, s.indexOfEarlier(receipt.Position, receipt.Index)) { // stale reads must say that they lack it, after a crash too
 			return Receipt{}, failure.New(failure.UnknownOutcome, "the transaction committed at position %d, but %v", receipt.Position, errDiskHoldsVerdict)
 		}

@@ -21,7 +21,7 @@ type chainLink struct {
 
 // pagesForChain spares the chain, for which every device waits, from running the transaction again. It returns nil if it can't.
 func (t *Tx) pagesForChain(write bool) *pages.Changes {
-	if !t.place.lone || t.place.closed.Load() {
+	if !t.place.lone || t.place.closed.Load() || t.ending != nil {
 		return nil
 	}
 	if !write {

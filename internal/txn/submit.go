@@ -201,7 +201,7 @@ var errDiskHoldsVerdict = errors.New("this device's disk is not answering")
 
 func receiptOf(position, index uint64, results []byte, err error) (Receipt, error) {
 	if err != nil {
-		return Receipt{FailedAt: position, Index: index}, err
+		return Receipt{FailedAt: position, Index: index, Results: results}, err
 	}
 	return Receipt{Position: position, Index: index, Results: results}, nil
 }

@@ -32,6 +32,9 @@ type Tx struct {
 	// or on a voter.
 	remote *remote
 
+	// ending is set if it runs on a local snapshot, and its last statements are left to the leader.
+	ending *engine.Proxy
+
 	// place is set if it is to be a link of a chain.
 	place *place
 	// speculation is set if it is Fresh and has a place.
