@@ -26,6 +26,8 @@ type Reader struct {
 	remote    *RemoteClient
 	outbox    *outbox.Outbox
 	recalling atomic.Bool
+	// checkAwaited says that [Reader.awaitCheck] has run its course.
+	checkAwaited atomic.Bool
 	// readStale is told of each stale read. It must not block.
 	readStale func()
 }
@@ -63,7 +65,33 @@ func (r *Reader) readFresh(ctx context.Context, reader ids.Device, began time.Ti
 	if err != nil {
 		return nil, err
 	}
+	r.awaitCheck(ctx)
 	return r.reading(ctx, reader, Fresh)
+}
+
+// awaitCheck gives the leader a while to check what another SQLite wrote, as it does just after an upgrade or an import.
+// A statement that needs such data would fail as catching_up until then. Only a run's first fresh reads look, or wait.
+func (r *Reader) awaitCheck(ctx context.Context) {
+	if r.checkAwaited.Load() {
+		return
+	}
+	waiting, cancel := context.WithTimeout(ctx, timing.Search)
+	defer cancel()
+	_ = r.Replica.Advanced().Until(waiting, func() bool { // the read itself reports whatever went wrong
+		head, err := r.Replica.Head()
+		if err != nil {
+			return true
+		}
+		defer head.Release()
+		quarantine, _ := r.Device.Pool.Quarantine(head.Base())
+		if quarantine.Waiting {
+			r.feed.Need(0)
+		}
+		return !quarantine.Waiting
+	})
+	if ctx.Err() == nil {
+		r.checkAwaited.Store(true)
+	}
 }
 
 // Stale waits at most a while for the device's own commits.
