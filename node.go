@@ -21,6 +21,7 @@ import (
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/memory"
 	"github.com/strandline/strandline/internal/mesh"
+	"github.com/strandline/strandline/internal/mesh/meshmetrics"
 	"github.com/strandline/strandline/internal/node"
 	"github.com/strandline/strandline/internal/relay"
 	"github.com/strandline/strandline/internal/roster"
@@ -119,7 +120,7 @@ func (c Config) open() (*node.Node, error) {
 		Dir: c.Dir, TempDir: c.tempDir(), Relays: c.Relays, RelayedOnly: c.RelayedOnly, Logger: c.Logger, Metrics: c.Metrics, Now: c.Now, MayPause: true,
 		Memory: memory.Limit(),
 		Connect: func(key ed25519.PrivateKey, h link.Handler) (link.Network, error) {
-			return mesh.New(key, h, mesh.Options{Listen: c.Listen, Relays: c.Relays, RelayedOnly: c.RelayedOnly, Logger: c.Logger, Metrics: c.Metrics})
+			return mesh.New(key, h, mesh.Options{Listen: c.Listen, Relays: c.Relays, RelayedOnly: c.RelayedOnly, Logger: c.Logger, Metrics: meshmetrics.In(c.Metrics)})
 		},
 	}
 	if c.Host {

@@ -16,14 +16,12 @@ import (
 	"sync"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-
 	"github.com/strandline/strandline/internal/datagram"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/level"
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/noisekey"
-	"github.com/strandline/strandline/internal/relay"
+	"github.com/strandline/strandline/internal/relayaddr"
 	"github.com/strandline/strandline/internal/relayconn"
 	"github.com/strandline/strandline/internal/rendezvous"
 	"github.com/strandline/strandline/internal/session"
@@ -41,7 +39,8 @@ type Options struct {
 	// RelayedOnly forbids direct paths.
 	RelayedOnly bool
 	Logger      *slog.Logger
-	Metrics     prometheus.Registerer
+	// Metrics, if set, registers the metrics until the Mesh closes.
+	Metrics func([]Metric) (unregister func(), err error)
 	// Sockets is for simulations, which have no TCP.
 	Sockets datagram.Listener
 	// Level is for simulations too. It stands in for the program's.
@@ -55,7 +54,9 @@ type Mesh struct {
 	log       *slog.Logger
 	key       *noisekey.Key
 	run       uint64
-	publisher *rendezvous.Publisher[relay.Address]
+	publisher *rendezvous.Publisher[relayaddr.Address]
+	// unregister is set if there are metrics.
+	unregister func()
 
 	switching sync.Mutex // orders Suspend, Resume and Close
 	closed    bool
@@ -84,7 +85,7 @@ var _ link.Network = (*Mesh)(nil)
 // New starts a device's networking. It doesn't wait for any relay.
 func New(key ed25519.PrivateKey, h link.Handler, o Options) (*Mesh, error) {
 	for _, text := range o.Relays {
-		if _, err := relay.ParseAddress(text); err != nil {
+		if _, err := relayaddr.ParseAddress(text); err != nil {
 			return nil, err
 		}
 	}
@@ -98,7 +99,7 @@ func New(key ed25519.PrivateKey, h link.Handler, o Options) (*Mesh, error) {
 		log:       cmp.Or(o.Logger, slog.New(slog.DiscardHandler)),
 		key:       noisekey.New(key),
 		run:       ids.Nonce(),
-		publisher: rendezvous.NewPublisher(key, func(a relay.Address) ids.Device { return a.Key }),
+		publisher: rendezvous.NewPublisher(key, func(a relayaddr.Address) ids.Device { return a.Key }),
 		directory: newDirectory(ids.DeviceOf(key), o.Relays),
 		peers:     newPeerTable(),
 		calls:     newHandshakes(),
@@ -114,7 +115,8 @@ func New(key ed25519.PrivateKey, h link.Handler, o Options) (*Mesh, error) {
 		return nil, fmt.Errorf("start networking: %w", err)
 	}
 	if o.Metrics != nil {
-		if err := o.Metrics.Register(collector{m}); err != nil {
+		var err error
+		if m.unregister, err = o.Metrics(m.metrics()); err != nil {
 			m.sleep()
 			return nil, fmt.Errorf("start networking: %w", err)
 		}
@@ -303,7 +305,7 @@ func (m *Mesh) Close() error {
 	m.switching.Lock()
 	defer m.switching.Unlock()
 	if !m.closed && m.options.Metrics != nil {
-		m.options.Metrics.Unregister(collector{m})
+		m.unregister()
 	}
 	m.closed = true
 	m.sleep()

@@ -13,8 +13,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/lab/packetnet"
 	"github.com/strandline/strandline/internal/link"
@@ -326,11 +324,16 @@ func TestBadOptionsAndAddressesAreExplained(t *testing.T) {
 		wrongPass.Pass[0]++
 		wrongKey.Key = idOf("other")
 		for want, address := range map[string]relay.Address{"refused the pass": wrongPass, "a different relay": wrongKey} {
-			registry := prometheus.NewRegistry()
-			d := startDevice(t, "a", Options{Metrics: registry}).join([]string{address.String(), "junk"}, false)
+			var metrics []Metric
+			register := func(given []Metric) (func(), error) { metrics = given; return func() {}, nil }
+			d := startDevice(t, "a", Options{Metrics: register}).join([]string{address.String(), "junk"}, false)
 			eventually(t, 3*time.Second, want, func() bool { return strings.Contains(d.Relays(testStrand)[0].Problem, want) })
-			if families, err := registry.Gather(); err != nil || len(families) != len(allMetrics) {
-				t.Errorf("%d metrics, %v", len(families), err)
+			values := map[string]int64{}
+			for _, m := range metrics {
+				values[m.Name] = m.Value()
+			}
+			if values["relay_dials_total"] == 0 || values["reservations"] != 0 {
+				t.Errorf("the metrics are %v", values)
 			}
 		}
 	})

@@ -3,8 +3,6 @@ package mesh
 import (
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
 )
@@ -17,38 +15,44 @@ type counts struct {
 	handshakes, routes, stalls int64
 }
 
-type metric struct {
-	desc *prometheus.Desc
-	kind prometheus.ValueType
-	// value is called under the lock.
-	value func(*Mesh) int64
+// Metric is one of the numbers that a Mesh keeps.
+type Metric struct {
+	Name, Help string
+	// Counter says that it never falls.
+	Counter bool
+	Value   func() int64
 }
 
-func describe(name, help string) *prometheus.Desc {
-	return prometheus.NewDesc("strandline_mesh_"+name, help, nil, nil)
+func (m *Mesh) metrics() []Metric {
+	locked := func(value func() int64) func() int64 {
+		return func() int64 {
+			m.mu.Lock()
+			defer m.mu.Unlock()
+			return value()
+		}
+	}
+	counter := func(name, help string, value func() int64) Metric { return Metric{name, help, true, locked(value)} }
+	gauge := func(name, help string, value func() int64) Metric { return Metric{name, help, false, locked(value)} }
+	return []Metric{
+		counter("sent_bytes_total", "Bytes sent in packets.", func() int64 { return m.counts.sentBytes }),
+		counter("sent_packets_total", "Packets sent.", func() int64 { return m.counts.sentPackets }),
+		counter("resent_bytes_total", "Bytes of messages that were sent again.", func() int64 { return m.counts.resentBytes }),
+		counter("routes_total", "Times that a session took a new route.", func() int64 { return m.counts.routes }),
+		counter("received_bytes_total", "Bytes received in packets.", func() int64 { return m.counts.receivedBytes }),
+		counter("dropped_total", "Messages dropped for want of room or a path.", func() int64 { return m.counts.dropped }),
+		counter("refused_total", "Calls and messages over a stranger's limits.", func() int64 { return m.counts.refused }),
+		counter("handshakes_total", "Sessions begun.", func() int64 { return m.counts.handshakes }),
+		counter("relay_dials_total", "Connections opened to relays.", func() int64 { return m.relays.Counts.Opened }),
+		counter("relay_failures_total", "Times that a relay was found to be down.", func() int64 { return m.relays.Counts.Failed }),
+		counter("stalls_total", "Times that a session went silent.", func() int64 { return m.counts.stalls }),
+		gauge("relayed_sessions", "Peers reached through relays.", m.countPaths(link.Relayed)),
+		gauge("direct_sessions", "Peers reached directly.", m.countPaths(link.Direct)),
+		gauge("reservations", "Relays at which this device is reachable.", m.countReservations),
+	}
 }
 
-const counter, gauge = prometheus.CounterValue, prometheus.GaugeValue
-
-var allMetrics = []metric{
-	{describe("sent_bytes_total", "Bytes sent in packets."), counter, func(m *Mesh) int64 { return m.counts.sentBytes }},
-	{describe("sent_packets_total", "Packets sent."), counter, func(m *Mesh) int64 { return m.counts.sentPackets }},
-	{describe("resent_bytes_total", "Bytes of messages that were sent again."), counter, func(m *Mesh) int64 { return m.counts.resentBytes }},
-	{describe("routes_total", "Times that a session took a new route."), counter, func(m *Mesh) int64 { return m.counts.routes }},
-	{describe("received_bytes_total", "Bytes received in packets."), counter, func(m *Mesh) int64 { return m.counts.receivedBytes }},
-	{describe("dropped_total", "Messages dropped for want of room or a path."), counter, func(m *Mesh) int64 { return m.counts.dropped }},
-	{describe("refused_total", "Calls and messages over a stranger's limits."), counter, func(m *Mesh) int64 { return m.counts.refused }},
-	{describe("handshakes_total", "Sessions begun."), counter, func(m *Mesh) int64 { return m.counts.handshakes }},
-	{describe("relay_dials_total", "Connections opened to relays."), counter, func(m *Mesh) int64 { return m.relays.Counts.Opened }},
-	{describe("relay_failures_total", "Times that a relay was found to be down."), counter, func(m *Mesh) int64 { return m.relays.Counts.Failed }},
-	{describe("stalls_total", "Times that a session went silent."), counter, func(m *Mesh) int64 { return m.counts.stalls }},
-	{describe("relayed_sessions", "Peers reached through relays."), gauge, countPaths(link.Relayed)},
-	{describe("direct_sessions", "Peers reached directly."), gauge, countPaths(link.Direct)},
-	{describe("reservations", "Relays at which this device is reachable."), gauge, countReservations},
-}
-
-func countPaths(kind string) func(*Mesh) int64 {
-	return func(m *Mesh) (n int64) {
+func (m *Mesh) countPaths(kind string) func() int64 {
+	return func() (n int64) {
 		now := time.Now()
 		for _, p := range m.peers.byID {
 			if p.path(now).Kind == kind {
@@ -59,28 +63,11 @@ func countPaths(kind string) func(*Mesh) int64 {
 	}
 }
 
-func countReservations(m *Mesh) (n int64) {
+func (m *Mesh) countReservations() (n int64) {
 	for _, a := range m.directory.relaysOf(ids.Strand{}) {
 		if m.relays.Conn(a).State(time.Now(), a).Reserved {
 			n++
 		}
 	}
 	return n
-}
-
-type collector struct{ mesh *Mesh }
-
-func (c collector) Describe(out chan<- *prometheus.Desc) {
-	for _, m := range allMetrics {
-		out <- m.desc
-	}
-}
-
-func (c collector) Collect(out chan<- prometheus.Metric) {
-	for _, m := range allMetrics {
-		c.mesh.mu.Lock()
-		value := m.value(c.mesh)
-		c.mesh.mu.Unlock()
-		out <- prometheus.MustNewConstMetric(m.desc, m.kind, float64(value))
-	}
 }

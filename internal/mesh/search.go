@@ -7,7 +7,7 @@ import (
 
 	"github.com/strandline/strandline/internal/hop"
 	"github.com/strandline/strandline/internal/ids"
-	"github.com/strandline/strandline/internal/relay"
+	"github.com/strandline/strandline/internal/relayaddr"
 	"github.com/strandline/strandline/internal/relayconn"
 	"github.com/strandline/strandline/internal/session"
 	"github.com/strandline/strandline/internal/task"
@@ -49,7 +49,7 @@ func (p *peer) candidates() (relays []*relayconn.Conn, enough int) {
 }
 
 func (p *peer) likelyPools() []*pool {
-	return p.mesh.directory.likelyPools(p.id, func(a relay.Address) bool { return !p.mesh.relays.IsDown(a) })
+	return p.mesh.directory.likelyPools(p.id, func(a relayaddr.Address) bool { return !p.mesh.relays.IsDown(a) })
 }
 
 // isWorthEveryRelay reports whether a search that has failed should go on to the unlikely relays, where a device lives

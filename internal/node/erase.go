@@ -107,7 +107,7 @@ func (n *Node) erase(s *strand.Strand, e erasure) error {
 	err := n.closeSlot(slot, func() (err error) {
 		// A write may have been queued until the strand closed, and closing leaves those in doubt there too.
 		if err = e.check(s); err == nil && e.keepsOutbox {
-			err = outbox.Disown(n.device.Disk, slot.id, s.Member(), n.device.Logger)
+			err = outbox.Disown(n.device.Disk.Records(), slot.id, s.Member(), n.device.Logger)
 		}
 		if err == nil {
 			next = e.next(s.Membership())

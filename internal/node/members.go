@@ -170,7 +170,7 @@ func (n *Node) invited(j joining, m *wire.Membership) (s *strand.Strand, undo fu
 	undo = func() { n.giveUp(s, hadLeft) }
 	if slot == nil {
 		// An outbox can outlast its membership on a damaged disk.
-		if err := outbox.Disown(n.device.Disk, id, "", n.device.Logger); err != nil {
+		if err := outbox.Disown(n.device.Disk.Records(), id, "", n.device.Logger); err != nil {
 			return nil, nil, err
 		}
 		n.naming.Lock()

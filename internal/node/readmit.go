@@ -24,7 +24,7 @@ func (n *Node) readmit(slot *slot) {
 		return
 	}
 	err = n.closeSlot(slot, func() error {
-		if err := outbox.Disown(n.device.Disk, id, s.Membership().GetMember(), n.device.Logger); err != nil {
+		if err := outbox.Disown(n.device.Disk.Records(), id, s.Membership().GetMember(), n.device.Logger); err != nil {
 			return err
 		}
 		next := proto.CloneOf(s.Membership())

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/strandline/strandline/internal/store"
+	"github.com/strandline/strandline/internal/kv"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -33,7 +33,7 @@ func (o *Outbox) takeOver(ctx context.Context, doubt *wire.QueuedWrite) error {
 		}
 		return o.recordDoubts()
 	})
-	if errors.Is(err, store.ErrClosed) { // the write must not outlast the call now, since another may open the same records
+	if errors.Is(err, kv.ErrClosed) { // the write must not outlast the call now, since another may open the same records
 		return o.recordLastDoubts()
 	} else if err != nil {
 		o.sender.Kick()

@@ -4,13 +4,13 @@ import (
 	"log/slog"
 
 	"github.com/strandline/strandline/internal/ids"
-	"github.com/strandline/strandline/internal/store"
+	"github.com/strandline/strandline/internal/kv"
 	"github.com/strandline/strandline/internal/wire"
 )
 
 // Disown marks what a closed outbox holds as the writes of a membership that has ended, before the device begins another.
 // Each still gets its verdict, but none runs any more. member is whose they were, or empty if that is not known.
-func Disown(disk *store.Store, strand ids.Strand, member string, logger *slog.Logger) error {
+func Disown(disk kv.Disk, strand ids.Strand, member string, logger *slog.Logger) error {
 	o := &Outbox{Options: Options{Strand: strand, Disk: disk, Logger: logger}}
 	if err := o.mend(); err != nil {
 		return err

@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"github.com/strandline/strandline/internal/failure"
-	"github.com/strandline/strandline/internal/store"
+	"github.com/strandline/strandline/internal/kv"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -30,7 +30,7 @@ func isKeyed(w *wire.QueuedWrite) bool {
 }
 
 // put stores an entry with its index keys.
-func (o *Outbox) put(batch *store.Batch, ordinal uint64, w *wire.QueuedWrite) {
+func (o *Outbox) put(batch kv.Batch, ordinal uint64, w *wire.QueuedWrite) {
 	pointer := binary.BigEndian.AppendUint64(nil, ordinal)
 	trace := &wire.QueuedWrite{Ordered: w.GetOrdered(), QueuedMs: w.GetQueuedMs(), Former: w.GetFormer(), TicketTail: w.GetTicketTail(), Transaction: cancellationOf(w)}
 	batch.Set(storeKey(o.Strand, byOrdinal, ordinal), wire.Marshal(w))
@@ -41,7 +41,7 @@ func (o *Outbox) put(batch *store.Batch, ordinal uint64, w *wire.QueuedWrite) {
 }
 
 // remove deletes an entry with the index keys that point to it.
-func (o *Outbox) remove(batch *store.Batch, ordinal uint64, w *wire.QueuedWrite) error {
+func (o *Outbox) remove(batch kv.Batch, ordinal uint64, w *wire.QueuedWrite) error {
 	if key := w.GetTransaction().GetKey(); key != "" {
 		pointer, err := o.Disk.Get(o.keyIndex(key))
 		if err != nil {

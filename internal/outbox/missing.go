@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/failure"
-	"github.com/strandline/strandline/internal/store"
+	"github.com/strandline/strandline/internal/kv"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -86,7 +86,7 @@ func (o *Outbox) ask(ctx context.Context, m *wire.Submit) (*wire.Verdict, error)
 	defer func() { o.mayAsk <- struct{}{} }()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	defer context.AfterFunc(o.ctx, func() { cancel(store.ErrClosed) })()
+	defer context.AfterFunc(o.ctx, func() { cancel(kv.ErrClosed) })()
 	if o.Sending != nil {
 		o.Sending()
 	}

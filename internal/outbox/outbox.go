@@ -15,7 +15,7 @@ import (
 	"github.com/strandline/strandline/internal/courier"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
-	"github.com/strandline/strandline/internal/store"
+	"github.com/strandline/strandline/internal/kv"
 	"github.com/strandline/strandline/internal/task"
 	"github.com/strandline/strandline/internal/wire"
 )
@@ -51,7 +51,7 @@ type Write struct {
 type Options struct {
 	Strand  ids.Strand
 	Device  ids.Device
-	Disk    *store.Store
+	Disk    kv.Disk
 	Courier *courier.Courier
 	Now     func() time.Time
 	Logger  *slog.Logger
@@ -212,7 +212,7 @@ func (o *Outbox) Close() {
 }
 
 // Erase deletes a closed outbox, as part of a batch.
-func Erase(batch *store.Batch, strand ids.Strand) {
+func Erase(batch kv.Batch, strand ids.Strand) {
 	batch.DeleteRange(storeKey(strand, 0), storeKey(strand, 0xff))
 }
 
@@ -278,11 +278,11 @@ func (o *Outbox) Add(ctx context.Context, program []byte, key string, expires ti
 		return id, nil
 	case written.Load() || errors.Is(err, failure.UnknownOutcome):
 		return "", mayBeQueued(id, err)
-	case key == "" || !errors.Is(err, store.ErrHung) && !errors.Is(err, store.ErrFull):
+	case key == "" || !errors.Is(err, kv.ErrHung) && !errors.Is(err, kv.ErrFull):
 		return "", err
 	}
 	if earlier, _ := o.withKey(key); earlier != nil && slices.Equal(earlier.GetTransaction().GetProgram(), program) {
-		return "", mayBeQueued(ticketOf(earlier), store.ErrUnfinished)
+		return "", mayBeQueued(ticketOf(earlier), kv.ErrUnfinished)
 	}
 	return "", failure.OfOneAttempt(err)
 }
@@ -334,11 +334,11 @@ func (o *Outbox) enqueue(tx *wire.Transaction, known uint64, begin func(string) 
 	return nil
 }
 
-// change runs an application's change under o.writing, and syncs it. See [store.Store.Attend].
+// change runs an application's change under o.writing, and syncs it. See [kv.Disk.Attend].
 func (o *Outbox) change(ctx context.Context, change func(begin func() error) error) error {
 	return o.Disk.Attend(ctx, func(begin func() error) error {
 		o.writing.Lock()
-		err := store.ErrClosed
+		err := kv.ErrClosed
 		if o.ctx.Err() == nil {
 			o.changing.Add(1)
 			defer o.changing.Done()
@@ -425,9 +425,9 @@ func (o *Outbox) Drain(ctx context.Context) error {
 	o.Kick()
 	err := o.changed.Until(ctx, func() bool { return o.Waiting() == 0 || o.ctx.Err() != nil })
 	if err == nil && o.ctx.Err() != nil {
-		return store.ErrClosed
+		return kv.ErrClosed
 	} else if err != nil && o.Disk.Exhausted() {
-		return store.ErrFull
+		return kv.ErrFull
 	}
 	return err
 }
@@ -435,7 +435,7 @@ func (o *Outbox) Drain(ctx context.Context) error {
 // Cancel asks for a write to be rejected, and waits a moment for the answer. It may be too late: only the leader knows
 // whether a copy has already committed, so the write stays queued until the leader has been asked.
 func (o *Outbox) Cancel(ctx context.Context, id string) error {
-	err := o.edit(ctx, id, func(ordinal uint64, w *wire.QueuedWrite, batch *store.Batch) error {
+	err := o.edit(ctx, id, func(ordinal uint64, w *wire.QueuedWrite, batch kv.Batch) error {
 		if awaitsVerdict(w) {
 			o.recall()
 			w.Transaction.Cancel = true
@@ -454,7 +454,7 @@ func (o *Outbox) Cancel(ctx context.Context, id string) error {
 
 // Dismiss drops a write that has its verdict.
 func (o *Outbox) Dismiss(ctx context.Context, id string) error {
-	return o.edit(ctx, id, func(ordinal uint64, w *wire.QueuedWrite, batch *store.Batch) error {
+	return o.edit(ctx, id, func(ordinal uint64, w *wire.QueuedWrite, batch kv.Batch) error {
 		if w.GetVerdict() == nil {
 			return failure.New(failure.Invalid, "write %s is still queued; cancel it or wait for its outcome", id)
 		}
@@ -471,7 +471,7 @@ func (o *Outbox) Dismiss(ctx context.Context, id string) error {
 	})
 }
 
-func (o *Outbox) edit(ctx context.Context, id string, edit func(uint64, *wire.QueuedWrite, *store.Batch) error) error {
+func (o *Outbox) edit(ctx context.Context, id string, edit func(uint64, *wire.QueuedWrite, kv.Batch) error) error {
 	return o.change(ctx, func(begin func() error) error {
 		ordinal, w, err := o.find(id)
 		if err == nil {

@@ -17,7 +17,7 @@ func openOffline(t *testing.T) *Outbox {
 	if err != nil {
 		t.Fatal(err)
 	}
-	o, err := Open(Options{Disk: disk, Now: time.Now, MaySend: func() bool { return false }})
+	o, err := Open(Options{Disk: disk.Records(), Now: time.Now, MaySend: func() bool { return false }})
 	if err != nil {
 		t.Fatal(err)
 	}

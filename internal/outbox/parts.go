@@ -6,7 +6,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/strandline/strandline/internal/store"
+	"github.com/strandline/strandline/internal/kv"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -70,7 +70,7 @@ func (o *Outbox) eachWhole(visit func(*wire.QueuedWrite)) error {
 	return cmp.Or(err, unread)
 }
 
-func (o *Outbox) deleteParts(ordinal uint64, batch *store.Batch) {
+func (o *Outbox) deleteParts(ordinal uint64, batch kv.Batch) {
 	batch.DeleteRange(storeKey(o.Strand, byPart, ordinal), storeKey(o.Strand, byPart, ordinal+1))
 }
 

@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"math"
 
-	"github.com/strandline/strandline/internal/store"
+	"github.com/strandline/strandline/internal/kv"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -28,7 +28,7 @@ func (o *Outbox) loadLatestCommit() error {
 
 // keepLatestCommit stores the position of the latest commit apart from its entry, which may be dismissed.
 // The caller holds o.writing.
-func (o *Outbox) keepLatestCommit(batch *store.Batch, w *wire.QueuedWrite) {
+func (o *Outbox) keepLatestCommit(batch kv.Batch, w *wire.QueuedWrite) {
 	if position := ownCommit(w); position > o.latestCommit {
 		o.latestCommit = position
 		batch.Set(storeKey(o.Strand, ofLatestCommit), binary.AppendUvarint(nil, o.latestCommit))

@@ -5,7 +5,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/strandline/strandline/internal/store"
+	"github.com/strandline/strandline/internal/kv"
 	"github.com/strandline/strandline/internal/task"
 	"github.com/strandline/strandline/internal/wire"
 )
@@ -125,7 +125,7 @@ func wait[T any](ctx context.Context, o *Outbox, event <-chan T) error {
 	case <-event:
 		return nil
 	case <-o.ctx.Done():
-		return store.ErrClosed
+		return kv.ErrClosed
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}

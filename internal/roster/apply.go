@@ -7,9 +7,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/strandline/strandline/internal/caps"
-	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/programs"
 	"github.com/strandline/strandline/internal/roster/rosterpb"
 )
 
@@ -51,7 +51,7 @@ type Context struct {
 type change struct {
 	Context
 	*Roster
-	db      engine.System
+	db      programs.System
 	touched []string
 	// member and holds are the actor's authority.
 	member string
@@ -70,7 +70,7 @@ type Outcome struct {
 
 // Apply checks an untrusted Op and applies it to s, whose roster is r. A refusal is a *failure.Error; after any error
 // the caller must undo s. Redeem is the only Op that a stranger may send.
-func (r *Roster) Apply(s engine.System, ctx Context, op []byte) (o Outcome, err error) {
+func (r *Roster) Apply(s programs.System, ctx Context, op []byte) (o Outcome, err error) {
 	m, err := decode(op)
 	if err != nil {
 		return o, err

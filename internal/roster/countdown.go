@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/strandline/strandline/internal/engine"
+	"github.com/strandline/strandline/internal/programs"
 )
 
 // Countdown times the open invitations on the leader's monotonic clock, which no correction of a wall clock moves.
@@ -96,7 +96,7 @@ func (v Invitation) left(now, latest time.Time) time.Duration {
 }
 
 // Lapse expires invitations for good. It takes no position, so it changes nothing that SQL can see.
-func (r *Roster) Lapse(s engine.System, invitations []string) (o Outcome, err error) {
+func (r *Roster) Lapse(s programs.System, invitations []string) (o Outcome, err error) {
 	for _, id := range invitations {
 		if err := s.Exec(`UPDATE strand_private_invitations SET by_clocks = 0 WHERE id = ?`, id); err != nil {
 			return o, err

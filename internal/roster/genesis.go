@@ -5,10 +5,10 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/caps"
-	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/level"
+	"github.com/strandline/strandline/internal/programs"
 )
 
 // Founding describes a new strand and its first member.
@@ -27,7 +27,7 @@ type Founding struct {
 }
 
 // Genesis creates the system tables. The founder is an admin, and its device the only storage device.
-func Genesis(s engine.System, f Founding) error {
+func Genesis(s programs.System, f Founding) error {
 	if f.DefaultCaps.Has(caps.Storage) {
 		return failure.New(failure.Invalid, "storage is granted device by device, so it can't be a default capability")
 	}

@@ -1,14 +1,14 @@
 package roster
 
 import (
-	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/level"
+	"github.com/strandline/strandline/internal/programs"
 )
 
 // Raise records the strand's next level. Only its leader does that, and no Op can.
-func (r *Roster) Raise(s engine.System, to level.Level) (Outcome, error) {
+func (r *Roster) Raise(s programs.System, to level.Level) (Outcome, error) {
 	next := r.clone()
 	next.Level, next.ReadLevel = to, to.SQLite()
 	return Outcome{Roster: next}, next.saveSettings(s)

@@ -7,10 +7,10 @@ import (
 	"slices"
 
 	"github.com/strandline/strandline/internal/caps"
-	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/invite"
+	"github.com/strandline/strandline/internal/programs"
 	"github.com/strandline/strandline/internal/roster/rosterpb"
 )
 
@@ -161,7 +161,7 @@ func (r *Roster) MayRecoverFrom(authority ids.Device, index uint64) bool {
 }
 
 // Recover leaves survivor as the only storage device, if [Roster.MayRecover] accepts the authority.
-func Recover(s engine.System, survivor, authority ids.Device, seat uint64) error {
+func Recover(s programs.System, survivor, authority ids.Device, seat uint64) error {
 	r, err := Load(s)
 	if err != nil {
 		return err

@@ -13,9 +13,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/strandline/strandline/internal/caps"
-	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/level"
+	"github.com/strandline/strandline/internal/programs"
 	"github.com/strandline/strandline/internal/roster/rosterpb"
 )
 
@@ -62,13 +62,13 @@ var (
 )
 
 // Load reads the system tables.
-func Load(s engine.System) (*Roster, error) {
+func Load(s programs.System) (*Roster, error) {
 	r := &Roster{Members: map[string]Member{}, Devices: map[ids.Device]Device{}}
 	return r.complete(s, func(t table) error { return r.read(s, t, "") })
 }
 
 // Refresh returns what [Load] would, after Ops that have touched the given ids. It reads only their rows.
-func (r *Roster) Refresh(s engine.System, touched []string) (*Roster, error) {
+func (r *Roster) Refresh(s programs.System, touched []string) (*Roster, error) {
 	touched = slices.Compact(slices.Sorted(slices.Values(touched)))
 	next := r.clone()
 	next.Invitations = slices.DeleteFunc(next.Invitations, func(v Invitation) bool { return slices.Contains(touched, v.ID) })
@@ -88,7 +88,7 @@ func (r *Roster) clone() *Roster {
 }
 
 // complete reads the settings into r, and has read add the rows of each other table.
-func (r *Roster) complete(s engine.System, read func(table) error) (*Roster, error) {
+func (r *Roster) complete(s programs.System, read func(table) error) (*Roster, error) {
 	r.DiscoveryKeys, r.eras = nil, nil
 	err := r.read(s, settingsTable, "")
 	for _, t := range []table{membersTable, devicesTable, invitationsTable} {
@@ -113,7 +113,7 @@ func (r *Roster) complete(s engine.System, read func(table) error) (*Roster, err
 	return r, nil
 }
 
-func (r *Roster) read(s engine.System, t table, filter string, args ...any) error {
+func (r *Roster) read(s programs.System, t table, filter string, args ...any) error {
 	rows, err := s.Query(t.query+filter, args...)
 	for _, values := range rows {
 		row := row{values: values}
@@ -177,7 +177,7 @@ func (r *Roster) addInvitation(w *row) {
 	r.Invitations = append(r.Invitations, v)
 }
 
-func (r *Roster) saveSettings(s engine.System) error {
+func (r *Roster) saveSettings(s programs.System) error {
 	m := &rosterpb.Settings{Version: version, Name: r.Name, DefaultCan: r.DefaultCaps.String(), Relays: r.Relays}
 	m.Level, m.ReadLevel = uint32(r.Level), uint32(r.ReadLevel)
 	m.NamesDevices, m.HasAliases, m.DefaultStorage = r.namesDevices, r.hasAliases, r.defaultStorage[:]

@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/timing"
 )
 
@@ -20,13 +19,6 @@ const (
 	slowAfter, lastWait = 300 * time.Millisecond, 2 * time.Second
 	// On a full disk some work still ends by itself, so it is refused unseen only if this much is waiting.
 	maxAttending = 256
-)
-
-var (
-	// ErrHung means that the disk is not answering, and that nothing was changed.
-	ErrHung error = failure.New(failure.Overloaded, "this device's disk is not answering, so nothing was changed")
-	// ErrUnfinished means that the disk is holding up a change, which it may yet take.
-	ErrUnfinished error = failure.New(failure.UnknownOutcome, "this device's disk is full or not answering, and may yet take the change")
 )
 
 // Writable returns [ErrFull] if a commit would wait for space.

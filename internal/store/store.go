@@ -22,15 +22,11 @@ import (
 var (
 	// ErrLocked means that another node has the data folder open.
 	ErrLocked error = failure.New(failure.Invalid, "another node is using the data folder; stop it, or choose another folder")
-	// ErrClosed means that the store was closed, or that the strand's pages were dropped.
-	ErrClosed = errors.New("the node is closed")
 	// ErrDamaged means that the disk didn't return what was written to it.
 	ErrDamaged = errors.New("data on disk is damaged")
 	// ErrSnapshotExpired means that a snapshot was held while too much changed. It has a code, but is no
 	// [failure.Error], since the leader would take that for a verdict.
 	ErrSnapshotExpired = fmt.Errorf("%w: too much has changed since the transaction began, so begin again", failure.SnapshotExpired)
-	// ErrFull means that a write was refused for lack of space.
-	ErrFull error = failure.New(failure.DiskFull, "the disk is full; free some space and the node will resume by itself")
 )
 
 const lockFile = "lock"

@@ -53,7 +53,7 @@ type Submitter struct {
 func OpenSubmitter(strand *local.Strand, feed *follow.Feed) (_ *Submitter, err error) {
 	s := &Submitter{Strand: strand, feed: feed, direct: newNumbering()}
 	s.Outbox, err = outbox.Open(outbox.Options{
-		Strand: s.ID, Device: s.Device.Self, Disk: s.Device.Disk, Courier: s.Courier, Now: s.Device.Now, Logger: s.Log, MaySend: s.maySend, Removed: s.Removed,
+		Strand: s.ID, Device: s.Device.Self, Disk: s.Device.Disk.Records(), Courier: s.Courier, Now: s.Device.Now, Logger: s.Log, MaySend: s.maySend, Removed: s.Removed,
 		Applied: s.Replica.State().Position, Sending: func() { s.Own.Expect() }, Settled: s.settled, MayHaveLost: s.mayHaveLostWrites,
 		Committed: func(a courier.Answer) { s.Own.AcknowledgeLate(s.indexOf(a)) },
 		Known:     func() uint64 { return max(s.Replica.State().Position, s.Membership().GetJoinedAt()) },

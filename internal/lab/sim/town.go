@@ -21,6 +21,7 @@ import (
 	"github.com/strandline/strandline/internal/lab/rig"
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/mesh"
+	"github.com/strandline/strandline/internal/mesh/meshmetrics"
 	"github.com/strandline/strandline/internal/node"
 	"github.com/strandline/strandline/internal/relay"
 	"github.com/strandline/strandline/internal/roster"
@@ -123,7 +124,7 @@ func (t *town) addResident(c node.Config, listen string) (*resident, error) {
 	c.Dir = fmt.Sprint("d", len(t.residents))
 	c.FS, c.Logger = vfs.NewMem(), slog.New(logHandler{t.journal, c.Dir})
 	c.Connect = func(key ed25519.PrivateKey, h link.Handler) (link.Network, error) {
-		return mesh.New(key, h, mesh.Options{Listen: listen, Relays: c.Relays, RelayedOnly: true, Sockets: t.net.Listen, Logger: c.Logger, Metrics: c.Metrics})
+		return mesh.New(key, h, mesh.Options{Listen: listen, Relays: c.Relays, RelayedOnly: true, Sockets: t.net.Listen, Logger: c.Logger, Metrics: meshmetrics.In(c.Metrics)})
 	}
 	n, err := node.Open(c)
 	if err != nil {
