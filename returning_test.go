@@ -31,9 +31,8 @@ func TestAQueryThatCommitsAsItsContextEndsDoesNotFailForGood(t *testing.T) {
 	n.shows(n.root, firstBalance, "[[99]]")
 }
 
-// This is expected to fail: it shows an open fault, and passes only for as long as that is there.
-// database/sql gives the context's own error without asking the driver.
-func TestTheRowsOfACommittedWriteDoNotFailForGood(t *testing.T) {
+// database/sql gives a context's error by itself, for every driver. So that error must never pass for a refusal.
+func TestAContextThatEndsOverTheRowsOfACommittedWriteGivesNoRefusal(t *testing.T) {
 	n := newNetwork(t)
 	ctx, cancel := context.WithCancel(n.ctx)
 	rows, err := n.root.DB().QueryContext(ctx, debitReturning)
@@ -41,7 +40,9 @@ func TestTheRowsOfACommittedWriteDoNotFailForGood(t *testing.T) {
 	defer rows.Close()
 	cancel()
 	n.eventually("the rows fail", func() bool { return rows.Err() != nil })
-	if n.shows(n.root, firstBalance, "[[99]]"); errors.Is(rows.Err(), strandline.ErrUnknownOutcome) {
-		t.Error(faultIsGone)
+	n.shows(n.root, firstBalance, "[[99]]")
+	n.is(rows.Err(), context.Canceled)
+	if code, ok := errors.AsType[strandline.Code](rows.Err()); ok {
+		t.Error("the error has the code", code)
 	}
 }
