@@ -43,8 +43,8 @@ type Result struct {
 	Strands     int    `json:"strands"`
 	Profile     string `json:"profile"`
 	Subscribers bool   `json:"subscribers"`
-	// OtherCores is how many the load and the relay had. With none they shared the hosts', and no figure means much.
-	OtherCores int `json:"other_cores"`
+	// LabCores is how many the load and the relay had. With none they shared the hosts', and no figure means much.
+	LabCores int `json:"lab_cores"`
 	// The ratios are of Strandline's figure to PostgreSQL's in the same round.
 	CPURatio      float64 `json:"cpu_ratio,omitempty"`
 	CapacityRatio float64 `json:"capacity_ratio,omitempty"`
@@ -69,7 +69,7 @@ func (s *Scenario) Run(ctx context.Context, env rig.Env) (r Result, err error) {
 	if err != nil {
 		return r, err
 	}
-	r = Result{Strands: s.Strands, Profile: s.Profile.Name, Subscribers: s.Subscribers, OtherCores: others}
+	r = Result{Strands: s.Strands, Profile: s.Profile.Name, Subscribers: s.Subscribers, LabCores: others}
 	economies := drawEconomies(env.Random(0), s.Strands)
 	var benches []*bench
 	if s.Postgres { // first, since it takes seconds to start or to fail, and the strands take minutes

@@ -68,11 +68,16 @@ func (f Figures) worst(g Figures) Figures {
 	}
 }
 
+func (f Figures) meetTargets() bool {
+	return f.Goodput2x >= 0.9 && f.Goodput10x >= 0.75 && f.ShedShare >= 0.95 && f.RecoveredS <= 3 && f.QuietGoodput >= load.Sustained
+}
+
 var perfect = Figures{Goodput2x: math.MaxFloat64, Goodput10x: math.MaxFloat64, ShedShare: 1, QuietGoodput: 1}
 
 // Result is a run's last line. Each of its own figures is that of the worst bottleneck.
 type Result struct {
 	Figures
+	Met         bool    `json:"met"`
 	Profile     string  `json:"profile"`
 	Trials      []Trial `json:"bottlenecks"`
 	LoadAverage float64 `json:"load_average"`
@@ -120,6 +125,7 @@ func (s *Scenario) Run(ctx context.Context, env rig.Env) (Result, error) {
 		r.Figures, r.Trials = r.worst(trial.Figures), append(r.Trials, trial)
 		r.Add(verdict)
 	}
+	r.Met = r.meetTargets()
 	return r, nil
 }
 

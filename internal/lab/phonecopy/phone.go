@@ -19,7 +19,11 @@ import (
 	"github.com/strandline/strandline/internal/lab/testbed"
 )
 
-const batchesAtOnce = 3
+const (
+	batchesAtOnce = 3
+	// copyPatience is far longer than a copy should take over a perfect link.
+	copyPatience = 5 * time.Minute
+)
 
 // phone is the bed's one device. It has no copy between the steps of a run.
 type phone struct {
@@ -132,10 +136,19 @@ func (p *phone) audit(ctx context.Context) (rig.Verdict, error) {
 	if v.Violations > 0 {
 		return v, nil
 	}
-	if err := errors.Join(p.host.SetLink(netlab.Link{}), p.strand.FetchCopy(ctx)); err != nil {
+	if err := p.host.SetLink(netlab.Link{}); err != nil {
 		return v, err
 	}
-	v, err := p.book.Audit(ctx)
+	// A phone without a whole copy may read elsewhere, and so pass any audit.
+	bytes, err := p.fetch(ctx, time.Now().Add(copyPatience))
+	if err != nil {
+		return v, err
+	}
+	if bytes < int64(p.batches)*load.MessagesPerBatch*load.MessageBytes {
+		v.Violate("the phone has only %d bytes after %v on a perfect link", bytes, copyPatience)
+		return v, nil
+	}
+	v, err = p.book.Audit(ctx)
 	if err != nil || v.Violations > 0 {
 		return v, err
 	}
