@@ -89,6 +89,9 @@ func run(t *testing.T, seed uint64, upgrades bool, trace io.Writer) exact.Result
 	if w.hasBallast && slices.ContainsFunc(w.messagesSince(0), behindTheLog) {
 		result.Counts["runs with a replica behind the log"] = 1
 	}
+	if upgrades && slices.ContainsFunc(w.messagesSince(0), namesNextLevel) {
+		result.Counts["runs with a raised level"] = 1
+	}
 	for _, record := range w.histories {
 		report := check.Check(record)
 		for promise, n := range report.Tested {

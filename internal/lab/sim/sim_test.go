@@ -26,7 +26,7 @@ func TestSeeds(t *testing.T) {
 
 func TestUpgrades(t *testing.T) {
 	play(t, RunUpgrade, 3, func(t *testing.T, result exact.Result) {
-		if result.Counts["raising the strand's level"] == 0 {
+		if result.Counts["runs with a raised level"] == 0 {
 			t.Error("the strand was not raised")
 		}
 	})

@@ -6,6 +6,7 @@ import (
 
 	"github.com/strandline/strandline/internal/level"
 	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/wire"
 )
 
 // nextLevel changes no request, so every promise holds as in any other run.
@@ -28,11 +29,13 @@ func (w *world) upgrade() {
 		if m == nil {
 			return
 		}
-		if m.process.try() {
+		w.activeFaults.Add(1)
+		if !w.calm.Load() && m.process.try() {
 			w.note(m.name, "fault: upgrade")
 			m.takeDown((*machine).stop, func() {})
 			m.process.release()
 		}
+		w.activeFaults.Add(-1)
 		time.Sleep(100 * time.Millisecond)
 	}
 }
@@ -41,3 +44,5 @@ func runsOldProgram(m *machine) bool {
 	l := m.life.Load()
 	return l != nil && l.node.Network().Level(m.id) < nextLevel
 }
+
+func namesNextLevel(e *wire.Envelope) bool { return e.GetStanding().GetLevel() == uint32(nextLevel) }
