@@ -48,7 +48,7 @@ func export(ctx context.Context, mark Mark, path string, fill func(io.Writer) er
 	}
 	sparse := false
 	if err = errors.Join(fill(&syncingFile{file: partial}), partial.Sync(), partial.Close()); err == nil {
-		sparse, err = isSparse(partial.Name())
+		sparse, err = mayCompact(ctx, partial.Name())
 	}
 	if err == nil {
 		err = withFile(ctx, partial.Name(), "rw", func(f *plainFile) error { return cmp.Or(f.dropAll(sqltext.PrivatePrefix), f.writeMark(mark)) })
@@ -70,14 +70,18 @@ func export(ctx context.Context, mark Mark, path string, fill func(io.Writer) er
 	return nil
 }
 
-// isSparse reports whether over a quarter of a database's pages are free.
-func isSparse(path string) (bool, error) {
+// mayCompact reports whether over a quarter of a database's pages are free, and nothing is in quarantine, which a copy could misread.
+func mayCompact(ctx context.Context, path string) (bool, error) {
 	file, err := openPageFile(path)
 	if err != nil {
 		return false, err
 	}
 	defer file.Close()
-	return manyAreFree(file), nil
+	if !manyAreFree(file) {
+		return false, nil
+	}
+	suspect, err := tablesInQuarantine(ctx, file)
+	return len(suspect) == 0, err
 }
 
 func manyAreFree(src pages.Source) bool { return UsedBytes(src) < int64(src.Count())*pages.Size*3/4 }

@@ -314,10 +314,10 @@ func (f *plainFile) searchRebuilds() (script string) {
 	return script
 }
 
-// recheckAfter returns the problems that remain after a repair, or those given, with the reason, if that fails.
+// recheckAfter returns the problems that remain after a repair of those given.
 func (f *plainFile) recheckAfter(repair string, problems [][]any) ([][]any, error) {
 	if err := f.exec(repair); err != nil {
-		return [][]any{{fmt.Sprintf("%s, and rebuilding failed (%v): drop that index in the file, or mend its rows", problems[0][0], err)}}, nil
+		return nil, failure.New(failure.Invalid, "the database is damaged: %s, and rebuilding failed (%v): drop that index in the file, or mend its rows", problems[0][0], err)
 	}
 	return f.query(`PRAGMA integrity_check(1)`)
 }

@@ -25,9 +25,12 @@ func isLegacy(path string) bool {
 	return err == nil && binary.BigEndian.Uint32(format[:]) < present
 }
 
-// copyWithRowIDs is vacuumInto for a file from elsewhere, which is at path. It fails if that has changed a row's id.
+// copyWithRowIDs is vacuumInto for a file from elsewhere, which is at path. It fails if that has lost a row, or changed its id.
 func (f *plainFile) copyWithRowIDs(ctx context.Context, path, target string) error {
-	if err := f.vacuumInto(target); err != nil || !isLegacy(path) {
+	if err := f.vacuumInto(target); err != nil {
+		return err
+	}
+	if err := f.checkKeysIn(ctx, target); err != nil || !isLegacy(path) {
 		return err
 	}
 	return f.checkRowIDsIn(ctx, target)

@@ -184,3 +184,16 @@ func TestADumpsSearchIndexIsChecked(t *testing.T) {
 			UNION ALL SELECT printf('INSERT INTO sizeless_config VALUES(%Q, %d);', k, v) FROM sizeless_config`)
 	wantFailure(t, newStrand(t, dump).read(`SELECT rowid FROM sizeless('rent')`), failure.Rejected, "no content")
 }
+
+// Copying a table puts it in this SQLite's order, in which two of these keys are one.
+func TestNoCopyLosesARowWhoseKeyHasBecomeEqualToAnother(t *testing.T) {
+	s := openPages(t, secondReleasesExport(t)).checkQuarantine()
+	s.exec(`DROP TABLE fees; DROP TABLE keyed; DROP TABLE twice; CREATE TABLE bulk AS SELECT zeroblob(1e6); DROP TABLE bulk`)
+	path := filepath.Join(t.TempDir(), "export.db")
+	must(t, Export(background, s.head, path))
+	file, err := os.ReadFile(path)
+	must(t, err)
+	equal(t, openPages(t, file).unscreened(`SELECT count(*) FROM same_prices`), "3")
+	_, _, err = Import(background, path, TempSpace{Dir: t.TempDir()})
+	wantFailure(t, err, failure.Invalid, "same_prices")
+}

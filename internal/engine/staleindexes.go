@@ -2,6 +2,7 @@ package engine
 
 import (
 	"cmp"
+	"context"
 	"regexp"
 	"slices"
 	"strings"
@@ -9,6 +10,7 @@ import (
 	"github.com/ncruces/go-sqlite3"
 
 	"github.com/strandline/strandline/internal/caps"
+	"github.com/strandline/strandline/internal/failure"
 )
 
 // Each version of SQLite changes a few results of its functions, and an index holds those of the version that wrote it.
@@ -102,4 +104,27 @@ func (c *conn) checkIndex(s suspect, name, table string) error {
 		return err
 	}
 	return c.conclude(s, "")
+}
+
+// checkKeysIn compares f with its copy, which has each table WITHOUT ROWID in this SQLite's order, and only one of any keys that are equal in that.
+func (f *plainFile) checkKeysIn(ctx context.Context, target string) error {
+	tables, err := f.query(`SELECT name FROM pragma_table_list t
+		WHERE schema = 'main' AND wr AND EXISTS (SELECT 1 FROM pragma_index_xinfo(t.name) WHERE key AND coll = 'decimal' COLLATE NOCASE)`)
+	if len(tables) == 0 {
+		return err
+	}
+	return withFile(ctx, target, "ro", func(copied *plainFile) error {
+		for _, table := range tables {
+			count := "SELECT count(*) FROM " + sqlite3.QuoteIdentifier(text(table[0])) + " NOT INDEXED"
+			before, unread := f.query(count)
+			after, err := copied.query(count)
+			if err := cmp.Or(unread, err); err != nil {
+				return err
+			}
+			if before[0][0] != after[0][0] {
+				return failure.New(failure.Invalid, "some keys of %s are equal as decimals, though an earlier SQLite told them apart: mend them in a dump of the file", table[0])
+			}
+		}
+		return nil
+	})
 }
