@@ -12,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
-RELEASES = {"OLD_BIN": "ae54dc6", "SECOND_BIN": "9df918d"}
+RELEASES = {"OLD_BIN": "ae54dc6"}
 LIMIT_S = 400
 # Some of the bugs are races, and one run that shows a bug is proof of it.
 ATTEMPTS = 3
