@@ -127,11 +127,12 @@ func TestAQuarantineOutlastsAnExportAndItsRestore(t *testing.T) {
 	exported := filepath.Join(t.TempDir(), "new.db")
 	must(t, ExportAt(background, s.head, Mark{Position: 1}, exported))
 	for _, path := range []string{old, exported} {
+		must(t, withFile(background, path, "rw", func(f *plainFile) error { return f.exec(`DROP TABLE same_prices`) }))
 		_, err := OpenBackup(background, path, TempSpace{Dir: t.TempDir()})
 		wantFailure(t, err, failure.Invalid, "rows of fees")
 	}
 	must(t, withFile(background, old, "rw", func(f *plainFile) error {
-		return f.exec(`DROP TRIGGER kept; DROP INDEX by_fee; UPDATE fees SET fee = '1.50' WHERE id = 1; DROP INDEX by_round; DROP TABLE keyed; DROP TABLE same_prices`)
+		return f.exec(`DROP TRIGGER kept; DROP INDEX by_fee; UPDATE fees SET fee = '1.50' WHERE id = 1; DROP INDEX by_round; DROP TABLE keyed`)
 	}))
 	const firstSearch = 8
 	for _, q := range oldQueries[:firstSearch] {
