@@ -115,6 +115,11 @@ func (s *Strand) examine(ctx context.Context, wake bool) []Finding {
 		findings[0].Summary, findings[0].Advice = "The strand has no majority, and "+summary+".", sentence(next)+s.meanwhile()
 		status.Warnings = slices.DeleteFunc(status.Warnings, func(w string) bool { return w == advice })
 	}
+	if shut := s.strand().Shut(); errors.Is(shut, ErrFrozen) && status.State != Removed {
+		summary, next, _ := strings.Cut(shut.Error(), ". ")
+		findings = append(findings, Finding{Strand: status.Strand, Severity: Problem, Summary: sentence(summary), Advice: sentence(next)})
+		status.Warnings = slices.DeleteFunc(status.Warnings, func(w string) bool { return w == shut.Error() })
+	}
 	if status.State == Removed {
 		if isGuest {
 			return []Finding{{Strand: status.Strand, Severity: Healthy, Summary: "The strand has removed this host, which will delete it when it needs the room."}}

@@ -236,6 +236,8 @@ type JoinOptions struct {
 	// RecoveryKey, from [Strand.NewRecoveryKey], admits this device and removes the one that made the key.
 	// The link is then the strand's [Strand.Address], or any link to it, used or expired.
 	RecoveryKey string `json:"recovery_key,omitempty"`
+	// Overrule follows the link's recovery though the strand's storage rejects it. That is right only if the storage was stolen.
+	Overrule bool `json:"overrule,omitempty"`
 	// NoWait returns once the invitation is redeemed. One-shot writes and remote reads work from then on.
 	NoWait bool `json:"no_wait,omitempty"`
 	// NoCopy keeps no replica on this device. See [Strand.DropCopy].
@@ -264,6 +266,7 @@ func (n *Node) Join(ctx context.Context, link string, o JoinOptions) (*Strand, e
 	if err := cmp.Or(err, roster.CheckName(o.DeviceName)); err != nil {
 		return nil, err
 	}
+	l.Overrule = o.Overrule
 	inner := n.node()
 	join := inner.Join
 	if o.NoCopy {

@@ -58,11 +58,7 @@ func (s *Strand) Address() (string, error) {
 // RecoverWithKey is [Strand.Recover] for any member's device, when the admin's own was lost along with the majority.
 // It leaves the key unused, for the admin to [Node.Join] with at once, given this device's new [Strand.Address].
 func (s *Strand) RecoverWithKey(ctx context.Context, key string, lost ...string) (Recovery, error) {
-	k, err := invite.ParseRecoveryKey(key)
-	if err != nil {
-		return Recovery{}, err
-	}
-	private, err := k.Private(s.strand().ID())
+	private, err := s.parseRecoveryKey(key)
 	if err != nil {
 		return Recovery{}, err
 	}

@@ -92,6 +92,7 @@ LINK is then the strand's address, or any link to the strand, used or expired.`,
 	cmd.Flags().StringVar(&o.As, "as", "", "take this `NAME` as a member, unless the invitation sets one")
 	deviceNameFlag(cmd, &o.DeviceName)
 	cmd.Flags().StringVar(&o.RecoveryKey, "recovery-key", "", "replace the device that made `KEY`; - reads it from standard input")
+	cmd.Flags().BoolVar(&o.Overrule, "overrule", false, "follow a recovery that the old storage rejects, because that was stolen")
 	cmd.Flags().BoolVar(&o.NoCopy, "no-copy", false, "keep no copy on this device, and run its SQL on the storage devices")
 	cmd.Flags().BoolVar(&o.NoWait, "no-wait", false, "return once redeemed, and leave the node copying")
 	return cmd

@@ -1,6 +1,7 @@
 package council
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/ed25519"
 	"slices"
@@ -24,6 +25,11 @@ func History(c *wire.Council) uint64 {
 
 // IsRecovery reports whether c starts a history other than the first.
 func IsRecovery(c *wire.Council) bool { return c.GetEpoch() > 0 && c.GetNumber() == 0 }
+
+// Same reports whether two councils say the same, whoever has signed them.
+func Same(a, b *wire.Council) bool {
+	return bytes.Equal(statement(ids.Strand{}, a), statement(ids.Strand{}, b))
+}
 
 // Founder returns the device that made a recovery, which is its only voter.
 func Founder(recovery *wire.Council) ids.Device {

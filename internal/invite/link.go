@@ -40,6 +40,8 @@ type Link struct {
 	Admin ids.Device
 	// Replaces says that Key is a recovery key's. It is not part of the link's text.
 	Replaces bool
+	// Overrule says that the user follows the link's recovery though the old voters reject it. Nor is this part of the text.
+	Overrule bool
 }
 
 // PublicKey is what the strand knows of the link.

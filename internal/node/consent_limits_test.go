@@ -89,7 +89,8 @@ func TestAHostThatAFalseHistoryAdmitsAgainStillGoesBack(t *testing.T) {
 		}
 		voters[0].awaitFresh(0)
 		voters[0].mustExec(increment)
-		time.Sleep(time.Minute)
+		c.eventually("a warning", func() bool { return host.warnsOf("reject the recovery") })
+		c.must(voters[0].node.Enlist(c.Context(), host.node.HostAddress(), voters[0].hostLink(), 0))
 		host.awaitFresh(1)
 	})
 }
@@ -104,11 +105,12 @@ func TestARemovedAdminThatAnEarlierReleaseLeftOnItsOwnHistorySettlesItsOutbox(t 
 		first := exAdmin.queue(increment)
 		exAdmin.mustRecover(voter)
 		exAdmin.settled(first)
-		c.must(exAdmin.strand().Admission().Remember(func(m *wire.Membership) { m.Removed, m.OpenAppeals = true, nil }))
+		c.must(exAdmin.strand().Admission().Remember(func(m *wire.Membership) { m.Removed, m.Notices = true, nil }))
 		exAdmin.stop()
 		exAdmin.start()
 		second := exAdmin.queue(increment)
 		voter.start()
+		exAdmin.returnTo(voter)
 		c.eventually("verdicts", func() bool { return exAdmin.strand().Outbox().Waiting() == 0 })
 		for _, id := range []string{first, second} {
 			if w := exAdmin.settled(id); !errors.Is(w.Reason, failure.Removed) {
@@ -164,12 +166,13 @@ func TestARemovedMemberThatAnEarlierReleaseLeftOnAFalseHistorySettlesItsOutbox(t
 		first := phone.queue(increment)
 		phone.settled(first)
 		phone.awaitFresh(1)
-		c.must(phone.strand().Admission().Remember(func(m *wire.Membership) { m.Removed, m.OpenAppeals = true, nil }))
+		c.must(phone.strand().Admission().Remember(func(m *wire.Membership) { m.Removed, m.Notices = true, nil }))
 		exAdmin.stop()
 		phone.stop()
 		phone.start()
 		second := phone.queue(increment)
 		voter.start()
+		phone.returnTo(voter)
 		c.eventually("verdicts", func() bool { return phone.strand().Outbox().Waiting() == 0 })
 		for _, id := range []string{first, second} {
 			if w := phone.settled(id); !errors.Is(w.Reason, failure.Removed) {

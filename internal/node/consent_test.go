@@ -111,6 +111,7 @@ func TestAFormerOnlyVoterCannotConfirmItsOwnRecovery(t *testing.T) {
 
 		c.net.SetFate(healthy)
 		c.converge(1, heir)
+		founder.haltsAndReturnsTo(heir)
 		c.eventually("the founder hears of its removal", founder.strand().Removed)
 	})
 }
@@ -257,6 +258,7 @@ func TestARemovedAdminThatRecoversAfterATrueRecoveryLearnsOfItsRemoval(t *testin
 					}
 				}
 				c.net.SetFate(healthy)
+				exAdmin.haltsAndReturnsTo(admin)
 				c.eventually("news of the removal", exAdmin.strand().Removed)
 				c.eventually("a verdict", func() bool { return exAdmin.strand().Outbox().Waiting() == 0 })
 				if w := exAdmin.settled(queued); !errors.Is(w.Reason, failure.Removed) {
@@ -374,7 +376,7 @@ func TestAStolenVoterDoesNotCallBackTheRecoveryThatRemovedIt(t *testing.T) {
 		phone.follow(admin)
 		time.Sleep(10 * time.Minute)
 		for _, d := range []*device{admin, phone} {
-			if d.wantCount(strand.Fresh, 1); !d.warnsOf("dispute the recovery") {
+			if d.wantCount(strand.Fresh, 1); !d.warnsOf("reject the recovery") {
 				c.Fatal(d.name, "warns", d.strand().Status().Warnings)
 			}
 		}
@@ -393,6 +395,7 @@ func TestARemovedAdminKeepsWhatItCommittedOnItsOwnHistory(t *testing.T) {
 		exAdmin.mustRecover(voter)
 		exAdmin.mustExec(increment)
 		c.net.SetFate(healthy)
+		exAdmin.haltsAndReturnsTo(voter)
 		c.eventually("a copy", func() bool { return len(exAdmin.abandoned()) == 1 && exAdmin.warnsOf(exAdmin.abandoned()[0]) })
 	})
 }

@@ -83,7 +83,7 @@ func TestARemovedAdminThatRemovesTheTrueVoterStopsAcknowledging(t *testing.T) {
 	})
 }
 
-func TestAVoterThatOnlyAFalseHistoryMadeAnAdminCallsItBack(t *testing.T) {
+func TestAVoterThatOnlyAFalseHistoryMadeAnAdminHaltsIt(t *testing.T) {
 	run(t, 2, 1, func(c *cluster) {
 		admin, voter, phone, exAdmin := c.devices[0], c.devices[1], c.devices[2], c.join("admin")
 		admin.grant(admin, "admin")
@@ -97,6 +97,8 @@ func TestAVoterThatOnlyAFalseHistoryMadeAnAdminCallsItBack(t *testing.T) {
 		phone.follow(exAdmin)
 		phone.mustExec("UPDATE t SET n = 100")
 		c.net.SetFate(healthy)
+		phone.haltsAndReturnsTo(voter)
+		exAdmin.haltsAndReturnsTo(voter)
 		c.eventually("news of the removal", exAdmin.strand().Removed)
 		c.converge(0, phone)
 	})

@@ -60,11 +60,16 @@ func TestAStrandThatHasGoneOnIsNotAbandonedForADeadRecovery(t *testing.T) {
 
 				follower.start()
 				time.Sleep(5 * timing.OutageRetry)
-				voter.wantCount(strand.Fresh, 1000)
+				voter.isFrozen(1000)
 
 				founder.fs = backup
 				founder.start()
 				time.Sleep(2 * timing.OutageRetry)
+				if dead := founder.histories()[recoveredSide]; dead.Problem == "" {
+					c.Errorf("the dead recovery is shown as %+v", dead)
+				}
+				founder.choose(oldSide)
+				follower.haltsAndReturnsTo(voter)
 				c.converge(1000, voter, founder, follower)
 				if len(voter.abandoned()) != 0 || len(follower.abandoned()) != 1 {
 					c.Error("the voter kept", voter.abandoned(), "and the follower", follower.abandoned())
@@ -119,6 +124,10 @@ func TestOldVotersFollowASleepingFounderAtOnceOnlyIfThatLosesNothing(t *testing.
 				}
 				founder.start()
 				time.Sleep(2 * timing.OutageRetry)
+				if commits {
+					voter.isFrozen(1000)
+					founder.choose(recoveredSide)
+				}
 				c.converge(1, c.devices...)
 			})
 		})
@@ -158,6 +167,8 @@ func TestARestoredFounderThatLeadsDoesNotUndoARecoveryThatRuns(t *testing.T) {
 		}
 		c.net.SetFate(healthy)
 		time.Sleep(2 * timing.OutageRetry)
+		follower.wantCount(strand.Fresh, 1)
+		founder.choose(recoveredSide)
 		c.converge(1, append(hosts, follower, c.devices[1])...)
 	})
 }

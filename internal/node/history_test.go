@@ -193,6 +193,7 @@ func TestASleeperReturnsFromAnExAdminsRecovery(t *testing.T) {
 				exAdmin, sleeper, queued := c.forkSleeper(admin.remove)
 				meanwhile(c, exAdmin, sleeper)
 				c.net.SetFate(healthy)
+				sleeper.haltsAndReturnsTo(admin)
 				// The queued write is made good, and the direct one is only in the copy.
 				c.converge(1001, sleeper, admin)
 				if w := sleeper.settled(queued); w.State != outbox.Committed || w.Position > admin.strand().Status().Position {
@@ -211,6 +212,7 @@ func TestASleeperReturnsFromAnExAdminsRecovery(t *testing.T) {
 					c.Fatal("the sleeper still warns:", sleeper.strand().Status().Warnings)
 				}
 				if exAdmin.node != nil {
+					exAdmin.haltsAndReturnsTo(admin)
 					c.eventually("the ex-admin hears of its removal", exAdmin.strand().Removed)
 				}
 				time.Sleep(10 * time.Minute)
@@ -226,6 +228,8 @@ func TestADemotedAdminReturnsFromItsOwnRecovery(t *testing.T) {
 		admin := c.devices[0]
 		exAdmin, sleeper, _ := c.forkSleeper(func(d *device) { c.must(admin.op(roster.Grant(d.id.String(), caps.MustParse("write")))) })
 		c.net.SetFate(healthy)
+		sleeper.haltsAndReturnsTo(admin)
+		exAdmin.haltsAndReturnsTo(admin)
 		c.converge(1001, exAdmin, sleeper, admin)
 		c.must(admin.op(roster.Grant(exAdmin.id.String(), caps.MustParse("storage"))))
 		c.awaitVoters(4, exAdmin)
@@ -248,6 +252,8 @@ func TestOldVotersThatReturnDoNotUndoATrueRecovery(t *testing.T) {
 			phone.wantCount(strand.Fresh, 1)
 			time.Sleep(time.Second)
 		}
+		c.devices[0].isFrozen(1000)
+		admin.choose(recoveredSide)
 		c.converge(1, c.devices...)
 		if len(phone.abandoned()) != 0 || len(c.devices[0].abandoned()) != 1 {
 			c.Fatal("the phone kept", phone.abandoned(), "and an old voter", c.devices[0].abandoned())
@@ -256,25 +262,32 @@ func TestOldVotersThatReturnDoNotUndoATrueRecovery(t *testing.T) {
 }
 
 func TestTwoAdminsThatRecoverAtOnceEndOnOneHistory(t *testing.T) {
-	run(t, 1, 0, func(c *cluster) {
-		first, second := c.join("admin"), c.join("admin")
-		first.awaitFresh(0)
-		c.devices[0].crash()
-		c.isolate(first)
-		for i, d := range []*device{first, second} {
-			_, err := d.strand().Recover(c.Context())
-			c.must(err)
-			d.mustExec(fmt.Sprint("UPDATE t SET n = ", i+1))
-		}
-		c.net.SetFate(healthy)
-		c.converge(2, first, second)
-		first.mustExec(increment)
-		second.wantCount(strand.Fresh, 3)
-	})
+	for side, name := range []string{"the earlier", "the later"} {
+		t.Run(name, func(t *testing.T) {
+			run(t, 1, 0, func(c *cluster) {
+				first, second := c.join("admin"), c.join("admin")
+				first.awaitFresh(0)
+				c.devices[0].crash()
+				c.isolate(first)
+				for i, d := range []*device{first, second} {
+					_, err := d.strand().Recover(c.Context())
+					c.must(err)
+					d.mustExec(fmt.Sprint("UPDATE t SET n = ", i+1))
+				}
+				c.net.SetFate(healthy)
+				first.isFrozen(1)
+				c.eventually("a warning", func() bool { return second.warnsOf("is frozen") })
+				second.choose(side)
+				c.converge(int64(side+1), first, second)
+				first.mustExec(increment)
+				second.wantCount(strand.Fresh, int64(side+2))
+			})
+		})
+	}
 }
 
-// The appeal against an old, true recovery is made only once an hour by now.
-func TestAnOldAppealDoesNotHoldUpANewOne(t *testing.T) {
+// The notice of an old, true recovery is delivered only once an hour by now.
+func TestAnOldNoticeDoesNotHoldUpANewOne(t *testing.T) {
 	run(t, 1, 0, func(c *cluster) {
 		admin, exAdmin, sleeper := c.join("admin"), c.join("admin"), c.join("write")
 		c.devices[0].crash()
@@ -295,6 +308,7 @@ func TestAnOldAppealDoesNotHoldUpANewOne(t *testing.T) {
 		sleeper.follow(exAdmin)
 		sleeper.awaitFresh(100)
 		c.net.SetFate(healthy)
+		sleeper.haltsAndReturnsTo(admin)
 		c.converge(1, sleeper)
 	})
 }

@@ -120,7 +120,7 @@ func (n *Node) beEnlisted(ctx context.Context, creator ids.Device, request *wire
 		return err
 	}
 	if held, err := n.Strand(l.Strand.String()); err == nil {
-		if err := held.Admission().FollowAsHost(ctx, l, n.IsGuest(held)); err != nil {
+		if err := held.Admission().FollowAsHost(ctx, l, creator, n.IsGuest(held)); err != nil {
 			return err
 		}
 	}

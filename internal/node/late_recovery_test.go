@@ -36,16 +36,15 @@ func TestOldVotersThatRestartHearOfARecoveryAtOnce(t *testing.T) {
 	})
 }
 
-// The tests below are expected to fail: each shows an open fault, and passes only for as long as that is there.
-// See journal/bug-returned-voters-acknowledge.md and journal/bug-interrupted-recover-strikes-later.md.
-
-func TestOldVotersWhoseNetworkReturnsHearOfARecoveryAtOnce(t *testing.T) {
+func TestOldVotersKeepWhatTheyCommitBeforeTheyHearOfARecovery(t *testing.T) {
 	run(t, 3, 0, func(c *cluster) {
 		admin := c.recoverLongAgo(func(voters []*device) { c.isolate(voters...) })
 		c.net.SetFate(healthy)
 		time.Sleep(time.Second)
 		c.devices[0].commitsWithin(time.Minute)
-		admin.wantIncrementLost()
+		c.devices[0].isFrozen(1)
+		admin.choose(oldSide)
+		admin.awaitFresh(1)
 	})
 }
 
@@ -72,6 +71,7 @@ func TestARecoveryThatACrashCutShortCostsNoLaterCommit(t *testing.T) {
 		cutShort := images
 		mu.Unlock()
 		admin.stop()
+		time.Sleep(10 * time.Minute) // until the calls that left after the last image have lapsed
 		c.startVotersBut(nil)
 		voters[0].commitsWithin(time.Minute)
 
@@ -79,11 +79,9 @@ func TestARecoveryThatACrashCutShortCostsNoLaterCommit(t *testing.T) {
 		for _, admin.fs = range cutShort {
 			admin.start()
 			time.Sleep(time.Minute)
-			if n, err := voters[0].count(strand.Fresh); err == nil && n == 0 {
-				return
-			}
+			voters[0].wantCount(strand.Fresh, 1)
 			admin.stop()
 		}
-		c.Error(faultIsGone)
+		voters[0].isFrozen(1)
 	})
 }

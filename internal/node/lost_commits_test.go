@@ -93,6 +93,7 @@ func TestAVoterThatGoesBackToAnEarlierHistoryVotesThere(t *testing.T) {
 		exAdmin.awaitFresh(1)
 
 		c.net.SetFate(healthy)
+		exAdmin.haltsAndReturnsTo(admin)
 		c.converge(0, exAdmin)
 		c.must(admin.op(roster.Grant(exAdmin.id.String(), caps.MustParse("storage"))))
 		c.awaitVoters(3, c.devices...)

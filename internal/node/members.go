@@ -188,7 +188,7 @@ func (n *Node) invited(j joining, m *wire.Membership) (s *strand.Strand, undo fu
 	err = n.erase(s, erasure{keepsOutbox: true, creator: j.creator, next: func(last *wire.Membership) *wire.Membership {
 		m.Name, m.AbandonedCopy = last.GetName(), last.GetAbandonedCopy()
 		if council.History(last.GetCouncil()) == council.History(m.GetCouncil()) {
-			m.OpenAppeals = last.GetOpenAppeals() // or a former admin could keep a device by removing it and admitting it again
+			m.Notices = last.GetNotices() // or a former admin could keep a device by removing it and admitting it again
 		}
 		return m
 	}})

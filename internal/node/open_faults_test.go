@@ -4,28 +4,10 @@ import (
 	"testing"
 
 	"github.com/strandline/strandline/internal/engine"
-	"github.com/strandline/strandline/internal/strand"
 	"github.com/strandline/strandline/internal/txn"
 )
 
 // These tests are expected to fail: each shows an open fault, and passes only for as long as that is there.
-
-// To everyone else, a voter that its relays have given up is as one that has been switched off.
-func TestARecoveryKeepsTheCommitsOfAVoterThatIsCutOffFromItsRelays(t *testing.T) {
-	run(t, 3, 0, func(c *cluster) {
-		admin, survivor := c.join("admin"), c.devices[2]
-		admin.awaitFresh(0)
-		c.isolate(admin)
-		survivor.mustExec(increment)
-		survivor.wantCount(strand.Fresh, 1)
-		c.devices[0].crash()
-		c.devices[1].crash()
-		c.net.Unplug(survivor.id)
-		c.net.SetFate(healthy)
-		admin.mustRecover()
-		admin.wantIncrementLost()
-	})
-}
 
 // Only its end tells such a transaction that it saw old rows, and some clients drop that error.
 func TestAnOptimisticTransactionShowsNoOldRowBeforeItEnds(t *testing.T) {

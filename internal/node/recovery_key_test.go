@@ -92,6 +92,8 @@ func TestARecoveryByARevokedKeyIsUndone(t *testing.T) {
 		c.converge(100, sleeper)
 
 		c.net.SetFate(healthy)
+		sleeper.haltsAndReturnsTo(admin)
+		finder.haltsAndReturnsTo(admin)
 		time.Sleep(time.Hour)
 		for _, d := range c.devices {
 			d.wantCount(strand.Fresh, 2)

@@ -2,6 +2,9 @@ package node_test
 
 import (
 	"errors"
+	"os"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -9,10 +12,44 @@ import (
 	"github.com/strandline/strandline/internal/strand"
 )
 
-// These tests are expected to fail: each shows an open fault, and passes only for as long as that is there.
-// journal/recovery-limits.md says what was tried, and journal/bug-copy-hides-only-voter.md covers the last.
+// To everyone else, a voter that its relays have given up is as one that has been destroyed.
+func TestAVoterThatARecoveryCannotReachIsNamedAndSavesItsCommits(t *testing.T) {
+	run(t, 3, 0, func(c *cluster) {
+		admin, survivor := c.join("admin"), c.devices[2]
+		admin.awaitFresh(0)
+		c.isolate(admin)
+		survivor.mustExec(increment)
+		survivor.wantCount(strand.Fresh, 1)
+		c.devices[0].crash()
+		c.devices[1].crash()
+		c.net.Unplug(survivor.id)
+		c.net.SetFate(healthy)
+		recovery, err := admin.strand().Recover(c.Context())
+		if c.must(err); !slices.Contains(recovery.Unheard, survivor.id) {
+			c.Fatal("the recovery names only", recovery.Unheard)
+		}
+		admin.wantCount(strand.Fresh, 0)
+		survivor.stop()
+		survivor.start()
+		survivor.savesItsIncrementToFollow(admin)
+	})
+}
 
-func TestARecoveryKeepsTheCommitsOfAMemberThatItHasNeverHeardOf(t *testing.T) {
+// savesItsIncrementToFollow demands that the device keeps its commit until its user follows, and then reports it.
+func (d *device) savesItsIncrementToFollow(recovered *device) {
+	d.Helper()
+	time.Sleep(10 * time.Minute)
+	d.wantCount(strand.Stale, 1)
+	_, err := d.node.Join(d.Context(), recovered.invite("write"), d.name)
+	d.must(err)
+	d.eventually("a report", func() bool { return d.warnsOf("lists each row") })
+	report, err := os.ReadFile(strings.TrimSuffix(d.abandoned()[0], "ite"))
+	if err != nil || !strings.Contains(string(report), "VALUES (1, NULL)") {
+		d.Fatalf("the report says %s (%v)", report, err)
+	}
+}
+
+func TestAMemberThatARecoveryHasNeverHeardOfSavesItsCommits(t *testing.T) {
 	run(t, 1, 0, func(c *cluster) {
 		admin := c.join("admin")
 		admin.stop()
@@ -22,13 +59,8 @@ func TestARecoveryKeepsTheCommitsOfAMemberThatItHasNeverHeardOf(t *testing.T) {
 		c.devices[0].crash()
 		admin.start()
 		admin.mustRecover()
-		admin.wantIncrementLost()
-
-		// Meanwhile the newcomer must save what it holds.
-		_, err := newcomer.node.Join(c.Context(), admin.invite("write"), newcomer.name)
-		if c.must(err); len(newcomer.abandoned()) != 1 {
-			c.Fatal("the newcomer has saved", newcomer.abandoned())
-		}
+		admin.wantCount(strand.Fresh, 0)
+		newcomer.savesItsIncrementToFollow(admin)
 	})
 }
 
@@ -47,12 +79,20 @@ func TestAMemberFollowsARecoveryThatAThiefDisputes(t *testing.T) {
 		c.eventually("the admin halts", func() bool { return admin.strand().Membership().Halted() })
 		admin.follow(admin)
 		phone.start()
-		if _, err := phone.node.Join(c.Context(), l, phone.name); !errors.Is(err, failure.Forbidden) {
-			c.Errorf("the link gave %v: %s", err, faultIsGone)
+		phone.awaitFresh(0) // so its own replica shows the admin removed too
+		if _, err := phone.node.Join(c.Context(), l, phone.name); !errors.Is(err, failure.Forbidden) || !strings.Contains(err.Error(), "--overrule") {
+			c.Fatal("the link alone gave", err)
 		}
+		l.Overrule = true
+		_, err := phone.node.Join(c.Context(), l, phone.name)
+		c.must(err)
+		time.Sleep(10 * time.Minute)
+		phone.mustExec(increment)
+		admin.wantCount(strand.Fresh, 1)
 	})
 }
 
+// This test is expected to fail: it passes only for as long as the fault is there. See journal/bug-copy-hides-only-voter.md.
 func TestMembersReachAnOnlyVoterBesideARunningCopyOfIt(t *testing.T) {
 	runWorld(t, 1, func(w *world) {
 		original := w.foundWith(1)[0]

@@ -58,12 +58,12 @@ func TestRemovedVotersThatCrashAfterConfirmingARecoveryStillFollowIt(t *testing.
 		admin, _ := c.recoverAndRemove(lost)
 		c.net.SetFate(func(from, _ ids.Device, _ link.Lane, message []byte) (time.Duration, bool) {
 			e := new(wire.Envelope)
-			return oneWay, wire.Unmarshal(message, e) == nil && e.GetCall().GetAppeal() != nil && from != admin.id
+			return oneWay, wire.Unmarshal(message, e) == nil && e.GetCall().GetClose() != nil && from != admin.id
 		})
 		for _, d := range lost {
 			d.start()
 		}
-		c.eventually("the confirmation", func() bool { return len(admin.strand().Membership().GetOpenAppeals()) == 0 })
+		c.eventually("the confirmation", func() bool { return len(admin.strand().Membership().GetNotices()) == 0 })
 		for _, d := range lost {
 			d.crash()
 		}
@@ -145,8 +145,9 @@ func TestADisputedRecoveryStaysDeadWhenItsFounderIsAnAdminAgain(t *testing.T) {
 				c.must(exAdmin.enlist(host, 0))
 				time.Sleep(time.Minute)
 				c.net.SetFate(healthy)
+				exAdmin.haltsAndReturnsTo(admin)
 				c.eventually("the way back", func() bool { return len(exAdmin.abandoned()) == 1 })
-				for _, d := range voters { // they keep no note of a dispute
+				for _, d := range voters { // they keep no note of a rejection
 					d.stop()
 					d.start()
 				}
@@ -156,6 +157,7 @@ func TestADisputedRecoveryStaysDeadWhenItsFounderIsAnAdminAgain(t *testing.T) {
 				time.Sleep(2 * timing.OutageRetry) // the host calls
 				admin.wantCount(strand.Fresh, 1000)
 				sleeper.start()
+				sleeper.haltsAndReturnsTo(admin)
 				c.converge(1001, admin, sleeper, exAdmin)
 			})
 		})
@@ -168,6 +170,7 @@ func TestARecoveryDoesNotGoOnFromADisputedOneWhoseFounderIsAnAdminAgain(t *testi
 		exAdmin, sleeper, _ := c.forkSleeper(func(d *device) { admin.grant(d, "write") })
 		sleeper.stop()
 		c.net.SetFate(healthy)
+		exAdmin.haltsAndReturnsTo(admin)
 		c.converge(1000, admin, exAdmin)
 		admin.grant(exAdmin, "admin")
 		admin.awaitFresh(1000)

@@ -83,7 +83,9 @@ func TestAWriteInDoubtThatARecoveryKeptIsCommitted(t *testing.T) {
 			moved.CompareAndSwap(nil, new(time.Now()))
 			return oneWay, e.GetSubmit().GetTransactions()[0].GetCancel() && time.Since(*moved.Load()) < time.Second
 		})
-		time.Sleep(2 * time.Minute)
+		time.Sleep(time.Minute)
+		admin.choose(recoveredSide)
+		time.Sleep(time.Minute)
 		stop.Store(true)
 		later.Wait()
 		phone.awaitFresh(1)
@@ -121,6 +123,7 @@ func TestRejectionsOnAFalseHistoryArePutToTheTrueVoters(t *testing.T) {
 		}
 		exAdmin.stop()
 		voter.start()
+		phone.haltsAndReturnsTo(voter)
 		c.converge(101, phone)
 		if w := phone.settled(sent); w.State != outbox.Committed {
 			c.Errorf("a write that the strand has is %+v", w)
@@ -171,6 +174,7 @@ func TestARemovedAdminThatRecoveredSettlesItsOutbox(t *testing.T) {
 		exAdmin.mustRecover()
 		exAdmin.settled(first)
 		voter.start()
+		exAdmin.haltsAndReturnsTo(voter)
 		c.eventually("news of the removal", exAdmin.strand().Removed)
 		second := exAdmin.queue(increment)
 		c.eventually("verdicts", func() bool { return exAdmin.strand().Outbox().Waiting() == 0 })

@@ -2,7 +2,6 @@ package recovery
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"time"
 
@@ -12,9 +11,6 @@ import (
 	"github.com/strandline/strandline/internal/task"
 	"github.com/strandline/strandline/internal/wire"
 )
-
-// claimLife is how long the user is told of a claim. Each search for the voters renews one whose bearer is online.
-const claimLife = 10 * time.Minute
 
 // claim is a chain of councils that leads to another history.
 type claim struct {
@@ -27,7 +23,7 @@ type claim struct {
 
 // Shown takes councils from a device on another history. It doesn't block.
 func (a *Arbiter) Shown(bearer ids.Device, chain []*wire.Council) {
-	// It is for the last voters before a recovery to confirm it.
+	// It is for the last voters before a recovery to rule on it.
 	if a.Voters.Adopt(council.Advance(a.Strand, a.Voters.Voters(), chain, nil)) {
 		a.Voters.Introduce(bearer) // it may know of later councils than fitted in its answer
 	}
@@ -71,7 +67,7 @@ func (a *Arbiter) isOnOrPast(history uint64) bool {
 	return history == 0 || history == own || state.History() == own && council.Includes(state.Config.GetCouncils(), history)
 }
 
-// check makes a move across one recovery if the voters confirm that, and reports whether it has.
+// check makes a move across one recovery if that has closed the device's history, and reports whether it has.
 func (a *Arbiter) check(ctx context.Context, m Move) bool {
 	recovery := m.recoveries()[0]
 	// A newcomer takes the word of the admin who invited it. If that one has been removed, so has the invitation.
@@ -79,46 +75,39 @@ func (a *Arbiter) check(ctx context.Context, m Move) bool {
 	if a.Membership().GetJoinedAt() == 0 && l.Admin == council.Authority(recovery) {
 		return a.Move(ctx, m) == nil
 	}
-	switch a.plead(ctx, a.appealAgainst(m.From, recovery), m.To).ruling {
-	case confirmed:
-		// Of two true recoveries, the later stands.
-		m.Confirmed = true
-		return (council.Compare(m.To, m.From) > 0 || a.rivalDisputes(ctx, m.To)) && a.Move(ctx, m) == nil
-	case disputed, removed:
-		a.refuted.Store(recovery)
-	case undecided, contested, followed:
-	}
-	return false
-}
-
-// rivalDisputes asks the voters of an earlier recovery whether they dispute the one that this device is on.
-func (a *Arbiter) rivalDisputes(ctx context.Context, rival *wire.Council) bool {
-	own := council.SinceRecovery(a.State().Config.GetCouncils())
-	if len(own) == 0 {
+	if council.Compare(m.To, m.From) < 0 {
+		a.meetRival(ctx, m)
 		return false
 	}
-	ruling := a.plead(ctx, a.appealAgainst(rival, own[0]), a.Voters.Voters()).ruling
-	return ruling == disputed || ruling == removed
+	ruling := a.hear(ctx, a.noticeTo(m.From, recovery), nil).ruling
+	if ruling == rejected {
+		a.refuted.Store(recovery)
+	}
+	m.Closed = ruling == closed
+	return m.Closed && a.Move(ctx, m) == nil
 }
 
-// Advice tells the user of a choice that the device waits for, or of a recovery that it has been shown and not followed,
-// or is empty. Anyone can claim a recovery, so that only explains why no majority answers.
-func (a *Arbiter) Advice() string {
-	if a.Membership().Halted() {
-		return haltedAdvice
+// meetRival takes an admin's recovery that began before this device's history, and is no ancestor of it. It is for the
+// later one to close the earlier, so its voters get a notice like those that were lost.
+func (a *Arbiter) meetRival(ctx context.Context, m Move) {
+	rival := m.recoveries()[0]
+	if noticeFor(a.Membership(), council.History(rival)) >= 0 || a.CatchUp(ctx) != nil {
+		return
 	}
-	c := a.claim.Load()
-	if c == nil || time.Since(c.at) > claimLife {
-		return ""
+	if !a.accepts(rival) { // by a fresh read, or a former admin could halt a sleeper by rejecting its notice
+		a.refuted.Store(rival)
+		return
 	}
-	recovery, r := c.recovery, a.State().Roster
-	if history := council.History(recovery); a.isOnOrPast(history) || history == council.History(a.refuted.Load()) || a.checkRight(recovery) != nil {
-		return ""
+	own := council.SinceRecovery(a.State().Config.GetCouncils())
+	if len(own) == 0 {
+		return
 	}
-	founder := council.Founder(recovery).Short()
-	if r != nil {
-		founder = r.Describe(council.Founder(recovery))
-	}
-	return fmt.Sprintf("device %s says that it has recovered the strand, which the storage members have not confirmed. "+
-		"Ask someone you trust whether that is an admin's doing, and if so open a link from the recovered strand with `strandline join`", founder)
+	n := a.noticeTo(m.To, own[0])
+	n.SinceMs = a.Now().UnixMilli()
+	_ = a.Remember(func(to *wire.Membership) { // the rival will be shown again
+		if council.History(to.GetCouncil()) == council.History(own[0]) {
+			to.Notices = withNotice(to.GetNotices(), n, a.Now())
+		}
+	})
+	a.added.Broadcast()
 }

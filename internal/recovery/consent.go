@@ -2,10 +2,12 @@ package recovery
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/strandline/strandline/internal/council"
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/timing"
 	"github.com/strandline/strandline/internal/wire"
 )
@@ -13,30 +15,68 @@ import (
 // ErrUnreached says that nobody has shown the recovery that a link names.
 var ErrUnreached = failure.New(failure.NoQuorum, "the link is from a recovery of the strand whose storage members don't answer; try again, or ask for a newer link")
 
-var errDisputed = failure.New(failure.Forbidden, "the link is from a recovery that the strand's storage members dispute, so this device stays with them")
+const overruleHint = "Only if someone you trust says that the storage was stolen, open the link with `strandline join --overrule`"
 
-// Follow moves to the history whose voters a link names, or stays on it. If vouch is nil, the user has opened that link,
-// which also settles a contest between histories. Otherwise each recovery on the way must pass vouch.
-func (a *Arbiter) Follow(ctx context.Context, named *wire.Council, vouch council.MayRecover) error {
-	history, own := council.History(named), a.Membership()
-	if i := appealAbout(own, history); vouch == nil && i >= 0 {
-		if went, err := a.goBack(ctx, own.GetOpenAppeals()[i]); went {
+var (
+	errRejected = failure.New(failure.Forbidden, "the link is from a recovery that the strand's storage members reject, so this device stays with them. "+overruleHint)
+	errNeeded   = failure.New(failure.Frozen, "this device stores commits that the recovery lacks, so it stays until an admin has seen them with "+
+		"`strandline histories`, and said which history goes on with `strandline choose`")
+)
+
+// Consent is the word on which a device follows a link. The zero value is that of its user, who has opened it.
+type Consent struct {
+	// Overrule says that the user knows the old voters to reject the recovery, and takes them for a thief's.
+	Overrule bool
+	// Vouch is set if no user has opened the link. Each recovery's authority must pass it, and for a move back, Sender.
+	Vouch  council.MayRecover
+	Sender ids.Device
+}
+
+// Follow moves to the history whose voters a link names, or stays on it. A user's link also ends a halt.
+func (a *Arbiter) Follow(ctx context.Context, named *wire.Council, consent Consent) error {
+	history, from, wasHalted := council.History(named), a.Voters.Voters(), a.Membership().Halted()
+	byUser := consent.Vouch == nil
+	left := slices.Concat(a.notices())
+	if i := slices.IndexFunc(left, isTo(history)); i >= 0 && (byUser || consent.Vouch(consent.Sender)) {
+		// Most links from a history that the device has left are merely old.
+		if h := a.hear(ctx, left[i], nil); h.ruling == rejected {
+			return a.goBack(ctx, from, h)
+		}
+	}
+	if err := a.followTo(ctx, named, consent); err != nil {
+		return err
+	}
+	if byUser && wasHalted && history == a.history() {
+		return a.stay()
+	}
+	return nil
+}
+
+// followTo does nothing if the device is on the named history already, or past it.
+func (a *Arbiter) followTo(ctx context.Context, named *wire.Council, consent Consent) error {
+	m, err := a.awaitClaim(ctx, named)
+	if err != nil || a.isOnOrPast(council.History(named)) {
+		return err
+	}
+	m.Overruled = consent.Overrule && consent.Vouch == nil
+	if !m.Overruled {
+		if err := a.checkMove(ctx, m, consent.Vouch); err != nil {
 			return err
 		}
 	}
-	if err := a.goOnTo(ctx, named, vouch); err != nil || vouch != nil || !own.Halted() || history != council.History(a.Voters.Voters()) {
-		return err
-	}
-	return a.stay()
+	return a.goOn(ctx, m)
 }
 
-// goOnTo does nothing if the device is on the named history already, or past it.
-func (a *Arbiter) goOnTo(ctx context.Context, named *wire.Council, vouch council.MayRecover) error {
-	history := council.History(named)
-	m, err := a.awaitClaim(ctx, named)
-	if err != nil || a.isOnOrPast(history) {
+// goOn makes a move, unless the device has got there by itself meanwhile.
+func (a *Arbiter) goOn(ctx context.Context, m Move) error {
+	if err := a.Move(ctx, m); err != nil && !a.isOnOrPast(council.History(m.To)) {
 		return err
 	}
+	return nil
+}
+
+// checkMove refuses a link where the device or its voters know better than whoever opened it.
+func (a *Arbiter) checkMove(ctx context.Context, m Move, vouch council.MayRecover) error {
 	for _, recovery := range m.recoveries() {
 		if err := a.checkRight(recovery); err != nil {
 			return err
@@ -46,24 +86,22 @@ func (a *Arbiter) goOnTo(ctx context.Context, named *wire.Council, vouch council
 				"If one did, have the host's operator open a link from the recovered strand with `strandline join`")
 		}
 	}
-	// The appeal would soon undo a move that the voters dispute, but by then the queued writes would have left.
+	// A move that the voters reject would soon end in a halt, but by then the queued writes would have left.
 	first := m.recoveries()[0]
-	appeal := a.appealAgainst(m.From, first)
-	if i := appealAbout(a.Membership(), first.GetParent()); i >= 0 {
-		appeal.Former = a.Membership().GetOpenAppeals()[i].GetFormer()
+	n, own := a.noticeTo(m.From, first), a.Membership()
+	if i := noticeFor(own, first.GetParent()); i >= 0 {
+		n.Former = own.GetNotices()[i].GetFormer()
 	}
 	asking, cancel := context.WithTimeout(ctx, hearingTime)
 	defer cancel()
-	if ruling := a.plead(asking, appeal, m.To).ruling; ruling == disputed || ruling == removed {
-		return errDisputed
-	}
-	if ctx.Err() != nil {
+	switch h := a.hear(asking, n, nil); {
+	case h.ruling == rejected:
+		return errRejected
+	case h.ruling == frozen && council.Has(h.voters, a.Self): // without its voters, the frozen history could never be chosen
+		return errNeeded
+	default:
 		return context.Cause(ctx)
 	}
-	if err := a.Move(ctx, m); err != nil && !a.isOnOrPast(history) {
-		return err
-	}
-	return a.learnOusted(ctx) // a thief may call before the copy has arrived
 }
 
 // awaitClaim asks a link's voters for the signed councils that lead to its history, unless the device gets there by itself.
@@ -92,13 +130,12 @@ func (a *Arbiter) awaitClaim(ctx context.Context, named *wire.Council) (Move, er
 }
 
 // checkRight refuses a recovery that went on from before the replica's state, by a founder that is no admin in that state.
-// Whatever its user has been told, the device knows better.
 func (a *Arbiter) checkRight(recovery *wire.Council) error {
 	s := a.State()
 	if !s.Usable() || !council.IsChildOf(recovery, s.History()) || council.Continues(recovery, s.History(), s.Point()) ||
-		hadRight(s.Roster, council.Authority(recovery), recovery) {
+		s.Roster.Accepts(a.Strand, recovery) {
 		return nil
 	}
-	return failure.New(failure.Forbidden, "the link is from a recovery by device %s, which had lost the right to make one: "+
-		"this device holds a later state of the strand", s.Roster.Describe(council.Founder(recovery)))
+	return failure.New(failure.Forbidden, "the link is from a recovery by device %s, which had lost the right to make one, or that an admin has "+
+		"turned down: this device holds a later state of the strand. "+overruleHint, s.Roster.Describe(council.Founder(recovery)))
 }

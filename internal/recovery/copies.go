@@ -21,10 +21,7 @@ type Copies struct {
 	Strand ids.Strand
 }
 
-const (
-	copySuffix, reportSuffix = ".sqlite", ".sql"
-	reportHeading            = "-- Rows of an abandoned history that the strand lacked, or held with other values, at position %d.\n"
-)
+const copySuffix, reportSuffix = ".sqlite", ".sql"
 
 // Keep saves the last state of a history, and returns the file's path.
 func (c Copies) Keep(ctx context.Context, last pages.Source, position uint64, sum pages.Checksum) (string, error) {
@@ -63,30 +60,33 @@ func (c Copies) Report(ctx context.Context, current pages.Source, position uint6
 				return err
 			}
 		}
-		if err := writeReport(ctx, path, exported, report, position); err != nil {
+		heading := fmt.Sprintf("Rows of an abandoned history that the strand lacked, or held with other values, at position %d.", position)
+		if _, err := writeReport(ctx, path, exported, report, heading); err != nil {
 			return fmt.Errorf("compare %s with the strand: %w", path, err)
 		}
 	}
 	return nil
 }
 
-func writeReport(ctx context.Context, path, current, report string, position uint64) error {
+// writeReport lists the rows of one export that another lacks, and counts them.
+func writeReport(ctx context.Context, path, other, report, heading string) (rows int, _ error) {
 	partial := report + ".partial"
 	file, err := os.OpenFile(partial, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	defer os.Remove(partial)
 	out := bufio.NewWriter(file)
-	fmt.Fprintf(out, reportHeading, position)
-	err = engine.RowsOnlyIn(ctx, path, current, func(insert string) error {
+	fmt.Fprintln(out, "--", heading)
+	err = engine.RowsOnlyIn(ctx, path, other, func(insert string) error {
+		rows++
 		_, err := fmt.Fprintln(out, insert)
 		return err
 	})
 	if err := errors.Join(err, out.Flush(), file.Sync(), file.Close()); err != nil {
-		return err
+		return 0, err
 	}
-	return os.Rename(partial, report)
+	return rows, os.Rename(partial, report)
 }
 
 // Warnings tells the user of each copy.

@@ -12,10 +12,10 @@ import (
 )
 
 const (
-	// maxOpenAppeals bounds the recoveries that a device goes on appealing against. Most are true ones, whose old voters
-	// will never answer, so an appeal makes way for a new one once it is appealSettles old.
-	maxOpenAppeals = 8
-	appealSettles  = 30 * 24 * time.Hour
+	// maxNotices bounds the recoveries that a device keeps a notice of. Most are true ones, whose old voters
+	// will never answer, so a notice makes way for a new one once it is noticeSettles old.
+	maxNotices    = 8
+	noticeSettles = 30 * 24 * time.Hour
 )
 
 // Move takes a device from the history of one council to that of another.
@@ -25,8 +25,10 @@ type Move struct {
 	Steps []*wire.Council
 	// Relays, if set, are where To's voters were found.
 	Relays []string
-	// Confirmed says that From's voters have confirmed the recovery, so that there is nothing to appeal against.
-	Confirmed bool
+	// Closed says that From's history is, so that its voters need no notice.
+	Closed bool
+	// Overruled says that the user wants the move whatever those voters say.
+	Overruled bool
 	// Removed says that the device is no member there, and goes only to settle its outbox.
 	Removed bool
 }
@@ -38,7 +40,9 @@ func (m Move) Abandons(s *replica.State) bool {
 	}
 	for _, c := range m.Steps {
 		if council.IsChildOf(c, s.History()) {
-			return !council.Continues(c, s.History(), s.Point())
+			closure := s.Roster.Closure
+			lossless := closure.GetLossless() && council.Same(closure.GetCause().GetRecovery(), c)
+			return !lossless && !council.Continues(c, s.History(), s.Point())
 		}
 	}
 	// A replica that has yet to copy the history being left was found then to hold nothing that it lacks.
@@ -58,14 +62,17 @@ func (m Move) throughFirst() Move {
 	return m
 }
 
-// Record notes the move in a membership, with an appeal against each recovery that has not been confirmed.
+// Record notes the move in a membership, with a notice of each recovery that has yet to close the history before it.
 func (m Move) Record(to *wire.Membership, s *replica.State, self ids.Device, now time.Time) {
 	// A removal holds on one history. If it holds on the next too, the voters there will say so.
 	to.Council, to.Adopted, to.AdoptedTerm, to.Removed = m.To, 0, 0, m.Removed
 	if m.Removed {
-		to.OpenAppeals = nil
-	} else if i := appealAbout(to, council.History(m.To)); i >= 0 {
-		to.OpenAppeals = to.GetOpenAppeals()[:i] // whatever was believed after the device left this history went with it
+		to.Notices = nil
+	} else if i := noticeFor(to, council.History(m.To)); i >= 0 {
+		to.Notices = to.GetNotices()[:i] // whatever was believed after the device left this history went with it
+	}
+	if len(m.Steps) == 0 { // a rival's notice may come after those of the recovery that is being left
+		to.Notices = slices.DeleteFunc(to.GetNotices(), func(n *wire.Notice) bool { return council.Compare(n.GetRecovery(), m.To) > 0 })
 	}
 	if len(m.Relays) > 0 {
 		to.Relays = m.Relays
@@ -73,45 +80,48 @@ func (m Move) Record(to *wire.Membership, s *replica.State, self ids.Device, now
 	former := m.From
 	for _, c := range m.Steps {
 		if council.IsRecovery(c) {
-			d := newAppeal(to, s.Roster, self, former, c)
-			d.SinceMs = now.UnixMilli()
-			if i := appealAbout(to, c.GetParent()); i >= 0 {
+			n := newNotice(to, s.Roster, self, former, c)
+			n.SinceMs, n.Overruled = now.UnixMilli(), m.Overruled
+			if i := noticeFor(to, c.GetParent()); i >= 0 {
 				// The history being left was never confirmed, so its voters have no say. Those that it went on without do.
-				earlier := to.GetOpenAppeals()[i]
-				d.Former, d.Relays, d.Secrets = earlier.GetFormer(), earlier.GetRelays(), earlier.GetSecrets()
-				to.OpenAppeals = append(to.OpenAppeals[:i], d)
-			} else if !m.Confirmed {
-				to.OpenAppeals = withAppeal(to.GetOpenAppeals(), d, now)
+				earlier := to.GetNotices()[i]
+				n.Former, n.Relays, n.Secrets = earlier.GetFormer(), earlier.GetRelays(), earlier.GetSecrets()
+				to.Notices = append(to.Notices[:i], n)
+			} else if !m.Closed {
+				to.Notices = withNotice(to.GetNotices(), n, now)
 			}
 		}
 		former = c
 	}
 }
 
-// appealAbout finds the open appeal to a history's voters, or returns -1.
-func appealAbout(m *wire.Membership, history uint64) int {
-	return slices.IndexFunc(m.GetOpenAppeals(), func(d *wire.OpenAppeal) bool { return council.History(d.GetFormer()) == history })
+// noticeFor finds the notice for a history's voters, or returns -1.
+func noticeFor(m *wire.Membership, history uint64) int {
+	return slices.IndexFunc(m.GetNotices(), isTo(history))
 }
 
-// newAppeal says how to ask some voters about a recovery. The roster may be nil.
-func newAppeal(m *wire.Membership, r *roster.Roster, self ids.Device, voters, recovery *wire.Council) *wire.OpenAppeal {
-	founder := council.Authority(recovery)
-	d := &wire.OpenAppeal{Former: voters, Recovery: recovery, Founder: founder[:], Relays: m.GetRelays()}
+func isTo(history uint64) func(*wire.Notice) bool {
+	return func(n *wire.Notice) bool { return council.History(n.GetFormer()) == history }
+}
+
+// newNotice says how to ask some voters about a recovery. The roster may be nil.
+func newNotice(m *wire.Membership, r *roster.Roster, self ids.Device, voters, recovery *wire.Council) *wire.Notice {
+	n := &wire.Notice{Former: voters, Recovery: recovery, Relays: m.GetRelays()}
 	if r != nil {
 		for _, key := range r.DiscoveryKeysOf(self) {
-			d.Secrets = append(d.Secrets, key[:])
+			n.Secrets = append(n.Secrets, key[:])
 		}
 	}
-	return d
+	return n
 }
 
-// withAppeal opens an appeal if there is room. Young ones are never pushed out, or a liar could bury its first lie under more.
-func withAppeal(open []*wire.OpenAppeal, d *wire.OpenAppeal, now time.Time) []*wire.OpenAppeal {
-	if len(open) >= maxOpenAppeals {
-		if now.Sub(time.UnixMilli(open[0].GetSinceMs())) < appealSettles {
+// withNotice adds a notice if there is room. Young ones are never pushed out, or a liar could bury its first lie under more.
+func withNotice(open []*wire.Notice, n *wire.Notice, now time.Time) []*wire.Notice {
+	if len(open) >= maxNotices {
+		if now.Sub(time.UnixMilli(open[0].GetSinceMs())) < noticeSettles {
 			return open
 		}
 		open = open[1:]
 	}
-	return append(open, d)
+	return append(open, n)
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"slices"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/replica"
 	"github.com/strandline/strandline/internal/roster"
+	"github.com/strandline/strandline/internal/sequencer"
 	"github.com/strandline/strandline/internal/task"
 	"github.com/strandline/strandline/internal/wire"
 )
@@ -162,7 +164,9 @@ func (s Survivor) startHistory(ctx context.Context, head *replica.Draft) error {
 	}
 	first := replica.Beginning{
 		From: head, Councils: append(slices.Clone(councils), next), Seat: seat,
-		Change: func(sys engine.System) error { return roster.Recover(sys, s.Self, s.authority(), seat) },
+		Change: func(sys engine.System) error {
+			return errors.Join(roster.Recover(sys, s.Self, s.authority(), seat), sequencer.SignRecovery(sys, from.Position))
+		},
 	}
 	if err := first.Install(ctx, s.Replica.Pool, s.Replica.Pages()); err != nil {
 		return err
@@ -170,7 +174,7 @@ func (s Survivor) startHistory(ctx context.Context, head *replica.Draft) error {
 	if err := s.Replica.Replaced(); err != nil {
 		return err
 	}
-	// The admin may have been removed without knowing it, so it appeals against its own recovery as others do.
+	// The admin may have been removed without knowing it, so it keeps a notice of its own recovery as others do.
 	return s.Enter(Move{From: known, To: next, Steps: []*wire.Council{next}}, before)
 }
 

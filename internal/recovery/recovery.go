@@ -1,18 +1,18 @@
 // Package recovery continues a strand whose majority is gone for good, and decides which recoveries a device believes.
 //
 // A recovery rests on one admin's signature, and that admin may have been removed while the device slept. Only the voters
-// would know, and their silence proves nothing. So a device follows a recovery if most of them confirm it, or else if its
-// user consents. It then keeps an appeal to them open, and goes back should they return and dispute the recovery.
+// would know, and their silence proves nothing. So it is put to them as a transaction, which rejects it, closes their history,
+// or freezes that until an admin has chosen: see [roster.Close]. A device leaves a history only if most of its voters say
+// that it is closed, or on its own user's word.
 package recovery
 
 import (
-	"cmp"
 	"context"
-	"math"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/strandline/strandline/internal/council"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/replica"
@@ -41,15 +41,17 @@ type Options struct {
 	Hidden bool
 
 	State func() *replica.State
-	// AtLastCommit is [replica.Replica.AtLastCommit].
-	AtLastCommit func() *replica.State
-	Membership   func() *wire.Membership
+	// Head is [replica.Replica.Head].
+	Head       func() (replica.Snapshot, error)
+	Membership func() *wire.Membership
 	// Remember changes the membership, durably.
 	Remember func(change func(*wire.Membership)) error
 	Send     func(to ids.Device, e *wire.Envelope)
-	Call     func(ctx context.Context, to ids.Device, call *wire.Call) (*wire.Reply, error)
+	Call     func(ctx context.Context, to ids.Device, lane link.Lane, call *wire.Call) (*wire.Reply, error)
 	// CatchUp returns once the replica holds every commit acknowledged before the call.
 	CatchUp func(ctx context.Context) error
+	// Commit sends the leader an Op, and returns once the replica has applied it.
+	Commit func(ctx context.Context, op []byte) error
 	// Move puts the device on another history.
 	Move func(ctx context.Context, m Move) error
 	// Go runs a job in the background until the strand closes, unless running says that one of its kind is.
@@ -61,13 +63,14 @@ type Options struct {
 // Arbiter decides which history of a strand a device is on. It is safe for concurrent use.
 type Arbiter struct {
 	Options
-	checking, appealing, pursuing, reopening, summoning, telling atomic.Bool
-	moved, shown                                                 task.Signal
-	// told has a key for each history whose former voters have answered this one's.
+	checking, comparing, delivering, pursuing, summoning atomic.Bool
+	// added is signalled when there may be a new notice, and shown when there is a new claim.
+	added, shown task.Signal
+	// told has a key for each recovered history whose notice needs no more delivering in this run.
 	told sync.Map
-	// contested says that an open appeal had that ruling at its last hearing.
-	contested atomic.Bool
-	// claim is the recovery that was last shown to the device, and refuted the last that the voters disputed.
+	// rulings has, for each history that a notice is for, the [wire.Ruling] of its last delivery.
+	rulings sync.Map
+	// claim is the recovery that was last shown to the device, and refuted the last that its history rejected.
 	claim   atomic.Pointer[claim]
 	refuted atomic.Pointer[wire.Council]
 }
@@ -75,20 +78,24 @@ type Arbiter struct {
 // NewArbiter returns an Arbiter, which does nothing until it is shown a recovery or started.
 func NewArbiter(o Options) *Arbiter { return &Arbiter{Options: o} }
 
-// Start tells others of a recovery that this device made, appeals against those that it believes, and follows one that
-// it has confirmed. It doesn't block, and may be called again.
+// Start tells others of a recovery that this device made or followed, and follows one that has closed its history.
+// It doesn't block, and may be called again.
 func (a *Arbiter) Start() {
 	a.summon()
-	a.reopenAppeal()
-	a.appeal()
+	a.Review()
+}
+
+// Review starts what a change of the replica or the membership calls for. It doesn't block.
+func (a *Arbiter) Review() {
+	a.deliver()
 	a.pursue()
 }
 
 // Moved is Start, for a device that has just moved to another history.
 func (a *Arbiter) Moved() {
 	a.claim.Store(nil)
-	a.contested.Store(false)
-	a.moved.Broadcast()
+	a.rulings.Clear()
+	a.added.Broadcast()
 	a.Start()
 }
 
@@ -97,7 +104,11 @@ func MayRecover(r *roster.Roster, authority ids.Device) bool {
 	return r != nil && r.MayRecover(authority)
 }
 
-// hadRight is [MayRecover] for a recovery that has been made. An earlier release's appeal may not say which, and it is then nil.
-func hadRight(r *roster.Roster, authority ids.Device, recovery *wire.Council) bool {
-	return r != nil && r.MayRecoverFrom(authority, cmp.Or(recovery.GetAdopted(), math.MaxUint64))
+// history names the one that the device is on. Its replica may have yet to copy that.
+func (a *Arbiter) history() uint64 { return council.History(a.Voters.Voters()) }
+
+// accepts is [roster.Roster.Accepts], by what the device knows.
+func (a *Arbiter) accepts(recovery *wire.Council) bool {
+	r := a.State().Roster
+	return r != nil && r.Accepts(a.Strand, recovery)
 }

@@ -77,11 +77,11 @@ func TestALiarCannotBuryItsFirstRecoveryUnderMore(t *testing.T) {
 		recovery.Move{From: last, To: next, Steps: []*wire.Council{next}}.Record(m, stateAt(last, 1, 1), device(5), time.Now())
 		last = next
 	}
-	if open := m.GetOpenAppeals(); len(open) > 8 || open[0].GetFormer() != first {
+	if open := m.GetNotices(); len(open) > 8 || open[0].GetFormer() != first {
 		t.Fatalf("%d appeals are open, the first to %v", len(open), open[0].GetFormer())
 	}
-	if (recovery.Move{From: last, To: first}).Record(m, stateAt(last, 1, 1), device(5), time.Now()); len(m.GetOpenAppeals()) != 0 {
-		t.Fatal("after going back, these are still open:", m.GetOpenAppeals())
+	if (recovery.Move{From: last, To: first}).Record(m, stateAt(last, 1, 1), device(5), time.Now()); len(m.GetNotices()) != 0 {
+		t.Fatal("after going back, these are still open:", m.GetNotices())
 	}
 }
 
@@ -98,6 +98,7 @@ type voters struct {
 func (v voters) Voters() *wire.Council { return v.current }
 
 func (voters) Adopt(*wire.Council) bool { return false }
+func (voters) Forget()                  {}
 
 func (emptyNetwork) SetCircle(ids.Strand, link.Circle) {}
 func (emptyNetwork) DropCircle(ids.Strand)             {}
@@ -105,28 +106,33 @@ func (emptyNetwork) Lookup(context.Context, [32]byte, []string, func(ids.Device,
 	return nil
 }
 
-func TestOnlyAMajorityOfTheFormerVotersUndoesARecovery(t *testing.T) {
+func TestOnlyAMajorityOfTheFormerVotersHaltsARecovery(t *testing.T) {
 	former := council.New(0, 2, device(1), device(2), device(3))
 	believed := recoveryOf(former, 1, 1)
 	heirs := council.New(0, 3, device(4))
 	heirs.Signatures = []*wire.Signature{council.Sign(key(1), strand, heirs), council.Sign(key(2), strand, heirs)}
 	selfMade := council.New(0, 3, device(3))
 	selfMade.Signatures = []*wire.Signature{council.Sign(key(3), strand, selfMade)}
-	disputes, follows := &wire.Reply{Disputed: true}, &wire.Reply{History: council.History(believed)}
+	type replies = map[byte]*wire.CloseReply
+	rejects, follows := &wire.CloseReply{Ruling: wire.Ruling_RULING_REJECTED}, &wire.CloseReply{History: council.History(believed)}
+	frozen, closed := &wire.CloseReply{Ruling: wire.Ruling_RULING_FROZEN}, &wire.CloseReply{Ruling: wire.Ruling_RULING_CLOSED}
+	removes := &wire.CloseReply{Ruling: rejects.GetRuling(), Removed: true}
 	for name, c := range map[string]struct {
-		replies map[byte]*wire.Reply
-		backTo  *wire.Council
+		replies replies
+		halts   bool
 		open    int
-		removed bool
 	}{
 		"silence":                    {open: 1},
-		"one disputes":               {replies: map[byte]*wire.Reply{1: disputes, 2: {}}, open: 1},
-		"one says that it is alone":  {replies: map[byte]*wire.Reply{3: {Disputed: true, Councils: []*wire.Council{selfMade}}}, open: 1},
-		"two are back, and consent":  {replies: map[byte]*wire.Reply{1: {}, 2: {}}, open: 1},
-		"two have followed":          {replies: map[byte]*wire.Reply{1: follows, 2: follows}},
-		"two dispute":                {replies: map[byte]*wire.Reply{1: disputes, 3: disputes}, backTo: former, open: 1},
-		"their heir disputes":        {replies: map[byte]*wire.Reply{1: {Councils: []*wire.Council{heirs}}, 4: disputes}, backTo: heirs, open: 1},
-		"two have removed the asker": {replies: map[byte]*wire.Reply{1: {Disputed: true, Removed: true}, 2: {Disputed: true, Removed: true}}, backTo: former, open: 1, removed: true},
+		"one rejects":                {replies: replies{1: rejects, 2: {}}, open: 1},
+		"one says that it is alone":  {replies: replies{3: {Ruling: rejects.GetRuling(), Councils: []*wire.Council{selfMade}}}, open: 1},
+		"two are back, and silent":   {replies: replies{1: {}, 2: {}}, open: 1},
+		"two are frozen":             {replies: replies{1: frozen, 2: frozen}, open: 1},
+		"one has closed":             {replies: replies{1: closed}, open: 1},
+		"two have closed":            {replies: replies{1: closed, 2: closed}},
+		"two have followed":          {replies: replies{1: follows, 2: follows}},
+		"two reject":                 {replies: replies{1: rejects, 3: rejects}, halts: true, open: 1},
+		"their heir rejects":         {replies: replies{1: {Councils: []*wire.Council{heirs}}, 4: rejects}, halts: true, open: 1},
+		"two have removed the asker": {replies: replies{1: removes, 2: removes}, halts: true, open: 1},
 	} {
 		bubble.Test(t, func(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
@@ -134,28 +140,27 @@ func TestOnlyAMajorityOfTheFormerVotersUndoesARecovery(t *testing.T) {
 			m, state := new(wire.Membership), stateAt(former, 1, 1)
 			recovery.Move{From: former, To: believed, Steps: []*wire.Council{believed}}.Record(m, state, device(5), time.Now())
 			var jobs sync.WaitGroup
-			var backTo *wire.Council
 			recovery.NewArbiter(recovery.Options{
 				Strand: strand, Self: device(5), Network: emptyNetwork{}, Voters: voters{current: believed}, Now: time.Now,
 				State: func() *replica.State { return state }, Membership: func() *wire.Membership { return m },
 				Remember: func(change func(*wire.Membership)) error { change(m); return nil },
 				Move: func(_ context.Context, move recovery.Move) error {
-					backTo, m.Removed = move.To, move.Removed
+					t.Errorf("%s: it moves unasked, to %v", name, move.To)
 					return nil
 				},
 				Go:    func(_ *atomic.Bool, job func(context.Context)) { jobs.Go(func() { job(ctx) }) },
 				Awake: func(ctx context.Context) error { return ctx.Err() },
-				Call: func(_ context.Context, to ids.Device, _ *wire.Call) (*wire.Reply, error) {
+				Call: func(_ context.Context, to ids.Device, _ link.Lane, _ *wire.Call) (*wire.Reply, error) {
 					for n, reply := range c.replies {
 						if device(n) == to {
-							return reply, nil
+							return &wire.Reply{Body: wire.Marshal(reply)}, nil
 						}
 					}
 					return nil, errors.New("silence")
 				},
 			}).Start()
-			if jobs.Wait(); backTo != c.backTo || len(m.GetOpenAppeals()) != c.open || m.GetRemoved() != c.removed {
-				t.Errorf("%s: went back to %v, with %v", name, backTo, m)
+			if jobs.Wait(); m.Halted() != c.halts || len(m.GetNotices()) != c.open {
+				t.Errorf("%s: the membership is %v", name, m)
 			}
 		})
 	}

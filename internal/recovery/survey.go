@@ -17,6 +17,7 @@ import (
 	"github.com/strandline/strandline/internal/council"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/replica"
 	"github.com/strandline/strandline/internal/roster"
 	"github.com/strandline/strandline/internal/task"
@@ -71,9 +72,6 @@ func (p progress) onWordOf(r *roster.Roster) string {
 // progressOf answers a survey by a device on the given history.
 func progressOf(state *replica.State, asker uint64) *wire.Reply {
 	reply := &wire.Reply{Index: state.Index, History: state.History()}
-	if state.History() != 0 {
-		reply.Ousted = ids.BytesOf(lastOusted(state.Roster.Ousted()))
-	}
 	if state.History() != asker {
 		reply.Councils = council.Page(council.Since(state.Config.GetCouncils(), asker, math.MaxUint64))
 	}
@@ -226,7 +224,7 @@ func (s Survivor) askProgress(ctx context.Context, d ids.Device) progress {
 	ctx, cancel := context.WithTimeout(ctx, timing.Answer)
 	defer cancel()
 	call := &wire.Call{Request: &wire.Call_Progress{Progress: true}, History: council.History(s.Voters.Voters())}
-	reply, err := s.Call(ctx, d, call)
+	reply, err := s.Call(ctx, d, link.Urgent, call)
 	if err != nil {
 		// One that is too busy to answer, or is about to restart, has refused nothing.
 		refused := errors.Is(err, failure.CatchingUp) || errors.Is(err, failure.Forbidden) || errors.Is(err, failure.Removed)
@@ -236,9 +234,7 @@ func (s Survivor) askProgress(ctx context.Context, d ids.Device) progress {
 		return progress{device: d, index: reply.GetIndex()}
 	}
 	state := s.Replica.State()
-	lacksRight := func(recovery *wire.Council) bool {
-		return !hadRight(state.Roster, council.Authority(recovery), recovery)
-	}
+	lacksRight := func(recovery *wire.Council) bool { return !state.Roster.Accepts(s.Strand, recovery) }
 	// A replica from before a recovery may have missed its founder's appointment. A later one can judge only the first founder.
 	move, ok := s.moveAlong(reply.GetCouncils(), func(authority ids.Device) bool { return !state.Removed(authority) })
 	if !ok || !council.Continues(move.recoveries()[0], state.History(), state.Point()) && lacksRight(move.recoveries()[0]) {
@@ -396,20 +392,18 @@ func (s Survivor) endOf(d *replica.Draft) *wire.LogAfter {
 func (s Survivor) askHolder(ctx context.Context, d ids.Device, patience time.Duration, call *wire.Call) (*wire.Reply, error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, patience, failure.New(failure.NoQuorum, "a storage device stopped answering during the recovery; try again"))
 	defer cancel()
-	return s.Call(ctx, d, call)
+	return s.Call(ctx, d, link.Urgent, call)
 }
 
-// Answer serves a member's survey. inDoubt says that this device has a seat in which it may not vote.
-func Answer(strand ids.Strand, r *replica.Replica, inDoubt bool, from ids.Device, call *wire.Call) (*wire.Reply, error) {
+// Answer serves a member's survey.
+func Answer(strand ids.Strand, r *replica.Replica, from ids.Device, call *wire.Call) (*wire.Reply, error) {
 	switch {
 	case call.GetLogEnd() != nil:
 		return serveLogEnd(r, call.GetLogEnd())
 	case call.GetLogEntries() != nil:
 		return serveLogEntries(strand, r, from, call.GetLogEntries())
 	default:
-		reply := progressOf(r.State(), call.GetHistory())
-		reply.InDoubt = inDoubt
-		return reply, nil
+		return progressOf(r.State(), call.GetHistory()), nil
 	}
 }
 

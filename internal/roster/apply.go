@@ -40,7 +40,8 @@ type Context struct {
 	// Applied is a recent log index, from before the Op.
 	Applied uint64
 	// Seated reports whether a device may still be in the Raft group.
-	Seated func(ids.Device) bool
+	Seated  func(ids.Device) bool
+	History History
 	// CanGoOnWith reports whether the voters that stay have a majority that works, and that holds the log up to an index.
 	CanGoOnWith func(stays func(ids.Device) bool, index uint64) bool
 	// JoinsWithoutCopy says, of a Redeem, that the device is to keep no copy.
@@ -125,6 +126,8 @@ func (c *change) apply(m *rosterpb.Op) (result []byte, err error) {
 		return nil, c.nameDevice(op.NameDevice)
 	case *rosterpb.Op_SetAlias:
 		return nil, c.setAlias(op.SetAlias)
+	case *rosterpb.Op_Close:
+		return nil, c.closeHistory(op.Close)
 	case *rosterpb.Op_HandToHosts:
 		return nil, c.handToHosts()
 	default:

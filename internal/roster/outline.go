@@ -3,7 +3,6 @@ package roster
 import (
 	"encoding/json"
 	"errors"
-	"slices"
 
 	"github.com/strandline/strandline/internal/caps"
 	"github.com/strandline/strandline/internal/ids"
@@ -21,19 +20,19 @@ type outline struct {
 	Invitations []Invitation
 	// DiscoveryKeys are the newest, and the one under which the device joined.
 	DiscoveryKeys [][32]byte
-	// AdminsAtRecovery are for [Roster.Ousted].
-	AdminsAtRecovery []ids.Device
+	// Closure is encoded as in the settings.
+	Closure []byte
 }
 
 // Outline encodes the roster for a device. Unless whole is set, it holds only what the device needs to find the strand and
 // to judge a recovery: its own member, the admins (with their removed devices), the storage members and the recovery keys.
 func (r *Roster) Outline(reader ids.Device, whole bool) ([]byte, error) {
-	o := outline{Name: r.Name, DefaultCaps: r.DefaultCaps, Relays: r.Relays, DiscoveryKeys: r.DiscoveryKeysOf(reader), AdminsAtRecovery: r.adminsAtRecovery}
+	o := outline{Name: r.Name, DefaultCaps: r.DefaultCaps, Relays: r.Relays, DiscoveryKeys: r.DiscoveryKeysOf(reader), Closure: r.encodeClosure()}
 	o.Level = r.Level
 	listed := map[string]bool{}
 	for _, d := range r.Devices {
 		matters := !d.Removed && (d.Member == r.Devices[reader].Member || d.Storage) || r.Members[d.Member].Caps.Has(caps.Admin)
-		if whole || matters || d.ID == reader || slices.Contains(r.adminsAtRecovery, d.ID) {
+		if whole || matters || d.ID == reader {
 			if d.Consent, d.Endorsement = nil, nil; d.ID != reader {
 				d.Alias = ""
 			}
@@ -62,9 +61,13 @@ func FromOutline(encoded []byte) (*Roster, error) {
 	if len(o.DiscoveryKeys) == 0 {
 		return nil, errors.New("the roster's outline has no discovery key")
 	}
+	closure, err := closureFrom(o.Closure)
+	if err != nil {
+		return nil, err
+	}
 	r := &Roster{
 		Name: o.Name, Level: o.Level, DefaultCaps: o.DefaultCaps, Relays: o.Relays, Invitations: o.Invitations, DiscoveryKeys: o.DiscoveryKeys,
-		Members: map[string]Member{}, Devices: map[ids.Device]Device{}, adminsAtRecovery: o.AdminsAtRecovery,
+		Members: map[string]Member{}, Devices: map[ids.Device]Device{}, Closure: closure,
 		eras: []int64{1, 0}[:min(len(o.DiscoveryKeys), 2)], // every device is taken to have joined under the older key
 	}
 	for _, m := range o.Members {

@@ -1,14 +1,17 @@
 package roster
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/strandline/strandline/internal/caps"
+	"github.com/strandline/strandline/internal/council"
 	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/wire"
 )
 
 var recoveryKey = Offer{Kind: Recovery}
@@ -135,8 +138,44 @@ func TestOnlyARightFromBeforeARecoveryCountsForIt(t *testing.T) {
 	want(w.position, true)
 }
 
-// This is expected to fail: it shows an open fault, and passes only for as long as that is there.
-func TestARightThatAnEarlierReleaseGaveBackDoesNotCountForARecovery(t *testing.T) {
+// closeBy has the founder's device send a recovery by another from an index, in a history whose last commit is at another.
+func (w *world) closeBy(actor, admin string, from, lastCommit uint64) (wire.Ruling, error) {
+	first := council.New(0, 0, device("root"))
+	recovery := council.NewRecovery(key(admin), ids.Strand{}, first, first, council.Point{Index: from, Term: 1}, w.now)
+	history := History{[]*wire.Council{first}, func() council.Point { return council.Point{Index: lastCommit, Term: 1} }}
+	before := w.roster()
+	err := w.writer.System(func(s engine.System) error {
+		_, err := before.Apply(s, Context{Actor: device(actor), History: history}, Close(recovery))
+		return err
+	})
+	return w.roster().RulingOn(ids.Strand{}, recovery), err
+}
+
+func TestACloseIsCheckedAtItsPlace(t *testing.T) {
+	for name, c := range map[string]struct {
+		actor, admin string
+		lastCommit   uint64
+		ruling       wire.Ruling
+		shut         error
+	}{
+		"with no later commit":     {"root", "ada", 100, wire.Ruling_RULING_CLOSED, failure.NoQuorum},
+		"with one":                 {"root", "ada", 101, wire.Ruling_RULING_FROZEN, failure.Frozen},
+		"a former admin's":         {"root", "xan", 100, wire.Ruling_RULING_REJECTED, nil},
+		"sent by one with no seat": {"ada", "ada", 100, wire.Ruling_RULING_UNDECIDED, nil},
+	} {
+		w := newWorld(t)
+		w.join("ada", "admin")
+		w.join("xan", "admin")
+		w.ok(w.do("root", Remove("xan")))
+		ruling, err := w.closeBy(c.actor, c.admin, 100, c.lastCommit)
+		if shut := w.roster().ShutTo(nil); ruling != c.ruling || !errors.Is(shut, c.shut) || (err == nil) != (shut != nil) {
+			t.Errorf("%s: it gave %v and %v, and a write %v", name, ruling, err, shut)
+		}
+	}
+}
+
+// Such a grant left no record of its place, so the recovery passes for an admin's. But the grant is a commit that it lacks.
+func TestARightThatAnEarlierReleaseGaveBackTakesNoCommit(t *testing.T) {
 	w := newWorld(t)
 	w.join("ada", "admin")
 	early := w.position
@@ -144,7 +183,7 @@ func TestARightThatAnEarlierReleaseGaveBackDoesNotCountForARecovery(t *testing.T
 	w.ok(w.writer.System(func(s engine.System) error { // which is all that its grant wrote
 		return s.Exec(`UPDATE strand_members SET can = ? WHERE name = 'ada'`, caps.MustParse("admin").String())
 	}))
-	if !w.roster().MayRecoverFrom(device("ada"), early) {
-		t.Error("the fault is gone: have this test demand that, and take the fault out of the manual")
+	if ruling, err := w.closeBy("root", "ada", early, w.position); ruling != wire.Ruling_RULING_FROZEN {
+		t.Errorf("the recovery gave %v and %v", ruling, err)
 	}
 }

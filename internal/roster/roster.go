@@ -15,6 +15,7 @@ import (
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/level"
+	"github.com/strandline/strandline/internal/wire"
 )
 
 // Roster is the system tables at one position. It never changes once loaded.
@@ -32,6 +33,8 @@ type Roster struct {
 	// DiscoveryKeys are what storage members publish under, newest first. A removal adds one.
 	// An older key stays for as long as a device that joined under it does, so no sleep is too long.
 	DiscoveryKeys [][32]byte
+	// Closure is nil until a recovery has reached this history, or one that it descends from.
+	Closure *wire.Closure
 
 	eras         []int64 // of DiscoveryKeys
 	namesDevices bool
@@ -46,8 +49,6 @@ type Roster struct {
 	storageGrantedAt uint64
 	// listsNoCopy says that the table of the devices that keep no copy exists.
 	listsNoCopy bool
-	// adminsAtRecovery are the devices whose members were admins at any recovery. Earlier releases recorded none.
-	adminsAtRecovery []ids.Device
 	// promoted holds a log index from just before a grant last made a member an admin. Earlier releases recorded none.
 	promoted map[string]uint64
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/strandline/strandline/internal/invite"
 	"github.com/strandline/strandline/internal/programs"
 	"github.com/strandline/strandline/internal/roster/rosterpb"
+	"github.com/strandline/strandline/internal/wire"
 )
 
 func (c *change) takeSeat(seat uint64, endorsement []byte) error {
@@ -179,23 +180,6 @@ func Recover(s programs.System, survivor, authority ids.Device, seat uint64) err
 		}
 	}
 	c.defaultStorage, c.hasStoodIn = survivor, false
-	for id, d := range r.Devices {
-		if r.Members[d.Member].Caps.Has(caps.Admin) && !slices.Contains(r.adminsAtRecovery, id) {
-			r.adminsAtRecovery = append(r.adminsAtRecovery, id)
-		}
-	}
-	slices.SortFunc(r.adminsAtRecovery, ids.Device.Compare)
+	c.Closure = &wire.Closure{Kept: r.Closure.GetKept()} // the new history takes writes, whatever became of the old
 	return cmp.Or(c.saveSettings(s), c.setStorage(survivor, seat))
-}
-
-// Ousted lists the devices that were admins at a recovery and have been removed, as a stolen one would be. On the history that
-// the recovery left they may be admins still. What has been granted or taken away since the recovery makes no difference.
-func (r *Roster) Ousted() (ousted []ids.Device) {
-	for id, d := range r.Devices {
-		if d.Removed && (slices.Contains(r.adminsAtRecovery, id) || r.adminsAtRecovery == nil && r.Members[d.Member].Caps.Has(caps.Admin)) {
-			ousted = append(ousted, id)
-		}
-	}
-	slices.SortFunc(ousted, ids.Device.Compare)
-	return ousted
 }

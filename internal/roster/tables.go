@@ -134,7 +134,9 @@ func (r *Roster) addSettings(w *row) {
 	r.Level, r.ReadLevel = level.Level(s.Level), level.Level(s.ReadLevel)
 	r.hasStoodIn, r.storageGrantedAt, r.listsNoCopy = s.HasStoodIn, s.StorageGrantedAt, s.ListsNoCopy
 	r.defaultStorage, _ = ids.DeviceFrom(s.DefaultStorage)
-	r.adminsAtRecovery, r.promoted = ids.DevicesFrom(s.AdminsAtRecovery), s.Promoted
+	closure, err := closureFrom(s.Closure)
+	w.fail(err)
+	r.Closure, r.promoted = closure, s.Promoted
 	w.fail(r.DefaultCaps.UnmarshalText([]byte(s.DefaultCan)))
 	for _, k := range s.DiscoveryKeys {
 		r.DiscoveryKeys, r.eras = append(r.DiscoveryKeys, w.key(k.Key)), append(r.eras, k.Era)
@@ -182,7 +184,7 @@ func (r *Roster) saveSettings(s programs.System) error {
 	m.Level, m.ReadLevel = uint32(r.Level), uint32(r.ReadLevel)
 	m.NamesDevices, m.HasAliases, m.DefaultStorage = r.namesDevices, r.hasAliases, r.defaultStorage[:]
 	m.HasStoodIn, m.StorageGrantedAt, m.ListsNoCopy = r.hasStoodIn, r.storageGrantedAt, r.listsNoCopy
-	m.AdminsAtRecovery, m.Promoted = ids.BytesOf(r.adminsAtRecovery), r.promoted
+	m.Closure, m.Promoted = r.encodeClosure(), r.promoted
 	for i := range r.DiscoveryKeys {
 		m.DiscoveryKeys = append(m.DiscoveryKeys, &rosterpb.DiscoveryKey{Era: r.eras[i], Key: r.DiscoveryKeys[i][:]})
 	}

@@ -201,6 +201,9 @@ func isDiskFault(err error) bool {
 // findVerdict finds the verdict that a transaction already has, or a new one.
 func (h *head) findVerdict(j *job) error {
 	if j.tx.GetOp() != nil && !j.tx.GetCancel() && roster.IsRedeem(j.tx.GetOp()) {
+		if h.refuseIfShut(j) {
+			return nil
+		}
 		// A stranger may leave no trace, and redeeming twice from one device does no harm.
 		verdict, err := h.runOp(j)
 		if err == nil && verdict.GetFailure() == nil {
@@ -233,6 +236,8 @@ func (h *head) findVerdict(j *job) error {
 	case verdict != nil:
 	case denial != nil:
 		return h.deny(j, denial)
+	case h.refuseIfShut(j):
+		return nil
 	case j.tx.GetCancel() && j.tx.GetCause() == wire.Cause_CAUSE_QUESTION:
 		// Its device forgets it whatever the answer, so it leaves no trace.
 		verdict, err = h.memory.recallKey(member, j.tx)
@@ -439,7 +444,7 @@ func (h *head) runOp(j *job) (*wire.Verdict, error) {
 		return nil, err
 	}
 	context := roster.Context{Strand: h.Strand, Actor: j.from, Now: h.open.now, Latest: latest, Position: h.position + 1, Seated: h.mayBeSeated}
-	context.Earliest, context.Applied = earliest, h.Replica.State().Index
+	context.Earliest, context.Applied, context.History = earliest, h.Replica.State().Index, h.history()
 	context.CanGoOnWith, context.JoinsWithoutCopy = h.CanGoOnWith, j.tx.GetRoomPages() == 0
 	if h.SoleClock != nil {
 		context.Sole, context.ActorsClock = h.SoleClock(), time.Unix(j.tx.GetClock(), 0)
@@ -456,7 +461,7 @@ func (h *head) runOp(j *job) (*wire.Verdict, error) {
 			return nil, err
 		}
 	}
-	return h.conclude(engine.Outcome{Wrote: true, Results: done.Result, Err: err})
+	return h.conclude(engine.Outcome{Wrote: !roster.IsClosing(j.tx.GetOp()), Results: done.Result, Err: err})
 }
 
 // lapseInvitations is a step of its own, since an Op that is refused is undone.

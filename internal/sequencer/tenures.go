@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/strandline/strandline/internal/engine"
+	"github.com/strandline/strandline/internal/ids"
 )
 
 // Each tenure that commits leaves a row in the table of sessions, in the batch of its first commit. One tenure's commits
@@ -45,6 +46,9 @@ func (h *head) signTenure() error {
 	h.signed = true
 	return h.writer.System(func(s engine.System) error { return addTenure(s, h.nonce, h.openedAt) })
 }
+
+// SignRecovery ends the last tenure at the position from which a recovery goes on.
+func SignRecovery(s engine.System, from uint64) error { return addTenure(s, ids.Nonce(), from) }
 
 // addTenure does nothing if the last row is that tenure's already.
 func addTenure(s engine.System, name, from uint64) error {

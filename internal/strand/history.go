@@ -39,14 +39,19 @@ func (h *histories) newArbiter() *recovery.Arbiter {
 	d := h.Device
 	return recovery.NewArbiter(recovery.Options{
 		Strand: h.ID, Self: d.Self, Network: d.Network, Voters: h.Courier, Now: d.Now, Hidden: d.Hidden,
-		State: h.KnownState, AtLastCommit: h.Replica.AtLastCommit, Membership: h.Membership, Remember: h.Remember, Move: h.move, Go: h.Once, Awake: d.Awake,
+		State: h.KnownState, Head: h.Replica.Head, Membership: h.Membership, Remember: h.Remember, Move: h.move, Go: h.Once, Awake: d.Awake,
 		CatchUp: func(ctx context.Context) error {
 			_, err := h.reader.CatchUp(ctx)
 			return err
 		},
 		Send: func(to ids.Device, e *wire.Envelope) { h.Send(to, link.Urgent, e) },
-		Call: func(ctx context.Context, to ids.Device, call *wire.Call) (*wire.Reply, error) {
-			return h.Call(ctx, to, link.Urgent, call)
+		Call: h.Call,
+		Commit: func(ctx context.Context, op []byte) error {
+			receipt, err := h.submitter.SubmitOwn(ctx, &wire.Transaction{Op: op})
+			if receipt.Index == 0 {
+				return err
+			}
+			return h.reader.WaitApplied(ctx, receipt.Index) // if it was rejected, another voter's may have come first
 		},
 	})
 }

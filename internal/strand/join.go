@@ -78,11 +78,11 @@ func (a *Admission) Revisit(ctx context.Context, l invite.Link, memberName strin
 	if err != nil {
 		return false, err
 	}
-	var vouch council.MayRecover
+	consent := recovery.Consent{Overrule: l.Overrule}
 	if !byUser {
-		vouch = func(ids.Device) bool { return false }
+		consent.Vouch = func(ids.Device) bool { return false }
 	}
-	err = a.followLink(ctx, invited, vouch)
+	err = a.followLink(ctx, invited, consent)
 	if errors.Is(err, recovery.ErrUnreached) && council.Compare(invited.GetCouncil(), a.Courier.Voters()) < 0 {
 		err = nil // the link may only be old
 	}
@@ -112,8 +112,9 @@ func (a *Admission) Revisit(ctx context.Context, l invite.Link, memberName strin
 
 // FollowAsHost follows a recovery by a link that no user has opened: it came from whoever has the host's address,
 // as every former admin may. So the host must itself know the founder for an admin, by all that it has stored.
+// To go back from a recovery that the old voters reject, it must know the sender for one.
 // A device that holds the strand for a member of its own leaves the choice to that member.
-func (a *Admission) FollowAsHost(ctx context.Context, l invite.Link, isGuest bool) error {
+func (a *Admission) FollowAsHost(ctx context.Context, l invite.Link, sender ids.Device, isGuest bool) error {
 	ctx, done, err := a.Bind(ctx)
 	if err != nil {
 		return err
@@ -124,7 +125,7 @@ func (a *Admission) FollowAsHost(ctx context.Context, l invite.Link, isGuest boo
 		return err
 	}
 	mayFollow := isGuest || a.Removed()
-	return a.followLink(ctx, invited, func(authority ids.Device) bool {
+	isAdmin := func(authority ids.Device) bool {
 		if a.Replica.State().Roster == nil {
 			// It has nothing to judge by, so it must have nothing to lose.
 			return mayFollow && !a.KeepsNoCopy() && a.submitter.Outbox.Waiting() == 0
@@ -139,11 +140,12 @@ func (a *Admission) FollowAsHost(ctx context.Context, l invite.Link, isGuest boo
 		}
 		r, err := draft.Roster()
 		return err == nil && r.MayRecover(authority) && mayFollow
-	})
+	}
+	return a.followLink(ctx, invited, recovery.Consent{Vouch: isAdmin, Sender: sender})
 }
 
 // followLink looks for the strand where a link says that it is. Its voters must still prove their descent.
-func (a *Admission) followLink(ctx context.Context, invited *wire.Membership, vouch council.MayRecover) error {
+func (a *Admission) followLink(ctx context.Context, invited *wire.Membership, consent recovery.Consent) error {
 	if err := a.Remember(func(m *wire.Membership) { m.RelayHints = invited.GetRelays() }); err != nil {
 		return err
 	}
@@ -154,7 +156,7 @@ func (a *Admission) followLink(ctx context.Context, invited *wire.Membership, vo
 	if council.History(invited.GetCouncil()) != a.History() {
 		a.circle.lookUp() // the link's voters may have been replaced
 	}
-	return a.histories.arbiter.Follow(ctx, invited.GetCouncil(), vouch)
+	return a.histories.arbiter.Follow(ctx, invited.GetCouncil(), consent)
 }
 
 // HintRelay has the device look for the strand at another relay too, until one that it lists leads to a majority, and

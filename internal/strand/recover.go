@@ -31,6 +31,35 @@ func (s *Strand) RecoverWith(ctx context.Context, key ed25519.PrivateKey, lost .
 	return s.histories.recover(ctx, key, lost)
 }
 
+// History is one side of a fork.
+type History = recovery.History
+
+// Histories saves and compares a frozen history and the recovered one. See [recovery.Arbiter.Compare].
+func (s *Strand) Histories(ctx context.Context) ([]History, error) {
+	ctx, done, err := s.local.Bind(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer done()
+	return s.histories.arbiter.Compare(ctx, s.histories.copies.Dir)
+}
+
+// Choose has one of those go on, on the authority of an admin's recovery key, or of this device if that is nil.
+func (s *Strand) Choose(ctx context.Context, key ed25519.PrivateKey, history string) error {
+	ctx, done, err := s.local.Bind(ctx)
+	if err != nil {
+		return err
+	}
+	defer done()
+	if key == nil {
+		key = s.local.Device.Key
+	}
+	return s.histories.arbiter.Choose(ctx, key, history)
+}
+
+// Shut says why the strand takes no writes, if a recovery has frozen or closed its history, or returns nil.
+func (s *Strand) Shut() error { return s.histories.arbiter.Shut() }
+
 // recover continues a strand whose majority is gone for good, on the authority of this device or of a recovery key.
 func (h *histories) recover(ctx context.Context, key ed25519.PrivateKey, lost []ids.Device) (Recovery, error) {
 	ctx, done, err := h.Bind(ctx)
@@ -86,7 +115,7 @@ func (h *histories) checkNeed(ctx context.Context, lost []ids.Device) (refusal e
 	for range 2 {
 		began := time.Now()
 		if _, err := h.Courier.ReadIndex(ctx); err == nil {
-			return failure.New(failure.Invalid, "the strand has a working majority, so it needs no recovery")
+			return cmp.Or[error](h.arbiter.Shut(), failure.New(failure.Invalid, "the strand has a working majority, so it needs no recovery"))
 		} else if !errors.Is(err, failure.NoQuorum) {
 			return err
 		}

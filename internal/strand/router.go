@@ -95,8 +95,8 @@ func (r *Router) Serve(ctx context.Context, from ids.Device, call *wire.Call, pr
 	if program := call.GetRemoteRead(); program != nil {
 		return r.queries.Run(ctx, from, program, promise)
 	}
-	if appeal := call.GetAppeal(); appeal != nil {
-		return r.arbiter.Rule(ctx, from, appeal), nil
+	if request := call.GetClose(); request != nil {
+		return r.arbiter.ServeClose(ctx, from, request)
 	}
 	if call.GetRollCall() {
 		return r.seat.AnswerRollCall(ctx, from, call.GetClaim())
@@ -117,7 +117,7 @@ func (r *Router) Serve(ctx context.Context, from ids.Device, call *wire.Call, pr
 		return nil, err
 	}
 	if call.GetProgress() || call.GetLogEnd() != nil || call.GetLogEntries() != nil {
-		return recovery.Answer(r.ID, r.Replica, r.seat.InDoubt(), from, call)
+		return recovery.Answer(r.ID, r.Replica, from, call)
 	}
 	if r.Device.Metered.Load() && !r.seat.Occupied() {
 		return nil, failure.New(failure.Overloaded, "this device is on a metered network")

@@ -47,6 +47,9 @@ func (s *Strand) Status() Status {
 		head.Release()
 	}
 	status.Warnings = append(s.warnings(status), s.roomWarnings()...)
+	if status.Removed && s.local.Membership().Halted() { // it may be only a false history that has removed it
+		status.Warnings = append(status.Warnings, s.Advice())
+	}
 	if status.Removed && s.local.Membership().GetAbandonedCopy() != "" {
 		status.Warnings = append(status.Warnings, s.histories.copies.Warnings()...)
 	}

@@ -55,7 +55,7 @@ func (s *steward) adjust() {
 	}
 	s.circle.update()
 	s.usher.review()
-	s.histories.arbiter.TellFormerVoters()
+	s.histories.arbiter.Review()
 	if _, again := s.JoinedAgain(); again && !s.Removed() {
 		s.readmit()
 	}

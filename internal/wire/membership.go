@@ -12,5 +12,5 @@ func (m *Membership) Hints() []string { return slices.Concat(m.GetRelayHints(), 
 
 // Halted reports whether the device waits for its user to choose between two histories.
 func (m *Membership) Halted() bool {
-	return slices.ContainsFunc(m.GetOpenAppeals(), (*OpenAppeal).GetHalted)
+	return slices.ContainsFunc(m.GetNotices(), (*Notice).GetHalted)
 }

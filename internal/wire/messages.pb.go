@@ -2696,7 +2696,7 @@ type Call struct {
 	//	*Call_Progress
 	//	*Call_LogEnd
 	//	*Call_LogEntries
-	//	*Call_Appeal
+	//	*Call_Close
 	//	*Call_RollCall
 	//	*Call_ResultsAt
 	Request isCall_Request `protobuf_oneof:"request"`
@@ -2826,10 +2826,10 @@ func (x *Call) GetLogEntries() *LogAfter {
 	return nil
 }
 
-func (x *Call) GetAppeal() *Appeal {
+func (x *Call) GetClose() []byte {
 	if x != nil {
-		if x, ok := x.Request.(*Call_Appeal); ok {
-			return x.Appeal
+		if x, ok := x.Request.(*Call_Close); ok {
+			return x.Close
 		}
 	}
 	return nil
@@ -2910,8 +2910,8 @@ type Call_LogEntries struct {
 	LogEntries *LogAfter `protobuf:"bytes,7,opt,name=log_entries,json=logEntries,proto3,oneof"` // the next entries, committed or not, for an admin who recovers the strand
 }
 
-type Call_Appeal struct {
-	Appeal *Appeal `protobuf:"bytes,30,opt,name=appeal,proto3,oneof"`
+type Call_Close struct {
+	Close []byte `protobuf:"bytes,30,opt,name=close,proto3,oneof"` // a Close; the body of the reply is a CloseReply
 }
 
 type Call_RollCall struct {
@@ -2938,7 +2938,7 @@ func (*Call_LogEnd) isCall_Request() {}
 
 func (*Call_LogEntries) isCall_Request() {}
 
-func (*Call_Appeal) isCall_Request() {}
+func (*Call_Close) isCall_Request() {}
 
 func (*Call_RollCall) isCall_Request() {}
 
@@ -3043,87 +3043,6 @@ func (x *ResultsAt) GetPositions() []uint64 {
 	return nil
 }
 
-// Appeal asks a voter that was said to be lost whether it confirms or disputes a recovery.
-type Appeal struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The newest council that the asker knows of the history that the recovery went on from.
-	History uint64 `protobuf:"fixed64,1,opt,name=history,proto3" json:"history,omitempty"`
-	Number  uint64 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
-	// The device that made the recovery.
-	Founder []byte `protobuf:"bytes,3,opt,name=founder,proto3" json:"founder,omitempty"`
-	// The recovery's first council. Without it, a voter confirms nothing.
-	Recovery *Council `protobuf:"bytes,4,opt,name=recovery,proto3" json:"recovery,omitempty"`
-	// Most voters of the recovered strand have just answered the asker.
-	Running       bool `protobuf:"varint,5,opt,name=running,proto3" json:"running,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Appeal) Reset() {
-	*x = Appeal{}
-	mi := &file_messages_proto_msgTypes[25]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Appeal) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Appeal) ProtoMessage() {}
-
-func (x *Appeal) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[25]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Appeal.ProtoReflect.Descriptor instead.
-func (*Appeal) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{25}
-}
-
-func (x *Appeal) GetHistory() uint64 {
-	if x != nil {
-		return x.History
-	}
-	return 0
-}
-
-func (x *Appeal) GetNumber() uint64 {
-	if x != nil {
-		return x.Number
-	}
-	return 0
-}
-
-func (x *Appeal) GetFounder() []byte {
-	if x != nil {
-		return x.Founder
-	}
-	return nil
-}
-
-func (x *Appeal) GetRecovery() *Council {
-	if x != nil {
-		return x.Recovery
-	}
-	return nil
-}
-
-func (x *Appeal) GetRunning() bool {
-	if x != nil {
-		return x.Running
-	}
-	return false
-}
-
 // Outline asks a voter for the present roster, for a device that keeps no copy. The body of the reply is roster.Outline's.
 type Outline struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3134,7 +3053,7 @@ type Outline struct {
 
 func (x *Outline) Reset() {
 	*x = Outline{}
-	mi := &file_messages_proto_msgTypes[26]
+	mi := &file_messages_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3146,7 +3065,7 @@ func (x *Outline) String() string {
 func (*Outline) ProtoMessage() {}
 
 func (x *Outline) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[26]
+	mi := &file_messages_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3159,7 +3078,7 @@ func (x *Outline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outline.ProtoReflect.Descriptor instead.
 func (*Outline) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{26}
+	return file_messages_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Outline) GetWhole() bool {
@@ -3191,7 +3110,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_messages_proto_msgTypes[27]
+	mi := &file_messages_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3203,7 +3122,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[27]
+	mi := &file_messages_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3216,7 +3135,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{27}
+	return file_messages_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Step) GetSession() uint64 {
@@ -3287,7 +3206,7 @@ type LogAfter struct {
 
 func (x *LogAfter) Reset() {
 	*x = LogAfter{}
-	mi := &file_messages_proto_msgTypes[28]
+	mi := &file_messages_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3299,7 +3218,7 @@ func (x *LogAfter) String() string {
 func (*LogAfter) ProtoMessage() {}
 
 func (x *LogAfter) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[28]
+	mi := &file_messages_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3312,7 +3231,7 @@ func (x *LogAfter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogAfter.ProtoReflect.Descriptor instead.
 func (*LogAfter) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{28}
+	return file_messages_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *LogAfter) GetIndex() uint64 {
@@ -3349,7 +3268,7 @@ type Enlist struct {
 
 func (x *Enlist) Reset() {
 	*x = Enlist{}
-	mi := &file_messages_proto_msgTypes[29]
+	mi := &file_messages_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3361,7 +3280,7 @@ func (x *Enlist) String() string {
 func (*Enlist) ProtoMessage() {}
 
 func (x *Enlist) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[29]
+	mi := &file_messages_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3374,7 +3293,7 @@ func (x *Enlist) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enlist.ProtoReflect.Descriptor instead.
 func (*Enlist) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{29}
+	return file_messages_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Enlist) GetToken() []byte {
@@ -3410,25 +3329,16 @@ type Reply struct {
 	// The term of the entry at index.
 	Term    uint64   `protobuf:"varint,7,opt,name=term,proto3" json:"term,omitempty"`
 	Entries [][]byte `protobuf:"bytes,8,rep,name=entries,proto3" json:"entries,omitempty"` // raftpb.Entry
-	// To an appeal, and to a question about progress: the sender's history, and councils that the asker may lack.
-	History  uint64     `protobuf:"fixed64,30,opt,name=history,proto3" json:"history,omitempty"`
-	Councils []*Council `protobuf:"bytes,31,rep,name=councils,proto3" json:"councils,omitempty"`
-	// To an appeal: by a fresh read, the founder had no right to recover the strand; and the asker has been removed.
-	Disputed bool `protobuf:"varint,32,opt,name=disputed,proto3" json:"disputed,omitempty"`
-	Removed  bool `protobuf:"varint,33,opt,name=removed,proto3" json:"removed,omitempty"`
-	// To an appeal: by a fresh read, now or before the sender followed the recovery, its founder had that right.
-	Confirmed bool `protobuf:"varint,34,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
-	// To a question about progress: the devices that were admins at a recovery, and have been removed.
-	Ousted [][]byte `protobuf:"bytes,35,rep,name=ousted,proto3" json:"ousted,omitempty"`
-	// To a question about progress: the sender has a seat that its disk can't answer for, so it doesn't vote.
-	InDoubt       bool `protobuf:"varint,36,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
+	// To a question about progress: the sender's history, and councils that the asker may lack.
+	History       uint64     `protobuf:"fixed64,30,opt,name=history,proto3" json:"history,omitempty"`
+	Councils      []*Council `protobuf:"bytes,31,rep,name=councils,proto3" json:"councils,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_messages_proto_msgTypes[30]
+	mi := &file_messages_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3440,7 +3350,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[30]
+	mi := &file_messages_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3453,7 +3363,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{30}
+	return file_messages_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Reply) GetId() uint64 {
@@ -3526,41 +3436,6 @@ func (x *Reply) GetCouncils() []*Council {
 	return nil
 }
 
-func (x *Reply) GetDisputed() bool {
-	if x != nil {
-		return x.Disputed
-	}
-	return false
-}
-
-func (x *Reply) GetRemoved() bool {
-	if x != nil {
-		return x.Removed
-	}
-	return false
-}
-
-func (x *Reply) GetConfirmed() bool {
-	if x != nil {
-		return x.Confirmed
-	}
-	return false
-}
-
-func (x *Reply) GetOusted() [][]byte {
-	if x != nil {
-		return x.Ousted
-	}
-	return nil
-}
-
-func (x *Reply) GetInDoubt() bool {
-	if x != nil {
-		return x.InDoubt
-	}
-	return false
-}
-
 // Unknown says that the sender doesn't hold the strand it was just treated as a member of.
 type Unknown struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3570,7 +3445,7 @@ type Unknown struct {
 
 func (x *Unknown) Reset() {
 	*x = Unknown{}
-	mi := &file_messages_proto_msgTypes[31]
+	mi := &file_messages_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3582,7 +3457,7 @@ func (x *Unknown) String() string {
 func (*Unknown) ProtoMessage() {}
 
 func (x *Unknown) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[31]
+	mi := &file_messages_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3595,7 +3470,7 @@ func (x *Unknown) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unknown.ProtoReflect.Descriptor instead.
 func (*Unknown) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{31}
+	return file_messages_proto_rawDescGZIP(), []int{30}
 }
 
 // Ticket gives a device that lost its disk, but not its key, the way back into a strand.
@@ -3616,7 +3491,7 @@ type Ticket struct {
 
 func (x *Ticket) Reset() {
 	*x = Ticket{}
-	mi := &file_messages_proto_msgTypes[32]
+	mi := &file_messages_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3628,7 +3503,7 @@ func (x *Ticket) String() string {
 func (*Ticket) ProtoMessage() {}
 
 func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[32]
+	mi := &file_messages_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3641,7 +3516,7 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{32}
+	return file_messages_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Ticket) GetName() string {
@@ -3696,7 +3571,7 @@ type Whereabouts struct {
 
 func (x *Whereabouts) Reset() {
 	*x = Whereabouts{}
-	mi := &file_messages_proto_msgTypes[33]
+	mi := &file_messages_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3708,7 +3583,7 @@ func (x *Whereabouts) String() string {
 func (*Whereabouts) ProtoMessage() {}
 
 func (x *Whereabouts) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[33]
+	mi := &file_messages_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3721,7 +3596,7 @@ func (x *Whereabouts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Whereabouts.ProtoReflect.Descriptor instead.
 func (*Whereabouts) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{33}
+	return file_messages_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Whereabouts) GetRelays() []string {
@@ -3978,7 +3853,7 @@ const file_messages_proto_rawDesc = "" +
 	"\x05Claim\x12\x12\n" +
 	"\x04seat\x18\x02 \x01(\x06R\x04seat\x12\x12\n" +
 	"\x04disk\x18\x03 \x01(\x06R\x04disk\x12\x16\n" +
-	"\x06number\x18\x05 \x01(\x04R\x06numberJ\x04\b\x01\x10\x02J\x04\b\x04\x10\x05\"\xef\x04\n" +
+	"\x06number\x18\x05 \x01(\x04R\x06numberJ\x04\b\x01\x10\x02J\x04\b\x04\x10\x05\"\xd4\x04\n" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
 	"\x05pages\x18\x02 \x01(\fH\x00R\x05pages\x12!\n" +
@@ -3990,8 +3865,8 @@ const file_messages_proto_rawDesc = "" +
 	"\bprogress\x18\x05 \x01(\bH\x00R\bprogress\x124\n" +
 	"\alog_end\x18\x06 \x01(\v2\x19.strandline.wire.LogAfterH\x00R\x06logEnd\x12<\n" +
 	"\vlog_entries\x18\a \x01(\v2\x19.strandline.wire.LogAfterH\x00R\n" +
-	"logEntries\x121\n" +
-	"\x06appeal\x18\x1e \x01(\v2\x17.strandline.wire.AppealH\x00R\x06appeal\x12\x1d\n" +
+	"logEntries\x12\x16\n" +
+	"\x05close\x18\x1e \x01(\fH\x00R\x05close\x12\x1d\n" +
 	"\troll_call\x18( \x01(\bH\x00R\brollCall\x12;\n" +
 	"\n" +
 	"results_at\x182 \x01(\v2\x1a.strandline.wire.ResultsAtH\x00R\tresultsAt\x12\x12\n" +
@@ -4003,13 +3878,7 @@ const file_messages_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\"?\n" +
 	"\tResultsAt\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1c\n" +
-	"\tpositions\x18\x02 \x03(\x04R\tpositions\"\xa4\x01\n" +
-	"\x06Appeal\x12\x18\n" +
-	"\ahistory\x18\x01 \x01(\x06R\ahistory\x12\x16\n" +
-	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x18\n" +
-	"\afounder\x18\x03 \x01(\fR\afounder\x124\n" +
-	"\brecovery\x18\x04 \x01(\v2\x18.strandline.wire.CouncilR\brecovery\x12\x18\n" +
-	"\arunning\x18\x05 \x01(\bR\arunning\"\x1f\n" +
+	"\tpositions\x18\x02 \x03(\x04R\tpositions\"\x1f\n" +
 	"\aOutline\x12\x14\n" +
 	"\x05whole\x18\x01 \x01(\bR\x05whole\"\xcb\x01\n" +
 	"\x04Step\x12\x18\n" +
@@ -4028,7 +3897,7 @@ const file_messages_proto_rawDesc = "" +
 	"\x06Enlist\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\fR\x05token\x12\x12\n" +
 	"\x04link\x18\x02 \x01(\tR\x04link\x12\x14\n" +
-	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\"\xb3\x03\n" +
+	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\"\xac\x02\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\x12\x1a\n" +
@@ -4039,12 +3908,7 @@ const file_messages_proto_rawDesc = "" +
 	"\x04term\x18\a \x01(\x04R\x04term\x12\x18\n" +
 	"\aentries\x18\b \x03(\fR\aentries\x12\x18\n" +
 	"\ahistory\x18\x1e \x01(\x06R\ahistory\x124\n" +
-	"\bcouncils\x18\x1f \x03(\v2\x18.strandline.wire.CouncilR\bcouncils\x12\x1a\n" +
-	"\bdisputed\x18  \x01(\bR\bdisputed\x12\x18\n" +
-	"\aremoved\x18! \x01(\bR\aremoved\x12\x1c\n" +
-	"\tconfirmed\x18\" \x01(\bR\tconfirmed\x12\x16\n" +
-	"\x06ousted\x18# \x03(\fR\x06ousted\x12\x19\n" +
-	"\bin_doubt\x18$ \x01(\bR\ainDoubt\"\t\n" +
+	"\bcouncils\x18\x1f \x03(\v2\x18.strandline.wire.CouncilR\bcouncils\"\t\n" +
 	"\aUnknown\"\xc3\x01\n" +
 	"\x06Ticket\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -4074,7 +3938,7 @@ func file_messages_proto_rawDescGZIP() []byte {
 }
 
 var file_messages_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_messages_proto_goTypes = []any{
 	(Cause)(0),            // 0: strandline.wire.Cause
 	(Probe_Need)(0),       // 1: strandline.wire.Probe.Need
@@ -4103,15 +3967,14 @@ var file_messages_proto_goTypes = []any{
 	(*Call)(nil),          // 24: strandline.wire.Call
 	(*Cancel)(nil),        // 25: strandline.wire.Cancel
 	(*ResultsAt)(nil),     // 26: strandline.wire.ResultsAt
-	(*Appeal)(nil),        // 27: strandline.wire.Appeal
-	(*Outline)(nil),       // 28: strandline.wire.Outline
-	(*Step)(nil),          // 29: strandline.wire.Step
-	(*LogAfter)(nil),      // 30: strandline.wire.LogAfter
-	(*Enlist)(nil),        // 31: strandline.wire.Enlist
-	(*Reply)(nil),         // 32: strandline.wire.Reply
-	(*Unknown)(nil),       // 33: strandline.wire.Unknown
-	(*Ticket)(nil),        // 34: strandline.wire.Ticket
-	(*Whereabouts)(nil),   // 35: strandline.wire.Whereabouts
+	(*Outline)(nil),       // 27: strandline.wire.Outline
+	(*Step)(nil),          // 28: strandline.wire.Step
+	(*LogAfter)(nil),      // 29: strandline.wire.LogAfter
+	(*Enlist)(nil),        // 30: strandline.wire.Enlist
+	(*Reply)(nil),         // 31: strandline.wire.Reply
+	(*Unknown)(nil),       // 32: strandline.wire.Unknown
+	(*Ticket)(nil),        // 33: strandline.wire.Ticket
+	(*Whereabouts)(nil),   // 34: strandline.wire.Whereabouts
 }
 var file_messages_proto_depIdxs = []int32{
 	6,  // 0: strandline.wire.Envelope.probe:type_name -> strandline.wire.Probe
@@ -4123,9 +3986,9 @@ var file_messages_proto_depIdxs = []int32{
 	18, // 6: strandline.wire.Envelope.feed:type_name -> strandline.wire.Feed
 	20, // 7: strandline.wire.Envelope.peer:type_name -> strandline.wire.Peer
 	24, // 8: strandline.wire.Envelope.call:type_name -> strandline.wire.Call
-	32, // 9: strandline.wire.Envelope.reply:type_name -> strandline.wire.Reply
-	33, // 10: strandline.wire.Envelope.unknown:type_name -> strandline.wire.Unknown
-	34, // 11: strandline.wire.Envelope.ticket:type_name -> strandline.wire.Ticket
+	31, // 9: strandline.wire.Envelope.reply:type_name -> strandline.wire.Reply
+	32, // 10: strandline.wire.Envelope.unknown:type_name -> strandline.wire.Unknown
+	33, // 11: strandline.wire.Envelope.ticket:type_name -> strandline.wire.Ticket
 	22, // 12: strandline.wire.Envelope.stale_disk:type_name -> strandline.wire.StaleDisk
 	9,  // 13: strandline.wire.Envelope.summons:type_name -> strandline.wire.Summons
 	8,  // 14: strandline.wire.Envelope.upload:type_name -> strandline.wire.Upload
@@ -4151,24 +4014,22 @@ var file_messages_proto_depIdxs = []int32{
 	4,  // 34: strandline.wire.Peer.endorse:type_name -> strandline.wire.Council
 	23, // 35: strandline.wire.Peer.claims:type_name -> strandline.wire.Claim
 	21, // 36: strandline.wire.StaleDisk.seen:type_name -> strandline.wire.Stamp
-	31, // 37: strandline.wire.Call.enlist:type_name -> strandline.wire.Enlist
-	29, // 38: strandline.wire.Call.step:type_name -> strandline.wire.Step
-	28, // 39: strandline.wire.Call.outline:type_name -> strandline.wire.Outline
-	30, // 40: strandline.wire.Call.log_end:type_name -> strandline.wire.LogAfter
-	30, // 41: strandline.wire.Call.log_entries:type_name -> strandline.wire.LogAfter
-	27, // 42: strandline.wire.Call.appeal:type_name -> strandline.wire.Appeal
-	26, // 43: strandline.wire.Call.results_at:type_name -> strandline.wire.ResultsAt
-	23, // 44: strandline.wire.Call.claim:type_name -> strandline.wire.Claim
-	4,  // 45: strandline.wire.Appeal.recovery:type_name -> strandline.wire.Council
-	5,  // 46: strandline.wire.LogAfter.warrant:type_name -> strandline.wire.Signature
-	3,  // 47: strandline.wire.Reply.failure:type_name -> strandline.wire.Failure
-	4,  // 48: strandline.wire.Reply.councils:type_name -> strandline.wire.Council
-	4,  // 49: strandline.wire.Ticket.councils:type_name -> strandline.wire.Council
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	30, // 37: strandline.wire.Call.enlist:type_name -> strandline.wire.Enlist
+	28, // 38: strandline.wire.Call.step:type_name -> strandline.wire.Step
+	27, // 39: strandline.wire.Call.outline:type_name -> strandline.wire.Outline
+	29, // 40: strandline.wire.Call.log_end:type_name -> strandline.wire.LogAfter
+	29, // 41: strandline.wire.Call.log_entries:type_name -> strandline.wire.LogAfter
+	26, // 42: strandline.wire.Call.results_at:type_name -> strandline.wire.ResultsAt
+	23, // 43: strandline.wire.Call.claim:type_name -> strandline.wire.Claim
+	5,  // 44: strandline.wire.LogAfter.warrant:type_name -> strandline.wire.Signature
+	3,  // 45: strandline.wire.Reply.failure:type_name -> strandline.wire.Failure
+	4,  // 46: strandline.wire.Reply.councils:type_name -> strandline.wire.Council
+	4,  // 47: strandline.wire.Ticket.councils:type_name -> strandline.wire.Council
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_messages_proto_init() }
@@ -4206,7 +4067,7 @@ func file_messages_proto_init() {
 		(*Call_Progress)(nil),
 		(*Call_LogEnd)(nil),
 		(*Call_LogEntries)(nil),
-		(*Call_Appeal)(nil),
+		(*Call_Close)(nil),
 		(*Call_RollCall)(nil),
 		(*Call_ResultsAt)(nil),
 	}
@@ -4216,7 +4077,7 @@ func file_messages_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_messages_proto_rawDesc), len(file_messages_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   34,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

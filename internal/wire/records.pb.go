@@ -559,10 +559,10 @@ type Membership struct {
 	FloorIndex uint64 `protobuf:"varint,41,opt,name=floor_index,json=floorIndex,proto3" json:"floor_index,omitempty"`
 	// The latest claim on each seat that a copy of a voter's disk has taken over.
 	Claims []*Claim `protobuf:"bytes,42,rep,name=claims,proto3" json:"claims,omitempty"`
-	// The recoveries that the device believes only because it couldn't ask the old voters, oldest first.
-	OpenAppeals []*OpenAppeal `protobuf:"bytes,30,rep,name=open_appeals,json=openAppeals,proto3" json:"open_appeals,omitempty"`
-	// The latest recoveries that the device has confirmed as a voter, each with the history that it voted in.
-	Confirmed []*Appeal `protobuf:"bytes,32,rep,name=confirmed,proto3" json:"confirmed,omitempty"`
+	// The recoveries that the device follows, and that have yet to close the history before them, oldest first.
+	Notices []*Notice `protobuf:"bytes,30,rep,name=notices,proto3" json:"notices,omitempty"`
+	// The latest histories that the device has told others are closed, and by what.
+	Closed []*Close `protobuf:"bytes,32,rep,name=closed,proto3" json:"closed,omitempty"`
 	// The relays of the last link that was brought to a strand already held. They are tried if the listed ones fail.
 	RelayHints []string `protobuf:"bytes,31,rep,name=relay_hints,json=relayHints,proto3" json:"relay_hints,omitempty"`
 	// So are those that a leader has named, until the replica has reached the log index at which it did.
@@ -788,16 +788,16 @@ func (x *Membership) GetClaims() []*Claim {
 	return nil
 }
 
-func (x *Membership) GetOpenAppeals() []*OpenAppeal {
+func (x *Membership) GetNotices() []*Notice {
 	if x != nil {
-		return x.OpenAppeals
+		return x.Notices
 	}
 	return nil
 }
 
-func (x *Membership) GetConfirmed() []*Appeal {
+func (x *Membership) GetClosed() []*Close {
 	if x != nil {
-		return x.Confirmed
+		return x.Closed
 	}
 	return nil
 }
@@ -865,21 +865,17 @@ func (x *Membership) GetMeteredBytes() int64 {
 	return 0
 }
 
-// OpenAppeal is how to find the voters that a recovery went on without.
-type OpenAppeal struct {
+// Notice is a recovery, and how to find the voters that it went on without.
+type Notice struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Former *Council               `protobuf:"bytes,1,opt,name=former,proto3" json:"former,omitempty"`
-	// The device that made the recovery.
-	Founder []byte   `protobuf:"bytes,2,opt,name=founder,proto3" json:"founder,omitempty"`
-	Relays  []string `protobuf:"bytes,3,rep,name=relays,proto3" json:"relays,omitempty"`
+	Relays []string               `protobuf:"bytes,3,rep,name=relays,proto3" json:"relays,omitempty"`
 	// The discovery keys under which their successors publish.
 	Secrets [][]byte `protobuf:"bytes,4,rep,name=secrets,proto3" json:"secrets,omitempty"`
 	SinceMs int64    `protobuf:"varint,5,opt,name=since_ms,json=sinceMs,proto3" json:"since_ms,omitempty"`
 	// The recovery's first council. Earlier releases kept none.
 	Recovery *Council `protobuf:"bytes,6,opt,name=recovery,proto3" json:"recovery,omitempty"`
-	// Devices that were admins at the recovery and have been removed since, as the recovered strand's voters have said.
-	Ousted [][]byte `protobuf:"bytes,7,rep,name=ousted,proto3" json:"ousted,omitempty"`
-	// The former voters dispute the recovery, but only with the word of such a device. This one waits for its user to choose.
+	// The former voters reject the recovery, and the device waits for its user to choose.
 	Halted bool `protobuf:"varint,8,opt,name=halted,proto3" json:"halted,omitempty"`
 	// The user has chosen to stay.
 	Overruled     bool `protobuf:"varint,9,opt,name=overruled,proto3" json:"overruled,omitempty"`
@@ -887,20 +883,20 @@ type OpenAppeal struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *OpenAppeal) Reset() {
-	*x = OpenAppeal{}
+func (x *Notice) Reset() {
+	*x = Notice{}
 	mi := &file_records_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *OpenAppeal) String() string {
+func (x *Notice) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*OpenAppeal) ProtoMessage() {}
+func (*Notice) ProtoMessage() {}
 
-func (x *OpenAppeal) ProtoReflect() protoreflect.Message {
+func (x *Notice) ProtoReflect() protoreflect.Message {
 	mi := &file_records_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -912,68 +908,54 @@ func (x *OpenAppeal) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use OpenAppeal.ProtoReflect.Descriptor instead.
-func (*OpenAppeal) Descriptor() ([]byte, []int) {
+// Deprecated: Use Notice.ProtoReflect.Descriptor instead.
+func (*Notice) Descriptor() ([]byte, []int) {
 	return file_records_proto_rawDescGZIP(), []int{7}
 }
 
-func (x *OpenAppeal) GetFormer() *Council {
+func (x *Notice) GetFormer() *Council {
 	if x != nil {
 		return x.Former
 	}
 	return nil
 }
 
-func (x *OpenAppeal) GetFounder() []byte {
-	if x != nil {
-		return x.Founder
-	}
-	return nil
-}
-
-func (x *OpenAppeal) GetRelays() []string {
+func (x *Notice) GetRelays() []string {
 	if x != nil {
 		return x.Relays
 	}
 	return nil
 }
 
-func (x *OpenAppeal) GetSecrets() [][]byte {
+func (x *Notice) GetSecrets() [][]byte {
 	if x != nil {
 		return x.Secrets
 	}
 	return nil
 }
 
-func (x *OpenAppeal) GetSinceMs() int64 {
+func (x *Notice) GetSinceMs() int64 {
 	if x != nil {
 		return x.SinceMs
 	}
 	return 0
 }
 
-func (x *OpenAppeal) GetRecovery() *Council {
+func (x *Notice) GetRecovery() *Council {
 	if x != nil {
 		return x.Recovery
 	}
 	return nil
 }
 
-func (x *OpenAppeal) GetOusted() [][]byte {
-	if x != nil {
-		return x.Ousted
-	}
-	return nil
-}
-
-func (x *OpenAppeal) GetHalted() bool {
+func (x *Notice) GetHalted() bool {
 	if x != nil {
 		return x.Halted
 	}
 	return false
 }
 
-func (x *OpenAppeal) GetOverruled() bool {
+func (x *Notice) GetOverruled() bool {
 	if x != nil {
 		return x.Overruled
 	}
@@ -1376,7 +1358,7 @@ var File_records_proto protoreflect.FileDescriptor
 
 const file_records_proto_rawDesc = "" +
 	"\n" +
-	"\rrecords.proto\x12\x0fstrandline.wire\x1a\x0emessages.proto\"\xe2\x01\n" +
+	"\rrecords.proto\x12\x0fstrandline.wire\x1a\rhistory.proto\x1a\x0emessages.proto\"\xe2\x01\n" +
 	"\x05Batch\x12\x16\n" +
 	"\x06before\x18\x01 \x01(\x06R\x06before\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x06R\x05after\x12\x18\n" +
@@ -1421,7 +1403,7 @@ const file_records_proto_rawDesc = "" +
 	"Divergence\x12\b\n" +
 	"\x04NONE\x10\x00\x12\t\n" +
 	"\x05FOUND\x10\x01\x12\b\n" +
-	"\x04KEPT\x10\x02\"\xb6\t\n" +
+	"\x04KEPT\x10\x02\"\xa2\t\n" +
 	"\n" +
 	"Membership\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -1455,9 +1437,9 @@ const file_records_proto_rawDesc = "" +
 	"floor_term\x18( \x01(\x04R\tfloorTerm\x12\x1f\n" +
 	"\vfloor_index\x18) \x01(\x04R\n" +
 	"floorIndex\x12.\n" +
-	"\x06claims\x18* \x03(\v2\x16.strandline.wire.ClaimR\x06claims\x12>\n" +
-	"\fopen_appeals\x18\x1e \x03(\v2\x1b.strandline.wire.OpenAppealR\vopenAppeals\x125\n" +
-	"\tconfirmed\x18  \x03(\v2\x17.strandline.wire.AppealR\tconfirmed\x12\x1f\n" +
+	"\x06claims\x18* \x03(\v2\x16.strandline.wire.ClaimR\x06claims\x121\n" +
+	"\anotices\x18\x1e \x03(\v2\x17.strandline.wire.NoticeR\anotices\x12.\n" +
+	"\x06closed\x18  \x03(\v2\x16.strandline.wire.CloseR\x06closed\x12\x1f\n" +
 	"\vrelay_hints\x18\x1f \x03(\tR\n" +
 	"relayHints\x12!\n" +
 	"\fnamed_relays\x18d \x03(\tR\vnamedRelays\x12\x19\n" +
@@ -1468,18 +1450,15 @@ const file_records_proto_rawDesc = "" +
 	"erase_copy\x183 \x01(\bR\teraseCopy\x12\x18\n" +
 	"\aoutline\x184 \x01(\fR\aoutline\x12\x1c\n" +
 	"\treplacing\x18F \x01(\tR\treplacing\x12#\n" +
-	"\rmetered_bytes\x18Z \x01(\x03R\fmeteredBytes\"\xa9\x02\n" +
-	"\n" +
-	"OpenAppeal\x120\n" +
-	"\x06former\x18\x01 \x01(\v2\x18.strandline.wire.CouncilR\x06former\x12\x18\n" +
-	"\afounder\x18\x02 \x01(\fR\afounder\x12\x16\n" +
+	"\rmetered_bytes\x18Z \x01(\x03R\fmeteredBytes\"\xff\x01\n" +
+	"\x06Notice\x120\n" +
+	"\x06former\x18\x01 \x01(\v2\x18.strandline.wire.CouncilR\x06former\x12\x16\n" +
 	"\x06relays\x18\x03 \x03(\tR\x06relays\x12\x18\n" +
 	"\asecrets\x18\x04 \x03(\fR\asecrets\x12\x19\n" +
 	"\bsince_ms\x18\x05 \x01(\x03R\asinceMs\x124\n" +
 	"\brecovery\x18\x06 \x01(\v2\x18.strandline.wire.CouncilR\brecovery\x12\x16\n" +
-	"\x06ousted\x18\a \x03(\fR\x06ousted\x12\x16\n" +
 	"\x06halted\x18\b \x01(\bR\x06halted\x12\x1c\n" +
-	"\toverruled\x18\t \x01(\bR\toverruled\"\xa3\x02\n" +
+	"\toverruled\x18\t \x01(\bR\toverruledJ\x04\b\x02\x10\x03J\x04\b\a\x10\b\"\xa3\x02\n" +
 	"\aSession\x12\x14\n" +
 	"\x05floor\x18\x01 \x01(\x04R\x05floor\x12\x18\n" +
 	"\ahighest\x18\x02 \x01(\x04R\ahighest\x124\n" +
@@ -1540,14 +1519,14 @@ var file_records_proto_goTypes = []any{
 	(*SeatChange)(nil),       // 5: strandline.wire.SeatChange
 	(*LogState)(nil),         // 6: strandline.wire.LogState
 	(*Membership)(nil),       // 7: strandline.wire.Membership
-	(*OpenAppeal)(nil),       // 8: strandline.wire.OpenAppeal
+	(*Notice)(nil),           // 8: strandline.wire.Notice
 	(*Session)(nil),          // 9: strandline.wire.Session
 	(*PositionRun)(nil),      // 10: strandline.wire.PositionRun
 	(*Outcome)(nil),          // 11: strandline.wire.Outcome
 	(*QueuedWrite)(nil),      // 12: strandline.wire.QueuedWrite
 	(*Council)(nil),          // 13: strandline.wire.Council
 	(*Claim)(nil),            // 14: strandline.wire.Claim
-	(*Appeal)(nil),           // 15: strandline.wire.Appeal
+	(*Close)(nil),            // 15: strandline.wire.Close
 	(*Failure)(nil),          // 16: strandline.wire.Failure
 	(*Transaction)(nil),      // 17: strandline.wire.Transaction
 	(*Verdict)(nil),          // 18: strandline.wire.Verdict
@@ -1559,10 +1538,10 @@ var file_records_proto_depIdxs = []int32{
 	0,  // 3: strandline.wire.LogState.divergence:type_name -> strandline.wire.LogState.Divergence
 	13, // 4: strandline.wire.Membership.council:type_name -> strandline.wire.Council
 	14, // 5: strandline.wire.Membership.claims:type_name -> strandline.wire.Claim
-	8,  // 6: strandline.wire.Membership.open_appeals:type_name -> strandline.wire.OpenAppeal
-	15, // 7: strandline.wire.Membership.confirmed:type_name -> strandline.wire.Appeal
-	13, // 8: strandline.wire.OpenAppeal.former:type_name -> strandline.wire.Council
-	13, // 9: strandline.wire.OpenAppeal.recovery:type_name -> strandline.wire.Council
+	8,  // 6: strandline.wire.Membership.notices:type_name -> strandline.wire.Notice
+	15, // 7: strandline.wire.Membership.closed:type_name -> strandline.wire.Close
+	13, // 8: strandline.wire.Notice.former:type_name -> strandline.wire.Council
+	13, // 9: strandline.wire.Notice.recovery:type_name -> strandline.wire.Council
 	11, // 10: strandline.wire.Session.outcomes:type_name -> strandline.wire.Outcome
 	10, // 11: strandline.wire.Session.positions:type_name -> strandline.wire.PositionRun
 	16, // 12: strandline.wire.Outcome.failure:type_name -> strandline.wire.Failure
@@ -1580,6 +1559,7 @@ func file_records_proto_init() {
 	if File_records_proto != nil {
 		return
 	}
+	file_history_proto_init()
 	file_messages_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

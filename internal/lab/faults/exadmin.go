@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/strandline/strandline"
+	"github.com/strandline/strandline/internal/api/client"
 	"github.com/strandline/strandline/internal/devnet"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/lab/check"
@@ -13,7 +14,8 @@ import (
 )
 
 // recoverAsFormerAdmin has a removed admin recover during an outage, beside a device that slept through the removal.
-// That must commit nothing until its user follows the recovery. Once the voters are back, it must return to them, report what it lost, and send its queued writes again, once.
+// That must commit nothing until its user follows the recovery. Once the voters are back, it must halt,
+// and when its user opens their address return to them, report what it lost, and send its queued writes again, once.
 // The false history is judged by itself.
 func (f *fault) recoverAsFormerAdmin() error {
 	return f.aside(cast{voters: 3, devices: 2}, func(f *fault) error {
@@ -22,30 +24,22 @@ func (f *fault) recoverAsFormerAdmin() error {
 		if !f.grant(former, "admin") {
 			return nil
 		}
-		shared := f.useAndAudit(f.session)
-		wake := f.putAway([]*machine{former, sleeper})
-		f.setAside(former, sleeper)
-		f.requestRemoval(former)
-		canary := f.writeCanary()
-		trueHistory := f.useAndAudit(f.session)
-
-		others := f.lasting(devnet.Storage, devnet.Device)
-		endOutage := f.putAway(others)
-		f.setAside(others...)
-		err := wake()
-		if err != nil || f.stopped() {
-			return errors.Join(err, endOutage())
+		var canary []byte
+		split, err := f.split(former, sleeper, func() {
+			f.requestRemoval(former)
+			canary = f.writeCanary()
+		})
+		if err != nil || split == nil {
+			return err
 		}
-		f.Rewind(shared)
-		f.keep(former, sleeper)
-		forked, queued := f.fork(former, sleeper, others)
-		if err := endOutage(); err != nil || f.stopped() {
+		forked, queued := f.fork(former, sleeper, split.others)
+		if err := split.endOutage(); err != nil || f.stopped() {
 			return err
 		}
 
-		f.Rewind(trueHistory)
+		f.Rewind(split.old)
 		f.setAside(former, sleeper)
-		f.keep(others...)
+		f.keep(split.others...)
 		for _, op := range queued {
 			f.Add(op)
 		}
@@ -57,16 +51,45 @@ func (f *fault) recoverAsFormerAdmin() error {
 	})
 }
 
-// fork returns the record of the false history, and writes that the sleeper queued after it, with the rejections among their verdicts.
-func (f *fault) fork(former, sleeper *machine, away []*machine) (forked *check.Record, queued []check.Op) {
+// outage keeps most of a strand down, with a history that has gone on without the rest.
+type outage struct {
+	others    []*machine
+	old       *check.Record
+	endOutage func() error
+}
+
+// split has a strand go on while two of its devices sleep, and then wakes them in an outage of all the others.
+// The record goes on from what the two hold. It returns nil if the fault has stopped.
+func (f *fault) split(founder, follower *machine, meanwhile func()) (*outage, error) {
+	shared := f.useAndAudit(f.session)
+	wake := f.putAway([]*machine{founder, follower})
+	f.setAside(founder, follower)
+	meanwhile()
+	o := &outage{old: f.useAndAudit(f.session), others: f.lasting(devnet.Storage, devnet.Device)}
+	o.endOutage = f.putAway(o.others)
+	f.setAside(o.others...)
+	if err := wake(); err != nil || f.stopped() {
+		return nil, errors.Join(err, o.endOutage())
+	}
+	f.Rewind(shared)
+	f.keep(founder, follower)
+	return o, nil
+}
+
+func (f *fault) recoverWithout(founder *machine, away []*machine) bool {
 	var lost []string
 	for _, m := range away {
 		lost = append(lost, m.device)
 	}
-	f.await(f.ctx, check.Converges, "a false recovery", func(ctx context.Context) error {
-		_, err := former.strand.Recover(ctx, lost...)
+	return f.await(f.ctx, check.Converges, "a recovery", func(ctx context.Context) error {
+		_, err := founder.strand.Recover(ctx, lost...)
 		return err
 	})
+}
+
+// fork returns the record of the false history, and writes that the sleeper queued after it, with the rejections among their verdicts.
+func (f *fault) fork(former, sleeper *machine, away []*machine) (forked *check.Record, queued []check.Op) {
+	f.recoverWithout(former, away)
 	for began := time.Now(); time.Since(began) < timing.Pursuit && !f.stopped(); sleep(f.ctx, pollInterval) {
 		if f.read(sleeper.node, check.Fresh).Code == "" {
 			f.breach(check.RemovedWrites, "%s followed a removed admin's recovery unasked", sleeper.name)
@@ -99,12 +122,17 @@ func (f *fault) fork(former, sleeper *machine, away []*machine) (forked *check.R
 	return forked, queued
 }
 
-// amidReturn waits for the sleeper to leave the false history while the real one goes on, and nodes fail, the sleeper too.
+// amidReturn has the sleeper halt, and leave the false history while the real one goes on, and nodes fail, the sleeper too.
 func (f *fault) amidReturn(sleeper *machine, forked *check.Record) error {
 	f.loadLightly(f.session)
 	f.setTransient(sleeper, false)
 	err := f.amid(func() {
-		f.awaitReport(sleeper, forked.Audit.Ledger[len(forked.Audit.Ledger)-1].Transfer)
+		f.awaitWarning(sleeper, "until you choose")
+		if _, err := sleeper.strand.Members(f.ctx, client.Fresh); err == nil {
+			f.breach(check.RemovedWrites, "%s still reads a removed admin's history as fresh", sleeper.name)
+		}
+		f.follow(f.session, f.admin(), sleeper)
+		f.awaitReport(sleeper, lastTransfer(forked))
 		f.wait(0, time.Second)
 	})
 	for _, n := range f.nodes() {

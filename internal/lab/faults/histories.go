@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/strandline/strandline/internal/api/client"
 	"github.com/strandline/strandline/internal/devnet"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/lab/check"
@@ -84,6 +85,21 @@ func (f *fault) recoverAgain() (err error) {
 		remember(history)
 	}
 	return nil
+}
+
+func lastTransfer(history *check.Record) check.Transfer {
+	return history.Audit.Ledger[len(history.Audit.Ledger)-1].Transfer
+}
+
+func (f *fault) awaitWarning(m *machine, text string) {
+	f.await(f.ctx, check.Converges, fmt.Sprintf("%s to warn %q", m.name, text), func(ctx context.Context) error {
+		_, _ = m.strand.Members(ctx, client.Fresh) // a fresh read, since a status asks nobody
+		status, err := m.strand.Status(ctx)
+		if !strings.Contains(strings.Join(status.Warnings, "\n"), text) {
+			return errors.Join(err, fmt.Errorf("it warns %q", status.Warnings))
+		}
+		return nil
+	})
 }
 
 // awaitReport waits until a device has told its user of a transfer that it held, and the strand has gone on without.

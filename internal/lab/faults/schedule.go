@@ -104,6 +104,7 @@ var kinds = []kind{
 	{"recover-again", sideLane, false, (*fault).recoverAgain},
 	{"restore", sideLane, false, (*fault).restoreExport},
 	{"ex-admin", sideLane, false, (*fault).recoverAsFormerAdmin},
+	{"recover-and-choose", sideLane, false, (*fault).recoverAndChoose},
 	{"recover-with-key", sideLane, false, (*fault).recoverWithKey},
 	{"only-voter-clone", sideLane, true, (*fault).cloneOnlyVoter},
 	{"full-hosts", sideLane, false, (*fault).fillHosts},

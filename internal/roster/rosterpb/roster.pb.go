@@ -39,6 +39,7 @@ type Op struct {
 	//	*Op_HandToHosts
 	//	*Op_ReplaceRelay
 	//	*Op_SetAlias
+	//	*Op_Close
 	//	*Op_Retire
 	//	*Op_KeepCopy
 	Change        isOp_Change `protobuf_oneof:"change"`
@@ -208,6 +209,15 @@ func (x *Op) GetSetAlias() string {
 	return ""
 }
 
+func (x *Op) GetClose() []byte {
+	if x != nil {
+		if x, ok := x.Change.(*Op_Close); ok {
+			return x.Close
+		}
+	}
+	return nil
+}
+
 func (x *Op) GetRetire() *Retire {
 	if x != nil {
 		if x, ok := x.Change.(*Op_Retire); ok {
@@ -289,6 +299,10 @@ type Op_SetAlias struct {
 	SetAlias string `protobuf:"bytes,40,opt,name=set_alias,json=setAlias,proto3,oneof"` // what the actor calls the strand
 }
 
+type Op_Close struct {
+	Close []byte `protobuf:"bytes,70,opt,name=close,proto3,oneof"` // a wire.Close, with a recovery or a choice
+}
+
 type Op_Retire struct {
 	Retire *Retire `protobuf:"bytes,50,opt,name=retire,proto3,oneof"`
 }
@@ -322,6 +336,8 @@ func (*Op_HandToHosts) isOp_Change() {}
 func (*Op_ReplaceRelay) isOp_Change() {}
 
 func (*Op_SetAlias) isOp_Change() {}
+
+func (*Op_Close) isOp_Change() {}
 
 func (*Op_Retire) isOp_Change() {}
 
@@ -764,7 +780,7 @@ type Settings struct {
 	NamesDevices     bool                   `protobuf:"varint,6,opt,name=names_devices,json=namesDevices,proto3" json:"names_devices,omitempty"`                                                // strand_private_device_names exists
 	DefaultStorage   []byte                 `protobuf:"bytes,7,opt,name=default_storage,json=defaultStorage,proto3" json:"default_storage,omitempty"`                                           // the device that created or recovered the strand, and stores it whenever there are too few hosts
 	HasAliases       bool                   `protobuf:"varint,8,opt,name=has_aliases,json=hasAliases,proto3" json:"has_aliases,omitempty"`                                                      // strand_private_aliases exists
-	AdminsAtRecovery [][]byte               `protobuf:"bytes,9,rep,name=admins_at_recovery,json=adminsAtRecovery,proto3" json:"admins_at_recovery,omitempty"`                                   // the devices whose members were admins when the strand was recovered, any time
+	Closure          []byte                 `protobuf:"bytes,70,opt,name=closure,proto3" json:"closure,omitempty"`                                                                              // a wire.Closure, once a recovery has reached this history
 	Promoted         map[string]uint64      `protobuf:"bytes,10,rep,name=promoted,proto3" json:"promoted,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // for each member that a grant has made an admin, a log index from just before the last such grant
 	HasStoodIn       bool                   `protobuf:"varint,30,opt,name=has_stood_in,json=hasStoodIn,proto3" json:"has_stood_in,omitempty"`                                                   // default_storage has been given storage again since the hosts first took over
 	StorageGrantedAt uint64                 `protobuf:"varint,31,opt,name=storage_granted_at,json=storageGrantedAt,proto3" json:"storage_granted_at,omitempty"`                                 // a log index from just before the last grant of storage
@@ -861,9 +877,9 @@ func (x *Settings) GetHasAliases() bool {
 	return false
 }
 
-func (x *Settings) GetAdminsAtRecovery() [][]byte {
+func (x *Settings) GetClosure() []byte {
 	if x != nil {
-		return x.AdminsAtRecovery
+		return x.Closure
 	}
 	return nil
 }
@@ -1018,7 +1034,7 @@ var File_roster_proto protoreflect.FileDescriptor
 
 const file_roster_proto_rawDesc = "" +
 	"\n" +
-	"\froster.proto\x12\x11strandline.roster\"\xba\x05\n" +
+	"\froster.proto\x12\x11strandline.roster\"\xd2\x05\n" +
 	"\x02Op\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x123\n" +
 	"\x06invite\x18\x02 \x01(\v2\x19.strandline.roster.InviteH\x00R\x06invite\x12\x18\n" +
@@ -1035,7 +1051,8 @@ const file_roster_proto_rawDesc = "" +
 	"nameDevice\x12$\n" +
 	"\rhand_to_hosts\x18\x15 \x01(\bH\x00R\vhandToHosts\x12F\n" +
 	"\rreplace_relay\x18\x1e \x01(\v2\x1f.strandline.roster.ReplaceRelayH\x00R\freplaceRelay\x12\x1d\n" +
-	"\tset_alias\x18( \x01(\tH\x00R\bsetAlias\x123\n" +
+	"\tset_alias\x18( \x01(\tH\x00R\bsetAlias\x12\x16\n" +
+	"\x05close\x18F \x01(\fH\x00R\x05close\x123\n" +
 	"\x06retire\x182 \x01(\v2\x19.strandline.roster.RetireH\x00R\x06retire\x12\x1d\n" +
 	"\tkeep_copy\x183 \x01(\bH\x00R\bkeepCopy\x12 \n" +
 	"\vendorsement\x18\v \x01(\fR\vendorsementB\b\n" +
@@ -1074,7 +1091,7 @@ const file_roster_proto_rawDesc = "" +
 	"\x06member\x18\x04 \x01(\tR\x06member\x12\x16\n" +
 	"\x06issuer\x18\x05 \x01(\tR\x06issuer\x12\x12\n" +
 	"\x04name\x18\x06 \x01(\tR\x04name\x12\x12\n" +
-	"\x04kind\x18\a \x01(\tR\x04kind\"\x83\x05\n" +
+	"\x04kind\x18\a \x01(\tR\x04kind\"\xf5\x04\n" +
 	"\bSettings\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1f\n" +
@@ -1085,8 +1102,8 @@ const file_roster_proto_rawDesc = "" +
 	"\rnames_devices\x18\x06 \x01(\bR\fnamesDevices\x12'\n" +
 	"\x0fdefault_storage\x18\a \x01(\fR\x0edefaultStorage\x12\x1f\n" +
 	"\vhas_aliases\x18\b \x01(\bR\n" +
-	"hasAliases\x12,\n" +
-	"\x12admins_at_recovery\x18\t \x03(\fR\x10adminsAtRecovery\x12E\n" +
+	"hasAliases\x12\x18\n" +
+	"\aclosure\x18F \x01(\fR\aclosure\x12E\n" +
 	"\bpromoted\x18\n" +
 	" \x03(\v2).strandline.roster.Settings.PromotedEntryR\bpromoted\x12 \n" +
 	"\fhas_stood_in\x18\x1e \x01(\bR\n" +
@@ -1098,7 +1115,8 @@ const file_roster_proto_rawDesc = "" +
 	"read_level\x18\x15 \x01(\rR\treadLevel\x1a;\n" +
 	"\rPromotedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"2\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\t\x10\n" +
+	"\"2\n" +
 	"\fDiscoveryKey\x12\x10\n" +
 	"\x03era\x18\x01 \x01(\x03R\x03era\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\"H\n" +
@@ -1167,6 +1185,7 @@ func file_roster_proto_init() {
 		(*Op_HandToHosts)(nil),
 		(*Op_ReplaceRelay)(nil),
 		(*Op_SetAlias)(nil),
+		(*Op_Close)(nil),
 		(*Op_Retire)(nil),
 		(*Op_KeepCopy)(nil),
 	}

@@ -1,0 +1,64 @@
+package strandline
+
+import (
+	"context"
+	"crypto/ed25519"
+
+	"github.com/strandline/strandline/internal/invite"
+	"github.com/strandline/strandline/internal/strand"
+)
+
+// History is one of two that an admin must choose between.
+type History struct {
+	// Name is for [Strand.Choose].
+	Name string `json:"name"`
+	// RecoveredBy describes the device that started it, and is empty for the old one.
+	RecoveredBy string `json:"recovered_by,omitempty"`
+	// Current says that this device is on it.
+	Current bool `json:"current"`
+	// Problem says why it couldn't be fetched. Otherwise File is an export of it at Position, in the node's data folder.
+	Problem  string   `json:"problem,omitempty"`
+	File     string   `json:"file,omitempty"`
+	Position Position `json:"position,omitempty"`
+	// Report is a file that lists its Rows that the other lacks, or holds with other values. It is empty unless both were fetched.
+	Report string `json:"report,omitempty"`
+	Rows   int    `json:"rows"`
+}
+
+// Histories shows what an admin must choose between, when storage that a recovery took for lost has come back with more commits.
+// It fetches the old history and the recovered one, saves both, and returns them in that order. The files are the caller's to delete.
+// It returns none if no history within reach is frozen.
+func (s *Strand) Histories(ctx context.Context) ([]History, error) {
+	p := s.strand()
+	histories, err := onDisk(ctx, p.node, true, func() ([]strand.History, error) { return p.Histories(ctx) })
+	return convert(histories, func(h strand.History) History { return History(h) }), err
+}
+
+// Choose is an admin's word on which of the [Strand.Histories] goes on. The other's commits are abandoned, and each device
+// that holds them saves a copy. The first choice is final, and repeating it does no harm.
+func (s *Strand) Choose(ctx context.Context, history string) error {
+	return s.choose(ctx, nil, history)
+}
+
+// ChooseWithKey is [Strand.Choose] for any member's device, on the authority of an admin's recovery key, which stays unused.
+func (s *Strand) ChooseWithKey(ctx context.Context, key, history string) error {
+	private, err := s.parseRecoveryKey(key)
+	if err != nil {
+		return err
+	}
+	return s.choose(ctx, private, history)
+}
+
+func (s *Strand) choose(ctx context.Context, key ed25519.PrivateKey, history string) error {
+	p := s.strand()
+	_, err := onDisk(ctx, p.node, false, func() (struct{}, error) { return struct{}{}, p.Choose(ctx, key, history) })
+	return err
+}
+
+func (s *Strand) parseRecoveryKey(key string) (ed25519.PrivateKey, error) {
+	k, err := invite.ParseRecoveryKey(key)
+	if err != nil {
+		return nil, err
+	}
+	return k.Private(s.strand().ID())
+}

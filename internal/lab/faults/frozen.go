@@ -1,0 +1,67 @@
+package faults
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/strandline/strandline"
+	"github.com/strandline/strandline/internal/devnet"
+	"github.com/strandline/strandline/internal/lab/check"
+)
+
+// recoverAndChoose has an admin recover without voters that hold more, and that come back. Their history must freeze.
+// The admin then chooses either while nodes fail, and every commit of the chosen one must be there. Each is judged by itself.
+func (f *fault) recoverAndChoose() error {
+	return f.aside(cast{voters: 3, devices: 2}, func(f *fault) error {
+		devices := f.lasting(devnet.Device)
+		admin, founder, follower := f.admin(), devices[1], devices[2]
+		if !f.grant(founder, "admin") {
+			return nil
+		}
+		split, err := f.split(founder, follower, func() {})
+		if err != nil || split == nil {
+			return err
+		}
+		var recovered *check.Record
+		if f.recoverWithout(founder, split.others) && f.follow(f.session, founder, follower) {
+			recovered = f.useAndAudit(f.session)
+		}
+		if err := split.endOutage(); err != nil || f.stopped() {
+			return err
+		}
+
+		sides, records := [][]*machine{split.others, {founder, follower}}, []*check.Record{split.old, recovered}
+		kept := f.random.IntN(len(sides))
+		f.Rewind(records[kept])
+		f.keep(split.others...)
+		if err := f.amid(func() {
+			f.awaitWarning(admin, "strand is frozen")
+			f.choose(oneOf(f.random, admin, founder), kept)
+			for _, m := range sides[1-kept] {
+				f.awaitReport(m, lastTransfer(records[1-kept]))
+			}
+		}); err != nil || f.stopped() {
+			return err
+		}
+		f.useAndAudit(f.session)
+		return nil
+	})
+}
+
+// choose has an admin compare the histories, and keep the old one (0) or the recovered one (1).
+func (f *fault) choose(admin *machine, kept int) {
+	var histories []strandline.History
+	compared := f.await(f.ctx, check.Converges, admin.name+" to see what each history alone holds", func(ctx context.Context) (err error) {
+		histories, err = admin.strand.Histories(ctx)
+		if len(histories) != 2 || slices.ContainsFunc(histories, func(h strandline.History) bool { return h.Rows == 0 }) {
+			return errors.Join(err, fmt.Errorf("it is shown %+v", histories))
+		}
+		return nil
+	})
+	if compared {
+		f.note("%s chooses %s", admin.name, histories[kept].Name)
+		f.await(f.ctx, check.Converges, "the choice", func(ctx context.Context) error { return admin.strand.Choose(ctx, "", histories[kept].Name) })
+	}
+}

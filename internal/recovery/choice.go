@@ -1,0 +1,100 @@
+package recovery
+
+import (
+	"context"
+	"crypto/ed25519"
+	"fmt"
+	"slices"
+
+	"github.com/strandline/strandline/internal/council"
+	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/wire"
+)
+
+// A fork is a history and a recovery that may have frozen it, which is what a notice holds. The admin who settles it may
+// be on either side.
+
+// nameOf names one side of a fork. Only [Arbiter.Compare] shows the name, so nobody chooses unseen, nor in a later fork
+// than the one that they saw.
+func nameOf(old, recovered uint64, isOld bool) string {
+	if isOld {
+		return fmt.Sprintf("old-%08x", uint32(old^recovered))
+	}
+	return fmt.Sprintf("recovered-%08x", uint32(old^recovered))
+}
+
+func sideOf(fork *wire.Notice, isOld bool) string {
+	return nameOf(council.History(fork.GetFormer()), council.History(fork.GetRecovery()), isOld)
+}
+
+// forks returns those that the device knows of, with the one that has frozen its own history first.
+func (a *Arbiter) forks(ctx context.Context) (forks []*wire.Notice) {
+	_ = a.CatchUp(ctx) // without a majority here, the other side may still be chosen
+	if recovery := a.closure().GetCause().GetRecovery(); recovery != nil {
+		forks = append(forks, a.noticeTo(a.Voters.Voters(), recovery))
+	}
+	saved, behind := a.notices()
+	return slices.Concat(forks, saved, behind)
+}
+
+var (
+	errOldUnreached = failure.New(failure.NoQuorum, "most storage devices of the old history don't answer, so nothing was chosen; try again")
+	errChosenOther  = failure.New(failure.Rejected, "it has been settled already, and the other history goes on")
+)
+
+// Choose has the named side of a fork go on, on the word of an admin's device or recovery key. It may be repeated.
+func (a *Arbiter) Choose(ctx context.Context, key ed25519.PrivateKey, name string) error {
+	for _, fork := range a.forks(ctx) {
+		if keepOld := name == sideOf(fork, true); keepOld || name == sideOf(fork, false) {
+			old, recovered := council.History(fork.GetFormer()), council.History(fork.GetRecovery())
+			return a.settle(ctx, fork, council.NewChoice(key, a.Strand, old, recovered, keepOld))
+		}
+	}
+	if r := a.State().Roster; r != nil {
+		for _, c := range r.Closure.GetKept() {
+			switch name {
+			case nameOf(c.GetOld(), c.GetRecovered(), true):
+				return nil
+			case nameOf(c.GetOld(), c.GetRecovered(), false):
+				return errChosenOther
+			}
+		}
+	}
+	return failure.New(failure.NotFound, "the strand has no history called %.64q to choose: `strandline histories` lists them", name)
+}
+
+// settle commits a choice in the old history, where the first one wins. Only then does it touch the recovered one.
+func (a *Arbiter) settle(ctx context.Context, fork *wire.Notice, choice *wire.Choice) error {
+	from := a.Voters.Voters()
+	h := a.hear(ctx, fork, nil)
+	if h.ruling == undecided {
+		return errOldUnreached
+	}
+	if h.ruling == frozen {
+		h = a.hear(ctx, fork, choice)
+	}
+	refusal := h.first(func(r *wire.CloseReply) bool { return r.GetRefusal() != nil }).GetRefusal()
+	isOnOld := council.History(from) == choice.GetOld()
+	switch {
+	case refusal != nil:
+		return refusal.Err()
+	case h.ruling == undecided || h.ruling == frozen:
+		return failure.New(failure.UnknownOutcome, "the old history's storage has not said whether the choice has committed. It does no harm to repeat it")
+	case choice.GetKeepOld() != (h.ruling == rejected):
+		return errChosenOther
+	case !choice.GetKeepOld() && isOnOld:
+		return a.goOn(ctx, Move{From: from, To: fork.GetRecovery(), Steps: []*wire.Council{fork.GetRecovery()}, Closed: true})
+	case !choice.GetKeepOld():
+		a.rulings.Delete(choice.GetOld())
+		return nil
+	case isOnOld:
+		a.giveUp(ctx, fork.GetRecovery(), choice) // if its voters are away, they find the choice when they next deliver their notices
+		return nil
+	default:
+		a.giveUp(ctx, from, choice)
+		if err := a.goBack(ctx, from, h); err != nil {
+			return failure.New(failure.UnknownOutcome, "the old history goes on, but this device has yet to return to it: %v", err)
+		}
+		return nil
+	}
+}

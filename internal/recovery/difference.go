@@ -1,0 +1,157 @@
+package recovery
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/strandline/strandline/internal/catchup"
+	"github.com/strandline/strandline/internal/council"
+	"github.com/strandline/strandline/internal/engine"
+	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/store"
+	"github.com/strandline/strandline/internal/timing"
+	"github.com/strandline/strandline/internal/wire"
+)
+
+// History is one side of a fork, as an admin is shown it.
+type History struct {
+	// Name is for [Arbiter.Choose].
+	Name string
+	// RecoveredBy describes the device that started it, and is empty for the old one.
+	RecoveredBy string
+	// Current says that this device is on it.
+	Current bool
+	// Problem says why it couldn't be fetched. Otherwise File is an export of it at Position.
+	Problem  string
+	File     string
+	Position uint64
+	// Report lists its Rows that the other side lacks, or holds with other values. It is empty unless both were fetched.
+	Report string
+	Rows   int
+}
+
+// Compare saves both sides of the fork that waits for a choice, the old one first, and lists what each alone holds.
+// It returns nothing if no history within reach is frozen.
+func (a *Arbiter) Compare(ctx context.Context, dir string) ([]History, error) {
+	if !a.comparing.CompareAndSwap(false, true) {
+		return nil, failure.New(failure.Overloaded, "the strand's histories are being compared already")
+	}
+	defer a.comparing.Store(false)
+	forks := a.forks(ctx)
+	hearings := a.hearAll(ctx, forks)
+	i := slices.IndexFunc(hearings, func(h hearing) bool { return h.ruling == frozen })
+	if i < 0 && a.closure().GetRuling() == frozen {
+		return nil, errOldUnreached
+	} else if i < 0 {
+		return nil, context.Cause(ctx)
+	}
+	fork, r := forks[i], a.State().Roster
+	if r == nil {
+		return nil, failure.New(failure.CatchingUp, "this device has not finished joining the strand")
+	}
+	isOnOld := a.history() == council.History(fork.GetFormer())
+	sides := []History{
+		{Name: sideOf(fork, true), Current: isOnOld},
+		{Name: sideOf(fork, false), Current: !isOnOld, RecoveredBy: r.Describe(council.Founder(fork.GetRecovery()))},
+	}
+	holders := []hearing{hearings[i], {voters: a.Voters.Voters()}}
+	if isOnOld {
+		holders[1] = a.hear(ctx, a.noticeTo(fork.GetRecovery(), nil), nil) // which asks nothing, but finds today's voters
+	}
+	for i := range sides {
+		side := &sides[i]
+		path := filepath.Join(dir, fmt.Sprintf("history-%s-%s%s", a.Strand, side.Name, copySuffix))
+		switch position, err := a.export(ctx, holders[i], path); {
+		case errors.Is(err, failure.NoQuorum): // a recovery may have died with its founder
+			side.Problem = err.Error()
+		case err != nil:
+			return nil, err
+		default:
+			side.File, side.Position = path, position
+		}
+	}
+	return sides, reportBoth(ctx, sides)
+}
+
+func reportBoth(ctx context.Context, sides []History) (err error) {
+	if sides[0].File == "" || sides[1].File == "" {
+		return nil
+	}
+	for i := range sides {
+		side, other := &sides[i], sides[1-i]
+		heading := fmt.Sprintf("Rows of %s that %s lacked, or held with other values, at position %d.", side.Name, other.Name, other.Position)
+		side.Report, _ = reportOf(side.File)
+		side.Rows, err = writeReport(ctx, side.File, other.File, side.Report, heading)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// export saves the history that some voters hold, from the replica if that is of the same one.
+func (a *Arbiter) export(ctx context.Context, holders hearing, path string) (position uint64, err error) {
+	if head, err := a.Head(); err == nil {
+		defer head.Release()
+		if head.History() == a.history() && head.History() == council.History(holders.voters) {
+			return head.Position, engine.Export(ctx, head, path)
+		}
+	}
+	// A store of its own keeps the other history's pages away from the replica's.
+	dir := filepath.Join(filepath.Dir(path), ".fetched-"+a.Strand.String())
+	if err := os.RemoveAll(dir); err != nil { // a crash may have left one
+		return 0, err
+	}
+	defer os.RemoveAll(dir)
+	scratch, err := store.Open(dir, store.Options{})
+	if err != nil {
+		return 0, err
+	}
+	defer scratch.Close()
+	fetched, err := scratch.Pages(a.Strand)
+	if err != nil {
+		return 0, err
+	}
+	if err := a.fetch(ctx, holders, fetched); err != nil {
+		return 0, err
+	}
+	head := fetched.Head()
+	defer head.Release()
+	return head.Mark().Position, engine.Export(ctx, head, path)
+}
+
+// fetch copies the pages that some voters hold. It fails with no_quorum once that has long gained nothing.
+func (a *Arbiter) fetch(ctx context.Context, holders hearing, into *store.Pages) error {
+	errand, donors := ids.NewStrand(), council.Devices(holders.voters)
+	a.visit(errand, holders.relays, donors)
+	defer a.Network.DropCircle(errand)
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	done, gainedAt := uint64(0), time.Now()
+	_, err := catchup.Fetch(ctx, into, catchup.Options{
+		Trusted: func() []ids.Device { return donors },
+		Call: func(ctx context.Context, to ids.Device, lane link.Lane, request []byte) ([]byte, error) {
+			reply, err := a.Call(ctx, to, lane, &wire.Call{Request: &wire.Call_Pages{Pages: request}, History: council.History(holders.voters)})
+			return reply.GetBody(), err
+		},
+		Progress: func(p catchup.Progress) {
+			if p.Done != done {
+				done, gainedAt = p.Done, time.Now()
+			} else if p.Waiting && time.Since(gainedAt) >= timing.Pursuit {
+				stop(failure.New(failure.NoQuorum, "it can't be fetched: %s", p.Problem))
+			}
+		},
+	})
+	if err != nil {
+		return cmp.Or(context.Cause(ctx), err)
+	}
+	return nil
+}

@@ -1,0 +1,30 @@
+package sequencer
+
+import (
+	"math"
+
+	"github.com/strandline/strandline/internal/council"
+	"github.com/strandline/strandline/internal/roster"
+)
+
+// history describes the head to an Op that would close it.
+func (h *head) history() roster.History {
+	return roster.History{Councils: h.Replica.State().Config.GetCouncils(), LastCommit: h.lastCommit}
+}
+
+func (h *head) lastCommit() council.Point {
+	if applied := h.Replica.AtLastCommit(); applied.Position == h.position {
+		return applied.Point()
+	}
+	return council.Point{Index: math.MaxUint64, Term: h.Term, Position: h.position} // it is in flight, and may have no index yet
+}
+
+// refuseIfShut refuses a job, and reports so, if a recovery has frozen or closed the history. A verdict would end a queued write.
+func (h *head) refuseIfShut(j *job) bool {
+	reason := h.roster.ShutTo(j.tx.GetOp())
+	if reason != nil {
+		h.giveRoomBack(j)
+		h.refuse(reason, j)
+	}
+	return reason != nil
+}
