@@ -60,6 +60,4 @@ type Outcome struct {
 	Wrote bool
 	// Restored is set if a [Writer] has committed a restore. It is zero unless the file was an export, and unchanged.
 	Restored *Mark
-	// MathDiffers reports that the program failed after calling a function whose last bits were others in an earlier release.
-	MathDiffers bool
 }

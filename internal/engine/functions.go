@@ -30,8 +30,6 @@ type world struct {
 	inserted  bool   // one was an INSERT
 	sql       string // of the running statement
 
-	mathDiffers bool // see [asEitherRelease]
-
 	random     *rand.ChaCha8
 	seededFor  int // the statement
 	uuids      uint64
@@ -91,10 +89,10 @@ func (w *world) install(db *sqlite3.Conn, m module) error {
 	})
 	// PRAGMA function_list shows the order of definition, which must be the same on every connection.
 	for _, name := range slices.Sorted(maps.Keys(inexactUnary)) {
-		define(name, 1, w.byRelease(inexactUnary[name], name))
+		define(name, 1, inexactUnary[name])
 	}
 	for _, name := range slices.Sorted(maps.Keys(inexactBinary)) {
-		define(name, 2, w.byRelease(inexactBinary[name], name))
+		define(name, 2, inexactBinary[name])
 	}
 	return errors.Join(errs...)
 }

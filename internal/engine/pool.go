@@ -102,7 +102,7 @@ func (p *Pool) Rehearse(ctx context.Context, base Base, env Env, program []byte,
 
 func (p *Pool) try(ctx context.Context, base Base, env Env, program []byte, readOnly bool, budget Budget, wrote func(*conn)) Outcome {
 	return aroundSetbacks(budget, func(budget Budget, known []setback) Outcome {
-		return asEitherRelease(env, func(env Env) Outcome { return p.tryOnce(ctx, base, env, program, readOnly, budget, known, wrote) })
+		return p.tryOnce(ctx, base, env, program, readOnly, budget, known, wrote)
 	})
 }
 

@@ -48,7 +48,7 @@ func (c *conn) runProgram(ctx context.Context, env Env, program []byte, readOnly
 	}
 	if err != nil {
 		return Outcome{Err: failure.AtStatement(err, c.world.statement), OutOfTime: c.timedOut, OutOfPages: c.file.outOfPages, OutOfResults: c.out.check() != nil,
-			OutOfDirtyPages: c.file.outOfWritten, MathDiffers: c.world.mathDiffers}
+			OutOfDirtyPages: c.file.outOfWritten}
 	}
 	if r.Mode == programs.ModeOneShot || len(c.out.buf) > 1 {
 		o.Results = bytes.Clone(c.out.buf)

@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"math"
 	"os"
 	"path/filepath"
 	"strings"
@@ -119,26 +118,6 @@ func TestImportRebuildsAnIndexUnderTheDecimalCollation(t *testing.T) {
 	for _, path := range []string{file, dump} {
 		importStrand(t, path).want(`SELECT a FROM t ORDER BY a`, "1e-2 9 10")
 	}
-}
-
-func TestATransactionThatSawAnEarlierReleasesPowCommits(t *testing.T) {
-	s := newStrand(t, `CREATE TABLE loans(rate); CREATE TABLE dues(sum); INSERT INTO loans VALUES(1.004)`)
-	old := admin
-	old.EarlierMath = true
-	borrow := func() *Tx {
-		tx := s.begin(old)
-		s.run(tx, `INSERT INTO dues SELECT pow(rate, 360) FROM loans`)
-		seen := s.run(tx, `SELECT pow(rate, 360), log2(rate), acos(2 - rate), asin(2 - rate) FROM loans`).Rows
-		equal(t, seen[0][0], math.Pow(1.004, 360))
-		tx.Close()
-		return tx
-	}
-	first, second := borrow(), borrow()
-	must(t, s.pool.Trial(background, s.base(), admin, first.Program(true), false, Budget{}).Err)
-	must(t, s.commit(admin, first))
-	s.exec(`INSERT INTO dues SELECT pow(rate, 360) FROM loans; UPDATE loans SET rate = 1.005`)
-	equal(t, s.query(`SELECT sum FROM dues`), [][]any{{math.Pow(1.004, 360)}, {pow(1.004, 360)}})
-	wantFailure(t, s.commit(admin, second), failure.Conflict, "different rows")
 }
 
 func TestATriggersDeleteIsNotTakenForATablesOwnReplace(t *testing.T) {

@@ -75,18 +75,16 @@ func (w *Writer) RunUntil(ctx context.Context, env Env, program []byte, b Budget
 }
 
 func (w *Writer) runOnce(ctx context.Context, env Env, program []byte, b Budget, known []setback) Outcome {
-	return asEitherRelease(env, func(env Env) Outcome {
-		if err := w.connect(); err != nil {
-			return Outcome{Err: err}
-		}
-		o := w.conn.runProgram(ctx, env, program, false, b, known)
-		o.Err = asShortage(o.Err)
-		if o.Wrote && w.conn.restoring {
-			o.Restored = new(w.conn.restored.mark)
-		}
-		w.settle(o.Wrote)
-		return o
-	})
+	if err := w.connect(); err != nil {
+		return Outcome{Err: err}
+	}
+	o := w.conn.runProgram(ctx, env, program, false, b, known)
+	o.Err = asShortage(o.Err)
+	if o.Wrote && w.conn.restoring {
+		o.Restored = new(w.conn.restored.mark)
+	}
+	w.settle(o.Wrote)
+	return o
 }
 
 // System runs fn as its own transaction, with full authority and no budget. An error undoes it.

@@ -1,7 +1,6 @@
 package node_test
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"strings"
@@ -9,14 +8,12 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/outbox"
 	"github.com/strandline/strandline/internal/strand"
-	"github.com/strandline/strandline/internal/wire"
 )
 
 func TestAQueuedWriteThatARestoredDiskLacksGetsAVerdict(t *testing.T) {
@@ -295,24 +292,6 @@ func TestAWriteCommitsFromTheMovedFolderOfADeviceWithNoCopy(t *testing.T) {
 	}
 }
 
-// An earlier release keeps no record of a commit that has been dismissed. The backup gives an outbox that has none either.
-func TestAWriteThatIsQueuedJustAfterAnUpgradeCommitsFromAMovedFolder(t *testing.T) {
-	run(t, 1, 1, func(c *cluster) {
-		phone := c.devices[1]
-		upgraded := phone.backUp()
-		c.net.SetFate(hidingUnknownFrom)
-		phone.start()
-		phone.wantOutcome(phone.queue(increment), outbox.Committed)
-		c.isolate(phone)
-		phone.restore(upgraded)
-		later := phone.queue(increment)
-		moved := phone.backUp()
-		c.net.SetFate(healthy)
-		phone.startFrom(moved)
-		phone.wantOutcome(later, outbox.Committed)
-	})
-}
-
 func TestAnotherAttemptsCommitDoesNotPlaceTheRevivedWritesBehindAKey(t *testing.T) {
 	for name, test := range map[string]struct {
 		direct, restarts, restoresTwice bool
@@ -390,21 +369,4 @@ func TestARevivedWriteNeverCommitsLate(t *testing.T) {
 		}
 		c.devices[0].wantCount(strand.Fresh, 20)
 	})
-}
-
-// hidingUnknownFrom renumbers that field of a queued write, which an earlier release neither sends nor reads.
-func hidingUnknownFrom(_, _ ids.Device, _ link.Lane, message []byte) (time.Duration, bool) {
-	e := new(wire.Envelope)
-	if wire.Unmarshal(message, e) != nil {
-		return oneWay, false
-	}
-	for _, tx := range e.GetSubmit().GetTransactions() {
-		if from := tx.GetUnknownFrom(); from != 0 {
-			field := func(number protowire.Number) []byte {
-				return protowire.AppendVarint(protowire.AppendTag(nil, number, protowire.VarintType), from)
-			}
-			copy(message, bytes.ReplaceAll(message, field(64), field(2000)))
-		}
-	}
-	return oneWay, false
 }

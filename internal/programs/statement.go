@@ -55,9 +55,6 @@ type Env struct {
 	// Position and Stale are returned by strand_position() and strand_stale().
 	Position uint64
 	Stale    bool
-
-	// EarlierMath asks for the mathematical functions of an earlier release.
-	EarlierMath bool
 }
 
 // OneShotOptions adjusts a one-shot program.

@@ -25,9 +25,6 @@ func (m *memory) isOutOfTurn(j *job) (bool, error) {
 
 // noteQueuedCommit follows the commit of a queued write. share pays for the row.
 func (m *memory) noteQueuedCommit(j *job, position uint64, share *session) error {
-	if j.tx.GetUnknownFrom() == 0 {
-		return nil // an earlier release forgets its commits, so after its upgrade they would pass for those of another disk
-	}
 	queue, err := m.queueOf(j.from)
 	if err == nil {
 		queue.LatestRun, queue.LatestCommit, queue.share = j.submit.GetIncarnation(), position, share
