@@ -143,6 +143,16 @@ func (s *Strand) examine(ctx context.Context, wake bool) []Finding {
 		absent = s.strand().Absent(ctx, began)
 		findings = append(findings, s.unseated()...)
 	}
+	findings = append(findings, s.unanswering(status, absent)...)
+	for _, warning := range status.Warnings {
+		summary, advice, _ := strings.Cut(warning, ". ")
+		findings = append(findings, Finding{Strand: status.Strand, Severity: Warning, Summary: sentence(summary), Advice: sentence(advice)})
+	}
+	return findings
+}
+
+// unanswering names the voters that can't be reached, or are reached and absent.
+func (s *Strand) unanswering(status Status, absent []ids.Device) (findings []Finding) {
 	for _, device := range status.Storage {
 		path := status.Paths[device]
 		if path.OtherVersion != 0 {
@@ -159,10 +169,6 @@ func (s *Strand) examine(ctx context.Context, wake bool) []Finding {
 				Advice: "Ask its owner to run `strandline doctor` there. If it no longer has the strand, an admin should remove it and add another.",
 			})
 		}
-	}
-	for _, warning := range status.Warnings {
-		summary, advice, _ := strings.Cut(warning, ". ")
-		findings = append(findings, Finding{Strand: status.Strand, Severity: Warning, Summary: sentence(summary), Advice: sentence(advice)})
 	}
 	return findings
 }

@@ -1,19 +1,16 @@
 package main
 
 import (
-	"context"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"github.com/strandline/strandline/internal/lab/rig"
 	"github.com/strandline/strandline/internal/lab/upgrade"
 )
 
 func upgradeCommand() *cobra.Command {
 	var s upgrade.Scenario
-	cmd := scenario("upgrade", "Upgrades a network under load, from a released program and then to a trial level",
-		func(ctx context.Context, env rig.Env) (upgrade.Result, error) { return s.Run(ctx, env) })
+	cmd := scenario("upgrade", "Upgrades a network under load, from a released program and then to a trial level", s.Run)
 	flags := cmd.Flags()
 	flags.StringVar(&s.From, "from", "81810f18", "the commit of the released program, which is built from this checkout")
 	flags.Float64Var(&s.Rate, "rate", 800, "requests a second, at most")

@@ -9,7 +9,7 @@ import (
 
 // A row that is older than a column doesn't store it, and SQLite works it out from the default at each read. Up to 3.54 a literal
 // such as 0.00 reached the column's affinity as text, and 3.55 makes a number of it first. Committed rows would change from
-// '0.00' to '0.0', and disagree with their indexes and with devices of earlier releases.
+// '0.00' to '0.0', and disagree with their indexes.
 
 // These are SQLite's codes for the nodes of an expression, and offsets in its structures.
 const (

@@ -10,7 +10,7 @@ import (
 )
 
 // keepSignOfZero has decimal arithmetic give -0.00 where SQLite 3.54 did. Indexes, generated columns and checks hold that text
-// for something as common as a settled debt, and devices of the first two releases look for it there.
+// for something as common as a settled debt, and stored indexes have it there.
 func (m module) keepSignOfZero() error {
 	return errors.Join(m.signZero("decimalAddFunc", 1), m.signZero("decimalSubFunc", 1), m.signZero("decimalMulFunc", 2),
 		m.signZeroSum("decimalSumValue"), m.signZeroSum("decimalSumFinalize"))

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"encoding/hex"
+	"encoding/json"
 	"flag"
 	"fmt"
 	"os"
@@ -92,7 +93,7 @@ func fields() (lines []string) {
 	return lines
 }
 
-// columns describes those of the roster's tables.
+// columns describes those of the roster's tables, and the keys of its outline.
 func columns(t *testing.T) (lines []string) {
 	writer := must(engine.NewPool(t.TempDir()).NewWriter(pages.Empty{}))
 	defer writer.Close()
@@ -103,8 +104,28 @@ func columns(t *testing.T) (lines []string) {
 				lines = append(lines, fmt.Sprintf("column %s.%s %s", table[0], column[0], column[1]))
 			}
 		}
+		var outline any
+		must(0, json.Unmarshal(must(must(roster.Load(s)).Outline(ids.DeviceOf(key(1)), true)), &outline))
+		lines = append(lines, keys("outline", outline)...)
 		return nil
 	}))
+	return lines
+}
+
+// keys describes a JSON value.
+func keys(path string, value any) (lines []string) {
+	switch v := value.(type) {
+	case map[string]any:
+		for name, member := range v {
+			lines = append(lines, keys(path+"."+name, member)...)
+		}
+	case []any:
+		for _, element := range v {
+			lines = append(lines, keys(path, element)...)
+		}
+	default:
+		lines = append(lines, fmt.Sprintf("key %s %T", path, v))
+	}
 	return lines
 }
 

@@ -4,15 +4,15 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/level"
+	"github.com/strandline/strandline/internal/programs"
 )
 
 // migrations bring a strand's data up to a level from the one before. Each runs once, in the entry that records its
 // level, so no replica ever has one without the other. Every write waits for it: long work goes in steps, as the scrub's does.
 // A new strand is founded at its program's level, and runs none.
-var migrations = map[level.Level]func(engine.System) error{
-	level.TrialMigration: func(s engine.System) error { return s.Exec(`CREATE TABLE strand_trial(unused)`) },
+var migrations = map[level.Level]func(programs.System) error{
+	level.TrialMigration: func(s programs.System) error { return s.Exec(`CREATE TABLE strand_trial(unused)`) },
 }
 
 // raiseLevel takes the strand one level towards the program's, and reports whether it had to. No job runs until the two
@@ -29,7 +29,7 @@ func (h *head) raiseLevel() (bool, error) {
 	}
 	next := h.roster.Level + 1
 	h.Logger.Info("raising the strand's level", "level", int(next))
-	return true, h.writer.System(func(s engine.System) error {
+	return true, h.writer.System(func(s programs.System) error {
 		if migrate := migrations[next]; migrate != nil {
 			if err := migrate(s); err != nil {
 				return fmt.Errorf("migrate to level %d: %w", next, err)

@@ -81,7 +81,7 @@ func Unmarshal(b []byte, m proto.Message) error {
 		return errors.New("empty record")
 	}
 	if b[0] != Version {
-		return fmt.Errorf("format %d is not one that this release reads; upgrade it", b[0])
+		return fmt.Errorf("format %d is not one that this program reads; upgrade it", b[0])
 	}
 	return proto.Unmarshal(b[1:], m)
 }

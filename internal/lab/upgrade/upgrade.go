@@ -67,7 +67,7 @@ type run struct {
 }
 
 // Run builds the other two programs, so it needs Go, git and a checkout around the working directory.
-func (s Scenario) Run(ctx context.Context, env rig.Env) (result Result, err error) {
+func (s *Scenario) Run(ctx context.Context, env rig.Env) (result Result, err error) {
 	old, err := buildCommit(ctx, s.From, env.Dir)
 	if err != nil {
 		return result, err
@@ -85,7 +85,7 @@ func (s Scenario) Run(ctx context.Context, env rig.Env) (result Result, err erro
 		return result, err
 	}
 	r := run{
-		Scenario: s, books: &books{errors: map[failure.Code]int{}, lastCommit: time.Now()},
+		Scenario: *s, books: &books{errors: map[failure.Code]int{}, lastCommit: time.Now()},
 		network: network, phone: network.Processes(devnet.Device)[1], random: env.Random(0),
 	}
 	stopLoad := r.startLoad(ctx)
@@ -144,8 +144,11 @@ func (r *run) upgrade(ctx context.Context, s step) (Upgrade, error) {
 	}
 	order := append(r.network.Processes(), r.phone)
 	r.random.Shuffle(len(order), func(i, j int) { order[i], order[j] = order[j], order[i] })
-	firstVoter := order[slices.IndexFunc(order, func(p *devnet.Process) bool { return p.Role == devnet.Storage })]
+	voters := slices.DeleteFunc(slices.Clone(order), func(p *devnet.Process) bool { return p.Role != devnet.Storage })
 	for _, p := range order {
+		if p == voters[2] && !s.breaksWire() {
+			r.checkLevelIsNamed(ctx, p)
+		}
 		if p == r.phone && !p.Running() {
 			log.Print(p.Name, " wakes with its old program")
 			err = p.Restart(ctx)
@@ -156,7 +159,7 @@ func (r *run) upgrade(ctx context.Context, s step) (Upgrade, error) {
 		if err != nil {
 			return done, fmt.Errorf("%s: %w", p.Name, err)
 		}
-		if p == firstVoter && s.breaksWire() {
+		if p == voters[0] && s.breaksWire() {
 			r.checkVersionIsNamed(ctx, p)
 		}
 		task.Sleep(ctx, r.Gap)
@@ -274,6 +277,19 @@ func (r *run) checkVersionIsNamed(ctx context.Context, p *devnet.Process) {
 		}
 	})
 	asking.Wait()
+}
+
+// checkLevelIsNamed waits for the strand to rise without its last voter, and for that one to ask for its upgrade.
+func (r *run) checkLevelIsNamed(ctx context.Context, p *devnet.Process) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	want := fmt.Sprintf("program has level %d, and the strand has level %d", level.Latest, trial)
+	for task.Sleep(ctx, retryGap) {
+		if findings, _ := r.network.StrandOn(p).Doctor(ctx); strings.Contains(fmt.Sprint(findings), want) {
+			return
+		}
+	}
+	r.violate("beside two upgraded voters, doctor on %s never says that its %s", p.Name, want)
 }
 
 // checkFolderIsRefused starts the old program in the phone's folder, which the new one has used.
