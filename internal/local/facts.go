@@ -11,7 +11,6 @@ import (
 	"github.com/strandline/strandline/internal/pages"
 	"github.com/strandline/strandline/internal/replica"
 	"github.com/strandline/strandline/internal/role"
-	"github.com/strandline/strandline/internal/roster"
 	"github.com/strandline/strandline/internal/sequencer"
 	"github.com/strandline/strandline/internal/timing"
 	"github.com/strandline/strandline/internal/wire"
@@ -113,16 +112,6 @@ func (s *Strand) MustReach() uint64 { return s.mustReach.Load() }
 
 // Copied says that a copy has reached it.
 func (s *Strand) Copied() { s.mustReach.Store(0) }
-
-// Outline returns the part of the roster that a device with no copy knows, or nil.
-func (s *Strand) Outline() *roster.Roster { return s.outline.Load() }
-
-// SetOutline replaces it.
-func (s *Strand) SetOutline(r *roster.Roster) {
-	s.outline.Store(r)
-	s.Changed()
-	s.Replica.Advanced().Broadcast()
-}
 
 // LongestCatchUp is how long a request waits for the replica.
 const LongestCatchUp = 3 * timing.Search

@@ -1,28 +1,13 @@
 package local
 
 import (
-	"context"
-	"errors"
-	"sync"
-	"sync/atomic"
-	"time"
-
-	"google.golang.org/protobuf/proto"
-
-	"github.com/strandline/strandline/internal/council"
-	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/member"
 	"github.com/strandline/strandline/internal/roster"
-	"github.com/strandline/strandline/internal/sequencer"
 	"github.com/strandline/strandline/internal/store"
+	"github.com/strandline/strandline/internal/task"
 	"github.com/strandline/strandline/internal/wire"
 )
-
-// ErrRemoved answers whatever a device tries once it is no longer a member.
-var ErrRemoved = failure.New(failure.Removed, "this device has been removed from the strand")
-
-// MembershipPrefix starts the key of each strand's [wire.Membership].
-const MembershipPrefix = 's'
 
 // SaveMembership durably records a strand that isn't open.
 func SaveMembership(disk *store.Store, id ids.Strand, m *wire.Membership) error {
@@ -33,115 +18,7 @@ func SaveMembership(disk *store.Store, id ids.Strand, m *wire.Membership) error 
 
 // PutMembership is SaveMembership as part of a batch.
 func PutMembership(batch *store.Batch, id ids.Strand, m *wire.Membership) {
-	batch.Set(MembershipKey(id), wire.Marshal(m))
-}
-
-// MembershipKey is where a strand's membership is stored.
-func MembershipKey(id ids.Strand) []byte { return append([]byte{MembershipPrefix}, id[:]...) }
-
-// record is the membership as it is on disk.
-type record struct {
-	saving       sync.Mutex
-	current      atomic.Pointer[wire.Membership]
-	awaitingRoom atomic.Bool
-}
-
-// Membership returns what the device has recorded of the strand. The caller must not change it.
-func (s *Strand) Membership() *wire.Membership { return s.record.current.Load() }
-
-// Removed reports whether this device knows that it is no longer a member.
-func (s *Strand) Removed() bool { return s.Membership().GetRemoved() }
-
-// Joined reports whether the device has been admitted.
-func (s *Strand) Joined() bool { return s.Membership().GetJoinedAt() != 0 }
-
-// KeepsNoCopy reports whether the device does without a replica.
-func (s *Strand) KeepsNoCopy() bool { return s.Membership().GetNoCopy() }
-
-// Remember changes the membership, durably.
-func (s *Strand) Remember(change func(*wire.Membership)) error {
-	s.record.saving.Lock()
-	defer s.record.saving.Unlock()
-	before := s.Membership()
-	next := proto.CloneOf(before)
-	change(next)
-	s.noteRestore(before, next)
-	if proto.Equal(before, next) {
-		return nil
-	}
-	batch := s.Device.Disk.NewBatch()
-	PutMembership(batch, s.ID, next)
-	s.Device.Witness.PutDisk(batch)
-	if err := batch.Commit(true); err != nil {
-		s.Log.Error("the strand's membership was not saved", "error", err)
-		return err
-	}
-	s.record.current.Store(next)
-	s.Changed()
-	s.Replica.Advanced().Broadcast()
-	return nil
-}
-
-// noteRestore records when the folder turned out to be a copy, so that the user is warned of queued writes that it may lack.
-func (s *Strand) noteRestore(before, next *wire.Membership) {
-	next.SavedDisk = 0
-	if next.GetNoCopy() {
-		next.SavedDisk = s.Device.Witness.Disk()
-	}
-	copied := func(was, is uint64) bool {
-		return was != 0 && was != is && s.Device.Witness.FateOf(was).Change >= store.Copied
-	}
-	if copied(before.GetVerifiedDisk(), next.GetVerifiedDisk()) || copied(before.GetSavedDisk(), s.Device.Witness.Disk()) {
-		next.RestoredMs = s.Device.Now().UnixMilli()
-	}
-}
-
-// RememberWithin is Remember for an application's call, which can't wait for ever. The change may still be made after an error.
-func (s *Strand) RememberWithin(ctx context.Context, change func(*wire.Membership)) error {
-	if !s.differs(change) {
-		return nil
-	}
-	return s.Device.Disk.Attend(ctx, func(begin func() error) error {
-		_, done, err := s.Bind(context.Background()) // or it could outlast the strand, and bring back its record
-		if err != nil {
-			return err
-		}
-		defer done()
-		if err := begin(); err != nil {
-			return err
-		}
-		return s.Remember(change)
-	})
-}
-
-func (s *Strand) differs(change func(*wire.Membership)) bool {
-	before := s.Membership()
-	next := proto.CloneOf(before)
-	change(next)
-	return !proto.Equal(before, next)
-}
-
-// RememberIfRoom is Remember for a change that is made again at each Changed. It doesn't wait for a full disk.
-func (s *Strand) RememberIfRoom(change func(*wire.Membership)) {
-	switch {
-	case !s.differs(change):
-	case !errors.Is(s.Device.Disk.Writable(), store.ErrFull):
-		_ = s.Remember(change) // which has logged a failure
-	default:
-		s.Once(&s.record.awaitingRoom, func(ctx context.Context) {
-			if s.Device.Disk.AwaitRoom(ctx) == nil {
-				s.Changed()
-			}
-		})
-	}
-}
-
-// HeedRemoval records the device's removal if err is the voters' word of it, in answer to a request that was made with
-// the given membership. One that was made before the device had joined may have been told of an earlier removal.
-func (s *Strand) HeedRemoval(asked *wire.Membership, err error) {
-	if asked.GetJoinedAt() != 0 && errors.Is(err, failure.Removed) && failure.From(err).Message != sequencer.ErrJoinedAgain.Message {
-		s.NoteRemoval()
-	}
+	batch.Set(member.MembershipKey(id), wire.Marshal(m))
 }
 
 // JoinedAgain returns the device's entry in the roster, if that is of a later membership than the one that it has recorded.
@@ -155,21 +32,41 @@ func (s *Strand) JoinedAgain() (me roster.Device, ok bool) {
 	return me, !me.Removed && me.Since > m.GetJoinedAt()
 }
 
-// NoteRemoval records that the device's removal has committed.
-func (s *Strand) NoteRemoval() {
-	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
-	defer cancel()
-	_ = s.RememberWithin(ctx, func(m *wire.Membership) { m.Removed, m.Link = true, "" }) // the voters will say it again
+// keeper is the [member.Keeper] of a device that has a replica, even an empty one.
+type keeper struct{ *Strand }
+
+func (s keeper) Held() member.Held {
+	state := s.Replica.State()
+	return member.Held{Index: state.Index, Position: state.Position, Roster: state.Roster, Usable: state.Usable()}
 }
 
-// learned records voters that the replica doesn't know of yet.
-func (s *Strand) learned(newest *wire.Council) {
-	s.Go(func() {
-		_ = s.Remember(func(m *wire.Membership) { // if this fails, they are learned again after a restart
-			if council.History(newest) == council.History(m.GetCouncil()) && council.Compare(newest, m.GetCouncil()) > 0 {
-				m.Council = newest
-			}
-		})
-	})
-	s.Changed()
+func (s keeper) Advanced() *task.Signal { return s.Replica.Advanced() }
+
+func (s keeper) Vouch(index uint64) (history uint64, checksum *uint64) {
+	history = s.Replica.State().History()
+	if sum, known := s.Replica.ChecksumAt(index); known {
+		checksum = new(uint64(sum))
+	}
+	return history, checksum
+}
+
+// Amend records when the folder turned out to be a copy, so that the user is warned of queued writes that it may lack.
+func (s keeper) Amend(before, next *wire.Membership) {
+	next.SavedDisk = 0
+	if next.GetNoCopy() {
+		next.SavedDisk = s.Device.Witness.Disk()
+	}
+	copied := func(was, is uint64) bool {
+		return was != 0 && was != is && s.Device.Witness.FateOf(was).Change >= store.Copied
+	}
+	if copied(before.GetVerifiedDisk(), next.GetVerifiedDisk()) || copied(before.GetSavedDisk(), s.Device.Witness.Disk()) {
+		next.RestoredMs = s.Device.Now().UnixMilli()
+	}
+}
+
+func (s keeper) Save(m *wire.Membership) error {
+	batch := s.Device.Disk.NewBatch()
+	PutMembership(batch, s.ID, m)
+	s.Device.Witness.PutDisk(batch)
+	return batch.Commit(true)
 }

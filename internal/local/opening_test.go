@@ -15,6 +15,7 @@ import (
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/lab/bubble"
 	"github.com/strandline/strandline/internal/local"
+	"github.com/strandline/strandline/internal/member"
 	"github.com/strandline/strandline/internal/pages"
 	"github.com/strandline/strandline/internal/replica"
 	"github.com/strandline/strandline/internal/roster"
@@ -30,7 +31,10 @@ func TestAReplicasUpkeepMayRunBeforeItsStrandHasOpened(t *testing.T) {
 			}
 		}
 		id, disk := ids.Strand{1}, vfs.NewCrashableMem()
-		d := &local.Device{Self: ids.Device{1}, Pool: engine.NewPool(""), Donor: catchup.NewDonor(), Logger: slog.New(slog.DiscardHandler)}
+		d := &local.Device{
+			Device: member.Device{Self: ids.Device{1}, Logger: slog.New(slog.DiscardHandler)},
+			Pool:   engine.NewPool(""), Donor: catchup.NewDonor(),
+		}
 		defer d.Pool.Close()
 		defer d.Donor.Close()
 		mount := func(fs vfs.FS) {

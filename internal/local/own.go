@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/strandline/strandline/internal/member"
 	"github.com/strandline/strandline/internal/task"
 	"github.com/strandline/strandline/internal/timing"
 	"github.com/strandline/strandline/internal/wire"
@@ -20,11 +21,11 @@ const writingLingers = 2 * time.Second
 // is writing, and once it has stopped it records its last commit. After a crash between the two it assumes the worst,
 // until a majority has told it more.
 type OwnCommits struct {
-	strand       *Strand
-	acknowledged atomic.Uint64
-	forgetful    atomic.Bool
-	saver        *task.Worker
-	saved        task.Signal
+	member.LastCommit
+	strand    *Strand
+	forgetful atomic.Bool
+	saver     *task.Worker
+	saved     task.Signal
 
 	mu           sync.Mutex
 	writingUntil time.Time
@@ -35,18 +36,8 @@ type OwnCommits struct {
 
 func (o *OwnCommits) open(s *Strand) {
 	o.strand, o.saver = s, task.NewWorker(o.save)
-	o.acknowledged.Store(s.Membership().GetAcknowledged())
+	o.Note(s.Membership().GetAcknowledged())
 	o.forgetful.Store(s.Membership().GetForgetful())
-}
-
-// Acknowledged returns the log index of the device's latest commit.
-func (o *OwnCommits) Acknowledged() uint64 { return o.acknowledged.Load() }
-
-// Note says that a log index covers commits that were acknowledged to this device.
-func (o *OwnCommits) Note(index uint64) {
-	for old := o.acknowledged.Load(); old < index && !o.acknowledged.CompareAndSwap(old, index); {
-		old = o.acknowledged.Load()
-	}
 }
 
 // Expect says that a write is leaving. It doesn't block, and reports whether the disk already says so.
@@ -154,7 +145,7 @@ func (o *OwnCommits) Forgetful() bool { return o.forgetful.Load() }
 
 // forget drops the index, which the history that the device goes on with may never reach.
 func (o *OwnCommits) forget() {
-	if o.acknowledged.Swap(0) != 0 {
+	if o.Reset() {
 		o.forgetful.Store(true)
 		o.saver.Kick()
 	}

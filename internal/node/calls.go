@@ -5,12 +5,10 @@ import (
 	"sync"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
-	"github.com/strandline/strandline/internal/local"
+	"github.com/strandline/strandline/internal/member"
 	"github.com/strandline/strandline/internal/sequencer"
 	"github.com/strandline/strandline/internal/strand"
 	"github.com/strandline/strandline/internal/wire"
@@ -29,15 +27,9 @@ type callID struct {
 	id   uint64
 }
 
-type waiter struct {
-	reply    chan *wire.Reply
-	promised local.Promise
-}
-
-// calls are the requests under way, in both directions.
+// calls are the requests that are being served.
 type calls struct {
-	mu      *sync.Mutex
-	waiting map[callID]waiter
+	mu *sync.Mutex
 	// running ends the work on each call that is being served.
 	running map[callID]context.CancelFunc
 	serving map[ids.Device]int
@@ -45,27 +37,7 @@ type calls struct {
 }
 
 func newCalls() calls {
-	return calls{mu: new(sync.Mutex), waiting: map[callID]waiter{}, running: map[callID]context.CancelFunc{}, serving: map[ids.Device]int{}}
-}
-
-func (c *calls) answer(from ids.Device, reply *wire.Reply) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	key := callID{from, reply.GetId()}
-	switch w, waiting := c.waiting[key]; {
-	case waiting && reply.GetWithinMs() == 0:
-		delete(c.waiting, key)
-		w.reply <- reply
-	case w.promised != nil:
-		w.promised(time.Duration(reply.GetWithinMs()) * time.Millisecond)
-	}
-}
-
-func (c *calls) awaits(key callID) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	_, waiting := c.waiting[key]
-	return waiting
+	return calls{mu: new(sync.Mutex), running: map[callID]context.CancelFunc{}, serving: map[ids.Device]int{}}
 }
 
 // begin returns the context for serving a call, which its caller can cancel.
@@ -90,36 +62,19 @@ func (c *calls) cancel(key callID) {
 	}
 }
 
-// call sends a request once, and waits for the reply until ctx ends.
-func (n *Node) call(ctx context.Context, to ids.Device, lane link.Lane, id ids.Strand, call *wire.Call, promised local.Promise) (*wire.Reply, error) {
-	call.Form = uint32(n.device.Level.Requests())
-	if slot := n.slotOf(id); to == n.device.Self && slot != nil {
-		s, err := n.open(slot)
-		if err != nil {
-			return nil, err
-		}
-		return s.Router().Serve(ctx, to, call, promised)
+func (n *Node) callSelf(ctx context.Context, id ids.Strand, call *wire.Call, promised member.Promise) (*wire.Reply, error) {
+	slot := n.slotOf(id)
+	if slot == nil {
+		return nil, errNotHeld
 	}
-	call.Id = ids.Nonce()
-	key, w := callID{to, call.GetId()}, waiter{make(chan *wire.Reply, 1), promised}
-	n.calls.mu.Lock()
-	n.calls.waiting[key] = w
-	n.calls.mu.Unlock()
-	n.send(to, lane, id, &wire.Envelope{Body: &wire.Envelope_Call{Call: call}})
-	if promised != nil && lane == link.Steady {
-		vouch(link.Follow(n.device.Network, to, lane, proto.Size(call)), firstLook, func() bool { return n.calls.awaits(key) }, promised)
+	s, err := n.open(slot)
+	if err != nil {
+		return nil, err
 	}
-	select {
-	case reply := <-w.reply:
-		return reply, reply.GetFailure().Err()
-	case <-ctx.Done():
-		n.calls.answer(to, &wire.Reply{Id: key.id})
-		if runsSQL(call) { // in the call's own lane, so as not to overtake it
-			n.send(to, lane, id, &wire.Envelope{Body: &wire.Envelope_Cancel{Cancel: &wire.Cancel{Id: key.id}}})
-		}
-		return nil, context.Cause(ctx)
-	}
+	return s.Router().Serve(ctx, n.device.Self, call, promised)
 }
+
+var errNotHeld error = failure.New(failure.CatchingUp, "this device doesn't hold the strand")
 
 // limited runs work that a peer has caused in the background, and reports false if the peer already has too much.
 func (n *Node) limited(peer ids.Device, work func()) bool {
@@ -143,17 +98,11 @@ func (n *Node) limited(peer ids.Device, work func()) bool {
 	return true
 }
 
-// runsSQL reports whether a call takes one of a voter's few turns, perhaps for seconds. Its sender would take silence
-// for a failure, and ask another voter.
-func runsSQL(call *wire.Call) bool {
-	return call.GetRemoteRead() != nil || call.GetStep() != nil || call.GetOutline() != nil
-}
-
 func (n *Node) serve(from ids.Device, lane link.Lane, s *strand.Strand, call *wire.Call) {
 	id := call.GetId()
 	promise := func(within time.Duration) {
 		reply := &wire.Reply{Id: id, WithinMs: uint32(within.Milliseconds())}
-		n.send(from, link.Urgent, ids.Strand{}, &wire.Envelope{Body: &wire.Envelope_Reply{Reply: reply}})
+		n.device.Send(from, link.Urgent, ids.Strand{}, &wire.Envelope{Body: &wire.Envelope_Reply{Reply: reply}})
 	}
 	respond := func(reply *wire.Reply, err error) {
 		if err != nil && n.ctx.Err() != nil {
@@ -166,13 +115,13 @@ func (n *Node) serve(from ids.Device, lane link.Lane, s *strand.Strand, call *wi
 		// A large reply yields to payments, however small its request was.
 		size := len(reply.GetBody())
 		back := max(lane, wire.LaneFor(size))
-		n.send(from, back, ids.Strand{}, &wire.Envelope{Body: &wire.Envelope_Reply{Reply: reply}})
-		if err == nil && back == link.Steady && runsSQL(call) {
-			vouch(link.Follow(n.device.Network, from, back, size), firstLook, func() bool { return n.ctx.Err() == nil }, promise)
+		n.device.Send(from, back, ids.Strand{}, &wire.Envelope{Body: &wire.Envelope_Reply{Reply: reply}})
+		if err == nil && back == link.Steady && member.RunsSQL(call) {
+			n.device.PromiseWhileSending(from, back, size, func() bool { return n.ctx.Err() == nil }, promise)
 		}
 	}
 	if call.GetEnlist() == nil && s == nil {
-		respond(nil, failure.New(failure.CatchingUp, "this device doesn't hold the strand"))
+		respond(nil, errNotHeld)
 		return
 	}
 	timeout := serveTimeout

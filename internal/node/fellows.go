@@ -42,7 +42,7 @@ func (n *Node) askFellows() {
 		delete(shared, n.device.Self)
 		for voter, strands := range shared {
 			// It answers only if it still holds the strand in which it is asked.
-			n.send(voter, link.Urgent, strands[round%len(strands)], &wire.Envelope{Body: &wire.Envelope_Unknown{Unknown: new(wire.Unknown)}})
+			n.device.Send(voter, link.Urgent, strands[round%len(strands)], &wire.Envelope{Body: &wire.Envelope_Unknown{Unknown: new(wire.Unknown)}})
 			if !task.Sleep(n.ctx, sweepPause) {
 				return
 			}

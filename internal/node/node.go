@@ -26,6 +26,7 @@ import (
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/local"
+	"github.com/strandline/strandline/internal/member"
 	"github.com/strandline/strandline/internal/outbox"
 	"github.com/strandline/strandline/internal/sequencer"
 	"github.com/strandline/strandline/internal/store"
@@ -131,11 +132,16 @@ func Open(c Config) (*Node, error) {
 		slots: map[ids.Strand]*slot{}, names: map[string]*slot{}, left: map[ids.Strand]bool{}, ticketed: map[ids.Device]time.Time{},
 	}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
+	metrics := local.NewMetrics(c.Metrics)
 	n.device = &strand.Device{
 		Device: local.Device{
-			Key: disk.Key(), Self: ids.DeviceOf(disk.Key()), Disk: disk, Pool: engine.NewPool(c.TempDir), Donor: catchup.NewDonor(),
-			Now: c.Now, Logger: c.Logger, Metrics: local.NewMetrics(c.Metrics), Call: n.call, Quota: startQuota(c.Host, disk.Size()),
-			Recalls: task.NewTurns[ids.Strand](local.MaxRecalls, 1), Hidden: c.RelayedOnly,
+			Device: member.Device{
+				Key: disk.Key(), Self: ids.DeviceOf(disk.Key()), Records: disk.Records(), Now: c.Now, Logger: c.Logger, Counts: metrics,
+				Hidden: c.RelayedOnly, CallSelf: n.callSelf,
+			},
+			Disk: disk, Pool: engine.NewPool(c.TempDir), Donor: catchup.NewDonor(),
+			Metrics: metrics, Quota: startQuota(c.Host, disk.Size()),
+			Recalls: task.NewTurns[ids.Strand](local.MaxRecalls, 1),
 		},
 		Shared: voting.Shared{Cores: cmp.Or(c.Cores, new(sequencer.Cores)), Memory: c.Memory}, CopiesDir: cmp.Or(c.CopiesDir, c.Dir), Relays: c.Relays, Serving: txn.NewServing(),
 	}

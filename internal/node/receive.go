@@ -72,7 +72,7 @@ func (n *Node) handle(a arrival) {
 	}
 	switch body := e.GetBody().(type) {
 	case *wire.Envelope_Reply:
-		n.calls.answer(from, body.Reply)
+		n.device.Answered(from, body.Reply)
 	case *wire.Envelope_Call:
 		n.serve(from, lane, s, body.Call)
 	case *wire.Envelope_Cancel:
@@ -91,7 +91,7 @@ func (n *Node) handle(a arrival) {
 		if s != nil {
 			s.Router().Receive(from, e)
 		} else if slot == nil && (e.GetPeer() != nil || e.GetFeed() != nil || e.GetProbe() != nil) {
-			n.send(from, link.Urgent, id, &wire.Envelope{Body: &wire.Envelope_Unknown{Unknown: new(wire.Unknown)}})
+			n.device.Send(from, link.Urgent, id, &wire.Envelope{Body: &wire.Envelope_Unknown{Unknown: new(wire.Unknown)}})
 		}
 	}
 }
@@ -99,12 +99,6 @@ func (n *Node) handle(a arrival) {
 // replayable reports whether a message does no harm if a relay repeats it.
 func replayable(e *wire.Envelope) bool {
 	return e.GetProbe() != nil || e.GetPeer() != nil
-}
-
-func (n *Node) send(to ids.Device, lane link.Lane, id ids.Strand, e *wire.Envelope) {
-	e.Strand = id[:]
-	n.device.Metrics.Sent(e)
-	n.device.Network.Send(to, link.Message{Lane: lane, Data: wire.Marshal(e), Flow: link.FlowOf(id, lane)})
 }
 
 // sendTickets helps a device that has lost one strand, and so probably all that it shares with this one.

@@ -259,7 +259,7 @@ func (n *Node) takeBackRecord(record []byte) error {
 		} else if s != nil { // the voters answer with tickets to all that they share with this node, which may not have fitted
 			for _, voter := range council.Devices(t.GetMembership().GetCouncil()) {
 				if voter != n.device.Self {
-					n.send(voter, link.Urgent, id, &wire.Envelope{Body: &wire.Envelope_Unknown{Unknown: new(wire.Unknown)}})
+					n.device.Send(voter, link.Urgent, id, &wire.Envelope{Body: &wire.Envelope_Unknown{Unknown: new(wire.Unknown)}})
 				}
 			}
 		}

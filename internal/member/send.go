@@ -1,4 +1,4 @@
-package local
+package member
 
 import (
 	"cmp"
@@ -29,10 +29,7 @@ func (s *Strand) stamp(e *wire.Envelope) {
 		e.History = s.History()
 		return
 	}
-	e.History, e.Checksum = s.Replica.State().History(), nil
-	if sum, known := s.Replica.ChecksumAt(index); known {
-		e.Checksum = new(uint64(sum))
-	}
+	e.History, e.Checksum = s.keeper.Vouch(index)
 }
 
 // Send sends a message, which may be lost. It never blocks.
@@ -61,7 +58,7 @@ func (s *Strand) Transmit(to ids.Device, e *wire.Envelope, m link.Message) {
 		return
 	}
 	e.Strand = s.ID[:]
-	s.Device.Metrics.Sent(e)
+	s.Device.Counts.Sent(e)
 	m.Data, m.Flow = wire.Marshal(e), link.FlowOf(s.ID, m.Lane)
 	s.Device.Network.Send(to, m)
 }
@@ -72,7 +69,7 @@ func (s *Strand) Encode(e *wire.Envelope) func(to ids.Device, m link.Message) {
 	e.Strand = s.ID[:]
 	data := wire.Marshal(e)
 	return func(to ids.Device, m link.Message) {
-		s.Device.Metrics.Sent(e)
+		s.Device.Counts.Sent(e)
 		m.Data, m.Flow = data, link.FlowOf(s.ID, m.Lane)
 		s.Device.Network.Send(to, m)
 	}

@@ -1,4 +1,4 @@
-package local
+package member
 
 import (
 	"cmp"
@@ -46,4 +46,15 @@ func (s *Strand) ProbeSoon() {
 
 func (s *Strand) isCrowded() bool {
 	return slices.ContainsFunc(s.Device.Network.Relays(s.ID), func(r link.RelayState) bool { return r.Crowded })
+}
+
+// AskReadIndex returns the leader's word of a log index that covers every commit acknowledged before the call.
+func (s *Strand) AskReadIndex(ctx context.Context) (*wire.Standing, error) {
+	if s.Removed() {
+		return nil, ErrRemoved
+	}
+	asked := s.Membership()
+	claim, err := s.Courier.ReadIndex(ctx)
+	s.HeedRemoval(asked, err)
+	return claim, err
 }
