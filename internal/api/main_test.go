@@ -28,7 +28,12 @@ type device struct {
 
 func startDevice(t testing.TB, relays ...string) *device {
 	t.Helper()
-	d := &device{dir: t.TempDir()}
+	return startDeviceIn(t, t.TempDir(), relays...)
+}
+
+func startDeviceIn(t testing.TB, dir string, relays ...string) *device {
+	t.Helper()
+	d := &device{dir: dir}
 	d.node = must(strandline.Open(strandline.Config{Dir: d.dir, Relays: relays, Listen: "127.0.0.1:0"}))
 	d.serve()
 	t.Cleanup(func() {

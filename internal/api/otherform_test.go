@@ -27,6 +27,25 @@ func TestAKeyedTransactionCanBeRepeatedInAnotherPlace(t *testing.T) {
 	}
 }
 
+func TestALastStatementThatFailsLeavesTheKeyFreeAsARollbackDoes(t *testing.T) {
+	t.Parallel()
+	for _, level := range []client.Level{client.Fresh, client.Remote} {
+		d := startBank(t)
+		db := d.DB("bank", level)
+		pay := func(meanwhile int) error {
+			tx := db.BeginImmediate()
+			tx.SetKey("k")
+			must(tx.Exec(t.Context(), credit))
+			must(db.Exec(t.Context(), "UPDATE accounts SET balance = ? WHERE id = 1", meanwhile))
+			return errOf(tx.Commit(t.Context(), client.SQL(debit)))
+		}
+		wantCode(t, pay(0), failure.Rejected)
+		check(pay(10))
+		check(pay(0)) // its repeat
+		d.wantBalances(t, 0, 110)
+	}
+}
+
 func TestAKeyedRepeatOnTheReplicaGetsTheFirstRowID(t *testing.T) {
 	d := startPayments(t)
 	db := d.DB("bank", client.Fresh)

@@ -159,7 +159,7 @@ func (m *machine) begin(now time.Time, d *delivery, deadline time.Time) {
 // needsRoom reports whether a transaction waits for the window. An admin must be able to act on an overload,
 // and a large transaction has a lane of its own, where it yields to the small ones.
 func needsRoom(tx *wire.Transaction) bool {
-	return !tx.GetCancel() && tx.GetOp() == nil && wire.LaneFor(len(tx.GetProgram())) == link.Urgent
+	return !tx.RunsNothing() && tx.GetOp() == nil && wire.LaneFor(len(tx.GetProgram())) == link.Urgent
 }
 
 func (m *machine) end(now time.Time, d *delivery, err error) {
@@ -358,7 +358,7 @@ func (m *machine) collect(now time.Time, d *delivery, i int) Answer {
 	p.delivery, p.InDoubt = nil, p.Verdict == nil && p.copies > 0
 	delete(m.parcels, d.id(p))
 	switch {
-	case p.InDoubt && !d.submit.GetOrdered() && !p.tx.GetCancel():
+	case p.InDoubt && !d.submit.GetOrdered() && !p.tx.RunsNothing():
 		o := cmp.Or(d.orphan, new(orphan))
 		o.abandonedAt = now
 		m.abandon(now, d.id(p), &parcel{copies: p.copies, orphan: o})

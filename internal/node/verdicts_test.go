@@ -209,6 +209,7 @@ func TestNoTransactionEndsALeadersTenure(t *testing.T) {
 		pick := func(n int) int { return random.IntN(n) }
 		number := func() uint64 { return []uint64{0, 1, 2, 3, 4, 9, 60, 1<<32 - 1, 1 << 62, 1<<64 - 1}[pick(10)] }
 		programs := [][]byte{nil, {1}, {1, 9}, voter.program(increment), voter.program("SELECT require(0, 'no')"), voter.program("SELECT 1")}
+		programs = append(programs, c.requestOf(increment, "nonsense"), c.requestOf("BEGIN", increment))
 		for i := range 4000 {
 			if i == 2000 {
 				voter.remove(senders[1])
@@ -220,8 +221,8 @@ func TestNoTransactionEndsALeadersTenure(t *testing.T) {
 					Key: []string{"", "a", "a\n2", "b", fmt.Sprint(i)}[pick(5)], Cause: wire.Cause(pick(5)), Digest: number(), ExpiresMs: int64(pick(2)),
 					Op: [][]byte{nil, nil, nil, nil, {1}, roster.NameDevice("", "n")}[pick(6)],
 				}
-				if pick(2) == 0 {
-					tx.Part = &wire.KeyPart{First: uint32(number()), Last: uint32(number()), Places: uint32(pick(9)), Divisible: pick(2) == 0}
+				if pick(4) == 0 {
+					tx.Question = &wire.Question{Failure: number()}
 				}
 				if pick(9) == 0 {
 					tx.After = &wire.TransactionId{Incarnation: uint64(pick(40)), Sequence: number()}

@@ -236,7 +236,7 @@ func (o *Outbox) outgoing(ordinal uint64, w *wire.QueuedWrite, removed bool) (*w
 // digest, so that the leader can tell whether the same has committed under another id.
 func cancellationOf(w *wire.QueuedWrite) *wire.Transaction {
 	tx := w.GetTransaction()
-	c := &wire.Transaction{Sequence: tx.GetSequence(), Cancel: true, Cause: tx.GetCause(), Key: tx.GetKey(), Part: tx.GetPart(), Member: tx.GetMember()}
+	c := &wire.Transaction{Sequence: tx.GetSequence(), Cancel: true, Cause: tx.GetCause(), Key: tx.GetKey(), Member: tx.GetMember()}
 	switch {
 	case tx.GetKey() == "":
 	case tx.GetDigest() != 0:

@@ -59,7 +59,7 @@ func (s *Sequencer) endWork() (took time.Duration) {
 // sheddable reports whether a job may be refused for its wait. Queued writes and chains limit themselves to one message,
 // and must not be cut in the middle. The rest are rare, and may be what an admin does about the overload.
 func (j *job) sheddable() bool {
-	return !j.submit.GetOrdered() && !j.submit.GetChain() && !j.tx.GetCancel() && j.tx.GetOp() == nil && j.tried == nil
+	return !j.submit.GetOrdered() && !j.submit.GetChain() && !j.tx.RunsNothing() && j.tx.GetOp() == nil && j.tried == nil
 }
 
 // spared returns how many of its line's newest a job must be behind to be refused for its wait.

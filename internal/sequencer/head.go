@@ -238,10 +238,10 @@ func (h *head) findVerdict(j *job) error {
 		return h.deny(j, denial)
 	case h.refuseIfShut(j):
 		return nil
-	case j.tx.GetCancel() && j.tx.GetCause() == wire.Cause_CAUSE_QUESTION:
+	case j.tx.GetQuestion() != nil:
 		// Its device forgets it whatever the answer, so it leaves no trace.
-		verdict, err = h.memory.recallKey(member, j.tx)
-		verdict, h.open.uncertain = cmp.Or(verdict, endUnrun(j)), true
+		verdict, err = h.memory.answerQuestion(member, j.tx)
+		h.open.uncertain = true
 	default:
 		var lacking error
 		if lacking, err = h.memory.lacksEarlierWrite(j); err != nil {
@@ -281,7 +281,7 @@ func (h *head) deny(j *job, denial error) error {
 		case err != nil:
 			return err
 		case former == "" && first.GetFailure().Is(failure.Invalid): // the key is another transaction's, which may be the same payment
-			outcome, err := h.memory.recallKey(device.Member, &wire.Transaction{Key: wire.RequestKey(j.tx.GetKey())})
+			outcome, err := h.memory.recallKey(device.Member, &wire.Transaction{Key: j.tx.GetKey()})
 			if err != nil || outcome != nil && outcome.GetFailure() == nil {
 				return h.answer(j, first, err)
 			}
@@ -357,9 +357,6 @@ func (h *head) runOnce(j *job, env engine.Env) (*wire.Verdict, error) {
 	}
 	if tx.GetKey() != "" {
 		verdict, err := h.memory.recallKey(env.Member, tx)
-		if err == nil && verdict != nil && isWithdrawal(tx) {
-			err = h.memory.sealKey(env.Member, tx.GetKey())
-		}
 		if verdict != nil || err != nil {
 			return verdict, err
 		}
@@ -385,7 +382,7 @@ func (h *head) runOnce(j *job, env engine.Env) (*wire.Verdict, error) {
 	case outOfTurn:
 		verdict = rejection(failure.Rejected, reasonOutOfTurn)
 	case isWithdrawal(tx):
-		verdict = rejection(failure.Rejected, failure.KeyWithdrawn)
+		verdict = rejection(failure.Rejected, reasonWithdrawn)
 	case tx.GetOp() != nil:
 		verdict, err = h.runOp(j)
 	default:
@@ -393,7 +390,7 @@ func (h *head) runOnce(j *job, env engine.Env) (*wire.Verdict, error) {
 			verdict.Position = cmp.Or(verdict.GetPosition(), h.position)
 		}
 	}
-	if err == nil && tx.GetKey() != "" && !verdict.GetFailure().Is(failure.Conflict) {
+	if err == nil && tx.GetKey() != "" && !leavesKeyFree(tx, verdict.GetFailure()) {
 		err = h.memory.recordKey(env.Member, j, verdict)
 	}
 	return verdict, err

@@ -40,8 +40,7 @@ func CreateTables(s engine.System) error {
 		s.Exec(`CREATE TABLE strand_private_sessions(id INTEGER PRIMARY KEY, name BLOB NOT NULL UNIQUE, state BLOB NOT NULL)`),
 		s.Exec(`CREATE TABLE strand_private_outcomes(session INT, sequence INT, outcome BLOB NOT NULL,
 			PRIMARY KEY(session, sequence)) WITHOUT ROWID`),
-		s.Exec(`CREATE TABLE strand_private_keys(id INTEGER PRIMARY KEY, name BLOB NOT NULL UNIQUE,
-			digest INT NOT NULL, at INT NOT NULL, verdict BLOB NOT NULL)`),
+		s.Exec(createKeys),
 		// Row 0 is the strand's clock. It shares a page with the sessions, which every batch changes anyway.
 		s.Exec(`INSERT INTO strand_private_sessions VALUES(0, x'', ?)`, make([]byte, 8)),
 		storeScrub(s, scrub),
@@ -88,8 +87,6 @@ type memory struct {
 	saved    time.Time
 	// latest is the voters' upper bound on the real time, as of the open batch.
 	latest time.Time
-	// placedThrough holds, by key, the number through which it has been found to have no row without places.
-	placedThrough map[string]int
 	recentResults
 	scrub scrubbing
 }

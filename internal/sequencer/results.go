@@ -86,7 +86,7 @@ func (r *recentResults) backfill() error {
 
 // wantsResults reports whether a transaction's verdict should wait while its results are sought.
 func (j *job) wantsResults() bool {
-	if j.tx.GetCancel() {
+	if j.tx.RunsNothing() {
 		return j.tx.GetKey() != "" && !j.submit.GetOrdered() // the key's outcome is asked for
 	}
 	return !j.submit.GetOrdered() && !engine.ShowedAll(j.tx.GetProgram())

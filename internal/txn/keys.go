@@ -71,7 +71,7 @@ func (t *Tx) Explain(ctx context.Context, err error) error {
 // checkKey fails unless a key is known to have no outcome, or a commit that went on from a failed statement with the given
 // hash, which may be 0. It leaves the key as it is.
 func (s *Submitter) checkKey(ctx context.Context, key string, failed uint64) error {
-	question := &wire.Transaction{Digest: failed}
+	question := &wire.Transaction{Question: &wire.Question{Failure: failed}}
 	if err := question.SetKey(key); err != nil {
 		return err
 	}
@@ -85,7 +85,7 @@ func (s *Submitter) checkKey(ctx context.Context, key string, failed uint64) err
 	}
 	receipt, err := s.ask(ctx, question)
 	switch {
-	case receipt.Index != 0 && errors.Is(err, failure.NoQuorum): // the verdict of a cancellation that found none
+	case errors.Is(err, errKeyIsFree):
 		return nil
 	case receipt.Index == 0 || errors.Is(err, failure.Removed):
 		return failure.OfOneAttempt(err)
@@ -93,9 +93,10 @@ func (s *Submitter) checkKey(ctx context.Context, key string, failed uint64) err
 	return err
 }
 
-// ask returns the verdict that a transaction's key would give it. The transaction has no program, and nothing runs.
+var errKeyIsFree = errors.New("the key has no outcome")
+
+// ask returns the verdict that a question's key holds, or errKeyIsFree. Nothing runs.
 func (s *Submitter) ask(ctx context.Context, question *wire.Transaction) (Receipt, error) {
-	question.Cancel, question.Cause = true, wire.Cause_CAUSE_QUESTION
 	m, err := s.direct.number(question)
 	if err != nil {
 		return Receipt{}, err
@@ -107,6 +108,8 @@ func (s *Submitter) ask(ctx context.Context, question *wire.Transaction) (Receip
 	switch {
 	case v == nil:
 		return Receipt{}, err
+	case v.GetKeyIsFree():
+		return Receipt{}, errKeyIsFree
 	case v.GetResultsLost():
 		return Receipt{}, failure.New(failure.UnknownOutcome, "the transaction committed at position %d, but its results can't be given again", v.GetPosition())
 	}
@@ -117,7 +120,7 @@ func (s *Submitter) ask(ctx context.Context, question *wire.Transaction) (Receip
 // answerRemoved ends a transaction of a device that knows of its removal. An earlier attempt may have committed before that.
 func (s *Submitter) answerRemoved(ctx context.Context, tx *wire.Transaction) (Receipt, error) {
 	if tx.GetKey() != "" && s.Joined() {
-		receipt, err := s.ask(ctx, &wire.Transaction{Key: tx.GetKey(), Digest: sequencer.KeyDigest(tx)})
+		receipt, err := s.ask(ctx, &wire.Transaction{Question: new(wire.Question), Key: tx.GetKey(), Digest: sequencer.KeyDigest(tx)})
 		if err == nil && !s.Own.Acknowledge(ctx, s.indexOfEarlier(receipt.Position, receipt.Index)) { // stale reads must say that they lack it, after a crash too
 			return Receipt{}, failure.New(failure.UnknownOutcome, "the transaction committed at position %d, but %v", receipt.Position, errDiskHoldsVerdict)
 		}

@@ -15,15 +15,13 @@ const (
 	AutomaticKey = "strandline-automatic-"
 	// MaxKey bounds an idempotency key, in bytes.
 	MaxKey = 256
-
-	// partMark is in no key that [CheckKey] passes.
-	partMark = "\xffpart\xff"
 )
 
-// keyNumber is what a request's later transactions add to its key. No header holds a newline.
+// keyNumber ends a [NumberedKey].
 var keyNumber = regexp.MustCompile(`\n[0-9]{1,10}$`)
 
-// NumberedKey returns the key under which a request's nth transaction travels, counting from 1.
+// NumberedKey returns the key under which a strand with no level stored the outcome of a request's nth transaction,
+// counting from 1. Stored rows and outboxes may still hold such keys.
 func NumberedKey(key string, n int) string {
 	if n == 1 {
 		return key
@@ -37,12 +35,6 @@ func RequestKey(numbered string) string {
 		return numbered[:at]
 	}
 	return numbered
-}
-
-// KeyNumber returns the n of a [NumberedKey].
-func KeyNumber(numbered string) int {
-	n, _ := strconv.ParseInt(strings.TrimPrefix(numbered[len(RequestKey(numbered)):], "\n"), 10, 16) // which clamps it
-	return max(int(n), 1)
 }
 
 // CheckKey refuses a key that could be taken for another. U+FFFD is what JSON and the phones' bindings make of any bytes
@@ -60,19 +52,11 @@ func CheckKey(key string) error {
 	return nil
 }
 
-// PartKey packs what [Transaction.SetKey] needs for the nth transaction of a request, which covers a part of it.
-// It is a string so that it passes through the public API as any key does. The key must have passed [CheckKey].
-func PartKey(key string, n int, part *KeyPart) string {
-	return NumberedKey(key, n) + partMark + string(Marshal(part))
-}
-
-// SetKey takes an application's key, which may be empty, or one from [PartKey].
+// SetKey takes an application's key, which may be empty.
 func (x *Transaction) SetKey(key string) error {
-	numbered, packed, isPart := strings.Cut(key, partMark)
-	if part := new(KeyPart); isPart && Unmarshal([]byte(packed), part) == nil {
-		x.Key, x.Part = numbered, part
-		return CheckKey(RequestKey(numbered))
-	}
 	x.Key = key
 	return CheckKey(key)
 }
+
+// RunsNothing reports whether the transaction is only a cancellation of another, or a question about its key.
+func (x *Transaction) RunsNothing() bool { return x.GetCancel() || x.GetQuestion() != nil }

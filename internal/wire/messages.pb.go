@@ -26,8 +26,6 @@ type Cause int32
 const (
 	// The user has cancelled a queued write, which ends its key too, or a direct one is in doubt.
 	Cause_CAUSE_UNWANTED Cause = 0
-	// There is no transaction. The sender only asks for its key's outcome, and nothing is kept.
-	Cause_CAUSE_QUESTION Cause = 1
 	// Damage has taken the program.
 	Cause_CAUSE_DAMAGE Cause = 2
 	// The sender knows that the membership which queued the write has ended.
@@ -38,13 +36,11 @@ const (
 var (
 	Cause_name = map[int32]string{
 		0: "CAUSE_UNWANTED",
-		1: "CAUSE_QUESTION",
 		2: "CAUSE_DAMAGE",
 		3: "CAUSE_REMOVAL",
 	}
 	Cause_value = map[string]int32{
 		"CAUSE_UNWANTED": 0,
-		"CAUSE_QUESTION": 1,
 		"CAUSE_DAMAGE":   2,
 		"CAUSE_REMOVAL":  3,
 	}
@@ -1344,9 +1340,9 @@ type Transaction struct {
 	Clock int64 `protobuf:"varint,41,opt,name=clock,proto3" json:"clock,omitempty"`
 	// With a queued write: the latest one that its device holds as committed. If the strand lacks that, this one is refused as a conflict.
 	After *TransactionId `protobuf:"bytes,40,opt,name=after,proto3" json:"after,omitempty"`
-	// With a key: the part of its request that the transaction spans, unless that is all of it.
-	Part *KeyPart `protobuf:"bytes,60,opt,name=part,proto3" json:"part,omitempty"`
-	// With a cancellation that has a key: the key digest of the transaction that it settles.
+	// With a key: there is no transaction. The sender only asks for the key's outcome, and nothing is kept.
+	Question *Question `protobuf:"bytes,59,opt,name=question,proto3" json:"question,omitempty"`
+	// With a question, or a cancellation that has a key: the key digest of the transaction that it is about.
 	Digest uint64 `protobuf:"fixed64,61,opt,name=digest,proto3" json:"digest,omitempty"`
 	// With a cancellation: why it is sent.
 	Cause Cause `protobuf:"varint,62,opt,name=cause,proto3,enum=strandline.wire.Cause" json:"cause,omitempty"`
@@ -1460,9 +1456,9 @@ func (x *Transaction) GetAfter() *TransactionId {
 	return nil
 }
 
-func (x *Transaction) GetPart() *KeyPart {
+func (x *Transaction) GetQuestion() *Question {
 	if x != nil {
-		return x.Part
+		return x.Question
 	}
 	return nil
 }
@@ -1495,40 +1491,28 @@ func (x *Transaction) GetUnknownFrom() uint64 {
 	return 0
 }
 
-// KeyPart places a transaction among the others of its request. Places count from 1.
-type KeyPart struct {
+type Question struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	First uint32                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
-	// 0 if it reaches the end of the request.
-	Last uint32 `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
-	// How many the request has.
-	Places uint32 `protobuf:"varint,3,opt,name=places,proto3" json:"places,omitempty"`
-	// If it is rejected it uses up only its first place, since its statements may then run apart.
-	Divisible bool `protobuf:"varint,4,opt,name=divisible,proto3" json:"divisible,omitempty"`
-	// How many earlier transactions of this attempt had the same statements.
-	Twins uint32 `protobuf:"varint,5,opt,name=twins,proto3" json:"twins,omitempty"`
-	// With a question: this attempt is skipping the places, so only a transaction that ended among them counts.
-	Skipped bool `protobuf:"varint,6,opt,name=skipped,proto3" json:"skipped,omitempty"`
-	// How many earlier transactions of this attempt are known to have committed, now or in an earlier one.
-	Committed     uint32 `protobuf:"varint,7,opt,name=committed,proto3" json:"committed,omitempty"`
+	// The hash of the statement that has just failed for the sender, or 0. If the key's commit went on from the same, the key counts as free.
+	Failure       uint64 `protobuf:"fixed64,1,opt,name=failure,proto3" json:"failure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *KeyPart) Reset() {
-	*x = KeyPart{}
+func (x *Question) Reset() {
+	*x = Question{}
 	mi := &file_messages_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *KeyPart) String() string {
+func (x *Question) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*KeyPart) ProtoMessage() {}
+func (*Question) ProtoMessage() {}
 
-func (x *KeyPart) ProtoReflect() protoreflect.Message {
+func (x *Question) ProtoReflect() protoreflect.Message {
 	mi := &file_messages_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1540,58 +1524,95 @@ func (x *KeyPart) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use KeyPart.ProtoReflect.Descriptor instead.
-func (*KeyPart) Descriptor() ([]byte, []int) {
+// Deprecated: Use Question.ProtoReflect.Descriptor instead.
+func (*Question) Descriptor() ([]byte, []int) {
 	return file_messages_proto_rawDescGZIP(), []int{10}
 }
 
-func (x *KeyPart) GetFirst() uint32 {
+func (x *Question) GetFailure() uint64 {
 	if x != nil {
-		return x.First
+		return x.Failure
 	}
 	return 0
 }
 
-func (x *KeyPart) GetLast() uint32 {
+// KeyOutcome is what the row of an idempotency key holds.
+type KeyOutcome struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in a Verdict.
+	Position    uint64   `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
+	Results     []byte   `protobuf:"bytes,4,opt,name=results,proto3" json:"results,omitempty"`
+	Failure     *Failure `protobuf:"bytes,5,opt,name=failure,proto3" json:"failure,omitempty"`
+	ResultsLost bool     `protobuf:"varint,8,opt,name=results_lost,json=resultsLost,proto3" json:"results_lost,omitempty"`
+	// The hashes of the failed statements that the transaction went on from, before it committed.
+	Survived      []uint64 `protobuf:"fixed64,13,rep,packed,name=survived,proto3" json:"survived,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyOutcome) Reset() {
+	*x = KeyOutcome{}
+	mi := &file_messages_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyOutcome) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyOutcome) ProtoMessage() {}
+
+func (x *KeyOutcome) ProtoReflect() protoreflect.Message {
+	mi := &file_messages_proto_msgTypes[11]
 	if x != nil {
-		return x.Last
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyOutcome.ProtoReflect.Descriptor instead.
+func (*KeyOutcome) Descriptor() ([]byte, []int) {
+	return file_messages_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *KeyOutcome) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
 	}
 	return 0
 }
 
-func (x *KeyPart) GetPlaces() uint32 {
+func (x *KeyOutcome) GetResults() []byte {
 	if x != nil {
-		return x.Places
+		return x.Results
 	}
-	return 0
+	return nil
 }
 
-func (x *KeyPart) GetDivisible() bool {
+func (x *KeyOutcome) GetFailure() *Failure {
 	if x != nil {
-		return x.Divisible
+		return x.Failure
+	}
+	return nil
+}
+
+func (x *KeyOutcome) GetResultsLost() bool {
+	if x != nil {
+		return x.ResultsLost
 	}
 	return false
 }
 
-func (x *KeyPart) GetTwins() uint32 {
+func (x *KeyOutcome) GetSurvived() []uint64 {
 	if x != nil {
-		return x.Twins
+		return x.Survived
 	}
-	return 0
-}
-
-func (x *KeyPart) GetSkipped() bool {
-	if x != nil {
-		return x.Skipped
-	}
-	return false
-}
-
-func (x *KeyPart) GetCommitted() uint32 {
-	if x != nil {
-		return x.Committed
-	}
-	return 0
+	return nil
 }
 
 type Verdicts struct {
@@ -1614,7 +1635,7 @@ type Verdicts struct {
 
 func (x *Verdicts) Reset() {
 	*x = Verdicts{}
-	mi := &file_messages_proto_msgTypes[11]
+	mi := &file_messages_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1626,7 +1647,7 @@ func (x *Verdicts) String() string {
 func (*Verdicts) ProtoMessage() {}
 
 func (x *Verdicts) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[11]
+	mi := &file_messages_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1639,7 +1660,7 @@ func (x *Verdicts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdicts.ProtoReflect.Descriptor instead.
 func (*Verdicts) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{11}
+	return file_messages_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Verdicts) GetIndex() uint64 {
@@ -1711,8 +1732,8 @@ type Verdict struct {
 	RestMs uint32 `protobuf:"varint,20,opt,name=rest_ms,json=restMs,proto3" json:"rest_ms,omitempty"`
 	// To a check: the leader doesn't hold the transaction. That is no refusal, since its verdict may have been lost.
 	Missing bool `protobuf:"varint,10,opt,name=missing,proto3" json:"missing,omitempty"`
-	// In a row under a numbered key: its places are known. They are those of a part, or else all.
-	Placed bool `protobuf:"varint,11,opt,name=placed,proto3" json:"placed,omitempty"`
+	// To a question: the key has no outcome.
+	KeyIsFree bool `protobuf:"varint,11,opt,name=key_is_free,json=keyIsFree,proto3" json:"key_is_free,omitempty"`
 	// The commit is that of another attempt under the transaction's key.
 	OfKey bool `protobuf:"varint,12,opt,name=of_key,json=ofKey,proto3" json:"of_key,omitempty"`
 	// The position of a restore that has undone the commit since or, if maybe_undone, may have.
@@ -1724,7 +1745,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_messages_proto_msgTypes[12]
+	mi := &file_messages_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1736,7 +1757,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[12]
+	mi := &file_messages_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1749,7 +1770,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{12}
+	return file_messages_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Verdict) GetIncarnation() uint64 {
@@ -1829,9 +1850,9 @@ func (x *Verdict) GetMissing() bool {
 	return false
 }
 
-func (x *Verdict) GetPlaced() bool {
+func (x *Verdict) GetKeyIsFree() bool {
 	if x != nil {
-		return x.Placed
+		return x.KeyIsFree
 	}
 	return false
 }
@@ -1867,7 +1888,7 @@ type Check struct {
 
 func (x *Check) Reset() {
 	*x = Check{}
-	mi := &file_messages_proto_msgTypes[13]
+	mi := &file_messages_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1879,7 +1900,7 @@ func (x *Check) String() string {
 func (*Check) ProtoMessage() {}
 
 func (x *Check) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[13]
+	mi := &file_messages_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1892,7 +1913,7 @@ func (x *Check) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Check.ProtoReflect.Descriptor instead.
 func (*Check) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{13}
+	return file_messages_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Check) GetTransactions() []*TransactionId {
@@ -1913,7 +1934,7 @@ type TransactionId struct {
 
 func (x *TransactionId) Reset() {
 	*x = TransactionId{}
-	mi := &file_messages_proto_msgTypes[14]
+	mi := &file_messages_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1925,7 +1946,7 @@ func (x *TransactionId) String() string {
 func (*TransactionId) ProtoMessage() {}
 
 func (x *TransactionId) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[14]
+	mi := &file_messages_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1938,7 +1959,7 @@ func (x *TransactionId) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionId.ProtoReflect.Descriptor instead.
 func (*TransactionId) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{14}
+	return file_messages_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *TransactionId) GetIncarnation() uint64 {
@@ -1987,7 +2008,7 @@ type Follow struct {
 
 func (x *Follow) Reset() {
 	*x = Follow{}
-	mi := &file_messages_proto_msgTypes[15]
+	mi := &file_messages_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1999,7 +2020,7 @@ func (x *Follow) String() string {
 func (*Follow) ProtoMessage() {}
 
 func (x *Follow) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[15]
+	mi := &file_messages_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2012,7 +2033,7 @@ func (x *Follow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Follow.ProtoReflect.Descriptor instead.
 func (*Follow) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{15}
+	return file_messages_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Follow) GetApplied() uint64 {
@@ -2100,7 +2121,7 @@ type Feed struct {
 
 func (x *Feed) Reset() {
 	*x = Feed{}
-	mi := &file_messages_proto_msgTypes[16]
+	mi := &file_messages_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2112,7 +2133,7 @@ func (x *Feed) String() string {
 func (*Feed) ProtoMessage() {}
 
 func (x *Feed) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[16]
+	mi := &file_messages_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2125,7 +2146,7 @@ func (x *Feed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Feed.ProtoReflect.Descriptor instead.
 func (*Feed) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{16}
+	return file_messages_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Feed) GetEntries() []*Entry {
@@ -2191,7 +2212,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_messages_proto_msgTypes[17]
+	mi := &file_messages_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2203,7 +2224,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[17]
+	mi := &file_messages_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2216,7 +2237,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{17}
+	return file_messages_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Entry) GetIndex() uint64 {
@@ -2304,7 +2325,7 @@ type Peer struct {
 
 func (x *Peer) Reset() {
 	*x = Peer{}
-	mi := &file_messages_proto_msgTypes[18]
+	mi := &file_messages_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2316,7 +2337,7 @@ func (x *Peer) String() string {
 func (*Peer) ProtoMessage() {}
 
 func (x *Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[18]
+	mi := &file_messages_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2329,7 +2350,7 @@ func (x *Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Peer.ProtoReflect.Descriptor instead.
 func (*Peer) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{18}
+	return file_messages_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Peer) GetStamp() *Stamp {
@@ -2496,7 +2517,7 @@ type Stamp struct {
 
 func (x *Stamp) Reset() {
 	*x = Stamp{}
-	mi := &file_messages_proto_msgTypes[19]
+	mi := &file_messages_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2508,7 +2529,7 @@ func (x *Stamp) String() string {
 func (*Stamp) ProtoMessage() {}
 
 func (x *Stamp) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[19]
+	mi := &file_messages_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2521,7 +2542,7 @@ func (x *Stamp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stamp.ProtoReflect.Descriptor instead.
 func (*Stamp) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{19}
+	return file_messages_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Stamp) GetDisk() uint64 {
@@ -2578,7 +2599,7 @@ type StaleDisk struct {
 
 func (x *StaleDisk) Reset() {
 	*x = StaleDisk{}
-	mi := &file_messages_proto_msgTypes[20]
+	mi := &file_messages_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2590,7 +2611,7 @@ func (x *StaleDisk) String() string {
 func (*StaleDisk) ProtoMessage() {}
 
 func (x *StaleDisk) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[20]
+	mi := &file_messages_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2603,7 +2624,7 @@ func (x *StaleDisk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StaleDisk.ProtoReflect.Descriptor instead.
 func (*StaleDisk) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{20}
+	return file_messages_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *StaleDisk) GetRun() uint64 {
@@ -2633,7 +2654,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_messages_proto_msgTypes[21]
+	mi := &file_messages_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2645,7 +2666,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[21]
+	mi := &file_messages_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2658,7 +2679,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{21}
+	return file_messages_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Claim) GetSeat() uint64 {
@@ -2712,7 +2733,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_messages_proto_msgTypes[22]
+	mi := &file_messages_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2724,7 +2745,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[22]
+	mi := &file_messages_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2737,7 +2758,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{22}
+	return file_messages_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Call) GetId() uint64 {
@@ -2954,7 +2975,7 @@ type Cancel struct {
 
 func (x *Cancel) Reset() {
 	*x = Cancel{}
-	mi := &file_messages_proto_msgTypes[23]
+	mi := &file_messages_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2966,7 +2987,7 @@ func (x *Cancel) String() string {
 func (*Cancel) ProtoMessage() {}
 
 func (x *Cancel) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[23]
+	mi := &file_messages_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2979,7 +3000,7 @@ func (x *Cancel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cancel.ProtoReflect.Descriptor instead.
 func (*Cancel) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{23}
+	return file_messages_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Cancel) GetId() uint64 {
@@ -3001,7 +3022,7 @@ type ResultsAt struct {
 
 func (x *ResultsAt) Reset() {
 	*x = ResultsAt{}
-	mi := &file_messages_proto_msgTypes[24]
+	mi := &file_messages_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3013,7 +3034,7 @@ func (x *ResultsAt) String() string {
 func (*ResultsAt) ProtoMessage() {}
 
 func (x *ResultsAt) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[24]
+	mi := &file_messages_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3026,7 +3047,7 @@ func (x *ResultsAt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultsAt.ProtoReflect.Descriptor instead.
 func (*ResultsAt) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{24}
+	return file_messages_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ResultsAt) GetIndex() uint64 {
@@ -3053,7 +3074,7 @@ type Outline struct {
 
 func (x *Outline) Reset() {
 	*x = Outline{}
-	mi := &file_messages_proto_msgTypes[25]
+	mi := &file_messages_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3065,7 +3086,7 @@ func (x *Outline) String() string {
 func (*Outline) ProtoMessage() {}
 
 func (x *Outline) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[25]
+	mi := &file_messages_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3078,7 +3099,7 @@ func (x *Outline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outline.ProtoReflect.Descriptor instead.
 func (*Outline) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{25}
+	return file_messages_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Outline) GetWhole() bool {
@@ -3110,7 +3131,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_messages_proto_msgTypes[26]
+	mi := &file_messages_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3122,7 +3143,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[26]
+	mi := &file_messages_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3135,7 +3156,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{26}
+	return file_messages_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Step) GetSession() uint64 {
@@ -3206,7 +3227,7 @@ type LogAfter struct {
 
 func (x *LogAfter) Reset() {
 	*x = LogAfter{}
-	mi := &file_messages_proto_msgTypes[27]
+	mi := &file_messages_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3218,7 +3239,7 @@ func (x *LogAfter) String() string {
 func (*LogAfter) ProtoMessage() {}
 
 func (x *LogAfter) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[27]
+	mi := &file_messages_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3231,7 +3252,7 @@ func (x *LogAfter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogAfter.ProtoReflect.Descriptor instead.
 func (*LogAfter) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{27}
+	return file_messages_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *LogAfter) GetIndex() uint64 {
@@ -3268,7 +3289,7 @@ type Enlist struct {
 
 func (x *Enlist) Reset() {
 	*x = Enlist{}
-	mi := &file_messages_proto_msgTypes[28]
+	mi := &file_messages_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3280,7 +3301,7 @@ func (x *Enlist) String() string {
 func (*Enlist) ProtoMessage() {}
 
 func (x *Enlist) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[28]
+	mi := &file_messages_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3293,7 +3314,7 @@ func (x *Enlist) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enlist.ProtoReflect.Descriptor instead.
 func (*Enlist) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{28}
+	return file_messages_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Enlist) GetToken() []byte {
@@ -3338,7 +3359,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_messages_proto_msgTypes[29]
+	mi := &file_messages_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3350,7 +3371,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[29]
+	mi := &file_messages_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3363,7 +3384,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{29}
+	return file_messages_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Reply) GetId() uint64 {
@@ -3445,7 +3466,7 @@ type Unknown struct {
 
 func (x *Unknown) Reset() {
 	*x = Unknown{}
-	mi := &file_messages_proto_msgTypes[30]
+	mi := &file_messages_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3457,7 +3478,7 @@ func (x *Unknown) String() string {
 func (*Unknown) ProtoMessage() {}
 
 func (x *Unknown) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[30]
+	mi := &file_messages_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3470,7 +3491,7 @@ func (x *Unknown) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unknown.ProtoReflect.Descriptor instead.
 func (*Unknown) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{30}
+	return file_messages_proto_rawDescGZIP(), []int{31}
 }
 
 // Ticket gives a device that lost its disk, but not its key, the way back into a strand.
@@ -3491,7 +3512,7 @@ type Ticket struct {
 
 func (x *Ticket) Reset() {
 	*x = Ticket{}
-	mi := &file_messages_proto_msgTypes[31]
+	mi := &file_messages_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3503,7 +3524,7 @@ func (x *Ticket) String() string {
 func (*Ticket) ProtoMessage() {}
 
 func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[31]
+	mi := &file_messages_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3516,7 +3537,7 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{31}
+	return file_messages_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Ticket) GetName() string {
@@ -3571,7 +3592,7 @@ type Whereabouts struct {
 
 func (x *Whereabouts) Reset() {
 	*x = Whereabouts{}
-	mi := &file_messages_proto_msgTypes[32]
+	mi := &file_messages_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3583,7 +3604,7 @@ func (x *Whereabouts) String() string {
 func (*Whereabouts) ProtoMessage() {}
 
 func (x *Whereabouts) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[32]
+	mi := &file_messages_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3596,7 +3617,7 @@ func (x *Whereabouts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Whereabouts.ProtoReflect.Descriptor instead.
 func (*Whereabouts) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{32}
+	return file_messages_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Whereabouts) GetRelays() []string {
@@ -3724,7 +3745,7 @@ const file_messages_proto_rawDesc = "" +
 	"\abacklog\x18\a \x01(\bR\abacklog\x12\x1f\n" +
 	"\vdeadline_ms\x18\b \x01(\x03R\n" +
 	"deadlineMs\x12\x12\n" +
-	"\x04form\x18\x0f \x01(\rR\x04form\"\xce\x03\n" +
+	"\x04form\x18\x0f \x01(\rR\x04form\"\xdd\x03\n" +
 	"\vTransaction\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x18\n" +
 	"\aprogram\x18\x02 \x01(\fR\aprogram\x12\x0e\n" +
@@ -3737,20 +3758,21 @@ const file_messages_proto_rawDesc = "" +
 	"\n" +
 	"room_pages\x18\x14 \x01(\rR\troomPages\x12\x14\n" +
 	"\x05clock\x18) \x01(\x03R\x05clock\x124\n" +
-	"\x05after\x18( \x01(\v2\x1e.strandline.wire.TransactionIdR\x05after\x12,\n" +
-	"\x04part\x18< \x01(\v2\x18.strandline.wire.KeyPartR\x04part\x12\x16\n" +
+	"\x05after\x18( \x01(\v2\x1e.strandline.wire.TransactionIdR\x05after\x125\n" +
+	"\bquestion\x18; \x01(\v2\x19.strandline.wire.QuestionR\bquestion\x12\x16\n" +
 	"\x06digest\x18= \x01(\x06R\x06digest\x12,\n" +
 	"\x05cause\x18> \x01(\x0e2\x16.strandline.wire.CauseR\x05cause\x12\x16\n" +
 	"\x06member\x18? \x01(\tR\x06member\x12!\n" +
-	"\funknown_from\x18@ \x01(\x04R\vunknownFrom\"\xb7\x01\n" +
-	"\aKeyPart\x12\x14\n" +
-	"\x05first\x18\x01 \x01(\rR\x05first\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\rR\x04last\x12\x16\n" +
-	"\x06places\x18\x03 \x01(\rR\x06places\x12\x1c\n" +
-	"\tdivisible\x18\x04 \x01(\bR\tdivisible\x12\x14\n" +
-	"\x05twins\x18\x05 \x01(\rR\x05twins\x12\x18\n" +
-	"\askipped\x18\x06 \x01(\bR\askipped\x12\x1c\n" +
-	"\tcommitted\x18\a \x01(\rR\tcommitted\"\xd8\x01\n" +
+	"\funknown_from\x18@ \x01(\x04R\vunknownFromJ\x04\b<\x10=\"$\n" +
+	"\bQuestion\x12\x18\n" +
+	"\afailure\x18\x01 \x01(\x06R\afailure\"\xbb\x01\n" +
+	"\n" +
+	"KeyOutcome\x12\x1a\n" +
+	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x18\n" +
+	"\aresults\x18\x04 \x01(\fR\aresults\x122\n" +
+	"\afailure\x18\x05 \x01(\v2\x18.strandline.wire.FailureR\afailure\x12!\n" +
+	"\fresults_lost\x18\b \x01(\bR\vresultsLost\x12\x1a\n" +
+	"\bsurvived\x18\r \x03(\x06R\bsurvivedJ\x04\b\v\x10\f\"\xd8\x01\n" +
 	"\bVerdicts\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x124\n" +
@@ -3759,7 +3781,7 @@ const file_messages_proto_rawDesc = "" +
 	"\bclock_ms\x18\x05 \x01(\x03R\aclockMs\x12\x12\n" +
 	"\x04busy\x18\x06 \x01(\bR\x04busy\x12\x1f\n" +
 	"\vnot_leading\x18\a \x01(\bR\n" +
-	"notLeading\"\xbc\x03\n" +
+	"notLeading\"\xc4\x03\n" +
 	"\aVerdict\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1a\n" +
@@ -3772,8 +3794,8 @@ const file_messages_proto_rawDesc = "" +
 	"\x04turn\x18\t \x01(\bR\x04turn\x12\x17\n" +
 	"\arest_ms\x18\x14 \x01(\rR\x06restMs\x12\x18\n" +
 	"\amissing\x18\n" +
-	" \x01(\bR\amissing\x12\x16\n" +
-	"\x06placed\x18\v \x01(\bR\x06placed\x12\x15\n" +
+	" \x01(\bR\amissing\x12\x1e\n" +
+	"\vkey_is_free\x18\v \x01(\bR\tkeyIsFree\x12\x15\n" +
 	"\x06of_key\x18\f \x01(\bR\x05ofKey\x12\x1b\n" +
 	"\tundone_by\x18\x1e \x01(\x04R\bundoneBy\x12!\n" +
 	"\fmaybe_undone\x18\x1f \x01(\bR\vmaybeUndone\"K\n" +
@@ -3918,12 +3940,11 @@ const file_messages_proto_rawDesc = "" +
 	"\tjoined_at\x18\x05 \x01(\x04R\bjoinedAt\x12 \n" +
 	"\vendorsement\x18\x06 \x01(\fR\vendorsement\"%\n" +
 	"\vWhereabouts\x12\x16\n" +
-	"\x06relays\x18\x01 \x03(\tR\x06relays*T\n" +
+	"\x06relays\x18\x01 \x03(\tR\x06relays*F\n" +
 	"\x05Cause\x12\x12\n" +
-	"\x0eCAUSE_UNWANTED\x10\x00\x12\x12\n" +
-	"\x0eCAUSE_QUESTION\x10\x01\x12\x10\n" +
+	"\x0eCAUSE_UNWANTED\x10\x00\x12\x10\n" +
 	"\fCAUSE_DAMAGE\x10\x02\x12\x11\n" +
-	"\rCAUSE_REMOVAL\x10\x03B0Z.github.com/strandline/strandline/internal/wireb\x06proto3"
+	"\rCAUSE_REMOVAL\x10\x03\"\x04\b\x01\x10\x01B0Z.github.com/strandline/strandline/internal/wireb\x06proto3"
 
 var (
 	file_messages_proto_rawDescOnce sync.Once
@@ -3938,7 +3959,7 @@ func file_messages_proto_rawDescGZIP() []byte {
 }
 
 var file_messages_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_messages_proto_goTypes = []any{
 	(Cause)(0),            // 0: strandline.wire.Cause
 	(Probe_Need)(0),       // 1: strandline.wire.Probe.Need
@@ -3952,84 +3973,86 @@ var file_messages_proto_goTypes = []any{
 	(*Summons)(nil),       // 9: strandline.wire.Summons
 	(*Submit)(nil),        // 10: strandline.wire.Submit
 	(*Transaction)(nil),   // 11: strandline.wire.Transaction
-	(*KeyPart)(nil),       // 12: strandline.wire.KeyPart
-	(*Verdicts)(nil),      // 13: strandline.wire.Verdicts
-	(*Verdict)(nil),       // 14: strandline.wire.Verdict
-	(*Check)(nil),         // 15: strandline.wire.Check
-	(*TransactionId)(nil), // 16: strandline.wire.TransactionId
-	(*Follow)(nil),        // 17: strandline.wire.Follow
-	(*Feed)(nil),          // 18: strandline.wire.Feed
-	(*Entry)(nil),         // 19: strandline.wire.Entry
-	(*Peer)(nil),          // 20: strandline.wire.Peer
-	(*Stamp)(nil),         // 21: strandline.wire.Stamp
-	(*StaleDisk)(nil),     // 22: strandline.wire.StaleDisk
-	(*Claim)(nil),         // 23: strandline.wire.Claim
-	(*Call)(nil),          // 24: strandline.wire.Call
-	(*Cancel)(nil),        // 25: strandline.wire.Cancel
-	(*ResultsAt)(nil),     // 26: strandline.wire.ResultsAt
-	(*Outline)(nil),       // 27: strandline.wire.Outline
-	(*Step)(nil),          // 28: strandline.wire.Step
-	(*LogAfter)(nil),      // 29: strandline.wire.LogAfter
-	(*Enlist)(nil),        // 30: strandline.wire.Enlist
-	(*Reply)(nil),         // 31: strandline.wire.Reply
-	(*Unknown)(nil),       // 32: strandline.wire.Unknown
-	(*Ticket)(nil),        // 33: strandline.wire.Ticket
-	(*Whereabouts)(nil),   // 34: strandline.wire.Whereabouts
+	(*Question)(nil),      // 12: strandline.wire.Question
+	(*KeyOutcome)(nil),    // 13: strandline.wire.KeyOutcome
+	(*Verdicts)(nil),      // 14: strandline.wire.Verdicts
+	(*Verdict)(nil),       // 15: strandline.wire.Verdict
+	(*Check)(nil),         // 16: strandline.wire.Check
+	(*TransactionId)(nil), // 17: strandline.wire.TransactionId
+	(*Follow)(nil),        // 18: strandline.wire.Follow
+	(*Feed)(nil),          // 19: strandline.wire.Feed
+	(*Entry)(nil),         // 20: strandline.wire.Entry
+	(*Peer)(nil),          // 21: strandline.wire.Peer
+	(*Stamp)(nil),         // 22: strandline.wire.Stamp
+	(*StaleDisk)(nil),     // 23: strandline.wire.StaleDisk
+	(*Claim)(nil),         // 24: strandline.wire.Claim
+	(*Call)(nil),          // 25: strandline.wire.Call
+	(*Cancel)(nil),        // 26: strandline.wire.Cancel
+	(*ResultsAt)(nil),     // 27: strandline.wire.ResultsAt
+	(*Outline)(nil),       // 28: strandline.wire.Outline
+	(*Step)(nil),          // 29: strandline.wire.Step
+	(*LogAfter)(nil),      // 30: strandline.wire.LogAfter
+	(*Enlist)(nil),        // 31: strandline.wire.Enlist
+	(*Reply)(nil),         // 32: strandline.wire.Reply
+	(*Unknown)(nil),       // 33: strandline.wire.Unknown
+	(*Ticket)(nil),        // 34: strandline.wire.Ticket
+	(*Whereabouts)(nil),   // 35: strandline.wire.Whereabouts
 }
 var file_messages_proto_depIdxs = []int32{
 	6,  // 0: strandline.wire.Envelope.probe:type_name -> strandline.wire.Probe
 	7,  // 1: strandline.wire.Envelope.standing:type_name -> strandline.wire.Standing
 	10, // 2: strandline.wire.Envelope.submit:type_name -> strandline.wire.Submit
-	13, // 3: strandline.wire.Envelope.verdicts:type_name -> strandline.wire.Verdicts
-	15, // 4: strandline.wire.Envelope.check:type_name -> strandline.wire.Check
-	17, // 5: strandline.wire.Envelope.follow:type_name -> strandline.wire.Follow
-	18, // 6: strandline.wire.Envelope.feed:type_name -> strandline.wire.Feed
-	20, // 7: strandline.wire.Envelope.peer:type_name -> strandline.wire.Peer
-	24, // 8: strandline.wire.Envelope.call:type_name -> strandline.wire.Call
-	31, // 9: strandline.wire.Envelope.reply:type_name -> strandline.wire.Reply
-	32, // 10: strandline.wire.Envelope.unknown:type_name -> strandline.wire.Unknown
-	33, // 11: strandline.wire.Envelope.ticket:type_name -> strandline.wire.Ticket
-	22, // 12: strandline.wire.Envelope.stale_disk:type_name -> strandline.wire.StaleDisk
+	14, // 3: strandline.wire.Envelope.verdicts:type_name -> strandline.wire.Verdicts
+	16, // 4: strandline.wire.Envelope.check:type_name -> strandline.wire.Check
+	18, // 5: strandline.wire.Envelope.follow:type_name -> strandline.wire.Follow
+	19, // 6: strandline.wire.Envelope.feed:type_name -> strandline.wire.Feed
+	21, // 7: strandline.wire.Envelope.peer:type_name -> strandline.wire.Peer
+	25, // 8: strandline.wire.Envelope.call:type_name -> strandline.wire.Call
+	32, // 9: strandline.wire.Envelope.reply:type_name -> strandline.wire.Reply
+	33, // 10: strandline.wire.Envelope.unknown:type_name -> strandline.wire.Unknown
+	34, // 11: strandline.wire.Envelope.ticket:type_name -> strandline.wire.Ticket
+	23, // 12: strandline.wire.Envelope.stale_disk:type_name -> strandline.wire.StaleDisk
 	9,  // 13: strandline.wire.Envelope.summons:type_name -> strandline.wire.Summons
 	8,  // 14: strandline.wire.Envelope.upload:type_name -> strandline.wire.Upload
-	25, // 15: strandline.wire.Envelope.cancel:type_name -> strandline.wire.Cancel
+	26, // 15: strandline.wire.Envelope.cancel:type_name -> strandline.wire.Cancel
 	5,  // 16: strandline.wire.Council.signatures:type_name -> strandline.wire.Signature
 	1,  // 17: strandline.wire.Probe.need:type_name -> strandline.wire.Probe.Need
 	4,  // 18: strandline.wire.Standing.councils:type_name -> strandline.wire.Council
 	3,  // 19: strandline.wire.Standing.denial:type_name -> strandline.wire.Failure
-	21, // 20: strandline.wire.Standing.stamp:type_name -> strandline.wire.Stamp
-	21, // 21: strandline.wire.Standing.witnessed:type_name -> strandline.wire.Stamp
+	22, // 20: strandline.wire.Standing.stamp:type_name -> strandline.wire.Stamp
+	22, // 21: strandline.wire.Standing.witnessed:type_name -> strandline.wire.Stamp
 	8,  // 22: strandline.wire.Standing.upload:type_name -> strandline.wire.Upload
-	23, // 23: strandline.wire.Standing.claims:type_name -> strandline.wire.Claim
+	24, // 23: strandline.wire.Standing.claims:type_name -> strandline.wire.Claim
 	10, // 24: strandline.wire.Upload.submit:type_name -> strandline.wire.Submit
 	11, // 25: strandline.wire.Submit.transactions:type_name -> strandline.wire.Transaction
-	16, // 26: strandline.wire.Transaction.after:type_name -> strandline.wire.TransactionId
-	12, // 27: strandline.wire.Transaction.part:type_name -> strandline.wire.KeyPart
+	17, // 26: strandline.wire.Transaction.after:type_name -> strandline.wire.TransactionId
+	12, // 27: strandline.wire.Transaction.question:type_name -> strandline.wire.Question
 	0,  // 28: strandline.wire.Transaction.cause:type_name -> strandline.wire.Cause
-	14, // 29: strandline.wire.Verdicts.verdicts:type_name -> strandline.wire.Verdict
-	3,  // 30: strandline.wire.Verdict.failure:type_name -> strandline.wire.Failure
-	16, // 31: strandline.wire.Check.transactions:type_name -> strandline.wire.TransactionId
-	19, // 32: strandline.wire.Feed.entries:type_name -> strandline.wire.Entry
-	21, // 33: strandline.wire.Peer.stamp:type_name -> strandline.wire.Stamp
-	4,  // 34: strandline.wire.Peer.endorse:type_name -> strandline.wire.Council
-	23, // 35: strandline.wire.Peer.claims:type_name -> strandline.wire.Claim
-	21, // 36: strandline.wire.StaleDisk.seen:type_name -> strandline.wire.Stamp
-	30, // 37: strandline.wire.Call.enlist:type_name -> strandline.wire.Enlist
-	28, // 38: strandline.wire.Call.step:type_name -> strandline.wire.Step
-	27, // 39: strandline.wire.Call.outline:type_name -> strandline.wire.Outline
-	29, // 40: strandline.wire.Call.log_end:type_name -> strandline.wire.LogAfter
-	29, // 41: strandline.wire.Call.log_entries:type_name -> strandline.wire.LogAfter
-	26, // 42: strandline.wire.Call.results_at:type_name -> strandline.wire.ResultsAt
-	23, // 43: strandline.wire.Call.claim:type_name -> strandline.wire.Claim
-	5,  // 44: strandline.wire.LogAfter.warrant:type_name -> strandline.wire.Signature
-	3,  // 45: strandline.wire.Reply.failure:type_name -> strandline.wire.Failure
-	4,  // 46: strandline.wire.Reply.councils:type_name -> strandline.wire.Council
-	4,  // 47: strandline.wire.Ticket.councils:type_name -> strandline.wire.Council
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	3,  // 29: strandline.wire.KeyOutcome.failure:type_name -> strandline.wire.Failure
+	15, // 30: strandline.wire.Verdicts.verdicts:type_name -> strandline.wire.Verdict
+	3,  // 31: strandline.wire.Verdict.failure:type_name -> strandline.wire.Failure
+	17, // 32: strandline.wire.Check.transactions:type_name -> strandline.wire.TransactionId
+	20, // 33: strandline.wire.Feed.entries:type_name -> strandline.wire.Entry
+	22, // 34: strandline.wire.Peer.stamp:type_name -> strandline.wire.Stamp
+	4,  // 35: strandline.wire.Peer.endorse:type_name -> strandline.wire.Council
+	24, // 36: strandline.wire.Peer.claims:type_name -> strandline.wire.Claim
+	22, // 37: strandline.wire.StaleDisk.seen:type_name -> strandline.wire.Stamp
+	31, // 38: strandline.wire.Call.enlist:type_name -> strandline.wire.Enlist
+	29, // 39: strandline.wire.Call.step:type_name -> strandline.wire.Step
+	28, // 40: strandline.wire.Call.outline:type_name -> strandline.wire.Outline
+	30, // 41: strandline.wire.Call.log_end:type_name -> strandline.wire.LogAfter
+	30, // 42: strandline.wire.Call.log_entries:type_name -> strandline.wire.LogAfter
+	27, // 43: strandline.wire.Call.results_at:type_name -> strandline.wire.ResultsAt
+	24, // 44: strandline.wire.Call.claim:type_name -> strandline.wire.Claim
+	5,  // 45: strandline.wire.LogAfter.warrant:type_name -> strandline.wire.Signature
+	3,  // 46: strandline.wire.Reply.failure:type_name -> strandline.wire.Failure
+	4,  // 47: strandline.wire.Reply.councils:type_name -> strandline.wire.Council
+	4,  // 48: strandline.wire.Ticket.councils:type_name -> strandline.wire.Council
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_messages_proto_init() }
@@ -4056,9 +4079,9 @@ func file_messages_proto_init() {
 		(*Envelope_Cancel)(nil),
 	}
 	file_messages_proto_msgTypes[5].OneofWrappers = []any{}
-	file_messages_proto_msgTypes[16].OneofWrappers = []any{}
-	file_messages_proto_msgTypes[18].OneofWrappers = []any{}
-	file_messages_proto_msgTypes[22].OneofWrappers = []any{
+	file_messages_proto_msgTypes[17].OneofWrappers = []any{}
+	file_messages_proto_msgTypes[19].OneofWrappers = []any{}
+	file_messages_proto_msgTypes[23].OneofWrappers = []any{
 		(*Call_Pages)(nil),
 		(*Call_RemoteRead)(nil),
 		(*Call_Enlist)(nil),
@@ -4077,7 +4100,7 @@ func file_messages_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_messages_proto_rawDesc), len(file_messages_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   33,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
