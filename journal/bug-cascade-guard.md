@@ -10,9 +10,4 @@ A model found both, testing [that check](bug-gorm-migration-cascades.md).
 
 **Cost.** A migration that restores the lost rows into the child's copy, and also fills that from the child, is rejected.
 
-**Test.** `TestARebuildIsJudgedByItsKeysActionsAndNotByTriggers` and `TestRebuildingAParentAndThenItsChildDoesNotSilentlyEmptyIt`.
-
-## Still open
-
-Any later write to the child excuses the loss, and so does a rollback to any savepoint. So a rebuild of the child passes too if it fills the new table under the child's own name.
-`TestARebuildThatGoesOnToTouchItsChildDoesNotSilentlyEmptyIt` is expected to fail. To tell a repair from another write, the transaction would have to remember each lost row. That was not tried.
+Any later write to the child still excused the loss, and so did a rollback to any savepoint. [One rule](dropping-tables.md) has replaced the check and its tests.

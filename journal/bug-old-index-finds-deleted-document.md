@@ -13,8 +13,6 @@ A second model lost words all the same, by a `'delete'` of one column. So the si
 
 **Cost.** Once, each batch waits about 0.1 s for a step, and longer at a very common word: 16 s in all for two indexes of 5 million words each. A join waits for 32 steps at most, so beside a larger index it may copy pages that are not yet cleared.
 
-**Test.** `TestAnOldIndexWithNoContentForgetsADeletedDocument`, `TestAScrubDropsStrayWordsAndNoOthers`, `TestAScrubTakesNoWordsOfARowIDThatOnlyLacksASize`, `TestAScrubTakesNoWordsThatADeleteLeftOut` and `TestAJoinDoesNotWaitForALargeIndexToBeSearched`.
-
-**Still open.** `TestAnOldIndexForgetsADocumentWhoseRowIDWasUsedAgain` is expected to fail. Nothing says which of that row id's words are the earlier document's, and a rebuild would change an index that covers only some of its external content, or holds other text than that.
+**Replaced** by [the quarantine](quarantine.md), since it missed a row id that was used again. Nothing says which of that row id's words are the earlier document's, and a rebuild would change an index that covers only some of its external content, or holds other text than that.
 Once merged, a contentless index of two documents of one length under one row id can hold the same entries whichever of them was deleted, so no fix is possible there.
 An index with `columnsize = 0`, one whose counts disagree, one [in UTF-16](bug-scrub-loops-in-utf16.md), and one restored from an older export are not searched.

@@ -26,6 +26,6 @@ A model found it, testing the operator's tools (`tops`). The move to SQLite 3.55
 
 The leader checks and rebuilds the indexes of a table with either of the first two. The third leaves indexes sound.
 
-**Still open.** Those values change. So does an unquoted decimal in a file that plain SQLite 3.55 made: its old rows are imported as 3.54 reads them, or refused as damaged if they are indexed. A dump of it is exact. The change to `CAST` is inside one function of SQLite, where nothing can be intercepted, and a strand has no record of which version added a column.
+**Since closed** by [the quarantine](quarantine.md). Those values changed, and so did an unquoted decimal in a file that plain SQLite 3.55 made. The change to `CAST` is inside one function of SQLite, where nothing can be intercepted, and a strand has no record of which version added a column.
 
-**Tests.** `TestARowThatIsOlderThanItsColumnKeepsItsValue`, `TestAnIndexOnAnAddedColumnStaysSoundAndImports` and `TestAScrubRebuildsAnIndexOnADefaultThatHasChanged` fail without the fix. `TestEachUseOfADefaultForANewValueTakesItForANumber` guards new rows. `TestARowKeepsADefaultThatAnotherSQLiteWorkedOut` is expected to fail.
+**Tests.** `TestARowThatIsOlderThanItsColumnKeepsItsValue`, `TestAnIndexOnAnAddedColumnStaysSoundAndImports` and `TestAScrubRebuildsAnIndexOnADefaultThatHasChanged` fail without the fix. `TestEachUseOfADefaultForANewValueTakesItForANumber` guards new rows.

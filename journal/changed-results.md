@@ -25,7 +25,7 @@ Only the first and the default come of ordinary values, and neither of their res
 | Keep all of 3.54's results | Most were wrong answers, and dates and patterns would have to be written again |
 | Check every index on an expression or with a condition | It takes seconds for each million rows, and `lower(email)` has not changed |
 
-**Still open.** `TestAReadDoesNotUseAStaleIndex` is expected to fail. A read through such an index can be wrong on a device of another release than the one that built it: before the leader's rebuild, on an old phone after it, and while keys collide. A reader can't tell without scanning the table, and a released one can't be changed.
+A read through such an index could still be wrong, until [the quarantine](quarantine.md).
 
 What a reader of this release might do before the rebuild was measured on a million rows with a sound index on `date(at)`, which is suspect like any other. None of it was kept.
 
@@ -33,4 +33,4 @@ What a reader of this release might do before the rebuild was measured on a mill
 |---|---|
 | Check the table before reading it | 1.6 s on a server, for a query of 5 ms. Under an old leader that is due again after each write |
 | Read around the index | 0.4 s for that query. And ties come in another order, so a transaction that reads them would always conflict with the leader's replay |
-| Refuse until the leader has checked | Not built. An upgraded phone with no majority would lose its stale reads of every table with such an index |
+| Refuse until the leader has checked | Built later, for each statement. For whole tables, an upgraded phone with no majority would lose its stale reads of every table with such an index |

@@ -15,6 +15,6 @@ A join finishes the job first, as far as one batch can. The steps take no positi
 
 **Cost.** The leader reads the whole strand once, and every replica gets the pages that change. On a strand of 140 MB from the last release, the first write took 14 ms, and the page file was clear of deleted rows when the node stopped 2 s later.
 
-**Limits.** A search can be wrong until the scrub has reached its table and the device has that commit. What a leader of an earlier release writes after the scrub is not mended.
+**Limits.** A search could be wrong until the scrub had reached its table, and what a leader of an earlier release wrote afterwards was not mended. So all that can give a wrong answer has moved to [the quarantine](quarantine.md), and the scrub now only clears deleted rows.
 
 **Tests.** `TestOldPagesAreClearedOfDeletedRows`, `TestAScrubDropsTheOldWordsOfEditedDocuments` and `TestAStrandOfAnEarlierReleaseIsScrubbedOnceItIsUsed`.
