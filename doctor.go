@@ -144,6 +144,9 @@ func (s *Strand) examine(ctx context.Context, wake bool) []Finding {
 		findings = append(findings, s.unseated()...)
 	}
 	findings = append(findings, s.unanswering(status, absent)...)
+	if !isGuest { // a host can do nothing about them
+		status.Warnings = append(status.Warnings, s.strand().Quarantined()...)
+	}
 	for _, warning := range status.Warnings {
 		summary, advice, _ := strings.Cut(warning, ". ")
 		findings = append(findings, Finding{Strand: status.Strand, Severity: Warning, Summary: sentence(summary), Advice: sentence(advice)})

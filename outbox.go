@@ -16,19 +16,22 @@ import (
 type WriteState string
 
 // A write is Queued until it is Committed exactly once, or Rejected with a reason.
+// After that, [Strand.Restore] can make a Committed one Undone or, if its file names no position, MaybeUndone. Neither is sent again.
 const (
-	Queued    WriteState = "queued"
-	Committed WriteState = "committed"
-	Rejected  WriteState = "rejected"
+	Queued      WriteState = "queued"
+	Committed   WriteState = "committed"
+	Rejected    WriteState = "rejected"
+	Undone      WriteState = "undone"
+	MaybeUndone WriteState = "maybe_undone"
 )
 
 // Write is an entry of the outbox: a queued write, or a transaction whose outcome was unknown.
 type Write struct {
 	ID    string     `json:"id"`
 	State WriteState `json:"state"`
-	// Position is set once the write is Committed.
+	// Position is set once the write has committed.
 	Position Position `json:"position,omitempty"`
-	// Code and Reason are set once it is Rejected.
+	// Code and Reason are set once it is Rejected, Undone or MaybeUndone.
 	Code       Code        `json:"code,omitempty"`
 	Reason     string      `json:"reason,omitempty"`
 	Statements []Statement `json:"statements"`

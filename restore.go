@@ -2,18 +2,56 @@ package strandline
 
 import (
 	"context"
+	"fmt"
+	"time"
 
 	"github.com/strandline/strandline/internal/caps"
 	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/roster"
 	"github.com/strandline/strandline/internal/strand"
 )
+
+// Restore describes a commit that [Strand.Restore] made.
+type Restore struct {
+	Position Position `json:"position"`
+	// BackTo is the position of the export, so the commits between the two were undone.
+	// It is 0 if that is not known, and any commit before Position may have been.
+	BackTo Position `json:"back_to,omitempty"`
+	// Member is the id of the admin who made it.
+	Member string    `json:"member"`
+	Time   time.Time `json:"time"`
+}
+
+func restoreOf(r roster.Restore) Restore {
+	return Restore{Position: r.Position, BackTo: r.After, Member: r.Member, Time: r.Time}
+}
+
+// restoreNotice is how long a restore is a warning: as long as the keys of the writes that it undid may be repeated.
+const restoreNotice = 30 * 24 * time.Hour
+
+func restoreWarnings(r *roster.Roster, now time.Time) []string {
+	if len(r.Restores) == 0 {
+		return nil
+	}
+	last := r.Restores[len(r.Restores)-1]
+	if now.Sub(last.Time) > restoreNotice {
+		return nil
+	}
+	undone := fmt.Sprint("undid every write after position ", last.After)
+	if last.Unsure {
+		undone = "may have undone any earlier write"
+	}
+	return []string{fmt.Sprintf("a restore on %s, at position %d, %s. Ask %s, who made it, before you make any of those again",
+		last.Time.Format(time.DateOnly), last.Position, undone, r.Members[last.Member].Name)}
+}
 
 // restoreAttempts is how often a restore is prepared afresh because another commit has overtaken it.
 const restoreAttempts = 3
 
 // Restore makes the strand's schema and rows those of an export, or of any file that [CreateOptions.From] takes, in one commit.
 // Members, devices and invitations stay as they are now. Only an admin may restore.
+// The writes that it undoes become [Undone], their keys give [ErrUndone], and no AUTOINCREMENT id is given again.
 //
 // A file with over 32 MiB of rows, or a strand of over 256 MiB, is restored by the rows that differ. Those must then fit 32 MiB,
 // and nothing else may commit while they are found, or Restore fails with [ErrConflict].

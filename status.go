@@ -45,6 +45,9 @@ type Status struct {
 	// Queued counts the writes in the outbox that are not settled.
 	Queued  int       `json:"queued"`
 	CatchUp *Progress `json:"catch_up,omitempty"`
+	// RestoredAt is the position of the last restore, or 0. Restores has the last 256, oldest first.
+	RestoredAt Position  `json:"restored_at,omitempty"`
+	Restores   []Restore `json:"restores,omitempty"`
 	// Paths says how each other storage device is reached, by its id.
 	Paths    map[string]Path `json:"paths,omitempty"`
 	Relays   []RelayState    `json:"relays,omitempty"`
@@ -83,11 +86,17 @@ func (s *Strand) Status(ctx context.Context) (Status, error) {
 	if !s.strand().node.Suspended() && !s.strand().Removed() {
 		reach, cancel := context.WithTimeout(ctx, reachTime)
 		defer cancel()
-		if err := s.strand().Reach(reach); errors.Is(err, strand.ErrClosed) {
+		err := s.strand().Reach(reach)
+		if err == nil && s.strand().KeepsNoCopy() { // which gets no commits, and so no news of a restore
+			err = s.strand().RenewOutline(reach)
+		}
+		if errors.Is(err, strand.ErrClosed) {
 			return Status{}, err
 		}
 	}
-	return s.status(), nil
+	status := s.status()
+	status.Warnings = append(status.Warnings, s.strand().Quarantined()...)
+	return status, nil
 }
 
 func (s *Strand) status() Status {
@@ -109,8 +118,13 @@ func (s *Strand) status() Status {
 	if r, err := s.strand().Roster(); err == nil && !known.Removed {
 		_, can, _ := r.Authority(self) // none until the replica has reached this device's joining
 		status.Can = can.String()
+		status.RestoredAt = r.Restores.Latest()
+		for _, restore := range r.Restores {
+			status.Restores = append(status.Restores, restoreOf(restore))
+		}
 		if !r.Devices[self].Host { // whose operator can do nothing about them
 			status.Warnings = append(status.Warnings, setupWarnings(status.Strand, r)...)
+			status.Warnings = append(status.Warnings, restoreWarnings(r, time.Now())...)
 		}
 	}
 	for _, d := range known.Storage {

@@ -12,6 +12,9 @@ const (
 	WriteQueued    = "queued"
 	WriteCommitted = "committed"
 	WriteRejected  = "rejected"
+	// A restore has undone a committed write, or may have. It is not sent again.
+	WriteUndone      = "undone"
+	WriteMaybeUndone = "maybe_undone"
 )
 
 // Write is an entry of the outbox: a queued batch, or a transaction whose outcome was unknown.
@@ -21,7 +24,7 @@ type Write struct {
 	State string
 	// Position is set once the write is committed.
 	Position int64
-	// Code and Reason are set once it is rejected.
+	// Code and Reason are set once it is rejected or undone.
 	Code   string
 	Reason string
 

@@ -107,6 +107,15 @@ func (f feed) watchOutbox(ctx context.Context, circle *strandline.Strand) error 
 		if err != nil {
 			return err
 		}
+		for i, w := range writes {
+			switch w.State {
+			case strandline.Undone: // which the page shows as declined
+				writes[i].State, writes[i].Reason = strandline.Rejected, "an admin has put back an earlier ledger"
+			case strandline.MaybeUndone: // only the ledger can tell, so the page leaves it to that
+				writes[i].State = strandline.Committed
+			default:
+			}
+		}
 		f.send("outbox", writes)
 	}
 	return nil

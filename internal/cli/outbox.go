@@ -64,8 +64,8 @@ func outcome(w client.Write) string {
 	switch w.State {
 	case strandline.Committed:
 		return fmt.Sprint("committed at position ", w.Position)
-	case strandline.Rejected:
-		return "rejected: " + w.Reason
+	case strandline.Rejected, strandline.Undone, strandline.MaybeUndone:
+		return strings.ReplaceAll(string(w.State), "_", " ") + ": " + w.Reason
 	default:
 		return string(w.State)
 	}

@@ -11,7 +11,8 @@ import (
 
 const restoreWarning = `Replaces the strand's tables and rows with the file's, for every member, in one commit.
 Whatever was written since the export is undone, so export the present state first if you may want it.
-Members, devices and invitations stay as they are now.`
+Members, devices and invitations stay as they are now. Members are told, and the
+keys and outbox entries of undone writes say so. Those are never sent again.`
 
 func (a *app) restoreCommand() *cobra.Command {
 	var agreed bool

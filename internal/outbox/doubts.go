@@ -15,6 +15,7 @@ import (
 // that later, unless it is closed first, and the ticket works either way.
 func (o *Outbox) Settle(ctx context.Context, id ID, tx *wire.Transaction) (string, error) {
 	doubt := doubtOf(id, tx)
+	doubt.ChangesMembers = tx.GetOp() != nil
 	doubt.TicketTail = o.tailFor(doubt)
 	if err := o.takeOver(ctx, doubt); err != nil {
 		return ticketOf(doubt) + unrecordedMark, err

@@ -102,8 +102,8 @@ func (o *Outbox) ask(ctx context.Context, m *wire.Submit) (*wire.Verdict, error)
 }
 
 // describeMissing leaves out when the write was queued, which went with its entry.
-func describeMissing(w *wire.QueuedWrite) Write {
-	write := describe(w)
+func (o *Outbox) describeMissing(w *wire.QueuedWrite) Write {
+	write := o.show(w)
 	write.QueuedAt = time.Time{}
 	return write
 }

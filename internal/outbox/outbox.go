@@ -16,6 +16,7 @@ import (
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/kv"
+	"github.com/strandline/strandline/internal/roster"
 	"github.com/strandline/strandline/internal/task"
 	"github.com/strandline/strandline/internal/wire"
 )
@@ -31,6 +32,9 @@ const (
 	Queued    State = "queued"
 	Committed State = "committed"
 	Rejected  State = "rejected"
+	// These follow Committed, after a restore.
+	Undone      State = "undone"
+	MaybeUndone State = "maybe_undone"
 )
 
 // Write is an entry of the outbox.
@@ -39,7 +43,7 @@ type Write struct {
 	State State
 	// Position is 0 unless it committed, and also if a restored device asks long after it did.
 	Position uint64
-	// Reason is a *failure.Error if it was rejected.
+	// Reason is a *failure.Error if it was rejected or undone.
 	Reason error
 	// Program is nil for a transaction that was not queued, but whose outcome was unknown.
 	Program           []byte
@@ -59,6 +63,8 @@ type Options struct {
 	Applied uint64
 	// Known returns a position that is known to have committed by now. It may be nil.
 	Known func() uint64
+	// Roster returns the newest roster that the device has, or nil. It may be nil.
+	Roster func() *roster.Roster
 	// MaySend reports whether the device has joined and is awake. Call Kick when that becomes true.
 	MaySend func() bool
 	// Removed reports whether the device has been told of its removal. It may be nil.
@@ -91,6 +97,8 @@ type Outbox struct {
 	unreachable atomic.Bool
 	// refusal is what [Outbox.Refusal] gives.
 	refusal atomic.Pointer[error]
+	// lastRestore is the position of the last one that the watchers were told of.
+	lastRestore atomic.Uint64
 	// drainBegan is when Drain was last called.
 	drainBegan atomic.Pointer[time.Time]
 
@@ -376,7 +384,7 @@ func (o *Outbox) announce() error {
 
 // List returns every write that has not been dismissed, oldest first.
 func (o *Outbox) List() (writes []Write, err error) {
-	err = o.eachWhole(func(w *wire.QueuedWrite) { writes = append(writes, describe(w)) })
+	err = o.eachWhole(func(w *wire.QueuedWrite) { writes = append(writes, o.show(w)) })
 	return writes, err
 }
 
@@ -386,7 +394,7 @@ func (o *Outbox) Get(id string) (Write, error) {
 	if err == nil {
 		err = o.loadParts(ordinal, w)
 	}
-	return describe(w), err
+	return o.show(w), err
 }
 
 func describe(w *wire.QueuedWrite) Write {

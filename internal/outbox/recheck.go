@@ -33,7 +33,7 @@ func (o *Outbox) Recheck(after uint64) (resume func(), err error) {
 	var entries []*wire.QueuedWrite
 	err = o.each(func(ordinal uint64, w *wire.QueuedWrite) {
 		v := w.GetVerdict()
-		if !awaitsVerdict(w) && (v.GetFailure() != nil || v.GetPosition() > after || v.GetPosition() == 0) {
+		if !awaitsVerdict(w) && (v.GetFailure() != nil || max(v.GetPosition(), v.GetUndoneBy()) > after || v.GetPosition() == 0) {
 			w.Recheck = true
 			batch.Set(storeKey(o.Strand, byOrdinal, ordinal), wire.Marshal(w))
 			again, entries = append(again, ordinal), append(entries, w)
@@ -74,7 +74,7 @@ func setVerdict(w *wire.QueuedWrite, v *wire.Verdict) {
 	case earlier.GetFailure() != nil && !w.GetTransaction().GetCancel() && v.GetFailure().GetMessage() == "cancelled":
 		w.Verdict = &wire.Verdict{Failure: wire.FailureOf(errLeftBehind)}
 	default:
-		w.Verdict = &wire.Verdict{Position: v.GetPosition(), Failure: v.GetFailure(), OfKey: v.GetOfKey()}
+		w.Verdict = &wire.Verdict{Position: v.GetPosition(), Failure: v.GetFailure(), OfKey: v.GetOfKey(), UndoneBy: v.GetUndoneBy(), MaybeUndone: v.GetMaybeUndone()}
 	}
 	w.Recheck = false
 }

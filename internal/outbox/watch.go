@@ -51,13 +51,13 @@ func (o *Outbox) Await(ctx context.Context, id string) (Write, error) {
 	}
 	if w != nil {
 		err = o.loadParts(ordinal, w)
-		return describe(w), err
+		return o.show(w), err
 	}
 	w, err = o.awaitMissing(ctx, t)
 	if w == nil || err != nil {
 		return Write{}, cmp.Or(err, notFound(id))
 	}
-	return describeMissing(w), nil
+	return o.describeMissing(w), nil
 }
 
 // awaitEntry waits for the disk to take a write whose ticket is out already. Until then it can't be found, and yet may commit.

@@ -18,6 +18,7 @@ type outline struct {
 	Members     []Member
 	Devices     []Device
 	Invitations []Invitation
+	Restores    Restores `json:",omitempty"`
 	// DiscoveryKeys are the newest, and the one under which the device joined.
 	DiscoveryKeys [][32]byte
 	// Closure is encoded as in the settings.
@@ -29,6 +30,7 @@ type outline struct {
 func (r *Roster) Outline(reader ids.Device, whole bool) ([]byte, error) {
 	o := outline{Name: r.Name, DefaultCaps: r.DefaultCaps, Relays: r.Relays, DiscoveryKeys: r.DiscoveryKeysOf(reader), Closure: r.encodeClosure()}
 	o.Level = r.Level
+	o.Restores = r.Restores
 	listed := map[string]bool{}
 	for _, d := range r.Devices {
 		matters := !d.Removed && (d.Member == r.Devices[reader].Member || d.Storage) || r.Members[d.Member].Caps.Has(caps.Admin)
@@ -70,6 +72,7 @@ func FromOutline(encoded []byte) (*Roster, error) {
 		Members: map[string]Member{}, Devices: map[ids.Device]Device{}, Closure: closure,
 		eras: []int64{1, 0}[:min(len(o.DiscoveryKeys), 2)], // every device is taken to have joined under the older key
 	}
+	r.Restores = o.Restores
 	for _, m := range o.Members {
 		r.Members[m.ID] = m
 	}

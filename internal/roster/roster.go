@@ -33,6 +33,7 @@ type Roster struct {
 	// DiscoveryKeys are what storage members publish under, newest first. A removal adds one.
 	// An older key stays for as long as a device that joined under it does, so no sleep is too long.
 	DiscoveryKeys [][32]byte
+	Restores      Restores
 	// Closure is nil until a recovery has reached this history, or one that it descends from.
 	Closure *wire.Closure
 

@@ -55,6 +55,7 @@ func (s *steward) adjust() {
 	}
 	s.circle.update()
 	s.usher.review()
+	s.submitter.Outbox.NoteRestores()
 	s.histories.arbiter.Review()
 	if _, again := s.JoinedAgain(); again && !s.Removed() {
 		s.readmit()

@@ -13,6 +13,7 @@ import (
 	"github.com/strandline/strandline/internal/follow"
 	"github.com/strandline/strandline/internal/local"
 	"github.com/strandline/strandline/internal/outbox"
+	"github.com/strandline/strandline/internal/roster"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -56,6 +57,7 @@ func OpenSubmitter(strand *local.Strand, feed *follow.Feed) (_ *Submitter, err e
 		Strand: s.ID, Device: s.Device.Self, Disk: s.Device.Disk.Records(), Courier: s.Courier, Now: s.Device.Now, Logger: s.Log, MaySend: s.maySend, Removed: s.Removed,
 		Applied: s.Replica.State().Position, Sending: func() { s.Own.Expect() }, Settled: s.settled, MayHaveLost: s.mayHaveLostWrites,
 		Committed: func(a courier.Answer) { s.Own.AcknowledgeLate(s.indexOf(a)) },
+		Roster:    func() *roster.Roster { return s.KnownState().Roster },
 		Known:     func() uint64 { return max(s.Replica.State().Position, s.Membership().GetJoinedAt()) },
 	})
 	return s, err
@@ -178,7 +180,15 @@ func (s *Submitter) conclude(ctx context.Context, m *wire.Submit, i int, answer 
 	if verdict == nil {
 		return Receipt{}, undelivered
 	}
-	return receiptOf(verdict.GetPosition(), answer.Index, verdict.GetResults(), verdict.GetFailure().Err())
+	return receiptOf(verdict.GetPosition(), answer.Index, verdict.GetResults(), errorOf(m.GetTransactions()[i], verdict))
+}
+
+// errorOf returns a verdict's rejection, or else says that a restore has undone its commit.
+func errorOf(tx *wire.Transaction, v *wire.Verdict) error {
+	if v.GetFailure() != nil || tx.GetOp() != nil {
+		return v.GetFailure().Err()
+	}
+	return roster.Undoing{By: v.GetUndoneBy(), Unsure: v.GetMaybeUndone()}.Err(v.GetPosition())
 }
 
 // indexOf returns a log index that covers the commit which an answer tells of.

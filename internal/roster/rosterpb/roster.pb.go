@@ -787,6 +787,7 @@ type Settings struct {
 	ListsNoCopy      bool                   `protobuf:"varint,32,opt,name=lists_no_copy,json=listsNoCopy,proto3" json:"lists_no_copy,omitempty"`                                                // strand_private_no_copy exists
 	Level            uint32                 `protobuf:"varint,20,opt,name=level,proto3" json:"level,omitempty"`                                                                                 // the strand's; see package level
 	ReadLevel        uint32                 `protobuf:"varint,21,opt,name=read_level,json=readLevel,proto3" json:"read_level,omitempty"`                                                        // no program of a lower level may read the application's tables
+	Restores         []*Restore             `protobuf:"bytes,50,rep,name=restores,proto3" json:"restores,omitempty"`                                                                            // the latest, oldest first
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -926,6 +927,98 @@ func (x *Settings) GetReadLevel() uint32 {
 	return 0
 }
 
+func (x *Settings) GetRestores() []*Restore {
+	if x != nil {
+		return x.Restores
+	}
+	return nil
+}
+
+// Restore is a commit that undid those in (after, through].
+type Restore struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	After         uint64                 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
+	Through       uint64                 `protobuf:"varint,3,opt,name=through,proto3" json:"through,omitempty"`
+	Unsure        bool                   `protobuf:"varint,4,opt,name=unsure,proto3" json:"unsure,omitempty"` // it may have kept any of them
+	Member        string                 `protobuf:"bytes,5,opt,name=member,proto3" json:"member,omitempty"`
+	Time          int64                  `protobuf:"varint,6,opt,name=time,proto3" json:"time,omitempty"` // in Unix seconds
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Restore) Reset() {
+	*x = Restore{}
+	mi := &file_roster_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Restore) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Restore) ProtoMessage() {}
+
+func (x *Restore) ProtoReflect() protoreflect.Message {
+	mi := &file_roster_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Restore.ProtoReflect.Descriptor instead.
+func (*Restore) Descriptor() ([]byte, []int) {
+	return file_roster_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Restore) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *Restore) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *Restore) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+func (x *Restore) GetUnsure() bool {
+	if x != nil {
+		return x.Unsure
+	}
+	return false
+}
+
+func (x *Restore) GetMember() string {
+	if x != nil {
+		return x.Member
+	}
+	return ""
+}
+
+func (x *Restore) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
 type DiscoveryKey struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Era           int64                  `protobuf:"varint,1,opt,name=era,proto3" json:"era,omitempty"`
@@ -936,7 +1029,7 @@ type DiscoveryKey struct {
 
 func (x *DiscoveryKey) Reset() {
 	*x = DiscoveryKey{}
-	mi := &file_roster_proto_msgTypes[8]
+	mi := &file_roster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -948,7 +1041,7 @@ func (x *DiscoveryKey) String() string {
 func (*DiscoveryKey) ProtoMessage() {}
 
 func (x *DiscoveryKey) ProtoReflect() protoreflect.Message {
-	mi := &file_roster_proto_msgTypes[8]
+	mi := &file_roster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -961,7 +1054,7 @@ func (x *DiscoveryKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscoveryKey.ProtoReflect.Descriptor instead.
 func (*DiscoveryKey) Descriptor() ([]byte, []int) {
-	return file_roster_proto_rawDescGZIP(), []int{8}
+	return file_roster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DiscoveryKey) GetEra() int64 {
@@ -988,7 +1081,7 @@ type ReplaceRelay struct {
 
 func (x *ReplaceRelay) Reset() {
 	*x = ReplaceRelay{}
-	mi := &file_roster_proto_msgTypes[9]
+	mi := &file_roster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1000,7 +1093,7 @@ func (x *ReplaceRelay) String() string {
 func (*ReplaceRelay) ProtoMessage() {}
 
 func (x *ReplaceRelay) ProtoReflect() protoreflect.Message {
-	mi := &file_roster_proto_msgTypes[9]
+	mi := &file_roster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1013,7 +1106,7 @@ func (x *ReplaceRelay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceRelay.ProtoReflect.Descriptor instead.
 func (*ReplaceRelay) Descriptor() ([]byte, []int) {
-	return file_roster_proto_rawDescGZIP(), []int{9}
+	return file_roster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReplaceRelay) GetListed() string {
@@ -1091,7 +1184,7 @@ const file_roster_proto_rawDesc = "" +
 	"\x06member\x18\x04 \x01(\tR\x06member\x12\x16\n" +
 	"\x06issuer\x18\x05 \x01(\tR\x06issuer\x12\x12\n" +
 	"\x04name\x18\x06 \x01(\tR\x04name\x12\x12\n" +
-	"\x04kind\x18\a \x01(\tR\x04kind\"\xf5\x04\n" +
+	"\x04kind\x18\a \x01(\tR\x04kind\"\xad\x05\n" +
 	"\bSettings\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1f\n" +
@@ -1112,11 +1205,19 @@ const file_roster_proto_rawDesc = "" +
 	"\rlists_no_copy\x18  \x01(\bR\vlistsNoCopy\x12\x14\n" +
 	"\x05level\x18\x14 \x01(\rR\x05level\x12\x1d\n" +
 	"\n" +
-	"read_level\x18\x15 \x01(\rR\treadLevel\x1a;\n" +
+	"read_level\x18\x15 \x01(\rR\treadLevel\x126\n" +
+	"\brestores\x182 \x03(\v2\x1a.strandline.roster.RestoreR\brestores\x1a;\n" +
 	"\rPromotedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\t\x10\n" +
-	"\"2\n" +
+	"\"\x99\x01\n" +
+	"\aRestore\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
+	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x18\n" +
+	"\athrough\x18\x03 \x01(\x04R\athrough\x12\x16\n" +
+	"\x06unsure\x18\x04 \x01(\bR\x06unsure\x12\x16\n" +
+	"\x06member\x18\x05 \x01(\tR\x06member\x12\x12\n" +
+	"\x04time\x18\x06 \x01(\x03R\x04time\"2\n" +
 	"\fDiscoveryKey\x12\x10\n" +
 	"\x03era\x18\x01 \x01(\x03R\x03era\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\"H\n" +
@@ -1136,7 +1237,7 @@ func file_roster_proto_rawDescGZIP() []byte {
 	return file_roster_proto_rawDescData
 }
 
-var file_roster_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_roster_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_roster_proto_goTypes = []any{
 	(*Op)(nil),           // 0: strandline.roster.Op
 	(*Invite)(nil),       // 1: strandline.roster.Invite
@@ -1146,24 +1247,26 @@ var file_roster_proto_goTypes = []any{
 	(*NameDevice)(nil),   // 5: strandline.roster.NameDevice
 	(*Issued)(nil),       // 6: strandline.roster.Issued
 	(*Settings)(nil),     // 7: strandline.roster.Settings
-	(*DiscoveryKey)(nil), // 8: strandline.roster.DiscoveryKey
-	(*ReplaceRelay)(nil), // 9: strandline.roster.ReplaceRelay
-	nil,                  // 10: strandline.roster.Settings.PromotedEntry
+	(*Restore)(nil),      // 8: strandline.roster.Restore
+	(*DiscoveryKey)(nil), // 9: strandline.roster.DiscoveryKey
+	(*ReplaceRelay)(nil), // 10: strandline.roster.ReplaceRelay
+	nil,                  // 11: strandline.roster.Settings.PromotedEntry
 }
 var file_roster_proto_depIdxs = []int32{
 	1,  // 0: strandline.roster.Op.invite:type_name -> strandline.roster.Invite
 	2,  // 1: strandline.roster.Op.redeem:type_name -> strandline.roster.Redeem
 	3,  // 2: strandline.roster.Op.grant:type_name -> strandline.roster.Grant
 	5,  // 3: strandline.roster.Op.name_device:type_name -> strandline.roster.NameDevice
-	9,  // 4: strandline.roster.Op.replace_relay:type_name -> strandline.roster.ReplaceRelay
+	10, // 4: strandline.roster.Op.replace_relay:type_name -> strandline.roster.ReplaceRelay
 	4,  // 5: strandline.roster.Op.retire:type_name -> strandline.roster.Retire
-	8,  // 6: strandline.roster.Settings.discovery_keys:type_name -> strandline.roster.DiscoveryKey
-	10, // 7: strandline.roster.Settings.promoted:type_name -> strandline.roster.Settings.PromotedEntry
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	9,  // 6: strandline.roster.Settings.discovery_keys:type_name -> strandline.roster.DiscoveryKey
+	11, // 7: strandline.roster.Settings.promoted:type_name -> strandline.roster.Settings.PromotedEntry
+	8,  // 8: strandline.roster.Settings.restores:type_name -> strandline.roster.Restore
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_roster_proto_init() }
@@ -1195,7 +1298,7 @@ func file_roster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_roster_proto_rawDesc), len(file_roster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
