@@ -151,6 +151,7 @@ func (d *troubled) calls() (first, last map[string]func(context.Context) error) 
 	type c = context.Context
 	first = map[string]func(c) error{
 		"Node.Create": func(ctx c) error { return errOf(d.node.Create(ctx, "new", strandline.CreateOptions{})) },
+		"Node.Vouch":  func(ctx c) error { d.node.Vouch(ctx); return nil },
 		"Node.Doctor": func(ctx c) error { d.node.Doctor(ctx); return nil },
 		"Node.Evict":  func(ctx c) error { return errOf(d.node.Evict(ctx, guest.ID())) },
 		"Node.Guests": func(ctx c) error { return errOf(d.node.Guests(ctx)) },
@@ -174,6 +175,7 @@ func (d *troubled) calls() (first, last map[string]func(context.Context) error) 
 		"DB":             func(ctx c) error { return errOf(d.DB().ExecContext(ctx, pay)) },
 		"Describe":       func(ctx c) error { return errOf(d.Describe(ctx, balance)) },
 		"Dismiss":        func(c) error { return d.Dismiss(settled) },
+		"Vouch":          func(ctx c) error { _, err := d.Vouch(ctx); return err },
 		"Doctor":         func(ctx c) error { d.Doctor(ctx); return nil },
 		"Exec":           func(ctx c) error { return errOf(d.Exec(ctx, pay)) },
 		"Export":         func(ctx c) error { return errOf(d.Export(ctx, backup+"2")) },

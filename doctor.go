@@ -53,6 +53,7 @@ func (n *Node) Doctor(ctx context.Context) []Finding {
 		findings = append(relayFindings("", n.node().Network().Relays(ids.Strand{})),
 			Finding{Severity: Healthy, Summary: "The node is running, and is in no strand yet.", Advice: "Create one, or join one with an invitation."})
 	}
+	findings = append(findings, n.memoryFindings()...)
 	if at, lately := n.node().Salvaged(); lately {
 		findings = append(findings, Finding{
 			Severity: Warning, Summary: "The node's records were found damaged on " + at.Format(time.DateOnly) + ".",
@@ -258,6 +259,7 @@ func (s *Strand) diagnose(status Status, err error, woken bool) Finding {
 		f.Summary = fmt.Sprintf("The strand has no majority: %v.", err)
 		f.Advice = "Ask the owners of the storage devices to bring them online." + s.meanwhile() +
 			" If they are gone for good, an admin can run `strandline recover`."
+		s.explainWait(&f)
 	}
 	return f
 }

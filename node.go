@@ -27,6 +27,7 @@ import (
 	"github.com/strandline/strandline/internal/roster"
 	"github.com/strandline/strandline/internal/strand"
 	"github.com/strandline/strandline/internal/task"
+	"github.com/strandline/strandline/internal/witness"
 )
 
 // Config says where a node keeps its data and how it reaches others. Only Dir is required.
@@ -44,6 +45,11 @@ type Config struct {
 	Host bool
 	// HostQuota bounds what Host accepts.
 	HostQuota HostQuota
+	// TrustDisk says that the disk never goes back beneath its file system, and is never cloned there. A storage device
+	// then votes after a reboot, or after any start on a system other than Linux, without waiting for a voter that is away.
+	// It is off because one restored snapshot of a trusted disk can lose acknowledged commits. Turn it on for a phone or a
+	// bare machine whose disk is never imaged, and not for a virtual machine. See journal/restarts.md.
+	TrustDisk bool
 	// Logger receives the node's log. The default discards it.
 	Logger *slog.Logger
 	// Metrics receives the node's collectors, if set.
@@ -118,7 +124,7 @@ func (c Config) tempDir() string { return filepath.Join(c.Dir, "imports.tmp") }
 func (c Config) open() (*node.Node, error) {
 	config := node.Config{
 		Dir: c.Dir, TempDir: c.tempDir(), Relays: c.Relays, RelayedOnly: c.RelayedOnly, Logger: c.Logger, Metrics: c.Metrics, Now: c.Now, MayPause: true,
-		Memory: memory.Limit(),
+		Memory: memory.Limit(), Slate: witness.OpenSlate, TrustDisk: c.TrustDisk,
 		Connect: func(key ed25519.PrivateKey, h link.Handler) (link.Network, error) {
 			return mesh.New(key, h, mesh.Options{Listen: c.Listen, Relays: c.Relays, RelayedOnly: c.RelayedOnly, Logger: c.Logger, Metrics: meshmetrics.In(c.Metrics)})
 		},

@@ -64,6 +64,7 @@ func Open(c *Config) (*Node, error) {
 		return nil, missing("configuration")
 	}
 	config := strandline.Config{Dir: c.Dir, Relays: strings.Fields(c.Relays), RelayedOnly: c.RelayedOnly}
+	config.TrustDisk = true // a phone has no memory that outlasts an app, and its backups copy files, which the seal notices
 	if c.Logger != nil {
 		config.Logger = slog.New(slog.NewTextHandler(logWriter{c.Logger}, nil))
 	}

@@ -17,6 +17,7 @@ func (s *Server) routeJSON() {
 		"GET /v1/strands":  s.listStrands,
 		"POST /v1/strands": with(s.create),
 		"POST /v1/join":    with(s.join),
+		"POST /v1/vouch":   s.vouch,
 
 		"PUT /v1/strands":           withUpload(s, s.create, func(q *jsonapi.Create) *string { return &q.From }),
 		"PUT" + strand + "/restore": withUpload(s, restore, func(q *jsonapi.Restore) *string { return &q.Path }),
@@ -30,6 +31,7 @@ func (s *Server) routeJSON() {
 		"GET" + strand:                 strandStatus,
 		"DELETE" + strand:              s.forget,
 		"GET" + strand + "/doctor":     strandDoctor,
+		"POST" + strand + "/vouch":     vouchInStrand,
 		"POST" + strand + "/sql":       s.admitted(with(runSQL)),
 		"GET" + strand + "/watch":      watchQuery,
 		"POST" + strand + "/watch":     with(watch),

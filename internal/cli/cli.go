@@ -104,7 +104,7 @@ running, and use "create" or "join" in another terminal.`,
 	group("Data", a.sqlCommand(), a.watchCommand(), a.outboxCommand(), a.exportCommand(), a.restoreCommand())
 	group("Members", a.inviteCommand(), a.invitationsCommand(), a.revokeCommand(), a.membersCommand(), a.grantCommand(),
 		a.removeCommand(), a.nameDeviceCommand(), a.recoveryKeyCommand(), a.strandAddressCommand())
-	group("Health", a.statusCommand(), a.doctorCommand(), a.recoverCommand(), a.historiesCommand(), a.chooseCommand())
+	group("Health", a.statusCommand(), a.doctorCommand(), a.vouchCommand(), a.recoverCommand(), a.historiesCommand(), a.chooseCommand())
 	return root
 }
 

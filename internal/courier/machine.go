@@ -179,6 +179,10 @@ func (m *machine) noQuorum(now time.Time) error {
 		}
 		return failure.New(failure.NoQuorum, "%d of %d storage members answered, but none of them leads", answering, voters)
 	}
+	if wait, waiting := m.waiting(now); waiting {
+		return failure.New(failure.NoQuorum, "%d of %d storage members can vote, since %s. %s",
+			answering, voters, wait.Explain("storage device "+wait.Voter.Short()), VouchAdvice)
+	}
 	return failure.New(failure.NoQuorum, "%d of %d storage members answered, which is no majority", answering, voters)
 }
 

@@ -181,7 +181,7 @@ func (m *machine) confirmation(r route) round {
 		seatClaims = seatClaims.With(a.GetClaims()...)
 	}
 	ousted := func(a answer) bool {
-		return a.GetStamp() != nil && seatClaims.Oust(a.GetSeat(), a.GetStamp().GetDisk())
+		return a.GetStamp() != nil && seatClaims.Oust(a.GetSeat(), a.GetStamp())
 	}
 	if ousted(claim) {
 		return 0

@@ -19,7 +19,7 @@ import (
 // Facts returns all that the device's role depends on.
 func (s *Strand) Facts() role.Facts {
 	return role.Facts{
-		Self: s.Device.Self, Disk: s.Device.Witness.Disk(), Membership: s.Membership(),
+		Self: s.Device.Self, Disk: s.Device.Witness.Disk(), Incarnation: s.Device.Witness.Incarnation(), Membership: s.Membership(),
 		Replica: s.Replica.State(), Voters: s.Courier.Voters(), TooFarBehind: s.MustReach() != 0,
 		Outlined: s.Outline() != nil,
 	}

@@ -3,7 +3,6 @@ package member
 import (
 	"context"
 	"errors"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -14,6 +13,7 @@ import (
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/kv"
 	"github.com/strandline/strandline/internal/sequencer"
+	"github.com/strandline/strandline/internal/task"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -28,7 +28,7 @@ func MembershipKey(id ids.Strand) []byte { return append([]byte{MembershipPrefix
 
 // record is the membership as it is on disk.
 type record struct {
-	saving       sync.Mutex
+	saving       task.LongLock
 	current      atomic.Pointer[wire.Membership]
 	awaitingRoom atomic.Bool
 }

@@ -146,6 +146,7 @@ func TestAnOustedLeaderConfirmsNoRead(t *testing.T) {
 func TestAVoterDoesNotAnswerAnOriginalThatHasNotHeardOfTheClaim(t *testing.T) {
 	runRelayed(t, 2, nil, func(c *cluster, _ *relays) {
 		moved, other := c.devices[0], c.devices[1]
+		memory := moved.slate.Clone()
 		original := moved.moveAfterACrash()
 		other.awaitCount(0)
 		other.mustExec(increment)
@@ -159,7 +160,7 @@ func TestAVoterDoesNotAnswerAnOriginalThatHasNotHeardOfTheClaim(t *testing.T) {
 			}
 			return oneWay, isRollCall(message) || from == other.id && envelopeOf(message).GetPeer() != nil
 		})
-		moved.fs = original
+		moved.killedAt(original, memory)
 		moved.start()
 		if moved.wantNoQuorum(); !asked.Load() {
 			c.Fatal("the original never stood")

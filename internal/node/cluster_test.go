@@ -24,6 +24,7 @@ import (
 	"github.com/strandline/strandline/internal/roster"
 	"github.com/strandline/strandline/internal/sequencer"
 	"github.com/strandline/strandline/internal/strand"
+	"github.com/strandline/strandline/internal/witness"
 )
 
 // oneWay is the delay of every message, on a virtual clock.
@@ -68,6 +69,9 @@ type device struct {
 	copies string
 	// adapt, if set, changes the configuration of each start.
 	adapt func(*node.Config)
+	// slate is the machine's memory. A start on any other disk than slateFor is after a reboot.
+	slate    *witness.HeapSlate
+	slateFor *vfs.MemFS
 	// clockError is added to the wall clock.
 	clockError atomic.Int64
 }
@@ -184,7 +188,7 @@ func (d *device) start() {
 		fs = sizedDisk{fs, d.size}
 	}
 	config := node.Config{
-		Dir: "/data", CopiesDir: d.copies, TempDir: d.tempDir, FS: fs, Connect: d.net.Connect, Logger: logger, Host: d.quota, Cores: d.cores,
+		Dir: "/data", CopiesDir: d.copies, TempDir: d.tempDir, FS: fs, Connect: d.net.Connect, Logger: logger, Host: d.quota, Cores: d.cores, Slate: d.openSlate,
 		Now: func() time.Time { return time.Now().Add(time.Duration(d.clockError.Load())) },
 	}
 	if d.adapt != nil {
@@ -202,12 +206,33 @@ func (d *device) stop() {
 	}
 }
 
-// crash cuts the power: nothing more is sent, and what was not synced is lost.
+// crash cuts the power: nothing more is sent, and what was not synced is lost, as is the machine's memory.
 func (d *device) crash() {
 	d.net.Unplug(d.id)
 	survived := d.fs.CrashClone(vfs.CrashCloneCfg{})
 	d.stop()
 	d.fs = survived
+}
+
+// killProcess is a crash that the machine's memory outlasts.
+func (d *device) killProcess() {
+	d.net.Unplug(d.id)
+	memory := d.slate.Clone()
+	d.crash()
+	d.slate, d.slateFor = memory, d.fs
+}
+
+// killedAt leaves a stopped device as if it had been killed when an image of its disk was made.
+// The memory is from no later than that, in the same run.
+func (d *device) killedAt(image *vfs.MemFS, memory *witness.HeapSlate) {
+	d.fs, d.slateFor, d.slate = image, image, memory.Clone()
+}
+
+func (d *device) openSlate(ed25519.PrivateKey, string) (witness.Slate, error) {
+	if d.slateFor != d.fs {
+		d.slate, d.slateFor = new(witness.HeapSlate), d.fs
+	}
+	return d.slate, nil
 }
 
 func (d *device) strand() *strand.Strand {

@@ -24,7 +24,7 @@ func (c *cluster) recoverWithFollower(founder, follower *device) (backup *vfs.Me
 	var lost []*device
 	for _, d := range c.devices[:3] {
 		if d != founder {
-			d.crash()
+			d.killProcess()
 			lost = append(lost, d)
 		}
 	}
@@ -156,10 +156,10 @@ func TestARestoredFounderThatLeadsDoesNotUndoARecoveryThatRuns(t *testing.T) {
 			if tries == 20 {
 				c.Fatal("the founder never leads")
 			}
-			behind.crash() // it misses a commit, and so can't win the next election
+			behind.killProcess() // it misses a commit, and so can't win the next election
 			founder.awaitFresh(int64(tries * 1000))
 			founder.mustExec("UPDATE t SET n = n + 1000")
-			other.crash()
+			other.killProcess()
 			behind.start()
 			behind.awaitFresh(int64(tries*1000 + 1000))
 			other.start()

@@ -191,7 +191,7 @@ func (d *device) awaitCount(want int64) {
 // rollBackUnwitnessed commits on the first two of three voters, and rolls the second back while only the third is up.
 func (c *cluster) rollBackUnwitnessed(meanwhile func()) {
 	witness, victim, lagging := c.devices[0], c.devices[1], c.devices[2]
-	lagging.crash()
+	lagging.killProcess() // so that it votes when it is back
 	old := victim.snapshot()
 	witness.mustExec(increment)
 	witness.wantCount(strand.Fresh, 1)
@@ -222,7 +222,11 @@ func TestARollbackThatNobodySawLeavesNoStrandStuck(t *testing.T) {
 					c.devices[0].mustExec("UPDATE t SET pad = 1")
 					time.Sleep(time.Second)
 				}
-				c.rollBackUnwitnessed(r.snapshot())
+				victim, memory, rollRelaysBack := c.devices[1], c.devices[1].slate.Clone(), r.snapshot()
+				c.rollBackUnwitnessed(func() { // with the machine's memory, which is outside the fault model
+					rollRelaysBack()
+					victim.killedAt(victim.fs, memory)
+				})
 				c.devices[2].awaitCount(0)
 				c.devices[2].mustExec("UPDATE t SET n = n + 10")
 				c.devices[0].start()
@@ -257,7 +261,10 @@ func TestAnOrdinaryRestartNeedsOnlyAMajorityAndTheRelaysWord(t *testing.T) {
 			runRelayed(t, test.voters, nil, func(c *cluster, r *relays) {
 				c.devices[0].mustExec(increment)
 				for _, d := range c.devices {
-					d.crash()
+					d.killProcess()
+				}
+				if test.voters == 1 {
+					c.devices[0].slateFor = nil // it needs no memory either
 				}
 				test.meanwhile(r)
 				for _, d := range c.devices[:test.voters/2+1] {

@@ -70,16 +70,19 @@ func TestAHostKilledAtAnyStepOfAnEvictionHoldsAllOrNothing(t *testing.T) {
 	run(t, 2, 0, func(c *cluster) {
 		holder, lagging, host := c.devices[0], c.devices[1], c.addHost()
 		c.awaitVoters(3, c.devices...)
-		lagging.crash()
+		lagging.killProcess()
 		holder.mustExec(increment)
 		holder.crash()
 		behind, held := lagging.fs, 0
+		hostMemory, laggingMemory := host.slate, lagging.slate
 		images := host.imagesOf(func() {
+			hostMemory = host.slate.Clone()
 			_, err := host.node.Evict(c.Context(), host.strand(), true)
 			c.must(err)
 		})
 		for i, image := range images {
-			host.fs, lagging.fs = image, behind.CrashClone(vfs.CrashCloneCfg{})
+			host.killedAt(image, hostMemory)
+			lagging.killedAt(behind.CrashClone(vfs.CrashCloneCfg{}), laggingMemory)
 			host.start()
 			lagging.start()
 			time.Sleep(10 * time.Second)

@@ -21,7 +21,7 @@ func TestAVoterWaitsForTheRelayThatMayHoldItsMark(t *testing.T) {
 					victim.start()
 				}
 				lagging.wantNoQuorum()
-				if !victim.warnsOf("no relay within reach") {
+				if !victim.warnsOf("waits for " + c.devices[0].id.Short()) {
 					c.Fatal("the voter waits in silence")
 				}
 				r.setDown(2, false)

@@ -52,7 +52,7 @@ func TestNodeClosesCleanlyOnAFullDisk(t *testing.T) {
 			return nil
 		}))
 		var err error
-		d.node, err = node.Open(node.Config{Dir: "/data", FS: fs, Connect: c.net.Connect})
+		d.node, err = node.Open(node.Config{Dir: "/data", FS: fs, Connect: c.net.Connect, Slate: d.openSlate})
 		c.must(err)
 		d.mustExec(increment)
 		full.Store(true)

@@ -147,7 +147,7 @@ func TestACopyingVoterVotesIfOnlyThatCanBringItTheCommits(t *testing.T) {
 		time.Sleep(time.Second)
 		lagging.stop()
 		leader.mustExec(overwrite, increment)
-		crashed.crash() // with that in its log, and not applied
+		crashed.killProcess() // with that in its log, and not applied
 		time.Sleep(5 * time.Minute)
 		c.loseCopies(lagging)
 		lagging.start()

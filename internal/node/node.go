@@ -70,6 +70,10 @@ type Config struct {
 	MayPause bool
 	// Memory is how many bytes the process may have, or 0 if that is not known.
 	Memory int64
+	// Slate opens the device's place in the machine's memory. Without one, every start is as after a reboot.
+	Slate func(key ed25519.PrivateKey, dir string) (witness.Slate, error)
+	// TrustDisk is as in [witness.Options].
+	TrustDisk bool
 	// Cores is nil except in a simulation, which gives the node some, and makes SQL take time on them.
 	Cores *sequencer.Cores
 }
@@ -83,6 +87,9 @@ type Node struct {
 	ready  chan struct{}
 	busy   sync.WaitGroup
 	calls  calls
+	// Either the node has a slate, or noSlate says why not.
+	slate   witness.Slate
+	noSlate error
 	// inbox takes the messages for no strand that the node holds, and backlog is the weight of all that wait anywhere.
 	inbox   inbox
 	backlog atomic.Int64
@@ -159,14 +166,14 @@ func Open(c Config) (*Node, error) {
 	n.device.Donor.OnDamage = n.damaged
 	if err := n.start(); err != nil {
 		n.cancel()
-		return nil, errors.Join(err, disk.Close())
+		return nil, errors.Join(err, n.closeDisk())
 	}
 	return n, nil
 }
 
 func (n *Node) start() (err error) {
 	d := n.device
-	if d.Witness, err = witness.Open(witness.Options{Disk: d.Disk, Now: d.Now, Logger: d.Logger, Changed: n.reconsider}); err != nil {
+	if err := n.openWitness(); err != nil {
 		return err
 	}
 	if err := n.loadMemberships(); err != nil {
@@ -328,7 +335,7 @@ func (n *Node) close() error {
 	n.busy.Wait()
 	d.Donor.Close()
 	d.Pool.Close()
-	return errors.Join(err, d.Disk.Close())
+	return errors.Join(err, n.closeDisk())
 }
 
 // handOver runs while the node still reads messages, since a leader must hear that its heir has caught up.

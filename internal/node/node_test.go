@@ -85,7 +85,7 @@ func TestWithoutAMajorityCommitsAreRefusedAndStaleReadsWork(t *testing.T) {
 		phone := c.devices[3]
 		phone.mustExec(increment)
 		phone.wantCount(strand.Fresh, 1)
-		c.devices[1].crash()
+		c.devices[1].killProcess()
 		c.devices[2].crash()
 		phone.crash()
 		phone.start()

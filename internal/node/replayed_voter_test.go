@@ -37,7 +37,7 @@ func TestAVoterThatTookADonorsLogKeepsItsVoteThroughACrash(t *testing.T) {
 		time.Sleep(2 * time.Second)
 
 		other.stop()
-		lagging.crash()
+		lagging.killProcess() // which loses what it had not synced
 		lagging.start()
 		c.eventually("a commit", func() bool { _, err := leader.exec("UPDATE t SET pad = 1"); return err == nil })
 		lagging.wantCount(strand.Fresh, 1)

@@ -82,7 +82,7 @@ func TestACheckpointThatCannotFitLeavesTheDiskToTheStrands(t *testing.T) {
 			time.Sleep(time.Second)
 			d.mustExec(increment)
 		}
-		d.crash()
+		d.killProcess()
 		d.adapt = nil
 		d.start()
 		d.awaitCount(40)

@@ -27,7 +27,7 @@ func (d *device) runFailing(n int32) (failed string) {
 		call.Store(new(fmt.Sprintf("call %d, of kind %d on %s", n, op.Kind, op.Path)))
 		return syscall.EIO
 	}))
-	running, err := node.Open(node.Config{Dir: "/data", CopiesDir: d.copies, FS: fs, Connect: d.net.Connect, Logger: slog.New(slog.DiscardHandler)})
+	running, err := node.Open(node.Config{Dir: "/data", CopiesDir: d.copies, FS: fs, Connect: d.net.Connect, Slate: d.openSlate, Logger: slog.New(slog.DiscardHandler)})
 	if err == nil {
 		d.eventually("a fresh read in spite of one failed call", func() bool {
 			s, err := running.Strand("s")
@@ -91,7 +91,7 @@ func TestNoFailedCallCostsAnOnlyVoterACommit(t *testing.T) {
 func TestNoFailedCallCostsALaggingVoterItsVoteOrACommit(t *testing.T) {
 	sweepCalls(t, 3, func(c *cluster, done int64, n int32) string {
 		lagging, others := c.devices[2], c.devices[:2]
-		lagging.crash()
+		lagging.killProcess()
 		for range 3 {
 			others[0].mustExec("UPDATE t SET pad = randomblob(800000)")
 		}

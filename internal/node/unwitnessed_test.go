@@ -7,8 +7,8 @@ import (
 	"github.com/strandline/strandline/internal/strand"
 )
 
-// These tests are expected to fail: each shows an open fault, and passes only for as long as that is there.
-// journal/disk-states.md has the harmless history that each can't be told from.
+// An only voter that is rolled back or cloned where nothing can show it is outside the fault model: see journal/restarts.md.
+// Its tests pass only for as long as the commit is lost, so that the manual can't claim less or more than is true.
 
 const faultIsGone = "the fault is gone: have this test demand that, and take the fault out of the manual"
 
@@ -21,6 +21,16 @@ func (d *device) wantIncrementLost() {
 	}
 }
 
+// wantIncrementKept demands a refusal while the first voter, which alone has the commit, is away, and the commit once it is back.
+func (c *cluster) wantIncrementKept() {
+	c.Helper()
+	time.Sleep(time.Minute)
+	c.devices[2].wantNoQuorum()
+	c.devices[0].start()
+	c.devices[2].awaitFresh(1)
+	c.devices[1].commitsWithin(time.Minute)
+}
+
 func TestAVoterThatIsRolledBackPastNoMarkLosesNoCommit(t *testing.T) {
 	runRelayed(t, 3, nil, func(c *cluster, r *relays) {
 		for i := range r.addresses {
@@ -31,14 +41,14 @@ func TestAVoterThatIsRolledBackPastNoMarkLosesNoCommit(t *testing.T) {
 				r.setDown(i, false)
 			}
 		})
-		c.devices[2].wantIncrementLost()
+		c.wantIncrementKept()
 	})
 }
 
 func TestAVoterThatIsRolledBackWithItsRelaysLosesNoCommit(t *testing.T) {
 	runRelayed(t, 3, nil, func(c *cluster, r *relays) {
 		c.rollBackUnwitnessed(r.snapshot())
-		c.devices[2].wantIncrementLost()
+		c.wantIncrementKept()
 	})
 }
 

@@ -50,8 +50,8 @@ func TestAWriteInDoubtThatARecoveryKeptIsCommitted(t *testing.T) {
 	run(t, 3, 1, func(c *cluster) {
 		admin, phone := c.devices[0], c.devices[3]
 		phone.mustExec("UPDATE t SET pad = 0")
-		c.devices[1].crash()
-		c.devices[2].crash()
+		c.devices[1].killProcess()
+		c.devices[2].killProcess()
 		_, err := phone.exec(increment)
 		if !errors.Is(err, failure.UnknownOutcome) {
 			c.Fatal("the write gave", err)

@@ -298,17 +298,21 @@ func (r *Replica) publish(s *step, advance func()) (divergence error) {
 	return divergence
 }
 
-// NextHandOver returns the index of the first stored entry that changes the voters and is not yet applied, or 0,
-// and the voters after it.
-func (r *Replica) NextHandOver() (index uint64, voters *wire.Council) {
-	state := r.State()
-	_ = r.log.scan(state.Index+1, r.log.State().GetLastIndex()+1, func(e *raftpb.Entry) bool { // unreadable counts as none
+// HandOver is an entry that changes the voters, and the voters after it.
+type HandOver struct {
+	Index  uint64
+	Voters *wire.Council
+}
+
+// HandOversAfter returns those that the log holds beyond a state of the replica.
+func (r *Replica) HandOversAfter(state *State) (pending []HandOver, err error) {
+	err = r.log.scan(state.Index+1, r.log.State().GetLastIndex()+1, func(e *raftpb.Entry) bool {
 		if next := *state; e.GetType() == raftpb.EntryConfChange && changeSeats(&next, e.GetData()) == nil && next.Council() != state.Council() {
-			index, voters = e.GetIndex(), next.Council()
+			pending = append(pending, HandOver{e.GetIndex(), next.Council()})
 		}
-		return index == 0
+		return true
 	})
-	return index, voters
+	return pending, err
 }
 
 // ApplyLog applies the stored entries up to last, which the caller knows to be committed.

@@ -58,9 +58,11 @@ const (
 type Facts struct {
 	Self ids.Device
 	// Disk is the present identity of the device's disk, which changes if it may have forgotten something.
-	Disk       uint64
-	Membership *wire.Membership
-	Replica    *replica.State
+	Disk uint64
+	// Incarnation changes at every start that may have followed a rollback, though nothing shows one.
+	Incarnation uint64
+	Membership  *wire.Membership
+	Replica     *replica.State
 	// Voters is the newest council known, which the replica may not have reached.
 	Voters *wire.Council
 	// TooFarBehind says that neither a feed nor Raft will bring the replica up to date.
@@ -109,7 +111,7 @@ func (f Facts) Verified() bool { return f.Membership.GetVerifiedDisk() == f.Disk
 
 // Seat returns the device's Raft id, or 0 if it has none that this disk can answer for.
 func (f Facts) Seat() uint64 {
-	if f.Membership.GetSeatDisk() != f.Disk {
+	if f.Membership.GetSeatDisk() != f.Disk || f.Membership.GetSeatIncarnation() != f.Incarnation {
 		return 0
 	}
 	return f.Membership.GetSeat()

@@ -129,10 +129,23 @@ func (kv *keyValues) Sync() error {
 				return err
 			}
 			kv.seal.pulse.commitsSynced(commits)
+			if after := kv.syncs.after.Load(); after != nil {
+				return (*after)(commits)
+			}
 			return nil
 		})
 	})
 }
+
+// Synced counts the batches that have ever been made durable. The disk holds the count.
+func (kv *keyValues) Synced() uint64 {
+	kv.syncs.mu.Lock()
+	defer kv.syncs.mu.Unlock()
+	return kv.syncs.durable
+}
+
+// AfterSync has each later sync call fn with that count, before any caller hears that the sync is over.
+func (kv *keyValues) AfterSync(fn func(synced uint64) error) { kv.syncs.after.Store(&fn) }
 
 // SyncWithin is Sync for a caller that can wait a while, in the hope that someone else's sync will do.
 // On a slow disk it waits less, since the sync itself takes part of that time.
@@ -147,6 +160,7 @@ func (kv *keyValues) SyncWithin(d time.Duration) error {
 type syncGroup struct {
 	committed atomic.Uint64
 	took      atomic.Int64 // how long the last sync did
+	after     atomic.Pointer[func(synced uint64) error]
 
 	mu       sync.Mutex
 	finished sync.Cond

@@ -40,5 +40,5 @@ func Found(ctx context.Context, d *Device, f roster.Founding, from pages.Source,
 	}
 	d.Witness.AwaitAlert() // or the seat could go with an id that is about to end
 	disk := d.Witness.Disk()
-	return &wire.Membership{Name: f.Name, Relays: f.Relays, Council: first, Seat: f.Seat, SeatDisk: disk, VerifiedDisk: disk, JoinedAt: 1}, nil
+	return &wire.Membership{Name: f.Name, Relays: f.Relays, Council: first, Seat: f.Seat, SeatDisk: disk, SeatIncarnation: d.Witness.Incarnation(), VerifiedDisk: disk, JoinedAt: 1}, nil
 }

@@ -99,7 +99,7 @@ func (r *Router) Serve(ctx context.Context, from ids.Device, call *wire.Call, pr
 		return r.arbiter.ServeClose(ctx, from, request)
 	}
 	if call.GetRollCall() {
-		return r.seat.AnswerRollCall(ctx, from, call.GetClaim())
+		return r.seat.AnswerRollCall(ctx, from, call.GetClaims())
 	}
 	if call.GetResultsAt() != nil {
 		return r.seat.AnswerResults(ctx, from, call)

@@ -151,10 +151,8 @@ func (s *steward) awaitNeedOfVote(ctx context.Context) bool {
 
 // takeSeat has the device added to the Raft group.
 func (s *steward) takeSeat(ctx context.Context) error {
-	if s.seat.InDoubt() { // the old seat is kept until a majority has been seen to work without it
-		if err := s.verify(ctx); err != nil {
-			return err
-		}
+	if err := s.settleDoubt(ctx); err != nil {
+		return err
 	}
 	op, err := s.seat.Announcement(ctx)
 	if op == nil {
@@ -166,6 +164,33 @@ func (s *steward) takeSeat(ctx context.Context) error {
 	}
 	return s.reader.WaitApplied(ctx, receipt.Index)
 }
+
+// settleDoubt returns nil once the device has its old seat again, or has seen a majority work without it.
+// It prefers the first, which wakes no idle strand and writes nothing to its log.
+func (s *steward) settleDoubt(ctx context.Context) error {
+	s.seat.Reclaim(ctx)
+	if !s.seat.InDoubt() {
+		return nil
+	}
+	if err := s.Courier.Poll(ctx); err != nil {
+		return err
+	}
+	if s.seat.MayReclaimNow() {
+		s.seat.Reclaim(ctx)
+	}
+	if !s.seat.InDoubt() {
+		return nil
+	}
+	if _, err := s.reader.CatchUp(ctx); err != nil { // which also settles any change of voters that the roll call found pending
+		return err
+	}
+	if s.seat.NeedsRollCall() {
+		return errUnconfirmed
+	}
+	return nil
+}
+
+var errUnconfirmed = errors.New("not every storage device has answered the roll call")
 
 // floorAfterNoCopy returns the least log index for the first copy of a device that has kept none, and otherwise 0.
 // That is a read index, so the copy is no older than any that the device once showed, and can be read once it is whole.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/strandline/strandline/internal/courier"
 	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/pages"
@@ -26,13 +27,14 @@ func (s *Strand) warnings(status Status) (warnings []string) {
 	warn(voters < 3, "storage is too thin: with fewer than three storage devices, commits stop whenever one is away. "+
 		"Add hosts, or invite devices that stay on with the storage capability")
 	warn(len(m.GetRelays()) == 0, "the strand has no relay, so other devices can't find it. Add one with `strandline relays`")
-	warn(state.Roster != nil && !s.local.Verified(), "this device's data may have been restored or copied, so it neither answers nor votes "+
+	awaited := s.seat.Awaited()
+	warn(state.Roster != nil && !s.local.Verified() && len(awaited) == 0 && !s.seat.AwaitsOperator(), "this device's data may have been restored or copied, so it neither answers nor votes "+
 		"until it has caught up with a majority of the storage members, or all of them are running. "+
 		"If they are gone for good, or most were restored from old backups, an admin can run `strandline recover`")
-	warn(s.seat.Unwitnessed(), "this device has restarted, and no relay within reach can show that its disk is not an old one. It votes once "+
-		"its relays answer, or all the storage members are running. If both are gone for good, an admin can run `strandline recover`")
-	warn(s.seat.AwaitsEveryRelay(), "this device is the only storage, and its folder has been moved or restored. It votes once every relay of "+
-		"the strands that it stores has shown that the folder is no old backup. If one is gone for good, an admin can run `strandline recover`")
+	warn(len(awaited) > 0, "%s. %s", courier.Wait{Awaited: awaited}.Explain("this device"), courier.VouchAdvice)
+	warn(s.seat.AwaitsOperator(), "this device is the only storage, and its folder has been moved or restored. It votes once every relay of the strands "+
+		"that it stores has shown that the folder is no old backup. If you know that it is none, and that the original will never run again, "+
+		"say so with `strandline vouch`. If it is a backup, an admin can run `strandline recover`")
 	if cause := s.seat.Failure(); cause != nil {
 		warn(true, "this device has stopped voting after an error, and keeps trying to start again: %v", cause)
 	}

@@ -26,9 +26,10 @@ func (s *Seat) Inherit(stop func()) {
 		return
 	}
 	stop()
-	if s.Replica.State().Council() == pair {
-		index, _ := s.Replica.NextHandOver()
-		_ = s.Replica.ApplyLog(index) // a failure damages the replica, which says so
+	state = s.Replica.State()
+	pending, _ := s.Replica.HandOversAfter(state) // if the log can't be read, the next change of role tries again
+	if state.Council() == pair && len(pending) > 0 {
+		_ = s.Replica.ApplyLog(pending[0].Index) // a failure damages the replica, which says so
 	}
 }
 
@@ -65,7 +66,13 @@ func (s *Seat) chooseSeat() (uint64, error) {
 	}
 	// An id that has left the group never returns, so nothing said under it can count again.
 	if !facts.Seated() {
-		if err := s.Remember(func(m *wire.Membership) { m.TakeSeat(ids.Nonce(), s.Device.Witness.Disk()) }); err != nil {
+		unproven := s.unprovenSeat()
+		err := s.Remember(func(m *wire.Membership) {
+			m.UnprovenSeat = unproven
+			m.TakeSeat(ids.Nonce(), s.Device.Witness.Disk())
+			m.SeatIncarnation = facts.Incarnation
+		})
+		if err != nil {
 			return 0, err
 		}
 	}

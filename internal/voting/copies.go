@@ -39,10 +39,10 @@ func (s *Seat) copyOf(disk uint64, voters *wire.Council) copyStanding {
 // since the other has every commit, and can't give it a new seat.
 func (c copyStanding) mayCallRoll() bool { return !c.rivalled || c.voters == 2 && c.outwaited }
 
-// mayResume reports whether the copy may stand in for its original, given whether the other voters honour its claim.
+// mayResume reports whether the copy may stand in for its original.
 // Among fewer than three voters, one that is cloned is no minority. An only voter has no other log to fall back on,
 // so it needs its relays' word that the copy is no old backup.
-func (c copyStanding) mayResume(claimed bool) bool {
+func (c copyStanding) mayResume() bool {
 	switch {
 	case !c.mayCallRoll():
 		return false
@@ -50,17 +50,8 @@ func (c copyStanding) mayResume(claimed bool) bool {
 		return !c.unstopped && c.moved
 	case c.voters == 2 && (c.rivalled || c.displaced):
 		// After a change of voters, the other copy may have no need of the one that holds it to the claim.
-		return claimed && c.outwaited && !c.changing
-	case c.voters == 2:
-		// An earlier version, which honours no claim, doesn't say either whether a change leaves the original alone.
-		return claimed || !c.unstopped && !c.changing
+		return c.outwaited && !c.changing
 	default:
 		return true
 	}
-}
-
-// AwaitsEveryRelay reports whether this device is an only voter that seems to have been moved, as far as its relays have answered.
-func (s *Seat) AwaitsEveryRelay() bool {
-	w := s.Device.Witness
-	return s.isOnlyVoter() && s.InDoubt() && w.WasMoved(s.Membership().GetSeatDisk()) && !w.HeardAll()
 }

@@ -4,25 +4,57 @@ import (
 	"context"
 	"errors"
 	"slices"
-
-	"golang.org/x/sync/errgroup"
+	"sync/atomic"
+	"time"
 
 	"github.com/strandline/strandline/internal/consensus"
 	"github.com/strandline/strandline/internal/council"
-	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
-	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/store"
+	"github.com/strandline/strandline/internal/task"
 	"github.com/strandline/strandline/internal/timing"
 	"github.com/strandline/strandline/internal/wire"
 )
 
-// A voter is in doubt when its disk may have forgotten what its seat promised. If a majority works without it, it can
-// catch up and take a new seat. Or it can call the roll: every commit is on a majority, so if all voters answer and
-// fewer than a majority have lost anything, the best of their logs holds every commit, and the highest of their terms
-// covers every vote. The voter then takes its old seat again, and votes only in later terms and for logs as good.
+// A voter is in doubt when its disk may have forgotten what its seat promised. Any start may follow a rollback or a
+// clone, so a voter that starts votes only on one of four proofs:
 //
-// A voter whose relays can't say whether its disk is old calls the roll too, and votes once it or they have answered.
+//  1. The machine's memory shows that the disk is as the last run left it (see package witness).
+//  2. All the voters have answered its roll call, and saved its claim.
+//  3. A majority of the others has given it a new seat, which has promised nothing.
+//  4. Its operator has vouched for the disk.
+//
+// Why a roll call is proof: each voter saves the claim, and so stops hearing the seat's earlier holders, before it reads
+// its answer. Whatever those have helped to commit or elect, or still can, is therefore on a majority by the time of the
+// answers. If fewer than a majority have lost anything, the best of the logs holds every such commit, and the highest
+// term covers every such vote. The caller votes only in later terms, and only for logs as good, its own included.
+//
+// Voters that are in doubt themselves answer like any other, or nobody could start after a power cut everywhere. That is
+// why all must answer: any one of them may be the only sound disk that has a commit.
+//
+// Marks and stamps prove no disk sound, but they can accuse one. So a voter that has its proof still waits for its relays,
+// and calls the roll if they can't say.
+
+// doubt is a seat's search for proof.
+type doubt struct {
+	// proving is held during a roll call, or while the operator's word is taken.
+	proving task.LongLock
+	// excused says that one of those has stood in for the relays' word on this run's disk.
+	excused atomic.Bool
+	// latest is nil unless the present doubt has had a roll call.
+	latest atomic.Pointer[attempt]
+	// contested is when the device first found its seat in doubt because of another copy, or nil.
+	contested atomic.Pointer[time.Time]
+	// These say which background jobs are running.
+	seeking, recalling, repairing atomic.Bool
+}
+
+// attempt is a roll call that has ended: what it began with, and who failed to answer it.
+type attempt struct {
+	disk   uint64
+	voters *wire.Council
+	absent []ids.Device
+}
 
 // InDoubt reports whether this device has a seat that its disk can't answer for.
 func (s *Seat) InDoubt() bool {
@@ -33,15 +65,24 @@ func (s *Seat) InDoubt() bool {
 // Unwitnessed reports whether this device waits for word on its disk that its relays have so far failed to give.
 func (s *Seat) Unwitnessed() bool { return !s.diskChecked() && s.Device.Witness.Unwitnessed() }
 
-var errUnwitnessed = errors.New("neither a relay nor all the other storage devices have vouched for this device's disk")
+// diskChecked reports whether the relays have had their chance to accuse this device's disk, or need none.
+// A seat that was taken in this run needs none.
+func (s *Seat) diskChecked() bool {
+	return s.Device.Witness.Checked(s.isOnlyVoter()) || s.excused.Load() || !s.shared.OldSeats[s.Membership().GetSeat()]
+}
 
-// seekVouching calls the roll for as long as this device is unwitnessed.
-func (s *Seat) seekVouching() {
+func (s *Seat) isOnlyVoter() bool { return len(s.Courier.Voters().GetDevices()) == 1 }
+
+var errUnwitnessed = errors.New("neither a relay nor all the other storage devices have answered for this device's disk")
+
+// seekWitnesses calls the roll for as long as this device is unwitnessed.
+func (s *Seat) seekWitnesses() {
 	if !s.Unwitnessed() {
 		return
 	}
 	s.Chore(&s.seeking, func(ctx context.Context) error {
-		if s.Reclaim(ctx); s.Unwitnessed() && s.InDoubt() {
+		s.Reclaim(ctx)
+		if s.Unwitnessed() && s.InDoubt() {
 			s.ProbeSoon() // the voters may have changed
 			return errUnwitnessed
 		}
@@ -50,76 +91,95 @@ func (s *Seat) seekVouching() {
 }
 
 // Reclaim calls the roll if this device is in doubt, and takes its seat again if the answers allow.
+// If a roll call is under way, it only waits for that.
 func (s *Seat) Reclaim(ctx context.Context) {
-	if !s.InDoubt() || !s.callingRoll.CompareAndSwap(false, true) {
+	if s.proving.TryLock() {
+		defer s.proving.Unlock()
+		for again := true; again; again = s.outdated() && ctx.Err() == nil {
+			s.reclaim(ctx)
+		}
+	} else if s.proving.LockUnless(ctx) == nil {
+		s.proving.Unlock()
+	}
+}
+
+// outdated reports whether the disk's id or the voters have changed since the latest roll call began.
+func (s *Seat) outdated() bool {
+	last := s.latest.Load()
+	return last != nil && (last.disk != s.Device.Witness.Disk() || council.Compare(last.voters, s.Courier.Voters()) != 0)
+}
+
+// MayReclaimNow reports whether another roll call is likely to do better than the latest.
+func (s *Seat) MayReclaimNow() bool {
+	last := s.latest.Load()
+	silent := func(d ids.Device) bool {
+		return d != s.Device.Self && time.Since(s.Device.Network.Heard(d)) > timing.Search
+	}
+	return last == nil || s.outdated() || (len(last.absent) > 0 && !slices.ContainsFunc(last.absent, silent))
+}
+
+// reclaimSoon is Reclaim in the background, for when somebody is waiting for this voter.
+func (s *Seat) reclaimSoon() {
+	if s.InDoubt() && s.MayReclaimNow() {
+		s.Once(&s.recalling, s.Reclaim)
+	}
+}
+
+// reclaim is one try. The caller holds s.proving.
+func (s *Seat) reclaim(ctx context.Context) {
+	if !s.InDoubt() {
+		s.latest.Store(nil)
 		return
 	}
-	defer s.callingRoll.Store(false)
-	ctx, cancel := context.WithTimeout(ctx, timing.Answer)
-	defer cancel()
-	before, disk, voters := s.Membership(), s.Device.Witness.Disk(), s.Courier.Voters()
-	fate := s.Device.Witness.FateOf(before.GetSeatDisk())
+	w := s.Device.Witness
+	before, disk, voters := s.Membership(), w.Disk(), s.Courier.Voters()
+	fate := w.FateOf(before.GetSeatDisk())
 	standing := s.copyOf(before.GetSeatDisk(), voters)
 	if standing.voters == 2 && council.Has(voters, s.Device.Self) && standing.displaced && fate.Change > store.Touched {
 		s.Device.Network.StandAside(s.ID) // every commit needs the other copy, whose messages this one would draw
 	}
 	if !standing.mayCallRoll() {
+		s.latest.Store(nil)
 		return
 	}
 	if fate.Spared && !s.shared.OldSeats[before.GetSeat()] && s.claims().On(before.GetSeat()) == nil {
-		// News of a rollback has come late. The seat was taken after it, for instance by a recovery.
+		s.latest.Store(nil)
+		// The seat was taken in this run, for instance by a recovery, and so after any rollback that is only now known.
 		_ = s.Remember(func(m *wire.Membership) { // if this fails, the caller tries again
 			if m.GetSeat() == before.GetSeat() {
-				m.SeatDisk = disk
+				m.SeatDisk, m.SeatIncarnation = disk, w.Incarnation()
 			}
 		})
 		return
 	}
-	roll, vouched := s.seekRoll(ctx, voters, before, disk)
-	if !vouched {
+	answers, confirmed := s.seekRoll(ctx, voters, before, disk)
+	if !confirmed {
 		return
 	}
-	if !s.roleLock.LockWithin(timing.Answer) {
-		return
-	}
-	defer s.Changed()
-	defer s.roleLock.Unlock()
-	if m := s.Membership(); m.GetSeat() != before.GetSeat() || m.GetSeatDisk() != before.GetSeatDisk() || !s.InDoubt() {
-		return
-	}
-	term, floor := roll.best()
-	if roll[s.Device.Self].lost() {
+	term, floor := answers.best()
+	if answers[s.Device.Self].lost() {
 		term++ // which deposes any leader, with its count of what this seat has acknowledged
 	}
-	err := consensus.Abstain(s.Replica.Log(), term)
-	if err == nil {
-		err = s.Remember(func(m *wire.Membership) { m.SeatDisk, m.FloorTerm, m.FloorIndex = disk, floor.Term, floor.Index })
-	}
-	s.vouchedFor.Store(err == nil)
-	s.contested.Store(nil)
-	s.Log.Info("all the storage devices have vouched for this one, which votes again", "error", err)
+	err := s.retake(ctx, before, disk, term, floor)
+	s.Log.Debug("all the storage devices have confirmed this one, which votes again", "error", err)
 }
 
-// seekRoll calls the roll, and reports whether it vouches for this device. A copy then calls it again with a claim,
-// which shuts its original out. It must not do that before it knows that it will take the seat.
-// Once a seat has been claimed, each new id of the disk must claim it again.
+// seekRoll calls the roll, and reports whether it confirms this device. A seat that has a new holder then calls it again
+// with a claim. That shuts out any original, so it must not be made before the device knows that it will take the seat.
 func (s *Seat) seekRoll(ctx context.Context, voters *wire.Council, m *wire.Membership, disk uint64) (roll, bool) {
-	ask := func(claim *wire.Claim) (roll, bool) {
-		answers, err := s.callRoll(ctx, voters, claim)
-		if err == nil {
-			err = s.learn(answers.claims()...)
-		}
-		if err != nil {
-			s.Log.Debug("not every storage device answered the roll call", "error", err)
+	ask := func() (roll, bool) {
+		answers, absent := s.callRoll(ctx, voters)
+		s.latest.Store(&attempt{disk, voters, absent})
+		if s.learn(ctx, answers.claims()) != nil || len(absent) > 0 {
 			return nil, false
 		}
 		holders := answers.holders(s.Device.Self, voters)
 		standing := s.copyOf(m.GetSeatDisk(), holders)
 		standing.changing = answers.changing()
-		return answers, answers.vouchesFor(s.Device.Self, holders, standing.mayResume(claim == nil || answers.honour(claim)))
+		return answers, answers.confirms(s.Device.Self, holders, standing.mayResume())
 	}
-	answers, vouched := ask(nil)
-	if m.GetSeatDisk() != 0 && s.isSuperseded(m) {
+	answers, confirmed := ask()
+	if m.GetSeatDisk() != 0 && s.isSuperseded(s.Membership()) {
 		_ = s.Remember(func(now *wire.Membership) { // if this fails, the next roll call finds it again
 			if now.GetSeat() == m.GetSeat() {
 				now.SeatDisk = 0
@@ -127,208 +187,103 @@ func (s *Seat) seekRoll(ctx context.Context, voters *wire.Council, m *wire.Membe
 		})
 		return nil, false
 	}
-	copied := s.Device.Witness.FateOf(m.GetSeatDisk()).Change > store.Touched
-	if held := s.claims(); vouched && (copied || held.Oust(m.GetSeat(), disk)) {
-		answers, vouched = ask(&wire.Claim{Seat: m.GetSeat(), Disk: disk, Number: held.On(m.GetSeat()).GetNumber() + 1})
-	}
-	return answers, vouched && s.Device.Witness.Disk() == disk // news of the disk may have come meanwhile
-}
-
-// roll is the answers to a roll call.
-type roll map[ids.Device]attendee
-
-type attendee struct{ *wire.Attendance }
-
-func (p attendee) change() store.Change {
-	return store.Change(min(p.GetChange(), uint32(store.Replaced)))
-}
-func (p attendee) lost() bool { return p.change() == store.Replaced }
-
-// callRoll fails unless all the voters answer, and all who may have become voters by entries that those hold.
-func (s *Seat) callRoll(ctx context.Context, voters *wire.Council, claim *wire.Claim) (roll, error) {
-	answers := roll{}
-	for unasked := append(council.Devices(voters), s.Device.Self); len(unasked) > 0; {
-		slices.SortFunc(unasked, ids.Device.Compare)
-		asked := slices.Compact(unasked)
-		replies := make([]wire.Attendance, len(asked))
-		calls, ctx := errgroup.WithContext(ctx)
-		for i, d := range asked {
-			answers[d] = attendee{&replies[i]}
-			calls.Go(func() error {
-				reply, err := s.Call(ctx, d, link.Urgent, &wire.Call{Request: &wire.Call_RollCall{RollCall: true}, Claim: claim})
-				if err != nil {
-					return err
-				}
-				if d != s.Device.Self {
-					s.Device.Witness.Online()
-				}
-				return wire.Unmarshal(reply.GetBody(), &replies[i])
-			})
-		}
-		if err := calls.Wait(); err != nil {
-			return nil, err
-		}
-		unasked = answers.joining(voters)
-	}
-	return answers, nil
-}
-
-// claims returns the latest that any voter knows.
-func (r roll) claims() (latest wire.Claims) {
-	for _, p := range r {
-		latest = latest.With(p.GetClaims()...)
-	}
-	return latest
-}
-
-// honour reports whether all have saved the caller's claim, which an earlier version doesn't.
-func (r roll) honour(claim *wire.Claim) bool {
-	for _, p := range r {
-		if wire.Claims(p.GetClaims()).Lack(claim) {
-			return false
+	if confirmed && s.isSuperseded(s.Membership()) {
+		answers[s.Device.Self].Superseded = true // which it may only have learned from the other answers
+		if answers.outranksAll(s.Device.Self) {
+			s.Replica.Diverge(errClaimed)
+			return nil, false
 		}
 	}
-	return true
+	if confirmed && s.Facts().Seat() == 0 {
+		claim, err := s.stake(ctx, m.GetSeat(), disk)
+		if err != nil {
+			return nil, false
+		}
+		answers, confirmed = ask()
+		confirmed = confirmed && answers.honour(claim)
+	}
+	return answers, confirmed && s.Device.Witness.Disk() == disk // news of the disk may have come meanwhile
 }
 
-// changing reports whether some log holds a change of voters that is not yet applied.
-func (r roll) changing() bool {
-	for _, p := range r {
-		if len(p.GetJoining()) > 0 {
-			return true
-		}
+// retake ends the doubt that a membership was in. The seat then casts no vote up to a term, and none for a log below a floor.
+func (s *Seat) retake(ctx context.Context, before *wire.Membership, disk, term uint64, floor consensus.Position) error {
+	if !s.roleLock.LockWithin(timing.Answer) {
+		return errBusy
 	}
-	return false
+	defer s.Changed()
+	defer s.roleLock.Unlock()
+	if m := s.Membership(); m.GetSeat() != before.GetSeat() || m.GetSeatDisk() != before.GetSeatDisk() || !s.InDoubt() {
+		return nil
+	}
+	if err := consensus.Abstain(s.Replica.Log(), term); err != nil {
+		return err
+	}
+	err := s.RememberWithin(ctx, func(m *wire.Membership) {
+		if m.GetSeat() == before.GetSeat() {
+			m.SeatDisk, m.SeatIncarnation = disk, s.Device.Witness.Incarnation()
+			m.FloorTerm, m.FloorIndex = floor.Term, floor.Index
+		}
+	})
+	if err != nil {
+		return err
+	}
+	s.excused.Store(true)
+	s.contested.Store(nil)
+	s.latest.Store(nil)
+	return nil
 }
 
-// holders returns the voters of which a majority has had every commit. A change that leaves the caller as the only one
-// may have committed, and much after it, without the other ever hearing so.
-func (r roll) holders(self ids.Device, voters *wire.Council) *wire.Council {
-	for _, p := range r {
-		if next := p.GetNext(); council.Follows(voters, next) && slices.Equal(council.Devices(next), []ids.Device{self}) {
-			return council.Renumbered(voters, voters.GetNumber(), self)
-		}
-	}
-	return voters
+// merelyUnproven reports whether nothing says that this device's disk is a copy or an old one.
+func (s *Seat) merelyUnproven() bool {
+	m := s.Membership()
+	return s.Device.Witness.FateOf(m.GetSeatDisk()).Change <= store.Touched && !s.isSuperseded(m)
 }
 
-// joining returns the devices that may be about to join the voters, and have not answered.
-func (r roll) joining(voters *wire.Council) (devices []ids.Device) {
-	for _, p := range r {
-		for _, joiner := range p.GetJoining() {
-			d, _ := ids.DeviceFrom(joiner)
-			if _, answered := r[d]; !answered && council.Compare(p.GetCouncil(), voters) == 0 {
-				devices = append(devices, d)
-			}
-		}
-	}
-	return devices
+// NeedsRollCall reports whether this device should keep its seat in doubt, and not ask for a new one. With fewer than five
+// voters that needs the very devices that a roll call does, and if one died meanwhile, no seat would be left to vouch for.
+func (s *Seat) NeedsRollCall() bool {
+	voters := s.Courier.Voters()
+	return s.InDoubt() && s.merelyUnproven() && council.Has(voters, s.Device.Self) && len(voters.GetDevices())-1 <= council.Majority(voters)
 }
 
-// reaches reports whether some log holds the change that made these the voters. What came before it is on a majority of
-// the former voters, which may have no sound disk in common with these.
-func (r roll) reaches(voters *wire.Council) bool {
-	for _, p := range r {
-		if council.Compare(p.GetCouncil(), voters) == 0 || len(p.GetJoining()) > 0 && council.Follows(p.GetCouncil(), voters) {
-			return true
-		}
-	}
-	return false
-}
-
-// vouchesFor reports whether a device may take its seat again.
-func (r roll) vouchesFor(self ids.Device, voters *wire.Council, mayResumeCopy bool) bool {
-	own := r[self].change()
-	var lost, sounder int
-	for d, p := range r {
-		if council.Compare(p.GetCouncil(), voters) > 0 {
-			return false // the voters have changed since
-		}
-		if council.Has(voters, d) && p.lost() {
-			lost++
-		}
-		if council.Has(voters, d) && p.change() < own && !p.GetBelowFloor() {
-			sounder++
-		}
-	}
-	majority := council.Majority(voters)
-	switch {
-	case lost >= majority || !r.reaches(voters):
-		return false
-	case own <= store.Touched:
-		return true
-	case !mayResumeCopy:
-		return false
+// unprovenSeat returns the seat in the group whose log this device will still answer for once it has asked for a new one, or 0.
+func (s *Seat) unprovenSeat() uint64 {
+	switch m := s.Membership(); {
+	case !s.merelyUnproven():
+		return 0
+	case s.Replica.State().Seat(m.GetSeat()).GetVoting():
+		return m.GetSeat()
 	default:
-		// A new seat is safer for a copy, whose original may be running, and for a disk that is known to be old.
-		return sounder < majority
+		return m.GetUnprovenSeat()
 	}
 }
 
-// best returns the highest term, and the end of the log that would win an election.
-func (r roll) best() (term uint64, end consensus.Position) {
-	for _, p := range r {
-		term = max(term, p.GetTerm(), p.GetLastTerm())
-		if theirs := (consensus.Position{Term: p.GetLastTerm(), Index: p.GetLastIndex()}); end.Before(theirs) {
-			end = theirs
-		}
-	}
-	return term, end
+func floorOf(m *wire.Membership) consensus.Position {
+	return consensus.Position{Term: m.GetFloorTerm(), Index: m.GetFloorIndex()}
 }
 
-// AnswerRollCall says how far this device's disk can be trusted, and what it holds.
-func (s *Seat) AnswerRollCall(ctx context.Context, from ids.Device, claim *wire.Claim) (*wire.Reply, error) {
-	if !s.IsStorage(from) {
-		return nil, failure.New(failure.Forbidden, "only a storage device may call the roll")
-	}
-	ctx, cancel := context.WithTimeout(ctx, timing.Answer)
-	defer cancel()
-	if from != s.Device.Self {
-		s.Device.Witness.Online()
-	}
-	if err := s.Replica.Advanced().Until(ctx, func() bool { return s.Device.Witness.Asked(s.isOnlyVoter()) }); err != nil {
-		return nil, err
-	}
-	if from != s.Device.Self && s.InDoubt() {
-		s.Go(func() { s.Reclaim(s.Context()) }) // the caller may be the last voter that this one was waiting for
-	}
-	if err := s.honour(claim); err != nil {
-		return nil, err
-	}
-	state, m := s.Replica.State(), s.Membership()
-	answer := &wire.Attendance{Change: uint32(s.Device.Witness.FateOf(m.GetSeatDisk()).Change), Claims: m.GetClaims()}
-	if c := state.Council(); c != nil {
-		answer.Council = council.Renumbered(c, c.GetNumber())
-	}
-	if state.Seat(m.GetSeat()) == nil || s.isSuperseded(m) {
-		answer.Change = uint32(store.Replaced)
-	}
-	if v := s.voter.Load(); v != nil {
-		var err error
-		if answer.Term, err = v.group.Settle(ctx); err != nil {
-			return nil, err
-		}
-	}
+// belowFloor reports whether the log is still worse than the best one of the roll call that confirmed this seat.
+func (s *Seat) belowFloor() bool {
 	log := s.Replica.Log().State()
-	answer.Term, answer.LastTerm, answer.LastIndex = max(answer.GetTerm(), log.GetTerm()), log.GetLastTerm(), log.GetLastIndex()
-	end := consensus.Position{Term: log.GetLastTerm(), Index: log.GetLastIndex()}
-	answer.BelowFloor = end.Before(consensus.Position{Term: m.GetFloorTerm(), Index: m.GetFloorIndex()})
-	// One that is changing seats votes only after a commit, which its old seat can't help with either.
-	answer.BelowFloor = answer.GetBelowFloor() || !state.Seat(m.GetSeat()).GetVoting()
-	if _, next := s.Replica.NextHandOver(); next != nil {
-		answer.Next = council.Renumbered(next, next.GetNumber(), council.Devices(next)...)
-		for _, seat := range state.Config.GetSeats() {
-			answer.Joining = append(answer.Joining, seat.GetDevice())
-		}
+	return consensus.Position{Term: log.GetLastTerm(), Index: log.GetLastIndex()}.Before(floorOf(s.Membership()))
+}
+
+var errBelowFloor = errors.New("this device's log has yet to reach the best one of its roll call")
+
+// reachFloor wakes the strand if this voter is below its floor. Until it is not, it may depend on the one voter that had
+// the best log, and an idle strand would find that out only when that voter had gone.
+func (s *Seat) reachFloor() {
+	if !s.belowFloor() {
+		return
 	}
-	// The caller will insist on a log this good, so a crash must not shorten it.
-	return &wire.Reply{Body: wire.Marshal(answer)}, s.Replica.Log().Sync()
+	s.Chore(&s.repairing, func(ctx context.Context) error {
+		reached := func() bool { return !s.Occupied() || !s.belowFloor() }
+		if reached() {
+			return nil
+		}
+		s.Courier.Probe(wire.Probe_INSISTENT)
+		ctx, cancel := context.WithTimeoutCause(ctx, timing.Answer, errBelowFloor)
+		defer cancel()
+		return s.Replica.Advanced().Until(ctx, reached)
+	})
 }
-
-// diskChecked reports whether there is as much evidence as can be had that this device's disk is not old.
-// A seat that was taken in this run needs none.
-func (s *Seat) diskChecked() bool {
-	return s.Device.Witness.Checked(s.isOnlyVoter()) || s.vouchedFor.Load() || !s.shared.OldSeats[s.Membership().GetSeat()]
-}
-
-func (s *Seat) isOnlyVoter() bool { return len(s.Courier.Voters().GetDevices()) == 1 }

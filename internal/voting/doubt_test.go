@@ -12,7 +12,7 @@ import (
 
 var three = []ids.Device{{1}, {2}, {3}}
 
-func TestWhenARollCallVouchesForItsCaller(t *testing.T) {
+func TestWhenARollCallConfirmsItsCaller(t *testing.T) {
 	const same, touched, copied, replaced = store.Unchanged, store.Touched, store.Copied, store.Replaced
 	voters := council.New(0, 5, three...)
 	for name, c := range map[string]struct {
@@ -35,7 +35,7 @@ func TestWhenARollCallVouchesForItsCaller(t *testing.T) {
 		if c.newer {
 			answers[three[2]].Council = council.New(0, 6, three[1:]...)
 		}
-		if got := answers.vouchesFor(three[0], voters, c.mayResume); got != c.want {
+		if got := answers.confirms(three[0], voters, c.mayResume); got != c.want {
 			t.Errorf("%s: got %v", name, got)
 		}
 	}

@@ -53,6 +53,8 @@ func (s *Seat) ReceiveProbe(from ids.Device, history uint64, p *wire.Probe) {
 		}
 	} else if v != nil {
 		v.group.Recall()
+	} else {
+		s.reclaimSoon()
 	}
 	s.answerProbe(from, a)
 }
@@ -160,12 +162,13 @@ func (s *Seat) liveLeader(leader ids.Device) []byte {
 
 // showDisks lets a reader refuse the word of a voter that was rolled back or ousted, as the other voters would.
 func (v *voter) showDisks(standing *wire.Standing, p *wire.Probe) {
-	own := v.Device.Witness.Stamp()
+	own := v.stamp()
 	standing.Voting = standing.GetVoting() && own.GetDisk() == v.disk
 	if !p.GetReading() {
 		return
 	}
-	standing.Stamp, standing.Claims = &wire.Stamp{Disk: own.GetDisk(), Run: own.GetRun(), StartedFrom: own.GetStartedFrom()}, v.liveClaims()
+	standing.Stamp = &wire.Stamp{Disk: own.GetDisk(), Incarnation: own.GetIncarnation(), Run: own.GetRun(), StartedFrom: own.GetStartedFrom()}
+	standing.Claims = v.liveClaims()
 	if standing.GetLeading() {
 		standing.Witnessed = v.Device.Witness.Seen(v.otherVoters())
 	}
@@ -185,6 +188,9 @@ func (s *Seat) standingFor(to ids.Device, a asker) *wire.Standing {
 	} else if current && state.Usable() && state.Admits(to) {
 		standing.Applied, standing.RoomPages, standing.DiskPages = state.Index, s.Room(), s.DiskRoom()
 		standing.Level, standing.ReadLevel = uint32(state.Roster.Level), uint32(state.Roster.ReadLevel)
+		for _, d := range s.Awaited() {
+			standing.Awaited = append(standing.Awaited, d[:])
+		}
 	}
 	for _, seat := range state.Config.GetSeats() {
 		if bytes.Equal(seat.GetDevice(), to[:]) {

@@ -34,7 +34,7 @@ func (s *Seat) ReceivePeer(from ids.Device, m *wire.Peer) {
 		return
 	case witness.Unchanged, witness.Restarted:
 	}
-	if s.learn(m.GetClaims()...) != nil {
+	if s.learnInPassing(m.GetClaims()) != nil {
 		return
 	}
 	s.admitting.RLock()

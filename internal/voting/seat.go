@@ -56,16 +56,12 @@ type Seat struct {
 	sequencer atomic.Pointer[sequencer.Sequencer]
 	setback   atomic.Pointer[setback]
 	// leaderless says that the last search for a leader failed.
-	leaderless  atomic.Bool
-	callingRoll atomic.Bool
-	confirming  atomic.Bool
+	leaderless atomic.Bool
+	confirming atomic.Bool
 	// waking says that the askers wait for the node to look for a clone.
 	waking atomic.Bool
-	// vouchedFor says that a roll call has stood in for the relays' word on this run's disk, and seeking that one is being tried.
-	vouchedFor, seeking atomic.Bool
-	askers              askers
-	// contested is when the device first found its seat in doubt because of another copy, or nil.
-	contested atomic.Pointer[time.Time]
+	askers askers
+	doubt
 	// askedAt is the replica's index when a subscriber last asked for news.
 	askedAt atomic.Uint64
 	arrears arrears
@@ -78,6 +74,7 @@ type Seat struct {
 func NewSeat(strand *local.Strand, o Options) *Seat {
 	return &Seat{
 		Strand: strand, shared: o.Shared, roleLock: o.RoleLock, applied: o.Applied, expected: o.Expected,
+		doubt:  doubt{proving: task.NewLongLock()},
 		uplink: uplink{unasked: rate.Sometimes{Interval: timing.Search}},
 	}
 }
@@ -85,19 +82,19 @@ func NewSeat(strand *local.Strand, o Options) *Seat {
 // Start starts the Raft group, unless the disk is still being checked or the last group has only just failed.
 // Either way [local.Strand.Changed] is called when that is over. The caller holds the role lock.
 func (s *Seat) Start(seat uint64) (started bool) {
-	if !s.diskChecked() {
-		s.seekVouching()
+	if !s.Device.Witness.Settled() || !s.diskChecked() {
+		s.seekWitnesses()
 		return false
 	}
 	if b := s.setback.Load(); b != nil && time.Since(b.at) < b.pause() {
 		return false
 	}
 	state, m := s.Replica.State(), s.Membership()
-	v := &voter{Seat: s, seat: seat, disk: m.GetSeatDisk(), began: state.Index, beganAt: state.Position, shortages: rate.Sometimes{Interval: timing.Complaint}}
+	v := &voter{Seat: s, seat: seat, disk: m.GetSeatDisk(), claimedAs: m.GetClaimedAs(), began: state.Index, beganAt: state.Position, shortages: rate.Sometimes{Interval: timing.Complaint}}
 	var err error
 	v.group, err = consensus.Open(consensus.Options{
 		Strand: s.ID, Key: s.Device.Key, Seat: seat, Applied: state.Index, Config: state.Config,
-		Floor: consensus.Position{Term: m.GetFloorTerm(), Index: m.GetFloorIndex()},
+		Floor: floorOf(m),
 		Log:   witnessedLog{s.Replica.Log(), s.Device.Witness, v.disk}, Host: v, Barred: v.barred, Logger: s.Log,
 		Liveness: s.shared.Liveness, Elections: &s.shared.elections,
 	})
@@ -108,6 +105,7 @@ func (s *Seat) Start(seat uint64) (started bool) {
 	v.group.SetStorage(storageSeats(state.Roster))
 	s.arrears.clear() // the history may be another
 	s.voter.Store(v)
+	s.reachFloor()
 	return true
 }
 

@@ -29,6 +29,7 @@ type voter struct {
 	group     *consensus.Group
 	seat      uint64
 	disk      uint64
+	claimedAs uint64 // as in the membership
 	began     uint64 // the index that had been applied
 	beganAt   uint64 // and the position
 	halted    atomic.Pointer[halt]
@@ -86,6 +87,13 @@ func (v *voter) stop(h halt) {
 // Halt implements [consensus.Host].
 func (v *voter) Halt(why consensus.Trouble, err error) { v.stop(halt{trouble: why, err: err}) }
 
+// stamp is the node's, with the claim under which this voter speaks.
+func (v *voter) stamp() *wire.Stamp {
+	stamp := v.Device.Witness.Stamp()
+	stamp.Incarnation = v.claimedAs
+	return stamp
+}
+
 // Send is Post for a message that has no deadline.
 func (v *voter) Send(to ids.Device, lane link.Lane, m *wire.Peer) {
 	v.Post(consensus.Message{To: to, Lane: lane, Peer: m})
@@ -99,7 +107,8 @@ func (v *voter) Post(out consensus.Message) {
 	if state := v.Replica.State(); out.Lane == link.Steady && state.Usable() {
 		m.Applied, m.Checksum = state.Index, uint64(state.Checksum)
 	}
-	if m.Stamp = v.Device.Witness.Stamp(); m.GetStamp().GetDisk() == v.disk && out.To != v.Device.Self {
+	m.Stamp = v.stamp()
+	if m.GetStamp().GetDisk() == v.disk && out.To != v.Device.Self {
 		how := link.Message{Lane: out.Lane, Deadline: out.Deadline, Unhurried: out.Unhurried}
 		v.appends.unlessCrossing(v.Device.Network, out, func() { v.Transmit(out.To, &wire.Envelope{Body: &wire.Envelope_Peer{Peer: m}}, how) })
 	}
@@ -108,7 +117,7 @@ func (v *voter) Post(out consensus.Message) {
 // receive takes another storage member's message. Raft compares only terms, which a voter that was rolled back
 // unnoticed can have given to two leaders. So a follower also compares its pages with its leader's.
 func (v *voter) receive(from ids.Device, m *wire.Peer) {
-	if v.claims().Oust(v.seat, v.disk) {
+	if v.claims().Oust(v.seat, &wire.Stamp{Disk: v.disk, Incarnation: v.claimedAs}) {
 		v.Halt(consensus.Forgetful, errClaimed)
 		return
 	}

@@ -18,10 +18,10 @@ func (c Claims) On(seat uint64) *Claim {
 	return nil
 }
 
-// Oust reports whether another disk has claimed a seat.
-func (c Claims) Oust(seat, disk uint64) bool {
+// Oust reports whether a seat has been claimed by another than the sender of a stamp.
+func (c Claims) Oust(seat uint64, holder *Stamp) bool {
 	claim := c.On(seat)
-	return claim != nil && claim.GetDisk() != disk
+	return claim != nil && (claim.GetDisk() != holder.GetDisk() || claim.GetIncarnation() != holder.GetIncarnation())
 }
 
 // Lack reports whether a claim is later than any of these on its seat.

@@ -2,9 +2,9 @@ package wire
 
 import "slices"
 
-// TakeSeat records a new Raft id on a disk. It has promised nothing, so the floor of an earlier seat goes.
+// TakeSeat records a new Raft id on a disk. It has promised nothing, so the floor and the claim of an earlier seat go.
 func (m *Membership) TakeSeat(seat, disk uint64) {
-	m.Seat, m.SeatDisk, m.FloorTerm, m.FloorIndex = seat, disk, 0, 0
+	m.Seat, m.SeatDisk, m.FloorTerm, m.FloorIndex, m.ClaimedAs = seat, disk, 0, 0, 0
 }
 
 // Hints returns the relays to try if the listed ones fail.

@@ -834,8 +834,10 @@ type Standing struct {
 	// To an insistent probe: the other device that the voter follows and has just heard from, or empty if there is none.
 	Follows []byte `protobuf:"bytes,90,opt,name=follows,proto3,oneof" json:"follows,omitempty"`
 	// The strand's level as of applied, and the lowest that may read its pages.
-	Level         uint32 `protobuf:"varint,9,opt,name=level,proto3" json:"level,omitempty"`
-	ReadLevel     uint32 `protobuf:"varint,19,opt,name=read_level,json=readLevel,proto3" json:"read_level,omitempty"`
+	Level     uint32 `protobuf:"varint,9,opt,name=level,proto3" json:"level,omitempty"`
+	ReadLevel uint32 `protobuf:"varint,19,opt,name=read_level,json=readLevel,proto3" json:"read_level,omitempty"`
+	// From a voter in doubt, whose operator could vouch for it: the voters that have yet to answer its roll call.
+	Awaited       [][]byte `protobuf:"bytes,93,rep,name=awaited,proto3" json:"awaited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1050,6 +1052,13 @@ func (x *Standing) GetReadLevel() uint32 {
 		return x.ReadLevel
 	}
 	return 0
+}
+
+func (x *Standing) GetAwaited() [][]byte {
+	if x != nil {
+		return x.Awaited
+	}
+	return nil
 }
 
 // Upload is one part of a large Submit of queued writes. The leader keeps the parts, so that a device that is online
@@ -2510,7 +2519,9 @@ type Stamp struct {
 	Counter     uint64 `protobuf:"varint,4,opt,name=counter,proto3" json:"counter,omitempty"`
 	TimeMs      int64  `protobuf:"varint,5,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	// Higher than that of every run which this one descends from, and otherwise the time of its start.
-	Generation    uint64 `protobuf:"varint,6,opt,name=generation,proto3" json:"generation,omitempty"`
+	Generation uint64 `protobuf:"varint,6,opt,name=generation,proto3" json:"generation,omitempty"`
+	// That of the claim under which the sender holds its seat, if it has made one.
+	Incarnation   uint64 `protobuf:"fixed64,7,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2587,6 +2598,13 @@ func (x *Stamp) GetGeneration() uint64 {
 	return 0
 }
 
+func (x *Stamp) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
 // StaleDisk tells a run of a node that its disk is older than the sender has seen it.
 type StaleDisk struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2643,9 +2661,10 @@ func (x *StaleDisk) GetSeen() *Stamp {
 
 // Claim names the one disk that may speak for a seat.
 type Claim struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Seat  uint64                 `protobuf:"fixed64,2,opt,name=seat,proto3" json:"seat,omitempty"`
-	Disk  uint64                 `protobuf:"fixed64,3,opt,name=disk,proto3" json:"disk,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Seat        uint64                 `protobuf:"fixed64,2,opt,name=seat,proto3" json:"seat,omitempty"`
+	Disk        uint64                 `protobuf:"fixed64,3,opt,name=disk,proto3" json:"disk,omitempty"`
+	Incarnation uint64                 `protobuf:"fixed64,6,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// Higher than that of any earlier claim on the seat.
 	Number        uint64 `protobuf:"varint,5,opt,name=number,proto3" json:"number,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2696,6 +2715,13 @@ func (x *Claim) GetDisk() uint64 {
 	return 0
 }
 
+func (x *Claim) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
 func (x *Claim) GetNumber() uint64 {
 	if x != nil {
 		return x.Number
@@ -2725,8 +2751,8 @@ type Call struct {
 	Form uint32 `protobuf:"varint,15,opt,name=form,proto3" json:"form,omitempty"`
 	// With pages, results or an outline: the history that they must be of.
 	History uint64 `protobuf:"fixed64,31,opt,name=history,proto3" json:"history,omitempty"`
-	// With a roll call: the seat that the caller is about to take again.
-	Claim         *Claim `protobuf:"bytes,41,opt,name=claim,proto3" json:"claim,omitempty"`
+	// With a roll call: the claims that the caller knows, and so any that it has just made.
+	Claims        []*Claim `protobuf:"bytes,41,rep,name=claims,proto3" json:"claims,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2888,9 +2914,9 @@ func (x *Call) GetHistory() uint64 {
 	return 0
 }
 
-func (x *Call) GetClaim() *Claim {
+func (x *Call) GetClaims() []*Claim {
 	if x != nil {
-		return x.Claim
+		return x.Claims
 	}
 	return nil
 }
@@ -3687,7 +3713,7 @@ const file_messages_proto_rawDesc = "" +
 	"\x04Need\x12\v\n" +
 	"\aCURIOUS\x10\x00\x12\r\n" +
 	"\tEXPECTANT\x10\x01\x12\r\n" +
-	"\tINSISTENT\x10\x02\"\xdb\x06\n" +
+	"\tINSISTENT\x10\x02\"\xf5\x06\n" +
 	"\bStanding\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x16\n" +
@@ -3720,7 +3746,8 @@ const file_messages_proto_rawDesc = "" +
 	"\afollows\x18Z \x01(\fH\x01R\afollows\x88\x01\x01\x12\x14\n" +
 	"\x05level\x18\t \x01(\rR\x05level\x12\x1d\n" +
 	"\n" +
-	"read_level\x18\x13 \x01(\rR\treadLevelB\v\n" +
+	"read_level\x18\x13 \x01(\rR\treadLevel\x12\x18\n" +
+	"\aawaited\x18] \x03(\fR\aawaitedB\v\n" +
 	"\t_checksumB\n" +
 	"\n" +
 	"\b_follows\"\x8b\x01\n" +
@@ -3859,7 +3886,7 @@ const file_messages_proto_rawDesc = "" +
 	"\telectable\x18] \x01(\bR\telectable\x12\x1b\n" +
 	"\x06curbed\x18\x16 \x01(\bH\x00R\x06curbed\x88\x01\x01\x12.\n" +
 	"\x06claims\x18( \x03(\v2\x16.strandline.wire.ClaimR\x06claimsB\t\n" +
-	"\a_curbed\"\xa3\x01\n" +
+	"\a_curbed\"\xc5\x01\n" +
 	"\x05Stamp\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\x06R\x04disk\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\x06R\x03run\x12!\n" +
@@ -3868,14 +3895,16 @@ const file_messages_proto_rawDesc = "" +
 	"\atime_ms\x18\x05 \x01(\x03R\x06timeMs\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x06 \x01(\x04R\n" +
-	"generation\"I\n" +
+	"generation\x12 \n" +
+	"\vincarnation\x18\a \x01(\x06R\vincarnation\"I\n" +
 	"\tStaleDisk\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12*\n" +
-	"\x04seen\x18\x02 \x01(\v2\x16.strandline.wire.StampR\x04seen\"S\n" +
+	"\x04seen\x18\x02 \x01(\v2\x16.strandline.wire.StampR\x04seen\"u\n" +
 	"\x05Claim\x12\x12\n" +
 	"\x04seat\x18\x02 \x01(\x06R\x04seat\x12\x12\n" +
-	"\x04disk\x18\x03 \x01(\x06R\x04disk\x12\x16\n" +
-	"\x06number\x18\x05 \x01(\x04R\x06numberJ\x04\b\x01\x10\x02J\x04\b\x04\x10\x05\"\xd4\x04\n" +
+	"\x04disk\x18\x03 \x01(\x06R\x04disk\x12 \n" +
+	"\vincarnation\x18\x06 \x01(\x06R\vincarnation\x12\x16\n" +
+	"\x06number\x18\x05 \x01(\x04R\x06numberJ\x04\b\x01\x10\x02J\x04\b\x04\x10\x05\"\xd6\x04\n" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
 	"\x05pages\x18\x02 \x01(\fH\x00R\x05pages\x12!\n" +
@@ -3893,8 +3922,8 @@ const file_messages_proto_rawDesc = "" +
 	"\n" +
 	"results_at\x182 \x01(\v2\x1a.strandline.wire.ResultsAtH\x00R\tresultsAt\x12\x12\n" +
 	"\x04form\x18\x0f \x01(\rR\x04form\x12\x18\n" +
-	"\ahistory\x18\x1f \x01(\x06R\ahistory\x12,\n" +
-	"\x05claim\x18) \x01(\v2\x16.strandline.wire.ClaimR\x05claimB\t\n" +
+	"\ahistory\x18\x1f \x01(\x06R\ahistory\x12.\n" +
+	"\x06claims\x18) \x03(\v2\x16.strandline.wire.ClaimR\x06claimsB\t\n" +
 	"\arequest\"\x18\n" +
 	"\x06Cancel\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\"?\n" +
@@ -4043,7 +4072,7 @@ var file_messages_proto_depIdxs = []int32{
 	30, // 41: strandline.wire.Call.log_end:type_name -> strandline.wire.LogAfter
 	30, // 42: strandline.wire.Call.log_entries:type_name -> strandline.wire.LogAfter
 	27, // 43: strandline.wire.Call.results_at:type_name -> strandline.wire.ResultsAt
-	24, // 44: strandline.wire.Call.claim:type_name -> strandline.wire.Claim
+	24, // 44: strandline.wire.Call.claims:type_name -> strandline.wire.Claim
 	5,  // 45: strandline.wire.LogAfter.warrant:type_name -> strandline.wire.Signature
 	3,  // 46: strandline.wire.Reply.failure:type_name -> strandline.wire.Failure
 	4,  // 47: strandline.wire.Reply.councils:type_name -> strandline.wire.Council

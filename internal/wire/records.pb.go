@@ -557,12 +557,17 @@ type Membership struct {
 	// The end of the best log at the roll call by which the seat was last taken again. No shorter log gets its vote.
 	FloorTerm  uint64 `protobuf:"varint,40,opt,name=floor_term,json=floorTerm,proto3" json:"floor_term,omitempty"`
 	FloorIndex uint64 `protobuf:"varint,41,opt,name=floor_index,json=floorIndex,proto3" json:"floor_index,omitempty"`
-	// The latest claim on each seat that a copy of a voter's disk has taken over.
+	// The latest claim on each seat that has been taken again.
 	Claims []*Claim `protobuf:"bytes,42,rep,name=claims,proto3" json:"claims,omitempty"`
 	// The recoveries that the device follows, and that have yet to close the history before them, oldest first.
 	Notices []*Notice `protobuf:"bytes,30,rep,name=notices,proto3" json:"notices,omitempty"`
 	// The latest histories that the device has told others are closed, and by what.
 	Closed []*Close `protobuf:"bytes,32,rep,name=closed,proto3" json:"closed,omitempty"`
+	// The incarnation in which the seat was taken or last confirmed, and the one in which this disk last claimed it.
+	SeatIncarnation uint64 `protobuf:"fixed64,43,opt,name=seat_incarnation,json=seatIncarnation,proto3" json:"seat_incarnation,omitempty"`
+	ClaimedAs       uint64 `protobuf:"fixed64,44,opt,name=claimed_as,json=claimedAs,proto3" json:"claimed_as,omitempty"`
+	// An earlier seat that was given up for want of proof, though nothing had accused the disk.
+	UnprovenSeat uint64 `protobuf:"fixed64,45,opt,name=unproven_seat,json=unprovenSeat,proto3" json:"unproven_seat,omitempty"`
 	// The relays of the last link that was brought to a strand already held. They are tried if the listed ones fail.
 	RelayHints []string `protobuf:"bytes,31,rep,name=relay_hints,json=relayHints,proto3" json:"relay_hints,omitempty"`
 	// So are those that a leader has named, until the replica has reached the log index at which it did.
@@ -800,6 +805,27 @@ func (x *Membership) GetClosed() []*Close {
 		return x.Closed
 	}
 	return nil
+}
+
+func (x *Membership) GetSeatIncarnation() uint64 {
+	if x != nil {
+		return x.SeatIncarnation
+	}
+	return 0
+}
+
+func (x *Membership) GetClaimedAs() uint64 {
+	if x != nil {
+		return x.ClaimedAs
+	}
+	return 0
+}
+
+func (x *Membership) GetUnprovenSeat() uint64 {
+	if x != nil {
+		return x.UnprovenSeat
+	}
+	return 0
 }
 
 func (x *Membership) GetRelayHints() []string {
@@ -1403,7 +1429,8 @@ const file_records_proto_rawDesc = "" +
 	"Divergence\x12\b\n" +
 	"\x04NONE\x10\x00\x12\t\n" +
 	"\x05FOUND\x10\x01\x12\b\n" +
-	"\x04KEPT\x10\x02\"\xa2\t\n" +
+	"\x04KEPT\x10\x02\"\x91\n" +
+	"\n" +
 	"\n" +
 	"Membership\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -1439,7 +1466,11 @@ const file_records_proto_rawDesc = "" +
 	"floorIndex\x12.\n" +
 	"\x06claims\x18* \x03(\v2\x16.strandline.wire.ClaimR\x06claims\x121\n" +
 	"\anotices\x18\x1e \x03(\v2\x17.strandline.wire.NoticeR\anotices\x12.\n" +
-	"\x06closed\x18  \x03(\v2\x16.strandline.wire.CloseR\x06closed\x12\x1f\n" +
+	"\x06closed\x18  \x03(\v2\x16.strandline.wire.CloseR\x06closed\x12)\n" +
+	"\x10seat_incarnation\x18+ \x01(\x06R\x0fseatIncarnation\x12\x1d\n" +
+	"\n" +
+	"claimed_as\x18, \x01(\x06R\tclaimedAs\x12#\n" +
+	"\runproven_seat\x18- \x01(\x06R\funprovenSeat\x12\x1f\n" +
 	"\vrelay_hints\x18\x1f \x03(\tR\n" +
 	"relayHints\x12!\n" +
 	"\fnamed_relays\x18d \x03(\tR\vnamedRelays\x12\x19\n" +

@@ -74,7 +74,7 @@ func (x Ending_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Ending_Cause.Descriptor instead.
 func (Ending_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_witness_proto_rawDescGZIP(), []int{2, 0}
+	return file_witness_proto_rawDescGZIP(), []int{3, 0}
 }
 
 // Mark is the record that a storage node keeps at its relays, to tell later whether its disk has gone back in time.
@@ -149,6 +149,61 @@ func (x *Mark) GetGeneration() uint64 {
 	return 0
 }
 
+// Start is what a node's latest start left on its disk.
+type Start struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The run, as the machine's memory names it.
+	Token uint64 `protobuf:"fixed64,1,opt,name=token,proto3" json:"token,omitempty"`
+	// It stays the same from one run to the next only if the disk is known not to have gone back in between.
+	Incarnation   uint64 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Start) Reset() {
+	*x = Start{}
+	mi := &file_witness_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Start) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Start) ProtoMessage() {}
+
+func (x *Start) ProtoReflect() protoreflect.Message {
+	mi := &file_witness_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Start.ProtoReflect.Descriptor instead.
+func (*Start) Descriptor() ([]byte, []int) {
+	return file_witness_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Start) GetToken() uint64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
+}
+
+func (x *Start) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
 // Lineage is what a node stores about its marks.
 type Lineage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -192,7 +247,7 @@ type Lineage struct {
 
 func (x *Lineage) Reset() {
 	*x = Lineage{}
-	mi := &file_witness_proto_msgTypes[1]
+	mi := &file_witness_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -204,7 +259,7 @@ func (x *Lineage) String() string {
 func (*Lineage) ProtoMessage() {}
 
 func (x *Lineage) ProtoReflect() protoreflect.Message {
-	mi := &file_witness_proto_msgTypes[1]
+	mi := &file_witness_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -217,7 +272,7 @@ func (x *Lineage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
 func (*Lineage) Descriptor() ([]byte, []int) {
-	return file_witness_proto_rawDescGZIP(), []int{1}
+	return file_witness_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Lineage) GetId() uint64 {
@@ -358,7 +413,7 @@ type Ending struct {
 
 func (x *Ending) Reset() {
 	*x = Ending{}
-	mi := &file_witness_proto_msgTypes[2]
+	mi := &file_witness_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -370,7 +425,7 @@ func (x *Ending) String() string {
 func (*Ending) ProtoMessage() {}
 
 func (x *Ending) ProtoReflect() protoreflect.Message {
-	mi := &file_witness_proto_msgTypes[2]
+	mi := &file_witness_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -383,7 +438,7 @@ func (x *Ending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ending.ProtoReflect.Descriptor instead.
 func (*Ending) Descriptor() ([]byte, []int) {
-	return file_witness_proto_rawDescGZIP(), []int{2}
+	return file_witness_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Ending) GetSalt() uint64 {
@@ -411,21 +466,21 @@ type Attendance struct {
 	LastIndex uint64 `protobuf:"varint,4,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	// The epoch and number of the voters that the replica knows.
 	Council *Council `protobuf:"bytes,5,opt,name=council,proto3" json:"council,omitempty"`
-	// If the log holds a change of voters that is not yet applied: every device with a seat.
-	Joining [][]byte `protobuf:"bytes,6,rep,name=joining,proto3" json:"joining,omitempty"`
 	// The log ends before the floor of an earlier roll call, so this voter waits for a better one to stand.
 	BelowFloor bool `protobuf:"varint,8,opt,name=below_floor,json=belowFloor,proto3" json:"below_floor,omitempty"`
 	// The claims that it honours, the call's among them.
 	Claims []*Claim `protobuf:"bytes,9,rep,name=claims,proto3" json:"claims,omitempty"`
-	// With joining: the voters after that change. An earlier version doesn't say.
-	Next          *Council `protobuf:"bytes,10,opt,name=next,proto3" json:"next,omitempty"`
+	// The voters after each change that the log holds, and the replica has not applied.
+	Pending []*Council `protobuf:"bytes,10,rep,name=pending,proto3" json:"pending,omitempty"`
+	// Another copy of the device has claimed its seat since, so its log counts for nothing.
+	Superseded    bool `protobuf:"varint,11,opt,name=superseded,proto3" json:"superseded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Attendance) Reset() {
 	*x = Attendance{}
-	mi := &file_witness_proto_msgTypes[3]
+	mi := &file_witness_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -437,7 +492,7 @@ func (x *Attendance) String() string {
 func (*Attendance) ProtoMessage() {}
 
 func (x *Attendance) ProtoReflect() protoreflect.Message {
-	mi := &file_witness_proto_msgTypes[3]
+	mi := &file_witness_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -450,7 +505,7 @@ func (x *Attendance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attendance.ProtoReflect.Descriptor instead.
 func (*Attendance) Descriptor() ([]byte, []int) {
-	return file_witness_proto_rawDescGZIP(), []int{3}
+	return file_witness_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Attendance) GetChange() uint32 {
@@ -488,13 +543,6 @@ func (x *Attendance) GetCouncil() *Council {
 	return nil
 }
 
-func (x *Attendance) GetJoining() [][]byte {
-	if x != nil {
-		return x.Joining
-	}
-	return nil
-}
-
 func (x *Attendance) GetBelowFloor() bool {
 	if x != nil {
 		return x.BelowFloor
@@ -509,11 +557,18 @@ func (x *Attendance) GetClaims() []*Claim {
 	return nil
 }
 
-func (x *Attendance) GetNext() *Council {
+func (x *Attendance) GetPending() []*Council {
 	if x != nil {
-		return x.Next
+		return x.Pending
 	}
 	return nil
+}
+
+func (x *Attendance) GetSuperseded() bool {
+	if x != nil {
+		return x.Superseded
+	}
+	return false
 }
 
 // OwnTickets is the record that a node keeps at its own relays, to find its strands if it loses its disk.
@@ -526,7 +581,7 @@ type OwnTickets struct {
 
 func (x *OwnTickets) Reset() {
 	*x = OwnTickets{}
-	mi := &file_witness_proto_msgTypes[4]
+	mi := &file_witness_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -538,7 +593,7 @@ func (x *OwnTickets) String() string {
 func (*OwnTickets) ProtoMessage() {}
 
 func (x *OwnTickets) ProtoReflect() protoreflect.Message {
-	mi := &file_witness_proto_msgTypes[4]
+	mi := &file_witness_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -551,7 +606,7 @@ func (x *OwnTickets) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwnTickets.ProtoReflect.Descriptor instead.
 func (*OwnTickets) Descriptor() ([]byte, []int) {
-	return file_witness_proto_rawDescGZIP(), []int{4}
+	return file_witness_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *OwnTickets) GetTickets() []*OwnTicket {
@@ -572,7 +627,7 @@ type OwnTicket struct {
 
 func (x *OwnTicket) Reset() {
 	*x = OwnTicket{}
-	mi := &file_witness_proto_msgTypes[5]
+	mi := &file_witness_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -584,7 +639,7 @@ func (x *OwnTicket) String() string {
 func (*OwnTicket) ProtoMessage() {}
 
 func (x *OwnTicket) ProtoReflect() protoreflect.Message {
-	mi := &file_witness_proto_msgTypes[5]
+	mi := &file_witness_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -597,7 +652,7 @@ func (x *OwnTicket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwnTicket.ProtoReflect.Descriptor instead.
 func (*OwnTicket) Descriptor() ([]byte, []int) {
-	return file_witness_proto_rawDescGZIP(), []int{5}
+	return file_witness_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *OwnTicket) GetStrand() []byte {
@@ -625,7 +680,10 @@ const file_witness_proto_rawDesc = "" +
 	"\astopped\x18\x03 \x01(\bR\astopped\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x04 \x01(\x04R\n" +
-	"generation\"\xae\x04\n" +
+	"generation\"?\n" +
+	"\x05Start\x12\x14\n" +
+	"\x05token\x18\x01 \x01(\x06R\x05token\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\"\xae\x04\n" +
 	"\aLineage\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05rival\x18\x02 \x01(\x06R\x05rival\x12\x14\n" +
@@ -655,7 +713,7 @@ const file_witness_proto_rawDesc = "" +
 	"\bRIVALLED\x10\x00\x12\r\n" +
 	"\tOVERTAKEN\x10\x01\x12\f\n" +
 	"\bOUTDATED\x10\x02\x12\x0f\n" +
-	"\vUNWITNESSED\x10\x03\"\xc7\x02\n" +
+	"\vUNWITNESSED\x10\x03\"\xd9\x02\n" +
 	"\n" +
 	"Attendance\x12\x16\n" +
 	"\x06change\x18\x01 \x01(\rR\x06change\x12\x12\n" +
@@ -663,13 +721,15 @@ const file_witness_proto_rawDesc = "" +
 	"\tlast_term\x18\x03 \x01(\x04R\blastTerm\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x04 \x01(\x04R\tlastIndex\x122\n" +
-	"\acouncil\x18\x05 \x01(\v2\x18.strandline.wire.CouncilR\acouncil\x12\x18\n" +
-	"\ajoining\x18\x06 \x03(\fR\ajoining\x12\x1f\n" +
+	"\acouncil\x18\x05 \x01(\v2\x18.strandline.wire.CouncilR\acouncil\x12\x1f\n" +
 	"\vbelow_floor\x18\b \x01(\bR\n" +
 	"belowFloor\x12.\n" +
-	"\x06claims\x18\t \x03(\v2\x16.strandline.wire.ClaimR\x06claims\x12,\n" +
-	"\x04next\x18\n" +
-	" \x01(\v2\x18.strandline.wire.CouncilR\x04nextJ\x04\b\a\x10\b\"B\n" +
+	"\x06claims\x18\t \x03(\v2\x16.strandline.wire.ClaimR\x06claims\x122\n" +
+	"\apending\x18\n" +
+	" \x03(\v2\x18.strandline.wire.CouncilR\apending\x12\x1e\n" +
+	"\n" +
+	"superseded\x18\v \x01(\bR\n" +
+	"supersededJ\x04\b\x06\x10\aJ\x04\b\a\x10\b\"B\n" +
 	"\n" +
 	"OwnTickets\x124\n" +
 	"\atickets\x18\x01 \x03(\v2\x1a.strandline.wire.OwnTicketR\atickets\"`\n" +
@@ -692,30 +752,31 @@ func file_witness_proto_rawDescGZIP() []byte {
 }
 
 var file_witness_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_witness_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_witness_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_witness_proto_goTypes = []any{
 	(Ending_Cause)(0),  // 0: strandline.wire.Ending.Cause
 	(*Mark)(nil),       // 1: strandline.wire.Mark
-	(*Lineage)(nil),    // 2: strandline.wire.Lineage
-	(*Ending)(nil),     // 3: strandline.wire.Ending
-	(*Attendance)(nil), // 4: strandline.wire.Attendance
-	(*OwnTickets)(nil), // 5: strandline.wire.OwnTickets
-	(*OwnTicket)(nil),  // 6: strandline.wire.OwnTicket
-	(*Stamp)(nil),      // 7: strandline.wire.Stamp
-	(*Council)(nil),    // 8: strandline.wire.Council
-	(*Claim)(nil),      // 9: strandline.wire.Claim
-	(*Membership)(nil), // 10: strandline.wire.Membership
+	(*Start)(nil),      // 2: strandline.wire.Start
+	(*Lineage)(nil),    // 3: strandline.wire.Lineage
+	(*Ending)(nil),     // 4: strandline.wire.Ending
+	(*Attendance)(nil), // 5: strandline.wire.Attendance
+	(*OwnTickets)(nil), // 6: strandline.wire.OwnTickets
+	(*OwnTicket)(nil),  // 7: strandline.wire.OwnTicket
+	(*Stamp)(nil),      // 8: strandline.wire.Stamp
+	(*Council)(nil),    // 9: strandline.wire.Council
+	(*Claim)(nil),      // 10: strandline.wire.Claim
+	(*Membership)(nil), // 11: strandline.wire.Membership
 }
 var file_witness_proto_depIdxs = []int32{
-	7,  // 0: strandline.wire.Lineage.runs:type_name -> strandline.wire.Stamp
-	3,  // 1: strandline.wire.Lineage.endings:type_name -> strandline.wire.Ending
-	7,  // 2: strandline.wire.Lineage.origin:type_name -> strandline.wire.Stamp
+	8,  // 0: strandline.wire.Lineage.runs:type_name -> strandline.wire.Stamp
+	4,  // 1: strandline.wire.Lineage.endings:type_name -> strandline.wire.Ending
+	8,  // 2: strandline.wire.Lineage.origin:type_name -> strandline.wire.Stamp
 	0,  // 3: strandline.wire.Ending.cause:type_name -> strandline.wire.Ending.Cause
-	8,  // 4: strandline.wire.Attendance.council:type_name -> strandline.wire.Council
-	9,  // 5: strandline.wire.Attendance.claims:type_name -> strandline.wire.Claim
-	8,  // 6: strandline.wire.Attendance.next:type_name -> strandline.wire.Council
-	6,  // 7: strandline.wire.OwnTickets.tickets:type_name -> strandline.wire.OwnTicket
-	10, // 8: strandline.wire.OwnTicket.membership:type_name -> strandline.wire.Membership
+	9,  // 4: strandline.wire.Attendance.council:type_name -> strandline.wire.Council
+	10, // 5: strandline.wire.Attendance.claims:type_name -> strandline.wire.Claim
+	9,  // 6: strandline.wire.Attendance.pending:type_name -> strandline.wire.Council
+	7,  // 7: strandline.wire.OwnTickets.tickets:type_name -> strandline.wire.OwnTicket
+	11, // 8: strandline.wire.OwnTicket.membership:type_name -> strandline.wire.Membership
 	9,  // [9:9] is the sub-list for method output_type
 	9,  // [9:9] is the sub-list for method input_type
 	9,  // [9:9] is the sub-list for extension type_name
@@ -736,7 +797,7 @@ func file_witness_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_witness_proto_rawDesc), len(file_witness_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

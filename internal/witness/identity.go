@@ -173,8 +173,16 @@ func (w *Witness) mayDescend(generation uint64) bool {
 	return generation > w.generation || !w.inherited
 }
 
-// disown ends the node's history, once for each id.
+// disown ends the node's history, once for each id, and has that saved.
 func (w *Witness) disown(e evidence) {
+	if w.endFor(e) {
+		w.changed()
+	}
+	w.counter.Kick()
+}
+
+// endFor draws the conclusions from some evidence, and reports whether the disk has a new id.
+func (w *Witness) endFor(e evidence) bool {
 	w.mu.Lock()
 	cause := wire.Ending_OUTDATED
 	if e.rival && w.Checked(true) {
@@ -198,9 +206,8 @@ func (w *Witness) disown(e evidence) {
 	w.mu.Unlock()
 	if ends {
 		w.log.Warn("this device's disk is older than it has been seen to be; it will catch up before it votes or answers", "witness", e.witness)
-		w.changed()
 	}
-	w.counter.Kick()
+	return ends
 }
 
 // Accuse takes a peer's word that it has seen this node's disk further on than this run found it.
@@ -224,7 +231,7 @@ func (w *Witness) doubt() {
 	}
 	w.mu.Unlock()
 	if ends {
-		w.log.Warn("no relay has this device's mark, so the other storage devices must vouch for its disk before it votes")
+		w.log.Warn("no relay has this device's mark, so the other storage devices must confirm its disk before it votes")
 		w.changed()
 		w.counter.Kick()
 	}

@@ -122,6 +122,9 @@ func (w *Witness) Start(network Rendezvous, awake func(context.Context) error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.network, m.awake = network, awake
+	if !w.Settled() {
+		w.counter.Kick()
+	}
 	if len(m.relays) == 0 {
 		m.doubting.Do(func() {}) // no seat rests on a mark
 		m.progress.Store(uint32(allTried | allAnswered))

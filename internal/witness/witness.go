@@ -2,7 +2,7 @@
 //
 // Each keeps a counter on its disk, and raises it as it works. It stamps its messages with the count, and leaves it in a
 // mark at its relays. A member that starts from a lower count than a peer or a relay has seen was rolled back, even if
-// its disk looks untouched.
+// its disk looks untouched. Those can only accuse a disk. What shows one to be sound is the machine's memory, its [Slate].
 package witness
 
 import (
@@ -59,6 +59,7 @@ type Witness struct {
 	// inherited says that the disk holds the generation, so that any copy made during this run starts with a higher one.
 	inherited bool
 	counter   *task.Worker
+	start     start
 
 	// count and saved are as the disk has them.
 	count  atomic.Uint64
@@ -91,6 +92,10 @@ type Options struct {
 	Logger *slog.Logger
 	// Changed is called when [Witness.Checked], its kin or [Witness.Disk] may give another answer. It must not block.
 	Changed func()
+	// Slate is nil if the machine has none. It must stay open for as long as the disk does.
+	Slate Slate
+	// TrustDisk has a start resume the last incarnation, though no slate shows that it may.
+	TrustDisk bool
 }
 
 // Open reads the node's counter.
@@ -117,7 +122,13 @@ func Open(o Options) (*Witness, error) {
 		w.save(countEvery / 4)
 		time.Sleep(countEvery)
 	})
-	return w, nil
+	if err := w.announce(o.Slate, o.TrustDisk); err != nil {
+		return nil, err
+	}
+	if w.disk.Exhausted() {
+		return w, nil // the counter's first turn settles it
+	}
+	return w, w.settle()
 }
 
 // Close stops the counter, and tells the relays that the node has stopped. The network must still be open.
@@ -149,6 +160,12 @@ func (w *Witness) save(slack time.Duration) {
 
 // raise announces a count only once it is durable, so that no crash looks like a rollback.
 func (w *Witness) raise(slack time.Duration) error {
+	if !w.Settled() {
+		if err := w.settle(); err != nil {
+			return err
+		}
+		w.changed()
+	}
 	batch := w.disk.NewBatch()
 	mayMark := w.lineage().GetMarker() != w.run && (w.seemsLatest() || w.promised.Load()) && w.marks.answered() != nil
 	w.mu.Lock()

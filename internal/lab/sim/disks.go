@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/strandline/strandline/internal/lab/check"
+	"github.com/strandline/strandline/internal/witness"
 )
 
 // canLoseDisk reports whether the other voters are a majority without m.
@@ -24,7 +25,7 @@ func (w *world) restoreDisk() bool {
 		w.holding(m, m.backUp)
 		w.last()
 	}
-	return w.harmDisk(m, "fault: restored disk", m.restoreBackup)
+	return w.harmDisk(m, "fault: restored disk", true, m.restoreBackup)
 }
 
 func (m *machine) restoreBackup() error {
@@ -32,8 +33,7 @@ func (m *machine) restoreBackup() error {
 	return m.fs.Remove(path.Join(m.name, "seal"))
 }
 
-// rollDiskBack returns to a snapshot of the whole volume, which only other voters can notice. The promise covers that
-// only if they have seen the machine work since, so the snapshot is followed by a few calm seconds of commits.
+// rollDiskBack returns to a snapshot of the whole volume, which nothing on it shows.
 func (w *world) rollDiskBack() bool {
 	m := w.claimRole(w.canLoseDisk)
 	if m == nil {
@@ -42,38 +42,61 @@ func (w *world) rollDiskBack() bool {
 	defer m.role.release()
 	var snapshot *vfs.MemFS
 	w.holding(m, func() { snapshot = m.fs.CrashClone(vfs.CrashCloneCfg{}) })
-	work := func() {
-		for range 10 {
-			m.client().pay()
-			time.Sleep(500 * time.Millisecond)
-		}
-	}
-	if isStorage(m) && !w.calmly(work) {
-		return false
-	}
 	w.last()
-	return w.harmDisk(m, "fault: rolled-back disk", func() error { m.fs = snapshot; return nil })
+	return w.harmDisk(m, "fault: rolled-back disk", false, func() error { m.fs = snapshot; return nil })
 }
 
-// rollBackUnwitnessed rolls a voter back past commits that only it and some witnesses hold. It then meets a majority
-// that knows nothing of them, while the witnesses are down. Only evidence from outside the voters can stop a fork.
-func (w *world) rollBackUnwitnessed() bool {
+func (w *world) shuffledVoters() []*machine {
 	voters := w.all(isStorage)
+	w.Shuffle(len(voters), func(i, j int) { voters[i], voters[j] = voters[j], voters[i] })
+	return voters
+}
+
+// anyDeath picks a way to end a process, with or without its machine's memory.
+func (w *world) anyDeath() func(*machine) { return oneOf(w.dice, (*machine).crash, (*machine).kill) }
+
+// rollBackUnwitnessed returns a voter to a snapshot.
+func (w *world) rollBackUnwitnessed() bool {
+	return w.forgetUnwitnessed("fault: unwitnessed rollback", func(m *machine) func() {
+		snapshot := m.fs.CrashClone(vfs.CrashCloneCfg{})
+		return func() { m.fs = snapshot }
+	})
+}
+
+// cloneUnwitnessed has a clone on another machine stand in for a voter. The original's own memory later finds nothing amiss.
+func (w *world) cloneUnwitnessed() bool {
+	return w.forgetUnwitnessed("fault: unwitnessed clone", func(m *machine) func() {
+		bringClone := w.putAway((*machine).kill, m)
+		disk, memory := m.fs, m.slate
+		m.fs, m.slate = disk.CrashClone(vfs.CrashCloneCfg{}), new(witness.HeapSlate)
+		bringClone()
+		return func() { m.fs, m.slate = disk, memory }
+	})
+}
+
+// forgetUnwitnessed takes a voter back past commits that only it and some witnesses hold. It then meets a majority that
+// knows nothing of them, while the witnesses are down, and perhaps before any mark could tell of them.
+func (w *world) forgetUnwitnessed(name string, prepare func(*machine) (goBack func())) bool {
+	voters := w.shuffledVoters()
 	if len(voters) < 3 {
 		return true
 	}
-	w.Shuffle(len(voters), func(i, j int) { voters[i], voters[j] = voters[j], voters[i] })
 	m, laggards, witnesses := voters[0], voters[1:(len(voters)+1)/2], voters[(len(voters)+1)/2:]
 	mended := false
 	return w.calmly(func() {
-		w.note(m.name, "fault: unwitnessed rollback")
-		seat, snapshot := m.seat(), m.fs.CrashClone(vfs.CrashCloneCfg{})
-		bringLaggards := w.putAway(laggards...)
+		w.note(m.name, name)
+		rollRelayBack := oneOf(w.dice, func() {}, w.network.SnapshotRecords())
+		goBack := prepare(m)
+		if !w.awaitWhole() {
+			return
+		}
+		bringLaggards := w.putAway(oneOf(w.dice, (*machine).kill, w.anyDeath()), laggards...)
 		w.eventually(m.name+" commits", func() bool { return m.client().payNothing().Code == "" })
-		time.Sleep(check.MarkAge)
+		time.Sleep(w.between(0, longestFault))
 		defer w.suffer(m, check.DiskLost)()
-		bringVoter, bringWitnesses := w.putAway(m), w.putAway(witnesses...)
-		m.fs = snapshot
+		bringVoter, bringWitnesses := w.putAway(w.anyDeath(), m), w.putAway(w.anyDeath(), witnesses...)
+		goBack()
+		rollRelayBack()
 		bringVoter()
 		bringLaggards()
 		for range 3 {
@@ -82,16 +105,16 @@ func (w *world) rollBackUnwitnessed() bool {
 			time.Sleep(w.between(0, longestFault))
 		}
 		bringWitnesses()
-		mended = w.awaitMended(m, seat)
+		mended = w.awaitMended(m, 0)
 	}) && mended
 }
 
-// putAway crashes machines, and keeps them down until bringBack is called.
-func (w *world) putAway(machines ...*machine) (bringBack func()) {
+// putAway ends machines' processes, and keeps them down until bringBack is called.
+func (w *world) putAway(end func(*machine), machines ...*machine) (bringBack func()) {
 	var ends []func()
 	for _, m := range machines {
 		ends = append(ends, w.suffer(m, check.Down))
-		m.crash()
+		end(m)
 	}
 	return func() {
 		for i, m := range machines {
@@ -108,7 +131,7 @@ func (w *world) emptyDisk() bool {
 		return true
 	}
 	defer m.role.release()
-	return w.harmDisk(m, "fault: emptied disk", func() error {
+	return w.harmDisk(m, "fault: emptied disk", true, func() error {
 		old, key := m.fs, path.Join(m.name, "device.key")
 		m.fs = vfs.NewCrashableMem()
 		return errors.Join(m.fs.MkdirAll(m.name, 0o700), vfs.CopyAcrossFS(old, key, m.fs, key))
@@ -122,8 +145,8 @@ func (w *world) holding(m *machine, fn func()) {
 	}
 }
 
-// harmDisk changes a machine's disk while it is down, and waits until it has mended. A voter must take a new seat.
-func (w *world) harmDisk(m *machine, name string, harm func() error) bool {
+// harmDisk changes a machine's disk while it is down, and waits until it has mended. If the disk shows the harm, a voter must take a new seat.
+func (w *world) harmDisk(m *machine, name string, shows bool, harm func() error) bool {
 	var seat uint64
 	if !w.eventually(m.name+" knows its seat", func() bool { whole := m.whole(); seat = m.seat(); return whole && (seat != 0) == isStorage(m) }) {
 		return false
@@ -132,7 +155,7 @@ func (w *world) harmDisk(m *machine, name string, harm func() error) bool {
 	w.holding(m, func() {
 		w.note(m.name, name)
 		mended = w.suffer(m, check.DiskLost)
-		m.takeDown((*machine).crash, func() {
+		m.takeDown(w.anyDeath(), func() {
 			if err := errors.Join(harm(), m.syncFolder()); err != nil {
 				panic(err) // a disk in memory
 			}
@@ -142,10 +165,13 @@ func (w *world) harmDisk(m *machine, name string, harm func() error) bool {
 		return false
 	}
 	defer mended()
+	if !shows {
+		seat = 0
+	}
 	return w.awaitMended(m, seat)
 }
 
-// awaitMended waits until a machine is whole again, and as a voter has left its old seat.
+// awaitMended waits until a machine is whole again, and as a voter has left an old seat, unless that is 0.
 func (w *world) awaitMended(m *machine, seat uint64) bool {
 	// Nothing happens in an idle strand, so someone has to use it.
 	return w.eventually(m.name+" mends", func() bool {

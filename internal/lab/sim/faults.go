@@ -25,6 +25,7 @@ func (w *world) injectFaults() {
 	kinds := []func(){
 		w.crashOne, w.crashOne, w.restartOne, w.cutAllPower, w.partition, w.partition, w.partitionOneWay, w.holdMessages,
 		w.depose, w.depose, w.deposeInPublic, w.dropHalf, w.isolate, w.suspend, w.jumpClock, w.backUp,
+		w.killOne, w.killAll, w.rebootOne,
 	}
 	if slowDisks {
 		kinds = append(kinds, w.slowDisk, w.hangDisk, w.fillDisk, w.failReads)
@@ -129,14 +130,26 @@ func (w *world) restartOne() {
 	w.onProcess("fault: restart", func(l *life) { l.takeDown((*machine).stop, w.last) })
 }
 
-func (w *world) cutAllPower() {
-	w.note("", "fault: power cut")
+func (w *world) killOne() {
+	w.onProcess("fault: kill", func(l *life) { l.takeDown((*machine).kill, w.last) })
+}
+
+func (w *world) rebootOne() {
+	w.onProcess("fault: reboot", func(l *life) { l.takeDown((*machine).reboot, w.last) })
+}
+
+func (w *world) cutAllPower() { w.takeAllDown("fault: power cut", (*machine).crash) }
+
+func (w *world) killAll() { w.takeAllDown("fault: kill of all", (*machine).kill) }
+
+func (w *world) takeAllDown(name string, end func(*machine)) {
+	w.note("", name)
 	for _, m := range w.all(func(m *machine) bool { return m.process.try() }) {
 		w.activeFaults.Add(1)
 		w.chaos.Go(func() {
 			defer w.activeFaults.Add(-1)
 			defer m.process.release()
-			m.takeDown((*machine).crash, func() { w.wait(0, 3*time.Second) })
+			m.takeDown(end, func() { w.wait(0, 3*time.Second) })
 		})
 	}
 }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"crypto/ed25519"
 	"fmt"
 	"log/slog"
 	"os"
@@ -20,6 +21,7 @@ import (
 	"github.com/strandline/strandline/internal/relay"
 	"github.com/strandline/strandline/internal/strand"
 	"github.com/strandline/strandline/internal/task"
+	"github.com/strandline/strandline/internal/witness"
 )
 
 // theRelay is never called, but a strand must list one for its voters to leave their marks.
@@ -40,7 +42,8 @@ type machine struct {
 	member, storage, removed atomic.Bool
 	// A fault holds process while it may stop the node or slow its disk, and role while the node may not be whole.
 	process, role claim
-	fs            *vfs.MemFS // belongs to the holder of process
+	fs            *vfs.MemFS         // belongs to the holder of process
+	slate         *witness.HeapSlate // the same
 	backup        atomic.Pointer[vfs.MemFS]
 	life          atomic.Pointer[life] // nil while down
 	// endParted is set while the barriers keep the machine from a majority. The network's lock guards it.
@@ -77,7 +80,7 @@ type life struct {
 
 // newMachine starts a node whose process and role the caller holds.
 func (w *world) newMachine() *machine {
-	m := &machine{world: w, name: fmt.Sprint("d", len(w.all())), fs: vfs.NewCrashableMem()}
+	m := &machine{world: w, name: fmt.Sprint("d", len(w.all())), fs: vfs.NewCrashableMem(), slate: new(witness.HeapSlate)}
 	m.pause = oneOf(w.dice, 150*time.Millisecond, time.Second, 3*time.Second)
 	if slowDisks {
 		m.syncTime = oneOf(w.dice, 100*time.Microsecond, 5*time.Millisecond, 40*time.Millisecond)
@@ -104,6 +107,7 @@ func (m *machine) start() {
 	l.node, err = node.Open(node.Config{
 		Dir: m.name, FS: errorfs.Wrap(m.fs, errorfs.InjectorFunc(l.diskOp)), Connect: m.world.network.Connect,
 		Relays: []string{theRelay},
+		Slate:  func(ed25519.PrivateKey, string) (witness.Slate, error) { return m.slate, nil },
 		Logger: slog.New(logHandler{m.world.journal, m.name}),
 		Now:    func() time.Time { return time.Now().Round(0).Add(time.Duration(m.clockError.Load())) },
 	})
@@ -170,13 +174,25 @@ func (m *machine) stop() {
 	}
 }
 
-// crash kills the process, and keeps none, some or all of what the disk had not synced.
-func (m *machine) crash() {
-	l, kept := m.life.Swap(nil), oneOf(m.world.dice, 0, 0, 50, 100)
-	m.world.note(m.name, "crash", "kept", kept)
+// crash cuts the power. That clears the memory, and keeps none, some or all of what the disk had not synced.
+func (m *machine) crash() { m.die("crash", new(witness.HeapSlate), oneOf(m.world.dice, 0, 0, 50, 100)) }
+
+// kill ends the process alone. What it had not synced may still have been in its own buffers.
+func (m *machine) kill() { m.die("kill", m.slate.Clone(), oneOf(m.world.dice, 0, 100, 100)) }
+
+// reboot stops the node in good order, and clears the memory.
+func (m *machine) reboot() {
+	m.stop()
+	m.slate = new(witness.HeapSlate)
+}
+
+// die ends the process at once, and leaves the given memory and percentage of unsynced writes.
+func (m *machine) die(how string, memory *witness.HeapSlate, kept int) {
+	l := m.life.Swap(nil)
+	m.world.note(m.name, how, "kept", kept)
 	l.crashed.Store(true)
 	m.world.network.Unplug(m.id)
-	m.fs = m.fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: kept, RNG: m.world.Rand})
+	m.slate, m.fs = memory, m.fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: kept, RNG: m.world.Rand})
 	l.cancel()
 	l.mendDisk()
 	m.world.leftovers.Go(func() {

@@ -53,7 +53,7 @@ func (w *world) found() bool {
 // That keeps it inside the fault model, while the other faults go on around it.
 func (w *world) changeMembers() {
 	changes := []func() bool{w.inviteOne, w.raceInvitation, w.removeOne, w.removeOne, w.grantStorage, w.withdrawStorage,
-		w.restoreDisk, w.restoreDisk, w.rollDiskBack, w.rollBackUnwitnessed, w.emptyDisk, w.outlast, w.outlast}
+		w.restoreDisk, w.restoreDisk, w.rollDiskBack, w.rollBackUnwitnessed, w.cloneUnwitnessed, w.emptyDisk, w.outlast, w.outlast, w.outlastKills}
 	gap := oneOf(w.dice, 2*time.Second, 10*time.Second, time.Minute)
 	for w.wait(0, gap) {
 		if (!w.idle.Load() || w.oneIn(4)) && !oneOf(w.dice, changes...)() {

@@ -51,6 +51,20 @@ func (w *world) outlast() bool {
 	})
 }
 
+// outlastKills kills every voter, and leaves one down until the others have gone on without it.
+func (w *world) outlastKills() bool {
+	voters := w.shuffledVoters()
+	if len(voters) < 3 {
+		return true
+	}
+	return w.calmly(func() {
+		w.note(voters[0].name, "fault: lasting death, while the others are killed")
+		defer w.putAway((*machine).crash, voters[0])()
+		w.putAway((*machine).kill, voters[1:]...)()
+		w.demandProgress(voters[0])
+	})
+}
+
 // demandProgress first loses some messages, so that the first attempt to fail over may come to nothing.
 func (w *world) demandProgress(broken *machine) {
 	others := w.all(isMember, func(m *machine) bool { return m != broken })

@@ -1,0 +1,212 @@
+package node_test
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/node"
+	"github.com/strandline/strandline/internal/strand"
+)
+
+// These tests show when a voter that has started again goes on, and when it waits. restart_proof_test.go shows what that buys.
+
+func (d *device) trustDisk() { d.adapt = func(c *node.Config) { c.TrustDisk = true } }
+
+func (d *device) mustVouch() {
+	d.Helper()
+	if vouched, err := d.strand().Vouch(d.Context()); !vouched || err != nil {
+		d.Fatalf("vouching for %s gave %v, %v", d.name, vouched, err)
+	}
+}
+
+func (d *device) seatID() uint64 {
+	d.Helper()
+	r, err := d.strand().Roster()
+	d.must(err)
+	return r.Devices[d.id].Seat
+}
+
+func TestWhichRestartsNeedAVoterThatIsAway(t *testing.T) {
+	ways := map[string]func(*device){
+		"killed":            (*device).killProcess,
+		"rebooted":          (*device).crash,
+		"rebooted, trusted": func(d *device) { d.crash(); d.trustDisk() },
+	}
+	for _, k := range []struct {
+		voters, away, restarted int
+		rebootWaits             bool
+	}{
+		{1, 0, 1, false}, {2, 0, 2, false}, {3, 0, 1, false}, {3, 0, 3, false}, {3, 1, 1, true}, {3, 1, 2, true},
+		{4, 1, 1, true}, {5, 1, 1, false}, {5, 0, 5, false}, {5, 2, 1, true}, {5, 1, 4, true},
+	} {
+		for way, end := range ways {
+			t.Run(fmt.Sprintf("%d voters, %d away, %d %s", k.voters, k.away, k.restarted, way), func(t *testing.T) {
+				run(t, k.voters, 1, func(c *cluster) {
+					away, restarted, phone := c.devices[:k.away], c.devices[k.away:k.away+k.restarted], c.devices[k.voters]
+					for _, d := range away {
+						d.killProcess()
+					}
+					phone.commitsWithin(time.Minute)
+					for _, d := range restarted {
+						end(d)
+					}
+					for _, d := range restarted {
+						d.start()
+					}
+					if k.rebootWaits && way == "rebooted" {
+						time.Sleep(2 * time.Minute)
+						phone.wantNoQuorum()
+						for _, d := range away {
+							d.start()
+						}
+					}
+					began := time.Now()
+					phone.awaitFresh(1)
+					t.Log("a fresh read worked after", time.Since(began))
+					if time.Since(began) > 8*time.Second {
+						t.Error("that is too long")
+					}
+					c.awaitVoters(k.voters, restarted...)
+					phone.commitsWithin(time.Minute)
+				})
+			})
+		}
+	}
+}
+
+func TestAVoterThatWaitsSaysForWhomAndGoesOnAtItsOperatorsWord(t *testing.T) {
+	run(t, 3, 1, func(c *cluster) {
+		away, rebooted, phone := c.devices[0], c.devices[1], c.devices[3]
+		rebooted.crash() // so that its seat has a claim
+		rebooted.start()
+		c.awaitVoters(3, rebooted)
+		if vouched, err := rebooted.strand().Vouch(c.Context()); vouched || err != nil {
+			c.Fatal("with nothing to wait for, vouching gave", vouched, err)
+		}
+		away.crash()
+		for range 2 { // the word is for once
+			rebooted.crash()
+			rebooted.start()
+			time.Sleep(time.Minute)
+			for _, d := range c.devices[1:] {
+				_, err := d.exec(increment)
+				if !errors.Is(err, failure.NoQuorum) || !strings.Contains(err.Error(), "waits for "+away.id.Short()+" to") || !strings.Contains(err.Error(), "vouch") {
+					c.Fatal(d.name, "was told:", err)
+				}
+			}
+			if !rebooted.warnsOf("waits for "+away.id.Short()) || rebooted.warnsOf("recover") {
+				c.Fatal("it warns:", rebooted.strand().Status().Warnings)
+			}
+			if _, err := rebooted.count(strand.Stale); err != nil {
+				c.Fatal("a stale read gave", err)
+			}
+			rebooted.mustVouch()
+			phone.mustExec(increment)
+			rebooted.killProcess()
+			rebooted.start()
+			phone.commitsWithin(time.Minute)
+		}
+	})
+}
+
+func TestAFullOrHungDiskHoldsUpARollCallOnlyUntilTheCallerHasANewSeat(t *testing.T) {
+	for name, breakable := range map[string]func(*device) *atomic.Bool{
+		"full": (*device).fillable,
+		"hung": func(d *device) *atomic.Bool {
+			hung := new(atomic.Bool)
+			d.inject(func(op errorfs.Op) error {
+				for hung.Load() && (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) {
+					time.Sleep(100 * time.Millisecond)
+				}
+				return nil
+			})
+			return hung
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			run(t, 5, 0, func(c *cluster) {
+				rebooted, writer := c.devices[1], c.devices[2]
+				broken := breakable(c.devices[4])
+				writer.commitsWithin(time.Minute)
+				time.Sleep(time.Minute)
+				broken.Store(true)
+				defer broken.Store(false)
+				seat := rebooted.seatID()
+				rebooted.crash()
+				rebooted.start()
+				began := time.Now()
+				c.awaitVoters(5, rebooted)
+				t.Log("it voted after", time.Since(began))
+				if time.Since(began) > 15*time.Second || rebooted.seatID() == seat {
+					t.Error("that is too long, or its seat is the old one")
+				}
+				c.devices[0].crash() // so that each commit needs it
+				writer.commitsWithin(time.Minute)
+			})
+		})
+	}
+}
+
+func TestConfirmationNeitherWaitsForUseNorWakesAStrand(t *testing.T) {
+	run(t, 3, 0, func(c *cluster) {
+		time.Sleep(time.Minute)
+		for _, d := range c.devices {
+			d.crash()
+		}
+		var raft, all atomic.Int64
+		c.net.SetFate(func(_, _ ids.Device, _ link.Lane, message []byte) (time.Duration, bool) {
+			all.Add(1)
+			if len(envelopeOf(message).GetPeer().GetRaft()) > 0 {
+				raft.Add(1)
+			}
+			return oneWay, false
+		})
+		for _, d := range c.devices {
+			d.start()
+		}
+		time.Sleep(time.Minute)
+		t.Log("messages:", all.Load())
+		if raft.Load() > 0 || all.Load() > 80 {
+			c.Errorf("a power cut cost an idle strand %d messages, %d of them Raft's", all.Load(), raft.Load())
+		}
+		c.devices[0].crash()
+		c.devices[1].commitsWithin(time.Minute)
+	})
+}
+
+// The others may vote only for a log as good as the leader's, so they must get it while it is there.
+func TestAnIdleStrandOutlastsTheVoterThatHadTheBestLogOfARollCall(t *testing.T) {
+	run(t, 3, 0, func(c *cluster) {
+		leader := c.leader()
+		leader.mustExec(increment)
+		c.isolate(leader)
+		if _, err := leader.exec("UPDATE t SET pad = 1"); !errors.Is(err, failure.UnknownOutcome) {
+			c.Fatal("the write gave", err)
+		}
+		for _, d := range c.devices {
+			d.crash()
+		}
+		c.net.SetFate(func(from, _ ids.Device, _ link.Lane, message []byte) (time.Duration, bool) {
+			return oneWay, from == leader.id && envelopeOf(message).GetProbe() != nil // or its outbox would wake the strand
+		})
+		for _, d := range c.devices {
+			d.start()
+		}
+		time.Sleep(time.Minute)
+		leader.crash()
+		for _, d := range c.devices {
+			if d != leader {
+				d.awaitFresh(1)
+			}
+		}
+	})
+}
