@@ -12,6 +12,7 @@ import (
 
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/invite"
+	"github.com/strandline/strandline/internal/level"
 	"github.com/strandline/strandline/internal/node"
 	"github.com/strandline/strandline/internal/outbox"
 	"github.com/strandline/strandline/internal/roster"
@@ -311,4 +312,42 @@ func TestFoldersThatWereStoredInMidRecoveryFinishIt(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestOldVotersThatHaveLongBeenIdleAreNotFrozen(t *testing.T) {
+	run(t, 3, 0, func(c *cluster) {
+		voters := c.devices[:3]
+		c.recoverLongAgo(func(voters []*device) { c.isolate(voters...) })
+		for range 3 {
+			for _, d := range voters {
+				d.stop()
+			}
+			c.startVotersBut(nil)
+			voters[0].awaitFresh(0)
+			time.Sleep(3 * time.Hour)
+		}
+		c.net.SetFate(healthy)
+		time.Sleep(2 * timing.OutageRetry)
+		voters[0].mustExec(increment)
+		if c.converge(1, c.devices...); len(voters[1].abandoned()) > 0 {
+			c.Error("a voter has saved", voters[1].abandoned())
+		}
+	})
+}
+
+func TestAProgramBelowTheStrandsLevelDoesNotRecoverIt(t *testing.T) {
+	run(t, 1, 1, func(c *cluster) {
+		voter, phone, admin := c.devices[0], c.devices[1], c.join("admin")
+		admin.stop() // so that only the copy shows it the level
+		c.upgradeVoters(level.TrialMigration, voter)
+		phone.wantLevel(level.TrialMigration)
+		voter.crash()
+		admin.start()
+		if _, err := admin.strand().Recover(c.Context(), voter.id); !errors.Is(err, failure.UpgradeRequired) {
+			c.Fatal("recovering gave", err)
+		}
+		admin.install(level.TrialMigration)
+		admin.mustRecover(voter)
+		admin.wantCount(strand.Fresh, 1)
+	})
 }

@@ -32,6 +32,8 @@ func FuzzMessagesFromUntrustedDevices(f *testing.F) {
 		{Body: &wire.Envelope_Call{Call: &wire.Call{Request: &wire.Call_Pages{Pages: []byte("\x08\x01\"\x04\x08\x01\x10\x01")}}}},
 		{Body: &wire.Envelope_Call{Call: &wire.Call{Request: &wire.Call_RemoteRead{RemoteRead: []byte{1, 2}}}}},
 		{Body: &wire.Envelope_Call{Call: &wire.Call{Request: &wire.Call_Enlist{Enlist: &wire.Enlist{Link: "x"}}}}},
+		{Body: &wire.Envelope_Call{Call: &wire.Call{Request: &wire.Call_Close{Close: wire.Marshal(&wire.Close{Recovery: voters[0]})}}}},
+		{Body: &wire.Envelope_Call{Call: &wire.Call{Request: &wire.Call_Close{Close: wire.Marshal(&wire.Close{Choice: &wire.Choice{KeepOld: true}})}}}},
 		{Body: &wire.Envelope_Reply{Reply: &wire.Reply{Id: 1}}},
 		{Body: &wire.Envelope_Unknown{Unknown: &wire.Unknown{}}},
 		{Body: &wire.Envelope_Ticket{Ticket: &wire.Ticket{Councils: voters}}},

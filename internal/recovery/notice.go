@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/strandline/strandline/internal/council"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/timing"
@@ -24,8 +26,16 @@ func (a *Arbiter) noticeTo(voters, recovery *wire.Council) *wire.Notice {
 // notices returns those that the device has saved, and one for each other recovery behind its replica, the latest first.
 func (a *Arbiter) notices() (saved, behind []*wire.Notice) {
 	m, state := a.Membership(), a.State()
-	// A stored notice may not name its recovery. The replica does, once it has been copied.
-	saved = slices.DeleteFunc(slices.Clone(m.GetNotices()), func(n *wire.Notice) bool { return n.GetRecovery() == nil })
+	for _, n := range m.GetNotices() {
+		// A stored notice may not name its recovery. That is the device's council until it has copied the replica, which then does.
+		if voters := a.Voters.Voters(); n.GetRecovery() == nil && council.IsChildOf(voters, council.History(n.GetFormer())) {
+			n = proto.CloneOf(n)
+			n.Recovery = voters
+		}
+		if n.GetRecovery() != nil {
+			saved = append(saved, n)
+		}
+	}
 	if state.History() != a.history() {
 		return saved, nil
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/level"
 	"github.com/strandline/strandline/internal/replica"
 	"github.com/strandline/strandline/internal/roster"
 	"github.com/strandline/strandline/internal/sequencer"
@@ -46,6 +47,8 @@ type Survivor struct {
 	CheckNeed func(ctx context.Context, lost []ids.Device) error
 	// Disk is the present identity of the device's disk.
 	Disk uint64
+	// Level is the program's.
+	Level level.Level
 	// Copy brings the replica up to an index of another device's.
 	Copy func(ctx context.Context, from ids.Device, index uint64) error
 	// Abandon saves a copy of a replica that has diverged.
@@ -85,6 +88,9 @@ func (s Survivor) warrant() *wire.Signature {
 // Recover continues the strand from the most advanced replica within reach, with this device as its only voter.
 // Commits that no such replica holds are lost.
 func (s Survivor) Recover(ctx context.Context) (Result, error) {
+	if err := s.checkLevel(s.Replica.State().Roster); err != nil {
+		return Result{}, err
+	}
 	s.began = time.Now()
 	var result Result
 	for attempts := 1; ; attempts++ {
@@ -148,8 +154,20 @@ func (s Survivor) attempt(ctx context.Context, result *Result) (news []progress,
 	return nil, nil
 }
 
+// checkLevel refuses to leave a strand with an only voter that could never lead it.
+func (s Survivor) checkLevel(r *roster.Roster) error {
+	if r.Level <= s.Level {
+		return nil
+	}
+	return failure.New(failure.UpgradeRequired, "the strand was not recovered, since it has level %d and this program %d: upgrade this device", r.Level, s.Level)
+}
+
 func (s Survivor) startHistory(ctx context.Context, head *replica.Draft) error {
-	if err := checkStillAdmin(head, s.Self, s.authority()); err != nil {
+	r, err := head.Roster()
+	if err != nil {
+		return err
+	}
+	if err := cmp.Or(checkStillAdmin(head, s.Self, s.authority()), s.checkLevel(r)); err != nil {
 		return err
 	}
 	seat, before, known, councils := ids.Nonce(), s.Replica.State(), s.Voters.Voters(), head.Config.GetCouncils()

@@ -82,7 +82,7 @@ func (h *histories) recover(ctx context.Context, key ed25519.PrivateKey, lost []
 	h.roles.drop()
 	result, err := recovery.Survivor{
 		Arbiter: h.arbiter, Key: h.Device.Key, RecoveryKey: key, Replica: h.Replica, Disk: h.Device.Witness.Disk(),
-		Lost: lost, CheckNeed: h.checkNeed, Copy: h.copyFrom, Abandon: h.leave, Leave: h.moveExclusively, Enter: h.enter,
+		Level: h.Device.Level, Lost: lost, CheckNeed: h.checkNeed, Copy: h.copyFrom, Abandon: h.leave, Leave: h.moveExclusively, Enter: h.enter,
 	}.Recover(ctx)
 	if err == nil {
 		h.roles.change()
