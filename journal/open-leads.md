@@ -4,7 +4,6 @@ Models saw each of these once, or found it by reading. They are where to look ne
 
 ## Could lose data or answer wrongly
 
-- A queued write that was on its way as its disk was lost could commit after the next run's, if it were held up for as long as the restore takes. That is from reading.
 - In a strand of mixed versions: strands' names can still swap under an old leader.
 
 ## Could stop a strand or a device

@@ -52,6 +52,8 @@ type Error struct {
 	Statement int
 	// RetryAfter, if set on an overloaded error, is how long to wait before trying again.
 	RetryAfter time.Duration
+
+	overtakenAt uint64
 }
 
 // New returns an error with a formatted message.
@@ -77,6 +79,20 @@ func From(err error) *Error {
 		code = Internal
 	}
 	return &Error{Code: code, Message: err.Error()}
+}
+
+// Overtaken notes in the refusal of a queued write where another run of its device has committed one. That is for the outbox alone.
+func Overtaken(e *Error, position uint64) *Error {
+	e.overtakenAt = position
+	return e
+}
+
+// OvertakenAt returns what [Overtaken] noted, or 0.
+func OvertakenAt(err error) uint64 {
+	if e, ok := errors.AsType[*Error](err); ok {
+		return e.overtakenAt
+	}
+	return 0
 }
 
 // BeginAgain reports whether err ended a transaction that committed nothing, and that may succeed if it is run again at once.

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"strings"
@@ -348,6 +349,28 @@ func TestAnotherAttemptsCommitDoesNotPlaceTheRevivedWritesBehindAKey(t *testing.
 			})
 		})
 	}
+}
+
+func TestAWriteThatWasOnItsWayAsItsDiskWasLostDoesNotCommitAfterLaterOnes(t *testing.T) {
+	run(t, 1, 1, func(c *cluster) {
+		phone := c.devices[1]
+		without := phone.backUp()
+		c.net.SetFate(func(from, _ ids.Device, _ link.Lane, message []byte) (time.Duration, bool) {
+			if from == phone.id && bytes.Contains(message, []byte("n = 5")) {
+				return time.Minute, false
+			}
+			return oneWay, false
+		})
+		phone.start()
+		late := phone.queue("UPDATE t SET n = 5 WHERE length('" + strings.Repeat("x", 100_000) + "')") // which has a lane of its own
+		time.Sleep(time.Second)
+		phone.stop()
+		phone.startFrom(without)
+		phone.wantOutcome(phone.queue("UPDATE t SET n = 20"), outbox.Committed)
+		time.Sleep(2 * time.Minute)
+		c.devices[0].wantCount(strand.Fresh, 20)
+		phone.wantOutcome(late, outbox.Rejected)
+	})
 }
 
 func TestARevivedWriteNeverCommitsLate(t *testing.T) {

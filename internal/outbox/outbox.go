@@ -130,8 +130,10 @@ type Outbox struct {
 	committed []uint64
 	// latestCommit is the highest position at which one has, even if it has been dismissed.
 	latestCommit uint64
-	heard        heard
-	underWay     bool // the leader has been told of the present backlog; only the sender touches this
+	// outlived is the latest commit of another run that the leader has told this one of.
+	outlived uint64
+	heard    heard
+	underWay bool // the leader has been told of the present backlog; only the sender touches this
 	// recall ends the delivery in progress, whose copies of the writes may have been outdated by a cancellation.
 	recall context.CancelFunc
 	// held counts the calls of Recheck that keep writes back. outdated says that one has overtaken the delivery in progress.

@@ -2,8 +2,8 @@ package outbox
 
 import (
 	"encoding/binary"
-	"math"
 
+	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/kv"
 	"github.com/strandline/strandline/internal/wire"
 )
@@ -11,13 +11,29 @@ import (
 // A backup may bring back a write that the disk had lost, after later ones have committed. So a write that was queued
 // in an earlier run tells the leader how far its device's commits are known to come before it. The leader rejects it
 // if there is one beyond that. No clock is asked, so one that can't be placed either way is rejected too.
+//
+// A write of this run may be held up on its way until the disk has been lost, and the next run has committed. So it is
+// checked too, but only refused. A run that hears the refusal has outlived that commit, and says so as it tries again.
 
 // unknownFrom gives [wire.Transaction.UnknownFrom] for an entry. The caller holds o.writing.
 func (o *Outbox) unknownFrom(w *wire.QueuedWrite) uint64 {
+	known := max(w.GetQueuedAfter(), o.latestCommit)
 	if w.GetIncarnation() == o.last.Incarnation {
-		return math.MaxUint64
+		known = max(known, o.outlived)
 	}
-	return max(w.GetQueuedAfter(), o.latestCommit) + 1
+	return known + 1
+}
+
+// outlive reports whether a refusal names a commit that this run had not heard of, so that another try will do better.
+func (o *Outbox) outlive(refusal error) bool {
+	o.writing.Lock()
+	defer o.writing.Unlock()
+	position := failure.OvertakenAt(refusal)
+	if position <= o.outlived {
+		return false
+	}
+	o.outlived = position
+	return true
 }
 
 func (o *Outbox) loadLatestCommit() error {

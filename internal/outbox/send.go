@@ -99,6 +99,9 @@ func (o *Outbox) sendQueued() error {
 	if err == nil {
 		err = o.sendOldest(&o.waiting)
 	}
+	if o.outlive(err) {
+		return nil
+	}
 	if errors.Is(err, failure.Conflict) {
 		err = o.sendLostAgain()
 	}
@@ -224,7 +227,7 @@ func (o *Outbox) outgoing(ordinal uint64, w *wire.QueuedWrite, removed bool) (*w
 		w.Transaction.Cancel, w.Transaction.Cause = true, wire.Cause_CAUSE_REMOVAL
 	}
 	if !goesAsCancellation(w) {
-		w.Transaction.UnknownFrom = o.unknownFrom(w)
+		w.Transaction.UnknownFrom, w.Transaction.OwnRun = o.unknownFrom(w), w.GetIncarnation() == o.last.Incarnation
 		if err := o.loadParts(ordinal, w); err != nil || !goesAsCancellation(w) {
 			return w.GetTransaction(), err
 		}

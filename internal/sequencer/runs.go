@@ -1,6 +1,9 @@
 package sequencer
 
-import "github.com/strandline/strandline/internal/ids"
+import (
+	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/ids"
+)
 
 // A session keeps one run's queued writes in order, and the outbox sends one run after another. An outbox that comes back
 // from a backup can't do that for the runs that it has never heard of. So each device has a row with its latest queued commit.
@@ -21,6 +24,17 @@ func (m *memory) isOutOfTurn(j *job) (bool, error) {
 	}
 	queue, err := m.queueOf(j.from)
 	return err == nil && queue.GetLatestRun() != j.submit.GetIncarnation() && queue.GetLatestCommit() >= unknownFrom, err
+}
+
+// mayBeOvertaken gives a reason to refuse a queued write that is out of turn, if the run that queued it may still be there.
+func (m *memory) mayBeOvertaken(j *job) (reason, err error) {
+	outOfTurn, err := m.isOutOfTurn(j)
+	if !outOfTurn || !j.tx.GetOwnRun() {
+		return nil, err
+	}
+	queue, err := m.queueOf(j.from)
+	refusal := failure.New(failure.Overloaded, "another run of this device has committed a queued write meanwhile")
+	return failure.Overtaken(refusal, queue.GetLatestCommit()), err
 }
 
 // noteQueuedCommit follows the commit of a queued write. share pays for the row.

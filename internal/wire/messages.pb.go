@@ -466,6 +466,7 @@ type Failure struct {
 	Sqlite        int32                  `protobuf:"varint,3,opt,name=sqlite,proto3" json:"sqlite,omitempty"`
 	Statement     int32                  `protobuf:"varint,4,opt,name=statement,proto3" json:"statement,omitempty"`
 	RetryAfterMs  uint32                 `protobuf:"varint,5,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
+	OvertakenAt   uint64                 `protobuf:"varint,15,opt,name=overtaken_at,json=overtakenAt,proto3" json:"overtaken_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -531,6 +532,13 @@ func (x *Failure) GetStatement() int32 {
 func (x *Failure) GetRetryAfterMs() uint32 {
 	if x != nil {
 		return x.RetryAfterMs
+	}
+	return 0
+}
+
+func (x *Failure) GetOvertakenAt() uint64 {
+	if x != nil {
+		return x.OvertakenAt
 	}
 	return 0
 }
@@ -1357,10 +1365,11 @@ type Transaction struct {
 	Cause Cause `protobuf:"varint,62,opt,name=cause,proto3,enum=strandline.wire.Cause" json:"cause,omitempty"`
 	// With a write of a former membership: the member whose key it has.
 	Member string `protobuf:"bytes,63,opt,name=member,proto3" json:"member,omitempty"`
-	// With a queued write that a backup or copy has brought back: if another run of its device has committed a queued write
-	// at this position or later, that may have been queued after it, and this one is rejected. Any other queued write has
-	// the highest number there is.
-	UnknownFrom   uint64 `protobuf:"varint,64,opt,name=unknown_from,json=unknownFrom,proto3" json:"unknown_from,omitempty"`
+	// With a queued write: if another run of its device has committed a queued write at this position or later, that
+	// may have been queued after it, and this one is rejected.
+	UnknownFrom uint64 `protobuf:"varint,64,opt,name=unknown_from,json=unknownFrom,proto3" json:"unknown_from,omitempty"`
+	// With unknown_from: the sender is the run that queued the write, so it is refused instead, and may be sent again.
+	OwnRun        bool `protobuf:"varint,15,opt,name=own_run,json=ownRun,proto3" json:"own_run,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1498,6 +1507,13 @@ func (x *Transaction) GetUnknownFrom() uint64 {
 		return x.UnknownFrom
 	}
 	return 0
+}
+
+func (x *Transaction) GetOwnRun() bool {
+	if x != nil {
+		return x.OwnRun
+	}
+	return false
 }
 
 type Question struct {
@@ -3681,13 +3697,14 @@ const file_messages_proto_rawDesc = "" +
 	"\x06upload\x18\x1b \x01(\v2\x17.strandline.wire.UploadH\x00R\x06upload\x121\n" +
 	"\x06cancel\x18( \x01(\v2\x17.strandline.wire.CancelH\x00R\x06cancelB\x06\n" +
 	"\x04bodyB\v\n" +
-	"\t_checksum\"\x93\x01\n" +
+	"\t_checksum\"\xb6\x01\n" +
 	"\aFailure\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x16\n" +
 	"\x06sqlite\x18\x03 \x01(\x05R\x06sqlite\x12\x1c\n" +
 	"\tstatement\x18\x04 \x01(\x05R\tstatement\x12$\n" +
-	"\x0eretry_after_ms\x18\x05 \x01(\rR\fretryAfterMs\"\x8e\x02\n" +
+	"\x0eretry_after_ms\x18\x05 \x01(\rR\fretryAfterMs\x12!\n" +
+	"\fovertaken_at\x18\x0f \x01(\x04R\vovertakenAt\"\x8e\x02\n" +
 	"\aCouncil\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x18\n" +
@@ -3772,7 +3789,7 @@ const file_messages_proto_rawDesc = "" +
 	"\abacklog\x18\a \x01(\bR\abacklog\x12\x1f\n" +
 	"\vdeadline_ms\x18\b \x01(\x03R\n" +
 	"deadlineMs\x12\x12\n" +
-	"\x04form\x18\x0f \x01(\rR\x04form\"\xdd\x03\n" +
+	"\x04form\x18\x0f \x01(\rR\x04form\"\xf6\x03\n" +
 	"\vTransaction\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x18\n" +
 	"\aprogram\x18\x02 \x01(\fR\aprogram\x12\x0e\n" +
@@ -3790,7 +3807,8 @@ const file_messages_proto_rawDesc = "" +
 	"\x06digest\x18= \x01(\x06R\x06digest\x12,\n" +
 	"\x05cause\x18> \x01(\x0e2\x16.strandline.wire.CauseR\x05cause\x12\x16\n" +
 	"\x06member\x18? \x01(\tR\x06member\x12!\n" +
-	"\funknown_from\x18@ \x01(\x04R\vunknownFromJ\x04\b<\x10=\"$\n" +
+	"\funknown_from\x18@ \x01(\x04R\vunknownFrom\x12\x17\n" +
+	"\aown_run\x18\x0f \x01(\bR\x06ownRunJ\x04\b<\x10=\"$\n" +
 	"\bQuestion\x12\x18\n" +
 	"\afailure\x18\x01 \x01(\x06R\afailure\"\xbb\x01\n" +
 	"\n" +

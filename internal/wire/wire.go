@@ -94,7 +94,7 @@ func FailureOf(err error) *Failure {
 	}
 	return &Failure{
 		Code: string(e.Code), Message: Text(e.Message), Sqlite: int32(e.SQLite), Statement: int32(e.Statement),
-		RetryAfterMs: uint32(e.RetryAfter.Milliseconds()),
+		RetryAfterMs: uint32(e.RetryAfter.Milliseconds()), OvertakenAt: failure.OvertakenAt(e),
 	}
 }
 
@@ -103,10 +103,10 @@ func (f *Failure) Err() error {
 	if f == nil {
 		return nil
 	}
-	return &failure.Error{
+	return failure.Overtaken(&failure.Error{
 		Code: failure.Code(f.GetCode()), Message: f.GetMessage(), SQLite: int(f.GetSqlite()), Statement: int(f.GetStatement()),
 		RetryAfter: time.Duration(f.GetRetryAfterMs()) * time.Millisecond,
-	}
+	}, f.GetOvertakenAt())
 }
 
 // Is reports whether f has the given code.
