@@ -208,7 +208,8 @@ func (h *histories) warnings() (warnings []string) {
 		warnings = append(warnings, "this device holds commits that the strand lacks. It answers nothing until it has saved them and copied the strand afresh, "+
 			"which can take free disk of twice the strand's size")
 	}
-	if advice := h.arbiter.Advice(); advice != "" {
+	// A frozen history waits for an admin, and not for each user to follow.
+	if advice := h.arbiter.Advice(); advice != "" && (h.arbiter.Shut() == nil || h.Membership().Halted()) {
 		warnings = append(warnings, advice)
 	}
 	if h.Membership().GetAbandonedCopy() != "" {

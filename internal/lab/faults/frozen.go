@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/devnet"
@@ -38,7 +37,7 @@ func (f *fault) recoverAndChoose() error {
 		f.keep(split.others...)
 		if err := f.amid(func() {
 			f.awaitWarning(admin, "strand is frozen")
-			f.choose(oneOf(f.random, admin, founder), kept)
+			f.choose(oneOf(f.random, admin, founder), records, kept)
 			for _, m := range sides[1-kept] {
 				f.awaitReport(m, lastTransfer(records[1-kept]))
 			}
@@ -51,11 +50,11 @@ func (f *fault) recoverAndChoose() error {
 }
 
 // choose has an admin compare the histories, and keep the old one (0) or the recovered one (1).
-func (f *fault) choose(admin *machine, kept int) {
+func (f *fault) choose(admin *machine, records []*check.Record, kept int) {
 	var histories []strandline.History
 	compared := f.await(f.ctx, check.Converges, admin.name+" to see what each history alone holds", func(ctx context.Context) (err error) {
 		histories, err = admin.strand.Histories(ctx)
-		if len(histories) != 2 || slices.ContainsFunc(histories, func(h strandline.History) bool { return h.Rows == 0 }) {
+		if len(histories) != 2 || !lists(histories[0].Report, lastTransfer(records[0])) || !lists(histories[1].Report, lastTransfer(records[1])) {
 			return errors.Join(err, fmt.Errorf("it is shown %+v", histories))
 		}
 		return nil

@@ -87,6 +87,11 @@ func (f *fault) recoverAgain() (err error) {
 	return nil
 }
 
+func lists(report string, t check.Transfer) bool {
+	text, _ := os.ReadFile(report) // one that can't be read lists nothing
+	return strings.Contains(string(text), fmt.Sprint(t.ID))
+}
+
 func lastTransfer(history *check.Record) check.Transfer {
 	return history.Audit.Ledger[len(history.Audit.Ledger)-1].Transfer
 }
@@ -107,7 +112,7 @@ func (f *fault) awaitReport(m *machine, lost check.Transfer) {
 	f.await(f.ctx, check.Converges, m.name+" to report what it lost", func(context.Context) error {
 		reports, err := filepath.Glob(filepath.Join(m.process.Data, "abandoned-*.sql"))
 		for _, path := range reports {
-			if text, _ := os.ReadFile(path); strings.Contains(string(text), fmt.Sprint(lost.ID)) {
+			if lists(path, lost) {
 				return nil
 			}
 		}

@@ -6,20 +6,25 @@ import (
 	"slices"
 	"time"
 
+	"github.com/strandline/strandline/internal/council"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/invite"
 	"github.com/strandline/strandline/internal/lab/check"
+	"github.com/strandline/strandline/internal/strand"
 )
 
 // recoverRepeatedly destroys most voters of a settled strand, and continues it from one backup several times, while the
 // other devices are away. Each recovery abandons commits that they hold, so each history is judged by itself.
 func (w *world) recoverRepeatedly(backedUp *check.Record) {
 	founder := w.memberBut(nil)
-	spared := (len(w.all(isStorage)) - 1) / 2
-	var others []*machine
+	voters := len(w.all(isStorage))
+	spared := (voters - 1) / 2
+	var others, lost []*machine
 	for _, m := range w.all(isMember, func(m *machine) bool { return m != founder }) {
 		if !isStorage(m) || spared > 0 {
 			others = append(others, m)
+		} else {
+			lost = append(lost, m)
 		}
 		if isStorage(m) {
 			spared--
@@ -27,6 +32,7 @@ func (w *world) recoverRepeatedly(backedUp *check.Record) {
 	}
 	founder.backUp()
 	sound := w.useAndAudit(w.all(isMember))
+	old := w.histories[len(w.histories)-1]
 	for round := 0; round < 3 && sound; round++ {
 		w.note(founder.name, "fault: recovery from a backup")
 		for _, m := range w.all() {
@@ -55,7 +61,39 @@ func (w *world) recoverRepeatedly(backedUp *check.Record) {
 		}
 		sound = w.useAndAudit(append(back, founder))
 	}
+	if sound && len(lost) > voters/2 {
+		w.chooseHistory(founder, lost, old)
+	}
 }
+
+// chooseHistory brings back a majority that was taken for lost. It holds more than the backup, so its history must freeze.
+// Whichever the admin then chooses, every device must come to it unasked, and find all its commits.
+func (w *world) chooseHistory(admin *machine, lost []*machine, old *check.Record) {
+	records := []*check.Record{old, w.histories[len(w.histories)-1]}
+	kept := oneOf(w.dice, 0, 1)
+	w.note(admin.name, "fault: the lost voters return")
+	w.recorder.Rewind(records[kept])
+	for _, m := range lost {
+		m.start()
+	}
+	var histories []strand.History
+	c := admin.client()
+	settled := w.eventually("their history is frozen", func() bool {
+		histories, _ = c.strand.Histories(c.ctx) // an error shows none
+		return len(histories) == len(records)
+	})
+	settled = settled && w.eventually(admin.name+" chooses", func() bool { return c.strand.Choose(c.ctx, nil, histories[kept].Name) == nil })
+	for _, m := range w.all(isMember) {
+		settled = settled && w.eventually(m.name+" is on the chosen history", func() bool { return m.history() == admin.history() })
+	}
+	if settled {
+		w.useAndAudit(w.all(isMember))
+	} else {
+		w.endHistory(check.Audit{})
+	}
+}
+
+func (m *machine) history() uint64 { return council.History(m.strand().Membership().GetCouncil()) }
 
 func (m *machine) recovers() bool {
 	c := m.client()
