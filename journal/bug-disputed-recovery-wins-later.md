@@ -1,5 +1,7 @@
 # A disputed recovery took the strand once its founder was an admin again
 
+[Closing a history](closing.md) has since ended what this entry leaves open, and lists its changed test.
+
 A model found it, reviewing the change by which [old voters follow what they confirm](bug-removed-voters-commit-after-recovery.md), which caused it.
 
 **How it showed.** A former admin recovered, added a host, and went back when the voters returned. Later he was made an admin again. Within a minute the voters followed the dead recovery, and abandoned every commit since. A member that had followed it and slept did the same as the host.

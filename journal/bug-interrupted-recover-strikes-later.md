@@ -1,5 +1,7 @@
 # A `recover` that a crash cut short takes effect when its device next starts
 
+[Closing a history](closing.md) has since ended what this entry leaves open, and lists its changed test.
+
 A model found it, testing the core (`core`), with slowed syncs. **It is open.**
 
 **How it shows.** The admin's laptop dies in the last two syncs of `recover`, which fails with `unknown_outcome`. The voters return, and commit. When the laptop starts, they follow its recovery, and those commits end in `abandoned-*` files.

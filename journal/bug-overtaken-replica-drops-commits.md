@@ -1,5 +1,7 @@
 # A replica that a rolled-back strand had overtaken lost its commits without a word
 
+[Tenures](tenures.md) have since ended what this entry leaves open.
+
 A model found it, testing the operator's tools (`operator`). **Part of it is open.**
 
 **How it showed.** An only voter goes back to a snapshot unnoticed, while a phone that holds later commits sleeps, and then writes 40 MB. The phone catches up by copying pages. It saved no `abandoned-*` file, and its outbox said "committed" of a write that was nowhere.

@@ -1,5 +1,7 @@
 # Old voters that restarted after a recovery acknowledged writes for up to a minute
 
+[Closing a history](closing.md) has since ended what this entry leaves open, and lists its changed test.
+
 A model found it, testing the core (`core`), and traced to it the writes that upgrades under load had lost across a `recover`. **Part of it is open.**
 
 **How it showed.** An admin's laptop recovered, and stayed online. Two old voters started two minutes later, and acknowledged 94 to 238 writes that were then lost.

@@ -1,5 +1,7 @@
 # Consent: silence proves nothing
 
+Appeals and contests have since given way to [closing a history](closing.md). Their code is in the parent of 7bf3df69.
+
 ## The problem
 
 A device used to believe a recovery once the old voters had been silent for 12 s. A removed admin could wait for an outage, recover, and take a sleeping phone's payments and read them.

@@ -1,5 +1,7 @@
 # Histories: an index proves nothing by itself
 
+No device now goes back or gives up commits unasked: see [closing a history](closing.md).
+
 ## The problem
 
 A sole voter was restored from a backup and recovered, twice, with a phone offline each time. Both recoveries were "epoch 1", so both numbered their entries from 2⁴⁰ + 1.

@@ -1,6 +1,6 @@
 # What a recovery or a restore can't know
 
-Each fault here is open, and has a test that is expected to fail. In each, the device that must decide sees the same as in a harmless case.
+The first two limits here are now part of the fault model, and the thief's [has a remedy](closing.md). In each, the device that must decide sees the same as in a harmless case.
 
 ## A running voter that its relays call gone
 
