@@ -11,3 +11,5 @@ A model found it, testing the fixes to keys and the outbox. 9df918d does the sam
 **Still open.** The false verdict, until the leader is upgraded. No fix was tried. The device could ask the leader about the key before it records the rejection, but it would have to tell an old leader's answer from a new one's.
 
 **Test.** `known-issues/operator/await-old-leader.py` is expected to fail.
+
+**Closed since.** Earlier releases can no longer lead or send, and [a request is one program](one-request-one-program.md). Those tests went with them.

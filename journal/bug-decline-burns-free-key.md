@@ -19,3 +19,5 @@ A model found it, testing [the fix for skipped steps](bug-skipped-step-commits-i
 So each either risks a wrong payment or needs every voter upgraded, and the fault is only a refusal. It stays.
 
 **Tests.** `TestACommitThatWritesNothingLeavesAnEarlierDeclineFree`. `TestACommitThatHasAConflictLeavesAnEarlierDeclineFree` is expected to fail.
+
+**Closed since,** by making [a request one program](one-request-one-program.md), which lists the tests.

@@ -10,3 +10,5 @@ A model found it, sending random keyed pipelines to the real programs, and repea
 A new leader could look for an older device's write under every number, but can't tell a repeat from a second write with the same statements, and would drop that.
 
 **Test.** `TestARepeatByAnEarlierReleaseCommitsOnceThoughItsNumberHasShifted`, which is expected to fail.
+
+**Closed since.** Earlier releases can no longer lead or send, and [a request is one program](one-request-one-program.md). Those tests went with them.

@@ -12,3 +12,5 @@ and that became the key's outcome: after a top-up the payment was still refused.
 What is left to try is for the device to send those answers beside its record, for the leader to keep under the digest of the open form.
 
 **Test.** `TestAKeyedRepeatOnTheReplicaGetsTheFirstRowID`, which is expected to fail.
+
+**Closed since,** by making [a request one program](one-request-one-program.md), which lists the tests.

@@ -31,3 +31,5 @@ The client keeps four things from one call to the next, and none can carry the d
 | `inTransaction` | It shapes only `exec` and statements that are prepared afterwards |
 | The reply's `base_url` | It must be absolute. Behind a proxy the node doesn't know its address, and a wrong one would send the token elsewhere |
 | The TCP connection | A proxy's pool, or the Rust crate's, shares it with other streams, which would be refused in this one's place |
+
+**Closed since,** by [refusing such a call](refusals-inside-transactions.md).

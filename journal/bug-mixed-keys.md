@@ -11,3 +11,5 @@ A model found it, testing the core.
 **Still open.** Under such a leader the rest can still commit if the request's first transaction is interactive, or had its outcome before the withdrawal. That leader's code can't be changed. `TestAnEarlierLeaderFindsTheSecondWriteOfAWithdrawnKeyClosed` is expected to fail: it looks for the row as that leader does, and doesn't run its program.
 
 **Test.** `TestARequestThatHasMetAWithdrawalTriesNoFreeNumber`. The case was also run on the programs.
+
+**Closed since.** Earlier releases can no longer lead or send, and [a request is one program](one-request-one-program.md). Those tests went with them.

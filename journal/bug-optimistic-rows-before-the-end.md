@@ -10,3 +10,6 @@ So either it shows the old row in that run, or it waits for a round trip in both
 What can be done is done: the caller must choose it, its reads are labelled stale or provisional, every ending is validated, and `Update` checks that ending itself.
 
 **Test.** `TestAnOptimisticTransactionShowsNoOldRowBeforeItEnds`, which is expected to fail.
+
+**Settled since.** The client has asked for such reads, so this is the mode's contract and no fault. Deleting the mode was weighed: by docs/performance.md, HTTP transactions that read both balances would fall from 269 a second to 77.
+`TestAnOptimisticTransactionLabelsAnOldRowAndNeverEndsWellOnIt` replaces that test. It has the same case, and also demands the label and the exact error, for both levels and both endings.

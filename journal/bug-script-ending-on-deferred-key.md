@@ -19,3 +19,5 @@ That costs the leader a second run of such a script. If the trial's outcome is u
 Checking after each statement in the script's own run would change its program, and so its key, and refuse migrations that mend their keys later.
 
 **No bug.** The script doesn't keep the part of a statement that ends by `OR FAIL`. A statement outside a transaction is all or nothing here, and its error says that it did not commit.
+
+**Closed since,** by making [a request one program](one-request-one-program.md), which lists the tests.

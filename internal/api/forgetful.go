@@ -82,8 +82,12 @@ var errWholeCall = failure.New(failure.SQL, "this client closes its stream after
 	"would commit later statements alone, so nothing was run: use db.transaction(), or send BEGIN in a call of its own")
 
 // beginsAndCloses recognizes a call of the libsql package that could fail inside a transaction for which it then has no baton.
+// The Rust crate's transactional batch can't, since it brings its own ROLLBACK.
 func beginsAndCloses(requests []hrana.Request) bool {
-	return closesUnasked(requests) && slices.ContainsFunc(requests[0].Steps, func(s hrana.Step) bool { return engine.Classify(s.Stmt.SQL).IsBegin() })
+	if !closesUnasked(requests) || rollsBackOnFailure(requests[0].Steps) {
+		return false
+	}
+	return slices.ContainsFunc(requests[0].Steps, func(s hrana.Step) bool { return engine.Classify(s.Stmt.SQL).IsBegin() })
 }
 
 // cutsOff recognizes a statement that the libsql package prepared outside the transaction in which it now runs.

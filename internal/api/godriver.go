@@ -13,17 +13,22 @@ import (
 // dropAddedRollback disarms the ROLLBACK that the driver appends for a call that fails, unless the call is a whole transaction.
 // The application takes its transaction to be open, as in SQLite, and its later statements would commit alone.
 func (s *stream) dropAddedRollback(requests []hrana.Request) {
-	if len(requests) != 1 || len(requests[0].Steps) < 2 {
+	if len(requests) != 1 || !rollsBackOnFailure(requests[0].Steps) {
 		return
 	}
 	steps := requests[0].Steps
-	last := &steps[len(steps)-1]
-	if last.Stmt.SQL != "ROLLBACK" || last.If.Kind != hrana.Not || !last.If.Of[0].IsAfter(len(steps)-2) {
-		return
-	}
 	if !s.autocommit() || !s.endsLastTransaction(steps[:len(steps)-1]) {
-		last.Stmt.SQL = ""
+		steps[len(steps)-1].Stmt.SQL = ""
 	}
+}
+
+// rollsBackOnFailure reports whether steps end in a ROLLBACK that runs unless the step before it succeeded.
+func rollsBackOnFailure(steps []hrana.Step) bool {
+	if len(steps) < 2 {
+		return false
+	}
+	last := &steps[len(steps)-1]
+	return last.Stmt.SQL == "ROLLBACK" && last.If.Kind == hrana.Not && last.If.Of[0].IsAfter(len(steps)-2)
 }
 
 // endsLastTransaction reports whether steps hold a COMMIT or ROLLBACK that no BEGIN follows.

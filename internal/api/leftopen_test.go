@@ -88,3 +88,12 @@ func TestTheNativeClientCannotBeLeftInATransactionThatHasNoStream(t *testing.T) 
 	}
 	c.d.wantBalances(t, 100, 100)
 }
+
+func TestTheRustCratesTransactionalBatchIsNotRefused(t *testing.T) {
+	t.Parallel()
+	c := &connection{T: t, d: startBank(t), client: nativeClient}
+	for _, second := range []string{spoil, credit} {
+		c.send(asGoDriver("BEGIN TRANSACTION", debit, second, "COMMIT"), getAutocommit, closeStream).want(t, 200, inAutocommit) // both add the same ROLLBACK
+	}
+	c.d.wantBalances(t, 90, 110)
+}

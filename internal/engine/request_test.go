@@ -66,6 +66,23 @@ func TestAllTheRunsOfARequestShareItsBudget(t *testing.T) {
 	equal(t, given[1:], []Budget{{Time: 2 * time.Second, MaxPages: 9}, {Time: time.Millisecond, MaxPages: 9}})
 }
 
+func TestARequestThatPassesItsBudgetKeepsNothing(t *testing.T) {
+	s := newStrand(t, `CREATE TABLE t(n)`)
+	const small = `INSERT INTO t VALUES(1)`
+	for sql, budget := range map[string]Budget{
+		`INSERT INTO t VALUES(zeroblob(1e7))`:           {MaxPages: 100},
+		`INSERT INTO t VALUES(zeroblob(1e6))`:           {MaxDirtyPages: 100},
+		`SELECT zeroblob(1e4)`:                          {MaxResult: 1000},
+		`SELECT count(*) FROM generate_series(1, 1e12)`: {Elapsed: 20 * time.Millisecond},
+	} {
+		for _, actions := range [][]programs.Action{actionsOf(small, sql, small), {scriptAction(small, sql, small)}} {
+			o := s.writer.Run(admin, requestOf(t, actions...), budget)
+			wantFailure(t, o.Err, failure.TooLarge, "")
+			equal(t, []any{o.OutOfPages || o.OutOfResults || o.OutOfTime, len(o.Results), s.writer.Dirty()}, []any{true, 0, 0})
+		}
+	}
+}
+
 func TestAReadersRequestCommitsNothing(t *testing.T) {
 	s, reader := newStrand(t, `CREATE TABLE t(n)`), member("rita", "read")
 	idle := s.submit(reader, requestOf(t, scriptAction(`CREATE TABLE IF NOT EXISTS t(n)`, `SELECT * FROM t`)))
