@@ -1,13 +1,19 @@
 package strandline_test
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 
+	"github.com/ncruces/go-sqlite3"
+
 	"github.com/strandline/strandline"
+	"github.com/strandline/strandline/internal/engine"
 )
 
 const awkward = `
@@ -109,4 +115,117 @@ func TestRestoreRefusesAFileThatWouldDoHarm(t *testing.T) {
 		n.is(errOf(n.root.Restore(n.ctx, filepath.Join(dir, name))), want)
 	}
 	n.shows(n.root, "SELECT sum(balance) FROM accounts", "[[300]]")
+}
+
+// states lists those of a device's outbox, once it has asked for the news.
+func (n *network) states(p *peer) (states []strandline.WriteState) {
+	must(p.Query(n.ctx, strandline.SQL("SELECT 1")))
+	must(p.Status(n.ctx))
+	for _, w := range must(p.Outbox()) {
+		states = append(states, w.State)
+	}
+	return states
+}
+
+func TestAnUndoneWriteSaysSoAndIsNotSentAgain(t *testing.T) {
+	for name, noCopy := range map[string]bool{"with a copy": false, "with none": true} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t)
+			ben, night, noon := n.join("ben", "write"), filepath.Join(t.TempDir(), "night.db"), filepath.Join(t.TempDir(), "noon.db")
+			if noCopy {
+				n.is(ben.DropCopy(n.ctx), nil)
+			}
+			note := func(key string) []strandline.Statement {
+				return statements("INSERT INTO notes(body) VALUES ('" + key + "')")
+			}
+			pay := func(key string) error { return errOf(ben.Batch(n.ctx, note(key), strandline.Key(key))) }
+			queue := func(key string) strandline.Write {
+				return must(ben.Await(n.ctx, must(ben.Queue(n.ctx, note(key), strandline.Key(key)))))
+			}
+			// What this reads has changed by the time that it is repeated.
+			update := func() error {
+				return errOf(ben.Update(n.ctx, func(tx *strandline.Tx) error {
+					seen, err := tx.Run(n.ctx, strandline.SQL("SELECT count(*) FROM notes"))
+					if err != nil {
+						return err
+					}
+					return errOf(tx.Run(n.ctx, strandline.SQL("UPDATE accounts SET balance = ?", seen.Rows[0][0])))
+				}, strandline.Key("update")))
+			}
+			expect := func(outbox, notes string, held, later error) {
+				t.Helper()
+				if got := fmt.Sprint(n.states(ben)); got != outbox {
+					t.Fatalf("the outbox has %s, want %s", got, outbox)
+				}
+				n.is(pay("held"), held)
+				n.is(pay("later"), later)
+				n.is(errOf(ben.Withdraw(n.ctx, "later")), later)
+				n.shows(ben, "SELECT body FROM notes", notes)
+			}
+
+			queue("held")
+			exported := must(n.root.Export(n.ctx, night))
+			first := queue("later")
+			queue("last")
+			n.is(update(), nil)
+			must(n.root.Export(n.ctx, noon))
+			restored := must(n.root.Restore(n.ctx, night))
+			n.is(ben.Dismiss(first.ID), nil) // or the outbox would answer the repeat by itself
+			if again := queue("later"); again.State != strandline.Undone || again.Position != first.Position || again.Code != strandline.ErrUndone {
+				t.Errorf("a queued repeat of %+v gave %+v", first, again)
+			}
+			n.is(update(), strandline.ErrUndone)
+			ben.restart()
+			expect("[committed undone undone]", "[[held]]", nil, strandline.ErrUndone)
+			status := must(ben.Status(n.ctx))
+			if r := status.Restores; status.RestoredAt != restored || len(r) != 1 || r[0].BackTo != exported.Position || r[0].Member != n.root.Member() {
+				t.Errorf("the status has %d and %+v", status.RestoredAt, r)
+			}
+			if findings := fmt.Sprint(ben.Doctor(n.ctx)); !strings.Contains(findings, fmt.Sprint("undid every write after position ", exported.Position)) {
+				t.Errorf("the doctor found %s", findings)
+			}
+
+			must(n.root.Restore(n.ctx, noon)) // which undoes the first restore
+			expect("[committed committed committed]", "[[held] [later] [last]]", nil, nil)
+
+			edited := must(sqlite3.Open(night))
+			n.is(errors.Join(edited.Exec("INSERT INTO notes(body) VALUES ('later')"), edited.Close()), nil)
+			must(n.root.Restore(n.ctx, night))
+			expect("[maybe_undone maybe_undone maybe_undone]", "[[held] [later]]", strandline.ErrMaybeUndone, strandline.ErrMaybeUndone)
+
+			n.is(errOf(n.root.Remove(n.ctx, "ben")), nil)
+			for range 2 { // by the second it knows of its removal
+				n.is(pay("later"), strandline.ErrMaybeUndone)
+				n.is(pay("new"), strandline.ErrRemoved)
+			}
+		})
+	}
+}
+
+func TestAWatcherOfTheOutboxHearsOfARestore(t *testing.T) {
+	n := newNetwork(t)
+	ben, file := n.join("ben", "write"), filepath.Join(t.TempDir(), "export.db")
+	must(n.root.Export(n.ctx, file))
+	must(ben.Await(n.ctx, must(ben.Queue(n.ctx, statements("DELETE FROM accounts")))))
+	for writes := range ben.WatchOutbox(n.ctx) {
+		if writes[0].State == strandline.Undone {
+			return
+		}
+		must(n.root.Restore(n.ctx, file))
+	}
+	t.Error("it never heard")
+}
+
+// After a recovery or a rollback, other commits have the positions of those that such an export holds.
+func TestAnExportOfAnotherHistorySaysNothingOfWhatItHolds(t *testing.T) {
+	n := newNetwork(t)
+	file := filepath.Join(t.TempDir(), "export.db")
+	paid := must(n.root.Batch(n.ctx, statements("DELETE FROM accounts"), strandline.Key("k")))
+	must(n.root.Export(n.ctx, file))
+	db := must(sqlite3.Open(file))
+	n.is(errors.Join(db.Exec("DROP TABLE strand_export"), db.Close()), nil)
+	pages := must(os.ReadFile(file))
+	n.is(engine.ExportStream(n.ctx, bytes.NewReader(pages), int64(len(pages)), engine.Mark{Position: paid.Position, Tenure: 1}, file), nil)
+	must(n.root.Restore(n.ctx, file))
+	n.is(errOf(n.root.Withdraw(n.ctx, "k")), strandline.ErrMaybeUndone)
 }

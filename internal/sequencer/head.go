@@ -119,7 +119,7 @@ func (h *head) runNext() (bool, error) {
 	if raised, err := h.raiseLevel(); raised || err != nil {
 		return raised, err
 	}
-	if checked, err := h.checkIndexes(); checked || err != nil || !h.hasWaiting() {
+	if checked, err := h.checkQuarantine(); checked || err != nil || !h.hasWaiting() {
 		return checked, err
 	}
 	if h.turn.take(h.ctx); h.ctx.Err() != nil {
@@ -290,6 +290,9 @@ func (h *head) deny(j *job, denial error) error {
 			return h.answer(j, first, nil)
 		default:
 			verdict = &wire.Verdict{Position: first.GetPosition(), ResultsLost: first.GetResultsLost() || first.GetResults() != nil, OfKey: true}
+			if err := h.markUndone(j, verdict); err != nil {
+				return err
+			}
 		}
 	}
 	h.hand(j, verdict)
@@ -299,6 +302,9 @@ func (h *head) deny(j *job, denial error) error {
 // answer hands a verdict on with its results, unless there was an error.
 func (h *head) answer(j *job, verdict *wire.Verdict, err error) error {
 	if err != nil {
+		return err
+	}
+	if err := h.markUndone(j, verdict); err != nil {
 		return err
 	}
 	if j.submit.GetOrdered() && j.tx.GetCancel() {
@@ -423,6 +429,9 @@ func (h *head) concludeProgram(j *job, o engine.Outcome) (*wire.Verdict, error) 
 	default:
 		j.committed = o.Wrote
 		verdict, err := h.conclude(o)
+		if err == nil && o.Restored != nil {
+			err = h.noteRestore(j, *o.Restored)
+		}
 		if err == nil && o.Wrote && j.isLarge(o.Results) {
 			err = h.storeResults(o.Results, min(j.maxPages, h.Room.MaxPages()))
 		}

@@ -52,8 +52,8 @@ func storedScrub(s engine.System) (at scrubbing, _ error) {
 	return at, err
 }
 
-// checkIndexes takes a step of the check of the quarantine, which every job waits for, and reports whether there was one.
-func (h *head) checkIndexes() (bool, error) {
+// checkQuarantine takes a step of the check of the quarantine, which every job waits for, and reports whether there was one.
+func (h *head) checkQuarantine() (bool, error) {
 	s := &h.memory.scrub
 	if !s.retryAt.IsZero() && time.Now().After(s.retryAt) {
 		s.checking, s.retryAt = engine.Checking{Done: s.checking.PutOff == 0}, time.Time{}

@@ -62,7 +62,7 @@ func (t *Tx) Explain(ctx context.Context, err error) error {
 	switch outcome := t.manager.submitter.checkKey(ctx, t.options.Key, failed); {
 	case outcome == nil || errors.Is(outcome, failure.Rejected):
 		return err
-	case errors.Is(outcome, failure.Invalid):
+	case errors.Is(outcome, failure.Invalid) || failure.IsUndone(outcome):
 		return outcome
 	}
 	return failure.OfOneAttempt(err)
@@ -114,7 +114,7 @@ func (s *Submitter) ask(ctx context.Context, question *wire.Transaction) (Receip
 		return Receipt{}, failure.New(failure.UnknownOutcome, "the transaction committed at position %d, but its results can't be given again", v.GetPosition())
 	}
 	s.HeedRemoval(asked, v.GetFailure().Err())
-	return receiptOf(v.GetPosition(), answers[0].Index, v.GetResults(), v.GetFailure().Err())
+	return receiptOf(v.GetPosition(), answers[0].Index, v.GetResults(), errorOf(question, v))
 }
 
 // answerRemoved ends a transaction of a device that knows of its removal. An earlier attempt may have committed before that.
@@ -124,7 +124,7 @@ func (s *Submitter) answerRemoved(ctx context.Context, tx *wire.Transaction) (Re
 		if err == nil && !s.Own.Acknowledge(ctx, s.indexOfEarlier(receipt.Position, receipt.Index)) { // stale reads must say that they lack it, after a crash too
 			return Receipt{}, failure.New(failure.UnknownOutcome, "the transaction committed at position %d, but %v", receipt.Position, errDiskHoldsVerdict)
 		}
-		if err == nil || errors.Is(err, failure.UnknownOutcome) || errors.Is(err, failure.Invalid) {
+		if err == nil || errors.Is(err, failure.UnknownOutcome) || errors.Is(err, failure.Invalid) || failure.IsUndone(err) {
 			return receipt, err
 		}
 	}

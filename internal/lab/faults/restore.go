@@ -15,7 +15,7 @@ import (
 )
 
 // restoreExport takes a strand back to an export while users pay and nodes fail. Whatever is ordered before the restore
-// must be undone, and stay undone when it is sent again. Whatever is ordered after it must build on the export.
+// must be undone, and say so when it is sent again. Whatever is ordered after it must build on the export.
 func (f *fault) restoreExport() error {
 	return f.aside(cast{voters: 3, devices: 2}, func(f *fault) error {
 		admin := f.admin()
@@ -97,32 +97,37 @@ func (f *fault) payAndRead() (stop func()) {
 
 func (f *fault) payUntilAnswered(u *user, t check.Transfer) {
 	f.await(f.ctx, check.Converges, u.node.name+" to pay", func(context.Context) error {
-		if op := u.pay(t, strconv.FormatInt(t.ID, 10)); !served(op) {
+		if op := u.pay(t, strconv.FormatInt(t.ID, 10)); !served(op) && op.Code != failure.Undone {
 			return failureOf(op)
 		}
 		return nil
 	})
 }
 
-// withoutUndone drops the requests that a restore undid, but for the first few. One that began after the restore had
-// ended stays unless it is a stale read or a repeat, so that the checker objects to it.
+// withoutUndone drops the requests that a restore undid, but for the first few. One that began after the restore had ended stays,
+// so that the checker objects to it, unless it is a stale read, or a repeat that didn't claim success.
+// So does any answer that calls a payment undone which came after the restore.
 func withoutUndone(r *check.Record, first int, restored check.Op) *check.Record {
 	early := func(op check.Op) bool { return max(op.Position, op.FailedAt) < restored.Position }
-	raced, undone := map[check.Transfer]bool{}, map[check.Transfer]bool{}
+	raced, undone, tickets := map[check.Transfer]bool{}, map[check.Transfer]bool{}, map[string]check.Transfer{}
 	for _, op := range r.Ops[first:] {
 		if op.Kind == check.Pay {
-			raced[op.Transfer] = raced[op.Transfer] || op.Start < restored.End
+			raced[op.Transfer], tickets[op.Ticket] = raced[op.Transfer] || op.Start < restored.End, op.Transfer
 			// Only a key's first verdict must have a position.
-			if _, judged := undone[op.Transfer]; !judged && served(op) {
+			if _, judged := undone[op.Transfer]; !judged && (served(op) || op.Code == failure.Undone) {
 				undone[op.Transfer] = raced[op.Transfer] && early(op)
 			}
 		}
 	}
 	r.Ops = slices.Concat(r.Ops[:first], slices.DeleteFunc(slices.Clone(r.Ops[first:]), func(op check.Op) bool {
-		if op.Kind == check.Read {
+		switch op.Kind {
+		case check.Read:
 			return op.Code == "" && early(op) && (op.Level == check.Stale || op.Start < restored.End)
+		case check.Settle:
+			return op.Code == failure.Undone && undone[tickets[op.Ticket]]
+		default:
+			return undone[op.Transfer] && (op.Code != "" || op.Start < restored.End)
 		}
-		return undone[op.Transfer]
 	}))
 	return r
 }
