@@ -42,7 +42,8 @@ One node as its own voter, one client on loopback, beside other heavy work, so t
 - A script that passes a limit keeps nothing. It was split, if a guess from its text allowed. Rows that nobody sees no longer add up to a limit.
 - A failed script's two runs share one time limit, and both hold up other writes. The failing run used to happen beside them.
 - A request that an earlier release left half done can't be finished under its key. Its repeat gets `invalid`, with the last commit.
-- Old rows are named by hashes, so they can't be migrated. A request looks under two numbers for each of its steps, up to 4,096, and a withdrawal or doubt under 64 beyond the last that it finds.
+- Old rows are named by hashes, so they can't be migrated. While any may be left, a request looks under two numbers for each of its steps, a withdrawal under 4,096, and a doubt under 64 beyond the last that it finds.
+  A withdrawal first looked under 64, as 81810f18 does. The folder of 9df918d showed it calling a payment rejected that had followed 100 read transactions in one request.
   For the same reason a key still can't end in a line of digits. `sequencer/oldkeys.go` holds all of this.
 - The code did not shrink as was hoped, since the leader's interpreter and its codec replace what went. But no rule now relates one row to another.
 

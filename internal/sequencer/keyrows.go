@@ -70,3 +70,14 @@ func (m *memory) insertKeyRow(member, key string, digest uint64, outcome *wire.K
 			keyName(member, key), int64(digest), at.Unix(), wire.Marshal(outcome))
 	})
 }
+
+// markOldKeys follows the rows of a strand that had no level with one whose name is empty. Rows go in order, and it has
+// their latest date, so it lasts until all of them have expired.
+func markOldKeys(s programs.System) error {
+	return s.Exec(`INSERT INTO strand_private_keys(name, digest, at, verdict) SELECT x'', 0, max(at), x'' FROM strand_private_keys HAVING count(*) > 0`)
+}
+
+func hasOldKeys(s programs.System) (bool, error) {
+	marks, err := s.Query(`SELECT 1 FROM strand_private_keys WHERE name = x''`)
+	return len(marks) > 0, err
+}

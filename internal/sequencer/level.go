@@ -12,6 +12,7 @@ import (
 // level, so no replica ever has one without the other. Every write waits for it: long work goes in steps, as the scrub's does.
 // A new strand is founded at its program's level, and runs none.
 var migrations = map[level.Level]func(programs.System) error{
+	level.First:          markOldKeys,
 	level.TrialMigration: func(s programs.System) error { return s.Exec(`CREATE TABLE strand_trial(unused)`) },
 }
 

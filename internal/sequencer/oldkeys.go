@@ -23,7 +23,9 @@ const (
 // numberedRows returns the rows under the other numbers of a transaction's key. used says that its own has some.
 func (m *memory) numberedRows(member string, tx *wire.Transaction, used bool) (found []keyRow, _ error) {
 	last := highestNumber(tx.GetProgram())
-	if used || len(tx.GetProgram()) == 0 {
+	if isWithdrawal(tx) && !used { // its caller will pay again if told that nothing committed
+		last = maxOldRows
+	} else if used || tx.RunsNothing() {
 		last = max(last, numberGap)
 	}
 	if last == 1 {
@@ -31,6 +33,9 @@ func (m *memory) numberedRows(member string, tx *wire.Transaction, used bool) (f
 	}
 	key := wire.RequestKey(tx.GetKey())
 	err := m.writer.System(func(s programs.System) error {
+		if old, err := hasOldKeys(s); !old {
+			return err
+		}
 		for n := 1; n <= min(last, maxOldRows); n++ {
 			numbered := wire.NumberedKey(key, n)
 			if numbered == tx.GetKey() {
