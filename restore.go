@@ -38,11 +38,11 @@ func restoreWarnings(r *roster.Roster, now time.Time) []string {
 	if now.Sub(last.Time) > restoreNotice {
 		return nil
 	}
-	undone := fmt.Sprint("undid every write after position ", last.After)
+	undone := fmt.Sprint("took the tables back to position ", last.After)
 	if last.Unsure {
 		undone = "may have undone any earlier write"
 	}
-	return []string{fmt.Sprintf("a restore on %s, at position %d, %s. Ask %s, who made it, before you make any of those again",
+	return []string{fmt.Sprintf("a restore on %s, at position %d, %s. Ask %s, who made it, before you make an undone write again",
 		last.Time.Format(time.DateOnly), last.Position, undone, r.Members[last.Member].Name)}
 }
 

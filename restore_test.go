@@ -181,7 +181,7 @@ func TestAnUndoneWriteSaysSoAndIsNotSentAgain(t *testing.T) {
 			if r := status.Restores; status.RestoredAt != restored || len(r) != 1 || r[0].BackTo != exported.Position || r[0].Member != n.root.Member() {
 				t.Errorf("the status has %d and %+v", status.RestoredAt, r)
 			}
-			if findings := fmt.Sprint(ben.Doctor(n.ctx)); !strings.Contains(findings, fmt.Sprint("undid every write after position ", exported.Position)) {
+			if findings := fmt.Sprint(ben.Doctor(n.ctx)); !strings.Contains(findings, fmt.Sprint("took the tables back to position ", exported.Position)) {
 				t.Errorf("the doctor found %s", findings)
 			}
 

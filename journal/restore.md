@@ -18,3 +18,27 @@ Those are copied as they are, since an index over external content, or none, can
 The first test with FTS5 failed on an empty blob, which the SQLite binding reads as a nil slice and we bound as NULL.
 
 What stays out of reach is a difference of over 32 MiB, and a large strand that is never quiet for as long as two local copies take. Both fail whole, and say why.
+
+## Telling what was undone
+
+**The problem.** With real nodes, a keyed payment was repeated after a restore had undone it, and got its old success, though the ledger had no such row. The outbox said `committed`, `status` and `doctor` said nothing, and an `AUTOINCREMENT` id was given twice.
+
+| Option | Why not, or why |
+|---|---|
+| Delete the undone keys | A repeat would pay again, and the mistake itself is among the undone writes |
+| Rewrite each undone key's row and outbox entry | A month of keys doesn't fit one commit, a sleeping phone must still be told, and restoring a later export would have to write them all back |
+| Keep each restore as a range of positions, and work a commit's fate out from its position | Kept. No stored verdict changes, so nothing can be sent again. A restore that lies in a later one's range no longer counts, which brings its payments back |
+
+The list is in the roster, since every device has that in memory, with or without a copy. A strand that was never restored pays one comparison for each verdict.
+
+**The range needs the export's position,** and exports had none. Now one names its position and that position's tenure, since after a recovery other commits have the same positions.
+An admin may also copy the day's payments into last night's export before restoring it, and to call those undone would have them paid twice. Hashing the rows would read every export twice. So the export sets SQLite's change counter to a hash of its mark, and any write moves that.
+For an edited export, an old one, a dump or one from another history, every earlier write is `maybe_undone`.
+
+**Counters.** The first idea was to keep the higher of the file's and the strand's. But the mistake may be `DROP TABLE`, a rename or `DELETE FROM sqlite_sequence`, after which the strand has none. So those statements leave the old value in a private table, which only a restore puts to use.
+
+**Limits.** A restore by an earlier release left no record, so what it undid still reads as committed. A device's outbox is only as current as its roster. Plain row ids, such as the example ledger's `seq`, are given again as after any `DELETE`.
+
+The error of an overtaken restore advised granting the members only `read`. That rejects their queued payments for good, so the advice is gone.
+
+**Tests that changed.** `TestRestorePutsAnExportBackAndKeepsTheMembers` demanded the export's counter, and now the next id above the undone one. The lab's `restore` fault ignored every repeat of an undone payment. It now takes `undone` for an answer, and objects to a success after the restore.
