@@ -219,6 +219,9 @@ func (m *machine) send(now time.Time, d *delivery) {
 		Incarnation: s.GetIncarnation(), Floor: s.GetFloor(), Ordered: s.GetOrdered(), Chain: s.GetChain(), Backlog: s.GetBacklog(),
 		JoinedAt: cmp.Or(s.GetJoinedAt(), m.joinedAt()), DeadlineMs: m.clocks.deadlineMs(d.deadline),
 	}
+	if out.GetDeadlineMs() != 0 {
+		out.DeadlineTerm = m.route.term
+	}
 	if slices.Contains(m.retired, s.GetIncarnation()) {
 		out.Floor = 0
 	}

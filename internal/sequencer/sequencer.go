@@ -144,7 +144,8 @@ func (s *Sequencer) Submit(from ids.Device, m *wire.Submit) {
 	}
 	var refused []*job
 	s.mu.Lock()
-	if s.ctx.Err() != nil {
+	// Another tenure's deadline may have passed, whatever this one's clock says. A sender that still waits will ask again.
+	if s.ctx.Err() != nil || (m.GetDeadlineMs() != 0 && m.GetDeadlineTerm() != s.Term) {
 		err = ErrNotLeading
 	} else if s.holdChain(member, from, m) {
 		s.mu.Unlock()

@@ -1239,6 +1239,8 @@ type Submit struct {
 	Backlog bool `protobuf:"varint,7,opt,name=backlog,proto3" json:"backlog,omitempty"`
 	// The reading of the leader's monotonic clock after which the transactions are refused if they have not run. 0 for none.
 	DeadlineMs int64 `protobuf:"varint,8,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
+	// The Raft term of the tenure whose clock that is. Each tenure's starts afresh.
+	DeadlineTerm uint64 `protobuf:"varint,14,opt,name=deadline_term,json=deadlineTerm,proto3" json:"deadline_term,omitempty"`
 	// The last level, up to the sender's, that changed the requests outside the frozen core. Those are refused unless the receiver's is the same.
 	Form          uint32 `protobuf:"varint,15,opt,name=form,proto3" json:"form,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1327,6 +1329,13 @@ func (x *Submit) GetBacklog() bool {
 func (x *Submit) GetDeadlineMs() int64 {
 	if x != nil {
 		return x.DeadlineMs
+	}
+	return 0
+}
+
+func (x *Submit) GetDeadlineTerm() uint64 {
+	if x != nil {
+		return x.DeadlineTerm
 	}
 	return 0
 }
@@ -3778,7 +3787,7 @@ const file_messages_proto_rawDesc = "" +
 	"\x06relays\x18\x01 \x03(\tR\x06relays\x12\x18\n" +
 	"\areceipt\x18\x02 \x01(\bR\areceipt\x12\x17\n" +
 	"\afor_all\x18\x03 \x01(\bR\x06forAll\x12\x17\n" +
-	"\ato_seat\x18\x04 \x01(\bR\x06toSeat\"\x9e\x02\n" +
+	"\ato_seat\x18\x04 \x01(\bR\x06toSeat\"\xc3\x02\n" +
 	"\x06Submit\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
 	"\x05floor\x18\x02 \x01(\x04R\x05floor\x12\x18\n" +
@@ -3788,7 +3797,8 @@ const file_messages_proto_rawDesc = "" +
 	"\x05chain\x18\x06 \x01(\bR\x05chain\x12\x18\n" +
 	"\abacklog\x18\a \x01(\bR\abacklog\x12\x1f\n" +
 	"\vdeadline_ms\x18\b \x01(\x03R\n" +
-	"deadlineMs\x12\x12\n" +
+	"deadlineMs\x12#\n" +
+	"\rdeadline_term\x18\x0e \x01(\x04R\fdeadlineTerm\x12\x12\n" +
 	"\x04form\x18\x0f \x01(\rR\x04form\"\xf6\x03\n" +
 	"\vTransaction\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x18\n" +
