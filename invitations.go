@@ -11,8 +11,10 @@ import (
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/invite"
+	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/relay"
 	"github.com/strandline/strandline/internal/roster"
+	"github.com/strandline/strandline/internal/task"
 )
 
 // InviteOptions adjusts [Strand.Invite].
@@ -55,6 +57,7 @@ func (s *Strand) Invite(ctx context.Context, o InviteOptions) (Invitation, error
 	if o.Device || o.For != "" {
 		offer.Kind = roster.NewDevice
 	}
+	s.awaitRelay(ctx)
 	l, issued, err := s.issue(ctx, offer)
 	if err != nil {
 		return Invitation{}, err
@@ -62,6 +65,24 @@ func (s *Strand) Invite(ctx context.Context, o InviteOptions) (Invitation, error
 	invitation := invitationOf(issued)
 	invitation.Link = l.String()
 	return invitation, nil
+}
+
+// awaitRelay gives an only voter that has just started a moment to reach a relay. A link that no second clock saw made
+// would end as soon as another machine led.
+func (s *Strand) awaitRelay(ctx context.Context) {
+	const patience = time.Second
+	p := s.strand()
+	if p.node.Suspended() || !slices.Equal(p.Status().Storage, []ids.Device{p.node.Device()}) {
+		return
+	}
+	connecting := func() bool {
+		relays := p.node.Network().Relays(p.ID())
+		return slices.ContainsFunc(relays, func(r link.RelayState) bool { return r.Problem == "" }) &&
+			!slices.ContainsFunc(relays, func(r link.RelayState) bool { return r.Reserved || !r.Time.IsZero() })
+	}
+	for began := time.Now(); connecting() && time.Since(began) < patience && ctx.Err() == nil; {
+		task.Sleep(ctx, 10*time.Millisecond)
+	}
 }
 
 // linkRelays bounds the relays in a link, so that it fits a QR code.
@@ -125,9 +146,11 @@ func (s *Strand) issueWith(ctx context.Context, key ed25519.PrivateKey, offer ro
 	if issued, err = roster.Issued(receipt.Results); err != nil {
 		return l, issued, err
 	}
-	l, err = s.link(key) // the commit may have brought news of the voters and relays
+	if newer, err := s.link(key); err == nil { // the commit may have brought news of the voters and relays
+		l = newer
+	}
 	l.Caps, l.Expires = issued.Caps.String(), issued.Expires
-	return l, issued, err
+	return l, issued, nil
 }
 
 func invitationOf(v roster.Invitation) Invitation {

@@ -33,6 +33,7 @@ import (
 	"github.com/strandline/strandline/internal/strand"
 	"github.com/strandline/strandline/internal/task"
 	"github.com/strandline/strandline/internal/txn"
+	"github.com/strandline/strandline/internal/uptime"
 	"github.com/strandline/strandline/internal/voting"
 	"github.com/strandline/strandline/internal/wire"
 	"github.com/strandline/strandline/internal/witness"
@@ -151,6 +152,9 @@ func Open(c Config) (*Node, error) {
 			Recalls: task.NewTurns[ids.Strand](local.MaxRecalls, 1),
 		},
 		Shared: voting.Shared{Cores: cmp.Or(c.Cores, new(sequencer.Cores)), Memory: c.Memory}, CopiesDir: cmp.Or(c.CopiesDir, c.Dir), Relays: c.Relays, Serving: txn.NewServing(),
+	}
+	if c.MayPause {
+		n.device.Uptime = uptime.Now
 	}
 	n.device.Storing = sync.OnceFunc(func() {
 		n.spawn(n.mendRelays)

@@ -26,6 +26,9 @@ func (c *change) invite(m *rosterpb.Invite) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	if old, open := c.open(v.ID); open && v.Kind == Recovery && old.Kind == Recovery && old.IssuerDevice == c.Actor && c.mayIssue(old) == nil {
+		return issued(old) // a repeat, after a doubt
+	}
 	if err := cmp.Or(c.mayIssue(v), c.roomForInvitation(v.Kind), c.nameIsFree(v.Name), c.keyIsNew(v.ID)); err != nil {
 		return nil, err
 	}
@@ -42,9 +45,15 @@ func (c *change) invite(m *rosterpb.Invite) ([]byte, error) {
 	}
 	secret := binary.BigEndian.AppendUint64(v.Secret[:], uint64(v.byWall.Unix()))
 	secret = binary.BigEndian.AppendUint64(append(secret, c.Sole.Voter[:]...), uint64(v.byMost.Unix()))
+	secret = binary.BigEndian.AppendUint64(secret, v.byUptime.Boot)
+	secret = binary.BigEndian.AppendUint64(secret, uint64(v.byUptime.Elapsed))
 	if err := c.write(`INSERT INTO strand_private_invitations VALUES (?, ?, ?, ?)`, v.ID, secret, c.Position, v.byClocks.Unix()); err != nil {
 		return nil, err
 	}
+	return issued(v)
+}
+
+func issued(v Invitation) ([]byte, error) {
 	return proto.Marshal(&rosterpb.Issued{
 		Id: v.ID, Kind: string(v.Kind), Can: v.Caps.String(), Name: v.Name, Member: v.Member, Issuer: v.Issuer, Expires: v.Expires.Unix(),
 	})
@@ -71,6 +80,10 @@ func (c *change) draft(m *rosterpb.Invite) (v Invitation, err error) {
 	}
 	if !c.Sole.Steady.IsZero() && len(c.Sole.Relays) == 0 {
 		v.byMost = oneClock
+	}
+	if v.Kind != Recovery && c.Sole.Uptime.Boot != 0 {
+		v.byUptime = c.Sole.Uptime
+		v.byUptime.Elapsed += v.Expires.Sub(c.Now)
 	}
 	if v.Caps, err = caps.Parse(m.Can); err != nil {
 		return v, err
@@ -232,6 +245,8 @@ func (c *change) mayRedeem(v Invitation) error {
 	switch {
 	case c.expired(v), c.endedByMost(v):
 		return errExpired
+	case c.untimed(v):
+		return errUntimed
 	case c.endedByOutsideClocks(v):
 		return errExpiredOutside
 	case !c.Latest.Before(v.Expires):
@@ -264,7 +279,7 @@ func (c *change) whyClosed(id string) error {
 }
 
 func (c *change) expired(v Invitation) bool {
-	return v.lapsed() || v.left(c.Now, c.Latest) <= 0 || c.endedBySteadyClock(v)
+	return v.lapsed() || v.left(c.Now, c.Latest) <= 0 || c.endedBySteadyClock(v) || c.endedByUptime(v)
 }
 
 // RecoveryKeys returns the recovery keys that would work.

@@ -15,6 +15,7 @@ import (
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/level"
+	"github.com/strandline/strandline/internal/uptime"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -122,6 +123,8 @@ type Invitation struct {
 	byClocks time.Time // Expires, as the voters' clocks had it, or Unix time 0 once that has been seen to pass
 	byWall   time.Time // Expires, by the wall clocks as they stood, whatever they had shown before
 	byMost   time.Time // Expires, by a median in which the relays can outvote a fast voter
+	// byUptime is Expires by the uptime of the leader that issued it, or zero.
+	byUptime uptime.Reading
 	// timedBy is the id of the only voter when it was issued: zeros if there were several, and empty if nothing says.
 	timedBy string
 }

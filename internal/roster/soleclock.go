@@ -6,10 +6,11 @@ import (
 
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/uptime"
 )
 
 // SoleClock is what a strand's only voter knows of the time besides its wall clock, which no other voter can outvote.
-// It can end an invitation, and never prolong one. With other voters, only LeadsSince is set.
+// It can end an invitation, and never prolong one. With other voters, only LeadsSince and Uptime are set.
 type SoleClock struct {
 	// Voter is whose clocks these are.
 	Voter ids.Device
@@ -19,6 +20,8 @@ type SoleClock struct {
 	LeadsSince uint64
 	// VotesSince is the position at which it last began to vote. Its monotonic clock times every later invitation.
 	VotesSince uint64
+	// Uptime is the leader's. It is zero in a simulation.
+	Uptime uptime.Reading
 	// Relays holds what the clocks of the strand's relays say.
 	Relays []time.Time
 }
@@ -59,13 +62,27 @@ func (c *change) endedByOutsideClocks(v Invitation) bool {
 // oneClock stands in for byMost if no second clock saw the invitation made.
 var oneClock = time.Unix(1, 0).UTC()
 
-// endedByMost ends an invitation when most clocks say so, whoever leads. One that only one clock has seen lasts only
-// as long as that clock's monotonic count does.
+var errUntimed = failure.New(failure.InviteExpired, "the invitation was made while the strand's only storage device reached no relay, "+
+	"and that device has since restarted or stopped leading, so nothing can tell its age: ask for a new one")
+
+// untimed reports whether an invitation's age can't be known. The only wall clock that saw it made may have been fast by
+// any amount, and corrected since. So it lasts only as long as a count that began then goes on.
+func (c *change) untimed(v Invitation) bool {
+	return v.byMost.Equal(oneClock) && !c.sameBoot(v) && v.position <= c.Sole.LeadsSince
+}
+
+func (c *change) sameBoot(v Invitation) bool {
+	return v.byUptime.Boot != 0 && v.byUptime.Boot == c.Sole.Uptime.Boot
+}
+
+// endedByUptime is exact, whatever the wall clocks have done, until the machine that made the invitation reboots.
+func (c *change) endedByUptime(v Invitation) bool {
+	return c.sameBoot(v) && c.Sole.Uptime.Elapsed >= v.byUptime.Elapsed
+}
+
+// endedByMost is for several voters. They may all have slept, and Expires carries any lead that the strand's time had.
 func (c *change) endedByMost(v Invitation) bool {
-	if v.byMost.Equal(oneClock) {
-		return v.position <= c.Sole.LeadsSince
-	}
-	return c.Sole.Steady.IsZero() && !c.Earliest.Before(v.byMost)
+	return c.Sole.Steady.IsZero() && !v.byMost.Equal(oneClock) && !c.Earliest.Before(v.byMost)
 }
 
 // median takes the later of two.

@@ -177,6 +177,9 @@ func (r *Roster) addInvitation(w *row) {
 	if n := len(v.Secret) + 8 + len(ids.Device{}); len(secret) >= n+8 {
 		v.timedBy, v.byMost = v.timedBy[:len(ids.Device{})], time.Unix(int64(binary.BigEndian.Uint64(secret[n:])), 0).UTC()
 	}
+	if n := len(v.Secret) + 8 + len(ids.Device{}) + 8; len(secret) >= n+16 {
+		v.byUptime.Boot, v.byUptime.Elapsed = binary.BigEndian.Uint64(secret[n:]), time.Duration(binary.BigEndian.Uint64(secret[n+8:]))
+	}
 	r.Invitations = append(r.Invitations, v)
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/uptime"
 )
 
 // clocks says how far each is ahead of the real time. The strand's time is never behind what it has been.
@@ -15,7 +16,8 @@ type clocks struct {
 	relays        []time.Duration
 	several       bool // voters, whose median is voter
 	sameLeader    bool
-	undecided     bool // only the wrong clock and a right one are in touch
+	boot          uint64 // of the leader's machine
+	undecided     bool   // only the wrong clock and a right one are in touch
 }
 
 // redeemAfter makes a link for an hour, and redeems it once so much real time has passed.
@@ -28,7 +30,7 @@ func redeemAfter(t *testing.T, passed time.Duration, atIssue, later clocks) (*wo
 				reached = at
 			}
 		}
-		var sole SoleClock
+		sole := SoleClock{Uptime: uptime.Reading{Boot: k.boot, Elapsed: actual.Sub(w.now)}}
 		if !k.several {
 			sole.Voter, sole.Steady = device("root"), reached
 		}
@@ -91,5 +93,19 @@ func TestALinkLastsOverARestartThoughTheOnlyRelayIsFast(t *testing.T) {
 	fast := clocks{relays: []time.Duration{48 * time.Hour}}
 	if _, err := redeemAfter(t, time.Minute, fast, fast); !errors.Is(err, failure.InviteExpired) {
 		t.Errorf("it gave %v, so the fault is gone: have this test demand that, and take the fault out of the manual", err)
+	}
+}
+
+func TestALinkThatOneClockTimedLastsItsLifetimeUntilTheMachineReboots(t *testing.T) {
+	for _, lead := range []time.Duration{0, 40 * time.Minute} {
+		for _, test := range []struct {
+			passed time.Duration
+			boot   uint64
+			want   error
+		}{{59 * time.Minute, 1, nil}, {61 * time.Minute, 1, errExpired}, {time.Minute, 2, errUntimed}} {
+			if _, err := redeemAfter(t, test.passed, clocks{voter: lead, boot: 1}, clocks{boot: test.boot}); !errors.Is(err, test.want) {
+				t.Errorf("with a lead of %v, %+v gave %v", lead, test, err)
+			}
+		}
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/strandline/strandline/internal/sequencer"
 	"github.com/strandline/strandline/internal/task"
 	"github.com/strandline/strandline/internal/timing"
+	"github.com/strandline/strandline/internal/uptime"
 )
 
 // Shared is what all the seats of one node share.
@@ -23,6 +24,8 @@ type Shared struct {
 	Cores *sequencer.Cores
 	// Memory is as in [sequencer.Options].
 	Memory int64
+	// Uptime is nil in a simulation, whose clock the machine's doesn't follow.
+	Uptime func() uptime.Reading
 	intake sequencer.Intake
 	// Liveness judges the other storage nodes, and elections paces this one's candidacies.
 	Liveness  *consensus.Liveness

@@ -253,6 +253,9 @@ func (s *Seat) votersTime() (earliest, latest time.Time) {
 // soleClock returns the source of what an only voter knows of the time, in a tenure that begins at a position.
 func (s *Seat) soleClock(votesSince, leadsSince uint64) func() roster.SoleClock {
 	return func() (c roster.SoleClock) {
+		if s.shared.Uptime != nil {
+			c.Uptime = s.shared.Uptime()
+		}
 		if c.LeadsSince = leadsSince; len(s.otherVoters()) > 0 {
 			return c
 		}

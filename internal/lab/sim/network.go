@@ -49,6 +49,7 @@ func newNetwork(w *world) *network {
 	n := &network{world: w, machines: map[ids.Device]*machine{}, lastDue: map[ids.Device]time.Time{}}
 	n.latency = oneOf(w.dice, 200*time.Microsecond, 5*time.Millisecond, 20*time.Millisecond, 60*time.Millisecond)
 	n.Net = simnet.New(n.fate)
+	n.TellsTime = true
 	n.SetStray(n.stray)
 	return n
 }

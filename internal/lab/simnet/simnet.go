@@ -23,6 +23,9 @@ type Stray func(to ids.Device) (delay time.Duration, strays bool)
 
 // Net joins the devices that connect to it. It is safe for concurrent use.
 type Net struct {
+	// TellsTime gives the relay a right clock, as a real one has. Set it before the first node connects.
+	TellsTime bool
+
 	mu      sync.Mutex
 	fate    Fate
 	stray   Stray
@@ -280,8 +283,12 @@ func (p *port) Path(to ids.Device) link.Path {
 	return link.Path{Kind: link.Relayed, Level: p.levels[to]}
 }
 
-func (*port) Relays(ids.Strand) []link.RelayState {
-	return []link.RelayState{{Address: "simulated", Reserved: true, RoundTrip: 20 * time.Millisecond}}
+func (p *port) Relays(ids.Strand) []link.RelayState {
+	relay := link.RelayState{Address: "simulated", Reserved: true, RoundTrip: 20 * time.Millisecond}
+	if p.net.TellsTime {
+		relay.Time = time.Now().Round(0)
+	}
+	return []link.RelayState{relay}
 }
 
 func (*port) RetryRelays(ids.Strand) {}
