@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/node"
 )
 
@@ -17,6 +18,9 @@ func onDisk[T any](ctx context.Context, n *node.Node, needsRoom bool, work func(
 		}
 		value, err := work()
 		done <- value
+		if errors.Is(err, ErrClosed) && !errors.Is(err, ErrUnknownOutcome) {
+			return failure.Unfinished(err, "the call was cut short, and may have taken effect: %v", err)
+		}
 		return err
 	})
 	select {

@@ -36,5 +36,6 @@ const (
 	ErrInvalid         = failure.Invalid         // a malformed argument, or a use after Commit or Rollback
 )
 
-// ErrClosed is the error of a call that [Node.Close] ended, or that came after it.
+// ErrClosed is the error of a call that [Node.Close] ended, or that came after it. So it is when the call's strand is deleted or reopened.
+// Nothing has happened, unless the error is [ErrUnknownOutcome] too.
 var ErrClosed = strand.ErrClosed

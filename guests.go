@@ -3,7 +3,6 @@ package strandline
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"strconv"
 	"strings"
@@ -31,7 +30,8 @@ type Guest struct {
 	Bytes   int64  `json:"bytes"`
 	// Majority says that a majority of the strand's storage devices has just answered.
 	Majority bool `json:"majority"`
-	// Removed says that the strand no longer uses this host, which deletes it when it needs the room.
+	// Removed says that the strand no longer uses this host, which keeps its copy until it needs the room.
+	// It deletes a copy at once if two voters remain.
 	Removed bool `json:"removed,omitempty"`
 	// Error says why the strand can't be opened, if it can't.
 	Error string `json:"error,omitempty"`
@@ -81,8 +81,8 @@ type evictOptions struct{ force bool }
 func Force() EvictOption { return func(o *evictOptions) { o.force = true } }
 
 // Evict deletes a guest, given its name or id, or all that a creator has brought, given that device's id.
-// Without [Force] it fails with [ErrForbidden] unless the host can leave the strand, or a majority answers without it:
-// it may hold the last copy of a commit. A creator's other strands are still deleted, and are returned with the error.
+// Without [Force] it fails with [ErrForbidden] unless the host can leave the strand, since it may hold the last copy of a commit.
+// If it has only begun to leave, the error is [ErrUnknownOutcome]. A creator's other strands are still deleted, and are returned with the error.
 // It also fails so, even with [Force], if it leaves a guest that may be the creator's but has no recorded one, as after a restore.
 // The strand or the creator can't use this host again until [Node.Unbar].
 func (n *Node) Evict(ctx context.Context, what string, opts ...EvictOption) ([]Eviction, error) {
@@ -157,10 +157,10 @@ func partlyEvicted(evicted []Eviction, failures []error) error {
 		failures[0], failures[i] = failures[i], failures[0]
 	}
 	all := errors.Join(failures...)
-	if errors.Is(failures[0], context.Canceled) || errors.Is(failures[0], context.DeadlineExceeded) {
-		return fmt.Errorf("the creator is barred, and this host has deleted %s: %w", deleted, all)
+	if !errors.Is(failures[0], ErrForbidden) {
+		return failure.Unfinished(failures[0], "the creator is barred, and this host has deleted %s. %v", deleted, all)
 	}
-	return failure.New(failure.From(failures[0]).Code, "the creator is barred, and this host has deleted %s. %v", deleted, all)
+	return failure.New(ErrForbidden, "the creator is barred, and this host has deleted %s. %v", deleted, all)
 }
 
 // Unbar lets an evicted strand or creator use this host again, given its id.

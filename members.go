@@ -101,7 +101,7 @@ func (s *Strand) nameNewDevice(ctx context.Context, name string) error {
 		return nil
 	}
 	if _, err := s.NameDevice(ctx, roster.Self, name); err != nil {
-		return failure.New(failure.From(err).Code, "this device is in strand %q, but could not be named: %v", s.Name(), err)
+		return failure.Unfinished(err, "this device is in strand %q, but could not be named: %v", s.Name(), err)
 	}
 	return nil
 }
@@ -128,7 +128,7 @@ func (s *Strand) Leave(ctx context.Context) (Position, error) {
 func (s *Strand) remove(ctx context.Context, who string) (Position, error) {
 	position, begun, err := s.unseatAndRemove(ctx, who)
 	if err != nil && begun {
-		err = failure.New(ErrUnknownOutcome, "the removal has begun, and is not finished: %v. Its storage may have been taken away, "+
+		err = failure.Unfinished(err, "the removal has begun, and is not finished: %v. Its storage may have been taken away, "+
 			"and then it stops voting once the others can take over. Repeat the removal to finish it, or grant storage to undo it", err)
 	}
 	return position, err

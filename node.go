@@ -189,7 +189,7 @@ type CreateOptions struct {
 
 // Create starts a strand, with this device as its admin and only storage device. The device stops voting
 // while three hosts do, unless it is granted storage.
-// If a host can't be added, it returns the strand as well as the error.
+// If a host can't be added, it returns the strand as well as the error, which is [ErrUnknownOutcome].
 func (n *Node) Create(ctx context.Context, name string, o CreateOptions) (*Strand, error) {
 	defaults, err := caps.Parse(o.DefaultCan)
 	if err != nil {
@@ -223,12 +223,12 @@ func (n *Node) Create(ctx context.Context, name string, o CreateOptions) (*Stran
 	unfinished := []error{s.nameNewDevice(ctx, o.DeviceName)}
 	for i, host := range o.Hosts {
 		if err := s.AddHost(ctx, host); err != nil {
-			unfinished = append(unfinished, failure.New(failure.From(err).Code, "strand %q was created, but a host could not be added: %v. "+
+			unfinished = append(unfinished, failure.Unfinished(err, "strand %q was created, but a host could not be added: %v. "+
 				"Finish with `strandline hosts %[1]s add ADDR` for host %[3]d of %[4]d", name, err, i+1, len(o.Hosts)))
 		}
 	}
 	if first := cmp.Or(unfinished...); first != nil {
-		return s, failure.New(failure.From(first).Code, "%v", errors.Join(unfinished...))
+		return s, failure.Unfinished(first, "%v", errors.Join(unfinished...))
 	}
 	return s, nil
 }
@@ -258,6 +258,7 @@ func (n *Node) hasJoined(id string) bool {
 }
 
 // Join redeems an invitation and waits for a copy of the strand. If it is interrupted, call it again with the same link.
+// Once the device has joined, any error is [ErrUnknownOutcome].
 //
 // A device that is a member already leaves the link unused, and the strand's [Strand.Address] will do for it as well.
 // If that comes from a recovery, the call is the user's consent to follow it. So never pass on a link unasked:
@@ -286,21 +287,25 @@ func (n *Node) Join(ctx context.Context, link string, o JoinOptions) (*Strand, e
 		return nil, err
 	}
 	s := n.wrap(inner, joined)
+	if err := s.finishJoining(ctx, l, o); errors.Is(err, errKeyUnused) {
+		return nil, err
+	} else if err != nil {
+		return nil, failure.Unfinished(err, "this device has joined %q, but is not ready: %v. Repeat the join with the same link to carry on", s.Name(), err)
+	}
+	return s, nil
+}
+
+func (s *Strand) finishJoining(ctx context.Context, l invite.Link, o JoinOptions) (err error) {
 	if o.NoCopy { // the device may have joined before, with a copy
 		err = s.DropCopy(ctx)
 	}
 	if err == nil && o.RecoveryKey != "" {
 		err = s.removeLost(ctx, l.PublicKey())
 	}
-	if err := cmp.Or(err, s.nameNewDevice(ctx, o.DeviceName)); err != nil {
-		return nil, err
+	if err := cmp.Or(err, s.nameNewDevice(ctx, o.DeviceName)); err != nil || o.NoWait {
+		return err
 	}
-	if !o.NoWait {
-		if err := s.WaitReady(ctx, o.Progress); err != nil {
-			return nil, err
-		}
-	}
-	return s, nil
+	return s.WaitReady(ctx, o.Progress)
 }
 
 // Forget deletes the local replica and outbox of a strand that this device has left or was removed from.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/strandline/strandline/internal/failure"
@@ -29,7 +30,19 @@ type RecoveryKey struct {
 // a new device and removes this one. It works once and doesn't expire. It ends when this device makes another, or is removed.
 // So after [ErrUnknownOutcome] keep both the earlier key and the error's RecoveryKey: the new one works if the error's ID commits, and the earlier one if not.
 func (s *Strand) NewRecoveryKey(ctx context.Context) (RecoveryKey, error) {
-	key := invite.NewRecoveryKey(s.strand().ID())
+	return s.CommitRecoveryKey(ctx, s.DraftRecoveryKey())
+}
+
+// DraftRecoveryKey returns a random key, which works only after [Strand.CommitRecoveryKey]. It changes nothing, and needs no network.
+func (s *Strand) DraftRecoveryKey() string { return invite.NewRecoveryKey(s.strand().ID()).String() }
+
+// CommitRecoveryKey is [Strand.NewRecoveryKey] for a draft. An admin who has written that down first has a key that
+// works, whatever becomes of the call. After [ErrUnknownOutcome] it can be repeated with the same draft.
+func (s *Strand) CommitRecoveryKey(ctx context.Context, draft string) (RecoveryKey, error) {
+	key, err := invite.ParseRecoveryKey(draft)
+	if err != nil {
+		return RecoveryKey{}, err
+	}
 	private, err := key.Private(s.strand().ID())
 	if err != nil {
 		return RecoveryKey{}, err
@@ -37,7 +50,7 @@ func (s *Strand) NewRecoveryKey(ctx context.Context) (RecoveryKey, error) {
 	l, _, err := s.issueWith(ctx, private, roster.Offer{Kind: roster.Recovery})
 	if errors.Is(err, ErrUnknownOutcome) {
 		doubt := *failure.From(err)
-		doubt.Message += ". If it commits, any earlier recovery key of this device ends: unless you were given the new one, make a key again once the outcome is known"
+		doubt.Message += ". If it commits, any earlier recovery key of this device ends: keep both that and the new one until the outcome is known"
 		doubt.RecoveryKey = key.String()
 		return RecoveryKey{}, &doubt
 	} else if err != nil {
@@ -70,12 +83,14 @@ func (s *Strand) RecoverWithKey(ctx context.Context, key string, lost ...string)
 func (s *Strand) removeLost(ctx context.Context, key ed25519.PublicKey) error {
 	switch usedHere, err := s.finishReplacing(ctx, invite.IDOf(key)); {
 	case err != nil:
-		return failure.New(failure.From(err).Code, "this device has joined, but the lost one may not be removed yet: %v; the node keeps trying", err)
+		return fmt.Errorf("the lost device may not be removed yet: %w; the node keeps trying", err)
 	case !usedHere:
-		return failure.New(ErrInvalid, "this device is already a member of the strand; the recovery key is still unused")
+		return errKeyUnused
 	}
 	return nil
 }
+
+var errKeyUnused = failure.New(ErrInvalid, "this device is already a member of the strand; the recovery key is still unused")
 
 // finishReplacing is removeLost for the key with an id. It goes by positions, since a clock may have been wrong at any of the dates.
 func (s *Strand) finishReplacing(ctx context.Context, key string) (usedHere bool, _ error) {

@@ -10,8 +10,6 @@ import (
 	"github.com/strandline/strandline/internal/failure"
 )
 
-// That the earlier key ends is an open fault for a caller that gets only the error's text, as on a phone.
-// This passes only for as long as that is there, and the user is told.
 func TestARecoveryKeyInDoubtSaysThatTheEarlierOneMayHaveEnded(t *testing.T) {
 	ended := false
 	interruptEverywhere(t, func(e *errands, interrupt func(func(context.Context) error) error) {
@@ -28,7 +26,7 @@ func TestARecoveryKeyInDoubtSaysThatTheEarlierOneMayHaveEnded(t *testing.T) {
 		}
 	})
 	if !ended {
-		t.Error("no interruption ends the earlier key, so the fault is gone: have this test demand that, and take the fault out of the manual")
+		t.Error("no interruption ends the earlier key")
 	}
 }
 
@@ -51,6 +49,18 @@ func TestARecoveryKeyInDoubtIsHandedOver(t *testing.T) {
 	if !committed {
 		t.Error("no key in doubt committed")
 	}
+}
+
+func TestARecoveryKeyInDoubtCanBeCommittedAgain(t *testing.T) {
+	interruptEverywhere(t, func(e *errands, interrupt func(func(context.Context) error) error) {
+		doubt := failure.From(interrupt(e.makeKeyUnhurried))
+		if doubt == nil || doubt.Code != strandline.ErrUnknownOutcome {
+			return
+		}
+		paper := must(e.admin.CommitRecoveryKey(e.Context(), doubt.RecoveryKey))
+		must(e.admin.Await(e.Context(), doubt.ID)) // the first attempt may come last
+		must(e.open(nil).Join(e.Context(), paper.Address, strandline.JoinOptions{RecoveryKey: doubt.RecoveryKey}))
+	})
 }
 
 // makeKeyUnhurried hides the context's deadline, since the leader would drop a call whose deadline is so near.

@@ -79,22 +79,32 @@ func (s *Strand) AddHost(ctx context.Context, address string) error {
 	if _, _, stranger := r.Authority(host.Device); stranger == nil {
 		return s.resumeHost(ctx, address, r.Devices[host.Device])
 	}
+	var relays []string
 	if len(r.Relays) == 0 {
-		for _, address := range host.Relays {
-			if _, err := s.AddRelay(ctx, address); err != nil {
-				return err
-			}
+		relays = host.Relays
+	}
+	for i, relay := range relays {
+		if _, err := s.AddRelay(ctx, relay); err != nil {
+			return partlyAdded(i > 0, err)
 		}
 	}
 	l, _, err := s.issue(ctx, roster.Offer{Kind: roster.NewHost, Lifetime: 10 * time.Minute})
 	if err != nil {
-		return err
+		return partlyAdded(len(relays) > 0, err)
 	}
 	if err := s.enlist(ctx, address, l); err != nil {
-		_, _ = s.Revoke(ctx, l.ID()) // or else it expires
+		_, unrevoked := s.Revoke(ctx, l.ID()) // only this proves that the host has not joined, and never will
+		return partlyAdded(len(relays) > 0 || unrevoked != nil, err)
+	}
+	return partlyAdded(true, s.confirm(ctx, options{}))
+}
+
+// partlyAdded words the failure, if any, of a step of adding a host. begun says that an earlier step has or may have taken effect.
+func partlyAdded(begun bool, err error) error {
+	if err == nil || !begun {
 		return err
 	}
-	return s.confirm(ctx, options{})
+	return failure.Unfinished(err, "adding the host has begun, and is not finished: %v. Repeat it to carry on", err)
 }
 
 // resumeHost does what is left of adding a host that the roster already lists.
@@ -106,7 +116,11 @@ func (s *Strand) resumeHost(ctx context.Context, address string, host roster.Dev
 	if _, err := s.change(ctx, roster.Grant(host.ID.String(), caps.Set{}.With(caps.Storage))); err != nil {
 		return err
 	}
-	// The host may not know that it was admitted, or may have evicted the strand. Any link tells a member where its strand is.
+	return partlyAdded(!host.Storage, s.remindHost(ctx, address))
+}
+
+// remindHost is for a host that may not know that it was admitted, or may have evicted the strand. Any link tells a member where its strand is.
+func (s *Strand) remindHost(ctx context.Context, address string) error {
 	_, key, err := ed25519.GenerateKey(nil)
 	if err != nil {
 		return err

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"strings"
 
+	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/failure"
 )
 
@@ -35,6 +36,9 @@ func coded(err error) error {
 	cause := failure.From(err)
 	if cause.Code == failure.Internal && errors.Is(err, context.DeadlineExceeded) {
 		cause = failure.New(timedOut, "the time allowed ran out")
+	}
+	if cause.Code == failure.Internal && errors.Is(err, strandline.ErrClosed) {
+		cause = failure.New(failure.Overloaded, "%v", err)
 	}
 	return codedError{cause}
 }

@@ -71,14 +71,23 @@ type RecoveryKey struct {
 
 // NewRecoveryKey commits a key for [Node.JoinWithRecoveryKey], which an admin keeps on paper. It works once, and doesn't expire.
 // It ends when this device makes another, or is removed.
+// After any error, [Strand.NextRecoveryKey] still shows the key, and a repeat commits the same one.
 func (s *Strand) NewRecoveryKey() (*RecoveryKey, error) {
 	return call(s, func(ctx context.Context) (*RecoveryKey, error) {
-		k, err := s.strand.NewRecoveryKey(ctx)
+		k, err := s.strand.CommitRecoveryKey(ctx, s.NextRecoveryKey())
 		if err != nil {
 			return nil, err
 		}
+		s.node.draftKeys.CompareAndDelete(s.strand.ID(), k.Key)
 		return &RecoveryKey{ID: k.ID, Key: k.Key, Address: k.Address}, nil
 	})
+}
+
+// NextRecoveryKey returns the key that [Strand.NewRecoveryKey] will commit, until that succeeds or the node closes.
+// Show it first, and the admin has a key that works even if the call ends in unknown_outcome, or the app is killed.
+func (s *Strand) NextRecoveryKey() string {
+	key, _ := s.node.draftKeys.LoadOrStore(s.strand.ID(), s.strand.DraftRecoveryKey())
+	return key.(string)
 }
 
 // Address says where the strand can be found, for use with a recovery key. It needs no network, and admits nobody.

@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"math"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/strandline/strandline"
@@ -51,6 +52,9 @@ func (w logWriter) Write(line []byte) (int, error) {
 
 // Node is this device. An app opens one, and keeps it for as long as its process lives.
 type Node struct {
+	// draftKeys holds the next recovery key of each strand that has been asked for one, by id.
+	draftKeys sync.Map
+
 	node    *strandline.Node
 	routes  api.InProcess
 	timeout time.Duration

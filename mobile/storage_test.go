@@ -64,7 +64,9 @@ func TestALostPhoneIsReplacedWithItsRecoveryKey(t *testing.T) {
 	p.addHost(t)
 	p.addHost(t)
 	awaitVoters(t, p.server, 3)
+	shown := p.server.NextRecoveryKey()
 	key, lost := must(p.server.NewRecoveryKey()), p.serverNode.Device()
+	equal(t, key.Key == shown && p.server.NextRecoveryKey() != shown, true)
 	check(p.serverNode.Close())
 
 	replacement := must(open(t, t.TempDir(), "").JoinWithRecoveryKey(must(p.phone.Address()), key.Key))

@@ -24,6 +24,8 @@ func wantsEvents(r *http.Request) bool {
 // events is a reply made of server-sent events. It starts with its first, so that an early failure keeps its HTTP status.
 type events struct {
 	w http.ResponseWriter
+	// complete is set by a producer that has sent its last event. No error may follow that.
+	complete bool
 
 	mu    sync.Mutex
 	pulse *time.Timer // set once started
@@ -36,21 +38,19 @@ func (s *Server) serveEvents(w http.ResponseWriter, r *http.Request, produce fun
 	defer cancel()
 	e := &events{w: w}
 	err := produce(ctx, e)
-	if s.stopping.Err() != nil {
-		err = errStopping
-	} else if ctx.Err() != nil { // or else its client has gone, and hears nothing
-		err = errTimeout
+	if err == nil && !e.complete {
+		err = context.Cause(ctx) // a sequence ends quietly with its context
 	}
-	e.end(err)
+	e.end(explainEnd(ctx, err))
 }
 
 var errStopping = failure.New(failure.Overloaded, "the node is shutting down")
 
 // untilStopping bounds a request that could wait forever, and would hold up a shutdown.
 func (s *Server) untilStopping(parent context.Context) (context.Context, context.CancelFunc) {
-	ctx, cancel := context.WithCancel(parent)
-	release := context.AfterFunc(s.stopping, cancel)
-	return ctx, func() { release(); cancel() }
+	ctx, cancel := context.WithCancelCause(parent)
+	release := context.AfterFunc(s.stopping, func() { cancel(errStopping) })
+	return ctx, func() { release(); cancel(nil) }
 }
 
 // relay sends an event for each value of a sequence.

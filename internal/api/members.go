@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -29,7 +30,14 @@ func nameDevice(ctx context.Context, c call, q jsonapi.DeviceName) (any, error) 
 	return committed(c.strand.NameDevice(ctx, c.PathValue("who"), q.Name))
 }
 
-func newRecoveryKey(ctx context.Context, c call) (any, error) { return c.strand.NewRecoveryKey(ctx) }
+func newRecoveryKey(ctx context.Context, c call, q jsonapi.DraftKey) (any, error) {
+	return c.strand.CommitRecoveryKey(ctx, cmp.Or(q.Key, c.strand.DraftRecoveryKey()))
+}
+
+func draftRecoveryKey(_ context.Context, c call) (any, error) {
+	c.w.Header().Set("Cache-Control", "no-store")
+	return jsonapi.DraftKey{Key: c.strand.DraftRecoveryKey()}, nil
+}
 
 func strandAddress(_ context.Context, c call) (any, error) {
 	address, err := c.strand.Address()

@@ -5,6 +5,7 @@ import (
 
 	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/api/jsonapi"
+	"github.com/strandline/strandline/internal/failure"
 )
 
 func (s *Server) nodeStatus(ctx context.Context, _ call) (any, error) { return s.node.Status(ctx) }
@@ -30,7 +31,16 @@ func (s *Server) create(ctx context.Context, _ call, q jsonapi.Create) (any, err
 	if err != nil {
 		return nil, err
 	}
-	return strand.Status(ctx)
+	return statusOfNew(ctx, strand)
+}
+
+// statusOfNew is the reply to a request that has created or joined a strand.
+func statusOfNew(ctx context.Context, s *strandline.Strand) (strandline.Status, error) {
+	status, err := s.Status(ctx)
+	if err != nil {
+		err = failure.Unfinished(err, "this device is now in %q, but can't report on it: %v", s.Name(), err)
+	}
+	return status, err
 }
 
 func (s *Server) join(ctx context.Context, c call, q jsonapi.Join) (any, error) {
@@ -39,7 +49,7 @@ func (s *Server) join(ctx context.Context, c call, q jsonapi.Join) (any, error) 
 		if err != nil {
 			return strandline.Status{}, err
 		}
-		return strand.Status(ctx)
+		return statusOfNew(ctx, strand)
 	}
 	if !wantsEvents(c.Request) {
 		ctx, cancel := s.untilStopping(ctx)
@@ -51,6 +61,7 @@ func (s *Server) join(ctx context.Context, c call, q jsonapi.Join) (any, error) 
 		status, err := join(ctx)
 		if err == nil {
 			e.send(jsonapi.EventJoined, status)
+			e.complete = true
 		}
 		return err
 	}), nil

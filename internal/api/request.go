@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/api/hrana"
 	"github.com/strandline/strandline/internal/api/jsonapi"
 	"github.com/strandline/strandline/internal/failure"
@@ -115,8 +116,20 @@ func checkAwaited(r *http.Request) error {
 	return nil
 }
 
-// explainEnd replaces an error that says only what a request was waiting for when its time ran out, or its client left.
+var errClosed = failure.New(failure.Overloaded, "%v; try again", strandline.ErrClosed)
+
+// explainEnd replaces an error that says only what a request was waiting for when its time ran out, its client left,
+// the server stopped or its strand closed. Every route's errors pass through it. The node gives unknown_outcome for
+// whatever may have taken effect, and that is never replaced. So these errors can say that nothing has.
 func explainEnd(ctx context.Context, err error) error {
+	switch {
+	case errors.Is(err, failure.UnknownOutcome):
+		return err
+	case errors.Is(err, strandline.ErrClosed):
+		return errClosed
+	case errors.Is(err, context.Canceled) && errors.Is(context.Cause(ctx), errStopping):
+		return errStopping
+	}
 	vague := errors.Is(err, failure.CatchingUp) || errors.Is(err, context.DeadlineExceeded) && failure.From(err).Code == failure.Internal
 	if vague && errors.Is(context.Cause(ctx), errTimeout) {
 		return errTimeout

@@ -10,8 +10,14 @@ import (
 )
 
 func (s *Server) routeJSON() {
+	for pattern, h := range s.jsonRoutes() {
+		s.routes.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) { s.answer(w, r, h) })
+	}
+}
+
+func (s *Server) jsonRoutes() map[string]handler {
 	const strand = " /v1/strands/{strand}"
-	for pattern, h := range map[string]handler{
+	return map[string]handler{
 		"GET /v1/status":   s.nodeStatus,
 		"GET /v1/doctor":   s.doctor,
 		"GET /v1/strands":  s.listStrands,
@@ -55,7 +61,8 @@ func (s *Server) routeJSON() {
 		"PUT" + strand + "/members/{who}":       with(grant),
 		"DELETE" + strand + "/members/{who}":    remove,
 		"PUT" + strand + "/devices/{who}":       with(nameDevice),
-		"POST" + strand + "/recovery-key":       newRecoveryKey,
+		"POST" + strand + "/recovery-key":       with(newRecoveryKey),
+		"GET" + strand + "/recovery-key/draft":  draftRecoveryKey,
 		"GET" + strand + "/address":             strandAddress,
 		"POST" + strand + "/leave":              leave,
 		"GET" + strand + "/invitations":         invitations,
@@ -70,8 +77,6 @@ func (s *Server) routeJSON() {
 		"DELETE" + strand + "/hosts":  with(removeHost),
 
 		"/": unknownRoute,
-	} {
-		s.routes.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) { s.answer(w, r, h) })
 	}
 }
 

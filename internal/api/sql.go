@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"errors"
 	"net/url"
 	"strings"
 
@@ -126,11 +127,8 @@ func (s *Server) await(ctx context.Context, c call) (any, error) {
 	ctx, cancel := s.untilStopping(ctx)
 	defer cancel()
 	write, err := c.strand.Await(ctx, c.PathValue("id"))
-	if err != nil && s.stopping.Err() != nil {
-		return nil, errStopping
-	}
-	if err != nil && ctx.Err() != nil {
-		unsettled := failure.New(failure.UnknownOutcome, "the write was not settled in the time that the request allowed, and may yet commit")
+	if err != nil && ctx.Err() != nil || errors.Is(err, strandline.ErrClosed) {
+		unsettled := failure.New(failure.UnknownOutcome, "the write was not settled when the wait ended, and may yet commit")
 		unsettled.ID = c.PathValue("id")
 		return nil, unsettled
 	}

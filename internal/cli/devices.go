@@ -46,11 +46,15 @@ func (a *app) recoveryKeyCommand() *cobra.Command {
 			if err := a.confirm(ctx, agreed, "Any recovery key that this device made earlier will stop working."); err != nil {
 				return err
 			}
-			key, err := s.NewRecoveryKey(ctx)
-			if doubt := failure.From(err); doubt != nil && doubt.RecoveryKey != "" {
-				return a.showKeyInDoubt(doubt, args[0])
-			} else if err = uncertain(err); errors.Is(err, failure.UnknownOutcome) {
-				return withHint(err, "Your earlier key may have ended. Once `strandline outbox "+shellWord(args[0])+"` shows nothing waiting, run this again until it prints a key.")
+			draft, err := s.DraftRecoveryKey(ctx) // so that the key is here, whatever becomes of the answer
+			if err != nil {
+				return err
+			}
+			key, err := s.CommitRecoveryKey(ctx, draft)
+			if err = uncertain(err); errors.Is(err, failure.UnknownOutcome) {
+				doubt := *failure.From(err)
+				doubt.RecoveryKey = draft
+				return a.showKeyInDoubt(&doubt, args[0])
 			} else if err != nil {
 				return err
 			}
@@ -71,8 +75,8 @@ func (a *app) showKeyInDoubt(doubt *failure.Error, strand string) error {
 			return withHint(doubt, "The new key could not be printed: "+err.Error())
 		}
 	}
-	return withHint(doubt, "Write down the new key, and keep any earlier one too. The new one works if `strandline outbox "+shellWord(strand)+
-		"` comes to show this as committed, and the earlier one if not. `strandline address "+shellWord(strand)+"` prints the address that goes with them.")
+	return withHint(doubt, "Write down the new key, and keep any earlier one too. The new one works if this commits, and the earlier one if not. "+
+		"`strandline address "+shellWord(strand)+"` prints the address that goes with them.")
 }
 
 func (a *app) strandAddressCommand() *cobra.Command {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/strandline/strandline/internal/api/client"
 	"github.com/strandline/strandline/internal/cli/screen"
 	"github.com/strandline/strandline/internal/failure"
 )
@@ -73,7 +74,22 @@ type problem struct {
 	RecoveryKey string       `json:"recovery_key,omitempty"`
 }
 
+// explainSilence says what it means that the node gave no answer. Every command's error passes through it.
+func explainSilence(err error) error {
+	lost, isLost := errors.AsType[*client.LostError](err)
+	switch {
+	case isLost && lost.MayHaveChanged:
+		return uncertain(err)
+	case errors.Is(err, context.Canceled):
+		return err
+	case isLost || errors.Is(err, client.ErrNoNode):
+		return failure.New(codeNoNode, "no answer came from the node, which may have stopped: %v", err)
+	}
+	return err
+}
+
 func describe(err error, strand string) problem {
+	err = explainSilence(err)
 	f := failure.From(err)
 	p := problem{Code: f.Code, Message: err.Error(), ID: f.ID, Statement: f.Statement, Hint: hints[f.Code], RecoveryKey: f.RecoveryKey}
 	if f.Code == failure.Internal && errors.Is(err, context.Canceled) {

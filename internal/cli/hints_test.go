@@ -15,10 +15,14 @@ import (
 	"github.com/strandline/strandline/internal/ids"
 )
 
-// refusedWith runs a command against a node that gives every request the same error.
+// refusedWith runs a command against a node that gives every request the same error, but for the draft of a recovery key.
 func refusedWith(t *testing.T, refusal error, args ...string) (stdout, stderr string) {
 	t.Helper()
-	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.HasSuffix(r.URL.Path, "/draft") {
+			_ = json.NewEncoder(w).Encode(jsonapi.DraftKey{Key: failure.From(refusal).RecoveryKey})
+			return
+		}
 		w.WriteHeader(http.StatusConflict)
 		_ = json.NewEncoder(w).Encode(jsonapi.FailureFrom(refusal))
 	}))

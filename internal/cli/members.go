@@ -52,7 +52,7 @@ func (a *app) inviteCommand() *cobra.Command {
 		RunE: a.withStrand(func(ctx context.Context, s *client.Strand, args []string) error {
 			invitation, err := s.Invite(ctx, o)
 			if err != nil {
-				return uncertain(err)
+				return err
 			}
 			if !a.json && !noQR {
 				if err := screen.QR(a.stderr, forQR(invitation.Link)); err != nil {

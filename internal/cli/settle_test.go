@@ -51,7 +51,7 @@ func openBehindProxy(t *testing.T, breaks *atomic.Int32) (*shell, *strandline.St
 	ok(err)
 	forward := &httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) { r.SetURL(target) }}
 	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.Method != http.MethodPost || breaks.Load() == never {
+		if r.Method == http.MethodGet || breaks.Load() == never {
 			forward.ServeHTTP(w, r)
 			return
 		}

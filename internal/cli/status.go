@@ -222,7 +222,7 @@ func (a *app) recoverCommand() *cobra.Command {
 			if progress.Clear(); errors.Is(err, strandline.ErrNoQuorum) {
 				return withHint(err, "`strandline doctor` shows which storage devices can be reached.")
 			} else if err != nil {
-				return uncertain(err)
+				return err
 			}
 			if key != "" {
 				defer a.note("The key is still unused. The admin runs `strandline join ADDRESS --recovery-key KEY` on their new device, with that address.")

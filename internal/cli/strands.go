@@ -32,7 +32,7 @@ func (a *app) createCommand() *cobra.Command {
 			}
 			s, err := a.create(ctx, node, args[0], o)
 			if err != nil {
-				return uncertain(err)
+				return err
 			}
 			if len(o.Hosts) > 0 {
 				a.note(hostWarning)
@@ -218,7 +218,7 @@ func (a *app) addressCommand(short string, book addressBook) *cobra.Command {
 				edit, key, done = book.add, "added", strings.TrimSpace("Added the %s. "+book.warning)
 			}
 			if err := edit(s, ctx, clean(args[2])); err != nil {
-				return uncertain(err)
+				return err
 			}
 			return a.tell(object{key: clean(args[2])}, done, book.noun)
 		}),
@@ -283,7 +283,7 @@ func yesFlag(cmd *cobra.Command, agreed *bool) {
 // committed reports on a request that makes one commit.
 func (a *app) committed(position strandline.Position, err error, format string, args ...any) error {
 	if err != nil {
-		return uncertain(err)
+		return err
 	}
 	return a.tell(object{"position": position}, format, args...)
 }

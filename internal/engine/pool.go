@@ -2,7 +2,6 @@ package engine
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -12,6 +11,7 @@ import (
 
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/kv"
 	"github.com/strandline/strandline/internal/pages"
 )
 
@@ -211,7 +211,7 @@ func (p *Pool) reserve(base Base, limited bool) (*pooled, error) {
 	defer p.mu.Unlock()
 	switch {
 	case p.closed:
-		return nil, errors.New("the node is closed")
+		return nil, kv.ErrClosed
 	case limited && p.open >= MaxOpen:
 		return nil, failure.New(failure.Overloaded, "%d transactions are open on this node: finish some first", p.open)
 	}

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -107,6 +108,8 @@ func (n *Node) serve(from ids.Device, lane link.Lane, s *strand.Strand, call *wi
 	respond := func(reply *wire.Reply, err error) {
 		if err != nil && n.ctx.Err() != nil {
 			err = failure.New(failure.NoQuorum, "the device that was asked is stopping")
+		} else if errors.Is(err, strand.ErrClosed) {
+			err = errNotHeld
 		}
 		if err != nil {
 			reply = &wire.Reply{Failure: wire.FailureOf(err), Position: reply.GetPosition()}

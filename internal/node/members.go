@@ -113,19 +113,25 @@ func (n *Node) join(ctx context.Context, j joining) (*strand.Strand, error) {
 	n.recall(j.link.Strand)
 	readmitted := false
 	if held, err := n.Strand(j.link.Strand.String()); err == nil {
+		history := held.Admission().History()
 		if isMember, err := held.Admission().Revisit(ctx, j.link, j.memberName, j.noCopy, j.creator.IsZero()); err != nil {
+			if held.Admission().History() != history && !held.Removed() {
+				err = failure.Unfinished(err, "this device has followed the recovery, but has not heard from its voters since: %v. Repeat the join to carry on", err)
+			}
 			return nil, err
 		} else if isMember {
 			return held, nil
 		}
 		if readmitted = held.Admission().Joined(); readmitted {
 			if err := held.Preserve(m.GetCouncil()); err != nil {
-				return nil, err
+				return nil, errHalfReadmitted(err)
 			}
 		}
 	}
 	s, undo, err := n.invited(j, m)
-	if err != nil {
+	if err != nil && readmitted {
+		return nil, errHalfReadmitted(err)
+	} else if err != nil {
 		return nil, err
 	}
 	defer n.settleName(j.link.Strand)
@@ -143,6 +149,10 @@ func (n *Node) join(ctx context.Context, j joining) (*strand.Strand, error) {
 		undo()
 	}
 	return nil, err
+}
+
+func errHalfReadmitted(cause error) error {
+	return failure.Unfinished(cause, "this device has been admitted again, but has not started afresh: %v. Repeat the join with the same link", cause)
 }
 
 var errForgotten = failure.New(failure.Invalid, "the strand was forgotten on this device before the join had finished")

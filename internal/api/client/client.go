@@ -208,10 +208,12 @@ func (c *Client) exchange(ctx context.Context, via http.RoundTripper, method, pa
 		r.Header.Set(jsonapi.TimeoutHeader, timeout)
 	}
 	response, err := (&http.Client{Transport: via}).Do(r)
+	mayChange := method != http.MethodGet && !strings.HasSuffix(r.URL.Path, "/watch")
 	if err != nil {
-		return nil, errors.Unwrap(err) // *url.Error adds only the route, which means nothing to a user
+		return nil, lost(errors.Unwrap(err), mayChange) // *url.Error adds only the route, which means nothing to a user
 	}
 	if response.StatusCode == http.StatusOK {
+		response.Body = answerBody{response.Body, mayChange}
 		return response, nil
 	}
 	defer response.Body.Close()

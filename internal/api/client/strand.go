@@ -105,6 +105,17 @@ func (s *Strand) NewRecoveryKey(ctx context.Context) (strandline.RecoveryKey, er
 	return call[strandline.RecoveryKey](ctx, s.client, http.MethodPost, s.path+"/recovery-key", nil)
 }
 
+// DraftRecoveryKey returns a key for [Strand.CommitRecoveryKey], and changes nothing.
+func (s *Strand) DraftRecoveryKey(ctx context.Context) (string, error) {
+	reply, err := call[jsonapi.DraftKey](ctx, s.client, http.MethodGet, s.path+"/recovery-key/draft", nil)
+	return reply.Key, err
+}
+
+// CommitRecoveryKey is [Strand.NewRecoveryKey] for a key that the caller has, even if the answer is lost.
+func (s *Strand) CommitRecoveryKey(ctx context.Context, draft string) (strandline.RecoveryKey, error) {
+	return call[strandline.RecoveryKey](ctx, s.client, http.MethodPost, s.path+"/recovery-key", jsonapi.DraftKey{Key: draft})
+}
+
 // Address says where the strand can be found.
 func (s *Strand) Address(ctx context.Context) (string, error) {
 	reply, err := call[jsonapi.Address](ctx, s.client, http.MethodGet, s.path+"/address", nil)

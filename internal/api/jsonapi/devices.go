@@ -11,3 +11,8 @@ type Recover struct {
 	// Lost names the storage devices that are gone for good, and needn't be waited for.
 	Lost []string `json:"lost,omitempty"`
 }
+
+// DraftKey is a recovery key that has yet to be committed.
+type DraftKey struct {
+	Key string `json:"key,omitempty"`
+}
