@@ -198,3 +198,13 @@ func TestNoCopyLosesARowWhoseKeyHasBecomeEqualToAnother(t *testing.T) {
 	_, _, err = Import(background, path, TempSpace{Dir: t.TempDir()})
 	wantFailure(t, err, failure.Invalid, "same_prices")
 }
+
+// A request may go on from a failed statement, and its key would keep that failure for good.
+func TestNoProgramThatNeedsAnUncheckedObjectGetsAVerdict(t *testing.T) {
+	const search = `SELECT rowid FROM own('rent')`
+	s := openPages(t, secondReleasesExport(t))
+	for _, statements := range [][]string{{`INSERT INTO sound ` + search}, {search, `CREATE TABLE later(a)`}} {
+		wantFailure(t, s.submit(admin, requestOf(t, actionsOf(statements...)...)).Err, failure.Overloaded, "another version")
+	}
+	s.want(`SELECT name FROM sqlite_schema WHERE name = 'later'`, "")
+}
