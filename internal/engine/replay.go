@@ -41,7 +41,7 @@ func (c *conn) runProgram(ctx context.Context, env Env, program []byte, readOnly
 		if !o.Wrote {
 			c.rollback()
 		}
-		return cmp.Or(c.unchecked, err)
+		return err
 	})
 	if q != nil && q.setback != nil && !c.dead {
 		return Outcome{Err: q.setback}

@@ -23,8 +23,7 @@ type transaction struct {
 
 	leaves rowSet // see noteLeaf
 
-	unchecked error  // of a statement that needed what the leader has yet to check, after which a program can have no verdict
-	restored  origin // of the file that it restores
+	restored origin // of the file that it restores
 
 	dropping *drop // the running statement, if it is one
 
@@ -74,9 +73,6 @@ func (c *conn) beginBefore(s *sqltext.Shape) error {
 }
 
 func (c *conn) commit() error {
-	if c.unchecked != nil {
-		return c.unchecked
-	}
 	if err := c.loadDumpedTables(); err != nil {
 		return err
 	}
@@ -224,9 +220,6 @@ func (c *conn) run(sql, args []byte, mayContinue bool) (p *prepared, e programs.
 		p.release()
 		c.forgetSchemaAfter(p)
 		c.undid = c.undid || err != nil || p.Kind == sqltext.Savepoint
-	}
-	if err != nil && IsUnchecked(err) {
-		c.unchecked = err
 	}
 	if err != nil && (!c.unbegun && c.db.GetAutocommit() || errors.Is(err, failure.TooLarge)) {
 		c.ended = true
