@@ -188,6 +188,7 @@ func (s *Seat) standingFor(to ids.Device, a asker) *wire.Standing {
 	} else if current && state.Usable() && state.Admits(to) {
 		standing.Applied, standing.RoomPages, standing.DiskPages = state.Index, s.Room(), s.DiskRoom()
 		standing.Level, standing.ReadLevel = uint32(state.Roster.Level), uint32(state.Roster.ReadLevel)
+		standing.RestoredAt = state.Roster.Restores.Latest()
 		for _, d := range s.Awaited() {
 			standing.Awaited = append(standing.Awaited, d[:])
 		}

@@ -844,6 +844,8 @@ type Standing struct {
 	// The strand's level as of applied, and the lowest that may read its pages.
 	Level     uint32 `protobuf:"varint,9,opt,name=level,proto3" json:"level,omitempty"`
 	ReadLevel uint32 `protobuf:"varint,19,opt,name=read_level,json=readLevel,proto3" json:"read_level,omitempty"`
+	// The position of the last restore, by which a device with no copy knows that its outline is old.
+	RestoredAt uint64 `protobuf:"varint,120,opt,name=restored_at,json=restoredAt,proto3" json:"restored_at,omitempty"`
 	// From a voter in doubt, whose operator could vouch for it: the voters that have yet to answer its roll call.
 	Awaited       [][]byte `protobuf:"bytes,93,rep,name=awaited,proto3" json:"awaited,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1058,6 +1060,13 @@ func (x *Standing) GetLevel() uint32 {
 func (x *Standing) GetReadLevel() uint32 {
 	if x != nil {
 		return x.ReadLevel
+	}
+	return 0
+}
+
+func (x *Standing) GetRestoredAt() uint64 {
+	if x != nil {
+		return x.RestoredAt
 	}
 	return 0
 }
@@ -3739,7 +3748,7 @@ const file_messages_proto_rawDesc = "" +
 	"\x04Need\x12\v\n" +
 	"\aCURIOUS\x10\x00\x12\r\n" +
 	"\tEXPECTANT\x10\x01\x12\r\n" +
-	"\tINSISTENT\x10\x02\"\xf5\x06\n" +
+	"\tINSISTENT\x10\x02\"\x96\a\n" +
 	"\bStanding\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x16\n" +
@@ -3772,7 +3781,9 @@ const file_messages_proto_rawDesc = "" +
 	"\afollows\x18Z \x01(\fH\x01R\afollows\x88\x01\x01\x12\x14\n" +
 	"\x05level\x18\t \x01(\rR\x05level\x12\x1d\n" +
 	"\n" +
-	"read_level\x18\x13 \x01(\rR\treadLevel\x12\x18\n" +
+	"read_level\x18\x13 \x01(\rR\treadLevel\x12\x1f\n" +
+	"\vrestored_at\x18x \x01(\x04R\n" +
+	"restoredAt\x12\x18\n" +
 	"\aawaited\x18] \x03(\fR\aawaitedB\v\n" +
 	"\t_checksumB\n" +
 	"\n" +
