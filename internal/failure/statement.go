@@ -31,3 +31,10 @@ func Shorten(text string, limit int) string {
 	}
 	return strings.ToValidUTF8(text, "\uFFFD")
 }
+
+// IsDuplicate reports whether a statement failed on a UNIQUE constraint or a primary key. err must not be nil.
+func IsDuplicate(err error) bool {
+	const primaryKey, unique, rowID = 1555, 2067, 2579 // SQLite's extended codes for those constraints
+	code := From(err).SQLite
+	return code == primaryKey || code == unique || code == rowID
+}

@@ -12,7 +12,7 @@ import (
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/kv"
-	"github.com/strandline/strandline/internal/sequencer"
+	"github.com/strandline/strandline/internal/protocol"
 	"github.com/strandline/strandline/internal/task"
 	"github.com/strandline/strandline/internal/wire"
 )
@@ -109,7 +109,7 @@ func (s *Strand) RememberIfRoom(change func(*wire.Membership)) {
 // HeedRemoval records the device's removal if err is the voters' word of it, in answer to a request that was made with
 // the given membership. One that was made before the device had joined may have been told of an earlier removal.
 func (s *Strand) HeedRemoval(asked *wire.Membership, err error) {
-	if asked.GetJoinedAt() != 0 && errors.Is(err, failure.Removed) && failure.From(err).Message != sequencer.ErrJoinedAgain.Message {
+	if asked.GetJoinedAt() != 0 && errors.Is(err, failure.Removed) && failure.From(err).Message != protocol.ErrJoinedAgain.Message {
 		s.NoteRemoval()
 	}
 }

@@ -58,3 +58,6 @@ func (s *Strand) AskReadIndex(ctx context.Context) (*wire.Standing, error) {
 	s.HeedRemoval(asked, err)
 	return claim, err
 }
+
+// Warm has the next read index ready the leader for a write, and reports whether one could be sent without that.
+func (s *Strand) Warm() bool { return s.Removed() || s.Courier.Warm() }

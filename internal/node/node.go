@@ -26,13 +26,13 @@ import (
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/local"
+	"github.com/strandline/strandline/internal/localtxn"
 	"github.com/strandline/strandline/internal/member"
 	"github.com/strandline/strandline/internal/outbox"
 	"github.com/strandline/strandline/internal/sequencer"
 	"github.com/strandline/strandline/internal/store"
 	"github.com/strandline/strandline/internal/strand"
 	"github.com/strandline/strandline/internal/task"
-	"github.com/strandline/strandline/internal/txn"
 	"github.com/strandline/strandline/internal/uptime"
 	"github.com/strandline/strandline/internal/voting"
 	"github.com/strandline/strandline/internal/wire"
@@ -151,7 +151,7 @@ func Open(c Config) (*Node, error) {
 			Metrics: metrics, Quota: startQuota(c.Host, disk.Size()),
 			Recalls: task.NewTurns[ids.Strand](local.MaxRecalls, 1),
 		},
-		Shared: voting.Shared{Cores: cmp.Or(c.Cores, new(sequencer.Cores)), Memory: c.Memory}, CopiesDir: cmp.Or(c.CopiesDir, c.Dir), Relays: c.Relays, Serving: txn.NewServing(),
+		Shared: voting.Shared{Cores: cmp.Or(c.Cores, new(sequencer.Cores)), Memory: c.Memory}, CopiesDir: cmp.Or(c.CopiesDir, c.Dir), Relays: c.Relays, Serving: localtxn.NewServing(),
 	}
 	if c.MayPause {
 		n.device.Uptime = uptime.Now

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/strandline/strandline/internal/failure"
-	"github.com/strandline/strandline/internal/sequencer"
+	"github.com/strandline/strandline/internal/protocol"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -70,7 +70,7 @@ var errLeftBehind = failure.New(failure.Rejected, "it was rejected on a history 
 // setVerdict keeps an earlier verdict that the leader upholds, since the leader may remember less of it.
 func setVerdict(w *wire.QueuedWrite, v *wire.Verdict) {
 	switch earlier := w.GetVerdict(); {
-	case earlier != nil && sequencer.Upholds(v, earlier):
+	case earlier != nil && protocol.Upholds(v, earlier):
 	case earlier.GetFailure() != nil && !w.GetTransaction().GetCancel() && v.GetFailure().GetMessage() == "cancelled":
 		w.Verdict = &wire.Verdict{Failure: wire.FailureOf(errLeftBehind)}
 	default:

@@ -9,7 +9,7 @@ import (
 
 	"github.com/strandline/strandline/internal/courier"
 	"github.com/strandline/strandline/internal/failure"
-	"github.com/strandline/strandline/internal/sequencer"
+	"github.com/strandline/strandline/internal/protocol"
 	"github.com/strandline/strandline/internal/task"
 	"github.com/strandline/strandline/internal/timing"
 	"github.com/strandline/strandline/internal/wire"
@@ -245,9 +245,9 @@ func cancellationOf(w *wire.QueuedWrite) *wire.Transaction {
 	case tx.GetDigest() != 0:
 		c.Digest = tx.GetDigest()
 	case w.GetProgramBytes() > 0:
-		c.Digest = sequencer.KeyDigestOf(w.GetProgramHash(), nil)
+		c.Digest = protocol.KeyDigestOf(w.GetProgramHash(), nil)
 	default:
-		c.Digest = sequencer.KeyDigest(tx)
+		c.Digest = protocol.KeyDigest(tx)
 	}
 	return c
 }

@@ -23,8 +23,7 @@ import (
 
 // The leader's limits for one transaction.
 const (
-	// MaxTime bounds a transaction's processor time, and MaxSchemaTime that of one that changes the schema.
-	MaxTime       = 5 * time.Second
+	// MaxSchemaTime replaces [protocol.MaxTime] for one that changes the schema.
 	MaxSchemaTime = 2 * time.Minute
 	// MaxStrandPages bounds the database at 8 GiB.
 	MaxStrandPages = 8 << 30 / pages.Size
@@ -264,9 +263,6 @@ func (h *head) findVerdict(j *job) error {
 	}
 	return h.answer(j, verdict, err)
 }
-
-// ErrJoinedAgain refuses a write that belongs to an earlier membership of a device that is a member.
-var ErrJoinedAgain = failure.New(failure.Removed, "this device was removed, and has joined again since this copy of its data was made")
 
 // deny answers a removed device. Its write may have committed under its key, and it would pay again if it weren't told.
 // Nothing else that happened after its removal is its business.

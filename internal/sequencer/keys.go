@@ -6,10 +6,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/programs"
+	"github.com/strandline/strandline/internal/protocol"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -28,14 +27,6 @@ const (
 
 // withdrawn is the digest of a withdrawal, which has no program.
 var withdrawn = digest(nil)
-
-// KeyDigest tells a transaction from others under its key. Unlike [digest], it is the same when the application runs it again.
-func KeyDigest(tx *wire.Transaction) uint64 {
-	return KeyDigestOf(programs.HashOfWork(tx.GetProgram()), tx.GetOp())
-}
-
-// KeyDigestOf is [KeyDigest] for a program that is known by its [programs.HashOfWork].
-func KeyDigestOf(program uint64, op []byte) uint64 { return program + 3*xxh3.Hash(op) }
 
 // isWithdrawal reports whether a transaction only asks for its key's verdict, and makes that a rejection if there is none.
 func isWithdrawal(tx *wire.Transaction) bool {
@@ -97,7 +88,7 @@ func leavesKeyFree(tx *wire.Transaction, f *wire.Failure) bool {
 
 // recordKey stores the verdict of a transaction for which its key was free.
 func (m *memory) recordKey(member string, j *job, v *wire.Verdict) error {
-	outcome := &wire.KeyOutcome{Position: v.GetPosition(), Failure: brief(v.GetFailure()), Results: v.GetResults()}
+	outcome := &wire.KeyOutcome{Position: v.GetPosition(), Failure: protocol.Brief(v.GetFailure()), Results: v.GetResults()}
 	if len(v.GetResults()) > maxKeptResults || !keepsResults(j.tx) || (j.tried != nil && j.tried.noKeptResults) {
 		outcome.Results, outcome.ResultsLost = nil, len(v.GetResults()) > 0
 	}

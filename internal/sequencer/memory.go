@@ -11,18 +11,16 @@ import (
 
 	"github.com/zeebo/xxh3"
 	"google.golang.org/protobuf/encoding/protowire"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/protocol"
 	"github.com/strandline/strandline/internal/replica"
 	"github.com/strandline/strandline/internal/wire"
 )
 
 const (
-	// maxReason bounds the text of a rejection that is stored.
-	maxReason = 512
 	// maxOutcomeResults holds the row counts and row ids of about ten statements.
 	maxOutcomeResults = 64
 	// A session's row is padded to a multiple of this, so that SQLite overwrites it in place and the delta stays small.
@@ -235,27 +233,16 @@ func (m *memory) recall(s *session, j *job, mayWrite bool) (*wire.Verdict, error
 		}
 		return &wire.Verdict{Position: position}, err
 	case j.tx.GetCancel(): // a device settles a doubt without leaving a row only if the transaction didn't commit
-		return rejection(failure.NoQuorum, reasonForgotten), nil
+		return rejection(failure.NoQuorum, protocol.ReasonForgotten), nil
 	default:
 		return rejection(failure.UnknownOutcome, "the device has already been told this transaction's outcome"), nil
 	}
 }
 
 const (
-	// reasonForgotten stands for a rejection that its device has confirmed hearing on this history.
-	reasonForgotten = "the transaction did not commit, and now never will"
 	// reasonPassedOver rejects a queued write that the strand never saw, and whose key it therefore didn't ask.
 	reasonPassedOver = "later writes went ahead without it"
 )
-
-// Upholds reports whether a leader's verdict is an earlier one, or as much of it as leaders remember.
-func Upholds(v, earlier *wire.Verdict) bool {
-	now, before := v.GetFailure(), earlier.GetFailure()
-	if now == nil || before == nil {
-		return now == before && v.GetPosition() == 0
-	}
-	return now.GetMessage() == reasonForgotten || proto.Equal(brief(now), brief(before))
-}
 
 // verdictOf leaves all but the smallest results for [head.answer] to find.
 func verdictOf(o *wire.Outcome) *wire.Verdict {
@@ -273,7 +260,7 @@ func verdictOf(o *wire.Outcome) *wire.Verdict {
 
 // record remembers a new verdict, and forgets those that the device has confirmed.
 func (m *memory) record(s *session, j *job, v *wire.Verdict) error {
-	o := &wire.Outcome{Sequence: j.tx.GetSequence(), Position: v.GetPosition(), Failure: brief(v.GetFailure()), OfKey: v.GetOfKey()}
+	o := &wire.Outcome{Sequence: j.tx.GetSequence(), Position: v.GetPosition(), Failure: protocol.Brief(v.GetFailure()), OfKey: v.GetOfKey()}
 	o.HasResults = len(v.GetResults()) > 0 || v.GetResultsLost()
 	if !j.tx.GetCancel() {
 		o.Digest = uint32(digest(j.tx))
@@ -322,18 +309,6 @@ func (m *memory) markDirty(s *session) {
 	if !s.dirty {
 		s.dirty, m.dirty = true, append(m.dirty, s)
 	}
-}
-
-// brief shortens a failure for storage. Conflicts are many and seldom asked for again, so they keep only their statement's number.
-func brief(f *wire.Failure) *wire.Failure {
-	switch {
-	case f.Is(failure.Conflict):
-		return &wire.Failure{Code: f.GetCode(), Statement: f.GetStatement()}
-	case len(f.GetMessage()) > maxReason:
-		f = proto.CloneOf(f)
-		f.Message = wire.Text(f.GetMessage()[:maxReason])
-	}
-	return f
 }
 
 // keepForEver stores an outcome that a device restored from a backup may ask for years later.

@@ -31,8 +31,6 @@ const (
 	idleAfter, idleGrid = 3 * time.Second, time.Second / 4
 	// A strand whose batches are quietGap apart keeps no SQLite connection between them.
 	quietGap = 100 * time.Millisecond
-	// MaxWindow bounds how far an incarnation's transactions may run ahead of its oldest unanswered one.
-	MaxWindow = 8192
 )
 
 // ErrNotLeading refuses a transaction that has reached the wrong voter.

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/strandline/strandline/internal/local"
+	"github.com/strandline/strandline/internal/localtxn"
 	"github.com/strandline/strandline/internal/outbox"
 	"github.com/strandline/strandline/internal/pages"
 	"github.com/strandline/strandline/internal/replica"
@@ -36,9 +37,9 @@ func (s *Strand) WaitReady(ctx context.Context) error {
 }
 
 // Read returns a snapshot. Its position is never lower than that of an earlier one on this device.
-func (s *Strand) Read(ctx context.Context, level Level) (*txn.Reading, error) {
+func (s *Strand) Read(ctx context.Context, level Level) (*localtxn.Reading, error) {
 	if level == Stale {
-		return s.reader.Stale(ctx, txn.OwnWritesWait)
+		return s.reader.Stale(ctx, localtxn.OwnWritesWait)
 	}
 	return s.reader.Fresh(ctx)
 }
@@ -46,7 +47,7 @@ func (s *Strand) Read(ctx context.Context, level Level) (*txn.Reading, error) {
 // MayLackOwnWrites reports whether the replica may lack a commit that was acknowledged to this device.
 func (s *Strand) MayLackOwnWrites() bool { return s.local.Own.MayLack(s.local.Replica.State().Index) }
 
-// WaitApplied returns once the replica has reached a committed index. See [txn.Reader.WaitApplied].
+// WaitApplied returns once the replica has reached a committed index. See [localtxn.Reader.WaitApplied].
 func (s *Strand) WaitApplied(ctx context.Context, index uint64) error {
 	return s.reader.WaitApplied(ctx, index)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/local"
+	"github.com/strandline/strandline/internal/localtxn"
 	"github.com/strandline/strandline/internal/outbox"
 	"github.com/strandline/strandline/internal/recovery"
 	"github.com/strandline/strandline/internal/replica"
@@ -24,7 +25,7 @@ type histories struct {
 	roles  *roles
 	circle *circle
 	copier *follow.Copier
-	reader *txn.Reader
+	reader *localtxn.Reader
 	outbox *outbox.Outbox
 	// submitter is the outbox's owner.
 	submitter *txn.Submitter

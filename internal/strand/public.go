@@ -4,19 +4,19 @@ import (
 	"context"
 
 	"github.com/strandline/strandline/internal/engine"
+	"github.com/strandline/strandline/internal/localtxn"
 	"github.com/strandline/strandline/internal/pages"
 	"github.com/strandline/strandline/internal/programs"
 	"github.com/strandline/strandline/internal/sequencer"
-	"github.com/strandline/strandline/internal/txn"
 )
 
 // PublicPages returns a reading's pages with the private tables empty. They last as long as the reading.
-func (s *Strand) PublicPages(ctx context.Context, r *txn.Reading) (pages.Source, error) {
+func (s *Strand) PublicPages(ctx context.Context, r *localtxn.Reading) (pages.Source, error) {
 	return s.local.Device.Pool.Public(ctx, r.Base)
 }
 
 // MarkOf returns the mark that an export of a reading bears.
-func (s *Strand) MarkOf(r *txn.Reading) (engine.Mark, error) {
+func (s *Strand) MarkOf(r *localtxn.Reading) (engine.Mark, error) {
 	mark := engine.Mark{Position: r.Env.Position}
 	err := s.local.Device.Pool.System(r.Base, func(sys programs.System) (err error) {
 		mark.Tenure, err = sequencer.TenureAt(sys, mark.Position)

@@ -12,6 +12,7 @@ import (
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/local"
+	"github.com/strandline/strandline/internal/localtxn"
 	"github.com/strandline/strandline/internal/outbox"
 	"github.com/strandline/strandline/internal/recovery"
 	"github.com/strandline/strandline/internal/task"
@@ -27,9 +28,9 @@ type Router struct {
 	seat     *voting.Seat
 	feed     *follow.Feed
 	source   *feed.Source
-	reader   *txn.Reader
+	reader   *localtxn.Reader
 	remote   *txn.RemoteClient
-	queries  *txn.Server
+	queries  *localtxn.Server
 	outbox   *outbox.Outbox
 	arbiter  *recovery.Arbiter
 	presence *discovery.Presence

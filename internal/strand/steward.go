@@ -9,6 +9,7 @@ import (
 	"github.com/strandline/strandline/internal/follow"
 	"github.com/strandline/strandline/internal/join"
 	"github.com/strandline/strandline/internal/local"
+	"github.com/strandline/strandline/internal/localtxn"
 	"github.com/strandline/strandline/internal/role"
 	"github.com/strandline/strandline/internal/task"
 	"github.com/strandline/strandline/internal/timing"
@@ -23,7 +24,7 @@ type steward struct {
 	roles     *roles
 	seat      *voting.Seat
 	copier    *follow.Copier
-	reader    *txn.Reader
+	reader    *localtxn.Reader
 	submitter *txn.Submitter
 	remote    *txn.RemoteClient
 	joiner    *join.Joiner

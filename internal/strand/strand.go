@@ -12,6 +12,7 @@ import (
 	"github.com/strandline/strandline/internal/follow"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/local"
+	"github.com/strandline/strandline/internal/localtxn"
 	"github.com/strandline/strandline/internal/recovery"
 	"github.com/strandline/strandline/internal/replica"
 	"github.com/strandline/strandline/internal/roster"
@@ -29,8 +30,8 @@ var ErrClosed = local.ErrClosed
 type Device struct {
 	local.Device
 	voting.Shared
-	// Serving comes from [txn.NewServing].
-	Serving   *txn.Serving
+	// Serving comes from [localtxn.NewServing].
+	Serving   *localtxn.Serving
 	CopiesDir string
 	// Relays are the node's own, which any strand may try if those that it lists fail.
 	Relays []string
@@ -54,9 +55,10 @@ type Strand struct {
 	copier       *follow.Copier
 	seat         *voting.Seat
 	remote       *txn.RemoteClient
-	reader       *txn.Reader
+	reader       *localtxn.Reader
 	submitter    *txn.Submitter
-	queries      *txn.Server
+	queries      *localtxn.Server
+	onCopy       *localtxn.Manager
 	transactions *txn.Manager
 	roles        *roles
 	circle       *circle
@@ -112,13 +114,15 @@ func (s *Strand) assemble(l *local.Strand, d *Device) (_ *steward, err error) {
 	s.seat = voting.NewSeat(l, voting.Options{Shared: &d.Shared, RoleLock: roleLock, Applied: s.source.Applied, Expected: func() { s.feed.Need(0) }})
 	s.roles = &roles{Strand: l, feed: s.feed, seat: s.seat, lock: roleLock}
 
-	if s.submitter, err = txn.OpenSubmitter(l, s.feed); err != nil {
+	own := localtxn.NewOwnWrites(l, s.feed)
+	if s.submitter, err = txn.OpenSubmitter(l.Strand, own); err != nil {
 		return nil, err
 	}
-	s.remote = txn.NewRemoteClient(l, s.submitter.Heard)
-	s.reader = txn.NewReader(l, s.feed, s.copier, s.remote, s.submitter.Outbox, s.seat.ConfirmWhileRead)
-	s.queries = txn.NewServer(s.reader, d.Serving, s.seat.Occupied)
-	s.transactions = txn.New(s.reader, s.submitter)
+	s.remote = txn.NewRemoteClient(l.Strand, s.submitter.Heard)
+	s.reader = localtxn.NewReader(l, s.feed, s.copier, s.remote, s.submitter.Outbox, s.seat.ConfirmWhileRead)
+	s.queries = localtxn.NewServer(s.reader, d.Serving, s.seat.Occupied)
+	s.onCopy = localtxn.New(s.reader, s.submitter, own)
+	s.transactions = txn.New(s.submitter, s.remote, s.onCopy)
 
 	s.circle = newCircle(l, d, s.seat)
 	s.histories = &histories{
@@ -157,7 +161,7 @@ func (s *Strand) Resign() bool { return s.seat.Resign() }
 func (s *Strand) Close() error {
 	s.local.Cancel(ErrClosed)
 	s.steward.Load().Close()
-	s.transactions.Close()
+	s.onCopy.Close()
 	s.submitter.Outbox.Close()
 	s.roles.lock.Lock()
 	s.roles.drop()

@@ -13,20 +13,22 @@ import (
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
-	"github.com/strandline/strandline/internal/local"
-	"github.com/strandline/strandline/internal/sequencer"
+	"github.com/strandline/strandline/internal/member"
+	"github.com/strandline/strandline/internal/protocol"
 	"github.com/strandline/strandline/internal/task"
 	"github.com/strandline/strandline/internal/timing"
 	"github.com/strandline/strandline/internal/wire"
 )
 
 const (
-	// remoteTimeout covers a remote read's wait for a quorum and its run.
-	remoteTimeout = timing.Search + sequencer.MaxTime
-	// hedgeAfter is the silence, beyond a round trip, after which a remote read also asks the next storage member.
-	hedgeAfter = time.Second
+	// RemoteTimeout covers a remote read's wait for a quorum and its run.
+	RemoteTimeout = timing.Search + protocol.MaxTime
+	// HedgeAfter is the silence, beyond a round trip, after which a remote read also asks the next storage member.
+	HedgeAfter = time.Second
+	// SessionIdle is how long a voter keeps a session that it hears nothing of.
+	SessionIdle = 10 * time.Second
 	// lostAfter is the silence after which a call is taken for lost. A voter that is merely busy has refused it by then.
-	lostAfter = timing.Answer + hedgeAfter
+	lostAfter = timing.Answer + HedgeAfter
 )
 
 // errUnready stands for a voter's catching_up, which a caller would take to be about its own device.
@@ -34,7 +36,7 @@ var errUnready error = failure.New(failure.Overloaded, "the storage members that
 
 // RemoteClient has SQL run on the voters, and keeps the outline of a device that has no copy. It is safe for concurrent use.
 type RemoteClient struct {
-	*local.Strand
+	*member.Strand
 	renewed atomic.Int64 // when the outline was fetched, in Unix seconds
 	// outlined is the history that the outline was fetched from.
 	outlined atomic.Uint64
@@ -43,7 +45,7 @@ type RemoteClient struct {
 }
 
 // NewRemoteClient returns a strand's client, which tells heard of the position of each answer.
-func NewRemoteClient(strand *local.Strand, heard func(position uint64)) *RemoteClient {
+func NewRemoteClient(strand *member.Strand, heard func(position uint64)) *RemoteClient {
 	return &RemoteClient{Strand: strand, heard: heard}
 }
 
@@ -78,7 +80,7 @@ func (c *RemoteClient) askSession(ctx context.Context, voter ids.Device, step *w
 
 // keepSession tells a voter that a session isn't idle, for as long as a step takes. The voter knows nothing of a call until it is whole.
 func (c *RemoteClient) keepSession(ctx context.Context, voter ids.Device, step *wire.Step) {
-	const every = sessionIdle / 4
+	const every = SessionIdle / 4
 	wait := every
 	if wire.LaneFor(proto.Size(step)) != link.Urgent {
 		wait = 0 // it may have been idle for nearly too long already
@@ -122,31 +124,31 @@ func (c *RemoteClient) askAny(ctx context.Context, call callFor) (_ *wire.Reply,
 	}
 	defer done()
 	if c.Removed() {
-		return nil, answered, local.ErrRemoved
+		return nil, answered, member.ErrRemoved
 	}
 	began, membership := time.Now(), c.Membership()
 	if err := c.Courier.Find(ctx); err != nil {
 		return nil, answered, err
 	}
 	// A read may rightly take longer than it takes to see that there is no quorum, so that is watched for beside it.
-	ctx, stop := whileAnswered(ctx, c.Strand, began, c.Courier.ReadIndex)
+	ctx, stop := WhileAnswered(ctx, c.Strand, began, c.Courier.ReadIndex)
 	defer stop()
 	asked := c.targets()
-	reply, answered, err := c.ask(ctx, call, asked, remoteTimeout)
-	if passing(err) && ctx.Err() == nil { // they may all have handed over to others, whom a read index finds
+	reply, answered, err := c.ask(ctx, call, asked, RemoteTimeout)
+	if Passing(err) && ctx.Err() == nil { // they may all have handed over to others, whom a read index finds
 		if _, err := c.Courier.ReadIndex(ctx); err != nil {
 			return nil, answered, err
 		}
 		if now := c.targets(); slices.ContainsFunc(now, func(d ids.Device) bool { return !slices.Contains(asked, d) }) {
-			reply, answered, err = c.ask(ctx, call, now, remoteTimeout)
+			reply, answered, err = c.ask(ctx, call, now, RemoteTimeout)
 		}
 	}
 	// A majority has answered since, so some voter is ready. The call may have gone to a copy of it, or come as it started.
 	for tries := 1; errors.Is(err, errUnready) && time.Since(began) < timing.Patience; tries++ {
-		if !task.Sleep(ctx, task.Backoff(tries, timing.FirstRetry, hedgeAfter/2)) {
+		if !task.Sleep(ctx, task.Backoff(tries, timing.FirstRetry, HedgeAfter/2)) {
 			return nil, answered, context.Cause(ctx)
 		}
-		reply, answered, err = c.ask(ctx, call, c.targets(), remoteTimeout)
+		reply, answered, err = c.ask(ctx, call, c.targets(), RemoteTimeout)
 	}
 	if err == nil {
 		c.heard(reply.GetPosition())
@@ -201,12 +203,12 @@ func (c *RemoteClient) ask(ctx context.Context, callFor callFor, targets []ids.D
 		from   ids.Device
 		within time.Duration
 	}
-	began, mostCalls := time.Now(), len(targets)+int(patience/hedgeAfter)
+	began, mostCalls := time.Now(), len(targets)+int(patience/HedgeAfter)
 	results, promises, giveUp := make(chan result, mostCalls), make(chan promise, len(targets)), began.Add(patience)
-	silence := time.NewTimer(hedgeAfter)
+	silence := time.NewTimer(HedgeAfter)
 	defer silence.Stop()
 	expect := func(from ids.Device, within time.Duration) time.Duration {
-		return max(within, hedgeAfter) + c.Device.Network.Delay(from)
+		return max(within, HedgeAfter) + c.Device.Network.Delay(from)
 	}
 	var last result
 	var pending unanswered
@@ -237,7 +239,7 @@ func (c *RemoteClient) ask(ctx context.Context, callFor callFor, targets []ids.D
 			next, giveUp = false, time.Now().Add(patience)
 		case last = <-results:
 			pending.answered(last.to.voter)
-			if !passing(last.err) || ctx.Err() != nil {
+			if !Passing(last.err) || ctx.Err() != nil {
 				return last.reply, last.to, last.err
 			}
 		case <-silence.C:
@@ -247,7 +249,7 @@ func (c *RemoteClient) ask(ctx context.Context, callFor callFor, targets []ids.D
 			if len(targets) == 0 && time.Since(began) < patience {
 				targets = pending.takeLost()
 			}
-			silence.Reset(hedgeAfter)
+			silence.Reset(HedgeAfter)
 		}
 	}
 	return last.reply, last.to, last.err

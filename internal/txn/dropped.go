@@ -4,7 +4,7 @@ import (
 	"errors"
 
 	"github.com/strandline/strandline/internal/failure"
-	"github.com/strandline/strandline/internal/local"
+	"github.com/strandline/strandline/internal/member"
 )
 
 var errCopyDropped = failure.New(failure.SnapshotExpired, "this device has dropped its copy of the strand, on which the transaction ran: begin again")
@@ -14,7 +14,7 @@ func (m *Manager) Retired() bool { return m.strand.Membership().GetEraseCopy() }
 
 // explainClosing words the end that dropping the copy puts to a transaction, though the node goes on.
 func (m *Manager) explainClosing(err error) error {
-	if errors.Is(err, local.ErrClosed) && m.Retired() {
+	if errors.Is(err, member.ErrClosed) && m.Retired() {
 		return errCopyDropped
 	}
 	return err

@@ -5,8 +5,9 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/programs"
+	"github.com/strandline/strandline/internal/sqltext"
 )
 
 // A write's row count and row id are its effect. While the transaction is open, taking one makes the commit depend on it.
@@ -14,7 +15,7 @@ import (
 
 // effect is a write's result, for as long as the application has yet to take some of its effect.
 type effect struct {
-	*engine.Result
+	*programs.Result
 	countLeft, idLeft bool
 	// unknown is why what is left can't be told.
 	unknown error
@@ -26,19 +27,19 @@ var (
 )
 
 // track notes a statement's result, if it can have an effect.
-func (t *Tx) track(s engine.Statement, r *engine.Result) {
-	if count, rowID := engine.HasEffect(s.SQL); count {
+func (t *Tx) track(s programs.Statement, r *programs.Result) {
+	if count, rowID := sqltext.HasEffect(s.SQL); count {
 		t.effects[r.Statement] = &effect{Result: r, countLeft: true, idLeft: rowID}
 	}
 }
 
 // RowsAffected returns a result's row count.
-func (t *Tx) RowsAffected(ctx context.Context, r *engine.Result) (int64, error) {
+func (t *Tx) RowsAffected(ctx context.Context, r *programs.Result) (int64, error) {
 	e := t.effects[r.Statement]
 	if e != nil && !e.countLeft {
 		return r.RowsAffected, nil
 	}
-	if err := t.take(ctx, r, (*engine.Record).TookRowsAffected); err != nil {
+	if err := t.take(ctx, r, (*programs.Record).TookRowsAffected); err != nil {
 		return 0, err
 	}
 	if e != nil && !t.closed {
@@ -49,9 +50,9 @@ func (t *Tx) RowsAffected(ctx context.Context, r *engine.Result) (int64, error) 
 }
 
 // LastInsertID returns a result's row id, if there is one. That an INSERT has none is validated too.
-func (t *Tx) LastInsertID(ctx context.Context, r *engine.Result) (id int64, ok bool, _ error) {
+func (t *Tx) LastInsertID(ctx context.Context, r *programs.Result) (id int64, ok bool, _ error) {
 	if e := t.effects[r.Statement]; e != nil && e.idLeft {
-		if err := t.take(ctx, r, (*engine.Record).TookLastInsertID); err != nil {
+		if err := t.take(ctx, r, (*programs.Record).TookLastInsertID); err != nil {
 			return 0, false, err
 		}
 		if !t.closed {
@@ -66,7 +67,7 @@ func (t *Tx) LastInsertID(ctx context.Context, r *engine.Result) (id int64, ok b
 }
 
 // Unknown returns why some of a result's effect can't be told, or nil.
-func (t *Tx) Unknown(r *engine.Result) error {
+func (t *Tx) Unknown(r *programs.Result) error {
 	if e := t.effects[r.Statement]; e != nil {
 		return e.unknown
 	}
@@ -80,7 +81,7 @@ func (t *Tx) forgetIfTaken(e *effect) {
 }
 
 // take makes sure that a part of r's effect holds on the transaction's snapshot, and has record note it.
-func (t *Tx) take(ctx context.Context, r *engine.Result, record func(*engine.Record, *engine.Result)) (err error) {
+func (t *Tx) take(ctx context.Context, r *programs.Result, record func(*programs.Record, *programs.Result)) (err error) {
 	e := t.effects[r.Statement]
 	if err := t.Unknown(r); err != nil || t.closed {
 		return err
@@ -104,13 +105,6 @@ func (t *Tx) take(ctx context.Context, r *engine.Result, record func(*engine.Rec
 	return err
 }
 
-// refreshEffects follows a move to another local snapshot.
-func (t *Tx) refreshEffects(refresh func(*engine.Result)) {
-	for _, e := range t.effects {
-		refresh(e.Result)
-	}
-}
-
 // askEffects has the commit return the effects that are left. Those of open statements come with it anyway.
 func (t *Tx) askEffects() {
 	answered := t.record().Statements()
@@ -123,7 +117,7 @@ func (t *Tx) withholdEffects() {
 	if len(t.effects) == 0 {
 		return
 	}
-	spared := !t.committing && t.Err() == nil && t.options.Level < Optimistic && !t.ahead
+	spared := !t.committing && t.Err() == nil && t.options.Level < Optimistic && !t.Ahead()
 	for statement, e := range t.effects {
 		current := t.remote == nil || statement > t.remote.moved && statement <= t.remote.Statements()
 		if e.unknown == nil && (!spared || !current) {
@@ -134,14 +128,14 @@ func (t *Tx) withholdEffects() {
 
 // learnEffects takes the results of the transaction's commit.
 func (t *Tx) learnEffects(results []byte) error {
-	var learned []engine.Result
+	var learned []programs.Result
 	answered := t.record().Statements()
 	open := t.ending
 	if t.remote != nil {
 		open = t.remote.Proxy
 	}
 	if open == nil {
-		learned = t.local.Effects(results)
+		learned = t.record().Effects(results)
 	} else {
 		learned = open.Effects(results)
 		if err := open.Committed(results); err != nil {

@@ -5,10 +5,10 @@ import (
 	"errors"
 	"strings"
 
-	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
-	"github.com/strandline/strandline/internal/local"
-	"github.com/strandline/strandline/internal/sequencer"
+	"github.com/strandline/strandline/internal/member"
+	"github.com/strandline/strandline/internal/programs"
+	"github.com/strandline/strandline/internal/protocol"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -55,10 +55,10 @@ func (t *Tx) CheckKey(ctx context.Context) error {
 // attempt, as when that has spent the balance. A duplicate is left as it is: callers expect those, and go on.
 // So is a rejection that the first attempt went on from.
 func (t *Tx) Explain(ctx context.Context, err error) error {
-	if !errors.Is(err, failure.Rejected) || engine.IsDuplicate(err) || !t.AsksKey() {
+	if !errors.Is(err, failure.Rejected) || failure.IsDuplicate(err) || !t.AsksKey() {
 		return err
 	}
-	_, failed := engine.HashesOfFailures(t.record().Program(false), 0)
+	_, failed := programs.HashesOfFailures(t.record().Program(false), 0)
 	switch outcome := t.manager.submitter.checkKey(ctx, t.options.Key, failed); {
 	case outcome == nil || errors.Is(outcome, failure.Rejected):
 		return err
@@ -120,13 +120,13 @@ func (s *Submitter) ask(ctx context.Context, question *wire.Transaction) (Receip
 // answerRemoved ends a transaction of a device that knows of its removal. An earlier attempt may have committed before that.
 func (s *Submitter) answerRemoved(ctx context.Context, tx *wire.Transaction) (Receipt, error) {
 	if tx.GetKey() != "" && s.Joined() {
-		receipt, err := s.ask(ctx, &wire.Transaction{Question: new(wire.Question), Key: tx.GetKey(), Digest: sequencer.KeyDigest(tx)})
-		if err == nil && !s.Own.Acknowledge(ctx, s.indexOfEarlier(receipt.Position, receipt.Index)) { // stale reads must say that they lack it, after a crash too
+		receipt, err := s.ask(ctx, &wire.Transaction{Question: new(wire.Question), Key: tx.GetKey(), Digest: protocol.KeyDigest(tx)})
+		if err == nil && !s.own.Acknowledge(ctx, s.indexOfEarlier(receipt.Position, receipt.Index)) { // stale reads must say that they lack it, after a crash too
 			return Receipt{}, failure.New(failure.UnknownOutcome, "the transaction committed at position %d, but %v", receipt.Position, errDiskHoldsVerdict)
 		}
 		if err == nil || errors.Is(err, failure.UnknownOutcome) || errors.Is(err, failure.Invalid) || failure.IsUndone(err) {
 			return receipt, err
 		}
 	}
-	return Receipt{}, local.ErrRemoved
+	return Receipt{}, member.ErrRemoved
 }

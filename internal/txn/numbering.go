@@ -6,7 +6,7 @@ import (
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/outbox"
-	"github.com/strandline/strandline/internal/sequencer"
+	"github.com/strandline/strandline/internal/protocol"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -26,10 +26,10 @@ func newNumbering() numbering {
 func (n *numbering) number(txs ...*wire.Transaction) (*wire.Submit, error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if len(n.open) >= sequencer.MaxWindow/2 {
+	if len(n.open) >= protocol.MaxWindow/2 {
 		return nil, failure.New(failure.Overloaded, "this device already has %d transactions unanswered", len(n.open))
 	}
-	if n.last.Sequence+uint64(len(txs))-n.floor >= sequencer.MaxWindow {
+	if n.last.Sequence+uint64(len(txs))-n.floor >= protocol.MaxWindow {
 		// One slow transaction pins the leader's window. It can keep that one, while the others start afresh.
 		n.renew()
 	}

@@ -5,16 +5,17 @@ import (
 	"errors"
 	"time"
 
-	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/programs"
+	"github.com/strandline/strandline/internal/sqltext"
 	"github.com/strandline/strandline/internal/wire"
 )
 
 // remote is a transaction that runs in a session on a voter, which pins one snapshot for it. If the session is lost,
 // the transaction goes on with any voter on whose snapshot the answers so far still hold.
 type remote struct {
-	*engine.Proxy
+	*programs.Proxy
 	manager  *Manager
 	readOnly bool
 	// chosen says that the caller asked for a voter. Otherwise the device keeps no copy.
@@ -39,17 +40,17 @@ type remote struct {
 }
 
 func (t *Tx) goRemote(readIndex uint64) {
-	var env engine.Env
-	t.manager.reader.freshen(&env)
-	t.remote = &remote{Proxy: engine.NewProxy(env), manager: t.manager, readOnly: t.options.ReadOnly, chosen: t.options.Level == Remote, needs: readIndex}
+	var env programs.Env
+	t.manager.strand.Freshen(&env)
+	t.remote = &remote{Proxy: programs.NewProxy(env), manager: t.manager, readOnly: t.options.ReadOnly, chosen: t.options.Level == Remote, needs: readIndex}
 }
 
-func (r *remote) run(ctx context.Context, statements []engine.Statement, mayDefer bool) (results []*engine.Result, err error) {
+func (r *remote) run(ctx context.Context, statements []programs.Statement, mayDefer bool) (results []*programs.Result, err error) {
 	if err := r.Err(); err != nil {
 		return nil, err
 	}
 	results, unfit := r.add(statements)
-	if mayDefer && len(statements) == 1 && unfit == nil && engine.IsBlindWrite(statements[0].SQL) {
+	if mayDefer && len(statements) == 1 && unfit == nil && sqltext.IsBlindWrite(statements[0].SQL) {
 		r.deferred = results[0].Statement
 		return results, nil
 	}
@@ -64,13 +65,13 @@ func (r *remote) run(ctx context.Context, statements []engine.Statement, mayDefe
 		return results, err
 	}
 	if unrun := r.DropOpen(); unrun > 0 {
-		return results[:len(results)-unrun], engine.AllowanceOf(ctx).Refusal
+		return results[:len(results)-unrun], programs.AllowanceOf(ctx).Refusal
 	}
 	return results, r.Unfit(unfit)
 }
 
 // add opens statements, up to one that can't be encoded.
-func (r *remote) add(statements []engine.Statement) (results []*engine.Result, _ error) {
+func (r *remote) add(statements []programs.Statement) (results []*programs.Result, _ error) {
 	for _, s := range statements {
 		result, err := r.Add(s)
 		if err != nil {
@@ -84,7 +85,7 @@ func (r *remote) add(statements []engine.Statement) (results []*engine.Result, _
 // flush has the open statements answered.
 // It leaves the rest open once the answers have passed the allowance of ctx.
 func (r *remote) flush(ctx context.Context) error {
-	for left := engine.AllowanceOf(ctx).Bytes; r.Waiting() && (left >= 0 || r.Statements() < r.deferred); {
+	for left := programs.AllowanceOf(ctx).Bytes; r.Waiting() && (left >= 0 || r.Statements() < r.deferred); {
 		reply, err := r.ask(ctx, "")
 		if err != nil {
 			return r.End(err)
@@ -118,18 +119,18 @@ func (r *remote) replay(ctx context.Context) error {
 	return nil
 }
 
-func (r *remote) describe(ctx context.Context, sql string) (engine.Description, error) {
+func (r *remote) describe(ctx context.Context, sql string) (programs.Description, error) {
 	if err := r.flush(ctx); err != nil {
-		return engine.Description{}, err
+		return programs.Description{}, err
 	}
 	if sql == "" {
-		return engine.Description{ReadOnly: true}, nil
+		return programs.Description{ReadOnly: true}, nil
 	}
 	reply, err := r.ask(ctx, sql)
 	if err != nil {
-		return engine.Description{}, err
+		return programs.Description{}, err
 	}
-	return engine.DecodeDescription(reply.GetBody())
+	return programs.DecodeDescription(reply.GetBody())
 }
 
 // ask sends the open statements, or one to describe, to the session. If that is gone, it opens another.
@@ -139,7 +140,7 @@ func (r *remote) ask(ctx context.Context, describe string) (reply *wire.Reply, e
 		ctx, stop = r.manager.whileQuorum(ctx) // so that the silence and the search after it aren't waited for in turn
 		defer stop()
 		reply, err = r.manager.client.askSession(ctx, r.voter, &wire.Step{Session: r.session, Program: r.Request(false), Describe: wire.Text(describe)})
-		if !passing(err) || ctx.Err() != nil {
+		if !Passing(err) || ctx.Err() != nil {
 			return reply, err
 		}
 		r.hangUp()
@@ -147,7 +148,7 @@ func (r *remote) ask(ctx context.Context, describe string) (reply *wire.Reply, e
 	step := &wire.Step{Open: true, Needs: r.needs, ReadOnly: r.readOnly, Program: r.Request(true), Describe: wire.Text(describe)}
 	reply, voter, session, err := r.manager.client.openSession(ctx, step)
 	if err != nil {
-		return nil, explainLoss(err, r.writes)
+		return nil, ExplainLoss(err, r.writes)
 	}
 	r.voter, r.session = voter, session
 	if err := r.awaitCopy(ctx, reply); err != nil {
@@ -170,7 +171,7 @@ func (r *remote) awaitCopy(ctx context.Context, reply *wire.Reply) error {
 	case r.opening:
 		return errCopyBegun
 	}
-	return r.manager.awaitShown(ctx, time.Now(), Receipt{Position: reply.GetPosition(), Index: reply.GetIndex()})
+	return r.manager.copy.AwaitShown(ctx, time.Now(), Receipt{Position: reply.GetPosition(), Index: reply.GetIndex()})
 }
 
 var errCopyBegun = failure.New(failure.SnapshotExpired, "this device has begun to keep a copy of the strand, on which its transactions now run: begin again")
@@ -189,8 +190,8 @@ func (r *remote) hangUp() {
 	})
 }
 
-// passing reports whether another voter might do better than one that gave err.
-func passing(err error) bool {
+// Passing reports whether another voter might do better than one that gave err.
+func Passing(err error) bool {
 	return errors.Is(err, failure.NoQuorum) || errors.Is(err, failure.CatchingUp) || errors.Is(err, failure.UpgradeRequired) ||
 		errors.Is(err, failure.Overloaded) || errors.Is(err, failure.Internal) || errors.Is(err, failure.SnapshotExpired)
 }

@@ -8,11 +8,10 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/courier"
-	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
-	"github.com/strandline/strandline/internal/follow"
-	"github.com/strandline/strandline/internal/local"
+	"github.com/strandline/strandline/internal/member"
 	"github.com/strandline/strandline/internal/outbox"
+	"github.com/strandline/strandline/internal/programs"
 	"github.com/strandline/strandline/internal/roster"
 	"github.com/strandline/strandline/internal/wire"
 )
@@ -38,27 +37,45 @@ type Request struct {
 // ErrUnanswered ends a harmless request that has left the device. The leader may still run it until its deadline.
 var ErrUnanswered error = failure.New(failure.NoQuorum, "the leader did not answer")
 
+// OwnWrites follows a device's writes, so that its replica can fetch them and its stale reads can say when they lack one.
+type OwnWrites interface {
+	// Expect says that a write is leaving. It doesn't block, and reports whether a crash could no longer hide that.
+	Expect() bool
+	// Sending is told of each direct program. Its result is then told where that committed, or 0 if it is not known to have.
+	Sending(program []byte) (ended func(index uint64))
+	// Judged is told the log index of each verdict, and Note that of each commit.
+	Judged(index uint64)
+	Note(index uint64)
+	// Acknowledge is Note for a commit that the application is about to hear of. It returns true once no crash could hide
+	// that, and false if the caller can't wait so long. AcknowledgeLate waits for ever.
+	Acknowledge(ctx context.Context, index uint64) bool
+	AcknowledgeLate(index uint64)
+	// Acknowledged returns the highest index that was noted.
+	Acknowledged() uint64
+	// MayHaveLost reports whether the outbox may lack writes that it once had.
+	MayHaveLost() bool
+}
+
 // Submitter gets verdicts for a device's transactions, and tells their callers what became of them.
 // It is safe for concurrent use.
 type Submitter struct {
-	*local.Strand
+	*member.Strand
 	// Outbox holds the queued writes, and the direct ones that are in doubt. The Submitter's owner must close it.
 	Outbox *outbox.Outbox
 
-	feed    *follow.Feed
-	direct  numbering
-	pending pending
+	own    OwnWrites
+	direct numbering
 }
 
 // OpenSubmitter loads the strand's outbox.
-func OpenSubmitter(strand *local.Strand, feed *follow.Feed) (_ *Submitter, err error) {
-	s := &Submitter{Strand: strand, feed: feed, direct: newNumbering()}
+func OpenSubmitter(strand *member.Strand, own OwnWrites) (_ *Submitter, err error) {
+	s := &Submitter{Strand: strand, own: own, direct: newNumbering()}
 	s.Outbox, err = outbox.Open(outbox.Options{
-		Strand: s.ID, Device: s.Device.Self, Disk: s.Device.Disk.Records(), Courier: s.Courier, Now: s.Device.Now, Logger: s.Log, MaySend: s.maySend, Removed: s.Removed,
-		Applied: s.Replica.State().Position, Sending: func() { s.Own.Expect() }, Settled: s.settled, MayHaveLost: s.mayHaveLostWrites,
-		Committed: func(a courier.Answer) { s.Own.AcknowledgeLate(s.indexOf(a)) },
-		Roster:    func() *roster.Roster { return s.KnownState().Roster },
-		Known:     func() uint64 { return max(s.Replica.State().Position, s.Membership().GetJoinedAt()) },
+		Strand: s.ID, Device: s.Device.Self, Disk: s.Device.Records, Courier: s.Courier, Now: s.Device.Now, Logger: s.Log, MaySend: s.maySend, Removed: s.Removed,
+		Applied: s.Held().Position, Sending: func() { s.own.Expect() }, Settled: s.settled, MayHaveLost: own.MayHaveLost,
+		Committed: func(a courier.Answer) { s.own.AcknowledgeLate(s.indexOf(a)) },
+		Roster:    s.KnownRoster,
+		Known:     func() uint64 { return max(s.Held().Position, s.Membership().GetJoinedAt()) },
 	})
 	return s, err
 }
@@ -71,10 +88,10 @@ func (s *Submitter) Submit(ctx context.Context, r Request) (Receipt, error) {
 		return Receipt{}, err
 	}
 	if err := s.Courier.Refusal(ctx, tx); err != nil {
-		s.Device.Metrics.Observe(err, 0)
+		s.Device.Counts.Observe(err, 0)
 		return Receipt{}, r.unasked(err)
 	}
-	return s.request(ctx, r, func(ctx context.Context) (Receipt, error) { return s.submit(ctx, tx, !r.Harmless) })
+	return s.request(ctx, r, func(ctx context.Context) (Receipt, error) { return s.Send(ctx, tx, !r.Harmless) })
 }
 
 // unasked words an error that is no verdict on the request's key.
@@ -106,12 +123,12 @@ func (s *Submitter) request(ctx context.Context, r Request, deliver func(context
 	if receipt.Index == 0 || errors.Is(err, failure.Removed) {
 		err = r.unasked(err)
 	}
-	s.Device.Metrics.Observe(err, time.Since(began))
+	s.Device.Counts.Observe(err, time.Since(began))
 	return receipt, err
 }
 
-// track is request for an interactive transaction. A doubt about one that writes is settled in the outbox.
-func (s *Submitter) track(ctx context.Context, tx *wire.Transaction, writes bool, deliver func(context.Context) (Receipt, error)) (Receipt, error) {
+// Track is request for an interactive transaction. A doubt about one that writes is settled in the outbox.
+func (s *Submitter) Track(ctx context.Context, tx *wire.Transaction, writes bool, deliver func(context.Context) (Receipt, error)) (Receipt, error) {
 	return s.request(ctx, Request{Key: tx.GetKey(), Harmless: !writes}, deliver)
 }
 
@@ -121,8 +138,8 @@ func (s *Submitter) SubmitOwn(ctx context.Context, tx *wire.Transaction) (Receip
 	return s.deliver(ctx, tx, false)
 }
 
-// submit hands a transaction in doubt to the outbox if settle is set. Otherwise it must be harmless to repeat.
-func (s *Submitter) submit(ctx context.Context, tx *wire.Transaction, settle bool) (Receipt, error) {
+// Send hands a transaction in doubt to the outbox if settle is set. Otherwise it must be harmless to repeat.
+func (s *Submitter) Send(ctx context.Context, tx *wire.Transaction, settle bool) (Receipt, error) {
 	if s.Removed() {
 		return s.answerRemoved(ctx, tx)
 	}
@@ -138,26 +155,21 @@ func (s *Submitter) deliver(ctx context.Context, tx *wire.Transaction, settle bo
 		return Receipt{}, err
 	}
 	if settle {
-		s.Own.Expect()
+		s.own.Expect()
 	}
-	write, committedAt := s.pending.add(tx.GetProgram()), uint64(0)
+	ended, committedAt := s.own.Sending(tx.GetProgram()), uint64(0)
 	answers, err := s.Courier.Deliver(ctx, m)
 	receipt, err := s.conclude(ctx, m, 0, answers[0], err, settle)
 	if err == nil {
 		committedAt = receipt.Index
 	}
-	s.pending.settle(write, committedAt, s.Replica.State().Index)
+	ended(committedAt)
 	return receipt, err
 }
 
 // maySend reports whether queued writes can leave the device.
 // Those of a device whose join has failed go too, for their verdicts.
 func (s *Submitter) maySend() bool { return (s.Joined() || s.Removed()) && !s.Device.Suspended.Load() }
-
-func (s *Submitter) mayHaveLostWrites() bool {
-	membership := s.Membership()
-	return !s.Verified() || membership.GetRestoredMs() != 0 || membership.GetSalvagedMs() != 0
-}
 
 func idIn(m *wire.Submit, i int) outbox.ID {
 	return outbox.ID{Incarnation: m.GetIncarnation(), Sequence: m.GetTransactions()[i].GetSequence()}
@@ -166,13 +178,13 @@ func idIn(m *wire.Submit, i int) outbox.ID {
 // conclude turns what became of a transaction into what its caller is told.
 func (s *Submitter) conclude(ctx context.Context, m *wire.Submit, i int, answer courier.Answer, undelivered error, settle bool) (Receipt, error) {
 	id, verdict := idIn(m, i), answer.Verdict
-	if answer.InDoubt || verdict.GetResultsLost() && !engine.ShowedAll(m.GetTransactions()[i].GetProgram()) {
+	if answer.InDoubt || verdict.GetResultsLost() && !programs.ShowedAll(m.GetTransactions()[i].GetProgram()) {
 		return Receipt{}, s.doubt(ctx, id, m.GetTransactions()[i], undelivered, settle)
 	}
 	if verdict != nil && verdict.GetFailure() == nil && (settle || verdict.GetOfKey()) {
 		// Without this, after a crash the device's stale reads would lack the commit, and not say so.
 		// A withdrawal is answered all the same, since it is how a caller ends the doubts that such a disk causes.
-		if !s.Own.Acknowledge(ctx, s.indexOf(answer)) && settle {
+		if !s.own.Acknowledge(ctx, s.indexOf(answer)) && settle {
 			return Receipt{}, s.doubt(ctx, id, m.GetTransactions()[i], errDiskHoldsVerdict, settle)
 		}
 	}
@@ -201,7 +213,7 @@ func (s *Submitter) indexOf(a courier.Answer) uint64 {
 
 // indexOfEarlier is indexOf for an earlier attempt's commit. A removed device may hold that, and never reach the repeat's verdict.
 func (s *Submitter) indexOfEarlier(position, verdict uint64) uint64 {
-	if held := s.Replica.State(); position != 0 && position <= held.Position {
+	if held := s.Held(); position != 0 && position <= held.Position {
 		return min(verdict, held.Index)
 	}
 	return verdict
@@ -244,10 +256,9 @@ func (s *Submitter) settled(id outbox.ID, answer courier.Answer) {
 	case why.Is(failure.Removed):
 		s.HeedRemoval(s.Membership(), why.Err()) // until it has joined, a device sends only its redemption
 	case answer.Verdict != nil:
-		s.feed.Wrote(answer.Index)
-		s.feed.Yield()
+		s.own.Judged(answer.Index)
 		if why == nil {
-			s.Own.Note(s.indexOf(answer))
+			s.own.Note(s.indexOf(answer))
 			s.Heard(answer.Verdict.GetPosition())
 		}
 	}
@@ -263,25 +274,25 @@ func (s *Submitter) Heard(position uint64) {
 // errJoining holds back a device's writes until it knows when it joined. The leader would take them for a removed device's.
 var errJoining = failure.New(failure.CatchingUp, "this device has not finished joining the strand")
 
-// chainDelivery is a chain on its way to the leader.
-type chainDelivery struct {
+// ChainDelivery is a chain on its way to the leader.
+type ChainDelivery struct {
 	*courier.Delivery
 	submitter *Submitter
 	submit    *wire.Submit
 }
 
-// prepareChain readies transactions that were run one on top of another.
-func (s *Submitter) prepareChain(txs []*wire.Transaction) (*chainDelivery, error) {
+// PrepareChain readies transactions that were run one on top of another.
+func (s *Submitter) PrepareChain(txs []*wire.Transaction) (*ChainDelivery, error) {
 	submit, err := s.direct.number(txs...)
 	if err != nil {
 		return nil, err
 	}
 	submit.Chain = true
-	s.Own.Expect()
-	return &chainDelivery{s.Courier.Prepare(submit), s, submit}, nil
+	s.own.Expect()
+	return &ChainDelivery{s.Courier.Prepare(submit), s, submit}, nil
 }
 
-// conclude must be called once for each transaction. undelivered is why it may have no verdict.
-func (d *chainDelivery) conclude(ctx context.Context, i int, undelivered error, writes bool) (Receipt, error) {
+// Conclude must be called once for each transaction. undelivered is why it may have no verdict.
+func (d *ChainDelivery) Conclude(ctx context.Context, i int, undelivered error, writes bool) (Receipt, error) {
 	return d.submitter.conclude(ctx, d.submit, i, d.Collect(i), undelivered, writes)
 }

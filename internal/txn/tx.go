@@ -4,8 +4,8 @@ import (
 	"context"
 	"errors"
 
-	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/programs"
 )
 
 // Tx is an open transaction. One goroutine at a time uses it.
@@ -27,36 +27,19 @@ type Tx struct {
 	committing bool
 
 	// It runs either on a local snapshot,
-	reading *Reading
-	local   *engine.Tx
+	local Local
 	// or on a voter.
 	remote *remote
 
 	// ending is set if it runs on a local snapshot, and its last statements are left to the leader.
-	ending *engine.Proxy
-
-	// place is set if it is to be a link of a chain.
-	place *place
-	// speculation is set if it is Fresh and has a place.
-	speculation *engine.Speculation
-	// ahead says that it has been given a row id that holds only if those before it in its chain commit.
-	ahead bool
-	// opening is its first statement. From that follow linesUpAt, the number of the statement before which it is to
-	// wait for a place or else 0, and whether that must be the first of a chain.
-	opening   string
-	linesUpAt int
-	alone     bool
-	// asked is set if a read index was asked for when it began.
-	asked *question
-	// woken says that the entries which the replica lacked were asked for at that moment too.
-	woken bool
+	ending *programs.Proxy
 }
 
-func (t *Tx) record() *engine.Record {
+func (t *Tx) record() *programs.Record {
 	if t.remote != nil {
 		return &t.remote.Record
 	}
-	return &t.local.Record
+	return t.local.Record()
 }
 
 // Stamp names the state that the transaction shows. On a voter its position is known once a statement has been answered.
@@ -64,7 +47,7 @@ func (t *Tx) Stamp() Stamp {
 	if t.remote != nil {
 		return Stamp{Position: t.remote.position, Remote: true}
 	}
-	return t.reading.Stamp()
+	return t.local.Stamp()
 }
 
 // SetKey sets the idempotency key.
@@ -74,17 +57,24 @@ func (t *Tx) SetKey(key string) { t.options.Key = key }
 func (t *Tx) Err() error { return t.manager.explainClosing(t.record().Err()) }
 
 // Ahead reports whether the transaction has been given a row id in advance. Then [Tx.Finish] validates even its rollback.
-func (t *Tx) Ahead() bool { return t.ahead }
+func (t *Tx) Ahead() bool { return t.local != nil && t.local.Ahead() }
 
 // Ran reports whether the transaction has been given a statement.
-func (t *Tx) Ran() bool { return t.ran }
+func (t *Tx) Ran() bool { return t.ran || (t.local != nil && t.local.Ran()) }
 
-// Tables is [engine.Tx.Tables]. The transaction must be Stale.
+// Tables names the tables that the statements so far have read. The transaction must be Stale.
 func (t *Tx) Tables() []string { return t.local.Tables() }
 
+// Outdated returns nil unless time alone can change what the transaction was shown. Otherwise it returns a test of
+// whether time may have done so by now, which outlasts the transaction. That must be Stale or Queued.
+func (t *Tx) Outdated() func() bool { return t.local.Outdated() }
+
+// Local returns the part of the transaction that is on the device's copy, or nil if it runs on a voter.
+func (t *Tx) Local() Local { return t.local }
+
 // Run runs a statement. Its row count and row id must be taken with [Tx.RowsAffected] and [Tx.LastInsertID].
-func (t *Tx) Run(ctx context.Context, s engine.Statement) (*engine.Result, error) {
-	results, err := t.RunAll(ctx, []engine.Statement{s})
+func (t *Tx) Run(ctx context.Context, s programs.Statement) (*programs.Result, error) {
+	results, err := t.RunAll(ctx, []programs.Statement{s})
 	if err != nil {
 		return nil, err
 	}
@@ -92,7 +82,7 @@ func (t *Tx) Run(ctx context.Context, s engine.Statement) (*engine.Result, error
 }
 
 // RunAll runs statements until one fails, and returns the results before that. On a voter they share a round trip.
-func (t *Tx) RunAll(ctx context.Context, statements []engine.Statement) (results []*engine.Result, _ error) {
+func (t *Tx) RunAll(ctx context.Context, statements []programs.Statement) (results []*programs.Result, _ error) {
 	if t.remote != nil {
 		first := !t.ran
 		t.ran, t.remote.opening = true, first
@@ -109,7 +99,7 @@ func (t *Tx) RunAll(ctx context.Context, statements []engine.Statement) (results
 		return results, t.manager.explainClosing(err)
 	}
 	for i, s := range statements {
-		result, err := t.runLocally(ctx, s)
+		result, err := t.local.Run(ctx, s)
 		if err != nil {
 			return results, t.manager.explainClosing(err)
 		}
@@ -128,18 +118,18 @@ func (t *Tx) mayDefer() bool {
 }
 
 // Describe prepares a statement against the transaction's schema.
-func (t *Tx) Describe(ctx context.Context, sql string) (engine.Description, error) {
+func (t *Tx) Describe(ctx context.Context, sql string) (programs.Description, error) {
 	// The record has no step that only compiles, so the commit depends on the whole schema.
 	if !t.options.ReadOnly && !t.described {
-		if _, err := t.Run(ctx, engine.Statement{SQL: "PRAGMA schema_version /* it has had a statement described */"}); err != nil {
-			return engine.Description{}, err
+		if _, err := t.Run(ctx, programs.Statement{SQL: "PRAGMA schema_version /* it has had a statement described */"}); err != nil {
+			return programs.Description{}, err
 		}
 		t.described = true
 	}
 	if t.remote != nil {
 		return t.remote.describe(ctx, sql)
 	}
-	d, err := t.local.Describe(ctx, sql, engine.Budget{})
+	d, err := t.local.Describe(ctx, sql)
 	return d, t.manager.explainClosing(err)
 }
 
@@ -154,9 +144,9 @@ func (t *Tx) RolledBack() error {
 	return &e
 }
 
-// explainLoss words the failure of a transaction to go on from another snapshot. If it writes, its commit would have
+// ExplainLoss words the failure of a transaction to go on from another snapshot. If it writes, its commit would have
 // met the same conflict. If it has only read, all that it saw was true, and the reader has merely lost its snapshot.
-func explainLoss(err error, writes bool) error {
+func ExplainLoss(err error, writes bool) error {
 	if writes || !errors.Is(err, failure.Conflict) {
 		return err
 	}
@@ -166,7 +156,9 @@ func explainLoss(err error, writes bool) error {
 // Close ends the transaction without a word to the leader. It may be called again.
 func (t *Tx) Close() {
 	t.release()
-	t.asked.drop()
+	if t.local != nil {
+		t.local.Close()
+	}
 }
 
 // release lets go of all but the record and the question.
@@ -176,24 +168,10 @@ func (t *Tx) release() {
 	}
 	t.closed = true
 	t.withholdEffects()
-	t.leaveSnapshot()
-	if t.reading != nil {
-		t.reading.Release()
+	if t.local != nil {
+		t.local.Release()
 	}
 	if t.remote != nil {
 		t.remote.hangUp()
 	}
-}
-
-// leaveSnapshot frees the transaction's connections and its place.
-func (t *Tx) leaveSnapshot() {
-	if t.speculation != nil {
-		t.speculation.Close()
-	} else if t.local != nil {
-		t.local.Close()
-	}
-	if t.place != nil {
-		t.place.leave(nil, nil)
-	}
-	t.speculation, t.place = nil, nil
 }

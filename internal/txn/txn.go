@@ -4,20 +4,17 @@
 // A transaction runs on the local replica or, if its caller asks or there is none, on a voter. Either way the device keeps the
 // record of what the application saw, and the leader validates that record. So nothing here can break
 // serializability. What this package must uphold is that a transaction is shown only what its [Level] allows.
+//
+// It needs no SQLite. Package localtxn is the [Copy] of a device that has a replica.
 package txn
 
 import (
 	"context"
-	"sync/atomic"
 	"time"
 
-	"github.com/strandline/strandline/internal/contention"
-	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
-	"github.com/strandline/strandline/internal/follow"
-	"github.com/strandline/strandline/internal/local"
-	"github.com/strandline/strandline/internal/replica"
-	"github.com/strandline/strandline/internal/task"
+	"github.com/strandline/strandline/internal/member"
+	"github.com/strandline/strandline/internal/programs"
 	"github.com/strandline/strandline/internal/timing"
 )
 
@@ -48,7 +45,7 @@ type Options struct {
 	// Declared says that a Fresh transaction means to write, so that the leader is readied for that as it begins.
 	Declared bool
 	// First is the first query of an optimistic transaction, if that is known.
-	First engine.Statement
+	First programs.Statement
 	// Key is an idempotency key.
 	Key string
 
@@ -60,47 +57,26 @@ type Options struct {
 	fresh uint64
 }
 
-// Manager holds what a device's transactions in one strand share. It is safe for concurrent use.
+// Manager begins a device's transactions in one strand. It is safe for concurrent use.
 type Manager struct {
-	ctx       context.Context //nolint:containedctx // the strand's lifetime
-	strand    *local.Strand
-	reader    *Reader
+	strand    *member.Strand
 	submitter *Submitter
 	client    *RemoteClient
-	feed      *follow.Feed
-	replica   *replica.Replica
-	pool      *engine.Pool
-
-	gate      contention.Gate[*place]
-	openings  openings
-	forecasts forecasts
-	chaining  *task.Worker
-	// conflicted says that this device's transactions read what others, or they themselves, keep changing.
-	conflicted atomic.Bool
-	// misread says that one of them conflicted on something other than a guard.
-	misread atomic.Bool
-	// waited is when a fresh transaction last had to wait for the feed.
-	waited atomic.Pointer[time.Time]
-	// placed is when a verdict last passed through PlaceFailure.
-	placed atomic.Pointer[time.Time]
-	// missed is the latest index that the replica failed to reach in time.
-	missed atomic.Pointer[miss]
+	copy      Copy
 }
 
-// New returns a Manager whose background work ends with the strand.
-func New(reader *Reader, submitter *Submitter) *Manager {
-	s := reader.Strand
-	m := &Manager{
-		forecasts: forecasts{running: task.NewLongLock()},
-		ctx:       s.Context(), strand: s, replica: s.Replica, pool: s.Device.Pool,
-		reader: reader, submitter: submitter, client: reader.remote, feed: reader.feed,
-	}
-	m.chaining = task.NewWorker(m.sendChains)
-	return m
+// New returns a Manager that runs transactions on a copy, or through a client on the voters.
+func New(submitter *Submitter, client *RemoteClient, c Copy) *Manager {
+	return &Manager{strand: submitter.Strand, submitter: submitter, client: client, copy: c}
 }
 
-// Close waits for the background work, which must have been told to end.
-func (m *Manager) Close() { m.chaining.Close() }
+// Copy returns what the Manager was given.
+func (m *Manager) Copy() Copy { return m.copy }
+
+// PlaceFailure is [Copy.PlaceFailure].
+func (m *Manager) PlaceFailure(ctx context.Context, r Receipt, err error) Receipt {
+	return m.copy.PlaceFailure(ctx, r, err)
+}
 
 // Retry calls attempt with one transaction after another, until one ends in anything but a conflict or a lost snapshot.
 // attempt must end the transaction, and return what [Tx.Finish] did.

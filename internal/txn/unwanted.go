@@ -3,7 +3,7 @@ package txn
 import (
 	"context"
 
-	"github.com/strandline/strandline/internal/engine"
+	"github.com/strandline/strandline/internal/programs"
 )
 
 type unwantedKey struct{}
@@ -14,7 +14,7 @@ func WithoutRows(ctx context.Context, unwanted func(i int) bool) context.Context
 	return context.WithValue(ctx, unwantedKey{}, unwanted)
 }
 
-func (t *Tx) noteUnwanted(ctx context.Context, i int, r *engine.Result) {
+func (t *Tx) noteUnwanted(ctx context.Context, i int, r *programs.Result) {
 	if unwanted, ok := ctx.Value(unwantedKey{}).(func(int) bool); ok && unwanted(i) {
 		t.record().Unshown(r)
 	}

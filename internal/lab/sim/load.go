@@ -11,6 +11,7 @@ import (
 	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/lab/check"
+	"github.com/strandline/strandline/internal/localtxn"
 	"github.com/strandline/strandline/internal/outbox"
 	"github.com/strandline/strandline/internal/strand"
 	"github.com/strandline/strandline/internal/task"
@@ -138,7 +139,7 @@ func (c client) queue() {
 }
 
 // inTransaction runs fn on a snapshot.
-func (c client) inTransaction(ctx context.Context, level strand.Level, fn func(*txn.Reading, *engine.Tx) error) error {
+func (c client) inTransaction(ctx context.Context, level strand.Level, fn func(*localtxn.Reading, *engine.Tx) error) error {
 	reading, err := c.strand.Read(ctx, level)
 	if err != nil {
 		return err
@@ -276,7 +277,7 @@ func (c client) read(level check.Level) check.Op {
 		if level == check.Stale {
 			local = strand.Stale
 		}
-		return c.inTransaction(ctx, local, func(reading *txn.Reading, tx *engine.Tx) error {
+		return c.inTransaction(ctx, local, func(reading *localtxn.Reading, tx *engine.Tx) error {
 			rows, err := query(ctx, tx, check.SelectState)
 			if err == nil {
 				op.State, op.Position = stateOf(rows[0]), reading.Env.Position
@@ -348,7 +349,7 @@ func (c client) addBallast() {
 }
 
 func (c client) ledger() (ledger []check.Row, err error) {
-	err = c.inTransaction(c.ctx, strand.Fresh, func(_ *txn.Reading, tx *engine.Tx) error {
+	err = c.inTransaction(c.ctx, strand.Fresh, func(_ *localtxn.Reading, tx *engine.Tx) error {
 		rows, err := query(c.ctx, tx, check.SelectRows, int64(0), int64(math.MaxInt32))
 		for _, values := range rows {
 			row, malformed := check.NewRow(values)
