@@ -6,7 +6,6 @@ import (
 	"errors"
 	"strings"
 
-	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/failure"
 )
 
@@ -33,12 +32,9 @@ func coded(err error) error {
 	if err == nil {
 		return nil
 	}
-	cause := failure.From(err)
+	cause := failure.Reported(err)
 	if cause.Code == failure.Internal && errors.Is(err, context.DeadlineExceeded) {
 		cause = failure.New(timedOut, "the time allowed ran out")
-	}
-	if cause.Code == failure.Internal && errors.Is(err, strandline.ErrClosed) {
-		cause = failure.New(failure.Overloaded, "%v", err)
 	}
 	return codedError{cause}
 }

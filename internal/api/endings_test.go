@@ -99,6 +99,12 @@ func (b hostedBank) samples() (samples []sample) {
 	for _, sql := range []string{"SELECT * FROM accounts", "BEGIN; SELECT * FROM accounts; " + write + "; COMMIT"} {
 		samples = append(samples, sample{"POST", "/strands/bank/v2/pipeline", fmt.Sprintf(`{"requests": [{"type": "sequence", "sql": %q}, {"type": "close"}]}`, sql)})
 	}
+	for _, root := range []string{"strands", "remote", "optimistic"} {
+		steps := fmt.Sprintf(`[{"stmt": {"sql": "BEGIN"}}, {"stmt": {"sql": %q}, "condition": {"type": "ok", "step": 0}},
+			{"stmt": {"sql": "COMMIT"}, "condition": {"type": "ok", "step": 1}},
+			{"stmt": {"sql": "ROLLBACK"}, "condition": {"type": "not", "cond": {"type": "ok", "step": 2}}}]`, write)
+		samples = append(samples, sample{"POST", "/" + root + "/bank/v2/pipeline", `{"requests": [{"type": "batch", "batch": {"steps": ` + steps + `}}, {"type": "close"}]}`})
+	}
 	return samples
 }
 

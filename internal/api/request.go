@@ -13,7 +13,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/api/hrana"
 	"github.com/strandline/strandline/internal/api/jsonapi"
 	"github.com/strandline/strandline/internal/failure"
@@ -116,17 +115,13 @@ func checkAwaited(r *http.Request) error {
 	return nil
 }
 
-var errClosed = failure.New(failure.Overloaded, "%v; try again", strandline.ErrClosed)
-
-// explainEnd replaces an error that says only what a request was waiting for when its time ran out, its client left,
-// the server stopped or its strand closed. Every route's errors pass through it. The node gives unknown_outcome for
+// explainEnd replaces an error that says only what a request was waiting for when its time ran out, its client left
+// or the server stopped. The node gives unknown_outcome for
 // whatever may have taken effect, and that is never replaced. So these errors can say that nothing has.
 func explainEnd(ctx context.Context, err error) error {
 	switch {
 	case errors.Is(err, failure.UnknownOutcome):
 		return err
-	case errors.Is(err, strandline.ErrClosed):
-		return errClosed
 	case errors.Is(err, context.Canceled) && errors.Is(context.Cause(ctx), errStopping):
 		return errStopping
 	}

@@ -40,7 +40,7 @@ var statuses = map[failure.Code]int{
 }
 
 func statusOf(err error) int {
-	return cmp.Or(statuses[failure.From(err).Code], http.StatusInternalServerError)
+	return cmp.Or(statuses[failure.Reported(err).Code], http.StatusInternalServerError)
 }
 
 // malformed explains a failure to read or parse a request's body.

@@ -144,6 +144,8 @@ func (a *app) transact(ctx context.Context, s *client.Strand, name, script strin
 			}
 			return err
 		})
+	} else if lost, ok := errors.AsType[*client.LostError](err); ok {
+		lost.MayHaveChanged = false // which the route alone doesn't tell
 	}
 	if withoutResults != 0 {
 		return a.tell(object{"position": withoutResults, "results_lost": true}, "(committed at position %d; its results are no longer kept)", withoutResults)

@@ -37,6 +37,9 @@ func (a *app) createCommand() *cobra.Command {
 			if len(o.Hosts) > 0 {
 				a.note(hostWarning)
 			}
+			if len(o.Hosts) == 1 {
+				a.note("With one host, each commit needs this device too. Add a second, and it can be offline.")
+			}
 			return a.tell(s, "Created %[1]s. Open it with `strandline sql %[1]s`, and share it with `strandline invite %[1]s`.", s.Strand)
 		}),
 	}

@@ -4,14 +4,13 @@ package kv
 
 import (
 	"context"
-	"errors"
 
 	"github.com/strandline/strandline/internal/failure"
 )
 
 var (
 	// ErrClosed ends whatever is waiting when a node stops.
-	ErrClosed = errors.New("the strand was closed on this device: the node has stopped, or is deleting or reopening it")
+	ErrClosed = failure.ErrClosed
 	// ErrFull means that a write was refused for lack of space.
 	ErrFull error = failure.New(failure.DiskFull, "the disk is full; free some space and the node will resume by itself")
 	// ErrHung means that the disk is not answering, and that nothing was changed.

@@ -30,7 +30,7 @@ const StreamExpired = "STREAM_EXPIRED"
 
 // ErrorFrom describes err in Hrana's terms.
 func ErrorFrom(err error) *Error {
-	f := failure.From(err)
+	f := failure.Reported(err)
 	e := &Error{Message: f.Message, ID: f.ID, RetryAfterMs: f.RetryAfter.Milliseconds()}
 	switch f.Code {
 	case failure.Conflict:

@@ -64,7 +64,7 @@ type Error struct {
 
 // FailureFrom describes err.
 func FailureFrom(err error) Failure {
-	f := failure.From(err)
+	f := failure.Reported(err)
 	return Failure{Error{Code: f.Code, Message: f.Message, ID: f.ID, RecoveryKey: f.RecoveryKey, Statement: f.Statement, RetryAfterMs: f.RetryAfter.Milliseconds()}}
 }
 

@@ -477,6 +477,10 @@ var stories = []struct {
 		s.fault("a", NoCopy, time.Minute)
 		s.read("a", Stale, 0).Code = pick(flawed, failure.Overloaded, failure.Invalid)
 	}},
+	{"host loses a strand that has not removed it", Answered, func(s *story, flawed bool) {
+		s.fault(pick(flawed, "b", "a"), Dismissed, time.Minute)
+		s.read("a", Fresh, 0).Code = failure.NotFound
+	}},
 	{"host is turned away without an eviction", Answered, func(s *story, flawed bool) {
 		s.fault(pick(flawed, "b", "a"), Evicted, time.Minute)
 		s.read("a", Fresh, 0).Code = failure.Removed

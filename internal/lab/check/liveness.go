@@ -92,6 +92,12 @@ func (c *checker) closedByDrop(op *Op) bool {
 	return strings.Contains(op.Message, "closed") && c.suffered(op.Node, op.Start, op.End, NoCopy)
 }
 
+// deletedOnDismissal reports whether a request failed because its host had been removed, and was deleting the strand or had.
+func (c *checker) deletedOnDismissal(op *Op) bool {
+	closing := op.Code == failure.Overloaded && strings.Contains(op.Message, "closed")
+	return (closing || op.Code == failure.NotFound) && c.suffered(op.Node, op.Start, op.End, Dismissed)
+}
+
 // checkAnswers verifies that every failure is one that the faults can explain.
 func (c *checker) checkAnswers() {
 	// Each refusal is explained from the moment at which its cause was first asked for.
@@ -127,7 +133,7 @@ func (c *checker) checkAnswers() {
 			fits = op.Kind == Settle || c.anyoneSuffered(op.Start-ResumeLimit, op.End, DiskFull)
 		case failure.Internal, failure.NotFound:
 			fits = op.Kind == Revoke || c.suffered(op.Node, op.Start, op.End, Down, DiskLost) ||
-				c.closedByDrop(op) || op.Code == failure.Internal && c.anyoneSuffered(op.Start, op.End, IOErrors)
+				c.deletedOnDismissal(op) || op.Code == failure.Internal && c.anyoneSuffered(op.Start, op.End, IOErrors)
 		case failure.Invalid:
 			fits = (op.Level == Stale || op.Kind == Forecast) && c.suffered(op.Node, op.Start, op.End, NoCopy)
 		case failure.SQL, failure.TooLarge:
@@ -150,7 +156,7 @@ func (c *checker) excusesStaleRead(op *Op) bool {
 	case op.Code == failure.CatchingUp && during(Copying, NoCopy), op.Code == failure.Invalid && during(NoCopy):
 		return true
 	default:
-		return c.closedByDrop(op) || during(Down, DiskLost, IOErrors)
+		return c.closedByDrop(op) || c.deletedOnDismissal(op) || during(Down, DiskLost, IOErrors)
 	}
 }
 

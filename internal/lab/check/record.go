@@ -175,6 +175,8 @@ const (
 	JoinedWithoutCopy Effect = "joined_without_copy"
 	// Evicted: the node, a host, had deleted the strand. End is when it had been taken back.
 	Evicted Effect = "evicted"
+	// Dismissed: the node, a host, was being removed for good, after which it deletes the strand.
+	Dismissed Effect = "dismissed"
 	// DiskFull: the node had no space.
 	DiskFull Effect = "disk_full"
 	// IOErrors: some of the node's system calls failed, though its disk lost nothing. End is when it had recovered.

@@ -202,6 +202,9 @@ func (f *fault) replaceBy(add func() error) error {
 
 // remove removes a device that is under load, and goes on loading it. Sometimes it sleeps through its removal.
 func (f *fault) remove(m *machine) error {
+	if m.rights == mayRead {
+		defer f.suffer(f.name, m.node, check.Dismissed)()
+	}
 	return f.expel(m, f.random.IntN(3) == 0, func() check.Op { return f.requestRemoval(m) })
 }
 
@@ -236,7 +239,12 @@ func (f *fault) expel(m *machine, asleep bool, request func() check.Op) error {
 	f.note("%s was removed at position %d", m.name, removal.Position)
 	f.wait(time.Second, longestFault/2)
 	m.stopLoad()
-	f.awaitVerdicts(f.ctx, m.node)
+	f.await(f.ctx, check.Settled, m.name+"'s outbox to drain", func(ctx context.Context) error {
+		if err := f.collectVerdicts(ctx, m.node); m.rights != mayRead || !errors.Is(err, failure.NotFound) {
+			return err
+		}
+		return nil // a host deletes the strand, unless its outbox holds something
+	})
 	return f.searchDisk(m, canary)
 }
 
