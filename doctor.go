@@ -243,7 +243,7 @@ func (s *Strand) diagnose(status Status, err error, woken bool) Finding {
 		f.Severity, f.Summary = Warning, "A majority answers, but this device is still copying the data."
 		f.Advice = "Wait, on a network that isn't metered. One-shot writes and remote reads work meanwhile."
 	case errors.Is(err, ErrUpgradeRequired):
-		f.Summary, f.Advice = sentence(err.Error()), "Nothing is lost: finish the upgrade."+s.meanwhile()
+		f.Summary, f.Advice = sentence(err.Error()), "Finish the upgrade."+s.meanwhile()
 	case !errors.Is(err, ErrNoQuorum):
 		f.Summary = sentence(err.Error())
 	case len(status.Relays) > 0 && !slices.ContainsFunc(status.Relays, func(r RelayState) bool { return r.Reserved }):

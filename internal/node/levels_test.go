@@ -262,6 +262,23 @@ func TestVotersOfThreeLevelsSayWhatToUpgrade(t *testing.T) {
 	})
 }
 
+func TestAnOldVoterRecoversAStrandOnlyOnceItIsUpgraded(t *testing.T) {
+	run(t, 3, 0, func(c *cluster) {
+		admin := c.devices[0]
+		c.upgradeVoters(level.TrialMigration, c.devices[1:]...)
+		admin.wantLevel(level.TrialMigration)
+		c.devices[1].stop()
+		c.devices[2].stop()
+		_, err := admin.strand().Recover(c.Context(), c.devices[1].id, c.devices[2].id)
+		c.wantUpgrade("a recovery", err, "level")
+		admin.install(level.TrialRequests)
+		_, err = admin.strand().Recover(c.Context(), c.devices[1].id, c.devices[2].id)
+		c.must(err)
+		admin.mustExec(increment)
+		admin.wantLevel(level.TrialRequests)
+	})
+}
+
 // Voters go through every trial level in a seeded order, amid partitions and kills, while a phone that is never upgraded pays under keys.
 func TestUpgradesAmidFaultsLoseNoPaymentAndRepeatNone(t *testing.T) {
 	for seed := range uint64(12) {
