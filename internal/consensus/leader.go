@@ -312,8 +312,8 @@ func (g *Group) checkFitness() {
 
 func (g *Group) barred(seat uint64) bool { return g.Barred != nil && g.Barred(g.devices[seat]) }
 
-// passOn is all that a barred leader does, for as long as a leader is wanted. It may not refuse to be elected, or step
-// down: its log may be the only whole one in a majority, and then only it can bring an heir up to date.
+// passOn is all that a barred leader does, for as long as a leader is wanted. It may not refuse to be elected:
+// its log may be the only whole one in a majority, and then only it can bring an heir up to date.
 func (g *Group) passOn() {
 	if time.Since(g.active) >= timing.Pursuit {
 		return

@@ -212,13 +212,13 @@ func (w *Witness) endFor(e evidence) bool {
 
 // Accuse takes a peer's word that it has seen this node's disk further on than this run found it.
 func (w *Witness) Accuse(by ids.Device, accusation *wire.StaleDisk) {
-	seen := accusation.GetSeen() // an earlier version doesn't say
-	if accusation.GetRun() != w.run || seen != nil && seen.GetDisk() != w.Disk() {
+	seen := accusation.GetSeen()
+	if accusation.GetRun() != w.run || seen.GetDisk() != w.Disk() {
 		return
 	}
 	w.disown(evidence{
-		witness: "the storage device " + by.Short(), present: seen != nil,
-		rival: seen == nil || w.displaced.Load() || w.mayDescend(seen.GetGeneration()),
+		witness: "the storage device " + by.Short(), present: true,
+		rival: w.displaced.Load() || w.mayDescend(seen.GetGeneration()),
 	})
 }
 

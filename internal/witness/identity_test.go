@@ -31,7 +31,6 @@ func stampOf(w *Witness, generation uint64) {
 }
 func earlierStamp(w *Witness) { stampOf(w, w.generation-1) }
 func laterStamp(w *Witness)   { stampOf(w, w.generation+1) }
-func unsaidStamp(w *Witness)  { w.Accuse(ids.Device{1}, &wire.StaleDisk{Run: w.run}) }
 
 func stampOfAnotherDisk(w *Witness) {
 	w.Accuse(ids.Device{1}, &wire.StaleDisk{Run: w.run, Seen: &wire.Stamp{Disk: w.Disk() + 1}})
@@ -57,7 +56,6 @@ func TestTheFateOfADisk(t *testing.T) {
 		"the mark of an earlier run":             {after: events{earlierMark}, want: outdated},
 		"the stamp of an earlier run":            {after: events{checked, earlierStamp}, want: outdated},
 		"the same after a copy came":             {after: events{checked, displaced, earlierStamp}, want: overtaken},
-		"a stamp of unknown age":                 {after: events{unsaidStamp}, want: rivalled},
 		"the mark of a later run":                {after: events{checked, laterMark}, want: overtaken},
 		"the same before the check":              {after: events{laterMark}, want: rivalled},
 		"the stamp of a later run":               {after: events{checked, laterStamp}, want: overtaken},
@@ -65,7 +63,7 @@ func TestTheFateOfADisk(t *testing.T) {
 		"work forgives no rival":                 {after: events{checked, laterMark, worked}, want: overtaken},
 		"nor does a later rollback":              {after: events{checked, laterMark, worked, earlierStamp}, want: rivalled},
 		"two clones in a row":                    {after: events{checked, laterMark, worked, laterMark}, want: overtaken},
-		"the same rollback is shown again":       {before: events{earlierMark}, after: events{earlierMark, unsaidStamp}, want: sound},
+		"the same rollback is shown again":       {before: events{earlierMark}, after: events{earlierMark, stampOfAnotherDisk}, want: sound},
 		"a clone after a rollback":               {before: events{checked, earlierMark}, after: events{laterStamp}, want: overtaken},
 		"a rival doesn't taint the ids after it": {before: events{laterMark}, after: events{earlierStamp}, want: outdated},
 	} {

@@ -51,9 +51,9 @@ func TestRollbackIsToldFromARestartAndCanBeDisowned(t *testing.T) {
 	if got := own.Check(peer, stamp); got != RolledBack {
 		t.Fatal("a rollback passed as", got)
 	}
-	rolledBack.Accuse(peer, &wire.StaleDisk{Run: stamp.GetRun()})
+	rolledBack.Accuse(peer, own.Accusation(peer, stamp))
 	disowned := rolledBack.Disk()
-	if rolledBack.Accuse(peer, &wire.StaleDisk{Run: stamp.GetRun()}); rolledBack.Disk() != disowned {
+	if rolledBack.Accuse(peer, own.Accusation(peer, stamp)); rolledBack.Disk() != disowned {
 		t.Fatal("an accusation counted twice")
 	}
 	if rolledBack.Disk() == stamp.GetDisk() || own.Check(peer, rolledBack.Stamp()) == RolledBack {
