@@ -1,0 +1,94 @@
+# Levels, and the last break of the wire
+
+## The problem
+
+No node knew another's release. So a fix that touched the wire had to look like an old message, and each program had to guess what an old peer meant.
+A question travelled as a cancellation. A leader ran a conflicting transaction a second time with the old `pow`, in case its device had that.
+Three known issues existed only among mixed releases, one of them a payment made twice, and three more had such a half. None could be fixed, since the faulty program was the one already in the field.
+
+A trial that only raised `session.Version` showed a second problem. Both sides then said "0 of 3 storage members answered", and `doctor` advised `recover` for a strand that had lost nothing.
+
+## Options
+
+| Option | For | Against |
+|---|---|---|
+| Go on disguising | No flag day | The bugs above stay, and each release adds to the guesses |
+| A new program behaves as the old one until every voter is upgraded, as Kafka's brokers do | Anyone may lead at any time | Every change is written twice, and the old bugs are kept on purpose. One absent voter holds the upgrade up |
+| **Only a program of the strand's level leads.** The others store, vote and hand over | Nothing is imitated. A majority is enough | An election can cost a handover more |
+
+The second was not built. The third works here because followers run no SQL: they apply page deltas, which mean the same to every program.
+Released programs know no levels, so it takes one more break of the wire. [docs/formats/levels.md](../docs/formats/levels.md) has the rules.
+
+## Decisions within it
+
+**A voter that may not lead must still stand.** It may have the only whole log in a majority. Once elected it can hand over or step down, and both were tried.
+These are 80 failovers each on a virtual clock, with 20 ms each way, where the leader stops and only such a voter has the last commit:
+
+| The elected voter | Median | Worst |
+|---|--:|--:|
+| Hands over to one that may lead | 0.97 s | 1.0 s |
+| Steps down | 1.29 s | 2.5 s |
+
+A wrong guess: I expected stepping down never to end, since the heir would stay behind. But a leader learns that it is barred only after its first entry has committed, and by then the heir has the log. It is only slower.
+
+**An old leader yields.** Otherwise nothing makes it stop, and the strand stays old until that very voter is restarted. Without this rule five of the tests fail.
+
+**A request carries its form, though the handshake has the level.** An old leader can't know which later levels changed a request, so by levels alone it would refuse every newer phone.
+Also a message can wait in an inbox while its sender restarts as another program. `form` is the last level that changed the requests, so one comparison serves both directions, and a level that changes none refuses nobody. It is 0 today, and takes no bytes.
+There is one form for all requests outside the core. One for each kind would refuse less, but would be a table to keep right for ever.
+
+**After a change of SQLite, storage gets the pages and reads none.** "A voter of another level votes" and "an older device gets no such pages" can't both hold for an old voter.
+Withholding them would leave two of three with no margin until the last was upgraded. So only devices that don't store are cut off, which leaves them a copy that they can read. Every reader also checks the pages' own `read_level`, so no answer rests on the sender's check.
+
+**`upgrade_required` replaces `no_quorum` whenever a search fails and some voter speaks another version,** even if that voter would not make a majority. It may hold the newest commits, so `recover` must not go on without it.
+That news is not authenticated, so a relay could forge it. It decides only an error's words and that refusal, and is forgotten once the peer is heard, leaves its relays or stops answering.
+
+**The folder's format is raised in the seal.** All three releases refuse a seal of another format. Without that, the third release started without a word in a folder that this one had used.
+But the seal is also how a copy is noticed, and a new one would make every upgraded folder pass for a restored backup. So it is overwritten in place, and fingerprinted without its format.
+A crash between that and its record leaves the folder as a `chown` does. Each of the three released programs was then started in such a folder: each refused, and changed no file but `lock`.
+
+**Relays have no level.** Their protocol did not change, and the runs below upgrade them at any point.
+
+**Left as it was:** an invitation's deadlines behind its secret, and the odd rows of the table of sessions. They began as disguises, but are stored data now. Moving them would add a migration and a second reader.
+
+## Measured
+
+`strandlab upgrade` has two relays, three voters, a till, and a phone that sleeps with six queued writes, three of them under keys. They are real processes on loopback, on a machine that was busy with other work.
+Each is stopped or killed, and upgraded, in a seeded order: from 81810f18, and then to a trial level that migrates, changes the requests and stands for a new SQLite.
+Seeds 1 to 20 ran with `--gap 1s`. Each made 7,000 to 12,000 commits, and every audit was clean.
+
+| Upgrade | The longest time with no commit |
+|---|---|
+| From 81810f18 | 2.5 to 13 s: from the second voter's stop until the last is back, with whatever the order puts between them |
+| The same, before a restarted voter needed proof of its disk (seeds 1 to 4) | 0.3 to 1.5 s |
+| Across levels | 25 to 402 ms |
+
+`strandlab sim --upgrades` puts an upgrade among the simulator's other faults. Its trial level changes no request, so refusals are tested only in `internal/node/levels_test.go` and above.
+None of its failures was about levels:
+
+| Sweep | Failed | Cause |
+|---|---|---|
+| 400 seeds | 6 | The new fault restarted a machine during a calm. It now waits, as the others do |
+| | 1 | An only voter refused a fresh link after restarts |
+| 600 seeds | 8 | The same link, which has since been timed by its maker's uptime |
+| | 1 | The simulator wanted a new seat for a restored voter that all the others had confirmed in its old one |
+| 600 seeds, after the links' fix | 2 | The same expectation |
+
+## What it costs
+
+- One flag day, in which an old node still says `no_quorum` and suggests `recover`. Its `recover` does refuse beside two upgraded voters, unless it is given `--lost`.
+- After a level that changes requests, an old phone can only read, and pay by one-shot or queued writes. It can't change members, even as an admin.
+- An old voter that loses its disk gets no new seat until it is upgraded.
+- Voters of three levels can have a majority and no leader. So can two, if upgraded voters are removed after the strand has risen. The error then names the levels.
+
+## Tests that were changed or deleted
+
+| Test | What and why |
+|---|---|
+| `TestATransactionThatSawAnEarlierReleasesPowCommits` | Deleted with the second run, in e63d18bc. No device with the old `pow` can connect, and the outbox sends a recorded transaction only as a cancellation |
+| `TestAWriteThatIsQueuedJustAfterAnUpgradeCommitsFromAMovedFolder` | Deleted. It had an old phone commit under a new leader |
+| `TestAQuietStrandWithEarlierVotersReplacesALeaderThatHasLostItsRelays` | Deleted with its known issue. It was expected to fail, and had voters that ignore a question |
+| `TestTheFateOfADisk`, and one test in `witness_test.go` | They made accusations with no stamp, as only earlier releases did. The case of that alone is deleted, and the others now give a stamp |
+| `TestPeerOfAnotherVersionIsExplained`, `TestOpenRefusesWhatItMustNotReplace` | The "later" version and format are each one higher |
+| `TestANodeThatLacksARouteIsSaidToBeOlder` | It wants the code `upgrade_required`, in place of some words |
+| `TestIndexesAreCheckedBeforeAnyJobAndAgainAfterAShortage` | Its head was given an empty roster |
