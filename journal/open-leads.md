@@ -12,15 +12,13 @@ Models saw each of these once, or found it by reading. They are where to look ne
 - A voter with room for one copy that catches up on a rewrite by the log can fill its disk to the last byte. Its checkpoints then fail, and [so does `recover`](bug-stuck-voter-cannot-recover.md). That was 6 runs of 9.
 - A voter that was emptied within a second of joining an idle strand stayed out for over 60 s.
 - A leader of an earlier release can still fill its voters' disks by refilling free pages.
-- A deadline is counted in one tenure's ticks. A request that is held up until the same voter leads again can run after it, and so can [a host's request to leave](bug-readded-host-stores-nothing.md). That is from reading: a test that cut the leader off for 18 s did not bring about an election.
 - In one run of three, [an emptied host](bug-restored-host-misses-strands.md) of 400 idle strands had only 380 after a minute: `limited` may drop tickets.
 - A first copy can make no progress for 100 to 240 s or more on a link that slows to 10 kbit/s, or on a steady 32 kbit/s with a 30 kB buffer. It does so in some runs only, and in 9df918d too. At 256 kbit/s it was ready in 60 s. Replies to an abandoned attempt probably keep the link full, so that the next ones time out too. [The cap on a donor's silence](bug-copy-stalls-after-freeze.md) may make the first timeout likelier: 3 runs of 4 stalled with it and 1 of 4 before, which is too few to say.
 
 ## Not traced
 
-- A read on a host that is being added again can get `internal`, "the node is closed".
 - A handover for distance may pick a voter that can't be elected. That is from reading.
-- Storage can be granted to a member that keeps no copy. It never votes, and `doctor` only warns.
+- A device that has dropped its copy can still be granted storage until its report of that commits. It never votes, and `doctor` warns.
 - Go's `Strand.Export` waits past its deadline on a disk that hangs.
 
 ## Tests
