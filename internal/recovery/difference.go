@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/strandline/strandline/internal/catchup"
@@ -16,6 +16,7 @@ import (
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/replica"
 	"github.com/strandline/strandline/internal/store"
 	"github.com/strandline/strandline/internal/timing"
 	"github.com/strandline/strandline/internal/wire"
@@ -23,12 +24,9 @@ import (
 
 // History is one side of a fork, as an admin is shown it.
 type History struct {
-	// Name is for [Arbiter.Choose].
-	Name string
-	// RecoveredBy describes the device that started it, and is empty for the old one.
-	RecoveredBy string
-	// Current says that this device is on it.
-	Current bool
+	// These are as in [arbiter.Side].
+	Name, RecoveredBy string
+	Current           bool
 	// Problem says why it couldn't be fetched. Otherwise File is an export of it at Position.
 	Problem  string
 	File     string
@@ -38,38 +36,31 @@ type History struct {
 	Rows   int
 }
 
+// Comparer shows an admin the sides of a fork. It is safe for concurrent use.
+type Comparer struct {
+	*Arbiter
+	Replica *replica.Replica
+
+	comparing atomic.Bool
+}
+
 // Compare saves both sides of the fork that waits for a choice, the old one first, and lists what each alone holds.
 // It returns nothing if no history within reach is frozen.
-func (a *Arbiter) Compare(ctx context.Context, dir string) ([]History, error) {
-	if !a.comparing.CompareAndSwap(false, true) {
+func (c *Comparer) Compare(ctx context.Context, dir string) ([]History, error) {
+	if !c.comparing.CompareAndSwap(false, true) {
 		return nil, failure.New(failure.Overloaded, "the strand's histories are being compared already")
 	}
-	defer a.comparing.Store(false)
-	forks := a.forks(ctx)
-	hearings := a.hearAll(ctx, forks)
-	i := slices.IndexFunc(hearings, func(h hearing) bool { return h.ruling == frozen })
-	if i < 0 && a.closure().GetRuling() == frozen {
-		return nil, errOldUnreached
-	} else if i < 0 {
-		return nil, context.Cause(ctx)
+	defer c.comparing.Store(false)
+	found, err := c.Sides(ctx)
+	if len(found) == 0 {
+		return nil, err
 	}
-	fork, r := forks[i], a.State().Roster
-	if r == nil {
-		return nil, failure.New(failure.CatchingUp, "this device has not finished joining the strand")
-	}
-	isOnOld := a.history() == council.History(fork.GetFormer())
-	sides := []History{
-		{Name: sideOf(fork, true), Current: isOnOld},
-		{Name: sideOf(fork, false), Current: !isOnOld, RecoveredBy: r.Describe(council.Founder(fork.GetRecovery()))},
-	}
-	holders := []hearing{hearings[i], {voters: a.Voters.Voters()}}
-	if isOnOld {
-		holders[1] = a.hear(ctx, a.noticeTo(fork.GetRecovery(), nil), nil) // which asks nothing, but finds today's voters
-	}
-	for i := range sides {
+	sides := make([]History, len(found))
+	for i, holders := range found {
 		side := &sides[i]
-		path := filepath.Join(dir, fmt.Sprintf("history-%s-%s%s", a.Strand, side.Name, copySuffix))
-		switch position, err := a.export(ctx, holders[i], path); {
+		side.Name, side.RecoveredBy, side.Current = holders.Name, holders.RecoveredBy, holders.Current
+		path := filepath.Join(dir, fmt.Sprintf("history-%s-%s%s", c.Strand, side.Name, copySuffix))
+		switch position, err := c.export(ctx, holders, path); {
 		case errors.Is(err, failure.NoQuorum): // a recovery may have died with its founder
 			side.Problem = err.Error()
 		case err != nil:
@@ -98,15 +89,15 @@ func reportBoth(ctx context.Context, sides []History) (err error) {
 }
 
 // export saves the history that some voters hold, from the replica if that is of the same one.
-func (a *Arbiter) export(ctx context.Context, holders hearing, path string) (position uint64, err error) {
-	if head, err := a.Head(); err == nil {
+func (c *Comparer) export(ctx context.Context, holders Side, path string) (position uint64, err error) {
+	if head, err := c.Replica.Head(); err == nil {
 		defer head.Release()
-		if head.History() == a.history() && head.History() == council.History(holders.voters) {
+		if head.History() == council.History(c.Voters.Voters()) && head.History() == council.History(holders.Voters) {
 			return head.Position, engine.Export(ctx, head, path)
 		}
 	}
 	// A store of its own keeps the other history's pages away from the replica's.
-	dir := filepath.Join(filepath.Dir(path), ".fetched-"+a.Strand.String())
+	dir := filepath.Join(filepath.Dir(path), ".fetched-"+c.Strand.String())
 	if err := os.RemoveAll(dir); err != nil { // a crash may have left one
 		return 0, err
 	}
@@ -116,11 +107,11 @@ func (a *Arbiter) export(ctx context.Context, holders hearing, path string) (pos
 		return 0, err
 	}
 	defer scratch.Close()
-	fetched, err := scratch.Pages(a.Strand)
+	fetched, err := scratch.Pages(c.Strand)
 	if err != nil {
 		return 0, err
 	}
-	if err := a.fetch(ctx, holders, fetched); err != nil {
+	if err := c.fetch(ctx, holders, fetched); err != nil {
 		return 0, err
 	}
 	head := fetched.Head()
@@ -129,17 +120,17 @@ func (a *Arbiter) export(ctx context.Context, holders hearing, path string) (pos
 }
 
 // fetch copies the pages that some voters hold. It fails with no_quorum once that has long gained nothing.
-func (a *Arbiter) fetch(ctx context.Context, holders hearing, into *store.Pages) error {
-	errand, donors := ids.NewStrand(), council.Devices(holders.voters)
-	a.visit(errand, holders.relays, donors)
-	defer a.Network.DropCircle(errand)
+func (c *Comparer) fetch(ctx context.Context, holders Side, into *store.Pages) error {
+	errand, donors := ids.NewStrand(), council.Devices(holders.Voters)
+	c.Visit(errand, holders.Relays, donors)
+	defer c.Network.DropCircle(errand)
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	done, gainedAt := uint64(0), time.Now()
 	_, err := catchup.Fetch(ctx, into, catchup.Options{
 		Trusted: func() []ids.Device { return donors },
 		Call: func(ctx context.Context, to ids.Device, lane link.Lane, request []byte) ([]byte, error) {
-			reply, err := a.Call(ctx, to, lane, &wire.Call{Request: &wire.Call_Pages{Pages: request}, History: council.History(holders.voters)})
+			reply, err := c.Call(ctx, to, lane, &wire.Call{Request: &wire.Call_Pages{Pages: request}, History: council.History(holders.Voters)})
 			return reply.GetBody(), err
 		},
 		Progress: func(p catchup.Progress) {

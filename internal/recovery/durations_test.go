@@ -3,13 +3,14 @@ package recovery
 import (
 	"testing"
 
+	"github.com/strandline/strandline/internal/arbiter"
 	"github.com/strandline/strandline/internal/timing"
 	"github.com/strandline/strandline/internal/timing/timingtest"
 )
 
 func TestDurationsKeepTheirOrder(t *testing.T) {
 	timingtest.Order{
-		"a hearing allows for a whole search":                {timing.Search, hearingTime},
+		"a hearing allows for a whole search":                {timing.Search, arbiter.HearingTime},
 		"a survey outlasts a relay's memory of a dead voter": {timing.ConnIdle + timing.Sweep, surveyTime},
 	}.Check(t)
 }

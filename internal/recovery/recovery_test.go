@@ -63,7 +63,7 @@ func TestAMoveAbandonsWhatTheNewHistoryLacks(t *testing.T) {
 		"beyond a recovery without a salt":  {move(first, &wire.Council{Epoch: 1, Adopted: 7}), stateAt(first, 8, 1), true},
 		"short of a recovery without salts": {move(first, &wire.Council{Epoch: 1, Adopted: 7}), stateAt(first, 7, 1), false},
 	} {
-		if c.move.Abandons(c.state) != c.abandons {
+		if c.move.Abandons(recovery.StateOf(c.state)) != c.abandons {
 			t.Errorf("a replica %s: abandons is %v", name, !c.abandons)
 		}
 	}
@@ -74,13 +74,13 @@ func TestALiarCannotBuryItsFirstRecoveryUnderMore(t *testing.T) {
 	last := first
 	for range 100 {
 		next := recoveryOf(last, 1, 1)
-		recovery.Move{From: last, To: next, Steps: []*wire.Council{next}}.Record(m, stateAt(last, 1, 1), device(5), time.Now())
+		recovery.Move{From: last, To: next, Steps: []*wire.Council{next}}.Record(m, recovery.StateOf(stateAt(last, 1, 1)), device(5), time.Now())
 		last = next
 	}
 	if open := m.GetNotices(); len(open) > 8 || open[0].GetFormer() != first {
 		t.Fatalf("%d appeals are open, the first to %v", len(open), open[0].GetFormer())
 	}
-	if (recovery.Move{From: last, To: first}).Record(m, stateAt(last, 1, 1), device(5), time.Now()); len(m.GetNotices()) != 0 {
+	if (recovery.Move{From: last, To: first}).Record(m, recovery.StateOf(stateAt(last, 1, 1)), device(5), time.Now()); len(m.GetNotices()) != 0 {
 		t.Fatal("after going back, these are still open:", m.GetNotices())
 	}
 }
@@ -138,11 +138,11 @@ func TestOnlyAMajorityOfTheFormerVotersHaltsARecovery(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()
 			m, state := new(wire.Membership), stateAt(former, 1, 1)
-			recovery.Move{From: former, To: believed, Steps: []*wire.Council{believed}}.Record(m, state, device(5), time.Now())
+			recovery.Move{From: former, To: believed, Steps: []*wire.Council{believed}}.Record(m, recovery.StateOf(state), device(5), time.Now())
 			var jobs sync.WaitGroup
 			recovery.NewArbiter(recovery.Options{
 				Strand: strand, Self: device(5), Network: emptyNetwork{}, Voters: voters{current: believed}, Now: time.Now,
-				State: func() *replica.State { return state }, Membership: func() *wire.Membership { return m },
+				State: func() recovery.State { return recovery.StateOf(state) }, Membership: func() *wire.Membership { return m },
 				Remember: func(change func(*wire.Membership)) error { change(m); return nil },
 				Move: func(_ context.Context, move recovery.Move) error {
 					t.Errorf("%s: it moves unasked, to %v", name, move.To)

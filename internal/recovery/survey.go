@@ -154,11 +154,11 @@ func (s Survivor) refresh(ctx context.Context, answers []progress) {
 
 // askStranger asks the device that last showed a recovery, unless it is among the known. A later history may be held only by such devices.
 func (s Survivor) askStranger(ctx context.Context, known []ids.Device) progress {
-	c := s.claim.Load()
-	if c == nil || slices.Contains(known, c.bearer) || s.Replica.State().Removed(c.bearer) {
+	claimant := s.Claimant()
+	if claimant.IsZero() || slices.Contains(known, claimant) || s.Replica.State().Removed(claimant) {
 		return progress{}
 	}
-	return s.askProgress(ctx, c.bearer)
+	return s.askProgress(ctx, claimant)
 }
 
 // awaitProgress asks a voter until it answers, its relays have said for long enough that it is gone, or the time is up.
@@ -236,15 +236,15 @@ func (s Survivor) askProgress(ctx context.Context, d ids.Device) progress {
 	state := s.Replica.State()
 	lacksRight := func(recovery *wire.Council) bool { return !state.Roster.Accepts(s.Strand, recovery) }
 	// A replica from before a recovery may have missed its founder's appointment. A later one can judge only the first founder.
-	move, ok := s.moveAlong(reply.GetCouncils(), func(authority ids.Device) bool { return !state.Removed(authority) })
-	if !ok || !council.Continues(move.recoveries()[0], state.History(), state.Point()) && lacksRight(move.recoveries()[0]) {
-		move, ok = s.moveAlong(reply.GetCouncils(), state.Roster.MayRecover)
-		ok = ok && !slices.ContainsFunc(move.recoveries(), lacksRight)
+	move, ok := s.MoveAlong(reply.GetCouncils(), func(authority ids.Device) bool { return !state.Removed(authority) })
+	if !ok || !council.Continues(move.Recoveries()[0], state.History(), state.Point()) && lacksRight(move.Recoveries()[0]) {
+		move, ok = s.MoveAlong(reply.GetCouncils(), state.Roster.MayRecover)
+		ok = ok && !slices.ContainsFunc(move.Recoveries(), lacksRight)
 	}
 	if !ok || council.Compare(move.To, move.From) < 0 || slices.Contains(s.Lost, d) {
 		return progress{device: d}
 	}
-	return progress{device: d, index: reply.GetIndex(), move: &move, unproven: slices.ContainsFunc(move.recoveries(), lacksRight)}
+	return progress{device: d, index: reply.GetIndex(), move: &move, unproven: slices.ContainsFunc(move.Recoveries(), lacksRight)}
 }
 
 // unheard lists the voters that have offered nothing.

@@ -65,13 +65,7 @@ func (s *State) Seat(id uint64) *wire.Seat {
 }
 
 // Admits reports whether a device may be given this state, or anything before it.
-func (s *State) Admits(d ids.Device) bool {
-	if s.Roster == nil {
-		return false
-	}
-	device, known := s.Roster.Devices[d]
-	return known && !device.Removed
-}
+func (s *State) Admits(d ids.Device) bool { return s.Roster.Admits(d) }
 
 // LogFrom returns the index after which a device may be given the log.
 func (s *State) LogFrom(d ids.Device) uint64 {
@@ -82,7 +76,7 @@ func (s *State) LogFrom(d ids.Device) uint64 {
 }
 
 // Removed reports whether a device was once a member and no longer is.
-func (s *State) Removed(d ids.Device) bool { return s.Roster != nil && s.Roster.Devices[d].Removed }
+func (s *State) Removed(d ids.Device) bool { return s.Roster.HasRemoved(d) }
 
 // Options configure a Replica.
 type Options struct {

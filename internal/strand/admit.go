@@ -18,8 +18,6 @@ func (r *Router) admit(from ids.Device, e *wire.Envelope) bool {
 		return true
 	}
 	switch body := e.GetBody().(type) {
-	case *wire.Envelope_Standing:
-		r.arbiter.Shown(from, body.Standing.GetCouncils())
 	case *wire.Envelope_Submit:
 		if len(body.Submit.GetTransactions()) <= sequencer.MaxWindow {
 			sequencer.Refuse(r.Send, from, body.Submit, sequencer.ErrNotLeading)
@@ -36,8 +34,7 @@ func (r *Router) admit(from ids.Device, e *wire.Envelope) bool {
 			r.Send(from, link.Urgent, &wire.Envelope{Body: &wire.Envelope_Feed{Feed: &wire.Feed{Declined: true}}})
 		}
 	default:
-		// A refusal is true on any history, and probes and summonses are how histories meet.
-		return local.IndexNamedBy(e) == 0
+		return r.contact.Meet(from, e)
 	}
 	return false
 }

@@ -1,8 +1,6 @@
 package strand
 
 import (
-	"sync/atomic"
-
 	"github.com/strandline/strandline/internal/council"
 	"github.com/strandline/strandline/internal/discovery"
 	"github.com/strandline/strandline/internal/link"
@@ -19,8 +17,7 @@ type circle struct {
 	herald      *herald
 	onDismissal func()
 	// lock is held while the roster is passed on.
-	lock      task.LongLock
-	lookingUp atomic.Bool
+	lock task.LongLock
 }
 
 func newCircle(l *local.Strand, d *Device, seat *voting.Seat) *circle {
@@ -38,9 +35,6 @@ func newCircle(l *local.Strand, d *Device, seat *voting.Seat) *circle {
 	})
 	return c
 }
-
-// lookUp asks the relays for the strand's storage members, in the background.
-func (c *circle) lookUp() { c.Once(&c.lookingUp, c.presence.LookUp) }
 
 // update passes the roster on to the membership, the network and the transfers in progress.
 func (c *circle) update() {

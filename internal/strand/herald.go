@@ -2,14 +2,13 @@ package strand
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/strandline/strandline/internal/contact"
 	"github.com/strandline/strandline/internal/council"
-	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/local"
@@ -22,8 +21,6 @@ import (
 )
 
 const (
-	// maxListed bounds the relays that are taken from a voter, and the former ones at which members are sought.
-	maxListed = 64
 	// callGap spaces the calls out, since each may take a handshake.
 	callGap = 2 * time.Millisecond
 	// A restart begins the calls again until so many rounds are over. A voter that never runs for long must finish too.
@@ -67,7 +64,7 @@ func noteRelays(m *wire.Membership, state *replica.State, votes bool) {
 // newestFirst joins two lists of relays. Of one relay's addresses, the network goes by the first.
 func newestFirst(newer, older []string) []string {
 	all := slices.Concat(newer, slices.DeleteFunc(slices.Clone(older), func(address string) bool { return slices.Contains(newer, address) }))
-	return all[:min(len(all), maxListed)]
+	return all[:min(len(all), contact.MaxListed)]
 }
 
 // review starts the calls if the membership has a change that is new to the herald.
@@ -188,47 +185,4 @@ func (h *herald) noteReceipt(from ids.Device, s *wire.Summons) {
 	if len(h.untold) == 0 {
 		h.allTold.Broadcast()
 	}
-}
-
-// heardOfRelays takes a leader's word of the strand's relays. The leader says it again until it has a receipt.
-func (r *Router) heardOfRelays(from ids.Device, relays []string) {
-	switch relisting, m := r.relisting.Load(), r.Membership(); {
-	case r.Removed() || len(relays) > maxListed:
-	case !council.Has(r.Courier.Voters(), from):
-		r.Courier.Introduce(from)
-	case relisting: // an earlier list is about to be saved, so a receipt for this one would be false
-	case slices.Equal(relays, m.GetRelays()) || slices.Equal(relays, m.GetNamedRelays()):
-		r.sendReceipt(from, relays)
-	default:
-		r.feed.Need(0)
-		r.Once(&r.relisting, func(ctx context.Context) { r.relist(ctx, from, relays) })
-	}
-}
-
-// relist saves a list once a majority has vouched for its sender, which may have been removed since this device last
-// heard. A replica's own list stays in force until it has caught up.
-func (r *Router) relist(ctx context.Context, from ids.Device, relays []string) {
-	standing, err := r.Courier.ReadIndex(ctx)
-	if errors.Is(err, failure.NoQuorum) {
-		r.presence.Hint(from, relays) // the others may be at the new relays alone
-	}
-	if err != nil || r.Courier.Leader() != from {
-		return
-	}
-	err = r.Remember(func(m *wire.Membership) {
-		state := r.Replica.State()
-		if state.Roster == nil {
-			m.Relays = relays
-		}
-		if m.NamedRelays, m.NamedAt = nil, 0; !m.GetNoCopy() && state.Index < standing.GetIndex() {
-			m.NamedRelays, m.NamedAt = relays, standing.GetIndex()
-		}
-	})
-	if err == nil {
-		r.sendReceipt(from, relays)
-	}
-}
-
-func (r *Router) sendReceipt(to ids.Device, relays []string) {
-	r.Send(to, link.Urgent, &wire.Envelope{Body: &wire.Envelope_Summons{Summons: &wire.Summons{Relays: relays, Receipt: true}}})
 }

@@ -5,11 +5,11 @@ import (
 	"errors"
 	"sync/atomic"
 
+	"github.com/strandline/strandline/internal/arbiter"
 	"github.com/strandline/strandline/internal/consensus"
+	"github.com/strandline/strandline/internal/contact"
 	"github.com/strandline/strandline/internal/council"
 	"github.com/strandline/strandline/internal/follow"
-	"github.com/strandline/strandline/internal/ids"
-	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/local"
 	"github.com/strandline/strandline/internal/localtxn"
 	"github.com/strandline/strandline/internal/outbox"
@@ -30,6 +30,8 @@ type histories struct {
 	// submitter is the outbox's owner.
 	submitter *txn.Submitter
 	arbiter   *recovery.Arbiter
+	contact   *contact.Contact
+	comparer  *recovery.Comparer
 	copies    recovery.Copies
 	moved     func()
 
@@ -37,16 +39,12 @@ type histories struct {
 }
 
 func (h *histories) newArbiter() *recovery.Arbiter {
-	d := h.Device
-	return recovery.NewArbiter(recovery.Options{
-		Strand: h.ID, Self: d.Self, Network: d.Network, Voters: h.Courier, Now: d.Now, Hidden: d.Hidden,
-		State: h.KnownState, Head: h.Replica.Head, Membership: h.Membership, Remember: h.Remember, Move: h.move, Go: h.Once, Awake: d.Awake,
+	return h.contact.NewArbiter(arbiter.Options{
+		State: func() arbiter.State { return recovery.StateOf(h.KnownState()) }, Move: h.move,
 		CatchUp: func(ctx context.Context) error {
 			_, err := h.reader.CatchUp(ctx)
 			return err
 		},
-		Send: func(to ids.Device, e *wire.Envelope) { h.Send(to, link.Urgent, e) },
-		Call: h.Call,
 		Commit: func(ctx context.Context, op []byte) error {
 			receipt, err := h.submitter.SubmitOwn(ctx, &wire.Transaction{Op: op})
 			if receipt.Index == 0 {
@@ -82,7 +80,7 @@ func (h *histories) moveExclusively(m recovery.Move) error {
 		return errMovedMeanwhile
 	}
 	h.roles.drop()
-	if m.Abandons(h.Replica.AtLastCommit()) {
+	if m.Abandons(recovery.StateOf(h.Replica.AtLastCommit())) {
 		h.Replica.Diverge(errRecoveredWithout)
 	}
 	if err := h.Replica.SaveDivergence(); err != nil {
@@ -118,7 +116,7 @@ func (h *histories) enter(m recovery.Move, state *replica.State) error {
 	defer h.circle.lock.Unlock()
 	installed := h.Replica.State()
 	if err := h.Remember(func(to *wire.Membership) {
-		m.Record(to, state, h.Device.Self, h.Device.Now())
+		m.Record(to, recovery.StateOf(state), h.Device.Self, h.Device.Now())
 		if installed.Seat(to.GetRecoverySeat()) != nil {
 			to.TakeSeat(to.GetRecoverySeat(), to.GetRecoveryDisk())
 			to.VerifiedDisk = to.GetRecoveryDisk()
@@ -128,11 +126,7 @@ func (h *histories) enter(m recovery.Move, state *replica.State) error {
 		return err
 	}
 	h.ForgetIndexes()
-	h.submitter.Renumber()
-	h.Courier.Switch(m.To)
-	h.Log.Info("this device has moved to another history of the strand", "epoch", m.To.GetEpoch(), "going_back", len(m.Steps) == 0)
-	h.Courier.Probe(wire.Probe_EXPECTANT)
-	h.arbiter.Moved()
+	h.contact.Switch(m)
 	h.moved()
 	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/strandline/strandline/internal/contact"
 	"github.com/strandline/strandline/internal/council"
 	"github.com/strandline/strandline/internal/discovery"
 	"github.com/strandline/strandline/internal/failure"
@@ -24,34 +25,16 @@ import (
 type Admission struct {
 	*local.Strand
 	submitter *txn.Submitter
-	histories *histories
+	contact   *contact.Contact
 	circle    *circle
 	joiner    *join.Joiner
 }
 
 func (a *Admission) newJoiner(d *Device) *join.Joiner {
-	return join.New(join.Options{
-		Key: a.Device.Key, Logger: a.Log, Membership: a.Membership, Recovered: func() bool { return a.histories.arbiter.Advice() != "" },
-		Remember: func(change func(*wire.Membership)) error {
-			defer a.submitter.Outbox.Kick() // writes that were queued meanwhile may go now
-			return a.Remember(change)
-		},
-		Rename: func(former string) error {
-			return d.Rename(a.ID, former, func(name string) error { return a.Remember(func(m *wire.Membership) { m.Name = name }) })
-		},
-		Submit: func(ctx context.Context, op []byte) (join.Verdict, error) {
-			if a.Removed() {
-				return join.Verdict{}, local.ErrRemoved
-			}
-			receipt, err := a.submitter.SubmitOwn(ctx, a.redemption(op, a.KeepsNoCopy()))
-			return join.Verdict{Judged: receipt.Index != 0, Position: receipt.Position, Results: receipt.Results}, err
-		},
-		Hopeless: func() bool {
-			voters := a.Courier.Voters()
-			present := slices.DeleteFunc(council.Devices(voters), func(d ids.Device) bool { return a.Device.Network.Path(d).Offline })
-			return a.Device.Suspended.Load() || len(present) < council.Majority(voters)
-		},
-	})
+	rename := func(former string) error {
+		return d.Rename(a.ID, former, func(name string) error { return a.Remember(func(m *wire.Membership) { m.Name = name }) })
+	}
+	return a.contact.NewJoiner(rename, func() uint32 { return a.roomToName(a.KeepsNoCopy()) })
 }
 
 // Redeem uses an invitation. See [join.Joiner.Redeem].
@@ -82,7 +65,7 @@ func (a *Admission) Revisit(ctx context.Context, l invite.Link, memberName strin
 	if !byUser {
 		consent.Vouch = func(ids.Device) bool { return false }
 	}
-	err = a.followLink(ctx, invited, consent)
+	err = a.contact.FollowLink(ctx, invited, consent)
 	if errors.Is(err, recovery.ErrUnreached) && council.Compare(invited.GetCouncil(), a.Courier.Voters()) < 0 {
 		err = nil // the link may only be old
 	}
@@ -106,7 +89,7 @@ func (a *Admission) Revisit(ctx context.Context, l invite.Link, memberName strin
 	a.Device.Network.SetCircle(errand, discovery.CircleOf(invited, a.Device.Self))
 	defer a.Device.Network.DropCircle(errand)
 	a.Courier.Adopt(invited.GetCouncil())
-	_, err = a.submitter.SubmitOwn(ctx, a.redemption(roster.Redeem(l, a.Device.Key, memberName), noCopy))
+	_, err = a.contact.Redeem(ctx, roster.Redeem(l, a.Device.Key, memberName), a.roomToName(noCopy))
 	return false, err
 }
 
@@ -141,22 +124,7 @@ func (a *Admission) FollowAsHost(ctx context.Context, l invite.Link, sender ids.
 		r, err := draft.Roster()
 		return err == nil && r.MayRecover(authority) && mayFollow
 	}
-	return a.followLink(ctx, invited, recovery.Consent{Vouch: isAdmin, Sender: sender})
-}
-
-// followLink looks for the strand where a link says that it is. Its voters must still prove their descent.
-func (a *Admission) followLink(ctx context.Context, invited *wire.Membership, consent recovery.Consent) error {
-	if err := a.Remember(func(m *wire.Membership) { m.RelayHints = invited.GetRelays() }); err != nil {
-		return err
-	}
-	a.circle.update()
-	for _, d := range council.Devices(invited.GetCouncil()) {
-		a.circle.presence.Hint(d, nil)
-	}
-	if council.History(invited.GetCouncil()) != a.History() {
-		a.circle.lookUp() // the link's voters may have been replaced
-	}
-	return a.histories.arbiter.Follow(ctx, invited.GetCouncil(), consent)
+	return a.contact.FollowLink(ctx, invited, recovery.Consent{Vouch: isAdmin, Sender: sender})
 }
 
 // HintRelay has the device look for the strand at another relay too, until one that it lists leads to a majority, and
@@ -171,13 +139,12 @@ func (a *Admission) HintRelay(address string) error {
 	})
 }
 
-// redemption has the leader check that the strand fits on this device before the invitation is used up.
-func (a *Admission) redemption(op []byte, noCopy bool) *wire.Transaction {
-	tx := &wire.Transaction{Op: op, Clock: a.Device.Now().Unix()}
-	if !noCopy {
-		tx.RoomPages = max(a.roomForCopy(), 1)
+// roomToName is the room for [contact.Contact.Redeem].
+func (a *Admission) roomToName(noCopy bool) uint32 {
+	if noCopy {
+		return 0
 	}
-	return tx
+	return max(a.roomForCopy(), 1)
 }
 
 // roomForCopy returns how many pages the disk has room for in a copy of the strand, beside those that it holds already.

@@ -34,14 +34,14 @@ func (s *Strand) RecoverWith(ctx context.Context, key ed25519.PrivateKey, lost .
 // History is one side of a fork.
 type History = recovery.History
 
-// Histories saves and compares a frozen history and the recovered one. See [recovery.Arbiter.Compare].
+// Histories saves and compares a frozen history and the recovered one. See [recovery.Comparer.Compare].
 func (s *Strand) Histories(ctx context.Context) ([]History, error) {
 	ctx, done, err := s.local.Bind(ctx)
 	if err != nil {
 		return nil, err
 	}
 	defer done()
-	return s.histories.arbiter.Compare(ctx, s.histories.copies.Dir)
+	return s.histories.comparer.Compare(ctx, s.histories.copies.Dir)
 }
 
 // Choose has one of those go on, on the authority of an admin's recovery key, or of this device if that is nil.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync/atomic"
 
+	"github.com/strandline/strandline/internal/contact"
 	"github.com/strandline/strandline/internal/council"
 	"github.com/strandline/strandline/internal/discovery"
 	"github.com/strandline/strandline/internal/failure"
@@ -13,10 +14,7 @@ import (
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/local"
 	"github.com/strandline/strandline/internal/localtxn"
-	"github.com/strandline/strandline/internal/outbox"
 	"github.com/strandline/strandline/internal/recovery"
-	"github.com/strandline/strandline/internal/task"
-	"github.com/strandline/strandline/internal/timing"
 	"github.com/strandline/strandline/internal/txn"
 	"github.com/strandline/strandline/internal/voting"
 	"github.com/strandline/strandline/internal/wire"
@@ -31,12 +29,12 @@ type Router struct {
 	reader   *localtxn.Reader
 	remote   *txn.RemoteClient
 	queries  *localtxn.Server
-	outbox   *outbox.Outbox
+	contact  *contact.Contact
 	arbiter  *recovery.Arbiter
 	presence *discovery.Presence
 	herald   *herald
 
-	doubting, stillDoubting, rechecking, relisting, reoutlining atomic.Bool
+	doubting, stillDoubting, rechecking atomic.Bool
 }
 
 // Receive takes a message from an authenticated device, which may be a stranger. It doesn't block.
@@ -78,7 +76,9 @@ func (r *Router) summoned(from ids.Device, s *wire.Summons, sameHistory bool) {
 	case s.GetReceipt():
 		r.herald.noteReceipt(from, s)
 	case len(s.GetRelays()) > 0 && sameHistory:
-		r.heardOfRelays(from, s.GetRelays())
+		if r.contact.HeardOfRelays(from, s.GetRelays()) {
+			r.feed.Need(0)
+		}
 	case s.GetToSeat() && sameHistory:
 		r.heardOfSeat(from)
 	case r.Replica.State().Admits(from):
@@ -144,35 +144,10 @@ func (r *Router) SendTicket(to ids.Device) {
 	}
 }
 
-// heard acts on what a voter says of this device.
 func (r *Router) heard(_ ids.Device, standing *wire.Standing) {
-	if m := r.Membership(); !m.GetRemoved() && m.GetJoinedAt() != 0 {
-		for _, answer := range r.Courier.Vouched() {
-			if answer.GetRemovedAt() > m.GetJoinedAt() {
-				r.Go(r.NoteRemoval)
-				break
-			}
-		}
-	}
 	r.feed.Poke()
-	if standing.GetLeading() {
-		if state := r.Replica.State(); state.Usable() && standing.GetApplied() > 0 {
-			r.presence.Reached(standing.GetApplied(), state.Index)
-		} else if r.KeepsNoCopy() && r.Outline() != nil && r.presence.IsLost() {
-			r.Once(&r.reoutlining, r.endSearchByOutline)
-		}
-		r.outbox.Retry()
-		r.remote.RenewOutlineIfOld()
-	}
+	r.contact.Heard(standing)
 	r.seat.Heard(standing)
-}
-
-// endSearchByOutline has a device with no copy learn the present relays, after which it needs no hints.
-func (r *Router) endSearchByOutline(ctx context.Context) {
-	if r.remote.RenewOutline(ctx) == nil && task.Sleep(ctx, timing.Answer) { // the device takes a place at those relays
-		r.presence.Reached(0, 0)
-	}
-	task.Sleep(ctx, timing.ConnIdle)
 }
 
 // Knows reports whether a device is a member or a voter, as far as this one knows.

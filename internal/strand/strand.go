@@ -7,6 +7,7 @@ import (
 	"errors"
 	"sync/atomic"
 
+	"github.com/strandline/strandline/internal/contact"
 	"github.com/strandline/strandline/internal/council"
 	"github.com/strandline/strandline/internal/feed"
 	"github.com/strandline/strandline/internal/follow"
@@ -62,6 +63,7 @@ type Strand struct {
 	transactions *txn.Manager
 	roles        *roles
 	circle       *circle
+	contact      *contact.Contact
 	histories    *histories
 	admission    *Admission
 	router       *Router
@@ -78,7 +80,7 @@ func Open(d *Device, id ids.Strand, m *wire.Membership, readmit func()) (*Strand
 		Changed: s.changed,
 		Receive: func(from ids.Device, e *wire.Envelope) { s.router.Receive(from, e) },
 		Heard:   func(from ids.Device, standing *wire.Standing) { s.router.heard(from, standing) },
-		LookUp:  func() { s.circle.lookUp() },
+		LookUp:  func() { s.contact.LookUp() },
 		Advice:  func() string { return s.histories.arbiter.Advice() },
 	})
 	if err != nil {
@@ -125,16 +127,19 @@ func (s *Strand) assemble(l *local.Strand, d *Device) (_ *steward, err error) {
 	s.transactions = txn.New(s.submitter, s.remote, s.onCopy)
 
 	s.circle = newCircle(l, d, s.seat)
+	s.contact = &contact.Contact{Strand: l.Strand, Submitter: s.submitter, Remote: s.remote, Presence: s.circle.presence, Update: s.circle.update}
 	s.histories = &histories{
 		Strand: l, roles: s.roles, circle: s.circle, copier: s.copier, reader: s.reader, outbox: s.submitter.Outbox,
-		submitter: s.submitter, copies: recovery.Copies{Dir: d.CopiesDir, Strand: l.ID}, moved: d.Moved,
+		submitter: s.submitter, copies: recovery.Copies{Dir: d.CopiesDir, Strand: l.ID}, moved: d.Moved, contact: s.contact,
 	}
 	s.histories.arbiter, s.roles.enterOwn = s.histories.newArbiter(), s.histories.enterOwn
-	s.admission = &Admission{Strand: l, submitter: s.submitter, histories: s.histories, circle: s.circle}
+	s.contact.Arbiter = s.histories.arbiter
+	s.histories.comparer = &recovery.Comparer{Arbiter: s.histories.arbiter, Replica: l.Replica}
+	s.admission = &Admission{Strand: l, submitter: s.submitter, contact: s.contact, circle: s.circle}
 	s.admission.joiner = s.admission.newJoiner(d)
 	s.router = &Router{
 		Strand: l, seat: s.seat, feed: s.feed, source: s.source, reader: s.reader, remote: s.remote, queries: s.queries,
-		outbox: s.submitter.Outbox, arbiter: s.histories.arbiter, presence: s.circle.presence, herald: s.circle.herald,
+		contact: s.contact, arbiter: s.histories.arbiter, presence: s.circle.presence, herald: s.circle.herald,
 	}
 	return &steward{
 		Strand: l, roles: s.roles, seat: s.seat, copier: s.copier, reader: s.reader, submitter: s.submitter, remote: s.remote,

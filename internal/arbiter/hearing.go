@@ -1,4 +1,4 @@
-package recovery
+package arbiter
 
 import (
 	"context"
@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// hearingTime covers a circuit's handshake, and a commit by a voter whose strand must first elect a leader.
-	hearingTime = timing.Search * 3 / 2
+	// HearingTime covers a circuit's handshake, and a commit by a voter whose strand must first elect a leader.
+	HearingTime = timing.Search * 3 / 2
 	// maxRounds bounds the changes of voters, in pages of councils, that one hearing follows.
 	maxRounds = 8
 	// maxFound bounds the devices and the relays that one rendezvous adds to a hearing.
@@ -48,7 +48,7 @@ func (a *Arbiter) hear(ctx context.Context, n *wire.Notice, choice *wire.Choice)
 	for round := range maxRounds {
 		voters := h.voters
 		devices := append(council.Devices(voters), found...)
-		a.visit(errand, h.relays, devices)
+		a.Visit(errand, h.relays, devices)
 		asked := &wire.Close{History: council.History(voters), Number: voters.GetNumber(), Recovery: n.GetRecovery(), Choice: choice}
 		h.replies = a.askAll(ctx, devices, voters, asked)
 		for _, reply := range h.replies {
@@ -69,8 +69,8 @@ func (a *Arbiter) hear(ctx context.Context, n *wire.Notice, choice *wire.Choice)
 	return h
 }
 
-// visit lets the network reach some devices, until the errand's circle is dropped.
-func (a *Arbiter) visit(errand ids.Strand, relays []string, devices []ids.Device) {
+// Visit lets the network reach some devices, until the errand's circle is dropped.
+func (a *Arbiter) Visit(errand ids.Strand, relays []string, devices []ids.Device) {
 	a.Network.SetCircle(errand, link.Circle{Relays: slices.Concat(relays, a.Membership().Hints()), Peers: devices})
 }
 
@@ -78,7 +78,7 @@ func (a *Arbiter) visit(errand ids.Strand, relays []string, devices []ids.Device
 func (a *Arbiter) askAll(ctx context.Context, devices []ids.Device, voters *wire.Council, asked *wire.Close) map[ids.Device]*wire.CloseReply {
 	var asking sync.WaitGroup
 	defer asking.Wait()
-	ctx, cancel := context.WithTimeout(ctx, hearingTime)
+	ctx, cancel := context.WithTimeout(ctx, HearingTime)
 	defer cancel()
 	type answer struct {
 		from  ids.Device
@@ -147,7 +147,7 @@ func (h hearing) first(matches func(*wire.CloseReply) bool) *wire.CloseReply {
 
 // lookUp returns other devices that claim to store the former history, and adds their relays to the hearing's.
 func (a *Arbiter) lookUp(ctx context.Context, n *wire.Notice, h *hearing) (found []ids.Device) {
-	ctx, cancel := context.WithTimeout(ctx, hearingTime/2)
+	ctx, cancel := context.WithTimeout(ctx, HearingTime/2)
 	defer cancel()
 	known := slices.Concat(council.Devices(h.voters), council.Devices(a.Voters.Voters()), []ids.Device{a.Self})
 	var mu sync.Mutex

@@ -1,4 +1,4 @@
-package recovery
+package arbiter
 
 import (
 	"context"
@@ -13,11 +13,6 @@ import (
 	"github.com/strandline/strandline/internal/timing"
 	"github.com/strandline/strandline/internal/wire"
 )
-
-// The voters that a recovery went on without may return at any time, and would commit until they heard of it. So each device
-// that made or followed it keeps a notice for them, and delivers that until their history is closed. If they reject it, either
-// a former admin has recovered the strand or a thief has the lost devices, and the messages are the same. Going back would
-// serve the thief, and going on the former admin. So the device halts, and its user says which history is true.
 
 func (a *Arbiter) noticeTo(voters, recovery *wire.Council) *wire.Notice {
 	return newNotice(a.Membership(), a.State().Roster, a.Self, voters, recovery)
@@ -36,10 +31,10 @@ func (a *Arbiter) notices() (saved, behind []*wire.Notice) {
 			saved = append(saved, n)
 		}
 	}
-	if state.History() != a.history() {
+	if state.History != a.history() {
 		return saved, nil
 	}
-	chain := state.Config.GetCouncils()
+	chain := state.Councils
 	for i := len(chain) - 1; i > 0 && len(behind) < maxNotices; i-- {
 		if council.IsRecovery(chain[i]) && !slices.ContainsFunc(saved, isTo(council.History(chain[i-1]))) {
 			n := a.noticeTo(chain[i-1], chain[i])

@@ -1,4 +1,4 @@
-package recovery
+package arbiter
 
 import (
 	"fmt"

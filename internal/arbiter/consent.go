@@ -1,4 +1,4 @@
-package recovery
+package arbiter
 
 import (
 	"context"
@@ -77,7 +77,7 @@ func (a *Arbiter) goOn(ctx context.Context, m Move) error {
 
 // checkMove refuses a link where the device or its voters know better than whoever opened it.
 func (a *Arbiter) checkMove(ctx context.Context, m Move, vouch council.MayRecover) error {
-	for _, recovery := range m.recoveries() {
+	for _, recovery := range m.Recoveries() {
 		if err := a.checkRight(recovery); err != nil {
 			return err
 		}
@@ -87,12 +87,12 @@ func (a *Arbiter) checkMove(ctx context.Context, m Move, vouch council.MayRecove
 		}
 	}
 	// A move that the voters reject would soon end in a halt, but by then the queued writes would have left.
-	first := m.recoveries()[0]
+	first := m.Recoveries()[0]
 	n, own := a.noticeTo(m.From, first), a.Membership()
 	if i := noticeFor(own, first.GetParent()); i >= 0 {
 		n.Former = own.GetNotices()[i].GetFormer()
 	}
-	asking, cancel := context.WithTimeout(ctx, hearingTime)
+	asking, cancel := context.WithTimeout(ctx, HearingTime)
 	defer cancel()
 	switch h := a.hear(asking, n, nil); {
 	case h.ruling == rejected:
@@ -112,7 +112,7 @@ func (a *Arbiter) awaitClaim(ctx context.Context, named *wire.Council) (Move, er
 	for !a.isOnOrPast(history) {
 		shown := a.shown.Next()
 		if c := a.claim.Load(); c != nil && !c.at.Before(began) {
-			if m, ok := a.moveAlong(council.Through(c.chain, history), anyone); ok && council.History(m.To) == history {
+			if m, ok := a.MoveAlong(council.Through(c.chain, history), anyone); ok && council.History(m.To) == history {
 				return m, nil
 			}
 		}
@@ -132,7 +132,7 @@ func (a *Arbiter) awaitClaim(ctx context.Context, named *wire.Council) (Move, er
 // checkRight refuses a recovery that went on from before the replica's state, by a founder that is no admin in that state.
 func (a *Arbiter) checkRight(recovery *wire.Council) error {
 	s := a.State()
-	if !s.Usable() || !council.IsChildOf(recovery, s.History()) || council.Continues(recovery, s.History(), s.Point()) ||
+	if !s.Usable || !council.IsChildOf(recovery, s.History) || council.Continues(recovery, s.History, s.Point) ||
 		s.Roster.Accepts(a.Strand, recovery) {
 		return nil
 	}

@@ -1,4 +1,4 @@
-package recovery
+package arbiter
 
 import (
 	"context"
@@ -11,10 +11,7 @@ import (
 	"github.com/strandline/strandline/internal/wire"
 )
 
-// A fork is a history and a recovery that may have frozen it, which is what a notice holds. The admin who settles it may
-// be on either side.
-
-// nameOf names one side of a fork. Only [Arbiter.Compare] shows the name, so nobody chooses unseen, nor in a later fork
+// nameOf names one side of a fork. Only a comparison of the two shows the name, so nobody chooses unseen, nor in a later fork
 // than the one that they saw.
 func nameOf(old, recovered uint64, isOld bool) string {
 	if isOld {
@@ -97,4 +94,46 @@ func (a *Arbiter) settle(ctx context.Context, fork *wire.Notice, choice *wire.Ch
 		}
 		return nil
 	}
+}
+
+// Side is one history of a fork.
+type Side struct {
+	// Name is for [Arbiter.Choose].
+	Name string
+	// RecoveredBy describes the device that started it, and is empty for the old one.
+	RecoveredBy string
+	// Current says that this device is on it.
+	Current bool
+	// Voters hold it. They were found at Relays, unless this device is on it.
+	Voters *wire.Council
+	Relays []string
+}
+
+// Sides returns both sides of the fork that waits for a choice, the old one first, or nothing if no history within reach is frozen.
+func (a *Arbiter) Sides(ctx context.Context) ([]Side, error) {
+	forks := a.forks(ctx)
+	hearings := a.hearAll(ctx, forks)
+	i := slices.IndexFunc(hearings, func(h hearing) bool { return h.ruling == frozen })
+	if i < 0 && a.closure().GetRuling() == frozen {
+		return nil, errOldUnreached
+	} else if i < 0 {
+		return nil, context.Cause(ctx)
+	}
+	fork, r := forks[i], a.State().Roster
+	if r == nil {
+		return nil, failure.New(failure.CatchingUp, "this device has not finished joining the strand")
+	}
+	isOnOld := a.history() == council.History(fork.GetFormer())
+	sides := []Side{
+		{Name: sideOf(fork, true), Current: isOnOld},
+		{Name: sideOf(fork, false), Current: !isOnOld, RecoveredBy: r.Describe(council.Founder(fork.GetRecovery()))},
+	}
+	holders := []hearing{hearings[i], {voters: a.Voters.Voters()}}
+	if isOnOld {
+		holders[1] = a.hear(ctx, a.noticeTo(fork.GetRecovery(), nil), nil) // which asks nothing, but finds today's voters
+	}
+	for i, h := range holders {
+		sides[i].Voters, sides[i].Relays = h.voters, h.relays
+	}
+	return sides, nil
 }

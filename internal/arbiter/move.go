@@ -1,4 +1,4 @@
-package recovery
+package arbiter
 
 import (
 	"slices"
@@ -6,7 +6,6 @@ import (
 
 	"github.com/strandline/strandline/internal/council"
 	"github.com/strandline/strandline/internal/ids"
-	"github.com/strandline/strandline/internal/replica"
 	"github.com/strandline/strandline/internal/roster"
 	"github.com/strandline/strandline/internal/wire"
 )
@@ -34,36 +33,36 @@ type Move struct {
 }
 
 // Abandons reports whether a replica holds commits that the move leaves behind.
-func (m Move) Abandons(s *replica.State) bool {
-	if s.Roster == nil || s.History() == council.History(m.To) {
+func (m Move) Abandons(s State) bool {
+	if s.Roster == nil || s.History == council.History(m.To) {
 		return false
 	}
 	for _, c := range m.Steps {
-		if council.IsChildOf(c, s.History()) {
+		if council.IsChildOf(c, s.History) {
 			closure := s.Roster.Closure
 			lossless := closure.GetLossless() && council.Same(closure.GetCause().GetRecovery(), c)
-			return !lossless && !council.Continues(c, s.History(), s.Point())
+			return !lossless && !council.Continues(c, s.History, s.Point)
 		}
 	}
 	// A replica that has yet to copy the history being left was found then to hold nothing that it lacks.
-	waiting := s.History() != council.History(m.From)
+	waiting := s.History != council.History(m.From)
 	return !waiting || !slices.ContainsFunc(m.Steps, func(c *wire.Council) bool { return council.IsChildOf(c, council.History(m.From)) })
 }
 
-// recoveries lists those that the move crosses.
-func (m Move) recoveries() []*wire.Council {
+// Recoveries lists those that the move crosses.
+func (m Move) Recoveries() []*wire.Council {
 	return slices.DeleteFunc(slices.Clone(m.Steps), func(c *wire.Council) bool { return !council.IsRecovery(c) })
 }
 
 // throughFirst cuts the move short at the end of the first history that it enters.
 func (m Move) throughFirst() Move {
-	m.Steps = council.Through(m.Steps, council.History(m.recoveries()[0]))
+	m.Steps = council.Through(m.Steps, council.History(m.Recoveries()[0]))
 	m.To = m.Steps[len(m.Steps)-1]
 	return m
 }
 
 // Record notes the move in a membership, with a notice of each recovery that has yet to close the history before it.
-func (m Move) Record(to *wire.Membership, s *replica.State, self ids.Device, now time.Time) {
+func (m Move) Record(to *wire.Membership, s State, self ids.Device, now time.Time) {
 	// A removal holds on one history. If it holds on the next too, the voters there will say so.
 	to.Council, to.Adopted, to.AdoptedTerm, to.Removed = m.To, 0, 0, m.Removed
 	if m.Removed {

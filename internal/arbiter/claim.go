@@ -1,4 +1,4 @@
-package recovery
+package arbiter
 
 import (
 	"context"
@@ -27,11 +27,11 @@ func (a *Arbiter) Shown(bearer ids.Device, chain []*wire.Council) {
 	if a.Voters.Adopt(council.Advance(a.Strand, a.Voters.Voters(), chain, nil)) {
 		a.Voters.Introduce(bearer) // it may know of later councils than fitted in its answer
 	}
-	m, ok := a.moveAlong(chain, anyone)
+	m, ok := a.MoveAlong(chain, anyone)
 	if !ok {
 		return
 	}
-	c := &claim{bearer, chain, m.recoveries()[0], time.Now()}
+	c := &claim{bearer, chain, m.Recoveries()[0], time.Now()}
 	a.claim.Store(c)
 	a.shown.Broadcast()
 	a.Go(&a.checking, func(ctx context.Context) {
@@ -46,8 +46,8 @@ func (a *Arbiter) Shown(bearer ids.Device, chain []*wire.Council) {
 // anyone accepts every signer. A signature shows only who made a recovery, and not that they had the right.
 func anyone(ids.Device) bool { return true }
 
-// moveAlong returns the move to the last history that a chain proves.
-func (a *Arbiter) moveAlong(chain []*wire.Council, mayRecover council.MayRecover) (m Move, ok bool) {
+// MoveAlong returns the move to the last history that a chain proves.
+func (a *Arbiter) MoveAlong(chain []*wire.Council, mayRecover council.MayRecover) (m Move, ok bool) {
 	m.From = a.Voters.Voters()
 	m.Steps = council.Proved(a.Strand, m.From, chain, mayRecover)
 	if !slices.ContainsFunc(m.Steps, council.IsRecovery) {
@@ -64,12 +64,12 @@ func (a *Arbiter) moveAlong(chain []*wire.Council, mayRecover council.MayRecover
 // isOnOrPast reports whether the device is on a history, or on one that is known to descend from it.
 func (a *Arbiter) isOnOrPast(history uint64) bool {
 	state, own := a.State(), council.History(a.Voters.Voters())
-	return history == 0 || history == own || state.History() == own && council.Includes(state.Config.GetCouncils(), history)
+	return history == 0 || history == own || state.History == own && council.Includes(state.Councils, history)
 }
 
 // check makes a move across one recovery if that has closed the device's history, and reports whether it has.
 func (a *Arbiter) check(ctx context.Context, m Move) bool {
-	recovery := m.recoveries()[0]
+	recovery := m.Recoveries()[0]
 	// A newcomer takes the word of the admin who invited it. If that one has been removed, so has the invitation.
 	l, _ := invite.Parse(a.Membership().GetLink()) // with no link, no admin is named
 	if a.Membership().GetJoinedAt() == 0 && l.Admin == council.Authority(recovery) {
@@ -90,7 +90,7 @@ func (a *Arbiter) check(ctx context.Context, m Move) bool {
 // meetRival takes an admin's recovery that began before this device's history, and is no ancestor of it. It is for the
 // later one to close the earlier, so its voters get a notice like those that were lost.
 func (a *Arbiter) meetRival(ctx context.Context, m Move) {
-	rival := m.recoveries()[0]
+	rival := m.Recoveries()[0]
 	if noticeFor(a.Membership(), council.History(rival)) >= 0 || a.CatchUp(ctx) != nil {
 		return
 	}
@@ -98,7 +98,7 @@ func (a *Arbiter) meetRival(ctx context.Context, m Move) {
 		a.refuted.Store(rival)
 		return
 	}
-	own := council.SinceRecovery(a.State().Config.GetCouncils())
+	own := council.SinceRecovery(a.State().Councils)
 	if len(own) == 0 {
 		return
 	}
@@ -110,4 +110,12 @@ func (a *Arbiter) meetRival(ctx context.Context, m Move) {
 		}
 	})
 	a.added.Broadcast()
+}
+
+// Claimant returns the device that last showed a recovery, or the zero one.
+func (a *Arbiter) Claimant() (d ids.Device) {
+	if c := a.claim.Load(); c != nil {
+		d = c.bearer
+	}
+	return d
 }

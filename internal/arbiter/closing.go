@@ -1,4 +1,4 @@
-package recovery
+package arbiter
 
 import (
 	"context"
@@ -24,8 +24,8 @@ func (a *Arbiter) ServeClose(ctx context.Context, from ids.Device, request []byt
 		return nil, failure.New(failure.Invalid, "the request to close a history is malformed")
 	}
 	reply := &wire.CloseReply{History: a.history()}
-	if state := a.State(); state.History() == reply.GetHistory() {
-		reply.Councils = council.Page(council.Since(state.Config.GetCouncils(), asked.GetHistory(), asked.GetNumber()))
+	if state := a.State(); state.History == reply.GetHistory() {
+		reply.Councils = council.Page(council.Since(state.Councils, asked.GetHistory(), asked.GetNumber()))
 		// Only "closed" is final. The other rulings rest on a fresh read, which also shows that the history has a quorum.
 		if !a.isClosedBy(asked) && a.mayJudge(from, asked) && a.CatchUp(ctx) == nil {
 			reply.Refusal = wire.FailureOf(a.propose(ctx, asked))
@@ -42,7 +42,7 @@ func (a *Arbiter) ServeClose(ctx context.Context, from ids.Device, request []byt
 // recovery that an admin has turned down.
 func (a *Arbiter) mayJudge(from ids.Device, asked *wire.Close) bool {
 	state, recovery := a.State(), asked.GetRecovery()
-	isKnown := state.Admits(from) || state.Removed(from)
+	isKnown := state.Roster.Admits(from) || state.Roster.HasRemoved(from)
 	switch {
 	case state.Roster == nil, recovery != nil && a.isOnOrPast(council.History(recovery)):
 		return false
@@ -82,11 +82,11 @@ func (a *Arbiter) propose(ctx context.Context, asked *wire.Close) (refusal error
 // rule fills in what a fresh roster says of a recovery, unless that is "closed", which must be saved first.
 func (a *Arbiter) rule(from ids.Device, recovery *wire.Council, reply *wire.CloseReply) {
 	state := a.State()
-	if recovery == nil || state.History() != reply.GetHistory() {
+	if recovery == nil || state.History != reply.GetHistory() {
 		return
 	}
 	if ruling := state.Roster.RulingOn(a.Strand, recovery); ruling != closed {
-		reply.Ruling, reply.Removed, reply.Choice = ruling, state.Removed(from), state.Roster.ChoiceAgainst(council.History(recovery))
+		reply.Ruling, reply.Removed, reply.Choice = ruling, state.Roster.HasRemoved(from), state.Roster.ChoiceAgainst(council.History(recovery))
 	}
 }
 

@@ -1,0 +1,8 @@
+package recovery
+
+import "github.com/strandline/strandline/internal/replica"
+
+// StateOf is what an arbiter needs of a replica's state.
+func StateOf(s *replica.State) State {
+	return State{Roster: s.Roster, Councils: s.Config.GetCouncils(), History: s.History(), Point: s.Point(), Usable: s.Usable()}
+}
