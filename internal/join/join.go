@@ -106,6 +106,14 @@ func (j *Joiner) redeem(ctx context.Context, l invite.Link, memberName string) e
 	if err != nil {
 		return err
 	}
+	if err := j.record(verdict); err != nil {
+		return failure.Unfinished(err, "this device has been admitted, but can't record that: %v. Repeat the join with the same link", err)
+	}
+	return nil
+}
+
+// record notes a redemption that has committed.
+func (j *Joiner) record(verdict Verdict) error {
 	member, formerName, err := roster.Redeemed(verdict.Results)
 	if m := j.Membership(); formerName != "" && formerName != m.GetName() && m.GetJoinedAt() == 0 {
 		err = j.Rename(formerName) // first, or the strand would be told of the name that the link gave

@@ -2,8 +2,7 @@ package sqltext
 
 import (
 	"slices"
-
-	"github.com/ncruces/go-sqlite3"
+	"strings"
 )
 
 type pragmaUse uint8
@@ -102,9 +101,9 @@ func (s *Shape) StandIn() string {
 	case t.echo == "":
 		return NoStatement
 	case s.Pragma == "journal_mode", s.Pragma == "locking_mode":
-		return "SELECT " + sqlite3.Quote(s.Value) + " AS " + t.echo
+		return "SELECT " + quote(s.Value) + " AS " + t.echo
 	}
-	return "SELECT CAST(" + sqlite3.Quote(s.Value) + " AS INT) AS " + t.echo
+	return "SELECT CAST(" + quote(s.Value) + " AS INT) AS " + t.echo
 }
 
 func isOff(value string) bool { return slices.Contains([]string{"off", "false", "no", "0"}, value) }
@@ -123,4 +122,10 @@ func (l *Lexer) pragma() (name, value string, hasValue bool) {
 		l.Accept(")")
 	}
 	return name, value, hasValue
+}
+
+// quote makes a string literal of text, which like SQLite's quote() it cuts at a NUL.
+func quote(text string) string {
+	text, _, _ = strings.Cut(text, "\x00")
+	return "'" + strings.ReplaceAll(text, "'", "''") + "'"
 }
