@@ -3,6 +3,7 @@ package density
 import (
 	"context"
 	"log"
+	"math"
 	"os"
 	"sync"
 	"time"
@@ -12,10 +13,10 @@ import (
 )
 
 const (
-	// Servers are idle once they have used no more than this together, over idleSpan.
-	idleSpan  = 2 * time.Second
-	idleCPU   = idleSpan / 20
-	idleBytes = 100_000
+	// Servers are idle once they have used little more over idleSpan than they do at rest.
+	idleSpan   = 2 * time.Second
+	idleCPUMs  = 100
+	idleDiskKB = 100
 	// idlePatience ends the wait for servers that never are.
 	idlePatience = time.Minute
 )
@@ -48,7 +49,24 @@ func readProcesses(pids []int) reading {
 	return r
 }
 
+// usage is what the servers spent, in the units of the result.
+type usage struct{ cpuMs, diskKB, relayKB float64 }
+
+func (r reading) since(earlier reading) usage {
+	return usage{(r.cpu - earlier.cpu).Seconds() * 1e3, float64(r.written-earlier.written) / 1e3, float64(r.relayed-earlier.relayed) / 1e3}
+}
+
+func (u usage) times(factor float64) usage {
+	return usage{u.cpuMs * factor, u.diskKB * factor, u.relayKB * factor}
+}
+
+// beyond returns by how much u exceeds other, if at all.
+func (u usage) beyond(other usage) usage {
+	return usage{max(u.cpuMs-other.cpuMs, 0), max(u.diskKB-other.diskKB, 0), max(u.relayKB-other.relayKB, 0)}
+}
+
 // Cost is what the three servers together spent on each payment that was answered, from idle until idle again.
+// After the last answer, only what they spent beyond their usage at rest counts.
 type Cost struct {
 	Rate  float64 `json:"rate"`
 	CPUMs float64 `json:"cpu_ms"`
@@ -73,6 +91,8 @@ type bench struct {
 	env     rig.Env
 	figures *Figures
 	streams int
+	// resting is what the servers spend in a second with no payments. Subscriptions make that far from nothing.
+	resting usage
 }
 
 func (b *bench) offer(ctx context.Context, w load.Window, rate float64) {
@@ -80,7 +100,7 @@ func (b *bench) offer(ctx context.Context, w load.Window, rate float64) {
 	b.books().OfferSkewed(ctx, b.env.Random(b.streams), w, rate, skew)
 }
 
-// warmUp pays once into each ledger, so that no cost includes what is done only once.
+// warmUp pays once into each ledger, so that no cost includes what is done only once. Then it measures the servers at rest.
 func (b *bench) warmUp(ctx context.Context) error {
 	random, payments := b.env.Random(0), make([]load.Payment, len(b.books()))
 	for i, book := range b.books() {
@@ -90,10 +110,18 @@ func (b *bench) warmUp(ctx context.Context) error {
 		b.books()[i].Pay(ctx, payments[i], time.Now())
 		return nil
 	})
-	if err == nil {
-		_, err = b.settle(ctx)
+	if err != nil {
+		return err
 	}
-	return err
+	if _, err := b.settle(ctx); err != nil {
+		return err
+	}
+	before := b.read()
+	load.SleepUntil(ctx, before.at.Add(b.Settle))
+	b.resting = b.read().since(before).times(1 / b.Settle.Seconds())
+	b.figures.RestingCores = load.Ratio(b.resting.cpuMs, 1e3)
+	log.Printf("%s at rest, each second: %+v", b.name, b.resting)
+	return ctx.Err()
 }
 
 // settle waits for the work that was put off, and reports whether it came to an end.
@@ -108,7 +136,8 @@ func (b *bench) awaitIdle(ctx context.Context) bool {
 	for deadline := time.Now().Add(idlePatience); time.Now().Before(deadline); {
 		before := b.read()
 		load.SleepUntil(ctx, before.at.Add(idleSpan))
-		if after := b.read(); after.cpu-before.cpu <= idleCPU && after.written-before.written <= idleBytes {
+		extra := b.read().since(before).beyond(b.resting.times(idleSpan.Seconds()))
+		if extra.cpuMs <= idleCPUMs && extra.diskKB <= idleDiskKB {
 			return true
 		}
 	}
@@ -134,8 +163,9 @@ func (b *bench) measureCost(ctx context.Context, rate float64) error {
 
 	c.Summary, c.WorstSyncMs = load.Summarize(b.books().Records(), w), worstSync.Milliseconds()
 	each := func(total float64) float64 { return load.Ratio(total, max(c.AnsweredShare*float64(c.Offered), 1)) }
-	c.CPUMs, c.SettlingMs = each((after.cpu-before.cpu).Seconds()*1e3), each((after.cpu-answered.cpu).Seconds()*1e3)
-	c.DiskKB, c.RelayKB = each(float64(after.written-before.written)/1e3), each(float64(after.relayed-before.relayed)/1e3)
+	loaded, settling := answered.since(before), after.since(answered).beyond(b.resting.times(after.at.Sub(answered.at).Seconds()))
+	c.CPUMs, c.SettlingMs = each(loaded.cpuMs+settling.cpuMs), each(settling.cpuMs)
+	c.DiskKB, c.RelayKB = each(loaded.diskKB+settling.diskKB), each(loaded.relayKB+settling.relayKB)
 	c.DeviceKB = each(float64(rig.DeviceBytes(b.env.Dir)-device) / 1e3)
 	log.Printf("%s at %.0f a second: %.2f ms (%.2f of it afterwards), %.1f kB dirtied, %.1f kB to the device, %.1f kB relayed; goodput %.2f%%, p99 %.0f ms",
 		b.name, rate, c.CPUMs, c.SettlingMs, c.DiskKB, c.DeviceKB, c.RelayKB, 100*c.GoodputShare, c.P99Ms)
@@ -171,7 +201,7 @@ func (b *bench) measureCapacity(ctx context.Context, guess float64) (err error) 
 			return false, err
 		}
 		took, records := after.at.Sub(before.at), b.books().Records()
-		trial := Capacity{rate, load.Ratio(after.cpu-before.cpu, took), load.Ratio(after.others-before.others, took), worstSync.Milliseconds()}
+		trial := Capacity{math.Round(rate), load.Ratio(after.cpu-before.cpu, took), load.Ratio(after.others-before.others, took), worstSync.Milliseconds()}
 		sustained := load.Sustains(records, w)
 		log.Printf("%s: %+v, goodput %.2f%%, sustained: %v", b.name, trial, 100*load.Summarize(records, w).GoodputShare, sustained)
 		if !sustained {

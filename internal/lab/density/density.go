@@ -59,8 +59,10 @@ type Result struct {
 
 // Figures are all of one system's, in the order in which they were measured.
 type Figures struct {
-	Costs      []Cost     `json:"costs"`
-	Capacities []Capacity `json:"capacities,omitempty"`
+	// RestingCores is what the three servers use with no payments.
+	RestingCores float64    `json:"resting_cores"`
+	Costs        []Cost     `json:"costs"`
+	Capacities   []Capacity `json:"capacities,omitempty"`
 }
 
 // Run runs the scenario.
