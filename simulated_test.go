@@ -5,7 +5,6 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -23,6 +22,7 @@ import (
 	"github.com/strandline/strandline/internal/pages"
 	"github.com/strandline/strandline/internal/relay"
 	"github.com/strandline/strandline/internal/wire"
+	"github.com/strandline/strandline/internal/witness"
 )
 
 var fullSize = flag.Bool("full", false, "also simulate the busy strand at full size, which takes minutes")
@@ -32,7 +32,8 @@ func TestMain(m *testing.M) {
 	if _, err := pages.Decompress(nil, pages.Compress(nil, []byte{0}), 1); err != nil {
 		panic(err)
 	}
-	os.Exit(m.Run())
+	defer witness.SweepSlates()
+	m.Run()
 }
 
 // profile gives the one-way delays to a relay. A lost packet makes its message a round trip late.

@@ -1,6 +1,6 @@
 # A founder's backup from before anyone had joined forked the strand
 
-A model found it, testing the operator's tools (`operator`). **Part of it is open.**
+A model found it, testing the operator's tools (`operator`).
 
 **How it showed.** Three hosts stored the strand by then. The backup was restored while the relay was down, or had lost its marks. It voted alone, and acknowledged a second spending of a voucher.
 
@@ -10,6 +10,6 @@ A model found it, testing the operator's tools (`operator`). **Part of it is ope
 
 **Cost.** The moved or restored folder of a strand with one device and a relay waits for all its relays, as other only voters do. If they didn't see the original stop, it needs `recover`.
 
-**What is open.** A backup from before the strand had a relay still votes, unless the node's own relays show later work. It is byte for byte the moved folder of a strand that never had one, and has nobody to ask. Refusing both would make every move of a private database need `recover`, which forks a shared one just the same.
+**The rest.** A backup from before the strand had a relay still voted. It is byte for byte the moved folder of a strand that never had one, and refusing both made every move of a private database need `recover`. With [`vouch`](restarts.md) that costs one command, so the exception is gone.
 
-**Tests.** `TestABackupFromBeforeAnyoneJoinedDoesNotVoteUnwitnessed`, and `TestABackupFromBeforeTheStrandHadARelayDoesNotVote`, which is expected to fail.
+**Tests.** `TestABackupFromBeforeAnyoneJoinedDoesNotVoteUnwitnessed` and `TestABackupFromBeforeTheStrandHadARelayDoesNotVote`.

@@ -41,7 +41,7 @@ In each pair the voters that are running get the same messages, and have the sam
 | An only voter restarts offline, or its relay has lost its marks | The same, after commits and a restore in place | A laptop couldn't write without a network, and a relay's loss would need `recover` in every such strand |
 | A voter is cut off from its relays, or its machine is frozen with its clocks | The same, while its clone runs | A voter could acknowledge only under a lease from a relay, so a relay's death would stop strands whose voters see each other |
 
-The first needs a second fault beside the rollback, since A must be away. The others need fewer than three voters, or a laggard that never met the clone. `internal/node/unwitnessed_test.go` shows each, in tests that are expected to fail.
+The first needs a second fault beside the rollback, since A must be away. The others need fewer than three voters, or a laggard that never met the clone. [The rule for restarts](restarts.md) has since paid the price of the first, and of the third among several voters.
 
 A move of an only voter has [a pair of its own](bug-backup-passes-for-move.md), in which refusing costs little, so it refuses.
 

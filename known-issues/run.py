@@ -12,7 +12,6 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
-RELEASES = {"OLD_BIN": "ae54dc6"}
 LIMIT_S = 400
 # Some of the bugs are races, and one run that shows a bug is proof of it.
 ATTEMPTS = 3
@@ -24,17 +23,9 @@ def listed():
 
 
 def build(folder):
-    """Builds today's programs and each release's, and returns the environment that names them."""
+    """Builds the programs, and returns the environment that names them."""
     subprocess.run(["go", "build", "-o", f"{folder}/new/", "./cmd/..."], cwd=HERE.parent, check=True)
-    env = {**os.environ, "BIN": f"{folder}/new", "SRC": str(HERE.parent), "PYTHONDONTWRITEBYTECODE": "1"}
-    for name, commit in RELEASES.items():
-        source = folder / commit
-        source.mkdir()
-        archive = subprocess.run(["git", "archive", commit], cwd=HERE.parent, check=True, stdout=subprocess.PIPE).stdout
-        subprocess.run(["tar", "-x"], cwd=source, input=archive, check=True)
-        env[name] = f"{source}/bin/"
-        subprocess.run(["go", "build", "-o", env[name], "./cmd/strandline"], cwd=source, check=True)
-    return env
+    return {**os.environ, "BIN": f"{folder}/new", "SRC": str(HERE.parent), "PYTHONDONTWRITEBYTECODE": "1"}
 
 
 def attempt(command, env):

@@ -17,12 +17,22 @@ import (
 	"time"
 
 	"github.com/rogpeppe/go-internal/testscript"
+
+	"github.com/strandline/strandline/internal/witness"
 )
 
 // patience bounds every wait. It is never reached unless something is wrong.
 const patience = time.Minute
 
-func TestMain(m *testing.M) { testscript.Main(m, map[string]func(){"strandline": main}) }
+func TestMain(m *testing.M) { testscript.Main(tidy{m}, map[string]func(){"strandline": main}) }
+
+// tidy leaves nothing in the machine's memory.
+type tidy struct{ *testing.M }
+
+func (m tidy) Run() int {
+	defer witness.SweepSlates()
+	return m.M.Run()
+}
 
 // TestScripts runs the sessions in testdata. Beside testscript's own commands, they use the ones below.
 func TestScripts(t *testing.T) {
@@ -55,6 +65,7 @@ func serve(ts *testscript.TestScript, _ bool, args []string) {
 	defer log.Close()
 	cmd := exec.Command("strandline", append([]string{"--data", name}, args[1:]...)...)
 	cmd.Dir, cmd.Stdout, cmd.Stderr = ts.MkAbs("."), out, log
+	cmd.Env = append(os.Environ(), "RUNTIME_DIRECTORY="+ts.Getenv("RUNTIME_DIRECTORY"))
 	ts.Check(cmd.Start())
 	running(ts)[name] = cmd
 	ts.Defer(func() {

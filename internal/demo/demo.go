@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/devnet"
+	"github.com/strandline/strandline/internal/witness"
 )
 
 //go:embed wallet.sql
@@ -64,6 +65,7 @@ func Run(ctx context.Context, o Options) (Report, error) {
 	}
 	if o.Dir == "" {
 		err = errors.Join(err, os.RemoveAll(d.dir))
+		witness.SweepSlates()
 	}
 	return d.report, err
 }

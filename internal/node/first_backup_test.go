@@ -63,8 +63,7 @@ func TestABackupFromBeforeTheStrandHadARelayDoesNotVote(t *testing.T) {
 	})
 }
 
-// This test is expected to fail: it passes only for as long as the fault is there. See journal/bug-moved-lone-folder-needs-recover.md.
-func TestAnOnlyDeviceThatWasMovedGoesOnWithoutItsRelaysWord(t *testing.T) {
+func TestAnOnlyDeviceThatWasMovedGoesOnAtItsOperatorsWord(t *testing.T) {
 	for name, silence := range map[string]func(*relays){
 		"one relay is dead": func(r *relays) { r.setDown(0, true) },
 		"its relays have lost marks": func(r *relays) {
@@ -76,6 +75,8 @@ func TestAnOnlyDeviceThatWasMovedGoesOnWithoutItsRelaysWord(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runRelayed(t, 1, nil, func(c *cluster, r *relays) {
 				d := c.devices[0]
+				d.crash() // so that its seat has a claim
+				d.start()
 				d.mustExec(increment)
 				d.stop()
 				silence(r)
@@ -83,9 +84,15 @@ func TestAnOnlyDeviceThatWasMovedGoesOnWithoutItsRelaysWord(t *testing.T) {
 				d.start()
 				time.Sleep(10 * time.Minute)
 				if _, err := d.count(strand.Fresh); !errors.Is(err, failure.NoQuorum) {
-					c.Fatalf("a read gave %v: %s", err, faultIsGone)
+					c.Fatal("a read gave", err)
 				}
-				d.mustRecover()
+				if !d.warnsOf("`strandline vouch`") {
+					c.Fatal("it warns:", d.strand().Status().Warnings)
+				}
+				d.mustVouch()
+				d.wantCount(strand.Fresh, 1)
+				d.crash()
+				d.start()
 				d.wantCount(strand.Fresh, 1)
 			})
 		})

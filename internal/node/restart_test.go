@@ -1,8 +1,10 @@
 package node_test
 
 import (
+	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -10,10 +12,13 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/strandline/strandline/internal/caps"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/invite"
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/node"
+	"github.com/strandline/strandline/internal/roster"
 	"github.com/strandline/strandline/internal/strand"
 )
 
@@ -180,6 +185,45 @@ func TestConfirmationNeitherWaitsForUseNorWakesAStrand(t *testing.T) {
 		}
 		c.devices[0].crash()
 		c.devices[1].commitsWithin(time.Minute)
+	})
+}
+
+func TestManyStrandsThatWaitForOneVoterLookForItInTurn(t *testing.T) {
+	run(t, 1, 0, func(c *cluster) {
+		const strands = 60
+		founder, away, other := c.devices[0], c.newHost(node.HostQuota{}), c.newHost(node.HostQuota{})
+		var all []*strand.Strand
+		voting := func() bool {
+			return !slices.ContainsFunc(all, func(s *strand.Strand) bool { return len(s.Status().Storage) != 3 })
+		}
+		for i := range strands {
+			s, err := founder.node.Create(c.Context(), fmt.Sprint("t", i), node.CreateOptions{})
+			c.must(err)
+			for _, host := range []*device{away, other} {
+				public, key, _ := ed25519.GenerateKey(nil) // never fails
+				offer := roster.Offer{Key: public, Kind: roster.NewMember, Caps: caps.MustParse("storage"), Lifetime: time.Hour}
+				_, err := s.Submit(c.Context(), strand.Request{Op: roster.Invite(offer)})
+				c.must(err)
+				c.must(founder.node.Enlist(c.Context(), host.node.HostAddress(), invite.Link{Strand: s.ID(), Name: "t", Key: key, View: s.View()}, 0))
+			}
+			all = append(all, s)
+		}
+		c.eventually("all vote", voting)
+		c.isolate(away)
+		founder.crash()
+		founder.start()
+		all = founder.node.Strands()[1:]
+		time.Sleep(5 * time.Minute)
+		before := c.net.Sent()
+		time.Sleep(time.Minute)
+		if sent := c.net.Sent() - before; sent > 15*strands {
+			c.Error("a minute's wait took", sent, "messages")
+		}
+		c.net.SetFate(healthy)
+		time.Sleep(30 * time.Second)
+		if !voting() {
+			c.Error("some strands have not noticed that the voter is back")
+		}
 	})
 }
 

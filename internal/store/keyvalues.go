@@ -160,7 +160,7 @@ func (kv *keyValues) check(db *pebble.DB) error {
 	}
 	commits, broken, err := kv.seal.check(db)
 	if broken != "" && sealed {
-		kv.log.Warn("the data folder has a new identity, and will not vote until the other storage devices have vouched for it", "reason", broken)
+		kv.log.Warn("the data folder has a new identity, and will not vote until the other storage devices have confirmed it", "reason", broken)
 	}
 	kv.syncs.committed.Store(commits)
 	kv.syncs.durable = commits

@@ -169,9 +169,16 @@ func (s *steward) takeSeat(ctx context.Context) error {
 // settleDoubt returns nil once the device has its old seat again, or has seen a majority work without it.
 // It prefers the first, which wakes no idle strand and writes nothing to its log.
 func (s *steward) settleDoubt(ctx context.Context) error {
+	if s.seat.WaitsQuietly() {
+		return errUnconfirmed
+	}
 	s.seat.Reclaim(ctx)
 	if !s.seat.InDoubt() {
 		return nil
+	}
+	if s.seat.NeedsRollCall() && s.seat.AwaitsOnlyVoters() && s.seat.MayReclaimNow() {
+		s.ProbeSoon() // one that has lost the strand then asks for its ticket
+		return errUnconfirmed
 	}
 	if err := s.Courier.Poll(ctx); err != nil {
 		return err

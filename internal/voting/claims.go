@@ -8,6 +8,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/store"
 	"github.com/strandline/strandline/internal/timing"
 	"github.com/strandline/strandline/internal/wire"
@@ -22,13 +24,21 @@ import (
 func (s *Seat) claims() wire.Claims { return s.Membership().GetClaims() }
 
 // liveClaims returns those of them whose seats are still in the group.
-func (s *Seat) liveClaims() (live wire.Claims) {
-	for _, claim := range s.claims() {
-		if s.Replica.State().Seat(claim.GetSeat()) != nil {
-			live = append(live, claim)
-		}
+func (s *Seat) liveClaims() wire.Claims {
+	claims, state := s.claims(), s.Replica.State()
+	gone := func(claim *wire.Claim) bool { return state.Seat(claim.GetSeat()) == nil }
+	if !slices.ContainsFunc(claims, gone) { // as for nearly every message
+		return claims
 	}
-	return live
+	return slices.DeleteFunc(slices.Clone(claims), gone)
+}
+
+// showClaims answers a message that was dropped because its sender and this device know different claims.
+func (s *Seat) showClaims(to ids.Device) {
+	m := &wire.Peer{Stamp: s.Device.Witness.Stamp()}
+	s.gossip.tell(s.liveClaims(), to, m)
+	m.Claims = s.claims()
+	s.Send(to, link.Urgent, &wire.Envelope{Body: &wire.Envelope_Peer{Peer: m}})
 }
 
 // learn saves the claims that are news to this device. It doesn't wait for a disk that is full or hung.

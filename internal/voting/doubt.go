@@ -54,6 +54,7 @@ type attempt struct {
 	disk   uint64
 	voters *wire.Council
 	absent []ids.Device
+	ended  time.Time
 }
 
 // InDoubt reports whether this device has a seat that its disk can't answer for.
@@ -112,10 +113,31 @@ func (s *Seat) outdated() bool {
 // MayReclaimNow reports whether another roll call is likely to do better than the latest.
 func (s *Seat) MayReclaimNow() bool {
 	last := s.latest.Load()
-	silent := func(d ids.Device) bool {
-		return d != s.Device.Self && time.Since(s.Device.Network.Heard(d)) > timing.Search
-	}
+	silent := func(d ids.Device) bool { return s.silentSince(last, d) }
 	return last == nil || s.outdated() || (len(last.absent) > 0 && !slices.ContainsFunc(last.absent, silent))
+}
+
+// silentSince reports whether nothing has come from a device since a roll call last waited for it.
+func (s *Seat) silentSince(last *attempt, d ids.Device) bool {
+	return d != s.Device.Self && s.Device.Network.Heard(d).Before(last.ended.Add(-timing.Answer))
+}
+
+// WaitsQuietly reports whether there is no point in this seat's asking anybody now: the voters that failed its roll call are
+// too many for a new seat either, none has been heard since, and other strands of the node are looking for them.
+func (s *Seat) WaitsQuietly() bool {
+	last := s.latest.Load()
+	if last == nil || s.outdated() || !s.InDoubt() {
+		return false
+	}
+	silent := slices.DeleteFunc(slices.Clone(last.absent), func(d ids.Device) bool { return !council.Has(last.voters, d) || !s.silentSince(last, d) })
+	others := len(last.voters.GetDevices()) - 1
+	return len(silent) > 0 && others-len(silent) < council.Majority(last.voters) && !slices.ContainsFunc(silent, s.shared.scouts.send)
+}
+
+// AwaitsOnlyVoters reports whether the latest roll call failed for want of present voters alone.
+func (s *Seat) AwaitsOnlyVoters() bool {
+	last := s.latest.Load()
+	return last != nil && len(last.absent) > 0 && !slices.ContainsFunc(last.absent, func(d ids.Device) bool { return !council.Has(last.voters, d) })
 }
 
 // reclaimSoon is Reclaim in the background, for when somebody is waiting for this voter.
@@ -169,7 +191,7 @@ func (s *Seat) reclaim(ctx context.Context) {
 func (s *Seat) seekRoll(ctx context.Context, voters *wire.Council, m *wire.Membership, disk uint64) (roll, bool) {
 	ask := func() (roll, bool) {
 		answers, absent := s.callRoll(ctx, voters)
-		s.latest.Store(&attempt{disk, voters, absent})
+		s.latest.Store(&attempt{disk, voters, absent, time.Now()})
 		if s.learn(ctx, answers.claims()) != nil || len(absent) > 0 {
 			return nil, false
 		}

@@ -39,8 +39,8 @@ func (s *Seat) ReceivePeer(from ids.Device, m *wire.Peer) {
 	}
 	s.admitting.RLock()
 	defer s.admitting.RUnlock()
-	if claims := s.claims(); usurps(m, claims) {
-		s.Send(from, link.Urgent, &wire.Envelope{Body: &wire.Envelope_Peer{Peer: &wire.Peer{Claims: claims, Stamp: s.Device.Witness.Stamp()}}})
+	if !s.gossip.hear(s.liveClaims(), from, m) || usurps(m, s.claims()) {
+		s.showClaims(from)
 	} else if v := s.voter.Load(); v != nil {
 		v.receive(from, m)
 		v.hearUplink(from, m)

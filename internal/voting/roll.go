@@ -186,6 +186,7 @@ func (r roll) best() (term uint64, end consensus.Position) {
 // AnswerRollCall saves the caller's claims, and then says how far this device's disk can be trusted, and what it holds.
 func (s *Seat) AnswerRollCall(ctx context.Context, from ids.Device, claims wire.Claims) (*wire.Reply, error) {
 	if !s.IsStorage(from) {
+		s.ProbeSoon() // it may have become a voter while this device was away
 		return nil, failure.New(failure.Forbidden, "only a storage device may call the roll")
 	}
 	ctx, cancel := context.WithTimeout(ctx, timing.Answer)

@@ -34,6 +34,7 @@ type Shared struct {
 	OldSeats map[uint64]bool
 	backlogs backlogs
 	uploads  uploads
+	scouts   scouts
 }
 
 // Options connect a [Seat] to the rest of its strand.
@@ -71,6 +72,7 @@ type Seat struct {
 	uplink  uplink
 	// admitting is shared while a storage member's message is checked against the claims and delivered.
 	admitting sync.RWMutex
+	gossip    gossip
 }
 
 // NewSeat returns an empty Seat.

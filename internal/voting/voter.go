@@ -103,7 +103,7 @@ func (v *voter) Send(to ids.Device, lane link.Lane, m *wire.Peer) {
 func (v *voter) Post(out consensus.Message) {
 	m := out.Peer
 	v.tellRoom(out.To, m, out.Lane == link.Steady)
-	m.Claims = v.liveClaims()
+	v.gossip.tell(v.liveClaims(), out.To, m)
 	if state := v.Replica.State(); out.Lane == link.Steady && state.Usable() {
 		m.Applied, m.Checksum = state.Index, uint64(state.Checksum)
 	}

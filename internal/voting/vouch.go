@@ -60,7 +60,9 @@ func (s *Seat) Vouch(ctx context.Context) (vouched bool, err error) {
 		return false, err
 	}
 	defer s.proving.Unlock()
-	s.reclaim(ctx) // the voters that are there may know better than the operator, or may all be there
+	if s.MayReclaimNow() {
+		s.reclaim(ctx) // the voters that are there may know better than the operator, or may all be there
+	}
 	if ctx.Err() != nil {
 		return false, context.Cause(ctx)
 	}

@@ -2321,7 +2321,9 @@ func (x *Entry) GetSkipped() uint64 {
 // Peer is a message between storage members.
 type Peer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Stamp *Stamp                 `protobuf:"bytes,1,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	// Of the claims that the sender knows, if any. They are listed too, unless the receiver has shown the same digest.
+	ClaimsDigest uint64 `protobuf:"fixed64,14,opt,name=claims_digest,json=claimsDigest,proto3" json:"claims_digest,omitempty"`
+	Stamp        *Stamp `protobuf:"bytes,1,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	// A raftpb.Message.
 	Raft []byte `protobuf:"bytes,2,opt,name=raft,proto3" json:"raft,omitempty"`
 	// Asks a member to show that it lives. A leader answers with a heartbeat.
@@ -2394,6 +2396,13 @@ func (x *Peer) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Peer.ProtoReflect.Descriptor instead.
 func (*Peer) Descriptor() ([]byte, []int) {
 	return file_messages_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *Peer) GetClaimsDigest() uint64 {
+	if x != nil {
+		return x.ClaimsDigest
+	}
+	return 0
 }
 
 func (x *Peer) GetStamp() *Stamp {
@@ -3897,8 +3906,9 @@ const file_messages_proto_rawDesc = "" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04type\x18\x03 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04data\x18\x04 \x01(\fR\x04data\x12\x18\n" +
-	"\askipped\x18\x05 \x01(\x04R\askipped\"\xc7\x05\n" +
-	"\x04Peer\x12,\n" +
+	"\askipped\x18\x05 \x01(\x04R\askipped\"\xec\x05\n" +
+	"\x04Peer\x12#\n" +
+	"\rclaims_digest\x18\x0e \x01(\x06R\fclaimsDigest\x12,\n" +
 	"\x05stamp\x18\x01 \x01(\v2\x16.strandline.wire.StampR\x05stamp\x12\x12\n" +
 	"\x04raft\x18\x02 \x01(\fR\x04raft\x12\x12\n" +
 	"\x04ping\x18\x04 \x01(\bR\x04ping\x122\n" +

@@ -41,7 +41,7 @@ func OpenSlate(key ed25519.PrivateKey, folder string) (Slate, error) {
 	}
 	// No other user can guess the name and take it first, and a file that some tool has carried over a reboot has another.
 	name := sha256.Sum256(fmt.Appendf(nil, "strandline slate %x %s", key.Seed(), boot))
-	dir, _, _ := strings.Cut(cmp.Or(os.Getenv("RUNTIME_DIRECTORY"), sharedMemory), ":") // systemd lists several so
+	dir := slateDir()
 	if err := checkInMemory(dir); err != nil {
 		return nil, err
 	}
@@ -53,6 +53,11 @@ func OpenSlate(key ed25519.PrivateKey, folder string) (Slate, error) {
 		return nil, errors.Join(err, s.Close())
 	}
 	return s, nil
+}
+
+func slateDir() string {
+	dir, _, _ := strings.Cut(cmp.Or(os.Getenv("RUNTIME_DIRECTORY"), sharedMemory), ":") // systemd lists several so
+	return dir
 }
 
 func checkInMemory(dir string) error {
@@ -82,9 +87,11 @@ func openOwn(path string, flags int) (fileSlate, error) {
 	return fileSlate{file}, nil
 }
 
+func (s fileSlate) lock() error { return unix.Flock(int(s.Fd()), unix.LOCK_EX|unix.LOCK_NB) }
+
 // take locks the file and names its folder. That allocates its page, so no later write lacks room.
 func (s fileSlate) take(folder string) error {
-	if err := unix.Flock(int(s.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+	if err := s.lock(); err != nil {
 		return fmt.Errorf("another copy of this device is running on this machine: %w", err)
 	}
 	if _, err := s.WriteAt([]byte(folder), noteSize); err != nil {
@@ -115,17 +122,17 @@ func SweepSlates() {
 	})
 }
 
-// EraseSlates deletes this user's slates in the shared memory for the data folders that pick chooses, as a reboot would.
+// EraseSlates deletes this user's idle slates for the data folders that pick chooses, as a reboot would.
 // That is always safe: a start that finds no slate proves nothing.
 func EraseSlates(pick func(folder string) bool) {
-	paths, _ := filepath.Glob(filepath.Join(sharedMemory, slatePrefix+"*")) // the pattern is well formed
+	paths, _ := filepath.Glob(filepath.Join(slateDir(), slatePrefix+"*")) // the pattern is well formed
 	for _, path := range paths {
 		s, err := openOwn(path, 0)
 		if err != nil {
 			continue // it is another user's, or has just gone
 		}
 		folder, err := io.ReadAll(io.NewSectionReader(s, noteSize, unix.PathMax))
-		if err == nil && len(folder) > 0 && pick(string(folder)) {
+		if err == nil && len(folder) > 0 && pick(string(folder)) && s.lock() == nil {
 			_ = os.Remove(path) // it takes up one page, until the next try or the next boot
 		}
 		_ = s.Close() // nothing was written

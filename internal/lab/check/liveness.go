@@ -13,8 +13,6 @@ const (
 	RefusalLimit = 5 * time.Second
 	// doubtPeriod is how long after losing its majority a node may still send a write, and so not know its outcome.
 	doubtPeriod = 2 * time.Second
-	// MarkAge is how old a commit must be for a voter's relays to show that a disk without it was rolled back.
-	MarkAge = 5 * time.Second
 	// ResumeLimit is how long a node may go on failing once its disk works again.
 	ResumeLimit = 5 * time.Second
 )

@@ -130,7 +130,7 @@ func (f *fault) harmDisk(m *machine, harm func(*machine) error) error {
 // harmDiskAnd is harmDisk with a step that the node's user takes once it runs again.
 func (f *fault) harmDiskAnd(m *machine, harm func(*machine) error, step func()) error {
 	defer f.suffer(f.name, m.node, check.DiskLost)()
-	if err := f.takeDown(f.ctx, m, kill, func() error { return errors.Join(harm(m), f.flush(m)) }); err != nil {
+	if err := f.takeDown(f.ctx, m, kill, func() error { return errors.Join(harm(m), f.flush(m), f.mayReboot(m)) }); err != nil {
 		return err
 	}
 	if f.random.IntN(2) == 0 {

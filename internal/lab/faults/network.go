@@ -85,7 +85,7 @@ func (f *fault) bootOffline() error {
 	defer host.Cut(0)
 	err := f.takeDown(f.ctx, m, kill, func() error {
 		host.Cut(netlab.Both)
-		return f.volume(m).losePower()
+		return f.losePower(m)
 	})
 	f.read(m.node, check.Stale)
 	f.wait(0, time.Second)

@@ -31,7 +31,7 @@ func (f *fault) killRelay() error { return f.takeDown(f.ctx, f.claim(devnet.Rela
 
 func (f *fault) cutPower() error {
 	m := f.claimNode()
-	return f.takeDown(f.ctx, m, kill, f.volume(m).losePower)
+	return f.takeDown(f.ctx, m, kill, func() error { return f.losePower(m) })
 }
 
 func (f *fault) pause() error {
@@ -94,7 +94,7 @@ func (f *fault) blackout() error {
 		return f.takeDown(f.ctx, m, kill, func() error {
 			dead.Done()
 			dead.Wait()
-			return f.volume(m).losePower()
+			return f.losePower(m)
 		})
 	})
 }
@@ -205,9 +205,9 @@ func (f *fault) watchOutage(watched []*machine, restarted *machine) error {
 		if m == restarted {
 			err := f.takeDown(f.ctx, m, kill, func() error {
 				if f.bed == nil {
-					return nil
+					return loseMemory(m)
 				}
-				return f.volume(m).losePower()
+				return f.losePower(m)
 			})
 			if err != nil {
 				return err

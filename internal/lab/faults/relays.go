@@ -55,7 +55,7 @@ func (f *fault) restartAs(m *machine, commandLine []string) error {
 
 // retireRelay gives a relay a successor while nodes fail. Every strand must list that by itself, and the old one then goes for good.
 func (f *fault) retireRelay() error {
-	f.turn.Lock() // the faults that roll voters back rely on the relays' marks
+	f.turn.Lock() // the faults that roll voters back take the relays back too
 	defer f.turn.Unlock()
 	old := f.aim(devnet.Relay)
 	next, err := f.add(f.ctx, devnet.Relay, "")

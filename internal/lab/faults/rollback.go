@@ -2,7 +2,9 @@ package faults
 
 import (
 	"bytes"
+	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -22,7 +24,7 @@ func (f *fault) rollBack() error {
 	}
 	f.wait(2*time.Second, longestFault)
 	defer f.suffer(f.name, m.node, check.DiskLost)()
-	if err := f.takeDown(f.ctx, m, kill, f.volume(m).restoreBlocks); err != nil {
+	if err := f.takeDown(f.ctx, m, kill, func() error { return errors.Join(f.volume(m).restoreBlocks(), f.mayReboot(m)) }); err != nil {
 		return err
 	}
 	sleep(f.ctx, 2*time.Second) // until it has been told, it believes that it votes
@@ -31,38 +33,94 @@ func (f *fault) rollBack() error {
 }
 
 // rollBackUnwitnessed rolls a voter back past commits that only it and some witnesses hold. It then meets a majority
-// that knows nothing of them, while the witnesses are down. Only evidence from outside the voters can stop a fork.
+// that knows nothing of them, while the witnesses are down.
 func (f *fault) rollBackUnwitnessed() error {
+	f.awaitVoters()
 	m := f.claim(devnet.Storage)
-	others := slices.DeleteFunc(f.lasting(devnet.Storage), func(v *machine) bool { return v == m })
-	f.random.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	others := f.votersBut(m)
 	laggards, witnesses := others[:len(others)/2], others[len(others)/2:]
 	save, goBack := func() error { return copyAfresh(m) }, func() error { return errors.Join(overwrite(m), f.flush(m)) }
 	if !f.options.Unprivileged && f.random.IntN(2) == 0 {
 		save, goBack = f.volume(m).saveBlocks, f.volume(m).restoreBlocks
+	}
+	if err := each(f.lasting(devnet.Relay), f.backUp); err != nil {
+		return err
 	}
 	bringLaggards := f.putAway(laggards) // first, so that they hear nothing that the snapshot lacks
 	if err := f.takeDown(f.ctx, m, kill, save); err != nil || !f.awaitWhole(f.ctx, m) {
 		return errors.Join(err, bringLaggards())
 	}
 	f.awaitCommit(f.admin().node)
-	sleep(f.ctx, check.MarkAge)
+	f.wait(0, longestFault)
 	defer f.suffer(f.name, m.node, check.DiskLost)()
-	// Half the time the relays die too, and return only after the voter has looked for them.
-	relays := oneOf(f.random, nil, f.lasting(devnet.Relay))
-	var bringWitnesses, bringRelays func() error
+	var reveal func() error
 	err := f.takeDown(f.ctx, m, kill, func() error {
-		bringWitnesses, bringRelays = f.putAway(witnesses), f.putAway(relays)
-		return errors.Join(goBack(), bringLaggards())
+		reveal = f.conceal(witnesses)
+		return errors.Join(goBack(), f.mayReboot(m), bringLaggards())
 	})
-	if f.note("%d relays are down", len(relays)); relays != nil {
-		f.wait(0, longestFault)
-	}
-	err = errors.Join(err, bringRelays())
-	f.wait(longestFault, 2*longestFault)
-	err = errors.Join(err, bringWitnesses())
+	return errors.Join(err, reveal())
+}
+
+// cloneUnwitnessed has a clone commit with some witnesses, while its original stands still. The original, whose machine
+// can find nothing amiss, then meets a majority that knows nothing of those commits, while the witnesses are down.
+func (f *fault) cloneUnwitnessed() error {
 	f.awaitVoters()
-	return err
+	original := f.claim(devnet.Storage)
+	others, image := f.votersBut(original), original.process.Data+imageSuffix
+	laggards, witnesses := others[:len(others)/2], others[len(others)/2:]
+	defer f.suffer(f.name, original.node, check.DiskLost)() // its device has gone on without it
+	reveal := func() error { return nil }
+	standIn := func() error {
+		if err := errors.Join(each(f.lasting(devnet.Relay), f.backUp), f.volume(original).copyBlocks(image)); err != nil {
+			return err
+		}
+		twin, err := f.add(f.ctx, devnet.Device, image)
+		if err != nil {
+			return err
+		}
+		f.await(f.ctx, check.Converges, twin.name+" to vote", func(ctx context.Context) error {
+			status, err := twin.strand.Status(ctx)
+			if err == nil && !slices.Contains(status.Storage, twin.device) {
+				return fmt.Errorf("it warns: %v", status.Warnings)
+			}
+			return err
+		})
+		bringLaggards := f.putAway(laggards)
+		f.awaitCommit(f.admin().node)
+		err = f.retire(twin)
+		reveal = f.conceal(witnesses)
+		return errors.Join(err, bringLaggards())
+	}
+	var err error
+	paused := f.holdStill(original, func() { err = standIn() })
+	if f.random.IntN(2) == 0 {
+		err = errors.Join(err, f.takeDown(f.ctx, original, kill, func() error { return nil }))
+	}
+	return errors.Join(paused, err, reveal())
+}
+
+// conceal kills the voters that know of some commits. The relays, whose marks do too, may be killed with them, and may go
+// back to their backups. reveal brings the relays back, gives the others time to go wrong, and then brings the voters back.
+func (f *fault) conceal(witnesses []*machine) (reveal func() error) {
+	relays, fate := f.lasting(devnet.Relay), oneOf(f.random, "stay", "die", "go back", "go back")
+	f.note("the relays %s", fate)
+	if fate == "stay" {
+		relays = nil
+	}
+	bringWitnesses, bringRelays := f.putAway(witnesses), f.putAway(relays)
+	return func() (err error) {
+		switch fate {
+		case "die":
+			f.wait(0, longestFault) // so that they return only after the voter has looked for them
+		case "go back":
+			err = each(relays, overwrite)
+		}
+		err = errors.Join(err, bringRelays())
+		f.wait(longestFault, 2*longestFault)
+		err = errors.Join(err, bringWitnesses())
+		f.awaitVoters()
+		return err
+	}
 }
 
 // putAway kills machines, and keeps them down until bringBack is called.

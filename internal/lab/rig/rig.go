@@ -11,6 +11,8 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+
+	"github.com/strandline/strandline/internal/witness"
 )
 
 // Options are the flags that all scenarios share.
@@ -50,6 +52,7 @@ func Prepare(ctx context.Context, scenario string, o Options) (Env, error) {
 
 // Finish removes the run's folder. After a failure it leaves the files that may explain it: logs and records.
 func (e Env) Finish(failed bool) {
+	witness.EraseSlates(func(folder string) bool { return strings.HasPrefix(folder, e.Dir+string(filepath.Separator)) })
 	switch {
 	case e.keep:
 		log.Print("data and logs are in ", e.Dir)

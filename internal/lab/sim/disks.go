@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/strandline/strandline/internal/lab/check"
+	"github.com/strandline/strandline/internal/wire"
 	"github.com/strandline/strandline/internal/witness"
 )
 
@@ -25,7 +26,7 @@ func (w *world) restoreDisk() bool {
 		w.holding(m, m.backUp)
 		w.last()
 	}
-	return w.harmDisk(m, "fault: restored disk", true, m.restoreBackup)
+	return w.harmDisk(m, "fault: restored disk", m.restoreBackup)
 }
 
 func (m *machine) restoreBackup() error {
@@ -41,9 +42,14 @@ func (w *world) rollDiskBack() bool {
 	}
 	defer m.role.release()
 	var snapshot *vfs.MemFS
-	w.holding(m, func() { snapshot = m.fs.CrashClone(vfs.CrashCloneCfg{}) })
+	w.holding(m, func() {
+		snapshot = m.fs.CrashClone(vfs.CrashCloneCfg{})
+		later := m.life.Load().node.Disk().NewBatch() // or the snapshot might lack nothing
+		later.Delete([]byte("~"))
+		_ = later.Commit(true) // a disk that refuses has been written to since
+	})
 	w.last()
-	return w.harmDisk(m, "fault: rolled-back disk", false, func() error { m.fs = snapshot; return nil })
+	return w.harmDisk(m, "fault: rolled-back disk", func() error { m.fs = snapshot; return nil })
 }
 
 func (w *world) shuffledVoters() []*machine {
@@ -93,6 +99,8 @@ func (w *world) forgetUnwitnessed(name string, prepare func(*machine) (goBack fu
 		bringLaggards := w.putAway(oneOf(w.dice, (*machine).kill, w.anyDeath()), laggards...)
 		w.eventually(m.name+" commits", func() bool { return m.client().payNothing().Code == "" })
 		time.Sleep(w.between(0, longestFault))
+		seat := m.seat()
+		claims := w.claimsOn(seat)
 		defer w.suffer(m, check.DiskLost)()
 		bringVoter, bringWitnesses := w.putAway(w.anyDeath(), m), w.putAway(w.anyDeath(), witnesses...)
 		goBack()
@@ -105,7 +113,7 @@ func (w *world) forgetUnwitnessed(name string, prepare func(*machine) (goBack fu
 			time.Sleep(w.between(0, longestFault))
 		}
 		bringWitnesses()
-		mended = w.awaitMended(m, 0)
+		mended = w.awaitMended(m, func(now uint64) bool { return now != seat || w.claimsOn(seat) > claims })
 	}) && mended
 }
 
@@ -131,7 +139,7 @@ func (w *world) emptyDisk() bool {
 		return true
 	}
 	defer m.role.release()
-	return w.harmDisk(m, "fault: emptied disk", true, func() error {
+	return w.harmDisk(m, "fault: emptied disk", func() error {
 		old, key := m.fs, path.Join(m.name, "device.key")
 		m.fs = vfs.NewCrashableMem()
 		return errors.Join(m.fs.MkdirAll(m.name, 0o700), vfs.CopyAcrossFS(old, key, m.fs, key))
@@ -145,14 +153,16 @@ func (w *world) holding(m *machine, fn func()) {
 	}
 }
 
-// harmDisk changes a machine's disk while it is down, and waits until it has mended. If the disk shows the harm, a voter must take a new seat.
-func (w *world) harmDisk(m *machine, name string, shows bool, harm func() error) bool {
+// harmDisk changes a machine's disk while it is down, and waits until it has mended.
+func (w *world) harmDisk(m *machine, name string, harm func() error) bool {
 	var seat uint64
 	if !w.eventually(m.name+" knows its seat", func() bool { whole := m.whole(); seat = m.seat(); return whole && (seat != 0) == isStorage(m) }) {
 		return false
 	}
 	var mended func()
+	var claims int
 	w.holding(m, func() {
+		claims = w.claimsOn(seat)
 		w.note(m.name, name)
 		mended = w.suffer(m, check.DiskLost)
 		m.takeDown(w.anyDeath(), func() {
@@ -165,19 +175,28 @@ func (w *world) harmDisk(m *machine, name string, shows bool, harm func() error)
 		return false
 	}
 	defer mended()
-	if !shows {
-		seat = 0
-	}
-	return w.awaitMended(m, seat)
+	// A voter must have proof before it votes again: a new seat, or a roll call with a new claim.
+	return w.awaitMended(m, func(now uint64) bool { return now != seat || w.claimsOn(seat) > claims })
 }
 
-// awaitMended waits until a machine is whole again, and as a voter has left an old seat, unless that is 0.
-func (w *world) awaitMended(m *machine, seat uint64) bool {
+// claimsOn counts the different claims on a seat that roll calls have made.
+func (w *world) claimsOn(seat uint64) int {
+	claims := map[[2]uint64]bool{}
+	for _, e := range w.messagesSince(0) {
+		if claim := wire.Claims(e.GetCall().GetClaims()).On(seat); claim != nil {
+			claims[[2]uint64{claim.GetIncarnation(), claim.GetNumber()}] = true
+		}
+	}
+	return len(claims)
+}
+
+// awaitMended waits until a machine is whole again, and as a voter has a seat that is proved.
+func (w *world) awaitMended(m *machine, proved func(seat uint64) bool) bool {
 	// Nothing happens in an idle strand, so someone has to use it.
 	return w.eventually(m.name+" mends", func() bool {
 		w.memberBut(nil).whole()
 		now := m.seat()
-		return (!isStorage(m) || now != seat && now != 0) && m.whole()
+		return (!isStorage(m) || (now != 0 && proved(now))) && m.whole()
 	}) && w.awaitWhole()
 }
 

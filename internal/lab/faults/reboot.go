@@ -1,0 +1,86 @@
+package faults
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+
+	"github.com/strandline/strandline/internal/devnet"
+	"github.com/strandline/strandline/internal/lab/check"
+	"github.com/strandline/strandline/internal/witness"
+)
+
+// loseMemory makes a node's next start one after a reboot, and not after a kill. The node must be down.
+func loseMemory(m *machine) error {
+	own, err := os.Stat(m.process.Data)
+	if err != nil {
+		return err
+	}
+	witness.EraseSlates(func(folder string) bool {
+		other, err := os.Stat(folder)
+		return err == nil && os.SameFile(own, other)
+	})
+	return nil
+}
+
+// losePower drops the memory, and whatever the disk had not synced. The node must be down.
+func (f *fault) losePower(m *machine) error {
+	return errors.Join(f.volume(m).losePower(), loseMemory(m))
+}
+
+// mayReboot loses the memory half the time.
+func (f *fault) mayReboot(m *machine) error {
+	if f.random.IntN(2) == 0 {
+		return nil
+	}
+	f.note("%s reboots", m.name)
+	return loseMemory(m)
+}
+
+func (f *fault) reboot() error {
+	m := f.claimNode()
+	return f.takeDown(f.ctx, m, (*devnet.Process).Stop, func() error { return errors.Join(loseMemory(m), f.stayDown()) })
+}
+
+// outlastKills kills every voter, and keeps one away until all other nodes have worked without it.
+func (f *fault) outlastKills() error {
+	return f.withoutAVoter(func(others []*machine) error { return f.putAway(others)() })
+}
+
+// outlastReboots is outlastKills for reboots, after which the voters need their operators' word.
+func (f *fault) outlastReboots() error {
+	return f.withoutAVoter(func(others []*machine) error {
+		return each(others, func(m *machine) error {
+			if err := f.takeDown(f.ctx, m, kill, func() error { return loseMemory(m) }); err != nil {
+				return err
+			}
+			f.await(f.ctx, check.Converges, m.name+" to take its operator's word", func(ctx context.Context) error {
+				result, err := m.client.Vouch(ctx)
+				if len(result.Refused) > 0 {
+					return fmt.Errorf("it refuses: %v", result.Refused)
+				}
+				return err
+			})
+			return nil
+		})
+	})
+}
+
+// withoutAVoter kills one of a whole set of voters, strikes the others, and demands that every other node works.
+func (f *fault) withoutAVoter(strike func(others []*machine) error) error {
+	f.awaitVoters()
+	dead := f.claim(devnet.Storage)
+	bringBack := f.putAway([]*machine{dead})
+	err := strike(f.votersBut(dead))
+	f.awaitWork(dead.name+" is dead", slices.DeleteFunc(f.nodes(), func(n *node) bool { return n == dead.node })...)
+	return errors.Join(err, bringBack())
+}
+
+// votersBut returns the other voters, in any order.
+func (f *fault) votersBut(m *machine) []*machine {
+	others := slices.DeleteFunc(f.lasting(devnet.Storage), func(v *machine) bool { return v == m })
+	f.random.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	return others
+}

@@ -1,0 +1,12 @@
+package faults
+
+import (
+	"testing"
+
+	"github.com/strandline/strandline/internal/witness"
+)
+
+func TestMain(m *testing.M) {
+	defer witness.SweepSlates()
+	m.Run()
+}
