@@ -221,6 +221,9 @@ func (n *Node) Create(ctx context.Context, name string, o CreateOptions) (*Stran
 		return nil, err
 	}
 	s := n.wrap(inner, created)
+	if o.From != "" {
+		_ = s.confirm(ctx, options{}) // this only spares a first stale search the wait for the leader's check of the file's indexes
+	}
 	// Create can't be repeated, so one step's failure stops no other, and each says how to finish it.
 	unfinished := []error{s.nameNewDevice(ctx, o.DeviceName)}
 	for i, host := range o.Hosts {

@@ -2,8 +2,10 @@ package strandline_test
 
 import (
 	"bytes"
+	"compress/gzip"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -228,4 +230,46 @@ func TestAnExportOfAnotherHistorySaysNothingOfWhatItHolds(t *testing.T) {
 	n.is(engine.ExportStream(n.ctx, bytes.NewReader(pages), int64(len(pages)), engine.Mark{Position: paid.Position, Tenure: 1}, file), nil)
 	must(n.root.Restore(n.ctx, file))
 	n.is(errOf(n.root.Withdraw(n.ctx, "k")), strandline.ErrMaybeUndone)
+}
+
+func TestAnOldExportsSearchIndexesAreMendedOrReported(t *testing.T) {
+	n := newNetwork(t)
+	packed := must(gzip.NewReader(bytes.NewReader(must(os.ReadFile("internal/engine/testdata/second-release.db.gz")))))
+	file := filepath.Join(t.TempDir(), "old.db")
+	n.is(os.WriteFile(file, must(io.ReadAll(packed)), 0o600), nil)
+	db := must(sqlite3.Open(file))
+	n.is(errors.Join(db.Exec("DROP TABLE fees; DROP TABLE twice; DROP TABLE keyed; DROP TABLE same_prices"), db.Close()), nil)
+
+	old := &peer{Strand: must(n.root.node.Create(n.ctx, "old", strandline.CreateOptions{From: file}))}
+	for r, err := range old.Watch(n.ctx, strandline.SQL("SELECT rowid FROM outside('rent')")) {
+		if err != nil || fmt.Sprint(r.Rows) != "[[3]]" {
+			t.Errorf("a live query gave %v, %v", r, err)
+		}
+		break
+	}
+	n.is(errOf(old.Query(n.ctx, strandline.SQL("SELECT rowid FROM bare('rent')"))), strandline.ErrRejected)
+	reports := func() int {
+		return strings.Count(fmt.Sprint(must(old.Status(n.ctx)).Warnings, old.Doctor(n.ctx)), "search index bare")
+	}
+	before := reports()
+	must(old.Batch(n.ctx, statements("INSERT INTO bare(bare) VALUES ('delete-all')", "INSERT INTO bare(rowid, body) SELECT * FROM docs")))
+	n.shows(old, "SELECT rowid FROM bare('rent')", "[[3]]")
+	if after := reports(); before != 2 || after != 0 {
+		t.Errorf("it was reported %d times before the remedy, and %d after", before, after)
+	}
+}
+
+func TestADeviceWithNoCopyHearsOfARestoreAsItReads(t *testing.T) {
+	n := newNetwork(t)
+	ben, file := n.join("ben", "write"), filepath.Join(t.TempDir(), "export.db")
+	n.is(ben.DropCopy(n.ctx), nil)
+	must(n.root.Export(n.ctx, file))
+	id := must(ben.Queue(n.ctx, statements("DELETE FROM accounts")))
+	must(ben.Await(n.ctx, id))
+	must(ben.Status(n.ctx)) // so that its outline is new
+	must(n.root.Restore(n.ctx, file))
+	n.eventually("the write is undone", func() bool {
+		n.shows(ben, "SELECT count(*) FROM accounts", "[[3]]")
+		return must(ben.Await(n.ctx, id)).State == strandline.Undone
+	})
 }

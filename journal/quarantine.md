@@ -60,6 +60,7 @@ The code that makes `TEXT DEFAULT 0.00` read as `'0.00'` stays. All releases agr
 
 - **An export lost a row.** A sparse export is compacted, which puts a `WITHOUT ROWID` table in the new order, and of two decimal keys that had become equal only one was left. An import makes the same copy. Nothing in quarantine is compacted now, and an import counts such rows.
 - An old export with a damaged search index couldn't be restored if it had an `fts5vocab` table, which was taken for an index to rebuild.
+- At first a live query on a new import waited for ever, since only a write or a fresh read woke the leader to make its check. A stale read of unchecked data now wakes it too.
 - A dump that was fed to a running strand brought its FTS5 index in unchecked.
 
 ## Cost

@@ -27,8 +27,8 @@ type Reader struct {
 	remote    *txn.RemoteClient
 	outbox    *outbox.Outbox
 	recalling atomic.Bool
-	// checkAwaited says that [Reader.awaitCheck] has run its course.
-	checkAwaited atomic.Bool
+	// checked says that the replica has had the leader's check of old data, and checkAwaited that [Reader.awaitCheck] has run its course.
+	checked, checkAwaited, askingForCheck atomic.Bool
 	// readStale is told of each stale read. It must not block.
 	readStale func()
 }
@@ -73,26 +73,43 @@ func (r *Reader) readFresh(ctx context.Context, reader ids.Device, began time.Ti
 // awaitCheck gives the leader a while to check what another SQLite wrote, as it does just after an upgrade or an import.
 // A statement that needs such data would fail as catching_up until then. Only a run's first fresh reads look, or wait.
 func (r *Reader) awaitCheck(ctx context.Context) {
-	if r.checkAwaited.Load() {
+	if r.checked.Load() || r.checkAwaited.Load() {
 		return
 	}
 	waiting, cancel := context.WithTimeout(ctx, timing.Search)
 	defer cancel()
 	_ = r.Replica.Advanced().Until(waiting, func() bool { // the read itself reports whatever went wrong
-		head, err := r.Replica.Head()
-		if err != nil {
-			return true
-		}
-		defer head.Release()
-		quarantine, _ := r.Device.Pool.Quarantine(head.Base())
-		if quarantine.Waiting {
-			r.feed.Need(0)
-		}
-		return !quarantine.Waiting
+		r.feed.Need(0)
+		return r.isChecked()
 	})
 	if ctx.Err() == nil {
 		r.checkAwaited.Store(true)
 	}
+}
+
+// askForCheck wakes the leader for that check, which a strand that is only read stale would never do. If that fails, the next read asks again.
+func (r *Reader) askForCheck() {
+	if r.checked.Load() {
+		return
+	}
+	r.Chore(&r.askingForCheck, func(ctx context.Context) error {
+		if !r.isChecked() {
+			_ = r.Device.Recalls.Do(ctx, r.ID, func() error { _, err := r.readIndex(ctx); return err })
+		}
+		return nil
+	})
+}
+
+// isChecked is false only if some object of the replica is known to wait for the leader.
+func (r *Reader) isChecked() bool {
+	head, err := r.Replica.Head()
+	if err != nil {
+		return true
+	}
+	defer head.Release()
+	quarantine, err := r.Device.Pool.Quarantine(head.Base())
+	r.checked.Store(err == nil && !quarantine.Waiting)
+	return !quarantine.Waiting
 }
 
 // Stale waits at most a while for the device's own commits.
@@ -110,6 +127,7 @@ func (r *Reader) Stale(ctx context.Context, wait time.Duration) (*Reading, error
 	if !r.Removed() {
 		r.readStale()
 		r.recallOwnCommits()
+		r.askForCheck()
 		if own := r.Own.Acknowledged(); wait > 0 && r.Replica.State().Index < own {
 			r.WaitBriefly(ctx, wait, own)
 		}

@@ -59,7 +59,7 @@ func (s *Server) Run(ctx context.Context, from ids.Device, program []byte, promi
 	defer r.Release()
 	return s.inTurn(ctx, from, promise, func() (*wire.Reply, error) {
 		outcome := s.Device.Pool.Trial(ctx, r.Base, r.Env, program, true, sequencer.Budget)
-		return &wire.Reply{Body: outcome.Results, Position: r.Env.Position, Index: r.Snapshot.Index}, outcome.Err
+		return &wire.Reply{Body: outcome.Results, Position: r.Env.Position, Index: r.Snapshot.Index, RestoredAt: r.Snapshot.Roster.Restores.Latest()}, outcome.Err
 	})
 }
 

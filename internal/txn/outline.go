@@ -50,9 +50,25 @@ func (c *RemoteClient) RenewOutline(ctx context.Context) error {
 
 // RenewOutlineIfOld is called when a leader has just answered.
 func (c *RemoteClient) RenewOutlineIfOld() {
-	if !c.KeepsNoCopy() || c.Outline() == nil || c.outlined.Load() == c.History() && time.Since(time.Unix(c.renewed.Load(), 0)) < outlineLasts {
+	if !c.KeepsNoCopy() || c.Outline() == nil {
 		return
 	}
+	current := c.outlined.Load() == c.History()
+	for _, answer := range c.Courier.Vouched() {
+		current = current && !c.lacksRestore(answer.GetRestoredAt())
+	}
+	if !current || time.Since(time.Unix(c.renewed.Load(), 0)) >= outlineLasts {
+		c.renewOutlineSoon()
+	}
+}
+
+// lacksRestore reports whether the device goes by an outline from before the restore at a position.
+func (c *RemoteClient) lacksRestore(position uint64) bool {
+	outline := c.Outline()
+	return outline != nil && outline.Restores.Latest() < position && c.KeepsNoCopy()
+}
+
+func (c *RemoteClient) renewOutlineSoon() {
 	c.Once(&c.renewing, func(ctx context.Context) {
 		if c.RenewOutline(ctx) != nil {
 			task.Sleep(ctx, timing.BackgroundRetry)

@@ -3419,6 +3419,8 @@ type Reply struct {
 	// The term of the entry at index.
 	Term    uint64   `protobuf:"varint,7,opt,name=term,proto3" json:"term,omitempty"`
 	Entries [][]byte `protobuf:"bytes,8,rep,name=entries,proto3" json:"entries,omitempty"` // raftpb.Entry
+	// To a query: as in a Standing.
+	RestoredAt uint64 `protobuf:"varint,120,opt,name=restored_at,json=restoredAt,proto3" json:"restored_at,omitempty"`
 	// To a question about progress: the sender's history, and councils that the asker may lack.
 	History       uint64     `protobuf:"fixed64,30,opt,name=history,proto3" json:"history,omitempty"`
 	Councils      []*Council `protobuf:"bytes,31,rep,name=councils,proto3" json:"councils,omitempty"`
@@ -3510,6 +3512,13 @@ func (x *Reply) GetEntries() [][]byte {
 		return x.Entries
 	}
 	return nil
+}
+
+func (x *Reply) GetRestoredAt() uint64 {
+	if x != nil {
+		return x.RestoredAt
+	}
+	return 0
 }
 
 func (x *Reply) GetHistory() uint64 {
@@ -3997,7 +4006,7 @@ const file_messages_proto_rawDesc = "" +
 	"\x06Enlist\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\fR\x05token\x12\x12\n" +
 	"\x04link\x18\x02 \x01(\tR\x04link\x12\x14\n" +
-	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\"\xac\x02\n" +
+	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\"\xcd\x02\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\x12\x1a\n" +
@@ -4006,7 +4015,9 @@ const file_messages_proto_rawDesc = "" +
 	"\afailure\x18\x05 \x01(\v2\x18.strandline.wire.FailureR\afailure\x12\x1b\n" +
 	"\twithin_ms\x18\x06 \x01(\rR\bwithinMs\x12\x12\n" +
 	"\x04term\x18\a \x01(\x04R\x04term\x12\x18\n" +
-	"\aentries\x18\b \x03(\fR\aentries\x12\x18\n" +
+	"\aentries\x18\b \x03(\fR\aentries\x12\x1f\n" +
+	"\vrestored_at\x18x \x01(\x04R\n" +
+	"restoredAt\x12\x18\n" +
 	"\ahistory\x18\x1e \x01(\x06R\ahistory\x124\n" +
 	"\bcouncils\x18\x1f \x03(\v2\x18.strandline.wire.CouncilR\bcouncils\"\t\n" +
 	"\aUnknown\"\xc3\x01\n" +
