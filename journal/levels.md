@@ -72,7 +72,8 @@ None of its failures was about levels:
 | | 1 | An only voter refused a fresh link after restarts |
 | 600 seeds | 8 | The same link, which has since been timed by its maker's uptime |
 | | 1 | The simulator wanted a new seat for a restored voter that all the others had confirmed in its old one |
-| 600 seeds, after the links' fix | 2 | The same expectation |
+| 600 seeds, after the links' fix | 2 | The same expectation. A later sweep had three such reports, which were not traced |
+| 600 seeds at 482ffb5c, with that corrected | 1 | In seed 47 a roll call took its floor from a learner's log, which no voter could reach, so nobody was ever elected |
 
 ## What it costs
 
