@@ -209,7 +209,8 @@ func TestAWatcherOfTheOutboxHearsOfARestore(t *testing.T) {
 	ben, file := n.join("ben", "write"), filepath.Join(t.TempDir(), "export.db")
 	must(n.root.Export(n.ctx, file))
 	must(ben.Await(n.ctx, must(ben.Queue(n.ctx, statements("DELETE FROM accounts")))))
-	for writes := range ben.WatchOutbox(n.ctx) {
+	for writes, err := range ben.WatchOutbox(n.ctx) {
+		n.is(err, nil)
 		if writes[0].State == strandline.Undone {
 			return
 		}
