@@ -34,7 +34,7 @@ type hammer struct {
 var urlLevels = map[string]client.Level{"http": client.Fresh, "optimistic": client.Optimistic}
 
 var embedders = map[string]func(*testbed.Bed, context.Context, int) ([]load.DB, error){
-	"go": (*testbed.Bed).Embed, "mobile": (*testbed.Bed).EmbedPhones,
+	"go": (*testbed.Bed).Embed, "mobile": (*testbed.Bed).EmbedPhones, "light": (*testbed.Bed).EmbedLight,
 }
 
 type hammerResult struct {
@@ -66,7 +66,7 @@ func hammerCommand() *cobra.Command {
 	flags := cmd.Flags()
 	flags.Var(&h.shape, "shape", "how a payment is written")
 	flags.Var(&h.profile, "profile", "the links' delay and loss; only loopback runs without root")
-	flags.StringVar(&h.via, "via", "go", "go or mobile (devices embedded in this process), or a process each and http (the default URL) or optimistic (/optimistic/)")
+	flags.StringVar(&h.via, "via", "go", "go, mobile or light (devices embedded in this process), or a process each and http (the default URL) or optimistic (/optimistic/)")
 	flags.BoolVar(&h.fee, "fee", false, "also credit one fee account with every payment")
 	flags.IntVar(&h.members, "members", 40, "members who pay, each on a device")
 	flags.IntVar(&h.relays, "relays", 2, "relays")
@@ -76,7 +76,7 @@ func hammerCommand() *cobra.Command {
 	flags.StringVar(&h.profiles, "cpu-profiles", "", "a folder for CPU profiles")
 	cmd.Args = cobra.MatchAll(positive("members", "relays", "rate", "duration"), func(*cobra.Command, []string) error {
 		if embedders[h.via] == nil && urlLevels[h.via] == "" {
-			return errors.New("--via must be go, mobile, http or optimistic")
+			return errors.New("--via must be go, mobile, light, http or optimistic")
 		}
 		return nil
 	})
