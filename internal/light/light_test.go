@@ -222,14 +222,30 @@ func TestItLearnsOfItsRemovalByAnyUse(t *testing.T) {
 	w.wantPaid()
 }
 
+// commitUnheard makes a direct payment whose caller gives up once it has committed, and returns its id in the outbox.
+func (w *world) commitUnheard(p *phone, witness *voter, id string) string {
+	p.deaf.Store(true)
+	defer p.deaf.Store(false)
+	ctx, giveUp := context.WithCancel(w.ctx)
+	ended := make(chan error)
+	go func() { ended <- errOf(p.Commit(ctx, "", pay(id, 1))) }()
+	query := strandline.Statement{SQL: "SELECT 1 FROM paid WHERE id = ?", Args: []any{id}}
+	w.eventually("the commit", func() bool { return len(must(witness.Query(w.ctx, query)).Rows) > 0 })
+	giveUp()
+	return failure.From(<-ended).ID
+}
+
 func TestItFollowsARecoveryOnlyOnItsUsersWord(t *testing.T) {
 	w := startWorld(t)
-	p := w.addPhone()
+	// The doubter queues nothing, since a lost queued write has the whole outbox checked anyway.
+	p, doubter := w.addPhone(), w.addPhone()
 	check(w.verdict(p, w.queue(p, pay("kept", 1))))
 	w.wantPaid("kept")
 	w.admin.vanish()
 	abandoned := w.queue(p, pay("abandoned", 1))
 	check(w.verdict(p, abandoned))
+	doubted := w.commitUnheard(doubter, w.voters[1], "doubted")
+	check(w.verdict(doubter, doubted))
 	w.voters[1].vanish()
 	w.voters[2].vanish()
 	waiting := w.queue(p, pay("waiting", 1))
@@ -242,5 +258,9 @@ func TestItFollowsARecoveryOnlyOnItsUsersWord(t *testing.T) {
 	p = w.open(p.sleep())
 	check(w.verdict(p, waiting))
 	check(w.verdict(p, abandoned))
+	check(doubter.Follow(w.ctx, address))
+	if w.verdict(doubter, doubted) == nil {
+		t.Error("a direct write that the recovery went on without still shows as committed")
+	}
 	w.wantPaid("kept", "abandoned", "waiting")
 }
