@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"context"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -229,25 +230,28 @@ func TestManyStrandsThatWaitForOneVoterLookForItInTurn(t *testing.T) {
 
 // The others may vote only for a log as good as the leader's, so they must get it while it is there.
 func TestAnIdleStrandOutlastsTheVoterThatHadTheBestLogOfARollCall(t *testing.T) {
-	run(t, 3, 0, func(c *cluster) {
-		leader := c.leader()
-		leader.mustExec(increment)
-		c.isolate(leader)
-		if _, err := leader.exec("UPDATE t SET pad = 1"); !errors.Is(err, failure.UnknownOutcome) {
+	run(t, 3, 1, func(c *cluster) {
+		leader, voters, phone := c.leader(), c.devices[:3], c.devices[3]
+		phone.mustExec(increment)
+		time.Sleep(time.Minute)
+		c.net.SetFate(func(_, _ ids.Device, _ link.Lane, message []byte) (time.Duration, bool) {
+			return oneWay, len(raftMessage(message).GetEntries()) > 0
+		})
+		ctx, cancel := context.WithTimeout(c.Context(), 300*time.Millisecond)
+		defer cancel()
+		if _, err := phone.strand().Submit(ctx, strand.Request{Program: phone.program("UPDATE t SET pad = 1")}); !errors.Is(err, failure.UnknownOutcome) {
 			c.Fatal("the write gave", err)
 		}
 		for _, d := range c.devices {
 			d.crash()
 		}
-		c.net.SetFate(func(from, _ ids.Device, _ link.Lane, message []byte) (time.Duration, bool) {
-			return oneWay, from == leader.id && envelopeOf(message).GetProbe() != nil // or its outbox would wake the strand
-		})
-		for _, d := range c.devices {
+		c.net.SetFate(healthy)
+		for _, d := range voters {
 			d.start()
 		}
 		time.Sleep(time.Minute)
 		leader.crash()
-		for _, d := range c.devices {
+		for _, d := range voters {
 			if d != leader {
 				d.awaitFresh(1)
 			}

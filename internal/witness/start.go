@@ -24,7 +24,7 @@ import (
 // and that run's counts only rise, so a token and a count name one state of the disk. A run that died before step 4 has
 // told nobody anything. Each step is needed:
 //
-//   - Without step 4's count, a start could acknowledge a batch whose count a kill had kept from the slate, and a snapshot
+//   - If it spoke before step 4, a start could acknowledge a batch whose count a kill had kept from the slate, and a snapshot
 //     from before that batch would pass.
 //   - Without a fresh token, a disk could go back by that one batch, resume, and write another. Both would then pass.
 //   - Without the one batch, a kill could leave an old disk with a good token and its old incarnation.
