@@ -6,6 +6,6 @@
 
 **Cause.** The folder had taken a new id when it saw that it was restored, and the strand had verified that. A relay's mark came later, and showed the same rollback. The device took yet another id, and refused stale reads until that was verified too.
 
-**Still open.** No fix was tried. The refusal is safe and ends with the next read from a majority, and this is the code that keeps a rolled-back disk from voting. A fix would have to tell a mark of the rollback that is already known from that of another.
+**Fix.** It seemed that a fix would have to tell a mark of the known rollback from that of another. It needn't: either came before this run, and a replica that has caught up in this run has all that the device showed before it. So that goes on answering. The disk still takes a new id.
 
-**Test.** `TestALateMarkTellsARestoredFolderNothingNew` is expected to fail.
+**Test.** `TestALateMarkTellsARestoredFolderNothingNew`, which now runs whole nodes.

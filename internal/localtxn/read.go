@@ -27,6 +27,8 @@ type Reader struct {
 	remote    *txn.RemoteClient
 	outbox    *outbox.Outbox
 	recalling atomic.Bool
+	// caughtUp says that the replica has been verified and current at some time in this run.
+	caughtUp atomic.Bool
 	// checked says that the replica has had the leader's check of old data, and checkAwaited that [Reader.awaitCheck] has run its course.
 	checked, checkAwaited, askingForCheck atomic.Bool
 	// readStale is told of each stale read. It must not block.
@@ -66,6 +68,7 @@ func (r *Reader) readFresh(ctx context.Context, reader ids.Device, began time.Ti
 	if err != nil {
 		return nil, err
 	}
+	r.caughtUp.Store(true)
 	r.awaitCheck(ctx)
 	return r.reading(ctx, reader, txn.Fresh)
 }
@@ -138,7 +141,13 @@ func (r *Reader) Stale(ctx context.Context, wait time.Duration) (*Reading, error
 // MayHaveGoneBack reports whether the replica may be older than what the device has shown.
 // A device that has been removed can never catch up, so what it holds is all that it will ever have to show.
 func (r *Reader) MayHaveGoneBack() bool {
-	return !r.Verified() && !r.Removed() && !r.Device.Witness.FateOf(r.Membership().GetVerifiedDisk()).Intact && r.Replica.State().Roster != nil
+	if r.Verified() || r.Removed() || r.Replica.State().Roster == nil {
+		return false
+	}
+	// Late news of a rollback before this run says nothing against a replica that has caught up since.
+	fate := r.Device.Witness.FateOf(r.Membership().GetVerifiedDisk())
+	mended := fate.Spared && r.caughtUp.Load()
+	return !fate.Intact && !mended
 }
 
 func (r *Reader) reading(ctx context.Context, reader ids.Device, level txn.Level) (*Reading, error) {
@@ -226,6 +235,9 @@ func (r *Reader) CatchUp(ctx context.Context) (uint64, error) {
 	}
 	if err == nil && !r.Verified() && !r.KeepsNoCopy() {
 		err = r.RememberWithin(ctx, func(m *wire.Membership) { m.VerifiedDisk = disk })
+	}
+	if err == nil {
+		r.caughtUp.Store(true)
 	}
 	return index, err
 }

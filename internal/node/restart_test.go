@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -17,6 +18,7 @@ import (
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/invite"
+	"github.com/strandline/strandline/internal/lab/simnet"
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/node"
 	"github.com/strandline/strandline/internal/roster"
@@ -39,6 +41,16 @@ func (d *device) seatID() uint64 {
 	r, err := d.strand().Roster()
 	d.must(err)
 	return r.Devices[d.id].Seat
+}
+
+// hangWhile restarts a device on a disk whose syncs wait for as long as a flag is set.
+func (d *device) hangWhile(hung *atomic.Bool) {
+	d.inject(func(op errorfs.Op) error {
+		for hung.Load() && (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) {
+			time.Sleep(100 * time.Millisecond)
+		}
+		return nil
+	})
 }
 
 func TestWhichRestartsNeedAVoterThatIsAway(t *testing.T) {
@@ -129,12 +141,7 @@ func TestAFullOrHungDiskHoldsUpARollCallOnlyUntilTheCallerHasANewSeat(t *testing
 		"full": (*device).fillable,
 		"hung": func(d *device) *atomic.Bool {
 			hung := new(atomic.Bool)
-			d.inject(func(op errorfs.Op) error {
-				for hung.Load() && (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) {
-					time.Sleep(100 * time.Millisecond)
-				}
-				return nil
-			})
+			d.hangWhile(hung)
 			return hung
 		},
 	} {
@@ -228,33 +235,97 @@ func TestManyStrandsThatWaitForOneVoterLookForItInTurn(t *testing.T) {
 	})
 }
 
+// loseTheBestLog cuts the power while only the leader has some entry. All start again on the given network, and a minute
+// later the leader dies. It returns the other voters.
+func (c *cluster) loseTheBestLog(network simnet.Fate) []*device {
+	leader, voters, phone := c.leader(), c.devices[:3], c.devices[3]
+	phone.mustExec(increment)
+	time.Sleep(time.Minute)
+	c.net.SetFate(func(_, _ ids.Device, _ link.Lane, message []byte) (time.Duration, bool) {
+		return oneWay, len(raftMessage(message).GetEntries()) > 0
+	})
+	ctx, cancel := context.WithTimeout(c.Context(), 300*time.Millisecond)
+	defer cancel()
+	if _, err := phone.strand().Submit(ctx, strand.Request{Program: phone.program("UPDATE t SET pad = 1")}); !errors.Is(err, failure.UnknownOutcome) {
+		c.Fatal("the write gave", err)
+	}
+	for _, d := range c.devices {
+		d.crash()
+	}
+	c.net.SetFate(network)
+	for _, d := range voters {
+		d.start()
+	}
+	time.Sleep(time.Minute)
+	leader.crash()
+	c.net.SetFate(healthy)
+	return slices.DeleteFunc(slices.Clone(voters), func(d *device) bool { return d == leader })
+}
+
 // The others may vote only for a log as good as the leader's, so they must get it while it is there.
 func TestAnIdleStrandOutlastsTheVoterThatHadTheBestLogOfARollCall(t *testing.T) {
+	run(t, 3, 1, func(c *cluster) { c.loseTheBestLog(healthy)[0].awaitFresh(1) })
+}
+
+func TestVotersThatNeverGotTheBestLogGoOnAtTheirOperatorsWord(t *testing.T) {
 	run(t, 3, 1, func(c *cluster) {
-		leader, voters, phone := c.leader(), c.devices[:3], c.devices[3]
-		phone.mustExec(increment)
-		time.Sleep(time.Minute)
-		c.net.SetFate(func(_, _ ids.Device, _ link.Lane, message []byte) (time.Duration, bool) {
-			return oneWay, len(raftMessage(message).GetEntries()) > 0
+		others := c.loseTheBestLog(func(_, _ ids.Device, _ link.Lane, message []byte) (time.Duration, bool) {
+			return oneWay, envelopeOf(message).GetPeer() != nil
 		})
-		ctx, cancel := context.WithTimeout(c.Context(), 300*time.Millisecond)
-		defer cancel()
-		if _, err := phone.strand().Submit(ctx, strand.Request{Program: phone.program("UPDATE t SET pad = 1")}); !errors.Is(err, failure.UnknownOutcome) {
-			c.Fatal("the write gave", err)
-		}
-		for _, d := range c.devices {
-			d.crash()
-		}
-		c.net.SetFate(healthy)
-		for _, d := range voters {
-			d.start()
-		}
-		time.Sleep(time.Minute)
-		leader.crash()
-		for _, d := range voters {
-			if d != leader {
-				d.awaitFresh(1)
+		others[0].wantNoQuorum()
+		for _, d := range others {
+			if !d.warnsOf("`strandline vouch`") {
+				c.Fatal("it warns:", d.strand().Status().Warnings)
 			}
+			d.mustVouch()
 		}
+		others[0].awaitFresh(1)
 	})
+}
+
+// A leader may send entries before it has synced them. Here only a joiner gets them, and the leader then loses power.
+// The promoted case is expected to fail: it passes only for as long as the fault is there. See journal/restarts.md.
+func TestAStrandGoesOnThoughALearnerHasTheBestLog(t *testing.T) {
+	for _, promoted := range []bool{false, true} {
+		t.Run(fmt.Sprint("its promotion is under way: ", promoted), func(t *testing.T) {
+			run(t, 2, 0, func(c *cluster) {
+				leader, other := c.devices[0], c.devices[1]
+				var changes atomic.Int32
+				var frozen atomic.Bool
+				leader.hangWhile(&frozen)
+				for c.leader() != leader {
+					other.strand().Resign()
+					time.Sleep(time.Second)
+				}
+				c.net.SetFate(func(from, to ids.Device, _ link.Lane, message []byte) (time.Duration, bool) {
+					if frozen.Load() {
+						return oneWay, to == other.id || from == other.id
+					}
+					if to == other.id && proposesChangeOfSeats(message) {
+						frozen.Store(changes.Add(1) == 2)
+						return oneWay, frozen.Load() && !promoted
+					}
+					return oneWay, false
+				})
+				c.join("write,storage")
+				c.eventually("the promotion", frozen.Load)
+				var writing sync.WaitGroup
+				writing.Go(func() { _, _ = leader.exec(increment) })
+				time.Sleep(200 * time.Millisecond)
+				c.net.Unplug(leader.id)
+				synced := leader.snapshot()
+				c.net.SetFate(healthy)
+				frozen.Store(false)
+				writing.Wait()
+				leader.crash()
+				leader.fs = synced
+				leader.start()
+				if promoted {
+					other.wantNoQuorum()
+					leader.mustVouch()
+				}
+				other.commitsWithin(time.Minute)
+			})
+		})
+	}
 }

@@ -298,17 +298,19 @@ func (r *Replica) publish(s *step, advance func()) (divergence error) {
 	return divergence
 }
 
-// HandOver is an entry that changes the voters, and the voters after it.
+// HandOver is an entry that gives a seat its vote or takes it away, and the voters after it.
 type HandOver struct {
-	Index  uint64
-	Voters *wire.Council
+	Index, Seat uint64
+	Voters      *wire.Council
 }
 
 // HandOversAfter returns those that the log holds beyond a state of the replica.
 func (r *Replica) HandOversAfter(state *State) (pending []HandOver, err error) {
 	err = r.log.scan(state.Index+1, r.log.State().GetLastIndex()+1, func(e *raftpb.Entry) bool {
 		if next := *state; e.GetType() == raftpb.EntryConfChange && changeSeats(&next, e.GetData()) == nil && next.Council() != state.Council() {
-			pending = append(pending, HandOver{e.GetIndex(), next.Council()})
+			change := new(raftpb.ConfChange)
+			_ = proto.Unmarshal(e.GetData(), change) // as changeSeats has just done
+			pending = append(pending, HandOver{e.GetIndex(), change.GetNodeId(), next.Council()})
 		}
 		return true
 	})

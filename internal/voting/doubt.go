@@ -182,7 +182,8 @@ func (s *Seat) reclaim(ctx context.Context) {
 	if answers[s.Device.Self].lost() {
 		term++ // which deposes any leader, with its count of what this seat has acknowledged
 	}
-	err := s.retake(ctx, before, disk, term, floor)
+	afterLoss := answers[s.Device.Self].change() > store.Touched || (before.GetFloorAfterLoss() && s.belowFloor())
+	err := s.retake(ctx, before, disk, term, floor, afterLoss)
 	s.Log.Debug("all the storage devices have confirmed this one, which votes again", "error", err)
 }
 
@@ -228,7 +229,7 @@ func (s *Seat) seekRoll(ctx context.Context, voters *wire.Council, m *wire.Membe
 }
 
 // retake ends the doubt that a membership was in. The seat then casts no vote up to a term, and none for a log below a floor.
-func (s *Seat) retake(ctx context.Context, before *wire.Membership, disk, term uint64, floor consensus.Position) error {
+func (s *Seat) retake(ctx context.Context, before *wire.Membership, disk, term uint64, floor consensus.Position, afterLoss bool) error {
 	if !s.roleLock.LockWithin(timing.Answer) {
 		return errBusy
 	}
@@ -243,7 +244,7 @@ func (s *Seat) retake(ctx context.Context, before *wire.Membership, disk, term u
 	err := s.RememberWithin(ctx, func(m *wire.Membership) {
 		if m.GetSeat() == before.GetSeat() {
 			m.SeatDisk, m.SeatIncarnation = disk, s.Device.Witness.Incarnation()
-			m.FloorTerm, m.FloorIndex = floor.Term, floor.Index
+			m.FloorTerm, m.FloorIndex, m.FloorAfterLoss = floor.Term, floor.Index, afterLoss
 		}
 	})
 	if err != nil {

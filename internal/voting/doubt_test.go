@@ -1,6 +1,7 @@
 package voting
 
 import (
+	"math"
 	"testing"
 
 	"github.com/strandline/strandline/internal/consensus"
@@ -37,6 +38,19 @@ func TestWhenARollCallConfirmsItsCaller(t *testing.T) {
 		}
 		if got := answers.confirms(three[0], voters, c.mayResume); got != c.want {
 			t.Errorf("%s: got %v", name, got)
+		}
+	}
+}
+
+func TestALearnersLogSetsTheFloorOnlyIfItMayHaveBecomeAVoter(t *testing.T) {
+	for votesFrom, want := range map[uint64]uint64{0: 150, 146: 150, 147: 146, math.MaxUint64: 146} {
+		_, end := roll{
+			three[0]: {&wire.Attendance{LastTerm: 2, LastIndex: 140}},
+			three[1]: {&wire.Attendance{LastTerm: 2, LastIndex: 146}},
+			three[2]: {&wire.Attendance{LastTerm: 2, LastIndex: 150, VotesFrom: votesFrom}},
+		}.best()
+		if end.Index != want {
+			t.Errorf("if it votes from %d, the floor is %d", votesFrom, end.Index)
 		}
 	}
 }

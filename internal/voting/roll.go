@@ -2,6 +2,7 @@ package voting
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sync"
 
@@ -172,11 +173,26 @@ func (r roll) outranksAll(d ids.Device) bool {
 	return r[d].GetLastTerm() > best.Term
 }
 
-// best returns the highest term, and the end of the log that would win an election among those that aren't superseded.
+// counts reports whether a log may be the only sound one that has some commit. A learner's can't be, unless its promotion
+// may have committed: its seat was added without its help, after all that an earlier seat of its device acknowledged.
+// It must not set a floor needlessly, since it can't stand, and may have entries that a leader lost before syncing them.
+func (r roll) counts(p attendee) bool {
+	if p.GetSuperseded() {
+		return false
+	}
+	for _, earlier := range r {
+		if earlier.GetVotesFrom() < p.GetVotesFrom() && earlier.GetLastIndex() >= p.GetVotesFrom() {
+			return true
+		}
+	}
+	return p.GetVotesFrom() == 0
+}
+
+// best returns the highest term, and the end of the log that would win an election among those that count.
 func (r roll) best() (term uint64, end consensus.Position) {
 	for _, p := range r {
 		term = max(term, p.GetTerm(), p.GetLastTerm())
-		if theirs := (consensus.Position{Term: p.GetLastTerm(), Index: p.GetLastIndex()}); end.Before(theirs) && !p.GetSuperseded() {
+		if theirs := (consensus.Position{Term: p.GetLastTerm(), Index: p.GetLastIndex()}); end.Before(theirs) && r.counts(p) {
 			end = theirs
 		}
 	}
@@ -235,7 +251,14 @@ func (s *Seat) attendance(term uint64) (*wire.Attendance, error) {
 		answer.Change = uint32(store.Replaced)
 	}
 	pending, err := s.Replica.HandOversAfter(state)
+	learner := state.Seat(m.GetSeat()) != nil && !state.Seat(m.GetSeat()).GetVoting()
+	if learner {
+		answer.VotesFrom = math.MaxUint64
+	}
 	for _, change := range pending {
+		if learner && change.Seat == m.GetSeat() {
+			answer.VotesFrom = min(answer.GetVotesFrom(), change.Index)
+		}
 		answer.Pending = append(answer.Pending, council.Renumbered(change.Voters, change.Voters.GetNumber(), council.Devices(change.Voters)...))
 	}
 	return answer, err

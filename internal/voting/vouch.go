@@ -9,6 +9,7 @@ import (
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/store"
 	"github.com/strandline/strandline/internal/timing"
+	"github.com/strandline/strandline/internal/wire"
 )
 
 var (
@@ -44,6 +45,10 @@ func (s *Seat) accused() bool {
 // Vouch takes the operator's word that this disk holds all that the device last had, and that no other copy of it will run.
 // It reports whether that has ended a doubt. The word is for this once, and evidence that comes later still stops the voter.
 func (s *Seat) Vouch(ctx context.Context) (vouched bool, err error) {
+	if s.AwaitsLog() {
+		err := s.dropFloor(ctx)
+		return err == nil, err
+	}
 	if !s.InDoubt() && s.diskChecked() {
 		return false, nil
 	}
@@ -79,9 +84,32 @@ func (s *Seat) Vouch(ctx context.Context) (vouched bool, err error) {
 			return false, err
 		}
 	}
-	if err := s.retake(ctx, before, disk, s.Replica.Log().State().GetTerm(), floorOf(before)); err != nil {
+	if err := s.retake(ctx, before, disk, s.Replica.Log().State().GetTerm(), floorOf(before), before.GetFloorAfterLoss()); err != nil {
 		return false, err
 	}
 	s.Log.Warn("this device votes again on its operator's word that its disk was not restored")
+	if s.AwaitsLog() {
+		return true, s.dropFloor(ctx)
+	}
 	return true, nil
+}
+
+// AwaitsLog reports whether this voter is below the floor of its roll call, only in case its disk has gone back.
+func (s *Seat) AwaitsLog() bool {
+	return s.belowFloor() && !s.Membership().GetFloorAfterLoss() && s.Facts().Seated() && s.diskChecked()
+}
+
+// dropFloor frees the vote of a disk that has forgotten nothing. The voter that had the better log may have gone.
+func (s *Seat) dropFloor(ctx context.Context) error {
+	if !s.roleLock.LockWithin(timing.Answer) {
+		return errBusy
+	}
+	defer s.Changed()
+	defer s.roleLock.Unlock()
+	s.Stop()
+	return s.RememberWithin(ctx, func(m *wire.Membership) {
+		if !m.GetFloorAfterLoss() {
+			m.FloorTerm, m.FloorIndex = 0, 0
+		}
+	})
 }

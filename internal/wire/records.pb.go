@@ -557,6 +557,8 @@ type Membership struct {
 	// The end of the best log at the roll call by which the seat was last taken again. No shorter log gets its vote.
 	FloorTerm  uint64 `protobuf:"varint,40,opt,name=floor_term,json=floorTerm,proto3" json:"floor_term,omitempty"`
 	FloorIndex uint64 `protobuf:"varint,41,opt,name=floor_index,json=floorIndex,proto3" json:"floor_index,omitempty"`
+	// The disk was known to be a copy or an old one then, so that nobody can vouch for it in place of reaching that.
+	FloorAfterLoss bool `protobuf:"varint,46,opt,name=floor_after_loss,json=floorAfterLoss,proto3" json:"floor_after_loss,omitempty"`
 	// The latest claim on each seat that has been taken again.
 	Claims []*Claim `protobuf:"bytes,42,rep,name=claims,proto3" json:"claims,omitempty"`
 	// The recoveries that the device follows, and that have yet to close the history before them, oldest first.
@@ -784,6 +786,13 @@ func (x *Membership) GetFloorIndex() uint64 {
 		return x.FloorIndex
 	}
 	return 0
+}
+
+func (x *Membership) GetFloorAfterLoss() bool {
+	if x != nil {
+		return x.FloorAfterLoss
+	}
+	return false
 }
 
 func (x *Membership) GetClaims() []*Claim {
@@ -1429,7 +1438,7 @@ const file_records_proto_rawDesc = "" +
 	"Divergence\x12\b\n" +
 	"\x04NONE\x10\x00\x12\t\n" +
 	"\x05FOUND\x10\x01\x12\b\n" +
-	"\x04KEPT\x10\x02\"\x91\n" +
+	"\x04KEPT\x10\x02\"\xbb\n" +
 	"\n" +
 	"\n" +
 	"Membership\x12\x12\n" +
@@ -1463,7 +1472,8 @@ const file_records_proto_rawDesc = "" +
 	"\n" +
 	"floor_term\x18( \x01(\x04R\tfloorTerm\x12\x1f\n" +
 	"\vfloor_index\x18) \x01(\x04R\n" +
-	"floorIndex\x12.\n" +
+	"floorIndex\x12(\n" +
+	"\x10floor_after_loss\x18. \x01(\bR\x0efloorAfterLoss\x12.\n" +
 	"\x06claims\x18* \x03(\v2\x16.strandline.wire.ClaimR\x06claims\x121\n" +
 	"\anotices\x18\x1e \x03(\v2\x17.strandline.wire.NoticeR\anotices\x12.\n" +
 	"\x06closed\x18  \x03(\v2\x16.strandline.wire.CloseR\x06closed\x12)\n" +

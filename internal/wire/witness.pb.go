@@ -473,7 +473,9 @@ type Attendance struct {
 	// The voters after each change that the log holds, and the replica has not applied.
 	Pending []*Council `protobuf:"bytes,10,rep,name=pending,proto3" json:"pending,omitempty"`
 	// Another copy of the device has claimed its seat since, so its log counts for nothing.
-	Superseded    bool `protobuf:"varint,11,opt,name=superseded,proto3" json:"superseded,omitempty"`
+	Superseded bool `protobuf:"varint,11,opt,name=superseded,proto3" json:"superseded,omitempty"`
+	// From a learner: the index of the entry in its log that would make it a voter, or else the highest number.
+	VotesFrom     uint64 `protobuf:"varint,12,opt,name=votes_from,json=votesFrom,proto3" json:"votes_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -569,6 +571,13 @@ func (x *Attendance) GetSuperseded() bool {
 		return x.Superseded
 	}
 	return false
+}
+
+func (x *Attendance) GetVotesFrom() uint64 {
+	if x != nil {
+		return x.VotesFrom
+	}
+	return 0
 }
 
 // OwnTickets is the record that a node keeps at its own relays, to find its strands if it loses its disk.
@@ -713,7 +722,7 @@ const file_witness_proto_rawDesc = "" +
 	"\bRIVALLED\x10\x00\x12\r\n" +
 	"\tOVERTAKEN\x10\x01\x12\f\n" +
 	"\bOUTDATED\x10\x02\x12\x0f\n" +
-	"\vUNWITNESSED\x10\x03\"\xd9\x02\n" +
+	"\vUNWITNESSED\x10\x03\"\xf8\x02\n" +
 	"\n" +
 	"Attendance\x12\x16\n" +
 	"\x06change\x18\x01 \x01(\rR\x06change\x12\x12\n" +
@@ -729,7 +738,9 @@ const file_witness_proto_rawDesc = "" +
 	" \x03(\v2\x18.strandline.wire.CouncilR\apending\x12\x1e\n" +
 	"\n" +
 	"superseded\x18\v \x01(\bR\n" +
-	"supersededJ\x04\b\x06\x10\aJ\x04\b\a\x10\b\"B\n" +
+	"superseded\x12\x1d\n" +
+	"\n" +
+	"votes_from\x18\f \x01(\x04R\tvotesFromJ\x04\b\x06\x10\aJ\x04\b\a\x10\b\"B\n" +
 	"\n" +
 	"OwnTickets\x124\n" +
 	"\atickets\x18\x01 \x03(\v2\x1a.strandline.wire.OwnTicketR\atickets\"`\n" +
