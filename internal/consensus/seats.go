@@ -18,6 +18,7 @@ import (
 // seating is the leader's work of making Raft's configuration match the roster, one seat at a time.
 type seating struct {
 	wantedSeats map[ids.Device]uint64
+	wantedAt    uint64 // the commit index when wantedSeats last changed
 	changeIndex uint64 // of the last change proposed
 	endorsing   *wire.Council
 	askedAt     time.Time
@@ -30,7 +31,9 @@ type seating struct {
 func (g *Group) SetStorage(seats map[ids.Device]uint64) {
 	g.do(func() {
 		changed := !maps.Equal(seats, g.wantedSeats)
-		if g.wantedSeats = seats; changed && g.isLeader() {
+		g.wantedSeats = seats
+		if changed && g.isLeader() {
+			g.wantedAt = g.commit
 			g.stir()
 		}
 	})
@@ -109,10 +112,11 @@ func (g *Group) unsettled() bool {
 	})
 }
 
-// caughtUp reports whether a member is here and within a second or two of the leader.
+// caughtUp reports whether a member is here and within a second or two of the leader. It must also hold the commit that
+// asks for other seats. Otherwise one that stopped just before would be counted on, and a working voter unseated for it.
 func (g *Group) caughtUp(seat uint64) (is bool) {
 	g.node.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
-		is = is || id == seat && g.present(id) && p.State == tracker.StateReplicate && p.Match >= max(g.lastCommit, g.changeIndex)
+		is = is || id == seat && g.present(id) && p.State == tracker.StateReplicate && p.Match >= max(g.lastCommit, g.changeIndex, g.wantedAt)
 	})
 	return is
 }
