@@ -32,6 +32,9 @@ func coded(err error) error {
 	if err == nil {
 		return nil
 	}
+	if errors.Is(err, context.Canceled) && failure.From(err).Code == failure.Internal { // only Close cancels a call
+		err = failure.ErrClosed
+	}
 	cause := failure.Reported(err)
 	if cause.Code == failure.Internal && errors.Is(err, context.DeadlineExceeded) {
 		cause = failure.New(timedOut, "the time allowed ran out")

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"log/slog"
 	"net/http"
 	"slices"
@@ -26,6 +27,8 @@ func NewInProcess(ctx context.Context, node *strandline.Node) InProcess {
 
 // Call runs one request, and returns the body of its reply or else its failure.
 func (p InProcess) Call(ctx context.Context, method, path, body string) (string, error) {
+	ctx, release := withWordedEnd(ctx)
+	defer release()
 	// Admission shares a node among many clients, and here there is one.
 	ctx, cancel := context.WithCancel(withPassage(ctx, &passage{admitted: true}))
 	defer cancel()
@@ -46,6 +49,21 @@ func (p InProcess) Call(ctx context.Context, method, path, body string) (string,
 		return "", err
 	}
 	return "", failed.Err()
+}
+
+// withWordedEnd returns a context that ends with the caller's, but for the causes that [explainEnd] knows from a server.
+func withWordedEnd(caller context.Context) (context.Context, func()) {
+	ctx, stop := context.WithCancelCause(context.WithoutCancel(caller))
+	detach := context.AfterFunc(caller, func() {
+		if errors.Is(caller.Err(), context.Canceled) {
+			stop(errStopping)
+		}
+	})
+	cancel := func() {}
+	if deadline, ok := caller.Deadline(); ok {
+		ctx, cancel = context.WithDeadlineCause(ctx, deadline, errTimeout)
+	}
+	return ctx, func() { detach(); cancel(); stop(nil) }
 }
 
 // jsonReply collects a reply. It ends the request of one that is not JSON, which may be endless or as large as a strand.
