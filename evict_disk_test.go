@@ -60,7 +60,8 @@ func TestEvictingACreatorSaysWhatWasDeletedAndWhatWasKept(t *testing.T) {
 	kept := d.guestOfItsOwn("kept")
 	must(d.founder.Create(d.ctx, "shared", strandline.CreateOptions{Hosts: []string{d.node.HostAddress()}}))
 	evicted, err := d.node.Evict(d.ctx, d.founder.Device())
-	d.is(err, strandline.ErrForbidden)
+	d.is(err, strandline.ErrUnknownOutcome)
+	d.is(errOf(d.node.Evict(d.ctx, d.founder.Device())), strandline.ErrForbidden) // which has changed nothing
 	if len(evicted) != 1 || evicted[0].Strand != "shared" || !strings.Contains(err.Error(), `has deleted "shared". "kept" was not deleted`) {
 		t.Fatal("it gave", evicted, err)
 	}

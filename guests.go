@@ -82,8 +82,11 @@ func Force() EvictOption { return func(o *evictOptions) { o.force = true } }
 
 // Evict deletes a guest, given its name or id, or all that a creator has brought, given that device's id.
 // Without [Force] it fails with [ErrForbidden] unless the host can leave the strand, since it may hold the last copy of a commit.
-// If it has only begun to leave, the error is [ErrUnknownOutcome]. A creator's other strands are still deleted, and are returned with the error.
-// It also fails so, even with [Force], if it leaves a guest that may be the creator's but has no recorded one, as after a restore.
+// If it has only begun to leave, the error is [ErrUnknownOutcome].
+//
+// If one of a creator's strands stays, the others are still deleted, and are returned with [ErrUnknownOutcome]. A repeat
+// that changes nothing gives [ErrForbidden]. Even [Force] leaves a guest that has no recorded creator, as after a restore.
+//
 // The strand or the creator can't use this host again until [Node.Unbar].
 func (n *Node) Evict(ctx context.Context, what string, opts ...EvictOption) ([]Eviction, error) {
 	var options evictOptions
@@ -93,8 +96,15 @@ func (n *Node) Evict(ctx context.Context, what string, opts ...EvictOption) ([]E
 	inner, what := n.node(), strings.TrimSpace(what)
 	creator, err := ids.ParseDevice(what)
 	var named ids.Strand
-	if err == nil { // an id comes first, since a guest chooses its own name
-		err = changeOnDisk(ctx, inner, true, func() error { return inner.Bar(creator[:], true) })
+	var barred []string // before this call
+	if err == nil {     // an id comes first, since a guest chooses its own name
+		barred, err = onDisk(ctx, inner, true, func() ([]string, error) {
+			before, err := inner.Barred()
+			if err != nil {
+				return nil, err
+			}
+			return before, inner.Bar(creator[:], true)
+		})
 	} else {
 		named, err = inner.Find(what)
 	}
@@ -139,11 +149,11 @@ func (n *Node) Evict(ctx context.Context, what string, opts ...EvictOption) ([]E
 	case creator.IsZero():
 		return nil, failures[0]
 	}
-	return evicted, partlyEvicted(evicted, failures)
+	return evicted, partlyEvicted(evicted, failures, slices.Contains(barred, ids.Encoding.EncodeToString(creator[:])))
 }
 
 // partlyEvicted says all that became of a creator's strands.
-func partlyEvicted(evicted []Eviction, failures []error) error {
+func partlyEvicted(evicted []Eviction, failures []error, wasBarred bool) error {
 	deleted := "none of its strands"
 	if len(evicted) > 0 {
 		names := make([]string, len(evicted))
@@ -152,15 +162,14 @@ func partlyEvicted(evicted []Eviction, failures []error) error {
 		}
 		deleted = strings.Join(names, ", ")
 	}
-	// The first error gives the code, and any other than unknown_outcome would say that nothing more will be deleted.
-	if i := slices.IndexFunc(failures, func(err error) bool { return errors.Is(err, ErrUnknownOutcome) }); i > 0 {
-		failures[0], failures[i] = failures[i], failures[0]
+	// Any code but unknown_outcome says that the call has done nothing, and will do nothing.
+	cause, all := failures[0], errors.Join(failures...)
+	if i := slices.IndexFunc(failures, func(err error) bool { return !errors.Is(err, ErrForbidden) }); i >= 0 {
+		cause = failures[i]
+	} else if wasBarred && len(evicted) == 0 {
+		return failure.New(ErrForbidden, "the creator was barred already, and this host has deleted no more of its strands. %v", all)
 	}
-	all := errors.Join(failures...)
-	if !errors.Is(failures[0], ErrForbidden) {
-		return failure.Unfinished(failures[0], "the creator is barred, and this host has deleted %s. %v", deleted, all)
-	}
-	return failure.New(ErrForbidden, "the creator is barred, and this host has deleted %s. %v", deleted, all)
+	return failure.Unfinished(cause, "the creator is barred, and this host has deleted %s. %v", deleted, all)
 }
 
 // Unbar lets an evicted strand or creator use this host again, given its id.

@@ -46,7 +46,7 @@ func TestEvictingACreatorNamesTheGuestsThatARestoredHostCannotPlace(t *testing.T
 		time.Sleep(5 * time.Minute)
 
 		evicted, err := host.Evict(e.Context(), creator.Device(), strandline.Force())
-		if len(evicted) != 1 || evicted[0].Strand != "old" || !errors.Is(err, strandline.ErrForbidden) ||
+		if len(evicted) != 1 || evicted[0].Strand != "old" || !errors.Is(err, strandline.ErrUnknownOutcome) ||
 			!strings.Contains(err.Error(), `"new"`) || strings.Contains(err.Error(), `"stranger"`) {
 			e.Fatal("evicting gave", evicted, err)
 		}

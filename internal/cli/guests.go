@@ -92,10 +92,11 @@ func (a *app) evictCommand() *cobra.Command {
 			}
 			evicted, err := node.Evict(ctx, clean(args[0]), force)
 			_, noDevice := ids.ParseDevice(clean(args[0]))
+			someStay := noDevice == nil && (errors.Is(err, failure.Forbidden) || errors.Is(err, failure.UnknownOutcome))
 			switch {
-			case errors.Is(err, failure.Forbidden) && force:
+			case force && (someStay || errors.Is(err, failure.Forbidden)):
 				return withHint(err, "See what is left with `strandline guests`.")
-			case errors.Is(err, failure.Forbidden) && noDevice == nil: // --force passes over a guest with no recorded creator
+			case someStay: // --force passes over a guest with no recorded creator
 				return withHint(err, "To delete one that is left, evict it by its name or id, with --force if that is refused.")
 			case errors.Is(err, failure.Forbidden):
 				return withHint(err, "To delete it regardless, add --force.")
