@@ -12,16 +12,16 @@ import (
 func TestTheDoctorNamesAStorageDeviceThatHasNoVote(t *testing.T) {
 	onePayer(t, func(b *busyStrand, device, _ *strandline.Strand) {
 		admin, id := b.voters[0].Strands()[0], b.devices[0].Device()
-		must(0, device.DropCopy(b.Context()))
+		b.devices[0].Suspend()
 		must(admin.Grant(b.Context(), device.Member(), "write,storage"))
 		time.Sleep(time.Minute)
 		if findings := fmt.Sprint(admin.Doctor(b.Context())); !strings.Contains(findings, id[:8]) || !strings.Contains(findings, "doesn't vote") {
-			b.Error("while the device keeps no copy, the doctor finds", findings)
+			b.Error("while the device sleeps, the doctor finds", findings)
 		}
-		must(0, device.FetchCopy())
+		b.devices[0].Resume()
 		time.Sleep(time.Minute)
 		if findings := fmt.Sprint(admin.Doctor(b.Context())); strings.Contains(findings, "doesn't vote") {
-			b.Error("once it has a copy, the doctor finds", findings)
+			b.Error("once it has woken, the doctor finds", findings)
 		}
 	})
 }

@@ -111,7 +111,7 @@ func (c *change) apply(m *rosterpb.Op) (result []byte, err error) {
 	case *rosterpb.Op_Retire:
 		return nil, c.retire(op.Retire)
 	case *rosterpb.Op_KeepCopy:
-		return nil, c.setNoCopy(!op.KeepCopy)
+		return nil, c.keepCopy(op.KeepCopy)
 	case *rosterpb.Op_Remove:
 		return nil, c.remove(op.Remove)
 	case *rosterpb.Op_AddRelay:

@@ -3,6 +3,7 @@ package roster
 import (
 	"cmp"
 
+	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/roster/rosterpb"
 )
 
@@ -22,6 +23,18 @@ func (r *Roster) addNoCopy(w *row) {
 // KeepCopy records whether the acting device keeps a copy of the strand.
 func KeepCopy(keeps bool) []byte {
 	return encode(&rosterpb.Op{Change: &rosterpb.Op_KeepCopy{KeepCopy: keeps}})
+}
+
+// keepCopy and [change.grantStorage] each refuse what the other has done, so the log lets only the first succeed.
+func (c *change) keepCopy(keeps bool) error {
+	switch {
+	case keeps:
+	case c.Devices[c.Actor].Storage:
+		return failure.New(failure.Invalid, "this device stores the strand, so it needs its copy; have an admin take its storage capability away first")
+	case c.Seated(c.Actor):
+		return failure.New(failure.Overloaded, "this device may still be a voter: try again once the others have taken over")
+	}
+	return c.setNoCopy(!keeps)
 }
 
 func (c *change) setNoCopy(noCopy bool) error {

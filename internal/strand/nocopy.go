@@ -1,14 +1,27 @@
 package strand
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"sync/atomic"
 
-	"github.com/strandline/strandline/internal/council"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/local"
 	"github.com/strandline/strandline/internal/roster"
+	"github.com/strandline/strandline/internal/task"
+	"github.com/strandline/strandline/internal/timing"
+	"github.com/strandline/strandline/internal/txn"
 	"github.com/strandline/strandline/internal/wire"
 )
+
+// copyReport is what this run last told the roster of keeping a copy, which the replica may not show yet.
+type copyReport struct {
+	// lock is held during a report, and from that of a drop until the drop is recorded.
+	lock task.LongLock
+	// noCopy is nil until there has been a report.
+	noCopy atomic.Pointer[bool]
+}
 
 // DropCopy records that the device is to keep no copy. The caller must then close the strand and open it again,
 // which deletes the replica. It needs a majority, so that it can't delete what has become the last copy.
@@ -18,13 +31,19 @@ func (s *Strand) DropCopy(ctx context.Context) error {
 		return err
 	}
 	defer done()
-	r, encoded, err := s.remote.AskOutline(ctx, false)
-	switch {
-	case err != nil:
+	if err := s.copyReport.lock.LockUnless(ctx); err != nil {
 		return err
-	case r.Devices[s.local.Device.Self].Storage || council.Has(s.local.Courier.Voters(), s.local.Device.Self):
-		return failure.New(failure.Invalid, "this device stores the strand, so it needs its copy; have an admin take its storage capability away first")
-	case s.local.Replica.MustAbandon():
+	}
+	defer s.local.Changed() // if the copy stays after all, the steward tells the roster
+	defer s.copyReport.lock.Unlock()
+	if err := s.announceDrop(ctx); err != nil {
+		return err
+	}
+	_, encoded, err := s.remote.AskOutline(ctx, false)
+	if err != nil {
+		return err
+	}
+	if s.local.Replica.MustAbandon() {
 		return failure.New(failure.CatchingUp, "this device holds commits that the strand lacks, and has yet to save them to a file")
 	}
 	s.submitter.Outbox.Heard(s.local.Replica.State().Position) // the replica will no longer tell
@@ -34,6 +53,19 @@ func (s *Strand) DropCopy(ctx context.Context) error {
 	return s.local.Remember(func(m *wire.Membership) {
 		m.NoCopy, m.EraseCopy, m.Outline, m.Link = true, true, encoded, ""
 	})
+}
+
+// announceDrop commits that the device keeps no copy, while it still has one. From then on it can't be given storage.
+func (s *Strand) announceDrop(ctx context.Context) error {
+	err := s.pursue(ctx, timing.Patience, func(Receipt) []byte { return roster.KeepCopy(false) })
+	inDoubt := errors.Is(err, failure.UnknownOutcome)
+	if err == nil || inDoubt {
+		s.copyReport.noCopy.Store(new(true))
+	}
+	if inDoubt { // the copy certainly stays
+		return cmp.Or(context.Cause(ctx), txn.ErrUnanswered)
+	}
+	return err
 }
 
 // FetchCopy has a device that keeps no copy start on one.
@@ -50,7 +82,7 @@ func (s *steward) owesCopyReport() bool {
 	if s.Removed() || !s.Joined() || fetching {
 		return false
 	}
-	if reported := s.reportedNoCopy.Load(); reported != nil {
+	if reported := s.copyReport.noCopy.Load(); reported != nil {
 		return *reported != s.KeepsNoCopy()
 	}
 	r := s.KnownState().Roster
@@ -58,15 +90,21 @@ func (s *steward) owesCopyReport() bool {
 }
 
 func (s *steward) reportCopy(ctx context.Context) error {
+	if err := s.copyReport.lock.LockUnless(ctx); err != nil {
+		return err
+	}
+	defer s.copyReport.lock.Unlock()
 	noCopy := s.KeepsNoCopy()
-	if reported := s.reportedNoCopy.Load(); reported != nil && *reported == noCopy {
+	if reported := s.copyReport.noCopy.Load(); reported != nil && *reported == noCopy {
 		return nil
 	}
 	_, err := s.submitter.Submit(ctx, Request{Op: roster.KeepCopy(!noCopy), Harmless: true})
-	if err == nil {
-		s.reportedNoCopy.Store(&noCopy)
+	// An earlier release gave storage to devices with no copy. Their report is refused, and their status warns.
+	if err != nil && !errors.Is(err, failure.Invalid) {
+		return err
 	}
-	return err
+	s.copyReport.noCopy.Store(&noCopy)
+	return nil
 }
 
 // WholeRoster asks a voter for the present roster.

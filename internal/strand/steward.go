@@ -38,9 +38,9 @@ type steward struct {
 	handingOver atomic.Bool
 	// aliased says that this run has recorded the strand's name here, which the replica may not show yet.
 	aliasing, aliased atomic.Bool
-	// reportedNoCopy is what this run last told the roster of keeping no copy, which the replica may not show yet.
-	reportedNoCopy atomic.Pointer[bool]
-	reportingCopy  atomic.Bool
+
+	copyReport    *copyReport
+	reportingCopy atomic.Bool
 }
 
 // adjust brings everything in line with the replica and the membership.

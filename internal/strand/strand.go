@@ -70,6 +70,8 @@ type Strand struct {
 
 	// steward runs [steward.adjust]. It is nil until all the parts are ready for that.
 	steward atomic.Pointer[task.Worker]
+
+	copyReport copyReport
 }
 
 // Open loads a strand. Nothing happens until Start.
@@ -141,9 +143,11 @@ func (s *Strand) assemble(l *local.Strand, d *Device) (_ *steward, err error) {
 		Strand: l, seat: s.seat, feed: s.feed, source: s.source, reader: s.reader, remote: s.remote, queries: s.queries,
 		contact: s.contact, arbiter: s.histories.arbiter, presence: s.circle.presence, herald: s.circle.herald,
 	}
+	s.copyReport.lock = task.NewLongLock()
 	return &steward{
 		Strand: l, roles: s.roles, seat: s.seat, copier: s.copier, reader: s.reader, submitter: s.submitter, remote: s.remote,
 		joiner: s.admission.joiner, circle: s.circle, histories: s.histories, usher: &usher{Strand: l, seat: s.seat},
+		copyReport: &s.copyReport,
 	}, nil
 }
 

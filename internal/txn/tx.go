@@ -98,6 +98,9 @@ func (t *Tx) RunAll(ctx context.Context, statements []programs.Statement) (resul
 		}
 		return results, t.manager.explainClosing(err)
 	}
+	if t.manager.Retired() && t.manager.strand.Context().Err() != nil { // its pages may still be in memory, but it could never commit
+		return nil, errCopyDropped
+	}
 	for i, s := range statements {
 		result, err := t.local.Run(ctx, s)
 		if err != nil {
