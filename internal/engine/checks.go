@@ -84,19 +84,23 @@ func (c *conn) verifyStoredChecks(table string, checks []check) error {
 	if len(checks) == 0 {
 		return nil
 	}
-	return c.configured(map[sqlite3.DBConfig]bool{sqlite3.DBCONFIG_DQS_DML: true}, func() error { return verifyChecks(c.query, table, checks) })
+	return c.configured(map[sqlite3.DBConfig]bool{sqlite3.DBCONFIG_DQS_DML: true}, func() error { return verifyChecks(c.screenedQuery, table, checks) })
 }
 
 // addColumn runs an ALTER TABLE that adds a column. SQLite would put every row through all of the table's checks, as if
 // this member wrote it now. No row is written, so only the new column's checks apply.
 func (c *conn) addColumn(p *prepared, args []byte) error {
+	// SQLite tests a generated column's NOT NULL by a statement of its own.
+	if err := c.screenOwn("SELECT * FROM " + sqlite3.QuoteIdentifier(p.Object) + " NOT INDEXED"); err != nil {
+		return err
+	}
 	if err := c.withoutChecks(func() error { return c.execute(p, args, &c.out) }); err != nil {
 		return err
 	}
 	if err := cmp.Or(c.resolveColumn(p.Object, p.sql), c.checkAddedDefault(p.Object)); err != nil {
 		return err
 	}
-	return verifyChecks(c.query, p.Object, checksIn(p.sql, func(check) bool { return true }))
+	return verifyChecks(c.screenedQuery, p.Object, checksIn(p.sql, func(check) bool { return true }))
 }
 
 // resolveColumn compiles the expressions in a column's new definition. SQLite reads them only as part of a stored schema,

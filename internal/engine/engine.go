@@ -40,6 +40,8 @@ type Budget struct {
 	MaxDirtyPages int
 	// MaxResult lowers the bound on a one-shot program's results, in bytes.
 	MaxResult int
+	// ProvesSuspects lets it spend the time to prove sound what the leader has yet to check. That suits no run that gives a verdict.
+	ProvesSuspects bool
 }
 
 // Outcome is the verdict on one program.

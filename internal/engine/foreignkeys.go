@@ -41,9 +41,11 @@ func (c *conn) keysOf(table string) (keys []foreignKey, _ error) {
 	return keys, err
 }
 
+const selectChildren = `SELECT name FROM main.sqlite_schema WHERE type = 'table' AND rootpage > 0 AND sql LIKE '%references%'`
+
 // brokenKeys lists the foreign keys that a row may break, and gives the reason for refusing each.
 func (c *conn) brokenKeys() (keys []foreignKey, reasons []error, err error) {
-	tables, err := c.query(`SELECT name FROM main.sqlite_schema WHERE type = 'table' AND rootpage > 0 AND sql LIKE '%references%'`)
+	tables, err := c.query(selectChildren)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -200,6 +202,15 @@ func (o oldOrphans) cover(key foreignKey, siblings []foreignKey, value string, r
 
 // verifyForeignKeys checks every row, after a transaction in which SQLite didn't.
 func (c *conn) verifyForeignKeys() error {
+	children, err := c.query(selectChildren)
+	if err != nil {
+		return err
+	}
+	for _, child := range children {
+		if err := c.screenOwn(pragmaOn("foreign_key_check", text(child[0]))); err != nil {
+			return err
+		}
+	}
 	keys, reasons, err := c.brokenKeys()
 	if keys == nil {
 		return err

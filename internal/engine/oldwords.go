@@ -65,24 +65,40 @@ func (c *conn) mergeOldWords(index string) (bool, error) {
 	return c.db.TotalChanges()-before > 1, err // the command itself counts as one
 }
 
+// hasNoOldWords proves that an index has no uncovered entry, without writing to it.
+func (c *conn) hasNoOldWords(index string) (bool, error) {
+	if version, err := c.searchSetting(index, "version"); integer(version) != versionAfterSecureDelete {
+		return err == nil, err
+	}
+	definition, err := c.definitionOf(index)
+	if err != nil {
+		return false, err
+	}
+	if sound, err := c.hasNoSpareWords(index, definition); sound || err != nil {
+		return sound, err
+	}
+	if content, external := contentOption(definition); external && content == "" {
+		return false, nil
+	}
+	err = c.exec(rankedCommand(index, "integrity-check"), int64(1))
+	if isDataFault(err) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
 // checkOldWords proves that a merged index has no uncovered entry, or rebuilds it. Otherwise it returns the reason why it can't.
 func (c *conn) checkOldWords(index string) (reason string, _ error) {
-	if version, err := c.searchSetting(index, "version"); integer(version) != versionAfterSecureDelete {
+	if sound, err := c.hasNoOldWords(index); sound || err != nil {
 		return "", err
 	}
 	definition, err := c.definitionOf(index)
 	if err != nil {
 		return "", err
 	}
-	if sound, err := c.hasNoSpareWords(index, definition); sound || err != nil {
-		return "", err
-	}
 	content, external := contentOption(definition)
 	if external && content == "" {
 		return "it has no content to compare them with", nil
-	}
-	if err := c.exec(rankedCommand(index, "integrity-check"), int64(1)); !isDataFault(err) {
-		return "", err
 	}
 	if external {
 		return c.rebuildIfAlike(index)

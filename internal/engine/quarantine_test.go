@@ -3,6 +3,7 @@ package engine
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/strandline/strandline/internal/failure"
@@ -49,7 +50,9 @@ func TestWhatTheSecondReleaseWroteIsMendedOrRefusedWithItsRemedy(t *testing.T) {
 		s := openPages(t, secondReleasesExport(t))
 		for _, q := range oldQueries {
 			equal(t, s.unscreened(q.sql), q.unscreened)
-			if err := s.read(q.sql); !IsUnchecked(err) {
+			if q.unscreened == q.right { // the device proves it sound for itself
+				s.want(q.sql, q.right)
+			} else if err := s.read(q.sql); !IsUnchecked(err) {
 				t.Errorf("before the leader's check, %s gave %v", q.sql, err)
 			}
 		}
@@ -207,4 +210,65 @@ func TestNoProgramThatNeedsAnUncheckedObjectGetsAVerdict(t *testing.T) {
 		wantFailure(t, s.submit(admin, requestOf(t, actionsOf(statements...)...)).Err, failure.Overloaded, "another version")
 	}
 	s.want(`SELECT name FROM sqlite_schema WHERE name = 'later'`, "")
+}
+
+func TestTheNodesOwnChecksAreScreened(t *testing.T) {
+	for _, sql := range []string{
+		`ALTER TABLE fees ADD COLUMN more CHECK (fee <> '1.50')`, // which is what its users saw
+		`ALTER TABLE fees ADD COLUMN more AS (nullif(fee, '1.50')) NOT NULL`,
+		`PRAGMA foreign_keys = OFF; CREATE TABLE child(b REFERENCES keyed(b)); INSERT INTO child VALUES(1)`, // which only the stale index has
+	} {
+		t.Run(sql, func(t *testing.T) {
+			wantFailure(t, openPages(t, secondReleasesExport(t)).checkQuarantine().try(admin, sql), failure.Rejected, "An admin must")
+		})
+	}
+}
+
+func TestNoChainOfVirtualTablesGetsRoundTheQuarantine(t *testing.T) {
+	for _, sql := range []string{
+		`CREATE VIEW v AS SELECT rowid AS id, fee FROM fee_words; CREATE VIRTUAL TABLE f USING fts5(fee, content = v, content_rowid = id); SELECT fee FROM f`,
+		`CREATE VIEW v AS SELECT rowid AS id, 1 AS a FROM bare('rent'); CREATE VIRTUAL TABLE f USING fts5(a, content = v, content_rowid = id); SELECT rowid FROM f`,
+	} {
+		t.Run(sql, func(t *testing.T) {
+			wantFailure(t, openPages(t, secondReleasesExport(t)).checkQuarantine().try(admin, sql), failure.Rejected, "An admin must")
+		})
+	}
+}
+
+func TestASoundStrandIsUsableBeforeTheLeadersCheck(t *testing.T) {
+	const schema = `CREATE TABLE t(id INTEGER PRIMARY KEY, at, body); CREATE INDEX by_day ON t(date(at));
+		INSERT INTO t VALUES(1, '2026-01-01', 'rent'), (2, '2026-01-02', 'rest');`
+	for _, options := range []string{``, `, prefix = 2`, `, content = t, content_rowid = id, prefix = 2`, `, content = ''`} {
+		erase := `DELETE FROM f WHERE rowid = 2`
+		if strings.Contains(options, "content") {
+			erase = `INSERT INTO f(f, rowid, body) VALUES('delete', 2, 'rest')`
+		}
+		s := writtenByPlainSQLite(t, schema+`CREATE VIRTUAL TABLE f USING fts5(body`+options+`); INSERT INTO f(f, rank) VALUES('secure-delete', 1);
+			INSERT INTO f(rowid, body) SELECT id, body FROM t; DELETE FROM t WHERE id = 2;`+erase)
+		for range 3 { // enough for a statement to be cached
+			s.want(`SELECT count(*) FROM t WHERE date(at) = '2026-01-01'`, "1")
+			s.want(`SELECT rowid FROM f('re*')`, "1")
+		}
+		queued := script(t, `INSERT INTO t SELECT 3, '2026-01-01', 'rent' FROM f('rent'); INSERT INTO f(rowid, body) VALUES(3, 'rent');
+			INSERT INTO t(at) SELECT '2026-01-01' FROM f('rent')`)
+		wantFailure(t, s.submit(admin, queued).Err, failure.Overloaded, "another version")
+		must(t, s.writer.RunUntil(background, admin, queued, Budget{ProvesSuspects: true}).Err)
+		s.cut()
+		s.want(`SELECT count(*) FROM t WHERE date(at) = '2026-01-01'`, "4")
+	}
+}
+
+func TestADevicesProofHoldsOnlyForTheRowsThatItSaw(t *testing.T) {
+	const query = `SELECT count(*) FROM twice WHERE round(a) = 0`
+	tx := openPages(t, secondReleasesExport(t)).begin(admin)
+	defer tx.Close()
+	for _, sql := range []string{`SAVEPOINT s`, `DROP INDEX by_round`, `CREATE INDEX by_round ON twice(round(a))`, query, `ROLLBACK TO s`, `SELECT rowid FROM coarse('rent')`, `SELECT count(*) FROM sound`} {
+		_, err := tx.Run(background, stmt(sql))
+		must(t, err)
+	}
+	for _, sql := range []string{query, `SELECT 1 FROM coarse('rent'), sizeless('rent')`} {
+		if _, err := tx.Run(background, stmt(sql)); !IsUnchecked(err) {
+			t.Errorf("%s gave %v", sql, err)
+		}
+	}
 }

@@ -78,6 +78,39 @@ func (c *conn) checkSuspect(s suspect) error {
 	return c.conclude(s, reason)
 }
 
+// provesSound is the part of the leader's check that writes nothing. It keeps a sound strand readable on a device that was
+// upgraded offline. What a transaction writes leaves a sound object sound, except that a delete may uncover old words.
+func (c *conn) provesSound(s suspect) (sound bool, _ error) {
+	if slices.Contains(c.proved, s) {
+		return true, nil
+	}
+	_, table, err := c.namesOf(s)
+	if err != nil {
+		return false, err
+	}
+	switch s.kind {
+	case oldDefault:
+		var columns string
+		columns, err = ambiguousColumns(c.query, c.file.base, table, column.hasAmbiguousDefault)
+		sound = columns == ""
+	case staleIndex:
+		var stale bool
+		err = c.withoutChecks(func() (err error) { stale, err = c.hasStaleIndex(table); return err })
+		sound = !stale
+	case oldWords:
+		c.spoiled = true // by a temporary table
+		defer c.db.SetLastInsertRowID(c.db.LastInsertRowID())
+		if err = c.exec(flushSearches); err == nil {
+			sound, err = c.hasNoOldWords(table)
+		}
+	}
+	sound = sound && err == nil
+	if sound && (c.readOnly || s.kind != oldWords) {
+		c.proved = append(c.proved, s)
+	}
+	return sound, err
+}
+
 // conclude releases s, or keeps it for a reason.
 func (c *conn) conclude(s suspect, reason string) error {
 	same := func(other suspect) bool { return other == s }

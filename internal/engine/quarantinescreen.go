@@ -29,16 +29,30 @@ func (c *conn) screenSuspects(p *prepared) error {
 	if err != nil {
 		return err
 	}
-	inner, err := c.screenVirtualTables(p, code, list)
-	if err != nil {
-		return err
-	}
-	for _, sql := range inner {
-		more, err := c.codeIfSound(sql)
+	return c.screenCode(p, code, list)
+}
+
+func (c *conn) screenCode(p *prepared, code [][]any, list []suspect) error {
+	var searched []suspect
+	// A virtual table's own statements may use other virtual tables.
+	for added, followed := code, map[string]bool{}; len(added) > 0; code = append(code, added...) {
+		inner, searches, err := c.followVirtualTables(p, added, list)
 		if err != nil {
 			return err
 		}
-		code = append(code, more...)
+		added, searched = nil, append(searched, searches...)
+		for _, sql := range slices.DeleteFunc(inner, func(sql string) bool { return followed[sql] }) {
+			more, err := c.codeIfSound(sql)
+			if err != nil {
+				return err
+			}
+			added, followed[sql] = append(added, more...), true
+		}
+	}
+	for _, s := range searched { // only now, since a proof may give virtual tables new addresses
+		if err := c.dependOn(p, s); err != nil {
+			return err
+		}
 	}
 	for _, s := range list {
 		if err := c.screenTrees(p, code, s); err != nil {
@@ -48,6 +62,27 @@ func (c *conn) screenSuspects(p *prepared) error {
 	return nil
 }
 
+// screenOwn screens a statement by which the node itself judges rows.
+func (c *conn) screenOwn(sql string) error {
+	list, err := c.suspects()
+	if len(list) == 0 {
+		return err
+	}
+	code, err := c.codeIfSound(sql)
+	if err != nil {
+		return err
+	}
+	return c.screenCode(&prepared{sql: sql}, code, list)
+}
+
+// screenedQuery is [conn.query] for such a statement. It takes no arguments.
+func (c *conn) screenedQuery(sql string, _ ...any) ([][]any, error) {
+	if err := c.screenOwn(sql); err != nil {
+		return nil, err
+	}
+	return c.query(sql)
+}
+
 // codeIfSound returns no code for a statement that doesn't compile, since that reads nothing.
 func (c *conn) codeIfSound(sql string) ([][]any, error) {
 	code, err := c.codeOf(&prepared{text: sql})
@@ -55,6 +90,18 @@ func (c *conn) codeIfSound(sql string) ([][]any, error) {
 		return nil, nil
 	}
 	return code, err
+}
+
+// dependOn refuses a statement that needs s, unless the device can prove s sound for itself.
+func (c *conn) dependOn(p *prepared, s suspect) error {
+	if !s.unchecked() || !c.budget.ProvesSuspects {
+		return c.refusalOf(s)
+	}
+	p.wanted = false // the proof is of these pages, and a cached statement would run on others
+	if sound, err := c.provesSound(s); sound || (err != nil && !isDataFault(err)) {
+		return err
+	}
+	return c.refusalOf(s)
 }
 
 // screenTrees looks for the b-trees of a suspect among those that code opens. A table's indexes hold its values too.
@@ -85,16 +132,16 @@ func (c *conn) screenTrees(p *prepared, code [][]any, s suspect) error {
 			}
 		case s.kind == staleIndex && name == table && p.copiesWhole(table): // in any order, these are its rows
 		default:
-			return c.refusalOf(s)
+			return c.dependOn(p, s)
 		}
 	}
 	return nil
 }
 
-// screenVirtualTables refuses a search of a suspect FTS5 table. It returns the statements that the virtual tables in code may run by themselves.
-func (c *conn) screenVirtualTables(p *prepared, code [][]any, list []suspect) (inner []string, _ error) {
+// followVirtualTables returns the statements that the virtual tables in code may run by themselves, and the suspects that code searches.
+func (c *conn) followVirtualTables(p *prepared, code [][]any, list []suspect) (inner []string, searched []suspect, _ error) {
 	if !slices.ContainsFunc(code, usesVirtualTable) {
-		return nil, nil
+		return nil, nil, nil
 	}
 	if slices.Contains(p.reads, "pragma_foreign_key_check") {
 		inner = append(inner, "PRAGMA foreign_key_check")
@@ -104,20 +151,20 @@ func (c *conn) screenVirtualTables(p *prepared, code [][]any, list []suspect) (i
 		if s.kind == oldWords {
 			name, _, err := c.namesOf(s)
 			if err != nil {
-				return nil, err
+				return nil, nil, err
 			}
 			searches[caps.Fold(name)] = s
 		}
 	}
 	tables, err := c.query(`SELECT name, sql FROM main.sqlite_schema WHERE type = 'table' AND rootpage = 0`)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	for _, t := range tables {
 		name, definition := caps.Fold(text(t[0])), text(t[1])
 		use, err := c.useOf(name, code)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		if content, _ := contentOption(definition); content != "" && use.any {
 			inner = append(inner, "SELECT * FROM "+shadowTable(content, ""))
@@ -126,12 +173,12 @@ func (c *conn) screenVirtualTables(p *prepared, code [][]any, list []suspect) (i
 			name, use.searches = first, use.any
 		}
 		if s, listed := searches[name]; listed && use.searches {
-			return nil, c.refusalOf(s)
+			searched = append(searched, s)
 		} else if listed && p.renewsSearch(name) {
 			p.cures = append(p.cures, s)
 		}
 	}
-	return inner, nil
+	return inner, searched, nil
 }
 
 func usesVirtualTable(op []any) bool { return op[opcode] == "VOpen" || op[opcode] == "VUpdate" }

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -21,6 +22,10 @@ type drop struct {
 	changed []string // the other tables whose rows it has changed
 }
 
+// flushSearches makes FTS5 write out the changes that it holds in memory. Before a drop, that keeps those of earlier statements
+// from being blamed on it. After one, it shows those of the drop's own triggers.
+const flushSearches = `SAVEPOINT strand_flush; RELEASE strand_flush`
+
 // dropOf returns nil for any other statement.
 func dropOf(p *prepared) *drop {
 	if p.Action != "drop" || p.ObjectType != "table" {
@@ -29,27 +34,38 @@ func dropOf(p *prepared) *drop {
 	return &drop{prepared: p}
 }
 
-// rowParts are the parts of a virtual table that change with its rows. FTS5 may write its others for an earlier statement.
-var rowParts = []string{"_content", sizesSuffix, "_rowid"}
-
 // note is shown each row that changes. Only a key's action, or a trigger that one fires, runs deeper than the statement.
-// But a virtual table that such a trigger writes to changes its parts by statements of its own.
+// Any other row of another table is SQLite's own, or in a part of a virtual table, which runs statements for itself.
 func (d *drop) note(row *sqlite3.PreUpdateData) {
-	table, reached := caps.Fold(row.Table), row.Depth() > 0
-	for _, part := range rowParts {
-		if owner, isPart := strings.CutSuffix(table, part); isPart && !reached && table != d.Object && slices.Contains(d.writes, owner) {
-			table, reached = owner, true
-		}
+	table := caps.Fold(row.Table)
+	if table == d.Object || (isInternal(table) && row.Depth() == 0) {
+		return
 	}
-	if reached && table != d.Object {
+	if suffix := strings.LastIndexByte(table, '_'); suffix >= 0 && row.Depth() == 0 {
+		table = table[:suffix]
+	}
+	if table != d.Object {
 		d.changed = addName(d.changed, table)
 	}
 }
 
+// followDrop precedes a statement, and returns nil unless that is a DROP TABLE.
+func (c *conn) followDrop(p *prepared) (*drop, error) {
+	d := dropOf(p)
+	if d == nil {
+		return nil, nil
+	}
+	return d, c.exec(flushSearches)
+}
+
 // refuseCascades ends the transaction of a DROP TABLE that has changed another table, since a tool may ignore the error and go on.
-func (c *conn) refuseCascades(d *drop) error {
-	if d == nil || len(d.changed) == 0 {
+func (c *conn) refuseCascades() error {
+	d := c.dropping
+	if d == nil {
 		return nil
+	}
+	if err := c.exec(flushSearches); err != nil || len(d.changed) == 0 {
+		return err
 	}
 	c.ended = true
 	return d.refusal("inside the transaction")
@@ -66,8 +82,11 @@ func (f *plainFile) runDrop(sql string) error {
 	if d == nil {
 		return f.exec(sql)
 	}
+	if err := f.exec(flushSearches); err != nil {
+		return err
+	}
 	f.db.PreUpdateHook(func(row sqlite3.PreUpdateData) { d.note(&row) })
-	err := f.exec(sql)
+	err := cmp.Or(f.exec(sql), f.exec(flushSearches))
 	f.db.PreUpdateHook(nil)
 	if len(d.changed) > 0 {
 		return d.refusal("before any BEGIN")

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/strandline/strandline/internal/failure"
@@ -149,4 +150,34 @@ func TestAScriptThatIsImportedDoesNotSilentlyEmptyAChildTable(t *testing.T) {
 	_, _, err := Import(background, withKeys, TempSpace{Dir: t.TempDir()})
 	wantFailure(t, err, failure.Rejected, "before any BEGIN")
 	wantFailure(t, newStrand(t, "").restoreFrom(t, withKeys, false), failure.Rejected, "rows of payments")
+}
+
+// FTS5 keeps a change in memory until a savepoint or the commit, and some of its tables have no part that changes sooner.
+func TestADropChangesNoVirtualTable(t *testing.T) {
+	const search = `SELECT rowid FROM other('word')`
+	for _, module := range []string{`fts5(a, content = '', columnsize = 0)`, `fts5(a)`} {
+		erase := `DELETE FROM other`
+		if strings.Contains(module, "content") {
+			erase = `INSERT INTO other(other, rowid, a) VALUES('delete', 1, 'word')`
+		}
+		tables := `CREATE TABLE users(id INTEGER PRIMARY KEY, boss REFERENCES users ON DELETE CASCADE); INSERT INTO users VALUES(1, NULL), (2, 1);
+			CREATE VIRTUAL TABLE other USING ` + module + `; INSERT INTO other(rowid, a) VALUES(1, 'word'); CREATE TRIGGER gone AFTER DELETE ON users BEGIN ` + erase + `; END;`
+		t.Run(module, func(t *testing.T) {
+			s := newStrand(t, tables)
+			wantFailure(t, s.try(admin, `DROP TABLE users`), failure.Rejected, "rows of other:")
+			wantFailure(t, s.migrate(`DROP TABLE users`), failure.Rejected, "rows of other:")
+			s.want(search, "1")
+		})
+		t.Run(module+" imported", func(t *testing.T) {
+			for _, drop := range []string{tables + `DROP TABLE users`, `BEGIN;` + tables + `DROP TABLE users; COMMIT`} {
+				_, _, err := Import(background, writeFile(t, `PRAGMA foreign_keys = ON;`+drop), TempSpace{Dir: t.TempDir()})
+				wantFailure(t, err, failure.Rejected, "rows of other:")
+			}
+			importStrand(t, writeFile(t, `PRAGMA foreign_keys = ON; BEGIN;`+tables+`UPDATE users SET boss = NULL; ANALYZE; DROP TABLE users; COMMIT`)).want(search, "1")
+		})
+	}
+	_, _, err := Import(background, writeFile(t, `PRAGMA foreign_keys = ON; BEGIN; CREATE VIRTUAL TABLE other USING rtree(id, low, high);
+		CREATE TABLE users(id INTEGER PRIMARY KEY, boss REFERENCES users ON DELETE CASCADE); INSERT INTO users VALUES(1, NULL), (2, 1); INSERT INTO other VALUES(1, 2, 3);
+		CREATE TRIGGER gone AFTER DELETE ON users BEGIN DELETE FROM other; END; DROP TABLE users; COMMIT`), TempSpace{Dir: t.TempDir()})
+	wantFailure(t, err, failure.Rejected, "rows of other:")
 }

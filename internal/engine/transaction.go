@@ -27,6 +27,8 @@ type transaction struct {
 
 	dropping *drop // the running statement, if it is one
 
+	proved []suspect // see provesSound
+
 	quotedBodies []string // the new views and triggers that have double quotes in them
 	dumped       []string // a dump's virtual tables, which wait for loadDumpedTables
 	newTables    []string // those that it has created from a list of columns
@@ -229,6 +231,9 @@ func (c *conn) run(sql, args []byte, mayContinue bool) (p *prepared, e programs.
 
 // forgetSchemaAfter drops what was learned of a schema that p may have changed, or rolled back.
 func (c *conn) forgetSchemaAfter(p *prepared) {
+	if p.Kind == sqltext.Savepoint { // rows that a proof didn't see may be back
+		c.proved = nil
+	}
 	if p.Class == sqltext.ClassSchema || p.cures != nil || p.Kind == sqltext.Savepoint && (c.schemaChanged || c.hasTemporary) {
 		c.members.clear()
 		clear(c.tables)
@@ -279,7 +284,10 @@ func (c *conn) perform(p *prepared, args []byte) (e programs.Effect, err error) 
 	if p.cures != nil {
 		c.startSchemaWork()
 	}
-	dropping := dropOf(p)
+	dropping, err := c.followDrop(p)
+	if err != nil {
+		return e, err
+	}
 	c.dropping = dropping
 	switch {
 	case p.Class == sqltext.ClassSchema:
@@ -298,12 +306,12 @@ func (c *conn) perform(p *prepared, args []byte) (e programs.Effect, err error) 
 	if err == nil && p.Ending != sqltext.GoesOn {
 		err = c.endPart(p)
 	}
+	if err == nil {
+		err = c.refuseCascades()
+	}
 	c.dropping = nil
 	if c.rows.violation != nil {
 		return e, c.rows.violation
-	}
-	if err == nil {
-		err = c.refuseCascades(dropping)
 	}
 	if e.LastInsertID = c.db.LastInsertRowID(); p.Class == sqltext.ClassChange {
 		e.RowsAffected = min(c.db.Changes(), c.db.TotalChanges()-totalWas) // one that never started leaves an older count

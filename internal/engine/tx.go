@@ -40,7 +40,7 @@ func (p *Pool) Begin(base Base, env Env, writable bool) (*Tx, error) {
 		env.Now = time.Now()
 	}
 	err = c.guard(context.Background(), func() error {
-		budget := Budget{MaxDirtyPages: maxOverlayPages}
+		budget := Budget{MaxDirtyPages: maxOverlayPages, ProvesSuspects: true}
 		if writable {
 			return c.begin(env, false, budget)
 		}

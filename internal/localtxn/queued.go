@@ -122,7 +122,7 @@ func (m *Manager) runQueued(ctx context.Context, r *Reading, o forecast, writes 
 		m.reader.Freshen(&env)
 		env.Position = r.Env.Position + uint64(o.included)
 		budget := sequencer.Budget
-		budget.MaxDirtyPages = maxForecastPages
+		budget.MaxDirtyPages, budget.ProvesSuspects = maxForecastPages, true
 		switch outcome := writer.RunUntil(ctx, env, w.GetTransaction().GetProgram(), budget); {
 		case ctx.Err() != nil:
 			return nil, ctx.Err()
