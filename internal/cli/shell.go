@@ -53,6 +53,10 @@ func (a *app) runShell(ctx context.Context, node *client.Client, name string, o 
 	}
 	s := &shell{app: a, node: node, name: status.Strand, options: o}
 	signal.Reset(os.Interrupt, syscall.SIGTERM) // from here on, an interrupt stops one statement
+	// One that comes between a statement and the next prompt would otherwise end the shell, and leave the terminal raw.
+	stray := make(chan os.Signal, 1)
+	signal.Notify(stray, os.Interrupt)
+	defer signal.Stop(stray)
 	ctx = context.WithoutCancel(ctx)
 
 	editor := liner.NewLiner()
