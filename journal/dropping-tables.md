@@ -20,7 +20,8 @@ A table's references to itself, and a child that has no row to lose, are no reas
 
 `SET NULL`, `SET DEFAULT`, deferred keys, `WITHOUT ROWID` children, odd spellings of the name, a trigger's `RAISE(FAIL)` and a client that ignores the error were all caught already.
 
-**Not seen.** Where no ordinary table changes, such a trigger's delete from an FTS5 table that has `columnsize = 0` and no content of its own changes no row until the commit. Nor is a virtual table followed in an imported script.
+**A review** closed two more. A trigger's delete from an FTS5 table with `columnsize = 0` and no content changes no row until the commit, and an import followed no virtual table at all.
+Both came from a list of the parts that change with a table's rows. A savepoint before and after the drop now makes FTS5 write out what it holds, so every changed row is the drop's own, and the list is gone.
 
 **Cost.** A script that drops a parent before its children, with rows in both, now fails. It must drop the children first, `DELETE` first, or switch keys off.
 

@@ -11,7 +11,7 @@
 [The scrub](scrub.md) mended what it could, and let all else through. With the real programs, a strand that the second release wrote and the third took over gave a member's fresh reads six wrong answers of six. Four stayed wrong on the leader.
 
 **The rule.** Each object of those kinds is listed until it is proved or mended, and no statement that depends on a listed one runs.
-Of those six queries, three now give the right answer and three the remedy. All six are refused on a device that was upgraded offline. So they are if the first release wrote the strand.
+Of those six queries, three now give the right answer and three the remedy. All six are refused on a device that was upgraded offline, since none of those objects is sound. So they are if the first release wrote the strand.
 
 ## Where the list is
 
@@ -31,7 +31,19 @@ SQLite plans a statement again once it has its arguments, and can then take a st
 
 The third release let a transaction use a stale index if it was mended by the commit. But it had then read wrongly, so now only the remedies themselves may touch a suspect.
 
-The node's own checks are not screened: those of the foreign keys at a commit that had them off, and of a `CHECK` that `ADD COLUMN` brings. They show no row, but could misjudge one.
+The node's own checks are screened too: that of the foreign keys at a commit that had them off, and those that `ADD COLUMN` brings. At first they weren't, and a review committed an orphan whose parent only a stale index had.
+It also read a refused table, and searched a refused index, through a second FTS5 table whose content was a view of the first. The screen now follows such chains to their end.
+
+## Before the leader's check
+
+At first every unchecked object was refused. So a phone that went from the third release to this one offline lost every search of a sound index. One queued insert into a table with an index on a date also failed all its reads with queued writes.
+
+| Option | Why not, or why |
+|---|---|
+| Run the whole check on an overlay, and read that | It would mend too, but holds up to 48 MiB on a phone, and is a second kind of snapshot |
+| Have the transaction make the proofs that write nothing | Kept. It costs a scan of the object in each transaction, until the leader's result arrives. Neither the proof nor the statement is cached, since connections are shared between strands |
+
+The leader's own runs never do so, or a proof that ran out of time would become a verdict.
 
 ## Proofs
 
@@ -74,7 +86,7 @@ Measured on a machine that was busy with other work, so times vary by a fifth or
 | The first on one that must load the schema | 454 to 518 µs, 551 allocations | 464 to 582 µs, 603 allocations |
 
 Every write waits for the check once, also where the third release had made its own. In one run each, the first write after the upgrade took 0.03 s with a million rows and a plain index, and 0.96 s with an index on `date(at)`.
-With a search table of 200,000 alike documents it took 0.12 s. A large index was not measured. Its merge used to go between the writes, and now comes before them.
+With a search table of 200,000 alike documents it took 0.12 s. With 500,000 documents of 20 random words, in 45 MiB, the check took 2.8 s. Its merge used to go between the writes, and now comes before them.
 
 A damaged contentless index that the third release would have patched now needs its admin. Until an admin acts, a queued write that needs a refused object is rejected, with the remedy.
 
@@ -91,6 +103,7 @@ A damaged contentless index that the third release would have patched now needs 
 | `TestNoWriteUsesAnIndexThatCannotBeRebuilt` | Its second remedy drops the index before it deletes. Its `max(a)` takes the index's collation, since without that it doesn't use the index, and rightly runs |
 | `TestAScrubRebuildsOnlyStaleIndexesAndLargeOnesToo` | Compares the sound index's page, since every step now changes the schema |
 | `TestAScrubMergesAnIndexWithinTheRoomThatThereIs`, `TestIndexesAreCheckedBeforeAnyJobAndAgainAfterAShortage`, `TestAStrandOfAnEarlierReleaseIsScrubbedOnceItIsUsed` | The same demands of the new steps |
+| `TestWhatTheSecondReleaseWroteIsMendedOrRefusedWithItsRemedy` | Demanded that the four sound objects be refused before the check. It now demands their right answers, and still the refusal of the eleven others |
 | `TestAJoinDoesNotWaitForALargeIndexToBeSearched` | Deleted with that search. A join does now wait for the check, like every write |
 | `TestAnIndexOnAnAddedColumnStaysSoundAndImports` | Its file is an export, since any other is now refused |
 | `TestSystemTablesAreUntouchable`, `TestScriptsMatchTheSQLiteShell` | Count the new view, and an export's new table, among the system's |

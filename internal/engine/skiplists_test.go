@@ -46,6 +46,7 @@ func TestSkipListsSurviveAnyDeletes(t *testing.T) {
 }
 
 func TestOldSkipListsGiveNoWrongRow(t *testing.T) {
+	openPages(t, olderSQLitesFile(t)).want(searchNotes, "12") // before a merge rewrites them
 	openPages(t, olderSQLitesFile(t)).checkQuarantine().want(searchNotes, "12")
 }
 
