@@ -8,6 +8,7 @@ import (
 	"github.com/strandline/strandline/internal/strand"
 	"github.com/strandline/strandline/internal/task"
 	"github.com/strandline/strandline/internal/timing"
+	"github.com/strandline/strandline/internal/voting"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -74,6 +75,10 @@ func (n *Node) handle(a arrival) {
 	case *wire.Envelope_Reply:
 		n.device.Answered(from, body.Reply)
 	case *wire.Envelope_Call:
+		if slot == nil && body.Call.GetRollCall() {
+			n.device.Send(from, link.Urgent, ids.Strand{}, &wire.Envelope{Body: &wire.Envelope_Reply{Reply: voting.AnswerEmptyHanded(body.Call)}})
+			return
+		}
 		n.serve(from, lane, s, body.Call)
 	case *wire.Envelope_Cancel:
 		n.calls.cancel(callID{from, body.Cancel.GetId()})

@@ -136,6 +136,20 @@ func TestAVoterThatWaitsSaysForWhomAndGoesOnAtItsOperatorsWord(t *testing.T) {
 	})
 }
 
+func TestAVoterThatHasDeletedTheStrandHoldsUpNoRollCall(t *testing.T) {
+	run(t, 2, 0, func(c *cluster) {
+		rebooted, host := c.devices[1], c.addHost()
+		c.awaitVoters(3, c.devices...)
+		c.isolate(host)
+		_, err := host.node.Evict(c.Context(), host.strand(), true)
+		c.must(err)
+		c.net.SetFate(healthy)
+		rebooted.crash()
+		rebooted.start()
+		rebooted.commitsWithin(time.Minute)
+	})
+}
+
 func TestAFullOrHungDiskHoldsUpARollCallOnlyUntilTheCallerHasANewSeat(t *testing.T) {
 	for name, breakable := range map[string]func(*device) *atomic.Bool{
 		"full": (*device).fillable,

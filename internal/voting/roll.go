@@ -233,6 +233,12 @@ func (s *Seat) AnswerRollCall(ctx context.Context, from ids.Device, claims wire.
 	return &wire.Reply{Body: wire.Marshal(answer)}, s.Replica.Log().Sync()
 }
 
+// AnswerEmptyHanded answers a roll call for a node that has deleted the strand, or lost it with its disk. It grants the claims
+// unsaved: it can only come back as a disk that is known to be lost, which learns the claims before it votes.
+func AnswerEmptyHanded(call *wire.Call) *wire.Reply {
+	return &wire.Reply{Id: call.GetId(), Body: wire.Marshal(&wire.Attendance{Change: uint32(store.Replaced), Claims: call.GetClaims()})}
+}
+
 // attendance describes this device, whose group may have a term that its log has yet to be given.
 func (s *Seat) attendance(term uint64) (*wire.Attendance, error) {
 	log := s.Replica.Log().State() // first, so that the answer names every change of voters up to the end that it gives

@@ -205,7 +205,13 @@ func (f *fault) remove(m *machine) error {
 	if m.rights == mayRead {
 		defer f.suffer(f.name, m.node, check.Dismissed)()
 	}
-	return f.expel(m, f.random.IntN(3) == 0, func() check.Op { return f.requestRemoval(m) })
+	asleep := f.random.IntN(3) == 0
+	return f.expel(m, asleep, func() check.Op {
+		if asleep && m.process.Role == devnet.Storage {
+			defer f.vouchWhileAway(m)()
+		}
+		return f.requestRemoval(m)
+	})
 }
 
 func (f *fault) requestRemoval(m *machine) check.Op {

@@ -6,9 +6,13 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
+	"sync"
 
 	"github.com/strandline/strandline/internal/devnet"
+	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/lab/check"
+	"github.com/strandline/strandline/internal/task"
 	"github.com/strandline/strandline/internal/witness"
 )
 
@@ -66,6 +70,28 @@ func (f *fault) outlastReboots() error {
 			return nil
 		})
 	})
+}
+
+// vouchWhileAway plays the operator of any voter that says that it waits for one which stays away until a commit.
+// That is truthful only in the disk lane, where no other disk can be an old one.
+func (f *fault) vouchWhileAway(away *machine) (stop func()) {
+	ctx, cancel := context.WithCancel(f.ctx)
+	awaited, _ := ids.ParseDevice(away.device) // the node printed it
+	waits := func(warning string) bool { return strings.Contains(warning, "waits for "+awaited.Short()+" to") }
+	var operator sync.WaitGroup
+	operator.Go(func() {
+		for task.Sleep(ctx, longestFault) {
+			_ = each(f.lasting(devnet.Storage), func(m *machine) error { // one that is down is asked next time
+				status, err := m.strand.Status(ctx)
+				if slices.ContainsFunc(status.Warnings, waits) {
+					f.note("%s is vouched for", m.name)
+					_, err = m.strand.Vouch(ctx)
+				}
+				return err
+			})
+		}
+	})
+	return func() { cancel(); operator.Wait() }
 }
 
 // withoutAVoter kills one of a whole set of voters, strikes the others, and demands that every other node works.

@@ -1,0 +1,82 @@
+# A voter that starts votes only on proof
+
+**Decision:** the proof is the machine's memory, a roll call of all the voters with a saved claim, a new seat, or the operator's word. Marks and stamps only accuse.
+`internal/witness/start.go` and `internal/voting/doubt.go` have the safety argument.
+
+## The problem
+
+A and B commit, B's disk goes back to a snapshot, and A is away. B and C then have the same disks and messages as if nothing had committed and B had merely restarted, so they go on in both runs or in neither.
+With three voters, commits that need two and restarts that need two can't survive one rollback. [Marks](disk-states.md) narrowed the window, and two tests showed the loss that was left.
+
+## The options
+
+| | After kills, with one of three away | After a reboot, the same | Unwitnessed rollback | Unwitnessed clone |
+|---|---|---|---|---|
+| Marks alone, as in the third release | Goes on | Goes on | Lost | Lost |
+| A mark before each acknowledgement | Not built: it makes the relay a voter | | | |
+| A roll call at every start (prototype) | Waits | Waits | Kept | Kept |
+| **That, unless the machine's memory answers for the disk** | 1.3 to 1.9 s | Waits, until 2.1 s after the third is back | Kept | Kept |
+
+The times are of real processes on loopback. Before it was built, the rule passed 15 exhaustive searches of a small model, of 176 million states, in which 23 weaker rules each lost a commit. That model is not in this repository, and it missed the first fault below.
+
+The prototype gave the disk a new id at each reboot. Peers keep stamps by disk id, so none could then accuse a disk that was rolled back and rebooted. Each strand would also have had to verify its replica by a fresh read, which wakes it. So the incarnation is a second number, which only seats and claims use.
+
+## What it costs
+
+**Availability.** `go test ./internal/node -run TestAvailability -v -days 365` runs real nodes on a virtual clock, with one seed and exponential spells. Every absence is a power cut, nobody runs `vouch`, and each change gets 30 s to settle, which isn't counted. A laptop that only sleeps loses nothing.
+
+| Three voters | Up; down | A majority runs, and the strand works under `--trust-disk` | It works by default |
+|---|---|---|---|
+| Servers | 30 days; 10 minutes | 100.000% | 100.000% |
+| Home machines | 7 days; 8 hours | 99.69% | 98.71% |
+| Two servers and a laptop | The laptop: 8 hours; 16 hours | 99.97% | 97.50% |
+| A server and two laptops | | 52.5% | 21.8% |
+| Laptops | | 27.3% | 7.9% |
+
+So servers pay nothing that a year shows, and part-time voters pay a great deal. `--trust-disk` is still off: with every disk trusted, 18 of 300 simulated runs failed, and their checkers counted 15 breaches of durability.
+
+**A commit.** The slate takes one write of 0.7 µs for each sync. Once every seat has a claim, the voters' messages for one lone commit grow from 737 bytes to 885.
+At 6bfae24e each message listed the claims, as it had when they were rare, and that came to 1,440. A message now has their digest, and lists them only for a receiver that has shown another.
+
+**A start.** Three real nodes with 2,000 idle strands, on a machine that was busy with other work. Two runs:
+
+| | Last message after | CPU of each node | Messages of each, in and out | Elections in all |
+|---|---|---|---|---|
+| All are killed | 2 to 9 s | 2.5 to 6.2 s | 16,000 | 0 |
+| All reboot | 4 s; 17 s | 7.8 to 9.3 s | 115,000 to 133,000 | 219; 357 |
+| One reboots | 5 s; 7 s | 4.9 s; 6.2 s | 38,000; 45,000 | 37; 62, on that node |
+
+Confirmation itself wakes no strand. The elections were not traced. Voters below their floors would explain them.
+
+**Waiting.** At first each of those strands searched for a majority by itself while the third node was away: 165,000 messages in 30 s, and most of a core. Now one strand at a time looks for a silent voter, which takes 1,200 messages and 6% of a core. `vouch` for all 2,000 takes 3.4 s.
+
+With five voters and one disk full or hung, a rebooted voter has a new seat in 4 to 9 s. With three or four, a new seat needs the same devices as a roll call, so such a disk counts as away.
+
+## What went wrong
+
+- **A removed voter need not be asked,** said the model, since a new leader applies the change before it serves. But Raft's leader first commits an empty entry, under the old voters. So a clone's original and the removed voter made a log of a later term. When the original came back by a roll call, that log won, and a commit was lost in about one run of ten. A superseded log now counts for nothing, and its device copies afresh if it ends in a later term.
+- **A voter that had asked for a new seat counted as a lost disk.** With one real loss that made a majority, and 2 of 150 seeds stopped for good. It now answers for its old seat's log, and among fewer than five it doesn't ask.
+- **A learner's log set a floor,** with entries that the leader had sent but never synced. A learner can't stand, so nobody could be elected. Its log now counts only if its promotion may have committed. **That case is open:** it needs `vouch`. A voter that fetched the best log, in place of waiting for it, would close it. That would also free two voters whose third dies just after their roll call, which need `vouch` too.
+- **A new seat took 23 s in one run of ten.** The leader spends a call on a ping when one is due, and the device's old seat always had the call that followed.
+- **A host that had deleted the strand blocked every roll call,** though it was running. `strandlab faults` found that on seed 71. It now answers as a lost disk.
+
+Still lost, as the manual says: all three disks going back while the relay loses its marks, and a founder going back to when it voted alone with no relay in reach. Both were run.
+The systemd unit's settings and the container recipe were not run: the test machine has no service manager.
+
+## Tests that changed
+
+`crash()` in `internal/node` is a power cut, and now clears the memory. `killProcess()` loses the same unsynced writes and keeps it. No rig sets `--trust-disk`.
+
+| Test | Change, and why |
+|---|---|
+| `TestWithoutAMajorityCommitsAreRefused…`, `TestACopyingVoterVotes…`, `TestAVoterThatTookADonorsLog…`, `TestNoFailedCallCostsALaggingVoter…`, `TestACheckpointThatCannotFit…`, `TestAnOrdinaryRestartNeedsOnlyAMajority…`, `TestARestoredFounderThatLeads…`, `TestAWriteInDoubtThatARecoveryKept…`, and the helpers `recoverWithFollower` and `rollBackUnwitnessed` | A voter that must vote while another is away is killed, where it lost power. `TestWhichRestartsNeedAVoterThatIsAway` demands the wait |
+| `TestAHostKilledAtAnyStep…`, `TestAVoterDoesNotAnswerAnOriginal…`, `TestNodeClosesCleanlyOnAFullDisk` | The disk comes with the memory of its time |
+| `TestARollbackThatNobodySaw…` | It demanded the loss, to test what follows. The memory now goes back too, which is outside the fault model |
+| `TestAVoterWaitsForTheRelay…` | The warning must name the voter that is awaited |
+| The two tests of three voters in `unwitnessed_test.go`, `TestAnOnlyDeviceThatWasMoved…`, `TestALateMarkTells…` | They were expected to fail, and now demand the fix. The script for a move just before the first upgrade passed with `vouch`, and is deleted |
+| `TestWhenACopyMayStandIn…` | Four rows about peers that ignore claims are gone. No roll call passes without the claim now, which `TestAClaimHoldsOnlyIf…` checks |
+| The simulator's rollbacks, and `unwitnessed-rollback` | They no longer wait for a mark or for calm commits, and the relays may go back too |
+| The simulator's demand that a harmed voter takes a new seat | A new claim in a roll call also passes. It always could happen, but floors have made it common |
+| `strandlab faults`, where a voter sleeps until its removal has committed | A voter that says that it waits for the sleeper is vouched for |
+
+These were each taken out, and a test failed: the token, the count, the announced token, the ousting of claims, pending changes, the superseded log, the wake below a floor, and quiet waiting. Leaving out the slate's write in step 4 fails none, since step 2 has already stored the count that the start found.
