@@ -39,6 +39,8 @@ A verdict that names no run or planted bug comes from reading. [fault-testing.md
 | `storm`'s phones repeat a refused first payment | A refusal within 5 s is promised, so one can't be forbidden. They are counted as `first_refusals`, which nothing bounds |
 | The last full-size runs have no tenfold phase, and two audits of `overload` were cut off | Runs, not tests. They show less, and were not repeated |
 | `staysIn` and `native.test.js` lose the case of a write that is prepared after a failed `exec` | Refusing it also [refused correct programs](bug-libsql-cached-statement-wedges.md). It is a known issue again, with `TestAStatementPreparedAfterAFailedCallStaysInItsTransaction`. This account is that of the change's author |
+| The checker's `Dismissed` excuses `not_found` on a host that is being removed | The old rule is wrong now that such a host deletes the strand. The excuse covers that host alone, but begins with the request, so a deletion before the removal's commit would pass. `TestAHostThatHasOnlyLostItsVoteKeepsItsCopy` covers that |
+| e0c0e333: the simulator's relay tells the time | No check changed, and real relays do so. But the simulator no longer meets a link that one clock timed, which only two directed tests now cover. [Ordinary links](link-clocks.md) are not refused |
 
 ## As strict, or stricter
 
@@ -115,3 +117,6 @@ A verdict that names no run or planted bug comes from reading. [fault-testing.md
 | 8577296: the test of a live query on a full disk becomes an expected failure | Sound, since its fix was undone. It fails if that is put back |
 | 013bf8e: `dev.txtar` ends with SIGHUP | As strict, by reading. SIGTERM is still sent earlier in it |
 | The test of a copy from a retired donor becomes an expected failure, and three others go | Their fix was undone, with the code that they tested. Nobody else judged this |
+| `TestAHostRestoredFromWhileItWasRemovedVotes` is split | The first half has the same assertions. The second has the old set-up and still demands the host's vote, but needs a relay or a commit, since the host has no copy left to ask from. Every real host has a relay |
+| Two tests of evicting a creator in part demand `unknown_outcome` | `forbidden` denied the deletions, and one of them now demands it of the repeat. This verdict is that of the change's author |
+| `TestTheDoctorNamesAStorageDeviceThatHasNoVote` grants storage to a sleeping device | It granted it just after a drop, which is now refused. The assertions are the same. This verdict is that of the change's author |

@@ -55,7 +55,26 @@ After two of three hosts had left, the founder's phone woke, became the second o
 
 ## Devices with no copy
 
-Storage could be granted to one, and it never voted. The roster now records who keeps none: at the redemption, or by a commit after dropping, and before fetching. Fetching a copy unasked was the other option, but the device may have no room.
+Storage could be granted to one, and it never voted. The roster now records who keeps none: at the redemption, or by a commit before dropping or fetching. Fetching a copy unasked was the other option, but the device may have no room.
+
+That commit first came after the drop, and a grant could slip between them: both succeeded at 6 of 13 offsets. Now each refuses what the other has done, and the log picks one. A drop therefore needs a strand that takes commits.
+The extra commit showed that a transaction whose pages were all in memory ran on after the drop, and failed only at its commit. It now fails, or begins again, at its next statement.
+
+## What a review found
+
+A second model read this and wrote `spare_test.go` and `standin_test.go`.
+
+**Removing a host could stop the strand.** The founder stood in and had just gone to sleep. The leader still took it for working, unseated the host first, and was left needing the founder.
+Any voter that stopped a moment before another's removal could be counted on so. A voter now counts only if it holds the commit that asked for the change. Unseating the founder first would have mended this one order only.
+
+**No order was found in which a host deletes a needed copy.** It keeps one after losing only its vote, and saves what a recovery lacks, whether it followed that or slept through it. A power cut at any step ends with the copy gone.
+
+| Case | Verdict |
+|---|---|
+| A recovered history removes the host, and an admin then chooses the old one | Nothing is lost, since the old voters went on without it. But the host stays away until `hosts add` |
+| A host is removed while the only other one is dead | The founder and the host both go on voting, and the removal stays unfinished |
+| A stolen admin removes the hosts | It could always delete every row on them by a commit, so it gains nothing |
+| A host deletes long after it heard, as at an upgrade | It doesn't ask again whether those voters still exist. The changelog says to export first |
 
 ## Tests that changed
 

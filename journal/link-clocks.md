@@ -21,6 +21,9 @@ An only voter that has just started also waits up to a second for a relay before
 
 **Cost.** 16 bytes an open invitation. Windows names no boot, so there a restart ends such a link. The code for macOS and Windows is only compiled, and no test puts a machine to sleep.
 
+A second model checked that the simulator's new clock hides no ordinary case. It used a real relay on loopback, and a build in which each start is a new boot, and a link made with no relay is refused.
+Links were made at once after `create`, a restart, `Resume` and a change of network, and after 12 idle seconds. All 15 worked after two restarts.
+
 ## Tests that changed
 
 | Test | Change and reason |

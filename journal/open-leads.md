@@ -4,7 +4,7 @@ Models saw each of these once, or found it by reading. They are where to look ne
 
 ## Could lose data or answer wrongly
 
-- In a strand of mixed versions: strands' names can still swap under an old leader.
+None is open.
 
 ## Could stop a strand or a device
 
@@ -17,9 +17,10 @@ Models saw each of these once, or found it by reading. They are where to look ne
 
 ## Not traced
 
-- A handover for distance may pick a voter that can't be elected. That is from reading.
-- A device that has dropped its copy can still be granted storage until its report of that commits. It never votes, and `doctor` warns.
-- Go's `Strand.Export` waits past its deadline on a disk that hangs.
+- A handover for distance may pick a voter that is caught up and of the strand's level, but can't be elected. That is from reading, and would cost one election.
+- Just after its machine has slept, an only voter still has its place at a relay but no longer trusts that relay's time, and `Invite` doesn't wait for it. Such a link would end at a reboot. That is from reading.
+- A former fellow can have a host that deleted a strand list it again, empty and within its creator's quota, since a ticket's date of joining is not signed. That is from reading.
+- Go's `Strand.Export` waits past its deadline if the disk that it writes to hangs. Returning sooner would let it replace the file after it had reported failure.
 
 ## Tests
 

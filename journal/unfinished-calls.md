@@ -25,7 +25,11 @@ Reading every call showed the same in `create`, `hosts add`, joining again, foll
 
 Taking every `POST` for a change was wrong too: Ctrl-C on a `SELECT` said that it may have taken effect.
 
-**One exception stays.** Evicting a creator bars it and deletes what it can. If the rest are refused, the code is `forbidden`, and the message lists both.
+Evicting a creator bars it and deletes what it can. If the rest were refused, the code was at first `forbidden`, which denied both. It is now `unknown_outcome`.
+Giving that every time would keep a client repeating for ever, so a repeat that changes nothing is `forbidden`.
+
+A second model found the phone's calls outside the rule. At `Close`, typed calls said `internal`, and `Call` said `invalid`, "the client closed its side of the connection". At its time limit `Call` said `internal`.
+That was 10 of the 14 cases of `TestAWaitThatIsCutShortIsNeitherInternalNorInvalid`. `Call` now ends its context with the causes that a server gives.
 
 ## A recovery key in doubt
 

@@ -39,7 +39,7 @@ func TestAHostThatARecoveredStrandRemovesKeepsWhatThatLacks(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			run(t, 2, 0, func(c *cluster) {
 				host, admin := c.thirdVoterAsHost(), c.join("admin")
-						admin.awaitFresh(0)
+				admin.awaitFresh(0)
 				admin.stop()
 				c.devices[0].mustExec(increment)
 				host.awaitFresh(1)
@@ -78,7 +78,6 @@ func TestAHostThatOnlyTheLosingHistoryRemovedCanBeAddedAgain(t *testing.T) {
 		host.follow(admin)
 		host.awaitFresh(0)
 		admin.remove(host)
-		host.awaitRemoval()
 		c.eventually("the deletion", func() bool { return !host.holdsStrand() })
 		voter.mustExec(increment)
 		c.net.SetFate(healthy)
