@@ -59,8 +59,9 @@ var ErrOvertaken = errors.New("the pages that are to replace its own can't be sh
 
 // vet keeps a copy from overwriting commits that the strand has lost. A copy leaps over every index at which
 // a checksum would show them. The replica diverges instead, and the next copy finds these pages still staged.
+// That holds across a recovery too, whose council names only an index and a term, which a rollback uses twice.
 func (c *Copier) vet(ctx context.Context, staged pages.Source, mark store.Mark) error {
-	if c.Facts().Continuable() {
+	if c.Replica.State().Usable() {
 		switch lacks, err := c.isLackingIn(ctx, staged, mark); {
 		case ctx.Err() != nil:
 			return context.Cause(ctx)
@@ -84,6 +85,7 @@ func (c *Copier) isLackingIn(ctx context.Context, staged pages.Source, mark stor
 	}
 	defer head.Release()
 	own, theirs := sequencer.State{Pages: head, Position: head.Position}, sequencer.State{Pages: staged, Position: mark.Position}
+	theirs.Recovered = !c.Facts().Continuable()
 	if descends, err := sequencer.Descends(ctx, c.Replica.Pool, own, theirs); descends || err != nil {
 		return false, err
 	}

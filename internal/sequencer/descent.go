@@ -13,6 +13,9 @@ import (
 type State struct {
 	Pages    pages.Source
 	Position uint64
+	// Recovered says that a recovery lies between it and the earlier state. It needn't hold that one's verdicts, such as
+	// that on the closing itself, since devices ask for those again.
+	Recovered bool
 }
 
 // Descends reports whether a state that is further on in the log holds every commit and verdict of an earlier one.
@@ -38,6 +41,9 @@ func Descends(ctx context.Context, pool *engine.Pool, earlier, later State) (boo
 	theirs, err := tenuresIn(now, maxTenures)
 	if err != nil || !continues(theirs, cmp.Or(own...), earlier.Position) {
 		return false, err
+	}
+	if later.Recovered {
+		return true, nil
 	}
 	lacks, err := lacksVerdicts(ctx, before, now)
 	return err == nil && !lacks, err

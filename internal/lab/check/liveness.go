@@ -134,6 +134,8 @@ func (c *checker) checkAnswers() {
 				c.deletedOnDismissal(op) || op.Code == failure.Internal && c.anyoneSuffered(op.Start, op.End, IOErrors)
 		case failure.Invalid:
 			fits = (op.Level == Stale || op.Kind == Forecast) && c.suffered(op.Node, op.Start, op.End, NoCopy)
+		case failure.Frozen:
+			fits = c.suffered(op.Node, op.Start, op.End, Frozen)
 		case failure.SQL, failure.TooLarge:
 			fits = false
 		default:

@@ -177,6 +177,8 @@ const (
 	Evicted Effect = "evicted"
 	// Dismissed: the node, a host, was being removed for good, after which it deletes the strand.
 	Dismissed Effect = "dismissed"
+	// Frozen: the node was on a history that a recovery had frozen, or was about to. End is when an admin had chosen.
+	Frozen Effect = "frozen"
 	// DiskFull: the node had no space.
 	DiskFull Effect = "disk_full"
 	// IOErrors: some of the node's system calls failed, though its disk lost nothing. End is when it had recovered.

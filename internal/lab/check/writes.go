@@ -175,7 +175,7 @@ func (c *checker) checkSettled(op *Op, verdicts []*Op) {
 }
 
 var passingFailures = []failure.Code{
-	failure.NoQuorum, failure.UnknownOutcome, failure.Overloaded, failure.CatchingUp, failure.DiskFull, failure.Internal,
+	failure.NoQuorum, failure.UnknownOutcome, failure.Overloaded, failure.CatchingUp, failure.DiskFull, failure.Internal, failure.Frozen,
 }
 
 // outlived reports whether an outbox that accepted op was seen empty afterwards, with its disk unharmed.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/devnet"
@@ -11,7 +12,8 @@ import (
 )
 
 // recoverAndChoose has an admin recover without voters that hold more, and that come back. Their history must freeze.
-// The admin then chooses either while nodes fail, and every commit of the chosen one must be there. Each is judged by itself.
+// The admin then chooses either while nodes fail, and every commit of the chosen one must be there. That one is under load throughout,
+// and writes that are queued on the frozen one must reach it too. Each history is judged by itself.
 func (f *fault) recoverAndChoose() error {
 	return f.aside(cast{voters: 3, devices: 2}, func(f *fault) error {
 		devices := f.lasting(devnet.Device)
@@ -34,15 +36,32 @@ func (f *fault) recoverAndChoose() error {
 		sides, records := [][]*machine{split.others, {founder, follower}}, []*check.Record{split.old, recovered}
 		kept := f.random.IntN(len(sides))
 		f.Rewind(records[kept])
-		f.keep(split.others...)
+		f.setAside(sides[1-kept]...)
+		f.keep(sides[kept]...)
+		var thaws []func()
+		for _, m := range split.others {
+			thaws = append(thaws, f.suffer(f.name, m.node, check.Frozen))
+		}
+		f.loadLightly(f.session)
+		f.keep(sides[1-kept]...)
 		if err := f.amid(func() {
 			f.awaitWarning(admin, "strand is frozen")
+			for _, m := range split.others {
+				f.newUser(m.node).queue()
+			}
+			f.wait(time.Second, 3*time.Second)
 			f.choose(oneOf(f.random, admin, founder), records, kept)
 			for _, m := range sides[1-kept] {
 				f.awaitReport(m, lastTransfer(records[1-kept]))
 			}
 		}); err != nil || f.stopped() {
 			return err
+		}
+		for _, thaw := range thaws {
+			thaw()
+		}
+		for _, n := range f.nodes() {
+			n.stopLoad()
 		}
 		f.useAndAudit(f.session)
 		return nil
