@@ -57,6 +57,9 @@ func (a *Arbiter) Choose(ctx context.Context, key ed25519.PrivateKey, name strin
 			}
 		}
 	}
+	if ctx.Err() != nil { // so the forks may be out of date
+		return context.Cause(ctx)
+	}
 	return failure.New(failure.NotFound, "the strand has no history called %.64q to choose: `strandline histories` lists them", name)
 }
 
@@ -80,7 +83,10 @@ func (a *Arbiter) settle(ctx context.Context, fork *wire.Notice, choice *wire.Ch
 	case choice.GetKeepOld() != (h.ruling == rejected):
 		return errChosenOther
 	case !choice.GetKeepOld() && isOnOld:
-		return a.goOn(ctx, Move{From: from, To: fork.GetRecovery(), Steps: []*wire.Council{fork.GetRecovery()}, Closed: true})
+		if err := a.goOn(ctx, Move{From: from, To: fork.GetRecovery(), Steps: []*wire.Council{fork.GetRecovery()}, Closed: true}); err != nil {
+			return failure.New(failure.UnknownOutcome, "the recovered history goes on, but this device has yet to follow it: %v", err)
+		}
+		return nil
 	case !choice.GetKeepOld():
 		a.rulings.Delete(choice.GetOld())
 		return nil

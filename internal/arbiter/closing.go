@@ -29,7 +29,7 @@ func (a *Arbiter) ServeClose(ctx context.Context, from ids.Device, request []byt
 		// Only "closed" is final. The other rulings rest on a fresh read, which also shows that the history has a quorum.
 		if !a.isClosedBy(asked) && a.mayJudge(from, asked) && a.CatchUp(ctx) == nil {
 			reply.Refusal = wire.FailureOf(a.propose(ctx, asked))
-			a.rule(from, asked.GetRecovery(), reply)
+			a.rule(from, asked, reply)
 		}
 	}
 	if a.attestClosed(asked) {
@@ -69,7 +69,7 @@ func (a *Arbiter) propose(ctx context.Context, asked *wire.Close) (refusal error
 		if err := r.CheckChoice(a.Strand, asked.GetChoice()); err != nil {
 			return err
 		}
-		op = roster.Choose(asked.GetChoice())
+		op = roster.Choose(asked.GetChoice(), recovery)
 	case r.Shut() == nil && a.accepts(recovery) && council.Compare(recovery, a.Voters.Voters()) > 0:
 		op = roster.Close(recovery)
 	default:
@@ -80,12 +80,14 @@ func (a *Arbiter) propose(ctx context.Context, asked *wire.Close) (refusal error
 }
 
 // rule fills in what a fresh roster says of a recovery, unless that is "closed", which must be saved first.
-func (a *Arbiter) rule(from ids.Device, recovery *wire.Council, reply *wire.CloseReply) {
-	state := a.State()
+// A voter that has left the history in question can only reject: that its new one is frozen says nothing of the old.
+func (a *Arbiter) rule(from ids.Device, asked *wire.Close, reply *wire.CloseReply) {
+	state, recovery := a.State(), asked.GetRecovery()
 	if recovery == nil || state.History != reply.GetHistory() {
 		return
 	}
-	if ruling := state.Roster.RulingOn(a.Strand, recovery); ruling != closed {
+	ruling := state.Roster.RulingOn(a.Strand, recovery)
+	if ruling == rejected || (ruling == frozen && asked.GetHistory() == reply.GetHistory()) {
 		reply.Ruling, reply.Removed, reply.Choice = ruling, state.Roster.HasRemoved(from), state.Roster.ChoiceAgainst(council.History(recovery))
 	}
 }

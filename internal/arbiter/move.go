@@ -30,6 +30,18 @@ type Move struct {
 	Overruled bool
 	// Removed says that the device is no member there, and goes only to settle its outbox.
 	Removed bool
+	// Unasked says that nobody has chosen the move, so it fails unless the outbox holds every commit that it leaves behind.
+	Unasked bool
+}
+
+// RecoveryOf returns the step that goes on from a history, or nil.
+func (m Move) RecoveryOf(history uint64) *wire.Council {
+	for _, c := range m.Steps {
+		if council.IsChildOf(c, history) {
+			return c
+		}
+	}
+	return nil
 }
 
 // Abandons reports whether a replica holds commits that the move leaves behind.
@@ -37,16 +49,14 @@ func (m Move) Abandons(s State) bool {
 	if s.Roster == nil || s.History == council.History(m.To) {
 		return false
 	}
-	for _, c := range m.Steps {
-		if council.IsChildOf(c, s.History) {
-			closure := s.Roster.Closure
-			lossless := closure.GetLossless() && council.Same(closure.GetCause().GetRecovery(), c)
-			return !lossless && !council.Continues(c, s.History, s.Point)
-		}
+	if c := m.RecoveryOf(s.History); c != nil {
+		closure := s.Roster.Closure
+		lossless := closure.GetLossless() && council.Same(closure.GetCause().GetRecovery(), c)
+		return !lossless && !council.Continues(c, s.History, s.Point)
 	}
 	// A replica that has yet to copy the history being left was found then to hold nothing that it lacks.
 	waiting := s.History != council.History(m.From)
-	return !waiting || !slices.ContainsFunc(m.Steps, func(c *wire.Council) bool { return council.IsChildOf(c, council.History(m.From)) })
+	return !waiting || m.RecoveryOf(council.History(m.From)) == nil
 }
 
 // Recoveries lists those that the move crosses.

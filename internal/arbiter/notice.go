@@ -154,7 +154,18 @@ func (a *Arbiter) heedRejection(ctx context.Context, from *wire.Council, n *wire
 	case isGivenUp:
 		_ = a.goBack(ctx, from, h)
 	default:
-		a.halt(n)
+		a.halt(n, h)
+		a.withdraw(ctx, from, n, h)
+	}
+}
+
+// withdraw takes a halted founder back if that leaves behind only its queued writes, which it sends again. Only a device
+// that has been its history's one voter knows so. Any other may have slept through the removal of a thief.
+func (a *Arbiter) withdraw(ctx context.Context, from *wire.Council, n *wire.Notice, h hearing) {
+	if a.Membership().Halted() && council.Same(from, n.GetRecovery()) && council.Founder(from) == a.Self {
+		m := a.wayBack(from, h)
+		m.Unasked = true
+		_ = a.Move(ctx, m) // or it stays halted
 	}
 }
 
@@ -163,12 +174,21 @@ func (a *Arbiter) giveUp(ctx context.Context, recovered *wire.Council, choice *w
 	return a.hear(ctx, a.noticeTo(recovered, nil), choice).ruling == closed
 }
 
-// goBack moves to the history of voters that have rejected a recovery.
-func (a *Arbiter) goBack(ctx context.Context, from *wire.Council, h hearing) error {
+// wayBack returns the move to the history of voters that have rejected a recovery.
+func (a *Arbiter) wayBack(from *wire.Council, h hearing) Move {
 	m := Move{From: from, To: h.voters, Relays: h.relays}
-	if most(h.voters, func(v ids.Device) bool { return h.replies[v].GetRemoved() }) {
+	if h.saysRemoved() {
 		m.To, m.Removed = a.whereNow(h), true
 	}
+	return m
+}
+
+func (h hearing) saysRemoved() bool {
+	return most(h.voters, func(v ids.Device) bool { return h.replies[v].GetRemoved() })
+}
+
+func (a *Arbiter) goBack(ctx context.Context, from *wire.Council, h hearing) error {
+	m := a.wayBack(from, h)
 	if err := a.Move(ctx, m); err != nil && a.history() != council.History(m.To) {
 		return err
 	}
@@ -188,14 +208,17 @@ func (a *Arbiter) whereNow(h hearing) *wire.Council {
 
 // halt stops the device over a notice that was rejected, unless its user has chosen already.
 // A host goes on: it has no user to ask and writes nothing, and the members could not commit its way back without it.
-func (a *Arbiter) halt(n *wire.Notice) {
-	if r := a.State().Roster; r != nil && r.Devices[a.Self].Host {
+func (a *Arbiter) halt(n *wire.Notice, h hearing) {
+	r := a.State().Roster
+	if r != nil && r.Devices[a.Self].Host {
 		return
 	}
+	mayBeStolen := r == nil || slices.ContainsFunc(council.Devices(n.GetFormer()), func(d ids.Device) bool { return r.Devices[d].Removed })
 	wasHalted := a.Membership().Halted()
 	_ = a.Remember(func(m *wire.Membership) {
 		if i := noticeFor(m, council.History(n.GetFormer())); i >= 0 {
 			m.Notices[i].Halted = !m.GetNotices()[i].GetOverruled()
+			m.Notices[i].Removed = h.saysRemoved() && !mayBeStolen
 		}
 	})
 	if !wasHalted && a.Membership().Halted() {

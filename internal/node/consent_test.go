@@ -111,7 +111,6 @@ func TestAFormerOnlyVoterCannotConfirmItsOwnRecovery(t *testing.T) {
 
 		c.net.SetFate(healthy)
 		c.converge(1, heir)
-		founder.haltsAndReturnsTo(heir)
 		c.eventually("the founder hears of its removal", founder.strand().Removed)
 	})
 }
@@ -258,7 +257,6 @@ func TestARemovedAdminThatRecoversAfterATrueRecoveryLearnsOfItsRemoval(t *testin
 					}
 				}
 				c.net.SetFate(healthy)
-				exAdmin.haltsAndReturnsTo(admin)
 				c.eventually("news of the removal", exAdmin.strand().Removed)
 				c.eventually("a verdict", func() bool { return exAdmin.strand().Outbox().Waiting() == 0 })
 				if w := exAdmin.settled(queued); !errors.Is(w.Reason, failure.Removed) {

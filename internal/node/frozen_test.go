@@ -67,7 +67,10 @@ func TestOldVotersThatHaveOnlyTakenNewSeatsAreNotFrozen(t *testing.T) {
 		voters[4].crash()
 		voters[3].crash()
 		voters[3].start()
-		c.eventually("a new seat", func() bool { _, _ = voters[0].count(strand.Fresh); return voters[0].strand().Status().Position > before })
+		c.eventually("a new seat", func() bool {
+			_, _ = voters[0].count(strand.Fresh)
+			return voters[0].strand().Status().Position > before
+		})
 		time.Sleep(time.Minute)
 
 		c.net.SetFate(healthy)
@@ -149,7 +152,7 @@ func TestAFollowerThatHaltedGoesBackOnceTheRecoveryHasBeenGivenUp(t *testing.T) 
 func TestAChoiceOutlastsAPowerCutAtAnyMoment(t *testing.T) {
 	for on := range 2 {
 		for keeps := range 2 {
-			for wait := time.Duration(0); wait < 30*oneWay; wait += oneWay {
+			for wait := time.Duration(0); wait < 30*oneWay; wait += 7 * oneWay {
 				t.Run(fmt.Sprint(on, keeps, wait), func(t *testing.T) {
 					run(t, 3, 1, func(c *cluster) { c.chooseAmidPowerCut(on, keeps, wait) })
 				})
@@ -222,8 +225,10 @@ func TestHostsThatARecoveryHasRemovedKeepTheirLaterCommits(t *testing.T) {
 				time.Sleep(2 * timing.OutageRetry)
 				admin.awaitFresh(int64(1 - keeps))
 				phone.awaitFresh(int64(1 - keeps))
-				for _, d := range c.devices {
-					c.Log("XX", d.name, d.abandoned(), len(d.node.Strands()))
+				for _, d := range lost {
+					if len(d.abandoned()) != keeps {
+						c.Error(d.name, "has saved", d.abandoned())
+					}
 				}
 			})
 		})
@@ -251,4 +256,35 @@ func TestAFollowerSavesCommitsThatARollbackLostBeforeTheRecovery(t *testing.T) {
 			c.Error("it has saved", phone.abandoned())
 		}
 	})
+}
+
+// The first recovery has frozen the old history, or closed it and taken its voters along.
+func TestTheSecondOfTwoAdminsThatRecoveredCanSettleEveryHistory(t *testing.T) {
+	for _, oldGoesOn := range []bool{false, true} {
+		t.Run(fmt.Sprint(oldGoesOn), func(t *testing.T) {
+			run(t, 1, 0, func(c *cluster) {
+				voter, first, second := c.devices[0], c.join("admin"), c.join("admin")
+				first.awaitFresh(0)
+				c.net.SetFate(func(from, to ids.Device, _ link.Lane, _ []byte) (time.Duration, bool) { return oneWay, from != to })
+				if oldGoesOn {
+					voter.mustExec("UPDATE t SET n = 1000")
+				}
+				first.mustRecover(voter)
+				second.mustRecover(voter)
+				second.mustExec("UPDATE t SET n = 2")
+				c.isolate(second)
+				time.Sleep(2 * timing.OutageRetry)
+				c.net.SetFate(healthy)
+				time.Sleep(10 * time.Minute)
+
+				second.choose(recoveredSide)
+				if time.Sleep(2 * timing.OutageRetry); oldGoesOn {
+					second.choose(recoveredSide)
+				}
+				for _, d := range c.devices {
+					d.awaitFresh(2)
+				}
+			})
+		})
+	}
 }

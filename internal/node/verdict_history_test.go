@@ -174,7 +174,6 @@ func TestARemovedAdminThatRecoveredSettlesItsOutbox(t *testing.T) {
 		exAdmin.mustRecover()
 		exAdmin.settled(first)
 		voter.start()
-		exAdmin.haltsAndReturnsTo(voter)
 		c.eventually("news of the removal", exAdmin.strand().Removed)
 		second := exAdmin.queue(increment)
 		c.eventually("verdicts", func() bool { return exAdmin.strand().Outbox().Waiting() == 0 })

@@ -56,6 +56,17 @@ func (o *Outbox) Recheck(after uint64) (resume func(), err error) {
 	return resume, nil
 }
 
+// CommitsAfter counts the positions after one at which a queued write has committed, which [Outbox.Recheck] would send again.
+func (o *Outbox) CommitsAfter(position uint64) (count uint64, err error) {
+	err = o.eachWhole(func(w *wire.QueuedWrite) {
+		v := w.GetVerdict()
+		if !goesAsCancellation(w) && !v.GetOfKey() && !w.GetRecheck() && v.GetPosition() > position {
+			count++
+		}
+	})
+	return count, err
+}
+
 // awaitsVerdict reports whether a write has yet to be sent. One that is being rechecked shows as queued meanwhile.
 func awaitsVerdict(w *wire.QueuedWrite) bool { return w.GetVerdict() == nil || w.GetRecheck() }
 

@@ -49,10 +49,14 @@ func (s *State) Point() council.Point {
 	return council.Point{Index: s.Index, Term: s.Term, Position: s.Position}
 }
 
-// AtLastCommit returns the state with the index and term that it had before any last entries that committed nothing, such as
-// an election's. It goes back only as far as the log shows, and only its [State.Point] is of that time.
-func (r *Replica) AtLastCommit() *State {
-	s := *r.State()
+// AtLastCommit returns the state with the index and term that it had before any last entries that a recovery may do without:
+// those that committed nothing, such as an election's, or only seats, which it replaces. It goes back only as far as the log
+// shows, and only its [State.Point] is of that time. The recovery may be nil.
+//
+// An entry of an earlier term is in the recovery only if the leader of the recovery's term had it. A log that passes over that
+// term doesn't show so, since the entry may have been committed afterwards (figure 8 of Raft's paper). So it stops there.
+func (r *Replica) AtLastCommit(recovery *wire.Council) *State {
+	s, adopted := *r.State(), recovery.GetAdoptedTerm()
 	for range maxRecent {
 		entries, err := r.log.Entries(s.Index, s.Index+1, 0)
 		if err != nil || len(entries) == 0 || entries[0].GetTerm() != s.Term {
@@ -60,7 +64,8 @@ func (r *Replica) AtLastCommit() *State {
 		}
 		batch, unreadable := batchOf(entries[0])
 		term, err := r.log.Term(s.Index - 1)
-		if unreadable != nil || err != nil || batch.GetCommits() > 0 {
+		passesOver := term < adopted && adopted < s.Term
+		if unreadable != nil || err != nil || batch.GetCommits() > batch.GetSeats() || passesOver {
 			break
 		}
 		s.Index, s.Term = s.Index-1, term

@@ -29,8 +29,8 @@ const maxKept = 16
 type History struct {
 	// Councils lead to the present voters.
 	Councils []*wire.Council
-	// LastCommit returns the place of the last commit before the Op, or a later one.
-	LastCommit func() council.Point
+	// LastCommit returns a place that a recovery must have gone on from, if it is to lack no commit before the Op.
+	LastCommit func(recovery *wire.Council) council.Point
 }
 
 // Close ends or freezes the history, for a recovery's first council. A storage device sends it, on anyone's behalf.
@@ -38,9 +38,9 @@ func Close(recovery *wire.Council) []byte {
 	return encode(&rosterpb.Op{Change: &rosterpb.Op_Close{Close: wire.Marshal(&wire.Close{Recovery: recovery})}})
 }
 
-// Choose settles which of two histories goes on. It is sent like a [Close].
-func Choose(choice *wire.Choice) []byte {
-	return encode(&rosterpb.Op{Change: &rosterpb.Op_Close{Close: wire.Marshal(&wire.Close{Choice: choice})}})
+// Choose settles which of two histories goes on. It is sent like a [Close]: with the recovery to the old one, and without to the recovered one.
+func Choose(choice *wire.Choice, recovery *wire.Council) []byte {
+	return encode(&rosterpb.Op{Change: &rosterpb.Op_Close{Close: wire.Marshal(&wire.Close{Choice: choice, Recovery: recovery})}})
 }
 
 // IsClosing reports whether op is a [Close] or a [Choose]. Those take no position: they must not be commits that a recovery lacks.
@@ -110,6 +110,8 @@ func (r *Roster) RulingOn(strand ids.Strand, recovery *wire.Council) wire.Ruling
 		return r.Closure.GetRuling()
 	case !r.Accepts(strand, recovery):
 		return wire.Ruling_RULING_REJECTED
+	case r.Closure.GetRuling() == wire.Ruling_RULING_FROZEN: // the recovery that froze it may have made way for this one
+		return wire.Ruling_RULING_FROZEN
 	default:
 		return wire.Ruling_RULING_UNDECIDED
 	}
@@ -133,10 +135,10 @@ func (c *change) closeHistory(encoded []byte) error {
 	}
 	voters := c.History.Councils[len(c.History.Councils)-1]
 	cause.History = council.History(voters)
-	if cause.GetRecovery() != nil {
+	if cause.GetChoice() == nil {
 		return c.meetRecovery(voters, cause)
 	}
-	return c.choose(cause)
+	return c.choose(voters, cause)
 }
 
 func (c *change) meetRecovery(voters *wire.Council, cause *wire.Close) error {
@@ -150,26 +152,26 @@ func (c *change) meetRecovery(voters *wire.Council, cause *wire.Close) error {
 		return failure.New(failure.Invalid, "another recovery has reached this history first")
 	case council.Compare(recovery, voters) <= 0: // or two rivals could each freeze the other
 		return failure.New(failure.Invalid, "a recovery closes no history that began after it")
-	case council.Continues(recovery, cause.GetHistory(), c.History.LastCommit()):
+	case council.Continues(recovery, cause.GetHistory(), c.History.LastCommit(recovery)):
 		return c.setClosure(&wire.Closure{Ruling: wire.Ruling_RULING_CLOSED, Cause: cause, Lossless: true})
 	default:
 		return c.setClosure(&wire.Closure{Ruling: wire.Ruling_RULING_FROZEN, Cause: cause})
 	}
 }
 
-func (c *change) choose(cause *wire.Close) error {
-	choice, ruling := cause.GetChoice(), c.Closure.GetRuling()
+func (c *change) choose(voters *wire.Council, cause *wire.Close) error {
+	choice, recovery := cause.GetChoice(), cause.GetRecovery()
 	if err := c.CheckChoice(c.Strand, choice); err != nil {
 		return err
 	}
-	isAwaited := ruling == wire.Ruling_RULING_FROZEN && choice.GetOld() == cause.GetHistory() &&
-		choice.GetRecovered() == council.History(c.Closure.GetCause().GetRecovery())
-	givesUp := choice.GetKeepOld() && choice.GetRecovered() != 0 && council.Includes(c.History.Councils, choice.GetRecovered())
+	isAwaited := c.RulingOn(c.Strand, recovery) == wire.Ruling_RULING_FROZEN && council.Compare(recovery, voters) > 0 &&
+		choice.GetOld() == cause.GetHistory() && choice.GetRecovered() == council.History(recovery)
+	givesUp := recovery == nil && choice.GetKeepOld() && choice.GetRecovered() != 0 && council.Includes(c.History.Councils, choice.GetRecovered())
 	switch {
 	case isAwaited && choice.GetKeepOld():
 		return c.setClosure(&wire.Closure{Kept: []*wire.Choice{choice}})
 	case isAwaited:
-		return c.setClosure(&wire.Closure{Ruling: wire.Ruling_RULING_CLOSED, Cause: c.Closure.GetCause()})
+		return c.setClosure(&wire.Closure{Ruling: wire.Ruling_RULING_CLOSED, Cause: &wire.Close{History: cause.GetHistory(), Recovery: recovery}})
 	case givesUp && c.Shut() == nil:
 		return c.setClosure(&wire.Closure{Ruling: wire.Ruling_RULING_CLOSED, Cause: cause})
 	default:

@@ -42,6 +42,7 @@ type batch struct {
 	opened        time.Time
 	now           time.Time // the strand's time for all of them
 	commits       uint64
+	seats         uint64 // of the commits
 	rosterChanged bool
 	rosterIDs     []string
 	// rosterNarrowed says that someone may have lost something by the last change of roster.
@@ -208,7 +209,7 @@ func (h *head) propose(b *batch) {
 	delta, after, err := b.encode(h.sum)
 	b.base.base.Release()
 	b.base = layers{}
-	entry := &wire.Batch{Before: uint64(h.sum), After: uint64(after), Commits: b.commits, Delta: delta}
+	entry := &wire.Batch{Before: uint64(h.sum), After: uint64(after), Commits: b.commits, Seats: b.seats, Delta: delta}
 	entry.RosterChanged, entry.RosterIds = b.rosterChanged, b.rosterIDs
 	if tables := applicationTables(b.tables); len(tables) > 0 && !slices.Equal(tables, h.named) {
 		entry.Tables, h.named = tables, tables

@@ -5,6 +5,7 @@ import (
 
 	"github.com/strandline/strandline/internal/council"
 	"github.com/strandline/strandline/internal/roster"
+	"github.com/strandline/strandline/internal/wire"
 )
 
 // history describes the head to an Op that would close it.
@@ -12,8 +13,8 @@ func (h *head) history() roster.History {
 	return roster.History{Councils: h.Replica.State().Config.GetCouncils(), LastCommit: h.lastCommit}
 }
 
-func (h *head) lastCommit() council.Point {
-	if applied := h.Replica.AtLastCommit(); applied.Position == h.position {
+func (h *head) lastCommit(recovery *wire.Council) council.Point {
+	if applied := h.Replica.AtLastCommit(recovery); applied.Position == h.position {
 		return applied.Point()
 	}
 	return council.Point{Index: math.MaxUint64, Term: h.Term, Position: h.position} // it is in flight, and may have no index yet

@@ -462,6 +462,9 @@ func (h *head) runOp(j *job) (*wire.Verdict, error) {
 		if err := h.lapseInvitations(latest); err != nil { // which starts timing a new one
 			return nil, err
 		}
+		if roster.IsTakeSeat(j.tx.GetOp()) {
+			h.open.seats++
+		}
 	}
 	return h.conclude(engine.Outcome{Wrote: !roster.IsClosing(j.tx.GetOp()), Results: done.Result, Err: err})
 }

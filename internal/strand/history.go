@@ -58,6 +58,7 @@ func (h *histories) newArbiter() *recovery.Arbiter {
 var (
 	errMovedMeanwhile   = errors.New("the device has already moved to another history")
 	errRecoveredWithout = errors.New("the strand goes on from an earlier state")
+	errNeedsUser        = errors.New("only the device's user can give up its history")
 )
 
 // move puts the device on another history.
@@ -80,13 +81,27 @@ func (h *histories) moveExclusively(m recovery.Move) error {
 		return errMovedMeanwhile
 	}
 	h.roles.drop()
-	if m.Abandons(recovery.StateOf(h.Replica.AtLastCommit())) {
+	if m.Unasked && !h.holdsOnlyQueuedWrites(m.From) {
+		return errNeedsUser
+	}
+	if m.Abandons(recovery.StateOf(h.Replica.AtLastCommit(m.RecoveryOf(h.Replica.State().History())))) {
 		h.Replica.Diverge(errRecoveredWithout)
 	}
 	if err := h.Replica.SaveDivergence(); err != nil {
 		return err
 	}
 	return h.enter(m, h.KnownState())
+}
+
+// holdsOnlyQueuedWrites reports whether the outbox would send every commit since a recovery again. The device must be halted, and
+// have been that history's only voter, so that its log holds them all and no more follow. The caller holds the role lock.
+func (h *histories) holdsOnlyQueuedWrites(own *wire.Council) bool {
+	state := h.Replica.State()
+	if !h.Membership().Halted() || state.History() != council.History(own) || state.Index != h.Replica.Log().State().GetLastIndex() {
+		return false
+	}
+	queued, err := h.outbox.CommitsAfter(own.GetOrigin())
+	return err == nil && state.Position == own.GetOrigin()+queued
 }
 
 // enterOwn finishes a recovery that this device has installed, if a crash or an error has kept it from moving there.

@@ -115,7 +115,7 @@ func (s *Submitter) request(ctx context.Context, r Request, deliver func(context
 	began := time.Now()
 	receipt, err := deliver(ctx)
 	if !r.Harmless && receipt.Index == 0 && errors.Is(err, failure.NoQuorum) {
-		err = cmp.Or(s.Courier.NoRoom(), err)
+		err = cmp.Or(s.removedByOldVoters(), s.Courier.NoRoom(), err)
 	}
 	if r.Harmless && errors.Is(err, failure.UnknownOutcome) {
 		err = cmp.Or[error](context.Cause(ctx), ErrUnanswered)
@@ -125,6 +125,16 @@ func (s *Submitter) request(ctx context.Context, r Request, deliver func(context
 	}
 	s.Device.Counts.Observe(err, time.Since(began))
 	return receipt, err
+}
+
+// removedByOldVoters keeps the application on a halted device from trying again for ever. The removal is not recorded,
+// since that would let the replica be deleted before its user has chosen.
+func (s *Submitter) removedByOldVoters() error {
+	if !s.Membership().HaltedAsRemoved() {
+		return nil
+	}
+	return failure.New(failure.Removed, "the former storage members have removed this device, and reject the recovery that it follows. "+
+		"It keeps what it holds until you choose: see `strandline status`")
 }
 
 // Track is request for an interactive transaction. A doubt about one that writes is settled in the outbox.

@@ -14,3 +14,8 @@ func (m *Membership) Hints() []string { return slices.Concat(m.GetRelayHints(), 
 func (m *Membership) Halted() bool {
 	return slices.ContainsFunc(m.GetNotices(), (*Notice).GetHalted)
 }
+
+// HaltedAsRemoved reports whether the voters that have halted the device have also removed it.
+func (m *Membership) HaltedAsRemoved() bool {
+	return slices.ContainsFunc(m.GetNotices(), func(n *Notice) bool { return n.GetHalted() && n.GetRemoved() })
+}

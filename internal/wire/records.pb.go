@@ -80,7 +80,9 @@ type Batch struct {
 	After  uint64 `protobuf:"fixed64,2,opt,name=after,proto3" json:"after,omitempty"`
 	// How many positions it adds.
 	Commits uint64 `protobuf:"varint,3,opt,name=commits,proto3" json:"commits,omitempty"`
-	Delta   []byte `protobuf:"bytes,4,opt,name=delta,proto3" json:"delta,omitempty"`
+	// How many of those only gave a voter a new seat.
+	Seats uint64 `protobuf:"varint,31,opt,name=seats,proto3" json:"seats,omitempty"`
+	Delta []byte `protobuf:"bytes,4,opt,name=delta,proto3" json:"delta,omitempty"`
 	// The tables that changed, or none if they are the same as in the batch before.
 	Tables        []string `protobuf:"bytes,5,rep,name=tables,proto3" json:"tables,omitempty"`
 	RosterChanged bool     `protobuf:"varint,6,opt,name=roster_changed,json=rosterChanged,proto3" json:"roster_changed,omitempty"`
@@ -139,6 +141,13 @@ func (x *Batch) GetAfter() uint64 {
 func (x *Batch) GetCommits() uint64 {
 	if x != nil {
 		return x.Commits
+	}
+	return 0
+}
+
+func (x *Batch) GetSeats() uint64 {
+	if x != nil {
+		return x.Seats
 	}
 	return 0
 }
@@ -913,7 +922,9 @@ type Notice struct {
 	// The former voters reject the recovery, and the device waits for its user to choose.
 	Halted bool `protobuf:"varint,8,opt,name=halted,proto3" json:"halted,omitempty"`
 	// The user has chosen to stay.
-	Overruled     bool `protobuf:"varint,9,opt,name=overruled,proto3" json:"overruled,omitempty"`
+	Overruled bool `protobuf:"varint,9,opt,name=overruled,proto3" json:"overruled,omitempty"`
+	// With halted: those voters have removed the device, and its own history has removed none of them.
+	Removed       bool `protobuf:"varint,10,opt,name=removed,proto3" json:"removed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -993,6 +1004,13 @@ func (x *Notice) GetHalted() bool {
 func (x *Notice) GetOverruled() bool {
 	if x != nil {
 		return x.Overruled
+	}
+	return false
+}
+
+func (x *Notice) GetRemoved() bool {
+	if x != nil {
+		return x.Removed
 	}
 	return false
 }
@@ -1393,11 +1411,12 @@ var File_records_proto protoreflect.FileDescriptor
 
 const file_records_proto_rawDesc = "" +
 	"\n" +
-	"\rrecords.proto\x12\x0fstrandline.wire\x1a\rhistory.proto\x1a\x0emessages.proto\"\xe2\x01\n" +
+	"\rrecords.proto\x12\x0fstrandline.wire\x1a\rhistory.proto\x1a\x0emessages.proto\"\xf8\x01\n" +
 	"\x05Batch\x12\x16\n" +
 	"\x06before\x18\x01 \x01(\x06R\x06before\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x06R\x05after\x12\x18\n" +
 	"\acommits\x18\x03 \x01(\x04R\acommits\x12\x14\n" +
+	"\x05seats\x18\x1f \x01(\x04R\x05seats\x12\x14\n" +
 	"\x05delta\x18\x04 \x01(\fR\x05delta\x12\x16\n" +
 	"\x06tables\x18\x05 \x03(\tR\x06tables\x12%\n" +
 	"\x0eroster_changed\x18\x06 \x01(\bR\rrosterChanged\x12\x1d\n" +
@@ -1491,7 +1510,7 @@ const file_records_proto_rawDesc = "" +
 	"erase_copy\x183 \x01(\bR\teraseCopy\x12\x18\n" +
 	"\aoutline\x184 \x01(\fR\aoutline\x12\x1c\n" +
 	"\treplacing\x18F \x01(\tR\treplacing\x12#\n" +
-	"\rmetered_bytes\x18Z \x01(\x03R\fmeteredBytes\"\xff\x01\n" +
+	"\rmetered_bytes\x18Z \x01(\x03R\fmeteredBytes\"\x99\x02\n" +
 	"\x06Notice\x120\n" +
 	"\x06former\x18\x01 \x01(\v2\x18.strandline.wire.CouncilR\x06former\x12\x16\n" +
 	"\x06relays\x18\x03 \x03(\tR\x06relays\x12\x18\n" +
@@ -1499,7 +1518,9 @@ const file_records_proto_rawDesc = "" +
 	"\bsince_ms\x18\x05 \x01(\x03R\asinceMs\x124\n" +
 	"\brecovery\x18\x06 \x01(\v2\x18.strandline.wire.CouncilR\brecovery\x12\x16\n" +
 	"\x06halted\x18\b \x01(\bR\x06halted\x12\x1c\n" +
-	"\toverruled\x18\t \x01(\bR\toverruledJ\x04\b\x02\x10\x03J\x04\b\a\x10\b\"\xa3\x02\n" +
+	"\toverruled\x18\t \x01(\bR\toverruled\x12\x18\n" +
+	"\aremoved\x18\n" +
+	" \x01(\bR\aremovedJ\x04\b\x02\x10\x03J\x04\b\a\x10\b\"\xa3\x02\n" +
 	"\aSession\x12\x14\n" +
 	"\x05floor\x18\x01 \x01(\x04R\x05floor\x12\x18\n" +
 	"\ahighest\x18\x02 \x01(\x04R\ahighest\x124\n" +

@@ -36,7 +36,7 @@ func (f *fault) recoverAndChoose() error {
 		sides, records := [][]*machine{split.others, {founder, follower}}, []*check.Record{split.old, recovered}
 		kept := f.random.IntN(len(sides))
 		f.Rewind(records[kept])
-		f.setAside(sides[1-kept]...)
+		f.setAside(founder, follower)
 		f.keep(sides[kept]...)
 		var thaws []func()
 		for _, m := range split.others {
