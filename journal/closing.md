@@ -35,7 +35,7 @@ The error is a new code. A device takes `no_quorum` from a leader for its fall, 
 
 **Following still waits for a majority's saved answer.** The first voter to move may end the quorum before the others have heard that `Close` committed.
 
-**Nobody goes back unasked.** A device on a rejected recovery used to return by itself, unless the accuser was an admin that the recovery had removed. That abandoned acknowledged commits too, and needed lists of ousted admins in the roster, the outline, the membership and the replies. Now every rejection halts the device, and its user chooses.
+**Nobody goes back unasked.** A device on a rejected recovery used to return by itself, unless the accuser was an admin that the recovery had removed. That abandoned acknowledged commits too, and needed lists of ousted admins in the roster, the outline, the membership and the replies. Now every rejection halts the device, and its user chooses. The review added [one exception](#going-back-unasked).
 
 **Choosing the old history closes the recovered one.** Without that, its hosts and newcomers would run on, since they keep no notice and never halt. The same signed choice goes into that log, and is checked there too. So followers return by themselves after an admin's choice, and a thief's only halts them.
 
@@ -57,16 +57,44 @@ The error is a new code. A device takes `no_quorum` from a leader for its fall, 
 
 - Two histories that can't reach each other can still each spend a credit. That is the price of having `recover`.
 - An admin must act whenever old voters return with more, and until then their members can't write. Even a dead recovery freezes a working strand. If no admin or recovery key of that history is left, it stays frozen, and can only be read and exported.
-- Any commit counts, a voter's new seat included. So an admin may be asked when no row of the application differs.
+- Any commit counts but a voter's new seat, a relay's successor included. So an admin may be asked when no row of the application differs. Voters that hold only later seats follow by themselves, but still save a copy.
+- `Close` compares an index and a term. An only voter whose rollback went unnoticed uses those twice, so it may close where it should freeze. Its tenures then make it save a copy.
 - Of two admins' recoveries at once, the earlier always freezes.
-- A former admin, and each member who opened its link, must open the true address. A host that it drew off needs `hosts add`. Both used to go back by themselves.
+- A former admin that has committed anything directly, and each member who opened its link, must open the true address. A host that it drew off needs `hosts add`. Both used to go back by themselves.
 - A follower that sleeps through the choice of the old history halts, and needs its user, if the recovery's storage is gone by then.
 - `histories` copies the whole other history, and needs disk for three more copies while it runs.
 
 ## How it was checked
 
-`internal/node/choice_test.go` has the rule's tests. The simulator now brings the lost voters back after its recoveries, and chooses either side: 36 of 300 seeds get that far. The fault `recover-and-choose` does so on real processes while they are killed, paused and cut off. Its load runs before and after the choice, and not during it.
+`internal/node/choice_test.go` has the rule's tests. The simulator now brings the lost voters back after its recoveries, and chooses either side: 36 of 300 seeds get that far. The fault `recover-and-choose` does so on real processes while they are killed, paused and cut off. The history that will be kept is under load throughout, and writes are queued on the frozen one.
 Folders in which each of the three releases had recovered, beside a stopped voter with one more commit, were upgraded together in one run each. All three froze, and came to the chosen history.
+
+## What a review found
+
+A model that wrote none of the above tried to break it. Each find has a test in `internal/node/frozen_test.go` that failed first.
+
+| Find | Cause | Fix |
+|---|---|---|
+| **An acknowledged commit was abandoned unasked, and no copy saved** | Figure 8 of Raft's paper. A leader that nobody had followed recovered from its own entry of term 3. The other two then committed an entry of term 2 at that index. Its index and term were no higher than the recovery's, so the history closed as lossless | A log that passes over the recovery's term proves nothing of its earlier entries, so it freezes |
+| **A follower's last copy of a rolled-back commit was overwritten** | [Tenures](tenures.md) were not compared across a recovery | They are |
+| The second of two admins who recovered could never choose | The old voters had followed the first, and answered for their old history that their new one was frozen | A voter that has left a history can only reject |
+| An old history stayed frozen, and `histories` showed its admins nothing | Only the recovery that froze it could be chosen, and that had made way for a rival | A frozen history is so to every admin's recovery, and the choice carries its own |
+| An admin had to choose though nothing was lost | A voter that reboots while another is away takes a new seat, which is a commit | A batch counts its seats, and a recovery may lack those |
+| The manual had the admin repeat the other history's writes, which pays twice | The list includes queued writes, which are sent again. This one has no test | The manual says so |
+
+What held: a power cut of all devices at each of 30 moments of `choose`, 20 ms apart, from either side and for either history, with four devices queueing writes on both. In all 120 runs the final count was exact and no device needed its user. The suite keeps 20 of them.
+Hosts that the recovery has removed keep a frozen history, and save it if it loses. A follower that halted while the founder slept goes back when that wakes.
+By reading, only a present admin's signature freezes or closes a history. But one that was never committed counts too: whoever holds the losing one of two opposite choices could close the recovered history with it. Only the old voters see that, and none passes it on.
+
+The first load on `recover-and-choose` gave 27 violations in one of four seeds. The fault had admitted two nodes twice, so one load ran on through the audit.
+
+### Going back unasked
+
+A removed admin that had recovered without knowing it used to learn of its removal. With the halt it got `no_quorum` for ever, and its outbox never settled.
+
+- A founder that has been its history's only voter holds every commit of it. If its outbox would send them all again, it goes back by itself, and saves a copy. For a removed device that turns `committed` into `rejected` with nobody's word, as the true history never allowed those writes. The price: a thief who rejects a true recovery before its first other commit takes the admin's device back, as in the last release.
+- A follower can't know what has committed, such as a thief's removal, so it still halts.
+- A halted device that the old voters have removed fails its writes with `removed`. It doesn't record that, which would allow `forget`.
 
 ## Tests that changed
 
@@ -78,7 +106,7 @@ Folders in which each of the three releases had recovered, beside a stopped vote
 | `TestAMemberFollowsARecoveryThatAThiefDisputes` | Demands the refusal, and then success with `Overrule` | It was expected to fail |
 | `TestARecoveryKeepsTheCommitsOf…` a voter that is cut off, and an unknown member; now `TestAVoterThatARecoveryCannotReachIsNamedAndSavesItsCommits` and `TestAMemberThatARecoveryHasNeverHeardOfSavesItsCommits` | Demand the name, and the row in the report | They were expected to fail, at [something impossible](recovery-limits.md) |
 | `TestOldVotersThatReturnDoNotUndoATrueRecovery`, `TestTwoAdminsThatRecoverAtOnceEndOnOneHistory`, `TestOldVotersFollowASleepingFounderAtOnceOnlyIfThatLosesNothing`, `TestARestoredFounderThatLeadsDoesNotUndoARecoveryThatRuns`, `TestAWriteInDoubtThatARecoveryKeptIsCommitted`, `TestAStrandThatHasGoneOnIsNotAbandonedForADeadRecovery` | An admin chooses before the same final checks | They demanded that commits be abandoned unasked. A choice fails unless the history is frozen |
-| `TestASleeperReturnsFromAnExAdminsRecovery`, `TestADemotedAdminReturnsFromItsOwnRecovery`, `TestAnOldNoticeDoesNotHoldUpANewOne` and `TestAVoterThatOnlyAFalseHistoryMadeAnAdminHaltsIt` (both renamed), `TestAFormerOnlyVoterCannotConfirmItsOwnRecovery`, `TestARemovedAdminThatRecoversAfterATrueRecoveryLearnsOfItsRemoval`, `TestARemovedAdminKeepsWhatItCommittedOnItsOwnHistory`, `TestARemovedAdminThatRecoveredSettlesItsOutbox`, `TestADisputedRecoveryStaysDeadWhenItsFounderIsAnAdminAgain`, `TestARecoveryDoesNotGoOnFromADisputedOneWhoseFounderIsAnAdminAgain`, `TestAVoterThatGoesBackToAnEarlierHistoryVotesThere`, `TestRejectionsOnAFalseHistoryArePutToTheTrueVoters`, `TestARecoveryByARevokedKeyIsUndone`, and the fault `ex-admin` | The device must halt within the old limit, and its user opens the true address before the same final checks | They demanded a return unasked |
+| `TestASleeperReturnsFromAnExAdminsRecovery`, `TestADemotedAdminReturnsFromItsOwnRecovery`, `TestAnOldNoticeDoesNotHoldUpANewOne` and `TestAVoterThatOnlyAFalseHistoryMadeAnAdminHaltsIt` (both renamed), `TestARemovedAdminKeepsWhatItCommittedOnItsOwnHistory`, `TestADisputedRecoveryStaysDeadWhenItsFounderIsAnAdminAgain`, `TestARecoveryDoesNotGoOnFromADisputedOneWhoseFounderIsAnAdminAgain`, `TestAVoterThatGoesBackToAnEarlierHistoryVotesThere`, `TestRejectionsOnAFalseHistoryArePutToTheTrueVoters`, `TestARecoveryByARevokedKeyIsUndone`, and the fault `ex-admin` | The device must halt within the old limit, and its user opens the true address before the same final checks | They demanded a return unasked |
 | `TestOnlyAMajorityOfTheFormerVotersUndoesARecovery`, now `…HaltsARecovery` | A halt where it demanded a return, and three more cases | The same |
 | `TestAHostThatAFalseHistoryAdmitsAgainStillGoesBack` | The host must warn, and goes back when it is enlisted | The same |
 | The two tests `…ThatAnEarlierReleaseLeftOn…SettlesItsOutbox` | The user opens the true address | Weaker in one way: such a device says that it is removed, and no longer asks the old voters by itself. Its queued writes wait until then |

@@ -24,6 +24,8 @@ It was 2b8b0017, and these were found by reading it:
 - **Its rows were never deleted.** An only voter on a phone begins a tenure at each start. The last 1,024 are kept, in under 80 KB.
 - **The copy that `recover` makes had no check.** `TestAnOvertakenAdminThatRecoversSavesItsCommits` saves nothing without it.
 
+A second model found one more. **A copy across a recovery had no check,** though the recovery added its row. Only the council's index and term were compared, and a rollback uses those twice. So a phone that held the last copy of a rolled-back commit followed a recovery and saved nothing (`TestAFollowerSavesCommitsThatARollbackLostBeforeTheRecovery`). Tenures are now compared there too. Sessions are not, since the closing itself leaves a verdict that no recovery holds.
+
 ## What it costs
 
 A replica that has missed 1,024 tenures can't be shown to descend. Falling back on sessions would bring the silent loss back, so it saves a copy and warns, though most likely nothing was lost.

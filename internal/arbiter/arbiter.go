@@ -3,7 +3,7 @@
 // A recovery rests on one admin's signature, and that admin may have been removed while the device slept. Only the voters
 // would know, and their silence proves nothing. So it is put to them as a transaction, which rejects it, closes their history,
 // or freezes that until an admin has chosen: see [roster.Close]. A device leaves a history only if most of its voters say
-// that it is closed, or on its own user's word.
+// that it is closed, on its own user's word, or if that leaves nothing behind: see [Arbiter.withdraw].
 package arbiter
 
 import (

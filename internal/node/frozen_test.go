@@ -260,13 +260,22 @@ func TestAFollowerSavesCommitsThatARollbackLostBeforeTheRecovery(t *testing.T) {
 
 // The first recovery has frozen the old history, or closed it and taken its voters along.
 func TestTheSecondOfTwoAdminsThatRecoveredCanSettleEveryHistory(t *testing.T) {
-	for _, oldGoesOn := range []bool{false, true} {
-		t.Run(fmt.Sprint(oldGoesOn), func(t *testing.T) {
+	for name, test := range map[string]struct {
+		oldGoesOn bool
+		choices   []int
+		want      int64
+	}{
+		"its own":                  {false, []int{recoveredSide}, 2},
+		"the first":                {false, []int{oldSide}, 0},
+		"its own, of three":        {true, []int{recoveredSide, recoveredSide}, 2},
+		"the old history of three": {true, []int{oldSide, oldSide}, 1000},
+	} {
+		t.Run(name, func(t *testing.T) {
 			run(t, 1, 0, func(c *cluster) {
 				voter, first, second := c.devices[0], c.join("admin"), c.join("admin")
 				first.awaitFresh(0)
 				c.net.SetFate(func(from, to ids.Device, _ link.Lane, _ []byte) (time.Duration, bool) { return oneWay, from != to })
-				if oldGoesOn {
+				if test.oldGoesOn {
 					voter.mustExec("UPDATE t SET n = 1000")
 				}
 				first.mustRecover(voter)
@@ -277,13 +286,14 @@ func TestTheSecondOfTwoAdminsThatRecoveredCanSettleEveryHistory(t *testing.T) {
 				c.net.SetFate(healthy)
 				time.Sleep(10 * time.Minute)
 
-				second.choose(recoveredSide)
-				if time.Sleep(2 * timing.OutageRetry); oldGoesOn {
-					second.choose(recoveredSide)
+				for _, side := range test.choices {
+					second.choose(side)
+					time.Sleep(2 * timing.OutageRetry)
 				}
 				for _, d := range c.devices {
-					d.awaitFresh(2)
+					d.awaitFresh(test.want)
 				}
+				second.mustExec(increment)
 			})
 		})
 	}

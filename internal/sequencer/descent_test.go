@@ -30,14 +30,14 @@ func TestTenuresShowWhetherAStateDescendsFromAnother(t *testing.T) {
 	pool, change := changer(t)
 	// Each tenure commits as many times, and is named after the one before.
 	after := func(s State, name, tenures, commits uint64) State {
-		return State{change(s.Pages, func(sys engine.System) (err error) {
+		return State{Pages: change(s.Pages, func(sys engine.System) (err error) {
 			for i := range tenures {
 				err = errors.Join(err, addTenure(sys, name+i, s.Position+i*commits))
 			}
 			return err
-		}), s.Position + tenures*commits}
+		}), Position: s.Position + tenures*commits}
 	}
-	upgraded := State{change(pages.Empty{}, CreateTables), 10} // an earlier release left no rows
+	upgraded := State{Pages: change(pages.Empty{}, CreateTables), Position: 10} // an earlier release left no rows
 	backup := after(upgraded, 1, 1, 5)
 	held := after(backup, 1, 1, 5)
 	old := after(held, 2, 2*maxTenures, 1)
@@ -54,7 +54,7 @@ func TestTenuresShowWhetherAStateDescendsFromAnother(t *testing.T) {
 		"rolled back, with no commit yet":  {held, backup, false},
 		"rolled back to before its tenure": {held, after(upgraded, 2, 3, 50), false},
 		"across the upgrade":               {upgraded, held, true},
-		"rolled back across the upgrade":   {State{upgraded.Pages, 11}, held, false},
+		"rolled back across the upgrade":   {State{Pages: upgraded.Pages, Position: 11}, held, false},
 		"long after the upgrade":           {upgraded, old, false},
 	} {
 		if descends, err := Descends(t.Context(), pool, c.earlier, c.later); err != nil || descends != c.descends {
