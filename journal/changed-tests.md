@@ -24,11 +24,13 @@ A verdict that names no run or planted bug comes from reading. [fault-testing.md
 | 1f1310a: the test of unsaved pages counts page files | A short disk now saves pages at once, and the old test's disk forgot them, so it was wrong | It passed with unsaved pages left out of the count | A second case puts the checkpoints off, and fails without the count |
 | 3a53bc8: `TestEachWriteOfARequestCommitsOnceAndAWithdrawalEndsThemAll` skips its last write inside a transaction | A write skipped outside one [now has an outcome](bug-skipped-step-commits-in-repeat.md), so the old form gets `invalid` and no longer shows what a withdrawal does | It no longer showed that a withdrawal ends a write outside a transaction | `TestAWithdrawalEndsAWriteThatARepeatWouldRunAlone` does. Both fail if the withdrawal's seal is ignored |
 | 363c95e: the checker judges a rejection for order apart from one for credit | It took every rejection for a want of credit | An out-of-order rejection of a write that was queued after its device had caught up, which the manual forbids | That is a breach if a stale read had shown the earlier commit. A device with no copy has no such reads, and is still excused. The new rule has had no second judge |
+| 7bf3df69: a user opens the true address in `TestAFormerOnlyVoterCannotConfirmItsOwnRecovery`, `TestARemovedAdminThatRecoversAfterATrueRecoveryLearnsOfItsRemoval` and `TestARemovedAdminThatRecoveredSettlesItsOutbox` | Every rejection halted a device | A removed admin that never learns so, though it holds nothing but queued writes | All three are as they were, and [the product is fixed](closing.md#going-back-unasked) |
 
 ## Less strict, and left so
 
 | Change | Verdict |
 |---|---|
+| 7bf3df69: a user opens the true address in the two tests `…ThatAnEarlierReleaseLeftOn…SettlesItsOutbox` | Weaker. Until then such a device says that it is removed, but its outbox keeps the false history's verdicts and its later writes wait. It takes a folder that a release before 81810f18 left so, and that 81810f18 never mended |
 | d107e82: two tests of a stolen voter gain the users' `join` | They no longer demand that members carry on unaided, which [the design](consent.md#a-contest) gave up on purpose. Two planted calls back to the thief fail both. They now also demand the halt before the `join`, which could have hidden a device that went on |
 | The script `ex-admin-removes-voter` was deleted | **It still exits with 1.** The false acknowledgement is gone, but the phone halts on the false history where the script wants it back unaided. That is the same choice, and `contest_test.go` fails if the halt is taken out |
 | a08520a: `evict` mends the link if the host's own write awaits a verdict | The old one contradicted the promise that no queued write is lost. The rig demands the refusal and the write, and `TestAHostEvictsAStrandWithOrWithoutItsMajority` covers the rest. The manual gained the exception in the same commit |
@@ -46,6 +48,9 @@ A verdict that names no run or planted bug comes from reading. [fault-testing.md
 
 | Change | Verdict |
 |---|---|
+| 7bf3df69: [the other tests of recovery](closing.md#tests-that-changed) gain an admin's choice, or a halt and the user's return | Sound: each demanded that a commit be abandoned unasked, or a move that a thief could cause. Their final checks are unchanged, and the freeze or halt is now demanded too |
+| 7bf3df69: six expected failures of recovery become ordinary tests | Four demand their fixes. The other two demanded the impossible, and now demand the saved row, which is all that the manual promises |
+| The checker accepts `frozen` only while `recover-and-choose` has frozen that node, and never as a queued write's verdict | Stricter: it accepted that code anywhere. This verdict is that of the change's author |
 | d262207: `TestALearnersOutdatedClaimStopsNoLeader` gives the leader the later claim | The old set-up had a claim that no later one replaced, which must oust. The new one fails if claims aren't passed on. Nothing tested that a voter ignores an original, and now a test does |
 | 1987a76: a moved only voter goes on once it reaches all its relays, not one | The old form demanded [a way to lose a commit](bug-backup-passes-for-move.md). The new one also demands a refusal at each step, and fails without the fix |
 | 8880ce3: the checkpoint's short disk is on one voter of three | An only voter now rightly refuses that write. Each commit still needs the short disk, and it fails if a checkpoint that can't fit is begun |
