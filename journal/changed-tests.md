@@ -125,3 +125,16 @@ A verdict that names no run or planted bug comes from reading. [fault-testing.md
 | `TestAHostRestoredFromWhileItWasRemovedVotes` is split | The first half has the same assertions. The second has the old set-up and still demands the host's vote, but needs a relay or a commit, since the host has no copy left to ask from. Every real host has a relay |
 | Two tests of evicting a creator in part demand `unknown_outcome` | `forbidden` denied the deletions, and one of them now demands it of the repeat. This verdict is that of the change's author |
 | `TestTheDoctorNamesAStorageDeviceThatHasNoVote` grants storage to a sleeping device | It granted it just after a drop, which is now refused. The assertions are the same. This verdict is that of the change's author |
+
+## Drops, the quarantine and restores
+
+| Change | Verdict |
+|---|---|
+| `TestAJoinDoesNotWaitForALargeIndexToBeSearched` is deleted | **Weaker,** and accepted. The old test was not wrong: it bounded how long writes wait for an old search index, and nothing does now. The wait comes once, and took 2.8 s for 45 MiB. A write that went first could uncover old words, or be refused though it would soon succeed |
+| `TestOldSkipListsGiveNoWrongRow` reads after the leader's check | Weaker, since that check's merge may rewrite the old lists. It now reads before it too |
+| Three expected failures demand a refusal, and the contentless cases a refusal and then the remedy | Sound. Where an index was patched, no search may now see its stray words |
+| `TestAScrubOfAnIndexInUTF16Ends` is replaced | Stricter: the check must end, and tell a sound index from a damaged one |
+| `TestNoWriteUsesAnIndexThatCannotBeRebuilt`, `TestAScrubRebuildsOnlyStaleIndexesAndLargeOnesToo`, `TestAScrubMergesAnIndexWithinTheRoomThatThereIs` | As strict |
+| `TestAnIndexOnAnAddedColumnStaysSoundAndImports` uses an export | Sound. Another test demands the refusal of any other such file |
+| The tests of [drops](dropping-tables.md) | Sound, by the present tests: each rebuild that was excused must now be refused |
+| `shell.txtar` waits for an echo before Ctrl-C | The old form had a race, since the editor prints its prompt before it takes that key over. It passed 337 runs under load, and failed at that line once each `ioctl` was delayed by 40 ms. The new form passes then. It also sends the signal that the race sent, and fails if that ends the shell. This account is that of the change's author |
