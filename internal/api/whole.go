@@ -40,11 +40,14 @@ func (s *stream) newWhole(key string) *whole {
 	return w
 }
 
+var errScriptAfterSetting = failure.New(failure.Invalid, "in a request with an Idempotency-Key, a script that writes can't follow a setting: "+
+	"put the PRAGMA in the script")
+
 // gather makes a pipeline whole. Its stored texts must have been spelt out. A fault in any statement refuses them all.
 func (s *stream) gather(requests []hrana.Request, key string) *whole {
 	w := s.newWhole(key)
-	// A script is flattened for a known session, outside any transaction. Once that is in doubt it goes step by step.
-	certain := true
+	var earlier survey
+	afterSetting := false
 	for i := 0; i < len(requests) && requests[i].Op != hrana.Close && w.err == nil; i++ {
 		q := &requests[i]
 		if statementsOf(q) == nil {
@@ -54,18 +57,16 @@ func (s *stream) gather(requests []hrana.Request, key string) *whole {
 		switch {
 		case err != nil:
 			w.err = err
-		case q.Op != hrana.Sequence:
-			w.addSteps(statementsOf(q))
-		case certain && w.addScript(s.session, texts):
-			certain = !slices.ContainsFunc(texts, isSetting)
-			continue
-		default:
-			if certain {
-				_, w.err = s.strayRollback(texts)
-			}
+		case q.Op != hrana.Sequence, earlier.open:
+			w.addSteps(stepsOf(q))
+		case !w.addScript(s.session, texts):
+			_, w.err = s.strayRollback(texts)
 			w.addSteps(scriptSteps(texts))
+		case afterSetting: // it was flattened for a session that may no longer hold
+			w.err = errScriptAfterSetting
 		}
-		certain = certain && !slices.ContainsFunc(texts, func(sql string) bool { return isSetting(sql) || sqltext.Classify(sql).IsBegin() })
+		earlier.followSuccess(stepsOf(q))
+		afterSetting = afterSetting || slices.ContainsFunc(texts, isSetting)
 	}
 	return w
 }

@@ -60,7 +60,13 @@ func (w *world) lastChanges(db *sqlite3.Conn) int64 {
 
 // enter starts a transaction, and hides what the connection remembers of earlier ones.
 func (w *world) enter(db *sqlite3.Conn, env Env) {
-	*w = world{env: env, own: env.Position + 1, random: w.random, seededFor: -1, changesWas: db.TotalChanges()}
+	*w = world{env: env, own: env.Position + 1, random: w.random, seededFor: -1}
+	w.forgetWrites(db)
+}
+
+// forgetWrites hides the writes so far from changes(), total_changes() and last_insert_rowid().
+func (w *world) forgetWrites(db *sqlite3.Conn) {
+	w.changed, w.inserted, w.changes, w.changesWas = false, false, 0, db.TotalChanges()
 	db.SetLastInsertRowID(0)
 }
 

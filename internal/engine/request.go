@@ -241,8 +241,15 @@ func (q *request) leave() error {
 	return q.c.setForeignKeys(!q.keysWereOff)
 }
 
-func (q *request) beginPart() error {
+// startAfresh comes before each part or script. It must not see the count or row id of an earlier one, which may have
+// been undone, or followed by a failed write that this run leaves out.
+func (q *request) startAfresh() {
 	q.wrote = false
+	q.c.world.forgetWrites(q.c.db)
+}
+
+func (q *request) beginPart() error {
+	q.startAfresh()
 	return q.control(sqltext.BeginPart)
 }
 
@@ -318,7 +325,7 @@ func (q *request) script(s programs.Step) error {
 		q.skipRest(s)
 		return cmp.Or[error](q.broken, ErrAlreadyBegun)
 	}
-	q.wrote = false
+	q.startAfresh()
 	known := q.knownSetback()
 	var (
 		ifFailed setback
