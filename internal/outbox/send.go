@@ -9,6 +9,7 @@ import (
 
 	"github.com/strandline/strandline/internal/courier"
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/programs"
 	"github.com/strandline/strandline/internal/protocol"
 	"github.com/strandline/strandline/internal/task"
 	"github.com/strandline/strandline/internal/timing"
@@ -232,7 +233,10 @@ func (o *Outbox) outgoing(ordinal uint64, w *wire.QueuedWrite, removed bool) (*w
 			return w.GetTransaction(), err
 		}
 	}
-	return cancellationOf(w), nil
+	c := cancellationOf(w)
+	isOldDoubt := !w.GetOrdered() && w.GetTicketTail() == "" // an earlier release stored it, and didn't say
+	c.OfRequest = c.GetOfRequest() || isOldDoubt
+	return c, nil
 }
 
 // cancellationOf returns what settles an entry's transaction without running it. It carries the transaction's key and
@@ -243,11 +247,13 @@ func cancellationOf(w *wire.QueuedWrite) *wire.Transaction {
 	switch {
 	case tx.GetKey() == "":
 	case tx.GetDigest() != 0:
-		c.Digest = tx.GetDigest()
+		c.Digest, c.OfRequest = tx.GetDigest(), tx.GetOfRequest()
 	case w.GetProgramBytes() > 0:
 		c.Digest = protocol.KeyDigestOf(w.GetProgramHash(), nil)
 	default:
+		var r programs.Reader
 		c.Digest = protocol.KeyDigest(tx)
+		c.OfRequest = r.Open(tx.GetProgram()) == nil && r.Mode == programs.ModeRequest
 	}
 	return c
 }

@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"strings"
 	"time"
@@ -56,7 +57,10 @@ func (m *memory) recallKey(member string, tx *wire.Transaction) (*wire.Verdict, 
 			return row.verdict(), nil
 		}
 	}
-	numbered, err := m.numberedRows(member, tx, len(rows) > 0)
+	numbered, err := m.numberedRows(member, tx, rows)
+	if errors.Is(err, failure.TooLarge) {
+		return &wire.Verdict{Failure: wire.FailureOf(err)}, nil
+	}
 	rows = append(rows, numbered...)
 	if len(rows) == 0 || err != nil {
 		return nil, err

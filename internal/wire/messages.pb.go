@@ -1387,7 +1387,9 @@ type Transaction struct {
 	// may have been queued after it, and this one is rejected.
 	UnknownFrom uint64 `protobuf:"varint,64,opt,name=unknown_from,json=unknownFrom,proto3" json:"unknown_from,omitempty"`
 	// With unknown_from: the sender is the run that queued the write, so it is refused instead, and may be sent again.
-	OwnRun        bool `protobuf:"varint,15,opt,name=own_run,json=ownRun,proto3" json:"own_run,omitempty"`
+	OwnRun bool `protobuf:"varint,15,opt,name=own_run,json=ownRun,proto3" json:"own_run,omitempty"`
+	// With a cancellation that has a key: its transaction may be a request of several, which an earlier release numbered.
+	OfRequest     bool `protobuf:"varint,14,opt,name=of_request,json=ofRequest,proto3" json:"of_request,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1530,6 +1532,13 @@ func (x *Transaction) GetUnknownFrom() uint64 {
 func (x *Transaction) GetOwnRun() bool {
 	if x != nil {
 		return x.OwnRun
+	}
+	return false
+}
+
+func (x *Transaction) GetOfRequest() bool {
+	if x != nil {
+		return x.OfRequest
 	}
 	return false
 }
@@ -3828,7 +3837,7 @@ const file_messages_proto_rawDesc = "" +
 	"\vdeadline_ms\x18\b \x01(\x03R\n" +
 	"deadlineMs\x12#\n" +
 	"\rdeadline_term\x18\x0e \x01(\x04R\fdeadlineTerm\x12\x12\n" +
-	"\x04form\x18\x0f \x01(\rR\x04form\"\xf6\x03\n" +
+	"\x04form\x18\x0f \x01(\rR\x04form\"\x95\x04\n" +
 	"\vTransaction\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x18\n" +
 	"\aprogram\x18\x02 \x01(\fR\aprogram\x12\x0e\n" +
@@ -3847,7 +3856,9 @@ const file_messages_proto_rawDesc = "" +
 	"\x05cause\x18> \x01(\x0e2\x16.strandline.wire.CauseR\x05cause\x12\x16\n" +
 	"\x06member\x18? \x01(\tR\x06member\x12!\n" +
 	"\funknown_from\x18@ \x01(\x04R\vunknownFrom\x12\x17\n" +
-	"\aown_run\x18\x0f \x01(\bR\x06ownRunJ\x04\b<\x10=\"$\n" +
+	"\aown_run\x18\x0f \x01(\bR\x06ownRun\x12\x1d\n" +
+	"\n" +
+	"of_request\x18\x0e \x01(\bR\tofRequestJ\x04\b<\x10=\"$\n" +
 	"\bQuestion\x12\x18\n" +
 	"\afailure\x18\x01 \x01(\x06R\afailure\"\xbb\x01\n" +
 	"\n" +
