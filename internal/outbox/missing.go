@@ -28,13 +28,21 @@ func (o *Outbox) awaitMissing(ctx context.Context, t ticket) (*wire.QueuedWrite,
 	m := &wire.Submit{Incarnation: t.Incarnation, Ordered: w.GetOrdered(), Transactions: []*wire.Transaction{w.GetTransaction()}}
 	if w.GetOrdered() {
 		// The leader passes over the earlier writes of the run that it hasn't seen, so those that are still here go first.
-		if err := o.awaitEarlier(ctx, t.ID); err != nil {
+		earlier, err := o.awaitEarlier(ctx, t.ID)
+		if err != nil {
 			return nil, err
+		}
+		if earlier != nil && !earlier.GetFormer() { // a recovery may have lost them since, and then they must go first again
+			w.Transaction.After = &wire.TransactionId{Incarnation: t.Incarnation, Sequence: idOf(earlier).Sequence}
 		}
 		m.Floor = t.Sequence
 	}
 	var err error
 	w.Verdict, err = o.ask(ctx, m)
+	if errors.Is(err, failure.Conflict) {
+		o.Confirm()
+		return nil, failure.New(failure.CatchingUp, "the writes before %s are being sent again, since the strand has lost them; try again soon", t.ID)
+	}
 	return w, err
 }
 
@@ -62,17 +70,18 @@ func (o *Outbox) isOfThisRun(id ID) bool {
 	return o.incarnations[id.Incarnation]
 }
 
-// awaitEarlier returns once the writes of an incarnation that come before id have their verdicts.
-func (o *Outbox) awaitEarlier(ctx context.Context, id ID) error {
+// awaitEarlier returns once the writes of an incarnation that come before id have their verdicts. It gives the last, or nil.
+func (o *Outbox) awaitEarlier(ctx context.Context, id ID) (*wire.QueuedWrite, error) {
 	last := ID{Incarnation: id.Incarnation}
 	err := o.Disk.Scan(o.idIndex(last), o.idIndex(id), func(key, _ []byte) bool {
 		last.Sequence = binary.BigEndian.Uint64(key[len(key)-8:])
 		return true
 	})
-	if err == nil {
-		_, _, err = o.awaitListed(ctx, ticket{ID: last})
+	if err != nil {
+		return nil, err
 	}
-	return err
+	_, w, err := o.awaitListed(ctx, ticket{ID: last})
+	return w, err
 }
 
 // ask delivers one transaction that is not in the outbox, and returns its verdict.

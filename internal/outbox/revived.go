@@ -2,6 +2,7 @@ package outbox
 
 import (
 	"encoding/binary"
+	"math"
 
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/kv"
@@ -17,6 +18,10 @@ import (
 
 // unknownFrom gives [wire.Transaction.UnknownFrom] for an entry. The caller holds o.writing.
 func (o *Outbox) unknownFrom(w *wire.QueuedWrite) uint64 {
+	// Releases before 81810f18 recorded neither position, so a commit that they dismissed would pass for a lost one.
+	if w.GetTicketTail() == "" && w.GetQueuedAfter() == 0 {
+		return math.MaxUint64
+	}
 	known := max(w.GetQueuedAfter(), o.latestCommit)
 	if w.GetIncarnation() == o.last.Incarnation {
 		known = max(known, o.outlived)
