@@ -43,7 +43,7 @@ var (
 		(*user).oneShot, (*user).oneShot, (*user).oneShot, (*user).keyed, (*user).guarded, (*user).guarded, (*user).raw,
 		(*user).freshRead, (*user).freshRead, (*user).splitRead, (*user).remoteRead, (*user).staleRead, (*user).staleRead,
 		(*user).receipted, (*user).peek, (*user).peekCarelessly, (*user).counted, (*user).hopeful, (*user).scripted, (*user).keyedStepwise,
-		(*user).withdraw,
+		(*user).withdraw, (*user).keyedRequest,
 	}
 	offlineActions = slices.Concat(
 		slices.Repeat([]action{(*user).staleRead, (*user).staleRead, (*user).queue}, 12),
@@ -56,7 +56,7 @@ var noCopyActions = repertoire{
 	offline: []action{(*user).queue, (*user).queueAndCancel, (*user).queueBriefly},
 	online: []action{
 		(*user).oneShot, (*user).keyed, (*user).receipted, (*user).guarded, (*user).raw, (*user).counted, (*user).hopeful,
-		(*user).freshRead, (*user).splitRead, (*user).peek, (*user).peekCarelessly, (*user).keyedStepwise,
+		(*user).freshRead, (*user).splitRead, (*user).peek, (*user).peekCarelessly, (*user).keyedStepwise, (*user).keyedRequest,
 	},
 	contending: []action{(*user).raw, (*user).guarded, (*user).peekCarelessly},
 }
@@ -209,10 +209,16 @@ func (u *user) receipted() check.Op {
 	return u.pay(u.transfer(), "", readBack)
 }
 
-func (u *user) repeat(more ...client.Stmt) (op check.Op) {
+func (u *user) repeat(more ...client.Stmt) check.Op {
 	t := u.transfer()
+	return u.insist(func() check.Op { return u.pay(t, strconv.FormatInt(t.ID, 10), more...) })
+}
+
+// insist makes an attempt until it is answered, and often after that too.
+func (u *user) insist(attempt func() check.Op) (op check.Op) {
 	for range 6 {
-		if op = u.pay(t, strconv.FormatInt(t.ID, 10), more...); !served(op) {
+		op = attempt()
+		if !served(op) {
 			time.Sleep(2 * pollInterval)
 		} else if u.random.IntN(2) == 0 {
 			break
