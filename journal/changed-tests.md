@@ -138,3 +138,14 @@ A verdict that names no run or planted bug comes from reading. [fault-testing.md
 | `TestAnIndexOnAnAddedColumnStaysSoundAndImports` uses an export | Sound. Another test demands the refusal of any other such file |
 | The tests of [drops](dropping-tables.md) | Sound, by the present tests: each rebuild that was excused must now be refused |
 | `shell.txtar` waits for an echo before Ctrl-C | The old form had a race, since the editor prints its prompt before it takes that key over. It passed 337 runs under load, and failed at that line once each `ioctl` was delayed by 40 ms. The new form passes then. It also sends the signal that the race sent, and fails if that ends the shell. This account is that of the change's author |
+
+## Keyed requests and tickets
+
+| Change | Verdict |
+|---|---|
+| The tests of [numbered keys](one-request-one-program.md#tests) between releases go | Such peers can't talk any more. But the stored folders that replace them have no distant number, and the search had become bounded. `TestACommitFarIntoAnOldRequestIsFound` failed, and now guards it |
+| The repeat of a decline gets its first answer, where it got `invalid` | As strict: seven shapes in six settings, with nothing paid after the gate opens, and the withdrawal checked |
+| The key model, `TestBatons` and the tests of expiry read the error from the reply | The same codes, by their differences |
+| Large scripts are no longer split | The successors demand the right row id, and that nothing is kept past a limit |
+| `TestAWriteThatIsQueuedAfterARestoreCommits/restarted` demands a rejection | A real cost, and accepted: the leader hears the same from a revived write. `TestARevivedWriteNeverCommitsLate` is stricter for it |
+| The tests of the `libsql` package's failed calls, and `TestTheRowsOfACommittedWriteDoNotFailForGood` | Judged only by the reasons in the journal, which are sound |

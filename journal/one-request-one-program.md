@@ -42,7 +42,7 @@ One node as its own voter, one client on loopback, beside other heavy work, so t
 - A script that passes a limit keeps nothing. It was split, if a guess from its text allowed. Rows that nobody sees no longer add up to a limit.
 - A failed script's two runs share one time limit, and both hold up other writes. The failing run used to happen beside them.
 - A request that an earlier release left half done can't be finished under its key. Its repeat gets `invalid`, with the last commit.
-- Old rows are named by hashes, so they can't be migrated. While any may be left, a request looks under two numbers for each of its steps, a withdrawal under 4,096, and a doubt under 64 beyond the last that it finds.
+- Old rows are named by hashes, so they can't be migrated. While any may be left, a request looks under two numbers for each of its steps, at about 4 µs each. A withdrawal looks until 4,096 in a row are unused.
   A withdrawal first looked under 64, as 81810f18 does. The folder of 9df918d showed it calling a payment rejected that had followed 100 read transactions in one request.
   For the same reason a key still can't end in a line of digits. `sequencer/oldkeys.go` holds all of this.
 - The code did not shrink as was hoped, since the leader's interpreter and its codec replace what went. But no rule now relates one row to another.
@@ -51,6 +51,20 @@ One node as its own voter, one client on loopback, beside other heavy work, so t
 
 Under a key these now always run on the leader, so a repeat gets their first rows and row ids, and the second way of asking is gone. That had been [tried and undone](bug-keyed-repeat-lacks-row-id.md), because a failure among them used up the key.
 The first version of this change had the same fault. Such a failure now leaves the key free, as the rollback that it stands for would.
+
+## What a second model's review found
+
+| Fault | Rule now |
+|---|---|
+| The second run left out a failed debit, so `changes()` still gave the count of the write before it, and a credit that was guarded by it committed. The random comparison had no such call | Each transaction or script of a request starts with no count and no row id, as without a key |
+| After any `BEGIN` or setting in its request, a script ran step by step. A stray `ROLLBACK` then succeeded with its write kept, and a migration with foreign keys off was left half done | Only a script inside an open transaction runs so. One after a setting is refused |
+| The search for old rows stopped 64 numbers after a rejection, at 64 for a doubt, and at 4,096 for a repeat, which then ran again | A repeat searches all that its text allows, or is refused. The rest search 4,096 beyond the last row, until they find a commit |
+
+A withdrawal can't be made exact. It has only the key, names are hashes, and stored texts let one request take numbers almost without bound. The only truthful answer for every key would be `unknown_outcome`, to all withdrawals for 30 days after an upgrade. That was not built, and the README states the limit.
+
+What held: 1,500 random pipelines of batches, scripts and lone statements end alike with and without a key, and a repeat after a restore gives `undone` with no results.
+With settings among them two differences showed, and stay. An orphan that is made with foreign keys off rejects the whole keyed request. A script that fails in a transaction which it never ends leaves that usable, as in SQLite.
+`strandlab faults` now sends such requests, each with a second run. One run of 75 s, with 29 faults and 51,428 operations of all kinds, was clean.
 
 ## Tests
 

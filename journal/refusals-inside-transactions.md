@@ -20,6 +20,7 @@ Nothing in such a request runs, and the transaction is undone. The client gets i
 ## What is left
 
 If no reply arrives at all, or the token is refused, that client still forgets its transaction. Its next statement is then byte for byte an ordinary one, so no server can mend it. The manual says how to stay safe, and `serverless.test.js` pins what the client does.
+A status of 401 or 403 splits nothing by itself. By its source, the client sends the same token and host with every request, so the next is refused too, unless the application gave that one call headers of its own.
 
 ## The `libsql` package
 

@@ -36,6 +36,14 @@ Every queued write says how far its device's commits are known to come before it
 
 A read index before each run's first write would have done too, but costs every waking phone a round trip. The refusal costs one only after a disk has lost commits.
 
+## What a second model's review found
+
+- **An upgrade rejected queued writes.** Releases before 81810f18 kept no position with an entry, and none for a dismissed commit, while a leader of 81810f18 recorded it. Their exemption had gone with the disk's id, and is back.
+  One case is left: such a device has no replica that shows its last queued commit, upgrades offline, queues a write and restarts before it sends that. It is then rejected, with the reason of a backup, which it can't be told from.
+- **Awaiting a dismissed write could lose committed ones.** If a recovery had lost its run, the cancellation could reach the new leader before they were sent again, and they were passed over. It now names the write before it, so a leader that lacks that refuses it.
+
+Restarts, power cuts, a dropped copy, a recovery and three ways of joining again rejected nothing: `TestTheWritesOfSeveralRunsCommitAfterOrdinaryEvents`.
+
 ## Tests that changed
 
 | Test | Why |
