@@ -274,3 +274,21 @@ func TestADeviceWithNoCopyHearsOfARestoreAsItReads(t *testing.T) {
 		return must(ben.Await(n.ctx, id)).State == strandline.Undone
 	})
 }
+
+func TestADeviceWithNoCopyHearsOfARestoreAsItWrites(t *testing.T) {
+	n := newNetwork(t)
+	ben, file := n.join("ben", "write"), filepath.Join(t.TempDir(), "export.db")
+	n.is(ben.DropCopy(n.ctx), nil)
+	must(n.root.Export(n.ctx, file))
+	id := must(ben.Queue(n.ctx, statements("DELETE FROM accounts")))
+	must(ben.Await(n.ctx, id))
+	must(ben.Status(n.ctx)) // so that its outline is new
+	must(n.root.Restore(n.ctx, file))
+	for range 300 { // with no pause, after which it would probe the voters
+		must(ben.Batch(n.ctx, statements("DELETE FROM accounts")))
+		if must(ben.Await(n.ctx, id)).State == strandline.Undone {
+			return
+		}
+	}
+	t.Error("the undone write is still shown as committed")
+}

@@ -37,7 +37,8 @@ For an edited export, an old one, a dump or one from another history, every earl
 
 **Counters.** The first idea was to keep the higher of the file's and the strand's. But the mistake may be `DROP TABLE`, a rename or `DELETE FROM sqlite_sequence`, after which the strand has none. So those statements leave the old value in a private table, which only a restore puts to use.
 
-**Limits.** A restore by an earlier release left no record, so what it undid still reads as committed. A device's outbox is only as current as its roster. One with no copy renewed that every ten minutes, so voters now name the last restore as they answer a probe or a query. If it does nothing but write without a pause, it can still take that long. Plain row ids, such as the example ledger's `seq`, are given again as after any `DELETE`.
+**Limits.** A restore by an earlier release left no record, so what it undid still reads as committed. A device's outbox is only as current as its roster. One with no copy renewed that every ten minutes, so voters now name the last restore as they answer a probe, a query or a write.
+Plain row ids are given again, as after any `DELETE`, so the example ledgers' `seq` is `AUTOINCREMENT`. That adds a page to each commit. By reading it adds no conflict: a transaction conflicts only over what it was shown, and an insert into a view shows no id.
 
 The error of an overtaken restore advised granting the members only `read`. That rejects their queued payments for good, so the advice is gone.
 

@@ -7,7 +7,9 @@ import (
 	"sync/atomic"
 
 	"github.com/strandline/strandline/internal/arbiter"
+	"github.com/strandline/strandline/internal/council"
 	"github.com/strandline/strandline/internal/discovery"
+	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/member"
 	"github.com/strandline/strandline/internal/task"
 	"github.com/strandline/strandline/internal/timing"
@@ -49,6 +51,14 @@ func (c *Contact) Heard(standing *wire.Standing) {
 		}
 		c.Submitter.Outbox.Retry()
 		c.Remote.RenewOutlineIfOld()
+	}
+}
+
+// Verdicts takes the leader's answers, which may be all that a device hears while it writes without a pause.
+func (c *Contact) Verdicts(from ids.Device, list *wire.Verdicts) {
+	c.Courier.Verdicts(from, list)
+	if at := list.GetRestoredAt(); at != 0 && council.Has(c.Courier.Voters(), from) {
+		c.Remote.HeardOfRestore(at)
 	}
 }
 

@@ -45,7 +45,7 @@ func (d *Device) route(from ids.Device, e *wire.Envelope) {
 	}
 	switch body := e.GetBody().(type) {
 	case *wire.Envelope_Verdicts:
-		d.strand.Courier.Verdicts(from, body.Verdicts)
+		d.contact.Verdicts(from, body.Verdicts)
 	case *wire.Envelope_Standing:
 		d.strand.Courier.Standing(from, body.Standing)
 	case *wire.Envelope_Summons:

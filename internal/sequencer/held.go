@@ -29,6 +29,9 @@ func (s *Sequencer) tell(lists map[ids.Device]*wire.Verdicts) {
 			size += len(v.GetResults())
 		}
 		list.ClockMs = s.ClockMs()
+		if list.GetIndex() != 0 {
+			list.RestoredAt = s.Replica.State().Roster.Restores.Latest()
+		}
 		s.Send(device, wire.LaneFor(size), &wire.Envelope{Body: &wire.Envelope_Verdicts{Verdicts: list}})
 	}
 	s.mu.Lock()

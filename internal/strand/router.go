@@ -54,7 +54,7 @@ func (r *Router) Receive(from ids.Device, e *wire.Envelope) {
 	case *wire.Envelope_Upload:
 		r.seat.ReceiveUpload(from, body.Upload)
 	case *wire.Envelope_Verdicts:
-		r.Courier.Verdicts(from, body.Verdicts)
+		r.contact.Verdicts(from, body.Verdicts)
 	case *wire.Envelope_Feed:
 		r.feed.Receive(from, body.Feed)
 	case *wire.Envelope_Follow:

@@ -153,9 +153,7 @@ func (c *RemoteClient) askAny(ctx context.Context, call callFor) (_ *wire.Reply,
 	if err == nil {
 		c.heard(reply.GetPosition())
 	}
-	if c.lacksRestore(reply.GetRestoredAt()) {
-		c.renewOutlineSoon()
-	}
+	c.HeardOfRestore(reply.GetRestoredAt())
 	c.HeedRemoval(membership, err) // the voter speaks of a fresh state
 	return reply, answered, err
 }

@@ -62,6 +62,13 @@ func (c *RemoteClient) RenewOutlineIfOld() {
 	}
 }
 
+// HeardOfRestore takes a voter's word for the position of the last restore.
+func (c *RemoteClient) HeardOfRestore(position uint64) {
+	if c.lacksRestore(position) {
+		c.renewOutlineSoon()
+	}
+}
+
 // lacksRestore reports whether the device goes by an outline from before the restore at a position.
 func (c *RemoteClient) lacksRestore(position uint64) bool {
 	outline := c.Outline()
