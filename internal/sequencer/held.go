@@ -30,7 +30,7 @@ func (s *Sequencer) tell(lists map[ids.Device]*wire.Verdicts) {
 		}
 		list.ClockMs = s.ClockMs()
 		if list.GetIndex() != 0 {
-			list.RestoredAt = s.Replica.State().Roster.Restores.Latest()
+			list.RestoredAt = s.lastRestore()
 		}
 		s.Send(device, wire.LaneFor(size), &wire.Envelope{Body: &wire.Envelope_Verdicts{Verdicts: list}})
 	}
@@ -42,6 +42,14 @@ func (s *Sequencer) tell(lists map[ids.Device]*wire.Verdicts) {
 			delete(s.held, jobID{device, v.GetIncarnation(), v.GetSequence(), v.GetCancel()})
 		}
 	}
+}
+
+// lastRestore returns the position of the last one that has committed, or 0. Late verdicts may find the replica emptied.
+func (s *Sequencer) lastRestore() uint64 {
+	if r := s.Replica.State().Roster; r != nil {
+		return r.Restores.Latest()
+	}
+	return 0
 }
 
 // refuse tells devices that these copies of their transactions will never run, in one message each.

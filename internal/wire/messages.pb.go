@@ -2352,8 +2352,6 @@ type Peer struct {
 	DistanceMs uint32 `protobuf:"varint,6,opt,name=distance_ms,json=distanceMs,proto3" json:"distance_ms,omitempty"`
 	// Answers a ping: the sender doesn't lead, whatever else it is heard to do.
 	NotLeading bool `protobuf:"varint,7,opt,name=not_leading,json=notLeading,proto3" json:"not_leading,omitempty"`
-	// As in a Standing.
-	RestoredAt uint64 `protobuf:"varint,120,opt,name=restored_at,json=restoredAt,proto3" json:"restored_at,omitempty"`
 	// With entries: the index that the leader has applied, and the checksum of its pages there.
 	Applied  uint64 `protobuf:"varint,8,opt,name=applied,proto3" json:"applied,omitempty"`
 	Checksum uint64 `protobuf:"fixed64,9,opt,name=checksum,proto3" json:"checksum,omitempty"`
@@ -2465,13 +2463,6 @@ func (x *Peer) GetNotLeading() bool {
 		return x.NotLeading
 	}
 	return false
-}
-
-func (x *Peer) GetRestoredAt() uint64 {
-	if x != nil {
-		return x.RestoredAt
-	}
-	return 0
 }
 
 func (x *Peer) GetApplied() uint64 {
@@ -3946,7 +3937,7 @@ const file_messages_proto_rawDesc = "" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04type\x18\x03 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04data\x18\x04 \x01(\fR\x04data\x12\x18\n" +
-	"\askipped\x18\x05 \x01(\x04R\askipped\"\x8d\x06\n" +
+	"\askipped\x18\x05 \x01(\x04R\askipped\"\xec\x05\n" +
 	"\x04Peer\x12#\n" +
 	"\rclaims_digest\x18\x0e \x01(\x06R\fclaimsDigest\x12,\n" +
 	"\x05stamp\x18\x01 \x01(\v2\x16.strandline.wire.StampR\x05stamp\x12\x12\n" +
@@ -3956,9 +3947,7 @@ const file_messages_proto_rawDesc = "" +
 	"\vdistance_ms\x18\x06 \x01(\rR\n" +
 	"distanceMs\x12\x1f\n" +
 	"\vnot_leading\x18\a \x01(\bR\n" +
-	"notLeading\x12\x1f\n" +
-	"\vrestored_at\x18x \x01(\x04R\n" +
-	"restoredAt\x12\x18\n" +
+	"notLeading\x12\x18\n" +
 	"\aapplied\x18\b \x01(\x04R\aapplied\x12\x1a\n" +
 	"\bchecksum\x18\t \x01(\x06R\bchecksum\x12\x1d\n" +
 	"\n" +
