@@ -38,6 +38,16 @@ func forgotten(last *wire.Membership) *wire.Membership {
 	return &wire.Membership{Forgotten: true, JoinedAt: last.GetJoinedAt()}
 }
 
+// recordOfLeaving returns what the device has kept of a strand that it deleted, or nil.
+func (n *Node) recordOfLeaving(id ids.Strand) *wire.Membership {
+	saved, err := n.device.Disk.Get(local.MembershipKey(id))
+	last := new(wire.Membership)
+	if err != nil || wire.Unmarshal(saved, last) != nil || !last.GetForgotten() {
+		return nil
+	}
+	return last
+}
+
 func (e erasure) check(s *strand.Strand) error {
 	if waiting := s.Outbox().Waiting(); waiting > 0 && !e.keepsOutbox {
 		return failure.New(failure.Invalid, "%d queued writes of %q have no outcome yet; try again once the outbox has settled", waiting, s.Name())
@@ -111,6 +121,9 @@ func (n *Node) erase(s *strand.Strand, e erasure) error {
 		}
 		if err == nil {
 			next = e.next(s.Membership())
+			if next.GetForgotten() {
+				next.Council = s.VotersNumber()
+			}
 			err = n.commitErasure(slot.id, e, next)
 		}
 		slot.closed = slot.closed || err == nil

@@ -13,7 +13,6 @@ import (
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/invite"
 	"github.com/strandline/strandline/internal/join"
-	"github.com/strandline/strandline/internal/local"
 	"github.com/strandline/strandline/internal/outbox"
 	"github.com/strandline/strandline/internal/pages"
 	"github.com/strandline/strandline/internal/roster"
@@ -288,9 +287,8 @@ func (n *Node) hasLeft(id ids.Strand) bool {
 // leftBefore reports whether the membership that the device is recorded to have left began before another.
 // It has then joined again, and been restored from a backup that was made in between.
 func (n *Node) leftBefore(id ids.Strand, m *wire.Membership) bool {
-	record, err := n.device.Disk.Get(local.MembershipKey(id))
-	left := new(wire.Membership)
-	return err == nil && wire.Unmarshal(record, left) == nil && left.GetJoinedAt() != 0 && left.GetJoinedAt() < m.GetJoinedAt()
+	left := n.recordOfLeaving(id)
+	return left.GetJoinedAt() != 0 && left.GetJoinedAt() < m.GetJoinedAt()
 }
 
 // restored returns a strand, adding it if need be, or nil if this device has left it.

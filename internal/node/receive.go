@@ -76,8 +76,10 @@ func (n *Node) handle(a arrival) {
 		n.device.Answered(from, body.Reply)
 	case *wire.Envelope_Call:
 		if slot == nil && body.Call.GetRollCall() {
-			n.device.Send(from, link.Urgent, ids.Strand{}, &wire.Envelope{Body: &wire.Envelope_Reply{Reply: voting.AnswerEmptyHanded(body.Call)}})
-			return
+			if voters := n.recordOfLeaving(id).GetCouncil(); voters != nil {
+				n.device.Send(from, link.Urgent, ids.Strand{}, &wire.Envelope{Body: &wire.Envelope_Reply{Reply: voting.AnswerEmptyHanded(body.Call, voters)}})
+				return
+			}
 		}
 		n.serve(from, lane, s, body.Call)
 	case *wire.Envelope_Cancel:

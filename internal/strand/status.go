@@ -24,7 +24,7 @@ type Status struct {
 	Level              level.Level
 	// Leader is the device last known to lead, or zero.
 	Leader ids.Device
-	// Storage lists the voters. This device is among them only while it can vote.
+	// Storage lists the voters. This device is among them only while it can vote, and is not below its floor.
 	Storage []ids.Device
 	// Abstains says that this device is meant to store the strand, but that no commit can count on it now.
 	Abstains bool
@@ -56,7 +56,7 @@ func (s *Strand) Status() Status {
 	if seat.Occupied {
 		status.Leader = seat.Leader
 	}
-	if !seat.Voting {
+	if !seat.Voting || s.seat.BelowFloor() {
 		status.Storage = slices.DeleteFunc(status.Storage, func(d ids.Device) bool { return d == s.local.Device.Self })
 	}
 	self, known := s.local.Device.Self, s.local.KnownState().Roster

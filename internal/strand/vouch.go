@@ -3,7 +3,9 @@ package strand
 import (
 	"context"
 
+	"github.com/strandline/strandline/internal/council"
 	"github.com/strandline/strandline/internal/courier"
+	"github.com/strandline/strandline/internal/wire"
 )
 
 // Vouch is [voting.Seat.Vouch].
@@ -22,6 +24,12 @@ func (s *Strand) Waiting() (wait courier.Wait, waiting bool) {
 		return courier.Wait{Voter: s.local.Device.Self, Awaited: awaited}, true
 	}
 	return s.local.Courier.Waiting()
+}
+
+// VotersNumber returns the newest council that the device knows, without its devices. A roll call needs that even once the strand is deleted.
+func (s *Strand) VotersNumber() *wire.Council {
+	voters := s.local.Courier.Voters()
+	return council.Renumbered(voters, voters.GetNumber())
 }
 
 // AwaitsOperator is [voting.Seat.AwaitsOperator].

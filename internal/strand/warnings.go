@@ -33,6 +33,7 @@ func (s *Strand) warnings(status Status) (warnings []string) {
 		"If they are gone for good, or most were restored from old backups, an admin can run `strandline recover`")
 	warn(len(awaited) > 0, "%s. %s", courier.Wait{Awaited: awaited}.Explain("this device"), courier.VouchAdvice)
 	warn(s.seat.AwaitsLog(), "this device has restarted, and helps to elect no leader that lacks the entries which another storage device then had. %s", courier.VouchAdvice)
+	warn(s.seat.BelowFloor() && m.GetFloorAfterLoss(), "this device's disk is an old one, and it waits for the entries that another storage device has. Bring every storage device online")
 	warn(s.seat.AwaitsOperator(), "this device is the only storage, and its folder has been moved or restored. It votes once every relay of the strands "+
 		"that it stores has shown that the folder is no old backup. If you know that it is none, and that the original will never run again, "+
 		"say so with `strandline vouch`. If it is a backup, an admin can run `strandline recover`")

@@ -178,11 +178,11 @@ func (s *Seat) reclaim(ctx context.Context) {
 	if !confirmed {
 		return
 	}
-	term, floor := answers.best()
+	term, floor := answers.best(voters)
 	if answers[s.Device.Self].lost() {
 		term++ // which deposes any leader, with its count of what this seat has acknowledged
 	}
-	afterLoss := answers[s.Device.Self].change() > store.Touched || (before.GetFloorAfterLoss() && s.belowFloor())
+	afterLoss := answers[s.Device.Self].change() > store.Touched || (before.GetFloorAfterLoss() && s.BelowFloor())
 	err := s.retake(ctx, before, disk, term, floor, afterLoss)
 	s.Log.Debug("all the storage devices have confirmed this one, which votes again", "error", err)
 }
@@ -212,7 +212,7 @@ func (s *Seat) seekRoll(ctx context.Context, voters *wire.Council, m *wire.Membe
 	}
 	if confirmed && s.isSuperseded(s.Membership()) {
 		answers[s.Device.Self].Superseded = true // which it may only have learned from the other answers
-		if answers.outranksAll(s.Device.Self) {
+		if answers.outranksAll(s.Device.Self, voters) {
 			s.Replica.Diverge(errClaimed)
 			return nil, false
 		}
@@ -285,8 +285,8 @@ func floorOf(m *wire.Membership) consensus.Position {
 	return consensus.Position{Term: m.GetFloorTerm(), Index: m.GetFloorIndex()}
 }
 
-// belowFloor reports whether the log is still worse than the best one of the roll call that confirmed this seat.
-func (s *Seat) belowFloor() bool {
+// BelowFloor reports whether the log is still worse than the best one of the roll call that confirmed this seat.
+func (s *Seat) BelowFloor() bool {
 	log := s.Replica.Log().State()
 	return consensus.Position{Term: log.GetLastTerm(), Index: log.GetLastIndex()}.Before(floorOf(s.Membership()))
 }
@@ -296,11 +296,11 @@ var errBelowFloor = errors.New("this device's log has yet to reach the best one 
 // reachFloor wakes the strand if this voter is below its floor. Until it is not, it may depend on the one voter that had
 // the best log, and an idle strand would find that out only when that voter had gone.
 func (s *Seat) reachFloor() {
-	if !s.belowFloor() {
+	if !s.BelowFloor() {
 		return
 	}
 	s.Chore(&s.repairing, func(ctx context.Context) error {
-		reached := func() bool { return !s.Occupied() || !s.belowFloor() }
+		reached := func() bool { return !s.Occupied() || !s.BelowFloor() }
 		if reached() {
 			return nil
 		}

@@ -48,7 +48,7 @@ func TestALearnersLogSetsTheFloorOnlyIfItMayHaveBecomeAVoter(t *testing.T) {
 			three[0]: {&wire.Attendance{LastTerm: 2, LastIndex: 140}},
 			three[1]: {&wire.Attendance{LastTerm: 2, LastIndex: 146}},
 			three[2]: {&wire.Attendance{LastTerm: 2, LastIndex: 150, VotesFrom: votesFrom}},
-		}.best()
+		}.best(nil)
 		if end.Index != want {
 			t.Errorf("if it votes from %d, the floor is %d", votesFrom, end.Index)
 		}
@@ -60,8 +60,22 @@ func TestARollCallsBestLogIsTheOneThatWouldWinAnElection(t *testing.T) {
 		three[0]: {&wire.Attendance{Term: 4, LastTerm: 3, LastIndex: 90}},
 		three[1]: {&wire.Attendance{Term: 4, LastTerm: 4, LastIndex: 70}},
 		three[2]: {&wire.Attendance{Term: 7, LastTerm: 2, LastIndex: 99}},
-	}.best()
+	}.best(nil)
 	if term != 7 || end != (consensus.Position{Term: 4, Index: 70}) {
 		t.Errorf("got term %d and log %v", term, end)
+	}
+}
+
+// The voter that had the promotion has left since, and the caller has gone back to before it.
+func TestALearnersLogSetsTheFloorIfItsPromotionIsKnownToHaveCommitted(t *testing.T) {
+	promoted := council.New(0, 5, three...)
+	answers := roll{
+		three[0]: {&wire.Attendance{LastTerm: 2, LastIndex: 140}},
+		three[2]: {&wire.Attendance{LastTerm: 2, LastIndex: 150, VotesFrom: 146, VotesIn: 5, Pending: []*wire.Council{promoted}}},
+	}
+	for number, want := range map[uint64]uint64{4: 140, 5: 150, 6: 150} {
+		if _, end := answers.best(council.New(0, number)); end.Index != want {
+			t.Errorf("under council %d, the floor is %d", number, end.Index)
+		}
 	}
 }

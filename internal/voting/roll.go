@@ -1,6 +1,7 @@
 package voting
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -27,6 +28,9 @@ func (p attendee) change() store.Change {
 	return store.Change(min(p.GetChange(), uint32(store.Replaced)))
 }
 func (p attendee) lost() bool { return p.change() == store.Replaced }
+
+// hasLog is false for a device that keeps no copy, or has deleted the strand. Its council is then only the newest that it has heard of.
+func (p attendee) hasLog() bool { return !p.lost() || p.GetLastIndex() > 0 }
 
 // callRoll asks the voters, and all who may have become voters by entries that those hold. It also returns who failed to answer.
 //
@@ -130,11 +134,17 @@ func (r roll) joining(voters *wire.Council) (devices []ids.Device) {
 func (r roll) reaches(voters *wire.Council) bool {
 	same := func(c *wire.Council) bool { return council.Compare(c, voters) == 0 }
 	for _, p := range r {
-		if same(p.GetCouncil()) || slices.ContainsFunc(p.GetPending(), same) {
+		if (p.hasLog() && same(p.GetCouncil())) || slices.ContainsFunc(p.GetPending(), same) {
 			return true
 		}
 	}
 	return false
+}
+
+// outdates reports whether an answer tells of later voters than those that were asked. A former voter may be the only one
+// that has heard of them, and loses nothing by deleting its log. So it must not pass for a present one that has lost its disk.
+func (r roll) outdates(p attendee, voters *wire.Council) bool {
+	return council.Compare(p.GetCouncil(), voters) > 0 && (p.hasLog() || !r.reaches(p.GetCouncil()))
 }
 
 // confirms reports whether a device may take its seat again.
@@ -142,8 +152,8 @@ func (r roll) confirms(self ids.Device, voters *wire.Council, mayResumeCopy bool
 	own := r[self].change()
 	var lost, sounder int
 	for d, p := range r {
-		if council.Compare(p.GetCouncil(), voters) > 0 {
-			return false // the voters have changed since
+		if r.outdates(p, voters) {
+			return false
 		}
 		if council.Has(voters, d) && p.lost() {
 			lost++
@@ -168,17 +178,20 @@ func (r roll) confirms(self ids.Device, voters *wire.Council, mayResumeCopy bool
 
 // outranksAll reports whether a superseded device's log ends in a later term than any that counts.
 // No commit is in that term, and the device must be rid of it before it may stand.
-func (r roll) outranksAll(d ids.Device) bool {
-	_, best := r.best()
+func (r roll) outranksAll(d ids.Device, voters *wire.Council) bool {
+	_, best := r.best(voters)
 	return r[d].GetLastTerm() > best.Term
 }
 
 // counts reports whether a log may be the only sound one that has some commit. A learner's can't be, unless its promotion
 // may have committed: its seat was added without its help, after all that an earlier seat of its device acknowledged.
 // It must not set a floor needlessly, since it can't stand, and may have entries that a leader lost before syncing them.
-func (r roll) counts(p attendee) bool {
+func (r roll) counts(p attendee, voters *wire.Council) bool {
 	if p.GetSuperseded() {
 		return false
+	}
+	if p.GetVotesIn() != 0 && p.GetVotesIn() <= voters.GetNumber() {
+		return true // it has committed, and the voters that held it may have left since
 	}
 	for _, earlier := range r {
 		if earlier.GetVotesFrom() < p.GetVotesFrom() && earlier.GetLastIndex() >= p.GetVotesFrom() {
@@ -189,10 +202,10 @@ func (r roll) counts(p attendee) bool {
 }
 
 // best returns the highest term, and the end of the log that would win an election among those that count.
-func (r roll) best() (term uint64, end consensus.Position) {
+func (r roll) best(voters *wire.Council) (term uint64, end consensus.Position) {
 	for _, p := range r {
 		term = max(term, p.GetTerm(), p.GetLastTerm())
-		if theirs := (consensus.Position{Term: p.GetLastTerm(), Index: p.GetLastIndex()}); end.Before(theirs) && r.counts(p) {
+		if theirs := (consensus.Position{Term: p.GetLastTerm(), Index: p.GetLastIndex()}); end.Before(theirs) && r.counts(p, voters) {
 			end = theirs
 		}
 	}
@@ -233,10 +246,11 @@ func (s *Seat) AnswerRollCall(ctx context.Context, from ids.Device, claims wire.
 	return &wire.Reply{Body: wire.Marshal(answer)}, s.Replica.Log().Sync()
 }
 
-// AnswerEmptyHanded answers a roll call for a node that has deleted the strand, or lost it with its disk. It grants the claims
+// AnswerEmptyHanded answers a roll call for a node that has deleted the strand, when it knew the given voters. It grants the claims
 // unsaved: it can only come back as a disk that is known to be lost, which learns the claims before it votes.
-func AnswerEmptyHanded(call *wire.Call) *wire.Reply {
-	return &wire.Reply{Id: call.GetId(), Body: wire.Marshal(&wire.Attendance{Change: uint32(store.Replaced), Claims: call.GetClaims()})}
+func AnswerEmptyHanded(call *wire.Call, voters *wire.Council) *wire.Reply {
+	answer := &wire.Attendance{Change: uint32(store.Replaced), Claims: call.GetClaims(), Council: voters}
+	return &wire.Reply{Id: call.GetId(), Body: wire.Marshal(answer)}
 }
 
 // attendance describes this device, whose group may have a term that its log has yet to be given.
@@ -247,11 +261,10 @@ func (s *Seat) attendance(term uint64) (*wire.Attendance, error) {
 		Change: uint32(s.Device.Witness.FateOf(m.GetSeatDisk()).Change), Claims: m.GetClaims(), Superseded: s.isSuperseded(m),
 		Term: max(term, log.GetTerm()), LastTerm: log.GetLastTerm(), LastIndex: log.GetLastIndex(),
 		// One that is changing seats votes only after a commit, which its old seat can't help with either.
-		BelowFloor: s.belowFloor() || !state.Seat(m.GetSeat()).GetVoting(),
+		BelowFloor: s.BelowFloor() || !state.Seat(m.GetSeat()).GetVoting(),
 	}
-	if c := state.Council(); c != nil {
-		answer.Council = council.Renumbered(c, c.GetNumber())
-	}
+	voters := cmp.Or(state.Council(), s.Courier.Voters())
+	answer.Council = council.Renumbered(voters, voters.GetNumber())
 	seated := state.Seat(m.GetSeat()) != nil || state.Seat(m.GetUnprovenSeat()) != nil
 	if !seated || answer.GetSuperseded() {
 		answer.Change = uint32(store.Replaced)
@@ -262,8 +275,8 @@ func (s *Seat) attendance(term uint64) (*wire.Attendance, error) {
 		answer.VotesFrom = math.MaxUint64
 	}
 	for _, change := range pending {
-		if learner && change.Seat == m.GetSeat() {
-			answer.VotesFrom = min(answer.GetVotesFrom(), change.Index)
+		if learner && change.Seat == m.GetSeat() && change.Index < answer.GetVotesFrom() {
+			answer.VotesFrom, answer.VotesIn = change.Index, change.Voters.GetNumber()
 		}
 		answer.Pending = append(answer.Pending, council.Renumbered(change.Voters, change.Voters.GetNumber(), council.Devices(change.Voters)...))
 	}

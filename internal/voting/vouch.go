@@ -96,7 +96,7 @@ func (s *Seat) Vouch(ctx context.Context) (vouched bool, err error) {
 
 // AwaitsLog reports whether this voter is below the floor of its roll call, only in case its disk has gone back.
 func (s *Seat) AwaitsLog() bool {
-	return s.belowFloor() && !s.Membership().GetFloorAfterLoss() && s.Facts().Seated() && s.diskChecked()
+	return s.BelowFloor() && !s.Membership().GetFloorAfterLoss() && s.Facts().Seated() && s.diskChecked()
 }
 
 // dropFloor frees the vote of a disk that has forgotten nothing. The voter that had the better log may have gone.

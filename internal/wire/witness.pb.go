@@ -464,7 +464,7 @@ type Attendance struct {
 	// The end of the log.
 	LastTerm  uint64 `protobuf:"varint,3,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
 	LastIndex uint64 `protobuf:"varint,4,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
-	// The epoch and number of the voters that the replica knows.
+	// The epoch and number of the voters that the replica knows. A device with no replica gives the newest that it has heard of.
 	Council *Council `protobuf:"bytes,5,opt,name=council,proto3" json:"council,omitempty"`
 	// The log ends before the floor of an earlier roll call, so this voter waits for a better one to stand.
 	BelowFloor bool `protobuf:"varint,8,opt,name=below_floor,json=belowFloor,proto3" json:"below_floor,omitempty"`
@@ -475,7 +475,9 @@ type Attendance struct {
 	// Another copy of the device has claimed its seat since, so its log counts for nothing.
 	Superseded bool `protobuf:"varint,11,opt,name=superseded,proto3" json:"superseded,omitempty"`
 	// From a learner: the index of the entry in its log that would make it a voter, or else the highest number.
-	VotesFrom     uint64 `protobuf:"varint,12,opt,name=votes_from,json=votesFrom,proto3" json:"votes_from,omitempty"`
+	VotesFrom uint64 `protobuf:"varint,12,opt,name=votes_from,json=votesFrom,proto3" json:"votes_from,omitempty"`
+	// The number of the council which that entry makes, or 0.
+	VotesIn       uint64 `protobuf:"varint,13,opt,name=votes_in,json=votesIn,proto3" json:"votes_in,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -576,6 +578,13 @@ func (x *Attendance) GetSuperseded() bool {
 func (x *Attendance) GetVotesFrom() uint64 {
 	if x != nil {
 		return x.VotesFrom
+	}
+	return 0
+}
+
+func (x *Attendance) GetVotesIn() uint64 {
+	if x != nil {
+		return x.VotesIn
 	}
 	return 0
 }
@@ -722,7 +731,7 @@ const file_witness_proto_rawDesc = "" +
 	"\bRIVALLED\x10\x00\x12\r\n" +
 	"\tOVERTAKEN\x10\x01\x12\f\n" +
 	"\bOUTDATED\x10\x02\x12\x0f\n" +
-	"\vUNWITNESSED\x10\x03\"\xf8\x02\n" +
+	"\vUNWITNESSED\x10\x03\"\x93\x03\n" +
 	"\n" +
 	"Attendance\x12\x16\n" +
 	"\x06change\x18\x01 \x01(\rR\x06change\x12\x12\n" +
@@ -740,7 +749,8 @@ const file_witness_proto_rawDesc = "" +
 	"superseded\x18\v \x01(\bR\n" +
 	"superseded\x12\x1d\n" +
 	"\n" +
-	"votes_from\x18\f \x01(\x04R\tvotesFromJ\x04\b\x06\x10\aJ\x04\b\a\x10\b\"B\n" +
+	"votes_from\x18\f \x01(\x04R\tvotesFrom\x12\x19\n" +
+	"\bvotes_in\x18\r \x01(\x04R\avotesInJ\x04\b\x06\x10\aJ\x04\b\a\x10\b\"B\n" +
 	"\n" +
 	"OwnTickets\x124\n" +
 	"\atickets\x18\x01 \x03(\v2\x1a.strandline.wire.OwnTicketR\atickets\"`\n" +

@@ -71,10 +71,12 @@ func (w *Witness) announce(slate Slate, trusted bool) error {
 	if err != nil {
 		return fmt.Errorf("read the machine's memory: %w", err)
 	}
-	switch {
-	case note.proves(found):
+	if note.proves(found) {
 		w.start.incarnation, note = last.GetIncarnation(), found
-	case found.Synced < note.Synced && w.disk.ChangeSince(note.Folder) <= store.Touched:
+	} else {
+		note.Token = 0 // if a full disk delays step 3, other batches may raise the count under the old token
+	}
+	if found.Synced < note.Synced && w.disk.ChangeSince(note.Folder) <= store.Touched {
 		w.endFor(evidence{witness: "this machine's memory"}) // the note keeps the evidence until step 3 has saved this
 	}
 	note.Next = w.run

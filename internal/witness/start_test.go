@@ -78,3 +78,31 @@ func TestARunNeverHasLessThanItsIncarnationHasTold(t *testing.T) {
 		t.Errorf("only %d starts resumed, and %d did not", resumed, refused)
 	}
 }
+
+// A start on a full disk leaves step 3 for later, and other batches may reach the disk first.
+func TestAnOldDiskCannotCountItsWayBackToTrust(t *testing.T) {
+	slate := new(HeapSlate)
+	use := func(fs *vfs.MemFS, slate Slate, batches int) (incarnation uint64) {
+		disk, err := store.Open("/data", store.Options{FS: fs})
+		must(t, err)
+		if slate != nil {
+			w, _ := Open(Options{Disk: disk, Now: time.Now, Logger: slog.New(slog.DiscardHandler), Slate: slate}) // it may be killed in step 4
+			incarnation = w.Incarnation()
+		}
+		for range batches {
+			batch := disk.NewBatch()
+			batch.Set([]byte("k"), nil)
+			must(t, batch.Commit(true))
+		}
+		must(t, disk.Close())
+		return incarnation
+	}
+	old := vfs.NewCrashableMem()
+	first := use(old, slate, 0)
+	slate.note.Synced += 3 // which the rollback has undone
+	use(old.CrashClone(vfs.CrashCloneCfg{}), &mortalSlate{slate, 1}, 0)
+	use(old, nil, 3)
+	if use(old, slate, 0) == first {
+		t.Error("it resumed")
+	}
+}
