@@ -55,6 +55,31 @@ func TestADiskThatAClaimHasAccusedIsNotVouchedForLater(t *testing.T) {
 	}
 }
 
+// The laggard answers the clone's roll call, though its replica has yet to show that seat.
+func TestALaggardTellsAReaderOfAClaimOnASeatThatItHasNotSeenAdded(t *testing.T) {
+	run(t, 3, 0, func(c *cluster) {
+		admin, leaver, lagging := c.devices[0], c.devices[1], c.devices[2]
+		c.net.SetFate(func(from, to ids.Device, _ link.Lane, message []byte) (time.Duration, bool) {
+			e := envelopeOf(message)
+			return oneWay, to == lagging.id && from != to && (e.GetPeer() != nil || e.GetFeed() != nil)
+		})
+		admin.awaitFresh(0)
+		original := c.join("write,storage")
+		c.awaitVoters(4, admin, original)
+		c.must(admin.op(roster.Unseat(leaver.id.String())))
+		c.awaitVoters(3, admin, original)
+		for l := c.leader(); l != original; l = c.leader() {
+			l.strand().Resign()
+			time.Sleep(time.Second)
+		}
+		time.Sleep(time.Minute)
+		replug := original.replaceByClone(func() { admin.commitsWithin(time.Minute) })
+		admin.killProcess()
+		replug()
+		original.wantNoQuorum()
+	})
+}
+
 // Of the voters that the old disk knows, only the one that has left saw them change, and it has kept no log.
 func TestAFormerVoterWithNoCopyConfirmsNoOldDisk(t *testing.T) {
 	for _, isHost := range []bool{true, false} {

@@ -23,10 +23,13 @@ import (
 // claims returns those that this device honours.
 func (s *Seat) claims() wire.Claims { return s.Membership().GetClaims() }
 
-// liveClaims returns those of them whose seats are still in the group.
+// liveClaims returns those of them whose seats are not known to have left the group. A seat that the replica lacks may
+// be one that it has yet to see added, and a reader must still hear from this voter that the seat's original is ousted.
 func (s *Seat) liveClaims() wire.Claims {
 	claims, state := s.claims(), s.Replica.State()
-	gone := func(claim *wire.Claim) bool { return state.Seat(claim.GetSeat()) == nil }
+	gone := func(claim *wire.Claim) bool {
+		return state.Index >= claim.GetSeatedAt() && state.Seat(claim.GetSeat()) == nil
+	}
 	if !slices.ContainsFunc(claims, gone) { // as for nearly every message
 		return claims
 	}
@@ -73,7 +76,10 @@ func (s *Seat) honour(ctx context.Context, claims wire.Claims) error {
 
 // stake makes this device's next claim on its seat. It is saved before anybody hears of it, so the disk knows its own from a clone's.
 func (s *Seat) stake(ctx context.Context, seat, disk uint64) (*wire.Claim, error) {
-	claim := &wire.Claim{Seat: seat, Disk: disk, Incarnation: s.Device.Witness.Incarnation(), Number: s.claims().On(seat).GetNumber() + 1}
+	claim := &wire.Claim{
+		Seat: seat, Disk: disk, Incarnation: s.Device.Witness.Incarnation(),
+		Number: s.claims().On(seat).GetNumber() + 1, SeatedAt: s.Replica.State().Index,
+	}
 	return claim, s.RememberWithin(ctx, func(m *wire.Membership) {
 		if m.GetSeat() == seat {
 			m.Claims, m.ClaimedAs = wire.Claims(m.GetClaims()).With(claim), claim.GetIncarnation()

@@ -2727,7 +2727,9 @@ type Claim struct {
 	Disk        uint64                 `protobuf:"fixed64,3,opt,name=disk,proto3" json:"disk,omitempty"`
 	Incarnation uint64                 `protobuf:"fixed64,6,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// Higher than that of any earlier claim on the seat.
-	Number        uint64 `protobuf:"varint,5,opt,name=number,proto3" json:"number,omitempty"`
+	Number uint64 `protobuf:"varint,5,opt,name=number,proto3" json:"number,omitempty"`
+	// A log index at which the seat was in the group. A replica that is not so far may never have seen it added.
+	SeatedAt      uint64 `protobuf:"varint,7,opt,name=seated_at,json=seatedAt,proto3" json:"seated_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2786,6 +2788,13 @@ func (x *Claim) GetIncarnation() uint64 {
 func (x *Claim) GetNumber() uint64 {
 	if x != nil {
 		return x.Number
+	}
+	return 0
+}
+
+func (x *Claim) GetSeatedAt() uint64 {
+	if x != nil {
+		return x.SeatedAt
 	}
 	return 0
 }
@@ -3979,12 +3988,13 @@ const file_messages_proto_rawDesc = "" +
 	"\vincarnation\x18\a \x01(\x06R\vincarnation\"I\n" +
 	"\tStaleDisk\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12*\n" +
-	"\x04seen\x18\x02 \x01(\v2\x16.strandline.wire.StampR\x04seen\"u\n" +
+	"\x04seen\x18\x02 \x01(\v2\x16.strandline.wire.StampR\x04seen\"\x92\x01\n" +
 	"\x05Claim\x12\x12\n" +
 	"\x04seat\x18\x02 \x01(\x06R\x04seat\x12\x12\n" +
 	"\x04disk\x18\x03 \x01(\x06R\x04disk\x12 \n" +
 	"\vincarnation\x18\x06 \x01(\x06R\vincarnation\x12\x16\n" +
-	"\x06number\x18\x05 \x01(\x04R\x06numberJ\x04\b\x01\x10\x02J\x04\b\x04\x10\x05\"\xd6\x04\n" +
+	"\x06number\x18\x05 \x01(\x04R\x06number\x12\x1b\n" +
+	"\tseated_at\x18\a \x01(\x04R\bseatedAtJ\x04\b\x01\x10\x02J\x04\b\x04\x10\x05\"\xd6\x04\n" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
 	"\x05pages\x18\x02 \x01(\fH\x00R\x05pages\x12!\n" +
