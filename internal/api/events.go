@@ -83,6 +83,7 @@ func (e *events) write(text string) {
 	if e.pulse == nil {
 		e.w.Header().Set("Content-Type", "text/event-stream")
 		e.w.Header().Set("Cache-Control", "no-store")
+		e.w.Header().Set("X-Accel-Buffering", "no") // or nginx holds events back until its buffer is full
 		e.pulse = time.AfterFunc(heartbeat, func() { e.write(":\n\n") })
 	}
 	e.pulse.Reset(heartbeat)

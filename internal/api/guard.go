@@ -32,6 +32,10 @@ func (g guard) check(w http.ResponseWriter, r *http.Request) (status int, refusa
 	if origin := r.Header.Get("Origin"); origin != "" && origin != "http://"+r.Host {
 		return http.StatusForbidden, failure.New(failure.Forbidden, "web pages from %.100q may not use this node", origin)
 	}
+	// Hrana sends a WebSocket's token after the handshake, and its clients show only the status. So 401 would mislead.
+	if strings.EqualFold(r.Header.Get("Upgrade"), "websocket") {
+		return http.StatusNotImplemented, failure.New(failure.Invalid, "this node doesn't speak WebSocket; use a URL that starts with http://")
+	}
 	if !g.isAuthorized([]byte(r.Header.Get("Authorization"))) {
 		w.Header().Set("WWW-Authenticate", "Bearer")
 		return http.StatusUnauthorized, failure.New(failure.Forbidden,

@@ -67,3 +67,20 @@ func TestTheResultsOfAReadAreLimitedTogether(t *testing.T) {
 	_, err := startBank(t).Strand("bank").Run(t.Context(), client.Transaction{SQL: strings.Repeat("SELECT zeroblob(14000000);", 5) + "SELECT 1"})
 	wantCode(t, err, failure.TooLarge)
 }
+
+func TestEventsAskAProxyNotToHoldThemBack(t *testing.T) {
+	t.Parallel()
+	got := startBank(t).raw(t, "GET", "/v1/strands/bank/watch?sql=SELECT+1", "", jsonapi.TimeoutHeader, "2000")
+	got.want(t, 200, "[[1]]")
+	if got.header.Get("X-Accel-Buffering") != "no" {
+		t.Error("the headers are", got.header)
+	}
+}
+
+func TestAWebSocketIsRefusedForWhatItIs(t *testing.T) {
+	t.Parallel()
+	d := startBank(t)
+	d.raw(t, "GET", "/strands/bank/", "", "Authorization", "", "Upgrade", "WebSocket").want(t, 501, "http://")
+	d.raw(t, "GET", "/v1/strands", "", "Upgrade", "h2c").want(t, 200, "bank") // Java's client offers this by default
+	d.raw(t, "GET", "/v1/strands", "", "Authorization", "", "Upgrade", "h2c").want(t, 401)
+}
