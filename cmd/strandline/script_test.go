@@ -79,9 +79,13 @@ func serve(ts *testscript.TestScript, _ bool, args []string) {
 }
 
 // signal TERM|HUP|KILL NAME ends what serve started. Unless it is killed, it must exit with status 0.
-func signal(ts *testscript.TestScript, _ bool, args []string) {
+// Negated, it only sends a signal that is not to end the program.
+func signal(ts *testscript.TestScript, survives bool, args []string) {
 	cmd := running(ts)[args[1]]
 	ts.Check(cmd.Process.Signal(map[string]os.Signal{"TERM": syscall.SIGTERM, "HUP": syscall.SIGHUP, "KILL": syscall.SIGKILL}[args[0]]))
+	if survives {
+		return
+	}
 	if err := cmd.Wait(); err != nil && args[0] != "KILL" {
 		ts.Fatalf("%s: %v\n%s", args[1], err, ts.ReadFile(args[1]+".log"))
 	}

@@ -32,6 +32,7 @@ func (o *logOptions) register(cmd *cobra.Command) {
 // serverSetup returns the log and the metrics of a process with a long life.
 func (a *app) serverSetup(o logOptions) (*slog.Logger, *prometheus.Registry) {
 	signal.Ignore(syscall.SIGPIPE) // or the process would end with whatever reads its log
+	signal.Ignore(syscall.SIGHUP)  // operators send it to reload, and systemd restarts nothing that it has ended
 	options := &slog.HandlerOptions{Level: o.level}
 	out := &logWriter{out: a.stderr}
 	log := slog.New(slog.NewTextHandler(out, options))

@@ -50,13 +50,36 @@ func NewMetrics(r prometheus.Registerer) *Metrics {
 		m.messages = f.NewCounterVec(prometheus.CounterOpts{
 			Name: "strandline_messages_total", Help: "Messages to and from other nodes, by kind.",
 		}, []string{"direction", "kind"})
+		m.startAtZero()
 	}
 	return m
 }
 
+// startAtZero makes every series in advance, since Prometheus sees no increase in one that first appears at 1.
+func (m *Metrics) startAtZero() {
+	m.transactions.WithLabelValues(committed)
+	for _, code := range failure.Codes() {
+		m.transactions.WithLabelValues(string(code))
+	}
+	kinds := []string{otherKind, "ping", "append", "heartbeat", "vote"} // the last four are [consensus.Kind]'s
+	for i := range envelopeBody.Fields().Len() {
+		kinds = append(kinds, string(envelopeBody.Fields().Get(i).Name()))
+	}
+	for _, kind := range kinds {
+		m.messages.WithLabelValues("sent", kind)
+		m.messages.WithLabelValues("received", kind)
+	}
+	m.messages.WithLabelValues("dropped", otherKind)
+}
+
+const (
+	committed = "committed"
+	otherKind = "other"
+)
+
 // Observe counts a transaction that has ended.
 func (m *Metrics) Observe(err error, wait time.Duration) {
-	outcome := "committed"
+	outcome := committed
 	if err != nil {
 		outcome = string(failure.From(err).Code)
 	}
@@ -107,7 +130,7 @@ var envelopeBody = new(wire.Envelope).ProtoReflect().Descriptor().Oneofs().ByNam
 func kindOf(e *wire.Envelope) string {
 	switch body := e.ProtoReflect().WhichOneof(envelopeBody); {
 	case body == nil:
-		return "other"
+		return otherKind
 	case e.GetPeer() != nil:
 		return consensus.Kind(e.GetPeer())
 	default:

@@ -27,7 +27,7 @@ func newMetrics(s *Server) *metrics {
 	dropped := prometheus.NewCounterVec(counter("dropped_total", "Frames dropped for want of time or bandwidth."), []string{"class"})
 	m := &metrics{
 		refusals:  map[hop.Reason]prometheus.Counter{},
-		connected: prometheus.NewCounter(counter("connections_total", "Connections taken, by ticket or by hello.")),
+		connected: prometheus.NewCounter(counter("accepted_connections_total", "Connections taken, by ticket or by hello.")),
 		full:      refusals.WithLabelValues("reservation"),
 		received:  prometheus.NewCounter(counter("received_packets_total", "Packets read.")),
 		sent:      prometheus.NewCounter(counter("sent_packets_total", "Packets sent.")),
