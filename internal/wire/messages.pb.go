@@ -560,9 +560,13 @@ type Council struct {
 	// In every council after a recovery: that history's first position, by which histories are ordered.
 	Origin uint64 `protobuf:"varint,8,opt,name=origin,proto3" json:"origin,omitempty"`
 	// In the first council of an epoch: the history from which the recovery went on.
-	Parent        uint64 `protobuf:"fixed64,9,opt,name=parent,proto3" json:"parent,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Parent uint64 `protobuf:"fixed64,9,opt,name=parent,proto3" json:"parent,omitempty"`
+	// In the first council of an epoch: the position from which the recovery went on, and the tenure that committed it.
+	// A recovery by an earlier release has neither.
+	AdoptedPosition uint64 `protobuf:"varint,10,opt,name=adopted_position,json=adoptedPosition,proto3" json:"adopted_position,omitempty"`
+	AdoptedTenure   uint64 `protobuf:"fixed64,11,opt,name=adopted_tenure,json=adoptedTenure,proto3" json:"adopted_tenure,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Council) Reset() {
@@ -654,6 +658,20 @@ func (x *Council) GetOrigin() uint64 {
 func (x *Council) GetParent() uint64 {
 	if x != nil {
 		return x.Parent
+	}
+	return 0
+}
+
+func (x *Council) GetAdoptedPosition() uint64 {
+	if x != nil {
+		return x.AdoptedPosition
+	}
+	return 0
+}
+
+func (x *Council) GetAdoptedTenure() uint64 {
+	if x != nil {
+		return x.AdoptedTenure
 	}
 	return 0
 }
@@ -3767,7 +3785,7 @@ const file_messages_proto_rawDesc = "" +
 	"\x06sqlite\x18\x03 \x01(\x05R\x06sqlite\x12\x1c\n" +
 	"\tstatement\x18\x04 \x01(\x05R\tstatement\x12$\n" +
 	"\x0eretry_after_ms\x18\x05 \x01(\rR\fretryAfterMs\x12!\n" +
-	"\fovertaken_at\x18\x0f \x01(\x04R\vovertakenAt\"\x8e\x02\n" +
+	"\fovertaken_at\x18\x0f \x01(\x04R\vovertakenAt\"\xe0\x02\n" +
 	"\aCouncil\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x18\n" +
@@ -3779,7 +3797,10 @@ const file_messages_proto_rawDesc = "" +
 	"\fadopted_term\x18\a \x01(\x04R\vadoptedTerm\x12\x12\n" +
 	"\x04salt\x18\x06 \x01(\x06R\x04salt\x12\x16\n" +
 	"\x06origin\x18\b \x01(\x04R\x06origin\x12\x16\n" +
-	"\x06parent\x18\t \x01(\x06R\x06parent\"A\n" +
+	"\x06parent\x18\t \x01(\x06R\x06parent\x12)\n" +
+	"\x10adopted_position\x18\n" +
+	" \x01(\x04R\x0fadoptedPosition\x12%\n" +
+	"\x0eadopted_tenure\x18\v \x01(\x06R\radoptedTenure\"A\n" +
 	"\tSignature\x12\x16\n" +
 	"\x06device\x18\x01 \x01(\fR\x06device\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xe1\x01\n" +
