@@ -69,7 +69,11 @@ type conn struct {
 	timedOut bool // which is why it is dead
 }
 
-func openConn(base pages.Source, spareDir string) (c *conn, err error) {
+func openConn(base pages.Source, spareDir string) (*conn, error) {
+	return openConfigured(base, spareDir, (*conn).configure)
+}
+
+func openConfigured(base pages.Source, spareDir string, configure func(*conn) error) (c *conn, err error) {
 	c = &conn{file: newFile(spareDir), members: newStatementCache(), system: newStatementCache(), tables: map[string]*table{}}
 	if err := c.file.attach(base); err != nil {
 		return nil, err
@@ -80,7 +84,7 @@ func openConn(base pages.Source, spareDir string) (c *conn, err error) {
 		return nil, err
 	}
 	c.watchdog = newWatchdog(c.module.memory())
-	if err := c.guard(context.Background(), c.configure); err != nil {
+	if err := c.guard(context.Background(), func() error { return configure(c) }); err != nil {
 		c.close()
 		return nil, fmt.Errorf("open the database: %w", asFault(err))
 	}

@@ -78,13 +78,17 @@ func (p *Pool) Rest(strand ids.Strand) {
 }
 
 // System runs fn on base with full authority. It is for reading: whatever fn writes is thrown away.
+// If the schema has syntax that this SQLite lacks, fn may fail once and be called again.
 func (p *Pool) System(base Base, fn func(System) error) error {
 	c, err := p.acquire(base, false)
-	if err != nil {
-		return err
+	if err == nil {
+		defer p.release(c)
+		err = c.runSystem(fn, false)
 	}
-	defer p.release(c)
-	return c.runSystem(fn, false)
+	if isUnparsedSchema(err) {
+		return p.systemInLaterPages(base, fn)
+	}
+	return err
 }
 
 // Trial runs a program on base, throws its writes away, and returns what [Writer.Run] would.

@@ -242,11 +242,12 @@ func (r *Replica) begin(first *State) {
 
 // loadRoster reads the rows of the touched ids into s, or all rows given none.
 func (r *Replica) loadRoster(s *State, src pages.Source, touched []string) error {
+	before := s.Roster
 	return r.Pool.System(r.base(s, src), func(sys engine.System) (err error) {
 		if len(touched) == 0 {
 			s.Roster, err = roster.Load(sys)
 		} else {
-			s.Roster, err = s.Roster.Refresh(sys, touched)
+			s.Roster, err = before.Refresh(sys, touched)
 		}
 		return err
 	})
