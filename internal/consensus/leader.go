@@ -350,7 +350,8 @@ func (g *Group) handOverTo(fit func(ids.Device) bool) bool {
 	}
 	if heir == none {
 		for _, seat := range g.Config.GetSeats() {
-			if seat.GetVoting() && seat.GetId() != g.Seat {
+			// One that is here but unfit is not called, or each answer would bring another call.
+			if seat.GetVoting() && !g.present(seat.GetId()) {
 				g.call(seat.GetId()) // the answers show the next try who is here
 			}
 		}

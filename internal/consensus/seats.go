@@ -94,6 +94,12 @@ func (g *Group) workingVoters(except uint64) int {
 	return g.countVoters(func(seat uint64) bool { return seat != except && g.works(seat) })
 }
 
+// canBeLedWithout reports whether another voter works and may lead. A leader that waits for an heir must go on seating
+// new voters, since one of those may be it.
+func (g *Group) canBeLedWithout(leaver uint64) bool {
+	return g.countVoters(func(seat uint64) bool { return seat != leaver && g.works(seat) && (seat == g.Seat || !g.barred(seat)) }) > 0
+}
+
 func (g *Group) works(seat uint64) bool { return seat == g.Seat || g.caughtUp(seat) }
 
 // unsettled reports whether the seats are not yet those that are wanted.
@@ -144,7 +150,7 @@ func (g *Group) nextChange() *seatChange {
 			}
 		case !seat.GetVoting():
 			return &seatChange{raftpb.ConfChangeRemoveNode, id, device, nil}
-		case (!storage || g.caughtUp(wanted)) && g.workingVoters(id) > (len(voters)-1)/2:
+		case (!storage || g.caughtUp(wanted)) && g.workingVoters(id) > (len(voters)-1)/2 && g.canBeLedWithout(id):
 			return &seatChange{raftpb.ConfChangeRemoveNode, id, device, slices.DeleteFunc(voters, func(d ids.Device) bool { return d == device })}
 		}
 	}

@@ -341,3 +341,44 @@ func (d *device) payUnderKeys() (stop func() (paid int64)) {
 		return paid
 	}
 }
+
+// The last voter that may lead has no heir, so it keeps its seat. That must not keep a new voter from getting one.
+func TestTheLastUpgradedVoterLeavesOnceAnotherHasCome(t *testing.T) {
+	run(t, 3, 0, func(c *cluster) {
+		old := c.devices[0]
+		c.upgradeVoters(level.TrialMigration, c.devices[1:3]...)
+		for _, d := range c.devices[1:3] {
+			c.must(old.op(roster.Unseat(d.id.String())))
+			time.Sleep(time.Minute)
+			old.mustExec(increment)
+		}
+		sent := c.net.Tried(old.id)
+		time.Sleep(time.Minute)
+		if idle := c.net.Tried(old.id) - sent; idle > 60 {
+			c.Errorf("the old voter sent %d messages in an idle minute", idle)
+		}
+		newcomer := c.join("write,storage")
+		newcomer.install(level.TrialMigration)
+		time.Sleep(time.Minute)
+		c.devices[1].stop()
+		c.devices[2].stop()
+		old.mustExec(increment)
+		old.wantCount(strand.Fresh, 5)
+	})
+}
+
+func TestABarredLeaderHandsOverToAnHeirThatComesLate(t *testing.T) {
+	run(t, 3, 1, func(c *cluster) {
+		heir, phone := c.devices[2], c.devices[3]
+		c.upgradeVoters(level.TrialMigration, c.devices[1:3]...)
+		c.upgradeVoters(level.TrialRequests, c.devices[1])
+		c.isolate(heir)
+		time.Sleep(5 * time.Second)
+		_, err := phone.exec(increment)
+		c.wantUpgrade("a write", err, "none of the storage devices that answer can lead")
+		time.Sleep(time.Hour) // it has long stopped looking
+		c.net.SetFate(healthy)
+		phone.mustExec(increment)
+		phone.wantCount(strand.Fresh, 4)
+	})
+}
