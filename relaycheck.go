@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/strandline/strandline/internal/courier"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/mesh"
 	"github.com/strandline/strandline/internal/relay"
@@ -35,7 +36,7 @@ func (s *Strand) checkReplacement(ctx context.Context, address string) error {
 // checkRemaining refuses to remove a working relay unless another works.
 func (s *Strand) checkRemaining(ctx context.Context, address string) error {
 	listed, err := s.presentRelays(ctx)
-	if errors.Is(err, ErrNoQuorum) { // a voter that is only too busy to say must not stop the change
+	if courier.Unreached(err) { // a voter that is only too busy to say must not stop the change
 		return err
 	}
 	var dropped, relied []string

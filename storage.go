@@ -11,6 +11,7 @@ import (
 
 	"github.com/strandline/strandline/internal/caps"
 	"github.com/strandline/strandline/internal/council"
+	"github.com/strandline/strandline/internal/courier"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/invite"
@@ -39,7 +40,7 @@ func (s *Strand) AddRelay(ctx context.Context, address string) (Position, error)
 	}
 	receipt, err := s.change(ctx, roster.AddRelay(address))
 	// The storage devices may still reach each other, by relays of their own or directly, where no admin can find them.
-	needsHint := errors.Is(err, ErrNoQuorum) || errors.Is(err, ErrForbidden) && council.Has(s.strand().Membership().GetCouncil(), s.owner.node().Device())
+	needsHint := courier.Unreached(err) || errors.Is(err, ErrForbidden) && council.Has(s.strand().Membership().GetCouncil(), s.owner.node().Device())
 	if _, malformed := relay.ParseAddress(address); needsHint && malformed == nil && s.strand().Admission().HintRelay(address) == nil {
 		err = failure.New(failure.From(err).Code, "%v. This device now looks for the strand at that relay too: "+
 			"do the same on most of the storage devices, and then again on an admin's", err)

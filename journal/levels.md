@@ -75,6 +75,24 @@ None of its failures was about levels:
 | 600 seeds, after the links' fix | 2 | The same expectation. A later sweep had three such reports, which were not traced |
 | 600 seeds at 482ffb5c, with that corrected | 1 | In seed 47 a roll call took its floor from a learner's log, which no voter could reach, so nobody was ever elected |
 
+## What a review found
+
+Another model read the code, and wrote a test for each find that failed before its fix.
+
+| Find | Fix |
+|---|---|
+| One voter of another version, or a relay's word that there was one, blocked `recover` for good, even with `--lost` | Those that the admin gives up don't count |
+| Any relay of a device could make a peer with a live session seem old, and so without a path, until it was next heard | Such a call says nothing against a peer that has been heard |
+| `upgrade_required` hid `no_quorum` from callers that act on it. A copying voter never went back to give the vote that was needed, and `relays add` didn't try the new relay | They ask `courier.Unreached`. The line for contended rows, `relays remove`, `members` and `export` were changed likewise, by reading and with no test |
+| The last upgraded voter, once told to give up storage, had no heir. It called the old voter again at each answer, about 2,200 messages a second for ever, and seated nobody new | Its own removal waits for an heir. A search for one calls only the absent |
+| An old voter reads the roster with its own SQLite, which parses the whole schema first. One table in a later syntax would have stopped it. The trial level has the same SQLite, so no test saw that | The project's own tables are read on a connection that passes over such definitions. It is tested in the engine alone |
+
+What held: a barred leader hands over to an heir that comes an hour late. By reading, a crash or a failed write while the seal is raised leaves the folder at worst touched.
+Each of the three releases made strands of one, two and three or four voters, with hosts, unused links, keyed and queued writes and, from the second on, a recovery key and a device with no copy.
+Every process was stopped, or killed, and upgraded. In all six runs each key gave its first outcome, each queued write committed once, and the links and keys worked.
+
+Still open: `histories`, and the report on a saved copy, compare rows without asking whether this SQLite may read them. No real level has changed SQLite yet.
+
 ## What it costs
 
 - One flag day, in which an old node still says `no_quorum` and suggests `recover`. Its `recover` does refuse beside two upgraded voters, unless it is given `--lost`.
@@ -93,3 +111,6 @@ None of its failures was about levels:
 | `TestPeerOfAnotherVersionIsExplained`, `TestOpenRefusesWhatItMustNotReplace` | The "later" version and format are each one higher |
 | `TestANodeThatLacksARouteIsSaidToBeOlder` | It wants the code `upgrade_required`, in place of some words |
 | `TestIndexesAreCheckedBeforeAnyJobAndAgainAfterAShortage` | Its head was given an empty roster |
+| `TestFlippedVersionIsDamageNotALaterFormat` | It flips format 2 to 3, where it flipped 1 to 3. That is still one bit |
+
+A second model judged all but the last by reading. The deleted cases need a peer that can no longer connect, and the changed ones are as strict.

@@ -215,7 +215,7 @@ func (a *app) exportCommand() *cobra.Command {
 			}
 			stamp, err := s.Export(ctx, args[1], o.level())
 			switch {
-			case errors.Is(err, failure.NoQuorum):
+			case errors.Is(err, failure.NoQuorum), errors.Is(err, failure.UpgradeRequired):
 				return withHint(err, "`strandline doctor` explains why. If it says that stale reads work, add --stale to export this device's copy as it is.")
 			case errors.Is(err, failure.Removed):
 				return withHint(err, "Add --stale to export this device's copy as it is.")

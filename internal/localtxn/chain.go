@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/contention"
+	"github.com/strandline/strandline/internal/courier"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/pages"
 	"github.com/strandline/strandline/internal/programs"
@@ -125,7 +126,7 @@ func (m *Manager) sendChains() {
 			err = m.sendChain(c)
 		}
 		switch {
-		case errors.Is(err, failure.NoQuorum), errors.Is(err, failure.Overloaded):
+		case courier.Unreached(err), errors.Is(err, failure.Overloaded):
 			m.gate.Refuse(err) // alone, each would only search or be refused again
 		case err != nil:
 			m.gate.Open()
@@ -219,7 +220,7 @@ func (m *Manager) sendChain(c *chain) error {
 	ctx, stop := txn.WhileAnswered(m.ctx, m.strand.Strand, time.Now(), m.ReadIndex)
 	defer stop()
 	context.AfterFunc(ctx, func() {
-		if cause := context.Cause(ctx); errors.Is(cause, failure.NoQuorum) {
+		if cause := context.Cause(ctx); courier.Unreached(cause) {
 			m.gate.Refuse(cause)
 		}
 	})

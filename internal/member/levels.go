@@ -14,9 +14,9 @@ import (
 )
 
 // otherVersions names the voters that are running, but with which this device can't talk at all.
-func (s *Strand) otherVersions() (problems []string) {
+func (s *Strand) otherVersions(except []ids.Device) (problems []string) {
 	for _, d := range council.Devices(s.Courier.Voters()) {
-		if path := s.Device.Network.Path(d); path.OtherVersion != 0 {
+		if path := s.Device.Network.Path(d); path.OtherVersion != 0 && !slices.Contains(except, d) {
 			problems = append(problems, fmt.Sprintf("storage device %s is there, but %s", s.describe(d), path.Problem))
 		}
 	}
@@ -25,8 +25,12 @@ func (s *Strand) otherVersions() (problems []string) {
 
 // mismatch fails with upgrade_required if the voters' programs explain why a search for a leader has just failed.
 // To say only that too few answered would send an admin to recover a strand that has lost nothing.
-func (s *Strand) mismatch() error {
-	if problems := s.otherVersions(); len(problems) > 0 {
+func (s *Strand) mismatch() error { return s.MismatchWithout(nil) }
+
+// MismatchWithout is mismatch for an admin who has given some voters up. Their owners may never upgrade them, and
+// the news of another version is not authenticated, so neither may block a recovery for good.
+func (s *Strand) MismatchWithout(lost []ids.Device) error {
+	if problems := s.otherVersions(lost); len(problems) > 0 {
 		return failure.New(failure.UpgradeRequired, "%s", strings.Join(problems, "; "))
 	}
 	if leader, unled := s.Courier.Unled(); !unled || !leader.IsZero() {
@@ -38,12 +42,12 @@ func (s *Strand) mismatch() error {
 	for _, d := range council.Devices(s.Courier.Voters()) {
 		l := s.Device.Network.Level(d)
 		census.Voters = append(census.Voters, l)
-		if !slices.Contains(absent, d) {
+		if !slices.Contains(absent, d) && !slices.Contains(lost, d) {
 			present = append(present, l)
 			names = append(names, fmt.Sprintf("%s has level %d", s.describe(d), l))
 		}
 	}
-	if len(present) == 0 || slices.ContainsFunc(present, census.MayLead) {
+	if len(present) <= len(census.Voters)/2 || slices.ContainsFunc(present, census.MayLead) {
 		return nil
 	}
 	return failure.New(failure.UpgradeRequired, "the strand has level %d, and none of the storage devices that answer can lead it (%s): "+

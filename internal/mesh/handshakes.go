@@ -150,7 +150,8 @@ func (c *circuit) keepForKeys(packet []byte) {
 func (m *Mesh) called(now time.Time, from route, caller ids.Device, index uint32, packet []byte) {
 	if session.VersionOf(packet) != session.Version {
 		m.send(now, nil, from, hop.Live, session.OtherVersion(index))
-		if m.directory.knows(caller) {
+		// Any relay can make such a call up, so it says nothing against a peer that has spoken this version.
+		if m.directory.knows(caller) && m.peer(caller, now).heardAt.IsZero() {
 			m.peer(caller, now).noteVersion(now, packet)
 		}
 		return

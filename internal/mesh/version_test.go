@@ -54,3 +54,19 @@ func TestAnotherVersionIsForgotten(t *testing.T) {
 		})
 	}
 }
+
+// A host is at the relays of every guest, and any of those can say who is calling.
+func TestNoRelayMakesAPeerThatHasBeenHeardSeemOld(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		r := startOwnRelay(t)
+		a, b := pair(t, []string{r.Address()}, relayedOnly)
+		a.reach(t, b.id, time.Second)
+		time.Sleep(time.Second)
+		call := callFrom(t, "b", a, session.Greeting{Index: 1})
+		call[5] = session.Version - 1
+		a.fromRelay(r, hop.Frame{Type: hop.TypeCalled, Conn: 1, Device: b.id, Body: call})
+		if path := a.Path(b.id); path.Kind != link.Relayed {
+			t.Errorf("after a forged call, the path is %+v", path)
+		}
+	})
+}

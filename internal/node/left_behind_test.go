@@ -140,24 +140,32 @@ func (c *cluster) loseCopies(d *device) {
 const overwrite = "UPDATE t SET pad = randomblob(1500000)"
 
 func TestACopyingVoterVotesIfOnlyThatCanBringItTheCommits(t *testing.T) {
-	run(t, 3, 0, func(c *cluster) {
-		leader, crashed, lagging := c.devices[0], c.devices[1], c.devices[2]
-		leader.mustExec(overwrite) // after which such a write takes one entry
-		lagging.wantCount(strand.Fresh, 0)
-		time.Sleep(time.Second)
-		lagging.stop()
-		leader.mustExec(overwrite, increment)
-		crashed.killProcess() // with that in its log, and not applied
-		time.Sleep(5 * time.Minute)
-		c.loseCopies(lagging)
-		lagging.start()
-		c.eventually("a copy", func() bool { return lagging.strand().Status().CatchUp != nil })
-		leader.stop()
-		c.net.SetFate(healthy)
-		crashed.start()
-		c.eventually("a fresh read", func() bool { n, err := lagging.count(strand.Fresh); return n == 1 && err == nil })
-		crashed.mustExec(increment)
-	})
+	for _, leaderSeemsOld := range []bool{false, true} {
+		t.Run("", func(t *testing.T) {
+			run(t, 3, 0, func(c *cluster) {
+				leader, crashed, lagging := c.devices[0], c.devices[1], c.devices[2]
+				leader.mustExec(overwrite) // after which such a write takes one entry
+				lagging.wantCount(strand.Fresh, 0)
+				time.Sleep(time.Second)
+				lagging.stop()
+				leader.mustExec(overwrite, increment)
+				crashed.killProcess() // with that in its log, and not applied
+				time.Sleep(5 * time.Minute)
+				c.loseCopies(lagging)
+				if leaderSeemsOld {
+					lagging.takeForOld(leader)
+				} else {
+					lagging.start()
+				}
+				c.eventually("a copy", func() bool { return lagging.strand().Status().CatchUp != nil })
+				leader.stop()
+				c.net.SetFate(healthy)
+				crashed.start()
+				c.eventually("a fresh read", func() bool { n, err := lagging.count(strand.Fresh); return n == 1 && err == nil })
+				crashed.mustExec(increment)
+			})
+		})
+	}
 }
 
 // Each copy of the pages would end after the leader has trimmed the log that follows it.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/council"
+	"github.com/strandline/strandline/internal/courier"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/follow"
 	"github.com/strandline/strandline/internal/ids"
@@ -116,8 +117,11 @@ func (h *histories) checkNeed(ctx context.Context, lost []ids.Device) (refusal e
 		began := time.Now()
 		if _, err := h.Courier.ReadIndex(ctx); err == nil {
 			return cmp.Or[error](h.arbiter.Shut(), failure.New(failure.Invalid, "the strand has a working majority, so it needs no recovery"))
-		} else if !errors.Is(err, failure.NoQuorum) {
+		} else if !courier.Unreached(err) {
 			return err
+		}
+		if err := h.MismatchWithout(lost); err != nil {
+			return failure.New(failure.UpgradeRequired, "the strand was not recovered, since %v. If a device will never be upgraded, say that it is lost (--lost WHO)", err)
 		}
 		if refusal = h.checkMajorityGone(began, lost); refusal == nil {
 			break

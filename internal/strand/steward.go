@@ -5,7 +5,7 @@ import (
 	"errors"
 	"sync/atomic"
 
-	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/courier"
 	"github.com/strandline/strandline/internal/follow"
 	"github.com/strandline/strandline/internal/join"
 	"github.com/strandline/strandline/internal/local"
@@ -143,7 +143,7 @@ func (s *steward) awaitNeedOfVote(ctx context.Context) bool {
 		if facts := s.Facts(); !facts.Continuable() || !facts.Seated() {
 			return false
 		}
-		if errors.Is(s.Courier.Poll(ctx), failure.NoQuorum) && s.Courier.Furthest() <= s.Replica.State().Index {
+		if courier.Unreached(s.Courier.Poll(ctx)) && s.Courier.Furthest() <= s.Replica.State().Index {
 			return true
 		}
 	}
