@@ -58,7 +58,9 @@ The error is a new code. A device takes `no_quorum` from a leader for its fall, 
 - Two histories that can't reach each other can still each spend a credit. That is the price of having `recover`.
 - An admin must act whenever old voters return with more, and until then their members can't write. Even a dead recovery freezes a working strand. If no admin or recovery key of that history is left, it stays frozen, and can only be read and exported.
 - Any commit counts but a voter's new seat, a relay's successor included. So an admin may be asked when no row of the application differs. Voters that hold only later seats follow by themselves, but still save a copy.
-- `Close` compares an index and a term. An only voter whose rollback went unnoticed uses those twice, so it may close where it should freeze. Its tenures then make it save a copy.
+- A history that has never had the tenure of the recovery's last commit freezes, even if it holds nothing more. An only voter that comes back from an old backup is such a one.
+- A recovery by an earlier release names no tenure, so for that a rolled-back only voter may still close where it should freeze. It saves a copy.
+- A recovered history is given up only once one of its own voters reaches most of the old ones.
 - Of two admins' recoveries at once, the earlier always freezes.
 - A former admin that has committed anything directly, and each member who opened its link, must open the true address. A host that it drew off needs `hosts add`. Both used to go back by themselves.
 - A follower that sleeps through the choice of the old history halts, and needs its user, if the recovery's storage is gone by then.
@@ -84,9 +86,19 @@ A model that wrote none of the above tried to break it. Each find has a test in 
 
 What held: a power cut of all devices at each of 30 moments of `choose`, 20 ms apart, from either side and for either history, with four devices queueing writes on both. In all 120 runs the final count was exact and no device needed its user. The suite keeps 20 of them.
 Hosts that the recovery has removed keep a frozen history, and save it if it loses. A follower that halted while the founder slept goes back when that wakes.
-By reading, only a present admin's signature freezes or closes a history. But one that was never committed counts too: whoever holds the losing one of two opposite choices could close the recovered history with it. Only the old voters see that, and none passes it on.
+By reading, only a present admin's signature freezes or closes a history.
 
 The first load on `recover-and-choose` gave 27 violations in one of four seeds. The fault had admitted two nodes twice, so one load ran on through the audit.
+
+### Two suspicions, both real
+
+The review left two by reading alone. Each has a test in `internal/node/fork_test.go` that failed first.
+
+**An only voter that was rolled back unnoticed closed where it should have frozen.** It had used the recovery's indexes and terms again, so an acknowledged commit went to an `abandoned-*` file with nobody asked. The recovery's council now signs its last position and the [tenure](tenures.md) that committed it.
+Neither would do alone. Positions are used twice too. And if the rollback lost only elections, the tenure matches, and only the position shows the later commit. Always freezing an only voter needed no new field, but would ask the admin whenever a lost phone turned up.
+
+**The losing one of two opposite choices closed the recovered history,** after the winner had closed the old one, so neither took writes. It took an old voter that passed the signature on, which the program never does. A recovered voter now asks the old voters itself before it submits such a choice.
+Their countersignatures would spare that round trip, but the roster would have to verify a chain of another history's councils. A storage device of the recovered history that runs a changed program can still submit the loser.
 
 ### Going back unasked
 

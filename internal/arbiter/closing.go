@@ -58,7 +58,7 @@ func (a *Arbiter) mayJudge(from ids.Device, asked *wire.Close) bool {
 }
 
 // propose commits what a request calls for, and returns why a choice doesn't count. The roster then tells the outcome.
-// The leader checks it all again: the checks here only spare the log.
+// The leader checks it all again: the checks here only spare the log, but for [Arbiter.hasWon].
 func (a *Arbiter) propose(ctx context.Context, asked *wire.Close) (refusal error) {
 	r, recovery := a.State().Roster, asked.GetRecovery()
 	var op []byte
@@ -69,6 +69,9 @@ func (a *Arbiter) propose(ctx context.Context, asked *wire.Close) (refusal error
 		if err := r.CheckChoice(a.Strand, asked.GetChoice()); err != nil {
 			return err
 		}
+		if recovery == nil && !a.hasWon(ctx, asked.GetChoice()) {
+			return nil
+		}
 		op = roster.Choose(asked.GetChoice(), recovery)
 	case r.Shut() == nil && a.accepts(recovery) && council.Compare(recovery, a.Voters.Voters()) > 0:
 		op = roster.Close(recovery)
@@ -77,6 +80,19 @@ func (a *Arbiter) propose(ctx context.Context, asked *wire.Close) (refusal error
 	}
 	_ = a.Commit(ctx, op) // the asker repeats a request that has had no effect
 	return nil
+}
+
+// hasWon reports whether the old voters say that their history was chosen. A signature doesn't show that,
+// since the loser of two opposite choices has one too, and would leave both histories closed.
+func (a *Arbiter) hasWon(ctx context.Context, choice *wire.Choice) bool {
+	saved, behind := a.notices()
+	for _, n := range slices.Concat(saved, behind) {
+		if council.History(n.GetFormer()) == choice.GetOld() && council.History(n.GetRecovery()) == choice.GetRecovered() {
+			h := a.hear(ctx, n, nil)
+			return h.ruling == rejected && h.first(func(r *wire.CloseReply) bool { return r.GetChoice() != nil }) != nil
+		}
+	}
+	return false
 }
 
 // rule fills in what a fresh roster says of a recovery, unless that is "closed", which must be saved first.

@@ -120,6 +120,10 @@ func statement(strand ids.Strand, c *wire.Council) []byte {
 	if term := c.GetAdoptedTerm(); term != 0 {
 		b = append(binary.BigEndian.AppendUint64([]byte("strandline recovery 1\x00"), term), b...)
 	}
+	if c.GetAdoptedPosition()|c.GetAdoptedTenure() != 0 {
+		prefix := binary.BigEndian.AppendUint64([]byte("strandline adopted 1\x00"), c.GetAdoptedPosition())
+		b = append(binary.BigEndian.AppendUint64(prefix, c.GetAdoptedTenure()), b...)
+	}
 	if c.GetEpoch() > 0 && c.GetSalt()|c.GetOrigin()|c.GetParent() != 0 {
 		prefix := []byte("strandline history 1\x00")
 		for _, field := range []uint64{c.GetSalt(), c.GetOrigin(), c.GetParent()} {

@@ -40,13 +40,18 @@ func Founder(recovery *wire.Council) ids.Device {
 }
 
 // Point is a state of a replica.
-type Point struct{ Index, Term, Position uint64 }
+type Point struct {
+	Index, Term, Position uint64
+	// Tenure names the one that committed Position. Only [NewRecovery] needs it.
+	Tenure uint64
+}
 
 // NewRecovery returns the signed council with which key's device continues parent's history from a point.
 // known is the newest council that the device has heard of, which may be of a history that it has no copy of.
 func NewRecovery(key ed25519.PrivateKey, strand ids.Strand, parent, known *wire.Council, from Point, now time.Time) *wire.Council {
 	c := New(max(parent.GetEpoch(), known.GetEpoch())+1, 0, ids.DeviceOf(key))
 	c.Salt, c.Parent, c.Adopted, c.AdoptedTerm = ids.Nonce(), History(parent), from.Index, from.Term
+	c.AdoptedPosition, c.AdoptedTenure = from.Position, from.Tenure
 	c.Origin = origin(max(from.Position, known.GetOrigin()), now)
 	c.Signatures = []*wire.Signature{Sign(key, strand, c)}
 	return c

@@ -168,8 +168,12 @@ func (s Survivor) startHistory(ctx context.Context, head *replica.Draft) error {
 	if err := cmp.Or(checkStillAdmin(head, s.Self, s.authority()), s.checkLevel(r)); err != nil {
 		return err
 	}
+	tenure, err := sequencer.State{Pages: head, Position: head.Position}.Tenure(s.Replica.Pool)
+	if err != nil {
+		return err
+	}
 	seat, before, known, councils := ids.Nonce(), s.Replica.State(), s.Voters.Voters(), head.Config.GetCouncils()
-	from := council.Point{Index: head.Index, Term: head.Term, Position: head.Position}
+	from := council.Point{Index: head.Index, Term: head.Term, Position: head.Position, Tenure: tenure}
 	next := council.NewRecovery(s.Key, s.Strand, councils[len(councils)-1], known, from, s.Now())
 	if s.RecoveryKey != nil {
 		council.Authorize(s.RecoveryKey, s.Strand, next)

@@ -49,7 +49,7 @@ func (s *State) Point() council.Point {
 	return council.Point{Index: s.Index, Term: s.Term, Position: s.Position}
 }
 
-// AtLastCommit returns the state with the index and term that it had before any last entries that a recovery may do without:
+// AtLastCommit returns the state with the point that it had before any last entries that a recovery may do without:
 // those that committed nothing, such as an election's, or only seats, which it replaces. It goes back only as far as the log
 // shows, and only its [State.Point] is of that time. The recovery may be nil.
 //
@@ -68,7 +68,7 @@ func (r *Replica) AtLastCommit(recovery *wire.Council) *State {
 		if unreadable != nil || err != nil || batch.GetCommits() > batch.GetSeats() || passesOver {
 			break
 		}
-		s.Index, s.Term = s.Index-1, term
+		s.Index, s.Term, s.Position = s.Index-1, term, s.Position-batch.GetCommits()
 	}
 	return &s
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/strandline/strandline/internal/council"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/programs"
 	"github.com/strandline/strandline/internal/roster/rosterpb"
 	"github.com/strandline/strandline/internal/wire"
 )
@@ -31,6 +32,8 @@ type History struct {
 	Councils []*wire.Council
 	// LastCommit returns a place that a recovery must have gone on from, if it is to lack no commit before the Op.
 	LastCommit func(recovery *wire.Council) council.Point
+	// TenureAt names the tenure that committed a position, or the last one if that is yet to come.
+	TenureAt func(s programs.System, position uint64) (uint64, error)
 }
 
 // Close ends or freezes the history, for a recovery's first council. A storage device sends it, on anyone's behalf.
@@ -152,11 +155,30 @@ func (c *change) meetRecovery(voters *wire.Council, cause *wire.Close) error {
 		return failure.New(failure.Invalid, "another recovery has reached this history first")
 	case council.Compare(recovery, voters) <= 0: // or two rivals could each freeze the other
 		return failure.New(failure.Invalid, "a recovery closes no history that began after it")
-	case council.Continues(recovery, cause.GetHistory(), c.History.LastCommit(recovery)):
+	}
+	switch lossless, err := c.isWhollyIn(recovery, cause.GetHistory()); {
+	case err != nil:
+		return err
+	case lossless:
 		return c.setClosure(&wire.Closure{Ruling: wire.Ruling_RULING_CLOSED, Cause: cause, Lossless: true})
 	default:
 		return c.setClosure(&wire.Closure{Ruling: wire.Ruling_RULING_FROZEN, Cause: cause})
 	}
+}
+
+// isWhollyIn reports whether a recovery is shown to hold every commit of the history but new seats.
+// An only voter that is rolled back unnoticed uses indexes, terms and positions twice, but never a tenure's name.
+// So both are the same up to a position if one tenure committed it in both.
+func (c *change) isWhollyIn(recovery *wire.Council, history uint64) (bool, error) {
+	last, adopted := c.History.LastCommit(recovery), recovery.GetAdoptedPosition()
+	if !council.Continues(recovery, history, last) {
+		return false, nil
+	}
+	if adopted == 0 { // an earlier release made it, and said no more
+		return true, nil
+	}
+	tenure, err := c.History.TenureAt(c.db, adopted)
+	return last.Position <= adopted && tenure == recovery.GetAdoptedTenure(), err
 }
 
 func (c *change) choose(voters *wire.Council, cause *wire.Close) error {

@@ -142,7 +142,7 @@ func TestOnlyARightFromBeforeARecoveryCountsForIt(t *testing.T) {
 func (w *world) closeBy(actor, admin string, from, lastCommit uint64) (wire.Ruling, error) {
 	first := council.New(0, 0, device("root"))
 	recovery := council.NewRecovery(key(admin), ids.Strand{}, first, first, council.Point{Index: from, Term: 1}, w.now)
-	history := History{[]*wire.Council{first}, func(*wire.Council) council.Point { return council.Point{Index: lastCommit, Term: 1} }}
+	history := History{Councils: []*wire.Council{first}, LastCommit: func(*wire.Council) council.Point { return council.Point{Index: lastCommit, Term: 1} }}
 	before := w.roster()
 	err := w.writer.System(func(s engine.System) error {
 		_, err := before.Apply(s, Context{Actor: device(actor), History: history}, Close(recovery))

@@ -10,12 +10,12 @@ import (
 
 // history describes the head to an Op that would close it.
 func (h *head) history() roster.History {
-	return roster.History{Councils: h.Replica.State().Config.GetCouncils(), LastCommit: h.lastCommit}
+	return roster.History{Councils: h.Replica.State().Config.GetCouncils(), LastCommit: h.lastCommit, TenureAt: TenureAt}
 }
 
 func (h *head) lastCommit(recovery *wire.Council) council.Point {
-	if applied := h.Replica.AtLastCommit(recovery); applied.Position == h.position {
-		return applied.Point()
+	if h.Replica.State().Position == h.position {
+		return h.Replica.AtLastCommit(recovery).Point()
 	}
 	return council.Point{Index: math.MaxUint64, Term: h.Term, Position: h.position} // it is in flight, and may have no index yet
 }

@@ -18,6 +18,20 @@ type State struct {
 	Recovered bool
 }
 
+// Tenure is [TenureAt] for the state's own position.
+func (s State) Tenure(pool *engine.Pool) (name uint64, err error) {
+	w, err := pool.NewWriter(s.Pages) // a shared connection would remember pages that may be no replica's
+	if err != nil {
+		return 0, err
+	}
+	defer w.Close()
+	err = w.System(func(sys engine.System) (err error) {
+		name, err = TenureAt(sys, s.Position)
+		return err
+	})
+	return name, err
+}
+
 // Descends reports whether a state that is further on in the log holds every commit and verdict of an earlier one.
 // It says no if they are too many tenures apart to tell.
 func Descends(ctx context.Context, pool *engine.Pool, earlier, later State) (bool, error) {

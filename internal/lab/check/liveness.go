@@ -135,7 +135,7 @@ func (c *checker) checkAnswers() {
 		case failure.Invalid:
 			fits = (op.Level == Stale || op.Kind == Forecast) && c.suffered(op.Node, op.Start, op.End, NoCopy)
 		case failure.Frozen:
-			fits = c.suffered(op.Node, op.Start, op.End, Frozen)
+			fits = op.Kind != Read && c.suffered(op.Node, op.Start, op.End, Frozen)
 		case failure.SQL, failure.TooLarge:
 			fits = false
 		default:
