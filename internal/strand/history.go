@@ -45,14 +45,25 @@ func (h *histories) newArbiter() *recovery.Arbiter {
 			_, err := h.reader.CatchUp(ctx)
 			return err
 		},
-		Commit: func(ctx context.Context, op []byte) error {
-			receipt, err := h.submitter.SubmitOwn(ctx, &wire.Transaction{Op: op})
-			if receipt.Index == 0 {
-				return err
-			}
-			return h.reader.WaitApplied(ctx, receipt.Index) // if it was rejected, another voter's may have come first
-		},
+		Commit: h.commit,
 	})
+}
+
+// commit returns once the replica shows what an op has done. The op may close the history, and the device may follow
+// before its verdict comes. None ever comes then, so that ends the wait too.
+func (h *histories) commit(ctx context.Context, op []byte) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	history := h.History()
+	h.Go(func() {
+		defer cancel()
+		_ = h.Advanced().Until(ctx, func() bool { return h.History() != history })
+	})
+	receipt, err := h.submitter.SubmitOwn(ctx, &wire.Transaction{Op: op})
+	if receipt.Index == 0 {
+		return err
+	}
+	return h.reader.WaitApplied(ctx, receipt.Index) // if it was rejected, another voter's may have come first
 }
 
 var (
