@@ -60,6 +60,21 @@ With five voters and one disk full or hung, a rebooted voter has a new seat in 4
 - **A new seat took 23 s in one run of ten.** The leader spends a call on a ping when one is due, and the device's old seat always had the call that followed.
 - **A host that had deleted the strand blocked every roll call,** though it was running. `strandlab faults` found that on seed 71. It now answers as a lost disk.
 
+### Found in review
+
+A model that wrote none of this read it against the rule. The tests are in `internal/node/restart_evidence_test.go`, unless they are named.
+
+- **A former voter with no log confirmed an old disk, and a commit was lost.** A is away while B and C add D and let C go. C deletes the strand or drops its copy, which is no fault. B goes back to before all that, and asks A and C. C passed for one lost disk of three, so A and B went on without D's commits.
+  Such a device now answers with the newest council that it knew, which it keeps when it deletes a strand. One that has no such record doesn't answer.
+- **A laggard confirmed a fresh read for an ousted original, which missed a commit.** It had saved the clone's claim. But it showed readers only the claims on seats in its replica, and had not yet seen that seat added. A claim now says at which index its seat was in the group.
+- **A voter below its floor listed itself as storage,** which the manual takes for repaired. If its disk was known to be old, it also gave no warning.
+- **A learner's log set no floor if the voters that held its promotion had left.** It now does if the caller knows that council. Only a table of answers shows this: `TestALearnersLogSetsTheFloorIfItsPromotionIsKnownToHaveCommitted`.
+- **An old disk could count past the slate,** if a full disk let other batches ahead of step 3 and a kill followed. A start that proves nothing now takes the old token off the slate. `TestAnOldDiskCannotCountItsWayBackToTrust` sets that state up by hand.
+
+These held. A disk that a claim has accused refuses `vouch` after its own next claim too. In 294 runs with one to four voters, all were killed, all lost power, or one did, at each of 14 message delays into a join or a leaving, and each strand went on.
+
+`strandlab faults` was run on a program that trusts every disk. `unwitnessed-rollback` then broke `durable` within 100 s. `unwitnessed-clone` broke nothing in its two rounds, probably because under load the laggards see the clone's stamps. So nothing shows that it tests claims: the tests in `internal/node` do.
+
 Still lost, as the manual says: all three disks going back while the relay loses its marks, and a founder going back to when it voted alone with no relay in reach. Both were run.
 The systemd unit's settings and the container recipe were not run: the test machine has no service manager.
 

@@ -87,7 +87,7 @@ Three more were waits that outlasted the simulation's patience:
 | `unsynced-outbox` | 22 | `settled` |
 | `doubt-as-refusal` | 14 | `refusal_final` |
 | `shown-before-synced` | 4 | `monotonic` |
-| `rollback-unwitnessed` | 7 | `converges` |
+| `rollback-unwitnessed` | 23 | `converges`, `durable` |
 | `unsynced-log` | 6 | `durable`, `snapshot` |
 | `read-without-quorum` | 3 | `no_quorum`, `fresh_read` |
 | `never-rests` | 3 of 4 | `converges` |

@@ -19,7 +19,7 @@ func TestADiskThatAClaimHasAccusedIsNotVouchedForLater(t *testing.T) {
 			run(t, 3, 0, func(c *cluster) {
 				holder, victim, lagging := c.devices[0], c.devices[1], c.devices[2]
 				time.Sleep(time.Minute) // an idle strand shows the laggard no later stamp
-				seat := victim.seatID()
+				seat, victimID, holderID := victim.seatID(), victim.id, holder.id
 				victim.crash()
 				old := victim.snapshot()
 				victim.start()
@@ -30,8 +30,8 @@ func TestADiskThatAClaimHasAccusedIsNotVouchedForLater(t *testing.T) {
 				victim.fs = old
 				c.net.SetFate(func(from, to ids.Device, _ link.Lane, message []byte) (time.Duration, bool) {
 					e := envelopeOf(message)
-					stakes := from == victim.id && wire.Claims(e.GetCall().GetClaims()).On(seat).GetNumber() > 1
-					return oneWay, e.GetPeer() != nil || e.GetFeed() != nil || e.GetCall().GetPages() != nil || (!confirmed && stakes && to == holder.id)
+					stakes := from == victimID && wire.Claims(e.GetCall().GetClaims()).On(seat).GetNumber() > 1
+					return oneWay, e.GetPeer() != nil || e.GetFeed() != nil || e.GetCall().GetPages() != nil || (!confirmed && stakes && to == holderID)
 				})
 				lagging.start()
 				victim.start()

@@ -17,7 +17,7 @@ var plants = map[string][]edit{
 	"shown-before-synced":      {{"internal/replica/log.go", "\t\t}\n\t}\n\treturn l.Sync()", "\t\t}\n\t}\n\treturn nil"}},
 	"unsynced-outbox":          {{"internal/outbox/outbox.go", "err := o.Disk.Sync()", "var err error"}},
 	"feed-to-removed":          {{"internal/feed/source.go", "!serving || !t.Admits(device)", "!serving"}, {"internal/feed/source.go", "sub.sent < t.LogFrom(device) || ", ""}},
-	"rollback-unwitnessed":     {{"internal/wire/stamp.go", "s.GetStartedFrom() < seen.GetCounter()", "false"}, {"internal/witness/lineage.go", "if mark.GetRun() == w.run {", "if true {"}},
+	"rollback-unwitnessed":     {{"internal/witness/witness.go", "w.announce(o.Slate, o.TrustDisk)", "w.announce(nil, true)"}, {"internal/wire/stamp.go", "s.GetStartedFrom() < seen.GetCounter()", "false"}, {"internal/witness/lineage.go", "if mark.GetRun() == w.run {", "if true {"}},
 	"never-rests": {
 		{"internal/consensus/leader.go", "if done && !g.unsettled()", "if false && !g.unsettled()"},
 		{"internal/consensus/leader.go", "g.callMembers()\n", "g.callMembers(); g.lookIn(beat); for id := range g.devices { if id != g.Seat { g.heartbeat(id) } }\n"},
