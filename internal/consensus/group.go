@@ -361,6 +361,10 @@ func consecutive(m *raftpb.Message) bool {
 }
 
 func (g *Group) step(from ids.Device, m *raftpb.Message) {
+	if m.GetTo() != g.Seat && m.GetType() == raftpb.MsgHeartbeat {
+		// The leader may spend all its pings of this node on the device's old seat, and must not take it for dead.
+		g.post(from, link.Urgent, new(wire.Peer))
+	}
 	if owner, known := g.devices[m.GetFrom()]; m.GetTo() != g.Seat || known && owner != from {
 		return
 	}
