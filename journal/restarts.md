@@ -57,7 +57,7 @@ With five voters and one disk full or hung, a rebooted voter has a new seat in 4
 - **A removed voter need not be asked,** said the model, since a new leader applies the change before it serves. But Raft's leader first commits an empty entry, under the old voters. So a clone's original and the removed voter made a log of a later term. When the original came back by a roll call, that log won, and a commit was lost in about one run of ten. A superseded log now counts for nothing, and its device copies afresh if it ends in a later term.
 - **A voter that had asked for a new seat counted as a lost disk.** With one real loss that made a majority, and 2 of 150 seeds stopped for good. It now answers for its old seat's log, and among fewer than five it doesn't ask.
 - **A learner's log set a floor,** with entries that the leader had sent but never synced. A learner can't stand, so nobody could be elected. Its log now counts only if its promotion may have committed. **That case is open:** it needs `vouch`. A voter that fetched the best log, in place of waiting for it, would close it. That would also free two voters whose third dies just after their roll call, which need `vouch` too.
-- **A new seat took 23 s in one run of ten.** The leader spends a call on a ping when one is due, and the device's old seat always had the call that followed.
+- **A new seat took 23 s in one run of ten.** The leader's pings of the node all went to the device's old seat, which nobody answered, so on the simulated network it took the node for dead. A first guess, that the pings only used up the learner's turns, changed nothing. Such a ping is now answered.
 - **A host that had deleted the strand blocked every roll call,** though it was running. `strandlab faults` found that on seed 71. It now answers as a lost disk.
 
 ### Found in review
