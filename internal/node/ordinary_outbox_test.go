@@ -20,9 +20,8 @@ func TestTheWritesOfSeveralRunsCommitAfterOrdinaryEvents(t *testing.T) {
 	}
 	type event func(c *cluster, phone *device)
 	for name, test := range map[string]struct{ before, after, online event }{
-		"restarts":         {},
-		"a dropped copy":   {before: func(c *cluster, phone *device) { c.must(phone.strand().DropCopy(c.Context())) }},
-		"an older release": {after: func(_ *cluster, phone *device) { phone.ageOutbox() }},
+		"restarts":       {},
+		"a dropped copy": {before: func(c *cluster, phone *device) { c.must(phone.strand().DropCopy(c.Context())) }},
 		"joining again after a removal": {before: func(c *cluster, phone *device) {
 			c.devices[0].remove(phone)
 			c.eventually("news of the removal", phone.strand().Removed)
@@ -73,6 +72,48 @@ func TestTheWritesOfSeveralRunsCommitAfterOrdinaryEvents(t *testing.T) {
 					phone.wantOutcome(id, outbox.Committed)
 				}
 				admin.wantCount(strand.Fresh, 1234)
+			})
+		})
+	}
+}
+
+// No leader has ever noted a commit that a release before 81810f18 sent. So nothing stands in the way of what such a release
+// left queued, unless its device has since committed from another copy of the folder.
+func TestWritesOfAnOlderReleaseCommitUnlessTheyAreRevivedLate(t *testing.T) {
+	for name, revived := range map[string]bool{"upgraded": false, "revived": true} {
+		t.Run(name, func(t *testing.T) {
+			run(t, 1, 1, func(c *cluster) {
+				phone := c.devices[1]
+				without := phone.backUp()
+				c.isolate(phone)
+				phone.start()
+				var queued []string
+				for _, digit := range []string{"2", "3", "4"} {
+					phone.crash()
+					phone.start()
+					queued = append(queued, phone.queue("UPDATE t SET n = n * 10 + "+digit))
+				}
+				phone.ageOutbox()
+				with := phone.backUp()
+				c.net.SetFate(healthy)
+				if revived {
+					phone.startFrom(without)
+					phone.settled(phone.queue("UPDATE t SET n = 20"))
+					phone.stop()
+				}
+				phone.startFrom(with)
+				for _, id := range queued {
+					if revived {
+						phone.wantOutcome(id, outbox.Rejected)
+					} else {
+						phone.wantOutcome(id, outbox.Committed)
+					}
+				}
+				if revived {
+					c.devices[0].wantCount(strand.Fresh, 20)
+				} else {
+					c.devices[0].wantCount(strand.Fresh, 234)
+				}
 			})
 		})
 	}

@@ -2,7 +2,6 @@ package outbox
 
 import (
 	"encoding/binary"
-	"math"
 
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/kv"
@@ -17,11 +16,8 @@ import (
 // checked too, but only refused. A run that hears the refusal has outlived that commit, and says so as it tries again.
 
 // unknownFrom gives [wire.Transaction.UnknownFrom] for an entry. The caller holds o.writing.
+// Releases before 81810f18 recorded neither position. Their entries need no exemption, since no leader noted their commits.
 func (o *Outbox) unknownFrom(w *wire.QueuedWrite) uint64 {
-	// Releases before 81810f18 recorded neither position, so a commit that they dismissed would pass for a lost one.
-	if w.GetTicketTail() == "" && w.GetQueuedAfter() == 0 {
-		return math.MaxUint64
-	}
 	known := max(w.GetQueuedAfter(), o.latestCommit)
 	if w.GetIncarnation() == o.last.Incarnation {
 		known = max(known, o.outlived)
