@@ -32,6 +32,8 @@ SQLite plans a statement again once it has its arguments, and can then take a st
 The third release let a transaction use a stale index if it was mended by the commit. But it had then read wrongly, so now only the remedies themselves may touch a suspect.
 
 The node's own checks are screened too: that of the foreign keys at a commit that had them off, and those that `ADD COLUMN` brings. At first they weren't, and a review committed an orphan whose parent only a stale index had.
+A second review did so through the search for earlier orphans, which reads the state beneath a remedy's transaction. A stale index or an ambiguous default made a sound row seem an old orphan, and that excused a new one.
+While anything is in quarantine, that search now passes indexes by, so real old orphans are still excused. If it would read a refused object even so, it excuses nothing under that key, and the remedy must mend those rows too.
 It also read a refused table, and searched a refused index, through a second FTS5 table whose content was a view of the first. The screen now follows such chains to their end.
 
 ## Before the leader's check

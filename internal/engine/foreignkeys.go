@@ -100,8 +100,13 @@ func (c *conn) orphans(key foreignKey, limit int) (map[string]int64, error) {
 	}
 	parts, listing := c.query(pragmaOn("foreign_key_list", key.child))
 	parent, describing := c.query(pragmaOn("table_xinfo", key.parent))
-	if err := errors.Join(listing, describing); err != nil {
+	suspects, screening := c.suspects()
+	if err := errors.Join(listing, describing, screening); err != nil {
 		return nil, err
+	}
+	children, parents := sqlite3.QuoteIdentifier(key.child)+" c", sqlite3.QuoteIdentifier(key.parent)+" p"
+	if len(suspects) > 0 { // an index may be stale, and IN takes one even so unless its query has a condition
+		children, parents = children+" NOT INDEXED", parents+" NOT INDEXED WHERE 1"
 	}
 	var values, given, sought, offered []string
 	for _, part := range parts {
@@ -123,11 +128,11 @@ func (c *conn) orphans(key foreignKey, limit int) (map[string]int64, error) {
 	}
 	if parent != nil {
 		// The subquery runs once, so the parent needs no index. NOT IN would scan it for each miss, in search of a NULL.
-		given = append(given, fmt.Sprintf("CASE WHEN (%s) IN (SELECT %s FROM main.%s p) THEN 0 ELSE 1 END",
-			strings.Join(sought, ", "), strings.Join(offered, ", "), sqlite3.QuoteIdentifier(key.parent)))
+		given = append(given, fmt.Sprintf("CASE WHEN (%s) IN (SELECT %s FROM main.%s) THEN 0 ELSE 1 END",
+			strings.Join(sought, ", "), strings.Join(offered, ", "), parents))
 	}
-	rows, err := c.query(fmt.Sprintf("SELECT %s, count(*) FROM main.%s c WHERE %s GROUP BY 1 LIMIT %d",
-		strings.Join(values, " || ' ' || "), sqlite3.QuoteIdentifier(key.child), strings.Join(given, " AND "), limit))
+	rows, err := c.screenedQuery(fmt.Sprintf("SELECT %s, count(*) FROM main.%s WHERE %s GROUP BY 1 LIMIT %d",
+		strings.Join(values, " || ' ' || "), children, strings.Join(given, " AND "), limit))
 	counts := map[string]int64{}
 	for _, row := range rows {
 		counts[text(row[0])], _ = row[1].(int64)
@@ -155,6 +160,7 @@ func (c *conn) findOldOrphans() (old oldOrphans, err error) {
 		return old, err
 	}
 	defer before.close()
+	before.budget.ProvesSuspects = c.budget.ProvesSuspects
 	old = oldOrphans{map[string][]oldOrphan{}, map[string]bool{}, map[place]bool{}}
 	err = before.guard(c.watchdog, func() error {
 		tables, listing := before.query(`SELECT name FROM main.sqlite_schema WHERE type = 'table'`)
@@ -172,6 +178,9 @@ func (c *conn) findOldOrphans() (old oldOrphans, err error) {
 		for _, key := range keys {
 			old.tables[key.parent] = true // which may have been dropped
 			counts, err := before.orphans(key, -1)
+			if errors.Is(err, failure.Rejected) { // rows in quarantine can't be shown to have been orphans
+				continue
+			}
 			if err != nil {
 				return err
 			}

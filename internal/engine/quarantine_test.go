@@ -272,3 +272,28 @@ func TestADevicesProofHoldsOnlyForTheRowsThatItSaw(t *testing.T) {
 		}
 	}
 }
+
+// The stale index lacks the key 5, so its child seems to have been an orphan already.
+func TestAStaleIndexExcusesNoNewOrphan(t *testing.T) {
+	s := writtenByPlainSQLite(t, `PRAGMA foreign_keys = OFF; CREATE TABLE parent(a, b AS (ceil(a)) UNIQUE); INSERT INTO parent VALUES(0.9), (1.2), (5.2);
+		CREATE TABLE child(b REFERENCES parent(b)); INSERT INTO child VALUES(5), (7)`+redefine("ceil", "round")).checkQuarantine()
+	remedy := func(kept string) string {
+		return `PRAGMA foreign_keys = OFF; CREATE TABLE copy AS SELECT * FROM parent NOT INDEXED; DROP TABLE parent;
+			CREATE TABLE parent(a, b AS (round(a)) UNIQUE); INSERT INTO parent SELECT a FROM copy WHERE ` + kept + `; DROP TABLE copy`
+	}
+	wantFailure(t, s.try(admin, remedy(`a < 1`)), failure.Rejected, "a row of child refers to a missing row")
+	s.exec(remedy(`a > 1`)) // which the real orphan doesn't hinder
+	s.want(`SELECT b FROM child WHERE b NOT IN (SELECT b FROM parent)`, "7")
+}
+
+// Its users saw '1.50', which has a parent. This SQLite reads '1.5', which has none.
+func TestAnAmbiguousDefaultExcusesNoNewOrphan(t *testing.T) {
+	s := writtenByPlainSQLite(t, `PRAGMA foreign_keys = OFF; CREATE TABLE parent(fee TEXT PRIMARY KEY); INSERT INTO parent VALUES('1.50');
+		CREATE TABLE child(id); INSERT INTO child VALUES(1); ALTER TABLE child ADD COLUMN fee TEXT DEFAULT (CAST(1.50 AS TEXT)) REFERENCES parent`).checkQuarantine()
+	remedy := func(fee string) string {
+		return `PRAGMA foreign_keys = OFF; ALTER TABLE child ALTER COLUMN fee TO fee TEXT DEFAULT '` + fee + `' REFERENCES parent`
+	}
+	wantFailure(t, s.try(admin, remedy("1.5")), failure.Rejected, "a row of child refers to a missing row")
+	s.exec(remedy("1.50"))
+	s.want(`PRAGMA foreign_key_check`, "")
+}
