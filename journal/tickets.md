@@ -38,8 +38,8 @@ A read index before each run's first write would have done too, but costs every 
 
 ## What a second model's review found
 
-- **An upgrade rejected queued writes.** Releases before 81810f18 kept no position with an entry, and none for a dismissed commit, while a leader of 81810f18 recorded it. Their exemption had gone with the disk's id, and is back.
-  One case is left: such a device has no replica that shows its last queued commit, upgrades offline, queues a write and restarts before it sends that. It is then rejected, with the reason of a backup, which it can't be told from.
+- **A wrong find: that an upgrade rejected queued writes.** Releases before 81810f18 kept no position with an entry, and none for a dismissed commit, so 74055448 exempted their entries. A further review brought one back from a backup, and it committed after a later write.
+  The exemption is gone again, and was never needed: a leader of 81810f18 [notes no commit of those releases](bug-upgraded-moved.md), and earlier leaders note none at all. Its test had aged the device's folder but not the leader's row, which no release can have left.
 - **Awaiting a dismissed write could lose committed ones.** If a recovery had lost its run, the cancellation could reach the new leader before they were sent again, and they were passed over. It now names the write before it, so a leader that lacks that refuses it.
 
 Restarts, power cuts, a dropped copy, a recovery and three ways of joining again rejected nothing: `TestTheWritesOfSeveralRunsCommitAfterOrdinaryEvents`.
@@ -50,4 +50,5 @@ Restarts, power cuts, a dropped copy, a recovery and three ways of joining again
 |---|---|
 | `TestAWriteThatIsQueuedAfterARestoreCommits/restarted` | It demanded the commit that is now rejected, and now demands the rejection |
 | `TestARevivedWriteNeverCommitsLate`, `TestAQueuedWriteThatARestoredDiskLacksGetsAVerdict` | They were expected to fail, and now demand the right outcome. The first lost its case of a leader of an earlier release |
+| `TestTheWritesOfSeveralRunsCommitAfterOrdinaryEvents/an_older_release` | It built that impossible state. `TestWritesOfAnOlderReleaseCommitUnlessTheyAreRevivedLate` demands the same three commits in order, and their rejection if they are revived |
 | `TestTheRowsOfACommittedWriteDoNotFailForGood` | `database/sql` gives a context's error without asking the driver, so no driver can pass it. Refusing `RETURNING` under a context that can end was tried, and would break a common idiom. The manual says that such an error is never a refusal, and the test now checks that it carries no code |
