@@ -58,9 +58,11 @@ The first version of this change had the same fault. Such a failure now leaves t
 |---|---|
 | The second run left out a failed debit, so `changes()` still gave the count of the write before it, and a credit that was guarded by it committed. The random comparison had no such call | Each transaction or script of a request starts with no count and no row id, as without a key |
 | After any `BEGIN` or setting in its request, a script ran step by step. A stray `ROLLBACK` then succeeded with its write kept, and a migration with foreign keys off was left half done | Only a script inside an open transaction runs so. One after a setting is refused |
+| If a failure had led an earlier batch to roll back, a script that seemed to be inside that transaction had its write kept, and its `ROLLBACK` succeeded. So did one after the script's own `COMMIT`, even without a key | A script's `ROLLBACK` that ends no transaction is an error, wherever the script starts |
 | The search for old rows stopped 64 numbers after a rejection, at 64 for a doubt, and at 4,096 for a repeat, which then ran again | A repeat searches all that its text allows, or is refused. The rest search 4,096 beyond the last row, until they find a commit |
 
 A withdrawal can't be made exact. It has only the key, names are hashes, and stored texts let one request take numbers almost without bound. The only truthful answer for every key would be `unknown_outcome`, to all withdrawals for 30 days after an upgrade. That was not built, and the README states the limit.
+A second look found no way either. The old releases allowed 500,000 elements in a request, and each could name a stored script of 1 MiB. A row has a hashed name, a digest, a time and a verdict, so it shows neither its member nor its number.
 
 What held: 1,500 random pipelines of batches, scripts and lone statements end alike with and without a key, and a repeat after a restore gives `undone` with no results.
 With settings among them two differences showed, and stay. An orphan that is made with foreign keys off rejects the whole keyed request. A script that fails in a transaction which it never ends leaves that usable, as in SQLite.

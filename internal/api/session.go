@@ -119,9 +119,14 @@ func (s *stream) sequence(ctx context.Context, q *hrana.Stmt) error {
 // any error. In a script it is an error, as in SQLite: its writer believes that what came before is undone.
 func (s *stream) strayRollback(texts []string) (at int, err error) {
 	session := s.session
-	if _, err := session.Flattened(texts); err != nil && len(texts) > 1 && s.autocommit() {
-		if at = failure.From(err).Statement - 1; engine.Classify(texts[at]) == engine.Rollback {
-			return at, err
+	var begun []string
+	if !s.autocommit() {
+		begun = []string{"BEGIN"}
+	}
+	if _, err := session.Flattened(slices.Concat(begun, texts)); err != nil && len(texts) > 1 {
+		at = failure.From(err).Statement - 1 - len(begun)
+		if at >= 0 && engine.Classify(texts[at]) == engine.Rollback {
+			return at, failure.AtStatement(err, at+1)
 		}
 	}
 	return len(texts), nil

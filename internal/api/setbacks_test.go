@@ -45,3 +45,30 @@ func TestAKeyedScriptKeepsItsRulesAfterOtherRequests(t *testing.T) {
 	}
 	d.wantBalances(t, 100, 100)
 }
+
+// Its success would say that the credit was undone.
+func TestAScriptsRollbackFailsOnceItsTransactionHasEnded(t *testing.T) {
+	t.Parallel()
+	tries := func(sql string) hrana.Request {
+		undo := always("ROLLBACK")
+		undo.If = hrana.Cond{Kind: hrana.StepFailed, Step: 1}
+		return batchOf(always("BEGIN"), always(sql), undo)
+	}
+	for name, test := range map[string]struct {
+		first, script hrana.Request
+		stray         bool
+	}{
+		"by a failure":  {tries(overdraft), scriptOf(credit, "ROLLBACK"), true},
+		"by the script": {executing("BEGIN"), scriptOf("COMMIT", credit, "ROLLBACK", credit), true},
+		"not at all":    {tries(debit), scriptOf(credit, "ROLLBACK", credit), false},
+	} {
+		for _, key := range []string{"", "key"} {
+			t.Run(name+"/"+key, func(t *testing.T) {
+				t.Parallel()
+				d := startBank(t)
+				equal(t, d.pipeline(t, key, test.first, test.script)[1].Err != nil, test.stray)
+				d.wantBalances(t, 100, 110)
+			})
+		}
+	}
+}

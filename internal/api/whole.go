@@ -57,8 +57,10 @@ func (s *stream) gather(requests []hrana.Request, key string) *whole {
 		switch {
 		case err != nil:
 			w.err = err
-		case q.Op != hrana.Sequence, earlier.open:
-			w.addSteps(stepsOf(q))
+		case q.Op != hrana.Sequence:
+			w.addSteps(statementsOf(q))
+		case earlier.open:
+			w.addSteps(stopAtStrayRollback(scriptSteps(texts)))
 		case !w.addScript(s.session, texts):
 			_, w.err = s.strayRollback(texts)
 			w.addSteps(scriptSteps(texts))
@@ -69,6 +71,22 @@ func (s *stream) gather(requests []hrana.Request, key string) *whole {
 		afterSetting = afterSetting || slices.ContainsFunc(texts, isSetting)
 	}
 	return w
+}
+
+var errStrayRollback = failure.New(failure.SQL, "cannot rollback - no transaction is active")
+
+// stopAtStrayRollback is [stream.strayRollback] where only the leader will know whether a transaction is open.
+func stopAtStrayRollback(script []hrana.Step) []hrana.Step {
+	inTransaction := hrana.Cond{Kind: hrana.Not, Of: []hrana.Cond{{Kind: hrana.IsAutocommit}}}
+	for i, step := range script {
+		if len(script) > 1 && sqltext.Classify(step.Stmt.SQL) == sqltext.Rollback {
+			script[i].If = inTransaction
+			if i > 0 {
+				script[i].If = hrana.Cond{Kind: hrana.And, Of: []hrana.Cond{step.If, inTransaction}}
+			}
+		}
+	}
+	return script
 }
 
 // textsOf lists the statements of a request that has been spelt out.
@@ -193,6 +211,9 @@ func (s *stream) answerFrom(ctx context.Context, w *whole, op hrana.Op) (hrana.R
 	}
 	if i := slices.IndexFunc(steps, hasFailed); i >= 0 {
 		return hrana.Response{Err: steps[i].Err}, nil
+	}
+	if op == hrana.Sequence && len(steps) > 1 && steps[len(steps)-1].Result == nil { // nothing else stops one that hasn't failed
+		return hrana.Response{Err: hrana.ErrorFrom(errStrayRollback)}, nil
 	}
 	if p.after != nil {
 		s.session = *p.after
