@@ -39,7 +39,7 @@ func TestWrongUsageIsExplained(t *testing.T) {
 		"hammer --shape round":                    "no shape",
 		"hammer --profile dialup":                 "no profile",
 		"hammer --rate -1":                        "--rate must be above zero",
-		"hammer --via pigeon":                     "go, mobile, http or optimistic",
+		"hammer --via pigeon":                     "go, mobile, light, http or optimistic",
 		"peak --clients 40,0":                     "--clients must be above zero",
 		"peak --rqlite 127.0.0.1:1 --shape payer": "only oneshot",
 		"nat --kinds cone,leaky":                  "--kinds takes",
