@@ -110,3 +110,6 @@ A damaged contentless index that the third release would have patched now needs 
 | `TestAnIndexOnAnAddedColumnStaysSoundAndImports` | Its file is an export, since any other is now refused |
 | `TestSystemTablesAreUntouchable`, `TestScriptsMatchTheSQLiteShell` | Count the new view, and an export's new table, among the system's |
 | `TestAScrubDropsTheOldWordsOfEditedDocuments`, `TestOldSkipListsGiveNoWrongRow` | Read unchecked data without the screen, or after the check |
+
+A model that wrote neither change judged two of them. `TestWhatTheSecondReleaseWroteIsMendedOrRefusedWithItsRemedy` is as strict: with a proof that always succeeds, it fails for all eleven damaged objects.
+[The new `shell.txtar`](changed-tests.md) is stricter: it keeps every demand, and fails without the shell's handler for a stray interrupt.
