@@ -136,6 +136,9 @@ func (n *Node) join(ctx context.Context, j joining) (*strand.Strand, error) {
 	defer n.settleName(j.link.Strand)
 	switch err = s.Admission().Redeem(ctx, j.link, j.memberName); {
 	case err == nil:
+		if j.creator.IsZero() { // a host's guests come in crowds, and their voters call on it anyway
+			n.fileTicketsNow()
+		}
 		return s, nil
 	case n.hasForgotten(s):
 		if errors.Is(err, failure.UnknownOutcome) {

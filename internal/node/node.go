@@ -94,8 +94,8 @@ type Node struct {
 	// inbox takes the messages for no strand that the node holds, and backlog is the weight of all that wait anywhere.
 	inbox   inbox
 	backlog atomic.Int64
-	// rerouted says that the node's own tickets may be out of date, and moved that one leads to a history which it has left.
-	rerouted, moved chan struct{}
+	// rerouted says that the node's own tickets may be out of date, and hurried that filing them can't wait.
+	rerouted, hurried chan struct{}
 	// dismissed says that a strand has removed this node as a host.
 	dismissed chan struct{}
 	// joins is broadcast as each call of join returns.
@@ -136,7 +136,7 @@ func Open(c Config) (*Node, error) {
 	}
 	n := &Node{
 		config: c, ready: make(chan struct{}), calls: newCalls(), recalling: task.NewLongLock(),
-		dismissed: make(chan struct{}, 1), rerouted: make(chan struct{}, 1), moved: make(chan struct{}, 1),
+		dismissed: make(chan struct{}, 1), rerouted: make(chan struct{}, 1), hurried: make(chan struct{}, 1),
 		slots: map[ids.Strand]*slot{}, names: map[string]*slot{}, left: map[ids.Strand]bool{}, ticketed: map[ids.Device]time.Time{},
 	}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
@@ -164,7 +164,7 @@ func Open(c Config) (*Node, error) {
 		n.spawn(func() { n.device.Witness.KeepTime(n.ctx, n.device.Awake) })
 	})
 	n.device.Rerouted = func() { task.Notify(n.rerouted) }
-	n.device.Moved = func() { task.Notify(n.moved); n.device.Rerouted() }
+	n.device.Moved = n.fileTicketsNow
 	n.device.Dismissed = func() { task.Notify(n.dismissed) }
 	n.device.Rename = n.rename
 	n.device.Donor.OnDamage = n.damaged

@@ -284,3 +284,25 @@ func TestAVoterThatIsEmptiedJustAfterItFollowedARecoveryStaysWithIt(t *testing.T
 		})
 	}
 }
+
+// No voter calls on a phone that it has stopped feeding, so the phone's own ticket is its only way back.
+func TestAPhoneThatIsEmptiedJustAfterJoiningFindsItsStrand(t *testing.T) {
+	runRelayed(t, 1, nil, func(c *cluster, _ *relays) {
+		server, phone := c.devices[0], c.newDevice()
+		phone.stop()
+		phone.adapt = server.adapt
+		phone.start()
+		_, err := phone.node.Join(c.Context(), server.invite("write"), "phone")
+		c.must(err)
+		time.Sleep(time.Second)
+
+		phone.empty()
+		for range 3 {
+			server.mustExec(increment)
+			time.Sleep(time.Minute)
+		}
+		phone.start()
+		c.eventually("the strand", func() bool { return len(phone.node.Strands()) == 1 })
+		phone.awaitFresh(3)
+	})
+}

@@ -40,15 +40,14 @@ const (
 
 var errNotFiled = errors.New("no relay shows the node's tickets yet")
 
-// keepTickets keeps the filed tickets up to date, for as long as the node runs. It first lets changes settle,
-// but not a move to another history: the old ticket would undo that, and its user would have to consent again.
+// keepTickets keeps the filed tickets up to date, for as long as the node runs. It first lets changes settle.
 func (n *Node) keepTickets() {
 	// A relay that loses its records gets back only those that this run has filed. A phone's many starts can't afford that.
 	anew := n.config.Host != nil
 	for tries, rereads := 1, 0; len(n.config.Relays) > 0; tries++ {
 		select {
 		case <-time.After(task.Backoff(tries, timing.Sweep, timing.MaxRelayRest)):
-		case <-n.moved:
+		case <-n.hurried:
 			tries = 0
 		case <-n.ctx.Done():
 			return
@@ -75,6 +74,13 @@ func (n *Node) keepTickets() {
 		case <-n.ctx.Done():
 		}
 	}
+}
+
+// fileTicketsNow is for changes that can't wait to settle. After a join the relays have no ticket to the strand.
+// After a move to another history the old ticket would undo that, and its user would have to consent again.
+func (n *Node) fileTicketsNow() {
+	task.Notify(n.hurried)
+	task.Notify(n.rerouted)
 }
 
 // ownRelays returns the node's relays in its own order: those whose tickets this disk has read, and the rest.
