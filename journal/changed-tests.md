@@ -123,8 +123,8 @@ A verdict that names no run or planted bug comes from reading. [fault-testing.md
 | 013bf8e: `dev.txtar` ends with SIGHUP | As strict, by reading. SIGTERM is still sent earlier in it |
 | The test of a copy from a retired donor becomes an expected failure, and three others go | Their fix was undone, with the code that they tested. Nobody else judged this |
 | `TestAHostRestoredFromWhileItWasRemovedVotes` is split | The first half has the same assertions. The second has the old set-up and still demands the host's vote, but needs a relay or a commit, since the host has no copy left to ask from. Every real host has a relay |
-| Two tests of evicting a creator in part demand `unknown_outcome` | `forbidden` denied the deletions, and one of them now demands it of the repeat. This verdict is that of the change's author |
-| `TestTheDoctorNamesAStorageDeviceThatHasNoVote` grants storage to a sleeping device | It granted it just after a drop, which is now refused. The assertions are the same. This verdict is that of the change's author |
+| Two tests of evicting a creator in part demand `unknown_outcome` | `forbidden` denied the deletions, and one of them now demands it of the repeat. A second model agrees: every other code says that nothing was done. Both keep their assertions on what was deleted and named, and both fail with the old `Evict` |
+| `TestTheDoctorNamesAStorageDeviceThatHasNoVote` grants storage to a sleeping device | It granted it just after a drop, which is now refused. The assertions are the same. A second model found it as strict: it fails without the finding's words, so the warning of an unreachable device can't pass for it. It no longer covers a running device that has storage and no copy, which only an earlier release can leave |
 
 ## Drops, the quarantine and restores
 

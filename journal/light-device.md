@@ -83,3 +83,12 @@ Those voters are nodes in the test's process, which close their disks properly. 
 
 Four faults were planted: a sync that does nothing, no search for voters, no heed of new relays, and no recheck of the outbox after a recovery. The first three failed their tests at once.
 The fourth passed, because a queued write that the strand has lost makes the outbox recheck everything anyway. That test now has a second phone with only a direct write, and fails.
+
+## Review
+
+A model that wrote none of this read it against the third release, and found no fault.
+
+- **A fresh read with no copy is still fresh.** The choice of a voter now comes first, but the read index is still asked for after the call begins. Only the leader is given it, and any other voter gets its own. If a copy is begun meanwhile, the first statement moves to it. If one is dropped, the call ends as `snapshot_expired` and begins again.
+- **That index is not shown to be tested.** With it replaced by 1, the tests of remote and fresh reads in `node` and `light` passed, as did 15 s of [recorded faults](promise-check.md#after-the-restart-rule-and-the-light-device). It would take a leader that has been replaced, or is behind, just after it confirmed the index.
+- **`move`** has a full device's order: hold the outbox, save the membership, forget indexes, switch voters. A crash between the first two only has verdicts asked for again. On both kinds of device, a verdict that arrived before the move could note its index after they are forgotten. By reading, that can delay reads but not make one wrong.
+- **`Receive` doesn't wait.** Whatever writes to disk, such as new voters, relays, a removal or a recovery, runs on a goroutine of its own. It calls nothing that takes the outbox's lock for writing.
