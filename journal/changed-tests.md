@@ -149,3 +149,18 @@ A verdict that names no run or planted bug comes from reading. [fault-testing.md
 | Large scripts are no longer split | The successors demand the right row id, and that nothing is kept past a limit |
 | `TestAWriteThatIsQueuedAfterARestoreCommits/restarted` demands a rejection | A real cost, and accepted: the leader hears the same from a revived write. `TestARevivedWriteNeverCommitsLate` is stricter for it |
 | The tests of the `libsql` package's failed calls, and `TestTheRowsOfACommittedWriteDoNotFailForGood` | Judged only by the reasons in the journal, which are sound |
+
+## Restarts
+
+[restarts.md](restarts.md#tests-that-changed) lists the changes.
+
+| Change | Verdict |
+|---|---|
+| `crash()` becomes `killProcess()`, and disk images come with their memory | Sound. The old tests demanded a vote that is now refused. A kill loses the same unsynced writes, and has no roll call to make up for them |
+| The simulator's power cuts lead to roll calls, which could hide a missing sync | They don't: the planted `unsynced-log` fails 8 seeds of 80, where it failed 6 of 100 |
+| The planted `rollback-unwitnessed` | **It had stopped failing,** in 80 seeds, since the roll call made up for it. It now trusts every disk too, and fails 23 of 100 |
+| `awaitMended` accepts a new claim in place of a new seat | Sound, since that is proof too. It no longer notices a copy that takes its old seat where a new one is safer, which `TestWhenARollCallConfirmsItsCaller` still does |
+| `MarkAge` goes, and rollbacks wait for no witness | Stricter. No rule of durability or fresh reads gained an excuse |
+| `strandlab faults` vouches for a voter that waits for a sleeper | Sound. The wait is promised, and the voter must first name the sleeper |
+| `TestARollbackThatNobodySaw…`, `TestAVoterWaitsForTheRelay…`, `TestWhenACopyMayStandIn…`, and the expected failures that now demand their fix | As strict, or stricter. The rows that went were about earlier programs |
+| The script for a move just before the first upgrade is deleted | It was an expected failure. Nothing now runs `vouch` on a moved folder of the first release |
