@@ -50,7 +50,8 @@ A verdict that names no run or planted bug comes from reading. [fault-testing.md
 |---|---|
 | 7bf3df69: [the other tests of recovery](closing.md#tests-that-changed) gain an admin's choice, or a halt and the user's return | Sound: each demanded that a commit be abandoned unasked, or a move that a thief could cause. Their final checks are unchanged, and the freeze or halt is now demanded too |
 | 7bf3df69: six expected failures of recovery become ordinary tests | Four demand their fixes. The other two demanded the impossible, and now demand the saved row, which is all that the manual promises |
-| The checker accepts `frozen` only while `recover-and-choose` has frozen that node, and never as a queued write's verdict | Stricter: it accepted that code anywhere. This verdict is that of the change's author |
+| The checker accepts `frozen` only while `recover-and-choose` has frozen that node, and never as a queued write's verdict | Stricter: it accepted that code anywhere. It still excused a read, which a frozen history must answer, and now doesn't. The excuse lasts until the losers have saved their copies, a little past the choice |
+| `recover-and-choose` loads the history that will be kept, and queues writes on the frozen one | Stricter: every earlier check and limit stays. The recovered history has no load when it loses, so only `TestAChoiceOutlastsAPowerCutAtAnyMoment` covers writes there during the choice |
 | d262207: `TestALearnersOutdatedClaimStopsNoLeader` gives the leader the later claim | The old set-up had a claim that no later one replaced, which must oust. The new one fails if claims aren't passed on. Nothing tested that a voter ignores an original, and now a test does |
 | 1987a76: a moved only voter goes on once it reaches all its relays, not one | The old form demanded [a way to lose a commit](bug-backup-passes-for-move.md). The new one also demands a refusal at each step, and fails without the fix |
 | 8880ce3: the checkpoint's short disk is on one voter of three | An only voter now rightly refuses that write. Each commit still needs the short disk, and it fails if a checkpoint that can't fit is begun |
