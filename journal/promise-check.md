@@ -342,3 +342,42 @@ What all the fixes cost, in three runs that alternated with 9df918d on an idle m
 | A small `cold`, at 350561b: far behind through Go, median ms | 240; 239; 238 | 227; 225; 230 |
 
 One-shot payments are 23 to 51% slower, and interactive ones 9 to 27%. The cause is not known. In the worst run the machine waited 15 s for its host's cores, and in the others under one. At 4b07fc0 the same comparison gave 20 to 31%, and 9 to 16%.
+
+## After the restart rule and the light device
+
+A model that wrote none of the code used a recorder and checker of its own, through HTTP alone. Real processes ran on loopback: two relays, three voters of which one was a host, three devices with a copy, one without, and guests. They shared 32 cores with other work, at load averages of 70 to 160.
+Three kinds of fault overlapped: of processes (kills, reboots, pauses, stops, relay deaths, no majority), of one voter's disk at a time (emptied, restored, rolled back with or without witnesses, cloned, `vouch`, eviction, removal), and of members (the same disks, dropped copies, races for a link, removals).
+
+| Promise | How it was judged |
+|---|---|
+| A commit is durable, once, at its position, in real-time order; its results and rejections are true; refusals are final | Against a replay of the final ledger, which has no unique index to hide a double. Every replica must agree |
+| Reads show one true state, are labelled truly, never go back, are fresh with or without a copy, and have their own writes | Each read gives all balances |
+| A keyed Hrana request is one commit with one outcome | Three writes with no `BEGIN`, repeated or withdrawn |
+| A call that is cut off never denies a commit | Deadlines of 1 to 40 ms, stops and kills |
+| Queued writes get true verdicts, in order; an id outlives its disk | Every id is awaited, also those of emptied disks and deleted clones |
+| A removed device commits and reads nothing; a link works once, and not if expired or revoked | Positions, and a search of its disk |
+| No majority means no commit or fresh read, while stale reads and queueing work | Requests that lie within an outage |
+| An old disk loses nothing, and mends; a removed host erases its copy, and can return | The above, and the host's folder |
+| After a restore, later keys and ids say `undone`, and earlier ones don't | Up to 480 of them, once the load has ended |
+| A frozen history stays whole through kills, and the chosen one goes on, with the queued write | One script in each run, with no load. Even seeds keep the old history |
+
+| Commit | Seed | Seconds | Records | Commits | Faults | Breaches |
+|---|--:|--:|--:|--:|--:|---|
+| f2db2548 | 1 | 15 | | | | Void: a paused node died of SIGHUP as the rig's shell exited |
+| f2db2548 | 1 | 15 | 8,899 | 2,525 | 11 | Two doubts |
+| f2db2548 | 2 | 100 | 69,578 | 16,298 | 33 | **An emptied device,** and two doubts |
+| f2db2548 | 3 | 120 | | | | **An emptied device** |
+| f2db2548 | 4 | 120 | 48,591 | 12,714 | 57 | None |
+| 1f525e39, with the fix | 2, 3, 5, 6 | 100 to 180 | 246,763 | 67,403 | 268 | None |
+| 6f9e0a51 | 7, 8, 9 | 150 | 216,308 | 63,715 | 203 | None |
+
+**A device that was emptied soon after joining never found its strand again.** A node let 5 s pass before filing its tickets, and no voter calls on a phone. In seed 2 it was emptied after 1 s. In seed 3 it was after 6 s, but a relay had died just before the fifth, which presumably held the filing up.
+A join now files at once (`TestAPhoneThatIsEmptiedJustAfterJoiningFindsItsStrand`). A host still waits, since its guests come in crowds. Making `join` wait for the relays would close the window that is left, but let a dead relay hold up every join. The manual states it.
+
+**The outbox said `rejected` of four keyed payments that were made.** Each had got `unknown_outcome`, was settled as never committed, and then committed when its client repeated it. [A doubt leaves its key free](one-key-one-outcome.md) by design, so the check was wrong, and the manual silent.
+From seed 3 on, the check excuses only a doubt's `no_quorum`, and only if a later attempt under that key wasn't refused. Nobody else has judged that change.
+
+The checker caught all 19 planted records in each of the last seven runs. A program whose replicas ignored the read index broke `fresh_read` 44 times in 15 s. [The same plant for devices with no copy](light-device.md#review) showed nothing.
+
+**Not judged:** levels and upgrades; the light device itself, and the Go and mobile interfaces; power cuts, full disks, partitions and wrong clocks; five voters; `--trust-disk`; forced evictions; `maybe_undone`; a restore or recovery under load; former admins; live queries and reads of queued writes; capabilities; the 5 s to `no_quorum`; and the figures of scale.
+A reboot here only loses the note in memory, and a rollback overwrites files in place, which a node may notice more easily than one beneath the file system.
