@@ -35,7 +35,7 @@ So the scenario gives both, as `disk_kb` and `device_kb`. Judge wear by the seco
 ## The baseline
 
 At 06a2101f, with `--rounds 1 --rates 400,2000 --duration 20s --trial 8s`: one round in place of three, and shorter loads. Usage at rest was not yet subtracted.
-It had six cores of a 32-core virtual machine whose other cores were busy. Seeds 1 and 2 shared their disk with that work. Seed 3 had ext4 on a loop device in memory. No audit found anything.
+It had six cores of a 32-core virtual machine whose other cores were busy, and builds may at times have strayed onto those six. Seeds 1 and 2 shared their disk with that work. Seed 3 had ext4 on a loop device in memory. No audit found anything.
 
 | | Seed 1 | Seed 2 | Seed 3 | Worst ratio | Target |
 |---|---|---|---|--:|--:|
