@@ -100,7 +100,7 @@ Neither would do alone. Positions are used twice too. And if the rollback lost o
 **The losing one of two opposite choices closed the recovered history,** after the winner had closed the old one, so neither took writes. It took an old voter that passed the signature on, which the program never does. A recovered voter now asks the old voters itself before it submits such a choice.
 Their countersignatures would spare that round trip, but the roster would have to verify a chain of another history's councils. A storage device of the recovered history that runs a changed program can still submit the loser.
 
-**`choose` could give `unknown_outcome` on a healthy network,** in 59 of 150 runs of `TestTheSecondOfTwoAdminsThatRecoveredCanSettleEveryHistory`. An only voter followed the choice at once, and its answer never counted. The first guess, a race in saving that answer, was wrong: closing it helped nothing. Where the answer is lost was not traced. `choose` now asks once more, and gets the saved one.
+**`choose` could give `unknown_outcome` on a healthy network,** in 59 of 150 runs of `TestTheSecondOfTwoAdminsThatRecoveredCanSettleEveryHistory`. An only voter followed the choice at once, and its answer never counted. The first guess, a race in saving that answer, was wrong: closing it helped nothing. Asking once more (a71e7772) hid it. The voter was waiting for the verdict of its own commit, which never comes once it has moved, so its answer came after the asker had given up. That wait now ends with the move, and the second question is gone.
 
 ### Going back unasked
 

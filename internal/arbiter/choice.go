@@ -73,9 +73,6 @@ func (a *Arbiter) settle(ctx context.Context, fork *wire.Notice, choice *wire.Ch
 	if h.ruling == frozen {
 		h = a.hear(ctx, fork, choice)
 	}
-	if h.ruling == undecided { // a voter may follow the choice before it has answered, but it has saved the answer by then
-		h = a.hear(ctx, fork, choice)
-	}
 	refusal := h.first(func(r *wire.CloseReply) bool { return r.GetRefusal() != nil }).GetRefusal()
 	isOnOld := council.History(from) == choice.GetOld()
 	switch {
