@@ -23,7 +23,7 @@ import (
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/local"
 	"github.com/strandline/strandline/internal/node"
-	"github.com/strandline/strandline/internal/relay"
+	"github.com/strandline/strandline/internal/relayaddr"
 	"github.com/strandline/strandline/internal/store"
 )
 
@@ -82,7 +82,7 @@ type troubled struct {
 }
 
 func (d *troubled) start(fs vfs.FS) *strandline.Node {
-	relays := []string{relay.Address{HostPort: "relay.invalid:1"}.String()}
+	relays := []string{relayaddr.Address{HostPort: "relay.invalid:1"}.String()}
 	n := must(node.Open(node.Config{Dir: "/data", CopiesDir: d.TempDir(), FS: fs, Connect: d.net.Connect, Relays: relays, Host: new(node.HostQuota)}))
 	d.Cleanup(func() {
 		d.disk.mend()
@@ -145,7 +145,7 @@ func (d *troubled) calls() (first, last map[string]func(context.Context) error) 
 	guest := must(d.founder.Create(d.ctx, "guest", strandline.CreateOptions{Hosts: []string{d.node.HostAddress()}}))
 	left := must(d.node.Join(d.ctx, d.link(must(d.founder.Create(d.ctx, "left", strandline.CreateOptions{})), "write"), strandline.JoinOptions{}))
 	must(left.Leave(d.ctx))
-	host, newRelay := d.start(vfs.NewMem()), relay.Address{HostPort: "other.invalid:1", Key: ids.Device{1}}.String()
+	host, newRelay := d.start(vfs.NewMem()), relayaddr.Address{HostPort: "other.invalid:1", Key: ids.Device{1}}.String()
 	must(d.node.Evict(d.ctx, host.Device()))
 	write := func(tx *strandline.Tx) error { return errOf(tx.Exec(pay)) }
 	type c = context.Context
@@ -343,7 +343,7 @@ func TestACopyIsKeptIfDeletingItWouldNotFreeEnough(t *testing.T) {
 func TestAStrandOpensOnAFullDiskThoughItsRecordIsBehindItsReplica(t *testing.T) {
 	d := newTroubled(t, "write")
 	id, stale := must(ids.ParseStrand(d.ID())), must(node.Unwrap(d.node).Strand("market")).Membership()
-	added := relay.Address{HostPort: "other.invalid:1", Key: ids.Device{1}}.String()
+	added := relayaddr.Address{HostPort: "other.invalid:1", Key: ids.Device{1}}.String()
 	must(d.root.AddRelay(d.ctx, added))
 	must(d.Query(d.ctx, strandline.SQL("SELECT 1")))
 	d.node.Close()

@@ -12,8 +12,8 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/sqltext"
 )
 
 func init() { sql.Register("strandline", sqlDriver{}) }
@@ -79,7 +79,7 @@ type conn struct {
 	strand  *Strand
 	opts    []Option
 	tx      *Tx
-	session engine.Session
+	session sqltext.Session
 }
 
 func (c *conn) Close() error {
@@ -132,8 +132,8 @@ func (c *conn) QueryContext(ctx context.Context, text string, args []driver.Name
 }
 
 func hasWrite(script string) bool {
-	texts, _ := engine.Split(script) // it has just run
-	return slices.ContainsFunc(texts, engine.Writes)
+	texts, _ := sqltext.Split(script) // it has just run
+	return slices.ContainsFunc(texts, sqltext.Writes)
 }
 
 // run returns the result of the last statement. Text without arguments may be a script.
@@ -141,7 +141,7 @@ func (c *conn) run(ctx context.Context, text string, args []driver.NamedValue) (
 	if len(args) > 0 {
 		return c.runAll(ctx, []Statement{SQL(text, convert(args, argument)...)})
 	}
-	texts, err := engine.Split(c.session.Answer(text))
+	texts, err := sqltext.Split(c.session.Answer(text))
 	switch {
 	case err != nil || len(texts) == 0:
 		return &Result{}, err
@@ -167,7 +167,7 @@ func (c *conn) runAll(ctx context.Context, statements []Statement) (*Result, err
 	if c.tx != nil {
 		return c.runInside(ctx, statements)
 	}
-	if prelude := c.session.Prelude(); prelude != nil && slices.ContainsFunc(statements, func(s Statement) bool { return engine.Writes(s.SQL) }) {
+	if prelude := c.session.Prelude(); prelude != nil && slices.ContainsFunc(statements, func(s Statement) bool { return sqltext.Writes(s.SQL) }) {
 		statements = append(bare(prelude), statements...)
 	}
 	return lastResult(c.strand.Run(ctx, statements, c.opts...))

@@ -19,7 +19,7 @@ import (
 	"github.com/strandline/strandline/internal/lab/simnet"
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/node"
-	"github.com/strandline/strandline/internal/relay"
+	"github.com/strandline/strandline/internal/relayaddr"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -36,7 +36,7 @@ type errands struct {
 func (e *errands) open(host *node.HostQuota) *strandline.Node { return e.openOn(vfs.NewMem(), host) }
 
 func (e *errands) openOn(fs vfs.FS, host *node.HostQuota) *strandline.Node {
-	relays := []string{relay.Address{HostPort: "relay.invalid:1"}.String()}
+	relays := []string{relayaddr.Address{HostPort: "relay.invalid:1"}.String()}
 	n := must(node.Open(node.Config{Dir: "/data", FS: fs, Connect: e.net.Connect, Relays: relays, Host: host}))
 	e.Cleanup(func() { n.Close() })
 	return strandline.Wrap(n)

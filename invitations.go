@@ -12,7 +12,7 @@ import (
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/invite"
 	"github.com/strandline/strandline/internal/link"
-	"github.com/strandline/strandline/internal/relay"
+	"github.com/strandline/strandline/internal/relayaddr"
 	"github.com/strandline/strandline/internal/roster"
 	"github.com/strandline/strandline/internal/task"
 )
@@ -107,7 +107,7 @@ func (s *Strand) link(key ed25519.PrivateKey) (invite.Link, error) {
 
 // relaysForLink picks the voters' likeliest relays. If not all fit, those that have failed this device are left out first.
 func (s *Strand) relaysForLink(listed []string, voters []ids.Device) []string {
-	hints := relay.Hints(listed, voters, len(listed))
+	hints := relayaddr.Hints(listed, voters, len(listed))
 	if len(hints) <= linkRelays {
 		return hints
 	}
@@ -117,7 +117,7 @@ func (s *Strand) relaysForLink(listed []string, voters []ids.Device) []string {
 	}
 	var working, failed []string
 	for _, hint := range hints {
-		if address, err := relay.ParseAddress(hint); err == nil && failing[address.Public()] {
+		if address, err := relayaddr.ParseAddress(hint); err == nil && failing[address.Public()] {
 			failed = append(failed, hint)
 		} else {
 			working = append(working, hint)

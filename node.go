@@ -23,7 +23,7 @@ import (
 	"github.com/strandline/strandline/internal/mesh"
 	"github.com/strandline/strandline/internal/mesh/meshmetrics"
 	"github.com/strandline/strandline/internal/node"
-	"github.com/strandline/strandline/internal/relay"
+	"github.com/strandline/strandline/internal/relayaddr"
 	"github.com/strandline/strandline/internal/roster"
 	"github.com/strandline/strandline/internal/strand"
 	"github.com/strandline/strandline/internal/task"
@@ -97,7 +97,7 @@ func Open(c Config) (*Node, error) {
 		return nil, failure.New(ErrInvalid, "a node needs a data folder: set Config.Dir")
 	}
 	for _, address := range c.Relays {
-		if _, err := relay.ParseAddress(address); err != nil {
+		if _, err := relayaddr.ParseAddress(address); err != nil {
 			return nil, failure.New(ErrInvalid, "%v", err)
 		}
 	}

@@ -7,9 +7,9 @@ import (
 	"iter"
 	"time"
 
-	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/outbox"
+	"github.com/strandline/strandline/internal/programs"
 )
 
 // WriteState is how far a queued write has got.
@@ -99,10 +99,10 @@ func (s *Strand) Dismiss(id string) error {
 }
 
 func writeOf(w outbox.Write) Write {
-	statements, _ := engine.DecodeOneShot(w.Program) // a transaction that was in doubt has none
+	statements, _ := programs.DecodeOneShot(w.Program) // a transaction that was in doubt has none
 	write := Write{
 		ID: w.ID, State: WriteState(w.State), Position: w.Position, Key: w.Key, QueuedAt: w.QueuedAt, Expires: w.Expires,
-		Statements: convert(statements, func(s engine.Statement) Statement { return Statement(s) }),
+		Statements: convert(statements, func(s programs.Statement) Statement { return Statement(s) }),
 	}
 	if reason := failure.From(w.Reason); reason != nil {
 		write.Code, write.Reason = reason.Code, reason.Message

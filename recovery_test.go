@@ -12,7 +12,7 @@ import (
 	"github.com/strandline/strandline/internal/lab/simnet"
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/node"
-	"github.com/strandline/strandline/internal/relay"
+	"github.com/strandline/strandline/internal/relayaddr"
 )
 
 func TestAHostThatReturnsAfterARecoveryCanBeAddedAgain(t *testing.T) {
@@ -20,7 +20,7 @@ func TestAHostThatReturnsAfterARecoveryCanBeAddedAgain(t *testing.T) {
 		net := simnet.New(func(_, _ ids.Device, _ link.Lane, _ []byte) (time.Duration, bool) { return time.Millisecond, false })
 		t.Cleanup(func() { time.Sleep(time.Minute) }) // for what is still in the network
 		open := func(fs vfs.FS, quota *node.HostQuota) *strandline.Node {
-			relays := []string{relay.Address{HostPort: "relay.invalid:1"}.String()}
+			relays := []string{relayaddr.Address{HostPort: "relay.invalid:1"}.String()}
 			n := must(node.Open(node.Config{Dir: "/data", FS: fs, Connect: net.Connect, Relays: relays, Host: quota}))
 			t.Cleanup(func() { n.Close() })
 			return strandline.Wrap(n)

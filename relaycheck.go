@@ -8,7 +8,7 @@ import (
 	"github.com/strandline/strandline/internal/courier"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/mesh"
-	"github.com/strandline/strandline/internal/relay"
+	"github.com/strandline/strandline/internal/relayaddr"
 	"github.com/strandline/strandline/internal/roster"
 	"github.com/strandline/strandline/internal/timing"
 )
@@ -18,7 +18,7 @@ import (
 
 // checkReplacement refuses an address that would replace a working one of the same relay, unless it works.
 func (s *Strand) checkReplacement(ctx context.Context, address string) error {
-	next, err := relay.ParseAddress(address)
+	next, err := relayaddr.ParseAddress(address)
 	if err != nil {
 		return nil //nolint:nilerr // the roster says what is wrong with it
 	}
@@ -27,7 +27,7 @@ func (s *Strand) checkReplacement(ctx context.Context, address string) error {
 	defer cancel()
 	listed, _ := s.presentRelays(brief)
 	dropped := slices.DeleteFunc(slices.Clone(listed), func(text string) bool {
-		a, _ := relay.ParseAddress(text) // one that doesn't parse matches nothing
+		a, _ := relayaddr.ParseAddress(text) // one that doesn't parse matches nothing
 		return a.Key != next.Key || a.HostPort == next.HostPort && a.Pass == next.Pass
 	})
 	return s.checkSwap(ctx, dropped, []string{address})
@@ -41,7 +41,7 @@ func (s *Strand) checkRemaining(ctx context.Context, address string) error {
 	}
 	var dropped, relied []string
 	for _, text := range listed {
-		if a, err := relay.ParseAddress(text); err == nil && roster.NamesRelay(address, a) {
+		if a, err := relayaddr.ParseAddress(text); err == nil && roster.NamesRelay(address, a) {
 			dropped = append(dropped, text)
 		} else {
 			relied = append(relied, text)

@@ -5,20 +5,20 @@ import (
 	"testing"
 
 	"github.com/strandline/strandline"
-	"github.com/strandline/strandline/internal/relay"
+	"github.com/strandline/strandline/internal/relayaddr"
 )
 
 func TestAWorkingRelayIsNotGivenUpForAnAddressThatLeadsNowhere(t *testing.T) {
 	n := newNetwork(t)
-	listed, other := must(relay.ParseAddress(n.relay.Address())), n.startRelay()
+	listed, other := must(relayaddr.ParseAddress(n.relay.Address())), n.startRelay()
 	gone := n.startRelay()
-	dead := must(relay.ParseAddress(gone.Address()))
+	dead := must(relayaddr.ParseAddress(gone.Address()))
 	gone.Close()
 
 	wrongPort, othersPort, wrongPass := listed, listed, listed
-	wrongPort.HostPort, othersPort.HostPort = dead.HostPort, must(relay.ParseAddress(other.Address())).HostPort
+	wrongPort.HostPort, othersPort.HostPort = dead.HostPort, must(relayaddr.ParseAddress(other.Address())).HostPort
 	wrongPass.Pass[0]++
-	for _, mistyped := range []relay.Address{wrongPort, othersPort, wrongPass} {
+	for _, mistyped := range []relayaddr.Address{wrongPort, othersPort, wrongPass} {
 		n.is(errOf(n.root.AddRelay(n.ctx, mistyped.String())), strandline.ErrInvalid)
 	}
 	must(n.root.AddRelay(n.ctx, dead.String()))

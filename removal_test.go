@@ -13,7 +13,7 @@ import (
 	"github.com/strandline/strandline/internal/lab/simnet"
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/node"
-	"github.com/strandline/strandline/internal/relay"
+	"github.com/strandline/strandline/internal/relayaddr"
 )
 
 func TestARemovalThatHasOnlyBegunSaysSo(t *testing.T) {
@@ -22,7 +22,7 @@ func TestARemovalThatHasOnlyBegunSaysSo(t *testing.T) {
 		net := simnet.New(func(_, _ ids.Device, _ link.Lane, _ []byte) (time.Duration, bool) { return time.Millisecond, false })
 		t.Cleanup(func() { time.Sleep(time.Minute) }) // for what is still in the network
 		open := func() *strandline.Node {
-			relays := []string{relay.Address{HostPort: "relay.invalid:1"}.String()}
+			relays := []string{relayaddr.Address{HostPort: "relay.invalid:1"}.String()}
 			inner := must(node.Open(node.Config{Dir: "/data", FS: vfs.NewMem(), Connect: net.Connect, Relays: relays}))
 			t.Cleanup(func() { inner.Close() })
 			return strandline.Wrap(inner)

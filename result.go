@@ -3,8 +3,8 @@ package strandline
 import (
 	"database/sql"
 
-	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/programs"
 	"github.com/strandline/strandline/internal/strand"
 )
 
@@ -43,12 +43,12 @@ type Result struct {
 	// Rows holds values of the types nil, int64, float64, string and []byte.
 	Rows [][]any `json:"rows"`
 
-	raw *engine.Result
+	raw *programs.Result
 	// tx is told what the application takes, if the result is from inside a transaction.
 	tx *Tx
 }
 
-func newResult(raw *engine.Result, stamp Stamp) *Result {
+func newResult(raw *programs.Result, stamp Stamp) *Result {
 	r := &Result{Stamp: stamp, Columns: columns(raw.Columns), Rows: raw.Rows, raw: raw}
 	if r.Rows == nil {
 		r.Rows = [][]any{}
@@ -56,8 +56,8 @@ func newResult(raw *engine.Result, stamp Stamp) *Result {
 	return r
 }
 
-func columns(raw []engine.Column) []Column {
-	return convert(raw, func(c engine.Column) Column { return Column{Name: c.Name, Type: c.DeclType} })
+func columns(raw []programs.Column) []Column {
+	return convert(raw, func(c programs.Column) Column { return Column{Name: c.Name, Type: c.DeclType} })
 }
 
 // RowsAffected is the number of rows that the statement inserted, updated or deleted.
@@ -151,8 +151,8 @@ func replyAt(stamp Stamp, receipt strand.Receipt, err error) (Reply, error) {
 		return Reply{Stamp: stamp}, err
 	}
 	stamp.Position = receipt.Position
-	raw, err := engine.DecodeResults(receipt.Results)
-	return Reply{stamp, convert(raw, func(r engine.Result) *Result { return newResult(&r, stamp) })}, err
+	raw, err := programs.DecodeResults(receipt.Results)
+	return Reply{stamp, convert(raw, func(r programs.Result) *Result { return newResult(&r, stamp) })}, err
 }
 
 func lastResult(reply Reply, err error) (*Result, error) {
@@ -160,7 +160,7 @@ func lastResult(reply Reply, err error) (*Result, error) {
 		return nil, err
 	}
 	if len(reply.Results) == 0 {
-		return newResult(new(engine.Result), reply.Stamp), nil
+		return newResult(new(programs.Result), reply.Stamp), nil
 	}
 	return reply.Results[len(reply.Results)-1], nil
 }

@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"github.com/strandline/strandline/internal/caps"
-	"github.com/strandline/strandline/internal/relay"
+	"github.com/strandline/strandline/internal/relayaddr"
 	"github.com/strandline/strandline/internal/roster"
 )
 
@@ -38,7 +38,7 @@ func setupWarnings(name string, r *roster.Roster) (warnings []string) {
 // numericRelays returns the HOST:PORT of each relay that has no DNS name.
 func numericRelays(addresses []string) (numeric []string) {
 	for _, address := range addresses {
-		a, _ := relay.ParseAddress(address) // the roster has checked it
+		a, _ := relayaddr.ParseAddress(address) // the roster has checked it
 		host, _, _ := net.SplitHostPort(a.HostPort)
 		if _, err := netip.ParseAddr(host); err == nil {
 			numeric = append(numeric, a.HostPort)

@@ -20,7 +20,7 @@ import (
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/node"
 	"github.com/strandline/strandline/internal/pages"
-	"github.com/strandline/strandline/internal/relay"
+	"github.com/strandline/strandline/internal/relayaddr"
 	"github.com/strandline/strandline/internal/wire"
 	"github.com/strandline/strandline/internal/witness"
 )
@@ -77,7 +77,7 @@ func simulate(t *testing.T, p profile, economy load.Economy, test func(*busyStra
 		delays := map[ids.Device]time.Duration{}
 		t.Cleanup(func() { time.Sleep(time.Minute) }) // for what is still in the network
 		open := func(delay time.Duration) *strandline.Node {
-			relays := []string{relay.Address{HostPort: "relay.invalid:1"}.String()}
+			relays := []string{relayaddr.Address{HostPort: "relay.invalid:1"}.String()}
 			n := must(node.Open(node.Config{Dir: "/data", FS: vfs.NewMem(), Connect: net.Connect, Relays: relays}))
 			t.Cleanup(func() { n.Close() })
 			delays[n.Device()] = delay

@@ -8,7 +8,7 @@ import (
 	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/invite"
-	"github.com/strandline/strandline/internal/relay"
+	"github.com/strandline/strandline/internal/relayaddr"
 )
 
 func TestAnAdminWithNoCopyCannotAddAHostThatIsTooSmall(t *testing.T) {
@@ -20,13 +20,13 @@ func TestAnAdminWithNoCopyCannotAddAHostThatIsTooSmall(t *testing.T) {
 
 func TestALinkNamesTheRelayThatWorksAmongManyThatDoNot(t *testing.T) {
 	n := newNetwork(t)
-	voter, live := must(ids.ParseDevice(must(n.root.Status(n.ctx)).Device)), must(relay.ParseAddress(n.relay.Address()))
+	voter, live := must(ids.ParseDevice(must(n.root.Status(n.ctx)).Device)), must(relayaddr.ParseAddress(n.relay.Address()))
 	for added := 0; added < 4; {
 		gone := n.startRelay()
-		dead := must(relay.ParseAddress(gone.Address()))
+		dead := must(relayaddr.ParseAddress(gone.Address()))
 		gone.Close()
-		dead.Weight = relay.MaxWeight
-		if relay.Rank(voter, []relay.Address{live, dead})[0].Key == dead.Key {
+		dead.Weight = relayaddr.MaxWeight
+		if relayaddr.Rank(voter, []relayaddr.Address{live, dead})[0].Key == dead.Key {
 			must(n.root.AddRelay(n.ctx, dead.String()))
 			added++
 		}

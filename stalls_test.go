@@ -19,7 +19,7 @@ import (
 	"github.com/strandline/strandline/internal/lab/simnet"
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/node"
-	"github.com/strandline/strandline/internal/relay"
+	"github.com/strandline/strandline/internal/relayaddr"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -48,7 +48,7 @@ func inSmallWorld(t *testing.T, test func(*smallWorld)) {
 func (w *smallWorld) open() *strandline.Node { return w.openOn(w.net.Connect) }
 
 func (w *smallWorld) openOn(connect func(ed25519.PrivateKey, link.Handler) (link.Network, error)) *strandline.Node {
-	relays := []string{relay.Address{HostPort: "relay.invalid:1"}.String()}
+	relays := []string{relayaddr.Address{HostPort: "relay.invalid:1"}.String()}
 	n := must(node.Open(node.Config{Dir: "/data", FS: vfs.NewMem(), Connect: connect, Relays: relays, Logger: slog.New(slog.NewTextHandler(w.Output(), nil))}))
 	w.Cleanup(func() { n.Close() })
 	return strandline.Wrap(n)

@@ -6,8 +6,9 @@ import (
 	"maps"
 	"time"
 
-	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/programs"
+	"github.com/strandline/strandline/internal/sqltext"
 )
 
 // Statement is one SQL statement and its arguments.
@@ -28,9 +29,9 @@ func SQL(text string, args ...any) Statement { return Statement{SQL: text, Args:
 // Script turns text into the statements of one transaction that has the same effect, keeping triggers whole.
 // The text may hold any number of transactions of its own, from BEGIN to COMMIT or ROLLBACK. One that it leaves open is an error.
 func Script(text string) ([]Statement, error) {
-	texts, err := engine.Split(text)
+	texts, err := sqltext.Split(text)
 	if err == nil {
-		texts, err = new(engine.Session).Flattened(texts)
+		texts, err = new(sqltext.Session).Flattened(texts)
 	}
 	return bare(texts), err
 }
@@ -41,8 +42,8 @@ func bare(texts []string) []Statement {
 }
 
 // bind reduces the arguments to SQLite's five types.
-func (s Statement) bind() (bound engine.Statement, err error) {
-	bound = engine.Statement{SQL: s.SQL, Args: make([]any, 0, len(s.Args)), Named: maps.Clone(s.Named)}
+func (s Statement) bind() (bound programs.Statement, err error) {
+	bound = programs.Statement{SQL: s.SQL, Args: make([]any, 0, len(s.Args)), Named: maps.Clone(s.Named)}
 	for i, arg := range s.Args {
 		if named, ok := arg.(sql.NamedArg); ok {
 			if bound.Named == nil {
@@ -81,7 +82,7 @@ func oneShot(statements []Statement, o options) (program []byte, err error) {
 	if err != nil {
 		return nil, err
 	}
-	return engine.OneShot(bound, engine.OneShotOptions{ForeignKeysOff: o.foreignKeysOff})
+	return programs.OneShot(bound, programs.OneShotOptions{ForeignKeysOff: o.foreignKeysOff})
 }
 
 // convert maps a slice. The result is never nil, so that JSON shows an empty list.

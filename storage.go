@@ -16,7 +16,7 @@ import (
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/invite"
 	"github.com/strandline/strandline/internal/node"
-	"github.com/strandline/strandline/internal/relay"
+	"github.com/strandline/strandline/internal/relayaddr"
 	"github.com/strandline/strandline/internal/roster"
 	"github.com/strandline/strandline/internal/strand"
 )
@@ -41,7 +41,7 @@ func (s *Strand) AddRelay(ctx context.Context, address string) (Position, error)
 	receipt, err := s.change(ctx, roster.AddRelay(address))
 	// The storage devices may still reach each other, by relays of their own or directly, where no admin can find them.
 	needsHint := courier.Unreached(err) || errors.Is(err, ErrForbidden) && council.Has(s.strand().Membership().GetCouncil(), s.owner.node().Device())
-	if _, malformed := relay.ParseAddress(address); needsHint && malformed == nil && s.strand().Admission().HintRelay(address) == nil {
+	if _, malformed := relayaddr.ParseAddress(address); needsHint && malformed == nil && s.strand().Admission().HintRelay(address) == nil {
 		err = failure.New(failure.From(err).Code, "%v. This device now looks for the strand at that relay too: "+
 			"do the same on most of the storage devices, and then again on an admin's", err)
 	}

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/strandline/strandline/internal/engine"
+	"github.com/strandline/strandline/internal/sqltext"
 	"github.com/strandline/strandline/internal/strand"
 	"github.com/strandline/strandline/internal/timing"
 	"github.com/strandline/strandline/internal/txn"
@@ -99,7 +100,7 @@ func (s *Strand) runAsReader(ctx context.Context, statements []Statement) (Reply
 }
 
 func mayWrite(statements []Statement) bool {
-	return slices.ContainsFunc(statements, func(s Statement) bool { return engine.Writes(s.SQL) })
+	return slices.ContainsFunc(statements, func(s Statement) bool { return sqltext.Writes(s.SQL) })
 }
 
 // mayOnlyRead reports whether this device knows its member to be one that can change nothing.

@@ -6,8 +6,8 @@ import (
 	"errors"
 
 	"github.com/strandline/strandline/internal/courier"
-	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/programs"
 	"github.com/strandline/strandline/internal/txn"
 )
 
@@ -59,7 +59,7 @@ func (s *Strand) begin(ctx context.Context, o options) (*Tx, error) {
 }
 
 // runAll begins again if dropping the copy has cut the transaction short before it showed anything.
-func (t *Tx) runAll(ctx context.Context, statements []engine.Statement) ([]*engine.Result, error) {
+func (t *Tx) runAll(ctx context.Context, statements []programs.Statement) ([]*programs.Result, error) {
 	how := t.unshown
 	t.unshown = nil
 	results, err := t.inner.RunAll(ctx, statements)
@@ -148,7 +148,7 @@ func (t *Tx) Run(ctx context.Context, statement Statement) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	raw, err := t.runAll(ctx, []engine.Statement{bound})
+	raw, err := t.runAll(ctx, []programs.Statement{bound})
 	if err != nil {
 		return nil, t.explain(ctx, err)
 	}
@@ -176,7 +176,7 @@ func (t *Tx) explain(ctx context.Context, err error) error {
 }
 
 // bindAll stops at the first statement whose arguments are unfit.
-func bindAll(statements []Statement) (all []engine.Statement, _ error) {
+func bindAll(statements []Statement) (all []programs.Statement, _ error) {
 	for _, s := range statements {
 		bound, err := s.bind()
 		if err != nil {
@@ -187,7 +187,7 @@ func bindAll(statements []Statement) (all []engine.Statement, _ error) {
 	return all, nil
 }
 
-func (t *Tx) result(raw *engine.Result) *Result {
+func (t *Tx) result(raw *programs.Result) *Result {
 	result := newResult(raw, t.Stamp())
 	result.tx = t
 	return result
@@ -242,7 +242,7 @@ func (t *Tx) CommitWith(ctx context.Context, last []Statement) (Reply, error) {
 		return Reply{Stamp: Stamp{Position: receipt.FailedAt}}, err
 	}
 	stamp := Stamp{Position: receipt.Position}
-	return Reply{stamp, convert(raw, func(r *engine.Result) *Result { return newResult(r, stamp) })}, nil
+	return Reply{stamp, convert(raw, func(r *programs.Result) *Result { return newResult(r, stamp) })}, nil
 }
 
 // Rollback ends a transaction from [Strand.Begin]. It does nothing if the transaction has ended.

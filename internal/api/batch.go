@@ -7,8 +7,8 @@ import (
 	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/api/hrana"
 	"github.com/strandline/strandline/internal/api/jsonapi"
-	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/sqltext"
 )
 
 // batch runs steps one by one, but for each chain among them, which it sends to the leader whole.
@@ -52,25 +52,25 @@ func (s *stream) chainAt(steps []hrana.Step, begin int) (c chain, ok bool) {
 		return c, false
 	}
 	first, err := s.resolve(&steps[begin].Stmt)
-	mode := engine.Classify(first.SQL)
+	mode := sqltext.Classify(first.SQL)
 	if err != nil || !mode.IsBegin() {
 		return c, false
 	}
 	c = chain{begin: begin, statements: make([]strandline.Statement, 0, 4), steps: make([]int, 0, 4)}
 	for i := begin + 1; i < len(steps) && steps[i].If.IsAfter(i-1); i++ {
 		statement, err := s.resolve(&steps[i].Stmt)
-		switch kind := engine.Classify(statement.SQL); {
-		case err != nil || kind.IsBegin() || kind == engine.Rollback:
+		switch kind := sqltext.Classify(statement.SQL); {
+		case err != nil || kind.IsBegin() || kind == sqltext.Rollback:
 			return c, false
-		case kind == engine.Commit && c.writes:
+		case kind == sqltext.Commit && c.writes:
 			c.commit = i
-			return c, mode != engine.BeginReadOnly
-		case kind == engine.Commit: // remote reads take one round trip together, and one each apart
+			return c, mode != sqltext.BeginReadOnly
+		case kind == sqltext.Commit: // remote reads take one round trip together, and one each apart
 			c.commit = i
-			return c, s.level == jsonapi.Remote && mode != engine.BeginImmediate && len(c.statements) > 0
+			return c, s.level == jsonapi.Remote && mode != sqltext.BeginImmediate && len(c.statements) > 0
 		case runsInside(kind):
 			c.statements, c.steps = append(c.statements, statement), append(c.steps, i)
-			c.writes = c.writes || engine.Writes(statement.SQL)
+			c.writes = c.writes || sqltext.Writes(statement.SQL)
 		}
 	}
 	return c, false

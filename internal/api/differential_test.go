@@ -14,7 +14,7 @@ import (
 	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/api/client"
 	"github.com/strandline/strandline/internal/api/hrana"
-	"github.com/strandline/strandline/internal/engine"
+	"github.com/strandline/strandline/internal/sqltext"
 )
 
 // A route is one way for a script to get into a strand.
@@ -64,13 +64,13 @@ var routes = []route{
 	}},
 	{"steps", false, func(t *testing.T, d *device, strand, script string) error {
 		var requests []hrana.Request
-		for _, sql := range must(engine.Split(script)) {
+		for _, sql := range must(sqltext.Split(script)) {
 			requests = append(requests, hrana.Request{Op: hrana.Execute, Stmt: client.SQL(sql)})
 		}
 		return pipe(t, d, strand, requests...)
 	}},
 	{"streams", false, func(t *testing.T, d *device, strand, script string) (err error) { // one for each statement
-		for _, sql := range must(engine.Split(script)) {
+		for _, sql := range must(sqltext.Split(script)) {
 			err = cmp.Or(err, errOf(d.DB(strand, client.Fresh).Exec(t.Context(), sql)))
 		}
 		return err

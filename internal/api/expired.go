@@ -7,8 +7,8 @@ import (
 	"strings"
 
 	"github.com/strandline/strandline/internal/api/hrana"
-	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/sqltext"
 )
 
 var errMayHaveCommitted = failure.New(failure.UnknownOutcome, "the baton was already used, or is from before the node restarted. "+
@@ -33,7 +33,7 @@ func answerExpired(w http.ResponseWriter, p hrana.Pipeline, keyed bool, err erro
 	// The libsql package gives up a baton only on a reply with status 200, and would never work again.
 	expired := hrana.ErrorFrom(err)
 	expired.Code = hrana.StreamExpired
-	if steps := p.Requests[0].Steps; errors.Is(err, errBatonUnknown) && len(steps) == 1 && engine.Classify(steps[0].Stmt.SQL) == engine.Rollback {
+	if steps := p.Requests[0].Steps; errors.Is(err, errBatonUnknown) && len(steps) == 1 && sqltext.Classify(steps[0].Stmt.SQL) == sqltext.Rollback {
 		expired = hrana.ErrorFrom(errTooLateToRollBack)
 	}
 	// It takes note that its transaction is over only if the error is a step's, and of that it shows only the message.
@@ -50,8 +50,8 @@ func preparesWayOut(requests []hrana.Request) bool {
 	if len(requests) != 1 || requests[0].Op != hrana.Describe {
 		return false
 	}
-	kind := engine.Classify(requests[0].Stmt.SQL)
-	return kind == engine.Rollback || kind.IsBegin()
+	kind := sqltext.Classify(requests[0].Stmt.SQL)
+	return kind == sqltext.Rollback || kind.IsBegin()
 }
 
 // describeWayOut answers that with no database. The client keeps its baton, so the rest of the lost transaction still fails.
@@ -68,13 +68,13 @@ func mayCommit(p hrana.Pipeline) bool {
 			if step.Stmt.HasID { // its text went with the stream
 				return true
 			}
-			texts, _ := engine.Cut(step.Stmt.SQL)
+			texts, _ := sqltext.Cut(step.Stmt.SQL)
 			for _, text := range texts {
-				kind := engine.Classify(text)
-				if kind == engine.Commit || !open && kind == engine.Other && engine.Writes(text) {
+				kind := sqltext.Classify(text)
+				if kind == sqltext.Commit || !open && kind == sqltext.Other && sqltext.Writes(text) {
 					return true
 				}
-				open = open && kind != engine.Rollback
+				open = open && kind != sqltext.Rollback
 			}
 		}
 	}

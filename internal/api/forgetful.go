@@ -6,8 +6,8 @@ import (
 	"strings"
 
 	"github.com/strandline/strandline/internal/api/hrana"
-	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/sqltext"
 )
 
 // A forgetful client closes its stream unknown to the application: after every write or COMMIT, or whenever it takes
@@ -40,7 +40,7 @@ func (s *stream) handleForgetful(ctx context.Context, requests []hrana.Request, 
 		}
 	}
 	if s.autocommit() { // after a failure too, so that what happens next doesn't depend on the pool
-		s.session = engine.Session{}
+		s.session = sqltext.Session{}
 	}
 }
 
@@ -50,19 +50,19 @@ func (s *stream) leavesSetting(requests []hrana.Request) bool {
 	for i := range requests {
 		for _, step := range statementsOf(&requests[i]) {
 			statement, _ := s.resolve(&step.Stmt) // an unknown text fails when it is run
-			texts, _ := engine.Cut(statement.SQL)
+			texts, _ := sqltext.Cut(statement.SQL)
 			for _, text := range texts {
-				kind := engine.Classify(text)
-				if acts = acts || kind != engine.Rollback; open {
+				kind := sqltext.Classify(text)
+				if acts = acts || kind != sqltext.Rollback; open {
 					session.Observe(text)
 				} else {
 					session.Set(text)
 				}
-				open = kind.IsBegin() || open && kind != engine.Commit && kind != engine.Rollback
+				open = kind.IsBegin() || open && kind != sqltext.Commit && kind != sqltext.Rollback
 			}
 		}
 	}
-	return acts && !open && session != engine.Session{}
+	return acts && !open && session != sqltext.Session{}
 }
 
 // statementsOf lists what a request would run.
@@ -87,7 +87,7 @@ func beginsAndCloses(requests []hrana.Request) bool {
 	if !closesUnasked(requests) || rollsBackOnFailure(requests[0].Steps) {
 		return false
 	}
-	return slices.ContainsFunc(requests[0].Steps, func(s hrana.Step) bool { return engine.Classify(s.Stmt.SQL).IsBegin() })
+	return slices.ContainsFunc(requests[0].Steps, func(s hrana.Step) bool { return sqltext.Classify(s.Stmt.SQL).IsBegin() })
 }
 
 // cutsOff recognizes a statement that the libsql package prepared outside the transaction in which it now runs.
@@ -98,7 +98,7 @@ func (s *stream) cutsOff(p hrana.Pipeline) bool {
 
 // beginsAnew recognizes how the libsql package sends BEGIN. Its application then takes any earlier transaction to be over.
 func beginsAnew(requests []hrana.Request) bool {
-	return len(requests) > 1 && requests[1].Op == hrana.GetAutocommit && len(requests[0].Steps) > 0 && engine.Classify(requests[0].Steps[0].Stmt.SQL).IsBegin()
+	return len(requests) > 1 && requests[1].Op == hrana.GetAutocommit && len(requests[0].Steps) > 0 && sqltext.Classify(requests[0].Steps[0].Stmt.SQL).IsBegin()
 }
 
 // firstFailure says why a batch that was to end its transaction has not.

@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"github.com/strandline/strandline/internal/api/hrana"
-	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/sqltext"
 )
 
 // libSQL's Go driver does some things that its application knows nothing of.
@@ -36,7 +36,7 @@ func (s *stream) endsLastTransaction(steps []hrana.Step) bool {
 	for _, step := range slices.Backward(steps) {
 		if s.endsTransaction(step) {
 			return true
-		} else if engine.Classify(step.Stmt.SQL).IsBegin() {
+		} else if sqltext.Classify(step.Stmt.SQL).IsBegin() {
 			break
 		}
 	}
@@ -45,8 +45,8 @@ func (s *stream) endsLastTransaction(steps []hrana.Step) bool {
 
 func (s *stream) endsTransaction(step hrana.Step) bool {
 	statement, _ := s.resolve(&step.Stmt) // an unknown text fails when it is run
-	kind := engine.Classify(statement.SQL)
-	return kind == engine.Commit || kind == engine.Rollback
+	kind := sqltext.Classify(statement.SQL)
+	return kind == sqltext.Commit || kind == sqltext.Rollback
 }
 
 var errPooledRollback = failure.New(failure.SQL, "no transaction is active, so nothing was undone: this driver closes its stream between the calls of a sql.DB, "+
@@ -54,7 +54,7 @@ var errPooledRollback = failure.New(failure.SQL, "no transaction is active, so n
 
 // rollsBackNothing recognizes a ROLLBACK on a connection that the driver has just taken from its pool.
 func rollsBackNothing(p hrana.Pipeline) bool {
-	return p.Baton == "" && len(p.Requests) == 1 && p.Requests[0].Op == hrana.Execute && engine.Classify(p.Requests[0].Stmt.SQL) == engine.Rollback
+	return p.Baton == "" && len(p.Requests) == 1 && p.Requests[0].Op == hrana.Execute && sqltext.Classify(p.Requests[0].Stmt.SQL) == sqltext.Rollback
 }
 
 // failPartOfScript gives a step's error to the whole request, if that is part of a script of over 20 MiB. The driver sends

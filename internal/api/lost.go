@@ -5,7 +5,7 @@ import (
 	"strings"
 
 	"github.com/strandline/strandline/internal/api/hrana"
-	"github.com/strandline/strandline/internal/engine"
+	"github.com/strandline/strandline/internal/sqltext"
 )
 
 // After an HTTP error, Turso's serverless client drops its baton and sends its next statement on a new stream, where that
@@ -42,10 +42,10 @@ func refuseInTransaction(p hrana.Pipeline, reason error) hrana.Reply {
 // A COMMIT or ROLLBACK counts only if no failure would have skipped it.
 func staysOpen(q *hrana.Request, open bool) bool {
 	for _, step := range statementsOf(q) {
-		texts, _ := engine.Cut(step.Stmt.SQL)
+		texts, _ := sqltext.Cut(step.Stmt.SQL)
 		for i, text := range texts {
-			kind := engine.Classify(text)
-			ends := kind == engine.Commit || kind == engine.Rollback
+			kind := sqltext.Classify(text)
+			ends := kind == sqltext.Commit || kind == sqltext.Rollback
 			if kind.IsBegin() {
 				open = true
 			} else if ends && i == 0 && step.If.Kind == hrana.Always {

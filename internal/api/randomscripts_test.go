@@ -12,7 +12,7 @@ import (
 	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/api/client"
 	"github.com/strandline/strandline/internal/api/hrana"
-	"github.com/strandline/strandline/internal/engine"
+	"github.com/strandline/strandline/internal/sqltext"
 )
 
 const (
@@ -181,7 +181,7 @@ func asBatch(key string) func(t *testing.T, d *device, strand, script string) er
 // runAsBatch sends each statement as a step that runs only if the one before it succeeded.
 func runAsBatch(t *testing.T, d *device, strand, script, key string) error {
 	var steps []hrana.Step
-	for i, sql := range must(engine.Split(script)) {
+	for i, sql := range must(sqltext.Split(script)) {
 		steps = append(steps, hrana.Step{If: hrana.After(i - 1), Stmt: client.SQL(sql)})
 	}
 	pipeline := hrana.Pipeline{Requests: []hrana.Request{{Op: hrana.Batch, Steps: steps}, {Op: hrana.Close}}}

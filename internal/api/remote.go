@@ -4,7 +4,8 @@ import (
 	"context"
 
 	"github.com/strandline/strandline/internal/api/hrana"
-	"github.com/strandline/strandline/internal/engine"
+	"github.com/strandline/strandline/internal/programs"
+	"github.com/strandline/strandline/internal/sqltext"
 	"github.com/strandline/strandline/internal/txn"
 )
 
@@ -32,16 +33,16 @@ func (s *stream) runAt(steps []hrana.Step, first int) (c chain, ok bool) {
 	c.begin = first
 	for i := first; i < len(steps) && (i == first || steps[i].If.IsAfter(i-1)); i++ {
 		statement, err := s.resolve(&steps[i].Stmt)
-		kind := engine.Classify(statement.SQL)
-		if err == nil && kind == engine.Commit && c.writes {
+		kind := sqltext.Classify(statement.SQL)
+		if err == nil && kind == sqltext.Commit && c.writes {
 			c.commit = i
 		}
-		if err != nil || kind != engine.Other {
+		if err != nil || kind != sqltext.Other {
 			break
 		}
 		statement.SQL = s.session.Answer(statement.SQL)
 		c.statements, c.steps = append(c.statements, statement), append(c.steps, i)
-		c.writes = c.writes || engine.Writes(statement.SQL)
+		c.writes = c.writes || sqltext.Writes(statement.SQL)
 	}
 	return c, c.commit != 0 || len(c.steps) > 1
 }
@@ -53,9 +54,9 @@ func (s *stream) runRemotely(ctx context.Context, c chain, steps []hrana.Step, o
 		s.concludeChain(c, reply, err, steps, outcomes)
 		return c.commit
 	}
-	room := engine.Allowance{Bytes: int64(maxReplyBytes - s.replyBytes), Refusal: errReplyTooLarge}
+	room := programs.Allowance{Bytes: int64(maxReplyBytes - s.replyBytes), Refusal: errReplyTooLarge}
 	ctx = txn.WithoutRows(ctx, func(i int) bool { return steps[c.steps[i]].Stmt.NoRows })
-	results, err := s.tx.RunAll(engine.WithAllowance(ctx, room), c.statements)
+	results, err := s.tx.RunAll(programs.WithAllowance(ctx, room), c.statements)
 	for i, result := range results {
 		s.session.Observe(c.statements[i].SQL)
 		presented, untold := s.presentOpen(result, &steps[c.steps[i]].Stmt)

@@ -13,8 +13,8 @@ import (
 
 	"github.com/strandline/strandline/internal/api/client"
 	"github.com/strandline/strandline/internal/api/jsonapi"
-	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/programs"
 )
 
 func TestGuard(t *testing.T) {
@@ -66,7 +66,7 @@ func TestBodiesOfVeryManySmallPartsAreRefused(t *testing.T) {
 		`{"statements":[` + strings.Repeat(`{},`, jsonapi.MaxStatements) + `{}]}`,
 		`{"sql":"SELECT ?","args":[` + strings.Repeat(`1,`, jsonapi.MaxValues) + `1]}`,
 		`{"statements":[` + strings.Repeat(`{"args":[`+strings.Repeat(`1,`, 999)+`1]},`, jsonapi.MaxValues/1000+1) + `{}]}`,
-		`{"sql":"` + strings.Repeat("SELECT 1;", engine.MaxProgram/9+1) + `"}`,
+		`{"sql":"` + strings.Repeat("SELECT 1;", programs.MaxProgram/9+1) + `"}`,
 	} {
 		d.raw(t, "POST", "/v1/strands/bank/sql", body).want(t, 413, "split it")
 	}

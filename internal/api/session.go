@@ -6,8 +6,8 @@ import (
 
 	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/api/hrana"
-	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/sqltext"
 )
 
 // This file gives a stream what a SQLite connection has and a strand lacks: settings that outlast a transaction.
@@ -22,7 +22,7 @@ func (s *stream) handleAll(ctx context.Context, requests []hrana.Request, respon
 	prepared := -1 // the request that did
 	for i := range requests {
 		session, tx := s.session, s.tx
-		if requests[i].Op == hrana.Close && prepared >= 0 && (!s.ran && (tx != nil || session != engine.Session{}) || s.forgetful && tx != nil) {
+		if requests[i].Op == hrana.Close && prepared >= 0 && (!s.ran && (tx != nil || session != sqltext.Session{}) || s.forgetful && tx != nil) {
 			s.refuseInVain(&requests[prepared], &responses[prepared])
 		}
 		if responses[i] = s.handle(ctx, &requests[i]); len(s.session.Prelude()) > len(session.Prelude()) || s.tx != nil && s.tx != tx {
@@ -46,7 +46,7 @@ func (s *stream) refuseInVain(q *hrana.Request, response *hrana.Response) {
 			return
 		}
 		statement, _ := s.resolve(&q.Steps[i].Stmt) // if its text has been closed since, an earlier step takes the blame
-		if outcome.Result != nil && (i == 0 || engine.LeavesState(statement.SQL) || engine.Classify(statement.SQL).IsBegin()) {
+		if outcome.Result != nil && (i == 0 || sqltext.LeavesState(statement.SQL) || sqltext.Classify(statement.SQL).IsBegin()) {
 			response.Steps[i] = hrana.Outcome{Err: hrana.ErrorFrom(errInVain)}
 			return
 		}
@@ -91,7 +91,7 @@ func (s *stream) sequence(ctx context.Context, q *hrana.Stmt) error {
 	if err != nil {
 		return err
 	}
-	texts, err := engine.Split(script.SQL)
+	texts, err := sqltext.Split(script.SQL)
 	if err != nil {
 		return err
 	}
@@ -125,7 +125,7 @@ func (s *stream) strayRollback(texts []string) (at int, err error) {
 	}
 	if _, err := session.Flattened(slices.Concat(begun, texts)); err != nil && len(texts) > 1 {
 		at = failure.From(err).Statement - 1 - len(begun)
-		if at >= 0 && engine.Classify(texts[at]) == engine.Rollback {
+		if at >= 0 && sqltext.Classify(texts[at]) == sqltext.Rollback {
 			return at, failure.AtStatement(err, at+1)
 		}
 	}

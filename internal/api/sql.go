@@ -10,8 +10,9 @@ import (
 	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/api/hrana"
 	"github.com/strandline/strandline/internal/api/jsonapi"
-	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/programs"
+	"github.com/strandline/strandline/internal/sqltext"
 )
 
 func runSQL(ctx context.Context, c call, t jsonapi.Transaction) (any, error) {
@@ -72,8 +73,8 @@ func prepare(c call, t jsonapi.Transaction) ([]strandline.Statement, []strandlin
 		return each(t.Statements, statementFrom), opts, nil
 	case hasArgs:
 		return []strandline.Statement{{SQL: t.SQL, Args: t.Args, Named: t.Named}}, opts, nil
-	case len(t.SQL) > engine.MaxProgram: // splitting it first would take many times its size
-		return nil, nil, failure.New(failure.TooLarge, "the script is over %d MiB; split it", engine.MaxProgram>>20)
+	case len(t.SQL) > programs.MaxProgram: // splitting it first would take many times its size
+		return nil, nil, failure.New(failure.TooLarge, "the script is over %d MiB; split it", programs.MaxProgram>>20)
 	default:
 		statements, err := strandline.Script(t.SQL)
 		return statements, opts, err
@@ -99,7 +100,7 @@ func watch(_ context.Context, c call, query jsonapi.Statement) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	if engine.Classify(query.SQL) == engine.Empty {
+	if sqltext.Classify(query.SQL) == sqltext.Empty {
 		return nil, failure.New(failure.Invalid, `give the query to watch as "sql"`)
 	}
 	opts, err := readOptions(jsonapi.Level(parameters.Get("read")))

@@ -8,6 +8,7 @@ import (
 	"github.com/strandline/strandline/internal/api/jsonapi"
 	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/sqltext"
 	"github.com/strandline/strandline/internal/txn"
 )
 
@@ -30,7 +31,7 @@ type stream struct {
 	// aborted is set between a one-shot chain's failed statement and the ROLLBACK that the client owes. In SQLite the
 	// transaction would still be open, so what follows must not commit on its own.
 	aborted bool
-	session engine.Session
+	session sqltext.Session
 
 	stored      map[int32]string
 	storedBytes int
@@ -60,7 +61,7 @@ type turn struct {
 func (s *stream) autocommit() bool { return s.tx == nil && !s.aborted }
 
 func (s *stream) isBlank() bool {
-	return s.autocommit() && s.session == engine.Session{} && len(s.stored) == 0
+	return s.autocommit() && s.session == sqltext.Session{} && len(s.stored) == 0
 }
 
 func (s *stream) close() {
@@ -161,7 +162,7 @@ func (s *stream) set(sql string) bool {
 	if !s.autocommit() || !s.session.Set(sql) {
 		return false
 	}
-	s.ran = s.ran && !engine.LeavesState(sql)
+	s.ran = s.ran && !sqltext.LeavesState(sql)
 	return true
 }
 
@@ -173,7 +174,7 @@ func (s *stream) execute(ctx context.Context, q *hrana.Stmt) (*hrana.Result, err
 	if s.set(statement.SQL) {
 		return noResult, nil
 	}
-	if kind := engine.Classify(statement.SQL); kind != engine.Other && (s.autocommit() || !runsInside(kind)) {
+	if kind := sqltext.Classify(statement.SQL); kind != sqltext.Other && (s.autocommit() || !runsInside(kind)) {
 		if err := s.control(ctx, kind); err != nil {
 			return nil, err
 		}
@@ -197,7 +198,7 @@ func (s *stream) execute(ctx context.Context, q *hrana.Stmt) (*hrana.Result, err
 		}
 	default:
 		var reply strandline.Reply
-		if reply, err = s.runAlone(ctx, []strandline.Statement{statement}, engine.Writes(statement.SQL)); err == nil {
+		if reply, err = s.runAlone(ctx, []strandline.Statement{statement}, sqltext.Writes(statement.SQL)); err == nil {
 			result = reply.Results[0]
 		}
 	}
@@ -216,7 +217,7 @@ var (
 
 // runAlone runs statements as a transaction of their own: one-shot if they write, and a read at the stream's level if not.
 func (s *stream) runAlone(ctx context.Context, statements []strandline.Statement, writes bool) (reply strandline.Reply, err error) {
-	if len(statements) != 1 || !engine.OnlyTunes(statements[0].SQL) {
+	if len(statements) != 1 || !sqltext.OnlyTunes(statements[0].SQL) {
 		s.ran = true
 	}
 	if writes {
@@ -238,7 +239,7 @@ func (s *stream) present(r *strandline.Result, q *hrana.Stmt) *hrana.Result {
 	result := &hrana.Result{Columns: r.Columns, RowsAffected: r.RowsAffected()}
 	result.LastInsertID, result.HasLastInsertID = r.LastInsertID()
 	if s.forgetful && s.tx != nil && !result.HasLastInsertID && result.RowsAffected > 0 {
-		if statement, _ := s.resolve(q); engine.Inserts(statement.SQL) { // it has just run
+		if statement, _ := s.resolve(q); sqltext.Inserts(statement.SQL) { // it has just run
 			result.LastInsertID, result.HasLastInsertID = unknownRowID, true
 		}
 	}
@@ -266,12 +267,12 @@ func (s *stream) describe(ctx context.Context, q *hrana.Stmt) (*strandline.Descr
 	}
 	var d strandline.Description
 	isFresh := s.level == jsonapi.Fresh || s.level == jsonapi.Optimistic
-	switch kind := engine.Classify(statement.SQL); {
-	case kind != engine.Other: // the stream carries these out itself
-		d.ReadOnly = kind != engine.BeginImmediate
+	switch kind := sqltext.Classify(statement.SQL); {
+	case kind != sqltext.Other: // the stream carries these out itself
+		d.ReadOnly = kind != sqltext.BeginImmediate
 	case s.tx != nil:
 		d, err = s.tx.Describe(statement.SQL)
-	case isFresh && engine.Writes(statement.SQL): // the write itself will wait for no replica
+	case isFresh && sqltext.Writes(statement.SQL): // the write itself will wait for no replica
 		d, err = s.strand.Describe(ctx, statement.SQL, strandline.Remote())
 	case isFresh: // clients take a statement's columns from this
 		d, err = s.strand.Describe(ctx, statement.SQL, strandline.Fresh())

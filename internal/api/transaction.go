@@ -8,26 +8,27 @@ import (
 	"github.com/strandline/strandline/internal/api/jsonapi"
 	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/sqltext"
 )
 
 // runsInside reports whether a transaction passes a statement on to the database.
 // Foreign keys that are off stay off throughout, as in SQLite: migration tools rely on that.
-func runsInside(kind engine.Kind) bool {
-	return kind == engine.Other || kind == engine.Savepoint || kind == engine.ForeignKeysOff
+func runsInside(kind sqltext.Kind) bool {
+	return kind == sqltext.Other || kind == sqltext.Savepoint || kind == sqltext.ForeignKeysOff
 }
 
 // control carries out a statement that acts on the connection and not on the database.
-func (s *stream) control(ctx context.Context, kind engine.Kind) error {
+func (s *stream) control(ctx context.Context, kind sqltext.Kind) error {
 	switch {
 	case kind.IsBegin():
 		return s.begin(ctx, kind)
-	case kind == engine.Commit:
+	case kind == sqltext.Commit:
 		return s.commit(ctx)
-	case kind == engine.Rollback:
+	case kind == sqltext.Rollback:
 		// A failed COMMIT ends the transaction here, though not always in SQLite. So clients follow one with
 		// a ROLLBACK, which must not replace the error that matters with one of its own.
 		return s.rollback(ctx)
-	case kind == engine.Savepoint:
+	case kind == sqltext.Savepoint:
 		if s.autocommit() { // SQLite would have begun one
 			s.unbegun = engine.ErrLoneSavepoint
 		}
@@ -36,7 +37,7 @@ func (s *stream) control(ctx context.Context, kind engine.Kind) error {
 	return nil
 }
 
-func (s *stream) begin(ctx context.Context, kind engine.Kind) error {
+func (s *stream) begin(ctx context.Context, kind sqltext.Kind) error {
 	if !s.autocommit() {
 		return engine.ErrAlreadyBegun
 	}
@@ -45,23 +46,23 @@ func (s *stream) begin(ctx context.Context, kind engine.Kind) error {
 		return err
 	}
 	var opts []strandline.Option
-	optimistic := kind == engine.BeginImmediate && s.level == jsonapi.Optimistic
+	optimistic := kind == sqltext.BeginImmediate && s.level == jsonapi.Optimistic
 	switch {
 	case optimistic:
 		opts = append(opts, strandline.Chained())
-		if first, err := s.resolve(&s.upcoming); err == nil && first.SQL != "" && !engine.Writes(first.SQL) {
+		if first, err := s.resolve(&s.upcoming); err == nil && first.SQL != "" && !sqltext.Writes(first.SQL) {
 			opts = append(opts, strandline.StartsWith(first))
 		}
-	case kind == engine.BeginImmediate && s.level == jsonapi.Remote:
+	case kind == sqltext.BeginImmediate && s.level == jsonapi.Remote:
 		opts = append(opts, strandline.Remote())
-	case kind == engine.BeginImmediate: // it means to write, so it reads fresh under /stale/ too
-	case kind == engine.BeginReadOnly || s.level == jsonapi.Remote:
+	case kind == sqltext.BeginImmediate: // it means to write, so it reads fresh under /stale/ too
+	case kind == sqltext.BeginReadOnly || s.level == jsonapi.Remote:
 		opts = append(withLevel(nil, s.level), strandline.ReadOnly())
 	default:
 		opts = append(withLevel(nil, s.level), strandline.Deferred())
 	}
 	tx, err := s.strand.Begin(ctx, opts...)
-	mayWrite := kind == engine.BeginImmediate || kind == engine.BeginDeferred && s.level != jsonapi.Remote && s.level != jsonapi.WithQueued
+	mayWrite := kind == sqltext.BeginImmediate || kind == sqltext.BeginDeferred && s.level != jsonapi.Remote && s.level != jsonapi.WithQueued
 	if err == nil && mayWrite {
 		err = s.applySettings(ctx, tx)
 	}

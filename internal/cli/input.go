@@ -20,10 +20,12 @@ import (
 	"github.com/strandline/strandline/internal/cli/screen"
 	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/programs"
+	"github.com/strandline/strandline/internal/sqltext"
 )
 
 // maxInput is twice what a transaction may hold, which leaves room for a script's comments.
-const maxInput = 2 * engine.MaxProgram
+const maxInput = 2 * programs.MaxProgram
 
 // clean trims what copying and pasting leaves around a link, address or id: spaces, line ends and invisible marks.
 func clean(text string) string {
@@ -42,7 +44,7 @@ func readText(ctx context.Context, r io.Reader) (string, error) {
 		return "", withHint(failure.New(failure.TooLarge, "the input is longer than %d MiB", maxInput>>20),
 			"Run it in parts, or start a new strand from it with `strandline create NEW --from FILE`.")
 	}
-	return engine.AsTyped(string(data)), checkText(data)
+	return sqltext.AsTyped(string(data)), checkText(data)
 }
 
 // create starts a strand, from a file, a pipe, or standard input if o.From is "-".

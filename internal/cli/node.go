@@ -9,7 +9,7 @@ import (
 	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/api"
 	"github.com/strandline/strandline/internal/collector"
-	"github.com/strandline/strandline/internal/relay"
+	"github.com/strandline/strandline/internal/relayaddr"
 	"github.com/strandline/strandline/internal/timing"
 )
 
@@ -36,7 +36,7 @@ Strands created here start with the relays given. Joining needs none: an invitat
 	}
 	flags := cmd.Flags()
 	flags.Func("relay", "use the relay at `ADDR`; repeat for more", func(text string) error {
-		address, err := relay.ParseAddress(clean(text))
+		address, err := relayaddr.ParseAddress(clean(text))
 		o.config.Relays = append(o.config.Relays, address.String())
 		return err
 	})

@@ -11,7 +11,7 @@ import (
 	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/api/client"
 	"github.com/strandline/strandline/internal/cli/screen"
-	"github.com/strandline/strandline/internal/engine"
+	"github.com/strandline/strandline/internal/sqltext"
 )
 
 func (a *app) outboxCommand() *cobra.Command {
@@ -53,7 +53,7 @@ func (a *app) listOutbox(ctx context.Context, s *client.Strand) error {
 func gist(w client.Write) string {
 	var statements []string
 	for _, s := range w.Statements {
-		if engine.Classify(s.SQL) != engine.Empty {
+		if sqltext.Classify(s.SQL) != sqltext.Empty {
 			statements = append(statements, strings.Join(strings.Fields(s.SQL), " "))
 		}
 	}

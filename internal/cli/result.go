@@ -9,8 +9,8 @@ import (
 	"github.com/strandline/strandline/internal/api/client"
 	"github.com/strandline/strandline/internal/api/hrana"
 	"github.com/strandline/strandline/internal/cli/screen"
-	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/sqltext"
 )
 
 // showResult prints a transaction's rows, if it has any to give, and then its place in the strand's order.
@@ -72,10 +72,10 @@ func explainScript(err error, script string, statements []string) error {
 	if number < 1 || number > len(statements) {
 		return err
 	}
-	if kind := engine.Classify(statements[number-1]); kind.IsBegin() || kind == engine.Commit || kind == engine.Rollback {
+	if kind := sqltext.Classify(statements[number-1]); kind.IsBegin() || kind == sqltext.Commit || kind == sqltext.Rollback {
 		err = withHint(err, "The whole text is one transaction. Each BEGIN in it needs its COMMIT or ROLLBACK.")
 	}
-	if _, starts := engine.Cut(script); len(statements) > 1 {
+	if _, starts := sqltext.Cut(script); len(statements) > 1 {
 		return fmt.Errorf("line %d: %w", 1+strings.Count(script[:starts[number-1]], "\n"), err)
 	}
 	return err

@@ -20,6 +20,7 @@ import (
 	"github.com/strandline/strandline/internal/cli/screen"
 	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/sqltext"
 )
 
 // historyFile is in the data folder, since what was typed is as private as the data.
@@ -121,7 +122,7 @@ func (s *shell) read(editor *liner.State) (string, error) {
 		case isDotCommand(text) || s.whole(text):
 			remember(editor, s.lines)
 			return text, nil
-		case engine.Classify(text) == engine.Empty && !strings.Contains(text, "/*"):
+		case sqltext.Classify(text) == sqltext.Empty && !strings.Contains(text, "/*"):
 			s.lines = nil
 		}
 	}
@@ -130,9 +131,9 @@ func (s *shell) read(editor *liner.State) (string, error) {
 // whole reports whether text is ready to run. A transaction can only be queued in one piece, so that waits for its end.
 // So does one whose BEGIN is in a text that will be refused, or the rest of it would commit statement by statement.
 func (s *shell) whole(text string) bool {
-	_, fault := engine.Split(text) // running it reports what is wrong
-	statements, _ := engine.Cut(strings.Map(plainSpace, text))
-	return engine.Complete(text) && (!s.options.queue && fault == nil || unended(statements) == nil)
+	_, fault := sqltext.Split(text) // running it reports what is wrong
+	statements, _ := sqltext.Cut(strings.Map(plainSpace, text))
+	return sqltext.Complete(text) && (!s.options.queue && fault == nil || unended(statements) == nil)
 }
 
 // plainSpace reads a no-break or invisible space as its writer meant it.
@@ -181,7 +182,7 @@ func (s *shell) execute(ctx context.Context, text string) error {
 	if isDotCommand(text) {
 		return s.dotCommand(ctx, text)
 	}
-	statements, err := engine.Split(text)
+	statements, err := sqltext.Split(text)
 	for err == nil && len(statements) > 0 {
 		n := 1
 		switch {
@@ -205,59 +206,59 @@ var errUnbegun = withHint(failure.New(failure.Invalid, "that was not run: an err
 
 // queue takes one transaction, from its BEGIN to its end.
 func (s *shell) queue(ctx context.Context, statements []string) error {
-	if engine.Classify(statements[len(statements)-1]) == engine.Rollback {
+	if sqltext.Classify(statements[len(statements)-1]) == sqltext.Rollback {
 		return say(s.stdout, "(rolled back)")
 	}
 	return s.transact(ctx, s.node.Strand(s.name), s.name, strings.Join(statements, ";\n"), s.options)
 }
 
 func (s *shell) statement(ctx context.Context, sql string) error {
-	kind := engine.Classify(sql)
+	kind := sqltext.Classify(sql)
 	if s.tx == nil {
 		s.nesting = nil
 	}
-	if s.tx == nil || kind == engine.Savepoint {
+	if s.tx == nil || kind == sqltext.Savepoint {
 		s.nesting = append(s.nesting, sql)
 	}
 	switch {
 	case s.tx != nil && unended(s.nesting) == nil: // it releases the savepoint that began the transaction
-		return s.inTransaction(ctx, engine.Commit, sql)
+		return s.inTransaction(ctx, sqltext.Commit, sql)
 	case s.tx != nil:
 		return s.inTransaction(ctx, kind, sql)
-	case kind == engine.Savepoint && unended(s.nesting) != nil:
+	case kind == sqltext.Savepoint && unended(s.nesting) != nil:
 		s.tx = s.node.DB(s.name, s.options.level()).Begin()
 		return s.inTransaction(ctx, kind, sql)
-	case kind == engine.BeginReadOnly:
+	case kind == sqltext.BeginReadOnly:
 		s.tx = s.node.DB(s.name, s.options.level()).BeginReadOnly()
 		return nil
-	case kind == engine.BeginImmediate:
+	case kind == sqltext.BeginImmediate:
 		s.tx = s.node.DB(s.name, s.options.level()).BeginImmediate()
 		return nil
 	case kind.IsBegin():
 		s.tx = s.node.DB(s.name, s.options.level()).Begin()
 		return nil
-	case kind == engine.Commit || kind == engine.Rollback:
+	case kind == sqltext.Commit || kind == sqltext.Rollback:
 		return failure.New(failure.Invalid, "no transaction is open; outside one, each statement commits by itself")
-	case engine.LeavesState(sql):
+	case sqltext.LeavesState(sql):
 		return withHint(failure.New(failure.Invalid, "that would last for one transaction only"), "Put it after a BEGIN.")
 	}
 	o := s.options
-	if o.queue && !engine.Writes(sql) {
+	if o.queue && !sqltext.Writes(sql) {
 		o = sqlOptions{withQueued: true} // whoever queues writes is probably offline
 	}
 	return s.transact(ctx, s.node.Strand(s.name), s.name, sql, o)
 }
 
-func (s *shell) inTransaction(ctx context.Context, kind engine.Kind, sql string) error {
+func (s *shell) inTransaction(ctx context.Context, kind sqltext.Kind, sql string) error {
 	tx := s.tx
 	switch kind {
-	case engine.Rollback:
+	case sqltext.Rollback:
 		s.tx = nil
 		if err := tx.Rollback(ctx); failure.BeginAgain(err) { // if the node didn't hear, it drops the transaction by itself
 			return err
 		}
 		return say(s.stdout, "(rolled back)")
-	case engine.Commit:
+	case sqltext.Commit:
 		s.tx = nil
 		key := keyOr("")
 		tx.SetKey(key)
@@ -288,6 +289,6 @@ func (s *shell) inTransaction(ctx context.Context, kind engine.Kind, sql string)
 // abandon rolls back the transaction that was left open.
 func (s *shell) abandon(ctx context.Context) {
 	if s.tx != nil {
-		_ = s.inTransaction(ctx, engine.Rollback, "") // nobody is left to act on what it saw
+		_ = s.inTransaction(ctx, sqltext.Rollback, "") // nobody is left to act on what it saw
 	}
 }

@@ -12,8 +12,8 @@ import (
 
 	"github.com/peterh/liner"
 
-	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/sqltext"
 )
 
 func TestTheShellRunsNothingThatIsCommentedOut(t *testing.T) {
@@ -77,7 +77,7 @@ func TestTheCommandThatRepeatsAWriteHasItsKey(t *testing.T) {
 
 func TestAScriptsErrorNamesTheLineOfItsStatement(t *testing.T) {
 	const script = "SELECT 1;\n-- next: SELECT x\n\nSELECT x;"
-	statements, _ := engine.Split(script)
+	statements, _ := sqltext.Split(script)
 	if err := explainScript(&failure.Error{Code: failure.SQL, Statement: 2}, script, statements); !strings.HasPrefix(err.Error(), "line 4:") {
 		t.Error(err)
 	}

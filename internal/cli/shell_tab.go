@@ -8,13 +8,13 @@ import (
 
 	"github.com/peterh/liner"
 
-	"github.com/strandline/strandline/internal/engine"
+	"github.com/strandline/strandline/internal/sqltext"
 )
 
 // tab answers the Tab key as a word completer does. A tab that is pasted, or is in a quote or a comment, stands for itself.
 func (s *shell) tab(ctx context.Context, line string, at int, pasted func() bool) (head string, choices []string, tail string) {
 	before, after := string([]rune(line)[:at]), string([]rune(line)[at:])
-	if strings.TrimSpace(before) == "" || engine.EndsInside(strings.Join(s.lines, "\n")+"\n"+before) || pasted() {
+	if strings.TrimSpace(before) == "" || sqltext.EndsInside(strings.Join(s.lines, "\n")+"\n"+before) || pasted() {
 		return before, []string{"\t"}, after
 	}
 	return s.complete(ctx, line, at)

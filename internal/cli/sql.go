@@ -14,8 +14,8 @@ import (
 	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/api/client"
 	"github.com/strandline/strandline/internal/cli/screen"
-	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/sqltext"
 	"github.com/strandline/strandline/internal/timing"
 )
 
@@ -133,8 +133,8 @@ func (a *app) transact(ctx context.Context, s *client.Strand, name, script strin
 		return err
 	}
 	err := run(ctx, s)
-	statements, _ := engine.Split(script) // the node has reported whatever is wrong with it
-	wrote := slices.ContainsFunc(statements, engine.Writes)
+	statements, _ := sqltext.Split(script) // the node has reported whatever is wrong with it
+	wrote := slices.ContainsFunc(statements, sqltext.Writes)
 	var withoutResults strandline.Position // where it committed, if its results are no longer kept
 	if wrote {
 		err = a.settle(ctx, name, err, hint, func(ctx context.Context, s *client.Strand) error {

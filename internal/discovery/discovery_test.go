@@ -12,7 +12,7 @@ import (
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/lab/bubble"
 	"github.com/strandline/strandline/internal/link"
-	"github.com/strandline/strandline/internal/relay"
+	"github.com/strandline/strandline/internal/relayaddr"
 	"github.com/strandline/strandline/internal/roster"
 	"github.com/strandline/strandline/internal/wire"
 )
@@ -24,7 +24,7 @@ var (
 )
 
 func address(hostPort string, key byte) string {
-	return relay.Address{HostPort: hostPort, Key: ids.Device{key}, Weight: 1}.String()
+	return relayaddr.Address{HostPort: hostPort, Key: ids.Device{key}, Weight: 1}.String()
 }
 
 // network remembers what it is told. Only the relays in working give reservations and records.

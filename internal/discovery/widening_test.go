@@ -12,7 +12,7 @@ import (
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/lab/bubble"
 	"github.com/strandline/strandline/internal/link"
-	"github.com/strandline/strandline/internal/relay"
+	"github.com/strandline/strandline/internal/relayaddr"
 	"github.com/strandline/strandline/internal/roster"
 	"github.com/strandline/strandline/internal/wire"
 )
@@ -21,7 +21,7 @@ import (
 type sparing struct {
 	*network
 	publishers  map[string]ids.Device // by relay
-	replacement relay.Address
+	replacement relayaddr.Address
 }
 
 func (n sparing) Lookup(_ context.Context, _ [32]byte, relays []string, found func(ids.Device, []byte)) error {
@@ -57,7 +57,7 @@ func TestLookUpsThatFindOnlyADeadVoterGoOnToEveryRelay(t *testing.T) {
 }
 
 func TestAStrandTakesOnlyAPassThatItOrTheNodeWasGiven(t *testing.T) {
-	renewed := relay.Address{HostPort: "a:1", Key: ids.Device{1}, Pass: hop.Pass{7}, Weight: 1}
+	renewed := relayaddr.Address{HostPort: "a:1", Key: ids.Device{1}, Pass: hop.Pass{7}, Weight: 1}
 	for given, own := range [][]string{nil, {renewed.String()}} {
 		p, _ := sparing{replacement: renewed}.start(own...)
 		p.Update(view(roster.Device{Storage: true}, address("a:1", 1)))

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/programs"
 )
 
 //go:embed testdata/wallet.sql
@@ -226,12 +227,12 @@ func TestSystemTablesAreUntouchable(t *testing.T) {
 	must(t, s.commit(admin, tx))
 	s.want(`SELECT count(*) FROM main.sqlite_schema WHERE name LIKE 'strand%'`, "4")
 	s.want(`SELECT 'strand_private_marks' IN ('x', 'strand_private_marks')`, "1") // as data it is only text
-	must(t, s.writer.System(func(sys System) error { return sys.Exec(`UPDATE strand_members SET name = id`) }))
+	must(t, s.writer.System(func(sys programs.System) error { return sys.Exec(`UPDATE strand_members SET name = id`) }))
 }
 
 func TestAStoredDefinitionCannotReachAPrivateTable(t *testing.T) {
 	s := newStrand(t, `CREATE TABLE t(id INTEGER PRIMARY KEY, seq INT); CREATE TABLE u(v); INSERT INTO t VALUES(1, 1)`)
-	must(t, s.writer.System(func(sys System) error {
+	must(t, s.writer.System(func(sys programs.System) error {
 		return sys.Exec(`CREATE VIEW spy AS SELECT t.id FROM t, 'Strand_Private_marks' USING(seq); CREATE VIEW outer_spy AS SELECT * FROM spy;
 			CREATE TRIGGER g AFTER INSERT ON u BEGIN SELECT RAISE(ABORT, 'hit') FROM t, 'strand_private_marks' USING(seq); END`)
 	}))
@@ -253,7 +254,7 @@ func TestAStoredDefinitionCannotReachAPrivateTable(t *testing.T) {
 
 func TestASearchTableCannotReachAPrivateTableThroughAStoredView(t *testing.T) {
 	s := newStrand(t, `CREATE TABLE t(id INTEGER PRIMARY KEY, seq INT); INSERT INTO t VALUES(1, 1); CREATE VIEW honest AS SELECT id, seq FROM t`)
-	must(t, s.writer.System(func(sys System) error {
+	must(t, s.writer.System(func(sys programs.System) error {
 		return sys.Exec(`CREATE VIEW spy AS SELECT t.id, seq FROM t, 'strand_private_marks' USING(seq);
 			CREATE TABLE gone(v); CREATE VIEW broken AS SELECT * FROM gone; DROP TABLE gone;
 			CREATE VIRTUAL TABLE old USING fts5(seq, content=spy, content_rowid=id)`)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/ncruces/go-sqlite3"
 
+	"github.com/strandline/strandline/internal/programs"
 	"github.com/strandline/strandline/internal/sqltext"
 )
 
@@ -19,19 +20,19 @@ const ledger = `CREATE TABLE accounts(id INTEGER PRIMARY KEY, balance INT NOT NU
 	INSERT INTO accounts SELECT value, 0 FROM generate_series(0, 59);
 	INSERT INTO ledger SELECT NULL, lower(hex(randomblob(18))), value % 60, value % 59, 1, 0 FROM generate_series(1, 100000)`
 
-func payment(r *rand.Rand, at int) []Statement {
+func payment(r *rand.Rand, at int) []programs.Statement {
 	payer, payee, amount := r.IntN(60), r.IntN(60), 1+r.IntN(500)
 	id := fmt.Sprintf("%016x%016x0000", r.Uint64(), r.Uint64())
-	return []Statement{
+	return []programs.Statement{
 		stmt(`UPDATE accounts SET balance = balance - ? WHERE id = ?`, amount, payer),
 		stmt(`UPDATE accounts SET balance = balance + ? WHERE id = ?`, amount, payee),
 		stmt(`INSERT INTO ledger(id, payer, payee, amount, at) VALUES(?, ?, ?, ?, ?)`, id, payer, payee, amount, at),
 	}
 }
 
-func payments(n int) [][]Statement {
+func payments(n int) [][]programs.Statement {
 	r := rand.New(rand.NewPCG(1, 2))
-	all := make([][]Statement, n)
+	all := make([][]programs.Statement, n)
 	for i := range all {
 		all[i] = payment(r, i)
 	}
@@ -46,7 +47,7 @@ func BenchmarkPayment(b *testing.B) {
 		db := openPlain(b)
 		must(b, db.Exec(ledger))
 		cache := map[string]*sqlite3.Stmt{}
-		run := func(s Statement) (err error) {
+		run := func(s programs.Statement) (err error) {
 			if cache[s.SQL] == nil {
 				cache[s.SQL], _, err = db.Prepare(s.SQL)
 				b.Cleanup(func() { must(b, cache[s.SQL].Close()) })
@@ -86,7 +87,7 @@ func BenchmarkPayment(b *testing.B) {
 	})
 }
 
-func benchWriter(b *testing.B, s *testStrand, env Env, programs [][]byte) {
+func benchWriter(b *testing.B, s *testStrand, env programs.Env, programs [][]byte) {
 	b.ReportAllocs()
 	b.ResetTimer()
 	changed := 0
@@ -140,7 +141,7 @@ func BenchmarkSystemUpsert(b *testing.B) {
 	s := newStrand(b, "")
 	b.ReportAllocs()
 	for i := 0; b.Loop(); i++ {
-		err := s.writer.System(func(sys System) error {
+		err := s.writer.System(func(sys programs.System) error {
 			return sys.Exec(`INSERT INTO strand_private_marks VALUES(?, ?) ON CONFLICT DO UPDATE SET seq = excluded.seq`, int64(i%40), int64(i))
 		})
 		if err != nil {
@@ -152,20 +153,20 @@ func BenchmarkSystemUpsert(b *testing.B) {
 // BenchmarkTx times whole transactions, from Begin to Close, each on a snapshot that is new to its connection.
 func BenchmarkTx(b *testing.B) {
 	s := newStrand(b, ledger)
-	bulk := make([]Statement, 10_000)
+	bulk := make([]programs.Statement, 10_000)
 	for i, p := range payments(len(bulk)) {
 		bulk[i] = p[2]
 	}
 	for _, c := range []struct {
 		name       string
-		statements []Statement
+		statements []programs.Statement
 		cold       bool
 	}{
-		{name: "point", statements: []Statement{stmt(`SELECT * FROM ledger WHERE seq = ?`, 777)}},
-		{name: "cold", statements: []Statement{stmt(`SELECT * FROM ledger WHERE seq = ?`, 777)}, cold: true},
+		{name: "point", statements: []programs.Statement{stmt(`SELECT * FROM ledger WHERE seq = ?`, 777)}},
+		{name: "cold", statements: []programs.Statement{stmt(`SELECT * FROM ledger WHERE seq = ?`, 777)}, cold: true},
 		{name: "payment", statements: payments(1)[0]},
-		{name: "scan", statements: []Statement{stmt(`SELECT sum(amount) FROM ledger`)}},
-		{name: "100k rows", statements: []Statement{stmt(`SELECT * FROM ledger`)}},
+		{name: "scan", statements: []programs.Statement{stmt(`SELECT sum(amount) FROM ledger`)}},
+		{name: "100k rows", statements: []programs.Statement{stmt(`SELECT * FROM ledger`)}},
 		{name: "10k inserts", statements: bulk},
 	} {
 		b.Run(c.name, func(b *testing.B) {

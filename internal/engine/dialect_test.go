@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/programs"
 	"github.com/strandline/strandline/internal/sqltext"
 )
 
@@ -96,11 +97,11 @@ func TestRefusedPragmaHasNoEffect(t *testing.T) {
 func TestForeignKeysCanWaitForTheCommit(t *testing.T) {
 	s := newStrand(t, `CREATE TABLE p(id INTEGER PRIMARY KEY); CREATE TABLE c(p REFERENCES p ON DELETE CASCADE);
 		INSERT INTO p VALUES(1); INSERT INTO c VALUES(1)`)
-	rebuild := []Statement{
+	rebuild := []programs.Statement{
 		stmt(`CREATE TABLE new(id INTEGER PRIMARY KEY, name)`), stmt(`INSERT INTO new SELECT id, '' FROM p`),
 		stmt(`DROP TABLE p`), stmt(`ALTER TABLE new RENAME TO p`),
 	}
-	program, err := OneShot(rebuild, OneShotOptions{ForeignKeysOff: true})
+	program, err := programs.OneShot(rebuild, programs.OneShotOptions{ForeignKeysOff: true})
 	must(t, err)
 	wantFailure(t, s.submit(member("eve", "write"), program).Err, failure.Forbidden, "schema")
 	must(t, s.submit(admin, program).Err)
@@ -126,7 +127,7 @@ func TestForeignKeysCanWaitForTheCommit(t *testing.T) {
 
 func TestLargeBlob(t *testing.T) {
 	s := newStrand(t, `CREATE TABLE t(v)`)
-	blob := bytes.Repeat([]byte{0, 1, 2, 3, 4, 5, 6}, MaxValue/7-10)
+	blob := bytes.Repeat([]byte{0, 1, 2, 3, 4, 5, 6}, programs.MaxValue/7-10)
 	tx := s.begin(admin)
 	s.run(tx, `INSERT INTO t VALUES(?)`, blob)
 	s.run(tx, `SELECT v FROM t`)
@@ -196,8 +197,8 @@ func TestReadOnly(t *testing.T) {
 func TestDescribe(t *testing.T) {
 	s := newStrand(t, `CREATE TABLE t(v TEXT)`)
 	tx := s.begin(member("eve", "read"))
-	for sql, want := range map[string]Description{
-		`SELECT v, ? AS x FROM t WHERE v = :v`: {Columns: []Column{{Name: "v", DeclType: "TEXT"}, {Name: "x", DeclType: ""}}, Params: []string{"", ":v"}, ReadOnly: true},
+	for sql, want := range map[string]programs.Description{
+		`SELECT v, ? AS x FROM t WHERE v = :v`: {Columns: []programs.Column{{Name: "v", DeclType: "TEXT"}, {Name: "x", DeclType: ""}}, Params: []string{"", ":v"}, ReadOnly: true},
 		`DELETE FROM t`:                        {},
 		`BEGIN`:                                {ReadOnly: true},
 	} {
@@ -248,11 +249,11 @@ func TestSystem(t *testing.T) {
 	s := newStrand(t, "")
 	const upsert = `INSERT INTO strand_private_marks VALUES(?, ?) ON CONFLICT DO UPDATE SET seq = excluded.seq`
 	stop := errors.New("stop")
-	err := s.writer.System(func(sys System) error { return errors.Join(sys.Exec(upsert, 2, 2), stop) })
+	err := s.writer.System(func(sys programs.System) error { return errors.Join(sys.Exec(upsert, 2, 2), stop) })
 	equal(t, []any{errors.Is(err, stop), s.writer.Dirty()}, []any{true, 0})
-	must(t, s.writer.System(func(sys System) error { return sys.Exec(upsert, uint64(1), 9) }))
+	must(t, s.writer.System(func(sys programs.System) error { return sys.Exec(upsert, uint64(1), 9) }))
 	equal(t, s.cut(), []string{"strand_private_marks"})
-	must(t, s.pool.System(s.base(), func(sys System) error {
+	must(t, s.pool.System(s.base(), func(sys programs.System) error {
 		rows, err := sys.Query(`SELECT * FROM strand_private_marks WHERE id >= ?`, 0)
 		equal(t, show(rows), "1|9")
 		return err

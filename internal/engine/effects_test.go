@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/programs"
 )
 
 const effectsSchema = `CREATE TABLE tags(id INTEGER PRIMARY KEY, tag TEXT UNIQUE, uses INT); CREATE TABLE other(id INTEGER PRIMARY KEY)`
@@ -51,7 +52,7 @@ func TestACommitReturnsTheEffectsThatWereAskedFor(t *testing.T) {
 	tx.AskEffects([]int{2, 4})
 	outcome := s.submit(admin, tx.Program(true))
 	must(t, outcome.Err)
-	equal(t, tx.Effects(outcome.Results), []Result{{Statement: 2, RowsAffected: 1}, {Statement: 4, RowsAffected: 2, LastInsertID: 9, HasLastInsertID: true}})
+	equal(t, tx.Effects(outcome.Results), []programs.Result{{Statement: 2, RowsAffected: 1}, {Statement: 4, RowsAffected: 2, LastInsertID: 9, HasLastInsertID: true}})
 	equal(t, len(tx.Effects(nil)), 0)
 }
 
@@ -97,7 +98,7 @@ func TestARowIsRenumberedOnlyIfNoTriggerUsesItsID(t *testing.T) {
 		must(t, err)
 		pending.Pages.(*memory).apply(changes)
 		pending.Provisional = true
-		speculation, err := s.pool.Speculate(background, NewProxy(admin).Record, s.base(), pending, admin)
+		speculation, err := s.pool.Speculate(background, programs.NewProxy(admin).Record, s.base(), pending, admin)
 		must(t, err)
 		if _, differs, err := speculation.Run(background, insert); err != nil || differs == ahead || speculation.Ahead() != ahead {
 			t.Errorf("beside %s it gave %v; differs is %v, and ahead %v", use, err, differs, speculation.Ahead())

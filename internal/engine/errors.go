@@ -34,7 +34,7 @@ func fromSQLite(err error) *failure.Error {
 	case sqlite3.CONSTRAINT:
 		f.Code = failure.Rejected
 	case sqlite3.TOOBIG:
-		f = programs.ErrTooLarge("a string, blob or row", MaxValue, "store it in parts")
+		f = programs.ErrTooLarge("a string, blob or row", programs.MaxValue, "store it in parts")
 	case sqlite3.ERROR:
 		for _, prefix := range limitMessages {
 			if strings.HasPrefix(f.Message, prefix) {

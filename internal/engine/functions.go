@@ -21,7 +21,7 @@ import (
 
 // world is all that SQL can learn from outside the database. It is the same when a transaction is replayed.
 type world struct {
-	env       Env
+	env       programs.Env
 	own       uint64 // the position that the transaction takes if it commits on this state
 	used      byte   // flagClock, flagSeed and flagPosition
 	statement int    // counts from 1
@@ -59,7 +59,7 @@ func (w *world) lastChanges(db *sqlite3.Conn) int64 {
 }
 
 // enter starts a transaction, and hides what the connection remembers of earlier ones.
-func (w *world) enter(db *sqlite3.Conn, env Env) {
+func (w *world) enter(db *sqlite3.Conn, env programs.Env) {
 	*w = world{env: env, own: env.Position + 1, random: w.random, seededFor: -1}
 	w.forgetWrites(db)
 }
@@ -187,7 +187,7 @@ func (w *world) source() *rand.ChaCha8 {
 
 func (w *world) randomBlob(ctx sqlite3.Context, args ...sqlite3.Value) {
 	n := max(args[0].Int64(), 1)
-	if n > MaxValue {
+	if n > programs.MaxValue {
 		ctx.ResultError(sqlite3.TOOBIG)
 		return
 	}

@@ -21,7 +21,7 @@ func attack(t *testing.T, start *memory, program []byte) {
 	switch code := codeOf(o.Err); code {
 	case "":
 		if len(o.Results) == 0 || o.Results[0] != programs.OutcomesFormat {
-			_, err := DecodeResults(o.Results)
+			_, err := programs.DecodeResults(o.Results)
 			must(t, err)
 		}
 	case failure.Conflict, failure.Rejected, failure.SQL, failure.Forbidden, failure.TooLarge:
@@ -40,17 +40,17 @@ func attack(t *testing.T, start *memory, program []byte) {
 
 func FuzzProgram(f *testing.F) {
 	s := newWallet(f)
-	pay := Statement{SQL: `INSERT INTO pay VALUES(uuid7(), ?, :amount)`, Args: []any{"bob"}, Named: map[string]any{"amount": 60}}
+	pay := programs.Statement{SQL: `INSERT INTO pay VALUES(uuid7(), ?, :amount)`, Args: []any{"bob"}, Named: map[string]any{"amount": 60}}
 	f.Add(oneShot(f, pay, pay, stmt(`SELECT ?, ?, ?`, 1.5, []byte{1}, nil)))
 	tx := s.begin(member("eve", walletCaps))
-	for _, statement := range []Statement{pay, pay, stmt(`SAVEPOINT a`), stmt(`SELECT *, strand_position() FROM accounts`), stmt(`ROLLBACK TO a`)} {
+	for _, statement := range []programs.Statement{pay, pay, stmt(`SAVEPOINT a`), stmt(`SELECT *, strand_position() FROM accounts`), stmt(`ROLLBACK TO a`)} {
 		if r, err := tx.Run(background, statement); err == nil {
 			tx.TookRowsAffected(r)
 		}
 		f.Add(tx.Program(true))
 	}
 	f.Fuzz(func(t *testing.T, program []byte) {
-		_, _ = DecodeOneShot(program)
+		_, _ = programs.DecodeOneShot(program)
 		attack(t, s.head, program)
 	})
 }
@@ -93,7 +93,7 @@ func FuzzSplit(f *testing.F) {
 func FuzzResults(f *testing.F) {
 	f.Add(newWallet(f).submit(admin, script(f, `SELECT *, 1.5, x'00', NULL FROM accounts; DELETE FROM messages`)).Results)
 	f.Fuzz(func(t *testing.T, b []byte) {
-		results, _ := DecodeResults(b)
+		results, _ := programs.DecodeResults(b)
 		for _, r := range results {
 			for _, row := range r.Rows {
 				equal(t, len(row), len(r.Columns))

@@ -5,11 +5,12 @@ import (
 	"testing"
 
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/programs"
 )
 
 // tryAnyhow runs a statement one-shot, and then in a transaction that commits whatever the statement's fate.
 // Both must end alike, and the first leaves nothing.
-func (s *testStrand) tryAnyhow(env Env, sql string) error {
+func (s *testStrand) tryAnyhow(env programs.Env, sql string) error {
 	s.t.Helper()
 	alone := s.pool.Trial(background, s.base(), env, oneShot(s.t, stmt(sql)), false, Budget{}).Err
 	tx := s.begin(env)

@@ -15,6 +15,7 @@ import (
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/pages"
+	"github.com/strandline/strandline/internal/programs"
 	"github.com/strandline/strandline/internal/sqltext"
 )
 
@@ -55,8 +56,8 @@ type testStrand struct {
 
 var testTime = time.Date(2030, 5, 6, 7, 8, 9, 250e6, time.UTC)
 
-func member(name, can string) Env {
-	return Env{Device: ids.Device{name[0]}, Member: name, Caps: caps.MustParse(can), Now: testTime, Seed: [32]byte{name[0]}}
+func member(name, can string) programs.Env {
+	return programs.Env{Device: ids.Device{name[0]}, Member: name, Caps: caps.MustParse(can), Now: testTime, Seed: [32]byte{name[0]}}
 }
 
 var admin = member("ann", "admin")
@@ -65,7 +66,7 @@ var admin = member("ann", "admin")
 func newStrand(t fataler, schema string) *testStrand {
 	t.Helper()
 	s := openStrand(t, newMemory())
-	must(t, s.writer.System(func(sys System) error {
+	must(t, s.writer.System(func(sys programs.System) error {
 		return sys.Exec(quarantineOf(nil) + `; CREATE TABLE strand_members(id TEXT PRIMARY KEY, name TEXT) WITHOUT ROWID;
 			CREATE TABLE strand_invitations(id TEXT PRIMARY KEY);
 			CREATE TABLE strand_private_marks(id INTEGER PRIMARY KEY, seq INT);
@@ -96,16 +97,18 @@ func (s *testStrand) cut() []string {
 
 func (s *testStrand) base() Base { return Base{Index: s.index, Pages: s.head.clone()} }
 
-func (s *testStrand) submit(env Env, program []byte) Outcome {
+func (s *testStrand) submit(env programs.Env, program []byte) Outcome {
 	defer s.cut()
 	return s.writer.Run(env, program, s.budget)
 }
 
-func stmt(sql string, args ...any) Statement { return Statement{SQL: sql, Args: args} }
+func stmt(sql string, args ...any) programs.Statement {
+	return programs.Statement{SQL: sql, Args: args}
+}
 
-func oneShot(t fataler, statements ...Statement) []byte {
+func oneShot(t fataler, statements ...programs.Statement) []byte {
 	t.Helper()
-	program, err := OneShot(statements, OneShotOptions{})
+	program, err := programs.OneShot(statements, programs.OneShotOptions{})
 	must(t, err)
 	return program
 }
@@ -114,7 +117,7 @@ func script(t fataler, text string) []byte {
 	t.Helper()
 	texts, err := sqltext.Split(text)
 	must(t, err)
-	var statements []Statement
+	var statements []programs.Statement
 	for _, sql := range texts {
 		statements = append(statements, stmt(sql))
 	}
@@ -122,7 +125,7 @@ func script(t fataler, text string) []byte {
 }
 
 // try runs a script as one one-shot transaction.
-func (s *testStrand) try(env Env, text string) error {
+func (s *testStrand) try(env programs.Env, text string) error {
 	s.t.Helper()
 	return s.submit(env, script(s.t, text)).Err
 }
@@ -132,7 +135,7 @@ func (s *testStrand) exec(text string) {
 	must(s.t, s.try(admin, text))
 }
 
-func (s *testStrand) begin(env Env) *Tx {
+func (s *testStrand) begin(env programs.Env) *Tx {
 	s.t.Helper()
 	tx, err := s.pool.Begin(s.base(), env, true)
 	must(s.t, err)
@@ -140,7 +143,7 @@ func (s *testStrand) begin(env Env) *Tx {
 	return tx
 }
 
-func (s *testStrand) run(tx *Tx, sql string, args ...any) *Result {
+func (s *testStrand) run(tx *Tx, sql string, args ...any) *programs.Result {
 	s.t.Helper()
 	r, err := tx.Run(background, stmt(sql, args...))
 	if err != nil {
@@ -149,7 +152,7 @@ func (s *testStrand) run(tx *Tx, sql string, args ...any) *Result {
 	return r
 }
 
-func (s *testStrand) commit(env Env, tx *Tx) error {
+func (s *testStrand) commit(env programs.Env, tx *Tx) error {
 	tx.Close()
 	return s.submit(env, tx.Program(true)).Err
 }

@@ -95,7 +95,7 @@ func (c *conn) screenPrivateTables(p *prepared) error {
 	l.SkipSemicolons()
 	l.AcceptExplain()
 	tables, err := c.tablesOpened(&prepared{text: p.text[l.End:], params: p.params})
-	if i := slices.IndexFunc(tables, IsPrivate); i >= 0 {
+	if i := slices.IndexFunc(tables, sqltext.IsPrivate); i >= 0 {
 		return errPrivate(tables[i])
 	}
 	return err
@@ -118,7 +118,7 @@ func (c *conn) findPrivateViews() error {
 		if err != nil && !errors.Is(err, failure.SQL) { // a view that doesn't compile reads nothing
 			return err
 		}
-		if slices.ContainsFunc(tables, IsPrivate) {
+		if slices.ContainsFunc(tables, sqltext.IsPrivate) {
 			c.privateViews = append(c.privateViews, caps.Fold(text(view[0])))
 		}
 	}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/pages"
+	"github.com/strandline/strandline/internal/programs"
 	"github.com/strandline/strandline/internal/sqltext"
 )
 
@@ -125,7 +126,7 @@ func TestAnExportWhoseChecksAskWhoWritesCanBeImported(t *testing.T) {
 
 func TestExport(t *testing.T) {
 	s := newWallet(t)
-	must(t, s.writer.System(func(sys System) error { return sys.Exec(`UPDATE strand_private_marks SET seq = 'top secret'`) }))
+	must(t, s.writer.System(func(sys programs.System) error { return sys.Exec(`UPDATE strand_private_marks SET seq = 'top secret'`) }))
 	s.cut()
 	wantFailure(t, Export(background, s.head, writeFile(t, "a private key")), failure.Invalid, "not a SQLite database")
 	path := writeFile(t, sqliteMagic+"an earlier export")

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"testing"
 	"time"
+
+	"github.com/strandline/strandline/internal/programs"
 )
 
 // A storage device is sent the pages of a later SQLite, and can vote only if it can read the roster in them.
@@ -14,7 +16,7 @@ func TestOwnTablesAreReadBesideALaterSQLitesSyntax(t *testing.T) {
 	later.Changes.Pages[0] = &first
 	base := Base{Epoch: 1, Pages: later}
 
-	read := func(sys System) error {
+	read := func(sys programs.System) error {
 		rows, err := sys.Query(`SELECT n FROM own`)
 		if err == nil && show(rows) != "7" {
 			t.Errorf("the table holds %v", rows)

@@ -4,6 +4,8 @@ import (
 	"math/bits"
 
 	"github.com/ncruces/go-sqlite3"
+
+	"github.com/strandline/strandline/internal/programs"
 )
 
 // The stated limits on what SQLite may use.
@@ -26,7 +28,7 @@ const maxOverlayPages = MaxMemory / 4096
 
 // sqliteLimits differ from SQLite's defaults.
 var sqliteLimits = map[sqlite3.LimitCategory]int{
-	sqlite3.LIMIT_LENGTH:              MaxValue,
-	sqlite3.LIMIT_SQL_LENGTH:          MaxSQL + 4096, // SQLite quotes a CREATE statement in one of its own
+	sqlite3.LIMIT_LENGTH:              programs.MaxValue,
+	sqlite3.LIMIT_SQL_LENGTH:          programs.MaxSQL + 4096, // SQLite quotes a CREATE statement in one of its own
 	sqlite3.LIMIT_LIKE_PATTERN_LENGTH: 10_000,
 }

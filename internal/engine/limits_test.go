@@ -15,6 +15,7 @@ import (
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/lab/bubble"
 	"github.com/strandline/strandline/internal/pages"
+	"github.com/strandline/strandline/internal/programs"
 	"github.com/strandline/strandline/internal/sqltext"
 )
 
@@ -74,16 +75,16 @@ func TestSchemaTimeIsForSchemaWorkOnly(t *testing.T) {
 
 func TestSizeLimits(t *testing.T) {
 	s := newStrand(t, `CREATE TABLE t(v)`)
-	big := make([]byte, MaxValue)
-	for reason, statements := range map[string][]Statement{
-		"statement":   {stmt(`SELECT 1` + strings.Repeat(" ", MaxSQL))},
-		"argument":    {stmt(`SELECT ?`, make([]byte, MaxValue+1))},
+	big := make([]byte, programs.MaxValue)
+	for reason, statements := range map[string][]programs.Statement{
+		"statement":   {stmt(`SELECT 1` + strings.Repeat(" ", programs.MaxSQL))},
+		"argument":    {stmt(`SELECT ?`, make([]byte, programs.MaxValue+1))},
 		"transaction": {stmt(`SELECT ?`, big), stmt(`SELECT ?`, big)},
 	} {
-		_, err := OneShot(statements, OneShotOptions{})
+		_, err := programs.OneShot(statements, programs.OneShotOptions{})
 		wantFailure(t, err, failure.TooLarge, reason)
 	}
-	wantFailure(t, s.submit(admin, make([]byte, MaxProgram+1)).Err, failure.TooLarge, "transaction")
+	wantFailure(t, s.submit(admin, make([]byte, programs.MaxProgram+1)).Err, failure.TooLarge, "transaction")
 
 	chain := "WITH t0 AS (SELECT 1)"
 	for i := range 2000 {
@@ -140,7 +141,9 @@ func TestFullStrandCanStillShrink(t *testing.T) {
 	s := newStrand(t, `CREATE TABLE t(v); INSERT INTO t VALUES(zeroblob(1e5))`)
 	s.budget = Budget{MaxPages: s.head.Count() - 1}
 	wantFailure(t, s.try(admin, `INSERT INTO t VALUES(zeroblob(1e4))`), failure.TooLarge, "size limit")
-	must(t, s.writer.System(func(sys System) error { return sys.Exec(`INSERT INTO strand_members VALUES('x', zeroblob(1e4))`) }))
+	must(t, s.writer.System(func(sys programs.System) error {
+		return sys.Exec(`INSERT INTO strand_members VALUES('x', zeroblob(1e4))`)
+	}))
 	s.exec(`DELETE FROM t`)
 	s.exec(`INSERT INTO t VALUES(zeroblob(5e4))`)
 
@@ -201,7 +204,7 @@ func TestPoolIsBoundedAndEmptiesItself(t *testing.T) {
 	last := s.begin(admin)
 	_, err := s.pool.Begin(s.base(), admin, false)
 	wantFailure(t, err, failure.Overloaded, "open")
-	must(t, s.pool.System(s.base(), func(System) error { return nil }))
+	must(t, s.pool.System(s.base(), func(programs.System) error { return nil }))
 	last.Close()
 
 	idle := func() int {
@@ -280,7 +283,7 @@ func TestALongScriptTakesLinearTime(t *testing.T) {
 	must(t, err)
 	flat, err := new(sqltext.Session).Flattened(texts)
 	must(t, err)
-	statements := make([]Statement, len(flat))
+	statements := make([]programs.Statement, len(flat))
 	for i, sql := range flat {
 		statements[i] = stmt(sql)
 	}

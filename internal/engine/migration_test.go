@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/programs"
 )
 
 // Whatever a column changes from and to, the table ends as one that was made that way and given the same values.
@@ -66,7 +67,7 @@ func TestARolledBackEditLeavesNoColumnsBehind(t *testing.T) {
 			s.run(tx, sql)
 		}
 		r := s.run(tx, `SELECT * FROM accounts`)
-		equal(t, []any{r.Columns, show(r.Rows)}, []any{[]Column{{Name: "fax", DeclType: "INT"}, {Name: "name", DeclType: "TEXT"}}, "7|ada"})
+		equal(t, []any{r.Columns, show(r.Rows)}, []any{[]programs.Column{{Name: "fax", DeclType: "INT"}, {Name: "name", DeclType: "TEXT"}}, "7|ada"})
 	}
 }
 
@@ -138,11 +139,11 @@ func TestAStrandsOwnExportCanBeRestored(t *testing.T) {
 		CREATE TABLE limits(credit); CREATE VIEW room AS SELECT 5 < "credit" FROM limits; CREATE VIEW broken AS SELECT nowhere();
 		CREATE TRIGGER failing AFTER INSERT ON limits BEGIN SELECT nowhere(); END`))
 	s.exec(`DROP TABLE parent; DROP TABLE limits; CREATE TABLE limits(ceiling); CREATE TRIGGER failing AFTER INSERT ON limits BEGIN SELECT nowhere(); END`)
-	must(t, s.writer.System(func(sys System) error { // as an import leaves them
+	must(t, s.writer.System(func(sys programs.System) error { // as an import leaves them
 		return sys.Exec(`CREATE TABLE owned(member); INSERT INTO owned VALUES('gone')`)
 	}))
 	s.cut()
-	must(t, s.writer.System(func(System) error {
+	must(t, s.writer.System(func(programs.System) error {
 		return s.writer.conn.define("owned", `CREATE TABLE owned(member REFERENCES strand_members(id))`)
 	}))
 	s.cut()
@@ -163,7 +164,7 @@ func TestAStrandsOwnExportCanBeRestored(t *testing.T) {
 
 func TestAnExportsIndexIsBuiltAgainIfItDisagrees(t *testing.T) {
 	s := newStrand(t, `CREATE TABLE t(state TEXT COLLATE NOCASE, n); CREATE INDEX drafts ON t(n) WHERE state = 'draft'; INSERT INTO t VALUES('DRAFT', 1)`)
-	must(t, s.writer.System(func(System) error { return s.writer.conn.define("t", `CREATE TABLE t(state TEXT, n)`) })) // as ALTER COLUMN once did
+	must(t, s.writer.System(func(programs.System) error { return s.writer.conn.define("t", `CREATE TABLE t(state TEXT, n)`) })) // as ALTER COLUMN once did
 	s.cut()
 	path := filepath.Join(t.TempDir(), "export.db")
 	must(t, Export(background, s.head, path))

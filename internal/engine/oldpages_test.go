@@ -13,6 +13,7 @@ import (
 
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/pages"
+	"github.com/strandline/strandline/internal/programs"
 )
 
 // writtenByPlainSQLite returns a strand whose pages are as an earlier release left them.
@@ -64,7 +65,7 @@ func (s *testStrand) checkQuarantine() *testStrand {
 func (s *testStrand) unscreened(sql string) string {
 	s.t.Helper()
 	var rows [][]any
-	must(s.t, s.pool.System(s.base(), func(sys System) (err error) { rows, err = sys.Query(sql); return err }))
+	must(s.t, s.pool.System(s.base(), func(sys programs.System) (err error) { rows, err = sys.Query(sql); return err }))
 	return show(rows)
 }
 
@@ -148,7 +149,7 @@ func TestAnOlderExportIsMendedAsItIsRestored(t *testing.T) {
 	}))
 	for _, patch := range []bool{false, true} {
 		s := newStrand(t, "")
-		must(t, s.writer.System(func(sys System) error { return sys.Exec(`CREATE TABLE IF NOT EXISTS strand_members(id)`) }))
+		must(t, s.writer.System(func(sys programs.System) error { return sys.Exec(`CREATE TABLE IF NOT EXISTS strand_members(id)`) }))
 		s.exec(`CREATE TABLE other(v)`)
 		must(t, s.restoreFrom(t, path, patch))
 		s.want(`SELECT rowid, (SELECT count(*) FROM t) FROM edited('rent')`, "3|1")

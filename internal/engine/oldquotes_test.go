@@ -4,11 +4,12 @@ import (
 	"testing"
 
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/programs"
 )
 
 func TestAStoredCheckMayHaveQuotedStrings(t *testing.T) {
 	s := newStrand(t, `CREATE TABLE t(v); CREATE TABLE s(v, who, state); INSERT INTO s VALUES('1', 'all', 'new')`)
-	must(t, s.writer.System(func(sys System) error { // as earlier releases let a member do
+	must(t, s.writer.System(func(sys programs.System) error { // as earlier releases let a member do
 		return sys.Exec(`ALTER TABLE t ADD who CHECK (who IN ("all", strand_member())); ALTER TABLE t ADD state CHECK (state IN ("new", "old"))`)
 	}))
 	s.cut()
@@ -23,7 +24,9 @@ func TestAStoredCheckMayHaveQuotedStrings(t *testing.T) {
 func TestAStoredQuotedStringKeepsNothingFromBeingRenamedOrDropped(t *testing.T) {
 	for _, sql := range []string{`ALTER TABLE t RENAME v TO w`, `ALTER TABLE o RENAME a TO c`, `ALTER TABLE o RENAME TO p`, `ALTER TABLE o DROP a`} {
 		s := newStrand(t, `CREATE TABLE t(v); CREATE TABLE o(a, b, used); CREATE INDEX i ON o("used" + 1)`)
-		must(t, s.writer.System(func(sys System) error { return sys.Exec(`ALTER TABLE t ADD state CHECK (state IN ("new", "old"))`) }))
+		must(t, s.writer.System(func(sys programs.System) error {
+			return sys.Exec(`ALTER TABLE t ADD state CHECK (state IN ("new", "old"))`)
+		}))
 		s.cut()
 		wantFailure(t, s.try(admin, `ALTER TABLE o DROP used`), failure.SQL, "no such column")
 		wantFailure(t, s.try(admin, sql+`; ALTER TABLE t ADD more CHECK (more <> "gone")`), failure.SQL, "gone")

@@ -6,11 +6,12 @@ import (
 	"testing"
 
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/programs"
 )
 
 func TestRestoreRefusesADumpOfAnotherStrand(t *testing.T) {
 	s := newStrand(t, `CREATE TABLE t(x)`)
-	must(t, s.writer.System(func(sys System) error {
+	must(t, s.writer.System(func(sys programs.System) error {
 		return sys.Exec(`CREATE TABLE IF NOT EXISTS strand_members(id); INSERT INTO strand_members(id) VALUES('ours')`)
 	}))
 	s.exec(`INSERT INTO t VALUES(1)`)

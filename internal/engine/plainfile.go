@@ -13,6 +13,7 @@ import (
 
 	"github.com/ncruces/go-sqlite3"
 
+	"github.com/strandline/strandline/internal/programs"
 	"github.com/strandline/strandline/internal/sqltext"
 )
 
@@ -51,7 +52,7 @@ func withFile(ctx context.Context, path, mode string, fn func(*plainFile) error)
 		err = errors.Join(err, db.Close())
 	}()
 	f := &plainFile{db: db}
-	env := Env{Now: time.Now()}
+	env := programs.Env{Now: time.Now()}
 	rand.Read(env.Seed[:])
 	f.world.enter(db, env)
 	f.world.changed = true // a script has one connection throughout, as in SQLite

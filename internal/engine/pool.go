@@ -13,6 +13,7 @@ import (
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/kv"
 	"github.com/strandline/strandline/internal/pages"
+	"github.com/strandline/strandline/internal/programs"
 )
 
 const (
@@ -79,7 +80,7 @@ func (p *Pool) Rest(strand ids.Strand) {
 
 // System runs fn on base with full authority. It is for reading: whatever fn writes is thrown away.
 // If the schema has syntax that this SQLite lacks, fn may fail once and be called again.
-func (p *Pool) System(base Base, fn func(System) error) error {
+func (p *Pool) System(base Base, fn func(programs.System) error) error {
 	c, err := p.acquire(base, false)
 	if err == nil {
 		defer p.release(c)
@@ -93,24 +94,24 @@ func (p *Pool) System(base Base, fn func(System) error) error {
 
 // Trial runs a program on base, throws its writes away, and returns what [Writer.Run] would.
 // If readOnly, a statement that writes fails.
-func (p *Pool) Trial(ctx context.Context, base Base, env Env, program []byte, readOnly bool, budget Budget) Outcome {
+func (p *Pool) Trial(ctx context.Context, base Base, env programs.Env, program []byte, readOnly bool, budget Budget) Outcome {
 	return p.try(ctx, base, env, program, readOnly, budget, func(*conn) {})
 }
 
 // Rehearse is a Trial that returns the pages written, so that other transactions can start from a provisional [Base]
 // without waiting for this one's verdict. The pages are never sent anywhere. A change of schema gives none.
-func (p *Pool) Rehearse(ctx context.Context, base Base, env Env, program []byte, budget Budget) (changes pages.Changes, err error) {
+func (p *Pool) Rehearse(ctx context.Context, base Base, env programs.Env, program []byte, budget Budget) (changes pages.Changes, err error) {
 	err = p.try(ctx, base, env, program, false, budget, func(c *conn) { changes = c.takeWritten() }).Err
 	return changes, err
 }
 
-func (p *Pool) try(ctx context.Context, base Base, env Env, program []byte, readOnly bool, budget Budget, wrote func(*conn)) Outcome {
+func (p *Pool) try(ctx context.Context, base Base, env programs.Env, program []byte, readOnly bool, budget Budget, wrote func(*conn)) Outcome {
 	return aroundSetbacks(budget, func(budget Budget, known []setback) Outcome {
 		return p.tryOnce(ctx, base, env, program, readOnly, budget, known, wrote)
 	})
 }
 
-func (p *Pool) tryOnce(ctx context.Context, base Base, env Env, program []byte, readOnly bool, budget Budget, known []setback, wrote func(*conn)) Outcome {
+func (p *Pool) tryOnce(ctx context.Context, base Base, env programs.Env, program []byte, readOnly bool, budget Budget, known []setback, wrote func(*conn)) Outcome {
 	if err := ctx.Err(); err != nil {
 		return Outcome{Err: err}
 	}

@@ -5,10 +5,11 @@ import (
 	"encoding/binary"
 
 	"github.com/strandline/strandline/internal/pages"
+	"github.com/strandline/strandline/internal/programs"
 )
 
 // Preview is a [Pool.Trial] that also returns the pages written, whatever they do to the schema.
-func (p *Pool) Preview(ctx context.Context, base Base, env Env, program []byte, budget Budget) (changes pages.Changes, o Outcome) {
+func (p *Pool) Preview(ctx context.Context, base Base, env programs.Env, program []byte, budget Budget) (changes pages.Changes, o Outcome) {
 	changes = pages.Changes{Count: base.Pages.Count(), Pages: map[uint32]*pages.Page{}}
 	o = p.try(ctx, base, env, program, false, budget, func(c *conn) { c.file.moveTo(&changes) })
 	o.Err = asShortage(o.Err)

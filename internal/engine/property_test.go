@@ -12,6 +12,7 @@ import (
 	"github.com/ncruces/go-sqlite3/ext/fts5"
 
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/programs"
 	"github.com/strandline/strandline/internal/sqltext"
 )
 
@@ -26,7 +27,7 @@ func openPlain(t testing.TB) plain {
 	return plain{db}
 }
 
-func (p plain) run(s Statement) (*Result, error) {
+func (p plain) run(s programs.Statement) (*programs.Result, error) {
 	stmt, _, err := p.Prepare(s.SQL)
 	if err != nil {
 		return nil, fromSQLite(err)
@@ -34,9 +35,9 @@ func (p plain) run(s Statement) (*Result, error) {
 	for i, arg := range s.Args {
 		err = errors.Join(err, stmt.BindInt(i+1, arg.(int)))
 	}
-	r := &Result{}
+	r := &programs.Result{}
 	for i := range stmt.ColumnCount() {
-		r.Columns = append(r.Columns, Column{Name: stmt.ColumnName(i), DeclType: stmt.ColumnDeclType(i)})
+		r.Columns = append(r.Columns, programs.Column{Name: stmt.ColumnName(i), DeclType: stmt.ColumnDeclType(i)})
 	}
 	for stmt.Step() {
 		row := make([]any, stmt.ColumnCount())
@@ -83,9 +84,9 @@ var modelStatements = []struct {
 	{`ALTER TABLE accounts ADD note`, 0},
 }
 
-func randomStatement(r *rand.Rand) Statement {
+func randomStatement(r *rand.Rand) programs.Statement {
 	pick := modelStatements[r.IntN(len(modelStatements))]
-	s := Statement{SQL: pick.sql}
+	s := programs.Statement{SQL: pick.sql}
 	for range pick.args {
 		s.Args = append(s.Args, r.IntN(16))
 	}
@@ -94,13 +95,13 @@ func randomStatement(r *rand.Rand) Statement {
 
 // observation is what an application saw of one statement.
 type observation struct {
-	Statement
+	programs.Statement
 	seen              string
 	count, id         int64
 	tookCount, tookID bool
 }
 
-func sight(r *Result, err error) string {
+func sight(r *programs.Result, err error) string {
 	if err != nil {
 		return err.Error()
 	}
@@ -165,12 +166,12 @@ func (m *model) finish(tx *Tx) {
 }
 
 func (m *model) oneShot() {
-	statements := []Statement{randomStatement(m.random), randomStatement(m.random)}
+	statements := []programs.Statement{randomStatement(m.random), randomStatement(m.random)}
 	o := m.writer.Run(admin, oneShot(m.t, statements...), Budget{})
-	results, err := DecodeResults(o.Results)
+	results, err := programs.DecodeResults(o.Results)
 	must(m.t, errors.Join(err, m.oracle.Exec("BEGIN")))
 	for i := 0; i < len(statements) && err == nil; i++ {
-		var r *Result
+		var r *programs.Result
 		if r, err = m.oracle.run(statements[i]); err == nil && o.Err == nil {
 			equal(m.t, show(results[i].Rows), show(r.Rows))
 		}

@@ -11,7 +11,7 @@ import (
 
 // BeginFor starts the Tx that is to answer a [Proxy]'s whole request. It has the snapshot's own position,
 // so a transaction that was shown another can't go on there.
-func (p *Pool) BeginFor(request []byte, base Base, env Env, writable bool) (*Tx, error) {
+func (p *Pool) BeginFor(request []byte, base Base, env programs.Env, writable bool) (*Tx, error) {
 	var r programs.Reader
 	if err := r.Open(request); err != nil {
 		return nil, err
@@ -22,7 +22,7 @@ func (p *Pool) BeginFor(request []byte, base Base, env Env, writable bool) (*Tx,
 
 // Resume goes on with a writable transaction on another snapshot. It fails with a conflict unless
 // all that the record has shown holds there too.
-func (p *Pool) Resume(ctx context.Context, record Record, base Base, env Env) (*Tx, error) {
+func (p *Pool) Resume(ctx context.Context, record programs.Record, base Base, env programs.Env) (*Tx, error) {
 	request := record.Resumption()
 	t, err := p.BeginFor(request, base, env, true)
 	if err != nil {
@@ -85,7 +85,7 @@ func (c *conn) answer(r *programs.Reader, answer []byte, replayed func(programs.
 			replayed(e)
 			continue
 		}
-		c.out.reset(MaxResult)
+		c.out.reset(programs.MaxResult)
 		p, e, err := c.run(s.SQL, s.Args, true)
 		answer = programs.AppendBool(answer, p != nil && p.Class != sqltext.ClassQuery)
 		if err != nil {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/programs"
 )
 
 func TestEachAnswerOfAMigrationGetsItsTime(t *testing.T) {
@@ -18,7 +19,7 @@ func TestEachAnswerOfAMigrationGetsItsTime(t *testing.T) {
 		"400ms":  {`CREATE TABLE t(v)`, `INSERT INTO t ` + slowStatements["loop"]},
 		"400ms:": {`CREATE TABLE t AS ` + slowStatements["loop"]},
 	} {
-		tx, proxy := newStrand(t, "").begin(admin), NewProxy(admin)
+		tx, proxy := newStrand(t, "").begin(admin), programs.NewProxy(admin)
 		var err error
 		for _, sql := range steps {
 			_, err = proxy.Add(stmt(sql))

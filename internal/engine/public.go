@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/strandline/strandline/internal/pages"
+	"github.com/strandline/strandline/internal/programs"
 	"github.com/strandline/strandline/internal/sqltext"
 )
 
@@ -16,7 +17,7 @@ import (
 // Public returns base's pages with the private tables empty. They are still a sound database.
 func (p *Pool) Public(ctx context.Context, base Base) (pages.Source, error) {
 	var objects [][]any
-	err := p.System(base, func(s System) (err error) {
+	err := p.System(base, func(s programs.System) (err error) {
 		objects, err = s.Query(`SELECT tbl_name, rootpage FROM sqlite_schema WHERE rootpage > 0`)
 		return err
 	})

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/programs"
 	"github.com/strandline/strandline/internal/sqltext"
 )
 
@@ -29,7 +30,7 @@ func (s *testStrand) migrate(script string) error {
 	must(s.t, err)
 	tx := s.begin(admin)
 	for _, sql := range statements {
-		if _, err := tx.Run(background, Statement{SQL: sql}); err != nil {
+		if _, err := tx.Run(background, programs.Statement{SQL: sql}); err != nil {
 			tx.Close()
 			if s.commit(admin, tx) == nil {
 				s.t.Fatalf("the transaction committed all the same")
@@ -70,7 +71,7 @@ func TestADropThatFailedDoesNotCountAsARebuild(t *testing.T) {
 	s := withPayments(t, "CASCADE")
 	s.exec(`CREATE TABLE debts(debtor REFERENCES users); INSERT INTO debts VALUES(1)`)
 	tx := s.begin(admin)
-	_, err := tx.Run(background, Statement{SQL: `DROP TABLE users`})
+	_, err := tx.Run(background, programs.Statement{SQL: `DROP TABLE users`})
 	wantFailure(t, err, failure.Rejected, "FOREIGN KEY")
 	s.run(tx, `DELETE FROM debts`)
 	tx.Close()

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/programs"
 )
 
 func TestARefusedWriteLeavesNothingToCommitThoughItWasCached(t *testing.T) {
@@ -23,8 +24,8 @@ func TestARefusedWriteLeavesNothingToCommitThoughItWasCached(t *testing.T) {
 
 func TestABareParameterMayFollowANamedOne(t *testing.T) {
 	tx := newStrand(t, "").begin(admin)
-	run := func(sql string, args ...any) (*Result, error) {
-		return tx.Run(background, Statement{SQL: sql, Args: args, Named: map[string]any{"b": "b"}})
+	run := func(sql string, args ...any) (*programs.Result, error) {
+		return tx.Run(background, programs.Statement{SQL: sql, Args: args, Named: map[string]any{"b": "b"}})
 	}
 	for sql, want := range map[string]string{`SELECT :b, ?, ?`: "b|1|2", `SELECT ?, :b, ?, :b`: "1|b|2|b", `SELECT ?, ?, :b`: "1|2|b"} {
 		r, err := run(sql, 1, 2)

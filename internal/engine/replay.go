@@ -17,7 +17,7 @@ import (
 
 // runProgram runs a program as one transaction. If it wrote, its pages are in c.file.written.
 // known has the setbacks of its earlier runs: see [aroundSetbacks].
-func (c *conn) runProgram(ctx context.Context, env Env, program []byte, readOnly bool, budget Budget, known []setback) (o Outcome) {
+func (c *conn) runProgram(ctx context.Context, env programs.Env, program []byte, readOnly bool, budget Budget, known []setback) (o Outcome) {
 	r := &c.reader
 	defer r.Release()
 	if err := r.Open(program); err != nil {
@@ -101,7 +101,7 @@ func errAbandoned() error {
 }
 
 func (c *conn) startResults() {
-	c.out.reset(cmp.Or(c.budget.MaxResult, MaxResult))
+	c.out.reset(cmp.Or(c.budget.MaxResult, programs.MaxResult))
 	c.out.buf = append(c.out.buf, programs.FormatVersion)
 }
 
@@ -150,7 +150,7 @@ func (c *conn) noteQuery(p *prepared) {
 // replay runs a recorded statement, and checks that the application would have seen the same.
 // It runs just as it did on the device, since even a savepoint shows in what an FTS5 table counts as changes.
 func (c *conn) replay(r *programs.Reader, s programs.Step) (programs.Effect, error) {
-	c.out.reset(MaxResult)
+	c.out.reset(programs.MaxResult)
 	p, e, err := c.run(s.SQL, s.Args, true)
 	if err != nil {
 		return e, c.compareFailure(s, failure.From(err))

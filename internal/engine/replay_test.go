@@ -18,7 +18,7 @@ func TestOnlyWhatWasSeenConflicts(t *testing.T) {
 	const note = `INSERT INTO notes(body) VALUES('theirs')`
 	for _, c := range []struct {
 		name, mine, theirs string
-		take               func(*Tx, *Result)
+		take               func(*Tx, *programs.Result)
 		conflict           string
 	}{
 		{name: "relative update", mine: `UPDATE accounts SET balance = balance - 5`, theirs: debit},
@@ -98,34 +98,34 @@ func TestEndedTransactionNeverCommits(t *testing.T) {
 
 func TestOneShotResults(t *testing.T) {
 	s := newStrand(t, bank)
-	statements := []Statement{
+	statements := []programs.Statement{
 		stmt(`INSERT INTO hidden VALUES(?)`, "x"),
 		stmt(`UPDATE accounts SET balance = balance + ? RETURNING balance`, int64(1)),
 		{SQL: `SELECT ?, ?, :a AS a, @a AS b, $c AS c`, Args: []any{nil, 1.5}, Named: map[string]any{"a": []byte{}, "$c": "", "spare": int64(1)}},
 	}
 	program := oneShot(t, statements...)
-	decoded, err := DecodeOneShot(program)
+	decoded, err := programs.DecodeOneShot(program)
 	must(t, err)
 	equal(t, decoded, statements)
 
 	o := s.submit(admin, program)
 	must(t, o.Err)
-	results, err := DecodeResults(o.Results)
+	results, err := programs.DecodeResults(o.Results)
 	must(t, err)
-	equal(t, results, []Result{
+	equal(t, results, []programs.Result{
 		{Statement: 1, RowsAffected: 1, LastInsertID: 1, HasLastInsertID: true},
-		{Statement: 2, RowsAffected: 2, LastInsertID: 1, Columns: []Column{{Name: "balance", DeclType: "INT"}}, Rows: [][]any{{int64(101)}, {int64(101)}}},
-		{Statement: 3, LastInsertID: 1, Columns: []Column{{Name: "?"}, {Name: "?"}, {Name: "a"}, {Name: "b"}, {Name: "c"}},
+		{Statement: 2, RowsAffected: 2, LastInsertID: 1, Columns: []programs.Column{{Name: "balance", DeclType: "INT"}}, Rows: [][]any{{int64(101)}, {int64(101)}}},
+		{Statement: 3, LastInsertID: 1, Columns: []programs.Column{{Name: "?"}, {Name: "?"}, {Name: "a"}, {Name: "b"}, {Name: "c"}},
 			Rows: [][]any{{nil, 1.5, []byte{}, []byte{}, ""}}},
 	})
 }
 
 func TestANameWithItsPrefixOutranksOneWithout(t *testing.T) {
-	o := newStrand(t, bank).submit(admin, oneShot(t, Statement{
+	o := newStrand(t, bank).submit(admin, oneShot(t, programs.Statement{
 		SQL: `SELECT :a, @a, $1, :1`, Named: map[string]any{"a": "any", ":a": "exact", "1": "any", ":1": "exact"},
 	}))
 	must(t, o.Err)
-	results, err := DecodeResults(o.Results)
+	results, err := programs.DecodeResults(o.Results)
 	must(t, err)
 	equal(t, results[0].Rows, [][]any{{"exact", "any", "any", "exact"}})
 }
@@ -176,11 +176,11 @@ func TestClockAndRandomnessSurviveReplay(t *testing.T) {
 
 	leader := admin
 	leader.Seed = [32]byte{2}
-	for _, skew := range []time.Duration{-MaxClockAhead - time.Second, MaxClockBehind + time.Second} {
+	for _, skew := range []time.Duration{-programs.MaxClockAhead - time.Second, programs.MaxClockBehind + time.Second} {
 		leader.Now = testTime.Add(skew)
 		wantFailure(t, s.commit(leader, tx), failure.Conflict, "used the time")
 	}
-	leader.Now = testTime.Add(MaxClockBehind)
+	leader.Now = testTime.Add(programs.MaxClockBehind)
 	must(t, s.commit(leader, tx))
 	equal(t, s.query(`SELECT * FROM t`), seen)
 

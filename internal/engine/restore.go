@@ -129,7 +129,7 @@ func (b *Backup) Program(ctx context.Context, current pages.Source, position uin
 		}
 		if program, err = r.patch(position); errors.Is(err, failure.TooLarge) {
 			return failure.New(failure.TooLarge, "the rows of %s that differ from the strand's take over %d MiB, which is the most that one "+
-				"transaction carries: restore a newer export, or put some of the rows back by hand first", b.path, MaxProgram>>20)
+				"transaction carries: restore a newer export, or put some of the rows back by hand first", b.path, programs.MaxProgram>>20)
 		}
 		return err
 	})
@@ -410,7 +410,7 @@ func (r *restore) copyRows(query, template string) error {
 				}
 			}
 		}
-		if len(args) == maxRowsPerStep*width || len(args)+width > maxArgsPerStep || size > MaxValue/16 {
+		if len(args) == maxRowsPerStep*width || len(args)+width > maxArgsPerStep || size > programs.MaxValue/16 {
 			flush()
 		}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/strandline/strandline/internal/caps"
 	"github.com/strandline/strandline/internal/pages"
+	"github.com/strandline/strandline/internal/programs"
 )
 
 func TestARestoreIsOvertakenByARename(t *testing.T) {
@@ -16,7 +17,7 @@ func TestARestoreIsOvertakenByARename(t *testing.T) {
 	must(t, err)
 	defer w.Close()
 	const schema = `CREATE TABLE "sales_v1"(a)`
-	change := func(sql string) { must(t, w.System(func(s System) error { return s.Exec(sql) })) }
+	change := func(sql string) { must(t, w.System(func(s programs.System) error { return s.Exec(sql) })) }
 	change(schema)
 	var program []byte
 	must(t, withFile(t.Context(), databaseOf(t, schema), "ro", func(f *plainFile) (err error) {
@@ -26,7 +27,7 @@ func TestARestoreIsOvertakenByARename(t *testing.T) {
 		program, err = r.rebuild()
 		return err
 	}))
-	admin := Env{Caps: caps.MustParse("admin")}
+	admin := programs.Env{Caps: caps.MustParse("admin")}
 	must(t, w.Run(admin, program, Budget{}).Err)
 	change(`ALTER TABLE sales_v1 RENAME TO sales_v2`)
 	if err := w.Run(admin, program, Budget{}).Err; !IsOvertaken(err) {

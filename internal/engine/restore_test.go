@@ -7,6 +7,7 @@ import (
 	"github.com/strandline/strandline/internal/caps"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/pages"
+	"github.com/strandline/strandline/internal/programs"
 )
 
 func TestARestoreNeedsAnAdminAndTheStateThatItWasPreparedOn(t *testing.T) {
@@ -20,7 +21,7 @@ func TestARestoreNeedsAnAdminAndTheStateThatItWasPreparedOn(t *testing.T) {
 	err = withFile(t.Context(), t.TempDir()+"/empty", "rwc", func(f *plainFile) error {
 		program, err := (&restore{file: f}).patch(5)
 		run := func(can string, position uint64) error {
-			return w.Run(Env{Caps: caps.MustParse(can), Position: position}, program, Budget{}).Err
+			return w.Run(programs.Env{Caps: caps.MustParse(can), Position: position}, program, Budget{}).Err
 		}
 		if err := run("write,schema", 5); !errors.Is(err, failure.Forbidden) {
 			t.Error("without admin:", err)

@@ -16,11 +16,11 @@ func TestSplit(t *testing.T) {
 		"SELECT ';''', \";\", [;], `;` /* ; */;;SELECT $a(;)":      {"SELECT ';''', \";\", [;], `;`", "SELECT $a(;)"},
 		"BEGIN; " + trigger + "; END":                              {"BEGIN", trigger, "END"},
 	} {
-		got, err := Split(text)
+		got, err := sqltext.Split(text)
 		must(t, err)
 		equal(t, got, want)
 	}
-	_, err := Split("SELECT 1;\n\nSELECT 'a;")
+	_, err := sqltext.Split("SELECT 1;\n\nSELECT 'a;")
 	wantFailure(t, err, failure.SQL, "line 3")
 
 	for text, want := range map[string]bool{
@@ -43,7 +43,7 @@ func TestClassify(t *testing.T) {
 		"PRAGMA foreign_keys=OFF;": sqltext.ForeignKeysOff, "pragma main.foreign_keys('no')": sqltext.ForeignKeysOff, "PRAGMA foreign_keys = 1": sqltext.ForeignKeysOn,
 		"PRAGMA foreign_keys": sqltext.Other, "BEGIN; DELETE FROM t": sqltext.Other, "COMMIT nonsense": sqltext.Other, "SELECT 1": sqltext.Other,
 	} {
-		if got := Classify(sql); got != want {
+		if got := sqltext.Classify(sql); got != want {
 			t.Errorf("Classify(%q) = %v, want %v", sql, got, want)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/pages"
+	"github.com/strandline/strandline/internal/programs"
 )
 
 // Plain SQLite, and so the first two releases, leave bytes of deleted rows behind.
@@ -27,7 +28,7 @@ const scrubbed = math.MaxInt64
 func (s Scrub) Done() bool { return s.Table == scrubbed && s.Page == scrubbed }
 
 // NewStrandsScrub returns what is left to do in a new strand. An import clears its pages, but leaves virtual tables as they are.
-func NewStrandsScrub(s System) (Scrub, error) {
+func NewStrandsScrub(s programs.System) (Scrub, error) {
 	found, err := s.Query(nextTableToScrub, int64(0))
 	if len(found) == 0 {
 		return Scrub{Table: scrubbed, Page: scrubbed}, err

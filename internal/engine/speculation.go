@@ -10,6 +10,7 @@ import (
 
 	"github.com/strandline/strandline/internal/caps"
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/programs"
 	"github.com/strandline/strandline/internal/sqltext"
 )
 
@@ -27,7 +28,7 @@ type Speculation struct {
 }
 
 // Speculate goes on with a record, which must hold on both states. It fails with a conflict if it doesn't.
-func (p *Pool) Speculate(ctx context.Context, record Record, committed, pending Base, env Env) (*Speculation, error) {
+func (p *Pool) Speculate(ctx context.Context, record programs.Record, committed, pending Base, env programs.Env) (*Speculation, error) {
 	first, err := p.Resume(ctx, record, pending, env)
 	if err != nil || !pending.Provisional {
 		return &Speculation{Tx: first}, err
@@ -52,7 +53,7 @@ func (s *Speculation) Close() {
 
 // Run runs a statement. If its answer depends on the pending transactions, Run returns the committed state's answer
 // and reports that it differs. The transaction then conflicts if those commit first.
-func (s *Speculation) Run(ctx context.Context, statement Statement) (_ *Result, differs bool, _ error) {
+func (s *Speculation) Run(ctx context.Context, statement programs.Statement) (_ *programs.Result, differs bool, _ error) {
 	if s.committed == nil {
 		r, err := s.Tx.Run(ctx, statement)
 		return r, false, err
@@ -105,7 +106,7 @@ func (s *Speculation) idsBefore(ctx context.Context, sql string) (ids rowIDs) {
 	return rowIDs{ids.table, pending, committed}
 }
 
-func (s *Speculation) agrees(ctx context.Context, guess, truth *Result, guessErr, err error, ids rowIDs) bool {
+func (s *Speculation) agrees(ctx context.Context, guess, truth *programs.Result, guessErr, err error, ids rowIDs) bool {
 	if guessErr != nil || err != nil {
 		return guessErr != nil && err != nil && *failure.From(guessErr) == *failure.From(err) && (s.Err() == nil) == (s.committed.Err() == nil)
 	}
@@ -133,7 +134,7 @@ func (p *prepared) copiesRowID(t *table) bool {
 }
 
 // shift returns the rows of a RETURNING clause, with the new rows' ids as they are on the pending state.
-func (ids rowIDs) shift(r *Result, inserted int64) [][]any {
+func (ids rowIDs) shift(r *programs.Result, inserted int64) [][]any {
 	rows := slices.Clone(r.Rows)
 	for i, row := range rows {
 		rows[i] = slices.Clone(row)

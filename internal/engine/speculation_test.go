@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/strandline/strandline/internal/pages"
+	"github.com/strandline/strandline/internal/programs"
 	"github.com/strandline/strandline/internal/sqltext"
 )
 
@@ -22,17 +23,17 @@ var pendingWrites = []string{
 // speculate starts a transaction behind pendingWrites, and returns their program too.
 func speculate(t *testing.T) (*testStrand, *Speculation, []byte) {
 	s := newStrand(t, speculationSchema)
-	var statements []Statement
+	var statements []programs.Statement
 	for _, sql := range pendingWrites {
-		statements = append(statements, Statement{SQL: sql})
+		statements = append(statements, programs.Statement{SQL: sql})
 	}
-	program, err := OneShot(statements, OneShotOptions{})
+	program, err := programs.OneShot(statements, programs.OneShotOptions{})
 	must(t, err)
 	changes, err := s.pool.Rehearse(t.Context(), s.base(), admin, program, Budget{})
 	must(t, err)
 	pending := s.base()
 	pending.Pages, pending.Provisional = pages.Overlay{Base: pending.Pages, Changes: changes}, true
-	speculation, err := s.pool.Speculate(t.Context(), NewProxy(admin).Record, s.base(), pending, admin)
+	speculation, err := s.pool.Speculate(t.Context(), programs.NewProxy(admin).Record, s.base(), pending, admin)
 	must(t, err)
 	t.Cleanup(speculation.Close)
 	return s, speculation, program
@@ -48,13 +49,13 @@ func TestASpeculationCommitsBehindThePendingWritesWithItsRowIDs(t *testing.T) {
 		{"INSERT INTO items(orders) VALUES (4) RETURNING id", "[[5]]"},
 		{"SELECT note, count(*) FROM orders JOIN items ON orders = orders.id WHERE orders.id = 4", "[[mine 4]]"},
 	} {
-		r, differs, err := speculation.Run(t.Context(), Statement{SQL: step.sql})
+		r, differs, err := speculation.Run(t.Context(), programs.Statement{SQL: step.sql})
 		if err != nil || differs || fmt.Sprint(r.Rows) != step.rows {
 			t.Fatalf("%s gave %v, %v, and differs is %v", step.sql, r, err, differs)
 		}
 		speculation.TookLastInsertID(r)
 	}
-	if _, differs, err := speculation.Run(t.Context(), Statement{SQL: "UPDATE items SET orders = 1"}); err == nil || differs {
+	if _, differs, err := speculation.Run(t.Context(), programs.Statement{SQL: "UPDATE items SET orders = 1"}); err == nil || differs {
 		t.Errorf("after the renumbering, the trigger gave %v, and differs is %v", err, differs)
 	}
 	program := speculation.Program(true)
@@ -81,9 +82,9 @@ func TestASpeculationShowsNothingPending(t *testing.T) {
 		"INSERT INTO orders(note) VALUES ('') RETURNING (SELECT balance FROM account) AS id": "[[10]] 1",
 	} {
 		s, speculation, _ := speculate(t)
-		_, _, err := speculation.Run(t.Context(), Statement{SQL: "SELECT 'first'"})
+		_, _, err := speculation.Run(t.Context(), programs.Statement{SQL: "SELECT 'first'"})
 		must(t, err)
-		r, differs, err := speculation.Run(t.Context(), Statement{SQL: sql})
+		r, differs, err := speculation.Run(t.Context(), programs.Statement{SQL: sql})
 		got := "rejected"
 		if err == nil {
 			got = fmt.Sprint(r.Rows, r.RowsAffected)
@@ -104,8 +105,8 @@ func TestFormOfIgnoresOnlyValues(t *testing.T) {
 }
 
 func FuzzAnswer(f *testing.F) {
-	proxy := NewProxy(admin)
-	_, _ = proxy.Add(Statement{SQL: "INSERT INTO orders(note) VALUES (?) RETURNING id", Args: []any{"x"}})
+	proxy := programs.NewProxy(admin)
+	_, _ = proxy.Add(programs.Statement{SQL: "INSERT INTO orders(note) VALUES (?) RETURNING id", Args: []any{"x"}})
 	f.Add(proxy.Request(true))
 	f.Add([]byte{0, 1, 0, 1})
 	s := newStrand(f, speculationSchema)
@@ -114,8 +115,8 @@ func FuzzAnswer(f *testing.F) {
 			_, _ = tx.Answer(t.Context(), data, Budget{Elapsed: 1e9})
 			tx.Close()
 		}
-		p := NewProxy(admin)
-		_, _ = p.Add(Statement{SQL: "SELECT 1"})
+		p := programs.NewProxy(admin)
+		_, _ = p.Add(programs.Statement{SQL: "SELECT 1"})
 		_ = p.Absorb(data, 1) // neither end may panic, whatever the other sends
 	})
 }

@@ -22,7 +22,7 @@ type prepared struct {
 	edit     edit          // runs in place of stmt
 	stmt     *sqlite3.Stmt // nil if there is nothing for SQLite to run
 	readOnly bool
-	result   []Column
+	result   []programs.Column
 	header   []byte // result, encoded
 	params   int
 	byName   map[string][]int // built on first use
@@ -154,7 +154,7 @@ func (c *conn) compile(p *prepared, cache *statementCache) (tail string, err err
 	if p.readOnly = p.stmt == nil || p.stmt.ReadOnly(); p.stmt != nil {
 		p.params = p.stmt.BindCount()
 		for i := range p.stmt.ColumnCount() {
-			p.result = append(p.result, Column{Name: p.stmt.ColumnName(i), DeclType: p.stmt.ColumnDeclType(i)})
+			p.result = append(p.result, programs.Column{Name: p.stmt.ColumnName(i), DeclType: p.stmt.ColumnDeclType(i)})
 		}
 	}
 	p.header = programs.AppendColumns(nil, p.result)

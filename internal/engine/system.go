@@ -76,9 +76,9 @@ func (c *conn) prepareTrusted(sql string) (p *prepared, tail string, err error) 
 }
 
 // runSystem runs fn in a transaction. Once the connection has failed, so does the transaction, whatever fn returns.
-func (c *conn) runSystem(fn func(System) error, commit bool) error {
+func (c *conn) runSystem(fn func(programs.System) error, commit bool) error {
 	ctx := context.Background()
-	err := c.guard(ctx, func() error { return asFault(c.begin(Env{Now: time.Now()}, !commit, Budget{})) })
+	err := c.guard(ctx, func() error { return asFault(c.begin(programs.Env{Now: time.Now()}, !commit, Budget{})) })
 	if err == nil {
 		err = fn(system{c})
 	}

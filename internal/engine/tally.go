@@ -18,8 +18,8 @@ func (t *Tally) Add(rows [][]any) error {
 			t.bytes += len(t.scratch)
 		}
 	}
-	if t.bytes > MaxResult {
-		return programs.ErrTooLarge("the result of these statements together", MaxResult, "run fewer at a time")
+	if t.bytes > programs.MaxResult {
+		return programs.ErrTooLarge("the result of these statements together", programs.MaxResult, "run fewer at a time")
 	}
 	return nil
 }

@@ -47,12 +47,12 @@ type transaction struct {
 	ended            bool // by a failed statement; nothing more may run or commit
 }
 
-func (c *conn) begin(env Env, readOnly bool, budget Budget) error {
+func (c *conn) begin(env programs.Env, readOnly bool, budget Budget) error {
 	c.enter(env, readOnly, budget)
 	return c.exec("BEGIN")
 }
 
-func (c *conn) enter(env Env, readOnly bool, budget Budget) {
+func (c *conn) enter(env programs.Env, readOnly bool, budget Budget) {
 	c.transaction = transaction{readOnly: readOnly, budget: budget, written: c.written[:0]}
 	c.file.maxCount, c.file.maxWritten = budget.MaxPages, budget.MaxDirtyPages
 	c.world.enter(c.db, env)
@@ -60,7 +60,7 @@ func (c *conn) enter(env Env, readOnly bool, budget Budget) {
 
 // beginReading spares a read-only transaction of one query its BEGIN and ROLLBACK, which take as long as the query.
 // The file never changes beneath a connection, so only what later statements may leave behind needs them.
-func (c *conn) beginReading(env Env, budget Budget) {
+func (c *conn) beginReading(env programs.Env, budget Budget) {
 	c.enter(env, true, budget)
 	c.unbegun = true
 }

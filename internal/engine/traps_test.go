@@ -8,6 +8,7 @@ import (
 
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/pages"
+	"github.com/strandline/strandline/internal/programs"
 )
 
 // Each test here is a way in which a reused SQLite connection silently returns wrong data.
@@ -136,7 +137,7 @@ func TestArgumentsDoNotSurviveInCachedStatements(t *testing.T) {
 	s := newStrand(t, "")
 	must(t, s.submit(admin, oneShot(t, stmt(`SELECT :a, :b`, "mine", "secret"))).Err)
 	wantFailure(t, s.submit(admin, oneShot(t, stmt(`SELECT :a, :b`, 1))).Err, failure.SQL, "2 parameters")
-	wantFailure(t, s.submit(admin, oneShot(t, Statement{SQL: `SELECT :a, :b`, Named: map[string]any{"a": 1}})).Err, failure.SQL, ":b")
+	wantFailure(t, s.submit(admin, oneShot(t, programs.Statement{SQL: `SELECT :a, :b`, Named: map[string]any{"a": 1}})).Err, failure.SQL, ":b")
 }
 
 func TestAnalyzeReachesEveryConnection(t *testing.T) {
@@ -247,7 +248,7 @@ func TestUnreadablePageIsNoVerdict(t *testing.T) {
 
 	src.err = damaged
 	_, inTx := tx.Run(background, stmt(`SELECT * FROM accounts`))
-	swallowed := w.System(func(sys System) error { _ = sys.Exec(`DELETE FROM accounts`); return nil })
+	swallowed := w.System(func(sys programs.System) error { _ = sys.Exec(`DELETE FROM accounts`); return nil })
 	for _, err := range []error{inTx, tx.Err(), swallowed, w.Run(admin, script(t, `DELETE FROM accounts`), Budget{}).Err} {
 		if _, verdict := errors.AsType[*failure.Error](err); verdict || !errors.Is(err, damaged) {
 			t.Errorf("got %v, want the source's error", err)
@@ -271,11 +272,11 @@ func TestSkippedPagesAreHandedOver(t *testing.T) {
 func TestAScriptOfLiteralsLeavesRepeatedStatementsCached(t *testing.T) {
 	s := newStrand(t, `CREATE TABLE t(n)`)
 	const early, late = `INSERT INTO t VALUES(-1)`, `INSERT INTO t VALUES(-2)`
-	script := []Statement{stmt(early)}
+	script := []programs.Statement{stmt(early)}
 	for i := range 3 * maxCached {
 		script = append(script, stmt(fmt.Sprintf(`INSERT INTO t VALUES(%d)`, i)))
 	}
-	cached := func(statements ...Statement) map[string]*prepared {
+	cached := func(statements ...programs.Statement) map[string]*prepared {
 		must(t, s.writer.Run(admin, oneShot(t, statements...), Budget{}).Err)
 		return s.writer.conn.members.bySQL
 	}

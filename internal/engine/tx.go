@@ -14,7 +14,7 @@ import (
 // Tx is a transaction on a snapshot. Its writes go to a private overlay, and are only ever committed by sending its
 // [Tx.Program] to the leader. One goroutine at a time uses it.
 type Tx struct {
-	Record
+	programs.Record
 	pool *Pool
 	conn *pooled // nil once closed
 	args []byte
@@ -31,7 +31,7 @@ var errClosed = failure.New(failure.Invalid, "the transaction has ended")
 
 // Begin starts a transaction on base, whose pages must stay readable until [Tx.Close].
 // Only a writable transaction keeps a record.
-func (p *Pool) Begin(base Base, env Env, writable bool) (*Tx, error) {
+func (p *Pool) Begin(base Base, env programs.Env, writable bool) (*Tx, error) {
 	c, err := p.acquire(base, true)
 	if err != nil {
 		return nil, err
@@ -58,7 +58,7 @@ func (p *Pool) Begin(base Base, env Env, writable bool) (*Tx, error) {
 
 // Run runs one statement, and records its rows or its error as seen. After a failed statement the transaction
 // goes on, as in SQLite, unless [Tx.Err] says otherwise.
-func (t *Tx) Run(ctx context.Context, s Statement) (*Result, error) {
+func (t *Tx) Run(ctx context.Context, s programs.Statement) (*programs.Result, error) {
 	if err := t.usable(ctx); err != nil {
 		return nil, err
 	}
@@ -70,7 +70,7 @@ func (t *Tx) Run(ctx context.Context, s Statement) (*Result, error) {
 	var p *prepared
 	var e programs.Effect
 	c.scratch = append(reuse(c.scratch), s.SQL...)
-	c.out.reset(MaxResult)
+	c.out.reset(programs.MaxResult)
 	err = c.guard(ctx, func() (err error) {
 		p, e, err = c.run(c.scratch, t.args, true)
 		return err
@@ -87,7 +87,7 @@ func (t *Tx) Run(ctx context.Context, s Statement) (*Result, error) {
 	d := programs.Decoder{Rest: c.out.buf[len(p.header):]}
 	rows := d.Rows(len(p.result))
 	t.NoteRows(c.world.statement, p.result, rows)
-	result := &Result{Statement: c.world.statement, Columns: slices.Clone(p.result), Rows: rows}
+	result := &programs.Result{Statement: c.world.statement, Columns: slices.Clone(p.result), Rows: rows}
 	e.ApplyTo(result)
 	return result, nil
 }
@@ -128,12 +128,12 @@ func (t *Tx) remember(p *prepared) {
 }
 
 // Describe compiles a statement without running it. That alone can take minutes.
-func (t *Tx) Describe(ctx context.Context, sql string, budget Budget) (d Description, err error) {
+func (t *Tx) Describe(ctx context.Context, sql string, budget Budget) (d programs.Description, err error) {
 	if err := t.usable(ctx); err != nil {
 		return d, err
 	}
 	if kind := sqltext.Classify(sql); kind != sqltext.Other {
-		return Description{ReadOnly: kind != sqltext.ForeignKeysOff}, nil
+		return programs.Description{ReadOnly: kind != sqltext.ForeignKeysOff}, nil
 	}
 	if s := sqltext.ShapeOf(sql); s.Pragma != "" && s.Class == sqltext.ClassSchema {
 		return d, nil // compiling it would set it
@@ -145,7 +145,7 @@ func (t *Tx) Describe(ctx context.Context, sql string, budget Budget) (d Descrip
 		if err != nil {
 			return err
 		}
-		d = Description{Columns: slices.Clone(p.result), ReadOnly: p.Class == sqltext.ClassQuery, Explain: p.Explain}
+		d = programs.Description{Columns: slices.Clone(p.result), ReadOnly: p.Class == sqltext.ClassQuery, Explain: p.Explain}
 		for i := range p.params {
 			d.Params = append(d.Params, p.stmt.BindName(i+1))
 		}

@@ -207,7 +207,7 @@ func (f *plainFile) enforce(foreignKeys, triggers bool) error {
 
 // checkValueSizes finds a row that no query on a strand could read.
 func (f *plainFile) checkValueSizes() error {
-	tables, err := f.query(`SELECT name FROM sqlite_schema, pragma_page_count WHERE type = 'table' AND rootpage > 0 AND page_count > ` + fmt.Sprint(MaxValue/4096))
+	tables, err := f.query(`SELECT name FROM sqlite_schema, pragma_page_count WHERE type = 'table' AND rootpage > 0 AND page_count > ` + fmt.Sprint(programs.MaxValue/4096))
 	if err != nil {
 		return err
 	}
@@ -219,11 +219,11 @@ func (f *plainFile) checkValueSizes() error {
 		}
 		var tests []string
 		for _, column := range columns {
-			tests = append(tests, fmt.Sprintf("octet_length(%s) > %d", sqlite3.QuoteIdentifier(text(column[1])), MaxValue))
+			tests = append(tests, fmt.Sprintf("octet_length(%s) > %d", sqlite3.QuoteIdentifier(text(column[1])), programs.MaxValue))
 		}
 		rows, err := f.query("SELECT 1 FROM " + sqlite3.QuoteIdentifier(text(table[0])) + " WHERE 1 IN (" + strings.Join(tests, ", ") + ") LIMIT 1")
 		if len(rows) > 0 {
-			err = programs.ErrTooLarge("one of its values", MaxValue, "store it in parts")
+			err = programs.ErrTooLarge("one of its values", programs.MaxValue, "store it in parts")
 		}
 		found.add("table", table[0], err)
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/pages"
+	"github.com/strandline/strandline/internal/programs"
 )
 
 // In exclusive mode SQLite neither rereads the header before a transaction nor counts commits in it,
@@ -65,16 +66,16 @@ func (w *Writer) connect() error {
 }
 
 // Run runs an untrusted program with env's authority. A failure leaves no trace.
-func (w *Writer) Run(env Env, program []byte, b Budget) Outcome {
+func (w *Writer) Run(env programs.Env, program []byte, b Budget) Outcome {
 	return w.RunUntil(context.Background(), env, program, b)
 }
 
 // RunUntil is Run for a caller that may give up.
-func (w *Writer) RunUntil(ctx context.Context, env Env, program []byte, b Budget) Outcome {
+func (w *Writer) RunUntil(ctx context.Context, env programs.Env, program []byte, b Budget) Outcome {
 	return aroundSetbacks(b, func(b Budget, known []setback) Outcome { return w.runOnce(ctx, env, program, b, known) })
 }
 
-func (w *Writer) runOnce(ctx context.Context, env Env, program []byte, b Budget, known []setback) Outcome {
+func (w *Writer) runOnce(ctx context.Context, env programs.Env, program []byte, b Budget, known []setback) Outcome {
 	if err := w.connect(); err != nil {
 		return Outcome{Err: err}
 	}
@@ -88,7 +89,7 @@ func (w *Writer) runOnce(ctx context.Context, env Env, program []byte, b Budget,
 }
 
 // System runs fn as its own transaction, with full authority and no budget. An error undoes it.
-func (w *Writer) System(fn func(System) error) error {
+func (w *Writer) System(fn func(programs.System) error) error {
 	if err := w.connect(); err != nil {
 		return err
 	}
@@ -106,7 +107,7 @@ func (w *Writer) guarded(ctx context.Context, fn func(*conn) error) error {
 		return err
 	}
 	c := w.conn.conn
-	err := c.runSystem(func(System) error {
+	err := c.runSystem(func(programs.System) error {
 		c.file.maxCount = w.scrubLimit
 		return c.guard(ctx, func() error { return fn(c) })
 	}, true)

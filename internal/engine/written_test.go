@@ -3,6 +3,8 @@ package engine
 import (
 	"reflect"
 	"testing"
+
+	"github.com/strandline/strandline/internal/programs"
 )
 
 func TestConcludeGivesARehearsalsPagesAndLeavesNoTrace(t *testing.T) {
@@ -10,7 +12,7 @@ func TestConcludeGivesARehearsalsPagesAndLeavesNoTrace(t *testing.T) {
 	tx, err := s.pool.Begin(s.base(), admin, true)
 	must(t, err)
 	for _, sql := range pendingWrites {
-		_, err := tx.Run(t.Context(), Statement{SQL: sql})
+		_, err := tx.Run(t.Context(), programs.Statement{SQL: sql})
 		must(t, err)
 	}
 	concluded, ok := tx.Conclude()
@@ -19,7 +21,7 @@ func TestConcludeGivesARehearsalsPagesAndLeavesNoTrace(t *testing.T) {
 	// It gets the same connection.
 	next, err := s.pool.Begin(s.base(), admin, false)
 	must(t, err)
-	r, err := next.Run(t.Context(), Statement{SQL: "SELECT balance, (SELECT count(*) FROM orders) FROM account"})
+	r, err := next.Run(t.Context(), programs.Statement{SQL: "SELECT balance, (SELECT count(*) FROM orders) FROM account"})
 	must(t, err)
 	if next.Close(); !reflect.DeepEqual(r.Rows, [][]any{{int64(10), int64(1)}}) {
 		t.Errorf("the next transaction saw %v", r.Rows)

@@ -13,7 +13,7 @@ import (
 
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
-	"github.com/strandline/strandline/internal/relay"
+	"github.com/strandline/strandline/internal/relayaddr"
 )
 
 func sample() Link {
@@ -22,7 +22,7 @@ func sample() Link {
 		Caps: "read,insert:pay", Expires: time.Unix(1_800_000_000, 0).UTC(), View: bytes.Repeat([]byte{9}, 130),
 	}
 	for i := range byte(3) {
-		a := relay.Address{HostPort: fmt.Sprintf("relay%d.example.org:4001", i), Key: ids.Device{i}, Pass: relay.Pass{i}, Weight: int(i) + 1}
+		a := relayaddr.Address{HostPort: fmt.Sprintf("relay%d.example.org:4001", i), Key: ids.Device{i}, Pass: relayaddr.Pass{i}, Weight: int(i) + 1}
 		l.Relays = append(l.Relays, a.String())
 	}
 	return l

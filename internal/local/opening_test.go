@@ -17,6 +17,7 @@ import (
 	"github.com/strandline/strandline/internal/local"
 	"github.com/strandline/strandline/internal/member"
 	"github.com/strandline/strandline/internal/pages"
+	"github.com/strandline/strandline/internal/programs"
 	"github.com/strandline/strandline/internal/replica"
 	"github.com/strandline/strandline/internal/roster"
 	"github.com/strandline/strandline/internal/store"
@@ -42,7 +43,7 @@ func TestAReplicasUpkeepMayRunBeforeItsStrandHasOpened(t *testing.T) {
 			d.Disk, err = store.Open("/data", store.Options{FS: fs})
 			check(err)
 		}
-		use := func(hooks local.Hooks, do func(*replica.Replica)) {
+		use := func(hooks member.Hooks, do func(*replica.Replica)) {
 			s, err := local.Open(d, id, new(wire.Membership), hooks)
 			check(err)
 			do(s.Replica)
@@ -53,11 +54,11 @@ func TestAReplicasUpkeepMayRunBeforeItsStrandHasOpened(t *testing.T) {
 		mount(disk)
 		held, err := d.Disk.Pages(id)
 		check(err)
-		check(replica.Beginning{From: pages.Empty{}, Councils: []*wire.Council{council.New(0, 0, d.Self)}, Seat: 1, Change: func(s engine.System) error {
+		check(replica.Beginning{From: pages.Empty{}, Councils: []*wire.Council{council.New(0, 0, d.Self)}, Seat: 1, Change: func(s programs.System) error {
 			return roster.Genesis(s, roster.Founding{Name: "s", Device: d.Self, Seat: 1, Consent: make([]byte, 64)})
 		}}.Install(t.Context(), d.Pool, held))
 		var crashed vfs.FS
-		use(local.Hooks{Changed: func() {}}, func(r *replica.Replica) {
+		use(member.Hooks{Changed: func() {}}, func(r *replica.Replica) {
 			entries := []*raftpb.Entry{{Index: new(r.State().Index + 1), Term: new(uint64(1))}}
 			check(errors.Join(r.Log().AppendCommitted(entries), r.Apply(entries), r.Log().Sync()))
 			crashed = disk.CrashClone(vfs.CrashCloneCfg{})
@@ -65,7 +66,7 @@ func TestAReplicasUpkeepMayRunBeforeItsStrandHasOpened(t *testing.T) {
 
 		// The replay wakes the replica, and the opening then stalls for long enough that it checkpoints.
 		mount(crashed)
-		use(local.Hooks{Changed: func() { time.Sleep(time.Hour) }}, func(r *replica.Replica) {
+		use(member.Hooks{Changed: func() { time.Sleep(time.Hour) }}, func(r *replica.Replica) {
 			if r.State().Index != 2 {
 				t.Error("it opened at index", r.State().Index)
 			}

@@ -10,6 +10,7 @@ import (
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/local"
 	"github.com/strandline/strandline/internal/member"
+	"github.com/strandline/strandline/internal/protocol"
 	"github.com/strandline/strandline/internal/replica"
 	"github.com/strandline/strandline/internal/sequencer"
 	"github.com/strandline/strandline/internal/task"
@@ -20,7 +21,7 @@ import (
 
 // stepWait is how long a step of an open session waits for its turn. No other voter has its snapshot,
 // so it outwaits the reads that are running.
-const stepWait = sequencer.MaxTime + timing.Answer
+const stepWait = protocol.MaxTime + timing.Answer
 
 // Serving is what a node's servers share.
 type Serving struct {

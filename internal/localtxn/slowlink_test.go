@@ -10,7 +10,7 @@ import (
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/localtxn"
 	"github.com/strandline/strandline/internal/programs"
-	"github.com/strandline/strandline/internal/sequencer"
+	"github.com/strandline/strandline/internal/protocol"
 	"github.com/strandline/strandline/internal/timing"
 	"github.com/strandline/strandline/internal/txn"
 	"github.com/strandline/strandline/internal/wire"
@@ -126,7 +126,7 @@ func TestAStepThatWaitsForItsTurnIsPromisedAndServed(t *testing.T) {
 		}
 		must(proxy.Add(programs.Statement{SQL: balance}))
 		must(server.Step(w.Context(), phone, &wire.Step{Session: 1, Open: true, History: history, Program: proxy.Request(true)}, promise))
-		server.Occupy(phone, sequencer.MaxTime)
+		server.Occupy(phone, protocol.MaxTime)
 		w.wantNone(errOf(server.Step(w.Context(), phone, &wire.Step{Session: 1, Program: proxy.Request(false)}, promise)))
 		promise(0)
 	})

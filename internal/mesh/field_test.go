@@ -11,6 +11,7 @@ import (
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/relay"
+	"github.com/strandline/strandline/internal/relayaddr"
 	"github.com/strandline/strandline/internal/timing"
 )
 
@@ -18,12 +19,12 @@ import (
 
 // place returns the index in addresses of a device's nth choice.
 func place(name string, addresses []string, n int) int {
-	var all []relay.Address
+	var all []relayaddr.Address
 	for _, text := range addresses {
-		a, _ := relay.ParseAddress(text)
+		a, _ := relayaddr.ParseAddress(text)
 		all = append(all, a)
 	}
-	return slices.Index(all, relay.Rank(idOf(name), all)[n])
+	return slices.Index(all, relayaddr.Rank(idOf(name), all)[n])
 }
 
 func (d *device) isAt(address string) bool {

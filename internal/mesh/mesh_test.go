@@ -17,6 +17,7 @@ import (
 	"github.com/strandline/strandline/internal/lab/packetnet"
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/relay"
+	"github.com/strandline/strandline/internal/relayaddr"
 	"github.com/strandline/strandline/internal/session"
 	"github.com/strandline/strandline/internal/timing"
 )
@@ -323,7 +324,7 @@ func TestBadOptionsAndAddressesAreExplained(t *testing.T) {
 		wrongPass, wrongKey := r.address, r.address
 		wrongPass.Pass[0]++
 		wrongKey.Key = idOf("other")
-		for want, address := range map[string]relay.Address{"refused the pass": wrongPass, "a different relay": wrongKey} {
+		for want, address := range map[string]relayaddr.Address{"refused the pass": wrongPass, "a different relay": wrongKey} {
 			var metrics []Metric
 			register := func(given []Metric) (func(), error) { metrics = given; return func() {}, nil }
 			d := startDevice(t, "a", Options{Metrics: register}).join([]string{address.String(), "junk"}, false)

@@ -11,6 +11,7 @@ import (
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/relay"
+	"github.com/strandline/strandline/internal/relayaddr"
 )
 
 var testStrand = ids.Strand{1}
@@ -148,7 +149,7 @@ func eventually(t testing.TB, limit time.Duration, what string, holds func() boo
 type testRelay struct {
 	*relay.Server
 	config  relay.Config
-	address relay.Address
+	address relayaddr.Address
 }
 
 func startRelay(t testing.TB, c relay.Config) *testRelay {
@@ -162,7 +163,7 @@ func startRelay(t testing.TB, c relay.Config) *testRelay {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = server.Close() })
-	address, err := relay.ParseAddress(server.Address())
+	address, err := relayaddr.ParseAddress(server.Address())
 	if err != nil {
 		t.Fatal(err)
 	}

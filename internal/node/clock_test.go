@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/programs"
 	"github.com/strandline/strandline/internal/txn"
 )
 
@@ -15,7 +15,7 @@ import (
 func (d *device) commitWithTime() (off time.Duration, err error) {
 	tx, err := d.strand().Transactions().Begin(d.Context(), txn.Options{})
 	d.must(err)
-	r, err := tx.Run(d.Context(), engine.Statement{SQL: "UPDATE t SET pad = uuid7() RETURNING unixepoch('subsec')"})
+	r, err := tx.Run(d.Context(), programs.Statement{SQL: "UPDATE t SET pad = uuid7() RETURNING unixepoch('subsec')"})
 	d.must(err)
 	off = time.Until(time.UnixMilli(int64(1000 * r.Rows[0][0].(float64)))).Abs()
 	_, err = tx.Finish(d.Context(), true)
@@ -99,7 +99,7 @@ func TestATransactionThatWritesNothingIsNotConfirmedOnAWrongClock(t *testing.T) 
 				phone.start()
 				var seen time.Time
 				_, err := phone.strand().Transactions().Retry(c.Context(), o, func(tx *txn.Tx) (txn.Receipt, error) {
-					r, err := tx.Run(c.Context(), engine.Statement{SQL: "SELECT unixepoch()"})
+					r, err := tx.Run(c.Context(), programs.Statement{SQL: "SELECT unixepoch()"})
 					c.must(err)
 					seen = time.Unix(r.Rows[0][0].(int64), 0)
 					return tx.Finish(c.Context(), true)

@@ -13,7 +13,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/strandline/strandline/internal/caps"
-	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/invite"
 	"github.com/strandline/strandline/internal/lab/bubble"
@@ -21,6 +20,7 @@ import (
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/node"
 	"github.com/strandline/strandline/internal/pages"
+	"github.com/strandline/strandline/internal/programs"
 	"github.com/strandline/strandline/internal/roster"
 	"github.com/strandline/strandline/internal/sequencer"
 	"github.com/strandline/strandline/internal/strand"
@@ -263,11 +263,11 @@ func (d *device) remove(target *device) {
 
 func (d *device) program(sql ...string) []byte {
 	d.Helper()
-	statements := make([]engine.Statement, len(sql))
+	statements := make([]programs.Statement, len(sql))
 	for i := range sql {
 		statements[i].SQL = sql[i]
 	}
-	program, err := engine.OneShot(statements, engine.OneShotOptions{})
+	program, err := programs.OneShot(statements, programs.OneShotOptions{})
 	d.must(err)
 	return program
 }
@@ -292,7 +292,7 @@ func (d *device) count(level strand.Level) (n int64, err error) {
 		return 0, err
 	}
 	defer reading.Release()
-	err = d.node.Pool().System(reading.Base, func(s engine.System) error {
+	err = d.node.Pool().System(reading.Base, func(s programs.System) error {
 		rows, err := s.Query("SELECT n FROM t")
 		if err == nil {
 			n, _ = rows[0][0].(int64)

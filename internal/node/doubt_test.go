@@ -27,7 +27,7 @@ import (
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/node"
 	"github.com/strandline/strandline/internal/pages"
-	"github.com/strandline/strandline/internal/relay"
+	"github.com/strandline/strandline/internal/relayaddr"
 	"github.com/strandline/strandline/internal/rendezvous"
 	"github.com/strandline/strandline/internal/strand"
 	"github.com/strandline/strandline/internal/wire"
@@ -136,7 +136,7 @@ func runRelayed(t *testing.T, voters int, prepare func(*device, *node.Config), t
 	bubble.Test(t, func(t *testing.T) {
 		r := &relays{records: map[filing][]byte{}, down: map[string]bool{}}
 		for i := range byte(3) {
-			r.addresses = append(r.addresses, relay.Address{HostPort: "relay.test:1", Key: ids.Device{i + 1}, Weight: 1}.String())
+			r.addresses = append(r.addresses, relayaddr.Address{HostPort: "relay.test:1", Key: ids.Device{i + 1}, Weight: 1}.String())
 		}
 		c := &cluster{T: t, net: simnet.New(healthy)}
 		defer c.stop()

@@ -6,6 +6,7 @@ import (
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/local"
+	"github.com/strandline/strandline/internal/member"
 	"github.com/strandline/strandline/internal/outbox"
 	"github.com/strandline/strandline/internal/replica"
 	"github.com/strandline/strandline/internal/store"
@@ -40,7 +41,7 @@ func forgotten(last *wire.Membership) *wire.Membership {
 
 // recordOfLeaving returns what the device has kept of a strand that it deleted, or nil.
 func (n *Node) recordOfLeaving(id ids.Strand) *wire.Membership {
-	saved, err := n.device.Disk.Get(local.MembershipKey(id))
+	saved, err := n.device.Disk.Get(member.MembershipKey(id))
 	last := new(wire.Membership)
 	if err != nil || wire.Unmarshal(saved, last) != nil || !last.GetForgotten() {
 		return nil
@@ -184,7 +185,7 @@ func (n *Node) commitErasure(id ids.Strand, e erasure, next *wire.Membership) er
 // putRecords sets or deletes a strand's membership, and the record of who brought it as a guest.
 func putRecords(batch *store.Batch, id ids.Strand, m *wire.Membership, creator ids.Device) {
 	if m == nil {
-		batch.Delete(local.MembershipKey(id))
+		batch.Delete(member.MembershipKey(id))
 	} else {
 		local.PutMembership(batch, id, m)
 	}

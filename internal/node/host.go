@@ -91,7 +91,7 @@ func (n *Node) Enlist(ctx context.Context, hostAddress string, l invite.Link, by
 	silent := failure.New(failure.NoQuorum, "the host did not answer; check that it is running and can reach its relay")
 	for _, timeout := range enlistTimeouts {
 		attempt, cancel := context.WithTimeoutCause(ctx, timeout, silent)
-		_, err = n.call(attempt, host.Device, link.Urgent, errand, &wire.Call{
+		_, err = n.device.Call(attempt, host.Device, link.Urgent, errand, &wire.Call{
 			Request: &wire.Call_Enlist{Enlist: &wire.Enlist{Token: host.token, Link: l.String(), Bytes: bytes}},
 		}, nil)
 		cancel()

@@ -9,10 +9,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/programs"
 	"github.com/strandline/strandline/internal/strand"
 	"github.com/strandline/strandline/internal/wire"
 )
@@ -58,7 +58,7 @@ func (d *device) number(query string) (n int64) {
 	reading, err := d.strand().Read(d.Context(), strand.Fresh)
 	d.must(err)
 	defer reading.Release()
-	d.must(d.node.Pool().System(reading.Base, func(s engine.System) error {
+	d.must(d.node.Pool().System(reading.Base, func(s programs.System) error {
 		rows, err := s.Query(query)
 		if err == nil {
 			n, _ = rows[0][0].(int64)
@@ -160,7 +160,7 @@ func TestJitterDoesNotHoldALargeWriteToItsSmallestChunks(t *testing.T) {
 
 // withBlob is a program that carries so many bytes, and stores only their number.
 func (d *device) withBlob(bytes int) []byte {
-	program, err := engine.OneShot([]engine.Statement{{SQL: "INSERT INTO t VALUES(length(?), NULL)", Args: []any{make([]byte, bytes)}}}, engine.OneShotOptions{})
+	program, err := programs.OneShot([]programs.Statement{{SQL: "INSERT INTO t VALUES(length(?), NULL)", Args: []any{make([]byte, bytes)}}}, programs.OneShotOptions{})
 	d.must(err)
 	return program
 }
@@ -202,7 +202,7 @@ func TestLargeResultsOutliveTheirLeader(t *testing.T) {
 				})
 				var receipt strand.Receipt
 				payer.payDuring(func() { receipt = writer.mustExec(sql) })
-				results, err := engine.DecodeResults(receipt.Results)
+				results, err := programs.DecodeResults(receipt.Results)
 				c.must(err)
 				if blob, _ := results[0].Rows[0][1].([]byte); len(blob) < 270_000 || writer.strand().Status().Leader == leader.id {
 					c.Fatal("the result has", len(blob), "bytes, or the leader lives")

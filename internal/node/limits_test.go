@@ -8,10 +8,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/programs"
 	"github.com/strandline/strandline/internal/strand"
 	"github.com/strandline/strandline/internal/txn"
 	"github.com/strandline/strandline/internal/wire"
@@ -102,7 +102,7 @@ func TestATransactionSeesItsDevicesLastCommit(t *testing.T) {
 		phone.mustExec(increment)
 		tx := phone.beginOptimistically()
 		defer tx.Close()
-		if r, err := tx.Run(c.Context(), engine.Statement{SQL: "SELECT n FROM t"}); err != nil || r.Rows[0][0] != int64(1) {
+		if r, err := tx.Run(c.Context(), programs.Statement{SQL: "SELECT n FROM t"}); err != nil || r.Rows[0][0] != int64(1) {
 			c.Errorf("it saw %v, %v", r, err)
 		}
 	})

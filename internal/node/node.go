@@ -129,7 +129,7 @@ func Open(c Config) (*Node, error) {
 	}
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	disk, err := store.Open(c.Dir, store.Options{FS: c.FS, Logger: c.Logger, SalvageNote: salvagedKey, Salvage: func(key []byte) bool {
-		return key[0] == local.MembershipPrefix || key[0] == outbox.KeyPrefix || isHostKey(key)
+		return key[0] == member.MembershipPrefix || key[0] == outbox.KeyPrefix || isHostKey(key)
 	}})
 	if err != nil {
 		return nil, err
@@ -224,7 +224,7 @@ func (n *Node) start() (err error) {
 
 func (n *Node) loadMemberships() error {
 	var damaged error
-	err := n.device.Disk.Scan([]byte{local.MembershipPrefix}, []byte{local.MembershipPrefix + 1}, func(key, value []byte) bool {
+	err := n.device.Disk.Scan([]byte{member.MembershipPrefix}, []byte{member.MembershipPrefix + 1}, func(key, value []byte) bool {
 		id, _ := ids.StrandFrom(key[1:])
 		m := new(wire.Membership)
 		if damaged = wire.Unmarshal(value, m); damaged != nil {

@@ -8,11 +8,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/outbox"
+	"github.com/strandline/strandline/internal/programs"
 	"github.com/strandline/strandline/internal/strand"
 )
 
@@ -62,7 +62,7 @@ func TestFailoverCommitsEachTransactionOnceWithItsResults(t *testing.T) {
 				for range each {
 					began := time.Now()
 					receipt, err := c.devices[3].exec(increment + " RETURNING n")
-					results, _ := engine.DecodeResults(receipt.Results)
+					results, _ := programs.DecodeResults(receipt.Results)
 					if err != nil || time.Since(began) > 2*time.Second {
 						c.Errorf("after %v: %v", time.Since(began), err)
 					} else if _, repeated := seen.LoadOrStore(results[0].Rows[0][0], true); repeated {

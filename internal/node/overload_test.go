@@ -11,11 +11,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/outbox"
+	"github.com/strandline/strandline/internal/programs"
 	"github.com/strandline/strandline/internal/sequencer"
 	"github.com/strandline/strandline/internal/strand"
 	"github.com/strandline/strandline/internal/wire"
@@ -79,7 +79,7 @@ func (d *device) permanentRows() (n int64) {
 	reading, err := d.strand().Read(d.Context(), strand.Fresh)
 	d.must(err)
 	defer reading.Release()
-	d.must(d.node.Pool().System(reading.Base, func(s engine.System) error {
+	d.must(d.node.Pool().System(reading.Base, func(s programs.System) error {
 		rows, err := s.Query("SELECT count(*) FROM strand_private_outcomes")
 		if err == nil {
 			n, _ = rows[0][0].(int64)

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/strandline/strandline/internal/engine"
+	"github.com/strandline/strandline/internal/programs"
 	"github.com/strandline/strandline/internal/strand"
 	"github.com/strandline/strandline/internal/txn"
 )
@@ -21,7 +21,7 @@ func TestAReadWithQueuedWritesJudgesExpiryByTheStrandsTime(t *testing.T) {
 		tx, err := phone.strand().Transactions().Begin(c.Context(), txn.Options{Level: txn.Queued, ReadOnly: true})
 		c.must(err)
 		defer tx.Close()
-		r, err := tx.Run(c.Context(), engine.Statement{SQL: "SELECT n FROM t"})
+		r, err := tx.Run(c.Context(), programs.Statement{SQL: "SELECT n FROM t"})
 		if c.must(err); r.Rows[0][0] != int64(2) || tx.Outdated()() {
 			c.Errorf("it counts %v, or takes that for outdated", r.Rows)
 		}

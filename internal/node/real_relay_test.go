@@ -11,6 +11,7 @@ import (
 	"github.com/strandline/strandline/internal/mesh"
 	"github.com/strandline/strandline/internal/node"
 	"github.com/strandline/strandline/internal/relay"
+	"github.com/strandline/strandline/internal/relayaddr"
 	"github.com/strandline/strandline/internal/strand"
 )
 
@@ -21,7 +22,7 @@ func runOnRealRelay(t *testing.T, test func(d *device, restartRelay func())) {
 	c, config := &cluster{T: t}, relay.Config{Dir: t.TempDir(), Listen: "127.0.0.1:0"}
 	server, err := relay.Start(config)
 	c.must(err)
-	address, err := relay.ParseAddress(server.Address())
+	address, err := relayaddr.ParseAddress(server.Address())
 	c.must(err)
 	config.Listen = address.HostPort
 	d := &device{cluster: c, name: "d0", fs: vfs.NewCrashableMem(), adapt: func(config *node.Config) {

@@ -8,7 +8,7 @@ import (
 
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
-	"github.com/strandline/strandline/internal/relay"
+	"github.com/strandline/strandline/internal/relayaddr"
 	"github.com/strandline/strandline/internal/roster"
 	"github.com/strandline/strandline/internal/wire"
 )
@@ -172,7 +172,7 @@ func TestALateOutlineDoesNotBringBackAFormerListOfRelays(t *testing.T) {
 		const late = 500 * time.Millisecond
 		admin, phone := c.devices[0], c.newDevice()
 		address := func(host string) string {
-			return relay.Address{HostPort: host + ":1", Key: ids.Device{host[0]}, Weight: 1}.String()
+			return relayaddr.Address{HostPort: host + ":1", Key: ids.Device{host[0]}, Weight: 1}.String()
 		}
 		c.must(admin.op(roster.AddRelay(address("first"))))
 		s, err := phone.node.JoinWithoutCopy(c.Context(), admin.invite("write"), "")

@@ -9,7 +9,7 @@ import (
 
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
-	"github.com/strandline/strandline/internal/relay"
+	"github.com/strandline/strandline/internal/relayaddr"
 	"github.com/strandline/strandline/internal/task"
 	"github.com/strandline/strandline/internal/timing"
 )
@@ -23,7 +23,7 @@ const (
 func (n *Node) inUse(relays []string) []string {
 	used := n.device.Network.Relays(ids.Strand{})
 	return slices.DeleteFunc(slices.Clone(relays), func(text string) bool {
-		a, err := relay.ParseAddress(text)
+		a, err := relayaddr.ParseAddress(text)
 		return err != nil || !slices.ContainsFunc(used, func(r link.RelayState) bool { return r.Address == a.Public() })
 	})
 }

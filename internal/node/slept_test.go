@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/strandline/strandline/internal/engine"
+	"github.com/strandline/strandline/internal/programs"
 	"github.com/strandline/strandline/internal/txn"
 )
 
@@ -20,7 +20,7 @@ func TestTheTimeOfflineCountsASleepThatTheNodeWasNotToldOf(t *testing.T) {
 		tx, err := phone.strand().Transactions().Begin(c.Context(), txn.Options{Level: txn.Stale, ReadOnly: true})
 		c.must(err)
 		defer tx.Close()
-		r, err := tx.Run(c.Context(), engine.Statement{SQL: "SELECT unixepoch()"})
+		r, err := tx.Run(c.Context(), programs.Statement{SQL: "SELECT unixepoch()"})
 		c.must(err)
 		if lag := time.Now().Add(slept).Sub(time.Unix(r.Rows[0][0].(int64), 0)); lag.Abs() > 2*time.Second {
 			c.Errorf("'now' is %v behind", lag)

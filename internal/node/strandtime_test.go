@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/programs"
 	"github.com/strandline/strandline/internal/roster"
 	"github.com/strandline/strandline/internal/strand"
 	"github.com/strandline/strandline/internal/txn"
@@ -97,7 +97,7 @@ func TestANewLeaderWithASlowFellowShowsNoTimeBeforeTheLastCommit(t *testing.T) {
 		c.leader()
 		tx, err := phone.strand().Transactions().Begin(c.Context(), txn.Options{})
 		c.must(err)
-		r, err := tx.Run(c.Context(), engine.Statement{SQL: "SELECT " + nowMs + " - pad FROM t"})
+		r, err := tx.Run(c.Context(), programs.Statement{SQL: "SELECT " + nowMs + " - pad FROM t"})
 		c.must(err)
 		_, _ = tx.Finish(c.Context(), false)
 		if since := r.Rows[0][0].(int64); since < 0 {

@@ -15,7 +15,7 @@ import (
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/pages"
-	"github.com/strandline/strandline/internal/relay"
+	"github.com/strandline/strandline/internal/relayaddr"
 	"github.com/strandline/strandline/internal/rendezvous"
 	"github.com/strandline/strandline/internal/task"
 	"github.com/strandline/strandline/internal/timing"
@@ -86,7 +86,7 @@ func (n *Node) fileTicketsNow() {
 // ownRelays returns the node's relays in its own order: those whose tickets this disk has read, and the rest.
 // Nothing is filed at the latter, where it would replace tickets that the disk may have lost.
 func (n *Node) ownRelays() (read, unread []string) {
-	for _, address := range relay.Hints(n.config.Relays, []ids.Device{n.device.Self}, len(n.config.Relays)) {
+	for _, address := range relayaddr.Hints(n.config.Relays, []ids.Device{n.device.Self}, len(n.config.Relays)) {
 		if by, _ := n.device.Disk.Get(readKey(address)); bytes.Equal(by, n.diskName()) { // after an error it is read again
 			read = append(read, address)
 		} else {
@@ -197,7 +197,7 @@ func (n *Node) tickets() (records [][]byte) {
 	for _, held := range n.worthATicket() {
 		m, voters := held.membership, council.Devices(held.membership.GetCouncil())
 		t := &wire.OwnTicket{Strand: held.id[:], Membership: &wire.Membership{
-			Name: m.GetName(), Relays: relay.Hints(m.GetRelays(), voters, ticketHints), JoinedAt: m.GetJoinedAt(), NoCopy: m.GetNoCopy(),
+			Name: m.GetName(), Relays: relayaddr.Hints(m.GetRelays(), voters, ticketHints), JoinedAt: m.GetJoinedAt(), NoCopy: m.GetNoCopy(),
 			Council: council.Renumbered(m.GetCouncil(), m.GetCouncil().GetNumber(), voters...),
 		}}
 		if record := pack(append(last, t)...); last != nil && len(record) <= rendezvous.MaxRecord {

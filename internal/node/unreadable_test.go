@@ -12,10 +12,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/lab/simnet"
 	"github.com/strandline/strandline/internal/node"
 	"github.com/strandline/strandline/internal/outbox"
+	"github.com/strandline/strandline/internal/programs"
 	"github.com/strandline/strandline/internal/strand"
 	"github.com/strandline/strandline/internal/txn"
 	"github.com/strandline/strandline/internal/wire"
@@ -112,13 +112,13 @@ func TestAReadOnADiskThatHangsForReadsEndsByItsDeadline(t *testing.T) {
 	tx, err := d.strand().Transactions().Begin(t.Context(), txn.Options{Level: txn.Optimistic})
 	d.must(err)
 	defer tx.Close()
-	_, err = tx.Run(t.Context(), engine.Statement{SQL: "SELECT 1"})
+	_, err = tx.Run(t.Context(), programs.Statement{SQL: "SELECT 1"})
 	d.must(err)
 	hung.Store(true)
 	time.AfterFunc(hangsFor, func() { hung.Store(false) })
 	ctx, cancel := context.WithTimeout(t.Context(), deadline)
 	defer cancel()
-	if _, err := tx.Run(ctx, engine.Statement{SQL: "SELECT max(v) FROM cold"}); hung.Load() {
+	if _, err := tx.Run(ctx, programs.Statement{SQL: "SELECT max(v) FROM cold"}); hung.Load() {
 		t.Errorf("it gave %v: %s", err, faultIsGone)
 	}
 }

@@ -8,10 +8,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/programs"
 	"github.com/strandline/strandline/internal/strand"
 	"github.com/strandline/strandline/internal/wire"
 )
@@ -68,7 +68,7 @@ func TestAConflictThatIsSentAgainNamesItsStatement(t *testing.T) {
 		phone.awaitFresh(0)
 		tx := phone.beginOptimistically()
 		for _, sql := range []string{"SELECT 1", "SELECT n FROM t", increment} {
-			_, err := tx.Run(c.Context(), engine.Statement{SQL: sql})
+			_, err := tx.Run(c.Context(), programs.Statement{SQL: sql})
 			c.must(err)
 		}
 		voter.mustExec(increment)

@@ -8,11 +8,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/outbox"
+	"github.com/strandline/strandline/internal/programs"
 	"github.com/strandline/strandline/internal/strand"
 )
 
@@ -97,7 +97,7 @@ func TestALargeTransactionCrossesASlowUplinkOnce(t *testing.T) {
 			}
 			return oneWay + time.Duration(len(message))*time.Second/bytesPerSecond, false
 		})
-		program, err := engine.OneShot([]engine.Statement{{SQL: "UPDATE t SET pad = ?", Args: []any{make([]byte, size)}}}, engine.OneShotOptions{})
+		program, err := programs.OneShot([]programs.Statement{{SQL: "UPDATE t SET pad = ?", Args: []any{make([]byte, size)}}}, programs.OneShotOptions{})
 		c.must(err)
 		if _, err := phone.strand().Submit(c.Context(), strand.Request{Program: program}); err != nil || copies.Load() != 1 {
 			c.Fatalf("it was sent %d times: %v", copies.Load(), err)

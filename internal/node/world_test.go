@@ -21,6 +21,7 @@ import (
 	"github.com/strandline/strandline/internal/mesh"
 	"github.com/strandline/strandline/internal/node"
 	"github.com/strandline/strandline/internal/relay"
+	"github.com/strandline/strandline/internal/relayaddr"
 	"github.com/strandline/strandline/internal/roster"
 	"github.com/strandline/strandline/internal/strand"
 )
@@ -133,7 +134,7 @@ func addressesOf(relays ...*worldRelay) (addresses []string) {
 
 // rankedFor returns the relays in a device's order.
 func (w *world) rankedFor(d *device) (ranked []*worldRelay) {
-	for _, address := range relay.Hints(addressesOf(w.relays...), []ids.Device{d.id}, len(w.relays)) {
+	for _, address := range relayaddr.Hints(addressesOf(w.relays...), []ids.Device{d.id}, len(w.relays)) {
 		ranked = append(ranked, w.relays[slices.Index(addressesOf(w.relays...), address)])
 	}
 	return ranked

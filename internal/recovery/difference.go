@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/strandline/strandline/internal/arbiter"
 	"github.com/strandline/strandline/internal/catchup"
 	"github.com/strandline/strandline/internal/council"
 	"github.com/strandline/strandline/internal/engine"
@@ -38,7 +39,7 @@ type History struct {
 
 // Comparer shows an admin the sides of a fork. It is safe for concurrent use.
 type Comparer struct {
-	*Arbiter
+	*arbiter.Arbiter
 	Replica *replica.Replica
 
 	comparing atomic.Bool
@@ -89,7 +90,7 @@ func reportBoth(ctx context.Context, sides []History) (err error) {
 }
 
 // export saves the history that some voters hold, from the replica if that is of the same one.
-func (c *Comparer) export(ctx context.Context, holders Side, path string) (position uint64, err error) {
+func (c *Comparer) export(ctx context.Context, holders arbiter.Side, path string) (position uint64, err error) {
 	if head, err := c.Replica.Head(); err == nil {
 		defer head.Release()
 		if head.History() == council.History(c.Voters.Voters()) && head.History() == council.History(holders.Voters) {
@@ -120,7 +121,7 @@ func (c *Comparer) export(ctx context.Context, holders Side, path string) (posit
 }
 
 // fetch copies the pages that some voters hold. It fails with no_quorum once that has long gained nothing.
-func (c *Comparer) fetch(ctx context.Context, holders Side, into *store.Pages) error {
+func (c *Comparer) fetch(ctx context.Context, holders arbiter.Side, into *store.Pages) error {
 	errand, donors := ids.NewStrand(), council.Devices(holders.Voters)
 	c.Visit(errand, holders.Relays, donors)
 	defer c.Network.DropCircle(errand)

@@ -8,11 +8,12 @@ import (
 	"slices"
 	"time"
 
+	"github.com/strandline/strandline/internal/arbiter"
 	"github.com/strandline/strandline/internal/council"
-	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/level"
+	"github.com/strandline/strandline/internal/programs"
 	"github.com/strandline/strandline/internal/replica"
 	"github.com/strandline/strandline/internal/roster"
 	"github.com/strandline/strandline/internal/sequencer"
@@ -34,7 +35,7 @@ type Result struct {
 
 // Survivor is an admin's device, or one with an admin's recovery key, that has found no majority. Nothing else may change its replica while it recovers.
 type Survivor struct {
-	*Arbiter
+	*arbiter.Arbiter
 	Key ed25519.PrivateKey
 	// RecoveryKey is nil unless the recovery is to rest on that.
 	RecoveryKey ed25519.PrivateKey
@@ -52,8 +53,8 @@ type Survivor struct {
 	// Abandon saves a copy of a replica that has diverged.
 	Abandon func(ctx context.Context) error
 	// Leave puts the device on another's history, and Enter on the one that it has just started, given the state before.
-	Leave func(Move) error
-	Enter func(m Move, before *replica.State) error
+	Leave func(arbiter.Move) error
+	Enter func(m arbiter.Move, before *replica.State) error
 
 	began time.Time
 }
@@ -184,7 +185,7 @@ func (s Survivor) startHistory(ctx context.Context, head *replica.Draft) error {
 	}
 	first := replica.Beginning{
 		From: head, Councils: append(slices.Clone(councils), next), Seat: seat,
-		Change: func(sys engine.System) error {
+		Change: func(sys programs.System) error {
 			return errors.Join(roster.Recover(sys, s.Self, s.authority(), seat), sequencer.SignRecovery(sys, from.Position))
 		},
 	}
@@ -195,5 +196,5 @@ func (s Survivor) startHistory(ctx context.Context, head *replica.Draft) error {
 		return err
 	}
 	// The admin may have been removed without knowing it, so it keeps a notice of its own recovery as others do.
-	return s.Enter(Move{From: known, To: next, Steps: []*wire.Council{next}}, before)
+	return s.Enter(arbiter.Move{From: known, To: next, Steps: []*wire.Council{next}}, before)
 }

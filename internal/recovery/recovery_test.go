@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/strandline/strandline/internal/arbiter"
 	"github.com/strandline/strandline/internal/council"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/lab/bubble"
@@ -41,11 +42,11 @@ func TestAMoveAbandonsWhatTheNewHistoryLacks(t *testing.T) {
 	first := council.New(0, 2, device(1))
 	a, twin := recoveryOf(first, 100, 5), recoveryOf(first, 100, 5)
 	child := recoveryOf(a, epoch1+10, epoch1+1)
-	move := func(from *wire.Council, steps ...*wire.Council) recovery.Move {
-		return recovery.Move{From: from, To: steps[len(steps)-1], Steps: steps}
+	move := func(from *wire.Council, steps ...*wire.Council) arbiter.Move {
+		return arbiter.Move{From: from, To: steps[len(steps)-1], Steps: steps}
 	}
 	for name, c := range map[string]struct {
-		move     recovery.Move
+		move     arbiter.Move
 		state    *replica.State
 		abandons bool
 	}{
@@ -57,8 +58,8 @@ func TestAMoveAbandonsWhatTheNewHistoryLacks(t *testing.T) {
 		"on a twin":                         {move(a, twin), stateAt(a, epoch1+1, epoch1+1), true},
 		"yet to copy the parent":            {move(a, child), stateAt(first, 100, 5), false},
 		"yet to copy a twin":                {move(a, twin), stateAt(first, 100, 5), false},
-		"going back":                        {recovery.Move{From: a, To: first}, stateAt(a, epoch1+1, epoch1+1), true},
-		"going back before it copied":       {recovery.Move{From: a, To: first}, stateAt(first, 100, 5), false},
+		"going back":                        {arbiter.Move{From: a, To: first}, stateAt(a, epoch1+1, epoch1+1), true},
+		"going back before it copied":       {arbiter.Move{From: a, To: first}, stateAt(first, 100, 5), false},
 		"with no database":                  {move(first, a), new(replica.State), false},
 		"beyond a recovery without a salt":  {move(first, &wire.Council{Epoch: 1, Adopted: 7}), stateAt(first, 8, 1), true},
 		"short of a recovery without salts": {move(first, &wire.Council{Epoch: 1, Adopted: 7}), stateAt(first, 7, 1), false},
@@ -74,13 +75,13 @@ func TestALiarCannotBuryItsFirstRecoveryUnderMore(t *testing.T) {
 	last := first
 	for range 100 {
 		next := recoveryOf(last, 1, 1)
-		recovery.Move{From: last, To: next, Steps: []*wire.Council{next}}.Record(m, recovery.StateOf(stateAt(last, 1, 1)), device(5), time.Now())
+		arbiter.Move{From: last, To: next, Steps: []*wire.Council{next}}.Record(m, recovery.StateOf(stateAt(last, 1, 1)), device(5), time.Now())
 		last = next
 	}
 	if open := m.GetNotices(); len(open) > 8 || open[0].GetFormer() != first {
 		t.Fatalf("%d appeals are open, the first to %v", len(open), open[0].GetFormer())
 	}
-	if (recovery.Move{From: last, To: first}).Record(m, recovery.StateOf(stateAt(last, 1, 1)), device(5), time.Now()); len(m.GetNotices()) != 0 {
+	if (arbiter.Move{From: last, To: first}).Record(m, recovery.StateOf(stateAt(last, 1, 1)), device(5), time.Now()); len(m.GetNotices()) != 0 {
 		t.Fatal("after going back, these are still open:", m.GetNotices())
 	}
 }
@@ -88,7 +89,7 @@ func TestALiarCannotBuryItsFirstRecoveryUnderMore(t *testing.T) {
 // emptyNetwork has no records.
 type emptyNetwork struct{ link.Network }
 
-type contact = recovery.Voters
+type contact = arbiter.Voters
 
 type voters struct {
 	contact
@@ -138,13 +139,13 @@ func TestOnlyAMajorityOfTheFormerVotersHaltsARecovery(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()
 			m, state := new(wire.Membership), stateAt(former, 1, 1)
-			recovery.Move{From: former, To: believed, Steps: []*wire.Council{believed}}.Record(m, recovery.StateOf(state), device(5), time.Now())
+			arbiter.Move{From: former, To: believed, Steps: []*wire.Council{believed}}.Record(m, recovery.StateOf(state), device(5), time.Now())
 			var jobs sync.WaitGroup
-			recovery.NewArbiter(recovery.Options{
+			arbiter.New(arbiter.Options{
 				Strand: strand, Self: device(5), Network: emptyNetwork{}, Voters: voters{current: believed}, Now: time.Now,
-				State: func() recovery.State { return recovery.StateOf(state) }, Membership: func() *wire.Membership { return m },
+				State: func() arbiter.State { return recovery.StateOf(state) }, Membership: func() *wire.Membership { return m },
 				Remember: func(change func(*wire.Membership)) error { change(m); return nil },
-				Move: func(_ context.Context, move recovery.Move) error {
+				Move: func(_ context.Context, move arbiter.Move) error {
 					t.Errorf("%s: it moves unasked, to %v", name, move.To)
 					return nil
 				},

@@ -1,8 +1,11 @@
 package recovery
 
-import "github.com/strandline/strandline/internal/replica"
+import (
+	"github.com/strandline/strandline/internal/arbiter"
+	"github.com/strandline/strandline/internal/replica"
+)
 
 // StateOf is what an arbiter needs of a replica's state.
-func StateOf(s *replica.State) State {
-	return State{Roster: s.Roster, Councils: s.Config.GetCouncils(), History: s.History(), Point: s.Point(), Usable: s.Usable()}
+func StateOf(s *replica.State) arbiter.State {
+	return arbiter.State{Roster: s.Roster, Councils: s.Config.GetCouncils(), History: s.History(), Point: s.Point(), Usable: s.Usable()}
 }

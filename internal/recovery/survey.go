@@ -14,6 +14,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/strandline/strandline/internal/arbiter"
 	"github.com/strandline/strandline/internal/council"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
@@ -46,7 +47,7 @@ type progress struct {
 	device ids.Device
 	index  uint64
 	// move is set if the device is on a later history than this one.
-	move *Move
+	move *arbiter.Move
 	// unproven says that only the device's word shows that history to be an admin's.
 	unproven bool
 	// silent says that the device may have something to offer, but has not said so.
@@ -320,7 +321,7 @@ func (s Survivor) copyBest(ctx context.Context, answers []progress) (donor progr
 
 // checkDead fails unless a later history's majority is gone too. One that works is for the admin to follow, or not:
 // its founder may have been removed, and would be sent this device's queued writes.
-func (s Survivor) checkDead(ctx context.Context, m Move) error {
+func (s Survivor) checkDead(ctx context.Context, m arbiter.Move) error {
 	answers, err := s.survey(ctx, slices.DeleteFunc(council.Devices(m.To), func(d ids.Device) bool { return d == s.Self }))
 	if err != nil {
 		return err

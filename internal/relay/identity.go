@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/relayaddr"
 	"github.com/strandline/strandline/internal/secretfile"
 )
 
@@ -30,22 +31,22 @@ func checkFolder(dir string) error {
 
 // loadIdentity reads the relay's key and pass, and makes whichever is missing.
 // They are separate files so that an operator can change the pass by deleting one.
-func loadIdentity(dir string) (ed25519.PrivateKey, Pass, error) {
+func loadIdentity(dir string) (ed25519.PrivateKey, relayaddr.Pass, error) {
 	if dir == "" {
-		return nil, Pass{}, errors.New("a relay needs a folder for its key")
+		return nil, relayaddr.Pass{}, errors.New("a relay needs a folder for its key")
 	}
 	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return nil, Pass{}, err
+		return nil, relayaddr.Pass{}, err
 	}
 	seed, err := loadSecret(filepath.Join(dir, keyFile), ed25519.SeedSize)
 	if err != nil {
-		return nil, Pass{}, err
+		return nil, relayaddr.Pass{}, err
 	}
-	pass, err := loadSecret(filepath.Join(dir, "relay.pass"), len(Pass{}))
+	pass, err := loadSecret(filepath.Join(dir, "relay.pass"), len(relayaddr.Pass{}))
 	if err != nil {
-		return nil, Pass{}, err
+		return nil, relayaddr.Pass{}, err
 	}
-	return ed25519.NewKeyFromSeed(seed), Pass(pass), nil
+	return ed25519.NewKeyFromSeed(seed), relayaddr.Pass(pass), nil
 }
 
 func loadSecret(path string, size int) ([]byte, error) {

@@ -19,6 +19,7 @@ import (
 	"github.com/strandline/strandline/internal/lab/bubble"
 	"github.com/strandline/strandline/internal/lab/packetnet"
 	"github.com/strandline/strandline/internal/noisekey"
+	"github.com/strandline/strandline/internal/relayaddr"
 )
 
 func must[T any](v T, err error) T {
@@ -73,7 +74,7 @@ type visitor struct {
 	device  ids.Device
 	socket  datagram.Socket
 	hello   *hop.Hello
-	pass    Pass
+	pass    relayaddr.Pass
 	counter uint64
 	// sent holds every packet that it has sent.
 	sent [][]byte

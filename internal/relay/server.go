@@ -26,6 +26,7 @@ import (
 	"github.com/strandline/strandline/internal/datagram"
 	"github.com/strandline/strandline/internal/hop"
 	"github.com/strandline/strandline/internal/noisekey"
+	"github.com/strandline/strandline/internal/relayaddr"
 	"github.com/strandline/strandline/internal/rendezvous"
 	"github.com/strandline/strandline/internal/task"
 	"github.com/strandline/strandline/internal/timing"
@@ -65,7 +66,7 @@ const lockFile = "lock"
 
 // Server is a running relay.
 type Server struct {
-	address   Address
+	address   relayaddr.Address
 	successor string
 	log       *slog.Logger
 	metrics   *metrics
@@ -105,7 +106,7 @@ func Start(c Config) (*Server, error) {
 	}
 	self := noisekey.New(key)
 	s := &Server{
-		address:    Address{Key: self.Device, Pass: pass, Weight: 1},
+		address:    relayaddr.Address{Key: self.Device, Pass: pass, Weight: 1},
 		log:        cmp.Or(c.Logger, slog.New(slog.DiscardHandler)),
 		checker:    hop.NewChecker(self, pass),
 		run:        hop.NewRun(),
@@ -171,7 +172,7 @@ func (s *Server) retire(successor string) error {
 	if successor == "" {
 		return nil
 	}
-	a, err := ParseAddress(successor)
+	a, err := relayaddr.ParseAddress(successor)
 	if err != nil {
 		return fmt.Errorf("its successor is %w", err)
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/strandline/strandline/internal/hop"
+	"github.com/strandline/strandline/internal/relayaddr"
 	"github.com/strandline/strandline/internal/timing"
 )
 
@@ -32,7 +33,7 @@ func TestKeyAndPassPersistAndDamageIsExplained(t *testing.T) {
 		t.Errorf("the address changed from %s to %s", first, again)
 	}
 	os.Remove(filepath.Join(c.Dir, "relay.pass"))
-	if fresh := must(ParseAddress(address())); fresh.String() == first || !strings.HasPrefix(first, fresh.Public()) {
+	if fresh := must(relayaddr.ParseAddress(address())); fresh.String() == first || !strings.HasPrefix(first, fresh.Public()) {
 		t.Error("deleting the pass must change it, and only it")
 	}
 	_ = os.WriteFile(filepath.Join(c.Dir, "relay.key"), []byte("junk"), 0o600)

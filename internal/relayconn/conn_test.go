@@ -10,14 +10,14 @@ import (
 	"github.com/strandline/strandline/internal/hop"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/noisekey"
-	"github.com/strandline/strandline/internal/relay"
+	"github.com/strandline/strandline/internal/relayaddr"
 	"github.com/strandline/strandline/internal/timing/timingtest"
 )
 
 func keyOf(n byte) ed25519.PrivateKey { return ed25519.NewKeyFromSeed(bytes.Repeat([]byte{n}, 32)) }
 
-func addressOf(n byte) relay.Address {
-	return relay.Address{HostPort: "127.0.0.1:1", Key: ids.DeviceOf(keyOf(n)), Weight: 1}
+func addressOf(n byte) relayaddr.Address {
+	return relayaddr.Address{HostPort: "127.0.0.1:1", Key: ids.DeviceOf(keyOf(n)), Weight: 1}
 }
 
 func newSet() *Set {
@@ -103,7 +103,7 @@ func TestRelaysPacketIsNewsOnceAndOnlyInItsRun(t *testing.T) {
 // Only pings find that a relay has failed, dial it again, and find that it is back.
 func TestSilentRelayIsStillPingedWhileSessionsTakeEveryRetry(t *testing.T) {
 	s, now := newSet(), time.Now()
-	s.SetNeeds([]Need{{Relays: []relay.Address{addressOf(1)}, Count: 1}}, false, false)
+	s.SetNeeds([]Need{{Relays: []relayaddr.Address{addressOf(1)}, Count: 1}}, false, false)
 	c, pings := s.Conn(addressOf(1)), 0
 	for range 300 {
 		for s.Retries.Spend(now) {

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/strandline/strandline/internal/relay"
+	"github.com/strandline/strandline/internal/relayaddr"
 )
 
 // Two connections that both reserved at one relay would each take the other for a clone.
@@ -14,7 +14,7 @@ func TestARetiredRelayLeadsToItsSuccessorsPresentConnection(t *testing.T) {
 	s.Conn(retired).noteSuccessor(successor.String())
 	heir := &Conn{set: s}
 	s.Conn(successor).giveWay(time.Now(), heir)
-	if got := s.Conns([]relay.Address{retired, successor}); !slices.Equal(got, []*Conn{s.Conn(retired), heir}) {
+	if got := s.Conns([]relayaddr.Address{retired, successor}); !slices.Equal(got, []*Conn{s.Conn(retired), heir}) {
 		t.Error("two relays have", len(got), "connections")
 	}
 }

@@ -9,7 +9,7 @@ import (
 
 	"github.com/strandline/strandline/internal/datagram"
 	"github.com/strandline/strandline/internal/hop"
-	"github.com/strandline/strandline/internal/relay"
+	"github.com/strandline/strandline/internal/relayaddr"
 	"github.com/strandline/strandline/internal/timing"
 )
 
@@ -48,9 +48,9 @@ func newNamed(storage bool, hostPorts []string, ips ...netip.Addr) *named {
 		n.lookUps++
 		return append([]netip.Addr(nil), ips...), nil
 	}
-	var addresses []relay.Address
+	var addresses []relayaddr.Address
 	for _, hostPort := range hostPorts {
-		addresses = append(addresses, relay.Address{HostPort: hostPort, Key: addressOf(1).Key, Weight: 1})
+		addresses = append(addresses, relayaddr.Address{HostPort: hostPort, Key: addressOf(1).Key, Weight: 1})
 	}
 	n.SetNeeds([]Need{{Relays: addresses, Count: 1}}, storage, false)
 	n.conn = n.Conn(addresses[0])

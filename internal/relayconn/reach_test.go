@@ -6,10 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/strandline/strandline/internal/relay"
+	"github.com/strandline/strandline/internal/relayaddr"
 )
 
-func addressesOfOneRelay(firstPort, n int) (addresses []relay.Address) {
+func addressesOfOneRelay(firstPort, n int) (addresses []relayaddr.Address) {
 	for i := range n {
 		a := addressOf(1)
 		a.HostPort, a.Weight = fmt.Sprint("127.0.0.1:", firstPort+i), 2

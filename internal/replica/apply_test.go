@@ -16,6 +16,7 @@ import (
 	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/pages"
+	"github.com/strandline/strandline/internal/programs"
 	"github.com/strandline/strandline/internal/roster"
 	"github.com/strandline/strandline/internal/store"
 	"github.com/strandline/strandline/internal/wire"
@@ -43,7 +44,7 @@ func newHistory(t testing.TB) *history {
 	t.Cleanup(h.pool.Close)
 	w := check(h.pool.NewWriter(pages.Empty{}))
 	defer w.Close()
-	check(0, w.System(func(s engine.System) error {
+	check(0, w.System(func(s programs.System) error {
 		check(0, roster.Genesis(s, roster.Founding{Name: "s", Device: ids.Device{1}, Seat: 1, Consent: make([]byte, 64)}))
 		return s.Exec(`CREATE TABLE accounts(id INTEGER PRIMARY KEY, balance INT, name TEXT);
 			CREATE TABLE payments(id INTEGER PRIMARY KEY, payer INT, payee INT, memo BLOB); CREATE INDEX by_payer ON payments(payer);
@@ -72,7 +73,7 @@ func (h *history) add(c pages.Changes, tables ...string) {
 
 func (h *history) open(t testing.TB, fs vfs.FS, dir string) *Replica {
 	disk := check(store.Open(dir, store.Options{FS: fs}))
-	first := Beginning{From: h.first, Change: func(engine.System) error { return nil }, Councils: []*wire.Council{council.New(0, 0, ids.Device{1})}, Seat: 1}
+	first := Beginning{From: h.first, Change: func(programs.System) error { return nil }, Councils: []*wire.Council{council.New(0, 0, ids.Device{1})}, Seat: 1}
 	check(0, first.Install(t.Context(), h.pool, check(disk.Pages(ids.Strand{1}))))
 	r := check(Open(Options{
 		Strand: ids.Strand{1}, Disk: disk, Pool: h.pool, Logger: slog.New(slog.DiscardHandler),
@@ -210,7 +211,7 @@ func BenchmarkFollow(b *testing.B) {
 	defer w.Close()
 	for range payments {
 		payer, payee := random.IntN(40), random.IntN(40)
-		check(0, w.System(func(s engine.System) error {
+		check(0, w.System(func(s programs.System) error {
 			check(0, s.Exec(`UPDATE accounts SET balance = balance + iif(id = ?1, -1, 1) WHERE id IN (?1, ?2)`, payer, payee))
 			return s.Exec(`INSERT INTO payments(payer, payee, memo) VALUES (?, ?, ?)`, payer, payee, fmt.Sprintf("%x%x", random.Uint64(), random.Uint64()))
 		}))

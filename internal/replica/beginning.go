@@ -7,6 +7,7 @@ import (
 	"github.com/strandline/strandline/internal/council"
 	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/pages"
+	"github.com/strandline/strandline/internal/programs"
 	"github.com/strandline/strandline/internal/store"
 	"github.com/strandline/strandline/internal/wire"
 )
@@ -15,7 +16,7 @@ import (
 type Beginning struct {
 	// From is the database, to which the system makes one Change.
 	From   pages.Source
-	Change func(engine.System) error
+	Change func(programs.System) error
 	// Councils ends with the history's first, whose only voter takes Seat.
 	Councils []*wire.Council
 	Seat     uint64

@@ -9,6 +9,7 @@ import (
 	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/pages"
+	"github.com/strandline/strandline/internal/programs"
 	"github.com/strandline/strandline/internal/store"
 	"github.com/strandline/strandline/internal/wire"
 )
@@ -20,7 +21,7 @@ func TestABeginningTakesNoDiskBesideAnUnfinishedCopy(t *testing.T) {
 	t.Cleanup(func() { check(0, disk.Close()) })
 	held := check(disk.Pages(ids.Strand{1}))
 	begin := func(from pages.Source, epoch uint64, sql string) {
-		change := func(s engine.System) error { return s.Exec(sql) }
+		change := func(s programs.System) error { return s.Exec(sql) }
 		check(0, Beginning{From: from, Change: change, Councils: []*wire.Council{council.New(epoch, 0, ids.Device{1})}, Seat: 1}.Install(t.Context(), pool, held))
 	}
 	begin(pages.Empty{}, 0, `CREATE TABLE t AS SELECT printf('%.500000c', 'x') AS v`)

@@ -7,8 +7,8 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/pages"
+	"github.com/strandline/strandline/internal/programs"
 	"github.com/strandline/strandline/internal/roster"
 	"github.com/strandline/strandline/internal/wire"
 )
@@ -93,7 +93,7 @@ func (d *Draft) Roster() (r *roster.Roster, err error) {
 		return nil, err
 	}
 	defer own.Close()
-	err = own.System(func(sys engine.System) error {
+	err = own.System(func(sys programs.System) error {
 		r, err = roster.Load(sys)
 		return err
 	})

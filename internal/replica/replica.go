@@ -16,6 +16,7 @@ import (
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/pages"
+	"github.com/strandline/strandline/internal/programs"
 	"github.com/strandline/strandline/internal/quota"
 	"github.com/strandline/strandline/internal/roster"
 	"github.com/strandline/strandline/internal/store"
@@ -243,7 +244,7 @@ func (r *Replica) begin(first *State) {
 // loadRoster reads the rows of the touched ids into s, or all rows given none.
 func (r *Replica) loadRoster(s *State, src pages.Source, touched []string) error {
 	before := s.Roster
-	return r.Pool.System(r.base(s, src), func(sys engine.System) (err error) {
+	return r.Pool.System(r.base(s, src), func(sys programs.System) (err error) {
 		if len(touched) == 0 {
 			s.Roster, err = roster.Load(sys)
 		} else {

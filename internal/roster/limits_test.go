@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/programs"
 )
 
 func TestANameIsNobodysID(t *testing.T) {
@@ -34,7 +34,7 @@ func TestAMemberCannotUseUpTheAdminsDevices(t *testing.T) {
 	w := newWorld(t)
 	w.join("eve", "read,devices")
 	eve := w.roster().Devices[device("eve")].Member
-	w.ok(w.writer.System(func(s engine.System) error {
+	w.ok(w.writer.System(func(s programs.System) error {
 		for i := range maxDevices - 2 {
 			id := device(fmt.Sprint("gone", i)).String()
 			w.ok(s.Exec(`INSERT INTO strand_devices VALUES (?1, ?2, 0, 0, ?2, 0, 0)`, id, eve))
@@ -55,7 +55,7 @@ func TestALinkAgesWhileTheVotersAreOffAfterAClockWasCorrected(t *testing.T) {
 			apply := func(actor string, op []byte, sole SoleClock) error {
 				w.position++
 				c, r := Context{Strand: strand, Actor: device(actor), Now: ahead, Latest: wall, Sole: sole, Position: w.position}, w.roster()
-				return w.writer.System(func(s engine.System) error { _, err := r.Apply(s, c, op); return err })
+				return w.writer.System(func(s programs.System) error { _, err := r.Apply(s, c, op); return err })
 			}
 			l.Key = key("made after the jump")
 			offer := Offer{Kind: NewMember, Key: l.PublicKey(), Lifetime: time.Hour}
@@ -91,7 +91,7 @@ func TestALinkSurvivesAMoveToAnOnlyVoterWhoseClockWasOnceAhead(t *testing.T) {
 			apply := func(actor string, op []byte, sole SoleClock) error {
 				w.position++
 				c, r := Context{Strand: strand, Actor: device(actor), Now: w.now, Latest: w.now, Sole: sole, Position: w.position}, w.roster()
-				return w.writer.System(func(s engine.System) error { _, err := r.Apply(s, c, op); return err })
+				return w.writer.System(func(s programs.System) error { _, err := r.Apply(s, c, op); return err })
 			}
 			l.Key = key("made before the move")
 			offer := Offer{Kind: NewMember, Key: l.PublicKey(), Lifetime: time.Hour}

@@ -8,9 +8,9 @@ import (
 
 	"github.com/strandline/strandline/internal/caps"
 	"github.com/strandline/strandline/internal/council"
-	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/programs"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -144,7 +144,7 @@ func (w *world) closeBy(actor, admin string, from, lastCommit uint64) (wire.Ruli
 	recovery := council.NewRecovery(key(admin), ids.Strand{}, first, first, council.Point{Index: from, Term: 1}, w.now)
 	history := History{Councils: []*wire.Council{first}, LastCommit: func(*wire.Council) council.Point { return council.Point{Index: lastCommit, Term: 1} }}
 	before := w.roster()
-	err := w.writer.System(func(s engine.System) error {
+	err := w.writer.System(func(s programs.System) error {
 		_, err := before.Apply(s, Context{Actor: device(actor), History: history}, Close(recovery))
 		return err
 	})
@@ -180,7 +180,7 @@ func TestARightThatAnEarlierReleaseGaveBackTakesNoCommit(t *testing.T) {
 	w.join("ada", "admin")
 	early := w.position
 	w.ok(w.do("root", Grant("ada", caps.MustParse("write"))))
-	w.ok(w.writer.System(func(s engine.System) error { // which is all that its grant wrote
+	w.ok(w.writer.System(func(s programs.System) error { // which is all that its grant wrote
 		return s.Exec(`UPDATE strand_members SET can = ? WHERE name = 'ada'`, caps.MustParse("admin").String())
 	}))
 	if ruling, err := w.closeBy("root", "ada", early, w.position); ruling != wire.Ruling_RULING_FROZEN {

@@ -11,10 +11,10 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/strandline/strandline/internal/caps"
-	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/invite"
+	"github.com/strandline/strandline/internal/programs"
 )
 
 func TestAnInvitationAdmitsOneDevice(t *testing.T) {
@@ -219,7 +219,7 @@ func TestASleeperKeepsADiscoveryKey(t *testing.T) {
 func TestAMembersTableCannotObstructItsRemoval(t *testing.T) {
 	w := newWorld(t)
 	w.join("ada", "schema")
-	w.ok(w.writer.System(func(s engine.System) error {
+	w.ok(w.writer.System(func(s programs.System) error {
 		return s.Exec(`CREATE TABLE json_each(v); CREATE TABLE json_tree(v); CREATE TABLE generate_series(v)`)
 	}))
 	w.ok(w.do("root", Remove("ada")))
@@ -247,7 +247,7 @@ func TestRecoverLeavesOneStorageDevice(t *testing.T) {
 	w.ok(w.redeem("host", w.link("root", Offer{Kind: NewHost})))
 	w.holds("host", "read,storage")
 	by := func(name string) error {
-		return w.writer.System(func(s engine.System) error { return Recover(s, device(name), device(name), 9) })
+		return w.writer.System(func(s programs.System) error { return Recover(s, device(name), device(name), 9) })
 	}
 	w.is(by("host"), failure.Forbidden)
 	w.ok(by("ada"))

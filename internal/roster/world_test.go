@@ -14,7 +14,8 @@ import (
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/invite"
 	"github.com/strandline/strandline/internal/pages"
-	"github.com/strandline/strandline/internal/relay"
+	"github.com/strandline/strandline/internal/programs"
+	"github.com/strandline/strandline/internal/relayaddr"
 )
 
 // world is one strand's leader, with devices known by name. It starts with the admin "root".
@@ -39,7 +40,7 @@ func key(name string) ed25519.PrivateKey {
 func device(name string) ids.Device { return ids.DeviceOf(key(name)) }
 
 func relayAt(n byte) string {
-	return relay.Address{HostPort: fmt.Sprintf("127.0.0.1:%d", 4000+int(n)), Key: ids.Device{n}}.String()
+	return relayaddr.Address{HostPort: fmt.Sprintf("127.0.0.1:%d", 4000+int(n)), Key: ids.Device{n}}.String()
 }
 
 func newWorld(t testing.TB) *world {
@@ -49,7 +50,7 @@ func newWorld(t testing.TB) *world {
 	}
 	t.Cleanup(writer.Close)
 	w := &world{TB: t, writer: writer, now: time.Unix(1_800_000_000, 0), seated: map[ids.Device]bool{}}
-	w.ok(writer.System(func(s engine.System) error {
+	w.ok(writer.System(func(s programs.System) error {
 		return Genesis(s, Founding{
 			Strand: strand, Name: "market", MemberName: "root", Device: device("root"), Seat: 1,
 			Consent: SignConsent(key("root"), strand), Relays: []string{relayAt(1)}, Now: w.now,
@@ -76,7 +77,7 @@ func (w *world) apply(actor string, op []byte) (result []byte, err error) {
 	c.Applied = w.position - 1
 	before, kept := w.roster(), w.roster()
 	var o Outcome
-	err = w.writer.System(func(s engine.System) (err error) {
+	err = w.writer.System(func(s programs.System) (err error) {
 		o, err = before.Apply(s, c, op)
 		return err
 	})
@@ -95,7 +96,7 @@ func (w *world) do(actor string, op []byte) error {
 }
 
 func (w *world) roster() (r *Roster) {
-	w.ok(w.writer.System(func(s engine.System) (err error) {
+	w.ok(w.writer.System(func(s programs.System) (err error) {
 		r, err = Load(s)
 		return err
 	}))

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/programs"
 	"github.com/strandline/strandline/internal/uptime"
 )
 
@@ -46,7 +46,7 @@ func redeemAfter(t *testing.T, passed time.Duration, atIssue, later clocks) (*wo
 			c.Earliest = actual
 		}
 		r := w.roster()
-		return w.writer.System(func(s engine.System) error { _, err := r.Apply(s, c, op); return err })
+		return w.writer.System(func(s programs.System) error { _, err := r.Apply(s, c, op); return err })
 	}
 	l.Key = key("timed")
 	w.ok(apply("root", Invite(Offer{Kind: NewMember, Key: l.PublicKey(), Lifetime: time.Hour}), atIssue))

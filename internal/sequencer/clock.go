@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/strandline/strandline/internal/engine"
+	"github.com/strandline/strandline/internal/programs"
 	"github.com/strandline/strandline/internal/task"
 )
 
@@ -57,7 +57,7 @@ func (s *Sequencer) loadTime() error {
 		return err
 	}
 	defer committed.Release()
-	return s.Pool.System(committed.Base(), func(sys engine.System) error {
+	return s.Pool.System(committed.Base(), func(sys programs.System) error {
 		reached, err := storedTime(sys)
 		s.clock.set(reached)
 		if scrub, unread := storedScrub(sys); unread == nil && (!scrub.Done() || !scrub.checking.Done) { // a strand that is only read needs it too
@@ -68,7 +68,7 @@ func (s *Sequencer) loadTime() error {
 }
 
 // storedTime returns a time that no commit has passed. The strand's is saved only when its second has changed.
-func storedTime(s engine.System) (time.Time, error) {
+func storedTime(s programs.System) (time.Time, error) {
 	rows, err := s.Query(`SELECT state FROM strand_private_sessions WHERE id = 0`)
 	if err != nil {
 		return time.Time{}, err

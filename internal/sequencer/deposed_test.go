@@ -14,6 +14,7 @@ import (
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/pages"
+	"github.com/strandline/strandline/internal/programs"
 	"github.com/strandline/strandline/internal/replica"
 	"github.com/strandline/strandline/internal/roster"
 	"github.com/strandline/strandline/internal/store"
@@ -33,7 +34,7 @@ func foundedReplica(t *testing.T, pool *engine.Pool) *replica.Replica {
 	check(err)
 	held, err := disk.Pages(strand)
 	check(err)
-	genesis := func(s engine.System) error {
+	genesis := func(s programs.System) error {
 		return roster.Genesis(s, roster.Founding{Name: "s", Device: founder, Seat: 1, Consent: make([]byte, 64)})
 	}
 	check(replica.Beginning{From: pages.Empty{}, Change: genesis, Councils: []*wire.Council{council.New(0, 0, founder)}, Seat: 1}.Install(t.Context(), pool, held))

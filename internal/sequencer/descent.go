@@ -6,6 +6,7 @@ import (
 
 	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/pages"
+	"github.com/strandline/strandline/internal/programs"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -25,7 +26,7 @@ func (s State) Tenure(pool *engine.Pool) (name uint64, err error) {
 		return 0, err
 	}
 	defer w.Close()
-	err = w.System(func(sys engine.System) (err error) {
+	err = w.System(func(sys programs.System) (err error) {
 		name, err = TenureAt(sys, s.Position)
 		return err
 	})
@@ -64,7 +65,7 @@ func Descends(ctx context.Context, pool *engine.Pool, earlier, later State) (boo
 }
 
 func tenuresIn(w *engine.Writer, n int64) (tenures []tenure, err error) {
-	err = w.System(func(s engine.System) (err error) {
+	err = w.System(func(s programs.System) (err error) {
 		tenures, err = lastTenures(s, n)
 		return err
 	})
@@ -103,7 +104,7 @@ func lacksVerdicts(ctx context.Context, before, now *engine.Writer) (bool, error
 // highestNumbers returns, by name, those of the next sessions after a row, and the last one's row.
 func highestNumbers(w *engine.Writer, after int64) (highest map[string]uint64, last int64, err error) {
 	var rows [][]any
-	if err := w.System(func(s engine.System) (err error) {
+	if err := w.System(func(s programs.System) (err error) {
 		rows, err = s.Query(selectSessions, after, int64(sessionsPerQuery))
 		return err
 	}); err != nil {

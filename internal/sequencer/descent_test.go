@@ -6,13 +6,14 @@ import (
 
 	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/pages"
+	"github.com/strandline/strandline/internal/programs"
 )
 
 // changer returns a pool, and a way to change pages with it.
-func changer(t *testing.T) (*engine.Pool, func(pages.Source, func(engine.System) error) pages.Source) {
+func changer(t *testing.T) (*engine.Pool, func(pages.Source, func(programs.System) error) pages.Source) {
 	pool := engine.NewPool(t.TempDir())
 	t.Cleanup(pool.Close)
-	return pool, func(base pages.Source, fn func(engine.System) error) pages.Source {
+	return pool, func(base pages.Source, fn func(programs.System) error) pages.Source {
 		w, err := pool.NewWriter(base)
 		if err == nil {
 			defer w.Close()
@@ -30,7 +31,7 @@ func TestTenuresShowWhetherAStateDescendsFromAnother(t *testing.T) {
 	pool, change := changer(t)
 	// Each tenure commits as many times, and is named after the one before.
 	after := func(s State, name, tenures, commits uint64) State {
-		return State{Pages: change(s.Pages, func(sys engine.System) (err error) {
+		return State{Pages: change(s.Pages, func(sys programs.System) (err error) {
 			for i := range tenures {
 				err = errors.Join(err, addTenure(sys, name+i, s.Position+i*commits))
 			}
@@ -61,7 +62,7 @@ func TestTenuresShowWhetherAStateDescendsFromAnother(t *testing.T) {
 			t.Errorf("%s: got %v, %v", name, descends, err)
 		}
 	}
-	change(old.Pages, func(sys engine.System) error {
+	change(old.Pages, func(sys programs.System) error {
 		if kept, _ := lastTenures(sys, 1e6); len(kept) != maxTenures {
 			t.Errorf("%d rows are kept", len(kept))
 		}
@@ -80,12 +81,12 @@ func TestTenuresShowWhetherAStateDescendsFromAnother(t *testing.T) {
 func TestSessionsShowALostVerdictWhereverItsRowIs(t *testing.T) {
 	const sessions = 2*sessionsPerQuery + 1
 	pool, change := changer(t)
-	store := func(sys engine.System, row int64, name int, highest uint64) error {
+	store := func(sys programs.System, row int64, name int, highest uint64) error {
 		s := &session{row: row, name: shortName(nil, []byte{byte(name), byte(name >> 8)})}
 		s.Highest = highest
 		return s.store(sys)
 	}
-	base := change(pages.Empty{}, func(sys engine.System) error {
+	base := change(pages.Empty{}, func(sys programs.System) error {
 		err := CreateTables(sys)
 		for name := range sessions {
 			err = errors.Join(err, store(sys, 0, name, 5))
@@ -93,13 +94,13 @@ func TestSessionsShowALostVerdictWhereverItsRowIs(t *testing.T) {
 		return err
 	})
 	raise := func(row int64) pages.Source {
-		return change(base, func(sys engine.System) error { return store(sys, row, 0, 6) })
+		return change(base, func(sys programs.System) error { return store(sys, row, 0, 6) })
 	}
 	add := func(name int) pages.Source {
-		return change(base, func(sys engine.System) error { return store(sys, 0, name, 1) })
+		return change(base, func(sys programs.System) error { return store(sys, 0, name, 1) })
 	}
 	// A chunk's name is its id, which can be as long as a session's name.
-	staged := change(base, func(sys engine.System) error { return sys.Exec(insertChunk, int64(-1e14), []byte{2, 16, 9}) })
+	staged := change(base, func(sys programs.System) error { return sys.Exec(insertChunk, int64(-1e14), []byte{2, 16, 9}) })
 	for name, c := range map[string]struct {
 		earlier, later pages.Source
 		lacks          bool

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/protocol"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -50,7 +51,7 @@ func TestAMigrationHoldsUpNoRemovalAndLeavesABoundedDebt(t *testing.T) {
 	if waited := q.wait(t, removal); waited > 10*time.Millisecond {
 		t.Fatal("the removal waited", waited)
 	}
-	if waited := q.wait(t, write); waited > MaxTime+10*time.Millisecond {
+	if waited := q.wait(t, write); waited > protocol.MaxTime+10*time.Millisecond {
 		t.Error("the next write waited", waited)
 	}
 }

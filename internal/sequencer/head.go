@@ -15,6 +15,8 @@ import (
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/pages"
+	"github.com/strandline/strandline/internal/programs"
+	"github.com/strandline/strandline/internal/protocol"
 	"github.com/strandline/strandline/internal/roster"
 	"github.com/strandline/strandline/internal/store"
 	"github.com/strandline/strandline/internal/task"
@@ -35,7 +37,7 @@ const (
 )
 
 // Budget holds those of the limits that the engine enforces.
-var Budget = engine.Budget{Time: MaxTime, SchemaTime: MaxSchemaTime, MaxPages: MaxStrandPages, MaxDirtyPages: MaxDirtyPages}
+var Budget = engine.Budget{Time: protocol.MaxTime, SchemaTime: MaxSchemaTime, MaxPages: MaxStrandPages, MaxDirtyPages: MaxDirtyPages}
 
 // head is the end of the order: the committed state, the batches in flight, and the batch being built.
 // It belongs to the goroutine that runs SQL.
@@ -180,7 +182,7 @@ func (h *head) judge(j *job) error {
 	if err == nil || j.committed || isDiskFault(err) {
 		return err
 	}
-	if engine.IsShortage(err) {
+	if failure.IsShortage(err) {
 		h.Short(err)
 	} else {
 		h.Logger.Warn("a transaction could not be judged, and was refused", "device", j.from, "error", err)
@@ -217,7 +219,7 @@ func (h *head) findVerdict(j *job) error {
 	member, allowed, denial := h.roster.Authority(j.from)
 	// Storage that is restored from such a copy must still get its seat, since the strand counts on it. No Op is ever queued.
 	if device := h.roster.Devices[j.from]; denial == nil && j.submit.GetJoinedAt() < device.Since && (!device.Storage || j.tx.GetOp() == nil) {
-		denial = ErrJoinedAgain
+		denial = protocol.ErrJoinedAgain
 	}
 	if session.share, err = h.memory.shareOf(member, allowed); err != nil {
 		return err
@@ -250,7 +252,7 @@ func (h *head) findVerdict(j *job) error {
 			h.refuse(reason, j)
 			return nil
 		}
-		verdict, err = h.runOnce(j, engine.Env{Device: j.from, Member: member, Caps: allowed})
+		verdict, err = h.runOnce(j, programs.Env{Device: j.from, Member: member, Caps: allowed})
 		if errors.Is(err, errNoVerdict) {
 			return nil
 		}
@@ -352,7 +354,7 @@ func endUnrun(j *job) *wire.Verdict {
 }
 
 // runOnce ends a transaction that has no verdict yet: with its idempotency key's, or else with one that becomes the key's.
-func (h *head) runOnce(j *job, env engine.Env) (*wire.Verdict, error) {
+func (h *head) runOnce(j *job, env programs.Env) (*wire.Verdict, error) {
 	tx := j.tx
 	if len(wire.RequestKey(tx.GetKey())) > wire.MaxKey {
 		return &wire.Verdict{Failure: wire.FailureOf(wire.CheckKey(tx.GetKey()))}, nil
@@ -398,7 +400,7 @@ func (h *head) runOnce(j *job, env engine.Env) (*wire.Verdict, error) {
 	return verdict, err
 }
 
-func (h *head) runProgram(j *job, env engine.Env) (*wire.Verdict, error) {
+func (h *head) runProgram(j *job, env programs.Env) (*wire.Verdict, error) {
 	env.Now, env.Position = h.open.now, h.position
 	_, _ = h.seeds.Read(env.Seed[:]) // never fails
 	if h.Oversized.holds(j) {
@@ -418,7 +420,7 @@ func (h *head) runProgram(j *job, env engine.Env) (*wire.Verdict, error) {
 // voter leads, unless there is none: the programs that need other pages can then still run.
 func (h *head) concludeProgram(j *job, o engine.Outcome) (*wire.Verdict, error) {
 	switch {
-	case engine.IsShortage(o.Err):
+	case failure.IsShortage(o.Err):
 		h.refuse(o.Err, j)
 	case store.MayPass(o.Err) && len(council.Devices(h.Replica.State().Council())) == 1:
 		h.refuse(failure.New(failure.Overloaded, "the strand's only storage device can't read its disk at present: %v", o.Err), j)
@@ -452,7 +454,7 @@ func (h *head) runOp(j *job) (*wire.Verdict, error) {
 		context.Sole, context.ActorsClock = h.SoleClock(), time.Unix(j.tx.GetClock(), 0)
 	}
 	var done roster.Outcome
-	err := h.writer.System(func(s engine.System) (err error) {
+	err := h.writer.System(func(s programs.System) (err error) {
 		done, err = h.roster.Apply(s, context, j.tx.GetOp())
 		return cmp.Or(err, h.checkJoinersRoom(j, done))
 	})
@@ -475,7 +477,7 @@ func (h *head) lapseInvitations(latest time.Time) error {
 	if len(lapsed) == 0 {
 		return nil
 	}
-	return h.writer.System(func(s engine.System) error {
+	return h.writer.System(func(s programs.System) error {
 		done, err := h.roster.Lapse(s, lapsed)
 		if err == nil {
 			h.changeRoster(done)

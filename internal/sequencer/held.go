@@ -3,6 +3,7 @@ package sequencer
 import (
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/protocol"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -13,7 +14,7 @@ import (
 func (s *Sequencer) Missing(from ids.Device, m *wire.Check) (missing []*wire.Verdict) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, id := range m.GetTransactions()[:min(len(m.GetTransactions()), MaxWindow)] {
+	for _, id := range m.GetTransactions()[:min(len(m.GetTransactions()), protocol.MaxWindow)] {
 		if _, held := s.held[jobID{from, id.GetIncarnation(), id.GetSequence(), id.GetCancel()}]; !held {
 			missing = append(missing, &wire.Verdict{Incarnation: id.GetIncarnation(), Sequence: id.GetSequence(), Cancel: id.GetCancel(), Missing: true})
 		}

@@ -39,7 +39,7 @@ func standsFor(tx *wire.Transaction) uint64 {
 	if tx.RunsNothing() {
 		return tx.GetDigest()
 	}
-	return KeyDigest(tx)
+	return protocol.KeyDigest(tx)
 }
 
 // recallKey returns the verdict that a member's idempotency key gives a transaction, or nil if the key is free for it.

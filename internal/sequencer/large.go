@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/pages"
+	"github.com/strandline/strandline/internal/programs"
 	"github.com/strandline/strandline/internal/timing"
 )
 
@@ -24,7 +24,7 @@ const (
 	// A result's rows are in the table of sessions, below the staged chunks, in the order of positions.
 	// Each one's name is its id and the time of its commit.
 	firstResultRow, lastResultRow = math.MinInt64, math.MinInt64 / 2
-	rowsPerResult                 = 2 * engine.MaxResult / resultRowBytes
+	rowsPerResult                 = 2 * programs.MaxResult / resultRowBytes
 	resultRowBytes                = 1 << 20
 )
 
@@ -65,7 +65,7 @@ func (h *head) storeResults(results []byte, maxPages uint32) error {
 	row := resultRow(h.position)
 	for part := range slices.Chunk(results, resultRowBytes) {
 		name := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, uint64(row)), uint64(h.open.now.Unix()))
-		err := h.writer.System(func(s engine.System) error {
+		err := h.writer.System(func(s programs.System) error {
 			return s.Exec(`INSERT INTO strand_private_sessions VALUES(?, ?, ?)`, row, name, part)
 		})
 		if err != nil {

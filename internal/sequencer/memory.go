@@ -15,8 +15,10 @@ import (
 	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/programs"
 	"github.com/strandline/strandline/internal/protocol"
 	"github.com/strandline/strandline/internal/replica"
+	"github.com/strandline/strandline/internal/sqltext"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -32,7 +34,7 @@ const (
 )
 
 // CreateTables adds the tables in which a new strand remembers its verdicts.
-func CreateTables(s engine.System) error {
+func CreateTables(s programs.System) error {
 	scrub, err := engine.NewStrandsScrub(s)
 	return errors.Join(err,
 		s.Exec(`CREATE TABLE strand_private_sessions(id INTEGER PRIMARY KEY, name BLOB NOT NULL UNIQUE, state BLOB NOT NULL)`),
@@ -50,7 +52,7 @@ func CreateTables(s engine.System) error {
 func applicationTables(changed []string) []string {
 	var tables []string
 	for _, name := range changed {
-		if !engine.IsPrivate(name) {
+		if !sqltext.IsPrivate(name) {
 			tables = append(tables, wire.Text(name))
 		}
 	}
@@ -91,7 +93,7 @@ type memory struct {
 
 func openMemory(w *engine.Writer, r *replica.Replica) (*memory, error) {
 	m := &memory{writer: w, sessions: map[sessionName]*session{}, recentResults: recentResults{replica: r}}
-	err := w.System(func(s engine.System) (err error) {
+	err := w.System(func(s programs.System) (err error) {
 		if m.clock, err = storedTime(s); err == nil {
 			m.scrub, err = storedScrub(s)
 		}
@@ -103,7 +105,7 @@ func openMemory(w *engine.Writer, r *replica.Replica) (*memory, error) {
 
 // row returns the first row of a query, or nil.
 func (m *memory) row(sql string, args ...any) (row []any, err error) {
-	err = m.writer.System(func(s engine.System) error {
+	err = m.writer.System(func(s programs.System) error {
 		rows, err := s.Query(sql, args...)
 		if len(rows) > 0 {
 			row = rows[0]
@@ -171,7 +173,7 @@ func (s *session) admit(j *job) error {
 		return failure.New(failure.Overloaded, "the queued write before this one has not arrived")
 	case sequence == 0 || sequence < j.submit.GetFloor() || sequence > 1<<62:
 		return failure.New(failure.Invalid, "the transaction's sequence number is out of range")
-	case sequence-max(s.GetFloor(), j.submit.GetFloor()) > MaxWindow && !j.tx.GetCancel() || len(s.GetOutcomes()) > 2*MaxWindow:
+	case sequence-max(s.GetFloor(), j.submit.GetFloor()) > protocol.MaxWindow && !j.tx.GetCancel() || len(s.GetOutcomes()) > 2*protocol.MaxWindow:
 		return failure.New(failure.Overloaded, "this device has too many transactions unanswered")
 	}
 	return nil
@@ -301,8 +303,8 @@ func areOnlyCounts(encoded []byte) bool {
 	if len(encoded) > maxOutcomeResults {
 		return false
 	}
-	results, err := engine.DecodeResults(encoded)
-	return err == nil && !slices.ContainsFunc(results, func(r engine.Result) bool { return len(r.Rows) > 0 })
+	results, err := programs.DecodeResults(encoded)
+	return err == nil && !slices.ContainsFunc(results, func(r programs.Result) bool { return len(r.Rows) > 0 })
 }
 
 func (m *memory) markDirty(s *session) {
@@ -313,12 +315,12 @@ func (m *memory) markDirty(s *session) {
 
 // keepForEver stores an outcome that a device restored from a backup may ask for years later.
 func (m *memory) keepForEver(s *session, o *wire.Outcome, through uint64) error {
-	return m.withRow(s, func(sys engine.System) error { return sys.Exec(insertOutcome, s.row, through, wire.Marshal(o)) })
+	return m.withRow(s, func(sys programs.System) error { return sys.Exec(insertOutcome, s.row, through, wire.Marshal(o)) })
 }
 
 // withRow runs a transaction that needs the session to have an id.
-func (m *memory) withRow(s *session, write func(engine.System) error) error {
-	return m.writer.System(func(sys engine.System) error {
+func (m *memory) withRow(s *session, write func(programs.System) error) error {
+	return m.writer.System(func(sys programs.System) error {
 		if s.row == 0 {
 			if err := s.store(sys); err != nil {
 				return err
@@ -328,7 +330,7 @@ func (m *memory) withRow(s *session, write func(engine.System) error) error {
 	})
 }
 
-func (s *session) store(sys engine.System) error {
+func (s *session) store(sys programs.System) error {
 	state := protowire.AppendBytes(nil, wire.Marshal(&s.Session))
 	padded := sessionPadding
 	for padded < len(state) {
@@ -353,7 +355,7 @@ func (m *memory) save() error {
 	}
 	var blamed *session // the share of the row that has grown most
 	before, most := m.writer.Size(), 0
-	err := m.writer.System(func(sys engine.System) error {
+	err := m.writer.System(func(sys programs.System) error {
 		for _, s := range m.dirty {
 			size := s.size
 			if err := s.store(sys); err != nil {

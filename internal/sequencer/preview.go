@@ -8,6 +8,7 @@ import (
 	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/pages"
+	"github.com/strandline/strandline/internal/programs"
 )
 
 // A leader holds a write's pages in memory, several times over. One that was killed for that would be killed again by
@@ -37,7 +38,7 @@ func MemoryPages(bytes int64) uint32 {
 }
 
 // preview runs a program's trial, within this machine's memory.
-func (s *Sequencer) preview(ctx context.Context, base engine.Base, env engine.Env, j *job) (pages.Changes, engine.Outcome) {
+func (s *Sequencer) preview(ctx context.Context, base engine.Base, env programs.Env, j *job) (pages.Changes, engine.Outcome) {
 	memory, budget := int(cmp.Or(MemoryPages(s.Memory), math.MaxInt32)), j.budget()
 	budget.MaxDirtyPages = min(budget.MaxDirtyPages, memory/trialCopies)
 	changes, outcome := s.Pool.Preview(ctx, base, env, j.tx.GetProgram(), budget)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/protocol"
 	"github.com/strandline/strandline/internal/wire"
 )
 
@@ -180,7 +181,7 @@ func (q *queue) charge(j *job, took time.Duration) {
 	if !j.charged {
 		j.charged, took = true, took+time.Duration(j.size())*time.Millisecond/bytesPerMillisecond
 	}
-	j.line.spent = min(j.line.spent+took, q.clock+MaxTime)
+	j.line.spent = min(j.line.spent+took, q.clock+protocol.MaxTime)
 }
 
 func (q *queue) empty() bool { return len(q.waiting) == 0 }

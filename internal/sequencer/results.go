@@ -1,8 +1,8 @@
 package sequencer
 
 import (
-	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/programs"
 	"github.com/strandline/strandline/internal/replica"
 	"github.com/strandline/strandline/internal/wire"
 )
@@ -89,7 +89,7 @@ func (j *job) wantsResults() bool {
 	if j.tx.RunsNothing() {
 		return j.tx.GetKey() != "" && !j.submit.GetOrdered() // the key's outcome is asked for
 	}
-	return !j.submit.GetOrdered() && !engine.ShowedAll(j.tx.GetProgram())
+	return !j.submit.GetOrdered() && !programs.ShowedAll(j.tx.GetProgram())
 }
 
 // seekResults tells the verdicts that lack their results, once those have been sought in all the voters' logs.

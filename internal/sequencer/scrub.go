@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/engine"
+	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/programs"
 )
 
 // The leader scrubs a strand once: see [engine.Scrub]. How far it has got is in a row of the table of sessions, under a name
@@ -29,7 +31,7 @@ const scrubRetry = time.Minute
 
 func (s *scrubbing) resting() bool { return s.Done() || !s.retryAt.IsZero() }
 
-func storeScrub(s engine.System, at engine.Scrub) error {
+func storeScrub(s programs.System, at engine.Scrub) error {
 	state, err := binary.Append(nil, binary.BigEndian, at)
 	if err != nil {
 		return err
@@ -37,7 +39,7 @@ func storeScrub(s engine.System, at engine.Scrub) error {
 	return s.Exec(upsertScrub, state)
 }
 
-func storedScrub(s engine.System) (at scrubbing, _ error) {
+func storedScrub(s programs.System) (at scrubbing, _ error) {
 	quarantine, err := engine.QuarantineIn(s)
 	if err != nil {
 		return at, err
@@ -82,7 +84,7 @@ func (h *head) checkQuarantine() (bool, error) {
 		h.Logger.Warn("the check of old data is put off, and statements that need that data are refused", "error", next.Shortage)
 		s.retryAt = time.Now().Add(scrubRetry)
 	}
-	return true, h.writer.System(func(sys engine.System) error {
+	return true, h.writer.System(func(sys programs.System) error {
 		quarantine, err := engine.QuarantineIn(sys)
 		for _, refusal := range quarantine.Refusals {
 			h.Logger.Warn("some statements will be refused", "reason", refusal)
@@ -97,7 +99,7 @@ func (h *head) scrub(maxPages int) error {
 	for ; !s.resting() && (s.batch != h.open || h.writer.Dirty() < maxPages); s.batch = h.open {
 		h.limitScrub()
 		next, err := h.writer.Scrub(s.Scrub)
-		if engine.IsShortage(err) { // the batch's own writes may need less, and make room
+		if failure.IsShortage(err) { // the batch's own writes may need less, and make room
 			h.Logger.Warn("the scrub of old data is put off", "error", err)
 			s.retryAt = time.Now().Add(scrubRetry)
 			break
@@ -121,7 +123,7 @@ func (h *head) limitScrub() {
 }
 
 func (h *head) advanceScrub(next engine.Scrub) error {
-	err := h.writer.System(func(s engine.System) error { return storeScrub(s, next) })
+	err := h.writer.System(func(s programs.System) error { return storeScrub(s, next) })
 	if err == nil {
 		h.memory.scrub.Scrub = next
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/pages"
+	"github.com/strandline/strandline/internal/programs"
 	"github.com/strandline/strandline/internal/roster"
 )
 
@@ -41,7 +42,7 @@ func upgradedHead(t *testing.T, row []byte) (*head, *shortPages) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	err = first.System(func(s engine.System) error {
+	err = first.System(func(s programs.System) error {
 		return errors.Join(CreateTables(s), s.Exec(upsertScrub, row), s.Exec(`DROP VIEW strand_quarantine; CREATE TABLE t(a); CREATE INDEX i ON t(round(a))`))
 	})
 	changes, _ := first.Cut()

@@ -11,7 +11,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/strandline/strandline/internal/caps"
-	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/invite"
@@ -20,6 +19,7 @@ import (
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/node"
 	"github.com/strandline/strandline/internal/pages"
+	"github.com/strandline/strandline/internal/programs"
 	"github.com/strandline/strandline/internal/roster"
 	"github.com/strandline/strandline/internal/sequencer"
 	"github.com/strandline/strandline/internal/strand"
@@ -46,7 +46,7 @@ type member struct {
 }
 
 func (m member) exec(key, sql string) error {
-	_, err := m.Submit(m.Context(), strand.Request{Program: must(engine.OneShot([]engine.Statement{{SQL: sql}}, engine.OneShotOptions{})), Key: key})
+	_, err := m.Submit(m.Context(), strand.Request{Program: must(programs.OneShot([]programs.Statement{{SQL: sql}}, programs.OneShotOptions{})), Key: key})
 	return err
 }
 

@@ -5,9 +5,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/pages"
+	"github.com/strandline/strandline/internal/programs"
 )
 
 // A log entry holds up every commit behind it until a majority has all its bytes. So the bytes of a large write travel
@@ -122,7 +122,7 @@ func (h *head) stageChunk(st *stage) (bool, error) {
 		st.firstRow, st.nextRow = h.stages.lastRow, h.stages.lastRow
 		h.stages.active = append(h.stages.active, st)
 	}
-	if err := h.writer.System(func(s engine.System) error { return s.Exec(insertChunk, st.nextRow, chunk) }); err != nil {
+	if err := h.writer.System(func(s programs.System) error { return s.Exec(insertChunk, st.nextRow, chunk) }); err != nil {
 		return false, err
 	}
 	st.nextRow++
@@ -203,5 +203,5 @@ func (h *head) sweepChunk() (deleted bool, _ error) {
 }
 
 func (h *head) deleteRows(first, last int64) error {
-	return h.writer.System(func(s engine.System) error { return s.Exec(deleteChunks, first, last) })
+	return h.writer.System(func(s programs.System) error { return s.Exec(deleteChunks, first, last) })
 }

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/programs"
 )
 
 // Each tenure that commits leaves a row in the table of sessions, in the batch of its first commit. One tenure's commits
@@ -44,14 +44,14 @@ func (h *head) signTenure() error {
 		return nil
 	}
 	h.signed = true
-	return h.writer.System(func(s engine.System) error { return addTenure(s, h.nonce, h.openedAt) })
+	return h.writer.System(func(s programs.System) error { return addTenure(s, h.nonce, h.openedAt) })
 }
 
 // SignRecovery ends the last tenure at the position from which a recovery goes on.
-func SignRecovery(s engine.System, from uint64) error { return addTenure(s, ids.Nonce(), from) }
+func SignRecovery(s programs.System, from uint64) error { return addTenure(s, ids.Nonce(), from) }
 
 // addTenure does nothing if the last row is that tenure's already.
-func addTenure(s engine.System, name, from uint64) error {
+func addTenure(s programs.System, name, from uint64) error {
 	last, err := lastTenures(s, 1)
 	if err != nil {
 		return err
@@ -71,7 +71,7 @@ func addTenure(s engine.System, name, from uint64) error {
 }
 
 // lastTenures returns up to n, oldest first. Their numbers are consecutive.
-func lastTenures(s engine.System, n int64) ([]tenure, error) {
+func lastTenures(s programs.System, n int64) ([]tenure, error) {
 	rows, err := s.Query(selectTenures, n)
 	if err != nil {
 		return nil, err
@@ -88,7 +88,7 @@ func lastTenures(s engine.System, n int64) ([]tenure, error) {
 }
 
 // TenureAt returns the name of the tenure that committed a position of a state, or 0 if the state no longer says, or never did.
-func TenureAt(s engine.System, position uint64) (uint64, error) {
+func TenureAt(s programs.System, position uint64) (uint64, error) {
 	tenures, err := lastTenures(s, maxTenures)
 	for _, t := range slices.Backward(tenures) {
 		if t.from < position {

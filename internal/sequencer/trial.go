@@ -12,6 +12,7 @@ import (
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/pages"
+	"github.com/strandline/strandline/internal/programs"
 	"github.com/strandline/strandline/internal/quota"
 	"github.com/strandline/strandline/internal/task"
 	"github.com/strandline/strandline/internal/wire"
@@ -74,7 +75,7 @@ func (c *company) inline(from ids.Device, now time.Time) int {
 }
 
 // runFirst runs a program in its place, unless it proves slow, large or short of room. Then it goes on trial.
-func (h *head) runFirst(j *job, env engine.Env) (*wire.Verdict, error) {
+func (h *head) runFirst(j *job, env programs.Env) (*wire.Verdict, error) {
 	inline := h.company.inline(j.from, h.open.opened)
 	dirtyPages := max(firstPages, inline/pages.Size)
 	if j.size() <= inline && j.fullness != brimful && h.disksHold(h.inUse()+uint32(dirtyPages)) {
@@ -115,7 +116,7 @@ func (s *Sequencer) holdDuring(j *job, work func()) {
 }
 
 // try fills in j.tried, unless ctx interrupts the program. What it can't find out is left to the second run.
-func (s *Sequencer) try(ctx context.Context, j *job, env engine.Env, inline int) (finished bool) {
+func (s *Sequencer) try(ctx context.Context, j *job, env programs.Env, inline int) (finished bool) {
 	committed, err := s.Replica.Head()
 	if err != nil {
 		return true
@@ -127,7 +128,7 @@ func (s *Sequencer) try(ctx context.Context, j *job, env engine.Env, inline int)
 	if outcome.Err != nil && ctx.Err() != nil {
 		return false
 	}
-	if engine.IsShortage(outcome.Err) {
+	if failure.IsShortage(outcome.Err) {
 		result.shortage = outcome.Err
 	} else if isVerdict(outcome.Err) {
 		result.failure, result.results = outcome.Err, outcome.Results
@@ -180,7 +181,7 @@ func (h *head) diskTaken(t *trial) bool {
 }
 
 // runTried takes a program that has been on trial a step towards its verdict.
-func (h *head) runTried(j *job, env engine.Env) (*wire.Verdict, error) {
+func (h *head) runTried(j *job, env programs.Env) (*wire.Verdict, error) {
 	switch tried := j.tried; {
 	case tried.noRoom:
 		return h.refuseForRoom(j)

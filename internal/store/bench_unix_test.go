@@ -22,6 +22,7 @@ import (
 	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/pages"
+	"github.com/strandline/strandline/internal/programs"
 )
 
 var (
@@ -134,7 +135,7 @@ func benchmarkReads(b *testing.B, path string, p *Pages, turn int, sql string) {
 		}
 		times[name] = append(times[name], time.Since(began).Seconds()*1e6/float64(turn))
 	}
-	ok(b, pool.System(engine.Base{Pages: head}, func(db engine.System) error {
+	ok(b, pool.System(engine.Base{Pages: head}, func(db programs.System) error {
 		for b.Loop() {
 			take("plain-µs", func(row int) error { return errors.Join(stmt.BindInt(1, row), stmt.Exec()) })
 			take("store-µs", func(row int) error { _, err := db.Query(sql, row); return err })
@@ -160,7 +161,7 @@ func benchmarkPayments(b *testing.B, p *Pages, rng *rand.Rand, batch int) {
 	payees := rand.NewZipf(rng, 1.01, 1, 59)
 	measure(b, func(i int) {
 		payer, payee, amount := rng.IntN(40), int(payees.Uint64()), 1+rng.IntN(500)
-		ok(b, w.System(func(db engine.System) error {
+		ok(b, w.System(func(db programs.System) error {
 			return errors.Join(db.Exec(`UPDATE accounts SET balance = balance - ? WHERE id = ?`, amount, payer),
 				db.Exec(`UPDATE accounts SET balance = balance + ? WHERE id = ?`, amount, payee),
 				db.Exec(`INSERT INTO ledger VALUES(NULL, ?, ?, ?, ?, ?, 'bread and eggs')`,

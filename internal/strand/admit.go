@@ -5,8 +5,9 @@ import (
 
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
-	"github.com/strandline/strandline/internal/local"
+	"github.com/strandline/strandline/internal/member"
 	"github.com/strandline/strandline/internal/pages"
+	"github.com/strandline/strandline/internal/protocol"
 	"github.com/strandline/strandline/internal/sequencer"
 	"github.com/strandline/strandline/internal/wire"
 )
@@ -19,7 +20,7 @@ func (r *Router) admit(from ids.Device, e *wire.Envelope) bool {
 	}
 	switch body := e.GetBody().(type) {
 	case *wire.Envelope_Submit:
-		if len(body.Submit.GetTransactions()) <= sequencer.MaxWindow {
+		if len(body.Submit.GetTransactions()) <= protocol.MaxWindow {
 			sequencer.Refuse(r.Send, from, body.Submit, sequencer.ErrNotLeading)
 		}
 	case *wire.Envelope_Upload: // its sender's check is answered
@@ -41,7 +42,7 @@ func (r *Router) admit(from ids.Device, e *wire.Envelope) bool {
 
 // checkHistory compares the replica with what a voter says of an index. It runs before anything acts on that index.
 func (r *Router) checkHistory(from ids.Device, e *wire.Envelope) {
-	index := local.IndexNamedBy(e)
+	index := member.IndexNamedBy(e)
 	if index == 0 || e.Checksum == nil || r.Replica.State().History() != e.GetHistory() {
 		return
 	}

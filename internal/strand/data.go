@@ -3,8 +3,8 @@ package strand
 import (
 	"context"
 
-	"github.com/strandline/strandline/internal/local"
 	"github.com/strandline/strandline/internal/localtxn"
+	"github.com/strandline/strandline/internal/member"
 	"github.com/strandline/strandline/internal/outbox"
 	"github.com/strandline/strandline/internal/pages"
 	"github.com/strandline/strandline/internal/replica"
@@ -31,7 +31,7 @@ func (s *Strand) WaitReady(ctx context.Context) error {
 	defer done()
 	err = s.local.Replica.Advanced().Until(ctx, func() bool { return s.local.Ready() || s.local.Removed() })
 	if s.local.Removed() {
-		return local.ErrRemoved
+		return member.ErrRemoved
 	}
 	return err
 }

@@ -5,10 +5,10 @@ import (
 	"errors"
 
 	"github.com/strandline/strandline/internal/council"
-	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/pages"
+	"github.com/strandline/strandline/internal/programs"
 	"github.com/strandline/strandline/internal/replica"
 	"github.com/strandline/strandline/internal/roster"
 	"github.com/strandline/strandline/internal/sequencer"
@@ -32,7 +32,7 @@ func Found(ctx context.Context, d *Device, f roster.Founding, from pages.Source,
 	if err == nil {
 		err = replica.Beginning{
 			From: from, Councils: []*wire.Council{first}, Seat: f.Seat,
-			Change: func(s engine.System) error { return errors.Join(roster.Genesis(s, f), sequencer.CreateTables(s)) },
+			Change: func(s programs.System) error { return errors.Join(roster.Genesis(s, f), sequencer.CreateTables(s)) },
 		}.Install(ctx, d.Pool, p)
 	}
 	if err != nil {

@@ -29,7 +29,7 @@ type histories struct {
 	outbox *outbox.Outbox
 	// submitter is the outbox's owner.
 	submitter *txn.Submitter
-	arbiter   *recovery.Arbiter
+	arbiter   *arbiter.Arbiter
 	contact   *contact.Contact
 	comparer  *recovery.Comparer
 	copies    recovery.Copies
@@ -38,7 +38,7 @@ type histories struct {
 	reporting atomic.Bool
 }
 
-func (h *histories) newArbiter() *recovery.Arbiter {
+func (h *histories) newArbiter() *arbiter.Arbiter {
 	return h.contact.NewArbiter(arbiter.Options{
 		State: func() arbiter.State { return recovery.StateOf(h.KnownState()) }, Move: h.move,
 		CatchUp: func(ctx context.Context) error {
@@ -73,7 +73,7 @@ var (
 )
 
 // move puts the device on another history.
-func (h *histories) move(ctx context.Context, m recovery.Move) error {
+func (h *histories) move(ctx context.Context, m arbiter.Move) error {
 	release, err := h.roles.seize(ctx)
 	if err != nil {
 		return err
@@ -87,7 +87,7 @@ func (h *histories) move(ctx context.Context, m recovery.Move) error {
 
 // moveExclusively saves each step before the next, and tells the courier last, so that nothing is read from the old
 // History or sent to the new one too early, after a crash either. The caller holds the role lock.
-func (h *histories) moveExclusively(m recovery.Move) error {
+func (h *histories) moveExclusively(m arbiter.Move) error {
 	if council.History(m.From) != h.History() {
 		return errMovedMeanwhile
 	}
@@ -124,11 +124,11 @@ func (h *histories) enterOwn() error {
 	}
 	before := *state
 	before.Position = 0 // how much the replica held of the old history is no longer known
-	return h.enter(recovery.Move{From: known, To: state.Council(), Steps: council.SinceRecovery(state.Config.GetCouncils())}, &before)
+	return h.enter(arbiter.Move{From: known, To: state.Council(), Steps: council.SinceRecovery(state.Config.GetCouncils())}, &before)
 }
 
 // enter finishes a move, given the replica's last state on the old history.
-func (h *histories) enter(m recovery.Move, state *replica.State) error {
+func (h *histories) enter(m arbiter.Move, state *replica.State) error {
 	shared := state.Position
 	if state.Diverged {
 		shared = 0

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/strandline/strandline/internal/arbiter"
 	"github.com/strandline/strandline/internal/contact"
 	"github.com/strandline/strandline/internal/council"
 	"github.com/strandline/strandline/internal/discovery"
@@ -14,7 +15,6 @@ import (
 	"github.com/strandline/strandline/internal/join"
 	"github.com/strandline/strandline/internal/local"
 	"github.com/strandline/strandline/internal/pages"
-	"github.com/strandline/strandline/internal/recovery"
 	"github.com/strandline/strandline/internal/roster"
 	"github.com/strandline/strandline/internal/sequencer"
 	"github.com/strandline/strandline/internal/txn"
@@ -61,12 +61,12 @@ func (a *Admission) Revisit(ctx context.Context, l invite.Link, memberName strin
 	if err != nil {
 		return false, err
 	}
-	consent := recovery.Consent{Overrule: l.Overrule}
+	consent := arbiter.Consent{Overrule: l.Overrule}
 	if !byUser {
 		consent.Vouch = func(ids.Device) bool { return false }
 	}
 	err = a.contact.FollowLink(ctx, invited, consent)
-	if errors.Is(err, recovery.ErrUnreached) && council.Compare(invited.GetCouncil(), a.Courier.Voters()) < 0 {
+	if errors.Is(err, arbiter.ErrUnreached) && council.Compare(invited.GetCouncil(), a.Courier.Voters()) < 0 {
 		err = nil // the link may only be old
 	}
 	if err != nil || !a.Joined() {
@@ -124,7 +124,7 @@ func (a *Admission) FollowAsHost(ctx context.Context, l invite.Link, sender ids.
 		r, err := draft.Roster()
 		return err == nil && r.MayRecover(authority) && mayFollow
 	}
-	return a.contact.FollowLink(ctx, invited, recovery.Consent{Vouch: isAdmin, Sender: sender})
+	return a.contact.FollowLink(ctx, invited, arbiter.Consent{Vouch: isAdmin, Sender: sender})
 }
 
 // HintRelay has the device look for the strand at another relay too, until one that it lists leads to a majority, and

@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/strandline/strandline/internal/failure"
-	"github.com/strandline/strandline/internal/local"
+	"github.com/strandline/strandline/internal/member"
 	"github.com/strandline/strandline/internal/roster"
 	"github.com/strandline/strandline/internal/task"
 	"github.com/strandline/strandline/internal/timing"
@@ -71,7 +71,7 @@ func (s *Strand) announceDrop(ctx context.Context) error {
 // FetchCopy has a device that keeps no copy start on one.
 func (s *Strand) FetchCopy() error {
 	if s.local.Removed() {
-		return local.ErrRemoved
+		return member.ErrRemoved
 	}
 	return s.local.Remember(func(m *wire.Membership) { m.NoCopy = false })
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync/atomic"
 
+	"github.com/strandline/strandline/internal/arbiter"
 	"github.com/strandline/strandline/internal/contact"
 	"github.com/strandline/strandline/internal/council"
 	"github.com/strandline/strandline/internal/discovery"
@@ -14,6 +15,7 @@ import (
 	"github.com/strandline/strandline/internal/link"
 	"github.com/strandline/strandline/internal/local"
 	"github.com/strandline/strandline/internal/localtxn"
+	"github.com/strandline/strandline/internal/member"
 	"github.com/strandline/strandline/internal/recovery"
 	"github.com/strandline/strandline/internal/txn"
 	"github.com/strandline/strandline/internal/voting"
@@ -30,7 +32,7 @@ type Router struct {
 	remote   *txn.RemoteClient
 	queries  *localtxn.Server
 	contact  *contact.Contact
-	arbiter  *recovery.Arbiter
+	arbiter  *arbiter.Arbiter
 	presence *discovery.Presence
 	herald   *herald
 
@@ -87,7 +89,7 @@ func (r *Router) summoned(from ids.Device, s *wire.Summons, sameHistory bool) {
 }
 
 // Serve answers a member's call. It may take a while.
-func (r *Router) Serve(ctx context.Context, from ids.Device, call *wire.Call, promise local.Promise) (*wire.Reply, error) {
+func (r *Router) Serve(ctx context.Context, from ids.Device, call *wire.Call, promise member.Promise) (*wire.Reply, error) {
 	ctx, done, err := r.Bind(ctx)
 	if err != nil {
 		return nil, err

@@ -14,6 +14,7 @@ import (
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/local"
 	"github.com/strandline/strandline/internal/localtxn"
+	"github.com/strandline/strandline/internal/member"
 	"github.com/strandline/strandline/internal/recovery"
 	"github.com/strandline/strandline/internal/replica"
 	"github.com/strandline/strandline/internal/roster"
@@ -25,7 +26,7 @@ import (
 )
 
 // ErrClosed ends whatever is waiting on a strand when its node stops.
-var ErrClosed = local.ErrClosed
+var ErrClosed = member.ErrClosed
 
 // Device is what all the strands of one node share.
 type Device struct {
@@ -78,7 +79,7 @@ type Strand struct {
 // It calls readmit, which must not block, if m turns out to be an earlier membership of a device that has joined again.
 func Open(d *Device, id ids.Strand, m *wire.Membership, readmit func()) (*Strand, error) {
 	s := new(Strand)
-	l, err := local.Open(&d.Device, id, m, local.Hooks{
+	l, err := local.Open(&d.Device, id, m, member.Hooks{
 		Changed: s.changed,
 		Receive: func(from ids.Device, e *wire.Envelope) { s.router.Receive(from, e) },
 		Heard:   func(from ids.Device, standing *wire.Standing) { s.router.heard(from, standing) },
@@ -235,10 +236,10 @@ func (s *Strand) Closed() <-chan struct{} { return s.local.Context().Done() }
 // WhileMember returns a context that also ends, with the reason, when the device is removed or the strand closes.
 func (s *Strand) WhileMember(ctx context.Context) (_ context.Context, stop func()) {
 	ctx, cancel := context.WithCancelCause(ctx)
-	unhook := context.AfterFunc(s.local.Context(), func() { cancel(local.ErrClosed) })
+	unhook := context.AfterFunc(s.local.Context(), func() { cancel(member.ErrClosed) })
 	go func() {
 		if s.local.Replica.Advanced().Until(ctx, s.local.Removed) == nil {
-			cancel(local.ErrRemoved)
+			cancel(member.ErrRemoved)
 		}
 	}()
 	return ctx, func() { unhook(); cancel(nil) }

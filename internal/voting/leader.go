@@ -7,6 +7,7 @@ import (
 	"github.com/strandline/strandline/internal/failure"
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/protocol"
 	"github.com/strandline/strandline/internal/sequencer"
 	"github.com/strandline/strandline/internal/wire"
 )
@@ -14,7 +15,7 @@ import (
 // ReceiveSubmit passes transactions to the sequencer, or refuses them.
 func (s *Seat) ReceiveSubmit(from ids.Device, m *wire.Submit) {
 	switch q := s.sequencer.Load(); {
-	case len(m.GetTransactions()) > sequencer.MaxWindow:
+	case len(m.GetTransactions()) > protocol.MaxWindow:
 	case q == nil:
 		sequencer.Refuse(s.Send, from, m, sequencer.ErrNotLeading)
 	case s.Replica.Full():

@@ -25,6 +25,7 @@ import (
 	"github.com/strandline/strandline/internal/lab/load"
 	"github.com/strandline/strandline/internal/lab/rig"
 	"github.com/strandline/strandline/internal/relay"
+	"github.com/strandline/strandline/internal/relayaddr"
 )
 
 // atOnce is how many of a part's nodes work at once while strands are formed and audited.
@@ -222,12 +223,12 @@ func (p *Part) TakeCores(count int) error {
 
 // IsHome reports whether a relay is the first that a device tries.
 func (p *Part) IsHome(index int, n *Node) bool {
-	addresses := make([]relay.Address, len(p.Relays))
+	addresses := make([]relayaddr.Address, len(p.Relays))
 	for i, text := range p.Relays {
-		addresses[i], _ = relay.ParseAddress(text) // the relays printed them
+		addresses[i], _ = relayaddr.ParseAddress(text) // the relays printed them
 	}
 	device, _ := ids.ParseDevice(n.Device()) // a node's own id is well formed
-	return relay.Rank(device, addresses)[0].Key == addresses[index].Key
+	return relayaddr.Rank(device, addresses)[0].Key == addresses[index].Key
 }
 
 // restartCapped gives a relay its cap when the conductor says so. Until then a scenario can move its data quickly.
@@ -236,7 +237,7 @@ func (p *Part) restartCapped(ctx context.Context, server *relay.Server, config r
 	if _, err := Await[bool](ctx, &p.Crowd, "cap"); err != nil {
 		return err
 	}
-	address, err := relay.ParseAddress(server.Address())
+	address, err := relayaddr.ParseAddress(server.Address())
 	if err != nil {
 		return err
 	}
@@ -310,7 +311,7 @@ func (p *Part) weighed(relays []string, server int) (weighed []string, err error
 		return relays, nil
 	}
 	for i, text := range relays {
-		address, err := relay.ParseAddress(text)
+		address, err := relayaddr.ParseAddress(text)
 		if err != nil {
 			return nil, err
 		}

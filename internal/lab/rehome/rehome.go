@@ -13,7 +13,7 @@ import (
 	"github.com/strandline/strandline/internal/lab/crowd"
 	"github.com/strandline/strandline/internal/lab/load"
 	"github.com/strandline/strandline/internal/lab/rig"
-	"github.com/strandline/strandline/internal/relay"
+	"github.com/strandline/strandline/internal/relayaddr"
 )
 
 const (
@@ -100,13 +100,13 @@ func (s Scenario) plan() (crowd.Plan, crowd.Layout, error) {
 	// Keys are random, so weights fill the relay only on average. Three deviations more make sure of it.
 	crowded := float64(s.Devices) + 3*math.Sqrt(float64(s.Devices))
 	weight := int(math.Ceil(survivorWeight * float64(s.Layout.Relays-1) * crowded / float64(s.Others)))
-	if s.Layout.Relays < 3 || weight > relay.MaxWeight {
+	if s.Layout.Relays < 3 || weight > relayaddr.MaxWeight {
 		return crowd.Plan{}, s.Layout, errors.New("rehome needs three relays or more, and the others must carry more devices")
 	}
 	plan := crowd.Plan{Weigh: func(server, index int) int {
 		switch {
 		case server < voters && index == victim:
-			return relay.MaxWeight // so that the busy strand's leader is all but sure to be there
+			return relayaddr.MaxWeight // so that the busy strand's leader is all but sure to be there
 		case server < voters:
 			return 1
 		case index == victim:

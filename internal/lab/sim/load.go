@@ -13,6 +13,7 @@ import (
 	"github.com/strandline/strandline/internal/lab/check"
 	"github.com/strandline/strandline/internal/localtxn"
 	"github.com/strandline/strandline/internal/outbox"
+	"github.com/strandline/strandline/internal/programs"
 	"github.com/strandline/strandline/internal/strand"
 	"github.com/strandline/strandline/internal/task"
 	"github.com/strandline/strandline/internal/txn"
@@ -95,11 +96,11 @@ func (w *world) newTransfer() check.Transfer {
 }
 
 func program(statements ...check.Statement) []byte {
-	converted := make([]engine.Statement, len(statements))
+	converted := make([]programs.Statement, len(statements))
 	for i, s := range statements {
-		converted[i] = engine.Statement{SQL: s.SQL, Args: s.Args}
+		converted[i] = programs.Statement{SQL: s.SQL, Args: s.Args}
 	}
-	p, err := engine.OneShot(converted, engine.OneShotOptions{})
+	p, err := programs.OneShot(converted, programs.OneShotOptions{})
 	if err != nil {
 		panic(err) // the workload's own SQL
 	}
@@ -155,11 +156,11 @@ func (c client) inTransaction(ctx context.Context, level strand.Level, fn func(*
 
 // runner is a transaction of either package.
 type runner interface {
-	Run(context.Context, engine.Statement) (*engine.Result, error)
+	Run(context.Context, programs.Statement) (*programs.Result, error)
 }
 
 func query(ctx context.Context, tx runner, sql string, args ...any) ([][]any, error) {
-	result, err := tx.Run(ctx, engine.Statement{SQL: sql, Args: args})
+	result, err := tx.Run(ctx, programs.Statement{SQL: sql, Args: args})
 	if err != nil {
 		return nil, err
 	}
@@ -293,7 +294,7 @@ func (c client) readRemotely(ctx context.Context, op *check.Op) error {
 	if err != nil {
 		return err
 	}
-	results, err := engine.DecodeResults(receipt.Results)
+	results, err := programs.DecodeResults(receipt.Results)
 	if err == nil {
 		op.State, op.Position = stateOf(results[0].Rows[0]), receipt.Position
 	}

@@ -18,14 +18,14 @@ import (
 	"github.com/strandline/strandline/internal/ids"
 	"github.com/strandline/strandline/internal/lab/check"
 	"github.com/strandline/strandline/internal/node"
-	"github.com/strandline/strandline/internal/relay"
+	"github.com/strandline/strandline/internal/relayaddr"
 	"github.com/strandline/strandline/internal/strand"
 	"github.com/strandline/strandline/internal/task"
 	"github.com/strandline/strandline/internal/witness"
 )
 
 // theRelay is never called, but a strand must list one for its voters to leave their marks.
-var theRelay = relay.Address{HostPort: "192.0.2.1:4001", Key: ids.Device{1}, Weight: 1}.String()
+var theRelay = relayaddr.Address{HostPort: "192.0.2.1:4001", Key: ids.Device{1}, Weight: 1}.String()
 
 // machine is a device through all its restarts.
 type machine struct {
