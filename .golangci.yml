@@ -83,7 +83,7 @@ linters:
       - node_modules
     rules:
       # A table of cases or a scenario told in order reads best whole.
-      - path: _test\.go
+      - path: _test\.go|^tests/
         linters: [funlen, gocognit]
       # failure.Code is an error so that errors.Is works on it, but it is named for what it is.
       - path: internal/failure/

@@ -130,3 +130,15 @@ func ExampleStrand_DB() {
 	fmt.Println(total, err)
 	// Output: 300 <nil>
 }
+
+const ledger = `
+CREATE TABLE accounts(id INTEGER PRIMARY KEY, balance INT NOT NULL CHECK (balance >= 0)) STRICT;
+CREATE TABLE notes(id INTEGER PRIMARY KEY, body TEXT, at DATETIME);
+INSERT INTO accounts VALUES (1, 100), (2, 100), (3, 100);`
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}

@@ -1,5 +1,12 @@
 package strandline
 
-import "github.com/strandline/strandline/internal/node"
+import (
+	"github.com/strandline/strandline/internal/node"
+	"github.com/strandline/strandline/internal/txn"
+)
 
-func init() { node.Unwrap = func(n any) *node.Node { return n.(*Node).node() } }
+func init() {
+	node.Wrap = func(n *node.Node) any { return &Node{inner: n, stopMending: func() {}} }
+	node.Unwrap = func(n any) *node.Node { return n.(*Node).node() }
+	node.UnwrapTx = func(t any) *txn.Tx { return t.(*Tx).inner }
+}
