@@ -86,9 +86,9 @@ linters:
       - path: _test\.go|^tests/
         linters: [funlen, gocognit]
       # failure.Code is an error so that errors.Is works on it, but it is named for what it is.
-      - path: internal/failure/
+      - path: internal/basics/failure/
         linters: [errname]
-      - path: internal/failure/
+      - path: internal/basics/failure/
         text: "error-naming"
 
 formatters:

@@ -4,8 +4,8 @@ import (
 	"context"
 	"errors"
 
-	"github.com/strandline/strandline/internal/roster"
-	"github.com/strandline/strandline/internal/txn"
+	"github.com/strandline/strandline/internal/transactions/txn"
+	"github.com/strandline/strandline/internal/trust/roster"
 )
 
 // DropCopy deletes this device's replica, and keeps its membership and its outbox. From then on its transactions and

@@ -4,8 +4,8 @@ import (
 	"context"
 	"errors"
 
-	"github.com/strandline/strandline/internal/failure"
-	"github.com/strandline/strandline/internal/node"
+	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/device/node"
 )
 
 // onDisk runs a call that writes to the device's own disk, and ends by its deadline even if that is full or hung.

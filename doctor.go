@@ -11,9 +11,9 @@ import (
 	"unicode"
 	"unicode/utf8"
 
-	"github.com/strandline/strandline/internal/ids"
-	"github.com/strandline/strandline/internal/node"
-	"github.com/strandline/strandline/internal/roster"
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/device/node"
+	"github.com/strandline/strandline/internal/trust/roster"
 )
 
 // Severity grades a [Finding].

@@ -12,8 +12,8 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/strandline/strandline/internal/failure"
-	"github.com/strandline/strandline/internal/sqltext"
+	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/sql/sqltext"
 )
 
 func init() { sql.Register("strandline", sqlDriver{}) }

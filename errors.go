@@ -1,8 +1,8 @@
 package strandline
 
 import (
-	"github.com/strandline/strandline/internal/failure"
-	"github.com/strandline/strandline/internal/strand"
+	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/strands/strand"
 )
 
 // Error is a failure with its code and explanation. Its ID is set for [ErrUnknownOutcome].

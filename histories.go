@@ -4,8 +4,8 @@ import (
 	"context"
 	"crypto/ed25519"
 
-	"github.com/strandline/strandline/internal/invite"
-	"github.com/strandline/strandline/internal/strand"
+	"github.com/strandline/strandline/internal/strands/strand"
+	"github.com/strandline/strandline/internal/trust/invite"
 )
 
 // History is one of two that an admin must choose between.

@@ -7,14 +7,14 @@ import (
 	"slices"
 	"time"
 
-	"github.com/strandline/strandline/internal/caps"
-	"github.com/strandline/strandline/internal/failure"
-	"github.com/strandline/strandline/internal/ids"
-	"github.com/strandline/strandline/internal/invite"
-	"github.com/strandline/strandline/internal/link"
-	"github.com/strandline/strandline/internal/relayaddr"
-	"github.com/strandline/strandline/internal/roster"
-	"github.com/strandline/strandline/internal/task"
+	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/task"
+	"github.com/strandline/strandline/internal/network/link"
+	"github.com/strandline/strandline/internal/network/relayaddr"
+	"github.com/strandline/strandline/internal/sql/caps"
+	"github.com/strandline/strandline/internal/trust/invite"
+	"github.com/strandline/strandline/internal/trust/roster"
 )
 
 // InviteOptions adjusts [Strand.Invite].

@@ -3,8 +3,8 @@ package strandline
 import (
 	"context"
 
-	"github.com/strandline/strandline/internal/failure"
-	"github.com/strandline/strandline/internal/strand"
+	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/strands/strand"
 )
 
 // Withdraw settles a [Key] whose answer was lost, without sending its transaction again. If a transaction has committed

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/strandline/strandline/internal/level"
+	"github.com/strandline/strandline/internal/basics/level"
 )
 
 // withUpgradeWarnings returns a status's warnings, and names the programs that an upgrade has left behind.

@@ -8,10 +8,10 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/strandline/strandline/internal/node"
-	"github.com/strandline/strandline/internal/strand"
-	"github.com/strandline/strandline/internal/task"
-	"github.com/strandline/strandline/internal/timing"
+	"github.com/strandline/strandline/internal/basics/task"
+	"github.com/strandline/strandline/internal/basics/timing"
+	"github.com/strandline/strandline/internal/device/node"
+	"github.com/strandline/strandline/internal/strands/strand"
 )
 
 // Records that are found damaged can be rebuilt only while nothing uses them. So a Node closes the node inside it and

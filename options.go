@@ -3,8 +3,8 @@ package strandline
 import (
 	"time"
 
-	"github.com/strandline/strandline/internal/strand"
-	"github.com/strandline/strandline/internal/txn"
+	"github.com/strandline/strandline/internal/strands/strand"
+	"github.com/strandline/strandline/internal/transactions/txn"
 )
 
 // An Option adjusts a read, a write or a transaction. Options that don't concern a call are ignored.

@@ -7,9 +7,9 @@ import (
 	"iter"
 	"time"
 
-	"github.com/strandline/strandline/internal/failure"
-	"github.com/strandline/strandline/internal/outbox"
-	"github.com/strandline/strandline/internal/programs"
+	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/commit/outbox"
+	"github.com/strandline/strandline/internal/sql/programs"
 )
 
 // WriteState is how far a queued write has got.

@@ -7,13 +7,13 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/strandline/strandline/internal/failure"
-	"github.com/strandline/strandline/internal/ids"
-	"github.com/strandline/strandline/internal/invite"
-	"github.com/strandline/strandline/internal/roster"
-	"github.com/strandline/strandline/internal/task"
-	"github.com/strandline/strandline/internal/timing"
-	"github.com/strandline/strandline/internal/wire"
+	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/task"
+	"github.com/strandline/strandline/internal/basics/timing"
+	"github.com/strandline/strandline/internal/network/wire"
+	"github.com/strandline/strandline/internal/trust/invite"
+	"github.com/strandline/strandline/internal/trust/roster"
 )
 
 // RecoveryKey lets an admin replace a lost device. See [Strand.NewRecoveryKey].

@@ -1,6 +1,6 @@
 package strandline
 
-import "github.com/strandline/strandline/internal/relay"
+import "github.com/strandline/strandline/internal/network/relay"
 
 // RelayConfig says how to run a relay. It needs Dir, which keeps the relay's key and pass, and Listen, a HOST:PORT.
 type RelayConfig = relay.Config

@@ -5,12 +5,12 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/strandline/strandline/internal/courier"
-	"github.com/strandline/strandline/internal/failure"
-	"github.com/strandline/strandline/internal/mesh"
-	"github.com/strandline/strandline/internal/relayaddr"
-	"github.com/strandline/strandline/internal/roster"
-	"github.com/strandline/strandline/internal/timing"
+	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/basics/timing"
+	"github.com/strandline/strandline/internal/commit/courier"
+	"github.com/strandline/strandline/internal/network/mesh"
+	"github.com/strandline/strandline/internal/network/relayaddr"
+	"github.com/strandline/strandline/internal/trust/roster"
 )
 
 // A strand whose list leads nowhere can't be mended by a commit, since its members no longer find each other.

@@ -5,11 +5,11 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/strandline/strandline/internal/caps"
-	"github.com/strandline/strandline/internal/engine"
-	"github.com/strandline/strandline/internal/failure"
-	"github.com/strandline/strandline/internal/roster"
-	"github.com/strandline/strandline/internal/strand"
+	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/sql/caps"
+	"github.com/strandline/strandline/internal/sql/engine"
+	"github.com/strandline/strandline/internal/strands/strand"
+	"github.com/strandline/strandline/internal/trust/roster"
 )
 
 // Restore describes a commit that [Strand.Restore] made.

@@ -3,9 +3,9 @@ package strandline
 import (
 	"database/sql"
 
-	"github.com/strandline/strandline/internal/failure"
-	"github.com/strandline/strandline/internal/programs"
-	"github.com/strandline/strandline/internal/strand"
+	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/sql/programs"
+	"github.com/strandline/strandline/internal/strands/strand"
 )
 
 // Position counts a strand's commits. Each committed transaction has its own.

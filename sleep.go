@@ -5,9 +5,9 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/strandline/strandline/internal/node"
-	"github.com/strandline/strandline/internal/task"
-	"github.com/strandline/strandline/internal/timing"
+	"github.com/strandline/strandline/internal/basics/task"
+	"github.com/strandline/strandline/internal/basics/timing"
+	"github.com/strandline/strandline/internal/device/node"
 )
 
 // Suspend closes every socket and stops every timer until Resume. Stale reads and Queue keep working.

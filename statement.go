@@ -6,9 +6,9 @@ import (
 	"maps"
 	"time"
 
-	"github.com/strandline/strandline/internal/failure"
-	"github.com/strandline/strandline/internal/programs"
-	"github.com/strandline/strandline/internal/sqltext"
+	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/sql/programs"
+	"github.com/strandline/strandline/internal/sql/sqltext"
 )
 
 // Statement is one SQL statement and its arguments.

@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/strandline/strandline/internal/catchup"
-	"github.com/strandline/strandline/internal/ids"
-	"github.com/strandline/strandline/internal/link"
-	"github.com/strandline/strandline/internal/strand"
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/network/link"
+	"github.com/strandline/strandline/internal/replication/catchup"
+	"github.com/strandline/strandline/internal/strands/strand"
 )
 
 // State sums up what a replica can do.

@@ -9,16 +9,16 @@ import (
 	"strings"
 	"time"
 
-	"github.com/strandline/strandline/internal/caps"
-	"github.com/strandline/strandline/internal/council"
-	"github.com/strandline/strandline/internal/courier"
-	"github.com/strandline/strandline/internal/failure"
-	"github.com/strandline/strandline/internal/ids"
-	"github.com/strandline/strandline/internal/invite"
-	"github.com/strandline/strandline/internal/node"
-	"github.com/strandline/strandline/internal/relayaddr"
-	"github.com/strandline/strandline/internal/roster"
-	"github.com/strandline/strandline/internal/strand"
+	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/commit/courier"
+	"github.com/strandline/strandline/internal/device/node"
+	"github.com/strandline/strandline/internal/network/relayaddr"
+	"github.com/strandline/strandline/internal/sql/caps"
+	"github.com/strandline/strandline/internal/strands/strand"
+	"github.com/strandline/strandline/internal/trust/council"
+	"github.com/strandline/strandline/internal/trust/invite"
+	"github.com/strandline/strandline/internal/trust/roster"
 )
 
 // Relays lists the addresses of the strand's relays.

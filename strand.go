@@ -6,11 +6,11 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"github.com/strandline/strandline/internal/engine"
-	"github.com/strandline/strandline/internal/sqltext"
-	"github.com/strandline/strandline/internal/strand"
-	"github.com/strandline/strandline/internal/timing"
-	"github.com/strandline/strandline/internal/txn"
+	"github.com/strandline/strandline/internal/basics/timing"
+	"github.com/strandline/strandline/internal/sql/engine"
+	"github.com/strandline/strandline/internal/sql/sqltext"
+	"github.com/strandline/strandline/internal/strands/strand"
+	"github.com/strandline/strandline/internal/transactions/txn"
 )
 
 // Strand is one shared database, as this device sees it.

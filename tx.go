@@ -5,10 +5,10 @@ import (
 	"context"
 	"errors"
 
-	"github.com/strandline/strandline/internal/courier"
-	"github.com/strandline/strandline/internal/failure"
-	"github.com/strandline/strandline/internal/programs"
-	"github.com/strandline/strandline/internal/txn"
+	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/commit/courier"
+	"github.com/strandline/strandline/internal/sql/programs"
+	"github.com/strandline/strandline/internal/transactions/txn"
 )
 
 // Tx is a transaction on a private snapshot. Many can be open at once, and none blocks another.

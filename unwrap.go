@@ -1,8 +1,8 @@
 package strandline
 
 import (
-	"github.com/strandline/strandline/internal/node"
-	"github.com/strandline/strandline/internal/txn"
+	"github.com/strandline/strandline/internal/device/node"
+	"github.com/strandline/strandline/internal/transactions/txn"
 )
 
 func init() {

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/strandline/strandline/internal/courier"
+	"github.com/strandline/strandline/internal/commit/courier"
 )
 
 // Vouch says that this device's disk has not been restored, rolled back or cloned, and that no other copy of it will run.

@@ -9,11 +9,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/strandline/strandline/internal/engine"
-	"github.com/strandline/strandline/internal/strand"
-	"github.com/strandline/strandline/internal/task"
-	"github.com/strandline/strandline/internal/timing"
-	"github.com/strandline/strandline/internal/wire"
+	"github.com/strandline/strandline/internal/basics/task"
+	"github.com/strandline/strandline/internal/basics/timing"
+	"github.com/strandline/strandline/internal/network/wire"
+	"github.com/strandline/strandline/internal/sql/engine"
+	"github.com/strandline/strandline/internal/strands/strand"
 )
 
 // Watch yields a query's result at once, and again whenever it changes, until ctx ends or after an error.

@@ -10,4 +10,4 @@ A model found it, testing the clients and connectors (`clients`).
 
 **Cost.** A client that reads only the outcome of `COMMIT` finds it skipped, and must look at the first error, as for a failed statement.
 
-**Test.** `TestWithoutAMajority` in `internal/api`.
+**Test.** `TestWithoutAMajority` in `internal/interfaces/api`.

@@ -10,4 +10,4 @@ A model found it, testing the clients and connectors (`clients`).
 
 **Cost.** `@libsql/client` gives such an error the index 0.
 
-**Test.** `TestWithoutAMajority` in `internal/api`, with `no_quorum`, which takes the same path.
+**Test.** `TestWithoutAMajority` in `internal/interfaces/api`, with `no_quorum`, which takes the same path.

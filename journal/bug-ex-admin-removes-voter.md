@@ -13,4 +13,4 @@ The same ruling had four gaps on the thief's side, which the tests then showed. 
 
 **Cost.** A thief who removes the recovering admin stops the recovered strand's members once, each until its user has run `join`. Going back waits up to 3 s for the recovered strand's voters. Three records and one reply have new fields, which earlier releases ignore.
 
-**Test.** `internal/node/contest_test.go`.
+**Test.** `internal/device/node/contest_test.go`.

@@ -12,4 +12,4 @@ that it knew, so that a device which slept through its removal never found new v
 
 **Cost.** At a full relay, a device behind a crowded address may be sent to its next relay after it had a place. A record takes 8 more bytes. No format changed.
 
-**Tests.** `crowding_test.go` in `internal/relay`, `internal/rendezvous` and `internal/discovery`.
+**Tests.** `crowding_test.go` in `internal/network/relay`, `internal/network/rendezvous` and `internal/strands/discovery`.

@@ -10,4 +10,4 @@ A model found it, in the last check of a record (`final`). 9df918d has it too.
 
 **Cost.** Those messages, to a device that takes over a second to ask for its seat. A member of an earlier release still waits until it is used.
 
-**Tests.** The three in `internal/node/idle_grant_test.go` fail without it.
+**Tests.** The three in `internal/device/node/idle_grant_test.go` fail without it.

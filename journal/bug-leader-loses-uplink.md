@@ -16,4 +16,4 @@ A second model (`late-last`) found that the lead also moved when only one voter 
 
 **Cost.** Four new fields, which earlier releases ignore: nothing moves unless the leader and a majority besides it are of this release. A follower sends one more message at most every 4 s while members insist. A leader without a relay exchanges a few each second while there are volunteers. The heir may be metered or distant, and a member that had only a direct path to the old leader must find the new one. An heir that was tried is passed over for 5 minutes.
 
-**Tests.** `internal/node/uplink_test.go`, `TestAMemberThatCannotReachTheLeaderIsToldSo` and `TestTheDoctorNamesALeaderThatIsOutOfReach`. None fails without the rule about distance, which matters only for a voter that was lately too slow to lead.
+**Tests.** `internal/device/node/uplink_test.go`, `TestAMemberThatCannotReachTheLeaderIsToldSo` and `TestTheDoctorNamesALeaderThatIsOutOfReach`. None fails without the rule about distance, which matters only for a voter that was lately too slow to lead.

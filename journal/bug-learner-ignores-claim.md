@@ -18,4 +18,4 @@ Having a learner enforce only the claims of roll calls that it had been in was t
 
 **Cost.** About 25 bytes for each claimed seat in every message between storage members, for as long as that seat is in the group. A leader's answer to a reader has a stamp, 22 bytes.
 
-**Test.** The three in `internal/node/claims_test.go`.
+**Test.** The three in `internal/device/node/claims_test.go`.

@@ -10,4 +10,4 @@ A model found it, checking a record of clients' requests (`record`).
 
 **Cost.** In an outage such writes wait their four seconds for `no_quorum`, as all others do.
 
-**Test.** The last story of `internal/courier/testdata/overload.txt`.
+**Test.** The last story of `internal/commit/courier/testdata/overload.txt`.

@@ -10,4 +10,4 @@ A model found this, in the part `core`.
 
 **Cost.** Nothing.
 
-**Test.** `TestAFailedReadDoesNotEmptyTheLog` in `replica`, and the sweeps in `internal/node/sweep_test.go`.
+**Test.** `TestAFailedReadDoesNotEmptyTheLog` in `replica`, and the sweeps in `internal/device/node/sweep_test.go`.

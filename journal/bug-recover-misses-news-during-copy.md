@@ -13,4 +13,4 @@ The same question shows which members' devices have been silent throughout, so t
 
 **Cost.** Up to 3 s more while any device is silent, which after a disaster is always. A second attempt waits for silent voters again.
 
-**Tests.** Those in `internal/node/last_look_test.go`.
+**Tests.** Those in `internal/device/node/last_look_test.go`.

@@ -10,4 +10,4 @@ A model found both cases by reading, and Go tests then showed them.
 
 **Cost.** Either case takes about a minute. A clone that is left running beside its original now ends up with the seat, where it used to stay out.
 
-**Test.** The two in `internal/node/two_voters_test.go`, and `TestWhenACopyMayStandInForItsOriginal`.
+**Test.** The two in `internal/device/node/two_voters_test.go`, and `TestWhenACopyMayStandInForItsOriginal`.

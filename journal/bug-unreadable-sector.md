@@ -12,4 +12,4 @@ The first version made Pebble repeat a failed compaction with no pause, since on
 
 **Cost.** A start with such a sector takes 5 to 10 s longer. A node that was stuck now loses its logs, as after any damage.
 
-**Test.** The three in `internal/store/sectors_test.go`.
+**Test.** The three in `internal/disk/store/sectors_test.go`.

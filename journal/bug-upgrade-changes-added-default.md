@@ -6,7 +6,7 @@ A model found it, testing the operator's tools (`tops`). The move to SQLite 3.55
 
 **Cause.** A row that is older than a column doesn't store it, and SQLite works it out from the default at each read. 3.54 gave the literal's text to the column's affinity. 3.55 makes a number of it first.
 
-**Fix.** Every connection works that value out as 3.54 did (`internal/engine/addeddefault.go`). Nothing stored changes, so all releases agree at every moment, and new rows get what they always did.
+**Fix.** Every connection works that value out as 3.54 did (`internal/sql/engine/addeddefault.go`). Nothing stored changes, so all releases agree at every moment, and new rows get what they always did.
 
 | Option | Why not |
 |---|---|

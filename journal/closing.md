@@ -68,12 +68,12 @@ The error is a new code. A device takes `no_quorum` from a leader for its fall, 
 
 ## How it was checked
 
-`internal/node/choice_test.go` has the rule's tests. The simulator now brings the lost voters back after its recoveries, and chooses either side: 36 of 300 seeds get that far. The fault `recover-and-choose` does so on real processes while they are killed, paused and cut off. The history that will be kept is under load throughout, and writes are queued on the frozen one.
+`internal/device/node/choice_test.go` has the rule's tests. The simulator now brings the lost voters back after its recoveries, and chooses either side: 36 of 300 seeds get that far. The fault `recover-and-choose` does so on real processes while they are killed, paused and cut off. The history that will be kept is under load throughout, and writes are queued on the frozen one.
 Folders in which each of the three releases had recovered, beside a stopped voter with one more commit, were upgraded together in one run each. All three froze, and came to the chosen history.
 
 ## What a review found
 
-A model that wrote none of the above tried to break it. Each find has a test in `internal/node/frozen_test.go` that failed first.
+A model that wrote none of the above tried to break it. Each find has a test in `internal/device/node/frozen_test.go` that failed first.
 
 | Find | Cause | Fix |
 |---|---|---|
@@ -92,7 +92,7 @@ The first load on `recover-and-choose` gave 27 violations in one of four seeds. 
 
 ### Two suspicions, both real
 
-The review left two by reading alone. Each has a test in `internal/node/fork_test.go` that failed first.
+The review left two by reading alone. Each has a test in `internal/device/node/fork_test.go` that failed first.
 
 **An only voter that was rolled back unnoticed closed where it should have frozen.** It had used the recovery's indexes and terms again, so an acknowledged commit went to an `abandoned-*` file with nobody asked. The recovery's council now signs its last position and the [tenure](tenures.md) that committed it.
 Neither would do alone. Positions are used twice too. And if the rollback lost only elections, the tenure matches, and only the position shows the later commit. Always freezing an only voter needed no new field, but would ask the admin whenever a lost phone turned up.

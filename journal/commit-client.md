@@ -6,7 +6,7 @@ At ae54dc6 a leader at twice its capacity refused nothing, and a slow network dr
 timers: it resent after 600 ms of silence, probed after 200 ms, and left a cancellation in the log, and a row for ever, behind each timeout. Three of its durations conflicted so that
 a healthy strand refused every commit at a round trip of 2.4 s. None of it could be tested without a clock and a network.
 
-It is now one state machine for each strand, with no I/O. Its tests are transcripts, in `internal/courier/testdata`.
+It is now one state machine for each strand, with no I/O. Its tests are transcripts, in `internal/commit/courier/testdata`.
 
 ## Sending again
 

@@ -31,7 +31,7 @@ them, and the next open deletes them.
 
 ## The sweeps
 
-`internal/store/passing_test.go` fails each call of a start, some flushes and a stop, and of a salvage. `internal/node/sweep_test.go`
+`internal/disk/store/passing_test.go` fails each call of a start, some flushes and a stop, and of a salvage. `internal/device/node/sweep_test.go`
 does that for a whole node, through a replay, a copy and a checkpoint, as an only voter and as one of three. On the old code the
 store's sweeps lose records, one of the node's panics in Pebble, and the other doesn't end within 100 s.
 The node's sweep hung once on the new code. A write waited out its 100 ms with a mutex held, and a goroutine that waits for a mutex

@@ -4,7 +4,7 @@ With 110,000 devices at 6,000 payments a second, the feed was 33 kB of each paym
 A third of the payments go to strands with up to 150 devices, so the average payment is delivered some 45 times.
 
 Figures below are from `strandlab tallyfield --scale 0.01 --phases steady --without sizes --relays 3`, where a device's share of idle work is far higher than at full size,
-and from `go test ./internal/replica -run x -bench Follow -cpu 1`.
+and from `go test ./internal/replication/replica -run x -bench Follow -cpu 1`.
 
 ## Each change by itself
 

@@ -12,7 +12,7 @@ Once every transaction on the default URL read fresh data, a cold guarded paymen
 | Ask a majority for their last indexes, and take the highest | 60 ms | It needs no leader, but the highest may never commit, so the read may wait for ever |
 | **Ask the leader for its commit index, and a majority for their terms, at once** | 60 ms | The same proof as ReadIndex, with the device counting. It is the probe that a cold payment sends anyway |
 
-The argument, through changes of leader and of voters, is at the top of `internal/courier/quorum.go`. `TestAFreshReadIsOneRoundTripAndNoHeartbeat` holds it to one round trip and no message between voters.
+The argument, through changes of leader and of voters, is at the top of `internal/commit/courier/quorum.go`. `TestAFreshReadIsOneRoundTripAndNoHeartbeat` holds it to one round trip and no message between voters.
 
 ## What the argument needed
 

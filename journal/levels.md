@@ -63,7 +63,7 @@ Seeds 1 to 20 ran with `--gap 1s`. Each made 7,000 to 12,000 commits, and every 
 | The same, before a restarted voter needed proof of its disk (seeds 1 to 4) | 0.3 to 1.5 s |
 | Across levels | 25 to 402 ms |
 
-`strandlab sim --upgrades` puts an upgrade among the simulator's other faults. Its trial level changes no request, so refusals are tested only in `internal/node/levels_test.go` and above.
+`strandlab sim --upgrades` puts an upgrade among the simulator's other faults. Its trial level changes no request, so refusals are tested only in `internal/device/node/levels_test.go` and above.
 None of its failures was about levels:
 
 | Sweep | Failed | Cause |

@@ -77,7 +77,7 @@ The heap has no large part: sessions are 12%, their ciphers 8%, peers 6% and the
 
 ## Checks
 
-`go test ./internal/light -run NoPayment -kills 250` kills four phones 1,000 times in all, losing whatever they had not synced, while one voter after another stops with no handover.
+`go test ./internal/device/light -run NoPayment -kills 250` kills four phones 1,000 times in all, losing whatever they had not synced, while one voter after another stops with no handover.
 None of 179,836 queued payments was lost, doubled or reordered, and the outcome of each of 59,041 direct ones, 3,659 of them in doubt, matched the table.
 Those voters are nodes in the test's process, which close their disks properly. The phones' store is `kv.Memory`: no durable one exists yet but `store`.
 

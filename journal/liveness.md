@@ -21,7 +21,7 @@ A group has one timer, which does whatever is due. Four durations steer it, and 
 
 ## Measured
 
-All on the virtual clock, with four servers, 40 ms between them, and a queue at each (`internal/consensus/fleet_test.go`). Each row adds to the last.
+All on the virtual clock, with four servers, 40 ms between them, and a queue at each (`internal/commit/consensus/fleet_test.go`). Each row adds to the last.
 
 2,000 strands take 3,600 payments at twice the servers' capacity. Payers wake every voter each half second, and the estimate of delay never learns of the queue:
 

@@ -13,7 +13,7 @@ A resend waits for a round trip, four times its variation and the receiver's del
 | Copies in packets that leave anyway | [Built earlier](congestion.md#loss-on-a-radio). A phone that has just woken has seen no loss, and sends no later packet |
 | **The same packet again, 4 ms later** | Its receiver drops it unread, and its loss leaves no gap, so nothing else in the session changes |
 
-Real meshes and a relay on the virtual clock (`go test ./internal/mesh -run OnAMobileLink -v`). Each request is answered after 60 ms, so the floors are 170 and 340 ms.
+Real meshes and a relay on the virtual clock (`go test ./internal/network/mesh -run OnAMobileLink -v`). Each request is answered after 60 ms, so the floors are 170 and 340 ms.
 
 | | Without | With echoes |
 |---|---|---|

@@ -18,7 +18,7 @@ on a plain file, and a payment on 2 GB at most 1.5 times what it costs on 20 MB.
 ## Both, under real SQL
 
 The file was built first. The Pebble version came second, only far enough to measure: the same layer in memory, one key a page, and no staging or
-digests, which favours it. It is `internal/store/contender_unix_test.go` in commit aaa7a08.
+digests, which favours it. It is `internal/disk/store/contender_unix_test.go` in commit aaa7a08.
 The ledger has a random text key and two more indexes. Payments go in batches of 8, with a checkpoint for every 32 MiB, and include SQL, encoding and decoding.
 The machine had 32 cores and a load average of 58 to 115, so payments are given in CPU time, and reads alternate with the plain file. The file ran twice, Pebble once.
 

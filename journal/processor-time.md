@@ -95,7 +95,7 @@ It would need a count of readers on every page, and a mistake would be a wrong a
 
 ## Beside the payment
 
-`go test -bench BesidePayments ./internal/api` times each interface on one voter, client included. A point read took 5 µs through Go if stale and 11 µs if fresh, and 77 to 141 µs over HTTP. A scan of 200,000 rows took 15 to 16 ms by any of them.
+`go test -bench BesidePayments ./internal/interfaces/api` times each interface on one voter, client included. A point read took 5 µs through Go if stale and 11 µs if fresh, and 77 to 141 µs over HTTP. A scan of 200,000 rows took 15 to 16 ms by any of them.
 Two things stood out. Three alternating runs on a quiet machine, in ms:
 
 | | Go | Hrana | JSON | Change |

@@ -1,7 +1,7 @@
 # A voter that starts votes only on proof
 
 **Decision:** the proof is the machine's memory, a roll call of all the voters with a saved claim, a new seat, or the operator's word. Marks and stamps only accuse.
-`internal/witness/start.go` and `internal/voting/doubt.go` have the safety argument.
+`internal/trust/witness/start.go` and `internal/roles/voting/doubt.go` have the safety argument.
 
 ## The problem
 
@@ -23,7 +23,7 @@ The prototype gave the disk a new id at each reboot. Peers keep stamps by disk i
 
 ## What it costs
 
-**Availability.** `go test ./internal/node -run TestAvailability -v -days 365` runs real nodes on a virtual clock, with one seed and exponential spells. Every absence is a power cut, nobody runs `vouch`, and each change gets 30 s to settle, which isn't counted. A laptop that only sleeps loses nothing.
+**Availability.** `go test ./internal/device/node -run TestAvailability -v -days 365` runs real nodes on a virtual clock, with one seed and exponential spells. Every absence is a power cut, nobody runs `vouch`, and each change gets 30 s to settle, which isn't counted. A laptop that only sleeps loses nothing.
 
 | Three voters | Up; down | A majority runs, and the strand works under `--trust-disk` | It works by default |
 |---|---|---|---|
@@ -62,7 +62,7 @@ With five voters and one disk full or hung, a rebooted voter has a new seat in 4
 
 ### Found in review
 
-A model that wrote none of this read it against the rule. The tests are in `internal/node/restart_evidence_test.go`, unless they are named.
+A model that wrote none of this read it against the rule. The tests are in `internal/device/node/restart_evidence_test.go`, unless they are named.
 
 - **A former voter with no log confirmed an old disk, and a commit was lost.** A is away while B and C add D and let C go. C deletes the strand or drops its copy, which is no fault. B goes back to before all that, and asks A and C. C passed for one lost disk of three, so A and B went on without D's commits.
   Such a device now answers with the newest council that it knew, which it keeps when it deletes a strand. One that has no such record doesn't answer.
@@ -73,14 +73,14 @@ A model that wrote none of this read it against the rule. The tests are in `inte
 
 These held. A disk that a claim has accused refuses `vouch` after its own next claim too. In 294 runs with one to four voters, all were killed, all lost power, or one did, at each of 14 message delays into a join or a leaving, and each strand went on.
 
-`strandlab faults` was run on a program that trusts every disk. `unwitnessed-rollback` then broke `durable` within 100 s. `unwitnessed-clone` broke nothing in its two rounds, probably because under load the laggards see the clone's stamps. So nothing shows that it tests claims: the tests in `internal/node` do.
+`strandlab faults` was run on a program that trusts every disk. `unwitnessed-rollback` then broke `durable` within 100 s. `unwitnessed-clone` broke nothing in its two rounds, probably because under load the laggards see the clone's stamps. So nothing shows that it tests claims: the tests in `internal/device/node` do.
 
 Still lost, as the manual says: all three disks going back while the relay loses its marks, and a founder going back to when it voted alone with no relay in reach. Both were run.
 The systemd unit's settings and the container recipe were not run: the test machine has no service manager.
 
 ## Tests that changed
 
-`crash()` in `internal/node` is a power cut, and now clears the memory. `killProcess()` loses the same unsynced writes and keeps it. No rig sets `--trust-disk`.
+`crash()` in `internal/device/node` is a power cut, and now clears the memory. `killProcess()` loses the same unsynced writes and keeps it. No rig sets `--trust-disk`.
 
 | Test | Change, and why |
 |---|---|

@@ -63,7 +63,7 @@ would be corrupt. They are redefined as non-deterministic, and SQLite itself the
 
 ## The cost of a payment
 
-`go test -bench Payment ./internal/engine`, on a ledger of 100,000 rows. Each column is one round, with the variants running at the same time.
+`go test -bench Payment ./internal/sql/engine`, on a ledger of 100,000 rows. Each column is one round, with the variants running at the same time.
 
 | µs | Quiet | Loaded | Loaded |
 |---|---|---|---|

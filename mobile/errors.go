@@ -6,7 +6,7 @@ import (
 	"errors"
 	"strings"
 
-	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/basics/failure"
 )
 
 // codedError starts its text with its code, since only the text is sure to survive in an exception or an NSError.

@@ -15,10 +15,10 @@ import (
 	"time"
 
 	"github.com/strandline/strandline"
-	"github.com/strandline/strandline/internal/api"
-	"github.com/strandline/strandline/internal/collector"
-	"github.com/strandline/strandline/internal/store"
-	"github.com/strandline/strandline/internal/timing"
+	"github.com/strandline/strandline/internal/basics/collector"
+	"github.com/strandline/strandline/internal/basics/timing"
+	"github.com/strandline/strandline/internal/disk/store"
+	"github.com/strandline/strandline/internal/interfaces/api"
 )
 
 // Config says where a node keeps its data. Only Dir is required.

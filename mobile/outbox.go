@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"github.com/strandline/strandline"
-	"github.com/strandline/strandline/internal/api/jsonapi"
+	"github.com/strandline/strandline/internal/interfaces/api/jsonapi"
 )
 
 // The states of a [Write].

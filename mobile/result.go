@@ -2,7 +2,7 @@ package mobile
 
 import (
 	"github.com/strandline/strandline"
-	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/basics/failure"
 )
 
 // Stamp says which state of the strand an answer came from.

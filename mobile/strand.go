@@ -5,7 +5,7 @@ import (
 	"errors"
 
 	"github.com/strandline/strandline"
-	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/basics/failure"
 )
 
 // The levels at which a read can run.

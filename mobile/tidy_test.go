@@ -3,7 +3,7 @@ package mobile_test
 import (
 	"testing"
 
-	"github.com/strandline/strandline/internal/witness"
+	"github.com/strandline/strandline/internal/trust/witness"
 )
 
 func TestMain(m *testing.M) {

@@ -17,7 +17,7 @@ for target in "${targets[@]}"; do
 	name=strandline-$version-$os-$arch
 	mkdir "$stage/$name"
 	CGO_ENABLED=0 GOOS=$os GOARCH=$arch go build -trimpath -o "$stage/$name/" \
-		-ldflags "-s -w -X github.com/strandline/strandline/internal/cli.release=$version" ./cmd/strandline
+		-ldflags "-s -w -X github.com/strandline/strandline/internal/interfaces/cli.release=$version" ./cmd/strandline
 	git archive HEAD -- $(git ls-files 'README*' 'CHANGELOG*' 'LICENSE*' docs) | tar -xC "$stage/$name"
 	if [[ $os == linux ]]; then
 		mkdir "$stage/$name/systemd"

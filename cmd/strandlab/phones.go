@@ -13,9 +13,9 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/strandline/strandline"
+	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/lab/crowd"
 	"github.com/strandline/strandline/internal/lab/load"
-	"github.com/strandline/strandline/internal/task"
 )
 
 const (

@@ -5,8 +5,8 @@ import (
 	"errors"
 
 	"github.com/strandline/strandline"
-	"github.com/strandline/strandline/internal/api"
-	"github.com/strandline/strandline/internal/api/client"
+	"github.com/strandline/strandline/internal/interfaces/api"
+	"github.com/strandline/strandline/internal/interfaces/api/client"
 	"github.com/strandline/strandline/internal/lab/load"
 	"github.com/strandline/strandline/mobile"
 )

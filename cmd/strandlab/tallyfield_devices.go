@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"github.com/strandline/strandline"
+	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/lab/crowd"
 	"github.com/strandline/strandline/internal/lab/load"
-	"github.com/strandline/strandline/internal/task"
 )
 
 // Habits are what people do besides paying. Each can be left out, to see what it costs.

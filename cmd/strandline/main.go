@@ -4,7 +4,7 @@ package main
 import (
 	"os"
 
-	"github.com/strandline/strandline/internal/cli"
+	"github.com/strandline/strandline/internal/interfaces/cli"
 )
 
 func main() { os.Exit(cli.Main()) }

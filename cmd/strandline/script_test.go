@@ -18,7 +18,7 @@ import (
 
 	"github.com/rogpeppe/go-internal/testscript"
 
-	"github.com/strandline/strandline/internal/witness"
+	"github.com/strandline/strandline/internal/trust/witness"
 )
 
 // patience bounds every wait. It is never reached unless something is wrong.

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/strandline/strandline"
-	"github.com/strandline/strandline/internal/wire"
+	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/tests/internal/testkit"
 )
 

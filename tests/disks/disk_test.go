@@ -11,11 +11,11 @@ import (
 	"time"
 
 	"github.com/strandline/strandline"
-	"github.com/strandline/strandline/internal/ids"
-	"github.com/strandline/strandline/internal/local"
-	"github.com/strandline/strandline/internal/node"
-	"github.com/strandline/strandline/internal/relayaddr"
-	"github.com/strandline/strandline/internal/store"
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/device/node"
+	"github.com/strandline/strandline/internal/disk/store"
+	"github.com/strandline/strandline/internal/network/relayaddr"
+	"github.com/strandline/strandline/internal/state/local"
 	"github.com/strandline/strandline/tests/internal/testkit"
 )
 

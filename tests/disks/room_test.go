@@ -12,10 +12,10 @@ import (
 	"time"
 
 	"github.com/strandline/strandline"
-	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/lab/bubble"
 	"github.com/strandline/strandline/internal/lab/simnet"
-	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/tests/internal/testkit"
 )
 

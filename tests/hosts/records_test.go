@@ -14,10 +14,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/strandline/strandline"
-	"github.com/strandline/strandline/internal/ids"
-	"github.com/strandline/strandline/internal/link"
-	"github.com/strandline/strandline/internal/node"
-	"github.com/strandline/strandline/internal/wire"
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/device/node"
+	"github.com/strandline/strandline/internal/network/link"
+	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/tests/internal/testkit"
 )
 

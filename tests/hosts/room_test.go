@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"github.com/strandline/strandline"
-	"github.com/strandline/strandline/internal/ids"
-	"github.com/strandline/strandline/internal/invite"
-	"github.com/strandline/strandline/internal/relayaddr"
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/network/relayaddr"
+	"github.com/strandline/strandline/internal/trust/invite"
 	"github.com/strandline/strandline/tests/internal/testkit"
 )
 

@@ -10,7 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/strandline/strandline"
-	"github.com/strandline/strandline/internal/node"
+	"github.com/strandline/strandline/internal/device/node"
 	"github.com/strandline/strandline/tests/internal/testkit"
 )
 

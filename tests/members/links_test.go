@@ -5,8 +5,8 @@ import (
 	"testing"
 
 	"github.com/strandline/strandline"
-	"github.com/strandline/strandline/internal/invite"
-	"github.com/strandline/strandline/internal/relayaddr"
+	"github.com/strandline/strandline/internal/network/relayaddr"
+	"github.com/strandline/strandline/internal/trust/invite"
 	"github.com/strandline/strandline/tests/internal/testkit"
 )
 

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/strandline/strandline"
-	"github.com/strandline/strandline/internal/link"
-	"github.com/strandline/strandline/internal/wire"
+	"github.com/strandline/strandline/internal/network/link"
+	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/tests/internal/testkit"
 )
 

@@ -8,12 +8,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/strandline/strandline"
-	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/device/node"
 	"github.com/strandline/strandline/internal/lab/bubble"
 	"github.com/strandline/strandline/internal/lab/simnet"
-	"github.com/strandline/strandline/internal/link"
-	"github.com/strandline/strandline/internal/node"
-	"github.com/strandline/strandline/internal/relayaddr"
+	"github.com/strandline/strandline/internal/network/link"
+	"github.com/strandline/strandline/internal/network/relayaddr"
 	"github.com/strandline/strandline/tests/internal/testkit"
 )
 

@@ -16,8 +16,8 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/strandline/strandline"
-	"github.com/strandline/strandline/internal/ids"
-	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/tests/internal/testkit"
 )
 

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/strandline/strandline"
-	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/tests/internal/testkit"
 )
 

@@ -15,7 +15,7 @@ import (
 	"github.com/ncruces/go-sqlite3"
 
 	"github.com/strandline/strandline"
-	"github.com/strandline/strandline/internal/engine"
+	"github.com/strandline/strandline/internal/sql/engine"
 	"github.com/strandline/strandline/tests/internal/testkit"
 )
 
@@ -236,7 +236,7 @@ func TestAnExportOfAnotherHistorySaysNothingOfWhatItHolds(t *testing.T) {
 
 func TestAnOldExportsSearchIndexesAreMendedOrReported(t *testing.T) {
 	n := testkit.NewNetwork(t)
-	packed := must(gzip.NewReader(bytes.NewReader(must(os.ReadFile("../../internal/engine/testdata/second-release.db.gz")))))
+	packed := must(gzip.NewReader(bytes.NewReader(must(os.ReadFile("../../internal/sql/engine/testdata/second-release.db.gz")))))
 	file := filepath.Join(t.TempDir(), "old.db")
 	n.Is(os.WriteFile(file, must(io.ReadAll(packed)), 0o600), nil)
 	db := must(sqlite3.Open(file))

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/strandline/strandline"
-	"github.com/strandline/strandline/internal/relayaddr"
+	"github.com/strandline/strandline/internal/network/relayaddr"
 	"github.com/strandline/strandline/tests/internal/testkit"
 )
 

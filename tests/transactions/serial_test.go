@@ -17,9 +17,9 @@ import (
 	"github.com/ncruces/go-sqlite3/ext/fts5"
 
 	"github.com/strandline/strandline"
-	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/device/node"
 	"github.com/strandline/strandline/internal/lab/load"
-	"github.com/strandline/strandline/internal/node"
 	"github.com/strandline/strandline/tests/internal/testkit"
 )
 

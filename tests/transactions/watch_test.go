@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/strandline/strandline"
-	"github.com/strandline/strandline/internal/engine"
 	"github.com/strandline/strandline/internal/lab/load"
+	"github.com/strandline/strandline/internal/sql/engine"
 	"github.com/strandline/strandline/tests/internal/testkit"
 )
 

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/basics/failure"
 )
 
 // steady is the longest that a node which has a majority goes without showing it, for its record to count as proof.

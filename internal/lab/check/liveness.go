@@ -5,7 +5,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/basics/failure"
 )
 
 const (

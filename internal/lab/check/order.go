@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/basics/failure"
 )
 
 // event is a request that must take effect at one instant between its start and its end.

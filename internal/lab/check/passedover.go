@@ -4,7 +4,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/basics/failure"
 )
 
 // isPassedOver reports whether a verdict rejects a queued write for its place in its device's order, and not for want of credit.

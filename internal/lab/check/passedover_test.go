@@ -3,7 +3,7 @@ package check
 import (
 	"testing"
 
-	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/basics/failure"
 )
 
 // A story is a letter for each event: the write is queued (w), another commits (o), the disk is lost (x),

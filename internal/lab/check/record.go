@@ -20,7 +20,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/basics/failure"
 )
 
 // Kind says what a request asked for.

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/basics/failure"
 )
 
 // write gathers all that is known of one transfer.

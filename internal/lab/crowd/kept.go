@@ -11,7 +11,7 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/strandline/strandline/internal/secretfile"
+	"github.com/strandline/strandline/internal/basics/secretfile"
 )
 
 // Forming a large network takes far longer than measuring it, so Layout.Data keeps one for many runs.

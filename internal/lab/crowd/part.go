@@ -19,13 +19,13 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/strandline/strandline"
-	"github.com/strandline/strandline/internal/collector"
-	"github.com/strandline/strandline/internal/failure"
-	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/basics/collector"
+	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/lab/load"
 	"github.com/strandline/strandline/internal/lab/rig"
-	"github.com/strandline/strandline/internal/relay"
-	"github.com/strandline/strandline/internal/relayaddr"
+	"github.com/strandline/strandline/internal/network/relay"
+	"github.com/strandline/strandline/internal/network/relayaddr"
 )
 
 // atOnce is how many of a part's nodes work at once while strands are formed and audited.

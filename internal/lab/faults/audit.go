@@ -7,7 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/strandline/strandline/internal/api/client"
+	"github.com/strandline/strandline/internal/interfaces/api/client"
 	"github.com/strandline/strandline/internal/lab/check"
 )
 

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/strandline/strandline/internal/api/client"
+	"github.com/strandline/strandline/internal/interfaces/api/client"
 	"github.com/strandline/strandline/internal/lab/netlab"
 )
 

@@ -16,7 +16,7 @@ import (
 	"time"
 
 	"github.com/strandline/strandline"
-	"github.com/strandline/strandline/internal/devnet"
+	"github.com/strandline/strandline/internal/interfaces/devnet"
 	"github.com/strandline/strandline/internal/lab/check"
 	"github.com/strandline/strandline/internal/lab/netlab"
 	"github.com/strandline/strandline/internal/lab/testbed"

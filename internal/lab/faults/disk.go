@@ -11,8 +11,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/strandline/strandline/internal/api/jsonapi"
-	"github.com/strandline/strandline/internal/devnet"
+	"github.com/strandline/strandline/internal/interfaces/api/jsonapi"
+	"github.com/strandline/strandline/internal/interfaces/devnet"
 	"github.com/strandline/strandline/internal/lab/check"
 )
 

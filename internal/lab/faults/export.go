@@ -8,9 +8,9 @@ import (
 
 	"github.com/ncruces/go-sqlite3"
 
-	"github.com/strandline/strandline/internal/api/client"
-	"github.com/strandline/strandline/internal/devnet"
-	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/interfaces/api/client"
+	"github.com/strandline/strandline/internal/interfaces/devnet"
 	"github.com/strandline/strandline/internal/lab/check"
 )
 

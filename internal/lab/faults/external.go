@@ -8,7 +8,7 @@ import (
 	"slices"
 
 	"github.com/strandline/strandline"
-	"github.com/strandline/strandline/internal/devnet"
+	"github.com/strandline/strandline/internal/interfaces/devnet"
 	"github.com/strandline/strandline/internal/lab/check"
 )
 

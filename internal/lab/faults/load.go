@@ -13,9 +13,9 @@ import (
 	"time"
 
 	"github.com/strandline/strandline"
-	"github.com/strandline/strandline/internal/api/client"
-	"github.com/strandline/strandline/internal/api/jsonapi"
-	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/interfaces/api/client"
+	"github.com/strandline/strandline/internal/interfaces/api/jsonapi"
 	"github.com/strandline/strandline/internal/lab/check"
 )
 

@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/strandline/strandline/internal/devnet"
+	"github.com/strandline/strandline/internal/interfaces/devnet"
 	"github.com/strandline/strandline/internal/lab/check"
 	"github.com/strandline/strandline/internal/lab/netlab"
 )

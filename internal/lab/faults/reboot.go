@@ -9,11 +9,11 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/strandline/strandline/internal/devnet"
-	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/task"
+	"github.com/strandline/strandline/internal/interfaces/devnet"
 	"github.com/strandline/strandline/internal/lab/check"
-	"github.com/strandline/strandline/internal/task"
-	"github.com/strandline/strandline/internal/witness"
+	"github.com/strandline/strandline/internal/trust/witness"
 )
 
 // loseMemory makes a node's next start one after a reboot, and not after a kill. The node must be down.

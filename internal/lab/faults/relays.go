@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/strandline/strandline/internal/devnet"
+	"github.com/strandline/strandline/internal/interfaces/devnet"
 	"github.com/strandline/strandline/internal/lab/check"
 )
 

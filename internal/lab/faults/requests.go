@@ -7,8 +7,8 @@ import (
 	"slices"
 	"strconv"
 
-	"github.com/strandline/strandline/internal/api/client"
-	"github.com/strandline/strandline/internal/api/hrana"
+	"github.com/strandline/strandline/internal/interfaces/api/client"
+	"github.com/strandline/strandline/internal/interfaces/api/hrana"
 	"github.com/strandline/strandline/internal/lab/check"
 )
 

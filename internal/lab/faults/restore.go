@@ -9,8 +9,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/strandline/strandline/internal/api/client"
-	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/interfaces/api/client"
 	"github.com/strandline/strandline/internal/lab/check"
 )
 

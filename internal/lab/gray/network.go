@@ -9,8 +9,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/strandline/strandline/internal/api/client"
-	"github.com/strandline/strandline/internal/devnet"
+	"github.com/strandline/strandline/internal/interfaces/api/client"
+	"github.com/strandline/strandline/internal/interfaces/devnet"
 	"github.com/strandline/strandline/internal/lab/load"
 	"github.com/strandline/strandline/internal/lab/netlab"
 	"github.com/strandline/strandline/internal/lab/rig"

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/lab/bubble"
 )
 

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/strandline/strandline/internal/api/client"
-	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/interfaces/api/client"
 )
 
 // HTTP reaches a strand over Hrana.

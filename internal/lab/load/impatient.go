@@ -5,7 +5,7 @@ import (
 	"errors"
 	"time"
 
-	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/basics/failure"
 )
 
 // An impatient payer sends a payment again after a refusal or TryPatience, up to Tries times in all.

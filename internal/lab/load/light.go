@@ -5,9 +5,9 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/strandline/strandline/internal/light"
-	"github.com/strandline/strandline/internal/programs"
-	"github.com/strandline/strandline/internal/txn"
+	"github.com/strandline/strandline/internal/device/light"
+	"github.com/strandline/strandline/internal/sql/programs"
+	"github.com/strandline/strandline/internal/transactions/txn"
 )
 
 // Light reaches a strand through a device that keeps no replica.

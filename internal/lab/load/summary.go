@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/basics/failure"
 )
 
 // Summary gives the figures of the payments that were offered in one window.

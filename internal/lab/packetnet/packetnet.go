@@ -10,8 +10,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/strandline/strandline/internal/datagram"
-	"github.com/strandline/strandline/internal/task"
+	"github.com/strandline/strandline/internal/basics/task"
+	"github.com/strandline/strandline/internal/network/datagram"
 )
 
 const (

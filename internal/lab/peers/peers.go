@@ -9,7 +9,7 @@ import (
 	"net/netip"
 	"time"
 
-	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/lab/load"
 )
 

@@ -10,7 +10,7 @@ import (
 	"net/http"
 	"strings"
 
-	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/lab/load"
 )
 

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/strandline/strandline/internal/collector"
+	"github.com/strandline/strandline/internal/basics/collector"
 	"github.com/strandline/strandline/internal/lab/crowd"
 	"github.com/strandline/strandline/internal/lab/load"
 	"github.com/strandline/strandline/internal/lab/netlab"

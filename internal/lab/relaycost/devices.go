@@ -11,12 +11,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/lab/crowd"
 	"github.com/strandline/strandline/internal/lab/load"
 	"github.com/strandline/strandline/internal/lab/rig"
-	"github.com/strandline/strandline/internal/link"
-	"github.com/strandline/strandline/internal/mesh"
+	"github.com/strandline/strandline/internal/network/link"
+	"github.com/strandline/strandline/internal/network/mesh"
 )
 
 // A message is whether it is an answer, its trial and number, when it was due to be sent, the start of its receiver's

@@ -8,9 +8,9 @@ import (
 	"os"
 	"time"
 
+	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/lab/load"
 	"github.com/strandline/strandline/internal/lab/rig"
-	"github.com/strandline/strandline/internal/timing"
 )
 
 const (

@@ -12,7 +12,7 @@ import (
 	"path/filepath"
 	"strings"
 
-	"github.com/strandline/strandline/internal/witness"
+	"github.com/strandline/strandline/internal/trust/witness"
 )
 
 // Options are the flags that all scenarios share.

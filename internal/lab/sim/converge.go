@@ -3,9 +3,9 @@ package sim
 import (
 	"time"
 
-	"github.com/strandline/strandline/internal/feed"
 	"github.com/strandline/strandline/internal/lab/check"
-	"github.com/strandline/strandline/internal/wire"
+	"github.com/strandline/strandline/internal/network/wire"
+	"github.com/strandline/strandline/internal/replication/feed"
 )
 
 // converge demands that the healed strand settles by itself, and then audits it.

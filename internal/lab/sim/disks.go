@@ -8,8 +8,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/strandline/strandline/internal/lab/check"
-	"github.com/strandline/strandline/internal/wire"
-	"github.com/strandline/strandline/internal/witness"
+	"github.com/strandline/strandline/internal/network/wire"
+	"github.com/strandline/strandline/internal/trust/witness"
 )
 
 // canLoseDisk reports whether the other voters are a majority without m.

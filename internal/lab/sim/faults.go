@@ -6,8 +6,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/lab/check"
-	"github.com/strandline/strandline/internal/task"
 )
 
 const (

@@ -15,7 +15,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/strandline/strandline/internal/wire"
+	"github.com/strandline/strandline/internal/network/wire"
 )
 
 // event is a line of a log, or a message and what became of it.

@@ -8,15 +8,15 @@ import (
 	"math"
 	"time"
 
-	"github.com/strandline/strandline/internal/engine"
-	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/basics/task"
+	"github.com/strandline/strandline/internal/commit/outbox"
 	"github.com/strandline/strandline/internal/lab/check"
-	"github.com/strandline/strandline/internal/localtxn"
-	"github.com/strandline/strandline/internal/outbox"
-	"github.com/strandline/strandline/internal/programs"
-	"github.com/strandline/strandline/internal/strand"
-	"github.com/strandline/strandline/internal/task"
-	"github.com/strandline/strandline/internal/txn"
+	"github.com/strandline/strandline/internal/sql/engine"
+	"github.com/strandline/strandline/internal/sql/programs"
+	"github.com/strandline/strandline/internal/strands/strand"
+	"github.com/strandline/strandline/internal/transactions/localtxn"
+	"github.com/strandline/strandline/internal/transactions/txn"
 )
 
 // client makes one application's requests of one life of a node.

@@ -15,13 +15,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/task"
+	"github.com/strandline/strandline/internal/device/node"
 	"github.com/strandline/strandline/internal/lab/check"
-	"github.com/strandline/strandline/internal/node"
-	"github.com/strandline/strandline/internal/relayaddr"
-	"github.com/strandline/strandline/internal/strand"
-	"github.com/strandline/strandline/internal/task"
-	"github.com/strandline/strandline/internal/witness"
+	"github.com/strandline/strandline/internal/network/relayaddr"
+	"github.com/strandline/strandline/internal/strands/strand"
+	"github.com/strandline/strandline/internal/trust/witness"
 )
 
 // theRelay is never called, but a strand must list one for its voters to leave their marks.

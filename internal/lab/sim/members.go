@@ -8,13 +8,13 @@ import (
 	"sync"
 	"time"
 
-	"github.com/strandline/strandline/internal/caps"
-	"github.com/strandline/strandline/internal/failure"
-	"github.com/strandline/strandline/internal/invite"
+	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/device/node"
 	"github.com/strandline/strandline/internal/lab/check"
-	"github.com/strandline/strandline/internal/node"
-	"github.com/strandline/strandline/internal/roster"
-	"github.com/strandline/strandline/internal/strand"
+	"github.com/strandline/strandline/internal/sql/caps"
+	"github.com/strandline/strandline/internal/strands/strand"
+	"github.com/strandline/strandline/internal/trust/invite"
+	"github.com/strandline/strandline/internal/trust/roster"
 )
 
 const (

@@ -6,10 +6,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/lab/check"
 	"github.com/strandline/strandline/internal/lab/simnet"
-	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/network/link"
 )
 
 // longestStray bounds how late a message can be.

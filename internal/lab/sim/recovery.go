@@ -6,11 +6,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/strandline/strandline/internal/council"
-	"github.com/strandline/strandline/internal/failure"
-	"github.com/strandline/strandline/internal/invite"
+	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/lab/check"
-	"github.com/strandline/strandline/internal/strand"
+	"github.com/strandline/strandline/internal/strands/strand"
+	"github.com/strandline/strandline/internal/trust/council"
+	"github.com/strandline/strandline/internal/trust/invite"
 )
 
 // recoverRepeatedly destroys most voters of a settled strand, and continues it from one backup several times, while the

@@ -19,11 +19,11 @@ import (
 	"testing/cryptotest"
 	"time"
 
+	"github.com/strandline/strandline/internal/basics/task"
+	"github.com/strandline/strandline/internal/disk/pages"
 	"github.com/strandline/strandline/internal/lab/bubble"
 	"github.com/strandline/strandline/internal/lab/check"
 	"github.com/strandline/strandline/internal/lab/sim/exact"
-	"github.com/strandline/strandline/internal/pages"
-	"github.com/strandline/strandline/internal/task"
 )
 
 const (

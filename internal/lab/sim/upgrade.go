@@ -4,9 +4,9 @@ import (
 	"crypto/ed25519"
 	"time"
 
-	"github.com/strandline/strandline/internal/level"
-	"github.com/strandline/strandline/internal/link"
-	"github.com/strandline/strandline/internal/wire"
+	"github.com/strandline/strandline/internal/basics/level"
+	"github.com/strandline/strandline/internal/network/link"
+	"github.com/strandline/strandline/internal/network/wire"
 )
 
 // nextLevel changes no request, so every promise holds as in any other run.

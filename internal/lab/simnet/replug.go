@@ -1,6 +1,6 @@
 package simnet
 
-import "github.com/strandline/strandline/internal/ids"
+import "github.com/strandline/strandline/internal/basics/ids"
 
 // Detach cuts a device's present connection off until replug is called, which displaces any later one with its key.
 func (n *Net) Detach(d ids.Device) (replug func()) {

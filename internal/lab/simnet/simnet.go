@@ -9,9 +9,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/strandline/strandline/internal/ids"
-	"github.com/strandline/strandline/internal/level"
-	"github.com/strandline/strandline/internal/link"
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/level"
+	"github.com/strandline/strandline/internal/network/link"
 )
 
 // Fate decides what happens to one message.

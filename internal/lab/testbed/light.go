@@ -5,11 +5,11 @@ import (
 	"crypto/ed25519"
 	"io"
 
-	"github.com/strandline/strandline/internal/kv"
+	"github.com/strandline/strandline/internal/device/light"
+	"github.com/strandline/strandline/internal/disk/kv"
 	"github.com/strandline/strandline/internal/lab/load"
-	"github.com/strandline/strandline/internal/light"
-	"github.com/strandline/strandline/internal/link"
-	"github.com/strandline/strandline/internal/mesh"
+	"github.com/strandline/strandline/internal/network/link"
+	"github.com/strandline/strandline/internal/network/mesh"
 )
 
 // EmbedLight is Embed for light devices, which keep their records in memory.

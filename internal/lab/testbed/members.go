@@ -10,8 +10,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/strandline/strandline"
-	"github.com/strandline/strandline/internal/api/client"
-	"github.com/strandline/strandline/internal/devnet"
+	"github.com/strandline/strandline/internal/interfaces/api/client"
+	"github.com/strandline/strandline/internal/interfaces/devnet"
 	"github.com/strandline/strandline/internal/lab/load"
 	"github.com/strandline/strandline/internal/lab/netlab"
 	"github.com/strandline/strandline/mobile"

@@ -9,11 +9,11 @@ import (
 	"time"
 
 	"github.com/strandline/strandline"
-	"github.com/strandline/strandline/internal/api/client"
-	"github.com/strandline/strandline/internal/devnet"
-	"github.com/strandline/strandline/internal/failure"
+	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/basics/task"
+	"github.com/strandline/strandline/internal/interfaces/api/client"
+	"github.com/strandline/strandline/internal/interfaces/devnet"
 	"github.com/strandline/strandline/internal/lab/rig"
-	"github.com/strandline/strandline/internal/task"
 )
 
 // The ledger has no unique key, so that a payment which commits twice shows.

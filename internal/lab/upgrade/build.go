@@ -8,7 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 
-	"github.com/strandline/strandline/internal/level"
+	"github.com/strandline/strandline/internal/basics/level"
 )
 
 const module = "github.com/strandline/strandline"
@@ -40,7 +40,7 @@ func buildCommit(ctx context.Context, commit, dir string) (string, error) {
 // buildTrial builds the checkout's program with a trial level.
 func buildTrial(ctx context.Context, l level.Level, dir string) (string, error) {
 	program := filepath.Join(dir, "strandline-trial")
-	_, err := command(ctx, "", "go", "build", fmt.Sprintf("-ldflags=-X=%s/internal/level.trial=%d", module, l), "-o", program, module+"/cmd/strandline")
+	_, err := command(ctx, "", "go", "build", fmt.Sprintf("-ldflags=-X=%s/internal/basics/level.trial=%d", module, l), "-o", program, module+"/cmd/strandline")
 	return program, err
 }
 

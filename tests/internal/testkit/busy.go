@@ -12,14 +12,14 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/strandline/strandline"
-	"github.com/strandline/strandline/internal/ids"
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/device/node"
 	"github.com/strandline/strandline/internal/lab/bubble"
 	"github.com/strandline/strandline/internal/lab/load"
 	"github.com/strandline/strandline/internal/lab/simnet"
-	"github.com/strandline/strandline/internal/link"
-	"github.com/strandline/strandline/internal/node"
-	"github.com/strandline/strandline/internal/relayaddr"
-	"github.com/strandline/strandline/internal/wire"
+	"github.com/strandline/strandline/internal/network/link"
+	"github.com/strandline/strandline/internal/network/relayaddr"
+	"github.com/strandline/strandline/internal/network/wire"
 )
 
 // Profile gives the one-way delays to a relay. A lost packet makes its message a round trip late.

@@ -6,8 +6,8 @@ import (
 	"testing"
 
 	"github.com/strandline/strandline"
-	"github.com/strandline/strandline/internal/node"
-	"github.com/strandline/strandline/internal/pages"
+	"github.com/strandline/strandline/internal/device/node"
+	"github.com/strandline/strandline/internal/disk/pages"
 )
 
 // Main is the TestMain of a package that uses a virtual clock.

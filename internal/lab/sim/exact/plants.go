@@ -7,20 +7,20 @@ import (
 
 // plants are bugs that the simulation must catch, as edits relative to the repository.
 var plants = map[string][]edit{
-	"unsynced-log":             {{"internal/consensus/storage.go", "return g.Log.SyncWithin(slack)", "return nil"}},
-	"read-without-quorum":      {{"internal/courier/quorum.go", "m.answerQueries(confirmed, claim)", "m.answerQueries(claim.round, claim)"}},
-	"read-of-an-earlier-round": {{"internal/courier/query.go", "q.needs = m.issued + 1\n\tcase forLeader", "if q.needs = m.issued + 1; m.asked > m.confirmed { q.needs = m.asked }\n\tcase forLeader"}},
-	"read-past-a-later-term":   {{"internal/courier/quorum.go", "a.GetVoting() && a.GetTerm() <= term", "a.GetVoting() && term > 0"}},
-	"verdict-before-commit":    {{"internal/sequencer/batch.go", "h.flights.proposed(b, index)", "h.flights.proposed(b, index); h.announce(b, index)"}},
-	"forgotten-verdicts":       {{"internal/sequencer/memory.go", "s.find(sequence); found {", "s.find(sequence); found && false {"}},
-	"doubt-as-refusal":         {{"internal/courier/deliver.go", "p.Verdict == nil && p.copies > 0", "false"}},
-	"shown-before-synced":      {{"internal/replica/log.go", "\t\t}\n\t}\n\treturn l.Sync()", "\t\t}\n\t}\n\treturn nil"}},
-	"unsynced-outbox":          {{"internal/outbox/outbox.go", "err := o.Disk.Sync()", "var err error"}},
-	"feed-to-removed":          {{"internal/feed/source.go", "!serving || !t.Admits(device)", "!serving"}, {"internal/feed/source.go", "sub.sent < t.LogFrom(device) || ", ""}},
-	"rollback-unwitnessed":     {{"internal/witness/witness.go", "w.announce(o.Slate, o.TrustDisk)", "w.announce(nil, true)"}, {"internal/wire/stamp.go", "s.GetStartedFrom() < seen.GetCounter()", "false"}, {"internal/witness/lineage.go", "if mark.GetRun() == w.run {", "if true {"}},
+	"unsynced-log":             {{"internal/commit/consensus/storage.go", "return g.Log.SyncWithin(slack)", "return nil"}},
+	"read-without-quorum":      {{"internal/commit/courier/quorum.go", "m.answerQueries(confirmed, claim)", "m.answerQueries(claim.round, claim)"}},
+	"read-of-an-earlier-round": {{"internal/commit/courier/query.go", "q.needs = m.issued + 1\n\tcase forLeader", "if q.needs = m.issued + 1; m.asked > m.confirmed { q.needs = m.asked }\n\tcase forLeader"}},
+	"read-past-a-later-term":   {{"internal/commit/courier/quorum.go", "a.GetVoting() && a.GetTerm() <= term", "a.GetVoting() && term > 0"}},
+	"verdict-before-commit":    {{"internal/commit/sequencer/batch.go", "h.flights.proposed(b, index)", "h.flights.proposed(b, index); h.announce(b, index)"}},
+	"forgotten-verdicts":       {{"internal/commit/sequencer/memory.go", "s.find(sequence); found {", "s.find(sequence); found && false {"}},
+	"doubt-as-refusal":         {{"internal/commit/courier/deliver.go", "p.Verdict == nil && p.copies > 0", "false"}},
+	"shown-before-synced":      {{"internal/replication/replica/log.go", "\t\t}\n\t}\n\treturn l.Sync()", "\t\t}\n\t}\n\treturn nil"}},
+	"unsynced-outbox":          {{"internal/commit/outbox/outbox.go", "err := o.Disk.Sync()", "var err error"}},
+	"feed-to-removed":          {{"internal/replication/feed/source.go", "!serving || !t.Admits(device)", "!serving"}, {"internal/replication/feed/source.go", "sub.sent < t.LogFrom(device) || ", ""}},
+	"rollback-unwitnessed":     {{"internal/trust/witness/witness.go", "w.announce(o.Slate, o.TrustDisk)", "w.announce(nil, true)"}, {"internal/network/wire/stamp.go", "s.GetStartedFrom() < seen.GetCounter()", "false"}, {"internal/trust/witness/lineage.go", "if mark.GetRun() == w.run {", "if true {"}},
 	"never-rests": {
-		{"internal/consensus/leader.go", "if done && !g.unsettled()", "if false && !g.unsettled()"},
-		{"internal/consensus/leader.go", "g.callMembers()\n", "g.callMembers(); g.lookIn(beat); for id := range g.devices { if id != g.Seat { g.heartbeat(id) } }\n"},
+		{"internal/commit/consensus/leader.go", "if done && !g.unsettled()", "if false && !g.unsettled()"},
+		{"internal/commit/consensus/leader.go", "g.callMembers()\n", "g.callMembers(); g.lookIn(beat); for id := range g.devices { if id != g.Seat { g.heartbeat(id) } }\n"},
 	},
 }
 

@@ -1,0 +1,168 @@
+// Package collector sets Go's garbage collector for a process that is one node or one relay, or for a phone's library. Setting GOGC or GOMEMLIMIT
+// switches it off. The Go package changes no setting, since an application's collector is its own.
+package collector
+
+import (
+	"os"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/strandline/strandline/internal/basics/task"
+	"github.com/strandline/strandline/internal/basics/timing"
+)
+
+const (
+	ballastBytes = 32 << 20
+	// A heap above largeHeap gathers half as much garbage between collections, since most of it is idle strands.
+	largeHeap = 128 << 20
+	// For bulkLasts after most of what was allocated came in large buffers, only bulkGarbage gathers in the ballast's place.
+	bulkLasts, bulkGarbage = 2 * time.Second, 4 << 20
+	// A node with more than largeScan to scan delays payments whenever it collects. While it is busy it aims to collect
+	// only every collectEvery, with at most garbagePerScanned bytes of garbage for each that it scans.
+	largeScan         = 64 << 20
+	collectEvery      = 30 * time.Second
+	garbagePerScanned = 5
+	// A node that allocates less than quietBytesPerS for quietAfter gives its spare memory back, if that is
+	// half of what is alive, within these bounds.
+	quietAfter                    = 10 * time.Second
+	quietBytesPerS                = 3 << 20
+	leastReturned, worthReturning = 1 << 20, 64 << 20
+)
+
+// ballast is never touched, so it takes no real memory, but the collector counts it as live.
+var ballast []byte
+
+// opened counts the strands that the process has opened.
+var opened atomic.Int64
+
+// StrandOpened says that many small objects have been allocated for good. Scattered among much garbage they would keep
+// its memory from being returned, so a host gathers little while that goes on.
+func StrandOpened() { opened.Add(1) }
+
+// TuneForRelay lets 32 MB more garbage gather between collections. The live heap is small and its turnover high,
+// so by default there would be several a second. Raising GOGC would do that too, but multiply a big heap.
+func TuneForRelay() { tune(func(now, _ heap) int64 { return now.modestGarbage() }) }
+
+// TuneForNode is TuneForRelay, except that a busy host of many strands takes more memory, and a quiet node gives it back.
+func TuneForNode() {
+	if tune(heap.garbageForNode) {
+		returning.Do(returnMemoryWhenQuiet)
+	}
+}
+
+// TuneForPhone only gives memory back when the node is quiet. It may be called again.
+func TuneForPhone() { returning.Do(returnMemoryWhenQuiet) }
+
+var returning sync.Once
+
+// tune has garbage decide, after each collection, how much may gather before the next.
+func tune(garbage func(now, last heap) int64) (tuned bool) {
+	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
+		return false
+	}
+	ballast = make([]byte, ballastBytes)
+	last := readHeap()
+	afterEachCollection(func() {
+		now := readHeap()
+		if now.bulkUntil = last.bulkUntil; 2*(now.inBuffers-last.inBuffers) > now.allocated-last.allocated {
+			now.bulkUntil = now.at.Add(bulkLasts)
+		}
+		debug.SetGCPercent(int(100 * garbage(now, last) / max(now.live, 1)))
+		last = now
+	})
+	return true
+}
+
+// heap is the state of the heap, in bytes.
+type heap struct {
+	at time.Time
+	// live is what the last collection found alive, and scanned how much it had to scan.
+	live, scanned int64
+	// spare is what a new collection could return to the system.
+	spare int64
+	// allocated counts from the start of the process, and inBuffers is the part of it in objects of over 32 KiB.
+	allocated, inBuffers int64
+	bulkUntil            time.Time
+	// strands is how many have been opened.
+	strands int64
+}
+
+func readHeap() heap {
+	samples := []metrics.Sample{
+		{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/total:bytes"}, {Name: "/gc/heap/allocs:bytes"},
+		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/free:bytes"}, {Name: "/gc/heap/allocs-by-size:bytes"},
+	}
+	metrics.Read(samples)
+	value := func(i int) int64 { return int64(samples[i].Value.Uint64()) }
+	inBuffers, sizes := value(2), samples[5].Value.Float64Histogram()
+	for i, count := range sizes.Counts[:len(sizes.Counts)-1] { // each is a size class, and ends just past that size
+		inBuffers -= int64(count) * int64(sizes.Buckets[i+1]-1)
+	}
+	return heap{
+		at: time.Now(), live: value(0), scanned: value(1), spare: value(3) + value(4) - value(0),
+		allocated: value(2), inBuffers: inBuffers, strands: opened.Load(),
+	}
+}
+
+// modestGarbage goes by what a collection has to scan, which is its cost. So the pages and blobs of a large write,
+// which hold no pointers, earn next to no room for garbage.
+func (h heap) modestGarbage() int64 {
+	if h.at.Before(h.bulkUntil) {
+		return bulkGarbage + h.scanned + h.live/20
+	}
+	garbage := h.live
+	if h.live > largeHeap+ballastBytes {
+		garbage = h.live / 2
+	}
+	return min(garbage, ballastBytes+2*h.scanned+h.live/10)
+}
+
+func (h heap) garbageForNode(last heap) int64 {
+	seconds := max(h.at.Sub(last.at), time.Millisecond).Seconds()
+	if filling := float64(h.strands-last.strands) > seconds; filling || h.scanned < largeScan {
+		return h.modestGarbage()
+	}
+	wanted := int64(float64(h.allocated-last.allocated) / seconds * collectEvery.Seconds())
+	return max(h.modestGarbage(), min(wanted, garbagePerScanned*h.scanned))
+}
+
+// returnMemoryWhenQuiet doesn't suit a relay, whose pings alone would set it off every few seconds.
+func returnMemoryWhenQuiet() {
+	// Memory is given back once more when the strands that were busy have let go of theirs.
+	watcher := task.NewWorker(func() {
+		if awaitQuiet(quietAfter); returnSpareMemory() {
+			awaitQuiet(timing.InUse)
+			debug.FreeOSMemory()
+		}
+	})
+	afterEachCollection(watcher.Kick)
+}
+
+// awaitQuiet returns after a period in which little was allocated.
+func awaitQuiet(period time.Duration) {
+	for busy := true; busy; {
+		before := readHeap().allocated
+		time.Sleep(period)
+		busy = float64(readHeap().allocated-before) >= quietBytesPerS*period.Seconds()
+	}
+}
+
+func afterEachCollection(fn func()) {
+	runtime.AddCleanup(new(*byte), func(struct{}) {
+		fn()
+		afterEachCollection(fn)
+	}, struct{}{})
+}
+
+// returnSpareMemory undoes a burst of work. By itself the runtime keeps room for the garbage of a next one.
+func returnSpareMemory() (returned bool) {
+	if h := readHeap(); h.spare < min(max((h.live-int64(len(ballast)))/2, leastReturned), worthReturning) {
+		return false
+	}
+	debug.FreeOSMemory()
+	return true
+}

@@ -1,0 +1,130 @@
+package consensus
+
+import (
+	"errors"
+	"fmt"
+	"runtime/debug"
+	"sync"
+	"time"
+
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/network/link"
+	"github.com/strandline/strandline/internal/network/wire"
+)
+
+// effects are what the group has decided under its lock, and has yet to tell its host.
+type effects struct {
+	untold []effect
+	// emitting says that some goroutine is working through untold. Only one does, which keeps their order.
+	emitting bool
+	emitted  sync.Cond
+}
+
+// effect is a message to send, or else a call to make.
+type effect struct {
+	message Message
+	call    func()
+}
+
+// post sends a message that is not Raft's.
+func (g *Group) post(to ids.Device, lane link.Lane, m *wire.Peer) {
+	g.untold = append(g.untold, effect{message: Message{To: to, Peer: m, Lane: lane, Deadline: g.expiry(to)}})
+}
+
+// expiry is when a question or its answer is not worth delivering any more, since it will have been asked again.
+func (g *Group) expiry(to ids.Device) time.Time {
+	return time.Now().Add(overdue + 2*g.Liveness.roundTrip(to))
+}
+
+func (g *Group) later(call func()) { g.untold = append(g.untold, effect{call: call}) }
+
+// do runs fn under the lock, and then carries out what Raft asks. It reports false if the group has halted.
+func (g *Group) do(fn func()) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.halted {
+		return false
+	}
+	if err := guarded(func() error { fn(); g.flush(); return nil }); err != nil {
+		g.halt(Failed, err)
+	}
+	g.emit()
+	return true
+}
+
+// emit is called with the lock held, and releases it while the host's methods run.
+func (g *Group) emit() {
+	if g.emitting {
+		return
+	}
+	g.emitting = true
+	for len(g.untold) > 0 {
+		batch := g.untold
+		g.untold = nil
+		g.mu.Unlock()
+		var err error
+		for _, e := range batch {
+			err = errors.Join(err, guarded(func() error { e.run(g.Host); return nil }))
+		}
+		g.mu.Lock()
+		if err != nil {
+			g.halt(Failed, err)
+		}
+	}
+	g.emitting = false
+	g.emitted.Broadcast()
+}
+
+func (e effect) run(host Host) {
+	if e.call != nil {
+		e.call()
+	} else {
+		host.Post(e.message)
+	}
+}
+
+// guarded turns a panic into an error. Raft panics on any error from its log, and one strand's trouble must not stop
+// the thousands of others on the node.
+func guarded(fn func() error) (err error) {
+	defer func() {
+		if p := recover(); p != nil {
+			err = &PanicError{Value: p, Stack: debug.Stack()}
+		}
+	}()
+	return fn()
+}
+
+// PanicError is why a group has halted, if that was a panic.
+type PanicError struct {
+	Value any
+	Stack []byte
+}
+
+func (e *PanicError) Error() string { return fmt.Sprint("panic: ", e.Value) }
+
+func (g *Group) halt(why Trouble, err error) {
+	if !g.halted {
+		g.stop()
+		g.later(func() { g.Host.Halt(why, err) })
+	}
+}
+
+func (g *Group) stop() {
+	g.halted = true
+	g.stopClock()
+	g.endCandidacy()
+	g.endTenure()
+}
+
+// Close stops the group, and waits for its workers and its last calls to the host.
+func (g *Group) Close() {
+	g.mu.Lock()
+	g.stop()
+	g.emit()
+	for g.emitting {
+		g.emitted.Wait()
+	}
+	g.mu.Unlock()
+	g.appender.Close()
+	g.applier.Close()
+}

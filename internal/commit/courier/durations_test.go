@@ -1,0 +1,20 @@
+package courier
+
+import (
+	"testing"
+
+	"github.com/strandline/strandline/internal/basics/timing"
+	"github.com/strandline/strandline/internal/basics/timing/timingtest"
+)
+
+func TestDurationsKeepTheirOrder(t *testing.T) {
+	timingtest.Order{
+		"no_quorum comes within the promised time, in a crowd too":          {timing.Search + crowdPatience, timing.Patience},
+		"a voter is asked twice within a search":                            {2 * answerLife, timing.Search},
+		"a late probe is followed up before the leader is suspected":        {minPatience, minSilence},
+		"proof of a quorum is renewed long before the leader is distrusted": {10 * freshFor, trustedFor},
+		"a line that stands is shed sooner than the window aims for":        {standingWait, timing.QueueTarget},
+		"a line has been shed before the window turns strict":               {timing.BurstWait, strictAfter},
+		"a backlog is put off for less time than its leader is trusted":     {MaxHold, trustedFor},
+	}.Check(t)
+}

@@ -1,0 +1,61 @@
+package outbox
+
+import (
+	"encoding/binary"
+
+	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/disk/kv"
+	"github.com/strandline/strandline/internal/network/wire"
+)
+
+// A backup may bring back a write that the disk had lost, after later ones have committed. So a write that was queued
+// in an earlier run tells the leader how far its device's commits are known to come before it. The leader rejects it
+// if there is one beyond that. No clock is asked, so one that can't be placed either way is rejected too.
+//
+// A write of this run may be held up on its way until the disk has been lost, and the next run has committed. So it is
+// checked too, but only refused. A run that hears the refusal has outlived that commit, and says so as it tries again.
+
+// unknownFrom gives [wire.Transaction.UnknownFrom] for an entry. The caller holds o.writing.
+// Releases before 81810f18 recorded neither position. Their entries need no exemption, since no leader noted their commits.
+func (o *Outbox) unknownFrom(w *wire.QueuedWrite) uint64 {
+	known := max(w.GetQueuedAfter(), o.latestCommit)
+	if w.GetIncarnation() == o.last.Incarnation {
+		known = max(known, o.outlived)
+	}
+	return known + 1
+}
+
+// outlive reports whether a refusal names a commit that this run had not heard of, so that another try will do better.
+func (o *Outbox) outlive(refusal error) bool {
+	o.writing.Lock()
+	defer o.writing.Unlock()
+	position := failure.OvertakenAt(refusal)
+	if position <= o.outlived {
+		return false
+	}
+	o.outlived = position
+	return true
+}
+
+func (o *Outbox) loadLatestCommit() error {
+	saved, err := o.Disk.Get(storeKey(o.Strand, ofLatestCommit))
+	o.latestCommit, _ = binary.Uvarint(saved)
+	return err
+}
+
+// keepLatestCommit stores the position of the latest commit apart from its entry, which may be dismissed.
+// The caller holds o.writing.
+func (o *Outbox) keepLatestCommit(batch kv.Batch, w *wire.QueuedWrite) {
+	if position := ownCommit(w); position > o.latestCommit {
+		o.latestCommit = position
+		batch.Set(storeKey(o.Strand, ofLatestCommit), binary.AppendUvarint(nil, o.latestCommit))
+	}
+}
+
+// ownCommit returns where an entry itself committed, or 0. Another attempt under its key may have come after later writes.
+func ownCommit(w *wire.QueuedWrite) uint64 {
+	if v := w.GetVerdict(); v.GetFailure() == nil && !v.GetOfKey() {
+		return v.GetPosition()
+	}
+	return 0
+}

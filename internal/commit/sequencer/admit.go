@@ -1,0 +1,159 @@
+package sequencer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/basics/timing"
+)
+
+// The leader admits by waiting time. Members are served in turn, so a line grows only if its member sends more than
+// its share, and only that member is refused. A refusal writes nothing.
+const (
+	// A member's newest few are never refused for their wait: it can't be their doing, and there is nothing newer to serve.
+	spared = 4
+	// Patient callers are left to their device, which can tell a burst from an overload, unless there are very many.
+	sparedIfPatient = 1024
+	// sweepEvery is how often lines are searched for those, and for transactions whose deadlines are near.
+	sweepEvery = timing.StandingWait / 8
+)
+
+var (
+	errOverloaded = &failure.Error{
+		Code: failure.Overloaded, RetryAfter: timing.StandingWait,
+		Message: "the leader has more of this member's transactions than it can commit in time; this one was not run",
+	}
+	errCrowded = &failure.Error{
+		Code: failure.Overloaded, RetryAfter: burstFor,
+		Message: "the leader's server has more strands waiting than it can serve; this transaction was not run",
+	}
+	errExpired = failure.New(failure.Overloaded, "the leader could not run the transaction before its caller's deadline")
+)
+
+// ClockMs is a monotonic clock, in which devices give their deadlines. It is never 0.
+func (s *Sequencer) ClockMs() int64 { return time.Since(s.born).Milliseconds() + 1 }
+
+// waitingClock measures waits. It stands still during a job that outruns its first budget, as a migration may:
+// that is a pause and no overload, and refusing those who sit it out would help nobody. The caller holds the lock.
+func (s *Sequencer) waitingClock(now time.Time) time.Duration {
+	if !s.working.IsZero() {
+		now = s.working.Add(min(now.Sub(s.working), firstBudget))
+	}
+	return now.Sub(s.born) - s.paused
+}
+
+func (s *Sequencer) beginWork() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.working = time.Now()
+}
+
+// endWork follows a job, or the opening of the database. The caller holds the lock.
+func (s *Sequencer) endWork() (took time.Duration) {
+	took = time.Since(s.working)
+	s.working, s.paused = time.Time{}, s.paused+max(took-firstBudget, 0)
+	return took
+}
+
+// sheddable reports whether a job may be refused for its wait. Queued writes and chains limit themselves to one message,
+// and must not be cut in the middle. The rest are rare, and may be what an admin does about the overload.
+func (j *job) sheddable() bool {
+	return !j.submit.GetOrdered() && !j.submit.GetChain() && !j.tx.RunsNothing() && j.tx.GetOp() == nil && j.tried == nil
+}
+
+// spared returns how many of its line's newest a job must be behind to be refused for its wait.
+func (j *job) spared(clockMs int64) int {
+	if j.isPatient(clockMs) {
+		return sparedIfPatient
+	}
+	return spared
+}
+
+func (j *job) isPatient(clockMs int64) bool {
+	return !j.expired(clockMs + timing.Patience.Milliseconds())
+}
+
+// expired is never true of a write whose bytes are being staged, which only its own run clears away.
+func (j *job) expired(clockMs int64) bool {
+	deadline := j.submit.GetDeadlineMs()
+	return deadline != 0 && clockMs > deadline && (j.tried == nil || j.tried.stage == nil)
+}
+
+// waited doesn't count the time that a line has spent behind its own job on trial.
+func (l *line) waited(j *job, clock time.Duration) time.Duration {
+	if l.paused {
+		return 0
+	}
+	return clock - max(j.arrived, l.resumed)
+}
+
+// admit queues a job, or says why not. The caller holds the lock.
+func (s *Sequencer) admit(member string, j *job) error {
+	if j.expired(s.ClockMs()) {
+		return errExpired
+	}
+	j.arrived = s.waitingClock(time.Now())
+	if l := s.queue.lines[member]; l != nil && len(l.jobs) >= j.spared(s.ClockMs()) && j.sheddable() && s.queue.queued[j.id()] == nil &&
+		l.jobs[0].sheddable() && l.waited(l.jobs[0], j.arrived) >= timing.StandingWait {
+		return errOverloaded
+	}
+	if len(s.held) == 0 && j.sheddable() && !j.isPatient(s.ClockMs()) && s.Intake.overflows() {
+		return errCrowded
+	}
+	if err := s.queue.add(member, j); err != nil {
+		return err
+	}
+	s.beginWaiting()
+	s.held[j.id()] = struct{}{}
+	if s.sweeper == nil {
+		s.sweeper = time.AfterFunc(sweepEvery, s.sweep)
+	}
+	return nil
+}
+
+// cancelSweep spares the process a waking if the queue has emptied. The caller holds the lock.
+func (s *Sequencer) cancelSweep() {
+	if s.sweeper != nil && s.queue.empty() && s.sweeper.Stop() {
+		s.sweeper = nil
+	}
+}
+
+// sweep runs beside the SQL goroutine, so that callers hear in time even while that is held up.
+func (s *Sequencer) sweep() {
+	s.mu.Lock()
+	clock, soonMs := s.waitingClock(time.Now()), s.ClockMs()+2*sweepEvery.Milliseconds()
+	late := s.queue.remove(func(l *line, j *job, newer int) bool {
+		return l.waited(j, clock) >= timing.BurstWait && j.sheddable() && newer >= j.spared(soonMs)
+	})
+	expired := s.queue.remove(func(l *line, j *job, newer int) bool {
+		onTrial := l.paused && newer == len(l.jobs)-1
+		return j.swept && !onTrial && j.chain == nil && j.expired(soonMs)
+	})
+	for _, j := range s.queue.queued {
+		j.swept = true
+	}
+	if s.sweeper = nil; !s.queue.empty() && s.ctx.Err() == nil {
+		s.sweeper = time.AfterFunc(sweepEvery, s.sweep)
+	}
+	s.mu.Unlock()
+	s.refuse(errOverloaded, late...)
+	s.refuse(errExpired, expired...)
+}
+
+// remove takes out the jobs that match. Each is shown with the number that were behind it in its line.
+func (q *queue) remove(matches func(l *line, j *job, newer int) bool) (removed []*job) {
+	q.waiting = slices.DeleteFunc(q.waiting, func(l *line) bool {
+		newer := len(l.jobs)
+		l.jobs = slices.DeleteFunc(l.jobs, func(j *job) bool {
+			if newer--; !matches(l, j, newer) {
+				return false
+			}
+			q.leave(j)
+			removed = append(removed, j)
+			return true
+		})
+		return len(l.jobs) == 0
+	})
+	return removed
+}

@@ -1,0 +1,356 @@
+package sequencer
+
+import (
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/task"
+	"github.com/strandline/strandline/internal/basics/timing"
+	"github.com/strandline/strandline/internal/disk/pages"
+	"github.com/strandline/strandline/internal/network/wire"
+	"github.com/strandline/strandline/internal/replication/replica"
+	"github.com/strandline/strandline/internal/sql/engine"
+)
+
+const (
+	maxBatchVerdicts = 512
+	maxBatchPages    = 512
+	// A batch also ends once it has bulkyPages more than pagesPerVerdict for each, as payments never do. Those pages are
+	// likely to be new bytes, and other strands' entries can't overtake one that has begun to cross a link.
+	bulkyPages, pagesPerVerdict = 32, 4
+	// maxKeptResults bounds the results of one write that a batch carries for the next leader. So many end the batch.
+	maxKeptResults = 256 << 10
+
+	// Batches are spaced so that about batchesPerTrip are in flight: more would cost messages, syncs and bytes
+	// on every replica, and fewer would add to each commit's wait.
+	batchesPerTrip = 8
+	maxSpacing     = 10 * time.Millisecond
+
+	// maxPagesProposedInPlace bounds what the goroutine that runs SQL encodes itself.
+	maxPagesProposedInPlace = 64
+
+	maxFlights     = 256
+	maxFlightPages = 32_000
+)
+
+// batch is a run of transactions that share one log entry.
+type batch struct {
+	opened        time.Time
+	now           time.Time // the strand's time for all of them
+	commits       uint64
+	seats         uint64 // of the commits
+	rosterChanged bool
+	rosterIDs     []string
+	// rosterNarrowed says that someone may have lost something by the last change of roster.
+	rosterNarrowed bool
+	roundEnded     bool
+	// uncertain says that a verdict rests on this member still being the leader, though no page changed.
+	uncertain bool
+
+	// lastTried is its last program that had a trial. No other can be large.
+	lastTried *jobID
+	verdicts  map[ids.Device]*wire.Verdicts
+	// lacking holds the verdicts whose results must be sought first.
+	lacking     map[ids.Device]*wire.Verdicts
+	count       int
+	answerBytes int
+	results     wire.Results
+
+	base    layers // the state before it
+	changes pages.Changes
+	// parcel, unless nil, opens the bytes that were staged for its last write.
+	parcel func() (*pages.Parcel, error)
+	tables []string
+	cutAt  time.Time
+	index  uint64
+	landed chan struct{} // nil unless someone waits for it
+}
+
+func newBatch(opened, now time.Time) *batch {
+	return &batch{opened: opened, now: now, verdicts: map[ids.Device]*wire.Verdicts{}}
+}
+
+func (b *batch) add(to ids.Device, v *wire.Verdict) { b.addTo(b.verdicts, to, v) }
+
+func (b *batch) addLacking(to ids.Device, v *wire.Verdict) {
+	if b.lacking == nil {
+		b.lacking = map[ids.Device]*wire.Verdicts{}
+	}
+	b.addTo(b.lacking, to, v)
+}
+
+func (b *batch) addTo(lists map[ids.Device]*wire.Verdicts, to ids.Device, v *wire.Verdict) {
+	list := lists[to]
+	if list == nil {
+		list = new(wire.Verdicts)
+		lists[to] = list
+	}
+	list.Verdicts = append(list.Verdicts, v)
+	b.count++
+	b.answerBytes += len(v.GetResults())
+}
+
+// whenLanded returns a channel that is closed once the batch has committed.
+func (b *batch) whenLanded() <-chan struct{} {
+	if b.landed == nil {
+		b.landed = make(chan struct{})
+	}
+	return b.landed
+}
+
+func (b *batch) keepResults(position uint64, results []byte) {
+	if len(results) == 0 || len(results) > maxKeptResults {
+		return
+	}
+	b.results.Positions, b.results.Results = append(b.results.Positions, position), append(b.results.Results, results)
+}
+
+// full reports that nothing more may join. A removal ends its batch, so that it has an exact place.
+func (b *batch) full(w *engine.Writer) bool {
+	return b.rosterNarrowed || b.roundEnded || b.parcel != nil || b.count >= maxBatchVerdicts ||
+		w.Dirty() >= min(maxBatchPages, bulkyPages+pagesPerVerdict*b.count) || b.answerBytes > maxKeptResults
+}
+
+// untilCut says whether a batch is open, and how long to wait before cutting it or else before going idle.
+func (h *head) untilCut(busy bool) (wait time.Duration, open bool) {
+	if h.open == nil {
+		return idleAfter, false
+	}
+	flying, dirty, trip := h.flights.load()
+	spacing := min(trip/batchesPerTrip, maxSpacing)
+	switch {
+	case flying >= maxFlights || dirty >= maxFlightPages:
+		return idleAfter, true // a landing wakes the sequencer
+	case h.open.full(h.writer):
+		return 0, true
+	case h.round.left > 0: // a round in one entry reaches its devices soonest
+		return maxSpacing - time.Since(h.open.opened), true
+	case busy && h.open.count < h.backlog/2: // the queue is the wait, and fewer batches shorten it
+		return maxSpacing/2 - time.Since(h.open.opened), true
+	case busy:
+		return max(spacing, timing.Granularity/2) - time.Since(h.open.opened), true
+	case flying == 0 || spacing < timing.Granularity && flying < 2:
+		// A timer can't keep so short a spacing, so the return of a batch is used in its place.
+		return 0, true
+	default:
+		return max(spacing, timing.Granularity) - time.Since(h.lastCut), true
+	}
+}
+
+// cut hands the open batch to the pipeline. The next is built on top of it at once.
+func (h *head) cut() error {
+	b := h.open
+	h.open = nil
+	h.batching.Store(false)
+	if err := h.signTenure(); err != nil {
+		return err
+	}
+	if err := h.memory.save(); err != nil {
+		return err
+	}
+	b.changes, b.tables = h.writer.Cut()
+	if len(b.changes.Pages) == 0 && !b.uncertain && h.flights.count() == 0 {
+		h.announce(b, h.Replica.State().Index) // these verdicts were all committed before
+		return nil
+	}
+	h.quiet, h.lastCut = time.Since(h.lastCut) >= quietGap, time.Now()
+	b.base, b.cutAt = *h.pages, h.lastCut
+	above := h.flights.takeOff(b)
+	// Taken after the list above, the snapshot can only be newer than the first batch in it, which does no harm.
+	committed, err := h.Replica.Head()
+	if err != nil {
+		return err
+	}
+	*h.pages = layers{base: committed, above: above, count: b.changes.Count}
+	// With no batch before it and none in sight, another goroutine would only add a waking.
+	if h.quiet && len(above) == 1 && h.backlog == 0 && len(b.changes.Pages) <= maxPagesProposedInPlace {
+		h.propose(b)
+		return nil
+	}
+	select {
+	case h.cuts <- b:
+	default:
+		h.turn.release()
+		h.cuts <- b
+	}
+	h.proposer.Kick()
+	return nil
+}
+
+// proposals is what each entry takes over from the one before. It belongs to whoever proposes the next batch.
+type proposals struct {
+	sum   pages.Checksum
+	named []string
+}
+
+func (h *head) proposeCuts() {
+	for len(h.cuts) > 0 {
+		h.propose(<-h.cuts)
+	}
+}
+
+func (b *batch) encode(before pages.Checksum) (delta []byte, after pages.Checksum, err error) {
+	var parcel *pages.Parcel
+	if b.parcel != nil {
+		if parcel, err = b.parcel(); err != nil {
+			return nil, 0, err
+		}
+		b.parcel = nil // which holds as much memory as the write
+	}
+	return new(pages.Encoder).EncodeWith(parcel, &b.base, before, b.changes)
+}
+
+// propose encodes the next batch and appends it to the log.
+func (h *head) propose(b *batch) {
+	delta, after, err := b.encode(h.sum)
+	b.base.base.Release()
+	b.base = layers{}
+	entry := &wire.Batch{Before: uint64(h.sum), After: uint64(after), Commits: b.commits, Seats: b.seats, Delta: delta}
+	entry.RosterChanged, entry.RosterIds = b.rosterChanged, b.rosterIDs
+	if tables := applicationTables(b.tables); len(tables) > 0 && !slices.Equal(tables, h.named) {
+		entry.Tables, h.named = tables, tables
+	}
+	if errors.Is(err, pages.ErrTooLarge) {
+		h.Oversized.last.Store(b.lastTried)
+	}
+	var index uint64
+	if err == nil && h.ctx.Err() == nil {
+		h.Replica.Prepare(h.sum, after, b.changes)
+		index, err = h.Propose(wire.MarshalEntry(entry, &b.results))
+	}
+	if err != nil && h.ctx.Err() == nil {
+		h.Logger.Warn("a batch could not be proposed, so the sequencer is starting over", "error", err)
+	}
+	if err != nil || index == 0 {
+		h.cancel()
+		return
+	}
+	h.sum = after
+	h.flights.proposed(b, index)
+	h.Applied()
+}
+
+// Oversized remembers a transaction whose delta would not fit in an entry, although it did in its trial. That shows
+// only once later batches have been built on it, so the head is thrown away, and the transaction is rejected when its device sends it again.
+// A batch ends with any large transaction, so the last one is to blame.
+type Oversized struct{ last atomic.Pointer[jobID] }
+
+func (o *Oversized) holds(j *job) bool {
+	last := o.last.Load()
+	return last != nil && *last == j.id()
+}
+
+// Applied releases the verdicts of every batch that the replica has applied.
+func (s *Sequencer) Applied() {
+	state := s.Replica.State()
+	if state.Term != s.Term {
+		return // another leader's entries may have replaced this one's
+	}
+	landed := s.flights.land(state.Index)
+	for _, b := range landed {
+		s.announce(b, b.index)
+	}
+	if len(landed) > 0 && s.batching.Load() {
+		task.Notify(s.wake)
+	}
+}
+
+func (s *Sequencer) announce(b *batch, index uint64) {
+	now := s.Time()
+	if b.landed != nil {
+		close(b.landed)
+	}
+	for _, list := range b.verdicts {
+		list.Index, list.TimeMs = index, now.UnixMilli()
+	}
+	if s.tell(b.verdicts); b.lacking != nil {
+		s.seekResults(b.lacking, index)
+	}
+}
+
+// flights are the batches that have been cut and not yet applied, oldest first.
+type flights struct {
+	mu      sync.Mutex
+	batches []*batch
+	dirty   int
+	trip    time.Duration // from cut to commit, smoothed
+}
+
+func (f *flights) load() (count, dirty int, trip time.Duration) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return len(f.batches), f.dirty, f.trip
+}
+
+func (f *flights) count() int {
+	count, _, _ := f.load()
+	return count
+}
+
+// takeOff adds a batch, and returns the changes of all that are in flight.
+func (f *flights) takeOff(b *batch) []pages.Changes {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.batches, f.dirty = append(f.batches, b), f.dirty+len(b.changes.Pages)
+	above := make([]pages.Changes, len(f.batches))
+	for i, flying := range f.batches {
+		above[i] = flying.changes
+	}
+	return above
+}
+
+func (f *flights) proposed(b *batch, index uint64) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	b.index = index
+}
+
+func (f *flights) land(applied uint64) (landed []*batch) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for len(f.batches) > 0 && f.batches[0].index != 0 && f.batches[0].index <= applied {
+		b := f.batches[0]
+		f.batches[0], f.batches, f.dirty = nil, f.batches[1:], f.dirty-len(b.changes.Pages)
+		f.trip += (time.Since(b.cutAt) - f.trip) / 8
+		landed = append(landed, b)
+	}
+	return landed
+}
+
+// layers is a committed snapshot with the batches in flight on top. It is a [pages.Source].
+type layers struct {
+	base  replica.Snapshot
+	above []pages.Changes // oldest first
+	count uint32
+}
+
+func (l *layers) Count() uint32 { return l.count }
+
+func (l *layers) Read(n uint32, dst *pages.Page) error {
+	if page := l.Lend(n); page != nil {
+		*dst = *page
+		return nil
+	}
+	return l.base.Read(n, dst)
+}
+
+var unwritten pages.Page
+
+func (l *layers) Lend(n uint32) *pages.Page {
+	for _, layer := range slices.Backward(l.above) {
+		if page := layer.Pages[n]; page != nil {
+			return page
+		}
+		if n >= layer.Count {
+			return &unwritten
+		}
+	}
+	if n >= l.base.Count() {
+		return &unwritten
+	}
+	return l.base.Lend(n)
+}

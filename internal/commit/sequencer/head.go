@@ -1,0 +1,524 @@
+package sequencer
+
+import (
+	"cmp"
+	"crypto/rand"
+	"errors"
+	"io/fs"
+	mathrand "math/rand/v2"
+	"syscall"
+	"time"
+
+	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/task"
+	"github.com/strandline/strandline/internal/commit/protocol"
+	"github.com/strandline/strandline/internal/disk/pages"
+	"github.com/strandline/strandline/internal/disk/store"
+	"github.com/strandline/strandline/internal/network/wire"
+	"github.com/strandline/strandline/internal/sql/caps"
+	"github.com/strandline/strandline/internal/sql/engine"
+	"github.com/strandline/strandline/internal/sql/programs"
+	"github.com/strandline/strandline/internal/trust/council"
+	"github.com/strandline/strandline/internal/trust/roster"
+)
+
+// The leader's limits for one transaction.
+const (
+	// MaxSchemaTime replaces [protocol.MaxTime] for one that changes the schema.
+	MaxSchemaTime = 2 * time.Minute
+	// MaxStrandPages bounds the database at 8 GiB.
+	MaxStrandPages = 8 << 30 / pages.Size
+	// MaxDirtyPages bounds the pages that it changes at 500 MiB. [pages.MaxDelta] bounds those changes once they are compressed.
+	MaxDirtyPages = 500 << 20 / pages.Size
+
+	// firstBudget is how long a program may hold up the strand before it has to prove, elsewhere, that it ends.
+	firstBudget = 50 * time.Millisecond
+)
+
+// Budget holds those of the limits that the engine enforces.
+var Budget = engine.Budget{Time: protocol.MaxTime, SchemaTime: MaxSchemaTime, MaxPages: MaxStrandPages, MaxDirtyPages: MaxDirtyPages}
+
+// head is the end of the order: the committed state, the batches in flight, and the batch being built.
+// It belongs to the goroutine that runs SQL.
+type head struct {
+	*Sequencer
+	writer   *engine.Writer
+	pages    *layers
+	roster   *roster.Roster
+	position uint64
+	// openedAt is the position that this head began at, and signed says that the pages name its tenure.
+	openedAt uint64
+	signed   bool
+	memory   *memory
+	seeds    *mathrand.ChaCha8
+
+	// storedUntil is the position at which each device has lost its storage, since the head was opened.
+	storedUntil map[ids.Device]uint64
+	// unswept says that the last sweep stopped before it had finished.
+	unswept bool
+
+	turn    *turn
+	round   round
+	open    *batch
+	backlog int // jobs that were waiting when the last began
+	lastCut time.Time
+	quiet   bool // the last batch came long after the one before
+	// cuts are the batches that wait for the proposer.
+	cuts     chan *batch
+	proposer *task.Worker
+	proposals
+}
+
+func openHead(s *Sequencer) (*head, error) {
+	committed, err := s.Replica.Head()
+	if err != nil {
+		return nil, err
+	}
+	var seed [32]byte
+	rand.Read(seed[:])
+	h := &head{
+		Sequencer: s, pages: &layers{base: committed, count: committed.Count()},
+		roster: committed.Roster, position: committed.Position, openedAt: committed.Position, seeds: mathrand.NewChaCha8(seed),
+		cuts: make(chan *batch, 2), proposals: proposals{sum: committed.Checksum}, turn: s.Cores.newTurn(),
+		storedUntil: map[ids.Device]uint64{},
+	}
+	h.proposer = task.NewWorker(h.proposeCuts)
+	if h.writer, err = s.Pool.NewWriter(h.pages); err != nil {
+		committed.Release()
+		return nil, err
+	}
+	if h.memory, err = openMemory(h.writer, s.Replica); err != nil {
+		h.close()
+		return nil, err
+	}
+	if !s.clock.isSet() { // or it has been running on since the head was last open
+		s.clock.set(h.memory.clock)
+	}
+	return h, nil
+}
+
+func (h *head) close() {
+	h.turn.release()
+	h.proposer.Close()
+	h.writer.Close()
+	h.pages.base.Release()
+}
+
+// hasWaiting keeps a strand with nothing to run out of the line for a core, where its open batch would wait too.
+func (h *head) hasWaiting() bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return !h.queue.empty()
+}
+
+// runNext gives one waiting job its verdict, and reports whether there was one. An error is a fault of this machine.
+func (h *head) runNext() (bool, error) {
+	if h.open != nil && h.open.full(h.writer) {
+		return false, nil
+	}
+	if raised, err := h.raiseLevel(); raised || err != nil {
+		return raised, err
+	}
+	if checked, err := h.checkQuarantine(); checked || err != nil || !h.hasWaiting() {
+		return checked, err
+	}
+	if h.turn.take(h.ctx); h.ctx.Err() != nil {
+		return false, h.ctx.Err()
+	}
+	h.mu.Lock()
+	j, began := h.queue.next(), time.Now()
+	expired := j != nil && j.chain == nil && j.expired(h.ClockMs())
+	if j != nil && !expired {
+		h.working, h.backlog = began, len(h.queue.queued)
+	}
+	h.mu.Unlock()
+	if j == nil {
+		return false, nil
+	}
+	if expired {
+		h.refuse(errExpired, j)
+		return true, nil
+	}
+	if j.tried != nil {
+		h.turn.release() // it may take minutes, and only its own strand need wait for that
+	}
+	if h.Cores.Work != nil {
+		h.Cores.Work()
+	}
+	if err := h.openBatch(began); err != nil {
+		return false, err
+	}
+	if j.chain != nil {
+		return true, h.judgeInRound(j)
+	}
+	err := h.judge(j)
+	h.mu.Lock()
+	h.queue.charge(j, h.endWork())
+	h.mu.Unlock()
+	return true, err
+}
+
+// openBatch starts a batch, unless one is open.
+func (h *head) openBatch(began time.Time) error {
+	if h.open != nil {
+		return nil
+	}
+	earliest, latest := h.Now()
+	now := h.clock.read(earliest, latest)
+	h.clock.set(now)
+	h.batching.Store(true)
+	h.open, h.memory.latest = newBatch(began, h.memory.advanceClock(now)), latest
+	return h.lapseInvitations(latest)
+}
+
+// errNoVerdict says that a program is on trial, or has been refused.
+var errNoVerdict = errors.New("the program has no verdict yet")
+
+// judge gives a job its verdict, or refuses it. It fails only if the head can't be used any more. Devices send a
+// transaction until it is answered, so if one could end the tenure it would end every other too.
+func (h *head) judge(j *job) error {
+	err := h.findVerdict(j)
+	if err == nil || j.committed || isDiskFault(err) {
+		return err
+	}
+	if failure.IsShortage(err) {
+		h.Short(err)
+	} else {
+		h.Logger.Warn("a transaction could not be judged, and was refused", "device", j.from, "error", err)
+		err = failure.New(failure.Internal, "the leader could not judge the transaction: %v", err)
+	}
+	h.refuse(err, j)
+	return nil
+}
+
+// isDiskFault reports whether another voter would do better at any job.
+func isDiskFault(err error) bool {
+	_, system := errors.AsType[syscall.Errno](err)
+	_, file := errors.AsType[*fs.PathError](err)
+	return system || file || errors.Is(err, store.ErrDamaged) || errors.Is(err, store.ErrClosed) || errors.Is(err, store.ErrSnapshotExpired)
+}
+
+// findVerdict finds the verdict that a transaction already has, or a new one.
+func (h *head) findVerdict(j *job) error {
+	if j.tx.GetOp() != nil && !j.tx.GetCancel() && roster.IsRedeem(j.tx.GetOp()) {
+		if h.refuseIfShut(j) {
+			return nil
+		}
+		// A stranger may leave no trace, and redeeming twice from one device does no harm.
+		verdict, err := h.runOp(j)
+		if err == nil && verdict.GetFailure() == nil {
+			err = h.sweepForJoiner(j)
+		}
+		return h.answer(j, verdict, err)
+	}
+	session, err := h.memory.load(sessionName{device: j.from, incarnation: j.submit.GetIncarnation()})
+	if err != nil {
+		return err
+	}
+	member, allowed, denial := h.roster.Authority(j.from)
+	// Storage that is restored from such a copy must still get its seat, since the strand counts on it. No Op is ever queued.
+	if device := h.roster.Devices[j.from]; denial == nil && j.submit.GetJoinedAt() < device.Since && (!device.Storage || j.tx.GetOp() == nil) {
+		denial = protocol.ErrJoinedAgain
+	}
+	if session.share, err = h.memory.shareOf(member, allowed); err != nil {
+		return err
+	}
+	j.maxPages = h.memory.maxPages(session.share)
+	defer h.memory.charge(session.share, h.writer.Size())
+	verdict, err := h.memory.recall(session, j, denial == nil)
+	switch {
+	case err != nil:
+		return err
+	case verdict.GetFailure().GetMessage() == reasonPassedOver && j.tx.GetKey() != "" && denial == nil:
+		var outcome *wire.Verdict
+		outcome, err = h.memory.recallKey(member, j.tx)
+		verdict = cmp.Or(outcome, verdict)
+	case verdict != nil:
+	case denial != nil:
+		return h.deny(j, denial)
+	case h.refuseIfShut(j):
+		return nil
+	case j.tx.GetQuestion() != nil:
+		// Its device forgets it whatever the answer, so it leaves no trace.
+		verdict, err = h.memory.answerQuestion(member, j.tx)
+		h.open.uncertain = true
+	default:
+		var lacking error
+		if lacking, err = h.memory.lacksEarlierWrite(j); err != nil {
+			return err
+		}
+		if reason := cmp.Or(lacking, session.admit(j), h.memory.roomForVerdict(session.share)); reason != nil {
+			h.refuse(reason, j)
+			return nil
+		}
+		verdict, err = h.runOnce(j, programs.Env{Device: j.from, Member: member, Caps: allowed})
+		if errors.Is(err, errNoVerdict) {
+			return nil
+		}
+		if err == nil && j.committed && j.submit.GetOrdered() {
+			err = h.memory.noteQueuedCommit(j, verdict.GetPosition(), session.share)
+		}
+		if err == nil {
+			err = h.memory.record(session, j, verdict)
+		}
+	}
+	return h.answer(j, verdict, err)
+}
+
+// deny answers a removed device. Its write may have committed under its key, and it would pay again if it weren't told.
+// Nothing else that happened after its removal is its business.
+func (h *head) deny(j *job, denial error) error {
+	device := h.roster.Devices[j.from]
+	h.open.uncertain = h.open.uncertain || !h.Replica.State().Removed(j.from)
+	verdict := &wire.Verdict{Failure: wire.FailureOf(denial)}
+	// A device's former member is known only by its own word, so it must know the whole write as well as the key.
+	if former := j.tx.GetMember(); j.tx.GetKey() != "" && (former == "" || standsFor(j.tx) != withdrawn) {
+		first, err := h.memory.recallKey(cmp.Or(former, device.Member), j.tx)
+		switch {
+		case err != nil:
+			return err
+		case former == "" && first.GetFailure().Is(failure.Invalid): // the key is another transaction's, which may be the same payment
+			outcome, err := h.memory.recallKey(device.Member, &wire.Transaction{Key: j.tx.GetKey()})
+			if err != nil || outcome != nil && outcome.GetFailure() == nil {
+				return h.answer(j, first, err)
+			}
+		case first == nil || first.GetFailure() != nil:
+		case former == "" && device.Removed && first.GetPosition() < device.Since:
+			return h.answer(j, first, nil)
+		default:
+			verdict = &wire.Verdict{Position: first.GetPosition(), ResultsLost: first.GetResultsLost() || first.GetResults() != nil, OfKey: true}
+			if err := h.markUndone(j, verdict); err != nil {
+				return err
+			}
+		}
+	}
+	h.hand(j, verdict)
+	return nil
+}
+
+// answer hands a verdict on with its results, unless there was an error.
+func (h *head) answer(j *job, verdict *wire.Verdict, err error) error {
+	if err != nil {
+		return err
+	}
+	if err := h.markUndone(j, verdict); err != nil {
+		return err
+	}
+	if j.submit.GetOrdered() && j.tx.GetCancel() {
+		verdict.Results = nil
+	} else if verdict.GetResultsLost() && !j.submit.GetOrdered() {
+		if verdict.Results, err = h.findResults(j, verdict); isDiskFault(err) {
+			return err
+		}
+		verdict.ResultsLost = verdict.GetResults() == nil && verdict.GetFailure() == nil // a rejection can do without
+	}
+	if verdict.GetResultsLost() && j.chain == nil && j.wantsResults() && h.SeekResults != nil {
+		h.open.addLacking(j.from, j.label(verdict))
+		return nil
+	}
+	h.hand(j, verdict)
+	return nil
+}
+
+// hand puts a verdict with those that leave once the open batch has committed.
+func (h *head) hand(j *job, verdict *wire.Verdict) {
+	if j.label(verdict); j.chain != nil {
+		j.chain.add(j, verdict)
+	} else {
+		h.open.add(j.from, verdict)
+	}
+}
+
+// label makes a verdict name the transaction, and returns it.
+func (j *job) label(v *wire.Verdict) *wire.Verdict {
+	v.Incarnation, v.Sequence, v.Cancel = j.submit.GetIncarnation(), j.tx.GetSequence(), j.tx.GetCancel()
+	return v
+}
+
+func rejection(code failure.Code, message string) *wire.Verdict {
+	return &wire.Verdict{Failure: &wire.Failure{Code: string(code), Message: message}}
+}
+
+// endUnrun returns the verdict of a cancellation that has found none.
+func endUnrun(j *job) *wire.Verdict {
+	switch cause := j.tx.GetCause(); {
+	case cause == wire.Cause_CAUSE_DAMAGE:
+		return rejection(failure.Rejected, "damage to this device's disk took the write before it had committed; make it again")
+	case cause == wire.Cause_CAUSE_REMOVAL:
+		return rejection(failure.Rejected, "this device had been told of its removal, so it did not send the write")
+	case j.submit.GetOrdered():
+		return rejection(failure.Rejected, "cancelled")
+	}
+	return rejection(failure.NoQuorum, "the transaction never reached a quorum, and now never will")
+}
+
+// runOnce ends a transaction that has no verdict yet: with its idempotency key's, or else with one that becomes the key's.
+func (h *head) runOnce(j *job, env programs.Env) (*wire.Verdict, error) {
+	tx := j.tx
+	if len(wire.RequestKey(tx.GetKey())) > wire.MaxKey {
+		return &wire.Verdict{Failure: wire.FailureOf(wire.CheckKey(tx.GetKey()))}, nil
+	}
+	if tx.GetKey() != "" {
+		verdict, err := h.memory.recallKey(env.Member, tx)
+		if verdict != nil || err != nil {
+			return verdict, err
+		}
+	}
+	outOfTurn, err := h.memory.isOutOfTurn(j)
+	if err != nil {
+		return nil, err
+	}
+	var verdict *wire.Verdict
+	expired := tx.GetExpiresMs() != 0 && h.open.now.UnixMilli() > tx.GetExpiresMs()
+	unrun := tx.GetCancel() || expired || outOfTurn || isWithdrawal(tx)
+	err = h.measureFullness(j, unrun || env.Caps.Has(caps.Admin))
+	switch {
+	case err != nil:
+	case unrun && j.fullness == brimful:
+		return h.refuseForRoom(j)
+	case tx.GetCancel() && (!j.submit.GetOrdered() || tx.GetCause() != wire.Cause_CAUSE_UNWANTED):
+		return endUnrun(j), nil // nobody has given the write up, so it may be made again under its key
+	case tx.GetCancel():
+		verdict = endUnrun(j)
+	case expired:
+		verdict = rejection(failure.Rejected, "expired before it could be sent")
+	case outOfTurn:
+		verdict = rejection(failure.Rejected, reasonOutOfTurn)
+	case isWithdrawal(tx):
+		verdict = rejection(failure.Rejected, reasonWithdrawn)
+	case tx.GetOp() != nil:
+		verdict, err = h.runOp(j)
+	default:
+		if verdict, err = h.runProgram(j, env); verdict.GetFailure() != nil {
+			verdict.Position = cmp.Or(verdict.GetPosition(), h.position)
+		}
+	}
+	if err == nil && tx.GetKey() != "" && !leavesKeyFree(tx, verdict.GetFailure()) {
+		err = h.memory.recordKey(env.Member, j, verdict)
+	}
+	return verdict, err
+}
+
+func (h *head) runProgram(j *job, env programs.Env) (*wire.Verdict, error) {
+	env.Now, env.Position = h.open.now, h.position
+	_, _ = h.seeds.Read(env.Seed[:]) // never fails
+	if h.Oversized.holds(j) {
+		return &wire.Verdict{Failure: wire.FailureOf(errOversized)}, nil
+	}
+	if err := h.sweep(j, sweepPages); err != nil {
+		return nil, err
+	}
+	if j.tried != nil {
+		return h.runTried(j, env)
+	}
+	return h.runFirst(j, env)
+}
+
+// concludeProgram refuses a program for which this machine lacks the means. A verdict would be final, and ending the
+// tenure would let any member that sorts much disturb all the others. A disk that fails does end it, so that another
+// voter leads, unless there is none: the programs that need other pages can then still run.
+func (h *head) concludeProgram(j *job, o engine.Outcome) (*wire.Verdict, error) {
+	switch {
+	case failure.IsShortage(o.Err):
+		h.refuse(o.Err, j)
+	case store.MayPass(o.Err) && len(council.Devices(h.Replica.State().Council())) == 1:
+		h.refuse(failure.New(failure.Overloaded, "the strand's only storage device can't read its disk at present: %v", o.Err), j)
+	default:
+		j.committed = o.Wrote
+		verdict, err := h.conclude(o)
+		if err == nil && o.Restored != nil {
+			err = h.noteRestore(j, *o.Restored)
+		}
+		if err == nil && o.Wrote && j.isLarge(o.Results) {
+			err = h.storeResults(o.Results, min(j.maxPages, h.Room.MaxPages()))
+		}
+		return verdict, err
+	}
+	h.Short(o.Err)
+	return nil, errNoVerdict
+}
+
+func (h *head) runOp(j *job) (*wire.Verdict, error) {
+	if h.lacksRoomToInvite(j) {
+		return h.refuseForRoom(j)
+	}
+	earliest, latest := h.Now()
+	if err := h.lapseInvitations(latest); err != nil {
+		return nil, err
+	}
+	context := roster.Context{Strand: h.Strand, Actor: j.from, Now: h.open.now, Latest: latest, Position: h.position + 1, Seated: h.mayBeSeated}
+	context.Earliest, context.Applied, context.History = earliest, h.Replica.State().Index, h.history()
+	context.CanGoOnWith, context.JoinsWithoutCopy = h.CanGoOnWith, j.tx.GetRoomPages() == 0
+	if h.SoleClock != nil {
+		context.Sole, context.ActorsClock = h.SoleClock(), time.Unix(j.tx.GetClock(), 0)
+	}
+	var done roster.Outcome
+	err := h.writer.System(func(s programs.System) (err error) {
+		done, err = h.roster.Apply(s, context, j.tx.GetOp())
+		return cmp.Or(err, h.checkJoinersRoom(j, done))
+	})
+	if h.open.uncertain = true; err == nil {
+		j.committed = true
+		h.changeRoster(done)
+		if err := h.lapseInvitations(latest); err != nil { // which starts timing a new one
+			return nil, err
+		}
+		if roster.IsTakeSeat(j.tx.GetOp()) {
+			h.open.seats++
+		}
+	}
+	return h.conclude(engine.Outcome{Wrote: !roster.IsClosing(j.tx.GetOp()), Results: done.Result, Err: err})
+}
+
+// lapseInvitations is a step of its own, since an Op that is refused is undone.
+func (h *head) lapseInvitations(latest time.Time) error {
+	lapsed := h.countdown.Lapsed(h.roster, h.open.now, latest)
+	if len(lapsed) == 0 {
+		return nil
+	}
+	return h.writer.System(func(s programs.System) error {
+		done, err := h.roster.Lapse(s, lapsed)
+		if err == nil {
+			h.changeRoster(done)
+		}
+		return err
+	})
+}
+
+func (h *head) changeRoster(done roster.Outcome) {
+	b := h.open
+	for _, d := range h.roster.Active(func(d roster.Device) bool { return d.Storage && !done.Roster.Devices[d.ID].Storage }) {
+		h.storedUntil[d.ID] = h.position + 1
+	}
+	h.roster, b.rosterIDs, b.rosterNarrowed = done.Roster, append(b.rosterIDs, done.Touched...), b.rosterNarrowed || !done.OnlyAdds
+	b.rosterChanged = b.rosterNarrowed || len(b.rosterIDs) > 0
+}
+
+// mayBeSeated errs towards yes: a device may be given a seat until the loss of its storage has been applied.
+func (h *head) mayBeSeated(d ids.Device) bool {
+	state := h.Replica.State()
+	return state.Position < h.storedUntil[d] || state.Roster.Devices[d].Storage || h.Seated(d)
+}
+
+// isVerdict tells a transaction's own failure from a fault of this machine.
+func isVerdict(err error) bool {
+	e, ok := errors.AsType[*failure.Error](err)
+	return ok && e.Code != failure.Internal
+}
+
+func (h *head) conclude(o engine.Outcome) (*wire.Verdict, error) {
+	if o.Err != nil {
+		if !isVerdict(o.Err) {
+			return nil, o.Err
+		}
+		return &wire.Verdict{Failure: wire.FailureOf(o.Err), Results: o.Results}, nil
+	}
+	if o.Wrote {
+		h.position++
+		h.open.commits++
+		h.open.keepResults(h.position, o.Results)
+		h.memory.remember(h.position, o.Results)
+	}
+	return &wire.Verdict{Position: h.position, Results: o.Results}, nil
+}

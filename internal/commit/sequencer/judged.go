@@ -1,0 +1,33 @@
+package sequencer
+
+import (
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/network/wire"
+	"github.com/strandline/strandline/internal/sql/engine"
+)
+
+// Verdicts tells which of a device's queued writes a state has judged already, and so must not run on it again.
+type Verdicts struct {
+	memory memory
+	device ids.Device
+	member string
+}
+
+// VerdictsIn reads the state beneath w, and writes nothing.
+func VerdictsIn(w *engine.Writer, device ids.Device, member string) *Verdicts {
+	return &Verdicts{memory{writer: w, sessions: map[sessionName]*session{}}, device, member}
+}
+
+// Cover reports whether the write, or another with its idempotency key, has a verdict.
+func (v *Verdicts) Cover(w *wire.QueuedWrite) (bool, error) {
+	tx := w.GetTransaction()
+	s, err := v.memory.load(sessionName{device: v.device, incarnation: w.GetIncarnation()})
+	if err != nil {
+		return false, err
+	}
+	if judged := tx.GetSequence() <= s.GetHighest(); judged || tx.GetKey() == "" { // queued writes are judged in order
+		return judged, nil
+	}
+	first, err := v.memory.recallKey(v.member, tx)
+	return first != nil, err
+}

@@ -1,0 +1,103 @@
+package sequencer
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/commit/protocol"
+	"github.com/strandline/strandline/internal/network/wire"
+	"github.com/strandline/strandline/internal/sql/programs"
+)
+
+// A member's idempotency key has one outcome, which every way of ending a transaction asks for. The outcome is stored in
+// the log entry that holds its transaction, and nothing runs under a key that has one. So at most one transaction commits under it.
+
+const (
+	// KeyLifetime is how long an idempotency key is remembered.
+	KeyLifetime = 30 * 24 * time.Hour
+
+	// maxSurvived bounds the failed statements of one commit that are remembered.
+	maxSurvived = 16
+
+	reasonWithdrawn = "no transaction had committed under this key when it was withdrawn, and now none will"
+)
+
+// withdrawn is the digest of a withdrawal, which has no program.
+var withdrawn = digest(nil)
+
+// isWithdrawal reports whether a transaction only asks for its key's verdict, and makes that a rejection if there is none.
+func isWithdrawal(tx *wire.Transaction) bool {
+	return tx.GetKey() != "" && !tx.RunsNothing() && len(tx.GetProgram()) == 0 && tx.GetOp() == nil
+}
+
+// standsFor returns the key digest of a transaction, or of the one that a cancellation or question is about.
+func standsFor(tx *wire.Transaction) uint64 {
+	if tx.RunsNothing() {
+		return tx.GetDigest()
+	}
+	return protocol.KeyDigest(tx)
+}
+
+// recallKey returns the verdict that a member's idempotency key gives a transaction, or nil if the key is free for it.
+func (m *memory) recallKey(member string, tx *wire.Transaction) (*wire.Verdict, error) {
+	rows, err := m.keyRows(member, tx.GetKey())
+	if err != nil {
+		return nil, err
+	}
+	own := standsFor(tx)
+	for _, row := range rows {
+		if slices.Contains(row.GetSurvived(), tx.GetQuestion().GetFailure()) {
+			return nil, nil //nolint:nilnil // so the repeat goes on too, and gets the outcome at its end
+		}
+		if row.digest == own && own != withdrawn {
+			return row.verdict(), nil
+		}
+	}
+	numbered, err := m.numberedRows(member, tx, rows)
+	if errors.Is(err, failure.TooLarge) {
+		return &wire.Verdict{Failure: wire.FailureOf(err)}, nil
+	}
+	rows = append(rows, numbered...)
+	if len(rows) == 0 || err != nil {
+		return nil, err
+	}
+	row := decisiveRow(rows)
+	outcome := row.verdict()
+	if own == withdrawn || row.digest == withdrawn {
+		outcome.Results, outcome.ResultsLost = nil, false
+		return outcome, nil
+	}
+	return &wire.Verdict{Failure: wire.FailureOf(failure.KeyUsed(outcome.GetFailure() == nil, outcome.GetPosition()))}, nil
+}
+
+// answerQuestion tells what a key holds, and leaves no trace.
+func (m *memory) answerQuestion(member string, question *wire.Transaction) (*wire.Verdict, error) {
+	verdict, err := m.recallKey(member, question)
+	return cmp.Or(verdict, &wire.Verdict{KeyIsFree: true}), err
+}
+
+// leavesKeyFree reports whether an interactive transaction has ended short of its commit, so that it may run afresh:
+// it has conflicted, or a statement that came with its commit has failed. Sent before that, the statement would have led to a rollback.
+func leavesKeyFree(tx *wire.Transaction, f *wire.Failure) bool {
+	if f.Is(failure.Conflict) {
+		return true
+	}
+	var r programs.Reader
+	return f.GetStatement() > 0 && r.Open(tx.GetProgram()) == nil && r.Mode == programs.ModeCommit && !programs.ShowedAll(tx.GetProgram())
+}
+
+// recordKey stores the verdict of a transaction for which its key was free.
+func (m *memory) recordKey(member string, j *job, v *wire.Verdict) error {
+	outcome := &wire.KeyOutcome{Position: v.GetPosition(), Failure: protocol.Brief(v.GetFailure()), Results: v.GetResults()}
+	if len(v.GetResults()) > maxKeptResults || !keepsResults(j.tx) || (j.tried != nil && j.tried.noKeptResults) {
+		outcome.Results, outcome.ResultsLost = nil, len(v.GetResults()) > 0
+	}
+	if v.GetFailure() == nil && !strings.HasPrefix(j.tx.GetKey(), wire.AutomaticKey) {
+		outcome.Survived, _ = programs.HashesOfFailures(j.tx.GetProgram(), maxSurvived)
+	}
+	return m.insertKeyRow(member, j.tx.GetKey(), standsFor(j.tx), outcome)
+}

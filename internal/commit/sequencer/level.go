@@ -1,0 +1,45 @@
+package sequencer
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/strandline/strandline/internal/basics/level"
+	"github.com/strandline/strandline/internal/sql/programs"
+)
+
+// migrations bring a strand's data up to a level from the one before. Each runs once, in the entry that records its
+// level, so no replica ever has one without the other. Every write waits for it: long work goes in steps, as the scrub's does.
+// A new strand is founded at its program's level, and runs none.
+var migrations = map[level.Level]func(programs.System) error{
+	level.First:          markOldKeys,
+	level.TrialMigration: func(s programs.System) error { return s.Exec(`CREATE TABLE strand_trial(unused)`) },
+}
+
+// raiseLevel takes the strand one level towards the program's, and reports whether it had to. No job runs until the two
+// are the same. Whether enough voters are ready was settled before the tenure began: see package voting.
+func (h *head) raiseLevel() (bool, error) {
+	if h.roster.Level == h.Level {
+		return false, nil
+	}
+	if h.roster.Level > h.Level {
+		return false, fmt.Errorf("a program of level %d was made the leader of a strand of level %d", h.Level, h.roster.Level)
+	}
+	if err := h.openBatch(time.Now()); err != nil {
+		return false, err
+	}
+	next := h.roster.Level + 1
+	h.Logger.Info("raising the strand's level", "level", int(next))
+	return true, h.writer.System(func(s programs.System) error {
+		if migrate := migrations[next]; migrate != nil {
+			if err := migrate(s); err != nil {
+				return fmt.Errorf("migrate to level %d: %w", next, err)
+			}
+		}
+		raised, err := h.roster.Raise(s, next)
+		if err == nil {
+			h.changeRoster(raised) // which ends the batch
+		}
+		return err
+	})
+}

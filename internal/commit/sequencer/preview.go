@@ -1,0 +1,49 @@
+package sequencer
+
+import (
+	"cmp"
+	"context"
+	"math"
+
+	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/disk/pages"
+	"github.com/strandline/strandline/internal/sql/engine"
+	"github.com/strandline/strandline/internal/sql/programs"
+)
+
+// A leader holds a write's pages in memory, several times over. One that was killed for that would be killed again by
+// each repeat of a queued write, so it refuses what it can't hold, and passes the lead on.
+
+const (
+	// baseMemory is for the rest of the node.
+	baseMemory = 50 << 20
+	// A page that is emptied is in memory once, as it was. One that is filled may be there filledCopies times, of which
+	// the trial holds trialCopies.
+	filledCopies, trialCopies = 4, 2
+	// leastMemory, in pages, is taken for granted. A limit that is set lower is more likely a wish than a cap.
+	leastMemory = filledCopies * 64 << 20 / pages.Size
+)
+
+// ErrShortOfMemory refuses a write that a voter with more could lead.
+var ErrShortOfMemory = failure.New(failure.Overloaded, "the leader lacks the memory for a write that changes so many pages: "+
+	"split it into several, or give the storage devices more memory")
+
+// MemoryPages returns how many pages a leader with so many bytes can hold for a write, or 0 if that is no limit.
+func MemoryPages(bytes int64) uint32 {
+	room := max((bytes-baseMemory)/pages.Size, leastMemory)
+	if bytes == 0 || room >= filledCopies*MaxDirtyPages {
+		return 0
+	}
+	return uint32(room)
+}
+
+// preview runs a program's trial, within this machine's memory.
+func (s *Sequencer) preview(ctx context.Context, base engine.Base, env programs.Env, j *job) (pages.Changes, engine.Outcome) {
+	memory, budget := int(cmp.Or(MemoryPages(s.Memory), math.MaxInt32)), j.budget()
+	budget.MaxDirtyPages = min(budget.MaxDirtyPages, memory/trialCopies)
+	changes, outcome := s.Pool.Preview(ctx, base, env, j.tx.GetProgram(), budget)
+	if outcome.OutOfDirtyPages && budget.MaxDirtyPages < MaxDirtyPages || len(changes.Pages)+(filledCopies-1)*filledPages(changes) > memory {
+		return pages.Changes{}, engine.Outcome{Err: ErrShortOfMemory}
+	}
+	return changes, outcome
+}

@@ -1,0 +1,55 @@
+package sequencer
+
+import (
+	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/network/wire"
+	"github.com/strandline/strandline/internal/sql/engine"
+	"github.com/strandline/strandline/internal/sql/programs"
+	"github.com/strandline/strandline/internal/trust/roster"
+)
+
+// noteRestore records, in the same batch, which commits the one that was just made has undone. Its file bore the given mark.
+//
+// Those are all since the mark's position, provided that the file is this history's state at that position. After a recovery
+// or a rollback it may be another's, with commits that this one lacks, or has made again at later positions.
+func (h *head) noteRestore(j *job, mark engine.Mark) error {
+	if err := h.signTenure(); err != nil {
+		return err
+	}
+	return h.writer.System(func(s programs.System) error {
+		tenure, err := TenureAt(s, mark.Position)
+		if err != nil {
+			return err
+		}
+		restore := roster.Restore{Position: h.position, Through: h.position - 1, Unsure: true, Member: h.roster.Devices[j.from].Member, Time: h.open.now}
+		if mark.Position != 0 && mark.Position < h.position && mark.Tenure == tenure {
+			restore.After, restore.Unsure = mark.Position, false
+		}
+		done, err := h.roster.NoteRestore(s, restore)
+		if err == nil {
+			h.changeRoster(done)
+		}
+		return err
+	})
+}
+
+// markUndone has the verdict of an earlier commit say what a restore has done to it. A change of members is never undone.
+func (h *head) markUndone(j *job, v *wire.Verdict) error {
+	restores := h.roster.Restores
+	switch {
+	case len(restores) == 0 || j.tx.GetOp() != nil || v.GetKeyIsFree():
+	case v.GetFailure() == nil:
+		if undoing := restores.Undoing(v.GetPosition()); undoing.By != 0 {
+			v.UndoneBy, v.MaybeUndone, v.Results, v.ResultsLost = undoing.By, undoing.Unsure, nil, false
+		}
+	case v.GetFailure().Is(failure.Invalid) && j.tx.GetKey() != "": // a repeat that has read the restored rows passes for another transaction
+		first, err := h.memory.recallKey(h.roster.Devices[j.from].Member, &wire.Transaction{Key: j.tx.GetKey()})
+		if first == nil || first.GetFailure() != nil {
+			return err
+		}
+		if undone := restores.Undoing(first.GetPosition()).Err(first.GetPosition()); undone != nil {
+			v.Failure = wire.FailureOf(undone)
+		}
+	}
+	return nil
+}

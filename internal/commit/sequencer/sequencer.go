@@ -1,0 +1,295 @@
+// Package sequencer is the leader's work: it runs transactions one after another on the head of the order, cuts
+// batches, and gives out verdicts once a batch has been committed.
+//
+// Two goroutines share the work. One runs SQL and nothing else. The other encodes and proposes the batch before,
+// so neither waits for a quorum. In a quiet strand the first does both. They stop when the strand is idle.
+package sequencer
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/level"
+	"github.com/strandline/strandline/internal/basics/task"
+	"github.com/strandline/strandline/internal/basics/timing"
+	"github.com/strandline/strandline/internal/commit/contention"
+	"github.com/strandline/strandline/internal/network/wire"
+	"github.com/strandline/strandline/internal/replication/replica"
+	"github.com/strandline/strandline/internal/sql/engine"
+	"github.com/strandline/strandline/internal/trust/roster"
+)
+
+const (
+	// idleAfter is how long the head outlives the last transaction. Many strands' heads then end in one waking.
+	idleAfter, idleGrid = 3 * time.Second, time.Second / 4
+	// A strand whose batches are quietGap apart keeps no SQLite connection between them.
+	quietGap = 100 * time.Millisecond
+)
+
+// ErrNotLeading refuses a transaction that has reached the wrong voter.
+var ErrNotLeading = failure.New(failure.NoQuorum, "the storage member that was asked does not lead")
+
+// Options configure a Sequencer.
+type Options struct {
+	Strand ids.Strand
+	// Level is the program's. The strand is raised to it before anything else is done.
+	Level level.Level
+	// Term is the Raft term of every entry that Propose appends.
+	Term    uint64
+	Replica *replica.Replica
+	Pool    *engine.Pool
+	Cores   *Cores
+	Intake  *Intake
+	// Propose appends to the log. After it has failed once it always fails.
+	Propose func(data []byte) (index uint64, err error)
+	// Abandon is called if the sequencer can't go on.
+	Abandon func()
+	// Short is called when a transaction has been refused because this machine lacks the means to run it.
+	Short func(cause error)
+	// Room bounds the strand's size. Disks bounds the pages that it has in use, and has no overdraft for an admin.
+	// Transients bounds the disk that one write takes until it is saved.
+	Room, Disks, Transients Room
+	// Memory is how many bytes the process may have, or 0 if that is not known.
+	Memory int64
+	// Oversized outlives the tenure.
+	Oversized *Oversized
+	// Strain, which does too, is set whenever the leader has had no time to spare. It may be nil.
+	Strain *atomic.Pointer[Strain]
+	Seated func(ids.Device) bool
+	// CanGoOnWith is as in [roster.Context].
+	CanGoOnWith func(stays func(ids.Device) bool, index uint64) bool
+	// Now bounds the real time by the voters' clocks.
+	Now func() (earliest, latest time.Time)
+	// Countdown has timed the invitations that were open before the tenure.
+	Countdown roster.Countdown
+	// SoleClock is what else is known of the time, if this is the only voter. It may be nil.
+	SoleClock func() roster.SoleClock
+	// SeekResults looks in the voters' logs for the results at some positions, which an index covers. It doesn't block,
+	// and calls done with those that it has found. It may be nil.
+	SeekResults func(index uint64, positions []uint64, done func(map[uint64][]byte))
+	Send        wire.Sender
+	Logger      *slog.Logger
+}
+
+// Sequencer serves one tenure of one leader. It is safe for concurrent use.
+type Sequencer struct {
+	Options
+	// nonce names this tenure. A term would not do: a rollback can use one twice.
+	nonce   uint64
+	ctx     context.Context //nolint:containedctx // the tenure's lifetime
+	cancel  context.CancelFunc
+	wake    chan struct{}
+	workers sync.WaitGroup
+	born    time.Time
+	flights flights
+	// batching says that a batch is open, which may be waiting for another to land.
+	batching atomic.Bool
+	large    largeResults
+	clock    clock
+	trials   docket
+	// These belong to the head, but outlast its idle times.
+	countdown roster.Countdown
+	stages    stages
+	company   company
+
+	mu      sync.Mutex
+	queue   queue
+	rounds  contention.Rounds[*chain]
+	running bool
+	working time.Time // when the present job began
+	// releasedAt is when a job that was held for a trial or a chunk last went on.
+	releasedAt time.Time
+	// paused is how long, in all, jobs have outrun their first budgets.
+	paused  time.Duration
+	sweeper *time.Timer // nil unless a sweep is due
+	held    map[jobID]struct{}
+	// counted says that the strand is among those that the Intake has waiting.
+	counted bool
+}
+
+// New returns a sequencer for a replica that has applied its whole log.
+func New(o Options) *Sequencer {
+	s := &Sequencer{Options: o, nonce: ids.Nonce(), wake: make(chan struct{}, 1), born: time.Now(), countdown: o.Countdown, queue: newQueue(), held: map[jobID]struct{}{}}
+	s.queue.meter.latest = o.Strain
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	return s
+}
+
+// Stop ends the tenure without waiting. Transactions that have not run are refused.
+func (s *Sequencer) Stop() { s.cancel() }
+
+// Wait returns once a stopped sequencer has let go of the replica.
+func (s *Sequencer) Wait() {
+	s.mu.Lock()
+	s.running = true // so that no Submit under way starts a worker after this
+	s.mu.Unlock()
+	s.workers.Wait()
+}
+
+// Submit queues a device's transactions. Each is later refused or given a verdict, unless leadership is lost first.
+func (s *Sequencer) Submit(from ids.Device, m *wire.Submit) {
+	member, err := s.memberOf(from, m)
+	if err != nil {
+		Refuse(s.Send, from, m, err)
+		return
+	}
+	var refused []*job
+	s.mu.Lock()
+	// Another tenure's deadline may have passed, whatever this one's clock says. A sender that still waits will ask again.
+	if s.ctx.Err() != nil || (m.GetDeadlineMs() != 0 && m.GetDeadlineTerm() != s.Term) {
+		err = ErrNotLeading
+	} else if s.holdChain(member, from, m) {
+		s.mu.Unlock()
+		return
+	}
+	for _, tx := range m.GetTransactions() {
+		j := &job{from: from, submit: m, tx: tx}
+		if err == nil {
+			err = s.admit(member, j)
+		}
+		if err != nil {
+			refused = append(refused, j)
+		}
+	}
+	if len(refused) < len(m.GetTransactions()) {
+		s.start()
+	}
+	s.mu.Unlock()
+	s.refuse(err, refused...)
+}
+
+// Busy reports whether long work is holding verdicts up.
+func (s *Sequencer) Busy() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	_, dirty, _ := s.flights.load()
+	onTrial := slices.ContainsFunc(s.queue.waiting, func(l *line) bool { return l.paused })
+	// A staged write waits its turn between chunks, and a device that asked only at such moments would give up on it.
+	return onTrial || time.Since(s.releasedAt) < timing.Search/2 || dirty > maxFlightPages/8 || !s.working.IsZero() && time.Since(s.working) > firstBudget
+}
+
+// Flying reports whether any batch is waiting to commit.
+func (s *Sequencer) Flying() bool { return s.flights.count() > 0 }
+
+// Warm opens the head while a transaction is still on its way.
+func (s *Sequencer) Warm() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.ctx.Err() == nil && !s.running {
+		s.start()
+	}
+}
+
+func (s *Sequencer) start() {
+	task.Notify(s.wake)
+	if !s.running {
+		s.running = true
+		s.workers.Go(s.serve)
+	}
+}
+
+// memberOf picks the queue. Strangers and removed devices share one, and may send only small things.
+func (s *Sequencer) memberOf(from ids.Device, m *wire.Submit) (string, error) {
+	state := s.Replica.State()
+	if state.Admits(from) {
+		return state.Roster.Devices[from].Member, nil
+	}
+	if txs := m.GetTransactions(); !state.Removed(from) && (len(txs) != 1 || !roster.IsRedeem(txs[0].GetOp())) {
+		return "", failure.New(failure.Forbidden, "this device is not a member of the strand")
+	}
+	return outsiders, nil
+}
+
+// serve runs the sequencer until it is idle or stopped.
+func (s *Sequencer) serve() {
+	err := s.runHead()
+	if err == nil {
+		return
+	}
+	if !errors.Is(err, context.Canceled) {
+		s.Logger.Warn("the sequencer is starting over", "error", err)
+	}
+	s.cancel()
+	s.Abandon()
+	s.mu.Lock()
+	waiting := s.queue.drain()
+	for _, c := range s.rounds.Start() {
+		waiting = append(waiting, c.jobs...)
+	}
+	s.mu.Unlock()
+	s.refuse(ErrNotLeading, waiting...)
+	s.dismiss()
+}
+
+func (s *Sequencer) runHead() error {
+	s.beginWork()
+	h, err := openHead(s)
+	s.mu.Lock()
+	s.endWork()
+	s.mu.Unlock()
+	if err != nil {
+		return err
+	}
+	defer h.close()
+	timer := time.NewTimer(idleAfter)
+	defer timer.Stop()
+	for s.ctx.Err() == nil {
+		untilRound := h.schedule()
+		ran, err := h.runNext()
+		if !ran && err == nil {
+			ran, err = h.resumeSweep()
+		}
+		if err != nil {
+			return err
+		}
+		wait, due := h.untilCut(ran)
+		if due && wait <= 0 {
+			if err := h.cut(); err != nil {
+				return err
+			}
+		}
+		if ran || due && wait <= 0 {
+			continue
+		}
+		if !due && h.quiet {
+			h.rest()
+		}
+		h.turn.release()
+		if wait = min(wait, untilRound); wait == idleAfter {
+			wait = task.OnGrid(wait, idleGrid)
+		}
+		timer.Reset(wait)
+		select {
+		case <-s.wake:
+		case <-s.ctx.Done():
+		case <-timer.C:
+			if !due && s.retire() {
+				return nil
+			}
+		}
+	}
+	return s.ctx.Err()
+}
+
+// rest gives up what a quiet strand can do without until its next transaction.
+func (h *head) rest() {
+	h.writer.Rest()
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.cancelSweep()
+}
+
+// retire ends an idle run, if no batch is in flight and nothing waits.
+func (s *Sequencer) retire() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.running = !s.queue.empty() || !s.rounds.Empty() || s.flights.count() > 0
+	return !s.running
+}

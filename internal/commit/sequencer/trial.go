@@ -1,0 +1,237 @@
+package sequencer
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/task"
+	"github.com/strandline/strandline/internal/disk/pages"
+	"github.com/strandline/strandline/internal/network/wire"
+	"github.com/strandline/strandline/internal/replication/quota"
+	"github.com/strandline/strandline/internal/sql/engine"
+	"github.com/strandline/strandline/internal/sql/programs"
+)
+
+// A program that is slow or large goes on trial: it runs beside the sequencer, on the committed state, while only its
+// own member waits. One that fails there never takes a place in the order. One that succeeds runs again in its place.
+
+const (
+	// A write's bytes go in its own log entry up to inlineShared, or up to inlineAlone if no other device has written
+	// within sharedFor. Someone may still come to wait behind it, also from another strand, so it is inlineFast only
+	// for fastFor after a staged write has shown that the way to the voters carries that in a moment.
+	inlineShared, inlineAlone, inlineFast = 64 << 10, 256 << 10, 4 << 20
+	sharedFor, fastFor                    = 10 * time.Second, time.Minute
+	// firstPages is how many pages a program may always change without a trial. Most that it changes cost a few bytes.
+	firstPages = 256
+)
+
+var errOversized = failure.New(failure.TooLarge, "the transaction's changes take over %d MiB even when compressed; split it", pages.MaxDelta>>20)
+
+// trial is what running a program beside the sequencer has found.
+type trial struct {
+	// failure is the program's verdict. It changes nothing, so it may rest on any state since the program's turn came.
+	failure  error
+	position uint64 // of that state
+	results  []byte // that came with it
+	// shortage is set instead if this machine lacked the means to run it.
+	shortage error
+	// noRoom says that the voters have none for it, or for its records, and noKeptResults that its key must do without results.
+	noRoom, noKeptResults bool
+	// tooWide says that they have none for the pages that it changes.
+	tooWide bool
+	// adds is how many more pages it leaves in use.
+	adds uint32
+	// want is the room that the voters were asked to keep for it.
+	want quota.Want
+	// seed gives the second run the same random bytes, which may have been staged.
+	seed  [32]byte
+	stage *stage
+}
+
+// company knows whether more than one device is writing, and whether the way to the voters is fast.
+type company struct {
+	last                   ids.Device
+	lastAt, others, fastAt time.Time
+}
+
+// inline notes a device's write, and returns how many bytes of it may go in its own log entry.
+func (c *company) inline(from ids.Device, now time.Time) int {
+	if from != c.last {
+		c.last, c.others = from, c.lastAt
+	}
+	if c.lastAt = now; now.Sub(c.others) < sharedFor {
+		return inlineShared
+	}
+	if now.Sub(c.fastAt) < fastFor {
+		return inlineFast
+	}
+	return inlineAlone
+}
+
+// runFirst runs a program in its place, unless it proves slow, large or short of room. Then it goes on trial.
+func (h *head) runFirst(j *job, env programs.Env) (*wire.Verdict, error) {
+	inline := h.company.inline(j.from, h.open.opened)
+	dirtyPages := max(firstPages, inline/pages.Size)
+	if j.size() <= inline && j.fullness != brimful && h.disksHold(h.inUse()+uint32(dirtyPages)) {
+		budget := j.budget()
+		budget.Elapsed, budget.MaxDirtyPages = firstBudget, dirtyPages
+		budget.MaxPages = min(budget.MaxPages, h.roomFor(env.Caps), h.ownRoom())
+		if budget.MaxResult = max(inline, maxKeptResults); j.fullness == tight {
+			budget.MaxResult = smallResults
+		}
+		if outcome := h.writer.Run(env, j.tx.GetProgram(), budget); !outcome.OutOfTime && !outcome.OutOfPages && !outcome.OutOfResults {
+			return h.concludeProgram(j, outcome)
+		}
+	}
+	j.tried = &trial{seed: env.Seed}
+	h.holdDuring(j, func() {
+		// The program may depend on its member's earlier ones, which are still in flight.
+		if h.Replica.Advanced().Until(h.ctx, func() bool { return h.Replica.State().Position >= env.Position }) == nil {
+			h.trials.run(h.ctx, func(ctx context.Context) bool { return h.try(ctx, j, env, inline) })
+		}
+	})
+	return nil, errNoVerdict
+}
+
+// holdDuring puts a job back at the front of its member's line, which then waits for work done beside the sequencer.
+func (s *Sequencer) holdDuring(j *job, work func()) {
+	s.mu.Lock()
+	s.leaveRound(j)
+	s.queue.hold(j)
+	s.mu.Unlock()
+	s.workers.Go(func() {
+		work()
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		j.line.paused, j.line.resumed = false, s.waitingClock(time.Now())
+		s.releasedAt = time.Now()
+		task.Notify(s.wake)
+	})
+}
+
+// try fills in j.tried, unless ctx interrupts the program. What it can't find out is left to the second run.
+func (s *Sequencer) try(ctx context.Context, j *job, env programs.Env, inline int) (finished bool) {
+	committed, err := s.Replica.Head()
+	if err != nil {
+		return true
+	}
+	defer committed.Release()
+	result := j.tried
+	env.Position, result.position = committed.Position, committed.Position
+	changes, outcome := s.preview(ctx, committed.Base(), env, j)
+	if outcome.Err != nil && ctx.Err() != nil {
+		return false
+	}
+	if failure.IsShortage(outcome.Err) {
+		result.shortage = outcome.Err
+	} else if isVerdict(outcome.Err) {
+		result.failure, result.results = outcome.Err, outcome.Results
+	}
+	if !outcome.Wrote {
+		changes = pages.Changes{Count: committed.Count()}
+	}
+	if result.noRoom = s.lacksRoom(j, env.Caps, committed, changes, outcome.Results); !outcome.Wrote {
+		return true
+	}
+	written, filled, used := len(changes.Pages), filledPages(changes), engine.UsedBytes(pages.Overlay{Base: committed, Changes: changes})
+	blocks, err := pages.Blocks(committed, changes)
+	if errors.Is(err, pages.ErrTooLarge) {
+		result.failure, result.noRoom = errOversized, false
+		return true
+	}
+	if result.tooWide = !result.noRoom && s.tooWide(filled, totalBytes(blocks)); result.tooWide {
+		return true
+	}
+	if j.isLarge(outcome.Results) && !result.noRoom {
+		// They are kept only if there is room, which the voters may not have been asked about.
+		s.Disks.Refresh(s.ctx, quota.Want{Used: uint32((used + int64(len(outcome.Results))) / pages.Size)})
+		written += len(outcome.Results) / pages.Size
+		for part := range slices.Chunk(outcome.Results, resultRowBytes) {
+			blocks = append(blocks, pages.Compress(nil, part))
+		}
+	}
+	if totalBytes(blocks) > inline {
+		// The write's batch changes the staged pages too, and both together must fit in one delta.
+		result.stage = &stage{job: j, blocks: blocks, bytes: totalBytes(blocks), maxFrames: max(MaxDirtyPages-written, 0), pacer: pacer{size: firstChunk}}
+		rand.Read(result.stage.key[:])
+	}
+	return true
+}
+
+func totalBytes(blocks [][]byte) (n int) {
+	for _, block := range blocks {
+		n += len(block)
+	}
+	return n
+}
+
+// diskTaken reports whether other writes, of any strand, have taken the disk that a program had at its trial.
+func (h *head) diskTaken(t *trial) bool {
+	left := t.adds
+	if t.stage != nil {
+		left -= min(uint32(t.stage.frames), left)
+	}
+	return t.adds > 0 && h.inUse()+left > h.Disks.MaxPages()
+}
+
+// runTried takes a program that has been on trial a step towards its verdict.
+func (h *head) runTried(j *job, env programs.Env) (*wire.Verdict, error) {
+	switch tried := j.tried; {
+	case tried.noRoom:
+		return h.refuseForRoom(j)
+	case tried.tooWide:
+		h.giveRoomBack(j)
+		h.refuse(errTooWide, j)
+		return nil, errNoVerdict
+	case tried.failure != nil:
+		h.giveRoomBack(j)
+		return &wire.Verdict{Failure: wire.FailureOf(tried.failure), Position: tried.position, Results: tried.results}, nil
+	case tried.shortage != nil:
+		return h.concludeProgram(j, engine.Outcome{Err: tried.shortage})
+	}
+	budget, room := j.budget(), h.roomFor(env.Caps)
+	cramped := room < budget.MaxPages
+	budget.MaxPages = min(budget.MaxPages, room)
+	var parcel func() (*pages.Parcel, error)
+	diskTaken := h.diskTaken(j.tried)
+	if st := j.tried.stage; st != nil {
+		if !h.stages.admits(st) {
+			h.giveRoomBack(j)
+			h.refuse(errMuchStaged, j)
+			return nil, errNoVerdict
+		}
+		// Only a commit can free a chunk, so none may take the disk that the voters need for one.
+		if chunk := uint32(st.size / pages.Size); !diskTaken && h.writer.Size()+chunk < budget.MaxPages && h.disksHold(h.inUse()+chunk) {
+			if staged, err := h.stageChunk(st); staged || err != nil {
+				return nil, cmp.Or(err, errNoVerdict)
+			}
+		}
+		if err := h.unstage(st); err != nil {
+			return nil, err
+		}
+		if parcel = h.parcelOf(st); st.size == maxChunk {
+			h.company.fastAt = time.Now()
+		}
+	}
+	if diskTaken {
+		return h.refuseForRoom(j)
+	}
+	env.Seed, h.open.lastTried = j.tried.seed, new(j.id())
+	outcome := h.writer.Run(env, j.tx.GetProgram(), budget)
+	if outcome.Wrote {
+		h.open.parcel = parcel
+	}
+	if outcome.OutOfPages && cramped {
+		return h.refuseForRoom(j)
+	}
+	if !outcome.Wrote {
+		h.giveRoomBack(j)
+	}
+	return h.concludeProgram(j, outcome)
+}

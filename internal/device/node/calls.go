@@ -1,0 +1,147 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/commit/sequencer"
+	"github.com/strandline/strandline/internal/network/link"
+	"github.com/strandline/strandline/internal/network/wire"
+	"github.com/strandline/strandline/internal/state/member"
+	"github.com/strandline/strandline/internal/strands/strand"
+)
+
+const (
+	// Calls being served are bounded for each device and in all.
+	maxCallsPerDevice, maxCalls = 256, 4096
+	serveTimeout                = time.Minute
+	// stepTimeout lets a step of a transaction change the schema.
+	stepTimeout = serveTimeout + sequencer.MaxSchemaTime
+)
+
+type callID struct {
+	peer ids.Device
+	id   uint64
+}
+
+// calls are the requests that are being served.
+type calls struct {
+	mu *sync.Mutex
+	// running ends the work on each call that is being served.
+	running map[callID]context.CancelFunc
+	serving map[ids.Device]int
+	total   int
+}
+
+func newCalls() calls {
+	return calls{mu: new(sync.Mutex), running: map[callID]context.CancelFunc{}, serving: map[ids.Device]int{}}
+}
+
+// begin returns the context for serving a call, which its caller can cancel.
+func (c *calls) begin(ctx context.Context, key callID, timeout time.Duration) (_ context.Context, end func()) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.running[key] = cancel
+	return ctx, func() {
+		cancel()
+		c.cancel(key)
+	}
+}
+
+// cancel ends the work on a call, if there is any.
+func (c *calls) cancel(key callID) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if cancel := c.running[key]; cancel != nil {
+		cancel()
+		delete(c.running, key)
+	}
+}
+
+func (n *Node) callSelf(ctx context.Context, id ids.Strand, call *wire.Call, promised member.Promise) (*wire.Reply, error) {
+	slot := n.slotOf(id)
+	if slot == nil {
+		return nil, errNotHeld
+	}
+	s, err := n.open(slot)
+	if err != nil {
+		return nil, err
+	}
+	return s.Router().Serve(ctx, n.device.Self, call, promised)
+}
+
+var errNotHeld error = failure.New(failure.CatchingUp, "this device doesn't hold the strand")
+
+// limited runs work that a peer has caused in the background, and reports false if the peer already has too much.
+func (n *Node) limited(peer ids.Device, work func()) bool {
+	c := &n.calls
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.serving[peer] >= maxCallsPerDevice || c.total >= maxCalls {
+		return false
+	}
+	c.serving[peer]++
+	c.total++
+	n.spawn(func() {
+		work()
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.total--
+		if c.serving[peer]--; c.serving[peer] == 0 {
+			delete(c.serving, peer)
+		}
+	})
+	return true
+}
+
+func (n *Node) serve(from ids.Device, lane link.Lane, s *strand.Strand, call *wire.Call) {
+	id := call.GetId()
+	promise := func(within time.Duration) {
+		reply := &wire.Reply{Id: id, WithinMs: uint32(within.Milliseconds())}
+		n.device.Send(from, link.Urgent, ids.Strand{}, &wire.Envelope{Body: &wire.Envelope_Reply{Reply: reply}})
+	}
+	respond := func(reply *wire.Reply, err error) {
+		if err != nil && n.ctx.Err() != nil {
+			err = failure.New(failure.NoQuorum, "the device that was asked is stopping")
+		} else if errors.Is(err, strand.ErrClosed) {
+			err = errNotHeld
+		}
+		if err != nil {
+			reply = &wire.Reply{Failure: wire.FailureOf(err), Position: reply.GetPosition()}
+		}
+		reply.Id = id
+		// A large reply yields to payments, however small its request was.
+		size := len(reply.GetBody())
+		back := max(lane, wire.LaneFor(size))
+		n.device.Send(from, back, ids.Strand{}, &wire.Envelope{Body: &wire.Envelope_Reply{Reply: reply}})
+		if err == nil && back == link.Steady && member.RunsSQL(call) {
+			n.device.PromiseWhileSending(from, back, size, func() bool { return n.ctx.Err() == nil }, promise)
+		}
+	}
+	if call.GetEnlist() == nil && s == nil {
+		respond(nil, errNotHeld)
+		return
+	}
+	timeout := serveTimeout
+	if call.GetStep() != nil {
+		timeout = stepTimeout
+	}
+	ctx, end := n.calls.begin(n.ctx, callID{from, id}, timeout) // here, since the next message may cancel it
+	started := n.limited(from, func() {
+		defer end()
+		if enlist := call.GetEnlist(); enlist != nil {
+			respond(new(wire.Reply), n.beEnlisted(ctx, from, enlist))
+		} else {
+			respond(s.Router().Serve(ctx, from, call, promise))
+		}
+	})
+	if !started {
+		end()
+		respond(nil, failure.New(failure.Overloaded, "the device has too many requests to serve"))
+	}
+}

@@ -1,0 +1,88 @@
+package node
+
+import (
+	"context"
+	"errors"
+
+	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/strands/strand"
+)
+
+// Evict deletes a guest and bars it. It reports whether the host has left the strand, which then counts on it no more.
+// Without force it deletes nothing unless it has: see [strand.Strand.LeaveAsHost] for why that is safe.
+func (n *Node) Evict(ctx context.Context, s *strand.Strand, force bool) (left bool, err error) {
+	if !n.IsGuest(s) {
+		return false, failure.New(failure.Invalid, "%q is a strand of this device's own member, and no guest: leave it instead", s.Name())
+	}
+	// Whatever can refuse comes before leaving, which would stand.
+	if err := s.Preserve(nil); err != nil {
+		return false, err
+	}
+	if err := n.checkErasable(s); err != nil {
+		return false, err
+	}
+	if force && errors.Is(n.device.Disk.Writable(), failure.DiskFull) {
+		// The whole node waits for the room. Once the pages have gone, it is too late to stop.
+		if err := s.MakeRoom(); err != nil {
+			return false, err
+		}
+		ctx = context.WithoutCancel(ctx)
+	}
+	err = s.LeaveAsHost(ctx, force)
+	left, begun := err == nil, errors.Is(err, failure.UnknownOutcome)
+	switch {
+	case left, force && ctx.Err() == nil:
+	case begun:
+		return false, failure.Unfinished(err, "%q was not deleted, but this host may have begun to leave it: %v. It then stops voting once "+
+			"the others can take over. Repeat the eviction to finish it, or have the strand's admin undo it with `hosts add`", s.Name(), err)
+	case ctx.Err() != nil:
+		return false, context.Cause(ctx)
+	default: // with a code that no client retries
+		return false, failure.New(failure.Forbidden, "%q was not deleted, since this host can't leave it: %v. "+
+			"Its admin can add storage, or bring the rest online. Only a forced eviction deletes it now", s.Name(), err)
+	}
+	err = n.barAndForget(s)
+	if err != nil && (left || begun) {
+		err = failure.Unfinished(err, "this host has left %q, or begun to, but has not deleted and barred it: %v. Repeat the eviction", s.Name(), err)
+	}
+	return left, err
+}
+
+func (n *Node) barAndForget(s *strand.Strand) error {
+	id := s.ID()
+	// A host that has left may delete the strand by itself at any moment, which is as good.
+	if err := n.readyToErase(s); err != nil && !n.hasForgotten(s) { // on a full disk, this makes room for the bar
+		return err
+	}
+	if err := n.Bar(id[:], true); err != nil {
+		return err
+	}
+	if err := n.Forget(s); err != nil && !n.hasForgotten(s) {
+		return errOnlyBarred(s.Name(), err)
+	}
+	return nil
+}
+
+func errOnlyBarred(name string, cause error) error {
+	return failure.Unfinished(cause, "%q is barred, but could not be deleted: %v", name, cause)
+}
+
+// EvictUnopened deletes a guest that can't be opened, and bars it. Nothing can tell what the strand loses by that, so it takes force.
+func (n *Node) EvictUnopened(u Unopened, force bool) error {
+	if u.Creator.IsZero() { // it may be a strand of the device's own member
+		return u.Err()
+	}
+	if !force {
+		return failure.New(failure.Forbidden, "%v. Only a forced eviction deletes it now", u.Err())
+	}
+	if err := n.device.Disk.Writable(); err != nil {
+		return err
+	}
+	if err := n.Bar(u.ID[:], true); err != nil {
+		return err
+	}
+	if err := n.eraseUnopened(u.ID); err != nil {
+		return errOnlyBarred(u.Name, err)
+	}
+	return nil
+}

@@ -1,0 +1,158 @@
+package node
+
+import (
+	"errors"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/replication/quota"
+	"github.com/strandline/strandline/internal/strands/strand"
+)
+
+// A guest is a strand that this node stores as a host, and its creator is the device that asked for that.
+// These bytes start the keys of a host's records.
+const (
+	// creatorPrefix is followed by a guest's id, and holds its creator's.
+	creatorPrefix = 'c'
+	// barPrefix is followed by the id of a strand or a device that the operator has turned away.
+	barPrefix = 'b'
+	// addressKey holds what makes the present host address differ from earlier ones.
+	addressKey = 'a'
+)
+
+var errBarred = failure.New(failure.Forbidden, "the host's operator has turned this strand or this device away")
+
+func hostKey(prefix byte, id []byte) []byte { return append([]byte{prefix}, id...) }
+
+func isHostKey(key []byte) bool {
+	return key[0] == creatorPrefix || key[0] == barPrefix || key[0] == addressKey
+}
+
+// record durably sets one of a host's records, or deletes it given nil.
+func (n *Node) record(key, value []byte) error {
+	batch := n.device.Disk.NewBatch()
+	if value == nil {
+		batch.Delete(key)
+	} else {
+		batch.Set(key, value)
+	}
+	return batch.Commit(true)
+}
+
+// loadGuests runs once the strands are known.
+func (n *Node) loadGuests() error {
+	salt, err := n.device.Disk.Get([]byte{addressKey})
+	n.addressSalt.Store(&salt)
+	return errors.Join(err, n.device.Disk.Scan([]byte{creatorPrefix}, []byte{creatorPrefix + 1}, func(key, value []byte) bool {
+		id, _ := ids.StrandFrom(key[1:])
+		if creator, ok := ids.DeviceFrom(value); ok && n.slotOf(id) != nil {
+			n.device.Quota.Credit(id, creator)
+		}
+		return true
+	}))
+}
+
+// Creator returns who brought a guest, or the zero device if that was not recorded.
+func (n *Node) Creator(s *strand.Strand) ids.Device { return n.recordedCreator(s.ID()) }
+
+func (n *Node) recordedCreator(id ids.Strand) ids.Device {
+	value, _ := n.device.Disk.Get(hostKey(creatorPrefix, id[:])) // unreadable counts as not recorded, which deletes nothing
+	creator, _ := ids.DeviceFrom(value)
+	return creator
+}
+
+// MayHaveBrought reports whether a strand has no recorded creator, as after a restore, and its roster doesn't rule the device out.
+// That is no ground for deleting it: a roster names only the member who added the host, and any of its devices may have.
+func (n *Node) MayHaveBrought(device ids.Device, s *strand.Strand) bool {
+	if !n.Creator(s).IsZero() {
+		return false
+	}
+	r, err := s.Roster()
+	if err != nil {
+		return n.config.Host != nil // its copy has yet to come
+	}
+	self := r.Devices[n.device.Self]
+	return self.Host && self.AddedBy == r.Devices[device].Member
+}
+
+// IsGuest tells the strands that this node stores for others from those of its own member.
+func (n *Node) IsGuest(s *strand.Strand) bool {
+	if r, err := s.Roster(); err == nil && r.Devices[n.device.Self].Host {
+		return true
+	}
+	return !n.Creator(s).IsZero()
+}
+
+func (n *Node) checkBars(id ids.Strand, creator ids.Device) error {
+	for _, barred := range [][]byte{id[:], creator[:]} {
+		if value, err := n.device.Disk.Get(hostKey(barPrefix, barred)); err != nil {
+			return err
+		} else if value != nil {
+			return errBarred
+		}
+	}
+	return nil
+}
+
+// Bar turns a strand or a creator away from now on, given its id, or lets it come again.
+func (n *Node) Bar(id []byte, barred bool) error {
+	if !barred {
+		return n.record(hostKey(barPrefix, id), nil)
+	}
+	return n.record(hostKey(barPrefix, id), []byte{1})
+}
+
+// Barred lists the ids of what has been turned away.
+func (n *Node) Barred() (barred []string, err error) {
+	err = n.device.Disk.Scan([]byte{barPrefix}, []byte{barPrefix + 1}, func(key, _ []byte) bool {
+		barred = append(barred, ids.Encoding.EncodeToString(key[1:]))
+		return true
+	})
+	return barred, err
+}
+
+// RenewHostAddress makes the present host address useless for bringing more strands.
+func (n *Node) RenewHostAddress() error {
+	salt := ids.NewStrand()
+	if err := n.record([]byte{addressKey}, salt[:]); err != nil {
+		return err
+	}
+	n.addressSalt.Store(new(salt[:]))
+	return nil
+}
+
+// HostUsage returns a host's limits and how much of them is taken. Both are zero unless the node is a host.
+func (n *Node) HostUsage() (quota.Limits, quota.Usage) {
+	if n.device.Quota == nil {
+		return quota.Limits{}, quota.Usage{}
+	}
+	return n.device.Quota.Limits, n.device.Quota.Usage()
+}
+
+func (n *Node) registerGauges(r prometheus.Registerer) {
+	gauge := func(name, help string, value func() int64) {
+		promauto.With(r).NewGaugeFunc(prometheus.GaugeOpts{Name: "strandline_" + name, Help: help}, func() float64 { return float64(value()) })
+	}
+	gauge("leaderless_strands", "Strands in which this device votes, and which had no leader when one was last looked for.", func() (count int64) {
+		for _, s := range n.Strands() {
+			if s.Leaderless() {
+				count++
+			}
+		}
+		return count
+	})
+	q := n.device.Quota
+	if q == nil {
+		return
+	}
+	gauge("host_strands", "Strands that this host stores.", func() int64 { return int64(q.Usage().Strands) })
+	gauge("host_strands_limit", "The most strands that this host accepts.", func() int64 { return int64(q.Strands) })
+	gauge("host_bytes", "The sizes of this host's strands together.", func() int64 { return q.Usage().Bytes })
+	gauge("host_bytes_limit", "The most bytes that this host stores, or 0 for any number.", func() int64 { return q.Bytes })
+	gauge("host_largest_creator_strands", "The most strands that one device has brought.", func() int64 { return int64(q.Usage().MostStrands) })
+	gauge("host_largest_creator_bytes", "The most bytes that one device has brought.", func() int64 { return q.Usage().MostBytes })
+	gauge("host_outgrown_strands", "Strands whose commits this host no longer takes, for want of room.", func() int64 { return int64(q.Usage().Outgrown) })
+}

@@ -1,0 +1,101 @@
+package node_test
+
+import (
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/network/link"
+	"github.com/strandline/strandline/internal/sql/caps"
+	"github.com/strandline/strandline/internal/strands/strand"
+	"github.com/strandline/strandline/internal/trust/roster"
+)
+
+// loseLeaderAfterARemoval takes one of four voters out. The leader then crashes, and some of the two that are left
+// have the change in their logs, but have not heard that it committed.
+func (c *cluster) loseLeaderAfterARemoval(unaware int) (leader *device, left []*device) {
+	leader = c.leader()
+	others := slices.DeleteFunc(slices.Clone(c.devices), func(d *device) bool { return d == leader })
+	removed, left := others[0], others[1:]
+	sent := map[ids.Device]bool{} // the network's lock guards it
+	c.net.SetFate(func(_, to ids.Device, _ link.Lane, message []byte) (time.Duration, bool) {
+		lost := sent[to] && slices.ContainsFunc(left[:unaware], func(d *device) bool { return d.id == to })
+		sent[to] = sent[to] || changesSeat(message, raftpb.ConfChangeRemoveNode)
+		return oneWay, lost
+	})
+	c.must(leader.op(roster.Unseat(removed.id.String())))
+	c.awaitVoters(3, leader)
+	time.Sleep(10 * time.Second)
+	leader.crash()
+	c.net.SetFate(healthy)
+	return leader, left
+}
+
+// Which of the two has the first turn is chance, hence the repeats.
+func TestAVoterThatCannotWinLetsAnotherStand(t *testing.T) {
+	for history := range 8 {
+		t.Run(fmt.Sprint(history), func(t *testing.T) {
+			run(t, 4, 0, func(c *cluster) {
+				_, left := c.loseLeaderAfterARemoval(1)
+				left[1].commitsWithin(time.Minute)
+			})
+		})
+	}
+}
+
+// This test is expected to fail: it shows an open fault, and passes only for as long as that is there.
+func TestTwoOfThreeVotersGoOnThoughNeitherHeardThatTheFourthHadLeft(t *testing.T) {
+	run(t, 4, 0, func(c *cluster) {
+		leader, left := c.loseLeaderAfterARemoval(2)
+		for range 20 {
+			if _, err := left[0].exec(increment); err == nil {
+				c.Fatal(faultIsGone)
+			}
+		}
+		leader.start()
+		left[0].commitsWithin(time.Minute)
+	})
+}
+
+// An only voter commits alone up to and including another's promotion, for which that need only be nearly up to date.
+func TestABackupDoesNotResumeOnTheWordOfAVoterThatLacksItsOwnPromotion(t *testing.T) {
+	runRelayed(t, 2, nil, func(c *cluster, _ *relays) {
+		first, former, second := c.devices[0], c.devices[1], c.join("write")
+		backup := first.image()
+		first.commitsWithin(time.Minute)
+		c.must(first.op(roster.Unseat(former.id.String())))
+		c.awaitVoters(1, first)
+		var caughtUp atomic.Bool
+		c.net.SetFate(func(from, to ids.Device, _ link.Lane, message []byte) (time.Duration, bool) {
+			if m := raftMessage(message); from == second.id && m.GetType() == raftpb.MsgAppResp && !m.GetReject() {
+				caughtUp.Store(true)
+				return 500 * time.Millisecond, false
+			}
+			return oneWay, caughtUp.Load() && to == second.id
+		})
+		c.must(first.op(roster.Grant(second.id.String(), caps.MustParse("write,storage"))))
+		c.eventually("a learner", caughtUp.Load)
+		first.mustExec(increment)
+		c.awaitVoters(2, first)
+		c.eventually("the news", func() bool {
+			_, _ = former.count(strand.Stale) // which keeps its feed going
+			return len(former.strand().Admission().Replica.State().Council().GetDevices()) == 2
+		})
+		time.Sleep(5 * time.Second)
+		first.stop()
+		original := first.fs
+		c.net.SetFate(healthy)
+		first.restore(backup)
+		time.Sleep(2 * time.Minute)
+		first.wantNoQuorum()
+		first.stop()
+		first.fs = original
+		first.start()
+		second.awaitCount(2)
+	})
+}

@@ -1,0 +1,101 @@
+// These tests write tens of megabytes or hundreds of commits, which under the race detector takes half a minute each.
+
+//go:build !race
+
+package node_test
+
+import (
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/commit/outbox"
+	"github.com/strandline/strandline/internal/network/link"
+	"github.com/strandline/strandline/internal/network/wire"
+	"github.com/strandline/strandline/internal/strands/strand"
+)
+
+func TestAPhoneCopiesThePagesOfAWriteThatItsMemoryMightNotHold(t *testing.T) {
+	run(t, 1, 1, func(c *cluster) {
+		founder, phone := c.devices[0], c.devices[1]
+		phone.wantCount(strand.Fresh, 0)
+		watcher := phone.strand().Watch()
+		defer watcher.Close()
+		var copying atomic.Bool
+		c.net.SetFate(func(from, _ ids.Device, _ link.Lane, message []byte) (time.Duration, bool) {
+			if e := new(wire.Envelope); from == phone.id && wire.Unmarshal(message, e) == nil && e.GetCall().GetPages() != nil {
+				copying.Store(true)
+			}
+			return oneWay, false
+		})
+		founder.mustExec(increment, "INSERT INTO t SELECT 0, zeroblob(1000000) FROM generate_series(1, 70)")
+		founder.mustExec("UPDATE t SET n = 2 WHERE pad IS NULL")
+		c.converge(2, phone)
+		if status := phone.strand().Status(); !copying.Load() || strings.Contains(strings.Join(status.Warnings, " "), "damaged") {
+			c.Fatal("copied:", copying.Load(), "and warns", status.Warnings)
+		}
+		phone.crash()
+		phone.start()
+		phone.wantCount(strand.Stale, 2)
+	})
+}
+
+func TestOneWriteDoesNotFillAPhone(t *testing.T) {
+	run(t, 1, 1, func(c *cluster) {
+		founder, phone := c.devices[0], c.devices[1]
+		free := phone.startWithFree(70 * megabyte)
+		phone.wantCount(strand.Fresh, 0)
+		founder.mustExec(increment, "INSERT INTO t SELECT 0, zeroblob(1000000) FROM generate_series(1, 60)")
+		time.Sleep(5 * time.Second)
+		phone.wantCount(strand.Stale, 0)
+		free.Store(900 * megabyte)
+		c.converge(1, phone)
+	})
+}
+
+func TestAPhoneThatHasCopiedPastAWriteTooLargeForItFollowsAgainAtOnce(t *testing.T) {
+	run(t, 1, 1, func(c *cluster) {
+		voter, phone := c.devices[0], c.devices[1]
+		phone.startWithFree(66 * megabyte)
+		phone.stop()
+		voter.mustExec("INSERT INTO t SELECT 0, zeroblob(1000000) FROM generate_series(1, 56)")
+		voter.mustExec("DELETE FROM t WHERE pad IS NOT NULL")
+		phone.start()
+		phone.awaitCount(0)
+		voter.mustExec(increment)
+		if phone.wantCount(strand.Fresh, 1); phone.warnsOf("disk is full") {
+			c.Error("it takes its disk for full")
+		}
+	})
+}
+
+func TestAQueuedWriteCanBeCancelledAtTheBrim(t *testing.T) {
+	run(t, 1, 1, func(c *cluster) {
+		member := c.devices[1]
+		c.hostedOnly(3 << 20)
+		member.fill(200 << 10)
+		member.fill(10 << 10)
+		var err error
+		for key := 0; key < 1000 && err == nil; key++ {
+			_, err = member.execKeyed(fmt.Sprint(key), addsNothing, "SELECT zeroblob(900)")
+		}
+		c.wantCode(err, failure.DiskFull)
+		waits, deletes := member.queue(addsNothing), member.queue("DELETE FROM t WHERE pad IS NOT NULL")
+		time.Sleep(time.Second)
+		member.wantWaiting(2)
+		c.must(member.strand().Outbox().Cancel(c.Context(), waits))
+		member.wantOutcome(waits, outbox.Rejected)
+		member.wantOutcome(deletes, outbox.Committed)
+	})
+}
+
+func (d *device) wantWaiting(want int) {
+	d.Helper()
+	if got := d.strand().Outbox().Waiting(); got != want {
+		d.Fatal(got, "writes wait, want", want)
+	}
+}

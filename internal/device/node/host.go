@@ -1,0 +1,146 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"crypto/hmac"
+	"crypto/sha256"
+	"errors"
+	"strings"
+	"time"
+
+	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/network/link"
+	"github.com/strandline/strandline/internal/network/wire"
+	"github.com/strandline/strandline/internal/replication/quota"
+	"github.com/strandline/strandline/internal/strands/strand"
+	"github.com/strandline/strandline/internal/trust/invite"
+)
+
+const hostScheme = "host:"
+
+// enlistTimeouts are those of each attempt. The first is short, since a host that has just restarted may never get it.
+// The second outlasts a host's wait for the voters from before a recovery, which each attempt starts afresh.
+var enlistTimeouts = [...]time.Duration{6 * time.Second, 14 * time.Second, 6 * time.Second}
+
+// HostQuota bounds what a host takes on. If zero, Strands is 10,000 and Bytes half the disk, so that no guest can fill that.
+type HostQuota = quota.Limits
+
+func startQuota(h *HostQuota, diskSize int64) *quota.Quota {
+	if h == nil {
+		return nil
+	}
+	limits := *h
+	limits.Strands, limits.Bytes = cmp.Or(h.Strands, 10_000), cmp.Or(h.Bytes, diskSize/2)
+	return quota.New(limits)
+}
+
+// hostToken is the secret part of the host address. It follows from the key, so the address lasts until it is renewed.
+func (n *Node) hostToken() []byte {
+	mac := hmac.New(sha256.New, n.device.Key.Seed())
+	mac.Write([]byte("strandline host token 1"))
+	mac.Write(*n.addressSalt.Load())
+	return mac.Sum(nil)[:16]
+}
+
+// HostAddress returns the address with which others make this node a storage member, or "" if it is no host.
+// It is "host:DEVICE/TOKEN" and then the node's relays, each after a comma.
+func (n *Node) HostAddress() string {
+	if n.config.Host == nil {
+		return ""
+	}
+	address := hostScheme + n.device.Self.String() + "/" + ids.Encoding.EncodeToString(n.hostToken())
+	return strings.Join(append([]string{address}, n.config.Relays...), ",")
+}
+
+// HostAddress is a parsed [Node.HostAddress].
+type HostAddress struct {
+	Device ids.Device
+	Relays []string
+	token  []byte
+}
+
+// ParseHostAddress reads an address as it was pasted.
+func ParseHostAddress(text string) (a HostAddress, err error) {
+	parts := strings.Split(strings.Join(strings.Fields(strings.TrimPrefix(text, "\uFEFF")), ""), ",")
+	rest, isHost := strings.CutPrefix(parts[0], hostScheme)
+	device, token, _ := strings.Cut(rest, "/")
+	var tokenErr error
+	a.Device, err = ids.ParseDevice(device)
+	a.token, tokenErr = ids.Encoding.DecodeString(token)
+	if a.Relays = parts[1:]; !isHost || err != nil || tokenErr != nil || len(a.token) == 0 {
+		return a, failure.New(failure.Invalid, "that is not a host address: copy the whole line that `strandline node --host` prints")
+	}
+	return a, nil
+}
+
+// Enlist asks a host to redeem an invitation to a strand of so many bytes, and returns once it has.
+func (n *Node) Enlist(ctx context.Context, hostAddress string, l invite.Link, bytes int64) error {
+	host, err := ParseHostAddress(hostAddress)
+	if err != nil {
+		return err
+	}
+	errand := ids.NewStrand()
+	n.device.Network.SetCircle(errand, link.Circle{Relays: host.Relays, Peers: []ids.Device{host.Device}})
+	defer n.device.Network.DropCircle(errand)
+	// The address may be older than the host's relays.
+	detour := ids.NewStrand()
+	n.device.Network.SetCircle(detour, link.Circle{Relays: n.config.Relays, Peers: []ids.Device{host.Device}})
+	defer n.device.Network.DropCircle(detour)
+	silent := failure.New(failure.NoQuorum, "the host did not answer; check that it is running and can reach its relay")
+	for _, timeout := range enlistTimeouts {
+		attempt, cancel := context.WithTimeoutCause(ctx, timeout, silent)
+		_, err = n.device.Call(attempt, host.Device, link.Urgent, errand, &wire.Call{
+			Request: &wire.Call_Enlist{Enlist: &wire.Enlist{Token: host.token, Link: l.String(), Bytes: bytes}},
+		}, nil)
+		cancel()
+		if !errors.Is(err, failure.NoQuorum) {
+			break
+		}
+	}
+	return err
+}
+
+func (n *Node) beEnlisted(ctx context.Context, creator ids.Device, request *wire.Enlist) (err error) {
+	defer func() {
+		// An earlier attempt, or a move to another history, has started the strand afresh. A redemption in doubt is safe to repeat.
+		if errors.Is(err, strand.ErrClosed) || errors.Is(err, failure.UnknownOutcome) {
+			err = failure.New(failure.NoQuorum, "the host was busy with the strand; try again")
+		}
+	}()
+	if n.config.Host == nil || !hmac.Equal(request.GetToken(), n.hostToken()) {
+		return failure.New(failure.Forbidden, "that device is not a host, or the address is wrong")
+	}
+	l, err := invite.Parse(request.GetLink())
+	if err != nil {
+		return err
+	}
+	if err := n.checkBars(l.Strand, creator); err != nil {
+		return err
+	}
+	if held, err := n.Strand(l.Strand.String()); err == nil {
+		if err := held.Admission().FollowAsHost(ctx, l, creator, n.IsGuest(held)); err != nil {
+			return err
+		}
+	}
+	if err := n.makeRoom(l.Strand, creator, max(request.GetBytes(), 0)); err != nil {
+		return err
+	}
+	if _, err = n.join(ctx, joining{link: l, creator: creator}); err != nil && n.slotOf(l.Strand) == nil {
+		n.device.Quota.Release(l.Strand)
+	}
+	return err
+}
+
+// makeRoom reserves a strand's place, if need be by forgetting strands that have dismissed this host.
+func (n *Node) makeRoom(id ids.Strand, creator ids.Device, bytes int64) error {
+	n.counted.Do(func() { n.Strands() }) // a strand's size is known once it is open
+	if !n.device.Disk.Full() && n.device.Quota.Admit(id, creator, bytes) == nil {
+		return nil
+	}
+	if n.forgetDismissed(id); n.device.Disk.Full() {
+		return quota.ErrFull
+	}
+	return n.device.Quota.Admit(id, creator, bytes)
+}

@@ -1,0 +1,126 @@
+// This test writes over 64 MiB several times, which takes minutes under the race detector.
+
+//go:build !race
+
+package node_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/commit/outbox"
+	"github.com/strandline/strandline/internal/device/node"
+	"github.com/strandline/strandline/internal/strands/strand"
+)
+
+func (d *device) startWithMemory(bytes int64) {
+	d.stop()
+	d.adapt = func(config *node.Config) { config.Memory = bytes }
+	d.start()
+}
+
+func TestALeaderRefusesAWriteThatItsMemoryCannotHold(t *testing.T) {
+	run(t, 3, 1, func(c *cluster) {
+		member, voters := c.devices[3], c.devices[:3]
+		for _, voter := range voters {
+			voter.startWithMemory(310 * megabyte)
+		}
+		c.eventually("a commit", func() bool { _, err := member.exec("UPDATE t SET pad = NULL WHERE rowid = 1"); return err == nil })
+		fill := func(megabytes int) string {
+			return fmt.Sprintf("INSERT INTO t SELECT 0, printf('%%.1000000c', 'x') FROM generate_series(1, %d)", megabytes)
+		}
+		for _, megabytes := range []int{72, 600} { // of which the second is stopped on the way
+			_, err := member.exec(fill(megabytes))
+			if c.wantCode(err, failure.Overloaded); !strings.Contains(err.Error(), "memory") {
+				c.Fatal("it says", err)
+			}
+			time.Sleep(5 * time.Second)
+		}
+		queued := member.queue(fill(72))
+		time.Sleep(2 * time.Second)
+		member.wantWaiting(1)
+		voters[0].startWithMemory(0)
+		voters[1].startWithMemory(0)
+		member.wantOutcome(queued, outbox.Committed)
+		c.converge(0, voters...)
+
+		voters[0].startWithMemory(310 * megabyte)
+		voters[1].startWithMemory(310 * megabyte)
+		c.eventually("a commit", func() bool { _, err := member.exec("UPDATE t SET pad = NULL WHERE rowid = 1"); return err == nil })
+		member.mustExec(increment, "DELETE FROM t WHERE pad IS NOT NULL") // which needs less
+		voters[2].wantCount(strand.Fresh, 1)
+	})
+}
+
+func TestTheLeadGoesToTheOneVoterWithMemoryForAWrite(t *testing.T) {
+	run(t, 5, 1, func(c *cluster) {
+		for _, voter := range c.devices[:4] {
+			voter.startWithMemory(310 * megabyte)
+		}
+		member, large := c.devices[5], c.devices[4]
+		large.stop()
+		c.eventually("a commit", func() bool { _, err := member.exec(increment); return err == nil })
+		large.start()
+		c.converge(1, large)
+		time.Sleep(time.Minute)
+		began := time.Now()
+		member.wantOutcome(member.queue("INSERT INTO t SELECT 0, printf('%.1000000c', 'x') FROM generate_series(1, 72)"), outbox.Committed)
+		if took := time.Since(began); took > 15*time.Second {
+			c.Error("it took", took)
+		}
+	})
+}
+
+func TestARefusedWriteDoesNotKeepOfferingTheLeadToAVoterThatCannotTakeIt(t *testing.T) {
+	run(t, 3, 1, func(c *cluster) {
+		member, large := c.devices[3], c.devices[2]
+		hung := large.hangable()
+		defer hung.Store(false)
+		large.stop()
+		for _, voter := range c.devices[:2] {
+			voter.startWithMemory(310 * megabyte)
+		}
+		c.eventually("a commit", func() bool { _, err := member.exec(increment); return err == nil })
+		large.start()
+		time.Sleep(5 * time.Second)
+		member.mustExec(increment)
+		hung.Store(true)
+		member.mustExec(increment)
+		var waits []time.Duration
+		for range 5 {
+			_, err := member.exec("INSERT INTO t SELECT 0, printf('%.1000000c', 'x') FROM generate_series(1, 72)")
+			c.wantCode(err, failure.Overloaded)
+			time.Sleep(10 * time.Millisecond)
+			began := time.Now()
+			if member.mustExec(increment); time.Since(began) > 200*time.Millisecond {
+				waits = append(waits, time.Since(began))
+			}
+			time.Sleep(time.Second)
+		}
+		if len(waits) > 1 {
+			c.Error("the payments that followed waited for", waits)
+		}
+	})
+}
+
+func TestTheStatusSaysWhyAQueuedWriteIsRefused(t *testing.T) {
+	run(t, 1, 1, func(c *cluster) {
+		voter, member := c.devices[0], c.devices[1]
+		voter.startWithMemory(310 * megabyte)
+		c.eventually("a commit", func() bool { _, err := member.exec(increment); return err == nil })
+		warns := func() bool {
+			return strings.Contains(strings.Join(member.strand().Status().Warnings, " "), "lacks the memory")
+		}
+		queued := member.queue("INSERT INTO t SELECT 0, printf('%.1000000c', 'x') FROM generate_series(1, 72)")
+		if time.Sleep(10 * time.Second); !warns() {
+			c.Error("it warns only", member.strand().Status().Warnings)
+		}
+		voter.startWithMemory(0)
+		if member.wantOutcome(queued, outbox.Committed); warns() {
+			c.Error("the warning has outlasted the write")
+		}
+	})
+}

@@ -1,0 +1,53 @@
+package node_test
+
+import (
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/network/link"
+)
+
+// shareOnALongerPath makes a busy device's path longer, and returns the share of its payments that commit 4 to 8 s later.
+func (c *cluster) shareOnALongerPath(extra func() time.Duration) float64 {
+	phone := c.devices[len(c.devices)-1:]
+	var running sync.WaitGroup
+	c.offer(phone, 50, 3*time.Second, &running)
+	c.net.SetFate(func(from, to ids.Device, _ link.Lane, _ []byte) (time.Duration, bool) {
+		if from == phone[0].id || to == phone[0].id {
+			return oneWay + extra(), false
+		}
+		return oneWay, false
+	})
+	c.offer(phone, 50, 4*time.Second, &running)
+	late := c.offer(phone, 50, 4*time.Second, &running)
+	running.Wait()
+	c.Log(late.committed, "of", late.offered, "committed")
+	return float64(late.committed) / float64(late.offered)
+}
+
+func TestABusyDeviceDoesNotTakeALongerPathForAnOverload(t *testing.T) {
+	for _, voters := range []int{1, 3} {
+		for _, extra := range []time.Duration{280 * time.Millisecond, 350 * time.Millisecond} {
+			t.Run(fmt.Sprint(voters, " voters, ", extra), func(t *testing.T) {
+				run(t, voters, 1, func(c *cluster) {
+					if c.shareOnALongerPath(func() time.Duration { return extra }) <= 0.9 {
+						c.Error("too many payments were refused")
+					}
+				})
+			})
+		}
+	}
+}
+
+// This is expected to fail: it shows an open fault, and passes only for as long as that is there.
+func TestAPathThatLengthensGraduallyStillPassesForAnOverload(t *testing.T) {
+	run(t, 1, 1, func(c *cluster) {
+		began := time.Now().Add(3 * time.Second)
+		if c.shareOnALongerPath(func() time.Duration { return min(time.Since(began)/8, 350*time.Millisecond) }) > 0.9 {
+			c.Error("its payments commit, so this can become an ordinary test")
+		}
+	})
+}

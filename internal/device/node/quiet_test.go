@@ -1,0 +1,336 @@
+package node_test
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/network/link"
+	"github.com/strandline/strandline/internal/network/wire"
+	"github.com/strandline/strandline/internal/replication/feed"
+	"github.com/strandline/strandline/internal/strands/strand"
+)
+
+// overhear returns the messages that are sent during do, and loses those that lose picks.
+func (c *cluster) overhear(lose func(*wire.Envelope) bool, do func()) (sent []*wire.Envelope) {
+	var mu sync.Mutex
+	c.net.SetFate(func(_, _ ids.Device, _ link.Lane, message []byte) (time.Duration, bool) {
+		e := new(wire.Envelope)
+		c.must(wire.Unmarshal(message, e))
+		mu.Lock()
+		defer mu.Unlock()
+		sent = append(sent, e)
+		return oneWay, lose != nil && lose(e)
+	})
+	do()
+	c.net.SetFate(healthy)
+	mu.Lock()
+	defer mu.Unlock()
+	return sent
+}
+
+func amongVoters(messages []*wire.Envelope) (n int) {
+	for _, e := range messages {
+		if e.GetPeer() != nil {
+			n++
+		}
+	}
+	return n
+}
+
+func TestAnOccasionalCommitCostsNoHeartbeats(t *testing.T) {
+	run(t, 3, 1, func(c *cluster) {
+		const commits = 20
+		phone := c.devices[3]
+		time.Sleep(time.Minute)
+		phone.mustExec(increment)
+		time.Sleep(700 * time.Millisecond)
+		sent := c.overhear(nil, func() {
+			for range commits {
+				phone.mustExec(increment)
+				time.Sleep(700 * time.Millisecond)
+			}
+		})
+		// Each follower gets the entry and then the commit, and answers the first.
+		if n := amongVoters(sent); n > 6*commits {
+			c.Fatalf("the voters exchanged %d messages for %d commits", n, commits)
+		}
+	})
+}
+
+func TestAFollowerThatMissesTheNewsOfACommitCallsNoElection(t *testing.T) {
+	run(t, 3, 0, func(c *cluster) {
+		leader, lost := c.leader(), 0
+		time.Sleep(time.Minute)
+		leader.mustExec(increment)
+		time.Sleep(500 * time.Millisecond)
+		sent := c.overhear(func(e *wire.Envelope) bool {
+			m := new(raftpb.Message)
+			if c.must(proto.Unmarshal(e.GetPeer().GetRaft(), m)); m.GetType() != raftpb.MsgApp || len(m.GetEntries()) > 0 {
+				return false
+			}
+			lost++
+			return lost == 1
+		}, func() {
+			leader.mustExec(increment)
+			time.Sleep(time.Minute)
+		})
+		if lost == 0 {
+			c.Fatal("the commit was not announced")
+		}
+		for _, e := range sent {
+			m := new(raftpb.Message)
+			if c.must(proto.Unmarshal(e.GetPeer().GetRaft(), m)); m.GetType() == raftpb.MsgPreVote {
+				c.Fatal("a follower stood for election")
+			}
+		}
+		for _, d := range c.devices {
+			d.wantCount(strand.Stale, 2)
+		}
+	})
+}
+
+func TestAQuietLeaderRetriesALostEntry(t *testing.T) {
+	run(t, 3, 0, func(c *cluster) {
+		leader, lost := c.leader(), 0
+		time.Sleep(time.Minute)
+		leader.mustExec(increment)
+		time.Sleep(500 * time.Millisecond)
+		began := time.Now()
+		c.overhear(func(e *wire.Envelope) bool {
+			if e.GetPeer() != nil {
+				lost++
+			}
+			return e.GetPeer() != nil && lost <= 2
+		}, func() { leader.mustExec(increment) })
+		if took := time.Since(began); took > 400*time.Millisecond || c.leader() != leader {
+			c.Fatal("the commit took", took)
+		}
+	})
+}
+
+func TestAMomentAwakeCostsAnUnusedStrandNothing(t *testing.T) {
+	run(t, 3, 1, func(c *cluster) {
+		phone := c.devices[3]
+		time.Sleep(time.Minute)
+		phone.wantCount(strand.Fresh, 0)
+		phone.node.Suspend()
+		position := c.devices[0].mustExec(increment).Position
+		time.Sleep(5 * time.Second)
+		if sent := c.overhear(nil, func() { phone.node.Resume(); time.Sleep(4 * time.Second) }); len(sent) > 0 {
+			c.Fatal("waking sent", sent)
+		}
+		if time.Sleep(17 * time.Second); phone.strand().Status().Position != position {
+			c.Fatal("a device that stays awake must catch up unasked")
+		}
+
+		phone.node.Suspend()
+		position = c.devices[0].mustExec(increment).Position
+		time.Sleep(time.Hour)
+		phone.node.Resume()
+		if time.Sleep(time.Second); phone.strand().Status().Position != position {
+			c.Fatal("a device that has slept long must catch up at once")
+		}
+	})
+}
+
+func TestTheFeedGoesAtThePaceOfItsUse(t *testing.T) {
+	run(t, 3, 1, func(c *cluster) {
+		phone, leader := c.devices[3], c.leader()
+		// fed returns the feed's messages during 10 s of 20 commits a second, which the phone sees whole.
+		fed := func(everySecond func()) (n int) {
+			for _, e := range c.overhear(nil, func() {
+				for i := range 200 {
+					if i%20 == 0 {
+						everySecond()
+					}
+					leader.mustExec(increment)
+					time.Sleep(10 * time.Millisecond)
+				}
+			}) {
+				if e.GetFeed() != nil {
+					n++
+				}
+			}
+			time.Sleep(3 * time.Second)
+			if got, want := phone.strand().Status().Position, leader.strand().Status().Position; got != want {
+				c.Fatalf("the phone is at %d of %d", got, want)
+			}
+			return n
+		}
+		time.Sleep(time.Minute)
+		fed(func() {})
+		idle := fed(func() {})
+		writing := fed(func() { phone.mustExec(increment) })
+		reading := fed(func() { _, _ = phone.count(strand.Stale) })
+		if idle > 20 || writing < 15 || writing > 22 || reading < 185 {
+			c.Fatalf("idle it got %d messages, writing %d, and reading %d", idle, writing, reading)
+		}
+		if afterwards := fed(func() {}); afterwards > 40 {
+			c.Fatalf("a few seconds after its last read it got %d messages", afterwards)
+		}
+		for range 2 { // the slower pace costs a fresh read nothing
+			fed(func() {})
+			leader.mustExec(increment)
+			leader.mustExec(increment)
+			began := time.Now()
+			if _, err := phone.count(strand.Fresh); err != nil || time.Since(began) > 2*oneWay+oneWay/2 {
+				c.Fatal("a fresh read took", time.Since(began), err)
+			}
+		}
+	})
+}
+
+func TestAPhoneThatSleepsRightAfterPayingHasItsPayment(t *testing.T) {
+	run(t, 3, 1, func(c *cluster) {
+		phone := c.devices[3]
+		for range 10 {
+			time.Sleep(time.Minute)
+			c.devices[0].mustExec(increment)
+			position := phone.mustExec(increment).Position
+			if time.Sleep(5 * oneWay); phone.strand().Status().Position != position {
+				c.Fatal("the phone lacks its own commit")
+			}
+		}
+	})
+}
+
+func TestAPhoneThatWakesForItsIdleCheckStaysSubscribed(t *testing.T) {
+	run(t, 3, 1, func(c *cluster) {
+		phone := c.devices[3]
+		phone.node.Suspend()
+		time.Sleep(time.Hour)
+		phone.node.Resume()
+		var position uint64
+		for range 400 {
+			position = c.devices[0].mustExec("UPDATE t SET pad = randomblob(150)").Position
+		}
+		if time.Sleep(3 * time.Second); phone.strand().Status().Position != position {
+			c.Fatal("the feed stopped at", phone.strand().Status().Position)
+		}
+	})
+}
+
+func TestAPhoneThatWakesOnlyToPayIsFedWhenItReads(t *testing.T) {
+	run(t, 3, 1, func(c *cluster) {
+		phone := c.devices[3]
+		phone.wantCount(strand.Fresh, 0)
+		for i, then := range []func(){
+			func() {},
+			func() { time.Sleep(21 * time.Second); c.isolate(phone) },
+		} {
+			phone.node.Suspend()
+			c.devices[0].mustExec(increment)
+			time.Sleep(time.Minute)
+			phone.node.Resume()
+			sent := c.overhear(nil, func() { phone.mustExec(increment); phone.mustExec(increment); time.Sleep(3 * time.Second) })
+			if slices.ContainsFunc(sent, func(e *wire.Envelope) bool { return e.GetFeed() != nil || e.GetFollow() != nil }) {
+				c.Fatal("the phone subscribed")
+			}
+			then()
+			phone.wantCount(strand.Stale, int64(3*i+3))
+		}
+	})
+}
+
+func TestIdleDevicesCheckTheirFeedsAtDifferentMoments(t *testing.T) {
+	const phones = 5
+	run(t, 1, phones, func(c *cluster) {
+		time.Sleep(2 * feed.IdleCheck)
+		checks, moments := 0, 0
+		for range feed.IdleCheck / time.Second {
+			sent := c.overhear(nil, func() { time.Sleep(time.Second) })
+			if n := len(slices.DeleteFunc(sent, func(e *wire.Envelope) bool { return e.GetFollow() == nil })); n > 0 {
+				checks, moments = checks+n, moments+1
+			}
+		}
+		if checks != phones || moments < 3 {
+			c.Fatalf("%d devices made %d checks, in %d different seconds", phones, checks, moments)
+		}
+	})
+}
+
+func TestAnOnlineMemberOfABusyStrandPaysWithoutAProbe(t *testing.T) {
+	run(t, 3, 1, func(c *cluster) {
+		phone, leader := c.devices[3], c.leader()
+		time.Sleep(time.Minute)
+		phone.mustExec(increment)
+		for spell := range 8 {
+			for range 60 + 3*spell {
+				leader.mustExec(increment)
+			}
+			began := time.Now()
+			if phone.mustExec(increment); time.Since(began) > 5*oneWay {
+				c.Fatal("the payment took", time.Since(began))
+			}
+		}
+	})
+}
+
+func TestAPhoneThatWakesOnlyToPayLeavesItsCopyUnfinishedUntilItReads(t *testing.T) {
+	run(t, 3, 1, func(c *cluster) {
+		phone := c.devices[3]
+		phone.node.Suspend()
+		for range 20 {
+			c.devices[0].mustExec("INSERT INTO t VALUES (0, randomblob(500000))")
+		}
+		time.Sleep(time.Minute)
+		phone.node.Resume()
+		_, _ = phone.count(strand.Stale)
+		if time.Sleep(6 * oneWay); phone.strand().Status().CatchUp == nil {
+			c.Fatal("no copy is under way")
+		}
+		phone.node.Suspend()
+		time.Sleep(time.Minute)
+		phone.node.Resume()
+		sent := c.overhear(nil, func() { phone.mustExec(increment); time.Sleep(3 * time.Second) })
+		if slices.ContainsFunc(sent, func(e *wire.Envelope) bool { return e.GetCall().GetPages() != nil }) {
+			c.Fatal("the phone went on with its copy")
+		}
+		began := time.Now()
+		if phone.wantCount(strand.Fresh, 1); time.Since(began) > 1500*time.Millisecond {
+			c.Fatal("the read waited", time.Since(began))
+		}
+	})
+}
+
+func TestAnUnreadFeedMakesWayForPaymentsThatQueue(t *testing.T) {
+	run(t, 3, 1, func(c *cluster) {
+		for _, reads := range []bool{false, true} {
+			phone, leader := c.devices[3], c.leader()
+			var delay, fed atomic.Int64
+			c.net.SetFate(func(_, to ids.Device, _ link.Lane, message []byte) (time.Duration, bool) {
+				if len(envelopeOf(message).GetFeed().GetEntries()) > 0 {
+					fed.Add(1)
+				}
+				return oneWay + time.Duration(delay.Load()), false
+			})
+			pay := func(length time.Duration) (messages int64) {
+				fed.Store(0)
+				for began := time.Now(); time.Since(began) < length; phone.mustExec(increment) {
+					if reads {
+						_, _ = phone.count(strand.Stale)
+					}
+				}
+				return fed.Load()
+			}
+			time.Sleep(time.Minute)
+			calm := pay(3 * time.Second)
+			delay.Store(int64(60 * time.Millisecond))
+			pay(2 * time.Second)
+			if queued := pay(5 * time.Second); calm == 0 || (queued > 0) != reads {
+				c.Fatalf("a phone that reads (%v) was fed %d times in calm, and %d behind a queue", reads, calm, queued)
+			}
+			delay.Store(0)
+			if time.Sleep(25 * time.Second); phone.strand().Status().Position != leader.strand().Status().Position {
+				c.Fatal("the phone did not catch up afterwards")
+			}
+		}
+	})
+}

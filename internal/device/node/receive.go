@@ -1,0 +1,123 @@
+package node
+
+import (
+	"time"
+
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/task"
+	"github.com/strandline/strandline/internal/basics/timing"
+	"github.com/strandline/strandline/internal/network/link"
+	"github.com/strandline/strandline/internal/network/wire"
+	"github.com/strandline/strandline/internal/roles/voting"
+	"github.com/strandline/strandline/internal/strands/strand"
+)
+
+// ticketPause is the least time between two rounds of tickets to one device.
+const ticketPause = 30 * time.Second
+
+// Receive implements [link.Handler].
+func (n *Node) Receive(from ids.Device, lane link.Lane, message []byte) {
+	select {
+	case <-n.ready:
+	default:
+		return
+	}
+	id, isPeer := wire.Skim(message)
+	box := &n.inbox
+	if slot := n.slotOf(id); slot != nil {
+		box = &slot.inbox
+	}
+	if !n.enqueue(box, arrival{from, lane, message}, isPeer) {
+		n.device.Metrics.Dropped()
+	}
+}
+
+// Displaced implements [link.Handler].
+func (n *Node) Displaced() {
+	n.device.Witness.Displaced()
+	if n.displacements.Add(1) == 1 {
+		n.spawn(n.checkSeats)
+	}
+}
+
+// checkSeats asks the other voters, ever less often, whether the copy that displaced this node has taken its seats.
+// An idle strand would never say.
+func (n *Node) checkSeats() {
+	for seen := int64(0); !n.displacements.CompareAndSwap(seen, 0); {
+		seen = n.displacements.Load()
+		for pause := timing.Answer; pause < timing.Rarely && n.displacements.Load() == seen; pause *= 2 {
+			if !task.Sleep(n.ctx, pause) {
+				return
+			}
+			n.sweep((*strand.Strand).CheckSeat)
+		}
+	}
+}
+
+// handle acts on a message. It may wait for the disk.
+func (n *Node) handle(a arrival) {
+	from, lane, e := a.from, a.lane, new(wire.Envelope)
+	if err := wire.Unmarshal(a.data, e); err != nil {
+		n.device.Logger.Debug("a malformed message was dropped", "from", from.Short(), "error", err)
+		return
+	}
+	if lane == link.Early && !replayable(e) {
+		return
+	}
+	n.device.Metrics.Received(e)
+	id, _ := ids.StrandFrom(e.GetStrand()) // the zero id names no strand
+	var s *strand.Strand
+	slot := n.slotOf(id)
+	if slot != nil {
+		s, _ = n.open(slot) // open has logged it
+	}
+	switch body := e.GetBody().(type) {
+	case *wire.Envelope_Reply:
+		n.device.Answered(from, body.Reply)
+	case *wire.Envelope_Call:
+		if slot == nil && body.Call.GetRollCall() {
+			if voters := n.recordOfLeaving(id).GetCouncil(); voters != nil {
+				n.device.Send(from, link.Urgent, ids.Strand{}, &wire.Envelope{Body: &wire.Envelope_Reply{Reply: voting.AnswerEmptyHanded(body.Call, voters)}})
+				return
+			}
+		}
+		n.serve(from, lane, s, body.Call)
+	case *wire.Envelope_Cancel:
+		n.calls.cancel(callID{from, body.Cancel.GetId()})
+	case *wire.Envelope_Ticket:
+		n.limited(from, func() { n.restore(from, id, body.Ticket) })
+	case *wire.Envelope_Unknown:
+		if s != nil && s.Router().Knows(from) {
+			n.sendTickets(from, s)
+		}
+	case *wire.Envelope_StaleDisk:
+		if s != nil && s.Router().Knows(from) {
+			n.device.Witness.Accuse(from, body.StaleDisk)
+		}
+	default:
+		if s != nil {
+			s.Router().Receive(from, e)
+		} else if slot == nil && (e.GetPeer() != nil || e.GetFeed() != nil || e.GetProbe() != nil) {
+			n.device.Send(from, link.Urgent, id, &wire.Envelope{Body: &wire.Envelope_Unknown{Unknown: new(wire.Unknown)}})
+		}
+	}
+}
+
+// replayable reports whether a message does no harm if a relay repeats it.
+func replayable(e *wire.Envelope) bool {
+	return e.GetProbe() != nil || e.GetPeer() != nil
+}
+
+// sendTickets helps a device that has lost one strand, and so probably all that it shares with this one.
+func (n *Node) sendTickets(to ids.Device, missed *strand.Strand) {
+	missed.Router().SendTicket(to)
+	n.mu.Lock()
+	due := time.Since(n.ticketed[to]) > ticketPause
+	if due {
+		n.ticketed[to] = time.Now()
+	}
+	n.mu.Unlock()
+	if due {
+		n.sweep(func(s *strand.Strand) { s.Router().SendTicket(to) })
+	}
+}

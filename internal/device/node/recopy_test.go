@@ -1,0 +1,112 @@
+// This test writes tens of megabytes, which is slow under the race detector.
+
+//go:build !race
+
+package node_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/device/node"
+	"github.com/strandline/strandline/internal/network/link"
+	"github.com/strandline/strandline/internal/strands/strand"
+)
+
+// fillingDisk is a file system whose files count against its size.
+type fillingDisk struct {
+	vfs.FS
+	size int64
+}
+
+func (d fillingDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{TotalBytes: uint64(d.size), AvailBytes: uint64(max(d.size-d.used("/data"), 0))}, nil
+}
+
+func (d fillingDisk) used(path string) (bytes int64) {
+	if info, err := d.Stat(path); err == nil && !info.IsDir() {
+		return info.Size()
+	}
+	names, _ := d.List(path) // it may just have been deleted
+	for _, name := range names {
+		bytes += d.used(d.PathJoin(path, name))
+	}
+	return bytes
+}
+
+func (d *device) startOnDiskOf(bytes int64) {
+	d.adapt = func(config *node.Config) { config.FS = fillingDisk{config.FS, bytes} }
+	d.start()
+}
+
+// This is expected to fail: it shows an open fault, and passes only for as long as that is there.
+func TestADeviceWithRoomForOneCopyCatchesUpAfterARewrite(t *testing.T) {
+	const rows = 20
+	run(t, 1, 1, func(c *cluster) {
+		voter, phone := c.devices[0], c.devices[1]
+		phone.stop()
+		for range rows {
+			voter.mustExec("INSERT INTO t VALUES (0, randomblob(1000000))")
+		}
+		time.Sleep(10 * time.Minute) // until the log is trimmed
+		// The copy must take long enough for the phone to measure its disk.
+		c.net.SetFate(func(_, _ ids.Device, _ link.Lane, message []byte) (time.Duration, bool) {
+			return oneWay + time.Duration(len(message))*time.Second/2_000_000, false
+		})
+		phone.startOnDiskOf(36 * megabyte)
+		reads := func(want int64) bool { n, err := phone.count(strand.Fresh); return err == nil && n == want }
+		c.eventually("the first copy", func() bool { return reads(0) })
+
+		phone.stop()
+		for i := range rows {
+			voter.mustExec(fmt.Sprintf("UPDATE t SET pad = randomblob(1000000) WHERE rowid = %d", i+2))
+		}
+		voter.mustExec(increment)
+		time.Sleep(10 * time.Minute)
+		phone.start()
+		reads(1)
+		if time.Sleep(2 * time.Minute); reads(1) {
+			c.Error("the fault is gone: have this test demand that, and take the fault out of the manual")
+		}
+		phone.stop()
+		phone.startOnDiskOf(72 * megabyte)
+		c.eventually("the copy, with room for both", func() bool { return reads(1) })
+	})
+}
+
+// This test is expected to fail: it passes only for as long as the fault is there. See journal/bug-staged-pages-leave-no-room-to-abandon.md.
+// The saved file goes to a real folder, which the simulated disk can't fill, so the test adds the two up.
+func TestAnOvertakenReplicaNeedsNoRoomForAThirdCopy(t *testing.T) {
+	const oneCopy, diskSize = 2 * megabyte, 5_700_000
+	run(t, 1, 1, func(c *cluster) {
+		voter, phone := c.devices[0], c.devices[1]
+		rewrite := fmt.Sprintf("UPDATE t SET pad = randomblob(%d)", oneCopy)
+		phone.stop()
+		voter.mustExec(rewrite)
+		image := voter.image()
+		voter.commitsWithin(time.Minute)
+		time.Sleep(10 * time.Minute) // until the log is trimmed
+		phone.startOnDiskOf(diskSize)
+		phone.awaitFresh(1)
+		phone.stop()
+		voter.crash()
+		voter.fs = image
+		voter.start()
+		voter.eventually("a rewrite", func() bool { _, err := voter.exec(rewrite); return err == nil })
+		voter.mustExec(rewrite)
+		time.Sleep(10 * time.Minute)
+		phone.start()
+		c.eventually("the copy", func() bool { n, err := phone.count(strand.Fresh); return err == nil && n == 0 })
+		saved := phone.abandoned()
+		if len(saved) != 1 {
+			c.Fatal("it has saved", saved)
+		}
+		if taken := (fillingDisk{FS: phone.fs}).used("/data") + (fillingDisk{FS: vfs.Default}).used(saved[0]); taken <= diskSize {
+			c.Errorf("it took %d bytes: %s", taken, faultIsGone)
+		}
+	})
+}

@@ -1,0 +1,61 @@
+package node
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/task"
+	"github.com/strandline/strandline/internal/basics/timing"
+	"github.com/strandline/strandline/internal/network/link"
+	"github.com/strandline/strandline/internal/network/relayaddr"
+)
+
+const (
+	// maxMending bounds the strands that are woken at once to commit a replacement.
+	maxMending = 16
+)
+
+// inUse keeps those of some relays that know the node's address already.
+func (n *Node) inUse(relays []string) []string {
+	used := n.device.Network.Relays(ids.Strand{})
+	return slices.DeleteFunc(slices.Clone(relays), func(text string) bool {
+		a, err := relayaddr.ParseAddress(text)
+		return err != nil || !slices.ContainsFunc(used, func(r link.RelayState) bool { return r.Address == a.Public() })
+	})
+}
+
+// mendRelays has the strands that this node stores follow a relay that has named a successor or changed its pass,
+// so that their admins needn't each act.
+func (n *Node) mendRelays() {
+	var offered map[string]string
+	var due time.Time
+	for rounds := 0; task.Sleep(n.ctx, task.OnGrid(timing.Sweep/2, timing.Sweep)) && n.device.Awake(n.ctx) == nil; {
+		replacements := map[string]string{}
+		for _, r := range n.device.Network.Relays(ids.Strand{}) {
+			if r.Replacement != "" {
+				replacements[r.Address] = r.Replacement
+			}
+		}
+		if !maps.Equal(replacements, offered) {
+			offered, rounds, due = replacements, 0, time.Time{}
+		}
+		if len(replacements) == 0 || time.Now().Before(due) {
+			continue
+		}
+		var mending errgroup.Group
+		mending.SetLimit(maxMending)
+		for _, s := range n.Strands() {
+			mending.Go(func() error { return s.MendRelays(n.ctx) })
+		}
+		if err := mending.Wait(); err != nil {
+			n.device.Logger.Debug("a strand's relays could not be mended yet", "error", err)
+		}
+		rounds++
+		// While the same replacements stay on offer, the strands are gone through less and less often.
+		due = time.Now().Add(task.Backoff(rounds, timing.Sweep, timing.Rarely))
+	}
+}

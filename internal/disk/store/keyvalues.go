@@ -1,0 +1,258 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/strandline/strandline/internal/basics/ids"
+)
+
+// keyValues is the life of the Pebble database: opened, read-only for as long as the disk is full, and closed.
+type keyValues struct {
+	*health
+	fs      *patientFS
+	sectors *sectorFS
+	seal    seal
+	syncs   syncGroup
+	flagged atomic.Bool // damaged is closed, or about to be
+	damaged chan struct{}
+	rebuilt bool
+	// attending counts the work that Attend has started, and that has not ended.
+	attending atomic.Int32
+
+	mu       sync.Mutex
+	unused   sync.Cond  // users fell to 0
+	db       *pebble.DB // nil if it could not be reopened
+	users    int
+	readOnly bool
+	closed   bool
+}
+
+func openKeyValues(f folder, device ids.Device, o Options) (*keyValues, error) {
+	kv := &keyValues{health: newHealth(f, o.Logger), seal: seal{folder: f, device: device}, damaged: make(chan struct{})}
+	kv.sectors = &sectorFS{FS: f.fs, probes: f}
+	kv.fs = &patientFS{FS: kv.sectors, health: kv.health, vouch: kv.seal.pulse.manifestSynced}
+	kv.unused.L, kv.syncs.finished.L = &kv.mu, &kv.syncs.mu
+	if err := checkFormat(f); err != nil {
+		return nil, err
+	}
+	var err error
+	if kv.seal.lastStop, err = readLastStop(f); err != nil {
+		return nil, err
+	}
+	flagged, err := f.has(damageFlag)
+	if err != nil {
+		return nil, err
+	}
+	if err = ErrDamaged; !flagged {
+		err = kv.sectors.patiently(kv.open)
+	}
+	if errors.Is(err, ErrDamaged) {
+		kv.log.Error("the key-value space is damaged; setting it aside", "error", err, "kept", f.path(damagedFolder))
+		if err = kv.rebuild(o); err == nil {
+			err = kv.open()
+		}
+	}
+	return kv, err
+}
+
+// open checks Pebble while it is read-only, because opening it for writing deletes whatever a damaged manifest
+// has forgotten. It stays read-only for as long as the disk is full.
+func (kv *keyValues) open() error {
+	there, err := kv.folder.has(pebbleFolder)
+	if there {
+		err = kv.openAs(true)
+	}
+	if !there && err == nil || errors.Is(err, pebble.ErrDBDoesNotExist) {
+		if last, err := readPulse(kv.folder); err != nil {
+			return err
+		} else if last.commits > 0 {
+			return fmt.Errorf("%w: the key-value space is missing", ErrDamaged)
+		}
+		return kv.openAs(false)
+	} else if err != nil {
+		return err
+	}
+	if err = kv.note(kv.writable()); errors.Is(err, ErrFull) && kv.db != nil {
+		kv.log.Warn("the disk is full; writes will wait for space")
+		if err := kv.syncLogs(); err != nil { // reads must go on even so
+			kv.log.Warn("the last writes before the restart may not survive a power cut", "error", err)
+		}
+		return nil
+	} else if err != nil {
+		return errors.Join(err, kv.close())
+	}
+	return nil
+}
+
+// checkRoom fails unless Pebble could flush its logs, which it does when opened for writing.
+// It writes that much to be sure, since a quota doesn't show in the free space.
+func (kv *keyValues) checkRoom() error {
+	if kv.lacks(lastReserve) {
+		return ErrFull
+	}
+	size := int64(64 << 10)
+	for _, path := range kv.logs() {
+		if info, err := kv.folder.fs.Stat(path); err == nil {
+			size += info.Size()
+		}
+	}
+	return kv.folder.probe(size)
+}
+
+// syncLogs makes durable what a read-only Pebble has replayed, which a crash may have left unsynced.
+// Opened for writing, it does that by flushing.
+func (kv *keyValues) syncLogs() (err error) {
+	for _, path := range kv.logs() {
+		file, failed := kv.folder.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+		if failed == nil {
+			failed = errors.Join(file.Sync(), file.Close())
+		}
+		err = errors.Join(err, failed)
+	}
+	return err
+}
+
+// logs returns the paths of Pebble's write-ahead logs.
+func (kv *keyValues) logs() (paths []string) {
+	f := kv.folder.sub(pebbleFolder)
+	names, _ := f.list() // Pebble reports what is wrong with its folder
+	for _, name := range names {
+		if isWAL(name) {
+			paths = append(paths, f.path(name))
+		}
+	}
+	return paths
+}
+
+// openAs sets kv.db, which nobody is using.
+func (kv *keyValues) openAs(readOnly bool) error {
+	db, err := kv.openPebble(pebbleFolder, readOnly)
+	if err != nil {
+		return err
+	}
+	if kv.seal.id == 0 {
+		err = kv.check(db)
+	}
+	if err == nil && !readOnly {
+		err = cmp.Or(kv.seal.arm(db, kv.syncs.committed.Load()), kv.fs.err())
+	}
+	if err != nil {
+		return errors.Join(err, db.Close())
+	}
+	kv.db, kv.readOnly = db, readOnly
+	return nil
+}
+
+func (kv *keyValues) check(db *pebble.DB) error {
+	if err := verify(db); err != nil {
+		return classify(err)
+	}
+	sealed, err := kv.folder.has(sealFile)
+	if err != nil {
+		return err
+	}
+	commits, broken, err := kv.seal.check(db)
+	if broken != "" && sealed {
+		kv.log.Warn("the data folder has a new identity, and will not vote until the other storage devices have confirmed it", "reason", broken)
+	}
+	kv.syncs.committed.Store(commits)
+	kv.syncs.durable = commits
+	return err
+}
+
+// DiskID is stable through restarts, crashes and power cuts. It changes when the folder was copied, restored,
+// emptied or found damaged.
+func (kv *keyValues) DiskID() uint64 { return kv.seal.id }
+
+// reading runs use with the database, which stays open until it returns. Calls may nest.
+func (kv *keyValues) reading(use func(*pebble.DB) error) error {
+	kv.mu.Lock()
+	if err := kv.ensureOpen(); err != nil {
+		kv.mu.Unlock()
+		return err
+	}
+	kv.users++
+	db := kv.db
+	kv.mu.Unlock()
+	defer func() {
+		kv.mu.Lock()
+		defer kv.mu.Unlock()
+		if kv.users--; kv.users == 0 {
+			kv.unused.Broadcast()
+		}
+	}()
+	return use(db)
+}
+
+// ensureOpen opens the database for reading, if an attempt to make it writable has left it shut. The caller holds kv.mu.
+func (kv *keyValues) ensureOpen() error {
+	switch {
+	case kv.closed:
+		return ErrClosed
+	case kv.db == nil:
+		return kv.openAs(true)
+	}
+	return nil
+}
+
+// writing is like reading, but first waits until the database is writable.
+func (kv *keyValues) writing(use func(*pebble.DB) error) error {
+	defer kv.watch()()
+	if err := kv.retry(kv.writable(), kv.writable); err != nil {
+		return err
+	}
+	if err := kv.fs.err(); err != nil {
+		return err
+	}
+	return cmp.Or(kv.reading(use), kv.fs.err())
+}
+
+// writable fails if writes should wait. It reopens a read-only database for writing once there is room.
+func (kv *keyValues) writable() error {
+	if kv.fs.refused.Load() > 0 && kv.Full() {
+		return ErrFull
+	}
+	kv.mu.Lock()
+	defer kv.mu.Unlock()
+	if !kv.readOnly || kv.closed {
+		return nil
+	}
+	if err := kv.checkRoom(); err != nil {
+		return err
+	}
+	for kv.users > 0 {
+		kv.unused.Wait()
+	}
+	if !kv.readOnly || kv.closed {
+		return nil
+	}
+	if kv.db != nil {
+		_ = kv.db.Close() // it has written nothing
+		kv.db = nil
+	}
+	err := kv.openAs(false)
+	if err != nil {
+		return errors.Join(err, kv.ensureOpen())
+	}
+	return nil
+}
+
+func (kv *keyValues) close() error {
+	kv.mu.Lock()
+	defer kv.mu.Unlock()
+	kv.closed = true
+	for kv.users > 0 {
+		kv.unused.Wait()
+	}
+	if kv.db == nil {
+		return nil
+	}
+	return errors.Join(kv.db.Close(), kv.seal.pulse.close())
+}

@@ -1,0 +1,210 @@
+package store
+
+import (
+	"errors"
+	"slices"
+	"sync"
+
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/disk/pages"
+)
+
+// limits bound what a strand's old snapshots may keep alive, in pages. The oldest expire first.
+type limits struct {
+	memory int
+	// disk is on top of one whole copy of the strand, so a lone reader never expires for it.
+	disk int
+	// spare free slots, and a quarter of the strand, stay in the file for reuse.
+	spare int
+}
+
+var defaultLimits = limits{memory: 256 << 20 / pages.Size, disk: 64 << 20 / pages.Size, spare: 4 << 20 / pages.Size}
+
+// Pages is one strand's pages: the head, which changes in memory, over a checkpoint in a copy-on-write file.
+type Pages struct {
+	store  *Store
+	file   slotFile
+	limits limits
+
+	// writer is held for every write to the file, and taken before mu. Advance and readers never wait for it.
+	writer sync.Mutex
+	root   root
+	saved  state  // what a restart would find
+	stage  *draft // the next version of saved.staged, if it has been written to
+
+	mu       sync.Mutex
+	head     *Snapshot
+	unsaved  bool        // head is not saved.head
+	old      []*Snapshot // earlier heads still in use, oldest first
+	measured int64       // head.written when old snapshots were last checked against the limit
+}
+
+func openPages(s *Store, strand ids.Strand) (*Pages, error) {
+	p := &Pages{store: s, limits: defaultLimits, file: slotFile{folder: s.folder.sub(pagesFolder), name: strand.String(), unreadable: &s.unreadable}}
+	p.root.file = &p.file
+	p.saved = state{head: p.emptyTable(), staged: p.emptyTable()}
+	if there, err := p.file.folder.has(p.file.name); err != nil {
+		return nil, err
+	} else if there {
+		saved, err := p.root.load()
+		switch err = errors.Join(err, p.file.release(false)); {
+		case errors.Is(err, ErrDamaged):
+			s.log.Warn("a strand has no usable checkpoint, so its pages start empty", "strand", strand, "error", err)
+		case err != nil:
+			return nil, err
+		default:
+			p.saved = saved
+		}
+	}
+	p.head = &Snapshot{owner: p, mark: p.saved.mark, count: p.saved.head.count}
+	p.head.view.Store(&view{table: p.saved.head})
+	return p, nil
+}
+
+func (p *Pages) emptyTable() *table { return &table{file: &p.file, used: bitmap{}} }
+
+// Head returns the latest state. Release it.
+func (p *Pages) Head() *Snapshot {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.head.refs++
+	return p.head
+}
+
+// Count returns the number of pages in the latest state.
+func (p *Pages) Count() uint32 {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.head.count
+}
+
+// Saved returns the mark of the state that a restart would find. The head may be ahead of it.
+func (p *Pages) Saved() Mark {
+	p.writer.Lock()
+	defer p.writer.Unlock()
+	return p.saved.mark
+}
+
+// Advance applies changes in memory, and takes their pages. Added pages that weren't written are zero.
+func (p *Pages) Advance(m Mark, c pages.Changes) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	v, written := *p.head.view.Load(), p.head.written
+	for n, page := range c.Pages {
+		v.recent = v.recent.with(n, page)
+	}
+	for n := p.head.count; n < c.Count; n++ {
+		if c.Pages[n] == nil {
+			v.recent = v.recent.with(n, &zeroPage)
+		}
+	}
+	p.replaceHead(&Snapshot{mark: m, count: c.Count, written: written + int64(len(c.Pages))}, &v)
+	p.unsaved = true
+	if p.head.written-p.measured > int64(p.limits.memory/16) {
+		p.limitMemory()
+	}
+}
+
+func (p *Pages) replaceHead(next *Snapshot, v *view) {
+	if p.head.refs > 0 {
+		p.old = append(p.old, p.head)
+	} else {
+		p.head.view.Store(nil)
+	}
+	next.owner = p
+	next.view.Store(v)
+	p.head = next
+}
+
+// limitMemory expires the snapshots that keep too many superseded pages in memory.
+func (p *Pages) limitMemory() {
+	p.measured = p.head.written
+	newer, kept := p.head, int64(0)
+	for i, s := range slices.Backward(p.old) {
+		// What s holds beyond the next newer snapshot: at most all its recent pages, and between two checkpoints
+		// at most what was written in between.
+		v := s.view.Load()
+		own := int64(v.recent.size)
+		if v.table == newer.view.Load().table {
+			own = min(own, newer.written-s.written)
+		}
+		// The newest is spared, so that one huge transaction doesn't expire the readers that began just after it.
+		if kept += own; kept > int64(p.limits.memory) && newer != p.head {
+			p.expireThrough(i)
+			return
+		}
+		newer = s
+	}
+}
+
+// expireThrough expires p.old[i] and all that are older.
+func (p *Pages) expireThrough(i int) {
+	for _, s := range p.old[:i+1] {
+		s.view.Store(nil)
+	}
+	p.old = slices.Delete(p.old, 0, i+1)
+}
+
+// Dirty returns how many bytes a checkpoint would save from memory.
+func (p *Pages) Dirty() int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.head.view.Load().recent.size * pages.Size
+}
+
+// Rest releases the descriptor, the caches and the spare disk of an idle strand. Any use wakes it.
+func (p *Pages) Rest() {
+	if !p.writer.TryLock() {
+		return
+	}
+	defer p.writer.Unlock()
+	p.saved.head.forget()
+	p.saved.staged.forget()
+	if p.stage == nil {
+		if p.file.written {
+			p.reclaim(true)
+		}
+		// Nothing unsynced is at stake.
+		_ = p.file.release(false)
+	}
+}
+
+// Shrink releases the spare disk of a strand that may be in use, since the disk is short of space or much has been deleted.
+func (p *Pages) Shrink() {
+	p.writer.Lock()
+	defer p.writer.Unlock()
+	if p.stage == nil {
+		p.reclaim(false)
+		p.store.measureAgain()
+	}
+}
+
+// Allocated returns the disk that the file takes, or 0 if none could be given back.
+func (p *Pages) Allocated() int64 {
+	info, err := p.file.stat()
+	if err != nil {
+		return 0
+	}
+	return allocated(info)
+}
+
+// reclaim gives free slots back to the file system, unless the disk is roomy and the strand may need them soon.
+func (p *Pages) reclaim(roomy bool) {
+	if p.root.inDoubt {
+		return
+	}
+	// Snapshots may have been released since the free slots were worked out.
+	if p.file.busy = nil; p.findFreeSlots() == nil {
+		keep := 0
+		if roomy {
+			keep = p.limits.spare + p.file.busy.count()/4
+		}
+		_ = p.file.punchFree(keep) // the file is merely larger than it need be if this fails
+	}
+}
+
+func (p *Pages) close() error {
+	p.writer.Lock()
+	defer p.writer.Unlock()
+	return p.file.release(true)
+}

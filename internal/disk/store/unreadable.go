@@ -1,0 +1,64 @@
+package store
+
+import (
+	"sync"
+	"time"
+
+	"github.com/strandline/strandline/internal/disk/pages"
+)
+
+// badSectorAfter is how long a slot must stay unreadable to count as lost.
+const badSectorAfter = 5 * time.Second
+
+// unreadable tells a bad sector, which must be repaired from a peer, from a disk that has dropped out for a while,
+// which has lost nothing. Both give EIO. The zero value is ready.
+type unreadable struct {
+	mu    sync.Mutex
+	first map[string]failedRead // by file
+}
+
+type failedRead struct {
+	slot uint32
+	at   time.Time
+}
+
+// failsAlone reports whether one place of a file fails time after time, while one of two others is read in between.
+// A disk that fails some of its reads at random would do that a few times by chance.
+func failsAlone[Place any](fails func(Place) bool, suspect, other, spare Place) bool {
+	const trials = 16
+	for range trials {
+		if !fails(suspect) || fails(other) && fails(spare) {
+			return false
+		}
+	}
+	return true
+}
+
+// isBadSector is asked when a slot has just given EIO. It reports true once some slot of the file has failed for a while,
+// and still does although the file can otherwise be read, and the disk written.
+func (u *unreadable) isBadSector(f *slotFile, slot uint32) bool {
+	var scratch pages.Page
+	u.mu.Lock()
+	first, known := u.first[f.name]
+	u.mu.Unlock()
+	if !known || f.readAt(first.slot, &scratch) == nil {
+		u.mu.Lock()
+		defer u.mu.Unlock()
+		if u.first == nil {
+			u.first = map[string]failedRead{}
+		}
+		u.first[f.name] = failedRead{slot, time.Now()}
+		return false
+	}
+	fails := func(slot uint32) bool { return f.readAt(slot, &scratch) != nil }
+	if time.Since(first.at) < badSectorAfter || !failsAlone(fails, slot, 0, 1) {
+		return false
+	}
+	return failsOnASoundDisk(f.folder, f.name+".probe", func() bool { return fails(slot) })
+}
+
+// failsOnASoundDisk reports whether the disk takes a write, and a read then still fails. What can be read may come from
+// the kernel's cache, but a synced write can't. The disk may have come back just in time for it, or have kept it waiting.
+func failsOnASoundDisk(f folder, probe string, fails func() bool) bool {
+	return f.write(probe, []byte{0}) == nil && f.remove(probe) == nil && fails()
+}

@@ -1,0 +1,54 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/strandline/strandline/internal/basics/secretfile"
+	"github.com/strandline/strandline/internal/basics/task"
+	"github.com/strandline/strandline/internal/interfaces/api/jsonapi"
+)
+
+// spareFile is the address file of a node that has stopped. It keeps the block, which a full disk wouldn't give again.
+const spareFile = ".api.spare"
+
+// announceAddress tells commands where the node is, until withdraw is called. If the disk refuses, it keeps trying.
+func announceAddress(dir, url string, logger *slog.Logger) (withdraw func()) {
+	path, spare := filepath.Join(dir, jsonapi.AddressFile), filepath.Join(dir, spareFile)
+	trying := task.NewScope()
+	if err := writeAddress(path, spare, url); err != nil {
+		logger.Warn("commands won't find this node through its data folder until that can be written", "url", url, "error", err)
+		trying.Go(func() {
+			for task.Sleep(trying.Context(), time.Second) && writeAddress(path, spare, url) != nil {
+			}
+		})
+	}
+	return func() {
+		trying.Cancel(context.Canceled)
+		trying.Wait()
+		if os.Rename(path, spare) != nil {
+			_ = os.Remove(path) // a file left behind only costs clients a refused connection
+		}
+	}
+}
+
+// writeAddress overwrites the last run's file, so that it needs no room. It is not synced: it is of no use after a restart.
+func writeAddress(path, spare, url string) error {
+	_ = os.Rename(path, spare) // which a crash has left. Commands must not read it half written
+	file, err := os.OpenFile(spare, os.O_WRONLY, 0)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) {
+		return secretfile.Write(path, url)
+	} else if err != nil {
+		return err
+	}
+	n, err := file.WriteString(url + "\n")
+	if err := errors.Join(err, file.Truncate(int64(n)), file.Close()); err != nil {
+		return err
+	}
+	return os.Rename(spare, path)
+}

@@ -1,0 +1,33 @@
+package api
+
+import (
+	"context"
+
+	"github.com/strandline/strandline"
+	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/interfaces/api/jsonapi"
+)
+
+func (s *Server) guests(ctx context.Context, _ call) (any, error) { return s.node.Guests(ctx) }
+
+func (s *Server) evict(ctx context.Context, c call) (any, error) {
+	var opts []strandline.EvictOption
+	switch force := c.URL.Query().Get("force"); force {
+	case "true":
+		opts = append(opts, strandline.Force())
+	case "", "false":
+	default:
+		return nil, failure.New(failure.Invalid, `"force" is true or false, not %.40q`, force)
+	}
+	evicted, err := s.node.Evict(ctx, c.PathValue("what"), opts...)
+	return jsonapi.Evicted{Evicted: evicted}, err
+}
+
+func (s *Server) unbar(_ context.Context, c call) (any, error) {
+	return done, s.node.Unbar(c.PathValue("id"))
+}
+
+func (s *Server) renewHostAddress(context.Context, call) (any, error) {
+	address, err := s.node.RenewHostAddress()
+	return jsonapi.HostAddress{HostAddress: address}, err
+}

@@ -1,0 +1,96 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/interfaces/api/jsonapi"
+)
+
+func members(ctx context.Context, c call) (any, error) {
+	opts, err := readOptions(jsonapi.Level(c.URL.Query().Get("read")))
+	if err != nil {
+		return nil, err
+	}
+	members, err := c.strand.Members(ctx, opts...)
+	return jsonapi.Members{Members: list(members)}, err
+}
+
+func grant(ctx context.Context, c call, q jsonapi.Grant) (any, error) {
+	return committed(c.strand.Grant(ctx, c.PathValue("who"), q.Can))
+}
+
+func remove(ctx context.Context, c call) (any, error) {
+	return committed(c.strand.Remove(ctx, c.PathValue("who")))
+}
+
+func nameDevice(ctx context.Context, c call, q jsonapi.DeviceName) (any, error) {
+	return committed(c.strand.NameDevice(ctx, c.PathValue("who"), q.Name))
+}
+
+func newRecoveryKey(ctx context.Context, c call, q jsonapi.DraftKey) (any, error) {
+	return c.strand.CommitRecoveryKey(ctx, cmp.Or(q.Key, c.strand.DraftRecoveryKey()))
+}
+
+func draftRecoveryKey(_ context.Context, c call) (any, error) {
+	c.w.Header().Set("Cache-Control", "no-store")
+	return jsonapi.DraftKey{Key: c.strand.DraftRecoveryKey()}, nil
+}
+
+func strandAddress(_ context.Context, c call) (any, error) {
+	address, err := c.strand.Address()
+	return jsonapi.Address{Address: address}, err
+}
+
+func leave(ctx context.Context, c call) (any, error) { return committed(c.strand.Leave(ctx)) }
+
+func invitations(ctx context.Context, c call) (any, error) {
+	opts, err := readOptions(jsonapi.Level(c.URL.Query().Get("read")))
+	if err != nil {
+		return nil, err
+	}
+	invitations, err := c.strand.Invitations(ctx, opts...)
+	return jsonapi.Invitations{Invitations: list(invitations)}, err
+}
+
+func invite(ctx context.Context, c call, q jsonapi.Invite) (any, error) {
+	if q.Lifetime != "" {
+		var err error
+		if q.Expires, err = time.ParseDuration(q.Lifetime); err != nil || q.Expires <= 0 {
+			return nil, failure.New(failure.Invalid, `"expires" is a length of time such as "30m" or "24h", not %.40q`, q.Lifetime)
+		}
+	}
+	return c.strand.Invite(ctx, q.InviteOptions)
+}
+
+func revoke(ctx context.Context, c call) (any, error) {
+	return committed(c.strand.Revoke(ctx, c.PathValue("id")))
+}
+
+func relays(_ context.Context, c call) (any, error) {
+	relays, err := c.strand.Relays()
+	return jsonapi.Relays{Relays: list(relays)}, err
+}
+
+func addRelay(ctx context.Context, c call, q jsonapi.Address) (any, error) {
+	return committed(c.strand.AddRelay(ctx, q.Address))
+}
+
+func removeRelay(ctx context.Context, c call, q jsonapi.Address) (any, error) {
+	return committed(c.strand.RemoveRelay(ctx, q.Address))
+}
+
+func hosts(_ context.Context, c call) (any, error) {
+	hosts, err := c.strand.Hosts()
+	return jsonapi.Hosts{Hosts: list(hosts)}, err
+}
+
+func addHost(ctx context.Context, c call, q jsonapi.Address) (any, error) {
+	return done, c.strand.AddHost(ctx, q.Address)
+}
+
+func removeHost(ctx context.Context, c call, q jsonapi.Address) (any, error) {
+	return committed(c.strand.RemoveHost(ctx, q.Address))
+}

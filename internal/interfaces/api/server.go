@@ -1,0 +1,208 @@
+// Package api serves a node over HTTP: libSQL's Hrana protocol for SQL, a JSON API for everything that the
+// command line does, metrics and profiles. It uses the node only through the root package. docs/http.md is its manual.
+package api
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/strandline/strandline"
+	"github.com/strandline/strandline/internal/basics/secretfile"
+	"github.com/strandline/strandline/internal/interfaces/api/jsonapi"
+)
+
+const (
+	maxConnections = 16_384
+	// Past keptConnections, those that have been idle longest are closed.
+	keptConnections = maxConnections - 64
+	maxHeaderBytes  = 64 << 10
+	// idleTimeout covers a new connection too, since clients open spare ones and use them much later.
+	idleTimeout = 5 * time.Minute
+)
+
+// Config says where to serve.
+type Config struct {
+	// Dir is the node's data folder, where the token and the address are written.
+	Dir string
+	// Listen is a HOST:PORT. An empty HOST is loopback. The default is a free port on loopback, the same as last time if it can be.
+	Listen  string
+	Metrics prometheus.Gatherer
+	Logger  *slog.Logger
+}
+
+// Server is a running API.
+type Server struct {
+	node      *strandline.Node
+	guard     guard
+	routes    *http.ServeMux
+	streams   *streams
+	admission *admission
+	http      *http.Server
+	logger    *slog.Logger
+	url       string
+	dir       string
+	// withdrawAddress undoes [announceAddress].
+	withdrawAddress func()
+
+	// stopping ends the requests that would otherwise never end.
+	stopping context.Context
+	stop     context.CancelFunc
+}
+
+// Serve starts serving node, and returns once clients can find and reach it.
+func Serve(node *strandline.Node, c Config) (*Server, error) {
+	listener, err := listen(c)
+	if err != nil {
+		return nil, fmt.Errorf("serve the API: %w", err)
+	}
+	token, err := loadToken(filepath.Join(c.Dir, jsonapi.TokenFile))
+	if err != nil {
+		return nil, errors.Join(err, listener.Close())
+	}
+	admission, err := newAdmission()
+	if err != nil {
+		return nil, errors.Join(err, listener.Close())
+	}
+	host, _, _ := net.SplitHostPort(c.Listen)
+	s := &Server{
+		node:      node,
+		admission: admission,
+		guard:     guard{token: token, host: host},
+		routes:    http.NewServeMux(),
+		streams:   newStreams(maxStreams, streamTimeout),
+		logger:    cmp.Or(c.Logger, slog.New(slog.DiscardHandler)),
+		url:       urlOf(listener.Addr()),
+		dir:       c.Dir,
+	}
+	s.withdrawAddress = announceAddress(c.Dir, s.url, s.logger)
+	s.start(listener, c.Metrics)
+	return s, nil
+}
+
+// portFile remembers the port that was picked last time, so that applications' URLs outlast a restart.
+const portFile = "api.port"
+
+// listenTCP sets no keepalive, which takes five system calls for each connection. Idle ones are closed anyway.
+func listenTCP(address string) (net.Listener, error) {
+	return (&net.ListenConfig{KeepAlive: -1}).Listen(context.Background(), "tcp", address)
+}
+
+func listen(c Config) (net.Listener, error) {
+	const loopback = "127.0.0.1"
+	if c.Listen != "" {
+		host, port, err := net.SplitHostPort(c.Listen)
+		if err != nil {
+			return nil, fmt.Errorf("its address must be HOST:PORT: %w", err)
+		}
+		return listenTCP(net.JoinHostPort(cmp.Or(host, loopback), port))
+	}
+	path := filepath.Join(c.Dir, portFile)
+	if port, err := os.ReadFile(path); err == nil {
+		if listener, err := listenTCP(net.JoinHostPort(loopback, strings.TrimSpace(string(port)))); err == nil {
+			return listener, nil
+		}
+		// Whoever has the port may have been sent the token. Applications need a new URL anyway.
+		if err := os.Remove(filepath.Join(c.Dir, jsonapi.TokenFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+	}
+	listener, err := listenTCP(loopback + ":0")
+	if err == nil {
+		_ = secretfile.Write(path, strconv.Itoa(listener.Addr().(*net.TCPAddr).Port)) // only a convenience
+	}
+	return listener, err
+}
+
+func (s *Server) start(listener net.Listener, metrics prometheus.Gatherer) {
+	s.stopping, s.stop = context.WithCancel(context.Background())
+	s.routeJSON()
+	s.routeDiagnostics(metrics)
+	gate := newGate(listener, s.guard, s.admission)
+	s.http = &http.Server{
+		Handler:           http.HandlerFunc(s.serve),
+		MaxHeaderBytes:    maxHeaderBytes,
+		ReadHeaderTimeout: idleTimeout,
+		IdleTimeout:       idleTimeout,
+		ConnState:         gate.track,
+		ConnContext:       withPassage,
+		ErrorLog:          slog.NewLogLogger(s.logger.Handler(), slog.LevelWarn),
+	}
+	go func() {
+		if err := s.http.Serve(gate); !errors.Is(err, http.ErrServerClosed) {
+			s.logger.Error("the API stopped", "error", err)
+		}
+	}()
+}
+
+// URL is where a program on this machine reaches the API. It has no path.
+func (s *Server) URL() string { return s.url }
+
+// Shutdown lets requests finish until ctx ends, then cuts them off and rolls back open transactions.
+// It leaves the node open.
+func (s *Server) Shutdown(ctx context.Context) error {
+	s.withdrawAddress()
+	s.stop()
+	defer s.streams.close()
+	defer s.admission.close()
+	if s.http.Shutdown(ctx) != nil {
+		return s.http.Close()
+	}
+	return nil
+}
+
+func (s *Server) serve(w http.ResponseWriter, r *http.Request) {
+	target, isHrana := parseHranaPath(r.URL.Path)
+	if status, refusal := s.guard.check(w, r); refusal != nil {
+		w.Header().Set("Connection", "close") // a stranger doesn't get to keep one of the connections
+		if isHrana {
+			writeHranaError(w, status, refusal)
+		} else {
+			writeJSON(w, status, jsonapi.FailureFrom(refusal))
+		}
+		return
+	}
+	r, cancel, badHeader := withTimeout(r)
+	defer cancel()
+	switch {
+	case isHrana:
+		if err := s.serveHrana(w, r, target, badHeader); err != nil {
+			writeHranaError(w, statusOf(err), err)
+		}
+	case badHeader != nil:
+		writeFailure(w, badHeader)
+	default:
+		s.routes.ServeHTTP(w, r)
+	}
+}
+
+func (s *Server) routeDiagnostics(metrics prometheus.Gatherer) {
+	if metrics == nil {
+		metrics = prometheus.NewRegistry()
+	}
+	s.routes.Handle("GET /metrics", promhttp.HandlerFor(metrics, promhttp.HandlerOpts{}))
+	s.routes.HandleFunc("GET /debug/pprof/", pprof.Index)
+	s.routes.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
+	s.routes.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
+}
+
+func urlOf(addr net.Addr) string {
+	if tcp, ok := addr.(*net.TCPAddr); ok && tcp.IP.IsUnspecified() {
+		addr = &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1), Port: tcp.Port}
+	}
+	return "http://" + addr.String()
+}

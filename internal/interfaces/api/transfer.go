@@ -1,0 +1,124 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+
+	"github.com/strandline/strandline"
+	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/device/node"
+	"github.com/strandline/strandline/internal/disk/pages"
+	"github.com/strandline/strandline/internal/disk/store"
+	"github.com/strandline/strandline/internal/interfaces/api/jsonapi"
+	"github.com/strandline/strandline/internal/sql/engine"
+	"github.com/strandline/strandline/internal/strands/strand"
+)
+
+// A path may name another file for a client than for the node, or none: a service has its own /tmp, and a container
+// its own root. So these routes carry the file itself.
+
+const (
+	// uploadDir is in the data folder. The node empties it whenever it starts.
+	uploadDir = "imports.tmp"
+	// maxUpload leaves room for the dump of the largest strand.
+	maxUpload = 64 << 30
+)
+
+// withUpload runs a handler that takes a path on a file of the request's body. The path that the request gives only names it in errors.
+func withUpload[Body any](s *Server, h func(context.Context, call, Body) (any, error), pathOf func(*Body) *string) handler {
+	return func(ctx context.Context, c call) (any, error) {
+		var body Body
+		if err := jsonapi.Parse([]byte(c.URL.Query().Get(jsonapi.RequestParameter)), &body); err != nil {
+			return nil, malformed(err)
+		}
+		path, name := pathOf(&body), *pathOf(&body)
+		var err error
+		if *path, err = receiveFile(c, s.dir, node.Unwrap(s.node).Disk()); *path != "" {
+			defer os.RemoveAll(filepath.Dir(*path)) // with any files that SQLite has put beside it
+		}
+		if err != nil {
+			return nil, err
+		}
+		reply, err := h(ctx, c, body)
+		if f := failure.From(err); f != nil && strings.Contains(f.Message, *path) {
+			renamed := *f
+			renamed.Message = strings.ReplaceAll(f.Message, *path, name)
+			return nil, &renamed
+		}
+		return reply, err
+	}
+}
+
+// receiveFile gives the file a folder of its own. Once it has made that, it returns the path even with an error.
+func receiveFile(c call, dataDir string, disk *store.Store) (path string, err error) {
+	dir, err := filepath.Abs(filepath.Join(dataDir, uploadDir))
+	if err != nil {
+		return "", err
+	}
+	_ = os.Mkdir(dir, 0o700) // it may exist, and any other failure shows below
+	var file *os.File
+	if dir, err = os.MkdirTemp(dir, "upload-"); err == nil {
+		path = filepath.Join(dir, "file")
+		file, err = os.Create(path)
+	}
+	if err == nil {
+		_, err = io.Copy(disk.Sparing(file), http.MaxBytesReader(c.w, c.Body, maxUpload))
+		err = errors.Join(err, file.Close())
+	}
+	if _, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge {
+		return path, failure.New(failure.TooLarge, "the file is over %d GiB", maxUpload>>30)
+	} else if errors.Is(err, syscall.ENOSPC) || errors.Is(err, store.ErrFull) {
+		return path, failure.New(failure.DiskFull, "the node's disk has no room for a copy of the file")
+	}
+	return path, err
+}
+
+// A download sends a reply that is not JSON.
+type download func(http.ResponseWriter)
+
+// snapshotPages sends what an export is made from. It takes no room on the node's disk, which may be full.
+func (s *Server) snapshotPages(ctx context.Context, c call) (any, error) {
+	level := strand.Fresh
+	switch given := jsonapi.Level(c.URL.Query().Get("read")); given {
+	case "", jsonapi.Fresh:
+	case jsonapi.Stale:
+		level = strand.Stale
+	default:
+		return nil, failure.New(failure.Invalid, `"read" is fresh or stale, not %.40q`, given)
+	}
+	held, err := node.Unwrap(s.node).Strand(c.strand.ID())
+	if err != nil {
+		return nil, err
+	}
+	reading, err := held.Read(ctx, level)
+	if err != nil {
+		return nil, err
+	}
+	public, err := held.PublicPages(ctx, reading)
+	mark, unmarked := held.MarkOf(reading)
+	if err := cmp.Or(err, unmarked); err != nil {
+		reading.Release()
+		return nil, err
+	}
+	return download(func(w http.ResponseWriter) {
+		defer reading.Release()
+		stamp, _ := json.Marshal(strandline.Stamp(reading.Stamp())) // it has only numbers and flags
+		w.Header().Set(jsonapi.StampHeader, string(stamp))
+		marked, _ := json.Marshal(mark) // likewise
+		w.Header().Set(jsonapi.MarkHeader, string(marked))
+		w.Header().Set("Content-Type", "application/octet-stream")
+		w.Header().Set("Content-Length", strconv.FormatInt(int64(public.Count())*pages.Size, 10))
+		if err := engine.WritePages(ctx, public, w); err != nil && ctx.Err() == nil {
+			s.logger.Warn("an export was cut short", "error", err) // which the client sees by its length
+		}
+	}), nil
+}

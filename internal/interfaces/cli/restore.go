@@ -1,0 +1,41 @@
+package cli
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"github.com/strandline/strandline/internal/interfaces/api/client"
+	"github.com/strandline/strandline/internal/interfaces/api/jsonapi"
+)
+
+const restoreWarning = `Replaces the strand's tables and rows with the file's, for every member, in one commit.
+Whatever was written since the export is undone, so export the present state first if you may want it.
+Members, devices and invitations stay as they are now. Members are told, and the
+keys and outbox entries of undone writes say so. Those are never sent again.`
+
+func (a *app) restoreCommand() *cobra.Command {
+	var agreed bool
+	cmd := &cobra.Command{
+		Use: "restore NAME FILE", Short: "As an admin, put an export's data back and keep the members", Long: restoreWarning,
+		Args: arguments(2, 2), ValidArgsFunction: a.completing(strandNames, nil),
+		PreRunE: func(_ *cobra.Command, args []string) error {
+			if args[1] == "-" {
+				return usagef("FILE can't be standard input")
+			}
+			return nil
+		},
+		RunE: a.withStrand(func(ctx context.Context, s *client.Strand, args []string) error {
+			if err := a.confirm(ctx, agreed, restoreWarning); err != nil {
+				return err
+			}
+			position, err := s.Restore(ctx, args[1])
+			if err != nil {
+				return uncertain(err)
+			}
+			return a.tell(jsonapi.Committed{Position: position}, "Restored %s from %s, at position %d.", args[0], args[1], position)
+		}),
+	}
+	yesFlag(cmd, &agreed)
+	return cmd
+}

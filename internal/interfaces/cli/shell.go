@@ -1,0 +1,294 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/url"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"unicode"
+
+	"github.com/peterh/liner"
+
+	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/interfaces/api/client"
+	"github.com/strandline/strandline/internal/interfaces/cli/screen"
+	"github.com/strandline/strandline/internal/sql/engine"
+	"github.com/strandline/strandline/internal/sql/sqltext"
+)
+
+// historyFile is in the data folder, since what was typed is as private as the data.
+const historyFile = "sql.history"
+
+// shell is an interactive session with one strand.
+type shell struct {
+	*app
+	node    *client.Client
+	name    string
+	options sqlOptions
+	// tx is set from BEGIN until COMMIT or ROLLBACK, even if the node has ended the transaction before then.
+	// Otherwise the rest of a failed transaction would commit statement by statement.
+	tx *client.Tx
+	// nesting holds the statement that began tx, and those about its savepoints.
+	nesting []string
+	// unbegun is a transaction whose start was dropped with an error before it. The rest must not commit statement by statement.
+	unbegun []string
+	// lines are those of the statement that is being typed.
+	lines []string
+}
+
+func (a *app) runShell(ctx context.Context, node *client.Client, name string, o sqlOptions) error {
+	status, err := node.Strand(name).Status(ctx)
+	if err != nil {
+		return err
+	}
+	dir, err := a.dataDir()
+	if err != nil {
+		return err
+	}
+	s := &shell{app: a, node: node, name: status.Strand, options: o}
+	signal.Reset(os.Interrupt, syscall.SIGTERM) // from here on, an interrupt stops one statement
+	// One that comes between a statement and the next prompt would otherwise end the shell, and leave the terminal raw.
+	stray := make(chan os.Signal, 1)
+	signal.Notify(stray, os.Interrupt)
+	defer signal.Stop(stray)
+	ctx = context.WithoutCancel(ctx)
+
+	editor := liner.NewLiner()
+	defer editor.Close()
+	editor.SetCtrlCAborts(true)
+	editor.SetMultiLineMode(true)
+	editor.SetTabCompletionStyle(liner.TabPrints)
+	editor.SetWordCompleter(func(line string, at int) (string, []string, string) {
+		return s.tab(ctx, line, at, func() bool { return moreFollows(editor) })
+	})
+	defer s.keepHistory(editor, filepath.Join(dir, historyFile))()
+	defer s.abandon(ctx)
+
+	a.note("%s at position %d. End statements with a semicolon. Type .help for help, and Ctrl-D to leave.", s.name, status.Position)
+	for {
+		text, err := s.read(editor)
+		if err == nil {
+			err = s.execute(ctx, text)
+		}
+		if errors.Is(err, errQuit) {
+			return nil
+		} else if err != nil {
+			a.complain(describe(err, s.name))
+		}
+	}
+}
+
+var errQuit = errors.New("quit")
+
+// keepHistory loads the history, and returns a function that saves it.
+func (s *shell) keepHistory(editor *liner.State, path string) (save func()) {
+	if history, err := os.ReadFile(path); err == nil {
+		_, _ = editor.ReadHistory(bytes.NewReader(history)) // what it could read is better than nothing
+	}
+	return func() {
+		var history bytes.Buffer
+		_, _ = editor.WriteHistory(&history) // a buffer never fails
+		if err := os.WriteFile(path, history.Bytes(), 0o600); err != nil {
+			s.note("The history was not saved: %v", err)
+		}
+	}
+}
+
+// read gathers lines until they make a dot command or whole statements. Ctrl-C starts afresh.
+func (s *shell) read(editor *liner.State) (string, error) {
+	s.lines = nil
+	for {
+		line, err := editor.Prompt(s.prompt(len(s.lines) > 0))
+		if errors.Is(err, liner.ErrPromptAborted) {
+			s.lines = nil
+			continue
+		} else if err != nil {
+			fmt.Fprintln(s.stdout)
+			if !errors.Is(err, io.EOF) {
+				s.note("The terminal can't be read: %v", err)
+			}
+			return "", errQuit
+		}
+		s.lines = append(s.lines, line)
+		text := strings.Join(s.lines, "\n")
+		switch {
+		case isDotCommand(text) || s.whole(text):
+			remember(editor, s.lines)
+			return text, nil
+		case sqltext.Classify(text) == sqltext.Empty && !strings.Contains(text, "/*"):
+			s.lines = nil
+		}
+	}
+}
+
+// whole reports whether text is ready to run. A transaction can only be queued in one piece, so that waits for its end.
+// So does one whose BEGIN is in a text that will be refused, or the rest of it would commit statement by statement.
+func (s *shell) whole(text string) bool {
+	_, fault := sqltext.Split(text) // running it reports what is wrong
+	statements, _ := sqltext.Cut(strings.Map(plainSpace, text))
+	return sqltext.Complete(text) && (!s.options.queue && fault == nil || unended(statements) == nil)
+}
+
+// plainSpace reads a no-break or invisible space as its writer meant it.
+func plainSpace(r rune) rune {
+	if unicode.In(r, unicode.Zs, unicode.Cf) {
+		return ' '
+	}
+	return r
+}
+
+// unended returns the last transaction of statements, if they don't end it.
+func unended(statements []string) []string {
+	for len(statements) > 0 {
+		n, ended := engine.FirstTransaction(statements)
+		if !ended {
+			return statements
+		}
+		statements = statements[n:]
+	}
+	return nil
+}
+
+// remember makes a statement one entry of the history, unless a comment would then swallow the lines after it.
+func remember(editor *liner.State, lines []string) {
+	if whole := strings.Join(lines, " "); !strings.Contains(whole, "--") {
+		lines = []string{whole}
+	}
+	for _, line := range lines {
+		editor.AppendHistory(line)
+	}
+}
+
+func (s *shell) prompt(continuing bool) string {
+	mode := when(s.options.stale || s.options.withQueued, " stale") + when(s.options.remote, " remote") + when(s.options.queue, " queue")
+	prompt := screen.Safe(s.name) + mode + when(s.tx != nil || s.unbegun != nil, "*")
+	if continuing {
+		return fmt.Sprintf("%*s> ", len([]rune(prompt)), "...")
+	}
+	return prompt + "> "
+}
+
+// execute runs what was typed, until the first error or an interrupt.
+func (s *shell) execute(ctx context.Context, text string) error {
+	ctx, stop := signal.NotifyContext(ctx, os.Interrupt)
+	defer stop()
+	if isDotCommand(text) {
+		return s.dotCommand(ctx, text)
+	}
+	statements, err := sqltext.Split(text)
+	for err == nil && len(statements) > 0 {
+		n := 1
+		switch {
+		case s.unbegun != nil:
+			n, err = 0, errUnbegun
+		case s.options.queue && s.tx == nil && unended(statements[:1]) != nil:
+			n, _ = engine.FirstTransaction(statements)
+			err = s.queue(ctx, statements[:n])
+		default:
+			err = s.statement(ctx, statements[0])
+		}
+		statements = statements[n:]
+	}
+	if s.tx == nil {
+		s.unbegun = unended(append(s.unbegun, statements...))
+	}
+	return err
+}
+
+var errUnbegun = withHint(failure.New(failure.Invalid, "that was not run: an error came before its transaction could begin"), "ROLLBACK ends that transaction.")
+
+// queue takes one transaction, from its BEGIN to its end.
+func (s *shell) queue(ctx context.Context, statements []string) error {
+	if sqltext.Classify(statements[len(statements)-1]) == sqltext.Rollback {
+		return say(s.stdout, "(rolled back)")
+	}
+	return s.transact(ctx, s.node.Strand(s.name), s.name, strings.Join(statements, ";\n"), s.options)
+}
+
+func (s *shell) statement(ctx context.Context, sql string) error {
+	kind := sqltext.Classify(sql)
+	if s.tx == nil {
+		s.nesting = nil
+	}
+	if s.tx == nil || kind == sqltext.Savepoint {
+		s.nesting = append(s.nesting, sql)
+	}
+	switch {
+	case s.tx != nil && unended(s.nesting) == nil: // it releases the savepoint that began the transaction
+		return s.inTransaction(ctx, sqltext.Commit, sql)
+	case s.tx != nil:
+		return s.inTransaction(ctx, kind, sql)
+	case kind == sqltext.Savepoint && unended(s.nesting) != nil:
+		s.tx = s.node.DB(s.name, s.options.level()).Begin()
+		return s.inTransaction(ctx, kind, sql)
+	case kind == sqltext.BeginReadOnly:
+		s.tx = s.node.DB(s.name, s.options.level()).BeginReadOnly()
+		return nil
+	case kind == sqltext.BeginImmediate:
+		s.tx = s.node.DB(s.name, s.options.level()).BeginImmediate()
+		return nil
+	case kind.IsBegin():
+		s.tx = s.node.DB(s.name, s.options.level()).Begin()
+		return nil
+	case kind == sqltext.Commit || kind == sqltext.Rollback:
+		return failure.New(failure.Invalid, "no transaction is open; outside one, each statement commits by itself")
+	case sqltext.LeavesState(sql):
+		return withHint(failure.New(failure.Invalid, "that would last for one transaction only"), "Put it after a BEGIN.")
+	}
+	o := s.options
+	if o.queue && !sqltext.Writes(sql) {
+		o = sqlOptions{withQueued: true} // whoever queues writes is probably offline
+	}
+	return s.transact(ctx, s.node.Strand(s.name), s.name, sql, o)
+}
+
+func (s *shell) inTransaction(ctx context.Context, kind sqltext.Kind, sql string) error {
+	tx := s.tx
+	switch kind {
+	case sqltext.Rollback:
+		s.tx = nil
+		if err := tx.Rollback(ctx); failure.BeginAgain(err) { // if the node didn't hear, it drops the transaction by itself
+			return err
+		}
+		return say(s.stdout, "(rolled back)")
+	case sqltext.Commit:
+		s.tx = nil
+		key := keyOr("")
+		tx.SetKey(key)
+		reply, err := tx.Commit(ctx)
+		hint := fmt.Sprintf(`Before you repeat it, POST {"key": %q} to the node's /v1/strands/%s/withdraw. `+
+			"That gives its position if it committed, and otherwise makes sure that it never does.", key, url.PathEscape(s.name))
+		err = s.settle(ctx, s.name, err, hint, func(ctx context.Context, strand *client.Strand) (err error) {
+			reply.Position, err = strand.Withdraw(ctx, key)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		return say(s.stdout, "(committed at %s)", describeStamp(reply.Stamp))
+	}
+	reply, err := tx.Exec(ctx, sql)
+	if err != nil {
+		return err
+	}
+	result := reply.Results[0]
+	var columns []string
+	for _, column := range result.Columns {
+		columns = append(columns, column.Name)
+	}
+	return showRows(s.stdout, columns, result.Rows, result.RowsAffected, "not yet committed")
+}
+
+// abandon rolls back the transaction that was left open.
+func (s *shell) abandon(ctx context.Context) {
+	if s.tx != nil {
+		_ = s.inTransaction(ctx, sqltext.Rollback, "") // nobody is left to act on what it saw
+	}
+}

@@ -1,0 +1,37 @@
+package mesh
+
+import (
+	"slices"
+	"time"
+
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/network/relayaddr"
+)
+
+// A peer sends to the copy of a device that last spoke to it. So a copy that is to leave its peers to the other must
+// say nothing at all. They then find it silent, and call the one that has the reservation, as after a crash.
+
+// StandAside implements [link.Network].
+func (m *Mesh) StandAside(strand ids.Strand) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	now := time.Now()
+	if m.asideFor = strand; !m.standsAside(now) {
+		return
+	}
+	for _, p := range m.peers.byID {
+		p.queue.Clear()
+		for _, c := range slices.Clone(p.circuits) {
+			c.close()
+		}
+	}
+}
+
+// standsAside reports whether that still lasts.
+func (m *Mesh) standsAside(now time.Time) bool {
+	displaced := func(a relayaddr.Address) bool { return m.relays.Conn(a).State(now, a).Displaced }
+	if m.asideFor != (ids.Strand{}) && !slices.ContainsFunc(m.directory.relaysOf(m.asideFor), displaced) {
+		m.asideFor = ids.Strand{}
+	}
+	return m.asideFor != ids.Strand{}
+}

@@ -1,0 +1,169 @@
+package mesh
+
+import (
+	"context"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/strandline/strandline/internal/basics/task"
+	"github.com/strandline/strandline/internal/basics/timing"
+	"github.com/strandline/strandline/internal/network/datagram"
+	"github.com/strandline/strandline/internal/network/session"
+)
+
+// roundPackets is how many packets are built before they are written, which bounds how long the lock is held.
+const roundPackets = 128
+
+// awake is what a device has only between Resume and Suspend.
+type awake struct {
+	socket  datagram.Socket
+	ctx     context.Context
+	stop    context.CancelFunc
+	running sync.WaitGroup
+
+	kicks chan struct{}
+	timer *time.Timer
+	// timerAt is when the timer will fire, or zero.
+	timerAt time.Time
+	// writing is set while a goroutine builds and writes packets. There is only one, so that they leave in order.
+	writing bool
+	// interfaces caches this machine's addresses.
+	interfaces []netip.Addr
+	// packet is where a session's packet is built.
+	packet [session.MaxPacket]byte
+}
+
+func (a *awake) scratch() []byte { return a.packet[:0] }
+
+func (m *Mesh) wake(listen string) error {
+	socket, err := m.options.Sockets(listen)
+	if err != nil {
+		return err
+	}
+	a := &awake{socket: socket, kicks: make(chan struct{}, 1), timer: time.NewTimer(0)}
+	a.ctx, a.stop = context.WithCancel(context.Background())
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.awake = a
+	a.running.Go(func() { socket.Serve(m.receive) })
+	a.running.Go(func() { m.keepTime(a) })
+	return nil
+}
+
+func (m *Mesh) sleep() {
+	a := m.awake
+	if a == nil {
+		return
+	}
+	m.linger()
+	m.mu.Lock()
+	now := time.Now()
+	for _, p := range m.peers.byID {
+		p.sleep(now)
+	}
+	m.schedule, m.calls.own, m.calls.incoming = schedule{}, nil, nil
+	clear(m.calls.answering)
+	m.relays.Close(now)
+	batch := m.relays.Take()
+	m.awake = nil
+	m.mu.Unlock()
+	if batch != nil {
+		batch.Send(a.socket)
+	}
+	a.stop()
+	a.timer.Stop()
+	_ = a.socket.Close()
+	a.running.Wait()
+}
+
+// linger waits a moment for the peers that are answering to acknowledge what they have been sent.
+func (m *Mesh) linger() {
+	for end := time.Now().Add(timing.Linger); time.Now().Before(end); time.Sleep(2 * timing.Granularity) {
+		m.mu.Lock()
+		busy := func(p *peer) bool { return p.isExpectingAnswer(time.Now()) }
+		waiting := m.awake.writing || slices.ContainsFunc(slices.Concat(m.schedule.ready, m.schedule.voters), busy) || slices.ContainsFunc(m.schedule.timers, busy) || m.calls.workers > 0
+		m.mu.Unlock()
+		if !waiting {
+			return
+		}
+	}
+}
+
+// kick has what is due sent soon. Leaving that to another goroutine lets a burst of messages share packets.
+func (m *Mesh) kick() {
+	if a := m.awake; a != nil {
+		task.Notify(a.kicks)
+	}
+}
+
+func (m *Mesh) keepTime(a *awake) {
+	for {
+		select {
+		case <-a.kicks:
+		case <-a.timer.C:
+		case <-a.ctx.Done():
+			return
+		}
+		m.mu.Lock()
+		m.flush(a)
+		m.mu.Unlock()
+	}
+}
+
+// flush builds and writes one round of packets, and sets the timer. It lets go of the lock while it writes.
+func (m *Mesh) flush(a *awake) {
+	if m.awake != a || a.writing {
+		return // the writer looks again when it is done
+	}
+	now := time.Now()
+	m.relays.Tend(now)
+	m.fileRecords(now)
+	m.sweep(now)
+	for m.relays.Waiting() < roundPackets {
+		p := m.schedule.next(now)
+		if p == nil {
+			break
+		}
+		p.serve(now)
+	}
+	m.relays.Tend(now)
+	if batch := m.relays.Take(); batch != nil {
+		m.counts.sentPackets += int64(len(batch.Packets))
+		for _, p := range batch.Packets {
+			m.counts.sentBytes += int64(len(p.Data))
+		}
+		a.writing = true
+		m.mu.Unlock()
+		batch.Send(a.socket)
+		m.mu.Lock()
+		a.writing = false
+	}
+	if m.awake != a {
+		return
+	}
+	if m.schedule.hasReady() || m.relays.Waiting() > 0 || m.relays.HasNews() || m.records.changed {
+		m.kick()
+	}
+	at := timing.Earlier(m.schedule.due(), timing.Earlier(m.relays.Due(), m.records.retryAt))
+	if !at.IsZero() && (!at.Equal(a.timerAt) || !at.After(now)) {
+		a.timerAt = at
+		a.timer.Reset(time.Until(at))
+	}
+}
+
+// background runs work that blocks, and then what that returns, under the lock. Suspend cancels it and waits for it.
+func (m *Mesh) background(work func(context.Context) func(time.Time)) {
+	a := m.awake
+	if a == nil {
+		return
+	}
+	a.running.Go(func() {
+		then := work(a.ctx)
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		then(time.Now())
+		m.kick()
+	})
+}

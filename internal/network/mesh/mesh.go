@@ -1,0 +1,313 @@
+// Package mesh carries messages between devices, encrypted end to end. It joins three parts: package session makes
+// messages reliable, package relayconn keeps the connections to relays, and this one chooses each packet's way.
+//
+// A peer holds the messages for one device. Its circuit is a session and the route that its packets take now, through
+// a relay or direct. All of that outlasts sleep; only the socket and two goroutines come and go. One reads, and one
+// keeps the timers. One lock guards everything, and is not held for system calls, handshakes or the handler.
+package mesh
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/level"
+	"github.com/strandline/strandline/internal/basics/noisekey"
+	"github.com/strandline/strandline/internal/basics/timing"
+	"github.com/strandline/strandline/internal/network/datagram"
+	"github.com/strandline/strandline/internal/network/link"
+	"github.com/strandline/strandline/internal/network/relayaddr"
+	"github.com/strandline/strandline/internal/network/relayconn"
+	"github.com/strandline/strandline/internal/network/rendezvous"
+	"github.com/strandline/strandline/internal/network/session"
+)
+
+var errSuspended = errors.New("this device's networking is suspended")
+
+// Options adjusts a Mesh.
+type Options struct {
+	// Listen is HOST:PORT, for UDP. Empty means any address and a free port.
+	Listen string
+	// Relays are used even with no strand.
+	Relays []string
+	// RelayedOnly forbids direct paths.
+	RelayedOnly bool
+	Logger      *slog.Logger
+	// Metrics, if set, registers the metrics until the Mesh closes.
+	Metrics func([]Metric) (unregister func(), err error)
+	// Sockets is for simulations, which have no TCP.
+	Sockets datagram.Listener
+	// Level is for simulations too. It stands in for the program's.
+	Level level.Level
+}
+
+// Mesh is a [link.Network].
+type Mesh struct {
+	options   Options
+	handler   link.Handler
+	log       *slog.Logger
+	key       *noisekey.Key
+	run       uint64
+	publisher *rendezvous.Publisher[relayaddr.Address]
+	// unregister is set if there are metrics.
+	unregister func()
+
+	switching sync.Mutex // orders Suspend, Resume and Close
+	closed    bool
+
+	mu sync.Mutex
+	// awake is nil while the device is suspended.
+	awake     *awake
+	directory *directory
+	relays    *relayconn.Set
+	hub       bool
+	peers     peerTable
+	uplink    uplink
+	schedule  schedule
+	calls     handshakes
+	records   records
+	counts    counts
+	// asideFor is the strand for whose sake the device stands aside, or zero.
+	asideFor ids.Strand
+	// arrival and inbox are for the goroutine that is reading packets.
+	arrival session.Arrival
+	inbox   []delivery
+}
+
+var _ link.Network = (*Mesh)(nil)
+
+// New starts a device's networking. It doesn't wait for any relay.
+func New(key ed25519.PrivateKey, h link.Handler, o Options) (*Mesh, error) {
+	for _, text := range o.Relays {
+		if _, err := relayaddr.ParseAddress(text); err != nil {
+			return nil, err
+		}
+	}
+	o.Listen, o.Level = cmp.Or(o.Listen, ":0"), cmp.Or(o.Level, level.Own())
+	if _, _, err := net.SplitHostPort(o.Listen); err != nil {
+		return nil, fmt.Errorf("start networking: can't listen on %q: it should be HOST:PORT", o.Listen)
+	}
+	m := &Mesh{
+		options:   o,
+		handler:   h,
+		log:       cmp.Or(o.Logger, slog.New(slog.DiscardHandler)),
+		key:       noisekey.New(key),
+		run:       ids.Nonce(),
+		publisher: rendezvous.NewPublisher(key, func(a relayaddr.Address) ids.Device { return a.Key }),
+		directory: newDirectory(ids.DeviceOf(key), o.Relays),
+		peers:     newPeerTable(),
+		calls:     newHandshakes(),
+		records:   newRecords(),
+	}
+	relays := relayconn.Options{Key: m.key, Log: m.log, Go: m.background}
+	if o.Sockets == nil {
+		m.options.Sockets, relays.Serve = datagram.Listen, m.receive
+	}
+	m.relays = relayconn.NewSet(relays)
+	m.relays.SetNeeds(m.directory.needs(false), false, false)
+	if err := m.wake(o.Listen); err != nil {
+		return nil, fmt.Errorf("start networking: %w", err)
+	}
+	if o.Metrics != nil {
+		var err error
+		if m.unregister, err = o.Metrics(m.metrics()); err != nil {
+			m.sleep()
+			return nil, fmt.Errorf("start networking: %w", err)
+		}
+	}
+	return m, nil
+}
+
+// Send implements [link.Network].
+func (m *Mesh) Send(to ids.Device, message link.Message) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	now := time.Now()
+	if m.awake == nil || m.standsAside(now) || message.Lane > link.Bulk || len(message.Data) > link.MaxMessage || !m.peer(to, now).enqueue(now, message) {
+		m.counts.dropped++
+	}
+	m.kick()
+}
+
+// aboutPeer returns a fact about a peer, or the zero value for a device that this one has had no dealings with.
+func aboutPeer[T any](m *Mesh, device ids.Device, fact func(*peer) T) (value T) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if p := m.peers.byID[device]; p != nil {
+		return fact(p)
+	}
+	return value
+}
+
+// Unsent implements [link.Network].
+func (m *Mesh) Unsent(to ids.Device, lane link.Lane) int {
+	return aboutPeer(m, to, func(p *peer) int {
+		bytes := p.queue.Bytes(lane)
+		for _, c := range p.circuits {
+			bytes += c.Unsent(lane)
+		}
+		return bytes
+	})
+}
+
+// UnsentOf implements [link.Network].
+func (m *Mesh) UnsentOf(to ids.Device, strand ids.Strand) int {
+	flow := link.FlowOf(strand, link.Steady)
+	return aboutPeer(m, to, func(p *peer) int {
+		bytes := p.queue.FlowBytes(flow)
+		for _, c := range p.circuits {
+			bytes += c.UnsentOf(flow)
+		}
+		return bytes
+	})
+}
+
+// Delivering implements [link.Network].
+func (m *Mesh) Delivering(to ids.Device, lane link.Lane) bool {
+	return aboutPeer(m, to, func(p *peer) bool {
+		for _, c := range p.circuits {
+			if c.Delivering(lane) {
+				return true
+			}
+		}
+		return p.queue.Bytes(lane) > 0
+	})
+}
+
+// Delay implements [link.Network].
+func (m *Mesh) Delay(device ids.Device) time.Duration {
+	return aboutPeer(m, device, func(p *peer) time.Duration { return p.delay })
+}
+
+// Heard implements [link.Network].
+func (m *Mesh) Heard(device ids.Device) time.Time {
+	return aboutPeer(m, device, func(p *peer) time.Time { return p.heardAt })
+}
+
+// Path implements [link.Network].
+func (m *Mesh) Path(device ids.Device) link.Path {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.awake == nil {
+		return link.Path{Kind: link.NoPath, Problem: errSuspended.Error()}
+	}
+	if p := m.peers.byID[device]; p != nil {
+		path := p.path(time.Now())
+		path.Level = p.level
+		return path
+	}
+	return link.Path{Kind: link.NoPath}
+}
+
+// SetCircle implements [link.Network]. Malformed relay addresses are ignored.
+func (m *Mesh) SetCircle(strand ids.Strand, circle link.Circle) { m.setCircle(strand, &circle) }
+
+// DropCircle implements [link.Network].
+func (m *Mesh) DropCircle(strand ids.Strand) { m.setCircle(strand, nil) }
+
+func (m *Mesh) setCircle(strand ids.Strand, circle *link.Circle) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if rehome := m.directory.set(strand, circle); rehome || m.deservesHub() && !m.hub {
+		m.rehome()
+	}
+	// A peer that could not be found may have other relays now.
+	for i := 0; circle != nil && i < len(circle.Peers); i++ {
+		if p := m.peers.byID[circle.Peers[i]]; p != nil && p.search.problem == problemNoRelays {
+			p.search = search{}
+			m.schedule.now(p)
+			m.kick()
+		}
+	}
+}
+
+// Relays implements [link.Network].
+func (m *Mesh) Relays(strand ids.Strand) (states []link.RelayState) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, a := range m.directory.relaysOf(strand) {
+		if m.awake == nil {
+			states = append(states, link.RelayState{Address: a.Public(), Problem: errSuspended.Error()})
+		} else {
+			states = append(states, m.relays.Conn(a).State(time.Now(), a))
+		}
+	}
+	return states
+}
+
+// RetryRelays implements [link.Network].
+func (m *Mesh) RetryRelays(strand ids.Strand) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.awake == nil {
+		return
+	}
+	for _, a := range m.directory.relaysOf(strand) {
+		m.relays.Conn(a).RetrySoon(time.Now())
+	}
+	m.kick()
+}
+
+// Suspend implements [link.Network]. What is queued gets a moment to leave.
+func (m *Mesh) Suspend() {
+	m.switching.Lock()
+	defer m.switching.Unlock()
+	m.sleep()
+}
+
+// Resume implements [link.Network].
+func (m *Mesh) Resume() {
+	m.switching.Lock()
+	defer m.switching.Unlock()
+	if m.closed || m.awake != nil {
+		return
+	}
+	if err := m.wake(m.options.Listen); err != nil {
+		m.log.Warn("can't listen where it did before, so trying any free port", "error", err)
+		if err := m.wake(":0"); err != nil {
+			m.log.Error("can't resume networking", "error", err)
+		}
+	}
+}
+
+// Changed implements [link.Network].
+func (m *Mesh) Changed() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	now := time.Now()
+	m.relays.Changed(now)
+	if m.awake == nil {
+		return
+	}
+	m.awake.interfaces = nil
+	for _, p := range m.peers.byID {
+		p.search, p.punchAfter, p.punches = search{}, time.Time{}, 0
+		for _, c := range p.circuits {
+			if c.route.isDirect() {
+				c.leaveRoute()
+			} else if c.Silence(now) > timing.Granularity {
+				c.Rerouted(now, true)
+			}
+		}
+		m.schedule.now(p)
+	}
+	m.kick()
+}
+
+// Close implements [link.Network]. The handler is not called after it returns.
+func (m *Mesh) Close() error {
+	m.switching.Lock()
+	defer m.switching.Unlock()
+	if !m.closed && m.options.Metrics != nil {
+		m.unregister()
+	}
+	m.closed = true
+	m.sleep()
+	return nil
+}

@@ -1,0 +1,73 @@
+package mesh
+
+import (
+	"time"
+
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/network/link"
+)
+
+// counts are plain numbers, which cost a Mesh nothing unless someone collects them.
+type counts struct {
+	sentBytes, receivedBytes   int64
+	sentPackets, resentBytes   int64
+	dropped, refused           int64
+	handshakes, routes, stalls int64
+}
+
+// Metric is one of the numbers that a Mesh keeps.
+type Metric struct {
+	Name, Help string
+	// Counter says that it never falls.
+	Counter bool
+	Value   func() int64
+}
+
+func (m *Mesh) metrics() []Metric {
+	locked := func(value func() int64) func() int64 {
+		return func() int64 {
+			m.mu.Lock()
+			defer m.mu.Unlock()
+			return value()
+		}
+	}
+	counter := func(name, help string, value func() int64) Metric { return Metric{name, help, true, locked(value)} }
+	gauge := func(name, help string, value func() int64) Metric { return Metric{name, help, false, locked(value)} }
+	return []Metric{
+		counter("sent_bytes_total", "Bytes sent in packets.", func() int64 { return m.counts.sentBytes }),
+		counter("sent_packets_total", "Packets sent.", func() int64 { return m.counts.sentPackets }),
+		counter("resent_bytes_total", "Bytes of messages that were sent again.", func() int64 { return m.counts.resentBytes }),
+		counter("routes_total", "Times that a session took a new route.", func() int64 { return m.counts.routes }),
+		counter("received_bytes_total", "Bytes received in packets.", func() int64 { return m.counts.receivedBytes }),
+		counter("dropped_total", "Messages dropped for want of room or a path.", func() int64 { return m.counts.dropped }),
+		counter("refused_total", "Calls and messages over a stranger's limits.", func() int64 { return m.counts.refused }),
+		counter("handshakes_total", "Sessions begun.", func() int64 { return m.counts.handshakes }),
+		counter("relay_dials_total", "Connections opened to relays.", func() int64 { return m.relays.Counts.Opened }),
+		counter("relay_failures_total", "Times that a relay was found to be down.", func() int64 { return m.relays.Counts.Failed }),
+		counter("stalls_total", "Times that a session went silent.", func() int64 { return m.counts.stalls }),
+		gauge("relayed_sessions", "Peers reached through relays.", m.countPaths(link.Relayed)),
+		gauge("direct_sessions", "Peers reached directly.", m.countPaths(link.Direct)),
+		gauge("reservations", "Relays at which this device is reachable.", m.countReservations),
+	}
+}
+
+func (m *Mesh) countPaths(kind string) func() int64 {
+	return func() (n int64) {
+		now := time.Now()
+		for _, p := range m.peers.byID {
+			if p.path(now).Kind == kind {
+				n++
+			}
+		}
+		return n
+	}
+}
+
+func (m *Mesh) countReservations() (n int64) {
+	for _, a := range m.directory.relaysOf(ids.Strand{}) {
+		if m.relays.Conn(a).State(time.Now(), a).Reserved {
+			n++
+		}
+	}
+	return n
+}

@@ -1,0 +1,181 @@
+package mesh
+
+import (
+	"time"
+
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/timing"
+	"github.com/strandline/strandline/internal/network/datagram"
+	"github.com/strandline/strandline/internal/network/hop"
+	"github.com/strandline/strandline/internal/network/link"
+	"github.com/strandline/strandline/internal/network/relayconn"
+	"github.com/strandline/strandline/internal/network/session"
+)
+
+type delivery struct {
+	from ids.Device
+	link.Message
+}
+
+// receive takes a batch of packets, hands over their messages, and then sends whatever they called for.
+func (m *Mesh) receive(packets []datagram.Packet) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	a, now := m.awake, time.Now()
+	if a == nil {
+		return
+	}
+	fromRelay := func(at *relayconn.Conn, f hop.Frame) { m.receiveFrame(now, at, f) }
+	for i := range packets {
+		p := &packets[i]
+		m.counts.receivedBytes += int64(len(p.Data))
+		prefix, ok := hop.ParsePrefix(p.Data)
+		switch {
+		case !ok:
+		case prefix.Kind != hop.KindDirect:
+			m.relays.Receive(now, prefix, p, fromRelay)
+		case prefix.Version == hop.Version && p.Peer.Stream == nil:
+			// Nothing but a session's data is taken directly, so a stranger who finds the port gets no answer.
+			if kind, index, ok := session.Classify(p.Data[2:]); ok && kind == session.KindData {
+				if c := m.peers.byIndex[index]; c != nil && c.mayGoDirect() {
+					c.receive(now, route{direct: p.Peer.Addr}, p.Data[2:])
+				}
+			}
+		}
+	}
+	if m.relays.Displaced {
+		m.relays.Displaced = false
+		m.handler.Displaced()
+	}
+	m.deliver()
+	m.flush(a)
+}
+
+// deliver calls the handler, without the lock.
+func (m *Mesh) deliver() {
+	inbox := m.inbox
+	if len(inbox) == 0 {
+		return
+	}
+	m.inbox = nil
+	m.mu.Unlock()
+	for _, d := range inbox {
+		m.handler.Receive(d.from, d.Lane, d.Data)
+	}
+	clear(inbox)
+	m.mu.Lock()
+	if m.inbox == nil {
+		m.inbox = inbox[:0]
+	}
+}
+
+func (m *Mesh) receiveFrame(now time.Time, at *relayconn.Conn, f hop.Frame) {
+	switch f.Type {
+	case hop.TypeAbsent:
+		m.absent(at, f)
+	case hop.TypeReply:
+		m.records.replied(at, f.Body)
+	case hop.TypeSend, hop.TypeCalled:
+		// No connection is 0, which in a route stands for one that has yet to be called.
+		if f.Conn != 0 {
+			m.receivePacket(now, route{relay: at, conn: f.Conn}, f)
+		}
+	}
+}
+
+// receivePacket takes a session's packet that has come through a relay.
+func (m *Mesh) receivePacket(now time.Time, from route, f hop.Frame) {
+	kind, index, ok := session.Classify(f.Body)
+	c, named := m.peers.byIndex[index], f.Type == hop.TypeCalled
+	switch {
+	case !ok || m.standsAside(now):
+	case kind == session.KindCall && named:
+		m.called(now, from, f.Device, index, f.Body)
+	case kind == session.KindReset:
+		m.reset(session.TokenOf(f.Body))
+	case kind == session.KindData && named && (c == nil || c.peer.id != f.Device):
+		// This device has restarted, or forgotten the session.
+		m.send(now, nil, from, hop.Live, session.TokenFor(m.key, f.Device, index).Reset())
+	case c == nil:
+	case kind == session.KindData && !c.Established():
+		c.keepForKeys(f.Body)
+	case kind == session.KindData:
+		c.receive(now, from, f.Body)
+	case kind == session.KindAnswer:
+		c.answered(from, f.Body)
+	case kind == session.KindOtherVersion && !c.Established():
+		c.peer.noteVersion(now, f.Body)
+	}
+}
+
+// reset ends a session that the peer has lost. Messages that may have arrived are lost with it, but for Early ones.
+func (m *Mesh) reset(token session.Token) {
+	if c := m.peers.byToken[token]; c != nil {
+		c.Salvage(&c.peer.queue)
+		c.close()
+		c.peer.search = search{}
+		m.schedule.now(c.peer)
+	}
+}
+
+func (c *circuit) receive(now time.Time, from route, packet []byte) {
+	p, a := c.peer, &c.peer.mesh.arrival
+	if a.Limits = p.limits(); !c.Open(now, packet, a) {
+		return
+	}
+	// Answers go to the copy of the peer that asked. But sessions with one copy don't take turns, which would mix up order.
+	otherCopy := p.current != nil && p.current.Peer.Run != c.Peer.Run && len(a.Messages) > 0
+	if p.current == nil || otherCopy || len(a.Messages) > 0 && c.winsCrossing() || !c.confirmed && !p.isNewer(p.current, c) {
+		p.use(c)
+	}
+	c.confirmed = true
+	if a.Acknowledged {
+		p.mesh.relays.Retries.Earn()
+		p.mesh.relays.LateRetries.Earn()
+	}
+	if c.idle(now) > timing.RouteIdle {
+		c.leaveRoute()
+	}
+	c.follow(now, from, a)
+	c.heard(now, a)
+	if a.Signal != nil {
+		c.signalled(now, from, a.Signal)
+	}
+	p.mesh.charge(p)
+}
+
+// follow takes the way by which a packet came, if the peer asks for that or this side has no better.
+func (c *circuit) follow(now time.Time, from route, a *session.Arrival) {
+	// If both sides have just moved, the caller's choice stands.
+	asked := a.Flags&session.Follow != 0 && (!c.caller || !c.Leading() || c.Stalled())
+	switch {
+	case from == c.route || c.route.isSet() && !a.Newest:
+	case from.isDirect() && from.direct != c.punch.proven:
+		if a.Signal == nil {
+			c.probeBack(now, from)
+		}
+	case asked || !c.route.isProven() || from.relay != nil && from.relay == c.route.relay && a.Signal == nil:
+		c.setRoute(now, from, false)
+	}
+}
+
+// heard notes an authentic packet, and queues its messages for the handler.
+func (c *circuit) heard(now time.Time, a *session.Arrival) {
+	p, m := c.peer, c.peer.mesh
+	c.activeAt, p.heardAt, p.usedAt, p.flags, p.search = now.Round(0), now, now, a.Flags, search{}
+	p.retries, p.level, p.otherVersion = 0, c.Peer.Level, 0
+	if delay := c.Delay(); delay > 0 {
+		p.delay = delay
+	}
+	c.punch.messages += len(a.Messages)
+	m.counts.refused += int64(a.TooLarge)
+	for _, message := range a.Messages {
+		if p.mayDeliver(now) {
+			m.inbox = append(m.inbox, delivery{p.id, message})
+		} else {
+			m.counts.refused++
+		}
+	}
+	clear(a.Messages)
+	m.schedule.now(p)
+}

@@ -1,0 +1,249 @@
+package mesh
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/task"
+	"github.com/strandline/strandline/internal/basics/timing"
+	"github.com/strandline/strandline/internal/network/hop"
+	"github.com/strandline/strandline/internal/network/relayaddr"
+	"github.com/strandline/strandline/internal/network/relayconn"
+	"github.com/strandline/strandline/internal/network/rendezvous"
+)
+
+const (
+	requestIDSize = 4
+	// requestTries is how often a request about records is sent. The wait doubles each time.
+	requestTries = 5
+)
+
+// records is the state of filing and finding rendezvous records.
+type records struct {
+	// changed says that something may be due, and retryAt is when a filing that failed is.
+	changed bool
+	retryAt time.Time
+	filings map[relayaddr.Address]*filing
+
+	lastID  uint32
+	waiting map[request]chan []byte
+}
+
+type filing struct {
+	running   bool
+	failures  int
+	notBefore time.Time
+}
+
+type request struct {
+	at *relayconn.Conn
+	id uint32
+}
+
+func newRecords() records {
+	return records{filings: map[relayaddr.Address]*filing{}, waiting: map[request]chan []byte{}}
+}
+
+func (r *records) replied(at *relayconn.Conn, body []byte) {
+	if len(body) < requestIDSize {
+		return
+	}
+	select {
+	case r.waiting[request{at, binary.BigEndian.Uint32(body)}] <- bytes.Clone(body[requestIDSize:]):
+	default:
+	}
+}
+
+// asker returns the way to ask one relay about records.
+func (m *Mesh) asker(a *awake, at *relayconn.Conn) rendezvous.Ask {
+	return func(ctx context.Context, body []byte) ([]byte, error) {
+		reply := make(chan []byte, 1)
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		m.records.lastID++
+		r, failures := request{at, m.records.lastID}, at.Failures()
+		m.records.waiting[r] = reply
+		defer delete(m.records.waiting, r)
+		frame := hop.Frame{Type: hop.TypeRequest, Body: append(binary.BigEndian.AppendUint32(nil, r.id), body...)}
+		send := at.Send
+		if rendezvous.IsPut(body) {
+			send = at.SendProven
+		}
+		for try := 0; try < requestTries && m.awake == a && ctx.Err() == nil && (at.Failures() == failures || at.Leaving()); try++ {
+			if send(time.Now(), frame); try > 0 {
+				at.Check(time.Now())
+			}
+			m.kick()
+			patience := max(timing.FirstResend, 3*at.RoundTrip()) << try
+			m.mu.Unlock()
+			select {
+			case answer := <-reply:
+				m.mu.Lock()
+				return answer, nil
+			case <-time.After(patience):
+			case <-ctx.Done():
+			case <-a.ctx.Done():
+			}
+			m.mu.Lock()
+		}
+		problem := at.State(time.Now(), at.Address()).Problem
+		if problem == "" {
+			problem = "no answer"
+		}
+		return nil, errors.Join(fmt.Errorf("relay %s: %s", at.Address().HostPort, problem), ctx.Err())
+	}
+}
+
+// Publish implements [link.Network]. A record over [rendezvous.MaxRecord] is not filed.
+func (m *Mesh) Publish(secret [32]byte, relays []string, record []byte) {
+	if len(record) > rendezvous.MaxRecord {
+		m.log.Error("a rendezvous record is too large to file", "bytes", len(record))
+		return
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.publisher.Set(secret, m.directory.parse(relays), slices.Clone(record), time.Now())
+	m.records.changed = true
+	m.kick()
+}
+
+// fileRecords starts filing at each relay that lacks something.
+func (m *Mesh) fileRecords(now time.Time) {
+	r := &m.records
+	for _, at := range m.relays.Restarted {
+		for address := range r.filings {
+			if address.Key == at.Address().Key && m.relays.Conn(address) == at {
+				m.publisher.Met(address, at.Run(), now)
+				r.filings[address].notBefore, r.changed = now, true
+			}
+		}
+	}
+	m.relays.Restarted = nil
+	if !r.changed && (r.retryAt.IsZero() || now.Before(r.retryAt)) {
+		return
+	}
+	r.changed, r.retryAt = false, time.Time{}
+	for _, address := range m.publisher.Due(now) {
+		if r.filings[address] == nil {
+			r.filings[address] = new(filing)
+		}
+		if f := r.filings[address]; now.Before(f.notBefore) {
+			r.retryAt = timing.Earlier(r.retryAt, f.notBefore)
+		} else if !f.running {
+			m.file(now, address, f)
+		}
+	}
+}
+
+func (m *Mesh) file(now time.Time, address relayaddr.Address, f *filing) {
+	at := m.relays.Conn(address)
+	ask := m.asker(m.awake, at)
+	m.publisher.Met(address, at.Run(), now)
+	f.running = true
+	m.background(func(ctx context.Context) func(time.Time) {
+		err := m.publisher.Flush(address, time.Now(), func(batch []rendezvous.Filing) error {
+			refused, err := rendezvous.Put(ctx, ask, batch)
+			if refused > 0 {
+				m.log.Warn("a relay has no room for rendezvous records", "relay", address.HostPort, "refused", refused)
+			}
+			return err
+		})
+		return func(now time.Time) {
+			m.publisher.Met(address, at.Run(), now) // the address may have come to lead to another copy meanwhile
+			failures := f.failures + 1
+			if *f, m.records.changed = (filing{}), true; err != nil && ctx.Err() == nil {
+				*f = filing{failures: failures, notBefore: now.Add(task.Backoff(failures, timing.MaxResendGap, timing.MaxRelayRest))}
+			}
+		}
+	})
+}
+
+type lookupAnswer struct {
+	filings []rendezvous.Filing
+	err     error
+}
+
+// Lookup implements [link.Network]. It fails only if no relay answered.
+//
+// Every relay should hold every record, and devices look when storage is slow to answer, which is the worst time for
+// each to ask a dozen. So it asks two, those in use first, and others in turn only until one has had something.
+func (m *Mesh) Lookup(ctx context.Context, secret [32]byte, relays []string, found func(ids.Device, []byte)) error {
+	search := rendezvous.NewSearch(secret)
+	unasked, err := m.lookups(search, relays)
+	if err != nil {
+		return err
+	}
+	answers, pending := make(chan lookupAnswer, len(unasked)), 0
+	answered, satisfied := false, false
+	askNext := func() {
+		if len(unasked) > 0 && !satisfied && ctx.Err() == nil {
+			get := unasked[0]
+			unasked, pending = unasked[1:], pending+1
+			go func() { answers <- get(ctx) }()
+		}
+	}
+	var failures []error
+	askNext()
+	askNext()
+	for pending > 0 {
+		select {
+		case a := <-answers:
+			pending, answered, failures = pending-1, answered || a.err == nil, append(failures, a.err)
+			for _, r := range search.Sift(a.filings) {
+				satisfied = true
+				found(r.Publisher, r.Content)
+			}
+			if pending == 0 {
+				askNext()
+			}
+		case <-time.After(timing.TryElsewhere / 2):
+			if satisfied {
+				return nil
+			}
+			askNext()
+		}
+	}
+	if answered {
+		return nil
+	}
+	return errors.Join(append(failures, ctx.Err())...)
+}
+
+// lookups returns the question for each relay, in the order in which to ask them.
+func (m *Mesh) lookups(search *rendezvous.Search, relays []string) (gets []func(context.Context) lookupAnswer, err error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.awake == nil {
+		return nil, errSuspended
+	}
+	pool := m.directory.pool(relays)
+	conns := m.relays.Conns(slices.Concat(pool.homes, pool.others))
+	if len(conns) == 0 {
+		return nil, errors.New("there is no relay to ask")
+	}
+	cost := func(c *relayconn.Conn) int {
+		switch {
+		case c.Suspect():
+			return 2
+		case c.Active():
+			return 0
+		default:
+			return 1
+		}
+	}
+	slices.SortStableFunc(conns, func(a, b *relayconn.Conn) int { return cost(a) - cost(b) })
+	for _, at := range conns {
+		ask, key := m.asker(m.awake, at), at.Address().Key
+		gets = append(gets, func(ctx context.Context) (a lookupAnswer) {
+			a.filings, a.err = rendezvous.Get(ctx, ask, search.Tags(key, time.Now()))
+			return a
+		})
+	}
+	return gets, nil
+}

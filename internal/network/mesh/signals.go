@@ -1,0 +1,169 @@
+package mesh
+
+import (
+	"bytes"
+	"encoding/binary"
+	"net/netip"
+	"slices"
+	"time"
+
+	"golang.org/x/crypto/cryptobyte"
+
+	"github.com/strandline/strandline/internal/basics/task"
+	"github.com/strandline/strandline/internal/basics/timing"
+	"github.com/strandline/strandline/internal/network/datagram"
+	"github.com/strandline/strandline/internal/network/hop"
+)
+
+// A signal's first byte says what it is.
+const (
+	// signalProbe asks for its token to come back, in a signalEcho, by the way that it came.
+	signalProbe = iota
+	signalEcho
+	// signalOffer lists addresses to punch towards, and asks for the peer's in a signalCounterOffer.
+	signalOffer
+	signalCounterOffer
+)
+
+const (
+	tokenSize    = 8
+	maxAddresses = 8
+	// punchAfterMessages spares a phone that wakes for one payment the work of a punch.
+	punchAfterMessages = 12
+	punchTries         = 4
+)
+
+// punch is an attempt at a direct path. Both sides probe each other's addresses at once, so that each NAT takes the
+// other's packets for answers.
+type punch struct {
+	// messages counts those exchanged on this route.
+	messages  int
+	tries     int
+	nextAt    time.Time
+	addresses []netip.AddrPort
+	// proven is the latest address at which the peer has shown that it receives.
+	proven netip.AddrPort
+	// offeredAt and answeredAt ration what a peer can make this device send to addresses of its choosing.
+	offeredAt, answeredAt time.Time
+}
+
+func (c *circuit) signal(now time.Time, way route, body []byte) {
+	m := c.peer.mesh
+	m.send(now, c.peer, way, hop.Live, c.Signal(m.awake.scratch(), body, m.flags()))
+}
+
+// token can be learned only by receiving at the address, so its echo proves that the peer is there (RFC 9000, section 8.2).
+func (c *circuit) token(way route) []byte {
+	m := c.peer.mesh
+	return m.key.Derive("path", hop.AppendAddress(binary.BigEndian.AppendUint64(nil, m.run^uint64(c.Index)), way.direct))[:tokenSize]
+}
+
+func (c *circuit) probe(now time.Time, way route) {
+	c.signal(now, way, append([]byte{signalProbe}, c.token(way)...))
+}
+
+func (c *circuit) mayGoDirect() bool { return !c.peer.mesh.options.RelayedOnly && c.peer.is().trusted }
+
+func (c *circuit) signalled(now time.Time, from route, signal []byte) {
+	if len(signal) == 0 {
+		return
+	}
+	switch kind, body := signal[0], signal[1:]; {
+	case kind == signalProbe && len(body) == tokenSize:
+		c.signal(now, from, append([]byte{signalEcho}, body...))
+		c.probeBack(now, from)
+	case kind == signalEcho && bytes.Equal(body, c.token(from)):
+		c.echoed(now, from)
+	case (kind == signalOffer || kind == signalCounterOffer) && c.mayGoDirect() && now.Sub(c.punch.offeredAt) >= timing.PunchGap/2:
+		c.punch.offeredAt = now
+		if kind == signalOffer {
+			c.offer(now, from, signalCounterOffer)
+		}
+		c.punch.addresses, c.punch.tries, c.punch.nextAt = c.readAddresses(body), punchTries, now
+	}
+}
+
+// probeBack tests an address that the peer's packets come from. Behind some NATs, that is none that it could offer.
+func (c *circuit) probeBack(now time.Time, from route) {
+	if from.isDirect() && !c.route.isDirect() && now.Sub(c.punch.answeredAt) >= timing.PunchGap/2 {
+		c.punch.answeredAt = now
+		c.probe(now, from)
+	}
+}
+
+func (c *circuit) echoed(now time.Time, from route) {
+	stillSilent := c.probes > 0 && c.probedAt.After(now.Add(-c.Silence(now)))
+	if from.isDirect() {
+		c.punch.proven, c.punch.tries, c.peer.punches = from.direct, 0, 0
+	}
+	if from != c.route && (from.isDirect() && !c.route.isDirect() || stillSilent) {
+		c.setRoute(now, from, true)
+	}
+	if from == c.route {
+		c.Reached(now)
+	}
+}
+
+// tryPunch starts a punch or goes on with one, and returns when to come back.
+func (c *circuit) tryPunch(now time.Time) time.Time {
+	p, state := c.peer, &c.punch
+	worthIt := state.messages >= punchAfterMessages && c.route.conn != 0 && c.Silence(now) < timing.TryElsewhere
+	if state.tries == 0 && worthIt && now.After(p.punchAfter) && c == p.current && c.mayGoDirect() {
+		p.punches++
+		p.punchAfter = now.Add(task.Backoff(p.punches, timing.MinRelayRest, timing.MaxPunchGap))
+		state.messages, state.tries, state.nextAt, state.addresses = 0, punchTries, now, nil
+	}
+	if c.route.isDirect() {
+		state.tries = 0
+	}
+	if state.tries == 0 {
+		return time.Time{}
+	}
+	if !now.Before(state.nextAt) {
+		state.tries--
+		state.nextAt = now.Add(max(timing.PunchGap, p.delay))
+		if len(state.addresses) == 0 {
+			c.offer(now, c.route, signalOffer)
+		}
+		for _, address := range state.addresses {
+			c.probe(now, route{direct: address})
+		}
+	}
+	return state.nextAt
+}
+
+// offer sends the address that the relay sees, and those of this machine for a peer on the same network.
+func (c *circuit) offer(now time.Time, way route, kind byte) {
+	a := c.peer.mesh.awake
+	local := a.socket.Local()
+	var addresses []netip.AddrPort
+	if way.relay != nil && way.relay.Observed().IsValid() {
+		addresses = append(addresses, way.relay.Observed())
+	}
+	if a.interfaces == nil {
+		if a.interfaces = []netip.Addr{local.Addr()}; local.Addr().IsUnspecified() {
+			a.interfaces = datagram.InterfaceAddresses()
+		}
+	}
+	for _, host := range a.interfaces {
+		if address := netip.AddrPortFrom(host, local.Port()); !slices.Contains(addresses, address) {
+			addresses = append(addresses, address)
+		}
+	}
+	body := []byte{kind}
+	for _, address := range addresses[:min(len(addresses), maxAddresses)] {
+		body = hop.AppendAddress(body, address)
+	}
+	c.signal(now, way, body)
+}
+
+// readAddresses takes a loopback address only if the relay is on this machine too.
+func (c *circuit) readAddresses(body cryptobyte.String) (addresses []netip.AddrPort) {
+	local := c.route.relay != nil && c.route.relay.Observed().Addr().IsLoopback()
+	for a := (netip.AddrPort{}); len(addresses) < maxAddresses && hop.ReadAddress(&body, &a); {
+		if a.Addr().IsGlobalUnicast() || a.Addr().IsLoopback() && local {
+			addresses = append(addresses, a)
+		}
+	}
+	return addresses
+}

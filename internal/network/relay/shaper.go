@@ -1,0 +1,197 @@
+package relay
+
+import (
+	"bytes"
+	"sync"
+	"time"
+
+	"github.com/strandline/strandline/internal/basics/task"
+	"github.com/strandline/strandline/internal/basics/timing"
+	"github.com/strandline/strandline/internal/network/datagram"
+	"github.com/strandline/strandline/internal/network/hop"
+)
+
+// classShares are the percentages of a cap that each class gets when all want more.
+// With strict priority, a flood of live traffic would stop catch-up for good.
+var classShares = [hop.Classes]float64{43, 43, 10, 4}
+
+const (
+	// quantum is what a pair may send in one round.
+	quantum = datagram.MaxSize
+	// leastQueue lets a session's first window through the lowest of caps.
+	leastQueue = 64 * datagram.MaxSize
+)
+
+// shaper shares a bandwidth cap: between classes by weight, and within each between pairs of devices by deficit
+// round robin, with pairs that had nothing waiting served first (RFC 8290). It is the only queue for the network.
+type shaper struct {
+	rate    float64 // bytes a second
+	dropped func(hop.Class)
+	wake    chan struct{}
+
+	mu       sync.Mutex
+	credit   float64
+	creditAt time.Time
+	classes  [hop.Classes]classQueue
+	// clock is the service so far, by weight, of the class that was served last.
+	clock float64
+}
+
+type queued struct {
+	frame hop.Frame
+	to    *guest
+	at    time.Time
+}
+
+type flow struct {
+	frames         []queued
+	bytes, deficit int
+	listed         bool
+}
+
+type classQueue struct {
+	flows [flows]flow
+	// fresh flows have not used up a quantum since they became busy.
+	fresh, old []*flow
+	longest    *flow
+	bytes      int
+	served     float64
+}
+
+func newShaper(rate int64, dropped func(hop.Class)) *shaper {
+	return &shaper{rate: float64(rate), dropped: dropped, wake: make(chan struct{}, 1), creditAt: time.Now()}
+}
+
+// wireSize assumes that a frame travels alone, so the cap errs on the safe side.
+func wireSize(f *hop.Frame) int { return datagram.Overhead + hop.DownHeader + f.Size() + hop.TagSize }
+
+func (s *shaper) refill(now time.Time) {
+	if now.After(s.creditAt) {
+		burst := max(s.rate*(4*timing.Granularity).Seconds(), 4*datagram.MaxSize)
+		s.credit, s.creditAt = min(burst, s.credit+s.rate*now.Sub(s.creditAt).Seconds()), now
+	}
+}
+
+func (s *shaper) isEmpty() bool {
+	return s.classes[hop.Quorum].bytes+s.classes[hop.Live].bytes+s.classes[hop.Feed].bytes+s.classes[hop.Bulk].bytes == 0
+}
+
+// pass reports whether a frame may leave at once. If not, it is queued.
+func (s *shaper) pass(now time.Time, from, to *guest, f *hop.Frame) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.refill(now); s.credit > 0 && s.isEmpty() {
+		s.credit -= float64(wireSize(f))
+		return true
+	}
+	c := &s.classes[f.Class]
+	if c.bytes == 0 {
+		c.served = max(c.served, s.clock) // an idle class saves nothing up
+	}
+	q := queued{*f, to, now}
+	q.frame.Body = bytes.Clone(f.Body)
+	c.push(&c.flows[pairOf(from, to)], q)
+	for limit := max(int(s.rate*timing.CappedQueue.Seconds()), leastQueue); c.bytes > limit; {
+		c.pop(c.longest)
+		s.dropped(f.Class)
+		if c.longest.bytes == 0 {
+			break // the next push finds another
+		}
+	}
+	task.Notify(s.wake)
+	return false
+}
+
+func (c *classQueue) push(f *flow, q queued) {
+	size := wireSize(&q.frame)
+	f.frames, f.bytes, c.bytes = append(f.frames, q), f.bytes+size, c.bytes+size
+	if !f.listed {
+		f.listed, f.deficit, c.fresh = true, quantum, append(c.fresh, f)
+	}
+	if c.longest == nil || f.bytes > c.longest.bytes {
+		c.longest = f
+	}
+}
+
+func (c *classQueue) pop(f *flow) queued {
+	q := f.frames[0]
+	size := wireSize(&q.frame)
+	f.frames[0] = queued{}
+	f.frames, f.bytes, c.bytes = f.frames[1:], f.bytes-size, c.bytes-size
+	return q
+}
+
+// next returns the flow whose turn it is, in a class that isn't empty.
+func (c *classQueue) next() *flow {
+	for {
+		list := &c.old
+		if len(c.fresh) > 0 {
+			list = &c.fresh
+		}
+		f := (*list)[0]
+		if f.deficit > 0 && f.bytes > 0 {
+			return f
+		}
+		// A flow that empties goes round once more, or it could stay fresh for ever by sending in small bursts.
+		*list = (*list)[1:]
+		if f.listed = f.bytes > 0 || list == &c.fresh; f.listed {
+			f.deficit, c.old = min(f.deficit+quantum, quantum), append(c.old, f)
+		}
+	}
+}
+
+// share gives either kind of live traffic the part that the other isn't using, before feeds and bulk get any of it.
+func (s *shaper) share(class hop.Class) float64 {
+	if class <= hop.Live && s.classes[hop.Quorum+hop.Live-class].bytes == 0 {
+		return classShares[hop.Quorum] + classShares[hop.Live]
+	}
+	return classShares[class]
+}
+
+// release returns the frames that may leave now, and whether any remain.
+func (s *shaper) release(now time.Time, out []queued) (_ []queued, more bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	// At a low cap, even a short queue takes long.
+	patience := max(timing.CappedQueue, time.Duration(leastQueue/s.rate*float64(time.Second)))
+	for s.refill(now); s.credit > 0 && !s.isEmpty(); {
+		var c *classQueue
+		for i := range s.classes {
+			if other := &s.classes[i]; other.bytes > 0 && (c == nil || other.served < c.served) {
+				c = other
+			}
+		}
+		f := c.next()
+		q := c.pop(f)
+		if now.Sub(q.at) > patience {
+			s.dropped(q.frame.Class)
+			continue
+		}
+		size := wireSize(&q.frame)
+		s.credit, s.clock, f.deficit = s.credit-float64(size), c.served, f.deficit-size
+		c.served += float64(size) / s.share(q.frame.Class)
+		out = append(out, q)
+	}
+	return out, !s.isEmpty()
+}
+
+// shape sends what has waited for the cap.
+func (s *Server) shape() {
+	var due []queued
+	for {
+		select {
+		case <-s.ctx.Done():
+			return
+		case <-s.shaper.wake:
+		}
+		for more := true; more && task.Sleep(s.ctx, timing.Granularity); {
+			t := s.startTurn(s.sockets[0])
+			due, more = s.shaper.release(t.now, due[:0])
+			for i := range due {
+				t.deliver(due[i].to, &due[i].frame)
+			}
+			clear(due)
+			t.finish()
+		}
+	}
+}

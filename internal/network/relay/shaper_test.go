@@ -1,0 +1,169 @@
+package relay
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/timing"
+	"github.com/strandline/strandline/internal/network/hop"
+)
+
+func guestOf(device, conn int) *guest {
+	return &guest{id: hop.ConnID(conn<<1 | 1), Identity: hop.Identity{Device: ids.Device{byte(device), byte(device >> 8)}}}
+}
+
+// flood is a sender that offers some packets every millisecond.
+type flood struct {
+	to      *guest
+	class   hop.Class
+	packets int
+}
+
+// shares runs floods against a cap of one packet a millisecond for ten seconds, and returns each device's part of it.
+func shares(floods ...flood) map[ids.Device]float64 {
+	const seconds = 10
+	frame, from, got := hop.Frame{Body: make([]byte, 1000)}, guestOf(0, 0), map[ids.Device]float64{}
+	s, now := newShaper(int64(1000*wireSize(&frame)), func(hop.Class) {}), time.Now()
+	for range seconds * 1000 {
+		now = now.Add(time.Millisecond)
+		due, _ := s.release(now, nil)
+		for _, f := range floods {
+			for frame.Class = f.class; f.packets > 0; f.packets-- {
+				if s.pass(now, from, f.to, &frame) {
+					due = append(due, queued{to: f.to})
+				}
+			}
+		}
+		for _, q := range due {
+			got[q.to.Device] += 1.0 / (seconds * 1000)
+		}
+	}
+	return got
+}
+
+func expectShare(t *testing.T, what string, got, want float64) {
+	t.Helper()
+	if math.Abs(got-want) > 0.01 {
+		t.Errorf("%s got %.3f of the cap, want %.2f", what, got, want)
+	}
+}
+
+func TestCapIsSharedByDeviceNotByConnection(t *testing.T) {
+	modest := guestOf(2, 100)
+	floods := []flood{{modest, hop.Bulk, 1}}
+	for conn := range connectionsPerDevice {
+		floods = append(floods, flood{guestOf(1, conn+1), hop.Bulk, 4})
+	}
+	got := shares(floods...)
+	expectShare(t, "16 times the load", got[floods[1].to.Device], 0.5)
+	expectShare(t, "the modest device", got[modest.Device], 0.5)
+}
+
+func TestLiveTrafficGoesFirstButBulkIsNotStarved(t *testing.T) {
+	quorum, live, feed, bulk := flood{guestOf(1, 1), hop.Quorum, 8}, flood{guestOf(2, 2), hop.Live, 8}, flood{guestOf(3, 3), hop.Feed, 8}, flood{guestOf(4, 4), hop.Bulk, 8}
+	got := shares(quorum, live, feed, bulk)
+	expectShare(t, "live traffic", got[quorum.to.Device]+got[live.to.Device], 0.86)
+	expectShare(t, "a feed", got[feed.to.Device], 0.10)
+	expectShare(t, "bulk", got[bulk.to.Device], 0.04)
+	got = shares(live, bulk)
+	expectShare(t, "live traffic beside bulk alone", got[live.to.Device], 0.95)
+	expectShare(t, "bulk beside live traffic alone", got[bulk.to.Device], 0.05)
+	expectShare(t, "bulk by itself", shares(bulk)[bulk.to.Device], 1)
+}
+
+// standingQueue returns a shedder that has seen every packet wait so long, for long enough.
+func standingQueue(waited time.Duration) *shedder {
+	s, now := new(shedder), time.Now()
+	for at := time.Duration(0); at <= 2*timing.ShedAfter; at += time.Millisecond {
+		s.observe(now.Add(at), waited)
+	}
+	return s
+}
+
+func TestShedderDropsBulkThenFeedsThenHeavyPairs(t *testing.T) {
+	const heavy, rounds = 0, 100
+	for steps, want := range [][hop.Classes]bool{
+		{},
+		{hop.Bulk: true},
+		{hop.Bulk: true, hop.Feed: true},
+		{hop.Bulk: true, hop.Feed: true, hop.Live: true},
+		{hop.Bulk: true, hop.Feed: true, hop.Live: true, hop.Quorum: true},
+	} {
+		waited := time.Duration(steps)*timing.ShedStep + time.Millisecond
+		for class := range hop.Classes {
+			s, shed := standingQueue(waited), false
+			for light := range rounds {
+				shed = s.sheds(class, heavy, waited)
+				if class <= hop.Live && s.sheds(class, 1+light, waited) {
+					t.Fatalf("after %v, a light pair's %v frame was shed", waited, class)
+				}
+			}
+			if shed != want[class] {
+				t.Errorf("after %v, shedding a heavy pair's %v = %v", waited, class, shed)
+			}
+		}
+	}
+}
+
+func TestShedderIgnoresAPauseAndStopsWithTheQueue(t *testing.T) {
+	s := standingQueue(0)
+	if s.observe(time.Now().Add(time.Second), time.Second); s.sheds(hop.Bulk, 0, time.Second) {
+		t.Error("one pause was taken for overload")
+	}
+	if standingQueue(time.Second).sheds(hop.Bulk, 0, time.Millisecond) {
+		t.Error("it sheds from a queue that has gone")
+	}
+}
+
+func TestOnlyTheReceiversWordPutsASenderFirst(t *testing.T) {
+	withRelay(t, Config{}, func(t *testing.T, r *rig) {
+		server, voter, poser := r.visitor("server").connect(true), r.visitor("voter").connect(true), r.visitor("poser").connect(true)
+		accomplice := r.visitor("accomplice").connect(true)
+		claim := func(to *visitor) hop.Frame {
+			return hop.Frame{Type: hop.TypeSend, Class: hop.Quorum, ToStorage: true, Conn: to.hello.Conn}
+		}
+		server.send(claim(voter))
+		accomplice.send(claim(poser))
+		for v, want := range map[*visitor]hop.Class{voter: hop.Quorum, poser: hop.Live} {
+			v.send(claim(server))
+			if frames, _ := server.take(); len(frames) != 1 || frames[0].Class != want {
+				t.Errorf("got %v, want one of class %v", frames, want)
+			}
+			behind, p := r.startTurn(r.sockets[0]), packetFrom(v.socket.Local(), v.seal(hop.KindUp, nil, claim(server)))
+			behind.shedder, p.Waited = standingQueue(time.Second), time.Second
+			behind.take(p)
+			behind.finish()
+			settle()
+			if frames, _ := server.take(); (len(frames) == 1) != (v == voter) {
+				t.Errorf("a relay that is far behind passed on %d frames of class %v", len(frames), want)
+			}
+		}
+	})
+}
+
+func TestAFeedThatComesInBurstsIsShedThoughTheSocketEmptiesBetweenThem(t *testing.T) {
+	const burst = 8 * timing.ShedStep
+	s, now := new(shedder), time.Now()
+	for at := time.Duration(0); at <= 2*timing.ShedAfter; at += time.Millisecond {
+		s.observe(now.Add(at), at%burst)
+	}
+	if !s.sheds(hop.Feed, 0, burst) || s.sheds(hop.Live, 0, burst) || s.isStale(burst) {
+		t.Error("the feed should be shed, and nothing else")
+	}
+}
+
+func TestARelayThatIsFarBehindLetsNoDeviceIn(t *testing.T) {
+	withRelay(t, Config{}, func(t *testing.T, r *rig) {
+		v := r.visitor("phone")
+		behind, p := r.startTurn(r.sockets[0]), packetFrom(v.socket.Local(), v.seal(hop.KindHello, v.hello.Credential(v.pass)))
+		behind.shedder, p.Waited = standingQueue(time.Second), time.Second
+		behind.take(p)
+		behind.finish()
+		settle()
+		if !v.wasRefused(hop.Busy) {
+			t.Error("it was not told to wait")
+		}
+	})
+}

@@ -1,0 +1,91 @@
+// Package relayaddr names relays, and says in which order a device tries them.
+package relayaddr
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"strconv"
+	"strings"
+
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/network/hop"
+)
+
+// MaxWeight is the largest weight that an address may carry.
+const MaxWeight = 1000
+
+// maxAddress bounds an address's text: a full DNS name and the fixed parts.
+const maxAddress = 350
+
+// Pass is the secret that admits a device to a relay.
+type Pass = hop.Pass
+
+// Address is all that a device needs to use a relay. Its text is HOST:PORT/KEY/PASS, with /WEIGHT added unless that is 1.
+type Address struct {
+	// HostPort is where the relay listens, on both UDP and TCP.
+	HostPort string
+	// Key identifies the relay, wherever it listens.
+	Key  ids.Device
+	Pass Pass
+	// Weight is the relay's share of devices, relative to the other relays of a strand.
+	Weight int
+}
+
+// ParseAddress reverses [Address.String]. Its errors never repeat the pass.
+func ParseAddress(text string) (Address, error) {
+	a, err := parseAddress(strings.TrimSpace(text))
+	if err != nil {
+		return Address{}, fmt.Errorf("not a relay address: %w; use the whole line that `strandline relay` prints", err)
+	}
+	return a, nil
+}
+
+func parseAddress(text string) (a Address, err error) {
+	parts := strings.Split(text, "/")
+	if len(text) > maxAddress || len(parts) < 3 || len(parts) > 4 {
+		return a, errors.New("it should look like HOST:PORT/KEY/PASS")
+	}
+	a = Address{HostPort: parts[0], Weight: 1}
+	if err := CheckHostPort(a.HostPort); err != nil {
+		return a, err
+	}
+	if a.Key, err = ids.ParseDevice(parts[1]); err != nil {
+		return a, errors.New("its key is damaged")
+	}
+	pass, err := ids.Encoding.DecodeString(parts[2])
+	if err != nil || len(parts[2]) != ids.Encoding.EncodedLen(len(a.Pass)) || len(pass) != len(a.Pass) {
+		return a, errors.New("its pass is damaged")
+	}
+	a.Pass = Pass(pass)
+	if len(parts) == 4 {
+		if a.Weight, err = strconv.Atoi(parts[3]); err != nil || a.Weight < 1 || a.Weight > MaxWeight {
+			return a, fmt.Errorf("its weight must be from 1 to %d", MaxWeight)
+		}
+	}
+	return a, nil
+}
+
+// CheckHostPort refuses what could not start an address.
+func CheckHostPort(hostPort string) error {
+	host, port, err := net.SplitHostPort(hostPort)
+	if err != nil || host == "" || strings.ContainsFunc(host, func(r rune) bool { return r <= ' ' || r > '~' || r == '/' }) {
+		return errors.New("it should start with HOST:PORT")
+	}
+	if n, err := strconv.ParseUint(port, 10, 16); err != nil || n == 0 {
+		return errors.New("its port must be from 1 to 65535")
+	}
+	return nil
+}
+
+// String is the address with its pass. Logs and reports use [Address.Public].
+func (a Address) String() string {
+	text := a.Public() + "/" + ids.Encoding.EncodeToString(a.Pass[:])
+	if a.Weight > 1 {
+		text += "/" + strconv.Itoa(a.Weight)
+	}
+	return text
+}
+
+// Public is the address without its pass and weight.
+func (a Address) Public() string { return a.HostPort + "/" + a.Key.String() }

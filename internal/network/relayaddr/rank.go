@@ -1,0 +1,51 @@
+package relayaddr
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"github.com/strandline/strandline/internal/basics/ids"
+)
+
+// Rank returns relays in the order in which a device tries them as its home, by weighted rendezvous hashing.
+// Anyone can work it out, and adding or removing a relay leaves the order of the others alone.
+func Rank(device ids.Device, relays []Address) []Address {
+	type scored struct {
+		Address
+		score float64
+	}
+	all := make([]scored, len(relays))
+	for i, a := range relays {
+		sum := sha256.Sum256(append(a.Key[:], device[:]...))
+		uniform := (float64(binary.BigEndian.Uint64(sum[:])>>12) + 0.5) / (1 << 52)
+		all[i] = scored{a, -math.Log(uniform) / float64(a.Weight)}
+	}
+	slices.SortStableFunc(all, func(a, b scored) int { return cmp.Compare(a.score, b.score) })
+	ranked := make([]Address, len(all))
+	for i, s := range all {
+		ranked[i] = s.Address
+	}
+	return ranked
+}
+
+// Hints picks at most limit of a strand's relays through which a newcomer can reach the given storage devices:
+// their homes first, then their standbys, and so on.
+func Hints(relays []string, storage []ids.Device, limit int) (hints []string) {
+	var all []Address
+	for _, text := range relays {
+		if a, err := ParseAddress(text); err == nil {
+			all = append(all, a)
+		}
+	}
+	for place := 0; place < len(all) && len(hints) < limit; place++ {
+		for _, d := range storage {
+			if text := Rank(d, all)[place].String(); len(hints) < limit && !slices.Contains(hints, text) {
+				hints = append(hints, text)
+			}
+		}
+	}
+	return hints
+}

@@ -1,0 +1,291 @@
+package relayconn
+
+import (
+	"bytes"
+	"net/netip"
+	"time"
+
+	"github.com/strandline/strandline/internal/basics/timing"
+	"github.com/strandline/strandline/internal/network/datagram"
+	"github.com/strandline/strandline/internal/network/hop"
+	"github.com/strandline/strandline/internal/network/relayaddr"
+)
+
+// maxHeld bounds the frames that wait for a name's lookup, or for a hello to be answered.
+const maxHeld = 64
+
+// maxSuccessors bounds the new relays that one relay can make a device keep, and how long a line of them can be.
+const maxSuccessors = 6
+
+// Conn is this device's connection to one relay, under any of its addresses. It outlasts sleep.
+type Conn struct {
+	set *Set
+	reach
+	health
+	copies
+
+	hello   *hop.Hello
+	helloAt time.Time // by the wall clock
+	// counter is that of the latest packet. A refusal can only be about one after answeredTo.
+	counter, answeredTo uint64
+	ticket              []byte
+	// active is set from the first packet until the goodbye. While confirmed, packets need no credential.
+	active, confirmed bool
+	challenge         uint64
+	// packet is one more than the index, in the set's batch, of the packet that frames are being added to.
+	packet int
+	held   []hop.Frame
+
+	// wanted says that the device would like a reservation here, and needed that it has no other in some pool.
+	wanted, needed bool
+	// spare says that it would like one only to be found by those who can't use its homes.
+	spare           bool
+	standing        hop.Standing
+	successor       *Conn
+	successorsPass  hop.Pass
+	successorsNamed int
+	observed        netip.AddrPort
+	// relayTime is what the relay's clock said at relayTimeAt.
+	relayTime, relayTimeAt time.Time
+	order
+
+	sentAt, heardAt, usedAt time.Time
+}
+
+// Address is the address in use.
+func (c *Conn) Address() relayaddr.Address { return c.addresses[c.address] }
+
+// Observed is where the relay sees this device's UDP packets come from, if it has said.
+func (c *Conn) Observed() netip.AddrPort { return c.observed }
+
+// Run names the run of the relay that spoke last, or is zero.
+func (c *Conn) Run() uint64 { return c.run }
+
+// Active reports whether the connection is in use.
+func (c *Conn) Active() bool { return c.active }
+
+// kept reports whether the connection is to stay open though it isn't used.
+func (c *Conn) kept() bool { return c.wanted || c.spare }
+
+// Send adds a frame to the set's batch, and opens the connection if need be. The frame may be lost.
+func (c *Conn) Send(now time.Time, f hop.Frame) {
+	c.usedAt = now
+	// Only the wall clock runs on while a laptop sleeps, and the relay forgets it meanwhile.
+	if c.confirmed && now.Round(0).Sub(c.heardAt) > timing.RouteIdle {
+		c.confirmed = false
+	}
+	if !c.confirmed {
+		c.Check(now)
+	}
+	if !now.Before(c.busyUntil) {
+		c.write(now, &f)
+	}
+}
+
+// SendProven is like Send, for a frame that a relay takes only once the device has proved its address. On a connection
+// that the relay may not know, it waits for the first answer, and so follows the proof.
+func (c *Conn) SendProven(now time.Time, f hop.Frame) {
+	if c.confirmed {
+		c.Send(now, f)
+		return
+	}
+	c.usedAt = now
+	c.hold(&f)
+	c.Check(now)
+}
+
+// open prepares the connection's key, and reports whether there is anywhere to send to.
+func (c *Conn) open(now time.Time) bool {
+	if !c.active {
+		c.active = true
+		c.set.tend(c)
+		c.set.Counts.Opened++
+		if now.Round(0).Sub(c.helloAt) > timing.TicketLife/2 {
+			c.forgetKey()
+		}
+	}
+	if c.hello == nil {
+		hello, err := hop.NewHello(c.set.Key, c.Address().Key)
+		if err != nil {
+			c.problem = "its address holds no valid key"
+			return false
+		}
+		c.hello, c.helloAt, c.counter = hello, now.Round(0), hop.FirstCounter()
+		c.answeredTo, c.askedFrom = c.counter, c.counter
+		c.set.byID[hello.Conn] = c
+	}
+	return c.resolve(now)
+}
+
+func (c *Conn) forgetKey() {
+	c.seal()
+	if c.hello != nil {
+		delete(c.set.byID, c.hello.Conn)
+	}
+	c.hello, c.ticket, c.confirmed = nil, nil, false
+}
+
+func (c *Conn) write(now time.Time, f *hop.Frame) {
+	if !c.open(now) {
+		c.hold(f)
+		return
+	}
+	batch := c.set.Batch()
+	if c.packet > 0 && len(batch.Packets[c.packet-1].Data)+f.Size() > hop.MaxUnsealed {
+		batch.Packets[c.packet-1].Data = hop.Pad(batch.Packets[c.packet-1].Data)
+		c.seal()
+	}
+	if c.packet == 0 && !c.startPacket(batch, f) {
+		return
+	}
+	p := &batch.Packets[c.packet-1]
+	p.Data, c.sentAt = f.Append(p.Data), now
+}
+
+func (c *Conn) startPacket(batch *datagram.Batch, first *hop.Frame) bool {
+	kind, credential := hop.KindUp, []byte(nil)
+	switch roomForCredential := len(first.Body) <= hop.MaxFirstBody; {
+	case len(batch.Packets) >= maxBatch:
+		return false
+	case c.confirmed:
+	case c.ticket != nil && roomForCredential:
+		kind, credential = hop.KindTicket, c.ticket
+	case c.ticket != nil: // the ping just before it has carried the ticket
+	case roomForCredential:
+		kind, credential = hop.KindHello, c.hello.Credential(c.Address().Pass)
+	default: // a hello waits its turn at the relay, so this packet would overtake it
+		c.hold(first)
+		return false
+	}
+	c.packet = batch.Add(c.endpoint()) + 1
+	c.counter++
+	p := &batch.Packets[c.packet-1]
+	p.Data = hop.AppendUpHeader(p.Data, kind, c.hello.Conn, c.counter, credential)
+	c.set.unsealed = append(c.set.unsealed, c)
+	return true
+}
+
+func (c *Conn) seal() {
+	if c.packet > 0 {
+		p := &c.set.batch.Packets[c.packet-1]
+		p.Data, c.packet = c.hello.Key.SealUp(p.Data, &c.set.nonce), 0
+	}
+}
+
+func (c *Conn) hold(f *hop.Frame) {
+	if len(c.held) < maxHeld && f.Type != hop.TypePing {
+		held := *f
+		held.Body = bytes.Clone(f.Body)
+		c.held = append(c.held, held)
+	}
+}
+
+func (c *Conn) release(now time.Time) {
+	held := c.held
+	c.held = nil
+	for i := range held {
+		c.write(now, &held[i])
+	}
+}
+
+// takeLeave says goodbye, so that the relay can tell callers at once that the device has gone.
+func (c *Conn) takeLeave(now time.Time) {
+	if c.active && c.hello != nil && c.hasEndpoint() && !c.heardAt.IsZero() {
+		c.confirmed = true
+		c.write(now, &hop.Frame{Type: hop.TypeBye})
+	}
+	c.seal()
+}
+
+func (c *Conn) close(now time.Time) {
+	c.takeLeave(now)
+	c.active, c.confirmed, c.standing, c.held, c.pings = false, false, hop.Unreserved, nil, 0
+	c.silentSince = time.Time{}
+	c.dropStream()
+}
+
+// receive takes a packet of [hop.KindDown], and passes on the frames that aren't the connection's own business.
+func (c *Conn) receive(now time.Time, p *datagram.Packet, handle func(*Conn, hop.Frame)) {
+	frames, serial, ok := c.hello.Key.OpenDown(p.Data)
+	if !ok || !c.active || serial.Run != c.run && !c.isLaterRun(frames) {
+		return
+	}
+	if serial.Run != c.run {
+		c.order = order{run: serial.Run, stamp: c.stamp}
+		c.set.Restarted = append(c.set.Restarted, c)
+	}
+	if serial.Counter > c.highest {
+		c.highest, c.heardAt, c.silentSince, c.confirmed = serial.Counter, now, time.Time{}, true
+	}
+	judged, news := false, false
+	for f := range hop.Frames(frames) {
+		if f.Type == hop.TypeStatus || f.Type == hop.TypeBye || f.Type == hop.TypeAbsent {
+			if !judged {
+				judged, news = true, c.advance(serial.Counter)
+			}
+			if !news {
+				continue
+			}
+		}
+		switch f.Type {
+		case hop.TypeStatus:
+			if status, ok := hop.ParseStatus(f.Body); ok {
+				c.heardBy(now, p.Peer)
+				c.noteStatus(now, status)
+			}
+		case hop.TypeBye:
+			c.fail(now, "it has stopped")
+			return
+		default:
+			if c.usedAt = now; f.Type == hop.TypeAbsent {
+				c.doubtName(now)
+			}
+			handle(c, f)
+		}
+	}
+	if c.held != nil {
+		c.release(now)
+	}
+}
+
+func (c *Conn) noteStatus(now time.Time, s hop.Status) {
+	c.stamp = max(c.stamp, s.Stamp)
+	if len(s.Ticket) > 0 {
+		c.ticket, c.passWorks = bytes.Clone(s.Ticket), true
+	}
+	if s.Observed.IsValid() {
+		c.observed = s.Observed
+	}
+	c.relayTime, c.relayTimeAt = time.Unix(int64(s.Time), 0), now
+	if s.Standing != c.standing {
+		c.standing, c.set.rehome = s.Standing, true
+		if s.Standing == hop.Displaced {
+			c.set.Displaced = true
+			c.set.Log.Warn("another copy of this device is running; stop one of them", "relay", c.Address().HostPort)
+		}
+	}
+	if s.Challenge == 0 { // an address in doubt is told of no successor
+		c.noteSuccessor(s.Successor)
+	}
+	c.answered(now, s)
+	c.set.compare = len(c.set.doubled) > 0
+	// Each packet from an address that the relay doubts draws the challenge, but one answer at a time is enough.
+	if s.Challenge != 0 && (s.Challenge != c.challenge || c.pings == 0) {
+		c.challenge, c.pings = s.Challenge, 0
+		c.ping(now)
+	}
+}
+
+func (c *Conn) noteSuccessor(address string) {
+	var successor *Conn
+	a, err := relayaddr.ParseAddress(address)
+	if known := c.set.conns[a.Key] != nil; err == nil && a.Key != c.Address().Key && (known || c.successorsNamed < maxSuccessors) {
+		if successor = c.set.Conn(a); !known {
+			c.successorsNamed++
+			successor.successorsNamed = c.successorsNamed
+		}
+	}
+	if c.successorsPass = a.Pass; successor != c.successor {
+		c.successor, c.set.rehome = successor, true
+	}
+}

@@ -1,0 +1,289 @@
+package relayconn
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/strandline/strandline/internal/basics/timing"
+	"github.com/strandline/strandline/internal/network/hop"
+	"github.com/strandline/strandline/internal/network/link"
+	"github.com/strandline/strandline/internal/network/relayaddr"
+)
+
+const (
+	// pingsToFail is how many pings in a row a relay may leave unanswered.
+	pingsToFail = 4
+	// busyToFail is how often in a row a relay may say that it is busy.
+	busyToFail = 8
+)
+
+// health is whether a relay answers in time. Being down only makes it the last choice: it can still be used.
+type health struct {
+	// pings counts those that are unanswered, of which the first left at checkAt and the latest at pingAt.
+	pings                       int
+	checkAt, pingAt, answeredAt time.Time
+	trip                        time.Duration
+	// askedFrom is the counter of the last packet before those pings.
+	askedFrom uint64
+	// paid says that the first of them came from the budget.
+	paid bool
+
+	down, leaving bool
+	// failures counts every failure, so that a route can tell that one has happened since it was chosen.
+	failures               int
+	failedAt, troubleSince time.Time
+	// jitter spreads the devices that come back to a relay.
+	jitter  float64
+	problem string
+
+	busy      int
+	busyUntil time.Time
+}
+
+// Down reports whether the relay has failed, and has not answered in time since.
+func (c *Conn) Down() bool { return c.down }
+
+// Leaving reports whether the relay is down only because it has asked devices to move. It still forwards.
+func (c *Conn) Leaving() bool { return c.leaving }
+
+// Suspect reports whether the relay is down, or late with an answer.
+func (c *Conn) Suspect() bool { return c.down || c.pings > 1 }
+
+// Failures changes whenever the relay fails.
+func (c *Conn) Failures() int { return c.failures }
+
+// RoundTrip is the latest time that the relay took to answer, or zero.
+func (c *Conn) RoundTrip() time.Duration { return c.trip }
+
+// Lag is how long a packet should be given before it is sent again this way. While the relay itself is late, more
+// packets would only join the queue, so that is longer than anything sent since has been waiting.
+func (c *Conn) Lag(now time.Time) time.Duration {
+	if c.pings > 1 {
+		return max(3*c.trip/2, 2*now.Sub(c.checkAt))
+	}
+	return 3 * c.trip / 2
+}
+
+// State describes the connection, under one of its addresses.
+func (c *Conn) State(now time.Time, listed relayaddr.Address) link.RelayState {
+	s := link.RelayState{
+		Address: listed.Public(), Reserved: c.wanted && c.standing == hop.Reserved && (!c.down || c.leaving),
+		Crowded: now.Before(c.busyUntil), Problem: c.problem, Displaced: c.standing == hop.Displaced,
+	}
+	// The monotonic clock stands still in a sleep, so a reading from before one would pass for that of a slow relay.
+	if since := now.Sub(c.relayTimeAt); !c.relayTimeAt.IsZero() && now.Round(0).Sub(c.relayTimeAt)-since < time.Second {
+		s.Time = c.relayTime.Add(since)
+	}
+	if c.active {
+		s.RoundTrip = c.trip
+	}
+	if used, next := c.Address(), c.successor; next != nil {
+		// Only an address that has worked, and with no pass but the one that was named.
+		if next.passWorks && (!next.down || next.leaving) && next.Address().Pass == c.successorsPass {
+			s.Replacement = next.Address().String()
+		}
+	} else if c.passWorks && used.HostPort == listed.HostPort && used.Pass != listed.Pass {
+		s.Replacement = used.String() // a relay has only one pass
+	}
+	switch {
+	case s.Problem != "":
+	case c.standing == hop.Full:
+		s.Problem = "the relay is full"
+	case c.standing == hop.Displaced:
+		s.Problem = "another copy of this device has taken its place at the relay; stop one of them"
+	}
+	return s
+}
+
+// Check makes sure that the relay still answers, unless it just has or is being asked already.
+func (c *Conn) Check(now time.Time) {
+	due := c.pings == 0 && !now.Before(c.busyUntil) && (!c.confirmed || now.Sub(c.answeredAt) > timing.PingGap/2)
+	if due && (!c.active || c.set.Retries.Spend(now)) {
+		c.paid = c.active
+		c.ping(now)
+	}
+}
+
+// AnswerDue is when the relay becomes suspect unless it answers, or the zero time if it isn't being asked.
+func (c *Conn) AnswerDue() time.Time {
+	if c.pings != 1 {
+		return time.Time{}
+	}
+	return c.pingAt.Add(c.pingGap())
+}
+
+// Retry checks a relay that is down if it has had its rest, and reports whether it did. The rest is short if the
+// device can't do without the relay.
+func (c *Conn) Retry(now time.Time, needed bool) bool {
+	due := c.down && c.pings == 0 && !now.Before(c.retryAt(needed))
+	if due {
+		c.Check(now)
+	}
+	return due && c.pings > 0
+}
+
+// RetrySoon checks a relay that is down after the briefest rest, however long it has been in trouble.
+func (c *Conn) RetrySoon(now time.Time) {
+	if c.down && now.Sub(c.failedAt) >= timing.TryElsewhere {
+		c.Check(now)
+	}
+}
+
+// retryAt lets a relay rest for longer the longer it has been in trouble, so that one that flaps is left alone.
+func (c *Conn) retryAt(needed bool) time.Time {
+	trouble := c.failedAt.Sub(c.troubleSince)
+	rest := min(max(trouble, timing.MinRelayRest), timing.MaxRelayRest)
+	if needed {
+		rest = min(max(trouble/8, timing.PingGap), timing.Keepalive)
+	}
+	return c.failedAt.Add(time.Duration(float64(rest) * c.jitter))
+}
+
+func (c *Conn) ping(now time.Time) {
+	if c.pings++; c.pings == 1 {
+		c.checkAt, c.askedFrom = now, c.counter
+	}
+	c.pingAt = now
+	c.considerStream(now)
+	c.write(now, new(hop.Ping{Reserve: c.wanted, Spare: c.spare, Stamp: c.set.stamp(now), Challenge: c.challenge}.Frame()))
+	c.set.wakeAt(now.Add(c.pingGap()))
+}
+
+// pingGap goes by the device's best relay. If they are all slow, the fault is with the device's own link.
+func (c *Conn) pingGap() time.Duration {
+	best := c.trip
+	for _, other := range c.set.tended {
+		if !other.down && other.trip > 0 && (best == 0 || other.trip < best) {
+			best = other.trip
+		}
+	}
+	if best == 0 {
+		return 2 * timing.PingGap
+	}
+	return max(timing.PingGap, best*3/2)
+}
+
+// missed is called when the latest ping is overdue.
+func (c *Conn) missed(now time.Time) {
+	if c.pings >= pingsToFail {
+		if c.giveUp(now, c.silence()); !c.streamIsUntried(now) {
+			c.dropStream()
+		}
+		return
+	}
+	c.confirmed = false
+	if c.down || c.answeredAt.IsZero() {
+		c.nextEndpoint()
+	}
+	c.ping(now)
+}
+
+func (c *Conn) answered(now time.Time, s hop.Status) {
+	c.busy = 0
+	if s.Leaving && !c.leaving {
+		c.markDown(now, "it is stopping, or has retired")
+	}
+	c.leaving = s.Leaving
+	if s.Stamp == 0 || s.Stamp > c.set.stamp(now) {
+		return
+	}
+	c.trip = max(time.Duration(c.set.stamp(now)-s.Stamp), time.Microsecond)
+	if c.trip > pingsToFail*c.pingGap() {
+		c.problem = "it answers far more slowly than another relay"
+		return
+	}
+	if c.paid && c.pings == 1 {
+		c.set.Retries.refund() // the relay was not at fault, and a silent peer behind it must not use up its pings
+	}
+	c.paid = false
+	c.pings, c.answeredAt, c.answeredTo = 0, now, max(c.answeredTo, c.askedFrom)
+	switch {
+	case c.leaving:
+		c.failedAt = now // which starts its next rest
+	case c.down:
+		c.down, c.problem, c.set.rehome = false, "", true
+		c.set.recovered(c)
+	default:
+		c.problem = ""
+	}
+}
+
+func (c *Conn) refused(now time.Time, version uint8, r hop.Refusal) {
+	switch r.Reason {
+	case hop.Unknown:
+		if c.confirmed {
+			c.confirmed, c.standing, c.pings = false, hop.Unreserved, 0
+			c.ping(now)
+		}
+	case hop.BadTicket:
+		if c.ticket != nil {
+			c.forgetKey()
+			c.ping(now)
+		}
+	case hop.Busy:
+		c.wait(now, time.Duration(r.RetrySeconds)*time.Second)
+	case hop.WrongPass:
+		c.passWorks = false
+		c.failAddress(now, "the relay refused the pass; get its current address from its operator")
+	case hop.WrongKey:
+		c.failAddress(now, "a different relay answers there; get the current address from its operator")
+	case hop.Banned:
+		c.fail(now, "the relay's operator has banned this device")
+	case hop.OverQuota:
+		c.fail(now, "the relay has carried all that it may this month")
+		c.nextAddress() // which may be why it was moved
+	default:
+		c.failAddress(now, fmt.Sprintf("the relay speaks version %d of the protocol and this device %d; upgrade the older", version, hop.Version))
+	}
+}
+
+// wait keeps the device's place in a crowd. Trying other relays would only spread the crowd to them.
+func (c *Conn) wait(now time.Time, about time.Duration) {
+	if now.Before(c.busyUntil) {
+		return
+	}
+	if c.busy++; c.busy >= busyToFail {
+		c.fail(now, "it has had no room for another connection for some time")
+	}
+	c.pings, c.busyUntil = 0, now.Add(about/2+rand.N(about+1))
+	c.set.wakeAt(c.busyUntil)
+}
+
+func (c *Conn) failAddress(now time.Time, problem string) {
+	if c.pings == 0 {
+		return // this is about an earlier packet
+	}
+	if c.leaveRefuser() && c.pings < pingsToFail {
+		c.ping(now)
+		return
+	}
+	if c.stream != nil {
+		c.refusedStreams++
+	}
+	c.fail(now, problem)
+}
+
+func (c *Conn) fail(now time.Time, problem string) {
+	c.giveUp(now, problem)
+	c.dropStream()
+}
+
+func (c *Conn) giveUp(now time.Time, problem string) {
+	c.markDown(now, problem)
+	c.pings, c.busy, c.confirmed, c.leaving, c.standing, c.held = 0, 0, false, false, hop.Unreserved, nil
+	c.stale = true
+}
+
+func (c *Conn) markDown(now time.Time, problem string) {
+	if !c.down {
+		c.set.Counts.Failed++
+		c.set.Log.Debug("a relay has failed", "relay", c.Address().HostPort, "problem", problem)
+		if now.Sub(c.failedAt) > timing.ConnIdle+c.failedAt.Sub(c.troubleSince) || c.failedAt.IsZero() {
+			c.troubleSince = now
+		}
+	}
+	c.down, c.failedAt, c.problem, c.jitter = true, now, problem, 0.75+rand.Float64()/2
+	c.failures++
+	c.set.rehome = true
+}

@@ -1,0 +1,59 @@
+package relayconn
+
+import (
+	"slices"
+	"time"
+
+	"github.com/strandline/strandline/internal/network/hop"
+)
+
+// chooseHomes walks down each ranking until it has enough relays that work. The device goes on wanting those that
+// it passed over, and so returns when they do. Otherwise it would drift to where no fellow member looks for it.
+func (s *Set) chooseHomes(now time.Time) {
+	var wanted, needed, spare []*Conn
+	for _, need := range s.needs {
+		conns, homes, passed := s.Conns(need.Relays), 0, 0
+		for ; passed < len(conns) && homes < need.Count; passed++ {
+			if conns[passed].canBeHome() {
+				homes++
+			}
+		}
+		if wanted = append(wanted, conns[:passed]...); need.Spares {
+			spare = append(spare, conns[passed:]...)
+		}
+		if !slices.ContainsFunc(conns, func(c *Conn) bool { return !c.down && c.standing == hop.Reserved }) {
+			needed = append(needed, conns[:passed]...)
+		}
+	}
+	for _, c := range slices.Concat(wanted, spare) {
+		s.tend(c)
+	}
+	for _, c := range s.tended {
+		was, wasKept := c.wanted, c.kept()
+		c.wanted, c.needed, c.spare = slices.Contains(wanted, c), slices.Contains(needed, c), slices.Contains(spare, c)
+		switch {
+		case wasKept && !c.kept():
+			c.usedAt = now // callers may be on their way, so the reservation lasts until the next ping
+		case (!was && c.wanted || !wasKept && c.spare) && c.active && !c.down:
+			c.pings = 0
+			c.ping(now)
+		}
+	}
+}
+
+func (c *Conn) canBeHome() bool {
+	return !c.down && c.standing != hop.Full && c.standing != hop.Displaced
+}
+
+// recovered gives every relay another try when the first of them comes back, since it was probably this device that
+// had been cut off.
+func (s *Set) recovered(first *Conn) {
+	if slices.ContainsFunc(s.tended, func(c *Conn) bool { return c != first && !c.down && c.confirmed }) {
+		return
+	}
+	for _, c := range s.conns {
+		if c.down && !c.leaving {
+			c.failedAt, c.troubleSince = time.Time{}, time.Time{}
+		}
+	}
+}

@@ -1,0 +1,190 @@
+package relayconn
+
+import (
+	"context"
+	"net"
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/strandline/strandline/internal/basics/timing"
+	"github.com/strandline/strandline/internal/network/datagram"
+	"github.com/strandline/strandline/internal/network/hop"
+	"github.com/strandline/strandline/internal/network/relayaddr"
+)
+
+// The old machine may go on answering, with a copy of the relay that those who look the name up afresh don't use.
+func TestAConnectionFollowsItsRelaysName(t *testing.T) {
+	s, now, a := newSet(), time.Now(), addressOf(1)
+	var lookUps []func(context.Context) func(time.Time)
+	s.Go = func(work func(context.Context) func(time.Time)) { lookUps = append(lookUps, work) }
+	a.HostPort = "localhost:1"
+	c, former := s.Conn(a), netip.MustParseAddrPort("127.0.0.9:1")
+	c.ips, c.resolvedAt = []netip.AddrPort{former}, now
+	for _, at := range []time.Time{now.Add(time.Minute), now.Add(time.Hour)} {
+		c.resolve(at)
+	}
+	if len(lookUps) != 1 {
+		t.Fatal("the name was looked up", len(lookUps), "times")
+	}
+	if lookUps[0](t.Context())(now); c.endpoint().Addr == former {
+		t.Error("it stays at", former)
+	}
+}
+
+// named is a set that needs one relay, whose addresses are names. Each leads to the same IP addresses.
+type named struct {
+	*Set
+	conn    *Conn
+	now     time.Time
+	work    []func(context.Context) func(time.Time)
+	lookUps int
+}
+
+func newNamed(storage bool, hostPorts []string, ips ...netip.Addr) *named {
+	n := &named{Set: newSet(), now: time.Now()}
+	n.Go = func(work func(context.Context) func(time.Time)) { n.work = append(n.work, work) }
+	n.lookUpIPs = func(context.Context, string, string) ([]netip.Addr, error) {
+		n.lookUps++
+		return append([]netip.Addr(nil), ips...), nil
+	}
+	var addresses []relayaddr.Address
+	for _, hostPort := range hostPorts {
+		addresses = append(addresses, relayaddr.Address{HostPort: hostPort, Key: addressOf(1).Key, Weight: 1})
+	}
+	n.SetNeeds([]Need{{Relays: addresses, Count: 1}}, storage, false)
+	n.conn = n.Conn(addresses[0])
+	return n
+}
+
+// step lets a moment pass, and returns the packets that left in it.
+func (n *named) step(ctx context.Context) []datagram.Packet {
+	n.now = n.now.Add(timing.Poll)
+	n.Tend(n.now)
+	for len(n.work) > 0 {
+		work := n.work[0]
+		n.work = n.work[1:]
+		work(ctx)(n.now)
+	}
+	if batch := n.Take(); batch != nil {
+		return batch.Packets
+	}
+	return nil
+}
+
+func (n *named) refuse() { n.conn.refused(n.now, hop.Version, hop.Refusal{Reason: hop.WrongPass}) }
+
+var firstIP, secondIP = netip.MustParseAddr("127.0.0.2"), netip.MustParseAddr("127.0.0.3")
+
+// Another relay answers at a name's first IP address, and can only say that the pass is wrong.
+func TestARefusalLeadsToANamesNextIPAddress(t *testing.T) {
+	for _, hostPorts := range [][]string{{"relay.test:1"}, {"relay.test:1", "relay.test:2"}} {
+		n, reached := newNamed(false, hostPorts, firstIP, secondIP), false
+		for range 20 {
+			for _, p := range n.step(t.Context()) {
+				if reached = reached || p.Peer.Addr.Addr() == secondIP; !reached {
+					n.refuse()
+				}
+			}
+		}
+		if !reached {
+			t.Errorf("with %v it never tried %v", hostPorts, secondIP)
+		}
+	}
+}
+
+func TestARefusedStreamLeadsToANamesNextIPAddress(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	dialled := make(chan struct{})
+	go func() {
+		if conn, err := listener.Accept(); err == nil {
+			close(dialled)
+			conn.Close()
+		}
+	}()
+	acceptor, err := datagram.NewAcceptor()
+	if err != nil {
+		t.Fatal(err)
+	}
+	// No resolver would take this name, so a dial by it goes nowhere.
+	_, port, _ := net.SplitHostPort(listener.Addr().String())
+	n := newNamed(false, []string{"no name:" + port}, firstIP, netip.MustParseAddr("127.0.0.1"))
+	n.step(t.Context())
+	near, _ := net.Pipe()
+	n.conn.stream, n.conn.pings = acceptor.Accept(near, nil), pingsToFail
+	n.refuse()
+	n.Serve, n.udpBlocked = func([]datagram.Packet) {}, true
+	n.conn.Check(n.now)
+	n.step(t.Context())
+	select {
+	case <-dialled:
+	default:
+		t.Error("the second IP address was not dialled")
+	}
+}
+
+// Each change of address needs a look-up, which must not make the device forget how often it has tried.
+func TestARelayWithTwoNamesCanFail(t *testing.T) {
+	for _, refuses := range []bool{false, true} {
+		n := newNamed(false, []string{"old.test:1", "new.test:1"}, firstIP)
+		for end := n.now.Add(10 * time.Second); n.now.Before(end) && !n.conn.Down(); {
+			if len(n.step(t.Context())) > 0 && refuses {
+				n.refuse()
+			}
+		}
+		if !n.conn.Down() {
+			t.Errorf("refusing: %v; it has not failed after %d look-ups", refuses, n.lookUps)
+		}
+	}
+}
+
+func TestANameIsSoonLookedUpAgainByStorageOrOnceAPeerIsMissed(t *testing.T) {
+	for _, c := range []struct{ storage, misses bool }{{}, {storage: true}, {misses: true}} {
+		n := newNamed(c.storage, []string{"relay.test:1"}, firstIP)
+		n.step(t.Context())
+		n.now = n.now.Add(30 * time.Second)
+		if c.misses {
+			absent := hop.Frame{Type: hop.TypeAbsent, Body: []byte{0}}
+			packet := n.conn.hello.Key.SealDown(absent.Append(hop.NewRun().AppendHeader(nil, n.conn.hello.Conn)))
+			n.conn.receive(n.now, &datagram.Packet{Data: packet}, func(*Conn, hop.Frame) {})
+		}
+		if n.step(t.Context()); (n.lookUps > 1) != (c.storage || c.misses) {
+			t.Errorf("%+v: %d look-ups", c, n.lookUps)
+		}
+	}
+}
+
+// Without a goodbye the old relay would forward to nobody for a minute, and not tell callers to look elsewhere.
+func TestADeviceTakesLeaveOfTheAddressThatANameHasLeft(t *testing.T) {
+	n := newNamed(true, []string{"relay.test:1"}, firstIP)
+	n.step(t.Context())
+	n.conn.heardAt = n.now
+	n.conn.useIPs(n.now, []netip.AddrPort{netip.AddrPortFrom(secondIP, 1)})
+	n.conn.seal()
+	var to []netip.Addr
+	if batch := n.Take(); batch != nil {
+		for _, p := range batch.Packets {
+			to = append(to, p.Peer.Addr.Addr())
+		}
+	}
+	if len(to) != 2 || to[0] != firstIP || to[1] != secondIP {
+		t.Error("packets went to", to)
+	}
+}
+
+func TestARefusedDeviceTriesEachOfANamesIPAddressesOnce(t *testing.T) {
+	n, sent := newNamed(false, []string{"relay.test:1"}, firstIP, secondIP), 0
+	for end := n.now.Add(10 * time.Second); n.now.Before(end) && !n.conn.Down(); {
+		if len(n.step(t.Context())) > 0 {
+			sent++
+			n.refuse()
+		}
+	}
+	if sent != 2 || n.lookUps != 1 {
+		t.Errorf("%d pings and %d look-ups", sent, n.lookUps)
+	}
+}

@@ -1,0 +1,179 @@
+package rendezvous
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/crypto/cryptobyte"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/network/fairshare"
+)
+
+// Records travel in requests and replies that each fit one packet and are safe to repeat. So the device does all the
+// resending, and a relay holds nothing for it.
+
+// MaxRequest is the size of the largest request or reply.
+const MaxRequest = 1100
+
+const (
+	opPut = iota
+	opGet
+
+	// A put lists filings, as an answer does: a tag, a size and the sealed record. Its reply counts those refused.
+	filingHeader = len(Tag{}) + 2
+	// A get is an offset and some tags. Its reply is the version and size of the whole answer, and a page of it.
+	searchTags = 3
+	pageSize   = MaxRequest - 8 - 4
+	maxAnswer  = searchTags * MaxPerTag * (filingHeader + MaxSealed)
+	// together is how many requests a device has under way at one relay.
+	together = 16
+)
+
+var (
+	errMalformed = errors.New("the relay's answer about rendezvous records makes no sense")
+	errChanged   = errors.New("the rendezvous records changed while they were being sent")
+)
+
+// Ask sends a request to a relay, as often as it takes, and returns the reply.
+type Ask func(ctx context.Context, request []byte) (reply []byte, err error)
+
+// Put files records at a relay, and returns how many it had no room for.
+func Put(ctx context.Context, ask Ask, batch []Filing) (refused int, err error) {
+	var requests [][]byte
+	for _, f := range batch {
+		if len(requests) == 0 || len(requests[len(requests)-1])+filingHeader+len(f.Sealed) > MaxRequest {
+			requests = append(requests, []byte{opPut})
+		}
+		requests[len(requests)-1] = f.append(requests[len(requests)-1])
+	}
+	var refusals atomic.Int32
+	var group errgroup.Group
+	group.SetLimit(together)
+	for _, request := range requests {
+		group.Go(func() error {
+			reply, err := ask(ctx, request)
+			if len(reply) == 1 {
+				refusals.Add(int32(reply[0]))
+			}
+			return err
+		})
+	}
+	err = group.Wait()
+	return int(refusals.Load()), err
+}
+
+func (f Filing) append(b []byte) []byte {
+	return append(binary.BigEndian.AppendUint16(append(b, f.Tag[:]...), uint16(len(f.Sealed))), f.Sealed...)
+}
+
+func (f *Filing) read(in *cryptobyte.String) bool {
+	return in.CopyBytes(f.Tag[:]) && in.ReadUint16LengthPrefixed((*cryptobyte.String)(&f.Sealed))
+}
+
+// Get returns what a relay holds under the tags of a [Search].
+func Get(ctx context.Context, ask Ask, tags []Tag) (found []Filing, err error) {
+	const tries = 3
+	var answer cryptobyte.String
+	for range tries {
+		if answer, err = getAnswer(ctx, ask, tags); !errors.Is(err, errChanged) {
+			break
+		}
+	}
+	for err == nil && !answer.Empty() {
+		var f Filing
+		if !f.read(&answer) {
+			return nil, errMalformed
+		}
+		found = append(found, f)
+	}
+	return found, err
+}
+
+type page struct {
+	version uint64
+	size    uint32
+	data    cryptobyte.String
+}
+
+func getPage(ctx context.Context, ask Ask, tags []Tag, offset int) (p page, err error) {
+	request := binary.BigEndian.AppendUint32([]byte{opGet}, uint32(offset))
+	for _, tag := range tags {
+		request = append(request, tag[:]...)
+	}
+	p.data, err = ask(ctx, request)
+	if err == nil && (!p.data.ReadUint64(&p.version) || !p.data.ReadUint32(&p.size) || p.size > uint32(maxAnswer)) {
+		err = errMalformed
+	}
+	return p, err
+}
+
+func getAnswer(ctx context.Context, ask Ask, tags []Tag) ([]byte, error) {
+	first, err := getPage(ctx, ask, tags, 0)
+	if err != nil {
+		return nil, err
+	}
+	answer := make([]byte, first.size)
+	copy(answer, first.data)
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(together)
+	for offset := pageSize; offset < len(answer) && ctx.Err() == nil; offset += pageSize {
+		group.Go(func() error {
+			p, err := getPage(ctx, ask, tags, offset)
+			if err == nil && p.version != first.version {
+				return errChanged
+			}
+			copy(answer[offset:min(len(answer), offset+pageSize)], p.data)
+			return err
+		})
+	}
+	return answer, group.Wait()
+}
+
+// IsPut reports whether a request would change what a relay holds.
+func IsPut(request []byte) bool { return len(request) > 0 && request[0] == opPut }
+
+// Serve appends the reply to a device's request.
+func (b *Board) Serve(reply []byte, from ids.Device, at fairshare.Source, request cryptobyte.String, now time.Time) []byte {
+	var op uint8
+	if request.ReadUint8(&op) && op == opGet {
+		return b.serveGet(reply, request, now)
+	}
+	var refused byte
+	for f := (Filing{}); op == opPut && f.read(&request); {
+		if !b.File(from, at, Filing{f.Tag, bytes.Clone(f.Sealed)}, now) {
+			refused++
+		}
+	}
+	return append(reply, refused)
+}
+
+func (b *Board) serveGet(reply []byte, request cryptobyte.String, now time.Time) []byte {
+	var offset uint32
+	var tags []Tag
+	request.ReadUint32(&offset)
+	for tag := (Tag{}); len(tags) < searchTags && request.CopyBytes(tag[:]); {
+		tags = append(tags, tag)
+	}
+	found, version := b.find(tags, now)
+	reply = binary.BigEndian.AppendUint64(reply, version)
+	sizeAt := len(reply)
+	reply = append(reply, 0, 0, 0, 0)
+	// Only the page is copied, so a request costs little however large the answer.
+	start, size := int(min(offset, uint32(maxAnswer))), 0
+	for _, f := range found {
+		for _, field := range [][]byte{f.Tag[:], binary.BigEndian.AppendUint16(nil, uint16(len(f.Sealed))), f.Sealed} {
+			if from, to := max(start-size, 0), min(start+pageSize-size, len(field)); from < to {
+				reply = append(reply, field[from:to]...)
+			}
+			size += len(field)
+		}
+	}
+	binary.BigEndian.PutUint32(reply[sizeAt:], uint32(size))
+	return reply
+}

@@ -1,0 +1,180 @@
+package rendezvous
+
+import (
+	"bytes"
+	"encoding/binary"
+	"hash/crc32"
+	"slices"
+	"time"
+
+	"golang.org/x/crypto/cryptobyte"
+
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/network/fairshare"
+)
+
+// A lasting record is one that its publisher leaves for its own later self, which may return after months or with
+// a wrong clock. Its tag never changes, and a relay keeps it on disk. It is small, and a device has only a few.
+const (
+	// LastingLifetime is how long a relay keeps a lasting record that isn't renewed.
+	LastingLifetime = 400 * 24 * time.Hour
+
+	// lastingPrefix starts the secret and the tag of a lasting record.
+	lastingPrefix       = "lasts:"
+	lastingPerPublisher = 24
+	// The smallest, which are the marks of storage devices, have room of their own. So nothing else can crowd one out,
+	// and one can always be renewed.
+	markSealed, maxMarks = 256, 250_000
+	lastingBytes         = boardBytes / 8
+)
+
+// Lasting returns the secret under which a record is a lasting one.
+func Lasting(secret Secret) Secret {
+	copy(secret[:], lastingPrefix)
+	return secret
+}
+
+func (s Secret) lasts() bool { return bytes.HasPrefix(s[:], []byte(lastingPrefix)) }
+func (t Tag) lasts() bool    { return bytes.HasPrefix(t[:], []byte(lastingPrefix)) }
+
+// lasting is a board's account of its lasting records. The board's lock guards it.
+type lasting struct {
+	// tags holds each publisher's, oldest first.
+	tags map[ids.Device][]Tag
+	// marks are counted by number, and the larger records by bytes.
+	marks, larger *stock
+	// unsaved are those that have been filed or removed since the last call of Changes.
+	unsaved map[place]struct{}
+}
+
+// stock is the room for one kind of lasting record. None is ever evicted, since a stranger could then destroy evidence.
+// So the last quarter is kept for the sources that have filed little since the relay started.
+type stock struct {
+	size, used int
+	room       *fairshare.Room
+}
+
+func newStock(size int) *stock { return &stock{size: size, room: fairshare.NewRoom(size / 4)} }
+
+// admits lets in any record of an unknown source that fits, since only the relay's own file has those.
+func (s *stock) admits(from fairshare.Source, amount int) bool {
+	return s.used+amount <= s.size*3/4 || s.used+amount <= s.size && (from == 0 || s.room.IsModest(from))
+}
+
+type place struct {
+	publisher ids.Device
+	tag       Tag
+}
+
+func (l *lasting) add(p place, e entry) {
+	l.tags[p.publisher], l.unsaved[p] = append(l.tags[p.publisher], p.tag), struct{}{}
+	l.count(e, 1)
+}
+
+func (l *lasting) drop(p place, e entry) {
+	l.tags[p.publisher] = slices.DeleteFunc(l.tags[p.publisher], func(t Tag) bool { return t == p.tag })
+	if len(l.tags[p.publisher]) == 0 {
+		delete(l.tags, p.publisher)
+	}
+	l.unsaved[p] = struct{}{}
+	l.count(e, -1)
+}
+
+func (l *lasting) count(e entry, sign int) {
+	s, amount := l.stockFor(e)
+	s.used += sign * amount
+	s.room.Add(e.source, sign*amount)
+}
+
+// stockFor returns the room that a record takes from, and how much.
+func (l *lasting) stockFor(e entry) (_ *stock, amount int) {
+	if len(e.sealed) <= markSealed {
+		return l.marks, 1
+	}
+	return l.larger, e.cost()
+}
+
+// makeRoomToLast reports whether a lasting record may be filed, and only then removes the one that it replaces:
+// that under the same tag, or else its publisher's oldest if need be.
+func (b *Board) makeRoomToLast(tag Tag, e *entry) bool {
+	if len(e.sealed) > MaxSealed {
+		return false
+	}
+	if own := b.lasting.tags[e.publisher]; len(own) == lastingPerPublisher && !slices.Contains(own, tag) {
+		tag = own[0]
+	}
+	old := b.entryAt(place{e.publisher, tag})
+	s, growth := b.lasting.stockFor(*e)
+	if held, had := b.lasting.stockFor(old); old.sealed != nil && held == s {
+		growth -= had
+	}
+	if growth <= 0 {
+		e.source = old.source // or one address could hand its records to another, and file more
+	} else if !s.admits(e.source, growth) {
+		return false
+	}
+	b.removeEntry(tag, old)
+	return true
+}
+
+// redate has the records that were filed while the clock was far behind saved again. By their old dates, the relay's next
+// start could find them expired.
+func (b *Board) redate(tag Tag, now time.Time) {
+	const farBehind = 24 * time.Hour
+	for i, e := range b.entries[tag] {
+		if due := now.Add(e.expires.Sub(now)); due.Round(0).Sub(e.expires) > farBehind {
+			b.entries[tag][i].expires, b.lasting.unsaved[place{e.publisher, tag}] = due, struct{}{}
+		}
+	}
+}
+
+// Changes returns what has happened to the lasting records since the last call, for [Board.Restore].
+func (b *Board) Changes() (log []byte) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for p := range b.lasting.unsaved {
+		log = b.appendSaved(log, p)
+	}
+	clear(b.lasting.unsaved)
+	return log
+}
+
+// AllLasting returns every lasting record, in the form of [Board.Changes].
+func (b *Board) AllLasting() (log []byte) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for publisher, tags := range b.lasting.tags {
+		for _, tag := range tags {
+			log = b.appendSaved(log, place{publisher, tag})
+		}
+	}
+	clear(b.lasting.unsaved)
+	return log
+}
+
+// appendSaved adds the record at a place, which is empty if it has been removed.
+func (b *Board) appendSaved(log []byte, p place) []byte {
+	e, start := b.entryAt(p), len(log)
+	log = binary.BigEndian.AppendUint64(append(append(log, p.publisher[:]...), p.tag[:]...), uint64(max(e.expires.Unix(), 0)))
+	log = append(binary.BigEndian.AppendUint16(log, uint16(len(e.sealed))), e.sealed...)
+	return binary.BigEndian.AppendUint32(log, crc32.ChecksumIEEE(log[start:]))
+}
+
+// Restore files the records of a saved log, up to the first that is torn or damaged.
+func (b *Board) Restore(log cryptobyte.String) {
+	const checksumSize = 4
+	for {
+		var (
+			p        place
+			expires  uint64
+			sealed   cryptobyte.String
+			checksum uint32
+		)
+		start := log
+		if !log.CopyBytes(p.publisher[:]) || !log.CopyBytes(p.tag[:]) || !log.ReadUint64(&expires) || !log.ReadUint16LengthPrefixed(&sealed) ||
+			!log.ReadUint32(&checksum) || checksum != crc32.ChecksumIEEE(start[:len(start)-len(log)-checksumSize]) {
+			return
+		}
+		b.File(p.publisher, 0, Filing{p.tag, bytes.Clone(sealed)}, time.Unix(int64(expires), 0).Add(-LastingLifetime))
+	}
+}

@@ -1,0 +1,108 @@
+package rendezvous
+
+import (
+	"testing"
+	"time"
+
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/timing/timingtest"
+)
+
+func TestLastingRecordsAreFewAndSurviveATornLog(t *testing.T) {
+	now, device, relay := time.Unix(1e9, 0), ids.Device{1}, ids.Device{2}
+	tagOf := func(i int, at time.Time) Tag { return Lasting(Secret{31: byte(i)}).tag(relay, at) }
+	var board, restarted Board
+	var log []byte
+	for i := range lastingPerPublisher + 2 {
+		if !board.File(device, 0, Filing{tagOf(i, now), []byte{byte(i)}}, now) {
+			t.Fatal("refused record", i)
+		}
+		log = append(log, board.Changes()...)
+	}
+	board.File(device, 0, Filing{Tag: tagOf(2, now)}, now)
+	log = append(log, board.Changes()...)
+	if board.File(ids.Device{3}, 0, Filing{tagOf(0, now), make([]byte, MaxSealed+1)}, now) {
+		t.Error("an oversized record was taken as a lasting one")
+	}
+	board.File(device, 0, Filing{tagOf(3, now), []byte("torn")}, now)
+	torn := board.Changes()
+	restarted.Restore(append(log, torn[:len(torn)-1]...))
+
+	later := now.Add(LastingLifetime - time.Hour)
+	for i := range lastingPerPublisher + 2 {
+		found, _ := restarted.find([]Tag{tagOf(i, later)}, later)
+		if kept := len(found) == 1 && found[0].Sealed[0] == byte(i); kept != (i > 2) {
+			t.Errorf("record %d is %v", i, found)
+		}
+	}
+	if restarted.Sweep(now.Add(LastingLifetime)); restarted.Bytes() != 0 || restarted.AllLasting() != nil {
+		t.Error("expired records were kept")
+	}
+}
+
+func TestNoOtherRecordCrowdsOutAMark(t *testing.T) {
+	now, filler := time.Unix(1e9, 0), make([]byte, MaxSealed)
+	var board Board
+	for _, secret := range []Secret{Lasting(Secret{}), {}} {
+		for n, taken := 0, true; taken; n++ {
+			// Tags that differ in their last bytes are all of the same kind.
+			device, tag := ids.Device{byte(n), byte(n >> 8), byte(n >> 16)}, secret.tag(ids.Device{}, now)
+			copy(tag[len(tag)-3:], device[:3])
+			taken = board.File(device, 0, Filing{tag, filler}, now)
+		}
+	}
+	for n := range byte(100) {
+		if !board.File(ids.Device{31: n}, 0, Filing{Lasting(Secret{31: n}).tag(ids.Device{}, now), filler[:markSealed]}, now) {
+			t.Fatal("a full board refused mark", n)
+		}
+	}
+}
+
+func TestAStepOfTheRelaysClockAgesNoRecord(t *testing.T) {
+	now := time.Now()
+	booted := timingtest.Stepped(t, now, time.Unix(60, 0).Sub(now))
+	plain, mark := Secret{}.tag(ids.Device{}, now), Lasting(Secret{}).tag(ids.Device{}, now)
+	var board, restarted Board
+	want := func(b *Board, after time.Duration, records int) {
+		t.Helper()
+		b.Sweep(now.Add(after))
+		if found, _ := b.find([]Tag{plain, mark}, now.Add(after)); len(found) != records {
+			t.Errorf("after %v there are %d records, want %d", after, len(found), records)
+		}
+	}
+	board.File(ids.Device{1}, 0, Filing{plain, []byte("record")}, booted)
+	board.File(ids.Device{1}, 0, Filing{mark, []byte("mark")}, booted)
+	log := board.Changes()
+
+	want(&board, Lifetime-time.Minute, 2)
+	restarted.Restore(append(log, board.Changes()...))
+	want(&board, Lifetime, 1)
+	if board.Changes() != nil {
+		t.Error("the mark was saved again though the clock had not stepped again")
+	}
+	for _, b := range []*Board{&board, &restarted} {
+		want(b, LastingLifetime-time.Minute, 1)
+		want(b, LastingLifetime+time.Minute, 0)
+	}
+}
+
+// This test is expected to fail: it passes only for as long as the fault is there. See journal/bug-relay-clock-step-loses-records.md.
+func TestAMarkSurvivesARestartWithTheClockFarAhead(t *testing.T) {
+	now := time.Now()
+	mark := Lasting(Secret{}).tag(ids.Device{}, now)
+	var board Board
+	board.File(ids.Device{1}, 0, Filing{mark, []byte("mark")}, now)
+	survives := func(ahead time.Duration) bool {
+		var restarted Board
+		restarted.Restore(board.AllLasting())
+		restarted.Sweep(now.Add(ahead))
+		found, _ := restarted.find([]Tag{mark}, now) // the clock has been put right
+		return len(found) == 1
+	}
+	if !survives(LastingLifetime - time.Hour) {
+		t.Error("a clock that was less far ahead lost the mark")
+	}
+	if survives(LastingLifetime + time.Hour) {
+		t.Error("the fault is gone: have this test demand that, and take the fault out of the manual")
+	}
+}

@@ -1,0 +1,454 @@
+package feed
+
+import (
+	"encoding/binary"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/task"
+	"github.com/strandline/strandline/internal/basics/timing"
+	"github.com/strandline/strandline/internal/disk/pages"
+	"github.com/strandline/strandline/internal/network/link"
+	"github.com/strandline/strandline/internal/network/wire"
+	"github.com/strandline/strandline/internal/replication/replica"
+)
+
+const (
+	// A follower that knows of newer entries, and gets none for stalledAfter, asks again and then asks elsewhere.
+	stalledAfter = 300 * time.Millisecond
+	// It also allows this many times the voters' recent delay.
+	lagFactor = 3
+	// After livelyCheck of silence, a subscription is checked if the strand is watched, or when it is next read.
+	// For timing.InUse after a use, a source that fails is soon replaced.
+	livelyCheck = 2 * time.Second
+	// IdleCheck is how often an idle device checks its subscriptions, all at once, so that its radio wakes once.
+	IdleCheck = 20 * time.Minute
+	// eagerMoves is how many sources in a row may decline before the follower pauses between them.
+	eagerMoves = 4
+	// maxInbox bounds the bytes that wait to be applied. What comes beyond that is dropped, and asked for again.
+	maxInbox = 16 << 20
+	// messageOverhead and entryOverhead are what each weighs there beside its data.
+	messageOverhead, entryOverhead = 256, 128
+)
+
+// FollowerOptions configure a Follower.
+type FollowerOptions struct {
+	Self    ids.Device
+	Replica *replica.Replica
+	// Doze puts a subscription off, unless it is due its idle check.
+	Doze *Doze
+	// Send comes from [Numbered].
+	Send wire.Sender
+	// Sources returns the voters that can be trusted to feed this device now, best first. If there are none,
+	// or the present one has failed, it starts looking, and Poke is called when it has found some.
+	Sources func(failed bool) []ids.Device
+	// Lag is how long the voters have lately taken to answer. A follower waits that much longer before it asks again.
+	Lag func() time.Duration
+	// Applied is called after entries have been applied.
+	Applied func()
+	// TooFarBehind is called when the gap is one for package catchup to fill, with how far the source has got.
+	TooFarBehind func(applied uint64)
+}
+
+// Follower keeps a replica current from a voter's feed. It is safe for concurrent use.
+type Follower struct {
+	FollowerOptions
+	worker *task.Worker
+	timer  *time.Timer
+	born   time.Time
+
+	mu       sync.Mutex
+	inbox    []*wire.Feed
+	waiting  int // the inbox's weight
+	source   ids.Device
+	wanted   uint64    // an index known to be committed
+	wantedAt time.Time // since when the replica has been behind it without progress
+	delays   int       // how often in a row the source has said that entries are on their way
+	heard    time.Time
+	// fed and fedEarlier are when the last two runs of entries came.
+	fed, fedEarlier time.Time
+	asked           time.Time // zero unless an answer is awaited
+	// restarting says that the source has been told to start again, and has yet to.
+	restarting bool
+	interest
+	told        time.Duration // the pace that the source has
+	hurry       bool          // the source is yet to be told of an index that can't wait for that
+	favour      favour
+	sourceLag   sourceLag
+	anticipated anticipation
+	failures    int
+	paused      bool
+	// yielded says that the source has been asked for news alone.
+	yielded bool
+}
+
+// NewFollower starts following.
+func NewFollower(o FollowerOptions) *Follower {
+	f := &Follower{FollowerOptions: o, born: time.Now(), interest: interest{read: time.Now().Add(livelyCheck*4 - timing.InUse)}}
+	f.worker = task.NewWorker(f.work)
+	f.timer = time.AfterFunc(IdleCheck, f.worker.Kick)
+	f.worker.Kick()
+	return f
+}
+
+// Close returns once the follower has let go of the replica.
+func (f *Follower) Close() {
+	f.worker.Close()
+	f.timer.Stop()
+}
+
+// Need says that the strand is being read, and that index is committed.
+func (f *Follower) Need(index uint64) {
+	f.use(index, func(now time.Time) {
+		f.noteRead(now)
+		f.Doze.End()
+	})
+}
+
+// Wrote says that this device's transaction has its verdict at index.
+func (f *Follower) Wrote(index uint64) {
+	f.use(index, func(now time.Time) { f.wrote = now })
+}
+
+func (f *Follower) use(index uint64, note func(now time.Time)) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	now, applied := time.Now(), f.Replica.State().Index
+	fallsBehind, wasIdle := index > applied && f.wanted <= applied, !f.lively(now) || f.Doze.left(now) > 0
+	// A device that writes only once may be about to sleep, so it doesn't wait for its slot.
+	f.hurry = f.hurry || index > applied && f.told > readerPace && now.Sub(f.wrote) >= timing.InUse
+	note(now)
+	f.wanted = max(f.wanted, index)
+	if fallsBehind {
+		f.wantedAt = now
+	}
+	switch {
+	case wasIdle || f.source.IsZero() && fallsBehind:
+		f.failures = 0
+		f.worker.Kick()
+	case f.wantsSooner(now, false) || f.asked.IsZero() && f.readUnchecked():
+		f.worker.Kick()
+	case fallsBehind:
+		f.timer.Reset(stalledAfter)
+	}
+}
+
+// wantsSooner reports whether the source must be told that the pace it has is too slow.
+func (f *Follower) wantsSooner(now time.Time, watched bool) bool {
+	return f.hurry || f.pace(now, watched) < f.told
+}
+
+// wantsLater reports whether a slower pace would do, and would have merged the last two messages. In a quiet strand it
+// wouldn't, and changing the pace to and fro would cost more than it saved.
+func (f *Follower) wantsLater(now time.Time, watched bool) bool {
+	pace := f.pace(now, watched)
+	return pace > f.told && now.Sub(f.fedEarlier) < pace
+}
+
+// readUnchecked reports whether the strand has been read since its source's silence grew long enough to doubt.
+func (f *Follower) readUnchecked() bool { return f.read.Sub(f.heard) > livelyCheck }
+
+// Source returns the voter that feeds the replica, or zero.
+func (f *Follower) Source() ids.Device {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.source
+}
+
+// Poke says that there may be new sources.
+func (f *Follower) Poke() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.source.IsZero() {
+		f.worker.Kick()
+	}
+}
+
+// follow tells a source what the follower has and wants.
+func (f *Follower) follow(source ids.Device, next step) {
+	f.mu.Lock()
+	f.told, f.hurry = f.pace(time.Now(), f.Replica.Watched()), false
+	m := &wire.Follow{
+		Applied: f.Replica.State().Index, PaceMs: uint32(f.told.Milliseconds()), Wanted: f.wanted, Ask: next >= ask, Restart: next >= restart,
+		Leaps: f.mayLeap(),
+	}
+	f.mu.Unlock()
+	sendFollow(f.Send, source, m)
+}
+
+// mayLeap reports whether the log ends where the replica does. An ex-voter's may go on, with entries that it must keep.
+func (f *Follower) mayLeap() bool {
+	return f.Replica.Log().State().GetLastIndex() == f.Replica.State().Index
+}
+
+// Numbered returns the Sender through which all of a strand's Follows must go, whichever follower sends them.
+// It numbers them in order, from a random start.
+func Numbered(send wire.Sender) wire.Sender {
+	var last atomic.Uint64
+	last.Store(ids.Nonce())
+	return func(to ids.Device, lane link.Lane, e *wire.Envelope) {
+		e.GetFollow().Number = last.Add(1)
+		send(to, lane, e)
+	}
+}
+
+func sendFollow(send wire.Sender, to ids.Device, m *wire.Follow) {
+	send(to, link.Urgent, &wire.Envelope{Body: &wire.Envelope_Follow{Follow: m}})
+}
+
+// unsubscribe tells a source, unless it is zero, to send no more. It would otherwise go on for as long as it hears this node.
+func unsubscribe(send wire.Sender, source ids.Device) {
+	if !source.IsZero() {
+		sendFollow(send, source, &wire.Follow{Stop: true})
+	}
+}
+
+// Refuse answers a message of a feed that this device doesn't follow.
+func Refuse(send wire.Sender, from ids.Device, m *wire.Feed) {
+	if len(m.GetEntries()) > 0 {
+		unsubscribe(send, from)
+	}
+}
+
+// Pause stops all traffic, or with false subscribes afresh.
+func (f *Follower) Pause(paused bool) {
+	f.mu.Lock()
+	source := f.source
+	if f.paused && !paused {
+		f.interest = interest{read: f.read}
+	}
+	f.paused, f.yielded, f.source, f.asked, f.failures = paused, false, ids.Device{}, time.Time{}, 0
+	f.dropAnticipation()
+	f.mu.Unlock()
+	if paused { // or else the source would search every relay for this device
+		unsubscribe(f.Send, source)
+	}
+	f.worker.Kick()
+}
+
+// Feed takes a message, and reports whether it came from the present source.
+func (f *Follower) Feed(from ids.Device, m *wire.Feed) bool {
+	weight := messageOverhead
+	for _, e := range m.GetEntries() {
+		weight += entryOverhead + len(e.GetData())
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if from == f.anticipated.source {
+		f.anticipated.hold(m, weight)
+		return false
+	}
+	if from != f.source {
+		Refuse(f.Send, from, m) // under the lock, so that it is numbered before any new subscription
+		return false
+	}
+	if f.waiting < maxInbox {
+		f.inbox, f.waiting = append(f.inbox, m), f.waiting+weight
+	}
+	f.worker.Kick()
+	return true
+}
+
+func (f *Follower) work() {
+	f.mu.Lock()
+	inbox := f.inbox
+	f.inbox, f.waiting = nil, 0
+	f.mu.Unlock()
+	if f.Replica.Full() {
+		f.awaitRoom()
+		return
+	}
+	r := f.absorb(inbox)
+	if r.tooFar {
+		f.TooFarBehind(r.sourceApplied)
+		return
+	}
+	lag := f.Lag()
+	f.mu.Lock()
+	step := f.plan(r, lag)
+	source := f.source
+	disappointed := f.disappointed(time.Now(), f.Replica.State().Index)
+	question, lags := f.judgeSource(r, time.Now(), lag)
+	f.mu.Unlock()
+	if disappointed || lags {
+		f.leave()
+		return
+	}
+	if question {
+		step = max(step, ask)
+	}
+	if step == lookAround || step == moveOn {
+		source = f.choose(step == moveOn)
+	}
+	if step != wait && !source.IsZero() {
+		f.follow(source, step)
+	}
+}
+
+// awaitRoom does without a feed while its entries could only be thrown away.
+func (f *Follower) awaitRoom() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	unsubscribe(f.Send, f.source)
+	f.dropAnticipation()
+	f.source, f.asked = ids.Device{}, time.Time{}
+	if !f.paused {
+		f.timer.Reset(time.Second)
+	}
+}
+
+// report sums up a run of messages.
+type report struct {
+	heard, advanced, gap, sending, declined, tooFar bool
+	sourceApplied                                   uint64
+}
+
+// absorb applies the entries of a run of messages together.
+func (f *Follower) absorb(inbox []*wire.Feed) (r report) {
+	// A passing error may have left entries stored but not applied. They could overlap a leap.
+	if f.Replica.ApplyLog(f.Replica.Log().State().GetCommit()) != nil {
+		return r
+	}
+	next := f.Replica.State().Index + 1
+	var entries []*raftpb.Entry
+	for _, m := range inbox {
+		r.heard, r.sending, r.declined = true, r.sending || m.GetSending(), r.declined || m.GetDeclined()
+		r.tooFar, r.sourceApplied = r.tooFar || m.GetTooFarBehind(), max(r.sourceApplied, m.GetApplied())
+		r.gap = r.gap || m.GetSent() >= next
+		for _, e := range m.GetEntries() {
+			// A leap is of use only from its very start.
+			fits := e.GetIndex()-e.GetSkipped() == next && (e.GetSkipped() == 0 || f.mayLeap())
+			if r.gap = !fits && e.GetIndex() >= next; fits {
+				entries, next = append(entries, raftEntry(e)), e.GetIndex()+1
+			}
+		}
+	}
+	if len(entries) > 0 {
+		err := advance(f.Replica, entries)
+		if r.advanced = err == nil; r.advanced {
+			f.Applied()
+		} else if errors.Is(err, pages.ErrHeavy) {
+			r.tooFar, r.sourceApplied = true, max(r.sourceApplied, next-1)
+		}
+	}
+	return r
+}
+
+// step is what a follower sends next. Each but the first includes those before it.
+type step int
+
+const (
+	wait       step = iota
+	tell            // give the source a new pace, or an index that can't wait
+	ask             // have it answer
+	restart         // have it start again from where the replica is
+	lookAround      // find a source
+	moveOn          // find another
+)
+
+// note learns from a report how the source and the link are doing.
+func (f *Follower) note(r report, now time.Time, applied uint64) {
+	if r.heard && !r.declined {
+		f.heard = now
+		// A source that answers but lags behind what is known to be committed is still a poor one.
+		if r.advanced || r.sending || r.sourceApplied >= f.wanted && !r.gap {
+			f.asked, f.failures = time.Time{}, 0
+		}
+	}
+	switch {
+	case r.advanced || f.wanted <= applied:
+		f.wantedAt, f.delays = now, 0
+	case r.sending:
+		f.wantedAt, f.delays = now, f.delays+1
+	}
+	if r.advanced {
+		f.fed, f.fedEarlier = now, f.fed
+	}
+	f.wanted = max(f.wanted, r.sourceApplied)
+	f.restarting = f.restarting && !r.advanced && !f.asked.IsZero()
+}
+
+// plan decides what to send, and sets the timer for the next look.
+func (f *Follower) plan(r report, lag time.Duration) step {
+	now, applied := time.Now(), f.Replica.State().Index
+	f.note(r, now, applied)
+	if f.paused {
+		f.timer.Stop()
+		return wait
+	}
+	if f.yielded {
+		return f.planYielded(now)
+	}
+	watched, due := f.Replica.Watched(), f.nextCheck()
+	if !now.Before(due) {
+		f.Doze.End() // a device that has slept long may need a copy, which shouldn't wait either
+	}
+	if doze := f.Doze.left(now); f.source.IsZero() && doze > 0 && !watched {
+		f.timer.Reset(doze)
+		return wait
+	}
+	slack := max(lagFactor*(lag-stalledAfter/2), 0)
+	patience := task.Backoff(f.failures+1, 2*stalledAfter, timing.AwaitedRetry) + slack
+	switch lively := f.lively(now) || watched; {
+	case !lively && f.failures > 2:
+		patience = task.Backoff(f.failures, time.Second, IdleCheck)
+	case f.wanted > applied:
+		due = f.wantedAt.Add(task.Backoff(f.delays+1, stalledAfter, timing.AwaitedRetry) + slack + f.told)
+	case watched || f.readUnchecked():
+		due = f.heard.Add(livelyCheck)
+	}
+	next := wait
+	switch timedOut := !f.asked.IsZero() && now.Sub(f.asked) >= patience; {
+	case r.declined && f.failures < eagerMoves || timedOut:
+		f.failures++
+		next = moveOn
+	case f.source.IsZero():
+		next = lookAround
+	case r.gap && !f.restarting: // what was in flight behind the loss shows the same gap
+		next = restart
+	case f.asked.IsZero() && !now.Before(due):
+		next = ask
+	case f.wantsSooner(now, watched) || r.advanced && f.wantsLater(now, watched):
+		next = tell
+	}
+	if next == moveOn || next == restart || next >= ask && f.asked.IsZero() {
+		f.asked = now
+	}
+	f.restarting = f.restarting || next >= restart
+	if !f.asked.IsZero() {
+		due = f.asked.Add(patience)
+	}
+	f.timer.Reset(due.Sub(now))
+	return next
+}
+
+// nextCheck is when an idle subscription is next checked. All of a device's strands share those moments, and its id
+// sets them apart from other devices', or the whole network would call its servers in the same instant.
+func (f *Follower) nextCheck() time.Time {
+	offset := time.Duration(binary.BigEndian.Uint64(f.Self[:]) % uint64(IdleCheck))
+	return task.Later(f.heard, f.born).Add(IdleCheck/2 - offset).Truncate(IdleCheck).Add(IdleCheck + offset)
+}
+
+// choose picks a source: the best, or after a failure the next in turn. It returns the one to subscribe to, if any.
+func (f *Follower) choose(failed bool) ids.Device {
+	sources := f.Sources(failed)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.confirmAnticipation(sources) {
+		return ids.Device{} // it has been asked already
+	}
+	previous := f.source
+	f.source, f.sourceLag = ids.Device{}, sourceLag{}
+	for i := range sources {
+		if candidate := sources[(f.failures/2+i)%len(sources)]; candidate != previous {
+			f.source = candidate
+			break
+		}
+	}
+	return f.source
+}

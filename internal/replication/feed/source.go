@@ -1,0 +1,422 @@
+// Package feed carries committed entries from a storage member to the devices that don't vote.
+//
+// A source pushes entries in order, and the network delivers them. So the feed has no window and no acknowledgement.
+// A follower speaks only to change its pace, or when it misses something: then it asks how things stand.
+package feed
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/level"
+	"github.com/strandline/strandline/internal/basics/task"
+	"github.com/strandline/strandline/internal/network/link"
+	"github.com/strandline/strandline/internal/network/wire"
+	"github.com/strandline/strandline/internal/replication/replica"
+	"github.com/strandline/strandline/internal/trust/roster"
+)
+
+const (
+	// newsFor is how long a commit shows that there is a quorum. After that it is a backlog, though it may be the latest.
+	newsFor = slowPace
+	// messageBytes bounds a message of several entries. A subscriber with that much still unsent gets no more for now.
+	messageBytes = 128 << 10
+	// A subscriber is sent to package catchup, which takes turns and yields to live traffic, if it needs an entry larger
+	// than largeEntry. So is a newcomer that needs more than a message of old entries.
+	// They become old between livePeriod and twice that.
+	largeEntry = 4 << 20
+	livePeriod = 5 * time.Second
+	referEvery = 5 * time.Second
+	// maxShared bounds the large entries that are kept encoded for subscribers who have yet to be sent them.
+	maxShared = 4
+	// maxRequests bounds the messages of subscribers that wait while the log is being read.
+	maxRequests = 1 << 14
+)
+
+// Paths is the part of [link.Network] by which a source judges its subscribers' links.
+type Paths interface {
+	Unsent(to ids.Device, lane link.Lane) int
+	UnsentOf(to ids.Device, strand ids.Strand) int
+	Heard(peer ids.Device) time.Time
+	Path(peer ids.Device) link.Path
+	Level(peer ids.Device) level.Level
+}
+
+// SourceOptions configure a Source.
+type SourceOptions struct {
+	Replica *replica.Replica
+	Paths   Paths
+	// Encode returns a function that sends a message, whose bytes all its receivers share. It fills in m's Data.
+	Encode func(*wire.Envelope) func(to ids.Device, m link.Message)
+	// Current reports whether Raft keeps the replica current. Subscribers are declined otherwise:
+	// they can't tell an ex-voter that hears nothing from a strand in which nothing happens.
+	Current func() bool
+}
+
+// Source feeds one strand's subscribers from the local replica. It is safe for concurrent use, and only Refer may block.
+type Source struct {
+	SourceOptions
+	pump *task.Worker
+	born time.Time
+
+	mu       sync.Mutex
+	requests []request
+	horizon  horizon
+	// due is when the first subscriber may be sent the next commit. slot kicks the pump at armed, unless that is zero.
+	due, armed time.Time
+	subscribed bool
+	// roster is the one that the last turn saw.
+	roster *roster.Roster
+	slot   *time.Timer
+
+	// pushing is held while the log is read, so nothing that the network or Raft calls may take it.
+	pushing     sync.Mutex
+	subscribers map[ids.Device]*subscriber
+	messages    map[uint64]*message // by the index before them
+	editions    editions
+	phases      task.Spread
+}
+
+type request struct {
+	from ids.Device
+	*wire.Follow
+}
+
+// horizon tracks where the live entries begin, without a timer.
+type horizon struct {
+	index      uint64 // entries up to here are old
+	next, last uint64 // the replica's index at since, and when last seen
+	since      time.Time
+	advanced   time.Time // when last changed
+}
+
+// observe must be called whenever the replica has advanced.
+func (h *horizon) observe(index uint64, now time.Time) {
+	if age := now.Sub(h.since); age >= livePeriod {
+		if h.index = h.next; age >= 2*livePeriod {
+			h.index = h.last
+		}
+		h.next, h.since = h.last, now
+	}
+	if index != h.last {
+		h.last, h.advanced = index, now
+	}
+}
+
+// NewSource returns a Source with no subscribers.
+func NewSource(o SourceOptions) *Source {
+	s := &Source{SourceOptions: o, subscribers: map[ids.Device]*subscriber{}, messages: map[uint64]*message{}}
+	s.horizon.last = o.Replica.State().Index
+	s.born = time.Now().Add(task.OnGrid(0, readerPace) - readerPace) // so that the slots of many strands share a wake-up
+	s.pump = task.NewWorker(s.push)
+	s.slot = time.AfterFunc(math.MaxInt64, s.pump.Kick)
+	s.slot.Stop()
+	return s
+}
+
+// Close stops the feed.
+func (s *Source) Close() {
+	s.pump.Close()
+	s.slot.Stop()
+	s.editions.end()
+}
+
+// Follow starts, changes or ends a member's subscription.
+func (s *Source) Follow(from ids.Device, m *wire.Follow) {
+	if !m.GetStop() && !s.Replica.State().Admits(from) {
+		s.notify(from, &wire.Feed{Declined: true})
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.requests) < maxRequests {
+		s.requests = append(s.requests, request{from, m})
+	}
+	s.pump.Kick()
+}
+
+// Unsubscribe stops feeding a device.
+func (s *Source) Unsubscribe(d ids.Device) { s.Follow(d, &wire.Follow{Stop: true}) }
+
+// Applied says that the replica has advanced, or is no longer kept current. It wakes the pump only for a subscriber that is due.
+func (s *Source) Applied() {
+	now, current := time.Now(), s.Current()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	state := s.Replica.State()
+	s.horizon.observe(state.Index, now)
+	switch {
+	case !s.subscribed:
+	case current && state.Roster == s.roster:
+		s.wakeAt(s.due, now)
+	default:
+		s.pump.Kick()
+	}
+}
+
+// wakeAt has the pump run at a time, or sooner. The caller holds s.mu.
+func (s *Source) wakeAt(at, now time.Time) {
+	switch {
+	case !at.After(now):
+		s.pump.Kick()
+	case !s.armed.After(now) || at.Before(s.armed):
+		s.armed = at
+		s.slot.Reset(at.Sub(now))
+	}
+}
+
+// Refer picks subscribers that a device which is far behind might take pages from: one that is preferred, and one other.
+// Each is picked only now and then, so that a crowd doesn't all call it.
+func (s *Source) Refer(preferred func(ids.Device) bool) []ids.Device {
+	s.pushing.Lock()
+	defer s.pushing.Unlock()
+	now, picked := time.Now(), map[bool]ids.Device{}
+	for device, sub := range s.subscribers {
+		kind := preferred(device)
+		if _, taken := picked[kind]; !taken && sub.admitted && now.Sub(sub.referred) >= referEvery {
+			picked[kind], sub.referred = device, now
+		}
+	}
+	return slices.Collect(maps.Values(picked))
+}
+
+// turn is what one run of the pump goes by. One state decides both who is a member and how far the feed goes,
+// so nothing after a removal reaches the removed.
+type turn struct {
+	*replica.State
+	horizon horizon
+	now     time.Time
+}
+
+// newsAgeMs returns the age of the latest commit, or nil if it is no longer news.
+func (t turn) newsAgeMs() *uint32 {
+	if age := t.now.Sub(t.horizon.advanced); age < newsFor {
+		return new(uint32(age.Milliseconds()))
+	}
+	return nil
+}
+
+// push sends the next message to each subscriber that is due one.
+func (s *Source) push() {
+	s.pushing.Lock()
+	defer s.pushing.Unlock()
+	s.mu.Lock()
+	requests, t := s.requests, turn{State: s.Replica.State(), now: time.Now()}
+	s.horizon.observe(t.Index, t.now)
+	rosterChanged := t.Roster != s.roster
+	s.requests, s.roster, t.horizon = nil, t.Roster, s.horizon
+	s.mu.Unlock()
+	for _, r := range requests {
+		s.take(r, t)
+	}
+
+	never := t.now.Add(IdleCheck)
+	due, unfinished := never, never
+	serving := t.Usable() && s.Current()
+	if !serving || rosterChanged {
+		s.editions.end()
+	}
+	for device, sub := range s.subscribers {
+		// A change of members waits for no slot. Whose recovery a device would believe depends on it.
+		if rosterChanged {
+			sub.wanted = max(sub.wanted, t.Index)
+		}
+		if !serving || !t.Admits(device) || t.Roster.MayGetPages(device, s.Paths.Level) != nil {
+			s.drop(device, &wire.Feed{Declined: true})
+		} else if next := s.serve(device, sub, t); s.subscribers[device] != nil {
+			due = task.Earlier(due, next)
+			if sub.owed || sub.sent < t.Index {
+				unfinished = task.Earlier(unfinished, next)
+			}
+		}
+	}
+	if s.forgetMessages(); len(s.subscribers) == 0 {
+		s.editions.end()
+	}
+	unfinished = task.Earlier(unfinished, s.editions.expire(t.now, never))
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.due, s.subscribed = due, len(s.subscribers) > 0
+	switch {
+	case !s.subscribed:
+	case !s.Current() || s.Replica.State().Roster != t.Roster:
+		s.pump.Kick()
+	case s.Replica.State().Index > t.Index: // Applied went by the last turn's time
+		s.wakeAt(task.Earlier(due, unfinished), time.Now())
+	case unfinished != never:
+		s.wakeAt(unfinished, time.Now())
+	}
+}
+
+// take acts on a Follow.
+func (s *Source) take(r request, t turn) {
+	sub := s.subscribers[r.from]
+	switch {
+	case sub != nil && r.GetNumber() != 0 && overtaken(r.GetNumber(), sub.number):
+		return
+	case r.GetStop():
+		delete(s.subscribers, r.from)
+		return
+	case sub == nil:
+		sub = &subscriber{owed: true}
+		s.subscribers[r.from] = sub
+	}
+	sub.follow(r.Follow)
+	sub.sentAt = time.Time{} // it has just been heard
+	// The answer proper waits in line behind the entries. Without this one, a slow link would pass for a dead source.
+	if r.GetAsk() && r.GetApplied() < sub.sent && t.Admits(r.from) && s.Paths.Unsent(r.from, link.Steady) > 0 {
+		s.notify(r.from, &wire.Feed{Sending: true, Applied: t.Index})
+	}
+}
+
+// serve sends a subscriber its next message if that is due, and returns when the one after may go.
+func (s *Source) serve(device ids.Device, sub *subscriber, t turn) time.Time {
+	if !sub.owed && sub.sent >= t.Index || sub.dueAt().After(t.now) {
+		return sub.dueAt()
+	}
+	if s.hasGone(device, sub, t.now) {
+		delete(s.subscribers, device)
+		return t.now
+	}
+	if s.Paths.UnsentOf(device, s.Replica.Strand) >= messageBytes {
+		return nextSlot(s.born, t.now, readerPace)
+	}
+	if sub.newsOnly {
+		return s.serveNews(device, sub, t)
+	}
+	// A storage device's log is for others too.
+	merges := sub.leaps && sub.pace > readerPace && !t.Roster.Devices[device].Storage
+	goal, period := t.Index, nextSlot(s.born, t.now, slowPace)
+	if merges && sub.sent >= sub.wanted {
+		goal = s.editions.latest(t, period)
+	}
+	if goal <= sub.sent && !sub.owed {
+		sub.notBefore = s.slotAfter(sub, 0, t.now)
+		return sub.dueAt()
+	}
+	m := s.messageFor(sub, goal, merges, t)
+	if m == nil || sub.sent < t.LogFrom(device) || !sub.suits(m, t.horizon.index) {
+		s.drop(device, &wire.Feed{TooFarBehind: true, Applied: t.Index})
+		return t.now
+	}
+	m.send(device, link.Message{Lane: link.Steady, Unhurried: sub.pace > readerPace && !sub.dueAt().IsZero()})
+	if merges && m.last >= sub.sent+minLeap {
+		s.editions.begin(s.Replica, m.last, period)
+	}
+	sub.sent, sub.sentAt, sub.owed, sub.admitted = m.last, t.now, false, true
+	if sub.sent >= goal && m.bytes > 0 {
+		sub.notBefore = s.slotAfter(sub, m.bytes, t.now)
+	}
+	return sub.dueAt()
+}
+
+func (s *Source) slotAfter(sub *subscriber, bytes int, now time.Time) time.Time {
+	return nextSlot(s.born.Add(-s.offset(sub, bytes)), now, max(sub.pace, promptPace))
+}
+
+// hasGone reports whether the network has given a subscriber up. Each further message would start a search of the relays.
+func (s *Source) hasGone(device ids.Device, sub *subscriber, now time.Time) bool {
+	heard := s.Paths.Heard(device)
+	if !heard.Before(sub.sentAt) || now.Sub(heard) < newsFor {
+		return false
+	}
+	path := s.Paths.Path(device)
+	return path.Offline || path.Kind == link.NoPath && now.Sub(heard) > 2*livePeriod
+}
+
+func (s *Source) drop(device ids.Device, notice *wire.Feed) {
+	delete(s.subscribers, device)
+	s.notify(device, notice)
+}
+
+func (s *Source) notify(device ids.Device, notice *wire.Feed) {
+	s.Encode(&wire.Envelope{Body: &wire.Envelope_Feed{Feed: notice}})(device, link.Message{Lane: link.Urgent})
+}
+
+// message is the entries after some index, encoded once for all the subscribers who have got that far.
+type message struct {
+	send func(to ids.Device, m link.Message)
+	// last is the index of the last entry, and bytes the size of them all.
+	last  uint64
+	bytes int
+}
+
+func (m *message) isLarge() bool { return m.bytes > messageBytes }
+
+// messageFor returns a subscriber's next message on its way to an index, or nil if the feed can't carry that.
+func (s *Source) messageFor(sub *subscriber, goal uint64, merges bool, t turn) *message {
+	feed := &wire.Feed{Applied: max(goal, sub.sent)}
+	if leap := s.editions.leapFrom(sub.sent); merges && leap != nil {
+		feed.Entries = []*wire.Entry{leap}
+		return s.seal(feed, t)
+	}
+	if sub.sent >= goal {
+		feed.Sent = sub.sent
+		return s.seal(feed, t)
+	}
+	if m := s.messages[sub.sent]; m != nil && (m.last == goal || m.isLarge()) {
+		return m
+	}
+	if feed.Entries = s.read(sub, goal, t); len(feed.GetEntries()) == 0 {
+		return nil
+	}
+	m := s.seal(feed, t)
+	if m != nil {
+		s.messages[sub.sent] = m
+	}
+	return m
+}
+
+// seal encodes a message, unless it is too large for the feed.
+func (s *Source) seal(feed *wire.Feed, t turn) *message {
+	m := &message{last: feed.GetSent()}
+	for _, e := range feed.GetEntries() {
+		m.last, m.bytes = e.GetIndex(), m.bytes+len(e.GetData())+1
+	}
+	if m.bytes > largeEntry {
+		return nil
+	}
+	if m.bytes > 0 && !m.isLarge() && m.last >= feed.GetApplied() {
+		feed.NewsAgeMs = t.newsAgeMs()
+	}
+	m.send = s.Encode(&wire.Envelope{Body: &wire.Envelope_Feed{Feed: feed}})
+	return m
+}
+
+// read returns a message's worth of entries, or none if the subscriber must get them from package catchup.
+func (s *Source) read(sub *subscriber, goal uint64, t turn) []*wire.Entry {
+	// This spares the pump from reading the log for each of a crowd that is plainly too far behind.
+	if !sub.admitted && sub.sent < t.horizon.index {
+		if size, held := (Backlog{Replica: s.Replica}).SizeAfter(sub.sent); !held || size > 2*largeEntry {
+			return nil
+		}
+	}
+	entries, err := readEntries(s.Replica, sub.sent, goal, messageBytes)
+	if err != nil {
+		return nil
+	}
+	return entries
+}
+
+// forgetMessages keeps only a few large ones that subscribers have yet to be sent. Otherwise each subscriber's queue
+// would hold a copy of its own.
+func (s *Source) forgetMessages() {
+	maps.DeleteFunc(s.messages, func(_ uint64, m *message) bool { return !m.isLarge() })
+	if len(s.messages) == 0 {
+		return
+	}
+	hindmost := uint64(math.MaxUint64)
+	for _, sub := range s.subscribers {
+		hindmost = min(hindmost, sub.sent)
+	}
+	for i, after := range slices.Sorted(maps.Keys(s.messages)) {
+		if after < hindmost || i >= maxShared {
+			delete(s.messages, after)
+		}
+	}
+}

@@ -1,0 +1,65 @@
+package feed
+
+import (
+	"time"
+
+	"github.com/strandline/strandline/internal/network/wire"
+)
+
+// subscriber is a source's record of one device. The network acknowledges, resends and paces what it is sent.
+type subscriber struct {
+	// number is that of the latest Follow.
+	number uint64
+	// sent is the index up to which entries have been handed to the network, at sentAt.
+	sent   uint64
+	sentAt time.Time
+	// Once it is up to date it gets nothing more before notBefore, unless that is on the way to the index that it wants.
+	pace      time.Duration
+	notBefore time.Time
+	wanted    uint64
+	// leaps says that it takes one entry in place of a run.
+	leaps bool
+	// newsOnly says that it wants no entries for now.
+	newsOnly bool
+	// owed is set when the subscriber should hear something even if there is nothing new.
+	owed bool
+	// admitted is set once it has been fed. If it lags after that, it is still live traffic.
+	admitted bool
+	// phase is how far into each period its slot lies, from 0 to 1.
+	phase    float64
+	referred time.Time
+}
+
+// follow takes a Follow that doesn't end the subscription.
+func (sub *subscriber) follow(m *wire.Follow) {
+	if m.GetRestart() {
+		sub.sent, sub.wanted = 0, 0
+	}
+	pace := min(time.Duration(m.GetPaceMs())*time.Millisecond, slowPace)
+	if pace < sub.pace {
+		sub.notBefore = time.Time{}
+	}
+	// It may have got further than this source has brought it.
+	sub.number, sub.sent, sub.pace, sub.wanted = m.GetNumber(), max(sub.sent, m.GetApplied()), pace, max(sub.wanted, m.GetWanted())
+	sub.owed, sub.leaps, sub.newsOnly = sub.owed || m.GetAsk(), m.GetLeaps(), m.GetNewsOnly()
+}
+
+// dueAt is when the subscriber may be sent the entry after those that it has.
+func (sub *subscriber) dueAt() time.Time {
+	if sub.owed || sub.sent < sub.wanted {
+		return time.Time{}
+	}
+	return sub.notBefore
+}
+
+// suits reports whether the feed should carry the subscriber's next message, given the index up to which entries are old.
+func (sub *subscriber) suits(m *message, old uint64) bool {
+	if m.isLarge() {
+		return sub.admitted || sub.sent >= old
+	}
+	return sub.admitted || m.last >= old
+}
+
+// overtaken reports whether a Follow left its sender before the one with the other number. Small messages may be
+// reordered, and a late Stop must not end a new subscription. Another run's numbers are nowhere near.
+func overtaken(number, by uint64) bool { return by-number-1 < 1<<32 }

@@ -1,0 +1,101 @@
+package replica
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/strandline/strandline/internal/disk/pages"
+	"github.com/strandline/strandline/internal/network/wire"
+	"github.com/strandline/strandline/internal/sql/programs"
+	"github.com/strandline/strandline/internal/trust/roster"
+)
+
+// Draft is the replica, continued in memory by entries that are not known to be committed. Nobody else sees it,
+// so a recovery that fails leaves no trace of them. It is a [pages.Source].
+type Draft struct {
+	pages.Overlay
+	Index, Term, Position uint64
+	Config                *wire.Config
+
+	checksum pages.Checksum
+	head     Snapshot
+}
+
+// Draft starts from the newest snapshot, even of a replica that has diverged. The caller must Release it.
+func (r *Replica) Draft() (*Draft, error) {
+	r.touch()
+	head, err := r.headIf((*State).whole)
+	if err != nil {
+		return nil, err
+	}
+	return &Draft{
+		Overlay: pages.Overlay{Base: head, Changes: pages.Changes{Count: head.Count(), Pages: map[uint32]*pages.Page{}}},
+		Index:   head.Index, Term: head.Term, Position: head.Position, Config: head.Config, checksum: head.Checksum, head: head,
+	}, nil
+}
+
+// Release frees the snapshot beneath the draft.
+func (d *Draft) Release() { d.head.Release() }
+
+// Add takes the next entry.
+func (d *Draft) Add(e *raftpb.Entry) error {
+	batch, err := batchOf(e)
+	switch {
+	case err != nil:
+		return err
+	case !follows(e, batch, d.Index):
+		return fmt.Errorf("entry %d doesn't follow entry %d", e.GetIndex(), d.Index)
+	case e.GetType() == raftpb.EntryConfChange:
+		next := State{Config: d.Config}
+		err = changeSeats(&next, e.GetData())
+		d.Config = next.Config
+	case batch != nil:
+		err = d.addBatch(batch)
+	}
+	d.Index, d.Term = e.GetIndex(), e.GetTerm()
+	return err
+}
+
+func (d *Draft) addBatch(batch *wire.Batch) error {
+	if batch.GetBefore() != uint64(d.checksum) {
+		return nil // every replica skips a batch that was built on other pages
+	}
+	changes, err := decodeBatch(d, batch, pages.MaxChanged)
+	if err != nil {
+		return err
+	}
+	for n := changes.Count; n < d.Count(); n++ {
+		d.Changes.Pages[n] = new(pages.Page) // or the snapshot's would show through if the file grew again
+	}
+	maps.Copy(d.Changes.Pages, changes.Pages)
+	d.Changes.Count, d.checksum = changes.Count, pages.Checksum(batch.GetAfter())
+	d.Position += batch.GetCommits()
+	return nil
+}
+
+// AddStored takes all the entries that the replica's own log has beyond the draft.
+func (d *Draft) AddStored() (err error) {
+	log := d.head.replica.log
+	unreadable := log.scan(d.Index+1, log.State().GetLastIndex()+1, func(e *raftpb.Entry) bool {
+		err = d.Add(e)
+		return err == nil
+	})
+	return cmp.Or(err, unreadable)
+}
+
+// Roster returns the members as the draft has them.
+func (d *Draft) Roster() (r *roster.Roster, err error) {
+	own, err := d.head.replica.Pool.NewWriter(d) // a shared connection would remember the draft's schema
+	if err != nil {
+		return nil, err
+	}
+	defer own.Close()
+	err = own.System(func(sys programs.System) error {
+		r, err = roster.Load(sys)
+		return err
+	})
+	return r, err
+}

@@ -1,0 +1,140 @@
+// These tests write over 64 MiB several times, which takes minutes under the race detector.
+
+//go:build !race
+
+package replica
+
+import (
+	"bytes"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/disk/pages"
+	"github.com/strandline/strandline/internal/disk/store"
+	"github.com/strandline/strandline/internal/network/wire"
+)
+
+// heavyHistory has a heavy entry between light ones, and returns its place. Its batch says that the members have changed.
+func heavyHistory(t *testing.T) (h *history, heavy int) {
+	h = newHistory(t)
+	h.scribble(rand.New(rand.NewPCG(1, 1)), 10)
+	c := pages.Changes{Count: h.first.Count() + maxLightPages + 10, Pages: map[uint32]*pages.Page{}}
+	for n := h.first.Count(); n < c.Count; n++ {
+		c.Pages[n] = &pages.Page{1, byte(n), byte(n >> 8)}
+	}
+	h.add(c, "wide")
+	heavy = len(h.entries) - 1
+	batch := check(batchOf(h.entries[heavy]))
+	batch.RosterChanged = true
+	h.entries[heavy].Data = wire.MarshalEntry(batch, nil)
+	h.add(pages.Changes{Count: c.Count, Pages: map[uint32]*pages.Page{c.Count - 1: {2}}}, "narrow")
+	return h, heavy
+}
+
+func (h *history) wantApplied(t *testing.T, r *Replica, inMemory bool) {
+	t.Helper()
+	head := check(r.Head())
+	defer head.Release()
+	if sum := check(pages.Sum(head)); sum != h.sum || head.Checksum != h.sum || head.Index != h.entries[len(h.entries)-1].GetIndex() {
+		t.Error("at entry", head.Index, "the pages differ from the leader's")
+	}
+	if dirty := r.pages.Dirty(); dirty > pages.Size != inMemory {
+		t.Error(dirty, "bytes are in memory")
+	}
+}
+
+// quiet keeps the upkeep from saving what has been applied.
+func quiet(r *Replica) *Replica {
+	r.upkeep.Close()
+	return r
+}
+
+func TestAHeavyEntryGoesStraightToTheDisk(t *testing.T) {
+	h, heavy := heavyHistory(t)
+	r := quiet(h.open(t, vfs.NewMem(), "/data"))
+	follow(r, h.entries[:heavy-2])
+	before, trail := check(r.Head()), r.Trail(r.State().Index)
+	defer before.Release()
+	defer trail.Close()
+	follow(r, h.entries[heavy-2:])
+	h.wantApplied(t, r, false)
+	if check(pages.Sum(before)) != before.Checksum {
+		t.Error("an older snapshot has changed")
+	}
+	if sum, _ := r.ChecksumAt(h.entries[heavy].GetIndex()); sum != h.sums[heavy] || r.State().Roster == before.Roster || len(trail.pages) < maxLightPages {
+		t.Error("the entry's checksum, members or pages went unnoted")
+	}
+}
+
+func TestAPowerCutDuringAHeavyEntryLosesNothing(t *testing.T) {
+	h, _ := heavyHistory(t)
+	disk := vfs.NewCrashableMem()
+	var applying atomic.Bool
+	var cuts []*vfs.MemFS
+	r := quiet(h.open(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if applying.Load() && strings.Contains(op.Path, "pages") && (op.Kind == errorfs.OpFileSyncData || op.Kind == errorfs.OpFileSync) {
+			cuts = append(cuts, disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: rand.New(rand.NewPCG(2, uint64(len(cuts))))}))
+		}
+		return nil
+	})), "/data"))
+	check(0, r.Log().AppendCommitted(h.entries))
+	applying.Store(true)
+	check(0, r.Apply(h.entries))
+	if applying.Store(false); len(cuts) < 6 {
+		t.Fatal("only", len(cuts), "syncs were seen")
+	}
+	for _, cut := range append(cuts, disk.CrashClone(vfs.CrashCloneCfg{})) {
+		s, o := check(store.Open("/data", store.Options{FS: cut})), r.Options
+		o.Disk = s
+		again := check(Open(o))
+		h.wantApplied(t, again, false)
+		check(0, errors.Join(again.Close(), s.Close()))
+	}
+}
+
+func TestAHeavyEntryThatTheDiskRefusesIsAppliedInMemory(t *testing.T) {
+	h, heavy := heavyHistory(t)
+	for _, refused := range []int32{1, 100} {
+		var left atomic.Int32
+		r := quiet(h.open(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileWriteAt && strings.Contains(op.Path, ids.Strand{1}.String()) && left.Add(-1) == 0 {
+				return errorfs.ErrInjected
+			}
+			return nil
+		})), "/data"))
+		var log bytes.Buffer
+		r.Logger = slog.New(slog.NewTextHandler(&log, nil))
+		follow(r, h.entries[:heavy])
+		left.Store(refused)
+		follow(r, h.entries[heavy:])
+		if h.wantApplied(t, r, true); !strings.Contains(log.String(), "in memory") {
+			t.Error("the log has", log.String())
+		}
+		check(0, r.checkpoint())
+		h.wantApplied(t, r, false)
+	}
+}
+
+// shortDisk says that it has too little room for a heavy entry's pages.
+type shortDisk struct{ vfs.FS }
+
+func (shortDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: 70 << 20}, nil
+}
+
+// This test is expected to fail: it passes only for as long as the fault is there.
+func TestAHeavyEntryTakesLittleMemoryOnAShortDisk(t *testing.T) {
+	h, _ := heavyHistory(t)
+	r := quiet(h.open(t, shortDisk{vfs.NewMem()}, "/data"))
+	if follow(r, h.entries); r.pages.Dirty() < maxLightPages*pages.Size {
+		t.Error("the fault is gone: have this test demand that, and take the fault out of the manual")
+	}
+}

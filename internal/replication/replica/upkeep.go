@@ -1,0 +1,171 @@
+package replica
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/strandline/strandline/internal/basics/timing"
+	"github.com/strandline/strandline/internal/disk/pages"
+	"github.com/strandline/strandline/internal/sql/engine"
+)
+
+const (
+	// A checkpoint is due when much memory, replay or log has built up.
+	checkpointBytes   = 32 << 20
+	checkpointEntries = 20_000
+	// While the disk is pressed, a checkpoint is due after pressedBytes, and halves the log. It keeps pressedEntries
+	// for a peer that is just behind, whose copy would hold far more.
+	pressedBytes, pressedEntries = 256 << 10, 2
+	// restAfter is how long an unused replica keeps its memory, files and SQLite connections.
+	restAfter = timing.InUse / 2
+	// A checkpoint costs more than a commit. So a replica that was needed again within recurEvery of resting puts off
+	// the next one for as long, if it has no more than fewPages to write and fewEntries to replay.
+	recurEvery           = 6 * restAfter
+	fewPages, fewEntries = 32, 64
+	// A voter keeps as much log as half its database, within these bounds. A longer gap is cheaper to fill with pages.
+	minLogBytes = 1 << 20
+	maxLogBytes = 256 << 20
+)
+
+// habits is when a replica last woke, was last seen to be in use, and last rested. Only tidy uses the times other than woke.
+type habits struct {
+	woke             atomic.Int64 // in Unix nanoseconds
+	heavy            atomic.Bool
+	lastUsed, rested time.Time
+	// failed says that the last checkpoint did, so that the next waits for the timer and not for a commit.
+	failed atomic.Bool
+}
+
+// touch keeps the replica awake for another while.
+func (r *Replica) touch() {
+	r.used.Store(true)
+	if r.awake.CompareAndSwap(false, true) {
+		r.woke.Store(time.Now().UnixNano())
+		r.restTimer.Reset(restAfter)
+	}
+}
+
+// Lighten has the replica save its pages if it holds many, since a large write is about to need the memory.
+func (r *Replica) Lighten() {
+	if r.pages.Dirty() > checkpointBytes/3 {
+		r.heavy.Store(true)
+		r.upkeep.Kick()
+	}
+}
+
+func (r *Replica) checkpointDue() bool {
+	builtUp := max(int64(r.pages.Dirty()), int64(r.log.State().GetBytes())-int64(r.logKept.Load()))
+	return r.heavy.Load() || builtUp > checkpointBytes || builtUp > pressedBytes && r.pressed() ||
+		r.State().Index > r.checkpointed.Load()+checkpointEntries
+}
+
+func (r *Replica) tidy() {
+	resting := !r.checkpointDue() && !r.used.Swap(false)
+	if resting && r.putOffCheckpoint() {
+		r.rest()
+		r.restTimer.Reset(time.Until(r.lastUsed.Add(recurEvery)))
+		return
+	}
+	pressed := r.pressed()
+	// On a full disk the log may be what has filled it, and retries would keep the replica from ever resting.
+	if resting || r.checkpointDue() || r.Full() {
+		err := r.checkpoint()
+		if r.failed.Store(err != nil); err != nil {
+			r.Logger.Warn("checkpoint failed; the log keeps the commits", "error", err)
+			resting = false
+		}
+	}
+	if r.failed.Load() || r.DiskFull() {
+		r.Unpin(r.checkpointed.Load()) // a slow copy can hold a second version of every page, and commits matter more
+	}
+	if pressed || r.DiskFull() {
+		r.giveBack()
+	} else if r.bloated() {
+		r.pages.Shrink()
+	}
+	if !resting {
+		r.lastUsed = time.Now()
+		r.restTimer.Reset(restAfter)
+		return
+	}
+	r.rest()
+	if _, pinned := r.KeepLog(r.State()); pinned < r.checkpointed.Load() {
+		r.restTimer.Reset(restAfter) // to trim the log once the transfer that holds it is over
+		return
+	}
+	r.rested = time.Now()
+	r.awake.Store(false)
+	if r.used.Load() {
+		r.touch()
+	}
+}
+
+// giveBack frees the disk that the log and rewritten pages took, without which not even a deletion may commit.
+// Only further commits would free it otherwise.
+func (r *Replica) giveBack() {
+	r.pages.Shrink()
+	if err := r.Disk.Shrink(entryKey(r.Strand, 0), entryKey(r.Strand, r.log.State().GetBaseIndex()+1)); err != nil {
+		r.Logger.Debug("the trimmed log still takes disk", "error", err)
+	}
+}
+
+// bloated reports whether the page file takes far more disk than rewriting the pages in use could need again soon.
+func (r *Replica) bloated() bool { return r.pages.Allocated() > r.UsedBytes()*5/4+checkpointBytes }
+
+// putOffCheckpoint reports whether an unused replica is likely to be written again soon.
+func (r *Replica) putOffCheckpoint() bool {
+	unsaved := r.State().Index - r.checkpointed.Load()
+	woke := time.Unix(0, r.woke.Load())
+	return woke.Sub(r.rested) < recurEvery && time.Since(r.lastUsed) < recurEvery &&
+		unsaved > 0 && unsaved <= fewEntries && r.pages.Dirty() <= fewPages*pages.Size
+}
+
+// rest gives up the replica's SQLite connections, file and caches.
+func (r *Replica) rest() {
+	r.Pool.Rest(r.Strand)
+	r.pages.Rest()
+	r.log.rest()
+	r.setTransient(0) // it would give back nothing, however pressed the others were
+	r.forgetRecent()
+}
+
+func (r *Replica) checkpoint() error {
+	defer r.heavy.Store(false)
+	defer r.noteUnsaved()
+	if state := r.State(); state.Damaged || state.Diverged {
+		return nil
+	} else if state.Index == r.checkpointed.Load() {
+		return r.trimLog(state.Index)
+	}
+	used := r.UsedBytes()
+	mark, err := r.pages.Checkpoint()
+	if err != nil {
+		return err
+	}
+	r.checkpointed.Store(mark.Index)
+	r.savedBytes.Store(used)
+	r.securing.Kick() // so that no older pages are kept for readers
+	return r.trimLog(mark.Index)
+}
+
+// trimLog drops the entries up to a checkpoint that no peer is likely to need.
+func (r *Replica) trimLog(checkpointed uint64) error {
+	defer func() { r.logKept.Store(r.log.State().GetBytes()) }()
+	keep, pinned := r.KeepLog(r.State())
+	if !keep {
+		return r.log.trim(checkpointed, 0)
+	}
+	head := r.pages.Head()
+	defer head.Release()
+	if r.log.State().GetBytes() > 2*maxLogBytes {
+		pinned = checkpointed // no receiver may hold the log for ever
+	}
+	keepBytes := min(max(uint64(engine.UsedBytes(head))/2, minLogBytes), maxLogBytes)
+	if r.DiskFull() {
+		pinned, keepBytes = checkpointed, minLogBytes
+	}
+	if err := r.log.trim(min(checkpointed, pinned), keepBytes); err != nil || !r.pressed() {
+		return err
+	}
+	return r.log.trim(min(checkpointed-min(checkpointed, pressedEntries), pinned), r.log.State().GetBytes()/2)
+}

@@ -1,0 +1,39 @@
+package follow
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/disk/store"
+	"github.com/strandline/strandline/internal/network/wire"
+	"github.com/strandline/strandline/internal/replication/catchup"
+	"github.com/strandline/strandline/internal/replication/feed"
+	"github.com/strandline/strandline/internal/state/local"
+)
+
+// ServePages answers a member that is copying the strand from this device. source knows whom else it might ask.
+func ServePages(ctx context.Context, s *local.Strand, source *feed.Source, to ids.Device, call *wire.Call) (*wire.Reply, error) {
+	state := s.Replica.State()
+	if err := state.Roster.MayGetPages(to, s.Device.Network.Level); err != nil {
+		return nil, err
+	}
+	body, err := s.Device.Donor.Serve(ctx, to, s.ID, catchup.Holdings{
+		Head: func() *store.Snapshot {
+			head, _ := s.Replica.Head() // nil says that it can't serve
+			return head.Snapshot
+		},
+		Log:      feed.Backlog{Replica: s.Replica, From: state.LogFrom(to)},
+		Peers:    func() []ids.Device { return source.Refer(fellows(s.Replica.State().Roster, to)) },
+		Pressing: state.Roster != nil && state.Roster.Devices[to].Storage,
+	}, call.GetPages())
+	if err != nil {
+		return nil, err
+	}
+	if s.Replica.State().History() != call.GetHistory() {
+		return nil, failure.New(failure.CatchingUp, "this device holds another history of the strand")
+	}
+	// The pages may be newer than the roster that admitted the request.
+	return &wire.Reply{Body: body}, cmp.Or(s.CheckMember(to), s.Replica.State().Roster.MayGetPages(to, s.Device.Network.Level))
+}

@@ -1,0 +1,183 @@
+// Package voting is a device's part as a storage member of one strand. It hosts the Raft group and, while that leads,
+// the sequencer. It also answers probes and roll calls, and takes or reclaims the device's seat.
+package voting
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/task"
+	"github.com/strandline/strandline/internal/basics/timing"
+	"github.com/strandline/strandline/internal/basics/uptime"
+	"github.com/strandline/strandline/internal/commit/consensus"
+	"github.com/strandline/strandline/internal/commit/sequencer"
+	"github.com/strandline/strandline/internal/state/local"
+	"github.com/strandline/strandline/internal/trust/roster"
+)
+
+// Shared is what all the seats of one node share.
+type Shared struct {
+	Cores *sequencer.Cores
+	// Memory is as in [sequencer.Options].
+	Memory int64
+	// Uptime is nil in a simulation, whose clock the machine's doesn't follow.
+	Uptime func() uptime.Reading
+	intake sequencer.Intake
+	// Liveness judges the other storage nodes, and elections paces this one's candidacies.
+	Liveness  *consensus.Liveness
+	elections consensus.Elections
+	// OldSeats are those that were on the disk when the node started. No other can have forgotten anything.
+	OldSeats map[uint64]bool
+	backlogs backlogs
+	uploads  uploads
+	scouts   scouts
+}
+
+// Options connect a [Seat] to the rest of its strand.
+type Options struct {
+	Shared *Shared
+	// RoleLock is held by whoever replaces the pages or changes who applies entries.
+	RoleLock task.LongLock
+	// Applied is called when Raft has advanced the replica, and when it stops.
+	Applied func()
+	// Expected is called when the group sends to this device, which doesn't vote.
+	Expected func()
+}
+
+// Seat is a device's place among the voters, which may be empty. It is safe for concurrent use.
+type Seat struct {
+	*local.Strand
+	shared            *Shared
+	roleLock          task.LongLock
+	applied, expected func()
+
+	// voter is nil unless the Raft group runs, and sequencer unless that leads.
+	voter     atomic.Pointer[voter]
+	sequencer atomic.Pointer[sequencer.Sequencer]
+	setback   atomic.Pointer[setback]
+	// leaderless says that the last search for a leader failed.
+	leaderless atomic.Bool
+	confirming atomic.Bool
+	// waking says that the askers wait for the node to look for a clone.
+	waking atomic.Bool
+	askers askers
+	doubt
+	// askedAt is the replica's index when a subscriber last asked for news.
+	askedAt atomic.Uint64
+	arrears arrears
+	uplink  uplink
+	// admitting is shared while a storage member's message is checked against the claims and delivered.
+	admitting sync.RWMutex
+	gossip    gossip
+}
+
+// NewSeat returns an empty Seat.
+func NewSeat(strand *local.Strand, o Options) *Seat {
+	return &Seat{
+		Strand: strand, shared: o.Shared, roleLock: o.RoleLock, applied: o.Applied, expected: o.Expected,
+		doubt:  doubt{proving: task.NewLongLock()},
+		uplink: uplink{unasked: rate.Sometimes{Interval: timing.Search}},
+	}
+}
+
+// Start starts the Raft group, unless the disk is still being checked or the last group has only just failed.
+// Either way [local.Strand.Changed] is called when that is over. The caller holds the role lock.
+func (s *Seat) Start(seat uint64) (started bool) {
+	if !s.Device.Witness.Settled() || !s.diskChecked() {
+		s.seekWitnesses()
+		return false
+	}
+	if b := s.setback.Load(); b != nil && time.Since(b.at) < b.pause() {
+		return false
+	}
+	state, m := s.Replica.State(), s.Membership()
+	v := &voter{Seat: s, seat: seat, disk: m.GetSeatDisk(), claimedAs: m.GetClaimedAs(), began: state.Index, beganAt: state.Position, shortages: rate.Sometimes{Interval: timing.Complaint}}
+	var err error
+	v.group, err = consensus.Open(consensus.Options{
+		Strand: s.ID, Key: s.Device.Key, Seat: seat, Applied: state.Index, Config: state.Config,
+		Floor: floorOf(m),
+		Log:   witnessedLog{s.Replica.Log(), s.Device.Witness, v.disk}, Host: v, Barred: v.barred, Logger: s.Log,
+		Liveness: s.shared.Liveness, Elections: &s.shared.elections,
+	})
+	if err != nil {
+		s.pauseVoting(err)
+		return false
+	}
+	v.group.SetStorage(storageSeats(state.Roster))
+	s.arrears.clear() // the history may be another
+	s.voter.Store(v)
+	s.reachFloor()
+	return true
+}
+
+// Continue passes the roster on to a group that runs under the given Raft id, and reports whether one does.
+// The caller holds the role lock.
+func (s *Seat) Continue(seat uint64, r *roster.Roster) bool {
+	v := s.voter.Load()
+	if v == nil || v.seat != seat || v.disk != s.Membership().GetSeatDisk() {
+		return false
+	}
+	v.group.SetStorage(storageSeats(r))
+	return true
+}
+
+// Stop returns once Raft applies no more entries. The caller holds the role lock.
+func (s *Seat) Stop() {
+	if v := s.voter.Swap(nil); v != nil {
+		v.group.Close()
+		s.applied()
+	}
+}
+
+// StopIfHalted ends a group that can't go on, and deals with the reason. The caller holds the role lock.
+func (s *Seat) StopIfHalted() {
+	if v := s.voter.Load(); v != nil && v.halted.Load() != nil {
+		s.Stop()
+		s.recoverFrom(v)
+	}
+}
+
+// Occupied reports whether this device runs Raft, as a learner or a voter.
+func (s *Seat) Occupied() bool { return s.voter.Load() != nil }
+
+// Current reports whether Raft keeps the replica up with the strand.
+func (s *Seat) Current() bool {
+	v := s.voter.Load()
+	return v != nil && !v.refusing.Load() && !s.arrears.overdue(s.Replica.State().Index)
+}
+
+// Status is the Raft group as an occupied seat sees it.
+type Status struct {
+	Leader ids.Device
+	// Voting says that this device is no learner, and Awake that the group has work.
+	Occupied, Voting, Awake bool
+	// Hung is as in [consensus.Status].
+	Hung bool
+}
+
+// Status is zero for an empty seat.
+func (s *Seat) Status() Status {
+	v := s.voter.Load()
+	if v == nil {
+		return Status{}
+	}
+	group := v.group.Status()
+	voting := s.Replica.State().Seat(v.seat).GetVoting() && v.halted.Load() == nil && v.disk == s.Device.Witness.Disk()
+	return Status{Occupied: true, Leader: group.Leader, Voting: voting, Awake: group.Awake, Hung: group.Hung}
+}
+
+// NoteSearch records whether a search for a majority of the voters has found one.
+func (s *Seat) NoteSearch(found bool) { s.leaderless.Store(!found) }
+
+// Leaderless reports whether this device votes, and has heard from no leader since it last failed to find one.
+func (s *Seat) Leaderless() bool { return s.leaderless.Load() && s.voter.Load() != nil }
+
+// Resign passes on the leadership of a busy strand, and reports whether it has begun to.
+func (s *Seat) Resign() bool {
+	v := s.voter.Load()
+	return v != nil && v.group.Resign()
+}

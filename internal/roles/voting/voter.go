@@ -1,0 +1,274 @@
+package voting
+
+import (
+	"errors"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/time/rate"
+
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/timing"
+	"github.com/strandline/strandline/internal/commit/consensus"
+	"github.com/strandline/strandline/internal/commit/sequencer"
+	"github.com/strandline/strandline/internal/disk/pages"
+	"github.com/strandline/strandline/internal/network/link"
+	"github.com/strandline/strandline/internal/network/wire"
+	"github.com/strandline/strandline/internal/replication/quota"
+	"github.com/strandline/strandline/internal/replication/replica"
+	"github.com/strandline/strandline/internal/trust/council"
+	"github.com/strandline/strandline/internal/trust/roster"
+	"github.com/strandline/strandline/internal/trust/witness"
+)
+
+// voter is one spell of voting. It is the host of the Raft group.
+type voter struct {
+	*Seat
+	group     *consensus.Group
+	seat      uint64
+	disk      uint64
+	claimedAs uint64 // as in the membership
+	began     uint64 // the index that had been applied
+	beganAt   uint64 // and the position
+	halted    atomic.Pointer[halt]
+	oversized sequencer.Oversized
+	lifetimes roster.Lifetimes
+	appends   appends
+	strain    atomic.Pointer[sequencer.Strain]
+	// rooms bound the strand's size, disks the pages that it has in use, and transients those that one write may change.
+	// memories say who could lead a larger write.
+	rooms, disks, transients, memories quota.Rooms
+	// distance is the round trip to this device's relay, as of the second in measured.
+	distance atomic.Int64
+	measured atomic.Int64
+	// counted is the second in which it last compared the voters' levels.
+	counted atomic.Int64
+	// confirmed is the period in which the voter last checked that it still is one.
+	confirmed atomic.Int64
+	// refusing says that it had no room for the last entries that it was sent, so that it is falling behind.
+	refusing atomic.Bool
+	// calling says that callOnCramped is at work.
+	calling atomic.Bool
+	// searches counts those for results that are under way.
+	searches atomic.Int32
+	// shortages paces the handovers that a lack of room or memory causes, since every voter may lack the same.
+	shortages rate.Sometimes
+}
+
+// meteredHandicap keeps the leader's traffic off a connection that someone pays for by the byte.
+const meteredHandicap = time.Second
+
+// witnessedLog raises the node's counter whenever a vote or an entry has become durable. It lets none be acknowledged
+// under a disk id that has ended.
+type witnessedLog struct {
+	*replica.Log
+	witness *witness.Witness
+	disk    uint64
+}
+
+var errDisowned = errors.New("this device's disk no longer answers for its seat")
+
+func (l witnessedLog) SyncWithin(d time.Duration) error {
+	err := l.Log.SyncWithin(d)
+	if l.witness.AwaitAlert(); l.witness.Disk() != l.disk {
+		return errDisowned
+	}
+	l.witness.Worked()
+	return err
+}
+
+func (v *voter) stop(h halt) {
+	v.halted.CompareAndSwap(nil, &h)
+	v.Changed()
+}
+
+// Halt implements [consensus.Host].
+func (v *voter) Halt(why consensus.Trouble, err error) { v.stop(halt{trouble: why, err: err}) }
+
+// stamp is the node's, with the claim under which this voter speaks.
+func (v *voter) stamp() *wire.Stamp {
+	stamp := v.Device.Witness.Stamp()
+	stamp.Incarnation = v.claimedAs
+	return stamp
+}
+
+// Send is Post for a message that has no deadline.
+func (v *voter) Send(to ids.Device, lane link.Lane, m *wire.Peer) {
+	v.Post(consensus.Message{To: to, Lane: lane, Peer: m})
+}
+
+// Post implements [consensus.Host]. A seat falls silent the moment that its disk is disowned.
+func (v *voter) Post(out consensus.Message) {
+	m := out.Peer
+	v.tellRoom(out.To, m, out.Lane == link.Steady)
+	v.gossip.tell(v.liveClaims(), out.To, m)
+	if state := v.Replica.State(); out.Lane == link.Steady && state.Usable() {
+		m.Applied, m.Checksum = state.Index, uint64(state.Checksum)
+	}
+	m.Stamp = v.stamp()
+	if m.GetStamp().GetDisk() == v.disk && out.To != v.Device.Self {
+		how := link.Message{Lane: out.Lane, Deadline: out.Deadline, Unhurried: out.Unhurried}
+		v.appends.unlessCrossing(v.Device.Network, out, func() { v.Transmit(out.To, &wire.Envelope{Body: &wire.Envelope_Peer{Peer: m}}, how) })
+	}
+}
+
+// receive takes another storage member's message. Raft compares only terms, which a voter that was rolled back
+// unnoticed can have given to two leaders. So a follower also compares its pages with its leader's.
+func (v *voter) receive(from ids.Device, m *wire.Peer) {
+	if v.claims().Oust(v.seat, &wire.Stamp{Disk: v.disk, Incarnation: v.claimedAs}) {
+		v.Halt(consensus.Forgetful, errClaimed)
+		return
+	}
+	v.hearRoom(from, m)
+	if v.group.Receive(from, m); v.refusing.Load() {
+		v.applied() // its subscribers must go elsewhere
+	}
+	if m.GetApplied() != 0 && v.group.Status().Leader == from {
+		v.Replica.Expect(m.GetApplied(), pages.Checksum(m.GetChecksum()))
+	}
+	v.yieldToNewer()
+}
+
+// Apply implements [consensus.Host].
+func (v *voter) Apply(entries []*raftpb.Entry) (*wire.Config, error) {
+	if err := v.Replica.Apply(entries); err != nil {
+		return nil, err
+	}
+	v.UseGrants()
+	if q := v.sequencer.Load(); q != nil {
+		q.Applied()
+	}
+	v.applied()
+	v.lifetimes.Watch(v.Replica.State().Roster)
+	v.Device.Metrics.Entries.Add(float64(len(entries)))
+	return v.Replica.State().Config, nil
+}
+
+// Lead implements [consensus.Host].
+func (v *voter) Lead(t consensus.Tenure) {
+	v.refusing.Store(false)
+	q := sequencer.New(sequencer.Options{
+		Strand: v.ID, Level: v.Device.Level, Term: t.Term, Replica: v.Replica, Pool: v.Device.Pool, Cores: v.shared.Cores, Memory: v.shared.Memory, Intake: &v.shared.intake,
+		Propose:     func(data []byte) (uint64, error) { return v.group.Propose(t, data) },
+		Abandon:     func() { v.group.Abandon(t) },
+		SeekResults: v.seekResults,
+		Short:       v.short,
+		CanGoOnWith: v.group.CanGoOnWith,
+		Countdown:   v.lifetimes.Countdown(),
+		Room:        gauge{v, &v.rooms},
+		Disks:       gauge{v, &v.disks},
+		Transients:  gauge{v, &v.transients},
+		Oversized:   &v.oversized, Strain: &v.strain, Seated: v.group.Seated, Now: v.votersTime, SoleClock: v.soleClock(v.beganAt, v.Replica.State().Position), Send: v.Strand.Send, Logger: v.Log,
+	})
+	v.sequencer.Store(q)
+	if v.Replica.State().Roster.Level < v.Device.Level {
+		q.Warm() // which raises the level
+	}
+	v.Device.Metrics.Tenures.Inc()
+	v.Go(v.answerAskers)
+}
+
+// short lets another voter try a transaction that this one can't run.
+func (v *voter) short(cause error) {
+	// The voters name their memory, so the lead need only go to one with more. That can't go round in a circle.
+	named := cause == sequencer.ErrShortOfMemory //nolint:errorlint // any failure with its code would match
+	if named {
+		own := sequencer.MemoryPages(v.shared.Memory)
+		fit := func(d ids.Device) bool { return v.memories.Of(d) > own && !v.Cramped(d) }
+		v.Go(func() { v.group.Offer(fit, timing.Complaint) })
+	}
+	v.shortages.Do(func() {
+		if v.Log.Warn("a transaction was refused for want of room or memory", "cause", cause); !named {
+			v.Go(func() { v.group.Resign() })
+		}
+	})
+}
+
+// Yield implements [consensus.Host].
+func (v *voter) Yield() {
+	if q := v.sequencer.Swap(nil); q != nil {
+		q.Stop()
+		v.GoCleanUp(q.Wait)
+	}
+}
+
+// Lonely implements [consensus.Host]. The group may have moved on without this seat.
+func (v *voter) Lonely() {
+	v.leaderless.Store(v.sequencer.Load() == nil)
+	go v.ProbeSoon()
+}
+
+// Distance implements [consensus.Host].
+func (v *voter) Distance() time.Duration {
+	if now := time.Now().Unix(); v.measured.Swap(now) != now {
+		var nearest time.Duration
+		for _, relay := range v.Device.Network.Relays(v.ID) {
+			if relay.Reserved && relay.RoundTrip > 0 && (nearest == 0 || relay.RoundTrip < nearest) {
+				nearest = relay.RoundTrip
+			}
+		}
+		// A relay is seldom timed, so its figure may date from an overload. No path through it can be shorter.
+		var longest time.Duration
+		for _, other := range v.otherVoters() {
+			longest = max(longest, v.Device.Network.Delay(other))
+		}
+		if longest > 0 {
+			nearest = min(nearest, longest)
+		}
+		if v.Device.Metered.Load() {
+			nearest += meteredHandicap
+		}
+		if nearest += v.slowness(); v.sequencer.Load() == nil && v.stranded() {
+			nearest = 0 // a follower that remote members couldn't find must not draw the lead
+		}
+		v.distance.Store(int64(nearest))
+	}
+	return time.Duration(v.distance.Load())
+}
+
+// slowness is what a voter that couldn't keep up adds to its distance: while that lasts, and long after it has passed the lead on.
+// So under a load that none can carry, each is tried once, and then the lead stays unless another was twice as quick.
+func (v *voter) slowness() time.Duration {
+	// With so few paces, a server that is merely busy never differs enough from another for the lead to move.
+	const paces, remembered = 20, time.Hour
+	strain := v.strain.Load()
+	if strain == nil || time.Since(strain.At) > remembered || v.sequencer.Load() != nil && !strain.Lasts() {
+		return 0
+	}
+	return min(paces*strain.Pace, meteredHandicap)
+}
+
+// DiskFull implements [consensus.Host].
+func (v *voter) DiskFull() bool { return v.Replica.Full() }
+
+// Cramped implements [consensus.Host].
+func (v *voter) Cramped(d ids.Device) bool { return v.rooms.Of(d) <= v.Replica.Pages().Count() }
+
+func (s *Seat) votersTime() (earliest, latest time.Time) {
+	return s.Device.Witness.Time(s.otherVoters())
+}
+
+// soleClock returns the source of what an only voter knows of the time, in a tenure that begins at a position.
+func (s *Seat) soleClock(votesSince, leadsSince uint64) func() roster.SoleClock {
+	return func() (c roster.SoleClock) {
+		if s.shared.Uptime != nil {
+			c.Uptime = s.shared.Uptime()
+		}
+		if c.LeadsSince = leadsSince; len(s.otherVoters()) > 0 {
+			return c
+		}
+		c.Voter, c.Steady, c.VotesSince = s.Device.Self, s.Device.Witness.SteadyTime(), votesSince
+		for _, relay := range s.Device.Network.Relays(s.ID) {
+			if !relay.Time.IsZero() {
+				c.Relays = append(c.Relays, relay.Time)
+			}
+		}
+		return c
+	}
+}
+
+func (s *Seat) otherVoters() []ids.Device {
+	return slices.DeleteFunc(council.Devices(s.Replica.State().Council()), func(d ids.Device) bool { return d == s.Device.Self })
+}

@@ -1,0 +1,115 @@
+package voting
+
+import (
+	"context"
+	"slices"
+
+	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/timing"
+	"github.com/strandline/strandline/internal/disk/store"
+	"github.com/strandline/strandline/internal/network/wire"
+	"github.com/strandline/strandline/internal/trust/council"
+)
+
+var (
+	errAccused = failure.New(failure.Invalid, "this device's disk is known to be an old one, or another copy of it has run, so nobody can vouch for it. "+
+		"It votes again once the other storage devices have brought it up to date")
+	errBusy    = failure.New(failure.CatchingUp, "this device is copying the strand; try again when that is done")
+	errUnasked = failure.New(failure.CatchingUp, "this device has yet to look for its disk's mark at its relays; try again when it is not suspended")
+)
+
+// Awaited returns the voters whose answers this device is waiting for, if [Seat.Vouch] would do in their place.
+func (s *Seat) Awaited() []ids.Device {
+	if s.Occupied() || !s.InDoubt() || s.accused() {
+		return nil
+	}
+	awaited := council.Devices(s.Courier.Voters())
+	if last := s.latest.Load(); last != nil {
+		awaited = slices.Clone(last.absent)
+	}
+	return slices.DeleteFunc(awaited, func(d ids.Device) bool { return d == s.Device.Self })
+}
+
+// AwaitsOperator reports whether this device is an only voter whose folder has been moved or restored, for all that it can tell.
+func (s *Seat) AwaitsOperator() bool {
+	return s.isOnlyVoter() && s.InDoubt() && !s.accused() && s.Device.Witness.FateOf(s.Membership().GetSeatDisk()).Change == store.Copied
+}
+
+// accused reports whether a seal, mark, stamp or claim shows that the seat has been further on than this disk, or has another holder.
+func (s *Seat) accused() bool {
+	m, w := s.Membership(), s.Device.Witness
+	return w.FateOf(m.GetSeatDisk()).Change == store.Replaced || s.isSuperseded(m)
+}
+
+// Vouch takes the operator's word that this disk holds all that the device last had, and that no other copy of it will run.
+// It reports whether that has ended a doubt. The word is for this once, and evidence that comes later still stops the voter.
+func (s *Seat) Vouch(ctx context.Context) (vouched bool, err error) {
+	if s.AwaitsLog() {
+		err := s.dropFloor(ctx)
+		return err == nil, err
+	}
+	if !s.InDoubt() && s.diskChecked() {
+		return false, nil
+	}
+	w := s.Device.Witness
+	if !w.Settled() {
+		return false, store.ErrFull
+	}
+	asking, cancel := context.WithTimeoutCause(ctx, timing.Pursuit, errUnasked)
+	defer cancel()
+	if err := s.Replica.Advanced().Until(asking, func() bool { return w.Asked(true) }); err != nil {
+		return false, err
+	}
+	if err := s.proving.LockUnless(ctx); err != nil {
+		return false, err
+	}
+	defer s.proving.Unlock()
+	if s.MayReclaimNow() {
+		s.reclaim(ctx) // the voters that are there may know better than the operator, or may all be there
+	}
+	if ctx.Err() != nil {
+		return false, context.Cause(ctx)
+	}
+	before, disk := s.Membership(), w.Disk()
+	switch {
+	case !s.InDoubt():
+		return false, nil
+	case s.accused():
+		return false, errAccused
+	}
+	// The seat goes on under its last claim, so that a later one by another copy still stops it. Only a moved folder can't.
+	if last := s.claims().On(before.GetSeat()); last != nil && last.GetDisk() != disk {
+		if _, err := s.stake(ctx, before.GetSeat(), disk); err != nil {
+			return false, err
+		}
+	}
+	if err := s.retake(ctx, before, disk, s.Replica.Log().State().GetTerm(), floorOf(before), before.GetFloorAfterLoss()); err != nil {
+		return false, err
+	}
+	s.Log.Warn("this device votes again on its operator's word that its disk was not restored")
+	if s.AwaitsLog() {
+		return true, s.dropFloor(ctx)
+	}
+	return true, nil
+}
+
+// AwaitsLog reports whether this voter is below the floor of its roll call, only in case its disk has gone back.
+func (s *Seat) AwaitsLog() bool {
+	return s.BelowFloor() && !s.Membership().GetFloorAfterLoss() && s.Facts().Seated() && s.diskChecked()
+}
+
+// dropFloor frees the vote of a disk that has forgotten nothing. The voter that had the better log may have gone.
+func (s *Seat) dropFloor(ctx context.Context) error {
+	if !s.roleLock.LockWithin(timing.Answer) {
+		return errBusy
+	}
+	defer s.Changed()
+	defer s.roleLock.Unlock()
+	s.Stop()
+	return s.RememberWithin(ctx, func(m *wire.Membership) {
+		if !m.GetFloorAfterLoss() {
+			m.FloorTerm, m.FloorIndex = 0, 0
+		}
+	})
+}

@@ -1,0 +1,73 @@
+package caps
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"github.com/strandline/strandline/internal/basics/failure"
+)
+
+func TestParse(t *testing.T) {
+	for text, want := range map[string]string{
+		"":                                       "",
+		" Admin , read,,":                        "read,admin",
+		"update:B,insert: Pay ,INSERT:pay,write": "write,insert:pay,update:b",
+		"delete:Été":                             "delete:Été",
+	} {
+		if got, err := Parse(text); err != nil || got.String() != want {
+			t.Errorf("Parse(%q) = %q, %v; want %q", text, got, err, want)
+		}
+	}
+	for _, text := range []string{"root", "insert", "insert:", "read:t", "insert:strand_members", "delete:a\nb", strings.Repeat("read,", maxText)} {
+		if _, err := Parse(text); !errors.Is(err, failure.Invalid) {
+			t.Errorf("Parse(%.20q) gave %v", text, err)
+		}
+	}
+}
+
+func TestCovers(t *testing.T) {
+	for _, c := range []struct {
+		held, wanted string
+		covers       bool
+	}{
+		{"admin", "read,write,schema,invite,devices,admin,delete:t", true},
+		{"admin", "storage", false},
+		{"write,schema,invite,devices", "admin", false},
+		{"write", "read,insert:t", true},
+		{"write", "schema", false},
+		{"insert:t", "read", true},
+		{"insert:t,update:t,delete:t", "write", false},
+		{"insert:t", "update:t", false},
+		{"insert:tt", "insert:t", false},
+		{"invite", "read", false},
+		{"", "", true},
+	} {
+		if got := MustParse(c.held).Covers(MustParse(c.wanted)); got != c.covers {
+			t.Errorf("%q covers %q: %v", c.held, c.wanted, got)
+		}
+	}
+}
+
+func TestOperations(t *testing.T) {
+	s := MustParse("insert:pay,storage,insert:say,insert:pay").With(Invite).Without(Storage)
+	if s != MustParse("invite,insert:pay,insert:say") {
+		t.Errorf("got %q", s)
+	}
+	if !s.Allows(Insert, "PAY") || s.Allows(Update, "pay") || s.Allows(Insert, "pa") || s.Has(Read|Write) {
+		t.Errorf("%q allows the wrong things", s)
+	}
+}
+
+func FuzzParse(f *testing.F) {
+	f.Add("read, insert:a:b,admin")
+	f.Fuzz(func(t *testing.T, text string) {
+		s, err := Parse(text)
+		if err != nil {
+			return
+		}
+		if again, err := Parse(s.String()); err != nil || again != s || !again.Covers(s) {
+			t.Errorf("%q became %q, then %q (%v)", text, s, again, err)
+		}
+	})
+}

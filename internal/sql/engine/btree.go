@@ -1,0 +1,108 @@
+package engine
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"github.com/strandline/strandline/internal/disk/pages"
+)
+
+// This file reads what SQL can't show of a b-tree. See "B-tree Pages" and "Record Format" in SQLite's file format.
+// Page numbers count from 1, as SQLite's do.
+
+// The first byte of a b-tree page gives its kind.
+const interiorIndex, interiorTable, leafIndex, leafTable = 2, 5, 10, 13
+
+var errMalformedTree = errors.New("a table is malformed")
+
+// cell is the start of a record, and the page on which it goes on, or 0.
+type cell struct {
+	local    []byte
+	overflow uint32
+}
+
+// contentsOf returns a b-tree page's children and records.
+func contentsOf(page *pages.Page) (children []uint32, cells []cell) {
+	const minLocal = (pages.Size-12)*32/255 - 23
+	short := func(at int) int { return int(binary.BigEndian.Uint16(page[at:])) }
+	kind, header, maxLocal := page[0], 8, (pages.Size-12)*64/255-23
+	interior := kind == interiorIndex || kind == interiorTable
+	if interior {
+		children, header = append(children, binary.BigEndian.Uint32(page[header:])), 12
+	} else if kind == leafTable {
+		maxLocal = pages.Size - 35
+	}
+	for i := range short(3) {
+		at := short(header + 2*i)
+		if interior {
+			children, at = append(children, binary.BigEndian.Uint32(page[at:])), at+4
+		}
+		if kind == interiorTable {
+			continue
+		}
+		size, at := readVarint(page[:], at) // no row comes near its limit of 256 MiB
+		if kind == leafTable {              // the row id follows, in up to nine bytes
+			for last := at + 8; at < last && page[at] >= 0x80; {
+				at++
+			}
+			at++
+		}
+		if size <= maxLocal {
+			cells = append(cells, cell{local: page[at : at+size]})
+			continue
+		}
+		local := minLocal + (size-minLocal)%(pages.Size-4)
+		if local > maxLocal {
+			local = minLocal
+		}
+		cells = append(cells, cell{page[at : at+local], binary.BigEndian.Uint32(page[at+local:])})
+	}
+	return children, cells
+}
+
+// shortestRecord returns the fewest fields that a record of a b-tree has, or else most.
+func shortestRecord(src pages.Source, root uint32, most int) (int, error) {
+	var page pages.Page
+	for left, visited := []uint32{root}, uint32(0); len(left) > 0; visited++ {
+		number := left[len(left)-1]
+		if number < 2 || number > src.Count() || visited > src.Count() {
+			return 0, errMalformedTree
+		}
+		if err := src.Read(number-1, &page); err != nil {
+			return 0, err
+		}
+		children, cells := contentsOf(&page)
+		left = append(left[:len(left)-1], children...)
+		for _, c := range cells {
+			fields, err := c.fields(src)
+			if err != nil {
+				return 0, err
+			}
+			most = min(most, fields)
+		}
+	}
+	return most, nil
+}
+
+// fields counts the numbers in a record's header, but for the first, which is the header's size.
+func (c cell) fields(src pages.Source) (n int, _ error) {
+	size, start := readVarint(c.local, 0)
+	header := slices.Clip(c.local)
+	for next := c.overflow; len(header) < size; {
+		var page pages.Page
+		if next < 2 || next > src.Count() {
+			return 0, errMalformedTree
+		}
+		if err := src.Read(next-1, &page); err != nil {
+			return 0, err
+		}
+		header, next = append(header, page[4:]...), binary.BigEndian.Uint32(page[:])
+	}
+	for _, b := range header[start:max(start, size)] {
+		if b < 0x80 {
+			n++
+		}
+	}
+	return n, nil
+}

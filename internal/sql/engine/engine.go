@@ -1,0 +1,65 @@
+// Package engine runs SQLite over pages.
+//
+// A device runs a transaction on a snapshot with a [Tx], whose writes go to a private overlay. The Tx records
+// each statement with a digest of what the application saw. That record is a program. The leader's [Writer]
+// replays programs on the head of the order, and commits one only if every digest matches: the application would
+// then have done just the same at that place in the order. A [OneShot] program showed the application nothing,
+// so it can't conflict.
+//
+// Programs are untrusted. Capabilities, constraints and limits are enforced wherever one runs, and only the
+// Writer's verdict counts. The package knows nothing of the network or the disk.
+package engine
+
+import (
+	"time"
+
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/disk/pages"
+)
+
+// Base is committed state. Equal Strand and Index mean equal pages. Along one Epoch, Index only grows.
+type Base struct {
+	Strand       ids.Strand
+	Epoch, Index uint64
+	Pages        pages.Source
+	// Provisional says that Pages is committed state plus pages from [Pool.Rehearse], so Index doesn't identify it.
+	Provisional bool
+}
+
+// Budget bounds one program. A zero field sets no bound.
+type Budget struct {
+	// Time bounds the processor time that the program uses. Waiting for a core or a disk doesn't count, nor does a pause.
+	Time time.Duration
+	// SchemaTime replaces Time, if it is longer, once a permitted schema change starts.
+	SchemaTime time.Duration
+	// Elapsed bounds the time that passes, in place of Time. Running out of it says nothing about the program.
+	Elapsed time.Duration
+	// MaxPages is the strand's size limit. A program that doesn't grow the database still works at or past it.
+	MaxPages uint32
+	// MaxDirtyPages bounds the pages that the program changes.
+	MaxDirtyPages int
+	// MaxResult lowers the bound on a one-shot program's results, in bytes.
+	MaxResult int
+	// ProvesSuspects lets it spend the time to prove sound what the leader has yet to check. That suits no run that gives a verdict.
+	ProvesSuspects bool
+}
+
+// Outcome is the verdict on one program.
+type Outcome struct {
+	// Results is what a one-shot program produced, for [DecodeResults].
+	Results []byte
+	// Err is a *failure.Error if the program is refused: conflict, rejected, sql, forbidden or too_large.
+	// If [IsShortage], it is no verdict, and running the program later or elsewhere may succeed.
+	// Any other error is a fault of this machine, such as an unreadable page, and no verdict.
+	Err error
+	// OutOfTime reports that Err is too_large only because the budget's Time or Elapsed ran out.
+	OutOfTime bool
+	// OutOfPages reports that Err is too_large because of the budget's MaxPages or MaxDirtyPages, and OutOfDirtyPages that it was the second.
+	OutOfPages, OutOfDirtyPages bool
+	// OutOfResults reports that Err is too_large because of the size of the results.
+	OutOfResults bool
+	// Wrote reports that the program committed, rather than failing or only being validated.
+	Wrote bool
+	// Restored is set if a [Writer] has committed a restore. It is zero unless the file was an export, and unchanged.
+	Restored *Mark
+}

@@ -1,0 +1,197 @@
+package engine
+
+import (
+	"encoding/binary"
+	"fmt"
+	"io"
+
+	"github.com/ncruces/go-sqlite3"
+
+	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/disk/pages"
+)
+
+// file is the database as one connection sees it: a source that it never changes, under the pages that the
+// open transaction has written. Whatever happens to the connection, dropping those pages undoes the transaction.
+type file struct {
+	private
+	base    pages.Source
+	written map[uint32]*pages.Page
+	count   uint32
+	spare   []*pages.Page
+
+	// first is the base's page 0, which SQLite reads in pieces before each transaction.
+	first pages.Page
+	// buffer keeps the source's code away from SQLite's memory, which the watchdog may freeze.
+	buffer pages.Page
+	ahead  readAhead
+
+	// observer, if set, is shown each page that SQLite reads.
+	observer *schemaPages
+
+	maxCount     uint32 // 0 means no limit
+	maxWritten   int    // likewise
+	scratchBytes int64
+	// spareDir takes the temporary files for which TMPDIR has no room. Phones and containers often have none.
+	spareDir string
+
+	// err explains the last I/O error that SQLite was given: a limit that was passed, or a fault of the source.
+	err error
+	// outOfPages says that the limit was maxCount or maxWritten, and outOfWritten that it was the second.
+	outOfPages, outOfWritten bool
+}
+
+// maxSpare bounds the page buffers kept for the next transaction.
+const maxSpare = 64
+
+func newFile(spareDir string) *file {
+	return &file{written: map[uint32]*pages.Page{}, spareDir: spareDir}
+}
+
+// attach puts the file on base, with nothing written.
+func (f *file) attach(base pages.Source) error {
+	f.base, f.count, f.first, f.ahead = base, base.Count(), pages.Page{}, readAhead{}
+	f.forgetWritten()
+	if f.count > 0 {
+		if err := base.Read(0, &f.first); err != nil {
+			return fmt.Errorf("read page 0: %w", err)
+		}
+	}
+	return nil
+}
+
+func (f *file) forgetWritten() {
+	if len(f.written) > maxSpare {
+		f.written = map[uint32]*pages.Page{} // clearing a large map would cost its size every time
+	} else if len(f.written) > 0 {
+		clear(f.written)
+	}
+}
+
+// stock sets aside buffers for a typical transaction. Allocating them in the middle of one costs more: whenever the
+// runtime samples an allocation, it has to unwind SQLite's enormous interpreter function.
+func (f *file) stock() {
+	for len(f.spare) < 16 {
+		f.spare = append(f.spare, new(pages.Page))
+	}
+}
+
+// schemaCookie is the base's count of schema changes. It is comparable only along one history.
+func (f *file) schemaCookie() uint32 { return binary.BigEndian.Uint32(f.first[40:]) }
+
+// moveTo hands the written pages to changes, which must be the top layer of the file's base.
+func (f *file) moveTo(changes *pages.Changes) {
+	// SQLite skips some new pages, such as the one that holds its lock bytes.
+	for n := changes.Count; n < f.count; n++ {
+		if f.written[n] == nil {
+			f.written[n] = pages.Blank
+		}
+	}
+	for n, page := range f.written {
+		if old := changes.Pages[n]; old != nil && old != pages.Blank && len(f.spare) < maxSpare {
+			f.spare = append(f.spare, old)
+		}
+		if changes.Pages[n] = page; n == 0 {
+			f.first = *page
+		}
+	}
+	changes.Count = f.count
+	f.forgetWritten()
+}
+
+func (f *file) ReadAt(p []byte, off int64) (int, error) {
+	if off/pages.Size >= int64(f.count) {
+		return 0, io.EOF
+	}
+	n := uint32(off / pages.Size)
+	page := f.written[n]
+	switch {
+	case page != nil:
+	case n == 0:
+		page = &f.first
+	case n >= f.base.Count():
+		clear(p)
+		return len(p), nil
+	default:
+		if page = pages.Borrow(f.base, n); page != nil {
+			break
+		}
+		if page = f.ahead.page(f.base, n); page != nil {
+			break
+		}
+		page = &f.buffer
+		if err := f.base.Read(n, page); err != nil {
+			f.err = fmt.Errorf("read page %d: %w", n, err)
+			return 0, sqlite3.IOERR_READ
+		}
+	}
+	if f.observer != nil {
+		f.observer.add(n, page)
+	}
+	return copy(p, page[off%pages.Size:]), nil
+}
+
+func (f *file) WriteAt(p []byte, off int64) (int, error) {
+	if len(p) != pages.Size || off%pages.Size != 0 {
+		return 0, sqlite3.IOERR_WRITE
+	}
+	n := uint32(off / pages.Size)
+	page := f.written[n]
+	if page == nil {
+		if err := f.checkLimits(n); err != nil {
+			f.outOfPages = true
+			return 0, f.refuse(err)
+		}
+	}
+	f.count = max(f.count, n+1)
+	if page == nil || page == pages.Blank {
+		switch last := len(f.spare) - 1; {
+		case *(*pages.Page)(p) == *pages.Blank:
+			f.written[n] = pages.Blank
+			return len(p), nil
+		case last >= 0:
+			page, f.spare = f.spare[last], f.spare[:last]
+		default:
+			page = new(pages.Page)
+		}
+		f.written[n] = page
+	}
+	copy(page[:], p)
+	clearUnused(n, page)
+	return len(p), nil
+}
+
+func (f *file) checkLimits(n uint32) error {
+	const pagesPerMiB = 1 << 20 / pages.Size
+	switch {
+	case f.maxCount > 0 && n >= f.maxCount && n >= f.base.Count():
+		return failure.New(failure.TooLarge, "the strand has reached its size limit, which for this member is %.0f MiB: delete something to make room",
+			float64(f.maxCount)/pagesPerMiB)
+	case f.maxWritten > 0 && len(f.written) >= f.maxWritten:
+		f.outOfWritten = true
+		return failure.New(failure.TooLarge, "the transaction changes more than %g MiB of pages: split it into several",
+			float64(f.maxWritten)/pagesPerMiB)
+	}
+	return nil
+}
+
+// refuse notes the first reason for failing, and returns the error to give SQLite.
+func (f *file) refuse(reason error) error {
+	if f.err == nil {
+		f.err = reason
+	}
+	return sqlite3.FULL
+}
+
+func (f *file) Truncate(size int64) error {
+	f.count = uint32(size / pages.Size)
+	for n := range f.written {
+		if n >= f.count {
+			delete(f.written, n)
+		}
+	}
+	return nil
+}
+
+func (f *file) Size() (int64, error) { return int64(f.count) * pages.Size, nil }
+func (*file) Close() error           { return nil }

@@ -1,0 +1,135 @@
+package engine
+
+import (
+	"errors"
+	"slices"
+	"strings"
+
+	"github.com/ncruces/go-sqlite3"
+
+	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/sql/caps"
+	"github.com/strandline/strandline/internal/sql/sqltext"
+)
+
+// ownCatalogs maps the tables that list a database's objects to the column that names each one's table.
+var ownCatalogs = map[string]string{"sqlite_master": "tbl_name", "sqlite_schema": "tbl_name", "pragma_table_list": "name"}
+
+// withoutSystemTables rewrites a query of the schema so that it lists only the members' own objects. Migration tools
+// would otherwise try to drop the system's. A common table expression takes the catalog's name, which leaves the query's
+// own text, and so its column names, as they are. It returns "" if there is nothing to hide.
+func withoutSystemTables(sql string, s *sqltext.Shape) string {
+	if s.Pragma == "table_list" && !s.HasValue {
+		sql = "SELECT * FROM pragma_table_list"
+	}
+	l := sqltext.Lexer{Text: sql}
+	l.SkipSemicolons()
+	start := l
+	if verb := l.Next(); s.Class != sqltext.ClassQuery || !verb.Is("select") && !verb.Is("with") {
+		return ""
+	}
+	var catalogs []string
+	for t := l.Next(); t.Kind != sqltext.TokenEnd; t = l.Next() {
+		switch {
+		case t.Is("rowid"), t.Is("_rowid_"), t.Is("oid"):
+			return "" // which only the real table has
+		case t.Kind == sqltext.TokenString || len(t.Text) < len("sqlite_master"):
+		case ownCatalogs[t.Name()] != "" && !l.Accept("("):
+			catalogs = addName(catalogs, t.Name())
+		}
+	}
+	if catalogs == nil {
+		return ""
+	}
+	for i, name := range catalogs {
+		catalogs[i] = name + " AS NOT MATERIALIZED (SELECT * FROM main." + name + " WHERE " + ownCatalogs[name] + " NOT GLOB '" + sqltext.SystemPrefix + "*')"
+	}
+	joint := " "
+	if start.Accept("with") {
+		start.Accept("recursive") // a word that SQLite doesn't need
+		joint = ", "
+	}
+	return "WITH " + strings.Join(catalogs, ", ") + joint + sql[start.End:]
+}
+
+// screenPrivateNames backs up the authorizer, which isn't told of a table that is only joined with USING.
+//
+// SQLite takes a string for a name wherever a name belongs. In a definition, which isn't resolved until it is used, the
+// prefix is therefore refused in any form. In other statements, [conn.screenPrivateTables] tells names from data.
+func screenPrivateNames(l sqltext.Lexer, definition bool) error {
+	for t := l.Next(); t.Kind != sqltext.TokenEnd; t = l.Next() {
+		if len(t.Text) < len(sqltext.PrivatePrefix) {
+			continue
+		}
+		if definition && strings.Contains(t.Name(), sqltext.PrivatePrefix) || t.Kind != sqltext.TokenString && t.IsPrivate() {
+			return errPrivate(t.Name())
+		}
+	}
+	return nil
+}
+
+// hasPrivateString reports whether a statement has a string that may be the name of a private table, or only data.
+func hasPrivateString(sql string) bool {
+	l := sqltext.Lexer{Text: sql}
+	for t := l.Next(); t.Kind != sqltext.TokenEnd; t = l.Next() {
+		if t.Kind == sqltext.TokenString && t.IsPrivate() {
+			return true
+		}
+	}
+	return false
+}
+
+// screenPrivateTables refuses a statement whose code opens a private table. It may name one by a string, or reach it through
+// a view or trigger. No such definition can be made now, but the first release let some through, so a strand may hold one.
+// It can still be dropped.
+func (c *conn) screenPrivateTables(p *prepared) error {
+	if c.namesPrivate == nil {
+		if err := c.findPrivateViews(); err != nil {
+			return err
+		}
+	}
+	if p.stmt == nil || p.Pragma != "" || p.Class == sqltext.ClassSchema && p.Action != "create" && p.Verb == "" || !*c.namesPrivate && !hasPrivateString(p.text) {
+		return nil
+	}
+	l := sqltext.Lexer{Text: p.text}
+	l.SkipSemicolons()
+	l.AcceptExplain()
+	tables, err := c.tablesOpened(&prepared{text: p.text[l.End:], params: p.params})
+	if i := slices.IndexFunc(tables, sqltext.IsPrivate); i >= 0 {
+		return errPrivate(tables[i])
+	}
+	return err
+}
+
+// findPrivateViews lists the views that read a private table. FTS5 compiles its own statements on a view that is its
+// content, and only the authorizer sees those.
+func (c *conn) findPrivateViews() error {
+	found, err := c.query(`SELECT 1 FROM main.sqlite_schema WHERE type IN ('view', 'trigger') AND instr(lower(sql), ?)`, sqltext.PrivatePrefix)
+	var views [][]any
+	if len(found) > 0 {
+		views, err = c.query(`SELECT name FROM main.sqlite_schema WHERE type = 'view'`)
+	}
+	if err != nil {
+		return err
+	}
+	c.privateViews = nil
+	for _, view := range views {
+		tables, err := c.tablesOpened(&prepared{text: "SELECT * FROM main." + sqlite3.QuoteIdentifier(text(view[0]))})
+		if err != nil && !errors.Is(err, failure.SQL) { // a view that doesn't compile reads nothing
+			return err
+		}
+		if slices.ContainsFunc(tables, sqltext.IsPrivate) {
+			c.privateViews = append(c.privateViews, caps.Fold(text(view[0])))
+		}
+	}
+	c.namesPrivate = new(len(found) > 0)
+	return nil
+}
+
+// forbidPrivateView is asked about the statements that SQLite compiles while a member's runs.
+func (c *conn) forbidPrivateView(name string) *failure.Error {
+	if c.compiling != nil || len(c.privateViews) == 0 || !slices.Contains(c.privateViews, caps.Fold(name)) {
+		return nil
+	}
+	return failure.New(failure.Forbidden, "the view %s reads a table that is private to the system", name)
+}

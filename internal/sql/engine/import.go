@@ -1,0 +1,346 @@
+package engine
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"os"
+	"path/filepath"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/ncruces/go-sqlite3"
+
+	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/disk/pages"
+	"github.com/strandline/strandline/internal/sql/sqltext"
+)
+
+const sqliteMagic = "SQLite format 3\x00"
+
+// Import turns a SQLite database, in any journal mode and with any page size, or a SQL script, into the pages of a new
+// strand. An export's system tables are dropped, and any other object that a strand can't use is an error.
+// The pages live in tmp until cleanUp is called.
+func Import(ctx context.Context, path string, tmp TempSpace) (src pages.Source, cleanUp func() error, err error) {
+	dir, err := importFolder(path, tmp.Dir)
+	if err != nil {
+		return nil, nil, err
+	}
+	var file *pageFile
+	target := filepath.Join(dir, "pages")
+	if _, err = importInto(ctx, path, target, tmp); err == nil {
+		file, err = openPageFile(target)
+	}
+	if err == nil {
+		if err = tmp.check(UsedBytes(file)); err != nil { // the strand's own pages are a second copy
+			_ = file.Close() // only read
+		}
+	}
+	if err != nil {
+		_ = os.RemoveAll(dir)
+		return nil, nil, describeImportError(ctx, path, err)
+	}
+	return file, func() error { return errors.Join(file.Close(), os.RemoveAll(dir)) }, nil
+}
+
+func importFolder(path, tmpDir string) (string, error) {
+	_ = os.Mkdir(tmpDir, 0o700) // it may exist, and any other failure shows below
+	dir, err := os.MkdirTemp(tmpDir, "import-")
+	if err != nil {
+		return "", fmt.Errorf("import %s: %w", path, err)
+	}
+	return dir, nil
+}
+
+func describeImportError(ctx context.Context, path string, err error) error {
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	code := blameFor(err)
+	if f, ok := errors.AsType[*failure.Error](err); ok {
+		code = f.Code
+	}
+	return failure.New(code, "import %s: %v", path, err)
+}
+
+// origin says whether a file is a strand's export, or a dump of one, and who that strand's members are.
+type origin struct {
+	exported bool
+	members  [][]any
+	// mark is set if it is an export that is unchanged, and sound if nothing in that was in quarantine.
+	mark  Mark
+	sound bool
+}
+
+// readOrigin describes the file of which f is a copy, given that file's header.
+func (f *plainFile) readOrigin(header string) (origin, error) {
+	exported, err := f.isExport()
+	if !exported {
+		return origin{}, err
+	}
+	mark := f.readMark(header)
+	suspects, unlisted := f.query(`SELECT 1 FROM ` + quarantineView)
+	members, err := f.query(`SELECT id FROM strand_members`)
+	return origin{exported: true, members: members, mark: mark, sound: mark != Mark{} && unlisted == nil && len(suspects) == 0}, err
+}
+
+func importInto(ctx context.Context, path, target string, tmp TempSpace) (o origin, err error) {
+	input, err := os.Open(path)
+	if err != nil {
+		return o, err
+	}
+	defer func() { _ = input.Close() }() // only read
+	script := bufio.NewReader(input)
+	peeked, _ := script.Peek(validFor) // a shorter file is a script
+	header := string(peeked)
+	isScript := !strings.HasPrefix(header, sqliteMagic)
+	if isScript {
+		err = withFile(ctx, target, "rwc", func(f *plainFile) error { return tmp.bounding(f, func() error { return f.runScript(script) }) })
+		if err == nil {
+			err = withFile(ctx, target, "rwc", (*plainFile).checkUsable)
+		}
+	} else if path, err = seekable(input, script, target+"-piped", tmp); err == nil {
+		err = withFile(ctx, path, "ro", func(f *plainFile) error {
+			if err := cmp.Or(f.checkUsable(), f.checkWhole(path), tmp.checkCopyOf(f)); err != nil {
+				return err
+			}
+			return f.copyWithRowIDs(ctx, path, target)
+		})
+	}
+	if err == nil {
+		err = withFile(ctx, target, "rwc", func(f *plainFile) (err error) {
+			if o, err = f.readOrigin(header); err != nil {
+				return err
+			}
+			ambiguous := column.hasAmbiguousDefault
+			if !isScript && !o.exported {
+				ambiguous = column.isAmbiguousElsewhere
+			}
+			if err := f.checkDefaults(target, ambiguous); err != nil {
+				return err
+			}
+			if err := f.becomeStrand(o.exported); err != nil || !o.sound {
+				return err
+			}
+			return f.exec(quarantineOf(nil))
+		})
+	}
+	return o, err
+}
+
+// checkWhole refuses a file that ends within its last page, which SQLite would fill up with zeros.
+func (f *plainFile) checkWhole(path string) error {
+	info, err := os.Stat(path)
+	if err != nil {
+		return err
+	}
+	// A file that lacks whole pages may have them in its WAL, and SQLite notices if it doesn't.
+	cut, err := f.query(fmt.Sprintf(`SELECT 1 FROM pragma_page_size, pragma_page_count WHERE %d %% page_size AND %[1]d < page_size * page_count`, info.Size()))
+	if len(cut) > 0 {
+		return failure.New(failure.Invalid, "the database ends in the middle of a page: it has been cut short")
+	}
+	return err
+}
+
+// seekable returns a path at which SQLite can open input. What comes through a pipe is first copied to spare.
+func seekable(input *os.File, contents io.Reader, spare string, tmp TempSpace) (string, error) {
+	if info, err := input.Stat(); err != nil || info.Mode().IsRegular() {
+		return input.Name(), err
+	}
+	file, err := os.Create(spare)
+	if err != nil {
+		return "", err
+	}
+	room := tmp.room()
+	copied, err := io.Copy(file, io.LimitReader(contents, room))
+	if err == nil && copied == room {
+		err = errNoTempSpace(room)
+	}
+	return spare, errors.Join(err, file.Close())
+}
+
+// runScript streams the script, since a dump can be larger than memory.
+func (f *plainFile) runScript(script io.Reader) error {
+	// A dump fills unique indexes in random order, so with a small cache each row would cost a read and a write.
+	settings := fmt.Sprintf(`PRAGMA synchronous=OFF; PRAGMA journal_mode=MEMORY; PRAGMA cache_size=-%d`, MaxMemory/4>>10)
+	if err := errors.Join(f.exec(settings), f.db.SetAuthorizer(f.authorizeScript)); err != nil {
+		return err
+	}
+	chunks := bufio.NewScanner(DecodeText(script))
+	chunks.Buffer(make([]byte, 1<<20), math.MaxInt32)
+	chunks.Split(splitWholeStatements)
+	for line := 1; chunks.Scan() && chunks.Err() == nil; { // after an error, the last chunk is cut short
+		rest := sqltext.AsTyped(chunks.Text())
+		if err := sqltext.CheckScript(rest); err != nil {
+			return err
+		}
+		for rest != "" {
+			s := sqltext.CutStatement(rest)
+			if err := f.runStatement(rest[s.Start:s.End]); err != nil {
+				return fmt.Errorf("line %d: %w", line+strings.Count(rest[:s.Start], "\n"), err)
+			}
+			line, rest = line+strings.Count(rest[:s.Next], "\n"), rest[s.Next:]
+		}
+	}
+	if chunks.Err() == nil && !f.db.GetAutocommit() {
+		return errors.New("the script ends inside a transaction: it may have been cut short")
+	}
+	if chunks.Err() != nil {
+		return chunks.Err()
+	}
+	// A dump that fails leaves nothing, or ends in ROLLBACK.
+	objects, err := f.query(`SELECT 1 FROM sqlite_schema LIMIT 1`)
+	if err == nil && len(objects) == 0 {
+		return errors.New("it holds no table, or ends by rolling them back: whatever wrote it may have failed")
+	}
+	return err
+}
+
+func (f *plainFile) runStatement(sql string) error {
+	switch {
+	case strings.IndexByte(sql, 0) >= 0 || !utf8.ValidString(sql):
+		return errors.New("it is neither a SQLite database nor SQL in UTF-8")
+	case strings.EqualFold(sql, "vacuum"): // it attaches a file, and changes no data
+		return nil
+	case sqltext.HasPrefix(sql, "drop"):
+		return f.runDrop(sql)
+	}
+	return f.exec(sql)
+}
+
+// splitWholeStatements is a [bufio.SplitFunc] that returns as many whole statements as there are.
+func splitWholeStatements(data []byte, atEOF bool) (advance int, chunk []byte, err error) {
+	if atEOF {
+		advance = len(data)
+	} else {
+		script := string(data)
+		for s := sqltext.CutStatement(script); s.Terminated; s = sqltext.CutStatement(script[advance:]) {
+			advance += s.Next
+		}
+	}
+	if advance == 0 {
+		return 0, nil, nil
+	}
+	return advance, data[:advance], nil
+}
+
+// authorizeScript keeps a script inside its own file, and ignores its wishes about that file's layout.
+func (f *plainFile) authorizeScript(action sqlite3.AuthorizerActionCode, name, value, _, _ string) sqlite3.AuthorizerReturnCode {
+	switch action {
+	case sqlite3.AUTH_ATTACH:
+		f.world.refusal = forbid(action, "", "", "")
+		return sqlite3.AUTH_DENY
+	case sqlite3.AUTH_PRAGMA:
+		switch strings.ToLower(name) {
+		case "page_size", "auto_vacuum", "journal_mode", "synchronous", "cache_size", "temp_store_directory", "max_page_count":
+			if value != "" { // R*Tree reads the page size
+				return sqlite3.AUTH_IGNORE
+			}
+		}
+	}
+	return sqlite3.AUTH_OK
+}
+
+// becomeStrand checks an imported file and clears the way for the system's tables.
+func (f *plainFile) becomeStrand(exported bool) error {
+	if err := f.dropAll(sqltext.SystemPrefix); err != nil {
+		return err
+	}
+	// Renaming a column makes SQLite put every double-quoted string of the schema in single quotes.
+	// With writable_schema it passes over a view that is broken already.
+	// In a strand's own views and triggers, such a word is a column that has gone, and must stay an error.
+	if !exported {
+		if err := f.exec(`PRAGMA writable_schema=ON; BEGIN; CREATE TABLE strand_quotes(a); ALTER TABLE strand_quotes RENAME a TO b;
+			DROP TABLE strand_quotes; COMMIT; PRAGMA writable_schema=RESET`); err != nil {
+			return err
+		}
+	}
+	// A check that asks who writes, or when, held only as its row was written, and would pass for damage. The others follow below.
+	if err := f.exec(`PRAGMA ignore_check_constraints=ON`); err != nil {
+		return err
+	}
+	problems, err := f.query(`PRAGMA integrity_check(1)`)
+	if err == nil && text(problems[0][0]) != "ok" {
+		// Functions such as round() differ between versions of SQLite.
+		problems, err = f.recheckAfter(`REINDEX EXPRESSIONS; REINDEX decimal;`+f.partialRebuilds(), problems)
+	}
+	if err == nil && exported && text(problems[0][0]) != "ok" {
+		// An export can't be torn, but earlier releases could leave a strand's index out of step with its table.
+		problems, err = f.recheckAfter(`REINDEX;`+f.searchRebuilds(), problems)
+	}
+	if err != nil {
+		return err
+	}
+	if verdict := text(problems[0][0]); verdict != "ok" {
+		return fmt.Errorf("the database is damaged: %s", verdict)
+	}
+	// A strand's row passed its checks on the leader of its day, whose last bits may differ.
+	mustHold := func(k check) bool { return k.isFact() && (!exported || !k.inexact) }
+	tables, err := f.query(`SELECT name, sql FROM sqlite_schema WHERE type = 'table' AND rootpage > 0`)
+	for _, table := range tables {
+		if err := verifyChecks(f.query, text(table[0]), checksIn(text(table[1]), mustHold)); errors.Is(err, failure.Rejected) {
+			return failure.New(failure.Invalid, "%v", err)
+		} else if err != nil {
+			return err
+		}
+	}
+	return errors.Join(err, f.checkValueSizes(), checkSystemReferences(f.query))
+}
+
+// partialRebuilds returns a script that rebuilds each partial index, whose condition SQLite doesn't count as an expression.
+func (f *plainFile) partialRebuilds() (script string) {
+	indexes, _ := f.query(`SELECT name, sql FROM sqlite_schema WHERE type = 'index'`) // then the file stays damaged
+	for _, index := range indexes {
+		if hasWord(text(index[1]), "where") {
+			script += "REINDEX main." + sqlite3.QuoteIdentifier(text(index[0])) + ";"
+		}
+	}
+	return script
+}
+
+// searchRebuilds returns a script that rebuilds each FTS5 table that has its own content and fails its check.
+func (f *plainFile) searchRebuilds() (script string) {
+	tables, _ := f.query(`SELECT name, sql FROM sqlite_schema WHERE type = 'table' AND rootpage = 0`) // then the file stays damaged
+	for _, table := range tables {
+		module, _ := moduleIn(text(table[1]))
+		if _, external := contentOption(text(table[1])); module == "fts5" && !external && f.exec(searchCommand(text(table[0]), "integrity-check")) != nil {
+			script += searchCommand(text(table[0]), "rebuild") + ";"
+		}
+	}
+	return script
+}
+
+// recheckAfter returns the problems that remain after a repair of those given.
+func (f *plainFile) recheckAfter(repair string, problems [][]any) ([][]any, error) {
+	if err := f.exec(repair); err != nil {
+		return nil, failure.New(failure.Invalid, "the database is damaged: %s, and rebuilding failed (%v): drop that index in the file, or mend its rows", problems[0][0], err)
+	}
+	return f.query(`PRAGMA integrity_check(1)`)
+}
+
+// pageFile is a [pages.Source] in an ordinary file.
+type pageFile struct {
+	*os.File
+	count uint32
+}
+
+func openPageFile(path string) (*pageFile, error) {
+	info, err := os.Stat(path)
+	if err != nil {
+		return nil, err
+	}
+	f, err := os.Open(path)
+	return &pageFile{f, uint32(info.Size() / pages.Size)}, err
+}
+
+func (f *pageFile) Count() uint32 { return f.count }
+
+func (f *pageFile) Read(n uint32, dst *pages.Page) error {
+	_, err := f.ReadAt(dst[:], int64(n)*pages.Size)
+	clearUnused(n, dst)
+	return err
+}

@@ -1,0 +1,302 @@
+package engine
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/disk/kv"
+	"github.com/strandline/strandline/internal/disk/pages"
+	"github.com/strandline/strandline/internal/sql/programs"
+)
+
+const (
+	// maxIdle bounds the connections that wait to be used again.
+	maxIdle = 2 + 254*is64Bit
+	// maxIdleTime is how long one waits. Opening another takes about a millisecond.
+	maxIdleTime = 3 * time.Second
+	// spareAfter is how long one is kept for its own schema, so that two busy strands don't take turns to replace it.
+	spareAfter = time.Second
+	// maxCompared bounds the connections whose schema is compared in full with a strand's.
+	maxCompared = 4
+)
+
+// Pool holds a node's connections to committed state, for all its strands. An unused Pool soon holds none,
+// and runs no timer. It is safe for concurrent use.
+type Pool struct {
+	spareDir   string
+	background *semaphore.Weighted
+
+	mu     sync.Mutex
+	idle   []*pooled // oldest first
+	open   int       // in use
+	sweep  *time.Timer
+	closed bool
+}
+
+// pooled is a connection and the state that its caches describe.
+type pooled struct {
+	*conn
+	strand       ids.Strand
+	epoch, index uint64
+	provisional  bool // the page cache holds uncommitted pages
+	writes       bool // it serves Writers, and belongs to no strand
+	idleSince    time.Time
+}
+
+// NewPool returns an empty pool. spareDir, unless empty, takes the temporary files that don't fit in TMPDIR.
+func NewPool(spareDir string) *Pool {
+	return &Pool{spareDir: spareDir, background: semaphore.NewWeighted(maxBackground)}
+}
+
+// InBackground calls fn, which opens one transaction at a time, once its turn has come.
+// One commit can wake any number of live queries, and they must leave transactions for the application.
+func (p *Pool) InBackground(ctx context.Context, fn func() error) error {
+	if err := p.background.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer p.background.Release(1)
+	return fn()
+}
+
+// Close closes the idle connections, and the others as their transactions end.
+func (p *Pool) Close() {
+	p.mu.Lock()
+	p.closed = true
+	p.mu.Unlock()
+	p.closeIdle(func(*pooled) bool { return true })
+}
+
+// Rest closes a strand's idle connections.
+func (p *Pool) Rest(strand ids.Strand) {
+	p.closeIdle(func(c *pooled) bool { return c.strand == strand && !c.writes })
+}
+
+// System runs fn on base with full authority. It is for reading: whatever fn writes is thrown away.
+// If the schema has syntax that this SQLite lacks, fn may fail once and be called again.
+func (p *Pool) System(base Base, fn func(programs.System) error) error {
+	c, err := p.acquire(base, false)
+	if err == nil {
+		defer p.release(c)
+		err = c.runSystem(fn, false)
+	}
+	if isUnparsedSchema(err) {
+		return p.systemInLaterPages(base, fn)
+	}
+	return err
+}
+
+// Trial runs a program on base, throws its writes away, and returns what [Writer.Run] would.
+// If readOnly, a statement that writes fails.
+func (p *Pool) Trial(ctx context.Context, base Base, env programs.Env, program []byte, readOnly bool, budget Budget) Outcome {
+	return p.try(ctx, base, env, program, readOnly, budget, func(*conn) {})
+}
+
+// Rehearse is a Trial that returns the pages written, so that other transactions can start from a provisional [Base]
+// without waiting for this one's verdict. The pages are never sent anywhere. A change of schema gives none.
+func (p *Pool) Rehearse(ctx context.Context, base Base, env programs.Env, program []byte, budget Budget) (changes pages.Changes, err error) {
+	err = p.try(ctx, base, env, program, false, budget, func(c *conn) { changes = c.takeWritten() }).Err
+	return changes, err
+}
+
+func (p *Pool) try(ctx context.Context, base Base, env programs.Env, program []byte, readOnly bool, budget Budget, wrote func(*conn)) Outcome {
+	return aroundSetbacks(budget, func(budget Budget, known []setback) Outcome {
+		return p.tryOnce(ctx, base, env, program, readOnly, budget, known, wrote)
+	})
+}
+
+func (p *Pool) tryOnce(ctx context.Context, base Base, env programs.Env, program []byte, readOnly bool, budget Budget, known []setback, wrote func(*conn)) Outcome {
+	if err := ctx.Err(); err != nil {
+		return Outcome{Err: err}
+	}
+	c, err := p.acquire(base, true)
+	if err != nil {
+		return Outcome{Err: err}
+	}
+	defer p.release(c)
+	if budget.MaxDirtyPages == 0 {
+		budget.MaxDirtyPages = maxOverlayPages
+	}
+	o := c.runProgram(ctx, env, program, readOnly, budget, known)
+	if o.Wrote {
+		c.provisional = true
+		wrote(c.conn)
+	}
+	c.file.forgetWritten()
+	return o
+}
+
+// acquire returns a connection on base. The node's own reads aren't limited, so that applications can't starve them.
+func (p *Pool) acquire(base Base, limited bool) (*pooled, error) {
+	c, err := p.reserve(base, limited)
+	if err != nil {
+		return nil, err
+	}
+	if c != nil && !c.moveTo(base) {
+		c.close()
+		c = nil
+	}
+	if c == nil {
+		if c, err = p.obtain(base.Pages, false); err != nil {
+			p.release(nil)
+			return nil, err
+		}
+	}
+	c.strand, c.epoch, c.index, c.provisional = base.Strand, base.Epoch, base.Index, base.Provisional
+	return c, nil
+}
+
+// obtain returns a connection on src: one that has its schema loaded, or else one that has been idle for a while,
+// or else a new one.
+func (p *Pool) obtain(src pages.Source, writes bool) (*pooled, error) {
+	first := new(pages.Page)
+	if src.Count() > 0 {
+		if err := src.Read(0, first); err != nil {
+			return nil, fmt.Errorf("read page 0: %w", err)
+		}
+	}
+	c := p.takeMatching(src, first, writes)
+	sameSchema := c != nil
+	if !sameSchema {
+		c = p.take(func(c *pooled) bool {
+			return c.writes == writes && time.Since(c.idleSince) >= spareAfter && c.schema.sameFormat(first)
+		})
+	}
+	if c != nil {
+		if c.adopt(src, sameSchema) {
+			return c, nil
+		}
+		c.close()
+	}
+	conn, err := openConn(src, p.spareDir)
+	if err != nil {
+		return nil, err
+	}
+	return &pooled{conn: conn, writes: writes}, nil
+}
+
+// takeMatching takes an idle connection whose schema is that of src, if it finds one. Pages are read outside the lock.
+func (p *Pool) takeMatching(src pages.Source, first *pages.Page, writes bool) *pooled {
+	for range maxCompared {
+		c := p.take(func(c *pooled) bool { return c.writes == writes && c.schema.mayMatch(first) })
+		if c == nil || c.schema.matchesRest(src, &c.file.buffer) {
+			return c
+		}
+		defer p.keep(c, c.idleSince) // not before the search is over, or it would be found again
+	}
+	return nil
+}
+
+// take removes the most recently used of the idle connections that suit.
+func (p *Pool) take(suits func(*pooled) bool) *pooled {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.takeLocked(suits)
+}
+
+func (p *Pool) takeLocked(suits func(*pooled) bool) *pooled {
+	for i, c := range slices.Backward(p.idle) {
+		if suits(c) {
+			p.idle = slices.Delete(p.idle, i, i+1)
+			return c
+		}
+	}
+	return nil
+}
+
+// reserve counts one more open connection, and takes the strand's most recently used one, if any.
+func (p *Pool) reserve(base Base, limited bool) (*pooled, error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	switch {
+	case p.closed:
+		return nil, kv.ErrClosed
+	case limited && p.open >= MaxOpen:
+		return nil, failure.New(failure.Overloaded, "%d transactions are open on this node: finish some first", p.open)
+	}
+	p.open++
+	return p.takeLocked(func(c *pooled) bool { return c.strand == base.Strand && c.epoch == base.Epoch && !c.writes }), nil
+}
+
+// moveTo puts c on another state of the same history, and reports whether it could.
+func (c *pooled) moveTo(base Base) bool {
+	if c.index == base.Index && !c.provisional && !base.Provisional {
+		c.file.base = base.Pages
+		return true
+	}
+	cookie := c.file.schemaCookie()
+	if c.file.attach(base.Pages) != nil || c.file.schemaCookie() != cookie {
+		return false
+	}
+	return c.guard(context.Background(), c.forgetPages) == nil
+}
+
+// release takes back a connection whose transaction has ended, or only its reservation if c is nil.
+func (p *Pool) release(c *pooled) {
+	p.mu.Lock()
+	p.open--
+	p.mu.Unlock()
+	if c != nil {
+		p.keep(c, time.Now())
+	}
+}
+
+// keep makes c idle, or closes it if it is of no more use.
+func (p *Pool) keep(c *pooled, since time.Time) {
+	c.file.base, c.idleSince = nil, since
+	useful := c.reusable() && c.db.GetAutocommit()
+	p.mu.Lock()
+	if useful && !p.closed {
+		c = p.park(c)
+	}
+	p.mu.Unlock()
+	if c != nil {
+		c.close()
+	}
+}
+
+// park adds c to the idle connections, and returns the one that it displaces, if any.
+func (p *Pool) park(c *pooled) (displaced *pooled) {
+	if len(p.idle) == maxIdle {
+		displaced = p.idle[0]
+		p.idle = slices.Delete(p.idle, 0, 1)
+	}
+	p.idle = append(p.idle, c)
+	p.scheduleSweep()
+	return displaced
+}
+
+func (p *Pool) scheduleSweep() {
+	if p.sweep != nil || len(p.idle) == 0 {
+		return
+	}
+	p.sweep = time.AfterFunc(maxIdleTime/2, func() {
+		p.closeIdle(func(c *pooled) bool { return time.Since(c.idleSince) >= maxIdleTime })
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.sweep = nil
+		p.scheduleSweep()
+	})
+}
+
+func (p *Pool) closeIdle(unwanted func(*pooled) bool) {
+	var closing []*pooled
+	p.mu.Lock()
+	p.idle = slices.DeleteFunc(p.idle, func(c *pooled) bool {
+		if !unwanted(c) {
+			return false
+		}
+		closing = append(closing, c)
+		return true
+	})
+	p.mu.Unlock()
+	for _, c := range closing {
+		c.close()
+	}
+}

@@ -1,0 +1,439 @@
+package engine
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/ncruces/go-sqlite3"
+
+	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/disk/pages"
+	"github.com/strandline/strandline/internal/sql/caps"
+	"github.com/strandline/strandline/internal/sql/programs"
+)
+
+// A restore is one transaction that makes a strand's own tables equal to a file's, and leaves the system's alone.
+// If the file fits a transaction, it drops everything and builds it again, which is right whatever has just committed.
+// Otherwise it changes only the rows that differ from a snapshot, which is right only if nothing has committed since.
+
+const (
+	// maxRebuiltPages is the largest strand whose tables a restore drops. Dropping overwrites every page.
+	maxRebuiltPages = 256 << 20 / pages.Size
+	// maxRowsPerStep and maxArgsPerStep bound one statement of a restore.
+	maxRowsPerStep, maxArgsPerStep = 100, 30_000
+
+	overtaken = "the strand changed while the restore was being prepared"
+)
+
+// IsOvertaken reports whether a restore was rejected only because of a commit since its snapshot.
+func IsOvertaken(err error) bool {
+	return errors.Is(err, failure.Rejected) && strings.Contains(err.Error(), overtaken)
+}
+
+// beginRestore lets an admin's program put rows back as they were. They have been through their triggers already,
+// and passed checks that may ask who writes. FTS5's own tables are among them.
+func (c *conn) beginRestore() error {
+	if !c.world.env.Caps.Has(caps.Admin) {
+		return forbidden("restoring a strand needs the admin capability")
+	}
+	c.startSchemaWork() // which also throws the connection away afterwards
+	c.restoring = true
+	_, quotes := c.db.Config(sqlite3.DBCONFIG_DQS_DDL, true) // as when a stored schema is loaded
+	_, triggers := c.db.Config(sqlite3.DBCONFIG_ENABLE_TRIGGER, false)
+	_, defensive := c.db.Config(sqlite3.DBCONFIG_DEFENSIVE, false)
+	return errors.Join(quotes, triggers, defensive, c.exec("PRAGMA ignore_check_constraints = ON"),
+		c.db.CreateFunction(noteOrigin, 3, sqlite3.DIRECTONLY, c.noteOrigin))
+}
+
+// noteOrigin is the function by which a restore's program says what its file was.
+const noteOrigin = "strand_restore_of"
+
+func (c *conn) noteOrigin(_ sqlite3.Context, args ...sqlite3.Value) {
+	c.restored = origin{mark: Mark{uint64(args[0].Int64()), uint64(args[1].Int64())}, sound: args[2].Bool()}
+}
+
+// finishRestore precedes the commit. The indexes and rows have been built afresh, but FTS5's parts were copied as they are.
+func (c *conn) finishRestore() error {
+	if !c.restored.sound {
+		if err := c.checkCopiedSearches(everyTable); err != nil {
+			return err
+		}
+	}
+	return inTurn(c.scrubVirtualTables, c.restoreCounters)
+}
+
+// Backup is a file that has been checked, and can be restored. Close it.
+type Backup struct {
+	path, dir string
+	tmp       TempSpace
+	// What a strand has held is put back even if it breaks a foreign key.
+	origin
+}
+
+// OpenBackup takes whatever [Import] does. Its copies live in tmp.
+func OpenBackup(ctx context.Context, path string, tmp TempSpace) (*Backup, error) {
+	dir, err := importFolder(path, tmp.Dir)
+	if err != nil {
+		return nil, err
+	}
+	b := &Backup{path: path, dir: dir, tmp: tmp}
+	if b.origin, err = importInto(ctx, path, b.wanted(), tmp); err != nil {
+		return nil, errors.Join(describeImportError(ctx, path, err), b.Close())
+	}
+	return b, nil
+}
+
+func (b *Backup) wanted() string { return filepath.Join(b.dir, "wanted") }
+
+// Close deletes the copies.
+func (b *Backup) Close() error { return os.RemoveAll(b.dir) }
+
+// Program returns the restore as a program, given the strand's state at a position.
+func (b *Backup) Program(ctx context.Context, current pages.Source, position uint64) (program []byte, err error) {
+	held := filepath.Join(b.dir, "held")
+	_ = os.Remove(held) // an earlier attempt's
+	if err := b.tmp.check(exportBytes(current)); err != nil {
+		return nil, err
+	}
+	if err := Export(ctx, current, held); err != nil {
+		return nil, err
+	}
+	suspect, err := tablesInQuarantine(ctx, current)
+	if err != nil {
+		return nil, err
+	}
+	err = withFile(ctx, b.wanted(), "ro", func(f *plainFile) error {
+		if err := f.exec(`ATTACH ` + sqlite3.Quote(held) + ` AS held`); strings.Contains(errorText(err), "same text encoding") {
+			return failure.New(failure.Invalid, "%s stores its text in another encoding than the strand: "+
+				"restore a SQL dump of it that starts by setting the strand's `PRAGMA encoding`, or use it with `create --from`", b.path)
+		} else if err != nil {
+			return err
+		}
+		r := &restore{file: f, origin: b.origin, suspect: suspect}
+		if err := errors.Join(b.checkOrigin(f), r.listObjects()); err != nil {
+			return err
+		}
+		if len(r.wanted) == 0 {
+			return failure.New(failure.Invalid, "%s holds no table, so restoring it would only empty the strand", b.path)
+		}
+		if current.Count() <= maxRebuiltPages {
+			if program, err = r.rebuild(); !errors.Is(err, failure.TooLarge) {
+				return err
+			}
+		}
+		if program, err = r.patch(position); errors.Is(err, failure.TooLarge) {
+			return failure.New(failure.TooLarge, "the rows of %s that differ from the strand's take over %d MiB, which is the most that one "+
+				"transaction carries: restore a newer export, or put some of the rows back by hand first", b.path, programs.MaxProgram>>20)
+		}
+		return err
+	})
+	return program, err
+}
+
+// checkOrigin refuses another strand's export, whose rows would belong to nobody here.
+func (b *Backup) checkOrigin(f *plainFile) error {
+	own, err := f.query(`SELECT id FROM held.strand_members`)
+	isOwn := func(theirs []any) bool {
+		return slices.ContainsFunc(own, func(m []any) bool { return text(m[0]) == text(theirs[0]) })
+	}
+	if err == nil && len(b.members) > 0 && !slices.ContainsFunc(b.members, isOwn) {
+		return failure.New(failure.Invalid, "%s is an export of another strand, with other members: use it with `create --from`", b.path)
+	}
+	return err
+}
+
+// object is a row of a schema.
+type object struct {
+	// kind is table, virtual, index, view or trigger.
+	kind, name, table, sql string
+	// shadow says that the table is part of a virtual one.
+	shadow bool
+}
+
+func (o object) quoted() string { return sqlite3.QuoteIdentifier(o.name) }
+
+// restore writes one program. Its connection has the file as main, and the strand's snapshot as held.
+type restore struct {
+	file *plainFile
+	origin
+	// suspect names the held tables that can't be trusted to differ from the file's only as they seem to.
+	suspect      []string
+	wanted, held []object
+	steps        programs.StepWriter
+	args         []byte
+	// err is the first failure, after which nothing more is written.
+	err error
+}
+
+func (r *restore) listObjects() (err error) {
+	if r.wanted, err = r.objectsOf("main"); err == nil {
+		r.held, err = r.objectsOf("held")
+	}
+	return err
+}
+
+func (r *restore) objectsOf(schema string) (objects []object, err error) {
+	rows, err := r.file.query(fmt.Sprintf(`SELECT iif(s.type = 'table' AND rootpage = 0, 'virtual', s.type), s.name, tbl_name, sql, t.type IS 'shadow'
+		FROM %s.sqlite_schema s LEFT JOIN pragma_table_list t ON t.schema = '%[1]s' AND t.name = s.name AND s.type = 'table'
+		WHERE sql NOT NULL ORDER BY s.rowid`, schema))
+	for _, row := range rows {
+		o := object{text(row[0]), text(row[1]), text(row[2]), text(row[3]), row[4] == int64(1)}
+		if !isSystem(o.name) && !isSystem(o.table) && !isInternal(o.name) {
+			objects = append(objects, o)
+		}
+	}
+	return objects, err
+}
+
+// rebuild drops all that the strand holds.
+func (r *restore) rebuild() ([]byte, error) {
+	// A table that was created or renamed meanwhile would otherwise outlast the restore.
+	const fingerprint = `(SELECT ifnull(group_concat(type || quote(name) ORDER BY type, name), '') FROM %s.sqlite_schema
+		WHERE name NOT LIKE 'strand\_%%' ESCAPE '\' AND name NOT LIKE 'sqlite\_%%' ESCAPE '\' AND tbl_name NOT LIKE 'strand\_%%' ESCAPE '\')`
+	rows, err := r.file.query("SELECT " + fmt.Sprintf(fingerprint, "held"))
+	if err != nil {
+		return nil, err
+	}
+	return r.write(fmt.Sprintf(fingerprint, "main"), rows[0][0], nil)
+}
+
+// patch keeps each table and index whose definition is the same in the file.
+func (r *restore) patch(position uint64) ([]byte, error) {
+	kept := map[string]bool{}
+	for _, kind := range []string{"virtual", "table", "index"} {
+		for _, o := range r.held {
+			if o.kind == kind && slices.Contains(r.wanted, o) && !slices.Contains(r.suspect, o.table) {
+				kept[o.name] = kind == "virtual" || kind == "table" && !o.shadow || kept[o.owner()]
+			}
+		}
+	}
+	return r.write("strand_position()", int64(position), kept)
+}
+
+// owner names the table with which an index or a part of a virtual table is dropped.
+func (o object) owner() string {
+	if o.shadow {
+		return o.name[:strings.LastIndexByte(o.name, '_')]
+	}
+	return o.table
+}
+
+// write returns a program that runs only if the expression guard still has a value.
+func (r *restore) write(guard string, value any, kept map[string]bool) ([]byte, error) {
+	h := programs.Header{Mode: programs.ModeOneShot, Flags: programs.FlagForeignKeysOff | programs.FlagRestore}
+	r.steps, r.err = programs.StepWriter{Steps: h.Append(nil)}, nil
+	r.add("SELECT require("+guard+" = ?, ?)", value, overtaken)
+	r.add("SELECT "+noteOrigin+"(?, ?, ?)", int64(r.mark.Position), int64(r.mark.Tenure), r.sound)
+	each := func(objects []object, kind string, do func(object)) {
+		for _, o := range objects {
+			// Triggers have names of their own, which may be a table's.
+			if o.kind == kind && (kind == "trigger" || !kept[o.name]) {
+				do(o)
+			}
+		}
+	}
+	for _, kind := range []string{"trigger", "view", "index", "virtual", "table"} {
+		each(r.held, kind, func(o object) {
+			r.add("DROP " + strings.Replace(kind, "virtual", "table", 1) + " IF EXISTS main." + o.quoted())
+		})
+	}
+	create := func(o object) { r.add(o.sql) }
+	each(r.wanted, "table", create)
+	showStatistics := r.hideStatistics(kept)
+	for _, o := range r.wanted {
+		if o.kind == "table" && r.err == nil {
+			r.err = r.putRows(o, kept[o.name])
+		}
+	}
+	showStatistics()
+	// This is how a dump defines a virtual table whose parts are there already.
+	each(r.wanted, "virtual", func(o object) {
+		r.add(fmt.Sprintf("INSERT INTO sqlite_schema VALUES('table', %s, %[1]s, 0, %s)", sqlite3.Quote(o.name), sqlite3.Quote(o.sql)))
+	})
+	r.add("PRAGMA writable_schema = RESET")
+	// A connection remembers a virtual table's settings until the schema changes, which it may not have yet.
+	passing := "restore_" + rand.Text()
+	r.add("CREATE VIEW " + passing + " AS SELECT 1")
+	r.add("DROP VIEW " + passing)
+	for _, kind := range []string{"index", "view", "trigger"} {
+		each(r.wanted, kind, create)
+	}
+	if r.err == nil {
+		r.err = r.putSettings()
+	}
+	if !r.exported {
+		r.add(`SELECT require(0, printf('FOREIGN KEY constraint failed: a row of %s refers to a missing row of %s', "table", parent))
+			FROM pragma_foreign_key_check`)
+	}
+	return r.steps.Steps, r.err
+}
+
+func (r *restore) add(sql string, args ...any) {
+	if r.err != nil {
+		return
+	}
+	if r.args, r.err = programs.AppendArgs(r.args[:0], args, nil); r.err == nil {
+		r.err = r.steps.CheckRoom(sql, r.args, 0)
+	}
+	if r.err == nil {
+		r.steps.Add(sql, r.args)
+	}
+}
+
+// hideStatistics has the planner take every table for a large one. If ANALYZE last saw a row or two, each DELETE would scan it.
+func (r *restore) hideStatistics(kept map[string]bool) (show func()) {
+	if len(kept) == 0 || r.err != nil {
+		return func() {}
+	}
+	var analyzed [][]any
+	if analyzed, r.err = r.file.query(`SELECT 1 FROM held.sqlite_schema WHERE name = 'sqlite_stat1'`); len(analyzed) == 0 {
+		return func() {}
+	}
+	const prefix = "sqlite_hidden_" // which no table has
+	r.add("UPDATE main.sqlite_stat1 SET tbl = ? || tbl", prefix)
+	r.add("INSERT INTO main.sqlite_stat1 SELECT name, NULL, '1048576' FROM main.sqlite_schema WHERE type = 'table'")
+	r.add("ANALYZE sqlite_schema") // which only loads them
+	return func() {
+		r.add("DELETE FROM main.sqlite_stat1 WHERE substr(tbl, 1, ?) != ?", len(prefix), prefix)
+		r.add("UPDATE main.sqlite_stat1 SET tbl = substr(tbl, ?)", len(prefix)+1)
+	}
+}
+
+// putRows fills a new table, or mends one that is kept. Deleting comes first, so that no key is taken twice.
+func (r *restore) putRows(table object, kept bool) error {
+	key, collations, columns, err := r.columnsOf(table)
+	if err != nil {
+		return err
+	}
+	name, keys, all := table.quoted(), strings.Join(key, ", "), strings.Join(columns, ", ")
+	// Values that compare equal may differ in case, in type or, if they are zero, in sign.
+	const kind = "iif(%[1]s = 0 AND typeof(%[1]s) = 'real', atan2(%[1]s, -1), typeof(%[1]s))"
+	var own, theirs []string
+	for _, c := range columns {
+		own, theirs = append(own, "a."+c+" COLLATE BINARY", fmt.Sprintf(kind, "a."+c)), append(theirs, "b."+c, fmt.Sprintf(kind, "b."+c))
+	}
+	// SQLite uses no index for IN if a row value on its left has collations. For one column, 3.54 may overlook that on the right.
+	if len(key) == 1 {
+		keys += collations[0]
+	}
+	var ownKey, givenKey []string
+	for i, c := range key {
+		ownKey, givenKey = append(ownKey, "a."+c+collations[i]), append(givenKey, fmt.Sprint("column", i+1, collations[i]))
+	}
+	lackedBy := func(schema string) string {
+		return fmt.Sprintf(" WHERE NOT EXISTS (SELECT 1 FROM %s.%s b WHERE (b.%s) = (%s) AND %s)",
+			schema, name, strings.Join(key, ", b."), strings.Join(ownKey, ", "), allSame(own, theirs))
+	}
+	missing := "SELECT " + all + " FROM main." + name + " a"
+	switch {
+	case kept && key == nil:
+		r.add("DELETE FROM main." + name)
+	case kept:
+		missing += lackedBy("held")
+		remove := "DELETE FROM main." + name + " WHERE (" + keys + ") IN (SELECT " + strings.Join(givenKey, ", ") + " FROM (VALUES %s))"
+		if err := r.copyRows("SELECT "+keys+" FROM held."+name+" a"+lackedBy("main"), remove); err != nil {
+			return err
+		}
+	}
+	return r.copyRows(missing, "INSERT INTO main."+name+"("+all+") VALUES %s")
+}
+
+// allSame compares two lists of values, in parts, since a row value holds no more than a table has columns at most.
+func allSame(own, theirs []string) string {
+	const part = 500
+	var tests []string
+	for i := 0; i < len(own); i += part {
+		end := min(i+part, len(own))
+		tests = append(tests, "(("+strings.Join(own[i:end], ", ")+") IS ("+strings.Join(theirs[i:end], ", ")+")) IS 1") // TRUE may name a column
+	}
+	return strings.Join(tests, " AND ")
+}
+
+// columnsOf returns the quoted columns that identify a row, the COLLATE clauses under which they do, and all those that
+// make it up, a hidden row id included. There is no key if the table's columns have taken every name of its row id.
+func (r *restore) columnsOf(table object) (key, collations, columns []string, err error) {
+	if columns, err = r.file.storedColumns("main", table.name); err != nil {
+		return nil, nil, nil, err
+	}
+	name := sqlite3.Quote(table.name)
+	// index_xinfo describes a table only if it is WITHOUT ROWID.
+	rows, err := r.file.query(`SELECT name, coll FROM pragma_index_xinfo(` + name + `, 'main') WHERE key`)
+	for _, row := range rows {
+		key = append(key, sqlite3.QuoteIdentifier(text(row[0])))
+		collations = append(collations, " COLLATE "+sqlite3.QuoteIdentifier(text(row[1])))
+	}
+	if err != nil || key != nil {
+		return key, collations, columns, err
+	}
+	rows, err = r.file.query(`SELECT column1 FROM (VALUES ('rowid'), ('oid'), ('_rowid_'))
+		WHERE column1 NOT IN (SELECT lower(name) FROM pragma_table_xinfo(` + name + `, 'main'))`)
+	if len(rows) == 0 {
+		return nil, nil, columns, err
+	}
+	rowID := text(rows[0][0])
+	return []string{rowID}, []string{""}, append([]string{rowID}, columns...), nil
+}
+
+// copyRows adds statements for a query's rows, many at a time. Their parameters replace the last %s in template.
+func (r *restore) copyRows(query, template string) error {
+	stmt, _, err := r.file.db.Prepare(query)
+	if err != nil {
+		return r.file.world.explain(err)
+	}
+	width, at := stmt.ColumnCount(), strings.LastIndex(template, "%s")
+	row := ",(?" + strings.Repeat(",?", width-1) + ")"
+	var args []any
+	var size int
+	flush := func() {
+		if len(args) > 0 {
+			r.add(template[:at]+strings.Repeat(row, len(args)/width)[1:]+template[at+len("%s"):], args...)
+		}
+		args, size = args[:0], 0
+	}
+	for r.err == nil && stmt.Step() {
+		args = append(args, make([]any, width)...)
+		values := args[len(args)-width:]
+		r.err = stmt.Columns(values...)
+		for i, value := range values {
+			switch value := value.(type) {
+			case string:
+				size += len(value)
+			case []byte:
+				if size += len(value); value == nil {
+					values[i] = []byte{} // or the empty blob would pass for NULL
+				}
+			}
+		}
+		if len(args) == maxRowsPerStep*width || len(args)+width > maxArgsPerStep || size > programs.MaxValue/16 {
+			flush()
+		}
+	}
+	flush()
+	if err := r.file.world.explain(errors.Join(stmt.Err(), stmt.Close())); err != nil {
+		return err
+	}
+	return r.err
+}
+
+// putSettings restores AUTOINCREMENT's counters, which the commit raises again, the version by which migration tools go, and the application's mark.
+func (r *restore) putSettings() error {
+	rows, err := r.file.query(`SELECT user_version, EXISTS (SELECT 1 FROM main.sqlite_schema WHERE name = 'sqlite_sequence'), application_id
+		FROM pragma_user_version, pragma_application_id`)
+	if err != nil {
+		return err
+	}
+	r.add(fmt.Sprint("PRAGMA user_version = ", rows[0][0]))
+	r.add(fmt.Sprint("PRAGMA application_id = ", rows[0][2]))
+	if rows[0][1] == int64(0) {
+		return r.err
+	}
+	r.add("CREATE TABLE IF NOT EXISTS sqlite_sequence(name, seq)")
+	r.add("DELETE FROM sqlite_sequence")
+	return r.copyRows("SELECT name, seq FROM main.sqlite_sequence", "INSERT INTO sqlite_sequence VALUES %s")
+}

@@ -1,0 +1,131 @@
+package engine
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"github.com/strandline/strandline/internal/disk/pages"
+)
+
+// outcomeOf runs a script on a Writer from the pool, and then a query on a reader.
+func outcomeOf(t *testing.T, pool *Pool, head *memory, epoch uint64, text, query string) (string, pages.Changes) {
+	t.Helper()
+	w, err := pool.NewWriter(head)
+	must(t, err)
+	o := w.Run(admin, script(t, text), Budget{})
+	changes, _ := w.Cut()
+	head.apply(changes)
+	w.Close()
+	read := pool.Trial(background, Base{Epoch: epoch, Pages: head.clone()}, admin, script(t, query), true, Budget{})
+	return fmt.Sprintf("%v %q %v %q", o.Err, o.Results, read.Err, read.Results), changes
+}
+
+// Strands that differ in rows, size, statistics, triggers or the settings of a search share one pool. Each must give
+// the answers, and write the very bytes, that it does on connections of its own.
+func TestConnectionsCarryNothingFromStrandToStrand(t *testing.T) {
+	common := `CREATE TABLE t(id INTEGER PRIMARY KEY, a, b, v); CREATE INDEX ta ON t(a); CREATE INDEX tb ON t(b);
+		CREATE VIRTUAL TABLE f USING fts5(x, y); INSERT INTO f VALUES('jam', 'tea tea'), ('tea', 'jam jam');`
+	for i := range 40 { // so that the schema takes several pages
+		common += fmt.Sprintf("CREATE TABLE padding%d(%s);", i, fmt.Sprintf("c%0200d", 0))
+	}
+	var shared, alone []*memory
+	for _, variant := range []string{
+		``, `INSERT INTO t(v) SELECT zeroblob(3000) FROM generate_series(1, 300)`,
+		`INSERT INTO t(a, b) SELECT value, 0 FROM generate_series(1, 200); ANALYZE`,
+		`INSERT INTO t(a, b) SELECT 0, value FROM generate_series(1, 200); ANALYZE`,
+		`CREATE TRIGGER g AFTER INSERT ON t BEGIN UPDATE t SET a = 1 WHERE id = new.id; END`,
+		`CREATE TRIGGER g AFTER INSERT ON t BEGIN UPDATE t SET a = 2 WHERE id = new.id; END`,
+		`INSERT INTO f(f, rank) VALUES('rank', 'bm25(9.0, 1.0)')`, `INSERT INTO f(f, rank) VALUES('rank', 'bm25(1.0, 9.0)')`,
+	} {
+		head := newStrand(t, common+variant).head
+		shared, alone = append(shared, head.clone()), append(alone, head.clone())
+	}
+	writes := []string{
+		`INSERT INTO t(a, b, v) VALUES(0, 0, zeroblob(5000)) RETURNING id`, `DELETE FROM t WHERE id % 7 = 0`, `UPDATE t SET v = hex(id) WHERE id < 9`,
+		`INSERT INTO t(v) VALUES(changes() || last_insert_rowid())`, `INSERT INTO t(id) VALUES(1), (1)`, `INSERT INTO f VALUES('jam', 'bun')`,
+	}
+	queries := []string{
+		`SELECT count(*), total(a), total(length(v)) FROM t`, `EXPLAIN QUERY PLAN SELECT * FROM t WHERE a = 0 AND b = 0`,
+		`SELECT rowid, rank FROM f('jam') ORDER BY rank`, `PRAGMA page_count`,
+	}
+	pool, r := NewPool(""), rand.New(rand.NewPCG(1, 2))
+	defer pool.Close()
+	for round := range uint64(400) {
+		i, write, query := r.IntN(len(shared)), writes[r.IntN(len(writes))], queries[r.IntN(len(queries))]
+		own := NewPool("")
+		want, wantPages := outcomeOf(t, own, alone[i], round, write, query)
+		own.Close()
+		got, gotPages := outcomeOf(t, pool, shared[i], round, write, query)
+		if got != want || !equalChanges(gotPages, wantPages) {
+			t.Fatalf("round %d in strand %d: %s; %s\n got %s\nwant %s", round, i, write, query, got, want)
+		}
+		if round%5 == 0 {
+			pool.closeIdle(func(c *pooled) bool { c.idleSince = c.idleSince.Add(-spareAfter); return false })
+		}
+	}
+}
+
+// SQLite fixes a connection's encoding when it first loads a schema.
+func TestAConnectionKeepsToOneEncoding(t *testing.T) {
+	pool := NewPool("")
+	defer pool.Close()
+	for round, encoding := range []string{"UTF-8", "UTF-16le", "UTF-8"} {
+		head := importStrand(t, writeFile(t, "PRAGMA encoding = '"+encoding+"'; CREATE TABLE t(v)")).head
+		got, _ := outcomeOf(t, pool, head, uint64(round), `INSERT INTO t VALUES('é')`, `SELECT v FROM t`)
+		if !strings.Contains(got, "é") {
+			t.Errorf("in %s: %s", encoding, got)
+		}
+		pool.closeIdle(func(c *pooled) bool { c.idleSince = c.idleSince.Add(-spareAfter); return false })
+	}
+}
+
+func equalChanges(a, b pages.Changes) bool {
+	for n, page := range a.Pages {
+		if other := b.Pages[n]; other == nil || *other != *page {
+			return false
+		}
+	}
+	return a.Count == b.Count && len(a.Pages) == len(b.Pages)
+}
+
+func TestStrandsWithOneSchemaShareCompiledStatements(t *testing.T) {
+	pool := NewPool("")
+	defer pool.Close()
+	const insert = `INSERT INTO t VALUES(1)`
+	var compiled []*prepared
+	for _, rows := range []string{``, `INSERT INTO t VALUES(zeroblob(1e5))`} {
+		w, err := pool.NewWriter(newStrand(t, `CREATE TABLE t(v);`+rows).head)
+		must(t, err)
+		must(t, w.Run(admin, script(t, insert), Budget{}).Err)
+		compiled = append(compiled, w.conn.members.bySQL[insert])
+		w.Close()
+	}
+	if compiled[0] == nil || compiled[0] != compiled[1] {
+		t.Error("the second strand compiled the statement again")
+	}
+}
+
+func TestWritersThatRestTakeTurnsOnOneConnection(t *testing.T) {
+	pool := NewPool("")
+	defer pool.Close()
+	var writers []*Writer
+	for _, rows := range []string{``, `INSERT INTO t VALUES(zeroblob(1e5))`} {
+		w, err := pool.NewWriter(newStrand(t, `CREATE TABLE t(v);`+rows).head)
+		must(t, err)
+		defer w.Close()
+		w.Rest()
+		writers = append(writers, w)
+	}
+	for round := range 20 {
+		for i, w := range writers { // nothing is cut, so each must also find its own unsaved pages again
+			check := fmt.Sprintf(`SELECT require(count(*) = %d, 'rows') FROM t;`, round+i)
+			must(t, w.Run(admin, script(t, check+`INSERT INTO t VALUES(zeroblob(3000))`), Budget{}).Err)
+			w.Rest()
+		}
+	}
+	if len(pool.idle) != 1 {
+		t.Errorf("they used %d connections", len(pool.idle))
+	}
+}

@@ -1,0 +1,135 @@
+package engine
+
+import (
+	"errors"
+	"io"
+	"os"
+
+	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/sql/programs"
+)
+
+// maxScratchMemory is how much of a scratch file stays in memory before it moves to disk.
+const maxScratchMemory = 16 << 20
+
+// createTemp is replaced by a test, for a disk that hangs.
+var createTemp = os.CreateTemp
+
+// scratchFile is a rollback journal, or a temporary file of a sort or an intermediate table. It is cheaper than
+// SQLite's own memory journal, and doesn't count against the module's memory.
+type scratchFile struct {
+	private
+	owner  *file
+	memory blocks
+	disk   *os.File // nil while memory holds the contents
+	dir    string   // where that is
+	size   int64
+}
+
+func (s *scratchFile) ReadAt(p []byte, off int64) (int, error) {
+	if s.disk != nil {
+		n, err := s.disk.ReadAt(p, off)
+		if err != nil && !errors.Is(err, io.EOF) {
+			return n, s.owner.refuse(errScratch(err))
+		}
+		return n, err
+	}
+	return io.NewSectionReader(s.memory, 0, s.size).ReadAt(p, off)
+}
+
+func (s *scratchFile) WriteAt(p []byte, off int64) (int, error) {
+	if err := s.grow(off + int64(len(p))); err != nil {
+		return 0, s.owner.refuse(err)
+	}
+	if s.disk == nil {
+		s.memory.write(p, off)
+		return len(p), nil
+	}
+	n, err := s.disk.WriteAt(p, off)
+	if err != nil && s.moveTo(s.owner.spareDir, s.disk) == nil {
+		n, err = s.disk.WriteAt(p, off)
+	}
+	if err != nil {
+		return n, s.owner.refuse(errScratch(err))
+	}
+	return n, nil
+}
+
+func (s *scratchFile) grow(size int64) error {
+	if size <= s.size {
+		return nil
+	}
+	s.owner.scratchBytes += size - s.size
+	s.size = size
+	switch {
+	case s.owner.scratchBytes > MaxTemp:
+		return programs.ErrTooLarge("the statement's temporary space", MaxTemp, "add an index, or work on fewer rows")
+	case s.disk != nil:
+		return nil
+	case size > maxScratchMemory || s.owner.scratchBytes > 4*maxScratchMemory:
+		return s.moveToDisk()
+	}
+	s.memory.grow(size)
+	return nil
+}
+
+func (s *scratchFile) moveToDisk() error {
+	err := s.moveTo(os.TempDir(), s.memory)
+	if err != nil && s.moveTo(s.owner.spareDir, s.memory) != nil {
+		return errScratch(err)
+	}
+	s.memory.empty()
+	return nil
+}
+
+// moveTo replaces the file on disk by a new one in dir.
+func (s *scratchFile) moveTo(dir string, contents io.ReaderAt) error {
+	if dir == "" || dir == s.dir {
+		return errors.New("there is no other folder for temporary files")
+	}
+	if dir == s.owner.spareDir {
+		_ = os.Mkdir(dir, 0o700) // it may exist, and any other failure shows below
+	}
+	next, err := createTemp(dir, "strandline-")
+	if err != nil {
+		return err
+	}
+	_ = os.Remove(next.Name()) // so that a crash leaves nothing; Windows refuses until Close
+	if _, err := io.Copy(next, io.NewSectionReader(contents, 0, s.size)); err != nil {
+		discard(next)
+		return err
+	}
+	discard(s.disk)
+	s.disk, s.dir = next, dir
+	return nil
+}
+
+func discard(f *os.File) {
+	if f != nil {
+		_ = f.Close() // the contents are unwanted
+		_ = os.Remove(f.Name())
+	}
+}
+
+func errScratch(cause error) error {
+	return failure.New(failure.DiskFull, "the device that ran the transaction has no room for its temporary files, in TMPDIR or its data folder (%v)", cause)
+}
+
+// Truncate only ever empties a scratch file, except for a sorter's hint at its coming size.
+func (s *scratchFile) Truncate(size int64) error {
+	if size > 0 {
+		return nil
+	}
+	return s.Close()
+}
+
+func (s *scratchFile) Size() (int64, error) { return s.size, nil }
+
+// Close leaves s empty and usable.
+func (s *scratchFile) Close() error {
+	discard(s.disk)
+	s.owner.scratchBytes -= s.size
+	s.memory.empty()
+	s.disk, s.dir, s.size = nil, "", 0
+	return nil
+}

@@ -1,0 +1,197 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/sql/programs"
+	"github.com/strandline/strandline/internal/sql/sqltext"
+)
+
+// Tx is a transaction on a snapshot. Its writes go to a private overlay, and are only ever committed by sending its
+// [Tx.Program] to the leader. One goroutine at a time uses it.
+type Tx struct {
+	programs.Record
+	pool *Pool
+	conn *pooled // nil once closed
+	args []byte
+	ran  []*prepared // to name the tables read
+	last *prepared   // the latest that compiled
+	// replayed has the effect of each statement that [Pool.Resume] ran again.
+	replayed []programs.Effect
+}
+
+// maxRan bounds the statements that a Tx remembers for [Tx.Tables].
+const maxRan = 64
+
+var errClosed = failure.New(failure.Invalid, "the transaction has ended")
+
+// Begin starts a transaction on base, whose pages must stay readable until [Tx.Close].
+// Only a writable transaction keeps a record.
+func (p *Pool) Begin(base Base, env programs.Env, writable bool) (*Tx, error) {
+	c, err := p.acquire(base, true)
+	if err != nil {
+		return nil, err
+	}
+	if env.Now.IsZero() {
+		env.Now = time.Now()
+	}
+	err = c.guard(context.Background(), func() error {
+		budget := Budget{MaxDirtyPages: maxOverlayPages, ProvesSuspects: true}
+		if writable {
+			return c.begin(env, false, budget)
+		}
+		c.beginReading(env, budget)
+		return nil
+	})
+	if err != nil {
+		c.spoiled = true
+		p.release(c)
+		return nil, err
+	}
+	c.keysStayOff = true
+	return &Tx{pool: p, conn: c, Record: programs.NewRecord(env, writable)}, nil
+}
+
+// Run runs one statement, and records its rows or its error as seen. After a failed statement the transaction
+// goes on, as in SQLite, unless [Tx.Err] says otherwise.
+func (t *Tx) Run(ctx context.Context, s programs.Statement) (*programs.Result, error) {
+	if err := t.usable(ctx); err != nil {
+		return nil, err
+	}
+	c := t.conn
+	var err error
+	if t.args, err = t.EncodeArgs(reuse(t.args), s); err != nil {
+		return nil, t.Unfit(failure.AtStatement(err, c.world.statement+1)) // nothing ran, and the data had no part in it
+	}
+	var p *prepared
+	var e programs.Effect
+	c.scratch = append(reuse(c.scratch), s.SQL...)
+	c.out.reset(programs.MaxResult)
+	err = c.guard(ctx, func() (err error) {
+		p, e, err = c.run(c.scratch, t.args, true)
+		return err
+	})
+	t.NoteUse(c.world.used)
+	t.NoteRun(c.world.statement)
+	if err != nil {
+		return nil, t.failed(s.SQL, p, err)
+	}
+	t.remember(p)
+	if t.Writable() {
+		t.AddStep(s.SQL, t.args, programs.AppendDigest(c.scratch[:0], c.out.buf), false)
+	}
+	d := programs.Decoder{Rest: c.out.buf[len(p.header):]}
+	rows := d.Rows(len(p.result))
+	t.NoteRows(c.world.statement, p.result, rows)
+	result := &programs.Result{Statement: c.world.statement, Columns: slices.Clone(p.result), Rows: rows}
+	e.ApplyTo(result)
+	return result, nil
+}
+
+func (t *Tx) usable(ctx context.Context) error {
+	switch {
+	case t.conn == nil:
+		return errClosed
+	case t.Err() != nil:
+		return t.Err()
+	}
+	return ctx.Err()
+}
+
+// failed records an error that a replay can repeat. Any other ends the transaction.
+func (t *Tx) failed(sql string, p *prepared, err error) error {
+	c := t.conn
+	if p != nil {
+		t.remember(p)
+	}
+	if t.Writable() && !c.dead && !errors.Is(err, failure.TooLarge) {
+		t.AddStep(sql, t.args, programs.ErrorDigest(failure.From(err)), true)
+	}
+	if err = failure.AtStatement(err, c.world.statement); c.dead || c.ended {
+		_ = t.End(err)
+	}
+	return err
+}
+
+func (t *Tx) remember(p *prepared) {
+	t.last = p
+	if p.Class != sqltext.ClassQuery {
+		t.NoteWrite()
+	}
+	if len(t.ran) <= maxRan && !slices.Contains(t.ran, p) {
+		t.ran = append(t.ran, p)
+	}
+}
+
+// Describe compiles a statement without running it. That alone can take minutes.
+func (t *Tx) Describe(ctx context.Context, sql string, budget Budget) (d programs.Description, err error) {
+	if err := t.usable(ctx); err != nil {
+		return d, err
+	}
+	if kind := sqltext.Classify(sql); kind != sqltext.Other {
+		return programs.Description{ReadOnly: kind != sqltext.ForeignKeysOff}, nil
+	}
+	if s := sqltext.ShapeOf(sql); s.Pragma != "" && s.Class == sqltext.ClassSchema {
+		return d, nil // compiling it would set it
+	}
+	c := t.conn
+	err = c.guardWithin(ctx, budget, func() error {
+		c.world.refusal = nil
+		p, err := c.prepare([]byte(sql), func(c *conn, _ *sqltext.Shape) error { return c.permit(&sqltext.Shape{}) })
+		if err != nil {
+			return err
+		}
+		d = programs.Description{Columns: slices.Clone(p.result), ReadOnly: p.Class == sqltext.ClassQuery, Explain: p.Explain}
+		for i := range p.params {
+			d.Params = append(d.Params, p.stmt.BindName(i+1))
+		}
+		p.release()
+		return nil
+	})
+	if c.dead {
+		_ = t.End(err)
+	}
+	return d, err
+}
+
+// Tables names, in lower case and in order, the tables that the statements so far have read. It is for live queries,
+// and must come before Close. The name "*" means that they can't be listed, so that any change may matter.
+func (t *Tx) Tables() (names []string) {
+	anything := []string{AnyTable}
+	if t.conn == nil || len(t.ran) > maxRan || t.UsedPosition() {
+		return anything
+	}
+	err := t.conn.guard(context.Background(), func() error {
+		for _, p := range t.ran {
+			scanned, err := t.conn.tablesScanned(p)
+			if err != nil {
+				return err
+			}
+			names = append(append(names, p.reads...), scanned...)
+		}
+		return nil
+	})
+	if err != nil || slices.Contains(names, AnyTable) {
+		return anything
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+// Close throws the overlay away and frees the connection. It may be called again.
+func (t *Tx) Close() {
+	c := t.conn
+	if c == nil {
+		return
+	}
+	t.conn, t.ran, t.last = nil, nil, nil
+	if !c.dead {
+		_ = c.guard(context.Background(), func() error { c.rollback(); return nil }) // a failure marks c dead
+	}
+	c.out.reset(0)
+	t.pool.release(c)
+}

@@ -1,0 +1,200 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/disk/pages"
+	"github.com/strandline/strandline/internal/sql/programs"
+)
+
+// In exclusive mode SQLite neither rereads the header before a transaction nor counts commits in it,
+// so most commits leave page 0 alone.
+// It also trusts the file's size in that mode, and leaves it only at the end of the next read.
+const (
+	writerLock   = `PRAGMA locking_mode=EXCLUSIVE`
+	writerUnlock = `PRAGMA locking_mode=NORMAL`
+	shortestRead = `PRAGMA schema_version`
+	writerCache  = `PRAGMA cache_size=-4096`
+)
+
+// Writer is the leader's connection. It commits programs one after another on top of a head, and hands over the
+// changed pages in batches. One goroutine uses it.
+type Writer struct {
+	pool   *Pool
+	conn   *pooled       // nil until it is next needed, after one was spoiled or given back
+	batch  pages.Overlay // the head, with everything committed since the last cut
+	tables map[string]struct{}
+	closed bool
+
+	scrubLimit uint32 // in pages, or 0
+}
+
+// NewWriter returns a Writer on head. After each [Writer.Cut], the caller makes head include those changes
+// before the next call. Nothing else may change head.
+func (p *Pool) NewWriter(head pages.Source) (*Writer, error) {
+	w := &Writer{tables: map[string]struct{}{}, pool: p}
+	w.batch.Base = head
+	w.batch.Changes = pages.Changes{Count: head.Count(), Pages: map[uint32]*pages.Page{}}
+	if err := w.connect(); err != nil {
+		return nil, err
+	}
+	return w, nil
+}
+
+func (w *Writer) connect() error {
+	if w.closed {
+		return errors.New("the writer is closed")
+	}
+	if w.conn != nil {
+		return nil
+	}
+	c, err := w.pool.obtain(&w.batch, true)
+	if err != nil {
+		return err
+	}
+	if err := c.guard(context.Background(), c.lock); err != nil {
+		c.close()
+		return asFault(err)
+	}
+	w.conn = c
+	return nil
+}
+
+// Run runs an untrusted program with env's authority. A failure leaves no trace.
+func (w *Writer) Run(env programs.Env, program []byte, b Budget) Outcome {
+	return w.RunUntil(context.Background(), env, program, b)
+}
+
+// RunUntil is Run for a caller that may give up.
+func (w *Writer) RunUntil(ctx context.Context, env programs.Env, program []byte, b Budget) Outcome {
+	return aroundSetbacks(b, func(b Budget, known []setback) Outcome { return w.runOnce(ctx, env, program, b, known) })
+}
+
+func (w *Writer) runOnce(ctx context.Context, env programs.Env, program []byte, b Budget, known []setback) Outcome {
+	if err := w.connect(); err != nil {
+		return Outcome{Err: err}
+	}
+	o := w.conn.runProgram(ctx, env, program, false, b, known)
+	o.Err = asShortage(o.Err)
+	if o.Wrote && w.conn.restoring {
+		o.Restored = new(w.conn.restored.mark)
+	}
+	w.settle(o.Wrote)
+	return o
+}
+
+// System runs fn as its own transaction, with full authority and no budget. An error undoes it.
+func (w *Writer) System(fn func(programs.System) error) error {
+	if err := w.connect(); err != nil {
+		return err
+	}
+	err := w.conn.runSystem(fn, true)
+	w.settle(err == nil)
+	return err
+}
+
+// LimitScrub has the steps of a scrub fail with a shortage if they would take the database past a size.
+func (w *Writer) LimitScrub(maxPages uint32) { w.scrubLimit = maxPages }
+
+// guarded is System for a step of a scrub, or of a check of the quarantine.
+func (w *Writer) guarded(ctx context.Context, fn func(*conn) error) error {
+	if err := w.connect(); err != nil {
+		return err
+	}
+	c := w.conn.conn
+	err := c.runSystem(func(programs.System) error {
+		c.file.maxCount = w.scrubLimit
+		return c.guard(ctx, func() error { return fn(c) })
+	}, true)
+	if f := c.file; err != nil && f.outOfPages && (f.maxWritten == 0 || len(f.written) < f.maxWritten) {
+		err = failure.New(failure.DiskFull, "the strand's storage devices have no room for it to grow")
+	}
+	w.settle(err == nil)
+	return err
+}
+
+// settle keeps or drops the pages of the transaction that has just ended.
+func (w *Writer) settle(committed bool) {
+	c := w.conn
+	if committed && len(c.file.written) > 0 {
+		cookie := c.file.schemaCookie()
+		c.file.moveTo(&w.batch.Changes)
+		c.file.stock()
+		if c.schemaChanged || c.file.schemaCookie() != cookie {
+			w.tables[AnyTable] = struct{}{}
+		}
+		for _, name := range c.written {
+			w.tables[name] = struct{}{}
+		}
+	}
+	if !c.reusable() {
+		c.close()
+		w.conn = nil
+	}
+}
+
+// Size is the number of pages in the database.
+func (w *Writer) Size() uint32 { return w.batch.Changes.Count }
+
+// FreePages is how many pages the database could take without growing. If it can't be read, it has none.
+func (w *Writer) FreePages() uint32 { return FreePages(&w.batch) }
+
+// Dirty is the number of pages changed since the last Cut.
+func (w *Writer) Dirty() int { return len(w.batch.Changes.Pages) }
+
+// DirtyPages lists those pages, in order.
+func (w *Writer) DirtyPages() []uint32 { return slices.Sorted(maps.Keys(w.batch.Changes.Pages)) }
+
+// Cut hands over everything committed since the last Cut. It also names, in lower case and in order, the tables
+// that may have changed. The name "*" means that the schema did.
+func (w *Writer) Cut() (c pages.Changes, tables []string) {
+	c, tables = w.batch.Changes, slices.Sorted(maps.Keys(w.tables))
+	w.batch.Changes.Pages = make(map[uint32]*pages.Page, min(len(c.Pages), 256))
+	clear(w.tables)
+	return c, tables
+}
+
+// Rest lets other strands use the connection until this one next needs it, unless its schema would have to be loaded
+// again. Quiet strands then share a few connections, which stay in the processor's caches.
+func (w *Writer) Rest() {
+	if w.conn != nil && !w.conn.schema.partial {
+		w.disconnect()
+	}
+}
+
+// Close gives the connection back to the pool, and must come while head can still be read. What hasn't been cut is lost.
+func (w *Writer) Close() {
+	if w.closed = true; w.conn != nil {
+		w.disconnect()
+	}
+}
+
+func (w *Writer) disconnect() {
+	c := w.conn
+	c.spoiled = c.spoiled || c.guard(context.Background(), c.unlock) != nil
+	c.watchdog.disarm()
+	w.pool.keep(c, time.Now())
+	w.conn = nil
+}
+
+func (c *conn) lock() error {
+	if !c.schema.sized {
+		if err := c.exec(writerCache); err != nil {
+			return err
+		}
+		c.schema.sized = true
+	}
+	return c.exec(writerLock)
+}
+
+func (c *conn) unlock() error {
+	if err := c.exec(writerUnlock); err != nil {
+		return err
+	}
+	return c.exec(shortestRead)
+}

@@ -1,0 +1,58 @@
+package member
+
+import (
+	"context"
+	"crypto/ed25519"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/level"
+	"github.com/strandline/strandline/internal/basics/task"
+	"github.com/strandline/strandline/internal/disk/kv"
+	"github.com/strandline/strandline/internal/network/link"
+	"github.com/strandline/strandline/internal/network/wire"
+)
+
+// Device is what any device has, and shares among its strands.
+type Device struct {
+	Key     ed25519.PrivateKey
+	Self    ids.Device
+	Level   level.Level
+	Records kv.Disk
+	Network link.Network
+	Now     func() time.Time
+	Logger  *slog.Logger
+	Counts  Counts
+	// Hidden says that members must not learn the device's address, so that it calls no relay on a mere member's word.
+	Hidden bool
+	// CallSelf serves a voter's calls to itself. It is nil on a device that never votes.
+	CallSelf func(ctx context.Context, strand ids.Strand, call *wire.Call, promised Promise) (*wire.Reply, error)
+
+	Suspended, Metered atomic.Bool
+	// NetworkChanged is broadcast after either of those has changed.
+	NetworkChanged task.Signal
+
+	calls calls
+}
+
+// Counts is told what a device does, for its metrics.
+type Counts interface {
+	// Observe counts a transaction that has ended.
+	Observe(err error, wait time.Duration)
+	// Sent counts a message to another device.
+	Sent(e *wire.Envelope)
+}
+
+// Awake returns once the device is not suspended.
+func (d *Device) Awake(ctx context.Context) error {
+	return d.NetworkChanged.Until(ctx, func() bool { return !d.Suspended.Load() })
+}
+
+// Send sends a message that belongs to no history of a strand, such as a call or its reply.
+func (d *Device) Send(to ids.Device, lane link.Lane, strand ids.Strand, e *wire.Envelope) {
+	e.Strand = strand[:]
+	d.Counts.Sent(e)
+	d.Network.Send(to, link.Message{Lane: lane, Data: wire.Marshal(e), Flow: link.FlowOf(strand, lane)})
+}

@@ -1,0 +1,71 @@
+// Package contact keeps a device in touch with its strand, with or without a replica. It redeems the link, and follows
+// changes of voters, of relays and of history.
+package contact
+
+import (
+	"context"
+	"sync/atomic"
+
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/task"
+	"github.com/strandline/strandline/internal/basics/timing"
+	"github.com/strandline/strandline/internal/network/wire"
+	"github.com/strandline/strandline/internal/state/member"
+	"github.com/strandline/strandline/internal/strands/arbiter"
+	"github.com/strandline/strandline/internal/strands/discovery"
+	"github.com/strandline/strandline/internal/transactions/txn"
+	"github.com/strandline/strandline/internal/trust/council"
+)
+
+// Contact is safe for concurrent use, once its exported fields are set.
+type Contact struct {
+	*member.Strand
+	Submitter *txn.Submitter
+	Remote    *txn.RemoteClient
+	Presence  *discovery.Presence
+	Arbiter   *arbiter.Arbiter
+	// Update passes the membership on to Presence.
+	Update func()
+
+	lookingUp, relisting, reoutlining atomic.Bool
+}
+
+// LookUp asks the relays for the strand's storage members, in the background.
+func (c *Contact) LookUp() { c.Once(&c.lookingUp, c.Presence.LookUp) }
+
+// Heard acts on what a voter says of this device.
+func (c *Contact) Heard(standing *wire.Standing) {
+	if m := c.Membership(); !m.GetRemoved() && m.GetJoinedAt() != 0 {
+		for _, answer := range c.Courier.Vouched() {
+			if answer.GetRemovedAt() > m.GetJoinedAt() {
+				c.Go(c.NoteRemoval)
+				break
+			}
+		}
+	}
+	if standing.GetLeading() {
+		if state := c.Held(); state.Usable && standing.GetApplied() > 0 {
+			c.Presence.Reached(standing.GetApplied(), state.Index)
+		} else if c.KeepsNoCopy() && c.Outline() != nil && c.Presence.IsLost() {
+			c.Once(&c.reoutlining, c.endSearchByOutline)
+		}
+		c.Submitter.Outbox.Retry()
+		c.Remote.RenewOutlineIfOld()
+	}
+}
+
+// Verdicts takes the leader's answers, which may be all that a device hears while it writes without a pause.
+func (c *Contact) Verdicts(from ids.Device, list *wire.Verdicts) {
+	c.Courier.Verdicts(from, list)
+	if at := list.GetRestoredAt(); at != 0 && council.Has(c.Courier.Voters(), from) {
+		c.Remote.HeardOfRestore(at)
+	}
+}
+
+// endSearchByOutline has a device with no copy learn the present relays, after which it needs no hints.
+func (c *Contact) endSearchByOutline(ctx context.Context) {
+	if c.Remote.RenewOutline(ctx) == nil && task.Sleep(ctx, timing.Answer) { // the device takes a place at those relays
+		c.Presence.Reached(0, 0)
+	}
+	task.Sleep(ctx, timing.ConnIdle)
+}

@@ -1,0 +1,103 @@
+package recovery
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/disk/pages"
+	"github.com/strandline/strandline/internal/sql/engine"
+)
+
+// Copies are the files in which a device keeps the histories of a strand that it has had to abandon. Each is an export,
+// beside which a report lists the rows that the strand lacks. They are the user's to delete, and that ends the warning.
+type Copies struct {
+	Dir    string
+	Strand ids.Strand
+}
+
+const copySuffix, reportSuffix = ".sqlite", ".sql"
+
+// Keep saves the last state of a history, and returns the file's path.
+func (c Copies) Keep(ctx context.Context, last pages.Source, position uint64, sum pages.Checksum) (string, error) {
+	path := filepath.Join(c.Dir, fmt.Sprintf("abandoned-%s-%d-%08x%s", c.Strand, position, uint32(sum), copySuffix))
+	return path, engine.Export(ctx, last, path)
+}
+
+func (c Copies) list() (paths []string) {
+	files, _ := os.ReadDir(c.Dir) // a folder that can't be read has nothing to show
+	for _, f := range files {
+		if strings.HasPrefix(f.Name(), "abandoned-"+c.Strand.String()) && strings.HasSuffix(f.Name(), copySuffix) {
+			paths = append(paths, filepath.Join(c.Dir, f.Name()))
+		}
+	}
+	return paths
+}
+
+func reportOf(path string) (report string, exists bool) {
+	report = strings.TrimSuffix(path, copySuffix) + reportSuffix
+	_, err := os.Stat(report)
+	return report, err == nil
+}
+
+// Report compares each copy that has no report yet with the strand's state at a position.
+func (c Copies) Report(ctx context.Context, current pages.Source, position uint64) error {
+	var exported string
+	for _, path := range c.list() {
+		report, exists := reportOf(path)
+		if exists {
+			continue
+		}
+		if exported == "" {
+			exported = filepath.Join(c.Dir, ".compared-"+c.Strand.String())
+			defer os.Remove(exported)
+			if err := engine.Export(ctx, current, exported); err != nil {
+				return err
+			}
+		}
+		heading := fmt.Sprintf("Rows of an abandoned history that the strand lacked, or held with other values, at position %d.", position)
+		if _, err := writeReport(ctx, path, exported, report, heading); err != nil {
+			return fmt.Errorf("compare %s with the strand: %w", path, err)
+		}
+	}
+	return nil
+}
+
+// writeReport lists the rows of one export that another lacks, and counts them.
+func writeReport(ctx context.Context, path, other, report, heading string) (rows int, _ error) {
+	partial := report + ".partial"
+	file, err := os.OpenFile(partial, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return 0, err
+	}
+	defer os.Remove(partial)
+	out := bufio.NewWriter(file)
+	fmt.Fprintln(out, "--", heading)
+	err = engine.RowsOnlyIn(ctx, path, other, func(insert string) error {
+		rows++
+		_, err := fmt.Fprintln(out, insert)
+		return err
+	})
+	if err := errors.Join(err, out.Flush(), file.Sync(), file.Close()); err != nil {
+		return 0, err
+	}
+	return rows, os.Rename(partial, report)
+}
+
+// Warnings tells the user of each copy.
+func (c Copies) Warnings() (warnings []string) {
+	for _, path := range c.list() {
+		where := "The database as this device held it is in " + path
+		if report, exists := reportOf(path); exists {
+			where += ", and " + report + " lists each row that the strand lacks"
+		}
+		warnings = append(warnings, "the strand went on without some commits that this device held. "+where+
+			". Queued writes have been sent again: repeat any others that are still wanted, and then delete the copy")
+	}
+	return warnings
+}

@@ -1,0 +1,149 @@
+package recovery
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/timing"
+	"github.com/strandline/strandline/internal/disk/store"
+	"github.com/strandline/strandline/internal/network/link"
+	"github.com/strandline/strandline/internal/network/wire"
+	"github.com/strandline/strandline/internal/replication/catchup"
+	"github.com/strandline/strandline/internal/replication/replica"
+	"github.com/strandline/strandline/internal/sql/engine"
+	"github.com/strandline/strandline/internal/strands/arbiter"
+	"github.com/strandline/strandline/internal/trust/council"
+)
+
+// History is one side of a fork, as an admin is shown it.
+type History struct {
+	// These are as in [arbiter.Side].
+	Name, RecoveredBy string
+	Current           bool
+	// Problem says why it couldn't be fetched. Otherwise File is an export of it at Position.
+	Problem  string
+	File     string
+	Position uint64
+	// Report lists its Rows that the other side lacks, or holds with other values. It is empty unless both were fetched.
+	Report string
+	Rows   int
+}
+
+// Comparer shows an admin the sides of a fork. It is safe for concurrent use.
+type Comparer struct {
+	*arbiter.Arbiter
+	Replica *replica.Replica
+
+	comparing atomic.Bool
+}
+
+// Compare saves both sides of the fork that waits for a choice, the old one first, and lists what each alone holds.
+// It returns nothing if no history within reach is frozen.
+func (c *Comparer) Compare(ctx context.Context, dir string) ([]History, error) {
+	if !c.comparing.CompareAndSwap(false, true) {
+		return nil, failure.New(failure.Overloaded, "the strand's histories are being compared already")
+	}
+	defer c.comparing.Store(false)
+	found, err := c.Sides(ctx)
+	if len(found) == 0 {
+		return nil, err
+	}
+	sides := make([]History, len(found))
+	for i, holders := range found {
+		side := &sides[i]
+		side.Name, side.RecoveredBy, side.Current = holders.Name, holders.RecoveredBy, holders.Current
+		path := filepath.Join(dir, fmt.Sprintf("history-%s-%s%s", c.Strand, side.Name, copySuffix))
+		switch position, err := c.export(ctx, holders, path); {
+		case errors.Is(err, failure.NoQuorum): // a recovery may have died with its founder
+			side.Problem = err.Error()
+		case err != nil:
+			return nil, err
+		default:
+			side.File, side.Position = path, position
+		}
+	}
+	return sides, reportBoth(ctx, sides)
+}
+
+func reportBoth(ctx context.Context, sides []History) (err error) {
+	if sides[0].File == "" || sides[1].File == "" {
+		return nil
+	}
+	for i := range sides {
+		side, other := &sides[i], sides[1-i]
+		heading := fmt.Sprintf("Rows of %s that %s lacked, or held with other values, at position %d.", side.Name, other.Name, other.Position)
+		side.Report, _ = reportOf(side.File)
+		side.Rows, err = writeReport(ctx, side.File, other.File, side.Report, heading)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// export saves the history that some voters hold, from the replica if that is of the same one.
+func (c *Comparer) export(ctx context.Context, holders arbiter.Side, path string) (position uint64, err error) {
+	if head, err := c.Replica.Head(); err == nil {
+		defer head.Release()
+		if head.History() == council.History(c.Voters.Voters()) && head.History() == council.History(holders.Voters) {
+			return head.Position, engine.Export(ctx, head, path)
+		}
+	}
+	// A store of its own keeps the other history's pages away from the replica's.
+	dir := filepath.Join(filepath.Dir(path), ".fetched-"+c.Strand.String())
+	if err := os.RemoveAll(dir); err != nil { // a crash may have left one
+		return 0, err
+	}
+	defer os.RemoveAll(dir)
+	scratch, err := store.Open(dir, store.Options{})
+	if err != nil {
+		return 0, err
+	}
+	defer scratch.Close()
+	fetched, err := scratch.Pages(c.Strand)
+	if err != nil {
+		return 0, err
+	}
+	if err := c.fetch(ctx, holders, fetched); err != nil {
+		return 0, err
+	}
+	head := fetched.Head()
+	defer head.Release()
+	return head.Mark().Position, engine.Export(ctx, head, path)
+}
+
+// fetch copies the pages that some voters hold. It fails with no_quorum once that has long gained nothing.
+func (c *Comparer) fetch(ctx context.Context, holders arbiter.Side, into *store.Pages) error {
+	errand, donors := ids.NewStrand(), council.Devices(holders.Voters)
+	c.Visit(errand, holders.Relays, donors)
+	defer c.Network.DropCircle(errand)
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	done, gainedAt := uint64(0), time.Now()
+	_, err := catchup.Fetch(ctx, into, catchup.Options{
+		Trusted: func() []ids.Device { return donors },
+		Call: func(ctx context.Context, to ids.Device, lane link.Lane, request []byte) ([]byte, error) {
+			reply, err := c.Call(ctx, to, lane, &wire.Call{Request: &wire.Call_Pages{Pages: request}, History: council.History(holders.Voters)})
+			return reply.GetBody(), err
+		},
+		Progress: func(p catchup.Progress) {
+			if p.Done != done {
+				done, gainedAt = p.Done, time.Now()
+			} else if p.Waiting && time.Since(gainedAt) >= timing.Pursuit {
+				stop(failure.New(failure.NoQuorum, "it can't be fetched: %s", p.Problem))
+			}
+		},
+	})
+	if err != nil {
+		return cmp.Or(context.Cause(ctx), err)
+	}
+	return nil
+}

@@ -1,0 +1,200 @@
+package recovery
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/level"
+	"github.com/strandline/strandline/internal/commit/sequencer"
+	"github.com/strandline/strandline/internal/network/wire"
+	"github.com/strandline/strandline/internal/replication/replica"
+	"github.com/strandline/strandline/internal/sql/programs"
+	"github.com/strandline/strandline/internal/strands/arbiter"
+	"github.com/strandline/strandline/internal/trust/council"
+	"github.com/strandline/strandline/internal/trust/roster"
+)
+
+// Result says where a recovered strand went on from.
+type Result struct {
+	// Adopted is the last position that was kept, and Position the first of the new history.
+	Adopted, Position uint64
+	// Unvouched names the other member whose replica was adopted, unless that was a storage device's.
+	// Nothing is left to check its pages against, so the name is from the roster as it was before.
+	Unvouched string
+	// Unheard are the voters that gave no answer. Any commits that only they held are lost.
+	Unheard []ids.Device
+	// Missed describes the other devices that gave none, and of which the same is true.
+	Missed []string
+}
+
+// Survivor is an admin's device, or one with an admin's recovery key, that has found no majority. Nothing else may change its replica while it recovers.
+type Survivor struct {
+	*arbiter.Arbiter
+	Key ed25519.PrivateKey
+	// RecoveryKey is nil unless the recovery is to rest on that.
+	RecoveryKey ed25519.PrivateKey
+	Replica     *replica.Replica
+	// Lost are the devices that the admin says are gone for good.
+	Lost []ids.Device
+	// CheckNeed fails if the strand has a working majority, or may have one among the devices that are not lost.
+	CheckNeed func(ctx context.Context, lost []ids.Device) error
+	// Disk is the present identity of the device's disk.
+	Disk uint64
+	// Level is the program's.
+	Level level.Level
+	// Copy brings the replica up to an index of another device's.
+	Copy func(ctx context.Context, from ids.Device, index uint64) error
+	// Abandon saves a copy of a replica that has diverged.
+	Abandon func(ctx context.Context) error
+	// Leave puts the device on another's history, and Enter on the one that it has just started, given the state before.
+	Leave func(arbiter.Move) error
+	Enter func(m arbiter.Move, before *replica.State) error
+
+	began time.Time
+}
+
+// ErrNotAdmin refuses a recovery, or the uncommitted entries that one asks for.
+var ErrNotAdmin = failure.New(failure.Forbidden, "only an admin can recover a strand, on their own device or with a recovery key that is still valid")
+
+// checkStillAdmin looks beyond what has been applied: a removal that is only stored may have been acknowledged.
+func checkStillAdmin(draft *replica.Draft, d, authority ids.Device) error {
+	r, err := draft.Roster()
+	if err != nil {
+		return err
+	}
+	if _, _, err := r.Authority(d); err != nil || !MayRecover(r, authority) {
+		return ErrNotAdmin
+	}
+	return nil
+}
+
+// authority returns the device or recovery key that the recovery rests on.
+func (s Survivor) authority() ids.Device { return council.Behind(s.Strand, s.Self, s.warrant()) }
+
+func (s Survivor) warrant() *wire.Signature {
+	if s.RecoveryKey == nil {
+		return nil
+	}
+	return council.Warrant(s.RecoveryKey, s.Strand, s.Self)
+}
+
+// Recover continues the strand from the most advanced replica within reach, with this device as its only voter.
+// Commits that no such replica holds are lost.
+func (s Survivor) Recover(ctx context.Context) (Result, error) {
+	if err := s.checkLevel(s.Replica.State().Roster); err != nil {
+		return Result{}, err
+	}
+	s.began = time.Now()
+	var result Result
+	for attempts := 1; ; attempts++ {
+		switch news, err := s.attempt(ctx, &result); {
+		case err != nil:
+			return Result{}, err
+		case len(news) == 0:
+			return result, nil
+		case attempts == maxAttempts:
+			names, flags := s.name(news)
+			return Result{}, failure.New(failure.Overloaded, "the strand was not recovered, since more kept turning up, last on %s. "+
+				"Its storage may be running out of this device's reach. Try again, or to go on in spite of that, add %s", names, flags)
+		}
+	}
+}
+
+// attempt gathers what is within reach, and starts the new history unless it returns news of more.
+// What it has copied stays, and so does the result's note of whose that was.
+func (s Survivor) attempt(ctx context.Context, result *Result) (news []progress, err error) {
+	answers, unvouched, err := s.adoptCommitted(ctx)
+	if err != nil {
+		return nil, err
+	}
+	result.Unvouched = cmp.Or(unvouched, result.Unvouched)
+	// A stranger's word is too little to go on from, but its founder may be a true admin, and a later recovery would undo its work.
+	shown := s.askStranger(ctx, s.holders(s.voters()))
+	if shown.move != nil {
+		if err := s.checkDead(ctx, *shown.move); err != nil {
+			return nil, err
+		}
+	}
+	// If the history that the replica was to make way for is gone too, the replica is the best that is left.
+	if s.Replica.State().Diverged {
+		if err := s.Abandon(ctx); err != nil {
+			return nil, err
+		}
+	}
+	draft, err := s.Replica.Draft()
+	if err != nil {
+		return nil, err
+	}
+	defer draft.Release()
+	if err := s.adoptStored(ctx, draft, answers); err != nil {
+		return nil, err
+	}
+	voters := s.voters()
+	result.Unheard = unheard(voters, answers)
+	// Voters that have come back meanwhile would go on acknowledging commits that the recovery lacks.
+	if len(voters)-len(result.Unheard) >= council.Majority(s.Voters.Voters()) {
+		if err := s.CheckNeed(ctx, s.Lost); err != nil {
+			return nil, err
+		}
+	}
+	if news, result.Missed, err = s.lookAgain(ctx, answers, shown); err != nil || len(news) > 0 {
+		return news, err
+	}
+	if err := s.startHistory(ctx, draft); err != nil {
+		return nil, err
+	}
+	result.Adopted, result.Position = draft.Position, s.Replica.State().Position
+	return nil, nil
+}
+
+// checkLevel refuses to leave a strand with an only voter that could never lead it.
+func (s Survivor) checkLevel(r *roster.Roster) error {
+	if r.Level <= s.Level {
+		return nil
+	}
+	return failure.New(failure.UpgradeRequired, "the strand was not recovered, since it has level %d and this program %d: upgrade this device", r.Level, s.Level)
+}
+
+func (s Survivor) startHistory(ctx context.Context, head *replica.Draft) error {
+	r, err := head.Roster()
+	if err != nil {
+		return err
+	}
+	if err := cmp.Or(checkStillAdmin(head, s.Self, s.authority()), s.checkLevel(r)); err != nil {
+		return err
+	}
+	tenure, err := sequencer.State{Pages: head, Position: head.Position}.Tenure(s.Replica.Pool)
+	if err != nil {
+		return err
+	}
+	seat, before, known, councils := ids.Nonce(), s.Replica.State(), s.Voters.Voters(), head.Config.GetCouncils()
+	from := council.Point{Index: head.Index, Term: head.Term, Position: head.Position, Tenure: tenure}
+	next := council.NewRecovery(s.Key, s.Strand, councils[len(councils)-1], known, from, s.Now())
+	if s.RecoveryKey != nil {
+		council.Authorize(s.RecoveryKey, s.Strand, next)
+	}
+	// The seat is noted first and taken on entering, so after a crash or an error the recovery has either changed nothing or is whole.
+	if err := s.Remember(func(m *wire.Membership) { m.RecoverySeat, m.RecoveryDisk = seat, s.Disk }); err != nil {
+		return err
+	}
+	first := replica.Beginning{
+		From: head, Councils: append(slices.Clone(councils), next), Seat: seat,
+		Change: func(sys programs.System) error {
+			return errors.Join(roster.Recover(sys, s.Self, s.authority(), seat), sequencer.SignRecovery(sys, from.Position))
+		},
+	}
+	if err := first.Install(ctx, s.Replica.Pool, s.Replica.Pages()); err != nil {
+		return err
+	}
+	if err := s.Replica.Replaced(); err != nil {
+		return err
+	}
+	// The admin may have been removed without knowing it, so it keeps a notice of its own recovery as others do.
+	return s.Enter(arbiter.Move{From: known, To: next, Steps: []*wire.Council{next}}, before)
+}

@@ -1,0 +1,450 @@
+package recovery
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/task"
+	"github.com/strandline/strandline/internal/basics/timing"
+	"github.com/strandline/strandline/internal/network/link"
+	"github.com/strandline/strandline/internal/network/wire"
+	"github.com/strandline/strandline/internal/replication/replica"
+	"github.com/strandline/strandline/internal/strands/arbiter"
+	"github.com/strandline/strandline/internal/trust/council"
+	"github.com/strandline/strandline/internal/trust/roster"
+)
+
+// A recovery gathers what is left of a strand in two steps. First it copies the replica that has applied most, all of
+// which is known to be committed. Then it adds what a voter has only stored, since a leader acknowledges an entry before
+// its followers hear of that. Of the logs that continue the first step's, it takes the one that would win an election.
+
+const (
+	// surveyTime lets the relays find out that a voter which crashed just now is gone.
+	surveyTime = timing.ConnIdle + timing.Pursuit
+	// absenceTime is how long the relays must have said that a voter is gone. One that has been cut off from them
+	// rests between its tries, so it may be running, and about to return.
+	absenceTime = timing.Keepalive*5/4 + 2*timing.Answer
+	// memberTime is how long a device that doesn't vote gets to answer: one such rest, and a call.
+	memberTime = absenceTime - timing.Answer
+	// entriesTime and entriesBytes bound one request for stored entries. A single entry may be far larger.
+	entriesTime, entriesBytes = 10 * time.Minute, 16 << 20
+)
+
+// progress is how far a device's replica has applied.
+type progress struct {
+	device ids.Device
+	index  uint64
+	// move is set if the device is on a later history than this one.
+	move *arbiter.Move
+	// unproven says that only the device's word shows that history to be an admin's.
+	unproven bool
+	// silent says that the device may have something to offer, but has not said so.
+	silent bool
+}
+
+// voters returns the council of a later history that the device is on, or nil.
+func (p progress) voters() *wire.Council {
+	if p.move == nil {
+		return nil
+	}
+	return council.Renumbered(p.move.To, 0)
+}
+
+// onWordOf names the device's member if only its word shows the later history to be an admin's.
+func (p progress) onWordOf(r *roster.Roster) string {
+	if !p.unproven {
+		return ""
+	}
+	return r.Members[r.Devices[p.device].Member].Name
+}
+
+// progressOf answers a survey by a device on the given history.
+func progressOf(state *replica.State, asker uint64) *wire.Reply {
+	reply := &wire.Reply{Index: state.Index, History: state.History()}
+	if state.History() != asker {
+		reply.Councils = council.Page(council.Since(state.Config.GetCouncils(), asker, math.MaxUint64))
+	}
+	return reply
+}
+
+// voters lists the other voters, by the newest council that the device has heard of or copied.
+func (s Survivor) voters() []ids.Device {
+	newest := s.Voters.Voters()
+	if copied := s.Replica.State().Council(); council.History(copied) == council.History(newest) && council.Compare(copied, newest) > 0 {
+		newest = copied
+	}
+	return slices.DeleteFunc(council.Devices(newest), func(d ids.Device) bool { return d == s.Self })
+}
+
+// holders lists the other devices that are known to have a replica, the given voters first.
+func (s Survivor) holders(voters []ids.Device) []ids.Device {
+	list := slices.Clone(voters)
+	for _, d := range s.Replica.State().Roster.Active(func(d roster.Device) bool { return d.ID != s.Self && !slices.Contains(voters, d.ID) }) {
+		list = append(list, d.ID)
+	}
+	return list
+}
+
+// survey lists the holders that have something to offer, the furthest first, and of equals the voters. A voter may hold
+// commits that nobody else does, so the survey fails if one stays silent, unless its relays or the admin say that it is gone.
+func (s Survivor) survey(ctx context.Context, voters []ids.Device) ([]progress, error) {
+	devices := s.holders(voters)
+	answers := make([]progress, len(devices))
+	var asking, lingering sync.WaitGroup
+	waiting, stop := context.WithCancel(ctx)
+	for i, d := range devices {
+		switch {
+		case slices.Contains(s.Lost, d):
+			lingering.Go(func() { answers[i] = s.askLost(ctx, waiting, d) })
+		case slices.Contains(voters, d):
+			asking.Go(func() { answers[i] = s.awaitProgress(ctx, d) })
+		default:
+			asking.Go(func() { answers[i] = s.awaitMember(ctx, d) })
+		}
+	}
+	asking.Wait()
+	stop()
+	lingering.Wait()
+	s.refresh(ctx, answers)
+	// A stranger's data is believed on nothing but an admin's signature.
+	if answer := s.askStranger(ctx, devices); answer.move != nil && !answer.unproven {
+		answers = slices.Concat(answers, []progress{answer})
+	}
+	if ctx.Err() != nil {
+		return nil, context.Cause(ctx)
+	}
+	if silent := slices.DeleteFunc(slices.Clone(answers), func(a progress) bool { return !a.silent }); len(silent) > 0 {
+		names, flags := s.name(silent)
+		return nil, failure.New(failure.NoQuorum, "the strand was not recovered, since storage that may still be running has not answered, and may hold "+
+			"commits that nobody else does: %s. Try again, or if it is gone for good, say that it is lost (%s)", names, flags)
+	}
+	slices.SortStableFunc(answers, func(a, b progress) int {
+		return cmp.Or(council.Compare(b.voters(), a.voters()), cmp.Compare(b.index, a.index))
+	})
+	return slices.DeleteFunc(answers, func(a progress) bool { return a.index == 0 }), nil
+}
+
+// refresh asks again those that have answered. While others were waited for, they may have gained commits, or another recovery.
+// One that is silent now keeps its answer, since going on without it would lose what it holds.
+func (s Survivor) refresh(ctx context.Context, answers []progress) {
+	var asking sync.WaitGroup
+	for i, old := range answers {
+		if old.index == 0 {
+			continue
+		}
+		asking.Go(func() {
+			if answer := s.askProgress(ctx, old.device); answer.index != 0 {
+				answers[i] = answer
+			}
+		})
+	}
+	asking.Wait()
+}
+
+// askStranger asks the device that last showed a recovery, unless it is among the known. A later history may be held only by such devices.
+func (s Survivor) askStranger(ctx context.Context, known []ids.Device) progress {
+	claimant := s.Claimant()
+	if claimant.IsZero() || slices.Contains(known, claimant) || s.Replica.State().Removed(claimant) {
+		return progress{}
+	}
+	return s.askProgress(ctx, claimant)
+}
+
+// awaitProgress asks a voter until it answers, its relays have said for long enough that it is gone, or the time is up.
+func (s Survivor) awaitProgress(ctx context.Context, d ids.Device) progress {
+	began := time.Now()
+	for mayHaveBeenThere := began; ; {
+		answer, absent := s.askProgress(ctx, d), s.Network.Path(d).Offline
+		if !absent {
+			mayHaveBeenThere = time.Now()
+		} else if time.Since(mayHaveBeenThere) >= absenceTime {
+			answer.silent = false
+		}
+		if !answer.silent || !absent && time.Since(began) >= surveyTime || !task.Sleep(ctx, timing.FirstRetry) {
+			return answer
+		}
+	}
+}
+
+// askLost asks a device that is said to be lost once, and again while others are waited for. It may return meanwhile, and commit.
+func (s Survivor) askLost(ctx, waiting context.Context, d ids.Device) progress {
+	answer := s.askProgress(ctx, d)
+	for answer.index == 0 && task.Sleep(waiting, timing.MaxResendGap) {
+		answer = s.askProgress(waiting, d)
+	}
+	answer.silent = false
+	return answer
+}
+
+// awaitMember asks a device that doesn't vote until it answers, or the recovery may go on without it. What its relays say
+// doesn't count, since it may be resting, or be at one that has yet to be asked. A later survey doesn't wait out the rest again.
+func (s Survivor) awaitMember(ctx context.Context, d ids.Device) progress {
+	ctx, cancel := context.WithTimeout(ctx, max(memberTime-time.Since(s.began), 2*timing.Answer))
+	defer cancel()
+	for tries := 1; ; tries++ {
+		if answer := s.askProgress(ctx, d); !answer.silent {
+			return answer
+		}
+		if !task.Sleep(ctx, task.Backoff(tries, timing.FirstRetry, timing.MaxResendGap)) {
+			return progress{device: d}
+		}
+	}
+}
+
+// Name describes some devices, and gives the flags that say that they are lost.
+func Name(r *roster.Roster, devices []ids.Device) (names, flags string) {
+	var described, lost []string
+	for _, d := range devices {
+		described, lost = append(described, r.Describe(d)), append(lost, "--lost "+d.String())
+	}
+	return strings.Join(described, ", "), strings.Join(lost, " ")
+}
+
+func (s Survivor) name(answers []progress) (names, flags string) {
+	var devices []ids.Device
+	for _, a := range answers {
+		devices = append(devices, a.device)
+	}
+	return Name(s.Replica.State().Roster, devices)
+}
+
+// askProgress gives the index 0 for a device that has nothing to offer, or is silent.
+func (s Survivor) askProgress(ctx context.Context, d ids.Device) progress {
+	ctx, cancel := context.WithTimeout(ctx, timing.Answer)
+	defer cancel()
+	call := &wire.Call{Request: &wire.Call_Progress{Progress: true}, History: council.History(s.Voters.Voters())}
+	reply, err := s.Call(ctx, d, link.Urgent, call)
+	if err != nil {
+		// One that is too busy to answer, or is about to restart, has refused nothing.
+		refused := errors.Is(err, failure.CatchingUp) || errors.Is(err, failure.Forbidden) || errors.Is(err, failure.Removed)
+		return progress{device: d, silent: !refused}
+	}
+	if reply.GetHistory() == call.GetHistory() {
+		return progress{device: d, index: reply.GetIndex()}
+	}
+	state := s.Replica.State()
+	lacksRight := func(recovery *wire.Council) bool { return !state.Roster.Accepts(s.Strand, recovery) }
+	// A replica from before a recovery may have missed its founder's appointment. A later one can judge only the first founder.
+	move, ok := s.MoveAlong(reply.GetCouncils(), func(authority ids.Device) bool { return !state.Removed(authority) })
+	if !ok || !council.Continues(move.Recoveries()[0], state.History(), state.Point()) && lacksRight(move.Recoveries()[0]) {
+		move, ok = s.MoveAlong(reply.GetCouncils(), state.Roster.MayRecover)
+		ok = ok && !slices.ContainsFunc(move.Recoveries(), lacksRight)
+	}
+	if !ok || council.Compare(move.To, move.From) < 0 || slices.Contains(s.Lost, d) {
+		return progress{device: d}
+	}
+	return progress{device: d, index: reply.GetIndex(), move: &move, unproven: slices.ContainsFunc(move.Recoveries(), lacksRight)}
+}
+
+// unheard lists the voters that have offered nothing.
+func unheard(voters []ids.Device, answers []progress) []ids.Device {
+	return slices.DeleteFunc(slices.Clone(voters), func(d ids.Device) bool {
+		return slices.ContainsFunc(answers, func(a progress) bool { return a.device == d })
+	})
+}
+
+// adoptCommitted brings the replica up to the furthest within reach, and returns the last survey.
+// It names the member whose replica it copied, if that is another member and the device doesn't store the strand,
+// or whose word it took for an earlier recovery.
+func (s Survivor) adoptCommitted(ctx context.Context) (answers []progress, unvouched string, err error) {
+	var consulted []ids.Device // the holders whose best replica was copied before a move
+	for {
+		voters := s.voters()
+		asked := s.holders(voters)
+		if answers, err = s.survey(ctx, voters); err != nil {
+			return nil, "", err
+		}
+		state := s.Replica.State()
+		donors, moving := answers, len(answers) > 0 && answers[0].move != nil
+		if moving {
+			if err := s.checkDead(ctx, *answers[0].move); err != nil {
+				return nil, "", err
+			}
+			// A replica that stayed behind may show that the founder had lost its right, so the move is judged again by that.
+			donors = slices.DeleteFunc(slices.Clone(answers), func(a progress) bool { return a.move != nil || !s.lacks(a) || slices.Contains(s.Lost, a.device) })
+			if len(donors) == 0 || slices.Equal(asked, consulted) {
+				if err := s.Leave(*answers[0].move); err != nil {
+					return nil, "", err
+				}
+				consulted, unvouched = nil, cmp.Or(answers[0].onWordOf(state.Roster), unvouched)
+				continue
+			}
+			consulted = asked
+		}
+		if len(donors) == 0 || !s.lacks(donors[0]) {
+			return answers, unvouched, nil
+		}
+		best, err := s.copyBest(ctx, donors)
+		if err != nil {
+			return nil, "", err
+		}
+		if d := state.Roster.Devices[best.device]; !d.Storage && !slices.Contains(voters, best.device) && d.Member != state.Roster.Devices[s.Self].Member {
+			unvouched = state.Roster.Members[d.Member].Name
+		}
+		// The copy may name voters and devices that this one had not heard of, and they may hold more.
+		if !moving && slices.Equal(s.voters(), voters) && !slices.ContainsFunc(s.holders(voters), func(d ids.Device) bool { return !slices.Contains(asked, d) }) {
+			return answers, unvouched, nil
+		}
+	}
+}
+
+// lacks reports whether a device on this history has applied more than the replica can show.
+func (s Survivor) lacks(a progress) bool {
+	state := s.Replica.State()
+	return !state.Usable() || state.History() != council.History(s.Voters.Voters()) || a.index > state.Index
+}
+
+// copyBest copies the first replica of a survey, or failing that one that is as far. Taking less would lose commits.
+func (s Survivor) copyBest(ctx context.Context, answers []progress) (donor progress, err error) {
+	for _, donor = range answers {
+		if donor.index < answers[0].index {
+			break
+		}
+		if err = s.Copy(ctx, donor.device, donor.index); !errors.Is(err, failure.NoQuorum) {
+			break
+		}
+	}
+	return donor, err
+}
+
+// checkDead fails unless a later history's majority is gone too. One that works is for the admin to follow, or not:
+// its founder may have been removed, and would be sent this device's queued writes.
+func (s Survivor) checkDead(ctx context.Context, m arbiter.Move) error {
+	answers, err := s.survey(ctx, slices.DeleteFunc(council.Devices(m.To), func(d ids.Device) bool { return d == s.Self }))
+	if err != nil {
+		return err
+	}
+	running := slices.DeleteFunc(answers, func(a progress) bool { return a.move == nil || !council.Has(m.To, a.device) })
+	if len(running) < council.Majority(m.To) {
+		return nil
+	}
+	names, flags := s.name(running)
+	return failure.New(failure.Invalid, "the strand has been recovered already, and is stored by %s. If that was an admin's doing, open a link "+
+		"from the recovered strand with `strandline join`. To recover in spite of it, say that its storage is lost (%s)", names, flags)
+}
+
+// adoptStored continues the draft with the best log within reach.
+func (s Survivor) adoptStored(ctx context.Context, draft *replica.Draft, answers []progress) error {
+	own := s.Replica.Log().State()
+	best, end := []ids.Device{s.Self}, &wire.Reply{Index: own.GetLastIndex(), Term: own.GetLastTerm()}
+	for _, a := range answers {
+		if !slices.ContainsFunc(draft.Config.GetSeats(), func(seat *wire.Seat) bool { return bytes.Equal(seat.GetDevice(), a.device[:]) }) {
+			continue
+		}
+		reply, err := s.askHolder(ctx, a.device, timing.Answer, &wire.Call{Request: &wire.Call_LogEnd{LogEnd: s.endOf(draft)}})
+		if err != nil {
+			return err
+		}
+		switch order := cmp.Or(cmp.Compare(reply.GetTerm(), end.GetTerm()), cmp.Compare(reply.GetIndex(), end.GetIndex())); {
+		case order > 0:
+			best, end = []ids.Device{a.device}, reply
+		case order == 0:
+			best = append(best, a.device)
+		}
+	}
+	if best[0] == s.Self {
+		return draft.AddStored()
+	}
+	for draft.Index < end.GetIndex() {
+		reply, err := s.askHolder(ctx, best[0], entriesTime, &wire.Call{Request: &wire.Call_LogEntries{LogEntries: s.endOf(draft)}})
+		// A device whose disk has failed still knows where its log ends, and logs that end alike are alike.
+		if errors.Is(err, failure.Internal) && len(best) > 1 {
+			best = best[1:]
+			continue
+		}
+		if err != nil {
+			return err
+		}
+		if len(reply.GetEntries()) == 0 {
+			return errLogChanged
+		}
+		for _, data := range reply.GetEntries() {
+			e := new(raftpb.Entry)
+			if err := wire.Unmarshal(data, e); err != nil {
+				return err
+			}
+			if err := draft.Add(e); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+var errLogChanged = failure.New(failure.Overloaded, "a storage device's log changed during the recovery; try again")
+
+func (s Survivor) endOf(d *replica.Draft) *wire.LogAfter {
+	return &wire.LogAfter{Index: d.Index, Term: d.Term, Warrant: s.warrant()}
+}
+
+// askHolder calls a device that has answered the survey. Going on without it would lose what it holds, so its silence is an error.
+func (s Survivor) askHolder(ctx context.Context, d ids.Device, patience time.Duration, call *wire.Call) (*wire.Reply, error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, patience, failure.New(failure.NoQuorum, "a storage device stopped answering during the recovery; try again"))
+	defer cancel()
+	return s.Call(ctx, d, link.Urgent, call)
+}
+
+// Answer serves a member's survey.
+func Answer(strand ids.Strand, r *replica.Replica, from ids.Device, call *wire.Call) (*wire.Reply, error) {
+	switch {
+	case call.GetLogEnd() != nil:
+		return serveLogEnd(r, call.GetLogEnd())
+	case call.GetLogEntries() != nil:
+		return serveLogEntries(strand, r, from, call.GetLogEntries())
+	default:
+		return progressOf(r.State(), call.GetHistory()), nil
+	}
+}
+
+// serveLogEnd gives the log's last entry, or nothing if the log lacks the asker's.
+func serveLogEnd(r *replica.Replica, after *wire.LogAfter) (*wire.Reply, error) {
+	log := r.Log()
+	switch term, err := log.Term(after.GetIndex()); {
+	case errors.Is(err, raft.ErrUnavailable), err == nil && term != after.GetTerm():
+		return new(wire.Reply), nil
+	case err != nil:
+		return nil, errLogChanged
+	}
+	end := log.State()
+	return &wire.Reply{Index: end.GetLastIndex(), Term: end.GetLastTerm()}, nil
+}
+
+// serveLogEntries gives stored entries, committed or not, to a device that may recover the strand.
+func serveLogEntries(strand ids.Strand, r *replica.Replica, to ids.Device, after *wire.LogAfter) (*wire.Reply, error) {
+	end, err := serveLogEnd(r, after)
+	if err != nil || end.GetIndex() <= after.GetIndex() {
+		return new(wire.Reply), err
+	}
+	entries, err := r.Log().Entries(after.GetIndex()+1, end.GetIndex()+1, entriesBytes)
+	if err != nil {
+		return nil, errLogChanged
+	}
+	draft, err := r.Draft()
+	if err != nil {
+		return nil, err
+	}
+	defer draft.Release()
+	if err := draft.AddStored(); err != nil {
+		return nil, err
+	}
+	if err := checkStillAdmin(draft, to, council.Behind(strand, to, after.GetWarrant())); err != nil {
+		return nil, err
+	}
+	reply := new(wire.Reply)
+	for _, e := range entries {
+		reply.Entries = append(reply.Entries, wire.Marshal(e))
+	}
+	return reply, nil
+}

@@ -1,0 +1,77 @@
+package strand
+
+import (
+	"github.com/strandline/strandline/internal/basics/task"
+	"github.com/strandline/strandline/internal/network/link"
+	"github.com/strandline/strandline/internal/network/wire"
+	"github.com/strandline/strandline/internal/roles/voting"
+	"github.com/strandline/strandline/internal/state/local"
+	"github.com/strandline/strandline/internal/strands/discovery"
+	"github.com/strandline/strandline/internal/trust/council"
+)
+
+// circle tells the network, and the rest of the node, who is in the strand and where.
+type circle struct {
+	*local.Strand
+	presence    *discovery.Presence
+	herald      *herald
+	onDismissal func()
+	// lock is held while the roster is passed on.
+	lock task.LongLock
+}
+
+func newCircle(l *local.Strand, d *Device, seat *voting.Seat) *circle {
+	c := &circle{Strand: l, herald: &herald{Strand: l, seat: seat}, onDismissal: d.Dismissed, lock: task.NewLongLock()}
+	c.presence = discovery.New(discovery.Options{
+		Strand: l.ID, Self: d.Self, Network: d.Network, OwnRelays: d.Relays, Hidden: d.Hidden, Now: d.Now, Logger: l.Log,
+		Introduce: l.Courier.Introduce,
+		Changed: func(now link.Circle) {
+			c.markAt(now)
+			d.Rerouted()
+			if now.Storage {
+				d.Storing()
+			}
+		},
+	})
+	return c
+}
+
+// update passes the roster on to the membership, the network and the transfers in progress.
+func (c *circle) update() {
+	c.lock.Lock()
+	defer c.lock.Unlock()
+	verified := c.Verified()
+	state, voters := c.Replica.State(), c.Courier.Voters()
+	r := state.Roster
+	if r != nil && !state.Diverged && council.Compare(state.Council(), voters) >= 0 {
+		me := r.Devices[c.Device.Self]
+		c.RememberIfRoom(func(m *wire.Membership) { // a strand must open on a full disk, and the replica will say it again
+			noteRelays(m, state, council.Has(voters, c.Device.Self))
+			// A device that has joined again may be replaying its earlier removal. If its disk is from a backup, it may
+			// not even know that it has, so only the voters can tell it.
+			m.Council, m.Removed = voters, m.GetRemoved() || verified && me.Removed && me.Since > m.GetJoinedAt()
+			// A host has no writes of its own that could commit as another member's, so it can simply go on as what it now is.
+			if me.Host && !me.Removed && !m.GetRemoved() && m.GetJoinedAt() != 0 && me.Since > m.GetJoinedAt() {
+				m.JoinedAt, m.Member = me.Since, me.Member
+			}
+		})
+	}
+	c.herald.review()
+	dismissed := c.dismissed()
+	c.Device.Quota.Dismiss(c.ID, dismissed)
+	if dismissed {
+		c.onDismissal()
+	}
+	c.Device.Witness.Times(c.ID, r != nil && r.Devices[c.Device.Self].Storage && len(r.Invitations) > 0)
+	for _, d := range c.presence.Update(discovery.View{Membership: c.Membership(), Voters: voters, Roster: c.KnownState().Roster}) {
+		c.Device.Donor.Drop(c.ID, d)
+	}
+}
+
+// markAt has the node keep its mark at a strand's relays for as long as it stores the strand.
+func (c *circle) markAt(circle link.Circle) {
+	if !circle.Storage && c.Membership().GetSeat() == 0 {
+		circle.Relays = nil
+	}
+	c.Device.Witness.UseRelays(c.ID, circle.Relays)
+}

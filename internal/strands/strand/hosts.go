@@ -1,0 +1,76 @@
+package strand
+
+import (
+	"context"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/strandline/strandline/internal/basics/timing"
+	"github.com/strandline/strandline/internal/network/link"
+	"github.com/strandline/strandline/internal/network/wire"
+	"github.com/strandline/strandline/internal/replication/replica"
+	"github.com/strandline/strandline/internal/trust/council"
+	"github.com/strandline/strandline/internal/trust/roster"
+)
+
+// mayHandToHosts reports whether this device is a voter in a strand whose founder votes beside enough voting hosts.
+// Every voter tries, since the founder's phone may be asleep by then.
+func (s *steward) mayHandToHosts(state *replica.State) bool {
+	if !s.seat.Occupied() {
+		return false
+	}
+	hosts := state.Roster.HostsToTakeOver()
+	return hosts != nil && !slices.ContainsFunc(hosts, func(d roster.Device) bool { return !council.Has(state.Council(), d.ID) })
+}
+
+// handToHosts ends the founder's vote, once every host answers. While one is down, the founder is needed in its place.
+func (s *steward) handToHosts(ctx context.Context) error {
+	state := s.Replica.State()
+	if !state.Usable() || !s.mayHandToHosts(state) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, timing.Search)
+	defer cancel()
+	var calls errgroup.Group
+	for _, host := range state.Roster.HostsToTakeOver() {
+		if host.ID != s.Device.Self {
+			calls.Go(func() error {
+				_, err := s.Call(ctx, host.ID, link.Urgent, &wire.Call{Request: &wire.Call_Progress{Progress: true}})
+				return err
+			})
+		}
+	}
+	if err := calls.Wait(); err != nil {
+		return err
+	}
+	receipt, err := s.submitter.Submit(ctx, Request{Op: roster.HandToHosts(), Harmless: true})
+	if err != nil {
+		return err
+	}
+	return s.reader.WaitApplied(ctx, receipt.Index)
+}
+
+func (c *circle) dismissed() bool {
+	r := c.Replica.State().Roster
+	return c.Removed() && r != nil && r.Devices[c.Device.Self].Host
+}
+
+// Dismissed reports whether this device was a host of the strand, and has been removed.
+func (s *Strand) Dismissed() bool { return s.circle.dismissed() }
+
+// Spare reports whether this is a dismissed host's copy, all of which at least two other disks hold.
+//
+// Its removal committed on a majority of the voters that stayed, and so did every entry before. With one voter left, this
+// copy may be all that a recovery from that one's backup could be checked against. A removal that was learned from
+// another history says nothing of what this one holds.
+func (s *Strand) Spare() bool {
+	if !s.Dismissed() || !s.local.Verified() { // a restored host may have been added again since
+		return false
+	}
+	state, voters := s.local.Replica.State(), s.local.Courier.Voters()
+	if state.Diverged || state.History() != council.History(voters) {
+		return false
+	}
+	return !council.Has(voters, s.local.Device.Self) && len(voters.GetDevices()) >= 2
+}

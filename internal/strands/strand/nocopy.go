@@ -1,0 +1,123 @@
+package strand
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sync/atomic"
+
+	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/basics/task"
+	"github.com/strandline/strandline/internal/basics/timing"
+	"github.com/strandline/strandline/internal/network/wire"
+	"github.com/strandline/strandline/internal/state/member"
+	"github.com/strandline/strandline/internal/transactions/txn"
+	"github.com/strandline/strandline/internal/trust/roster"
+)
+
+// copyReport is what this run last told the roster of keeping a copy, which the replica may not show yet.
+type copyReport struct {
+	// lock is held during a report, and from that of a drop until the drop is recorded.
+	lock task.LongLock
+	// noCopy is nil until there has been a report.
+	noCopy atomic.Pointer[bool]
+}
+
+// DropCopy records that the device is to keep no copy. The caller must then close the strand and open it again,
+// which deletes the replica. It needs a majority, so that it can't delete what has become the last copy.
+func (s *Strand) DropCopy(ctx context.Context) error {
+	ctx, done, err := s.local.Bind(ctx)
+	if err != nil {
+		return err
+	}
+	defer done()
+	if err := s.copyReport.lock.LockUnless(ctx); err != nil {
+		return err
+	}
+	defer s.local.Changed() // if the copy stays after all, the steward tells the roster
+	defer s.copyReport.lock.Unlock()
+	if err := s.announceDrop(ctx); err != nil {
+		return err
+	}
+	_, encoded, err := s.remote.AskOutline(ctx, false)
+	if err != nil {
+		return err
+	}
+	if s.local.Replica.MustAbandon() {
+		return failure.New(failure.CatchingUp, "this device holds commits that the strand lacks, and has yet to save them to a file")
+	}
+	s.submitter.Outbox.Heard(s.local.Replica.State().Position) // the replica will no longer tell
+	if err := s.MakeRoom(); err != nil {
+		return err
+	}
+	return s.local.Remember(func(m *wire.Membership) {
+		m.NoCopy, m.EraseCopy, m.Outline, m.Link = true, true, encoded, ""
+	})
+}
+
+// announceDrop commits that the device keeps no copy, while it still has one. From then on it can't be given storage.
+func (s *Strand) announceDrop(ctx context.Context) error {
+	err := s.pursue(ctx, timing.Patience, func(Receipt) []byte { return roster.KeepCopy(false) })
+	inDoubt := errors.Is(err, failure.UnknownOutcome)
+	if err == nil || inDoubt {
+		s.copyReport.noCopy.Store(new(true))
+	}
+	if inDoubt { // the copy certainly stays
+		return cmp.Or(context.Cause(ctx), txn.ErrUnanswered)
+	}
+	return err
+}
+
+// FetchCopy has a device that keeps no copy start on one.
+func (s *Strand) FetchCopy() error {
+	if s.local.Removed() {
+		return member.ErrRemoved
+	}
+	return s.local.Remember(func(m *wire.Membership) { m.NoCopy = false })
+}
+
+// owesCopyReport reports whether the roster is wrong about whether this device keeps a copy.
+func (s *steward) owesCopyReport() bool {
+	fetching := !s.KeepsNoCopy() && s.Replica.State().Roster == nil // which reports first, so that a whole copy can be given storage
+	if s.Removed() || !s.Joined() || fetching {
+		return false
+	}
+	if reported := s.copyReport.noCopy.Load(); reported != nil {
+		return *reported != s.KeepsNoCopy()
+	}
+	r := s.KnownState().Roster
+	return r != nil && r.Devices[s.Device.Self].NoCopy != s.KeepsNoCopy()
+}
+
+func (s *steward) reportCopy(ctx context.Context) error {
+	if err := s.copyReport.lock.LockUnless(ctx); err != nil {
+		return err
+	}
+	defer s.copyReport.lock.Unlock()
+	noCopy := s.KeepsNoCopy()
+	if reported := s.copyReport.noCopy.Load(); reported != nil && *reported == noCopy {
+		return nil
+	}
+	_, err := s.submitter.Submit(ctx, Request{Op: roster.KeepCopy(!noCopy), Harmless: true})
+	// An earlier release gave storage to devices with no copy. Their report is refused, and their status warns.
+	if err != nil && !errors.Is(err, failure.Invalid) {
+		return err
+	}
+	s.copyReport.noCopy.Store(&noCopy)
+	return nil
+}
+
+// WholeRoster asks a voter for the present roster.
+func (s *Strand) WholeRoster(ctx context.Context) (*roster.Roster, error) {
+	r, _, err := s.remote.AskOutline(ctx, true)
+	return r, err
+}
+
+// HasCopy reports whether the device has a replica that it can read.
+func (s *Strand) HasCopy() bool { return !s.local.KeepsNoCopy() && s.local.Ready() }
+
+// RenewOutline is what catching up means for a device that keeps no copy.
+func (s *Strand) RenewOutline(ctx context.Context) error { return s.remote.RenewOutline(ctx) }
+
+// KeepsNoCopy reports whether the device does without a replica.
+func (s *Strand) KeepsNoCopy() bool { return s.local.KeepsNoCopy() }

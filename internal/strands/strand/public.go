@@ -1,0 +1,26 @@
+package strand
+
+import (
+	"context"
+
+	"github.com/strandline/strandline/internal/commit/sequencer"
+	"github.com/strandline/strandline/internal/disk/pages"
+	"github.com/strandline/strandline/internal/sql/engine"
+	"github.com/strandline/strandline/internal/sql/programs"
+	"github.com/strandline/strandline/internal/transactions/localtxn"
+)
+
+// PublicPages returns a reading's pages with the private tables empty. They last as long as the reading.
+func (s *Strand) PublicPages(ctx context.Context, r *localtxn.Reading) (pages.Source, error) {
+	return s.local.Device.Pool.Public(ctx, r.Base)
+}
+
+// MarkOf returns the mark that an export of a reading bears.
+func (s *Strand) MarkOf(r *localtxn.Reading) (engine.Mark, error) {
+	mark := engine.Mark{Position: r.Env.Position}
+	err := s.local.Device.Pool.System(r.Base, func(sys programs.System) (err error) {
+		mark.Tenure, err = sequencer.TenureAt(sys, mark.Position)
+		return err
+	})
+	return mark, err
+}

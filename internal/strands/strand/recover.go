@@ -1,0 +1,184 @@
+package strand
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/task"
+	"github.com/strandline/strandline/internal/basics/timing"
+	"github.com/strandline/strandline/internal/commit/courier"
+	"github.com/strandline/strandline/internal/replication/replica"
+	"github.com/strandline/strandline/internal/roles/follow"
+	"github.com/strandline/strandline/internal/strands/recovery"
+	"github.com/strandline/strandline/internal/trust/council"
+)
+
+// Recovery says where a recovered strand went on from.
+type Recovery = recovery.Result
+
+// Recover continues a strand whose majority is gone for good. See [recovery.Survivor.Recover].
+func (s *Strand) Recover(ctx context.Context, lost ...ids.Device) (Recovery, error) {
+	return s.RecoverWith(ctx, nil, lost...)
+}
+
+// RecoverWith is Recover on the authority of an admin's recovery key, unless that is nil.
+func (s *Strand) RecoverWith(ctx context.Context, key ed25519.PrivateKey, lost ...ids.Device) (Recovery, error) {
+	return s.histories.recover(ctx, key, lost)
+}
+
+// History is one side of a fork.
+type History = recovery.History
+
+// Histories saves and compares a frozen history and the recovered one. See [recovery.Comparer.Compare].
+func (s *Strand) Histories(ctx context.Context) ([]History, error) {
+	ctx, done, err := s.local.Bind(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer done()
+	return s.histories.comparer.Compare(ctx, s.histories.copies.Dir)
+}
+
+// Choose has one of those go on, on the authority of an admin's recovery key, or of this device if that is nil.
+func (s *Strand) Choose(ctx context.Context, key ed25519.PrivateKey, history string) error {
+	ctx, done, err := s.local.Bind(ctx)
+	if err != nil {
+		return err
+	}
+	defer done()
+	if key == nil {
+		key = s.local.Device.Key
+	}
+	return s.histories.arbiter.Choose(ctx, key, history)
+}
+
+// Shut says why the strand takes no writes, if a recovery has frozen or closed its history, or returns nil.
+func (s *Strand) Shut() error { return s.histories.arbiter.Shut() }
+
+// recover continues a strand whose majority is gone for good, on the authority of this device or of a recovery key.
+func (h *histories) recover(ctx context.Context, key ed25519.PrivateKey, lost []ids.Device) (Recovery, error) {
+	ctx, done, err := h.Bind(ctx)
+	if err != nil {
+		return Recovery{}, err
+	}
+	defer done()
+	history := h.History()
+	if err := h.checkRecoverable(ctx, key, lost); err != nil {
+		return Recovery{}, err
+	}
+	release, err := h.roles.seize(ctx)
+	if err != nil {
+		return Recovery{}, err
+	}
+	defer release()
+	if h.History() != history {
+		return Recovery{}, failure.New(failure.Invalid, "this device has made or followed a recovery meanwhile; see whether the strand still needs one")
+	}
+	h.roles.drop()
+	result, err := recovery.Survivor{
+		Arbiter: h.arbiter, Key: h.Device.Key, RecoveryKey: key, Replica: h.Replica, Disk: h.Device.Witness.Disk(),
+		Level: h.Device.Level, Lost: lost, CheckNeed: h.checkNeed, Copy: h.copyFrom, Abandon: h.leave, Leave: h.moveExclusively, Enter: h.enter,
+	}.Recover(ctx)
+	if err == nil {
+		h.roles.change()
+	}
+	return result, err
+}
+
+func (h *histories) checkRecoverable(ctx context.Context, key ed25519.PrivateKey, lost []ids.Device) error {
+	r := h.Replica.State().Roster
+	if h.KeepsNoCopy() {
+		return failure.New(failure.Invalid, "this device keeps no copy of the strand; recover it on one that does")
+	} else if r == nil {
+		return replica.ErrCopying
+	}
+	authority := h.Device.Self
+	if key != nil {
+		authority = ids.DeviceOf(key)
+	}
+	if h.Removed() || !recovery.MayRecover(r, authority) {
+		return recovery.ErrNotAdmin
+	}
+	if h.Membership().Halted() {
+		return failure.New(failure.Invalid, "%s", h.arbiter.Advice())
+	}
+	return h.checkNeed(ctx, lost)
+}
+
+// checkNeed searches twice before it refuses on the voters' word, since the first may bring the last word of one that has just stopped.
+func (h *histories) checkNeed(ctx context.Context, lost []ids.Device) (refusal error) {
+	for range 2 {
+		began := time.Now()
+		if _, err := h.Courier.ReadIndex(ctx); err == nil {
+			return cmp.Or[error](h.arbiter.Shut(), failure.New(failure.Invalid, "the strand has a working majority, so it needs no recovery"))
+		} else if !courier.Unreached(err) {
+			return err
+		}
+		if err := h.MismatchWithout(lost); err != nil {
+			return failure.New(failure.UpgradeRequired, "the strand was not recovered, since %v. If a device will never be upgraded, say that it is lost (--lost WHO)", err)
+		}
+		if refusal = h.checkMajorityGone(began, lost); refusal == nil {
+			break
+		}
+	}
+	return refusal
+}
+
+// checkMajorityGone fails if most voters have said that they vote since a time, not counting the lost. They may be electing
+// a leader, or have one that this device can't reach, and would acknowledge commits until they heard of the recovery.
+func (h *histories) checkMajorityGone(since time.Time, lost []ids.Device) error {
+	voters, gone := h.Courier.Voters(), slices.Concat(h.Courier.Absent(since), lost)
+	running := slices.DeleteFunc(council.Devices(voters), func(d ids.Device) bool { return slices.Contains(gone, d) })
+	others := slices.DeleteFunc(slices.Clone(running), func(d ids.Device) bool { return d == h.Device.Self })
+	if len(running) < council.Majority(voters) || len(others) == 0 {
+		return nil
+	}
+	names, flags := recovery.Name(h.Replica.State().Roster, others)
+	return failure.New(failure.Invalid, "the strand was not recovered, since most of its storage is running, and may have a leader that this device can't reach: %s. "+
+		"See what `strandline doctor` says there. To recover in spite of it, say that it is lost (%s)", names, flags)
+}
+
+// copyFrom takes the pages of a device that needn't be a voter. The caller holds the role lock.
+func (h *histories) copyFrom(ctx context.Context, from ids.Device, index uint64) error {
+	err := h.tryCopy(ctx, from, index)
+	if errors.Is(err, follow.ErrOvertaken) {
+		return h.tryCopy(ctx, from, index) // which first saves the replica, and finds the pages still staged
+	}
+	return err
+}
+
+func (h *histories) tryCopy(ctx context.Context, from ids.Device, index uint64) error {
+	if err := h.leave(ctx); err != nil {
+		return err
+	}
+	defer h.circle.update()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() { cancel(h.awaitStall(ctx, from)) }()
+	if err := h.copier.From(ctx, from, index); err != nil {
+		return cmp.Or(context.Cause(ctx), err)
+	}
+	return nil
+}
+
+// awaitStall says why the copy has long gained nothing, once that is so. A copy would keep trying its only donor for ever.
+func (h *histories) awaitStall(ctx context.Context, donor ids.Device) error {
+	name := h.Replica.State().Roster.Describe(donor)
+	for done, since := uint64(0), time.Now(); task.Sleep(ctx, time.Second); {
+		switch p := h.copier.Progress(); {
+		case p == nil:
+		case p.Done != done:
+			done, since = p.Done, time.Now()
+		case p.Waiting && time.Since(since) >= timing.Pursuit:
+			return cmp.Or[error](p.NoRoom, failure.New(failure.NoQuorum, "the strand was not recovered, since the most advanced copy, on device %s, "+
+				"can't be fetched: %s. Try again, which goes on without that device if it is off", name, p.Problem))
+		}
+	}
+	return nil
+}

@@ -1,0 +1,36 @@
+package strand
+
+import (
+	"context"
+
+	"github.com/strandline/strandline/internal/commit/courier"
+	"github.com/strandline/strandline/internal/network/wire"
+	"github.com/strandline/strandline/internal/trust/council"
+)
+
+// Vouch is [voting.Seat.Vouch].
+func (s *Strand) Vouch(ctx context.Context) (vouched bool, err error) {
+	ctx, done, err := s.local.Bind(ctx)
+	if err != nil {
+		return false, err
+	}
+	defer done()
+	return s.seat.Vouch(ctx)
+}
+
+// Waiting returns a voter that has restarted and waits for others: this device, or one that a majority lacks.
+func (s *Strand) Waiting() (wait courier.Wait, waiting bool) {
+	if awaited := s.seat.Awaited(); len(awaited) > 0 {
+		return courier.Wait{Voter: s.local.Device.Self, Awaited: awaited}, true
+	}
+	return s.local.Courier.Waiting()
+}
+
+// VotersNumber returns the newest council that the device knows, without its devices. A roll call needs that even once the strand is deleted.
+func (s *Strand) VotersNumber() *wire.Council {
+	voters := s.local.Courier.Voters()
+	return council.Renumbered(voters, voters.GetNumber())
+}
+
+// AwaitsOperator is [voting.Seat.AwaitsOperator].
+func (s *Strand) AwaitsOperator() bool { return s.seat.AwaitsOperator() }

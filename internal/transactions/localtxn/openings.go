@@ -1,0 +1,56 @@
+package localtxn
+
+import (
+	"sync"
+	"time"
+
+	"github.com/strandline/strandline/internal/sql/sqltext"
+)
+
+const (
+	maxOpenings  = 256
+	openingLasts = time.Minute
+)
+
+// openings remembers how transactions have lately conflicted, by the form of their first statements. The zero value is empty.
+type openings struct {
+	mu     sync.Mutex
+	byForm map[uint64]opening
+}
+
+type opening struct {
+	// from is the earliest statement, counted from 1, whose answer has changed.
+	from int
+	// conflicted is when one last did, and aloneUntil how long they must not follow others in a chain.
+	conflicted, aloneUntil time.Time
+}
+
+// note records that a transaction that began with sql has conflicted at a statement, or with 0 at no known one.
+func (o *openings) note(sql string, statement int, alone bool) {
+	form, now := sqltext.FormOf(sql), time.Now()
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	known, isKnown := o.byForm[form]
+	if o.byForm == nil || !isKnown && len(o.byForm) >= maxOpenings {
+		o.byForm = map[uint64]opening{}
+	}
+	if now.Sub(known.conflicted) >= openingLasts || statement > 0 && statement < known.from {
+		known.from = max(statement, 1)
+	}
+	if known.conflicted = now; alone {
+		known.aloneUntil = now.Add(openingLasts)
+	}
+	o.byForm[form] = known
+}
+
+// find returns the statement before which a transaction that begins with sql should line up, or 0 if its like don't conflict.
+func (o *openings) find(sql string) (from int, alone bool) {
+	form := sqltext.FormOf(sql)
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	known := o.byForm[form]
+	if time.Since(known.conflicted) >= openingLasts {
+		return 0, false
+	}
+	return known.from, time.Now().Before(known.aloneUntil)
+}

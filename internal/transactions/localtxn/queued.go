@@ -1,0 +1,141 @@
+package localtxn
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/task"
+	"github.com/strandline/strandline/internal/commit/outbox"
+	"github.com/strandline/strandline/internal/commit/sequencer"
+	"github.com/strandline/strandline/internal/disk/pages"
+	"github.com/strandline/strandline/internal/network/wire"
+	"github.com/strandline/strandline/internal/sql/programs"
+)
+
+// maxForecastPages bounds the memory that the queued writes' pages take.
+const maxForecastPages = 64 << 20 / pages.Size
+
+// forecast is what a snapshot would become if the device's queued writes ran on it now. It never changes.
+type forecast struct {
+	epoch, index uint64      // of the snapshot
+	writes       []outbox.ID // that were considered
+	included     int         // those of them that ran and succeeded
+	changes      pages.Changes
+	// name keeps its connections apart from those of every other state, since a queued write may change the schema.
+	name uint64
+}
+
+// forecasts keeps the latest forecast, so that a read runs only the writes that were queued since the one before.
+type forecasts struct {
+	// running is held while queued writes run, which can take minutes.
+	running task.LongLock
+	latest  *forecast
+}
+
+// readQueued is a stale read, with the queued writes that the snapshot lacks run on top of it.
+func (m *Manager) readQueued(ctx context.Context) (*Reading, error) {
+	// The outbox comes first. A write that has left it by then is one of the commits that the stale read waits for.
+	writes, err := m.submitter.Outbox.Prospects(m.strandTime())
+	if err != nil {
+		return nil, err
+	}
+	r, err := m.reader.Stale(ctx, OwnWritesWait)
+	if err != nil {
+		return nil, err
+	}
+	for _, w := range writes {
+		if at := w.GetTransaction().GetExpiresMs(); at != 0 && w.GetVerdict() == nil && (r.expiresMs == 0 || at < r.expiresMs) {
+			r.expiresMs = at
+		}
+	}
+	o, err := m.forecastOn(ctx, r, writes)
+	if err != nil {
+		r.Release()
+		return nil, err
+	}
+	if r.Queued = o.included; o.included > 0 {
+		r.Base.Epoch, r.Base.Pages = o.name, pages.Overlay{Base: r.Base.Pages, Changes: o.changes}
+	}
+	return r, nil
+}
+
+// strandTime is the time that a read would be given now.
+func (m *Manager) strandTime() time.Time {
+	var env programs.Env
+	m.reader.Freshen(&env)
+	return env.Now
+}
+
+func (t *transaction) Outdated() func() bool {
+	clock, expiresMs, m := t.local.UsedClock(), t.reading.expiresMs, t.manager
+	if !clock && expiresMs == 0 {
+		return nil
+	}
+	return func() bool { return clock || m.strandTime().UnixMilli() > expiresMs }
+}
+
+func (m *Manager) forecastOn(ctx context.Context, r *Reading, writes []*wire.QueuedWrite) (_ *forecast, err error) {
+	writes = slices.DeleteFunc(writes, func(w *wire.QueuedWrite) bool {
+		return w.GetVerdict() != nil && w.GetVerdict().GetPosition() <= r.Env.Position
+	})
+	names := make([]outbox.ID, len(writes))
+	for i, w := range writes {
+		names[i] = outbox.ID{Incarnation: w.GetIncarnation(), Sequence: w.GetTransaction().GetSequence()}
+	}
+	if err := m.forecasts.running.LockUnless(ctx); err != nil {
+		return nil, err
+	}
+	defer m.forecasts.running.Unlock()
+	o := m.forecasts.latest
+	if o == nil || o.epoch != r.Base.Epoch || o.index != r.Base.Index || len(o.writes) > len(names) || !slices.Equal(o.writes, names[:len(o.writes)]) {
+		o = &forecast{epoch: r.Base.Epoch, index: r.Base.Index, changes: pages.Changes{Count: r.Base.Pages.Count(), Pages: map[uint32]*pages.Page{}}}
+	}
+	if len(o.writes) < len(names) {
+		if o, err = m.runQueued(ctx, r, *o, writes[len(o.writes):]); err != nil {
+			return nil, err
+		}
+		o.writes = names
+	}
+	m.forecasts.latest = o
+	return o, nil
+}
+
+// runQueued runs more writes on top of o, as the leader would. One that fails is left out, and doesn't block the rest.
+func (m *Manager) runQueued(ctx context.Context, r *Reading, o forecast, writes []*wire.QueuedWrite) (*forecast, error) {
+	writer, err := m.pool.NewWriter(pages.Overlay{Base: r.Base.Pages, Changes: o.changes})
+	if err != nil {
+		return nil, err
+	}
+	defer writer.Close()
+	verdicts, env := sequencer.VerdictsIn(writer, r.Env.Device, r.Env.Member), r.Env
+	for _, w := range writes {
+		judged, err := verdicts.Cover(w)
+		if err != nil {
+			return nil, err
+		} else if judged {
+			continue
+		}
+		m.reader.Freshen(&env)
+		env.Position = r.Env.Position + uint64(o.included)
+		budget := sequencer.Budget
+		budget.MaxDirtyPages, budget.ProvesSuspects = maxForecastPages, true
+		switch outcome := writer.RunUntil(ctx, env, w.GetTransaction().GetProgram(), budget); {
+		case ctx.Err() != nil:
+			return nil, ctx.Err()
+		case outcome.OutOfPages || len(o.changes.Pages)+writer.Dirty() > maxForecastPages:
+			return nil, failure.New(failure.TooLarge, "the queued writes change over %d MiB, which is too much to show in a read", maxForecastPages*pages.Size>>20)
+		case outcome.Wrote:
+			o.included++
+		case failure.IsShortage(outcome.Err), outcome.Err != nil && failure.From(outcome.Err).Code == failure.Internal:
+			return nil, outcome.Err
+		}
+	}
+	added, _ := writer.Cut()
+	o.changes, o.name = pages.Changes{Count: added.Count, Pages: maps.Clone(o.changes.Pages)}, ids.Nonce()
+	maps.Copy(o.changes.Pages, added.Pages)
+	return &o, nil
+}

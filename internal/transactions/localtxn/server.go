@@ -1,0 +1,171 @@
+package localtxn
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/task"
+	"github.com/strandline/strandline/internal/basics/timing"
+	"github.com/strandline/strandline/internal/commit/protocol"
+	"github.com/strandline/strandline/internal/commit/sequencer"
+	"github.com/strandline/strandline/internal/network/wire"
+	"github.com/strandline/strandline/internal/replication/replica"
+	"github.com/strandline/strandline/internal/state/local"
+	"github.com/strandline/strandline/internal/state/member"
+	"github.com/strandline/strandline/internal/transactions/txn"
+)
+
+// stepWait is how long a step of an open session waits for its turn. No other voter has its snapshot,
+// so it outwaits the reads that are running.
+const stepWait = protocol.MaxTime + timing.Answer
+
+// Serving is what a node's servers share.
+type Serving struct {
+	turns    *task.Turns[ids.Device]
+	sessions sessions
+}
+
+// NewServing bounds the remote reads that a node runs at once. Each may take a core and hundreds of megabytes.
+func NewServing() *Serving {
+	const inAll, perDevice = 8, 2
+	return &Serving{turns: task.NewTurns[ids.Device](inAll, perDevice)}
+}
+
+// Server runs other devices' SQL on a voter. It is safe for concurrent use.
+type Server struct {
+	*local.Strand
+	reader *Reader
+	shared *Serving
+	votes  func() bool
+}
+
+// NewServer returns a Server that answers only while votes says that this device is a voter.
+func NewServer(reader *Reader, shared *Serving, votes func() bool) *Server {
+	return &Server{Strand: reader.Strand, reader: reader, shared: shared, votes: votes}
+}
+
+// Close ends the strand's sessions. No call may be running.
+func (s *Server) Close() { s.shared.sessions.Close(s.ID) }
+
+// Run answers a remote read.
+func (s *Server) Run(ctx context.Context, from ids.Device, program []byte, promise member.Promise) (*wire.Reply, error) {
+	r, err := s.readFor(ctx, from, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer r.Release()
+	return s.inTurn(ctx, from, promise, func() (*wire.Reply, error) {
+		outcome := s.Device.Pool.Trial(ctx, r.Base, r.Env, program, true, sequencer.Budget)
+		return &wire.Reply{Body: outcome.Results, Position: r.Env.Position, Index: r.Snapshot.Index, RestoredAt: r.Snapshot.Roster.Restores.Latest()}, outcome.Err
+	})
+}
+
+// Step answers one step of a device's transaction.
+func (s *Server) Step(ctx context.Context, from ids.Device, step *wire.Step, promise member.Promise) (_ *wire.Reply, err error) {
+	owner := caller{Strand: s.ID, Device: from}
+	if step.GetKeep() != 0 {
+		s.shared.sessions.Renew(owner, step.GetKeep())
+		return new(wire.Reply), nil
+	}
+	if step.GetProgram() == nil {
+		s.shared.sessions.End(owner, step.GetSession())
+		return new(wire.Reply), nil
+	}
+	var r *Reading
+	switch {
+	case !step.GetOpen():
+		err = s.CheckMember(from)
+	case step.GetHistory() != s.History():
+		err = replica.ErrCopying
+	default:
+		if r, err = s.readFor(ctx, from, step.GetNeeds()); err == nil {
+			defer r.Release()
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	serve := func() (*wire.Reply, error) { return s.shared.sessions.Serve(ctx, s.Device.Pool, owner, step, r) }
+	if step.GetOpen() {
+		return s.inTurn(ctx, from, promise, serve)
+	}
+	defer keepPromising(ctx, promise)()
+	return s.awaitTurn(ctx, from, stepWait, serve)
+}
+
+// readFor returns a fresh snapshot for another device, which may have supplied the read index.
+func (s *Server) readFor(ctx context.Context, reader ids.Device, index uint64) (*Reading, error) {
+	if !s.votes() {
+		return nil, replica.ErrCopying
+	}
+	// The index is only waited for, so that a false one can't reach the feed.
+	if index != 0 && !s.WaitBriefly(ctx, txn.HedgeAfter/4, index) {
+		index = 0
+	}
+	r, err := s.reader.readFresh(ctx, reader, time.Now(), index)
+	if errors.Is(err, errDiskLags) { // a majority has answered
+		err = failure.New(failure.Overloaded, "the storage member's disk is full or too slow to store the latest commits")
+	} else if errors.Is(err, failure.Removed) && s.Removed() || txn.Passing(err) {
+		err = failure.New(failure.NoQuorum, "the storage member could not confirm that it is current: %v", err)
+	}
+	return r, err
+}
+
+// inTurn runs SQL that any voter could, and keeps its device patient once it has begun.
+func (s *Server) inTurn(ctx context.Context, from ids.Device, promise member.Promise, run func() (*wire.Reply, error)) (*wire.Reply, error) {
+	// The sender must hear why it was not served before it gives up.
+	return s.awaitTurn(ctx, from, timing.Answer, func() (*wire.Reply, error) {
+		defer keepPromising(ctx, promise)()
+		return run()
+	})
+}
+
+// awaitTurn runs SQL for another device, if the node has room in time.
+func (s *Server) awaitTurn(ctx context.Context, from ids.Device, wait time.Duration, run func() (*wire.Reply, error)) (reply *wire.Reply, err error) {
+	waiting, cancel := context.WithTimeoutCause(ctx, wait, failure.New(failure.Overloaded, "the storage member has too many reads to run"))
+	defer cancel()
+	err = s.shared.turns.Do(waiting, from, func() (err error) {
+		reply, err = run()
+		return err
+	})
+	return reply, err
+}
+
+// keepPromising spares the other voters from being asked to run the same slow read. No promise follows stop.
+func keepPromising(ctx context.Context, promise member.Promise) (stop func()) {
+	stopped := make(chan struct{})
+	var running sync.WaitGroup
+	running.Go(func() {
+		for tick := time.Tick(txn.HedgeAfter / 4); ; {
+			select {
+			case <-tick:
+				promise(txn.HedgeAfter)
+			case <-ctx.Done(): // though the run may be stuck at the disk
+				return
+			case <-stopped:
+				return
+			}
+		}
+	})
+	return func() { close(stopped); running.Wait() }
+}
+
+// Outline answers a request for the roster.
+func (s *Server) Outline(ctx context.Context, from ids.Device, call *wire.Call, promise member.Promise) (*wire.Reply, error) {
+	if call.GetHistory() != s.History() {
+		return nil, replica.ErrCopying
+	}
+	r, err := s.readFor(ctx, from, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer r.Release()
+	return s.inTurn(ctx, from, promise, func() (*wire.Reply, error) {
+		body, err := r.Snapshot.Roster.Outline(from, call.GetOutline().GetWhole())
+		return &wire.Reply{Body: body}, err
+	})
+}

@@ -1,0 +1,84 @@
+package txn
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/task"
+	"github.com/strandline/strandline/internal/basics/timing"
+	"github.com/strandline/strandline/internal/network/wire"
+	"github.com/strandline/strandline/internal/trust/roster"
+)
+
+// A device that keeps no copy has an empty replica, and runs its SQL on voters. In place of the roster it keeps
+// an outline of that, which it renews when it is in touch with the voters anyway.
+
+// outlineLasts is how long a device goes on using the strand before it renews its outline.
+const outlineLasts = 10 * time.Minute
+
+// AskOutline asks a voter for the part of the present roster that this device needs, or for all of it.
+func (c *RemoteClient) AskOutline(ctx context.Context, whole bool) (_ *roster.Roster, encoded []byte, _ error) {
+	reply, _, err := c.askAny(ctx, func(ids.Device) *wire.Call {
+		return &wire.Call{Request: &wire.Call_Outline{Outline: &wire.Outline{Whole: whole}}, History: c.History()}
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	r, err := roster.FromOutline(reply.GetBody())
+	return r, reply.GetBody(), err
+}
+
+// RenewOutline is what catching up means for a device that keeps no copy.
+func (c *RemoteClient) RenewOutline(ctx context.Context) error {
+	history, relays := c.History(), c.Membership().GetRelays()
+	r, encoded, err := c.AskOutline(ctx, false)
+	if err != nil {
+		return err
+	}
+	err = c.RememberWithin(ctx, func(m *wire.Membership) {
+		if m.Outline, m.Link = encoded, ""; slices.Equal(m.GetRelays(), relays) { // or the leader has named a later list meanwhile
+			m.Relays = r.Relays
+		}
+	})
+	c.renewed.Store(time.Now().Unix())
+	c.outlined.Store(history)
+	c.SetOutline(r)
+	return err
+}
+
+// RenewOutlineIfOld is called when a leader has just answered.
+func (c *RemoteClient) RenewOutlineIfOld() {
+	if !c.KeepsNoCopy() || c.Outline() == nil {
+		return
+	}
+	current := c.outlined.Load() == c.History()
+	for _, answer := range c.Courier.Vouched() {
+		current = current && !c.lacksRestore(answer.GetRestoredAt())
+	}
+	if !current || time.Since(time.Unix(c.renewed.Load(), 0)) >= outlineLasts {
+		c.renewOutlineSoon()
+	}
+}
+
+// HeardOfRestore takes a voter's word for the position of the last restore.
+func (c *RemoteClient) HeardOfRestore(position uint64) {
+	if c.lacksRestore(position) {
+		c.renewOutlineSoon()
+	}
+}
+
+// lacksRestore reports whether the device goes by an outline from before the restore at a position.
+func (c *RemoteClient) lacksRestore(position uint64) bool {
+	outline := c.Outline()
+	return outline != nil && outline.Restores.Latest() < position && c.KeepsNoCopy()
+}
+
+func (c *RemoteClient) renewOutlineSoon() {
+	c.Once(&c.renewing, func(ctx context.Context) {
+		if c.RenewOutline(ctx) != nil {
+			task.Sleep(ctx, timing.BackgroundRetry)
+		}
+	})
+}

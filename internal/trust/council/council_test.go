@@ -1,0 +1,97 @@
+package council_test
+
+import (
+	"crypto/ed25519"
+	"testing"
+
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/network/wire"
+	"github.com/strandline/strandline/internal/trust/council"
+)
+
+func key(n byte) ed25519.PrivateKey { return ed25519.NewKeyFromSeed(append(make([]byte, 31), n)) }
+func device(n byte) ids.Device      { return ids.DeviceOf(key(n)) }
+
+func signed(strand ids.Strand, c *wire.Council, signers ...byte) *wire.Council {
+	for _, n := range signers {
+		c.Signatures = append(c.Signatures, council.Sign(key(n), strand, c))
+	}
+	return c
+}
+
+func TestOnlyAMajorityHandsOverAndOnlyAVoterOrAdminRecovers(t *testing.T) {
+	const admin, stranger = 8, 9
+	strand, known := ids.Strand{1}, council.New(0, 5, device(1), device(2), device(3))
+	next := func(epoch, number uint64, signers ...byte) *wire.Council {
+		return signed(strand, council.New(epoch, number, device(stranger)), signers...)
+	}
+	recovery := func(founder, signer byte) *wire.Council {
+		return signed(strand, council.New(1, 0, device(founder)), signer)
+	}
+	altered := next(0, 6, 1, 2)
+	altered.Devices = known.GetDevices()
+	cases := map[string]struct {
+		next     *wire.Council
+		believed bool
+	}{
+		"a majority":                {next(0, 6, 1, 2), true},
+		"a minority":                {next(0, 6, 1), false},
+		"one voter twice":           {next(0, 6, 1, 1), false},
+		"a voter and a newcomer":    {next(0, 6, 1, stranger), false},
+		"a skipped council":         {next(0, 7, 1, 2), false},
+		"an older council":          {next(0, 4, 1, 2), false},
+		"other devices than signed": {altered, false},
+		"another strand's":          {signed(ids.Strand{2}, council.New(0, 6, device(1)), 1, 2), false},
+		"no voters":                 {signed(strand, council.New(0, 6), 1, 2), false},
+		"an admin's recovery":       {recovery(admin, admin), true},
+		"a voter's recovery":        {recovery(3, 3), false},
+		"a recovery for another":    {recovery(stranger, admin), false},
+		"a stranger's recovery":     {next(1, 0, stranger), false},
+	}
+	for name, c := range cases {
+		got := council.Advance(strand, known, []*wire.Council{c.next}, func(d ids.Device) bool { return d == device(admin) })
+		if (got == c.next) != c.believed {
+			t.Errorf("%s: believed is %v", name, !c.believed)
+		}
+	}
+}
+
+func TestChainIsProvedFromTheStrandsIDUpToItsFirstBreak(t *testing.T) {
+	strand, first := council.First(device(1))
+	second := signed(strand, council.New(0, 1, device(1), device(2)), 1)
+	chain := []*wire.Council{first, second, signed(strand, council.New(0, 2, device(2)), 2), signed(strand, council.New(0, 3, device(3)), 2)}
+	if got := council.FromTicket(strand, chain, device(9), nil); got != second {
+		t.Error("proved", got)
+	}
+	if other, _ := council.First(device(1)); council.FromTicket(other, chain, device(9), nil) != nil || council.FromTicket(strand, nil, device(9), nil) != nil {
+		t.Error("a chain passed for another strand's, or an empty one passed")
+	}
+}
+
+func TestATicketCrossesOnlyARecoveryThatItsHolderSigned(t *testing.T) {
+	strand, first := council.First(device(1))
+	recovery := council.New(1, 0, device(2))
+	recovery.Signatures = []*wire.Signature{council.Sign(key(2), strand, recovery)}
+	chain := []*wire.Council{first, recovery}
+	own, others := council.Endorse(key(3), strand, chain), council.Endorse(key(4), strand, chain)
+	for name, c := range map[string]struct {
+		endorsement []byte
+		epoch       uint64
+	}{"its own": {own, 1}, "another's": {others, 0}, "none": {nil, 0}} {
+		if got := council.FromTicket(strand, council.ForTicket(strand, chain, device(3), c.endorsement), device(3), c.endorsement); got == nil || got.GetEpoch() != c.epoch {
+			t.Errorf("with %s endorsement it believes %v", name, got)
+		}
+	}
+	ticket := council.ForTicket(strand, chain, device(3), own)
+	if council.FromTicket(strand, ticket, device(4), own) != nil || council.FromTicket(ids.Strand{1}, ticket, device(3), own) != nil {
+		t.Error("the ticket holds for another device or strand")
+	}
+	three := device(3)
+	recovery.Signatures = []*wire.Signature{{Device: three[:], Signature: own}}
+	if council.Advance(strand, first, chain, func(ids.Device) bool { return true }) != first {
+		t.Error("an endorsement passes for a recovery's signature")
+	}
+	if ticket[0].Devices = council.New(1, 0, device(5)).GetDevices(); council.FromTicket(strand, ticket, device(3), own) != nil {
+		t.Error("the ticket holds for other voters")
+	}
+}

@@ -1,0 +1,156 @@
+package roster
+
+import (
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/sql/caps"
+	"github.com/strandline/strandline/internal/sql/programs"
+	"github.com/strandline/strandline/internal/trust/roster/rosterpb"
+)
+
+// The stated limits. Every device holds the whole roster in memory, and every open invitation costs rendezvous records.
+const (
+	maxOp                   = 16 << 10
+	maxDevices              = 10_000 // removed ones included
+	maxDevicesPerMember     = 32
+	maxInvitations          = 2_000
+	maxInvitationsPerMember = 100 // admins are exempt
+	maxRelays               = 64
+	maxLifetime             = 366 * 24 * time.Hour
+)
+
+// Context is an Op's place in the order.
+type Context struct {
+	Strand ids.Strand
+	Actor  ids.Device
+	Now    time.Time
+	// Latest is how late it may really be, when the voters' clocks disagree. It is before Now if a clock once ran ahead.
+	Latest time.Time
+	// Earliest is how early it may be.
+	Earliest time.Time
+	// Sole is zero, but for LeadsSince, unless the strand has one voter. ActorsClock is the time that a joiner claims.
+	Sole        SoleClock
+	ActorsClock time.Time
+	Position    uint64
+	// Applied is a recent log index, from before the Op.
+	Applied uint64
+	// Seated reports whether a device may still be in the Raft group.
+	Seated  func(ids.Device) bool
+	History History
+	// CanGoOnWith reports whether the voters that stay have a majority that works, and that holds the log up to an index.
+	CanGoOnWith func(stays func(ids.Device) bool, index uint64) bool
+	// JoinsWithoutCopy says, of a Redeem, that the device is to keep no copy.
+	JoinsWithoutCopy bool
+}
+
+// change is one Op being applied. Its roster is the state before the Op, and is its own to scribble on.
+type change struct {
+	Context
+	*Roster
+	db      programs.System
+	touched []string
+	// member and holds are the actor's authority.
+	member string
+	holds  caps.Set
+}
+
+// Outcome is what an Op has done.
+type Outcome struct {
+	Result []byte
+	Roster *Roster
+	// Touched lists the members, devices and invitations whose rows have changed, for [Roster.Refresh].
+	Touched []string
+	// OnlyAdds says that nobody has lost anything by it.
+	OnlyAdds bool
+}
+
+// Apply checks an untrusted Op and applies it to s, whose roster is r. A refusal is a *failure.Error; after any error
+// the caller must undo s. Redeem is the only Op that a stranger may send.
+func (r *Roster) Apply(s programs.System, ctx Context, op []byte) (o Outcome, err error) {
+	m, err := decode(op)
+	if err != nil {
+		return o, err
+	}
+	c := &change{Context: ctx, Roster: r.clone(), db: s}
+	if o.Result, err = c.apply(m); err != nil {
+		return o, err
+	}
+	o.Touched, o.OnlyAdds = slices.Compact(c.touched), m.GetInvite() != nil || m.GetRedeem() != nil || m.GetNameDevice() != nil || m.GetSetAlias() != ""
+	o.Roster, err = r.Refresh(s, o.Touched)
+	return o, err
+}
+
+// write changes the rows of one member, device or invitation, whose id is the statement's first parameter.
+func (c *change) write(sql, id string, args ...any) error {
+	c.touched = append(c.touched, id)
+	return c.db.Exec(sql, append([]any{id}, args...)...)
+}
+
+func (c *change) apply(m *rosterpb.Op) (result []byte, err error) {
+	if redeem := m.GetRedeem(); redeem != nil {
+		redeemed, err := c.redeem(redeem)
+		return []byte(redeemed), err
+	}
+	if c.member, c.holds, err = c.Authority(c.Actor); err != nil {
+		return nil, err
+	}
+	switch op := m.Change.(type) {
+	case *rosterpb.Op_Invite:
+		return c.invite(op.Invite)
+	case *rosterpb.Op_Revoke:
+		return nil, c.revoke(op.Revoke)
+	case *rosterpb.Op_Grant:
+		return nil, c.grant(op.Grant)
+	case *rosterpb.Op_Unseat:
+		return nil, c.unseat(op.Unseat)
+	case *rosterpb.Op_Retire:
+		return nil, c.retire(op.Retire)
+	case *rosterpb.Op_KeepCopy:
+		return nil, c.keepCopy(op.KeepCopy)
+	case *rosterpb.Op_Remove:
+		return nil, c.remove(op.Remove)
+	case *rosterpb.Op_AddRelay:
+		return nil, c.addRelay(op.AddRelay)
+	case *rosterpb.Op_RemoveRelay:
+		return nil, c.removeRelay(op.RemoveRelay)
+	case *rosterpb.Op_ReplaceRelay:
+		return nil, c.replaceRelay(op.ReplaceRelay.GetListed(), op.ReplaceRelay.GetReplacement())
+	case *rosterpb.Op_TakeSeat:
+		return nil, c.takeSeat(op.TakeSeat, m.GetEndorsement())
+	case *rosterpb.Op_NameDevice:
+		return nil, c.nameDevice(op.NameDevice)
+	case *rosterpb.Op_SetAlias:
+		return nil, c.setAlias(op.SetAlias)
+	case *rosterpb.Op_Close:
+		return nil, c.closeHistory(op.Close)
+	case *rosterpb.Op_HandToHosts:
+		return nil, c.handToHosts()
+	default:
+		return nil, errUnknownOp
+	}
+}
+
+var errUnknownOp = failure.New(failure.Invalid, "the leader doesn't understand this change of membership: it may need an upgrade")
+
+func decode(op []byte) (*rosterpb.Op, error) {
+	if len(op) > maxOp {
+		return nil, failure.New(failure.TooLarge, "a change of membership may take %d bytes, and this one takes %d", maxOp, len(op))
+	}
+	var m rosterpb.Op
+	if err := proto.Unmarshal(op, &m); err != nil || m.Version != version {
+		return nil, errUnknownOp
+	}
+	return &m, nil
+}
+
+func need(holds caps.Set, c caps.Cap, doing string) error {
+	if holds.Has(c) {
+		return nil
+	}
+	return failure.New(failure.Forbidden, "%s needs the %s capability: ask an admin of the strand", doing, c)
+}

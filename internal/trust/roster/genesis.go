@@ -1,0 +1,59 @@
+package roster
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/level"
+	"github.com/strandline/strandline/internal/sql/caps"
+	"github.com/strandline/strandline/internal/sql/programs"
+)
+
+// Founding describes a new strand and its first member.
+type Founding struct {
+	Strand ids.Strand
+	// MemberName is "founder" if empty.
+	Name, MemberName string
+	Device           ids.Device
+	Seat             uint64
+	Consent          []byte
+	// DefaultCaps is write if zero.
+	DefaultCaps caps.Set
+	Relays      []string
+	Now         time.Time
+	Level       level.Level
+}
+
+// Genesis creates the system tables. The founder is an admin, and its device the only storage device.
+func Genesis(s programs.System, f Founding) error {
+	if f.DefaultCaps.Has(caps.Storage) {
+		return failure.New(failure.Invalid, "storage is granted device by device, so it can't be a default capability")
+	}
+	c := &change{
+		Context: Context{Now: f.Now},
+		Roster:  &Roster{Name: f.Name, DefaultCaps: cmp.Or(f.DefaultCaps, caps.Of(caps.Write)), defaultStorage: f.Device},
+		db:      s,
+	}
+	c.Level, c.ReadLevel = f.Level, f.Level.SQLite()
+	for _, address := range f.Relays {
+		if err := c.listRelay(address); err != nil {
+			return err
+		}
+	}
+	for _, table := range schema {
+		if err := s.Exec(table); err != nil {
+			return err
+		}
+	}
+	c.rotateDiscoveryKey()
+	if err := c.saveSettings(s); err != nil {
+		return err
+	}
+	founder := Member{ID: memberID(f.Strand[:]), Name: cmp.Or(f.MemberName, "founder"), Caps: caps.Of(caps.Admin)}
+	if err := c.admitMember(founder, ""); err != nil {
+		return err
+	}
+	return c.admitDevice(Device{ID: f.Device, Member: founder.ID, Storage: true, Seat: f.Seat, Consent: f.Consent})
+}

@@ -1,0 +1,324 @@
+package roster
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"encoding/binary"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/task"
+	"github.com/strandline/strandline/internal/sql/caps"
+	"github.com/strandline/strandline/internal/trust/invite"
+	"github.com/strandline/strandline/internal/trust/roster/rosterpb"
+)
+
+func (c *change) invite(m *rosterpb.Invite) ([]byte, error) {
+	if err := c.closeWhere(stateExpired, c.expired); err != nil {
+		return nil, err
+	}
+	v, err := c.draft(m)
+	if err != nil {
+		return nil, err
+	}
+	if old, open := c.open(v.ID); open && v.Kind == Recovery && old.Kind == Recovery && old.IssuerDevice == c.Actor && c.mayIssue(old) == nil {
+		return issued(old) // a repeat, after a doubt
+	}
+	if err := cmp.Or(c.mayIssue(v), c.roomForInvitation(v.Kind), c.nameIsFree(v.Name), c.keyIsNew(v.ID)); err != nil {
+		return nil, err
+	}
+	replaces := func(old Invitation) bool {
+		return v.Kind == Recovery && old.Kind == Recovery && old.IssuerDevice == c.Actor
+	}
+	if err := c.closeWhere(stateCancelled, replaces); err != nil {
+		return nil, err
+	}
+	if err := c.write(`INSERT INTO strand_invitations VALUES (?, ?, ?, nullif(?, ''), nullif(?, ''), ?, ?, ?, ?, ?, NULL)`,
+		v.ID, string(v.Kind), v.Caps.String(), v.Name, v.Member, v.Issuer, v.IssuerDevice.String(),
+		c.Now.Unix(), v.Expires.Unix(), stateOpen); err != nil {
+		return nil, err
+	}
+	secret := binary.BigEndian.AppendUint64(v.Secret[:], uint64(v.byWall.Unix()))
+	secret = binary.BigEndian.AppendUint64(append(secret, c.Sole.Voter[:]...), uint64(v.byMost.Unix()))
+	secret = binary.BigEndian.AppendUint64(secret, v.byUptime.Boot)
+	secret = binary.BigEndian.AppendUint64(secret, uint64(v.byUptime.Elapsed))
+	if err := c.write(`INSERT INTO strand_private_invitations VALUES (?, ?, ?, ?)`, v.ID, secret, c.Position, v.byClocks.Unix()); err != nil {
+		return nil, err
+	}
+	return issued(v)
+}
+
+func issued(v Invitation) ([]byte, error) {
+	return proto.Marshal(&rosterpb.Issued{
+		Id: v.ID, Kind: string(v.Kind), Can: v.Caps.String(), Name: v.Name, Member: v.Member, Issuer: v.Issuer, Expires: v.Expires.Unix(),
+	})
+}
+
+// never is the expiry of a recovery key. In every time zone its year has four digits.
+var never = time.Date(9999, time.January, 1, 0, 0, 0, 0, time.UTC)
+
+// draft checks the form of a request for an invitation, and fills in its defaults.
+func (c *change) draft(m *rosterpb.Invite) (v Invitation, err error) {
+	if len(m.Key) != ed25519.PublicKeySize {
+		return v, errUnknownOp
+	}
+	if Kind(m.Kind) != Recovery && (m.LifetimeMs <= 0 || m.LifetimeMs > maxLifetime.Milliseconds()) {
+		return v, failure.New(failure.Invalid, "an invitation must expire in the future, and within a year")
+	}
+	after := func(t time.Time) time.Time {
+		return t.Add(time.Duration(m.LifetimeMs)*time.Millisecond + time.Second - 1).Truncate(time.Second)
+	}
+	v = Invitation{
+		ID: invite.IDOf(m.Key), Secret: invite.SecretOf(m.Key), Kind: Kind(m.Kind), Issuer: c.member, IssuerDevice: c.Actor,
+		Expires: after(c.Now), byClocks: after(task.Later(c.Latest, c.Sole.Steady)),
+		byWall: after(task.Later(c.Latest, median(c.Latest, c.Sole.Relays...))), byMost: after(earlyMedian(c.Latest, c.Sole.Relays...)),
+	}
+	if !c.Sole.Steady.IsZero() && len(c.Sole.Relays) == 0 {
+		v.byMost = oneClock
+	}
+	if v.Kind != Recovery && c.Sole.Uptime.Boot != 0 {
+		v.byUptime = c.Sole.Uptime
+		v.byUptime.Elapsed += v.Expires.Sub(c.Now)
+	}
+	if v.Caps, err = caps.Parse(m.Can); err != nil {
+		return v, err
+	}
+	if v.Name, err = tidyName(m.Name); err != nil {
+		return v, err
+	}
+	switch v.Kind {
+	case NewMember:
+		v.Caps = readable(cmp.Or(v.Caps, c.DefaultCaps))
+	case NewHost:
+		v.Caps = caps.Of(caps.Read, caps.Storage)
+	case Recovery:
+		v.Member, v.Name, v.Caps = c.member, "", caps.Set{}
+		v.Expires, v.byClocks, v.byWall, v.byMost = never, never, never, never
+	case NewDevice:
+		if !v.Caps.Without(caps.Storage).IsZero() || v.Name != "" {
+			return v, failure.New(failure.Invalid, "a device has its member's name and capabilities: only storage can be added")
+		}
+		target, err := c.findActive(cmp.Or(m.Member, c.member))
+		v.Member = target.Member
+		return v, err
+	default:
+		return v, errUnknownOp
+	}
+	return v, nil
+}
+
+// mayIssue checks that v's issuing device holds all that v gives. It runs at issue and again at redemption.
+func (r *Roster) mayIssue(v Invitation) error {
+	member, holds, err := r.Authority(v.IssuerDevice)
+	switch {
+	case err != nil:
+		return err
+	case holds.Has(caps.Admin): // An admin without storage could grant itself that.
+		return nil
+	case v.Kind == Recovery:
+		return need(holds, caps.Admin, "making a recovery key")
+	case v.Kind == NewHost:
+		return need(holds, caps.Admin, "adding a host")
+	case v.Kind == NewDevice && v.Member != member:
+		return need(holds, caps.Admin, "adding a device for another member")
+	case v.Kind == NewDevice:
+		err = need(holds, caps.Devices, "adding a device")
+	default:
+		err = need(holds, caps.Invite, "inviting a member")
+	}
+	if err == nil && !holds.Covers(v.Caps) {
+		return failure.New(failure.Forbidden, "nobody can grant more than they hold: the invitation gives %s, and its issuer holds %s", v.Caps, holds)
+	}
+	return err
+}
+
+func (c *change) roomForInvitation(kind Kind) error {
+	if kind == Recovery { // a device has at most one, and must be able to replace it
+		return nil
+	}
+	own := 0
+	for _, v := range c.Invitations {
+		if v.Issuer == c.member {
+			own++
+		}
+	}
+	if len(c.Invitations) >= maxInvitations || own >= maxInvitationsPerMember && !c.holds.Has(caps.Admin) {
+		return failure.New(failure.TooLarge, "too many invitations are open (a strand may have %d, and a member %d): revoke some",
+			maxInvitations, maxInvitationsPerMember)
+	}
+	return nil
+}
+
+func (c *change) keyIsNew(id string) error {
+	state, _, err := c.fate(id)
+	if state != "" {
+		return failure.New(failure.Invalid, "invitation %s exists already", id)
+	}
+	return err
+}
+
+func (c *change) revoke(id string) error {
+	id = strings.TrimSpace(id)
+	v, open := c.open(id)
+	if open {
+		if v.Issuer != c.member && v.Member != c.member {
+			if err := need(c.holds, caps.Admin, "revoking another member's invitation"); err != nil {
+				return err
+			}
+		}
+		return c.close(id, stateCancelled)
+	}
+	switch state, _, err := c.fate(id); {
+	case err != nil:
+		return err
+	case state == "":
+		return failure.New(failure.NotFound, "the strand has no invitation %.64q", id)
+	case state == stateUsed:
+		return failure.New(failure.InviteUsed, "the invitation has been used: remove the member or device that it admitted")
+	default:
+		return nil
+	}
+}
+
+func (c *change) redeem(m *rosterpb.Redeem) (result string, err error) {
+	if !signed(m) || ids.Strand(m.Strand) != c.Strand || ids.Device(m.Device) != c.Actor || !CheckConsent(c.Actor, c.Strand, m.Consent) {
+		return "", failure.New(failure.InviteInvalid, "the invitation is not signed for this device and strand")
+	}
+	// A joiner that never heard of its admission resumes here, with whatever link it has now, and leaves that unused.
+	if member, _, stranger := c.Authority(c.Actor); stranger == nil {
+		name, err := c.formerName(m)
+		return member + name, err
+	}
+	v, open := c.open(invite.IDOf(m.Key))
+	if !open || v.Secret != invite.SecretOf(m.Key) {
+		return "", c.whyClosed(invite.IDOf(m.Key))
+	}
+	if err := c.mayRedeem(v); err != nil {
+		return "", err
+	}
+	member := v.Member
+	if member == "" {
+		newcomer := Member{ID: memberID(m.Key), Name: cmp.Or(v.Name, m.Name), Caps: v.Caps.Without(caps.Storage)}
+		c.Invitations = slices.DeleteFunc(c.Invitations, func(other Invitation) bool { return other.ID == v.ID }) // frees its name
+		if v.Kind == NewHost && newcomer.Name == "" {
+			newcomer.Name = c.hostName(newcomer.ID)
+		}
+		if err := c.admitMember(newcomer, v.Issuer); err != nil {
+			return "", err
+		}
+		member = newcomer.ID
+	}
+	if err := c.roomForDevice(v, member); err != nil {
+		return "", err
+	}
+	// A voter's replacement votes too, or the strand would be left one short.
+	storage := v.Caps.Has(caps.Storage) || v.Kind == Recovery && c.Devices[v.IssuerDevice].Storage
+	if v.Kind == Recovery && v.IssuerDevice == c.defaultStorage {
+		c.defaultStorage = c.Actor
+		if err := c.saveSettings(c.db); err != nil {
+			return "", err
+		}
+	}
+	if err := c.dropAlias(); err != nil {
+		return "", err
+	}
+	if err := c.admitDevice(Device{
+		ID: c.Actor, Member: member, Storage: storage, Host: v.Kind == NewHost, AddedBy: v.Issuer, Consent: m.Consent,
+	}); err != nil {
+		return "", err
+	}
+	if err := cmp.Or(c.setNoCopy(c.JoinsWithoutCopy), c.close(v.ID, stateUsed)); err != nil {
+		return "", err
+	}
+	return member, c.write(`UPDATE strand_invitations SET member = ?2, device = ?3 WHERE id = ?1`, v.ID, member, c.Actor.String())
+}
+
+var errExpired = failure.New(failure.InviteExpired, "the invitation has expired: ask for a new one")
+
+func (c *change) mayRedeem(v Invitation) error {
+	known, returning := c.Devices[c.Actor]
+	switch {
+	case c.expired(v), c.endedByMost(v):
+		return errExpired
+	case c.untimed(v):
+		return errUntimed
+	case c.endedByOutsideClocks(v):
+		return errExpiredOutside
+	case !c.Latest.Before(v.Expires):
+		return failure.New(failure.Overloaded, "the storage members' clocks disagree on whether the invitation has expired; try again later")
+	case returning && v.position <= known.Since:
+		return failure.New(failure.Removed, "this device was removed from the strand after the invitation was made: ask for a new one")
+	case c.mayIssue(v) != nil:
+		return failure.New(failure.InviteInvalid, "whoever made the invitation may no longer grant what it gives: ask for a new one")
+	}
+	return nil
+}
+
+// whyClosed answers a device that isn't a member, for an invitation that isn't open.
+func (c *change) whyClosed(id string) error {
+	switch state, device, err := c.fate(id); {
+	case err != nil:
+		return err
+	case state == stateUsed && device == c.Actor.String():
+		_, _, removed := c.Authority(c.Actor)
+		return removed
+	case state == stateUsed:
+		return failure.New(failure.InviteUsed, "another device has used the invitation: ask for a new one")
+	case state == stateExpired:
+		return errExpired
+	case state == stateCancelled:
+		return failure.New(failure.InviteInvalid, "the invitation was cancelled: ask for a new one")
+	default:
+		return failure.New(failure.InviteInvalid, "the strand has no such invitation: ask for a new one")
+	}
+}
+
+func (c *change) expired(v Invitation) bool {
+	return v.lapsed() || v.left(c.Now, c.Latest) <= 0 || c.endedBySteadyClock(v) || c.endedByUptime(v)
+}
+
+// RecoveryKeys returns the recovery keys that would work.
+func (r *Roster) RecoveryKeys() []Invitation {
+	return slices.DeleteFunc(slices.Clone(r.Invitations), func(v Invitation) bool { return v.Kind != Recovery || r.mayIssue(v) != nil })
+}
+
+func (r *Roster) open(id string) (Invitation, bool) {
+	if i := slices.IndexFunc(r.Invitations, func(v Invitation) bool { return v.ID == id }); i >= 0 {
+		return r.Invitations[i], true
+	}
+	return Invitation{}, false
+}
+
+// fate returns an invitation's state, which is "" if there never was one, and the device that used it.
+func (c *change) fate(id string) (state, device string, err error) {
+	rows, err := c.db.Query(`SELECT state, device FROM strand_invitations WHERE id = ?`, id)
+	if err != nil || len(rows) == 0 {
+		return "", "", err
+	}
+	w := &row{values: rows[0]}
+	return next[string](w), next[string](w), nil
+}
+
+func (c *change) close(id, state string) error {
+	if err := c.write(`DELETE FROM strand_private_invitations WHERE id = ?`, id); err != nil {
+		return err
+	}
+	return c.write(`UPDATE strand_invitations SET state = ?2 WHERE id = ?1`, id, state)
+}
+
+func (c *change) closeWhere(state string, match func(Invitation) bool) error {
+	for _, v := range c.Invitations {
+		if match(v) {
+			if err := c.close(v.ID, state); err != nil {
+				return err
+			}
+		}
+	}
+	c.Invitations = slices.DeleteFunc(c.Invitations, match)
+	return nil
+}

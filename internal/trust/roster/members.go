@@ -1,0 +1,274 @@
+package roster
+
+import (
+	"cmp"
+	"crypto/rand"
+	"crypto/sha256"
+	"maps"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/sql/caps"
+	"github.com/strandline/strandline/internal/trust/roster/rosterpb"
+)
+
+const (
+	memberIDLength = 16
+	maxName        = 64
+)
+
+// memberID derives an id from something that a strand uses only once: its own id, or an invitation's key.
+func memberID(origin []byte) string {
+	sum := sha256.Sum256(append([]byte("strandline member id\x00"), origin...))
+	return ids.Encoding.EncodeToString(sum[:])[:memberIDLength]
+}
+
+// tidyName tidies a name, which may be empty. Names are shown to others, so they can't hold terminal escapes.
+func tidyName(name string) (string, error) {
+	name = strings.Join(strings.Fields(name), " ")
+	hidden := func(r rune) bool { return !unicode.IsPrint(r) || r == utf8.RuneError }
+	if utf8.RuneCountInString(name) > maxName || strings.ContainsFunc(name, hidden) {
+		return "", failure.New(failure.Invalid, "a name has at most %d characters, all printable", maxName)
+	}
+	return name, nil
+}
+
+// nameIsFree checks that no member has a name, and that no invitation has promised it.
+func (c *change) nameIsFree(name string) error {
+	if name == "" {
+		return nil
+	}
+	// Find takes a whole id for its owner, so whoever meant the member of this name would hit another.
+	if _, notDevice := ids.ParseDevice(name); notDevice == nil || c.Members[name].ID != "" {
+		return failure.New(failure.Invalid, "%q is the id of a member or a device: choose another name", name)
+	}
+	for _, v := range c.Invitations {
+		if !c.expired(v) && strings.EqualFold(v.Name, name) {
+			return failure.New(failure.Invalid, "the name %q is taken by the open invitation %s: revoke that, or choose another", name, v.ID)
+		}
+	}
+	for _, m := range c.Members {
+		if !m.Removed && strings.EqualFold(m.Name, name) {
+			return failure.New(failure.Invalid, "the name %q is taken in this strand: choose another", name)
+		}
+	}
+	return nil
+}
+
+// hostName names a host's member after its device. No invitation promises the name, or one whose link was lost
+// would keep the host out until it expired.
+func (c *change) hostName(member string) string {
+	name := "host-" + c.Actor.Short()
+	if c.nameIsFree(name) != nil {
+		return name + "-" + member
+	}
+	return name
+}
+
+// readable adds read, since every device holds the whole database anyway.
+func readable(c caps.Set) caps.Set {
+	if c.Has(caps.Read) {
+		return c
+	}
+	return c.With(caps.Read)
+}
+
+func (c *change) admitMember(m Member, invitedBy string) error {
+	name, err := tidyName(m.Name)
+	if err != nil {
+		return err
+	}
+	name = cmp.Or(name, "member-"+m.ID[:6])
+	if err := c.nameIsFree(name); err != nil {
+		return err
+	}
+	for _, other := range c.Members {
+		if !other.Removed && other.Name == m.ID { // whoever held the link could tell the id in advance
+			return failure.New(failure.InviteInvalid, "a member has taken for its name the id that the invitation gives: ask for a new one")
+		}
+	}
+	return c.write(`INSERT INTO strand_members VALUES (?, ?, ?, nullif(?, ''), ?, NULL)`, m.ID, name, m.Caps.String(), invitedBy, c.Now.Unix())
+}
+
+// roomForDevice checks the limits on devices. A recovery key only replaces one, and may be the last way to an admin.
+// Removed devices that other members brought in don't count against an admin, or one member could close the strand for ever.
+func (c *change) roomForDevice(v Invitation, member string) error {
+	isAdmin := func(id string) bool { return c.Members[id].Caps.Has(caps.Admin) && !c.Members[id].Removed }
+	count := len(c.Devices)
+	if count >= maxDevices && isAdmin(v.Issuer) {
+		for _, d := range c.Devices {
+			if d.Removed && !isAdmin(d.AddedBy) {
+				count--
+			}
+		}
+	}
+	if v.Kind != Recovery && (count >= maxDevices || len(c.DevicesOf(member)) >= maxDevicesPerMember) {
+		return failure.New(failure.TooLarge, "a strand may have %d devices, and a member %d", maxDevices, maxDevicesPerMember)
+	}
+	return nil
+}
+
+// admitDevice adds a device, or brings back one that was removed.
+func (c *change) admitDevice(d Device) error {
+	if err := c.write(`INSERT INTO strand_devices VALUES (?1, ?2, ?3, ?4, nullif(?5, ''), ?6, NULL)
+		ON CONFLICT DO UPDATE SET member = ?2, storage = ?3, host = ?4, added_by = ?5, joined_at = ?6, removed_at = NULL`,
+		d.ID.String(), d.Member, d.Storage, d.Host, d.AddedBy, c.Now.Unix()); err != nil {
+		return err
+	}
+	return c.write(`REPLACE INTO strand_private_devices VALUES (?, ?, ?, ?, ?, ?)`, d.ID.String(), d.Seat, d.Consent, c.Position, c.eras[0], c.Applied)
+}
+
+func (r *Roster) findActive(who string) (Target, error) {
+	t, err := r.Find(who)
+	if err == nil && r.gone(t) {
+		return t, failure.New(failure.NotFound, "%s was removed from the strand", who)
+	}
+	return t, err
+}
+
+func (r *Roster) gone(t Target) bool {
+	return r.Members[t.Member].Removed || r.Devices[t.Device].Removed
+}
+
+// has reports whether d is, or belongs to, the target.
+func (t Target) has(d Device) bool {
+	return d.Member == t.Member && (t.Device.IsZero() || t.Device == d.ID)
+}
+
+func (c *change) grant(m *rosterpb.Grant) error {
+	if err := need(c.holds, caps.Admin, "granting capabilities"); err != nil {
+		return err
+	}
+	t, err := c.findActive(m.Who)
+	if err != nil {
+		return err
+	}
+	can, err := caps.Parse(m.Can)
+	if err != nil {
+		return err
+	}
+	if can.IsZero() {
+		return failure.New(failure.Invalid, "name the capabilities to grant; the least is read")
+	}
+	if err := c.grantMember(t.Member, can.Without(caps.Storage)); err != nil {
+		return err
+	}
+	switch devices := c.Active(t.has); {
+	case can.Has(caps.Storage) && len(devices) != 1:
+		return failure.New(failure.Invalid, "storage belongs to one device, and %s has %d: name the device", m.Who, len(devices))
+	case can.Has(caps.Storage):
+		return c.grantStorage(devices[0])
+	case !t.Device.IsZero():
+		return c.dropStorage(t)
+	default:
+		return nil
+	}
+}
+
+func (c *change) grantMember(member string, can caps.Set) error {
+	if can.IsZero() {
+		return nil
+	}
+	if !can.Has(caps.Admin) {
+		if err := c.keepsAnAdmin(Target{Member: member}); err != nil {
+			return err
+		}
+	} else if !c.Members[member].Caps.Has(caps.Admin) {
+		promoted := map[string]uint64{}
+		maps.Copy(promoted, c.promoted)
+		promoted[member], c.promoted = c.Applied, promoted
+		if err := c.saveSettings(c.db); err != nil {
+			return err
+		}
+	}
+	return c.write(`UPDATE strand_members SET can = ?2 WHERE id = ?1`, member, readable(can).String())
+}
+
+// keepsAnAdmin checks that, without t, some device can still act as an admin.
+func (r *Roster) keepsAnAdmin(without Target) error {
+	if len(r.Active(func(d Device) bool { return !without.has(d) && r.Members[d.Member].Caps.Has(caps.Admin) })) == 0 {
+		return failure.New(failure.Forbidden, "that would leave the strand with no admin: grant admin to another member first")
+	}
+	return nil
+}
+
+// removable resolves who, and checks that the actor may remove it.
+func (c *change) removable(who string) (Target, error) {
+	t, err := c.Find(cmp.Or(who, c.member))
+	switch {
+	case err != nil:
+	case t.Member != c.member:
+		err = need(c.holds, caps.Admin, "removing another member or their device")
+	case !t.Device.IsZero() && t.Device != c.Actor:
+		err = need(c.holds, caps.Devices, "removing another of your devices")
+	}
+	return t, cmp.Or(err, c.keepsAnAdmin(t))
+}
+
+func (c *change) unseat(who string) error {
+	t, err := c.removable(who)
+	if err != nil {
+		return err
+	}
+	return c.dropStorage(t)
+}
+
+func (c *change) remove(who string) error {
+	t, err := c.removable(who)
+	if err != nil || c.gone(t) {
+		return err
+	}
+	for _, d := range c.Active(t.has) {
+		// A voter is demoted first, or its removal could wait on its own vote.
+		if d.Storage || c.Seated(d.ID) {
+			return failure.New(failure.Overloaded, "device %s is still a voter: try again once the others have taken over", d.ID.Short())
+		}
+		if err := c.removeDevice(d); err != nil {
+			return err
+		}
+	}
+	if t.Device.IsZero() {
+		if err := c.write(`UPDATE strand_members SET removed_at = ?2 WHERE id = ?1`, t.Member, c.Now.Unix()); err != nil {
+			return err
+		}
+	}
+	if err := c.closeWhere(stateCancelled, func(v Invitation) bool {
+		return c.Devices[v.IssuerDevice].Removed || t.Device.IsZero() && v.Member == t.Member
+	}); err != nil {
+		return err
+	}
+	c.rotateDiscoveryKey()
+	return c.saveSettings(c.db)
+}
+
+func (c *change) removeDevice(d Device) error {
+	d.Removed = true
+	c.Devices[d.ID] = d
+	if err := c.chooseStorage(d.ID); err != nil {
+		return err
+	}
+	if err := c.write(`UPDATE strand_devices SET removed_at = ?2 WHERE id = ?1`, d.ID.String(), c.Now.Unix()); err != nil {
+		return err
+	}
+	return c.write(`UPDATE strand_private_devices SET since = ?2 WHERE id = ?1`, d.ID.String(), c.Position)
+}
+
+// rotateDiscoveryKey adds a key, and drops those under which no remaining device joined.
+func (r *Roster) rotateDiscoveryKey() {
+	keys, eras := [][32]byte{{}}, []int64{0}
+	rand.Read(keys[0][:])
+	needed := map[int64]bool{}
+	for _, d := range r.Devices {
+		needed[d.era] = needed[d.era] || !d.Removed
+	}
+	for i, era := range r.eras {
+		eras[0] = max(eras[0], era+1)
+		if needed[era] {
+			keys, eras = append(keys, r.DiscoveryKeys[i]), append(eras, era)
+		}
+	}
+	r.DiscoveryKeys, r.eras = keys, eras
+}

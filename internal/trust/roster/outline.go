@@ -1,0 +1,83 @@
+package roster
+
+import (
+	"encoding/json"
+	"errors"
+
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/level"
+	"github.com/strandline/strandline/internal/sql/caps"
+)
+
+// outline is a roster as a device that keeps no copy of the strand gets it from a voter.
+type outline struct {
+	Name        string
+	Level       level.Level
+	DefaultCaps caps.Set
+	Relays      []string
+	Members     []Member
+	Devices     []Device
+	Invitations []Invitation
+	Restores    Restores `json:",omitempty"`
+	// DiscoveryKeys are the newest, and the one under which the device joined.
+	DiscoveryKeys [][32]byte
+	// Closure is encoded as in the settings.
+	Closure []byte
+}
+
+// Outline encodes the roster for a device. Unless whole is set, it holds only what the device needs to find the strand and
+// to judge a recovery: its own member, the admins (with their removed devices), the storage members and the recovery keys.
+func (r *Roster) Outline(reader ids.Device, whole bool) ([]byte, error) {
+	o := outline{Name: r.Name, DefaultCaps: r.DefaultCaps, Relays: r.Relays, DiscoveryKeys: r.DiscoveryKeysOf(reader), Closure: r.encodeClosure()}
+	o.Level = r.Level
+	o.Restores = r.Restores
+	listed := map[string]bool{}
+	for _, d := range r.Devices {
+		matters := !d.Removed && (d.Member == r.Devices[reader].Member || d.Storage) || r.Members[d.Member].Caps.Has(caps.Admin)
+		if whole || matters || d.ID == reader {
+			if d.Consent, d.Endorsement = nil, nil; d.ID != reader {
+				d.Alias = ""
+			}
+			o.Devices, listed[d.Member] = append(o.Devices, d), true
+		}
+	}
+	for id, m := range r.Members {
+		if whole || listed[id] {
+			o.Members = append(o.Members, m)
+		}
+	}
+	for _, invitation := range r.Invitations {
+		if whole || invitation.Kind == Recovery {
+			o.Invitations = append(o.Invitations, invitation)
+		}
+	}
+	return json.Marshal(o)
+}
+
+// FromOutline returns a roster that can be consulted, but not changed.
+func FromOutline(encoded []byte) (*Roster, error) {
+	var o outline
+	if err := json.Unmarshal(encoded, &o); err != nil {
+		return nil, err
+	}
+	if len(o.DiscoveryKeys) == 0 {
+		return nil, errors.New("the roster's outline has no discovery key")
+	}
+	closure, err := closureFrom(o.Closure)
+	if err != nil {
+		return nil, err
+	}
+	r := &Roster{
+		Name: o.Name, Level: o.Level, DefaultCaps: o.DefaultCaps, Relays: o.Relays, Invitations: o.Invitations, DiscoveryKeys: o.DiscoveryKeys,
+		Members: map[string]Member{}, Devices: map[ids.Device]Device{}, Closure: closure,
+		eras: []int64{1, 0}[:min(len(o.DiscoveryKeys), 2)], // every device is taken to have joined under the older key
+	}
+	r.Restores = o.Restores
+	for _, m := range o.Members {
+		r.Members[m.ID] = m
+	}
+	for _, d := range o.Devices {
+		r.Devices[d.ID] = d
+	}
+	return r, nil
+}

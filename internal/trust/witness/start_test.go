@@ -1,0 +1,108 @@
+package witness
+
+import (
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/strandline/strandline/internal/disk/store"
+)
+
+var errKilled = errors.New("killed")
+
+// mortalSlate ends its process just before one of its writes.
+type mortalSlate struct {
+	*HeapSlate
+	writesLeft int
+}
+
+func (s *mortalSlate) Write(n Note) error {
+	if s.writesLeft == 0 {
+		return errKilled
+	}
+	s.writesLeft--
+	return s.HeapSlate.Write(n)
+}
+
+// A machine starts again and again from any image that its disk has ever had, and is killed at any step.
+func TestARunNeverHasLessThanItsIncarnationHasTold(t *testing.T) {
+	resumed, refused := 0, 0
+	for seed := range uint64(30) {
+		random, slate := rand.New(rand.NewPCG(seed, 0)), new(HeapSlate)
+		images, told := []*vfs.MemFS{vfs.NewCrashableMem()}, map[uint64]string{}
+		var last uint64
+		for range 25 {
+			pick := max(len(images)-1-random.IntN(2)*random.IntN(6), min(len(images)-1, 1))
+			latest, fs := pick == len(images)-1, images[pick].CrashClone(vfs.CrashCloneCfg{})
+			disk, err := store.Open("/data", store.Options{FS: fs})
+			must(t, err)
+			w, err := Open(Options{Disk: disk, Now: time.Now, Logger: slog.New(slog.DiscardHandler), Slate: &mortalSlate{slate, random.IntN(5)}})
+			images = append(images, fs.CrashClone(vfs.CrashCloneCfg{}))
+			if !latest {
+				last = 0
+			}
+			if err == nil {
+				value, _ := disk.Get([]byte("k"))
+				earlier, old := told[w.Incarnation()]
+				if len(value) < len(earlier) || string(value[:len(earlier)]) != earlier {
+					t.Fatalf("seed %d: it resumed with %q, having told of %q", seed, value, earlier)
+				}
+				if last != 0 && last != w.Incarnation() {
+					t.Fatalf("seed %d: kills alone began a new incarnation", seed)
+				}
+				if old {
+					resumed++
+				} else {
+					refused++
+				}
+				for last = w.Incarnation(); err == nil; {
+					told[last] = string(value) // what it finds at its start too
+					value = append(value, byte('a'+random.IntN(26)))
+					batch := disk.NewBatch()
+					batch.Set([]byte("k"), value)
+					err = batch.Commit(true)
+					images = append(images, fs.CrashClone(vfs.CrashCloneCfg{}))
+				}
+			}
+			if !errors.Is(err, errKilled) {
+				t.Fatal(err)
+			}
+			_ = disk.Close() // it is dead
+		}
+	}
+	if resumed < 100 || refused < 50 {
+		t.Errorf("only %d starts resumed, and %d did not", resumed, refused)
+	}
+}
+
+// A start on a full disk leaves step 3 for later, and other batches may reach the disk first.
+func TestAnOldDiskCannotCountItsWayBackToTrust(t *testing.T) {
+	slate := new(HeapSlate)
+	use := func(fs *vfs.MemFS, slate Slate, batches int) (incarnation uint64) {
+		disk, err := store.Open("/data", store.Options{FS: fs})
+		must(t, err)
+		if slate != nil {
+			w, _ := Open(Options{Disk: disk, Now: time.Now, Logger: slog.New(slog.DiscardHandler), Slate: slate}) // it may be killed in step 4
+			incarnation = w.Incarnation()
+		}
+		for range batches {
+			batch := disk.NewBatch()
+			batch.Set([]byte("k"), nil)
+			must(t, batch.Commit(true))
+		}
+		must(t, disk.Close())
+		return incarnation
+	}
+	old := vfs.NewCrashableMem()
+	first := use(old, slate, 0)
+	slate.note.Synced += 3 // which the rollback has undone
+	use(old.CrashClone(vfs.CrashCloneCfg{}), &mortalSlate{slate, 1}, 0)
+	use(old, nil, 3)
+	if use(old, slate, 0) == first {
+		t.Error("it resumed")
+	}
+}
