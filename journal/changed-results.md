@@ -14,14 +14,14 @@ The two versions' code was compared function by function, and half a million ran
 | The text `inf` as a number | 0 | Infinity |
 | `substr` of an empty blob | NULL | An empty blob |
 | `REGEXP` with `^` before an alternative, or with more after `$` | Misses matches | Right |
-| [The default of an added column](bug-upgrade-changes-added-default.md), in older rows | `'0.00'` | `'0.0'` |
+| [The default of an added column](bugs/upgrade-changes-added-default.md), in older rows | `'0.00'` | `'0.0'` |
 | JSON5's hexadecimal numbers of 64 bits, and some malformed JSONB | | Other values |
 
-Only the first and the default come of ordinary values, and neither of their results is a wrong number. So [they stay as they were](bug-old-phone-misreads-rebuilt-index.md), but for rare defaults. For the rest, the leader [checks and rebuilds indexes](bug-write-runs-before-reindex.md) before any write.
+Only the first and the default come of ordinary values, and neither of their results is a wrong number. So [they stay as they were](bugs/old-phone-misreads-rebuilt-index.md), but for rare defaults. For the rest, the leader [checks and rebuilds indexes](bugs/write-runs-before-reindex.md) before any write.
 
 | Option | Why not |
 |---|---|
-| Go back to 3.54 | Its FTS5 [corrupts an index](bug-edited-document-outlives-delete.md) in plain use. One Go module holds both FTS5 and SQLite, so they can't be of two versions |
+| Go back to 3.54 | Its FTS5 [corrupts an index](bugs/edited-document-outlives-delete.md) in plain use. One Go module holds both FTS5 and SQLite, so they can't be of two versions |
 | Keep all of 3.54's results | Most were wrong answers, and dates and patterns would have to be written again |
 | Check every index on an expression or with a condition | It takes seconds for each million rows, and `lower(email)` has not changed |
 

@@ -7,7 +7,7 @@ A verdict that names no run or planted bug comes from reading. [fault-testing.md
 
 | Change | Why it was made | What it let pass | Now |
 |---|---|---|---|
-| a08520a: an optimistic look may be labelled fresh | A fault run failed | [The bug](bug-optimistic-labelled-fresh.md) that the run had found. The old check was right | The check is back, and the product is fixed |
+| a08520a: an optimistic look may be labelled fresh | A fault run failed | [The bug](bugs/optimistic-labelled-fresh.md) that the run had found. The old check was right | The check is back, and the product is fixed |
 | b212f06: an audit starts again if the ledger grew | A payment in doubt may commit while replicas are read, so the old one was wrong | Every violation of the first reading. A missing acknowledged payment, a wrong balance and a replica in another order were planted, and all passed | Each reading must be an earlier state of the final ledger, with every acknowledged payment: `TestALatePaymentExcusesOnlyWhatItExplains` |
 | f783deb: the relay's cap is lifted for `overload`'s audit | The backlog takes many minutes under the cap | A relay that stays stuck, since lifting the cap restarts it | Payments must get through before the restart. That replicas converge under the cap is still unchecked |
 | a08520a: `queueLarge` commits its table first | A restored disk may lose the write that made it, so the old one was wrong | If that commit failed, as in any outage, nothing was queued | It always queues, and makes the table before reading. Since 87493aa a payment that committed without its value fails too |
@@ -22,7 +22,7 @@ A verdict that names no run or planted bug comes from reading. [fault-testing.md
 | a7ae77f: the simulation accepts `invite_expired` for a link made during a long jump of a clock | An only voter with no relay can't tell that link from one that ran out, so the old check was wrong there. The manual gained the exception in the same commit | The same refusal when the slow clock was that of a device that doesn't vote | Only a storage device's clock excuses it. It still does so where a strand that began with one voter has more |
 | 8880ce3 deleted `heavy_test.go` | By accident | Three tests of large writes and full disks | They are back, and pass unchanged |
 | 1f1310a: the test of unsaved pages counts page files | A short disk now saves pages at once, and the old test's disk forgot them, so it was wrong | It passed with unsaved pages left out of the count | A second case puts the checkpoints off, and fails without the count |
-| 3a53bc8: `TestEachWriteOfARequestCommitsOnceAndAWithdrawalEndsThemAll` skips its last write inside a transaction | A write skipped outside one [now has an outcome](bug-skipped-step-commits-in-repeat.md), so the old form gets `invalid` and no longer shows what a withdrawal does | It no longer showed that a withdrawal ends a write outside a transaction | `TestAWithdrawalEndsAWriteThatARepeatWouldRunAlone` does. Both fail if the withdrawal's seal is ignored |
+| 3a53bc8: `TestEachWriteOfARequestCommitsOnceAndAWithdrawalEndsThemAll` skips its last write inside a transaction | A write skipped outside one [now has an outcome](bugs/skipped-step-commits-in-repeat.md), so the old form gets `invalid` and no longer shows what a withdrawal does | It no longer showed that a withdrawal ends a write outside a transaction | `TestAWithdrawalEndsAWriteThatARepeatWouldRunAlone` does. Both fail if the withdrawal's seal is ignored |
 | 363c95e: the checker judges a rejection for order apart from one for credit | It took every rejection for a want of credit | An out-of-order rejection of a write that was queued after its device had caught up, which the manual forbids | That is a breach if a stale read had shown the earlier commit. A device with no copy has no such reads, and is still excused. The new rule has had no second judge |
 | 7bf3df69: a user opens the true address in `TestAFormerOnlyVoterCannotConfirmItsOwnRecovery`, `TestARemovedAdminThatRecoversAfterATrueRecoveryLearnsOfItsRemoval` and `TestARemovedAdminThatRecoveredSettlesItsOutbox` | Every rejection halted a device | A removed admin that never learns so, though it holds nothing but queued writes | All three are as they were, and [the product is fixed](closing.md#going-back-unasked) |
 
@@ -40,7 +40,7 @@ A verdict that names no run or planted bug comes from reading. [fault-testing.md
 | 9662f80: three packets a payment on a lossy link, not two | A lone packet is now sent twice on purpose, and it takes 2.6. The limit on the wait fell from 250 to 180 ms |
 | `storm`'s phones repeat a refused first payment | A refusal within 5 s is promised, so one can't be forbidden. They are counted as `first_refusals`, which nothing bounds |
 | The last full-size runs have no tenfold phase, and two audits of `overload` were cut off | Runs, not tests. They show less, and were not repeated |
-| `staysIn` and `native.test.js` lose the case of a write that is prepared after a failed `exec` | Refusing it also [refused correct programs](bug-libsql-cached-statement-wedges.md). It is a known issue again, with `TestAStatementPreparedAfterAFailedCallStaysInItsTransaction`. This account is that of the change's author |
+| `staysIn` and `native.test.js` lose the case of a write that is prepared after a failed `exec` | Refusing it also [refused correct programs](bugs/libsql-cached-statement-wedges.md). It is a known issue again, with `TestAStatementPreparedAfterAFailedCallStaysInItsTransaction`. This account is that of the change's author |
 | The checker's `Dismissed` excuses `not_found` on a host that is being removed | The old rule is wrong now that such a host deletes the strand. The excuse covers that host alone, but begins with the request, so a deletion before the removal's commit would pass. `TestAHostThatHasOnlyLostItsVoteKeepsItsCopy` covers that |
 | e0c0e333: the simulator's relay tells the time | No check changed, and real relays do so. But the simulator no longer meets a link that one clock timed, which only two directed tests now cover. [Ordinary links](link-clocks.md) are not refused |
 
@@ -53,7 +53,7 @@ A verdict that names no run or planted bug comes from reading. [fault-testing.md
 | The checker accepts `frozen` only while `recover-and-choose` has frozen that node, and never as a queued write's verdict | Stricter: it accepted that code anywhere. It still excused a read, which a frozen history must answer, and now doesn't. The excuse lasts until the losers have saved their copies, a little past the choice |
 | `recover-and-choose` loads the history that will be kept, and queues writes on the frozen one | Stricter: every earlier check and limit stays. The recovered history has no load when it loses, so only `TestAChoiceOutlastsAPowerCutAtAnyMoment` covers writes there during the choice |
 | d262207: `TestALearnersOutdatedClaimStopsNoLeader` gives the leader the later claim | The old set-up had a claim that no later one replaced, which must oust. The new one fails if claims aren't passed on. Nothing tested that a voter ignores an original, and now a test does |
-| 1987a76: a moved only voter goes on once it reaches all its relays, not one | The old form demanded [a way to lose a commit](bug-backup-passes-for-move.md). The new one also demands a refusal at each step, and fails without the fix |
+| 1987a76: a moved only voter goes on once it reaches all its relays, not one | The old form demanded [a way to lose a commit](bugs/backup-passes-for-move.md). The new one also demands a refusal at each step, and fails without the fix |
 | 8880ce3: the checkpoint's short disk is on one voter of three | An only voter now rightly refuses that write. Each commit still needs the short disk, and it fails if a checkpoint that can't fit is begun |
 | 91a0740: `device.id` joins the unreadable files. 847339b: the hanging read runs on the real clock | One more case, and the same fault shown with less waiting |
 | 38ac5a9: `TestATransactionOpensNoSnapshotOnAVoterOnceACopyIsBegun` expects a read, not an error | The error was a needless refusal. With the guard taken out, the new form fails |
@@ -99,7 +99,7 @@ A verdict that names no run or planted bug comes from reading. [fault-testing.md
 | efbdf4e: `guestOfItsOwn` waits until the host is the only voter | The old wait could end too early, but that was also the only way into the case that the commit fixes, so nothing failed without the fix. `TestAnOnlyStorageDeviceThatHasYetToVoteIsNotEvicted` does |
 | cb97927: `TestStrandsThatGrowAtOnceShareAHostsRoom` demands its fix | Inverted, and one write must commit. It fails if nothing is granted |
 | 8880ce3: the checkpoint that can't fit is on one voter of three | An only voter now refuses that write. Each later commit needs the short disk, and the test fails with the checkpoint's guard taken out. The commit also deleted `heavy_test.go` by mistake, which is restored |
-| `TestEveryWayMatchesSerialSQLite` lets an uncommitted transaction show a later id of a tag | [Ids in advance](bug-decline-on-id-in-advance.md) are given for any such table, but its reference knew only of sales, so 4 seeds of 600 failed. It used to excuse every fresh transaction at its stamp, and now only one that was given such an id. Of 600 more seeds, 4 met the case and all passed. This verdict is that of the change's author |
+| `TestEveryWayMatchesSerialSQLite` lets an uncommitted transaction show a later id of a tag | [Ids in advance](bugs/decline-on-id-in-advance.md) are given for any such table, but its reference knew only of sales, so 4 seeds of 600 failed. It used to excuse every fresh transaction at its stamp, and now only one that was given such an id. Of 600 more seeds, 4 met the case and all passed. This verdict is that of the change's author |
 | c4f03a7: `TestAFailedScriptKeepsWhatCameBeforeItsFailure` gains a script that ends in queries | Stricter. The old cases and assertions are unchanged. The new one demands the same kept start, which is lost if the last query takes the blame |
 | a189d80: `TestTheNativeClientIsToldOfATransactionThatItsCloseUndoes` gains a batch with a failing statement | Stricter. The new batch has a stream of its own, and must get the refusal that the statement's error used to hide. The balances are now read after both batches, but the second can't undo a debit that the first leaked |
 | 2334f7a: `restored-disk` runs `join` if the backup is older than the recovery | The old fault was wrong: it waited for a device to follow without [consent](consent.md). The new one adds only that step, and draws the same random numbers. At its judge's request the step now runs within the 90 s to be whole, and takes the address from a voter. A second judge found that form (f0f84d9) as strict: the `join` is left out for a newer backup, and a `join` that fails is a violation. 29 restores among 4 recoveries were clean |

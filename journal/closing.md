@@ -4,9 +4,9 @@
 
 Three known issues lost acknowledged commits while a majority that held them was alive, and each had a test that showed it:
 
-- [Old voters whose network returned](bug-returned-voters-acknowledge.md) committed for up to a minute, heard of the recovery, and threw those commits away.
-- [A `recover` that a crash had cut short](bug-interrupted-recover-strikes-later.md) struck whenever its device next started.
-- [A former admin's recovery](bug-disputed-recovery-wins-later.md) took the strand once an earlier release had made that member an admin again.
+- [Old voters whose network returned](bugs/returned-voters-acknowledge.md) committed for up to a minute, heard of the recovery, and threw those commits away.
+- [A `recover` that a crash had cut short](bugs/interrupted-recover-strikes-later.md) struck whenever its device next started.
+- [A former admin's recovery](bugs/disputed-recovery-wins-later.md) took the strand once an earlier release had made that member an admin again.
 
 Reading found a fourth. Voters confirmed a recovery outside the log, and went on committing until they moved.
 

@@ -57,7 +57,7 @@ After those 10 s, both carry 90 to 100% of the link. Forty phones lose their fir
 | Take the wait as the path's own when holding back for 3 s hasn't shortened it | It did so behind a queue that was draining slowly. Goodput fell to a fifth or less |
 | The least wait of the last 10 to 20 s | It crept up through a long overload. After three minutes, 0 and 53 of 500 payments were good |
 | The same, and all congested devices pause together by the leader's clock | Still 0 with four phones: each measured behind the others' whole windows |
-| **The same, with one transaction each after the pause, and two measurements to raise the base** | Over 95% after three minutes, measured before the last two changes to the pause. A longer path takes up to 20 s to be accepted, unless it came [in one step](bug-longer-path-passes-for-overload.md) |
+| **The same, with one transaction each after the pause, and two measurements to raise the base** | Over 95% after three minutes, measured before the last two changes to the pause. A longer path takes up to 20 s to be accepted, unless it came [in one step](bugs/longer-path-passes-for-overload.md) |
 
 ## On real processes
 

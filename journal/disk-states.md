@@ -43,6 +43,6 @@ In each pair the voters that are running get the same messages, and have the sam
 
 The first needs a second fault beside the rollback, since A must be away. The others need fewer than three voters, or a laggard that never met the clone. [The rule for restarts](restarts.md) has since paid the price of the first, and of the third among several voters.
 
-A move of an only voter has [a pair of its own](bug-backup-passes-for-move.md), in which refusing costs little, so it refuses.
+A move of an only voter has [a pair of its own](bugs/backup-passes-for-move.md), in which refusing costs little, so it refuses.
 
 One gap only looked like these. A node remembers 32 runs, so restarting more often than that out of the relays' reach made any old mark pass for its own. Runs that filed nothing now push out none that did.

@@ -6,7 +6,7 @@ One `strandline sql` that rebuilt `users` committed, and left no payments.
 | Option | What happened |
 |---|---|
 | Refuse at the commit if the parent is back with rows, except in a script or batch, which "leave what they would in SQLite" | The third release. Scripts are where migrations are run, so the likeliest loss passed |
-| Excuse a transaction that may have put the rows back | [It refused a sound migration and passed a lossy one](bug-cascade-guard.md). Any write to the child, or a rollback to any savepoint, passed for a repair |
+| Excuse a transaction that may have put the rows back | [It refused a sound migration and passed a lossy one](bugs/cascade-guard.md). Any write to the child, or a rollback to any savepoint, passed for a repair |
 | Remember each lost row, and compare at the commit | Not built. It takes memory by the row, to allow what switching keys off does better |
 | Refuse the statement if it changed a row of another table | Kept, in 4797dedb. It was 72 lines shorter |
 

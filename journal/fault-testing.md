@@ -290,4 +290,4 @@ Three things in the rig were replaced. [A second reading](changed-tests.md) chan
 
 - `queueLarge` read a table that only the queued write made, which a restored disk may rightly lose. The table is now made, if need be, before it is read.
 - `evict` expected a host that is cut off to evict at once. An eviction now refuses while the host's own write has no verdict. The rig mends the link only if it gets that refusal and finds such a write in the outbox.
-- An optimistic transaction that begins on a fresh read, as when its copy is just arriving, is labelled fresh. That was excused, but it was [the product's fault](bug-optimistic-labelled-fresh.md).
+- An optimistic transaction that begins on a fresh read, as when its copy is just arriving, is labelled fresh. That was excused, but it was [the product's fault](bugs/optimistic-labelled-fresh.md).

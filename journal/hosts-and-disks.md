@@ -5,7 +5,7 @@ On a phone, one strand that filled the disk stopped queueing in all the others, 
 
 ## Eviction
 
-Eviction tries to leave properly, and then deletes the copy unless [the strand may rely on it](bug-evict-with-others-silent.md). That is safe: to the strand it is a voter that has died, and the mark that a forgotten strand leaves keeps a ticket from bringing it back.
+Eviction tries to leave properly, and then deletes the copy unless [the strand may rely on it](bugs/evict-with-others-silent.md). That is safe: to the strand it is a voter that has died, and the mark that a forgotten strand leaves keeps a ticket from bringing it back.
 The strand, or its creator, is barred, because otherwise `hosts add` undoes the eviction at once.
 
 A creator is a device key, and keys are free. So the limits for each creator stop carelessness, and only a new host address stops malice.

@@ -37,7 +37,7 @@ A host kept a readable copy until it needed the room: all 2,000 strands, five mi
 
 | Option | Verdict |
 |---|---|
-| Always delete at once | With one voter left, the host may hold [the only other copy](bug-readded-host-drops-commits.md) of what that voter's backup lacks |
+| Always delete at once | With one voter left, the host may hold [the only other copy](bugs/readded-host-drops-commits.md) of what that voter's backup lacks |
 | Delete after some hours | A timer only moves that loss |
 | **Delete at once if two voters remain** | Two other disks then hold all that it did |
 

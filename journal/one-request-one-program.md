@@ -10,7 +10,7 @@ Five known issues were left, two of them wrong answers between releases. A faile
 
 | Option | Result |
 |---|---|
-| Keep the places, and end the mixing of releases by a break of the wire | Closes two of the five. The last attempts on [the standing decline](bug-decline-burns-free-key.md) each risked a wrong payment. It is the design at 81810f18 |
+| Keep the places, and end the mixing of releases by a break of the wire | Closes two of the five. The last attempts on [the standing decline](bugs/decline-burns-free-key.md) each risked a wrong payment. It is the design at 81810f18 |
 | Refuse every keyed request of more than one transaction | The least code. But `batch()` with no mode in Turso's serverless client is such a request, and so is any script that fails. Not built |
 | The device runs the request on a snapshot, and sends a record of it | A repeat on a later snapshot makes another record, so it could only get `invalid`. Writes that can't conflict today would. Not built |
 | **The leader runs the whole request, conditions included** | Chosen |
@@ -49,7 +49,7 @@ One node as its own voter, one client on loopback, beside other heavy work, so t
 
 ## Statements that come with a COMMIT
 
-Under a key these now always run on the leader, so a repeat gets their first rows and row ids, and the second way of asking is gone. That had been [tried and undone](bug-keyed-repeat-lacks-row-id.md), because a failure among them used up the key.
+Under a key these now always run on the leader, so a repeat gets their first rows and row ids, and the second way of asking is gone. That had been [tried and undone](bugs/keyed-repeat-lacks-row-id.md), because a failure among them used up the key.
 The first version of this change had the same fault. Such a failure now leaves the key free, as the rollback that it stands for would.
 
 ## What a second model's review found

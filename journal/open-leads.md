@@ -8,12 +8,12 @@ None is open.
 
 ## Could stop a strand or a device
 
-- If the voter with more memory is short of disk for a write, the lead went back and forth at each retry. Offers have since been [limited](bug-refused-write-stalls-payments.md), and that case has not been run again.
-- A voter with room for one copy that catches up on a rewrite by the log can fill its disk to the last byte. Its checkpoints then fail, and [so does `recover`](bug-stuck-voter-cannot-recover.md). That was 6 runs of 9.
+- If the voter with more memory is short of disk for a write, the lead went back and forth at each retry. Offers have since been [limited](bugs/refused-write-stalls-payments.md), and that case has not been run again.
+- A voter with room for one copy that catches up on a rewrite by the log can fill its disk to the last byte. Its checkpoints then fail, and [so does `recover`](bugs/stuck-voter-cannot-recover.md). That was 6 runs of 9.
 - A voter that was emptied within a second of joining an idle strand stayed out for over 60 s.
 - A leader of an earlier release can still fill its voters' disks by refilling free pages.
-- In one run of three, [an emptied host](bug-restored-host-misses-strands.md) of 400 idle strands had only 380 after a minute: `limited` may drop tickets.
-- A first copy can make no progress for 100 to 240 s or more on a link that slows to 10 kbit/s, or on a steady 32 kbit/s with a 30 kB buffer. It does so in some runs only, and in 9df918d too. At 256 kbit/s it was ready in 60 s. Replies to an abandoned attempt probably keep the link full, so that the next ones time out too. [The cap on a donor's silence](bug-copy-stalls-after-freeze.md) may make the first timeout likelier: 3 runs of 4 stalled with it and 1 of 4 before, which is too few to say.
+- In one run of three, [an emptied host](bugs/restored-host-misses-strands.md) of 400 idle strands had only 380 after a minute: `limited` may drop tickets.
+- A first copy can make no progress for 100 to 240 s or more on a link that slows to 10 kbit/s, or on a steady 32 kbit/s with a 30 kB buffer. It does so in some runs only, and in 9df918d too. At 256 kbit/s it was ready in 60 s. Replies to an abandoned attempt probably keep the link full, so that the next ones time out too. [The cap on a donor's silence](bugs/copy-stalls-after-freeze.md) may make the first timeout likelier: 3 runs of 4 stalled with it and 1 of 4 before, which is too few to say.
 
 ## Not traced
 
@@ -24,16 +24,16 @@ None is open.
 
 ## Tests
 
-- The lab's checker is looser than the manual about queued writes across a lost disk. It accepts [some rejections for order](bug-revived-write-commits-late.md#what-the-lab-demands) that the manual doesn't.
-- `interruptEverywhere` sometimes leaves its network stalled, at a second a hop. A command that needs a commit of two voters then [fails now and then](bug-readded-host-stores-nothing.md).
+- The lab's checker is looser than the manual about queued writes across a lost disk. It accepts [some rejections for order](bugs/revived-write-commits-late.md#what-the-lab-demands) that the manual doesn't.
+- `interruptEverywhere` sometimes leaves its network stalled, at a second a hop. A command that needs a commit of two voters then [fails now and then](bugs/readded-host-stores-nothing.md).
 - `FuzzFrames` and `TestAStrandWhoseOnlyRelayIsGoneCanBeMended` each failed once, and left no record. They have since passed 300,000 inputs, and some 400 runs on a loaded machine.
 - Two runs of `strandlab faults` lost a volume to EIO after a power cut, probably because another mount namespace held it.
 
 ## Wrong refusals and messages
 
-- Evicting a creator [says nothing](bug-restored-host-forgets-creators.md) of a guest that has no recorded creator and can't be opened.
-- After a move, `doctor` on [an only device](bug-moved-lone-folder-needs-recover.md) speaks of other storage devices.
-- A write that waited behind [another on a slow relay](bug-slow-relay-holds-up-payments.md) failed with "is a copy of this device running?", which is said of any leader that answers probes but gives no verdict for 15 s. In three later stalls the write committed.
+- Evicting a creator [says nothing](bugs/restored-host-forgets-creators.md) of a guest that has no recorded creator and can't be opened.
+- After a move, `doctor` on [an only device](bugs/moved-lone-folder-needs-recover.md) speaks of other storage devices.
+- A write that waited behind [another on a slow relay](bugs/slow-relay-holds-up-payments.md) failed with "is a copy of this device running?", which is said of any leader that answers probes but gives no verdict for 15 s. In three later stalls the write committed.
 - A storage device held a payment and a remote read for 25 s, and then said `catching_up`, though it was current all the while (`strandlab faults`, seed 44001, on a machine at three times its load).
-- With no network, `--expires` [goes by the device's clock](bug-expires-by-wrong-clock.md), as `invitations` always does.
+- With no network, `--expires` [goes by the device's clock](bugs/expires-by-wrong-clock.md), as `invitations` always does.
 - The `libsql` package sends no named arguments.

@@ -132,7 +132,7 @@ Seeds from 151 are at a473afb, alone on an 8-core machine. No run had an electio
 
 ## Does an overload outlast its cause?
 
-We looked for work that an overload leaves behind and that brings it back, above all [the catch-up that ends a doze](bug-doze-ends-in-a-burst.md). None was found, so there is no test to show one.
+We looked for work that an overload leaves behind and that brings it back, above all [the catch-up that ends a doze](bugs/doze-ends-in-a-burst.md). None was found, so there is no test to show one.
 
 - **On the virtual clock,** 20 seeds of `strandlab sim --pulses` overloaded the relays' cores and links and the servers' packets and work. From 5 s afterwards 99% were goodput, while every device caught up at once.
 - **On real processes with a narrow link,** refusals ended within a second, and none came in the next 30 s.

@@ -206,7 +206,7 @@ A model that wrote none of the code ran these at 5599ae0, on a machine with a lo
 |---|--:|---|
 | Seed 61001, the four recoveries, stopped at 7 min | 196,063 | Failed: a volume gave EIO after a power cut, and its node never restarted |
 | 61002, all, stopped at 2 min | 56,516 | The same |
-| 61003, all, stopped at 3.5 min | 108,512 | Failed: [a fetched copy ended a transaction](bug-fetch-copy-expires-transaction.md), and `queueLarge`'s false breach |
+| 61003, all, stopped at 3.5 min | 108,512 | Failed: [a fetched copy ended a transaction](bugs/fetch-copy-expires-transaction.md), and `queueLarge`'s false breach |
 | 61004, the four recoveries, 12 min | 360,324 | Clean |
 | 61005, all, 9 min | 275,461 | Failed: a keyed repeat's results, and a late `no_quorum` |
 
@@ -234,7 +234,7 @@ Interactive payments are 8% slower in every pair. Which fix costs that was not t
 
 | `strandlab faults --rate 300`, all faults, at a5ddaa2 | Operations | Verdict |
 |---|--:|---|
-| Seed 72011, stopped at 8 min | 189,332 | Failed: [a node crashed as it started](bug-checkpoint-during-open-crashes.md), since fixed |
+| Seed 72011, stopped at 8 min | 189,332 | Failed: [a node crashed as it started](bugs/checkpoint-during-open-crashes.md), since fixed |
 | 72012, 15 min | 367,321 | Clean |
 
 What all the fixes cost at bc95ef8, in three runs that alternated with 9df918d. The machine was slower than in the table above, for both.
@@ -247,7 +247,7 @@ What all the fixes cost at bc95ef8, in three runs that alternated with 9df918d. 
 One-shot payments are 12 to 14% slower in every pair, where they were level at 2e64ab5. Which fix costs that was not traced.
 
 At fa10517 the four recoveries were clean for 30 minutes on seeds 72021 and 72022. A model that wrote none of the product checked a record of its own, of 298,627 events, 59,410 commits and 819 faults.
-No commit was lost or doubled, and no read was wrong. It found [a false verdict](bug-recovery-rewrites-keyed-verdict.md) and [a missing one](bug-removed-sleeper-resends-for-ever.md).
+No commit was lost or doubled, and no read was wrong. It found [a false verdict](bugs/recovery-rewrites-keyed-verdict.md) and [a missing one](bugs/removed-sleeper-resends-for-ever.md).
 
 ## After the fixes for memory, moves and rival recoveries
 
@@ -256,8 +256,8 @@ At 4874e27 it was 1.35 million records, 171,500 commits and 313 faults, and no p
 
 | `strandlab faults --rate 400`, all faults, beside a run of CI | Operations | Verdict |
 |---|--:|---|
-| a48c33c, seed 73001, stopped at 2 min | | Failed: [a host that was added again stored nothing](bug-readded-host-stores-nothing.md) |
-| With that fixed, 22 min | 631,410 | Failed: [a first statement's `snapshot_expired`](bug-first-statement-loses-its-snapshot.md), once |
+| a48c33c, seed 73001, stopped at 2 min | | Failed: [a host that was added again stored nothing](bugs/readded-host-stores-nothing.md) |
+| With that fixed, 22 min | 631,410 | Failed: [a first statement's `snapshot_expired`](bugs/first-statement-loses-its-snapshot.md), once |
 | a48c33c, 73002, `--relayed --profile mobile`, 22 min | 368,671 | Failed: the same, twice |
 
 Five runs of 30 minutes then went side by side at a215e81, at a load of about 90 on 32 cores. **None was clean.** None showed a lost or doubled commit, or a wrong read. They have not been repeated since the fixes.
@@ -273,11 +273,11 @@ Five runs of 30 minutes then went side by side at a215e81, at a load of about 90
 | | Breach | Now |
 |---|---|---|
 | P | A disk restored from before a recovery never became whole | The fault lacked the user's `join`, and [now has it](changed-tests.md). Six minutes of only these two faults were clean |
-| Q | [A first statement's `snapshot_expired`](bug-first-statement-loses-its-snapshot.md) | Fixed. Three runs of only that fault were clean, where the same three had had three breaches |
-| R | [A queued write committed after later ones](bug-revived-write-commits-late.md) | **Open** |
+| Q | [A first statement's `snapshot_expired`](bugs/first-statement-loses-its-snapshot.md) | Fixed. Three runs of only that fault were clean, where the same three had had three breaches |
+| R | [A queued write committed after later ones](bugs/revived-write-commits-late.md) | **Open** |
 | S | A voter that was emptied just after a recovery waited for another `join` | **Open**, with no test |
 | T | `catching_up` after 25 s, from a device that was current | **Open**, and not traced |
-| U | [A host that was added again stored nothing](bug-readded-host-stores-nothing.md), in a second way | Fixed |
+| U | [A host that was added again stored nothing](bugs/readded-host-stores-nothing.md), in a second way | Fixed |
 
 The simulation was clean on 1,500 seeds from 5,000, at d8747fd.
 
@@ -310,15 +310,15 @@ None showed a lost or doubled commit. A seed does not fix a run's timing, so a c
 
 | | Breach | Now |
 |---|---|---|
-| V | [A fresh link expired on a new only voter](bug-link-expires-on-new-voter.md) | Fixed, unless that has restarted or has no relay |
+| V | [A fresh link expired on a new only voter](bugs/link-expires-on-new-voter.md) | Fixed, unless that has restarted or has no relay |
 | W | A voter's `catching_up` reached the caller of a remote read | Fixed (e629369) |
 | X | `no_quorum` after 5.05 s, where two searches added up | Fixed (e629369) |
-| Y | [A removed device's stale reads didn't say that they lacked its commit](bug-removed-repeat-not-own.md) | Fixed. The seed was then clean at 67789f8, over 931,649 operations |
-| Z | A new voter's copy was not done in 90 s, nor in 280 | **Open.** A copy [stays with a donor that has retired](bug-copy-stays-with-retired-donor.md), and [a wandering delay](bug-wandering-delay-slows-copy.md) can slow it from any |
+| Y | [A removed device's stale reads didn't say that they lacked its commit](bugs/removed-repeat-not-own.md) | Fixed. The seed was then clean at 67789f8, over 931,649 operations |
+| Z | A new voter's copy was not done in 90 s, nor in 280 | **Open.** A copy [stays with a donor that has retired](bugs/copy-stays-with-retired-donor.md), and [a wandering delay](bugs/wandering-delay-slows-copy.md) can slow it from any |
 
 Of the earlier breaches, R, S and U are fixed in the forms that showed, and T is still untraced.
 
-A model that wrote none of the code checked a record of its own at b4fa4df and 9c5784e: 500,444 records, 55,167 commits, 299 faults and 14 recoveries, with power cuts, 3 and 5 voters, and rolling upgrades from 9df918d. Its checker caught 19 of 19 doctored records. No commit was lost and no answer was wrong. It found [one breach](bug-idle-grant.md). It could not judge scale, overload, hosts, the Go interface, rollbacks beneath the file system or disputed recoveries.
+A model that wrote none of the code checked a record of its own at b4fa4df and 9c5784e: 500,444 records, 55,167 commits, 299 faults and 14 recoveries, with power cuts, 3 and 5 voters, and rolling upgrades from 9df918d. Its checker caught 19 of 19 doctored records. No commit was lost and no answer was wrong. It found [one breach](bugs/idle-grant.md). It could not judge scale, overload, hosts, the Go interface, rollbacks beneath the file system or disputed recoveries.
 
 The same runs were made once more, on a machine at three to four times its load:
 
@@ -327,10 +327,10 @@ The same runs were made once more, on a machine at three to four times its load:
 | 44001 | 1012539 | 1,332,838 | 701 | None |
 | 44002 | 1012539 | 801,143 | 618 | None |
 | 44003 | 1012539 | 668,110 | 550 | None. That code had a fix for part of Z, which was then undone |
-| 44004 | 975d36b | 1,384,734 | 721 | [Two stale reads were refused](bug-late-mark-refuses-stale-reads.md). **Open** |
+| 44004 | 975d36b | 1,384,734 | 721 | [Two stale reads were refused](bugs/late-mark-refuses-stale-reads.md). **Open** |
 | 75001, `--rate 400` | 1012539 | 684,735 | 699 | None |
 
-Two more models that wrote none of the code checked records of their own, with five voters, one-way cuts, hosts as voters and mixed releases. At 98e08e5 there were 765,135 records, 78,460 commits and 404 faults. At 1012539 there were 395,501 records, 42,225 commits and 206 faults, and the checker caught 17 of 17 planted faults. No commit was lost or doubled, and no read was wrong. The first found [an outage](bug-stranded-leader-keeps-lead.md), now fixed. In the second, a device of 9df918d was told that a committed key's repeat was rejected, which is probably [the fault under an earlier leader](bug-await-old-leader.md). They didn't judge speed, scale, the SQL dialect, the Go and mobile interfaces, quotas, or rollbacks beneath the file system, and mostly ignored reads that failed.
+Two more models that wrote none of the code checked records of their own, with five voters, one-way cuts, hosts as voters and mixed releases. At 98e08e5 there were 765,135 records, 78,460 commits and 404 faults. At 1012539 there were 395,501 records, 42,225 commits and 206 faults, and the checker caught 17 of 17 planted faults. No commit was lost or doubled, and no read was wrong. The first found [an outage](bugs/stranded-leader-keeps-lead.md), now fixed. In the second, a device of 9df918d was told that a committed key's repeat was rejected, which is probably [the fault under an earlier leader](bugs/await-old-leader.md). They didn't judge speed, scale, the SQL dialect, the Go and mobile interfaces, quotas, or rollbacks beneath the file system, and mostly ignored reads that failed.
 
 What all the fixes cost, in three runs that alternated with 9df918d on an idle machine:
 

@@ -5,8 +5,8 @@
 | Object | Wrong answer |
 |---|---|
 | An index on [a result that changed](changed-results.md) | A read missed rows, until the leader had rebuilt it, or for good if keys collided |
-| An FTS5 index with [words of edited documents](bug-old-index-finds-deleted-document.md) | A search found a deleted document, or whichever took its row id |
-| A row older than a column with [a `CAST` in its default](bug-upgrade-changes-added-default.md) | `'1.50'` became `'1.5'` |
+| An FTS5 index with [words of edited documents](bugs/old-index-finds-deleted-document.md) | A search found a deleted document, or whichever took its row id |
+| A row older than a column with [a `CAST` in its default](bugs/upgrade-changes-added-default.md) | `'1.50'` became `'1.5'` |
 
 [The scrub](scrub.md) mended what it could, and let all else through. With the real programs, a strand that the second release wrote and the third took over gave a member's fresh reads six wrong answers of six. Four stayed wrong on the leader.
 

@@ -24,7 +24,7 @@ A status of 401 or 403 splits nothing by itself. By its source, the client sends
 
 ## The `libsql` package
 
-[A failed `exec` that held a whole transaction](bug-libsql-whole-exec-leaves-transaction.md) left that package believing in a transaction with no stream. Telling its later writes apart had failed, so such a call is refused even if it would succeed, and a developer finds out at the first run.
+[A failed `exec` that held a whole transaction](bugs/libsql-whole-exec-leaves-transaction.md) left that package believing in a transaction with no stream. Telling its later writes apart had failed, so such a call is refused even if it would succeed, and a developer finds out at the first run.
 The first form of the rule also refused the Rust crate's transactional batch, which is safe, since it brings its own `ROLLBACK`. That was found in the crate's source, and is tested by its shape. The crate itself was not run.
 
 ## Tests changed

@@ -14,4 +14,4 @@ The sender looks once a second, and vouches for three: the voter by a promise, a
 The same test keeps a leader from repeating a large append.
 
 A session's ten idle seconds allow for the size of its last reply. They can't allow for the next call, of which the voter knows nothing until it is whole.
-So the device [renews the session](bug-remote-upload-loses-snapshot.md) while a step is under way.
+So the device [renews the session](bugs/remote-upload-loses-snapshot.md) while a step is under way.

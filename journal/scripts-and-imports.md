@@ -33,7 +33,7 @@ migrations rely on that when they defer their keys, and marking it would change 
 ## Double-quoted strings
 
 Most builds read `SET colour = "blue"` as a string, and scripts rely on it. Switching that on is one call, but ORMs quote every name: after a migration, an old app's
-`SELECT "dropped"` would return the word, and a rebuild would copy it into every row. We first allowed it wherever a plain value stands, which [was not enough](bug-queued-write-misreads-column.md). It is now a string only where no column can have gone.
+`SELECT "dropped"` would return the word, and a rebuild would copy it into every row. We first allowed it wherever a plain value stands, which [was not enough](bugs/queued-write-misreads-column.md). It is now a string only where no column can have gone.
 SQLite's error gives the offset, and the engine requotes that token and compiles again. Rows of `VALUES` are done in one pass, since no column is in scope there.
 
 A trigger's body gives no offset. An import lets SQLite requote the whole schema, which it does on any `RENAME COLUMN`. A transaction is refused at its commit, by name.
@@ -53,7 +53,7 @@ by a subquery changes unnamed columns' names. A common table expression named `s
 ## Private tables by another name
 
 The authorizer isn't told of a table that is only joined with `USING`, and SQLite takes a string wherever a name belongs. The first screen guessed from the token before, and missed
-`, 'name'` and `('name')`. Now a statement with such a string is judged by the tables that its code opens, after [a second try](bug-private-table-read.md) failed too. Definitions are resolved later, so there the prefix is refused in any form.
+`, 'name'` and `('name')`. Now a statement with such a string is judged by the tables that its code opens, after [a second try](bugs/private-table-read.md) failed too. Definitions are resolved later, so there the prefix is refused in any form.
 A view that used the trick before this change is [refused when it is used](second-audit.md).
 
 ## The stack

@@ -1,6 +1,6 @@
 # Scrubbing what earlier releases wrote
 
-A commit clears [deleted rows](bug-deleted-rows-linger.md) only from what it writes, and a newer SQLite doesn't drop the [old words of edited documents](bug-edited-document-outlives-delete.md). Older data kept both faults, and the remedy was a line in the changelog.
+A commit clears [deleted rows](bugs/deleted-rows-linger.md) only from what it writes, and a newer SQLite doesn't drop the [old words of edited documents](bugs/edited-document-outlives-delete.md). Older data kept both faults, and the remedy was a line in the changelog.
 
 Now the leader goes through each strand once: [stale indexes](changed-results.md) before any write, FTS5 and R\*Tree tables next, since those give wrong rows, and then every page. It takes one step of 1,024 rows or 256 pages with each batch, and makes batches of its own if there are none.
 A join finishes the job first, as far as one batch can. The steps take no position. A restore, and the first batches of an import, clear virtual tables too, but rebuild none that is sound.

@@ -99,4 +99,4 @@ That is the simulation's blind spot, along with time limits on SQL, and the paus
 ## A link made by a slow clock
 
 Seeds 2836 and 3976 of one commit failed because an only voter made a link while its clock was 64 hours slow, restarted, and then refused the link by the joiner's clock. The check was wrong. With no relay, the voter holds just what it would
-if its clock had been right and the link had run out while it was off, and [then it must refuse](bug-link-outlives-expiry-after-jump.md). The simulation now accepts `invite_expired` for such a link alone, and then demands that another admits someone.
+if its clock had been right and the link had run out while it was off, and [then it must refuse](bugs/link-outlives-expiry-after-jump.md). The simulation now accepts `invite_expired` for such a link alone, and then demands that another admits someone.

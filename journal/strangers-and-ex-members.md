@@ -6,7 +6,7 @@ can keep members apart with it, or an expired link can admit someone. Every link
 ## Fixed: filling a relay, and crowding a tag
 
 One laptop could take all of a relay's reservations, connections or records with new keys, or push the voters' records out of an old tag with 32.
-A full relay now takes a place back from the address that has the most. See [bug-ex-member-crowds-relay.md](bug-ex-member-crowds-relay.md).
+A full relay now takes a place back from the address that has the most. See [bugs/ex-member-crowds-relay.md](bugs/ex-member-crowds-relay.md).
 
 What was weighed:
 
@@ -23,7 +23,7 @@ A fresh link gets a sleeper past the second, and a new pass ends both.
 ## Not fixed, and why
 
 - **The room for marks and tickets.** Those outlast a restart, so taking turns would need their addresses on the relay's disk, which it promises not to keep. Evicting a mark would also let a stranger destroy evidence,
-  where today it can only keep a new device from leaving any. A relay with no mark vouches for nothing, so that costs a restarted voter a wait for the others, and no commit. [A reserve](bug-pass-holder-fills-marks.md) has since closed this without evicting.
+  where today it can only keep a new device from leaving any. A relay with no mark vouches for nothing, so that costs a restarted voter a wait for the others, and no commit. [A reserve](bugs/pass-holder-fills-marks.md) has since closed this without evicting.
 - **Floods of hellos or bytes.** A hello's address is unproved and its key unknown until the work is done. Devices with tickets skip that queue. Whoever can flood it can flood the link.
 - **Forged refusals from the path.** Whoever is on the path can drop the packets instead.
 - **An ex-member reads old records.** They are sealed for a sleeper, which knows nothing that the ex-member doesn't. They name the voters and three relays.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-A copy of pages leaps over every index at which a checksum would show that the voters have lost commits. So [the copy compared sessions](bug-overtaken-replica-drops-commits.md), whose numbers never fall. That missed joins, and the commits of a device that wrote on through the rollback. The last replica that held those was overwritten without a word.
+A copy of pages leaps over every index at which a checksum would show that the voters have lost commits. So [the copy compared sessions](bugs/overtaken-replica-drops-commits.md), whose numbers never fall. That missed joins, and the commits of a device that wrote on through the rollback. The last replica that held those was overwritten without a word.
 
 ## The options
 

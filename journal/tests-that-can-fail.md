@@ -28,7 +28,7 @@ Under the race detector, `recopy_test.go`, `little_memory_test.go` and the two `
 
 ## Flaky
 
-Two causes were found, both in the product: [lost calls of a remote read](bug-remote-read-waits-for-lost-calls.md), and [a latecomer's queue](bug-latecomer-adds-to-the-queue.md).
+Two causes were found, both in the product: [lost calls of a remote read](bugs/remote-read-waits-for-lost-calls.md), and [a latecomer's queue](bugs/latecomer-adds-to-the-queue.md).
 These did not fail, mostly at a load of over 100 on 32 cores:
 
 | Test | Runs |

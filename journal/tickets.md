@@ -10,7 +10,7 @@ A write that is queued offline is on one disk. Three faults followed from losing
 
 ## Ids that check themselves
 
-[The earlier fix](bug-lost-write-not-found.md) wouldn't cancel an unknown id, since "rejected" might then be said of a payment whose id was mistyped. So an id now ends in 32 bits of a hash over the device, the strand and the rest of the id. `Await` of a genuine id that the outbox lacks sends a cancellation, and gives the leader's answer.
+[The earlier fix](bugs/lost-write-not-found.md) wouldn't cancel an unknown id, since "rejected" might then be said of a payment whose id was mistyped. So an id now ends in 32 bits of a hash over the device, the strand and the rest of the id. `Await` of a genuine id that the outbox lacks sends a cancellation, and gives the leader's answer.
 
 | Option | Verdict |
 |---|---|
@@ -39,7 +39,7 @@ A read index before each run's first write would have done too, but costs every 
 ## What a second model's review found
 
 - **A wrong find: that an upgrade rejected queued writes.** Releases before 81810f18 kept no position with an entry, and none for a dismissed commit, so 74055448 exempted their entries. A further review brought one back from a backup, and it committed after a later write.
-  The exemption is gone again, and was never needed: a leader of 81810f18 [notes no commit of those releases](bug-upgraded-moved.md), and earlier leaders note none at all. Its test had aged the device's folder but not the leader's row, which no release can have left.
+  The exemption is gone again, and was never needed: a leader of 81810f18 [notes no commit of those releases](bugs/upgraded-moved.md), and earlier leaders note none at all. Its test had aged the device's folder but not the leader's row, which no release can have left.
 - **Awaiting a dismissed write could lose committed ones.** If a recovery had lost its run, the cancellation could reach the new leader before they were sent again, and they were passed over. It now names the write before it, so a leader that lacks that refuses it.
 
 Restarts, power cuts, a dropped copy, a recovery and three ways of joining again rejected nothing: `TestTheWritesOfSeveralRunsCommitAfterOrdinaryEvents`.

@@ -53,7 +53,7 @@ func TestEvictingACreatorNamesTheGuestsThatARestoredHostCannotPlace(t *testing.T
 	})
 }
 
-// This test is expected to fail: it passes only for as long as the fault is there. See journal/bug-unopened-strand-is-not-forgotten.md.
+// This test is expected to fail: it passes only for as long as the fault is there. See journal/bugs/unopened-strand-is-not-forgotten.md.
 func TestAStrandThatWasLeftAndCannotBeOpenedCanBeForgotten(t *testing.T) {
 	testkit.Uninterrupted(t, func(e *testkit.Errands) {
 		disk := vfs.NewMem()

@@ -33,7 +33,7 @@ func TestARecoveryIsRefusedBesideAMajorityWhoseLeaderIsOutOfReach(t *testing.T) 
 	})
 }
 
-// This test is expected to fail: it passes only for as long as the fault is there. See journal/bug-member-cut-from-leader.md.
+// This test is expected to fail: it passes only for as long as the fault is there. See journal/bugs/member-cut-from-leader.md.
 func TestAMemberThatReachesEveryVoterButTheLeaderCommits(t *testing.T) {
 	runWorld(t, 2, func(w *world) {
 		member, leader, _ := w.cutFromLeader()

@@ -92,7 +92,7 @@ func TestAMemberFollowsARecoveryThatAThiefDisputes(t *testing.T) {
 	})
 }
 
-// This test is expected to fail: it passes only for as long as the fault is there. See journal/bug-copy-hides-only-voter.md.
+// This test is expected to fail: it passes only for as long as the fault is there. See journal/bugs/copy-hides-only-voter.md.
 func TestMembersReachAnOnlyVoterBesideARunningCopyOfIt(t *testing.T) {
 	runWorld(t, 1, func(w *world) {
 		original := w.foundWith(1)[0]

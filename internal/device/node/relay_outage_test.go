@@ -14,7 +14,7 @@ import (
 	"github.com/strandline/strandline/internal/network/link"
 )
 
-// This test is expected to fail: it passes only for as long as the fault is there. See journal/bug-till-never-had-a-second-path.md.
+// This test is expected to fail: it passes only for as long as the fault is there. See journal/bugs/till-never-had-a-second-path.md.
 func TestABusyMemberBesideTheVotersOutlastsARelayOutage(t *testing.T) {
 	runWorld(t, 1, func(w *world) {
 		voters, leader, _ := w.onOneLAN(3)

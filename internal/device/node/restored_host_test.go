@@ -60,7 +60,7 @@ func TestAHostFilesItsTicketsAgainAtEachStart(t *testing.T) {
 	})
 }
 
-// This test is expected to fail: it passes only for as long as the fault is there. See journal/bug-restored-host-misses-strands.md.
+// This test is expected to fail: it passes only for as long as the fault is there. See journal/bugs/restored-host-misses-strands.md.
 func TestARestoredHostGetsBackAnIdleStrandWhoseTicketAndVotersItLacks(t *testing.T) {
 	run(t, 1, 0, func(c *cluster) {
 		restored := c.hostedOnly(0)[0]

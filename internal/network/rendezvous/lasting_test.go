@@ -86,7 +86,7 @@ func TestAStepOfTheRelaysClockAgesNoRecord(t *testing.T) {
 	}
 }
 
-// This test is expected to fail: it passes only for as long as the fault is there. See journal/bug-relay-clock-step-loses-records.md.
+// This test is expected to fail: it passes only for as long as the fault is there. See journal/bugs/relay-clock-step-loses-records.md.
 func TestAMarkSurvivesARestartWithTheClockFarAhead(t *testing.T) {
 	now := time.Now()
 	mark := Lasting(Secret{}).tag(ids.Device{}, now)

@@ -442,7 +442,7 @@ func TestBulkOnAShortPathIsNotHeldDownByBusyMachines(t *testing.T) {
 }
 
 // This is expected to fail: it shows an open fault, and passes only for as long as that is there.
-// See journal/bug-wandering-delay-slows-copy.md.
+// See journal/bugs/wandering-delay-slows-copy.md.
 func TestBulkOnALongPathIsNotHeldDownByAWanderingDelay(t *testing.T) {
 	const seconds, piece, rate, spell = 20, 32 << 10, 1_000_000, 200 * time.Millisecond
 	speed := func(meanDelay time.Duration) int {

@@ -1,0 +1,173 @@
+# The journal
+
+Each entry is one decision: the problem, the options that were tried with their numbers, and why one won.
+An entry is true of its day. [The manual](../README.md#manual) describes the product as it is.
+
+## Start here
+
+| Question | Entry |
+|---|---|
+| Why does the leader run each transaction again? | [The commit rule](commit-rule.md) |
+| Why does the log carry pages, and not SQL? | [What a log entry carries](replication-payload.md) |
+| How does a write commit exactly once? | [Verdicts](exactly-once.md), [final refusals](final-refusals.md) and [keys](one-request-one-program.md) |
+| How do forty members share one row? | [Contention](contention.md) |
+| Why a transport of our own? | [The transport](transport.md) and [circuits on datagrams](circuits.md) |
+| How do members find each other with no directory? | [Rendezvous](rendezvous.md) |
+| How can one host keep thousands of strands? | [Idle strands](idle-strands.md) |
+| When may a restarted voter vote? | [Restarts](restarts.md) |
+| What happens when a majority is lost, and comes back? | [Closing a history](closing.md) |
+| How do releases mix? | [Levels](levels.md) |
+
+[bugs/](bugs/) has an entry for each of many smaller faults, and [open leads](open-leads.md) lists those with no test yet.
+
+## Commits and reads
+
+- [The commit rule](commit-rule.md)
+- [Remembering verdicts without a row for each](exactly-once.md)
+- [Making `no_quorum` final](final-refusals.md)
+- [A fresh read in one round trip](fresh-reads.md)
+- [Own commits after a crash](own-commits.md)
+- [Contention](contention.md)
+- [Committed reads under contention](committed-reads.md)
+- [Guards that flip](guards.md)
+- [Counts and row ids that are read late](late-effects.md)
+- [Paying from far behind](remote-transactions.md)
+- [When a voter counts as silent](remote-silence.md)
+- [Where a transaction runs](where-a-transaction-runs.md)
+- [The strand's time when the voters' clocks disagree](strand-time.md)
+
+## Keys and queued writes
+
+- [One key, one outcome](one-key-one-outcome.md)
+- [One keyed request is one program, with one key and one row](one-request-one-program.md)
+- [Verdicts and order for writes that a disk has lost](tickets.md)
+- [Reading queued writes](queued-reads.md)
+
+## SQL
+
+- [The SQL engine](sql-engine.md)
+- [Checks that SQLite skips](checks.md)
+- [What a member may write](member-grammar.md)
+- [Scripts, migrations and imports](scripts-and-imports.md)
+- [A DROP TABLE may change no other table](dropping-tables.md)
+- [Results that differ between SQLite 3.54 and 3.55](changed-results.md)
+- [Quarantine for what another SQLite wrote](quarantine.md)
+- [Scrubbing what earlier releases wrote](scrub.md)
+- [Restoring an export in place](restore.md)
+- [Moving connections between strands](connection-reuse.md)
+- [Large writes, and writes that will be refused](large-writes.md)
+
+## Replicas and disks
+
+- [What a log entry carries](replication-payload.md)
+- [Where pages live](page-store.md)
+- [What a feed costs](feed.md)
+- [Catching up](catch-up.md)
+- [The storm](storm.md)
+- [Giving space back](free-space.md)
+- [Keeping one member from filling a strand](shares.md)
+- [A strand that fills its hosts](full-hosts.md)
+- [Who is in charge of a disk](hosts-and-disks.md)
+- [Calls that wait for the disk](waiting-for-the-disk.md)
+- [An error is not evidence](errors-and-evidence.md)
+- [Erasing a strand](erasing.md)
+- [When a host may delete a strand](leaving-hosts.md)
+
+## Voters, restarts and upgrades
+
+- [Voters that forget, and voters that have left](seats-and-councils.md)
+- [Slow is not dead](liveness.md)
+- [Idle strands, and waking them](idle-strands.md)
+- [Noticing a disk that went back in time](disk-identity.md)
+- [What a voter concludes of its disk](disk-states.md)
+- [Evidence from outside the disk, and voters that vouch for one another](voters-in-doubt.md)
+- [A voter that starts votes only on proof](restarts.md)
+- [Levels, and the last break of the wire](levels.md)
+
+## Recovery
+
+- [Histories: an index proves nothing by itself](histories.md)
+- [Consent: silence proves nothing](consent.md)
+- [Closing a history: a recovery is a transaction](closing.md)
+- [Tenures: pages record their descent](tenures.md)
+- [What a recovery or a restore can't know](recovery-limits.md)
+- [Recovery keys, device names and the founder's vote](recovery-keys.md)
+
+## Members
+
+- [Invitations](invitations.md)
+- [Which clocks end a link](link-clocks.md)
+- [Large rosters, and crowds of joiners](large-rosters.md)
+- [What strangers and ex-members can deny](strangers-and-ex-members.md)
+
+## The network
+
+- [The transport](transport.md)
+- [Circuits on datagrams](circuits.md)
+- [Large messages: our own sender, or QUIC inside a session](large-messages.md)
+- [One sender, and what it took to keep a crowd from flooding a link](congestion.md)
+- [Lossy links](lossy-links.md)
+- [Homing](homing.md)
+- [A relay's death at full load](relay-death.md)
+- [Relay hints](relay-hints.md)
+- [Spare reservations](spare-reservations.md)
+- [Rendezvous](rendezvous.md)
+- [When a search for a device widens](widening-searches.md)
+- [The secret of last resort](last-resort.md)
+- [The cold path](cold-path.md)
+- [What a payment costs the network](waking.md)
+
+## Load and cost
+
+- [Overload](overload.md)
+- [What was still queued after an overload](overload-recovery.md)
+- [Making a collapse cheap to see](seeing-overload.md)
+- [A commit client that does less when the network is slow](commit-client.md)
+- [Admission at a device's own API](api-admission.md)
+- [A crowd that wakes at once](crowds.md)
+- [Where a commit's processor time goes](processor-time.md)
+- [What a payment into a quiet strand costs the servers](quiet-payments.md)
+- [The servers' cost of a payment, a second time](servers-cost.md)
+- [What a strand costs beside the payment](costs.md)
+- [Garbage collection in `node` and `relay`](garbage-collector.md)
+- [Tallyfield's size: what was measured, and what breaks](scale.md)
+- [The slowest payments at full size](full-size-tail.md)
+- [The baseline](baseline.md)
+- [Measurements of the first release](first-release-measurements.md)
+
+## Interfaces
+
+- [Serving Hrana](hrana.md)
+- [A refusal must leave a client inside its transaction](refusals-inside-transactions.md)
+- [What a call says when it is cut off](unfinished-calls.md)
+- [The command line](command-line.md)
+- [The wallet example](wallet.md)
+- [A light device from the full device's parts](light-device.md)
+- [Checking the phone bindings without a phone](android-binding.md)
+
+## Testing
+
+- [The lab](lab.md)
+- [Links like a phone's, and a copy beside TCP](measuring-copies.md)
+- [Measuring what a payment costs small hosts](measuring-density.md)
+- [Measuring slow machines, and recovery](measuring-slowness.md)
+- [A simulation that replays exactly](simulation.md)
+- [Testing the promises under faults](fault-testing.md)
+- [Faults that random runs never made](aimed-faults.md)
+- [The seeded test of finding the voters](finding-test.md)
+- [Power cuts on real machines](real-machines.md)
+- [The promises, and what checks each under faults](promise-check.md)
+- [Can the tests fail?](tests-that-can-fail.md)
+- [Changed tests, judged](changed-tests.md)
+
+## Reviews
+
+- [An audit of the finished system](audit.md)
+- [The second audit](second-audit.md)
+- [The third audit](third-audit.md)
+- [Reading Raft and Pebble against our use of them](library-review.md)
+- [Reviewing the datagram protocol](protocol-review.md)
+- [Where the documents disagreed](contradictions.md)
+- [Removing the caveats that a design could remove](last-caveats.md)
+- [Splitting `Strand`](strand-parts.md)
+- [Named durations](durations.md)

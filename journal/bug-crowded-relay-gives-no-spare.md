@@ -1,13 +1,0 @@
-# A relay that was over half full cut a member off
-
-A model found it by reading, while it built [spare reservations](spare-reservations.md).
-
-**How it showed.** A member that could use neither a voter's home nor its standby could not reach the voter at a third relay, though that had room.
-
-**Cause.** The relay didn't know which reservations were spare, so it could make room for homes only by keeping half its places from spares.
-
-**Fix.** It knows. A spare takes any free place. At a full relay a home takes a spare's place in the same ping, before any other home has to give way.
-
-**Cost.** A relay that spares have filled shows as full in its `reservations` gauge, though it still takes homes. A full one gives no further spare: that is what `--max-reservations` means.
-
-**Tests.** `TestAVoterIsFoundAtAThirdRelayThatIsOverHalfFull`, `TestAHomeTakesASparesPlaceAtOnceAndTheSpareComesBack`.

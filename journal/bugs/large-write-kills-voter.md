@@ -1,0 +1,23 @@
+# A very large write killed a voter with little memory, at each start
+
+A model found this, in a run with capped memory.
+
+**How it showed.** A write of 490 MB killed a voter that was capped at 300 MB, and each start applied it again. A leader was killed as it tried the write, and a queued one came again.
+
+**Cause.** Decoding a delta held its whole body, its parcel, the old pages and the new ones in memory. A leader never asked how much it had.
+
+**Fix.** The decoder now reads the body a frame at a time, and keeps 8 MiB of old pages. An entry of over 64 MiB of pages goes straight into the page file as a checkpoint, with its parcel in free slots meanwhile.
+In single runs of four writes of 480 MB, a follower's peak fell from between 1,044 and 1,551 MB to between 64 and 104. Copying the pages, [as a phone does](large-write-kills-phone.md), was the other option, but every follower would stop voting at once.
+
+SQLite needs a leader's pages in memory. So the leader reads its limit as it starts, from `GOMEMLIMIT`, its control groups and the machine, and refuses a write that doesn't fit as `overloaded`. Voters name their memory to each other, and it passes the lead to one with more. Passing it to just anyone, once a minute, left a queued write waiting for minutes.
+
+**Cost.** One more field from a voter with under 2 GB. A follower applies nothing else until those pages are on its disk, and for a while may use their size twice. A leader allows four times the pages that a write fills, so it refuses some that would just have fitted.
+If all the voters are that small, such a queued write waits until it is cancelled.
+
+**What is left.** A follower whose disk can't take the pages still applies them in memory, as `recover` does with entries that may not have committed. A leader judges each write alone, and not several at once.
+
+Two cures for the short disk were weighed, and neither was built. Refusing the entry by its count of pages would refuse a large deletion too, whose blank pages take no memory, and which is how a short disk is freed.
+Giving up part-way through the decoding would leave a committed entry unapplied, so that the strand wouldn't open, and would treat `GOMEMLIMIT` as fatal.
+
+**Tests.** `TestDecodingAWriteTakesLessMemoryThanItsPages`, `TestAHeavyEntryGoesStraightToTheDisk`, `TestAPowerCutDuringAHeavyEntryLosesNothing`, `TestAHeavyEntryThatTheDiskRefusesIsAppliedInMemory`, `TestALeaderRefusesAWriteThatItsMemoryCannotHold`, `TestTheLeadGoesToTheOneVoterWithMemoryForAWrite`.
+`TestAHeavyEntryTakesLittleMemoryOnAShortDisk` is expected to fail. The peaks were measured without a cap.

@@ -1,0 +1,14 @@
+# A device with room for one copy never caught up after a rewrite
+
+A model found it, testing the core (`core`). **It is open.** A fix was landed and undone.
+
+**How it showed.** Three voters had disks of 1 GiB and a strand of 480 MB. Every row was rewritten while one was away. It then fetched pages until 125 MB were left, and stayed there, saying that its disk was full.
+With another voter away, nothing committed.
+
+**Cause.** A copy keeps the old pages until the new ones are all there, so that the device stays readable.
+
+**The attempt (6d0e379).** A storage device deleted its page file and was repaired as after damage, once its disk had been full for a minute, the copy would have fitted in place of that file, and a majority had confirmed a later state. The finder's case caught up in 69 s.
+
+**Why it was undone.** A second model (`late-host`) made it delete for nothing in two ways. With another program keeping the disk full, a voter with room for three copies deleted its pages. Under a btrfs snapshot or a hard-link backup, deleting freed nothing. In both the voter stayed stuck, as before, but now answered no stale reads and had nothing for `recover`. The first could be guarded against, but a node can't learn beforehand what deleting a file will free. [An error must not lead to erasing](../disk-states.md), and a stuck, readable copy is the lesser harm. Free space ends the wait.
+
+**Test.** `TestADeviceWithRoomForOneCopyCatchesUpAfterARewrite` is expected to fail.
