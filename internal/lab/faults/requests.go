@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/interfaces/api/client"
 	"github.com/strandline/strandline/internal/interfaces/api/hrana"
 	"github.com/strandline/strandline/internal/lab/check"
@@ -46,8 +47,11 @@ func (u *user) keyedRequest() check.Op {
 			return errors.New("a wrong reply")
 		}
 		if failed >= 0 {
-			op.FailedAt = stamp.Position
-			return told[failed].Err.Failure()
+			why := told[failed].Err.Failure()
+			if errors.Is(why, failure.Rejected) { // a refusal for want of a right rests on no balance
+				op.FailedAt = stamp.Position
+			}
+			return why
 		}
 		op.Position = stamp.Position
 		op.State, err = stateOf(told[readBack].Result.Rows)
