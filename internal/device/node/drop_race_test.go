@@ -1,10 +1,16 @@
 package node_test
 
 import (
+	"bytes"
+	"context"
 	"fmt"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/network/link"
+	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/sql/caps"
 	"github.com/strandline/strandline/internal/trust/roster"
 )
@@ -32,4 +38,45 @@ func TestOfAGrantOfStorageAndADropOfTheCopyOnlyOneSucceeds(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The caller gives up on a drop that is held up on its way. An earlier write is still unanswered, so the leader
+// doesn't take the drop for settled when the device reports that it has kept its copy.
+func TestADropThatCommitsAfterItsCorrectionIsCorrectedAgain(t *testing.T) {
+	run(t, 1, 1, func(c *cluster) {
+		admin, phone := c.devices[0], c.devices[1]
+		phone.mustExec(increment)
+		isDrop := false
+		c.net.SetStray(func(ids.Device) (time.Duration, bool) { return time.Second, isDrop })
+		c.net.SetFate(func(_, _ ids.Device, _ link.Lane, message []byte) (time.Duration, bool) {
+			e := new(wire.Envelope)
+			c.must(wire.Unmarshal(message, e))
+			sent := e.GetSubmit().GetTransactions()
+			isDrop = len(sent) > 0 && bytes.Equal(sent[0].GetOp(), roster.KeepCopy(false))
+			return oneWay, len(sent) > 0 && sent[0].GetOp() == nil
+		})
+		before := admin.strand().Status().Position
+		var writing sync.WaitGroup
+		writing.Go(func() { _, _ = phone.exec(increment) }) // its outcome doesn't matter
+		time.Sleep(oneWay)
+		ctx, giveUp := context.WithCancel(c.Context())
+		time.AfterFunc(5*oneWay, giveUp)
+		if phone.strand().DropCopy(ctx) == nil {
+			c.Fatal("the drop was not held up")
+		}
+		time.Sleep(2 * time.Second)
+		if commits := admin.strand().Status().Position - before; commits < 2 {
+			c.Fatalf("%d commits, want the correction and the drop", commits)
+		}
+		c.net.SetStray(nil)
+		c.net.SetFate(healthy)
+		writing.Wait()
+		phone.awaitFresh(2)
+		time.Sleep(time.Minute)
+		if commits := admin.strand().Status().Position - before; commits != 4 {
+			c.Errorf("%d commits, want the write, the drop and two corrections", commits)
+		}
+		c.must(admin.op(roster.Grant(phone.id.String(), caps.MustParse("storage"))))
+		c.awaitVoters(2, admin, phone)
+	})
 }

@@ -21,6 +21,8 @@ type copyReport struct {
 	lock task.LongLock
 	// noCopy is nil until there has been a report.
 	noCopy atomic.Pointer[bool]
+	// keptAt is the log index of the last report, if that committed and said that the copy stays, and otherwise 0.
+	keptAt atomic.Uint64
 }
 
 // DropCopy records that the device is to keep no copy. The caller must then close the strand and open it again,
@@ -83,10 +85,17 @@ func (s *steward) owesCopyReport() bool {
 		return false
 	}
 	if reported := s.copyReport.noCopy.Load(); reported != nil {
-		return *reported != s.KeepsNoCopy()
+		return *reported != s.KeepsNoCopy() || s.showsLateDrop()
 	}
 	r := s.KnownState().Roster
 	return r != nil && r.Devices[s.Device.Self].NoCopy != s.KeepsNoCopy()
+}
+
+// showsLateDrop reports whether a drop that was given up has committed after the report that the copy stays.
+func (s *steward) showsLateDrop() bool {
+	state, keptAt := s.Replica.State(), s.copyReport.keptAt.Load()
+	showsReport := keptAt != 0 && state.Usable() && state.History() == s.History() && state.Index >= keptAt
+	return showsReport && !s.KeepsNoCopy() && state.Roster.Devices[s.Device.Self].NoCopy
 }
 
 func (s *steward) reportCopy(ctx context.Context) error {
@@ -95,15 +104,20 @@ func (s *steward) reportCopy(ctx context.Context) error {
 	}
 	defer s.copyReport.lock.Unlock()
 	noCopy := s.KeepsNoCopy()
-	if reported := s.copyReport.noCopy.Load(); reported != nil && *reported == noCopy {
+	if reported := s.copyReport.noCopy.Load(); reported != nil && *reported == noCopy && !s.showsLateDrop() {
 		return nil
 	}
-	_, err := s.submitter.Submit(ctx, Request{Op: roster.KeepCopy(!noCopy), Harmless: true})
+	receipt, err := s.submitter.Submit(ctx, Request{Op: roster.KeepCopy(!noCopy), Harmless: true})
 	// An earlier release gave storage to devices with no copy. Their report is refused, and their status warns.
 	if err != nil && !errors.Is(err, failure.Invalid) {
 		return err
 	}
 	s.copyReport.noCopy.Store(&noCopy)
+	if noCopy || err != nil {
+		s.copyReport.keptAt.Store(0)
+	} else {
+		s.copyReport.keptAt.Store(receipt.Index)
+	}
 	return nil
 }
 
