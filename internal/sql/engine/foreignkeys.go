@@ -91,6 +91,24 @@ func errForeignKey(detail string) error {
 	return f
 }
 
+// primaryCollations lists those of a table's primary key, if that has an index. They may differ from its columns' own,
+// and a foreign key that names no columns of its parent goes by them.
+func (c *conn) primaryCollations(table string) (collations []string, _ error) {
+	const indexName, origin, collation, inKey = 1, 3, 4, 5
+	indexes, err := c.query(pragmaOn("index_list", table))
+	primary := slices.IndexFunc(indexes, func(index []any) bool { return text(index[origin]) == "pk" })
+	if primary < 0 {
+		return nil, err
+	}
+	columns, err := c.query(pragmaOn("index_xinfo", text(indexes[primary][indexName])))
+	for _, column := range columns {
+		if column[inKey] == int64(1) {
+			collations = append(collations, text(column[collation]))
+		}
+	}
+	return collations, err
+}
+
 // orphans counts the rows that break a key, by the values that they refer to. Row ids won't do, as a rebuild may change them.
 // It stops after limit different values, unless that is negative.
 func (c *conn) orphans(key foreignKey, limit int) (map[string]int64, error) {
@@ -100,8 +118,9 @@ func (c *conn) orphans(key foreignKey, limit int) (map[string]int64, error) {
 	}
 	parts, listing := c.query(pragmaOn("foreign_key_list", key.child))
 	parent, describing := c.query(pragmaOn("table_xinfo", key.parent))
+	collations, collating := c.primaryCollations(key.parent)
 	suspects, screening := c.suspects()
-	if err := errors.Join(listing, describing, screening); err != nil {
+	if err := errors.Join(listing, describing, collating, screening); err != nil {
 		return nil, err
 	}
 	children, parents := sqlite3.QuoteIdentifier(key.child)+" c", sqlite3.QuoteIdentifier(key.parent)+" p"
@@ -122,9 +141,13 @@ func (c *conn) orphans(key foreignKey, limit int) (map[string]int64, error) {
 		if !slices.ContainsFunc(parent, func(column []any) bool { return caps.Fold(text(column[columnName])) == caps.Fold(theirs) }) {
 			parent = nil // so that no row has one
 		}
-		values, given = append(values, "hex("+own+")"), append(given, own+" NOT NULL")
 		// A function's result has no affinity or collation, so the parent's decide.
-		sought, offered = append(sought, "coalesce("+own+", NULL)"), append(offered, "p."+sqlite3.QuoteIdentifier(theirs))
+		value := "coalesce(" + own + ", NULL)"
+		if part[to] == nil && len(values) < len(collations) {
+			value += " COLLATE " + sqlite3.QuoteIdentifier(collations[len(values)])
+		}
+		values, given = append(values, "hex("+own+")"), append(given, own+" NOT NULL")
+		sought, offered = append(sought, value), append(offered, "p."+sqlite3.QuoteIdentifier(theirs))
 	}
 	if parent != nil {
 		// The subquery runs once, so the parent needs no index. NOT IN would scan it for each miss, in search of a NULL.

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/strandline/strandline/internal/basics/failure"
@@ -29,4 +30,37 @@ func TestAKeyWhoseParentHasNoIndexIsCheckedInOnePass(t *testing.T) {
 	const off = `PRAGMA foreign_keys = OFF; `
 	s.exec(off + `INSERT INTO c VALUES('07', 'X')`) // by the parent's affinity and collation
 	wantFailure(t, s.try(admin, off+`UPDATE c SET b = 'y'`), failure.Rejected, "FOREIGN KEY")
+}
+
+// The old orphan makes the commit search for new ones by a query of its own, which must agree with SQLite.
+func TestBesideAnOldOrphanAKeyIsJudgedAsWhenItIsEnforced(t *testing.T) {
+	const off = `PRAGMA foreign_keys = OFF; `
+	for _, parent := range []string{
+		"(a INTEGER PRIMARY KEY)", "(a TEXT PRIMARY KEY)", "(a PRIMARY KEY)", "(a REAL PRIMARY KEY)", "(a ANY PRIMARY KEY) STRICT",
+		"(a NUMERIC PRIMARY KEY) WITHOUT ROWID", "(a TEXT COLLATE NOCASE PRIMARY KEY)", "(a TEXT, PRIMARY KEY(a COLLATE NOCASE))",
+		"(a TEXT COLLATE NOCASE, PRIMARY KEY(a COLLATE BINARY))", "(a TEXT COLLATE NOCASE, PRIMARY KEY(a COLLATE RTRIM)) WITHOUT ROWID",
+		"(a COLLATE NOCASE, z DEFAULT 'z', PRIMARY KEY(z COLLATE NOCASE, a COLLATE BINARY))",
+	} {
+		rows, key := "(5), ('6'), (9007199254740993)", "b"
+		if !strings.Contains(parent, "INTEGER") {
+			rows += ", ('x')"
+		}
+		if strings.Contains(parent, "z") {
+			key = "z, b"
+		}
+		for _, child := range []string{"", "INT", "TEXT COLLATE NOCASE", "REAL"} {
+			s := importStrand(t, writeFile(t, `CREATE TABLE p`+parent+`; INSERT INTO p(a) VALUES `+rows+`;
+				CREATE TABLE c(b `+child+`, z DEFAULT 'Z', FOREIGN KEY(`+key+`) REFERENCES p); INSERT INTO c(b) VALUES(77)`))
+			try := func(sql string) error {
+				defer s.exec(`DELETE FROM c WHERE rowid > 1`)
+				return s.try(admin, sql)
+			}
+			for _, value := range []string{"5", "'5'", "5.0", "'5.0'", "6", "' 5'", "x'35'", "'x'", "'X'", "'x '", "9007199254740993", "9007199254740992"} {
+				insert := `INSERT INTO c(b) VALUES(` + value + `)`
+				if enforced, searched := try(insert), try(off+insert); (enforced == nil) != (searched == nil) {
+					t.Errorf("%s as %q under %s gives %v with the keys on, and %v with them off", value, child, parent, enforced, searched)
+				}
+			}
+		}
+	}
 }
