@@ -46,7 +46,10 @@ func (o *Outbox) loadLatestCommit() error {
 // keepLatestCommit stores the position of the latest commit apart from its entry, which may be dismissed.
 // The caller holds o.writing.
 func (o *Outbox) keepLatestCommit(batch kv.Batch, w *wire.QueuedWrite) {
-	if position := ownCommit(w); position > o.latestCommit {
+	position := ownCommit(w)
+	// Queued writes commit in order, so none has committed after the last. A higher position is of a history that the device has left.
+	isLast := o.last == ID{w.GetIncarnation(), w.GetTransaction().GetSequence()}
+	if position > o.latestCommit || (position != 0 && isLast) {
 		o.latestCommit = position
 		batch.Set(storeKey(o.Strand, ofLatestCommit), binary.AppendUvarint(nil, o.latestCommit))
 	}
