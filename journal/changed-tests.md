@@ -165,3 +165,16 @@ A verdict that names no run or planted bug comes from reading. [fault-testing.md
 | `strandlab faults` vouches for a voter that waits for a sleeper | Sound. The wait is promised, and the voter must first name the sleeper |
 | `TestARollbackThatNobodySaw…`, `TestAVoterWaitsForTheRelay…`, `TestWhenACopyMayStandIn…`, and the expected failures that now demand their fix | As strict, or stricter. The rows that went were about earlier programs |
 | The script for a move just before the first upgrade is deleted | It was an expected failure. Nothing now runs `vouch` on a moved folder of the first release |
+
+## The lab, the checkers and the move to `tests/`
+
+| Change | Verdict |
+|---|---|
+| d9f8cc21: a keyed request's balance is judged only if it was rejected | The old rule was wrong, since `forbidden` rests on no balance. Other payments were always recorded so. A `forbidden` with no demotion before it is still a violation |
+| 36d60fe5: `frozen` no longer excuses a read | Stricter. It only takes an excuse away |
+| `TestRecoveryCountsFromTheLastBadSpell` | It holds [the new definition](measuring-slowness.md) exactly. **That is looser about short spells:** one second of doubled waits put recovery at 15 s, and now at 0. Only `gray` holds the p99 apart, and older times of recovery don't compare |
+| `TestFlippedVersionIsDamageNotALaterFormat` flips 2 to 3 | As strict. It is still one bit, and fails if no file holds the line |
+| `TestTheWritesOfSeveralRunsCommitAfterOrdinaryEvents/an_older_release` is deleted | The old case was wrong, by the releases' source: a leader of 81810f18 notes no commit of an earlier release's device, and earlier leaders note none. Its successor demands the same commits, and their rejection if they are revived |
+| `TestWrongUsageIsExplained` | Stricter. One list gains `light`, and four cases are new |
+| e8a05375: the root's tests move | None is lost. All 284 functions were compared before and after, and differ only in names, receivers and paths. No file has a build tag, and CI's plain and race steps take every package |
+| [The independent check](promise-check.md) excuses a doubt's `no_quorum` if a later repeat may have committed | The old rule was wrong, since that verdict leaves the key free. **The new one is less strict:** it would also pass a rejection that was made after the repeat's commit. The records can't tell, as all 36 such verdicts were read only afterwards. But the leader looks for the key before it rejects, and `TestADoubtIsRejectedOnlyIfItsRepeatHasYetToCommit` forces both orders, and fails without that look |

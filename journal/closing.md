@@ -102,6 +102,8 @@ Their countersignatures would spare that round trip, but the roster would have t
 
 **`choose` could give `unknown_outcome` on a healthy network,** in 59 of 150 runs of `TestTheSecondOfTwoAdminsThatRecoveredCanSettleEveryHistory`. An only voter followed the choice at once, and its answer never counted. The first guess, a race in saving that answer, was wrong: closing it helped nothing. Asking once more (a71e7772) hid it. The voter was waiting for the verdict of its own commit, which never comes once it has moved, so its answer came after the asker had given up. That wait now ends with the move, and the second question is gone.
 
+A further model read these three fixes, and found no fault. Their tests fail without the position, without the tenure, and without the question to the old voters. If the wait doesn't end with the move, 9 runs of 30 fail. None did with a pause between saving the move and switching voters.
+
 ### Going back unasked
 
 A removed admin that had recovered without knowing it used to learn of its removal. With the halt it got `no_quorum` for ever, and its outbox never settled.

@@ -58,6 +58,10 @@ After two of three hosts had left, the founder's phone woke, became the second o
 Storage could be granted to one, and it never voted. The roster now records who keeps none: at the redemption, or by a commit before dropping or fetching. Fetching a copy unasked was the other option, but the device may have no room.
 
 That commit first came after the drop, and a grant could slip between them: both succeeded at 6 of 13 offsets. Now each refuses what the other has done, and the log picks one. A drop therefore needs a strand that takes commits.
+
+A review then had a drop that was given up commit after the report that the copy stays. Until its next start, the device was refused storage. The leader usually ignores such a straggler, since the report says that all before it is settled, but not while an earlier write is unanswered.
+The device went by its own last report alone. Once its replica holds that report it now goes by the roster too, and corrects it again: `TestADropThatCommitsAfterItsCorrectionIsCorrectedAgain`.
+The opposite order is open, by reading alone: a report that the copy stays could commit after a later drop. Storage could then be granted to a device with no copy, of which `status` and `doctor` warn.
 The extra commit showed that a transaction whose pages were all in memory ran on after the drop, and failed only at its commit. It now fails, or begins again, at its next statement.
 
 ## What a review found

@@ -89,6 +89,6 @@ The fourth passed, because a queued write that the strand has lost makes the out
 A model that wrote none of this read it against the third release, and found no fault.
 
 - **A fresh read with no copy is still fresh.** The choice of a voter now comes first, but the read index is still asked for after the call begins. Only the leader is given it, and any other voter gets its own. If a copy is begun meanwhile, the first statement moves to it. If one is dropped, the call ends as `snapshot_expired` and begins again.
-- **That index is not shown to be tested.** With it replaced by 1, the tests of remote and fresh reads in `node` and `light` passed, as did 15 s of [recorded faults](promise-check.md#after-the-restart-rule-and-the-light-device). It would take a leader that has been replaced, or is behind, just after it confirmed the index.
+- **That index had no test.** With it replaced by 1, the tests of remote and fresh reads in `node` and `light` passed, as did 15 s of [recorded faults](promise-check.md#after-the-restart-rule-and-the-light-device). It takes a leader that is behind just after it confirmed the index, as one is that is killed and restarted then. `TestATransactionWithNoCopyIsFreshThoughItsVoterLags` does that, and with the index replaced it fails 30 runs of 30, on either kind of device.
 - **`move`** has a full device's order: hold the outbox, save the membership, forget indexes, switch voters. A crash between the first two only has verdicts asked for again. On both kinds of device, a verdict that arrived before the move could note its index after they are forgotten. By reading, that can delay reads but not make one wrong.
 - **`Receive` doesn't wait.** Whatever writes to disk, such as new voters, relays, a removal or a recovery, runs on a goroutine of its own. It calls nothing that takes the outbox's lock for writing.

@@ -66,6 +66,7 @@ A second look found no way either. The old releases allowed 500,000 elements in 
 
 What held: 1,500 random pipelines of batches, scripts and lone statements end alike with and without a key, and a repeat after a restore gives `undone` with no results.
 With settings among them two differences showed, and stay. An orphan that is made with foreign keys off rejects the whole keyed request. A script that fails in a transaction which it never ends leaves that usable, as in SQLite.
+A later review tried 11 more scripts, with savepoints, `OR ROLLBACK` and comments, with and without a key. No stray `ROLLBACK` succeeded, and both ways kept the same writes.
 `strandlab faults` now sends such requests, each with a second run. One run of 75 s, with 29 faults and 51,428 operations of all kinds, was clean.
 
 ## Tests

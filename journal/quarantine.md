@@ -76,6 +76,7 @@ The code that makes `TEXT DEFAULT 0.00` read as `'0.00'` stays. All releases agr
 - An old export with a damaged search index couldn't be restored if it had an `fts5vocab` table, which was taken for an index to rebuild.
 - At first a live query on a new import waited for ever, since only a write or a fresh read woke the leader to make its check. A stale read of unchecked data now wakes it too.
 - A dump that was fed to a running strand brought its FTS5 index in unchecked.
+- **A new orphan could commit beside an old one,** with foreign keys off. The search for orphans compared by the collation of the parent's column, but a key that names no column goes by that of the primary key, as in `PRIMARY KEY(a COLLATE BINARY)`. A sound row could be refused too. A review compared the search with SQLite's enforcement in 396 cases of types, collations and values, and only these 8 differed. `TestBesideAnOldOrphanAKeyIsJudgedAsWhenItIsEnforced` is that comparison.
 
 ## Cost
 
