@@ -11,7 +11,6 @@ None is open.
 - If the voter with more memory is short of disk for a write, the lead went back and forth at each retry. Offers have since been [limited](bugs/refused-write-stalls-payments.md), and that case has not been run again.
 - A voter with room for one copy that catches up on a rewrite by the log can fill its disk to the last byte. Its checkpoints then fail, and [so does `recover`](bugs/stuck-voter-cannot-recover.md). That was 6 runs of 9.
 - A voter that was emptied within a second of joining an idle strand stayed out for over 60 s.
-- A leader of an earlier release can still fill its voters' disks by refilling free pages.
 - In one run of three, [an emptied host](bugs/restored-host-misses-strands.md) of 400 idle strands had only 380 after a minute: `limited` may drop tickets.
 - A first copy can make no progress for 100 to 240 s or more on a link that slows to 10 kbit/s, or on a steady 32 kbit/s with a 30 kB buffer. It does so in some runs only, and in 9df918d too. At 256 kbit/s it was ready in 60 s. Replies to an abandoned attempt probably keep the link full, so that the next ones time out too. [The cap on a donor's silence](bugs/copy-stalls-after-freeze.md) may make the first timeout likelier: 3 runs of 4 stalled with it and 1 of 4 before, which is too few to say.
 
@@ -25,7 +24,7 @@ None is open.
 ## Tests
 
 - The lab's checker is looser than the manual about queued writes across a lost disk. It accepts [some rejections for order](bugs/revived-write-commits-late.md#what-the-lab-demands) that the manual doesn't.
-- `interruptEverywhere` sometimes leaves its network stalled, at a second a hop. A command that needs a commit of two voters then [fails now and then](bugs/readded-host-stores-nothing.md).
+- `testkit.InterruptEverywhere` sometimes leaves its network stalled, at a second a hop. A command that needs a commit of two voters then [fails now and then](bugs/readded-host-stores-nothing.md).
 - `FuzzFrames` and `TestAStrandWhoseOnlyRelayIsGoneCanBeMended` each failed once, and left no record. They have since passed 300,000 inputs, and some 400 runs on a loaded machine.
 - Two runs of `strandlab faults` lost a volume to EIO after a power cut, probably because another mount namespace held it.
 

@@ -25,7 +25,7 @@ and that the record is judged afterwards. Names in the last column are checks, o
 | A replica on an abandoned history stops answering, copies afresh, and lists what was lost* | `recover-again` |
 | Overload ends when its cause does | `sim --pulses`, `overload` |
 
-A later reading, of the brief and the whole manual, added these. [Fault testing](fault-testing.md#side-strands) says how they are judged.
+A later reading, of the project's goals and the whole manual, added these. [Fault testing](fault-testing.md#side-strands) says how they are judged.
 
 | Promise | Under faults |
 |---|---|
