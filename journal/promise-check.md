@@ -375,7 +375,7 @@ Three kinds of fault overlapped: of processes (kills, reboots, pauses, stops, re
 A join now files at once (`TestAPhoneThatIsEmptiedJustAfterJoiningFindsItsStrand`). A host still waits, since its guests come in crowds. Making `join` wait for the relays would close the window that is left, but let a dead relay hold up every join. The manual states it.
 
 **The outbox said `rejected` of four keyed payments that were made.** Each had got `unknown_outcome`, was settled as never committed, and then committed when its client repeated it. [A doubt leaves its key free](one-key-one-outcome.md) by design, so the check was wrong, and the manual silent.
-From seed 3 on, the check excuses only a doubt's `no_quorum`, and only if a later attempt under that key wasn't refused. Nobody else has judged that change.
+From seed 3 on, the check excuses only a doubt's `no_quorum`, and only if a later attempt under that key wasn't refused. [Another model](changed-tests.md) has judged that change.
 
 The checker caught all 19 planted records in each of the last seven runs. A program whose replicas ignored the read index broke `fresh_read` 44 times in 15 s. [The same plant for devices with no copy](light-device.md#review) showed nothing.
 

@@ -29,6 +29,6 @@ A fresh link gets a sleeper past the second, and a new pass ends both.
 - **An ex-member reads old records.** They are sealed for a sleeper, which knows nothing that the ex-member doesn't. They name the voters and three relays.
 - **A link that outlives its expiry** needs a new leader, and most of the voters' clocks wrong the same way. The voters then hold exactly what they would if the clocks were right and the link still good, so no rule can refuse one and admit the other. `revoke` needs no clock.
   A recovery key has no expiry because nobody knows when it will be needed.
-- **A joiner believes the voters in its link,** and `recover` may adopt a plain member's pages and says so. Neither has any other source. A lying voter needs Byzantine agreement, with four voters and a signature on each vote, which the brief doesn't ask for.
+- **A joiner believes the voters in its link,** and `recover` may adopt a plain member's pages and says so. Neither has any other source. A lying voter needs Byzantine agreement, with four voters and a signature on each vote, which is not among the project's goals.
 - **The cryptography's departures,** in [protocol-review.md](protocol-review.md), each need a stolen key. None helps a mere stranger or ex-member.
 - **Reused SQLite heaps and the API's lack of TLS** need a bug in SQLite, or an account on the node's machine.

@@ -344,7 +344,7 @@ func rejection(code failure.Code, message string) *wire.Verdict {
 func endUnrun(j *job) *wire.Verdict {
 	switch cause := j.tx.GetCause(); {
 	case cause == wire.Cause_CAUSE_DAMAGE:
-		return rejection(failure.Rejected, "damage to this device's disk took the write before it had committed; make it again")
+		return rejection(failure.Rejected, "damage to this device's disk, or its return to a backup, took the write before it had committed; make it again")
 	case cause == wire.Cause_CAUSE_REMOVAL:
 		return rejection(failure.Rejected, "this device had been told of its removal, so it did not send the write")
 	case j.submit.GetOrdered():

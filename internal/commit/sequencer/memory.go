@@ -231,7 +231,7 @@ func (m *memory) recall(s *session, j *job, mayWrite bool) (*wire.Verdict, error
 	case j.tx.GetCause() == wire.Cause_CAUSE_DAMAGE: // and it may have been a queued write, which committed if it has a position
 		position, err := m.positionOf(s, sequence)
 		if position == 0 {
-			return rejection(failure.UnknownOutcome, "damage to this device's disk took the write, and the strand no longer knows how it ended"), err
+			return rejection(failure.UnknownOutcome, "damage to this device's disk, or its return to a backup, took the write, and the strand no longer knows how it ended"), err
 		}
 		return &wire.Verdict{Position: position}, err
 	case j.tx.GetCancel(): // a device settles a doubt without leaving a row only if the transaction didn't commit
