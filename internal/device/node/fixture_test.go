@@ -107,11 +107,12 @@ func (c *cluster) unpack(folder fs.FS) *vfs.MemFS {
 	return disk
 }
 
-func (c *cluster) checkFixture(file string) {
+// startFolders starts a device on each of some folders of a fixture.
+func (c *cluster) startFolders(file string, roles []string) {
 	archive, err := zip.OpenReader(file)
 	c.must(err)
 	defer archive.Close()
-	for _, role := range fixtureRoles {
+	for _, role := range roles {
 		folder, err := fs.Sub(archive, role)
 		c.must(err)
 		d := &device{cluster: c, name: role, fs: c.unpack(folder)}
@@ -119,6 +120,10 @@ func (c *cluster) checkFixture(file string) {
 		d.start()
 		d.wantCount(strand.Stale, 2)
 	}
+}
+
+func (c *cluster) checkFixture(file string) {
+	c.startFolders(file, fixtureRoles)
 	phone := c.devices[3]
 	c.must(phone.strand().Outbox().Drain(c.Context()))
 	writes, err := phone.strand().Outbox().List()
@@ -128,4 +133,30 @@ func (c *cluster) checkFixture(file string) {
 	}
 	c.join("write").mustExec(increment)
 	c.converge(4, c.devices...)
+}
+
+// Unpacking moves a folder. Without the third voter there is no roll call, so only their operator can speak for the others.
+func TestMovedFoldersOfTheFirstReleaseGoOnAtTheirOperatorsWord(t *testing.T) {
+	for _, file := range []string{"testdata/format-1.zip", "testdata/format-1-later.zip"} {
+		bubble.Test(t, func(t *testing.T) {
+			c := &cluster{T: t, net: simnet.New(healthy)}
+			defer c.stop()
+			c.startFolders(file, fixtureRoles[:2])
+			time.Sleep(time.Minute)
+			for _, d := range c.devices {
+				d.wantNoQuorum()
+				if !d.warnsOf("`strandline vouch`") {
+					c.Fatal(file, d.name, "warns:", d.strand().Status().Warnings)
+				}
+				d.mustVouch()
+			}
+			c.devices[0].awaitFresh(2)
+			c.devices[0].mustExec(increment)
+			for _, d := range c.devices {
+				d.killProcess()
+				d.start()
+				d.awaitFresh(3)
+			}
+		})
+	}
 }
