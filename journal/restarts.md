@@ -73,10 +73,21 @@ A model that wrote none of this read it against the rule. The tests are in `inte
 
 These held. A disk that a claim has accused refuses `vouch` after its own next claim too. In 294 runs with one to four voters, all were killed, all lost power, or one did, at each of 14 message delays into a join or a leaving, and each strand went on.
 
-`strandlab faults` was run on a program that trusts every disk. `unwitnessed-rollback` then broke `durable` within 100 s. `unwitnessed-clone` broke nothing in its two rounds, probably because under load the laggards see the clone's stamps. So nothing shows that it tests claims: the tests in `internal/device/node` do.
+`strandlab faults` was run on a program that trusts every disk. `unwitnessed-rollback` then broke `durable` within 100 s. `unwitnessed-clone` broke nothing in its two rounds, probably because under load the laggards see the clone's stamps. So it shows that real processes outlast a clone, but not that claims work.
+With claims ignored, `TestAnOriginalThatReturnsAfterItsCloneHasCommittedLosesNothing`, `TestACloneAndItsOriginalDoNotCommitWithDifferentVoters` and `TestAnOustedLeaderConfirmsNoRead` each had a fresh read miss a commit, in 5 runs of 5.
 
 Still lost, as the manual says: all three disks going back while the relay loses its marks, and a founder going back to when it voted alone with no relay in reach. Both were run.
 The systemd unit's settings and the container recipe were not run: the test machine has no service manager.
+
+### Found in a second review
+
+**Open: a superseded log can win within the same term, and a commit is lost** (`TestWritesDuringARemovalGiveAnOriginalNoBetterLog`, 30 runs of 30).
+Writes follow a removal into the log, and only the leaver gets them. Later it and the clone's original commit them under the old voters, in a term that the clone and the third voter have used too.
+`outranksAll` compares only terms, so the original's longer log counts once it has claimed the seat again. Comparing whole positions would still leave two different entries with one term and index.
+The likely fix is for a leader to propose nothing behind a change of voters until it has applied that. It isn't built.
+
+**The floor can't be lowered for a learner whose promotion is pending.** This is argued, not run. Had the leader committed the promotion, then the next entry with the learner, and then been rolled back, the roll call's answers would be the same.
+So the learner's last entry may be a commit. The fix above should narrow this stall too, since a learner with a later write would know that it votes.
 
 ## Tests that changed
 
