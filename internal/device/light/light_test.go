@@ -89,21 +89,25 @@ func TestAJoinThatIsKilledAfterItsCommitFinishes(t *testing.T) {
 	w.wantCode(w.join(newPhone(), link), failure.InviteUsed)
 }
 
-// filling is records that refuse one batch, once they have taken so many.
+// filling is records that refuse one synced batch, once they have taken so many.
+// The outbox's unsynced note of the join's position races with the join's own save, and must not take its refusal.
 type filling struct {
 	kv.Store
 	left atomic.Int32
 }
 
-type refusedBatch struct{ kv.Batch }
+type fillingBatch struct {
+	kv.Batch
+	left *atomic.Int32
+}
 
-func (refusedBatch) Commit(bool) error { return kv.ErrFull }
+func (f *filling) NewBatch() kv.Batch { return fillingBatch{f.Store.NewBatch(), &f.left} }
 
-func (f *filling) NewBatch() kv.Batch {
-	if f.left.Add(-1) == -1 {
-		return refusedBatch{f.Store.NewBatch()}
+func (b fillingBatch) Commit(sync bool) error {
+	if sync && b.left.Add(-1) == -1 {
+		return kv.ErrFull
 	}
-	return f.Store.NewBatch()
+	return b.Batch.Commit(sync)
 }
 
 func TestAJoinThatCannotSaveIsInDoubtIfItHasUsedTheLink(t *testing.T) {
