@@ -42,7 +42,8 @@ A read index before each run's first write would have done too, but costs every 
   The exemption is gone again, and was never needed: a leader of 81810f18 [notes no commit of those releases](bugs/upgraded-moved.md), and earlier leaders note none at all. Its test had aged the device's folder but not the leader's row, which no release can have left.
 - **Awaiting a dismissed write could lose committed ones.** If a recovery had lost its run, the cancellation could reach the new leader before they were sent again, and they were passed over. It now names the write before it, so a leader that lacks that refuses it.
 - **Going back from a recovery switched off the guard against revived writes.** A recovered history's positions are far above the old one's, and the outbox kept the highest at which it had committed. So back on the old history it claimed to know of every commit, for good, and a revived write committed after a later one.
-  The commit of the last write that a run has queued now replaces that position. **A backup from before then still has the fault,** and `TestAWriteThatIsRevivedJustAfterGoingBackIsRejected` is expected to fail. The whole fix is to keep the history beside each position.
+  The first fix let the commit of a run's last write replace that position. A backup from before then kept the fault, so that rule now serves only folders that went back under an earlier release.
+  Before such a move the outbox now lowers all its positions to that of the fork, and it takes none from a replica that has diverged. The price: a write of an earlier run is rejected, with its reason, if its device has dismissed a commit from after the fork on the old history. If the fork's position is unknown, as for an earlier release's recovery, any dismissed commit counts.
   Two simpler rules were dropped, by reasoning, since they would reject good writes. Clearing the position at the move forgets a dismissed commit on the old history. Taking every new verdict's position fails when two verdicts arrive out of order.
 
 Restarts, power cuts, a dropped copy, a recovery and three ways of joining again rejected nothing: `TestTheWritesOfSeveralRunsCommitAfterOrdinaryEvents`.

@@ -272,13 +272,13 @@ func (o *Outbox) Add(ctx context.Context, program []byte, key string, expires ti
 	if !expires.IsZero() {
 		tx.ExpiresMs = max(expires.UnixMilli(), 1) // 0 means never
 	}
-	known := o.heard.position.Load()
-	if o.Known != nil {
-		known = max(known, o.Known())
-	}
 	var id string
 	var written atomic.Bool
 	err := o.change(ctx, func(begin func() error) error {
+		known := o.heard.position.Load()
+		if o.Known != nil {
+			known = max(known, o.Known())
+		}
 		err := o.enqueue(tx, known, func(given string) error { id = given; return begin() })
 		written.Store(err == nil)
 		return err

@@ -55,6 +55,27 @@ func (o *Outbox) keepLatestCommit(batch kv.Batch, w *wire.QueuedWrite) {
 	}
 }
 
+// ForgetPositionsAfter precedes a move to a history on which higher positions mean nothing, and would vouch for commits that the
+// device has never heard of. The outbox must be held for a [Outbox.Recheck], which finds those of its listed commits again.
+func (o *Outbox) ForgetPositionsAfter(last uint64) error {
+	o.writing.Lock()
+	defer o.writing.Unlock()
+	batch := o.Disk.NewBatch()
+	err := o.each(func(ordinal uint64, w *wire.QueuedWrite) {
+		if w.GetQueuedAfter() > last {
+			w.QueuedAfter = last
+			batch.Set(storeKey(o.Strand, byOrdinal, ordinal), wire.Marshal(w))
+		}
+	})
+	if err != nil {
+		return err
+	}
+	o.latestCommit, o.outlived = min(o.latestCommit, last), min(o.outlived, last)
+	batch.Set(storeKey(o.Strand, ofLatestCommit), binary.AppendUvarint(nil, o.latestCommit))
+	batch.Set(storeKey(o.Strand, ofHeard), binary.AppendUvarint(nil, min(o.heard.position.Load(), last)))
+	return batch.Commit(true)
+}
+
 // ownCommit returns where an entry itself committed, or 0. Another attempt under its key may have come after later writes.
 func ownCommit(w *wire.QueuedWrite) uint64 {
 	if v := w.GetVerdict(); v.GetFailure() == nil && !v.GetOfKey() {

@@ -47,6 +47,9 @@ func (d *Device) move(m arbiter.Move, last *member.LastCommit) error {
 	if err != nil {
 		return err
 	}
+	if err := d.outbox.ForgetPositionsAfter(m.LastComparable(s.Membership(), d.contact.Arbiter.State())); err != nil {
+		return err
+	}
 	if err := s.Remember(func(to *wire.Membership) { m.Record(to, d.contact.Arbiter.State(), d.ID(), s.Device.Now()) }); err != nil {
 		return err
 	}

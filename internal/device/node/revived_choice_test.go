@@ -49,7 +49,7 @@ func TestAWriteThatIsRevivedLongAfterGoingBackIsRejected(t *testing.T) {
 func TestTheWritesOfSeveralRunsCommitAfterGoingBack(t *testing.T) {
 	run(t, 3, 0, func(c *cluster) {
 		phone := c.goBackWithAQueuedWrite()
-		for range 2 { // before the outbox has lowered its latest commit, and after
+		for range 2 {
 			c.isolate(phone)
 			var queued []string
 			for range 3 {
@@ -67,12 +67,52 @@ func TestTheWritesOfSeveralRunsCommitAfterGoingBack(t *testing.T) {
 	})
 }
 
-// This test is expected to fail: it passes only for as long as the fault is there. See journal/tickets.md.
 func TestAWriteThatIsRevivedJustAfterGoingBackIsRejected(t *testing.T) {
 	run(t, 3, 0, func(c *cluster) {
 		phone := c.goBackWithAQueuedWrite()
-		if w := phone.settled(phone.reviveAWrite()); w.State != outbox.Committed {
-			c.Fatalf("the write is %s: %s", w.State, faultIsGone)
+		phone.wantOutcome(phone.reviveAWrite(), outbox.Rejected)
+	})
+}
+
+func TestAWriteThatIsRevivedFromARecoveredHistoryIsRejectedAfterGoingBack(t *testing.T) {
+	run(t, 3, 0, func(c *cluster) {
+		_, phone := c.freeze()
+		without := phone.backUp()
+		c.isolate(phone)
+		phone.start()
+		revived := phone.queue("UPDATE t SET n = 1")
+		with := phone.backUp()
+		c.net.SetFate(healthy)
+		c.devices[0].choose(oldSide)
+		phone.startFrom(without)
+		time.Sleep(2 * timing.OutageRetry)
+		phone.wantOutcome(phone.queue("UPDATE t SET n = 2"), outbox.Committed)
+		phone.stop()
+		phone.startFrom(with)
+		time.Sleep(2 * timing.OutageRetry)
+		phone.wantOutcome(revived, outbox.Rejected)
+	})
+}
+
+func TestADismissedCommitFromBeforeTheForkRejectsNothingAfterGoingBack(t *testing.T) {
+	run(t, 3, 2, func(c *cluster) {
+		phones := c.devices[3:5]
+		c.must(phones[1].strand().DropCopy(c.Context()))
+		c.must(phones[1].node.Reopen(phones[1].strand()))
+		for _, phone := range phones {
+			c.must(phone.strand().Outbox().Dismiss(c.Context(), phone.settled(phone.queue("UPDATE t SET pad = 1")).ID))
+			phone.stop()
+			phone.start()
 		}
+		founder, _ := c.freeze()
+		for _, phone := range phones {
+			phone.follow(founder)
+			phone.wantOutcome(phone.queue(increment), outbox.Committed)
+			phone.stop()
+			phone.start()
+		}
+		c.devices[0].choose(oldSide)
+		time.Sleep(2 * timing.OutageRetry)
+		c.devices[0].awaitFresh(1002)
 	})
 }

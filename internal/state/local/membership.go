@@ -37,7 +37,7 @@ type keeper struct{ *Strand }
 
 func (s keeper) Held() member.Held {
 	state := s.Replica.State()
-	return member.Held{Index: state.Index, Position: state.Position, Roster: state.Roster, Usable: state.Usable()}
+	return member.Held{Index: state.Index, Position: state.Position, Roster: state.Roster, Usable: state.Usable(), Astray: state.Diverged}
 }
 
 func (s keeper) Advanced() *task.Signal { return s.Replica.Advanced() }

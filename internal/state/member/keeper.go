@@ -14,6 +14,8 @@ type Held struct {
 	Roster          *roster.Roster
 	// Usable says that the copy is a whole, sound database of the strand's history.
 	Usable bool
+	// Astray says that the copy holds commits which the strand lacks, so its position places nothing.
+	Astray bool
 }
 
 // Keeper has what a device stores of a strand.

@@ -138,6 +138,9 @@ func (h *histories) enter(m arbiter.Move, state *replica.State) error {
 	if err != nil {
 		return err
 	}
+	if err := h.outbox.ForgetPositionsAfter(m.LastComparable(h.Membership(), recovery.StateOf(state))); err != nil {
+		return err
+	}
 	h.circle.lock.Lock()
 	defer h.circle.lock.Unlock()
 	installed := h.Replica.State()

@@ -75,9 +75,18 @@ func OpenSubmitter(strand *member.Strand, own OwnWrites) (_ *Submitter, err erro
 		Applied: s.Held().Position, Sending: func() { s.own.Expect() }, Settled: s.settled, MayHaveLost: own.MayHaveLost,
 		Committed: func(a courier.Answer) { s.own.AcknowledgeLate(s.indexOf(a)) },
 		Roster:    s.KnownRoster,
-		Known:     func() uint64 { return max(s.Held().Position, s.Membership().GetJoinedAt()) },
+		Known:     s.knownPosition,
 	})
 	return s, err
+}
+
+// knownPosition returns one that has committed on the device's history.
+func (s *Submitter) knownPosition() uint64 {
+	held, joinedAt := s.Held(), s.Membership().GetJoinedAt()
+	if held.Astray {
+		return joinedAt
+	}
+	return max(held.Position, joinedAt)
 }
 
 // Submit sends a transaction to the leader and waits for its verdict.
