@@ -174,9 +174,16 @@ func (m *machine) worthAsking(now time.Time, d ids.Device, wanted round, need wi
 	last := m.probed[d]
 	old := last.round == 0 || now.Sub(m.timeOf(last.round)) >= max(answerLife, m.probePatience())
 	if last.round > m.answers[d].round {
-		return old && !m.isDelivering(now, d)
+		return (old || m.isOvertaken(now, d)) && !m.isDelivering(now, d)
 	}
 	return old || last.round < wanted || last.need < need
+}
+
+// isOvertaken reports whether a voter is the leader, and has shown progress since it was sent a probe that is now overdue.
+// That probe or its answer was probably lost. To wait out answerLife would leave a read only two or three tries.
+func (m *machine) isOvertaken(now time.Time, d ids.Device) bool {
+	sent := m.timeOf(m.probed[d].round)
+	return d == m.route.leader && m.progressAt.After(sent) && now.Sub(sent) >= m.probePatience()
 }
 
 // retry follows up an overdue round.
