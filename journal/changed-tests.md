@@ -178,4 +178,4 @@ A verdict that names no run or planted bug comes from reading. [fault-testing.md
 | `TestWrongUsageIsExplained` | Stricter. One list gains `light`, and four cases are new |
 | e8a05375: the root's tests move | None is lost. All 284 functions were compared before and after, and differ only in names, receivers and paths. No file has a build tag, and CI's plain and race steps take every package |
 | [The independent check](promise-check.md) excuses a doubt's `no_quorum` if a later repeat may have committed | The old rule was wrong, since that verdict leaves the key free. **The new one is less strict:** it would also pass a rejection that was made after the repeat's commit. The records can't tell, as all 36 such verdicts were read only afterwards. But the leader looks for the key before it rejects, and `TestADoubtIsRejectedOnlyIfItsRepeatHasYetToCommit` forces both orders, and fails without that look |
-| `TestAJoinThatCannotSaveIsInDoubtIfItHasUsedTheLink` counts only synced batches | The old one had a race: the outbox's unsynced note of the join's position could take the refusal, and the join then rightly succeeded. With a pause of 50 ms before the join's save, the old form fails 5 runs of 5 and the new one none. Its assertions are the same. This account is that of the change's author |
+| `TestAJoinThatCannotSaveIsInDoubtIfItHasUsedTheLink` counts only synced batches | The old one had a race: the outbox's unsynced note of the join's position could take the refusal, and the join then rightly succeeded. With a pause of 50 ms before the join's save, the old form fails 5 runs of 5 and the new one none. A second model found it as strict. That note may fail by design, the join's three saves are all synced, and the assertions are the same. It fails if a failed save after admission is ignored, or is reported as `disk_full` |
