@@ -43,12 +43,13 @@ func storageSeats(r *roster.Roster) map[ids.Device]uint64 {
 
 // Announcement returns the operation that announces a Raft id for this device, or nil if there is no need.
 // The leader then adds that id as a learner, and later lets it vote.
-func (s *Seat) Announcement(ctx context.Context) ([]byte, error) {
+// A seat in doubt is given up only if it is expendable, since only a majority without it can grant another.
+func (s *Seat) Announcement(ctx context.Context, expendable bool) ([]byte, error) {
 	if f := s.Facts(); f.Replica.Roster.Devices[f.Self].Seat != 0 && f.Seated() && f.LacksSeat() {
 		s.Log.Warn("another copy of this device has asked for its vote; stop one of them")
 		task.Sleep(ctx, rivalPause)
 	}
-	seat, err := s.chooseSeat()
+	seat, err := s.chooseSeat(expendable)
 	if seat == 0 {
 		return nil, err
 	}
@@ -56,12 +57,15 @@ func (s *Seat) Announcement(ctx context.Context) ([]byte, error) {
 }
 
 // chooseSeat returns the id to announce, or 0 if there is no need.
-func (s *Seat) chooseSeat() (uint64, error) {
+func (s *Seat) chooseSeat(expendable bool) (uint64, error) {
 	s.roleLock.Lock()
 	defer s.Changed()
 	defer s.roleLock.Unlock()
 	facts := s.Facts()
 	if !facts.Replica.Usable() || !facts.LacksSeat() {
+		return 0, nil
+	}
+	if !facts.Seated() && s.InDoubt() && !expendable { // the doubt has arisen since the caller looked
 		return 0, nil
 	}
 	// An id that has left the group never returns, so nothing said under it can count again.

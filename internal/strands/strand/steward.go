@@ -152,10 +152,11 @@ func (s *steward) awaitNeedOfVote(ctx context.Context) bool {
 
 // takeSeat has the device added to the Raft group.
 func (s *steward) takeSeat(ctx context.Context) error {
-	if err := s.settleDoubt(ctx); err != nil {
+	expendable, err := s.settleDoubt(ctx)
+	if err != nil {
 		return err
 	}
-	op, err := s.seat.Announcement(ctx)
+	op, err := s.seat.Announcement(ctx, expendable)
 	if op == nil {
 		return err
 	}
@@ -166,36 +167,36 @@ func (s *steward) takeSeat(ctx context.Context) error {
 	return s.reader.WaitApplied(ctx, receipt.Index)
 }
 
-// settleDoubt returns nil once the device has its old seat again, or has seen a majority work without it.
+// settleDoubt returns once the device has its old seat again, or has seen a majority work without it, which makes it expendable.
 // It prefers the first, which wakes no idle strand and writes nothing to its log.
-func (s *steward) settleDoubt(ctx context.Context) error {
+func (s *steward) settleDoubt(ctx context.Context) (expendable bool, err error) {
 	if s.seat.WaitsQuietly() {
-		return errUnconfirmed
+		return false, errUnconfirmed
 	}
 	s.seat.Reclaim(ctx)
 	if !s.seat.InDoubt() {
-		return nil
+		return false, nil
 	}
 	if s.seat.NeedsRollCall() && s.seat.AwaitsOnlyVoters() && s.seat.MayReclaimNow() {
 		s.ProbeSoon() // one that has lost the strand then asks for its ticket
-		return errUnconfirmed
+		return false, errUnconfirmed
 	}
 	if err := s.Courier.Poll(ctx); err != nil {
-		return err
+		return false, err
 	}
 	if s.seat.MayReclaimNow() {
 		s.seat.Reclaim(ctx)
 	}
 	if !s.seat.InDoubt() {
-		return nil
+		return false, nil
 	}
 	if _, err := s.reader.CatchUp(ctx); err != nil { // which also settles any change of voters that the roll call found pending
-		return err
+		return false, err
 	}
 	if s.seat.NeedsRollCall() {
-		return errUnconfirmed
+		return false, errUnconfirmed
 	}
-	return nil
+	return true, nil
 }
 
 var errUnconfirmed = errors.New("not every storage device has answered the roll call")

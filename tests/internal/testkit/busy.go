@@ -34,6 +34,7 @@ var (
 	Broadband = Profile{Name: "broadband", device: 20 * time.Millisecond, storage: 10 * time.Millisecond}
 	// Mobile is the profile of long links that lose packets.
 	Mobile = Profile{Name: "mobile", device: 40 * time.Millisecond, storage: 15 * time.Millisecond, loss: 0.01}
+	// Uneven gives each device a delay of its own.
 	Uneven = Profile{Name: "uneven", device: 5 * time.Millisecond, spread: 70 * time.Millisecond, storage: 10 * time.Millisecond}
 )
 
