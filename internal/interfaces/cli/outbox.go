@@ -43,10 +43,16 @@ func (a *app) listOutbox(ctx context.Context, s *client.Strand) error {
 	return a.answer(object{"writes": list(writes)}, func() error {
 		table := screen.Table{Header: []string{"id", "outcome", "write"}}
 		for _, w := range writes {
-			table.Add(w.ID, outcome(w), gist(w))
+			table.Add(shortID(w.ID), outcome(w), gist(w))
 		}
 		return a.show(table, "The outbox is empty.")
 	})
+}
+
+// shortID leaves out the check and the key, which matter only once the outbox has lost the write.
+func shortID(id string) string {
+	parts := strings.SplitN(id, "-", 3)
+	return strings.Join(parts[:min(len(parts), 2)], "-")
 }
 
 // gist is the start of a write's SQL, on one line.
