@@ -171,3 +171,5 @@ An entry is true of its day. [The manual](../README.md#manual) describes the pro
 - [Removing the caveats that a design could remove](last-caveats.md)
 - [Splitting `Strand`](strand-parts.md)
 - [Named durations](durations.md)
+- [Closing the known losses by rule](closing-the-losses.md)
+- [A tree that shows the layers](layout.md)
