@@ -4,7 +4,8 @@ Models saw each of these once, or found it by reading. They are where to look ne
 
 ## Could lose data or answer wrongly
 
-None is open.
+- A clone's original and a voter that was being removed may still [outdo the true log with empty entries](restarts.md#found-in-a-second-review), if they hold several elections and end in the same term. That is from reasoning.
+- In a roll call, `reaches` accepts a superseded log that `counts` ignores. And `Claims.With` drops the oldest of 64 claims even if its seat is live. Both are doubts from reading, and no harm has been shown.
 
 ## Could stop a strand or a device
 

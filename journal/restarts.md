@@ -56,7 +56,7 @@ With five voters and one disk full or hung, a rebooted voter has a new seat in 4
 
 - **A removed voter need not be asked,** said the model, since a new leader applies the change before it serves. But Raft's leader first commits an empty entry, under the old voters. So a clone's original and the removed voter made a log of a later term. When the original came back by a roll call, that log won, and a commit was lost in about one run of ten. A superseded log now counts for nothing, and its device copies afresh if it ends in a later term.
 - **A voter that had asked for a new seat counted as a lost disk.** With one real loss that made a majority, and 2 of 150 seeds stopped for good. It now answers for its old seat's log, and among fewer than five it doesn't ask.
-- **A learner's log set a floor,** with entries that the leader had sent but never synced. A learner can't stand, so nobody could be elected. Its log now counts only if its promotion may have committed. **That case is open:** it needs `vouch`. A voter that fetched the best log, in place of waiting for it, would close it. That would also free two voters whose third dies just after their roll call, which need `vouch` too.
+- **A learner's log set a floor,** with entries that the leader had sent but never synced. A learner can't stand, so nobody could be elected. Its log now counts only if its promotion may have committed. That case needed `vouch` until writes [waited for changes of seats](#found-in-a-second-review). Two voters whose third dies just after their roll call still need it. Fetching the best log, in place of waiting for it, would free them.
 - **A new seat took 23 s in one run of ten.** The leader's pings of the node all went to the device's old seat, which nobody answered, so on the simulated network it took the node for dead. A first guess, that the pings only used up the learner's turns, changed nothing. Such a ping is now answered.
 - **A host that had deleted the strand blocked every roll call,** though it was running. `strandlab faults` found that on seed 71. It now answers as a lost disk.
 
@@ -81,13 +81,15 @@ The systemd unit's settings and the container recipe were not run: the test mach
 
 ### Found in a second review
 
-**Open: a superseded log can win within the same term, and a commit is lost** (`TestWritesDuringARemovalGiveAnOriginalNoBetterLog`, 30 runs of 30).
+**A superseded log won within the same term, and a commit was lost** (`TestWritesDuringARemovalGiveAnOriginalNoBetterLog`, 30 runs of 30).
 Writes follow a removal into the log, and only the leaver gets them. Later it and the clone's original commit them under the old voters, in a term that the clone and the third voter have used too.
 `outranksAll` compares only terms, so the original's longer log counts once it has claimed the seat again. Comparing whole positions would still leave two different entries with one term and index.
-The likely fix is for a leader to propose nothing behind a change of voters until it has applied that. A trial in which `Propose` waited kept the commit in 10 runs of 10, and ended the learner's stall below in as many. It has not been tested under faults and load, and is not in the code.
+A leader now proposes nothing behind a change of seats until it has applied that. The commit was then kept in 40 runs of 40, and the learner's stall ended in as many. Writes pause for one commit at each change.
+Comparing whole positions as well was tried, and failed two tests: of two voters, one whose log merely equalled the other's threw it away, and the strand stopped.
+**A narrower form may remain,** by reasoning. The original and the leaver can still add an empty entry for each election that they hold. If those outnumber the other side's entries, and end in the same term, their log would win.
 
 **The floor can't be lowered for a learner whose promotion is pending.** This is argued, not run. Had the leader committed the promotion, then the next entry with the learner, and then been rolled back, the roll call's answers would be the same.
-So the learner's last entry may be a commit. The fix above should narrow this stall too, since a learner with a later write would know that it votes.
+So the learner's last entry may be a commit. The fix above ends the stall that was shown, since a learner with a later write knows that it votes.
 
 ## Tests that changed
 

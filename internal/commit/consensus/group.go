@@ -245,6 +245,7 @@ func (g *Group) endTenure() {
 	g.barrier, g.endorsing = g.last, nil
 	if g.leading {
 		g.leading = false
+		g.changeEnded.Broadcast()
 		g.later(g.Host.Yield)
 	}
 }
@@ -268,10 +269,28 @@ func (g *Group) maybeBeginTenure() {
 }
 
 // Propose appends data to the log and returns its index. The entry there is this one if it has the tenure's term.
-func (g *Group) Propose(t Tenure, data []byte) (index uint64, err error) {
+//
+// It waits while a change of seats is unapplied. So whoever gets a later write also hears that the change has committed.
+// Otherwise a removed voter and a clone's original, which have not heard, could commit that write as the former voters.
+func (g *Group) Propose(t Tenure, data []byte) (uint64, error) {
+	for {
+		index, changeEnded, err := g.tryToPropose(t, data)
+		if changeEnded == nil {
+			return index, err
+		}
+		<-changeEnded
+	}
+}
+
+// tryToPropose returns only a channel to wait on, while a change of seats is unapplied.
+func (g *Group) tryToPropose(t Tenure, data []byte) (index uint64, changeEnded <-chan struct{}, err error) {
 	err = ErrNotLeading
 	g.do(func() {
 		if !g.leading || g.tenure != t {
+			return
+		}
+		if g.changeIndex > g.Applied {
+			changeEnded = g.changeEnded.Next()
 			return
 		}
 		if g.node.Propose(data) != nil {
@@ -283,7 +302,7 @@ func (g *Group) Propose(t Tenure, data []byte) (index uint64, err error) {
 		g.stir()
 		g.proposed = g.active
 	})
-	return index, err
+	return index, changeEnded, err
 }
 
 // Abandon ends a tenure whose proposer can't go on. Another begins once the log has been applied, here or,

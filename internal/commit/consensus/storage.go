@@ -203,7 +203,11 @@ func (g *Group) applyQueued() {
 }
 
 func (g *Group) applied(entries []*raftpb.Entry, config *wire.Config) error {
+	wasChanging := g.changeIndex > g.Applied
 	g.Applied = entries[len(entries)-1].GetIndex()
+	if wasChanging {
+		g.changeEnded.Broadcast()
+	}
 	if config == g.Config {
 		return nil
 	}

@@ -168,6 +168,7 @@ func (h *head) cut() error {
 	*h.pages = layers{base: committed, above: above, count: b.changes.Count}
 	// With no batch before it and none in sight, another goroutine would only add a waking.
 	if h.quiet && len(above) == 1 && h.backlog == 0 && len(b.changes.Pages) <= maxPagesProposedInPlace {
+		h.turn.release() // the proposal may wait for a change of seats, and other strands need not
 		h.propose(b)
 		return nil
 	}

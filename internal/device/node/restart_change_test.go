@@ -22,7 +22,6 @@ func carriesEntries(message []byte) bool {
 
 // Writes arrive while a voter is being removed, and only that voter can be reached with them. The leader dies before it
 // has synced them, and is cloned. Its original and the removed voter later hold an election in the same term as the clone's.
-// It is expected to fail: it passes only for as long as the fault is there. See journal/restarts.md.
 func TestWritesDuringARemovalGiveAnOriginalNoBetterLog(t *testing.T) {
 	run(t, 3, 0, func(c *cluster) {
 		original, stayer, removed := c.devices[0], c.devices[1], c.devices[2]
@@ -90,8 +89,8 @@ func TestWritesDuringARemovalGiveAnOriginalNoBetterLog(t *testing.T) {
 			n, err = stayer.count(strand.Fresh)
 			return err == nil
 		})
-		if n%100 == want {
-			c.Errorf("it read %d: %s", n, faultIsGone)
+		if n != want {
+			c.Errorf("it read %d, want %d", n, want)
 		}
 	})
 }
