@@ -370,6 +370,7 @@ Three kinds of fault overlapped: of processes (kills, reboots, pauses, stops, re
 | f2db2548 | 4 | 120 | 48,591 | 12,714 | 57 | None |
 | 1f525e39, with the fix | 2, 3, 5, 6 | 100 to 180 | 246,763 | 67,403 | 268 | None |
 | 6f9e0a51 | 7, 8, 9 | 150 | 216,308 | 63,715 | 203 | None |
+| 22eb8b5a | 20, 21 | 150 | 145,688 | 44,747 | 143 | None |
 
 **A device that was emptied soon after joining never found its strand again.** A node let 5 s pass before filing its tickets, and no voter calls on a phone. In seed 2 it was emptied after 1 s. In seed 3 it was after 6 s, but a relay had died just before the fifth, which presumably held the filing up.
 A join now files at once (`TestAPhoneThatIsEmptiedJustAfterJoiningFindsItsStrand`). A host still waits, since its guests come in crowds. Making `join` wait for the relays would close the window that is left, but let a dead relay hold up every join. The manual states it.

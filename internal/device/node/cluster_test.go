@@ -196,7 +196,9 @@ func (d *device) start() {
 	}
 	d.node, err = node.Open(config)
 	d.must(err)
-	d.id = d.node.Device()
+	if id := d.node.Device(); id != d.id { // at a restart the node may be sending already, and the network reads this
+		d.id = id
+	}
 }
 
 func (d *device) stop() {
