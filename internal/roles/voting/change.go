@@ -65,7 +65,8 @@ func (s *Seat) chooseSeat(expendable bool) (uint64, error) {
 	if !facts.Replica.Usable() || !facts.LacksSeat() {
 		return 0, nil
 	}
-	if !facts.Seated() && s.InDoubt() && !expendable { // the doubt has arisen since the caller looked
+	inDoubt := !facts.Seated() && facts.Replica.Seat(facts.Membership.GetSeat()) != nil
+	if inDoubt && !expendable { // the doubt has arisen since the caller looked
 		return 0, nil
 	}
 	// An id that has left the group never returns, so nothing said under it can count again.
