@@ -29,3 +29,6 @@ Random faults found few of them. Two runs of 30 minutes at d9f8cc21 were clean w
 | `--seed 270102 --relayed --profile broadband` | 970,270 | 264,211 | 720 | 0 |
 
 Between them they had only four unwitnessed rollbacks and five unwitnessed clones.
+
+Two more ran at 22eb8b5a, after that fix. Seed 270104 was clean, with 1,683,331 operations and 879 faults. **Seed 270105, relayed on `broadband`, failed:** one join of 944,169 operations was unanswered after 31 s. Nothing was lost or wrong.
+The whole machine stood still during that run, for 23 s by its own clock and over three minutes by the wall's, and the join's last 13 s fell in that. But it had already waited 18 s, and was not traced.

@@ -17,6 +17,7 @@ Models saw each of these once, or found it by reading. They are where to look ne
 
 ## Not traced
 
+- A join got no answer in 31 s, [partly while the machine stood still](closing-the-losses.md#what-found-the-new-faults) (`strandlab faults`, seed 270105).
 - A handover for distance may pick a voter that is caught up and of the strand's level, but can't be elected. That is from reading, and would cost one election.
 - Just after its machine has slept, an only voter still has its place at a relay but no longer trusts that relay's time, and `Invite` doesn't wait for it. Such a link would end at a reboot. That is from reading.
 - A former fellow can have a host that deleted a strand list it again, empty and within its creator's quota, since a ticket's date of joining is not signed. That is from reading.
