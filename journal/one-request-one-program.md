@@ -61,8 +61,11 @@ The first version of this change had the same fault. Such a failure now leaves t
 | If a failure had led an earlier batch to roll back, a script that seemed to be inside that transaction had its write kept, and its `ROLLBACK` succeeded. So did one after the script's own `COMMIT`, even without a key | A script's `ROLLBACK` that ends no transaction is an error, wherever the script starts |
 | The search for old rows stopped 64 numbers after a rejection, at 64 for a doubt, and at 4,096 for a repeat, which then ran again | A repeat searches all that its text allows, or is refused. The rest search 4,096 beyond the last row, until they find a commit |
 
-A withdrawal can't be made exact. It has only the key, names are hashes, and stored texts let one request take numbers almost without bound. The only truthful answer for every key would be `unknown_outcome`, to all withdrawals for 30 days after an upgrade. That was not built, and the README states the limit.
+A withdrawal can't be made exact. It has only the key, names are hashes, and stored texts let one request take numbers almost without bound. The only truthful answer for every key would be `unknown_outcome`, to all withdrawals for 30 days after an upgrade. That was not built at first.
 A second look found no way either. The old releases allowed 500,000 elements in a request, and each could name a stored script of 1 MiB. A row has a hashed name, a digest, a time and a verdict, so it shows neither its member nor its number.
+The truthful answer turned out to be narrower than that. 81810f18 stored every outcome under the key's own name too, and marked such rows `placed`, so only a commit of the two releases before it can hide. The migration notes the date of the last of those.
+Until it expires, a withdrawal or a request's doubt that finds no commit gets `unknown_outcome`. The withdrawal still takes the key, so a repeat runs nothing and has the exact answer. A strand that has run 81810f18 for 30 days never meets this.
+The rows under one name were also read only up to 4,096, and now all are. `TestAWithdrawalThatMayHaveMissedAnOldCommitSaysSo` failed before. `TestKeysAndOutboxesOfEarlierReleasesAreHonoured` now demands `unknown_outcome` of the second release's folder, where it demanded the unproved `rejected`.
 
 What held: 1,500 random pipelines of batches, scripts and lone statements end alike with and without a key, and a repeat after a restore gives `undone` with no results.
 With settings among them two differences showed, and stay. An orphan that is made with foreign keys off rejects the whole keyed request. A script that fails in a transaction which it never ends leaves that usable, as in SQLite.

@@ -42,7 +42,7 @@ func (m *memory) keyRows(member, key string) (found []keyRow, err error) {
 func readKeyRows(s programs.System, member, key string) (found []keyRow, _ error) {
 	name := keyName(member, key)
 	last := slices.Concat(name, bytes.Repeat([]byte{0xff}, oldSuffixBytes))
-	rows, err := s.Query(`SELECT digest, verdict FROM strand_private_keys WHERE name BETWEEN ? AND ? ORDER BY name LIMIT ?`, name, last, maxOldRows)
+	rows, err := s.Query(`SELECT digest, verdict FROM strand_private_keys WHERE name BETWEEN ? AND ? ORDER BY name`, name, last)
 	for _, columns := range rows {
 		row := keyRow{new(wire.KeyOutcome), uint64(column[int64](columns, 0))}
 		if err := wire.Unmarshal(column[[]byte](columns, 1), row.KeyOutcome); err != nil {
@@ -72,12 +72,43 @@ func (m *memory) insertKeyRow(member, key string, digest uint64, outcome *wire.K
 }
 
 // markOldKeys follows the rows of a strand that had no level with one whose name is empty. Rows go in order, and it has
-// their latest date, so it lasts until all of them have expired.
+// their latest date, so it lasts until all of them have expired. Its digest is the date of the last commit that may
+// be under a number alone.
 func markOldKeys(s programs.System) error {
-	return s.Exec(`INSERT INTO strand_private_keys(name, digest, at, verdict) SELECT x'', 0, max(at), x'' FROM strand_private_keys HAVING count(*) > 0`)
+	const rowsAtOnce = 256
+	lastUnplaced := int64(1) // long ago, where 0 would mean that nobody had looked
+	for after := int64(0); ; {
+		rows, err := s.Query(`SELECT id, at, verdict FROM strand_private_keys WHERE id > ? ORDER BY id LIMIT ?`, after, rowsAtOnce)
+		if err != nil {
+			return err
+		}
+		if len(rows) == 0 {
+			break
+		}
+		for _, row := range rows {
+			after = column[int64](row, 0)
+			var outcome wire.KeyOutcome
+			if err := wire.Unmarshal(column[[]byte](row, 2), &outcome); err != nil {
+				return err
+			}
+			if outcome.GetFailure() == nil && outcome.GetPosition() != 0 && !outcome.GetPlaced() {
+				lastUnplaced = max(lastUnplaced, column[int64](row, 1))
+			}
+		}
+	}
+	return s.Exec(`INSERT INTO strand_private_keys(name, digest, at, verdict) SELECT x'', ?, max(at), x'' FROM strand_private_keys HAVING count(*) > 0`, lastUnplaced)
 }
 
 func hasOldKeys(s programs.System) (bool, error) {
 	marks, err := s.Query(`SELECT 1 FROM strand_private_keys WHERE name = x''`)
 	return len(marks) > 0, err
+}
+
+// unplacedUntil returns when the last commit expires that may be under a number alone.
+func (m *memory) unplacedUntil() (time.Time, error) {
+	mark, err := m.row(`SELECT iif(digest = 0, at, digest) FROM strand_private_keys WHERE name = x''`)
+	if mark == nil {
+		return time.Time{}, err
+	}
+	return time.Unix(column[int64](mark, 0), 0).Add(KeyLifetime), err
 }

@@ -62,16 +62,25 @@ func (m *memory) recallKey(member string, tx *wire.Transaction) (*wire.Verdict, 
 		return &wire.Verdict{Failure: wire.FailureOf(err)}, nil
 	}
 	rows = append(rows, numbered...)
-	if len(rows) == 0 || err != nil {
+	if err != nil {
 		return nil, err
 	}
-	row := decisiveRow(rows)
-	outcome := row.verdict()
-	if own == withdrawn || row.digest == withdrawn {
-		outcome.Results, outcome.ResultsLost = nil, false
-		return outcome, nil
+	if len(rows) == 0 {
+		if isWithdrawal(tx) {
+			return nil, nil //nolint:nilnil // it takes the key first
+		}
+		return m.unlessUnproved(tx, nil)
 	}
-	return &wire.Verdict{Failure: wire.FailureOf(failure.KeyUsed(outcome.GetFailure() == nil, outcome.GetPosition()))}, nil
+	row := decisiveRow(rows)
+	verdict := row.verdict()
+	verdict.Results, verdict.ResultsLost = nil, false
+	if own != withdrawn && row.digest != withdrawn {
+		verdict = &wire.Verdict{Failure: wire.FailureOf(failure.KeyUsed(row.GetFailure() == nil, row.GetPosition()))}
+	}
+	if row.GetFailure() == nil {
+		return verdict, nil
+	}
+	return m.unlessUnproved(tx, verdict)
 }
 
 // answerQuestion tells what a key holds, and leaves no trace.

@@ -3,6 +3,7 @@ package sequencer
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/network/wire"
@@ -15,12 +16,12 @@ import (
 //
 // A transaction that only read, or got no verdict, took a number and left no row. So only the request itself can show
 // how high its numbers went. A repeat therefore finds every row, and a withdrawal or doubt those up to the first wideGap.
+// The third release also stored each outcome under the key's own name, but the first two did not. While a commit of theirs
+// lasts, a search that has found none proves nothing, and says so: see [memory.unlessUnproved].
 
 const (
 	oldSuffixBytes = 8
-	// maxOldRows bounds the rows that are read under one name.
-	maxOldRows = 4096
-	// wideGap is how many numbers in a row must have left no row before anyone is told that nothing committed.
+	// wideGap is how many numbers in a row must have left no row before the search for a commit is given up.
 	wideGap = 4096
 	// narrowGap will do where that is not at stake: to find the last of several commits, or for a doubt about a lone transaction.
 	narrowGap = 64
@@ -75,6 +76,20 @@ func (m *memory) numberedRows(member string, tx *wire.Transaction, own []keyRow)
 		return nil
 	})
 	return found, err
+}
+
+// unlessUnproved returns a verdict that tells of no commit under a key, or nil for a key that seems free. If the asker
+// lacks the request's text, and a commit could lie beyond the search, it returns a doubt instead.
+func (m *memory) unlessUnproved(tx *wire.Transaction, v *wire.Verdict) (*wire.Verdict, error) {
+	if !isWithdrawal(tx) && !tx.GetOfRequest() {
+		return v, nil
+	}
+	until, err := m.unplacedUntil()
+	if err != nil || !m.clock.Before(until) {
+		return v, err
+	}
+	return rejection(failure.UnknownOutcome, "no commit was found under this key, but until "+until.UTC().Format(time.DateOnly)+
+		" one that the first or second release made far into an HTTP request could be missed. Repeat that request to find out. After a withdrawal, a repeat runs nothing"), nil
 }
 
 // highestNumber bounds the numbers that a program's statements can have had. Any program but a request is its

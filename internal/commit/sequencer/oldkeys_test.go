@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/disk/pages"
@@ -12,20 +13,42 @@ import (
 	"github.com/strandline/strandline/internal/sql/programs"
 )
 
-func TestACommitFarIntoAnOldRequestIsFound(t *testing.T) {
-	must := func(err error) {
+// newMemory returns one whose database has only the table of keys.
+func newMemory(t *testing.T) (_ *memory, must func(error)) {
+	t.Helper()
+	must = func(err error) {
 		t.Helper()
 		if err != nil {
 			t.Fatal(err)
 		}
 	}
 	pool := engine.NewPool(t.TempDir())
-	defer pool.Close()
+	t.Cleanup(func() { pool.Close() })
 	writer, err := pool.NewWriter(pages.Empty{})
 	must(err)
-	defer writer.Close()
-	m := &memory{writer: writer}
+	t.Cleanup(func() { writer.Close() })
 	must(writer.System(func(s programs.System) error { return s.Exec(createKeys) }))
+	return &memory{writer: writer, clock: time.Unix(1_800_000_000, 0)}, must
+}
+
+func TestAWithdrawalThatMayHaveMissedAnOldCommitSaysSo(t *testing.T) {
+	m, must := newMemory(t)
+	must(m.insertKeyRow("ada", "k", 2, &wire.KeyOutcome{Failure: rejection(failure.Rejected, "no").GetFailure()}))
+	must(m.insertKeyRow("ada", wire.NumberedKey("k", 2+wideGap), 3, &wire.KeyOutcome{Position: 7}))
+	must(m.writer.System(markOldKeys))
+	for _, asker := range []*wire.Transaction{{Key: "k"}, {Key: "k", Cancel: true, Digest: 1, OfRequest: true}, {Key: "other", Cancel: true, Digest: 1, OfRequest: true}} {
+		if v, err := m.recallKey("ada", asker); !v.GetFailure().Is(failure.UnknownOutcome) {
+			t.Errorf("%v got %v, %v", asker, v, err)
+		}
+	}
+	m.clock = m.clock.Add(KeyLifetime)
+	if v, err := m.recallKey("ada", &wire.Transaction{Key: "k"}); !v.GetFailure().Is(failure.Rejected) {
+		t.Errorf("once the commit had expired, a withdrawal got %v, %v", v, err)
+	}
+}
+
+func TestACommitFarIntoAnOldRequestIsFound(t *testing.T) {
+	m, must := newMemory(t)
 	request := func(steps int) []byte {
 		program, err := programs.Request(slices.Repeat([]programs.Action{{Statement: programs.Statement{SQL: "BEGIN"}}}, steps))
 		must(err)
@@ -49,7 +72,7 @@ func TestACommitFarIntoAnOldRequestIsFound(t *testing.T) {
 		}
 		must(m.insertKeyRow("ada", wire.NumberedKey(key, c.committed), 3, &wire.KeyOutcome{Position: 7}))
 	}
-	must(writer.System(markOldKeys))
+	must(m.writer.System(markOldKeys))
 	for key, c := range cases {
 		t.Run(key, func(t *testing.T) {
 			c.asker.Key = key

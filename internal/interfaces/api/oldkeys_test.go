@@ -68,6 +68,15 @@ func TestKeysAndOutboxesOfEarlierReleasesAreHonoured(t *testing.T) {
 			}
 			equal(t, []int64{d.payments(t, "queued"), d.payments(t, "never ran")}, []int64{1, 0})
 
+			// Only the third release stored its commits where a key alone is sure to find them.
+			noCommit := map[string]failure.Code{"second": failure.UnknownOutcome, "third": failure.Rejected}[release]
+			for range 2 {
+				_, err := bank.Withdraw(t.Context(), "unheard of")
+				wantCode(t, err, noCommit)
+			}
+			_, err := bank.Batch(t.Context(), []strandline.Statement{{SQL: "CREATE TABLE too_late(a)"}}, strandline.Key("unheard of"))
+			wantCode(t, err, failure.Rejected)
+
 			var answeredAsBefore []string
 			for _, u := range told.Uses {
 				if again := u.repeat(t, d); reflect.DeepEqual(again, u.Replies) {
@@ -77,7 +86,7 @@ func TestKeysAndOutboxesOfEarlierReleasesAreHonoured(t *testing.T) {
 				}
 				position, err := bank.Withdraw(t.Context(), u.Key)
 				if u.Payments == 0 {
-					wantCode(t, err, failure.Rejected)
+					wantCode(t, err, noCommit)
 				} else if position != u.Position || err != nil {
 					t.Errorf("%s committed at %d, and its withdrawal gives %d, %v", u.Key, u.Position, position, err)
 				}

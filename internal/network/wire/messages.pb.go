@@ -1614,6 +1614,8 @@ type KeyOutcome struct {
 	Results     []byte   `protobuf:"bytes,4,opt,name=results,proto3" json:"results,omitempty"`
 	Failure     *Failure `protobuf:"bytes,5,opt,name=failure,proto3" json:"failure,omitempty"`
 	ResultsLost bool     `protobuf:"varint,8,opt,name=results_lost,json=resultsLost,proto3" json:"results_lost,omitempty"`
+	// Only the third release wrote this. It says that the outcome is also under the key's own name, whatever its number.
+	Placed bool `protobuf:"varint,11,opt,name=placed,proto3" json:"placed,omitempty"`
 	// The hashes of the failed statements that the transaction went on from, before it committed.
 	Survived      []uint64 `protobuf:"fixed64,13,rep,packed,name=survived,proto3" json:"survived,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1674,6 +1676,13 @@ func (x *KeyOutcome) GetFailure() *Failure {
 func (x *KeyOutcome) GetResultsLost() bool {
 	if x != nil {
 		return x.ResultsLost
+	}
+	return false
+}
+
+func (x *KeyOutcome) GetPlaced() bool {
+	if x != nil {
+		return x.Placed
 	}
 	return false
 }
@@ -3899,14 +3908,15 @@ const file_messages_proto_rawDesc = "" +
 	"\n" +
 	"of_request\x18\x0e \x01(\bR\tofRequestJ\x04\b<\x10=\"$\n" +
 	"\bQuestion\x12\x18\n" +
-	"\afailure\x18\x01 \x01(\x06R\afailure\"\xbb\x01\n" +
+	"\afailure\x18\x01 \x01(\x06R\afailure\"\xcd\x01\n" +
 	"\n" +
 	"KeyOutcome\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x18\n" +
 	"\aresults\x18\x04 \x01(\fR\aresults\x122\n" +
 	"\afailure\x18\x05 \x01(\v2\x18.strandline.wire.FailureR\afailure\x12!\n" +
-	"\fresults_lost\x18\b \x01(\bR\vresultsLost\x12\x1a\n" +
-	"\bsurvived\x18\r \x03(\x06R\bsurvivedJ\x04\b\v\x10\f\"\xf9\x01\n" +
+	"\fresults_lost\x18\b \x01(\bR\vresultsLost\x12\x16\n" +
+	"\x06placed\x18\v \x01(\bR\x06placed\x12\x1a\n" +
+	"\bsurvived\x18\r \x03(\x06R\bsurvived\"\xf9\x01\n" +
 	"\bVerdicts\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x124\n" +

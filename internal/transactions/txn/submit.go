@@ -126,7 +126,8 @@ func (s *Submitter) request(ctx context.Context, r Request, deliver func(context
 	if !r.Harmless && receipt.Index == 0 && errors.Is(err, failure.NoQuorum) {
 		err = cmp.Or(s.removedByOldVoters(), s.Courier.NoRoom(), err)
 	}
-	if r.Harmless && errors.Is(err, failure.UnknownOutcome) {
+	isKeysVerdict := r.Key != "" && receipt.Index != 0
+	if r.Harmless && !isKeysVerdict && errors.Is(err, failure.UnknownOutcome) {
 		err = cmp.Or[error](context.Cause(ctx), ErrUnanswered)
 	}
 	if receipt.Index == 0 || errors.Is(err, failure.Removed) {
