@@ -59,7 +59,7 @@ The error is a new code. A device takes `no_quorum` from a leader for its fall, 
 - An admin must act whenever old voters return with more, and until then their members can't write. Even a dead recovery freezes a working strand. If no admin or recovery key of that history is left, it stays frozen, and can only be read and exported.
 - Any commit counts but a voter's new seat, a relay's successor included. So an admin may be asked when no row of the application differs. Voters that hold only later seats follow by themselves, but still save a copy.
 - A history that has never had the tenure of the recovery's last commit freezes, even if it holds nothing more. An only voter that comes back from an old backup is such a one.
-- A recovery by an earlier release names no tenure, so for that a rolled-back only voter may still close where it should freeze. It saves a copy.
+- A recovery by an earlier release names no tenure, so it always freezes the old history. At first it went by index and term, and a rolled-back only voter could close with a commit that the recovery lacked.
 - A recovered history is given up only once one of its own voters reaches most of the old ones.
 - Of two admins' recoveries at once, the earlier always freezes.
 - A former admin that has committed anything directly, and each member who opened its link, must open the true address. A host that it drew off needs `hosts add`. Both used to go back by themselves.
@@ -98,7 +98,7 @@ The review left two by reading alone. Each has a test in `internal/device/node/f
 Neither would do alone. Positions are used twice too. And if the rollback lost only elections, the tenure matches, and only the position shows the later commit. Always freezing an only voter needed no new field, but would ask the admin whenever a lost phone turned up.
 
 **The losing one of two opposite choices closed the recovered history,** after the winner had closed the old one, so neither took writes. It took an old voter that passed the signature on, which the program never does. A recovered voter now asks the old voters itself before it submits such a choice.
-Their countersignatures would spare that round trip, but the roster would have to verify a chain of another history's councils. A storage device of the recovered history that runs a changed program can still submit the loser.
+Their countersignatures would spare that round trip, but the roster would have to verify a chain of another history's councils. A storage device of the recovered history that runs a changed program can still submit the loser, but storage that lies is outside the fault model.
 
 **`choose` could give `unknown_outcome` on a healthy network,** in 59 of 150 runs of `TestTheSecondOfTwoAdminsThatRecoveredCanSettleEveryHistory`. An only voter followed the choice at once, and its answer never counted. The first guess, a race in saving that answer, was wrong: closing it helped nothing. Asking once more (a71e7772) hid it. The voter was waiting for the verdict of its own commit, which never comes once it has moved, so its answer came after the asker had given up. That wait now ends with the move, and the second question is gone.
 

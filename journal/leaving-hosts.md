@@ -61,7 +61,7 @@ That commit first came after the drop, and a grant could slip between them: both
 
 A review then had a drop that was given up commit after the report that the copy stays. Until its next start, the device was refused storage. The leader usually ignores such a straggler, since the report says that all before it is settled, but not while an earlier write is unanswered.
 The device went by its own last report alone. Once its replica holds that report it now goes by the roster too, and corrects it again: `TestADropThatCommitsAfterItsCorrectionIsCorrectedAgain`.
-The opposite order is open, by reading alone: a report that the copy stays could commit after a later drop. Storage could then be granted to a device with no copy, of which `status` and `doctor` warn.
+The opposite order was real too: a report that the copy stays committed after a later drop, and storage went to a device with no copy. Such a device has no replica that could show it the mistake. So the roster counts drops, and a report undoes only those that it names: `TestALateReportOfACopyDoesNotUndoALaterDrop`.
 The extra commit showed that a transaction whose pages were all in memory ran on after the drop, and failed only at its commit. It now fails, or begins again, at its next statement.
 
 ## What a review found

@@ -87,6 +87,8 @@ Another model read the code, and wrote a test for each find that failed before i
 | The last upgraded voter, once told to give up storage, had no heir. It called the old voter again at each answer, about 2,200 messages a second for ever, and seated nobody new | Its own removal waits for an heir. A search for one calls only the absent |
 | An old voter reads the roster with its own SQLite, which parses the whole schema first. One table in a later syntax would have stopped it. The trial level has the same SQLite, so no test saw that | The project's own tables are read on a connection that passes over such definitions. It is tested in the engine alone |
 
+`histories` and the report on a saved copy still ran an old voter's SQLite over a newer one's pages. Both now refuse until it is upgraded: `TestAnOlderSQLiteComparesNoHistoryThatANewerOneWrote`.
+
 What held: a barred leader hands over to an heir that comes an hour late. By reading, a crash or a failed write while the seal is raised leaves the folder at worst touched.
 Each of the three releases made strands of one, two and three or four voters, with hosts, unused links, keyed and queued writes and, from the second on, a recovery key and a device with no copy.
 Every process was stopped, or killed, and upgraded. In all six runs each key gave its first outcome, each queued write committed once, and the links and keys worked.

@@ -52,7 +52,7 @@ func TestADropThatCommitsAfterItsCorrectionIsCorrectedAgain(t *testing.T) {
 			e := new(wire.Envelope)
 			c.must(wire.Unmarshal(message, e))
 			sent := e.GetSubmit().GetTransactions()
-			isDrop = len(sent) > 0 && bytes.Equal(sent[0].GetOp(), roster.KeepCopy(false))
+			isDrop = len(sent) > 0 && bytes.Equal(sent[0].GetOp(), roster.DropCopy())
 			return oneWay, len(sent) > 0 && sent[0].GetOp() == nil
 		})
 		before := admin.strand().Status().Position
@@ -78,5 +78,42 @@ func TestADropThatCommitsAfterItsCorrectionIsCorrectedAgain(t *testing.T) {
 		}
 		c.must(admin.op(roster.Grant(phone.id.String(), caps.MustParse("storage"))))
 		c.awaitVoters(2, admin, phone)
+	})
+}
+
+// The report is held up on its way. The device restarts, so nothing tells the leader that it is settled, and drops its copy again.
+func TestALateReportOfACopyDoesNotUndoALaterDrop(t *testing.T) {
+	run(t, 1, 1, func(c *cluster) {
+		admin, phone := c.devices[0], c.devices[1]
+		drop := func() {
+			c.must(phone.strand().DropCopy(c.Context()))
+			phone.stop()
+			phone.start()
+		}
+		drop()
+		isReport := false
+		c.net.SetStray(func(ids.Device) (time.Duration, bool) { return 3 * time.Second, isReport })
+		c.net.SetFate(func(_, _ ids.Device, _ link.Lane, message []byte) (time.Duration, bool) {
+			e := new(wire.Envelope)
+			c.must(wire.Unmarshal(message, e))
+			isReport = len(e.GetSubmit().GetTransactions()) > 0
+			return oneWay, false
+		})
+		c.must(phone.strand().FetchCopy())
+		time.Sleep(500 * time.Millisecond)
+		phone.killProcess()
+		c.net.SetStray(nil)
+		c.net.SetFate(healthy)
+		phone.start()
+		phone.eventually("it has a copy", phone.strand().HasCopy)
+		drop()
+		before := admin.strand().Status().Position
+		time.Sleep(5 * time.Second)
+		if admin.strand().Status().Position != before+1 {
+			c.Fatal("the report did not come after the drop")
+		}
+		if admin.op(roster.Grant(phone.id.String(), caps.MustParse("storage"))) == nil {
+			c.Error("a device with no copy was given storage")
+		}
 	})
 }

@@ -382,3 +382,20 @@ func TestABarredLeaderHandsOverToAnHeirThatComesLate(t *testing.T) {
 		phone.wantCount(strand.Fresh, 4)
 	})
 }
+
+func TestAnOlderSQLiteComparesNoHistoryThatANewerOneWrote(t *testing.T) {
+	run(t, 3, 0, func(c *cluster) {
+		founder := c.join("admin")
+		founder.install(level.TrialSQLite)
+		c.upgradeVoters(level.TrialSQLite, c.devices[1:3]...)
+		founder.awaitFresh(2)
+		c.isolate(founder)
+		founder.mustRecover(c.devices[:3]...)
+		c.devices[1].mustExec("UPDATE t SET n = 1000")
+		c.net.SetFate(healthy)
+		c.devices[1].isFrozen(1000)
+		founder.histories()
+		_, err := c.devices[0].strand().Histories(c.Context())
+		c.wantUpgrade("a comparison", err, "needs a program of level")
+	})
+}

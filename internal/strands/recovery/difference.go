@@ -12,15 +12,19 @@ import (
 
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/level"
 	"github.com/strandline/strandline/internal/basics/timing"
+	"github.com/strandline/strandline/internal/disk/pages"
 	"github.com/strandline/strandline/internal/disk/store"
 	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/replication/catchup"
 	"github.com/strandline/strandline/internal/replication/replica"
 	"github.com/strandline/strandline/internal/sql/engine"
+	"github.com/strandline/strandline/internal/sql/programs"
 	"github.com/strandline/strandline/internal/strands/arbiter"
 	"github.com/strandline/strandline/internal/trust/council"
+	"github.com/strandline/strandline/internal/trust/roster"
 )
 
 // History is one side of a fork, as an admin is shown it.
@@ -41,6 +45,8 @@ type History struct {
 type Comparer struct {
 	*arbiter.Arbiter
 	Replica *replica.Replica
+	// Level is this program's.
+	Level level.Level
 
 	comparing atomic.Bool
 }
@@ -94,7 +100,7 @@ func (c *Comparer) export(ctx context.Context, holders arbiter.Side, path string
 	if head, err := c.Replica.Head(); err == nil {
 		defer head.Release()
 		if head.History() == council.History(c.Voters.Voters()) && head.History() == council.History(holders.Voters) {
-			return head.Position, engine.Export(ctx, head, path)
+			return head.Position, c.exportReadable(ctx, head, path)
 		}
 	}
 	// A store of its own keeps the other history's pages away from the replica's.
@@ -117,7 +123,23 @@ func (c *Comparer) export(ctx context.Context, holders arbiter.Side, path string
 	}
 	head := fetched.Head()
 	defer head.Release()
-	return head.Mark().Position, engine.Export(ctx, head, path)
+	return head.Mark().Position, c.exportReadable(ctx, head, path)
+}
+
+// exportReadable refuses pages that a later SQLite wrote, since a choice would rest on what this one made of them.
+func (c *Comparer) exportReadable(ctx context.Context, state pages.Source, path string) error {
+	w, err := c.Replica.Pool.NewWriter(state) // a shared connection would remember pages that may be no replica's
+	if err != nil {
+		return err
+	}
+	defer w.Close()
+	if err := w.System(func(s programs.System) error {
+		r, err := roster.Load(s)
+		return cmp.Or(err, r.Readable(c.Level))
+	}); err != nil {
+		return err
+	}
+	return engine.Export(ctx, state, path)
 }
 
 // fetch copies the pages that some voters hold. It fails with no_quorum once that has long gained nothing.

@@ -218,6 +218,9 @@ func (h *histories) reportLosses() {
 		head, err := h.Replica.Head()
 		if err == nil {
 			defer head.Release()
+			err = head.Roster.Readable(h.Device.Level)
+		}
+		if err == nil {
 			err = h.copies.Report(ctx, head, head.Position)
 		}
 		if err != nil && ctx.Err() == nil {

@@ -59,7 +59,7 @@ func (s *Strand) DropCopy(ctx context.Context) error {
 
 // announceDrop commits that the device keeps no copy, while it still has one. From then on it can't be given storage.
 func (s *Strand) announceDrop(ctx context.Context) error {
-	err := s.pursue(ctx, timing.Patience, func(Receipt) []byte { return roster.KeepCopy(false) })
+	err := s.pursue(ctx, timing.Patience, func(Receipt) []byte { return roster.DropCopy() })
 	inDoubt := errors.Is(err, failure.UnknownOutcome)
 	if err == nil || inDoubt {
 		s.copyReport.noCopy.Store(new(true))
@@ -107,7 +107,7 @@ func (s *steward) reportCopy(ctx context.Context) error {
 	if reported := s.copyReport.noCopy.Load(); reported != nil && *reported == noCopy && !s.showsLateDrop() {
 		return nil
 	}
-	receipt, err := s.submitter.Submit(ctx, Request{Op: roster.KeepCopy(!noCopy), Harmless: true})
+	receipt, err := s.submitter.Submit(ctx, Request{Op: s.copyOp(noCopy), Harmless: true})
 	// An earlier release gave storage to devices with no copy. Their report is refused, and their status warns.
 	if err != nil && !errors.Is(err, failure.Invalid) {
 		return err
@@ -119,6 +119,18 @@ func (s *steward) reportCopy(ctx context.Context) error {
 		s.copyReport.keptAt.Store(receipt.Index)
 	}
 	return nil
+}
+
+// copyOp names the drops that the device knows of. If it has missed one, its replica will show that, and it reports again.
+func (s *steward) copyOp(noCopy bool) []byte {
+	if noCopy {
+		return roster.DropCopy()
+	}
+	var drops int64
+	if r := s.KnownState().Roster; r != nil {
+		drops = r.Devices[s.Device.Self].Drops
+	}
+	return roster.KeepCopy(drops)
 }
 
 // WholeRoster asks a voter for the present roster.

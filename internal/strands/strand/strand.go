@@ -137,7 +137,7 @@ func (s *Strand) assemble(l *local.Strand, d *Device) (_ *steward, err error) {
 	}
 	s.histories.arbiter, s.roles.enterOwn = s.histories.newArbiter(), s.histories.enterOwn
 	s.contact.Arbiter = s.histories.arbiter
-	s.histories.comparer = &recovery.Comparer{Arbiter: s.histories.arbiter, Replica: l.Replica}
+	s.histories.comparer = &recovery.Comparer{Arbiter: s.histories.arbiter, Replica: l.Replica, Level: l.Device.Level}
 	s.admission = &Admission{Strand: l, submitter: s.submitter, contact: s.contact, circle: s.circle}
 	s.admission.joiner = s.admission.newJoiner(d)
 	s.router = &Router{

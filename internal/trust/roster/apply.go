@@ -112,6 +112,8 @@ func (c *change) apply(m *rosterpb.Op) (result []byte, err error) {
 		return nil, c.retire(op.Retire)
 	case *rosterpb.Op_KeepCopy:
 		return nil, c.keepCopy(op.KeepCopy)
+	case *rosterpb.Op_DropCopy:
+		return nil, c.dropCopy()
 	case *rosterpb.Op_Remove:
 		return nil, c.remove(op.Remove)
 	case *rosterpb.Op_AddRelay:

@@ -168,14 +168,11 @@ func (c *change) meetRecovery(voters *wire.Council, cause *wire.Close) error {
 
 // isWhollyIn reports whether a recovery is shown to hold every commit of the history but new seats.
 // An only voter that is rolled back unnoticed uses indexes, terms and positions twice, but never a tenure's name.
-// So both are the same up to a position if one tenure committed it in both.
+// So both are the same up to a position if one tenure committed it in both. A recovery that names no position shows nothing.
 func (c *change) isWhollyIn(recovery *wire.Council, history uint64) (bool, error) {
 	last, adopted := c.History.LastCommit(recovery), recovery.GetAdoptedPosition()
 	if !council.Continues(recovery, history, last) {
 		return false, nil
-	}
-	if adopted == 0 { // an earlier release made it, and said no more
-		return true, nil
 	}
 	tenure, err := c.History.TenureAt(c.db, adopted)
 	return last.Position <= adopted && tenure == recovery.GetAdoptedTenure(), err

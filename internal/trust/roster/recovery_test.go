@@ -140,9 +140,21 @@ func TestOnlyARightFromBeforeARecoveryCountsForIt(t *testing.T) {
 
 // closeBy has the founder's device send a recovery by another from an index, in a history whose last commit is at another.
 func (w *world) closeBy(actor, admin string, from, lastCommit uint64) (wire.Ruling, error) {
+	return w.closeFrom(actor, admin, pointAt(from), pointAt(lastCommit))
+}
+
+func pointAt(index uint64) council.Point {
+	return council.Point{Index: index, Term: 1, Position: index, Tenure: 7}
+}
+
+func (w *world) closeFrom(actor, admin string, from, lastCommit council.Point) (wire.Ruling, error) {
 	first := council.New(0, 0, device("root"))
-	recovery := council.NewRecovery(key(admin), ids.Strand{}, first, first, council.Point{Index: from, Term: 1}, w.now)
-	history := History{Councils: []*wire.Council{first}, LastCommit: func(*wire.Council) council.Point { return council.Point{Index: lastCommit, Term: 1} }}
+	recovery := council.NewRecovery(key(admin), ids.Strand{}, first, first, from, w.now)
+	history := History{
+		Councils:   []*wire.Council{first},
+		LastCommit: func(*wire.Council) council.Point { return lastCommit },
+		TenureAt:   func(programs.System, uint64) (uint64, error) { return lastCommit.Tenure, nil },
+	}
 	before := w.roster()
 	err := w.writer.System(func(s programs.System) error {
 		_, err := before.Apply(s, Context{Actor: device(actor), History: history}, Close(recovery))
@@ -171,6 +183,16 @@ func TestACloseIsCheckedAtItsPlace(t *testing.T) {
 		if shut := w.roster().ShutTo(nil); ruling != c.ruling || !errors.Is(shut, c.shut) || (err == nil) != (shut != nil) {
 			t.Errorf("%s: it gave %v and %v, and a write %v", name, ruling, err, shut)
 		}
+	}
+}
+
+// An only voter that was rolled back may have used that index and term again, for another commit.
+func TestARecoveryThatNamesOnlyAnIndexAndTermFreezesTheHistory(t *testing.T) {
+	w := newWorld(t)
+	w.join("ada", "admin")
+	last := council.Point{Index: 100, Term: 1, Position: 90}
+	if ruling, err := w.closeFrom("root", "ada", council.Point{Index: 100, Term: 1}, last); ruling != wire.Ruling_RULING_FROZEN {
+		t.Errorf("the recovery gave %v and %v", ruling, err)
 	}
 }
 

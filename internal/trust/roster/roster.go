@@ -76,6 +76,8 @@ type Device struct {
 	Host    bool
 	// NoCopy says that the device keeps no copy of the strand, by its own last word.
 	NoCopy bool
+	// Drops counts the times that it has said so.
+	Drops int64 `json:",omitempty"`
 	// AddedBy is the member who invited it.
 	AddedBy string
 	Joined  time.Time

@@ -41,6 +41,7 @@ type Op struct {
 	//	*Op_SetAlias
 	//	*Op_Close
 	//	*Op_Retire
+	//	*Op_DropCopy
 	//	*Op_KeepCopy
 	Change        isOp_Change `protobuf_oneof:"change"`
 	Endorsement   []byte      `protobuf:"bytes,11,opt,name=endorsement,proto3" json:"endorsement,omitempty"` // with take_seat: the device's signature on the last recovery's council, if there is one
@@ -227,13 +228,22 @@ func (x *Op) GetRetire() *Retire {
 	return nil
 }
 
-func (x *Op) GetKeepCopy() bool {
+func (x *Op) GetDropCopy() bool {
+	if x != nil {
+		if x, ok := x.Change.(*Op_DropCopy); ok {
+			return x.DropCopy
+		}
+	}
+	return false
+}
+
+func (x *Op) GetKeepCopy() int64 {
 	if x != nil {
 		if x, ok := x.Change.(*Op_KeepCopy); ok {
 			return x.KeepCopy
 		}
 	}
-	return false
+	return 0
 }
 
 func (x *Op) GetEndorsement() []byte {
@@ -307,8 +317,12 @@ type Op_Retire struct {
 	Retire *Retire `protobuf:"bytes,50,opt,name=retire,proto3,oneof"`
 }
 
+type Op_DropCopy struct {
+	DropCopy bool `protobuf:"varint,51,opt,name=drop_copy,json=dropCopy,proto3,oneof"` // the actor keeps no copy of the strand
+}
+
 type Op_KeepCopy struct {
-	KeepCopy bool `protobuf:"varint,51,opt,name=keep_copy,json=keepCopy,proto3,oneof"` // whether the actor keeps a copy of the strand
+	KeepCopy int64 `protobuf:"varint,52,opt,name=keep_copy,json=keepCopy,proto3,oneof"` // it keeps one again, after that many drops
 }
 
 func (*Op_Invite) isOp_Change() {}
@@ -340,6 +354,8 @@ func (*Op_SetAlias) isOp_Change() {}
 func (*Op_Close) isOp_Change() {}
 
 func (*Op_Retire) isOp_Change() {}
+
+func (*Op_DropCopy) isOp_Change() {}
 
 func (*Op_KeepCopy) isOp_Change() {}
 
@@ -1127,7 +1143,7 @@ var File_roster_proto protoreflect.FileDescriptor
 
 const file_roster_proto_rawDesc = "" +
 	"\n" +
-	"\froster.proto\x12\x11strandline.roster\"\xd2\x05\n" +
+	"\froster.proto\x12\x11strandline.roster\"\xf1\x05\n" +
 	"\x02Op\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x123\n" +
 	"\x06invite\x18\x02 \x01(\v2\x19.strandline.roster.InviteH\x00R\x06invite\x12\x18\n" +
@@ -1147,7 +1163,8 @@ const file_roster_proto_rawDesc = "" +
 	"\tset_alias\x18( \x01(\tH\x00R\bsetAlias\x12\x16\n" +
 	"\x05close\x18F \x01(\fH\x00R\x05close\x123\n" +
 	"\x06retire\x182 \x01(\v2\x19.strandline.roster.RetireH\x00R\x06retire\x12\x1d\n" +
-	"\tkeep_copy\x183 \x01(\bH\x00R\bkeepCopy\x12 \n" +
+	"\tdrop_copy\x183 \x01(\bH\x00R\bdropCopy\x12\x1d\n" +
+	"\tkeep_copy\x184 \x01(\x03H\x00R\bkeepCopy\x12 \n" +
 	"\vendorsement\x18\v \x01(\fR\vendorsementB\b\n" +
 	"\x06change\"\x8d\x01\n" +
 	"\x06Invite\x12\x10\n" +
@@ -1290,6 +1307,7 @@ func file_roster_proto_init() {
 		(*Op_SetAlias)(nil),
 		(*Op_Close)(nil),
 		(*Op_Retire)(nil),
+		(*Op_DropCopy)(nil),
 		(*Op_KeepCopy)(nil),
 	}
 	type x struct{}
