@@ -32,7 +32,7 @@ func (c *conn) permit(s *sqltext.Shape) error {
 	switch {
 	case !held.Has(caps.Read):
 		return forbidden("running SQL needs the read capability")
-	case s.Class == sqltext.ClassQuery:
+	case s.Class == sqltext.ClassQuery, s.Optimizes(): // planOptimize has judged that
 		return nil
 	case c.readOnly:
 		f := failure.New(failure.SQL, "this transaction is read-only")

@@ -20,8 +20,7 @@ const databaseName = "strand"
 
 // Settings of every connection. The journal is needed for savepoints, and secure_delete keeps deleted rows
 // out of the pages that later members fetch. So does any analysis_limit, with which ANALYZE stores no sample rows.
-const commonSettings = `PRAGMA journal_mode=TRUNCATE; PRAGMA synchronous=OFF; PRAGMA secure_delete=ON; PRAGMA temp_store=FILE;
-	PRAGMA analysis_limit=2147483647;`
+const commonSettings = `PRAGMA journal_mode=TRUNCATE; PRAGMA synchronous=OFF; PRAGMA secure_delete=ON; PRAGMA temp_store=FILE;` + wholeAnalysis
 
 // maxKeptMemory is the most that a connection may hold between transactions. A module never gives memory back,
 // so one that has grown past this is replaced.

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"reflect"
 	"slices"
 	"strings"
@@ -43,6 +44,9 @@ func (c *conn) setForeignKeys(on bool) error {
 
 // changeSchema runs a statement of classSchema.
 func (c *conn) changeSchema(p *prepared, args []byte) error {
+	if p.Optimizes() {
+		return cmp.Or(c.execute(p, args, &c.out), c.optimize(p))
+	}
 	if p.Pragma != "" {
 		// Switching defer_foreign_keys off makes SQLite forget the violations that it has counted.
 		c.checkForeignKeys = c.checkForeignKeys || p.Pragma == "defer_foreign_keys"

@@ -33,6 +33,7 @@ type prepared struct {
 	setsRowID     bool      // an UPDATE of the hidden row id
 	inexact       bool      // it calls a function whose last bit depends on the processor
 	searchTable   string    // the FTS5 table that it creates
+	analyses      string    // the script that PRAGMA optimize stands for
 	target        *table    // of an INSERT, once it has been looked up
 	scanned       []string  // see tablesScanned
 	cures         []suspect // what it takes out of quarantine

@@ -184,6 +184,9 @@ func (c *conn) interpret(p *prepared) error {
 		p.Class, p.Temporary, p.Verb, p.text = sqltext.ClassSchema, false, "", sqltext.NoStatement
 		return nil
 	}
+	if p.Optimizes() {
+		return c.planOptimize(p)
+	}
 	if !c.world.env.Caps.Has(caps.Schema) {
 		if idle, err := c.changesNothing(&p.Definition); idle || err != nil {
 			p.Class, p.text = sqltext.ClassQuery, sqltext.NoStatement
@@ -201,6 +204,8 @@ func (c *conn) admit(s *sqltext.Shape) error {
 	case err != nil || s.Class == sqltext.ClassQuery:
 	case s.Temporary:
 		c.spoiled, c.hasTemporary = true, true
+	case s.Optimizes(): // which earns no more time
+		c.spoiled, c.schemaChanged = true, true
 	case s.Class == sqltext.ClassSchema || c.foreignKeysOff:
 		c.startSchemaWork()
 	}

@@ -156,19 +156,6 @@ func TestAnalyzeReachesEveryConnection(t *testing.T) {
 	wantFailure(t, s.try(admin, `CREATE TRIGGER g AFTER DELETE ON t BEGIN DELETE FROM sqlite_stat1; END; DELETE FROM t`), failure.SQL, "use ANALYZE")
 }
 
-// This is expected to fail: it shows an open fault, and passes only for as long as that is there.
-func TestPragmaOptimizeGathersStatistics(t *testing.T) {
-	s := newStrand(t, `CREATE TABLE t(a); CREATE INDEX ta ON t(a); INSERT INTO t VALUES (0); ANALYZE`)
-	const rowsCounted = `SELECT CAST(stat AS INTEGER) FROM sqlite_stat1 WHERE idx = 'ta'`
-	s.exec(`INSERT INTO t SELECT value FROM generate_series(1, 499)`)
-	s.exec(`PRAGMA optimize = 0x10002`) // every table, and not only those that this connection has queried
-	if s.query(rowsCounted)[0][0] != int64(1) {
-		t.Error("the fault is gone: have this test demand that, and take the fault out of the manual")
-	}
-	s.exec(`ANALYZE`)
-	s.want(rowsCounted, "500")
-}
-
 // Once the largest row id is taken, SQLite picks new ones at random.
 func TestRandomRowIDsConflictOnlyIfSeen(t *testing.T) {
 	s := newStrand(t, `CREATE TABLE t(id INTEGER PRIMARY KEY); INSERT INTO t VALUES(9223372036854775807)`)

@@ -8,6 +8,9 @@ import (
 
 func (s *Shape) Replaces() bool { return strings.HasSuffix(s.Override, "REPLACE") }
 
+// Optimizes reports whether the statement is PRAGMA optimize.
+func (s *Shape) Optimizes() bool { return s.Pragma == "optimize" && !s.Explain }
+
 // class groups statements by the authority that they need.
 type class uint8
 
@@ -62,7 +65,7 @@ func ShapeOf(sql string) Shape {
 		s.Class, s.Analyze = ClassSchema, t.Is("analyze")
 	case t.Is("pragma"):
 		s.Pragma, s.Value, s.HasValue = l.pragma()
-		if s.HasValue && Pragmas[s.Pragma] == PragmaSettable {
+		if s.Optimizes() || (s.HasValue && Pragmas[s.Pragma] == PragmaSettable) {
 			s.Class = ClassSchema
 		}
 	}
