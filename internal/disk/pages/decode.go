@@ -60,7 +60,7 @@ func (d *Decoder) Changes(sum Checksum) (c Changes, after Checksum, err error) {
 	defer unpacked.recycle()
 	after, err = d.each(sum, &unpacked, func(n uint32, page *Page) error {
 		if *page == zero {
-			recycle(page)
+			Recycle(page)
 			page = Blank
 		}
 		c.Pages[n] = page
@@ -75,7 +75,7 @@ func (d *Decoder) Changes(sum Checksum) (c Changes, after Checksum, err error) {
 // Stream lends write one page after another. It needs little memory of its own, however many there are.
 func (d *Decoder) Stream(sum Checksum, scratch Scratch, write func(n uint32, page *Page) error) (Checksum, error) {
 	return d.each(sum, scratch, func(n uint32, page *Page) error {
-		defer recycle(page)
+		defer Recycle(page)
 		return write(n, page)
 	})
 }
@@ -256,7 +256,7 @@ func (r *deltaReader) pageList(baseCount uint32) (count uint32, numbers []uint32
 
 // page reads the spelling of page i.
 func (r *deltaReader) page(old *neededPages, i int) *Page {
-	page := pagePool.Get().(*Page) // every byte is written, or the delta fails
+	page := New() // every byte is written, or the delta fails
 	displacement := 0
 	for at := 0; at < Size && r.err == nil; {
 		literal := int(r.number(int64(Size - at)))

@@ -3,7 +3,6 @@ package pages
 import (
 	"errors"
 	"slices"
-	"sync"
 )
 
 // A delta lists the changed pages, then spells each as literals and copies. The old versions of the listed pages
@@ -40,14 +39,6 @@ var (
 	zeroHash = Hash(&zero)
 )
 
-var pagePool = sync.Pool{New: func() any { return new(Page) }}
-
-func recycle(page *Page) {
-	if page != Blank {
-		pagePool.Put(page)
-	}
-}
-
 // oldPages is a delta's address space: page i of its list starts at address i*Size.
 type oldPages []*Page
 
@@ -68,7 +59,7 @@ func (c *copies) Read(n uint32, dst *Page) error {
 
 // Append implements [Scratch].
 func (c *copies) Append(page *Page) error {
-	kept := pagePool.Get().(*Page)
+	kept := New()
 	*kept, *c = *page, append(*c, kept)
 	return nil
 }
@@ -81,7 +72,7 @@ func (c *copies) load(base Source, n uint32) (*Page, error) {
 	if page := Borrow(base, n); page != nil {
 		return page, nil
 	}
-	page := pagePool.Get().(*Page)
+	page := New()
 	*c = append(*c, page)
 	return page, base.Read(n, page)
 }
@@ -89,7 +80,7 @@ func (c *copies) load(base Source, n uint32) (*Page, error) {
 // recycleFrom gives up the pages that were read since there were so many.
 func (c *copies) recycleFrom(count int) {
 	for _, page := range (*c)[count:] {
-		pagePool.Put(page)
+		Recycle(page)
 	}
 	*c = slices.Delete(*c, count, len(*c))
 }

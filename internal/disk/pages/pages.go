@@ -60,13 +60,13 @@ func (c *Changes) Absorb(later Changes) {
 		for n, page := range c.Pages {
 			if n >= later.Count {
 				delete(c.Pages, n)
-				recycle(page)
+				Recycle(page)
 			}
 		}
 	}
 	for n, page := range later.Pages {
 		if old := c.Pages[n]; old != nil {
-			recycle(old)
+			Recycle(old)
 		}
 		c.Pages[n] = page
 	}
