@@ -239,9 +239,12 @@ func (s *Strand) diagnose(status Status, err error, woken bool) Finding {
 		f.Severity, f.Summary = Healthy, fmt.Sprintf("A majority answers, and this device is up to date at position %d.", status.Position)
 	case status.State == Removed:
 		f.Summary, f.Advice = "This device is no longer a member.", "To come back, ask an admin for a new invitation."
+	case errors.Is(err, ErrCatchingUp) && status.CatchUp != nil && status.CatchUp.WaitingForWiFi:
+		f.Severity, f.Summary = Warning, "A majority answers, but this device is waiting for Wi-Fi to finish copying the data."
+		f.Advice = "Move it to a network that isn't metered. One-shot writes and remote reads work meanwhile."
 	case errors.Is(err, ErrCatchingUp):
 		f.Severity, f.Summary = Warning, "A majority answers, but this device is still copying the data."
-		f.Advice = "Wait, on a network that isn't metered. One-shot writes and remote reads work meanwhile."
+		f.Advice = "Wait. One-shot writes and remote reads work meanwhile."
 	case errors.Is(err, ErrUpgradeRequired):
 		f.Summary, f.Advice = sentence(err.Error()), "Finish the upgrade."+s.meanwhile()
 	case !errors.Is(err, ErrNoQuorum):

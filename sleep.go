@@ -8,6 +8,7 @@ import (
 	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/device/node"
+	"github.com/strandline/strandline/internal/roles/follow"
 )
 
 // Suspend closes every socket and stops every timer until Resume. Stale reads and Queue keep working.
@@ -34,7 +35,7 @@ func (n *Node) adjustSleep(change func()) {
 }
 
 // SyncOnce settles every outbox and brings every replica up to date, or does what it can before ctx ends.
-// A suspended node wakes for the call.
+// A suspended node wakes for the call. A copy that waits for a network that isn't metered makes it fail at once, with [ErrCatchingUp].
 func (n *Node) SyncOnce(ctx context.Context) error {
 	n.adjustSleep(func() { n.syncing++ })
 	defer n.adjustSleep(func() { n.syncing-- })
@@ -57,7 +58,7 @@ func (s *Strand) sync(ctx context.Context) error {
 	}
 	for {
 		err := s.confirm(ctx, options{})
-		if !errors.Is(err, ErrCatchingUp) {
+		if !errors.Is(err, ErrCatchingUp) || errors.Is(err, follow.ErrMetered) {
 			return err
 		}
 		if !task.Sleep(ctx, timing.Progress) {

@@ -69,13 +69,18 @@ type Progress struct {
 	DirectBytes int64 `json:"direct_bytes,omitempty"`
 	// Left estimates the time to go. It is 0 when unknown.
 	Left time.Duration `json:"left_ns,omitempty"`
+	// WaitingForWiFi says that the copy has paused until the device is on a network that isn't metered.
+	WaitingForWiFi bool `json:"waiting_for_wifi,omitempty"`
 }
 
 func progressOf(p *catchup.Progress) *Progress {
 	if p == nil {
 		return nil
 	}
-	return &Progress{DoneBytes: int64(p.Done), TotalBytes: int64(p.Total), PeerBytes: int64(p.FromPeers), DirectBytes: int64(p.Direct), Left: p.Left}
+	return &Progress{
+		DoneBytes: int64(p.Done), TotalBytes: int64(p.Total), PeerBytes: int64(p.FromPeers), DirectBytes: int64(p.Direct),
+		Left: p.Left, WaitingForWiFi: p.Metered,
+	}
 }
 
 // reachTime is how long Status waits to hear who leads.

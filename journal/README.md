@@ -64,6 +64,7 @@ An entry is true of its day. [The manual](../README.md#manual) describes the pro
 - [What a feed costs](feed.md)
 - [Catching up](catch-up.md)
 - [The storm](storm.md)
+- [Copies that stood still, or stayed slow](slow-copies.md)
 - [Giving space back](free-space.md)
 - [Keeping one member from filling a strand](shares.md)
 - [A strand that fills its hosts](full-hosts.md)

@@ -13,7 +13,6 @@ Models saw each of these once, or found it by reading. They are where to look ne
 - A voter with room for one copy that catches up on a rewrite by the log can fill its disk to the last byte. Its checkpoints then fail, and [so does `recover`](bugs/stuck-voter-cannot-recover.md). That was 6 runs of 9.
 - A voter that was emptied within a second of joining an idle strand stayed out for over 60 s.
 - In one run of three, [an emptied host](bugs/restored-host-misses-strands.md) of 400 idle strands had only 380 after a minute: `limited` may drop tickets.
-- A first copy can make no progress for 100 to 240 s or more on a link that slows to 10 kbit/s, or on a steady 32 kbit/s with a 30 kB buffer. It does so in some runs only, and in 9df918d too. At 256 kbit/s it was ready in 60 s. Replies to an abandoned attempt probably keep the link full, so that the next ones time out too. [The cap on a donor's silence](bugs/copy-stalls-after-freeze.md) may make the first timeout likelier: 3 runs of 4 stalled with it and 1 of 4 before, which is too few to say.
 
 ## Not traced
 

@@ -187,6 +187,17 @@ func TestAMeteredNetworkHoldsBackTheCopyButNotPayments(t *testing.T) {
 	if phone.WaitReady(1500, nil) == nil {
 		t.Fatal("9 MB was copied over a metered network")
 	}
+	for began := time.Now(); !strings.Contains(must(phone.StatusJSON()), `"waiting_for_wifi":true`); time.Sleep(50 * time.Millisecond) {
+		if time.Since(began) > patience*time.Millisecond {
+			t.Fatal("the status doesn't say why:", must(phone.StatusJSON()))
+		}
+	}
+	began := time.Now()
+	for _, err := range []error{node.SyncOnce(patience), errOf(phone.Query(sql("SELECT 1"), mobile.ReadStale))} {
+		if err == nil || !strings.Contains(err.Error(), "waiting for Wi-Fi") || time.Since(began) > patience*time.Millisecond/2 {
+			t.Errorf("after %v: %v", time.Since(began), err)
+		}
+	}
 
 	node.NetworkChanged(false)
 	check(phone.WaitReady(patience, nil))

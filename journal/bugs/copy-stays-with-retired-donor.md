@@ -6,6 +6,8 @@ A model found it in catch-up, tracing a slow copy in `strandlab faults` (seed 44
 
 **Cause.** A transfer left its donor only for silence or a refusal, and a former voter gives neither.
 
-**Still open. A fix was built, and undone.** Every 5 s a transfer probed the voters, and left a donor that was no longer one of them. The same run then moved after 5 s, and was done in 48. But [other copies became slower, or stood still](copy-leaves-good-donor.md). A sound fix would compare donors' speeds all along, whether they have retired or not.
+**A first fix was built, and undone.** Every 5 s a transfer probed the voters, and left a donor that was no longer one of them. The same run then moved after 5 s, and was done in 48. But [other copies became slower, or stood still](copy-leaves-good-donor.md). A sound fix would compare donors' speeds all along, whether they have retired or not.
 
-**Test.** `TestAFirstCopyLeavesASlowDonorThatHasGivenUpItsStorage` is expected to fail. It finished in time with that fix.
+**Fix.** A long transfer now [races other voters against its donor](../slow-copies.md).
+
+**Test.** `TestAFirstCopyLeavesASlowDonorThatHasGivenUpItsStorage`.

@@ -11,7 +11,6 @@ import (
 	"github.com/strandline/strandline/internal/network/link"
 )
 
-// This is expected to fail: it shows an open fault, and passes only for as long as that is there.
 // The newcomer is not used meanwhile, so nothing but its copy can make it hear of the new voter.
 func TestAFirstCopyLeavesASlowDonorThatHasGivenUpItsStorage(t *testing.T) {
 	for _, can := range []string{"write", "write,storage"} {
@@ -42,9 +41,7 @@ func TestAFirstCopyLeavesASlowDonorThatHasGivenUpItsStorage(t *testing.T) {
 
 				ctx, cancel := context.WithTimeout(c.Context(), 20*time.Second)
 				defer cancel()
-				if s.WaitReady(ctx) == nil {
-					t.Error(faultIsGone)
-				}
+				c.must(s.WaitReady(ctx))
 			})
 		})
 	}

@@ -3,6 +3,7 @@ package packetnet
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"math/rand/v2"
 	"net/netip"
@@ -32,6 +33,8 @@ type Link struct {
 	Loss, Duplicate float64
 	// Up and Down cap the bytes a second that the host sends and receives. Zero is no cap.
 	Up, Down int
+	// Buffer is how much each cap queues before it drops packets. The default is a home router's.
+	Buffer time.Duration
 	// PacketCost is how long each of the host's sockets takes to handle one packet.
 	PacketCost time.Duration
 }
@@ -139,7 +142,7 @@ func (h *host) queue(free *time.Time, rate int, now time.Time, size int) (wait t
 	if rate == 0 {
 		return 0, true
 	}
-	if wait = max(free.Sub(now), 0); wait > bufferTime {
+	if wait = max(free.Sub(now), 0); wait > cmp.Or(h.Buffer, bufferTime) {
 		h.Overflows++
 		return 0, false
 	}

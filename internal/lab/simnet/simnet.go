@@ -231,6 +231,9 @@ func (p *port) deliver(name pipeName, message []byte) {
 	}
 }
 
+// BulkFrom counts nothing: it is for following a message on its way, and here each comes whole.
+func (p *port) BulkFrom(ids.Device) int64 { return 0 }
+
 func (p *port) Spread(ids.Device, int) {}
 
 // StandAside has nothing to do, since only one copy of a device is connected at a time.

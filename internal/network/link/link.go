@@ -144,6 +144,8 @@ type Network interface {
 	Delay(peer ids.Device) time.Duration
 	// Heard returns when a packet last came from a peer, or the zero time.
 	Heard(peer ids.Device) time.Time
+	// BulkFrom counts the bytes that have come from a peer in the Bulk lane, those of unfinished messages included.
+	BulkFrom(peer ids.Device) int64
 	// Level returns this device's own level, or the one in the handshake of the session by which a peer was last heard.
 	Level(device ids.Device) level.Level
 	// Spread moves a relayed session with a server to one of that server's relays, by number. Devices that are given

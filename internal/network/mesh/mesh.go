@@ -190,6 +190,11 @@ func (m *Mesh) Heard(device ids.Device) time.Time {
 	return aboutPeer(m, device, func(p *peer) time.Time { return p.heardAt })
 }
 
+// BulkFrom implements [link.Network].
+func (m *Mesh) BulkFrom(device ids.Device) int64 {
+	return aboutPeer(m, device, func(p *peer) int64 { return p.bulkBytes })
+}
+
 // Path implements [link.Network].
 func (m *Mesh) Path(device ids.Device) link.Path {
 	m.mu.Lock()

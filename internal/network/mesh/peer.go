@@ -57,6 +57,8 @@ type peer struct {
 
 	heardAt, usedAt time.Time
 	renewAfter      time.Time
+	// bulkBytes counts those of the Bulk channel's packets that have come.
+	bulkBytes int64
 	// punches counts those that have failed in a row.
 	punches    int
 	punchAfter time.Time

@@ -129,6 +129,9 @@ func (c *circuit) receive(now time.Time, from route, packet []byte) {
 		p.use(c)
 	}
 	c.confirmed = true
+	if session.Channel(packet[0]) == session.Bulk {
+		p.bulkBytes += int64(len(packet))
+	}
 	if a.Acknowledged {
 		p.mesh.relays.Retries.Earn()
 		p.mesh.relays.LateRetries.Earn()

@@ -50,7 +50,9 @@ type Options struct {
 	Referred func([]ids.Device)
 	// Spread, which may be nil, is told which of a donor's relays to use, by number. It must not block.
 	Spread func(donor ids.Device, way int)
-	// Failed, which may be nil, is called when a storage member has failed, since Trusted may then be out of date.
+	// Arrived, which may be nil, counts the bytes that have come from a donor, those of unfinished replies included.
+	Arrived func(donor ids.Device) int64
+	// Failed, which may be nil, is called when a storage member has failed or is slow, since Trusted may then be out of date.
 	Failed func()
 	// Lag, which may be nil, is how long storage members have lately taken to answer anything.
 	Lag func() time.Duration
@@ -76,6 +78,9 @@ func (o *Options) complete() {
 	if o.Referred == nil {
 		o.Referred = func([]ids.Device) {}
 	}
+	if o.Arrived == nil {
+		o.Arrived = func(ids.Device) int64 { return 0 }
+	}
 	if o.Failed == nil {
 		o.Failed = func() {}
 	}
@@ -94,6 +99,7 @@ func Fetch(ctx context.Context, p *store.Pages, o Options) (store.Mark, error) {
 	o.complete()
 	f := &fetch{Options: o, pages: p, meter: meter{report: o.Progress}, patience: firstPatience, records: map[ids.Device]*record{}}
 	f.staging.turns = make(chan struct{}, maxUnpacking)
+	f.scout = newScout(f)
 	problem := errNoDonor
 	for {
 		if f.Await != nil {
@@ -124,6 +130,7 @@ type fetch struct {
 	pages     *store.Pages
 	staging   staging
 	meter     meter
+	scout     *scout
 	remaining int // the last estimate, in pages
 	patience  time.Duration
 	fruitful  bool // the latest attempt got more than an offer
@@ -132,7 +139,7 @@ type fetch struct {
 	way       way
 	helped    bool // by a peer, when the latest attempt began
 
-	// incumbent is the storage member that was sending until it fell silent. This device's own link may be at fault,
+	// incumbent is the storage member that has proved fastest, or was sending until it fell silent. This device's own link may be at fault,
 	// so it is asked first, and for the same state: on a busy strand a newer one undoes much of the work.
 	incumbent  ids.Device
 	unfinished *transfer
@@ -160,7 +167,13 @@ func (f *fetch) attempt(ctx context.Context) (err error) {
 		f.partial = nil
 	}
 	f.incumbent = ids.Device{}
-	if err = f.take(ctx, anchor, offer); errors.Is(err, pages.ErrHeavy) {
+	err = f.take(ctx, anchor, offer)
+	f.scout.rest()
+	if faster, ok := errors.AsType[fasterError](err); ok {
+		f.incumbent, f.partial = faster.donor, nil
+		return f.attempt(ctx)
+	}
+	if errors.Is(err, pages.ErrHeavy) {
 		// The log may have brought the replica past this offer, so the pages need another.
 		f.way, f.AtLeast, f.unfinished, f.partial = byPages, max(f.AtLeast, f.applied()+1), nil, nil
 		return f.attempt(ctx)

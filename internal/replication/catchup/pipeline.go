@@ -16,8 +16,10 @@ type source struct {
 	device ids.Device
 	peer   bool // untrusted
 	credit
-	// heard is when it last answered, or was asked something after it had answered everything.
+	// heard is when it last sent anything, or was asked something after it had answered everything.
 	heard time.Time
+	// inflow is what it has sent since its last reply, or since it was so asked.
+	inflow inflow
 	// arrived counts the pages that it has not been told of.
 	arrived int
 }
@@ -25,25 +27,7 @@ type source struct {
 // sourceFor starts on a storage member that has made an offer.
 func (f *fetch) sourceFor(anchor ids.Device) *source {
 	r := f.recordOf(anchor)
-	return &source{device: anchor, credit: credit{size: cmp.Or(r.credit, firstCredit), opening: r.opening}}
-}
-
-// checkSilence returns an error once a storage member has sent nothing for too long. The network resends what is lost,
-// so no single request is timed: one that has no answer is asked again in the next attempt.
-func (f *fetch) checkSilence(s *source, now time.Time) error {
-	patience := f.patience
-	if s.latest > 0 {
-		patience = f.patience/2 + min(max(s.latest-askAhead, s.fastest), maxPatience) // a round trip may span a freeze of this process
-	}
-	if s.inFlight == 0 || now.Sub(s.heard) < patience {
-		return nil
-	}
-	credit := s.size
-	if s.latest == 0 {
-		credit = max(min(credit, firstCredit)/4, minCredit) // the link may only be very slow
-	}
-	f.recordOf(s.device).credit = credit
-	return &donorError{donor: s.device, err: context.DeadlineExceeded}
+	return &source{device: anchor, credit: credit{size: cmp.Or(r.credit, firstCredit), opening: r.opening}, inflow: f.inflowFrom(anchor)}
 }
 
 // pipeline runs exchanges with results of type T on their own goroutines, within their sources' credit.
@@ -69,7 +53,7 @@ func newPipeline[T any](f *fetch) pipeline[T] {
 
 func (p *pipeline[T]) start(ctx context.Context, s *source, weight int, exchange func(asker) (T, error)) {
 	if s.inFlight == 0 {
-		s.heard = time.Now()
+		s.heard, s.inflow = time.Now(), p.inflowFrom(s.device)
 	}
 	s.inFlight += weight
 	o, patience := outcome[T]{from: s, weight: weight, ahead: s.inFlight}, forever
@@ -91,13 +75,14 @@ func (p *pipeline[T]) start(ctx context.Context, s *source, weight int, exchange
 	}()
 }
 
-// await passes on the next outcome, or returns nil when it is time to look around. It fails if the anchor is silent.
+// await passes on the next outcome, or returns nil when it is time to look around.
+// It fails if the anchor is silent, or another has proved faster.
 func (p *pipeline[T]) await(ctx context.Context, anchor *source, tick <-chan time.Time, settle func(outcome[T]) error) error {
 	select {
 	case o := <-p.outcomes:
 		return settle(o)
 	case now := <-tick:
-		return p.checkSilence(anchor, now)
+		return cmp.Or(p.checkSilence(anchor, now), p.scout.look(ctx, anchor, now))
 	case <-ctx.Done():
 		return ctx.Err()
 	}
@@ -127,7 +112,8 @@ func (p *pipeline[T]) landed(o outcome[T]) {
 	if o.err == nil {
 		s.answered(o.weight, o.ahead, o.roundTrip)
 		s.arrived += o.weight
-		if s.heard = time.Now(); !s.peer {
+		s.heard, s.inflow = time.Now(), p.inflowFrom(s.device)
+		if !s.peer {
 			p.proved(s.device)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 func TestAReplyThatWaitedOutAFreezeDoesNotExcuseAsLongASilence(t *testing.T) {
 	for _, earlier := range []time.Duration{60 * time.Millisecond, time.Hour} {
 		f := &fetch{patience: firstPatience, records: map[ids.Device]*record{}}
+		f.complete()
 		s := f.sourceFor(ids.Device{1})
 		s.inFlight, s.heard = firstCredit, time.Now()
 		s.answered(4, firstCredit, earlier)

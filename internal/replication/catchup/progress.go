@@ -22,6 +22,8 @@ type Progress struct {
 	Problem string
 	// NoRoom is set while the reason is that this device can't hold the strand.
 	NoRoom error
+	// Metered says that the copy has paused until the device is on a network that isn't metered. The caller fills it in.
+	Metered bool
 }
 
 const (
@@ -38,6 +40,7 @@ type meter struct {
 	doneReported int
 	// The recent rate is pages over seconds. Both fade.
 	pages, seconds float64
+	left           time.Duration // as last reported
 }
 
 // moving reports, now and then, that the transfer is under way, and at once that it is complete.
@@ -56,6 +59,7 @@ func (m *meter) moving(remaining int, now time.Time) {
 	if m.pages >= 1 {
 		p.Left = time.Duration(min(float64(remaining)*m.seconds/m.pages, 1e9) * float64(time.Second))
 	}
+	m.left = p.Left
 	m.report(p)
 }
 

@@ -57,18 +57,21 @@ func (e *donorError) timedOut() bool { return errors.Is(e.err, context.DeadlineE
 
 // call makes one request, and turns a refusal into an error. It may be used from any goroutine.
 func (f *fetch) call(ctx context.Context, donor ids.Device, request *catchuppb.Request, patience time.Duration) (*catchuppb.Reply, *donorError) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := f.whileFlowing(ctx, donor, patience)
 	defer cancel()
 	encoded, err := proto.Marshal(request)
 	if err == nil {
 		encoded, err = f.Call(ctx, donor, laneOf(request), encoded)
 	}
 	if err != nil {
-		if ctx.Err() != nil {
+		if errors.Is(context.Cause(ctx), context.DeadlineExceeded) {
+			err = context.DeadlineExceeded
+		} else if ctx.Err() != nil {
 			err = ctx.Err()
 		}
 		return nil, &donorError{donor: donor, err: err}
 	}
+	f.scout.count(donor, len(encoded))
 	reply := new(catchuppb.Reply)
 	if proto.Unmarshal(encoded, reply) != nil {
 		return nil, &donorError{donor: donor, err: errBadReply}

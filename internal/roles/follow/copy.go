@@ -31,13 +31,35 @@ type Copier struct {
 	*local.Strand
 	doze     *feed.Doze
 	progress atomic.Pointer[catchup.Progress]
+	// allowance is that of the copy that is running, or nil.
+	allowance atomic.Pointer[allowance]
 }
 
 // NewCopier returns an idle Copier, which dozes when the strand's Feed would.
 func NewCopier(f *Feed) *Copier { return &Copier{Strand: f.strand, doze: &f.doze} }
 
 // Progress describes the copy that is running, or is nil.
-func (c *Copier) Progress() *catchup.Progress { return c.progress.Load() }
+func (c *Copier) Progress() *catchup.Progress {
+	p := c.progress.Load()
+	if p == nil || c.Paused() == nil {
+		return p
+	}
+	paused := *p
+	paused.Metered, paused.Waiting, paused.Problem, paused.Left = true, true, ErrMetered.Error(), 0
+	return &paused
+}
+
+// ErrMetered says that a copy has fetched all that it may on a metered network.
+var ErrMetered = failure.New(failure.CatchingUp, "this device is waiting for Wi-Fi, or any network that isn't metered, to finish copying the strand; "+
+	"until then, read remotely")
+
+// Paused returns [ErrMetered] while that holds, and otherwise nil.
+func (c *Copier) Paused() error {
+	if a := c.allowance.Load(); a != nil && a.isSpent() && c.Device.Metered.Load() {
+		return ErrMetered
+	}
+	return nil
+}
 
 // FromVoters brings the replica up to a voter's, and at least to a log index, by pages or by the log.
 // Meanwhile it stays readable.
@@ -173,6 +195,17 @@ func (c *Copier) lowestAcceptable() uint64 {
 func (c *Copier) fetch(ctx context.Context, o catchup.Options) error {
 	var direct, all atomic.Int64 // bytes of replies
 	metered := openAllowance(c.Strand)
+	c.allowance.Store(metered)
+	defer c.allowance.Store(nil)
+	awaitNetwork := func(ctx context.Context) error {
+		return c.Device.NetworkChanged.Until(ctx, func() bool { return !c.Device.Suspended.Load() && c.Paused() == nil })
+	}
+	awaitNeed := o.Await
+	o.Await = func(ctx context.Context) { // or each attempt would time out, and probe the voters
+		if awaitNetwork(ctx) == nil && awaitNeed != nil {
+			awaitNeed(ctx)
+		}
+	}
 	peers := &peerDonors{strand: c.Strand}
 	callOwn := sync.OnceFunc(func() { peers.consider(ctx, peers.otherOwnDevices()) })
 	o.Untrusted, o.Referred = peers.list, func(devices []ids.Device) { peers.consider(ctx, devices) }
@@ -182,7 +215,7 @@ func (c *Copier) fetch(ctx context.Context, o catchup.Options) error {
 			callOwn()
 		}
 	}
-	o.Reserve, o.Spread = c.reserveCopy, c.Device.Network.Spread
+	o.Reserve, o.Spread, o.Arrived = c.reserveCopy, c.Device.Network.Spread, c.Device.Network.BulkFrom
 	turns := semaphore.NewWeighted(meteredCalls)
 	o.Call = func(ctx context.Context, peer ids.Device, lane link.Lane, request []byte) ([]byte, error) {
 		if c.Device.Metered.Load() {
@@ -191,10 +224,7 @@ func (c *Copier) fetch(ctx context.Context, o catchup.Options) error {
 			}
 			defer turns.Release(1)
 		}
-		err := c.Device.NetworkChanged.Until(ctx, func() bool {
-			return !c.Device.Suspended.Load() && (!c.Device.Metered.Load() || !metered.isSpent())
-		})
-		if err != nil {
+		if err := awaitNetwork(ctx); err != nil {
 			return nil, err
 		}
 		reply, err := c.Call(ctx, peer, lane, &wire.Call{Request: &wire.Call_Pages{Pages: request}, History: c.History()})

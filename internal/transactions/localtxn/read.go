@@ -1,7 +1,9 @@
 package localtxn
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"sync/atomic"
 	"time"
 
@@ -183,6 +185,9 @@ func (r *Reader) Show(ctx context.Context, level txn.Level) (replica.Snapshot, e
 	if err != nil && ctx.Err() != nil { // the disk may only have needed longer than the caller had
 		err = context.Cause(ctx)
 	}
+	if errors.Is(err, replica.ErrCopying) {
+		err = cmp.Or(r.copier.Paused(), err)
+	}
 	return snapshot, err
 }
 
@@ -263,7 +268,7 @@ func (r *Reader) WaitApplied(ctx context.Context, index uint64) error {
 		if state.Usable() && state.Index >= index {
 			return nil
 		}
-		if err := r.Outgrown(); err != nil {
+		if err := cmp.Or(r.Outgrown(), r.copier.Paused()); err != nil {
 			return err
 		}
 		r.feed.Need(index)
@@ -280,7 +285,7 @@ func (r *Reader) WaitApplied(ctx context.Context, index uint64) error {
 		case ctx.Err() != nil:
 			return context.Cause(ctx)
 		case now.Index == state.Index && r.copier.Stuck() || time.Since(began) >= local.LongestCatchUp:
-			return replica.ErrCopying
+			return cmp.Or[error](r.copier.Paused(), replica.ErrCopying)
 		}
 	}
 }
