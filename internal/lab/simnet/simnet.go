@@ -190,6 +190,10 @@ func (p *port) Delay(peer ids.Device) time.Duration {
 	return p.delays[peer] + other.delays[p.self]
 }
 
+func (p *port) Estimate(peer ids.Device) link.Estimate {
+	return link.Estimate{Delay: p.Delay(peer), At: p.Heard(peer)}
+}
+
 func (p *port) Heard(peer ids.Device) time.Time {
 	p.net.mu.Lock()
 	defer p.net.mu.Unlock()

@@ -140,7 +140,10 @@ type Network interface {
 	UnsentOf(to ids.Device, strand ids.Strand) int
 	// Delivering reports whether any message of a lane to a peer has neither been acknowledged nor given up.
 	Delivering(to ids.Device, lane Lane) bool
-	// Delay returns the smoothed round trip to a peer, or zero if it is not known. It outlasts sleep.
+	// Estimate describes the route to a peer, from all packets but bulk. It outlasts sleep.
+	// Like Delay, Heard and Level, it takes no lock.
+	Estimate(peer ids.Device) Estimate
+	// Delay returns just that estimate's round trip, which is zero if it is not known.
 	Delay(peer ids.Device) time.Duration
 	// Heard returns when a packet last came from a peer, or the zero time.
 	Heard(peer ids.Device) time.Time

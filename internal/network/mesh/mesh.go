@@ -57,6 +57,9 @@ type Mesh struct {
 	publisher *rendezvous.Publisher[relayaddr.Address]
 	// unregister is set if there are metrics.
 	unregister func()
+	began      time.Time
+	// facts has the [facts] of each peer, by its device.
+	facts sync.Map
 
 	switching sync.Mutex // orders Suspend, Resume and Close
 	closed    bool
@@ -99,6 +102,7 @@ func New(key ed25519.PrivateKey, h link.Handler, o Options) (*Mesh, error) {
 		log:       cmp.Or(o.Logger, slog.New(slog.DiscardHandler)),
 		key:       noisekey.New(key),
 		run:       ids.Nonce(),
+		began:     time.Now(),
 		publisher: rendezvous.NewPublisher(key, func(a relayaddr.Address) ids.Device { return a.Key }),
 		directory: newDirectory(ids.DeviceOf(key), o.Relays),
 		peers:     newPeerTable(),
@@ -180,16 +184,6 @@ func (m *Mesh) Delivering(to ids.Device, lane link.Lane) bool {
 	})
 }
 
-// Delay implements [link.Network].
-func (m *Mesh) Delay(device ids.Device) time.Duration {
-	return aboutPeer(m, device, func(p *peer) time.Duration { return p.delay })
-}
-
-// Heard implements [link.Network].
-func (m *Mesh) Heard(device ids.Device) time.Time {
-	return aboutPeer(m, device, func(p *peer) time.Time { return p.heardAt })
-}
-
 // BulkFrom implements [link.Network].
 func (m *Mesh) BulkFrom(device ids.Device) int64 {
 	return aboutPeer(m, device, func(p *peer) int64 { return p.bulkBytes })
@@ -204,7 +198,7 @@ func (m *Mesh) Path(device ids.Device) link.Path {
 	}
 	if p := m.peers.byID[device]; p != nil {
 		path := p.path(time.Now())
-		path.Level = p.level
+		path.Level = m.Level(device)
 		return path
 	}
 	return link.Path{Kind: link.NoPath}

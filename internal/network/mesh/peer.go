@@ -7,7 +7,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/strandline/strandline/internal/basics/ids"
-	"github.com/strandline/strandline/internal/basics/level"
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/network/session"
@@ -49,7 +48,7 @@ type peer struct {
 	flags session.Flags
 	stamp uint64
 	delay time.Duration
-	level level.Level
+	facts facts
 	// otherVersion is the version that the peer is said to speak, and otherVersionAt when that was last said.
 	// It is forgotten once the peer is heard, is not at its relays, or leaves a call unanswered.
 	otherVersion   uint8

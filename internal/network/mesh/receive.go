@@ -166,10 +166,8 @@ func (c *circuit) follow(now time.Time, from route, a *session.Arrival) {
 func (c *circuit) heard(now time.Time, a *session.Arrival) {
 	p, m := c.peer, c.peer.mesh
 	c.activeAt, p.heardAt, p.usedAt, p.flags, p.search = now.Round(0), now, now, a.Flags, search{}
-	p.retries, p.level, p.otherVersion = 0, c.Peer.Level, 0
-	if delay := c.Delay(); delay > 0 {
-		p.delay = delay
-	}
+	p.retries, p.otherVersion = 0, 0
+	p.publish(now, c)
 	c.punch.messages += len(a.Messages)
 	m.counts.refused += int64(a.TooLarge)
 	for _, message := range a.Messages {

@@ -50,6 +50,7 @@ func (m *Mesh) peer(device ids.Device, now time.Time) *peer {
 	if p == nil {
 		p = &peer{mesh: m, id: device, usedAt: now}
 		m.peers.byID[device] = p
+		m.facts.Store(device, &p.facts)
 	}
 	return p
 }
@@ -100,6 +101,7 @@ func (m *Mesh) forget(p *peer) {
 	m.schedule.at(p, time.Time{})
 	if m.peers.byID[p.id] == p {
 		delete(m.peers.byID, p.id)
+		m.facts.Delete(p.id)
 	}
 }
 

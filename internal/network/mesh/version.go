@@ -4,19 +4,9 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/strandline/strandline/internal/basics/ids"
-	"github.com/strandline/strandline/internal/basics/level"
 	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/network/session"
 )
-
-// Level implements [link.Network].
-func (m *Mesh) Level(device ids.Device) level.Level {
-	if device == m.key.Device {
-		return m.options.Level
-	}
-	return aboutPeer(m, device, func(p *peer) level.Level { return p.level })
-}
 
 // noteVersion takes a call or an answer of another version.
 func (p *peer) noteVersion(now time.Time, packet []byte) {

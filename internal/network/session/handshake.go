@@ -253,6 +253,7 @@ func (s *Session) Connect(now time.Time, h *Handshake) {
 	for _, p := range out.flying {
 		if !s.flight.repeated {
 			out.trip.add(max(now.Sub(p.at), time.Microsecond))
+			s.meter.Time(now, out.trip.latest)
 		}
 		for _, c := range p.chunks {
 			if h.Fresh {

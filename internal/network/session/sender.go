@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/timing"
+	"github.com/strandline/strandline/internal/network/link"
 )
 
 // sentPacket is a packet that wants an acknowledgement and has had none.
@@ -61,6 +62,8 @@ type sender struct {
 	bytes   int
 	trip    roundTrip
 	window  window
+	// meter, unless nil, is told of each round trip and each packet's fate.
+	meter *link.Meter
 	// quorum is set for live traffic between storage devices, which keeps a larger window and backs off more slowly.
 	// There are few such flows, and on a flooded link every commit waits on them.
 	quorum bool
@@ -176,6 +179,10 @@ func (s *sender) acknowledge(now time.Time, a *ack) bool {
 		}
 		s.trip.add(max(sample, time.Microsecond))
 	}
+	if s.meter != nil && !newestAt.IsZero() {
+		s.meter.Time(now, s.trip.latest)
+		s.meter.Count(now, keptFrom, 0)
+	}
 	s.findLosses(now)
 	s.window.acknowledged(acked, keptFrom)
 	if !newestAt.IsZero() {
@@ -199,6 +206,9 @@ func (s *sender) findLosses(now time.Time) {
 		if s.flying[0].number >= s.reroutedAt {
 			s.window.lost++
 			s.lastLost = s.flying[0].number + 1
+			if s.meter != nil {
+				s.meter.Count(now, 0, 1)
+			}
 		}
 		s.flying = dropFront(s.flying, 1)
 	}

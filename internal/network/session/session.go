@@ -90,6 +90,7 @@ type Session struct {
 	// lossAt is when a packet was last missed, in either direction.
 	lossAt time.Time
 	echo   echo
+	meter  link.Meter
 }
 
 // New returns a session that has no keys yet. A caller goes on with [Session.FirstFrames], and a callee with
@@ -97,6 +98,7 @@ type Session struct {
 func New(index uint32, delay time.Duration) *Session {
 	s := &Session{Index: index}
 	s.senders[Urgent] = newSender(Urgent, roundTrip{smoothed: delay, variation: delay / 4})
+	s.senders[Urgent].meter = &s.meter
 	return s
 }
 
@@ -105,6 +107,9 @@ func (s *Session) sender(c Channel) *sender {
 		guess := s.senders[Urgent].trip
 		guess.measured = false
 		s.senders[c] = newSender(c, guess)
+		if c != Bulk {
+			s.senders[c].meter = &s.meter
+		}
 	}
 	return s.senders[c]
 }
@@ -116,15 +121,8 @@ func (s *Session) Established() bool { return s.seal != nil }
 func (s *Session) Worn() bool  { return s.sealed > maxPackets/2 }
 func (s *Session) Spent() bool { return s.sealed >= maxPackets }
 
-// Delay is the smoothed round trip of the most urgent channel that has measured one, or zero.
-func (s *Session) Delay() time.Duration {
-	for _, c := range s.senders {
-		if c != nil && c.trip.measured {
-			return c.trip.smoothed
-		}
-	}
-	return 0
-}
+// Estimate is what the present route's packets have shown. Bulk is left out, since relays queue it apart and drop it first.
+func (s *Session) Estimate() link.Estimate { return s.meter.Estimate }
 
 // Silence is how long the peer has owed an acknowledgement and shown no sign of hearing this side.
 func (s *Session) Silence(now time.Time) time.Duration {
@@ -226,7 +224,7 @@ func (s *Session) probe(now time.Time, c *sender) {
 // Rerouted says that packets take another way from now on. If it was this side that chose it, the peer is asked to
 // follow. Only one packet is resent at first, or sessions that moved because of a flood would deepen it.
 func (s *Session) Rerouted(now time.Time, chosen bool) {
-	s.leading = chosen
+	s.leading, s.meter = chosen, link.Meter{}
 	for _, c := range s.senders {
 		if c == nil {
 			continue

@@ -1,0 +1,78 @@
+package link
+
+import (
+	"math"
+	"time"
+
+	"github.com/strandline/strandline/internal/basics/timing"
+)
+
+// Estimate is what a route's packets have shown of it. The zero value knows nothing.
+type Estimate struct {
+	// Delay is the smoothed round trip, and Variation the mean distance of a round trip from it.
+	Delay, Variation time.Duration
+	// Loss is the share of packets that have lately been lost.
+	Loss float64
+	// At is when the latest round trip ended.
+	At time.Time
+}
+
+// rare is the share of exchanges that may take longer than [Estimate.Wait]. The slowest 1% of payments are what
+// counts, and each needs about five packets to arrive.
+const rare = 0.002
+
+// Wait is about the longest that an exchange takes by the route, with its resends. It is what routes are compared by.
+func (e Estimate) Wait() time.Duration {
+	once := e.Delay + 2*e.Variation
+	if e.Loss <= rare {
+		return once
+	}
+	tries := math.Log(rare) / math.Log(min(e.Loss, 0.9))
+	return time.Duration(tries * float64(once))
+}
+
+// Tolerance is the longest wait that is as good as the given one, for all that measurements on busy machines can tell.
+func Tolerance(wait time.Duration) time.Duration { return wait + wait/4 + timing.HostDelay }
+
+// ClearlyLonger reports whether one wait is beyond the [Tolerance] of another.
+func ClearlyLonger(wait, than time.Duration) bool { return wait > Tolerance(than) }
+
+const (
+	// A round trip that follows a pause of delayMemory counts for as much as all before it.
+	delayMemory = time.Second
+	// Loss is counted over about lossPackets packets, or [timing.LossMemory] if that has fewer.
+	lossPackets = 512
+	// soundPackets are added to those that were counted, so that a few unlucky ones are no high rate of loss.
+	soundPackets = 16
+)
+
+// Meter keeps an [Estimate] up to date. The zero value is ready to use.
+type Meter struct {
+	Estimate
+	// packets and lost are counts in which the old weigh less, as of countedAt.
+	packets, lost float64
+	countedAt     time.Time
+}
+
+// Time takes a round trip that has just ended.
+func (m *Meter) Time(now time.Time, trip time.Duration) {
+	if m.At.IsZero() {
+		m.Delay, m.At = trip, now
+		return
+	}
+	// The least gains are those of RFC 9002, section 5.3.
+	pause := float64(now.Sub(m.At).Abs())
+	gain := min(max(pause/(pause+float64(delayMemory)), 1.0/8), 1.0/2)
+	m.Variation += ((trip - m.Delay).Abs() - m.Variation) / 4
+	m.Delay += time.Duration(gain * float64(trip-m.Delay))
+	m.At = now
+}
+
+// Count takes packets whose fate has just become known.
+func (m *Meter) Count(now time.Time, arrived, lost int) {
+	added := float64(arrived + lost)
+	age := float64(now.Sub(m.countedAt).Abs())/float64(timing.LossMemory) + added/lossPackets
+	m.packets, m.lost, m.countedAt = m.packets/(1+age)+added, m.lost/(1+age)+float64(lost), now
+	// One loss says nothing of a rate.
+	m.Loss = max(m.lost-1, 0) / (m.packets + soundPackets)
+}
