@@ -17,10 +17,27 @@ After any status but 200 that client drops its baton, and sends what is next in 
 Nothing in such a request runs, and the transaction is undone. The client gets its dead baton back until it sends an unconditional `COMMIT` or `ROLLBACK`, or closes. The node keeps no state for that, so it holds across restarts.
 `ROLLBACK` fails too, since under `/optimistic/` or a key its success is a promise. A body that can't be parsed is searched for its baton as far as it can be read.
 
-## What is left
+## When no reply arrives
 
-If no reply arrives at all, or the token is refused, that client still forgets its transaction. Its next statement is then byte for byte an ordinary one, so no server can mend it. The manual says how to stay safe, and `serverless.test.js` pins what the client does.
-A status of 401 or 403 splits nothing by itself. By its source, the client sends the same token and host with every request, so the next is refused too, unless the application gave that one call headers of its own.
+After a timeout, a broken connection or a refused token the client forgets its transaction, and what it has lined up goes out with no baton. We first left that open, since such a **stray** is byte for byte a new connection's first request.
+That was too quick. The client can be known, since it ends every request with a question about autocommit. A healthy connection has a baton from its first reply on. And a stray needs a transaction to have strayed from, which the node has seen begin.
+
+| Option | Result |
+|---|---|
+| Refuse this client's interactive transactions | Complete and stateless, but `transaction()` is a main feature, and works in every release |
+| Refuse strays once the node has seen a hang-up | Misses a request or a reply that is lost on the way, and a stray that overtakes the hang-up |
+| Give a suspect a dead baton until it sends `ROLLBACK` | An innocent connection never sends one, and would be dead for good |
+| **A write with no baton waits until each open transaction of this client has shown that it is remembered** | Chosen. It needs no sight of the mishap |
+
+The proof is the use of a baton that was issued after the write arrived, or the transaction's end. With no proof in 5 s of silence, or after a hang-up, the write gets `SQLITE_BUSY_SNAPSHOT`, much as SQLite's own lock would give. Reads run, but earn no baton.
+A `ROLLBACK` or `COMMIT` with no baton, which `transaction()` always sends, ends the suspicion. The price: if an application dies inside a transaction, this client's new connections can't write alone to that URL for two minutes. Their transactions, older connections and other clients go on.
+
+### What no server can close
+
+Take two histories. In one, a connection sends `BEGIN` and a debit, loses a request, ignores the error, and sends a credit. In the other it sends the same two and its process dies; a new process then sends that credit, rightly.
+The server receives the same bytes at the same times in both. So if it ever again lets a new connection write, it commits the stray that comes at that moment. Only the moment can be chosen: we take the stream's own two minutes, a restart of the node, or a lone `ROLLBACK`.
+By the same argument a lone `ROLLBACK` can't be told from another connection's. Each one is counted against one transaction only, first against a `COMMIT` that was hung up on.
+Statements that were lined up come within milliseconds of the failure. What is left takes a request that hangs unseen for two minutes, an application that goes on after the error, or a needless `ROLLBACK` from a new connection in just that instant.
 
 ## The `libsql` package
 
@@ -33,4 +50,5 @@ The first form of the rule also refused the Rust crate's transactional batch, wh
 |---|---|
 | `TestBatons`, `TestARepeatedKeyedCommitIsNotSaidToBeRolledBack`, `TestTheNativeClientCanPrepareItsWayOutOfAnExpiredBaton` | They demand the same codes, inside a reply with status 200 |
 | `TestAStatementPreparedBeforeAFailedCallStaysInItsTransaction`, its twin, and the tests of a whole transaction that failed | The call that led there is refused. `TestTheNativeClientCannotBeLeftInATransactionThatHasNoStream` and `native.test.js` demand that |
-| `ended.test.js` | It runs the serverless client through every mishap but the lost answer |
+| `ended.test.js` | It runs the serverless client through every mishap |
+| `serverless.test.js`, "after a lost answer…" | It pinned the bug. Three more mishaps now demand that nothing commits |

@@ -35,7 +35,6 @@ const clients = {
 
 for (const [client, begin] of Object.entries(clients)) {
   for (const [name, mishap] of Object.entries(mishaps)) {
-    if (client === "serverless" && name === "the answer is lost") continue; // see serverless.test.js
     test(`${client}, when ${name}`, async () => {
       await direct.executeMultiple(`DROP TABLE IF EXISTS purses;
         CREATE TABLE purses(id INTEGER PRIMARY KEY, coins INT CHECK (coins >= 0)); INSERT INTO purses VALUES (1, 100), (2, 0)`);

@@ -45,6 +45,9 @@ const refusals = {
   "a string is cut inside an emoji": ["SELECT ?", "thanks 😀".slice(0, -1)],
   "the stream has expired": [mishaps["the stream has expired"]],
   "its time has run out as it arrives": [mishaps["its time has run out as it arrives"]],
+  "the answer is lost": [mishaps["the answer is lost"]],
+  "the client gives up waiting": ["SELECT count(*) FROM generate_series(1, 1e7)", { queryTimeout: 20 }],
+  "one request's token is refused": ["SELECT 1", { requestHeaders: { Authorization: "Bearer wrong" } }],
 };
 
 for (const [name, refused] of Object.entries(refusals)) {
@@ -58,12 +61,11 @@ for (const [name, refused] of Object.entries(refusals)) {
   });
 }
 
-// With no answer at all, the client forgets its transaction. The node can't tell what follows from any other statement.
-test("after a lost answer, only inTransaction says that the next statement would commit alone", async () => {
-  const db = await withTins(await behindProxy(phone));
-  await db.exec("BEGIN");
-  await db.run(debit);
-  await assert.rejects(db.run(mishaps["the answer is lost"]));
-  assert.equal(db.inTransaction, false);
-  assert.deepEqual(await coins(db), [100, 0]);
+test("new connections write beside transactions that go on", async () => {
+  const db = await withTins(phone);
+  const look = db.transactionAsync(async (tx) => {
+    for (let i = 0; i < 20; i++) await tx.get("SELECT 1");
+  });
+  await Promise.all([look(), look(), ...Array.from({ length: 10 }, () => connect(phone).batch([debit, credit], "write"))]);
+  assert.deepEqual(await coins(db), [50, 50]);
 });

@@ -1,10 +1,13 @@
 package api_test
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
+	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/strandline/strandline/internal/interfaces/api/jsonapi"
 )
@@ -77,6 +80,54 @@ func TestNoRefusalInsideATransactionLetsTheRestCommitAlone(t *testing.T) {
 				c.run(credit)
 				d.wantBalances(t, 100, 110)
 			}
+		})
+	}
+}
+
+func TestNoLostReplyLetsTheRestOfATransactionCommitAlone(t *testing.T) {
+	t.Parallel()
+	for name, mishap := range map[string]func(*serverless){
+		"the request is lost":  func(*serverless) {},
+		"the reply is lost":    func(c *serverless) { c.run(balance) },
+		"the token is refused": func(c *serverless) { c.run(balance, "Authorization", "Bearer wrong") },
+		"the client hangs up": func(c *serverless) {
+			ctx, cancel := context.WithTimeout(c.Context(), 200*time.Millisecond)
+			defer cancel()
+			body := fmt.Sprintf(`{"baton": %q, "requests": [{"type": "sequence", "sql": "SELECT count(*) FROM generate_series(1, 1e10)"}, %s]}`, c.baton, getAutocommit)
+			r := must(http.NewRequestWithContext(ctx, http.MethodPost, c.d.URL()+c.url+"/v3/pipeline", strings.NewReader(body)))
+			r.Header.Set("Authorization", "Bearer "+c.d.Token())
+			if response, err := http.DefaultClient.Do(r); err == nil {
+				response.Body.Close()
+				c.Fatal("an endless query was answered")
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			d := startBank(t)
+			connect := func() *serverless { return &serverless{T: t, d: d, url: "/strands/bank"} }
+			c, older := connect(), connect()
+			older.run(balance)
+			c.exec("BEGIN")
+			c.run(debit)
+			mishap(c)
+			c.baton = ""
+			refused := c.run(credit)
+			d.wantBalances(t, 100, 100)
+			refused.want(t, 200, "SQLITE_BUSY", "ROLLBACK")
+			// Neither a read nor the client's question after an error clears it.
+			c.post("pipeline", `"requests": [`+getAutocommit+`]`)
+			c.run(balance).want(t, 200, `"100"`)
+			c.exec(credit).want(t, 200, "SQLITE_BUSY")
+			c.post("pipeline", `"requests": [{"type": "batch", "batch": {"steps": [{"stmt": {"sql": "BEGIN IMMEDIATE"}}, {"stmt": {"sql": "`+
+				credit+`"}}, {"stmt": {"sql": "COMMIT"}}]}}, `+getAutocommit+`]`).want(t, 200, "SQLITE_BUSY")
+			d.wantBalances(t, 100, 100)
+
+			older.run(credit)
+			c.exec("ROLLBACK")
+			c.run(credit)
+			connect().run(credit)
+			d.wantBalances(t, 100, 130)
 		})
 	}
 }

@@ -18,8 +18,8 @@ import (
 
 // hranaPath is /LEVEL/NAME/VERSION/ENDPOINT.
 type hranaPath struct {
-	level                   jsonapi.Level
-	name, version, endpoint string
+	origin
+	version, endpoint string
 }
 
 var levels = map[string]jsonapi.Level{
@@ -34,7 +34,7 @@ func parseHranaPath(path string) (p hranaPath, ok bool) {
 		return segment
 	}
 	root := next()
-	p = hranaPath{level: levels[root], name: next(), version: next(), endpoint: path}
+	p = hranaPath{origin: origin{levels[root], next()}, version: next(), endpoint: path}
 	return p, p.level != "" || isHranaVersion(root)
 }
 
@@ -81,11 +81,19 @@ func (s *Server) serveHrana(w http.ResponseWriter, r *http.Request, p hranaPath,
 		return err
 	}
 	s.streams.expire(pipeline.Baton)
-	writeReply(w, p.endpoint, refuseInTransaction(pipeline, err))
+	s.reply(w, r, p, pipeline, refuseInTransaction(pipeline, err))
 	return nil
 }
 
-func (s *Server) servePipeline(w http.ResponseWriter, r *http.Request, p hranaPath, strand *strandline.Strand, pipeline hrana.Pipeline) error {
+func (s *Server) servePipeline(w http.ResponseWriter, r *http.Request, p hranaPath, strand *strandline.Strand, pipeline hrana.Pipeline) (err error) {
+	suspect := false
+	if pipeline.Baton == "" && isServerless(r.Header, pipeline) {
+		suspect, err = s.screen(r, p.origin, pipeline)
+		if err != nil {
+			s.reply(w, r, p, pipeline, refuseStray(pipeline, err))
+			return nil
+		}
+	}
 	if pipeline.Baton == "" || strings.HasPrefix(pipeline.Baton, blankBaton) { // what has been started is finished
 		if err := s.admit(r, p.name); err != nil {
 			return err
@@ -126,14 +134,20 @@ func (s *Server) servePipeline(w http.ResponseWriter, r *http.Request, p hranaPa
 	if strings.HasPrefix(r.Header.Get(clientHeader), goClient) {
 		reply.PrefixCodes() // that driver drops them, and its users couldn't tell a conflict from a rejection
 	}
-	writeReply(w, p.endpoint, reply)
+	if suspect {
+		reply.Baton = ""
+	}
+	s.reply(w, r, p, pipeline, reply)
 	return nil
 }
 
-func writeReply(w http.ResponseWriter, endpoint string, reply hrana.Reply) {
+func (s *Server) reply(w http.ResponseWriter, r *http.Request, p hranaPath, asked hrana.Pipeline, reply hrana.Reply) {
+	if strings.HasPrefix(asked.Baton, openBaton) || strings.HasPrefix(reply.Baton, openBaton) {
+		s.follow(r, p, asked, reply.Baton)
+	}
 	buffer := buffers.Get().(*bytes.Buffer)
 	defer recycle(buffer)
-	if endpoint == "cursor" {
+	if p.endpoint == "cursor" {
 		writeBody(w, hrana.AppendCursor(buffer.AvailableBuffer(), reply.Baton, reply.Responses[0]))
 	} else {
 		writeBody(w, hrana.AppendReply(buffer.AvailableBuffer(), reply))
@@ -195,7 +209,7 @@ func (s *Server) runPipeline(ctx context.Context, stream *stream, asked http.Hea
 	}
 	// A client whose time ran out is still there, and keeps its stream. Any other has probably gone. In case it hasn't, it gets
 	// a baton that will be refused: given none, it would open a new stream, and commit the rest of its transaction piece by piece.
-	if ctx.Err() != nil && !errors.Is(context.Cause(ctx), errTimeout) && !stream.closed {
+	if isAbandoned(ctx) && !stream.closed {
 		baton := expiredBaton
 		if !stream.autocommit() {
 			baton = openBaton + baton
@@ -204,6 +218,11 @@ func (s *Server) runPipeline(ctx context.Context, stream *stream, asked http.Hea
 		return hrana.Reply{Baton: baton, Responses: responses}, nil
 	}
 	return hrana.Reply{Baton: s.streams.put(stream), Responses: responses}, nil
+}
+
+// isAbandoned reports whether a request was ended by anything but its own timeout.
+func isAbandoned(ctx context.Context) bool {
+	return ctx.Err() != nil && !errors.Is(context.Cause(ctx), errTimeout)
 }
 
 func writeBody(w http.ResponseWriter, body []byte) {
