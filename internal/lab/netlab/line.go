@@ -39,12 +39,12 @@ func (l *line) admit(now time.Duration, bytes int, rate Rate, link Link) (time.D
 		l.free += time.Duration(bytes) * 8 * time.Second / time.Duration(rate)
 	}
 	// A radio delivers in order, so a packet whose delay is shorter waits for the one before.
-	l.last = max(l.last, l.free+time.Duration(wander(l.seed, l.free)*float64(link.Wander)))
+	l.last = max(l.last, l.free+time.Duration(Wander(l.seed, l.free)*float64(link.Wander)))
 	return l.last, true
 }
 
-// wander is between 0 and 1. It depends on the moment alone, and so not on the traffic.
-func wander(seed uint64, at time.Duration) float64 {
+// Wander is how far a link's delay has wandered, between 0 and 1. It depends on the moment alone, and so not on the traffic.
+func Wander(seed uint64, at time.Duration) float64 {
 	draw := func(period, at time.Duration) float64 {
 		source := rand.NewPCG(seed+uint64(period), uint64(at/period))
 		return float64(source.Uint64()>>11) / (1 << 53)

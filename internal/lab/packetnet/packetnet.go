@@ -29,6 +29,8 @@ const (
 type Link struct {
 	// Delay is added each way, and so is a random part of Jitter, which reorders packets.
 	Delay, Jitter time.Duration
+	// Wander, unless nil, gives a further delay for each moment. It applies each way, and keeps packets in order.
+	Wander func(time.Time) time.Duration
 	// Loss and Duplicate are the shares of packets that are dropped and repeated, each way.
 	Loss, Duplicate float64
 	// Up and Down cap the bytes a second that the host sends and receives. Zero is no cap.
@@ -45,9 +47,11 @@ type Traffic struct{ Packets, Bytes, Overflows int }
 type host struct {
 	Link
 	Traffic
-	// upFree and downFree are when the last queued packet has left.
-	upFree, downFree time.Time
+	up, down line
 }
+
+// line is one direction of a link. Its last packet leaves the queue at free, and has wandered until last.
+type line struct{ free, last time.Time }
 
 // Net joins the sockets that listen on it. It is safe for concurrent use.
 type Net struct {
@@ -123,12 +127,12 @@ func (n *Net) carry(from, to netip.AddrPort, packet []byte) {
 	sender.Packets++
 	sender.Bytes += size
 	now := time.Now()
-	left, ok := sender.queue(&sender.upFree, sender.Up, now, size)
+	left, ok := sender.queue(&sender.up, sender.Up, now, size)
 	target := n.sockets[to]
 	if !ok || n.filter != nil && !n.filter(from, to, packet) || target == nil || n.happens(sender.Loss, receiver.Loss) {
 		return
 	}
-	arrived, ok := receiver.queue(&receiver.downFree, receiver.Down, now, size)
+	arrived, ok := receiver.queue(&receiver.down, receiver.Down, now, size)
 	for again := ok; again; again = n.happens(sender.Duplicate, receiver.Duplicate) {
 		jitter := time.Duration(n.random.Float64() * float64(sender.Jitter+receiver.Jitter))
 		target.add(flight{now.Add(max(left, arrived) + sender.Delay + receiver.Delay + jitter + latency), from, bytes.Clone(packet)})
@@ -138,16 +142,19 @@ func (n *Net) carry(from, to netip.AddrPort, packet []byte) {
 func (n *Net) happens(a, b float64) bool { return a+b > 0 && n.random.Float64() >= (1-a)*(1-b) }
 
 // queue returns how long a packet takes to get through one direction of a link, or false if the queue is full.
-func (h *host) queue(free *time.Time, rate int, now time.Time, size int) (wait time.Duration, ok bool) {
-	if rate == 0 {
-		return 0, true
+func (h *host) queue(l *line, rate int, now time.Time, size int) (wait time.Duration, ok bool) {
+	if rate > 0 {
+		if wait = max(l.free.Sub(now), 0); wait > cmp.Or(h.Buffer, bufferTime) {
+			h.Overflows++
+			return 0, false
+		}
+		wait += time.Duration(size) * time.Second / time.Duration(rate)
+		l.free = now.Add(wait)
 	}
-	if wait = max(free.Sub(now), 0); wait > cmp.Or(h.Buffer, bufferTime) {
-		h.Overflows++
-		return 0, false
+	if h.Wander != nil {
+		l.last = task.Later(l.last, now.Add(wait+h.Wander(now.Add(wait))))
+		wait = l.last.Sub(now)
 	}
-	wait += time.Duration(size) * time.Second / time.Duration(rate)
-	*free = now.Add(wait)
 	return wait, true
 }
 
