@@ -138,6 +138,7 @@ type Group struct {
 	commit  uint64
 	devices map[uint64]ids.Device // by seat
 	heard   map[uint64]time.Time  // by seat
+	removal removal
 
 	toAppend, toApply []*raftpb.Message
 	appendDeadline    time.Time // zero unless a write is under way
@@ -197,6 +198,9 @@ func Open(o Options) (*Group, error) {
 	}
 	status := g.node.BasicStatus()
 	g.term, g.commit, g.last = status.GetTerm(), status.GetCommit(), o.Log.State().GetLastIndex()
+	if err := g.findRemoval(); err != nil {
+		return nil, err
+	}
 	return g, nil
 }
 
@@ -205,6 +209,7 @@ func (g *Group) flush() {
 		ready := g.node.Ready()
 		if n := len(ready.Entries); n > 0 {
 			g.last = ready.Entries[n-1].GetIndex()
+			g.removal.note(ready.Entries)
 		}
 		if ready.HardState != nil {
 			if ready.GetTerm() > g.term {
@@ -404,7 +409,7 @@ func (g *Group) step(from ids.Device, m *raftpb.Message) {
 	case g.isLeader() && m.GetTerm() == g.term && (kind == raftpb.MsgApp || kind == raftpb.MsgHeartbeat):
 		g.stepDown() // a voter that was rolled back has voted twice, and Raft's two leaders would ignore each other
 		return
-	case g.belowFloor(m):
+	case g.belowFloor(m), g.isLeaversVote(m):
 		return
 	case kind == raftpb.MsgPreVote && g.vetoes(m), kind == raftpb.MsgPreVoteResp && g.yielded && !m.GetReject():
 		return
@@ -444,7 +449,9 @@ func (g *Group) route(m *raftpb.Message) {
 		g.toApply = append(g.toApply, m)
 		g.applier.Kick()
 	case g.Seat:
-		_ = g.node.Step(m) // local responses can't fail
+		if !g.isLeaversVote(m) {
+			_ = g.node.Step(m) // local responses can't fail
+		}
 	default:
 		g.send(m)
 	}

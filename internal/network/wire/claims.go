@@ -2,7 +2,7 @@ package wire
 
 import "slices"
 
-// maxClaims bounds a list of claims. It is far more than a group has seats, so those that are dropped have long left it.
+// maxClaims is how long a list of claims may grow with those on seats that have left the group.
 const maxClaims = 64
 
 // Claims holds the latest claim on some seats.
@@ -35,8 +35,20 @@ func (c Claims) With(others ...*Claim) Claims {
 	for _, claim := range others {
 		if c.Lack(claim) {
 			c = slices.DeleteFunc(slices.Clone(c), func(held *Claim) bool { return held.GetSeat() == claim.GetSeat() })
-			c = append(c[max(len(c)+1-maxClaims, 0):], claim)
+			c = append(c, claim)
 		}
 	}
 	return c
+}
+
+// Trimmed drops the oldest claims on seats that are gone, while there are too many. It doesn't change c.
+// A claim on any other seat is always kept, since nothing else shuts out that seat's earlier holders.
+func (c Claims) Trimmed(gone func(*Claim) bool) Claims {
+	kept := make(Claims, 0, len(c))
+	for i, claim := range c {
+		if left := len(c) - i; len(kept)+left <= maxClaims || !gone(claim) {
+			kept = append(kept, claim)
+		}
+	}
+	return kept
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/network/wire"
+	"github.com/strandline/strandline/internal/replication/replica"
 	"github.com/strandline/strandline/internal/trust/council"
 	"github.com/strandline/strandline/internal/trust/roster"
 )
@@ -14,23 +15,37 @@ import (
 // rivalPause keeps two copies of one device from taking the seat from each other in a tight loop.
 const rivalPause = 30 * time.Second
 
-// Inherit finishes a change from two voters to this one alone, when others have proof that it committed. The other
-// voter has then left, and would never give this one the vote that it needs to find that out through Raft.
-// Nothing commits among two without both, so the entry is in this log. stop must end whatever applies entries.
-// The caller holds the role lock.
+// Inherit finishes a change between one voter and two, where that is known to have committed and an election must not
+// be left to find it out. stop must end whatever applies entries. The caller holds the role lock.
 func (s *Seat) Inherit(stop func()) {
-	state, proved := s.Replica.State(), s.Courier.Voters()
-	pair := state.Council()
-	if len(pair.GetDevices()) != 2 || len(proved.GetDevices()) != 1 || !council.Has(proved, s.Device.Self) ||
-		!state.Usable() || !state.Seat(s.Facts().Seat()).GetVoting() || !council.HandsOver(s.ID, pair, proved) {
+	state := s.Replica.State()
+	voters := state.Council()
+	if !state.Usable() || !state.Seat(s.Facts().Seat()).GetVoting() || (!s.isLeftAlone(voters) && !s.hasLetSecondIn(state)) {
 		return
 	}
 	stop()
 	state = s.Replica.State()
 	pending, _ := s.Replica.HandOversAfter(state) // if the log can't be read, the next change of role tries again
-	if state.Council() == pair && len(pending) > 0 {
+	if state.Council() == voters && len(pending) > 0 {
 		_ = s.Replica.ApplyLog(pending[0].Index) // a failure damages the replica, which says so
 	}
+}
+
+// isLeftAlone reports whether others have proof that this device has become the only voter of a pair. The other has then
+// left, and would never give it a vote. Nothing commits among two without both, so the entry is in this log.
+func (s *Seat) isLeftAlone(pair *wire.Council) bool {
+	proved := s.Courier.Voters()
+	return len(pair.GetDevices()) == 2 && len(proved.GetDevices()) == 1 && council.Has(proved, s.Device.Self) && council.HandsOver(s.ID, pair, proved)
+}
+
+// hasLetSecondIn reports whether an only voter that is about to start has another's promotion on its disk, which is all that
+// a commit takes. If it elected itself first, it could use a term in which its clone and the second voter have committed.
+func (s *Seat) hasLetSecondIn(state *replica.State) bool {
+	if len(state.Council().GetDevices()) != 1 || s.Occupied() {
+		return false
+	}
+	pending, _ := s.Replica.HandOversAfter(state) // if the log can't be read, the group won't open either
+	return len(pending) > 0 && s.Replica.Log().Sync() == nil
 }
 
 func storageSeats(r *roster.Roster) map[ids.Device]uint64 {

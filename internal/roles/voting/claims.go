@@ -23,17 +23,20 @@ import (
 // claims returns those that this device honours.
 func (s *Seat) claims() wire.Claims { return s.Membership().GetClaims() }
 
-// liveClaims returns those of them whose seats are not known to have left the group. A seat that the replica lacks may
-// be one that it has yet to see added, and a reader must still hear from this voter that the seat's original is ousted.
+// seatIsGone reports whether a claim's seat is known to have left the group. A seat that the replica lacks may be one
+// that it has yet to see added, and a reader must still hear from this voter that the seat's original is ousted.
+func (s *Seat) seatIsGone(claim *wire.Claim) bool {
+	state := s.Replica.State()
+	return state.Index >= claim.GetSeatedAt() && state.Seat(claim.GetSeat()) == nil
+}
+
+// liveClaims returns the claims that this device honours, but for those whose seats are gone.
 func (s *Seat) liveClaims() wire.Claims {
-	claims, state := s.claims(), s.Replica.State()
-	gone := func(claim *wire.Claim) bool {
-		return state.Index >= claim.GetSeatedAt() && state.Seat(claim.GetSeat()) == nil
-	}
-	if !slices.ContainsFunc(claims, gone) { // as for nearly every message
+	claims := s.claims()
+	if !slices.ContainsFunc(claims, s.seatIsGone) { // as for nearly every message
 		return claims
 	}
-	return slices.DeleteFunc(slices.Clone(claims), gone)
+	return slices.DeleteFunc(slices.Clone(claims), s.seatIsGone)
 }
 
 // showClaims answers a message that was dropped because its sender and this device know different claims.
@@ -49,7 +52,7 @@ func (s *Seat) learn(ctx context.Context, claims wire.Claims) error {
 	if !s.lacks(claims) {
 		return nil
 	}
-	return s.RememberWithin(ctx, func(m *wire.Membership) { m.Claims = wire.Claims(m.GetClaims()).With(claims...) })
+	return s.RememberWithin(ctx, func(m *wire.Membership) { m.Claims = wire.Claims(m.GetClaims()).With(claims...).Trimmed(s.seatIsGone) })
 }
 
 func (s *Seat) lacks(claims wire.Claims) bool { return slices.ContainsFunc(claims, s.claims().Lack) }
@@ -82,7 +85,7 @@ func (s *Seat) stake(ctx context.Context, seat, disk uint64) (*wire.Claim, error
 	}
 	return claim, s.RememberWithin(ctx, func(m *wire.Membership) {
 		if m.GetSeat() == seat {
-			m.Claims, m.ClaimedAs = wire.Claims(m.GetClaims()).With(claim), claim.GetIncarnation()
+			m.Claims, m.ClaimedAs = wire.Claims(m.GetClaims()).With(claim).Trimmed(s.seatIsGone), claim.GetIncarnation()
 		}
 	})
 }

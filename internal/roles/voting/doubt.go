@@ -196,6 +196,7 @@ func (s *Seat) seekRoll(ctx context.Context, voters *wire.Council, m *wire.Membe
 		if s.learn(ctx, answers.claims()) != nil || len(absent) > 0 {
 			return nil, false
 		}
+		answers[s.Device.Self].Superseded = s.isSuperseded(s.Membership()) // which it may only have learned from the other answers
 		holders := answers.holders(s.Device.Self, voters)
 		standing := s.copyOf(m.GetSeatDisk(), holders)
 		standing.changing = answers.changing()
@@ -211,7 +212,7 @@ func (s *Seat) seekRoll(ctx context.Context, voters *wire.Council, m *wire.Membe
 		return nil, false
 	}
 	if confirmed && s.isSuperseded(s.Membership()) {
-		answers[s.Device.Self].Superseded = true // which it may only have learned from the other answers
+		answers[s.Device.Self].Superseded = true // in case it has only just heard
 		if answers.outranksAll(s.Device.Self, voters) {
 			s.Replica.Diverge(errClaimed)
 			return nil, false

@@ -79,3 +79,17 @@ func TestALearnersLogSetsTheFloorIfItsPromotionIsKnownToHaveCommitted(t *testing
 		}
 	}
 }
+
+// The change committed without the other voter, so only the former voters have what came before it.
+func TestASupersededLogDoesNotShowThatTheVotersHoldTheirOwnChange(t *testing.T) {
+	former, voters := council.New(0, 4, three...), council.New(0, 5, three[:2]...)
+	for _, superseded := range []bool{false, true} {
+		answers := roll{
+			three[0]: {&wire.Attendance{Change: uint32(store.Touched), LastIndex: 140, Council: former}},
+			three[1]: {&wire.Attendance{Change: uint32(store.Replaced), LastIndex: 150, Council: voters, Superseded: superseded}},
+		}
+		if got := answers.confirms(three[0], voters, false); got == superseded {
+			t.Errorf("superseded: %v, and confirmed: %v", superseded, got)
+		}
+	}
+}

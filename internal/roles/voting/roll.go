@@ -34,10 +34,9 @@ func (p attendee) hasLog() bool { return !p.lost() || p.GetLastIndex() > 0 }
 
 // callRoll asks the voters, and all who may have become voters by entries that those hold. It also returns who failed to answer.
 //
-// A voter that the latest committed change has removed is not asked, though it may not know. If that left two, it can
-// still make a majority of the old three with an earlier holder of this seat. They serve nobody: a new leader applies the
-// changes that it inherits first, and nobody hears a seat that it knows to be removed. But their election leaves an empty
-// entry of a later term, which would beat the log that has the commits. See [roll.best] and [roll.outranksAll].
+// A voter that the latest committed change has removed is not asked, though it may not know. It can elect nobody with
+// an earlier holder of this seat, since package consensus has a candidate win a majority of those who stay. Nor does an
+// only voter elect itself once its log has a second: see [Seat.Inherit].
 func (s *Seat) callRoll(ctx context.Context, voters *wire.Council) (answers roll, absent []ids.Device) {
 	answers = roll{}
 	for unasked := append(council.Devices(voters), s.Device.Self); len(unasked) > 0 && len(absent) == 0; unasked = answers.joining(voters) {
@@ -129,12 +128,13 @@ func (r roll) joining(voters *wire.Council) (devices []ids.Device) {
 	return slices.DeleteFunc(devices, func(d ids.Device) bool { return r[d].Attendance != nil })
 }
 
-// reaches reports whether some log holds the change that made these the voters. What came before it is on a majority of
-// the former voters, which may have no sound disk in common with these.
+// reaches reports whether some log that counts holds the change that made these the voters. What came before it is on a
+// majority of the former voters, which may have no sound disk in common with these.
 func (r roll) reaches(voters *wire.Council) bool {
 	same := func(c *wire.Council) bool { return council.Compare(c, voters) == 0 }
 	for _, p := range r {
-		if (p.hasLog() && same(p.GetCouncil())) || slices.ContainsFunc(p.GetPending(), same) {
+		holds := (p.hasLog() && same(p.GetCouncil())) || slices.ContainsFunc(p.GetPending(), same)
+		if holds && r.counts(p, voters) {
 			return true
 		}
 	}
@@ -150,7 +150,7 @@ func (r roll) outdates(p attendee, voters *wire.Council) bool {
 // confirms reports whether a device may take its seat again.
 func (r roll) confirms(self ids.Device, voters *wire.Council, mayResumeCopy bool) bool {
 	own := r[self].change()
-	var lost, sounder int
+	lost := 0
 	for d, p := range r {
 		if r.outdates(p, voters) {
 			return false
@@ -158,13 +158,9 @@ func (r roll) confirms(self ids.Device, voters *wire.Council, mayResumeCopy bool
 		if council.Has(voters, d) && p.lost() {
 			lost++
 		}
-		if council.Has(voters, d) && p.change() < own && !p.GetBelowFloor() {
-			sounder++
-		}
 	}
-	majority := council.Majority(voters)
 	switch {
-	case lost >= majority || !r.reaches(voters):
+	case lost >= council.Majority(voters) || !r.reaches(voters):
 		return false
 	case own <= store.Touched:
 		return true
@@ -172,8 +168,25 @@ func (r roll) confirms(self ids.Device, voters *wire.Council, mayResumeCopy bool
 		return false
 	default:
 		// A new seat is safer for a copy, whose original may be running, and for a disk that is known to be old.
-		return sounder < majority
+		return !r.canReseat(own, voters)
 	}
+}
+
+// canReseat reports whether the disks that are sounder than the caller's can give it a new seat. That takes a majority
+// of the voters, and of those who stay if a removal is pending.
+func (r roll) canReseat(own store.Change, voters *wire.Council) bool {
+	suffice := func(among *wire.Council) bool {
+		sounder := 0
+		for d, p := range r {
+			if council.Has(among, d) && p.change() < own && !p.GetBelowFloor() {
+				sounder++
+			}
+		}
+		return sounder >= council.Majority(among)
+	}
+	return suffice(voters) && !slices.ContainsFunc(r.pending(), func(next *wire.Council) bool {
+		return council.Follows(voters, next) && len(next.GetDevices()) < len(voters.GetDevices()) && !suffice(next)
+	})
 }
 
 // outranksAll reports whether a superseded device's log ends in a later term than any that counts.

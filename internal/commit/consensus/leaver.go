@@ -1,0 +1,57 @@
+package consensus
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+)
+
+// A candidate whose log removes a voter needs a majority of those who stay, though it doesn't know that the removal has committed.
+//
+// Raft alone asks only for a majority of the former voters. But a roll call doesn't ask a removed voter, which so never
+// hears of a clone's claim. It and the clone's original could then elect a leader in a term that the clone and the third
+// voter have given to another, and two logs would have different entries of one term and index.
+//
+// Whoever wins an election holds every commit, and so the last removal that committed before the roll call. By this rule
+// it needs the vote of a device that was asked, which ignores the original. The rule costs no commit: a leader applies
+// the removal before it serves, and from then on needs the same majority.
+
+// removal is the last entry of the log that takes a seat away. It may be zero if that is known to have committed, since
+// Raft lets nobody stand before applying such a change.
+type removal struct{ index, seat uint64 }
+
+// note takes entries that replace the log from the first one's index on.
+func (r *removal) note(entries []*raftpb.Entry) {
+	if len(entries) > 0 && entries[0].GetIndex() <= r.index {
+		*r = removal{}
+	}
+	for _, e := range entries {
+		if e.GetType() != raftpb.EntryConfChange {
+			continue
+		}
+		change := new(raftpb.ConfChange)
+		if proto.Unmarshal(e.GetData(), change) == nil && change.GetType() == raftpb.ConfChangeRemoveNode {
+			*r = removal{e.GetIndex(), change.GetNodeId()}
+		}
+	}
+}
+
+// findRemoval reads the part of the log that is not known to have committed.
+func (g *Group) findRemoval() error {
+	const batchBytes = 1 << 20
+	for next := g.commit + 1; next <= g.last; {
+		entries, err := g.Log.Entries(next, g.last+1, batchBytes)
+		if err != nil {
+			return err
+		}
+		g.removal.note(entries)
+		next += uint64(len(entries))
+	}
+	return nil
+}
+
+// isLeaversVote reports whether a message is a vote that must not count, which may be this member's own.
+// Among an even number of voters it may, since any majority of them includes one of those who stay.
+func (g *Group) isLeaversVote(m *raftpb.Message) bool {
+	isVote := m.GetType() == raftpb.MsgPreVoteResp || m.GetType() == raftpb.MsgVoteResp
+	return isVote && !m.GetReject() && m.GetFrom() == g.removal.seat && g.voters()%2 == 1
+}
