@@ -2,11 +2,6 @@
 
 Models saw each of these once, or found it by reading. They are where to look next. Bugs with a test are in the README.
 
-## Could lose data or answer wrongly
-
-- A clone's original and a voter that was being removed may still [outdo the true log with empty entries](restarts.md#found-in-a-second-review), if they hold several elections and end in the same term. That is from reasoning.
-- In a roll call, `reaches` accepts a superseded log that `counts` ignores. And `Claims.With` drops the oldest of 64 claims even if its seat is live. Both are doubts from reading, and no harm has been shown.
-
 ## Could stop a strand or a device
 
 - If the voter with more memory is short of disk for a write, the lead went back and forth at each retry. Offers have since been [limited](bugs/refused-write-stalls-payments.md), and that case has not been run again.

@@ -86,7 +86,21 @@ Writes follow a removal into the log, and only the leaver gets them. Later it an
 `outranksAll` compares only terms, so the original's longer log counts once it has claimed the seat again. Comparing whole positions would still leave two different entries with one term and index.
 A leader now proposes nothing behind a change of seats until it has applied that. The commit was then kept in 40 runs of 40, and the learner's stall ended in as many. Writes pause for one commit at each change.
 Comparing whole positions as well was tried, and failed two tests: of two voters, one whose log merely equalled the other's threw it away, and the strand stopped.
-**A narrower form may remain,** by reasoning. The original and the leaver can still add an empty entry for each election that they hold. If those outnumber the other side's entries, and end in the same term, their log would win.
+
+**Empty entries did the same, in two ways.** Each lost an acknowledged commit in 10 runs of 10. The clone and the other voter spend some terms electing nobody, and then commit a write. The original wins each of those terms, and its empty entries make the longer log.
+Its votes come from a voter whose removal neither knows to have committed (`TestElectionsWithARemovedVoter…`), or from itself alone, if it has not noted that a second voter's promotion committed (`TestElectionsOfAFormerOnlyVoter…`).
+The second was found only by writing out the argument for the first one's fix. The root of all these faults is two leaders in one term, and the earlier fixes had only judged the logs that they left.
+
+| Option | Why not |
+|---|---|
+| A roll call also asks the leaver | Voters are mostly removed because they are dead, so the next reboot would need `vouch` |
+| A superseded device always copies afresh | Its position could fall, and it needs a durable note that it has copied, or it does so for ever |
+| **A candidate needs a majority of the voters that its log's last change leaves** | Chosen |
+
+A winner holds every commit, and so the last change before the roll call. It therefore needs a voter that has saved the claim. Raft's library goes by the applied configuration, so among an odd number of voters the leaver's vote is dropped, and an only voter applies a promotion before it stands. In every other change the old majority already includes such a voter.
+That costs no commit, since a leader applies the change before it serves. But while a removal from three is pending, the leaver can no longer help to give another voter a new seat. A moved or restored one now takes its old seat back, as it would a moment later among two (`TestAVoterCanBeMovedWhileAnothersRemovalIsPending`).
+
+Two smaller flaws were mended with it, each shown by a table and not by a loss. A log that sets no floor no longer proves that the voters hold their own change. And the claim on a live seat is never dropped for being the oldest of 64.
 
 **The floor can't be lowered for a learner whose promotion is pending.** This is argued, not run. Had the leader committed the promotion, then the next entry with the learner, and then been rolled back, the roll call's answers would be the same.
 So the learner's last entry may be a commit. The fix above ends the stall that was shown, since a learner with a later write knows that it votes.

@@ -99,8 +99,8 @@ func raftOf(message []byte) *raftpb.Message {
 	return m
 }
 
-// removeUnheard has a leader commit a voter's removal. Both other voters hold the entry, and are killed before they hear more.
-func (c *cluster) removeUnheard(leader, stayer, leaver *device) {
+// removeUnheard has a leader propose a voter's removal, and perhaps commit it. Both others hold the entry, and are killed before they hear more.
+func (c *cluster) removeUnheard(leader, stayer, leaver *device, commit bool) {
 	for l := c.leader(); l != leader; l = c.leader() {
 		l.strand().Resign()
 		time.Sleep(time.Second)
@@ -111,7 +111,7 @@ func (c *cluster) removeUnheard(leader, stayer, leaver *device) {
 			proposed.Store(true)
 			return oneWay, false
 		}
-		return oneWay, proposed.Load() && to != leader.id
+		return oneWay, proposed.Load() && (to != leader.id || !commit)
 	})
 	c.must(leader.op(roster.Unseat(leaver.id.String())))
 	c.eventually("the change", proposed.Load)
@@ -180,7 +180,7 @@ func (c *cluster) wantElectionsToLoseNothing(original, stayer *device, holdElect
 func TestElectionsWithARemovedVoterGiveAnOriginalNoBetterLog(t *testing.T) {
 	run(t, 3, 0, func(c *cluster) {
 		stayer, original, removed := c.devices[0], c.devices[1], c.devices[2]
-		c.removeUnheard(stayer, original, removed)
+		c.removeUnheard(stayer, original, removed, true)
 		c.wantElectionsToLoseNothing(original, stayer, func(func() bool) {
 			_, _ = original.count(strand.Fresh) // which only asks for a leader
 			original.killProcess()
@@ -242,7 +242,7 @@ func TestElectionsOfAFormerOnlyVoterGiveItNoBetterLog(t *testing.T) {
 func TestAVoterCanBeMovedWhileAnothersRemovalIsPending(t *testing.T) {
 	run(t, 3, 0, func(c *cluster) {
 		moved, stayer, removed := c.devices[0], c.devices[1], c.devices[2]
-		c.removeUnheard(moved, stayer, removed)
+		c.removeUnheard(moved, stayer, removed, false)
 		moved.crash()
 		moved.copyFolder()
 		for _, d := range c.devices {
