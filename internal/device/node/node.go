@@ -69,6 +69,8 @@ type Config struct {
 	Now func() time.Time
 	// MayPause says that the process can be stopped, or its machine sleep, unasked. No simulation's can.
 	MayPause bool
+	// OutlivePanics has a panic in a strand's task stop only that strand. Tests leave it off, so that none goes unnoticed.
+	OutlivePanics bool
 	// Memory is how many bytes the process may have, or 0 if that is not known.
 	Memory int64
 	// Slate opens the device's place in the machine's memory. Without one, every start is as after a reboot.
@@ -155,6 +157,9 @@ func Open(c Config) (*Node, error) {
 	}
 	if c.MayPause {
 		n.device.Uptime = uptime.Now
+	}
+	if c.OutlivePanics {
+		n.device.Panicked = n.panicked
 	}
 	n.device.Storing = sync.OnceFunc(func() {
 		n.spawn(n.mendRelays)

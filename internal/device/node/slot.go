@@ -36,7 +36,8 @@ type slot struct {
 	failedAt time.Time
 	closed   bool
 
-	retrying atomic.Bool
+	// failing is set from a panic until the strand has been closed.
+	retrying, failing atomic.Bool
 }
 
 func newSlot(id ids.Strand, m *wire.Membership) *slot {

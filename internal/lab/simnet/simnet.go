@@ -11,6 +11,7 @@ import (
 
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/level"
+	"github.com/strandline/strandline/internal/basics/loop"
 	"github.com/strandline/strandline/internal/network/link"
 )
 
@@ -84,7 +85,7 @@ func (n *Net) ConnectAt(own level.Level, key ed25519.PrivateKey, h link.Handler)
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	p := &port{
-		net: n, self: ids.DeviceOf(key), handler: h, pipes: map[pipeName]*pipe{},
+		net: n, self: ids.DeviceOf(key), handler: h, loop: loop.New(), pipes: map[pipeName]*pipe{},
 		delays: map[ids.Device]time.Duration{}, heard: map[ids.Device]time.Time{},
 	}
 	p.levels = map[ids.Device]level.Level{p.self: own}
@@ -96,6 +97,7 @@ type port struct {
 	net       *Net
 	self      ids.Device
 	handler   link.Handler
+	loop      *loop.Loop
 	suspended bool
 	tried     int
 	pipes     map[pipeName]*pipe
@@ -275,7 +277,9 @@ func (p *port) suspend(suspended bool) {
 
 func (p *port) Suspend()     { p.suspend(true) }
 func (p *port) Resume()      { p.suspend(false) }
-func (p *port) Close() error { p.suspend(true); return nil }
+func (p *port) Close() error { p.suspend(true); p.loop.Close(); return nil }
+
+func (p *port) Loop() *loop.Loop { return p.loop }
 
 func (*port) SetCircle(ids.Strand, link.Circle) {}
 func (*port) DropCircle(ids.Strand)             {}

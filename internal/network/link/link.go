@@ -9,6 +9,7 @@ import (
 
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/level"
+	"github.com/strandline/strandline/internal/basics/loop"
 )
 
 // MaxMessage is the size of the largest message in bytes.
@@ -130,6 +131,8 @@ type RelayState struct {
 
 // Network carries messages between devices, encrypted end to end.
 type Network interface {
+	// Loop returns the device's loop. What is sent during one of its turns leaves together, at the end.
+	Loop() *loop.Loop
 	// Send queues a message without blocking, and opens a path if there is none.
 	// It may be lost, but outside the Early lane it is delivered at most once.
 	// A device in no circle can be answered for as long as the path that it opened lasts.

@@ -18,6 +18,7 @@ import (
 
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/level"
+	"github.com/strandline/strandline/internal/basics/loop"
 	"github.com/strandline/strandline/internal/basics/noisekey"
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/network/datagram"
@@ -51,6 +52,7 @@ type Options struct {
 type Mesh struct {
 	options   Options
 	handler   link.Handler
+	loop      *loop.Loop
 	log       *slog.Logger
 	key       *noisekey.Key
 	run       uint64
@@ -99,6 +101,7 @@ func New(key ed25519.PrivateKey, h link.Handler, o Options) (*Mesh, error) {
 	m := &Mesh{
 		options:   o,
 		handler:   h,
+		loop:      loop.New(),
 		log:       cmp.Or(o.Logger, slog.New(slog.DiscardHandler)),
 		key:       noisekey.New(key),
 		run:       ids.Nonce(),
@@ -127,6 +130,9 @@ func New(key ed25519.PrivateKey, h link.Handler, o Options) (*Mesh, error) {
 	}
 	return m, nil
 }
+
+// Loop implements [link.Network].
+func (m *Mesh) Loop() *loop.Loop { return m.loop }
 
 // Send implements [link.Network].
 func (m *Mesh) Send(to ids.Device, message link.Message) {
@@ -308,5 +314,6 @@ func (m *Mesh) Close() error {
 	}
 	m.closed = true
 	m.sleep()
+	m.loop.Close()
 	return nil
 }

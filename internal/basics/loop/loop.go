@@ -1,0 +1,201 @@
+// Package loop runs the short steps of a node's many strands one after another, on as few goroutines as keep up with them.
+//
+// A turn runs every [Task] that has been kicked, and then the flushes, which send and sync what those have left for them.
+// So the strands of one turn share packets and a sync, and no step wakes another core.
+//
+// One strand must not stall the others. A step that is about to wait says so with [Task.Detach], and keeps its goroutine
+// while the turn goes on in another. A step that takes long without saying so is detached all the same.
+package loop
+
+import (
+	"math"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// A step is detached once it has held the loop for patience. That is noticed at the next kick, or else within watchEvery.
+	// Looking more often would wake a quiet node for nothing.
+	patience, watchEvery = 2 * time.Millisecond, 20 * time.Millisecond
+	// The loop takes another core, if there is one, when a task has waited for behind.
+	behind = 500 * time.Microsecond
+	// longestTurn is how long a flush waits for the other tasks to run out.
+	longestTurn = 2 * time.Millisecond
+
+	never = time.Duration(math.MaxInt64)
+)
+
+// Loop is safe for concurrent use. It has no goroutine until a task is kicked, and no timer while nothing is due.
+type Loop struct {
+	// born is what all the durations below are counted from.
+	born time.Time
+
+	mu sync.Mutex
+	// While either queue holds a task, runners is not empty.
+	ready, flushes queue
+	// runners are the goroutines that work through the queues. One that has been detached is not among them.
+	runners []*runner
+	// parked is an idle goroutine, kept for its stack, or nil.
+	parked *runner
+	closed bool
+	// ended is broadcast when a closed task has run for the last time.
+	ended sync.Cond
+	timers
+}
+
+// runner is one of the loop's goroutines.
+type runner struct {
+	// task is the one that it has been running since began, or nil.
+	task     *Task
+	began    time.Duration
+	attached bool
+	// wake is closed to end a parked runner.
+	wake chan struct{}
+}
+
+// New returns a loop with no tasks.
+func New() *Loop {
+	l := &Loop{born: time.Now(), timers: timers{firesAt: never}}
+	l.ended.L = &l.mu
+	return l
+}
+
+// Close ends the idle goroutine. Tasks still run, so their owners may be closed in any order.
+func (l *Loop) Close() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.closed = true
+	if l.parked != nil {
+		close(l.parked.wake)
+		l.parked = nil
+	}
+}
+
+func (l *Loop) now() time.Duration { return time.Since(l.born) }
+
+// The methods from here on are called with l.mu held, except for work.
+
+// staff makes sure that a runner is getting on with whatever waits.
+func (l *Loop) staff(now time.Duration) {
+	stuck := l.detachIf(func(r *runner) bool { return now-r.began >= patience })
+	if len(l.runners) > 0 || (l.ready.first == nil && l.flushes.first == nil) {
+		return
+	}
+	l.addRunner()
+	// What stopped one step, such as a hung disk, may stop a thousand. Finding each out in turn would take seconds.
+	for t := l.ready.first; stuck && t != nil; t = t.next {
+		l.addRunner()
+	}
+}
+
+func (l *Loop) addRunner() {
+	r := l.parked
+	if r == nil {
+		r = &runner{wake: make(chan struct{}, 1)}
+		go l.work(r)
+	} else {
+		l.parked = nil
+		r.wake <- struct{}{}
+	}
+	l.attach(r)
+}
+
+func (l *Loop) attach(r *runner) { r.attached, l.runners = true, append(l.runners, r) }
+
+func (l *Loop) detach(r *runner) {
+	if r.attached {
+		i := slices.Index(l.runners, r)
+		r.attached, l.runners = false, slices.Delete(l.runners, i, i+1)
+	}
+}
+
+// detachIf detaches some of the runners that are in a step, and reports whether there were any.
+func (l *Loop) detachIf(chosen func(*runner) bool) (found bool) {
+	for _, r := range slices.Backward(l.runners) {
+		if r.task != nil && chosen(r) {
+			l.detach(r)
+			found = true
+		}
+	}
+	return found
+}
+
+// work is a runner's goroutine.
+func (l *Loop) work(r *runner) {
+	for wanted := true; wanted; _, wanted = <-r.wake {
+		l.mu.Lock()
+		for r.attached {
+			l.step(r)
+		}
+		kept := l.parked == nil && !l.closed
+		if kept {
+			l.parked = r
+		}
+		l.mu.Unlock()
+		if !kept {
+			return
+		}
+	}
+}
+
+// step runs the next task without the lock, or detaches the runner if there is none.
+func (l *Loop) step(r *runner) {
+	now := l.now()
+	from := &l.ready
+	if flush := l.flushes.first; flush != nil && (l.ready.first == nil || now-flush.kickedAt >= longestTurn) {
+		from = &l.flushes
+	}
+	t := from.pop()
+	if t == nil {
+		l.detach(r)
+		return
+	}
+	next := l.ready.first
+	if next != nil && now-next.kickedAt >= behind && len(l.runners) < runtime.GOMAXPROCS(0) {
+		l.addRunner()
+	}
+	t.kicked, t.runner, r.task, r.began = false, r, t, now
+	l.watch(now)
+
+	l.mu.Unlock()
+	t.run()
+	if from == &l.flushes && next != nil {
+		runtime.Gosched() // on one core, the goroutines that read packets and sync would otherwise wait for the loop to be idle
+	}
+	l.mu.Lock()
+
+	t.runner, r.task = nil, nil
+	if t.kicked {
+		t.queue.push(t, l.now())
+	} else if t.closed {
+		l.ended.Broadcast()
+	}
+	if len(l.runners) == 0 {
+		l.attach(r)
+	}
+}
+
+// queue holds tasks in the order of their kicks.
+type queue struct{ first, last *Task }
+
+func (q *queue) push(t *Task, now time.Duration) {
+	t.kickedAt = now
+	if q.first == nil {
+		q.first = t
+	} else {
+		q.last.next = t
+	}
+	q.last = t
+}
+
+func (q *queue) pop() *Task {
+	t := q.first
+	if t == q.last {
+		*q = queue{}
+	} else {
+		q.first, t.next = t.next, nil
+	}
+	return t
+}

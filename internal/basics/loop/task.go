@@ -1,0 +1,126 @@
+package loop
+
+import (
+	"container/heap"
+	"time"
+
+	"github.com/strandline/strandline/internal/basics/ids"
+)
+
+// Task is a function that its loop runs after each kick, never concurrently with itself. Other tasks may run beside it.
+// Its methods may be called from any goroutine, and only Close blocks.
+type Task struct {
+	loop  *Loop
+	queue *queue
+	run   func()
+	// strand is the one that the task works for, or zero.
+	strand ids.Strand
+
+	// The rest is guarded by the loop's lock. The task is in its queue exactly if it is kicked and has no runner.
+	kicked, closed bool
+	runner         *runner
+	next           *Task
+	kickedAt       time.Duration
+	// due is never, unless the task is at place in the loop's heap of timers.
+	due   time.Duration
+	place int
+}
+
+// NewTask returns a task that has not been kicked.
+func (l *Loop) NewTask(run func()) *Task { return l.NewTaskOf(ids.Strand{}, run) }
+
+// NewTaskOf is NewTask for a task that works for one strand.
+func (l *Loop) NewTaskOf(strand ids.Strand, run func()) *Task {
+	return &Task{loop: l, queue: &l.ready, run: run, strand: strand, due: never}
+}
+
+// NewFlush returns a task that runs at the end of a turn, for work that is cheaper done once for all the other tasks.
+func (l *Loop) NewFlush(run func()) *Task {
+	return &Task{loop: l, queue: &l.flushes, run: run, due: never}
+}
+
+// Kick asks for a run. Kicks that come before it has begun share it. A task that has more to do kicks itself and returns,
+// which gives the others their turn.
+func (t *Task) Kick() {
+	l := t.loop
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	now := l.now()
+	t.kick(now)
+	l.staff(now)
+}
+
+func (t *Task) kick(now time.Duration) {
+	if t.kicked || t.closed {
+		return
+	}
+	t.kicked = true
+	if t.runner == nil {
+		t.queue.push(t, now)
+	}
+}
+
+// KickAt asks for a kick no later than a time. A task has one such time, so the earliest stands until it has come.
+func (t *Task) KickAt(at time.Time) {
+	l := t.loop
+	due := at.Sub(l.born)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if t.closed || due >= t.due {
+		return
+	}
+	waiting := t.due != never
+	t.due = due
+	if waiting {
+		heap.Fix(&l.timed, t.place)
+	} else {
+		heap.Push(&l.timed, t)
+	}
+	l.fireBy(due)
+}
+
+// Cancel withdraws KickAt.
+func (t *Task) Cancel() {
+	t.loop.mu.Lock()
+	defer t.loop.mu.Unlock()
+	t.cancel()
+}
+
+func (t *Task) cancel() {
+	if t.due != never {
+		heap.Remove(&t.loop.timed, t.place)
+	}
+}
+
+// Detach lets the loop go on without the run that is in progress, if there is one, so that this may wait or take long.
+func (t *Task) Detach() {
+	l := t.loop
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if t.runner != nil && t.runner.attached {
+		l.detach(t.runner)
+		l.staff(l.now())
+	}
+}
+
+// Detach is [Task.Detach] for whichever of a strand's tasks are running. It suits code that doesn't know who has called it.
+func (l *Loop) Detach(strand ids.Strand) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.detachIf(func(r *runner) bool { return r.task.strand == strand }) {
+		l.staff(l.now())
+	}
+}
+
+// Close waits for the run in progress, and for one that Kick has asked for. There are no more after it returns.
+// The task itself must not call it.
+func (t *Task) Close() {
+	l := t.loop
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	t.closed = true
+	t.cancel()
+	for t.kicked || t.runner != nil {
+		l.ended.Wait()
+	}
+}
