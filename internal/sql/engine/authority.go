@@ -281,6 +281,12 @@ func (c *conn) mustBeAtomic(p *prepared) bool {
 func (c *conn) beforeRowChange(row sqlite3.PreUpdateData) {
 	w := &c.rows
 	w.totalDue++
+	for _, build := range c.builds {
+		build.note(&row)
+	}
+	if c.budget.Indexes != nil {
+		c.budget.Indexes.note(&row)
+	}
 	if w.mayErase && !c.trusted && (row.Op == sqlite3.AUTH_DELETE || w.doubted != nil) {
 		c.noteErasure(&row)
 	}

@@ -24,19 +24,33 @@ type cell struct {
 
 // contentsOf returns a b-tree page's children and records.
 func contentsOf(page *pages.Page) (children []uint32, cells []cell) {
+	walkPage(page, func(at int) { children = append(children, binary.BigEndian.Uint32(page[at:])) }, func(start, end int, goesOn bool) {
+		c := cell{local: page[start:end]}
+		if goesOn {
+			c.overflow = binary.BigEndian.Uint32(page[end:])
+		}
+		cells = append(cells, c)
+	})
+	return children, cells
+}
+
+// walkPage gives the offset of each child's number, and the bounds of each record. If one goes on, a page's number follows it.
+func walkPage(page *pages.Page, child func(at int), record func(start, end int, goesOn bool)) {
 	const minLocal = (pages.Size-12)*32/255 - 23
 	short := func(at int) int { return int(binary.BigEndian.Uint16(page[at:])) }
 	kind, header, maxLocal := page[0], 8, (pages.Size-12)*64/255-23
 	interior := kind == interiorIndex || kind == interiorTable
 	if interior {
-		children, header = append(children, binary.BigEndian.Uint32(page[header:])), 12
+		child(header)
+		header = 12
 	} else if kind == leafTable {
 		maxLocal = pages.Size - 35
 	}
 	for i := range short(3) {
 		at := short(header + 2*i)
 		if interior {
-			children, at = append(children, binary.BigEndian.Uint32(page[at:])), at+4
+			child(at)
+			at += 4
 		}
 		if kind == interiorTable {
 			continue
@@ -49,16 +63,15 @@ func contentsOf(page *pages.Page) (children []uint32, cells []cell) {
 			at++
 		}
 		if size <= maxLocal {
-			cells = append(cells, cell{local: page[at : at+size]})
+			record(at, at+size, false)
 			continue
 		}
 		local := minLocal + (size-minLocal)%(pages.Size-4)
 		if local > maxLocal {
 			local = minLocal
 		}
-		cells = append(cells, cell{page[at : at+local], binary.BigEndian.Uint32(page[at+local:])})
+		record(at, at+local, true)
 	}
-	return children, cells
 }
 
 // shortestRecord returns the fewest fields that a record of a b-tree has, or else most.

@@ -45,6 +45,8 @@ type conn struct {
 	// namesPrivate says whether any view or trigger names a private table. It is nil until that has been looked up.
 	namesPrivate *bool
 	privateViews []string
+	// builds are those of the Writer that is using the connection.
+	builds []*IndexBuild
 
 	// trusted is set while the node's own SQL runs, and compiling while a statement is prepared.
 	trusted   bool

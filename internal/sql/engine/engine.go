@@ -42,6 +42,8 @@ type Budget struct {
 	MaxResult int
 	// ProvesSuspects lets it spend the time to prove sound what the leader has yet to check. That suits no run that gives a verdict.
 	ProvesSuspects bool
+	// Indexes, unless nil, was begun for this program. Its trial and its run in the Writer must both have it.
+	Indexes *IndexBuild
 }
 
 // Outcome is the verdict on one program.

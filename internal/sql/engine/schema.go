@@ -125,6 +125,8 @@ func (c *conn) defineWithoutHiding(p *prepared, args []byte) error {
 
 func (c *conn) executeDefinition(p *prepared, args []byte) error {
 	switch {
+	case p.Subject != "" && !p.Temporary:
+		return c.createIndex(p, args)
 	case p.AddsColumn:
 		return c.addColumn(p, args)
 	case p.Reparses: // earlier releases let ADD COLUMN store a string in double quotes

@@ -31,6 +31,7 @@ type Writer struct {
 	tables map[string]struct{}
 	closed bool
 
+	builds     []*IndexBuild
 	scrubLimit uint32 // in pages, or 0
 }
 
@@ -51,6 +52,7 @@ func (w *Writer) connect() error {
 		return errors.New("the writer is closed")
 	}
 	if w.conn != nil {
+		w.conn.builds = w.builds
 		return nil
 	}
 	c, err := w.pool.obtain(&w.batch, true)
@@ -61,7 +63,7 @@ func (w *Writer) connect() error {
 		c.close()
 		return asFault(err)
 	}
-	w.conn = c
+	w.conn, c.builds = c, w.builds
 	return nil
 }
 
@@ -95,6 +97,26 @@ func (w *Writer) System(fn func(programs.System) error) error {
 	}
 	err := w.conn.runSystem(fn, true)
 	w.settle(err == nil)
+	return err
+}
+
+// Query runs one of the node's own queries, which must not write. It costs less than [Writer.System].
+func (w *Writer) Query(sql string, args ...any) (rows [][]any, _ error) {
+	err := w.read(func(c *conn) (err error) {
+		rows, err = c.query(sql, args...)
+		return err
+	})
+	return rows, err
+}
+
+// read runs fn, which must not write, outside any transaction.
+func (w *Writer) read(fn func(*conn) error) error {
+	if err := w.connect(); err != nil {
+		return err
+	}
+	c := w.conn.conn
+	err := c.guard(context.Background(), func() error { return fn(c) })
+	w.settle(false)
 	return err
 }
 
@@ -178,6 +200,7 @@ func (w *Writer) disconnect() {
 	c := w.conn
 	c.spoiled = c.spoiled || c.guard(context.Background(), c.unlock) != nil
 	c.watchdog.disarm()
+	c.builds = nil
 	w.pool.keep(c, time.Now())
 	w.conn = nil
 }

@@ -1,0 +1,134 @@
+package engine
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"github.com/strandline/strandline/internal/disk/pages"
+)
+
+// buildBeside runs a program as the leader does after its trial, and calls meanwhile wherever others could write.
+// It checks the outcome against that of an ordinary run, and reports whether the draft was used.
+func buildBeside(t *testing.T, s *testStrand, program []byte, meanwhile func()) (drafted bool) {
+	t.Helper()
+	build, err := s.writer.BeginIndexBuild(program)
+	if must(t, err); build == nil {
+		t.Fatal("no build began")
+	}
+	defer build.Close()
+	meanwhile()
+	base := s.base()
+	changes, tried := s.pool.Preview(background, base, admin, program, Budget{Indexes: build})
+	must(t, tried.Err)
+	meanwhile()
+	build.Keep(pages.Overlay{Base: base.Pages, Changes: changes})
+	build.step = 8
+	for ready := false; !ready; meanwhile() {
+		ready, err = build.CatchUp()
+		must(t, err)
+	}
+	plain := openStrand(t, s.head.clone())
+	want := plain.submit(admin, program)
+	got := s.writer.Run(admin, program, Budget{Indexes: build})
+	s.cut()
+	if fmt.Sprint(got.Err) != fmt.Sprint(want.Err) || !bytes.Equal(got.Results, want.Results) {
+		t.Fatalf("got %v %q, want %v %q", got.Err, got.Results, want.Err, want.Results)
+	}
+	s.want(`PRAGMA integrity_check`, "ok")
+	for _, query := range []string{`SELECT name, sql FROM sqlite_schema`, `SELECT * FROM t NOT INDEXED`} {
+		s.want(query, show(plain.query(query)))
+	}
+	return build.draft != nil
+}
+
+const indexedRows = `; CREATE TABLE log(x); CREATE TRIGGER g AFTER DELETE ON t BEGIN INSERT INTO log VALUES(1); UPDATE t SET b = b + 1 WHERE u = old.u + 1; END;
+	INSERT INTO t(k, a, b, u) SELECT value, iif(value % 9 = 0, NULL, hex(randomblob(iif(value % 50 = 0, 3000, 8)))), value % 17, value FROM generate_series(1, 800)`
+
+func TestAnIndexThatIsBuiltBesideWritesMatchesItsTable(t *testing.T) {
+	tables := []string{
+		`t(k INTEGER PRIMARY KEY, a TEXT, b REAL, u)`,
+		`t(k UNIQUE ON CONFLICT REPLACE, a, b CHECK(strand_member() <> ''), u, rowid DEFAULT 7, v AS (b * 2), w AS (length(a)) STORED)`,
+		`t(a, b INT, u, k TEXT, PRIMARY KEY(k COLLATE NOCASE DESC)) WITHOUT ROWID`,
+		`t(a ANY, k REAL, u INT, b INT, PRIMARY KEY(u, k)) WITHOUT ROWID, STRICT`,
+	}
+	migrations := []string{
+		`CREATE INDEX i ON t(a COLLATE NOCASE DESC, b)`,
+		`CREATE UNIQUE INDEX IF NOT EXISTS main."I" ON T(u); CREATE INDEX IF NOT EXISTS i ON t(a); CREATE INDEX j ON t(lower(a), b + 1) WHERE b > 3`,
+		`INSERT INTO log VALUES(1); CREATE INDEX i ON t(b) WHERE b < 0; CREATE INDEX j ON t(a); SELECT changes(), total_changes(), last_insert_rowid()`,
+		`UPDATE t SET b = -b WHERE k % 40 = 0; CREATE INDEX i ON t(b, a); DELETE FROM t WHERE b = 5; SELECT count(*) FROM t INDEXED BY i WHERE b < 9`,
+		`ALTER TABLE t ADD x TEXT DEFAULT 1.5; CREATE INDEX i ON t(x, a); ALTER TABLE t ADD y INT DEFAULT '3'; UPDATE t SET y = 0 WHERE b = 1; CREATE INDEX j ON t(y, x)`,
+		`SAVEPOINT s; UPDATE t SET a = 'undone' WHERE b = 2; CREATE INDEX i ON t(a); ROLLBACK TO s; CREATE INDEX i ON t(a)`,
+		`CREATE INDEX i ON t(b); SELECT count(*) FROM t INDEXED BY i WHERE b = 3; DROP INDEX i; CREATE INDEX i ON t(a)`,
+	}
+	writes := []string{
+		`UPDATE t SET a = hex(randomblob(# % 7 * 400)), b = # % 5 WHERE k % 200 = # % 200`, `DELETE FROM t WHERE k % 300 = # % 300`,
+		`INSERT INTO t(k, a, b, u) VALUES(@, 'new', 1, @)`, `REPLACE INTO t(k, a, b, u) VALUES(#, x'', 4, @)`, `UPDATE t SET k = @ WHERE k = #`,
+		`UPDATE t SET u = 2 * # + 1 - u WHERE u IN (#, # + 1)`, `UPDATE t SET a = 'refused' WHERE k = #; SELECT require(0, 'no')`,
+	}
+	for i, table := range tables {
+		for j, migration := range migrations {
+			t.Run(fmt.Sprint(i, "/", j), func(t *testing.T) {
+				s, random, fresh := newStrand(t, "CREATE TABLE "+table+indexedRows), rand.New(rand.NewPCG(uint64(i), uint64(j))), 1000
+				drafted := buildBeside(t, s, script(t, migration), func() {
+					for range 6 {
+						fresh++
+						write := strings.NewReplacer("#", fmt.Sprint(random.IntN(800)), "@", fmt.Sprint(fresh)).Replace(writes[random.IntN(len(writes))])
+						_ = s.try(admin, write) // some are refused
+					}
+					s.writer.Rest()
+				})
+				if !drafted {
+					t.Error("the index was built in the ordinary way")
+				}
+			})
+		}
+	}
+}
+
+func TestABuildGivesWayToWhatItCannotFollow(t *testing.T) {
+	for _, write := range []string{
+		`UPDATE t SET u = 1 WHERE k = 2`,
+		`CREATE TABLE other AS SELECT k, a, b, -u AS u FROM t; DROP TABLE t; ALTER TABLE other RENAME TO t`,
+		`DROP TABLE t; CREATE TABLE t(k INTEGER PRIMARY KEY, a, b, u)`,
+	} {
+		s, calls := newStrand(t, `CREATE TABLE t(k INTEGER PRIMARY KEY, a, b, u)`+indexedRows), 0
+		drafted := buildBeside(t, s, script(t, `CREATE UNIQUE INDEX i ON t(u)`), func() {
+			if calls++; calls == 2 { // after the trial
+				s.exec(write)
+			}
+		})
+		if drafted {
+			t.Errorf("the draft was used after %s", write)
+		}
+	}
+}
+
+func TestAGraftThatIsRolledBackLeavesNoBytes(t *testing.T) {
+	s := newStrand(t, `CREATE TABLE t(k, a, b, u)`+indexedRows+`; CREATE TABLE spare AS SELECT zeroblob(1e6); DROP TABLE spare`)
+	const create = `CREATE INDEX i ON t('sec' || 'ret' || a);`
+	buildBeside(t, s, script(t, `SAVEPOINT s;`+create+`ROLLBACK TO s; UPDATE t SET a = NULL;`+create), func() {})
+	for n, page := range s.head.Changes.Pages {
+		if bytes.Contains(page[:], []byte("secret")) {
+			t.Fatalf("page %d holds an entry that was undone", n)
+		}
+	}
+}
+
+// SQLite has shortcuts for emptying a table, and for filling one with another's records.
+func TestABuildFollowsWholeTablesOfRows(t *testing.T) {
+	for _, kind := range []string{``, `WITHOUT ROWID`} {
+		columns, calls := `(k INTEGER PRIMARY KEY, a, b, u) `+kind, 0
+		s := newStrand(t, `CREATE TABLE t`+columns+indexedRows+`; CREATE TABLE other`+columns+`; INSERT INTO other SELECT k * 3, b, a, u FROM t; DROP TRIGGER g`)
+		drafted := buildBeside(t, s, script(t, `CREATE INDEX i ON t(b)`), func() {
+			if calls++; calls == 2 {
+				s.exec(`DELETE FROM t; INSERT INTO t SELECT * FROM other`)
+			}
+		})
+		if !drafted {
+			t.Error("the index was built in the ordinary way")
+		}
+	}
+}
