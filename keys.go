@@ -2,9 +2,11 @@ package strandline
 
 import (
 	"context"
+	"time"
 
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/strands/strand"
+	"github.com/strandline/strandline/internal/trust/roster"
 )
 
 // Withdraw settles a [Key] whose answer was lost, without sending its transaction again. If a transaction has committed
@@ -15,4 +17,19 @@ func (s *Strand) Withdraw(ctx context.Context, key string) (Position, error) {
 		return 0, failure.New(ErrInvalid, "name the key to withdraw")
 	}
 	return positionOf(s.strand().Submit(ctx, strand.Request{Key: key, Harmless: true}))
+}
+
+// KeyLifetime returns how long the strand will remember a [Key] that is used now. It is fresh unless given [Stale].
+func (s *Strand) KeyLifetime(ctx context.Context, opts ...Option) (time.Duration, error) {
+	r, err := s.roster(ctx, opts)
+	if err != nil {
+		return 0, err
+	}
+	return r.KeyLifetime(), nil
+}
+
+// SetKeyLifetime has later keys last from an hour to 30 days, which is the default. It takes an admin.
+// Each key takes about 22 bytes on every device. A write that is repeated after its key's time may commit again.
+func (s *Strand) SetKeyLifetime(ctx context.Context, life time.Duration) (Position, error) {
+	return positionOf(s.change(ctx, roster.SetKeyLifetime(life)))
 }

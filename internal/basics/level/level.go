@@ -16,6 +16,8 @@ const (
 	None Level = iota
 	// First froze the core of the protocol.
 	First
+	// SmallKeys packs idempotency keys, and lets a strand choose their life.
+	SmallKeys
 
 	// The trials exist for tests of upgrades. No released program has one.
 
@@ -28,7 +30,7 @@ const (
 )
 
 // Latest is the level of a released build of this program.
-const Latest = First
+const Latest = SmallKeys
 
 // changes says what each level changes that a peer must know of. Migrations are in package sequencer.
 // A change of SQLite changes what a recorded transaction saw, so it counts as a change of the requests too.

@@ -395,7 +395,7 @@ func (h *head) runOnce(j *job, env programs.Env) (*wire.Verdict, error) {
 		}
 	}
 	if err == nil && tx.GetKey() != "" && !leavesKeyFree(tx, verdict.GetFailure()) {
-		err = h.memory.recordKey(env.Member, j, verdict)
+		err = h.memory.recordKey(env.Member, j, verdict, h.roster.KeyLifetime())
 	}
 	if err == nil && isWithdrawal(tx) {
 		return h.memory.unlessUnproved(tx, verdict)

@@ -2,8 +2,10 @@ package sequencer
 
 import (
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/commit/keytable"
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/sql/engine"
+	"github.com/strandline/strandline/internal/sql/programs"
 )
 
 // Verdicts tells which of a device's queued writes a state has judged already, and so must not run on it again.
@@ -27,6 +29,14 @@ func (v *Verdicts) Cover(w *wire.QueuedWrite) (bool, error) {
 	}
 	if judged := tx.GetSequence() <= s.GetHighest(); judged || tx.GetKey() == "" { // queued writes are judged in order
 		return judged, nil
+	}
+	err = v.memory.writer.System(func(s programs.System) error {
+		exists, err := keytable.Exists(s)
+		v.memory.old.isAll = !exists // the leader has yet to raise this state's level
+		return err
+	})
+	if err != nil {
+		return false, err
 	}
 	first, err := v.memory.recallKey(v.member, tx)
 	return first != nil, err

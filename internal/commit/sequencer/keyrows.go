@@ -1,26 +1,29 @@
 package sequencer
 
 import (
-	"bytes"
-	"cmp"
-	"slices"
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/task"
+	"github.com/strandline/strandline/internal/commit/keytable"
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/sql/programs"
 )
 
-// Only this file knows how a key's outcome is stored. docs/formats/protocol.md describes it.
-
-const createKeys = `CREATE TABLE strand_private_keys(id INTEGER PRIMARY KEY, name BLOB NOT NULL UNIQUE,
-			digest INT NOT NULL, at INT NOT NULL, verdict BLOB NOT NULL)`
-
-// keyRow is a key's outcome, with the [KeyDigest] of the transaction that had it.
+// keyRow is a key's outcome, with the [shortDigest] of the transaction that had it.
 type keyRow struct {
 	*wire.KeyOutcome
-	digest uint64
+	digest uint32
 }
+
+// shortDigest is what is kept of a key digest. Only a withdrawal's is 0.
+func shortDigest(digest uint64) uint32 {
+	if digest == withdrawn {
+		return 0
+	}
+	return max(uint32(digest), 1)
+}
+
+func (r keyRow) isWithdrawal() bool { return r.digest == 0 }
 
 func (r keyRow) verdict() *wire.Verdict {
 	return &wire.Verdict{
@@ -28,87 +31,71 @@ func (r keyRow) verdict() *wire.Verdict {
 	}
 }
 
-func keyName(member, key string) []byte { return shortName([]byte(member), []byte(key)) }
+// keySlot is the last key that was looked up, whose outcome is usually the next to be stored.
+// Its Slot is nil once the table has changed.
+type keySlot struct {
+	member, key string
+	*keytable.Slot
+}
 
-// keyRows returns the rows whose names start with a key's. There is at most one, unless they are those of oldkeys.go.
-func (m *memory) keyRows(member, key string) (found []keyRow, err error) {
-	err = m.writer.System(func(s programs.System) error {
-		found, err = readKeyRows(s, member, key)
+func (k *keySlot) find(s programs.System, member, key string) (err error) {
+	if k.Slot == nil || k.member != member || k.key != key {
+		k.member, k.key = member, key
+		k.Slot, err = keytable.Find(s, member, key)
+	}
+	return err
+}
+
+// keyRows returns a key's outcomes. There is at most one, unless they are those of oldkeys.go.
+// isWhole says that there can be no more, under the numbers that an earlier release gave to the key.
+func (m *memory) keyRows(member, key string) (found []keyRow, isWhole bool, _ error) {
+	err := m.writer.System(func(s programs.System) (err error) {
+		if !m.old.isAll {
+			// A transaction took the key only after it had looked under all its own numbers.
+			if found, err = m.readKeyRow(s, member, key); err != nil || (len(found) > 0 && !found[0].isWithdrawal()) {
+				isWhole = true
+				return err
+			}
+		}
+		if remain, err := m.old.remain(s); !remain {
+			isWhole = true
+			return err
+		}
+		old, err := readOldRows(s, member, key)
+		found = append(found, old...)
 		return err
 	})
-	return found, err
+	return found, isWhole, err
 }
 
-func readKeyRows(s programs.System, member, key string) (found []keyRow, _ error) {
-	name := keyName(member, key)
-	last := slices.Concat(name, bytes.Repeat([]byte{0xff}, oldSuffixBytes))
-	rows, err := s.Query(`SELECT digest, verdict FROM strand_private_keys WHERE name BETWEEN ? AND ? ORDER BY name`, name, last)
-	for _, columns := range rows {
-		row := keyRow{new(wire.KeyOutcome), uint64(column[int64](columns, 0))}
-		if err := wire.Unmarshal(column[[]byte](columns, 1), row.KeyOutcome); err != nil {
-			return nil, err
-		}
-		found = append(found, row)
+func (m *memory) readKeyRow(s programs.System, member, key string) ([]keyRow, error) {
+	if err := m.slot.find(s, member, key); err != nil || !m.slot.Taken {
+		return nil, err
 	}
-	return found, err
+	entry, err := m.slot.Entry(s)
+	if err != nil {
+		return nil, err
+	}
+	outcome := new(wire.KeyOutcome)
+	err = wire.Unmarshal(entry.Outcome, outcome)
+	outcome.Position = entry.Position
+	return []keyRow{{outcome, entry.Digest}}, err
 }
 
-// insertKeyRow stores the outcome of a key that has none. It drops the oldest rows faster than they are added.
-func (m *memory) insertKeyRow(member, key string, digest uint64, outcome *wire.KeyOutcome) error {
+// insertKeyRow stores the outcome of a key that has none.
+func (m *memory) insertKeyRow(member, key string, row keyRow, life time.Duration) error {
+	entry := keytable.Entry{Digest: row.digest, Position: row.GetPosition(), RowID: programs.LastRowID(row.GetResults())}
+	row.Position = 0
+	entry.Outcome = wire.Marshal(row.KeyOutcome)
+	defer func() { m.slot = keySlot{} }()
 	return m.writer.System(func(s programs.System) error {
-		err := cmp.Or(
-			s.Exec(`DELETE FROM strand_private_keys WHERE id < (SELECT min(id) + 2 FROM strand_private_keys) AND at < ?`, m.clock.Add(-KeyLifetime).Unix()),
-			// A row that a fast clock has dated goes to the back, or it would keep all that follow it.
-			s.Exec(`UPDATE strand_private_keys SET id = (SELECT max(id) + 1 FROM strand_private_keys)
-			WHERE id = (SELECT min(id) FROM strand_private_keys) AND at > ?`, m.clock.Add(time.Hour).Unix()))
-		if err != nil {
+		if err := m.old.sweep(s, m.clock); err != nil {
+			return err
+		}
+		if err := m.slot.find(s, member, key); err != nil {
 			return err
 		}
 		// The strand's time may lag and then jump, so a key is dated by the latest time that it can be.
-		at := task.Later(m.clock, m.latest)
-		return s.Exec(`INSERT OR IGNORE INTO strand_private_keys(name, digest, at, verdict) VALUES(?, ?, ?, ?)`,
-			keyName(member, key), int64(digest), at.Unix(), wire.Marshal(outcome))
+		return m.slot.Fill(s, entry, m.clock, task.Later(m.clock, m.latest), life)
 	})
-}
-
-// markOldKeys follows the rows of a strand that had no level with one whose name is empty. Rows go in order, and it has
-// their latest date, so it lasts until all of them have expired. Its digest is the date of the last commit that may
-// be under a number alone.
-func markOldKeys(s programs.System) error {
-	const rowsAtOnce = 256
-	lastUnplaced := int64(1) // long ago, where 0 would mean that nobody had looked
-	for after := int64(0); ; {
-		rows, err := s.Query(`SELECT id, at, verdict FROM strand_private_keys WHERE id > ? ORDER BY id LIMIT ?`, after, rowsAtOnce)
-		if err != nil {
-			return err
-		}
-		if len(rows) == 0 {
-			break
-		}
-		for _, row := range rows {
-			after = column[int64](row, 0)
-			var outcome wire.KeyOutcome
-			if err := wire.Unmarshal(column[[]byte](row, 2), &outcome); err != nil {
-				return err
-			}
-			if outcome.GetFailure() == nil && outcome.GetPosition() != 0 && !outcome.GetPlaced() {
-				lastUnplaced = max(lastUnplaced, column[int64](row, 1))
-			}
-		}
-	}
-	return s.Exec(`INSERT INTO strand_private_keys(name, digest, at, verdict) SELECT x'', ?, max(at), x'' FROM strand_private_keys HAVING count(*) > 0`, lastUnplaced)
-}
-
-func hasOldKeys(s programs.System) (bool, error) {
-	marks, err := s.Query(`SELECT 1 FROM strand_private_keys WHERE name = x''`)
-	return len(marks) > 0, err
-}
-
-// unplacedUntil returns when the last commit expires that may be under a number alone.
-func (m *memory) unplacedUntil() (time.Time, error) {
-	mark, err := m.row(`SELECT iif(digest = 0, at, digest) FROM strand_private_keys WHERE name = x''`)
-	if mark == nil {
-		return time.Time{}, err
-	}
-	return time.Unix(column[int64](mark, 0), 0).Add(KeyLifetime), err
 }

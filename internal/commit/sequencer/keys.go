@@ -2,7 +2,6 @@ package sequencer
 
 import (
 	"cmp"
-	"errors"
 	"slices"
 	"strings"
 	"time"
@@ -17,9 +16,6 @@ import (
 // the log entry that holds its transaction, and nothing runs under a key that has one. So at most one transaction commits under it.
 
 const (
-	// KeyLifetime is how long an idempotency key is remembered.
-	KeyLifetime = 30 * 24 * time.Hour
-
 	// maxSurvived bounds the failed statements of one commit that are remembered.
 	maxSurvived = 16
 
@@ -44,7 +40,7 @@ func standsFor(tx *wire.Transaction) uint64 {
 
 // recallKey returns the verdict that a member's idempotency key gives a transaction, or nil if the key is free for it.
 func (m *memory) recallKey(member string, tx *wire.Transaction) (*wire.Verdict, error) {
-	rows, err := m.keyRows(member, tx.GetKey())
+	rows, isWhole, err := m.keyRows(member, tx.GetKey())
 	if err != nil {
 		return nil, err
 	}
@@ -53,34 +49,27 @@ func (m *memory) recallKey(member string, tx *wire.Transaction) (*wire.Verdict, 
 		if slices.Contains(row.GetSurvived(), tx.GetQuestion().GetFailure()) {
 			return nil, nil //nolint:nilnil // so the repeat goes on too, and gets the outcome at its end
 		}
-		if row.digest == own && own != withdrawn {
+		if row.digest == shortDigest(own) && own != withdrawn {
 			return row.verdict(), nil
 		}
 	}
-	numbered, err := m.numberedRows(member, tx, rows)
-	if errors.Is(err, failure.TooLarge) {
-		return &wire.Verdict{Failure: wire.FailureOf(err)}, nil
-	}
-	rows = append(rows, numbered...)
-	if err != nil {
-		return nil, err
+	if !isWhole {
+		return m.recallOldKey(member, tx, rows)
 	}
 	if len(rows) == 0 {
-		if isWithdrawal(tx) {
-			return nil, nil //nolint:nilnil // it takes the key first
-		}
-		return m.unlessUnproved(tx, nil)
+		return nil, nil //nolint:nilnil // no verdict is not an error
 	}
-	row := decisiveRow(rows)
-	verdict := row.verdict()
+	return rows[0].verdictForAnother(own), nil
+}
+
+// verdictForAnother is what a key's outcome tells a transaction that is not the one which had it, given its key digest.
+func (r keyRow) verdictForAnother(digest uint64) *wire.Verdict {
+	if digest != withdrawn && !r.isWithdrawal() {
+		return &wire.Verdict{Failure: wire.FailureOf(failure.KeyUsed(r.GetFailure() == nil, r.GetPosition()))}
+	}
+	verdict := r.verdict()
 	verdict.Results, verdict.ResultsLost = nil, false
-	if own != withdrawn && row.digest != withdrawn {
-		verdict = &wire.Verdict{Failure: wire.FailureOf(failure.KeyUsed(row.GetFailure() == nil, row.GetPosition()))}
-	}
-	if row.GetFailure() == nil {
-		return verdict, nil
-	}
-	return m.unlessUnproved(tx, verdict)
+	return verdict
 }
 
 // answerQuestion tells what a key holds, and leaves no trace.
@@ -100,7 +89,7 @@ func leavesKeyFree(tx *wire.Transaction, f *wire.Failure) bool {
 }
 
 // recordKey stores the verdict of a transaction for which its key was free.
-func (m *memory) recordKey(member string, j *job, v *wire.Verdict) error {
+func (m *memory) recordKey(member string, j *job, v *wire.Verdict, life time.Duration) error {
 	outcome := &wire.KeyOutcome{Position: v.GetPosition(), Failure: protocol.Brief(v.GetFailure()), Results: v.GetResults()}
 	if len(v.GetResults()) > maxKeptResults || !keepsResults(j.tx) || (j.tried != nil && j.tried.noKeptResults) {
 		outcome.Results, outcome.ResultsLost = nil, len(v.GetResults()) > 0
@@ -108,5 +97,5 @@ func (m *memory) recordKey(member string, j *job, v *wire.Verdict) error {
 	if v.GetFailure() == nil && !strings.HasPrefix(j.tx.GetKey(), wire.AutomaticKey) {
 		outcome.Survived, _ = programs.HashesOfFailures(j.tx.GetProgram(), maxSurvived)
 	}
-	return m.insertKeyRow(member, j.tx.GetKey(), standsFor(j.tx), outcome)
+	return m.insertKeyRow(member, j.tx.GetKey(), keyRow{outcome, shortDigest(standsFor(j.tx))}, life)
 }

@@ -13,6 +13,7 @@ import (
 // A new strand is founded at its program's level, and runs none.
 var migrations = map[level.Level]func(programs.System) error{
 	level.First:          markOldKeys,
+	level.SmallKeys:      startSmallKeys,
 	level.TrialMigration: func(s programs.System) error { return s.Exec(`CREATE TABLE strand_trial(unused)`) },
 }
 

@@ -14,6 +14,7 @@ import (
 
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/commit/keytable"
 	"github.com/strandline/strandline/internal/commit/protocol"
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/replication/replica"
@@ -40,7 +41,7 @@ func CreateTables(s programs.System) error {
 		s.Exec(`CREATE TABLE strand_private_sessions(id INTEGER PRIMARY KEY, name BLOB NOT NULL UNIQUE, state BLOB NOT NULL)`),
 		s.Exec(`CREATE TABLE strand_private_outcomes(session INT, sequence INT, outcome BLOB NOT NULL,
 			PRIMARY KEY(session, sequence)) WITHOUT ROWID`),
-		s.Exec(createKeys),
+		keytable.Create(s),
 		// Row 0 is the strand's clock. It shares a page with the sessions, which every batch changes anyway.
 		s.Exec(`INSERT INTO strand_private_sessions VALUES(0, x'', ?)`, make([]byte, 8)),
 		storeScrub(s, scrub),
@@ -89,6 +90,8 @@ type memory struct {
 	latest time.Time
 	recentResults
 	scrub scrubbing
+	slot  keySlot
+	old   oldRows
 }
 
 func openMemory(w *engine.Writer, r *replica.Replica) (*memory, error) {

@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"time"
 
@@ -32,6 +33,26 @@ const (
 var errTooLongToSearch = failure.New(failure.TooLarge, "until the keys of an earlier release have expired, a request with an idempotency key "+
 	"may have at most %d statements. This attempt was not run, but one under that release may have committed", maxSearchedSteps)
 
+// recallOldKey is [memory.recallKey] for a key that may have numbered rows. own are those under the key itself, of which none is tx's.
+func (m *memory) recallOldKey(member string, tx *wire.Transaction, own []keyRow) (*wire.Verdict, error) {
+	numbered, err := m.numberedRows(member, tx, own)
+	rows := slices.Concat(own, numbered)
+	switch {
+	case errors.Is(err, failure.TooLarge):
+		return &wire.Verdict{Failure: wire.FailureOf(err)}, nil
+	case err != nil || (len(rows) == 0 && isWithdrawal(tx)): // which takes the key first
+		return nil, err
+	case len(rows) == 0:
+		return m.unlessUnproved(tx, nil)
+	}
+	row := decisiveRow(rows)
+	verdict := row.verdictForAnother(standsFor(tx))
+	if row.GetFailure() == nil {
+		return verdict, nil
+	}
+	return m.unlessUnproved(tx, verdict)
+}
+
 // numberedRows returns the rows under the other numbers of a transaction's key. own has those under the key itself.
 func (m *memory) numberedRows(member string, tx *wire.Transaction, own []keyRow) (found []keyRow, _ error) {
 	key, last := wire.RequestKey(tx.GetKey()), highestNumber(tx.GetProgram())
@@ -53,7 +74,7 @@ func (m *memory) numberedRows(member string, tx *wire.Transaction, own []keyRow)
 		return nil, nil
 	}
 	err := m.writer.System(func(s programs.System) error {
-		if old, err := hasOldKeys(s); !old {
+		if old, err := hasNumberedRows(s); !old {
 			return err
 		}
 		if last > 1+2*maxSearchedSteps {
@@ -64,7 +85,7 @@ func (m *memory) numberedRows(member string, tx *wire.Transaction, own []keyRow)
 			if numbered == tx.GetKey() {
 				continue
 			}
-			rows, err := readKeyRows(s, member, numbered)
+			rows, err := readOldRows(s, member, numbered)
 			if err != nil {
 				return err
 			}
@@ -109,7 +130,7 @@ func highestNumber(program []byte) int {
 func decisiveRow(rows []keyRow) keyRow {
 	weight := func(r keyRow) uint64 {
 		switch {
-		case r.digest == withdrawn:
+		case r.isWithdrawal():
 			return 0
 		case r.GetFailure() != nil:
 			return 1

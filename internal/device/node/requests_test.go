@@ -52,8 +52,8 @@ func TestAKeyHasOneRowWhoseOutcomesTheNextLeaderGives(t *testing.T) {
 			c.Errorf("the outcomes were %q, and are now %q", first, again)
 		}
 		phone.wantCount(strand.Fresh, 2)
-		if rows := phone.number("SELECT count(*) FROM strand_private_keys"); rows != 2 {
-			c.Errorf("two keys have %d rows", rows)
+		if rows := phone.number("SELECT count(*) FROM strand_private_key_pages"); rows != 1 {
+			c.Errorf("two keys have %d rows, where they should share a page", rows)
 		}
 	})
 }

@@ -73,13 +73,15 @@ func TestKeysDatedByAFastClockDoNotKeepLaterOnes(t *testing.T) {
 		leader.mustExec(increment)
 		pay("old", 10)
 		for _, d := range c.devices {
-			d.clockError.Store(int64(31 * 24 * time.Hour))
+			d.clockError.Store(int64(38 * 24 * time.Hour))
 		}
 		leader.mustExec(increment)
 		pay("new", 10)
-		if kept := leader.number("SELECT count(*) FROM strand_private_keys"); kept != 3+10 {
-			c.Error(kept, "keys are kept")
-		}
+		pay("fast", 3)
+		pay("new", 10)
+		leader.wantCount(strand.Fresh, 3+3+10+10)
+		pay("old", 10)
+		leader.wantCount(strand.Fresh, 3+3+10+10+10)
 	})
 }
 

@@ -49,7 +49,9 @@ func (s *Server) jsonRoutes() map[string]handler {
 		"POST" + strand + "/histories": histories,
 		"POST" + strand + "/choose":    with(choose),
 
-		"POST" + strand + "/withdraw": with(withdraw),
+		"POST" + strand + "/withdraw":    with(withdraw),
+		"GET" + strand + "/key-lifetime": keyLifetime,
+		"PUT" + strand + "/key-lifetime": with(setKeyLifetime),
 
 		"GET" + strand + "/outbox":              outbox,
 		"POST" + strand + "/outbox":             s.admitted(with(queue)),

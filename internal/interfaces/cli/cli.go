@@ -101,7 +101,7 @@ running, and use "create" or "join" in another terminal.`,
 	group("Running", a.nodeCommand(), a.guestsCommand(), a.relayCommand(), a.devCommand(), a.demoCommand())
 	group("Strands", a.createCommand(), a.joinCommand(), a.strandsCommand(), a.relaysCommand(), a.hostsCommand(),
 		a.copyCommand(), a.leaveCommand(), a.forgetCommand())
-	group("Data", a.sqlCommand(), a.watchCommand(), a.outboxCommand(), a.exportCommand(), a.restoreCommand())
+	group("Data", a.sqlCommand(), a.watchCommand(), a.outboxCommand(), a.keyLifetimeCommand(), a.exportCommand(), a.restoreCommand())
 	group("Members", a.inviteCommand(), a.invitationsCommand(), a.revokeCommand(), a.membersCommand(), a.grantCommand(),
 		a.removeCommand(), a.nameDeviceCommand(), a.recoveryKeyCommand(), a.strandAddressCommand())
 	group("Health", a.statusCommand(), a.doctorCommand(), a.vouchCommand(), a.recoverCommand(), a.historiesCommand(), a.chooseCommand())

@@ -1,6 +1,7 @@
 package programs
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 )
@@ -83,4 +84,34 @@ func DecodeResults(b []byte) ([]Result, error) {
 		return nil, errors.New("decode results: malformed")
 	}
 	return results, nil
+}
+
+// LastRowID returns the id of the last row that some encoded results or outcomes say was inserted, or 0.
+// It reads no further than the first that has rows.
+func LastRowID(b []byte) (id int64) {
+	d := Decoder{Rest: b}
+	areOutcomes := d.Byte() == OutcomesFormat
+	for len(d.Rest) > 0 && !d.Bad {
+		fate := Succeeded
+		if areOutcomes {
+			fate = Fate(d.Byte())
+		}
+		switch fate {
+		case Skipped:
+		case Failed:
+			d.Bytes()
+			d.Bytes()
+		case Succeeded:
+			if d.columns(); d.Byte() != 0 {
+				return id
+			}
+			d.Varint()
+			id = cmp.Or(d.Varint(), id)
+			d.Byte()
+		}
+		if areOutcomes {
+			d.Byte()
+		}
+	}
+	return id
 }

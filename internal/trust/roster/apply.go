@@ -128,6 +128,8 @@ func (c *change) apply(m *rosterpb.Op) (result []byte, err error) {
 		return nil, c.nameDevice(op.NameDevice)
 	case *rosterpb.Op_SetAlias:
 		return nil, c.setAlias(op.SetAlias)
+	case *rosterpb.Op_KeyLifetimeMs:
+		return nil, c.setKeyLifetime(op.KeyLifetimeMs)
 	case *rosterpb.Op_Close:
 		return nil, c.closeHistory(op.Close)
 	case *rosterpb.Op_HandToHosts:

@@ -3,6 +3,7 @@ package roster
 import (
 	"encoding/json"
 	"errors"
+	"time"
 
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/level"
@@ -18,7 +19,8 @@ type outline struct {
 	Members     []Member
 	Devices     []Device
 	Invitations []Invitation
-	Restores    Restores `json:",omitempty"`
+	Restores    Restores      `json:",omitempty"`
+	KeyLifetime time.Duration `json:",omitempty"`
 	// DiscoveryKeys are the newest, and the one under which the device joined.
 	DiscoveryKeys [][32]byte
 	// Closure is encoded as in the settings.
@@ -30,7 +32,7 @@ type outline struct {
 func (r *Roster) Outline(reader ids.Device, whole bool) ([]byte, error) {
 	o := outline{Name: r.Name, DefaultCaps: r.DefaultCaps, Relays: r.Relays, DiscoveryKeys: r.DiscoveryKeysOf(reader), Closure: r.encodeClosure()}
 	o.Level = r.Level
-	o.Restores = r.Restores
+	o.Restores, o.KeyLifetime = r.Restores, r.keyLifetime
 	listed := map[string]bool{}
 	for _, d := range r.Devices {
 		matters := !d.Removed && (d.Member == r.Devices[reader].Member || d.Storage) || r.Members[d.Member].Caps.Has(caps.Admin)
@@ -72,7 +74,7 @@ func FromOutline(encoded []byte) (*Roster, error) {
 		Members: map[string]Member{}, Devices: map[ids.Device]Device{}, Closure: closure,
 		eras: []int64{1, 0}[:min(len(o.DiscoveryKeys), 2)], // every device is taken to have joined under the older key
 	}
-	r.Restores = o.Restores
+	r.Restores, r.keyLifetime = o.Restores, o.KeyLifetime
 	for _, m := range o.Members {
 		r.Members[m.ID] = m
 	}

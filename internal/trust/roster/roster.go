@@ -51,6 +51,8 @@ type Roster struct {
 	storageGrantedAt uint64
 	// listsNoCopy says that the table of the devices that keep no copy exists.
 	listsNoCopy bool
+	// keyLifetime is 0 until an admin has chosen one.
+	keyLifetime time.Duration
 	// promoted holds a log index from just before a grant last made a member an admin. Earlier releases recorded none.
 	promoted map[string]uint64
 }

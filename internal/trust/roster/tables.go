@@ -138,6 +138,7 @@ func (r *Roster) addSettings(w *row) {
 	w.fail(err)
 	r.Closure, r.promoted = closure, s.Promoted
 	r.Restores = decodeRestores(s.Restores)
+	r.keyLifetime = time.Duration(s.KeyLifetimeMs) * time.Millisecond
 	w.fail(r.DefaultCaps.UnmarshalText([]byte(s.DefaultCan)))
 	for _, k := range s.DiscoveryKeys {
 		r.DiscoveryKeys, r.eras = append(r.DiscoveryKeys, w.key(k.Key)), append(r.eras, k.Era)
@@ -189,7 +190,7 @@ func (r *Roster) saveSettings(s programs.System) error {
 	m.NamesDevices, m.HasAliases, m.DefaultStorage = r.namesDevices, r.hasAliases, r.defaultStorage[:]
 	m.HasStoodIn, m.StorageGrantedAt, m.ListsNoCopy = r.hasStoodIn, r.storageGrantedAt, r.listsNoCopy
 	m.Closure, m.Promoted = r.encodeClosure(), r.promoted
-	m.Restores = r.Restores.encode()
+	m.Restores, m.KeyLifetimeMs = r.Restores.encode(), r.keyLifetime.Milliseconds()
 	for i := range r.DiscoveryKeys {
 		m.DiscoveryKeys = append(m.DiscoveryKeys, &rosterpb.DiscoveryKey{Era: r.eras[i], Key: r.DiscoveryKeys[i][:]})
 	}

@@ -41,6 +41,7 @@ type Op struct {
 	//	*Op_SetAlias
 	//	*Op_Close
 	//	*Op_Retire
+	//	*Op_KeyLifetimeMs
 	//	*Op_DropCopy
 	//	*Op_KeepCopy
 	Change        isOp_Change `protobuf_oneof:"change"`
@@ -228,6 +229,15 @@ func (x *Op) GetRetire() *Retire {
 	return nil
 }
 
+func (x *Op) GetKeyLifetimeMs() int64 {
+	if x != nil {
+		if x, ok := x.Change.(*Op_KeyLifetimeMs); ok {
+			return x.KeyLifetimeMs
+		}
+	}
+	return 0
+}
+
 func (x *Op) GetDropCopy() bool {
 	if x != nil {
 		if x, ok := x.Change.(*Op_DropCopy); ok {
@@ -317,6 +327,10 @@ type Op_Retire struct {
 	Retire *Retire `protobuf:"bytes,50,opt,name=retire,proto3,oneof"`
 }
 
+type Op_KeyLifetimeMs struct {
+	KeyLifetimeMs int64 `protobuf:"varint,80,opt,name=key_lifetime_ms,json=keyLifetimeMs,proto3,oneof"`
+}
+
 type Op_DropCopy struct {
 	DropCopy bool `protobuf:"varint,51,opt,name=drop_copy,json=dropCopy,proto3,oneof"` // the actor keeps no copy of the strand
 }
@@ -354,6 +368,8 @@ func (*Op_SetAlias) isOp_Change() {}
 func (*Op_Close) isOp_Change() {}
 
 func (*Op_Retire) isOp_Change() {}
+
+func (*Op_KeyLifetimeMs) isOp_Change() {}
 
 func (*Op_DropCopy) isOp_Change() {}
 
@@ -804,6 +820,7 @@ type Settings struct {
 	Level            uint32                 `protobuf:"varint,20,opt,name=level,proto3" json:"level,omitempty"`                                                                                 // the strand's; see package level
 	ReadLevel        uint32                 `protobuf:"varint,21,opt,name=read_level,json=readLevel,proto3" json:"read_level,omitempty"`                                                        // no program of a lower level may read the application's tables
 	Restores         []*Restore             `protobuf:"bytes,50,rep,name=restores,proto3" json:"restores,omitempty"`                                                                            // the latest, oldest first
+	KeyLifetimeMs    int64                  `protobuf:"varint,80,opt,name=key_lifetime_ms,json=keyLifetimeMs,proto3" json:"key_lifetime_ms,omitempty"`                                          // of idempotency keys, or 0 for the default
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -948,6 +965,13 @@ func (x *Settings) GetRestores() []*Restore {
 		return x.Restores
 	}
 	return nil
+}
+
+func (x *Settings) GetKeyLifetimeMs() int64 {
+	if x != nil {
+		return x.KeyLifetimeMs
+	}
+	return 0
 }
 
 // Restore is a commit that undid those in (after, through].
@@ -1143,7 +1167,7 @@ var File_roster_proto protoreflect.FileDescriptor
 
 const file_roster_proto_rawDesc = "" +
 	"\n" +
-	"\froster.proto\x12\x11strandline.roster\"\xf1\x05\n" +
+	"\froster.proto\x12\x11strandline.roster\"\x9b\x06\n" +
 	"\x02Op\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x123\n" +
 	"\x06invite\x18\x02 \x01(\v2\x19.strandline.roster.InviteH\x00R\x06invite\x12\x18\n" +
@@ -1162,7 +1186,8 @@ const file_roster_proto_rawDesc = "" +
 	"\rreplace_relay\x18\x1e \x01(\v2\x1f.strandline.roster.ReplaceRelayH\x00R\freplaceRelay\x12\x1d\n" +
 	"\tset_alias\x18( \x01(\tH\x00R\bsetAlias\x12\x16\n" +
 	"\x05close\x18F \x01(\fH\x00R\x05close\x123\n" +
-	"\x06retire\x182 \x01(\v2\x19.strandline.roster.RetireH\x00R\x06retire\x12\x1d\n" +
+	"\x06retire\x182 \x01(\v2\x19.strandline.roster.RetireH\x00R\x06retire\x12(\n" +
+	"\x0fkey_lifetime_ms\x18P \x01(\x03H\x00R\rkeyLifetimeMs\x12\x1d\n" +
 	"\tdrop_copy\x183 \x01(\bH\x00R\bdropCopy\x12\x1d\n" +
 	"\tkeep_copy\x184 \x01(\x03H\x00R\bkeepCopy\x12 \n" +
 	"\vendorsement\x18\v \x01(\fR\vendorsementB\b\n" +
@@ -1201,7 +1226,7 @@ const file_roster_proto_rawDesc = "" +
 	"\x06member\x18\x04 \x01(\tR\x06member\x12\x16\n" +
 	"\x06issuer\x18\x05 \x01(\tR\x06issuer\x12\x12\n" +
 	"\x04name\x18\x06 \x01(\tR\x04name\x12\x12\n" +
-	"\x04kind\x18\a \x01(\tR\x04kind\"\xad\x05\n" +
+	"\x04kind\x18\a \x01(\tR\x04kind\"\xd5\x05\n" +
 	"\bSettings\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1f\n" +
@@ -1223,7 +1248,8 @@ const file_roster_proto_rawDesc = "" +
 	"\x05level\x18\x14 \x01(\rR\x05level\x12\x1d\n" +
 	"\n" +
 	"read_level\x18\x15 \x01(\rR\treadLevel\x126\n" +
-	"\brestores\x182 \x03(\v2\x1a.strandline.roster.RestoreR\brestores\x1a;\n" +
+	"\brestores\x182 \x03(\v2\x1a.strandline.roster.RestoreR\brestores\x12&\n" +
+	"\x0fkey_lifetime_ms\x18P \x01(\x03R\rkeyLifetimeMs\x1a;\n" +
 	"\rPromotedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\t\x10\n" +
@@ -1307,6 +1333,7 @@ func file_roster_proto_init() {
 		(*Op_SetAlias)(nil),
 		(*Op_Close)(nil),
 		(*Op_Retire)(nil),
+		(*Op_KeyLifetimeMs)(nil),
 		(*Op_DropCopy)(nil),
 		(*Op_KeepCopy)(nil),
 	}

@@ -1,0 +1,184 @@
+// Package keytable stores the outcomes of a strand's idempotency keys, in about 20 bytes each.
+//
+// Every replica holds every key, so that a strand which is recovered from any copy still knows them all. A row for each,
+// with its index, would take four times the room. So the keys are sorted by member and name, and packed into rows that
+// each fill one database page. A new key costs one query and one update in place. docs/formats/keys.md gives the bytes.
+package keytable
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"errors"
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/strandline/strandline/internal/sql/programs"
+)
+
+const (
+	// A page holds the keys from its first to the next page's. Rows with negative ids hold outcomes that are too large for a page.
+	createTable = `CREATE TABLE strand_private_key_pages(id INTEGER PRIMARY KEY, first BLOB NOT NULL UNIQUE, data BLOB NOT NULL)`
+	selectPages = `SELECT id, first, data FROM strand_private_key_pages `
+	selectPage  = selectPages + `WHERE first <= ? ORDER BY first DESC LIMIT 1`
+	updatePage  = `UPDATE strand_private_key_pages SET data = ? WHERE id = ?`
+	replacePage = `REPLACE INTO strand_private_key_pages VALUES(?, ?, ?)`
+	deletePage  = `DELETE FROM strand_private_key_pages WHERE id = ?`
+
+	insertLarge = `INSERT INTO strand_private_key_pages VALUES((SELECT min(min(id), 0) - 1 FROM strand_private_key_pages), ?, ?)`
+	selectLarge = selectPages + `WHERE first = ?`
+	deleteLarge = `DELETE FROM strand_private_key_pages WHERE first = ?`
+)
+
+var errDamaged = errors.New("the table of idempotency keys is damaged")
+
+// Entry is what a key holds.
+type Entry struct {
+	// Digest tells the key's transaction from others.
+	Digest   uint32
+	Position uint64
+	// Outcome is all the rest. The keys of a page share one copy of it if they differ only in RowID.
+	Outcome []byte
+	// RowID is a number that Outcome may hold as a varint, or 0.
+	RowID int64
+}
+
+// nameBytes is how much of a key's SHA-256 is kept. Names are compared only within one member, so nobody can make
+// another's collide. By accident, a new key of a member that has a million meets one of them once in 5×10¹⁵ times.
+const nameBytes = 9
+
+// place is where a key sorts.
+type place struct {
+	member string
+	name   [nameBytes]byte
+}
+
+func placeOf(member, key string) place {
+	sum := sha256.Sum256([]byte(member + "\x00" + key))
+	return place{member, [nameBytes]byte(sum[:])}
+}
+
+func (p place) compare(q place) int {
+	return cmp.Or(cmp.Compare(p.member, q.member), bytes.Compare(p.name[:], q.name[:]))
+}
+
+// bytes sort as places do, since no member's id holds a zero.
+func (p place) bytes() []byte { return slices.Concat([]byte(p.member), []byte{0}, p.name[:]) }
+
+// largeName names the row of a large outcome. It sorts after every page.
+func (p place) largeName() []byte { return append([]byte{0xff}, p.bytes()...) }
+
+// row is one of the table's.
+type row struct {
+	id          int64
+	first, data []byte
+}
+
+func query(s programs.System, sql string, args ...any) ([]row, error) {
+	found, err := s.Query(sql, args...)
+	rows := make([]row, len(found))
+	for i, columns := range found {
+		rows[i].id, _ = columns[0].(int64)
+		rows[i].first, _ = columns[1].([]byte)
+		rows[i].data, _ = columns[2].([]byte)
+	}
+	return rows, err
+}
+
+func queryOne(s programs.System, sql string, args ...any) (row, error) {
+	rows, err := query(s, sql, args...)
+	if len(rows) == 0 || err != nil {
+		return row{}, cmp.Or(err, errDamaged)
+	}
+	return rows[0], nil
+}
+
+// Create adds the table, with one page for all keys.
+func Create(s programs.System) error {
+	if err := s.Exec(createTable); err != nil {
+		return err
+	}
+	return s.Exec(replacePage, int64(1), []byte{0}, pack(nil))
+}
+
+// Exists reports whether a database has the table.
+func Exists(s programs.System) (bool, error) {
+	found, err := s.Query(`SELECT 1 FROM sqlite_schema WHERE name = 'strand_private_key_pages'`)
+	return len(found) > 0, err
+}
+
+// Slot is a key's place in the table. It is valid until the table next changes.
+type Slot struct {
+	place
+	row  row
+	page page
+	// index is that of the key's record in the page, or of the one that it would go before.
+	index int
+	// Taken says that the key has an entry.
+	Taken bool
+}
+
+// Find returns the slot of a member's key. An entry is found until it has been dropped, which is some time after it expires.
+func Find(s programs.System, member, key string) (slot *Slot, err error) {
+	slot = &Slot{place: placeOf(member, key)}
+	if slot.row, err = queryOne(s, selectPage, slot.bytes()); err != nil {
+		return nil, err
+	}
+	if slot.page, err = parse(slot.row.data); err != nil {
+		return nil, err
+	}
+	slot.index, slot.Taken = slot.page.search(slot.place)
+	return slot, nil
+}
+
+// Entry returns that of a slot which is taken.
+func (slot *Slot) Entry(s programs.System) (Entry, error) {
+	r, err := slot.page.record(slot.member, slot.index)
+	if err != nil {
+		return Entry{}, err
+	}
+	e := Entry{Digest: r.digest, Position: r.numbers[position]}
+	if r.form.isLarge() {
+		large, err := queryOne(s, selectLarge, slot.largeName())
+		e.Outcome = large.data
+		return e, err
+	}
+	if r.form.hasRowID() {
+		e.RowID = r.rowID()
+	}
+	e.Outcome, err = r.form.fill(e.RowID)
+	return e, err
+}
+
+// Fill gives a free slot an entry, which is kept for at least life after latest. Entries that had expired by earliest may be dropped.
+// After an error, the caller must undo s.
+func (slot *Slot) Fill(s programs.System, e Entry, earliest, latest time.Time, life time.Duration) error {
+	r := record{place: slot.place, digest: e.Digest, form: formOf(e.Outcome, e.RowID)}
+	r.numbers[position], r.numbers[expiry] = e.Position, roundedExpiry(latest, life)
+	r.setRowID(e.RowID)
+	if r.form.isLarge() {
+		if err := s.Exec(insertLarge, slot.largeName(), e.Outcome); err != nil {
+			return err
+		}
+	}
+	t := tidier{System: s, now: seconds(earliest), overdue: seconds(earliest.Add(-life / 4))}
+	var err error
+	if !slot.page.hasExpired(t.overdue) && slot.page.insert(slot.index, r) {
+		err = s.Exec(updatePage, slot.row.data, slot.row.id)
+	} else {
+		err = t.rewrite(slot.row, r)
+	}
+	if err != nil {
+		return err
+	}
+	return t.sweep(slot.name)
+}
+
+// roundedExpiry is late by less than a 32nd of the life, so that one byte tells a page's expiries apart.
+func roundedExpiry(from time.Time, life time.Duration) uint64 {
+	step := uint64(1) << bits.Len64(uint64(life/time.Second)/64)
+	return (seconds(from.Add(life))/step + 1) * step
+}
+
+func seconds(t time.Time) uint64 { return uint64(max(t.Unix(), 0)) }

@@ -1,0 +1,153 @@
+package keytable
+
+import (
+	"encoding/binary"
+	"slices"
+	"sync"
+
+	"github.com/strandline/strandline/internal/sql/programs"
+)
+
+const (
+	// A page that is full or sparse shares out its keys with this many on each side, and a page is added only when they
+	// are all fuller than packedBytes. So pages are about nine tenths full, where splitting one in two would leave a third unused.
+	neighbours  = 3
+	packedBytes = pageBytes * 97 / 100
+	sparseBytes = pageBytes * 70 / 100
+
+	// One new key in sweepEvery also has some other page rid of its expired keys, since its member may never write again.
+	// It goes on, for up to maxSweeps pages, while it finds any.
+	sweepEvery, maxSweeps = 16, 4
+
+	selectBefore = selectPages + `WHERE first < ? ORDER BY first DESC LIMIT ?`
+	selectAfter  = selectPages + `WHERE first > ? AND first < x'ff' ORDER BY first LIMIT ?`
+	selectAny    = selectPages + `WHERE id >= (SELECT low + ? % (high - low + 1) FROM (SELECT
+		(SELECT min(id) FROM strand_private_key_pages WHERE id > 0) AS low, (SELECT max(id) FROM strand_private_key_pages) AS high)) ORDER BY id LIMIT 1`
+)
+
+// tidier rewrites pages, and leaves out the keys that have expired by now.
+type tidier struct {
+	programs.System
+	now uint64
+	// A page is rewritten only for that if it has a key which had expired by overdue. Most fill up sooner.
+	overdue uint64
+}
+
+// scratch holds the records of the pages that are being rewritten.
+type scratch struct{ own, all []record }
+
+var scratches = sync.Pool{New: func() any { return new(scratch) }}
+
+// sweep takes a new key's name as its random numbers, so it needs no state, and goes on where a leader never stays awake.
+func (t tidier) sweep(random [nameBytes]byte) error {
+	if random[0]%sweepEvery != 0 {
+		return nil
+	}
+	for i := range maxSweeps {
+		at, err := queryOne(t, selectAny, int64(binary.BigEndian.Uint32(random[1+i:])))
+		if err != nil {
+			return err
+		}
+		if p, err := parse(at.data); !p.hasExpired(t.overdue) {
+			return err
+		}
+		if err := t.rewrite(at); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// rewrite packs a page afresh, with any new records.
+func (t tidier) rewrite(at row, added ...record) (err error) {
+	s := scratches.Get().(*scratch)
+	defer scratches.Put(s)
+	if s.own, err = t.unexpired(s.own[:0], at); err != nil {
+		return err
+	}
+	for _, r := range added {
+		i, _ := slices.BinarySearchFunc(s.own, r.place, record.compare)
+		s.own = slices.Insert(s.own, i, r)
+	}
+	if count, size := fitting(s.own, pageBytes); count == len(s.own) && size >= sparseBytes {
+		return t.Exec(updatePage, pack(s.own), at.id)
+	}
+	before, err := query(t, selectBefore, at.first, int64(neighbours))
+	if err != nil {
+		return err
+	}
+	after, err := query(t, selectAfter, at.first, int64(neighbours))
+	if err != nil {
+		return err
+	}
+	slices.Reverse(before)
+	if s.all, err = t.unexpired(s.all[:0], before...); err != nil {
+		return err
+	}
+	if s.all, err = t.unexpired(append(s.all, s.own...), after...); err != nil {
+		return err
+	}
+	return t.replace(slices.Concat(before, []row{at}, after), divide(s.all))
+}
+
+// unexpired appends the records of pages that are about to be rewritten, and deletes the large outcomes of the others.
+func (t tidier) unexpired(records []record, pages ...row) (_ []record, err error) {
+	kept := len(records)
+	for _, p := range pages {
+		if records, err = unpack(records, p.data); err != nil {
+			return nil, err
+		}
+	}
+	for _, r := range records[kept:] {
+		if r.numbers[expiry] > t.now {
+			records[kept] = r
+			kept++
+		} else if r.form.isLarge() {
+			if err := t.Exec(deleteLarge, r.largeName()); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return records[:kept], nil
+}
+
+// divide shares records out evenly among as few pages as leave some room in each. There is at least one.
+func divide(records []record) (shares [][]record) {
+	pages, total := 0, 0
+	for rest := records; len(rest) > 0; pages++ {
+		count, size := fitting(rest, packedBytes)
+		rest, total = rest[count:], total+size
+	}
+	for ; len(records) > 0 || len(shares) == 0; pages-- {
+		limit := pageBytes
+		if pages > 1 {
+			limit = min(total/pages+fixedBytes, pageBytes)
+		}
+		count, size := fitting(records, limit)
+		shares, records, total = append(shares, records[:count]), records[count:], total-size
+	}
+	return shares
+}
+
+// replace puts shares in the place of adjacent pages. The first keeps its lower bound, so together they cover the same keys.
+func (t tidier) replace(old []row, shares [][]record) error {
+	for _, spare := range old[min(len(shares), len(old)):] {
+		if err := t.Exec(deletePage, spare.id); err != nil {
+			return err
+		}
+	}
+	if err := t.Exec(updatePage, pack(shares[0]), old[0].id); err != nil {
+		return err
+	}
+	for i := 1; i < len(shares); i++ {
+		var id any // SQLite picks a new page's
+		if i < len(old) {
+			id = old[i].id
+		}
+		// This deletes any later page that still has the same bound, and that one's turn brings it back.
+		if err := t.Exec(replacePage, id, shares[i][0].bytes(), pack(shares[i])); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,52 @@
+package node_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/strands/strand"
+	"github.com/strandline/strandline/internal/trust/roster"
+)
+
+func TestAShorterLifeAppliesOnlyToLaterKeys(t *testing.T) {
+	run(t, 3, 1, func(c *cluster) {
+		admin, phone := c.devices[0], c.devices[3]
+		submit := func(d *device, r strand.Request) error {
+			_, err := d.strand().Submit(c.Context(), r)
+			return err
+		}
+		pay := func(keys ...string) {
+			for _, key := range keys {
+				c.must(submit(phone, strand.Request{Program: phone.program(increment), Key: key}))
+			}
+		}
+		after := func(d time.Duration) {
+			for _, device := range c.devices {
+				device.clockError.Store(int64(d))
+			}
+			time.Sleep(time.Minute)
+			admin.mustExec("CREATE TABLE t" + d.String() + "(a)")
+		}
+		if err := submit(phone, strand.Request{Op: roster.SetKeyLifetime(time.Hour)}); !errors.Is(err, failure.Forbidden) {
+			c.Errorf("a member that is no admin got %v", err)
+		}
+		for _, life := range []time.Duration{-time.Hour, 0, time.Hour - time.Second, roster.DefaultKeyLifetime + time.Second} {
+			if err := submit(admin, strand.Request{Op: roster.SetKeyLifetime(life)}); !errors.Is(err, failure.Invalid) {
+				c.Errorf("a life of %v gave %v", life, err)
+			}
+		}
+		pay("long")
+		c.must(submit(admin, strand.Request{Op: roster.SetKeyLifetime(time.Hour)}))
+		pay("short")
+		after(58 * time.Minute)
+		pay("second", "long", "short")
+		phone.wantCount(strand.Fresh, 3)
+		after(80 * time.Minute)
+		pay("third", "long", "second")
+		phone.wantCount(strand.Fresh, 4)
+		pay("short")
+		phone.wantCount(strand.Fresh, 5)
+	})
+}

@@ -1,0 +1,20 @@
+package mobile
+
+import "context"
+
+// KeyLifetimeMillis returns how long the strand remembers an idempotency key.
+func (s *Strand) KeyLifetimeMillis(level string) (int64, error) {
+	opts, err := readOptions(level)
+	if err != nil {
+		return 0, err
+	}
+	return call(s, func(ctx context.Context) (int64, error) {
+		life, err := s.strand.KeyLifetime(ctx, opts...)
+		return life.Milliseconds(), err
+	})
+}
+
+// SetKeyLifetimeMillis has later keys last from an hour to 30 days, and returns the commit's position. It takes an admin.
+func (s *Strand) SetKeyLifetimeMillis(life int64) (int64, error) {
+	return call(s, func(ctx context.Context) (int64, error) { return position(s.strand.SetKeyLifetime(ctx, millis(life))) })
+}
