@@ -69,7 +69,7 @@ func Deferred() Option { return func(o *options) { o.mayOnlyRead = true } }
 // It takes the schema capability, and the keys are checked at the commit.
 func ForeignKeysOff() Option { return func(o *options) { o.foreignKeysOff = true } }
 
-// Key makes a write safe to repeat: for 30 days, the same key from the same member gives the first outcome again.
+// Key makes a write safe to repeat: for 30 days, or [Strand.KeyLifetime], the same key from the same member gives the first outcome again.
 // Results over 256 KiB last an hour at most, after which a repeat runs nothing and fails with [ErrUnknownOutcome].
 // A repeat that runs other statements, or that is shown other answers, commits nothing and fails with [ErrInvalid].
 func Key(key string) Option { return func(o *options) { o.Key = key } }
