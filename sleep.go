@@ -35,7 +35,7 @@ func (n *Node) adjustSleep(change func()) {
 }
 
 // SyncOnce settles every outbox and brings every replica up to date, or does what it can before ctx ends.
-// A suspended node wakes for the call. A copy that waits for a network that isn't metered makes it fail at once, with [ErrCatchingUp].
+// A suspended node wakes for the call. It doesn't wait for a copy that needs Wi-Fi or more disk, but fails with [ErrCatchingUp].
 func (n *Node) SyncOnce(ctx context.Context) error {
 	n.adjustSleep(func() { n.syncing++ })
 	defer n.adjustSleep(func() { n.syncing-- })
@@ -58,7 +58,7 @@ func (s *Strand) sync(ctx context.Context) error {
 	}
 	for {
 		err := s.confirm(ctx, options{})
-		if !errors.Is(err, ErrCatchingUp) || errors.Is(err, follow.ErrMetered) {
+		if !errors.Is(err, ErrCatchingUp) || errors.Is(err, follow.ErrMetered) || errors.Is(err, follow.ErrNoRoomForTwo) {
 			return err
 		}
 		if !task.Sleep(ctx, timing.Progress) {

@@ -71,6 +71,9 @@ type Progress struct {
 	Left time.Duration `json:"left_ns,omitempty"`
 	// WaitingForWiFi says that the copy has paused until the device is on a network that isn't metered.
 	WaitingForWiFi bool `json:"waiting_for_wifi,omitempty"`
+	// WaitingForRoom says that it has paused for lack of disk. If the strand would fit in place of the old copy, a warning
+	// says so: call [Strand.DropCopy] and then [Strand.FetchCopy].
+	WaitingForRoom bool `json:"waiting_for_room,omitempty"`
 }
 
 func progressOf(p *catchup.Progress) *Progress {
@@ -79,7 +82,7 @@ func progressOf(p *catchup.Progress) *Progress {
 	}
 	return &Progress{
 		DoneBytes: int64(p.Done), TotalBytes: int64(p.Total), PeerBytes: int64(p.FromPeers), DirectBytes: int64(p.Direct),
-		Left: p.Left, WaitingForWiFi: p.Metered,
+		Left: p.Left, WaitingForWiFi: p.Metered, WaitingForRoom: p.Full || p.NoRoom != nil,
 	}
 }
 

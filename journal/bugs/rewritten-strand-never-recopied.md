@@ -1,6 +1,6 @@
 # A device with room for one copy never caught up after a rewrite
 
-A model found it, testing the core (`core`). **It is open.** A fix was landed and undone.
+A model found it, testing the core (`core`). **It is open for storage devices.** A fix was landed and undone.
 
 **How it showed.** Three voters had disks of 1 GiB and a strand of 480 MB. Every row was rewritten while one was away. It then fetched pages until 125 MB were left, and stayed there, saying that its disk was full.
 With another voter away, nothing committed.
@@ -11,4 +11,6 @@ With another voter away, nothing committed.
 
 **Why it was undone.** A second model (`late-host`) made it delete for nothing in two ways. With another program keeping the disk full, a voter with room for three copies deleted its pages. Under a btrfs snapshot or a hard-link backup, deleting freed nothing. In both the voter stayed stuck, as before, but now answered no stale reads and had nothing for `recover`. The first could be guarded against, but a node can't learn beforehand what deleting a file will free. [An error must not lead to erasing](../disk-states.md), and a stuck, readable copy is the lesser harm. Free space ends the wait.
 
-**Test.** `TestADeviceWithRoomForOneCopyCatchesUpAfterARewrite` is expected to fail.
+**What is done instead.** The choice is the user's, and dropping a copy and fetching one were already there in every interface. What was missing is that the device says so: in its status, and in the errors of fresh reads and `SyncOnce`. A storage device must first give up its storage.
+
+**Test.** `TestADeviceWithRoomForOneCopyCatchesUpAfterARewrite` was expected to fail, and waited for the device to act alone. It now demands the advice, that nothing is dropped unasked, and that following the advice works.

@@ -5,6 +5,7 @@
 package node_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -12,8 +13,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/commit/outbox"
 	"github.com/strandline/strandline/internal/device/node"
 	"github.com/strandline/strandline/internal/network/link"
+	"github.com/strandline/strandline/internal/roles/follow"
 	"github.com/strandline/strandline/internal/strands/strand"
 )
 
@@ -43,7 +46,6 @@ func (d *device) startOnDiskOf(bytes int64) {
 	d.start()
 }
 
-// This is expected to fail: it shows an open fault, and passes only for as long as that is there.
 func TestADeviceWithRoomForOneCopyCatchesUpAfterARewrite(t *testing.T) {
 	const rows = 20
 	run(t, 1, 1, func(c *cluster) {
@@ -68,13 +70,32 @@ func TestADeviceWithRoomForOneCopyCatchesUpAfterARewrite(t *testing.T) {
 		voter.mustExec(increment)
 		time.Sleep(10 * time.Minute)
 		phone.start()
+		queued := phone.queue(increment)
 		reads(1)
-		if time.Sleep(2 * time.Minute); reads(1) {
-			c.Error("the fault is gone: have this test demand that, and take the fault out of the manual")
+		time.Sleep(2 * time.Minute)
+		if _, err := phone.count(strand.Fresh); !errors.Is(err, follow.ErrNoRoomForTwo) || !phone.warnsOf("drop the old copy") {
+			c.Fatal("the device doesn't say what it needs:", err)
 		}
+		phone.wantCount(strand.Stale, 0) // nothing is dropped unasked
+		stuck := phone.snapshot()
+
+		c.must(phone.strand().DropCopy(c.Context()))
+		c.must(phone.node.Reopen(phone.strand()))
+		c.must(phone.strand().FetchCopy())
+		c.eventually("the new copy, and no older state before it", func() bool {
+			n, err := phone.count(strand.Stale)
+			if err == nil && n < 2 {
+				c.Fatal("a read went back to", n)
+			}
+			return err == nil
+		})
+		phone.wantOutcome(queued, outbox.Committed)
+		phone.wantCount(strand.Fresh, 2)
+
 		phone.stop()
+		phone.fs = stuck
 		phone.startOnDiskOf(72 * megabyte)
-		c.eventually("the copy, with room for both", func() bool { return reads(1) })
+		c.eventually("the copy, with room for both", func() bool { return reads(2) })
 	})
 }
 

@@ -1,10 +1,12 @@
 package catchup
 
 import (
+	"errors"
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/disk/pages"
+	"github.com/strandline/strandline/internal/disk/store"
 )
 
 // Progress describes a [Fetch] so far. Sizes are bytes of pages, before compression.
@@ -22,6 +24,8 @@ type Progress struct {
 	Problem string
 	// NoRoom is set while the reason is that this device can't hold the strand.
 	NoRoom error
+	// Full says that the disk has filled with fetched pages, and has taken none since.
+	Full bool
 	// Metered says that the copy has paused until the device is on a network that isn't metered. The caller fills it in.
 	Metered bool
 }
@@ -35,6 +39,9 @@ const (
 type meter struct {
 	report          func(Progress)
 	done, fromPeers int
+	// The disk was full, if so, when doneWhenFull pages were done.
+	full         bool
+	doneWhenFull int
 
 	reported     time.Time
 	doneReported int
@@ -66,6 +73,9 @@ func (m *meter) moving(remaining int, now time.Time) {
 // waiting reports a pause, which doesn't count towards the rate.
 func (m *meter) waiting(remaining int, why, noRoom error) {
 	m.reported = time.Time{}
+	if errors.Is(why, store.ErrFull) {
+		m.full, m.doneWhenFull = true, m.done
+	}
 	p := m.progress(remaining)
 	p.Waiting, p.Problem, p.NoRoom = true, why.Error(), noRoom
 	m.report(p)
@@ -76,5 +86,6 @@ func (m *meter) progress(remaining int) Progress {
 		Done:      uint64(m.done) * pages.Size,
 		Total:     uint64(m.done+remaining) * pages.Size,
 		FromPeers: uint64(m.fromPeers) * pages.Size,
+		Full:      m.full && m.done == m.doneWhenFull,
 	}
 }

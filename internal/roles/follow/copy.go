@@ -61,6 +61,19 @@ func (c *Copier) Paused() error {
 	return nil
 }
 
+// ErrNoRoomForTwo says that the strand would fit on the disk in place of the replica, but not beside it.
+var ErrNoRoomForTwo = failure.New(failure.CatchingUp, "this device's disk has no room for the strand's new pages beside its old copy. "+
+	"Make room, or drop the old copy and fetch a new one (`strandline copy`), which keeps the outbox. A storage device must first give up its storage")
+
+// Obstacle returns what keeps the copy from going on until the device's user acts, or nil.
+func (c *Copier) Obstacle() error {
+	// A strand that can't fit at all is refused before any page is fetched.
+	if p := c.progress.Load(); p != nil && p.Full && p.NoRoom == nil && c.Replica.State().Roster != nil {
+		return ErrNoRoomForTwo
+	}
+	return c.Paused()
+}
+
 // FromVoters brings the replica up to a voter's, and at least to a log index, by pages or by the log.
 // Meanwhile it stays readable.
 func (c *Copier) FromVoters(ctx context.Context, floor uint64) error {
@@ -268,5 +281,5 @@ func (c *Copier) reserveCopy(bytes, used int64) error {
 func (c *Copier) Stuck() bool {
 	const shortCopy = 32 << 20 // bytes
 	p := c.progress.Load()
-	return c.Replica.Full() || p != nil && (p.Total > shortCopy || c.Device.Metered.Load())
+	return c.Replica.Full() || p != nil && (p.Total > shortCopy || p.Full || c.Device.Metered.Load())
 }

@@ -70,10 +70,13 @@ func (s *Strand) diskHangs() bool {
 	return s.seat.Status().Hung || s.local.Device.Disk.Stalled() > timing.Patience
 }
 
-// roomWarnings tells of a copy that doesn't fit here, and of voters that have lately said that they have little or no room left.
+// roomWarnings tells of a copy that doesn't fit here or waits for its user, and of voters that have lately said that they have little or no room left.
 func (s *Strand) roomWarnings() (warnings []string) {
 	if copying := s.copier.Progress(); copying != nil && copying.NoRoom != nil {
 		warnings = append(warnings, fmt.Sprintf("this device's copy can't be brought up to date: %v. Make room, or go on without a copy", copying.NoRoom))
+	}
+	if obstacle := s.copier.Obstacle(); obstacle != nil {
+		warnings = append(warnings, obstacle.Error())
 	}
 	head, err := s.local.Replica.Head()
 	if err != nil {

@@ -285,7 +285,7 @@ func (r *Reader) WaitApplied(ctx context.Context, index uint64) error {
 		case ctx.Err() != nil:
 			return context.Cause(ctx)
 		case now.Index == state.Index && r.copier.Stuck() || time.Since(began) >= local.LongestCatchUp:
-			return cmp.Or[error](r.copier.Paused(), replica.ErrCopying)
+			return cmp.Or[error](r.copier.Obstacle(), replica.ErrCopying)
 		}
 	}
 }
