@@ -42,6 +42,8 @@ const (
 const (
 	// TryElsewhere is how long a peer may be silent behind a working relay before other relays are tried.
 	TryElsewhere = time.Second
+	// ReviewGap is the least time between two looks at whether a route in use is worth leaving.
+	ReviewGap = 100 * time.Millisecond
 	// MaxSearchGap caps the doubling wait between searches for a peer that is at no relay.
 	MaxSearchGap = 8 * time.Second
 	// AwaitPeer is how long messages wait for a peer that is at no relay, in case it is just starting.

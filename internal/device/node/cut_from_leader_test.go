@@ -1,12 +1,16 @@
 package node_test
 
 import (
-	"errors"
+	"crypto/ed25519"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/device/node"
+	"github.com/strandline/strandline/internal/network/link"
+	"github.com/strandline/strandline/internal/network/mesh"
 	"github.com/strandline/strandline/internal/strands/strand"
 )
 
@@ -23,9 +27,35 @@ func (w *world) cutFromLeader() (admin, leader *device, voters []*device) {
 	return admin, leader, voters
 }
 
+// loseForwarded has a device's packets to another lost in whichever voter would forward them.
+func (w *world) loseForwarded(from, to *device) {
+	from.stop()
+	from.adapt = func(c *node.Config) {
+		c.Connect = func(key ed25519.PrivateKey, h link.Handler) (link.Network, error) {
+			o := mesh.Options{Listen: w.hosts[from].String() + ":0", Sockets: w.packets.Listen, Logger: c.Logger, RelayedOnly: true}
+			m, err := mesh.New(key, h, o)
+			return severed{m, to.id}, err
+		}
+	}
+	from.start()
+}
+
+// severed is a network that carries nothing to one device.
+type severed struct {
+	link.Network
+	from ids.Device
+}
+
+func (s severed) Send(to ids.Device, m link.Message) {
+	if to != s.from {
+		s.Network.Send(to, m)
+	}
+}
+
 func TestARecoveryIsRefusedBesideAMajorityWhoseLeaderIsOutOfReach(t *testing.T) {
 	runWorld(t, 2, func(w *world) {
 		admin, leader, voters := w.cutFromLeader()
+		w.loseForwarded(admin, leader)
 		leader.commitsWithin(time.Minute)
 		admin.isRefusedARecovery(failure.Invalid, w.followers(leader)[0])
 		leader.wantCount(strand.Fresh, 2)
@@ -33,15 +63,18 @@ func TestARecoveryIsRefusedBesideAMajorityWhoseLeaderIsOutOfReach(t *testing.T) 
 	})
 }
 
-// This test is expected to fail: it passes only for as long as the fault is there. See journal/bugs/member-cut-from-leader.md.
 func TestAMemberThatReachesEveryVoterButTheLeaderCommits(t *testing.T) {
 	runWorld(t, 2, func(w *world) {
 		member, leader, _ := w.cutFromLeader()
-		leader.mustExec(increment)
-		for range 20 {
-			if _, err := member.exec(increment); !errors.Is(err, failure.NoQuorum) {
-				w.Fatalf("the write gave %v: %s", err, faultIsGone)
+		for _, pause := range []time.Duration{0, time.Second, time.Minute} {
+			for range 5 {
+				time.Sleep(pause)
+				member.mustExec(increment)
 			}
+		}
+		member.wantCount(strand.Fresh, 16)
+		if path := member.node.Network().Path(leader.id); w.leader() != leader || path.Kind != link.Forwarded {
+			w.Errorf("%s leads in place of %s, which is reached by %+v", w.leader().id.Short(), leader.id.Short(), path)
 		}
 	})
 }
@@ -49,6 +82,7 @@ func TestAMemberThatReachesEveryVoterButTheLeaderCommits(t *testing.T) {
 func TestAMemberThatCannotReachTheLeaderIsToldSo(t *testing.T) {
 	runWorld(t, 2, func(w *world) {
 		member, leader, _ := w.cutFromLeader()
+		w.loseForwarded(member, leader)
 		for range 10 {
 			_, err := member.exec(increment)
 			if want := "can't reach their leader, " + leader.id.Short(); err == nil || !strings.Contains(err.Error(), want) {

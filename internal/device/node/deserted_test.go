@@ -53,7 +53,7 @@ func TestAnIdleLeaderThatOnlyOneFollowerHearsMakesWay(t *testing.T) {
 	}
 }
 
-func TestALeaderWithoutARelayHandsOverThoughItReachesOnlyOneFollower(t *testing.T) {
+func TestALeaderWithoutARelayIsReachedThoughItReachesOnlyOneFollower(t *testing.T) {
 	runWorld(t, 1, func(w *world) {
 		_, leader, phone := w.onOneLAN(3)
 		followers := w.followers(leader)

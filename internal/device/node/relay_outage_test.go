@@ -5,16 +5,13 @@
 package node_test
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/network/link"
 )
 
-// This test is expected to fail: it passes only for as long as the fault is there. See journal/bugs/till-never-had-a-second-path.md.
 func TestABusyMemberBesideTheVotersOutlastsARelayOutage(t *testing.T) {
 	runWorld(t, 1, func(w *world) {
 		voters, leader, _ := w.onOneLAN(3)
@@ -29,12 +26,10 @@ func TestABusyMemberBesideTheVotersOutlastsARelayOutage(t *testing.T) {
 				continue
 			}
 			w.relays[0].kill()
-			if err := till.paysFor(95 * time.Second); !errors.Is(err, failure.NoQuorum) {
-				w.Fatalf("the writes gave %v: %s", err, faultIsGone)
-			}
+			w.must(till.paysFor(95 * time.Second))
 			return
 		}
-		w.Fatal("every till has a direct path to a follower:", faultIsGone)
+		w.Fatal("every till has a direct path to a follower")
 	})
 }
 

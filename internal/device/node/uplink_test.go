@@ -2,10 +2,12 @@ package node_test
 
 import (
 	"crypto/ed25519"
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/device/node"
 	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/network/mesh"
@@ -72,24 +74,38 @@ func (d *device) leadsThroughout(while time.Duration) {
 	}
 }
 
-func TestALeaderThatHasLostItsRelaysHandsOver(t *testing.T) {
+func TestALeaderThatHasLostItsRelaysIsStillReached(t *testing.T) {
 	runWorld(t, 1, func(w *world) {
 		_, leader, phone := w.onOneLAN(3)
 		w.cutUplink(leader, true)
 		if longest := leader.payDuring(func() { phone.commitsWithin(time.Minute) }); longest > time.Second {
-			w.Error("the handover held up a payment for", longest)
+			w.Error("the search for it held up a payment for", longest)
 		}
 		defer phone.keepTrying()()
 		w.leader().leadsThroughout(2 * time.Minute)
 	})
 }
 
-func TestAnIdleLeaderThatHasLostItsRelaysHandsOver(t *testing.T) {
+func TestAnIdleLeaderThatHasLostItsRelaysIsStillReached(t *testing.T) {
 	runWorld(t, 1, func(w *world) {
 		_, leader, phone := w.onOneLAN(3)
 		w.cutUplink(leader, true)
 		phone.commitsWithin(time.Minute)
 		w.leader().leadsThroughout(5 * time.Second)
+	})
+}
+
+// This test is expected to fail: it passes only for as long as the fault is there. See journal/routes.md.
+func TestADeviceJoinsThoughTheLeaderHasLostItsRelays(t *testing.T) {
+	runWorld(t, 1, func(w *world) {
+		voters, leader, _ := w.onOneLAN(3)
+		w.cutUplink(leader, true)
+		leader.leadsThroughout(time.Minute)
+		defer leader.keepTrying()()
+		joiner := w.newNode()
+		if _, err := joiner.node.Join(w.Context(), w.link(voters[0], "write"), joiner.name); !errors.Is(err, failure.NoQuorum) {
+			w.Fatalf("the join gave %v: %s", err, faultIsGone)
+		}
 	})
 }
 

@@ -119,6 +119,8 @@ func describePath(p strandline.Path) string {
 		return "direct" + roundTrip(p.RoundTrip)
 	case p.Kind == link.Relayed:
 		return "through " + cmp.Or(relayName(p.Via), "a relay") + roundTrip(p.RoundTrip)
+	case p.Kind == link.Forwarded:
+		return fmt.Sprintf("through the voter %.8s%s", p.Via, roundTrip(p.RoundTrip))
 	case p.Problem != "":
 		return "not reached: " + p.Problem
 	default:

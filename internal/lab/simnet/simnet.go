@@ -301,5 +301,3 @@ func (p *port) Relays(ids.Strand) []link.RelayState {
 	}
 	return []link.RelayState{relay}
 }
-
-func (*port) RetryRelays(ids.Strand) {}

@@ -31,6 +31,8 @@ const (
 	// TypeRequest and TypeReply are for rendezvous records. Their bodies start with four bytes that pair them.
 	TypeRequest
 	TypeReply
+	// TypeTally answers a ping that has no body.
+	TypeTally
 	types
 )
 
@@ -156,6 +158,32 @@ func ParsePing(b []byte) (Ping, bool) {
 		return Ping{}, false
 	}
 	return Ping{b[0] == 1, b[0] == 2, binary.BigEndian.Uint64(b[1:]), binary.BigEndian.Uint64(b[9:])}, true
+}
+
+// Tally counts a connection's packets, from which a device learns how many were lost. The counts wrap around.
+type Tally struct {
+	// Counter is that of the packet that asked.
+	Counter uint32
+	// Received and Sent are the relay's.
+	Received, Sent uint32
+}
+
+const tallySize = 3 * 4
+
+// Frame wraps the tally, in memory that it appends to b.
+func (t Tally) Frame(b []byte) Frame {
+	for _, count := range [...]uint32{t.Counter, t.Received, t.Sent} {
+		b = binary.BigEndian.AppendUint32(b, count)
+	}
+	return Frame{Type: TypeTally, Body: b}
+}
+
+// ParseTally reads a frame's body.
+func ParseTally(b []byte) (Tally, bool) {
+	if len(b) != tallySize {
+		return Tally{}, false
+	}
+	return Tally{binary.BigEndian.Uint32(b), binary.BigEndian.Uint32(b[4:]), binary.BigEndian.Uint32(b[8:])}, true
 }
 
 // Standing is what a connection has got of a reservation.

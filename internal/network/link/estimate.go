@@ -27,8 +27,8 @@ func (e Estimate) Wait() time.Duration {
 	if e.Loss <= rare {
 		return once
 	}
-	tries := math.Log(rare) / math.Log(min(e.Loss, 0.9))
-	return time.Duration(tries * float64(once))
+	resends := math.Log(rare)/math.Log(min(e.Loss, 0.9)) - 1
+	return once + time.Duration(resends*float64(once+timing.AckDelay))
 }
 
 // Tolerance is the longest wait that is as good as the given one, for all that measurements on busy machines can tell.
@@ -68,11 +68,11 @@ func (m *Meter) Time(now time.Time, trip time.Duration) {
 	m.At = now
 }
 
-// Count takes packets whose fate has just become known.
+// Count takes packets whose fate has just become known. Lost is negative if some that were taken for lost have come after all.
 func (m *Meter) Count(now time.Time, arrived, lost int) {
 	added := float64(arrived + lost)
 	age := float64(now.Sub(m.countedAt).Abs())/float64(timing.LossMemory) + added/lossPackets
-	m.packets, m.lost, m.countedAt = m.packets/(1+age)+added, m.lost/(1+age)+float64(lost), now
+	m.packets, m.lost, m.countedAt = m.packets/(1+age)+added, max(m.lost/(1+age)+float64(lost), 0), now
 	// One loss says nothing of a rate.
 	m.Loss = max(m.lost-1, 0) / (m.packets + soundPackets)
 }

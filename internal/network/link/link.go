@@ -90,13 +90,15 @@ type Handler interface {
 const (
 	Direct  = "direct"
 	Relayed = "relayed"
-	NoPath  = "none"
+	// Forwarded is through one of the strand's voters.
+	Forwarded = "forwarded"
+	NoPath    = "none"
 )
 
 // Path describes how a peer is reached.
 type Path struct {
 	Kind string `json:"kind"`
-	// Via is the relay's or the peer's address, without any pass.
+	// Via is the relay's or the peer's address, without any pass, or the device that forwards.
 	Via       string        `json:"via,omitempty"`
 	RoundTrip time.Duration `json:"round_trip_ns,omitempty"`
 	// Problem says in plain words why the last attempt failed.
@@ -173,8 +175,6 @@ type Network interface {
 	Path(peer ids.Device) Path
 	// Relays reports on a strand's relays, or on all of them for the zero strand.
 	Relays(strand ids.Strand) []RelayState
-	// RetryRelays cuts short the rest of a strand's relays that have failed, when they are known to serve others. It doesn't block.
-	RetryRelays(strand ids.Strand)
 
 	// StandAside leaves all peers to another running copy of this device, for as long as that has its place at one of
 	// a strand's relays. Meanwhile no message is sent or received.

@@ -15,19 +15,20 @@ import (
 // turnPackets is how many packets one peer may send before others have a turn. It is one train for the kernel.
 const turnPackets = 52
 
-// route is a way to a peer: direct, or through a relay. There it leads to the peer's connection if that is known,
-// and otherwise to its reservation.
+// route is a way to a peer: direct, through a voter that forwards, or through a relay. There it leads to the peer's
+// connection if that is known, and otherwise to its reservation. At most one of relay, direct and forwarder is set.
 type route struct {
-	relay  *relayconn.Conn
-	conn   hop.ConnID
-	direct netip.AddrPort
+	relay     *relayconn.Conn
+	conn      hop.ConnID
+	direct    netip.AddrPort
+	forwarder *peer
 }
 
 func (r route) isDirect() bool { return r.direct.IsValid() }
-func (r route) isSet() bool    { return r.relay != nil || r.isDirect() }
+func (r route) isSet() bool    { return r.relay != nil || r.isProven() }
 
 // isProven reports whether a packet has come from the peer this way.
-func (r route) isProven() bool { return r.conn != 0 || r.isDirect() }
+func (r route) isProven() bool { return r.conn != 0 || r.isDirect() || r.forwarder != nil }
 
 // lag is the least that a round trip by this route takes now, as far as the relay's answers to pings show.
 func (r route) lag(now time.Time) time.Duration {
@@ -59,6 +60,7 @@ type circuit struct {
 	probedAt time.Time
 	// judgeAt is when the relay will have answered or missed the ping that a timeout caused.
 	judgeAt time.Time
+	choice  choice
 	punch   punch
 	// spreadAt is when [Mesh.Spread] last chose the route.
 	spreadAt time.Time
@@ -117,7 +119,10 @@ func (c *circuit) leaveRoute() {
 // setRoute moves the circuit. If this side chose the route, it asks the peer to answer the same way.
 func (c *circuit) setRoute(now time.Time, way route, chosen bool) {
 	// Learning the peer's connection at the same relay is no move.
-	moved := way.relay != c.route.relay || way.direct != c.route.direct || c.route.conn != 0
+	moved := way.relay != c.route.relay || c.route.isProven() || way.relay == nil
+	if moved {
+		c.choice.moved(c.route, way, c.Estimate())
+	}
 	c.leaveRoute()
 	c.route, c.activeAt = way, now.Round(0)
 	if way.relay != nil {
@@ -135,7 +140,7 @@ func (c *circuit) setRoute(now time.Time, way route, chosen bool) {
 
 // dropStaleRoute leaves a route that has gone unused for long, or whose relay has failed while another works.
 func (c *circuit) dropStaleRoute(now time.Time) {
-	if c.idle(now) > timing.RouteIdle && c.peer.known() {
+	if c.idle(now) > timing.RouteIdle && c.peer.known() && c.route.forwarder == nil { // a forwarder's own route ages instead
 		c.leaveRoute()
 	}
 	if at := c.route.relay; at != nil && at.Failures() != c.failures {
@@ -153,8 +158,12 @@ func (c *circuit) serve(now time.Time) time.Time {
 	if c == p.current {
 		queue = &p.queue
 	}
-	if c.closed || !c.Busy() && c.Deadline().IsZero() && !c.FlightDue() && c.punch.tries == 0 && (queue == nil || queue.Len(now) == 0) {
+	if c.closed {
 		return time.Time{}
+	}
+	c.review(now)
+	if !c.Busy() && c.Deadline().IsZero() && !c.FlightDue() && c.punch.tries == 0 && (queue == nil || queue.Len(now) == 0) {
+		return c.choice.reviewAt
 	}
 	if c.dropStaleRoute(now); !c.route.isSet() {
 		if queue == nil {
@@ -178,7 +187,7 @@ func (c *circuit) serve(now time.Time) time.Time {
 	if c.transmit(now, queue) == turnPackets {
 		p.mesh.schedule.now(p)
 	}
-	return timing.Earlier(timing.Earlier(c.Deadline(), c.judgeAt), c.tryPunch(now))
+	return timing.Earlier(timing.Earlier(c.Deadline(), c.judgeAt), timing.Earlier(c.choice.reviewAt, c.tryPunch(now)))
 }
 
 func (c *circuit) transmit(now time.Time, queue *session.Queue) (packets int) {
@@ -186,8 +195,9 @@ func (c *circuit) transmit(now time.Time, queue *session.Queue) (packets int) {
 	c.Quorum = m.directory.storing > 0 && p.is().voter
 	c.PauseBulk(min(m.uplink.yielded-c.yielded, longestYield))
 	c.yielded = m.uplink.yielded
+	flags := m.flagsFor(now, c.route)
 	for ; packets < turnPackets; packets++ {
-		packet, channel := c.Next(now, m.awake.scratch(), queue, m.flags())
+		packet, channel := c.Next(now, m.awake.scratch(), queue, flags)
 		if packet == nil {
 			break
 		}
@@ -210,6 +220,14 @@ func (c *circuit) transmit(now time.Time, queue *session.Queue) (packets int) {
 	return packets
 }
 
+// flagsFor is what a packet says of this device, and of its leg of the route.
+func (m *Mesh) flagsFor(now time.Time, way route) session.Flags {
+	if way.relay != nil && way.relay.Outdone(now) {
+		return m.flags() | session.Detour
+	}
+	return m.flags()
+}
+
 // send adds a session's packet to the batch.
 func (m *Mesh) send(now time.Time, to *peer, way route, class hop.Class, packet []byte) {
 	switch {
@@ -219,6 +237,8 @@ func (m *Mesh) send(now time.Time, to *peer, way route, class hop.Class, packet 
 			i := batch.Add(datagram.Endpoint{Addr: way.direct})
 			batch.Packets[i].Data = append(append(batch.Packets[i].Data, hop.Version, byte(hop.KindDirect)), packet...)
 		}
+	case way.forwarder != nil:
+		m.peer(way.forwarder.id, now).forward(now, forwardTo, to.id, packet)
 	case way.conn != 0:
 		way.relay.Send(now, hop.Frame{Type: hop.TypeSend, Class: class, ToStorage: to != nil && to.is().voter, Conn: way.conn, Body: packet})
 	default:

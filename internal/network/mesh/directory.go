@@ -33,10 +33,11 @@ type circle struct {
 	storage, lost, former   bool
 }
 
-// tie counts the circles of one pool that hold a device, how many of those this device stores, and how many are lost.
+// tie lists the circles of one pool that hold a device. It counts those that this device stores, and those that are lost.
 type tie struct {
-	pool                   *pool
-	circles, storing, lost int32
+	pool          *pool
+	circles       []*circle
+	storing, lost int32
 }
 
 // directory knows which devices are in circles, and through which relays. A change costs time in proportion to that
@@ -45,7 +46,7 @@ type directory struct {
 	self ids.Device
 
 	pools   map[string]*pool
-	circles map[ids.Strand]circle
+	circles map[ids.Strand]*circle
 	ties    map[ids.Device][]tie
 	storing int
 	// stores counts the circles that each device stores.
@@ -58,10 +59,10 @@ type directory struct {
 
 func newDirectory(self ids.Device, standing []string) *directory {
 	d := &directory{
-		self: self, pools: map[string]*pool{}, circles: map[ids.Strand]circle{},
+		self: self, pools: map[string]*pool{}, circles: map[ids.Strand]*circle{},
 		ties: map[ids.Device][]tie{}, stores: map[ids.Device]int{}, unproven: map[ids.Device]int{},
 	}
-	d.count(circle{pool: d.pool(standing)}, 1)
+	d.count(&circle{pool: d.pool(standing)}, 1)
 	return d
 }
 
@@ -104,14 +105,14 @@ func (d *directory) set(strand ids.Strand, c *link.Circle) (rehome bool) {
 	old, existed := d.circles[strand]
 	delete(d.circles, strand)
 	if c != nil {
-		fresh := circle{d.pool(c.Relays), slices.Clone(c.Peers), slices.Clone(c.Stores), slices.Clone(c.Unproven), c.Storage, c.Lost, c.Former}
+		fresh := &circle{d.pool(c.Relays), slices.Clone(c.Peers), slices.Clone(c.Stores), slices.Clone(c.Unproven), c.Storage, c.Lost, c.Former}
 		d.circles[strand] = fresh
 		rehome = d.count(fresh, 1)
 	}
 	return (existed && d.count(old, -1)) || rehome
 }
 
-func (d *directory) count(c circle, change int) (rehome bool) {
+func (d *directory) count(c *circle, change int) (rehome bool) {
 	p, storing := c.pool, 0
 	if c.storage {
 		storing = change
@@ -134,12 +135,17 @@ func (d *directory) count(c circle, change int) (rehome bool) {
 		if i < 0 {
 			i, ties = len(ties), append(ties, tie{pool: p})
 		}
-		ties[i].circles += int32(change)
+		if change > 0 {
+			ties[i].circles = append(ties[i].circles, c)
+		} else {
+			place := slices.Index(ties[i].circles, c)
+			ties[i].circles = slices.Delete(ties[i].circles, place, place+1)
+		}
 		ties[i].storing += int32(storing)
 		if c.lost {
 			ties[i].lost += int32(change)
 		}
-		if ties[i].circles == 0 {
+		if len(ties[i].circles) == 0 {
 			ties = slices.Delete(ties, i, i+1)
 		}
 		if d.ties[device] = ties; len(ties) == 0 {
@@ -180,9 +186,54 @@ func (d *directory) knows(device ids.Device) bool {
 func (d *directory) trusts(device ids.Device) bool {
 	circles := 0
 	for _, t := range d.ties[device] {
-		circles += int(t.circles)
+		circles += len(t.circles)
 	}
 	return circles > d.unproven[device]
+}
+
+// mayForward reports whether one device votes in a strand of which two others are members, and one of them a voter too.
+// This device is one of the three, but not the sender.
+func (d *directory) mayForward(forwarder, sender, receiver ids.Device) bool {
+	if sender == receiver || sender == forwarder || receiver == forwarder {
+		return false
+	}
+	// A member is in a few circles, where a fellow host may be in thousands.
+	rarer := sender
+	if receiver != d.self && d.stores[receiver] < d.stores[sender] {
+		rarer = receiver
+	}
+	for _, t := range d.ties[rarer] {
+		for _, c := range t.circles {
+			if c.isVoter(forwarder) && (c.isVoter(sender) || c.isVoter(receiver)) && d.isMember(c, sender) && d.isMember(c, receiver) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (c *circle) isVoter(device ids.Device) bool { return slices.Contains(c.stores, device) }
+
+func (d *directory) isMember(c *circle, device ids.Device) bool {
+	return device == d.self || (slices.Contains(c.peers, device) && !slices.Contains(c.unproven, device))
+}
+
+// fellowVoters returns the other voters of the newest few strands in which a device votes.
+func (d *directory) fellowVoters(device ids.Device) (voters []ids.Device) {
+	const few = 8
+	if d.stores[device] == 0 {
+		return nil
+	}
+	for _, t := range d.ties[device] {
+		for _, c := range t.circles[max(len(t.circles)-few, 0):] {
+			for _, voter := range c.stores {
+				if c.isVoter(device) && voter != device && voter != d.self && !slices.Contains(voters, voter) {
+					voters = append(voters, voter)
+				}
+			}
+		}
+	}
+	return voters
 }
 
 // relation is what another device is to this one.

@@ -16,6 +16,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/level"
 	"github.com/strandline/strandline/internal/basics/loop"
@@ -78,6 +80,8 @@ type Mesh struct {
 	calls     handshakes
 	records   records
 	counts    counts
+	// forwardCap bounds the bytes that are forwarded for all peers.
+	forwardCap *rate.Limiter
 	// asideFor is the strand for whose sake the device stands aside, or zero.
 	asideFor ids.Strand
 	// arrival and inbox are for the goroutine that is reading packets.
@@ -111,6 +115,8 @@ func New(key ed25519.PrivateKey, h link.Handler, o Options) (*Mesh, error) {
 		peers:     newPeerTable(),
 		calls:     newHandshakes(),
 		records:   newRecords(),
+
+		forwardCap: newForwardCap(forwardRateAll),
 	}
 	relays := relayconn.Options{Key: m.key, Log: m.log, Go: m.background}
 	if o.Sockets == nil {
@@ -244,19 +250,6 @@ func (m *Mesh) Relays(strand ids.Strand) (states []link.RelayState) {
 		}
 	}
 	return states
-}
-
-// RetryRelays implements [link.Network].
-func (m *Mesh) RetryRelays(strand ids.Strand) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if m.awake == nil {
-		return
-	}
-	for _, a := range m.directory.relaysOf(strand) {
-		m.relays.Conn(a).RetrySoon(time.Now())
-	}
-	m.kick()
 }
 
 // Suspend implements [link.Network]. What is queued gets a moment to leave.

@@ -233,7 +233,7 @@ func TestStrangerIsAnsweredButLimited(t *testing.T) {
 			return true
 		})
 		locked(stranger, func() bool {
-			stranger.peers.byID[host.id].current.probe(time.Now(), route{direct: at})
+			stranger.peers.byID[host.id].current.probe(time.Now(), route{direct: at}, untimed)
 			stranger.kick()
 			return true
 		})

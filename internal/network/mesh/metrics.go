@@ -11,6 +11,7 @@ import (
 type counts struct {
 	sentBytes, receivedBytes   int64
 	sentPackets, resentBytes   int64
+	forwardedBytes             int64
 	dropped, refused           int64
 	handshakes, routes, stalls int64
 }
@@ -39,8 +40,9 @@ func (m *Mesh) metrics() []Metric {
 		counter("resent_bytes_total", "Bytes of messages that were sent again.", func() int64 { return m.counts.resentBytes }),
 		counter("routes_total", "Times that a session took a new route.", func() int64 { return m.counts.routes }),
 		counter("received_bytes_total", "Bytes received in packets.", func() int64 { return m.counts.receivedBytes }),
+		counter("forwarded_bytes_total", "Bytes passed on between other members.", func() int64 { return m.counts.forwardedBytes }),
 		counter("dropped_total", "Messages dropped for want of room or a path.", func() int64 { return m.counts.dropped }),
-		counter("refused_total", "Calls and messages over a stranger's limits.", func() int64 { return m.counts.refused }),
+		counter("refused_total", "Calls and messages over a stranger's limits, or those on forwarding.", func() int64 { return m.counts.refused }),
 		counter("handshakes_total", "Sessions begun.", func() int64 { return m.counts.handshakes }),
 		counter("relay_dials_total", "Connections opened to relays.", func() int64 { return m.relays.Counts.Opened }),
 		counter("relay_failures_total", "Times that a relay was found to be down.", func() int64 { return m.relays.Counts.Failed }),

@@ -13,7 +13,7 @@ import (
 )
 
 // queueLimits bounds the bytes waiting for one peer in each lane.
-var queueLimits = [...]int{link.Early: 1 << 20, link.Urgent: 16 << 20, link.Steady: 96 << 20, link.Bulk: 32 << 20}
+var queueLimits = [...]int{link.Early: 1 << 20, link.Urgent: 16 << 20, link.Steady: 96 << 20, link.Bulk: 32 << 20, session.Forwarding: 256 << 10}
 
 // What a device in no circle may cost. It is enough to redeem an invitation.
 const (
@@ -62,6 +62,7 @@ type peer struct {
 	punches    int
 	punchAfter time.Time
 	allowance  *rate.Limiter // of a stranger's messages
+	forwardCap *rate.Limiter // of the bytes that are forwarded for it
 	// held is what a stranger's unfinished messages count for in the table.
 	held int
 }
@@ -150,7 +151,9 @@ func (p *peer) ensureSession(now time.Time) {
 		}
 	case c.needsRenewal(now) && now.After(p.renewAfter) && c.route.isSet() && c.Silence(now) < timing.TryElsewhere:
 		p.renewAfter = now.Add(timing.BriefIdle)
-		if relays, _ := p.candidates(); len(relays) > 0 {
+		if relays, _ := p.candidates(); p.isForwarded() {
+			p.call(now, c.route, nil)
+		} else if len(relays) > 0 {
 			p.call(now, route{relay: firstWorking(relays, c.route.relay)}, nil)
 		}
 	}
@@ -219,6 +222,8 @@ func (p *peer) path(now time.Time) link.Path {
 		return link.Path{Kind: link.NoPath, Problem: problemSilent}
 	case c.route.isDirect():
 		return link.Path{Kind: link.Direct, Via: c.route.direct.String(), RoundTrip: p.delay}
+	case p.isForwarded():
+		return link.Path{Kind: link.Forwarded, Via: c.route.forwarder.id.String(), RoundTrip: p.delay}
 	default:
 		return link.Path{Kind: link.Relayed, Via: c.route.relay.Address().Public(), RoundTrip: p.delay}
 	}

@@ -95,7 +95,7 @@ func (m *Mesh) receivePacket(now time.Time, from route, f hop.Frame) {
 		m.reset(session.TokenOf(f.Body))
 	case kind == session.KindData && named && (c == nil || c.peer.id != f.Device):
 		// This device has restarted, or forgotten the session.
-		m.send(now, nil, from, hop.Live, session.TokenFor(m.key, f.Device, index).Reset())
+		m.send(now, m.peers.byID[f.Device], from, hop.Live, session.TokenFor(m.key, f.Device, index).Reset())
 	case c == nil:
 	case kind == session.KindData && !c.Established():
 		c.keepForKeys(f.Body)
@@ -140,11 +140,16 @@ func (c *circuit) receive(now time.Time, from route, packet []byte) {
 		c.leaveRoute()
 	}
 	c.follow(now, from, a)
-	c.heard(now, a)
-	if a.Signal != nil {
-		c.signalled(now, from, a.Signal)
+	if from == c.route {
+		c.choice.detour = a.Flags&session.Detour != 0
 	}
+	forwarded := takeForwarded(a)
+	c.heard(now, a)
+	c.signalled(now, from, a)
 	p.mesh.charge(p)
+	for _, message := range forwarded {
+		p.receiveForwarded(now, from, message)
+	}
 }
 
 // follow takes the way by which a packet came, if the peer asks for that or this side has no better.

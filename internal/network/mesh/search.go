@@ -98,7 +98,7 @@ func (p *peer) findRoute(now time.Time) (route, bool) {
 			if down == nil {
 				down = c
 			}
-		case !c.Suspect():
+		case !c.Suspect() && !p.isBetterSoughtElsewhere(now, c, suspect == nil):
 			return route{relay: c}, true
 		case suspect == nil:
 			suspect = c
@@ -111,8 +111,17 @@ func (p *peer) findRoute(now time.Time) (route, bool) {
 	if down != nil && (len(s.asked) == 0 || down.Leaving()) {
 		return route{relay: down}, true
 	}
+	if p.current != nil {
+		p.current.probeThroughVoter(now, s.rounds)
+	}
 	p.endRound(now, len(relays) > 0)
 	return route{}, false
+}
+
+// isBetterSoughtElsewhere reports whether to pass over a relay that works. Only a voter is at the others too. If more than
+// the first ails, the fault is probably the device's own.
+func (p *peer) isBetterSoughtElsewhere(now time.Time, at *relayconn.Conn, first bool) bool {
+	return p.is().voter && at.Ails(now) && (first || at.Outdone(now))
 }
 
 func (p *peer) endRound(now time.Time, hasRelays bool) {
@@ -206,7 +215,7 @@ func (c *circuit) timedOut(now time.Time, pinged bool) (goOn bool) {
 	// A direct path is left when it falls idle, and only a relay can arrange another. Without one, the old path may still work.
 	// No relay carries this probe, so it takes nothing from the budget, which a dead relay soon uses up.
 	if c == p.current && at != nil && at.Suspect() && c.punch.proven.IsValid() && c.mayGoDirect() {
-		c.probe(now, route{direct: c.punch.proven})
+		c.probe(now, route{direct: c.punch.proven}, untimed)
 	}
 	// A server leaves it to a phone to move first, or every stall would be probed from both ends.
 	routeInDoubt := at == nil || at.Suspect() && (!p.isSleeper() || p.mesh.directory.storing == 0) || silence > timing.TryElsewhere+2*delay
@@ -217,27 +226,35 @@ func (c *circuit) timedOut(now time.Time, pinged bool) (goOn bool) {
 	return true
 }
 
-// probeElsewhere tests one other way. The circuit moves only if the peer answers there first.
+// probeElsewhere tests another relay, and unless that is likely to help, a forwarder too. The circuit moves only if the
+// peer answers there first.
 func (c *circuit) probeElsewhere(now time.Time) {
 	p := c.peer
 	relays, enough := p.candidates()
 	others := slices.DeleteFunc(slices.Clone(relays), func(other *relayconn.Conn) bool {
 		return other.Suspect() || route{relay: other} == c.route
 	})
+	if c.probes > 0 || len(others) == 0 || c.Silence(now) > timing.TryElsewhere {
+		c.probeThroughVoter(now, c.probes)
+	}
 	if len(others) == 0 {
 		others = relays
 	}
-	if others = others[:min(len(others), max(enough, likelyRelays))]; len(others) == 0 {
-		return
+	others = others[:min(len(others), max(enough, likelyRelays))]
+	if len(others) > 0 {
+		c.probeOrCall(now, route{relay: others[c.probes%len(others)]})
 	}
-	way := route{relay: others[c.probes%len(others)]}
-	if c.probes++; c.probes == 1 {
+	if c.probes == 0 {
 		p.mesh.counts.stalls++
 	}
-	c.probedAt = now
+	c.probes, c.probedAt = c.probes+1, now
+}
+
+// probeOrCall tests a way, by the call itself if that has yet to be answered.
+func (c *circuit) probeOrCall(now time.Time, way route) {
 	if c.Established() {
-		c.probe(now, way)
+		c.probe(now, way, untimed)
 	} else if way != c.route {
-		p.mesh.send(now, p, way, hop.Live, c.CallPacket())
+		c.peer.mesh.send(now, c.peer, way, hop.Live, c.CallPacket())
 	}
 }

@@ -13,11 +13,12 @@ import (
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/network/datagram"
 	"github.com/strandline/strandline/internal/network/hop"
+	"github.com/strandline/strandline/internal/network/session"
 )
 
 // A signal's first byte says what it is.
 const (
-	// signalProbe asks for its token to come back, in a signalEcho, by the way that it came.
+	// signalProbe asks for its token and tag to come back, in a signalEcho, by the way that it came.
 	signalProbe = iota
 	signalEcho
 	// signalOffer lists addresses to punch towards, and asks for the peer's in a signalCounterOffer.
@@ -26,7 +27,9 @@ const (
 )
 
 const (
-	tokenSize    = 8
+	tokenSize = 8
+	// untimed is the tag of a probe that is no part of a [choice].
+	untimed      = 0
 	maxAddresses = 8
 	// punchAfterMessages spares a phone that wakes for one payment the work of a punch.
 	punchAfterMessages = 12
@@ -45,11 +48,19 @@ type punch struct {
 	proven netip.AddrPort
 	// offeredAt and answeredAt ration what a peer can make this device send to addresses of its choosing.
 	offeredAt, answeredAt time.Time
+	// No path is sought before shunnedUntil, since one has proved worse than a relay so many times.
+	shunnedUntil time.Time
+	shunned      int
+}
+
+func (p *punch) shun(now time.Time) {
+	p.shunned++
+	p.shunnedUntil = now.Add(task.Backoff(p.shunned, timing.ConnIdle, timing.MaxPunchGap))
 }
 
 func (c *circuit) signal(now time.Time, way route, body []byte) {
 	m := c.peer.mesh
-	m.send(now, c.peer, way, hop.Live, c.Signal(m.awake.scratch(), body, m.flags()))
+	m.send(now, c.peer, way, hop.Live, c.Signal(m.awake.scratch(), body, m.flagsFor(now, way)))
 }
 
 // token can be learned only by receiving at the address, so its echo proves that the peer is there (RFC 9000, section 8.2).
@@ -58,23 +69,32 @@ func (c *circuit) token(way route) []byte {
 	return m.key.Derive("path", hop.AppendAddress(binary.BigEndian.AppendUint64(nil, m.run^uint64(c.Index)), way.direct))[:tokenSize]
 }
 
-func (c *circuit) probe(now time.Time, way route) {
-	c.signal(now, way, append([]byte{signalProbe}, c.token(way)...))
+func (c *circuit) probe(now time.Time, way route, tag byte) {
+	c.signal(now, way, slices.Concat([]byte{signalProbe}, c.token(way), []byte{tag}))
 }
 
 func (c *circuit) mayGoDirect() bool { return !c.peer.mesh.options.RelayedOnly && c.peer.is().trusted }
 
-func (c *circuit) signalled(now time.Time, from route, signal []byte) {
-	if len(signal) == 0 {
+func (c *circuit) mayPunch(now time.Time) bool {
+	return c.mayGoDirect() && !now.Before(c.punch.shunnedUntil)
+}
+
+func (c *circuit) signalled(now time.Time, from route, a *session.Arrival) {
+	if len(a.Signal) == 0 {
 		return
 	}
-	switch kind, body := signal[0], signal[1:]; {
-	case kind == signalProbe && len(body) == tokenSize:
+	switch kind, body := a.Signal[0], a.Signal[1:]; {
+	case kind == signalProbe && len(body) == tokenSize+1:
 		c.signal(now, from, append([]byte{signalEcho}, body...))
 		c.probeBack(now, from)
-	case kind == signalEcho && bytes.Equal(body, c.token(from)):
-		c.echoed(now, from)
-	case (kind == signalOffer || kind == signalCounterOffer) && c.mayGoDirect() && now.Sub(c.punch.offeredAt) >= timing.PunchGap/2:
+	case kind == signalEcho && len(body) == tokenSize+1 && bytes.HasPrefix(body, c.token(from)):
+		switch body[tokenSize] {
+		case untimed:
+			c.echoed(now, from)
+		case c.choice.tag():
+			c.endRound(now, from, a.Flags)
+		}
+	case (kind == signalOffer || kind == signalCounterOffer) && c.mayPunch(now) && now.Sub(c.punch.offeredAt) >= timing.PunchGap/2:
 		c.punch.offeredAt = now
 		if kind == signalOffer {
 			c.offer(now, from, signalCounterOffer)
@@ -87,7 +107,7 @@ func (c *circuit) signalled(now time.Time, from route, signal []byte) {
 func (c *circuit) probeBack(now time.Time, from route) {
 	if from.isDirect() && !c.route.isDirect() && now.Sub(c.punch.answeredAt) >= timing.PunchGap/2 {
 		c.punch.answeredAt = now
-		c.probe(now, from)
+		c.probe(now, from, untimed)
 	}
 }
 
@@ -96,7 +116,8 @@ func (c *circuit) echoed(now time.Time, from route) {
 	if from.isDirect() {
 		c.punch.proven, c.punch.tries, c.peer.punches = from.direct, 0, 0
 	}
-	if from != c.route && (from.isDirect() && !c.route.isDirect() || stillSilent) {
+	punched := from.isDirect() && !c.route.isDirect() && c.mayPunch(now)
+	if from != c.route && (punched || stillSilent) {
 		c.setRoute(now, from, true)
 	}
 	if from == c.route {
@@ -107,8 +128,8 @@ func (c *circuit) echoed(now time.Time, from route) {
 // tryPunch starts a punch or goes on with one, and returns when to come back.
 func (c *circuit) tryPunch(now time.Time) time.Time {
 	p, state := c.peer, &c.punch
-	worthIt := state.messages >= punchAfterMessages && c.route.conn != 0 && c.Silence(now) < timing.TryElsewhere
-	if state.tries == 0 && worthIt && now.After(p.punchAfter) && c == p.current && c.mayGoDirect() {
+	worthIt := state.messages >= punchAfterMessages && c.route.isProven() && !c.route.isDirect() && c.Silence(now) < timing.TryElsewhere
+	if state.tries == 0 && worthIt && now.After(p.punchAfter) && c == p.current && c.mayPunch(now) {
 		p.punches++
 		p.punchAfter = now.Add(task.Backoff(p.punches, timing.MinRelayRest, timing.MaxPunchGap))
 		state.messages, state.tries, state.nextAt, state.addresses = 0, punchTries, now, nil
@@ -126,7 +147,7 @@ func (c *circuit) tryPunch(now time.Time) time.Time {
 			c.offer(now, c.route, signalOffer)
 		}
 		for _, address := range state.addresses {
-			c.probe(now, route{direct: address})
+			c.probe(now, route{direct: address}, untimed)
 		}
 	}
 	return state.nextAt

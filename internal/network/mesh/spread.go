@@ -28,7 +28,7 @@ func (m *Mesh) Spread(device ids.Device, way int) {
 	}
 	addresses := m.directory.whereabouts(p.likelyPools(), device)
 	if relays := m.relays.Conns(addresses); len(relays) > 0 {
-		if at := relays[way%len(relays)]; at != c.route.relay && !at.Down() && !at.Suspect() {
+		if at := relays[way%len(relays)]; at != c.route.relay && !at.Suspect() && !at.Outdone(now) {
 			c.setRoute(now, route{relay: at}, true)
 			m.schedule.now(p)
 			m.kick()

@@ -116,7 +116,8 @@ func (t *turn) read(g *guest, up hop.Up, p *datagram.Packet, frames []byte) bool
 	if !a.fresh {
 		return false
 	}
-	stamp, owesStatus := uint64(0), a.doubted
+	received := g.received.Add(1)
+	stamp, owesStatus, owesTally := uint64(0), a.doubted, false
 	for f := range hop.Frames(frames) {
 		switch f.Type {
 		case hop.TypeSend, hop.TypeCall:
@@ -125,6 +126,8 @@ func (t *turn) read(g *guest, up hop.Up, p *datagram.Packet, frames []byte) bool
 			if ping, ok := hop.ParsePing(f.Body); ok {
 				t.ping(g, ping, up.Counter, p.Peer)
 				stamp, owesStatus = ping.Stamp, true
+			} else if len(f.Body) == 0 {
+				owesTally = true
 			}
 		case hop.TypeRequest:
 			t.request(g, f.Body)
@@ -135,6 +138,9 @@ func (t *turn) read(g *guest, up hop.Up, p *datagram.Packet, frames []byte) bool
 			}
 			return false
 		}
+	}
+	if owesTally && owesStatus { // it never costs a packet of its own, but at a cap
+		t.send(g, new(hop.Tally{Counter: uint32(up.Counter), Received: received, Sent: g.sent.Load()}.Frame(t.scratch[:0])))
 	}
 	if owesStatus {
 		t.status(g, stamp, up.Kind == hop.KindHello)
@@ -214,6 +220,7 @@ func (t *turn) send(g *guest, f *hop.Frame) {
 			t.batch.Packets[i].Data = hop.Pad(t.batch.Packets[i].Data)
 		}
 		i = t.batch.Add(at)
+		g.sent.Add(1)
 		t.open[g], t.owners = i, append(t.owners, g)
 		t.batch.Packets[i].Data = t.run.AppendHeader(t.batch.Packets[i].Data, g.id)
 	}

@@ -22,6 +22,7 @@ type Conn struct {
 	set *Set
 	reach
 	health
+	leg
 	copies
 
 	hello   *hop.Hello
@@ -76,6 +77,10 @@ func (c *Conn) Send(now time.Time, f hop.Frame) {
 	}
 	if !c.confirmed {
 		c.Check(now)
+	} else if c.isDueMeasuring(now) {
+		c.unmeasured = 0
+		c.testUDP(now)
+		c.Check(now)
 	}
 	if !now.Before(c.busyUntil) {
 		c.write(now, &f)
@@ -122,7 +127,7 @@ func (c *Conn) forgetKey() {
 	if c.hello != nil {
 		delete(c.set.byID, c.hello.Conn)
 	}
-	c.hello, c.ticket, c.confirmed = nil, nil, false
+	c.hello, c.ticket, c.confirmed, c.talliedAt = nil, nil, false, time.Time{}
 }
 
 func (c *Conn) write(now time.Time, f *hop.Frame) {
@@ -159,6 +164,7 @@ func (c *Conn) startPacket(batch *datagram.Batch, first *hop.Frame) bool {
 	}
 	c.packet = batch.Add(c.endpoint()) + 1
 	c.counter++
+	c.unmeasured++
 	p := &batch.Packets[c.packet-1]
 	p.Data = hop.AppendUpHeader(p.Data, kind, c.hello.Conn, c.counter, credential)
 	c.set.unsealed = append(c.set.unsealed, c)
@@ -200,7 +206,7 @@ func (c *Conn) takeLeave(now time.Time) {
 func (c *Conn) close(now time.Time) {
 	c.takeLeave(now)
 	c.active, c.confirmed, c.standing, c.held, c.pings = false, false, hop.Unreserved, nil, 0
-	c.silentSince = time.Time{}
+	c.silentSince, c.talliedAt, c.losing = time.Time{}, time.Time{}, losing{}
 	c.dropStream()
 }
 
@@ -213,13 +219,16 @@ func (c *Conn) receive(now time.Time, p *datagram.Packet, handle func(*Conn, hop
 	if serial.Run != c.run {
 		c.order = order{run: serial.Run, stamp: c.stamp}
 		c.set.Restarted = append(c.set.Restarted, c)
+		c.talliedAt = time.Time{}
 	}
+	c.received++
+	c.unmeasured++
 	if serial.Counter > c.highest {
 		c.highest, c.heardAt, c.silentSince, c.confirmed = serial.Counter, now, time.Time{}, true
 	}
 	judged, news := false, false
 	for f := range hop.Frames(frames) {
-		if f.Type == hop.TypeStatus || f.Type == hop.TypeBye || f.Type == hop.TypeAbsent {
+		if f.Type == hop.TypeStatus || f.Type == hop.TypeBye || f.Type == hop.TypeAbsent || f.Type == hop.TypeTally {
 			if !judged {
 				judged, news = true, c.advance(serial.Counter)
 			}
@@ -232,6 +241,10 @@ func (c *Conn) receive(now time.Time, p *datagram.Packet, handle func(*Conn, hop
 			if status, ok := hop.ParseStatus(f.Body); ok {
 				c.heardBy(now, p.Peer)
 				c.noteStatus(now, status)
+			}
+		case hop.TypeTally:
+			if tally, ok := hop.ParseTally(f.Body); ok {
+				c.noteTally(now, tally)
 			}
 		case hop.TypeBye:
 			c.fail(now, "it has stopped")

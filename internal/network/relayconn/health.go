@@ -123,13 +123,6 @@ func (c *Conn) Retry(now time.Time, needed bool) bool {
 	return due && c.pings > 0
 }
 
-// RetrySoon checks a relay that is down after the briefest rest, however long it has been in trouble.
-func (c *Conn) RetrySoon(now time.Time) {
-	if c.down && now.Sub(c.failedAt) >= timing.TryElsewhere {
-		c.Check(now)
-	}
-}
-
 // retryAt lets a relay rest for longer the longer it has been in trouble, so that one that flaps is left alone.
 func (c *Conn) retryAt(needed bool) time.Time {
 	trouble := c.failedAt.Sub(c.troubleSince)
@@ -144,9 +137,12 @@ func (c *Conn) ping(now time.Time) {
 	if c.pings++; c.pings == 1 {
 		c.checkAt, c.askedFrom = now, c.counter
 	}
-	c.pingAt = now
+	c.pingAt, c.unmeasured = now, 0
 	c.considerStream(now)
 	c.write(now, new(hop.Ping{Reserve: c.wanted, Spare: c.spare, Stamp: c.set.stamp(now), Challenge: c.challenge}.Frame()))
+	if c.wantsTally() {
+		c.write(now, &hop.Frame{Type: hop.TypePing})
+	}
 	c.set.wakeAt(now.Add(c.pingGap()))
 }
 
@@ -189,6 +185,7 @@ func (c *Conn) answered(now time.Time, s hop.Status) {
 		return
 	}
 	c.trip = max(time.Duration(c.set.stamp(now)-s.Stamp), time.Microsecond)
+	c.noteTrip(now, c.trip)
 	if c.trip > pingsToFail*c.pingGap() {
 		c.problem = "it answers far more slowly than another relay"
 		return
@@ -272,7 +269,7 @@ func (c *Conn) fail(now time.Time, problem string) {
 func (c *Conn) giveUp(now time.Time, problem string) {
 	c.markDown(now, problem)
 	c.pings, c.busy, c.confirmed, c.leaving, c.standing, c.held = 0, 0, false, false, hop.Unreserved, nil
-	c.stale = true
+	c.stale, c.talliedAt = true, time.Time{} // an outage is no rate of loss
 }
 
 func (c *Conn) markDown(now time.Time, problem string) {

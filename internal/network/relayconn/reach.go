@@ -12,6 +12,7 @@ import (
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/network/datagram"
 	"github.com/strandline/strandline/internal/network/hop"
+	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/network/relayaddr"
 )
 
@@ -48,6 +49,9 @@ type reach struct {
 	dials int
 	// refusedStreams counts those that have brought only refusals.
 	refusedStreams int
+
+	losing   losing
+	lossyUDP lossyUDP
 }
 
 func (c *Conn) hasEndpoint() bool { return c.stream != nil || len(c.ips) > 0 }
@@ -242,7 +246,15 @@ func (c *Conn) considerStream(now time.Time) {
 		c.silentSince = now
 	}
 	udpFails := c.pings > 1 && (s.udpAt.IsZero() || c.byTCP || now.Sub(c.silentSince) > timing.MinRelayRest)
-	if s.Serve == nil || c.stream != nil || c.dialing || !udpFails && !s.udpBlocked {
+	if udpFails || s.udpBlocked || now.Before(c.lossyUDP.until) {
+		c.dialStream()
+	}
+}
+
+// dialStream opens a stream in the background. It is dropped if UDP answers meanwhile, unless that loses too much.
+func (c *Conn) dialStream() {
+	s := c.set
+	if s.Serve == nil || c.stream != nil || c.dialing {
 		return
 	}
 	c.dialing = true
@@ -262,7 +274,9 @@ func (c *Conn) considerStream(now time.Time) {
 			if c.dialing = false; err != nil {
 				return
 			}
-			if c.dials = 0; !c.active || c.heardAt.After(began) {
+			c.dials = 0
+			udpWorks := c.heardAt.After(began) && !now.Before(c.lossyUDP.until)
+			if !c.active || udpWorks {
 				stream.Close()
 				return
 			}
@@ -274,6 +288,7 @@ func (c *Conn) considerStream(now time.Time) {
 func (c *Conn) useStream(now time.Time, stream *datagram.Stream) {
 	c.seal()
 	c.stream, c.streamAt, c.confirmed, c.pings, c.observed = stream, now, false, 0, netip.AddrPort{}
+	c.meter, c.losing = link.Meter{}, losing{}
 	c.set.Go(func(ctx context.Context) func(time.Time) {
 		defer context.AfterFunc(ctx, stream.Close)()
 		stream.Serve(c.set.Serve)
@@ -304,13 +319,16 @@ func (c *Conn) dropStream() {
 	if c.stream != nil {
 		c.seal()
 		c.stream.Close()
-		c.stream = nil
+		c.stream, c.meter, c.talliedAt = nil, link.Meter{}, time.Time{}
 	}
 }
 
 // testUDP sends, beside a stream, a packet for a connection that can't exist. A refusal shows that UDP works again.
-func (c *Conn) testUDP() {
-	if c.stream == nil || len(c.ips) == 0 {
+func (c *Conn) testUDP(now time.Time) {
+	if c.stream != nil && link.ClearlyLonger(c.meter.Wait(), c.lossyUDP.wait) {
+		c.lossyUDP.until = time.Time{}
+	}
+	if c.stream == nil || len(c.ips) == 0 || now.Before(c.lossyUDP.until) {
 		return
 	}
 	c.counter++

@@ -189,6 +189,7 @@ func (s *Set) Changed(now time.Time) {
 	s.udpAt, s.udpBlocked, s.rehome = time.Time{}, false, true
 	for _, c := range s.conns {
 		c.failedAt, c.troubleSince, c.stale, c.trip, c.byTCP = time.Time{}, time.Time{}, true, 0, false
+		c.leg, c.losing, c.lossyUDP = leg{}, losing{}, lossyUDP{}
 		if c.active {
 			c.dropStream()
 			c.confirmed, c.pings = false, 0
@@ -285,6 +286,9 @@ func (c *Conn) tend(now time.Time, keepalives bool) time.Time {
 		if pingAt = c.keepaliveAt(); keepalives && pingAt.Sub(now) < c.set.keepalive/2 {
 			pingAt = now
 		}
+		if c.losing.lost > 0 { // what is lost on the way down sets off nothing else
+			pingAt = timing.Earlier(pingAt, c.pingAt.Add(timing.TryElsewhere))
+		}
 	}
 	if now.Before(pingAt) {
 		return timing.Earlier(pingAt, closeAt)
@@ -292,7 +296,7 @@ func (c *Conn) tend(now time.Time, keepalives bool) time.Time {
 	if c.active && (c.down || !c.confirmed) && !c.mayPingAgain(now) {
 		return now.Add(timing.MaxResendGap)
 	}
-	c.testUDP()
+	c.testUDP(now)
 	c.ping(now)
 	return time.Time{}
 }

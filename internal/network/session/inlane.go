@@ -58,7 +58,8 @@ func (l *inLane) accept(lane link.Lane, seq uint64, p piece, a *Arrival) bool {
 		return false
 	}
 	p.data = bytes.Clone(p.data)
-	if lane <= link.Urgent && p.first && p.size == uint64(len(p.data)) {
+	ordered := lane == link.Steady || lane == link.Bulk
+	if !ordered && p.first && p.size == uint64(len(p.data)) {
 		a.deliver(lane, p.data)
 		p = piece{delivered: true}
 	}

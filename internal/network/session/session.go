@@ -22,7 +22,7 @@ import (
 // differently, and a large message must not use up the window of a small one.
 type Channel uint8
 
-// The channels. Urgent carries the Early lane too.
+// The channels. Urgent carries the Early and Forwarding lanes too.
 const (
 	Urgent Channel = iota
 	Steady
@@ -32,9 +32,12 @@ const (
 	signals = channels
 )
 
-const lanes = link.Bulk + 1
+// Forwarding is a lane like Urgent, for the packets of other sessions that a voter passes on.
+const Forwarding = link.Bulk + 1
 
-var channelLanes = [channels][]link.Lane{{link.Early, link.Urgent}, {link.Steady}, {link.Bulk}}
+const lanes = Forwarding + 1
+
+var channelLanes = [channels][]link.Lane{{link.Early, link.Urgent, Forwarding}, {link.Steady}, {link.Bulk}}
 
 const (
 	// MaxPacket is the size of the largest packet.
@@ -61,6 +64,8 @@ const (
 	wantsAckNow
 	// unhurried, with wantsAck, allows a longer delay.
 	unhurried
+	// Detour says that another relay serves the sender clearly better than the one by which this packet came.
+	Detour
 )
 
 // Session is one side of a conversation under one pair of keys.

@@ -2398,13 +2398,6 @@ type Peer struct {
 	TransientPages uint32 `protobuf:"varint,83,opt,name=transient_pages,json=transientPages,proto3" json:"transient_pages,omitempty"`
 	// How many pages the sender's memory would hold for a write that it led. 0 if that is no limit.
 	MemoryPages uint32 `protobuf:"varint,84,opt,name=memory_pages,json=memoryPages,proto3" json:"memory_pages,omitempty"`
-	// From a leader that has no relay: asks who has one, and could take over. A follower passes it on, to ask who has one.
-	AskVolunteers bool `protobuf:"varint,91,opt,name=ask_volunteers,json=askVolunteers,proto3" json:"ask_volunteers,omitempty"`
-	// To a leader: the sender has a relay, and could take over. It says so unasked when a member can't find the leader.
-	// To a follower that has passed the question on: the sender has a relay.
-	Volunteer bool `protobuf:"varint,92,opt,name=volunteer,proto3" json:"volunteer,omitempty"`
-	// With volunteer, in answer to ask_volunteers: the sender and the voters that have just told it so are a majority.
-	Electable bool `protobuf:"varint,93,opt,name=electable,proto3" json:"electable,omitempty"`
 	// From a leader: whether it keeps the strand from growing past the receiver's room.
 	Curbed *bool `protobuf:"varint,22,opt,name=curbed,proto3,oneof" json:"curbed,omitempty"`
 	// The latest claim that the sender knows on each seat in the group.
@@ -2560,27 +2553,6 @@ func (x *Peer) GetMemoryPages() uint32 {
 		return x.MemoryPages
 	}
 	return 0
-}
-
-func (x *Peer) GetAskVolunteers() bool {
-	if x != nil {
-		return x.AskVolunteers
-	}
-	return false
-}
-
-func (x *Peer) GetVolunteer() bool {
-	if x != nil {
-		return x.Volunteer
-	}
-	return false
-}
-
-func (x *Peer) GetElectable() bool {
-	if x != nil {
-		return x.Electable
-	}
-	return false
 }
 
 func (x *Peer) GetCurbed() bool {
@@ -3977,7 +3949,7 @@ const file_messages_proto_rawDesc = "" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04type\x18\x03 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04data\x18\x04 \x01(\fR\x04data\x12\x18\n" +
-	"\askipped\x18\x05 \x01(\x04R\askipped\"\xec\x05\n" +
+	"\askipped\x18\x05 \x01(\x04R\askipped\"\x8f\x05\n" +
 	"\x04Peer\x12#\n" +
 	"\rclaims_digest\x18\x0e \x01(\x06R\fclaimsDigest\x12,\n" +
 	"\x05stamp\x18\x01 \x01(\v2\x16.strandline.wire.StampR\x05stamp\x12\x12\n" +
@@ -4000,13 +3972,10 @@ const file_messages_proto_rawDesc = "" +
 	"want_pages\x18K \x01(\rR\twantPages\x12\x1b\n" +
 	"\twant_used\x18L \x01(\rR\bwantUsed\x12'\n" +
 	"\x0ftransient_pages\x18S \x01(\rR\x0etransientPages\x12!\n" +
-	"\fmemory_pages\x18T \x01(\rR\vmemoryPages\x12%\n" +
-	"\x0eask_volunteers\x18[ \x01(\bR\raskVolunteers\x12\x1c\n" +
-	"\tvolunteer\x18\\ \x01(\bR\tvolunteer\x12\x1c\n" +
-	"\telectable\x18] \x01(\bR\telectable\x12\x1b\n" +
+	"\fmemory_pages\x18T \x01(\rR\vmemoryPages\x12\x1b\n" +
 	"\x06curbed\x18\x16 \x01(\bH\x00R\x06curbed\x88\x01\x01\x12.\n" +
 	"\x06claims\x18( \x03(\v2\x16.strandline.wire.ClaimR\x06claimsB\t\n" +
-	"\a_curbed\"\xc5\x01\n" +
+	"\a_curbedJ\x04\b[\x10^\"\xc5\x01\n" +
 	"\x05Stamp\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\x06R\x04disk\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\x06R\x03run\x12!\n" +

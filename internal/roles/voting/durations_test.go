@@ -13,6 +13,5 @@ func TestDurationsKeepTheirOrder(t *testing.T) {
 		"a write that waits for room is still answered in time":      {roomPatience, timing.Search},
 		"a backlog is put off by more than one gap":                  {backlogGap, courier.MaxHold},
 		"a rival's seat has time to be added before it is contested": {timing.Pursuit, rivalPause},
-		"a relay that comes or goes for all voters moves no lead":    {timing.Keepalive * 3 / 2, volunteerFor},
 	}.Check(t)
 }

@@ -36,10 +36,8 @@ func (s *Seat) ReceiveProbe(from ids.Device, history uint64, p *wire.Probe) {
 		case p.GetNeed() == wire.Probe_INSISTENT:
 			// A new leader has no tenure until a majority takes its first entry, which a cramped voter may be refusing.
 			v.group.Wake()
-			if leader := v.group.Status().Leader; leader == s.Device.Self {
+			if v.group.Status().Leader == s.Device.Self {
 				v.callOnCramped()
-			} else if !leader.IsZero() && leader != from && from != s.Device.Self {
-				v.volunteerUnasked(leader)
 			}
 		case p.GetReading() && !p.GetWriting():
 			v.group.WarmForReading()

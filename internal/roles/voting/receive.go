@@ -43,7 +43,6 @@ func (s *Seat) ReceivePeer(from ids.Device, m *wire.Peer) {
 		s.showClaims(from)
 	} else if v := s.voter.Load(); v != nil {
 		v.receive(from, m)
-		v.hearUplink(from, m)
 	} else if len(m.GetRaft()) > 0 {
 		s.expected() // the feed has the entry that gives this device its seat, or takes it away
 	} else if m.GetPing() {

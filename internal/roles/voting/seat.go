@@ -69,7 +69,6 @@ type Seat struct {
 	// askedAt is the replica's index when a subscriber last asked for news.
 	askedAt atomic.Uint64
 	arrears arrears
-	uplink  uplink
 	// admitting is shared while a storage member's message is checked against the claims and delivered.
 	admitting sync.RWMutex
 	gossip    gossip
@@ -79,8 +78,7 @@ type Seat struct {
 func NewSeat(strand *local.Strand, o Options) *Seat {
 	return &Seat{
 		Strand: strand, shared: o.Shared, roleLock: o.RoleLock, applied: o.Applied, expected: o.Expected,
-		doubt:  doubt{proving: task.NewLongLock()},
-		uplink: uplink{unasked: rate.Sometimes{Interval: timing.Search}},
+		doubt: doubt{proving: task.NewLongLock()},
 	}
 }
 

@@ -228,6 +228,12 @@ func (v *voter) Distance() time.Duration {
 	return time.Duration(v.distance.Load())
 }
 
+// stranded reports whether the strand has relays, and none of them serves this device or has told it to wait its turn.
+func (s *Seat) stranded() bool {
+	relays := s.Device.Network.Relays(s.ID)
+	return len(relays) > 0 && !slices.ContainsFunc(relays, func(r link.RelayState) bool { return r.Reserved || r.Crowded })
+}
+
 // slowness is what a voter that couldn't keep up adds to its distance: while that lasts, and long after it has passed the lead on.
 // So under a load that none can carry, each is tried once, and then the lead stays unless another was twice as quick.
 func (v *voter) slowness() time.Duration {

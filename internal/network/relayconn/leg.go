@@ -1,0 +1,134 @@
+package relayconn
+
+import (
+	"time"
+
+	"github.com/strandline/strandline/internal/basics/timing"
+	"github.com/strandline/strandline/internal/network/hop"
+	"github.com/strandline/strandline/internal/network/link"
+)
+
+// A route through a relay has two legs, and each device measures its own. No peer has a part in a leg, so a slow peer
+// can't make a relay look bad. A leg *ails* when it is much worse than it usually is. It is *outdone* when another,
+// measured meanwhile, is sound and clearly better, which shows that the fault is not in the device's own link.
+// A relay that is merely farther away than another is neither, so devices stay spread over all. See journal/routes.md.
+
+const (
+	// A leg in use is measured after measureEvery packets, but at most once in [timing.TryElsewhere].
+	measureEvery = 32
+	// fairSample is how many round trips a leg is judged by, beside another.
+	fairSample = 4
+	// usualSamples is about how many round trips the usual wait goes back.
+	usualSamples = 64
+)
+
+// leg is what is known of the way to a relay and back. It outlasts sleep.
+type leg struct {
+	meter link.Meter
+	// timedAt holds when the latest round trips ended, oldest first.
+	timedAt [fairSample]time.Time
+	// usual is the mean of the meter's waits, of which there have been so many samples.
+	usual   time.Duration
+	samples int
+	// ailingSince is zero for a sound leg.
+	ailingSince time.Time
+
+	// received counts the relay's packets, and unmeasured those in both directions since the last ping.
+	received   uint32
+	unmeasured int
+	// tally is the relay's latest, which came at talliedAt when received was receivedByTally. The time is zero if there is none.
+	tally           hop.Tally
+	talliedAt       time.Time
+	receivedByTally uint32
+}
+
+// Estimate describes the way to the relay and back.
+func (c *Conn) Estimate() link.Estimate { return c.meter.Estimate }
+
+// Ails reports whether the leg was much worse than usual when it was last measured, unless that is long ago.
+func (c *Conn) Ails(now time.Time) bool {
+	return !c.ailingSince.IsZero() && now.Round(0).Sub(c.meter.At) < timing.MaxRelayRest
+}
+
+// Outdone reports whether the leg ails, and a sound one has since proved clearly better.
+func (c *Conn) Outdone(now time.Time) bool {
+	if !c.Ails(now) {
+		return false
+	}
+	for _, rival := range c.set.conns {
+		comparable := !rival.down && rival.ailingSince.IsZero() && rival.timedAt[0].After(c.ailingSince)
+		if comparable && link.ClearlyLonger(c.meter.Wait(), rival.meter.Wait()) {
+			return true
+		}
+	}
+	return false
+}
+
+// CompareWith measures an ailing leg and a rival at the same moment, so that whatever delays the device delays both.
+// It does so less often as the ailment goes on, and returns when it will again.
+func (c *Conn) CompareWith(now time.Time, rival *Conn) time.Time {
+	gap := min(max(now.Sub(c.ailingSince)/4, timing.ReviewGap), timing.HubKeepalive)
+	if at := rival.pingAt.Add(gap); now.Before(at) {
+		return at
+	}
+	rival.usedAt = now
+	c.Check(now)
+	rival.Check(now)
+	return now.Add(gap)
+}
+
+// noteTrip takes the time that the relay took to answer a ping.
+func (l *leg) noteTrip(now time.Time, trip time.Duration) {
+	l.meter.Time(now.Round(0), trip) // the wall clock, by which an estimate ages in a sleep too
+	copy(l.timedAt[:], l.timedAt[1:])
+	l.timedAt[fairSample-1] = now
+
+	wait := l.meter.Wait()
+	if l.samples == 0 {
+		l.usual = min(wait, timing.PingGap) // it may have been slow from the start
+	}
+	// It takes more to begin ailing than to go on, so that a leg near the line doesn't keep crossing it.
+	switch {
+	case !link.ClearlyLonger(wait, l.usual):
+		l.ailingSince = time.Time{}
+	case l.ailingSince.IsZero() && wait > l.usual*3/2:
+		l.ailingSince = now
+	}
+	// Once it has been learnt, a fault takes minutes to become usual, however bad or gradual it is.
+	l.samples = min(l.samples+1, usualSamples)
+	gain := 1 / float64(l.samples)
+	if wait > l.usual && (l.samples > fairSample || !l.ailingSince.IsZero()) {
+		gain = min(gain, now.Sub(l.timedAt[fairSample-2]).Minutes())
+	}
+	l.usual += time.Duration(gain * float64(min(wait, link.Tolerance(l.usual))-l.usual))
+}
+
+// isDueMeasuring reports whether the leg has carried enough to be worth a ping.
+func (c *Conn) isDueMeasuring(now time.Time) bool {
+	return c.unmeasured >= measureEvery && now.Sub(c.pingAt) >= timing.TryElsewhere
+}
+
+// wantsTally is false of a connection that is only being opened, or kept alive.
+func (c *Conn) wantsTally() bool {
+	if c.talliedAt.IsZero() {
+		return c.confirmed
+	}
+	return !c.usedAt.Before(c.talliedAt) || c.losing.lost > 0
+}
+
+// noteTally works out how many packets have been lost, in both directions, since the relay's last count.
+func (c *Conn) noteTally(now time.Time, t hop.Tally) {
+	// The counts wrap around.
+	since := func(now, before uint32) int { return int(int32(now - before)) }
+	sentUp, arrivedUp := since(t.Counter, c.tally.Counter), since(t.Received, c.tally.Received)
+	sentDown, arrivedDown := since(t.Sent, c.tally.Sent), since(c.received, c.receivedByTally)
+	// A relay that had forgotten the connection has begun again from zero.
+	continues := !c.talliedAt.IsZero() && sentUp > 0 && arrivedUp > 0 && sentDown >= 0
+	c.tally, c.talliedAt, c.receivedByTally = t, now, c.received
+	if continues && c.stream == nil {
+		arrived := arrivedUp + arrivedDown
+		lost := sentUp + sentDown - arrived
+		c.meter.Count(now.Round(0), arrived, lost)
+		c.noteLoss(now, lost)
+	}
+}
