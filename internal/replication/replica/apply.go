@@ -108,7 +108,9 @@ func (r *Replica) applyStep(entries []*raftpb.Entry, secure func() error) (appli
 			if r.saveHeavy(&s, next, entries[0]) {
 				return 1, nil
 			}
-			next, err = r.effectOf(&s, entries[0], pages.MaxChanged)
+			if err = r.checkMemory(&s, entries[0]); err == nil {
+				next, err = r.effectOf(&s, entries[0], pages.MaxChanged)
+			}
 		}
 		if err != nil {
 			break

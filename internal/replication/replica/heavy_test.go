@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -123,18 +124,52 @@ func TestAHeavyEntryThatTheDiskRefusesIsAppliedInMemory(t *testing.T) {
 	}
 }
 
-// shortDisk says that it has too little room for a heavy entry's pages.
-type shortDisk struct{ vfs.FS }
+// shortDisk says that it has too little room for a heavy entry's pages, until it is freed.
+type shortDisk struct {
+	vfs.FS
+	freed *atomic.Bool
+}
 
-func (shortDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+func (d shortDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	if d.freed.Load() {
+		return vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: 1 << 29}, nil
+	}
 	return vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: 70 << 20}, nil
 }
 
-// This test is expected to fail: it passes only for as long as the fault is there.
 func TestAHeavyEntryTakesLittleMemoryOnAShortDisk(t *testing.T) {
-	h, _ := heavyHistory(t)
-	r := quiet(h.open(t, shortDisk{vfs.NewMem()}, "/data"))
-	if follow(r, h.entries); r.pages.Dirty() < maxLightPages*pages.Size {
-		t.Error("the fault is gone: have this test demand that, and take the fault out of the manual")
+	for name, test := range map[string]struct {
+		page   *pages.Page
+		memory int64
+		waits  bool
+	}{
+		"filled pages, little memory": {&pages.Page{1}, 200 << 20, true},
+		"filled pages, much memory":   {&pages.Page{1}, 1 << 30, false},
+		"blank pages, little memory":  {pages.Blank, 200 << 20, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHistory(t)
+			c := pages.Changes{Count: h.first.Count() + leastHeavyBytes/pages.Size + 10, Pages: map[uint32]*pages.Page{}}
+			for n := h.first.Count(); n < c.Count; n++ {
+				c.Pages[n] = test.page
+			}
+			h.add(c, "wide")
+			disk := shortDisk{vfs.NewMem(), new(atomic.Bool)}
+			r := quiet(h.open(t, disk, "/data"))
+			r.Memory = test.memory
+			check(0, r.Log().AppendCommitted(h.entries))
+			err := r.Apply(h.entries)
+			if test.waits {
+				if !errors.Is(err, store.ErrFull) || r.pages.Dirty() > 0 || !r.State().Usable() {
+					t.Fatal("it gave", err, "and holds", r.pages.Dirty(), "bytes")
+				}
+				disk.freed.Store(true)
+				time.Sleep(200 * time.Millisecond) // the store measures again
+				err = r.Apply(h.entries)
+			}
+			if err != nil || r.State().Checksum != h.sum {
+				t.Fatal("the entry was not applied:", err)
+			}
+		})
 	}
 }

@@ -86,6 +86,8 @@ type Options struct {
 	Quota  *quota.Quota
 	Pool   *engine.Pool
 	Logger *slog.Logger
+	// Memory is how many bytes the process may have, or 0 if that is not known.
+	Memory int64
 	// KeepLog says whether others may want old entries, and the index after which none may be dropped.
 	// It may be called before Open has returned.
 	KeepLog func(*State) (keep bool, pinned uint64)

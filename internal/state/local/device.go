@@ -20,6 +20,8 @@ type Device struct {
 	Donor   *catchup.Donor
 	Quota   *quota.Quota
 	Metrics *Metrics
+	// Memory is how many bytes the process may have, or 0 if that is not known.
+	Memory int64
 	// Recalls paces the read indexes that stale reads ask for after a crash. Each may need an election, and a scan of all
 	// a server's strands would otherwise put thousands of those ahead of the ones that commits wait for.
 	Recalls *task.Turns[ids.Strand]
