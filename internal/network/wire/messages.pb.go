@@ -1269,7 +1269,9 @@ type Submit struct {
 	// The Raft term of the tenure whose clock that is. Each tenure's starts afresh.
 	DeadlineTerm uint64 `protobuf:"varint,14,opt,name=deadline_term,json=deadlineTerm,proto3" json:"deadline_term,omitempty"`
 	// The last level, up to the sender's, that changed the requests outside the frozen core. Those are refused unless the receiver's is the same.
-	Form          uint32 `protobuf:"varint,15,opt,name=form,proto3" json:"form,omitempty"`
+	Form uint32 `protobuf:"varint,15,opt,name=form,proto3" json:"form,omitempty"`
+	// The caller has already waited for seconds, and is still there.
+	Patient       bool `protobuf:"varint,30,opt,name=patient,proto3" json:"patient,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1372,6 +1374,13 @@ func (x *Submit) GetForm() uint32 {
 		return x.Form
 	}
 	return 0
+}
+
+func (x *Submit) GetPatient() bool {
+	if x != nil {
+		return x.Patient
+	}
+	return false
 }
 
 type Transaction struct {
@@ -1708,6 +1717,8 @@ type Verdicts struct {
 	Busy bool `protobuf:"varint,6,opt,name=busy,proto3" json:"busy,omitempty"`
 	// The sender doesn't lead, or no longer in the tenure that had the receiver's transactions.
 	NotLeading bool `protobuf:"varint,7,opt,name=not_leading,json=notLeading,proto3" json:"not_leading,omitempty"`
+	// How much of the verdicts' wait was for their commit, and would have been no shorter under a lighter load.
+	CommitMs uint32 `protobuf:"varint,14,opt,name=commit_ms,json=commitMs,proto3" json:"commit_ms,omitempty"`
 	// As in a Standing.
 	RestoredAt    uint64 `protobuf:"varint,120,opt,name=restored_at,json=restoredAt,proto3" json:"restored_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1793,6 +1804,13 @@ func (x *Verdicts) GetNotLeading() bool {
 	return false
 }
 
+func (x *Verdicts) GetCommitMs() uint32 {
+	if x != nil {
+		return x.CommitMs
+	}
+	return 0
+}
+
 func (x *Verdicts) GetRestoredAt() uint64 {
 	if x != nil {
 		return x.RestoredAt
@@ -1824,6 +1842,8 @@ type Verdict struct {
 	KeyIsFree bool `protobuf:"varint,11,opt,name=key_is_free,json=keyIsFree,proto3" json:"key_is_free,omitempty"`
 	// The commit is that of another attempt under the transaction's key.
 	OfKey bool `protobuf:"varint,12,opt,name=of_key,json=ofKey,proto3" json:"of_key,omitempty"`
+	// How long the transaction waited its turn at the leader.
+	QueuedMs uint32 `protobuf:"varint,15,opt,name=queued_ms,json=queuedMs,proto3" json:"queued_ms,omitempty"`
 	// The position of a restore that has undone the commit since or, if maybe_undone, may have.
 	UndoneBy      uint64 `protobuf:"varint,30,opt,name=undone_by,json=undoneBy,proto3" json:"undone_by,omitempty"`
 	MaybeUndone   bool   `protobuf:"varint,31,opt,name=maybe_undone,json=maybeUndone,proto3" json:"maybe_undone,omitempty"`
@@ -1950,6 +1970,13 @@ func (x *Verdict) GetOfKey() bool {
 		return x.OfKey
 	}
 	return false
+}
+
+func (x *Verdict) GetQueuedMs() uint32 {
+	if x != nil {
+		return x.QueuedMs
+	}
+	return 0
 }
 
 func (x *Verdict) GetUndoneBy() uint64 {
@@ -3845,7 +3872,7 @@ const file_messages_proto_rawDesc = "" +
 	"\x06relays\x18\x01 \x03(\tR\x06relays\x12\x18\n" +
 	"\areceipt\x18\x02 \x01(\bR\areceipt\x12\x17\n" +
 	"\afor_all\x18\x03 \x01(\bR\x06forAll\x12\x17\n" +
-	"\ato_seat\x18\x04 \x01(\bR\x06toSeat\"\xc3\x02\n" +
+	"\ato_seat\x18\x04 \x01(\bR\x06toSeat\"\xdd\x02\n" +
 	"\x06Submit\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
 	"\x05floor\x18\x02 \x01(\x04R\x05floor\x12\x18\n" +
@@ -3857,7 +3884,8 @@ const file_messages_proto_rawDesc = "" +
 	"\vdeadline_ms\x18\b \x01(\x03R\n" +
 	"deadlineMs\x12#\n" +
 	"\rdeadline_term\x18\x0e \x01(\x04R\fdeadlineTerm\x12\x12\n" +
-	"\x04form\x18\x0f \x01(\rR\x04form\"\x95\x04\n" +
+	"\x04form\x18\x0f \x01(\rR\x04form\x12\x18\n" +
+	"\apatient\x18\x1e \x01(\bR\apatient\"\x95\x04\n" +
 	"\vTransaction\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x18\n" +
 	"\aprogram\x18\x02 \x01(\fR\aprogram\x12\x0e\n" +
@@ -3888,7 +3916,7 @@ const file_messages_proto_rawDesc = "" +
 	"\afailure\x18\x05 \x01(\v2\x18.strandline.wire.FailureR\afailure\x12!\n" +
 	"\fresults_lost\x18\b \x01(\bR\vresultsLost\x12\x16\n" +
 	"\x06placed\x18\v \x01(\bR\x06placed\x12\x1a\n" +
-	"\bsurvived\x18\r \x03(\x06R\bsurvived\"\xf9\x01\n" +
+	"\bsurvived\x18\r \x03(\x06R\bsurvived\"\x96\x02\n" +
 	"\bVerdicts\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x124\n" +
@@ -3897,9 +3925,10 @@ const file_messages_proto_rawDesc = "" +
 	"\bclock_ms\x18\x05 \x01(\x03R\aclockMs\x12\x12\n" +
 	"\x04busy\x18\x06 \x01(\bR\x04busy\x12\x1f\n" +
 	"\vnot_leading\x18\a \x01(\bR\n" +
-	"notLeading\x12\x1f\n" +
+	"notLeading\x12\x1b\n" +
+	"\tcommit_ms\x18\x0e \x01(\rR\bcommitMs\x12\x1f\n" +
 	"\vrestored_at\x18x \x01(\x04R\n" +
-	"restoredAt\"\xc4\x03\n" +
+	"restoredAt\"\xe1\x03\n" +
 	"\aVerdict\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1a\n" +
@@ -3915,6 +3944,7 @@ const file_messages_proto_rawDesc = "" +
 	" \x01(\bR\amissing\x12\x1e\n" +
 	"\vkey_is_free\x18\v \x01(\bR\tkeyIsFree\x12\x15\n" +
 	"\x06of_key\x18\f \x01(\bR\x05ofKey\x12\x1b\n" +
+	"\tqueued_ms\x18\x0f \x01(\rR\bqueuedMs\x12\x1b\n" +
 	"\tundone_by\x18\x1e \x01(\x04R\bundoneBy\x12!\n" +
 	"\fmaybe_undone\x18\x1f \x01(\bR\vmaybeUndone\"K\n" +
 	"\x05Check\x12B\n" +
