@@ -25,6 +25,8 @@ type Stamp struct {
 	Provisional bool `json:"provisional,omitempty"`
 	// Remote is set if the snapshot is a storage device's. The local replica may be behind it.
 	Remote bool `json:"remote,omitempty"`
+	// Behind is set if the replica is catching up. Position is its own, and a storage device has confirmed that every answer so far is still current.
+	Behind bool `json:"behind,omitempty"`
 	// Queued counts the device's queued writes that a read [WithQueued] shows on top of the snapshot. They may yet be rejected.
 	Queued int `json:"queued_writes,omitempty"`
 }

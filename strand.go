@@ -208,7 +208,7 @@ func (s *Strand) Update(ctx context.Context, fn func(*Tx) error, opts ...Option)
 
 // Begin starts a transaction that the caller must end with Commit or Rollback. ctx bounds only the call.
 // The snapshot is fresh unless given [Stale], [Optimistic] or [Chained].
-// It waits for a replica that is far behind, unless given [Stale] or [Remote].
+// On a replica that is far behind, it waits only for an answer that has changed, or if given [ReadOnly].
 func (s *Strand) Begin(ctx context.Context, opts ...Option) (*Tx, error) {
 	return s.begin(ctx, gather(opts))
 }

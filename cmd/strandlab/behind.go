@@ -32,8 +32,8 @@ type behind struct {
 	profile    netlab.Profile
 	mb, phones int
 	rate       float64
-	// local has them pay as by default, which waits for the replica.
-	local bool
+	// local has them pay as by default, which waits for the replica unless they are unpaid.
+	local, unpaid bool
 }
 
 // behindFigures are what the part adds to cold's last line.
@@ -55,7 +55,8 @@ func (b *behind) addFlags(cmd *cobra.Command) {
 	cmd.Flags().IntVar(&b.mb, "behind", 1000, "megabytes that the far-behind phones miss")
 	cmd.Flags().IntVar(&b.phones, "phones", 100, "far-behind phones for each interface")
 	cmd.Flags().Float64Var(&b.rate, "rate", 400, "payments a second in the strand that they wake into")
-	cmd.Flags().BoolVar(&b.local, "local", false, "the far-behind phones wait for their replicas, and don't ask for a remote transaction")
+	cmd.Flags().BoolVar(&b.local, "local", false, "the far-behind phones pay as by default, and don't ask for a remote transaction")
+	cmd.Flags().BoolVar(&b.unpaid, "unpaid", false, "nobody pays the far-behind phones while they sleep, so their old balances hold")
 }
 
 func behindCommand() *cobra.Command {
@@ -109,7 +110,7 @@ func (b *behind) run(ctx context.Context, env rig.Env) (r behindResult, err erro
 // leaveBehind pays every phone, so that its own replica has the wrong balance, and then fills the strand.
 func (b *behind) leaveBehind(ctx context.Context, admin load.DB, economy load.Economy, journal *load.Journal) error {
 	teller := economy.Teller(load.OneShot)
-	for account := busyAccounts + 1; account <= economy.Accounts; account++ {
+	for account := busyAccounts + 1; account <= economy.Accounts && !b.unpaid; account++ {
 		p := load.Payment{ID: load.ID{1, uint64(account)}, Payer: busyAccounts, Payee: account, Amount: 7}
 		journal.Add(teller.Pay(ctx, admin, p, time.Now()))
 	}

@@ -103,7 +103,8 @@ func (c *cold) runBehind(ctx context.Context, env rig.Env) (r behindResult, _ er
 		return r, err
 	}
 	cmd := exec.CommandContext(ctx, self, "cold", "behind", "--program", env.Program, "--dir", env.Dir, "--profile", c.layout.Profile.Name,
-		fmt.Sprint("--seed=", env.Seed), fmt.Sprint("--behind=", c.behind.mb), fmt.Sprint("--phones=", c.behind.phones), fmt.Sprint("--rate=", c.behind.rate))
+		fmt.Sprint("--seed=", env.Seed), fmt.Sprint("--behind=", c.behind.mb), fmt.Sprint("--phones=", c.behind.phones), fmt.Sprint("--rate=", c.behind.rate),
+		fmt.Sprint("--local=", c.behind.local), fmt.Sprint("--unpaid=", c.behind.unpaid))
 	cmd.Stderr, cmd.Cancel = os.Stderr, func() error { return cmd.Process.Signal(os.Interrupt) } // so that it cleans up
 	line, err := cmd.Output()
 	if unread := json.Unmarshal(line, &r); unread != nil { // with violations it fails, but still has a result

@@ -19,7 +19,7 @@ func (s *stream) remoteRunAt(steps []hrana.Step, first int, scanned *int) (c cha
 	if s.tx == nil || s.tx.Err() != nil || s.replyBytes > maxReplyBytes {
 		return c, false
 	}
-	if s.tx.Stamp().Remote {
+	if stamp := s.tx.Stamp(); stamp.Remote || stamp.Behind {
 		return s.runAt(steps, first)
 	}
 	if s.keyed && first >= *scanned {

@@ -72,6 +72,9 @@ func setStamp(h http.Header, stamp strandline.Stamp) {
 	if stamp.Remote {
 		h[hrana.RemoteHeader] = boolTexts[true]
 	}
+	if stamp.Behind {
+		h[hrana.BehindHeader] = boolTexts[true]
+	}
 	if stamp.LacksOwnWrites {
 		h[hrana.LacksOwnWritesHeader] = boolTexts[true]
 	}

@@ -79,6 +79,7 @@ func (s *stream) note(stamp strandline.Stamp) {
 	stamp.LacksOwnWrites = stamp.LacksOwnWrites || s.last.LacksOwnWrites
 	stamp.Provisional = stamp.Provisional || s.last.Provisional
 	stamp.Remote = stamp.Remote || s.last.Remote
+	stamp.Behind = stamp.Behind || s.last.Behind
 	s.last, s.stamped = stamp, true
 }
 

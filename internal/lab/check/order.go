@@ -39,7 +39,7 @@ func (c *checker) checkRealTime() {
 			for seq <= e.latest && !c.states[seq].shows(e.saw) {
 				seq++
 			}
-			if c.expect(seq <= e.latest, Serializable, "no state during a request justifies its refusal", e.op) {
+			if c.expect(seq <= e.latest, Serializable, "no state during a request justifies its answer", e.op) {
 				e.to = seq
 			}
 		case e.promise != "":
@@ -83,6 +83,8 @@ func (c *checker) events() (events []*event) {
 			e.saw = op.Saw
 		case op.Kind == Look && op.RolledBack && c.cameTrue(op):
 			e.from, e.to, e.promise = op.State.Seq, op.State.Seq, FreshRead
+		case op.Kind == Look && op.succeeded() && op.Behind && op.Saw != nil: // its position is old, so what it saw must still hold
+			e.saw = op.Saw
 		case op.Kind == Look && op.succeeded() && op.Level.current():
 			e.to, e.from = c.seqsAt(op.Position)
 			e.promise = FreshRead

@@ -132,6 +132,7 @@ type Op struct {
 	LabelledStale  bool `json:"stale,omitempty"`
 	LacksOwnWrites bool `json:"lacks_own_writes,omitempty"`
 	Provisional    bool `json:"provisional,omitempty"`
+	Behind         bool `json:"behind,omitempty"`
 	// Diverted says that a Look's transaction ran on a voter unasked, which only a node with no copy may let it.
 	Diverted bool `json:"diverted,omitempty"`
 

@@ -293,6 +293,7 @@ func noteState(op *check.Op, reply client.Result) (err error) {
 
 func noteStamp(op *check.Op, s strandline.Stamp) {
 	op.Position, op.LabelledStale, op.LacksOwnWrites, op.Provisional = s.Position, s.Stale, s.LacksOwnWrites, s.Provisional
+	op.Behind = s.Behind
 	if s.Remote && op.Kind == check.Look && op.Level != check.Remote { // it is then held to the promises of a remote read
 		op.Level, op.Diverted = check.Remote, true
 	}

@@ -1,6 +1,7 @@
 package programs
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 
@@ -96,6 +97,11 @@ func (t *Record) Unfit(err error) error {
 		t.err = err
 	}
 	return err
+}
+
+// SawTheSame reports whether two writable records have run the same statements, and got the same rows and errors.
+func (t *Record) SawTheSame(other *Record) bool {
+	return t.statements == other.statements && bytes.Equal(t.record.Steps, other.record.Steps)
 }
 
 // SawValues reports whether any query answered with more than a yes or a no.

@@ -28,7 +28,7 @@ func (m *Manager) Begin(ctx context.Context, h txn.Handle) (_ txn.Local, err err
 	case level != txn.Fresh && !m.behind():
 		err = t.beginOptimistic(ctx)
 	case level == txn.Fresh || !t.beginOnOldReplica(ctx):
-		err = t.beginFresh(ctx)
+		return t.beginFresh(ctx)
 	}
 	return t.open(err)
 }
@@ -66,16 +66,19 @@ func (t *transaction) beginOnOldReplica(ctx context.Context) bool {
 	return err == nil
 }
 
-func (t *transaction) beginFresh(ctx context.Context) error {
+func (t *transaction) beginFresh(ctx context.Context) (txn.Local, error) {
 	m, began := t.manager, time.Now()
 	needs, err := t.AskIndex(ctx, func() { t.woken = m.feed.Anticipate() })
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if !t.options.ReadOnly && m.replica.State().Index < needs {
 		m.noteFeedWait()
 	}
-	return t.readAt(ctx, began, needs)
+	if t.goBehind(ctx, needs) {
+		return nil, nil
+	}
+	return t.open(t.readAt(ctx, began, needs))
 }
 
 // readAt waits for a state that covers a read index, which was asked for at began.

@@ -38,8 +38,7 @@ func (m *Manager) behind() bool {
 // reaches waits about a round trip for the replica to hold a committed index, and reports whether it does.
 // If the entries were asked for along with the index, those that have not come with it are at least a round trip away.
 func (m *Manager) reaches(ctx context.Context, index uint64, askedFor bool) bool {
-	holds := func() bool { state := m.replica.State(); return state.Usable() && state.Index >= index }
-	if holds() {
+	if m.holds(index) {
 		return true
 	}
 	if m.behind() {
@@ -48,14 +47,19 @@ func (m *Manager) reaches(ctx context.Context, index uint64, askedFor bool) bool
 	m.feed.Need(index)
 	wait, cancel := context.WithTimeout(ctx, m.patience(index, askedFor))
 	defer cancel()
-	_ = m.replica.Advanced().Until(wait, func() bool { return holds() || m.copying() }) // holds tells how it ended
-	if holds() {
+	_ = m.replica.Advanced().Until(wait, func() bool { return m.holds(index) || m.copying() }) // holds tells how it ended
+	if m.holds(index) {
 		return true
 	}
 	if ctx.Err() == nil {
 		m.missed.Store(&miss{index, time.Now()})
 	}
 	return false
+}
+
+func (m *Manager) holds(index uint64) bool {
+	state := m.replica.State()
+	return state.Usable() && state.Index >= index
 }
 
 func (m *Manager) patience(index uint64, askedFor bool) time.Duration {

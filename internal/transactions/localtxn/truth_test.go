@@ -1,6 +1,7 @@
 package localtxn_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -18,9 +19,9 @@ func TestNoDefaultTransactionIsAheadOfTheNextStaleRead(t *testing.T) {
 			farBehind(t, func(w *world) {
 				var shown uint64
 				pay := func(tx *txn.Tx) error {
-					must(w.run(tx, balance))
+					_, err := w.run(tx, balance)
 					shown = max(shown, tx.Stamp().Position)
-					return errOf(w.run(tx, debit))
+					return cmp.Or(err, errOf(w.run(tx, debit)))
 				}
 				w.wantCode(errOf(w.update(o, pay)), failure.CatchingUp)
 				if at := w.begin(txn.Options{Level: txn.Stale}).Stamp().Position; at < shown {

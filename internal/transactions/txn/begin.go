@@ -52,7 +52,9 @@ func (t *Tx) askIndex(ctx context.Context, asking func()) (_ uint64, err error) 
 func (t *Tx) beginOnCopy(ctx context.Context) error {
 	onCopy, err := t.manager.copy.BeginAt(ctx, Handle{t}, t.remote.needs)
 	if err == nil {
+		t.remote.close()
 		t.remote, t.local, t.ran = nil, onCopy, false
+		return nil
 	}
-	return err
+	return t.remote.End(err) // the voter has run statements whose answers were never shown
 }

@@ -11,8 +11,13 @@ import (
 // Copy runs transactions on a device's replica. It is safe for concurrent use.
 type Copy interface {
 	// Begin starts a transaction on a state that its level allows, and BeginAt on one that covers a read index.
+	// Begin returns nothing if it has called [Handle.GoBehind].
 	Begin(ctx context.Context, h Handle) (Local, error)
 	BeginAt(ctx context.Context, h Handle, index uint64) (Local, error)
+	// Resume is BeginAt for a transaction that has run elsewhere. It fails unless all that the record has seen holds there too.
+	Resume(ctx context.Context, h Handle, index uint64, record programs.Record) (Local, error)
+	// Reaches waits for the replica to hold a log index, and reports whether it does.
+	Reaches(ctx context.Context, index uint64) bool
 	// ReadIndex returns a log index that covers every commit acknowledged before the call.
 	ReadIndex(ctx context.Context) (uint64, error)
 	// AwaitShown returns once no later read of the replica can go back behind a receipt, for a call that began earlier.
@@ -41,9 +46,9 @@ type Local interface {
 
 // Stamp says which state an answer came from.
 type Stamp struct {
-	Position                                   uint64
-	Stale, LacksOwnWrites, Provisional, Remote bool
-	Queued                                     int
+	Position                                           uint64
+	Stale, LacksOwnWrites, Provisional, Remote, Behind bool
+	Queued                                             int
 }
 
 // Handle is what a [Local] may ask of its transaction, and an application may not.

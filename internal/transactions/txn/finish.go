@@ -107,7 +107,7 @@ func (t *Tx) finishRemote(ctx context.Context, commit bool) (Receipt, error) {
 		return Receipt{Index: r.needs}, err
 	}
 	if !commit || r.readOnly || !r.Wrote() && !r.Waiting() {
-		return Receipt{Position: r.position, Index: r.needs}, nil
+		return Receipt{Position: t.Stamp().Position, Index: r.needs}, nil
 	}
 	t.askEffects()
 	tx, err := t.transaction(r.Program(true), true)
@@ -121,6 +121,9 @@ func (t *Tx) finishRemote(ctx context.Context, commit bool) (Receipt, error) {
 	}
 	if failed := failure.From(err).Statement; failed > r.Statements() && failed <= r.deferred {
 		err = r.misjudge(err)
+	}
+	if !r.chosen {
+		receipt = t.manager.PlaceFailure(ctx, receipt, err)
 	}
 	return receipt, err
 }

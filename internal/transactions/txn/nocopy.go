@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/sql/programs"
 	"github.com/strandline/strandline/internal/state/member"
 )
 
@@ -20,6 +21,12 @@ func (n *NoCopy) Begin(context.Context, Handle) (Local, error) { return nil, err
 func (n *NoCopy) BeginAt(context.Context, Handle, uint64) (Local, error) { return nil, errNeverACopy }
 
 var errNeverACopy = failure.New(failure.Invalid, "this device keeps no copy of the strand, so it can make only fresh and remote reads")
+
+func (n *NoCopy) Resume(context.Context, Handle, uint64, programs.Record) (Local, error) {
+	return nil, errNeverACopy
+}
+
+func (n *NoCopy) Reaches(context.Context, uint64) bool { return false }
 
 func (n *NoCopy) ReadIndex(ctx context.Context) (uint64, error) {
 	ctx, done, err := n.Strand.Bind(ctx)

@@ -18,8 +18,9 @@ type remote struct {
 	*programs.Proxy
 	manager  *Manager
 	readOnly bool
-	// chosen says that the caller asked for a voter. Otherwise the device keeps no copy.
+	// chosen says that the caller asked for a voter. Otherwise the device keeps no copy, or behind is set.
 	chosen bool
+	behind *behind
 	// needs is the least log index that a session may show, or 0 if the voter is to get a read index.
 	needs    uint64
 	position uint64
@@ -168,6 +169,8 @@ func (r *remote) awaitCopy(ctx context.Context, reply *wire.Reply) error {
 	switch {
 	case r.chosen || r.manager.strand.KeepsNoCopy():
 		return nil
+	case r.behind != nil && r.behind.old != nil: // runBehind decides
+		return nil
 	case r.opening:
 		return errCopyBegun
 	}
@@ -175,6 +178,14 @@ func (r *remote) awaitCopy(ctx context.Context, reply *wire.Reply) error {
 }
 
 var errCopyBegun = failure.New(failure.SnapshotExpired, "this device has begun to keep a copy of the strand, on which its transactions now run: begin again")
+
+// close lets go of all but the record.
+func (r *remote) close() {
+	r.hangUp()
+	if r.behind != nil && r.behind.old != nil {
+		r.behind.old.Close()
+	}
+}
 
 // hangUp frees the session. If the message is lost, the session expires.
 func (r *remote) hangUp() {

@@ -44,6 +44,9 @@ func (t *Tx) record() *programs.Record {
 
 // Stamp names the state that the transaction shows. On a voter its position is known once a statement has been answered.
 func (t *Tx) Stamp() Stamp {
+	if t.remote != nil && t.remote.behind != nil {
+		return t.remote.behind.stamp(t.remote.position)
+	}
 	if t.remote != nil {
 		return Stamp{Position: t.remote.position, Remote: true}
 	}
@@ -83,10 +86,11 @@ func (t *Tx) Run(ctx context.Context, s programs.Statement) (*programs.Result, e
 
 // RunAll runs statements until one fails, and returns the results before that. On a voter they share a round trip.
 func (t *Tx) RunAll(ctx context.Context, statements []programs.Statement) (results []*programs.Result, _ error) {
+	t.comeHome(ctx)
 	if t.remote != nil {
 		first := !t.ran
 		t.ran, t.remote.opening = true, first
-		results, err := t.remote.run(ctx, statements, t.mayDefer())
+		results, err := t.runOnVoter(ctx, statements)
 		if t.remote.opening = false; first && errors.Is(err, errCopyBegun) && !t.manager.strand.KeepsNoCopy() {
 			if err = t.beginOnCopy(ctx); err == nil {
 				return t.RunAll(ctx, statements)
@@ -111,6 +115,13 @@ func (t *Tx) RunAll(ctx context.Context, statements []programs.Statement) (resul
 		results = append(results, result)
 	}
 	return results, nil
+}
+
+func (t *Tx) runOnVoter(ctx context.Context, statements []programs.Statement) ([]*programs.Result, error) {
+	if t.remote.behind != nil {
+		return t.remote.runBehind(ctx, statements)
+	}
+	return t.remote.run(ctx, statements, t.mayDefer())
 }
 
 // mayDefer reports whether writes can be taken to succeed, since the transaction runs again if one doesn't.
@@ -175,6 +186,6 @@ func (t *Tx) release() {
 		t.local.Release()
 	}
 	if t.remote != nil {
-		t.remote.hangUp()
+		t.remote.close()
 	}
 }

@@ -42,6 +42,7 @@ func (db *DB) Pipeline(ctx context.Context, p hrana.Pipeline, key string) (reply
 	stamp.Stale = response.Header.Get(hrana.StaleHeader) == "true"
 	stamp.Queued, _ = strconv.Atoi(response.Header.Get(hrana.QueuedHeader)) // it is absent if 0
 	stamp.Remote = response.Header.Get(hrana.RemoteHeader) == "true"
+	stamp.Behind = response.Header.Get(hrana.BehindHeader) == "true"
 	stamp.Provisional = response.Header.Get(hrana.ProvisionalHeader) == "true"
 	stamp.LacksOwnWrites = response.Header.Get(hrana.LacksOwnWritesHeader) == "true"
 	return reply, stamp, err

@@ -18,6 +18,7 @@ const (
 	ProvisionalHeader    = "Strandline-Provisional"
 	LacksOwnWritesHeader = "Strandline-Lacks-Own-Writes"
 	RemoteHeader         = "Strandline-Remote"
+	BehindHeader         = "Strandline-Behind"
 	KeyHeader            = "Idempotency-Key"
 )
 
