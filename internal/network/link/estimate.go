@@ -11,8 +11,8 @@ import (
 type Estimate struct {
 	// Delay is the smoothed round trip, and Variation the mean distance of a round trip from it.
 	Delay, Variation time.Duration
-	// Loss is the share of packets that have lately been lost.
-	Loss float64
+	// Loss is the share that has been lost of so many recent Packets, among which the older weigh less.
+	Loss, Packets float64
 	// At is when the latest round trip ended.
 	At time.Time
 }
@@ -49,9 +49,9 @@ const (
 // Meter keeps an [Estimate] up to date. The zero value is ready to use.
 type Meter struct {
 	Estimate
-	// packets and lost are counts in which the old weigh less, as of countedAt.
-	packets, lost float64
-	countedAt     time.Time
+	// lost is how many of the packets were, as of countedAt.
+	lost      float64
+	countedAt time.Time
 }
 
 // Time takes a round trip that has just ended.
@@ -72,7 +72,7 @@ func (m *Meter) Time(now time.Time, trip time.Duration) {
 func (m *Meter) Count(now time.Time, arrived, lost int) {
 	added := float64(arrived + lost)
 	age := float64(now.Sub(m.countedAt).Abs())/float64(timing.LossMemory) + added/lossPackets
-	m.packets, m.lost, m.countedAt = m.packets/(1+age)+added, max(m.lost/(1+age)+float64(lost), 0), now
+	m.Packets, m.lost, m.countedAt = m.Packets/(1+age)+added, max(m.lost/(1+age)+float64(lost), 0), now
 	// One loss says nothing of a rate.
-	m.Loss = max(m.lost-1, 0) / (m.packets + soundPackets)
+	m.Loss = max(m.lost-1, 0) / (m.Packets + soundPackets)
 }

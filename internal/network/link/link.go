@@ -120,6 +120,8 @@ type RelayState struct {
 	// Crowded says that the relay works, but has just made this device wait its turn.
 	Crowded   bool          `json:"crowded,omitempty"`
 	RoundTrip time.Duration `json:"round_trip_ns,omitempty"`
+	// TimedAt is when that round trip ended. A relay that carries much is timed every second.
+	TimedAt time.Time `json:"-"`
 	// Problem says in plain words why the last attempt failed.
 	Problem string `json:"problem,omitempty"`
 	// Displaced says that another running copy of this device has its place at the relay.

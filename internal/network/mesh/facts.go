@@ -14,7 +14,7 @@ import (
 // times in each commit. Each is current by itself, but two may be from different packets.
 type facts struct {
 	delay, variation atomic.Int64
-	loss             atomic.Uint64
+	loss, packets    atomic.Uint64
 	measured, heard  moment
 	level            atomic.Uint32
 }
@@ -51,6 +51,7 @@ func (p *peer) publish(now time.Time, c *circuit) {
 		f.delay.Store(int64(e.Delay))
 		f.variation.Store(int64(e.Variation))
 		f.loss.Store(math.Float64bits(e.Loss))
+		f.packets.Store(math.Float64bits(e.Packets))
 		f.measured.set(began, now)
 	}
 }
@@ -60,7 +61,8 @@ func (m *Mesh) Estimate(device ids.Device) link.Estimate {
 	f := m.factsOf(device)
 	return link.Estimate{
 		Delay: time.Duration(f.delay.Load()), Variation: time.Duration(f.variation.Load()),
-		Loss: math.Float64frombits(f.loss.Load()), At: f.measured.get(m.began),
+		Loss: math.Float64frombits(f.loss.Load()), Packets: math.Float64frombits(f.packets.Load()),
+		At: f.measured.get(m.began),
 	}
 }
 

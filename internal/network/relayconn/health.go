@@ -76,7 +76,7 @@ func (c *Conn) State(now time.Time, listed relayaddr.Address) link.RelayState {
 		s.Time = c.relayTime.Add(since)
 	}
 	if c.active {
-		s.RoundTrip = c.trip
+		s.RoundTrip, s.TimedAt = c.trip, c.timedAt[fairSample-1]
 	}
 	if used, next := c.Address(), c.successor; next != nil {
 		// Only an address that has worked, and with no pass but the one that was named.
