@@ -151,6 +151,7 @@ type Envelope struct {
 	//	*Envelope_Summons
 	//	*Envelope_Upload
 	//	*Envelope_Cancel
+	//	*Envelope_Vitals
 	Body          isEnvelope_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -358,6 +359,15 @@ func (x *Envelope) GetCancel() *Cancel {
 	return nil
 }
 
+func (x *Envelope) GetVitals() *Vitals {
+	if x != nil {
+		if x, ok := x.Body.(*Envelope_Vitals); ok {
+			return x.Vitals
+		}
+	}
+	return nil
+}
+
 type isEnvelope_Body interface {
 	isEnvelope_Body()
 }
@@ -426,6 +436,10 @@ type Envelope_Cancel struct {
 	Cancel *Cancel `protobuf:"bytes,40,opt,name=cancel,proto3,oneof"`
 }
 
+type Envelope_Vitals struct {
+	Vitals *Vitals `protobuf:"bytes,17,opt,name=vitals,proto3,oneof"`
+}
+
 func (*Envelope_Probe) isEnvelope_Body() {}
 
 func (*Envelope_Standing) isEnvelope_Body() {}
@@ -457,6 +471,8 @@ func (*Envelope_Summons) isEnvelope_Body() {}
 func (*Envelope_Upload) isEnvelope_Body() {}
 
 func (*Envelope_Cancel) isEnvelope_Body() {}
+
+func (*Envelope_Vitals) isEnvelope_Body() {}
 
 // Failure is a failure.Error.
 type Failure struct {
@@ -2426,7 +2442,10 @@ type Peer struct {
 	// How many pages the sender's memory would hold for a write that it led. 0 if that is no limit.
 	MemoryPages uint32 `protobuf:"varint,84,opt,name=memory_pages,json=memoryPages,proto3" json:"memory_pages,omitempty"`
 	// From a leader: whether it keeps the strand from growing past the receiver's room.
-	Curbed *bool `protobuf:"varint,22,opt,name=curbed,proto3,oneof" json:"curbed,omitempty"`
+	Curbed    *bool      `protobuf:"varint,22,opt,name=curbed,proto3,oneof" json:"curbed,omitempty"`
+	Challenge *Challenge `protobuf:"bytes,41,opt,name=challenge,proto3" json:"challenge,omitempty"`
+	// With entries: the leader is amid long work, which another would have to begin again.
+	LongWork bool `protobuf:"varint,42,opt,name=long_work,json=longWork,proto3" json:"long_work,omitempty"`
 	// The latest claim that the sender knows on each seat in the group.
 	Claims        []*Claim `protobuf:"bytes,40,rep,name=claims,proto3" json:"claims,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2589,11 +2608,219 @@ func (x *Peer) GetCurbed() bool {
 	return false
 }
 
+func (x *Peer) GetChallenge() *Challenge {
+	if x != nil {
+		return x.Challenge
+	}
+	return nil
+}
+
+func (x *Peer) GetLongWork() bool {
+	if x != nil {
+		return x.LongWork
+	}
+	return false
+}
+
 func (x *Peer) GetClaims() []*Claim {
 	if x != nil {
 		return x.Claims
 	}
 	return nil
+}
+
+// Challenge is a follower's bid to replace a leader that is clearly slower, or another voter's backing of that.
+type Challenge struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The sender's seat, its term, and the end of its log.
+	Seat      uint64 `protobuf:"fixed64,1,opt,name=seat,proto3" json:"seat,omitempty"`
+	Term      uint64 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	LastTerm  uint64 `protobuf:"varint,3,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	LastIndex uint64 `protobuf:"varint,4,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	// The sender agrees with the receiver's challenge, and takes no entries for a moment.
+	Backs bool `protobuf:"varint,5,opt,name=backs,proto3" json:"backs,omitempty"`
+	// The followers alone have not sufficed, so a leader that agrees should hand over.
+	NeedsLeader   bool `protobuf:"varint,6,opt,name=needs_leader,json=needsLeader,proto3" json:"needs_leader,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Challenge) Reset() {
+	*x = Challenge{}
+	mi := &file_messages_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Challenge) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Challenge) ProtoMessage() {}
+
+func (x *Challenge) ProtoReflect() protoreflect.Message {
+	mi := &file_messages_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Challenge.ProtoReflect.Descriptor instead.
+func (*Challenge) Descriptor() ([]byte, []int) {
+	return file_messages_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *Challenge) GetSeat() uint64 {
+	if x != nil {
+		return x.Seat
+	}
+	return 0
+}
+
+func (x *Challenge) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Challenge) GetLastTerm() uint64 {
+	if x != nil {
+		return x.LastTerm
+	}
+	return 0
+}
+
+func (x *Challenge) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
+func (x *Challenge) GetBacks() bool {
+	if x != nil {
+		return x.Backs
+	}
+	return false
+}
+
+func (x *Challenge) GetNeedsLeader() bool {
+	if x != nil {
+		return x.NeedsLeader
+	}
+	return false
+}
+
+// Vitals is a ping from one voter's node to another's, or its answer. It belongs to no strand.
+type Vitals struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A ping has only this, which is never 0. The answer repeats it in answers.
+	Ping    uint64 `protobuf:"fixed64,1,opt,name=ping,proto3" json:"ping,omitempty"`
+	Answers uint64 `protobuf:"fixed64,2,opt,name=answers,proto3" json:"answers,omitempty"`
+	// How long the node's log takes to sync, and by how much it was last late for a timer.
+	SyncUs uint32 `protobuf:"varint,3,opt,name=sync_us,json=syncUs,proto3" json:"sync_us,omitempty"`
+	LateUs uint32 `protobuf:"varint,4,opt,name=late_us,json=lateUs,proto3" json:"late_us,omitempty"`
+	// The round trip to its nearest relay, or 0 if that has not just been measured.
+	RelayUs uint32 `protobuf:"varint,5,opt,name=relay_us,json=relayUs,proto3" json:"relay_us,omitempty"`
+	// How long the transactions that it leads take from their arrival until they have run.
+	WorkUs uint32 `protobuf:"varint,6,opt,name=work_us,json=workUs,proto3" json:"work_us,omitempty"`
+	// How long it takes over a standard job. 0 unless some voter's work_us has lately been long.
+	JobNs         uint64 `protobuf:"varint,7,opt,name=job_ns,json=jobNs,proto3" json:"job_ns,omitempty"`
+	Metered       bool   `protobuf:"varint,8,opt,name=metered,proto3" json:"metered,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Vitals) Reset() {
+	*x = Vitals{}
+	mi := &file_messages_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Vitals) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Vitals) ProtoMessage() {}
+
+func (x *Vitals) ProtoReflect() protoreflect.Message {
+	mi := &file_messages_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Vitals.ProtoReflect.Descriptor instead.
+func (*Vitals) Descriptor() ([]byte, []int) {
+	return file_messages_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *Vitals) GetPing() uint64 {
+	if x != nil {
+		return x.Ping
+	}
+	return 0
+}
+
+func (x *Vitals) GetAnswers() uint64 {
+	if x != nil {
+		return x.Answers
+	}
+	return 0
+}
+
+func (x *Vitals) GetSyncUs() uint32 {
+	if x != nil {
+		return x.SyncUs
+	}
+	return 0
+}
+
+func (x *Vitals) GetLateUs() uint32 {
+	if x != nil {
+		return x.LateUs
+	}
+	return 0
+}
+
+func (x *Vitals) GetRelayUs() uint32 {
+	if x != nil {
+		return x.RelayUs
+	}
+	return 0
+}
+
+func (x *Vitals) GetWorkUs() uint32 {
+	if x != nil {
+		return x.WorkUs
+	}
+	return 0
+}
+
+func (x *Vitals) GetJobNs() uint64 {
+	if x != nil {
+		return x.JobNs
+	}
+	return 0
+}
+
+func (x *Vitals) GetMetered() bool {
+	if x != nil {
+		return x.Metered
+	}
+	return false
 }
 
 // Stamp lets storage members watch one another's disks and clocks.
@@ -2615,7 +2842,7 @@ type Stamp struct {
 
 func (x *Stamp) Reset() {
 	*x = Stamp{}
-	mi := &file_messages_proto_msgTypes[20]
+	mi := &file_messages_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2627,7 +2854,7 @@ func (x *Stamp) String() string {
 func (*Stamp) ProtoMessage() {}
 
 func (x *Stamp) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[20]
+	mi := &file_messages_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2640,7 +2867,7 @@ func (x *Stamp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stamp.ProtoReflect.Descriptor instead.
 func (*Stamp) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{20}
+	return file_messages_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Stamp) GetDisk() uint64 {
@@ -2704,7 +2931,7 @@ type StaleDisk struct {
 
 func (x *StaleDisk) Reset() {
 	*x = StaleDisk{}
-	mi := &file_messages_proto_msgTypes[21]
+	mi := &file_messages_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2716,7 +2943,7 @@ func (x *StaleDisk) String() string {
 func (*StaleDisk) ProtoMessage() {}
 
 func (x *StaleDisk) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[21]
+	mi := &file_messages_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2729,7 +2956,7 @@ func (x *StaleDisk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StaleDisk.ProtoReflect.Descriptor instead.
 func (*StaleDisk) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{21}
+	return file_messages_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *StaleDisk) GetRun() uint64 {
@@ -2762,7 +2989,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_messages_proto_msgTypes[22]
+	mi := &file_messages_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2774,7 +3001,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[22]
+	mi := &file_messages_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2787,7 +3014,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{22}
+	return file_messages_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Claim) GetSeat() uint64 {
@@ -2855,7 +3082,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_messages_proto_msgTypes[23]
+	mi := &file_messages_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2867,7 +3094,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[23]
+	mi := &file_messages_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2880,7 +3107,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{23}
+	return file_messages_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Call) GetId() uint64 {
@@ -3097,7 +3324,7 @@ type Cancel struct {
 
 func (x *Cancel) Reset() {
 	*x = Cancel{}
-	mi := &file_messages_proto_msgTypes[24]
+	mi := &file_messages_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3109,7 +3336,7 @@ func (x *Cancel) String() string {
 func (*Cancel) ProtoMessage() {}
 
 func (x *Cancel) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[24]
+	mi := &file_messages_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3122,7 +3349,7 @@ func (x *Cancel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cancel.ProtoReflect.Descriptor instead.
 func (*Cancel) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{24}
+	return file_messages_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Cancel) GetId() uint64 {
@@ -3144,7 +3371,7 @@ type ResultsAt struct {
 
 func (x *ResultsAt) Reset() {
 	*x = ResultsAt{}
-	mi := &file_messages_proto_msgTypes[25]
+	mi := &file_messages_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3156,7 +3383,7 @@ func (x *ResultsAt) String() string {
 func (*ResultsAt) ProtoMessage() {}
 
 func (x *ResultsAt) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[25]
+	mi := &file_messages_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3169,7 +3396,7 @@ func (x *ResultsAt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultsAt.ProtoReflect.Descriptor instead.
 func (*ResultsAt) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{25}
+	return file_messages_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ResultsAt) GetIndex() uint64 {
@@ -3196,7 +3423,7 @@ type Outline struct {
 
 func (x *Outline) Reset() {
 	*x = Outline{}
-	mi := &file_messages_proto_msgTypes[26]
+	mi := &file_messages_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3208,7 +3435,7 @@ func (x *Outline) String() string {
 func (*Outline) ProtoMessage() {}
 
 func (x *Outline) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[26]
+	mi := &file_messages_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3221,7 +3448,7 @@ func (x *Outline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outline.ProtoReflect.Descriptor instead.
 func (*Outline) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{26}
+	return file_messages_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Outline) GetWhole() bool {
@@ -3253,7 +3480,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_messages_proto_msgTypes[27]
+	mi := &file_messages_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3265,7 +3492,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[27]
+	mi := &file_messages_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3278,7 +3505,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{27}
+	return file_messages_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Step) GetSession() uint64 {
@@ -3349,7 +3576,7 @@ type LogAfter struct {
 
 func (x *LogAfter) Reset() {
 	*x = LogAfter{}
-	mi := &file_messages_proto_msgTypes[28]
+	mi := &file_messages_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3361,7 +3588,7 @@ func (x *LogAfter) String() string {
 func (*LogAfter) ProtoMessage() {}
 
 func (x *LogAfter) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[28]
+	mi := &file_messages_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3374,7 +3601,7 @@ func (x *LogAfter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogAfter.ProtoReflect.Descriptor instead.
 func (*LogAfter) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{28}
+	return file_messages_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *LogAfter) GetIndex() uint64 {
@@ -3411,7 +3638,7 @@ type Enlist struct {
 
 func (x *Enlist) Reset() {
 	*x = Enlist{}
-	mi := &file_messages_proto_msgTypes[29]
+	mi := &file_messages_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3423,7 +3650,7 @@ func (x *Enlist) String() string {
 func (*Enlist) ProtoMessage() {}
 
 func (x *Enlist) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[29]
+	mi := &file_messages_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3436,7 +3663,7 @@ func (x *Enlist) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enlist.ProtoReflect.Descriptor instead.
 func (*Enlist) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{29}
+	return file_messages_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Enlist) GetToken() []byte {
@@ -3483,7 +3710,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_messages_proto_msgTypes[30]
+	mi := &file_messages_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3495,7 +3722,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[30]
+	mi := &file_messages_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3508,7 +3735,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{30}
+	return file_messages_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Reply) GetId() uint64 {
@@ -3597,7 +3824,7 @@ type Unknown struct {
 
 func (x *Unknown) Reset() {
 	*x = Unknown{}
-	mi := &file_messages_proto_msgTypes[31]
+	mi := &file_messages_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3609,7 +3836,7 @@ func (x *Unknown) String() string {
 func (*Unknown) ProtoMessage() {}
 
 func (x *Unknown) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[31]
+	mi := &file_messages_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3622,7 +3849,7 @@ func (x *Unknown) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unknown.ProtoReflect.Descriptor instead.
 func (*Unknown) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{31}
+	return file_messages_proto_rawDescGZIP(), []int{33}
 }
 
 // Ticket gives a device that lost its disk, but not its key, the way back into a strand.
@@ -3643,7 +3870,7 @@ type Ticket struct {
 
 func (x *Ticket) Reset() {
 	*x = Ticket{}
-	mi := &file_messages_proto_msgTypes[32]
+	mi := &file_messages_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3655,7 +3882,7 @@ func (x *Ticket) String() string {
 func (*Ticket) ProtoMessage() {}
 
 func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[32]
+	mi := &file_messages_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3668,7 +3895,7 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{32}
+	return file_messages_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Ticket) GetName() string {
@@ -3723,7 +3950,7 @@ type Whereabouts struct {
 
 func (x *Whereabouts) Reset() {
 	*x = Whereabouts{}
-	mi := &file_messages_proto_msgTypes[33]
+	mi := &file_messages_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3735,7 +3962,7 @@ func (x *Whereabouts) String() string {
 func (*Whereabouts) ProtoMessage() {}
 
 func (x *Whereabouts) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[33]
+	mi := &file_messages_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3748,7 +3975,7 @@ func (x *Whereabouts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Whereabouts.ProtoReflect.Descriptor instead.
 func (*Whereabouts) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{33}
+	return file_messages_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Whereabouts) GetRelays() []string {
@@ -3762,7 +3989,7 @@ var File_messages_proto protoreflect.FileDescriptor
 
 const file_messages_proto_rawDesc = "" +
 	"\n" +
-	"\x0emessages.proto\x12\x0fstrandline.wire\"\xa3\a\n" +
+	"\x0emessages.proto\x12\x0fstrandline.wire\"\xd6\a\n" +
 	"\bEnvelope\x12\x16\n" +
 	"\x06strand\x18\x01 \x01(\fR\x06strand\x12\x18\n" +
 	"\ahistory\x18\x1e \x01(\x06R\ahistory\x12\x1f\n" +
@@ -3784,7 +4011,8 @@ const file_messages_proto_rawDesc = "" +
 	"stale_disk\x18\x0f \x01(\v2\x1a.strandline.wire.StaleDiskH\x00R\tstaleDisk\x124\n" +
 	"\asummons\x18\x10 \x01(\v2\x18.strandline.wire.SummonsH\x00R\asummons\x121\n" +
 	"\x06upload\x18\x1b \x01(\v2\x17.strandline.wire.UploadH\x00R\x06upload\x121\n" +
-	"\x06cancel\x18( \x01(\v2\x17.strandline.wire.CancelH\x00R\x06cancelB\x06\n" +
+	"\x06cancel\x18( \x01(\v2\x17.strandline.wire.CancelH\x00R\x06cancel\x121\n" +
+	"\x06vitals\x18\x11 \x01(\v2\x17.strandline.wire.VitalsH\x00R\x06vitalsB\x06\n" +
 	"\x04bodyB\v\n" +
 	"\t_checksum\"\xb6\x01\n" +
 	"\aFailure\x12\x12\n" +
@@ -3979,7 +4207,7 @@ const file_messages_proto_rawDesc = "" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04type\x18\x03 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04data\x18\x04 \x01(\fR\x04data\x12\x18\n" +
-	"\askipped\x18\x05 \x01(\x04R\askipped\"\x8f\x05\n" +
+	"\askipped\x18\x05 \x01(\x04R\askipped\"\xe6\x05\n" +
 	"\x04Peer\x12#\n" +
 	"\rclaims_digest\x18\x0e \x01(\x06R\fclaimsDigest\x12,\n" +
 	"\x05stamp\x18\x01 \x01(\v2\x16.strandline.wire.StampR\x05stamp\x12\x12\n" +
@@ -4003,9 +4231,28 @@ const file_messages_proto_rawDesc = "" +
 	"\twant_used\x18L \x01(\rR\bwantUsed\x12'\n" +
 	"\x0ftransient_pages\x18S \x01(\rR\x0etransientPages\x12!\n" +
 	"\fmemory_pages\x18T \x01(\rR\vmemoryPages\x12\x1b\n" +
-	"\x06curbed\x18\x16 \x01(\bH\x00R\x06curbed\x88\x01\x01\x12.\n" +
+	"\x06curbed\x18\x16 \x01(\bH\x00R\x06curbed\x88\x01\x01\x128\n" +
+	"\tchallenge\x18) \x01(\v2\x1a.strandline.wire.ChallengeR\tchallenge\x12\x1b\n" +
+	"\tlong_work\x18* \x01(\bR\blongWork\x12.\n" +
 	"\x06claims\x18( \x03(\v2\x16.strandline.wire.ClaimR\x06claimsB\t\n" +
-	"\a_curbedJ\x04\b[\x10^\"\xc5\x01\n" +
+	"\a_curbedJ\x04\b[\x10^\"\xa8\x01\n" +
+	"\tChallenge\x12\x12\n" +
+	"\x04seat\x18\x01 \x01(\x06R\x04seat\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
+	"\tlast_term\x18\x03 \x01(\x04R\blastTerm\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\x04 \x01(\x04R\tlastIndex\x12\x14\n" +
+	"\x05backs\x18\x05 \x01(\bR\x05backs\x12!\n" +
+	"\fneeds_leader\x18\x06 \x01(\bR\vneedsLeader\"\xcd\x01\n" +
+	"\x06Vitals\x12\x12\n" +
+	"\x04ping\x18\x01 \x01(\x06R\x04ping\x12\x18\n" +
+	"\aanswers\x18\x02 \x01(\x06R\aanswers\x12\x17\n" +
+	"\async_us\x18\x03 \x01(\rR\x06syncUs\x12\x17\n" +
+	"\alate_us\x18\x04 \x01(\rR\x06lateUs\x12\x19\n" +
+	"\brelay_us\x18\x05 \x01(\rR\arelayUs\x12\x17\n" +
+	"\awork_us\x18\x06 \x01(\rR\x06workUs\x12\x15\n" +
+	"\x06job_ns\x18\a \x01(\x04R\x05jobNs\x12\x18\n" +
+	"\ametered\x18\b \x01(\bR\ametered\"\xc5\x01\n" +
 	"\x05Stamp\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\x06R\x04disk\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\x06R\x03run\x12!\n" +
@@ -4110,7 +4357,7 @@ func file_messages_proto_rawDescGZIP() []byte {
 }
 
 var file_messages_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_messages_proto_goTypes = []any{
 	(Cause)(0),            // 0: strandline.wire.Cause
 	(Probe_Need)(0),       // 1: strandline.wire.Probe.Need
@@ -4134,20 +4381,22 @@ var file_messages_proto_goTypes = []any{
 	(*Feed)(nil),          // 19: strandline.wire.Feed
 	(*Entry)(nil),         // 20: strandline.wire.Entry
 	(*Peer)(nil),          // 21: strandline.wire.Peer
-	(*Stamp)(nil),         // 22: strandline.wire.Stamp
-	(*StaleDisk)(nil),     // 23: strandline.wire.StaleDisk
-	(*Claim)(nil),         // 24: strandline.wire.Claim
-	(*Call)(nil),          // 25: strandline.wire.Call
-	(*Cancel)(nil),        // 26: strandline.wire.Cancel
-	(*ResultsAt)(nil),     // 27: strandline.wire.ResultsAt
-	(*Outline)(nil),       // 28: strandline.wire.Outline
-	(*Step)(nil),          // 29: strandline.wire.Step
-	(*LogAfter)(nil),      // 30: strandline.wire.LogAfter
-	(*Enlist)(nil),        // 31: strandline.wire.Enlist
-	(*Reply)(nil),         // 32: strandline.wire.Reply
-	(*Unknown)(nil),       // 33: strandline.wire.Unknown
-	(*Ticket)(nil),        // 34: strandline.wire.Ticket
-	(*Whereabouts)(nil),   // 35: strandline.wire.Whereabouts
+	(*Challenge)(nil),     // 22: strandline.wire.Challenge
+	(*Vitals)(nil),        // 23: strandline.wire.Vitals
+	(*Stamp)(nil),         // 24: strandline.wire.Stamp
+	(*StaleDisk)(nil),     // 25: strandline.wire.StaleDisk
+	(*Claim)(nil),         // 26: strandline.wire.Claim
+	(*Call)(nil),          // 27: strandline.wire.Call
+	(*Cancel)(nil),        // 28: strandline.wire.Cancel
+	(*ResultsAt)(nil),     // 29: strandline.wire.ResultsAt
+	(*Outline)(nil),       // 30: strandline.wire.Outline
+	(*Step)(nil),          // 31: strandline.wire.Step
+	(*LogAfter)(nil),      // 32: strandline.wire.LogAfter
+	(*Enlist)(nil),        // 33: strandline.wire.Enlist
+	(*Reply)(nil),         // 34: strandline.wire.Reply
+	(*Unknown)(nil),       // 35: strandline.wire.Unknown
+	(*Ticket)(nil),        // 36: strandline.wire.Ticket
+	(*Whereabouts)(nil),   // 37: strandline.wire.Whereabouts
 }
 var file_messages_proto_depIdxs = []int32{
 	6,  // 0: strandline.wire.Envelope.probe:type_name -> strandline.wire.Probe
@@ -4158,52 +4407,54 @@ var file_messages_proto_depIdxs = []int32{
 	18, // 5: strandline.wire.Envelope.follow:type_name -> strandline.wire.Follow
 	19, // 6: strandline.wire.Envelope.feed:type_name -> strandline.wire.Feed
 	21, // 7: strandline.wire.Envelope.peer:type_name -> strandline.wire.Peer
-	25, // 8: strandline.wire.Envelope.call:type_name -> strandline.wire.Call
-	32, // 9: strandline.wire.Envelope.reply:type_name -> strandline.wire.Reply
-	33, // 10: strandline.wire.Envelope.unknown:type_name -> strandline.wire.Unknown
-	34, // 11: strandline.wire.Envelope.ticket:type_name -> strandline.wire.Ticket
-	23, // 12: strandline.wire.Envelope.stale_disk:type_name -> strandline.wire.StaleDisk
+	27, // 8: strandline.wire.Envelope.call:type_name -> strandline.wire.Call
+	34, // 9: strandline.wire.Envelope.reply:type_name -> strandline.wire.Reply
+	35, // 10: strandline.wire.Envelope.unknown:type_name -> strandline.wire.Unknown
+	36, // 11: strandline.wire.Envelope.ticket:type_name -> strandline.wire.Ticket
+	25, // 12: strandline.wire.Envelope.stale_disk:type_name -> strandline.wire.StaleDisk
 	9,  // 13: strandline.wire.Envelope.summons:type_name -> strandline.wire.Summons
 	8,  // 14: strandline.wire.Envelope.upload:type_name -> strandline.wire.Upload
-	26, // 15: strandline.wire.Envelope.cancel:type_name -> strandline.wire.Cancel
-	5,  // 16: strandline.wire.Council.signatures:type_name -> strandline.wire.Signature
-	1,  // 17: strandline.wire.Probe.need:type_name -> strandline.wire.Probe.Need
-	4,  // 18: strandline.wire.Standing.councils:type_name -> strandline.wire.Council
-	3,  // 19: strandline.wire.Standing.denial:type_name -> strandline.wire.Failure
-	22, // 20: strandline.wire.Standing.stamp:type_name -> strandline.wire.Stamp
-	22, // 21: strandline.wire.Standing.witnessed:type_name -> strandline.wire.Stamp
-	8,  // 22: strandline.wire.Standing.upload:type_name -> strandline.wire.Upload
-	24, // 23: strandline.wire.Standing.claims:type_name -> strandline.wire.Claim
-	10, // 24: strandline.wire.Upload.submit:type_name -> strandline.wire.Submit
-	11, // 25: strandline.wire.Submit.transactions:type_name -> strandline.wire.Transaction
-	17, // 26: strandline.wire.Transaction.after:type_name -> strandline.wire.TransactionId
-	12, // 27: strandline.wire.Transaction.question:type_name -> strandline.wire.Question
-	0,  // 28: strandline.wire.Transaction.cause:type_name -> strandline.wire.Cause
-	3,  // 29: strandline.wire.KeyOutcome.failure:type_name -> strandline.wire.Failure
-	15, // 30: strandline.wire.Verdicts.verdicts:type_name -> strandline.wire.Verdict
-	3,  // 31: strandline.wire.Verdict.failure:type_name -> strandline.wire.Failure
-	17, // 32: strandline.wire.Check.transactions:type_name -> strandline.wire.TransactionId
-	20, // 33: strandline.wire.Feed.entries:type_name -> strandline.wire.Entry
-	22, // 34: strandline.wire.Peer.stamp:type_name -> strandline.wire.Stamp
-	4,  // 35: strandline.wire.Peer.endorse:type_name -> strandline.wire.Council
-	24, // 36: strandline.wire.Peer.claims:type_name -> strandline.wire.Claim
-	22, // 37: strandline.wire.StaleDisk.seen:type_name -> strandline.wire.Stamp
-	31, // 38: strandline.wire.Call.enlist:type_name -> strandline.wire.Enlist
-	29, // 39: strandline.wire.Call.step:type_name -> strandline.wire.Step
-	28, // 40: strandline.wire.Call.outline:type_name -> strandline.wire.Outline
-	30, // 41: strandline.wire.Call.log_end:type_name -> strandline.wire.LogAfter
-	30, // 42: strandline.wire.Call.log_entries:type_name -> strandline.wire.LogAfter
-	27, // 43: strandline.wire.Call.results_at:type_name -> strandline.wire.ResultsAt
-	24, // 44: strandline.wire.Call.claims:type_name -> strandline.wire.Claim
-	5,  // 45: strandline.wire.LogAfter.warrant:type_name -> strandline.wire.Signature
-	3,  // 46: strandline.wire.Reply.failure:type_name -> strandline.wire.Failure
-	4,  // 47: strandline.wire.Reply.councils:type_name -> strandline.wire.Council
-	4,  // 48: strandline.wire.Ticket.councils:type_name -> strandline.wire.Council
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	28, // 15: strandline.wire.Envelope.cancel:type_name -> strandline.wire.Cancel
+	23, // 16: strandline.wire.Envelope.vitals:type_name -> strandline.wire.Vitals
+	5,  // 17: strandline.wire.Council.signatures:type_name -> strandline.wire.Signature
+	1,  // 18: strandline.wire.Probe.need:type_name -> strandline.wire.Probe.Need
+	4,  // 19: strandline.wire.Standing.councils:type_name -> strandline.wire.Council
+	3,  // 20: strandline.wire.Standing.denial:type_name -> strandline.wire.Failure
+	24, // 21: strandline.wire.Standing.stamp:type_name -> strandline.wire.Stamp
+	24, // 22: strandline.wire.Standing.witnessed:type_name -> strandline.wire.Stamp
+	8,  // 23: strandline.wire.Standing.upload:type_name -> strandline.wire.Upload
+	26, // 24: strandline.wire.Standing.claims:type_name -> strandline.wire.Claim
+	10, // 25: strandline.wire.Upload.submit:type_name -> strandline.wire.Submit
+	11, // 26: strandline.wire.Submit.transactions:type_name -> strandline.wire.Transaction
+	17, // 27: strandline.wire.Transaction.after:type_name -> strandline.wire.TransactionId
+	12, // 28: strandline.wire.Transaction.question:type_name -> strandline.wire.Question
+	0,  // 29: strandline.wire.Transaction.cause:type_name -> strandline.wire.Cause
+	3,  // 30: strandline.wire.KeyOutcome.failure:type_name -> strandline.wire.Failure
+	15, // 31: strandline.wire.Verdicts.verdicts:type_name -> strandline.wire.Verdict
+	3,  // 32: strandline.wire.Verdict.failure:type_name -> strandline.wire.Failure
+	17, // 33: strandline.wire.Check.transactions:type_name -> strandline.wire.TransactionId
+	20, // 34: strandline.wire.Feed.entries:type_name -> strandline.wire.Entry
+	24, // 35: strandline.wire.Peer.stamp:type_name -> strandline.wire.Stamp
+	4,  // 36: strandline.wire.Peer.endorse:type_name -> strandline.wire.Council
+	22, // 37: strandline.wire.Peer.challenge:type_name -> strandline.wire.Challenge
+	26, // 38: strandline.wire.Peer.claims:type_name -> strandline.wire.Claim
+	24, // 39: strandline.wire.StaleDisk.seen:type_name -> strandline.wire.Stamp
+	33, // 40: strandline.wire.Call.enlist:type_name -> strandline.wire.Enlist
+	31, // 41: strandline.wire.Call.step:type_name -> strandline.wire.Step
+	30, // 42: strandline.wire.Call.outline:type_name -> strandline.wire.Outline
+	32, // 43: strandline.wire.Call.log_end:type_name -> strandline.wire.LogAfter
+	32, // 44: strandline.wire.Call.log_entries:type_name -> strandline.wire.LogAfter
+	29, // 45: strandline.wire.Call.results_at:type_name -> strandline.wire.ResultsAt
+	26, // 46: strandline.wire.Call.claims:type_name -> strandline.wire.Claim
+	5,  // 47: strandline.wire.LogAfter.warrant:type_name -> strandline.wire.Signature
+	3,  // 48: strandline.wire.Reply.failure:type_name -> strandline.wire.Failure
+	4,  // 49: strandline.wire.Reply.councils:type_name -> strandline.wire.Council
+	4,  // 50: strandline.wire.Ticket.councils:type_name -> strandline.wire.Council
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_messages_proto_init() }
@@ -4228,11 +4479,12 @@ func file_messages_proto_init() {
 		(*Envelope_Summons)(nil),
 		(*Envelope_Upload)(nil),
 		(*Envelope_Cancel)(nil),
+		(*Envelope_Vitals)(nil),
 	}
 	file_messages_proto_msgTypes[5].OneofWrappers = []any{}
 	file_messages_proto_msgTypes[17].OneofWrappers = []any{}
 	file_messages_proto_msgTypes[19].OneofWrappers = []any{}
-	file_messages_proto_msgTypes[23].OneofWrappers = []any{
+	file_messages_proto_msgTypes[25].OneofWrappers = []any{
 		(*Call_Pages)(nil),
 		(*Call_RemoteRead)(nil),
 		(*Call_Enlist)(nil),
@@ -4251,7 +4503,7 @@ func file_messages_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_messages_proto_rawDesc), len(file_messages_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   34,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
