@@ -96,3 +96,24 @@ Its reply must say whether it succeeded, and on the default URL that may rest on
 
 A fault run had a fresh read run on a voter at 42044, while `FetchCopy` fixed the copy's floor at 42043. The next stale read went back by one. A floor raised by each such read could have left the new copy unreadable in an outage.
 So a read that finds, once it is answered, that a copy has been asked for now reads that copy. A transaction that is already open on a voter is not covered, and is stamped remote.
+
+## Paying by a default BEGIN
+
+A default transaction still waited for the whole copy, even if nothing that it read had changed. It must show only fresh data, and nothing that a later stale read could go back on. An answer that a voter and the old replica both give is both.
+
+| Option | Why not, or why |
+|---|---|
+| Run it on the replica, and have a voter replay the record after each statement | The cost is quadratic. Each replay is at another position, so a busy row that was read early conflicts in the middle. After a wait it must move to a new snapshot, and can conflict again |
+| Run it on the replica, with a session on a voter as its check | Batches, writes that travel with the commit, lost sessions and row ids would each be written a second time |
+| **Run it on a voter, with a twin on the old replica as its check** | Kept. All of that exists for devices with no copy. After a wait it still has the voter's snapshot, so only its commit can conflict |
+
+Only the last was built. The twin shares the time and the seed, and the two records are compared byte for byte.
+
+- **Row ids are not compared.** In a ledger with automatic ids they always differ, and Hrana shows every one, so nobody could have paid. One that is read back by a query is compared like any value.
+- **The first statement races the replica,** or a phone that is 20 ms short would wait a round trip. Later ones move to the replica once it has caught up.
+- **Read-only transactions still wait.** Programs compare a fresh read's position with those of commits.
+
+With `cold behind --local --unpaid --behind 100 --phones 30` on three seeds, the medians were 176 to 181 ms in Go, 236 to 247 over HTTP and 425 to 430 through `mobile`. Go's `Update` is optimistic, and gained nothing.
+`mobile` sends each of three writes alone. Taking those to succeed would save 180 ms, but a row count that is asked for later would then need the same check, and we left that.
+
+Two checks changed. `TestNoDefaultTransactionIsAheadOfTheNextStaleRead` now takes `catching_up` from the statement and not from `BEGIN`. And the lab's checker no longer judges a `Behind` answer's freshness by its position: what it showed must hold both there and in some state during the request.
