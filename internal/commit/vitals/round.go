@@ -1,0 +1,93 @@
+package vitals
+
+import (
+	"slices"
+	"time"
+
+	"github.com/strandline/strandline/internal/network/wire"
+)
+
+const (
+	// Severe is a gain that is worth an election at once, though payments wait for it.
+	Severe = 250 * time.Millisecond
+	// leastGain is the least that a payment must gain by a move. Less is what busy machines differ by from one moment to the next.
+	leastGain = 25 * time.Millisecond
+	// Equal disks take very different times over a sync, and equal cores over a job. So one has to be so many times as
+	// slow as another, and a disk is given the benefit of the doubt on both sides.
+	uneven = 2
+	// meteredCost keeps the leader's traffic off a connection that someone pays for by the byte.
+	meteredCost = time.Second
+)
+
+// clearlySlower is the one comparison by which the lead moves.
+func clearlySlower(wait, than time.Duration) bool { return wait-than > max(than/2, leastGain) }
+
+// round is what one moment showed of a panel's voters.
+type round struct {
+	at  time.Time
+	own *wire.Vitals
+	// pings has one for each voter, and nil for this node.
+	pings []*ping
+	// doubt is the most by which it has so far made a leader look slow.
+	doubt time.Duration
+}
+
+// outcome returns how long a ping has taken so far, and the latest figures of its node. A ping that a later one has
+// overtaken is not known: it was probably lost in an outage that is over.
+func (p *ping) outcome(now time.Time) (trip time.Duration, figures *wire.Vitals, known bool) {
+	switch latest := p.to.answered; {
+	case p.answer != nil:
+		return p.trip, p.answer, true
+	case latest == nil:
+		return now.Sub(p.sent), nil, true
+	default:
+		return now.Sub(p.sent), latest.answer, latest.sent.Before(p.sent)
+	}
+}
+
+// reach returns a voter's figures, and the round trip to it. For this node itself that is the trip to a majority, without
+// the leader if the rest suffice. Taking the quicker of two would flatter a rival wherever links are uneven.
+func (r *round) reach(now time.Time, voter, leader int) (trip time.Duration, figures *wire.Vitals, known bool) {
+	if p := r.pings[voter]; p != nil {
+		return p.outcome(now)
+	}
+	trips := make([]time.Duration, 0, 8)
+	for i, p := range r.pings {
+		if p == nil || (i == leader && len(r.pings) > 2) {
+			continue
+		}
+		if trip, _, known := p.outcome(now); known {
+			trips = append(trips, trip)
+		}
+	}
+	needed := len(r.pings) / 2
+	if len(trips) < needed {
+		return 0, nil, false
+	}
+	slices.Sort(trips)
+	return trips[needed-1], r.own, true
+}
+
+// waits returns what the leader added to a payment's wait at the least, and what a rival would have added at the most.
+func (r *round) waits(now time.Time, leader, rival int) (leaders, rivals time.Duration, known bool) {
+	leaders, l, knowsLeader := r.reach(now, leader, leader)
+	rivals, v, knowsRival := r.reach(now, rival, leader)
+	leaders += handicap(l) + duration(l.GetSyncUs())/uneven
+	rivals += handicap(v) + duration(v.GetSyncUs())*uneven
+	if l.GetRelayUs() > 0 && v.GetRelayUs() > 0 {
+		leaders += duration(l.GetRelayUs())
+		rivals += duration(v.GetRelayUs())
+	}
+	// The leader's transactions would take as long anywhere else, but on a faster processor.
+	if v.GetJobNs() > 0 && l.GetJobNs()/uneven > v.GetJobNs() {
+		leaders += duration(l.GetWorkUs())
+	}
+	return leaders, rivals, knowsLeader && knowsRival
+}
+
+func handicap(v *wire.Vitals) time.Duration {
+	if v.GetMetered() {
+		return duration(v.GetLateUs()) + meteredCost
+	}
+	return duration(v.GetLateUs())
+}

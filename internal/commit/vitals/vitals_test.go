@@ -1,0 +1,296 @@
+package vitals
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/network/wire"
+)
+
+const ms = time.Millisecond
+
+// world is some voters of one strand, on a clock of its own. The first leads until it is outdone.
+type world struct {
+	now    time.Time
+	random *rand.Rand
+	nodes  []*node
+	events []event // by time
+	leader int
+	moves  int
+	sent   int
+}
+
+type event struct {
+	at  time.Time
+	run func()
+}
+
+type node struct {
+	*world
+	place   int
+	monitor *Monitor
+	panel   *Panel
+	ailment
+}
+
+// ailment draws what a node adds to each message that it sends or gets, and to its figures.
+type ailment struct {
+	link    func(*node) time.Duration
+	figures func(*node, *wire.Vitals)
+}
+
+func deviceAt(place int) ids.Device { return ids.Device{byte(place + 1)} }
+
+func newWorld(voters int, seed uint64) *world {
+	w := &world{now: time.Unix(1e9, 0), random: rand.New(rand.NewPCG(seed, 0))}
+	var devices []ids.Device
+	for i := range voters {
+		w.nodes, devices = append(w.nodes, &node{world: w, place: i}), append(devices, deviceAt(i))
+	}
+	for i, n := range w.nodes {
+		n.monitor = New(devices[i], n, w.upTo)
+		n.panel = n.monitor.Join(devices)
+	}
+	return w
+}
+
+func (w *world) upTo(d time.Duration) time.Duration { return time.Duration(w.random.Int64N(int64(d))) }
+
+func (w *world) at(t time.Time, run func()) {
+	i, _ := slices.BinarySearchFunc(w.events, t, func(e event, t time.Time) int { return e.at.Compare(t) })
+	w.events = slices.Insert(w.events, i, event{t, run})
+}
+
+func (n *node) Vitals(withSpeed bool) *wire.Vitals {
+	v := &wire.Vitals{SyncUs: Micros(ms + n.upTo(4*ms)), WorkUs: 200, JobNs: 100_000}
+	if n.figures != nil {
+		n.figures(n, v)
+	}
+	if !withSpeed {
+		v.JobNs = 0
+	}
+	return v
+}
+
+func (n *node) crossing() time.Duration {
+	d := 10*ms + n.upTo(ms)
+	if n.link != nil {
+		d += n.link(n)
+	}
+	return d
+}
+
+func (n *node) Send(to ids.Device, m *wire.Vitals) {
+	other := n.nodes[to[0]-1]
+	n.sent++
+	n.at(n.now.Add(n.crossing()+other.crossing()), func() { other.monitor.Receive(n.now, deviceAt(n.place), m) })
+}
+
+func (n *node) StepAt(t time.Time) { n.at(t, func() { n.monitor.Step(n.now) }) }
+
+func (w *world) sleep(d time.Duration) {
+	end := w.now.Add(d)
+	for len(w.events) > 0 && !w.events[0].at.After(end) {
+		e := w.events[0]
+		w.now, w.events = e.at, w.events[1:]
+		e.run()
+	}
+	w.now = end
+}
+
+// commit adds entries at a rate, and moves the lead whenever a challenger would be backed by a majority.
+func (w *world) commit(perSecond int, length time.Duration) {
+	gap := time.Second / time.Duration(perSecond)
+	for range length / gap {
+		for _, n := range w.nodes {
+			n.panel.Worked(w.now, deviceAt(w.leader))
+			w.challenge(n)
+		}
+		w.sleep(gap)
+	}
+}
+
+func (w *world) challenge(n *node) {
+	rival, leader := deviceAt(n.place), deviceAt(w.leader)
+	if gain := n.panel.Gain(w.now, leader); gain == 0 || !n.panel.MayMove(w.now, gain) {
+		return
+	}
+	votes := 0
+	for _, other := range w.nodes {
+		if other == n || other.panel.Prefers(w.now, rival, leader) {
+			votes++
+		}
+	}
+	if votes <= len(w.nodes)/2 {
+		return
+	}
+	for _, other := range w.nodes {
+		other.panel.Moved(w.now, rival, leader)
+	}
+	w.leader, w.moves = n.place, w.moves+1
+}
+
+func lossy(share float64) ailment {
+	return ailment{link: func(n *node) (d time.Duration) {
+		for n.random.Float64() < share {
+			d += 100 * ms
+		}
+		return d
+	}}
+}
+
+func delayed(d time.Duration) ailment {
+	return ailment{link: func(n *node) time.Duration { return d/2 + n.upTo(d/2) }}
+}
+
+func syncing(d time.Duration) ailment {
+	return ailment{figures: func(n *node, v *wire.Vitals) { v.SyncUs = Micros(d/2 + n.upTo(d)) }}
+}
+
+// rationed stops a node for the first part of each period.
+func rationed(stopped, period time.Duration) ailment {
+	return ailment{link: func(n *node) time.Duration {
+		phase := (time.Duration(n.now.UnixNano()) + period*time.Duration(n.place)/7) % period
+		return max(stopped-phase, 0)
+	}}
+}
+
+var ailments = map[string]ailment{
+	"some loss": lossy(0.2), "heavy loss": lossy(0.5),
+	"a longer path": delayed(40 * ms), "a far longer path": delayed(time.Second), "no answer": delayed(time.Hour),
+	"a slow disk": syncing(200 * ms), "a very slow disk": syncing(2 * time.Second),
+	"a quota that keeps step with the rounds": rationed(80*ms, roundGap),
+	"a slow processor with a queue": {figures: func(n *node, v *wire.Vitals) {
+		if v.JobNs *= 5; n.place == n.leader {
+			v.WorkUs = Micros(300 * ms)
+		}
+	}},
+	"a metered link": {figures: func(_ *node, v *wire.Vitals) { v.Metered = true }},
+}
+
+func TestASlowLeaderIsOutdoneOnceAndASlowFollowerChangesNothing(t *testing.T) {
+	for name, a := range ailments {
+		for voters := 3; voters <= 5; voters++ {
+			for victim, want := range []int{1, 0} {
+				w := newWorld(voters, uint64(voters))
+				w.commit(400, 7*time.Second)
+				w.nodes[victim].ailment = a
+				if w.commit(400, 9*time.Second); w.moves != want {
+					t.Errorf("%s, on voter %d of %d: %d moves", name, victim, voters, w.moves)
+				}
+			}
+		}
+	}
+}
+
+func TestTheLeadStaysWhenAllAreSlow(t *testing.T) {
+	all := map[string]ailment{}
+	for name, a := range ailments {
+		all[name] = a
+	}
+	for percent := 2; percent <= 10; percent += 2 { // where only some of the worst rounds are slow
+		all[fmt.Sprint(percent, "% lost")] = lossy(float64(percent) / 200)
+	}
+	for name, a := range all {
+		for seed := range uint64(8) {
+			w := newWorld(2+int(seed%4), seed)
+			w.commit(400, 3*time.Second)
+			for _, n := range w.nodes {
+				n.ailment = a
+			}
+			if w.commit(400, 30*time.Second); w.moves > 0 {
+				t.Errorf("%s, seed %d: %d moves", name, seed, w.moves)
+			}
+		}
+	}
+}
+
+func TestAQuietStrandIsJudgedSoonAfterADeviceHasWaited(t *testing.T) {
+	w := newWorld(3, 1)
+	w.nodes[0].ailment = delayed(time.Second)
+	for _, n := range w.nodes[1:] {
+		n.panel.Awaited(w.now, deviceAt(0))
+	}
+	w.sleep(1600 * ms)
+	if w.challenge(w.nodes[1]); w.moves != 1 {
+		t.Error("the lead has not moved")
+	}
+}
+
+func TestOneShortStallMovesNothing(t *testing.T) {
+	w := newWorld(3, 1)
+	w.commit(400, 7*time.Second)
+	until := w.now.Add(800 * ms)
+	w.nodes[0].link = func(*node) time.Duration { return max(until.Sub(w.now), 0) }
+	if w.commit(400, 10*time.Second); w.moves > 0 {
+		t.Error("the lead has moved")
+	}
+}
+
+func TestSlownessThatComesWithTheLeadMovesItEverLessOften(t *testing.T) {
+	w := newWorld(3, 1)
+	for _, n := range w.nodes {
+		n.link = func(n *node) time.Duration {
+			if n.place != n.leader {
+				return 0
+			}
+			return 100*ms + n.upTo(50*ms)
+		}
+	}
+	w.commit(50, 20*time.Minute)
+	early := w.moves
+	if w.commit(50, 20*time.Minute); early > 25 || w.moves-early > 3 {
+		t.Errorf("it moved %d times in 20 minutes, and then %d", early, w.moves-early)
+	}
+	// Nor does that tie the strand to a leader that is far worse than the others were.
+	stricken := w.leader
+	w.nodes[stricken].ailment = delayed(time.Second)
+	if w.commit(50, 3*time.Second); w.leader == stricken {
+		t.Error("it stays with a far slower leader")
+	}
+}
+
+func TestRoundsCostLittleAndEndWithTheWork(t *testing.T) {
+	for _, victim := range []ailment{{}, delayed(time.Hour)} {
+		w := newWorld(3, 1)
+		w.nodes[2].ailment = victim
+		const entries = 20 * entriesPerRound
+		if w.commit(1, entries*time.Second); w.sent > entries/2 {
+			t.Errorf("%d entries took %d messages", entries, w.sent)
+		}
+		w.sleep(2 * Life)
+		for _, n := range w.nodes {
+			if n.panel.Leave(); !n.monitor.stepAt.IsZero() || len(n.monitor.panels)+len(n.monitor.fellows) > 0 {
+				t.Errorf("an idle monitor is left as %+v", n.monitor)
+			}
+		}
+	}
+}
+
+func TestFewStrandsMoveAtATimeForASmallGain(t *testing.T) {
+	w := newWorld(3, 1)
+	w.commit(400, time.Second)
+	for gain, want := range map[time.Duration]int{60 * ms: 2, time.Second: 40} {
+		w.commit(400, 2*roundGap)
+		moved := 0
+		for range 10_000 {
+			if w.nodes[1].panel.MayMove(w.now, gain) {
+				moved++
+			}
+		}
+		if moved != want {
+			t.Errorf("%d strands moved in one round for a gain of %v", moved, gain)
+		}
+	}
+}
+
+func TestAStrangersPingIsNotAnswered(t *testing.T) {
+	w := newWorld(3, 1)
+	if w.nodes[0].monitor.Receive(w.now, ids.Device{2, 2}, &wire.Vitals{Ping: 1}); w.sent > 0 {
+		t.Error("it was")
+	}
+}
