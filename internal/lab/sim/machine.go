@@ -17,6 +17,7 @@ import (
 
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/task"
+	"github.com/strandline/strandline/internal/commit/sequencer"
 	"github.com/strandline/strandline/internal/device/node"
 	"github.com/strandline/strandline/internal/lab/check"
 	"github.com/strandline/strandline/internal/network/relayaddr"
@@ -37,6 +38,8 @@ type machine struct {
 	// syncTime is the longest that a healthy sync takes, and pause the longest between two of its clients' requests.
 	syncTime, pause time.Duration
 	clockError      atomic.Int64
+	// workTime is how long each transaction takes to run on it.
+	workTime atomic.Int64
 
 	// What the machine is meant to be. Only changeMembers writes these.
 	member, storage, removed atomic.Bool
@@ -106,7 +109,7 @@ func (m *machine) start() {
 	var err error
 	l.node, err = node.Open(node.Config{
 		Dir: m.name, FS: errorfs.Wrap(m.fs, errorfs.InjectorFunc(l.diskOp)), Connect: m.world.network.Connect,
-		Relays: []string{theRelay},
+		Relays: []string{theRelay}, Cores: &sequencer.Cores{Work: m.work},
 		Slate:  func(ed25519.PrivateKey, string) (witness.Slate, error) { return m.slate, nil },
 		Logger: slog.New(logHandler{m.world.journal, m.name}),
 		Now:    func() time.Time { return time.Now().Round(0).Add(time.Duration(m.clockError.Load())) },

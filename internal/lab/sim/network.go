@@ -22,6 +22,8 @@ type barrier struct {
 	// Messages wait until holdUntil if it is set, and are otherwise lost, one in lossOdds.
 	holdUntil time.Time
 	lossOdds  int
+	// Each takes up to lag longer, and arrives only at a multiple of period.
+	lag, period time.Duration
 }
 
 func (b *barrier) stops(from, to *machine) bool {
@@ -111,7 +113,7 @@ func (n *network) fate(sender, receiver ids.Device, _ link.Lane, message []byte)
 	delay, lost = n.world.between(n.latency, 2*n.latency), n.world.oneIn(n.lossOdds)
 	for _, b := range n.barriers {
 		if b.stops(from, to) {
-			delay, lost = max(delay, time.Until(b.holdUntil)), lost || n.world.oneIn(b.lossOdds)
+			delay, lost = b.slows(n.world, delay), lost || n.world.oneIn(b.lossOdds)
 		}
 	}
 	n.delay = delay
