@@ -21,6 +21,7 @@ type Decoder struct {
 	Count   uint32
 	Numbers []uint32
 
+	isNode []bool
 	base   Source
 	parcel *Parcel
 	body   deltaReader
@@ -32,7 +33,7 @@ func Open(base Source, delta []byte) (d Decoder, err error) {
 		return d, err
 	}
 	d.base, d.body = base, openDelta(delta)
-	d.Count, d.Numbers = d.body.pageList(base.Count())
+	d.Count, d.Numbers, d.isNode = d.body.pageList(base.Count())
 	return d, d.body.err
 }
 
@@ -89,8 +90,16 @@ func (d *Decoder) each(sum Checksum, unpacked Scratch, take func(n uint32, page 
 	old := &neededPages{base: d.base, unpacked: unpacked, numbers: d.Numbers, parcel: d.parcel, loaded: make(oldPages, len(d.Numbers)+int(unpacked.Count()))}
 	defer old.read.recycle()
 	r := &d.body
+	if r.hasNodes {
+		r.history = make([]byte, 0, min(2*len(r.rest), maxHistory))
+	}
 	for i, n := range d.Numbers {
-		page := r.page(old, i)
+		var page *Page
+		if d.isNode[i] {
+			page = r.node(old, i)
+		} else {
+			page = r.page(old, i)
+		}
 		sum = old.replace(sum, i, page)
 		if err := cmp.Or(old.err, r.err); err != nil {
 			return 0, err
@@ -171,17 +180,20 @@ type deltaReader struct {
 	// buffer holds rest, once a frame has been decompressed, and unpacked counts all their bytes.
 	buffer   []byte
 	unpacked int
-	err      error
+	hasNodes bool
+	// history is the new cells so far.
+	history []byte
+	err     error
 }
 
 func openDelta(delta []byte) (r deltaReader) {
 	switch {
 	case len(delta) == 0:
 		r.fail("it is empty")
-	case delta[0] == formatPlain:
-		r.rest = delta[1:]
-	case delta[0] == formatCompressed:
-		r.packed = delta[1:]
+	case delta[0]&^withNodes == formatPlain:
+		r.rest, r.hasNodes = delta[1:], delta[0] > withNodes
+	case delta[0]&^withNodes == formatCompressed:
+		r.packed, r.hasNodes = delta[1:], delta[0] > withNodes
 	default:
 		r.fail(fmt.Sprint("unknown format ", delta[0]))
 	}
@@ -226,23 +238,43 @@ func (r *deltaReader) number(limit int64) int64 {
 }
 
 // signed reads a varint whose magnitude may not exceed limit.
-func (r *deltaReader) signed(limit int64) int64 {
-	zigzag := r.number(2 * limit)
-	return zigzag>>1 ^ -(zigzag & 1)
+func (r *deltaReader) signed(limit int64) int64 { return unzigzag(r.number(2 * limit)) }
+
+// bytes returns the next so many, which are valid until the next read, or none if the delta has fewer.
+func (r *deltaReader) bytes(count int) []byte {
+	if !r.has(count) {
+		r.fail("a literal is truncated")
+		return nil
+	}
+	b := r.rest[:count]
+	r.rest = r.rest[count:]
+	return b
+}
+
+func (r *deltaReader) byte() byte {
+	if b := r.bytes(1); b != nil {
+		return b[0]
+	}
+	return 0
 }
 
 // pageList reads the size of the result and the changed pages. They must include every page added to baseCount.
-func (r *deltaReader) pageList(baseCount uint32) (count uint32, numbers []uint32) {
+func (r *deltaReader) pageList(baseCount uint32) (count uint32, numbers []uint32, isNode []bool) {
 	count = uint32(r.number(math.MaxUint32))
 	listed := int(r.number(MaxChanged))
 	if !r.has(listed) {
 		r.fail("the list of pages is truncated")
-		return 0, nil
+		return 0, nil, nil
 	}
-	numbers = make([]uint32, listed)
+	numbers, isNode = make([]uint32, listed), make([]bool, listed)
+	markBits := 0
+	if r.hasNodes {
+		markBits = 1
+	}
 	next, expected := int64(0), baseCount
 	for i := range numbers {
-		next += r.number(int64(count) - 1 - next)
+		gap := r.number((int64(count)-next)<<markBits - 1)
+		next, isNode[i] = next+gap>>markBits, r.hasNodes && gap&1 != 0
 		if numbers[i] = uint32(next); numbers[i] == expected {
 			expected++
 		}
@@ -251,7 +283,7 @@ func (r *deltaReader) pageList(baseCount uint32) (count uint32, numbers []uint32
 	if expected < count {
 		r.fail("an added page is not listed")
 	}
-	return count, numbers
+	return count, numbers, isNode
 }
 
 // page reads the spelling of page i.
@@ -259,13 +291,8 @@ func (r *deltaReader) page(old *neededPages, i int) *Page {
 	page := New() // every byte is written, or the delta fails
 	displacement := 0
 	for at := 0; at < Size && r.err == nil; {
-		literal := int(r.number(int64(Size - at)))
-		if !r.has(literal) {
-			r.fail("a literal is truncated")
-			break
-		}
-		at += copy(page[at:], r.rest[:literal])
-		if r.rest = r.rest[literal:]; at == Size {
+		at += copy(page[at:], r.bytes(int(r.number(int64(Size-at)))))
+		if at == Size {
 			break
 		}
 		op := int(r.number(int64((Size-at)<<copyBits | copyZeros)))

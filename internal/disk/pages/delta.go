@@ -6,12 +6,15 @@ import (
 )
 
 // A delta lists the changed pages, then spells each as literals and copies. The old versions of the listed pages
-// form one address space, so a copy can follow cells that a b-tree moved between pages.
+// form one address space, so a copy can follow cells that a b-tree moved between pages. A packed node of
+// a b-tree is spelled far more briefly by its cells: see btree.go.
 // docs/formats/delta.md gives the bytes.
 const (
 	formatPlain      = 1
 	formatCompressed = 2
 	formatParcel     = 3
+	// withNodes, added to either of the first two, says that the list marks some pages as spelled by their cells.
+	withNodes = 4
 
 	copyInPlace = 0 // from the same offset of the page's old version
 	copyMoved   = 1 // from anywhere in the address space
@@ -100,3 +103,7 @@ func (sum Checksum) replace(n uint32, old, page *Page) Checksum {
 	}
 	return sum + Term(n, Hash(page))
 }
+
+func zigzag(v int) uint64 { return uint64(int64(v)<<1 ^ int64(v)>>63) }
+
+func unzigzag(v int64) int64 { return v>>1 ^ -(v & 1) }

@@ -19,7 +19,7 @@ const (
 // so an idle strand's encoder costs nothing.
 type Encoder struct{}
 
-var encodings = sync.Pool{New: func() any { return new(encoding) }}
+var encodings = sync.Pool{New: func() any { return &encoding{matcher: matcher{cells: new(cellMatcher)}} }}
 
 // encoding is one delta in the making.
 type encoding struct {
@@ -59,7 +59,7 @@ func (x *Encoder) Encode(base Source, sum Checksum, c Changes) (delta []byte, af
 func (*Encoder) EncodeWith(parcel *Parcel, base Source, sum Checksum, c Changes) (delta []byte, after Checksum, err error) {
 	e := encodings.Get().(*encoding)
 	defer e.recycle()
-	e.parcel = parcel
+	e.parcel, e.matcher.byCells = parcel, parcel == nil && len(c.Pages) <= maxNodes
 
 	if after, err = e.list(base, sum, c); err != nil {
 		return nil, 0, err
@@ -69,16 +69,23 @@ func (*Encoder) EncodeWith(parcel *Parcel, base Source, sum Checksum, c Changes)
 		return nil, 0, err
 	}
 	if len(b.blocks) == 0 && len(b.open) < compressFrom {
-		return slices.Concat(parcel.header(), []byte{formatPlain}, b.open), after, nil
+		return slices.Concat(parcel.header(), e.format(formatPlain), b.open), after, nil
 	}
 	whole := b.open
 	if err := b.closeBlock(); err != nil {
 		return nil, 0, err
 	}
 	if len(b.blocks) == 1 && b.bytes >= len(whole) {
-		return slices.Concat(parcel.header(), []byte{formatPlain}, whole), after, nil
+		return slices.Concat(parcel.header(), e.format(formatPlain), whole), after, nil
 	}
-	return slices.Concat(slices.Insert(b.blocks, 0, parcel.header(), []byte{formatCompressed})...), after, nil
+	return slices.Concat(slices.Insert(b.blocks, 0, parcel.header(), e.format(formatCompressed))...), after, nil
+}
+
+func (e *encoding) format(base byte) []byte {
+	if e.matcher.hasNodes() {
+		base += withNodes
+	}
+	return []byte{base}
 }
 
 // Blocks returns the body of the delta that [Encoder.Encode] would make, in parts that [Decompress] takes one by one.
@@ -108,15 +115,22 @@ func (e *encoding) list(base Source, sum Checksum, c Changes) (Checksum, error) 
 	if sum, err = e.collect(base, sum-removed, c); err != nil {
 		return 0, err
 	}
+	m := &e.matcher
+	m.old = append(m.old, e.parcel.pages()...)
+	m.prepare(e.fresh)
 	list := binary.AppendUvarint(binary.AppendUvarint(e.body.open, uint64(c.Count)), uint64(len(e.numbers)))
-	next := uint32(0)
-	for _, n := range e.numbers {
-		list = binary.AppendUvarint(list, uint64(n-next))
-		next = n + 1
+	next, marked := uint32(0), m.hasNodes()
+	for i, n := range e.numbers {
+		gap := uint64(n - next)
+		if marked {
+			gap <<= 1
+		}
+		if m.isNode[i] {
+			gap++
+		}
+		list, next = binary.AppendUvarint(list, gap), n+1
 	}
 	e.body.open = list
-	e.matcher.old = append(e.matcher.old, e.parcel.pages()...)
-	e.matcher.prepare(e.fresh)
 	return sum, nil
 }
 
@@ -193,7 +207,8 @@ func writtenPages(dst []uint32, count uint32, c Changes) ([]uint32, error) {
 
 func (e *encoding) recycle() {
 	large := len(e.matcher.old) > keepPages
-	e.parcel = nil
+	e.parcel, e.matcher.byCells = nil, false
+	clear(e.matcher.cells.old)
 	for i := range e.shares {
 		e.shares[i].read.recycle()
 	}

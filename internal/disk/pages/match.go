@@ -37,14 +37,31 @@ type matcher struct {
 	ends  []int    // where each page's spelling ends in edits; rewritten pages have none
 	// follows is the address after the last long copy. Bytes that have moved in bulk go on from about there.
 	follows int
+	// growth is how far the page that is being spelled has pushed its bytes into the zeros at its end.
+	growth int
+
+	// byCells lets packed nodes be spelled by their cells. isNode says which were, and their spellings are among the edits.
+	byCells bool
+	cells   *cellMatcher
+	isNode  []bool
 }
+
+func (m *matcher) hasNodes() bool { return slices.Contains(m.isNode, true) }
 
 // prepare spells the pages that were edited in place, and indexes what the others may copy. fresh[i] replaces m.old[i].
 func (m *matcher) prepare(fresh []*Page) {
-	m.edits, m.ends, m.follows = m.edits[:0], m.ends[:0], 0
+	m.edits, m.ends, m.isNode, m.follows = m.edits[:0], m.ends[:0], m.isNode[:0], 0
+	m.cells.reset()
+	if m.byCells {
+		m.cells.prepare(m.old, fresh)
+	}
 	var rewritten []int
 	for i, page := range fresh {
-		if len(fresh) > keepPages && isUnlike(page, m.old[i]) {
+		edits, isNode := m.cells.spell(m.edits, i, page)
+		m.isNode = append(m.isNode, isNode)
+		if isNode {
+			m.edits = edits
+		} else if len(fresh) > keepPages && isUnlike(page, m.old[i]) {
 			rewritten = append(rewritten, i)
 		} else if edits, ok := m.spellPage(m.edits, i, page, false); ok {
 			m.edits = edits
@@ -125,6 +142,7 @@ const fromZeros = -1
 func (m *matcher) spellPage(dst []byte, i int, page *Page, indexed bool) (_ []byte, ok bool) {
 	limit := len(dst) + rewrittenAbove
 	done, displacement := 0, 0
+	m.growth = commonSuffix(m.old[i][:], zero[:]) - commonSuffix(page[:], zero[:])
 	for at := 0; at+minCopy <= Size; {
 		if !indexed && len(dst)+at-done > limit {
 			return nil, false
@@ -188,6 +206,9 @@ func (m *matcher) bestMatch(i int, page *Page, at int, indexed bool) (best match
 				best.prefer(commonPrefix(want, old[from:]), i*Size+from)
 			}
 		}
+	}
+	if from := at - m.growth; m.growth != 0 && from >= 0 && from+minCopy <= Size && binary.LittleEndian.Uint32(old[from:]) == first {
+		best.prefer(commonPrefix(want, old[from:]), i*Size+from)
 	}
 	if indexed && len(want) >= window {
 		address := int(m.index[m.position(want)])

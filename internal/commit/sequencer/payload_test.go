@@ -1,0 +1,132 @@
+package sequencer
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/disk/pages"
+	"github.com/strandline/strandline/internal/network/wire"
+	"github.com/strandline/strandline/internal/sql/caps"
+	"github.com/strandline/strandline/internal/sql/engine"
+	"github.com/strandline/strandline/internal/sql/programs"
+)
+
+// till makes the lab's keyed payments, with all that the leader records of them, and encodes their deltas.
+type till struct {
+	testing.TB
+	*memory
+	state    pages.Overlay
+	sum      pages.Checksum
+	random   *rand.Rand
+	position uint64
+	// These add up over the cuts.
+	deltaBytes         int
+	encoding, decoding time.Duration
+}
+
+func newTill(t testing.TB) *till {
+	pool := engine.NewPool(t.TempDir())
+	t.Cleanup(func() { pool.Close() })
+	l := &till{TB: t, random: rand.New(rand.NewPCG(1, 2))}
+	l.state = pages.Overlay{Base: pages.Empty{}, Changes: pages.Changes{Pages: map[uint32]*pages.Page{}}}
+	writer, err := pool.NewWriter(&l.state)
+	l.must(err)
+	t.Cleanup(writer.Close)
+	l.memory = &memory{writer: writer, sessions: map[sessionName]*session{}, clock: time.Unix(1_800_000_000, 0)}
+	l.must(writer.System(func(s programs.System) error {
+		return errors.Join(CreateTables(s),
+			s.Exec(`CREATE TABLE account(id INTEGER PRIMARY KEY, balance BIGINT NOT NULL, credit BIGINT NOT NULL)`),
+			s.Exec(`CREATE TABLE ledger(id TEXT PRIMARY KEY, payer INT NOT NULL, payee INT NOT NULL, amount BIGINT NOT NULL, at BIGINT NOT NULL)`),
+			s.Exec(`CREATE INDEX ledger_payer ON ledger(payer, at)`), s.Exec(`CREATE INDEX ledger_payee ON ledger(payee, at)`),
+			s.Exec(`WITH RECURSIVE n(i) AS (SELECT 0 UNION ALL SELECT i + 1 FROM n WHERE i < 60) INSERT INTO account SELECT i, 0, 1 << 40 FROM n`))
+	}))
+	return l
+}
+
+func (l *till) must(err error) {
+	if err != nil {
+		l.Helper()
+		l.Fatal(err)
+	}
+}
+
+func (l *till) pay() {
+	const add = "UPDATE account SET balance = balance + ? WHERE id = ?"
+	id := fmt.Sprintf("%016x%016x", l.random.Uint64(), l.random.Uint64())
+	payer, payee, amount := l.random.Int64N(40), l.random.Int64N(60), 1+l.random.Int64N(1000)
+	l.clock = l.clock.Add(time.Duration(l.random.Int64N(int64(100 * time.Millisecond))))
+	program, err := programs.OneShot([]programs.Statement{
+		{SQL: "INSERT INTO ledger VALUES (?, ?, ?, ?, ?)", Args: []any{id, payer, payee, amount, l.clock.UnixMicro()}},
+		{SQL: add, Args: []any{-amount, payer}}, {SQL: add, Args: []any{amount, payee}},
+	}, programs.OneShotOptions{})
+	l.must(err)
+	env := programs.Env{Device: ids.Device{byte(payer)}, Member: fmt.Sprintf("%016x", payer*0x9e3779b97f4a7c1), Caps: caps.Of(caps.Write), Now: l.clock}
+	s, err := l.load(sessionName{device: env.Device, incarnation: 1})
+	l.must(err)
+	next := s.GetHighest() + 1
+	j := &job{tx: &wire.Transaction{Sequence: next, Key: id, Program: program}, submit: &wire.Submit{Floor: next}}
+	outcome := l.writer.Run(env, program, engine.Budget{Time: time.Minute})
+	l.position++
+	verdict := &wire.Verdict{Position: l.position, Results: outcome.Results}
+	l.must(errors.Join(outcome.Err, l.recordKey(env.Member, j, verdict, oldKeyLifetime), l.record(s, j, verdict)))
+}
+
+// cut checks that the delta gives the leader's pages.
+func (l *till) cut() {
+	l.must(l.save())
+	changes, _ := l.writer.Cut()
+	began := time.Now()
+	changes.Pack()
+	delta, after, err := new(pages.Encoder).Encode(&l.state, l.sum, changes)
+	l.must(err)
+	encoded := time.Now()
+	decoded, sum, err := pages.Decode(&l.state, l.sum, delta)
+	l.encoding, l.decoding = l.encoding+encoded.Sub(began), l.decoding+time.Since(encoded)
+	if err != nil || sum != after {
+		l.Fatalf("the delta gave other pages, or %v", err)
+	}
+	for page := range maps.Values(decoded.Pages) {
+		pages.Recycle(page)
+	}
+	l.state.Changes.Absorb(changes)
+	l.sum, l.deltaBytes = after, l.deltaBytes+len(delta)
+}
+
+// run returns the bytes for each of so many payments, in batches of a size.
+func (l *till) run(payments, batch int) float64 {
+	l.deltaBytes, l.encoding, l.decoding = 0, 0, 0
+	for n := 1; n <= payments; n++ {
+		if l.pay(); n%batch == 0 || n == payments {
+			l.cut()
+		}
+	}
+	return float64(l.deltaBytes) / float64(payments)
+}
+
+func TestAPaymentsDeltaIsSmall(t *testing.T) {
+	l := newTill(t)
+	l.run(2000, 500)
+	if alone, inRuns := l.run(1000, 1), l.run(1000, 16); alone > 190 || inRuns > 160 {
+		t.Errorf("a payment takes %.0f bytes alone, and %.0f in runs of 16", alone, inRuns)
+	}
+	if row, err := l.row(`PRAGMA integrity_check`); column[string](row, 0) != "ok" {
+		t.Errorf("the packed pages are %v, %v", row, err)
+	}
+}
+
+func BenchmarkDelta(b *testing.B) {
+	l := newTill(b)
+	l.run(20_000, 500)
+	for _, batch := range []int{1, 16, 240} {
+		b.Run(fmt.Sprint("batch=", batch), func(b *testing.B) {
+			b.ReportMetric(l.run(b.N, batch), "bytes/op")
+			b.ReportMetric(float64(l.encoding)/float64(b.N), "encode-ns/op")
+			b.ReportMetric(float64(l.decoding)/float64(b.N), "decode-ns/op")
+		})
+	}
+}
