@@ -84,7 +84,7 @@ type page struct {
 
 // run is one member's records in a page.
 type run struct {
-	member string
+	member []byte
 	// from is the index of the first, and count the two bytes of the page that count them.
 	from  int
 	count []byte
@@ -110,7 +110,7 @@ func parse(data []byte) (p page, _ error) {
 	counts, total := d.Bytes(), 0
 	p.runs = make([]run, len(counts)/2)
 	for i := range p.runs {
-		p.runs[i] = run{member: string(d.Bytes()), from: total, count: counts[2*i:]}
+		p.runs[i] = run{member: d.Bytes(), from: total, count: counts[2*i:]}
 		total = p.runs[i].end()
 	}
 	if d.Bad || total*p.recordSize > len(d.Rest) {
@@ -122,7 +122,7 @@ func parse(data []byte) (p page, _ error) {
 
 func (p *page) runOf(member string) (run, bool) {
 	for _, r := range p.runs {
-		if r.member == member {
+		if string(r.member) == member {
 			return r, true
 		}
 	}
@@ -161,8 +161,9 @@ func (p *page) record(member string, index int) (record, error) {
 func unpack(records []record, data []byte) ([]record, error) {
 	p, err := parse(data)
 	for _, run := range p.runs {
+		member := string(run.member)
 		for i := run.from; i < run.end(); i++ {
-			r, err := p.record(run.member, i)
+			r, err := p.record(member, i)
 			if err != nil {
 				return nil, err
 			}

@@ -45,5 +45,6 @@ func (s *Sequencer) preview(ctx context.Context, base engine.Base, env programs.
 	if outcome.OutOfDirtyPages && budget.MaxDirtyPages < MaxDirtyPages || len(changes.Pages)+(filledCopies-1)*filledPages(changes) > memory {
 		return pages.Changes{}, engine.Outcome{Err: ErrShortOfMemory}
 	}
+	changes.Pack() // as its batch will be
 	return changes, outcome
 }

@@ -59,6 +59,15 @@ func (n node) start(i int) int {
 	return field(n.page, n.header+2*i)
 }
 
+// lanes is how many pointers fit in a word.
+const lanes = 4
+
+// starts returns those of as many cells, from cell i.
+func (n node) starts(i int) uint64 { return binary.BigEndian.Uint64(n.page[n.header+2*i:]) }
+
+// inEachLane is what adds a number to each of them, if all stay within the page.
+func inEachLane(v int) uint64 { return uint64(v) * 0x0001_0001_0001_0001 }
+
 // cells returns the bytes of the cells from i up to j, or nil if there are no such.
 func (n node) cells(i, j int) []byte {
 	if i < 0 || i >= j || j > n.count {
@@ -122,14 +131,14 @@ func (w *nodeWriter) keep(from node, i, j int) bool {
 	if cells == nil || !w.hasRoom(j-i, len(cells)) {
 		return i == j
 	}
-	shift := uint16(w.top - from.start(i-1))
+	shift := w.top - from.start(i-1)
 	w.top -= copy(w.page[w.top-len(cells):], cells)
-	pointers := w.page[w.header+2*w.count:][:2*(j-i)]
-	copy(pointers, from.page[from.header+2*i:])
-	for at := 0; shift != 0 && at < len(pointers); at += 2 {
-		binary.BigEndian.PutUint16(pointers[at:], binary.BigEndian.Uint16(pointers[at:])+shift)
+	for ; i+lanes <= j; i, w.count = i+lanes, w.count+lanes {
+		binary.BigEndian.PutUint64(w.page[w.header+2*w.count:], from.starts(i)+inEachLane(shift))
 	}
-	w.count += j - i
+	for ; i < j; i, w.count = i+1, w.count+1 {
+		setField(w.page, w.header+2*w.count, from.start(i)+shift)
+	}
 	return true
 }
 
@@ -160,23 +169,31 @@ func (c Changes) Pack() {
 // packInto reports false, and leaves the page for SQLite to judge, unless its cells and free room add up exactly.
 func (n node) packInto(dst *Page) bool {
 	w := writeNode(dst, n.page[:])
+	kind, pointers := n.page[0], n.page[n.header:][:2*n.count]
 	// Cells that already lie in order are copied together: these are the ones that have yet to be.
 	var from, to int
-	for i := range n.count {
-		start := n.start(i)
+	top, pointersEnd := Size, n.header+len(pointers)
+	for at := 0; at+2 <= len(pointers); at += 2 {
+		start := int(binary.BigEndian.Uint16(pointers[at:]))
 		if start >= Size {
 			return false
 		}
-		size := cellSize(n.page[0], n.page[start:])
+		size := max(1+int(n.page[start]), minCell) // as for most cells
+		if kind != leafIndex || size > 0x80 {
+			size = cellSize(kind, n.page[start:])
+		}
 		if start+size != from {
-			copy(dst[w.top:], n.page[from:to])
+			copy(dst[top:], n.page[from:to])
 			to = start + size
 		}
-		if from = start; to > Size || w.add(size) == nil {
+		from, top = start, top-size
+		if to > Size || top < pointersEnd {
 			return false
 		}
+		setField(dst, n.header+at, top)
 	}
-	copy(dst[w.top:], n.page[from:to])
+	copy(dst[top:], n.page[from:to])
+	w.count, w.top = n.count, top
 	w.finish()
 	return w.top == field(n.page, cellsStartAt)+freeAmongCells(n.page)
 }
@@ -197,9 +214,6 @@ func cellSize(kind byte, b []byte) int {
 		minLocal               = (Size-12)*32/255 - 23
 		maxInIndex, maxInTable = (Size-12)*64/255 - 23, Size - 35
 	)
-	if kind == leafIndex && b[0] < 0x80 { // most cells
-		return max(1+int(b[0]), minCell)
-	}
 	at := headerSize(kind) - rightChildAt
 	payload, at := sqliteVarint(b, at)
 	maxLocal := uint64(maxInIndex)

@@ -88,7 +88,11 @@ func (m *cellMatcher) compare(was, is node) {
 func sameCells(a node, i int, b node, j int) (count int) {
 	endA, endB := a.start(i-1), b.start(j-1)
 	floor := endA - commonSuffix(a.page[a.start(a.count-1):endA], b.page[b.start(b.count-1):endB])
-	for most := min(a.count-i, b.count-j); count < most; count++ {
+	most := min(a.count-i, b.count-j)
+	for count+lanes <= most && a.start(i+count+lanes-1) >= floor && a.starts(i+count)+inEachLane(endB-endA) == b.starts(j+count) {
+		count += lanes
+	}
+	for ; count < most; count++ {
 		if start := a.start(i + count); start < floor || endA-start != endB-b.start(j+count) {
 			break
 		}

@@ -193,15 +193,7 @@ func FuzzDecode(f *testing.F) {
 	for range 20 {
 		f.Add(encode(base, randomChanges(rng, base)))
 	}
-	f.Fuzz(func(t *testing.T, delta []byte) {
-		c, sum, err := Decode(base, before, delta)
-		if err != nil && !errors.Is(err, ErrBadDelta) {
-			t.Fatal(err)
-		}
-		if err == nil && sum != must(Sum(Overlay{base, c})) {
-			t.Fatal("the checksum doesn't describe the result")
-		}
-	})
+	f.Fuzz(func(t *testing.T, delta []byte) { checkDecodes(t, base, before, delta) })
 }
 
 func TestADeltaCopiesFromAParcelThatOnlyItOpens(t *testing.T) {
