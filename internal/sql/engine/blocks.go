@@ -18,14 +18,15 @@ func (b *blocks) grow(size int64) {
 	}
 }
 
-// empty keeps one block, which is enough for a payment's journal.
-func (b *blocks) empty() {
-	for len(*b) > 1 {
-		last := len(*b) - 1
-		clear((*b)[last][:]) // the next file may be another strand's
-		spareBlocks.Put((*b)[last])
-		(*b)[last], *b = nil, (*b)[:last]
+// empty gives up blocks of which so many bytes have been used.
+func (b *blocks) empty(used int64) {
+	for _, block := range *b {
+		clear(block[:min(used, blockBytes)]) // the next file may be another strand's
+		spareBlocks.Put(block)
+		used = max(used-blockBytes, 0)
 	}
+	clear(*b)
+	*b = (*b)[:0]
 }
 
 // ReadAt implements [io.ReaderAt].

@@ -22,8 +22,8 @@ const databaseName = "strand"
 // out of the pages that later members fetch. So does any analysis_limit, with which ANALYZE stores no sample rows.
 const commonSettings = `PRAGMA journal_mode=TRUNCATE; PRAGMA synchronous=OFF; PRAGMA secure_delete=ON; PRAGMA temp_store=FILE;` + wholeAnalysis
 
-// maxKeptMemory is the most that a connection may hold between transactions. A module never gives memory back,
-// so one that has grown past this is replaced.
+// maxKeptMemory is the most that a connection may hold between transactions, beyond what it had once its schema was loaded.
+// A module never gives memory back, so one that has grown past this is replaced.
 const maxKeptMemory = 10 << 20
 
 // conn is a SQLite connection over a file of pages. It runs one transaction at a time.
@@ -65,6 +65,10 @@ type conn struct {
 	systemArgs []byte
 	systemOut  output
 
+	// loadedMemory is what the module had when the connection had been opened.
+	loadedMemory int
+
+	locked   bool // in a Writer's exclusive mode
 	spoiled  bool // replace it when the transaction ends
 	dead     bool // SQLite must not be called again
 	timedOut bool // which is why it is dead
@@ -89,6 +93,7 @@ func openConfigured(base pages.Source, spareDir string, configure func(*conn) er
 		c.close()
 		return nil, fmt.Errorf("open the database: %w", asFault(err))
 	}
+	c.loadedMemory = c.module.memoryUsed()
 	return c, nil
 }
 
@@ -141,8 +146,11 @@ func (c *conn) close() {
 
 // reusable reports whether another transaction may follow on c.
 func (c *conn) reusable() bool {
-	return !c.dead && !c.spoiled && c.module.memoryUsed() <= maxKeptMemory
+	return !c.dead && !c.spoiled && c.module.memoryUsed() <= c.loadedMemory+maxKeptMemory
 }
+
+// hasLargeSchema reports whether loading it again would take over ten milliseconds or so.
+func (c *conn) hasLargeSchema() bool { return len(c.schema.rest) > 128 }
 
 // guard runs fn, which uses SQLite, under the watchdog. Every call into SQLite is made inside it.
 // Running out of time, memory or stack, and any failure of the file, kill the connection and become errors.

@@ -18,13 +18,12 @@ type file struct {
 	base    pages.Source
 	written map[uint32]*pages.Page
 	count   uint32
-	spare   []*pages.Page
+	// moved counts the pages that SQLite has read or added since its cache was emptied.
+	moved int
 
 	// first is the base's page 0, which SQLite reads in pieces before each transaction.
 	first pages.Page
-	// buffer keeps the source's code away from SQLite's memory, which the watchdog may freeze.
-	buffer pages.Page
-	ahead  readAhead
+	ahead readAhead
 
 	// observer, if set, is shown each page that SQLite reads.
 	observer *schemaPages
@@ -40,9 +39,6 @@ type file struct {
 	// outOfPages says that the limit was maxCount or maxWritten, and outOfWritten that it was the second.
 	outOfPages, outOfWritten bool
 }
-
-// maxSpare bounds the page buffers kept for the next transaction.
-const maxSpare = 64
 
 func newFile(spareDir string) *file {
 	return &file{written: map[uint32]*pages.Page{}, spareDir: spareDir}
@@ -61,25 +57,34 @@ func (f *file) attach(base pages.Source) error {
 }
 
 func (f *file) forgetWritten() {
-	if len(f.written) > maxSpare {
+	const large = 64
+	if len(f.written) > large {
 		f.written = map[uint32]*pages.Page{} // clearing a large map would cost its size every time
 	} else if len(f.written) > 0 {
 		clear(f.written)
 	}
 }
 
-// stock sets aside buffers for a typical transaction. Allocating them in the middle of one costs more: whenever the
-// runtime samples an allocation, it has to unwind SQLite's enormous interpreter function.
-func (f *file) stock() {
-	for len(f.spare) < 16 {
-		f.spare = append(f.spare, new(pages.Page))
-	}
-}
-
 // schemaCookie is the base's count of schema changes. It is comparable only along one history.
 func (f *file) schemaCookie() uint32 { return binary.BigEndian.Uint32(f.first[40:]) }
 
-// moveTo hands the written pages to changes, which must be the top layer of the file's base.
+// keepChangeCounter undoes SQLite's count of commits, which it raises once after each lock and which nothing here reads.
+// A quiet strand's every payment would otherwise change page 0. The header has it twice, and the two must stay equal.
+func (f *file) keepChangeCounter() {
+	const counter, repeated = 24, 92
+	page, was := f.written[0], f.first[counter:counter+4]
+	if page == nil || page == pages.Blank {
+		return
+	}
+	copy(page[counter:], was)
+	copy(page[repeated:], was)
+	if *page == f.first {
+		delete(f.written, 0)
+		pages.Recycle(page)
+	}
+}
+
+// moveTo hands the written pages to changes, which must be the top layer of the file's base, and own its pages.
 func (f *file) moveTo(changes *pages.Changes) {
 	// SQLite skips some new pages, such as the one that holds its lock bytes.
 	for n := changes.Count; n < f.count; n++ {
@@ -88,9 +93,7 @@ func (f *file) moveTo(changes *pages.Changes) {
 		}
 	}
 	for n, page := range f.written {
-		if old := changes.Pages[n]; old != nil && old != pages.Blank && len(f.spare) < maxSpare {
-			f.spare = append(f.spare, old)
-		}
+		pages.Recycle(changes.Pages[n])
 		if changes.Pages[n] = page; n == 0 {
 			f.first = *page
 		}
@@ -119,7 +122,9 @@ func (f *file) ReadAt(p []byte, off int64) (int, error) {
 		if page = f.ahead.page(f.base, n); page != nil {
 			break
 		}
-		page = &f.buffer
+		// A page in between keeps the source's code away from SQLite's memory, which the watchdog may freeze.
+		page = pages.New()
+		defer pages.Recycle(page)
 		if err := f.base.Read(n, page); err != nil {
 			f.err = fmt.Errorf("read page %d: %w", n, err)
 			return 0, sqlite3.IOERR_READ
@@ -128,6 +133,7 @@ func (f *file) ReadAt(p []byte, off int64) (int, error) {
 	if f.observer != nil {
 		f.observer.add(n, page)
 	}
+	f.moved++
 	return copy(p, page[off%pages.Size:]), nil
 }
 
@@ -143,17 +149,15 @@ func (f *file) WriteAt(p []byte, off int64) (int, error) {
 			return 0, f.refuse(err)
 		}
 	}
-	f.count = max(f.count, n+1)
+	if n >= f.count {
+		f.count, f.moved = n+1, f.moved+1
+	}
 	if page == nil || page == pages.Blank {
-		switch last := len(f.spare) - 1; {
-		case *(*pages.Page)(p) == *pages.Blank:
+		if *(*pages.Page)(p) == *pages.Blank {
 			f.written[n] = pages.Blank
 			return len(p), nil
-		case last >= 0:
-			page, f.spare = f.spare[last], f.spare[:last]
-		default:
-			page = new(pages.Page)
 		}
+		page = pages.New()
 		f.written[n] = page
 	}
 	copy(page[:], p)

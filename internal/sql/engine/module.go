@@ -33,6 +33,11 @@ func (m module) memory() []byte { return m.Buf[:cap(m.Buf)] }
 // memoryUsed never shrinks.
 func (m module) memoryUsed() int { return len(m.Buf) }
 
+// footprint estimates the real memory that a connection takes. Little of the stacks and their guards is ever touched.
+func (m module) footprint() int64 {
+	return int64(m.memoryUsed()) - int64(m.ownStack) - stackSize - 2*guardSize
+}
+
 // The module is built with a stack of 64 KiB, which SQLite's default limits overflow: 500 terms of a UNION need more.
 const (
 	stackSize = 1 << 20

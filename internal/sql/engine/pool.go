@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"cmp"
+	"container/list"
 	"context"
 	"fmt"
 	"slices"
@@ -33,11 +35,13 @@ type Pool struct {
 	spareDir   string
 	background *semaphore.Weighted
 
-	mu     sync.Mutex
-	idle   []*pooled // oldest first
-	open   int       // in use
-	sweep  *time.Timer
-	closed bool
+	mu      sync.Mutex
+	idle    []*pooled   // those of transactions and trials, oldest first
+	resting resting     // those of Writers
+	open    int         // in use
+	sweep   *time.Timer // nil unless one is due, at sweepAt
+	sweepAt time.Time
+	closed  bool
 }
 
 // pooled is a connection and the state that its caches describe.
@@ -48,11 +52,24 @@ type pooled struct {
 	provisional  bool // the page cache holds uncommitted pages
 	writes       bool // it serves Writers, and belongs to no strand
 	idleSince    time.Time
+	// lent names its last spell with a Writer, and footprint is the memory that it had afterwards.
+	lent      uint64
+	footprint int64
 }
 
 // NewPool returns an empty pool. spareDir, unless empty, takes the temporary files that don't fit in TMPDIR.
 func NewPool(spareDir string) *Pool {
-	return &Pool{spareDir: spareDir, background: semaphore.NewWeighted(maxBackground)}
+	p := &Pool{spareDir: spareDir, background: semaphore.NewWeighted(maxBackground)}
+	p.resting.bySchema = map[schemaName][]*list.Element{}
+	p.FitMemory(0)
+	return p
+}
+
+// FitMemory tells the pool how many bytes the process may have, or 0 if that is not known.
+func (p *Pool) FitMemory(bytes int64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.resting.maxBytes = cmp.Or(bytes, assumedMemory) / restingShare
 }
 
 // InBackground calls fn, which opens one transaction at a time, once its turn has come.
@@ -73,9 +90,15 @@ func (p *Pool) Close() {
 	p.closeIdle(func(*pooled) bool { return true })
 }
 
-// Rest closes a strand's idle connections.
+// Rest closes the idle connections of a strand's transactions.
 func (p *Pool) Rest(strand ids.Strand) {
-	p.closeIdle(func(c *pooled) bool { return c.strand == strand && !c.writes })
+	for {
+		c := p.take(false, func(c *pooled) bool { return c.strand == strand })
+		if c == nil {
+			return
+		}
+		c.close()
+	}
 }
 
 // System runs fn on base with full authority. It is for reading: whatever fn writes is thrown away.
@@ -155,18 +178,15 @@ func (p *Pool) acquire(base Base, limited bool) (*pooled, error) {
 // obtain returns a connection on src: one that has its schema loaded, or else one that has been idle for a while,
 // or else a new one.
 func (p *Pool) obtain(src pages.Source, writes bool) (*pooled, error) {
-	first := new(pages.Page)
-	if src.Count() > 0 {
-		if err := src.Read(0, first); err != nil {
-			return nil, fmt.Errorf("read page 0: %w", err)
-		}
+	first := pages.New()
+	defer pages.Recycle(first)
+	if err := (pages.Overlay{Base: src}).Read(0, first); err != nil {
+		return nil, fmt.Errorf("read page 0: %w", err)
 	}
 	c := p.takeMatching(src, first, writes)
 	sameSchema := c != nil
 	if !sameSchema {
-		c = p.take(func(c *pooled) bool {
-			return c.writes == writes && time.Since(c.idleSince) >= spareAfter && c.schema.sameFormat(first)
-		})
+		c = p.takeSpare(formatOf(first), writes)
 	}
 	if c != nil {
 		if c.adopt(src, sameSchema) {
@@ -183,9 +203,10 @@ func (p *Pool) obtain(src pages.Source, writes bool) (*pooled, error) {
 
 // takeMatching takes an idle connection whose schema is that of src, if it finds one. Pages are read outside the lock.
 func (p *Pool) takeMatching(src pages.Source, first *pages.Page, writes bool) *pooled {
+	digest := digestOfFirst(first)
 	for range maxCompared {
-		c := p.take(func(c *pooled) bool { return c.writes == writes && c.schema.mayMatch(first) })
-		if c == nil || c.schema.matchesRest(src, &c.file.buffer) {
+		c := p.take(writes, func(c *pooled) bool { return !c.schema.partial && c.schema.first == digest })
+		if c == nil || c.schema.matchesRest(src) {
 			return c
 		}
 		defer p.keep(c, c.idleSince) // not before the search is over, or it would be found again
@@ -193,10 +214,38 @@ func (p *Pool) takeMatching(src pages.Source, first *pages.Page, writes bool) *p
 	return nil
 }
 
-// take removes the most recently used of the idle connections that suit.
-func (p *Pool) take(suits func(*pooled) bool) *pooled {
+// takeSpare takes a connection that may be given another schema, which costs a third of opening one.
+func (p *Pool) takeSpare(f format, writes bool) *pooled {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if writes {
+		return p.resting.takeOldest(func(c *pooled) bool { return !p.resting.hasRoom(c.footprint) && c.schema.format == f })
+	}
+	return p.takeLocked(func(c *pooled) bool {
+		return time.Since(c.idleSince) >= spareAfter && c.schema.format == f && !c.hasLargeSchema()
+	})
+}
+
+// takeResting takes a Writer's connection with a schema, if there is one.
+func (p *Pool) takeResting(name schemaName) *pooled {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.resting.take(name)
+}
+
+func (p *Pool) hasResting(name schemaName) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return len(p.resting.bySchema[name]) > 0
+}
+
+// take removes the most recently used of the idle connections that suit.
+func (p *Pool) take(writes bool, suits func(*pooled) bool) *pooled {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if writes {
+		return p.resting.takeNewest(suits)
+	}
 	return p.takeLocked(suits)
 }
 
@@ -221,7 +270,7 @@ func (p *Pool) reserve(base Base, limited bool) (*pooled, error) {
 		return nil, failure.New(failure.Overloaded, "%d transactions are open on this node: finish some first", p.open)
 	}
 	p.open++
-	return p.takeLocked(func(c *pooled) bool { return c.strand == base.Strand && c.epoch == base.Epoch && !c.writes }), nil
+	return p.takeLocked(func(c *pooled) bool { return c.strand == base.Strand && c.epoch == base.Epoch }), nil
 }
 
 // moveTo puts c on another state of the same history, and reports whether it could.
@@ -251,40 +300,63 @@ func (p *Pool) release(c *pooled) {
 func (p *Pool) keep(c *pooled, since time.Time) {
 	c.file.base, c.idleSince = nil, since
 	useful := c.reusable() && c.db.GetAutocommit()
+	unwanted := []*pooled{c}
 	p.mu.Lock()
 	if useful && !p.closed {
-		c = p.park(c)
+		unwanted = p.park(c)
 	}
 	p.mu.Unlock()
-	if c != nil {
+	for _, c := range unwanted {
 		c.close()
 	}
 }
 
-// park adds c to the idle connections, and returns the one that it displaces, if any.
-func (p *Pool) park(c *pooled) (displaced *pooled) {
+// park adds c to the idle connections, and returns those that it displaces.
+func (p *Pool) park(c *pooled) (displaced []*pooled) {
+	p.sweepWithin(c.idleSince, c.patience()/2)
+	if c.writes {
+		return p.resting.add(c)
+	}
 	if len(p.idle) == maxIdle {
-		displaced = p.idle[0]
+		displaced = append(displaced, p.idle[0])
 		p.idle = slices.Delete(p.idle, 0, 1)
 	}
 	p.idle = append(p.idle, c)
-	p.scheduleSweep()
 	return displaced
 }
 
-func (p *Pool) scheduleSweep() {
-	if p.sweep != nil || len(p.idle) == 0 {
+// patience is how long c waits to be used again. A strand that has only been made or joined earns no long wait.
+func (c *pooled) patience() time.Duration {
+	if c.hasLargeSchema() || (c.writes && len(c.members.bySQL) > 0) {
+		return maxRestTime
+	}
+	return maxIdleTime
+}
+
+// sweepWithin makes sure of a sweep by a time. The caller holds the lock.
+func (p *Pool) sweepWithin(from time.Time, wait time.Duration) {
+	at := from.Add(wait)
+	if p.sweep != nil && (!at.Before(p.sweepAt) || !p.sweep.Stop()) {
 		return
 	}
-	p.sweep = time.AfterFunc(maxIdleTime/2, func() {
-		p.closeIdle(func(c *pooled) bool { return time.Since(c.idleSince) >= maxIdleTime })
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		p.sweep = nil
-		p.scheduleSweep()
+	p.sweep, p.sweepAt = time.AfterFunc(time.Until(at), p.closeStale), at
+}
+
+func (p *Pool) closeStale() {
+	p.mu.Lock()
+	p.sweep = nil
+	p.mu.Unlock()
+	now := time.Now()
+	p.closeIdle(func(c *pooled) bool {
+		stale := now.Sub(c.idleSince) >= c.patience()
+		if !stale {
+			p.sweepWithin(now, c.patience()/2)
+		}
+		return stale
 	})
 }
 
+// closeIdle calls unwanted with the lock held.
 func (p *Pool) closeIdle(unwanted func(*pooled) bool) {
 	var closing []*pooled
 	p.mu.Lock()
@@ -295,6 +367,13 @@ func (p *Pool) closeIdle(unwanted func(*pooled) bool) {
 		closing = append(closing, c)
 		return true
 	})
+	for e := p.resting.byAge.Front(); e != nil; {
+		next := e.Next()
+		if unwanted(e.Value.(*pooled)) {
+			closing = append(closing, p.resting.remove(e))
+		}
+		e = next
+	}
 	p.mu.Unlock()
 	for _, c := range closing {
 		c.close()

@@ -18,9 +18,16 @@ func (p *Pool) Preview(ctx context.Context, base Base, env programs.Env, program
 
 // FreePages returns how many of a database's pages hold nothing. If it can't be read, it has none.
 func FreePages(src pages.Source) uint32 {
-	var first pages.Page
-	if src.Count() == 0 || src.Read(0, &first) != nil {
+	if src.Count() == 0 {
 		return 0
+	}
+	first := pages.Borrow(src, 0)
+	if first == nil {
+		first = pages.New()
+		defer pages.Recycle(first)
+		if src.Read(0, first) != nil {
+			return 0
+		}
 	}
 	return binary.BigEndian.Uint32(first[36:])
 }

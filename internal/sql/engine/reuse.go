@@ -1,8 +1,11 @@
 package engine
 
 import (
-	"bytes"
 	"context"
+	"encoding/binary"
+	"errors"
+	"maps"
+	"slices"
 	"strings"
 
 	"github.com/ncruces/go-sqlite3"
@@ -15,23 +18,44 @@ import (
 // follows from the pages that SQLite read to load the schema and its statistics. Where another strand has the same
 // bytes in those pages, as the strands of one application do, even the compiled statements stay valid.
 
-// maxSchemaPages bounds the pages that a connection keeps in order to recognize its schema.
-const maxSchemaPages = 32
+// schemaName is the same for two connections only if either may serve the other's strand. The zero value names none.
+type schemaName pages.Digest
 
-// schemaPages holds the pages from which a connection's schema was loaded.
+// format is the header's page layout and text encoding, which SQLite fixes for a connection's life.
+type format [32]byte
+
+func formatOf(first *pages.Page) (f format) {
+	copy(f[copy(f[:], first[:24]):], first[52:60])
+	return f
+}
+
+// schemaPages describes the pages from which a connection's schema was loaded. A member chooses much of those, so they
+// are known by digests that can't be forged.
 type schemaPages struct {
-	first pages.Page
-	rest  map[uint32]pages.Page
+	format format
+	first  pages.Digest
+	rest   map[uint32]pages.Digest
 	// partial says that the connection depends on more than these, and so can't keep its schema for another strand.
 	partial bool
+	// name covers first and rest. If partial, it is made up whenever a Writer gives the connection back.
+	name schemaName
 	// sized says that the cache has a Writer's size, which SQLite keeps with the schema.
 	sized bool
 }
 
 func (s *schemaPages) add(n uint32, page *pages.Page) {
-	if s.partial = s.partial || len(s.rest) == maxSchemaPages; n > 0 && !s.partial {
-		s.rest[n] = *page
+	if n > 0 {
+		s.rest[n] = pages.DigestOf(page[:])
 	}
+}
+
+func (s *schemaPages) setName() {
+	all := slices.Clone(s.first[:])
+	for _, n := range slices.Sorted(maps.Keys(s.rest)) {
+		digest := s.rest[n]
+		all = append(binary.BigEndian.AppendUint32(all, n), digest[:]...)
+	}
+	s.name = schemaName(pages.DigestOf(all))
 }
 
 // noteRead watches for FTS5 and R*Tree reading their settings, which they keep for as long as the schema is loaded.
@@ -39,24 +63,20 @@ func (s *schemaPages) noteRead(table string) {
 	s.partial = s.partial || strings.HasSuffix(table, "_config") || strings.HasSuffix(table, "_node")
 }
 
-// sameFormat compares the header's page layout and text encoding, which SQLite fixes for a connection's life.
-func (s *schemaPages) sameFormat(first *pages.Page) bool {
-	return s.same(first, 0, 24) && s.same(first, 52, 60)
+// digestOfFirst covers page 0, apart from the header's counts of changes, pages and free pages, and its last writer's version.
+func digestOfFirst(first *pages.Page) pages.Digest {
+	page := *first
+	clear(page[24:40])
+	clear(page[92:100])
+	return pages.DigestOf(page[:])
 }
 
-func (s *schemaPages) same(first *pages.Page, from, to int) bool {
-	return bytes.Equal(s.first[from:to], first[from:to])
-}
-
-// mayMatch compares page 0, apart from the header's counts of changes, pages and free pages.
-func (s *schemaPages) mayMatch(first *pages.Page) bool {
-	return !s.partial && s.same(first, 40, 92) && s.sameFormat(first) && s.same(first, 100, pages.Size)
-}
-
-// matchesRest completes mayMatch. A page that can't be read matches nothing.
-func (s *schemaPages) matchesRest(src pages.Source, buffer *pages.Page) bool {
-	for n, page := range s.rest {
-		if n >= src.Count() || src.Read(n, buffer) != nil || *buffer != page {
+// matchesRest compares the pages after the first. One that can't be read matches nothing.
+func (s *schemaPages) matchesRest(src pages.Source) bool {
+	page := pages.New()
+	defer pages.Recycle(page)
+	for n, digest := range s.rest {
+		if n >= src.Count() || src.Read(n, page) != nil || pages.DigestOf(page[:]) != digest {
 			return false
 		}
 	}
@@ -66,20 +86,26 @@ func (s *schemaPages) matchesRest(src pages.Source, buffer *pages.Page) bool {
 // observeSchema runs fn and then has SQLite load the schema, unless fn did. The page cache must start empty, so that
 // every page is seen. A schema that can't be loaded is left for the first statement to report.
 func (c *conn) observeSchema(fn func() error) error {
-	c.schema = schemaPages{first: c.file.first, rest: map[uint32]pages.Page{}}
+	c.schema = schemaPages{format: formatOf(&c.file.first), first: digestOfFirst(&c.file.first), rest: map[uint32]pages.Digest{}}
 	c.file.observer = &c.schema
 	err := fn()
 	if err == nil && c.exec("SELECT 1 FROM sqlite_schema WHERE 0") != nil {
 		c.schema.partial = true
 	}
 	c.file.observer = nil
+	c.schema.setName()
 	return err
 }
 
 // adopt puts c on a database of its own format, and reports whether it could. Unless that has the same schema, c forgets its own.
 func (c *conn) adopt(src pages.Source, sameSchema bool) bool {
-	return c.file.attach(src) == nil && c.guard(context.Background(), func() error {
-		if err := c.forgetPages(); err != nil || sameSchema {
+	return c.guard(context.Background(), func() error {
+		if c.locked && c.file.count != src.Count() {
+			if err := c.unlock(); err != nil {
+				return err
+			}
+		}
+		if err := errors.Join(c.file.attach(src), c.forgetPages()); err != nil || sameSchema {
 			return err
 		}
 		c.members.clear()
@@ -92,6 +118,7 @@ func (c *conn) adopt(src pages.Source, sameSchema bool) bool {
 
 // forgetPages empties SQLite's cache. SQLite would trust the header's change counter, which the Writer doesn't move.
 func (c *conn) forgetPages() error {
+	c.file.moved = 0
 	_, err := c.db.FileControl("", sqlite3.FCNTL_RESET_CACHE)
 	return err
 }

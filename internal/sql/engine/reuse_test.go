@@ -125,7 +125,65 @@ func TestWritersThatRestTakeTurnsOnOneConnection(t *testing.T) {
 			w.Rest()
 		}
 	}
-	if len(pool.idle) != 1 {
-		t.Errorf("they used %d connections", len(pool.idle))
+	if pool.resting.byAge.Len() != 1 {
+		t.Errorf("they used %d connections", pool.resting.byAge.Len())
+	}
+}
+
+func TestALargeSchemaIsLoadedOnce(t *testing.T) {
+	var schema strings.Builder
+	for i := range 150 {
+		fmt.Fprintf(&schema, "CREATE VIEW v%d AS SELECT 0%s;", i, strings.Repeat(", 1 + 2", 500))
+	}
+	s := newStrand(t, `CREATE TABLE t(v);`+schema.String())
+	seen := map[*conn]bool{}
+	for range 3 {
+		s.exec(`INSERT INTO t VALUES(1)`)
+		tx := s.begin(admin)
+		if s.writer.conn == nil || tx.conn.module.memoryUsed() < maxKeptMemory {
+			t.Fatalf("the Writer has %v, and a reader %d bytes", s.writer.conn, tx.conn.module.memoryUsed())
+		}
+		seen[s.writer.conn.conn], seen[tx.conn.conn] = true, true
+		tx.Close()
+		s.writer.Rest()
+	}
+	equal(t, len(seen), 2)
+}
+
+// Writers that last, with some schemas in common, have room for only a few connections between them.
+func TestWritersThatShareTooFewConnectionsWriteWhatEachWouldAlone(t *testing.T) {
+	pool, random := NewPool(""), rand.New(rand.NewPCG(3, 4))
+	defer pool.Close()
+	pool.FitMemory(restingShare * 2 << 20)
+	var shared, alone []*testStrand
+	for i := range 12 {
+		s := newStrand(t, fmt.Sprintf(`CREATE TABLE own%d(x); CREATE TABLE t(v); CREATE VIRTUAL TABLE f USING fts5(x)`, i/2))
+		head := s.head.clone()
+		w, err := pool.NewWriter(head)
+		must(t, err)
+		defer w.Close()
+		shared, alone = append(shared, &testStrand{t: t, head: head, writer: w}), append(alone, s)
+	}
+	writes := []string{
+		`INSERT INTO t(v) VALUES(zeroblob(#))`, `INSERT INTO t(v) VALUES(#) RETURNING *`, `UPDATE t SET v = # WHERE rowid % 5 = 0`,
+		`DELETE FROM t WHERE rowid % 9 = # % 9; SELECT require(# % 2, 'no')`, `INSERT INTO f VALUES('word#'); SELECT count(*) FROM f('word*')`,
+	}
+	for round, i := 0, 0; round < 600; round++ {
+		if random.IntN(2) == 0 {
+			i = random.IntN(len(shared))
+		}
+		write := writes[random.IntN(len(writes)-min(i/4, 1))] // most never search, and so can share
+		if round%100 == 99 {
+			write = `ALTER TABLE t ADD c# DEFAULT #`
+		}
+		program := script(t, strings.ReplaceAll(write, "#", fmt.Sprint(round*9)))
+		got, want := shared[i].submit(admin, program), alone[i].submit(admin, program)
+		shared[i].writer.Rest()
+		if fmt.Sprint(got) != fmt.Sprint(want) || !equalChanges(shared[i].head.Changes, alone[i].head.Changes) {
+			t.Fatalf("round %d in strand %d: %s gave %v, want %v, or other pages", round, i, write, got, want)
+		}
+		if r := &pool.resting; r.bytes > r.maxBytes {
+			t.Fatalf("%d connections rest, with %d bytes", r.byAge.Len(), r.bytes)
+		}
 	}
 }

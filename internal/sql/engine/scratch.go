@@ -78,7 +78,7 @@ func (s *scratchFile) moveToDisk() error {
 	if err != nil && s.moveTo(s.owner.spareDir, s.memory) != nil {
 		return errScratch(err)
 	}
-	s.memory.empty()
+	s.memory.empty(s.size)
 	return nil
 }
 
@@ -129,7 +129,7 @@ func (s *scratchFile) Size() (int64, error) { return s.size, nil }
 func (s *scratchFile) Close() error {
 	discard(s.disk)
 	s.owner.scratchBytes -= s.size
-	s.memory.empty()
+	s.memory.empty(s.size)
 	s.disk, s.dir, s.size = nil, "", 0
 	return nil
 }

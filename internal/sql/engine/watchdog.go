@@ -23,7 +23,8 @@ type watchdog struct {
 	mu        sync.Mutex
 	memory    []byte
 	timer     *time.Timer
-	armed     bool            // the timer outlives a short run, so that most runs never touch it
+	armed     bool // the timer outlives a short run, so that most runs never touch it
+	armedFor  time.Duration
 	caller    context.Context // nil between runs
 	stopwatch stopwatch
 	limit     time.Duration // 0 means none
@@ -48,15 +49,19 @@ func (w *watchdog) start(ctx context.Context, b Budget) {
 	if w.limit > 0 {
 		w.stopwatch.start(b.Elapsed == 0)
 	}
+	wait := watchTick
+	if b.Elapsed > 0 && ctx == context.Background() {
+		wait = b.Elapsed // a sooner timer might wake another thread, for nothing
+	}
 	switch {
-	case w.armed || w.limit == 0 && ctx == context.Background():
+	case (w.armed && w.armedFor <= wait) || (w.limit == 0 && ctx == context.Background()):
 		return
 	case w.timer == nil:
-		w.timer = time.AfterFunc(watchTick, w.tick)
+		w.timer = time.AfterFunc(wait, w.tick)
 	default:
-		w.timer.Reset(watchTick)
+		w.timer.Reset(wait)
 	}
-	w.armed = true
+	w.armed, w.armedFor = true, wait
 }
 
 // extend raises the present run's limit on processor time, if it has one.
@@ -97,4 +102,5 @@ func (w *watchdog) tick() {
 		w.stop.Store(true)
 	}
 	w.timer.Reset(watchTick)
+	w.armedFor = watchTick
 }

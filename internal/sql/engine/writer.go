@@ -2,9 +2,11 @@ package engine
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/failure"
@@ -17,8 +19,7 @@ import (
 // It also trusts the file's size in that mode, and leaves it only at the end of the next read.
 const (
 	writerLock   = `PRAGMA locking_mode=EXCLUSIVE`
-	writerUnlock = `PRAGMA locking_mode=NORMAL`
-	shortestRead = `PRAGMA schema_version`
+	writerUnlock = `PRAGMA locking_mode=NORMAL; PRAGMA schema_version`
 	writerCache  = `PRAGMA cache_size=-4096`
 )
 
@@ -30,6 +31,10 @@ type Writer struct {
 	batch  pages.Overlay // the head, with everything committed since the last cut
 	tables map[string]struct{}
 	closed bool
+	// schema is that of the connection that it last gave back, and lent names that spell. They are zero once another
+	// connection has been taken, since that may change anything.
+	schema schemaName
+	lent   uint64
 
 	builds     []*IndexBuild
 	scrubLimit uint32 // in pages, or 0
@@ -55,16 +60,36 @@ func (w *Writer) connect() error {
 		w.conn.builds = w.builds
 		return nil
 	}
-	c, err := w.pool.obtain(&w.batch, true)
+	c, err := w.borrow()
 	if err != nil {
 		return err
 	}
+	w.schema, w.lent = schemaName{}, 0
 	if err := c.guard(context.Background(), c.lock); err != nil {
 		c.close()
 		return asFault(err)
 	}
 	w.conn, c.builds = c, w.builds
 	return nil
+}
+
+// A quiet strand's connection forgets its pages once it has maxQuietPages, since the memory that they take is never given back.
+const quietAfter, maxQuietPages = 10 * time.Millisecond, 24
+
+// borrow returns a connection on the Writer's pages.
+func (w *Writer) borrow() (*pooled, error) {
+	c := w.pool.takeResting(w.schema)
+	switch {
+	case c == nil:
+	case c.lent == w.lent && (c.file.moved <= maxQuietPages || time.Since(c.idleSince) < quietAfter):
+		c.file.base = &w.batch // nobody has used it since, so all that it remembers is true
+		return c, nil
+	case c.adopt(&w.batch, true):
+		return c, nil
+	default:
+		c.close()
+	}
+	return w.pool.obtain(&w.batch, true)
 }
 
 // Run runs an untrusted program with env's authority. A failure leaves no trace.
@@ -145,8 +170,8 @@ func (w *Writer) settle(committed bool) {
 	c := w.conn
 	if committed && len(c.file.written) > 0 {
 		cookie := c.file.schemaCookie()
+		c.file.keepChangeCounter()
 		c.file.moveTo(&w.batch.Changes)
-		c.file.stock()
 		if c.schemaChanged || c.file.schemaCookie() != cookie {
 			w.tables[AnyTable] = struct{}{}
 		}
@@ -181,28 +206,33 @@ func (w *Writer) Cut() (c pages.Changes, tables []string) {
 	return c, tables
 }
 
-// Rest lets other strands use the connection until this one next needs it, unless its schema would have to be loaded
-// again. Quiet strands then share a few connections, which stay in the processor's caches.
+// Rest lets other strands use the connection until this one next needs it. Strands with one schema then share a few
+// connections, which stay in the processor's caches. The head need not be readable meanwhile.
 func (w *Writer) Rest() {
-	if w.conn != nil && !w.conn.schema.partial {
-		w.disconnect()
-	}
-}
-
-// Close gives the connection back to the pool, and must come while head can still be read. What hasn't been cut is lost.
-func (w *Writer) Close() {
-	if w.closed = true; w.conn != nil {
-		w.disconnect()
-	}
-}
-
-func (w *Writer) disconnect() {
 	c := w.conn
-	c.spoiled = c.spoiled || c.guard(context.Background(), c.unlock) != nil
+	if c == nil {
+		return
+	}
+	c.lent, c.builds = spells.Add(1), nil
+	if c.schema.partial {
+		c.schema.name = schemaName{}
+		binary.BigEndian.PutUint64(c.schema.name[:], c.lent)
+	}
+	w.conn, w.schema, w.lent = nil, c.schema.name, c.lent
 	c.watchdog.disarm()
-	c.builds = nil
 	w.pool.keep(c, time.Now())
-	w.conn = nil
+}
+
+// spells counts the times that Writers have given connections back.
+var spells atomic.Uint64
+
+// Warm reports whether the Writer would find its schema loaded.
+func (w *Writer) Warm() bool { return w.conn != nil || w.pool.hasResting(w.schema) }
+
+// Close gives the connection back to the pool. What hasn't been cut is lost.
+func (w *Writer) Close() {
+	w.closed = true
+	w.Rest()
 }
 
 func (c *conn) lock() error {
@@ -212,12 +242,22 @@ func (c *conn) lock() error {
 		}
 		c.schema.sized = true
 	}
-	return c.exec(writerLock)
+	if c.locked {
+		return nil
+	}
+	c.locked = true
+	return c.execPragmas(writerLock)
 }
 
+// unlock reads no page but the first, of which the file has a copy.
 func (c *conn) unlock() error {
-	if err := c.exec(writerUnlock); err != nil {
-		return err
-	}
-	return c.exec(shortestRead)
+	c.locked = false
+	return c.execPragmas(writerUnlock)
+}
+
+// execPragmas is [conn.exec] for statements that no cache could keep.
+func (c *conn) execPragmas(sql string) error {
+	c.trusted = true
+	defer func() { c.trusted = false }()
+	return c.db.Exec(sql)
 }
