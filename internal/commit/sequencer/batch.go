@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/ids"
-	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/disk/pages"
 	"github.com/strandline/strandline/internal/network/wire"
@@ -30,7 +29,7 @@ const (
 	batchesPerTrip = 8
 	maxSpacing     = 10 * time.Millisecond
 
-	// maxPagesProposedInPlace bounds what the goroutine that runs SQL encodes itself.
+	// maxPagesProposedInPlace bounds what the task that runs SQL encodes itself.
 	maxPagesProposedInPlace = 64
 
 	maxFlights     = 256
@@ -146,6 +145,7 @@ func (h *head) cut() error {
 	b := h.open
 	h.open = nil
 	h.batching.Store(false)
+	h.closeIndexBuilds(h.isGone)
 	if err := h.signTenure(); err != nil {
 		return err
 	}
@@ -157,28 +157,16 @@ func (h *head) cut() error {
 		h.announce(b, h.Replica.State().Index) // these verdicts were all committed before
 		return nil
 	}
-	h.quiet, h.lastCut = time.Since(h.lastCut) >= quietGap, time.Now()
+	h.lastCut = time.Now()
 	b.base, b.cutAt = *h.pages, h.lastCut
-	above := h.flights.takeOff(b)
-	// Taken after the list above, the snapshot can only be newer than the first batch in it, which does no harm.
-	committed, err := h.Replica.Head()
-	if err != nil {
-		return err
-	}
-	*h.pages = layers{base: committed, above: above, count: b.changes.Count}
-	// With no batch before it and none in sight, another goroutine would only add a waking.
-	if h.quiet && len(above) == 1 && h.backlog == 0 && len(b.changes.Pages) <= maxPagesProposedInPlace {
-		h.turn.release() // the proposal may wait for a change of seats, and other strands need not
+	*h.pages = layers{count: b.changes.Count}
+	// Handing a small batch over would only add a waking, unless there is SQL to run meanwhile.
+	small := len(b.changes.Pages) <= maxPagesProposedInPlace
+	if h.flights.takeOff(b, small && !(h.heavy && h.hasWaiting())) {
 		h.propose(b)
-		return nil
+	} else {
+		h.proposer.Kick()
 	}
-	select {
-	case h.cuts <- b:
-	default:
-		h.turn.release()
-		h.cuts <- b
-	}
-	h.proposer.Kick()
 	return nil
 }
 
@@ -189,9 +177,17 @@ type proposals struct {
 }
 
 func (h *head) proposeCuts() {
-	for len(h.cuts) > 0 {
-		h.propose(<-h.cuts)
+	b, more := h.flights.nextCut()
+	if more {
+		h.proposer.Kick()
 	}
+	if b == nil {
+		return
+	}
+	if len(b.changes.Pages) > maxBatchPages {
+		h.proposer.Detach()
+	}
+	h.propose(b)
 }
 
 func (b *batch) encode(before pages.Checksum) (delta []byte, after pages.Checksum, err error) {
@@ -208,8 +204,7 @@ func (b *batch) encode(before pages.Checksum) (delta []byte, after pages.Checksu
 // propose encodes the next batch and appends it to the log.
 func (h *head) propose(b *batch) {
 	delta, after, err := b.encode(h.sum)
-	b.base.base.Release()
-	b.base = layers{}
+	b.base.release()
 	entry := &wire.Batch{Before: uint64(h.sum), After: uint64(after), Commits: b.commits, Seats: b.seats, Delta: delta}
 	entry.RosterChanged, entry.RosterIds = b.rosterChanged, b.rosterIDs
 	if tables := applicationTables(b.tables); len(tables) > 0 && !slices.Equal(tables, h.named) {
@@ -227,7 +222,7 @@ func (h *head) propose(b *batch) {
 		h.Logger.Warn("a batch could not be proposed, so the sequencer is starting over", "error", err)
 	}
 	if err != nil || index == 0 {
-		h.cancel()
+		h.Stop()
 		return
 	}
 	h.sum = after
@@ -256,7 +251,7 @@ func (s *Sequencer) Applied() {
 		s.announce(b, b.index)
 	}
 	if len(landed) > 0 && s.batching.Load() {
-		task.Notify(s.wake)
+		s.task.Kick()
 	}
 }
 
@@ -277,8 +272,10 @@ func (s *Sequencer) announce(b *batch, index uint64) {
 type flights struct {
 	mu      sync.Mutex
 	batches []*batch
-	dirty   int
-	trip    time.Duration // from cut to commit, smoothed
+	// cuts are the last of them, which the proposer has yet to take.
+	cuts  []*batch
+	dirty int
+	trip  time.Duration // from cut to commit, smoothed
 }
 
 func (f *flights) load() (count, dirty int, trip time.Duration) {
@@ -292,16 +289,37 @@ func (f *flights) count() int {
 	return count
 }
 
-// takeOff adds a batch, and returns the changes of all that are in flight.
-func (f *flights) takeOff(b *batch) []pages.Changes {
+// takeOff adds a batch. The caller may propose it if it wants to, and all before it have been. Otherwise the proposer will.
+func (f *flights) takeOff(b *batch, wanted bool) (mayPropose bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.batches, f.dirty = append(f.batches, b), f.dirty+len(b.changes.Pages)
-	above := make([]pages.Changes, len(f.batches))
-	for i, flying := range f.batches {
-		above[i] = flying.changes
+	mayPropose = wanted && (len(f.batches) == 0 || f.batches[len(f.batches)-1].index != 0)
+	if !mayPropose {
+		f.cuts = append(f.cuts, b)
 	}
-	return above
+	f.batches, f.dirty = append(f.batches, b), f.dirty+len(b.changes.Pages)
+	return mayPropose
+}
+
+func (f *flights) nextCut() (b *batch, more bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if len(f.cuts) > 0 {
+		b = f.cuts[0]
+		f.cuts = slices.Delete(f.cuts, 0, 1)
+	}
+	return b, len(f.cuts) > 0
+}
+
+// changes returns those of all the batches.
+func (f *flights) changes() []pages.Changes {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	all := make([]pages.Changes, len(f.batches))
+	for i, flying := range f.batches {
+		all[i] = flying.changes
+	}
+	return all
 }
 
 func (f *flights) proposed(b *batch, index uint64) {
@@ -327,6 +345,16 @@ type layers struct {
 	base  replica.Snapshot
 	above []pages.Changes // oldest first
 	count uint32
+}
+
+func (l *layers) isHeld() bool { return l.base.Snapshot != nil }
+
+// release leaves only the count.
+func (l *layers) release() {
+	if l.isHeld() {
+		l.base.Release()
+		*l = layers{count: l.count}
+	}
 }
 
 func (l *layers) Count() uint32 { return l.count }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/level"
+	"github.com/strandline/strandline/internal/basics/loop"
 	"github.com/strandline/strandline/internal/disk/pages"
 	"github.com/strandline/strandline/internal/disk/store"
 	"github.com/strandline/strandline/internal/network/link"
@@ -22,6 +23,16 @@ import (
 	"github.com/strandline/strandline/internal/trust/council"
 	"github.com/strandline/strandline/internal/trust/roster"
 )
+
+// newUnstaffed returns a sequencer whose own task does nothing, so that a test can take its place.
+func newUnstaffed(o Options) *Sequencer {
+	turns := loop.New()
+	turns.Close() // so that it keeps no goroutine
+	o.NewTask = turns.NewTask
+	s := New(o)
+	s.task = turns.NewTask(func() {})
+	return s
+}
 
 // soleLeader leads strands that have no other voter and no network.
 type soleLeader struct {
@@ -36,8 +47,11 @@ var founder = ids.Device{1}
 
 func newSoleLeader(tb testing.TB) *soleLeader {
 	l := &soleLeader{tb: tb, proposed: make(chan func(), 1<<16), verdicts: make(chan *wire.Verdict, 1<<16)}
+	turns := loop.New()
+	tb.Cleanup(turns.Close)
 	l.options = Options{
-		Level: level.First, Term: 2, Pool: engine.NewPool(""), Cores: new(Cores), Intake: new(Intake), Oversized: new(Oversized),
+		NewTask: turns.NewTask,
+		Level:   level.SmallKeys, Term: 2, Pool: engine.NewPool(""), Cores: new(Cores), Intake: new(Intake), Oversized: new(Oversized),
 		Room: ampleRoom{}, Disks: ampleRoom{}, Transients: ampleRoom{}, Logger: slog.New(slog.DiscardHandler), Abandon: func() {},
 		Now: func() (earliest, latest time.Time) { return time.Now(), time.Now() },
 		Send: func(_ ids.Device, _ link.Lane, e *wire.Envelope) {

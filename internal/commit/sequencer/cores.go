@@ -1,18 +1,21 @@
 package sequencer
 
 import (
-	"context"
 	"runtime"
 	"slices"
 	"sync"
 	"time"
 )
 
-// slice is how far a strand may run ahead of one that waits for a core.
-const slice = 2 * time.Millisecond
+const (
+	// slice is how far a strand may run ahead of one that waits for a core.
+	slice = 2 * time.Millisecond
+	// If no job has ended on any core for stalledAfter, those that have them are waiting for a disk, and others need not.
+	stalledAfter = 5 * firstBudget
+)
 
-// Cores shares a node's processors equally among the strands that it leads. No more of them run SQL at once than there are
-// processors, so Raft and the network never queue behind a crowd of busy strands. It is safe for concurrent use.
+// Cores shares a node's processors equally among the strands whose SQL is too much for the loop's turns. No more of them
+// run at once than there are processors, so the loop never queues behind a crowd. It is safe for concurrent use.
 type Cores struct {
 	// Count is how many there are. If it is 0, it is the number that the Go runtime uses at the moment.
 	Count int
@@ -21,80 +24,70 @@ type Cores struct {
 
 	mu      sync.Mutex
 	running int
-	waiting []*turn
+	waiting []*turn // whichever has had least comes first
 	// clock is what a strand that always wanted a core would have had. Nobody saves up credit by staying idle.
 	clock time.Duration
+	// movedAt is when a core was last granted, or a job on one ended.
+	movedAt time.Time
 }
 
-// turn is one strand's claim on the cores. It belongs to the goroutine that runs the strand's SQL.
+// turn is one strand's claim on the cores. Only the strand's task calls its methods, and none of them blocks.
 type turn struct {
-	cores   *Cores
-	granted chan struct{}
+	cores *Cores
+	// granted is called when a strand that had to wait gets its core.
+	granted func()
+	// claimed says that it has a core or waits for one.
+	claimed bool
 	// spent is the time that it has had, and since is when it was last counted, or zero while it has no core.
+	// The lock of cores guards both.
 	spent time.Duration
 	since time.Time
 }
 
-func (c *Cores) newTurn() *turn { return &turn{cores: c, granted: make(chan struct{}, 1)} }
-
-// take returns once the strand has a core, or ctx has ended. A strand that has one gives it up for any that has had less.
-func (t *turn) take(ctx context.Context) {
+// take reports whether the strand has a core, and otherwise puts it in line. One that has a core gives it up for any that has had less.
+func (t *turn) take() bool {
 	c := t.cores
 	c.mu.Lock()
-	switch held := !t.since.IsZero(); {
-	case held:
+	defer c.mu.Unlock()
+	switch {
+	case !t.since.IsZero():
 		t.count()
 		if len(c.waiting) == 0 || c.waiting[0].spent+slice > t.spent {
-			c.mu.Unlock()
-			return
+			return true
 		}
+		t.since = time.Time{}
 		c.running--
+	case t.claimed:
+		return time.Since(c.movedAt) >= stalledAfter
 	default:
-		t.spent = max(t.spent, c.clock)
+		t.claimed, t.spent = true, max(t.spent, c.clock)
 	}
 	at := slices.IndexFunc(c.waiting, func(other *turn) bool { return other.spent > t.spent })
 	if at < 0 {
 		at = len(c.waiting)
 	}
 	c.waiting = slices.Insert(c.waiting, at, t)
-	c.grant()
-	c.mu.Unlock()
-
-	select {
-	case <-t.granted:
-		t.since = time.Now()
-	case <-ctx.Done():
-		t.withdraw()
-	}
+	c.grant(t)
+	return !t.since.IsZero()
 }
 
-// withdraw ends a wait, and passes on the core if it had just been granted.
-func (t *turn) withdraw() {
-	c := t.cores
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if i := slices.Index(c.waiting, t); i >= 0 {
-		c.waiting = slices.Delete(c.waiting, i, i+1)
-	} else {
-		<-t.granted
-		c.running--
-		c.grant()
-	}
-	t.since = time.Time{}
-}
-
-// release gives up the core, if the strand has one.
+// release gives up the core, or the place in line.
 func (t *turn) release() {
-	if t.since.IsZero() {
+	if !t.claimed {
 		return
 	}
 	c := t.cores
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	t.claimed = false
+	if i := slices.Index(c.waiting, t); i >= 0 {
+		c.waiting = slices.Delete(c.waiting, i, i+1)
+		return
+	}
 	t.count()
 	t.since = time.Time{}
 	c.running--
-	c.grant()
+	c.grant(t)
 }
 
 func (t *turn) count() {
@@ -102,14 +95,26 @@ func (t *turn) count() {
 	took := now.Sub(t.since)
 	// The clock also moves by an equal share. If it didn't, a stream of newcomers would all go before a strand that had had any time.
 	c.clock = max(c.clock+took/time.Duration(c.running+len(c.waiting)), t.spent)
-	t.spent, t.since = t.spent+took, now
+	t.spent, t.since, c.movedAt = t.spent+took, now, now
 }
 
-func (c *Cores) grant() {
+// grant gives out the free cores. The caller's own turn needs no telling.
+func (c *Cores) grant(caller *turn) {
 	for len(c.waiting) > 0 && (c.running == 0 || c.running < c.count()) {
-		c.waiting[0].granted <- struct{}{}
+		t := c.waiting[0]
 		c.waiting, c.running = slices.Delete(c.waiting, 0, 1), c.running+1
+		c.movedAt = time.Now()
+		if t.since = c.movedAt; t != caller {
+			t.granted()
+		}
 	}
+}
+
+// hasSpare reports whether the heavy strands leave a processor for the loop.
+func (c *Cores) hasSpare() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return max(c.running, 1) < c.count()
 }
 
 func (c *Cores) count() int {

@@ -6,8 +6,42 @@ import (
 	"testing"
 	"time"
 
+	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/lab/bubble"
 )
+
+// waiter is a turn for a goroutine that may block.
+type waiter struct {
+	turn
+	kicked chan struct{}
+}
+
+func (c *Cores) newTurn() *waiter {
+	kicked := make(chan struct{}, 1)
+	return &waiter{turn{cores: c, granted: func() { task.Notify(kicked) }}, kicked}
+}
+
+func (w *waiter) take(ctx context.Context) {
+	for ctx.Err() == nil && !w.turn.take() {
+		select {
+		case <-w.kicked:
+		case <-ctx.Done():
+		}
+	}
+}
+
+func TestAStrandThatHangsOnItsCoreKeepsNoOtherWaiting(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		cores := &Cores{Count: 1}
+		hung, other := turn{cores: cores}, turn{cores: cores}
+		if !hung.take() || other.take() {
+			t.Fatal("the one core did not go to the first")
+		}
+		if time.Sleep(stalledAfter); !other.take() {
+			t.Error("the other still waits")
+		}
+	})
+}
 
 func TestStrandsGetEqualTimeWhateverTheirTransactionsCost(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
@@ -49,7 +83,7 @@ func TestAStreamOfNewcomersDoesNotStarveAStrandThatHasRun(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		const callers, job = 10, 5 * time.Millisecond
 		cores, end := &Cores{Count: 1}, time.Now().Add(2*time.Second)
-		run := func(one *turn) {
+		run := func(one *waiter) {
 			one.take(t.Context())
 			time.Sleep(job)
 			one.release()

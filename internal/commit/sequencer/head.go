@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"cmp"
+	"context"
 	"crypto/rand"
 	"errors"
 	"io/fs"
@@ -11,7 +12,7 @@ import (
 
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
-	"github.com/strandline/strandline/internal/basics/task"
+	"github.com/strandline/strandline/internal/basics/loop"
 	"github.com/strandline/strandline/internal/commit/protocol"
 	"github.com/strandline/strandline/internal/disk/pages"
 	"github.com/strandline/strandline/internal/disk/store"
@@ -40,7 +41,7 @@ const (
 var Budget = engine.Budget{Time: protocol.MaxTime, SchemaTime: MaxSchemaTime, MaxPages: MaxStrandPages, MaxDirtyPages: MaxDirtyPages}
 
 // head is the end of the order: the committed state, the batches in flight, and the batch being built.
-// It belongs to the goroutine that runs SQL.
+// It belongs to the sequencer's task, and lasts for the tenure.
 type head struct {
 	*Sequencer
 	writer   *engine.Writer
@@ -58,15 +59,17 @@ type head struct {
 	// unswept says that the last sweep stopped before it had finished.
 	unswept bool
 
-	turn    *turn
 	round   round
 	open    *batch
 	backlog int // jobs that were waiting when the last began
 	lastCut time.Time
-	quiet   bool // the last batch came long after the one before
-	// cuts are the batches that wait for the proposer.
-	cuts     chan *batch
-	proposer *task.Worker
+	// heavy is as for [inTurn], and slow says that the last job was.
+	heavy, slow bool
+	// idleAt is when the strand counts as idle, or zero if there has been work since that was set.
+	idleAt time.Time
+	// building are the jobs that have an index build.
+	building []*job
+	proposer *loop.Task
 	proposals
 }
 
@@ -80,10 +83,10 @@ func openHead(s *Sequencer) (*head, error) {
 	h := &head{
 		Sequencer: s, pages: &layers{base: committed, count: committed.Count()},
 		roster: committed.Roster, position: committed.Position, openedAt: committed.Position, seeds: mathrand.NewChaCha8(seed),
-		cuts: make(chan *batch, 2), proposals: proposals{sum: committed.Checksum}, turn: s.Cores.newTurn(),
+		proposals:   proposals{sum: committed.Checksum},
 		storedUntil: map[ids.Device]uint64{},
 	}
-	h.proposer = task.NewWorker(h.proposeCuts)
+	h.proposer = s.NewTask(h.proposeCuts)
 	if h.writer, err = s.Pool.NewWriter(h.pages); err != nil {
 		committed.Release()
 		return nil, err
@@ -92,20 +95,44 @@ func openHead(s *Sequencer) (*head, error) {
 		h.close()
 		return nil, err
 	}
-	if !s.clock.isSet() { // or it has been running on since the head was last open
+	if !s.clock.isSet() { // or it has been running on since a probe asked for it
 		s.clock.set(h.memory.clock)
 	}
 	return h, nil
 }
 
+// close must follow the end of the task and of the trials.
 func (h *head) close() {
-	h.turn.release()
 	h.proposer.Close()
+	h.closeIndexBuilds(func(*job) bool { return true })
 	h.writer.Close()
-	h.pages.base.Release()
+	h.pages.release()
 }
 
-// hasWaiting keeps a strand with nothing to run out of the line for a core, where its open batch would wait too.
+// readPages gives the head a snapshot, unless it has one. It holds one only while it builds a batch.
+//
+// The Writer must see the same pages as when it last did. It does, since every entry that has been applied meanwhile is one
+// of the batches that were then in flight. An entry of another leader has a later term.
+func (h *head) readPages() error {
+	if h.pages.isHeld() {
+		return nil
+	}
+	above := h.flights.changes()
+	// Taken after that list, the snapshot can only be newer than the first batch in it, which does no harm.
+	committed, err := h.Replica.Head()
+	if err != nil {
+		return err
+	}
+	h.pages.base, h.pages.above = committed, above
+	switch {
+	case committed.Term > h.Term, h.ctx.Err() != nil: // a later tenure of this voter may have the same term
+		return context.Canceled
+	case len(above) == 0 && committed.Checksum != h.sum:
+		return errors.New("the replica's pages are not those that the last batch left")
+	}
+	return nil
+}
+
 func (h *head) hasWaiting() bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -123,9 +150,6 @@ func (h *head) runNext() (bool, error) {
 	if checked, err := h.checkQuarantine(); checked || err != nil || !h.hasWaiting() {
 		return checked, err
 	}
-	if h.turn.take(h.ctx); h.ctx.Err() != nil {
-		return false, h.ctx.Err()
-	}
 	h.mu.Lock()
 	j, began := h.queue.next(), time.Now()
 	expired := j != nil && j.chain == nil && j.expired(h.ClockMs())
@@ -141,7 +165,7 @@ func (h *head) runNext() (bool, error) {
 		return true, nil
 	}
 	if j.tried != nil {
-		h.turn.release() // it may take minutes, and only its own strand need wait for that
+		h.takeTime()
 	}
 	if h.Cores.Work != nil {
 		h.Cores.Work()
@@ -163,6 +187,9 @@ func (h *head) runNext() (bool, error) {
 func (h *head) openBatch(began time.Time) error {
 	if h.open != nil {
 		return nil
+	}
+	if err := h.readPages(); err != nil {
+		return err
 	}
 	earliest, latest := h.Now()
 	now := h.clock.read(earliest, latest)

@@ -106,16 +106,19 @@ func openMemory(w *engine.Writer, r *replica.Replica) (*memory, error) {
 	return m, err
 }
 
+// forget empties the caches of an idle strand. All in them has been saved.
+func (m *memory) forget() {
+	m.sessions, m.dirty, m.slot = map[sessionName]*session{}, nil, keySlot{}
+	m.recentResults = recentResults{replica: m.replica}
+}
+
 // row returns the first row of a query, or nil.
-func (m *memory) row(sql string, args ...any) (row []any, err error) {
-	err = m.writer.System(func(s programs.System) error {
-		rows, err := s.Query(sql, args...)
-		if len(rows) > 0 {
-			row = rows[0]
-		}
-		return err
-	})
-	return row, err
+func (m *memory) row(sql string, args ...any) ([]any, error) {
+	rows, err := m.writer.Query(sql, args...)
+	if len(rows) == 0 {
+		return nil, err
+	}
+	return rows[0], err
 }
 
 func column[T any](row []any, i int) (value T) {

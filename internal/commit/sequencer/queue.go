@@ -65,6 +65,9 @@ func (j *job) size() int { return len(j.tx.GetProgram()) + len(j.tx.GetOp()) + l
 func (j *job) budget() engine.Budget {
 	b := Budget
 	b.MaxPages = j.maxPages
+	if j.tried != nil {
+		b.Indexes = j.tried.indexes
+	}
 	return b
 }
 

@@ -63,7 +63,7 @@ func (h *head) checkQuarantine() (bool, error) {
 	if s.checking.Done {
 		return false, nil
 	}
-	h.turn.release() // it may take minutes, and only its own strand need wait for that
+	h.takeTime()
 	if err := h.openBatch(time.Now()); err != nil {
 		return false, err
 	}

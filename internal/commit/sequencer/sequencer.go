@@ -1,13 +1,12 @@
 // Package sequencer is the leader's work: it runs transactions one after another on the head of the order, cuts
 // batches, and gives out verdicts once a batch has been committed.
 //
-// Two goroutines share the work. One runs SQL and nothing else. The other encodes and proposes the batch before,
-// so neither waits for a quorum. In a quiet strand the first does both. They stop when the strand is idle.
+// It works as a task of the node's loop, which runs SQL, encodes a batch and proposes it, and never waits for a quorum.
+// In a heavy strand a second task encodes and proposes, so that the two can have a core each.
 package sequencer
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"slices"
 	"sync"
@@ -17,7 +16,7 @@ import (
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/level"
-	"github.com/strandline/strandline/internal/basics/task"
+	"github.com/strandline/strandline/internal/basics/loop"
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/commit/contention"
 	"github.com/strandline/strandline/internal/network/wire"
@@ -27,10 +26,8 @@ import (
 )
 
 const (
-	// idleAfter is how long the head outlives the last transaction. Many strands' heads then end in one waking.
+	// idleAfter is how long the head's caches outlive the last transaction. Many strands then drop theirs in one waking.
 	idleAfter, idleGrid = 3 * time.Second, time.Second / 4
-	// A strand whose batches are quietGap apart keeps no SQLite connection between them.
-	quietGap = 100 * time.Millisecond
 )
 
 // ErrNotLeading refuses a transaction that has reached the wrong voter.
@@ -47,6 +44,8 @@ type Options struct {
 	Pool    *engine.Pool
 	Cores   *Cores
 	Intake  *Intake
+	// NewTask makes a task of the node's loop.
+	NewTask func(run func()) *loop.Task
 	// Propose appends to the log. After it has failed once it always fails.
 	Propose func(data []byte) (index uint64, err error)
 	// Abandon is called if the sequencer can't go on.
@@ -82,10 +81,13 @@ type Options struct {
 type Sequencer struct {
 	Options
 	// nonce names this tenure. A term would not do: a rollback can use one twice.
-	nonce   uint64
-	ctx     context.Context //nolint:containedctx // the tenure's lifetime
-	cancel  context.CancelFunc
-	wake    chan struct{}
+	nonce  uint64
+	ctx    context.Context //nolint:containedctx // the tenure's lifetime
+	cancel context.CancelFunc
+	task   *loop.Task
+	// warming says that a transaction is on its way.
+	warming atomic.Bool
+	// workers are the goroutines of trials and other rare work. Only the task starts them.
 	workers sync.WaitGroup
 	born    time.Time
 	flights flights
@@ -94,7 +96,9 @@ type Sequencer struct {
 	large    largeResults
 	clock    clock
 	trials   docket
-	// These belong to the head, but outlast its idle times.
+	// These belong to the task. The head is nil until the tenure's first work.
+	head      *head
+	turn      turn
 	countdown roster.Countdown
 	stages    stages
 	company   company
@@ -102,7 +106,7 @@ type Sequencer struct {
 	mu      sync.Mutex
 	queue   queue
 	rounds  contention.Rounds[*chain]
-	running bool
+	active  bool      // the task has been kicked since the strand was last idle
 	working time.Time // when the present job began
 	// releasedAt is when a job that was held for a trial or a chunk last went on.
 	releasedAt time.Time
@@ -116,21 +120,27 @@ type Sequencer struct {
 
 // New returns a sequencer for a replica that has applied its whole log.
 func New(o Options) *Sequencer {
-	s := &Sequencer{Options: o, nonce: ids.Nonce(), wake: make(chan struct{}, 1), born: time.Now(), countdown: o.Countdown, queue: newQueue(), held: map[jobID]struct{}{}}
+	s := &Sequencer{Options: o, nonce: ids.Nonce(), born: time.Now(), countdown: o.Countdown, queue: newQueue(), held: map[jobID]struct{}{}}
 	s.queue.meter.latest = o.Strain
+	s.task = o.NewTask(s.step)
+	s.turn = turn{cores: o.Cores, granted: s.task.Kick}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	return s
 }
 
 // Stop ends the tenure without waiting. Transactions that have not run are refused.
-func (s *Sequencer) Stop() { s.cancel() }
+func (s *Sequencer) Stop() {
+	s.cancel()
+	s.task.Kick()
+}
 
 // Wait returns once a stopped sequencer has let go of the replica.
 func (s *Sequencer) Wait() {
-	s.mu.Lock()
-	s.running = true // so that no Submit under way starts a worker after this
-	s.mu.Unlock()
+	s.task.Close()
 	s.workers.Wait()
+	if s.head != nil {
+		s.head.close()
+	}
 }
 
 // Submit queues a device's transactions. Each is later refused or given a verdict, unless leadership is lost first.
@@ -182,17 +192,16 @@ func (s *Sequencer) Flying() bool { return s.flights.count() > 0 }
 func (s *Sequencer) Warm() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.ctx.Err() == nil && !s.running {
+	if s.ctx.Err() == nil && !s.active {
+		s.warming.Store(true)
 		s.start()
 	}
 }
 
+// start has the task run. The caller holds the lock.
 func (s *Sequencer) start() {
-	task.Notify(s.wake)
-	if !s.running {
-		s.running = true
-		s.workers.Go(s.serve)
-	}
+	s.active = true
+	s.task.Kick()
 }
 
 // memberOf picks the queue. Strangers and removed devices share one, and may send only small things.
@@ -205,91 +214,4 @@ func (s *Sequencer) memberOf(from ids.Device, m *wire.Submit) (string, error) {
 		return "", failure.New(failure.Forbidden, "this device is not a member of the strand")
 	}
 	return outsiders, nil
-}
-
-// serve runs the sequencer until it is idle or stopped.
-func (s *Sequencer) serve() {
-	err := s.runHead()
-	if err == nil {
-		return
-	}
-	if !errors.Is(err, context.Canceled) {
-		s.Logger.Warn("the sequencer is starting over", "error", err)
-	}
-	s.cancel()
-	s.Abandon()
-	s.mu.Lock()
-	waiting := s.queue.drain()
-	for _, c := range s.rounds.Start() {
-		waiting = append(waiting, c.jobs...)
-	}
-	s.mu.Unlock()
-	s.refuse(ErrNotLeading, waiting...)
-	s.dismiss()
-}
-
-func (s *Sequencer) runHead() error {
-	s.beginWork()
-	h, err := openHead(s)
-	s.mu.Lock()
-	s.endWork()
-	s.mu.Unlock()
-	if err != nil {
-		return err
-	}
-	defer h.close()
-	timer := time.NewTimer(idleAfter)
-	defer timer.Stop()
-	for s.ctx.Err() == nil {
-		untilRound := h.schedule()
-		ran, err := h.runNext()
-		if !ran && err == nil {
-			ran, err = h.resumeSweep()
-		}
-		if err != nil {
-			return err
-		}
-		wait, due := h.untilCut(ran)
-		if due && wait <= 0 {
-			if err := h.cut(); err != nil {
-				return err
-			}
-		}
-		if ran || due && wait <= 0 {
-			continue
-		}
-		if !due && h.quiet {
-			h.rest()
-		}
-		h.turn.release()
-		if wait = min(wait, untilRound); wait == idleAfter {
-			wait = task.OnGrid(wait, idleGrid)
-		}
-		timer.Reset(wait)
-		select {
-		case <-s.wake:
-		case <-s.ctx.Done():
-		case <-timer.C:
-			if !due && s.retire() {
-				return nil
-			}
-		}
-	}
-	return s.ctx.Err()
-}
-
-// rest gives up what a quiet strand can do without until its next transaction.
-func (h *head) rest() {
-	h.writer.Rest()
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	h.cancelSweep()
-}
-
-// retire ends an idle run, if no batch is in flight and nothing waits.
-func (s *Sequencer) retire() bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.running = !s.queue.empty() || !s.rounds.Empty() || s.flights.count() > 0
-	return !s.running
 }

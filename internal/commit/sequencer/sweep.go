@@ -42,9 +42,6 @@ func (h *head) resumeSweep() (bool, error) {
 	if !h.unswept && h.memory.scrub.resting() || h.open != nil {
 		return false, nil
 	}
-	if h.turn.take(h.ctx); h.ctx.Err() != nil {
-		return false, h.ctx.Err()
-	}
 	if err := h.openBatch(time.Now()); err != nil {
 		return false, err
 	}

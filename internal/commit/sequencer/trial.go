@@ -10,8 +10,8 @@ import (
 
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
-	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/disk/pages"
+	"github.com/strandline/strandline/internal/disk/store"
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/replication/quota"
 	"github.com/strandline/strandline/internal/sql/engine"
@@ -52,6 +52,9 @@ type trial struct {
 	// seed gives the second run the same random bytes, which may have been staged.
 	seed  [32]byte
 	stage *stage
+	// indexes, unless nil, keeps what the trial has built, on the snapshot that it ran on.
+	indexes  *engine.IndexBuild
+	snapshot *store.Snapshot
 }
 
 // company knows whether more than one device is writing, and whether the way to the voters is fast.
@@ -90,6 +93,9 @@ func (h *head) runFirst(j *job, env programs.Env) (*wire.Verdict, error) {
 		}
 	}
 	j.tried = &trial{seed: env.Seed}
+	if err := h.beginIndexBuild(j); err != nil {
+		return nil, err
+	}
 	h.holdDuring(j, func() {
 		// The program may depend on its member's earlier ones, which are still in flight.
 		if h.Replica.Advanced().Until(h.ctx, func() bool { return h.Replica.State().Position >= env.Position }) == nil {
@@ -111,7 +117,7 @@ func (s *Sequencer) holdDuring(j *job, work func()) {
 		defer s.mu.Unlock()
 		j.line.paused, j.line.resumed = false, s.waitingClock(time.Now())
 		s.releasedAt = time.Now()
-		task.Notify(s.wake)
+		s.task.Kick()
 	})
 }
 
@@ -140,6 +146,7 @@ func (s *Sequencer) try(ctx context.Context, j *job, env programs.Env, inline in
 		return true
 	}
 	written, filled, used := len(changes.Pages), filledPages(changes), engine.UsedBytes(pages.Overlay{Base: committed, Changes: changes})
+	result.keepIndexes(committed, changes)
 	blocks, err := pages.Blocks(committed, changes)
 	if errors.Is(err, pages.ErrTooLarge) {
 		result.failure, result.noRoom = errOversized, false
@@ -194,6 +201,9 @@ func (h *head) runTried(j *job, env programs.Env) (*wire.Verdict, error) {
 		return &wire.Verdict{Failure: wire.FailureOf(tried.failure), Position: tried.position, Results: tried.results}, nil
 	case tried.shortage != nil:
 		return h.concludeProgram(j, engine.Outcome{Err: tried.shortage})
+	}
+	if ready, err := h.catchUpIndexes(j); !ready {
+		return nil, cmp.Or(err, errNoVerdict)
 	}
 	budget, room := j.budget(), h.roomFor(env.Caps)
 	cramped := room < budget.MaxPages

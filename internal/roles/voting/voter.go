@@ -153,6 +153,7 @@ func (v *voter) Lead(t consensus.Tenure) {
 		Strand: v.ID, Level: v.Device.Level, Term: t.Term, Replica: v.Replica, Pool: v.Device.Pool, Cores: v.shared.Cores, Memory: v.shared.Memory, Intake: &v.shared.intake,
 		Propose:     func(data []byte) (uint64, error) { return v.group.Propose(t, data) },
 		Abandon:     func() { v.group.Abandon(t) },
+		NewTask:     v.NewTask,
 		SeekResults: v.seekResults,
 		Short:       v.short,
 		CanGoOnWith: v.group.CanGoOnWith,

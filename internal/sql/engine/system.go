@@ -3,6 +3,7 @@ package engine
 import (
 	"context"
 	"math"
+	"strings"
 	"time"
 
 	"github.com/strandline/strandline/internal/sql/programs"
@@ -13,15 +14,34 @@ import (
 type system struct{ c *conn }
 
 func (s system) Exec(sql string, args ...any) error {
-	return s.c.guard(context.Background(), func() error { return s.c.exec(sql, args...) })
+	return s.c.guard(context.Background(), func() error {
+		if err := s.c.beginLate(); err != nil {
+			return err
+		}
+		return s.c.exec(sql, args...)
+	})
 }
 
 func (s system) Query(sql string, args ...any) (rows [][]any, err error) {
 	err = s.c.guard(context.Background(), func() (err error) {
+		if !strings.HasPrefix(sql, "SELECT ") || strings.Contains(sql, ";") {
+			if err := s.c.beginLate(); err != nil {
+				return err
+			}
+		}
 		rows, err = s.c.query(sql, args...)
 		return err
 	})
 	return rows, err
+}
+
+// beginLate tells SQLite of the transaction, unless it knows.
+func (c *conn) beginLate() error {
+	if !c.unbegun {
+		return nil
+	}
+	c.unbegun = false
+	return asFault(c.exec("BEGIN"))
 }
 
 // exec runs the node's own SQL, with full authority. Without arguments it may be a script.
@@ -78,7 +98,11 @@ func (c *conn) prepareTrusted(sql string) (p *prepared, tail string, err error) 
 // runSystem runs fn in a transaction. Once the connection has failed, so does the transaction, whatever fn returns.
 func (c *conn) runSystem(fn func(programs.System) error, commit bool) error {
 	ctx := context.Background()
-	err := c.guard(ctx, func() error { return asFault(c.begin(programs.Env{Now: time.Now()}, !commit, Budget{})) })
+	err := c.guard(ctx, func() error {
+		c.enter(programs.Env{Now: time.Now()}, !commit, Budget{})
+		c.unbegun = true // it may only read
+		return nil
+	})
 	if err == nil {
 		err = fn(system{c})
 	}
@@ -86,7 +110,7 @@ func (c *conn) runSystem(fn func(programs.System) error, commit bool) error {
 		return c.file.err
 	}
 	ended := c.guard(ctx, func() (failed error) {
-		if commit && err == nil {
+		if commit && err == nil && !c.unbegun {
 			if failed = c.commit(); failed == nil {
 				return nil
 			}

@@ -156,7 +156,12 @@ func (w *Writer) guarded(ctx context.Context, fn func(*conn) error) error {
 	c := w.conn.conn
 	err := c.runSystem(func(programs.System) error {
 		c.file.maxCount = w.scrubLimit
-		return c.guard(ctx, func() error { return fn(c) })
+		return c.guard(ctx, func() error {
+			if err := c.beginLate(); err != nil {
+				return err
+			}
+			return fn(c)
+		})
 	}, true)
 	if f := c.file; err != nil && f.outOfPages && (f.maxWritten == 0 || len(f.written) < f.maxWritten) {
 		err = failure.New(failure.DiskFull, "the strand's storage devices have no room for it to grow")

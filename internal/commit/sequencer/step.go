@@ -1,0 +1,160 @@
+package sequencer
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/strandline/strandline/internal/basics/task"
+)
+
+// inTurn is how long a strand may work in the loop's turn. One that needs more is heavy: it leaves the loop, and takes
+// turns at the [Cores] until it has caught up and its jobs are short again.
+const inTurn = time.Millisecond
+
+// step is the sequencer's task. It does what is due, and asks to be run again when more will be.
+func (s *Sequencer) step() {
+	err := s.ctx.Err()
+	if err == nil && s.head == nil {
+		s.beginWork()
+		s.head, err = openHead(s)
+		s.mu.Lock()
+		s.endWork()
+		s.mu.Unlock()
+	}
+	if err == nil {
+		err = s.head.work()
+	}
+	if err != nil {
+		s.end(err)
+	}
+}
+
+// end gives up the tenure, and tells everyone who waits. It may be called again.
+func (s *Sequencer) end(cause error) {
+	if !errors.Is(cause, context.Canceled) {
+		s.Logger.Warn("the sequencer is starting over", "error", cause)
+	}
+	s.cancel()
+	s.turn.release()
+	s.Abandon()
+	s.mu.Lock()
+	waiting := s.queue.drain()
+	for _, c := range s.rounds.Start() {
+		waiting = append(waiting, c.jobs...)
+	}
+	s.mu.Unlock()
+	s.refuse(ErrNotLeading, waiting...)
+	s.dismiss()
+}
+
+// work runs jobs and cuts batches, until nothing is due or others should have a turn.
+func (h *head) work() error {
+	for began := time.Now(); h.ctx.Err() == nil; {
+		untilRound := h.schedule()
+		ran, lacksCore, err := h.runOne()
+		if err != nil {
+			return err
+		}
+		wait, open := h.untilCut(ran)
+		if open && wait <= 0 {
+			if err := h.cut(); err != nil {
+				return err
+			}
+		} else if !ran {
+			if !lacksCore {
+				h.turn.release()
+				h.heavy = h.slow
+			}
+			return h.pause(min(wait, untilRound))
+		}
+		if time.Since(began) < inTurn || !h.hasWork() {
+			continue
+		}
+		if h.heavy = true; !h.Cores.hasSpare() {
+			h.task.Kick() // the loop has no other core to run on
+			return nil
+		}
+	}
+	return h.ctx.Err()
+}
+
+// runOne runs a job or a step of upkeep, if there is one. If it lacks a core for that, the task is kicked when it has one.
+func (h *head) runOne() (ran, lacksCore bool, err error) {
+	if (h.heavy || h.Cores.Work != nil) && h.hasWork() {
+		if !h.turn.take() {
+			h.task.KickAt(time.Now().Add(stalledAfter))
+			return false, true, nil
+		}
+		h.task.Detach()
+	}
+	began := time.Now()
+	if ran, err = h.runNext(); !ran && err == nil {
+		ran, err = h.resumeSweep()
+	}
+	if ran {
+		h.slow = time.Since(began) > slowJob
+		h.idleAt = time.Time{}
+	}
+	return ran, false, err
+}
+
+// slowJob is longer than loading an ordinary schema takes.
+const slowJob = 5 * time.Millisecond
+
+func (h *head) hasWork() bool { return h.hasWaiting() || h.unswept || !h.memory.scrub.resting() }
+
+// takeTime precedes work that may last minutes. Only its own strand need wait for that.
+func (h *head) takeTime() {
+	h.turn.release()
+	h.task.Detach()
+}
+
+// pause gives up what the strand can do without, and has the task run again within a time unless the strand is idle.
+func (h *head) pause(wait time.Duration) error {
+	h.closeIndexBuilds(h.isGone)
+	if h.warming.Swap(false) && !h.writer.Warm() {
+		if err := h.loadSchema(); err != nil {
+			return err
+		}
+	}
+	if h.open == nil {
+		h.writer.Rest()
+		h.pages.release()
+		h.mu.Lock()
+		h.cancelSweep()
+		h.mu.Unlock()
+	}
+	now := time.Now()
+	switch {
+	case wait < idleAfter:
+		h.task.KickAt(now.Add(wait))
+		return nil
+	case now.Before(h.idleAt):
+	case !h.idleAt.IsZero() && h.open == nil && h.retire():
+		h.memory.forget()
+		h.named = nil
+		return nil
+	default:
+		h.idleAt = now.Add(task.OnGrid(idleAfter, idleGrid))
+	}
+	h.task.KickAt(h.idleAt)
+	return nil
+}
+
+// loadSchema gives the head a connection.
+func (h *head) loadSchema() error {
+	if err := h.readPages(); err != nil {
+		return err
+	}
+	_, err := h.writer.Query(`SELECT 1`)
+	return err
+}
+
+// retire reports that the strand is idle: no batch is in flight and nothing waits.
+func (s *Sequencer) retire() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.active = !s.queue.empty() || !s.rounds.Empty() || s.flights.count() > 0
+	return !s.active
+}
