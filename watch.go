@@ -59,7 +59,7 @@ func (s *Strand) follow(ctx context.Context, p *part, query Statement, queued bo
 		var r *Result
 		var from inputs
 		var took time.Duration
-		err := p.node.Pool().InBackground(ctx, func() (err error) {
+		err := p.node.Pool().InBackground(ctx, func(ctx context.Context) (err error) {
 			began := time.Now()
 			r, from, err = s.readWithInputs(ctx, query, level)
 			took = min(time.Since(began), longestRest)

@@ -183,7 +183,7 @@ func TestBackgroundWorkLeavesMostOfThePool(t *testing.T) {
 		pool, finish := NewPool(""), make(chan struct{})
 		var begun atomic.Int64
 		for range MaxOpen {
-			go pool.InBackground(t.Context(), func() error { //nolint:errcheck // the count below tells
+			go pool.InBackground(t.Context(), func(context.Context) error { //nolint:errcheck // the count below tells
 				begun.Add(1)
 				<-finish
 				return nil

@@ -35,6 +35,8 @@ type Pool struct {
 	spareDir   string
 	background *semaphore.Weighted
 
+	awaitedTurns, backgroundTurns readTurns
+
 	mu      sync.Mutex
 	idle    []*pooled   // those of transactions and trials, oldest first
 	resting resting     // those of Writers
@@ -62,6 +64,7 @@ func NewPool(spareDir string) *Pool {
 	p := &Pool{spareDir: spareDir, background: semaphore.NewWeighted(maxBackground)}
 	p.resting.bySchema = map[schemaName][]*list.Element{}
 	p.FitMemory(0)
+	p.awaitedTurns, p.backgroundTurns = newReadTurns()
 	return p
 }
 
@@ -73,13 +76,13 @@ func (p *Pool) FitMemory(bytes int64) {
 }
 
 // InBackground calls fn, which opens one transaction at a time, once its turn has come.
-// One commit can wake any number of live queries, and they must leave transactions for the application.
-func (p *Pool) InBackground(ctx context.Context, fn func() error) error {
+// One commit can wake any number of live queries, and they must leave transactions and cores for the application.
+func (p *Pool) InBackground(ctx context.Context, fn func(context.Context) error) error {
 	if err := p.background.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer p.background.Release(1)
-	return fn()
+	return fn(context.WithValue(ctx, backgroundKey{}, true))
 }
 
 // Close closes the idle connections, and the others as their transactions end.
@@ -172,6 +175,10 @@ func (p *Pool) acquire(base Base, limited bool) (*pooled, error) {
 		}
 	}
 	c.strand, c.epoch, c.index, c.provisional = base.Strand, base.Epoch, base.Index, base.Provisional
+	c.watchdog.pool = nil
+	if limited {
+		c.watchdog.pool = p
+	}
 	return c, nil
 }
 

@@ -20,6 +20,12 @@ type watchdog struct {
 	context.Context // only so that SQLite can poll Err
 	stop            atomic.Bool
 
+	// pool, unless nil, has the turns that long runs take. Only the running goroutine writes turns and polls.
+	pool    *Pool
+	turns   readTurns
+	polls   int
+	hasTurn atomic.Bool // changed under mu
+
 	mu        sync.Mutex
 	memory    []byte
 	timer     *time.Timer
@@ -35,6 +41,10 @@ func newWatchdog(memory []byte) *watchdog {
 }
 
 func (w *watchdog) Err() error {
+	w.polls++
+	if w.pool != nil && w.polls > w.turns.free && !w.hasTurn.Load() && !w.stop.Load() {
+		w.awaitTurn()
+	}
 	if w.stop.Load() {
 		return context.Canceled
 	}
@@ -49,12 +59,21 @@ func (w *watchdog) start(ctx context.Context, b Budget) {
 	if w.limit > 0 {
 		w.stopwatch.start(b.Elapsed == 0)
 	}
-	wait := watchTick
-	if b.Elapsed > 0 && ctx == context.Background() {
-		wait = b.Elapsed // a sooner timer might wake another thread, for nothing
+	if w.pool != nil {
+		w.turns = w.pool.turnsFor(ctx)
 	}
 	switch {
-	case (w.armed && w.armedFor <= wait) || (w.limit == 0 && ctx == context.Background()):
+	case ctx != context.Background():
+		w.arm(watchTick)
+	case w.limit > 0:
+		w.arm(cmp.Or(b.Elapsed, watchTick)) // a sooner timer might wake another thread, for nothing
+	}
+}
+
+// arm makes sure of a tick within a time.
+func (w *watchdog) arm(wait time.Duration) {
+	switch {
+	case w.armed && w.armedFor <= wait:
 		return
 	case w.timer == nil:
 		w.timer = time.AfterFunc(wait, w.tick)
@@ -77,7 +96,8 @@ func (w *watchdog) extend(limit time.Duration) {
 func (w *watchdog) finish() (stopped bool, limit time.Duration) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.caller = nil
+	w.caller, w.polls = nil, 0
+	w.endTurn()
 	w.stopwatch.stop()
 	return w.stop.Load(), w.limit
 }
@@ -92,6 +112,7 @@ func (w *watchdog) disarm() {
 func (w *watchdog) tick() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	w.endTurn()
 	switch {
 	case w.caller == nil:
 		w.armed = false
