@@ -24,16 +24,6 @@ import (
 	"github.com/strandline/strandline/internal/trust/roster"
 )
 
-// newUnstaffed returns a sequencer whose own task does nothing, so that a test can take its place.
-func newUnstaffed(o Options) *Sequencer {
-	turns := loop.New()
-	turns.Close() // so that it keeps no goroutine
-	o.NewTask = turns.NewTask
-	s := New(o)
-	s.task = turns.NewTask(func() {})
-	return s
-}
-
 // soleLeader leads strands that have no other voter and no network.
 type soleLeader struct {
 	tb       testing.TB

@@ -12,7 +12,7 @@ import (
 // A device asks only every few seconds, and gives up after a few answers that don't say so.
 func TestALeaderIsBusyBetweenTheChunksOfAStagedWrite(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		s := newUnstaffed(Options{})
+		s := New(Options{})
 		defer s.Stop()
 		if err := s.queue.add("ada", &job{submit: new(wire.Submit), tx: new(wire.Transaction)}); err != nil {
 			t.Fatal(err)

@@ -55,7 +55,7 @@ func TestABatchIsAnnouncedOnlyIfItsOwnTermFilledItsPlace(t *testing.T) {
 	now := func() (earliest, latest time.Time) { return time.Now(), time.Now() }
 	for _, term := range []uint64{ownTerm, ownTerm + 1} {
 		r, announced := foundedReplica(t, pool), false
-		s := newUnstaffed(Options{Term: ownTerm, Replica: r, Pool: pool, Now: now, Send: func(ids.Device, link.Lane, *wire.Envelope) { announced = true }})
+		s := New(Options{Term: ownTerm, Replica: r, Pool: pool, Now: now, Send: func(ids.Device, link.Lane, *wire.Envelope) { announced = true }})
 		b, index := &batch{verdicts: map[ids.Device]*wire.Verdicts{{2}: {}}}, r.State().Index+1
 		s.flights.takeOff(b, true)
 		s.flights.proposed(b, index)

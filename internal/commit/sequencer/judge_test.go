@@ -27,7 +27,7 @@ func TestAnErrorThatIsNotTheDisksRefusesOneJob(t *testing.T) {
 			return false, err
 		}
 		defer writer.Close()
-		s := newUnstaffed(Options{Logger: slog.New(slog.DiscardHandler), Send: func(_ ids.Device, _ link.Lane, e *wire.Envelope) {
+		s := New(Options{Logger: slog.New(slog.DiscardHandler), Send: func(_ ids.Device, _ link.Lane, e *wire.Envelope) {
 			refused = e.GetVerdicts().GetVerdicts()[0].GetRefused()
 		}})
 		h := &head{Sequencer: s, writer: writer, memory: &memory{writer: writer}}

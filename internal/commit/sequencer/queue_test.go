@@ -29,7 +29,7 @@ func TestResendsDontFillAMembersLineDuringALongTransaction(t *testing.T) {
 // A device knows that a transaction can't commit only once each copy that it sent has been refused.
 func TestARefusalAnswersTheCopiesThatWereDropped(t *testing.T) {
 	refusals := 0
-	s := newUnstaffed(Options{Intake: new(Intake), Send: func(_ ids.Device, _ link.Lane, e *wire.Envelope) { refusals += len(e.GetVerdicts().GetVerdicts()) }})
+	s := New(Options{Intake: new(Intake), Send: func(_ ids.Device, _ link.Lane, e *wire.Envelope) { refusals += len(e.GetVerdicts().GetVerdicts()) }})
 	for range 3 {
 		if err := s.queue.add("ada", &job{submit: &wire.Submit{Incarnation: 1}, tx: &wire.Transaction{Sequence: 1}}); err != nil {
 			t.Fatal(err)

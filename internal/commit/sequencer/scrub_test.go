@@ -55,7 +55,7 @@ func upgradedHead(t *testing.T, row []byte) (*head, *shortPages) {
 		t.Fatal(err)
 	}
 	t.Cleanup(writer.Close)
-	s := newUnstaffed(Options{Logger: slog.New(slog.DiscardHandler), Room: ampleRoom{}})
+	s := New(Options{Logger: slog.New(slog.DiscardHandler), Room: ampleRoom{}})
 	h := &head{roster: new(roster.Roster), Sequencer: s, writer: writer, open: newBatch(time.Now(), time.Now())}
 	if h.memory, err = openMemory(writer, nil); err != nil {
 		t.Fatal(err)

@@ -44,7 +44,7 @@ type Options struct {
 	Pool    *engine.Pool
 	Cores   *Cores
 	Intake  *Intake
-	// NewTask makes a task of the node's loop.
+	// NewTask makes a task of the node's loop. If it is nil no task does anything, so that a test can take their place.
 	NewTask func(run func()) *loop.Task
 	// Propose appends to the log. After it has failed once it always fails.
 	Propose func(data []byte) (index uint64, err error)
@@ -106,7 +106,7 @@ type Sequencer struct {
 	mu      sync.Mutex
 	queue   queue
 	rounds  contention.Rounds[*chain]
-	active  bool      // the task has been kicked since the strand was last idle
+	running bool      // the task has been kicked since the strand was last idle
 	working time.Time // when the present job began
 	// releasedAt is when a job that was held for a trial or a chunk last went on.
 	releasedAt time.Time
@@ -120,6 +120,11 @@ type Sequencer struct {
 
 // New returns a sequencer for a replica that has applied its whole log.
 func New(o Options) *Sequencer {
+	if o.NewTask == nil {
+		own := loop.New()
+		own.Close() // so that it keeps no goroutine
+		o.NewTask = func(func()) *loop.Task { return own.NewTask(func() {}) }
+	}
 	s := &Sequencer{Options: o, nonce: ids.Nonce(), born: time.Now(), countdown: o.Countdown, queue: newQueue(), held: map[jobID]struct{}{}}
 	s.queue.meter.latest = o.Strain
 	s.task = o.NewTask(s.step)
@@ -192,7 +197,7 @@ func (s *Sequencer) Flying() bool { return s.flights.count() > 0 }
 func (s *Sequencer) Warm() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.ctx.Err() == nil && !s.active {
+	if s.ctx.Err() == nil && !s.running {
 		s.warming.Store(true)
 		s.start()
 	}
@@ -200,7 +205,7 @@ func (s *Sequencer) Warm() {
 
 // start has the task run. The caller holds the lock.
 func (s *Sequencer) start() {
-	s.active = true
+	s.running = true
 	s.task.Kick()
 }
 

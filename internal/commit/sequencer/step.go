@@ -155,6 +155,6 @@ func (h *head) loadSchema() error {
 func (s *Sequencer) retire() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.active = !s.queue.empty() || !s.rounds.Empty() || s.flights.count() > 0
-	return !s.active
+	s.running = !s.queue.empty() || !s.rounds.Empty() || s.flights.count() > 0
+	return !s.running
 }

@@ -155,6 +155,7 @@ func Open(c Config) (*Node, error) {
 		},
 		Shared: voting.Shared{Cores: cmp.Or(c.Cores, new(sequencer.Cores)), Memory: c.Memory}, CopiesDir: cmp.Or(c.CopiesDir, c.Dir), Relays: c.Relays, Serving: localtxn.NewServing(),
 	}
+	n.device.Pool.FitMemory(c.Memory)
 	if c.MayPause {
 		n.device.Uptime = uptime.Now
 	}
