@@ -64,18 +64,20 @@ func TestWritesLeaveTheVotersTheDiskToCommitADeletion(t *testing.T) {
 	}
 }
 
-// loggedDisk is a disk of 256 MB, of which the key-value space has what is left.
+// loggedDisk is a disk of 256 MB, of which the log and its archive have what is left.
 type loggedDisk struct {
 	vfs.FS
 	left *atomic.Int64
 }
 
 func (d loggedDisk) GetDiskUsage(dir string) (vfs.DiskUsage, error) {
-	free, kv := d.left.Load(), d.PathJoin(dir, "kv")
-	names, _ := d.List(kv) // it may not be there yet
-	for _, name := range names {
-		if info, err := d.Stat(d.PathJoin(kv, name)); err == nil && strings.HasSuffix(name, ".sst") {
-			free -= info.Size()
+	free := d.left.Load()
+	for folder, suffix := range map[string]string{"kv": ".sst", "log": ".seg"} {
+		names, _ := d.List(d.PathJoin(dir, folder)) // it may not be there yet
+		for _, name := range names {
+			if info, err := d.Stat(d.PathJoin(dir, folder, name)); err == nil && strings.HasSuffix(name, suffix) {
+				free -= info.Size()
+			}
 		}
 	}
 	return vfs.DiskUsage{TotalBytes: 256 * megabyte, AvailBytes: uint64(max(free, 0))}, nil

@@ -71,13 +71,13 @@ func TestANewLeaderThatCannotReadItsLogForAWhileStillFindsResults(t *testing.T) 
 		request := strand.Request{Program: leader.program(increment + " RETURNING n"), Key: wire.AutomaticKey + "k"}
 		first, err := leader.strand().Submit(c.Context(), request)
 		c.must(err)
-		for range 8 { // so that the entry is in a block that no start reads
+		for range 8 { // so that the entry is not the last
 			leader.mustExec(increment + " RETURNING randomblob(10000)")
 		}
 		var failing atomic.Bool
 		var failures atomic.Int32
 		leader.inject(func(op errorfs.Op) error {
-			if op.Kind == errorfs.OpFileReadAt && failing.Load() && strings.HasSuffix(op.Path, ".sst") {
+			if op.Kind == errorfs.OpFileReadAt && failing.Load() && strings.HasSuffix(op.Path, ".seg") {
 				failures.Add(1)
 				return syscall.EIO
 			}

@@ -1,17 +1,13 @@
 package store
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-
-	"github.com/strandline/strandline/internal/basics/task"
 )
 
 // ownPrefix starts the store's own keys, and no caller's.
@@ -104,10 +100,16 @@ func (b *Batch) record(own bool, err error) {
 }
 
 // Commit applies the batch, and with sync waits until it is durable. Batches become durable in the order of their
-// commits. While the disk refuses writes, Commit may wait: see [Store.Full], [Store.Stalled] and [Store.StopWaiting].
+// commits, and one with sync only after all that was added to any [Log] before it.
+// While the disk refuses writes, Commit may wait: see [Store.Full], [Store.Stalled] and [Store.StopWaiting].
 func (b *Batch) Commit(sync bool) error {
 	if b.err != nil {
 		return b.err
+	}
+	if sync {
+		if err := b.kv.nodeLog.sync(); err != nil {
+			return err
+		}
 	}
 	if !b.changes.Empty() {
 		if err := b.kv.writing(func(db *pebble.DB) error { return db.Apply(&b.changes, pebble.NoSync) }); err != nil {
@@ -116,77 +118,88 @@ func (b *Batch) Commit(sync bool) error {
 		b.kv.syncs.committed.Add(1)
 	}
 	if sync {
-		return b.kv.Sync()
+		return b.kv.SyncRecords()
 	}
 	return nil
 }
 
-// Sync makes everything committed so far durable. Concurrent calls share one fsync, and with nothing new it is free.
+// Sync makes everything committed or added so far durable. Concurrent calls share their fsyncs, and with nothing new it is free.
 func (kv *keyValues) Sync() error {
+	mark := LogMark(kv.nodeLog.added.Load())
+	kv.FlushLog()
+	if err := kv.SyncRecords(); err != nil {
+		return err
+	}
+	return kv.nodeLog.await(mark)
+}
+
+// SyncRecords is Sync for batches alone. It saves how far the log has come, by which a start can tell that some is missing.
+func (kv *keyValues) SyncRecords() error {
 	return kv.syncs.await(func(commits uint64) error {
 		return kv.writing(func(db *pebble.DB) error {
-			if err := errors.Join(db.Set(pulseKey, binary.AppendUvarint(nil, commits), pebble.Sync), kv.fs.err()); err != nil {
+			progress := Progress{commits, LogMark(kv.nodeLog.durable.Load())}
+			if err := errors.Join(db.Set(pulseKey, progress.encode(), pebble.Sync), kv.fs.err()); err != nil {
 				return err
 			}
 			kv.seal.pulse.commitsSynced(commits)
-			if after := kv.syncs.after.Load(); after != nil {
-				return (*after)(commits)
-			}
-			return nil
+			return kv.afterSync(Progress{Batches: commits})
 		})
 	})
 }
 
-// Synced counts the batches that have ever been made durable. The disk holds the count.
-func (kv *keyValues) Synced() uint64 {
-	kv.syncs.mu.Lock()
-	defer kv.syncs.mu.Unlock()
-	return kv.syncs.durable
+// Progress is how much a folder has ever made durable. Batches and the log are synced apart, so neither count can make
+// up for the other: a disk has all of it only if it has both.
+type Progress struct {
+	Batches uint64
+	Log     LogMark
 }
 
-// AfterSync has each later sync call fn with that count, before any caller hears that the sync is over.
-func (kv *keyValues) AfterSync(fn func(synced uint64) error) { kv.syncs.after.Store(&fn) }
+// Covers reports whether p has all that another has.
+func (p Progress) Covers(other Progress) bool {
+	return p.Batches >= other.Batches && p.Log >= other.Log
+}
 
-// SyncWithin is Sync for a caller that can wait a while, in the hope that someone else's sync will do.
-// On a slow disk it waits less, since the sync itself takes part of that time.
-func (kv *keyValues) SyncWithin(d time.Duration) error {
-	if d -= time.Duration(kv.syncs.took.Load()); d > 0 && kv.syncs.join(d) {
-		return nil
+// With returns what p and another have between them.
+func (p Progress) With(other Progress) Progress {
+	return Progress{max(p.Batches, other.Batches), max(p.Log, other.Log)}
+}
+
+// sum rises with either count.
+func (p Progress) sum() uint64 { return p.Batches + uint64(p.Log) }
+
+func (p Progress) encode() []byte { return appendNumbers(nil, p.Batches, uint64(p.Log)) }
+
+func decodeProgress(b []byte) Progress {
+	in := numbers{rest: b}
+	return Progress{in.next(), LogMark(in.next())}
+}
+
+// Synced returns how much has been made durable. The disk holds the counts.
+func (kv *keyValues) Synced() Progress {
+	kv.syncs.mu.Lock()
+	defer kv.syncs.mu.Unlock()
+	return Progress{kv.syncs.durable, LogMark(kv.nodeLog.durable.Load())}
+}
+
+// AfterSync has each later sync call fn with the count that it has raised, and zero for the other, before any caller hears
+// that the sync is over. Calls may overlap.
+func (kv *keyValues) AfterSync(fn func(Progress) error) { kv.after.Store(&fn) }
+
+func (kv *keyValues) afterSync(p Progress) error {
+	if after := kv.after.Load(); after != nil {
+		return (*after)(p)
 	}
-	return kv.Sync()
+	return nil
 }
 
 // syncGroup lets one caller at a time sync on behalf of all who are waiting.
 type syncGroup struct {
 	committed atomic.Uint64
-	took      atomic.Int64 // how long the last sync did
-	after     atomic.Pointer[func(synced uint64) error]
 
 	mu       sync.Mutex
 	finished sync.Cond
 	durable  uint64
 	syncing  bool
-	advanced task.Signal // of durable
-}
-
-// join reports whether every commit counted so far has become durable within d. It starts no sync.
-func (g *syncGroup) join(d time.Duration) bool {
-	target, patience := g.committed.Load(), time.NewTimer(d)
-	defer patience.Stop()
-	for {
-		advanced := g.advanced.Next()
-		g.mu.Lock()
-		durable := g.durable
-		g.mu.Unlock()
-		if durable >= target {
-			return true
-		}
-		select {
-		case <-advanced:
-		case <-patience.C:
-			return false
-		}
-	}
 }
 
 // await returns once a call of sync has covered every commit counted so far.
@@ -202,13 +215,11 @@ func (g *syncGroup) await(sync func(commits uint64) error) error {
 	}
 	g.syncing = true
 	g.mu.Unlock()
-	commits, began := g.committed.Load(), time.Now()
+	commits := g.committed.Load()
 	err := sync(commits)
-	g.took.Store(int64(time.Since(began)))
 	g.mu.Lock()
 	if g.syncing = false; err == nil {
 		g.durable = commits
-		g.advanced.Broadcast()
 	}
 	g.finished.Broadcast()
 	return err

@@ -12,7 +12,7 @@ func TestRaisingTheFormatDoesNotPassForACopy(t *testing.T) {
 		dir := filepath.Join(t.TempDir(), "data")
 		old := open(t, dir, Options{})
 		ok(t, old.folder.write(sealFile, sealText(firstFormatLine+"random\n")))
-		ok(t, old.seal.renew(old.db))
+		ok(t, old.seal.renew(old.db, old.Synced()))
 		ok(t, old.Close())
 		if crashes { // between the seal and the record of it
 			runIn(t, dir, "true") // which lets the file system's clock move on

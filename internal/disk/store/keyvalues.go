@@ -16,13 +16,16 @@ import (
 // keyValues is the life of the Pebble database: opened, read-only for as long as the disk is full, and closed.
 type keyValues struct {
 	*health
-	fs      *patientFS
-	sectors *sectorFS
-	seal    seal
-	syncs   syncGroup
-	flagged atomic.Bool // damaged is closed, or about to be
-	damaged chan struct{}
-	rebuilt bool
+	fs       *patientFS
+	sectors  *sectorFS
+	seal     seal
+	syncs    syncGroup
+	after    atomic.Pointer[func(Progress) error]
+	nodeLog  *nodeLog
+	flagged  atomic.Bool // damageFlag has been written
+	reported atomic.Bool // damaged is closed, or about to be
+	damaged  chan struct{}
+	rebuilt  bool
 	// attending counts the work that Attend has started, and that has not ended.
 	attending atomic.Int32
 
@@ -38,6 +41,7 @@ func openKeyValues(f folder, device ids.Device, o Options) (*keyValues, error) {
 	kv := &keyValues{health: newHealth(f, o.Logger), seal: seal{folder: f, device: device}, damaged: make(chan struct{})}
 	kv.sectors = &sectorFS{FS: f.fs, probes: f}
 	kv.fs = &patientFS{FS: kv.sectors, health: kv.health, vouch: kv.seal.pulse.manifestSynced}
+	kv.nodeLog = newNodeLog(kv)
 	kv.unused.L, kv.syncs.finished.L = &kv.mu, &kv.syncs.mu
 	if err := checkFormat(f); err != nil {
 		return nil, err
@@ -59,7 +63,12 @@ func openKeyValues(f folder, device ids.Device, o Options) (*keyValues, error) {
 			err = kv.open()
 		}
 	}
-	return kv, err
+	if err != nil {
+		return nil, err
+	}
+	kv.nodeLog.syncer.Go(kv.nodeLog.run)
+	kv.nodeLog.retireSoon()
+	return kv, nil
 }
 
 // open checks Pebble while it is read-only, because opening it for writing deletes whatever a damaged manifest
@@ -75,13 +84,16 @@ func (kv *keyValues) open() error {
 		} else if last.commits > 0 {
 			return fmt.Errorf("%w: the key-value space is missing", ErrDamaged)
 		}
+		if err := kv.folder.remove(logFolder); err != nil { // it would continue an archive that has gone
+			return err
+		}
 		return kv.openAs(false)
 	} else if err != nil {
 		return err
 	}
 	if err = kv.note(kv.writable()); errors.Is(err, ErrFull) && kv.db != nil {
 		kv.log.Warn("the disk is full; writes will wait for space")
-		if err := kv.syncLogs(); err != nil { // reads must go on even so
+		if err := errors.Join(kv.syncLogs(), kv.nodeLog.syncFound()); err != nil { // reads must go on even so
 			kv.log.Warn("the last writes before the restart may not survive a power cut", "error", err)
 		}
 		return nil
@@ -141,13 +153,30 @@ func (kv *keyValues) openAs(readOnly bool) error {
 		err = kv.check(db)
 	}
 	if err == nil && !readOnly {
-		err = cmp.Or(kv.seal.arm(db, kv.syncs.committed.Load()), kv.fs.err())
+		err = cmp.Or(kv.arm(db), kv.fs.err())
 	}
 	if err != nil {
 		return errors.Join(err, db.Close())
 	}
 	kv.db, kv.readOnly = db, readOnly
 	return nil
+}
+
+// arm precedes every other write.
+func (kv *keyValues) arm(db *pebble.DB) error {
+	if err := kv.nodeLog.prepare(); err != nil {
+		return fmt.Errorf("prepare the log: %w", err)
+	}
+	if kv.seal.lostLog && !kv.seal.intact {
+		// The disk id goes first, since salvaging erases the evidence against it.
+		if err := errors.Join(forgetIDs(db), kv.fs.err()); err != nil {
+			return err
+		}
+		if err := kv.nodeLog.salvage(db); err != nil {
+			return fmt.Errorf("salvage the log: %w", err)
+		}
+	}
+	return kv.seal.arm(db, kv.Synced())
 }
 
 func (kv *keyValues) check(db *pebble.DB) error {
@@ -158,7 +187,12 @@ func (kv *keyValues) check(db *pebble.DB) error {
 	if err != nil {
 		return err
 	}
-	commits, broken, err := kv.seal.check(db)
+	loss, err := kv.nodeLog.replay(db)
+	if err != nil {
+		return fmt.Errorf("read the log: %w", err)
+	}
+	logEnd, _ := kv.Durable()
+	commits, broken, err := kv.seal.check(db, logEnd, loss)
 	if broken != "" && sealed {
 		kv.log.Warn("the data folder has a new identity, and will not vote until the other storage devices have confirmed it", "reason", broken)
 	}
@@ -212,6 +246,10 @@ func (kv *keyValues) writing(use func(*pebble.DB) error) error {
 		return err
 	}
 	return cmp.Or(kv.reading(use), kv.fs.err())
+}
+
+func (kv *keyValues) awaitWritable() error {
+	return kv.writing(func(*pebble.DB) error { return nil })
 }
 
 // writable fails if writes should wait. It reopens a read-only database for writing once there is room.

@@ -42,8 +42,8 @@ func (s *Store) PageFileBytes(strand ids.Strand) int64 {
 // leastShrink is the least disk that is worth a compaction.
 const leastShrink = 2 << 20
 
-// Shrink frees the disk that the deleted keys in [from, to) still take. Pebble does so by itself only as more is written.
-func (kv *keyValues) Shrink(from, to []byte) error {
+// shrink frees the disk that the deleted keys in [from, to) still take. Pebble does so by itself only as more is written.
+func (kv *keyValues) shrink(from, to []byte) error {
 	if kv.Exhausted() { // a compaction writes before it deletes
 		return ErrFull
 	}

@@ -100,18 +100,26 @@ func verify(db *pebble.DB) error {
 
 func (kv *keyValues) flagDamage(cause error) {
 	if kv.flagged.CompareAndSwap(false, true) {
-		kv.log.Error("the key-value space is damaged; once reopened, the node will recover from its peers",
-			"error", errors.Join(cause, kv.folder.write(damageFlag, nil)))
+		kv.reportDamage("the key-value space", errors.Join(cause, kv.folder.write(damageFlag, nil)))
+	}
+}
+
+func (kv *keyValues) reportDamage(what string, cause error) {
+	if kv.reported.CompareAndSwap(false, true) {
+		kv.log.Error(what+" is damaged; once reopened, the node will recover from its peers", "error", cause)
 		close(kv.damaged)
 	}
 }
 
-// Damaged is closed when the key-value space is found damaged while open. Closing and opening the store rebuilds it.
+// Damaged is closed when the key-value space or the log is found damaged while open. Closing and opening the store mends it.
 func (kv *keyValues) Damaged() <-chan struct{} { return kv.damaged }
 
 // rebuild replaces a damaged key-value space. The flag makes the next start finish the job after a crash.
 func (kv *keyValues) rebuild(o Options) error {
 	if err := kv.setAside(); err != nil {
+		return err
+	}
+	if err := kv.setLogAside(); err != nil {
 		return err
 	}
 	var saved *pebble.Batch
@@ -141,6 +149,7 @@ func (kv *keyValues) rebuild(o Options) error {
 	}
 	kv.rebuilt, kv.damaged = true, make(chan struct{})
 	kv.flagged.Store(false)
+	kv.reported.Store(false)
 	return kv.folder.remove(damageFlag)
 }
 
@@ -162,6 +171,18 @@ func (kv *keyValues) setAside() error {
 		return err
 	}
 	return kv.folder.rename(pebbleFolder, damagedFolder)
+}
+
+// setLogAside keeps the node's log with the archive that it continues.
+func (kv *keyValues) setLogAside() error {
+	if there, err := kv.folder.has(logFolder); !there {
+		return err
+	}
+	aside := kv.folder.sub(damagedFolder)
+	if err := errors.Join(aside.make(), aside.remove(logFolder)); err != nil {
+		return err
+	}
+	return kv.folder.rename(logFolder, kv.folder.fs.PathJoin(damagedFolder, logFolder))
 }
 
 // pebbleLogger routes Pebble's messages to slog.

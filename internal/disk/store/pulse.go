@@ -14,10 +14,11 @@ import (
 	"github.com/zeebo/xxh3"
 )
 
-// beat is what the pulse file says has been made durable. The key-value space may be ahead of it, but never behind.
+// beat is what the pulse file says has been made durable. The key-value space and the log may be ahead of it, but never behind.
 type beat struct {
 	commits  uint64
 	manifest manifestPrefix
+	logged   LogMark
 }
 
 // manifestPrefix describes the start of one of Pebble's manifests.
@@ -27,15 +28,19 @@ type manifestPrefix struct {
 	hash uint64
 }
 
-const beatFormat = "%d commits, %q %d %x"
+const beatFormat = "%d commits, %q %d %x, %d logged"
 
-// encode gives every beat the same length, so that one can overwrite another. It follows beatFormat.
+// encode gives every beat the same length, so that one can overwrite another. It follows beatFormat,
+// but leaves out a log that is empty.
 func (b beat) encode() []byte {
 	const textWidth = 110
 	text := append(strconv.AppendUint(make([]byte, 0, textWidth+18), b.commits, 10), " commits, "...)
 	text = append(strconv.AppendQuote(text, b.manifest.name), ' ')
 	text = append(strconv.AppendInt(text, b.manifest.size, 10), ' ')
 	text = strconv.AppendUint(text, b.manifest.hash, 16)
+	if b.logged > 0 {
+		text = append(strconv.AppendUint(append(text, ", "...), uint64(b.logged), 10), " logged"...)
+	}
 	var sum [8]byte
 	binary.BigEndian.PutUint64(sum[:], xxh3.Hash(text))
 	for len(text) < textWidth {
@@ -47,7 +52,7 @@ func (b beat) encode() []byte {
 // readPulse returns the zero beat if the file is missing or torn.
 func readPulse(f folder) (b beat, err error) {
 	text, err := f.read(pulseFile)
-	_, _ = fmt.Sscanf(string(text), beatFormat, &b.commits, &b.manifest.name, &b.manifest.size, &b.manifest.hash)
+	_, _ = fmt.Sscanf(string(text), beatFormat, &b.commits, &b.manifest.name, &b.manifest.size, &b.manifest.hash, &b.logged)
 	if string(b.encode()) != string(text) {
 		return beat{}, err
 	}
@@ -78,15 +83,17 @@ type pulse struct {
 	last beat
 }
 
-func (p *pulse) open(f folder, commits uint64) error {
+func (p *pulse) open(f folder, held Progress) error {
 	file, err := f.fs.OpenReadWrite(f.path(pulseFile), vfs.WriteCategoryUnspecified)
 	if err == nil {
-		p.update(func() { p.file, p.last.commits = file, commits })
+		p.update(func() { p.file, p.last.commits, p.last.logged = file, held.Batches, held.Log })
 	}
 	return err
 }
 
 func (p *pulse) commitsSynced(commits uint64) { p.update(func() { p.last.commits = commits }) }
+
+func (p *pulse) logSynced(end LogMark) { p.update(func() { p.last.logged = end }) }
 
 func (p *pulse) manifestSynced(m manifestPrefix) { p.update(func() { p.last.manifest = m }) }
 

@@ -13,7 +13,9 @@ var (
 // Records returns the key-value space, for code that also runs where there is no Store.
 func (s *Store) Records() kv.Disk { return records{s} }
 
-// records lets the Store's own NewBatch return its own type, with which the log's batches cost fewer allocations.
+// records lets the Store's own NewBatch return its own type, and leaves the log out of a Sync.
 type records struct{ *Store }
+
+func (r records) Sync() error { return r.SyncRecords() }
 
 func (r records) NewBatch() kv.Batch { return r.Store.NewBatch() }

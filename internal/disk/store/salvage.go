@@ -143,6 +143,8 @@ type salvagedFile struct {
 	info  vfs.FileInfo
 	err   error
 	isLog bool
+	// scratched says that a bad sector has been read as zeros.
+	scratched bool
 }
 
 func (f *salvagedFile) ReadAt(b []byte, offset int64) (int, error) {
@@ -163,6 +165,7 @@ func (f *salvagedFile) readAround(b []byte, offset int64) (n int, err error) {
 		var read int
 		if read, err = f.File.ReadAt(part, at); errors.Is(err, errBadSector) {
 			read, err = len(part), nil
+			f.scratched = true
 			clear(part)
 		} else if MayPass(err) {
 			f.err = err

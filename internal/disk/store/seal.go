@@ -27,7 +27,7 @@ const (
 
 var (
 	sealKey  = []byte("!seal")  // the disk id, then the fingerprint
-	pulseKey = []byte("!pulse") // the number of batches ever committed, as of the last sync
+	pulseKey = []byte("!pulse") // the Progress as of the last sync of batches
 )
 
 // fileIdentity is what a file system knows of a file and a copy can't reproduce. It is zero where that is nothing.
@@ -49,13 +49,16 @@ type seal struct {
 	intact bool // id and the present fingerprint are on disk
 	pulse  pulse
 	past   past
+	// lostLog says that this start found the log short of what it had synced.
+	lostLog bool
 	// copiedFrom is the id that the folder had until this start found it copied.
 	copiedFrom uint64
 	lastStop   lastStop
 }
 
 // check sets the disk id, and returns the count of commits. If the id is new, it says why.
-func (s *seal) check(db *pebble.DB) (commits uint64, broken string, err error) {
+// It is told where the log ends, and of any loss that reading it has shown.
+func (s *seal) check(db *pebble.DB, logEnd LogMark, logLoss string) (commits uint64, broken string, err error) {
 	record, err1 := get(db, sealKey)
 	count, err2 := get(db, pulseKey)
 	history, err3 := get(db, pastKey)
@@ -65,7 +68,12 @@ func (s *seal) check(db *pebble.DB) (commits uint64, broken string, err error) {
 	if err := errors.Join(err1, err2, err3, err4, err5, err6); err != nil {
 		return 0, "", err
 	}
-	commits, _ = binary.Uvarint(count)
+	saved := decodeProgress(count)
+	commits = saved.Batches
+	if logLoss == "" && logEnd < max(saved.Log, last.logged) {
+		logLoss = "the end of its log is damaged or missing"
+	}
+	s.lostLog = logLoss != ""
 	var missing error
 	if last.commits > commits {
 		missing = fmt.Errorf("%w: writes that were synced are missing", ErrDamaged)
@@ -75,8 +83,10 @@ func (s *seal) check(db *pebble.DB) (commits uint64, broken string, err error) {
 	switch changed := len(record) >= 8 && !bytes.Equal(record[8:], found.fingerprint); {
 	case changed && missing != nil:
 		broken = "it was restored in part, or copied while in use"
+	case s.lostLog && missing == nil:
+		broken = logLoss
 	case changed:
-		if broken = s.explain(record, decodePast(history), found, commits); broken == "" {
+		if broken = s.explain(record, decodePast(history), found, Progress{commits, logEnd}); broken == "" {
 			return commits, "", nil
 		}
 	case missing != nil:
@@ -92,11 +102,11 @@ func (s *seal) check(db *pebble.DB) (commits uint64, broken string, err error) {
 }
 
 // explain says why a folder with all its synced writes, but a changed seal, loses its former id. It returns "" if it keeps it.
-func (s *seal) explain(record []byte, history past, found sealFiles, commits uint64) (broken string) {
+func (s *seal) explain(record []byte, history past, found sealFiles, held Progress) (broken string) {
 	former, change := binary.LittleEndian.Uint64(record), Copied
 	// The first release didn't record which files they were, except as part of the fingerprint.
 	if found.files != 0 && found.files == history.files || history.files == 0 && bytes.Equal(record[8:], found.untouched) {
-		change = s.lastStop.judge(former, commits)
+		change = s.lastStop.judge(former, held)
 	}
 	switch s.past = history; change {
 	case Unchanged:
@@ -145,18 +155,18 @@ func (s *seal) inspect() (found sealFiles, err error) {
 }
 
 // arm records a new disk id if there is one, and opens the pulse. It must precede every other write.
-func (s *seal) arm(db *pebble.DB, commits uint64) error {
+func (s *seal) arm(db *pebble.DB, held Progress) error {
 	if err := settleKey(s.folder); err != nil {
 		return fmt.Errorf("sync the folder: %w", err)
 	}
 	if !s.intact || s.past.files == 0 {
-		if err := s.renew(db); err != nil {
+		if err := s.renew(db, held); err != nil {
 			return fmt.Errorf("seal the folder: %w", err)
 		}
 	}
 	raised, err := raiseFormat(s.folder)
 	if raised && err == nil {
-		err = s.renew(db)
+		err = s.renew(db, held)
 	}
 	if err != nil {
 		return fmt.Errorf("raise the folder's format: %w", err)
@@ -164,11 +174,11 @@ func (s *seal) arm(db *pebble.DB, commits uint64) error {
 	if err := s.folder.remove(stoppedFile); err != nil {
 		return err
 	}
-	return s.pulse.open(s.folder, commits)
+	return s.pulse.open(s.folder, held)
 }
 
 // renew replaces a broken seal first, so that a crash part-way leaves it broken rather than the evidence erased.
-func (s *seal) renew(db *pebble.DB) error {
+func (s *seal) renew(db *pebble.DB, held Progress) error {
 	if !s.intact {
 		if err := settleFiles(s.folder); err != nil { // while the next start would still do it again
 			return err
@@ -189,12 +199,16 @@ func (s *seal) renew(db *pebble.DB) error {
 	err = errors.Join(
 		batch.Set(sealKey, append(binary.LittleEndian.AppendUint64(nil, s.id), found.fingerprint...), nil),
 		batch.Set(pastKey, past{found.files, s.past.former}.encode(), nil),
+		batch.Set(pulseKey, held.encode(), nil),
 		batch.Commit(pebble.Sync))
 	if err == nil {
 		s.intact, s.past.files = true, found.files
 	}
 	return err
 }
+
+// forgetIDs has every later check give a new disk id that descends from none, until the seal is renewed.
+func forgetIDs(db *pebble.DB) error { return db.Delete(sealKey, pebble.Sync) }
 
 // destroy makes the next check give a new disk id.
 func (s *seal) destroy() error {

@@ -22,7 +22,7 @@ func settleKey(f folder) error {
 
 // settleFiles makes every file of a data folder durable.
 func settleFiles(data folder) error {
-	for _, f := range []folder{data.sub(pagesFolder), data.sub(pebbleFolder), data} {
+	for _, f := range []folder{data.sub(pagesFolder), data.sub(pebbleFolder), data.sub(logFolder), data} {
 		names, err := f.list()
 		if err != nil {
 			return err

@@ -16,7 +16,8 @@ const stoppedFile = "stopped"
 
 // stopNote is what stoppedFile says.
 type stopNote struct {
-	Disk, Commits, Inode uint64
+	// Progress is the sum of the counts. Nothing is under way at a stop, so an older state has less of one and no more of the other.
+	Disk, Progress, Inode uint64
 	// Born is 0 if the file system doesn't say. The inode alone proves nothing, since those are used again.
 	Born int64
 }
@@ -29,7 +30,7 @@ type lastStop struct {
 
 // noteStop is called once the key-value space has been closed.
 func (s *seal) noteStop() error {
-	f, disk, commits := s.folder, s.id, s.pulse.last.commits
+	f, disk, held := s.folder, s.id, Progress{s.pulse.last.commits, s.pulse.last.logged}
 	if !s.intact {
 		return nil // the disk has been full since the start, and doesn't hold the id
 	}
@@ -44,7 +45,7 @@ func (s *seal) noteStop() error {
 	if err != nil {
 		return err
 	}
-	text, _ := binary.Append(nil, binary.LittleEndian, stopNote{disk, commits, identity.Inode, identity.Born}) // its size is fixed
+	text, _ := binary.Append(nil, binary.LittleEndian, stopNote{disk, held.sum(), identity.Inode, identity.Born}) // its size is fixed
 	_, err = file.WriteAt(text, 0)
 	return errors.Join(err, file.Sync(), file.Close())
 }
@@ -59,12 +60,12 @@ func readLastStop(f folder) (last lastStop, err error) {
 	return last, err
 }
 
-// judge says what has happened to a folder whose seal has been touched, given the disk id and the commits that it holds.
-func (l lastStop) judge(disk, commits uint64) Change {
+// judge says what has happened to a folder whose seal has been touched, given the disk id and what it holds.
+func (l lastStop) judge(disk uint64, held Progress) Change {
 	switch {
 	case l.said.Born == 0 || l.file.Born == 0:
 		return Touched
-	case l.said == stopNote{disk, min(commits, l.said.Commits), l.file.Inode, l.file.Born}:
+	case l.said == stopNote{disk, min(held.sum(), l.said.Progress), l.file.Inode, l.file.Born}:
 		return Unchanged
 	default:
 		return Replaced

@@ -1,5 +1,5 @@
-// Package store is a device's data folder: its key, a key-value space in Pebble that all strands share, and each
-// strand's versioned pages in a file of its own. docs/formats/store.md describes the files.
+// Package store is a device's data folder: its key, a log and a key-value space in Pebble that all strands share, and
+// each strand's versioned pages in a file of its own. docs/formats/store.md describes the files.
 package store
 
 import (
@@ -130,6 +130,7 @@ func (s *Store) Close() error {
 	for _, p := range strands {
 		errs = append(errs, p.close())
 	}
+	s.nodeLog.close()
 	err := errors.Join(append(errs, s.close())...)
 	if err == nil {
 		_ = s.seal.noteStop() // without it, the next run is only more careful

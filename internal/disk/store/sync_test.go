@@ -23,21 +23,21 @@ func TestAPatientSyncSharesAnothersOrMakesItsOwn(t *testing.T) {
 			return nil
 		}))})
 		for key, shared := range map[string]bool{"shared": true, "alone": false} {
+			l := logOf(t, s, 1)
+			ok(t, s.nodeLog.await(flushed(s, addTo(l, 10)))) // which makes the file
 			syncs.Store(0)
-			batch := s.NewBatch()
-			batch.Set([]byte(key), []byte("kept"))
-			ok(t, batch.Commit(false))
+			addTo(l, 10)
 			var other sync.WaitGroup
 			began, want := time.Now(), time.Second
 			if shared {
 				want = time.Millisecond
-				other.Go(func() { time.Sleep(want); ok(t, put(s, "other", "x")) })
+				other.Go(func() { time.Sleep(want); flushed(s, addTo(logOf(t, s, 2), 10)) })
 			}
-			ok(t, s.SyncWithin(time.Second))
+			ok(t, l.SyncWithin(time.Second))
 			if other.Wait(); time.Since(began) != want || syncs.Load() != 1 {
 				t.Errorf("%s: %d syncs in %v", key, syncs.Load(), time.Since(began))
 			}
-			expect(t, open(t, "data", Options{FS: disk.CrashClone(vfs.CrashCloneCfg{})}), key, "kept")
+			sameLog(t, logOf(t, open(t, "data", Options{FS: disk.CrashClone(vfs.CrashCloneCfg{})}), 1), l)
 		}
 	})
 }

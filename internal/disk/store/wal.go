@@ -5,10 +5,25 @@ import "github.com/cockroachdb/pebble/v2/vfs"
 // A write-ahead log is lengthened by a quarter at a time, within these bounds. The least suits a phone.
 const minWALGrowth, maxWALGrowth = 16 << 10, 256 << 10
 
-var walZeros [maxWALGrowth]byte
+var zeroSector [sectorSize]byte
 
-// walFile keeps zeros ahead of Pebble's writes. A sync that lengthens a file must also write its size and its blocks'
-// addresses, which takes twice as long. Pebble reads zeros as it does the old contents of a log that it has reused.
+// padWithZeros lengthens a log whose writes have reached its end, and returns its new size. A sync that lengthens a file
+// must also write its size and its blocks' addresses, which takes twice as long.
+//
+// It writes one sector at a time. The kernel caches a larger write as one piece, and counts all of that as written
+// whenever a byte of it changes.
+func padWithZeros(file vfs.File, size int64) int64 {
+	for goal := size + min(max(size/4, minWALGrowth), maxWALGrowth); size < goal; {
+		n, err := file.WriteAt(zeroSector[size%sectorSize:], size)
+		size += int64(n)
+		if err != nil {
+			break // without them, syncs are only slower
+		}
+	}
+	return size
+}
+
+// walFile keeps zeros ahead of Pebble's writes. Pebble reads them as it does the old contents of a log that it has reused.
 type walFile struct {
 	*logFile
 	opened vfs.FileInfo
@@ -20,8 +35,7 @@ func (f *walFile) Stat() (vfs.FileInfo, error) { return f.opened, nil }
 
 func (f *walFile) SyncData() error {
 	if end := f.synced + int64(len(f.unsynced)); end > f.size && f.fs.err() == nil {
-		n, _ := f.WriteAt(walZeros[:min(max(end/4, minWALGrowth), maxWALGrowth)], end) // without them, syncs are only slower
-		f.size = end + int64(n)
+		f.size = padWithZeros(f.File, end)
 	}
 	return f.logFile.SyncData()
 }

@@ -114,9 +114,12 @@ func TestWakingLeaderServesNoOldRead(t *testing.T) {
 // Damaged files lost acknowledged writes, and spread: jepsen.io/blog/2025-12-08-nats-2.12.1.
 func TestDamagedVoterElectsNoLaggard(t *testing.T) {
 	for name, harm := range map[string]func(*stage, *machine) error{
-		"flipped":   func(s *stage, m *machine) error { return s.damageAll(m, ".log", "flip") },
-		"shortened": func(s *stage, m *machine) error { return s.damageAll(m, ".log", "shorten") },
-		"deleted":   func(s *stage, m *machine) error { return s.damageAll(m, ".log", "delete") },
+		"flipped":           func(s *stage, m *machine) error { return s.damageAll(m, ".seg", "flip") },
+		"shortened":         func(s *stage, m *machine) error { return s.damageAll(m, ".seg", "shorten") },
+		"deleted":           func(s *stage, m *machine) error { return s.damageAll(m, ".seg", "delete") },
+		"records flipped":   func(s *stage, m *machine) error { return s.damageAll(m, ".log", "flip") },
+		"records shortened": func(s *stage, m *machine) error { return s.damageAll(m, ".log", "shorten") },
+		"records deleted":   func(s *stage, m *machine) error { return s.damageAll(m, ".log", "delete") },
 		// Old and empty disks made a voter panic: github.com/etcd-io/etcd/issues/13509.
 		"restored": func(_ *stage, m *machine) error { return restore(m) },
 		"emptied":  func(_ *stage, m *machine) error { return empty(m) },
@@ -158,7 +161,7 @@ func (s *stage) loseLastCopy(victim *machine, harm func() error) {
 	s.awaitWhole(s.ctx, victim)
 }
 
-// damageAll harms one kind of file: ".log" has the newest entries, and ".sst" older ones.
+// damageAll harms one kind of file: ".seg" has the newest entries, ".log" the newest records, and ".sst" older ones of both.
 func (s *stage) damageAll(m *machine, suffix, way string) error {
 	files, err := filesIn(m.process.Data)
 	files = slices.DeleteFunc(files, func(path string) bool { return !strings.HasSuffix(path, suffix) })

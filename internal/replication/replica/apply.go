@@ -97,7 +97,7 @@ type step struct {
 func (r *Replica) applyStep(entries []*raftpb.Entry, secure func() error) (applied int, err error) {
 	prev, head := r.State(), r.pages.Head()
 	defer head.Release()
-	s := step{Overlay: pages.Overlay{Base: head, Changes: pages.Changes{Count: head.Count()}}, state: *prev}
+	s := step{Overlay: pages.Overlay{Base: Snapshot{prev, head, r}, Changes: pages.Changes{Count: head.Count()}}, state: *prev}
 	reshaped := false
 	for ; applied < len(entries) && !reshaped && !s.borrowed && len(s.Changes.Pages) < maxStepPages; applied++ {
 		var next effect
@@ -105,6 +105,7 @@ func (r *Replica) applyStep(entries []*raftpb.Entry, secure func() error) (appli
 			if err = nil; applied > 0 {
 				break // it is a step of its own
 			}
+			r.Waiting()
 			if r.saveHeavy(&s, next, entries[0]) {
 				return 1, nil
 			}
@@ -308,7 +309,7 @@ type HandOver struct {
 
 // HandOversAfter returns those that the log holds beyond a state of the replica.
 func (r *Replica) HandOversAfter(state *State) (pending []HandOver, err error) {
-	err = r.log.scan(state.Index+1, r.log.State().GetLastIndex()+1, func(e *raftpb.Entry) bool {
+	err = r.log.Scan(state.Index+1, r.log.State().GetLastIndex()+1, func(e *raftpb.Entry) bool {
 		if next := *state; e.GetType() == raftpb.EntryConfChange && changeSeats(&next, e.GetData()) == nil && next.Council() != state.Council() {
 			change := new(raftpb.ConfChange)
 			_ = proto.Unmarshal(e.GetData(), change) // as changeSeats has just done

@@ -79,7 +79,7 @@ func (d *Draft) addBatch(batch *wire.Batch) error {
 // AddStored takes all the entries that the replica's own log has beyond the draft.
 func (d *Draft) AddStored() (err error) {
 	log := d.head.replica.log
-	unreadable := log.scan(d.Index+1, log.State().GetLastIndex()+1, func(e *raftpb.Entry) bool {
+	unreadable := log.Scan(d.Index+1, log.State().GetLastIndex()+1, func(e *raftpb.Entry) bool {
 		err = d.Add(e)
 		return err == nil
 	})

@@ -53,10 +53,10 @@ func TestLogAgreesWithRaftsThroughOverwritesTrimsAndPowerCuts(t *testing.T) {
 			fs = fs.CrashClone(vfs.CrashCloneCfg{})
 			l = logOn(t, fs)
 		case n < 3:
-			l.rest()
+			l.Rest()
 		case n < 6:
 			upTo := within(base, last)
-			must(t, l.trim(upTo, random.Uint64N(2000)))
+			must(t, l.Trim(upTo, random.Uint64N(2000)))
 			if trimmed := l.State().GetBaseIndex(); trimmed > upTo {
 				t.Fatalf("trimmed to %d, past %d", trimmed, upTo)
 			} else if trimmed > base {
@@ -88,7 +88,7 @@ func TestRestartKeepsOnlyEntriesThatFollowFromThePages(t *testing.T) {
 	for term, wantLast := range map[uint64]uint64{1: 9, 2: 5} {
 		l := logOn(t, vfs.NewMem())
 		must(t, l.Append(entriesFrom(1, 1, 9), &raftpb.HardState{Term: new(uint64(3)), Vote: new(uint64(7))}))
-		must(t, l.restartAt(5, term))
+		l.restartAt(5, term)
 		if s := l.State(); s.GetLastIndex() != wantLast || s.GetCommit() != 5 || s.GetTerm() != 3 || s.GetVote() != 7 {
 			t.Errorf("after pages of term %d: %v", term, s)
 		}

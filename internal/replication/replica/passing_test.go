@@ -63,8 +63,9 @@ func TestAFailedReadDoesNotEmptyTheLog(t *testing.T) {
 		return nil
 	})))
 	failing.Store(true)
-	err := l.restartAt(1000, 1)
-	if failing.Store(false); err == nil || l.State().GetLastIndex() != 2000 {
+	l.restartAt(1000, 1)
+	_, err := l.Entries(1000, 1001, 0)
+	if failing.Store(false); err == nil || isAbsent(err) || l.State().GetLastIndex() != 2000 {
 		t.Errorf("the log ends at %d, with error %v", l.State().GetLastIndex(), err)
 	}
 }

@@ -95,6 +95,8 @@ type Options struct {
 	Unpin func(before uint64)
 	// Changed is called when the roster, the configuration or the replica's health has changed. It must not block.
 	Changed func()
+	// Waiting, if set, is called on the goroutine that is about to wait for the disk, or to apply much.
+	Waiting func()
 }
 
 // Replica is safe for concurrent use, but only one goroutine at a time may apply entries or install pages.
@@ -136,10 +138,14 @@ func Open(o Options) (*Replica, error) {
 	r.upkeep, r.securing = task.NewWorker(r.tidy), task.NewWorker(r.secureHead)
 	r.restTimer = time.AfterFunc(math.MaxInt64, r.upkeep.Kick)
 	r.restTimer.Stop()
+	if r.Waiting == nil {
+		r.Waiting = func() {}
+	}
 	var err error
 	if r.log, err = openLog(o.Disk, o.Strand); err != nil {
 		return nil, fmt.Errorf("open the log: %w", err)
 	}
+	r.log.BeforeWaiting(r.Waiting)
 	if r.pages, err = o.Disk.Pages(o.Strand); err != nil {
 		return nil, fmt.Errorf("open the pages: %w", err)
 	}
@@ -182,9 +188,7 @@ func (r *Replica) reload() error {
 	if err := wire.Unmarshal(next.Meta, next.Config); err != nil {
 		return fmt.Errorf("read the configuration: %w", err)
 	}
-	if err := r.log.restartAt(next.Index, next.Term); err != nil {
-		return err
-	}
+	r.log.restartAt(next.Index, next.Term)
 	if err := r.loadRoster(next, head, nil); err != nil {
 		return r.Damage(err)
 	}
@@ -321,6 +325,11 @@ func (s Snapshot) Base() engine.Base { return s.replica.base(s.State, s) }
 
 // Read implements [pages.Source], and starts a repair if the disk has damaged the page.
 func (s Snapshot) Read(n uint32, dst *pages.Page) error {
+	if page := s.Lend(n); page != nil {
+		*dst = *page
+		return nil
+	}
+	s.replica.Waiting()
 	err := s.Snapshot.Read(n, dst)
 	if errors.Is(err, store.ErrDamaged) {
 		return s.replica.Damage(err)
@@ -371,11 +380,5 @@ func Erase(disk *store.Store, strand ids.Strand) error {
 	if err := disk.DropPages(strand); err != nil { // first, since that needs no room
 		return err
 	}
-	if err := disk.Writable(); err != nil {
-		return err
-	}
-	batch := disk.NewBatch()
-	batch.Delete(logStateKey(strand))
-	batch.DeleteRange(entryKey(strand, 0), entryKey(strand, math.MaxUint64))
-	return batch.Commit(true)
+	return disk.DropLog(strand)
 }

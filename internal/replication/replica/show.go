@@ -63,5 +63,5 @@ func (r *Replica) sync(index uint64) error {
 	if index <= r.checkpointed.Load() {
 		return nil
 	}
-	return r.log.secure(index)
+	return r.log.Secure(index)
 }

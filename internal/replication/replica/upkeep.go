@@ -104,7 +104,7 @@ func (r *Replica) tidy() {
 // Only further commits would free it otherwise.
 func (r *Replica) giveBack() {
 	r.pages.Shrink()
-	if err := r.Disk.Shrink(entryKey(r.Strand, 0), entryKey(r.Strand, r.log.State().GetBaseIndex()+1)); err != nil {
+	if err := r.log.Shrink(); err != nil {
 		r.Logger.Debug("the trimmed log still takes disk", "error", err)
 	}
 }
@@ -124,7 +124,7 @@ func (r *Replica) putOffCheckpoint() bool {
 func (r *Replica) rest() {
 	r.Pool.Rest(r.Strand)
 	r.pages.Rest()
-	r.log.rest()
+	r.log.Rest()
 	r.setTransient(0) // it would give back nothing, however pressed the others were
 	r.forgetRecent()
 }
@@ -153,7 +153,7 @@ func (r *Replica) trimLog(checkpointed uint64) error {
 	defer func() { r.logKept.Store(r.log.State().GetBytes()) }()
 	keep, pinned := r.KeepLog(r.State())
 	if !keep {
-		return r.log.trim(checkpointed, 0)
+		return r.log.Trim(checkpointed, 0)
 	}
 	head := r.pages.Head()
 	defer head.Release()
@@ -164,8 +164,8 @@ func (r *Replica) trimLog(checkpointed uint64) error {
 	if r.DiskFull() {
 		pinned, keepBytes = checkpointed, minLogBytes
 	}
-	if err := r.log.trim(min(checkpointed, pinned), keepBytes); err != nil || !r.pressed() {
+	if err := r.log.Trim(min(checkpointed, pinned), keepBytes); err != nil || !r.pressed() {
 		return err
 	}
-	return r.log.trim(min(checkpointed-min(checkpointed, pressedEntries), pinned), r.log.State().GetBytes()/2)
+	return r.log.Trim(min(checkpointed-min(checkpointed, pressedEntries), pinned), r.log.State().GetBytes()/2)
 }

@@ -80,7 +80,7 @@ func TestTheFateOfADisk(t *testing.T) {
 			if got := w.FateOf(disk); got != c.want || (w.Disk() == disk) != (c.want == sound) {
 				t.Fatalf("got %+v, want %+v", got, c.want)
 			}
-			must(t, w.raise(0))
+			must(t, w.raise())
 			if got := open(t, fs.CrashClone(vfs.CrashCloneCfg{})).FateOf(disk); got != c.want {
 				t.Fatalf("after a restart: got %+v, want %+v", got, c.want)
 			}
@@ -119,13 +119,13 @@ func TestNoNumberOfRestartsMakesALostFuturesMarkOnesOwn(t *testing.T) {
 	w.UseRelays(ids.Strand{1}, []string{"relay"})
 	w.marks.relays["relay"].answered = true
 	w.marks.publisher.Close() // there is no network
-	must(t, w.raise(0))
+	must(t, w.raise())
 	snapshot, own := fs.CrashClone(vfs.CrashCloneCfg{}), &wire.Mark{Run: w.run, Counter: w.count.Load()}
 	lost := &wire.Mark{Run: w.run, Counter: own.GetCounter() + 2}
 	w.UseRelays(ids.Strand{1}, nil)
 	for range 2 * maxRuns {
 		w = open(t, snapshot)
-		must(t, w.raise(0))
+		must(t, w.raise())
 		snapshot = snapshot.CrashClone(vfs.CrashCloneCfg{})
 	}
 	if !w.isOwn(own) || w.isOwn(lost) {
@@ -139,13 +139,13 @@ func TestTheMarksOfAnEarlierVersionThatRanInBetweenAreOnesOwn(t *testing.T) {
 	w.amend(func(l *wire.Lineage) { l.Marker = w.run })
 	var mark *wire.Mark
 	for range 3 { // such a version adds its run, and leaves the rest of the lineage as it is
-		must(t, w.raise(0))
+		must(t, w.raise())
 		mark = &wire.Mark{Run: ids.Nonce(), Counter: w.count.Load() + 1}
 		w.amend(func(l *wire.Lineage) {
 			l.Runs = append(l.Runs, &wire.Stamp{Run: mark.GetRun(), StartedFrom: w.count.Load()})
 		})
 	}
-	must(t, w.raise(0))
+	must(t, w.raise())
 	if !open(t, fs.CrashClone(vfs.CrashCloneCfg{})).isOwn(mark) {
 		t.Fatal("the disk takes itself for an old one")
 	}

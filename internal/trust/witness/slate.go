@@ -1,6 +1,10 @@
 package witness
 
-import "sync"
+import (
+	"sync"
+
+	"github.com/strandline/strandline/internal/disk/store"
+)
 
 // A Slate is a few bytes of the machine's memory, which outlast a process but not a boot, and which no restore of a disk
 // brings back. One process has it at a time.
@@ -16,8 +20,9 @@ type Slate interface {
 type Note struct {
 	// Token names the last run that saved its token on the disk, and Next one that was about to.
 	Token, Next uint64
-	// Folder is the store's id, and Synced its count of durable batches.
-	Folder, Synced uint64
+	// Folder is the store's id, and Synced how much it has made durable.
+	Folder uint64
+	Synced store.Progress
 }
 
 // HeapSlate is the [Slate] of a simulated machine. The zero value is that of one which has just booted.

@@ -19,8 +19,8 @@ import (
 
 // A slate's file holds the note, and then the path of the data folder.
 const (
-	slatePrefix = "strandline-slate-"
-	noteSize    = 32
+	slatePrefix = "strandline-slate2-"
+	noteSize    = 40
 	// sharedMemory is where slates are kept, unless the service manager has a folder for the node.
 	sharedMemory = "/dev/shm"
 )
@@ -107,7 +107,7 @@ func (s fileSlate) Read() (n Note, err error) {
 
 func (s fileSlate) Write(n Note) error {
 	text := make([]byte, 0, noteSize)
-	for _, field := range [...]uint64{n.Token, n.Next, n.Folder, n.Synced} {
+	for _, field := range [...]uint64{n.Token, n.Next, n.Folder, n.Synced.Batches, uint64(n.Synced.Log)} {
 		text = binary.LittleEndian.AppendUint64(text, field)
 	}
 	_, err := s.WriteAt(text, 0)

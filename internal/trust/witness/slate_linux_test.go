@@ -5,6 +5,8 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+
+	"github.com/strandline/strandline/internal/disk/store"
 )
 
 func newKey() ed25519.PrivateKey {
@@ -25,7 +27,7 @@ func noteOf(t *testing.T, key ed25519.PrivateKey, folder string) Note {
 func TestASlateHasOneUserAndLastsAsLongAsItsFolder(t *testing.T) {
 	t.Setenv("RUNTIME_DIRECTORY", "")
 	t.Cleanup(SweepSlates)
-	key, folder, note := newKey(), t.TempDir(), Note{1, 2, 3, 4}
+	key, folder, note := newKey(), t.TempDir(), Note{1, 2, 3, store.Progress{Batches: 4, Log: 5}}
 	s, err := OpenSlate(key, folder)
 	must(t, err)
 	must(t, s.Write(note))
@@ -71,7 +73,7 @@ func BenchmarkSlateWrite(b *testing.B) {
 	}
 	defer s.Close()
 	for b.Loop() {
-		if err := s.Write(Note{1, 2, 3, 4}); err != nil {
+		if err := s.Write(Note{1, 2, 3, store.Progress{Batches: 4, Log: 5}}); err != nil {
 			b.Fatal(err)
 		}
 	}

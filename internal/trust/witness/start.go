@@ -18,7 +18,8 @@ import (
 //  3. It saves that token on the disk. If it doesn't resume, the same batch saves the new incarnation.
 //  4. It puts the token and the count on the slate. Only then may it vote, acknowledge or answer a roll call.
 //
-// From then on the slate gets the count after each sync, before anybody hears of that sync.
+// From then on the slate gets the count after each sync, before anybody hears of that sync. The count is a pair, of
+// batches and of bytes logged, and a disk has it only if it has both.
 //
 // So a disk that resumes holds all that its incarnation has ever told anyone. One token is only ever written by one run,
 // and that run's counts only rise, so a token and a count name one state of the disk. A run that died before step 4 has
@@ -76,7 +77,7 @@ func (w *Witness) announce(slate Slate, trusted bool) error {
 	} else {
 		note.Token = 0 // if a full disk delays step 3, other batches may raise the count under the old token
 	}
-	if found.Synced < note.Synced && w.disk.ChangeSince(note.Folder) <= store.Touched {
+	if !found.Synced.Covers(note.Synced) && w.disk.ChangeSince(note.Folder) <= store.Touched {
 		w.endFor(evidence{witness: "this machine's memory"}) // the note keeps the evidence until step 3 has saved this
 	}
 	note.Next = w.run
@@ -86,7 +87,7 @@ func (w *Witness) announce(slate Slate, trusted bool) error {
 
 // proves reports whether a disk is as the last run to have the slate left it.
 func (n Note) proves(disk Note) bool {
-	return disk.Token != 0 && (disk.Token == n.Next || (disk.Token == n.Token && disk.Synced >= n.Synced))
+	return disk.Token != 0 && (disk.Token == n.Next || (disk.Token == n.Token && disk.Synced.Covers(n.Synced)))
 }
 
 // settle is steps 3 and 4. It waits while the disk is full.
@@ -110,10 +111,10 @@ func (w *Witness) settle() error {
 }
 
 // synced follows each sync of the disk.
-func (s *start) synced(count uint64) error {
+func (s *start) synced(count store.Progress) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.note.Synced = count
+	s.note.Synced = s.note.Synced.With(count)
 	if !s.settled.Load() {
 		return nil
 	}

@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/disk/store"
 )
 
@@ -99,10 +101,40 @@ func TestAnOldDiskCannotCountItsWayBackToTrust(t *testing.T) {
 	}
 	old := vfs.NewCrashableMem()
 	first := use(old, slate, 0)
-	slate.note.Synced += 3 // which the rollback has undone
+	slate.note.Synced.Batches += 3 // which the rollback has undone
 	use(old.CrashClone(vfs.CrashCloneCfg{}), &mortalSlate{slate, 1}, 0)
 	use(old, nil, 3)
 	if use(old, slate, 0) == first {
 		t.Error("it resumed")
+	}
+}
+
+// Batches and the log are synced apart, so an image may have more of one than the slate knows of, and less of the other.
+func TestBatchesDoNotMakeUpForEntriesThatARollbackHasLost(t *testing.T) {
+	for _, rolledBack := range []bool{false, true} {
+		slate, fs := new(HeapSlate), vfs.NewCrashableMem()
+		begin := func() (*store.Store, uint64) {
+			disk, err := store.Open("/data", store.Options{FS: fs})
+			must(t, err)
+			w, err := Open(Options{Disk: disk, Now: time.Now, Logger: slog.New(slog.DiscardHandler), Slate: slate})
+			must(t, err)
+			return disk, w.Incarnation()
+		}
+		disk, first := begin()
+		image := fs.CrashClone(vfs.CrashCloneCfg{})
+		log, err := disk.Log(ids.Strand{1})
+		must(t, err)
+		log.Add(nil, &raftpb.HardState{Term: new(uint64(1)), Vote: new(uint64(1))})
+		must(t, log.Sync())
+		slate.note.Synced.Batches = 0
+		if !rolledBack {
+			image = fs.CrashClone(vfs.CrashCloneCfg{})
+		}
+		must(t, disk.Close())
+		fs = image
+		disk, second := begin()
+		if must(t, disk.Close()); (second != first) != rolledBack {
+			t.Errorf("rolled back: %t; resumed: %t", rolledBack, second == first)
+		}
 	}
 }

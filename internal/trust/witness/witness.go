@@ -119,7 +119,7 @@ func Open(o Options) (*Witness, error) {
 	}
 	w.marks, w.pauses.reading = newMarks(w), task.NewLongLock()
 	w.counter = task.NewWorker(func() {
-		w.save(countEvery / 4)
+		w.save()
 		time.Sleep(countEvery)
 	})
 	if err := w.announce(o.Slate, o.TrustDisk); err != nil {
@@ -138,7 +138,7 @@ func (w *Witness) Close() {
 		w.mu.Lock()
 		w.amend(func(l *wire.Lineage) { l.Stopped = true })
 		w.mu.Unlock()
-		w.save(0) // what happened since the counter's last turn
+		w.save() // what happened since the counter's last turn
 	}
 	w.marks.close()
 }
@@ -152,14 +152,14 @@ func (w *Witness) load(key []byte, record proto.Message) error {
 	return err
 }
 
-func (w *Witness) save(slack time.Duration) {
-	if err := w.raise(slack); err != nil {
+func (w *Witness) save() {
+	if err := w.raise(); err != nil {
 		w.log.Warn("the disk's counter was not saved", "error", err)
 	}
 }
 
 // raise announces a count only once it is durable, so that no crash looks like a rollback.
-func (w *Witness) raise(slack time.Duration) error {
+func (w *Witness) raise() error {
 	if !w.Settled() {
 		if err := w.settle(); err != nil {
 			return err
@@ -185,7 +185,7 @@ func (w *Witness) raise(slack time.Duration) error {
 	if err := batch.Commit(false); err != nil {
 		return err
 	}
-	if err := w.disk.SyncWithin(slack); err != nil {
+	if err := w.disk.SyncRecords(); err != nil {
 		return err
 	}
 	w.count.Store(next)

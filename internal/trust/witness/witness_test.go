@@ -36,9 +36,9 @@ func TestRollbackIsToldFromARestartAndCanBeDisowned(t *testing.T) {
 	ownFS, peerFS, peer := vfs.NewCrashableMem(), vfs.NewCrashableMem(), ids.Device{1}
 	own, first := open(t, ownFS), open(t, peerFS)
 	snapshot := peerFS.CrashClone(vfs.CrashCloneCfg{})
-	must(t, first.raise(0))
+	must(t, first.raise())
 	own.Check(peer, first.Stamp())
-	must(t, own.raise(0))
+	must(t, own.raise())
 	own = open(t, ownFS.CrashClone(vfs.CrashCloneCfg{}))
 
 	restarted, rolledBack := open(t, peerFS.CrashClone(vfs.CrashCloneCfg{})), open(t, snapshot)

@@ -1,0 +1,325 @@
+package store
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"io/fs"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/task"
+)
+
+const (
+	// flushAfter bytes are written even if nobody asks for a sync. A larger buffer is not used again.
+	flushAfter = 256 << 10
+	// maxBacklog is how many bytes may wait for the disk before the node takes no more entries.
+	maxBacklog = 32 << 20
+)
+
+// nodeLog is the one append-only log that takes every change to every strand's [Log]. Records are added in memory, and
+// one goroutine writes and syncs all that have gathered. Its oldest segments are retired to the archive.
+//
+// retired <= durable <= writingFrom <= pendingFrom <= added.
+type nodeLog struct {
+	kv     *keyValues
+	folder folder
+	archiver
+
+	added, durable atomic.Uint64 // marks
+	// failure ends the log. A refused write is repeated, so that happens only as the store closes.
+	failure  atomic.Pointer[error]
+	took     atomic.Int64 // how long the last write and its sync did
+	advanced task.Signal  // of durable or failure
+	listener atomic.Pointer[func()]
+
+	wake, quit chan struct{}
+	syncer     sync.WaitGroup
+	writer     segmentWriter // the syncer's
+
+	// mu is never held across a call to the disk. A Log's lock is taken before it.
+	mu                       sync.Mutex
+	writing, pending, spare  []byte // frames
+	writingFrom, pendingFrom LogMark
+	flushTimer               *time.Timer
+	flushAt                  time.Time // zero unless that is running
+	segments                 []segment // oldest first
+	// open says that the last segment takes more. One from an earlier run never does, since it may end in a torn write.
+	open    bool
+	strands map[ids.Strand]*Log
+}
+
+func newNodeLog(kv *keyValues) *nodeLog {
+	n := &nodeLog{kv: kv, folder: folder{kv.sectors, kv.folder.path(logFolder)}, wake: make(chan struct{}, 1), quit: make(chan struct{})}
+	n.archiver = archiver{limits: defaultLogLimits, turn: task.NewLongLock(), worker: task.NewWorker(n.retireDue)}
+	n.flushTimer = time.AfterFunc(time.Hour, n.flush)
+	n.flushTimer.Stop()
+	return n
+}
+
+// add returns the place of a record's frame, and the place after it.
+func (n *nodeLog) add(r logRecord) (at, end LogMark) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	start := len(n.pending)
+	n.pending = r.appendTo(append(n.pending, make([]byte, frameHeader)...))
+	binary.LittleEndian.PutUint32(n.pending[start:], uint32(len(n.pending)-start-frameHeader))
+	at, end = n.pendingFrom+LogMark(start), n.pendingFrom+LogMark(len(n.pending))
+	n.added.Store(uint64(end))
+	if len(n.pending) >= flushAfter {
+		n.flush()
+	}
+	return at, end
+}
+
+func (n *nodeLog) flush() {
+	if n.durable.Load() < n.added.Load() {
+		task.Notify(n.wake)
+	}
+}
+
+// FlushLog starts to make all that has been added to any [Log] durable. It doesn't wait.
+func (kv *keyValues) FlushLog() { kv.nodeLog.flush() }
+
+// FlushLogWithin is FlushLog for a caller that can wait a while, in the hope that someone else's sync will do.
+// On a slow disk it waits less, since the sync itself takes part of that time.
+func (kv *keyValues) FlushLogWithin(d time.Duration) {
+	n := kv.nodeLog
+	d -= kv.LogSyncTook()
+	if d <= 0 {
+		n.flush()
+		return
+	}
+	due := time.Now().Add(d)
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if len(n.pending) > 0 && (n.flushAt.IsZero() || due.Before(n.flushAt)) {
+		n.flushAt = due
+		n.flushTimer.Reset(d)
+	}
+}
+
+// Durable returns how far the node's log is durable. It stands still while the disk is full or has hung, which
+// [Store.Stalled] shows. An error says that it will never advance again, because the store is closing.
+func (kv *keyValues) Durable() (LogMark, error) {
+	failure, mark := kv.nodeLog.failure.Load(), LogMark(kv.nodeLog.durable.Load())
+	if failure != nil {
+		return mark, *failure
+	}
+	return mark, nil
+}
+
+// OnDurable has fn called whenever Durable's answer has changed, in place of any earlier function. It must not block.
+func (kv *keyValues) OnDurable(fn func()) { kv.nodeLog.listener.Store(&fn) }
+
+// LogSyncTook returns how long the log's last write and its sync took.
+func (kv *keyValues) LogSyncTook() time.Duration { return time.Duration(kv.nodeLog.took.Load()) }
+
+// Backlogged reports that so much waits for the disk that no more entries should be added.
+func (kv *keyValues) Backlogged() bool {
+	durable := kv.nodeLog.durable.Load()
+	return kv.nodeLog.added.Load()-durable > maxBacklog
+}
+
+// await returns once the log is durable up to a mark. It starts no sync.
+func (n *nodeLog) await(mark LogMark) error {
+	for LogMark(n.durable.Load()) < mark {
+		advanced := n.advanced.Next()
+		durable, err := n.kv.Durable()
+		if durable >= mark {
+			break
+		} else if err != nil {
+			return err
+		}
+		<-advanced
+	}
+	return nil
+}
+
+// sync makes all that has been added durable.
+func (n *nodeLog) sync() error {
+	mark := LogMark(n.added.Load())
+	n.flush()
+	return n.await(mark)
+}
+
+// run is the syncer.
+func (n *nodeLog) run() {
+	var err error
+	for err == nil {
+		select {
+		case <-n.wake:
+			err = n.writePending()
+		case <-n.quit:
+			err = cmp.Or(n.writePending(), ErrClosed)
+		}
+	}
+	n.writer.close()
+	n.failure.Store(&err)
+	n.announce()
+}
+
+func (n *nodeLog) announce() {
+	n.advanced.Broadcast()
+	if listener := n.listener.Load(); listener != nil {
+		(*listener)()
+	}
+}
+
+// writePending tells of a sync only once the pulse and the machine's memory have its mark. See package witness.
+func (n *nodeLog) writePending() error {
+	if n.durable.Load() == n.added.Load() {
+		return nil
+	}
+	began := time.Now()
+	var end LogMark
+	err := n.kv.writing(func(*pebble.DB) error { // which first seals a folder that was opened on a full disk
+		frames, at := n.takePending()
+		end = at + LogMark(len(frames))
+		n.writer.stamp(frames, at)
+		if err := n.insist(func() error { return n.writer.writeDurably(frames, at) }); err != nil {
+			return err
+		}
+		n.kv.seal.pulse.logSynced(end)
+		return n.insist(func() error { return n.kv.afterSync(Progress{Log: end}) })
+	})
+	if err != nil {
+		return err
+	}
+	n.took.Store(int64(time.Since(began)))
+	due := n.finishWrite(end)
+	n.announce()
+	if due {
+		n.worker.Kick()
+	}
+	return nil
+}
+
+// insist repeats a write until the disk takes it. Meanwhile the store counts as refusing writes.
+func (n *nodeLog) insist(write func() error) error {
+	err := write()
+	if err == nil {
+		return nil
+	}
+	n.kv.fs.refused.Add(1)
+	defer n.kv.fs.refused.Add(-1)
+	return n.kv.retry(err, write)
+}
+
+// takePending returns the frames of the next write, and points the writer at their segment.
+func (n *nodeLog) takePending() ([]byte, LogMark) {
+	n.mu.Lock()
+	frames, at := n.pending, n.pendingFrom
+	n.writing, n.writingFrom = frames, at
+	n.pending, n.pendingFrom, n.spare = n.spare, at+LogMark(len(frames)), nil
+	if !n.flushAt.IsZero() {
+		n.flushAt = time.Time{}
+		n.flushTimer.Stop()
+	}
+	if !n.open {
+		n.segments, n.open = append(n.segments, segment{start: at, end: at, salt: ids.Nonce()}), true
+	}
+	last := n.segments[len(n.segments)-1]
+	n.mu.Unlock()
+
+	if last.salt != n.writer.salt {
+		n.writer.close()
+		n.writer = segmentWriter{segment: last, folder: n.folder}
+	}
+	return frames, at
+}
+
+// finishWrite reports whether a segment is due to be retired.
+func (n *nodeLog) finishWrite(end LogMark) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if cap(n.writing) <= flushAfter {
+		n.spare = n.writing[:0]
+	}
+	n.writing, n.writingFrom = nil, end
+	last := &n.segments[len(n.segments)-1]
+	last.end = end
+	n.open = n.open && int64(last.end-last.start) < n.limits.segment
+	n.durable.Store(uint64(end))
+	return n.isDue()
+}
+
+// close stops the syncer, which first tries to write what is pending. Nobody has been told that this is durable.
+func (n *nodeLog) close() {
+	n.closing.Store(true)
+	n.worker.Close()
+	close(n.quit)
+	n.syncer.Wait()
+	n.flushTimer.Stop()
+}
+
+// errRetired says that a record's segment has gone since its place was looked up.
+var errRetired = errors.New("the record has moved to the archive")
+
+// recordReader reads records back from the node's log. Close it.
+type recordReader struct {
+	log  *nodeLog
+	last *segmentReader
+}
+
+func (r *recordReader) read(at, end LogMark) (logRecord, error) {
+	payload, s, err := r.log.locate(at, end)
+	if err != nil {
+		return logRecord{}, err
+	} else if payload != nil {
+		return decodeRecord(payload)
+	}
+	if r.last == nil || r.last.salt != s.salt {
+		r.last.close()
+		r.last, err = s.open(r.log.folder)
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		if _, _, err := r.log.locate(at, end); err != nil {
+			return logRecord{}, err
+		}
+		return r.log.check(s, nil, at)
+	} else if err != nil {
+		return logRecord{}, err
+	}
+	frame, err := r.last.read(at, end)
+	if err != nil {
+		return logRecord{}, err
+	}
+	return r.log.check(s, frame, at)
+}
+
+func (r *recordReader) close() { r.last.close() }
+
+// locate returns a copy of a frame's payload if that has yet to be written, and otherwise its segment.
+func (n *nodeLog) locate(at, end LogMark) ([]byte, segment, error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	switch {
+	case at >= n.pendingFrom:
+		return slices.Clone(n.pending[at-n.pendingFrom+frameHeader : end-n.pendingFrom]), segment{}, nil
+	case at >= n.writingFrom: // the syncer changes only the headers
+		return slices.Clone(n.writing[at-n.writingFrom+frameHeader : end-n.writingFrom]), segment{}, nil
+	}
+	for _, s := range n.segments {
+		if s.start <= at && at < s.end {
+			return nil, s, nil
+		}
+	}
+	return nil, segment{}, errRetired
+}
+
+// check decodes a frame that was once read or written whole. If it no longer is, the next start will salvage the log.
+func (n *nodeLog) check(s segment, frame []byte, at LogMark) (logRecord, error) {
+	payload, _ := s.unframe(frame, at)
+	record, err := decodeRecord(payload)
+	if err != nil {
+		n.kv.reportDamage("the log", err)
+	}
+	return record, err
+}

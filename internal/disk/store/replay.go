@@ -1,0 +1,151 @@
+package store
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/strandline/strandline/internal/basics/ids"
+)
+
+// replay reads the node's log as the store opens, and writes nothing. If part of the log is lost, it says which.
+// A loss at the very end looks like a torn write, and only the marks that the seal checks can show it.
+func (n *nodeLog) replay(db *pebble.DB) (loss string, err error) {
+	n.strands, n.segments, n.leftovers, n.purgeTo = map[ids.Strand]*Log{}, nil, nil, 0
+	n.live.Store(0)
+	saved, err := get(db, retiredKey)
+	if err != nil {
+		return "", err
+	}
+	retired, _ := binary.Uvarint(saved)
+	end := LogMark(retired)
+	found, err := n.listSegments(end)
+	if err != nil {
+		return "", err
+	}
+	for i, s := range found {
+		limit := nowhere
+		if i+1 < len(found) {
+			limit = found[i+1].start
+		}
+		damaged, err := n.replaySegment(db, &s, limit)
+		if err != nil {
+			return "", err
+		}
+		if damaged || s.start != end || s.start == limit { // two at one place are from a restore over another history
+			loss = fmt.Sprintf("part of its log is damaged or missing, in or before %s", s.name())
+		}
+		if s.end == end && loss == "" {
+			n.leftovers = append(n.leftovers, s.name()) // its first write was torn, and the next will start at the same place
+		} else {
+			n.segments = append(n.segments, s)
+		}
+		end = s.end
+	}
+	n.writingFrom, n.pendingFrom = end, end
+	n.added.Store(uint64(end))
+	n.durable.Store(uint64(end))
+	return loss, nil
+}
+
+// listSegments returns those from a place on, oldest first.
+func (n *nodeLog) listSegments(from LogMark) (found []segment, err error) {
+	names, err := n.folder.list()
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	for _, name := range names {
+		if s, ok := parseSegmentName(name); ok && s.start >= from {
+			found = append(found, s)
+		} else if ok {
+			n.leftovers = append(n.leftovers, name)
+		}
+	}
+	return found, err
+}
+
+// replaySegment stops at limit, where the next one starts. What lies beyond is a write that an earlier start found torn.
+func (n *nodeLog) replaySegment(db *pebble.DB, s *segment, limit LogMark) (damaged bool, err error) {
+	reader, err := s.open(n.folder)
+	if err != nil {
+		return false, err
+	}
+	defer reader.close()
+	data, err := reader.readAll()
+	if err != nil {
+		return false, err
+	}
+	damaged, err = s.scan(data[:min(LogMark(len(data)), limit-s.start)], func(at LogMark, payload []byte) error {
+		record, err := decodeRecord(payload)
+		if err != nil {
+			return err
+		}
+		l, err := n.logOf(db, record.strand)
+		if err != nil {
+			return err
+		}
+		end := at + frameHeader + LogMark(len(payload))
+		if l.continues(record) {
+			l.take(record, at, end)
+		}
+		if isBlank(record.state) {
+			n.purgeTo = end
+		}
+		return nil
+	})
+	return damaged || reader.file.scratched, err
+}
+
+// continues reports whether a replayed record fits the log as it is so far, by Raft's own rule: two logs that have an
+// entry of one index and term have the same entries before it. A record that leaves no entries fits any log.
+//
+// One that doesn't fit is passed over. Either the archive has a later state, which has replaced or trimmed that entry,
+// or a record before it was lost. So a damaged log gives each strand a state that it once had, and one that lost no
+// entry loses nothing.
+func (l *Log) continues(r logRecord) bool {
+	if !hasEntries(r.state) {
+		return true
+	}
+	index, term := r.state.GetLastIndex(), r.state.GetLastTerm()
+	if r.entry != nil {
+		index, term = r.prevIndex, r.prevTerm
+	} else if index != l.State().GetLastIndex() {
+		return false
+	}
+	if own, err := l.termOf(index); err != nil || own != term {
+		return false
+	}
+	if s := l.State(); r.state.GetBaseIndex() < s.GetBaseIndex() { // the archive no longer has those entries
+		r.state.BaseIndex, r.state.BaseTerm = s.GetBaseIndex(), s.GetBaseTerm()
+	}
+	return true
+}
+
+// prepare readies the log's folder for writing. It syncs what the replay has found, which a kill may have left unsynced.
+func (n *nodeLog) prepare() error {
+	if err := n.folder.make(); err != nil {
+		return err
+	}
+	return errors.Join(n.removeLeftovers(), n.syncFound())
+}
+
+func (n *nodeLog) syncFound() error {
+	if len(n.segments) == 0 {
+		return nil
+	}
+	return n.folder.settle(n.segments[len(n.segments)-1].name())
+}
+
+// salvage retires all that is left of a damaged log, so that the next start finds no damage. Nothing else is writing.
+func (n *nodeLog) salvage(db *pebble.DB) error {
+	for len(n.segments) > 0 {
+		err := n.retireOldest(func(b *Batch) error { return errors.Join(db.Apply(&b.changes, pebble.Sync), n.kv.fs.err()) })
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
