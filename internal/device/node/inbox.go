@@ -4,12 +4,12 @@ import (
 	"sync"
 
 	"github.com/strandline/strandline/internal/basics/ids"
-	"github.com/strandline/strandline/internal/basics/task"
+	"github.com/strandline/strandline/internal/basics/loop"
 	"github.com/strandline/strandline/internal/network/link"
 )
 
-// The network has one reader, which must never wait. So each strand has an inbox, with a goroutine while it holds
-// anything, and a strand that is opening or reading its disk holds up only itself.
+// The network has one reader, which must never wait. So each strand has an inbox, which a task of the loop empties,
+// and a strand that is opening or reading its disk holds up only itself.
 const (
 	// inboxRoom and nodeRoom bound the bytes that wait for one strand, and for all. Messages between storage members
 	// may fill twice as much, so that no crowd of devices can keep them out.
@@ -17,6 +17,8 @@ const (
 	// A message weighs messageOverhead more than its bytes. In an inbox it counts for no more than heaviestMessage,
 	// so that one large message doesn't shut out those just behind it.
 	messageOverhead, heaviestMessage = 512, 1 << 20
+	// messagesPerStep is how many a strand handles before the others get their turn.
+	messagesPerStep = 32
 )
 
 type arrival struct {
@@ -29,14 +31,17 @@ func (a arrival) weight() int64 { return int64(len(a.data)) + messageOverhead }
 
 // inbox is the messages that wait for one strand, in order.
 type inbox struct {
-	mu       sync.Mutex
-	waiting  []arrival
+	mu sync.Mutex
+	// The first handled of the arrivals are done with, and weight is that of the rest.
+	arrivals []arrival
+	handled  int
 	weight   int64
-	draining bool
+	// drainer is nil until the first message.
+	drainer *loop.Task
 }
 
 // enqueue has a message handled in its turn, and reports false if there is no room for it.
-func (n *Node) enqueue(box *inbox, a arrival, fromStorage bool) bool {
+func (n *Node) enqueue(strand ids.Strand, box *inbox, a arrival, fromStorage bool) bool {
 	share := int64(1)
 	if fromStorage {
 		share = 2
@@ -47,33 +52,59 @@ func (n *Node) enqueue(box *inbox, a arrival, fromStorage bool) bool {
 	if box.weight >= share*inboxRoom || n.backlog.Load() >= share*nodeRoom && box.weight+a.weight() > heaviestMessage/16 {
 		return false
 	}
-	box.waiting = append(box.waiting, a)
+	box.arrivals = append(box.arrivals, a)
 	box.weight += min(a.weight(), heaviestMessage)
 	n.backlog.Add(a.weight())
-	if !box.draining {
-		box.draining = true
-		n.spawn(func() { n.drain(box) })
+	if box.drainer == nil {
+		box.drainer = n.device.NewTask(strand, func() { n.drain(box) })
 	}
+	box.drainer.Kick()
 	return true
 }
 
 func (n *Node) drain(box *inbox) {
-	task.GrowStack()
-	for a, ok := box.next(); ok; a, ok = box.next() {
-		n.handle(a)
-		n.backlog.Add(-a.weight())
+	if !n.enter() {
+		return
+	}
+	defer n.busy.Done()
+	defer box.carryOn() // after a panic too
+	for range messagesPerStep {
+		a, ok := box.next()
+		if !ok {
+			return
+		}
+		func() {
+			defer n.backlog.Add(-a.weight())
+			n.handle(a)
+		}()
 	}
 }
 
 func (b *inbox) next() (a arrival, ok bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if len(b.waiting) == 0 {
-		b.waiting, b.draining = nil, false
+	if b.handled == len(b.arrivals) {
 		return a, false
 	}
-	a, b.waiting[0] = b.waiting[0], arrival{}
-	b.waiting = b.waiting[1:]
+	a, b.arrivals[b.handled] = b.arrivals[b.handled], arrival{}
+	b.handled++
 	b.weight -= min(a.weight(), heaviestMessage)
 	return a, true
+}
+
+// carryOn asks for another step if messages are left. An empty inbox keeps room for the few that a payment brings at once.
+func (b *inbox) carryOn() {
+	const keptRoom = 2
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	switch {
+	case b.handled < len(b.arrivals):
+		b.arrivals = b.arrivals[b.handled:]
+		b.drainer.Kick()
+	case b.handled <= keptRoom && cap(b.arrivals) <= keptRoom:
+		b.arrivals = b.arrivals[:0]
+	default:
+		b.arrivals = nil
+	}
+	b.handled = 0
 }

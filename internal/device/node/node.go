@@ -275,11 +275,23 @@ func (n *Node) allSlots() []*slot {
 
 // spawn runs fn in the background, unless the node is closed.
 func (n *Node) spawn(fn func()) {
+	if n.enter() {
+		go func() {
+			defer n.busy.Done()
+			fn()
+		}()
+	}
+}
+
+// enter reports whether the node is still open, and if so keeps it from closing its disk until n.busy.Done.
+func (n *Node) enter() bool {
 	n.mu.RLock()
 	defer n.mu.RUnlock()
-	if n.ctx.Err() == nil {
-		n.busy.Go(fn)
+	if n.ctx.Err() != nil {
+		return false
 	}
+	n.busy.Add(1)
+	return true
 }
 
 // sweep visits every strand in the background, at a steady pace.

@@ -23,11 +23,11 @@ func (n *Node) Receive(from ids.Device, lane link.Lane, message []byte) {
 		return
 	}
 	id, isPeer := wire.Skim(message)
-	box := &n.inbox
+	owner, box := ids.Strand{}, &n.inbox
 	if slot := n.slotOf(id); slot != nil {
-		box = &slot.inbox
+		owner, box = id, &slot.inbox
 	}
-	if !n.enqueue(box, arrival{from, lane, message}, isPeer) {
+	if !n.enqueue(owner, box, arrival{from, lane, message}, isPeer) {
 		n.device.Metrics.Dropped()
 	}
 }

@@ -49,6 +49,7 @@ func (n *Node) open(s *slot) (*strand.Strand, error) {
 	if open := s.strand.Load(); open != nil {
 		return open, nil
 	}
+	n.device.Network.Loop().Detach(s.id)
 	if err := n.lockToOpen(s); err != nil {
 		return nil, err
 	}

@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/strandline/strandline/internal/basics/task"
+	"github.com/strandline/strandline/internal/basics/loop"
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/network/datagram"
 	"github.com/strandline/strandline/internal/network/session"
@@ -23,11 +23,8 @@ type awake struct {
 	stop    context.CancelFunc
 	running sync.WaitGroup
 
-	kicks chan struct{}
-	timer *time.Timer
-	// timerAt is when the timer will fire, or zero.
-	timerAt time.Time
-	// writing is set while a goroutine builds and writes packets. There is only one, so that they leave in order.
+	// writer builds and writes all packets, so that they leave in order. writing is set while it does so without the lock.
+	writer  *loop.Task
 	writing bool
 	// interfaces caches this machine's addresses.
 	interfaces []netip.Addr
@@ -42,13 +39,14 @@ func (m *Mesh) wake(listen string) error {
 	if err != nil {
 		return err
 	}
-	a := &awake{socket: socket, kicks: make(chan struct{}, 1), timer: time.NewTimer(0)}
+	a := &awake{socket: socket}
+	a.writer = m.loop.NewFlush(func() { m.flush(a) })
 	a.ctx, a.stop = context.WithCancel(context.Background())
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.awake = a
 	a.running.Go(func() { socket.Serve(m.receive) })
-	a.running.Go(func() { m.keepTime(a) })
+	m.kick()
 	return nil
 }
 
@@ -73,7 +71,7 @@ func (m *Mesh) sleep() {
 		batch.Send(a.socket)
 	}
 	a.stop()
-	a.timer.Stop()
+	a.writer.Close()
 	_ = a.socket.Close()
 	a.running.Wait()
 }
@@ -91,31 +89,19 @@ func (m *Mesh) linger() {
 	}
 }
 
-// kick has what is due sent soon. Leaving that to another goroutine lets a burst of messages share packets.
+// kick has what is due sent at the end of the loop's turn, so that its messages and acknowledgements share packets.
 func (m *Mesh) kick() {
 	if a := m.awake; a != nil {
-		task.Notify(a.kicks)
-	}
-}
-
-func (m *Mesh) keepTime(a *awake) {
-	for {
-		select {
-		case <-a.kicks:
-		case <-a.timer.C:
-		case <-a.ctx.Done():
-			return
-		}
-		m.mu.Lock()
-		m.flush(a)
-		m.mu.Unlock()
+		a.writer.Kick()
 	}
 }
 
 // flush builds and writes one round of packets, and sets the timer. It lets go of the lock while it writes.
 func (m *Mesh) flush(a *awake) {
-	if m.awake != a || a.writing {
-		return // the writer looks again when it is done
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.awake != a {
+		return
 	}
 	now := time.Now()
 	m.relays.Tend(now)
@@ -147,9 +133,9 @@ func (m *Mesh) flush(a *awake) {
 		m.kick()
 	}
 	at := timing.Earlier(m.schedule.due(), timing.Earlier(m.relays.Due(), m.records.retryAt))
-	if !at.IsZero() && (!at.Equal(a.timerAt) || !at.After(now)) {
-		a.timerAt = at
-		a.timer.Reset(time.Until(at))
+	a.writer.Cancel()
+	if !at.IsZero() {
+		a.writer.KickAt(at)
 	}
 }
 

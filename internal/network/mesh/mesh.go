@@ -2,8 +2,8 @@
 // messages reliable, package relayconn keeps the connections to relays, and this one chooses each packet's way.
 //
 // A peer holds the messages for one device. Its circuit is a session and the route that its packets take now, through
-// a relay or direct. All of that outlasts sleep; only the socket and two goroutines come and go. One reads, and one
-// keeps the timers. One lock guards everything, and is not held for system calls, handshakes or the handler.
+// a relay or direct. All of that outlasts sleep; only the socket comes and goes, with the goroutine that reads it
+// and the task that writes. One lock guards everything, and is not held for system calls, handshakes or the handler.
 package mesh
 
 import (

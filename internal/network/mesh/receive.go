@@ -17,12 +17,12 @@ type delivery struct {
 	link.Message
 }
 
-// receive takes a batch of packets, hands over their messages, and then sends whatever they called for.
+// receive takes a batch of packets, hands over their messages, and has whatever they called for sent.
 func (m *Mesh) receive(packets []datagram.Packet) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	a, now := m.awake, time.Now()
-	if a == nil {
+	now := time.Now()
+	if m.awake == nil {
 		return
 	}
 	fromRelay := func(at *relayconn.Conn, f hop.Frame) { m.receiveFrame(now, at, f) }
@@ -48,7 +48,7 @@ func (m *Mesh) receive(packets []datagram.Packet) {
 		m.handler.Displaced()
 	}
 	m.deliver()
-	m.flush(a)
+	m.kick()
 }
 
 // deliver calls the handler, without the lock.

@@ -1,0 +1,106 @@
+package node_test
+
+import (
+	"crypto/ed25519"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/device/node"
+	"github.com/strandline/strandline/internal/network/link"
+	"github.com/strandline/strandline/internal/network/wire"
+	"github.com/strandline/strandline/internal/strands/strand"
+)
+
+// meddling calls a function with the strand of each message that a node sends, on the goroutine that sends it.
+type meddling struct {
+	link.Network
+	meddle func(ids.Strand)
+}
+
+func (m meddling) Send(to ids.Device, message link.Message) {
+	id, _ := wire.Skim(message.Data)
+	m.meddle(id)
+	m.Network.Send(to, message)
+}
+
+func TestAStrandInTroubleStallsNoOtherInItsLoop(t *testing.T) {
+	for _, trouble := range []string{"stuck", "panicking", "cold", "huge"} {
+		t.Run(trouble, func(t *testing.T) {
+			run(t, 3, 1, func(c *cluster) { c.payBeside(trouble) })
+		})
+	}
+}
+
+// payBeside pays into one strand while another, on the same three voters, is in trouble on all of them.
+func (c *cluster) payBeside(trouble string) {
+	phone, voters := c.devices[3], c.devices[:3]
+	c.devices = voters
+	other := c.shareEverywhere("other", "write,storage")
+	c.devices = append(c.devices, phone)
+	write := func(sql ...string) error {
+		s, err := voters[0].node.Strand("other")
+		if err == nil {
+			_, err = s.Submit(c.Context(), strand.Request{Program: phone.program(sql...)})
+		}
+		return err
+	}
+	c.must(write("CREATE TABLE cold AS SELECT randomblob(1000) AS v FROM generate_series(1, 500)"))
+
+	var troubled, met atomic.Bool
+	suffer := func(now bool) {
+		for now && troubled.Load() {
+			if met.Store(true); trouble == "panicking" {
+				panic("a planted fault")
+			}
+			time.Sleep(time.Second)
+		}
+	}
+	for _, d := range voters {
+		d.adapt = func(config *node.Config) {
+			config.OutlivePanics = true
+			config.FS = errorfs.Wrap(config.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+				suffer(trouble == "cold" && op.Kind == errorfs.OpFileReadAt && op.Offset > 200_000 && strings.Contains(op.Path, other.ID().String()))
+				return nil
+			}))
+			config.Connect = func(key ed25519.PrivateKey, h link.Handler) (link.Network, error) {
+				network, err := c.net.Connect(key, h)
+				return meddling{network, func(id ids.Strand) {
+					suffer(id == other.ID() && (trouble == "stuck" || trouble == "panicking"))
+				}}, err
+			}
+		}
+		d.stop()
+		d.start()
+	}
+	phone.commitsSoon()
+	c.eventually("a commit in the other strand", func() bool { return write("CREATE TABLE IF NOT EXISTS warm(v)") == nil })
+	phone.mustExec(increment)
+
+	troubled.Store(true)
+	var suffering sync.WaitGroup
+	suffering.Go(func() {
+		if trouble == "huge" {
+			met.Store(write("INSERT INTO cold SELECT randomblob(1000) FROM generate_series(1, 8000)") == nil)
+		} else {
+			_ = write("INSERT INTO warm SELECT max(v) FROM cold") // whatever comes of it
+		}
+	})
+	for range 50 {
+		began := time.Now()
+		// Two round trips, and at worst one look for stuck steps on each of two voters.
+		if phone.mustExec(increment); time.Since(began) > 4*oneWay+45*time.Millisecond {
+			c.Error("a payment took", time.Since(began))
+		}
+	}
+	troubled.Store(false)
+	if suffering.Wait(); !met.Load() {
+		c.Error("the other strand met no trouble")
+	}
+	c.eventually("the other strand's recovery", func() bool { return write("INSERT INTO warm VALUES(1)") == nil })
+}
