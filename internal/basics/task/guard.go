@@ -15,6 +15,15 @@ func Guard(fn func() error) (err error) {
 	return fn()
 }
 
+// Report runs fn, and passes a panic in it to panicked. If that is nil, the panic ends the process as usual.
+func Report(panicked func(error), fn func()) {
+	if panicked == nil {
+		fn()
+	} else if err := Guard(func() error { fn(); return nil }); err != nil {
+		panicked(err)
+	}
+}
+
 // PanicError is a panic that [Guard] has caught.
 type PanicError struct {
 	Value any

@@ -8,6 +8,9 @@ import (
 
 // Scope is the lifetime of an owner of background work. It is safe for concurrent use.
 type Scope struct {
+	// Panicked is as in [Report], for the work that Go starts. It must be set before there is any.
+	Panicked func(error)
+
 	ctx    context.Context //nolint:containedctx // it is the lifetime
 	cancel context.CancelCauseFunc
 	// mu keeps work from being added once Cancel has returned.
@@ -50,7 +53,7 @@ func (s *Scope) Go(fn func()) {
 	if s.enter() {
 		go func() {
 			defer s.busy.Done()
-			fn()
+			Report(s.Panicked, fn)
 		}()
 	}
 }

@@ -17,15 +17,16 @@ import (
 	"github.com/strandline/strandline/internal/strands/strand"
 )
 
-// meddling calls a function with the strand of each message that a node sends, on the goroutine that sends it.
+// meddling calls a function with the strand of each message that a node sends as a voter, on the goroutine that sends it.
 type meddling struct {
 	link.Network
 	meddle func(ids.Strand)
 }
 
 func (m meddling) Send(to ids.Device, message link.Message) {
-	id, _ := wire.Skim(message.Data)
-	m.meddle(id)
+	if id, isPeer := wire.Skim(message.Data); isPeer || envelopeOf(message.Data).GetStanding() != nil {
+		m.meddle(id)
+	}
 	m.Network.Send(to, message)
 }
 

@@ -29,7 +29,7 @@ type Device struct {
 	Hidden bool
 	// CallSelf serves a voter's calls to itself. It is nil on a device that never votes.
 	CallSelf func(ctx context.Context, strand ids.Strand, call *wire.Call, promised Promise) (*wire.Reply, error)
-	// Panicked, unless nil, is told of a panic in one of a strand's tasks, which otherwise ends the process. It must not block.
+	// Panicked, unless nil, is told of a panic in a strand's tasks or background work, which otherwise ends the process. It must not block.
 	Panicked func(strand ids.Strand, cause error)
 
 	Suspended, Metered atomic.Bool

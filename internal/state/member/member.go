@@ -55,6 +55,7 @@ func Open(d *Device, id ids.Strand, m *wire.Membership, hooks Hooks, keeper Keep
 		keeper = &recordsOnly{records: d.Records, strand: id}
 	}
 	s := &Strand{Scope: task.NewScope(), Device: d, ID: id, Log: d.Logger.With("strand", m.GetName()), hooks: hooks, keeper: keeper}
+	s.Panicked = d.panicsOf(id)
 	s.record.saving = task.NewLongLock()
 	s.record.current.Store(m)
 	if r, err := roster.FromOutline(m.GetOutline()); err == nil { // otherwise it is fetched again
