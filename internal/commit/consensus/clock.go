@@ -26,8 +26,7 @@ const (
 
 // clock is a group's one timer.
 type clock struct {
-	timer *time.Timer
-	due   time.Time // zero unless the timer runs
+	due time.Time // zero unless the timer runs
 	// active is when the group last had work, or was asked for a leader.
 	active time.Time
 	// reminded is when the leader last had a write to send its followers, or else sent them heartbeats for a read.
@@ -40,11 +39,7 @@ func (g *Group) lookAt(t time.Time) {
 		return
 	}
 	g.due = t
-	if wait := task.OnGrid(max(time.Until(t), 1), grid); g.timer == nil {
-		g.timer = time.AfterFunc(wait, func() { g.do(g.look) })
-	} else {
-		g.timer.Reset(wait)
-	}
+	g.looker.KickAt(time.Now().Add(task.OnGrid(max(time.Until(t), 1), grid)))
 }
 
 func (g *Group) lookIn(d time.Duration) { g.lookAt(time.Now().Add(d)) }
@@ -52,7 +47,7 @@ func (g *Group) lookIn(d time.Duration) { g.lookAt(time.Now().Add(d)) }
 func (g *Group) stopClock() {
 	if !g.due.IsZero() {
 		g.due = time.Time{}
-		g.timer.Stop()
+		g.looker.Cancel()
 	}
 }
 

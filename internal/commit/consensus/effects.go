@@ -2,12 +2,11 @@ package consensus
 
 import (
 	"errors"
-	"fmt"
-	"runtime/debug"
 	"sync"
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/network/wire"
 )
@@ -39,13 +38,14 @@ func (g *Group) expiry(to ids.Device) time.Time {
 func (g *Group) later(call func()) { g.untold = append(g.untold, effect{call: call}) }
 
 // do runs fn under the lock, and then carries out what Raft asks. It reports false if the group has halted.
+// Raft panics on any error from its log, which halts only this group.
 func (g *Group) do(fn func()) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.halted {
 		return false
 	}
-	if err := guarded(func() error { fn(); g.flush(); return nil }); err != nil {
+	if err := task.Guard(func() error { fn(); g.flush(); return nil }); err != nil {
 		g.halt(Failed, err)
 	}
 	g.emit()
@@ -64,7 +64,7 @@ func (g *Group) emit() {
 		g.mu.Unlock()
 		var err error
 		for _, e := range batch {
-			err = errors.Join(err, guarded(func() error { e.run(g.Host); return nil }))
+			err = errors.Join(err, task.Guard(func() error { e.run(g.Host); return nil }))
 		}
 		g.mu.Lock()
 		if err != nil {
@@ -83,25 +83,6 @@ func (e effect) run(host Host) {
 	}
 }
 
-// guarded turns a panic into an error. Raft panics on any error from its log, and one strand's trouble must not stop
-// the thousands of others on the node.
-func guarded(fn func() error) (err error) {
-	defer func() {
-		if p := recover(); p != nil {
-			err = &PanicError{Value: p, Stack: debug.Stack()}
-		}
-	}()
-	return fn()
-}
-
-// PanicError is why a group has halted, if that was a panic.
-type PanicError struct {
-	Value any
-	Stack []byte
-}
-
-func (e *PanicError) Error() string { return fmt.Sprint("panic: ", e.Value) }
-
 func (g *Group) halt(why Trouble, err error) {
 	if !g.halted {
 		g.stop()
@@ -116,7 +97,7 @@ func (g *Group) stop() {
 	g.endTenure()
 }
 
-// Close stops the group, and waits for its workers and its last calls to the host.
+// Close stops the group, and waits for its tasks and its last calls to the host.
 func (g *Group) Close() {
 	g.mu.Lock()
 	g.stop()
@@ -126,5 +107,6 @@ func (g *Group) Close() {
 	}
 	g.mu.Unlock()
 	g.appender.Close()
+	g.looker.Close()
 	g.applier.Close()
 }

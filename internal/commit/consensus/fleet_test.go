@@ -15,6 +15,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/loop"
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/lab/bubble"
 	"github.com/strandline/strandline/internal/network/wire"
@@ -40,6 +41,7 @@ const fleetOneWay = 20 * time.Millisecond
 type server struct {
 	device    ids.Device
 	liveness  *Liveness
+	loop      *loop.Loop
 	elections Elections
 	// cost is how long it takes over a message.
 	cost atomic.Int64
@@ -149,7 +151,8 @@ func runFleet(t *testing.T, strands int, test func(t *testing.T, f *fleet)) {
 		f := &fleet{random: rand.New(rand.NewPCG(1, 2)), sent: map[string]int{}, waits: map[*fleetStrand][]time.Duration{}}
 		for i := range byte(4) {
 			s := &server{device: ids.Device{i + 1}, heard: map[ids.Device]time.Time{}}
-			s.liveness = NewLiveness(s)
+			s.liveness, s.loop = NewLiveness(s), loop.New()
+			defer s.loop.Close()
 			f.servers = append(f.servers, s)
 		}
 		defer f.close()
@@ -184,7 +187,7 @@ func (f *fleet) addStrand(t *testing.T, n int) {
 		var err error
 		v.group, err = Open(Options{
 			Strand: id, Key: make(ed25519.PrivateKey, ed25519.PrivateKeySize), Seat: uint64(i + 1), Applied: 1, Config: s.config, Log: log, Host: v,
-			Liveness: v.server.liveness, Elections: &v.server.elections, Logger: slog.New(slog.DiscardHandler),
+			Liveness: v.server.liveness, Elections: &v.server.elections, NewTask: v.server.loop.NewTask, Logger: slog.New(slog.DiscardHandler),
 		})
 		if err != nil {
 			t.Fatal(err)

@@ -19,6 +19,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/loop"
 	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/network/link"
@@ -122,12 +123,15 @@ type Options struct {
 	Liveness  *Liveness
 	Elections *Elections
 	Logger    *slog.Logger
+	// NewTask returns a task of the node's loop.
+	NewTask func(run func()) *loop.Task
 }
 
 // Group is one member's part in a Raft group. It is safe for concurrent use.
 type Group struct {
 	Options
-	appender, applier *task.Worker
+	appender        *task.Worker
+	applier, looker *loop.Task
 
 	mu      sync.Mutex
 	node    *raft.RawNode
@@ -151,6 +155,8 @@ type Group struct {
 	tenure  Tenure
 	leading bool
 	barrier uint64 // a tenure begins once this index is applied
+	// held is the data of the entries that are to follow last, in this term. See [Group.Propose].
+	held [][]byte
 
 	effects
 	clock
@@ -171,10 +177,10 @@ func (p Position) Before(q Position) bool {
 // Open starts a group asleep.
 func Open(o Options) (*Group, error) {
 	g := &Group{Options: o, devices: map[uint64]ids.Device{}, heard: map[uint64]time.Time{}}
-	g.appender, g.applier = task.NewWorker(g.appendQueued), task.NewWorker(g.applyQueued)
+	g.appender, g.applier, g.looker = task.NewWorker(g.appendQueued), o.NewTask(g.applyQueued), o.NewTask(func() { g.do(g.look) })
 	g.emitted.L = &g.mu
 	g.noteSeats()
-	err := guarded(func() (err error) {
+	err := task.Guard(func() (err error) {
 		g.node, err = raft.NewRawNode(&raft.Config{
 			ID:                        o.Seat,
 			ElectionTick:              2, // it is never ticked, but checks these
@@ -231,7 +237,7 @@ func (g *Group) changeRole(role raft.SoftState) {
 		g.Logger.Info("new leader", "leader", g.devices[role.Lead].Short(), "term", g.term)
 	}
 	led := g.isLeader()
-	g.role, g.leadership = role, leadership{}
+	g.role, g.leadership, g.held = role, leadership{}, nil
 	g.endTenure()
 	switch {
 	case g.isLeader():
@@ -247,15 +253,15 @@ func (g *Group) changeRole(role raft.SoftState) {
 func (g *Group) isLeader() bool { return g.role.RaftState == raft.StateLeader }
 
 func (g *Group) endTenure() {
-	g.barrier, g.endorsing = g.last, nil
+	g.barrier, g.endorsing = g.last+uint64(len(g.held)), nil
 	if g.leading {
 		g.leading = false
-		g.changeEnded.Broadcast()
 		g.later(g.Host.Yield)
 	}
 }
 
 func (g *Group) maybeBeginTenure() {
+	g.proposeHeld()
 	if g.leading || g.halted || !g.isLeader() || g.Applied < g.barrier || g.handingOver() {
 		return
 	}
@@ -275,39 +281,51 @@ func (g *Group) maybeBeginTenure() {
 
 // Propose appends data to the log and returns its index. The entry there is this one if it has the tenure's term.
 //
-// It waits while a change of seats is unapplied. So whoever gets a later write also hears that the change has committed.
-// Otherwise a removed voter and a clone's original, which have not heard, could commit that write as the former voters.
-func (g *Group) Propose(t Tenure, data []byte) (uint64, error) {
-	for {
-		index, changeEnded, err := g.tryToPropose(t, data)
-		if changeEnded == nil {
-			return index, err
-		}
-		<-changeEnded
-	}
-}
-
-// tryToPropose returns only a channel to wait on, while a change of seats is unapplied.
-func (g *Group) tryToPropose(t Tenure, data []byte) (index uint64, changeEnded <-chan struct{}, err error) {
+// While a change of seats is unapplied, the data is held back from Raft. So whoever gets a later write also hears that the
+// change has committed. Otherwise a removed voter and a clone's original, which have not heard, could commit that write as
+// the former voters. The index stays true, since no other entry is proposed in this term until all held data has been.
+func (g *Group) Propose(t Tenure, data []byte) (index uint64, err error) {
 	err = ErrNotLeading
 	g.do(func() {
 		if !g.leading || g.tenure != t {
 			return
 		}
+		next := g.last + uint64(len(g.held)) + 1
 		if g.changeIndex > g.Applied {
-			changeEnded = g.changeEnded.Next()
-			return
-		}
-		if g.node.Propose(data) != nil {
+			g.held = append(g.held, data)
+		} else if !g.propose(data) {
 			g.endTenure()
 			g.lookIn(0)
 			return
 		}
-		index, err, g.abandoned = g.last+1, nil, 0
-		g.stir()
-		g.proposed = g.active
+		index, err, g.abandoned = next, nil, 0
 	})
-	return index, changeEnded, err
+	return index, err
+}
+
+func (g *Group) propose(data []byte) bool {
+	if g.node.Propose(data) != nil {
+		return false
+	}
+	g.stir()
+	g.proposed = g.active
+	return true
+}
+
+// proposeHeld runs before a tenure begins, and after each entry has been applied. Raft takes no proposal during a handover.
+func (g *Group) proposeHeld() {
+	if len(g.held) == 0 || g.halted || g.changeIndex > g.Applied || g.handingOver() {
+		return
+	}
+	held := g.held
+	g.held = nil
+	for _, data := range held {
+		if !g.propose(data) {
+			g.stepDown() // or another entry could take the index in this term
+			return
+		}
+	}
+	g.flush()
 }
 
 // Abandon ends a tenure whose proposer can't go on. Another begins once the log has been applied, here or,

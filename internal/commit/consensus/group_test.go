@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/loop"
 	"github.com/strandline/strandline/internal/lab/bubble"
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/trust/council"
@@ -71,9 +72,11 @@ func runTrio(t *testing.T, test func(t *testing.T, c *trio)) {
 		}
 		c.config.Councils = []*wire.Council{council.New(0, 0, devices...)}
 		for i, m := range c.members {
+			turns := loop.New()
+			defer turns.Close()
 			var err error
 			m.group, err = Open(Options{
-				Key: keys[i], Seat: uint64(i + 1), Applied: 1, Config: c.config, Log: m, Host: m,
+				Key: keys[i], Seat: uint64(i + 1), Applied: 1, Config: c.config, Log: m, Host: m, NewTask: turns.NewTask,
 				Liveness: NewLiveness(m), Elections: new(Elections), Logger: slog.New(slog.DiscardHandler),
 			})
 			if err != nil {

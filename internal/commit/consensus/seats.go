@@ -10,7 +10,6 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/strandline/strandline/internal/basics/ids"
-	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/trust/council"
@@ -21,8 +20,6 @@ type seating struct {
 	wantedSeats map[ids.Device]uint64
 	wantedAt    uint64 // the commit index when wantedSeats last changed
 	changeIndex uint64 // of the last change proposed
-	// changeEnded is broadcast once that has been applied, or its tenure is over.
-	changeEnded task.Signal
 	endorsing   *wire.Council
 	askedAt     time.Time
 	lastCommit  uint64 // as of the second before

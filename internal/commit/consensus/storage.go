@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/network/wire"
 )
 
@@ -95,7 +96,7 @@ func (g *Group) appendQueued() {
 		g.appendDeadline = time.Now().Add(hungAfter + time.Duration(size)*time.Second/slowDiskBytesPerS)
 	})
 	began, wrote := time.Now(), false
-	err := guarded(func() error {
+	err := task.Guard(func() error {
 		entries, hard := g.unsaved(queued)
 		if wrote = hard != nil; !wrote {
 			return nil
@@ -182,7 +183,7 @@ func (g *Group) applyQueued() {
 		return
 	}
 	var config *wire.Config
-	err := guarded(func() (err error) {
+	err := task.Guard(func() (err error) {
 		config, err = g.Host.Apply(entries)
 		return err
 	})
@@ -203,11 +204,7 @@ func (g *Group) applyQueued() {
 }
 
 func (g *Group) applied(entries []*raftpb.Entry, config *wire.Config) error {
-	wasChanging := g.changeIndex > g.Applied
 	g.Applied = entries[len(entries)-1].GetIndex()
-	if wasChanging {
-		g.changeEnded.Broadcast()
-	}
 	if config == g.Config {
 		return nil
 	}

@@ -68,7 +68,7 @@ func (s *Seat) pauseVoting(cause error) {
 	}
 	s.setback.Store(next)
 	log := s.Log
-	if panicked, ok := errors.AsType[*consensus.PanicError](cause); ok {
+	if panicked, ok := errors.AsType[*task.PanicError](cause); ok {
 		log = log.With("stack", string(panicked.Stack))
 	}
 	log.Error("this device has stopped voting, and will start again", "cause", cause, "after", next.pause())

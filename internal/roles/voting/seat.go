@@ -99,7 +99,7 @@ func (s *Seat) Start(seat uint64) (started bool) {
 		Strand: s.ID, Key: s.Device.Key, Seat: seat, Applied: state.Index, Config: state.Config,
 		Floor: floorOf(m),
 		Log:   witnessedLog{s.Replica.Log(), s.Device.Witness, v.disk}, Host: v, Barred: v.barred, Logger: s.Log,
-		Liveness: s.shared.Liveness, Elections: &s.shared.elections,
+		Liveness: s.shared.Liveness, Elections: &s.shared.elections, NewTask: s.NewTask,
 	})
 	if err != nil {
 		s.pauseVoting(err)
