@@ -66,7 +66,7 @@ func (m *Mesh) work(a *awake) {
 		if m.awake == a {
 			then(time.Now())
 			m.deliver()
-			m.flush(a)
+			m.kick()
 		}
 	}
 	h.workers--
