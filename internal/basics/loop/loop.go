@@ -23,11 +23,13 @@ const (
 	behind = 500 * time.Microsecond
 	// longestTurn is how long a flush waits for the other tasks to run out.
 	longestTurn = 2 * time.Millisecond
+	// parkedFor is how long a goroutine outlives its last step.
+	parkedFor = time.Second
 
 	never = time.Duration(math.MaxInt64)
 )
 
-// Loop is safe for concurrent use. It has no goroutine until a task is kicked, and no timer while nothing is due.
+// Loop is safe for concurrent use. An idle one has no goroutine, and no timer unless a task is due.
 type Loop struct {
 	// born is what all the durations below are counted from.
 	born time.Time
@@ -62,11 +64,15 @@ func New() *Loop {
 	return l
 }
 
-// Close ends the idle goroutine. Tasks still run, so their owners may be closed in any order.
+// Close ends the parked goroutine at once. Tasks still run, so their owners may be closed in any order.
 func (l *Loop) Close() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.closed = true
+	l.dismiss()
+}
+
+func (l *Loop) dismiss() {
 	if l.parked != nil {
 		close(l.parked.wake)
 		l.parked = nil
@@ -132,6 +138,7 @@ func (l *Loop) work(r *runner) {
 		kept := l.parked == nil && !l.closed
 		if kept {
 			l.parked = r
+			l.fireBy(r.began + parkedFor)
 		}
 		l.mu.Unlock()
 		if !kept {

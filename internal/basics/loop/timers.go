@@ -43,6 +43,13 @@ func (l *Loop) fire() {
 	if len(l.runners) > 0 {
 		l.watch(now)
 	}
+	switch {
+	case l.parked == nil:
+	case now < l.parked.began+parkedFor:
+		l.fireBy(l.parked.began + parkedFor)
+	default:
+		l.dismiss()
+	}
 }
 
 // byDue is a heap of tasks.
