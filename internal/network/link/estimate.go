@@ -63,7 +63,12 @@ func (m *Meter) Time(now time.Time, trip time.Duration) {
 	// The least gains are those of RFC 9002, section 5.3.
 	pause := float64(now.Sub(m.At).Abs())
 	gain := min(max(pause/(pause+float64(delayMemory)), 1.0/8), 1.0/2)
-	m.Variation += ((trip - m.Delay).Abs() - m.Variation) / 4
+	// Variation falls more slowly than it rises, since a route that stalls now and then answers most packets at once.
+	change := ((trip - m.Delay).Abs() - m.Variation) / 4
+	if change < 0 {
+		change = time.Duration(2 * gain * float64(change))
+	}
+	m.Variation += change
 	m.Delay += time.Duration(gain * float64(trip-m.Delay))
 	m.At = now
 }

@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -22,12 +23,17 @@ import (
 // directTrial is how many rounds a direct path must lose. It has no legs, so they are all the evidence against it.
 const directTrial = 4
 
+// explainingChecks is more than one, since a relay that stalls now and then is running just when its late packets come.
+const explainingChecks = 4
+
 // choice is a circuit's search for a better route.
 type choice struct {
 	// reviewAt, unless zero, is when a measurement that is under way will be worth a look.
 	reviewAt time.Time
-	// explained is the least wait since the relay was last asked about one.
+	// explained is the wait for which the relay is no longer suspected.
 	explained time.Duration
+	// checks is how often the relay is still to be timed for a longer one.
+	checks int
 	// detour says that the peer's leg of the route is outdone.
 	detour bool
 	// indirect is the wait of the route that the direct path replaced, or zero.
@@ -75,12 +81,17 @@ func (c *circuit) review(now time.Time) {
 func (c *circuit) explain(now time.Time, at *relayconn.Conn, wait time.Duration) {
 	t := &c.choice
 	switch {
+	case at.Ails(now):
+		t.checks = 0
 	case t.explained == 0 || wait < t.explained:
 		t.explained = wait
-	case link.ClearlyLonger(wait, t.explained):
-		t.explained = wait
+	case t.checks == 0 && link.ClearlyLonger(wait, t.explained):
+		t.explained, t.checks = (t.explained+wait)/2, explainingChecks
+	}
+	if t.checks > 0 && !now.Before(t.reviewAt) {
+		t.checks--
 		at.Check(now)
-		t.reviewAt = now.Add(timing.ReviewGap + min(wait, timing.TryElsewhere/2))
+		t.reviewAt = now.Add(at.RoundTrip() + timing.ReviewGap + rand.N(timing.ReviewGap))
 	}
 }
 

@@ -122,6 +122,54 @@ func TestASessionLeavesARelayThatTurnsSlowOrLossy(t *testing.T) {
 	}
 }
 
+// Most pings find such a relay running, above all those that follow an answer.
+func TestASessionLeavesARelayThatIsStoppedMoreAndMore(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		const period, longest, ramp = 170 * time.Millisecond, 85 * time.Millisecond, 6 * time.Second
+		r := startRegion(t, 2, 6)
+		r.slowest(8*time.Second, 0)
+		began := time.Now()
+		r.SetLink(r.relayOf(r.phones[0]), packetnet.Link{Wander: func(now time.Time) time.Duration {
+			since := now.Sub(began)
+			return max(min(since/(ramp/longest), longest)-since%period, 0)
+		}})
+		r.slowest(15*time.Second, 0)
+		if wait := r.slowest(5*time.Second, 0); wait > calmTrip*11/10 {
+			t.Errorf("15 s into the fault, a round trip still took %v", wait)
+		}
+	})
+}
+
+func TestAPhoneOnAnUnsteadyLinkSeldomDoubtsItsRelay(t *testing.T) {
+	for name, l := range map[string]packetnet.Link{
+		"lte": {Delay: 32 * time.Millisecond, Jitter: 13 * time.Millisecond, Loss: 0.01},
+		"3g":  {Delay: 100 * time.Millisecond, Jitter: 100 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(t *testing.T) {
+				const wakings = 200
+				r := startRegion(t, 4, 1)
+				phone := r.phones[0]
+				phone.Suspend()
+				r.SetLink(phoneHost(0), l)
+				phone.Changed()
+				for range wakings {
+					time.Sleep(time.Minute)
+					phone.Resume()
+					phone.ask(t, r.hub)
+					phone.ask(t, r.hub)
+					time.Sleep(time.Second)
+					phone.Suspend()
+				}
+				extra := phone.dials() - wakings
+				if t.Log(extra, r.Traffic(phoneHost(0))); extra > wakings/3 {
+					t.Errorf("it dialled %d more relays than its home", extra)
+				}
+			})
+		})
+	}
+}
+
 func TestAQuietSessionLeavesASlowRelayAfterOneSlowAnswer(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		const pause = 4 * time.Second
@@ -250,5 +298,19 @@ func TestALossyDirectPathIsLeftForARelayAndNotSoonTriedAgain(t *testing.T) {
 		if waits := a.waits(t, x, 40*time.Second); slices.Max(waits) > 3*phoneDelay || a.counted().routes > moves {
 			t.Errorf("a round trip took %v, with %d moves", slices.Max(waits), a.counted().routes-moves)
 		}
+	})
+}
+
+func TestUDPThatAnswersPingsButCarriesNoDataGivesWayToTCP(t *testing.T) {
+	t.Parallel()
+	relays, addresses := startRelays(t, 1)
+	w := passOnlyTCP(t, relays[0]).set(func(w *wire) { w.silent, w.largest = false, 1000 })
+	a := startDevice(t, "a", relayedOnly).join([]string{w.address}, false, "b").awaitHomes(t, 1)
+	b := startDevice(t, "b", relayedOnly).join(addresses, false, "a").awaitHomes(t, 1)
+	eventually(t, time.Minute, "a large message comes", func() bool {
+		if a.reach(t, b.id, 10*time.Second); !b.Delivering(a.id, link.Bulk) {
+			b.Send(a.id, link.Message{Lane: link.Bulk, Data: make([]byte, 1<<20)})
+		}
+		return len(a.inbox) > 0
 	})
 }

@@ -231,16 +231,18 @@ func (c *circuit) timedOut(now time.Time, pinged bool) (goOn bool) {
 func (c *circuit) probeElsewhere(now time.Time) {
 	p := c.peer
 	relays, enough := p.candidates()
-	others := slices.DeleteFunc(slices.Clone(relays), func(other *relayconn.Conn) bool {
+	likely := max(enough, likelyRelays)
+	// A relay that is merely late keeps its place among the likely ones, or a slow link would lead to them all.
+	others := slices.DeleteFunc(slices.Clone(relays), (*relayconn.Conn).Down)
+	others = slices.DeleteFunc(others[:min(len(others), likely)], func(other *relayconn.Conn) bool {
 		return other.Suspect() || route{relay: other} == c.route
 	})
 	if c.probes > 0 || len(others) == 0 || c.Silence(now) > timing.TryElsewhere {
 		c.probeThroughVoter(now, c.probes)
 	}
 	if len(others) == 0 {
-		others = relays
+		others = relays[:min(len(relays), likely)]
 	}
-	others = others[:min(len(others), max(enough, likelyRelays))]
 	if len(others) > 0 {
 		c.probeOrCall(now, route{relay: others[c.probes%len(others)]})
 	}

@@ -27,6 +27,8 @@ type wire struct {
 	loss   float64
 	closed bool
 	silent bool
+	// largest, unless zero, is the size beyond which packets are dropped.
+	largest int
 	// While gated, what goes to callers is held. While mute, they can send nothing.
 	gated, mute bool
 	held        []func()
@@ -105,7 +107,7 @@ func (w *wire) carry(caller netip.AddrPort, data []byte, up bool) {
 	if m == nil && up && !w.closed {
 		m = w.open(caller)
 	}
-	if m == nil || w.silent || (up && w.mute) || w.random.Float64() < w.loss {
+	if m == nil || w.silent || (w.largest > 0 && len(data) > w.largest) || (up && w.mute) || w.random.Float64() < w.loss {
 		return
 	}
 	line := m.down

@@ -1,6 +1,7 @@
 package relayconn
 
 import (
+	"math/rand/v2"
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/timing"
@@ -74,33 +75,52 @@ func (c *Conn) CompareWith(now time.Time, rival *Conn) time.Time {
 	rival.usedAt = now
 	c.Check(now)
 	rival.Check(now)
-	return now.Add(gap)
+	return now.Add(gap + rand.N(timing.ReviewGap/2)) // out of step with a relay that stalls regularly
 }
 
 // noteTrip takes the time that the relay took to answer a ping.
-func (l *leg) noteTrip(now time.Time, trip time.Duration) {
+func (c *Conn) noteTrip(now time.Time, trip time.Duration) {
+	l := &c.leg
 	l.meter.Time(now.Round(0), trip) // the wall clock, by which an estimate ages in a sleep too
 	copy(l.timedAt[:], l.timedAt[1:])
 	l.timedAt[fairSample-1] = now
 
 	wait := l.meter.Wait()
 	if l.samples == 0 {
-		l.usual = min(wait, timing.PingGap) // it may have been slow from the start
+		l.usual = wait
 	}
 	// It takes more to begin ailing than to go on, so that a leg near the line doesn't keep crossing it.
-	switch {
-	case !link.ClearlyLonger(wait, l.usual):
+	switch expected := c.expectedWait(); {
+	case !link.ClearlyLonger(wait, expected):
 		l.ailingSince = time.Time{}
-	case l.ailingSince.IsZero() && wait > l.usual*3/2:
+	case l.ailingSince.IsZero() && wait > expected*3/2:
 		l.ailingSince = now
 	}
-	// Once it has been learnt, a fault takes minutes to become usual, however bad or gradual it is.
+	// Once it has been learnt, a fault takes minutes to become usual, however bad or gradual it is, and longer if it
+	// is known to be the relay's.
 	l.samples = min(l.samples+1, usualSamples)
 	gain := 1 / float64(l.samples)
 	if wait > l.usual && (l.samples > fairSample || !l.ailingSince.IsZero()) {
-		gain = min(gain, now.Sub(l.timedAt[fairSample-2]).Minutes())
+		gain = min(now.Sub(l.timedAt[fairSample-2]).Minutes(), 1.0/2)
+		if c.Outdone(now) {
+			gain /= 5
+		}
 	}
 	l.usual += time.Duration(gain * float64(min(wait, link.Tolerance(l.usual))-l.usual))
+}
+
+// expectedWait is the usual one, unless the relay has been slow for as long as it has been known. A long wait is
+// expected only once another relay has shown that the device can do no better.
+func (c *Conn) expectedWait() time.Duration {
+	if c.usual <= timing.PingGap {
+		return c.usual
+	}
+	for _, other := range c.set.conns {
+		if other != c && other.usual > timing.PingGap {
+			return c.usual
+		}
+	}
+	return timing.PingGap
 }
 
 // isDueMeasuring reports whether the leg has carried enough to be worth a ping.

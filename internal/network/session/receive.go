@@ -82,7 +82,9 @@ func (s *Session) readFrames(now time.Time, frames []byte, a *Arrival) (kept boo
 				return false
 			}
 			if out := s.senders[lane]; out != nil && out.acknowledge(now, &report) {
-				if s.leading = false; report.count > 1 {
+				// An acknowledgement from before the move doesn't show that the peer has heard of it.
+				s.leading = s.leading && report.spans[0].high < out.reroutedAt
+				if report.count > 1 {
 					s.lossAt = now
 				}
 				a.Acknowledged = true
