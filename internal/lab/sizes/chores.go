@@ -23,14 +23,15 @@ import (
 
 // Chores lists what can be done among payments. Another member than the payer does each, except own-blobs.
 var Chores = []string{
-	"blobs", "own-blobs", "bulk", "script", "runaway", "runaway-read", "export", "join",
+	"blobs", "own-blobs", "large-blobs", "live-queries", "index-ledger", "bulk", "script", "runaway", "runaway-read", "export", "join",
 	"add-column", "create-index", "drop-table", "drop-in-steps",
 }
 
 const (
-	blobCount, blobBytes = 5, 4 << 20
-	bulkRows             = 100_000
-	endless              = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n) "
+	blobCount, blobBytes           = 5, 4 << 20
+	largeBlobCount, largeBlobBytes = 2, 10e6
+	bulkRows                       = 100_000
+	endless                        = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n) "
 )
 
 // Chore is how long one took, and what the payers saw meanwhile.
@@ -43,6 +44,11 @@ type Chore struct {
 	VoterCPUUs     float64 `json:"voter_cpu_us"`
 	LeaderMemoryMB int64   `json:"leader_memory_mb"`
 }
+
+// paymentsP99Ms is the wait that payments must keep beside each of judgedChores.
+const paymentsP99Ms = 250
+
+var judgedChores = []string{"create-index", "index-ledger", "live-queries", "large-blobs"}
 
 // task is a chore's work, and then the check of what it did.
 type task struct {
@@ -76,9 +82,19 @@ func (r *run) expect(want int64, sql string, args ...any) func(context.Context) 
 func (r *run) task(name string) task {
 	switch name {
 	case "blobs":
-		return r.blobs(name, load.HTTP{DB: r.db()})
+		return r.blobs(name, load.HTTP{DB: r.db()}, blobCount, blobBytes)
+	case "large-blobs":
+		return r.blobs(name, load.HTTP{DB: r.db()}, largeBlobCount, largeBlobBytes)
+	case "live-queries":
+		return task{r.watch, nothing}
+	case "index-ledger": // the very table that the payments fill
+		return task{
+			r.exec("CREATE UNIQUE INDEX ledger_amount ON ledger(amount, at, substr(id, -6))"),
+			r.expect(0, `SELECT (SELECT sum(amount + rowid) FROM ledger INDEXED BY ledger_amount WHERE amount >= 0) -
+				(SELECT sum(amount + rowid) FROM ledger NOT INDEXED)`),
+		}
 	case "own-blobs":
-		return r.blobs(name, load.Embedded{Strand: r.embedded})
+		return r.blobs(name, load.Embedded{Strand: r.embedded}, blobCount, blobBytes)
 	case "bulk", "script":
 		return r.bulk(name)
 	case "runaway":
@@ -104,10 +120,11 @@ func (r *run) task(name string) task {
 	case "drop-table":
 		return task{r.exec("DROP TABLE message"), r.expect(0, "SELECT count(*) FROM sqlite_schema WHERE tbl_name = 'message'")}
 	default:
-		nothing := func(context.Context) error { return nil }
 		return task{nothing, nothing}
 	}
 }
+
+func nothing(context.Context) error { return nil }
 
 func (r *run) unfinished(context.Context) error {
 	r.verdict.Violate("a statement that never ends gave an answer")
@@ -115,15 +132,15 @@ func (r *run) unfinished(context.Context) error {
 }
 
 // blobs commits incompressible values, one a second.
-func (r *run) blobs(kind string, db load.DB) task {
+func (r *run) blobs(kind string, db load.DB, count, size int) task {
 	var seed [32]byte
 	copy(seed[:], fmt.Sprint(kind, r.env.Seed))
-	all := make([]byte, blobCount*blobBytes)
+	all := make([]byte, count*size)
 	_, _ = rand.NewChaCha8(seed).Read(all) // never fails
 	return task{func(ctx context.Context) error {
-		for i := range blobCount {
-			next := time.Now().Add(min(time.Second, r.Watch/blobCount))
-			insert := load.Statement{SQL: "INSERT INTO scrap VALUES (?, ?, ?)", Args: []any{kind, int64(i), all[i*blobBytes:][:blobBytes]}}
+		for i := range count {
+			next := time.Now().Add(min(time.Second, r.Watch/time.Duration(count)))
+			insert := load.Statement{SQL: "INSERT INTO scrap VALUES (?, ?, ?)", Args: []any{kind, int64(i), all[i*size:][:size]}}
 			if err := db.Batch(ctx, []load.Statement{insert}); err != nil {
 				return err
 			}

@@ -32,6 +32,8 @@ type Scenario struct {
 	// Rounds is how many times the interfaces take turns at each read, and the sizes at payments.
 	Rounds int
 	Chores []string
+	// RelayMbit, unless 0, sends all traffic through a relay of that bandwidth.
+	RelayMbit int
 	// Profiles, if set, is a folder for a CPU profile of the leader during each chore.
 	Profiles string
 }
@@ -46,9 +48,12 @@ type Result struct {
 	// FreshRatio compares a fresh read with a commit.
 	FreshRatio float64 `json:"fresh_ratio"`
 	// PaymentRatio compares the voters' CPU time for a payment on the last strand and on the first.
-	PaymentRatio float64  `json:"payment_ratio"`
-	Strands      []Strand `json:"strands"`
-	LoadAverage  float64  `json:"load_average"`
+	PaymentRatio float64 `json:"payment_ratio"`
+	// Met says that long work held up no payment, in those of the judged chores that ran. Missed names the others.
+	Met         bool     `json:"met"`
+	Missed      []string `json:"missed,omitempty"`
+	Strands     []Strand `json:"strands"`
+	LoadAverage float64  `json:"load_average"`
 	rig.Verdict
 }
 
@@ -119,6 +124,20 @@ func (r *Result) summarize() {
 	r.FreshRatio = load.Ratio(last.ReadUs["point"]["go fresh"], last.ReadUs["point"]["go commit"])
 	r.PaymentRatio = load.Ratio(totalCPU(last.Payments), totalCPU(first.Payments))
 	r.LoadAverage = rig.LoadAverage()
+	judged := 0
+	for _, s := range r.Strands {
+		for _, name := range judgedChores {
+			c, ran := s.Chores[name]
+			if !ran {
+				continue
+			}
+			judged++
+			if c.Offered == 0 || c.P99Ms > paymentsP99Ms || c.Refusal != "" {
+				r.Missed = append(r.Missed, fmt.Sprintf("%s at %d MB", name, s.Megabytes))
+			}
+		}
+	}
+	r.Met = judged > 0 && len(r.Missed) == 0
 }
 
 func totalCPU(rounds []Chore) (total float64) {
@@ -140,6 +159,15 @@ func (r *run) found(ctx context.Context, bytes int64) (err error) {
 		return err
 	}
 	o := devnet.Options{Dir: filepath.Join(r.env.Dir, "network"), Program: r.env.Program, Relays: 1, Storage: 1, From: path}
+	if r.RelayMbit > 0 {
+		o.Relayed = true
+		o.Place = func(_ string, role devnet.Role) (p devnet.Placement, _ error) {
+			if role == devnet.Relay {
+				p.Flags = []string{"--bandwidth", fmt.Sprint(r.RelayMbit, "Mbit")}
+			}
+			return p, nil
+		}
+	}
 	return r.time("create", func() error {
 		bed, err := testbed.Start(ctx, testbed.Options{Bare: true, Options: o})
 		if err == nil {
