@@ -150,7 +150,7 @@ func Open(c Config) (*Node, error) {
 				Hidden: c.RelayedOnly, CallSelf: n.callSelf,
 			},
 			Disk: disk, Pool: engine.NewPool(c.TempDir), Donor: catchup.NewDonor(),
-			Metrics: metrics, Quota: startQuota(c.Host, disk.Size()),
+			Metrics: metrics, Memory: c.Memory, Quota: startQuota(c.Host, disk.Size()),
 			Recalls: task.NewTurns[ids.Strand](local.MaxRecalls, 1),
 		},
 		Shared: voting.Shared{Cores: cmp.Or(c.Cores, new(sequencer.Cores)), Memory: c.Memory}, CopiesDir: cmp.Or(c.CopiesDir, c.Dir), Relays: c.Relays, Serving: localtxn.NewServing(),
