@@ -79,9 +79,8 @@ func (l *till) pay() {
 // cut checks that the delta gives the leader's pages.
 func (l *till) cut() {
 	l.must(l.save())
-	changes, _ := l.writer.Cut()
 	began := time.Now()
-	changes.Pack()
+	changes, _ := l.writer.Cut()
 	delta, after, err := new(pages.Encoder).Encode(&l.state, l.sum, changes)
 	l.must(err)
 	encoded := time.Now()

@@ -61,7 +61,6 @@ func TestPackedPagesHoldTheSameRows(t *testing.T) {
 			}
 		}
 		changes, _ := packed.Cut()
-		changes.Pack()
 		for n, page := range changes.Pages {
 			if isNode := page[0] != 0 && n != 0; isNode && page[1]|page[2]|page[7] != 0 {
 				t.Fatalf("page %d still has free room among its cells", n)

@@ -208,6 +208,7 @@ func (w *Writer) Cut() (c pages.Changes, tables []string) {
 	c, tables = w.batch.Changes, slices.Sorted(maps.Keys(w.tables))
 	w.batch.Changes.Pages = make(map[uint32]*pages.Page, min(len(c.Pages), 256))
 	clear(w.tables)
+	c.Pack()
 	return c, tables
 }
 
