@@ -21,15 +21,15 @@ const (
 	// GiveUp is how long a peer may acknowledge nothing before the messages for it are dropped.
 	GiveUp = 10 * time.Second
 
-	// UrgentQueue, SteadyQueue and BulkQueue are the queueing delays at which each kind of traffic stops speeding up.
+	// UrgentQueue, SteadyQueue and BulkQueue are the queueing delays at which each kind of traffic stops speeding up, on a short path.
 	// Bulk stops first, which is how it yields at a bottleneck that knows nothing of lanes.
 	UrgentQueue = 50 * time.Millisecond
 	SteadyQueue = 25 * time.Millisecond
-	BulkQueue   = 3 * time.Millisecond
+	BulkQueue   = 10 * time.Millisecond
+	// OwnQueue is the delay at which a device slows all its bulk, once all its live traffic meets that.
+	OwnQueue = 3 * time.Millisecond
 	// HostDelay is what busy machines add to a round trip by themselves. On a shorter path, so much is not taken for a queue.
 	HostDelay = 8 * time.Millisecond
-	// StandingDelay is how long a delay must survive the smallest window to be taken for the path's own.
-	StandingDelay = time.Second
 
 	// Renewal is the age at which a session in use is replaced, with new keys.
 	Renewal = time.Hour

@@ -15,7 +15,7 @@ func TestDurationsKeepTheirOrder(t *testing.T) {
 		"a route outlasts the slowest acknowledgement":          {2 * UnhurriedAckDelay, RouteIdle},
 		"bulk yields to feeds":                                  {BulkQueue, SteadyQueue},
 		"feeds yield to payments":                               {SteadyQueue, UrgentQueue},
-		"bulk slows down before a relay drops it":               {BulkQueue, ShedStep},
+		"bulk slows down before a relay drops it":               {OwnQueue, ShedStep},
 		"every lane slows down before a capped relay drops it":  {UrgentQueue, CappedQueue},
 		"a session is renewed before it is forgotten":           {Renewal, SessionIdle},
 		"a replaced session has time to finish":                 {GiveUp, BriefIdle},

@@ -64,8 +64,6 @@ type circuit struct {
 	punch   punch
 	// spreadAt is when [Mesh.Spread] last chose the route.
 	spreadAt time.Time
-	// yielded is how much of the uplink's pauses its bulk has taken.
-	yielded time.Duration
 }
 
 func (c *circuit) idle(now time.Time) time.Duration { return now.Sub(c.activeAt).Abs() }
@@ -193,8 +191,6 @@ func (c *circuit) serve(now time.Time) time.Time {
 func (c *circuit) transmit(now time.Time, queue *session.Queue) (packets int) {
 	p, m := c.peer, c.peer.mesh
 	c.Quorum = m.directory.storing > 0 && p.is().voter
-	c.PauseBulk(min(m.uplink.yielded-c.yielded, longestYield))
-	c.yielded = m.uplink.yielded
 	flags := m.flagsFor(now, c.route)
 	for ; packets < turnPackets; packets++ {
 		packet, channel := c.Next(now, m.awake.scratch(), queue, flags)
@@ -212,7 +208,6 @@ func (c *circuit) transmit(now time.Time, queue *session.Queue) (packets int) {
 		case channel == session.Steady && p.is().served:
 			class = hop.Feed
 		}
-		m.uplink.sent(now, len(packet), channel == session.Bulk)
 		m.send(now, p, way, class, packet)
 		c.activeAt = now.Round(0)
 	}

@@ -75,7 +75,7 @@ type Mesh struct {
 	relays    *relayconn.Set
 	hub       bool
 	peers     peerTable
-	uplink    uplink
+	budget    session.Budget
 	schedule  schedule
 	calls     handshakes
 	records   records

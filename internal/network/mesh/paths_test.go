@@ -181,6 +181,23 @@ var (
 	}
 )
 
+func TestTransfersFillWanderingPathsAndSparePayments(t *testing.T) {
+	for _, c := range []struct {
+		name   string
+		used   float64
+		median time.Duration
+	}{{"lte", 0.75, 40 * ms}, {"3g", 0.6, 250 * ms}, {"3g feed", 0.6, 250 * ms}, {"full donor lte", 0.7, 10 * ms}} {
+		t.Run(c.name, func(t *testing.T) {
+			simulate(t, func(t *testing.T) {
+				tr := knownPaths[slices.IndexFunc(knownPaths, func(tr trial) bool { return tr.name == c.name })]
+				if used, median, _ := tr.run(t, 1, 15*time.Second); used < c.used || median > c.median {
+					t.Errorf("it used %.2f of the link, and the median echo took %v longer", used, median)
+				}
+			})
+		})
+	}
+}
+
 // This is how the tables in journal/filling-the-path.md were made.
 func TestMeasurePaths(t *testing.T) {
 	if *pathSeeds == 0 {

@@ -49,6 +49,7 @@ func (m *Mesh) peer(device ids.Device, now time.Time) *peer {
 	p := m.peers.byID[device]
 	if p == nil {
 		p = &peer{mesh: m, id: device, usedAt: now}
+		p.queue.Budget = &m.budget
 		m.peers.byID[device] = p
 		m.facts.Store(device, &p.facts)
 	}

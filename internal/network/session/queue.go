@@ -12,7 +12,11 @@ import (
 const messageOverhead = 96
 
 // Queue holds the messages for one peer that no session has begun to send. The zero value is empty.
-type Queue struct{ lanes [lanes]fifo }
+type Queue struct {
+	// Budget, unless nil, is the device's, and is shared by all its peers.
+	Budget *Budget
+	lanes  [lanes]fifo
+}
 
 // fifo is one lane's messages. Each flow's keep their order, and the flows get equal shares of the bytes, by
 // self-clocked fair queueing: a message is due when the lane would have sent it, if it served all the flows at once.
@@ -126,7 +130,7 @@ func (q *Queue) HoldOrdered(hold bool) {
 }
 
 // Clear drops every message.
-func (q *Queue) Clear() { *q = Queue{} }
+func (q *Queue) Clear() { *q = Queue{Budget: q.Budget} }
 
 // ready reports whether there is a message that may be sent. A nil fifo has none.
 func (f *fifo) ready(now time.Time) bool { return f != nil && !f.held && f.peek(now) != nil }

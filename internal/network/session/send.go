@@ -35,6 +35,10 @@ func (s *Session) Next(now time.Time, b []byte, q *Queue, flags Flags) (packet [
 		}
 		out := s.sender(c)
 		out.quorum = c != Bulk && s.Quorum
+		if q != nil {
+			out.budget = q.Budget
+		}
+		out.witness.counts = c != Bulk && !s.Delivering(link.Bulk)
 		if out.maySend(now) {
 			if packet = s.sealPacket(s.fill(now, b, c, q, flags)); c == Urgent {
 				s.noteForEcho(now, packet)
@@ -109,7 +113,7 @@ func (s *Session) fill(now time.Time, b []byte, c Channel, q *Queue, flags Flags
 	}
 	hurried := func(c *chunk) bool { return !c.message.Unhurried && (!watched || !c.message.Reply) }
 	// Nothing may come to wait on a late acknowledgement, so the window must have room to spare.
-	mayWait := Flags(b[headerSize])&wantsAckNow == 0 && out.bytes+len(b)+tagSize < out.window.limit()
+	mayWait := Flags(b[headerSize])&wantsAckNow == 0 && out.bytes+len(b)+tagSize < out.window.size
 	if p.unhurried = mayWait && len(p.chunks) > 0 && !slices.ContainsFunc(p.chunks, hurried); p.unhurried {
 		b[headerSize] |= byte(unhurried)
 	}

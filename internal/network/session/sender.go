@@ -11,7 +11,8 @@ import (
 // sentPacket is a packet that wants an acknowledgement and has had none.
 type sentPacket struct {
 	number uint32
-	size   int32
+	// flight is the bytes in flight once it had left, as far as the window allowed them.
+	size, flight int32
 	// unhurried says that its acknowledgement may be seconds late.
 	unhurried bool
 	at        time.Time
@@ -39,7 +40,7 @@ func (t *roundTrip) add(sample time.Duration) {
 	t.latest, t.least = sample, min(cmp.Or(t.least, sample), sample)
 	if !t.measured {
 		// The RFC starts the variation at a half. That would make a woken phone wait three round trips for a lost packet.
-		t.smoothed, t.variation, t.measured = sample, sample/16, true
+		t.smoothed, t.variation, t.least, t.measured = sample, sample/16, sample, true
 		return
 	}
 	t.variation += ((t.smoothed - sample).Abs() - t.variation) / 4
@@ -64,6 +65,11 @@ type sender struct {
 	window  window
 	// meter, unless nil, is told of each round trip and each packet's fate.
 	meter *link.Meter
+	// budget, unless nil, is the device's. A bulk flow has been granted so many bytes of it, from grantedAt on.
+	budget    *Budget
+	granted   int
+	grantedAt time.Time
+	witness   witness
 	// quorum is set for live traffic between storage devices, which keeps a larger window and backs off more slowly.
 	// There are few such flows, and on a flooded link every commit waits on them.
 	quorum bool
@@ -84,6 +90,8 @@ type sender struct {
 	probedAt time.Time
 	// spare is how many more may pass it, at the usual pace.
 	spare int
+	// resuming is set after a pause. The first packet then finds the shortest queue, and must be timed.
+	resuming bool
 	// unasked is how many bytes have left since an immediate acknowledgement was asked for.
 	unasked    int
 	pacedUntil time.Time
@@ -102,7 +110,7 @@ func (s *sender) maySend(now time.Time) bool {
 		s.window.floor = quorumWindow
 		s.window.resize(max(s.window.size, quorumWindow))
 	}
-	if s.bytes >= s.window.limit() && s.spare == 0 {
+	if s.bytes >= s.window.size && s.spare == 0 {
 		return false
 	}
 	trip, lossy := s.trip.smoothed, s.window.isLossy()
@@ -111,7 +119,25 @@ func (s *sender) maySend(now time.Time) bool {
 		trip, lossy = s.trip.timeout(), true
 	}
 	s.pacedUntil = s.window.paceUntil(now, trip, lossy)
+	if s.window.isPaused(now) {
+		s.resuming = true
+	}
+	if s.pacedUntil.IsZero() && s.channel == Bulk && s.budget != nil {
+		s.pacedUntil = s.awaitGrant(now)
+	}
 	return s.pacedUntil.IsZero()
+}
+
+// awaitGrant returns the zero time if the budget lets a packet of bulk leave now, and otherwise when it will.
+func (s *sender) awaitGrant(now time.Time) time.Time {
+	if s.granted <= 0 {
+		bytes, from := s.budget.grant(now)
+		s.granted, s.grantedAt = s.granted+bytes, from
+	}
+	if s.grantedAt.After(now) {
+		return s.grantedAt
+	}
+	return time.Time{}
 }
 
 // isPressing reports whether a quorum's flow has lately lost packets. It then has every packet acknowledged at once,
@@ -120,19 +146,24 @@ func (s *sender) isPressing() bool { return s.quorum && s.window.isLossy() && s.
 
 // ackFlags asks for an acknowledgement at once if waiting for it could leave the window full.
 func (s *sender) ackFlags() Flags {
-	if s.probing || s.isPressing() || 2*s.bytes >= s.window.size && 4*s.unasked >= s.window.size {
-		s.unasked = 0
+	if s.probing || s.resuming || s.isPressing() || 2*s.bytes >= s.window.size && 4*s.unasked >= s.window.size {
+		s.unasked, s.resuming = 0, false
 		return wantsAck | wantsAckNow
 	}
 	return wantsAck
 }
 
 func (s *sender) sent(p sentPacket) {
-	s.flying = append(s.flying, p)
 	s.bytes += int(p.size)
+	p.flight = int32(min(s.bytes, s.window.size))
+	s.flying = append(s.flying, p)
 	s.unasked += int(p.size)
 	s.probing, s.spare = false, max(s.spare-1, 0)
-	s.window.sent(int(p.size), s.bytes)
+	s.window.sent(int(p.size))
+	if s.budget != nil {
+		s.granted = max(s.granted-int(p.size), -MaxPacket)
+		s.budget.sent(p.at, int(p.size), s.channel == Bulk)
+	}
 }
 
 // acknowledge reports whether the acknowledgement had any news.
@@ -150,7 +181,7 @@ func (s *sender) acknowledge(now time.Time, a *ack) bool {
 		end++
 	}
 	// Going backwards, the packets that stay close up behind those that the acknowledgement doesn't reach.
-	keptFrom, acked, newestAt := end, 0, time.Time{}
+	keptFrom, acked, newest := end, 0, sample{}
 	for i := end - 1; i >= 0; i-- {
 		p := s.flying[i]
 		if !a.covers(p.number) {
@@ -159,7 +190,7 @@ func (s *sender) acknowledge(now time.Time, a *ack) bool {
 			continue
 		}
 		if p.number >= s.sampledTo {
-			s.sampledTo, newestAt = p.number+1, p.at
+			s.sampledTo, newest = p.number+1, sample{p.at, a.tripOf(now.Sub(p.at)), int(p.flight)}
 		}
 		acked += int(p.size)
 		for _, c := range p.chunks {
@@ -172,23 +203,28 @@ func (s *sender) acknowledge(now time.Time, a *ack) bool {
 		s.window.lossyRounds = lossMemory
 	}
 	s.timerFrom, s.timeouts, s.spare = now, 0, 0
-	if !newestAt.IsZero() {
-		sample := now.Sub(newestAt)
-		if a.held < sample {
-			sample -= a.held
-		}
-		s.trip.add(max(sample, time.Microsecond))
+	if newest.trip > 0 {
+		s.trip.add(newest.trip)
 	}
-	if s.meter != nil && !newestAt.IsZero() {
-		s.meter.Time(now, s.trip.latest)
+	if s.meter != nil && newest.trip > 0 {
+		s.meter.Time(now, newest.trip)
 		s.meter.Count(now, keptFrom, 0)
 	}
 	s.findLosses(now)
-	s.window.acknowledged(acked, keptFrom)
-	if !newestAt.IsZero() {
-		s.window.measured(now, newestAt, s.trip.latest)
+	s.window.count(keptFrom, 0)
+	if newest.trip > 0 {
+		s.window.measured(now, newest)
+	}
+	if s.budget != nil && newest.trip > 0 && s.window.base.isProven() {
+		s.budget.measured(now, newest.sentAt, newest.trip-s.window.base.trip(), &s.witness)
 	}
 	return true
+}
+
+// tripOf takes the time for which the peer held an acknowledgement off a packet's wait. That may be seconds, by a clock
+// that runs a little fast, so a thousandth of it stays. A result of zero or less shows that the peer overstated it.
+func (a *ack) tripOf(wait time.Duration) time.Duration {
+	return max(wait, time.Microsecond) - a.held + a.held/1000
 }
 
 // lossTime is when the oldest packet counts as lost, if a later one has been acknowledged.
@@ -204,7 +240,7 @@ func (s *sender) findLosses(now time.Time) {
 		s.flying[0].lose()
 		s.bytes -= int(s.flying[0].size)
 		if s.flying[0].number >= s.reroutedAt {
-			s.window.lost++
+			s.window.count(0, 1)
 			s.lastLost = s.flying[0].number + 1
 			if s.meter != nil {
 				s.meter.Count(now, 0, 1)
@@ -261,7 +297,8 @@ func (s *sender) expire(now time.Time) (timedOut bool) {
 		return false
 	}
 	s.timerFrom = now
-	if s.timeouts++; s.timeouts == 2 {
+	// Until a path has been measured, a timeout may only mean that it is long.
+	if s.timeouts++; s.timeouts >= 2 && s.trip.measured || s.timeouts >= 5 {
 		s.window.collapse()
 	}
 	return true
@@ -273,7 +310,7 @@ func (s *sender) restart(now time.Time) {
 	if len(s.flying) > 0 {
 		fresh.size = min(fresh.size, max(s.window.size, channelLimits[s.channel].minWindow))
 	}
-	s.reordering = 0
+	s.reordering, s.trip.measured = 0, false // it is only a guess from now on
 	s.window, s.timerFrom, s.timeouts, s.sampledTo, s.reroutedAt = fresh, now, 0, s.next, s.next
 }
 

@@ -3,8 +3,8 @@
 // in, and packets and messages come out. Nothing in it is safe for concurrent use.
 //
 // A message waits in the peer's [Queue] until a session cuts it into chunks. Each lane numbers its chunks, which is
-// how a message is delivered at most once. Chunks travel in the packets of a [Channel], which finds their losses and
-// limits their rate as RFC 9002 describes. docs/formats/sessions.md gives the bytes.
+// how a message is delivered at most once. Chunks travel in the packets of a [Channel], which finds their losses much
+// as RFC 9002 describes, and limits them to what the path delivers. docs/formats/sessions.md gives the bytes.
 package session
 
 import (

@@ -170,7 +170,7 @@ func TestEachMessageArrivesWholeAndAtMostOnceWhateverThePathDoes(t *testing.T) {
 		seen, last := map[int]bool{}, map[link.Lane]int{}
 		for _, m := range p.b.got {
 			n := int(binary.BigEndian.Uint32(m.Data))
-			if seen[n] || m.Lane != sent[n].Lane || !bytes.Equal(m.Data, sent[n].Data) || m.Lane >= link.Steady && n < last[m.Lane] {
+			if seen[n] || m.Lane != sent[n].Lane || !bytes.Equal(m.Data, sent[n].Data) || (m.Lane == link.Steady || m.Lane == link.Bulk) && n < last[m.Lane] {
 				t.Fatalf("seed %d: message %d was repeated, altered or out of order", seed, n)
 			}
 			seen[n], last[m.Lane] = true, n
@@ -391,7 +391,7 @@ func TestWindowBelowAPacketRecoversOnceTheQueueHasGone(t *testing.T) {
 	for lane, limit := range map[link.Lane]time.Duration{link.Urgent: 1500 * time.Millisecond, link.Bulk: 4 * time.Second} {
 		p := connect(1)
 		w := &p.a.sender(Channel(lane - 1)).window
-		w.size, w.slowStart = leastWindow, false
+		w.size, w.starting = leastWindow, false
 		for range 20 {
 			p.send(p.a, link.Message{Lane: lane, Data: make([]byte, 1000)})
 		}
@@ -441,8 +441,6 @@ func TestBulkOnAShortPathIsNotHeldDownByBusyMachines(t *testing.T) {
 	}
 }
 
-// This is expected to fail: it shows an open fault, and passes only for as long as that is there.
-// See journal/bugs/wandering-delay-slows-copy.md.
 func TestBulkOnALongPathIsNotHeldDownByAWanderingDelay(t *testing.T) {
 	const seconds, piece, rate, spell = 20, 32 << 10, 1_000_000, 200 * time.Millisecond
 	speed := func(meanDelay time.Duration) int {
@@ -458,10 +456,8 @@ func TestBulkOnALongPathIsNotHeldDownByAWanderingDelay(t *testing.T) {
 		return len(p.b.got) * piece / seconds
 	}
 	steady, wandering := speed(0), speed(2*time.Millisecond)
-	if t.Logf("%d bytes a second, and %d with a steady delay", wandering, steady); steady < rate/2 {
-		t.Error("it is slow with a steady delay too")
-	} else if wandering >= rate/2 {
-		t.Error("the fault is gone: make this an ordinary test, and take the fault out of the README")
+	if t.Logf("%d bytes a second, and %d with a steady delay", wandering, steady); min(steady, wandering) < rate*8/10 {
+		t.Fail()
 	}
 }
 

@@ -2,7 +2,6 @@ package session
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/timing"
@@ -10,18 +9,25 @@ import (
 
 const (
 	maxWindow = LaneWindow / 2 * MaxPacket
-	// A round that loses more than one packet in lossTolerance, and more than one in all, has overflowed a queue.
-	lossTolerance = 20
+	// A radio may lose this share of packets at random. Clearly more than that has overflowed a queue.
+	randomLoss = 0.05
 	// lossMemory is for how many rounds a path counts as lossy.
 	lossMemory = 4
 	// Loss with a queue may shrink the window below one packet, which then leaves only every few round trips. Otherwise a crowd of
 	// small flows could together flood any link.
 	leastWindow  = MaxPacket / 16
 	quorumWindow = 16 * MaxPacket
+	// A delay is taken for a queue once it has lasted queueRounds rounds, or sooner if their excesses add up to
+	// queueExcess whole round trips. A wandering delay comes back down before that.
+	queueRounds, queueExcess = 16, 3.0
+	// A start ends after so many rounds in a row that hardly raised the rate.
+	startRounds = 2
+	// After levelRounds rounds with no delay to speak of, the path doesn't wander. The first delay then ends the start.
+	levelRounds = 3
 )
 
 var channelLimits = [channels]struct {
-	// queue is the queueing delay at which the window stops growing.
+	// queue is the least queueing delay that the window allows itself.
 	queue time.Duration
 	// minWindow is as far as delay or loss alone shrinks the window.
 	minWindow, firstWindow int
@@ -30,193 +36,240 @@ var channelLimits = [channels]struct {
 }{
 	Urgent: {timing.UrgentQueue, 8 * MaxPacket, 16 * MaxPacket, 16 * MaxPacket},
 	Steady: {timing.SteadyQueue, 8 * MaxPacket, 16 * MaxPacket, 16 * MaxPacket},
-	Bulk:   {timing.BulkQueue, MaxPacket, 8 * MaxPacket, 2 * MaxPacket},
+	Bulk:   {timing.BulkQueue, MaxPacket, 10 * MaxPacket, 2 * MaxPacket},
 }
 
-// window limits a channel's bytes in flight, and paces them. It goes by queueing delay, as LEDBAT (RFC 6817) does,
-// and by loss only when that is heavy. So queues stay short, and a radio's random loss costs no speed.
+// window limits a channel's bytes in flight, and paces them. Its size is what the path has been seen to deliver in its
+// shortest round trip and a little more, as in BBR. That little is all the queue that the flow makes, and also how
+// it finds more room: while a round trip is shorter than that, the same window shows a higher rate.
+//
+// Only the best rate of many rounds can shrink it. So a delay that wanders costs no speed, and nor does a radio's
+// random loss. See journal/filling-the-path.md.
 type window struct {
 	channel Channel
 	size    int
 	// floor is a size that the sender keeps the window at or above, or zero.
 	floor int
-	// slowStart doubles the size in each round trip, until the first sign of a queue.
-	slowStart bool
-	// base is the path's round trip with no queue, and recent the latest samples.
-	base    time.Duration
-	recent  [4]time.Duration
-	samples uint8
-	// jitter is the mean difference between one sample and the next, which a queue changes far too slowly to cause.
-	jitter time.Duration
-	// standing is delay that the smallest window didn't cure: a path that has got longer, or a queue that others keep full.
-	standing time.Duration
+	base  baseline
+	// The next pause, if any, is at pauseAt and lasts pauseFor.
+	pauseAt  time.Time
+	pauseFor time.Duration
+	// pausedUntil is the end of the latest pause that let the queue empty, and pausedTrip the round trip before it.
+	pausedUntil time.Time
+	pausedTrip  time.Duration
+	// starting doubles the size in each round trip, until the rate has stayed near startRate for some stale rounds.
+	starting  bool
+	startRate float64
+	stale     int
+	// level counts its rounds in a row that were all about as short as the path can be.
+	level int
+	// step, unless zero, is the most that a round may add. An overflow makes it small, and then it doubles.
+	step int
 
-	// A round ends when a packet that was sent after its start is acknowledged.
-	roundStart  time.Time
-	roundMin    time.Duration
-	lastQueue   time.Duration // in the round before
-	acked, lost int
-	// lossyRounds counts down from the latest round with a loss.
+	round    round
+	lastTrip time.Duration // of the round before
+	// queued is the rounds in a row that found more delay than the window allows.
+	queued struct {
+		rounds       int
+		excess, rate float64
+	}
+	// lossyRounds counts down from the latest round with a loss, and lossRate is the recent share of packets lost.
 	lossyRounds int
-	// used says that the window was at least half full in this round, and wasUsed in the one before.
-	used, wasUsed bool
-	// peak is the size that last caused a queue. While draining, the round's samples are from before the cut.
-	peak     int
-	draining bool
-	// calm counts the rounds in a row that found no queue where one was not expected either.
-	calm int
-	// pinnedSince is since when the size has been at its least, and pinnedQueue the shortest queue since then.
-	pinnedSince time.Time
-	pinnedQueue time.Duration
+	lossRate    float32
 
 	// credit is how many bytes the pace allowed as of creditAt.
 	credit   float64
 	creditAt time.Time
 }
 
-func newWindow(c Channel) window {
-	return window{channel: c, size: channelLimits[c].firstWindow, slowStart: true}
+// round is what a round trip has shown. It ends when a packet that was sent after its start is acknowledged.
+type round struct {
+	start time.Time
+	// trip is the shortest sample, and rate the highest in bytes a second.
+	trip        time.Duration
+	rate        float64
+	flight      int // the largest
+	acked, lost int
 }
 
-func (w *window) isLossy() bool { return w.lost > 0 || w.lossyRounds > 0 }
+// sample is the round trip of one packet.
+type sample struct {
+	sentAt time.Time
+	trip   time.Duration
+	// flight is the bytes that were in flight with it. They have all left the path in that trip, which gives the path's rate.
+	flight int
+}
+
+func newWindow(c Channel) window {
+	return window{channel: c, size: channelLimits[c].firstWindow, starting: true}
+}
+
+func (w *window) isLossy() bool { return w.round.lost > 0 || w.lossyRounds > 0 }
 
 func (w *window) resize(size int) { w.size = min(max(size, leastWindow), maxWindow) }
 
 // yield shrinks the window, but not below the least that a queue alone or loss alone calls for.
-func (w *window) yield(to float64) {
-	w.slowStart = false
-	w.resize(max(int(float64(w.size)*to), min(w.size, channelLimits[w.channel].minWindow)))
+func (w *window) yield(to int) {
+	w.starting = false
+	w.resize(min(w.size, max(to, channelLimits[w.channel].minWindow)))
 }
 
 // collapse starts again from one packet or less, after several timeouts in a row.
 func (w *window) collapse() {
 	w.resize(min(w.size, MaxPacket))
-	w.slowStart = true
+	w.restart()
 }
 
-func (w *window) sent(bytes, inFlight int) {
-	w.credit -= float64(bytes)
-	w.used = w.used || 2*inFlight >= w.size
+func (w *window) sent(bytes int) { w.credit -= float64(bytes) }
+
+// count notes packets that have arrived, and others that were lost.
+func (w *window) count(acked, lost int) {
+	const memory = 16 // packets
+	w.round.acked, w.round.lost = w.round.acked+acked, w.round.lost+lost
+	w.lossRate = (w.lossRate*memory + float32(lost)) / float32(memory+acked+lost)
 }
 
-func (w *window) acknowledged(bytes, packets int) {
-	w.acked += packets
-	if w.slowStart && w.lost == 0 && (w.used || w.wasUsed) {
-		w.resize(w.size + min(bytes, w.size))
-	}
+// allowance is the queue that the window allows itself. On a long path it is long too, or the window would grow too slowly.
+func (w *window) allowance() time.Duration {
+	return max(channelLimits[w.channel].queue, w.base.trip()/5)
 }
 
-func (w *window) measured(now, sentAt time.Time, sample time.Duration) {
-	if w.base == 0 || sample < w.base {
-		w.base = sample
+// fit is the size that keeps a path of some rate full, with a queue. Small windows get a larger part on top, which evens
+// out the shares of flows that meet.
+func (w *window) fit(rate float64, queue time.Duration) int {
+	size := rate * (w.base.trip() + queue).Seconds()
+	return int(min(size+math.Sqrt(size*float64(MaxPacket))/4, float64(maxWindow)))
+}
+
+func (w *window) measured(now time.Time, s sample) {
+	before, paused := w.base.trip(), w.isPaused(now)
+	if w.base.add(now, s.trip); w.base.trip() > before*3/2 {
+		w.restart() // the longer path holds more
 	}
-	if w.roundMin == 0 || sample < w.roundMin {
-		w.roundMin = sample
+	if !paused {
+		w.planPause(s)
 	}
-	if last := w.recent[int(w.samples-1)%len(w.recent)]; last > 0 {
-		w.jitter += ((sample - last).Abs() - w.jitter) / 16
+	r, rate := &w.round, float64(s.flight)/s.trip.Seconds()
+	if r.rate = max(r.rate, rate); r.trip == 0 || s.trip < r.trip {
+		r.trip = s.trip
 	}
-	w.recent[int(w.samples)%len(w.recent)] = sample
-	w.samples++
-	if w.slowStart && w.queueIn(slices.Min(w.recent[:])) > channelLimits[w.channel].queue {
-		// The samples are a round trip old, and the window has doubled since.
-		w.yield(0.5)
-		w.draining = true
+	r.flight = max(r.flight, s.flight)
+	switch {
+	case !w.starting || w.overflows() || w.followsPause(s.sentAt):
+	case s.trip < w.base.trip()+w.allowance():
+		w.resize(max(w.size, min(w.fit(rate, max(w.base.trip(), w.allowance())), 2*s.flight)))
+	case w.level >= levelRounds:
+		w.yield(w.fit(max(r.rate, w.startRate), w.allowance()))
 	}
-	if !sentAt.Before(w.roundStart) {
+	if !s.sentAt.Before(r.start) {
 		w.endRound(now)
 	}
 }
 
-// queueIn is how much of a round trip is a queue that this flow may have caused.
-func (w *window) queueIn(trip time.Duration) time.Duration {
-	// The queue that bulk allows covers a little jitter already. Allowing for that again would double the queue on busy machines.
-	return trip - max(w.base, timing.HostDelay) - w.standing - max(2*w.jitter-timing.BulkQueue, 0)
+// planPause has a flow that may be keeping a queue pause at the next epoch: see [baseline]. The pause outlasts the queue
+// that it knows of, so that it also finds one that was there before it.
+func (w *window) planPause(s sample) {
+	isFull := w.channel == Bulk || 2*s.flight > w.size && w.size > max(w.floor, channelLimits[w.channel].firstWindow)
+	w.pauseAt = time.Time{}
+	if queue := s.trip - w.base.trip(); isFull && queue > w.allowance()/2 {
+		w.pauseAt, w.pauseFor = w.base.epochEnd, min(queue+w.base.trip()/4, epochLength/4)
+	}
+}
+
+// isPaused begins the planned pause if it is time.
+func (w *window) isPaused(now time.Time) bool {
+	if !w.pauseAt.IsZero() && !now.Before(w.pauseAt) {
+		w.pausedUntil, w.pausedTrip, w.pauseAt = w.pauseAt.Add(w.pauseFor), w.lastTrip, time.Time{}
+	}
+	return now.Before(w.pausedUntil)
+}
+
+// followsPause reports whether a packet left before the queue had built up again, so that its round trip shows no room.
+func (w *window) followsPause(sentAt time.Time) bool {
+	return sentAt.Sub(w.pausedUntil) < 2*w.pausedTrip
+}
+
+func (w *window) restart() { w.starting, w.startRate, w.stale, w.level = true, 0, 0, 0 }
+
+// overflows reports whether the round has lost more than chance would, by two and a half standard deviations.
+func (w *window) overflows() bool {
+	expected := randomLoss * float64(w.round.acked+w.round.lost)
+	return w.round.lost > 1 && float64(w.round.lost) > expected+2.5*math.Sqrt(expected)
 }
 
 func (w *window) endRound(now time.Time) {
-	limits, queue := channelLimits[w.channel], w.queueIn(w.roundMin)
-	if w.isPaced() { // It grows slowly, and so can wait a round to see that the queue was no passing burst.
-		queue, w.lastQueue = min(queue, max(w.lastQueue, limits.queue)), queue
-	}
-	calm, draining, arrived := 0, false, float64(w.acked)/float64(w.acked+w.lost)
+	limits, r := channelLimits[w.channel], w.round
+	queue, arrived := r.trip-w.base.trip(), float64(r.acked)/float64(r.acked+r.lost)
+	// A small window has too few packets in one round to tell a rate of loss.
+	isSmallAndLossy := w.size < limits.firstWindow && r.lost > 0 && w.lossRate > 3*randomLoss
 	switch {
-	case w.lost > 0 && queue > limits.queue/2 && w.size < limits.firstWindow:
-		// A small window has too few packets to tell a rate of loss, but with a queue one loss is enough.
-		w.slowStart = false
+	case isSmallAndLossy && queue > w.allowance()/2:
+		w.starting = false
 		w.resize(int(float64(w.size) * min(0.5, arrived)))
-	case w.lost > 1 && w.lost*lossTolerance > w.acked+w.lost:
-		w.yield(min(0.7, arrived))
-	case w.draining:
-	case queue > limits.queue:
-		// This empties the queue, so that a flow which started behind it learns the path's own round trip.
-		w.peak, draining = w.size, true
-		w.yield(max(0.5, 0.95*float64(w.roundMin-queue)/float64(w.roundMin)))
-	case w.slowStart || !w.used && w.size >= limits.minWindow:
+	case isSmallAndLossy || w.overflows():
+		w.yield(int(float64(w.size) * min(0.7, arrived)))
+		w.step = MaxPacket
+	case w.followsPause(r.start):
+	case w.starting:
+		w.judgeStart(queue)
+	case w.size < limits.minWindow && queue < w.allowance()/2:
+		w.resize(w.size + MaxPacket)
 	default:
-		if nearPeak := w.size > w.peak*85/100 && w.size <= w.peak*102/100; queue < limits.queue/2 && !nearPeak {
-			calm = w.calm + 1
-		}
-		w.resize(w.size + w.growth(queue < limits.queue/2, calm))
+		w.grow()
 	}
-	w.judgeStanding(now)
-	if w.lossyRounds = max(w.lossyRounds-1, 0); w.lost > 0 {
+	if queue > w.allowance() || !w.followsPause(r.start.Add(-w.pausedTrip)) {
+		w.judgeQueue(queue)
+	}
+	if w.lossyRounds = max(w.lossyRounds-1, 0); r.lost > 0 {
 		w.lossyRounds = lossMemory
 	}
-	w.roundStart, w.roundMin, w.acked, w.lost, w.calm, w.draining = now, 0, 0, 0, calm, draining
-	w.used, w.wasUsed = false, w.used
+	w.round, w.lastTrip = round{start: now}, r.trip
 }
 
-// growth is what a round adds. A queue is seen two rounds late, so bulk creeps up on the size that last caused one, and
-// hurries only away from that, as CUBIC does (RFC 9438). Small windows gain a larger part, which evens the shares out.
-func (w *window) growth(noQueue bool, calm int) int {
-	size := float64(w.size)
-	step := 0.07 * math.Sqrt(size*float64(MaxPacket))
-	if noQueue && (w.channel != Bulk || w.size < MaxPacket) {
-		step = float64(MaxPacket)
-	} else if w.channel != Bulk {
-		step = min(float64(MaxPacket), size/8)
+// judgeStart ends the start once a larger window has brought only a longer queue.
+func (w *window) judgeStart(queue time.Duration) {
+	if w.level++; (w.round.trip - w.lastTrip).Abs() > w.allowance()/8 {
+		w.level = 1
 	}
-	// Hurrying may add no more than this much queue in a round.
-	most := float64(2*channelLimits[w.channel].queue) / float64(w.roundMin)
-	return int(step + size*min(float64(max(calm-1, 0))/128, most, 0.125))
+	switch r := w.round; {
+	case r.rate > 1.25*w.startRate || queue < w.allowance():
+		w.startRate, w.stale = max(w.startRate, r.rate), 0
+	case r.flight > w.fit(w.startRate, w.allowance()):
+		w.stale++
+	}
+	if w.stale == startRounds {
+		w.yield(w.fit(w.startRate, w.allowance()))
+	}
 }
 
-// judgeStanding blames the path for a delay that the smallest window doesn't cure, and slowly forgets one that has gone.
-func (w *window) judgeStanding(now time.Time) {
-	queue := w.roundMin - w.base
-	switch {
-	case w.size > max(channelLimits[w.channel].minWindow, w.floor) || !w.used:
-		if w.pinnedSince = (time.Time{}); queue < w.standing/2 {
-			w.standing -= w.standing / 32
+func (w *window) grow() {
+	growth := min(w.fit(w.round.rate, w.allowance())-w.size, w.size)
+	if growth <= 0 {
+		return
+	}
+	if w.step > 0 {
+		growth, w.step = min(growth, w.step), min(w.step*3/2, maxWindow)
+	}
+	w.resize(w.size + growth)
+}
+
+// judgeQueue shrinks the window if a delay has lasted.
+func (w *window) judgeQueue(queue time.Duration) {
+	q, allowance := &w.queued, w.allowance()
+	if queue > allowance {
+		q.rounds, q.rate = q.rounds+1, max(q.rate, w.round.rate)
+		q.excess += float64(queue-allowance) / float64(w.base.trip()+allowance)
+		if q.rounds < queueRounds && q.excess < queueExcess {
+			return
 		}
-	case w.pinnedSince.IsZero():
-		w.pinnedSince, w.pinnedQueue = now, queue
-	case now.Sub(w.pinnedSince) < timing.StandingDelay:
-		w.pinnedQueue = min(w.pinnedQueue, queue)
-	default:
-		w.standing, w.pinnedSince = w.pinnedQueue, time.Time{}
-		w.slowStart = !w.isLossy()
+		if w.size > max(2*MaxPacket, channelLimits[w.channel].minWindow, w.floor) {
+			w.yield(w.fit(q.rate, allowance))
+		} else if !w.isLossy() {
+			w.base = baseline{} // the smallest window makes no such queue: the path has got longer
+			w.restart()
+		}
 	}
-}
-
-// isPaced reports whether the pace holds the flow back, and the window only guards it. A window of a few packets can
-// only be a whole number of them, and lets them out in bursts, which live traffic then waits behind.
-func (w *window) isPaced() bool { return w.channel == Bulk && !w.slowStart }
-
-// PauseBulk takes some time from what the bulk lane's pace has earned.
-func (s *Session) PauseBulk(d time.Duration) {
-	if out := s.senders[Bulk]; out != nil && out.window.isPaced() {
-		out.window.creditAt = out.window.creditAt.Add(d)
-	}
-}
-
-// limit is how many bytes may be in flight.
-func (w *window) limit() int {
-	if w.isPaced() {
-		return w.size * 3 / 2
-	}
-	return w.size
+	q.rounds, q.excess, q.rate = 0, 0, 0
 }
 
 // paceUntil returns the zero time if a packet may leave now, and otherwise when to ask again.
@@ -224,11 +277,12 @@ func (w *window) paceUntil(now time.Time, trip time.Duration, lossy bool) time.T
 	if trip == 0 {
 		return time.Time{}
 	}
-	rate := float64(w.size) / trip.Seconds()
-	if w.slowStart {
-		rate *= 2.5
-	} else if !w.isPaced() {
-		rate *= 1.25
+	if w.isPaused(now) {
+		return w.pausedUntil
+	}
+	rate := 1.2 * float64(w.size) / trip.Seconds()
+	if w.starting {
+		rate *= 2
 	}
 	burst := float64(min(channelLimits[w.channel].burst, w.size))
 	if lossy {

@@ -23,13 +23,25 @@ type credit struct {
 	fastest, latest time.Duration
 	// opening is the shortest round trip of a request for an offer, or 0.
 	opening time.Duration
+	// stall is the longest recent gap between replies, fading. The last came at repliedAt.
+	stall     time.Duration
+	repliedAt time.Time
+}
+
+// replied notes when a reply came. Replies keep their order, so a lost packet holds up all those behind it, and no
+// request leaves meanwhile. The donor must have work for that long.
+func (c *credit) replied(now time.Time) {
+	if gap := now.Sub(c.repliedAt); !c.repliedAt.IsZero() {
+		c.stall = max(c.stall-gap/16, min(gap, 2*askAhead))
+	}
+	c.repliedAt = now
 }
 
 // target is the round trip at which the donor has askAhead of work. A receiver that joins others has seen none without
 // their queue, and would add its own on top. The pages may take a longer way than an offer, so that counts only in part.
 func (c *credit) target() time.Duration {
 	unqueued := min(c.fastest, cmp.Or(c.opening, c.fastest))
-	return max(unqueued+askAhead, c.fastest+askAhead/2)
+	return max(unqueued+max(askAhead, 2*c.stall), c.fastest+askAhead/2)
 }
 
 // chunk is the number of pages that one request should ask for.

@@ -111,6 +111,7 @@ func (p *pipeline[T]) landed(o outcome[T]) {
 	s := o.from
 	if o.err == nil {
 		s.answered(o.weight, o.ahead, o.roundTrip)
+		s.replied(time.Now())
 		s.arrived += o.weight
 		s.heard, s.inflow = time.Now(), p.inflowFrom(s.device)
 		if !s.peer {

@@ -1,0 +1,165 @@
+package session
+
+import (
+	"math"
+	"time"
+
+	"github.com/strandline/strandline/internal/basics/task"
+	"github.com/strandline/strandline/internal/basics/timing"
+)
+
+const (
+	// A queue must delay so many witnesses' packets in a row, and for witnessTime, which outlasts a busy machine's pauses.
+	witnesses, witnessTime = 3, 30 * time.Millisecond
+	// After a cut, the rate is cutTo of the link's capacity, and takes regainTime to get back to it.
+	cutTo, regainTime = 0.93, 2 * time.Second
+	// sendingMemory is the least time over which the rate of sending is measured.
+	sendingMemory = 200 * time.Millisecond
+	// noiseHalfLife is how fast a delay that was not bulk's doing is forgotten.
+	noiseHalfLife = 10 * time.Second
+	// longestYield is the most that live packets put bulk off at a time, so that it never stops.
+	longestYield = 50 * time.Millisecond
+)
+
+// Budget is one rate for all that a device sends, of which bulk gets what live traffic leaves, its flows in turn. Each
+// flow's window would keep some queue at the device's own link, and a commit crosses three such links.
+//
+// There is no limit until live packets find a queue there. All packets cross that link, so a single one that was not
+// delayed shows that it has none, however the other paths wander. The zero value is ready.
+type Budget struct {
+	// capacity is the rate in bytes a second at which the link last queued, or zero if there is no limit.
+	capacity float64
+	// free is when the link will have carried all that has been granted, and drainedAt when the last queue should have gone.
+	free, drainedAt time.Time
+	// strikes counts the queues in a row that came back before the rate did. Before the first, the limit was uncut.
+	strikes int
+	uncut   float64
+	// noise is a delay that cuts did not cure, as of drainedAt.
+	noise time.Duration
+
+	// suspect is the samples in a row that were delayed: since when, the least by which, and how many were witnesses.
+	suspect struct {
+		since     time.Time
+		queue     time.Duration
+		witnesses int
+	}
+	// sending counts the bytes sent since two moments, the earlier first.
+	sending [2]struct {
+		since time.Time
+		bytes int
+	}
+	// bulkAt is when a packet of bulk last left, and clearAt when the latest that proved to find no queue did.
+	bulkAt, clearAt time.Time
+	clearedBy       *witness
+	// usual is the rate of sending over the last few seconds.
+	usual float64
+}
+
+// rate rises steadily to the capacity, and soon afterwards doubles every half second.
+func (b *Budget) rate(now time.Time) float64 {
+	age := max(now.Sub(b.drainedAt), 0).Seconds() / regainTime.Seconds()
+	return b.capacity * (cutTo + (1-cutTo)*age + math.Exp2(4*min(age, 10)-10))
+}
+
+// grant returns some bytes of bulk that a flow may send, and from when.
+func (b *Budget) grant(now time.Time) (bytes int, from time.Time) {
+	if b.capacity == 0 {
+		return MaxPacket, now
+	}
+	rate := b.rate(now)
+	bytes = max(MaxPacket, int(min(rate*timing.Granularity.Seconds()/2, float64(maxWindow))))
+	from = task.Later(b.free, now.Add(-2*timing.Granularity)) // a timer may be that late
+	b.free = from.Add(timeFor(bytes, rate))
+	return bytes, from
+}
+
+func timeFor(bytes int, rate float64) time.Duration {
+	return time.Duration(float64(bytes) / rate * float64(time.Second))
+}
+
+// sent notes a packet. A live one never waits, but puts bulk off by as long as it takes on the link.
+func (b *Budget) sent(now time.Time, bytes int, isBulk bool) {
+	if isBulk {
+		b.bulkAt = now
+	} else if !b.hasBulk(now) {
+		return
+	}
+	if period := now.Sub(b.sending[1].since); period >= sendingMemory {
+		b.usual = (b.usual*regainTime.Seconds() + float64(b.sending[1].bytes)) / (regainTime.Seconds() + period.Seconds())
+		b.sending[0] = b.sending[1]
+		b.sending[1].since, b.sending[1].bytes = now, 0
+		if now.Sub(b.drainedAt) > 4*regainTime {
+			b.capacity = 0
+		}
+	}
+	b.sending[0].bytes += bytes
+	b.sending[1].bytes += bytes
+	if !isBulk && b.capacity > 0 && b.free.Sub(now) < longestYield {
+		b.free = task.Later(b.free, now.Add(-2*timing.Granularity)).Add(timeFor(bytes, b.rate(now)))
+	}
+}
+
+func (b *Budget) hasBulk(now time.Time) bool { return now.Sub(b.bulkAt) < sendingMemory }
+
+// witness is a flow whose delays may show a queue at the device's link.
+type witness struct {
+	// counts is set for live traffic to a peer that gets no bulk, which waits behind none at that peer's own link.
+	counts bool
+	// wander is about the longest delay that its path has had while the device's link was known to have no queue.
+	wander time.Duration
+}
+
+func (w *witness) learn(delay time.Duration) {
+	if delay > w.wander {
+		w.wander += (delay - w.wander) / 8
+	} else {
+		w.wander -= (w.wander - max(delay, 0)) / 256
+	}
+}
+
+// measured takes the delay of a flow's packet beyond its path's shortest.
+func (b *Budget) measured(now, sentAt time.Time, queue time.Duration, from *witness) {
+	s := &b.suspect
+	if !b.hasBulk(now) || b.clearedBy != from && sentAt.Sub(b.clearAt).Abs() <= max(queue/4, timing.OwnQueue) {
+		from.learn(queue)
+	}
+	if queue <= timing.OwnQueue {
+		b.clearAt, b.clearedBy = sentAt, from
+	}
+	if !b.hasBulk(now) || sentAt.Before(b.drainedAt) || queue <= timing.OwnQueue || queue <= timing.OwnQueue+b.noiseAt(now) {
+		s.since, s.witnesses = time.Time{}, 0
+		return
+	}
+	isWitness := from.counts && queue > 2*from.wander
+	if s.since.IsZero() && isWitness {
+		s.since, s.queue = now, queue
+	}
+	if s.queue = min(s.queue, queue); isWitness {
+		s.witnesses++
+	}
+	if period := now.Sub(b.sending[0].since); s.witnesses >= witnesses && now.Sub(s.since) >= witnessTime && period < 4*sendingMemory {
+		b.cut(now, s.queue, float64(b.sending[0].bytes)/(period+s.queue).Seconds())
+		s.since, s.witnesses = time.Time{}, 0
+	}
+}
+
+func (b *Budget) noiseAt(now time.Time) time.Duration {
+	return time.Duration(float64(b.noise) * math.Exp2(-now.Sub(b.drainedAt).Seconds()/noiseHalfLife.Seconds()))
+}
+
+// cut pauses bulk until a queue has drained, and goes on below the rate that the link was carrying.
+// If that twice fails to keep the queue away, it was not bulk's doing.
+func (b *Budget) cut(now time.Time, queue time.Duration, carried float64) {
+	b.noise = b.noiseAt(now)
+	carried = max(carried, cutTo*b.usual) // the last moments may have held a pause
+	if b.strikes++; now.Sub(b.drainedAt) >= regainTime/2 {
+		b.strikes, b.uncut = 0, max(carried, b.capacity)
+	}
+	if b.strikes < 2 {
+		b.capacity = carried
+	} else {
+		b.capacity, b.noise = b.uncut/cutTo, queue*5/4
+	}
+	b.drainedAt = now.Add(min(queue, longestYield))
+	b.free = task.Later(b.free, now).Add(min(queue, longestYield))
+}
