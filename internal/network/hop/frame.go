@@ -166,13 +166,18 @@ type Tally struct {
 	Counter uint32
 	// Received and Sent are the relay's.
 	Received, Sent uint32
+	// FullReceived and FullSent are those among them that [IsFull].
+	FullReceived, FullSent uint32
 }
 
-const tallySize = 3 * 4
+const tallySize = 5 * 4
+
+// IsFull reports whether a sealed packet is as large as those into which a large message is cut.
+func IsFull(packet []byte) bool { return len(packet) > MaxBody }
 
 // Frame wraps the tally, in memory that it appends to b.
 func (t Tally) Frame(b []byte) Frame {
-	for _, count := range [...]uint32{t.Counter, t.Received, t.Sent} {
+	for _, count := range [...]uint32{t.Counter, t.Received, t.Sent, t.FullReceived, t.FullSent} {
 		b = binary.BigEndian.AppendUint32(b, count)
 	}
 	return Frame{Type: TypeTally, Body: b}
@@ -183,7 +188,8 @@ func ParseTally(b []byte) (Tally, bool) {
 	if len(b) != tallySize {
 		return Tally{}, false
 	}
-	return Tally{binary.BigEndian.Uint32(b), binary.BigEndian.Uint32(b[4:]), binary.BigEndian.Uint32(b[8:])}, true
+	count := func(i int) uint32 { return binary.BigEndian.Uint32(b[4*i:]) }
+	return Tally{count(0), count(1), count(2), count(3), count(4)}, true
 }
 
 // Standing is what a connection has got of a reservation.

@@ -46,6 +46,9 @@ func (t *turn) finish() {
 		p := &t.batch.Packets[i]
 		if g != nil {
 			p.Data = g.Key.SealDown(p.Data)
+			if hop.IsFull(p.Data) {
+				g.fullSent.Add(1)
+			}
 		}
 		bytes += len(p.Data) + datagram.Overhead
 	}
@@ -116,7 +119,10 @@ func (t *turn) read(g *guest, up hop.Up, p *datagram.Packet, frames []byte) bool
 	if !a.fresh {
 		return false
 	}
-	received := g.received.Add(1)
+	g.received.Add(1)
+	if hop.IsFull(p.Data) {
+		g.fullReceived.Add(1)
+	}
 	stamp, owesStatus, owesTally := uint64(0), a.doubted, false
 	for f := range hop.Frames(frames) {
 		switch f.Type {
@@ -140,7 +146,11 @@ func (t *turn) read(g *guest, up hop.Up, p *datagram.Packet, frames []byte) bool
 		}
 	}
 	if owesTally && owesStatus { // it never costs a packet of its own, but at a cap
-		t.send(g, new(hop.Tally{Counter: uint32(up.Counter), Received: received, Sent: g.sent.Load()}.Frame(t.scratch[:0])))
+		tally := hop.Tally{
+			Counter: uint32(up.Counter), Received: g.received.Load(), Sent: g.sent.Load(),
+			FullReceived: g.fullReceived.Load(), FullSent: g.fullSent.Load(),
+		}
+		t.send(g, new(tally.Frame(t.scratch[:0])))
 	}
 	if owesStatus {
 		t.status(g, stamp, up.Kind == hop.KindHello)

@@ -27,8 +27,8 @@ type guest struct {
 	hop.Identity
 	// bytes counts what has been forwarded from and to it, since that was last collected.
 	bytes atomic.Int64
-	// received and sent count its packets.
-	received, sent atomic.Uint32
+	// These count its packets, for a [hop.Tally].
+	received, sent, fullReceived, fullSent atomic.Uint32
 	// heard is when its latest packet came, and superseded is set from when a newer connection took its reservation
 	// until it is heard again.
 	heard      atomic.Int64

@@ -175,6 +175,9 @@ func (c *Conn) seal() {
 	if c.packet > 0 {
 		p := &c.set.batch.Packets[c.packet-1]
 		p.Data, c.packet = c.hello.Key.SealUp(p.Data, &c.set.nonce), 0
+		if hop.IsFull(p.Data) {
+			c.fullSent++
+		}
 	}
 }
 
@@ -222,6 +225,9 @@ func (c *Conn) receive(now time.Time, p *datagram.Packet, handle func(*Conn, hop
 		c.talliedAt = time.Time{}
 	}
 	c.received++
+	if hop.IsFull(p.Data) {
+		c.fullReceived++
+	}
 	c.unmeasured++
 	if serial.Counter > c.highest {
 		c.highest, c.heardAt, c.silentSince, c.confirmed = serial.Counter, now, time.Time{}, true

@@ -142,6 +142,7 @@ func (c *Conn) ping(now time.Time) {
 	c.write(now, new(hop.Ping{Reserve: c.wanted, Spare: c.spare, Stamp: c.set.stamp(now), Challenge: c.challenge}.Frame()))
 	if c.wantsTally() {
 		c.write(now, &hop.Frame{Type: hop.TypePing})
+		c.fullSentByPing = c.fullSent
 	}
 	c.set.wakeAt(now.Add(c.pingGap()))
 }

@@ -34,13 +34,20 @@ type leg struct {
 	// ailingSince is zero for a sound leg.
 	ailingSince time.Time
 
-	// received counts the relay's packets, and unmeasured those in both directions since the last ping.
-	received   uint32
+	// unmeasured counts the packets in both directions since the last ping.
 	unmeasured int
-	// tally is the relay's latest, which came at talliedAt when received was receivedByTally. The time is zero if there is none.
-	tally           hop.Tally
-	talliedAt       time.Time
-	receivedByTally uint32
+	// These count packets as a [hop.Tally] does. fullSentByPing is as of the last request for one.
+	received, fullReceived, fullSent, fullSentByPing uint32
+	// balance is as of the relay's latest tally, which came at talliedAt. That is zero if there is none.
+	balance   balance
+	talliedAt time.Time
+}
+
+// balance counts the packets that have arrived at either end of a leg, and those that were lost. The counts wrap around.
+type balance struct{ up, down, lost, full, fullLost int32 }
+
+func (b balance) since(a balance) balance {
+	return balance{b.up - a.up, b.down - a.down, b.lost - a.lost, b.full - a.full, b.fullLost - a.fullLost}
 }
 
 // Estimate describes the way to the relay and back.
@@ -138,17 +145,16 @@ func (c *Conn) wantsTally() bool {
 
 // noteTally works out how many packets have been lost, in both directions, since the relay's last count.
 func (c *Conn) noteTally(now time.Time, t hop.Tally) {
-	// The counts wrap around.
-	since := func(now, before uint32) int { return int(int32(now - before)) }
-	sentUp, arrivedUp := since(t.Counter, c.tally.Counter), since(t.Received, c.tally.Received)
-	sentDown, arrivedDown := since(t.Sent, c.tally.Sent), since(c.received, c.receivedByTally)
+	total := balance{
+		up: int32(t.Received), down: int32(c.received), lost: int32(t.Counter - t.Received + t.Sent - c.received),
+		full: int32(t.FullReceived + c.fullReceived), fullLost: int32(c.fullSentByPing - t.FullReceived + t.FullSent - c.fullReceived),
+	}
+	change := total.since(c.balance)
 	// A relay that had forgotten the connection has begun again from zero.
-	continues := !c.talliedAt.IsZero() && sentUp > 0 && arrivedUp > 0 && sentDown >= 0
-	c.tally, c.talliedAt, c.receivedByTally = t, now, c.received
+	continues := !c.talliedAt.IsZero() && change.up > 0
+	c.balance, c.talliedAt = total, now
 	if continues && c.stream == nil {
-		arrived := arrivedUp + arrivedDown
-		lost := sentUp + sentDown - arrived
-		c.meter.Count(now.Round(0), arrived, lost)
-		c.noteLoss(now, lost)
+		c.meter.Count(now.Round(0), int(change.up)+int(change.down), max(int(change.lost), -int(change.up)))
+		c.noteLoss(now, change)
 	}
 }

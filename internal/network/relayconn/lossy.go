@@ -34,15 +34,20 @@ type lossyUDP struct {
 	notBefore time.Time
 }
 
-// noteLoss takes the packets that UDP has lost since the last tally.
-func (c *Conn) noteLoss(now time.Time, lost int) {
-	spell, udp := &c.losing, &c.lossyUDP
-	over := c.meter.Loss < heavyLoss || (lost <= 0 && now.Sub(spell.last) > spellLength)
-	if over || c.set.Serve == nil || now.Before(udp.notBefore) {
-		*spell = losing{}
-		return
+// noteLoss takes what has become of UDP's packets since the last tally.
+func (c *Conn) noteLoss(now time.Time, change balance) {
+	spell, udp, lost := &c.losing, &c.lossyUDP, 0
+	switch {
+	case c.set.Serve == nil || now.Before(udp.notBefore):
+	case c.meter.Loss >= heavyLoss:
+		lost = int(change.lost)
+	case change.fullLost > change.full: // however many small ones arrive
+		lost = int(change.fullLost)
 	}
 	if lost <= 0 {
+		if now.Sub(spell.last) > spellLength {
+			*spell = losing{}
+		}
 		return
 	}
 	if spell.lost == 0 {
