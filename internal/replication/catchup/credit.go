@@ -29,10 +29,10 @@ type credit struct {
 }
 
 // replied notes when a reply came. Replies keep their order, so a lost packet holds up all those behind it, and no
-// request leaves meanwhile. The donor must have work for that long.
+// request leaves meanwhile. The donor must have work for that long. A gap of over two round trips has another cause.
 func (c *credit) replied(now time.Time) {
 	if gap := now.Sub(c.repliedAt); !c.repliedAt.IsZero() {
-		c.stall = max(c.stall-gap/16, min(gap, 2*askAhead))
+		c.stall = max(c.stall-gap/16, min(gap, 2*min(c.opening, askAhead)))
 	}
 	c.repliedAt = now
 }
