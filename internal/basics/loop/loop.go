@@ -35,8 +35,8 @@ type Loop struct {
 	born time.Time
 
 	mu sync.Mutex
-	// While either queue holds a task, runners is not empty.
-	ready, flushes queue
+	// While any queue holds a task, runners is not empty.
+	ready, flushes, lastFlushes queue
 	// runners are the goroutines that work through the queues. One that has been detached is not among them.
 	runners []*runner
 	// parked is an idle goroutine, kept for its stack, or nil.
@@ -86,7 +86,7 @@ func (l *Loop) now() time.Duration { return time.Since(l.born) }
 // staff makes sure that a runner is getting on with whatever waits.
 func (l *Loop) staff(now time.Duration) {
 	stuck := l.detachIf(func(r *runner) bool { return now-r.began >= patience })
-	if len(l.runners) > 0 || (l.ready.first == nil && l.flushes.first == nil) {
+	if len(l.runners) > 0 || (l.ready.first == nil && l.flushes.first == nil && l.lastFlushes.first == nil) {
 		return
 	}
 	l.addRunner()
@@ -150,17 +150,14 @@ func (l *Loop) work(r *runner) {
 // step runs the next task without the lock, or detaches the runner if there is none.
 func (l *Loop) step(r *runner) {
 	now := l.now()
-	from := &l.ready
-	if flush := l.flushes.first; flush != nil && (l.ready.first == nil || now-flush.kickedAt >= longestTurn) {
-		from = &l.flushes
-	}
+	from := l.nextQueue(now)
 	t := from.pop()
 	if t == nil {
 		l.detach(r)
 		return
 	}
-	next := l.ready.first
-	if next != nil && now-next.kickedAt >= behind && len(l.runners) < runtime.GOMAXPROCS(0) {
+	cutsTurnShort := from != &l.ready && l.ready.first != nil && l.nextQueue(now) == &l.ready
+	if l.ready.waited(now) >= behind && len(l.runners) < runtime.GOMAXPROCS(0) {
 		l.addRunner()
 	}
 	t.kicked, t.runner, r.task, r.began = false, r, t, now
@@ -168,7 +165,7 @@ func (l *Loop) step(r *runner) {
 
 	l.mu.Unlock()
 	t.run()
-	if from == &l.flushes && next != nil {
+	if cutsTurnShort {
 		runtime.Gosched() // on one core, the goroutines that read packets and sync would otherwise wait for the loop to be idle
 	}
 	l.mu.Lock()
@@ -184,6 +181,17 @@ func (l *Loop) step(r *runner) {
 	}
 }
 
+func (l *Loop) nextQueue(now time.Duration) *queue {
+	switch {
+	case l.ready.first != nil && max(l.flushes.waited(now), l.lastFlushes.waited(now)) < longestTurn:
+		return &l.ready
+	case l.flushes.first != nil:
+		return &l.flushes
+	default:
+		return &l.lastFlushes
+	}
+}
+
 // queue holds tasks in the order of their kicks.
 type queue struct{ first, last *Task }
 
@@ -195,6 +203,14 @@ func (q *queue) push(t *Task, now time.Duration) {
 		q.last.next = t
 	}
 	q.last = t
+}
+
+// waited returns how long the first task has, or 0.
+func (q *queue) waited(now time.Duration) time.Duration {
+	if q.first == nil {
+		return 0
+	}
+	return now - q.first.kickedAt
 }
 
 func (q *queue) pop() *Task {

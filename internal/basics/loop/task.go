@@ -39,6 +39,11 @@ func (l *Loop) NewFlush(run func()) *Task {
 	return &Task{loop: l, queue: &l.flushes, run: run, due: never}
 }
 
+// NewLastFlush is NewFlush for a task that other flushes leave work for.
+func (l *Loop) NewLastFlush(run func()) *Task {
+	return &Task{loop: l, queue: &l.lastFlushes, run: run, due: never}
+}
+
 // Kick asks for a run. Kicks that come before it has begun share it. A task that has more to do kicks itself and returns,
 // which gives the others their turn.
 func (t *Task) Kick() {

@@ -21,11 +21,11 @@ func (l *Loop) fireBy(at time.Duration) {
 	}
 	l.firesAt = at
 	now := l.now()
-	if wait := max(at, now) - now; l.timer == nil {
-		l.timer = time.AfterFunc(wait, l.fire)
-	} else {
-		l.timer.Reset(wait)
+	// Resetting a timer that is still set has the runtime go through all of its timers, of which a host may have thousands.
+	if l.timer != nil {
+		l.timer.Stop()
 	}
+	l.timer = time.AfterFunc(max(at, now)-now, l.fire)
 }
 
 func (l *Loop) fire() {
