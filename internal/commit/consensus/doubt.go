@@ -1,41 +1,31 @@
 package consensus
 
 import (
-	"context"
-
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/strandline/strandline/internal/basics/task"
-	"github.com/strandline/strandline/internal/basics/timing"
+	"github.com/strandline/strandline/internal/network/wire"
 )
 
 // abstained is a vote for nobody: no member has this id.
 const abstained = raft.LocalAppendThread
 
+// ClosedLog is a log on which no group is open.
+type ClosedLog interface {
+	State() *wire.LogState
+	Append(entries []*raftpb.Entry, hard *raftpb.HardState) error
+	Sync() error
+}
+
 // Abstain readies the log of a member that may have forgotten its votes, so that it casts none up to the given term.
-// No group may be open on the log.
-func Abstain(log Log, term uint64) error {
+func Abstain(log ClosedLog, term uint64) error {
 	if saved := log.State(); saved.GetTerm() > term || saved.GetTerm() == term && saved.GetVote() != none {
 		return nil
 	}
 	if err := log.Append(nil, &raftpb.HardState{Term: &term, Vote: new(abstained)}); err != nil {
 		return err
 	}
-	return log.SyncWithin(0)
-}
-
-// Settle returns the member's term, once its log has been given everything that it had accepted at the call.
-func (g *Group) Settle(ctx context.Context) (term uint64, err error) {
-	g.mu.Lock()
-	term, last := g.term, g.last
-	g.mu.Unlock()
-	for g.Log.State().GetLastIndex() < last {
-		if !task.Sleep(ctx, timing.Poll) {
-			return 0, context.Cause(ctx)
-		}
-	}
-	return term, nil
+	return log.Sync()
 }
 
 // belowFloor reports whether a message asks for a vote for a log that may lack commits. See [Options.Floor].

@@ -106,7 +106,7 @@ func (g *Group) Close() {
 		g.emitted.Wait()
 	}
 	g.mu.Unlock()
-	g.appender.Close()
+	g.syncer.Close()
 	g.looker.Close()
 	g.applier.Close()
 }

@@ -1,7 +1,8 @@
 // Package consensus runs one strand's Raft group on one storage member. It knows nothing of SQL.
 //
-// A Group has no loop of its own. Each message or proposal is stepped under a mutex, and what Raft wants done is
-// sent once that is released, or handed to two workers, one for the disk and one for applying. An idle group has no timer.
+// A Group has no goroutine or timer of its own. Each message or proposal is stepped under a mutex, and what Raft wants done is
+// added to the log's memory, and sent once the mutex is released. The node's loop calls it back when the log is durable,
+// when entries are to be applied, and when something falls due.
 // The groups of one node share a [Liveness], which judges other nodes, and [Elections], which paces their candidacies.
 package consensus
 
@@ -37,9 +38,14 @@ type Log interface {
 	State() *wire.LogState
 	Entries(lo, hi, maxBytes uint64) ([]*raftpb.Entry, error)
 	Term(index uint64) (uint64, error)
-	Append(entries []*raftpb.Entry, hard *raftpb.HardState) error
-	// SyncWithin makes every write so far durable. It may first wait as long as it is given, to share a sync.
-	SyncWithin(time.Duration) error
+	// Add appends in memory, where the methods above find it at once. It returns a mark, which is higher than any before.
+	Add(entries []*raftpb.Entry, hard *raftpb.HardState) (mark uint64)
+	// Backlogged reports whether so much waits for the disk that no more should be added.
+	Backlogged() bool
+	// Flush has the log made durable up to a mark, and then kicks a task. That may be put off for a while, to share a sync.
+	Flush(mark uint64, within time.Duration, then *loop.Task)
+	// Durable returns the mark up to which a restart would find the log. It is called outside the group's lock, and may wait.
+	Durable() (mark uint64, err error)
 }
 
 // Host is the node around a Group.
@@ -115,6 +121,8 @@ type Options struct {
 	// this member may have forgotten: no candidate with less gets its vote, not even itself.
 	Floor Position
 	Log   Log
+	// Unsynced, unless 0, is the mark of what an earlier group has added to the log, and is not yet durable.
+	Unsynced uint64
 	Host  Host
 	// Barred, unless nil, reports whether a voter must not lead. If elected it begins no tenure, and only hands over.
 	// It is asked under the group's lock.
@@ -130,8 +138,8 @@ type Options struct {
 // Group is one member's part in a Raft group. It is safe for concurrent use.
 type Group struct {
 	Options
-	appender        *task.Worker
-	applier, looker *loop.Task
+	// Each job has a task of its own, so that a replica which is stuck holds up no acknowledgement and no handover.
+	syncer, applier, looker *loop.Task
 
 	mu      sync.Mutex
 	node    *raft.RawNode
@@ -144,10 +152,7 @@ type Group struct {
 	heard   map[uint64]time.Time  // by seat
 	removal removal
 
-	toAppend, toApply []*raftpb.Message
-	appendDeadline    time.Time // zero unless a write is under way
-	// slowness is what a write may take beyond the usual, going by the last. It can wait for another's sync before its own.
-	slowness time.Duration
+	toApply []*raftpb.Message
 
 	// acknowledged is what this follower last told its leader that it has, unless a heartbeat has come since.
 	acknowledged Position
@@ -159,6 +164,7 @@ type Group struct {
 	held [][]byte
 
 	effects
+	writes
 	clock
 	following
 	candidacy
@@ -177,7 +183,7 @@ func (p Position) Before(q Position) bool {
 // Open starts a group asleep.
 func Open(o Options) (*Group, error) {
 	g := &Group{Options: o, devices: map[uint64]ids.Device{}, heard: map[uint64]time.Time{}}
-	g.appender, g.applier, g.looker = task.NewWorker(g.appendQueued), o.NewTask(g.applyQueued), o.NewTask(func() { g.do(g.look) })
+	g.syncer, g.applier, g.looker = o.NewTask(g.keepPromises), o.NewTask(g.applyQueued), o.NewTask(func() { g.do(g.look) })
 	g.emitted.L = &g.mu
 	g.noteSeats()
 	err := task.Guard(func() (err error) {
@@ -206,6 +212,9 @@ func Open(o Options) (*Group, error) {
 	g.term, g.commit, g.last = status.GetTerm(), status.GetCommit(), o.Log.State().GetLastIndex()
 	if err := g.findRemoval(); err != nil {
 		return nil, err
+	}
+	if o.Unsynced != 0 {
+		g.do(func() { g.await(write{mark: o.Unsynced}) })
 	}
 	return g, nil
 }
@@ -431,7 +440,7 @@ func (g *Group) step(from ids.Device, m *raftpb.Message) {
 		return
 	case kind == raftpb.MsgPreVote && g.vetoes(m), kind == raftpb.MsgPreVoteResp && g.yielded && !m.GetReject():
 		return
-	case kind == raftpb.MsgApp && len(m.GetEntries()) > 0 && (len(g.toAppend) > maxQueuedAppends || !g.Host.Takes(m.GetEntries())):
+	case kind == raftpb.MsgApp && len(m.GetEntries()) > 0 && (len(g.unsynced) > maxUnsynced || g.Log.Backlogged() || !g.Host.Takes(m.GetEntries())):
 		// The leader sends them again when it next calls.
 	case kind == raftpb.MsgVoteResp && m.GetTerm() == g.term:
 		// Raft would lead on the others' votes alone, before its own term is durable. After a crash it could then win that
@@ -445,6 +454,9 @@ func (g *Group) step(from ids.Device, m *raftpb.Message) {
 	switch {
 	case g.halted:
 	case g.isLeader():
+		if m.GetType() == raftpb.MsgAppResp && m.GetIndex() > g.commit {
+			g.hurry(m.GetIndex())
+		}
 		if m.GetType() == raftpb.MsgAppResp && m.GetIndex() == g.last {
 			g.Liveness.answered(from, g.proposed)
 			if g.commit == g.last && time.Since(g.proposed) < overdue/2 {

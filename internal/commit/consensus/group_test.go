@@ -15,6 +15,7 @@ import (
 
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/loop"
+	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/lab/bubble"
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/trust/council"
@@ -43,10 +44,16 @@ type memoryLog struct {
 	hard    *raftpb.HardState
 	entries []*raftpb.Entry // from index 1
 	leaptTo uint64
+	// added and durable are marks. waiting are the tasks to kick after the next sync, and syncer makes that.
+	added, durable uint64
+	waiting        []*loop.Task
+	syncer         *task.Worker
 }
 
 func newMemoryLog() *memoryLog {
-	return &memoryLog{entries: []*raftpb.Entry{{Index: new(uint64(1)), Term: new(uint64(1))}}}
+	m := &memoryLog{entries: []*raftpb.Entry{{Index: new(uint64(1)), Term: new(uint64(1))}}}
+	m.syncer = task.NewWorker(m.sync)
+	return m
 }
 
 type trio struct {
@@ -122,20 +129,45 @@ func (m *memoryLog) Term(index uint64) (uint64, error) {
 	return entries[0].GetTerm(), nil
 }
 
-func (m *memoryLog) Append(entries []*raftpb.Entry, hard *raftpb.HardState) error {
+func (m *memoryLog) Add(entries []*raftpb.Entry, hard *raftpb.HardState) uint64 {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.hard = hard; len(entries) > 0 {
 		m.entries = append(m.entries[:entries[0].GetIndex()-1], entries...)
 	}
-	return nil
+	m.added++
+	return m.added
 }
 
-func (m *memoryLog) SyncWithin(time.Duration) error {
-	for time.Sleep(m.syncTime); m.hung.Load(); {
+func (*memoryLog) Backlogged() bool { return false }
+
+func (m *memoryLog) Flush(_ uint64, _ time.Duration, then *loop.Task) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.waiting = append(m.waiting, then)
+	m.syncer.Kick()
+}
+
+func (m *memoryLog) sync() {
+	m.mu.Lock()
+	mark, waiting, takes := m.added, m.waiting, m.syncTime
+	m.waiting = nil
+	m.mu.Unlock()
+	for time.Sleep(takes); m.hung.Load(); {
 		time.Sleep(grid)
 	}
-	return nil
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.durable = mark
+	for _, then := range waiting {
+		then.Kick()
+	}
+}
+
+func (m *memoryLog) Durable() (uint64, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.durable, nil
 }
 
 func (m *member) Post(out Message) {

@@ -13,16 +13,6 @@ import (
 	"github.com/strandline/strandline/internal/network/wire"
 )
 
-const (
-	// maxQueuedAppends bounds what waits for a slow disk. Raft resends whatever is dropped.
-	maxQueuedAppends = 4096
-	// A write is taken to have hung after hungAfter, plus the time that a slow disk needs for its bytes.
-	hungAfter         = 3 * overdue / 2
-	slowDiskBytesPerS = 10 << 20
-	// maxSlowness bounds the further time that is allowed for slow disks.
-	maxSlowness = 8 * overdue
-)
-
 // storage is the Log as Raft wants it. Raft calls it under the group's lock.
 type storage struct{ g *Group }
 
@@ -66,112 +56,6 @@ func (s storage) Snapshot() (*raftpb.Snapshot, error) {
 	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: &index}}, nil
 }
 
-// store gives the appender what Raft wants written. A commit index alone can wait for the next entries.
-func (g *Group) store(m *raftpb.Message) {
-	if len(m.GetEntries()) == 0 && len(g.toAppend) == 0 && g.appendDeadline.IsZero() {
-		if saved := g.Log.State(); m.Term == nil || m.GetTerm() == saved.GetTerm() && m.GetVote() == saved.GetVote() {
-			g.deliver([]*raftpb.Message{m})
-			return
-		}
-	}
-	g.toAppend = append(g.toAppend, m)
-	g.appender.Kick()
-}
-
-// appendQueued writes everything that is waiting with one sync, and only then releases votes and acknowledgements.
-func (g *Group) appendQueued() {
-	var queued []*raftpb.Message
-	var commit uint64
-	var slack time.Duration
-	g.do(func() {
-		// Every entry up to the commit index is in the log already, or among these.
-		queued, commit, g.toAppend = g.toAppend, g.commit, nil
-		slack = g.syncSlack()
-		var size int64
-		for _, m := range queued {
-			for _, e := range m.GetEntries() {
-				size += int64(len(e.GetData()))
-			}
-		}
-		g.appendDeadline = time.Now().Add(hungAfter + time.Duration(size)*time.Second/slowDiskBytesPerS)
-	})
-	began, wrote := time.Now(), false
-	err := task.Guard(func() error {
-		entries, hard := g.unsaved(queued)
-		if wrote = hard != nil; !wrote {
-			return nil
-		}
-		hard.Commit = &commit
-		return g.write(entries, hard, slack)
-	})
-	g.do(func() {
-		if g.appendDeadline = (time.Time{}); wrote {
-			g.slowness = min(2*time.Since(began), maxSlowness)
-		}
-		if err != nil {
-			g.halt(Failed, err)
-			return
-		}
-		g.deliver(queued)
-	})
-}
-
-// syncSlack is how long a write may wait to share a sync. A leader's own copy is not needed before a follower's answer
-// has come, and on a server some other strand is about to sync anyway. A write can wait twice: for the one before it too.
-func (g *Group) syncSlack() time.Duration {
-	const least, most = 2 * time.Millisecond, 20 * time.Millisecond
-	if !g.leading || g.voters() == 1 {
-		return 0
-	}
-	slack := most
-	for _, seat := range g.Config.GetSeats() {
-		if seat.GetVoting() && seat.GetId() != g.Seat {
-			slack = min(slack, g.Liveness.paths.Delay(g.devices[seat.GetId()])/4)
-		}
-	}
-	if slack < least {
-		return 0
-	}
-	return slack
-}
-
-// unsaved returns what the log lacks of some appends. The state is nil if it lacks nothing.
-func (g *Group) unsaved(queued []*raftpb.Message) ([]*raftpb.Entry, *raftpb.HardState) {
-	saved := g.Log.State()
-	hard := &raftpb.HardState{Term: new(saved.GetTerm()), Vote: new(saved.GetVote())}
-	var entries []*raftpb.Entry
-	for _, m := range queued {
-		if m.Term != nil {
-			hard = &raftpb.HardState{Term: m.Term, Vote: m.Vote}
-		}
-		if added := m.GetEntries(); len(added) > 0 {
-			for len(entries) > 0 && entries[len(entries)-1].GetIndex() >= added[0].GetIndex() {
-				entries = entries[:len(entries)-1]
-			}
-			entries = append(entries, added...)
-		}
-	}
-	if len(entries) == 0 && hard.GetTerm() == saved.GetTerm() && hard.GetVote() == saved.GetVote() {
-		return nil, nil
-	}
-	return entries, hard
-}
-
-func (g *Group) write(entries []*raftpb.Entry, hard *raftpb.HardState, slack time.Duration) error {
-	if err := g.Log.Append(entries, hard); err != nil {
-		return err
-	}
-	return g.Log.SyncWithin(slack)
-}
-
-func (g *Group) deliver(done []*raftpb.Message) {
-	for _, m := range done {
-		for _, response := range m.GetResponses() {
-			g.route(response)
-		}
-	}
-}
-
 func (g *Group) applyQueued() {
 	var queued []*raftpb.Message
 	g.do(func() { queued, g.toApply = g.toApply, nil })
@@ -195,7 +79,9 @@ func (g *Group) applyQueued() {
 			g.halt(Failed, err)
 			return
 		}
-		g.deliver(queued)
+		for _, m := range queued {
+			g.routeAll(m.GetResponses())
+		}
 		g.flush()
 		g.maybeBeginTenure()
 		g.arrangeSeats()

@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"crypto/ed25519"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -104,4 +105,45 @@ func (c *cluster) payBeside(trouble string) {
 		c.Error("the other strand met no trouble")
 	}
 	c.eventually("the other strand's recovery", func() bool { return write("INSERT INTO warm VALUES(1)") == nil })
+}
+
+func TestAVerdictNeedsAnyMajorityAndOutlivesItsLeader(t *testing.T) {
+	run(t, 3, 1, func(c *cluster) {
+		phone, disks := c.devices[3], map[*device]*atomic.Bool{}
+		for _, voter := range c.devices[:3] {
+			disks[voter] = voter.hangable()
+			defer disks[voter].Store(false)
+		}
+		c.eventually("a commit", func() bool { _, err := phone.exec("UPDATE t SET n = 1"); return err == nil })
+		leader := c.leader()
+		followers := slices.DeleteFunc(slices.Clone(c.devices[:3]), func(d *device) bool { return d == leader })
+		phone.mustExec(increment)
+
+		disks[leader].Store(true)
+		began := time.Now()
+		if phone.mustExec(increment); time.Since(began) > 5*oneWay {
+			c.Error("with only the leader's disk hung, a payment took", time.Since(began))
+		}
+		phone.wantCount(strand.Fresh, 3)
+		followers[0].wantCount(strand.Fresh, 3)
+
+		// The leader's copy is in its memory alone, and must not count.
+		disks[followers[1]].Store(true)
+		var answered atomic.Bool
+		var paying sync.WaitGroup
+		defer paying.Wait()
+		paying.Go(func() { _, _ = phone.exec("UPDATE t SET pad = 1"); answered.Store(true) })
+		if time.Sleep(20 * oneWay); answered.Load() {
+			c.Error("a payment was answered with one disk of three")
+		}
+
+		c.net.Unplug(leader.id)
+		image := leader.snapshot()
+		disks[leader].Store(false)
+		disks[followers[1]].Store(false)
+		leader.stop()
+		leader.fs = image
+		leader.start()
+		leader.awaitFresh(3)
+	})
 }

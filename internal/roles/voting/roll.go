@@ -246,10 +246,7 @@ func (s *Seat) AnswerRollCall(ctx context.Context, from ids.Device, claims wire.
 	}
 	var term uint64
 	if v := s.voter.Load(); v != nil {
-		var err error
-		if term, err = v.group.Settle(ctx); err != nil {
-			return nil, err
-		}
+		term = v.group.Status().Term // and its log has whatever it has accepted
 	}
 	answer, err := s.attendance(term)
 	if err != nil {

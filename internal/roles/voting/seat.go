@@ -22,6 +22,7 @@ import (
 // Shared is what all the seats of one node share.
 type Shared struct {
 	Cores *sequencer.Cores
+	Syncs *Syncs
 	// Memory is as in [sequencer.Options].
 	Memory int64
 	// Uptime is nil in a simulation, whose clock the machine's doesn't follow.
@@ -59,6 +60,8 @@ type Seat struct {
 	voter     atomic.Pointer[voter]
 	sequencer atomic.Pointer[sequencer.Sequencer]
 	setback   atomic.Pointer[setback]
+	// lastMark follows the last that any of the seat's groups has added to the log.
+	lastMark atomic.Uint64
 	// leaderless says that the last search for a leader failed.
 	leaderless atomic.Bool
 	confirming atomic.Bool
@@ -97,8 +100,8 @@ func (s *Seat) Start(seat uint64) (started bool) {
 	var err error
 	v.group, err = consensus.Open(consensus.Options{
 		Strand: s.ID, Key: s.Device.Key, Seat: seat, Applied: state.Index, Config: state.Config,
-		Floor: floorOf(m),
-		Log:   witnessedLog{s.Replica.Log(), s.Device.Witness, v.disk}, Host: v, Barred: v.barred, Logger: s.Log,
+		Floor: floorOf(m), Unsynced: s.unsynced(),
+		Log: groupLog{s.Replica.Log(), v}, Host: v, Barred: v.barred, Logger: s.Log,
 		Liveness: s.shared.Liveness, Elections: &s.shared.elections, NewTask: s.NewTask,
 	})
 	if err != nil {

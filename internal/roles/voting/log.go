@@ -1,0 +1,112 @@
+package voting
+
+import (
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/strandline/strandline/internal/basics/loop"
+	"github.com/strandline/strandline/internal/disk/store"
+	"github.com/strandline/strandline/internal/replication/replica"
+)
+
+// groupLog is a voter's [consensus.Log]. It raises the node's counter whenever a vote or an entry has become durable,
+// and lets none be acknowledged under a disk id that has ended.
+type groupLog struct {
+	*replica.Log
+	voter *voter
+}
+
+func (l groupLog) Add(entries []*raftpb.Entry, hard *raftpb.HardState) uint64 {
+	mark := uint64(l.Log.Add(entries, hard))
+	l.voter.lastMark.Store(mark)
+	return mark
+}
+
+// unsynced is as in [consensus.Options].
+func (s *Seat) unsynced() uint64 {
+	if durable, _ := s.Device.Disk.Durable(); uint64(durable) < s.lastMark.Load() { // the group meets any error itself
+		return s.lastMark.Load()
+	}
+	return 0
+}
+
+func (l groupLog) Backlogged() bool { return l.voter.Device.Disk.Backlogged() }
+
+func (l groupLog) Flush(mark uint64, within time.Duration, then *loop.Task) {
+	l.voter.shared.Syncs.await(store.LogMark(mark), within, then)
+}
+
+func (l groupLog) Durable() (uint64, error) {
+	v, w := l.voter, l.voter.Device.Witness
+	mark, err := v.Device.Disk.Durable() // first, so that a pause during the sync is noticed
+	if !w.Alert() {
+		v.Detach()
+		w.AwaitAlert()
+	}
+	if w.Disk() != v.disk {
+		return 0, errDisowned
+	}
+	w.Worked()
+	return uint64(mark), err
+}
+
+// Syncs asks for one sync at the end of a turn, for all the voters of a node, and tells each when its writes are durable.
+type Syncs struct {
+	disk    *store.Store
+	flusher *loop.Task
+
+	mu      sync.Mutex
+	waiting []syncWaiter
+	// within is the least patience among this turn's writes.
+	within time.Duration
+}
+
+type syncWaiter struct {
+	mark store.LogMark
+	then *loop.Task
+}
+
+const noWrites = time.Duration(math.MaxInt64)
+
+// NewSyncs returns a node's Syncs.
+func NewSyncs(l *loop.Loop, disk *store.Store) *Syncs {
+	s := &Syncs{disk: disk, within: noWrites}
+	s.flusher = l.NewFlush(s.flush)
+	disk.OnDurable(s.release)
+	return s
+}
+
+func (s *Syncs) await(mark store.LogMark, within time.Duration, then *loop.Task) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.within == noWrites {
+		s.flusher.Kick()
+	}
+	s.waiting, s.within = append(s.waiting, syncWaiter{mark, then}), min(s.within, within)
+}
+
+func (s *Syncs) flush() {
+	s.mu.Lock()
+	within := s.within
+	s.within = noWrites
+	s.mu.Unlock()
+	s.disk.FlushLogWithin(within)
+	s.release() // another's sync may have covered a write before its waiter was listed
+}
+
+func (s *Syncs) release() {
+	durable, err := s.disk.Durable()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.waiting = slices.DeleteFunc(s.waiting, func(w syncWaiter) bool {
+		over := w.mark <= durable || err != nil
+		if over {
+			w.then.Kick()
+		}
+		return over
+	})
+}
