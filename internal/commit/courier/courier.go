@@ -367,13 +367,13 @@ func (c *Courier) Lag() time.Duration {
 // Congested reports whether verdicts have been waiting in a queue for a while. A lost packet or a passing stall doesn't count.
 func (c *Courier) Congested() bool {
 	return look(c, func(m *machine) bool {
-		return !m.window.congestedSince.IsZero() && time.Since(m.window.congestedSince) > freshFor/2
+		return !m.window.congestedSince.IsZero() && time.Since(m.window.congestedSince) > freshFor/2 && !m.window.exempts(time.Now())
 	})
 }
 
 // Trip is how long the leader takes over a verdict at best, or 0 if it has given none.
 func (c *Courier) Trip() time.Duration {
-	return look(c, func(m *machine) time.Duration { return m.window.base })
+	return look(c, func(m *machine) time.Duration { return m.window.trip() })
 }
 
 // Appointment returns when the leader last said that it would take this device's backlog of queued writes.

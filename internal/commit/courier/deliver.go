@@ -63,10 +63,11 @@ type delivery struct {
 	// orphan has taken that place over, if its caller has gone meanwhile.
 	orphan *orphan
 
-	sends  int
-	sentTo ids.Device
-	sentAt time.Time
-	lane   link.Lane
+	// sends counts its departures, and returns those after which it went back to the line.
+	sends, returns int
+	sentTo         ids.Device
+	sentAt         time.Time
+	lane           link.Lane
 	// notBefore is the end of the pause after a refusal, of which there have been refusals since refusedAt.
 	notBefore, refusedAt time.Time
 	refusals             int
@@ -146,11 +147,12 @@ func (m *machine) begin(now time.Time, d *delivery, deadline time.Time) {
 	case d.submit.GetOrdered() || d.submit.GetChain() || !needsRoom(first.tx):
 		// The outbox and chains send one message at a time anyway.
 		d.moveTo(&m.parked)
-	case now.Before(m.turnedAwayUntil) && !d.isPatient():
+	case now.Before(m.turnedAwayUntil) && !outlastsCrowd(now, deadline):
 		m.end(now, d, m.errCrowded(now))
 		return
 	default:
 		d.moveTo(&m.line)
+		m.window.steadiness.offered(now)
 	}
 	m.expectWrite(now)
 	m.due(now, m.searchEnds(now))
@@ -190,13 +192,9 @@ func (m *machine) dispatch(now time.Time) {
 	})
 	for m.line.Len() > 0 && m.proven(now, deliveryAt(m.line.Front()).began) {
 		m.expireOrphans(now)
-		m.window.strict = m.window.strict && now.Before(m.standingUntil.Add(timing.Search))
 		d := deliveryAt(m.line.Front())
 		m.window.drain(now, m.clocks.ticks.msAt(now), m.stands(now) || m.line.Len() >= freeBurst)
 		room, next := m.window.room(now)
-		if d.isPatient() && !m.stands(now) {
-			room = max(room, patientWindow-m.window.used)
-		}
 		if now.Before(m.heldUntil) {
 			room, next = 0, m.heldUntil
 		}
@@ -218,6 +216,7 @@ func (m *machine) send(now time.Time, d *delivery) {
 	out := &wire.Submit{
 		Incarnation: s.GetIncarnation(), Floor: s.GetFloor(), Ordered: s.GetOrdered(), Chain: s.GetChain(), Backlog: s.GetBacklog(),
 		JoinedAt: cmp.Or(s.GetJoinedAt(), m.joinedAt()), DeadlineMs: m.clocks.deadlineMs(d.deadline),
+		Patient: now.Sub(d.began) >= patientAfter,
 	}
 	if out.GetDeadlineMs() != 0 {
 		out.DeadlineTerm = m.route.term
@@ -267,7 +266,7 @@ func (m *machine) verdicts(now time.Time, from ids.Device, list *wire.Verdicts) 
 		if p == nil || p.Verdict != nil || v.GetCancel() && v.GetRefused() && !p.tx.GetCancel() {
 			continue
 		}
-		m.note(now, from, p, v, list.GetIndex())
+		m.note(now, from, p, v, list)
 		if d := p.delivery; d != nil && (len(touched) == 0 || touched[len(touched)-1] != d) {
 			touched = append(touched, d)
 		}
@@ -292,12 +291,13 @@ func refusedForNoQuorum(v *wire.Verdict) bool {
 }
 
 // note records one answer on a transaction.
-func (m *machine) note(now time.Time, from ids.Device, p *parcel, v *wire.Verdict, index uint64) {
+func (m *machine) note(now time.Time, from ids.Device, p *parcel, v *wire.Verdict, list *wire.Verdicts) {
 	d := p.delivery
+	said := parts{queue: time.Duration(v.GetQueuedMs()) * time.Millisecond, commit: time.Duration(list.GetCommitMs()) * time.Millisecond}
 	current := d != nil && d.list == &m.flying && from == d.sentTo
 	if p.orphan != nil && !p.sentAt.IsZero() && !v.GetMissing() {
 		m.release(now, p.orphan)
-		m.window.answered(now, p.sentAt)
+		m.window.answered(now, p.sentAt, said)
 	}
 	switch {
 	case v.GetMissing():
@@ -313,14 +313,14 @@ func (m *machine) note(now time.Time, from ids.Device, p *parcel, v *wire.Verdic
 			if m.window.overloaded(now, d.sentAt); wait >= timing.StayAway {
 				m.turnAway(now)
 			}
-		} else if current && v.GetFailure().Is(failure.Overloaded) && d.inWindow && now.Sub(d.sentAt) > m.window.goal() {
-			m.window.answered(now, d.sentAt) // it expired in a queue
+		} else if current && v.GetFailure().Is(failure.Overloaded) && d.inWindow && now.Sub(d.sentAt) > m.window.goal(now) {
+			m.window.answered(now, d.sentAt, said) // it expired in a queue
 		}
 	default:
-		p.Verdict, p.Index = v, index
+		p.Verdict, p.Index = v, list.GetIndex()
 		// The wait for a copy that was sent again, behind long work or for many bytes says nothing of queues.
-		if current && d.inWindow && d.sends == 1 && d.sentAt.After(m.busyAt) && wire.LaneFor(len(v.GetResults())) == link.Urgent {
-			m.window.answered(now, d.sentAt)
+		if current && d.inWindow && d.sends == d.returns+1 && d.sentAt.After(m.busyAt) && wire.LaneFor(len(v.GetResults())) == link.Urgent {
+			m.window.answered(now, d.sentAt, said)
 		}
 	}
 }
@@ -333,6 +333,9 @@ func (m *machine) proceed(now time.Time, d *delivery) {
 	case p == nil:
 		m.end(now, d, nil)
 	case p.refusal == nil:
+	case p.copies <= 0 && m.mayReturn(now, d, p.refusal):
+		p.refusal = nil
+		m.returnToLine(now, d)
 	case p.copies <= 0 && !p.refusal.Is(failure.NoQuorum), d.refusals > 0 && now.Sub(d.refusedAt) > timing.Search:
 		m.end(now, d, m.withRetryAfter(failure.From(p.refusal.Err())))
 	case d.list == &m.flying:
@@ -347,6 +350,9 @@ func (m *machine) proceed(now time.Time, d *delivery) {
 
 // giveUp ends a delivery whose caller has gone. What it has sent is still in the queues, so it keeps its place in the window.
 func (m *machine) giveUp(now time.Time, d *delivery, cause error) {
+	if (d.inWindow || d.list == &m.line) && now.Sub(d.began) >= timing.BurstWait {
+		m.hungUp++
+	}
 	if d.inWindow && d.list == &m.flying {
 		d.inWindow, d.orphan = false, &orphan{sentAt: d.sentAt, holdsPlace: true}
 		m.lingering = append(m.lingering, d.orphan)

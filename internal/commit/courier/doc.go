@@ -23,6 +23,6 @@
 //
 // # Holding back
 //
-// A [window] bounds the transactions in flight by how long their verdicts take. The rest wait on the device, where
+// A [window] bounds the transactions in flight by how long they queue. The rest wait on the device, where
 // waiting costs nobody else anything, and are refused there as overloaded if the wait doesn't clear.
 package courier

@@ -6,6 +6,7 @@ import (
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/basics/timing"
+	"github.com/strandline/strandline/internal/network/wire"
 )
 
 // A burst waits for room, and so do a fixed number of callers, who slow down with the strand by themselves. Refusing those
@@ -14,47 +15,59 @@ import (
 const (
 	// No line stands before its oldest has waited timing.BurstWait. In one that does, each waits only standingWait.
 	standingWait = 50 * time.Millisecond
-	// patientLine is how many patient callers may wait, however their line grows.
-	patientLine = 128
-	// After a line has stood for strictAfter, or at once behind a very long queue, the window aims at a shorter queue.
-	strictAfter = 1500 * time.Millisecond
+	// A line that has stood for lastingAfter proves an overload.
+	lastingAfter = 1500 * time.Millisecond
+	// A growing line of more than floodLine stands in half the time, or its first refusals would be late.
+	floodLine = 128
+	// A caller that has waited for patientAfter has shown that it is patient. One that merely states no deadline has not.
+	patientAfter = timing.Patience / 2
 )
 
 // shedding is what is known of the line's recent past.
 type shedding struct {
 	// The line stands between these times.
 	standingSince, standingUntil time.Time
-	// most is how many callers have waited at once since the line formed, as of measuredAt.
-	// growing says that the measurement raised it by more than a fixed number of callers comes and goes.
-	most       int
-	measuredAt time.Time
-	growing    bool
+	// most is how many callers have waited at once since the line formed, as of measuredAt, and grewAt is when it last
+	// rose. It rises only by more than a fixed number of callers comes and goes.
+	most               int
+	measuredAt, grewAt time.Time
+	// hungUp counts the callers that have given up meanwhile. They count as waiting, or a line that loses them as fast
+	// as new ones come would pass for a fixed number, and serve each one too late.
+	hungUp int
 	// turnedAwayUntil is when the device may try a crowded leader again.
 	turnedAwayUntil time.Time
 }
 
 func (s *shedding) stands(now time.Time) bool { return now.Before(s.standingUntil) }
 
+func (s *shedding) stoodLately(now time.Time) bool { return now.Sub(s.standingUntil) < timing.Search }
+
 func (s *shedding) measure(now time.Time, callers int) {
-	switch gap := now.Sub(s.measuredAt); {
-	case gap > freshFor:
-		s.growing, s.most, s.measuredAt = false, callers, now
-	case gap >= timing.BurstWait/4:
-		s.growing, s.most, s.measuredAt = callers > s.most+s.most/16, max(s.most, callers), now
+	if now.Sub(s.measuredAt) > freshFor {
+		s.most, s.hungUp = callers, 0
+	}
+	s.measuredAt = now
+	if callers+s.hungUp > s.most+s.most/16 {
+		s.most, s.grewAt = callers+s.hungUp, now
 	}
 }
 
-func (d *delivery) isPatient() bool { return isPatient(d.began, d.deadline) }
-
-func isPatient(began, deadline time.Time) bool {
-	return deadline.IsZero() || deadline.Sub(began) > timing.Patience
+// allowance is how long a transaction may wait its turn: half the time that its caller has, within limits.
+func allowance(began, deadline time.Time) time.Duration {
+	if deadline.IsZero() {
+		return timing.Patience
+	}
+	return min(max(deadline.Sub(began)/2, timing.BurstWait), timing.Patience)
 }
+
+// outlastsCrowd reports whether a caller has the time to wait on its device until a crowded leader must let it in.
+func outlastsCrowd(began, deadline time.Time) bool { return allowance(began, deadline) > patientAfter }
 
 // refusal returns the error for a transaction that would only wait to be refused, or else nil.
 // A standing line needs only enough in it to fill the room that the next verdicts make.
 // With no proof of a quorum it can't drain, and each refusal would keep it standing for as long as the outage lasts.
 func (m *machine) refusal(now, deadline time.Time) error {
-	if now.Before(m.turnedAwayUntil) && !isPatient(now, deadline) {
+	if now.Before(m.turnedAwayUntil) && !outlastsCrowd(now, deadline) {
 		return m.errCrowded(now)
 	}
 	enough := max(2*freeBurst, int(m.window.size)/4)
@@ -74,14 +87,13 @@ func (m *machine) shed(now time.Time, d *delivery) bool {
 	}
 	if !standing {
 		// After a passing stall, a prompt verdict ends the congestion within a round trip.
-		at = task.Later(d.began.Add(m.longestWait(d)), m.window.congestedSince.Add(m.window.base+timing.QueueTarget))
-		m.wakeBy(now.Add(timing.BurstWait / 4))
+		at = task.Later(d.began.Add(m.longestWait(now, d)), m.window.congestedSince.Add(m.window.trip()+timing.QueueTarget))
 	}
 	if now.Before(at) {
 		m.wakeBy(at)
 		return false
 	}
-	if !standing && !m.window.strict {
+	if !m.stoodLately(now) {
 		m.standingSince = now
 	}
 	m.end(now, d, m.refuseFromLine(now))
@@ -90,34 +102,64 @@ func (m *machine) shed(now time.Time, d *delivery) bool {
 
 // refuseFromLine notes that the line stands, and returns the error that says so.
 func (m *machine) refuseFromLine(now time.Time) error {
-	m.most = 0
+	m.most, m.hungUp = 0, 0
 	m.standingUntil = now.Add(freshFor)
-	m.window.strict = m.window.strict || now.Sub(m.standingSince) > strictAfter || m.window.newest-m.window.base > freshFor
+	if m.window.isOverloaded(now) || now.Sub(m.standingSince) > lastingAfter {
+		m.window.overloadAt = now
+	}
 	return m.withRetryAfter(&failure.Error{
 		Code: failure.Overloaded, Message: "this device is sending transactions faster than the strand can commit them; this one was not sent",
 	})
 }
 
 // longestWait is how long the oldest in a congested line may wait before the line counts as a standing one.
-func (m *machine) longestWait(d *delivery) time.Duration {
-	switch {
-	case m.growing && !d.isPatient() && m.line.Len() > patientLine:
-		return timing.BurstWait / 2 // a flood, whose first refusals would otherwise be late
-	case m.window.strict, m.growing && (!d.isPatient() || m.line.Len() > patientLine):
-		return timing.BurstWait
-	case d.isPatient():
-		return timing.Patience
+func (m *machine) longestWait(now time.Time, d *delivery) time.Duration {
+	wait := timing.BurstWait
+	if m.line.Len() > floodLine {
+		wait /= 2
 	}
-	return max(d.deadline.Sub(d.began)/2, timing.BurstWait)
+	growing := m.grewAt.Sub(d.began) > wait*3/4 // a burst would have ended by then
+	if growing || (m.stoodLately(now) && m.window.isOverloaded(now)) {
+		return wait
+	}
+	return allowance(d.began, d.deadline)
+}
+
+// mayReturn reports whether a delivery that the leader has refused for its wait can wait here instead.
+// Only the device can tell a fixed number of callers from an overload.
+func (m *machine) mayReturn(now time.Time, d *delivery, refusal *wire.Failure) bool {
+	if !d.inWindow || len(d.parcels) > 1 || refusal.GetRetryAfterMs() == 0 || m.stands(now) {
+		return false
+	}
+	if now.Before(m.turnedAwayUntil) && !outlastsCrowd(d.began, d.deadline) {
+		return false
+	}
+	if !d.deadline.IsZero() && d.deadline.Sub(m.heldUntil) < timing.BurstWait {
+		return false
+	}
+	return m.heldUntil.Sub(d.began) < allowance(d.began, d.deadline)
+}
+
+// returnToLine puts a delivery back in the place that its age gives it.
+func (m *machine) returnToLine(now time.Time, d *delivery) {
+	d.inWindow, d.returns = false, d.returns+1
+	m.window.free(now)
+	d.moveTo(&m.line)
+	for e := m.line.Front(); e != d.place; e = e.Next() {
+		if !deliveryAt(e).began.Before(d.began) {
+			m.line.MoveBefore(d.place, e)
+			break
+		}
+	}
 }
 
 // turnAway takes the leader's word that its node is crowded. Callers who try again at once are refused here,
-// which costs the network nothing. Patient ones wait.
+// which costs the network nothing. Those that have the time wait.
 func (m *machine) turnAway(now time.Time) {
 	m.turnedAwayUntil = now.Add(timing.StayAway + m.jitter(timing.StayAway))
 	m.heldUntil = task.Later(m.heldUntil, m.turnedAwayUntil)
 	each(&m.line, func(d *delivery) {
-		if !d.isPatient() {
+		if !outlastsCrowd(d.began, d.deadline) {
 			m.end(now, d, m.errCrowded(now))
 		}
 	})

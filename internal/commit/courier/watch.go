@@ -36,7 +36,7 @@ type watch struct {
 
 // verdictPatience is how long a verdict may take before the leader is asked after: its way there and back, and a quorum's.
 func (m *machine) verdictPatience() time.Duration {
-	return max(minSilence, 3*m.delay, 2*m.window.base)
+	return max(minSilence, 3*m.delay, 2*m.window.trip())
 }
 
 // checkPatience is longer than any queue that the window and the leader allow.

@@ -9,13 +9,11 @@ import (
 )
 
 // The leader admits by waiting time. Members are served in turn, so a line grows only if its member sends more than
-// its share, and only that member is refused. A refusal writes nothing.
+// its share, and only that member is refused. A refusal writes nothing, and the device decides whether to try again.
 const (
-	// A member's newest few are never refused for their wait: it can't be their doing, and there is nothing newer to serve.
-	spared = 4
-	// Patient callers are left to their device, which can tell a burst from an overload, unless there are very many.
-	sparedIfPatient = 1024
-	// sweepEvery is how often lines are searched for those, and for transactions whose deadlines are near.
+	// A line of fewer than shortLine takes newcomers however long it has waited, since that can't be its member's doing.
+	shortLine = 4
+	// sweepEvery is how often lines are searched for transactions that have waited too long, or whose deadlines are near.
 	sweepEvery = timing.StandingWait / 8
 )
 
@@ -62,16 +60,14 @@ func (j *job) sheddable() bool {
 	return !j.submit.GetOrdered() && !j.submit.GetChain() && !j.tx.RunsNothing() && j.tx.GetOp() == nil && j.tried == nil
 }
 
-// spared returns how many of its line's newest a job must be behind to be refused for its wait.
-func (j *job) spared(clockMs int64) int {
-	if j.isPatient(clockMs) {
-		return sparedIfPatient
+// longestWait is how long a job may queue. One with no deadline gets no longer than another: its caller may hang up
+// at any time, and a leader that served only such would answer nobody.
+// One that is alone in its strand waits behind other strands, which the [Intake] has bounded already.
+func (j *job) longestWait(alone bool) time.Duration {
+	if alone || j.submit.GetPatient() {
+		return timing.Patience
 	}
-	return spared
-}
-
-func (j *job) isPatient(clockMs int64) bool {
-	return !j.expired(clockMs + timing.Patience.Milliseconds())
+	return timing.BurstWait
 }
 
 // expired is never true of a write whose bytes are being staged, which only its own run clears away.
@@ -88,18 +84,23 @@ func (l *line) waited(j *job, clock time.Duration) time.Duration {
 	return clock - max(j.arrived, l.resumed)
 }
 
+func (l *line) stands(clock time.Duration) bool {
+	return l != nil && len(l.jobs) >= shortLine && l.jobs[0].sheddable() && l.waited(l.jobs[0], clock) >= timing.StandingWait
+}
+
 // admit queues a job, or says why not. The caller holds the lock.
 func (s *Sequencer) admit(member string, j *job) error {
 	if j.expired(s.ClockMs()) {
 		return errExpired
 	}
 	j.arrived = s.waitingClock(time.Now())
-	if l := s.queue.lines[member]; l != nil && len(l.jobs) >= j.spared(s.ClockMs()) && j.sheddable() && s.queue.queued[j.id()] == nil &&
-		l.jobs[0].sheddable() && l.waited(l.jobs[0], j.arrived) >= timing.StandingWait {
-		return errOverloaded
-	}
-	if len(s.held) == 0 && j.sheddable() && !j.isPatient(s.ClockMs()) && s.Intake.overflows() {
-		return errCrowded
+	if j.sheddable() && !j.submit.GetPatient() {
+		if s.queue.lines[member].stands(j.arrived) && s.queue.queued[j.id()] == nil {
+			return errOverloaded
+		}
+		if len(s.held) == 0 && s.Intake.overflows() {
+			return errCrowded
+		}
 	}
 	if err := s.queue.add(member, j); err != nil {
 		return err
@@ -123,8 +124,9 @@ func (s *Sequencer) cancelSweep() {
 func (s *Sequencer) sweep() {
 	s.mu.Lock()
 	clock, soonMs := s.waitingClock(time.Now()), s.ClockMs()+2*sweepEvery.Milliseconds()
-	late := s.queue.remove(func(l *line, j *job, newer int) bool {
-		return l.waited(j, clock) >= timing.BurstWait && j.sheddable() && newer >= j.spared(soonMs)
+	alone := len(s.queue.queued) == 1
+	late := s.queue.remove(func(l *line, j *job, _ int) bool {
+		return l.waited(j, clock) >= j.longestWait(alone) && j.sheddable()
 	})
 	expired := s.queue.remove(func(l *line, j *job, newer int) bool {
 		onTrial := l.paused && newer == len(l.jobs)-1

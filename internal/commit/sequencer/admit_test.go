@@ -56,7 +56,7 @@ func (c *counter) wantRefused(t *testing.T, after time.Duration, want ...uint64)
 func TestOnlyAMemberWhoseLineStandsIsRefused(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c, direct := newCounter(t), &wire.Submit{DeadlineMs: timing.Patience.Milliseconds()}
-		for sequence := range uint64(spared) {
+		for sequence := range uint64(shortLine) {
 			if err := c.offer("ada", 10+sequence, direct); err != nil {
 				t.Fatal(err)
 			}
@@ -68,23 +68,23 @@ func TestOnlyAMemberWhoseLineStandsIsRefused(t *testing.T) {
 		if other, queued := c.offer("bob", 3, direct), c.offer("ada", 4, &wire.Submit{Ordered: true}); other != nil || queued != nil {
 			t.Errorf("another member got %v, and a queued write %v", other, queued)
 		}
-		c.wantRefused(t, timing.BurstWait-timing.StandingWait+sweepEvery, 10)
-		c.wantRefused(t, 3*time.Second, 10) // however long the leader takes, a member's last few wait for it
+		c.wantRefused(t, timing.BurstWait-timing.StandingWait+sweepEvery, 10, 11, 12, 13)
+		c.wantRefused(t, time.Minute, 10, 11, 12, 13, 3) // only the queued write waits for ever
 		if missing := c.Missing(ids.Device{}, &wire.Check{Transactions: []*wire.TransactionId{{Sequence: 10}, {Sequence: 4}}}); len(missing) != 1 {
 			t.Errorf("missing: %v", missing)
 		}
 	})
 }
 
-func TestPatientCallersWaitUnlessThereAreTooMany(t *testing.T) {
+func TestOnlyACallerThatHasShownPatienceWaitsLong(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c := newCounter(t)
-		for sequence := range uint64(sparedIfPatient + 1) {
-			if err := c.offer("ada", 1+sequence, new(wire.Submit)); err != nil {
-				t.Fatal(err)
-			}
+		if silent, patient := c.offer("ada", 1, new(wire.Submit)), c.offer("ada", 2, &wire.Submit{Patient: true}); silent != nil || patient != nil {
+			t.Fatal(silent, patient)
 		}
-		c.wantRefused(t, time.Minute, 1)
+		c.wantRefused(t, timing.BurstWait+sweepEvery, 1)
+		c.wantRefused(t, timing.Patience-time.Second, 1)
+		c.wantRefused(t, time.Second, 1, 2)
 	})
 }
 

@@ -42,12 +42,11 @@ func TestABusyDeviceDoesNotTakeALongerPathForAnOverload(t *testing.T) {
 	}
 }
 
-// This is expected to fail: it shows an open fault, and passes only for as long as that is there.
-func TestAPathThatLengthensGraduallyStillPassesForAnOverload(t *testing.T) {
+func TestAPathThatLengthensGraduallyIsNoOverload(t *testing.T) {
 	run(t, 1, 1, func(c *cluster) {
 		began := time.Now().Add(3 * time.Second)
-		if c.shareOnALongerPath(func() time.Duration { return min(time.Since(began)/8, 350*time.Millisecond) }) > 0.9 {
-			c.Error("its payments commit, so this can become an ordinary test")
+		if c.shareOnALongerPath(func() time.Duration { return min(time.Since(began)/8, 350*time.Millisecond) }) <= 0.9 {
+			c.Error("too many payments were refused")
 		}
 	})
 }

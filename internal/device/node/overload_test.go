@@ -30,11 +30,17 @@ type tally struct {
 
 // offer has the devices pay at a rate, whatever the answers. Each payer waits 2 s at most.
 func (c *cluster) offer(payers []*device, perSecond int, length time.Duration, running *sync.WaitGroup) *tally {
+	return c.offerWith(context.WithTimeout, payers, perSecond, length, running)
+}
+
+type limiter func(context.Context, time.Duration) (context.Context, context.CancelFunc)
+
+func (c *cluster) offerWith(limit limiter, payers []*device, perSecond int, length time.Duration, running *sync.WaitGroup) *tally {
 	t, program, dice := new(tally), payers[0].program(increment), rand.New(rand.NewPCG(1, uint64(perSecond)))
 	for end := time.Now().Add(length); time.Now().Before(end); t.offered++ {
 		payer := payers[dice.IntN(len(payers))].strand()
 		running.Go(func() {
-			ctx, cancel := context.WithTimeout(c.Context(), 2*time.Second)
+			ctx, cancel := limit(c.Context(), 2*time.Second)
 			defer cancel()
 			began := time.Now()
 			_, err := payer.Submit(ctx, strand.Request{Program: program})
@@ -131,6 +137,7 @@ func overloadALink(t *testing.T, count, times int) {
 		running.Wait()
 
 		good := goodput(judged, pulse, onset, flood)
+		t.Logf("%d were good at the onset and %d later; %d%% of the rest were refused promptly", onset.good, good, 100*flood.shed/(flood.offered-flood.good))
 		if good < capacity*int(pulse.Seconds())*9/10 || flood.shed < (flood.offered-flood.good)*95/100 {
 			t.Errorf("of %d payments, %d were good and %d refused promptly", flood.offered, good, flood.shed)
 		}
@@ -212,6 +219,31 @@ func TestAFixedNumberOfPatientCallersIsNeverRefused(t *testing.T) {
 			t.Errorf("%d payments failed", refused.Load())
 		}
 	})
+}
+
+// Stock clients state no deadline. They only hang up.
+func TestCallersThatHangUpKeepALeadersGoodput(t *testing.T) {
+	const capacity, pulse = 120, 10 * time.Second
+	run(t, 1, 30, func(c *cluster) {
+		c.devices[0].slowTo(capacity)
+		var running sync.WaitGroup
+		c.offerWith(hangUpAfter, c.devices[1:], capacity/2, 2*time.Second, &running)
+		onset := c.offerWith(hangUpAfter, c.devices[1:], 2*capacity, 2*time.Second, &running)
+		judged := time.Now()
+		flood := c.offerWith(hangUpAfter, c.devices[1:], 2*capacity, pulse, &running)
+		running.Wait()
+		good := goodput(judged, pulse, onset, flood)
+		t.Logf("of %d payments, %d were good, %d refused promptly and %d unknown", flood.offered, good, flood.shed, flood.unknown)
+		if good < capacity*int(pulse.Seconds())*9/10 || flood.shed < (flood.offered-flood.good)*95/100 || flood.unknown > 0 {
+			t.Fail()
+		}
+	})
+}
+
+func hangUpAfter(ctx context.Context, wait time.Duration) (context.Context, context.CancelFunc) {
+	ctx, hangUp := context.WithCancel(ctx)
+	time.AfterFunc(wait, hangUp)
+	return ctx, hangUp
 }
 
 // slowTo restarts a device with one core, which runs so many transactions a second.

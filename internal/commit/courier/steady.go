@@ -1,0 +1,59 @@
+package courier
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// A load is steady while it stays within steadyMargin times its usual rate and one transaction a second more,
+	// with bursts of steadyBurst and a quarter of a second's worth.
+	steadyMargin, steadyBurst = 1.5, 3
+	// steadyDelay is how much longer the way to the leader may grow before a steady load is held back too.
+	steadyDelay = time.Second
+)
+
+// The usual rate is the higher of two averages: one that soon follows a rise, and one that a lull hardly lowers.
+var rateMemories = [...]time.Duration{time.Second / 2, 4 * time.Second}
+
+// steadiness knows whether a device offers more than it did before its verdicts were delayed.
+//
+// A longer path and a queue in a relay or a link look alike, and the leader can see neither. But a queue forms because
+// someone sends more. So the devices that do hold back, and the others go on. If instead the link has narrowed, or new
+// devices have come, the delay goes on growing, and past steadyDelay all hold back.
+type steadiness struct {
+	// rates are prompt verdicts a second, as of answeredAt. They stand still while verdicts are delayed.
+	rates      [len(rateMemories)]float64
+	answeredAt time.Time
+	// excess is how many more have been offered than a steady load would have, as of offeredAt.
+	excess    float64
+	offeredAt time.Time
+}
+
+func (s *steadiness) offered(now time.Time) {
+	s.excess, s.offeredAt = min(s.excessAt(now)+1, 2*s.burst()), now
+}
+
+func (s *steadiness) answered(now time.Time, prompt bool) {
+	gap := now.Sub(s.answeredAt)
+	s.answeredAt = now
+	if !prompt {
+		return
+	}
+	for i, memory := range rateMemories {
+		s.rates[i] = s.rates[i]*math.Exp(-gap.Seconds()/memory.Seconds()) + 1/memory.Seconds()
+	}
+}
+
+// usual leaves the latest verdict out of the quick average, which that alone would make two a second.
+func (s *steadiness) usual() float64 { return max(s.rates[0]-1/rateMemories[0].Seconds(), s.rates[1]) }
+
+func (s *steadiness) excessAt(now time.Time) float64 {
+	return max(s.excess-now.Sub(s.offeredAt).Seconds()*(steadyMargin*s.usual()+1), 0)
+}
+
+func (s *steadiness) burst() float64 { return steadyBurst + s.usual()/4 }
+
+func (s *steadiness) holds(now time.Time) bool {
+	return s.excessAt(now) <= s.burst()
+}
