@@ -16,12 +16,6 @@ import (
 // and is mostly copies from the parcel. Only package pages can tell any of this from other entries.
 
 const (
-	// A chunk doubles while it commits almost as soon as the quickest one did, and halves when two in a row have taken
-	// chunkDelay longer. That is then about the most that it adds to the wait of the commits behind it.
-	chunkDelay = 40 * time.Millisecond
-	// The first is small, to time the empty path. No delay keeps a later one below what any write may put in its entry.
-	firstChunk, minChunk, maxChunk = 16 << 10, inlineShared, 512 << 10
-
 	// Chunks have the rows with negative ids in the table of sessions, so that no strand's schema has to change.
 	insertChunk   = `INSERT INTO strand_private_sessions VALUES(?1, CAST(?1 AS BLOB), ?2)`
 	firstChunkRow = `SELECT min(id) FROM strand_private_sessions WHERE id BETWEEN ? AND ?`
@@ -50,25 +44,6 @@ type stage struct {
 	// The rows from firstRow up to nextRow hold bytes.
 	firstRow, nextRow int64
 	pacer
-}
-
-// pacer finds the size of chunk that the way to the voters carries without a queue.
-type pacer struct {
-	size               int
-	quickest, previous time.Duration
-}
-
-func (p *pacer) committed(took time.Duration) {
-	if p.quickest == 0 || took < p.quickest {
-		p.quickest = took
-	}
-	switch {
-	case p.size < minChunk || took < p.quickest+chunkDelay/2:
-		p.size = min(p.size*2, maxChunk)
-	case min(took, p.previous) > p.quickest+chunkDelay:
-		p.size = max(p.size/2, minChunk)
-	}
-	p.previous = took
 }
 
 // nextChunk returns nothing once all that may be staged has been.
