@@ -367,7 +367,7 @@ func (c *Courier) Lag() time.Duration {
 // Congested reports whether verdicts have been waiting in a queue for a while. A lost packet or a passing stall doesn't count.
 func (c *Courier) Congested() bool {
 	return look(c, func(m *machine) bool {
-		return !m.window.congestedSince.IsZero() && time.Since(m.window.congestedSince) > freshFor/2 && !m.window.exempts(time.Now())
+		return !m.window.congestedSince.IsZero() && time.Since(m.window.congestedSince) > freshFor/2
 	})
 }
 

@@ -293,7 +293,7 @@ func refusedForNoQuorum(v *wire.Verdict) bool {
 // note records one answer on a transaction.
 func (m *machine) note(now time.Time, from ids.Device, p *parcel, v *wire.Verdict, list *wire.Verdicts) {
 	d := p.delivery
-	said := parts{queue: time.Duration(v.GetQueuedMs()) * time.Millisecond, commit: time.Duration(list.GetCommitMs()) * time.Millisecond}
+	said := wait{queue: time.Duration(v.GetQueuedMs()) * time.Millisecond, commit: time.Duration(list.GetCommitMs()) * time.Millisecond}
 	current := d != nil && d.list == &m.flying && from == d.sentTo
 	if p.orphan != nil && !p.sentAt.IsZero() && !v.GetMissing() {
 		m.release(now, p.orphan)
@@ -313,7 +313,7 @@ func (m *machine) note(now time.Time, from ids.Device, p *parcel, v *wire.Verdic
 			if m.window.overloaded(now, d.sentAt); wait >= timing.StayAway {
 				m.turnAway(now)
 			}
-		} else if current && v.GetFailure().Is(failure.Overloaded) && d.inWindow && now.Sub(d.sentAt) > m.window.goal(now) {
+		} else if current && v.GetFailure().Is(failure.Overloaded) && d.inWindow && now.Sub(d.sentAt) > m.window.trip()+m.window.tolerance(now) {
 			m.window.answered(now, d.sentAt, said) // it expired in a queue
 		}
 	default:

@@ -26,11 +26,9 @@ const (
 // A wait has three parts, and the leader names two: its queue, which is an overload, and the commit, which is none however
 // slow it is. The rest is the way there and back, where a delay may be either. See [steadiness].
 type window struct {
-	size float64
-	used int
-	// newest is the latest wait, and parts what the leader said of it.
-	newest time.Duration
-	parts  parts
+	size   float64
+	used   int
+	newest wait
 	// base is the way there and back when that has no queue, or 0 if unknown. quickestCommit goes with it.
 	base, quickestCommit time.Duration
 	// quickestRound is the shortest time in which a round has ever been confirmed.
@@ -63,17 +61,28 @@ type window struct {
 	congestedSince time.Time
 }
 
-// parts is the leader's account of a wait.
-type parts struct{ queue, commit time.Duration }
+// wait is how long a verdict took.
+type wait struct{ queue, commit, way time.Duration }
 
-// period sums up the answers of one round trip by the best of them, so that a lost packet or a passing stall counts for nothing.
+func (w wait) total() time.Duration { return w.queue + w.commit + w.way }
+
+// period sums up the answers of one round trip. It goes by the mean of the leader's queue, which is known exactly, but by the
+// shortest way, so that a lost packet or a passing stall counts for nothing.
 type period struct {
 	answers, mostUsed int
-	// fit is the highest quotient of the goal and a wait.
-	fit float64
-	// prompt says that some answer met no queue, and bearable that some way was within steadyDelay of the base.
-	prompt, bearable bool
-	refused          bool
+	queues, commits   time.Duration
+	shortestWay       time.Duration
+	refused           bool
+}
+
+func (p *period) add(w wait) {
+	p.answers, p.queues, p.commits = p.answers+1, p.queues+w.queue, p.commits+w.commit
+	p.shortestWay = min(cmp.Or(p.shortestWay, w.way), w.way)
+}
+
+func (p *period) typical() wait {
+	n := time.Duration(max(p.answers, 1))
+	return wait{queue: p.queues / n, commit: p.commits / n, way: p.shortestWay}
 }
 
 // trip is how long a verdict takes at best, or 0 if that is unknown.
@@ -88,8 +97,8 @@ func (w *window) isOverloaded(now time.Time) bool { return now.Sub(w.overloadAt)
 
 // exempts reports whether a transaction may leave whatever the size, because nothing suggests that the device is to blame for a delay.
 func (w *window) exempts(now time.Time) bool {
-	stalled := w.used > 0 && now.Sub(w.movedAt) > w.base+w.parts.commit+steadyDelay
-	return w.steadiness.holds(now) && !w.isOverloaded(now) && w.parts.queue <= timing.QueueTarget && !stalled
+	stalled := w.used > 0 && now.Sub(w.movedAt) > w.base+w.newest.commit+steadyDelay
+	return w.steadiness.holds(now) && !w.isOverloaded(now) && w.newest.queue <= timing.QueueTarget && !stalled
 }
 
 // room returns how many transactions may be sent now, and if none, when one may be at the latest.
@@ -101,20 +110,16 @@ func (w *window) room(now time.Time) (n int, next time.Time) {
 	if now.Before(w.drainedAt) {
 		return 0, w.drainedAt
 	}
-	goal := w.goal(now)
-	// Once no answer has come for longer than the goal, more could only lengthen a queue that the window knows nothing of yet.
-	if w.used > 0 && now.Sub(w.movedAt) > goal {
+	// Once no answer has come for longer than is tolerated, more could only lengthen a queue that the window knows nothing of yet.
+	if w.used > 0 && now.Sub(w.movedAt) > w.base+w.newest.commit+w.tolerance(now) {
 		w.size = min(w.size, float64(max(w.used, freeBurst)))
 	}
-	size := w.size
-	if w.newest > goal {
-		size *= float64(goal) / float64(w.newest) // behind a long queue, the end of the period would be too late
-	}
+	size := w.size * min(w.fit(now, w.newest), 1) // behind a long queue, the end of the period would be too late
 	if w.measuring {
 		size = min(size, 1)
 	}
 	if n, next = max(int(size)-w.used, 0), w.freeAt; size < 1 && w.used == 0 {
-		next = earliest(next, w.sentAt.Add(time.Duration(float64(w.newest)/size)))
+		next = earliest(next, w.sentAt.Add(time.Duration(float64(w.newest.total())/size)))
 	}
 	if !now.Before(next) {
 		n = max(n, 1)
@@ -147,7 +152,7 @@ func (w *window) drain(now time.Time, leaderMs int64, limiting bool) {
 	w.span, w.spanShortest, w.drainedAt, w.measuring = span, 0, time.Time{}, false
 	if limiting && !w.congestedSince.IsZero() && !rested {
 		w.measuring = true
-		pause := min(w.newest-w.base, freshFor/2)
+		pause := min(w.newest.way-w.base, freshFor/2)
 		w.drainedAt, w.sentAt = now.Add(pause-into), w.sentAt.Add(pause)
 	}
 }
@@ -162,48 +167,59 @@ func (w *window) take(now time.Time) {
 
 func (w *window) free(now time.Time) { w.used, w.movedAt = w.used-1, now }
 
-// goal is the wait for a verdict below which the window grows, and above which it shrinks. A device with few transactions
-// in flight puts up with a longer queue than one with many. All who share a queue see the same wait, so the busiest
-// hold back first, and their shares even out. The leader's queue is known exactly, and so can be kept shorter than the way's.
-func (w *window) goal(now time.Time) time.Duration {
-	leeway := 1 / math.Sqrt(max(min(w.size, float64(w.period.mostUsed)), 1))
-	atLeader := time.Duration((1 + leeway/2) * float64(timing.QueueTarget))
-	times := min(1+8*leeway, 5) // most delays on the way pass by themselves
-	if w.isOverloaded(now) {
-		times = 2 + leeway
-	}
-	anywhere := max(time.Duration(times*float64(timing.QueueTarget)), w.trip()/2)
-	return min(max(w.newest-w.parts.queue, w.trip())+atLeader, w.base+w.parts.commit+anywhere)
+// leeway is 1 for a device with one transaction in flight, and falls to 0 as it has more. All who share a queue see the
+// same wait, so the busiest hold back first, and their shares even out.
+func (w *window) leeway() float64 {
+	return 1 / math.Sqrt(max(min(w.size, float64(w.period.mostUsed)), 1))
 }
 
-// answered takes the wait for a verdict.
-func (w *window) answered(now, sent time.Time, said parts) {
-	w.newest, w.parts = max(now.Sub(sent), 1), said
-	way := max(w.newest-said.queue-said.commit, 1)
+// tolerance is how long a verdict may spend in all queues together.
+func (w *window) tolerance(now time.Time) time.Duration {
+	times := min(1+8*w.leeway(), 5) // most delays on the way pass by themselves
+	if w.isOverloaded(now) {
+		times = 2 + w.leeway()
+	}
+	return max(time.Duration(times*float64(timing.QueueTarget)), w.trip()/2)
+}
+
+// fit is the goal divided by a wait: the factor for the window that would bring the one to the other.
+func (w *window) fit(now time.Time, took wait) float64 {
+	if took.total() == 0 {
+		return 1
+	}
+	atLeader := time.Duration((1 + w.leeway()/2) * float64(timing.QueueTarget))
+	goal := took.commit + min(took.way+atLeader, w.base+w.tolerance(now))
+	return float64(goal) / float64(took.total())
+}
+
+func (w *window) delay(took wait) time.Duration { return took.queue + took.way - w.base }
+
+func (w *window) isPrompt(took wait) bool {
+	return w.delay(took) <= max(timing.QueueTarget*3/4, w.trip()/4) && took.queue <= timing.QueueTarget/2
+}
+
+// answered takes a verdict, and the parts of its wait that the leader has named.
+func (w *window) answered(now, sent time.Time, took wait) {
+	took.way = max(now.Sub(sent)-took.total(), 1)
 	if w.base == 0 {
 		// The first verdict may have queued on the way, which without a queue takes about as long as a round.
-		w.base, w.quickestCommit = 2*cmp.Or(w.quickestRound, way)+timing.QueueTarget/2, said.commit
+		w.base, w.quickestCommit = 2*cmp.Or(w.quickestRound, took.way)+timing.QueueTarget/2, took.commit
 	}
-	w.base, w.quickestCommit = min(w.base, way), min(w.quickestCommit, said.commit)
-	w.spanShortest = min(cmp.Or(w.spanShortest, way), way)
+	w.newest, w.base, w.quickestCommit = took, min(w.base, took.way), min(w.quickestCommit, took.commit)
+	w.spanShortest = min(cmp.Or(w.spanShortest, took.way), took.way)
 	w.measuring = w.measuring && sent.Before(w.drainedAt)
-
-	prompt := way+said.queue <= w.base+max(timing.QueueTarget*3/4, w.trip()/4)
-	w.steadiness.answered(now, prompt)
-	if !prompt { // room that was never used has not been proved
+	w.steadiness.answered(now, w.isPrompt(took))
+	if !w.isPrompt(took) { // room that was never used has not been proved
 		w.size = min(w.size, float64(max(w.period.mostUsed, freeBurst)))
 	}
-	p := &w.period
-	p.answers++
-	p.fit = max(p.fit, float64(w.goal(now))/float64(w.newest))
-	p.prompt = p.prompt || prompt
-	p.bearable = p.bearable || way <= w.base+steadyDelay
+	w.period.add(took)
 	w.endPeriod(now, sent)
 }
 
 // overloaded takes the leader's refusal of a transaction, or the lack of any answer.
 func (w *window) overloaded(now, sent time.Time) {
-	w.period.refused, w.newest = true, max(w.newest, now.Sub(sent))
+	w.period.refused = true
+	w.newest.way += max(now.Sub(sent)-w.newest.total(), 0)
 	w.endPeriod(now, sent)
 }
 
@@ -211,32 +227,34 @@ func (w *window) endPeriod(now, sent time.Time) {
 	if sent.Before(w.periodBegan) {
 		return
 	}
-	w.size = max(w.nextSize(now), minWindow)
-	if w.period.refused || !w.period.bearable {
+	typical := w.period.typical()
+	w.size = max(w.nextSize(now, typical), minWindow)
+	if w.period.refused || typical.way > w.base+steadyDelay {
 		w.overloadAt = now
 	}
-	w.congestedSince = since(w.congestedSince, now, w.period.refused || !w.period.prompt)
+	w.congestedSince = since(w.congestedSince, now, w.period.refused || !w.isPrompt(typical))
 	w.periodBegan, w.period = now, period{mostUsed: w.used}
 }
 
-// nextSize shrinks by the period's best wait, and takes a tenth more than it must, so that the queue really drains.
-// It grows by the newest, which is the first to show a queue, and by no more than the path has just carried.
-func (w *window) nextSize(now time.Time) float64 {
-	p := w.period
-	inUse, fit := min(w.size, float64(p.mostUsed)), float64(w.goal(now))/float64(w.newest)
-	switch {
+// nextSize shrinks by a tenth more than it must, so that the queue really drains. It grows by the newest way, which is the
+// first to show a queue, and by no more than the path has just carried.
+func (w *window) nextSize(now time.Time, typical wait) float64 {
+	p, latest := w.period, w.newest
+	latest.queue = max(latest.queue, typical.queue)
+	inUse, growth := min(w.size, float64(p.mostUsed)), w.fit(now, latest)
+	switch fit := w.fit(now, typical); {
 	case p.refused:
 		return inUse / 2
-	case p.fit < 1:
-		return inUse * 0.9 * p.fit
+	case fit < 1:
+		return inUse * 0.9 * fit
 	case w.size > float64(max(firstWindow, 2*p.mostUsed)):
 		return w.size * 15 / 16 // room that isn't used proves nothing about the path
-	case fit < 1:
+	case growth < 1:
 		return w.size
-	case w.newest-w.parts.commit <= w.base+timing.QueueTarget/4:
-		fit = 2 // there is no sign of a queue, and a long wait would make the quotient small
+	case w.delay(latest) <= timing.QueueTarget/4:
+		growth = 2 // there is no sign of a queue, and a long wait would make the quotient small
 	}
-	return min(w.size*fit+math.Sqrt(w.size)/8, 2*w.size, w.size+float64(p.answers))
+	return min(w.size*growth+math.Sqrt(w.size)/8, 2*w.size, w.size+float64(p.answers))
 }
 
 // since returns when a condition began to hold, or the zero time if it doesn't.

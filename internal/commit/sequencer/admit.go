@@ -93,7 +93,8 @@ func (s *Sequencer) admit(member string, j *job) error {
 	if j.expired(s.ClockMs()) {
 		return errExpired
 	}
-	j.arrived = s.waitingClock(time.Now())
+	now := time.Now()
+	j.arrived = s.waitingClock(now)
 	if j.sheddable() && !j.submit.GetPatient() {
 		if s.queue.lines[member].stands(j.arrived) && s.queue.queued[j.id()] == nil {
 			return errOverloaded
@@ -106,21 +107,28 @@ func (s *Sequencer) admit(member string, j *job) error {
 		return err
 	}
 	s.beginWaiting()
-	s.held[j.id()] = struct{}{}
-	if s.sweeper == nil {
-		s.sweeper = time.AfterFunc(sweepEvery, s.sweep)
-	}
+	s.held[j.id()] = j.arrived
+	s.planSweep(now)
 	return nil
+}
+
+// planSweep has a sweep follow, unless one is due already. The caller holds the lock.
+func (s *Sequencer) planSweep(now time.Time) {
+	if !s.sweepDue && !s.queue.empty() {
+		s.sweepDue = true
+		s.sweeper.KickAt(now.Add(sweepEvery))
+	}
 }
 
 // cancelSweep spares the process a waking if the queue has emptied. The caller holds the lock.
 func (s *Sequencer) cancelSweep() {
-	if s.sweeper != nil && s.queue.empty() && s.sweeper.Stop() {
-		s.sweeper = nil
+	if s.sweepDue && s.queue.empty() {
+		s.sweepDue = false
+		s.sweeper.Cancel()
 	}
 }
 
-// sweep runs beside the SQL goroutine, so that callers hear in time even while that is held up.
+// sweep is a task of its own, so that callers hear in time even while SQL holds the head up.
 func (s *Sequencer) sweep() {
 	s.mu.Lock()
 	clock, soonMs := s.waitingClock(time.Now()), s.ClockMs()+2*sweepEvery.Milliseconds()
@@ -135,9 +143,8 @@ func (s *Sequencer) sweep() {
 	for _, j := range s.queue.queued {
 		j.swept = true
 	}
-	if s.sweeper = nil; !s.queue.empty() && s.ctx.Err() == nil {
-		s.sweeper = time.AfterFunc(sweepEvery, s.sweep)
-	}
+	s.sweepDue = false
+	s.planSweep(time.Now())
 	s.mu.Unlock()
 	s.refuse(errOverloaded, late...)
 	s.refuse(errExpired, expired...)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/loop"
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/lab/bubble"
 	"github.com/strandline/strandline/internal/network/link"
@@ -33,7 +34,10 @@ func newCounter(t *testing.T) *counter {
 			}
 		}
 	}})
-	t.Cleanup(c.Stop)
+	turns := loop.New()
+	c.sweeper = turns.NewTask(c.sweep)
+	t.Cleanup(turns.Close)
+	t.Cleanup(c.sweeper.Close)
 	return c
 }
 

@@ -263,6 +263,7 @@ func (s *Sequencer) announce(b *batch, index uint64) {
 	for _, list := range b.verdicts {
 		list.Index, list.TimeMs = index, now.UnixMilli()
 	}
+	s.account(b)
 	if s.tell(b.verdicts); b.lacking != nil {
 		s.seekResults(b.lacking, index)
 	}

@@ -47,7 +47,7 @@ func (s *Sequencer) holdChain(member string, from ids.Device, m *wire.Submit) bo
 		return false
 	}
 	for _, j := range c.jobs {
-		s.held[j.id()] = struct{}{}
+		s.held[j.id()] = s.waitingClock(time.Now())
 	}
 	s.start()
 	return true

@@ -70,6 +70,8 @@ type Options struct {
 	Countdown roster.Countdown
 	// SoleClock is what else is known of the time, if this is the only voter. It may be nil.
 	SoleClock func() roster.SoleClock
+	// BackedUp reports whether entries are waiting for room on the links to a majority. It may be nil.
+	BackedUp func() bool
 	// SeekResults looks in the voters' logs for the results at some positions, which an index covers. It doesn't block,
 	// and calls done with those that it has found. It may be nil.
 	SeekResults func(index uint64, positions []uint64, done func(map[uint64][]byte))
@@ -91,6 +93,9 @@ type Sequencer struct {
 	workers sync.WaitGroup
 	born    time.Time
 	flights flights
+	sweeper *loop.Task
+	// clearCommit is how long the latest commit took that no link held up.
+	clearCommit atomic.Int64
 	// batching says that a batch is open, which may be waiting for another to land.
 	batching atomic.Bool
 	large    largeResults
@@ -111,9 +116,10 @@ type Sequencer struct {
 	// releasedAt is when a job that was held for a trial or a chunk last went on.
 	releasedAt time.Time
 	// paused is how long, in all, jobs have outrun their first budgets.
-	paused  time.Duration
-	sweeper *time.Timer // nil unless a sweep is due
-	held    map[jobID]struct{}
+	paused   time.Duration
+	sweepDue bool
+	// held has the time at which each transaction that awaits its answer arrived, on the waiting clock.
+	held map[jobID]time.Duration
 	// counted says that the strand is among those that the Intake has waiting.
 	counted bool
 }
@@ -125,9 +131,9 @@ func New(o Options) *Sequencer {
 		own.Close() // so that it keeps no goroutine
 		o.NewTask = func(func()) *loop.Task { return own.NewTask(func() {}) }
 	}
-	s := &Sequencer{Options: o, nonce: ids.Nonce(), born: time.Now(), countdown: o.Countdown, queue: newQueue(), held: map[jobID]struct{}{}}
+	s := &Sequencer{Options: o, nonce: ids.Nonce(), born: time.Now(), countdown: o.Countdown, queue: newQueue(), held: map[jobID]time.Duration{}}
 	s.queue.meter.latest = o.Strain
-	s.task = o.NewTask(s.step)
+	s.task, s.sweeper = o.NewTask(s.step), o.NewTask(s.sweep)
 	s.turn = turn{cores: o.Cores, granted: s.task.Kick}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	return s
@@ -142,6 +148,7 @@ func (s *Sequencer) Stop() {
 // Wait returns once a stopped sequencer has let go of the replica.
 func (s *Sequencer) Wait() {
 	s.task.Close()
+	s.sweeper.Close()
 	s.workers.Wait()
 	if s.head != nil {
 		s.head.close()

@@ -27,7 +27,7 @@ const (
 	// for fastFor after a staged write has shown that the way to the voters carries that in a moment.
 	inlineShared, inlineAlone, inlineFast = 64 << 10, 256 << 10, 4 << 20
 	sharedFor, fastFor                    = 10 * time.Second, time.Minute
-	// firstPages is how many pages a program may always change without a trial. Most that it changes cost a few bytes.
+	// firstPages is how many pages a program may change without a trial, if most of them cost only a few bytes.
 	firstPages = 256
 )
 
@@ -83,7 +83,7 @@ func (h *head) runFirst(j *job, env programs.Env) (*wire.Verdict, error) {
 	dirtyPages := max(firstPages, inline/pages.Size)
 	if j.size() <= inline && j.fullness != brimful && h.disksHold(h.inUse()+uint32(dirtyPages)) {
 		budget := j.budget()
-		budget.Elapsed, budget.MaxDirtyPages = firstBudget, dirtyPages
+		budget.Elapsed, budget.MaxDirtyPages, budget.MaxNewBytes = firstBudget, dirtyPages, inline
 		budget.MaxPages = min(budget.MaxPages, h.roomFor(env.Caps), h.ownRoom())
 		if budget.MaxResult = max(inline, maxKeptResults); j.fullness == tight {
 			budget.MaxResult = smallResults

@@ -97,7 +97,8 @@ func TestALargeEntryReachesACurrentFollowerByTheFeed(t *testing.T) {
 func TestAFollowerWaitsForEntriesThatAreLongOnTheirWay(t *testing.T) {
 	run(t, 3, 1, func(c *cluster) {
 		phone := c.devices[3]
-		phone.wantCount(strand.Fresh, 0)
+		c.leader().mustExec("UPDATE t SET pad = randomblob(1000000)") // which is staged, and shows that the next need not be
+		phone.awaitFresh(0)
 		var copies atomic.Int32
 		c.net.SetFate(func(_, _ ids.Device, _ link.Lane, message []byte) (time.Duration, bool) {
 			if e := new(wire.Envelope); len(message) > 1_000_000 && wire.Unmarshal(message, e) == nil && e.GetFeed() != nil {

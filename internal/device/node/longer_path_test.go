@@ -42,6 +42,27 @@ func TestABusyDeviceDoesNotTakeALongerPathForAnOverload(t *testing.T) {
 	}
 }
 
+// The load rises while commits take most of a second, so only the leader's word can show that nothing queues.
+func TestASlowCommitIsNoOverload(t *testing.T) {
+	run(t, 3, 1, func(c *cluster) {
+		phone := c.devices[3]
+		var running sync.WaitGroup
+		c.offer(c.devices[3:], 5, 3*time.Second, &running)
+		c.net.SetFate(func(from, to ids.Device, _ link.Lane, _ []byte) (time.Duration, bool) {
+			if from != phone.id && to != phone.id {
+				return 400 * time.Millisecond, false
+			}
+			return oneWay, false
+		})
+		c.offer(c.devices[3:], 5, 10*time.Second, &running)
+		busy := c.offer(c.devices[3:], 25, 10*time.Second, &running)
+		running.Wait()
+		if busy.committed != busy.offered {
+			t.Errorf("%d of %d committed", busy.committed, busy.offered)
+		}
+	})
+}
+
 func TestAPathThatLengthensGraduallyIsNoOverload(t *testing.T) {
 	run(t, 1, 1, func(c *cluster) {
 		began := time.Now().Add(3 * time.Second)

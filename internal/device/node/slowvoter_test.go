@@ -14,12 +14,31 @@ import (
 
 const largeWrite, largeWriteBytes = "UPDATE t SET n = n + 1, pad = randomblob(1000000)", 1_000_000
 
+// It changes few enough pages to run in its place, but its entry would take 19 s to cross a relay of 1 Mbit/s.
+func TestAWriteOfJustUnderAMebibyteIsStaged(t *testing.T) {
+	run(t, 3, 0, func(c *cluster) {
+		leader := c.leader()
+		var free time.Time
+		var longest atomic.Int64
+		c.net.SetFate(func(_, _ ids.Device, _ link.Lane, message []byte) (time.Duration, bool) {
+			free = time.Now().Add(max(time.Until(free), 0) + time.Duration(len(message))*8*time.Microsecond)
+			longest.Store(max(longest.Load(), int64(time.Until(free))))
+			return oneWay + time.Until(free), false
+		})
+		leader.mustExec(largeWrite)
+		if queue := time.Duration(longest.Load()); queue > time.Second {
+			t.Errorf("the link had a queue of %v", queue)
+		}
+	})
+}
+
 func TestALargeEntryCrossesASlowLinkToAReturningVoterOnce(t *testing.T) {
 	run(t, 3, 0, func(c *cluster) {
 		leader := c.leader()
 		away := c.followers(leader)[0]
 		away.stop()
 		time.Sleep(time.Minute)
+		leader.mustExec(largeWrite) // which is staged, and shows that the next need not be
 		leader.mustExec(largeWrite)
 		var copies atomic.Int32
 		returning := away.id // which start writes again
@@ -35,7 +54,7 @@ func TestALargeEntryCrossesASlowLinkToAReturningVoterOnce(t *testing.T) {
 			leader.mustExec(increment)
 			time.Sleep(time.Second)
 		}
-		if c.converge(21, away); copies.Load() != 1 {
+		if c.converge(22, away); copies.Load() != 1 {
 			c.Errorf("it was sent %d times", copies.Load())
 		}
 	})

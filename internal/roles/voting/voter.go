@@ -154,6 +154,7 @@ func (v *voter) Lead(t consensus.Tenure) {
 		Propose:     func(data []byte) (uint64, error) { return v.group.Propose(t, data) },
 		Abandon:     func() { v.group.Abandon(t) },
 		NewTask:     v.NewTask,
+		BackedUp:    v.backedUp,
 		SeekResults: v.seekResults,
 		Short:       v.short,
 		CanGoOnWith: v.group.CanGoOnWith,
@@ -169,6 +170,11 @@ func (v *voter) Lead(t consensus.Tenure) {
 	}
 	v.Device.Metrics.Tenures.Inc()
 	v.Go(v.answerAskers)
+}
+
+func (v *voter) backedUp() bool {
+	open := slices.DeleteFunc(v.otherVoters(), func(d ids.Device) bool { return v.Device.Network.Unsent(d, link.Steady) > wire.MaxUrgentBytes })
+	return 1+len(open) < council.Majority(v.Replica.State().Council())
 }
 
 // short lets another voter try a transaction that this one can't run.

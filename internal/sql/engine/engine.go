@@ -38,6 +38,8 @@ type Budget struct {
 	MaxPages uint32
 	// MaxDirtyPages bounds the pages that the program changes.
 	MaxDirtyPages int
+	// MaxNewBytes roughly bounds the bytes that it changes, beyond its first few pages. To pass it is like passing MaxDirtyPages.
+	MaxNewBytes int
 	// MaxResult lowers the bound on a one-shot program's results, in bytes.
 	MaxResult int
 	// ProvesSuspects lets it spend the time to prove sound what the leader has yet to check. That suits no run that gives a verdict.

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -30,6 +31,8 @@ type file struct {
 
 	maxCount     uint32 // 0 means no limit
 	maxWritten   int    // likewise
+	maxNewBytes  int    // likewise
+	newBytes     int
 	scratchBytes int64
 	// spareDir takes the temporary files for which TMPDIR has no room. Phones and containers often have none.
 	spareDir string
@@ -144,6 +147,7 @@ func (f *file) WriteAt(p []byte, off int64) (int, error) {
 	n := uint32(off / pages.Size)
 	page := f.written[n]
 	if page == nil {
+		f.countNewBytes(n, p)
 		if err := f.checkLimits(n); err != nil {
 			f.outOfPages = true
 			return 0, f.refuse(err)
@@ -165,13 +169,31 @@ func (f *file) WriteAt(p []byte, off int64) (int, error) {
 	return len(p), nil
 }
 
+// countNewBytes estimates what a page adds to the transaction's delta. A payment has too few pages to pay for that.
+func (f *file) countNewBytes(n uint32, page []byte) {
+	const freePages, block = 16, 64
+	if f.maxNewBytes == 0 || len(f.written) < freePages {
+		return
+	}
+	old := pages.New()
+	defer pages.Recycle(old)
+	if n >= f.base.Count() || f.base.Read(n, old) != nil {
+		*old = *pages.Blank
+	}
+	for at := 0; at < pages.Size; at += block {
+		if part := page[at : at+block]; !bytes.Equal(part, old[at:at+block]) && !bytes.Equal(part, pages.Blank[:block]) {
+			f.newBytes += block
+		}
+	}
+}
+
 func (f *file) checkLimits(n uint32) error {
 	const pagesPerMiB = 1 << 20 / pages.Size
 	switch {
 	case f.maxCount > 0 && n >= f.maxCount && n >= f.base.Count():
 		return failure.New(failure.TooLarge, "the strand has reached its size limit, which for this member is %.0f MiB: delete something to make room",
 			float64(f.maxCount)/pagesPerMiB)
-	case f.maxWritten > 0 && len(f.written) >= f.maxWritten:
+	case f.maxWritten > 0 && len(f.written) >= f.maxWritten, f.newBytes > f.maxNewBytes:
 		f.outOfWritten = true
 		return failure.New(failure.TooLarge, "the transaction changes more than %g MiB of pages: split it into several",
 			float64(f.maxWritten)/pagesPerMiB)

@@ -55,6 +55,7 @@ func (c *conn) begin(env programs.Env, readOnly bool, budget Budget) error {
 func (c *conn) enter(env programs.Env, readOnly bool, budget Budget) {
 	c.transaction = transaction{readOnly: readOnly, budget: budget, written: c.written[:0]}
 	c.file.maxCount, c.file.maxWritten = budget.MaxPages, budget.MaxDirtyPages
+	c.file.newBytes, c.file.maxNewBytes = 0, budget.MaxNewBytes
 	c.world.enter(c.db, env)
 }
 

@@ -1,0 +1,38 @@
+package sequencer
+
+import (
+	"time"
+
+	"github.com/strandline/strandline/internal/network/link"
+)
+
+// account says in a batch's verdicts how long each transaction queued, and how long the commit took.
+// Devices hold back for the first, and not for the second, since sending less would not shorten it.
+func (s *Sequencer) account(b *batch) {
+	now, took := time.Now(), time.Duration(0)
+	if !b.cutAt.IsZero() {
+		took = now.Sub(b.cutAt)
+	}
+	commit := s.commitTime(took)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	cut := s.waitingClock(now) - took
+	for device, list := range b.verdicts {
+		list.CommitMs = uint32(commit.Milliseconds())
+		for _, v := range list.GetVerdicts() {
+			if arrived, held := s.held[jobID{device, v.GetIncarnation(), v.GetSequence(), v.GetCancel()}]; held {
+				v.QueuedMs = uint32(max(cut-arrived, 0).Milliseconds())
+			}
+		}
+	}
+}
+
+// commitTime returns the part of a commit's time that is no queue. Sending less does help if the links to the voters
+// are full, so what a commit has gained since they were last clear is left for devices to count against their way.
+func (s *Sequencer) commitTime(took time.Duration) time.Duration {
+	if usual := time.Duration(s.clearCommit.Load()); link.ClearlyLonger(took, usual) && s.BackedUp != nil && s.BackedUp() {
+		return usual
+	}
+	s.clearCommit.Store(int64(took))
+	return took
+}
