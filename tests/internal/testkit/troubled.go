@@ -204,6 +204,8 @@ func (d *Troubled) Calls() (first, last map[string]func(context.Context) error) 
 		"Update":            func(ctx c) error { return errOf(d.Update(ctx, write)) },
 		"WaitReady":         func(ctx c) error { return d.WaitReady(ctx, nil) },
 		"Withdraw":          func(ctx c) error { return errOf(d.Withdraw(ctx, "key")) },
+		"KeyLifetime":       func(ctx c) error { return errOf(d.KeyLifetime(ctx)) },
+		"SetKeyLifetime":    func(ctx c) error { return errOf(d.SetKeyLifetime(ctx, time.Hour)) },
 		"View": func(ctx c) error {
 			return errOf(d.View(ctx, func(tx *strandline.Tx) error { return errOf(tx.Exec(balance)) }))
 		},
