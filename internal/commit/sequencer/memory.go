@@ -273,7 +273,8 @@ func (m *memory) record(s *session, j *job, v *wire.Verdict) error {
 	if !j.tx.GetCancel() {
 		o.Digest = uint32(digest(j.tx))
 	}
-	if !j.submit.GetOrdered() && !j.tx.GetCancel() && areOnlyCounts(v.GetResults()) {
+	keyHasResults := keepsResults(j.tx) && v.GetFailure() == nil
+	if !j.submit.GetOrdered() && !j.tx.GetCancel() && !keyHasResults && areOnlyCounts(v.GetResults()) {
 		o.Results = v.GetResults()
 	}
 	if j.submit.GetOrdered() && o.GetSequence() > s.GetHighest()+1 {

@@ -37,18 +37,18 @@ func (r *recentResults) remember(position uint64, results []byte) {
 }
 
 // findResults returns nil if neither the log nor the transaction's key has the results of its verdict.
-func (h *head) findResults(j *job, v *wire.Verdict) (results []byte, err error) {
-	if v.GetFailure() == nil { // the position of a rejection is that of another's commit
-		results, err = h.memory.results(v.GetPosition())
+func (h *head) findResults(j *job, v *wire.Verdict) ([]byte, error) {
+	if j.tx.GetKey() != "" {
+		first, err := h.memory.recallKey(h.roster.Devices[j.from].Member, j.tx)
+		isSame := first.GetPosition() == v.GetPosition() && first.GetFailure().GetCode() == v.GetFailure().GetCode()
+		if err != nil || (isSame && first.GetResults() != nil) {
+			return first.GetResults(), err
+		}
 	}
-	if results != nil || err != nil || j.tx.GetKey() == "" {
-		return results, err
+	if v.GetFailure() != nil { // the position of a rejection is that of another's commit
+		return nil, nil
 	}
-	first, err := h.memory.recallKey(h.roster.Devices[j.from].Member, j.tx)
-	if first.GetPosition() != v.GetPosition() || first.GetFailure().GetCode() != v.GetFailure().GetCode() {
-		return nil, err
-	}
-	return first.GetResults(), err
+	return h.memory.results(v.GetPosition())
 }
 
 // results returns nil if they are no longer kept.

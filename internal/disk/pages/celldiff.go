@@ -67,18 +67,21 @@ func (m *cellMatcher) reset() {
 
 // compare appends the runs of one node.
 func (m *cellMatcher) compare(was, is node) {
+	// misses counts the searches in a row that have found nothing. After a few the pages are probably unrelated.
+	const maxMisses = 4
+	misses := 0
 	for i, j := 0, 0; i < was.count && j < is.count; {
 		if count := sameCells(was, i, is, j); count > 0 {
 			m.runs = append(m.runs, keptRun{i, j, count})
-			i, j = i+count, j+count
-		} else if bytes.Equal(was.cell(i+1), is.cell(j+1)) { // an update, which needs no search
+			i, j, misses = i+count, j+count, 0
+		} else if misses >= maxMisses || bytes.Equal(was.cell(i+1), is.cell(j+1)) { // an update needs no search
 			i, j = i+1, j+1
 		} else if later := m.find(is, j+1, was.cell(i)); later >= 0 {
 			j = later
 		} else if later := m.find(was, i+1, is.cell(j)); later >= 0 {
 			i = later
 		} else {
-			i, j = i+1, j+1
+			i, j, misses = i+1, j+1, misses+1
 		}
 	}
 	m.runs = append(m.runs, keptRun{was.count, is.count, 0})
@@ -205,9 +208,13 @@ func (e *editor) cellAt(c cursor) []byte { return e.old[c.page].cell(c.cell) }
 // add spells a cell that the page didn't have, given the next of its old cells that stays.
 func (e *editor) add(index, nextKept int) bool {
 	cell := e.is.cell(index)
-	was, moved := e.gone[fingerprint(e.is, index)]
-	if moved {
-		e.seek(was)
+	moved := false
+	if !bytes.Equal(e.cellAt(e.at), cell) {
+		var was cursor
+		was, moved = e.gone[fingerprint(e.is, index)]
+		if moved {
+			e.seek(was)
+		}
 	}
 	action, like := actReplace, e.cellAt(e.at)
 	switch {

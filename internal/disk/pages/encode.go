@@ -37,10 +37,16 @@ type body struct {
 	bytes   int      // in blocks
 	open    []byte   // what follows them
 	scratch []byte
+	// hasNodes says that some of its pages are spelled by their cells.
+	hasNodes bool
 }
 
 func (b *body) closeBlock() error {
-	b.scratch = Compress(b.scratch[:0], b.open)
+	encoder := bulkEncoder
+	if b.hasNodes {
+		encoder = editEncoder
+	}
+	b.scratch = compress(encoder(), b.scratch[:0], b.open)
 	block := slices.Clone(b.scratch)
 	b.blocks, b.bytes, b.open = append(b.blocks, block), b.bytes+len(block), b.open[:0]
 	if b.bytes >= MaxDelta {
@@ -82,7 +88,7 @@ func (*Encoder) EncodeWith(parcel *Parcel, base Source, sum Checksum, c Changes)
 }
 
 func (e *encoding) format(base byte) []byte {
-	if e.matcher.hasNodes() {
+	if e.body.hasNodes {
 		base += withNodes
 	}
 	return []byte{base}
@@ -119,10 +125,11 @@ func (e *encoding) list(base Source, sum Checksum, c Changes) (Checksum, error) 
 	m.old = append(m.old, e.parcel.pages()...)
 	m.prepare(e.fresh)
 	list := binary.AppendUvarint(binary.AppendUvarint(e.body.open, uint64(c.Count)), uint64(len(e.numbers)))
-	next, marked := uint32(0), m.hasNodes()
+	e.body.hasNodes = slices.Contains(m.isNode, true)
+	next := uint32(0)
 	for i, n := range e.numbers {
 		gap := uint64(n - next)
-		if marked {
+		if e.body.hasNodes {
 			gap <<= 1
 		}
 		if m.isNode[i] {

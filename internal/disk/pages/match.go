@@ -46,8 +46,6 @@ type matcher struct {
 	isNode  []bool
 }
 
-func (m *matcher) hasNodes() bool { return slices.Contains(m.isNode, true) }
-
 // prepare spells the pages that were edited in place, and indexes what the others may copy. fresh[i] replaces m.old[i].
 func (m *matcher) prepare(fresh []*Page) {
 	m.edits, m.ends, m.isNode, m.follows = m.edits[:0], m.ends[:0], m.isNode[:0], 0
