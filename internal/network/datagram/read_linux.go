@@ -56,6 +56,7 @@ func mapReadMemory() ([]byte, error) {
 func (s *batchSocket) Serve(handle func([]Packet)) {
 	pool, pace := plainReadings, new(moderator)
 	var own *reading
+	var alarm monitorAlarm
 	if s.server {
 		memory, err := mapReadMemory()
 		if err != nil {
@@ -71,7 +72,7 @@ func (s *batchSocket) Serve(handle func([]Packet)) {
 			r = pool.Get().(*reading)
 			defer pool.Put(r)
 		}
-		if errno := r.receive(s, fd); errno == unix.EAGAIN {
+		if errno := r.receive(fd); errno == unix.EAGAIN {
 			return true, nil
 		} else if errno != 0 {
 			return false, errno
@@ -80,6 +81,9 @@ func (s *batchSocket) Serve(handle func([]Packet)) {
 		packets := r.unpack(now)
 		if pool == plainReadings && len(packets) > 0 && isBulky(packets) && unix.SetsockoptInt(int(fd), unix.SOL_UDP, unix.UDP_GRO, 1) == nil {
 			pool = trainReadings
+		}
+		if !s.server {
+			alarm.set(now)
 		}
 		handle(packets)
 		full := r.used == len(r.headers)
@@ -105,7 +109,7 @@ func isBulky(packets []Packet) bool {
 	return len(packets[0].Data) > MaxSize/2 && trainLength(packets) >= long
 }
 
-func (r *reading) receive(s *batchSocket, fd uintptr) unix.Errno {
+func (r *reading) receive(fd uintptr) unix.Errno {
 	for i := range r.used {
 		e, v, h := &r.envelopes[i], &r.vectors[i], &r.headers[i]
 		v.Base = &r.buffers[i][0]
@@ -117,7 +121,7 @@ func (r *reading) receive(s *batchSocket, fd uintptr) unix.Errno {
 		h.SetControllen(len(e.controlBytes()))
 	}
 	r.used = 0
-	n, _, errno := s.call(unix.SYS_RECVMMSG, fd, uintptr(unsafe.Pointer(&r.headers[0])), uintptr(len(r.headers)), 0, 0, 0)
+	n, _, errno := unix.RawSyscall6(unix.SYS_RECVMMSG, fd, uintptr(unsafe.Pointer(&r.headers[0])), uintptr(len(r.headers)), 0, 0, 0)
 	if errno == 0 {
 		r.used = int(n)
 	}

@@ -3,7 +3,6 @@ package datagram
 import (
 	"encoding/binary"
 	"net/netip"
-	"runtime"
 	"sync/atomic"
 	"syscall"
 	"unsafe"
@@ -15,13 +14,12 @@ const maxShared = 8
 
 // batchSocket moves many packets in each system call, and trains of them as one through the kernel (GSO and GRO).
 // The batches of x/net would allocate for each packet, and need their buffers held while the socket is idle.
+// The calls never block, and are raw: see [monitorAlarm].
 type batchSocket struct {
 	udpPort
-	raw    syscall.RawConn
-	ipv6   bool
-	server bool
-	// call makes a system call that never blocks.
-	call       func(trap, a1, a2, a3, a4, a5, a6 uintptr) (r1, r2 uintptr, err syscall.Errno)
+	raw        syscall.RawConn
+	ipv6       bool
+	server     bool
 	sendTrains atomic.Bool
 }
 
@@ -38,12 +36,7 @@ func setOption(raw syscall.RawConn, level, name, value int) (err error) {
 
 func newSocket(port udpPort, server bool) Socket {
 	raw, _ := port.conn.SyscallConn() // only a nil socket fails
-	s := &batchSocket{udpPort: port, raw: raw, ipv6: port.Local().Addr().Is6(), server: server, call: unix.RawSyscall6}
-	// An ordinary call wakes the runtime's monitor thread, which between sparse packets costs more than they do.
-	// But on a device with one thread, that monitor is what interrupts a long SQL statement.
-	if !server && runtime.GOMAXPROCS(0) == 1 {
-		s.call = unix.Syscall6
-	}
+	s := &batchSocket{udpPort: port, raw: raw, ipv6: port.Local().Addr().Is6(), server: server}
 	s.sendTrains.Store(setOption(raw, unix.SOL_UDP, unix.UDP_SEGMENT, 0) == nil)
 	if server {
 		_ = setOption(raw, unix.SOL_SOCKET, unix.SO_TIMESTAMP, 1) // without it, Waited is zero

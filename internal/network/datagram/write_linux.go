@@ -38,7 +38,7 @@ func (s *batchSocket) Write(packets []Packet) {
 
 func (s *batchSocket) send(fd uintptr, headers []header) {
 	for len(headers) > 0 {
-		n, _, errno := s.call(unix.SYS_SENDMMSG, fd, uintptr(unsafe.Pointer(&headers[0])), uintptr(len(headers)), 0, 0, 0)
+		n, _, errno := unix.RawSyscall6(unix.SYS_SENDMMSG, fd, uintptr(unsafe.Pointer(&headers[0])), uintptr(len(headers)), 0, 0, 0)
 		if errno != 0 {
 			// The first one can't be sent. For a train, EIO means that the network card can't cut it up.
 			if errno == unix.EIO && headers[0].Iovlen > 1 {
