@@ -133,13 +133,18 @@ func (g *Group) takeTurn() {
 }
 
 func (g *Group) stand() {
-	const slowest = 4
 	g.standing, g.yielded = true, false
+	g.awaitOutcome()
+	_ = g.node.Campaign() // it can't fail
+}
+
+// awaitOutcome gives an attempt its time, before the next.
+func (g *Group) awaitOutcome() {
+	const slowest = 4
 	g.attempts++
 	wait := task.Backoff(g.attempts, g.electionTime(), slowest*g.electionTime())
 	g.standIn(wait + rand.N(wait))
 	g.lookAt(g.standAt)
-	_ = g.node.Campaign() // it can't fail
 }
 
 func (g *Group) leaveElections() {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/task"
+	"github.com/strandline/strandline/internal/commit/vitals"
 )
 
 // A group never ticks Raft and sends no regular heartbeats. It has one timer, which runs only while work is unfinished,
@@ -19,9 +20,6 @@ const (
 	overdue = time.Second
 	// lastRecall is the longest pause between a leader's calls to a member that is behind.
 	lastRecall = 10 * time.Minute
-
-	// Leadership moves to a voter whose relay is under half as far, less nearerBy, for nearerFor.
-	nearerBy, nearerFor = 30 * time.Millisecond, 30 * time.Second
 )
 
 // clock is a group's one timer.
@@ -72,6 +70,7 @@ func (g *Group) want() {
 		}
 		g.wanted = g.active
 	}
+	g.panel.Awaited(g.active, g.devices[g.role.Lead])
 	g.look()
 }
 
@@ -88,6 +87,8 @@ func (g *Group) warm(writing bool) {
 			g.prepare(writing)
 		case g.role.Lead == none || g.Liveness.dead(g.devices[g.role.Lead]):
 			g.want()
+		default:
+			g.challenge(time.Now(), vitals.Severe)
 		}
 	})
 }

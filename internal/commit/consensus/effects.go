@@ -94,6 +94,7 @@ func (g *Group) stop() {
 	g.halted = true
 	g.stopClock()
 	g.endCandidacy()
+	g.leavePanel()
 	g.endTenure()
 }
 

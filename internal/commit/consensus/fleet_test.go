@@ -17,6 +17,7 @@ import (
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/loop"
 	"github.com/strandline/strandline/internal/basics/timing"
+	"github.com/strandline/strandline/internal/commit/vitals"
 	"github.com/strandline/strandline/internal/lab/bubble"
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/trust/council"
@@ -43,6 +44,9 @@ type server struct {
 	liveness  *Liveness
 	loop      *loop.Loop
 	elections Elections
+	vitals    *vitals.Monitor
+	// syncTime is what it tells its fellows of its disk, and lag what its link adds to each message.
+	syncTime, lag atomic.Int64
 	// cost is how long it takes over a message.
 	cost atomic.Int64
 	dead atomic.Bool
@@ -72,7 +76,15 @@ func (s *server) Delay(ids.Device) time.Duration {
 }
 
 // accept queues a message that has been sent just now.
-func (s *server) accept(from ids.Device, hand func()) {
+func (s *server) accept(from *server, hand func()) {
+	if lag := from.lag.Load() + s.lag.Load(); lag > 0 {
+		time.AfterFunc(time.Duration(lag), func() { s.queue(from.device, hand) })
+	} else {
+		s.queue(from.device, hand)
+	}
+}
+
+func (s *server) queue(from ids.Device, hand func()) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.busyTo = slices.MaxFunc([]time.Time{s.busyTo, time.Now().Add(fleetOneWay)}, time.Time.Compare).Add(time.Duration(s.cost.Load()))
@@ -127,7 +139,7 @@ func (v *fleetVoter) Post(out Message) {
 	}
 	f.mu.Unlock()
 	if !lost {
-		other.server.accept(v.server.device, func() { other.group.Receive(v.server.device, m) })
+		other.server.accept(v.server, func() { other.group.Receive(v.server.device, m) })
 	}
 }
 
@@ -143,7 +155,7 @@ func (*fleetVoter) Halt(_ Trouble, err error)  { panic(err) }
 func (*fleetVoter) Takes([]*raftpb.Entry) bool { return true }
 func (*fleetVoter) DiskFull() bool             { return false }
 func (*fleetVoter) Cramped(ids.Device) bool    { return false }
-func (*fleetVoter) Distance() time.Duration    { return 0 }
+func (*fleetVoter) Fit() bool                  { return true }
 
 // runFleet gives a test four servers, each of which leads a quarter of the strands, all idle.
 func runFleet(t *testing.T, strands int, test func(t *testing.T, f *fleet)) {
@@ -153,6 +165,7 @@ func runFleet(t *testing.T, strands int, test func(t *testing.T, f *fleet)) {
 			s := &server{device: ids.Device{i + 1}, heard: map[ids.Device]time.Time{}}
 			s.liveness, s.loop = NewLiveness(s), loop.New()
 			defer s.loop.Close()
+			f.monitor(s)
 			f.servers = append(f.servers, s)
 		}
 		defer f.close()
@@ -187,7 +200,7 @@ func (f *fleet) addStrand(t *testing.T, n int) {
 		var err error
 		v.group, err = Open(Options{
 			Strand: id, Key: make(ed25519.PrivateKey, ed25519.PrivateKeySize), Seat: uint64(i + 1), Applied: 1, Config: s.config, Log: log, Host: v,
-			Liveness: v.server.liveness, Elections: &v.server.elections, NewTask: v.server.loop.NewTask, Logger: slog.New(slog.DiscardHandler),
+			Liveness: v.server.liveness, Vitals: v.server.vitals, Elections: &v.server.elections, NewTask: v.server.loop.NewTask, Logger: slog.New(slog.DiscardHandler),
 		})
 		if err != nil {
 			t.Fatal(err)

@@ -14,9 +14,8 @@ import (
 // A follower keeps its leader for as long as the leader's node is heard and says that it leads. It asks only while the
 // strand is busy or someone is waiting, so a dead leader of an idle strand is noticed when the strand is next needed.
 const (
-	// busyHeat is about how many appends a second make a strand busy. With steadyHeat they come every few seconds,
-	// which is worth finding the best leader for.
-	busyHeat, steadyHeat = 6, 1.05
+	// busyHeat is about how many appends a second make a strand busy.
+	busyHeat = 6
 	// missedQuestions is how many times in a row a leader whose node is heard may fail to say whether it leads.
 	missedQuestions = 4
 )
@@ -58,6 +57,7 @@ func (g *Group) heardLeader(m *raftpb.Message) {
 	if len(m.GetEntries()) > 0 {
 		g.heat, g.heated, g.active = g.heatNow()+1, now, now
 		g.watching = g.heat >= busyHeat
+		g.tookEntries(now)
 	} else if m.GetType() == raftpb.MsgHeartbeat && g.commit == g.last {
 		g.watching = false // the leader lives, and has nothing to send
 	}
@@ -73,6 +73,7 @@ func (g *Group) heardLeader(m *raftpb.Message) {
 
 func (g *Group) lookAsFollower() {
 	if g.role.Lead != none {
+		g.challengeIfAwaited()
 		g.watchLeader()
 	}
 	if g.role.Lead == none {

@@ -23,6 +23,7 @@ import (
 	"github.com/strandline/strandline/internal/basics/loop"
 	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/basics/timing"
+	"github.com/strandline/strandline/internal/commit/vitals"
 	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/network/wire"
 )
@@ -73,8 +74,8 @@ type Host interface {
 	Takes([]*raftpb.Entry) bool
 	// Cramped reports whether the strand has filled the room that a member has for it. Such a member would lead badly.
 	Cramped(ids.Device) bool
-	// Distance is this member's round trip to its relay, or 0 if unknown. The nearest voter should lead.
-	Distance() time.Duration
+	// Fit reports whether this member could serve the strand, if it took the lead from a slower one.
+	Fit() bool
 }
 
 // Message is something for another member. Its other fields are as in [link.Message].
@@ -123,12 +124,13 @@ type Options struct {
 	Log   Log
 	// Unsynced, unless 0, is the mark of what an earlier group has added to the log, and is not yet durable.
 	Unsynced uint64
-	Host  Host
+	Host     Host
 	// Barred, unless nil, reports whether a voter must not lead. If elected it begins no tenure, and only hands over.
 	// It is asked under the group's lock.
 	Barred func(ids.Device) bool
-	// Liveness and Elections are the same for all the groups of a node.
+	// Liveness, Vitals and Elections are the same for all the groups of a node.
 	Liveness  *Liveness
+	Vitals    *vitals.Monitor
 	Elections *Elections
 	Logger    *slog.Logger
 	// NewTask returns a task of the node's loop.
@@ -141,16 +143,17 @@ type Group struct {
 	// Each job has a task of its own, so that a replica which is stuck holds up no acknowledgement and no handover.
 	syncer, applier, looker *loop.Task
 
-	mu      sync.Mutex
-	node    *raft.RawNode
-	halted  bool
-	role    raft.SoftState
-	term    uint64
-	last    uint64 // the last index, on disk or not
-	commit  uint64
-	devices map[uint64]ids.Device // by seat
-	heard   map[uint64]time.Time  // by seat
-	removal removal
+	mu       sync.Mutex
+	node     *raft.RawNode
+	halted   bool
+	role     raft.SoftState
+	term     uint64
+	last     uint64 // the last index, on disk or not
+	lastTerm uint64 // of the entry there
+	commit   uint64
+	devices  map[uint64]ids.Device // by seat
+	heard    map[uint64]time.Time  // by seat
+	removal  removal
 
 	toApply []*raftpb.Message
 
@@ -168,6 +171,7 @@ type Group struct {
 	clock
 	following
 	candidacy
+	challenging
 	leadership
 	seating
 }
@@ -213,6 +217,8 @@ func Open(o Options) (*Group, error) {
 	if err := g.findRemoval(); err != nil {
 		return nil, err
 	}
+	g.lastTerm = o.Log.State().GetLastTerm()
+	g.joinPanel()
 	if o.Unsynced != 0 {
 		g.do(func() { g.await(write{mark: o.Unsynced}) })
 	}
@@ -223,7 +229,7 @@ func (g *Group) flush() {
 	for !g.halted && g.node.HasReady() {
 		ready := g.node.Ready()
 		if n := len(ready.Entries); n > 0 {
-			g.last = ready.Entries[n-1].GetIndex()
+			g.last, g.lastTerm = ready.Entries[n-1].GetIndex(), ready.Entries[n-1].GetTerm()
 			g.removal.note(ready.Entries)
 		}
 		if ready.HardState != nil {
@@ -244,6 +250,7 @@ func (g *Group) flush() {
 func (g *Group) changeRole(role raft.SoftState) {
 	if role.Lead != g.role.Lead && role.Lead != none {
 		g.Logger.Info("new leader", "leader", g.devices[role.Lead].Short(), "term", g.term)
+		g.endContest(role.Lead)
 	}
 	led := g.isLeader()
 	g.role, g.leadership, g.held = role, leadership{}, nil
@@ -318,6 +325,7 @@ func (g *Group) propose(data []byte) bool {
 	}
 	g.stir()
 	g.proposed = g.active
+	g.panel.Worked(g.active, g.devices[g.Seat])
 	return true
 }
 
@@ -361,10 +369,10 @@ func (g *Group) Receive(from ids.Device, m *wire.Peer) {
 	g.do(func() {
 		switch {
 		case message != nil:
+			g.spareIfAsked(m, message)
 			g.step(from, message)
-			if m.GetDistanceMs() > 0 && g.isLeader() && g.devices[message.GetFrom()] == from {
-				g.compareDistance(message.GetFrom(), time.Duration(m.GetDistanceMs())*time.Millisecond)
-			}
+		case m.GetChallenge() != nil:
+			g.hearChallenge(from, m.GetChallenge())
 		case m.GetEndorse() != nil:
 			g.endorse(from, m.GetEndorse())
 		case m.GetPing():
@@ -440,7 +448,7 @@ func (g *Group) step(from ids.Device, m *raftpb.Message) {
 		return
 	case kind == raftpb.MsgPreVote && g.vetoes(m), kind == raftpb.MsgPreVoteResp && g.yielded && !m.GetReject():
 		return
-	case kind == raftpb.MsgApp && len(m.GetEntries()) > 0 && (len(g.unsynced) > maxUnsynced || g.Log.Backlogged() || !g.Host.Takes(m.GetEntries())):
+	case kind == raftpb.MsgApp && len(m.GetEntries()) > 0 && (len(g.unsynced) > maxUnsynced || g.Log.Backlogged() || g.holdsStill(m) || !g.Host.Takes(m.GetEntries())):
 		// The leader sends them again when it next calls.
 	case kind == raftpb.MsgVoteResp && m.GetTerm() == g.term:
 		// Raft would lead on the others' votes alone, before its own term is durable. After a crash it could then win that
@@ -466,6 +474,7 @@ func (g *Group) step(from ids.Device, m *raftpb.Message) {
 		}
 	case m.GetFrom() == g.role.Lead && m.GetTerm() == g.term:
 		g.heardLeader(m)
+		g.standIfBacked(g.word)
 	case g.role.Lead == none && time.Since(g.wanted) < timing.Pursuit:
 		g.lookIn(beat)
 	}
@@ -516,9 +525,6 @@ func (g *Group) send(m *raftpb.Message) {
 		}
 		if g.acknowledged = (Position{}); !m.GetReject() {
 			g.acknowledged = Position{m.GetTerm(), m.GetIndex()}
-		}
-		if g.heat >= steadyHeat {
-			out.Peer.DistanceMs = uint32((g.Host.Distance() + time.Millisecond - 1).Milliseconds())
 		}
 	case raftpb.MsgHeartbeatResp:
 		g.acknowledged = Position{}

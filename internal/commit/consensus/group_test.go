@@ -16,6 +16,7 @@ import (
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/loop"
 	"github.com/strandline/strandline/internal/basics/task"
+	"github.com/strandline/strandline/internal/commit/vitals"
 	"github.com/strandline/strandline/internal/lab/bubble"
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/trust/council"
@@ -27,6 +28,7 @@ type member struct {
 	*memoryLog
 	group  *Group
 	device ids.Device
+	vitals *vitals.Monitor
 	heard  sync.Map // times, by device
 	// behind says that the group has halted in order to copy pages.
 	behind atomic.Bool
@@ -84,7 +86,7 @@ func runTrio(t *testing.T, test func(t *testing.T, c *trio)) {
 			var err error
 			m.group, err = Open(Options{
 				Key: keys[i], Seat: uint64(i + 1), Applied: 1, Config: c.config, Log: m, Host: m, NewTask: turns.NewTask,
-				Liveness: NewLiveness(m), Elections: new(Elections), Logger: slog.New(slog.DiscardHandler),
+				Liveness: NewLiveness(m), Vitals: m.monitor(turns), Elections: new(Elections), Logger: slog.New(slog.DiscardHandler),
 			})
 			if err != nil {
 				t.Fatal(err)
@@ -206,7 +208,7 @@ func (*member) Lonely()                    {}
 func (*member) Takes([]*raftpb.Entry) bool { return true }
 func (*member) DiskFull() bool             { return false }
 func (*member) Cramped(ids.Device) bool    { return false }
-func (*member) Distance() time.Duration    { return 0 }
+func (*member) Fit() bool                  { return true }
 
 func (m *member) Halt(why Trouble, err error) {
 	if why != Behind {

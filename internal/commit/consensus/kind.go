@@ -12,6 +12,9 @@ func Kind(m *wire.Peer) string {
 	if m.GetPing() || m.GetNotLeading() {
 		return "ping"
 	}
+	if m.GetChallenge() != nil {
+		return "challenge"
+	}
 	_, _, tag := protowire.ConsumeTag(m.GetRaft())
 	kind, _ := protowire.ConsumeVarint(m.GetRaft()[max(tag, 0):])
 	switch raftpb.MessageType(kind) {

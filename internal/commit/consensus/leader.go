@@ -13,7 +13,6 @@ import (
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/network/wire"
-	"github.com/strandline/strandline/internal/trust/council"
 )
 
 // A leader sends entries, and then the news of their commit. It looks back a beat later, and does more only if something
@@ -40,9 +39,6 @@ type leadership struct {
 	offered map[ids.Device]time.Time
 	// heirless is since when a leader whose disk doesn't answer has found nobody to ask.
 	heirless time.Time
-	// rival is a voter that has been much better connected than this leader since rivalSince.
-	rival      uint64
-	rivalSince time.Time
 }
 
 // laggard is a member that lacks something, and when it was last called.
@@ -359,22 +355,6 @@ func (g *Group) handOverTo(fit func(ids.Device) bool) bool {
 	}
 	g.transfer(heir)
 	return true
-}
-
-// compareDistance passes leadership to a voter that has been much better connected for a while.
-func (g *Group) compareDistance(seat uint64, theirs time.Duration) {
-	switch better := 2*theirs+nearerBy < g.Host.Distance() && council.Has(g.council(), g.devices[seat]); {
-	case !g.leading || !better && seat == g.rival:
-		g.rival = none
-	case !better:
-	case g.rival == none || time.Since(g.heard[g.rival]) > timing.Pursuit:
-		g.rival, g.rivalSince = seat, time.Now()
-	case seat == g.rival && time.Since(g.rivalSince) > nearerFor && g.caughtUp(seat):
-		g.rival = none
-		if !g.barred(seat) {
-			g.transfer(seat)
-		}
-	}
 }
 
 func (g *Group) transfer(heir uint64) {

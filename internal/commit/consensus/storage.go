@@ -96,6 +96,7 @@ func (g *Group) applied(entries []*raftpb.Entry, config *wire.Config) error {
 	}
 	g.Config = config
 	g.noteSeats()
+	g.joinPanel()
 	leaderLeft := false
 	for _, e := range entries {
 		if e.GetType() == raftpb.EntryConfChange {

@@ -22,6 +22,8 @@ type Cores struct {
 	// Work, if set, is called on a core for each transaction. With it a simulation makes SQL take time.
 	Work func()
 
+	speed speed
+
 	mu      sync.Mutex
 	running int
 	waiting []*turn // whichever has had least comes first

@@ -178,7 +178,9 @@ func (h *head) runNext() (bool, error) {
 	}
 	err := h.judge(j)
 	h.mu.Lock()
-	h.queue.charge(j, h.endWork())
+	took := h.endWork()
+	h.queue.charge(j, took)
+	h.Cores.speed.note(max(took, h.waitingClock(time.Now())-j.arrived))
 	h.mu.Unlock()
 	return true, err
 }

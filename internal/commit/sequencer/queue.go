@@ -84,7 +84,6 @@ type line struct {
 
 // queue serves members in turn, by cost.
 type queue struct {
-	meter   strainMeter
 	lines   map[string]*line
 	waiting []*line // those with jobs
 	queued  map[jobID]*job
@@ -178,9 +177,6 @@ func (q *queue) leave(j *job) {
 // charge counts one step of a job, and its bytes with the first. A debt is paid off as many times over as there are
 // busy members, so it is bounded, or one migration would keep its admin out for an hour.
 func (q *queue) charge(j *job, took time.Duration) {
-	if j.tried == nil {
-		q.meter.note(took)
-	}
 	if !j.charged {
 		j.charged, took = true, took+time.Duration(j.size())*time.Millisecond/bytesPerMillisecond
 	}

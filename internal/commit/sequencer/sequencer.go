@@ -59,9 +59,7 @@ type Options struct {
 	Memory int64
 	// Oversized outlives the tenure.
 	Oversized *Oversized
-	// Strain, which does too, is set whenever the leader has had no time to spare. It may be nil.
-	Strain *atomic.Pointer[Strain]
-	Seated func(ids.Device) bool
+	Seated    func(ids.Device) bool
 	// CanGoOnWith is as in [roster.Context].
 	CanGoOnWith func(stays func(ids.Device) bool, index uint64) bool
 	// Now bounds the real time by the voters' clocks.
@@ -132,7 +130,6 @@ func New(o Options) *Sequencer {
 		o.NewTask = func(func()) *loop.Task { return own.NewTask(func() {}) }
 	}
 	s := &Sequencer{Options: o, nonce: ids.Nonce(), born: time.Now(), countdown: o.Countdown, queue: newQueue(), held: map[jobID]time.Duration{}}
-	s.queue.meter.latest = o.Strain
 	s.task, s.sweeper = o.NewTask(s.step), o.NewTask(s.sweep)
 	s.turn = turn{cores: o.Cores, granted: s.task.Kick}
 	s.ctx, s.cancel = context.WithCancel(context.Background())

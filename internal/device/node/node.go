@@ -204,6 +204,7 @@ func (n *Node) start() (err error) {
 	}
 	d.Level = d.Network.Level(d.Self)
 	d.Liveness = consensus.NewLiveness(d.Network)
+	context.AfterFunc(n.ctx, d.MonitorVitals(&d.Device, func(work func()) { n.spawn(work) }))
 	d.Syncs = voting.NewSyncs(d.Network.Loop(), d.Disk)
 	d.OldSeats = map[uint64]bool{}
 	for id, s := range n.slots {

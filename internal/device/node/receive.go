@@ -82,6 +82,8 @@ func (n *Node) handle(a arrival) {
 			}
 		}
 		n.serve(from, lane, s, body.Call)
+	case *wire.Envelope_Vitals:
+		n.device.Vitals.Receive(time.Now(), from, body.Vitals)
 	case *wire.Envelope_Cancel:
 		n.calls.cancel(callID{from, body.Cancel.GetId()})
 	case *wire.Envelope_Ticket:

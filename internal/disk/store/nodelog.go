@@ -34,9 +34,11 @@ type nodeLog struct {
 
 	added, durable atomic.Uint64 // marks
 	// failure ends the log. A refused write is repeated, so that happens only as the store closes.
-	failure  atomic.Pointer[error]
-	took     atomic.Int64 // how long the last write and its sync did
-	advanced task.Signal  // of durable or failure
+	failure atomic.Pointer[error]
+	// took is the shortest of tooks, which say how long the last few writes and their syncs did. Only the writer uses those.
+	took     atomic.Int64
+	tooks    [3]time.Duration
+	advanced task.Signal // of durable or failure
 	listener atomic.Pointer[func()]
 
 	wake, quit chan struct{}
@@ -118,7 +120,7 @@ func (kv *keyValues) Durable() (LogMark, error) {
 // OnDurable has fn called whenever Durable's answer has changed, in place of any earlier function. It must not block.
 func (kv *keyValues) OnDurable(fn func()) { kv.nodeLog.listener.Store(&fn) }
 
-// LogSyncTook returns how long the log's last write and its sync took.
+// LogSyncTook returns how long a write of the log and its sync now take. It is the shortest of the last few, so one stall doesn't count.
 func (kv *keyValues) LogSyncTook() time.Duration { return time.Duration(kv.nodeLog.took.Load()) }
 
 // Backlogged reports that so much waits for the disk that no more entries should be added.
@@ -192,7 +194,8 @@ func (n *nodeLog) writePending() error {
 	if err != nil {
 		return err
 	}
-	n.took.Store(int64(time.Since(began)))
+	n.tooks = [...]time.Duration{time.Since(began), n.tooks[0], n.tooks[1]}
+	n.took.Store(int64(min(n.tooks[0], n.tooks[1], n.tooks[2])))
 	due := n.finishWrite(end)
 	n.announce()
 	if due {

@@ -15,6 +15,7 @@ import (
 	"github.com/strandline/strandline/internal/basics/uptime"
 	"github.com/strandline/strandline/internal/commit/consensus"
 	"github.com/strandline/strandline/internal/commit/sequencer"
+	"github.com/strandline/strandline/internal/commit/vitals"
 	"github.com/strandline/strandline/internal/state/local"
 	"github.com/strandline/strandline/internal/trust/roster"
 )
@@ -31,6 +32,8 @@ type Shared struct {
 	// Liveness judges the other storage nodes, and elections paces this one's candidacies.
 	Liveness  *consensus.Liveness
 	elections consensus.Elections
+	// Vitals compares their speed with its own.
+	Vitals *vitals.Monitor
 	// OldSeats are those that were on the disk when the node started. No other can have forgotten anything.
 	OldSeats map[uint64]bool
 	backlogs backlogs
@@ -102,7 +105,7 @@ func (s *Seat) Start(seat uint64) (started bool) {
 		Strand: s.ID, Key: s.Device.Key, Seat: seat, Applied: state.Index, Config: state.Config,
 		Floor: floorOf(m), Unsynced: s.unsynced(),
 		Log: groupLog{s.Replica.Log(), v}, Host: v, Barred: v.barred, Logger: s.Log,
-		Liveness: s.shared.Liveness, Elections: &s.shared.elections, NewTask: s.NewTask,
+		Liveness: s.shared.Liveness, Vitals: s.shared.Vitals, Elections: &s.shared.elections, NewTask: s.NewTask,
 	})
 	if err != nil {
 		s.pauseVoting(err)

@@ -36,13 +36,9 @@ type voter struct {
 	oversized sequencer.Oversized
 	lifetimes roster.Lifetimes
 	appends   appends
-	strain    atomic.Pointer[sequencer.Strain]
 	// rooms bound the strand's size, disks the pages that it has in use, and transients those that one write may change.
 	// memories say who could lead a larger write.
 	rooms, disks, transients, memories quota.Rooms
-	// distance is the round trip to this device's relay, as of the second in measured.
-	distance atomic.Int64
-	measured atomic.Int64
 	// counted is the second in which it last compared the voters' levels.
 	counted atomic.Int64
 	// confirmed is the period in which the voter last checked that it still is one.
@@ -56,9 +52,6 @@ type voter struct {
 	// shortages paces the handovers that a lack of room or memory causes, since every voter may lack the same.
 	shortages rate.Sometimes
 }
-
-// meteredHandicap keeps the leader's traffic off a connection that someone pays for by the byte.
-const meteredHandicap = time.Second
 
 // witnessedLog raises the node's counter whenever a vote or an entry has become durable. It lets none be acknowledged
 // under a disk id that has ended.
@@ -107,6 +100,7 @@ func (v *voter) Post(out consensus.Message) {
 	if state := v.Replica.State(); out.Lane == link.Steady && state.Usable() {
 		m.Applied, m.Checksum = state.Index, uint64(state.Checksum)
 	}
+	m.LongWork = out.After.Term != 0 && v.amidLongWork()
 	m.Stamp = v.stamp()
 	if m.GetStamp().GetDisk() == v.disk && out.To != v.Device.Self {
 		how := link.Message{Lane: out.Lane, Deadline: out.Deadline, Unhurried: out.Unhurried}
@@ -162,7 +156,7 @@ func (v *voter) Lead(t consensus.Tenure) {
 		Room:        gauge{v, &v.rooms},
 		Disks:       gauge{v, &v.disks},
 		Transients:  gauge{v, &v.transients},
-		Oversized:   &v.oversized, Strain: &v.strain, Seated: v.group.Seated, Now: v.votersTime, SoleClock: v.soleClock(v.beganAt, v.Replica.State().Position), Send: v.Strand.Send, Logger: v.Log,
+		Oversized:   &v.oversized, Seated: v.group.Seated, Now: v.votersTime, SoleClock: v.soleClock(v.beganAt, v.Replica.State().Position), Send: v.Strand.Send, Logger: v.Log,
 	})
 	v.sequencer.Store(q)
 	if v.Replica.State().Roster.Level < v.Device.Level {
@@ -205,52 +199,6 @@ func (v *voter) Yield() {
 func (v *voter) Lonely() {
 	v.leaderless.Store(v.sequencer.Load() == nil)
 	go v.ProbeSoon()
-}
-
-// Distance implements [consensus.Host].
-func (v *voter) Distance() time.Duration {
-	if now := time.Now().Unix(); v.measured.Swap(now) != now {
-		var nearest time.Duration
-		for _, relay := range v.Device.Network.Relays(v.ID) {
-			if relay.Reserved && relay.RoundTrip > 0 && (nearest == 0 || relay.RoundTrip < nearest) {
-				nearest = relay.RoundTrip
-			}
-		}
-		// A relay is seldom timed, so its figure may date from an overload. No path through it can be shorter.
-		var longest time.Duration
-		for _, other := range v.otherVoters() {
-			longest = max(longest, v.Device.Network.Delay(other))
-		}
-		if longest > 0 {
-			nearest = min(nearest, longest)
-		}
-		if v.Device.Metered.Load() {
-			nearest += meteredHandicap
-		}
-		if nearest += v.slowness(); v.sequencer.Load() == nil && v.stranded() {
-			nearest = 0 // a follower that remote members couldn't find must not draw the lead
-		}
-		v.distance.Store(int64(nearest))
-	}
-	return time.Duration(v.distance.Load())
-}
-
-// stranded reports whether the strand has relays, and none of them serves this device or has told it to wait its turn.
-func (s *Seat) stranded() bool {
-	relays := s.Device.Network.Relays(s.ID)
-	return len(relays) > 0 && !slices.ContainsFunc(relays, func(r link.RelayState) bool { return r.Reserved || r.Crowded })
-}
-
-// slowness is what a voter that couldn't keep up adds to its distance: while that lasts, and long after it has passed the lead on.
-// So under a load that none can carry, each is tried once, and then the lead stays unless another was twice as quick.
-func (v *voter) slowness() time.Duration {
-	// With so few paces, a server that is merely busy never differs enough from another for the lead to move.
-	const paces, remembered = 20, time.Hour
-	strain := v.strain.Load()
-	if strain == nil || time.Since(strain.At) > remembered || v.sequencer.Load() != nil && !strain.Lasts() {
-		return 0
-	}
-	return min(paces*strain.Pace, meteredHandicap)
 }
 
 // DiskFull implements [consensus.Host].
