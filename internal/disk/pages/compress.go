@@ -16,20 +16,17 @@ const blockSize = 256 << 10
 
 // One codec serves the whole process, however many nodes and strands it runs.
 var (
-	// bulkEncoder passes quickly over bytes that hold no repeats. editEncoder codes those too, since edits of cells are mostly small numbers.
-	bulkEncoder = sync.OnceValue(func() *zstd.Encoder { return newEncoder(false) })
-	editEncoder = sync.OnceValue(func() *zstd.Encoder { return newEncoder(true) })
+	zstdEncoder = sync.OnceValue(func() *zstd.Encoder {
+		return must(zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(blockSize),
+			zstd.WithEncoderCRC(false), zstd.WithLowerEncoderMem(true), zstd.WithSingleSegment(true),
+			zstd.WithEncoderConcurrency(codecs()),
+			zstd.WithAllLitEntropyCompression(true))) // edits of cells hold few repeats, but many small numbers
+	})
 	zstdDecoder = sync.OnceValue(func() *zstd.Decoder {
 		return must(zstd.NewReader(nil, zstd.WithDecoderMaxMemory(2*blockSize), zstd.WithDecoderConcurrency(codecs()),
 			zstd.WithDecodeAllCapLimit(true)))
 	})
 )
-
-func newEncoder(codeAllLiterals bool) *zstd.Encoder {
-	return must(zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(blockSize),
-		zstd.WithEncoderCRC(false), zstd.WithLowerEncoderMem(true), zstd.WithSingleSegment(true),
-		zstd.WithEncoderConcurrency(codecs()), zstd.WithAllLitEntropyCompression(codeAllLiterals)))
-}
 
 // codecs is how many calls may run at once. Each keeps about a megabyte for good.
 func codecs() int { return min(runtime.GOMAXPROCS(0), 8) }
@@ -42,12 +39,10 @@ func must[T any](v T, err error) T {
 }
 
 // Compress appends src to dst as a series of length-prefixed zstd frames.
-func Compress(dst, src []byte) []byte { return compress(bulkEncoder(), dst, src) }
-
-func compress(encoder *zstd.Encoder, dst, src []byte) []byte {
+func Compress(dst, src []byte) []byte {
 	for block := range slices.Chunk(src, blockSize) {
 		at := len(dst)
-		dst = encoder.EncodeAll(block, append(dst, 0, 0, 0, 0))
+		dst = zstdEncoder().EncodeAll(block, append(dst, 0, 0, 0, 0))
 		binary.LittleEndian.PutUint32(dst[at:], uint32(len(dst)-at-4))
 	}
 	return dst

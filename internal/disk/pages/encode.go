@@ -42,11 +42,7 @@ type body struct {
 }
 
 func (b *body) closeBlock() error {
-	encoder := bulkEncoder
-	if b.hasNodes {
-		encoder = editEncoder
-	}
-	b.scratch = compress(encoder(), b.scratch[:0], b.open)
+	b.scratch = Compress(b.scratch[:0], b.open)
 	block := slices.Clone(b.scratch)
 	b.blocks, b.bytes, b.open = append(b.blocks, block), b.bytes+len(block), b.open[:0]
 	if b.bytes >= MaxDelta {
