@@ -71,6 +71,8 @@ type phonesResult struct {
 	UsefulMB      int64   `json:"useful_mb"`
 	LateUsefulMB  int64   `json:"useful_mb_after_60s"`
 	OvertimeMB    int64   `json:"useful_mb_in_overtime,omitempty"`
+	// AllDoneH extrapolates when the last phone would finish, at the rate of the run's last period.
+	AllDoneH float64 `json:"all_done_h_extrapolated,omitempty"`
 	// Of what the phones fetched, these shares came from other members' devices, and past no relay.
 	PeerShare   float64 `json:"peer_share"`
 	DirectShare float64 `json:"direct_share"`
@@ -270,6 +272,17 @@ func (ph *phones) sumUp(ctx context.Context, c *crowd.Conductor, w load.Window) 
 		r.FinishedS = append(r.FinishedS, chunk[len(chunk)-1])
 	}
 	r.Finished, r.UsefulMB, r.LateUsefulMB, r.OvertimeMB = len(finished), useful/1e6, (useful-early)/1e6, overtime/1e6
+	moved, period := useful, w.Seconds()
+	if ph.overtime > 0 {
+		moved, period = overtime, ph.overtime.Seconds()
+	} else if period >= 2*settlingTime.Seconds() {
+		moved, period = useful-early, period-settlingTime.Seconds()
+	}
+	if left := max(int64(ph.count)*int64(ph.behindMB)*1e6-useful-overtime, 0); r.Finished == ph.count && r.Finished > 0 {
+		r.AllDoneH = load.Ratio(slices.Max(finished), time.Hour.Seconds())
+	} else if moved > 0 {
+		r.AllDoneH = load.Ratio(w.Seconds()+ph.overtime.Seconds()+period*float64(left)/float64(moved), time.Hour.Seconds())
+	}
 	r.FinishedShare = load.Ratio(float64(inFinished), float64(useful+overtime))
 	r.PeerShare, r.DirectShare = load.Ratio(float64(fromPeers), float64(done)), load.Ratio(float64(direct), float64(done))
 	return r, err

@@ -156,13 +156,14 @@ func TestTheLogIsHeldBetweenReadingAHeadAndPinningIt(t *testing.T) {
 }
 
 func TestPagesGoUncompressedOnlyWhenWorkersAreScarce(t *testing.T) {
-	for _, scarce := range []bool{false, true} {
+	for _, c := range []struct{ scarce, backlogged bool }{{false, false}, {true, false}, {true, true}} {
 		simulate(t, func(t *testing.T, w *world) {
 			const count = 1000
 			w.jitter = hurryAfter // or requests would keep in step with the worker
 			donor := w.add().commit(count, 0)
 			donor.donor.workers = make(chan struct{}, 1)
-			if scarce {
+			donor.backlogged = c.backlogged
+			if c.scarce {
 				defer every(time.Millisecond, func() {
 					donor.donor.workers <- struct{}{}
 					time.Sleep(4 * hurryAfter)
@@ -170,8 +171,8 @@ func TestPagesGoUncompressedOnlyWhenWorkersAreScarce(t *testing.T) {
 				})()
 			}
 			w.add().mustReach(donor, time.Minute, Options{Trusted: list(donor)})
-			if sent := donor.bytes.Load(); scarce != (sent > count*wirePage*11/10) {
-				t.Errorf("scarce: %t, and %d bytes were sent", scarce, sent)
+			if sent := donor.bytes.Load(); (c.scarce && !c.backlogged) != (sent > count*wirePage*11/10) {
+				t.Errorf("%+v: %d bytes were sent", c, sent)
 			}
 		})
 	}

@@ -17,12 +17,16 @@ const (
 	scoutEvery = 10 * time.Second
 	// A race lasts raceTime, or raceTrips round trips if that is longer, so that the rival reaches its speed.
 	raceTime, raceTrips = 2 * time.Second, 8
-	// A race wastes what it fetches, so it is only for a transfer that has worthARace to go. It is repeated once the
+	// A race wastes what it fetches, so it is only for a transfer that has worthARace times as long to go. It is repeated once the
 	// transfer has fetched raceShare times as much.
-	worthARace, raceShare = 30 * raceTime, 100
+	worthARace, raceShare = 30, 100
 	// A new donor offers a new state, which may undo some work. So it must be muchFaster than the old.
 	muchFaster = 2
 )
+
+func raceLength(roundTrip time.Duration) time.Duration {
+	return min(max(raceTime, raceTrips*roundTrip), scoutEvery)
+}
 
 // scout moves a long transfer to a much faster storage member, by racing one against its donor now and then.
 //
@@ -103,7 +107,7 @@ func (s *scout) look(ctx context.Context, donor *source, now time.Time) error {
 	}
 	// A donor whose replies don't queue is not what limits the transfer: this device's disk may be.
 	isLimit := donor.latest == 0 || donor.latest > donor.opening+askAhead/2
-	isLong := s.fetch.meter.left == 0 || s.fetch.meter.left > worthARace
+	isLong := s.fetch.meter.left == 0 || s.fetch.meter.left > worthARace*raceLength(donor.opening)
 	switch elapsed := now.Sub(s.since); {
 	case s.since.IsZero():
 		s.since, s.sentBefore, s.listed = now, s.count(donor.device, 0), false
@@ -176,7 +180,7 @@ func (s *scout) race(ctx context.Context, device, donor ids.Device, open *catchu
 	if err != nil {
 		return race{rival: device, refusal: err}
 	}
-	half := min(max(raceTime, raceTrips*time.Since(began)), scoutEvery) / 2
+	half := raceLength(time.Since(began)) / 2
 
 	outcome := race{rival: device}
 	var taking sync.WaitGroup

@@ -19,7 +19,7 @@ import (
 const (
 	// maxRequest is well above the size of any honest request.
 	maxRequest = 4096
-	// A request that has waited this long for a worker shows that cores are scarcer than the link.
+	// A request that has waited this long for a worker, while the link has run dry, shows that cores are the scarcer.
 	// Its pages go uncompressed, which takes a quarter of the time.
 	hurryAfter = 5 * time.Millisecond
 )
@@ -37,6 +37,8 @@ type Holdings struct {
 	Log Log
 	// Peers, which may be nil, picks a few up-to-date devices that the receiver might ask instead.
 	Peers func() []ids.Device
+	// Backlogged, which may be nil, reports whether earlier replies to the receiver are still waiting for the link.
+	Backlogged func() bool
 	// Pressing lets the receiver go ahead of those who wait, as a storage member should.
 	Pressing bool
 }
@@ -109,7 +111,8 @@ func (d *Donor) serve(ctx context.Context, who visitor, h Holdings, r *catchuppb
 	queued := time.Now()
 	select {
 	case d.workers <- struct{}{}:
-		reply, err = j.answer(time.Since(queued) > hurryAfter)
+		hurried := time.Since(queued) > hurryAfter && (h.Backlogged == nil || !h.Backlogged())
+		reply, err = j.answer(hurried)
 		<-d.workers
 	case <-ctx.Done():
 		err = ctx.Err()

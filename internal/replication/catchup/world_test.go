@@ -70,6 +70,7 @@ type device struct {
 	rng   *rand.Rand
 	// smallEdits makes commit change a few bytes of a page, as a payment does.
 	smallEdits bool
+	backlogged bool
 
 	subscribers      []*device
 	log              memoryLog
@@ -170,7 +171,7 @@ func changed(c pages.Changes, before uint32) map[uint32]bool {
 }
 
 func (d *device) holdings() Holdings {
-	return Holdings{Head: d.pages.Head, Log: &d.log, Peers: list(d.subscribers...)}
+	return Holdings{Head: d.pages.Head, Log: &d.log, Peers: list(d.subscribers...), Backlogged: func() bool { return d.backlogged }}
 }
 
 func list(devices ...*device) func() []ids.Device {

@@ -7,6 +7,7 @@ import (
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/disk/store"
+	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/replication/catchup"
 	"github.com/strandline/strandline/internal/replication/feed"
@@ -24,9 +25,10 @@ func ServePages(ctx context.Context, s *local.Strand, source *feed.Source, to id
 			head, _ := s.Replica.Head() // nil says that it can't serve
 			return head.Snapshot
 		},
-		Log:      feed.Backlog{Replica: s.Replica, From: state.LogFrom(to)},
-		Peers:    func() []ids.Device { return source.Refer(fellows(s.Replica.State().Roster, to)) },
-		Pressing: state.Roster != nil && state.Roster.Devices[to].Storage,
+		Log:        feed.Backlog{Replica: s.Replica, From: state.LogFrom(to)},
+		Peers:      func() []ids.Device { return source.Refer(fellows(s.Replica.State().Roster, to)) },
+		Backlogged: func() bool { return s.Device.Network.Unsent(to, link.Bulk) > 0 },
+		Pressing:   state.Roster != nil && state.Roster.Devices[to].Storage,
 	}, call.GetPages())
 	if err != nil {
 		return nil, err
