@@ -9,7 +9,7 @@ import (
 
 const (
 	// Epochs begin at multiples of their length on the wall clock. That is epochLength, doubled towards epochTrips round trips.
-	epochLength, epochTrips = 20 * time.Second, 20
+	epochLength, epochTrips = 2 * time.Second, 20
 	// A period lasts until the end of an epoch in which it has reached periodSamples.
 	periodSamples = 16
 )

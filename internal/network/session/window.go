@@ -46,7 +46,6 @@ var channelLimits = [channels]struct {
 // Only the best rate of many rounds can shrink it. So a delay that wanders costs no speed, and nor does a radio's
 // random loss. See journal/filling-the-path.md.
 type window struct {
-	ledbat  ledbat
 	channel Channel
 	size    int
 	// floor is a size that the sender keeps the window at or above, or zero.
@@ -155,12 +154,6 @@ func (w *window) measured(now time.Time, s sample) {
 		r.trip = s.trip
 	}
 	r.flight = max(r.flight, s.flight)
-	if w.channel == Bulk {
-		if !s.sentAt.Before(r.start) {
-			w.endLedbatRound(now)
-		}
-		return
-	}
 	switch {
 	case !w.starting || w.overflows() || w.followsPause(s.sentAt):
 	case s.trip < w.base.trip()+w.allowance():
