@@ -41,7 +41,9 @@ func (p *Pages) checkpoint(staged *table) error {
 	p.mu.Lock()
 	s, unsaved := p.head, p.unsaved
 	v := s.view.Load()
+	s.refs++
 	p.mu.Unlock()
+	defer s.Release()
 	if !unsaved {
 		return nil
 	}
@@ -108,7 +110,7 @@ func (p *Pages) rebase(s *Snapshot, saved recent, t *table) {
 	next := &view{table: t}
 	p.head.view.Load().recent.root.each(func(n uint32, page *pages.Page) {
 		if n < p.head.count && (n >= s.count || saved.get(n) != page) {
-			next.recent = next.recent.with(n, page)
+			next.recent = next.recent.with(n, page, 0) // as if every snapshot had it
 		}
 	})
 	p.head.view.Store(next)

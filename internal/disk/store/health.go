@@ -20,7 +20,7 @@ const (
 	// A small strand that may grow no more still does a little, by its leader's records and its admins' changes.
 	// It counts as small for that much longer, or it would lose the space in which it commits.
 	smallOverdraft = 3 << 20
-	// writeCost is how many times a new byte is on the disk for a while: in Pebble's log, in a table, and in a page.
+	// writeCost is how many times a new byte is on the disk for a while: in the log, in the archive, and in a page.
 	writeCost = 3
 	// unknownSpace stands for the free space of a file system that won't say.
 	unknownSpace = 1 << 60
@@ -63,18 +63,28 @@ type health struct {
 	stopped chan struct{}
 	unsaved atomic.Int64
 
-	mu            sync.Mutex
-	free, quarter int64 // bytes
-	measured      time.Time
-	trusted       time.Duration        // how long after that the disk surely has room
-	refused       time.Time            // when a write last failed for lack of space
-	waiting       map[uint64]time.Time // when each unfinished commit or sync began
-	nextWatch     uint64
-	claims        claims
+	// Every entry asks after the disk's health several times, so the usual answers take no lock.
+	space   atomic.Pointer[space]
+	refused atomic.Pointer[time.Time] // when a write last failed for lack of space, if ever
+	watched atomic.Int32              // the length of waiting
+
+	mu        sync.Mutex
+	waiting   map[uint64]time.Time // when each unfinished commit or sync began
+	nextWatch uint64
+	claims    claims
+}
+
+// space is one measurement of the disk, in bytes. It is never changed.
+type space struct {
+	free, quarter int64
+	// at is zero once it is out of date, and trusted is how long after that the disk surely has room.
+	at      time.Time
+	trusted time.Duration
 }
 
 func newHealth(f folder, log *slog.Logger) *health {
-	h := &health{folder: f, free: unknownSpace, log: log, stopped: make(chan struct{}), waiting: map[uint64]time.Time{}}
+	h := &health{folder: f, log: log, stopped: make(chan struct{}), waiting: map[uint64]time.Time{}}
+	h.space.Store(&space{free: unknownSpace})
 	h.complaints.Interval = timing.Complaint
 	// Writes that are waiting get a last try, since space may just have come back.
 	h.stop = sync.OnceFunc(func() { time.AfterFunc(3*recheck, func() { close(h.stopped) }) })
@@ -91,29 +101,32 @@ func (h *health) FullFor(strandBytes int64) bool { return h.fullAt(reserveFor(st
 func (h *health) Exhausted() bool { return h.fullAt(lastReserve) }
 
 func (h *health) fullAt(kept quarters) bool {
-	h.mu.Lock()
-	refused := time.Since(h.refused) < 5*recheck
-	h.mu.Unlock()
-	return refused || h.lacks(kept)
+	refused := h.refused.Load()
+	return (refused != nil && time.Since(*refused) < 5*recheck) || h.lacks(kept)
 }
 
 func (h *health) lacks(kept quarters) bool { return h.beyond(kept) < 0 }
 
 // beyond returns the free bytes beyond those that are kept back.
 func (h *health) beyond(kept quarters) int64 {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	if time.Since(h.measured) >= max(h.trusted, recheck) {
-		h.measured = time.Now()
-		h.mu.Unlock() // Stalled must answer even if the file system doesn't
-		usage, err := h.folder.fs.GetDiskUsage(h.folder.dir)
-		h.mu.Lock()
-		if h.free, h.quarter = unknownSpace, 0; err == nil {
-			h.free, h.quarter = int64(min(usage.AvailBytes, unknownSpace)), int64(min(reserve, usage.TotalBytes/8)/4)
-		}
-		h.trusted = min(time.Duration(usage.AvailBytes/quickDiskBytesPerS)*time.Second, longestTrust)
+	last := h.space.Load()
+	if time.Since(last.at) >= max(last.trusted, recheck) {
+		last = h.measure(last)
 	}
-	return h.free - int64(kept)*h.quarter
+	return last.free - int64(kept)*last.quarter
+}
+
+// measure replaces a measurement. Meanwhile other callers go by the old one, since the file system may be slow to answer.
+func (h *health) measure(old *space) *space {
+	meanwhile := &space{old.free, old.quarter, time.Now(), old.trusted}
+	h.space.CompareAndSwap(old, meanwhile)
+	next := &space{free: unknownSpace, at: meanwhile.at}
+	if usage, err := h.folder.fs.GetDiskUsage(h.folder.dir); err == nil {
+		next.free, next.quarter = int64(min(usage.AvailBytes, unknownSpace)), int64(min(reserve, usage.TotalBytes/8)/4)
+		next.trusted = min(time.Duration(usage.AvailBytes/quickDiskBytesPerS)*time.Second, longestTrust)
+	}
+	h.space.CompareAndSwap(meanwhile, next) // unless it is out of date already
+	return next
 }
 
 // Spare returns by how many bytes commits may make a strand of a size grow, while others grow by so many.
@@ -151,6 +164,9 @@ func (h *health) Size() int64 {
 
 // Stalled returns how long the oldest unfinished commit or sync has been waiting.
 func (h *health) Stalled() (longest time.Duration) {
+	if h.watched.Load() == 0 {
+		return 0
+	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for _, since := range h.waiting {
@@ -170,19 +186,20 @@ func (h *health) watch() (done func()) {
 	id := h.nextWatch
 	h.nextWatch++
 	h.waiting[id] = time.Now()
+	h.watched.Add(1)
 	return func() {
 		h.mu.Lock()
 		defer h.mu.Unlock()
 		delete(h.waiting, id)
+		h.watched.Add(-1)
 	}
 }
 
 // note lets Full learn from a write's error, and returns it explained.
 func (h *health) note(err error) error {
 	if isOutOfSpace(err) {
-		h.mu.Lock()
-		defer h.mu.Unlock()
-		h.refused, h.trusted = time.Now(), 0
+		h.refused.Store(new(time.Now()))
+		h.measureAgain()
 	}
 	return explainFull(err)
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -59,7 +58,6 @@ func (kv *keyValues) shrink(from, to []byte) error {
 
 // measureSoon follows a deletion that may have ended a lack of space.
 func (h *health) measureSoon() {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	h.measured, h.refused = time.Time{}, time.Time{}
+	h.refused.Store(nil)
+	h.measureAgain()
 }

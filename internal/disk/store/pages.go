@@ -37,6 +37,9 @@ type Pages struct {
 	unsaved  bool        // head is not saved.head
 	old      []*Snapshot // earlier heads still in use, oldest first
 	measured int64       // head.written when old snapshots were last checked against the limit
+	// expired counts the snapshots that have left old and are still held.
+	expired    int
+	superseded []supersededPage // in the order of their deaths
 }
 
 func openPages(s *Store, strand ids.Strand) (*Pages, error) {
@@ -85,17 +88,34 @@ func (p *Pages) Saved() Mark {
 	return p.saved.mark
 }
 
-// Advance applies changes in memory, and takes their pages. Added pages that weren't written are zero.
+// Advance applies changes in memory, and takes their pages, which are recycled in time. Each must be a page of its own,
+// or [pages.Blank]. Added pages that weren't written are zero.
 func (p *Pages) Advance(m Mark, c pages.Changes) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	v, written := *p.head.view.Load(), p.head.written
+	p.advance(m, c)
+}
+
+// AdvanceFrom is Advance if a snapshot is still the head, and reports whether it was.
+func (p *Pages) AdvanceFrom(s *Snapshot, m Mark, c pages.Changes) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.head != s {
+		return false
+	}
+	p.advance(m, c)
+	return true
+}
+
+func (p *Pages) advance(m Mark, c pages.Changes) {
+	v, written, number := *p.head.view.Load(), p.head.written, p.head.number+1
 	for n, page := range c.Pages {
-		v.recent = v.recent.with(n, page)
+		p.supersede(v.recent.find(n))
+		v.recent = v.recent.with(n, page, number)
 	}
 	for n := p.head.count; n < c.Count; n++ {
 		if c.Pages[n] == nil {
-			v.recent = v.recent.with(n, &zeroPage)
+			v.recent = v.recent.with(n, pages.Blank, number)
 		}
 	}
 	p.replaceHead(&Snapshot{mark: m, count: c.Count, written: written + int64(len(c.Pages))}, &v)
@@ -111,7 +131,7 @@ func (p *Pages) replaceHead(next *Snapshot, v *view) {
 	} else {
 		p.head.view.Store(nil)
 	}
-	next.owner = p
+	next.owner, next.number = p, p.head.number+1
 	next.view.Store(v)
 	p.head = next
 }
@@ -142,7 +162,7 @@ func (p *Pages) expireThrough(i int) {
 	for _, s := range p.old[:i+1] {
 		s.view.Store(nil)
 	}
-	p.old = slices.Delete(p.old, 0, i+1)
+	p.old, p.expired = slices.Delete(p.old, 0, i+1), p.expired+i+1
 }
 
 // Dirty returns how many bytes a checkpoint would save from memory.
@@ -158,6 +178,9 @@ func (p *Pages) Rest() {
 		return
 	}
 	defer p.writer.Unlock()
+	p.mu.Lock()
+	p.superseded = nil
+	p.mu.Unlock()
 	p.saved.head.forget()
 	p.saved.staged.forget()
 	if p.stage == nil {

@@ -9,7 +9,13 @@ import "sync/atomic"
 const transientShare = 8
 
 // pressure sums what the strands in use could give back by a checkpoint, or will need for it.
-type pressure struct{ transient atomic.Int64 }
+type pressure struct{ transient, lingering atomic.Int64 }
+
+// AddLingering counts the memory that unused strands keep, since they have put a checkpoint off. A negative number takes it back.
+func (p *pressure) AddLingering(bytes int64) { p.lingering.Add(bytes) }
+
+// Lingering returns that sum.
+func (p *pressure) Lingering() int64 { return p.lingering.Load() }
 
 // AddTransient counts such bytes. A negative number takes them back.
 func (p *pressure) AddTransient(bytes int64) { p.transient.Add(bytes) }

@@ -16,32 +16,45 @@ type recent struct {
 
 // recentNode is a node of a digital search tree, which branches on a page number's lowest bits first.
 type recentNode struct {
-	n     uint32
-	page  *pages.Page
-	below [1 << branchBits]*recentNode
+	n       uint32
+	page    *pages.Page
+	born    uint64 // the number of the first head to have it
+	version uint64 // of the map that made this node
+	below   [1 << branchBits]*recentNode
+}
+
+func (r recent) find(n uint32) *recentNode {
+	node := r.root
+	for path := n; node != nil && node.n != n; path >>= branchBits {
+		node = node.below[path&branchMask]
+	}
+	return node
 }
 
 func (r recent) get(n uint32) *pages.Page {
-	for node, path := r.root, n; node != nil; node, path = node.below[path&branchMask], path>>branchBits {
-		if node.n == n {
-			return node.page
-		}
+	if node := r.find(n); node != nil {
+		return node.page
 	}
 	return nil
 }
 
-func (r recent) with(n uint32, page *pages.Page) recent {
+// with sets a page for the version that is being born. Nobody sees that yet, so the nodes that it has already copied are
+// changed in place.
+func (r recent) with(n uint32, page *pages.Page, version uint64) recent {
 	link := &r.root
 	for path := n; *link != nil; path >>= branchBits {
-		node := **link
-		*link = &node
+		if (*link).version != version {
+			*link = new(**link)
+			(*link).version = version
+		}
+		node := *link
 		if node.n == n {
-			node.page = page
+			node.page, node.born = page, version
 			return r
 		}
 		link = &node.below[path&branchMask]
 	}
-	*link = &recentNode{n: n, page: page}
+	*link = &recentNode{n: n, page: page, born: version, version: version}
 	r.size++
 	return r
 }

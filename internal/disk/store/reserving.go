@@ -2,7 +2,6 @@ package store
 
 import (
 	"io"
-	"time"
 )
 
 // measureEvery is how many bytes a file may grow by between two readings of the free space.
@@ -42,7 +41,6 @@ func (h *health) SpareForTemp() int64 {
 }
 
 func (h *health) measureAgain() {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	h.measured = time.Time{}
+	last := h.space.Load()
+	h.space.Store(&space{free: last.free, quarter: last.quarter})
 }

@@ -25,7 +25,10 @@ type Snapshot struct {
 	written int64
 	// view is nil once the snapshot has expired or been released. A checkpoint may swap it for an equal one.
 	view atomic.Pointer[view]
-	refs int // guarded by owner.mu
+	// number counts the heads before this one.
+	number uint64
+	// refs counts the references, parked ones included. owner.mu guards both.
+	refs, parked int
 }
 
 // view is a checkpoint and the changes made since.
@@ -55,10 +58,38 @@ func (s *Snapshot) Read(n uint32, dst *pages.Page) error {
 	})
 }
 
-// Lend implements [pages.Lender].
+// Lend implements [pages.Lender]. The page is valid for as long as the caller holds the snapshot.
 func (s *Snapshot) Lend(n uint32) *pages.Page {
-	if v := s.view.Load(); v != nil && n < s.count {
-		return v.recent.get(n)
+	v := s.view.Load()
+	if v == nil || n >= s.count {
+		return nil
+	}
+	if page := v.recent.get(n); page != nil {
+		return page
+	}
+	if kept := v.table.kept.Load(); kept != nil {
+		return kept.get(n)
+	}
+	return nil
+}
+
+// maxKept bounds the unchanged pages that a strand keeps in memory until it rests. The first that are read are those
+// which every transaction needs: the schema, the members and the tables' roots.
+const maxKept = 16
+
+// ReadAndKeep is Read for a page that may soon be needed again, and can then perhaps be lent.
+func (s *Snapshot) ReadAndKeep(n uint32, dst *pages.Page) error {
+	v := s.view.Load()
+	if err := s.Read(n, dst); err != nil || v.recent.get(n) != nil {
+		return err
+	}
+	// All of a snapshot's views have the same pages, so this is the table's even if another view was read.
+	old, kept := v.table.kept.Load(), recent{}
+	if old != nil {
+		kept = *old
+	}
+	if kept.size < maxKept && kept.get(n) == nil {
+		v.table.kept.CompareAndSwap(old, new(kept.with(n, new(*dst), uint64(kept.size))))
 	}
 	return nil
 }
@@ -118,6 +149,9 @@ func (s *Snapshot) Release() {
 		s.view.Store(nil)
 		if i := slices.Index(p.old, s); i >= 0 {
 			p.old = slices.Delete(p.old, i, i+1)
+		} else {
+			p.expired--
 		}
 	}
+	p.recycle()
 }

@@ -56,6 +56,8 @@ type table struct {
 	leaves []*leaf // nil where no page has an entry
 	// used holds the slots of the pages and leaves. It belongs to the writer, and is nil until survey.
 	used bitmap
+	// kept holds a few pages that have been read. They are never recycled.
+	kept atomic.Pointer[recent]
 }
 
 var zeroPage pages.Page
@@ -131,8 +133,9 @@ func (t *table) survey() error {
 	return err
 }
 
-// forget drops the leaves kept in memory.
+// forget drops the leaves and pages kept in memory.
 func (t *table) forget() {
+	t.kept.Store(nil)
 	for _, l := range t.leaves {
 		if l != nil {
 			l.cached.Store(nil)

@@ -79,13 +79,20 @@ func TestRunawayWritesStallNobodyElse(t *testing.T) {
 
 // Damage in old entries shows only when something reads them, long after the start. It must not take a restart to mend.
 func TestDamageFoundWhileRunningMendsByItself(t *testing.T) {
+	for _, suffix := range []string{".seg", ".sst"} {
+		t.Run(suffix, func(t *testing.T) { testDamageMends(t, suffix) })
+	}
+}
+
+func testDamageMends(t *testing.T, suffix string) {
 	s := newStage(t, true)
 	_, followers := s.leaderAndFollowers()
 	victim := followers[0]
 	s.bloat(24)
 	s.awaitWhole(s.ctx, victim)
 	defer s.suffer("damaged", victim.node, check.DiskLost)()
-	s.must(s.takeDown(s.ctx, victim, (*devnet.Process).Stop, func() error { return s.damageAll(victim, ".sst", "flip") }))
+	s.must(s.takeDown(s.ctx, victim, (*devnet.Process).Stop, func() error { return nil })) // a start makes a table
+	s.must(s.takeDown(s.ctx, victim, (*devnet.Process).Stop, func() error { return s.damageAll(victim, suffix, "flip") }))
 	s.loadAll()
 	for range 4 {
 		s.bloat(40) // checkpoints trim the log, and compactions read it

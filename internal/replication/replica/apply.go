@@ -46,6 +46,9 @@ func (r *Replica) takePrepared(b *wire.Batch) (pages.Changes, bool) {
 
 // Apply advances through committed entries that are already in the log. It keeps those before a failure.
 func (r *Replica) Apply(entries []*raftpb.Entry) error {
+	if err := r.CatchUp(); err != nil {
+		return err
+	}
 	if r.State().Damaged {
 		return errDamaged
 	}
@@ -97,7 +100,7 @@ type step struct {
 func (r *Replica) applyStep(entries []*raftpb.Entry, secure func() error) (applied int, err error) {
 	prev, head := r.State(), r.pages.Head()
 	defer head.Release()
-	s := step{Overlay: pages.Overlay{Base: Snapshot{prev, head, r}, Changes: pages.Changes{Count: head.Count()}}, state: *prev}
+	s := step{Overlay: pages.Overlay{Base: beforeChange{Snapshot{prev, head, r}}, Changes: pages.Changes{Count: head.Count()}}, state: *prev}
 	reshaped := false
 	for ; applied < len(entries) && !reshaped && !s.borrowed && len(s.Changes.Pages) < maxStepPages; applied++ {
 		var next effect
@@ -279,6 +282,10 @@ func changeSeats(next *State, data []byte) error {
 func (r *Replica) publish(s *step, advance func()) (divergence error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	return r.lockedPublish(s, advance)
+}
+
+func (r *Replica) lockedPublish(s *step, advance func()) (divergence error) {
 	next, prev := new(s.state), r.State()
 	// Either may have been found while the entries were being applied.
 	next.Damaged, next.Diverged = prev.Damaged, prev.Diverged

@@ -205,19 +205,8 @@ func TestLeapsLeadToTheSamePagesThroughCheckpointsAndCrashes(t *testing.T) {
 
 // BenchmarkFollow gives what one payment costs a device, by how many come in one message of its feed.
 func BenchmarkFollow(b *testing.B) {
-	const payments = 20_000
-	h, random := newHistory(b), rand.New(rand.NewPCG(1, 1))
-	w := check(h.pool.NewWriter(h.head))
-	defer w.Close()
-	for range payments {
-		payer, payee := random.IntN(40), random.IntN(40)
-		check(0, w.System(func(s programs.System) error {
-			check(0, s.Exec(`UPDATE accounts SET balance = balance + iif(id = ?1, -1, 1) WHERE id IN (?1, ?2)`, payer, payee))
-			return s.Exec(`INSERT INTO payments(payer, payee, memo) VALUES (?, ?, ?)`, payer, payee, fmt.Sprintf("%x%x", random.Uint64(), random.Uint64()))
-		}))
-		changes, tables := w.Cut()
-		h.add(changes, tables...)
-	}
+	h := newHistory(b)
+	h.pay(20_000)
 	for _, size := range []int{1, 4, 20, 100, 800} {
 		b.Run(fmt.Sprint(size, " entries"), func(b *testing.B) { h.time(b, h.entries, size) })
 		if size > 1 {

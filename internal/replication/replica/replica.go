@@ -128,6 +128,7 @@ type Replica struct {
 	checkpointed atomic.Uint64
 	// logKept is the log's size in bytes when it was last trimmed.
 	logKept atomic.Uint64
+	laziness
 	habits
 	room
 }
@@ -136,6 +137,7 @@ type Replica struct {
 func Open(o Options) (*Replica, error) {
 	r := &Replica{Options: o, watchers: map[*Watcher]struct{}{}, tables: []string{engine.AnyTable}}
 	r.upkeep, r.securing = task.NewWorker(r.tidy), task.NewWorker(r.secureHead)
+	r.decoding = task.NewLongLock()
 	r.restTimer = time.AfterFunc(math.MaxInt64, r.upkeep.Kick)
 	r.restTimer.Stop()
 	if r.Waiting == nil {
@@ -240,6 +242,7 @@ func (r *Replica) begin(first *State) {
 	if old := r.State(); old.Diverged || old.History() != first.History() {
 		r.expected = nil
 	}
+	r.postponed.Store(0)
 	r.recent = []point{{first.Index, first.Checksum}}
 	r.state.Store(first)
 	for w := range r.watchers {
@@ -324,17 +327,22 @@ type Snapshot struct {
 func (s Snapshot) Base() engine.Base { return s.replica.base(s.State, s) }
 
 // Read implements [pages.Source], and starts a repair if the disk has damaged the page.
-func (s Snapshot) Read(n uint32, dst *pages.Page) error {
+func (s Snapshot) Read(n uint32, dst *pages.Page) error { return s.read(n, dst, s.ReadAndKeep) }
+
+func (s Snapshot) read(n uint32, dst *pages.Page, fromDisk func(uint32, *pages.Page) error) error {
 	if page := s.Lend(n); page != nil {
 		*dst = *page
 		return nil
 	}
 	s.replica.Waiting()
-	err := s.Snapshot.Read(n, dst)
-	if errors.Is(err, store.ErrDamaged) {
-		return s.replica.Damage(err)
-	}
-	return err
+	return s.replica.Damage(fromDisk(n, dst))
+}
+
+// beforeChange is a snapshot as a delta reads it. Those pages are about to be replaced, so none is kept.
+type beforeChange struct{ Snapshot }
+
+func (s beforeChange) Read(n uint32, dst *pages.Page) error {
+	return s.read(n, dst, s.Snapshot.Snapshot.Read)
 }
 
 // Head returns the newest snapshot, which the caller must Release. It must not be shown to an application: see Show.
@@ -346,7 +354,9 @@ func (r *Replica) Head() (Snapshot, error) {
 func (r *Replica) head() (Snapshot, error) { return r.headIf((*State).Usable) }
 
 func (r *Replica) headIf(fit func(*State) bool) (Snapshot, error) {
-	r.mu.Lock()
+	if err := r.lockCaughtUp(); err != nil {
+		return Snapshot{}, err
+	}
 	defer r.mu.Unlock()
 	return r.lockedHead(fit)
 }
@@ -364,6 +374,7 @@ func (r *Replica) lockedHead(fit func(*State) bool) (Snapshot, error) {
 func (r *Replica) Close() error {
 	defer r.setUnsaved(0)
 	defer r.setTransient(0)
+	defer r.setLingering(0)
 	r.upkeep.Close()
 	r.securing.Close()
 	r.setSafe(Snapshot{})

@@ -48,13 +48,16 @@ func (r *Replica) secureHead() {
 
 // setSafe takes over a snapshot, unless a newer one is safe already.
 func (r *Replica) setSafe(s Snapshot) {
+	if s.Snapshot != nil {
+		s.Park()
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if s.State == nil || s.lineage == r.State().lineage && (r.safe.State == nil || r.safe.lineage != s.lineage || s.Index >= r.safe.Index) {
 		r.safe, s = s, r.safe
 	}
 	if s.Snapshot != nil {
-		s.Release()
+		s.ReleaseParked()
 	}
 }
 

@@ -32,7 +32,9 @@ type Trail struct {
 
 // Trail starts a trail at an index. It returns nil if the replica is no longer there.
 func (r *Replica) Trail(index uint64) *Trail {
-	r.mu.Lock()
+	if r.State().Index != index || r.lockCaughtUp() != nil {
+		return nil
+	}
 	defer r.mu.Unlock()
 	head, err := r.lockedHead((*State).Usable)
 	if err != nil {
@@ -47,6 +49,7 @@ func (r *Replica) Trail(index uint64) *Trail {
 
 // startTrail takes over a snapshot of the head. The caller holds r.mu.
 func (r *Replica) startTrail(head Snapshot) *Trail {
+	head.Park()
 	t := &Trail{from: head, logBytes: r.log.State().GetBytes(), pages: map[uint32]struct{}{}, tables: map[string]struct{}{}}
 	r.trails = append(r.trails, t)
 	return t
@@ -73,7 +76,7 @@ func (t *Trail) Close() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.trails = slices.DeleteFunc(r.trails, func(other *Trail) bool { return other == t })
-	t.from.Release()
+	t.from.ReleaseParked()
 }
 
 // Leap returns an entry that leads from the trail's start to the replica's head, and a new trail that starts there.

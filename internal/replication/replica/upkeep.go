@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"sync/atomic"
 	"time"
 
@@ -22,6 +23,9 @@ const (
 	// the next one for as long, if it has no more than fewPages to write and fewEntries to replay.
 	recurEvery           = 6 * restAfter
 	fewPages, fewEntries = 32, 64
+	// One of several voters waits for lingerFor in place of recurEvery, since the others have its commits if its log is
+	// damaged. Together such replicas keep at most an eighth of the memory, and maxLingering bytes.
+	lingerFor, maxLingering = 5 * time.Minute, 512 << 20
 	// A voter keeps as much log as half its database, within these bounds. A longer gap is cheaper to fill with pages.
 	minLogBytes = 1 << 20
 	maxLogBytes = 256 << 20
@@ -32,6 +36,8 @@ type habits struct {
 	woke             atomic.Int64 // in Unix nanoseconds
 	heavy            atomic.Bool
 	lastUsed, rested time.Time
+	// lingering is what the disk has been told of the pages that wait for a checkpoint which was put off.
+	lingering int64
 	// failed says that the last checkpoint did, so that the next waits for the timer and not for a commit.
 	failed atomic.Bool
 }
@@ -61,9 +67,11 @@ func (r *Replica) checkpointDue() bool {
 
 func (r *Replica) tidy() {
 	resting := !r.checkpointDue() && !r.used.Swap(false)
-	if resting && r.putOffCheckpoint() {
+	r.setLingering(0)
+	if wait := r.checkpointCanWait(); resting && wait > 0 {
 		r.rest()
-		r.restTimer.Reset(time.Until(r.lastUsed.Add(recurEvery)))
+		r.setLingering(int64(r.pages.Dirty()))
+		r.restTimer.Reset(wait)
 		return
 	}
 	pressed := r.pressed()
@@ -112,12 +120,24 @@ func (r *Replica) giveBack() {
 // bloated reports whether the page file takes far more disk than rewriting the pages in use could need again soon.
 func (r *Replica) bloated() bool { return r.pages.Allocated() > r.UsedBytes()*5/4+checkpointBytes }
 
-// putOffCheckpoint reports whether an unused replica is likely to be written again soon.
-func (r *Replica) putOffCheckpoint() bool {
-	unsaved := r.State().Index - r.checkpointed.Load()
-	woke := time.Unix(0, r.woke.Load())
-	return woke.Sub(r.rested) < recurEvery && time.Since(r.lastUsed) < recurEvery &&
-		unsaved > 0 && unsaved <= fewEntries && r.pages.Dirty() <= fewPages*pages.Size
+// checkpointCanWait returns for how much longer an unused replica is likely to be written again.
+func (r *Replica) checkpointCanWait() time.Duration {
+	state, horizon := r.State(), recurEvery
+	if stores, _ := r.KeepLog(state); stores && len(state.Council().GetDevices()) > 1 &&
+		r.Disk.Lingering() < min(cmp.Or(r.Memory/8, maxLingering), maxLingering) && !r.pressed() {
+		horizon = lingerFor
+	}
+	unsaved := state.Index - r.checkpointed.Load()
+	recurs := time.Unix(0, r.woke.Load()).Sub(r.rested) < horizon
+	if !recurs || unsaved == 0 || unsaved > fewEntries || r.pages.Dirty() > fewPages*pages.Size {
+		return 0
+	}
+	return time.Until(r.lastUsed.Add(horizon))
+}
+
+func (r *Replica) setLingering(bytes int64) {
+	r.Disk.AddLingering(bytes - r.lingering)
+	r.lingering = bytes
 }
 
 // rest gives up the replica's SQLite connections, file and caches.
@@ -136,6 +156,9 @@ func (r *Replica) checkpoint() error {
 		return nil
 	} else if state.Index == r.checkpointed.Load() {
 		return r.trimLog(state.Index)
+	}
+	if err := r.CatchUp(); err != nil {
+		return err
 	}
 	used := r.UsedBytes()
 	mark, err := r.pages.Checkpoint()

@@ -250,6 +250,7 @@ func (c *Copier) fetch(ctx context.Context, o catchup.Options) error {
 		}
 		return reply.GetBody(), err
 	}
+	_ = c.Replica.CatchUp() // so that the head stands still. If it fails, the copy replaces those pages too
 	_, err := catchup.Fetch(ctx, c.Replica.Pages(), o)
 	metered.close(err == nil)
 	return err
