@@ -10,10 +10,10 @@ import (
 	"math"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/loop"
 	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/disk/pages"
 	"github.com/strandline/strandline/internal/disk/store"
@@ -95,6 +95,8 @@ type Options struct {
 	Unpin func(before uint64)
 	// Changed is called when the roster, the configuration or the replica's health has changed. It must not block.
 	Changed func()
+	// NewTask makes a task of the node's loop. If it is nil, the replica has a loop of its own.
+	NewTask func(run func()) *loop.Task
 	// Waiting, if set, is called on the goroutine that is about to wait for the disk, or to apply much.
 	Waiting func()
 }
@@ -123,7 +125,7 @@ type Replica struct {
 	secured  task.Signal
 
 	upkeep       *task.Worker
-	restTimer    *time.Timer
+	restTimer    *loop.Task
 	awake, used  atomic.Bool
 	checkpointed atomic.Uint64
 	// logKept is the log's size in bytes when it was last trimmed.
@@ -138,8 +140,12 @@ func Open(o Options) (*Replica, error) {
 	r := &Replica{Options: o, watchers: map[*Watcher]struct{}{}, tables: []string{engine.AnyTable}}
 	r.upkeep, r.securing = task.NewWorker(r.tidy), task.NewWorker(r.secureHead)
 	r.decoding = task.NewLongLock()
-	r.restTimer = time.AfterFunc(math.MaxInt64, r.upkeep.Kick)
-	r.restTimer.Stop()
+	if r.NewTask == nil {
+		own := loop.New()
+		own.Close() // so that it parks no goroutine
+		r.NewTask = own.NewTask
+	}
+	r.restTimer = r.NewTask(r.upkeep.Kick)
 	if r.Waiting == nil {
 		r.Waiting = func() {}
 	}
@@ -155,7 +161,7 @@ func Open(o Options) (*Replica, error) {
 	if err := r.reload(); err != nil && (!r.State().Damaged || !errors.Is(err, store.ErrDamaged)) {
 		r.upkeep.Close()
 		r.securing.Close()
-		r.restTimer.Stop()
+		r.restTimer.Close()
 		return nil, err
 	}
 	if r.bloated() {
@@ -378,7 +384,7 @@ func (r *Replica) Close() error {
 	r.upkeep.Close()
 	r.securing.Close()
 	r.setSafe(Snapshot{})
-	r.restTimer.Stop()
+	r.restTimer.Close()
 	r.Pool.Rest(r.Strand)
 	if err := r.checkpoint(); !errors.Is(err, store.ErrFull) && !store.MayPass(err) {
 		return err

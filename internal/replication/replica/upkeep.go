@@ -47,8 +47,13 @@ func (r *Replica) touch() {
 	r.used.Store(true)
 	if r.awake.CompareAndSwap(false, true) {
 		r.woke.Store(time.Now().UnixNano())
-		r.restTimer.Reset(restAfter)
+		r.tidyIn(restAfter)
 	}
+}
+
+func (r *Replica) tidyIn(wait time.Duration) {
+	r.restTimer.Cancel()
+	r.restTimer.KickAt(time.Now().Add(wait))
 }
 
 // Lighten has the replica save its pages if it holds many, since a large write is about to need the memory.
@@ -71,7 +76,8 @@ func (r *Replica) tidy() {
 	if wait := r.checkpointCanWait(); resting && wait > 0 {
 		r.rest()
 		r.setLingering(int64(r.pages.Dirty()))
-		r.restTimer.Reset(wait)
+		r.tidyIn(wait)
+		r.sleep()
 		return
 	}
 	pressed := r.pressed()
@@ -93,14 +99,19 @@ func (r *Replica) tidy() {
 	}
 	if !resting {
 		r.lastUsed = time.Now()
-		r.restTimer.Reset(restAfter)
+		r.tidyIn(restAfter)
 		return
 	}
 	r.rest()
 	if _, pinned := r.KeepLog(r.State()); pinned < r.checkpointed.Load() {
-		r.restTimer.Reset(restAfter) // to trim the log once the transfer that holds it is over
+		r.tidyIn(restAfter) // to trim the log once the transfer that holds it is over
 		return
 	}
+	r.sleep()
+}
+
+// sleep has the next use set the timer.
+func (r *Replica) sleep() {
 	r.rested = time.Now()
 	r.awake.Store(false)
 	if r.used.Load() {

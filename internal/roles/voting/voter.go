@@ -127,7 +127,7 @@ func (v *voter) receive(from ids.Device, m *wire.Peer) {
 
 // Apply implements [consensus.Host].
 func (v *voter) Apply(entries []*raftpb.Entry) (*wire.Config, error) {
-	if err := v.Replica.Apply(entries); err != nil {
+	if err := v.Replica.ApplyLazily(entries); err != nil {
 		return nil, err
 	}
 	v.UseGrants()

@@ -34,7 +34,7 @@ func Open(d *Device, id ids.Strand, m *wire.Membership, hooks member.Hooks) (*St
 	if err == nil {
 		s.Replica, err = replica.Open(replica.Options{
 			Strand: id, Disk: d.Disk, Quota: d.Quota, Pool: d.Pool, Memory: d.Memory, Logger: s.Log, KeepLog: s.keepLog, Changed: hooks.Changed, Waiting: s.Detach,
-			Unpin: func(before uint64) { d.Donor.Unpin(id, before) },
+			NewTask: s.NewTask, Unpin: func(before uint64) { d.Donor.Unpin(id, before) },
 		})
 	}
 	if err != nil {
