@@ -106,6 +106,17 @@ func (g *Group) challenge(now time.Time, least time.Duration) {
 	}
 }
 
+// hangsAlone reports whether a leader's disk has stopped, and a majority's have not. Commits go on without it, so in a
+// quiet strand no follower would challenge it. But it can show readers nothing new, and must leave unasked.
+func (g *Group) hangsAlone() bool {
+	if !g.appendLate(0) {
+		return false
+	}
+	now, self := time.Now(), g.devices[g.Seat]
+	g.panel.Awaited(now, self)
+	return g.appendLate(overdue) && g.countVoters(func(seat uint64) bool { return g.panel.Prefers(now, g.devices[seat], self) }) > g.voters()/2
+}
+
 func (g *Group) mayLead(seat uint64) bool {
 	return g.votes(seat) && !g.barred(seat) && !g.Host.Cramped(g.devices[seat]) && (g.wantedSeats == nil || g.wantedSeats[g.devices[seat]] == seat)
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/loop"
 	"github.com/strandline/strandline/internal/commit/vitals"
+	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/network/wire"
 )
 
@@ -22,6 +23,7 @@ type monitored struct {
 func (n *monitored) Vitals(bool) *wire.Vitals {
 	return &wire.Vitals{SyncUs: vitals.Micros(n.syncTime())}
 }
+func (*monitored) Route(ids.Device) link.Count          { return link.Count{} }
 func (n *monitored) Send(to ids.Device, m *wire.Vitals) { n.send(to, m) }
 func (n *monitored) StepAt(t time.Time)                 { n.task.KickAt(t) }
 
@@ -31,8 +33,15 @@ func (n *monitored) start(self ids.Device, turns *loop.Loop) *vitals.Monitor {
 	return m
 }
 
+func (m *member) syncAge() time.Duration {
+	if m.hung.Load() {
+		return overdue
+	}
+	return 0
+}
+
 func (m *member) monitor(turns *loop.Loop) *vitals.Monitor {
-	node := &monitored{syncTime: func() time.Duration { return 0 }, send: func(to ids.Device, v *wire.Vitals) {
+	node := &monitored{syncTime: m.syncAge, send: func(to ids.Device, v *wire.Vitals) {
 		other := m.members[slices.IndexFunc(m.members, func(o *member) bool { return o.device == to })]
 		time.AfterFunc(time.Millisecond+time.Duration(m.queue.Load()), func() { other.vitals.Receive(time.Now(), m.device, v) })
 	}}

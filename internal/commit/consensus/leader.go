@@ -285,8 +285,7 @@ func (g *Group) checkFitness() {
 	if time.Since(g.active) >= timing.Pursuit {
 		return
 	}
-	// A disk that has been slow gets more time, since the others may be as slow, unless they have just committed without it.
-	hung := g.appendLate(g.slowness) || g.appendLate(0) && time.Since(g.promptAt) < 2*hungAfter
+	hung := g.hangsAlone()
 	stuck := g.applying.lasted(g.Applied, g.commit) > missedQuestions*overdue
 	heirless := g.heirless
 	if g.heirless = (time.Time{}); hung || stuck || g.abandoned > 1 || g.Host.DiskFull() {

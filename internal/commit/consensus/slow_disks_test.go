@@ -8,6 +8,7 @@ import (
 
 // slowDown sets how long each sync of an idle voter takes.
 func (v *fleetVoter) slowDown(d time.Duration) {
+	v.server.syncTime.Store(max(v.server.syncTime.Load(), int64(d)))
 	v.group.do(func() { v.group.Log.(*memoryLog).syncTime = d })
 }
 

@@ -31,6 +31,7 @@ const (
 type Paths interface {
 	Unsent(to ids.Device, lane link.Lane) int
 	Delivering(to ids.Device, lane link.Lane) bool
+	Estimate(peer ids.Device) link.Estimate
 	Delay(peer ids.Device) time.Duration
 	Heard(peer ids.Device) time.Time
 }

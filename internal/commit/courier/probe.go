@@ -140,7 +140,8 @@ func (m *machine) startSearch(now time.Time) {
 // firstTry asks a bare majority. That will do if nothing has changed, and to a device that has just woken each voter is a handshake.
 func (m *machine) firstTry(now time.Time) {
 	targets, need := council.Devices(m.council), wire.Probe_EXPECTANT
-	if m.narrow = !m.insist && m.quickest != nil && len(m.quickest) < len(targets); m.narrow {
+	m.narrow = !m.insist && m.quickest != nil && len(m.quickest) < len(targets) && m.stillQuickest(targets)
+	if m.narrow {
 		targets = m.quickest
 	}
 	if m.insist {
@@ -148,6 +149,19 @@ func (m *machine) firstTry(now time.Time) {
 	}
 	m.askFor(now, targets, need, func(d ids.Device) bool {
 		return now.Sub(m.timeOf(m.probed[d].round)) < m.probePatience() || !m.isDelivering(now, d)
+	})
+}
+
+// stillQuickest reports whether none of the quickest voters has turned clearly slower than one of the rest. The network
+// knows that from all the device's strands, so a quiet one needn't wait for a slow voter to find out.
+func (m *machine) stillQuickest(voters []ids.Device) bool {
+	var slowest time.Duration
+	for _, d := range m.quickest {
+		slowest = max(slowest, m.paths.Estimate(d).Wait())
+	}
+	return !slices.ContainsFunc(voters, func(d ids.Device) bool {
+		spared := m.paths.Estimate(d).Wait()
+		return !slices.Contains(m.quickest, d) && spared > 0 && link.ClearlyLonger(slowest, spared)
 	})
 }
 

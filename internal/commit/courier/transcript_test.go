@@ -69,7 +69,8 @@ type story struct {
 	endings map[*request]func() string
 }
 
-func (s *story) Delay(ids.Device) time.Duration { return s.delay }
+func (s *story) Estimate(ids.Device) link.Estimate { return link.Estimate{Delay: s.delay} }
+func (s *story) Delay(ids.Device) time.Duration    { return s.delay }
 
 func (s *story) Heard(d ids.Device) time.Time {
 	if s.flowing {

@@ -260,8 +260,12 @@ func (p *Panel) compare(now time.Time, leader, rival, slowRounds int) (gain time
 			break
 		}
 		bound := max(rivals[forgiven], p.voters[rival].atLeast(now))
-		if clearlySlower(leaders[slowRounds-1], bound) {
-			gain = max(gain, leaders[forgiven]-bound)
+		var resend time.Duration
+		if losesMore(p.rounds[max(len(p.rounds)-2*span, 0):], leader, rival) {
+			resend = leaders[slowRounds-1] + timing.AckDelay
+		}
+		if clearlySlower(leaders[slowRounds-1]+resend, bound) {
+			gain = max(gain, leaders[forgiven]+resend-bound)
 		}
 	}
 	return gain

@@ -45,33 +45,54 @@ func (p *ping) outcome(now time.Time) (trip time.Duration, figures *wire.Vitals,
 	}
 }
 
-// reach returns a voter's figures, and the round trip to it. For this node itself that is the trip to a majority, without
-// the leader if the rest suffice. Taking the quicker of two would flatter a rival wherever links are uneven.
-func (r *round) reach(now time.Time, voter, leader int) (trip time.Duration, figures *wire.Vitals, known bool) {
-	if p := r.pings[voter]; p != nil {
+// leadersReach returns the leader's figures, and the least that the round trip to it has taken. If this node leads, that
+// is its trip to a majority.
+func (r *round) leadersReach(now time.Time, leader int) (trip time.Duration, figures *wire.Vitals, known bool) {
+	if p := r.pings[leader]; p != nil {
 		return p.outcome(now)
 	}
-	trips := make([]time.Duration, 0, 8)
-	for i, p := range r.pings {
-		if p == nil || (i == leader && len(r.pings) > 2) {
+	trip, known = r.toMajority(func(_ int, p *ping) (time.Duration, bool) {
+		trip, _, known := p.outcome(now)
+		return trip, known
+	})
+	return trip, r.own, known
+}
+
+// rivalsReach is the same for a rival, for which only answers count. This node's majority is without the leader, if the rest
+// suffice, since the quicker of two would flatter it wherever links are uneven. Its commits would wait for their disks too.
+func (r *round) rivalsReach(leader, rival int) (trip time.Duration, figures *wire.Vitals, known bool) {
+	if p := r.pings[rival]; p != nil {
+		return p.trip, p.answer, p.answer != nil
+	}
+	trip, known = r.toMajority(func(voter int, p *ping) (time.Duration, bool) {
+		return p.trip + duration(p.answer.GetSyncUs()), p.answer != nil && (voter != leader || len(r.pings) == 2)
+	})
+	return trip, r.own, known
+}
+
+// toMajority returns how long this node takes to hear from the quickest of the others that make a majority with it.
+func (r *round) toMajority(takes func(voter int, p *ping) (time.Duration, bool)) (wait time.Duration, known bool) {
+	waits := make([]time.Duration, 0, 8)
+	for voter, p := range r.pings {
+		if p == nil {
 			continue
 		}
-		if trip, _, known := p.outcome(now); known {
-			trips = append(trips, trip)
+		if wait, counts := takes(voter, p); counts {
+			waits = append(waits, wait)
 		}
 	}
 	needed := len(r.pings) / 2
-	if len(trips) < needed {
-		return 0, nil, false
+	if len(waits) < needed {
+		return 0, false
 	}
-	slices.Sort(trips)
-	return trips[needed-1], r.own, true
+	slices.Sort(waits)
+	return waits[needed-1], true
 }
 
 // waits returns what the leader added to a payment's wait at the least, and what a rival would have added at the most.
 func (r *round) waits(now time.Time, leader, rival int) (leaders, rivals time.Duration, known bool) {
-	leaders, l, knowsLeader := r.reach(now, leader, leader)
-	rivals, v, knowsRival := r.reach(now, rival, leader)
+	leaders, l, knowsLeader := r.leadersReach(now, leader)
+	rivals, v, knowsRival := r.rivalsReach(leader, rival)
 	leaders += handicap(l) + duration(l.GetSyncUs())/uneven
 	rivals += handicap(v) + duration(v.GetSyncUs())*uneven
 	if l.GetRelayUs() > 0 && v.GetRelayUs() > 0 {

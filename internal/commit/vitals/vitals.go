@@ -15,6 +15,7 @@ import (
 
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/timing"
+	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/network/wire"
 )
 
@@ -32,6 +33,8 @@ const (
 type Node interface {
 	// Vitals returns a new message with this node's figures, but for its lateness. Its speed is needed only if asked for.
 	Vitals(withSpeed bool) *wire.Vitals
+	// Route counts the packets that this node has sent to another.
+	Route(to ids.Device) link.Count
 	Send(to ids.Device, m *wire.Vitals)
 	// StepAt asks for a call of [Monitor.Step].
 	StepAt(time.Time)
@@ -67,9 +70,10 @@ type fellow struct {
 }
 
 type ping struct {
-	id   uint64
-	to   *fellow
-	sent time.Time
+	id    uint64
+	to    *fellow
+	sent  time.Time
+	route link.Count // as of then
 	// answer is nil until it has come, after trip.
 	answer *wire.Vitals
 	trip   time.Duration
@@ -101,7 +105,7 @@ func (m *Monitor) step(now time.Time) (pings []*ping) {
 	pingOnce := func(f *fellow) *ping {
 		if len(f.pings) == 0 || !f.pings[len(f.pings)-1].sent.Equal(now) {
 			m.lastPing++
-			f.pings = withLatest(f.pings, &ping{id: m.lastPing, to: f, sent: now})
+			f.pings = withLatest(f.pings, &ping{id: m.lastPing, to: f, sent: now, route: m.node.Route(f.device)})
 			pings = append(pings, f.pings[len(f.pings)-1])
 		}
 		return f.pings[len(f.pings)-1]

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/network/wire"
 )
 
@@ -35,12 +36,16 @@ type node struct {
 	monitor *Monitor
 	panel   *Panel
 	ailment
+	// relayed counts its packets up to counted.
+	relayed link.Count
+	counted time.Time
 }
 
 // ailment draws what a node adds to each message that it sends or gets, and to its figures.
 type ailment struct {
 	link    func(*node) time.Duration
 	figures func(*node, *wire.Vitals)
+	loss    float64
 }
 
 func deviceAt(place int) ids.Device { return ids.Device{byte(place + 1)} }
@@ -67,6 +72,16 @@ func (w *world) at(t time.Time, run func()) {
 
 func (n *node) Vitals(withSpeed bool) *wire.Vitals {
 	v := &wire.Vitals{SyncUs: Micros(ms + n.upTo(4*ms)), WorkUs: 200, JobNs: 100_000}
+	if n.now.Sub(n.counted) >= time.Second {
+		n.counted = n.now
+		for range 500 {
+			n.relayed.Packets++
+			if n.random.Float64() < n.loss {
+				n.relayed.Lost++
+			}
+		}
+	}
+	v.RelayPackets, v.RelayLost = n.relayed.Packets, n.relayed.Lost
 	if n.figures != nil {
 		n.figures(n, v)
 	}
@@ -75,6 +90,8 @@ func (n *node) Vitals(withSpeed bool) *wire.Vitals {
 	}
 	return v
 }
+
+func (*node) Route(ids.Device) link.Count { return link.Count{} }
 
 func (n *node) crossing() time.Duration {
 	d := 10*ms + n.upTo(ms)
@@ -135,12 +152,13 @@ func (w *world) challenge(n *node) {
 }
 
 func lossy(share float64) ailment {
-	return ailment{link: func(n *node) (d time.Duration) {
+	resends := func(n *node) (d time.Duration) {
 		for n.random.Float64() < share {
 			d += 100 * ms
 		}
 		return d
-	}}
+	}
+	return ailment{link: resends, loss: share}
 }
 
 func delayed(d time.Duration) ailment {
@@ -160,7 +178,7 @@ func rationed(stopped, period time.Duration) ailment {
 }
 
 var ailments = map[string]ailment{
-	"some loss": lossy(0.2), "heavy loss": lossy(0.5),
+	"a little loss": lossy(0.01), "some loss": lossy(0.2), "heavy loss": lossy(0.5),
 	"a longer path": delayed(40 * ms), "a far longer path": delayed(time.Second), "no answer": delayed(time.Hour),
 	"a slow disk": syncing(200 * ms), "a very slow disk": syncing(2 * time.Second),
 	"a quota that keeps step with the rounds": rationed(80*ms, roundGap),

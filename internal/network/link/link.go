@@ -122,6 +122,8 @@ type RelayState struct {
 	RoundTrip time.Duration `json:"round_trip_ns,omitempty"`
 	// TimedAt is when that round trip ended. A relay that carries much is timed every second.
 	TimedAt time.Time `json:"-"`
+	// Total counts the packets to and from the relay.
+	Total Count `json:"-"`
 	// Problem says in plain words why the last attempt failed.
 	Problem string `json:"problem,omitempty"`
 	// Displaced says that another running copy of this device has its place at the relay.

@@ -17,6 +17,7 @@ type facts struct {
 	loss, packets    atomic.Uint64
 	measured, heard  moment
 	level            atomic.Uint32
+	total, totalLost atomic.Uint32
 }
 
 // moment is a time as one more than the nanoseconds since the mesh began, or zero for none.
@@ -52,6 +53,8 @@ func (p *peer) publish(now time.Time, c *circuit) {
 		f.variation.Store(int64(e.Variation))
 		f.loss.Store(math.Float64bits(e.Loss))
 		f.packets.Store(math.Float64bits(e.Packets))
+		f.total.Store(e.Total.Packets)
+		f.totalLost.Store(e.Total.Lost)
 		f.measured.set(began, now)
 	}
 }
@@ -62,7 +65,7 @@ func (m *Mesh) Estimate(device ids.Device) link.Estimate {
 	return link.Estimate{
 		Delay: time.Duration(f.delay.Load()), Variation: time.Duration(f.variation.Load()),
 		Loss: math.Float64frombits(f.loss.Load()), Packets: math.Float64frombits(f.packets.Load()),
-		At: f.measured.get(m.began),
+		At: f.measured.get(m.began), Total: link.Count{Packets: f.total.Load(), Lost: f.totalLost.Load()},
 	}
 }
 

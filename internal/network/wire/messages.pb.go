@@ -2454,8 +2454,6 @@ type Peer struct {
 	Ping bool `protobuf:"varint,4,opt,name=ping,proto3" json:"ping,omitempty"`
 	// The leader asks for a signature on the next council, and gets it back with one.
 	Endorse *Council `protobuf:"bytes,5,opt,name=endorse,proto3" json:"endorse,omitempty"`
-	// The sender's round trip to its relay, by which the best-connected voter is found. 0 if unknown.
-	DistanceMs uint32 `protobuf:"varint,6,opt,name=distance_ms,json=distanceMs,proto3" json:"distance_ms,omitempty"`
 	// Answers a ping: the sender doesn't lead, whatever else it is heard to do.
 	NotLeading bool `protobuf:"varint,7,opt,name=not_leading,json=notLeading,proto3" json:"not_leading,omitempty"`
 	// With entries: the index that the leader has applied, and the checksum of its pages there.
@@ -2551,13 +2549,6 @@ func (x *Peer) GetEndorse() *Council {
 		return x.Endorse
 	}
 	return nil
-}
-
-func (x *Peer) GetDistanceMs() uint32 {
-	if x != nil {
-		return x.DistanceMs
-	}
-	return 0
 }
 
 func (x *Peer) GetNotLeading() bool {
@@ -2767,8 +2758,11 @@ type Vitals struct {
 	// How long the transactions that it leads take from their arrival until they have run.
 	WorkUs uint32 `protobuf:"varint,6,opt,name=work_us,json=workUs,proto3" json:"work_us,omitempty"`
 	// How long it takes over a standard job. 0 unless some voter's work_us has lately been long.
-	JobNs         uint64 `protobuf:"varint,7,opt,name=job_ns,json=jobNs,proto3" json:"job_ns,omitempty"`
-	Metered       bool   `protobuf:"varint,8,opt,name=metered,proto3" json:"metered,omitempty"`
+	JobNs   uint64 `protobuf:"varint,7,opt,name=job_ns,json=jobNs,proto3" json:"job_ns,omitempty"`
+	Metered bool   `protobuf:"varint,8,opt,name=metered,proto3" json:"metered,omitempty"`
+	// Running counts of the packets between it and its relays, and of those that were lost. They wrap around.
+	RelayPackets  uint32 `protobuf:"varint,9,opt,name=relay_packets,json=relayPackets,proto3" json:"relay_packets,omitempty"`
+	RelayLost     uint32 `protobuf:"varint,10,opt,name=relay_lost,json=relayLost,proto3" json:"relay_lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2857,6 +2851,20 @@ func (x *Vitals) GetMetered() bool {
 		return x.Metered
 	}
 	return false
+}
+
+func (x *Vitals) GetRelayPackets() uint32 {
+	if x != nil {
+		return x.RelayPackets
+	}
+	return 0
+}
+
+func (x *Vitals) GetRelayLost() uint32 {
+	if x != nil {
+		return x.RelayLost
+	}
+	return 0
 }
 
 // Stamp lets storage members watch one another's disks and clocks.
@@ -4247,15 +4255,13 @@ const file_messages_proto_rawDesc = "" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04type\x18\x03 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04data\x18\x04 \x01(\fR\x04data\x12\x18\n" +
-	"\askipped\x18\x05 \x01(\x04R\askipped\"\xe6\x05\n" +
+	"\askipped\x18\x05 \x01(\x04R\askipped\"\xcb\x05\n" +
 	"\x04Peer\x12#\n" +
 	"\rclaims_digest\x18\x0e \x01(\x06R\fclaimsDigest\x12,\n" +
 	"\x05stamp\x18\x01 \x01(\v2\x16.strandline.wire.StampR\x05stamp\x12\x12\n" +
 	"\x04raft\x18\x02 \x01(\fR\x04raft\x12\x12\n" +
 	"\x04ping\x18\x04 \x01(\bR\x04ping\x122\n" +
 	"\aendorse\x18\x05 \x01(\v2\x18.strandline.wire.CouncilR\aendorse\x12\x1f\n" +
-	"\vdistance_ms\x18\x06 \x01(\rR\n" +
-	"distanceMs\x12\x1f\n" +
 	"\vnot_leading\x18\a \x01(\bR\n" +
 	"notLeading\x12\x18\n" +
 	"\aapplied\x18\b \x01(\x04R\aapplied\x12\x1a\n" +
@@ -4275,7 +4281,7 @@ const file_messages_proto_rawDesc = "" +
 	"\tchallenge\x18) \x01(\v2\x1a.strandline.wire.ChallengeR\tchallenge\x12\x1b\n" +
 	"\tlong_work\x18* \x01(\bR\blongWork\x12.\n" +
 	"\x06claims\x18( \x03(\v2\x16.strandline.wire.ClaimR\x06claimsB\t\n" +
-	"\a_curbedJ\x04\b[\x10^\"\xa8\x01\n" +
+	"\a_curbedJ\x04\b\x06\x10\aJ\x04\b[\x10^\"\xa8\x01\n" +
 	"\tChallenge\x12\x12\n" +
 	"\x04seat\x18\x01 \x01(\x06R\x04seat\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -4283,7 +4289,7 @@ const file_messages_proto_rawDesc = "" +
 	"\n" +
 	"last_index\x18\x04 \x01(\x04R\tlastIndex\x12\x14\n" +
 	"\x05backs\x18\x05 \x01(\bR\x05backs\x12!\n" +
-	"\fneeds_leader\x18\x06 \x01(\bR\vneedsLeader\"\xcd\x01\n" +
+	"\fneeds_leader\x18\x06 \x01(\bR\vneedsLeader\"\x91\x02\n" +
 	"\x06Vitals\x12\x12\n" +
 	"\x04ping\x18\x01 \x01(\x06R\x04ping\x12\x18\n" +
 	"\aanswers\x18\x02 \x01(\x06R\aanswers\x12\x17\n" +
@@ -4292,7 +4298,11 @@ const file_messages_proto_rawDesc = "" +
 	"\brelay_us\x18\x05 \x01(\rR\arelayUs\x12\x17\n" +
 	"\awork_us\x18\x06 \x01(\rR\x06workUs\x12\x15\n" +
 	"\x06job_ns\x18\a \x01(\x04R\x05jobNs\x12\x18\n" +
-	"\ametered\x18\b \x01(\bR\ametered\"\xc5\x01\n" +
+	"\ametered\x18\b \x01(\bR\ametered\x12#\n" +
+	"\rrelay_packets\x18\t \x01(\rR\frelayPackets\x12\x1d\n" +
+	"\n" +
+	"relay_lost\x18\n" +
+	" \x01(\rR\trelayLost\"\xc5\x01\n" +
 	"\x05Stamp\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\x06R\x04disk\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\x06R\x03run\x12!\n" +

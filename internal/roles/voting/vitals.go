@@ -43,15 +43,20 @@ func (n *monitored) Vitals(withSpeed bool) *wire.Vitals {
 	if withSpeed {
 		v.JobNs = uint64(n.cores.JobTime(n.spawn))
 	}
-	v.RelayUs, v.Metered = vitals.Micros(n.nearestRelay()), d.Metered.Load()
+	relays := d.Network.Relays(ids.Strand{})
+	v.RelayUs, v.Metered = vitals.Micros(n.nearestRelay(relays)), d.Metered.Load()
+	for _, r := range relays {
+		v.RelayPackets += r.Total.Packets
+		v.RelayLost += r.Total.Lost
+	}
 	return v
 }
 
 // nearestRelay stands for the devices' way to this node, which its fellows' pings don't cross if they have direct paths.
 // The trip is 0 unless it is fresh. Many rounds see each timing, so it is the shortest of a few.
-func (n *monitored) nearestRelay() time.Duration {
+func (n *monitored) nearestRelay(relays []link.RelayState) time.Duration {
 	var nearest link.RelayState
-	for _, r := range n.device.Network.Relays(ids.Strand{}) {
+	for _, r := range relays {
 		if r.Reserved && time.Since(r.TimedAt) < timing.Search && (!nearest.Reserved || r.RoundTrip < nearest.RoundTrip) {
 			nearest = r
 		}
@@ -72,6 +77,8 @@ func (n *monitored) nearestRelay() time.Duration {
 func lacksRelay(relays []link.RelayState) bool {
 	return len(relays) > 0 && !slices.ContainsFunc(relays, func(r link.RelayState) bool { return r.Reserved || r.Crowded })
 }
+
+func (n *monitored) Route(to ids.Device) link.Count { return n.device.Network.Estimate(to).Total }
 
 func (n *monitored) Send(to ids.Device, m *wire.Vitals) {
 	e := &wire.Envelope{Body: &wire.Envelope_Vitals{Vitals: m}}

@@ -1,0 +1,73 @@
+package vitals
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/strandline/strandline/internal/network/link"
+)
+
+// A link that loses one packet in a hundred already doubles the slowest payments' wait, and pings would take minutes to
+// show that. So the transport's counts of all packets are compared too, over the same rounds.
+const (
+	// harmfulLoss is the share at which about one payment in a hundred needs a resend.
+	harmfulLoss = 0.003
+	// A rival is sounder if it has lost no more than a part of what it would have at the leader's rate, and that is at least
+	// leastExpected packets. At the same rate, chance does that 3 times in 1,000.
+	soundPart, leastExpected = 0.2, 8
+	// Losses must have gone on for lastingLoss. A relay is counted each second, so a rival's may be that much later to show.
+	lastingLoss = 1500 * time.Millisecond
+)
+
+// losses sums what some counts have gained.
+type losses struct {
+	packets, lost int
+	first, last   time.Time // of the rounds that showed any
+}
+
+// add takes a count's next reading, and keeps it in place of the last.
+func (l *losses) add(at time.Time, last *link.Count, next link.Count) {
+	packets, lost := int(int32(next.Packets-last.Packets)), int(int32(next.Lost-last.Lost))
+	continues := last.Packets != 0 && packets > 0 // a count begins again with each route
+	*last = next
+	if !continues {
+		return
+	}
+	l.packets, l.lost = l.packets+packets, l.lost+lost
+	if lost > 0 {
+		l.first, l.last = cmp.Or(l.first, at), at
+	}
+}
+
+// lossesOf sums a voter's, between it and its relays, and between it and this node. This node's own are those to all but the leader.
+func lossesOf(rounds []*round, voter, leader int) (sum losses) {
+	var relays link.Count
+	routes := make([]link.Count, len(rounds[0].pings))
+	for _, r := range rounds {
+		figures, own := r.own, r.pings[voter] == nil
+		if !own {
+			figures = r.pings[voter].answer
+		}
+		if figures != nil {
+			sum.add(r.at, &relays, link.Count{Packets: figures.GetRelayPackets(), Lost: figures.GetRelayLost()})
+		}
+		for i, p := range r.pings {
+			if p != nil && (i == voter || (own && voter != leader && i != leader)) {
+				sum.add(r.at, &routes[i], p.route)
+			}
+		}
+	}
+	return sum
+}
+
+// losesMore reports whether the leader has lost a harmful share of its packets in some rounds, and a rival clearly fewer.
+func losesMore(rounds []*round, leader, rival int) bool {
+	leaders := lossesOf(rounds, leader, leader)
+	share := float64(leaders.lost) / float64(max(leaders.packets, 1))
+	if leaders.lost < leastExpected || share < harmfulLoss || leaders.last.Sub(leaders.first) < lastingLoss {
+		return false
+	}
+	rivals := lossesOf(rounds, rival, leader)
+	expected := share * float64(rivals.packets)
+	return expected >= leastExpected && float64(rivals.lost) <= soundPart*expected
+}
