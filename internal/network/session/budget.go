@@ -12,7 +12,11 @@ const (
 	// A queue must delay so many witnesses' packets in a row, and for witnessTime, which outlasts a busy machine's pauses.
 	witnesses, witnessTime = 3, 30 * time.Millisecond
 	// After a cut, the rate is cutTo of the link's capacity, and takes regainTime to get back to it.
-	cutTo, regainTime = 0.93, 2 * time.Second
+	cutTo, regainTime = 0.95, 2 * time.Second
+	// A queue that is back within relapseTime of being drained is growing by a hundredth of the rate, or more.
+	relapseTime = 100 * timing.OwnQueue
+	// lateTimer is how much of the rate a flow may make up for at once.
+	lateTimer = 3 * timing.Granularity
 	// sendingMemory is the least time over which the rate of sending is measured.
 	sendingMemory = 200 * time.Millisecond
 	// noiseHalfLife is how fast a delay that was not bulk's doing is forgotten.
@@ -27,21 +31,22 @@ const (
 // There is no limit until live packets find a queue there. All packets cross that link, so a single one that was not
 // delayed shows that it has none, however the other paths wander. The zero value is ready.
 type Budget struct {
-	// capacity is the rate in bytes a second at which the link last queued, or zero if there is no limit.
+	// capacity is the rate in bytes a second at which the link last queued, at cutAt, or zero if there is no limit.
 	capacity float64
+	cutAt    time.Time
 	// free is when the link will have carried all that has been granted, and drainedAt when the last queue should have gone.
 	free, drainedAt time.Time
 	// strikes counts the queues in a row that came back before the rate did. Before the first, the limit was uncut.
 	strikes int
 	uncut   float64
-	// noise is a delay that cuts did not cure, as of drainedAt.
+	// noise is a delay that cuts did not cure, as of cutAt.
 	noise time.Duration
 
-	// suspect is the samples in a row that were delayed: since when, the least by which, and how many were witnesses.
+	// suspect is the samples in a row that were delayed: when the first came and left, the least delay, and how many were witnesses.
 	suspect struct {
-		since     time.Time
-		queue     time.Duration
-		witnesses int
+		since, sentAt time.Time
+		queue         time.Duration
+		witnesses     int
 	}
 	// sending counts the bytes sent since two moments, the earlier first.
 	sending [2]struct {
@@ -57,18 +62,18 @@ type Budget struct {
 
 // rate rises steadily to the capacity, and soon afterwards doubles every half second.
 func (b *Budget) rate(now time.Time) float64 {
-	age := max(now.Sub(b.drainedAt), 0).Seconds() / regainTime.Seconds()
+	age := max(now.Sub(b.cutAt), 0).Seconds() / regainTime.Seconds()
 	return b.capacity * (cutTo + (1-cutTo)*age + math.Exp2(4*min(age, 10)-10))
 }
 
 // grant returns some bytes of bulk that a flow may send, and from when.
 func (b *Budget) grant(now time.Time) (bytes int, from time.Time) {
 	if b.capacity == 0 {
-		return MaxPacket, now
+		return MaxPacket, b.drainedAt
 	}
 	rate := b.rate(now)
 	bytes = max(MaxPacket, int(min(rate*timing.Granularity.Seconds()/2, float64(maxWindow))))
-	from = task.Later(b.free, now.Add(-2*timing.Granularity)) // a timer may be that late
+	from = task.Later(b.free, now.Add(-lateTimer))
 	b.free = from.Add(timeFor(bytes, rate))
 	return bytes, from
 }
@@ -88,14 +93,14 @@ func (b *Budget) sent(now time.Time, bytes int, isBulk bool) {
 		b.usual = (b.usual*regainTime.Seconds() + float64(b.sending[1].bytes)) / (regainTime.Seconds() + period.Seconds())
 		b.sending[0] = b.sending[1]
 		b.sending[1].since, b.sending[1].bytes = now, 0
-		if now.Sub(b.drainedAt) > 4*regainTime {
+		if now.Sub(b.cutAt) > 4*regainTime {
 			b.capacity = 0
 		}
 	}
 	b.sending[0].bytes += bytes
 	b.sending[1].bytes += bytes
 	if !isBulk && b.capacity > 0 && b.free.Sub(now) < longestYield {
-		b.free = task.Later(b.free, now.Add(-2*timing.Granularity)).Add(timeFor(bytes, b.rate(now)))
+		b.free = task.Later(b.free, now.Add(-lateTimer)).Add(timeFor(bytes, b.rate(now)))
 	}
 }
 
@@ -132,34 +137,43 @@ func (b *Budget) measured(now, sentAt time.Time, queue time.Duration, from *witn
 	}
 	isWitness := from.counts && queue > 2*from.wander
 	if s.since.IsZero() && isWitness {
-		s.since, s.queue = now, queue
+		s.since, s.sentAt, s.queue = now, sentAt, queue
 	}
 	if s.queue = min(s.queue, queue); isWitness {
 		s.witnesses++
 	}
 	if period := now.Sub(b.sending[0].since); s.witnesses >= witnesses && now.Sub(s.since) >= witnessTime && period < 4*sendingMemory {
-		b.cut(now, s.queue, float64(b.sending[0].bytes)/(period+s.queue).Seconds())
+		b.drain(now, float64(b.sending[0].bytes)/(period+s.queue).Seconds())
 		s.since, s.witnesses = time.Time{}, 0
 	}
 }
 
 func (b *Budget) noiseAt(now time.Time) time.Duration {
-	return time.Duration(float64(b.noise) * math.Exp2(-now.Sub(b.drainedAt).Seconds()/noiseHalfLife.Seconds()))
+	return time.Duration(float64(b.noise) * math.Exp2(-now.Sub(b.cutAt).Seconds()/noiseHalfLife.Seconds()))
 }
 
-// cut pauses bulk until a queue has drained, and goes on below the rate that the link was carrying.
-// If that twice fails to keep the queue away, it was not bulk's doing.
-func (b *Budget) cut(now time.Time, queue time.Duration, carried float64) {
-	b.noise = b.noiseAt(now)
-	carried = max(carried, cutTo*b.usual) // the last moments may have held a pause
-	if b.strikes++; now.Sub(b.drainedAt) >= regainTime/2 {
-		b.strikes, b.uncut = 0, max(carried, b.capacity)
-	}
-	if b.strikes < 2 {
-		b.capacity = carried
-	} else {
-		b.capacity, b.noise = b.uncut/cutTo, queue*5/4
+// drain pauses bulk until a queue has gone. That is all that a burst or a busy machine calls for. A queue that soon
+// comes back shows that the rate is too high. So does one that has lasted, or one that comes as the rate hastens past the capacity.
+func (b *Budget) drain(now time.Time, carried float64) {
+	queue := b.suspect.queue
+	isHastening := b.capacity > 0 && b.rate(now) > b.capacity/cutTo
+	if b.suspect.sentAt.Sub(b.drainedAt) < relapseTime || isHastening || now.Sub(b.suspect.since) > 3*witnessTime {
+		b.cut(now, queue, carried)
 	}
 	b.drainedAt = now.Add(min(queue, longestYield))
 	b.free = task.Later(b.free, now).Add(min(queue, longestYield))
+}
+
+// cut goes on below the rate that the link was carrying. If that twice fails to keep the queue away, it was not bulk's doing.
+func (b *Budget) cut(now time.Time, queue time.Duration, carried float64) {
+	carried = max(carried, cutTo*b.usual) // the last moments may have held a pause
+	b.strikes++
+	if now.Sub(b.cutAt) >= regainTime/2 {
+		b.strikes, b.uncut = 0, max(carried, b.capacity)
+	}
+	b.capacity, b.noise = carried, b.noiseAt(now)
+	if b.strikes >= 2 {
+		b.capacity, b.noise = b.uncut/cutTo, queue*5/4
+	}
+	b.cutAt = now
 }

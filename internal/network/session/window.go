@@ -76,6 +76,8 @@ type window struct {
 	// lossyRounds counts down from the latest round with a loss, and lossRate is the recent share of packets lost.
 	lossyRounds int
 	lossRate    float32
+	// idleLoss is the share that bulk loses in the long run, while it finds no queue.
+	idleLoss float32
 
 	// credit is how many bytes the pace allowed as of creditAt.
 	credit   float64
@@ -191,17 +193,31 @@ func (w *window) followsPause(sentAt time.Time) bool {
 
 func (w *window) restart() { w.starting, w.startRate, w.stale, w.level = true, 0, 0, 0 }
 
+// chance is the share of packets that the path may lose at random.
+func (w *window) chance() float64 { return min(max(float64(w.idleLoss), randomLoss), 3*randomLoss) }
+
+// learnLoss counts a round for no more than twice the chance, so that overflows don't come to pass for it.
+func (w *window) learnLoss() {
+	const memory = 128 // packets
+	packets := float64(w.round.acked + w.round.lost)
+	lost := min(float64(w.round.lost), 1+2*w.chance()*packets)
+	w.idleLoss = float32((float64(w.idleLoss)*memory + lost) / (memory + packets))
+}
+
 // overflows reports whether the round has lost more than chance would, by two and a half standard deviations.
 func (w *window) overflows() bool {
-	expected := randomLoss * float64(w.round.acked+w.round.lost)
+	expected := w.chance() * float64(w.round.acked+w.round.lost)
 	return w.round.lost > 1 && float64(w.round.lost) > expected+2.5*math.Sqrt(expected)
 }
 
 func (w *window) endRound(now time.Time) {
 	limits, r := channelLimits[w.channel], w.round
 	queue, arrived := r.trip-w.base.trip(), float64(r.acked)/float64(r.acked+r.lost)
+	if w.channel == Bulk && queue < w.allowance() {
+		w.learnLoss()
+	}
 	// A small window has too few packets in one round to tell a rate of loss.
-	isSmallAndLossy := w.size < limits.firstWindow && r.lost > 0 && w.lossRate > 3*randomLoss
+	isSmallAndLossy := w.size < limits.firstWindow && r.lost > 0 && float64(w.lossRate) > 3*w.chance()
 	switch {
 	case isSmallAndLossy && queue > w.allowance()/2:
 		w.starting = false
@@ -283,6 +299,8 @@ func (w *window) paceUntil(now time.Time, trip time.Duration, lossy bool) time.T
 	rate := 1.2 * float64(w.size) / trip.Seconds()
 	if w.starting {
 		rate *= 2
+	} else if w.step > 0 && w.step < w.size {
+		rate *= 0.9 // a buffer that has just overflowed may be too small for any haste
 	}
 	burst := float64(min(channelLimits[w.channel].burst, w.size))
 	if lossy {
