@@ -8,6 +8,8 @@ import "time"
 const (
 	// AckDelay is how long an acknowledgement may wait for a packet that is leaving anyway.
 	AckDelay = 25 * time.Millisecond
+	// AnswerAckDelay replaces it for a request to storage, whose answer may have to wait for a quorum.
+	AnswerAckDelay = 60 * time.Millisecond
 	// UnhurriedAckDelay replaces it for messages that nobody is waiting for.
 	UnhurriedAckDelay = 5 * time.Second
 	// Granularity is the shortest wait that is worth a timer.

@@ -36,13 +36,14 @@ func (s *schedule) hasReady() bool { return len(s.ready)+len(s.voters) > 0 }
 
 // at replaces a peer's timer. The zero time removes it.
 func (s *schedule) at(p *peer, at time.Time) {
-	if p.turn.timer > 0 && at.Equal(p.turn.at) {
-		return
-	}
-	if p.turn.timer > 0 {
+	before := p.turn.at
+	p.turn.at = at
+	switch set := p.turn.timer > 0; {
+	case set && at.IsZero():
 		heap.Remove(&s.timers, p.turn.timer-1)
-	}
-	if p.turn.at = at; !at.IsZero() {
+	case set && !at.Equal(before):
+		heap.Fix(&s.timers, p.turn.timer-1)
+	case !set && !at.IsZero():
 		heap.Push(&s.timers, p)
 	}
 }

@@ -14,7 +14,7 @@ const LaneWindow = 8192
 // chunk is the piece of a message that fits one packet. It is resent whole, under the same sequence number.
 type chunk struct {
 	lane    *outLane
-	message *link.Message
+	message *outgoing
 	seq     uint64
 	data    []byte
 	first   bool
@@ -53,7 +53,7 @@ type outLane struct {
 	open   []*chunk
 	resend []*chunk
 	// cutting is the message that is being cut up, and rest what is left of it.
-	cutting *link.Message
+	cutting *outgoing
 	rest    []byte
 	// The receiver must be told the floor, below which nothing more will come, once that has passed an abandoned chunk.
 	// Then floorOwed adds it to the next packet, and floorDue asks for such a packet.
@@ -133,7 +133,7 @@ func (l *outLane) take(now time.Time, waiting *fifo, room int) *chunk {
 		if !waiting.ready(now) {
 			return nil
 		}
-		c.message, c.first = waiting.messages[0].Message, true
+		c.message, c.first = waiting.messages[0].outgoing, true
 		c.data = c.message.Data
 	}
 	// A small message stays whole, so that one packet delivers it.
@@ -151,8 +151,23 @@ func (l *outLane) take(now time.Time, waiting *fifo, room int) *chunk {
 	}
 	c.data = c.data[:n]
 	l.next++
-	l.open = append(l.open, new(c))
-	return l.open[len(l.open)-1]
+	kept := &c.message.start
+	if !c.first {
+		kept = new(chunk)
+	}
+	*kept = c
+	l.open = append(l.open, kept)
+	return kept
+}
+
+// keepChunks copies a packet's list of chunks. Most packets have one small message, which has room for that.
+func keepChunks(chunks []*chunk) []*chunk {
+	if len(chunks) == 1 && chunks[0].first {
+		alone := &chunks[0].message.alone
+		alone[0] = chunks[0]
+		return alone[:]
+	}
+	return append([]*chunk(nil), chunks...)
 }
 
 // stopCutting leaves a gap in the numbers, by which the receiver knows to drop the start of the message.
@@ -221,7 +236,7 @@ func (l *outLane) abandon() {
 	l.resend, l.floorDue = nil, false
 }
 
-func (l *outLane) unacknowledged() (messages []*link.Message) {
+func (l *outLane) unacknowledged() (messages []*outgoing) {
 	for _, c := range l.open {
 		if !c.settled() && (len(messages) == 0 || messages[len(messages)-1] != c.message) {
 			messages = append(messages, c.message)

@@ -22,9 +22,9 @@ type Queue struct {
 // self-clocked fair queueing: a message is due when the lane would have sent it, if it served all the flows at once.
 type fifo struct {
 	messages []queued // by due
-	keyed    map[uint64]*link.Message
+	keyed    map[uint64]*outgoing
 	// flows has those with messages, but for flow 0, which is plain. Most lanes have no other.
-	flows map[uint64]*flow
+	flows map[uint64]flow
 	plain flow
 	// clock is when the last message to leave was due.
 	clock uint64
@@ -32,8 +32,16 @@ type fifo struct {
 	held  bool
 }
 
+// outgoing is a message, with the memory that sending it in one packet needs.
+type outgoing struct {
+	link.Message
+	// start is its first chunk, once a session has taken it, and alone a list of just that.
+	start chunk
+	alone [1]*chunk
+}
+
 type queued struct {
-	*link.Message
+	*outgoing
 	due uint64
 }
 
@@ -43,7 +51,7 @@ type flow struct {
 	lastDue         uint64
 }
 
-func expired(m *link.Message, now time.Time) bool {
+func expired(m *outgoing, now time.Time) bool {
 	return !m.Deadline.IsZero() && !now.Before(m.Deadline)
 }
 
@@ -65,52 +73,59 @@ func (q *Queue) Push(now time.Time, m link.Message, limit int) bool {
 	if old != nil {
 		m.Flow = old.Flow // whose place it takes
 		f.count(&m, 1)
-		f.count(old, -1)
-		*old = m
+		f.count(&old.Message, -1)
+		old.Message = m
 		return true
 	}
-	f.insert(&m)
+	added := &outgoing{Message: m}
+	f.insert(added)
 	if m.Key != 0 {
 		if f.keyed == nil {
-			f.keyed = map[uint64]*link.Message{}
+			f.keyed = map[uint64]*outgoing{}
 		}
-		f.keyed[m.Key] = &m
+		f.keyed[m.Key] = added
 	}
 	return true
 }
 
-func (f *fifo) insert(m *link.Message) {
-	own := f.count(m, 1)
+func (f *fifo) insert(m *outgoing) {
+	own := f.flow(m.Flow).with(&m.Message, 1)
 	own.lastDue = max(f.clock, own.lastDue) + uint64(len(m.Data)) + messageOverhead
+	f.setFlow(m.Flow, own)
 	at := sort.Search(len(f.messages), func(i int) bool { return f.messages[i].due > own.lastDue })
 	f.messages = slices.Insert(f.messages, at, queued{m, own.lastDue})
 }
 
-// count notes that a message has come or gone, and returns its flow.
-func (f *fifo) count(m *link.Message, change int) *flow {
-	own := &f.plain
-	if m.Flow != 0 {
-		if own = f.flows[m.Flow]; own == nil {
-			if own = new(flow); f.flows == nil {
-				f.flows = map[uint64]*flow{}
-			}
-			f.flows[m.Flow] = own
-		}
+// count notes that a message has come or gone.
+func (f *fifo) count(m *link.Message, change int) { f.setFlow(m.Flow, f.flow(m.Flow).with(m, change)) }
+
+func (own flow) with(m *link.Message, change int) flow {
+	return flow{own.messages + change, own.bytes + change*len(m.Data), own.lastDue}
+}
+
+func (f *fifo) flow(id uint64) flow {
+	if id == 0 {
+		return f.plain
 	}
-	own.bytes, f.bytes = own.bytes+change*len(m.Data), f.bytes+change*len(m.Data)
-	if own.messages += change; own.messages == 0 {
-		delete(f.flows, m.Flow)
+	return f.flows[id]
+}
+
+func (f *fifo) setFlow(id uint64, own flow) {
+	f.bytes += own.bytes - f.flow(id).bytes
+	switch {
+	case id == 0:
+		f.plain = own
+	case own.messages == 0:
+		delete(f.flows, id)
+	case f.flows == nil:
+		f.flows = map[uint64]flow{id: own}
+	default:
+		f.flows[id] = own
 	}
-	return own
 }
 
 // FlowBytes is how much of a flow other than 0 waits in the Steady lane.
-func (q *Queue) FlowBytes(flow uint64) int {
-	if own := q.lanes[link.Steady].flows[flow]; own != nil {
-		return own.bytes
-	}
-	return 0
-}
+func (q *Queue) FlowBytes(flow uint64) int { return q.lanes[link.Steady].flows[flow].bytes }
 
 // Bytes is how much waits in a lane.
 func (q *Queue) Bytes(lane link.Lane) int { return q.lanes[lane].bytes }
@@ -136,9 +151,9 @@ func (q *Queue) Clear() { *q = Queue{Budget: q.Budget} }
 func (f *fifo) ready(now time.Time) bool { return f != nil && !f.held && f.peek(now) != nil }
 
 // peek returns the first message that has not expired, or nil.
-func (f *fifo) peek(now time.Time) *link.Message {
+func (f *fifo) peek(now time.Time) *outgoing {
 	for len(f.messages) > 0 {
-		if m := f.messages[0].Message; !expired(m, now) {
+		if m := f.messages[0].outgoing; !expired(m, now) {
 			return m
 		}
 		f.pop()
@@ -147,31 +162,32 @@ func (f *fifo) peek(now time.Time) *link.Message {
 }
 
 func (f *fifo) pop() {
-	m := f.messages[0].Message
+	m := f.messages[0].outgoing
 	if f.keyed[m.Key] == m {
 		delete(f.keyed, m.Key)
 	}
-	f.count(m, -1)
+	f.count(&m.Message, -1)
 	f.clock = f.messages[0].due
 	f.messages = dropFront(f.messages, 1)
 }
 
-func (f *fifo) prepend(messages []*link.Message) {
+func (f *fifo) prepend(messages []*outgoing) {
 	for _, m := range slices.Backward(messages) {
-		f.count(m, 1)
-		f.messages = slices.Insert(f.messages, 0, queued{m, f.clock})
+		f.count(&m.Message, 1)
+		// The session that gave it back may yet hear of its old chunks.
+		f.messages = slices.Insert(f.messages, 0, queued{&outgoing{Message: m.Message}, f.clock})
 	}
 }
 
-// dropFront removes a slice's first elements. An emptied slice keeps a small array for reuse, and frees a large one.
+// dropFront removes a slice's first elements. A small array is kept whole for reuse, and a large one is freed once empty.
 func dropFront[T any](s []T, n int) []T {
 	const small = 16
-	clear(s[:n])
 	switch {
-	case n < len(s):
-		return s[n:]
 	case cap(s) <= small:
-		return s[:0]
+		return slices.Delete(s, 0, n)
+	case n < len(s):
+		clear(s[:n])
+		return s[n:]
 	default:
 		return nil
 	}

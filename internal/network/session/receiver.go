@@ -81,6 +81,8 @@ func (r *receiver) schedule(now time.Time, flags Flags, outOfTurn bool) {
 		delay := timing.AckDelay
 		if flags&unhurried != 0 {
 			delay = timing.UnhurriedAckDelay
+		} else if flags&awaitsAnswer != 0 {
+			delay = timing.AnswerAckDelay
 		}
 		r.ackDue = timing.Earlier(r.ackDue, now.Add(delay))
 	}
@@ -90,7 +92,7 @@ func (r *receiver) schedule(now time.Time, flags Flags, outOfTurn bool) {
 }
 
 func (r *receiver) owesPromptAck(now time.Time) bool {
-	return r.unacked > 0 && r.ackDue.Sub(now) <= timing.AckDelay
+	return r.unacked > 0 && r.ackDue.Sub(now) <= timing.AnswerAckDelay
 }
 
 func (r *receiver) appendAck(b []byte, c Channel, now time.Time) []byte {

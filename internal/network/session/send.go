@@ -101,6 +101,7 @@ func (s *Session) fill(now time.Time, b []byte, c Channel, q *Queue, flags Flags
 	if s.carriesAcks(now, c) {
 		b = s.appendAcks(b, now)
 	}
+	taken := make([]*chunk, 0, 32)
 	for _, lane := range channelLanes[c] {
 		l := &s.out[lane]
 		if l.floorOwed && len(b)+1+binary.MaxVarintLen64 <= maxPlain {
@@ -108,18 +109,30 @@ func (s *Session) fill(now time.Time, b []byte, c Channel, q *Queue, flags Flags
 			l.floorOwed, l.floorDue, p.floors = false, false, append(p.floors, l)
 		}
 		for next := l.take(now, q.lane(lane), maxPlain-len(b)); next != nil; next = l.take(now, q.lane(lane), maxPlain-len(b)) {
-			b, p.chunks = next.append(b), append(p.chunks, next)
+			b, taken = next.append(b), append(taken, next)
 		}
 	}
+	p.chunks = keepChunks(taken)
 	hurried := func(c *chunk) bool { return !c.message.Unhurried && (!watched || !c.message.Reply) }
 	// Nothing may come to wait on a late acknowledgement, so the window must have room to spare.
 	mayWait := Flags(b[headerSize])&wantsAckNow == 0 && out.bytes+len(b)+tagSize < out.window.size
 	if p.unhurried = mayWait && len(p.chunks) > 0 && !slices.ContainsFunc(p.chunks, hurried); p.unhurried {
 		b[headerSize] |= byte(unhurried)
+	} else if mayWait && c == Urgent && s.mayAwaitAnswer(now, flags) {
+		p.awaitsAnswer = true
+		b[headerSize] |= byte(awaitsAnswer)
 	}
 	p.size = int32(len(b) + tagSize)
 	s.track(out, p)
 	return b
+}
+
+// mayAwaitAnswer reports whether a request is worth finding lost a little later. That saves two of a payment's packets:
+// the request's acknowledgement rides in the verdict, which is then a reply and needs none itself. On a short path
+// the answer comes soon enough anyway.
+func (s *Session) mayAwaitAnswer(now time.Time, own Flags) bool {
+	toStorage := s.Peer.Flags&Storage != 0 && own&Storage == 0
+	return toStorage && s.senders[Urgent].trip.smoothed >= timing.AckDelay && now.Sub(s.lossAt) > timing.LossMemory
 }
 
 func (s *Session) track(out *sender, p sentPacket) {

@@ -13,12 +13,20 @@ type sentPacket struct {
 	number uint32
 	// flight is the bytes in flight once it had left, as far as the window allowed them.
 	size, flight int32
-	// unhurried says that its acknowledgement may be seconds late.
-	unhurried bool
-	at        time.Time
-	chunks    []*chunk
+	// unhurried says that its acknowledgement may be seconds late, and awaitsAnswer that it may be a little.
+	unhurried, awaitsAnswer bool
+	at                      time.Time
+	chunks                  []*chunk
 	// floors are the lanes whose floors it carried.
 	floors []*outLane
+}
+
+// timedFrom is when the usual wait for its acknowledgement starts.
+func (p *sentPacket) timedFrom() time.Time {
+	if p.awaitsAnswer {
+		return p.at.Add(timing.AnswerAckDelay - timing.AckDelay)
+	}
+	return p.at
 }
 
 func (p *sentPacket) lose() {
@@ -274,7 +282,7 @@ func (s *sender) deadline() time.Time {
 	}
 	from, wait := s.flying[0].at.Add(timing.UnhurriedAckDelay), s.trip.timeout()
 	if p := s.oldestHurried(); p != nil {
-		from = timing.Earlier(from, p.at)
+		from = timing.Earlier(from, p.timedFrom())
 	}
 	if s.timerFrom.After(from) {
 		from = s.timerFrom

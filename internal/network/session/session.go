@@ -66,6 +66,8 @@ const (
 	unhurried
 	// Detour says that another relay serves the sender clearly better than the one by which this packet came.
 	Detour
+	// awaitsAnswer, with wantsAck, allows a delay in which most answers are ready to carry the acknowledgement.
+	awaitsAnswer
 )
 
 // Session is one side of a conversation under one pair of keys.

@@ -313,7 +313,7 @@ func TestAReplayedCallDeliversNothingButEarlyMessagesAndThoseOnlyIfFresh(t *test
 	q.Push(now, link.Message{Lane: link.Early, Data: []byte("early")}, 1000)
 	q.Push(now, link.Message{Lane: link.Urgent, Data: []byte("urgent")}, 1000)
 	frames := New(1, 0).FirstFrames(now, &q)
-	smuggled := chunk{message: &link.Message{Lane: link.Urgent, Data: []byte{1}}, data: []byte{1}, first: true}
+	smuggled := chunk{message: &outgoing{Message: link.Message{Lane: link.Urgent, Data: []byte{1}}}, data: []byte{1}, first: true}
 	call := must(NewCall(callerKey, calleeKey.Device, Greeting{Stamp: 5}, smuggled.append(frames)))
 	for newest, want := range map[uint64]int{4: 1, 5: 0} {
 		a := Arrival{Limits: unlimited}
