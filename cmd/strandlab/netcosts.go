@@ -15,6 +15,7 @@ func relayCostCommand() *cobra.Command {
 	cmd.Flags().IntVar(&s.Devices, "devices", wholeCrowdedRelay, "devices with reservations; each takes a socket in this process")
 	cmd.Flags().IntVar(&s.Servers, "servers", 30, "servers that they talk to")
 	cmd.Flags().IntVar(&s.Extras, "extras", 0, "further reservations, made afterwards by other processes")
+	cmd.Flags().BoolVar(&s.Coturn, "coturn", false, "first measure Debian's coturn with the same traffic to and from servers")
 	cmd.Flags().Float64Var(&s.From, "from", 40_000, "the first rate to try, in messages a second")
 	cmd.Flags().Float64Var(&s.Most, "most", 1e6, "the highest rate to try")
 	cmd.Flags().DurationVar(&s.Trial, "trial", 4*time.Second, "how long each rate is offered")

@@ -41,6 +41,8 @@ type network struct {
 // device answers every question that it gets.
 type device struct {
 	*mesh.Mesh
+	turnEnd
+	send    func(ids.Device, link.Message)
 	network *network
 	id      ids.Device
 	key     ed25519.PrivateKey
@@ -58,8 +60,7 @@ func (n *network) devices(random *rand.Rand, count int) (devices []*device) {
 	return devices
 }
 
-// connect gives every device its reservation and its sessions.
-func (s *Scenario) connect(ctx context.Context, env rig.Env, relay string) (*network, error) {
+func (s *Scenario) newNetwork(env rig.Env) *network {
 	n, random := &network{seed: env.Seed}, env.Random(0)
 	n.phones, n.servers = n.devices(random, s.Devices&^1), n.devices(random, s.Servers)
 	for i, d := range n.phones {
@@ -68,6 +69,12 @@ func (s *Scenario) connect(ctx context.Context, env rig.Env, relay string) (*net
 		}
 		d.stores, d.peers = d.peers, append(d.peers, n.phones[i^1].id)
 	}
+	return n
+}
+
+// connect gives every device its reservation and its sessions.
+func (s *Scenario) connect(ctx context.Context, env rig.Env, relay string) (*network, error) {
+	n := s.newNetwork(env)
 	if err := crowd.Each(ctx, slices.Concat(n.servers, n.phones), func(ctx context.Context, d *device) error {
 		return d.start(ctx, "127.0.0.1", relay, slices.Contains(n.servers, d))
 	}); err != nil {
@@ -95,6 +102,7 @@ func (d *device) start(ctx context.Context, host, relay string, storage bool) (e
 	if d.Mesh, err = mesh.New(d.key, d, mesh.Options{Listen: host + ":0", RelayedOnly: true}); err != nil {
 		return err
 	}
+	d.send = d.Send
 	d.SetCircle(ids.Strand{1}, link.Circle{Relays: []string{relay}, Peers: d.peers, Stores: d.stores, Storage: storage})
 	return d.wake(ctx)
 }
@@ -134,7 +142,7 @@ func (d *device) post(to ids.Device, m []byte, due time.Time) {
 	binary.BigEndian.PutUint64(m[atDue:], uint64(due.UnixNano()))
 	copy(m[atFor:], to[:8])
 	binary.BigEndian.PutUint32(m[atChecksum:], crc32.ChecksumIEEE(m[:atChecksum]))
-	d.Send(to, link.Message{Lane: link.Urgent, Data: m, Deadline: due.Add(patience), Reply: m[0] == 1})
+	d.send(to, link.Message{Lane: link.Urgent, Data: m, Deadline: due.Add(patience), Reply: m[0] == 1})
 }
 
 // Displaced implements [link.Handler].

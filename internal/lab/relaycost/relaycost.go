@@ -31,6 +31,8 @@ type Scenario struct {
 	From, Most float64
 	// Trial is how long each rate is offered.
 	Trial time.Duration
+	// Coturn first offers the traffic to and from servers to coturn.
+	Coturn bool
 }
 
 // Result is a run's last line. Questions and answers both count as messages.
@@ -38,6 +40,8 @@ type Result struct {
 	Reservations       int     `json:"reservations"`
 	ServerMessagesPerS float64 `json:"server_messages_per_s"`
 	MessagesPerS       float64 `json:"messages_per_s"`
+	// CoturnMessagesPerS compares with ServerMessagesPerS.
+	CoturnMessagesPerS float64 `json:"coturn_messages_per_s,omitempty"`
 	// OverloadShare is what got through within a second, over MessagesPerS, when OverloadOffered times that was offered.
 	OverloadShare   float64 `json:"overload_share"`
 	OverloadOffered float64 `json:"overload_offered"`
@@ -59,13 +63,22 @@ func (s *Scenario) Run(ctx context.Context, env rig.Env) (r Result, err error) {
 	if s.Devices < 2 || s.Servers < 2 {
 		return r, errors.New("it takes at least two devices and two servers")
 	}
+	core, err := spareCore()
+	if err != nil {
+		return r, err
+	}
+	if s.Coturn {
+		if r.CoturnMessagesPerS, err = s.measureCoturn(ctx, env, core); err != nil {
+			return r, err
+		}
+	}
 	server, err := startRelay(ctx, env, s.Devices+s.Servers+s.Extras)
 	if err != nil {
 		return r, err
 	}
 	defer server.stop()
 	pid, address := server.Process.Pid, server.address
-	if err := confine(pid); err != nil {
+	if err := rig.Confine(pid, core); err != nil {
 		return r, err
 	}
 	n, err := s.connect(ctx, env, address)
@@ -105,15 +118,15 @@ func (s *Scenario) Run(ctx context.Context, env rig.Env) (r Result, err error) {
 	return r, errors.Join(err, ctx.Err())
 }
 
-// confine gives the relay one core, and this process the rest.
-func confine(relay int) error {
+// spareCore returns a core for the relay, and confines this process to the rest.
+func spareCore() (int, error) {
 	cores, err := rig.Cores()
 	if err != nil || len(cores) < 2 {
-		return errors.Join(errors.New("it takes two cores or more"), err)
+		return 0, errors.Join(errors.New("it takes two cores or more"), err)
 	}
 	// Neighbouring numbers are often two threads of one core, so the relay's neighbour stays idle if it can.
 	others := cores[min(2, len(cores)-1):]
-	return errors.Join(rig.Confine(relay, cores[0]), rig.Confine(os.Getpid(), others...))
+	return cores[0], rig.Confine(os.Getpid(), others...)
 }
 
 // capacity returns what was delivered at the highest rate that passed.
