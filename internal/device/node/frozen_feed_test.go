@@ -8,7 +8,6 @@ import (
 
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/network/link"
-	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/strands/strand"
 )
 
@@ -33,8 +32,12 @@ func (c *cluster) outrunASource(hang, busy bool) {
 	var feeding sync.Map
 	var cut atomic.Pointer[ids.Device]
 	c.net.SetFate(func(from, to ids.Device, _ link.Lane, message []byte) (time.Duration, bool) {
-		if e := new(wire.Envelope); wire.Unmarshal(message, e) == nil && len(e.GetFeed().GetEntries()) > 0 {
+		e := envelopeOf(message)
+		if len(e.GetFeed().GetEntries()) > 0 {
 			feeding.Store(to, from)
+		}
+		if e.GetFollow() != nil && to == leader.id { // or a watcher would go there
+			return oneWay, true
 		}
 		d := cut.Load()
 		return oneWay, d != nil && (from == leader.id && to == *d || from == *d && to == leader.id)
@@ -91,4 +94,60 @@ func TestAVoterThatIsCutOffFromItsLeaderAloneKeepsItsLiveQueriesGoing(t *testing
 			c.Error("it lost its seat")
 		}
 	})
+}
+
+// watchIdly returns a phone that has had a live query for some minutes, in which nothing has happened.
+func (c *cluster) watchIdly() (phone *device, stop func()) {
+	phone = c.devices[3]
+	stop = phone.strand().Watch().Close
+	phone.wantCount(strand.Stale, 0)
+	time.Sleep(2 * time.Minute)
+	return phone, stop
+}
+
+func TestAnIdleLiveQueryAsksTwiceAMinute(t *testing.T) {
+	run(t, 3, 1, func(c *cluster) {
+		_, stop := c.watchIdly()
+		defer stop()
+		if sent := c.overhear(nil, func() { time.Sleep(10 * time.Minute) }); len(sent) > 45 {
+			c.Error("ten minutes took", len(sent), "messages")
+		}
+	})
+}
+
+func TestAnIdleLiveQuerySoonShowsACommitWhateverHasFailed(t *testing.T) {
+	faults := map[string]func(c *cluster, leader, phone *device){
+		"nothing":             func(*cluster, *device, *device) {},
+		"the leader dies":     func(_ *cluster, leader, _ *device) { leader.crash() },
+		"the leader restarts": func(_ *cluster, leader, _ *device) { leader.crash(); leader.start() },
+		"the leader is cut off from the other voters": func(c *cluster, leader, phone *device) {
+			c.net.SetFate(func(from, to ids.Device, _ link.Lane, _ []byte) (time.Duration, bool) {
+				return oneWay, (from == leader.id && to != phone.id) || (to == leader.id && from != phone.id)
+			})
+		},
+		"the entry is lost": func(c *cluster, _, phone *device) {
+			until := time.Now().Add(time.Second)
+			c.net.SetFate(func(_, to ids.Device, _ link.Lane, _ []byte) (time.Duration, bool) {
+				return oneWay, to == phone.id && time.Now().Before(until)
+			})
+		},
+	}
+	for name, strike := range faults {
+		for _, rest := range []time.Duration{0, 15 * time.Second} { // so that one is far from the phone's next check
+			t.Run(name, func(t *testing.T) {
+				run(t, 3, 1, func(c *cluster) {
+					phone, stop := c.watchIdly()
+					defer stop()
+					time.Sleep(rest)
+					leader := c.leader()
+					payer := c.followers(leader)[0]
+					strike(c, leader, phone)
+					position := payer.mustExec(increment).Position
+					if time.Sleep(2500 * time.Millisecond); phone.strand().Status().Position != position {
+						c.Error("the phone's replica is frozen")
+					}
+				})
+			})
+		}
+	}
 }

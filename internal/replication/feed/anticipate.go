@@ -56,7 +56,7 @@ func (f *Follower) confirmAnticipation(trusted []ids.Device) bool {
 	if slices.Contains(trusted, a.source) {
 		f.source, f.anticipated = a.source, anticipation{}
 		f.inbox, f.waiting = append(f.inbox, a.held...), f.waiting+a.weight
-		f.worker.Kick()
+		f.task.Kick()
 		return true
 	}
 	if len(trusted) > 0 || time.Since(a.since) > anticipationLasts {

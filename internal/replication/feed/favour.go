@@ -29,25 +29,35 @@ type favour struct {
 // It stays there until that one fails or can't keep up.
 func (f *Follower) Prefer(source ids.Device) {
 	f.mu.Lock()
-	previous := f.source
-	if source.IsZero() || time.Since(f.favour.shunned) < shunFor {
+	if !source.IsZero() && time.Since(f.favour.shunned) >= shunFor {
+		f.pressed = time.Now()
+		if f.told > promptPace {
+			defer f.task.Kick()
+		}
+	}
+	f.mu.Unlock()
+	f.moveTo(source)
+}
+
+// moveTo is Prefer, at whatever pace.
+func (f *Follower) moveTo(source ids.Device) {
+	f.mu.Lock()
+	previous, now, v := f.source, time.Now(), &f.favour
+	if source.IsZero() || now.Sub(v.shunned) < shunFor {
 		f.mu.Unlock()
 		return
 	}
-	f.favour.source, f.pressed = source, time.Now()
 	// A preferred source that fails is not tried over and over.
-	move := !previous.IsZero() && source != previous && time.Since(f.favour.switched) > timing.BackgroundRetry
+	move := !previous.IsZero() && source != previous && (source != v.source || now.Sub(v.switched) > timing.BackgroundRetry)
+	v.source = source
 	if move {
-		f.source, f.favour.switched, f.asked = source, time.Now(), time.Now()
+		f.source, v.switched, f.asked = source, now, now
 	}
-	slow := move || f.told > promptPace
 	f.mu.Unlock()
 	if move {
 		f.follow(source, restart)
 		unsubscribe(f.Send, previous)
-	}
-	if slow {
-		f.worker.Kick()
+		f.task.Kick()
 	}
 }
 
@@ -76,5 +86,5 @@ func (f *Follower) leave() {
 	if next := f.choose(false); !next.IsZero() {
 		f.follow(next, restart)
 	}
-	f.worker.Kick()
+	f.task.Kick()
 }

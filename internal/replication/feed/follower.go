@@ -3,6 +3,7 @@ package feed
 import (
 	"encoding/binary"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/loop"
 	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/disk/pages"
@@ -47,20 +49,23 @@ type FollowerOptions struct {
 	// Sources returns the voters that can be trusted to feed this device now, best first. If there are none,
 	// or the present one has failed, it starts looking, and Poke is called when it has found some.
 	Sources func(failed bool) []ids.Device
+	// Leader returns the last known one, or zero, and Voters all of them.
+	Leader func() ids.Device
+	Voters func() []ids.Device
 	// Lag is how long the voters have lately taken to answer. A follower waits that much longer before it asks again.
 	Lag func() time.Duration
 	// Applied is called after entries have been applied.
 	Applied func()
 	// TooFarBehind is called when the gap is one for package catchup to fill, with how far the source has got.
 	TooFarBehind func(applied uint64)
+	NewTask      func(run func()) *loop.Task
 }
 
 // Follower keeps a replica current from a voter's feed. It is safe for concurrent use.
 type Follower struct {
 	FollowerOptions
-	worker *task.Worker
-	timer  *time.Timer
-	born   time.Time
+	task *loop.Task
+	born time.Time
 
 	mu       sync.Mutex
 	inbox    []*wire.Feed
@@ -79,6 +84,7 @@ type Follower struct {
 	told        time.Duration // the pace that the source has
 	hurry       bool          // the source is yet to be told of an index that can't wait for that
 	favour      favour
+	cover       cover
 	sourceLag   sourceLag
 	anticipated anticipation
 	failures    int
@@ -90,16 +96,18 @@ type Follower struct {
 // NewFollower starts following.
 func NewFollower(o FollowerOptions) *Follower {
 	f := &Follower{FollowerOptions: o, born: time.Now(), interest: interest{read: time.Now().Add(livelyCheck*4 - timing.InUse)}}
-	f.worker = task.NewWorker(f.work)
-	f.timer = time.AfterFunc(IdleCheck, f.worker.Kick)
-	f.worker.Kick()
+	f.task = o.NewTask(f.work)
+	f.task.Kick()
 	return f
 }
 
 // Close returns once the follower has let go of the replica.
-func (f *Follower) Close() {
-	f.worker.Close()
-	f.timer.Stop()
+func (f *Follower) Close() { f.task.Close() }
+
+// lookIn sets when the follower next looks at how things stand.
+func (f *Follower) lookIn(wait time.Duration) {
+	f.task.Cancel()
+	f.task.KickAt(time.Now().Add(wait))
 }
 
 // Need says that the strand is being read, and that index is committed.
@@ -130,11 +138,11 @@ func (f *Follower) use(index uint64, note func(now time.Time)) {
 	switch {
 	case wasIdle || f.source.IsZero() && fallsBehind:
 		f.failures = 0
-		f.worker.Kick()
+		f.task.Kick()
 	case f.wantsSooner(now, false) || f.asked.IsZero() && f.readUnchecked():
-		f.worker.Kick()
+		f.task.Kick()
 	case fallsBehind:
-		f.timer.Reset(stalledAfter)
+		f.lookIn(stalledAfter)
 	}
 }
 
@@ -160,12 +168,12 @@ func (f *Follower) Source() ids.Device {
 	return f.source
 }
 
-// Poke says that there may be new sources.
+// Poke says that there may be new sources, or a new leader.
 func (f *Follower) Poke() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.source.IsZero() {
-		f.worker.Kick()
+	if f.source.IsZero() || (!f.isCovered() && f.Replica.Watched()) {
+		f.task.Kick()
 	}
 }
 
@@ -175,8 +183,9 @@ func (f *Follower) follow(source ids.Device, next step) {
 	f.told, f.hurry = f.pace(time.Now(), f.Replica.Watched()), false
 	m := &wire.Follow{
 		Applied: f.Replica.State().Index, PaceMs: uint32(f.told.Milliseconds()), Wanted: f.wanted, Ask: next >= ask, Restart: next >= restart,
-		Leaps: f.mayLeap(),
+		Leaps: f.mayLeap(), Covered: f.isCovered(),
 	}
+	f.cover.told = m.GetCovered()
 	f.mu.Unlock()
 	sendFollow(f.Send, source, m)
 }
@@ -223,12 +232,13 @@ func (f *Follower) Pause(paused bool) {
 		f.interest = interest{read: f.read}
 	}
 	f.paused, f.yielded, f.source, f.asked, f.failures = paused, false, ids.Device{}, time.Time{}, 0
+	f.cover = cover{}
 	f.dropAnticipation()
 	f.mu.Unlock()
 	if paused { // or else the source would search every relay for this device
 		unsubscribe(f.Send, source)
 	}
-	f.worker.Kick()
+	f.task.Kick()
 }
 
 // Feed takes a message, and reports whether it came from the present source.
@@ -239,6 +249,10 @@ func (f *Follower) Feed(from ids.Device, m *wire.Feed) bool {
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	if m.GetNewTerm() {
+		f.noteNewTerm()
+		return false
+	}
 	if from == f.anticipated.source {
 		f.anticipated.hold(m, weight)
 		return false
@@ -250,7 +264,7 @@ func (f *Follower) Feed(from ids.Device, m *wire.Feed) bool {
 	if f.waiting < maxInbox {
 		f.inbox, f.waiting = append(f.inbox, m), f.waiting+weight
 	}
-	f.worker.Kick()
+	f.task.Kick()
 	return true
 }
 
@@ -267,6 +281,12 @@ func (f *Follower) work() {
 	if r.tooFar {
 		f.TooFarBehind(r.sourceApplied)
 		return
+	}
+	f.mu.Lock()
+	f.note(r, time.Now(), f.Replica.State().Index)
+	f.mu.Unlock()
+	if f.Replica.Watched() {
+		f.seekCover()
 	}
 	lag := f.Lag()
 	f.mu.Lock()
@@ -298,14 +318,14 @@ func (f *Follower) awaitRoom() {
 	f.dropAnticipation()
 	f.source, f.asked = ids.Device{}, time.Time{}
 	if !f.paused {
-		f.timer.Reset(time.Second)
+		f.lookIn(time.Second)
 	}
 }
 
 // report sums up a run of messages.
 type report struct {
-	heard, advanced, gap, sending, declined, tooFar bool
-	sourceApplied                                   uint64
+	heard, advanced, gap, sending, declined, tooFar, leads bool
+	sourceApplied                                          uint64
 }
 
 // absorb applies the entries of a run of messages together.
@@ -319,7 +339,7 @@ func (f *Follower) absorb(inbox []*wire.Feed) (r report) {
 	for _, m := range inbox {
 		r.heard, r.sending, r.declined = true, r.sending || m.GetSending(), r.declined || m.GetDeclined()
 		r.tooFar, r.sourceApplied = r.tooFar || m.GetTooFarBehind(), max(r.sourceApplied, m.GetApplied())
-		r.gap = r.gap || m.GetSent() >= next
+		r.gap, r.leads = r.gap || m.GetSent() >= next, m.GetLeads()
 		for _, e := range m.GetEntries() {
 			// A leap is of use only from its very start.
 			fits := e.GetIndex()-e.GetSkipped() == next && (e.GetSkipped() == 0 || f.mayLeap())
@@ -369,6 +389,7 @@ func (f *Follower) note(r report, now time.Time, applied uint64) {
 	if r.advanced {
 		f.fed, f.fedEarlier = now, f.fed
 	}
+	f.noteLeading(r)
 	f.wanted = max(f.wanted, r.sourceApplied)
 	f.restarting = f.restarting && !r.advanced && !f.asked.IsZero()
 }
@@ -376,9 +397,8 @@ func (f *Follower) note(r report, now time.Time, applied uint64) {
 // plan decides what to send, and sets the timer for the next look.
 func (f *Follower) plan(r report, lag time.Duration) step {
 	now, applied := time.Now(), f.Replica.State().Index
-	f.note(r, now, applied)
 	if f.paused {
-		f.timer.Stop()
+		f.task.Cancel()
 		return wait
 	}
 	if f.yielded {
@@ -389,7 +409,7 @@ func (f *Follower) plan(r report, lag time.Duration) step {
 		f.Doze.End() // a device that has slept long may need a copy, which shouldn't wait either
 	}
 	if doze := f.Doze.left(now); f.source.IsZero() && doze > 0 && !watched {
-		f.timer.Reset(doze)
+		f.lookIn(doze)
 		return wait
 	}
 	slack := max(lagFactor*(lag-stalledAfter/2), 0)
@@ -399,6 +419,8 @@ func (f *Follower) plan(r report, lag time.Duration) step {
 		patience = task.Backoff(f.failures, time.Second, IdleCheck)
 	case f.wanted > applied:
 		due = f.wantedAt.Add(task.Backoff(f.delays+1, stalledAfter, timing.AwaitedRetry) + slack + f.told)
+	case watched && f.isCovered() && !f.readUnchecked():
+		due = f.heard.Add(coveredCheck)
 	case watched || f.readUnchecked():
 		due = f.heard.Add(livelyCheck)
 	}
@@ -413,7 +435,7 @@ func (f *Follower) plan(r report, lag time.Duration) step {
 		next = restart
 	case f.asked.IsZero() && !now.Before(due):
 		next = ask
-	case f.wantsSooner(now, watched) || r.advanced && f.wantsLater(now, watched):
+	case f.wantsSooner(now, watched) || (r.advanced && f.wantsLater(now, watched)) || (f.isCovered() && !f.cover.told):
 		next = tell
 	}
 	if next == moveOn || next == restart || next >= ask && f.asked.IsZero() {
@@ -423,7 +445,7 @@ func (f *Follower) plan(r report, lag time.Duration) step {
 	if !f.asked.IsZero() {
 		due = f.asked.Add(patience)
 	}
-	f.timer.Reset(due.Sub(now))
+	f.lookIn(due.Sub(now))
 	return next
 }
 
@@ -437,6 +459,9 @@ func (f *Follower) nextCheck() time.Time {
 // choose picks a source: the best, or after a failure the next in turn. It returns the one to subscribe to, if any.
 func (f *Follower) choose(failed bool) ids.Device {
 	sources := f.Sources(failed)
+	if i := slices.Index(sources, f.Leader()); i > 0 && f.Replica.Watched() {
+		sources[0], sources[i] = sources[i], sources[0]
+	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.confirmAnticipation(sources) {

@@ -13,7 +13,9 @@ import (
 
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/level"
+	"github.com/strandline/strandline/internal/basics/loop"
 	"github.com/strandline/strandline/internal/basics/task"
+	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/replication/replica"
@@ -55,28 +57,32 @@ type SourceOptions struct {
 	// Current reports whether Raft keeps the replica current. Subscribers are declined otherwise:
 	// they can't tell an ex-voter that hears nothing from a strand in which nothing happens.
 	Current func() bool
+	Leads   func() bool
+	NewTask func(run func()) *loop.Task
 }
 
 // Source feeds one strand's subscribers from the local replica. It is safe for concurrent use, and only Refer may block.
 type Source struct {
 	SourceOptions
-	pump *task.Worker
+	pump *loop.Task
 	born time.Time
 
 	mu       sync.Mutex
 	requests []request
 	horizon  horizon
-	// due is when the first subscriber may be sent the next commit. slot kicks the pump at armed, unless that is zero.
-	due, armed time.Time
-	subscribed bool
-	// roster is the one that the last turn saw.
+	// due is when the first subscriber may be sent the next commit.
+	due time.Time
+	// subscribed and standingBy say that there are subscribers and standbys.
+	subscribed, standingBy bool
+	// roster and term are those that the last turn saw.
 	roster *roster.Roster
-	slot   *time.Timer
+	term   uint64
 
 	// pushing is held while the log is read, so nothing that the network or Raft calls may take it.
 	pushing     sync.Mutex
 	subscribers map[ids.Device]*subscriber
-	messages    map[uint64]*message // by the index before them
+	standbys    map[ids.Device]uint64 // the term after which each wants word
+	messages    map[uint64]*message   // by the index before them
 	editions    editions
 	phases      task.Spread
 }
@@ -112,16 +118,14 @@ func NewSource(o SourceOptions) *Source {
 	s := &Source{SourceOptions: o, subscribers: map[ids.Device]*subscriber{}, messages: map[uint64]*message{}}
 	s.horizon.last = o.Replica.State().Index
 	s.born = time.Now().Add(task.OnGrid(0, readerPace) - readerPace) // so that the slots of many strands share a wake-up
-	s.pump = task.NewWorker(s.push)
-	s.slot = time.AfterFunc(math.MaxInt64, s.pump.Kick)
-	s.slot.Stop()
+	s.standbys = map[ids.Device]uint64{}
+	s.pump = o.NewTask(s.push)
 	return s
 }
 
 // Close stops the feed.
 func (s *Source) Close() {
 	s.pump.Close()
-	s.slot.Stop()
 	s.editions.end()
 }
 
@@ -150,6 +154,8 @@ func (s *Source) Applied() {
 	state := s.Replica.State()
 	s.horizon.observe(state.Index, now)
 	switch {
+	case s.standingBy && state.Term != s.term:
+		s.pump.Kick()
 	case !s.subscribed:
 	case current && state.Roster == s.roster:
 		s.wakeAt(s.due, now)
@@ -158,14 +164,12 @@ func (s *Source) Applied() {
 	}
 }
 
-// wakeAt has the pump run at a time, or sooner. The caller holds s.mu.
+// wakeAt has the pump run at a time, or sooner. If that has come, it runs in this turn of the loop.
 func (s *Source) wakeAt(at, now time.Time) {
-	switch {
-	case !at.After(now):
+	if at.After(now) {
+		s.pump.KickAt(at)
+	} else {
 		s.pump.Kick()
-	case !s.armed.After(now) || at.Before(s.armed):
-		s.armed = at
-		s.slot.Reset(at.Sub(now))
 	}
 }
 
@@ -207,11 +211,14 @@ func (s *Source) push() {
 	s.mu.Lock()
 	requests, t := s.requests, turn{State: s.Replica.State(), now: time.Now()}
 	s.horizon.observe(t.Index, t.now)
-	rosterChanged := t.Roster != s.roster
-	s.requests, s.roster, t.horizon = nil, t.Roster, s.horizon
+	rosterChanged, termChanged := t.Roster != s.roster, t.Term != s.term
+	s.requests, s.roster, s.term, t.horizon = nil, t.Roster, t.Term, s.horizon
 	s.mu.Unlock()
 	for _, r := range requests {
 		s.take(r, t)
+	}
+	if termChanged || len(requests) > 0 {
+		s.tellStandbys(t)
 	}
 
 	never := t.now.Add(IdleCheck)
@@ -225,6 +232,7 @@ func (s *Source) push() {
 		if rosterChanged {
 			sub.wanted = max(sub.wanted, t.Index)
 		}
+		unfinished = timing.Earlier(unfinished, s.callAgain(device, sub, t.now))
 		if !serving || !t.Admits(device) || t.Roster.MayGetPages(device, s.Paths.Level) != nil {
 			s.drop(device, &wire.Feed{Declined: true})
 		} else if next := s.serve(device, sub, t); s.subscribers[device] != nil {
@@ -241,8 +249,10 @@ func (s *Source) push() {
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.due, s.subscribed = due, len(s.subscribers) > 0
+	s.due, s.subscribed, s.standingBy = due, len(s.subscribers) > 0, len(s.standbys) > 0
 	switch {
+	case s.Replica.State().Term != t.Term:
+		s.pump.Kick()
 	case !s.subscribed:
 	case !s.Current() || s.Replica.State().Roster != t.Roster:
 		s.pump.Kick()
@@ -257,6 +267,9 @@ func (s *Source) push() {
 func (s *Source) take(r request, t turn) {
 	sub := s.subscribers[r.from]
 	switch {
+	case r.GetStandbyTerm() != 0 && !r.GetStop():
+		s.standbys[r.from] = r.GetStandbyTerm()
+		return
 	case sub != nil && r.GetNumber() != 0 && overtaken(r.GetNumber(), sub.number):
 		return
 	case r.GetStop():
@@ -267,10 +280,10 @@ func (s *Source) take(r request, t turn) {
 		s.subscribers[r.from] = sub
 	}
 	sub.follow(r.Follow)
-	sub.sentAt = time.Time{} // it has just been heard
+	sub.sentAt, sub.unheardSince = time.Time{}, time.Time{} // it has just been heard
 	// The answer proper waits in line behind the entries. Without this one, a slow link would pass for a dead source.
 	if r.GetAsk() && r.GetApplied() < sub.sent && t.Admits(r.from) && s.Paths.Unsent(r.from, link.Steady) > 0 {
-		s.notify(r.from, &wire.Feed{Sending: true, Applied: t.Index})
+		s.notify(r.from, &wire.Feed{Sending: true, Applied: t.Index, Leads: s.Leads()})
 	}
 }
 
@@ -279,7 +292,7 @@ func (s *Source) serve(device ids.Device, sub *subscriber, t turn) time.Time {
 	if !sub.owed && sub.sent >= t.Index || sub.dueAt().After(t.now) {
 		return sub.dueAt()
 	}
-	if s.hasGone(device, sub, t.now) {
+	if sub.unheardSince.IsZero() && s.hasGone(device, sub, t.now) {
 		delete(s.subscribers, device)
 		return t.now
 	}
@@ -308,6 +321,7 @@ func (s *Source) serve(device ids.Device, sub *subscriber, t turn) time.Time {
 	if merges && m.last >= sub.sent+minLeap {
 		s.editions.begin(s.Replica, m.last, period)
 	}
+	s.noteSent(device, sub, m, t.now)
 	sub.sent, sub.sentAt, sub.owed, sub.admitted = m.last, t.now, false, true
 	if sub.sent >= goal && m.bytes > 0 {
 		sub.notBefore = s.slotAfter(sub, m.bytes, t.now)
@@ -384,6 +398,7 @@ func (s *Source) seal(feed *wire.Feed, t turn) *message {
 	if m.bytes > 0 && !m.isLarge() && m.last >= feed.GetApplied() {
 		feed.NewsAgeMs = t.newsAgeMs()
 	}
+	feed.Leads = s.Leads()
 	m.send = s.Encode(&wire.Envelope{Body: &wire.Envelope_Feed{Feed: feed}})
 	return m
 }

@@ -21,6 +21,9 @@ type subscriber struct {
 	leaps bool
 	// newsOnly says that it wants no entries for now.
 	newsOnly bool
+	// covered says that it seldom asks. Such a one has been silent since it was sent entries at unheardSince, unless that is zero.
+	covered      bool
+	unheardSince time.Time
 	// owed is set when the subscriber should hear something even if there is nothing new.
 	owed bool
 	// admitted is set once it has been fed. If it lags after that, it is still live traffic.
@@ -42,6 +45,7 @@ func (sub *subscriber) follow(m *wire.Follow) {
 	// It may have got further than this source has brought it.
 	sub.number, sub.sent, sub.pace, sub.wanted = m.GetNumber(), max(sub.sent, m.GetApplied()), pace, max(sub.wanted, m.GetWanted())
 	sub.owed, sub.leaps, sub.newsOnly = sub.owed || m.GetAsk(), m.GetLeaps(), m.GetNewsOnly()
+	sub.covered = m.GetCovered()
 }
 
 // dueAt is when the subscriber may be sent the entry after those that it has.

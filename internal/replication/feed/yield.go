@@ -22,17 +22,17 @@ func (f *Follower) Yield() {
 	f.Doze.begin(now)
 	f.yielded = true
 	sendFollow(f.Send, f.source, &wire.Follow{NewsOnly: true, PaceMs: uint32(slowPace.Milliseconds())})
-	f.worker.Kick()
+	f.task.Kick()
 }
 
 // planYielded waits out the doze, and then has the entries sent again.
 func (f *Follower) planYielded(now time.Time) step {
 	if left := f.Doze.left(now); left > 0 && !f.Replica.Watched() {
-		f.timer.Reset(left)
+		f.lookIn(left)
 		return wait
 	}
 	f.yielded, f.asked, f.wantedAt, f.restarting = false, now, now, true
-	f.timer.Reset(stalledAfter)
+	f.lookIn(stalledAfter)
 	return restart
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/replication/feed"
 	"github.com/strandline/strandline/internal/state/local"
+	"github.com/strandline/strandline/internal/trust/council"
 )
 
 // Feed is the device's subscription, which outlasts its spells as a follower. Between those, hints to it only end a doze.
@@ -34,6 +35,7 @@ func (f *Feed) Start() {
 	f.follower.Store(feed.NewFollower(feed.FollowerOptions{
 		Self: s.Device.Self, Replica: s.Replica, Doze: &f.doze, Send: f.send,
 		Sources: s.Sources, Lag: s.Courier.Lag, Applied: f.applied, TooFarBehind: s.FellBehind,
+		Leader: s.Courier.Leader, Voters: func() []ids.Device { return council.Devices(s.Courier.Voters()) }, NewTask: s.NewTask,
 	}))
 	f.Pause(s.Device.Suspended.Load())
 }

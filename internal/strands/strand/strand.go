@@ -113,6 +113,7 @@ func (s *Strand) assemble(l *local.Strand, d *Device) (_ *steward, err error) {
 	s.local = l
 	s.source = feed.NewSource(feed.SourceOptions{
 		Replica: l.Replica, Paths: d.Network, Encode: l.Encode, Current: func() bool { return s.seat.Current() },
+		Leads: func() bool { return s.seat.Status().Leader == d.Self }, NewTask: l.NewTask,
 	})
 	s.feed = follow.NewFeed(l, s.source.Applied)
 	s.copier = follow.NewCopier(s.feed)
