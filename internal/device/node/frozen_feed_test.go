@@ -109,7 +109,8 @@ func TestAnIdleLiveQueryAsksTwiceAMinute(t *testing.T) {
 	run(t, 3, 1, func(c *cluster) {
 		_, stop := c.watchIdly()
 		defer stop()
-		if sent := c.overhear(nil, func() { time.Sleep(10 * time.Minute) }); len(sent) > 45 {
+		// Each minute has two checks, and one round of probes among the voters.
+		if sent := c.overhear(nil, func() { time.Sleep(10 * time.Minute) }); len(sent) > 10*(2*2+4)+4 {
 			c.Error("ten minutes took", len(sent), "messages")
 		}
 	})

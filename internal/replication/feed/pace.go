@@ -22,8 +22,10 @@ const (
 	slowPace = 600 * time.Millisecond
 )
 
-// IsRead reports whether a subscriber's replica is being read or watched.
-func IsRead(m *wire.Follow) bool { return time.Duration(m.GetPaceMs())*time.Millisecond <= readerPace }
+// IsRead reports whether a subscriber's replica is being read or watched, and depends on this source alone.
+func IsRead(m *wire.Follow) bool {
+	return time.Duration(m.GetPaceMs())*time.Millisecond <= readerPace && !m.GetCovered()
+}
 
 // interest is what an application has lately done with a strand.
 type interest struct {

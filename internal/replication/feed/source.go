@@ -15,7 +15,6 @@ import (
 	"github.com/strandline/strandline/internal/basics/level"
 	"github.com/strandline/strandline/internal/basics/loop"
 	"github.com/strandline/strandline/internal/basics/task"
-	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/replication/replica"
@@ -232,13 +231,15 @@ func (s *Source) push() {
 		if rosterChanged {
 			sub.wanted = max(sub.wanted, t.Index)
 		}
-		unfinished = timing.Earlier(unfinished, s.callAgain(device, sub, t.now))
+		s.callAgain(device, sub, t.now)
 		if !serving || !t.Admits(device) || t.Roster.MayGetPages(device, s.Paths.Level) != nil {
 			s.drop(device, &wire.Feed{Declined: true})
 		} else if next := s.serve(device, sub, t); s.subscribers[device] != nil {
 			due = task.Earlier(due, next)
 			if sub.owed || sub.sent < t.Index {
 				unfinished = task.Earlier(unfinished, next)
+			} else if !sub.unheardSince.IsZero() {
+				unfinished = task.Earlier(unfinished, sub.sentAt.Add(livelyCheck))
 			}
 		}
 	}

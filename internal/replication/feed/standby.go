@@ -114,20 +114,16 @@ func (s *Source) noteSent(device ids.Device, sub *subscriber, m *message, now ti
 }
 
 // callAgain has a covered subscriber told how far the feed has got if it has been silent since its last entries,
-// which the network may have given up. It returns when to look again, or the zero time.
-func (s *Source) callAgain(device ids.Device, sub *subscriber, now time.Time) time.Time {
+// which the network may have given up.
+func (s *Source) callAgain(device ids.Device, sub *subscriber, now time.Time) {
 	switch {
 	case sub.unheardSince.IsZero():
-		return time.Time{}
 	case now.Sub(sub.unheardSince) > coveredCheck: // if it is still there, it will have asked
 		sub.unheardSince, sub.covered = time.Time{}, false
-		return time.Time{}
 	case now.Sub(sub.sentAt) < livelyCheck:
-		return sub.sentAt.Add(livelyCheck)
-	case !s.Paths.Heard(device).Before(sub.sentAt):
+	case s.Paths.Heard(device).Before(sub.sentAt):
+		sub.owed = true
+	default:
 		sub.unheardSince = time.Time{}
-		return time.Time{}
 	}
-	sub.owed = true
-	return now.Add(livelyCheck)
 }

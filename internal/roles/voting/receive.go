@@ -56,7 +56,7 @@ const confirmSeatEvery = time.Minute
 // If it slept through its own removal, or commits don't reach its replica, nobody else would ever tell either of them.
 func (s *Seat) Confirm(from ids.Device, m *wire.Follow) {
 	v, state := s.voter.Load(), s.Replica.State()
-	if v == nil || !m.GetAsk() || m.GetCovered() || !state.Admits(from) {
+	if v == nil || !m.GetAsk() || !state.Admits(from) {
 		return
 	}
 	if advanced := s.askedAt.Swap(state.Index) != state.Index; advanced && v.group.Status().Awake {
