@@ -78,6 +78,7 @@ An entry is true of its day. [The manual](../README.md#manual) describes the pro
 
 - [Voters that forget, and voters that have left](seats-and-councils.md)
 - [Slow is not dead](liveness.md)
+- [The lead moves by comparison](slow-leaders.md)
 - [Idle strands, and waking them](idle-strands.md)
 - [Noticing a disk that went back in time](disk-identity.md)
 - [What a voter concludes of its disk](disk-states.md)

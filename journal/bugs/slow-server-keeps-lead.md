@@ -12,6 +12,6 @@ A leader that spends three quarters of 5 s on transactions adds twenty times the
 
 **On real processes,** at the edge of that rule: a leader with an eighth of a core, which carried 575 a second, handed over after 33 s in one run of `strandlab overload`, with no second lost. In another it kept the lead through two pulses of 50 s. The lead never went back and forth.
 
-**Test.** `TestASlowServerGivesUpTheLead` and `TestALoadThatNoVoterCanCarryTriesEachOnce`.
+**Test.** `TestASlowServerGivesUpTheLead`. The rule has since been [replaced](../slow-leaders.md).
 
 **A longer path, which is open.** A busy device whose round trip grows by over half a second takes that for a queue, and refuses nearly all its transactions for up to 20 s. No fix was tried. `TestABusyDeviceStillTakesALongerPathForAnOverload` shows it.

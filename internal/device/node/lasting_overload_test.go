@@ -27,7 +27,7 @@ func TestASlowServerGivesUpTheLead(t *testing.T) {
 	})
 }
 
-func TestALoadThatNoVoterCanCarryTriesEachOnce(t *testing.T) {
+func TestALoadThatNoVoterCanCarryMovesNoLead(t *testing.T) {
 	run(t, 3, 1, func(c *cluster) {
 		for _, d := range c.devices[:3] {
 			d.slowTo(5)
@@ -43,7 +43,7 @@ func TestALoadThatNoVoterCanCarryTriesEachOnce(t *testing.T) {
 			c.Fatal("short overloads caused an election")
 		}
 		c.offer(c.devices[3:], 15, 4*time.Minute, &running)
-		if running.Wait(); term() > first+2 {
+		if running.Wait(); term() != first {
 			c.Fatal("a lasting overload caused", term()-first, "elections")
 		}
 	})

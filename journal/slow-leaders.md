@@ -1,0 +1,49 @@
+# The lead moves by comparison
+
+**Decision:** voters' nodes ping one another while their strands have work. A follower that is clearly faster than its leader takes the lead with a fellow's backing. No figure is slow by itself.
+`internal/commit/vitals` compares, and `internal/commit/consensus/challenge.go` moves.
+
+## The problem
+
+A leader left for three listed symptoms: a write of 1.5 s, 35 s spent mostly in SQL, or a relay twice as far for 30 s. It had to notice each itself, for each strand apart.
+[21 of 30 drawn faults missed a target](measuring-slowness.md#the-baseline-of-gray). A slow follower hurt too, since it leads a third of the quiet strands.
+
+## The options
+
+| Question | Chosen | Instead of, and why |
+|---|---|---|
+| Slow beside what? | The other voters, in the same rounds | Its own past. An earlier trial handed over once commits took twice their usual time. That can't tell one slow voter from three |
+| Measured how? | Pings through each node's loop, between every pair | The transport's estimates. Two followers exchange nothing, so theirs is old, and when all links turn bad only the leader's seems to |
+| Who must agree? | A majority, each by its own pings | Gossip of all trips. One follower's bad path to the leader moves nothing either way |
+| What is clear? | 12 of the leader's last 16 or 64 rounds are half again, and 25 ms, over the rival's fourth worst | A mean, which a quota's stops hardly raise |
+| How does it move? | The backer takes no entries for a moment, and the challenger stands with a log as long | Raft's handover, which needs the slow node. Or a plain election: in a busy strand the other follower's log has grown by the time that it is asked |
+| Which strands? | Those that have work, one in a round for each 25 ms gained | All at once. A host that is merely the busiest would lose everything, and its fellows would be next |
+| What stops a circle? | An ousted voter counts as no better than it was, for 10 s, doubling to an hour | A pause after each move, which would also tie the strand to a leader that then turned far worse |
+| A slower processor? | Its queue counts if a standard job takes it twice as long | [Letting each voter try](bugs/slow-server-keeps-lead.md), which cost two elections when all were overloaded. A quota, which such a job misses, shows in the pings |
+
+Only the chosen ones were built.
+
+## What went wrong
+
+- **Pings don't see loss.** On the virtual clock, with the real transport, every delay and every narrow link was left or harmless. But 1, 2, 3, 4, 6 and 10% of loss kept their leader, with a p99 of 174 to 304 ms against 106, and 20% moved it too late.
+  The transport's counts of all packets are now compared over the same rounds. All of 1 to 60% then moved it once, within about 3 s, and the p99 was 106 ms again. With 1 to 4% on every voter, nothing moved.
+- **A dead voter looked like a quick one.** An unanswered ping counts for its age, which is right for the leader. For a rival it is flattery: a leader whose syncs took 3.5 s handed over though the third voter was dead, and a payment took 29 s. Only answers now count for a rival.
+- **A dead follower made the leader doubt itself,** so 640 entries took 1,450 pings and answers.
+- **Doubts that could lead to nothing used up the spare rounds,** and a severe fault was then found late. A part is now kept for severe ones.
+- **A leader with no relay** was first counted as far slower, after 15 s. That moved leads which three tests demand should stay, and was taken out.
+
+## What it costs
+
+A round is 12 small messages among three voters. It takes 32 entries to earn one, and there are ten a second at most. An idle strand has none.
+So a strand that is alone on its voters, and seldom used, keeps a mildly slow leader for up to 32 payments. A device that has waited in vain starts the rounds at once.
+A verdict takes 1.2 s at the least, and a shorter stall moves nothing.
+
+Devices' own waits are not reported, since any member could then move the lead. The voters' round trips and losses to their relays stand in for them. A path that is slow only between devices and the leader, and not through a relay, goes unseen. So do slow reads of pages.
+
+## Tests that changed
+
+| Test | Change, and why |
+|---|---|
+| `TestALoadThatNoVoterCanCarryTriesEachOnce` | It allowed two elections. As `TestALoadThatNoVoterCanCarryMovesNoLead` it allows none |
+| The rigs of `consensus` | Their nodes have monitors, and report their disks. No limit changed |
+| The pins of the frozen core | `Peer.distance_ms` is gone, and so are the three fields of volunteers. No release has that core |
