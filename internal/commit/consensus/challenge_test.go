@@ -79,8 +79,8 @@ func TestASlowServerLosesTheStrandsThatAreInUseEachInOneTerm(t *testing.T) {
 			f.strands = all[:200] // the rest are idle
 			defer func() { f.strands = all }()
 			f.load(3*time.Second, 100, all[0])
-			for creep := range time.Duration(20) { // so that it is never silent
-				victim.lag.Store(int64(lag * (creep + 1) / 20))
+			for creep := range int64(20) { // so that it is never silent
+				victim.lag.Store(int64(lag) * (creep + 1) / 20)
 				f.load(60*time.Millisecond, 100, all[0])
 			}
 			f.load(20*time.Second, 100, all[0])

@@ -31,7 +31,7 @@ const (
 	followUps, reserve, keptForSevere, refillEvery = 4, 2 * longSpan, 2 * shortSpan, 2 * time.Second
 )
 
-// A voter that was outdone counts as no better than it then was, for a probation that grows each time. Slowness that comes
+// A voter that was outdone counts as no better than it then was, for a probation that grows fourfold each time. Slowness that comes
 // with the lead, as on links that are all too narrow, then can't chase it round.
 const firstProbation, longestProbation = 10 * time.Second, time.Hour
 
@@ -234,11 +234,16 @@ func (p *Panel) addRound(now time.Time, own *wire.Vitals, pingOnce func(*fellow)
 // waits returns those of two voters in the latest rounds that show both, longest first.
 func (p *Panel) waits(now time.Time, leader, rival, span int) (leaders, rivals []time.Duration) {
 	leaders, rivals = make([]time.Duration, 0, span), make([]time.Duration, 0, span)
+	lossy := len(p.rounds) > 0 && losesMore(p.rounds[max(len(p.rounds)-2*span, 0):], leader, rival)
 	for _, r := range slices.Backward(p.rounds) {
 		if len(leaders) == span || now.Sub(r.at) > memory {
 			break
 		}
-		if l, v, known := r.waits(now, leader, rival); known {
+		l, v, known := r.waits(now, leader, rival)
+		if lossy {
+			l += l + timing.AckDelay // its slowest payments wait for a resend, though few pings do
+		}
+		if known {
 			leaders, rivals = append(leaders, l), append(rivals, v)
 		}
 	}
@@ -260,19 +265,15 @@ func (p *Panel) compare(now time.Time, leader, rival, slowRounds int) (gain time
 			break
 		}
 		bound := max(rivals[forgiven], p.voters[rival].atLeast(now))
-		var resend time.Duration
-		if losesMore(p.rounds[max(len(p.rounds)-2*span, 0):], leader, rival) {
-			resend = leaders[slowRounds-1] + timing.AckDelay
-		}
-		if clearlySlower(leaders[slowRounds-1]+resend, bound) {
-			gain = max(gain, leaders[forgiven]+resend-bound)
+		if clearlySlower(leaders[slowRounds-1], bound) {
+			gain = max(gain, leaders[forgiven]-bound)
 		}
 	}
 	return gain
 }
 
 func (v *voter) probation() time.Duration {
-	return task.Backoff(max(v.oustings, 1), firstProbation, longestProbation)
+	return task.Backoff(2*v.oustings-1, firstProbation, longestProbation)
 }
 
 // atLeast returns the record of a voter that is on probation, and otherwise 0.
@@ -330,8 +331,8 @@ func (p *Panel) Moved(now time.Time, rival, leader ids.Device) {
 			v.oustings, v.record = v.oustings+1, 0
 		}
 		v.ousted = now
-		if leaders, _ := p.waits(now, place, other, longSpan); len(leaders) > forgiven {
-			v.record = max(v.record, leaders[forgiven])
+		if leaders, _ := p.waits(now, place, other, longSpan); len(leaders) > 0 {
+			v.record = max(v.record, leaders[0])
 		}
 	})
 }

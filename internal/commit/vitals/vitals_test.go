@@ -2,6 +2,7 @@ package vitals
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -206,10 +207,7 @@ func TestASlowLeaderIsOutdoneOnceAndASlowFollowerChangesNothing(t *testing.T) {
 }
 
 func TestTheLeadStaysWhenAllAreSlow(t *testing.T) {
-	all := map[string]ailment{}
-	for name, a := range ailments {
-		all[name] = a
-	}
+	all := maps.Clone(ailments)
 	for percent := 2; percent <= 10; percent += 2 { // where only some of the worst rounds are slow
 		all[fmt.Sprint(percent, "% lost")] = lossy(float64(percent) / 200)
 	}
@@ -261,7 +259,7 @@ func TestSlownessThatComesWithTheLeadMovesItEverLessOften(t *testing.T) {
 	}
 	w.commit(50, 20*time.Minute)
 	early := w.moves
-	if w.commit(50, 20*time.Minute); early > 25 || w.moves-early > 3 {
+	if w.commit(50, 20*time.Minute); early > 15 || w.moves-early > 3 {
 		t.Errorf("it moved %d times in 20 minutes, and then %d", early, w.moves-early)
 	}
 	// Nor does that tie the strand to a leader that is far worse than the others were.

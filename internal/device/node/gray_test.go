@@ -20,13 +20,13 @@ const serverDelay, phoneDelay = 10 * time.Millisecond, 20 * time.Millisecond
 
 // slowLinks returns some ways for a server's link to be slow. Bearable ones leave the load below capacity if all voters have them.
 func slowLinks(bearable bool) map[string]packetnet.Link {
-	delays, losses, rates := []time.Duration{40}, []float64{4}, []int{30}
+	delays, losses, rates := []int{40}, []float64{4}, []int{30}
 	if *allStrengths {
-		delays, losses, rates = []time.Duration{5, 10, 15, 20, 30, 40, 100, 300, 1000}, []float64{1, 2, 3, 4, 6, 10, 20, 40, 60}, []int{12, 30, 100, 200, 400, 1000}
+		delays, losses, rates = []int{5, 10, 15, 20, 30, 40, 100, 300, 1000}, []float64{1, 2, 3, 4, 6, 10, 20, 40, 60}, []int{12, 30, 100, 200, 400, 1000}
 	}
 	links := map[string]packetnet.Link{}
 	for _, ms := range delays {
-		half := ms * time.Millisecond / 2
+		half := time.Duration(ms) * time.Millisecond / 2
 		wander := func(now time.Time) time.Duration {
 			return time.Duration(rand.New(rand.NewPCG(uint64(now.UnixMilli()/200), 0)).Int64N(int64(half)))
 		}
