@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"crypto/ed25519"
+	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -27,8 +28,8 @@ func (w *world) cutFromLeader() (admin, leader *device, voters []*device) {
 	return admin, leader, voters
 }
 
-// loseForwarded has a device's packets to another lost in whichever voter would forward them.
-func (w *world) loseForwarded(from, to *device) {
+// sever restarts a device so that nothing it sends reaches another, even through a voter.
+func (w *world) sever(from, to *device) {
 	from.stop()
 	from.adapt = func(c *node.Config) {
 		c.Connect = func(key ed25519.PrivateKey, h link.Handler) (link.Network, error) {
@@ -55,7 +56,7 @@ func (s severed) Send(to ids.Device, m link.Message) {
 func TestARecoveryIsRefusedBesideAMajorityWhoseLeaderIsOutOfReach(t *testing.T) {
 	runWorld(t, 2, func(w *world) {
 		admin, leader, voters := w.cutFromLeader()
-		w.loseForwarded(admin, leader)
+		w.sever(admin, leader)
 		leader.commitsWithin(time.Minute)
 		admin.isRefusedARecovery(failure.Invalid, w.followers(leader)[0])
 		leader.wantCount(strand.Fresh, 2)
@@ -73,6 +74,9 @@ func TestAMemberThatReachesEveryVoterButTheLeaderCommits(t *testing.T) {
 			}
 		}
 		member.wantCount(strand.Fresh, 16)
+		if _, err := member.strand().Recover(w.Context()); !errors.Is(err, failure.Invalid) {
+			w.Error("a recovery gave", err)
+		}
 		if path := member.node.Network().Path(leader.id); w.leader() != leader || path.Kind != link.Forwarded {
 			w.Errorf("%s leads in place of %s, which is reached by %+v", w.leader().id.Short(), leader.id.Short(), path)
 		}
@@ -82,7 +86,7 @@ func TestAMemberThatReachesEveryVoterButTheLeaderCommits(t *testing.T) {
 func TestAMemberThatCannotReachTheLeaderIsToldSo(t *testing.T) {
 	runWorld(t, 2, func(w *world) {
 		member, leader, _ := w.cutFromLeader()
-		w.loseForwarded(member, leader)
+		w.sever(member, leader)
 		for range 10 {
 			_, err := member.exec(increment)
 			if want := "can't reach their leader, " + leader.id.Short(); err == nil || !strings.Contains(err.Error(), want) {

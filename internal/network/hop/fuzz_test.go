@@ -25,6 +25,9 @@ func FuzzFrames(f *testing.F) {
 		for frame := range Frames(b) {
 			again = frame.Append(again)
 			ParsePing(frame.Body)
+			if tally, ok := ParseTally(frame.Body); ok && !bytes.Equal(tally.Frame(nil).Body, frame.Body) {
+				t.Errorf("%x was read as %+v", frame.Body, tally)
+			}
 			if s, ok := ParseStatus(frame.Body); ok {
 				if same, _ := ParseStatus(s.Frame().Body); same.Observed != s.Observed || same.Successor != s.Successor {
 					t.Errorf("%+v became %+v", s, same)

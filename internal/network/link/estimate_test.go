@@ -13,8 +13,8 @@ func TestAnOldDelayGivesWaySoonerThanARecentOne(t *testing.T) {
 	after := func(gap time.Duration) time.Duration {
 		var m Meter
 		m.Time(epoch, 500*time.Millisecond)
-		for i := range time.Duration(5) {
-			m.Time(epoch.Add((i+1)*gap), 10*time.Millisecond)
+		for range 5 {
+			m.Time(m.At.Add(gap), 10*time.Millisecond)
 		}
 		return m.Delay
 	}

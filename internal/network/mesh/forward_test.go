@@ -83,6 +83,19 @@ func TestASessionIsOpenedRenewedAndResetThroughAVoter(t *testing.T) {
 	})
 }
 
+func TestAMemberThatSleepsOwingAnAcknowledgementStillUsesItsForwarder(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		r := startTriangle(t)
+		r.cutForLong()
+		for range 30 {
+			r.member.reach(t, r.x.id, 3*time.Second)
+			r.member.Suspend()
+			time.Sleep(time.Minute)
+			r.member.Resume()
+		}
+	})
+}
+
 func TestAVoterForwardsNoFasterThanItsCap(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		r := startTriangle(t)

@@ -192,7 +192,8 @@ func (p *peer) giveUp(now time.Time) {
 func (p *peer) sleep(now time.Time) {
 	p.queue.Clear()
 	for _, c := range slices.Clone(p.circuits) {
-		if c.Abandon(); c.route.isSet() && c.Established() {
+		c.Abandon()
+		if c.route.isSet() && c.Established() && c.route.forwarder == nil { // a forwarder may have been put to sleep already
 			c.AckNow(now)
 			c.transmit(now, nil)
 		}

@@ -140,7 +140,7 @@ func (c *Conn) wantsTally() bool {
 	if c.talliedAt.IsZero() {
 		return c.confirmed
 	}
-	return !c.usedAt.Before(c.talliedAt) || c.losing.lost > 0
+	return !c.usedAt.Before(c.talliedAt) || c.losing.goesOn(c.pingAt)
 }
 
 // noteTally works out how many packets have been lost, in both directions, since the relay's last count.

@@ -24,6 +24,8 @@ type losing struct {
 	first, last time.Time
 }
 
+func (l losing) goesOn(now time.Time) bool { return l.lost > 0 && now.Sub(l.last) <= spellLength }
+
 // lossyUDP is what is remembered of UDP once it has been left for that reason.
 type lossyUDP struct {
 	// wait is what the stream must beat, and until when that is believed.
@@ -45,13 +47,10 @@ func (c *Conn) noteLoss(now time.Time, change balance) {
 		lost = int(change.fullLost)
 	}
 	if lost <= 0 {
-		if now.Sub(spell.last) > spellLength {
-			*spell = losing{}
-		}
 		return
 	}
-	if spell.lost == 0 {
-		spell.first = now
+	if !spell.goesOn(now) {
+		*spell = losing{first: now}
 	}
 	spell.lost, spell.last = spell.lost+lost, now
 	if spell.lost < spellPackets || now.Sub(spell.first) < spellLength {

@@ -272,6 +272,7 @@ func (c *Conn) dialStream() {
 		stream, err := datagram.Dial(ctx, hostPort)
 		return func(now time.Time) {
 			if c.dialing = false; err != nil {
+				c.lossyUDP.until = time.Time{}
 				return
 			}
 			c.dials = 0

@@ -286,7 +286,7 @@ func (c *Conn) tend(now time.Time, keepalives bool) time.Time {
 		if pingAt = c.keepaliveAt(); keepalives && pingAt.Sub(now) < c.set.keepalive/2 {
 			pingAt = now
 		}
-		if c.losing.lost > 0 { // what is lost on the way down sets off nothing else
+		if c.losing.goesOn(now) { // what is lost on the way down sets off nothing else
 			pingAt = timing.Earlier(pingAt, c.pingAt.Add(timing.TryElsewhere))
 		}
 	}
