@@ -50,3 +50,23 @@ func TestAShorterLifeAppliesOnlyToLaterKeys(t *testing.T) {
 		phone.wantCount(strand.Fresh, 5)
 	})
 }
+
+func TestARepeatPaysNothingAfterARecoveryFromAPhone(t *testing.T) {
+	run(t, 3, 0, func(c *cluster) {
+		phone := c.join("admin")
+		payment := strand.Request{Program: phone.program(increment), Key: "k"}
+		first, err := phone.strand().Submit(c.Context(), payment)
+		c.must(err)
+		phone.wantCount(strand.Fresh, 1)
+		for _, voter := range c.devices[:3] {
+			voter.crash()
+		}
+		_, err = phone.strand().Recover(c.Context())
+		c.must(err)
+		again, err := phone.strand().Submit(c.Context(), payment)
+		if err != nil || again.Position != first.Position || string(again.Results) != string(first.Results) {
+			c.Errorf("the payment gave %+v, and its repeat %+v, %v", first, again, err)
+		}
+		phone.wantCount(strand.Fresh, 1)
+	})
+}

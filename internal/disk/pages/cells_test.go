@@ -130,3 +130,35 @@ func FuzzPack(f *testing.F) {
 		}
 	})
 }
+
+// Logs keep deltas, so these bytes, which follow docs/formats/delta.md, must go on meaning the same.
+func TestTheDocumentedEditsKeepTheirMeaning(t *testing.T) {
+	old := writeNode(new(Page), []byte{leafIndex, 7: 0})
+	for _, cell := range []string{"first", "second", "third"} {
+		copy(old.add(len(cell)), cell)
+	}
+	old.finish()
+	delta := slices.Concat(
+		[]byte{5, 2, 2, 1, 1},                              // two pages, both by their cells
+		[]byte{1, 4<<3 | 0, 5 << 1, 32 + 2, 'l', 'y'},      // keep one, and insert one that is 2 longer
+		[]byte{0, 0<<3 | 3, 128 + 0b100001, 'S', 'D'},      // replace one, and keep the rest
+		[]byte{0, 4<<3 | 6, 0, 0, 0, 9},                    // an interior node of an index
+		[]byte{0, 1<<3 | 4, 2},                             // go to the last cell of the page before
+		[]byte{1, 8<<3 | 0, 64 + 1, 0xab, 96, 6, 3<<1 | 1}, // keep it, and insert hex, a repeat and its end
+		[]byte{0, 5})
+	c, _, err := Decode(Overlay{Empty{}, Changes{1, map[uint32]*Page{0: old.page}}}, 0, delta)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var got string
+	for n := range c.Count {
+		node := nodeOf(c.Pages[n])
+		got += fmt.Sprintf("%v %x %x:", node.isPacked(), node.page[0], node.page[rightChildAt:node.header])
+		for i := range node.count {
+			got += fmt.Sprintf("%s ", node.cell(i))
+		}
+	}
+	if want := "true a :first firstly SeconD third true 2 00000009:third abSecoird "; got != want {
+		t.Errorf("got %q, want %q", got, want)
+	}
+}
