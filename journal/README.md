@@ -39,6 +39,7 @@ An entry is true of its day. [The manual](../README.md#manual) describes the pro
 ## Keys and queued writes
 
 - [One key, one outcome](one-key-one-outcome.md)
+- [Keys in 22 bytes](small-keys.md)
 - [One keyed request is one program, with one key and one row](one-request-one-program.md)
 - [Verdicts and order for writes that a disk has lost](tickets.md)
 - [Reading queued writes](queued-reads.md)
@@ -62,6 +63,8 @@ An entry is true of its day. [The manual](../README.md#manual) describes the pro
 - [What a log entry carries](replication-payload.md)
 - [Where pages live](page-store.md)
 - [What a feed costs](feed.md)
+- [Deltas that know b-trees](cell-deltas.md)
+- [A live query on an idle strand](idle-watchers.md)
 - [Catching up](catch-up.md)
 - [The storm](storm.md)
 - [Copies that stood still, or stayed slow](slow-copies.md)

@@ -39,7 +39,8 @@ Of the 120 in a run of 24, the ledger's row takes 24, its three indexes 30, the 
 | Small keys and cells | 5.4 | 1.5 | 0.8 | 3.2 | 11.8 | 22.7 | 10.3 |
 
 **Nearly all of that catch-up is 42 MB in one burst,** the size of the largest strand, whose sleepers the scenario leaves that far behind in random bytes. No feed could have spared it, and it recurs in every run of this seed.
-TALLY
+Without it a payment takes 11 kB, so the target of 10 is missed either way.
+
 Devices spent 8.7 ms once the feed ran on the loop, but the node's log and loop changed beside it. Three tenths of that is Go's scheduler waking threads, and decoding is a tenth. The target of 4 is missed.
 
 ## What it costs

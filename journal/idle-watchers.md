@@ -20,7 +20,6 @@ Their word is only a reason to probe, so it needs no trust. The leader also has 
 ## What it gains
 
 An idle live query took 76 messages a minute, by arithmetic, and takes 8, of which 4 are shared by all the strand's watchers.
-DENSITY
 
 The source and the follower are now tasks of the node's loop, with no goroutine or runtime timer. That was not measured by itself.
 
