@@ -27,57 +27,79 @@ const AdminOverdraft = 1 << 20 / pages.Size
 // Either is 0 if the write adds nothing to it. Transient is the disk that it takes until it is saved, and is never granted.
 type Want struct{ Pages, Used, Transient uint32 }
 
-// Rooms holds the size, in pages, to which each voter has said that one strand may grow on it.
+// Kind is one of the limits that a voter sets for a strand.
+type Kind int
+
+// The kinds.
+const (
+	Size      Kind = iota // the strand's size
+	Used                  // the pages that it has in use
+	Transient             // those that one write may change
+	Memory                // those that the voter could hold for a write that it led
+	kinds
+)
+
+// Named is a voter's limit of each kind, in pages.
+type Named [kinds]uint32
+
+// Rooms holds how far each voter has said that one strand may grow on it.
 // The zero value is ready, and it is safe for concurrent use.
 type Rooms struct {
 	mu       sync.Mutex
-	reports  map[ids.Device]report
+	reports  []report // a strand has few voters, and every message of theirs comes here
 	reported task.Signal
 }
 
 type report struct {
-	pages uint32
+	voter ids.Device
+	pages Named
 	// at is when it last answered a question about that.
 	at time.Time
 	// silent says that the voter has since failed to answer in time.
-	silent bool
+	silent [kinds]bool
 }
 
 // Note records what a voter has just said. What is no answer may have left it before it heard the question.
-func (r *Rooms) Note(voter ids.Device, pages uint32, answers bool) {
+func (r *Rooms) Note(voter ids.Device, pages Named, answers bool) {
 	r.mu.Lock()
-	if r.reports == nil {
-		r.reports = map[ids.Device]report{}
-	}
-	said := report{pages: pages, at: r.reports[voter].at}
+	said := r.reportOf(voter)
+	said.pages, said.silent = pages, [kinds]bool{}
 	if answers {
 		said.at = time.Now()
 	}
-	r.reports[voter] = said
 	r.mu.Unlock()
 	r.reported.Broadcast()
 }
 
 // Of returns a voter's room.
-func (r *Rooms) Of(voter ids.Device) uint32 { return r.reportOf(voter).pages }
-
-func (r *Rooms) reportOf(voter ids.Device) report {
+func (r *Rooms) Of(kind Kind, voter ids.Device) uint32 {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if said, known := r.reports[voter]; known {
-		return said
+	return r.reportOf(voter).pages[kind]
+}
+
+// reportOf is good until its next call. The caller holds r.mu.
+func (r *Rooms) reportOf(voter ids.Device) *report {
+	for i := range r.reports {
+		if r.reports[i].voter == voter {
+			return &r.reports[i]
+		}
 	}
-	return report{pages: Unlimited}
+	r.reports = append(r.reports, report{voter: voter, pages: Named{Unlimited, Unlimited, Unlimited, Unlimited}})
+	return &r.reports[len(r.reports)-1]
 }
 
 // Limit returns the largest size for which a majority of the voters has room. One that is away or silent lends none,
 // or the strand would outgrow a voter that it needs. With no majority left, nothing commits anyway, and all count.
-func (r *Rooms) Limit(voters []ids.Device, away func(ids.Device) bool) uint32 {
+func (r *Rooms) Limit(kind Kind, voters []ids.Device, away func(ids.Device) bool) uint32 {
 	all, present := make([]uint32, 0, 8), make([]uint32, 0, 8)
 	for _, voter := range voters {
-		said := r.reportOf(voter)
-		if all = append(all, said.pages); !said.silent && !away(voter) {
-			present = append(present, said.pages)
+		r.mu.Lock()
+		said := *r.reportOf(voter)
+		r.mu.Unlock()
+		all = append(all, said.pages[kind])
+		if !said.silent[kind] && !away(voter) {
+			present = append(present, said.pages[kind])
 		}
 	}
 	majority := len(voters)/2 + 1
@@ -92,15 +114,15 @@ func (r *Rooms) Limit(voters []ids.Device, away func(ids.Device) bool) uint32 {
 }
 
 // Await waits for answers given since a time, until they settle whether a majority has room for a size or ctx ends.
-func (r *Rooms) Await(ctx context.Context, voters []ids.Device, since time.Time, pages uint32) {
+func (r *Rooms) Await(ctx context.Context, kind Kind, voters []ids.Device, since time.Time, pages uint32) {
 	unsettled := r.reported.Until(ctx, func() bool {
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		enough, short := 0, 0
 		for _, voter := range voters {
-			switch said := r.reports[voter]; {
+			switch said := r.reportOf(voter); {
 			case said.at.Before(since):
-			case said.pages >= pages:
+			case said.pages[kind] >= pages:
 				enough++
 			default:
 				short++
@@ -114,11 +136,8 @@ func (r *Rooms) Await(ctx context.Context, voters []ids.Device, since time.Time,
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, voter := range voters {
-		if said, known := r.reports[voter]; !known && r.reports != nil {
-			r.reports[voter] = report{pages: Unlimited, silent: true}
-		} else if known && said.at.Before(since) {
-			said.silent = true
-			r.reports[voter] = said
+		if said := r.reportOf(voter); said.at.Before(since) {
+			said.silent[kind] = true
 		}
 	}
 }

@@ -29,11 +29,11 @@ func (v *voter) tellRoom(to ids.Device, m *wire.Peer, isAppend bool) {
 	v.nameRoom(m)
 	v.noteRoom(v.Device.Self, m, true)
 	if isAppend || v.sequencer.Load() != nil {
-		limit := gauge{v, &v.rooms}.MaxPages()
+		limit := gauge{v, quota.Size}.MaxPages()
 		v.leaderless.Store(false)
 		stopped := v.Replica.Pages().Count() >= limit
-		m.Curbed = new(stopped || v.rooms.Of(to) >= limit)
-		v.Device.Quota.Curb(v.ID, stopped || v.rooms.Of(v.Device.Self) >= limit)
+		m.Curbed = new(stopped || v.rooms.Of(quota.Size, to) >= limit)
+		v.Device.Quota.Curb(v.ID, stopped || v.rooms.Of(quota.Size, v.Device.Self) >= limit)
 	}
 }
 
@@ -77,16 +77,16 @@ func (v *voter) sendWant(w quota.Want, ask bool) []ids.Device {
 }
 
 func (v *voter) noteRoom(of ids.Device, m *wire.Peer, answers bool) {
-	v.memories.Note(of, quota.OrUnlimited(m.GetMemoryPages()), answers)
-	v.transients.Note(of, quota.OrUnlimited(m.GetTransientPages()), answers)
-	v.disks.Note(of, quota.OrUnlimited(m.GetDiskPages()), answers) // first, so that whoever awaits the room has both
-	v.rooms.Note(of, quota.OrUnlimited(m.GetRoomPages()), answers)
+	v.rooms.Note(of, quota.Named{
+		quota.Size: quota.OrUnlimited(m.GetRoomPages()), quota.Used: quota.OrUnlimited(m.GetDiskPages()),
+		quota.Transient: quota.OrUnlimited(m.GetTransientPages()), quota.Memory: quota.OrUnlimited(m.GetMemoryPages()),
+	}, answers)
 }
 
 // gauge is a [sequencer.Room] for one of the limits that voters report.
 type gauge struct {
 	*voter
-	reports *quota.Rooms
+	kind quota.Kind
 }
 
 // MaxPages implements [sequencer.Room].
@@ -95,24 +95,25 @@ func (g gauge) MaxPages() uint32 {
 	if len(voters) == 1 { // an only voter sends no message that would note its room
 		g.noteRoom(g.Device.Self, g.nameRoom(new(wire.Peer)), true)
 	}
-	return g.reports.Limit(voters, g.shared.Liveness.Away)
+	return g.rooms.Limit(g.kind, voters, g.shared.Liveness.Away)
 }
 
 // OwnPages implements [sequencer.Room].
-func (g gauge) OwnPages() uint32 { return g.reports.Of(g.Device.Self) }
+func (g gauge) OwnPages() uint32 { return g.rooms.Of(g.kind, g.Device.Self) }
 
 // Refresh implements [sequencer.Room].
 func (g gauge) Refresh(ctx context.Context, w quota.Want) {
 	ctx, cancel := context.WithTimeout(ctx, roomPatience)
 	defer cancel()
 	asked, wanted := time.Now(), w.Pages
-	switch g.reports {
-	case &g.disks:
+	switch g.kind {
+	case quota.Used:
 		wanted = w.Used
-	case &g.transients:
+	case quota.Transient:
 		wanted = w.Transient
+	default:
 	}
-	g.reports.Await(ctx, g.sendWant(w, true), asked, wanted)
+	g.rooms.Await(ctx, g.kind, g.sendWant(w, true), asked, wanted)
 }
 
 // Withdraw implements [sequencer.Room].
@@ -125,7 +126,7 @@ func (v *voter) callOnCramped() {
 		return
 	}
 	v.Once(&v.calling, func(ctx context.Context) {
-		gauge{v, &v.rooms}.Refresh(ctx, quota.Want{Pages: v.Replica.Pages().Count()})
+		gauge{v, quota.Size}.Refresh(ctx, quota.Want{Pages: v.Replica.Pages().Count()})
 		for _, voter := range v.otherVoters() {
 			v.Send(voter, link.Urgent, new(wire.Peer))
 		}
@@ -138,7 +139,7 @@ func (g gauge) MakeWay(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, 2*roomPatience)
 	defer cancel()
 	limit := g.MaxPages()
-	for ctx.Err() == nil && !g.group.ResignTo(func(d ids.Device) bool { return g.reports.Of(d) >= limit }) {
+	for ctx.Err() == nil && !g.group.ResignTo(func(d ids.Device) bool { return g.rooms.Of(g.kind, d) >= limit }) {
 		task.Sleep(ctx, timing.FirstRetry)
 	}
 	<-ctx.Done()

@@ -36,9 +36,7 @@ type voter struct {
 	oversized sequencer.Oversized
 	lifetimes roster.Lifetimes
 	appends   appends
-	// rooms bound the strand's size, disks the pages that it has in use, and transients those that one write may change.
-	// memories say who could lead a larger write.
-	rooms, disks, transients, memories quota.Rooms
+	rooms     quota.Rooms
 	// counted is the second in which it last compared the voters' levels.
 	counted atomic.Int64
 	// confirmed is the period in which the voter last checked that it still is one.
@@ -153,9 +151,9 @@ func (v *voter) Lead(t consensus.Tenure) {
 		Short:       v.short,
 		CanGoOnWith: v.group.CanGoOnWith,
 		Countdown:   v.lifetimes.Countdown(),
-		Room:        gauge{v, &v.rooms},
-		Disks:       gauge{v, &v.disks},
-		Transients:  gauge{v, &v.transients},
+		Room:        gauge{v, quota.Size},
+		Disks:       gauge{v, quota.Used},
+		Transients:  gauge{v, quota.Transient},
 		Oversized:   &v.oversized, Seated: v.group.Seated, Now: v.votersTime, SoleClock: v.soleClock(v.beganAt, v.Replica.State().Position), Send: v.Strand.Send, Logger: v.Log,
 	})
 	v.sequencer.Store(q)
@@ -177,7 +175,7 @@ func (v *voter) short(cause error) {
 	named := cause == sequencer.ErrShortOfMemory //nolint:errorlint // any failure with its code would match
 	if named {
 		own := sequencer.MemoryPages(v.shared.Memory)
-		fit := func(d ids.Device) bool { return v.memories.Of(d) > own && !v.Cramped(d) }
+		fit := func(d ids.Device) bool { return v.rooms.Of(quota.Memory, d) > own && !v.Cramped(d) }
 		v.Go(func() { v.group.Offer(fit, timing.Complaint) })
 	}
 	v.shortages.Do(func() {
@@ -205,7 +203,9 @@ func (v *voter) Lonely() {
 func (v *voter) DiskFull() bool { return v.Replica.Full() }
 
 // Cramped implements [consensus.Host].
-func (v *voter) Cramped(d ids.Device) bool { return v.rooms.Of(d) <= v.Replica.Pages().Count() }
+func (v *voter) Cramped(d ids.Device) bool {
+	return v.rooms.Of(quota.Size, d) <= v.Replica.Pages().Count()
+}
 
 func (s *Seat) votersTime() (earliest, latest time.Time) {
 	return s.Device.Witness.Time(s.otherVoters())
