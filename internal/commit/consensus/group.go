@@ -141,7 +141,7 @@ type Options struct {
 type Group struct {
 	Options
 	// Each job has a task of its own, so that a replica which is stuck holds up no acknowledgement and no handover.
-	syncer, applier, looker *loop.Task
+	syncer, applier, looker, teller *loop.Task
 
 	mu       sync.Mutex
 	node     *raft.RawNode
@@ -174,6 +174,7 @@ type Group struct {
 	challenging
 	leadership
 	seating
+	news
 }
 
 // Position names an entry of the log.
@@ -188,6 +189,7 @@ func (p Position) Before(q Position) bool {
 func Open(o Options) (*Group, error) {
 	g := &Group{Options: o, devices: map[uint64]ids.Device{}, heard: map[uint64]time.Time{}}
 	g.syncer, g.applier, g.looker = o.NewTask(g.keepPromises), o.NewTask(g.applyQueued), o.NewTask(func() { g.do(g.look) })
+	g.teller = o.NewTask(func() { g.do(g.tell) })
 	g.emitted.L = &g.mu
 	g.noteSeats()
 	err := task.Guard(func() (err error) {
@@ -272,6 +274,7 @@ func (g *Group) endTenure() {
 	g.barrier, g.endorsing = g.last+uint64(len(g.held)), nil
 	if g.leading {
 		g.leading = false
+		g.tell()
 		g.later(g.Host.Yield)
 	}
 }
@@ -370,7 +373,12 @@ func (g *Group) Receive(from ids.Device, m *wire.Peer) {
 		switch {
 		case message != nil:
 			g.spareIfAsked(m, message)
+			if message.GetType() == raftpb.MsgAppResp && g.devices[message.GetFrom()] == from {
+				g.noteAwaited(message.GetFrom(), m.GetAwaited())
+			}
+			g.repairing = message.GetReject() || message.GetType() == raftpb.MsgHeartbeatResp
 			g.step(from, message)
+			g.repairing = false
 		case m.GetChallenge() != nil:
 			g.hearChallenge(from, m.GetChallenge())
 		case m.GetEndorse() != nil:
@@ -497,6 +505,12 @@ func (g *Group) route(m *raftpb.Message) {
 }
 
 func (g *Group) send(m *raftpb.Message) {
+	if m.GetType() != raftpb.MsgApp || !g.holdsBack(m) {
+		g.transmit(m)
+	}
+}
+
+func (g *Group) transmit(m *raftpb.Message) {
 	device, known := g.devices[m.GetTo()]
 	if !known || g.belowFloor(m) {
 		return

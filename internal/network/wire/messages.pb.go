@@ -133,6 +133,8 @@ type Envelope struct {
 	History uint64 `protobuf:"fixed64,30,opt,name=history,proto3" json:"history,omitempty"`
 	// The checksum of the sender's pages at the committed index that the body names, if it still knows that.
 	Checksum *uint64 `protobuf:"fixed64,31,opt,name=checksum,proto3,oneof" json:"checksum,omitempty"`
+	// Peer messages of many strands, as frame.go lays them out. Such an envelope has no other field.
+	Frame []byte `protobuf:"bytes,100,opt,name=frame,proto3" json:"frame,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Envelope_Probe
@@ -206,6 +208,13 @@ func (x *Envelope) GetChecksum() uint64 {
 		return *x.Checksum
 	}
 	return 0
+}
+
+func (x *Envelope) GetFrame() []byte {
+	if x != nil {
+		return x.Frame
+	}
+	return nil
 }
 
 func (x *Envelope) GetBody() isEnvelope_Body {
@@ -2450,6 +2459,8 @@ type Peer struct {
 	Stamp        *Stamp `protobuf:"bytes,1,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	// A raftpb.Message.
 	Raft []byte `protobuf:"bytes,2,opt,name=raft,proto3" json:"raft,omitempty"`
+	// With an acknowledgement: someone reads the sender's replica or is fed from it, so the news of a commit must not wait.
+	Awaited bool `protobuf:"varint,10,opt,name=awaited,proto3" json:"awaited,omitempty"`
 	// Asks a member to show that it lives. A leader answers with a heartbeat.
 	Ping bool `protobuf:"varint,4,opt,name=ping,proto3" json:"ping,omitempty"`
 	// The leader asks for a signature on the next council, and gets it back with one.
@@ -2535,6 +2546,13 @@ func (x *Peer) GetRaft() []byte {
 		return x.Raft
 	}
 	return nil
+}
+
+func (x *Peer) GetAwaited() bool {
+	if x != nil {
+		return x.Awaited
+	}
+	return false
 }
 
 func (x *Peer) GetPing() bool {
@@ -4033,11 +4051,12 @@ var File_messages_proto protoreflect.FileDescriptor
 
 const file_messages_proto_rawDesc = "" +
 	"\n" +
-	"\x0emessages.proto\x12\x0fstrandline.wire\"\xd6\a\n" +
+	"\x0emessages.proto\x12\x0fstrandline.wire\"\xec\a\n" +
 	"\bEnvelope\x12\x16\n" +
 	"\x06strand\x18\x01 \x01(\fR\x06strand\x12\x18\n" +
 	"\ahistory\x18\x1e \x01(\x06R\ahistory\x12\x1f\n" +
-	"\bchecksum\x18\x1f \x01(\x06H\x01R\bchecksum\x88\x01\x01\x12.\n" +
+	"\bchecksum\x18\x1f \x01(\x06H\x01R\bchecksum\x88\x01\x01\x12\x14\n" +
+	"\x05frame\x18d \x01(\fR\x05frame\x12.\n" +
 	"\x05probe\x18\x02 \x01(\v2\x16.strandline.wire.ProbeH\x00R\x05probe\x127\n" +
 	"\bstanding\x18\x03 \x01(\v2\x19.strandline.wire.StandingH\x00R\bstanding\x121\n" +
 	"\x06submit\x18\x04 \x01(\v2\x17.strandline.wire.SubmitH\x00R\x06submit\x127\n" +
@@ -4255,11 +4274,13 @@ const file_messages_proto_rawDesc = "" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04type\x18\x03 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04data\x18\x04 \x01(\fR\x04data\x12\x18\n" +
-	"\askipped\x18\x05 \x01(\x04R\askipped\"\xcb\x05\n" +
+	"\askipped\x18\x05 \x01(\x04R\askipped\"\xe5\x05\n" +
 	"\x04Peer\x12#\n" +
 	"\rclaims_digest\x18\x0e \x01(\x06R\fclaimsDigest\x12,\n" +
 	"\x05stamp\x18\x01 \x01(\v2\x16.strandline.wire.StampR\x05stamp\x12\x12\n" +
-	"\x04raft\x18\x02 \x01(\fR\x04raft\x12\x12\n" +
+	"\x04raft\x18\x02 \x01(\fR\x04raft\x12\x18\n" +
+	"\aawaited\x18\n" +
+	" \x01(\bR\aawaited\x12\x12\n" +
 	"\x04ping\x18\x04 \x01(\bR\x04ping\x122\n" +
 	"\aendorse\x18\x05 \x01(\v2\x18.strandline.wire.CouncilR\aendorse\x12\x1f\n" +
 	"\vnot_leading\x18\a \x01(\bR\n" +

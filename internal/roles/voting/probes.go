@@ -44,6 +44,9 @@ func (s *Seat) ReceiveProbe(from ids.Device, history uint64, p *wire.Probe) {
 		default:
 			v.group.Warm()
 		}
+		if p.GetReading() {
+			v.group.Announce() // the reader may be a follower, or fed by one
+		}
 		if q := s.sequencer.Load(); q == nil || !v.group.Status().Leading {
 			s.askers.note(from, a)
 		} else if p.GetWriting() {

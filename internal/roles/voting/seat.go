@@ -68,6 +68,8 @@ type Seat struct {
 	// leaderless says that the last search for a leader failed.
 	leaderless atomic.Bool
 	confirming atomic.Bool
+	// followed says that a device has subscribed to this one.
+	followed atomic.Bool
 	// waking says that the askers wait for the node to look for a clone.
 	waking atomic.Bool
 	askers askers
@@ -144,6 +146,9 @@ func (s *Seat) StopIfHalted() {
 		s.recoverFrom(v)
 	}
 }
+
+// Followed says that a device has subscribed to this one, which then wants the news of each commit at once.
+func (s *Seat) Followed() { s.followed.Store(true) }
 
 // Occupied reports whether this device runs Raft, as a learner or a voter.
 func (s *Seat) Occupied() bool { return s.voter.Load() != nil }

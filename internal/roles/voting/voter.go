@@ -100,6 +100,7 @@ func (v *voter) Post(out consensus.Message) {
 	}
 	m.LongWork = out.After.Term != 0 && v.amidLongWork()
 	m.Stamp = v.stamp()
+	m.Awaited = v.sequencer.Load() == nil && (v.Needed() || v.Replica.Watched() || v.followed.Load())
 	if m.GetStamp().GetDisk() == v.disk && out.To != v.Device.Self {
 		how := link.Message{Lane: out.Lane, Deadline: out.Deadline, Unhurried: out.Unhurried}
 		v.appends.unlessCrossing(v.Device.Network, out, func() { v.Transmit(out.To, &wire.Envelope{Body: &wire.Envelope_Peer{Peer: m}}, how) })
@@ -125,8 +126,12 @@ func (v *voter) receive(from ids.Device, m *wire.Peer) {
 
 // Apply implements [consensus.Host].
 func (v *voter) Apply(entries []*raftpb.Entry) (*wire.Config, error) {
+	members := v.Replica.State().Roster
 	if err := v.Replica.ApplyLazily(entries); err != nil {
 		return nil, err
+	}
+	if v.Replica.State().Roster != members {
+		v.group.Announce() // every voter admits and refuses devices by the roster
 	}
 	v.UseGrants()
 	if q := v.sequencer.Load(); q != nil {

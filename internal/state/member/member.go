@@ -7,6 +7,7 @@ import (
 	"context"
 	"log/slog"
 	"sync/atomic"
+	"time"
 
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/task"
@@ -35,6 +36,8 @@ type Strand struct {
 	// outline is the part of the roster that a device with no copy knows.
 	outline atomic.Pointer[roster.Roster]
 	probing atomic.Bool
+	// neededAt is the Unix second of the last call of NoteNeed.
+	neededAt atomic.Int64
 }
 
 // Hooks are how a [Strand] tells its owner of events. None may block.
@@ -121,6 +124,15 @@ func (s *Strand) SetOutline(r *roster.Roster) {
 
 // KnownRoster is the replica's roster, or the outline until the device has a copy. It may be nil.
 func (s *Strand) KnownRoster() *roster.Roster { return cmp.Or(s.Held().Roster, s.Outline()) }
+
+// NoteNeed says that the device reads or writes the strand, and so wants new commits without delay.
+func (s *Strand) NoteNeed() { s.neededAt.Store(time.Now().Unix()) }
+
+// Needed reports whether it has lately.
+func (s *Strand) Needed() bool {
+	at := s.neededAt.Load()
+	return at != 0 && time.Since(time.Unix(at, 0)) < timing.InUse
+}
 
 // Held describes the device's copy.
 func (s *Strand) Held() Held { return s.keeper.Held() }

@@ -51,6 +51,7 @@ func (s *Strand) Transmit(to ids.Device, e *wire.Envelope, m link.Message) {
 	}
 	s.stamp(e)
 	if submit := cmp.Or(e.GetSubmit(), e.GetUpload().GetSubmit()); submit != nil {
+		s.NoteNeed()
 		submit.Form = uint32(s.Device.Level.Requests())
 	}
 	if to == s.Device.Self {

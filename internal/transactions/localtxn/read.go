@@ -130,6 +130,7 @@ func (r *Reader) Stale(ctx context.Context, wait time.Duration) (*Reading, error
 	}
 	r.feed.Need(0)
 	if !r.Removed() {
+		r.NoteNeed()
 		r.readStale()
 		r.recallOwnCommits()
 		r.askForCheck()
