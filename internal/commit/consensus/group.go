@@ -17,7 +17,6 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/loop"
@@ -365,7 +364,7 @@ func (g *Group) Abandon(t Tenure) {
 func (g *Group) Receive(from ids.Device, m *wire.Peer) {
 	var message *raftpb.Message
 	if len(m.GetRaft()) > 0 {
-		if message = new(raftpb.Message); proto.Unmarshal(m.GetRaft(), message) != nil || !acceptable(message) {
+		if message = Decode(m); !acceptable(message) {
 			return
 		}
 	}

@@ -422,11 +422,12 @@ type panicky struct {
 	armed *atomic.Bool
 }
 
-func (n panicky) Send(to ids.Device, m link.Message) {
-	if _, isPeer := wire.Skim(m.Data); isPeer && n.armed.CompareAndSwap(true, false) {
+// Unsent is what a voter asks as it posts its first message of a turn.
+func (n panicky) Unsent(to ids.Device, lane link.Lane) int {
+	if n.armed.CompareAndSwap(true, false) {
 		panic("a bug")
 	}
-	n.Network.Send(to, m)
+	return n.Network.Unsent(to, lane)
 }
 
 func TestAPanicCostsNoSeat(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/loop"
 	"github.com/strandline/strandline/internal/network/link"
+	"github.com/strandline/strandline/internal/network/wire"
 )
 
 // The network has one reader, which must never wait. So each strand has an inbox, which a task of the loop empties,
@@ -24,10 +25,21 @@ const (
 type arrival struct {
 	from ids.Device
 	lane link.Lane
-	data []byte
+	// Either data is an envelope, or envelope has come in a frame. size is the bytes that it took.
+	data     []byte
+	envelope *wire.Envelope
+	size     int
 }
 
-func (a arrival) weight() int64 { return int64(len(a.data)) + messageOverhead }
+func (a arrival) decode() (*wire.Envelope, error) {
+	if a.envelope != nil {
+		return a.envelope, nil
+	}
+	e := new(wire.Envelope)
+	return e, wire.Unmarshal(a.data, e)
+}
+
+func (a arrival) weight() int64 { return int64(a.size) + messageOverhead }
 
 // inbox is the messages that wait for one strand, in order.
 type inbox struct {
@@ -40,8 +52,12 @@ type inbox struct {
 	drainer *loop.Task
 }
 
-// enqueue has a message handled in its turn, and reports false if there is no room for it.
-func (n *Node) enqueue(strand ids.Strand, box *inbox, a arrival, fromStorage bool) bool {
+// enqueue has a message handled in its turn, if there is room for it. The slot is nil for an unknown strand.
+func (n *Node) enqueue(s *slot, a arrival, fromStorage bool) {
+	strand, box := ids.Strand{}, &n.inbox
+	if s != nil {
+		strand, box = s.id, &s.inbox
+	}
 	share := int64(1)
 	if fromStorage {
 		share = 2
@@ -50,7 +66,8 @@ func (n *Node) enqueue(strand ids.Strand, box *inbox, a arrival, fromStorage boo
 	defer box.mu.Unlock()
 	// A strand that keeps up is served even while stuck ones have filled the node's room.
 	if box.weight >= share*inboxRoom || n.backlog.Load() >= share*nodeRoom && box.weight+a.weight() > heaviestMessage/16 {
-		return false
+		n.device.Metrics.Dropped()
+		return
 	}
 	box.arrivals = append(box.arrivals, a)
 	box.weight += min(a.weight(), heaviestMessage)
@@ -59,7 +76,6 @@ func (n *Node) enqueue(strand ids.Strand, box *inbox, a arrival, fromStorage boo
 		box.drainer = n.device.NewTask(strand, func() { n.drain(box) })
 	}
 	box.drainer.Kick()
-	return true
 }
 
 func (n *Node) drain(box *inbox) {

@@ -206,6 +206,7 @@ func (n *Node) start() (err error) {
 	d.Liveness = consensus.NewLiveness(d.Network)
 	context.AfterFunc(n.ctx, d.MonitorVitals(&d.Device, func(work func()) { n.spawn(work) }))
 	d.Syncs = voting.NewSyncs(d.Network.Loop(), d.Disk)
+	d.Frames = voting.NewFrames(d.Network, d.Witness)
 	d.OldSeats = map[uint64]bool{}
 	for id, s := range n.slots {
 		d.OldSeats[s.membership.GetSeat()] = true

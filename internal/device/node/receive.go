@@ -22,13 +22,21 @@ func (n *Node) Receive(from ids.Device, lane link.Lane, message []byte) {
 	default:
 		return
 	}
-	id, isPeer := wire.Skim(message)
-	owner, box := ids.Strand{}, &n.inbox
-	if slot := n.slotOf(id); slot != nil {
-		owner, box = id, &slot.inbox
+	if !wire.IsFrame(message) {
+		id, isPeer := wire.Skim(message)
+		n.enqueue(n.slotOf(id), arrival{from: from, lane: lane, data: message, size: len(message)}, isPeer)
+		return
 	}
-	if !n.enqueue(owner, box, arrival{from, lane, message}, isPeer) {
-		n.device.Metrics.Dropped()
+	missed := false
+	err := wire.UnmarshalFrame(message, func(e *wire.Envelope, size int) {
+		// One answer that a strand is unknown brings tickets for all, and a stranger's frame earns no more.
+		if slot := n.slotOf(ids.Strand(e.GetStrand())); slot != nil || !missed {
+			n.enqueue(slot, arrival{from: from, lane: lane, envelope: e, size: size}, true)
+			missed = missed || slot == nil
+		}
+	})
+	if err != nil {
+		n.device.Logger.Debug("a malformed frame was cut short", "from", from.Short())
 	}
 }
 
@@ -56,8 +64,9 @@ func (n *Node) checkSeats() {
 
 // handle acts on a message. It may wait for the disk.
 func (n *Node) handle(a arrival) {
-	from, lane, e := a.from, a.lane, new(wire.Envelope)
-	if err := wire.Unmarshal(a.data, e); err != nil {
+	from, lane := a.from, a.lane
+	e, err := a.decode()
+	if err != nil {
 		n.device.Logger.Debug("a malformed message was dropped", "from", from.Short(), "error", err)
 		return
 	}

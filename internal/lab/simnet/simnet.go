@@ -13,6 +13,7 @@ import (
 	"github.com/strandline/strandline/internal/basics/level"
 	"github.com/strandline/strandline/internal/basics/loop"
 	"github.com/strandline/strandline/internal/network/link"
+	"github.com/strandline/strandline/internal/network/wire"
 )
 
 // Fate decides what happens to one message.
@@ -128,8 +129,25 @@ type pipe struct {
 
 func (p *port) up() bool { return p != nil && !p.suspended && p.net.ports[p.self] == p }
 
+// Send takes a frame apart, so that each strand's message can meet a fate of its own, and be seen as an envelope there.
 func (p *port) Send(to ids.Device, m link.Message) {
-	lane, message := m.Lane, m.Data
+	if !wire.IsFrame(m.Data) {
+		p.send(to, m.Lane, m.Data, m.Data)
+		return
+	}
+	err := wire.UnmarshalFrame(m.Data, func(e *wire.Envelope, _ int) {
+		shown, peer := wire.Marshal(e), e.GetPeer()
+		stamp := peer.GetStamp()
+		peer.Stamp = nil
+		part := wire.AppendPart(nil, ids.Strand(e.GetStrand()), e.GetHistory(), stamp.GetIncarnation(), peer)
+		p.send(to, m.Lane, wire.MarshalFrame(stamp, part), shown)
+	})
+	if err != nil {
+		panic(err) // a node made it
+	}
+}
+
+func (p *port) send(to ids.Device, lane link.Lane, message, shown []byte) {
 	p.net.mu.Lock()
 	defer p.net.mu.Unlock()
 	p.tried++
@@ -137,7 +155,7 @@ func (p *port) Send(to ids.Device, m link.Message) {
 		return
 	}
 	p.net.sent++
-	delay, lost := p.net.fate(p.self, to, lane, message)
+	delay, lost := p.net.fate(p.self, to, lane, shown)
 	if lost {
 		return
 	}

@@ -40,7 +40,7 @@ func (m *Mesh) wake(listen string) error {
 		return err
 	}
 	a := &awake{socket: socket}
-	a.writer = m.loop.NewFlush(func() { m.flush(a) })
+	a.writer = m.loop.NewLastFlush(func() { m.flush(a) })
 	a.ctx, a.stop = context.WithCancel(context.Background())
 	m.mu.Lock()
 	defer m.mu.Unlock()

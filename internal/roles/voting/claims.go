@@ -5,11 +5,9 @@ import (
 	"errors"
 	"slices"
 
-	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
-
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/timing"
+	"github.com/strandline/strandline/internal/commit/consensus"
 	"github.com/strandline/strandline/internal/disk/store"
 	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/network/wire"
@@ -92,8 +90,7 @@ func (s *Seat) stake(ctx context.Context, seat, disk uint64) (*wire.Claim, error
 
 // usurps reports whether a message speaks for a seat that another holder has claimed.
 func usurps(m *wire.Peer, claims wire.Claims) bool {
-	message := new(raftpb.Message)
-	return len(claims) > 0 && proto.Unmarshal(m.GetRaft(), message) == nil && claims.Oust(message.GetFrom(), m.GetStamp())
+	return len(claims) > 0 && claims.Oust(consensus.Decode(m).GetFrom(), m.GetStamp())
 }
 
 var errClaimed = errors.New("a copy of this device's disk has taken its seat")

@@ -22,8 +22,9 @@ import (
 
 // Shared is what all the seats of one node share.
 type Shared struct {
-	Cores *sequencer.Cores
-	Syncs *Syncs
+	Cores  *sequencer.Cores
+	Frames *Frames
+	Syncs  *Syncs
 	// Memory is as in [sequencer.Options].
 	Memory int64
 	// Uptime is nil in a simulation, whose clock the machine's doesn't follow.

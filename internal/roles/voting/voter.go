@@ -99,9 +99,16 @@ func (v *voter) Post(out consensus.Message) {
 		m.Applied, m.Checksum = state.Index, uint64(state.Checksum)
 	}
 	m.LongWork = out.After.Term != 0 && v.amidLongWork()
-	m.Stamp = v.stamp()
 	m.Awaited = v.sequencer.Load() == nil && (v.Needed() || v.Replica.Watched() || v.followed.Load())
-	if m.GetStamp().GetDisk() == v.disk && out.To != v.Device.Self {
+	if out.To == v.Device.Self {
+		return
+	}
+	if v.shared.Frames.add(v, v.History(), out) {
+		v.Device.Metrics.SentInFrame(m)
+		return
+	}
+	m.Stamp = v.stamp()
+	if m.GetStamp().GetDisk() == v.disk {
 		how := link.Message{Lane: out.Lane, Deadline: out.Deadline, Unhurried: out.Unhurried}
 		v.appends.unlessCrossing(v.Device.Network, out, func() { v.Transmit(out.To, &wire.Envelope{Body: &wire.Envelope_Peer{Peer: m}}, how) })
 	}

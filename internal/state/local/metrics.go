@@ -1,6 +1,7 @@
 package local
 
 import (
+	"cmp"
 	"reflect"
 	"sync"
 	"time"
@@ -96,6 +97,13 @@ func (m *Metrics) Dropped() { m.count("dropped", new(wire.Envelope)) }
 // Sent counts a message to another node.
 func (m *Metrics) Sent(e *wire.Envelope) { m.count("sent", e) }
 
+// SentInFrame counts a message to another storage member that has no envelope.
+func (m *Metrics) SentInFrame(p *wire.Peer) {
+	if m.messages != nil {
+		m.counterOf(messageClass{direction: "sent", peerKind: consensus.Kind(p)}, nil).Inc()
+	}
+}
+
 func (m *Metrics) count(direction string, e *wire.Envelope) {
 	if m.messages != nil {
 		m.counterFor(direction, e).Inc()
@@ -115,11 +123,15 @@ func (m *Metrics) counterFor(direction string, e *wire.Envelope) prometheus.Coun
 	if peer := e.GetPeer(); peer != nil {
 		class.peerKind = consensus.Kind(peer)
 	}
+	return m.counterOf(class, e)
+}
+
+func (m *Metrics) counterOf(class messageClass, e *wire.Envelope) prometheus.Counter {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	counter := m.counters[class]
 	if counter == nil {
-		counter = m.messages.WithLabelValues(direction, kindOf(e))
+		counter = m.messages.WithLabelValues(class.direction, cmp.Or(class.peerKind, kindOf(e)))
 		m.counters[class] = counter
 	}
 	return counter
@@ -128,12 +140,8 @@ func (m *Metrics) counterFor(direction string, e *wire.Envelope) prometheus.Coun
 var envelopeBody = new(wire.Envelope).ProtoReflect().Descriptor().Oneofs().ByName("body")
 
 func kindOf(e *wire.Envelope) string {
-	switch body := e.ProtoReflect().WhichOneof(envelopeBody); {
-	case body == nil:
-		return otherKind
-	case e.GetPeer() != nil:
-		return consensus.Kind(e.GetPeer())
-	default:
+	if body := e.ProtoReflect().WhichOneof(envelopeBody); body != nil {
 		return string(body.Name())
 	}
+	return otherKind
 }

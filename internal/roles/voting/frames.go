@@ -1,0 +1,103 @@
+package voting
+
+import (
+	"sync"
+
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/loop"
+	"github.com/strandline/strandline/internal/commit/consensus"
+	"github.com/strandline/strandline/internal/network/link"
+	"github.com/strandline/strandline/internal/network/wire"
+	"github.com/strandline/strandline/internal/trust/witness"
+)
+
+// A frame leaves once it has frameBytes, so that one lost packet holds up few strands. A larger message goes by itself.
+const frameBytes = 4 << 10
+
+// Frames gathers what a node's voters send to each peer during a turn, and sends it as one frame in each lane.
+//
+// The restart rule sees no difference. The receiver checks each part against the frame's stamp, which is of the disk
+// under which the part was posted, and is taken later, so that its count is no lower.
+type Frames struct {
+	network link.Network
+	witness *witness.Witness
+	flusher *loop.Task
+
+	// mu is held while a frame is given to the network, which keeps them in order.
+	mu sync.Mutex
+	// open has a frame for each peer and lane that this turn has used. Those beyond its length keep their buffers.
+	open []frame
+}
+
+type frame struct {
+	to   ids.Device
+	lane link.Lane
+	// backlogged says that messages of an earlier turn, or a large one, wait in the lane. The frame then stays empty.
+	backlogged bool
+	// disk is the one under which all the parts were posted.
+	disk uint64
+	// hurried says that somebody waits for one of the parts.
+	hurried bool
+	count   int
+	parts   []byte
+}
+
+// NewFrames returns a node's Frames.
+func NewFrames(network link.Network, w *witness.Witness) *Frames {
+	f := &Frames{network: network, witness: w}
+	f.flusher = network.Loop().NewFlush(f.flush)
+	return f
+}
+
+// add reports whether a frame has taken a message. If not, the caller may send it at once without overtaking any.
+func (f *Frames) add(v *voter, history uint64, out consensus.Message) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	open := f.frameFor(out.To, out.Lane)
+	fits := out.Deadline.IsZero() && len(out.Peer.GetRaft()) < frameBytes && out.Peer.FitsFrame()
+	if !fits || open.disk != v.disk || len(open.parts) >= frameBytes || open.count == wire.MaxFrameParts {
+		f.send(open)
+	}
+	// Where a queue has built up, the network shares the lane among the strands, for which it needs their messages apart.
+	open.backlogged = open.backlogged || (!fits && out.Lane == link.Steady)
+	if !fits || open.backlogged {
+		return false
+	}
+	open.parts = wire.AppendPart(open.parts, v.ID, history, v.claimedAs, out.Peer)
+	open.disk, open.count, open.hurried = v.disk, open.count+1, open.hurried || !out.Unhurried
+	return true
+}
+
+func (f *Frames) frameFor(to ids.Device, lane link.Lane) *frame {
+	for i := range f.open {
+		if f.open[i].lane == lane && f.open[i].to == to {
+			return &f.open[i]
+		}
+	}
+	next := frame{to: to, lane: lane, backlogged: f.network.Unsent(to, lane) > 0}
+	if n := len(f.open); n < cap(f.open) {
+		next.parts = f.open[:n+1][n].parts
+	}
+	f.open = append(f.open, next)
+	f.flusher.Kick()
+	return &f.open[len(f.open)-1]
+}
+
+func (f *Frames) flush() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for i := range f.open {
+		f.send(&f.open[i])
+	}
+	f.open = f.open[:0]
+}
+
+func (f *Frames) send(open *frame) {
+	if open.count == 0 {
+		return
+	}
+	if stamp := f.witness.Stamp(); stamp.GetDisk() == open.disk {
+		f.network.Send(open.to, link.Message{Lane: open.lane, Data: wire.MarshalFrame(stamp, open.parts), Flow: link.AheadFlow, Unhurried: !open.hurried})
+	}
+	open.parts, open.count, open.hurried = open.parts[:0], 0, false
+}
