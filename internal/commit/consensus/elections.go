@@ -27,7 +27,8 @@ type candidate struct {
 func (e *Elections) enter(heat float64, start func()) bool {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	if e.running < maxElections {
+	// A busy strand has places of its own. Quiet ones that have noticed a death a moment sooner may hold all the others.
+	if e.running < maxElections || (heat >= busyHeat && e.running < 2*maxElections) {
 		e.running++
 		return true
 	}
@@ -40,7 +41,7 @@ func (e *Elections) leave() {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	last := len(e.waiting) - 1
-	if last < 0 {
+	if last < 0 || e.running > maxElections {
 		e.running--
 		return
 	}

@@ -90,7 +90,10 @@ func (q *Queue) Push(now time.Time, m link.Message, limit int) bool {
 
 func (f *fifo) insert(m *outgoing) {
 	own := f.flow(m.Flow).with(&m.Message, 1)
-	own.lastDue = max(f.clock, own.lastDue) + uint64(len(m.Data)) + messageOverhead
+	own.lastDue = max(f.clock, own.lastDue)
+	if m.Flow != link.AheadFlow {
+		own.lastDue += uint64(len(m.Data)) + messageOverhead
+	}
 	f.setFlow(m.Flow, own)
 	at := sort.Search(len(f.messages), func(i int) bool { return f.messages[i].due > own.lastDue })
 	f.messages = slices.Insert(f.messages, at, queued{m, own.lastDue})

@@ -145,6 +145,13 @@ func (s *Source) Follow(from ids.Device, m *wire.Follow) {
 // Unsubscribe stops feeding a device.
 func (s *Source) Unsubscribe(d ids.Device) { s.Follow(d, &wire.Follow{Stop: true}) }
 
+// Subscribed reports whether the source feeds any device.
+func (s *Source) Subscribed() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.subscribed
+}
+
 // Applied says that the replica has advanced, or is no longer kept current. It wakes the pump only for a subscriber that is due.
 func (s *Source) Applied() {
 	now, current := time.Now(), s.Current()

@@ -51,6 +51,8 @@ type Options struct {
 	Applied func()
 	// Expected is called when the group sends to this device, which doesn't vote.
 	Expected func()
+	// Feeds reports whether any device subscribes to this one.
+	Feeds func() bool
 }
 
 // Seat is a device's place among the voters, which may be empty. It is safe for concurrent use.
@@ -59,6 +61,7 @@ type Seat struct {
 	shared            *Shared
 	roleLock          task.LongLock
 	applied, expected func()
+	feeds             func() bool
 
 	// voter is nil unless the Raft group runs, and sequencer unless that leads.
 	voter     atomic.Pointer[voter]
@@ -69,8 +72,6 @@ type Seat struct {
 	// leaderless says that the last search for a leader failed.
 	leaderless atomic.Bool
 	confirming atomic.Bool
-	// followed says that a device has subscribed to this one.
-	followed atomic.Bool
 	// waking says that the askers wait for the node to look for a clone.
 	waking atomic.Bool
 	askers askers
@@ -86,7 +87,7 @@ type Seat struct {
 // NewSeat returns an empty Seat.
 func NewSeat(strand *local.Strand, o Options) *Seat {
 	return &Seat{
-		Strand: strand, shared: o.Shared, roleLock: o.RoleLock, applied: o.Applied, expected: o.Expected,
+		Strand: strand, shared: o.Shared, roleLock: o.RoleLock, applied: o.Applied, expected: o.Expected, feeds: o.Feeds,
 		doubt: doubt{proving: task.NewLongLock()},
 	}
 }
@@ -147,9 +148,6 @@ func (s *Seat) StopIfHalted() {
 		s.recoverFrom(v)
 	}
 }
-
-// Followed says that a device has subscribed to this one, which then wants the news of each commit at once.
-func (s *Seat) Followed() { s.followed.Store(true) }
 
 // Occupied reports whether this device runs Raft, as a learner or a voter.
 func (s *Seat) Occupied() bool { return s.voter.Load() != nil }

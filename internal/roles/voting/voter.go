@@ -99,7 +99,7 @@ func (v *voter) Post(out consensus.Message) {
 		m.Applied, m.Checksum = state.Index, uint64(state.Checksum)
 	}
 	m.LongWork = out.After.Term != 0 && v.amidLongWork()
-	m.Awaited = v.sequencer.Load() == nil && (v.Needed() || v.Replica.Watched() || v.followed.Load())
+	m.Awaited = v.sequencer.Load() == nil && (v.Needed() || v.Replica.Watched() || v.feeds())
 	if out.To == v.Device.Self {
 		return
 	}

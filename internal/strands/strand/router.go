@@ -61,7 +61,6 @@ func (r *Router) Receive(from ids.Device, e *wire.Envelope) {
 		r.feed.Receive(from, body.Feed)
 	case *wire.Envelope_Follow:
 		r.source.Follow(from, body.Follow)
-		r.seat.Followed()
 		r.seat.Confirm(from, body.Follow)
 	case *wire.Envelope_Probe:
 		r.seat.ReceiveProbe(from, e.GetHistory(), body.Probe)

@@ -117,7 +117,9 @@ func (s *Strand) assemble(l *local.Strand, d *Device) (_ *steward, err error) {
 	})
 	s.feed = follow.NewFeed(l, s.source.Applied)
 	s.copier = follow.NewCopier(s.feed)
-	s.seat = voting.NewSeat(l, voting.Options{Shared: &d.Shared, RoleLock: roleLock, Applied: s.source.Applied, Expected: func() { s.feed.Need(0) }})
+	s.seat = voting.NewSeat(l, voting.Options{
+		Shared: &d.Shared, RoleLock: roleLock, Applied: s.source.Applied, Expected: func() { s.feed.Need(0) }, Feeds: s.source.Subscribed,
+	})
 	s.roles = &roles{Strand: l, feed: s.feed, seat: s.seat, lock: roleLock}
 
 	own := localtxn.NewOwnWrites(l, s.feed)
