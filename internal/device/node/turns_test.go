@@ -147,3 +147,31 @@ func TestAVerdictNeedsAnyMajorityAndOutlivesItsLeader(t *testing.T) {
 		leader.awaitFresh(3)
 	})
 }
+
+func TestTheNewsOfACommitWaitsOnlyWhereNobodyReads(t *testing.T) {
+	run(t, 3, 0, func(c *cluster) {
+		const commits = 20
+		leader := c.leader()
+		follower := c.followers(leader)[0]
+		time.Sleep(time.Minute)
+		sent := c.overhear(nil, func() {
+			for range commits {
+				leader.mustExec(increment)
+				time.Sleep(2 * oneWay)
+			}
+			time.Sleep(400 * time.Millisecond)
+		})
+		if n := amongVoters(sent); n >= 5*commits {
+			c.Errorf("the voters exchanged %d messages for %d commits", n, commits)
+		}
+		follower.wantCount(strand.Stale, commits)
+		leader.mustExec(increment)
+		time.Sleep(oneWay + time.Millisecond)
+		follower.wantCount(strand.Stale, commits+1)
+
+		began := time.Now()
+		if c.followers(leader)[1].wantCount(strand.Fresh, commits+1); time.Since(began) > 2*oneWay {
+			c.Error("a fresh read on the other follower took", time.Since(began))
+		}
+	})
+}

@@ -7,7 +7,7 @@ import (
 
 // plants are bugs that the simulation must catch, as edits relative to the repository.
 var plants = map[string][]edit{
-	"unsynced-log":             {{"internal/commit/consensus/storage.go", "return g.Log.SyncWithin(slack)", "return nil"}},
+	"unsynced-log":             {{"internal/commit/consensus/writes.go", "g.await(w)", "g.routeAll(w.promises)"}},
 	"read-without-quorum":      {{"internal/commit/courier/quorum.go", "m.answerQueries(confirmed, claim)", "m.answerQueries(claim.round, claim)"}},
 	"read-of-an-earlier-round": {{"internal/commit/courier/query.go", "q.needs = m.issued + 1\n\tcase forLeader", "if q.needs = m.issued + 1; m.asked > m.confirmed { q.needs = m.asked }\n\tcase forLeader"}},
 	"read-past-a-later-term":   {{"internal/commit/courier/quorum.go", "a.GetVoting() && a.GetTerm() <= term", "a.GetVoting() && term > 0"}},
