@@ -1,4 +1,4 @@
 package link
 
 // AheadFlow is no strand's. No later message overtakes one of it, so it is only for a sender that has found the lane empty.
-const AheadFlow = 2
+const AheadFlow = 1 << 63

@@ -1,6 +1,7 @@
 package voting
 
 import (
+	"errors"
 	"math"
 	"slices"
 	"sync"
@@ -19,6 +20,8 @@ type groupLog struct {
 	*replica.Log
 	voter *voter
 }
+
+var errDisowned = errors.New("this device's disk no longer answers for its seat")
 
 func (l groupLog) Add(entries []*raftpb.Entry, hard *raftpb.HardState) uint64 {
 	mark := uint64(l.Log.Add(entries, hard))

@@ -1,7 +1,6 @@
 package voting
 
 import (
-	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -17,7 +16,6 @@ import (
 	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/replication/quota"
-	"github.com/strandline/strandline/internal/replication/replica"
 	"github.com/strandline/strandline/internal/trust/council"
 	"github.com/strandline/strandline/internal/trust/roster"
 	"github.com/strandline/strandline/internal/trust/witness"
@@ -49,25 +47,6 @@ type voter struct {
 	searches atomic.Int32
 	// shortages paces the handovers that a lack of room or memory causes, since every voter may lack the same.
 	shortages rate.Sometimes
-}
-
-// witnessedLog raises the node's counter whenever a vote or an entry has become durable. It lets none be acknowledged
-// under a disk id that has ended.
-type witnessedLog struct {
-	*replica.Log
-	witness *witness.Witness
-	disk    uint64
-}
-
-var errDisowned = errors.New("this device's disk no longer answers for its seat")
-
-func (l witnessedLog) SyncWithin(d time.Duration) error {
-	err := l.Log.SyncWithin(d)
-	if l.witness.AwaitAlert(); l.witness.Disk() != l.disk {
-		return errDisowned
-	}
-	l.witness.Worked()
-	return err
 }
 
 func (v *voter) stop(h halt) {
