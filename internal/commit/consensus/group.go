@@ -474,9 +474,6 @@ func (g *Group) step(from ids.Device, m *raftpb.Message) {
 		}
 		if m.GetType() == raftpb.MsgAppResp && m.GetIndex() == g.last {
 			g.Liveness.answered(from, g.proposed)
-			if g.commit == g.last && time.Since(g.proposed) < overdue/2 {
-				g.promptAt = time.Now()
-			}
 			g.restIfDone()
 		}
 	case m.GetFrom() == g.role.Lead && m.GetTerm() == g.term:

@@ -24,7 +24,6 @@ type leadership struct {
 	// committing and applying tell how long the commit index and the replica have stood still with work to do.
 	committing, applying stall
 	proposed             time.Time // when the last entry was
-	promptAt             time.Time // when one last committed promptly
 	// doubted is when a follower asked whether this member leads, until most voters' nodes have been heard.
 	doubted time.Time
 	// abandoned counts the tenures in a row that ended with nothing proposed. The next begins no sooner than resumeAt.

@@ -18,7 +18,6 @@ import (
 	"github.com/strandline/strandline/internal/replication/quota"
 	"github.com/strandline/strandline/internal/trust/council"
 	"github.com/strandline/strandline/internal/trust/roster"
-	"github.com/strandline/strandline/internal/trust/witness"
 )
 
 // voter is one spell of voting. It is the host of the Raft group.
