@@ -10,8 +10,10 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/commit/consensus"
 	"github.com/strandline/strandline/internal/device/node"
 	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/network/wire"
@@ -161,8 +163,12 @@ func TestTheNewsOfACommitWaitsOnlyWhereNobodyReads(t *testing.T) {
 			}
 			time.Sleep(400 * time.Millisecond)
 		})
-		if n := amongVoters(sent); n >= 5*commits {
-			c.Errorf("the voters exchanged %d messages for %d commits", n, commits)
+		news := slices.DeleteFunc(sent, func(e *wire.Envelope) bool {
+			m := consensus.Decode(e.GetPeer())
+			return m.GetType() != raftpb.MsgApp || len(m.GetEntries()) > 0
+		})
+		if len(news) > commits/4 {
+			c.Errorf("%d commits took %d messages of news", commits, len(news))
 		}
 		follower.wantCount(strand.Stale, commits)
 		leader.mustExec(increment)
