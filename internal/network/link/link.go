@@ -15,6 +15,10 @@ import (
 // MaxMessage is the size of the largest message in bytes.
 const MaxMessage = 72 << 20
 
+// DirectAfter is how many messages two devices exchange through a relay before they try for a direct path.
+// It spares a phone that wakes for one payment that work.
+const DirectAfter = 12
+
 // Lane says how a message travels. Steady and Bulk each keep the order of each flow. A small Early or Urgent message doesn't wait
 // for one that was lost.
 type Lane uint8

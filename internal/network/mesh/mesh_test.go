@@ -120,7 +120,7 @@ func TestRelayedOnlyOnEitherSideKeepsThePathRelayed(t *testing.T) {
 		_, addresses := startRelays(t, 1)
 		a := startDevice(t, "a", Options{}).join(addresses, false, "b")
 		b := startDevice(t, "b", relayedOnly).join(addresses, false, "a").awaitHomes(t, 1)
-		for range 10 * punchAfterMessages {
+		for range 10 * link.DirectAfter {
 			a.reach(t, b.id, time.Second)
 			time.Sleep(150 * time.Millisecond)
 		}

@@ -186,7 +186,7 @@ func TestTransfersFillWanderingPathsAndSparePayments(t *testing.T) {
 		name   string
 		used   float64
 		median time.Duration
-	}{{"lte", 0.75, 40 * ms}, {"3g", 0.6, 250 * ms}, {"3g feed", 0.6, 250 * ms}, {"full donor lte", 0.7, 10 * ms}} {
+	}{{"lte", 0.75, 40 * ms}, {"3g", 0.6, 250 * ms}, {"3g feed", 0.6, 250 * ms}, {"full donor", 0.7, 10 * ms}} {
 		t.Run(c.name, func(t *testing.T) {
 			simulate(t, func(t *testing.T) {
 				tr := knownPaths[slices.IndexFunc(knownPaths, func(tr trial) bool { return tr.name == c.name })]

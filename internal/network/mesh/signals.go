@@ -13,6 +13,7 @@ import (
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/network/datagram"
 	"github.com/strandline/strandline/internal/network/hop"
+	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/network/session"
 )
 
@@ -31,9 +32,7 @@ const (
 	// untimed is the tag of a probe that is no part of a [choice].
 	untimed      = 0
 	maxAddresses = 8
-	// punchAfterMessages spares a phone that wakes for one payment the work of a punch.
-	punchAfterMessages = 12
-	punchTries         = 4
+	punchTries   = 4
 )
 
 // punch is an attempt at a direct path. Both sides probe each other's addresses at once, so that each NAT takes the
@@ -128,7 +127,7 @@ func (c *circuit) echoed(now time.Time, from route) {
 // tryPunch starts a punch or goes on with one, and returns when to come back.
 func (c *circuit) tryPunch(now time.Time) time.Time {
 	p, state := c.peer, &c.punch
-	worthIt := state.messages >= punchAfterMessages && c.route.isProven() && !c.route.isDirect() && c.Silence(now) < timing.TryElsewhere
+	worthIt := state.messages >= link.DirectAfter && c.route.isProven() && !c.route.isDirect() && c.Silence(now) < timing.TryElsewhere
 	if state.tries == 0 && worthIt && now.After(p.punchAfter) && c == p.current && c.mayPunch(now) {
 		p.punches++
 		p.punchAfter = now.Add(task.Backoff(p.punches, timing.MinRelayRest, timing.MaxPunchGap))

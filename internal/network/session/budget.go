@@ -135,7 +135,7 @@ func (b *Budget) measured(now, sentAt time.Time, queue time.Duration, from *witn
 		s.since, s.witnesses = time.Time{}, 0
 		return
 	}
-	isWitness := from.counts && queue > 2*from.wander
+	isWitness := from.counts && queue > 2*from.wander-timing.OwnQueue
 	if s.since.IsZero() && isWitness {
 		s.since, s.sentAt, s.queue = now, sentAt, queue
 	}
@@ -173,7 +173,7 @@ func (b *Budget) cut(now time.Time, queue time.Duration, carried float64) {
 	}
 	b.capacity, b.noise = carried, b.noiseAt(now)
 	if b.strikes >= 2 {
-		b.capacity, b.noise = b.uncut/cutTo, queue*5/4
+		b.capacity, b.noise, b.strikes = max(cutTo*b.uncut, carried), queue*5/4, 0
 	}
 	b.cutAt = now
 }

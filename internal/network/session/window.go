@@ -21,7 +21,7 @@ const (
 	// queueExcess whole round trips. A wandering delay comes back down before that.
 	queueRounds, queueExcess = 16, 3.0
 	// A start ends after so many rounds in a row that hardly raised the rate.
-	startRounds = 2
+	startRounds = 3
 	// After levelRounds rounds with no delay to speak of, the path doesn't wander. The first delay then ends the start.
 	levelRounds = 3
 )
@@ -61,8 +61,10 @@ type window struct {
 	starting  bool
 	startRate float64
 	stale     int
-	// level counts its rounds in a row that were all about as short as the path can be.
+	// level counts the rounds in a row whose round trips were about the same.
 	level int
+	// full, unless zero, is the size that a delay last showed to fill the path.
+	full int
 	// step, unless zero, is the most that a round may add. An overflow makes it small, and then it doubles.
 	step int
 
@@ -112,7 +114,7 @@ func (w *window) resize(size int) { w.size = min(max(size, leastWindow), maxWind
 
 // yield shrinks the window, but not below the least that a queue alone or loss alone calls for.
 func (w *window) yield(to int) {
-	w.starting = false
+	w.starting, w.full = false, 0
 	w.resize(min(w.size, max(to, channelLimits[w.channel].minWindow)))
 }
 
@@ -161,7 +163,7 @@ func (w *window) measured(now time.Time, s sample) {
 	case s.trip < w.base.trip()+w.allowance():
 		w.resize(max(w.size, min(w.fit(rate, max(w.base.trip(), w.allowance())), 2*s.flight)))
 	case w.level >= levelRounds:
-		w.yield(w.fit(max(r.rate, w.startRate), w.allowance()))
+		w.settle(max(r.rate, w.startRate))
 	}
 	if !s.sentAt.Before(r.start) {
 		w.endRound(now)
@@ -213,6 +215,10 @@ func (w *window) overflows() bool {
 func (w *window) endRound(now time.Time) {
 	limits, r := channelLimits[w.channel], w.round
 	queue, arrived := r.trip-w.base.trip(), float64(r.acked)/float64(r.acked+r.lost)
+	w.level++
+	if (r.trip-w.lastTrip).Abs() > w.allowance()/8 || r.flight < 4*MaxPacket {
+		w.level = 1
+	}
 	if w.channel == Bulk && queue < w.allowance() {
 		w.learnLoss()
 	}
@@ -244,9 +250,6 @@ func (w *window) endRound(now time.Time) {
 
 // judgeStart ends the start once a larger window has brought only a longer queue.
 func (w *window) judgeStart(queue time.Duration) {
-	if w.level++; (w.round.trip - w.lastTrip).Abs() > w.allowance()/8 {
-		w.level = 1
-	}
 	switch r := w.round; {
 	case r.rate > 1.25*w.startRate || queue < w.allowance():
 		w.startRate, w.stale = max(w.startRate, r.rate), 0
@@ -254,8 +257,14 @@ func (w *window) judgeStart(queue time.Duration) {
 		w.stale++
 	}
 	if w.stale == startRounds {
-		w.yield(w.fit(w.startRate, w.allowance()))
+		w.settle(w.startRate)
 	}
+}
+
+// settle shrinks the window to fit a rate, once a delay has shown that the path has no more.
+func (w *window) settle(rate float64) {
+	w.yield(w.fit(rate, w.allowance()))
+	w.full = w.size
 }
 
 func (w *window) grow() {
@@ -267,6 +276,10 @@ func (w *window) grow() {
 		growth, w.step = min(growth, w.step), min(w.step*3/2, maxWindow)
 	}
 	w.resize(w.size + growth)
+	hasOutgrown := w.full > 0 && w.size > max(w.full*7/5, channelLimits[w.channel].firstWindow)
+	if hasOutgrown && w.level < levelRounds { // on a level path every round grows
+		w.restart() // that was only a long spell of delay, or the link has got faster
+	}
 }
 
 // judgeQueue shrinks the window if a delay has lasted.
@@ -279,7 +292,7 @@ func (w *window) judgeQueue(queue time.Duration) {
 			return
 		}
 		if w.size > max(2*MaxPacket, channelLimits[w.channel].minWindow, w.floor) {
-			w.yield(w.fit(q.rate, allowance))
+			w.settle(q.rate)
 		} else if !w.isLossy() {
 			w.base = baseline{} // the smallest window makes no such queue: the path has got longer
 			w.restart()

@@ -18,8 +18,8 @@ const (
 	maxPeerDonors = 8
 	// worthAPeer is the size of a transfer, in bytes, for which the member's other devices are called.
 	worthAPeer = 4 << 20
-	// Two requests and their replies are enough traffic for the network to try for a direct path.
-	greetings = 2
+	// So many requests and their replies are enough traffic for the network to try for a direct path.
+	greetings = link.DirectAfter/2 + 1
 )
 
 // peerDonors are the devices that may spare storage and the relays during one copy. They are used only over direct paths:
@@ -40,13 +40,16 @@ func (p *peerDonors) consider(ctx context.Context, devices []ids.Device) {
 }
 
 func (p *peerDonors) greet(ctx context.Context, d ids.Device) {
-	ctx, cancel := context.WithTimeout(ctx, timing.Answer)
+	ctx, cancel := context.WithTimeout(ctx, greetings*timing.Answer/2)
 	defer cancel()
 	s := p.strand
 	for range greetings {
 		reply, err := s.Call(ctx, d, link.Urgent, &wire.Call{Request: &wire.Call_Progress{Progress: true}, History: s.History()})
 		if state := s.Replica.State(); err != nil || reply.GetHistory() != s.History() || reply.GetIndex() <= state.Index && !state.Diverged {
 			return
+		}
+		if s.Device.Network.Path(d).Kind == link.Direct {
+			break
 		}
 	}
 	p.mu.Lock()
