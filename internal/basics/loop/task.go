@@ -77,6 +77,7 @@ func (t *Task) KickAt(at time.Time) {
 	waiting := t.due != never
 	t.due = due
 	if waiting {
+		l.timed[t.place].due = due
 		heap.Fix(&l.timed, t.place)
 	} else {
 		heap.Push(&l.timed, t)

@@ -52,8 +52,13 @@ func (l *Loop) fire() {
 	}
 }
 
-// byDue is a heap of tasks.
-type byDue []*Task
+// byDue is a heap of tasks. It repeats their times, so that comparing them touches no task's cold memory.
+type byDue []timedTask
+
+type timedTask struct {
+	due time.Duration
+	*Task
+}
 
 func (h *byDue) Len() int           { return len(*h) }
 func (h *byDue) Less(i, j int) bool { return (*h)[i].due < (*h)[j].due }
@@ -66,12 +71,12 @@ func (h *byDue) Swap(i, j int) {
 
 func (h *byDue) Push(task any) {
 	t := task.(*Task)
-	t.place, *h = len(*h), append(*h, t)
+	t.place, *h = len(*h), append(*h, timedTask{t.due, t})
 }
 
 func (h *byDue) Pop() any {
 	last := len(*h) - 1
-	t := (*h)[last]
-	(*h)[last], *h, t.due = nil, (*h)[:last], never
+	t := (*h)[last].Task
+	(*h)[last], *h, t.due = timedTask{}, (*h)[:last], never
 	return t
 }

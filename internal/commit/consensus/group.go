@@ -431,10 +431,14 @@ func (g *Group) step(from ids.Device, m *raftpb.Message) {
 		// The leader may spend all its pings of this node on the device's old seat, and must not take it for dead.
 		g.post(from, link.Urgent, new(wire.Peer))
 	}
-	if owner, known := g.devices[m.GetFrom()]; m.GetTo() != g.Seat || known && owner != from {
+	owner, known := g.devices[m.GetFrom()]
+	if m.GetTo() != g.Seat || (known && owner != from) {
 		return
 	}
-	g.devices[m.GetFrom()], g.heard[m.GetFrom()] = from, time.Now()
+	if !known {
+		g.devices[m.GetFrom()] = from
+	}
+	g.heard[m.GetFrom()] = time.Now()
 	switch kind := m.GetType(); {
 	case kind == raftpb.MsgSnap:
 		// Pages travel outside Raft, from whichever peer has time. The group opens again on the new state.

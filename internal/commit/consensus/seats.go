@@ -18,6 +18,7 @@ import (
 // seating is the leader's work of making Raft's configuration match the roster, one seat at a time.
 type seating struct {
 	wantedSeats map[ids.Device]uint64
+	seatsDiffer bool   // what compareSeats says of those and of the configuration
 	wantedAt    uint64 // the commit index when wantedSeats last changed
 	changeIndex uint64 // of the last change proposed
 	endorsing   *wire.Council
@@ -32,6 +33,7 @@ func (g *Group) SetStorage(seats map[ids.Device]uint64) {
 	g.do(func() {
 		changed := !maps.Equal(seats, g.wantedSeats)
 		g.wantedSeats = seats
+		g.seatsDiffer = g.compareSeats()
 		if changed && g.isLeader() {
 			g.wantedAt = g.commit
 			g.stir()
@@ -62,6 +64,7 @@ func (g *Group) noteSeats() {
 	for _, seat := range g.Config.GetSeats() {
 		g.devices[seat.GetId()], _ = ids.DeviceFrom(seat.GetDevice())
 	}
+	g.seatsDiffer = g.compareSeats()
 }
 
 func (g *Group) council() *wire.Council {
@@ -103,7 +106,9 @@ func (g *Group) canBeLedWithout(leaver uint64) bool {
 func (g *Group) works(seat uint64) bool { return seat == g.Seat || g.caughtUp(seat) }
 
 // unsettled reports whether the seats are not yet those that are wanted.
-func (g *Group) unsettled() bool {
+func (g *Group) unsettled() bool { return g.seatsDiffer }
+
+func (g *Group) compareSeats() bool {
 	if g.wantedSeats == nil {
 		return false
 	}

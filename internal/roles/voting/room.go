@@ -91,7 +91,7 @@ type gauge struct {
 
 // MaxPages implements [sequencer.Room].
 func (g gauge) MaxPages() uint32 {
-	voters := council.Devices(g.Replica.State().Council())
+	voters := g.fellows().voters
 	if len(voters) == 1 { // an only voter sends no message that would note its room
 		g.noteRoom(g.Device.Self, g.nameRoom(new(wire.Peer)), true)
 	}

@@ -68,7 +68,8 @@ type Seat struct {
 	sequencer atomic.Pointer[sequencer.Sequencer]
 	setback   atomic.Pointer[setback]
 	// lastMark follows the last that any of the seat's groups has added to the log.
-	lastMark atomic.Uint64
+	lastMark     atomic.Uint64
+	knownFellows atomic.Pointer[fellows]
 	// leaderless says that the last search for a leader failed.
 	leaderless atomic.Bool
 	confirming atomic.Bool

@@ -198,7 +198,7 @@ func (v *voter) Cramped(d ids.Device) bool {
 }
 
 func (s *Seat) votersTime() (earliest, latest time.Time) {
-	return s.Device.Witness.Time(s.otherVoters())
+	return s.Device.Witness.Time(s.fellows().others)
 }
 
 // soleClock returns the source of what an only voter knows of the time, in a tenure that begins at a position.
@@ -207,7 +207,7 @@ func (s *Seat) soleClock(votesSince, leadsSince uint64) func() roster.SoleClock 
 		if s.shared.Uptime != nil {
 			c.Uptime = s.shared.Uptime()
 		}
-		if c.LeadsSince = leadsSince; len(s.otherVoters()) > 0 {
+		if c.LeadsSince = leadsSince; len(s.fellows().others) > 0 {
 			return c
 		}
 		c.Voter, c.Steady, c.VotesSince = s.Device.Self, s.Device.Witness.SteadyTime(), votesSince
@@ -218,8 +218,4 @@ func (s *Seat) soleClock(votesSince, leadsSince uint64) func() roster.SoleClock 
 		}
 		return c
 	}
-}
-
-func (s *Seat) otherVoters() []ids.Device {
-	return slices.DeleteFunc(council.Devices(s.Replica.State().Council()), func(d ids.Device) bool { return d == s.Device.Self })
 }
