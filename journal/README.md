@@ -133,6 +133,7 @@ An entry is true of its day. [The manual](../README.md#manual) describes the pro
 - [Where a commit's processor time goes](processor-time.md)
 - [What a payment into a quiet strand costs the servers](quiet-payments.md)
 - [The servers' cost of a payment, a second time](servers-cost.md)
+- [All of a node's strands on one loop](loop.md)
 - [What a strand costs beside the payment](costs.md)
 - [Garbage collection in `node` and `relay`](garbage-collector.md)
 - [Tallyfield's size: what was measured, and what breaks](scale.md)

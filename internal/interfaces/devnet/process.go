@@ -1,6 +1,7 @@
 package devnet
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -224,3 +225,9 @@ func (p *Process) Pause() error { return pause(p.latest().process) }
 
 // Resume wakes a paused process.
 func (p *Process) Resume() error { return resume(p.latest().process) }
+
+// Panicked reports whether the process's log tells of a panic, which need not have ended it.
+func (p *Process) Panicked() bool {
+	log, _ := os.ReadFile(p.Log) // one that never started has none
+	return bytes.Contains(log, []byte("panic: "))
+}

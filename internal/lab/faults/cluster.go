@@ -340,11 +340,15 @@ func (c *cluster) close() error {
 		return true
 	})
 	c.rosterMu.Lock()
+	var err error
 	for _, m := range c.machines {
 		m.down.Store(true)
+		if m.process.Panicked() {
+			err = errors.Join(err, fmt.Errorf("%s panicked; see %s", m.name, m.process.Log))
+		}
 	}
 	c.rosterMu.Unlock()
-	err := each(c.phones, (*phone).close)
+	err = errors.Join(err, each(c.phones, (*phone).close))
 	if c.bed == nil {
 		return errors.Join(err, c.network.Close())
 	}

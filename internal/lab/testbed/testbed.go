@@ -110,7 +110,7 @@ func (b *Bed) Leaderships(ctx context.Context) (total int64, _ error) {
 // Crashes has a violation for each process that has ended.
 func (b *Bed) Crashes() (v rig.Verdict) {
 	for _, p := range b.Processes() {
-		if !p.Running() {
+		if !p.Running() || p.Panicked() {
 			v.Violate("%s crashed; see %s", p.Name, p.Log)
 		}
 	}
