@@ -1,11 +1,14 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -149,4 +152,55 @@ func TestAFailedStatOrCloseOfALogIsSurvived(t *testing.T) {
 			t.Error("no log was reused")
 		}
 	})
+}
+
+// loggedDisk returns a disk that has lost power with 30 entries, in the archive and in several segments.
+func loggedDisk(t *testing.T) (fs *vfs.MemFS, id uint64) {
+	t.Helper()
+	fs = vfs.NewCrashableMem()
+	s := withLimits(open(t, "data", Options{FS: fs}), tinyLog)
+	for range 30 {
+		addTo(logOf(t, s, 1), 2000)
+		ok(t, errors.Join(s.Sync(), s.nodeLog.retireWhile(s.nodeLog.isDue)))
+	}
+	return fs.CrashClone(vfs.CrashCloneCfg{}), s.DiskID()
+}
+
+func TestNoFailedCallOfAStartOrARetirementLosesAnEntry(t *testing.T) {
+	used, id := loggedDisk(t)
+	var synced uint64
+	sweep(t, used, func(t *testing.T, fs vfs.FS) {
+		synced = 30
+		s, err := Open("data", Options{FS: fs})
+		if err != nil {
+			return
+		}
+		for withLimits(s, tinyLog); synced < 36; synced++ {
+			addTo(logOf(t, s, 1), 3000)
+			ok(t, s.Sync())
+			synctest.Wait()
+		}
+		_ = s.Close()
+	}, func(t *testing.T, s *Store) {
+		l := logOf(t, s, 1)
+		if text := described(t, l); s.DiskID() != id || l.State().GetLastIndex() != synced {
+			t.Errorf("the change is %d, and the log %s", s.ChangeSince(id), text)
+		}
+	})
+}
+
+func TestABadSectorInTheLogIsDamageOnlyIfItLasts(t *testing.T) {
+	used, id := loggedDisk(t)
+	paths, _ := segmentFiles(t, used)
+	for lasts, want := range map[time.Duration]Change{time.Second: Unchanged, time.Hour: Replaced} {
+		bubble.Test(t, func(t *testing.T) {
+			disk := &scratchedFS{FS: used.CrashClone(vfs.CrashCloneCfg{}), suffix: paths[len(paths)-1], to: 100}
+			defer time.AfterFunc(lasts, func() { disk.healed.Store(true) }).Stop()
+			s := open(t, "data", Options{FS: disk})
+			l := logOf(t, s, 1)
+			if text := described(t, l); s.ChangeSince(id) != want || l.State().GetLastIndex() < 25 {
+				t.Errorf("after %v the change is %d, and the log %s", lasts, s.ChangeSince(id), text)
+			}
+		})
+	}
 }
