@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3"
@@ -273,28 +272,20 @@ func (l *Log) Sync() error {
 	return l.node.kv.Sync()
 }
 
-// SyncWithin makes the log durable. It may first wait as long as it is given, to share a sync.
-func (l *Log) SyncWithin(d time.Duration) error {
+// Secure makes sure that a restart will find an index committed.
+func (l *Log) Secure(index uint64) error {
 	l.mu.Lock()
-	mark := l.mark
+	mark, logged := l.mark, l.loggedCommit >= index
 	l.mu.Unlock()
+	if !logged {
+		mark = l.Add(nil, &raftpb.HardState{Commit: &index})
+	}
 	if LogMark(l.node.durable.Load()) >= mark {
 		return nil
 	}
 	l.waiting()
-	l.node.kv.FlushLogWithin(d)
+	l.node.flush()
 	return l.node.await(mark)
-}
-
-// Secure makes sure that a restart will find an index committed.
-func (l *Log) Secure(index uint64) error {
-	l.mu.Lock()
-	logged := l.loggedCommit >= index
-	l.mu.Unlock()
-	if !logged {
-		l.Add(nil, &raftpb.HardState{Commit: &index})
-	}
-	return l.SyncWithin(0)
 }
 
 // Term returns the term of an entry, with [raft.Storage]'s errors. It never reads the disk.

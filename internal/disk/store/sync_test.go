@@ -26,14 +26,15 @@ func TestAPatientSyncSharesAnothersOrMakesItsOwn(t *testing.T) {
 			l := logOf(t, s, 1)
 			ok(t, s.nodeLog.await(flushed(s, addTo(l, 10)))) // which makes the file
 			syncs.Store(0)
-			addTo(l, 10)
+			mark := addTo(l, 10)
 			var other sync.WaitGroup
 			began, want := time.Now(), time.Second
 			if shared {
 				want = time.Millisecond
 				other.Go(func() { time.Sleep(want); flushed(s, addTo(logOf(t, s, 2), 10)) })
 			}
-			ok(t, l.SyncWithin(time.Second))
+			s.FlushLogWithin(time.Second)
+			ok(t, s.nodeLog.await(mark))
 			if other.Wait(); time.Since(began) != want || syncs.Load() != 1 {
 				t.Errorf("%s: %d syncs in %v", key, syncs.Load(), time.Since(began))
 			}
