@@ -89,6 +89,9 @@ type deposit struct {
 	slots []logSlot
 	// mark follows all the records that the deposit takes account of. They must be durable before it is.
 	mark LogMark
+	// next is the record that continues the deposit's last entry, if there is one yet. A replay needs it until the next
+	// deposit, even if its entry is trimmed meanwhile.
+	next LogMark
 }
 
 // plan returns the deposit that frees the strand from its records before a place.
@@ -114,6 +117,10 @@ func (l *Log) plan(cut LogMark) deposit {
 	d := deposit{
 		log: l, before: l.archived, after: s, terms: l.terms.through(s.GetLastIndex()).encode(),
 		kept: s.GetLastIndex(), slots: slices.Clone(l.recent[:moved]), mark: LogMark(l.node.added.Load()),
+	}
+	d.next = nowhere
+	if moved < len(l.recent) {
+		d.next = l.recent[moved].at
 	}
 	if moved > 0 {
 		d.kept = l.recent[0].filed - 1
@@ -149,12 +156,9 @@ func (d deposit) finish(cut LogMark) {
 		moved++
 	}
 	l.dropBefore(moved)
-	l.archived, l.owed = d.after, nowhere
+	l.archived, l.owed = d.after, d.next
 	if l.mark > d.mark {
-		l.owed = d.mark
-	}
-	if len(l.recent) > 0 {
-		l.owed = min(l.owed, l.recent[0].at)
+		l.owed = min(l.owed, d.mark)
 	}
 }
 

@@ -46,6 +46,8 @@ type Log struct {
 	// archived is the state that the archive has, and owed the first record that it can't do without.
 	archived *wire.LogState
 	owed     LogMark
+	// passedOver says that the last record to be replayed did not fit.
+	passedOver bool
 }
 
 // logSlot says where in the node's log an entry is.

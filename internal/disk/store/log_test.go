@@ -212,6 +212,36 @@ func TestAnIdleStrandPinsNoSegment(t *testing.T) {
 	}
 }
 
+// The archive then ends before entries that are trimmed, and needs their records until it has been told so.
+func TestATrimDuringARetirementLeavesNoGap(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	s := withLimits(open(t, "data", Options{FS: fs}), logLimits{segment: 1, total: 1 << 20, slack: 1 << 20, files: 99})
+	l := logOf(t, s, 1)
+	for range 5 {
+		addTo(l, 100)
+		ok(t, s.Sync())
+	}
+	for range 2 {
+		ok(t, s.nodeLog.retireOldest(func(b *Batch) error {
+			l.Change(func(state *wire.LogState) { state.BaseIndex, state.BaseTerm = 3, 1 })
+			return b.Commit(true)
+		}))
+	}
+	sameLog(t, logOf(t, open(t, "data", Options{FS: fs.CrashClone(vfs.CrashCloneCfg{})}), 1), l)
+}
+
+func TestALogThatDoesNotContinueTheArchiveIsDamaged(t *testing.T) {
+	fs := vfs.NewMem()
+	s := open(t, "data", Options{FS: fs})
+	addTo(logOf(t, s, 1), 100)
+	ok(t, errors.Join(s.Sync(), s.nodeLog.retireWhile(func() bool { return true })))
+	addTo(logOf(t, s, 1), 100)
+	ok(t, errors.Join(s.db.Delete(stateKey(ids.Strand{1}), nil), s.Close()))
+	if open(t, "data", Options{FS: fs}).DiskID() == s.DiskID() {
+		t.Error("entries were dropped under the same disk id")
+	}
+}
+
 func TestAnErasedStrandLeavesTheLogsFiles(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		fs := vfs.NewCrashableMem()

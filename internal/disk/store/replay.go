@@ -45,6 +45,11 @@ func (n *nodeLog) replay(db *pebble.DB) (loss string, err error) {
 		}
 		end = s.end
 	}
+	for _, l := range n.strands {
+		if l.passedOver && loss == "" { // the archive is never later than a strand's last record
+			loss = "its log doesn't continue its archive"
+		}
+	}
 	n.writingFrom, n.pendingFrom = end, end
 	n.added.Store(uint64(end))
 	n.durable.Store(uint64(end))
@@ -88,7 +93,8 @@ func (n *nodeLog) replaySegment(db *pebble.DB, s *segment, limit LogMark) (damag
 			return err
 		}
 		end := at + frameHeader + LogMark(len(payload))
-		if l.continues(record) {
+		l.passedOver = !l.continues(record)
+		if !l.passedOver {
 			l.take(record, at, end)
 		}
 		if isBlank(record.state) {

@@ -10,9 +10,11 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/loop"
 	"github.com/strandline/strandline/internal/disk/pages"
 	"github.com/strandline/strandline/internal/disk/store"
 	"github.com/strandline/strandline/internal/lab/bubble"
+	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/replication/catchup"
 	"github.com/strandline/strandline/internal/replication/replica"
@@ -32,8 +34,10 @@ func TestAReplicasUpkeepMayRunBeforeItsStrandHasOpened(t *testing.T) {
 			}
 		}
 		id, disk := ids.Strand{1}, vfs.NewCrashableMem()
+		turns := loop.New()
+		defer turns.Close()
 		d := &local.Device{
-			Device: member.Device{Self: ids.Device{1}, Logger: slog.New(slog.DiscardHandler)},
+			Device: member.Device{Self: ids.Device{1}, Network: offline{loop: turns}, Logger: slog.New(slog.DiscardHandler)},
 			Pool:   engine.NewPool(""), Donor: catchup.NewDonor(),
 		}
 		defer d.Pool.Close()
@@ -73,3 +77,11 @@ func TestAReplicasUpkeepMayRunBeforeItsStrandHasOpened(t *testing.T) {
 		})
 	})
 }
+
+// offline is a network that has nothing but its loop.
+type offline struct {
+	link.Network
+	loop *loop.Loop
+}
+
+func (o offline) Loop() *loop.Loop { return o.loop }

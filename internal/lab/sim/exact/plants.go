@@ -14,7 +14,7 @@ var plants = map[string][]edit{
 	"verdict-before-commit":    {{"internal/commit/sequencer/batch.go", "h.flights.proposed(b, index)", "h.flights.proposed(b, index); h.announce(b, index)"}},
 	"forgotten-verdicts":       {{"internal/commit/sequencer/memory.go", "s.find(sequence); found {", "s.find(sequence); found && false {"}},
 	"doubt-as-refusal":         {{"internal/commit/courier/deliver.go", "p.Verdict == nil && p.copies > 0", "false"}},
-	"shown-before-synced":      {{"internal/replication/replica/log.go", "\t\t}\n\t}\n\treturn l.Sync()", "\t\t}\n\t}\n\treturn nil"}},
+	"shown-before-synced":      {{"internal/disk/store/log.go", "l.node.flush()\n\treturn l.node.await(mark)", "return nil"}},
 	"unsynced-outbox":          {{"internal/commit/outbox/outbox.go", "err := o.Disk.Sync()", "var err error"}},
 	"feed-to-removed":          {{"internal/replication/feed/source.go", "!serving || !t.Admits(device)", "!serving"}, {"internal/replication/feed/source.go", "sub.sent < t.LogFrom(device) || ", ""}},
 	"rollback-unwitnessed":     {{"internal/trust/witness/witness.go", "w.announce(o.Slate, o.TrustDisk)", "w.announce(nil, true)"}, {"internal/network/wire/stamp.go", "s.GetStartedFrom() < seen.GetCounter()", "false"}, {"internal/trust/witness/lineage.go", "if mark.GetRun() == w.run {", "if true {"}},
