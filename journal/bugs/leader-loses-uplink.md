@@ -1,6 +1,6 @@
 # A leader that has lost every relay keeps the lead
 
-A model found it, testing the core (`core`).
+A model found it, testing the core (`core`). [Forwarding](../routes.md) has since replaced the handover below.
 
 **How it showed.** Three voters on a LAN have direct paths, and the leader alone loses its way to the relay. No member outside commits again. The error said "none of them can lead", and `doctor` advised `recover`.
 

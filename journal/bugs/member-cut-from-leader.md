@@ -1,6 +1,6 @@
 # A member that reaches every voter but the leader commits nothing
 
-A model found it, testing the core (`core`). **The outage is open,** unless [the leader has no relay at all](leader-loses-uplink.md).
+A model found it, testing the core (`core`). The outage ended when [voters began to forward packets](../routes.md). What follows is from before that.
 
 **How it shows.** The leader can't reach one of two relays, and a phone can't reach the other. The phone gets `no_quorum` for as long as that lasts, while all others commit. `recover` on that phone went through beside the working majority.
 

@@ -1,6 +1,6 @@
 # A busy member has a direct path only to the leader
 
-A model found it, testing the network (`late-net`). It is still open, and limits the fix for [idle direct paths](handover-strands-the-site.md).
+A model found it, testing the network (`late-net`). It ended when [voters began to forward packets](../routes.md). Until then it limited the fix for [idle direct paths](handover-strands-the-site.md).
 
 **How it showed.** A till wrote twice a second beside three voters on one LAN. About 50 s into a relay outage it got `no_quorum`, in 6 runs of 10. It went on only if it happened to have a direct path to a follower.
 
@@ -8,4 +8,4 @@ A model found it, testing the network (`late-net`). It is still open, and limits
 
 **No fix was tried.** A busy member could punch to a majority in advance, which would change the mesh and add to every member's traffic.
 
-**Test.** `TestABusyMemberBesideTheVotersOutlastsARelayOutage` is expected to fail.
+**Test.** `TestABusyMemberBesideTheVotersOutlastsARelayOutage`.
