@@ -58,7 +58,7 @@ type circuit struct {
 	// probes counts the other routes that have been tried in this silence, the latest at probedAt.
 	probes   int
 	probedAt time.Time
-	// judgeAt is when the relay will have answered or missed the ping that a timeout caused.
+	// judgeAt is when the relay will have answered or missed the ping that a timeout caused, or the silence will be long.
 	judgeAt time.Time
 	choice  choice
 	punch   punch

@@ -217,8 +217,12 @@ func (c *circuit) timedOut(now time.Time, pinged bool) (goOn bool) {
 	if c == p.current && at != nil && at.Suspect() && c.punch.proven.IsValid() && c.mayGoDirect() {
 		c.probe(now, route{direct: c.punch.proven}, untimed)
 	}
+	longSilence := timing.TryElsewhere + 2*delay
+	if silence < longSilence {
+		c.judgeAt = timing.Earlier(c.judgeAt, now.Add(longSilence-silence)) // the next timeout may be a second later
+	}
 	// A server leaves it to a phone to move first, or every stall would be probed from both ends.
-	routeInDoubt := at == nil || at.Suspect() && (!p.isSleeper() || p.mesh.directory.storing == 0) || silence > timing.TryElsewhere+2*delay
+	routeInDoubt := at == nil || at.Suspect() && (!p.isSleeper() || p.mesh.directory.storing == 0) || silence >= longSilence
 	due := now.Sub(c.probedAt) >= task.Backoff(c.probes, timing.PingGap, 2*timing.MaxResendGap)
 	if c == p.current && routeInDoubt && due && p.mayRetry(now) {
 		c.probeElsewhere(now)
