@@ -310,7 +310,7 @@ func (p *Panel) Prefers(now time.Time, rival, leader ids.Device) (prefers bool) 
 func (p *Panel) MayMove(now time.Time, gain time.Duration) bool {
 	p.monitor.mu.Lock()
 	defer p.monitor.mu.Unlock()
-	if p.moves >= int(gain/leastGain) || now.Sub(p.rounds[len(p.rounds)-1].at) > Life {
+	if p.moves >= int(gain/leastGain) || len(p.rounds) == 0 || now.Sub(p.rounds[len(p.rounds)-1].at) > Life {
 		p.askForRound(now)
 		return false
 	}

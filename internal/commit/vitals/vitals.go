@@ -57,6 +57,8 @@ type Monitor struct {
 	stepped time.Time
 	// burdened is when some voter's transactions were last seen to take long, which makes the voters' speeds matter.
 	burdened time.Time
+	// forgot is when old rounds were last dropped.
+	forgot   time.Time
 	lastPing uint64
 }
 
@@ -102,6 +104,7 @@ func (m *Monitor) step(now time.Time) (pings []*ping) {
 	m.late, m.stepped, m.stepAt = now.Sub(m.stepAt), now, time.Time{}
 	own.LateUs = Micros(m.late)
 	m.noteBurden(now, own)
+	m.forget(now)
 	pingOnce := func(f *fellow) *ping {
 		if len(f.pings) == 0 || !f.pings[len(f.pings)-1].sent.Equal(now) {
 			m.lastPing++
@@ -129,6 +132,20 @@ func (m *Monitor) step(now time.Time) (pings []*ping) {
 		m.schedule(now)
 	}
 	return pings
+}
+
+// forget frees the rounds that no longer count, since a host may have a panel for each of thousands of strands.
+func (m *Monitor) forget(now time.Time) {
+	if now.Sub(m.forgot) < memory {
+		return
+	}
+	m.forgot = now
+	for _, p := range m.panels {
+		p.rounds = slices.DeleteFunc(p.rounds, func(r *round) bool { return now.Sub(r.at) > memory })
+	}
+	for _, f := range m.fellows {
+		f.pings = slices.DeleteFunc(f.pings, func(p *ping) bool { return now.Sub(p.sent) > memory })
+	}
 }
 
 // schedule makes sure of another step. The caller holds the lock.
