@@ -2491,6 +2491,8 @@ type Peer struct {
 	Challenge *Challenge `protobuf:"bytes,41,opt,name=challenge,proto3" json:"challenge,omitempty"`
 	// With entries: the leader is amid long work, which another would have to begin again.
 	LongWork bool `protobuf:"varint,42,opt,name=long_work,json=longWork,proto3" json:"long_work,omitempty"`
+	// From a device whose seat has been removed, to a member that still sends to it: the term of its entry at applied.
+	LeftTerm uint64 `protobuf:"varint,43,opt,name=left_term,json=leftTerm,proto3" json:"left_term,omitempty"`
 	// The latest claim that the sender knows on each seat in the group.
 	Claims        []*Claim `protobuf:"bytes,40,rep,name=claims,proto3" json:"claims,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2665,6 +2667,13 @@ func (x *Peer) GetLongWork() bool {
 		return x.LongWork
 	}
 	return false
+}
+
+func (x *Peer) GetLeftTerm() uint64 {
+	if x != nil {
+		return x.LeftTerm
+	}
+	return 0
 }
 
 func (x *Peer) GetClaims() []*Claim {
@@ -4274,7 +4283,7 @@ const file_messages_proto_rawDesc = "" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04type\x18\x03 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04data\x18\x04 \x01(\fR\x04data\x12\x18\n" +
-	"\askipped\x18\x05 \x01(\x04R\askipped\"\xe5\x05\n" +
+	"\askipped\x18\x05 \x01(\x04R\askipped\"\x82\x06\n" +
 	"\x04Peer\x12#\n" +
 	"\rclaims_digest\x18\x0e \x01(\x06R\fclaimsDigest\x12,\n" +
 	"\x05stamp\x18\x01 \x01(\v2\x16.strandline.wire.StampR\x05stamp\x12\x12\n" +
@@ -4300,7 +4309,8 @@ const file_messages_proto_rawDesc = "" +
 	"\fmemory_pages\x18T \x01(\rR\vmemoryPages\x12\x1b\n" +
 	"\x06curbed\x18\x16 \x01(\bH\x00R\x06curbed\x88\x01\x01\x128\n" +
 	"\tchallenge\x18) \x01(\v2\x1a.strandline.wire.ChallengeR\tchallenge\x12\x1b\n" +
-	"\tlong_work\x18* \x01(\bR\blongWork\x12.\n" +
+	"\tlong_work\x18* \x01(\bR\blongWork\x12\x1b\n" +
+	"\tleft_term\x18+ \x01(\x04R\bleftTerm\x12.\n" +
 	"\x06claims\x18( \x03(\v2\x16.strandline.wire.ClaimR\x06claimsB\t\n" +
 	"\a_curbedJ\x04\b\x06\x10\aJ\x04\b[\x10^\"\xa8\x01\n" +
 	"\tChallenge\x12\x12\n" +
