@@ -14,8 +14,10 @@ A model found this with a random sweep of restores during changes of voters, and
 
 ## If neither has heard
 
-**This is open.** Nothing is lost. Both then need three votes of four, and the removed device, which did hear, no longer gives one. They go on when the leader returns, or after `recover`.
+Both then needed three votes of four, and the removed device, which did hear, no longer gave one. They went on only when the leader returned, or after `recover`.
 
-A proof of the new voters is not enough to apply the change, since it doesn't say which entry made them, and a log may hold an earlier proposal of the same. The fix to try is for the removed device to answer a candidate with the index and term of that entry.
+A proof of the new voters is not enough to apply the change, since it doesn't say which entry made them, and a log may hold an earlier proposal of the same.
+So the removed device answers a candidate with the index and term that it has applied. If the candidate's log has that entry, it applies the removal, and nothing more.
 
-`TestTwoOfThreeVotersGoOnThoughNeitherHeardThatTheFourthHadLeft` shows it, and is expected to fail.
+`TestTwoOfThreeVotersGoOnThoughNeitherHeardThatTheFourthHadLeft` was expected to fail, and now demands a commit in 15 s.
+If the removed device is gone too, or never heard, the two still wait. For all that they can know, two voters of four are left.

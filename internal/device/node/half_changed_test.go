@@ -48,17 +48,14 @@ func TestAVoterThatCannotWinLetsAnotherStand(t *testing.T) {
 	}
 }
 
-// This test is expected to fail: it shows an open fault, and passes only for as long as that is there.
 func TestTwoOfThreeVotersGoOnThoughNeitherHeardThatTheFourthHadLeft(t *testing.T) {
 	run(t, 4, 0, func(c *cluster) {
 		leader, left := c.loseLeaderAfterARemoval(2)
-		for range 20 {
-			if _, err := left[0].exec(increment); err == nil {
-				c.Fatal(faultIsGone)
-			}
-		}
+		left[0].commitsWithin(15 * time.Second)
+		want, err := left[1].count(strand.Fresh)
+		c.must(err)
 		leader.start()
-		left[0].commitsWithin(time.Minute)
+		leader.awaitCount(want)
 	})
 }
 

@@ -89,6 +89,9 @@ func run(t *testing.T, seed uint64, upgrades bool, trace io.Writer) exact.Result
 	if w.hasBallast && slices.ContainsFunc(w.messagesSince(0), behindTheLog) {
 		result.Counts["runs with a replica behind the log"] = 1
 	}
+	if slices.ContainsFunc(w.messagesSince(0), func(e *wire.Envelope) bool { return e.GetPeer().GetChallenge().GetBacks() }) {
+		result.Counts["runs with a backed challenge"] = 1
+	}
 	if upgrades && slices.ContainsFunc(w.messagesSince(0), namesNextLevel) {
 		result.Counts["runs with a raised level"] = 1
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/task"
+	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/replication/replica"
 	"github.com/strandline/strandline/internal/trust/council"
@@ -46,6 +47,34 @@ func (s *Seat) hasLetSecondIn(state *replica.State) bool {
 	}
 	pending, _ := s.Replica.HandOversAfter(state) // if the log can't be read, the group won't open either
 	return len(pending) > 0 && s.Replica.Log().Sync() == nil
+}
+
+// tellOfLeaving answers a Raft message to a device that has no seat. The sender may hold its removal, and need its vote
+// for want of knowing that this has committed.
+func (s *Seat) tellOfLeaving(to ids.Device) {
+	state := s.Replica.State()
+	if !state.Usable() || council.Has(state.Council(), s.Device.Self) {
+		return
+	}
+	m := &wire.Peer{Stamp: s.Device.Witness.Stamp(), Applied: state.Index, Checksum: uint64(state.Checksum), LeftTerm: state.Term}
+	s.Send(to, link.Urgent, &wire.Envelope{Body: &wire.Envelope_Peer{Peer: m}})
+}
+
+// hearOfLeaving has a voter with no leader apply the sender's removal, if the sender has. An entry with the same index and
+// term is the same entry, after the same ones. The sender still votes as far as this device knows, and is trusted no further than that.
+func (v *voter) hearOfLeaving(from ids.Device, m *wire.Peer) {
+	if m.GetLeftTerm() == 0 {
+		return
+	}
+	state := v.Replica.State()
+	term, err := v.Replica.Log().Term(m.GetApplied())
+	if err != nil || term != m.GetLeftTerm() || !council.Has(state.Council(), from) || !v.group.Status().Leader.IsZero() {
+		return
+	}
+	pending, _ := v.Replica.HandOversAfter(state) // if the log can't be read, the next election tries again
+	if len(pending) > 0 && pending[0].Index <= m.GetApplied() && !council.Has(pending[0].Voters, from) {
+		v.stop(halt{committed: pending[0].Index})
+	}
 }
 
 func storageSeats(r *roster.Roster) map[ids.Device]uint64 {

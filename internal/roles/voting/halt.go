@@ -15,6 +15,8 @@ type halt struct {
 	trouble  consensus.Trouble
 	err      error
 	unseated bool
+	// committed is the index of a change of voters that the group has no way to apply, or 0.
+	committed uint64
 }
 
 // setback is the latest of a run of failures, which ends once a voter has lasted as long as the longest pause.
@@ -41,6 +43,8 @@ func (s *Seat) recoverFrom(v *voter) {
 	switch h := v.halted.Load(); {
 	case h.unseated:
 		_ = s.Remember(func(m *wire.Membership) { m.Seat = 0 }) // if this fails, the group ignores the seat anyway
+	case h.committed != 0:
+		_ = s.Replica.ApplyLog(h.committed) // a failure damages the replica, which says so
 	case errors.Is(h.err, errDisowned): // the device is in doubt now, which is dealt with as such
 	case h.trouble == consensus.Behind:
 		s.FellBehind(s.Replica.State().Index + 1)

@@ -43,8 +43,10 @@ func (s *Seat) ReceivePeer(from ids.Device, m *wire.Peer) {
 		s.showClaims(from)
 	} else if v := s.voter.Load(); v != nil {
 		v.receive(from, m)
+		v.hearOfLeaving(from, m)
 	} else if len(m.GetRaft()) > 0 {
 		s.expected() // the feed has the entry that gives this device its seat, or takes it away
+		s.tellOfLeaving(from)
 	} else if m.GetPing() {
 		s.Send(from, link.Urgent, &wire.Envelope{Body: &wire.Envelope_Peer{Peer: &wire.Peer{NotLeading: true, Stamp: s.Device.Witness.Stamp()}}})
 	}
