@@ -13,9 +13,10 @@ type speed struct {
 	// turnarounds are those of the latest transactions, of which the last ended at finished.
 	turnarounds [3]time.Duration
 	finished    time.Time
-	// job is the time of the standard job, whose last timing began at timed.
-	job   time.Duration
-	timed time.Time
+	// jobs are the latest times of the standard job, of which the last ended at timed. timing says that it is running.
+	jobs   [2]time.Duration
+	timed  time.Time
+	timing bool
 }
 
 func (s *speed) note(turnaround time.Duration) {
@@ -45,25 +46,35 @@ func (c *Cores) JobTime(spawn func(func())) time.Duration {
 	s := &c.speed
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if time.Since(s.timed) > time.Minute {
-		s.timed = time.Now()
+	age := time.Since(s.timed)
+	if age > time.Minute {
+		clear(s.jobs[:])
+	}
+	if !s.timing && (age > time.Second || s.jobs[1] == 0) {
+		s.timing = true
 		spawn(c.timeJob)
 	}
-	return s.job
+	return min(s.jobs[0], s.jobs[1])
 }
 
-// timeJob takes the best of a few tries, which leaves out whatever else the machine was doing. Together they take about a millisecond.
+// timeJob runs for about 5 ms. That is longer than the kernel's time slice, so it shows what share of a core the node gets,
+// and shorter than Go's, so the node's own load hardly lengthens it.
 func (c *Cores) timeJob() {
-	var tries [5]time.Duration
-	for i := range tries {
-		began := time.Now()
-		slices.Sort(rand.New(rand.NewPCG(1, uint64(i))).Perm(2048))
-		if c.Work != nil {
-			c.Work()
+	began := time.Now()
+	if c.Work != nil {
+		c.Work()
+	} else {
+		random, numbers := rand.NewPCG(1, 1), make([]uint64, 2048)
+		for range 48 {
+			for i := range numbers {
+				numbers[i] = random.Uint64()
+			}
+			slices.Sort(numbers)
 		}
-		tries[i] = max(time.Since(began), 1)
 	}
-	c.speed.mu.Lock()
-	defer c.speed.mu.Unlock()
-	c.speed.job = slices.Min(tries[:])
+	s := &c.speed
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.timed, s.timing = time.Now(), false
+	s.jobs = [...]time.Duration{max(s.timed.Sub(began), 1), s.jobs[0]}
 }

@@ -28,7 +28,7 @@ const (
 	entriesPerRound = 32
 	// A round in which a leader looks slow is followed by followUps more, which come from a reserve.
 	// Mild doubts leave a part of that, so that a link which is always a little uneven can't use up what a severe one needs.
-	followUps, reserve, keptForSevere, refillEvery = 4, 2 * longSpan, 2 * shortSpan, 2 * time.Second
+	followUps, reserve, keptForSevere, refillEvery = 8, 2 * longSpan, 2 * shortSpan, 2 * time.Second
 )
 
 // A voter that was outdone counts as no better than it then was, for a probation that grows fourfold each time. Slowness that comes

@@ -201,7 +201,7 @@ func (m *Monitor) noteBurden(now time.Time, v *wire.Vitals) {
 func (m *Monitor) speedMatters(now time.Time) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return now.Sub(m.burdened) < memory
+	return now.Sub(m.burdened) < time.Minute
 }
 
 // withLatest appends to a list that is no longer than a panel's rounds.
