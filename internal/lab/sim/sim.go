@@ -24,6 +24,7 @@ import (
 	"github.com/strandline/strandline/internal/lab/bubble"
 	"github.com/strandline/strandline/internal/lab/check"
 	"github.com/strandline/strandline/internal/lab/sim/exact"
+	"github.com/strandline/strandline/internal/network/wire"
 )
 
 const (
