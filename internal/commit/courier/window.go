@@ -66,23 +66,29 @@ type wait struct{ queue, commit, way time.Duration }
 
 func (w wait) total() time.Duration { return w.queue + w.commit + w.way }
 
-// period sums up the answers of one round trip. It goes by the mean of the leader's queue, which is known exactly, but by the
-// shortest way, so that a lost packet or a passing stall counts for nothing.
+// period sums up the answers of one round trip.
 type period struct {
 	answers, mostUsed int
-	queues, commits   time.Duration
+	sum               wait
 	shortestWay       time.Duration
 	refused           bool
 }
 
 func (p *period) add(w wait) {
-	p.answers, p.queues, p.commits = p.answers+1, p.queues+w.queue, p.commits+w.commit
+	p.answers++
+	p.sum = wait{p.sum.queue + w.queue, p.sum.commit + w.commit, p.sum.way + w.way}
 	p.shortestWay = min(cmp.Or(p.shortestWay, w.way), w.way)
 }
 
-func (p *period) typical() wait {
+// typical is the mean wait. But unless an overload has been proved it has the shortest way, so that a lost packet or a
+// passing stall counts for nothing. In an overload they are the very sign: a full relay keeps its queue short by dropping.
+func (p *period) typical(overloaded bool) wait {
 	n := time.Duration(max(p.answers, 1))
-	return wait{queue: p.queues / n, commit: p.commits / n, way: p.shortestWay}
+	mean := wait{p.sum.queue / n, p.sum.commit / n, p.sum.way / n}
+	if !overloaded {
+		mean.way = p.shortestWay
+	}
+	return mean
 }
 
 // trip is how long a verdict takes at best, or 0 if that is unknown.
@@ -177,7 +183,7 @@ func (w *window) leeway() float64 {
 func (w *window) tolerance(now time.Time) time.Duration {
 	times := min(1+8*w.leeway(), 5) // most delays on the way pass by themselves
 	if w.isOverloaded(now) {
-		times = 2 + w.leeway()
+		times = 1 + 2*w.leeway()
 	}
 	return max(time.Duration(times*float64(timing.QueueTarget)), w.trip()/2)
 }
@@ -227,7 +233,7 @@ func (w *window) endPeriod(now, sent time.Time) {
 	if sent.Before(w.periodBegan) {
 		return
 	}
-	typical := w.period.typical()
+	typical := w.period.typical(w.isOverloaded(now))
 	w.size = max(w.nextSize(now, typical), minWindow)
 	if w.period.refused || typical.way > w.base+steadyDelay {
 		w.overloadAt = now

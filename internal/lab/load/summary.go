@@ -20,7 +20,9 @@ type Summary struct {
 	GoodputShare float64 `json:"goodput_share"`
 	GoodputPerS  float64 `json:"goodput_per_s"`
 	// ShedShare is, of the other payments, those whose first try was refused as overloaded within half a second.
-	ShedShare         float64 `json:"shed_share,omitempty"`
+	ShedShare float64 `json:"shed_share,omitempty"`
+	// LateRefusals counts those whose first try was refused later than that.
+	LateRefusals      int     `json:"late_refusals,omitempty"`
 	RepeatsPerPayment float64 `json:"repeats_per_payment,omitempty"`
 	// A miss counts as having waited at least Patience.
 	P50Ms           float64              `json:"p50_ms"`
@@ -49,6 +51,8 @@ func Summarize(records []Record, w Window) Summary {
 			good++
 		} else if 0 < r.ShedAfter && r.ShedAfter <= promptShed {
 			shed++
+		} else if r.ShedAfter > 0 {
+			s.LateRefusals++
 		}
 		waits = append(waits, r.Wait())
 		if !r.Answered() {
