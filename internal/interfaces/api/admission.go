@@ -24,6 +24,9 @@ const (
 	connectionsPerStart, leastStarts = 2, startsPerCore / 8
 	// longLine is how many requests may wait on each core before the gate takes connections back.
 	longLine = 8 * startsPerCore
+	// unstatedPatience is how long a client that states no timeout is taken to wait. Such a client hangs up like any
+	// other, and its new connection costs three times what its refusal would have.
+	unstatedPatience = 2 * time.Second
 	// rememberedKeys is the size of the table of refused keys, in which a newer one may replace an older.
 	rememberedKeys = 1 << 14
 )

@@ -5,7 +5,6 @@ import (
 	"hash/maphash"
 	"strconv"
 
-	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/interfaces/api/hrana"
 	"github.com/strandline/strandline/internal/interfaces/api/jsonapi"
 )
@@ -30,7 +29,7 @@ func glanceAt(request []byte) (g glance, ok bool) {
 		return g, false
 	}
 	length := -1
-	g.patience = timing.Patience
+	g.patience = unstatedPatience
 	for {
 		var line []byte
 		if line, rest, ok = bytes.Cut(rest, []byte("\r\n")); !ok || len(line) == 0 {

@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/failure"
-	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/interfaces/api/hrana"
 	"github.com/strandline/strandline/internal/interfaces/api/jsonapi"
 )
@@ -88,7 +87,7 @@ func (s *Server) admit(r *http.Request, strand string) error {
 	if passageOf(r).admitted {
 		return nil
 	}
-	c := claim{strand: maphash.String(hashSeed, strand), patience: timing.Patience, queues: strings.HasSuffix(r.Pattern, "/outbox")}
+	c := claim{strand: maphash.String(hashSeed, strand), patience: unstatedPatience, queues: strings.HasSuffix(r.Pattern, "/outbox")}
 	if deadline, ok := r.Context().Deadline(); ok {
 		c.patience = time.Until(deadline)
 	}
