@@ -105,3 +105,17 @@ The delta lists them, rather than having each replica search: any member can see
 Once, 7 of 12 inserts of 25 MB failed, and nobody knew why. One at a time they all commit, and so do twelve at once that make their own bytes. Twelve at once with the bytes as arguments gave exactly 7 failures again.
 The leader holds 64 MiB for a member, so it refused three. Four more ended as `unknown_outcome`: each had been sent twice, and the device heard of only one copy's refusal.
 The device's window counted transactions and left large ones out. It now keeps large ones back while 16 MiB are on their way, which costs nothing, since the leader runs a member's one at a time.
+
+## Slow links and slow disks
+
+**A write of just under 1 MiB held others up for 19 s at 1 Mbit/s.** Any program could change 256 pages without a trial, on the guess that most would cost a few bytes, and `randomblob(1000000)` fills 245.
+A lower count would have sent every update of a few dozen rows to trial. So the engine compares each page after the first 16 with its old version, in blocks of 64 bytes, and stops at the bytes that may go in one entry.
+
+**With syncs of 300 ms, 6 MB took a minute.** The pacer measured chunks against the quickest, which was the first, since only that found the disks idle. All others seemed late, and stayed at the floor of 64 KiB.
+That floor was also too high for a slow link, where it is a second. Both had one cause: the pacer never learned what a commit takes with no bytes. It now has no floor above one page, and whatever two chunks of that size take is the measure.
+A chunk may add 40 ms to it, or half. The price is about three more small commits for each large write.
+
+In the pacer's model, 6 MB takes under 30 s on three kinds of slow disk, and no chunk adds over 120 ms from 1 to 1,000 Mbit/s. With real nodes on the virtual clock, the megabyte leaves under a second of queue on a shared 1 Mbit/s.
+Neither was run again on real processes, and nor was `strandlab sizes`.
+
+`TestALargeEntryCrossesASlowLinkToAReturningVoterOnce` and `TestAFollowerWaitsForEntriesThatAreLongOnTheirWay` got their large entry from the first bug. Each now stages one write first, which shows the links to be fast, and demands what it did.

@@ -2,6 +2,8 @@
 
 A model found it while it built [the commit client](../commit-client.md), and it stood in the manual as a limit.
 
+The plateau described here has since been [replaced](../slow-or-full.md), which also closed what was left open.
+
 **How it showed.** A device that paid 50 times a second had its round trip grow by 0.7 s, as on a change of network. It refused nearly every payment for up to 20 s.
 
 **Cause.** The window can't tell a longer path from a queue by one wait. It found out only by two pauses of all congested devices, 5 s apart.
@@ -21,4 +23,4 @@ The test wants payments to commit from 4 s on. But the first verdict that shows 
 
 **Cost.** A queue that other traffic fills at once and holds steady is accepted after 4 s, where it was after 20.
 
-**Tests.** `TestABusyDeviceDoesNotTakeALongerPathForAnOverload`. `TestAPathThatLengthensGraduallyStillPassesForAnOverload` shows what is left.
+**Tests.** `TestABusyDeviceDoesNotTakeALongerPathForAnOverload`.

@@ -13,6 +13,6 @@ Repeating every probe sooner was not tried: it would press leaders that are sile
 
 **Cost.** A leader that gives verdicts, but is slow to answer probes, gets one more at each retry of a device that has had a verdict meanwhile.
 
-**Left.** A device that gets no verdicts still has two or three tries, even while its remote reads succeed.
+**Later.** That left a device that gets no verdicts with two or three tries. Now any packet from the leader counts, if it came after the probe was overdue. An earlier one may be only the probe's acknowledgement.
 
-**Test.** The last story of the courier's `testdata/lost.txt`, which fails without the fix. With it, seeds 1 to 320 and 1,000 to 6,499 passed, as did 30 of upgrades and 8 of pulses.
+**Test.** The last two stories of the courier's `testdata/lost.txt`, one for each rule. With the first, seeds 1 to 320 and 1,000 to 6,499 passed, as did 30 of upgrades and 8 of pulses.

@@ -11,7 +11,7 @@ const (
 	Answer = 3 * time.Second
 	// Search is how long a device looks for a quorum before it says that there is none.
 	Search = 4 * time.Second
-	// Patience is how long a caller is taken to be willing to wait, if it has no earlier deadline. Such a one is called patient.
+	// Patience is how long a caller is taken to be willing to wait, if it has no earlier deadline.
 	Patience = 5 * time.Second
 	// Pursuit is how long a request is pursued while the voters answer but don't get to it.
 	Pursuit = 3 * Patience

@@ -193,11 +193,13 @@ func (m *machine) worthAsking(now time.Time, d ids.Device, wanted round, need wi
 	return old || last.round < wanted || last.need < need
 }
 
-// isOvertaken reports whether a voter is the leader, and has shown progress since it was sent a probe that is now overdue.
-// That probe or its answer was probably lost. To wait out answerLife would leave a read only two or three tries.
+// isOvertaken reports whether the leader's overdue probe, or its answer, was probably lost. To wait out answerLife would leave
+// a read only two or three tries. A verdict shows that at once. Any other packet may be just the probe's acknowledgement,
+// from a leader that is slow, unless it came after the probe was overdue.
 func (m *machine) isOvertaken(now time.Time, d ids.Device) bool {
 	sent := m.timeOf(m.probed[d].round)
-	return d == m.route.leader && m.progressAt.After(sent) && now.Sub(sent) >= m.probePatience()
+	overdue := sent.Add(m.probePatience())
+	return d == m.route.leader && !now.Before(overdue) && (m.progressAt.After(sent) || m.paths.Heard(d).After(overdue))
 }
 
 // retry follows up an overdue round.

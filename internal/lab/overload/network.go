@@ -92,7 +92,8 @@ func (n *network) device() *devnet.Process { return n.bed.Processes(devnet.Devic
 
 // constrict gives the bottleneck a core that only busy loops share with it, and everything else the other cores.
 func (n *network) constrict(ctx context.Context) (release func() error, err error) {
-	victim := map[string]*devnet.Process{Leader: n.leader, Relay: n.bed.Processes(devnet.Relay)[0], Device: n.device()}[n.bottleneck]
+	// All three voters are slowed, or the lead would simply move to one that wasn't.
+	victims := n.bed.Processes(map[string]devnet.Role{Leader: devnet.Storage, Relay: devnet.Relay, Device: devnet.Device}[n.bottleneck])
 	if n.bottleneck == Link {
 		return func() error { return n.uncapRelay(ctx) }, nil
 	}
@@ -102,7 +103,10 @@ func (n *network) constrict(ctx context.Context) (release func() error, err erro
 	}
 	loops := rig.BusyLoops{Core: core}
 	release = func() error { return errors.Join(loops.Set(0), restore()) }
-	if err := errors.Join(rig.Confine(victim.PID(), core), loops.Set(n.slowdown-1)); err != nil {
+	for _, victim := range victims {
+		err = errors.Join(err, rig.Confine(victim.PID(), core))
+	}
+	if err := errors.Join(err, loops.Set(n.slowdown-1)); err != nil {
 		return nil, errors.Join(err, release())
 	}
 	time.Sleep(1500 * time.Millisecond) // Go notices within a second that it has other cores
