@@ -128,6 +128,7 @@ An entry is true of its day. [The manual](../README.md#manual) describes the pro
 - [What was still queued after an overload](overload-recovery.md)
 - [Making a collapse cheap to see](seeing-overload.md)
 - [A commit client that does less when the network is slow](commit-client.md)
+- [Telling slow from full](slow-or-full.md)
 - [Admission at a device's own API](api-admission.md)
 - [A crowd that wakes at once](crowds.md)
 - [Where a commit's processor time goes](processor-time.md)

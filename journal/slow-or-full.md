@@ -42,8 +42,6 @@ On the virtual clock, thirty devices whose callers only hang up offer twice a le
 
 ## On real processes
 
-RESULTS
-
 **The leader.** Once the lead moved by comparison, slowing one voter only made it a follower, and the lab's own process collapsed under ten times the new leader's 5,900 a second. A profile with no SQL in it showed that. The scenario now slows all three.
 
 **The device can't meet its targets against this client.** A payment costs it about 125 µs and a refusal 20 or more, most of that the kernel's write. With three tries each, 90% at twice the capacity would need refusals of under 4 µs, and so would 75% at ten times, by far.
