@@ -47,11 +47,12 @@ func Summarize(records []Record, w Window) Summary {
 		}
 		offered[r.Outcome]++
 		aborts, repeats = aborts+r.Aborts, repeats+r.Repeats
-		if r.Good() {
+		switch {
+		case r.Good():
 			good++
-		} else if 0 < r.ShedAfter && r.ShedAfter <= promptShed {
+		case 0 < r.ShedAfter && r.ShedAfter <= promptShed:
 			shed++
-		} else if r.ShedAfter > 0 {
+		case r.ShedAfter > 0:
 			s.LateRefusals++
 		}
 		waits = append(waits, r.Wait())
