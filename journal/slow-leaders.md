@@ -18,8 +18,8 @@ A leader left for three listed symptoms: a write of 1.5 s, 35 s spent mostly in 
 | What is clear? | 12 of the leader's last 16 or 64 rounds are half again, and 25 ms, over the rival's fourth worst | A mean, which a quota's stops hardly raise |
 | How does it move? | The backer takes no entries for a moment, and the challenger stands with a log as long | Raft's handover, which needs the slow node. Or a plain election: in a busy strand the other follower's log has grown by the time that it is asked |
 | Which strands? | Those that have work, one in a round for each 25 ms gained | All at once. A host that is merely the busiest would lose everything, and its fellows would be next |
-| What stops a circle? | An ousted voter counts as no better than it was, for 10 s, doubling to an hour | A pause after each move, which would also tie the strand to a leader that then turned far worse |
-| A slower processor? | Its queue counts if a standard job takes it twice as long | [Letting each voter try](bugs/slow-server-keeps-lead.md), which cost two elections when all were overloaded. A quota, which such a job misses, shows in the pings |
+| What stops a circle? | An ousted voter counts as no better than it was, for 10 s, and four times as long each time, up to an hour | A pause after each move, which would also tie the strand to a leader that then turned far worse |
+| A slower processor? | Its queue counts if a standard job takes it twice as long | [Letting each voter try](bugs/slow-server-keeps-lead.md), which cost two elections when all were overloaded. The job takes about 5 ms, so it also shows a crowded core, and runs only while some voter has a queue |
 
 Only the chosen ones were built.
 
@@ -30,7 +30,23 @@ Only the chosen ones were built.
 - **A dead voter looked like a quick one.** An unanswered ping counts for its age, which is right for the leader. For a rival it is flattery: a leader whose syncs took 3.5 s handed over though the third voter was dead, and a payment took 29 s. Only answers now count for a rival.
 - **A dead follower made the leader doubt itself,** so 640 entries took 1,450 pings and answers.
 - **Doubts that could lead to nothing used up the spare rounds,** and a severe fault was then found late. A part is now kept for severe ones.
+- **A move cost a quiet device 200 ms.** A new leader answers recent probes again. The device then dropped the old leader's answer, and took the new one alone for its quickest majority. Its next round waited for a timeout: 361 ms, for 161. That was an old fault, which frequent moves brought out.
+- **A shared relay that is capped queues the leader's packets most,** so `strandlab overload` had 3 and 6 elections where it had none. Such slowness follows the lead. Losses had been left out of the ousted voter's record, and probations only doubled. That was not run again.
+- **A lossy relay made a voter look lossy,** and moved 8 to 21 quiet strands for nothing.
 - **A leader with no relay** was first counted as far slower, after 15 s. That moved leads which three tests demand should stay, and was taken out.
+
+## Measured
+
+`strandlab gray` at [the baseline's scale](measuring-slowness.md#the-baseline-of-gray), on the new seeds 4101 to 4103. The three ran side by side on seven cores, with the data in memory, and with no control.
+**26 of 30 faults met every target, against 9 before,** and goodput from 3 s was 100% in all. The builds also had new routes, new windows, and verdicts on any majority, so the gain is not this rule's alone.
+
+| Miss | p99 over the calm one: busy; quiet | Cause |
+|---|---|---|
+| The leader's disk, creeping to 1.2 s; to 0.6 s | 1.2; **2.2**, both times | Quiet strands' first payments after the move, which came at 7 s |
+| 19 busy loops beside the leader, creeping | **2.9; 1.8** | Payments took 100 ms longer for 6 s before the lead moved. The standard job was then too short to show a crowded core |
+| A relay at 0.6 Mbit/s, intermittent | 1.0; **2.1** | Ten quiet strands moved, and probably paid as in the first row |
+
+With the simulator's slow links, relays and processors, 200 seeds from 35000 broke no promise. Nor did four minutes of `strandlab faults` (seed 3501), with 28 slow spells among kills, power cuts and replaced voters.
 
 ## What it costs
 

@@ -143,3 +143,29 @@ func TestTheLeadStaysWhenEveryVotersLinkIsSlow(t *testing.T) {
 		})
 	}
 }
+
+// A new leader answers a recent probe again, unasked. If the only other answer to that was its predecessor's, the phone
+// is left knowing too few quick voters to make a majority.
+func TestAPhonesFirstPaymentAfterAMoveWaitsForNoTimeout(t *testing.T) {
+	runWorld(t, 1, func(w *world) {
+		voters, _ := w.onBroadband()
+		phone := w.admitWithoutCopy(voters[0])
+		w.packets.SetLink(w.hosts[phone].String(), packetnet.Link{Delay: phoneDelay})
+		time.Sleep(3 * time.Minute)
+		phone.commitsWithin(time.Minute)
+		first := voters[0].term()
+		for range 12 {
+			time.Sleep(2 * time.Second)
+			phone.mustExec(increment) // which asks a bare majority
+			w.leader().strand().Resign()
+			time.Sleep(2 * time.Second)
+			began := time.Now()
+			if phone.mustExec(increment); time.Since(began) > 240*time.Millisecond { // two rounds of probes, and the payment
+				w.Fatal("it took", time.Since(began))
+			}
+		}
+		if voters[0].term() == first {
+			w.Error("the lead never moved")
+		}
+	})
+}
