@@ -38,7 +38,7 @@ Only the chosen ones were built.
 ## Measured
 
 `strandlab gray` at [the baseline's scale](measuring-slowness.md#the-baseline-of-gray), on the new seeds 4101 to 4103. The three ran side by side on seven cores, with the data in memory, and with no control.
-**26 of 30 faults met every target, against 9 before,** and goodput from 3 s was 100% in all. The builds also had new routes, new windows, and verdicts on any majority, so the gain is not this rule's alone.
+**26 of 30 faults met every target, against 9 of the baseline's,** and goodput from 3 s was 100% in all. No audit found anything. The builds also had new routes, new windows, and verdicts on any majority, so the gain is not this rule's alone.
 
 | Miss | p99 over the calm one: busy; quiet | Cause |
 |---|---|---|
