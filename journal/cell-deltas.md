@@ -39,13 +39,13 @@ Of the 120 in a run of 24, the ledger's row takes 24, its three indexes 30, the 
 | Small keys and cells | 5.4 | 1.5 | 0.8 | 3.2 | 11.8 | 22.7 | 10.3 |
 
 **Nearly all of that catch-up is 42 MB in one burst,** the size of the largest strand, whose sleepers the scenario leaves that far behind in random bytes. No feed could have spared it, and it recurs in every run of this seed.
-Without it a payment takes 11 kB, so the target of 10 is missed either way.
+Without it a payment takes 11 kB, by subtraction, so the target of 10 is missed either way. The one run `--without sizes` shared its cores at a load of over 200: it answered a third of its payments, at 66 kB each, with a clean audit. It needs repeating on quiet cores.
 
 Devices spent 8.7 ms once the feed ran on the loop, but the node's log and loop changed beside it. Three tenths of that is Go's scheduler waking threads, and decoding is a tenth. The target of 4 is missed.
 
 ## What it costs
 
-Packing and encoding took 29 µs for a lone payment, against 15, and 17 to 25 in large batches, against 15. That was before pointers were compared and shifted four at a time, which has not been timed on quiet cores. Decoding takes 5 µs, as before.
+Packing and encoding took 29 µs for a lone payment, against 15, and 17 to 25 in large batches, against 15. Once pointers were compared and shifted four at a time, three alternating runs on a busier machine gave 31 to 36 against 22 to 24, and 103 to 122 for the whole payment against 101 to 110. Decoding takes about as long as before. `peak` was not run.
 A page that an earlier release wrote is spelled by bytes once, when it is first packed. So are cells of over 512 bytes, and batches of over 4,096 pages.
 
 ## Wrong guesses

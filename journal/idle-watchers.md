@@ -20,6 +20,7 @@ Their word is only a reason to probe, so it needs no trust. The leader also has 
 ## What it gains
 
 An idle live query took 76 messages a minute, by arithmetic, and takes 8, of which 4 are shared by all the strand's watchers.
+In one run of `density --subscribers --strands 500 --devices 10`, a fifth of the size, the relay sent 6.8 kB/s at rest, where a fifth of the old figure is 92. The hosts took 0.034 of a core against 0.054, with whatever they spend on no strand at all, which was not traced.
 
 The source and the follower are now tasks of the node's loop, with no goroutine or runtime timer. That was not measured by itself.
 
