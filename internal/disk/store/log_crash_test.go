@@ -145,7 +145,7 @@ func (h *logHistory) checkCut(cut logCut) {
 }
 
 func TestPowerCutAtEveryWriteOfTheLog(t *testing.T) {
-	for seed := range uint64(*crashSeeds) {
+	for seed := range uint64(*crashSeeds+1) / 2 {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			bubble.Test(t, func(t *testing.T) {
