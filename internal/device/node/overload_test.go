@@ -231,7 +231,12 @@ func TestCallersThatHangUpKeepALeadersGoodput(t *testing.T) {
 		onset := c.offerWith(hangUpAfter, c.devices[1:], 2*capacity, 2*time.Second, &running)
 		judged := time.Now()
 		flood := c.offerWith(hangUpAfter, c.devices[1:], 2*capacity, pulse, &running)
+		c.offerWith(hangUpAfter, c.devices[1:], capacity/2, 3*time.Second, &running)
+		after := c.offerWith(hangUpAfter, c.devices[1:], capacity/2, 3*time.Second, &running)
 		running.Wait()
+		if after.good != after.offered {
+			t.Errorf("afterwards %d of %d were good", after.good, after.offered)
+		}
 		good := goodput(judged, pulse, onset, flood)
 		t.Logf("of %d payments, %d were good, %d refused promptly and %d unknown", flood.offered, good, flood.shed, flood.unknown)
 		if good < capacity*int(pulse.Seconds())*9/10 || flood.shed < (flood.offered-flood.good)*95/100 || flood.unknown > 0 {

@@ -18,7 +18,7 @@ const (
 	// Even a refusal costs a sixth of a payment, so a flood could take all the time just by being refused. A round gives
 	// refusalsPerCore, and refusalsPerStart more for each start that it can spare. Beyond those it gives only the ones that
 	// are due, so a client that keeps on sending waits ever longer to be told.
-	refusalsPerCore, refusalsPerStart = 4 * startsPerCore, 4
+	refusalsPerCore, refusalsPerStart = startsPerCore / 2, 2
 	// Taking connectionsPerStart connections displaces one start, down to leastStarts on each core. A connection that
 	// waits in the kernel until its client gives up is as dear, comes back as another, and might be a quiet strand's.
 	connectionsPerStart, leastStarts = 2, startsPerCore / 8
