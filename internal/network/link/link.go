@@ -126,7 +126,8 @@ type RelayState struct {
 	RoundTrip time.Duration `json:"round_trip_ns,omitempty"`
 	// TimedAt is when that round trip ended. A relay that carries much is timed every second.
 	TimedAt time.Time `json:"-"`
-	// Total counts the packets to and from the relay.
+	// Total counts the packets to and from the relay, except while another is sounder. So its losses are those of the
+	// device's own link, as far as can be told.
 	Total Count `json:"-"`
 	// Problem says in plain words why the last attempt failed.
 	Problem string `json:"problem,omitempty"`

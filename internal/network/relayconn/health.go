@@ -69,7 +69,7 @@ func (c *Conn) Lag(now time.Time) time.Duration {
 func (c *Conn) State(now time.Time, listed relayaddr.Address) link.RelayState {
 	s := link.RelayState{
 		Address: listed.Public(), Reserved: c.wanted && c.standing == hop.Reserved && (!c.down || c.leaving),
-		Crowded: now.Before(c.busyUntil), Problem: c.problem, Displaced: c.standing == hop.Displaced, Total: c.meter.Total,
+		Crowded: now.Before(c.busyUntil), Problem: c.problem, Displaced: c.standing == hop.Displaced, Total: c.unavoidable,
 	}
 	// The monotonic clock stands still in a sleep, so a reading from before one would pass for that of a slow relay.
 	if since := now.Sub(c.relayTimeAt); !c.relayTimeAt.IsZero() && now.Round(0).Sub(c.relayTimeAt)-since < time.Second {

@@ -2,6 +2,7 @@ package relayconn
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/timing"
@@ -41,6 +42,8 @@ type leg struct {
 	// balance is as of the relay's latest tally, which came at talliedAt. That is zero if there is none.
 	balance   balance
 	talliedAt time.Time
+	// unavoidable sums the tallies at which no other leg was sounder.
+	unavoidable link.Count
 }
 
 // balance counts the packets that have arrived at either end of a leg, and those that were lost. The counts wrap around.
@@ -156,5 +159,18 @@ func (c *Conn) noteTally(now time.Time, t hop.Tally) {
 	if continues && c.stream == nil {
 		c.meter.Count(now.Round(0), int(change.up)+int(change.down), max(int(change.lost), -int(change.up)))
 		c.noteLoss(now, change)
+		if !c.hasSounderRival(now) {
+			c.unavoidable.Packets += uint32(change.up + change.down + change.lost)
+			c.unavoidable.Lost += uint32(change.lost)
+		}
 	}
+}
+
+// hasSounderRival reports whether another leg is known to be better, or is carrying much and losing far less.
+func (c *Conn) hasSounderRival(now time.Time) bool {
+	const farLess = 5
+	return c.Outdone(now) || slices.ContainsFunc(c.set.tended, func(rival *Conn) bool {
+		inUse := now.Sub(rival.talliedAt) < 2*timing.TryElsewhere && rival.meter.Packets >= measureEvery
+		return inUse && rival.meter.Loss*farLess < c.meter.Loss
+	})
 }
