@@ -67,6 +67,9 @@ func losesMore(rounds []*round, leader, rival int) bool {
 	if leaders.lost < leastExpected || share < harmfulLoss || leaders.last.Sub(leaders.first) < lastingLoss {
 		return false
 	}
+	if rounds[len(rounds)-1].at.Sub(leaders.last) > lastingLoss {
+		return false // they have ended, as when routes have left a lossy relay
+	}
 	rivals := lossesOf(rounds, rival, leader)
 	expected := share * float64(rivals.packets)
 	return expected >= leastExpected && float64(rivals.lost) <= soundPart*expected

@@ -137,8 +137,12 @@ func (c *circuit) setRoute(now time.Time, way route, chosen bool) {
 }
 
 // dropStaleRoute leaves a route that has gone unused for long, or whose relay has failed while another works.
+// A short pause is enough if other circuits have meanwhile found the relay bad.
 func (c *circuit) dropStaleRoute(now time.Time) {
 	if c.idle(now) > timing.RouteIdle && c.peer.known() && c.route.forwarder == nil { // a forwarder's own route ages instead
+		c.leaveRoute()
+	}
+	if at := c.route.relay; at != nil && at.Outdone(now) && c.idle(now) > 2*timing.TryElsewhere && c.peer.is().voter {
 		c.leaveRoute()
 	}
 	if at := c.route.relay; at != nil && at.Failures() != c.failures {

@@ -30,3 +30,18 @@ func TestTalliesGiveTheLossAcrossAWrapAndARelayThatForgets(t *testing.T) {
 		t.Errorf("a loss of 5%% was taken for %v", loss)
 	}
 }
+
+func TestOnlyLossesThatNoRelayAvoidsCountAgainstTheDevice(t *testing.T) {
+	for lostAtOther, want := range map[uint32]uint32{0: 0, 20: 100} {
+		s, now := newSet(), time.Now()
+		lossy, other := s.Conn(addressOf(1)), s.Conn(addressOf(2))
+		s.tend(other)
+		for i := uint32(1); i <= 6; i++ {
+			other.noteTally(now, hop.Tally{Counter: 100 * i, Received: (100 - lostAtOther) * i})
+			lossy.noteTally(now, hop.Tally{Counter: 100 * i, Received: 80 * i})
+		}
+		if total := lossy.State(now, addressOf(1)).Total; total.Lost != want {
+			t.Errorf("with %d%% lost at the other relay, it counted %+v", lostAtOther, total)
+		}
+	}
+}
