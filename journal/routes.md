@@ -59,7 +59,7 @@ Routes are compared by one number, the wait that all but 0.2% of exchanges beat.
 
 In those two misses the routes had moved in time, but 8 and 21 quiet strands changed their leader: the comparison of voters counted the relay's losses against them.
 It now leaves out a relay while another is sounder, and losses that have ended. In simulation the lead had moved in 3 runs of 12. The first change made that 3 of 36, and both 2 of 56.
-@G5@On the machine's shared cores, under a load average of 100, five of eight such runs missed. Some of those were slow before the fault began.
+On the machine's shared cores, under a load average of 100, five of eight such runs missed. Some of those were slow before the fault began.
 
 `rehome` was run at 300 devices, side by side with the earlier build on those busy cores. The slowest device took 17.3 s against 20.6 after silence, and 16.3 against 16.4 after a kill.
 Busy strands resumed in 4.9 s against 4.5, and in 1.1 against 0.9. It was not run at full size.
