@@ -84,7 +84,8 @@ Most steps are still well over 1.5 times the prototype's. Its column is of a rat
 
 - **One timer was dearer than thousands.** Each `Reset` of a timer that is still set has Go's runtime walk all of its timers, and a host had one for each replica. That took 85 µs of a payment at 400 a second. The loop now makes a new timer each time.
 - **A busy strand's failover took 820 ms in a quarter of runs,** against 720 and a limit of 800. Quiet strands that noticed the death a moment sooner held all 32 places among the node's elections. Busy ones now have 32 more, and 24 runs of 24 passed.
-- **`TestLeadersThatReturnAfterABlackoutAreKept` failed once,** with 12 of 400 leaders changed, and then passed 43 times. It was not traced.
+- **After a blackout, followers that heard each other first elected a new leader,** in 3 runs of 194 of `TestLeadersThatReturnAfterABlackoutAreKept`, against none of 360 at eb8df601. The voters' new comparisons probably changed who is heard first.
+  A lost leader now gets one round trip to answer once a majority is back, and 408 runs of 408 passed. An election that follows a time with no majority takes that much longer.
 
 ## What is left
 

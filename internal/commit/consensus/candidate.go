@@ -25,6 +25,9 @@ type candidacy struct {
 	lonely   time.Time // when the host was last told, or the search began
 	// queued says that the group waits for its turn among the node's elections, and standing that it has it.
 	queued, standing bool
+	// isolated says that no majority lived when it last looked. It doesn't stand before graceUntil.
+	isolated   bool
+	graceUntil time.Time
 	// yielded says that the member has promised its vote to another since it last stood.
 	yielded bool
 	// claim is the end of the log with which it last stood.
@@ -86,7 +89,27 @@ func (g *Group) mayStand() bool {
 		g.lookAt(due)
 		return false
 	}
-	return g.majorityLives()
+	if !g.majorityLives() {
+		g.isolated = true
+		return false
+	}
+	return !g.asksSuspectAgain()
+}
+
+// asksSuspectAgain gives a lost leader one round trip to answer, once a majority is back. Whatever kept the others away
+// may have kept it away too, and which of them is heard first is chance.
+func (g *Group) asksSuspectAgain() bool {
+	now := time.Now()
+	if g.isolated && g.suspect != none {
+		g.ping(g.suspect)
+		g.graceUntil = now.Add(min(g.Liveness.roundTrip(g.devices[g.suspect]), overdue) + grid)
+	}
+	g.isolated = false
+	if now.Before(g.graceUntil) {
+		g.lookAt(g.graceUntil)
+		return true
+	}
+	return false
 }
 
 // votingTime is how long the voters' disks get for the votes of a term, before this member tries for another.
