@@ -80,6 +80,19 @@ Eight other jobs shared the machine's memory and caches, and the same SQL cost u
 
 Most steps are still well over 1.5 times the prototype's. Its column is of a rate at which far more shares a packet and a cache line: at 2,000 a second it took 480 µs, or 670 with keys and feeds.
 
+## Beside PostgreSQL
+
+One run at 8c124caa, with the same patched lab and loads of 8 s, on the shared disk. The machine's load average was about 140, so only the ratios carry over.
+
+| Payments a second | Strandline's ms | PostgreSQL's | Ratio | The baseline's ratio | Goodput; p99 |
+|--:|--:|--:|--:|--:|---|
+| 400 | 2.63 | 1.20 | 2.2 | 3.6 | 100%; 179 ms |
+| 2,000 | 1.09 | 0.73 | 1.5 | 3.0 | 100%; 211 ms |
+| 4,000 | 0.66 | 0.51 | 1.3 | Beyond its capacity | 99.96%; 690 ms |
+
+**Both targets are missed.** The ratio should be 1, and ours leaves out most checkpoints, which PostgreSQL's includes. The capacity was not searched for. At 4,000 a second the hosts used 2.6 of their three cores, and an earlier run answered only 76% in time there.
+So it is about 4,000 on such a machine, against 1,300 before and a target of twice PostgreSQL's 8,300.
+
 ## What went wrong
 
 - **One timer was dearer than thousands.** Each `Reset` of a timer that is still set has Go's runtime walk all of its timers, and a host had one for each replica. That took 85 µs of a payment at 400 a second. The loop now makes a new timer each time.
