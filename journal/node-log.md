@@ -89,7 +89,8 @@ The sweep has since passed 11,600 power cuts in 24 histories. Eleven safeguards 
 | `TestDamagedVoterElectsNoLaggard` | It damages segments, as well as Pebble's logs |
 | `TestDamageFoundWhileRunningMendsByItself` | It runs for segments and for tables. Its 24 MB no longer reach a table, so a restart makes one, of records |
 | `TestAHeavyEntryTakesLittleMemoryOnAShortDisk` | It was expected to fail, and now demands [the fix](bugs/large-write-kills-voter.md) |
-| The planted bug `shown-before-synced` | It moved with the code |
+| The planted bug `shown-before-synced` | It moved with the code, and the simulation still finds it |
+| The model in the store's tests | It gives the store copies of its pages. It shared them, so recycling poisoned what `TestPowerCutAtEveryWrite` expected, in one run |
 
 ## What to try next
 

@@ -79,6 +79,9 @@ func (m model) change(rng *rand.Rand, count, writes int) (model, pages.Changes) 
 
 func (m model) advance(p *Pages, rng *rand.Rand, count, writes int) model {
 	next, c := m.change(rng, count, writes)
+	for n, page := range c.Pages {
+		c.Pages[n] = new(*page) // the store recycles what it is given, and older models still have these
+	}
 	p.Advance(next.mark(), c)
 	return next
 }
