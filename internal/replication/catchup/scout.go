@@ -141,9 +141,10 @@ func (s *scout) challenge(ctx context.Context, donor ids.Device, bytes int64, pe
 			Version: version, Remaining: uint32(s.fetch.remaining),
 			Kind: &catchuppb.Request_Open{Open: &catchuppb.Open{AtLeast: s.fetch.AtLeast}},
 		}
-		ctx, s.stop = context.WithCancel(ctx)
+		racing, stop := context.WithCancel(ctx)
+		s.stop = stop
 		go func() {
-			outcome := s.race(ctx, device, donor, open)
+			outcome := s.race(racing, device, donor, open)
 			outcome.donorRate = max(outcome.donorRate, rate)
 			s.result <- outcome
 		}()
