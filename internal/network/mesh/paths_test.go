@@ -1,3 +1,7 @@
+// These tests move many megabytes, which is slow under the race detector.
+
+//go:build !race
+
 package mesh
 
 import (
@@ -156,7 +160,7 @@ var (
 		{name: "full relay", donors: 3, phones: 3, lane: link.Bulk, phone: profiled(netlab.Broadband), relay: packetnet.Link{Up: 16 * mbit, Buffer: time.Second}, bystander: true},
 	}
 
-	// otherPaths were not run until the rules had been chosen.
+	// otherPaths are of kinds that the rules were not designed on.
 	otherPaths = []trial{
 		one("wifi stalls", link.Bulk, wandering(packetnet.Link{Delay: 3 * ms, Down: 40 * mbit, Buffer: 300 * ms}, func(seed uint64, at time.Duration) time.Duration {
 			return min(time.Duration(float64(ms)/drawAt(seed, 30*ms, at)), 150*ms)

@@ -84,7 +84,7 @@ func timeFor(bytes int, rate float64) time.Duration {
 
 // sent notes a packet. A live one never waits, but puts bulk off by as long as it takes on the link.
 func (b *Budget) sent(now time.Time, bytes int, isBulk bool) {
-	if isBulk {
+	if isBulk && bytes > MaxPacket*9/10 { // requests for pages are bulk too, but fill no link
 		b.bulkAt = now
 	} else if !b.hasBulk(now) {
 		return
@@ -125,7 +125,8 @@ func (w *witness) learn(delay time.Duration) {
 // measured takes the delay of a flow's packet beyond its path's shortest.
 func (b *Budget) measured(now, sentAt time.Time, queue time.Duration, from *witness) {
 	s := &b.suspect
-	if !b.hasBulk(now) || b.clearedBy != from && sentAt.Sub(b.clearAt).Abs() <= max(queue/4, timing.OwnQueue) {
+	anotherFoundNone := b.clearedBy != from && sentAt.Sub(b.clearAt).Abs() <= max(queue/4, timing.OwnQueue)
+	if !b.hasBulk(now) || anotherFoundNone {
 		from.learn(queue)
 	}
 	if queue <= timing.OwnQueue {
@@ -139,7 +140,8 @@ func (b *Budget) measured(now, sentAt time.Time, queue time.Duration, from *witn
 	if s.since.IsZero() && isWitness {
 		s.since, s.sentAt, s.queue = now, sentAt, queue
 	}
-	if s.queue = min(s.queue, queue); isWitness {
+	s.queue = min(s.queue, queue)
+	if isWitness {
 		s.witnesses++
 	}
 	if period := now.Sub(b.sending[0].since); s.witnesses >= witnesses && now.Sub(s.since) >= witnessTime && period < 4*sendingMemory {

@@ -223,6 +223,9 @@ func (s *sender) acknowledge(now time.Time, a *ack) bool {
 	if newest.trip > 0 {
 		s.window.measured(now, newest)
 	}
+	if s.channel != Bulk && len(s.flying) == 0 {
+		s.window.pauseAt = time.Time{} // it keeps no queue now, and its next message shouldn't wait
+	}
 	if s.budget != nil && newest.trip > 0 && s.window.base.isProven() {
 		s.budget.measured(now, newest.sentAt, newest.trip-s.window.base.trip(), &s.witness)
 	}
@@ -306,7 +309,8 @@ func (s *sender) expire(now time.Time) (timedOut bool) {
 	}
 	s.timerFrom = now
 	// Until a path has been measured, a timeout may only mean that it is long.
-	if s.timeouts++; s.timeouts >= 2 && s.trip.measured || s.timeouts >= 5 {
+	s.timeouts++
+	if (s.timeouts >= 2 && s.trip.measured) || s.timeouts >= 5 {
 		s.window.collapse()
 	}
 	return true

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -65,7 +66,7 @@ type window struct {
 	level int
 	// full, unless zero, is the size that a delay last showed to fill the path.
 	full int
-	// step, unless zero, is the most that a round may add. An overflow makes it small, and then it doubles.
+	// step, unless zero, is the most that a round may add. An overflow makes it small, and it then grows by half each time.
 	step int
 
 	round    round
@@ -147,17 +148,15 @@ func (w *window) fit(rate float64, queue time.Duration) int {
 
 func (w *window) measured(now time.Time, s sample) {
 	before, paused := w.base.trip(), w.isPaused(now)
-	if w.base.add(now, s.trip); w.base.trip() > before*3/2 {
+	w.base.add(now, s.trip)
+	if w.base.trip() > before*3/2 {
 		w.restart() // the longer path holds more
 	}
 	if !paused {
 		w.planPause(s)
 	}
 	r, rate := &w.round, float64(s.flight)/s.trip.Seconds()
-	if r.rate = max(r.rate, rate); r.trip == 0 || s.trip < r.trip {
-		r.trip = s.trip
-	}
-	r.flight = max(r.flight, s.flight)
+	r.rate, r.flight, r.trip = max(r.rate, rate), max(r.flight, s.flight), min(cmp.Or(r.trip, s.trip), s.trip)
 	switch {
 	case !w.starting || w.overflows() || w.followsPause(s.sentAt):
 	case s.trip < w.base.trip()+w.allowance():
@@ -173,7 +172,7 @@ func (w *window) measured(now time.Time, s sample) {
 // planPause has a flow that may be keeping a queue pause at the next epoch: see [baseline]. The pause outlasts the queue
 // that it knows of, so that it also finds one that was there before it.
 func (w *window) planPause(s sample) {
-	isFull := w.channel == Bulk || 2*s.flight > w.size && w.size > max(w.floor, channelLimits[w.channel].firstWindow)
+	isFull := w.channel == Bulk || (2*s.flight > w.size && w.size > max(w.floor, channelLimits[w.channel].firstWindow))
 	w.pauseAt = time.Time{}
 	if queue := s.trip - w.base.trip(); isFull && queue > w.allowance()/2 {
 		w.pauseAt, w.pauseFor = w.base.epochEnd, min(queue+w.base.trip()/4, epochLength/4)

@@ -1,3 +1,7 @@
+// These tests move many megabytes, which is slow under the race detector.
+
+//go:build !race
+
 package catchup
 
 import (
