@@ -18,6 +18,7 @@ const (
 	// small flows could together flood any link.
 	leastWindow  = MaxPacket / 16
 	quorumWindow = 16 * MaxPacket
+	smallWindow  = 48 * MaxPacket
 	// A delay is taken for a queue once it has lasted queueRounds rounds, or sooner if their excesses add up to
 	// queueExcess whole round trips. A wandering delay comes back down before that.
 	queueRounds, queueExcess = 16, 3.0
@@ -157,9 +158,11 @@ func (w *window) measured(now time.Time, s sample) {
 	}
 	r, rate := &w.round, float64(s.flight)/s.trip.Seconds()
 	r.rate, r.flight, r.trip = max(r.rate, rate), max(r.flight, s.flight), min(cmp.Or(r.trip, s.trip), s.trip)
+	// A wandering delay may stay long for seconds. A small window of bulk does little harm by growing meanwhile.
+	mayWander := w.channel == Bulk && w.level < levelRounds && w.size < smallWindow
 	switch {
 	case !w.starting || w.overflows() || w.followsPause(s.sentAt):
-	case s.trip < w.base.trip()+w.allowance():
+	case s.trip < w.base.trip()+w.allowance() || mayWander:
 		w.resize(max(w.size, min(w.fit(rate, max(w.base.trip(), w.allowance())), 2*s.flight)))
 	case w.level >= levelRounds:
 		w.settle(max(r.rate, w.startRate))
