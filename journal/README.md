@@ -68,6 +68,7 @@ An entry is true of its day. [The manual](../README.md#manual) describes the pro
 - [A live query on an idle strand](idle-watchers.md)
 - [Catching up](catch-up.md)
 - [The storm](storm.md)
+- [Filling a path whose delay wanders](filling-the-path.md)
 - [Copies that stood still, or stayed slow](slow-copies.md)
 - [Giving space back](free-space.md)
 - [Keeping one member from filling a strand](shares.md)

@@ -257,3 +257,42 @@ The smaller allowance alone took three flows on 16 Mbit/s just under 80% of the 
 Leaving those ten out gives 72 to 79% by arithmetic. The rest is the trade in the table above: on this machine, 5 points more of the link cost about 0.2 in the ratio. Its cores also carry the lab's links, and we couldn't tell how much of the jitter is theirs.
 The first table's flags, at the same commit, gave ratios of 1.22, 1.41 and 1.45, spare of 65%, 67% and 63%, and 54%, 60% and 40% in finished phones (seeds 74 to 76). So the single runs by which the allowance was chosen were on the lucky side.
 Nothing was run at full size. Next to try: ending the doze when the application holds the node awake, and a gentler start for a transfer that joins a full link.
+
+## Moving less, and from others
+
+**Members' devices seldom gave pages.** A receiver greeted a peer twice, to make the network try for a direct path, and the network had since come to need twelve messages. No test had real nodes do this. Both now use one constant, and
+`TestAMembersDeviceGivesPagesOnlyWhenItShould` also shows that a metered or sleeping device gives nothing, and a removed one gets nothing. A first copy still uses no peer, and nor does one that goes by the log.
+
+**Better compression gains little.** These are zstd's levels on 64 pages at a time. The storm's own data is random, and gains nothing.
+
+| Times smaller | Fastest, as kept | Default | Better | Best |
+|---|--:|--:|--:|--:|
+| A ledger with random keys | 1.83 | 1.90 | 1.93 | 1.91 |
+| Messages of prose | 2.10 | 2.27 | 2.27 | 2.47 |
+| Processor time, roughly | 1 | 1.5 | 4 | 20 |
+
+A larger loss was that a request which had waited 5 ms for a worker went uncompressed, even while the link was the limit. Now it does so only if no earlier reply waits for the link. That gain was not measured.
+Compressing once for many was not built: nine transfers in ten strands of a gigabyte seldom want the same pages within the life of any cache that fits in memory.
+
+## With one budget for each donor
+
+These runs have the [new windows and budget](filling-the-path.md), on seven cores of a machine whose others were overloaded, with their data in memory. Each is one run, and none is of the last commit. They are **scaled down**:
+`strandlab storm --phones 200 --members 10 --behind-mb 100 --phone-strands 3 --queued 8 --window 40s --calm 8s --warmup 28s`. All had clean audits, and busy strands kept all their rate.
+
+| | Busy p99 ratio (1.25) | Spare used (80%) | Phones finished |
+|---|--:|--:|--:|
+| eb08aa41 | 1.44 | 75% | 4 |
+| Delivered rate, and the budget | **1.46** | 82% | 6 |
+| The same with `--direct-devices`, where peers gave 71% and have no caps | **2.03** | 305% | 30 |
+
+**The p99 still misses.** A trace shows the budget being cut at 5 to 10 ms of queue, not 3, since scheduling alone makes each flow wander by a few. A commit crosses three such uplinks.
+
+With `--warmup 5s` a run used only 60%: for 22 s nearly all transfers ran as if they shared one relay. The relays restart with their caps, and we take it that the servers were not back at all of them. Earlier runs with a short warm-up may have been slow at first for that reason too.
+
+A run of 100 phones a whole gigabyte behind, on cores at eight times their load, used 6% of the spare, with a p99 ratio of 14 and a clean audit. Its receivers asked for about three pages at a time. We didn't find whether the budget or the credit gave way.
+
+### What only a cluster can answer
+
+Do 5,000 waiting phones, with their probes and 250,000 queued writes, leave the busy strands their p99 while nine or more fetch a whole gigabyte each? And how much of the ratio above is the wait for cores that also carry the lab's links?
+The smallest cluster has 11 machines and 38 cores: four relays of 1 core and three servers of 2, each alone so that it can be capped; one of 4 cores for the busy members, with 60 GB of disk; and three of 8 cores for the phones. Each server needs 25 GB.
+`all_done_h_extrapolated` then gives the time until all are done. By arithmetic it is about 47 hours through three servers of 100 Mbit/s, whatever the sender does. Only peers can shorten that.

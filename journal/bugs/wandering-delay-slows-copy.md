@@ -1,6 +1,6 @@
 # A delay that wanders by a few milliseconds slows a copy tenfold
 
-`strandlab faults` found it (seed 44003, `--relayed --profile mobile`), and a model traced it. **It is open.**
+`strandlab faults` found it (seed 44003, `--relayed --profile mobile`), and a model traced it.
 
 **How it shows.** On a machine at two to five times its load, a new server copied 68 MB at 185 kB/s, and was not done after 280 s. Nothing is lost, and the copy goes on, but the server doesn't vote meanwhile.
 
@@ -26,6 +26,6 @@ The run kept no record of its windows, or of its donor, so this is inferred. The
 | Hold the window, and cut it only once a queue of under 9 ms has stood for 8 rounds | 1,455; 85 | One flow adds 11 ms to an echo's p90, from 5 |
 | The same, under 12 ms for 12 rounds | 1,729; 246 | 14 ms, and both tests of five and three flows fail |
 
-A fix must tell its own queue from other delay, perhaps by whether that follows the window.
+**Fix.** Windows now [go by the delivered rate](../filling-the-path.md).
 
-**Test.** `TestBulkOnALongPathIsNotHeldDownByAWanderingDelay` is expected to fail.
+**Test.** `TestBulkOnALongPathIsNotHeldDownByAWanderingDelay`.
