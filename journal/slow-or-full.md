@@ -42,15 +42,45 @@ On the virtual clock, thirty devices whose callers only hang up offer twice a le
 
 ## On real processes
 
+Single runs of `strandlab overload` on loopback, seed 1, with the data in memory and rests of 8 or 10 s. The rest of the program changed between rows, so they don't isolate one change. None is the worst of three, so **no target counts as met**. Every audit was clean. Bold is a miss.
+
+| Bottleneck | Build | Capacity | Goodput at 2 and 10 times | Refused in time | Recovered | Quiet strand |
+|---|---|--:|---|--:|--:|--:|
+| Link | Before | 1,239 | **62%**, 118% | **62%** | 0.25 s | 100% |
+| | The new window, 486691ae | 1,936 | 115%, 130% | 97% | 0.25 s | 100% |
+| | With the mean way, and a lead that moved 9 times | 1,936, given | 108%, 105% | **94%** | 0.25 s | **85%** |
+| Leader | 486691ae | 1,402 | 90%, 84% | 97% | 0.25 s | 100% |
+| | All three voters slowed, † | 209 | 189%, 331% | **65%** | 0.25 s | 100% |
+| Relay | With the mean way | 7,373 | 110%, **12%** | **8%** | **No** | **27%** |
+| | `--slowdown 48`, † | 1,051 | 124%, 189% | 96% | **No, and nor did the control** | 100% |
+| Device | Before | 1,868 | **14%, 20%** | **1%** | **No** | 100% |
+| | The new window | 2,029 | **20%, 32%** | **1%** | **No** | 100% |
+| | And clients with no timeout are told in 1.6 s | 2,030, given | **24%, 28%** | **1%** | **No** | 100% |
+| | And 24 refusals a round, not 192 | 2,030, given | **43%, 52%** | **0%** | 2.5 s | **98.95%** |
+
+† On cores shared with builds and tests, where the search finds too low a capacity. The other rows had seven quiet cores.
+
+**The link** missed because callers with no deadline waited in line for seconds. Later, a full relay made the lead move, since it queues the leader's packets most. Each move resends what is in flight. That run is from before moves were put on probation, and was not repeated.
+The mean way, and a goal of 100 to 300 ms in place of 200 to 300, came in together with those moves, so their own gain is not shown.
+
+**The relay** at ten times is 220,000 tries a second from the lab's one process, whose refusals were then seconds late. We take that row to measure the lab.
+
 **The leader.** Once the lead moved by comparison, slowing one voter only made it a follower, and the lab's own process collapsed under ten times the new leader's 5,900 a second. A profile with no SQL in it showed that. The scenario now slows all three.
 
 **The device can't meet its targets against this client.** A payment costs it about 125 µs and a refusal 20 or more, most of that the kernel's write. With three tries each, 90% at twice the capacity would need refusals of under 4 µs, and so would 75% at ten times, by far.
 Only a client that holds back could do it, and making the lab's do so would prove nothing. What can be mended is the hang-ups: a client with no timeout was told after up to 4 s, and came back as a new connection. It is now told in 1.6 s. That figure suits the lab's payers, who wait 2 s; a hastier client still reconnects.
+Refusals given before they were due still took 41% of the processor, against 15% for serving. Cutting their ration gained most, and costs the few prompt refusals that there were.
 
-**The control** with no overload recovered at once in every run on quiet cores, the old program's included. It failed only on cores that were shared with builds and tests, so we take the earlier failures for that too.
+**The control** with no overload recovered at once in every run on quiet cores, the old program's included. It failed only on cores that were shared with builds and tests, so that may explain the earlier failures too. They were not traced.
 
 `strandlab cold`, with 300 sleeping phones, one run each on shared cores, had a p99 of 266 ms on `lte` and 1,445 ms on `3g`, against targets of 500 and 2,000. So the handshake was left alone.
 What would shorten the `3g` tail: a handshake's packets are never echoed, and echoes stop whenever a round trip is 50 ms over the least, which there is nearly always.
+
+## Next
+
+- Run three seeds of each bottleneck on quiet cores, and see whether the lead still moves under an overload.
+- Offer the relay its load from several processes.
+- Let a steady device adopt a longer way as its base, which would end the 20 s for one whose load rises later.
 
 ## Tests changed
 
