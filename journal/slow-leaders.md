@@ -46,7 +46,20 @@ Only the chosen ones were built.
 | 19 busy loops beside the leader, creeping | **2.9; 1.8** | Payments took 100 ms longer for 6 s before the lead moved. The standard job was then too short to show a crowded core |
 | A relay at 0.6 Mbit/s, intermittent | 1.0; **2.1** | Ten quiet strands moved, and probably paid as in the first row |
 
-With the simulator's slow links, relays and processors, 200 seeds from 35000 broke no promise. Nor did four minutes of `strandlab faults` (seed 3501), with 28 slow spells among kills, power cuts and replaced voters.
+The first three were run again, with the longer job, 8 rounds after a doubt in place of 4, and the 200 ms mended. The busy strand then stayed within 1.1 times in each. The quiet ones had **1.7**, 1.4 and **1.8**.
+Their slowest payments take 290 ms, which fits one that reaches the old leader just as it goes. A creeping fault moves them late enough for that to count. The relay's case was not run again.
+
+Four scripted faults, at 400 payments a second for 30 s, one run each. The calm p99 was 110 to 119 ms.
+
+| The leader | Answered at 81810f18 | Now, in the whole fault | The lead had moved by | p99 from 10 s |
+|---|---|---|---|---|
+| Syncs take 200 to 500 ms | 3% | 100% | 2 s | 117 ms |
+| Has 5% of a core, beside busy loops | 69 to 81% | 100% | 4 s | 111 ms |
+| Runs 5 ms in each 100 | 79 to 96% | 98.2% | 3 s | 122 ms |
+| Loses 20% each way | 100%, with a p99 of 450 ms | 100% | 2 s | 112 ms |
+
+The simulator now slows links, relays and processors too. Of 500 seeds, from 35000 and 36000, [one failed](open-leads.md#wrong-refusals-and-messages), by refusals that no move caused. A challenge was backed in 51 of the last 300.
+Four minutes of `strandlab faults` (seed 3501) broke no promise, with 28 slow spells among kills, power cuts and replaced voters.
 
 ## What it costs
 
@@ -56,10 +69,17 @@ A verdict takes 1.2 s at the least, and a shorter stall moves nothing.
 
 Devices' own waits are not reported, since any member could then move the lead. The voters' round trips and losses to their relays stand in for them. A path that is slow only between devices and the leader, and not through a relay, goes unseen. So do slow reads of pages.
 
+## What to try next
+
+- A former leader could name its successor when it refuses a payment, which would save the device a round of probes.
+- A slow disk no longer delays verdicts, so it should perhaps not count as severe, which moves a quiet strand ahead of its payment.
+- Hosts near their capacity have not been measured. The busiest may shed strands that its fellows then hand back.
+
 ## Tests that changed
 
 | Test | Change, and why |
 |---|---|
 | `TestALoadThatNoVoterCanCarryTriesEachOnce` | It allowed two elections. As `TestALoadThatNoVoterCanCarryMovesNoLead` it allows none |
+| `TestTwoOfThreeVotersGoOnThough…` | It was expected to fail, and now [demands a commit](bugs/hopeless-candidate-blocks-election.md#if-neither-has-heard) |
 | The rigs of `consensus` | Their nodes have monitors, and report their disks. No limit changed |
 | The pins of the frozen core | `Peer.distance_ms` is gone, and so are the three fields of volunteers. No release has that core |
