@@ -93,6 +93,9 @@ One run at 8c124caa, with the same patched lab and loads of 8 s, on the shared d
 **Both targets are missed.** The ratio should be 1, and ours leaves out most checkpoints, which PostgreSQL's includes. The capacity was not searched for. At 4,000 a second the hosts used 2.6 of their three cores, and an earlier run answered only 76% in time there.
 So it is about 4,000 on such a machine, against 1,300 before and a target of twice PostgreSQL's 8,300.
 
+One busy strand is no worse. In short alternate runs of `peak` on seven cores, with data in memory, 256 clients committed 13,200 and 15,100 a second at eb08aa41, and 15,400 and 13,500 at 8c124caa.
+One client's median was 1.3 and 1.2 ms, and is 0.9 in the one run that finished.
+
 ## What went wrong
 
 - **One timer was dearer than thousands.** Each `Reset` of a timer that is still set has Go's runtime walk all of its timers, and a host had one for each replica. That took 85 µs of a payment at 400 a second. The loop now makes a new timer each time.
