@@ -51,6 +51,7 @@ func newSoleLeader(tb testing.TB) *soleLeader {
 		},
 	}
 	var err error
+	l.options.Pool.FitMemory(4 << 30)
 	l.disk, err = store.Open(tb.TempDir(), store.Options{})
 	l.check(err)
 	tb.Cleanup(func() { l.options.Pool.Close(); l.check(l.disk.Close()) })
