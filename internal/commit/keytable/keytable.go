@@ -14,10 +14,12 @@ import (
 	"slices"
 	"time"
 
+	"github.com/strandline/strandline/internal/disk/pages"
 	"github.com/strandline/strandline/internal/sql/programs"
 )
 
 const (
+	table = "strand_private_key_pages"
 	// A page holds the keys from its first to the next page's. Rows with negative ids hold outcomes that are too large for a page.
 	createTable = `CREATE TABLE strand_private_key_pages(id INTEGER PRIMARY KEY, first BLOB NOT NULL UNIQUE, data BLOB NOT NULL)`
 	selectPages = `SELECT id, first, data FROM strand_private_key_pages `
@@ -113,6 +115,8 @@ type Slot struct {
 	place
 	row  row
 	page page
+	// buffer may hold the row's bytes, until Fill.
+	buffer *pages.Page
 	// index is that of the key's record in the page, or of the one that it would go before.
 	index int
 	// Taken says that the key has an entry.
@@ -121,8 +125,10 @@ type Slot struct {
 
 // Find returns the slot of a member's key. An entry is found until it has been dropped, which is some time after it expires.
 func Find(s programs.System, member, key string) (slot *Slot, err error) {
-	slot = &Slot{place: placeOf(member, key)}
-	if slot.row, err = queryOne(s, selectPage, slot.bytes()); err != nil {
+	slot = &Slot{place: placeOf(member, key), buffer: pages.New()}
+	if found, ok := s.TryFloor(table, slot.bytes(), slot.buffer[:]); ok {
+		slot.row = row{found.ID, found.Name, found.Value}
+	} else if slot.row, err = queryOne(s, selectPage, slot.bytes()); err != nil {
 		return nil, err
 	}
 	if slot.page, err = parse(slot.row.data); err != nil {
@@ -154,6 +160,8 @@ func (slot *Slot) Entry(s programs.System) (Entry, error) {
 // Fill gives a free slot an entry, which is kept for at least life after latest. Entries that had expired by earliest may be dropped.
 // After an error, the caller must undo s.
 func (slot *Slot) Fill(s programs.System, e Entry, earliest, latest time.Time, life time.Duration) error {
+	defer pages.Recycle(slot.buffer)
+	slot.buffer = nil
 	r := record{place: slot.place, digest: e.Digest, form: formOf(e.Outcome, e.RowID)}
 	r.numbers[position], r.numbers[expiry] = e.Position, roundedExpiry(latest, life)
 	r.setRowID(e.RowID)
@@ -164,10 +172,10 @@ func (slot *Slot) Fill(s programs.System, e Entry, earliest, latest time.Time, l
 	}
 	t := tidier{System: s, now: seconds(earliest), overdue: seconds(earliest.Add(-life / 4))}
 	var err error
-	if !slot.page.hasExpired(t.overdue) && slot.page.insert(slot.index, r) {
-		err = s.Exec(updatePage, slot.row.data, slot.row.id)
-	} else {
+	if slot.page.hasExpired(t.overdue) || !slot.page.insert(slot.index, r) {
 		err = t.rewrite(slot.row, r)
+	} else if !s.TryOverwrite(table, slot.row.id, slot.row.data) {
+		err = s.Exec(updatePage, slot.row.data, slot.row.id)
 	}
 	if err != nil {
 		return err

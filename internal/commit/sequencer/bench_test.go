@@ -115,6 +115,8 @@ func BenchmarkPayment(b *testing.B) {
 		CREATE TABLE ledger(id TEXT PRIMARY KEY, payer INTEGER NOT NULL, payee INTEGER NOT NULL, amount BIGINT NOT NULL, at BIGINT NOT NULL);
 		CREATE INDEX ledger_payer ON ledger(payer, at); CREATE INDEX ledger_payee ON ledger(payee, at);
 		INSERT INTO account SELECT value, 0, 1e12 FROM generate_series(0, 29)`
+	defer func(was uint32) { Budget.MaxPages = was }(Budget.MaxPages) // TestMain has lowered it
+	Budget.MaxPages = MaxStrandPages
 	for _, count := range []int{1, 800} {
 		l, random := newSoleLeader(b), rand.New(rand.NewPCG(1, 2))
 		var strands []*Sequencer

@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
@@ -30,6 +31,7 @@ const (
 	sessionPadding    = 64
 	maxCachedSessions = 4096
 
+	sessionsTable = "strand_private_sessions"
 	insertOutcome = `INSERT OR IGNORE INTO strand_private_outcomes VALUES(?, ?, ?)`
 	selectOutcome = `SELECT outcome FROM strand_private_outcomes WHERE session = ? AND sequence >= ? ORDER BY sequence LIMIT 1`
 )
@@ -148,18 +150,28 @@ func (m *memory) load(key sessionName) (*session, error) {
 		return s, nil
 	}
 	s := &session{name: shortName(key.device[:], append(binary.BigEndian.AppendUint64(nil, key.incarnation), key.member...))}
-	row, err := m.row(`SELECT id, state FROM strand_private_sessions WHERE name = ?`, s.name)
-	if err != nil {
+	if err := m.writer.System(s.read); err != nil {
 		return nil, err
-	}
-	if row != nil {
-		s.row, s.size = column[int64](row, 0), len(column[[]byte](row, 1))
-		if err := decodeSession(column[[]byte](row, 1), &s.Session); err != nil {
-			return nil, err
-		}
 	}
 	m.sessions[key] = s
 	return s, nil
+}
+
+// read leaves a session as it is if it has no row.
+func (s *session) read(sys programs.System) error {
+	row, ok := sys.TryFloor(sessionsTable, s.name, nil)
+	if !ok {
+		rows, err := sys.Query(`SELECT id, state FROM strand_private_sessions WHERE name = ?`, s.name)
+		if len(rows) == 0 {
+			return err
+		}
+		row = programs.NamedRow{ID: column[int64](rows[0], 0), Name: s.name, Value: column[[]byte](rows[0], 1)}
+	}
+	if !bytes.Equal(row.Name, s.name) {
+		return nil
+	}
+	s.row, s.size = row.ID, len(row.Value)
+	return decodeSession(row.Value, &s.Session)
 }
 
 func decodeSession(padded []byte, s *wire.Session) error {
@@ -345,13 +357,20 @@ func (s *session) store(sys programs.System) error {
 	}
 	state, s.size = append(state, make([]byte, padded-len(state))...), padded
 	if s.row != 0 {
-		return sys.Exec(`UPDATE strand_private_sessions SET state = ? WHERE id = ?`, state, s.row)
+		return setState(sys, s.row, state)
 	}
 	rows, err := sys.Query(`INSERT INTO strand_private_sessions(name, state) VALUES(?, ?) RETURNING id`, s.name, state)
 	if err == nil {
 		s.row = column[int64](rows[0], 0)
 	}
 	return err
+}
+
+func setState(sys programs.System, row int64, state []byte) error {
+	if sys.TryOverwrite(sessionsTable, row, state) {
+		return nil
+	}
+	return sys.Exec(`UPDATE strand_private_sessions SET state = ? WHERE id = ?`, state, row)
 }
 
 // save writes the sessions that a batch has touched, in one SQLite transaction.
@@ -376,7 +395,7 @@ func (m *memory) save() error {
 			return nil
 		}
 		m.saved = m.clock
-		return sys.Exec(`UPDATE strand_private_sessions SET state = ? WHERE id = 0`, binary.BigEndian.AppendUint64(nil, uint64(m.clock.UnixMilli())))
+		return setState(sys, 0, binary.BigEndian.AppendUint64(nil, uint64(m.clock.UnixMilli())))
 	})
 	m.dirty = m.dirty[:0]
 	if m.charge(blamed, before); err == nil {

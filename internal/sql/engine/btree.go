@@ -14,6 +14,9 @@ import (
 // The first byte of a b-tree page gives its kind.
 const interiorIndex, interiorTable, leafIndex, leafTable = 2, 5, 10, 13
 
+// maxTableLocal is the largest row that fits in a leaf.
+const maxTableLocal = pages.Size - 35
+
 var errMalformedTree = errors.New("a table is malformed")
 
 // cell is the start of a record, and the page on which it goes on, or 0.
@@ -44,7 +47,7 @@ func walkPage(page *pages.Page, child func(at int), record func(start, end int, 
 		child(header)
 		header = 12
 	} else if kind == leafTable {
-		maxLocal = pages.Size - 35
+		maxLocal = maxTableLocal
 	}
 	for i := range short(3) {
 		at := short(header + 2*i)

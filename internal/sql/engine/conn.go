@@ -45,6 +45,9 @@ type conn struct {
 	// namesPrivate says whether any view or trigger names a private table. It is nil until that has been looked up.
 	namesPrivate *bool
 	privateViews []string
+	named        []namedRoots
+	// outdated says that SQLite's cache may hold a named row that has been overwritten.
+	outdated bool
 	// builds are those of the Writer that is using the connection.
 	builds []*IndexBuild
 

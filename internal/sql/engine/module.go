@@ -2,6 +2,7 @@ package engine
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"reflect"
 	"runtime"
@@ -15,7 +16,8 @@ import (
 // This file and addeddefault.go hold all that depends on how the library is built.
 type module struct {
 	*sqlite3.ExtEnv
-	ownStack, stackEnd int32 // the top of the stack that the module was built with, and the bottom of the one in use
+	ownStack, stackEnd int32  // the top of the stack that the module was built with, and the bottom of the one in use
+	pager              uint32 // the address of the main database's, once it has been needed
 }
 
 func (module) Xsqlite3_extension_init(_, _, _ int32) int32 { return 0 } //nolint:revive // the library's name
@@ -185,4 +187,22 @@ func (m module) runEveryCheck() error {
 			return stopWalking
 		}
 	})
+}
+
+// forgetSize has a connection in exclusive mode ask for the file's size before its next transaction, as it does before its
+// first. The pragmas that would leave that mode and enter it again take a third as long as a payment.
+func (m *module) forgetSize(db *sqlite3.Conn) error {
+	const exclusiveMode, journalMode, state = 4, 5, 17 // offsets in struct Pager
+	const truncate, open, reader = 3, 0, 1
+	if m.pager == 0 {
+		// As sqlite3_database_file_object relies on, the pager's address and four zeros come before the file's name.
+		name := reflect.ValueOf(db.Filename("")).Elem().FieldByName("zPath").Uint()
+		m.pager = binary.LittleEndian.Uint32(m.Buf[name-8:])
+	}
+	pager := m.Buf[m.pager:]
+	if pager[exclusiveMode] != 1 || pager[journalMode] != truncate || pager[state] > reader {
+		return errors.New("this build of SQLite has another pager")
+	}
+	pager[state] = open
+	return nil
 }

@@ -100,8 +100,8 @@ func (c *conn) observeSchema(fn func() error) error {
 // adopt puts c on a database of its own format, and reports whether it could. Unless that has the same schema, c forgets its own.
 func (c *conn) adopt(src pages.Source, sameSchema bool) bool {
 	return c.guard(context.Background(), func() error {
-		if c.locked && c.file.count != src.Count() {
-			if err := c.unlock(); err != nil {
+		if c.locked {
+			if err := c.module.forgetSize(c.db); err != nil {
 				return err
 			}
 		}
@@ -111,14 +111,14 @@ func (c *conn) adopt(src pages.Source, sameSchema bool) bool {
 		c.members.clear()
 		c.system.clear()
 		clear(c.tables)
-		c.namesPrivate, c.quarantine = nil, quarantineCache{}
+		c.namesPrivate, c.named, c.quarantine = nil, nil, quarantineCache{}
 		return c.observeSchema(func() error { return c.exec("PRAGMA writable_schema = RESET") })
 	}) == nil
 }
 
 // forgetPages empties SQLite's cache. SQLite would trust the header's change counter, which the Writer doesn't move.
 func (c *conn) forgetPages() error {
-	c.file.moved = 0
+	c.file.moved, c.outdated = 0, false
 	_, err := c.db.FileControl("", sqlite3.FCNTL_RESET_CACHE)
 	return err
 }

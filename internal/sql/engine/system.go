@@ -15,7 +15,7 @@ type system struct{ c *conn }
 
 func (s system) Exec(sql string, args ...any) error {
 	return s.c.guard(context.Background(), func() error {
-		if err := s.c.beginLate(); err != nil {
+		if err := s.c.readyFor(true); err != nil {
 			return err
 		}
 		return s.c.exec(sql, args...)
@@ -24,10 +24,8 @@ func (s system) Exec(sql string, args ...any) error {
 
 func (s system) Query(sql string, args ...any) (rows [][]any, err error) {
 	err = s.c.guard(context.Background(), func() (err error) {
-		if !strings.HasPrefix(sql, "SELECT ") || strings.Contains(sql, ";") {
-			if err := s.c.beginLate(); err != nil {
-				return err
-			}
+		if err := s.c.readyFor(!strings.HasPrefix(sql, "SELECT ") || strings.Contains(sql, ";")); err != nil {
+			return err
 		}
 		rows, err = s.c.query(sql, args...)
 		return err
@@ -35,9 +33,14 @@ func (s system) Query(sql string, args ...any) (rows [][]any, err error) {
 	return rows, err
 }
 
-// beginLate tells SQLite of the transaction, unless it knows.
-func (c *conn) beginLate() error {
-	if !c.unbegun {
+// readyFor precedes the node's own SQL. SQLite is told of the transaction only once that may write.
+func (c *conn) readyFor(writing bool) error {
+	if c.outdated {
+		if err := c.forgetPages(); err != nil {
+			return err
+		}
+	}
+	if !writing || !c.unbegun {
 		return nil
 	}
 	c.unbegun = false
@@ -109,8 +112,11 @@ func (c *conn) runSystem(fn func(programs.System) error, commit bool) error {
 	if c.file.err != nil {
 		return c.file.err
 	}
+	if err == nil && c.unbegun && !c.dead {
+		return nil
+	}
 	ended := c.guard(ctx, func() (failed error) {
-		if commit && err == nil && !c.unbegun {
+		if commit && err == nil {
 			if failed = c.commit(); failed == nil {
 				return nil
 			}

@@ -15,13 +15,8 @@ import (
 )
 
 // In exclusive mode SQLite neither rereads the header before a transaction nor counts commits in it,
-// so most commits leave page 0 alone.
-// It also trusts the file's size in that mode, and leaves it only at the end of the next read.
-const (
-	writerLock   = `PRAGMA locking_mode=EXCLUSIVE`
-	writerUnlock = `PRAGMA locking_mode=NORMAL; PRAGMA schema_version`
-	writerCache  = `PRAGMA cache_size=-4096`
-)
+// so most commits leave page 0 alone. The lock is taken by the next read.
+const writerSettings = `PRAGMA cache_size=-4096; PRAGMA locking_mode=EXCLUSIVE; PRAGMA schema_version`
 
 // Writer is the leader's connection. It commits programs one after another on top of a head, and hands over the
 // changed pages in batches. One goroutine uses it.
@@ -65,7 +60,7 @@ func (w *Writer) connect() error {
 		return err
 	}
 	w.schema, w.lent = schemaName{}, 0
-	if err := c.guard(context.Background(), c.lock); err != nil {
+	if err := c.guard(context.Background(), c.setUpForWriter); err != nil {
 		c.close()
 		return asFault(err)
 	}
@@ -140,7 +135,12 @@ func (w *Writer) read(fn func(*conn) error) error {
 		return err
 	}
 	c := w.conn.conn
-	err := c.guard(context.Background(), func() error { return fn(c) })
+	err := c.guard(context.Background(), func() error {
+		if err := c.readyFor(false); err != nil {
+			return err
+		}
+		return fn(c)
+	})
 	w.settle(false)
 	return err
 }
@@ -157,7 +157,7 @@ func (w *Writer) guarded(ctx context.Context, fn func(*conn) error) error {
 	err := c.runSystem(func(programs.System) error {
 		c.file.maxCount = w.scrubLimit
 		return c.guard(ctx, func() error {
-			if err := c.beginLate(); err != nil {
+			if err := c.readyFor(true); err != nil {
 				return err
 			}
 			return fn(c)
@@ -241,29 +241,10 @@ func (w *Writer) Close() {
 	w.Rest()
 }
 
-func (c *conn) lock() error {
-	if !c.schema.sized {
-		if err := c.exec(writerCache); err != nil {
-			return err
-		}
-		c.schema.sized = true
-	}
-	if c.locked {
+func (c *conn) setUpForWriter() error {
+	if c.schema.sized {
 		return nil
 	}
-	c.locked = true
-	return c.execPragmas(writerLock)
-}
-
-// unlock reads no page but the first, of which the file has a copy.
-func (c *conn) unlock() error {
-	c.locked = false
-	return c.execPragmas(writerUnlock)
-}
-
-// execPragmas is [conn.exec] for statements that no cache could keep.
-func (c *conn) execPragmas(sql string) error {
-	c.trusted = true
-	defer func() { c.trusted = false }()
-	return c.db.Exec(sql)
+	c.schema.sized, c.locked = true, true
+	return c.exec(writerSettings)
 }

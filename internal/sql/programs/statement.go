@@ -69,4 +69,17 @@ type OneShotOptions struct {
 type System interface {
 	Exec(sql string, args ...any) error
 	Query(sql string, args ...any) ([][]any, error)
+
+	// The next two are shortcuts, for a private table of [NamedRow]s. If one reports false it has done nothing, and SQL must.
+
+	// TryFloor returns the row with the greatest name that is not above a name. Its bytes go in buffer if they fit.
+	TryFloor(table string, name, buffer []byte) (NamedRow, bool)
+	// TryOverwrite gives a row another value of the same length.
+	TryOverwrite(table string, id int64, value []byte) bool
+}
+
+// NamedRow is a row of a table whose columns are an INTEGER PRIMARY KEY, a UNIQUE blob, and another blob.
+type NamedRow struct {
+	ID          int64
+	Name, Value []byte
 }
