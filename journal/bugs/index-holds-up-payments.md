@@ -6,7 +6,7 @@ A model found this by reading, and it was then reproduced. It is open.
 
 **Cause.** A write that succeeds runs again in its place in the order, and a strand has one writer.
 
-**Why it is open.** No fix was built. [The trial's pages can't be adopted](../large-writes.md), since any payment meanwhile may take the same page numbers, and a new index must cover its rows.
-Running the payments again on top of the trial would move commits that have been acknowledged. Building an index in steps needs a SQLite that can keep a partly built one.
+**Why it is open.** An index is now [built beside the payments](../index-builds.md), but putting its pages in place still took 0.6 to 0.7 s for this test's 3 million rows, on a busy machine. The test allows 0.5.
+A migration that rewrites a table still runs whole in its place.
 
 **Test.** `known-issues/operator/index-holds-up-payments.py` is expected to fail.

@@ -276,7 +276,7 @@ func (r *run) timeChore(ctx context.Context, name string) (c Chore, err error) {
 	if errors.Is(err, failure.TooLarge) {
 		c.Refusal, err = err.Error(), nil
 	} else if err == nil {
-		err = t.check(ctx)
+		err = insist(ctx, func() error { return t.check(ctx) }) // a device may lag behind a slow relay
 	}
 	r.log.Printf("%s: %d ms; payments p50 %.1f, p99 %.1f, max %.0f ms, misses %v, %.0f µs of CPU; worst sync %d ms; leader's peak %d MB %s",
 		name, c.Ms, c.P50Ms, c.P99Ms, c.MaxMs, c.Misses, c.VoterCPUUs, c.WorstSyncMs, c.LeaderMemoryMB, c.Refusal)

@@ -33,7 +33,7 @@ func (c *conn) liftTree(root uint32) (tree looseTree, _ error) {
 	follow := func(pointer []byte, overflow bool) {
 		tree.pointers, overflows = append(tree.pointers, pointer), append(overflows, overflow)
 	}
-	for i := 0; i < len(overflows); i++ {
+	for i := 0; i < len(overflows); i++ { //nolint:intrange // the list grows
 		number, page := root, pages.New()
 		if i > 0 {
 			number = binary.BigEndian.Uint32(tree.pointers[i-1])

@@ -179,7 +179,7 @@ func (b *IndexBuild) copyLastRows(c *conn, t *followedTable, definition string) 
 
 // addsColumnsTo reports whether a table's definition is another, or what ADD COLUMN makes of it.
 func addsColumnsTo(wider, narrower string) bool {
-	for at := 0; at < min(len(narrower), len(wider)); at++ {
+	for at := range min(len(narrower), len(wider)) {
 		if added := wider[at:]; len(wider) > len(narrower) && strings.HasPrefix(added, ", ") && strings.HasSuffix(added, narrower[at:]) {
 			return true
 		}

@@ -55,9 +55,9 @@ func (s system) TryFloor(table string, name, buffer []byte) (row programs.NamedR
 	if !ok {
 		return row, false
 	}
-	both := append(buffer[:0], at.page[at.name:at.end]...)
+	buffer = append(buffer[:0], at.page[at.name:at.end]...)
 	split := at.value - at.name
-	row.Name, row.Value = both[:split:split], both[split:len(both):len(both)]
+	row.Name, row.Value = buffer[:split:split], buffer[split:len(buffer):len(buffer)]
 	return row, true
 }
 
