@@ -59,10 +59,12 @@ Routes are compared by one number, the wait that all but 0.2% of exchanges beat.
 
 In those two misses the routes had moved in time, but 8 and 21 quiet strands changed their leader: the comparison of voters counted the relay's losses against them.
 It now leaves out a relay while another is sounder, and losses that have ended. In simulation the lead had moved in 3 runs of 12. The first change made that 3 of 36, and both 2 of 56.
-On the machine's shared cores, under a load average of 100, five of eight such runs missed. Some of those were slow before the fault began.
+With the first, those two cases gave 0.99 and 1.01 with no election. A new seed gave 1.02, with 7.
+
+On the machine's shared cores, under a load average of 100, five of eight runs of `gray` missed. Some of those were slow before the fault began.
 
 `rehome` was run at 300 devices, side by side with the earlier build on those busy cores. The slowest device took 17.3 s against 20.6 after silence, and 16.3 against 16.4 after a kill.
-Busy strands resumed in 4.9 s against 4.5, and in 1.1 against 0.9. It was not run at full size.
+Busy strands resumed in 4.9 s against 4.5, and in 1.1 against 0.9. A calmer pair at 200 gave 16.3 s against 16.1, and 0.5 against 1.0. It was not run at full size.
 A join of 2 MB takes 5 and 12 s in the two networks whose UDP drops large packets or is held to 8 kB/s, one run each.
 
 ## What is still weak
