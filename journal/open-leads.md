@@ -26,7 +26,6 @@ Models saw each of these once, or found it by reading. They are where to look ne
 
 ## Wrong refusals and messages
 
-- While a leader holds other transactions back for a starving reader, it counts their wait as a queue. It refuses them as `overloaded` though it is idle, and devices close their windows (`strandlab sim`, seed 36243, near 1dff77e6).
 - A device that only reads gets `no_quorum` for a fresh read if [two or three probes of the leader in a row are lost](bugs/lost-probes-refuse-a-read.md), though its remote reads succeed. That is from reading.
 - Evicting a creator [says nothing](bugs/restored-host-forgets-creators.md) of a guest that has no recorded creator and can't be opened.
 - After a move, `doctor` on [an only device](bugs/moved-lone-folder-needs-recover.md) speaks of other storage devices.

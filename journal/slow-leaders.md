@@ -58,7 +58,8 @@ Four scripted faults, at 400 payments a second for 30 s, one run each. The calm 
 | Runs 5 ms in each 100 | 79 to 96% | 98.2% | 3 s | 122 ms |
 | Loses 20% each way | 100%, with a p99 of 450 ms | 100% | 2 s | 112 ms |
 
-The simulator now slows links, relays and processors too. Of 500 seeds, from 35000 and 36000, [one failed](open-leads.md#wrong-refusals-and-messages), by refusals that no move caused. A challenge was backed in 51 of the last 300.
+The simulator now slows links, relays and processors too. Of 500 seeds, from 35000 and 36000, one failed. A challenge was backed in 51 of the last 300.
+No move caused that failure (36243). An idle leader held payments back for a starving reader, took their wait for a queue, and refused them. Its waiting clock now stops meanwhile, and the same run passes (`TestAHushIsNoOverload`).
 Four minutes of `strandlab faults` (seed 3501) broke no promise, with 28 slow spells among kills, power cuts and replaced voters.
 
 ## What it costs

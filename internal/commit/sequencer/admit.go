@@ -33,9 +33,12 @@ var (
 func (s *Sequencer) ClockMs() int64 { return time.Since(s.born).Milliseconds() + 1 }
 
 // waitingClock measures waits. It stands still during a job that outruns its first budget, as a migration may:
-// that is a pause and no overload, and refusing those who sit it out would help nobody. The caller holds the lock.
+// that is a pause and no overload, and refusing those who sit it out would help nobody. So it does while the rounds hush
+// everything else. The caller holds the lock.
 func (s *Sequencer) waitingClock(now time.Time) time.Duration {
-	if !s.working.IsZero() {
+	if !s.hushed.IsZero() {
+		now = s.hushed
+	} else if !s.working.IsZero() {
 		now = s.working.Add(min(now.Sub(s.working), firstBudget))
 	}
 	return now.Sub(s.born) - s.paused
@@ -50,8 +53,21 @@ func (s *Sequencer) beginWork() {
 // endWork follows a job, or the opening of the database. The caller holds the lock.
 func (s *Sequencer) endWork() (took time.Duration) {
 	took = time.Since(s.working)
-	s.working, s.paused = time.Time{}, s.paused+max(took-firstBudget, 0)
+	s.working = time.Time{}
+	if s.hushed.IsZero() {
+		s.paused += max(took-firstBudget, 0)
+	}
 	return took
+}
+
+// setHushed stops the waiting clock or lets it go on, between jobs. The caller holds the lock.
+func (s *Sequencer) setHushed(now time.Time, hushed bool) {
+	if !s.hushed.IsZero() {
+		s.paused, s.hushed = s.paused+now.Sub(s.hushed), time.Time{}
+	}
+	if hushed {
+		s.hushed = now
+	}
 }
 
 // sheddable reports whether a job may be refused for its wait. Queued writes and chains limit themselves to one message,

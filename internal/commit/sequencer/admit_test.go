@@ -80,6 +80,27 @@ func TestOnlyAMemberWhoseLineStandsIsRefused(t *testing.T) {
 	})
 }
 
+func TestAHushIsNoOverload(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := newCounter(t)
+		hush := func(on bool) {
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			c.setHushed(time.Now(), on)
+		}
+		hush(true)
+		if err := c.offer("ada", 1, new(wire.Submit)); err != nil {
+			t.Fatal(err)
+		}
+		if err := c.offer("bob", 2, &wire.Submit{Ordered: true}); err != nil {
+			t.Fatal(err)
+		}
+		c.wantRefused(t, 2*timing.BurstWait)
+		hush(false)
+		c.wantRefused(t, 2*timing.BurstWait, 1)
+	})
+}
+
 func TestOnlyACallerThatHasShownPatienceWaitsLong(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c := newCounter(t)

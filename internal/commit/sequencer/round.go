@@ -62,6 +62,7 @@ func (h *head) schedule() time.Duration {
 	if hush := h.rounds.Hush(now); hush > 0 {
 		h.queue.only, again = h.queue.lineOf(roundLine), hush
 	}
+	h.setHushed(now, h.queue.only != nil)
 	switch wait, ready := h.rounds.Due(now); {
 	case ready && wait > 0:
 		again = min(again, wait)

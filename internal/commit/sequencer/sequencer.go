@@ -114,7 +114,9 @@ type Sequencer struct {
 	// releasedAt is when a job that was held for a trial or a chunk last went on.
 	releasedAt time.Time
 	// paused is how long, in all, jobs have outrun their first budgets.
-	paused   time.Duration
+	paused time.Duration
+	// hushed is since when only rounds may run, or zero.
+	hushed   time.Time
 	sweepDue bool
 	// held has the time at which each transaction that awaits its answer arrived, on the waiting clock.
 	held map[jobID]time.Duration
