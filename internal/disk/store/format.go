@@ -11,11 +11,15 @@ import (
 )
 
 // The seal's first line names the folder's format, and a program refuses a format that it doesn't know.
-// Format 2 has the files of format 1, but records of which a program without levels would ignore a part.
+// Format 2 has records of which a program without levels would ignore a part. Format 3 adds the node's log, without
+// which a program would forget its latest votes and commits.
 const (
-	formatLine      = "strandline data folder, format 2\n"
-	firstFormatLine = "strandline data folder, format 1\n"
+	firstFormatLine  = "strandline data folder, format 1\n"
+	secondFormatLine = "strandline data folder, format 2\n"
+	formatLine       = "strandline data folder, format 3\n"
 )
+
+func isEarlierFormat(line string) bool { return line == firstFormatLine || line == secondFormatLine }
 
 // sealText adds a line with the checksum of the rest. Every format ends so, which tells a later one from a flipped bit.
 func sealText(body string) []byte {
@@ -36,7 +40,7 @@ func splitSeal(text []byte) (format, rest string) {
 // checkFormat refuses a folder of a later format, which might otherwise be set aside as damaged.
 func checkFormat(f folder) error {
 	text, err := f.read(sealFile)
-	if format, _ := splitSeal(text); format != "" && format != formatLine && format != firstFormatLine {
+	if format, _ := splitSeal(text); format != "" && format != formatLine && !isEarlierFormat(format) {
 		return errors.New("a newer version of Strandline has used this folder; upgrade to use it")
 	}
 	return err
@@ -50,12 +54,12 @@ func withoutFormat(text []byte) []byte {
 	return text
 }
 
-// raiseFormat overwrites a seal of the first format, and reports whether it had to. It stays the same file, so a crash
+// raiseFormat overwrites a seal of an earlier format, and reports whether it had to. It stays the same file, so a crash
 // before its new times are recorded leaves the folder touched, as a chown does, and not copied.
 func raiseFormat(f folder) (raised bool, err error) {
 	text, err := f.read(sealFile)
 	format, rest := splitSeal(text)
-	if format != firstFormatLine {
+	if !isEarlierFormat(format) {
 		return false, err
 	}
 	file, err := f.fs.OpenReadWrite(f.path(sealFile), vfs.WriteCategoryUnspecified)

@@ -8,10 +8,15 @@ import (
 )
 
 func TestRaisingTheFormatDoesNotPassForACopy(t *testing.T) {
+	testRaisingTheFormat(t, firstFormatLine)
+	testRaisingTheFormat(t, secondFormatLine)
+}
+
+func testRaisingTheFormat(t *testing.T, from string) {
 	for _, crashes := range []bool{false, true} {
 		dir := filepath.Join(t.TempDir(), "data")
 		old := open(t, dir, Options{})
-		ok(t, old.folder.write(sealFile, sealText(firstFormatLine+"random\n")))
+		ok(t, old.folder.write(sealFile, sealText(from+"random\n")))
 		ok(t, old.seal.renew(old.db, old.Synced()))
 		ok(t, old.Close())
 		if crashes { // between the seal and the record of it
