@@ -49,8 +49,10 @@ Single runs of `strandlab overload` on loopback, seed 1, with the data in memory
 | Link | Before | 1,239 | **62%**, 118% | **62%** | 0.25 s | 100% |
 | | The new window, 486691ae | 1,936 | 115%, 130% | 97% | 0.25 s | 100% |
 | | With the mean way, and a lead that moved 9 times | 1,936, given | 108%, 105% | **94%** | 0.25 s | **85%** |
+| | 37ae3159, where it moved 8 times | 1,936, given | 109%, 109% | 97% | 0.25 s | 100% |
 | Leader | 486691ae | 1,402 | 90%, 84% | 97% | 0.25 s | 100% |
 | | All three voters slowed, † | 209 | 189%, 331% | **65%** | 0.25 s | 100% |
+| | The same on quiet cores, 37ae3159. The lead moved twice, and the control took 1 s | 633 | 151%, 118% | **93%** | 0.25 s | 100% |
 | Relay | With the mean way | 7,373 | 110%, **12%** | **8%** | **No** | **27%** |
 | | `--slowdown 48`, † | 1,051 | 124%, 189% | 96% | **No, and nor did the control** | 100% |
 | Device | Before | 1,868 | **14%, 20%** | **1%** | **No** | 100% |
@@ -60,7 +62,7 @@ Single runs of `strandlab overload` on loopback, seed 1, with the data in memory
 
 † On cores shared with builds and tests, where the search finds too low a capacity. The other rows had seven quiet cores.
 
-**The link** missed because callers with no deadline waited in line for seconds. Later, a full relay made the lead move, since it queues the leader's packets most. Each move resends what is in flight. That run is from before moves were put on probation, and was not repeated.
+**The link** missed because callers with no deadline waited in line for seconds. Later, a full relay made the lead move, since it queues the leader's packets most. Each move resends what is in flight. Putting moves on probation has not stopped that.
 The mean way, and a goal of 100 to 300 ms in place of 200 to 300, came in together with those moves, so their own gain is not shown.
 
 **The relay** at ten times is 220,000 tries a second from the lab's one process, whose refusals were then seconds late. We take that row to measure the lab.
@@ -71,14 +73,15 @@ The mean way, and a goal of 100 to 300 ms in place of 200 to 300, came in togeth
 Only a client that holds back could do it, and making the lab's do so would prove nothing. What can be mended is the hang-ups: a client with no timeout was told after up to 4 s, and came back as a new connection. It is now told in 1.6 s. That figure suits the lab's payers, who wait 2 s; a hastier client still reconnects.
 Refusals given before they were due still took 41% of the processor, against 15% for serving. Cutting their ration gained most, and costs the few prompt refusals that there were.
 
-**The control** with no overload recovered at once in every run on quiet cores, the old program's included. It failed only on cores that were shared with builds and tests, so that may explain the earlier failures too. They were not traced.
+**The control** with no overload recovered within a second in every run on quiet cores, the old program's included. It failed only on cores that were shared with builds and tests, so that may explain the earlier failures too. They were not traced.
 
 `strandlab cold`, with 300 sleeping phones, one run each on shared cores, had a p99 of 266 ms on `lte` and 1,445 ms on `3g`, against targets of 500 and 2,000. So the handshake was left alone.
 What would shorten the `3g` tail: a handshake's packets are never echoed, and echoes stop whenever a round trip is 50 ms over the least, which there is nearly always.
 
 ## Next
 
-- Run three seeds of each bottleneck on quiet cores, and see whether the lead still moves under an overload.
+- Run three seeds of each bottleneck on quiet cores.
+- Keep the lead from moving under an overload.
 - Offer the relay its load from several processes.
 - Let a steady device adopt a longer way as its base, which would end the 20 s for one whose load rises later.
 
