@@ -42,6 +42,18 @@ These paths were first run after both rules had been written. The last column is
 
 A fixed target of 60 ms is too much for `lte` and too little for `3g`.
 
+## With real programs
+
+`strandlab copy` at full size, with the rules of b3faaf9d: three rounds for each of three seeds, with data in memory, on cores that builds and tests overloaded. No audit found anything.
+
+| kB/s in each round | Seed 4 | Seed 5 | Seed 6 | TCP with BBR | Added median; p99 |
+|---|---|---|---|---|---|
+| `lte` | 3,182, 3,041, **2,140** | 3,167, 3,119, **1,964** | 3,196, 3,133, **1,411** | 3,404 to 3,465 | 25; 85 ms at worst |
+| `3g` | 192, **169**, 181 | 182, 180, 178 | 173, **168**, **171** | 201 to 217 | 76 ms |
+
+So `lte` had 89 to 94% in six rounds, and 41 to 62% in the last of each seed. Those three ran at one moment, when another run on the same cores stalled too. Earlier builds had such spells as well, at 65 to 77%. We blame the wait for a core, which the kernel's TCP doesn't have, but there has been no run on quiet ones.
+`3g` had 79 to 94%. **By the worst round, both miss 80%.**
+
 ## What it costs
 
 - Where the bottleneck is not the sender's own link, a copy now keeps a queue of a fifth of the round trip, where it kept 3 ms. Many flows keep more: see the bold cells. A relay that is told its rate puts payments first anyway.

@@ -283,13 +283,22 @@ These runs have the [new windows and budget](filling-the-path.md), on seven core
 |---|--:|--:|--:|
 | eb08aa41 | 1.44 | 75% | 4 |
 | Delivered rate, and the budget | **1.46** | 82% | 6 |
+| The same, with less allowed for a flow's wander (93ecc5f0), on another seed | **1.28** | **76%** | 1 |
 | The same with `--direct-devices`, where peers gave 71% and have no caps | **2.03** | 305% | 30 |
 
-**The p99 still misses.** A trace shows the budget being cut at 5 to 10 ms of queue, not 3, since scheduling alone makes each flow wander by a few. A commit crosses three such uplinks.
+**The two targets still pull against each other.** A trace of the second run shows the budget being cut at 5 to 10 ms of queue, not 3, since scheduling alone makes each flow wander by a few. A commit crosses three such uplinks.
 
 With `--warmup 5s` a run used only 60%: for 22 s nearly all transfers ran as if they shared one relay. The relays restart with their caps, and we take it that the servers were not back at all of them. Earlier runs with a short warm-up may have been slow at first for that reason too.
 
-A run of 100 phones a whole gigabyte behind, on cores at eight times their load, used 6% of the spare, with a p99 ratio of 14 and a clean audit. Its receivers asked for about three pages at a time. We didn't find whether the budget or the credit gave way.
+Two larger runs had the rules of b3faaf9d, 50 queued writes, a window of 60 s, and clean audits. Neither was run on the older program.
+
+| | Busy rate; p99 ratio | Can pay; outboxes settled | Spare used |
+|---|---|---|---|
+| 100 phones of one strand, a gigabyte behind | 100%; **2.2**, but 1.3 for the first 30 s | 0.7 s; 11 s | **63%** |
+| 5,000 phones of ten strands, 25 MB behind | **43%; a miss** | **2,883 phones had not done both in 60 s** | **6%** |
+
+The 5,000 filled the seven cores: in the first ten seconds the phones took 4.4, and each server got 0.2. The servers counted 37,000 changes of route in that time. So that run says little of a real storm, but doesn't clear the product either.
+We didn't find why the first run slowed after 30 s. On overloaded cores the same run used 6% and 35% of the spare, and lost 2% and 9% of the busy payments; a trace showed the budget following the rate down to 4 Mbit/s.
 
 ### What only a cluster can answer
 
