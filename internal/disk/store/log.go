@@ -274,6 +274,17 @@ func (l *Log) Sync() error {
 	return l.node.kv.Sync()
 }
 
+// Unsynced returns the mark after the strand's last record, or 0 if that is durable. A log outlives those who use it,
+// so whoever starts to speak for it may find entries and a vote that are only in memory.
+func (l *Log) Unsynced() LogMark {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if LogMark(l.node.durable.Load()) >= l.mark {
+		return 0
+	}
+	return l.mark
+}
+
 // Secure makes sure that a restart will find an index committed.
 func (l *Log) Secure(index uint64) error {
 	l.mu.Lock()

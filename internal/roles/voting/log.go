@@ -24,17 +24,7 @@ type groupLog struct {
 var errDisowned = errors.New("this device's disk no longer answers for its seat")
 
 func (l groupLog) Add(entries []*raftpb.Entry, hard *raftpb.HardState) uint64 {
-	mark := uint64(l.Log.Add(entries, hard))
-	l.voter.lastMark.Store(mark)
-	return mark
-}
-
-// unsynced is as in [consensus.Options].
-func (s *Seat) unsynced() uint64 {
-	if durable, _ := s.Device.Disk.Durable(); uint64(durable) < s.lastMark.Load() { // the group meets any error itself
-		return s.lastMark.Load()
-	}
-	return 0
+	return uint64(l.Log.Add(entries, hard))
 }
 
 func (l groupLog) Backlogged() bool { return l.voter.Device.Disk.Backlogged() }

@@ -64,11 +64,9 @@ type Seat struct {
 	feeds             func() bool
 
 	// voter is nil unless the Raft group runs, and sequencer unless that leads.
-	voter     atomic.Pointer[voter]
-	sequencer atomic.Pointer[sequencer.Sequencer]
-	setback   atomic.Pointer[setback]
-	// lastMark follows the last that any of the seat's groups has added to the log.
-	lastMark     atomic.Uint64
+	voter        atomic.Pointer[voter]
+	sequencer    atomic.Pointer[sequencer.Sequencer]
+	setback      atomic.Pointer[setback]
 	knownFellows atomic.Pointer[fellows]
 	// leaderless says that the last search for a leader failed.
 	leaderless atomic.Bool
@@ -108,7 +106,7 @@ func (s *Seat) Start(seat uint64) (started bool) {
 	var err error
 	v.group, err = consensus.Open(consensus.Options{
 		Strand: s.ID, Key: s.Device.Key, Seat: seat, Applied: state.Index, Config: state.Config,
-		Floor: floorOf(m), Unsynced: s.unsynced(),
+		Floor: floorOf(m), Unsynced: uint64(s.Replica.Log().Unsynced()),
 		Log: groupLog{s.Replica.Log(), v}, Host: v, Barred: v.barred, Logger: s.Log,
 		Liveness: s.shared.Liveness, Vitals: s.shared.Vitals, Elections: &s.shared.elections, NewTask: s.NewTask,
 	})
