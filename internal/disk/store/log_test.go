@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -400,4 +401,65 @@ func FuzzLog(f *testing.F) {
 			t.Fatalf("%d frames end at %d of %d; damaged: %t; error: %v", len(found), s.end, len(file), damaged, err)
 		}
 	})
+}
+
+// strictDisk refuses to delete a file that is open for writing, as Windows does. Unix would keep its space instead.
+type strictDisk struct {
+	vfs.FS
+	open sync.Map
+}
+
+type strictFile struct {
+	vfs.File
+	closed func()
+}
+
+func (d *strictDisk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := d.FS.Create(name, category)
+	if err != nil {
+		return nil, err
+	}
+	d.open.Store(name, true)
+	return strictFile{file, func() { d.open.Delete(name) }}, nil
+}
+
+func (f strictFile) Close() error {
+	f.closed()
+	return f.File.Close()
+}
+
+func (d *strictDisk) RemoveAll(name string) error {
+	if _, open := d.open.Load(name); open {
+		return syscall.EBUSY
+	}
+	return d.FS.RemoveAll(name)
+}
+
+func TestAQuietNodeDeletesTheSegmentsOfAnErasedStrand(t *testing.T) {
+	for name, fault := range map[string]func(errorfs.Op) error{
+		"at once": nil,
+		"after a failure": func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpRemoveAll && strings.HasSuffix(op.Path, ".seg") {
+				return syscall.EBUSY
+			}
+			return nil
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				disk := &faultyDisk{MemFS: vfs.NewMem()}
+				s := open(t, "data", Options{FS: &strictDisk{FS: disk.fs()}})
+				addTo(logOf(t, s, 1), 2000)
+				disk.set(fault)
+				ok(t, s.DropLog(ids.Strand{1}))
+				if synctest.Wait(); fault != nil {
+					disk.set(nil)
+					time.Sleep(2 * time.Minute)
+				}
+				if paths, _ := segmentFiles(t, disk.MemFS); len(paths) > 0 {
+					t.Error("it still has", paths)
+				}
+			})
+		})
+	}
 }

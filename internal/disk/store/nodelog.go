@@ -43,7 +43,6 @@ type nodeLog struct {
 
 	wake, quit chan struct{}
 	syncer     sync.WaitGroup
-	writer     segmentWriter // the syncer's
 
 	// mu is never held across a call to the disk. A Log's lock is taken before it.
 	mu                       sync.Mutex
@@ -52,16 +51,18 @@ type nodeLog struct {
 	flushTimer               *time.Timer
 	flushAt                  time.Time // zero unless that is running
 	segments                 []segment // oldest first
-	// open says that the last segment takes more. One from an earlier run never does, since it may end in a torn write.
-	open    bool
+	// writer is that of the last segment, while it takes more. One from an earlier run never does, since it may end in
+	// a torn write. Whoever sets it to nil closes it, once any write that is under way has ended.
+	writer  *segmentWriter
 	strands map[ids.Strand]*Log
 }
 
 func newNodeLog(kv *keyValues) *nodeLog {
 	n := &nodeLog{kv: kv, folder: folder{kv.sectors, kv.folder.path(logFolder)}, wake: make(chan struct{}, 1), quit: make(chan struct{})}
 	n.archiver = archiver{limits: defaultLogLimits, turn: task.NewLongLock(), worker: task.NewWorker(n.retireDue)}
-	n.flushTimer = time.AfterFunc(time.Hour, n.flush)
+	n.flushTimer, n.retry = time.AfterFunc(time.Hour, n.flush), time.AfterFunc(time.Hour, n.worker.Kick)
 	n.flushTimer.Stop()
+	n.retry.Stop()
 	return n
 }
 
@@ -162,7 +163,6 @@ func (n *nodeLog) run() {
 			err = cmp.Or(n.writePending(), ErrClosed)
 		}
 	}
-	n.writer.close()
 	n.failure.Store(&err)
 	n.announce()
 }
@@ -182,10 +182,10 @@ func (n *nodeLog) writePending() error {
 	began := time.Now()
 	var end LogMark
 	err := n.kv.writing(func(*pebble.DB) error { // which first seals a folder that was opened on a full disk
-		frames, at := n.takePending()
+		writer, frames, at := n.takePending()
 		end = at + LogMark(len(frames))
-		n.writer.stamp(frames, at)
-		if err := n.insist(func() error { return n.writer.writeDurably(frames, at) }); err != nil {
+		writer.stamp(frames, at)
+		if err := n.insist(func() error { return writer.writeDurably(frames, at) }); err != nil {
 			return err
 		}
 		n.kv.seal.pulse.logSynced(end)
@@ -196,7 +196,8 @@ func (n *nodeLog) writePending() error {
 	}
 	n.tooks = [...]time.Duration{time.Since(began), n.tooks[0], n.tooks[1]}
 	n.took.Store(int64(min(n.tooks[0], n.tooks[1], n.tooks[2])))
-	due := n.finishWrite(end)
+	filled, due := n.finishWrite(end)
+	filled.close()
 	n.announce()
 	if due {
 		n.worker.Kick()
@@ -215,9 +216,10 @@ func (n *nodeLog) insist(write func() error) error {
 	return n.kv.retry(err, write)
 }
 
-// takePending returns the frames of the next write, and points the writer at their segment.
-func (n *nodeLog) takePending() ([]byte, LogMark) {
+// takePending returns the frames of the next write, their place, and the writer of their segment.
+func (n *nodeLog) takePending() (*segmentWriter, []byte, LogMark) {
 	n.mu.Lock()
+	defer n.mu.Unlock()
 	frames, at := n.pending, n.pendingFrom
 	n.writing, n.writingFrom = frames, at
 	n.pending, n.pendingFrom, n.spare = n.spare, at+LogMark(len(frames)), nil
@@ -225,21 +227,15 @@ func (n *nodeLog) takePending() ([]byte, LogMark) {
 		n.flushAt = time.Time{}
 		n.flushTimer.Stop()
 	}
-	if !n.open {
-		n.segments, n.open = append(n.segments, segment{start: at, end: at, salt: ids.Nonce()}), true
+	if n.writer == nil {
+		next := segment{start: at, end: at, salt: ids.Nonce()}
+		n.segments, n.writer = append(n.segments, next), &segmentWriter{segment: next, folder: n.folder}
 	}
-	last := n.segments[len(n.segments)-1]
-	n.mu.Unlock()
-
-	if last.salt != n.writer.salt {
-		n.writer.close()
-		n.writer = segmentWriter{segment: last, folder: n.folder}
-	}
-	return frames, at
+	return n.writer, frames, at
 }
 
-// finishWrite reports whether a segment is due to be retired.
-func (n *nodeLog) finishWrite(end LogMark) bool {
+// finishWrite returns the writer if its segment is now full, and reports whether a segment is due to be retired.
+func (n *nodeLog) finishWrite(end LogMark) (filled *segmentWriter, due bool) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if cap(n.writing) <= flushAfter {
@@ -248,9 +244,19 @@ func (n *nodeLog) finishWrite(end LogMark) bool {
 	n.writing, n.writingFrom = nil, end
 	last := &n.segments[len(n.segments)-1]
 	last.end = end
-	n.open = n.open && int64(last.end-last.start) < n.limits.segment
+	if int64(last.end-last.start) >= n.limits.segment {
+		filled, n.writer = n.writer, nil
+	}
 	n.durable.Store(uint64(end))
-	return n.isDue()
+	return filled, n.isDue()
+}
+
+// endSegment has the next write begin a new segment, and returns the writer of the last, if any.
+func (n *nodeLog) endSegment() (last *segmentWriter) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	last, n.writer = n.writer, nil
+	return last
 }
 
 // close stops the syncer, which first tries to write what is pending. Nobody has been told that this is durable.
@@ -259,7 +265,9 @@ func (n *nodeLog) close() {
 	n.worker.Close()
 	close(n.quit)
 	n.syncer.Wait()
+	n.endSegment().close()
 	n.flushTimer.Stop()
+	n.retry.Stop()
 }
 
 // errRetired says that a record's segment has gone since its place was looked up.

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/strandline/strandline/internal/basics/task"
+	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/network/wire"
 )
 
@@ -36,6 +37,7 @@ var defaultLogLimits = logLimits{segment: 4 << 20, total: 64 << 20, slack: 1 << 
 type archiver struct {
 	limits logLimits
 	worker *task.Worker
+	retry  *time.Timer // kicks the worker after a failure
 	// turn is held from planning a deposit until it is finished.
 	turn task.LongLock
 	// leftovers names the files that are no longer part of the log. The turn guards it.
@@ -73,41 +75,50 @@ func (n *nodeLog) retireSoon() {
 	}
 }
 
-// retireDue leaves a failure to a later sync or trim. Until then the log is only longer than it need be.
+// retireDue tries again after a failure: at a later sync or trim, or by a timer on a node that has gone quiet.
 func (n *nodeLog) retireDue() {
 	if err := n.retireWhile(n.isDue); err != nil {
 		n.mu.Lock()
 		n.failedAt = time.Now()
 		n.mu.Unlock()
+		n.retry.Reset(timing.OutageRetry)
 		n.kv.complaints.Do(func() { n.kv.log.Warn("old entries could not be archived, and stay in the log", "error", err) })
 	}
 }
 
 // retireWhile retires segments for as long as wanted, which is called under n.mu, says so.
 func (n *nodeLog) retireWhile(wanted func() bool) error {
-	if err := n.kv.writable(); err != nil {
-		return err
-	}
-	n.turn.Lock()
-	defer n.turn.Unlock()
 	for !n.closing.Load() {
-		n.mu.Lock()
-		more := len(n.segments) > 0 && wanted()
-		if more && len(n.segments) == 1 {
-			n.open = false
-		}
-		n.mu.Unlock()
-		if !more {
-			break
-		}
-		if err := n.sync(); err != nil { // a write to that segment may be under way
-			return err
-		}
-		if err := n.retireOldest(func(b *Batch) error { return b.Commit(true) }); err != nil {
+		if retired, err := n.retireIf(wanted); !retired || err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// retireIf takes the turn for one segment only, since checkpoints and erasures wait for it too.
+func (n *nodeLog) retireIf(wanted func() bool) (retired bool, err error) {
+	if err := n.kv.writable(); err != nil {
+		return false, err
+	}
+	n.turn.Lock()
+	defer n.turn.Unlock()
+	n.mu.Lock()
+	due, only := len(n.segments) > 0 && wanted(), len(n.segments) == 1
+	n.mu.Unlock()
+	if !due {
+		return false, n.removeLeftovers()
+	}
+	var writer *segmentWriter
+	if only {
+		writer = n.endSegment()
+	}
+	err = n.sync() // a write to that segment may be under way
+	writer.close() // or deleting the file would free no space, and on Windows would fail
+	if err != nil {
+		return false, err
+	}
+	return true, n.retireOldest(func(b *Batch) error { return b.Commit(true) })
 }
 
 // retireOldest moves the start of the log in the same batch as the deposits, so a crash leaves both or neither.

@@ -179,8 +179,7 @@ func (w *segmentWriter) create() error {
 }
 
 func (w *segmentWriter) close() {
-	if w.file != nil {
+	if w != nil && w.file != nil {
 		_ = w.file.Close() // all that matters in it has been synced
-		w.file = nil
 	}
 }
