@@ -73,10 +73,16 @@ func (r *Replica) applyAll(entries []*raftpb.Entry) error {
 		}
 		rest = rest[applied:]
 	}
-	if r.noteUnsaved(); r.checkpointDue() && !r.failed.Load() || r.DiskFull() {
+	r.noteApplied()
+	return nil
+}
+
+// noteApplied tells the disk what has built up, and starts a checkpoint if one is due.
+func (r *Replica) noteApplied() {
+	r.noteUnsaved()
+	if (r.checkpointDue() && !r.failed.Load()) || r.DiskFull() {
 		r.upkeep.Kick()
 	}
-	return nil
 }
 
 // maxStepPages bounds what one step holds before readers and checkpoints can see it.

@@ -212,11 +212,15 @@ func (r *Replica) Abandon(keep func(Snapshot) error) error {
 	if err := r.SaveDivergence(); err != nil {
 		return err
 	}
-	if last, err := r.headIf((*State).whole); err == nil {
+	last, err := r.headIf((*State).whole)
+	if err == nil {
 		defer last.Release()
-		if err := keep(last); err != nil {
-			return err
-		}
+		err = keep(last)
+	} else if errors.Is(err, ErrCopying) { // there are no whole pages to keep. A failure to decode postponed entries may pass
+		err = nil
+	}
+	if err != nil {
+		return err
 	}
 	return r.log.setDivergence(wire.LogState_KEPT)
 }

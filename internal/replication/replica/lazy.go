@@ -33,7 +33,7 @@ type laziness struct {
 
 // ApplyLazily is Apply for a device whose pages may not be needed for a long time.
 func (r *Replica) ApplyLazily(entries []*raftpb.Entry) error {
-	rest := entries
+	rest, wasLevel := entries, r.postponed.Load() == 0
 	for len(rest) > 0 && r.postpone(rest[0]) {
 		rest = rest[1:]
 	}
@@ -41,10 +41,13 @@ func (r *Replica) ApplyLazily(entries []*raftpb.Entry) error {
 		r.touch()
 		r.advanced.Broadcast()
 	}
-	if len(rest) == 0 {
-		return nil
+	if len(rest) > 0 {
+		return r.Apply(rest)
 	}
-	return r.Apply(rest)
+	if wasLevel { // readers may catch the pages up so often that Apply is never reached
+		r.noteApplied()
+	}
+	return nil
 }
 
 // mayPostpone is false for a leader, which has the pages already, and for one that makes leaps. The caller holds r.mu.

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -99,16 +100,20 @@ func TestAPostponedEntryThatIsWrongIsNeverShown(t *testing.T) {
 	}
 }
 
-func TestPostponedEntriesOutlastAFailedReadAndAPowerCut(t *testing.T) {
-	h, fs := newHistory(t), vfs.NewCrashableMem()
-	h.pay(5)
-	var failing atomic.Bool
-	r := h.open(t, errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+func failingReads(fs vfs.FS, failing *atomic.Bool) vfs.FS {
+	return errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind == errorfs.OpFileReadAt && failing.Load() {
 			return syscall.EIO
 		}
 		return nil
-	})), "/data")
+	}))
+}
+
+func TestPostponedEntriesOutlastAFailedReadAndAPowerCut(t *testing.T) {
+	h, fs := newHistory(t), vfs.NewCrashableMem()
+	h.pay(5)
+	var failing atomic.Bool
+	r := h.open(t, failingReads(fs, &failing), "/data")
 	failing.Store(true) // postponing reads nothing
 	for i := range h.entries {
 		h.followLazily(r, i)
@@ -195,4 +200,49 @@ func BenchmarkFollowMany(b *testing.B) {
 			b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*strands*payments), "µs/payment")
 		})
 	}
+}
+
+func TestAFailedReadDoesNotAbandonPostponedCommitsUnkept(t *testing.T) {
+	h := newHistory(t)
+	h.pay(5)
+	var failing atomic.Bool
+	r := h.open(t, failingReads(vfs.NewMem(), &failing), "/data")
+	for i := range h.entries {
+		h.followLazily(r, i)
+	}
+	r.Diverge(errDiverged)
+	var kept pages.Checksum
+	keep := func(last Snapshot) (err error) {
+		kept, err = pages.Sum(last)
+		return err
+	}
+	failing.Store(true)
+	if err := r.Abandon(keep); !errors.Is(err, syscall.EIO) {
+		t.Error("a failed read gave", err)
+	}
+	failing.Store(false)
+	if must(t, r.Abandon(keep)); kept != h.sum {
+		t.Error("the commits were given up, and no copy was kept")
+	}
+}
+
+// A reader makes the pages catch up, so the postponed entries never reach their limit.
+func TestAFollowerThatIsReadSavesItsPagesWhenThatIsDue(t *testing.T) {
+	h := newHistory(t)
+	h.pay(3)
+	h.pool.Close()
+	bubble.Test(t, func(t *testing.T) {
+		h.pool = engine.NewPool("") // whose timers belong to the bubble
+		t.Cleanup(h.pool.Close)
+		r := h.open(t, vfs.NewMem(), "/data")
+		for i := range h.entries {
+			r.heavy.Store(i > 0)
+			h.followLazily(r, i)
+			check(r.Head()).Release()
+			synctest.Wait()
+		}
+		if r.pages.Saved().Checksum != h.sum {
+			t.Error("the checkpoint waits for the timer")
+		}
+	})
 }
