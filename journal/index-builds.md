@@ -20,7 +20,7 @@ The real statement then runs on a table that appears empty, and takes the pages.
 `strandlab sizes --megabytes 292 --watch 8s --chores index-ledger`, once, on seven cores with data in memory: a unique index with an expression, on the million rows that 400 payments a second add to.
 It took 2.6 s. Payments had a p99 of 242 ms and a longest wait of 337, against 8 and 19 alone. **That meets 250 ms narrowly, in one run.**
 
-Values of 10 MB through a relay of 16 Mbit/s (`--megabytes 2 --rate 50 --relay-mbit 16 --chores large-blobs`) left payments a p99 of 53 ms, once, on shared cores.
+Values of 10 MB through a relay of 16 Mbit/s (`--megabytes 2 --rate 50 --relay-mbit 16 --chores large-blobs`) left payments a p99 of 53 and 87 ms, in two runs on shared cores.
 
 ## What it costs, and what is left
 

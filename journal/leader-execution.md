@@ -18,6 +18,19 @@ A strand that works for over 1 ms, or whose last job took over 5, leaves the loo
 
 The queue keeps its mutex, which is never held over SQL. Trials keep their goroutines.
 
+### One busy strand got slower
+
+`strandlab peak --cores 7`, for 4 or 6 s, alternately with eb08aa41, on a busy machine. Each pair compares whole programs, and so includes the loop, the log and the new deltas.
+
+| Commits a second | Now | eb08aa41 |
+|---|---|---|
+| 40 clients | 6,671; 5,912; 7,647; 6,280; 7,326 | 9,696; 7,716; 9,780; 8,825; 8,404 |
+| 256 clients | 10,485; 11,668; 15,678 | 14,280; 12,122; 16,022 |
+| 40 clients, with the rule below | 8,633; 7,137 | 8,825; 8,404 |
+
+Our guess is that SQL in the turn holds up the messages of the strand's own last batch. So a strand whose batches are under 2 ms apart now leaves the loop at once, if a core is spare.
+**It was still 2% and 15% slower,** and two noisy runs don't prove the rule. `Changes.Pack` takes a tenth of the task that runs SQL, and is the next suspect.
+
 ## Connections by schema
 
 Writers' connections are kept under a SHA-256 of the pages that their schema was loaded from, for two minutes, in an eighth of the machine's memory. One that has run no member's statement stays 3 s.

@@ -162,8 +162,7 @@ func (h *head) cut() error {
 	*h.pages = layers{count: b.changes.Count}
 	// Handing a small batch over would only add a waking, unless there is SQL to run meanwhile.
 	small := len(b.changes.Pages) <= maxPagesProposedInPlace
-	busy := h.heavy && h.hasWaiting()
-	if h.flights.takeOff(b, small && !busy) {
+	if h.flights.takeOff(b, small && !h.heavy) {
 		h.propose(b)
 	} else {
 		h.proposer.Kick()

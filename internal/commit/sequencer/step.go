@@ -50,6 +50,10 @@ func (s *Sequencer) end(cause error) {
 
 // work runs jobs and cuts batches, until nothing is due or others should have a turn.
 func (h *head) work() error {
+	// In the turn, a busy strand's SQL would hold up the messages of its own last batch.
+	if time.Since(h.lastCut) < 2*inTurn && h.Cores.hasSpare() {
+		h.heavy = true
+	}
 	for began := time.Now(); h.ctx.Err() == nil; {
 		untilRound := h.schedule()
 		ran, lacksCore, err := h.runOne()
