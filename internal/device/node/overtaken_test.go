@@ -1,8 +1,14 @@
 package node_test
 
 import (
+	"bytes"
+	"runtime/debug"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/strandline/strandline/internal/commit/outbox"
 	"github.com/strandline/strandline/internal/strands/strand"
@@ -19,8 +25,29 @@ func (d *device) overtake(sleeper *device) {
 }
 
 func TestAReplicaThatARolledBackStrandHasOvertakenSavesItsCommits(t *testing.T) {
+	testOvertaken(t, func(*device) {})
+}
+
+func TestAFailedReadDoesNotLetACopyOverwriteCommitsThatTheStrandLacks(t *testing.T) {
+	var failed atomic.Bool
+	testOvertaken(t, func(phone *device) {
+		phone.inject(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileReadAt && !failed.Load() && bytes.Contains(debug.Stack(), []byte("isLackingIn")) {
+				failed.Store(true)
+				return syscall.ENOMEM
+			}
+			return nil
+		})
+	})
+	if !failed.Load() {
+		t.Error("no read failed")
+	}
+}
+
+func testOvertaken(t *testing.T, prepare func(phone *device)) {
 	run(t, 1, 1, func(c *cluster) {
 		voter, phone := c.devices[0], c.devices[1]
+		prepare(phone)
 		image := voter.image()
 		phone.awaitFresh(0)
 		id := phone.queue(increment)

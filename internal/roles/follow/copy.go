@@ -100,6 +100,8 @@ func (c *Copier) vet(ctx context.Context, staged pages.Source, mark store.Mark) 
 		switch lacks, err := c.isLackingIn(ctx, staged, mark); {
 		case ctx.Err() != nil:
 			return context.Cause(ctx)
+		case store.MayPass(err): // which says nothing of either set of pages, so the copy tries again
+			return err
 		case err != nil: // the copy may be what mends that
 			c.Log.Warn("the replica could not be compared with the pages that replace it", "error", err)
 		case lacks:
