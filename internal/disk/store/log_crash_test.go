@@ -27,6 +27,8 @@ type logHistory struct {
 	disk  *vfs.MemFS
 	store *Store
 	term  uint64
+	// depositing says that the present steps are taken in the middle of a retirement.
+	depositing bool
 	// states holds what each strand's log has been, oldest first.
 	states [3][]string
 
@@ -76,7 +78,12 @@ func (h *logHistory) note(strand byte) {
 	h.states[strand] = append(h.states[strand], described(h.t, logOf(h.t, h.store, strand)))
 }
 
-func (h *logHistory) step() {
+// The steps below stepsInMemory are those that may overlap a deposit in the archive.
+const stepsInMemory, allSteps = 72, 100
+
+func (h *logHistory) step() { h.stepBelow(allSteps) }
+
+func (h *logHistory) stepBelow(limit int) {
 	strand := byte(min(h.rng.IntN(4), 2))
 	l := logOf(h.t, h.store, strand)
 	s := l.State()
@@ -84,7 +91,7 @@ func (h *logHistory) step() {
 	add := func(index, commit uint64) {
 		l.Add([]*raftpb.Entry{entryAt(index, h.term, h.rng.IntN(5000))}, &raftpb.HardState{Term: new(h.term), Vote: new(h.term), Commit: &commit})
 	}
-	switch n := h.rng.IntN(100); {
+	switch n := h.rng.IntN(limit); {
 	case n < 55:
 		add(last+1, last-min(last, 6))
 	case n < 62: // a new leader replaces some
@@ -92,6 +99,10 @@ func (h *logHistory) step() {
 		add(commit+1+h.rng.Uint64N(last-commit+1), commit)
 	case n < 64: // a leap
 		add(last+5, last+5)
+	case n < 70 && h.depositing: // the half of a trim that doesn't wait for its turn
+		if term, err := l.Term(commit); err == nil {
+			l.Change(func(s *wire.LogState) { s.BaseIndex, s.BaseTerm = commit, term })
+		}
 	case n < 70:
 		ok(h.t, l.Trim(commit, h.rng.Uint64N(30_000)))
 	case n < 72: // pages are installed, perhaps of another history
@@ -144,8 +155,10 @@ func (h *logHistory) checkCut(cut logCut) {
 	ok(h.t, again.Close())
 }
 
+var crashSeedsPerLogHistory = 2
+
 func TestPowerCutAtEveryWriteOfTheLog(t *testing.T) {
-	for seed := range uint64(*crashSeeds+1) / 2 {
+	for seed := range uint64(max(*crashSeeds/crashSeedsPerLogHistory, 1)) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			bubble.Test(t, func(t *testing.T) {
@@ -165,6 +178,50 @@ func TestPowerCutAtEveryWriteOfTheLog(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The sweep above leaves it to chance what happens between the plan of a deposit and its end. Here something always does.
+func TestChangesDuringARetirementOutlastAPowerCut(t *testing.T) {
+	for seed := range uint64(*crashSeeds) {
+		h := &logHistory{t: t, rng: rand.New(rand.NewPCG(seed, 1)), disk: vfs.NewCrashableMem(), term: 1, depositing: true}
+		h.store = withLimits(open(t, "data", Options{FS: h.disk}), logLimits{segment: 1, total: 1 << 30, slack: 1 << 30, files: 999})
+		h.store.nodeLog.worker.Close() // the test alone retires
+		for strand := range h.states {
+			h.note(byte(strand))
+		}
+		work := func() {
+			for range h.rng.IntN(4) {
+				h.stepBelow(stepsInMemory)
+			}
+		}
+		for round := range 60 {
+			if strand := byte(h.rng.IntN(30)); int(strand) < len(h.states) {
+				ok(t, h.store.DropLog(ids.Strand{strand}))
+				h.note(strand)
+			}
+			for least := 2 + h.rng.IntN(5); h.segments() < least; h.noteSynced() {
+				work()
+				ok(t, h.store.Sync())
+			}
+			ok(t, h.store.nodeLog.retireOldest(func(b *Batch) error {
+				work()
+				defer work()
+				defer h.noteSynced()
+				return b.Commit(true)
+			}))
+			after := open(t, "data", Options{FS: h.disk.CrashClone(vfs.CrashCloneCfg{})})
+			if err := errors.Join(h.check(after, h.now), after.Close()); err != nil {
+				t.Fatalf("seed %d, round %d: %v", seed, round, err)
+			}
+		}
+		ok(t, h.store.Close())
+	}
+}
+
+func (h *logHistory) segments() int {
+	h.store.nodeLog.mu.Lock()
+	defer h.store.nodeLog.mu.Unlock()
+	return len(h.store.nodeLog.segments)
 }
 
 // A start that has found damage must never give the old id back, however far it got.

@@ -47,7 +47,7 @@ func logOf(t testing.TB, s *Store, strand byte) *Log {
 
 // entryAt has contents that follow from its index and term, and don't compress.
 func entryAt(index, term uint64, size int) *raftpb.Entry {
-	e := &raftpb.Entry{Index: &index, Term: &term, Data: make([]byte, size)}
+	e := &raftpb.Entry{Index: &index, Term: &term, Data: append([]byte(nil), make([]byte, size)...)} // no data is nil
 	_, _ = rand.NewChaCha8([32]byte(fmt.Appendf(nil, "%16x%16x", index, term))).Read(e.GetData())
 	return e
 }

@@ -34,6 +34,9 @@ func TestDiskIDNoticesRestores(t *testing.T) {
 		"synced":                 {"REPLACE='rm -f'; " + skipUnchanged, restored},
 		"synced in place":        {"REPLACE=true; " + skipUnchanged, restored},
 		"only Pebble restored":   {"rm -r data/kv && cp -Rp backup/kv data/kv", []Change{Replaced}},
+		"only the log restored":  {"rm -r data/log && cp -Rp backup/log data/log", []Change{Replaced}},
+		"the log overwritten":    {"cp -Rp backup/log/. data/log", []Change{Replaced}},
+		"moved without the log":  {"cp -Rp data copy && rm -r data copy/log && mv copy data", []Change{Replaced}},
 		"emptied but the key":    {"cd data && rm -r kv pages seal pulse", []Change{Replaced}},
 		"given to its owner":     {`chown -R "$(id -u)" data`, touched},
 		"shared with a group":    {"chmod -R g+rX data", touched},
@@ -44,8 +47,10 @@ func TestDiskIDNoticesRestores(t *testing.T) {
 			home := t.TempDir()
 			s := open(t, filepath.Join(home, "data"), Options{})
 			ok(t, put(s, "vote", "old"))
+			ok(t, s.nodeLog.await(flushed(s, addTo(logOf(t, s, 1), 10))))
 			runIn(t, home, "cp -Rp data backup")
 			ok(t, put(s, "vote", "new"))
+			addTo(logOf(t, s, 1), 10)
 			ok(t, s.Close())
 			runIn(t, home, "rm data/stopped; "+test.script) // as after a crash
 
