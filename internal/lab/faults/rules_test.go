@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"io"
 	"os"
+	"path/filepath"
 	"sync"
 	"testing"
 	"time"
@@ -12,7 +14,6 @@ import (
 	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/interfaces/api/client"
-	"github.com/strandline/strandline/internal/interfaces/devnet"
 	"github.com/strandline/strandline/internal/lab/check"
 	"github.com/strandline/strandline/internal/lab/rig"
 )
@@ -88,22 +89,72 @@ func testDamageMends(t *testing.T, suffix string) {
 	s := newStage(t, true)
 	_, followers := s.leaderAndFollowers()
 	victim := followers[0]
-	s.bloat(24)
+	s.bloat(12)
 	s.awaitWhole(s.ctx, victim)
-	defer s.suffer("damaged", victim.node, check.DiskLost)()
-	s.must(s.takeDown(s.ctx, victim, (*devnet.Process).Stop, func() error { return nil })) // a start makes a table
-	s.must(s.takeDown(s.ctx, victim, (*devnet.Process).Stop, func() error { return s.damageAll(victim, suffix, "flip") }))
 	s.loadAll()
-	for range 4 {
-		s.bloat(40) // checkpoints trim the log, and compactions read it
+	defer s.suffer("damaged", victim.node, check.DiskLost)()
+	if suffix == ".seg" {
+		s.rot(victim, suffix)
+		s.archive(victim) // which reads the segments
+	} else {
+		s.archive(victim)
+		s.rot(victim, suffix)
+		s.bloat(34) // enough for a checkpoint, which trims the archive, and reads it to do so
 	}
+	logged := func(words string) int {
+		text, err := os.ReadFile(victim.process.Log)
+		s.must(err)
+		return bytes.Count(text, []byte(words))
+	}
+	s.await(s.ctx, check.Converges, victim.name+" to find the damage", func(context.Context) error {
+		if logged("reopening the node") == 0 {
+			return errors.New("it has not reopened")
+		}
+		return nil
+	})
 	s.awaitWhole(s.ctx, victim)
 	s.without(followers[1:], func() { s.commit(victim) })
 	s.sameBloat(s.devices[0], victim)
-	text, err := os.ReadFile(victim.process.Log)
-	if complaints := bytes.Count(text, []byte("damaged")); err != nil || complaints > 20 {
-		t.Errorf("it complained %d times of damage that it didn't mend: %v", complaints, err)
+	if complaints := logged("damaged"); complaints > 20 {
+		t.Errorf("it complained %d times of damage that it didn't mend", complaints)
 	}
+}
+
+// archive has a machine move all of its log to the archive, as it does when it erases any strand.
+func (s *stage) archive(m *machine) {
+	founder := s.devices[1].client
+	_, err := founder.Create(s.ctx, "scratch", strandline.CreateOptions{})
+	s.must(err)
+	invitation, err := founder.Strand("scratch").Invite(s.ctx, strandline.InviteOptions{})
+	s.must(err)
+	_, err = m.client.Join(s.ctx, invitation.Link, strandline.JoinOptions{})
+	s.must(err)
+	_, err = m.client.Strand("scratch").Leave(s.ctx)
+	s.must(err)
+	if err := m.client.Strand("scratch").Forget(s.ctx); err != nil {
+		s.t.Log("the erasure failed, which it may if the node has reopened already:", err)
+	}
+}
+
+// rot changes a few bytes in every 256 kB of a running machine's larger files of one kind, once it has any.
+func (s *stage) rot(m *machine, suffix string) {
+	const every = 256 << 10
+	s.await(s.ctx, check.Converges, m.name+" to have a large "+suffix+" file", func(context.Context) error {
+		paths, _ := filepath.Glob(filepath.Join(m.process.Data, "*", "*"+suffix)) // the pattern is sound
+		err := errors.New("it has none")
+		for _, path := range paths {
+			file, unopened := os.OpenFile(path, os.O_WRONLY, 0)
+			if unopened != nil {
+				continue // it has just been deleted
+			}
+			size, _ := file.Seek(0, io.SeekEnd) // 0 after a failure
+			for at := int64(every); at < size-every; at += every {
+				_, err = file.WriteAt([]byte("rot"), at)
+			}
+			s.must(file.Close())
+		}
+		return err
+	})
 }
 
 // A device that slept while every voter was replaced must find the new ones, and take no old one's word.
