@@ -17,8 +17,9 @@ import (
 //	frame: length, Stamp, parts
 //	part:  strand (16 bytes), history, the stamp's incarnation, length, Peer
 
-// MaxFrameParts bounds the work that one message can cause.
-const MaxFrameParts = 64
+// MaxFrameParts and maxFrameBytes bound the work that one message can cause. A frame is decoded by the network's one
+// reader, before anybody knows whether its sender is a storage member.
+const MaxFrameParts, maxFrameBytes = 64, 16 << 10
 
 const frameField = 100
 
@@ -56,6 +57,9 @@ func IsFrame(b []byte) bool { return bytes.HasPrefix(b, framePrefix) }
 // UnmarshalFrame calls each with the envelopes that a frame stands for, and the size of their parts, up to any that is malformed.
 // They share their stamp, which must not be changed, and nothing with b.
 func UnmarshalFrame(b []byte, each func(e *Envelope, size int)) error {
+	if len(b) > maxFrameBytes {
+		return errFrame
+	}
 	r := frameReader{rest: bytes.TrimPrefix(b, framePrefix)}
 	r.rest = r.take(r.number())
 	stamp := new(Stamp)

@@ -41,6 +41,13 @@ func TestAFrameStandsForItsEnvelopes(t *testing.T) {
 	}
 }
 
+func TestAHugeFrameIsNotDecoded(t *testing.T) {
+	frame := MarshalFrame(new(Stamp), AppendPart(nil, ids.Strand{1}, 0, 0, &Peer{Claims: slices.Repeat([]*Claim{{}}, 100_000)}))
+	if n := testing.AllocsPerRun(1, func() { _, _ = envelopesOf(frame) }); n > 100 {
+		t.Errorf("it took %v allocations", n)
+	}
+}
+
 func FuzzFrame(f *testing.F) {
 	f.Add(MarshalFrame(&Stamp{Disk: 1}, AppendPart(nil, ids.Strand{1}, 2, 3, &Peer{Raft: []byte{8, 3}})))
 	f.Add(MarshalFrame(new(Stamp), AppendPart(nil, ids.Strand{1}, 0, 0, &Peer{Claims: []*Claim{{}}})))
