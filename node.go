@@ -125,7 +125,7 @@ func (c Config) tempDir() string { return filepath.Join(c.Dir, "imports.tmp") }
 
 func (c Config) open() (*node.Node, error) {
 	config := node.Config{
-		Dir: c.Dir, TempDir: c.tempDir(), Relays: c.Relays, RelayedOnly: c.RelayedOnly, Logger: c.Logger, Metrics: c.Metrics, Now: c.Now, MayPause: true, OutlivePanics: true,
+		Dir: c.Dir, TempDir: c.tempDir(), Relays: c.Relays, RelayedOnly: c.RelayedOnly, Logger: c.Logger, Metrics: c.Metrics, Now: c.Now, MayPause: true, OutlivePanics: !node.PanicsEndProcess,
 		Memory: memory.Limit(), Slate: witness.OpenSlate, TrustDisk: c.TrustDisk,
 		Connect: func(key ed25519.PrivateKey, h link.Handler) (link.Network, error) {
 			return mesh.New(key, h, mesh.Options{Listen: c.Listen, Relays: c.Relays, RelayedOnly: c.RelayedOnly, Logger: c.Logger, Metrics: meshmetrics.In(c.Metrics)})

@@ -11,6 +11,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/strandline/strandline/internal/device/node"
 )
 
 func commands() []*cobra.Command {
@@ -40,6 +42,7 @@ func commands() []*cobra.Command {
 
 func main() {
 	log.SetFlags(log.Ltime)
+	node.PanicsEndProcess = true
 	root := &cobra.Command{
 		Use:           "strandlab",
 		Short:         "Runs Strandline under load and faults, and checks every answer",

@@ -2,11 +2,16 @@ package node
 
 import (
 	"errors"
+	"testing"
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/task"
 )
+
+// PanicsEndProcess is set in tests and the lab, where a strand's panic must not go unnoticed. Whoever opens a node
+// through the public API goes by it.
+var PanicsEndProcess = testing.Testing()
 
 // panicked closes a strand whose memory can't be trusted any more, and later opens it from the disk, as a restart would.
 func (n *Node) panicked(id ids.Strand, cause error) {
