@@ -66,6 +66,7 @@ func (t *Task) kick(now time.Duration) {
 }
 
 // KickAt asks for a kick no later than a time. A task has one such time, so the earliest stands until it has come.
+// The time must have its monotonic reading, or it would be off by all that the machine has slept.
 func (t *Task) KickAt(at time.Time) {
 	l := t.loop
 	due := at.Sub(l.born)

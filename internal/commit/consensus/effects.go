@@ -109,5 +109,6 @@ func (g *Group) Close() {
 	g.mu.Unlock()
 	g.syncer.Close()
 	g.looker.Close()
+	g.teller.Close()
 	g.applier.Close()
 }

@@ -369,6 +369,9 @@ func (g *Group) Receive(from ids.Device, m *wire.Peer) {
 		}
 	}
 	g.do(func() {
+		if message == nil && m.GetAwaited() {
+			g.hearOfReader(from)
+		}
 		switch {
 		case message != nil:
 			g.spareIfAsked(m, message)

@@ -49,23 +49,41 @@ func NewFrames(network link.Network, w *witness.Witness) *Frames {
 	return f
 }
 
-// add reports whether a frame has taken a message. If not, the caller may send it at once without overtaking any.
-func (f *Frames) add(v *voter, history uint64, out consensus.Message) bool {
+// poster is whom a part speaks for.
+type poster struct {
+	strand                     ids.Strand
+	history, disk, incarnation uint64
+}
+
+// add reports whether a frame has taken a message. If not, the caller may send it without overtaking any, and then calls sentAlone.
+func (f *Frames) add(by poster, out consensus.Message) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	open := f.frameFor(out.To, out.Lane)
 	fits := out.Deadline.IsZero() && len(out.Peer.GetRaft()) < frameBytes && out.Peer.FitsFrame()
-	if !fits || open.disk != v.disk || len(open.parts) >= frameBytes || open.count == wire.MaxFrameParts {
+	if !fits || open.disk != by.disk || len(open.parts) >= frameBytes || open.count == wire.MaxFrameParts {
 		f.send(open)
 	}
 	// Where a queue has built up, the network shares the lane among the strands, for which it needs their messages apart.
-	open.backlogged = open.backlogged || (!fits && out.Lane == link.Steady)
 	if !fits || open.backlogged {
 		return false
 	}
-	open.parts = wire.AppendPart(open.parts, v.ID, history, v.claimedAs, out.Peer)
-	open.disk, open.count, open.hurried = v.disk, open.count+1, open.hurried || !out.Unhurried
+	open.parts = wire.AppendPart(open.parts, by.strand, by.history, by.incarnation, out.Peer)
+	open.disk, open.count, open.hurried = by.disk, open.count+1, open.hurried || !out.Unhurried
 	return true
+}
+
+// sentAlone keeps a strand's next message from overtaking, in a frame, one that the network has just been given.
+// It can't be done sooner: while that was encoded, another turn may have begun and found the lane empty.
+func (f *Frames) sentAlone(to ids.Device, lane link.Lane) {
+	if lane != link.Steady { // no other keeps an order
+		return
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	open := f.frameFor(to, lane)
+	f.send(open)
+	open.backlogged = true
 }
 
 func (f *Frames) frameFor(to ids.Device, lane link.Lane) *frame {

@@ -58,7 +58,13 @@ const confirmSeatEvery = time.Minute
 // If it slept through its own removal, or commits don't reach its replica, nobody else would ever tell either of them.
 func (s *Seat) Confirm(from ids.Device, m *wire.Follow) {
 	v, state := s.voter.Load(), s.Replica.State()
-	if v == nil || !m.GetAsk() || !state.Admits(from) {
+	if v == nil || !state.Admits(from) {
+		return
+	}
+	if !m.GetStop() && m.GetStandbyTerm() == 0 {
+		s.AskForNews()
+	}
+	if !m.GetAsk() {
 		return
 	}
 	if advanced := s.askedAt.Swap(state.Index) != state.Index; advanced && v.group.Status().Awake {
@@ -78,6 +84,7 @@ func (s *Seat) ConfirmWhileRead() {
 	if !s.Occupied() {
 		return
 	}
+	s.AskForNews()
 	s.Once(&s.confirming, func(ctx context.Context) {
 		for again := true; again && s.Device.Awake(ctx) == nil; again = task.Sleep(ctx, timing.Pursuit) && s.Replica.Watched() {
 			if seat := s.Status(); !seat.Occupied {

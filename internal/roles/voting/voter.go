@@ -40,6 +40,8 @@ type voter struct {
 	confirmed atomic.Int64
 	// refusing says that it had no room for the last entries that it was sent, so that it is falling behind.
 	refusing atomic.Bool
+	// askedForNews says that it has told its leader of a reader, and nobody since that it has none.
+	askedForNews atomic.Bool
 	// calling says that callOnCramped is at work.
 	calling atomic.Bool
 	// searches counts those for results that are under way.
@@ -77,11 +79,11 @@ func (v *voter) Post(out consensus.Message) {
 		m.Applied, m.Checksum = state.Index, uint64(state.Checksum)
 	}
 	m.LongWork = out.After.Term != 0 && v.amidLongWork()
-	m.Awaited = v.sequencer.Load() == nil && (v.Needed() || v.Replica.Watched() || v.feeds())
+	v.tellAwaited(m)
 	if out.To == v.Device.Self {
 		return
 	}
-	if v.shared.Frames.add(v, v.History(), out) {
+	if v.shared.Frames.add(poster{v.ID, v.History(), v.disk, v.claimedAs}, out) {
 		v.Device.Metrics.SentInFrame(m)
 		return
 	}
@@ -89,6 +91,7 @@ func (v *voter) Post(out consensus.Message) {
 	if m.GetStamp().GetDisk() == v.disk {
 		how := link.Message{Lane: out.Lane, Deadline: out.Deadline, Unhurried: out.Unhurried}
 		v.appends.unlessCrossing(v.Device.Network, out, func() { v.Transmit(out.To, &wire.Envelope{Body: &wire.Envelope_Peer{Peer: m}}, how) })
+		v.shared.Frames.sentAlone(out.To, out.Lane)
 	}
 }
 
@@ -115,11 +118,11 @@ func (v *voter) Apply(entries []*raftpb.Entry) (*wire.Config, error) {
 	if err := v.Replica.ApplyLazily(entries); err != nil {
 		return nil, err
 	}
-	if v.Replica.State().Roster != members {
-		v.group.Announce() // every voter admits and refuses devices by the roster
-	}
 	v.UseGrants()
 	if q := v.sequencer.Load(); q != nil {
+		if v.Replica.State().Roster != members {
+			v.group.Announce() // every voter admits and refuses devices by the roster
+		}
 		q.Applied()
 	}
 	v.applied()

@@ -85,5 +85,6 @@ type Watcher = replica.Watcher
 func (s *Strand) Watch() *Watcher {
 	w := s.local.Replica.Watch()
 	s.feed.Need(0)
+	s.seat.AskForNews()
 	return w
 }
