@@ -63,7 +63,7 @@ const (
 const (
 	// Keepalive is how long a connection may be quiet before a ping. It keeps NATs open, and finds a dead relay.
 	Keepalive = 15 * time.Second
-	// HubKeepalive replaces it on a server, where a few more packets cost no battery.
+	// HubKeepalive replaces it on a server, where a few more packets cost no battery, and on a device that awaits calls at one relay alone.
 	HubKeepalive = 3 * time.Second
 	// PingGap is the least time that a relay gets to answer one ping.
 	PingGap = 150 * time.Millisecond

@@ -152,3 +152,65 @@ func TestAnIdleLiveQuerySoonShowsACommitWhateverHasFailed(t *testing.T) {
 		}
 	}
 }
+
+func TestAnIdleLiveQueryOutlastsItsLeadersDisk(t *testing.T) {
+	run(t, 3, 1, func(c *cluster) {
+		hung := map[ids.Device]*atomic.Bool{}
+		for _, d := range c.devices[:3] {
+			hung[d.id] = d.hangable()
+		}
+		phone, stop := c.watchIdly()
+		defer stop()
+		leader := c.leader()
+		hung[leader.id].Store(true)
+		defer hung[leader.id].Store(false)
+		for range 10 {
+			phone.awaitPosition(c.followers(leader)[0].mustExec(increment).Position, 2500*time.Millisecond)
+			time.Sleep(3 * time.Second)
+		}
+	})
+}
+
+func TestAnIdleLiveQueryHearsOfANewLeaderOnceItsOwnLinkIsBack(t *testing.T) {
+	for _, outage := range []time.Duration{5 * time.Second, 20 * time.Second, time.Minute} {
+		t.Run(outage.String(), func(t *testing.T) {
+			run(t, 3, 1, func(c *cluster) {
+				phone, stop := c.watchIdly()
+				defer stop()
+				leader, back := c.leader(), time.Now().Add(outage)
+				c.net.SetFate(func(from, to ids.Device, _ link.Lane, _ []byte) (time.Duration, bool) {
+					if from == phone.id || to == phone.id {
+						return oneWay, time.Now().Before(back)
+					}
+					return oneWay, from == leader.id || to == leader.id
+				})
+				position := c.followers(leader)[0].mustExec(increment).Position
+				time.Sleep(time.Until(back))
+				phone.awaitPosition(position, 5*time.Second)
+			})
+		})
+	}
+}
+
+func TestVotersRecordOnlyTheWatchersThatRelyOnThem(t *testing.T) {
+	run(t, 3, 1, func(c *cluster) {
+		want := func(when string, wait time.Duration, watchers int) {
+			time.Sleep(wait)
+			for _, voter := range c.devices[:3] {
+				if got := len(voter.strand().Membership().GetWatchers()); got != watchers {
+					c.Errorf("%s, %s has %d watchers on its disk, want %d", when, voter.name, got, watchers)
+				}
+			}
+		}
+		phone := c.devices[3]
+		watcher := phone.strand().Watch()
+		want("after a glance", 5*time.Second, 0)
+		want("after a long watch", time.Minute, 1)
+		phone.node.Suspend()
+		want("once the phone sleeps", 5*time.Second, 0)
+		phone.node.Resume()
+		want("an hour after it woke", time.Hour, 1)
+		watcher.Close()
+		want("after the watch", time.Minute, 0)
+	})
+}

@@ -75,6 +75,9 @@ type Circle struct {
 	Unproven []ids.Device
 	// Storage asks for a standby reservation, for spare ones at the other relays, and for idle paths to other storage to be kept open.
 	Storage bool
+	// AwaitsCalls says that the device waits for news without asking, so it must stay reachable though a relay dies.
+	// It asks for a standby reservation, and for quick keepalives while there is none.
+	AwaitsCalls bool
 	// Lost says that too few of the voters answer, so that they are worth seeking at every relay.
 	Lost bool
 	// Former says that the strand has given these relays up, so that their state is no concern of the user's.
@@ -109,6 +112,8 @@ type Path struct {
 	Problem string `json:"problem,omitempty"`
 	// Offline says that the problem was no silence: the peer's relays answered that it is not there.
 	Offline bool `json:"-"`
+	// DroppedAt is when the messages for the peer were last given up, or the zero time.
+	DroppedAt time.Time `json:"-"`
 	// Level is that of the peer's program, if it has been heard.
 	Level level.Level `json:"level,omitempty"`
 	// OtherVersion, unless zero, is the version of the protocol that the peer speaks and this device doesn't.

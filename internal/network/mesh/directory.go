@@ -24,13 +24,14 @@ type pool struct {
 	homes []relayaddr.Address
 
 	// These count circles.
-	circles, storing, former int
+	circles, storing, former, awaiting int
 }
 
 type circle struct {
 	pool                    *pool
 	peers, stores, unproven []ids.Device
 	storage, lost, former   bool
+	awaitsCalls             bool
 }
 
 // tie lists the circles of one pool that hold a device. It counts those that this device stores, and those that are lost.
@@ -105,7 +106,7 @@ func (d *directory) set(strand ids.Strand, c *link.Circle) (rehome bool) {
 	old, existed := d.circles[strand]
 	delete(d.circles, strand)
 	if c != nil {
-		fresh := &circle{d.pool(c.Relays), slices.Clone(c.Peers), slices.Clone(c.Stores), slices.Clone(c.Unproven), c.Storage, c.Lost, c.Former}
+		fresh := &circle{d.pool(c.Relays), slices.Clone(c.Peers), slices.Clone(c.Stores), slices.Clone(c.Unproven), c.Storage, c.Lost, c.Former, c.AwaitsCalls}
 		d.circles[strand] = fresh
 		rehome = d.count(fresh, 1)
 	}
@@ -117,12 +118,15 @@ func (d *directory) count(c *circle, change int) (rehome bool) {
 	if c.storage {
 		storing = change
 	}
-	before := p.reservations()
+	before := p.uses()
 	d.storing += storing
 	d.version++
 	p.circles, p.storing = p.circles+change, p.storing+storing
 	if c.former {
 		p.former += change
+	}
+	if c.awaitsCalls {
+		p.awaiting += change
 	}
 	if d.pools[p.key] = p; p.circles == 0 {
 		delete(d.pools, p.key)
@@ -152,8 +156,11 @@ func (d *directory) count(c *circle, change int) (rehome bool) {
 			delete(d.ties, device)
 		}
 	}
-	return p.reservations() != before
+	return p.uses() != before
 }
+
+// uses is all that decides the pool's [relayconn.Need].
+func (p *pool) uses() [3]bool { return [...]bool{p.circles > 0, p.storing > 0, p.awaiting > 0} }
 
 func tally(counts map[ids.Device]int, devices []ids.Device, change int) {
 	for _, device := range devices {
@@ -163,8 +170,8 @@ func tally(counts map[ids.Device]int, devices []ids.Device, change int) {
 	}
 }
 
-// reservations is how many this device should hold in the pool: a home, and for storage a standby.
-func (p *pool) reservations() int { return min(p.circles, 1) + min(p.storing, 1) }
+// reservations is how many this device should hold in the pool: a home, and a standby if others must reach it.
+func (p *pool) reservations() int { return min(p.circles, 1) + min(p.storing+p.awaiting, 1) }
 
 func (d *directory) needs(hub bool) (needs []relayconn.Need) {
 	for _, p := range d.pools {
@@ -172,9 +179,16 @@ func (d *directory) needs(hub bool) (needs []relayconn.Need) {
 		if hub && p.storing > 0 {
 			count = len(p.homes)
 		}
-		needs = append(needs, relayconn.Need{Relays: slices.Concat(p.homes, p.others), Count: count, Spares: p.storing > 0})
+		needs = append(needs, relayconn.Need{Relays: slices.Concat(p.homes, p.others), Count: count, Spares: p.storing > 0, AwaitsCalls: p.awaiting > 0})
 	}
 	return needs
+}
+
+// awaitsCallsFrom reports whether a device votes in a strand whose news this one waits for.
+func (d *directory) awaitsCallsFrom(device ids.Device) bool {
+	return slices.ContainsFunc(d.ties[device], func(t tie) bool {
+		return t.pool.awaiting > 0 && slices.ContainsFunc(t.circles, func(c *circle) bool { return c.awaitsCalls && c.isVoter(device) })
+	})
 }
 
 // knows reports whether a device is in any circle.

@@ -210,7 +210,7 @@ func (m *Mesh) Path(device ids.Device) link.Path {
 	}
 	if p := m.peers.byID[device]; p != nil {
 		path := p.path(time.Now())
-		path.Level = m.Level(device)
+		path.Level, path.DroppedAt = m.Level(device), p.droppedAt
 		return path
 	}
 	return link.Path{Kind: link.NoPath}

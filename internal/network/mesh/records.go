@@ -117,6 +117,7 @@ func (m *Mesh) Publish(secret [32]byte, relays []string, record []byte) {
 func (m *Mesh) fileRecords(now time.Time) {
 	r := &m.records
 	for _, at := range m.relays.Restarted {
+		m.showCallersTheWay(now, at)
 		for address := range r.filings {
 			if address.Key == at.Address().Key && m.relays.Conn(address) == at {
 				m.publisher.Met(address, at.Run(), now)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/timing"
+	"github.com/strandline/strandline/internal/network/relayconn"
 	"github.com/strandline/strandline/internal/network/session"
 )
 
@@ -114,6 +115,20 @@ func (m *Mesh) rehome() {
 	m.hub = m.deservesHub()
 	m.relays.SetNeeds(m.directory.needs(m.hub), m.directory.storing > 0, m.hub)
 	m.kick()
+}
+
+// showCallersTheWay is for a relay that had forgotten this device. A voter that has failed to find it there would not
+// look again for some seconds, unless it heard from it.
+func (m *Mesh) showCallersTheWay(now time.Time, at *relayconn.Conn) {
+	for device := range m.directory.stores {
+		p := m.peers.byID[device]
+		if p == nil || p.current == nil || !p.current.Established() || !m.directory.awaitsCallsFrom(device) {
+			continue
+		}
+		if relays, _ := p.candidates(); slices.Contains(relays, at) {
+			p.current.probe(now, route{relay: at}, untimed)
+		}
+	}
 }
 
 // flags is what every packet says of this device.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/network/hop"
 )
 
@@ -11,12 +12,16 @@ import (
 // it passed over, and so returns when they do. Otherwise it would drift to where no fellow member looks for it.
 func (s *Set) chooseHomes(now time.Time) {
 	var wanted, needed, spare []*Conn
+	s.keepalive = timing.Keepalive
 	for _, need := range s.needs {
 		conns, homes, passed := s.Conns(need.Relays), 0, 0
 		for ; passed < len(conns) && homes < need.Count; passed++ {
 			if conns[passed].canBeHome() {
 				homes++
 			}
+		}
+		if s.hub || (need.AwaitsCalls && homes == 1) {
+			s.keepalive = timing.HubKeepalive
 		}
 		if wanted = append(wanted, conns[:passed]...); need.Spares {
 			spare = append(spare, conns[passed:]...)

@@ -40,6 +40,8 @@ type Need struct {
 	Count  int
 	// Spares asks for a spare reservation at each of the other relays.
 	Spares bool
+	// AwaitsCalls asks for quick keepalives while only one of the relays works, since nobody could reach the device once that forgot it.
+	AwaitsCalls bool
 }
 
 // Set is all of a device's connections.
@@ -67,9 +69,9 @@ type Set struct {
 
 	lookUpIPs func(ctx context.Context, network, host string) ([]netip.Addr, error)
 
-	needs     []Need
-	storage   bool
-	keepalive time.Duration
+	needs        []Need
+	storage, hub bool
+	keepalive    time.Duration
 	// phase is the part of the usual wait after which the next keepalive comes. The first is at random, so that devices
 	// that started together don't find a relay dead together.
 	phase  float64
@@ -126,10 +128,7 @@ func (s *Set) Conns(relays []relayaddr.Address) (conns []*Conn) {
 // SetNeeds says where the device should be reachable.
 func (s *Set) SetNeeds(needs []Need, storage, hub bool) {
 	s.storage, s.Retries.storage, s.LateRetries.storage = storage, storage, storage
-	s.needs, s.rehome, s.keepalive = needs, true, timing.Keepalive
-	if hub {
-		s.keepalive = timing.HubKeepalive
-	}
+	s.needs, s.hub, s.rehome = needs, hub, true
 }
 
 func (s *Set) needsAddress(a relayaddr.Address) bool {

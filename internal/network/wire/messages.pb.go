@@ -2142,9 +2142,9 @@ type Follow struct {
 	Leaps bool `protobuf:"varint,10,opt,name=leaps,proto3" json:"leaps,omitempty"`
 	// The subscriber wants news without entries, until it restarts the feed.
 	NewsOnly bool `protobuf:"varint,11,opt,name=news_only,json=newsOnly,proto3" json:"news_only,omitempty"`
-	// This is no subscription. The sender is fed by the leader of this term, and wants one word once a later term has committed.
-	StandbyTerm uint64 `protobuf:"varint,12,opt,name=standby_term,json=standbyTerm,proto3" json:"standby_term,omitempty"`
-	// The other voters stand by for the subscriber, so it seldom asks.
+	// This is no subscription. The sender wants to be told of each new term, or with stop, no longer does.
+	Standby bool `protobuf:"varint,12,opt,name=standby,proto3" json:"standby,omitempty"`
+	// The voters stand by for the subscriber, so it seldom asks.
 	Covered       bool `protobuf:"varint,13,opt,name=covered,proto3" json:"covered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2243,11 +2243,11 @@ func (x *Follow) GetNewsOnly() bool {
 	return false
 }
 
-func (x *Follow) GetStandbyTerm() uint64 {
+func (x *Follow) GetStandby() bool {
 	if x != nil {
-		return x.StandbyTerm
+		return x.Standby
 	}
-	return 0
+	return false
 }
 
 func (x *Follow) GetCovered() bool {
@@ -2273,10 +2273,10 @@ type Feed struct {
 	Sent uint64 `protobuf:"varint,8,opt,name=sent,proto3" json:"sent,omitempty"`
 	// Entries are still on their way, and this message has overtaken them.
 	Sending bool `protobuf:"varint,9,opt,name=sending,proto3" json:"sending,omitempty"`
-	// The sender takes itself for the leader.
-	Leads bool `protobuf:"varint,11,opt,name=leads,proto3" json:"leads,omitempty"`
-	// The word that standby_term has asked for.
-	NewTerm       bool `protobuf:"varint,12,opt,name=new_term,json=newTerm,proto3" json:"new_term,omitempty"`
+	// Unless 0, the sender takes itself for the leader, and what it has applied is of this term.
+	LedTerm uint64 `protobuf:"varint,11,opt,name=led_term,json=ledTerm,proto3" json:"led_term,omitempty"`
+	// This is no part of a feed. The sender stands by, and what it has applied is of this term.
+	StandbyTerm   uint64 `protobuf:"varint,12,opt,name=standby_term,json=standbyTerm,proto3" json:"standby_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2360,18 +2360,18 @@ func (x *Feed) GetSending() bool {
 	return false
 }
 
-func (x *Feed) GetLeads() bool {
+func (x *Feed) GetLedTerm() uint64 {
 	if x != nil {
-		return x.Leads
+		return x.LedTerm
 	}
-	return false
+	return 0
 }
 
-func (x *Feed) GetNewTerm() bool {
+func (x *Feed) GetStandbyTerm() uint64 {
 	if x != nil {
-		return x.NewTerm
+		return x.StandbyTerm
 	}
-	return false
+	return 0
 }
 
 type Entry struct {
@@ -4252,7 +4252,7 @@ const file_messages_proto_rawDesc = "" +
 	"\rTransactionId\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x16\n" +
-	"\x06cancel\x18\x03 \x01(\bR\x06cancel\"\x9b\x02\n" +
+	"\x06cancel\x18\x03 \x01(\bR\x06cancel\"\x92\x02\n" +
 	"\x06Follow\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\x04R\aapplied\x12\x18\n" +
 	"\arestart\x18\x02 \x01(\bR\arestart\x12\x12\n" +
@@ -4263,9 +4263,9 @@ const file_messages_proto_rawDesc = "" +
 	"\x06number\x18\t \x01(\x06R\x06number\x12\x14\n" +
 	"\x05leaps\x18\n" +
 	" \x01(\bR\x05leaps\x12\x1b\n" +
-	"\tnews_only\x18\v \x01(\bR\bnewsOnly\x12!\n" +
-	"\fstandby_term\x18\f \x01(\x04R\vstandbyTerm\x12\x18\n" +
-	"\acovered\x18\r \x01(\bR\acovered\"\xa8\x02\n" +
+	"\tnews_only\x18\v \x01(\bR\bnewsOnly\x12\x18\n" +
+	"\astandby\x18\f \x01(\bR\astandby\x12\x18\n" +
+	"\acovered\x18\r \x01(\bR\acovered\"\xb5\x02\n" +
 	"\x04Feed\x120\n" +
 	"\aentries\x18\x01 \x03(\v2\x16.strandline.wire.EntryR\aentries\x12\x18\n" +
 	"\aapplied\x18\x02 \x01(\x04R\aapplied\x12$\n" +
@@ -4274,9 +4274,9 @@ const file_messages_proto_rawDesc = "" +
 	"\vnews_age_ms\x18\n" +
 	" \x01(\rH\x00R\tnewsAgeMs\x88\x01\x01\x12\x12\n" +
 	"\x04sent\x18\b \x01(\x04R\x04sent\x12\x18\n" +
-	"\asending\x18\t \x01(\bR\asending\x12\x14\n" +
-	"\x05leads\x18\v \x01(\bR\x05leads\x12\x19\n" +
-	"\bnew_term\x18\f \x01(\bR\anewTermB\x0e\n" +
+	"\asending\x18\t \x01(\bR\asending\x12\x19\n" +
+	"\bled_term\x18\v \x01(\x04R\aledTerm\x12!\n" +
+	"\fstandby_term\x18\f \x01(\x04R\vstandbyTermB\x0e\n" +
 	"\f_news_age_ms\"s\n" +
 	"\x05Entry\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +

@@ -594,7 +594,9 @@ type Membership struct {
 	// The id of the recovery key by which the device joins, until the device that made that has been removed.
 	Replacing string `protobuf:"bytes,70,opt,name=replacing,proto3" json:"replacing,omitempty"`
 	// How much of the unfinished copy has come over metered networks. After a crash it is rounded up.
-	MeteredBytes  int64 `protobuf:"varint,90,opt,name=metered_bytes,json=meteredBytes,proto3" json:"metered_bytes,omitempty"`
+	MeteredBytes int64 `protobuf:"varint,90,opt,name=metered_bytes,json=meteredBytes,proto3" json:"metered_bytes,omitempty"`
+	// The devices with idle live queries that this voter has promised to tell of each new term.
+	Watchers      [][]byte `protobuf:"bytes,91,rep,name=watchers,proto3" json:"watchers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -907,6 +909,13 @@ func (x *Membership) GetMeteredBytes() int64 {
 		return x.MeteredBytes
 	}
 	return 0
+}
+
+func (x *Membership) GetWatchers() [][]byte {
+	if x != nil {
+		return x.Watchers
+	}
+	return nil
 }
 
 // Notice is a recovery, and how to find the voters that it went on without.
@@ -1457,7 +1466,7 @@ const file_records_proto_rawDesc = "" +
 	"Divergence\x12\b\n" +
 	"\x04NONE\x10\x00\x12\t\n" +
 	"\x05FOUND\x10\x01\x12\b\n" +
-	"\x04KEPT\x10\x02\"\xbb\n" +
+	"\x04KEPT\x10\x02\"\xd7\n" +
 	"\n" +
 	"\n" +
 	"Membership\x12\x12\n" +
@@ -1510,7 +1519,8 @@ const file_records_proto_rawDesc = "" +
 	"erase_copy\x183 \x01(\bR\teraseCopy\x12\x18\n" +
 	"\aoutline\x184 \x01(\fR\aoutline\x12\x1c\n" +
 	"\treplacing\x18F \x01(\tR\treplacing\x12#\n" +
-	"\rmetered_bytes\x18Z \x01(\x03R\fmeteredBytes\"\x99\x02\n" +
+	"\rmetered_bytes\x18Z \x01(\x03R\fmeteredBytes\x12\x1a\n" +
+	"\bwatchers\x18[ \x03(\fR\bwatchers\"\x99\x02\n" +
 	"\x06Notice\x120\n" +
 	"\x06former\x18\x01 \x01(\v2\x18.strandline.wire.CouncilR\x06former\x12\x16\n" +
 	"\x06relays\x18\x03 \x03(\tR\x06relays\x12\x18\n" +

@@ -58,7 +58,9 @@ type FollowerOptions struct {
 	Applied func()
 	// TooFarBehind is called when the gap is one for package catchup to fill, with how far the source has got.
 	TooFarBehind func(applied uint64)
-	NewTask      func(run func()) *loop.Task
+	// AwaitCalls is told when the device starts or stops relying on the voters to call it.
+	AwaitCalls func(bool)
+	NewTask    func(run func()) *loop.Task
 }
 
 // Follower keeps a replica current from a voter's feed. It is safe for concurrent use.
@@ -66,6 +68,8 @@ type Follower struct {
 	FollowerOptions
 	task *loop.Task
 	born time.Time
+	// awaitsCalls is what the task last told AwaitCalls.
+	awaitsCalls bool
 
 	mu       sync.Mutex
 	inbox    []*wire.Feed
@@ -102,7 +106,10 @@ func NewFollower(o FollowerOptions) *Follower {
 }
 
 // Close returns once the follower has let go of the replica.
-func (f *Follower) Close() { f.task.Close() }
+func (f *Follower) Close() {
+	f.task.Close()
+	f.awaitCalls(false)
+}
 
 // lookIn sets when the follower next looks at how things stand.
 func (f *Follower) lookIn(wait time.Duration) {
@@ -232,7 +239,7 @@ func (f *Follower) Pause(paused bool) {
 		f.interest = interest{read: f.read}
 	}
 	f.paused, f.yielded, f.source, f.asked, f.failures = paused, false, ids.Device{}, time.Time{}, 0
-	f.cover = cover{}
+	f.dropCover()
 	f.dropAnticipation()
 	f.mu.Unlock()
 	if paused { // or else the source would search every relay for this device
@@ -249,8 +256,8 @@ func (f *Follower) Feed(from ids.Device, m *wire.Feed) bool {
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if m.GetNewTerm() {
-		f.noteNewTerm()
+	if m.GetStandbyTerm() != 0 {
+		f.noteStandby(from, m)
 		return false
 	}
 	if from == f.anticipated.source {
@@ -285,9 +292,7 @@ func (f *Follower) work() {
 	f.mu.Lock()
 	f.note(r, time.Now(), f.Replica.State().Index)
 	f.mu.Unlock()
-	if f.Replica.Watched() {
-		f.seekCover()
-	}
+	f.tendCover()
 	lag := f.Lag()
 	f.mu.Lock()
 	step := f.plan(r, lag)
@@ -324,8 +329,8 @@ func (f *Follower) awaitRoom() {
 
 // report sums up a run of messages.
 type report struct {
-	heard, advanced, gap, sending, declined, tooFar, leads bool
-	sourceApplied                                          uint64
+	heard, advanced, gap, sending, declined, tooFar bool
+	sourceApplied, ledTerm                          uint64
 }
 
 // absorb applies the entries of a run of messages together.
@@ -339,7 +344,7 @@ func (f *Follower) absorb(inbox []*wire.Feed) (r report) {
 	for _, m := range inbox {
 		r.heard, r.sending, r.declined = true, r.sending || m.GetSending(), r.declined || m.GetDeclined()
 		r.tooFar, r.sourceApplied = r.tooFar || m.GetTooFarBehind(), max(r.sourceApplied, m.GetApplied())
-		r.gap, r.leads = r.gap || m.GetSent() >= next, m.GetLeads()
+		r.gap, r.ledTerm = r.gap || m.GetSent() >= next, m.GetLedTerm()
 		for _, e := range m.GetEntries() {
 			// A leap is of use only from its very start.
 			fits := e.GetIndex()-e.GetSkipped() == next && (e.GetSkipped() == 0 || f.mayLeap())
@@ -428,6 +433,7 @@ func (f *Follower) plan(r report, lag time.Duration) step {
 	switch timedOut := !f.asked.IsZero() && now.Sub(f.asked) >= patience; {
 	case r.declined && f.failures < eagerMoves || timedOut:
 		f.failures++
+		f.cover.standing = nil // if this device was cut off, it may have missed their word
 		next = moveOn
 	case f.source.IsZero():
 		next = lookAround
@@ -468,7 +474,7 @@ func (f *Follower) choose(failed bool) ids.Device {
 		return ids.Device{} // it has been asked already
 	}
 	previous := f.source
-	f.source, f.sourceLag = ids.Device{}, sourceLag{}
+	f.source, f.sourceLag, f.cover.leader = ids.Device{}, sourceLag{}, ids.Device{}
 	for i := range sources {
 		if candidate := sources[(f.failures/2+i)%len(sources)]; candidate != previous {
 			f.source = candidate

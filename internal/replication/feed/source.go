@@ -55,33 +55,32 @@ type SourceOptions struct {
 	Encode func(*wire.Envelope) func(to ids.Device, m link.Message)
 	// Current reports whether Raft keeps the replica current. Subscribers are declined otherwise:
 	// they can't tell an ex-voter that hears nothing from a strand in which nothing happens.
-	Current func() bool
-	Leads   func() bool
-	NewTask func(run func()) *loop.Task
+	Current  func() bool
+	Leads    func() bool
+	NewTask  func(run func()) *loop.Task
+	Watchers Watchers
 }
 
 // Source feeds one strand's subscribers from the local replica. It is safe for concurrent use, and only Refer may block.
 type Source struct {
 	SourceOptions
-	pump *loop.Task
-	born time.Time
+	pump    *loop.Task
+	born    time.Time
+	standby standby
 
 	mu       sync.Mutex
 	requests []request
 	horizon  horizon
 	// due is when the first subscriber may be sent the next commit.
-	due time.Time
-	// subscribed and standingBy say that there are subscribers and standbys.
-	subscribed, standingBy bool
-	// roster and term are those that the last turn saw.
+	due        time.Time
+	subscribed bool
+	// roster is the one that the last turn saw.
 	roster *roster.Roster
-	term   uint64
 
 	// pushing is held while the log is read, so nothing that the network or Raft calls may take it.
 	pushing     sync.Mutex
 	subscribers map[ids.Device]*subscriber
-	standbys    map[ids.Device]uint64 // the term after which each wants word
-	messages    map[uint64]*message   // by the index before them
+	messages    map[uint64]*message // by the index before them
 	editions    editions
 	phases      task.Spread
 }
@@ -117,7 +116,7 @@ func NewSource(o SourceOptions) *Source {
 	s := &Source{SourceOptions: o, subscribers: map[ids.Device]*subscriber{}, messages: map[uint64]*message{}}
 	s.horizon.last = o.Replica.State().Index
 	s.born = time.Now().Add(task.OnGrid(0, readerPace) - readerPace) // so that the slots of many strands share a wake-up
-	s.standbys = map[ids.Device]uint64{}
+	s.standby.open(s)
 	s.pump = o.NewTask(s.push)
 	return s
 }
@@ -125,6 +124,7 @@ func NewSource(o SourceOptions) *Source {
 // Close stops the feed.
 func (s *Source) Close() {
 	s.pump.Close()
+	s.standby.task.Close()
 	s.editions.end()
 }
 
@@ -132,6 +132,10 @@ func (s *Source) Close() {
 func (s *Source) Follow(from ids.Device, m *wire.Follow) {
 	if !m.GetStop() && !s.Replica.State().Admits(from) {
 		s.notify(from, &wire.Feed{Declined: true})
+		return
+	}
+	if m.GetStandby() {
+		s.standby.take(from, m)
 		return
 	}
 	s.mu.Lock()
@@ -159,9 +163,8 @@ func (s *Source) Applied() {
 	defer s.mu.Unlock()
 	state := s.Replica.State()
 	s.horizon.observe(state.Index, now)
+	s.standby.applied(state.Term)
 	switch {
-	case s.standingBy && state.Term != s.term:
-		s.pump.Kick()
 	case !s.subscribed:
 	case current && state.Roster == s.roster:
 		s.wakeAt(s.due, now)
@@ -217,14 +220,11 @@ func (s *Source) push() {
 	s.mu.Lock()
 	requests, t := s.requests, turn{State: s.Replica.State(), now: time.Now()}
 	s.horizon.observe(t.Index, t.now)
-	rosterChanged, termChanged := t.Roster != s.roster, t.Term != s.term
-	s.requests, s.roster, s.term, t.horizon = nil, t.Roster, t.Term, s.horizon
+	rosterChanged := t.Roster != s.roster
+	s.requests, s.roster, t.horizon = nil, t.Roster, s.horizon
 	s.mu.Unlock()
 	for _, r := range requests {
 		s.take(r, t)
-	}
-	if termChanged || len(requests) > 0 {
-		s.tellStandbys(t)
 	}
 
 	never := t.now.Add(IdleCheck)
@@ -246,7 +246,7 @@ func (s *Source) push() {
 			if sub.owed || sub.sent < t.Index {
 				unfinished = task.Earlier(unfinished, next)
 			} else if !sub.unheardSince.IsZero() {
-				unfinished = task.Earlier(unfinished, sub.sentAt.Add(livelyCheck))
+				unfinished = task.Earlier(unfinished, sub.sentAt.Add(callGap))
 			}
 		}
 	}
@@ -257,10 +257,8 @@ func (s *Source) push() {
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.due, s.subscribed, s.standingBy = due, len(s.subscribers) > 0, len(s.standbys) > 0
+	s.due, s.subscribed = due, len(s.subscribers) > 0
 	switch {
-	case s.Replica.State().Term != t.Term:
-		s.pump.Kick()
 	case !s.subscribed:
 	case !s.Current() || s.Replica.State().Roster != t.Roster:
 		s.pump.Kick()
@@ -275,9 +273,6 @@ func (s *Source) push() {
 func (s *Source) take(r request, t turn) {
 	sub := s.subscribers[r.from]
 	switch {
-	case r.GetStandbyTerm() != 0 && !r.GetStop():
-		s.standbys[r.from] = r.GetStandbyTerm()
-		return
 	case sub != nil && r.GetNumber() != 0 && overtaken(r.GetNumber(), sub.number):
 		return
 	case r.GetStop():
@@ -291,7 +286,7 @@ func (s *Source) take(r request, t turn) {
 	sub.sentAt, sub.unheardSince = time.Time{}, time.Time{} // it has just been heard
 	// The answer proper waits in line behind the entries. Without this one, a slow link would pass for a dead source.
 	if r.GetAsk() && r.GetApplied() < sub.sent && t.Admits(r.from) && s.Paths.Unsent(r.from, link.Steady) > 0 {
-		s.notify(r.from, &wire.Feed{Sending: true, Applied: t.Index, Leads: s.Leads()})
+		s.notify(r.from, &wire.Feed{Sending: true, Applied: t.Index, LedTerm: s.ledTerm(t)})
 	}
 }
 
@@ -406,7 +401,7 @@ func (s *Source) seal(feed *wire.Feed, t turn) *message {
 	if m.bytes > 0 && !m.isLarge() && m.last >= feed.GetApplied() {
 		feed.NewsAgeMs = t.newsAgeMs()
 	}
-	feed.Leads = s.Leads()
+	feed.LedTerm = s.ledTerm(t)
 	m.send = s.Encode(&wire.Envelope{Body: &wire.Envelope_Feed{Feed: feed}})
 	return m
 }

@@ -1,108 +1,176 @@
 package feed
 
 import (
+	"maps"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/ids"
-	"github.com/strandline/strandline/internal/basics/timing"
+	"github.com/strandline/strandline/internal/basics/loop"
 	"github.com/strandline/strandline/internal/network/wire"
 )
 
-// A device with a live query must soon learn of a commit, whatever has failed. But while nothing commits, no failure
-// matters. So the voters that have news do the work, and the watcher of an idle strand needn't keep asking:
-//
-//   - It is fed by the leader, which makes every commit of its term, and calls again if the device is then silent.
-//   - The other voters stand by. Any later term commits on a majority, and those each say so once.
-//
-// It is then covered. Only if all of those voters have forgotten it, as by a restart, does it wait for its next check.
+// This file is the voters' side of cover.go.
+
 const (
-	coveredCheck = timing.InUse
-	// renewCover is how often it reminds the voters that stand by.
-	renewCover = 5 * time.Minute
+	// standbyLife is how long a voter stands by for a watcher that doesn't ask again.
+	standbyLife = renewCover + 2*coveredCheck
+	// maxWatchers bounds the record on disk. Any more get no answer, and so go on checking.
+	maxWatchers = 4096
+	// saveGap is the least time between two writes of it.
+	saveGap = time.Second
+	// callGap is how often a covered device is called until the news has reached it. After coveredCheck it will have asked.
+	callGap = time.Second
 )
 
-// cover is a watcher's arrangement with the voters.
-type cover struct {
-	// leader is the source, if its last message said that it leads.
-	leader ids.Device
-	// term, unless 0, is the leader's, and the others were asked at since to stand by for a later one.
-	term  uint64
-	since time.Time
-	// ended is a term that is known to be over, whatever its leader believes.
-	ended uint64
-	// told says that the source takes the device to be covered.
-	told bool
-	// sought is when the voters were last asked who leads.
-	sought time.Time
+// Watchers keeps, through a restart, the devices for which a voter stands by.
+type Watchers interface {
+	Load() []ids.Device
+	// Save returns once they are durable.
+	Save([]ids.Device) error
 }
 
-func (f *Follower) isCovered() bool { return f.cover.term != 0 && f.cover.leader == f.source }
+// standby tells a strand's watchers of each new term. It is safe for concurrent use.
+type standby struct {
+	source *Source
+	task   *loop.Task
 
-// noteNewTerm takes a voter's word that the source no longer leads. That is only a reason to ask, so it needn't be trusted.
-func (f *Follower) noteNewTerm() {
-	if f.cover.term != 0 {
-		f.cover = cover{ended: f.cover.term, told: f.cover.told}
-		f.task.Kick()
+	mu       sync.Mutex
+	watchers map[ids.Device]*watcher
+	// changed says that those differ from the ones on disk, which were last written at savedAt.
+	changed bool
+	savedAt time.Time
+	// term is the one that they have been called about. It is 0 after a start, which may have cut such calls short.
+	term uint64
+}
+
+// watcher is told nothing until it is saved, since any word says that this voter stands by.
+type watcher struct {
+	until time.Time
+	saved bool
+	// owedSince, unless zero, is when it came to be owed a word, of which the last left at calledAt.
+	owedSince, calledAt time.Time
+}
+
+func (w *watcher) owe(now time.Time) { w.owedSince, w.calledAt = now, time.Time{} }
+
+func (b *standby) open(s *Source) {
+	b.source, b.task, b.watchers = s, s.NewTask(b.work), map[ids.Device]*watcher{}
+	for _, device := range s.Watchers.Load() {
+		b.watchers[device] = &watcher{until: time.Now().Add(standbyLife), saved: true}
 	}
 }
 
-// noteLeading learns from a report whether the source leads. The caller holds the lock.
-func (f *Follower) noteLeading(r report) {
+// take starts, renews or ends standing by for a device.
+func (b *standby) take(from ids.Device, m *wire.Follow) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	w, now := b.watchers[from], time.Now()
 	switch {
-	case r.sourceApplied == 0:
-	case !r.leads:
-		f.cover.leader, f.cover.term = ids.Device{}, 0
-	case f.cover.leader != f.source:
-		f.cover.leader, f.cover.term = f.source, 0
+	case m.GetStop() && w == nil:
+		return
+	case m.GetStop():
+		w.until = now
+	case w != nil:
+		w.until = now.Add(standbyLife)
+		w.owe(now)
+	case len(b.watchers) < maxWatchers:
+		b.watchers[from], b.changed = &watcher{until: now.Add(standbyLife), owedSince: now}, true
+	}
+	b.task.Kick()
+}
+
+// applied says that the replica has reached a term.
+func (b *standby) applied(term uint64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if len(b.watchers) > 0 && term != b.term {
+		b.task.Kick()
 	}
 }
 
-// seekCover takes a watched strand a step towards being covered.
-func (f *Follower) seekCover() {
-	state, now := f.Replica.State(), time.Now()
-	f.mu.Lock()
-	c, source := &f.cover, f.source
-	isLed := c.leader == source && state.Term != c.ended
-	renew := isLed && state.Index >= f.wanted && (c.term != state.Term || now.Sub(c.since) >= renewCover)
-	seek := !isLed && f.asked.IsZero() && now.Sub(c.sought) >= timing.BackgroundRetry
-	if seek {
-		c.sought = now
+func (b *standby) work() {
+	if devices, due := b.call(time.Now()); due {
+		b.task.Detach()
+		b.noteSaved(devices, b.source.Watchers.Save(devices))
 	}
-	f.mu.Unlock()
+}
+
+// call sends the words that are due, and returns the devices if it is time to save them.
+func (b *standby) call(now time.Time) (devices []ids.Device, save bool) {
+	state := b.source.Replica.State()
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for device, w := range b.watchers {
+		if state.Term != b.term {
+			w.owe(now)
+		}
+		switch {
+		case !now.Before(w.until) || !state.Admits(device):
+			delete(b.watchers, device)
+			b.changed = true
+		case w.owedSince.IsZero() || !w.saved:
+		case now.Sub(w.calledAt) < callGap:
+			b.task.KickAt(w.calledAt.Add(callGap))
+		case now.Sub(w.owedSince) > coveredCheck || (!w.calledAt.IsZero() && b.source.hasReached(device, w.calledAt)):
+			w.owedSince = time.Time{}
+		default:
+			b.source.notify(device, &wire.Feed{StandbyTerm: state.Term, Applied: state.Index})
+			w.calledAt = now
+			b.task.KickAt(now.Add(callGap))
+		}
+	}
+	b.term = state.Term
+	if !b.changed {
+		return nil, false
+	}
+	if at := b.savedAt.Add(saveGap); now.Before(at) {
+		b.task.KickAt(at)
+		return nil, false
+	}
+	b.changed, b.savedAt = false, now
+	return slices.SortedFunc(maps.Keys(b.watchers), ids.Device.Compare), true
+}
+
+// noteSaved leaves a save that has failed to the next request.
+func (b *standby) noteSaved(devices []ids.Device, err error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if err != nil {
+		b.changed = true
+		return
+	}
+	for _, device := range devices {
+		b.watchers[device].saved = true // only this task deletes any
+	}
+	b.task.Kick()
+}
+
+// ledTerm is 0 unless the source takes itself for the leader.
+func (s *Source) ledTerm(t turn) uint64 {
+	if !s.Leads() {
+		return 0
+	}
+	return t.Term
+}
+
+// hasReached reports whether a device has been heard since it was sent something, and the network has not given that up.
+func (s *Source) hasReached(device ids.Device, sentAt time.Time) bool {
+	return !s.Paths.Heard(device).Before(sentAt) && s.Paths.Path(device).DroppedAt.Before(sentAt)
+}
+
+// callAgain has a covered subscriber told how far the feed has got, until its last entries or such a word have reached it.
+func (s *Source) callAgain(device ids.Device, sub *subscriber, now time.Time) {
 	switch {
-	case source.IsZero():
-	case renew:
-		f.askToStandBy(source, state.Term, now)
-	case !isLed:
-		if seek {
-			f.Sources(true) // what it knows of the leader may be out of date
-		}
-		f.moveTo(f.Leader())
-	}
-}
-
-// askToStandBy leaves the watcher of an only voter uncovered, since nobody else could tell it of a restart.
-func (f *Follower) askToStandBy(leader ids.Device, term uint64, now time.Time) {
-	voters := f.Voters()
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	for _, voter := range voters {
-		if voter != leader && voter != f.Self {
-			sendFollow(f.Send, voter, &wire.Follow{StandbyTerm: term})
-			f.cover.term, f.cover.since = term, now
-		}
-	}
-}
-
-// tellStandbys has the pump say that a later term has committed to each device that asked for that.
-func (s *Source) tellStandbys(t turn) {
-	for device, term := range s.standbys {
-		if term < t.Term {
-			delete(s.standbys, device)
-			if t.Admits(device) {
-				s.notify(device, &wire.Feed{NewTerm: true})
-			}
-		}
+	case sub.unheardSince.IsZero():
+	case now.Sub(sub.unheardSince) > coveredCheck: // if it is still there, it will have asked
+		sub.unheardSince, sub.covered = time.Time{}, false
+	case now.Sub(sub.sentAt) < callGap:
+	case s.hasReached(device, sub.sentAt):
+		sub.unheardSince = time.Time{}
+	default:
+		sub.owed = true
 	}
 }
 
@@ -110,20 +178,5 @@ func (s *Source) tellStandbys(t turn) {
 func (s *Source) noteSent(device ids.Device, sub *subscriber, m *message, now time.Time) {
 	if sub.covered && m.bytes > 0 && !s.Paths.Heard(device).Before(sub.unheardSince) {
 		sub.unheardSince = now
-	}
-}
-
-// callAgain has a covered subscriber told how far the feed has got if it has been silent since its last entries,
-// which the network may have given up.
-func (s *Source) callAgain(device ids.Device, sub *subscriber, now time.Time) {
-	switch {
-	case sub.unheardSince.IsZero():
-	case now.Sub(sub.unheardSince) > coveredCheck: // if it is still there, it will have asked
-		sub.unheardSince, sub.covered = time.Time{}, false
-	case now.Sub(sub.sentAt) < livelyCheck:
-	case s.Paths.Heard(device).Before(sub.sentAt):
-		sub.owed = true
-	default:
-		sub.unheardSince = time.Time{}
 	}
 }

@@ -16,8 +16,9 @@ import (
 // Feed is the device's subscription, which outlasts its spells as a follower. Between those, hints to it only end a doze.
 // It is safe for concurrent use, but Start and Stop must not overlap.
 type Feed struct {
-	strand  *local.Strand
-	applied func()
+	strand     *local.Strand
+	applied    func()
+	awaitCalls func(bool)
 	// send numbers the requests of one follower after another.
 	send     wire.Sender
 	follower atomic.Pointer[feed.Follower]
@@ -25,8 +26,9 @@ type Feed struct {
 }
 
 // NewFeed returns a stopped Feed, which calls applied whenever it has advanced the replica.
-func NewFeed(s *local.Strand, applied func()) *Feed {
-	return &Feed{strand: s, applied: applied, send: feed.Numbered(s.Send)}
+// awaitCalls is for [feed.FollowerOptions.AwaitCalls].
+func NewFeed(s *local.Strand, applied func(), awaitCalls func(bool)) *Feed {
+	return &Feed{strand: s, applied: applied, awaitCalls: awaitCalls, send: feed.Numbered(s.Send)}
 }
 
 // Start begins to follow.
@@ -34,7 +36,7 @@ func (f *Feed) Start() {
 	s := f.strand
 	f.follower.Store(feed.NewFollower(feed.FollowerOptions{
 		Self: s.Device.Self, Replica: s.Replica, Doze: &f.doze, Send: f.send,
-		Sources: s.Sources, Lag: s.Courier.Lag, Applied: f.applied, TooFarBehind: s.FellBehind,
+		Sources: s.Sources, Lag: s.Courier.Lag, Applied: f.applied, TooFarBehind: s.FellBehind, AwaitCalls: f.awaitCalls,
 		Leader: s.Courier.Leader, Voters: func() []ids.Device { return council.Devices(s.Courier.Voters()) }, NewTask: s.NewTask,
 	}))
 	f.Pause(s.Device.Suspended.Load())

@@ -79,6 +79,8 @@ type Presence struct {
 	view View
 	// lost says that the voters were missed, and have not been reached through the listed relays since.
 	lost bool
+	// awaitsCalls is for [link.Circle.AwaitsCalls].
+	awaitsCalls bool
 	// lookUps counts those since the voters were missed.
 	lookUps int
 	// listedAt is the leader's log index when it was first reached again.
@@ -153,7 +155,7 @@ func (p *Presence) announce(republish bool) {
 
 func sameCircle(a, b link.Circle) bool {
 	return a.Storage == b.Storage && a.Lost == b.Lost && slices.Equal(a.Relays, b.Relays) && slices.Equal(a.Peers, b.Peers) && slices.Equal(a.Stores, b.Stores) &&
-		slices.Equal(a.Unproven, b.Unproven)
+		slices.Equal(a.Unproven, b.Unproven) && a.AwaitsCalls == b.AwaitsCalls
 }
 
 // circles returns the strand's own circle, and that of the hints, which is empty unless they are needed.
@@ -182,6 +184,7 @@ func (p *Presence) circles() (circle, hinted link.Circle) {
 		hinted = circle
 		hinted.Relays = others
 	}
+	circle.AwaitsCalls = p.awaitsCalls
 	return circle, hinted
 }
 
@@ -266,6 +269,14 @@ func (p *Presence) Withdraw() {
 	p.Network.DropCircle(p.Strand)
 	p.Network.DropCircle(p.detour)
 	p.Changed(link.Circle{})
+}
+
+// AwaitCalls says whether the device waits for the voters' news without asking.
+func (p *Presence) AwaitCalls(awaits bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.awaitsCalls = awaits
+	p.announce(false)
 }
 
 // Lost says that too few voters answer, so that the hints are worth trying.

@@ -1,0 +1,118 @@
+package node_test
+
+import (
+	"fmt"
+	"net/netip"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+// awaitPosition looks only at the replica, since a read might mend its feed.
+func (d *device) awaitPosition(position uint64, limit time.Duration) {
+	d.Helper()
+	began := time.Now()
+	for d.strand().Status().Position < position && time.Since(began) < 2*time.Minute {
+		time.Sleep(100 * time.Millisecond)
+	}
+	if took := time.Since(began); took > limit {
+		d.Errorf("the commit took %v to show", took)
+	} else {
+		d.Logf("the commit took %v to show", took)
+	}
+}
+
+func TestAnIdlePayeeSoonSeesAPaymentAfterADeath(t *testing.T) {
+	faults := map[string]struct {
+		relays, voters int
+		strike         func(w *world, voters []*device, payee *device)
+	}{
+		"its relay dies":  {3, 3, func(w *world, _ []*device, payee *device) { w.rankedFor(payee)[0].kill() }},
+		"the leader dies": {1, 3, func(w *world, _ []*device, _ *device) { w.kill(w.leader()) }},
+		"its relay and the leader die": {2, 3, func(w *world, _ []*device, payee *device) {
+			w.rankedFor(payee)[0].kill()
+			w.kill(w.leader())
+		}},
+		"the only relay restarts": {1, 1, func(w *world, _ []*device, _ *device) {
+			w.relays[0].kill()
+			w.relays[0].start()
+		}},
+		"every voter loses power":    {1, 3, func(w *world, voters []*device, _ *device) { w.cyclePower(voters...) }},
+		"the only voter loses power": {1, 1, func(w *world, voters []*device, _ *device) { w.cyclePower(voters...) }},
+		"the voters lose power in turn": {1, 3, func(w *world, _ []*device, _ *device) {
+			leader := w.leader()
+			for _, voter := range append(w.followers(leader), leader) {
+				time.Sleep(20 * time.Second)
+				w.cyclePower(voter)
+			}
+		}},
+	}
+	for name, fault := range faults {
+		for rest := time.Duration(0); rest < 30*time.Second; rest += 11 * time.Second { // so that one is far from any check
+			t.Run(fmt.Sprint(name, " after ", rest), func(t *testing.T) {
+				runWorld(t, fault.relays, func(w *world) {
+					voters, payee := w.foundWithPayee(fault.voters)
+					defer payee.strand().Watch().Close()
+					time.Sleep(2*time.Minute + rest)
+					payer := w.leader() // a voter pays soonest
+					if len(voters) > 1 {
+						payer = w.followers(payer)[0]
+					}
+					before := payee.strand().Status().Position
+					fault.strike(w, voters, payee)
+					payer.commitsWithin(time.Minute)
+					payee.awaitPosition(before+1, 4*time.Second)
+				})
+			})
+		}
+	}
+}
+
+// cyclePower has some devices all be off at once, and starts them again.
+func (w *world) cyclePower(devices ...*device) {
+	for _, d := range devices {
+		w.block(w.hosts[d], w.hosts[d], true)
+	}
+	for _, d := range devices {
+		w.powerOff(d)
+	}
+	for _, d := range devices {
+		d.start()
+	}
+}
+
+func TestAnIdlePayeeSendsLittleBesideItsKeepalives(t *testing.T) {
+	// It pings two relays 4 times a minute each, or a lone one 20 times. Each of its two checks takes a few packets.
+	for relays, limit := range map[int]int64{1: 20 + 6, 3: 8 + 6} {
+		t.Run(fmt.Sprint(relays), func(t *testing.T) {
+			runWorld(t, relays, func(w *world) {
+				_, payee := w.foundWithPayee(3)
+				defer payee.strand().Watch().Close()
+				time.Sleep(3 * time.Minute)
+				var sent atomic.Int64
+				host := w.hosts[payee]
+				w.packets.SetFilter(func(from, _ netip.AddrPort, _ []byte) bool {
+					if from.Addr() == host {
+						sent.Add(1)
+					}
+					return true
+				})
+				time.Sleep(10 * time.Minute)
+				if perMinute := sent.Load() / 10; perMinute > limit {
+					w.Errorf("it sent %d packets a minute", perMinute)
+				} else {
+					w.Logf("it sent %d packets a minute", perMinute)
+				}
+			})
+		})
+	}
+}
+
+// foundWithPayee makes a strand that lists every relay, and has one member beside its voters.
+func (w *world) foundWithPayee(count int) (voters []*device, payee *device) {
+	voters = w.foundWith(count)
+	for _, r := range w.relays[1:] {
+		w.list(voters[0], r, nil)
+	}
+	return voters, w.admit(voters[0], w.newNode(), "write")
+}
