@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/strandline/strandline/internal/basics/ids"
 )
 
 // awaitPosition looks only at the replica, since a read might mend its feed.
@@ -81,9 +83,31 @@ func (w *world) cyclePower(devices ...*device) {
 	}
 }
 
+func TestAPayeeThatARelayHadForgottenIsFedAsItReturns(t *testing.T) {
+	for _, away := range []time.Duration{4 * time.Second, 9 * time.Second, 18 * time.Second} {
+		t.Run(away.String(), func(t *testing.T) {
+			runWorld(t, 1, func(w *world) {
+				voters, payee := w.foundWithPayee(1)
+				defer payee.strand().Watch().Close()
+				time.Sleep(2 * time.Minute)
+				voters[0].mustExec(increment) // which puts the payee's next check off
+				time.Sleep(2 * time.Second)
+				w.block(w.hosts[payee], w.hosts[payee], true)
+				w.relays[0].kill()
+				w.relays[0].start()
+				position := voters[0].mustExec(increment).Position
+				time.Sleep(away)
+				w.block(w.hosts[payee], w.hosts[payee], false)
+				w.eventually("the payee's return", func() bool { return payee.node.Network().Relays(ids.Strand{})[0].Reserved })
+				payee.awaitPosition(position, 2*time.Second)
+			})
+		})
+	}
+}
+
 func TestAnIdlePayeeSendsLittleBesideItsKeepalives(t *testing.T) {
-	// It pings two relays 4 times a minute each, or a lone one 20 times. Each of its two checks takes a few packets.
-	for relays, limit := range map[int]int64{1: 20 + 6, 3: 8 + 6} {
+	// It pings each relay that it uses 4 times a minute, or a lone one 20 times. Each of its two checks takes a few packets.
+	for relays, limit := range map[int]int64{1: 20 + 6, 3: 3*4 + 6} {
 		t.Run(fmt.Sprint(relays), func(t *testing.T) {
 			runWorld(t, relays, func(w *world) {
 				_, payee := w.foundWithPayee(3)
