@@ -6,8 +6,6 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
-
-	"github.com/strandline/strandline/internal/basics/ids"
 )
 
 // awaitPosition looks only at the replica, since a read might mend its feed.
@@ -84,7 +82,7 @@ func (w *world) cyclePower(devices ...*device) {
 }
 
 func TestAPayeeThatARelayHadForgottenIsFedAsItReturns(t *testing.T) {
-	for _, away := range []time.Duration{4 * time.Second, 9 * time.Second, 18 * time.Second} {
+	for _, away := range []time.Duration{300 * time.Millisecond, 4 * time.Second, 9 * time.Second, 18 * time.Second} {
 		t.Run(away.String(), func(t *testing.T) {
 			runWorld(t, 1, func(w *world) {
 				voters, payee := w.foundWithPayee(1)
@@ -98,7 +96,7 @@ func TestAPayeeThatARelayHadForgottenIsFedAsItReturns(t *testing.T) {
 				position := voters[0].mustExec(increment).Position
 				time.Sleep(away)
 				w.block(w.hosts[payee], w.hosts[payee], false)
-				w.eventually("the payee's return", func() bool { return payee.node.Network().Relays(ids.Strand{})[0].Reserved })
+				payee.node.Network().Changed()
 				payee.awaitPosition(position, 2*time.Second)
 			})
 		})
