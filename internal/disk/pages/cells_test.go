@@ -139,12 +139,12 @@ func TestTheDocumentedEditsKeepTheirMeaning(t *testing.T) {
 	}
 	old.finish()
 	delta := slices.Concat(
-		[]byte{5, 2, 2, 1, 1},                              // two pages, both by their cells
-		[]byte{1, 4<<3 | 0, 5 << 1, 32 + 2, 'l', 'y'},      // keep one, and insert one that is 2 longer
-		[]byte{0, 0<<3 | 3, 128 + 0b100001, 'S', 'D'},      // replace one, and keep the rest
-		[]byte{0, 4<<3 | 6, 0, 0, 0, 9},                    // an interior node of an index
-		[]byte{0, 1<<3 | 4, 2},                             // go to the last cell of the page before
-		[]byte{1, 8<<3 | 0, 64 + 1, 0xab, 96, 6, 3<<1 | 1}, // keep it, and insert hex, a repeat and its end
+		[]byte{5, 2, 2, 1, 1},                            // two pages, both by their cells
+		[]byte{1, 4 << 3, 5 << 1, 32 + 2, 'l', 'y'},      // keep one, and insert one that is 2 longer
+		[]byte{0, 0<<3 | 3, 128 + 0b100001, 'S', 'D'},    // replace one, and keep the rest
+		[]byte{0, 4<<3 | 6, 0, 0, 0, 9},                  // an interior node of an index
+		[]byte{0, 1<<3 | 4, 2},                           // go to the last cell of the page before
+		[]byte{1, 8 << 3, 64 + 1, 0xab, 96, 6, 3<<1 | 1}, // keep it, and insert hex, a repeat and its end
 		[]byte{0, 5})
 	c, _, err := Decode(Overlay{Empty{}, Changes{1, map[uint32]*Page{0: old.page}}}, 0, delta)
 	if err != nil {
