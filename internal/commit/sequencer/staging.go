@@ -134,7 +134,11 @@ func (h *head) parcelOf(st *stage) func() (*pages.Parcel, error) {
 	base, key, freed := *h.pages, st.key, h.writer.DirtyPages()
 	open := sync.OnceValues(func() (*pages.Parcel, error) { return pages.FindParcel(&base, key, freed) })
 	if st.frames*pages.Size > 2*st.job.size() {
-		h.workers.Go(func() { _, _ = open() }) // the encoder gets the result
+		held := base.base.Retain() // if the write fails, its batch doesn't wait for this
+		h.workers.Go(func() {
+			defer held.Release()
+			_, _ = open() // the encoder gets the result
+		})
 	}
 	return open
 }

@@ -284,8 +284,8 @@ func (c *conn) beforeRowChange(row sqlite3.PreUpdateData) {
 	for _, build := range c.builds {
 		build.note(&row)
 	}
-	if c.budget.Indexes != nil {
-		c.budget.Indexes.note(&row)
+	if own := c.budget.Indexes; own != nil && own.note(&row) {
+		own.ownChanges++
 	}
 	if w.mayErase && !c.trusted && (row.Op == sqlite3.AUTH_DELETE || w.doubted != nil) {
 		c.noteErasure(&row)

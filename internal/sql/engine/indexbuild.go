@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+	"sync/atomic"
 
 	"github.com/ncruces/go-sqlite3"
 
@@ -34,12 +35,22 @@ type IndexBuild struct {
 	cookie uint32
 	tables map[string]*followedTable
 	draft  *conn // nil before Keep, and once the build is spoiled
+	// spoiled says that rows need no longer be noted.
+	spoiled atomic.Bool
+	// ownChanges counts those that the program itself has made to the tables.
+	ownChanges int64
 	// step is how many rows CatchUp copies at once, and behind how many were left when it last began.
 	step, behind int
 }
 
-// firstCatchUp is a few milliseconds of copying rows.
-const firstCatchUp = 128
+const (
+	// firstCatchUp is a few milliseconds of copying rows.
+	firstCatchUp = 128
+	// copyCost is about how many rows SQLite indexes in the time that copying one takes.
+	copyCost = 50
+)
+
+var errDraftIsSlower = errors.New("copying the program's own rows would take longer than building the index")
 
 // BeginIndexBuild returns nil unless a program indexes a table that it can follow. The caller must close the result.
 func (w *Writer) BeginIndexBuild(program []byte) (*IndexBuild, error) {
@@ -96,6 +107,7 @@ func tablesIndexedBy(program []byte) (names []string) {
 func (b *IndexBuild) Keep(tried pages.Source) {
 	draft, err := openConn(tried, b.writer.pool.spareDir)
 	if err != nil {
+		b.spoil()
 		return
 	}
 	b.draft = draft
@@ -106,6 +118,27 @@ func (b *IndexBuild) Keep(tried pages.Source) {
 		return errors.Join(keys, triggers, draft.exec("PRAGMA ignore_check_constraints = ON"),
 			draft.begin(programs.Env{}, false, Budget{MaxDirtyPages: maxOverlayPages}))
 	})
+	b.inDraft(b.checkGain)
+}
+
+// checkGain fails if the program changes much of its tables, as one does that fills a new column. It will change those rows
+// again in its place, and every other write would wait while they were copied.
+func (b *IndexBuild) checkGain() error {
+	worth := (b.ownChanges - firstCatchUp) * copyCost
+	for _, t := range b.tables {
+		if worth <= 0 {
+			break
+		}
+		counted, err := b.draft.query("SELECT count(*) FROM " + t.from)
+		if err != nil {
+			return err
+		}
+		worth -= integer(counted[0][0])
+	}
+	if worth > 0 {
+		return errDraftIsSlower
+	}
+	return nil
 }
 
 // inDraft runs fn, which uses the draft, and reports whether the build is still sound.
@@ -117,6 +150,7 @@ func (b *IndexBuild) inDraft(fn func() error) bool {
 }
 
 func (b *IndexBuild) spoil() {
+	b.spoiled.Store(true)
 	if b.draft != nil {
 		b.draft.close()
 		b.draft = nil
@@ -154,11 +188,14 @@ func (b *IndexBuild) Close() {
 	}
 }
 
-// note is told of each row that the trial or the Writer is about to change.
-func (b *IndexBuild) note(row *sqlite3.PreUpdateData) {
-	if t := b.tables[caps.Fold(row.Table)]; t != nil && row.Schema == "main" {
-		t.note(row)
+// note is told of each row that the trial or the Writer is about to change, and reports whether it follows that one.
+func (b *IndexBuild) note(row *sqlite3.PreUpdateData) bool {
+	t := b.tables[caps.Fold(row.Table)]
+	if t == nil || row.Schema != "main" || b.spoiled.Load() {
+		return false
 	}
+	t.note(row)
+	return true
 }
 
 // createIndex runs a CREATE INDEX, with the draft's pages if it can.

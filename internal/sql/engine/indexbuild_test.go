@@ -94,12 +94,8 @@ func TestABuildGivesWayToWhatItCannotFollow(t *testing.T) {
 		`CREATE TABLE other AS SELECT k, a, b, -u AS u FROM t; DROP TABLE t; ALTER TABLE other RENAME TO t`,
 		`DROP TABLE t; CREATE TABLE t(k INTEGER PRIMARY KEY, a, b, u)`,
 	} {
-		s, calls := newStrand(t, `CREATE TABLE t(k INTEGER PRIMARY KEY, a, b, u)`+indexedRows), 0
-		drafted := buildBeside(t, s, script(t, `CREATE UNIQUE INDEX i ON t(u)`), func() {
-			if calls++; calls == 2 { // after the trial
-				s.exec(write)
-			}
-		})
+		s := newStrand(t, `CREATE TABLE t(k INTEGER PRIMARY KEY, a, b, u)`+indexedRows)
+		drafted := buildBeside(t, s, script(t, `CREATE UNIQUE INDEX i ON t(u)`), afterTheTrial(func() { s.exec(write) }))
 		if drafted {
 			t.Errorf("the draft was used after %s", write)
 		}
@@ -120,15 +116,108 @@ func TestAGraftThatIsRolledBackLeavesNoBytes(t *testing.T) {
 // SQLite has shortcuts for emptying a table, and for filling one with another's records.
 func TestABuildFollowsWholeTablesOfRows(t *testing.T) {
 	for _, kind := range []string{``, `WITHOUT ROWID`} {
-		columns, calls := `(k INTEGER PRIMARY KEY, a, b, u) `+kind, 0
+		columns := `(k INTEGER PRIMARY KEY, a, b, u) ` + kind
 		s := newStrand(t, `CREATE TABLE t`+columns+indexedRows+`; CREATE TABLE other`+columns+`; INSERT INTO other SELECT k * 3, b, a, u FROM t; DROP TRIGGER g`)
-		drafted := buildBeside(t, s, script(t, `CREATE INDEX i ON t(b)`), func() {
-			if calls++; calls == 2 {
-				s.exec(`DELETE FROM t; INSERT INTO t SELECT * FROM other`)
-			}
-		})
+		drafted := buildBeside(t, s, script(t, `CREATE INDEX i ON t(b)`), afterTheTrial(func() { s.exec(`DELETE FROM t; INSERT INTO t SELECT * FROM other`) }))
 		if !drafted {
 			t.Error("the index was built in the ordinary way")
 		}
 	}
+}
+
+// afterTheTrial returns a meanwhile that writes once.
+func afterTheTrial(write func()) func() {
+	calls := 0
+	return func() {
+		if calls++; calls == 2 {
+			write()
+		}
+	}
+}
+
+func TestABuildFollowsWritesOfEveryKind(t *testing.T) {
+	const others = `CREATE TABLE parent(id INTEGER PRIMARY KEY); INSERT INTO parent SELECT value FROM generate_series(0, 20);
+		CREATE VIRTUAL TABLE boxes USING rtree(id, x0, x1); CREATE VIRTUAL TABLE words USING fts5(w);`
+	writes := []string{
+		`DELETE FROM parent WHERE id = 3`, `UPDATE parent SET id = 99 WHERE id = 4`, `UPDATE OR REPLACE t SET u = u + 1 WHERE k % 100 = 0`,
+		`INSERT INTO t VALUES(5, 'x', 1, 9000), (9001, 'y', 1, 6) ON CONFLICT DO UPDATE SET a = excluded.a, k = k + 5000`,
+		`UPDATE OR IGNORE t SET k = k + 1, a = 'moved' WHERE k > 790`, `UPDATE t SET a = CAST(x'61ff0062' AS TEXT) WHERE k = 8`,
+		`SAVEPOINT s; DELETE FROM t WHERE b = 7; ROLLBACK TO s; UPDATE t SET a = -0.0 WHERE k = 7; UPDATE t SET a = 9e999 WHERE k = 11`,
+		`UPDATE t SET k = -9223372036854775807 - 1 WHERE k = 12; UPDATE t SET k = 9223372036854775807 WHERE k = 14`,
+	}
+	statements := []string{
+		`INSERT INTO boxes VALUES(1, 2, 3)`, `INSERT INTO words VALUES('word')`, `SELECT * FROM boxes, words('word')`,
+		`CREATE UNIQUE INDEX i ON t(b)`, `CREATE INDEX i ON t(b, CAST(a AS TEXT))`, `CREATE UNIQUE INDEX j ON t(u DESC, a)`,
+	}
+	forms := map[string]func(*testStrand) []byte{
+		"request": func(*testStrand) []byte { return requestOf(t, actionsOf(statements...)...) },
+		"request's script": func(*testStrand) []byte {
+			return requestOf(t, scriptAction(statements[:4]...), scriptAction(statements[4:]...))
+		},
+		"interactive": func(s *testStrand) []byte {
+			tx := s.begin(admin)
+			defer tx.Close()
+			for _, sql := range statements {
+				_, _ = tx.Run(background, stmt(sql)) // the first index can't be made
+			}
+			return tx.Program(true)
+		},
+	}
+	for _, kind := range []string{``, `WITHOUT ROWID`} {
+		for name, form := range forms {
+			t.Run(name+kind, func(t *testing.T) {
+				s := newStrand(t, others+`CREATE TABLE t(k INTEGER PRIMARY KEY, a, b REFERENCES parent ON DELETE CASCADE ON UPDATE CASCADE, u UNIQUE) `+kind+indexedRows)
+				if !buildBeside(t, s, form(s), afterTheTrial(func() { s.exec(strings.Join(writes, ";")) })) {
+					t.Error("the index was built in the ordinary way")
+				}
+				s.want(`SELECT count(*) FROM sqlite_schema WHERE name IN ('i', 'j')`, "2")
+			})
+		}
+	}
+}
+
+// A build would look its rows up by that column.
+func TestNoAddedColumnTakesTheRowIDsName(t *testing.T) {
+	for _, columns := range []string{`k`, `k INTEGER PRIMARY KEY`, `k TEXT PRIMARY KEY`, `rowid`, `rowid, oid`} {
+		s := newStrand(t, `CREATE TABLE t(`+columns+`)`)
+		for _, added := range []string{`rowid`, `"OID" INT`, `_rowid_ AS (1)`} {
+			if s.try(admin, `PRAGMA legacy_alter_table = ON; PRAGMA writable_schema = ON; ALTER TABLE t ADD `+added) == nil {
+				t.Errorf("%s was added to %s", added, columns)
+			}
+		}
+	}
+}
+
+// A request's conditions can make it add another column than its trial did.
+func TestABuildTellsAddedColumnsApart(t *testing.T) {
+	s := newStrand(t, `CREATE TABLE t(k, a, b, u)`+indexedRows)
+	program := requestOf(t, scriptAction(`SELECT require(count(*) = 0, 'no') FROM log`, `ALTER TABLE t ADD x DEFAULT 'a, b'`),
+		actionsOf(`ALTER TABLE t ADD x DEFAULT 'a'`)[0], scriptAction(`CREATE INDEX i ON t(x)`))
+	buildBeside(t, s, program, afterTheTrial(func() { s.exec(`INSERT INTO log VALUES(1)`) }))
+}
+
+// Copying a row to the draft takes many times as long as indexing it, and the program's own rows are copied while all wait.
+func TestAProgramThatFillsItsColumnIndexesItInTheOrdinaryWay(t *testing.T) {
+	s := newStrand(t, `CREATE TABLE t AS SELECT value AS k FROM generate_series(1, 3000)`)
+	if buildBeside(t, s, script(t, `ALTER TABLE t ADD x; UPDATE t SET x = -k; CREATE INDEX i ON t(x)`), func() {}) {
+		t.Error("every row was copied")
+	}
+}
+
+func TestABuildOutlastsManyChangesOfFewRows(t *testing.T) {
+	s := newStrand(t, `CREATE TABLE t(k PRIMARY KEY, n) WITHOUT ROWID; INSERT INTO t VALUES(zeroblob(1e5), 0)`)
+	hot := afterTheTrial(func() { s.exec(strings.Repeat(`UPDATE t SET n = n + 1;`, maxFollowedBytes/100_000)) })
+	if !buildBeside(t, s, script(t, `CREATE INDEX i ON t(n)`), hot) {
+		t.Error("the index was built in the ordinary way")
+	}
+}
+
+func TestTwoBuildsOnOneTable(t *testing.T) {
+	s := newStrand(t, `CREATE TABLE t(k, a, b, u)`+indexedRows)
+	write := func() { s.exec(`DELETE FROM t WHERE k = (SELECT min(k) FROM t)`) }
+	buildBeside(t, s, script(t, `CREATE INDEX i ON t(a)`), afterTheTrial(func() {
+		if !buildBeside(t, s, script(t, `CREATE INDEX j ON t(b)`), write) {
+			t.Error("the first to end was built in the ordinary way")
+		}
+	}))
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/ncruces/go-sqlite3"
 
 	"github.com/strandline/strandline/internal/sql/programs"
+	"github.com/strandline/strandline/internal/sql/sqltext"
 )
 
 // maxFollowedBytes bounds the keys that an [IndexBuild] notes in one table. Beyond it the build is spoiled.
@@ -48,7 +49,7 @@ func (c *conn) followTable(name string) (*followedTable, error) {
 	}
 	t := &followedTable{name: name, from: "main." + sqlite3.QuoteIdentifier(name), missing: map[string]struct{}{}, copied: map[string]int{}, stale: map[string]struct{}{}}
 	if described.hasRowID {
-		names := []string{"rowid", "oid", "_rowid_"}
+		names := []string{"rowid", "oid", "_rowid_"} // SQLite lets no added column take one
 		free := slices.IndexFunc(names, described.isHiddenRowID)
 		if free < 0 {
 			return nil, nil //nolint:nilnil // as documented
@@ -108,8 +109,13 @@ func (t *followedTable) noteKey(rowID int64, column func(int) (sqlite3.Value, er
 			key = programs.AppendBytes(append(key, programs.TagBlob), v.RawBlob())
 		}
 	}
+	if _, noted := t.stale[string(key)]; noted {
+		return
+	}
 	t.stale[string(key)] = struct{}{}
-	t.bytes += overhead + len(key)
+	if t.copied[string(key)] == 0 {
+		t.bytes += overhead + len(key)
+	}
 }
 
 func valuesOf(key string) (values []any) {
@@ -179,15 +185,25 @@ func (b *IndexBuild) copyLastRows(c *conn, t *followedTable, definition string) 
 
 // addsColumnsTo reports whether a table's definition is another, or what ADD COLUMN makes of it.
 func addsColumnsTo(wider, narrower string) bool {
-	for at := range min(len(narrower), len(wider)) {
-		if added := wider[at:]; len(wider) > len(narrower) && strings.HasPrefix(added, ", ") && strings.HasSuffix(added, narrower[at:]) {
-			return true
+	if len(wider) <= len(narrower) {
+		return wider == narrower
+	}
+	l, depth := sqltext.Lexer{Text: narrower}, 0
+	for t := l.Next(); t.Kind != sqltext.TokenEnd; t = l.Next() {
+		// Text that is added anywhere but at a column's end would change that column.
+		if depth == 1 && (t.Is(",") || t.Is(")")) {
+			before, after := narrower[:l.End-1], narrower[l.End-1:]
+			if strings.HasPrefix(wider, before+", ") && strings.HasSuffix(wider, after) {
+				return true
+			}
 		}
-		if wider[at] != narrower[at] {
-			break
+		if t.Is("(") {
+			depth++
+		} else if t.Is(")") {
+			depth--
 		}
 	}
-	return wider == narrower
+	return false
 }
 
 // rowCopier has the statements that copy a row, for the columns that the table has at present.
