@@ -125,7 +125,11 @@ func (s *Strand) Run(ctx context.Context, statements []Statement, opts ...Option
 	if !o.refusesWrites && mayWrite(statements) {
 		return s.Batch(ctx, statements, opts...)
 	}
-	return s.read(ctx, statements, o)
+	reply, err := s.read(ctx, statements, o)
+	if err == nil && !o.refusesWrites && !o.stale {
+		s.optimize(ctx, statements, o)
+	}
+	return reply, err
 }
 
 func (s *Strand) read(ctx context.Context, statements []Statement, o options) (Reply, error) {

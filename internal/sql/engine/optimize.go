@@ -3,6 +3,9 @@ package engine
 import (
 	"cmp"
 	"strconv"
+	"strings"
+
+	"github.com/ncruces/go-sqlite3"
 
 	"github.com/strandline/strandline/internal/sql/sqltext"
 )
@@ -20,21 +23,44 @@ func (c *conn) planOptimize(p *prepared) error {
 	if p.HasValue {
 		mask, _ = strconv.ParseInt(p.Value, 0, 64) // SQLite too takes anything else for 0
 	}
-	if mask&optimizeLists != 0 {
-		return unsupported("listing what PRAGMA optimize would do", "run it with no argument")
-	}
 	p.Class, p.text = sqltext.ClassQuery, sqltext.NoStatement
-	if mask&optimizeAnalyzes == 0 || c.readOnly || !c.world.env.Caps.ChangesData() {
+	lists, mayWrite := mask&optimizeLists != 0, !c.readOnly && c.world.env.Caps.ChangesData()
+	if mask&optimizeAnalyzes == 0 || (!lists && !mayWrite) {
 		return nil
 	}
+	analyses, err := c.neededAnalyses()
+	switch {
+	case len(analyses) == 0:
+	case lists:
+		for i, sql := range analyses {
+			analyses[i] = "(" + sqlite3.Quote(sql) + ")"
+		}
+		p.text = "SELECT column1 AS optimize FROM (VALUES " + strings.Join(analyses, ", ") + ")"
+	default:
+		p.Class, p.analyses = sqltext.ClassSchema, strings.Join(analyses, ";")
+	}
+	return err
+}
+
+// neededAnalyses leaves out empty tables. They get no statistics, so SQLite would ask again each time.
+func (c *conn) neededAnalyses() (statements []string, _ error) {
 	wanted, err := c.query("PRAGMA main.optimize = 0x10003") // lists an ANALYZE for each table of all that needs one
 	for _, row := range wanted {
 		l := sqltext.Lexer{Text: text(row[0])}
-		if l.Accept("analyze") && !isSystem(l.QualifiedName()) {
-			p.Class, p.analyses = sqltext.ClassSchema, p.analyses+text(row[0])+";"
+		l.Accept("analyze")
+		table := l.QualifiedName()
+		if isSystem(table) {
+			continue
+		}
+		first, err := c.query("SELECT 1 FROM main." + sqlite3.QuoteIdentifier(table) + " LIMIT 1")
+		if err != nil {
+			return nil, err
+		}
+		if len(first) > 0 {
+			statements = append(statements, text(row[0]))
 		}
 	}
-	return err
+	return statements, err
 }
 
 // optimize samples each index, as SQLite's own does, so that it is quick however large the table.

@@ -7,7 +7,7 @@ import (
 )
 
 func TestPragmaOptimizeGathersStatistics(t *testing.T) {
-	s := newStrand(t, `CREATE TABLE t(a); CREATE INDEX ta ON t(a); INSERT INTO t VALUES (0); PRAGMA optimize`)
+	s := newStrand(t, `CREATE TABLE t(a); CREATE INDEX ta ON t(a); INSERT INTO t VALUES (0); CREATE TABLE empty(a); PRAGMA optimize`)
 	const rowsCounted = `SELECT tbl, CAST(stat AS INTEGER) FROM sqlite_stat1`
 	s.want(rowsCounted, "t|1")
 	s.exec(`INSERT INTO t SELECT value FROM generate_series(1, 499)`)
@@ -16,7 +16,8 @@ func TestPragmaOptimizeGathersStatistics(t *testing.T) {
 	must(t, s.try(member("eve", "read"), `PRAGMA optimize`))
 	s.query(`PRAGMA optimize`)
 	s.exec(`PRAGMA optimize = 0`)
-	wantFailure(t, s.try(admin, `PRAGMA optimize(-1)`), failure.SQL, "no argument")
+	s.exec(`PRAGMA optimize(-1)`)
+	s.want(`PRAGMA optimize(-1)`, `ANALYZE "main"."t"`)
 	s.want(rowsCounted, "t|1")
 
 	bob := member("bob", "read,insert:t")

@@ -91,7 +91,7 @@ func (s *Session) Absorb(script []string) bool {
 // OnlyTunes reports whether a statement is a pragma that no setting bears on, and that changes nothing.
 func OnlyTunes(sql string) bool {
 	name, _, _ := SolePragma(sql)
-	return isTuning(name) && !Writes(sql)
+	return isTuning(name)
 }
 
 // LeavesState reports whether a statement leaves something on a SQLite connection that the statements after it may

@@ -8,7 +8,7 @@ import (
 
 func (s *Shape) Replaces() bool { return strings.HasSuffix(s.Override, "REPLACE") }
 
-// Optimizes reports whether the statement is PRAGMA optimize.
+// Optimizes reports whether the statement is PRAGMA optimize. It counts as a query, since it writes only where it can.
 func (s *Shape) Optimizes() bool { return s.Pragma == "optimize" && !s.Explain }
 
 // class groups statements by the authority that they need.
@@ -65,7 +65,7 @@ func ShapeOf(sql string) Shape {
 		s.Class, s.Analyze = ClassSchema, t.Is("analyze")
 	case t.Is("pragma"):
 		s.Pragma, s.Value, s.HasValue = l.pragma()
-		if s.Optimizes() || (s.HasValue && Pragmas[s.Pragma] == PragmaSettable) {
+		if s.HasValue && Pragmas[s.Pragma] == PragmaSettable {
 			s.Class = ClassSchema
 		}
 	}
