@@ -106,7 +106,7 @@ func (b *bench) warmUp(ctx context.Context) error {
 	for i, book := range b.books() {
 		payments[i] = book.Economy.Payments(random).Next()
 	}
-	err := rig.Each(ctx, len(payments), func(ctx context.Context, i int) error {
+	err := rig.EachAtOnce(ctx, len(payments), b.atOnce(), func(ctx context.Context, i int) error {
 		b.books()[i].Pay(ctx, payments[i], time.Now())
 		return nil
 	})
@@ -139,6 +139,8 @@ func (b *bench) awaitIdle(ctx context.Context) bool {
 		extra := b.read().since(before).beyond(b.resting.times(idleSpan.Seconds()))
 		if extra.cpuMs <= idleCPUMs && extra.diskKB <= idleDiskKB {
 			return true
+		} else if b.Quick {
+			break
 		}
 	}
 	log.Printf("%s is still not idle", b.name)

@@ -36,6 +36,16 @@ type Scenario struct {
 	Duration, Settle time.Duration
 	// Trial is how long a rate must be sustained in the search for the capacity. Zero leaves the search out.
 	Trial time.Duration
+	// Quick makes many strands at once, and doesn't wait beyond Settle for the servers to be idle. It saves minutes when
+	// profiling. It is off because the costs then leave out work that was put off. See journal/host-cost.md.
+	Quick bool
+}
+
+func (s *Scenario) atOnce() int {
+	if s.Quick {
+		return 8 * rig.StrandsAtOnce
+	}
+	return rig.StrandsAtOnce
 }
 
 // Result is a run's last line. Each of its own figures is the worst of all rates and rounds.

@@ -66,7 +66,7 @@ func (h *hosts) populate(ctx context.Context, env rig.Env, s *Scenario) error {
 		return err
 	}
 	h.payers, h.subscribers = h.EmbeddedNodes()[:s.Devices], h.EmbeddedNodes()[s.Devices:]
-	return rig.Each(ctx, len(h.strands), func(forming context.Context, i int) error {
+	return rig.EachAtOnce(ctx, len(h.strands), s.atOnce(), func(forming context.Context, i int) error {
 		if i%500 == 0 {
 			log.Printf("making strands: %d of %d", i, len(h.strands))
 		}
