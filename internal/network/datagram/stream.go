@@ -9,6 +9,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/binary"
+	"io"
 	"net"
 	"net/netip"
 	"sync"
@@ -71,6 +72,17 @@ func (a Acceptor) Accept(conn net.Conn, awaitTurn func() error) *Stream {
 func (s *Stream) Endpoint() Endpoint {
 	address, _ := netip.ParseAddrPort(s.tcp.RemoteAddr().String()) // a TCP address always has that form
 	return Endpoint{Addr: unmapped(address), Stream: s}
+}
+
+// Exchange sends a packet, and waits for the next that comes, which it drops. It is for use before [Stream.Serve].
+func (s *Stream) Exchange(packet []byte) error {
+	s.Write(packet)
+	var length uint16
+	if err := binary.Read(s.conn, binary.BigEndian, &length); err != nil {
+		return err
+	}
+	_, err := io.CopyN(io.Discard, s.conn, int64(length))
+	return err
 }
 
 // Serve passes what arrives to handle until the stream ends, and then closes it.

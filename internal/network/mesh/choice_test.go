@@ -314,3 +314,25 @@ func TestUDPThatAnswersPingsButCarriesNoDataGivesWayToTCP(t *testing.T) {
 		return len(a.inbox) > 0
 	})
 }
+
+func TestALinkThatLosesTCPsPacketsTooStaysWithUDP(t *testing.T) {
+	t.Parallel()
+	relays, addresses := startRelays(t, 1)
+	w := passOnlyTCP(t, relays[0]).set(func(w *wire) { w.silent = false })
+	a := startDevice(t, "a", relayedOnly).join([]string{w.address}, false, "b").awaitHomes(t, 1)
+	b := startDevice(t, "b", relayedOnly).join(addresses, false, "a").awaitHomes(t, 1)
+	w.set(func(w *wire) { w.loss, w.streamed = 0.2, 0 })
+	sendAndCount := func() (streamed int) {
+		a.Send(b.id, link.Message{Lane: link.Urgent, Data: make([]byte, 500), Deadline: time.Now().Add(time.Second)})
+		time.Sleep(10 * time.Millisecond)
+		w.set(func(w *wire) { streamed = w.streamed })
+		return streamed
+	}
+	eventually(t, time.Minute, "it tries TCP", func() bool { return sendAndCount() > 0 })
+	const handshakeAndTrial = 12_000
+	for range 300 {
+		if streamed := sendAndCount(); streamed > handshakeAndTrial {
+			t.Fatalf("TCP carried %d bytes", streamed)
+		}
+	}
+}

@@ -34,7 +34,8 @@ type wire struct {
 	held        []func()
 	mappings    map[netip.AddrPort]*mapping
 	packets     []time.Time
-	bytes       int
+	// bytes counts those of UDP, and streamed those of TCP.
+	bytes, streamed int
 }
 
 type mapping struct {
@@ -164,7 +165,7 @@ func passOnlyTCP(t testing.TB, r *testRelay) *wire {
 	}
 	t.Cleanup(func() { listener.Close() })
 	pipe := func(to, from net.Conn) {
-		_, _ = io.Copy(to, from)
+		_, _ = io.Copy(resender{to, w}, from)
 		to.Close()
 	}
 	go func() {
@@ -178,6 +179,22 @@ func passOnlyTCP(t testing.TB, r *testRelay) *wire {
 		}
 	}()
 	return w
+}
+
+// resender holds up the wire's share of a stream's writes, as TCP does with those that are lost.
+type resender struct {
+	to   io.Writer
+	wire *wire
+}
+
+func (r resender) Write(b []byte) (int, error) {
+	var lost bool
+	r.wire.set(func(w *wire) { lost = w.random.Float64() < w.loss })
+	if lost {
+		time.Sleep(200 * time.Millisecond)
+	}
+	r.wire.set(func(w *wire) { w.streamed += len(b) })
+	return r.to.Write(b)
 }
 
 // startWires returns n relays, each behind a wire, and their addresses by way of it.

@@ -1,14 +1,19 @@
 package relayconn
 
 import (
+	"context"
+	"errors"
+	"slices"
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/basics/timing"
+	"github.com/strandline/strandline/internal/network/datagram"
 )
 
 // Some networks pass small UDP packets, or a trickle, and drop the rest. Pings are then answered while nothing else gets
-// through. So a leg that goes on losing much is tried over TCP, and stays there unless that proves worse.
+// through. So a leg that goes on losing much is tried over TCP. If the link loses those packets too, TCP is far worse
+// than UDP, since each loss holds up every session. So a stream carries nothing until it has passed a trial.
 
 const (
 	// heavyLoss is more than radios lose, and more than a sender that heeds congestion causes.
@@ -16,6 +21,8 @@ const (
 	// A spell of it must lose so many packets, and last so long, to be more than a burst.
 	spellPackets = 8
 	spellLength  = 3 * time.Second
+	// A stream passes if at most one of so many round trips needs a resend. At heavyLoss, one in a hundred does so by chance.
+	trialTrips = 32
 )
 
 // losing is a spell of heavy loss. The zero value is none.
@@ -26,12 +33,11 @@ type losing struct {
 
 func (l losing) goesOn(now time.Time) bool { return l.lost > 0 && now.Sub(l.last) <= spellLength }
 
-// lossyUDP is what is remembered of UDP once it has been left for that reason.
+// lossyUDP is what is remembered of UDP once it has lost too much.
 type lossyUDP struct {
-	// wait is what the stream must beat, and until when that is believed.
-	wait  time.Duration
+	// until is how long streams are preferred to it.
 	until time.Time
-	// times counts how often it has been left. It is not left again before notBefore, even if the stream was worse.
+	// times counts the trials. There is no other before notBefore.
 	times     int
 	notBefore time.Time
 }
@@ -40,7 +46,7 @@ type lossyUDP struct {
 func (c *Conn) noteLoss(now time.Time, change balance) {
 	spell, udp, lost := &c.losing, &c.lossyUDP, 0
 	switch {
-	case c.set.Serve == nil || now.Before(udp.notBefore):
+	case c.set.Serve == nil || c.dialing || now.Before(udp.notBefore):
 	case c.meter.Loss >= heavyLoss:
 		lost = int(change.lost)
 	case change.fullLost > change.full: // however many small ones arrive
@@ -57,8 +63,30 @@ func (c *Conn) noteLoss(now time.Time, change balance) {
 		return
 	}
 	udp.times++
-	udp.wait, udp.until = c.meter.Wait(), now.Add(task.Backoff(udp.times, timing.ConnIdle, timing.MaxRelayRest))
-	udp.notBefore, *spell = udp.until, losing{}
+	udp.notBefore, *spell = now.Add(task.Backoff(udp.times, timing.ConnIdle, timing.MaxRelayRest)), losing{}
 	c.set.Log.Debug("UDP loses too much, so trying TCP", "relay", c.Address().HostPort, "loss", c.meter.Loss)
-	c.dialStream()
+	c.dialStream(c.appendTest(nil))
+}
+
+// tryStream sends a packet that the relay will refuse, again and again. It closes the stream, and fails, if that loses packets.
+func tryStream(ctx context.Context, stream *datagram.Stream, packet []byte) error {
+	ctx, cancel := context.WithTimeout(ctx, timing.Dial) // which is all the time that the relay gives it
+	defer cancel()
+	defer context.AfterFunc(ctx, stream.Close)()
+	var trips []time.Duration
+	for began := time.Now(); len(trips) < trialTrips && time.Since(began) < timing.Dial/2; {
+		sent := time.Now()
+		if err := stream.Exchange(packet); err != nil {
+			stream.Close()
+			return err
+		}
+		trips = append(trips, time.Since(sent))
+	}
+	slices.Sort(trips)
+	// TCP resends a lone segment no sooner than 200 ms after its acknowledgement was due.
+	if secondLongest := trips[max(len(trips)-2, 0)]; secondLongest > 2*trips[0]+timing.FirstResend {
+		stream.Close()
+		return errors.New("TCP loses packets too")
+	}
+	return nil
 }

@@ -247,12 +247,13 @@ func (c *Conn) considerStream(now time.Time) {
 	}
 	udpFails := c.pings > 1 && (s.udpAt.IsZero() || c.byTCP || now.Sub(c.silentSince) > timing.MinRelayRest)
 	if udpFails || s.udpBlocked || now.Before(c.lossyUDP.until) {
-		c.dialStream()
+		c.dialStream(nil)
 	}
 }
 
 // dialStream opens a stream in the background. It is dropped if UDP answers meanwhile, unless that loses too much.
-func (c *Conn) dialStream() {
+// Given a packet for a trial, it must first pass that.
+func (c *Conn) dialStream(trial []byte) {
 	s := c.set
 	if s.Serve == nil || c.stream != nil || c.dialing {
 		return
@@ -262,20 +263,26 @@ func (c *Conn) dialStream() {
 	hostPort, began, patience := c.Address().HostPort, time.Now(), task.Backoff(c.dials, timing.AwaitPeer, timing.Dial)
 	refused, dials := c.refusedStreams, c.dials
 	s.Go(func(ctx context.Context) func(time.Time) {
-		ctx, cancel := context.WithTimeout(ctx, patience)
+		dialing, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
 		if refused > 0 { // a dial by name would stop at the first that answers, which may be the one that refused
-			if ips, _ := s.lookUp(ctx, hostPort, refused+dials-1); len(ips) > 0 {
+			if ips, _ := s.lookUp(dialing, hostPort, refused+dials-1); len(ips) > 0 {
 				hostPort = ips[0].String()
 			}
 		}
-		stream, err := datagram.Dial(ctx, hostPort)
+		stream, err := datagram.Dial(dialing, hostPort)
+		if err == nil && trial != nil {
+			err = tryStream(ctx, stream, trial)
+		}
 		return func(now time.Time) {
 			if c.dialing = false; err != nil {
 				c.lossyUDP.until = time.Time{}
 				return
 			}
 			c.dials = 0
+			if trial != nil {
+				c.lossyUDP.until = c.lossyUDP.notBefore
+			}
 			udpWorks := c.heardAt.After(began) && !now.Before(c.lossyUDP.until)
 			if !c.active || udpWorks {
 				stream.Close()
@@ -324,19 +331,20 @@ func (c *Conn) dropStream() {
 	}
 }
 
-// testUDP sends, beside a stream, a packet for a connection that can't exist. A refusal shows that UDP works again.
+// testUDP sends a packet beside a stream. A refusal shows that UDP works again.
 func (c *Conn) testUDP(now time.Time) {
-	if c.stream != nil && link.ClearlyLonger(c.meter.Wait(), c.lossyUDP.wait) {
-		c.lossyUDP.until = time.Time{}
-	}
 	if c.stream == nil || len(c.ips) == 0 || now.Before(c.lossyUDP.until) {
 		return
 	}
-	c.counter++
 	batch := c.set.Batch()
 	i := batch.Add(datagram.Endpoint{Addr: c.ips[c.ip]})
-	p := &batch.Packets[i]
-	p.Data = append(hop.AppendUpHeader(p.Data, hop.KindUp, c.hello.Conn^testBit, c.counter, nil), make([]byte, hop.TagSize)...)
+	batch.Packets[i].Data = c.appendTest(batch.Packets[i].Data)
+}
+
+// appendTest adds a packet for a connection that can't exist.
+func (c *Conn) appendTest(b []byte) []byte {
+	c.counter++
+	return append(hop.AppendUpHeader(b, hop.KindUp, c.hello.Conn^testBit, c.counter, nil), make([]byte, hop.TagSize)...)
 }
 
 // testBit is set in every real connection's id.
