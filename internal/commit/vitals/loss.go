@@ -23,6 +23,8 @@ const (
 type losses struct {
 	packets, lost int
 	first, last   time.Time // of the rounds that showed any
+	// sound counts the packets since the last loss, and lately the losses since they last seemed to have ended.
+	sound, lately int
 }
 
 // add takes a count's next reading, and keeps it in place of the last.
@@ -34,10 +36,16 @@ func (l *losses) add(at time.Time, last *link.Count, next link.Count) {
 		return
 	}
 	l.packets, l.lost = l.packets+packets, l.lost+lost
+	l.sound, l.lately = l.sound+packets, l.lately+lost
 	if lost > 0 {
-		l.first, l.last = cmp.Or(l.first, at), at
+		l.first, l.last, l.sound = cmp.Or(l.first, at), at, 0
+	}
+	if at.Sub(l.last) > lastingLoss && l.share()*float64(l.sound) >= leastExpected {
+		l.lately = 0
 	}
 }
+
+func (l *losses) share() float64 { return float64(l.lost) / float64(max(l.packets, 1)) }
 
 // lossesOf sums a voter's, between it and its relays, and between it and this node. This node's own are those to all but the leader.
 func lossesOf(rounds []*round, voter, leader int) (sum losses) {
@@ -63,14 +71,13 @@ func lossesOf(rounds []*round, voter, leader int) (sum losses) {
 // losesMore reports whether the leader has lost a harmful share of its packets in some rounds, and a rival clearly fewer.
 func losesMore(rounds []*round, leader, rival int) bool {
 	leaders := lossesOf(rounds, leader, leader)
-	share := float64(leaders.lost) / float64(max(leaders.packets, 1))
-	if leaders.lost < leastExpected || share < harmfulLoss || leaders.last.Sub(leaders.first) < lastingLoss {
+	if leaders.lately < leastExpected || leaders.share() < harmfulLoss || leaders.last.Sub(leaders.first) < lastingLoss {
 		return false
 	}
 	if rounds[len(rounds)-1].at.Sub(leaders.last) > lastingLoss {
 		return false // they have ended, as when routes have left a lossy relay
 	}
 	rivals := lossesOf(rounds, rival, leader)
-	expected := share * float64(rivals.packets)
+	expected := leaders.share() * float64(rivals.packets)
 	return expected >= leastExpected && float64(rivals.lost) <= soundPart*expected
 }

@@ -315,6 +315,11 @@ func (p *Panel) MayMove(now time.Time, gain time.Duration) bool {
 		return false
 	}
 	p.moves++
+	// Where work pays for few rounds, a stall that is long over would otherwise go on costing the leader its strands.
+	if p.spare.TokensAt(now) > keptForSevere {
+		p.owed = followUps
+		p.activate(now)
+	}
 	return true
 }
 

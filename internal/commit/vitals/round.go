@@ -45,6 +45,9 @@ func (p *ping) outcome(now time.Time) (trip time.Duration, figures *wire.Vitals,
 	}
 }
 
+// foundOff reports whether a ping's node has answered neither that nor any later one.
+func (p *ping) foundOff() bool { return p.to.answered == nil || p.to.answered.sent.Before(p.sent) }
+
 // leadersReach returns the leader's figures, and the least that the round trip to it has taken. If this node leads, that
 // is its trip to a majority.
 func (r *round) leadersReach(now time.Time, leader int) (trip time.Duration, figures *wire.Vitals, known bool) {
@@ -64,8 +67,9 @@ func (r *round) rivalsReach(leader, rival int) (trip time.Duration, figures *wir
 	if p := r.pings[rival]; p != nil {
 		return p.trip, p.answer, p.answer != nil
 	}
+	_, restSuffice := r.toMajority(func(voter int, p *ping) (time.Duration, bool) { return 0, voter != leader && !p.foundOff() })
 	trip, known = r.toMajority(func(voter int, p *ping) (time.Duration, bool) {
-		return p.trip + duration(p.answer.GetSyncUs()), p.answer != nil && (voter != leader || len(r.pings) == 2)
+		return p.trip + duration(p.answer.GetSyncUs()), p.answer != nil && (voter != leader || !restSuffice)
 	})
 	return trip, r.own, known
 }

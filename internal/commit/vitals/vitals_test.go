@@ -310,3 +310,63 @@ func TestAStrangersPingIsNotAnswered(t *testing.T) {
 		t.Error("it was")
 	}
 }
+
+// The burst is a lossy relay's, before the routes have left it.
+func TestAStrayLossDoesNotReviveABurstThatHasEnded(t *testing.T) {
+	w := newWorld(3, 1)
+	for _, lost := range []uint32{0, 36, 1} {
+		w.nodes[0].relayed.Packets += lost
+		w.nodes[0].relayed.Lost += lost
+		w.commit(100, 5*time.Second)
+	}
+	if w.moves > 0 {
+		t.Error("the lead has moved")
+	}
+}
+
+func TestALeaderThatIsSlowInShortSpellsIsOutdoneOnce(t *testing.T) {
+	for _, name := range []string{"some loss", "a longer path", "a slow disk"} {
+		w := newWorld(3, 1)
+		for range 8 {
+			w.nodes[0].ailment = ailment{}
+			w.commit(400, 2*time.Second)
+			w.nodes[0].ailment = ailments[name]
+			w.commit(400, time.Second)
+		}
+		if w.moves != 1 {
+			t.Errorf("%s: %d moves", name, w.moves)
+		}
+	}
+}
+
+// The leader is then part of every majority, so only what comes with the lead can be escaped.
+func TestWhileAMinorityIsOffTheLeadMovesOnlyIfThatHelps(t *testing.T) {
+	for name, want := range map[string]int{"a slow processor with a queue": 1, "a metered link": 1, "a very slow disk": 0, "a longer path": 0} {
+		for _, voters := range []int{2, 3, 5} {
+			w := newWorld(voters, 1)
+			for _, n := range w.nodes[voters/2+1:] {
+				n.ailment = delayed(time.Hour)
+			}
+			w.commit(400, 3*time.Second)
+			w.nodes[0].ailment = ailments[name]
+			if w.commit(400, 9*time.Second); w.moves != want {
+				t.Errorf("%s, with %d voters: %d moves", name, voters, w.moves)
+			}
+		}
+	}
+}
+
+func TestAStallThatIsOverCostsAQuietHostFewStrands(t *testing.T) {
+	w := newWorld(3, 1)
+	w.commit(400, 7*time.Second)
+	until := w.now.Add(2 * time.Second)
+	w.nodes[0].link = func(*node) time.Duration { return max(until.Sub(w.now), 0) }
+	w.commit(400, 2*time.Second)
+	for range 200 {
+		w.leader = 0 // each payment is in another strand
+		w.commit(1, time.Second)
+	}
+	if w.moves == 0 || w.moves > 12 {
+		t.Errorf("it lost %d", w.moves)
+	}
+}

@@ -12,7 +12,6 @@ import (
 	"github.com/strandline/strandline/internal/lab/packetnet"
 )
 
-// The lead should stay, but moves in about one run of thirty. See journal/routes.md.
 func TestALossyRelaySoonCostsPaymentsNothing(t *testing.T) {
 	runWorld(t, 2, func(w *world) {
 		voters, phones := w.onBroadband()
@@ -26,9 +25,8 @@ func TestALossyRelaySoonCostsPaymentsNothing(t *testing.T) {
 		w.packets.SetLink(host, packetnet.Link{Loss: 0.3})
 		load.pay(8 * time.Second)
 		late := load.pay(4 * time.Second)
-		w.Logf("the p99 went from %v to %v, with %d elections", calm(), late(), leader.term()-first)
-		if late() > calm()*3/2 {
-			w.Error("that is too slow")
+		if late() > calm()*3/2 || leader.term() != first {
+			w.Errorf("the p99 went from %v to %v, with %d elections", calm(), late(), leader.term()-first)
 		}
 	})
 }
