@@ -90,7 +90,7 @@ func (s *shaper) pass(now time.Time, from, to *guest, f *hop.Frame) bool {
 	}
 	q := queued{*f, to, now}
 	q.frame.Body = bytes.Clone(f.Body)
-	c.push(&c.flows[pairOf(from, to)], q)
+	c.push(&c.flows[flowOf(from, to, f)], q)
 	for limit := max(int(s.rate*timing.CappedQueue.Seconds()), leastQueue); c.bytes > limit; {
 		c.pop(c.longest)
 		s.dropped(f.Class)
@@ -100,6 +100,15 @@ func (s *shaper) pass(now time.Time, from, to *guest, f *hop.Frame) bool {
 	}
 	task.Notify(s.wake)
 	return false
+}
+
+// flowOf gives two voters a second flow for their session's urgent channel, whose packets begin with 0. If their pings
+// waited behind their entries, a full relay would make whoever leads look slow.
+func flowOf(from, to *guest, f *hop.Frame) int {
+	if f.Class == hop.Quorum && bytes.HasPrefix(f.Body, []byte{0}) {
+		return (pairOf(from, to) + flows/2) % flows
+	}
+	return pairOf(from, to)
 }
 
 func (c *classQueue) push(f *flow, q queued) {

@@ -2,12 +2,14 @@ package relay
 
 import (
 	"math"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/network/hop"
+	"github.com/strandline/strandline/internal/network/session"
 )
 
 func guestOf(device, conn int) *guest {
@@ -166,4 +168,19 @@ func TestARelayThatIsFarBehindLetsNoDeviceIn(t *testing.T) {
 			t.Error("it was not told to wait")
 		}
 	})
+}
+
+func TestAVotersPingPassesItsOwnEntriesAtTheCap(t *testing.T) {
+	leader, follower := guestOf(1, 1), guestOf(2, 2)
+	entries, ping := hop.Frame{Class: hop.Quorum, Body: make([]byte, 1000)}, hop.Frame{Class: hop.Quorum, Body: []byte{byte(session.Urgent)}}
+	entries.Body[0] = byte(session.Steady)
+	s, now := newShaper(int64(1000*wireSize(&entries)), func(hop.Class) {}), time.Now()
+	for range 80 {
+		s.pass(now, leader, follower, &entries)
+	}
+	s.pass(now, leader, follower, &ping)
+	due, _ := s.release(now.Add(4*time.Millisecond), nil)
+	if !slices.ContainsFunc(due, func(q queued) bool { return len(q.frame.Body) == len(ping.Body) }) {
+		t.Error("it waits behind them")
+	}
 }
