@@ -130,3 +130,25 @@ func TestOneFollowersSlowPathToItsLeaderMovesNothing(t *testing.T) {
 		}
 	})
 }
+
+// A verdict doesn't wait for the leader's disk, but would wait for the election.
+func TestALeaderWithASlowDiskIsLeftOnlyAfterThePayment(t *testing.T) {
+	runFleet(t, 40, func(t *testing.T, f *fleet) {
+		busy := f.strands[0]
+		victim := busy.voters[0].server
+		victim.syncTime.Store(int64(800 * time.Millisecond))
+		f.load(5*time.Second, 0, busy)
+		led := f.ledBy(victim)
+		for _, s := range f.strands {
+			for _, v := range s.voters {
+				v.group.Warm()
+			}
+		}
+		if time.Sleep(3 * time.Second); busy.leader().server == victim || f.ledBy(victim) != led {
+			t.Errorf("it led %d strands, and %d once payments were announced", led, f.ledBy(victim))
+		}
+		if f.load(10*time.Second, 100); f.ledBy(victim) > 0 {
+			t.Error("after the payments it still leads", f.ledBy(victim))
+		}
+	})
+}

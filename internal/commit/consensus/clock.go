@@ -87,7 +87,7 @@ func (g *Group) warm(writing bool) {
 			g.prepare(writing)
 		case g.role.Lead == none || g.Liveness.dead(g.devices[g.role.Lead]):
 			g.want()
-		default:
+		case !writing || g.panel.HoldsUpWrites(time.Now(), g.devices[g.role.Lead]):
 			g.challenge(time.Now(), vitals.Severe)
 		}
 	})

@@ -296,6 +296,21 @@ func (p *Panel) Gain(now time.Time, leader ids.Device) (gain time.Duration) {
 	return gain
 }
 
+// HoldsUpWrites reports whether a leader often delays a verdict by more than [Severe]. Its disk and a metered link are
+// reasons to leave it, but delay no verdict.
+func (p *Panel) HoldsUpWrites(now time.Time, leader ids.Device) bool {
+	slow := 0
+	p.about(leader, func(place int) {
+		for _, r := range p.rounds[max(len(p.rounds)-shortSpan, 0):] {
+			trip, v, known := r.leadersReach(now, place)
+			if known && trip+duration(v.GetLateUs())+duration(v.GetRelayUs())+duration(v.GetWorkUs()) > Severe {
+				slow++
+			}
+		}
+	})
+	return slow > forgiven
+}
+
 // Prefers reports whether this node's own rounds bear out that a rival outdoes the leader. Either may be this node.
 func (p *Panel) Prefers(now time.Time, rival, leader ids.Device) (prefers bool) {
 	p.about(leader, func(place int) {
