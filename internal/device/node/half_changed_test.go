@@ -59,6 +59,25 @@ func TestTwoOfThreeVotersGoOnThoughNeitherHeardThatTheFourthHadLeft(t *testing.T
 	})
 }
 
+// This test is expected to fail: it passes only for as long as the fault is there. See journal/bugs/hopeless-candidate-blocks-election.md.
+func TestTwoOfThreeVotersGoOnThoughTheFourthHasLeftUnheardAndIsOff(t *testing.T) {
+	run(t, 4, 0, func(c *cluster) {
+		leader, left := c.loseLeaderAfterARemoval(2)
+		for _, d := range c.devices {
+			if d != leader && !slices.Contains(left, d) {
+				d.stop()
+			}
+		}
+		for range 20 {
+			if _, err := left[0].exec(increment); err == nil {
+				c.Fatal(faultIsGone)
+			}
+		}
+		leader.start()
+		left[0].commitsWithin(time.Minute)
+	})
+}
+
 // An only voter commits alone up to and including another's promotion, for which that need only be nearly up to date.
 func TestABackupDoesNotResumeOnTheWordOfAVoterThatLacksItsOwnPromotion(t *testing.T) {
 	runRelayed(t, 2, nil, func(c *cluster, _ *relays) {

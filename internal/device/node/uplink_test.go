@@ -2,12 +2,10 @@ package node_test
 
 import (
 	"crypto/ed25519"
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/device/node"
 	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/network/mesh"
@@ -95,16 +93,16 @@ func TestAnIdleLeaderThatHasLostItsRelaysIsStillReached(t *testing.T) {
 	})
 }
 
-// This test is expected to fail: it passes only for as long as the fault is there. See journal/routes.md.
 func TestADeviceJoinsThoughTheLeaderHasLostItsRelays(t *testing.T) {
 	runWorld(t, 1, func(w *world) {
 		voters, leader, _ := w.onOneLAN(3)
 		w.cutUplink(leader, true)
 		leader.leadsThroughout(time.Minute)
 		defer leader.keepTrying()()
-		joiner := w.newNode()
-		if _, err := joiner.node.Join(w.Context(), w.link(voters[0], "write"), joiner.name); !errors.Is(err, failure.NoQuorum) {
-			w.Fatalf("the join gave %v: %s", err, faultIsGone)
+		began := time.Now()
+		w.admit(voters[0], w.newNode(), "write").mustExec(increment)
+		if took := time.Since(began); took > 10*time.Second {
+			w.Error("its first commit came after", took)
 		}
 	})
 }

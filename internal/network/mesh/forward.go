@@ -17,6 +17,9 @@ import (
 // The packets stay sealed, so the forwarder is trusted as a relay is: it can lose or repeat them, and its word on who
 // sent one only says which key to check. Each travels as a message in the sessions that the two ends have with it.
 //
+// A device that is joining is no member yet, and must reach the leader too. So anyone gets a stranger's ration of packets,
+// to and from the forwarder's fellow voters, who treat it as they would if it had come through a relay.
+//
 // There is one hop at most. Nothing is given to a peer that is itself reached through a forwarder, and nothing that
 // came through one is forwarded or unwrapped again. So no packet can go round in a loop.
 
@@ -32,6 +35,8 @@ const (
 const (
 	forwardRateEach = 512 << 10
 	forwardRateAll  = 2 << 20
+	// Keys cost nothing, so all strangers together get at most so many packets a second.
+	forwardStrangers = 100
 )
 
 func newForwardCap(bytesPerSecond int) *rate.Limiter {
@@ -72,18 +77,56 @@ func (p *peer) receiveForwarded(now time.Time, way route, message []byte) {
 	}
 	other, packet := ids.Device(message[1:]), message[forwardHeader:]
 	switch {
-	case message[0] == forwardTo && m.directory.mayForward(m.key.Device, p.id, other):
-		if to := m.peer(other, now); m.withinForwardCaps(now, p, to, len(message)) {
-			m.counts.forwardedBytes += int64(len(packet))
-			to.forward(now, forwardedFrom, p.id, packet)
-			return
-		}
-	case message[0] == forwardedFrom && m.directory.mayForward(p.id, other, m.key.Device):
-		m.peer(other, now) // so that it can be answered
+	case other == p.id || other == m.key.Device:
+		m.counts.refused++
+	case message[0] == forwardTo && m.agreesToForward(now, p, other, len(message)):
+		m.counts.forwardedBytes += int64(len(packet))
+		m.peer(other, now).forward(now, forwardedFrom, p.id, packet)
+	case message[0] == forwardedFrom && (p.isFellowVoter() || m.directory.mayForward(p.id, other, m.key.Device)):
 		m.receivePacket(now, route{forwarder: p}, hop.Frame{Type: hop.TypeCalled, Device: other, Body: packet})
-		return
+	default:
+		m.counts.refused++
 	}
-	m.counts.refused++
+}
+
+// agreesToForward reports whether a packet may be passed on, and charges for it if so.
+func (m *Mesh) agreesToForward(now time.Time, from *peer, receiver ids.Device, bytes int) bool {
+	if m.directory.mayForward(m.key.Device, from.id, receiver) {
+		return m.withinForwardCaps(now, from, m.peer(receiver, now), bytes)
+	}
+	switch to := m.peers.byID[receiver]; {
+	case to == nil || to.current == nil: // no session is opened for a stranger's sake
+		return false
+	case to.isFellowVoter():
+		return m.withinStrangersRation(now, from)
+	default:
+		return from.isFellowVoter() && m.withinStrangersRation(now, to)
+	}
+}
+
+// isFellowVoter reports whether the peer and this device vote in one strand.
+func (p *peer) isFellowVoter() bool {
+	d := p.mesh.directory
+	bothVote := func(c *circle) bool { return c.isVoter(d.self) && c.isVoter(p.id) }
+	return p.is().voter && slices.ContainsFunc(d.ties[p.id], func(t tie) bool { return t.storing > 0 && slices.ContainsFunc(t.circles, bothVote) })
+}
+
+// withinStrangersRation charges for a packet to or from one. Strangers get only what members leave of the cap for all.
+func (m *Mesh) withinStrangersRation(now time.Time, stranger *peer) bool {
+	if stranger.allowance == nil {
+		stranger.allowance = rate.NewLimiter(strangerMessagesPerSecond, strangerMessageBurst)
+	}
+	spare := m.forwardCap.TokensAt(now) > float64(m.forwardCap.Burst()/2)
+	return spare && stranger.allowance.AllowN(now, 1) && m.forwardCap.AllowN(now, forwardRateAll/forwardStrangers)
+}
+
+// reply answers a packet from a device that may have no peer here.
+func (m *Mesh) reply(now time.Time, to ids.Device, way route, packet []byte) {
+	if way.forwarder != nil {
+		way.forwarder.forward(now, forwardTo, to, packet)
+	} else {
+		m.send(now, m.peers.byID[to], way, hop.Live, packet)
+	}
 }
 
 // withinForwardCaps charges both directions to the end that isn't a voter, so that one member can't use up a leader's share.

@@ -3,11 +3,13 @@ package mesh
 import (
 	"net/netip"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/timing"
+	"github.com/strandline/strandline/internal/lab/packetnet"
 	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/network/session"
 )
@@ -136,20 +138,23 @@ func TestOnlyAVoterForwardsAndOnlyWithinOneOfItsStrands(t *testing.T) {
 	}
 }
 
+func (d *device) sendForwarding(to *device, data []byte) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.peers.byID[to.id].enqueue(time.Now(), link.Message{Lane: session.Forwarding, Data: data})
+	d.kick()
+}
+
+func forwardRequest(to *device, size int) []byte {
+	return slices.Concat([]byte{forwardTo}, to.id[:], make([]byte, size))
+}
+
 func TestNothingIsForwardedTwiceOrMalformed(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		r := startTriangle(t)
 		r.cutForLong()
 		r.member.reach(t, r.x.id, 2*time.Second)
-		send := func(to *device, data []byte) {
-			r.member.mu.Lock()
-			defer r.member.mu.Unlock()
-			r.member.peers.byID[to.id].enqueue(time.Now(), link.Message{Lane: session.Forwarding, Data: data})
-			r.member.kick()
-		}
-		request := func(to *device, size int) []byte {
-			return slices.Concat([]byte{forwardTo}, to.id[:], make([]byte, size))
-		}
+		send, request := r.member.sendForwarding, forwardRequest
 		send(r.x, request(r.y, 100))
 		malformed := [][]byte{nil, {forwardTo}, request(r.x, session.MaxPacket+1), append([]byte{9}, r.x.id[:]...)}
 		for _, data := range malformed {
@@ -159,6 +164,84 @@ func TestNothingIsForwardedTwiceOrMalformed(t *testing.T) {
 		time.Sleep(time.Second)
 		if x, y := r.x.counted(), r.y.counted(); x.forwardedBytes > 0 || x.refused != 1 || y.refused != int64(len(malformed)) {
 			t.Errorf("x counted %+v, and y %+v", x, y)
+		}
+	})
+}
+
+func TestAStrangerReachesAVoterThroughItsFellowEvenOnceItIsForgotten(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		r := startTriangle(t)
+		r.x.join(r.relays, true, "x", "y")
+		r.y.join(r.relays, true, "x", "y")
+		r.cutForLong()
+		r.x.reach(t, r.y.id, 3*time.Second)
+		for range 2 {
+			r.member.reach(t, r.y.id, time.Second)
+			r.member.reach(t, r.x.id, 3*time.Second)
+			time.Sleep(3 * timing.BriefIdle)
+		}
+	})
+}
+
+func TestStrangersGetASmallRationAndOnlyToFellowVoters(t *testing.T) {
+	for crowd, most := range map[int]int64{1: strangerMessageBurst + 10*strangerMessagesPerSecond, 12: 11 * forwardStrangers} {
+		t.Run(strconv.Itoa(crowd), func(t *testing.T) {
+			simulate(t, func(t *testing.T) {
+				r := startTriangle(t)
+				r.cutForLong()
+				r.member.reach(t, r.x.id, 2*time.Second)
+				var strangers []*device
+				for i, name := range numberedNames(crowd) {
+					strangers = append(strangers, r.start(name, phoneHost(i+1), phoneDelay).join(r.relays, false, "x", "y"))
+					strangers[i].reach(t, r.y.id, time.Second)
+				}
+				const size = 1000
+				flood := func(to *device) (packets int64) {
+					before := r.y.counted().forwardedBytes
+					for range 500 {
+						for _, d := range strangers {
+							d.sendForwarding(r.y, forwardRequest(to, size))
+						}
+						time.Sleep(20 * time.Millisecond)
+					}
+					return (r.y.counted().forwardedBytes - before) / size
+				}
+				if toMember, toVoter := flood(r.member), flood(r.x); toMember > 0 || toVoter < most/2 || toVoter > most {
+					t.Errorf("in 10 s, %d strangers got %d packets to a member, and %d to a voter", crowd, toMember, toVoter)
+				}
+				r.member.reach(t, r.x.id, 250*time.Millisecond)
+			})
+		})
+	}
+}
+
+func TestAForwardersWordAloneTakesNoMemory(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		r := startTriangle(t)
+		r.y.reach(t, r.x.id, time.Second)
+		for i := range 100 {
+			invented := ids.Device{byte(i), 1}
+			r.y.sendForwarding(r.x, slices.Concat([]byte{forwardedFrom}, invented[:], make([]byte, 100)))
+		}
+		time.Sleep(time.Second)
+		if peers := locked(r.x, func() int { return len(r.x.peers.byID) }); peers > 2 || r.x.counted().refused > 0 {
+			t.Errorf("it has %d peers, and counted %+v", peers, r.x.counted())
+		}
+	})
+}
+
+func TestForwardedBulkSparesTheVotersOwnMessagesOnANarrowLink(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		r := startTriangle(t)
+		r.cutForLong()
+		r.member.reach(t, r.x.id, 2*time.Second)
+		r.SetLink(xHost, packetnet.Link{Delay: hubDelay, Up: 250_000, Down: 2_000_000, Buffer: time.Second})
+		r.x.Send(r.member.id, link.Message{Lane: link.Bulk, Data: make([]byte, 8<<20)})
+		waits := r.y.waits(t, r.x, 20*time.Second)
+		slices.Sort(waits)
+		p99, got := waits[len(waits)*99/100], r.member.BulkFrom(r.x.id)
+		if t.Log(p99, got); p99 > 4*hubDelay+2*timing.UrgentQueue || got < 2_000_000 {
+			t.Errorf("round trips took %v, beside %d bytes of bulk", p99, got)
 		}
 	})
 }

@@ -149,7 +149,7 @@ func (c *circuit) keepForKeys(packet []byte) {
 // called answers a call. The relay says who it is from, which is believed only as far as the choice of queue.
 func (m *Mesh) called(now time.Time, from route, caller ids.Device, index uint32, packet []byte) {
 	if session.VersionOf(packet) != session.Version {
-		m.send(now, m.peers.byID[caller], from, hop.Live, session.OtherVersion(index))
+		m.reply(now, caller, from, session.OtherVersion(index))
 		// Any relay can make such a call up, so it says nothing against a peer that has spoken this version.
 		if m.directory.knows(caller) && m.peer(caller, now).heardAt.IsZero() {
 			m.peer(caller, now).noteVersion(now, packet)

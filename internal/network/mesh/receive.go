@@ -83,7 +83,7 @@ func (m *Mesh) receiveFrame(now time.Time, at *relayconn.Conn, f hop.Frame) {
 	}
 }
 
-// receivePacket takes a session's packet that has come through a relay.
+// receivePacket takes a session's packet that has come through a relay or a forwarder.
 func (m *Mesh) receivePacket(now time.Time, from route, f hop.Frame) {
 	kind, index, ok := session.Classify(f.Body)
 	c, named := m.peers.byIndex[index], f.Type == hop.TypeCalled
@@ -95,7 +95,7 @@ func (m *Mesh) receivePacket(now time.Time, from route, f hop.Frame) {
 		m.reset(session.TokenOf(f.Body))
 	case kind == session.KindData && named && (c == nil || c.peer.id != f.Device):
 		// This device has restarted, or forgotten the session.
-		m.send(now, m.peers.byID[f.Device], from, hop.Live, session.TokenFor(m.key, f.Device, index).Reset())
+		m.reply(now, f.Device, from, session.TokenFor(m.key, f.Device, index).Reset())
 	case c == nil:
 	case kind == session.KindData && !c.Established():
 		c.keepForKeys(f.Body)
