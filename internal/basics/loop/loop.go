@@ -39,6 +39,8 @@ type Loop struct {
 	ready, flushes, lastFlushes queue
 	// runners are the goroutines that work through the queues. One that has been detached is not among them.
 	runners []*runner
+	// oldestStep is no later than any of them began its present step. It spares a kick the look at each, and there may be thousands.
+	oldestStep time.Duration
 	// parked is an idle goroutine, kept for its stack, or nil.
 	parked *runner
 	closed bool
@@ -85,7 +87,7 @@ func (l *Loop) now() time.Duration { return time.Since(l.born) }
 
 // staff makes sure that a runner is getting on with whatever waits.
 func (l *Loop) staff(now time.Duration) {
-	stuck := l.detachIf(func(r *runner) bool { return now-r.began >= patience })
+	stuck := now-l.oldestStep >= patience && l.detachStuck(now)
 	if len(l.runners) > 0 || (l.ready.first == nil && l.flushes.first == nil && l.lastFlushes.first == nil) {
 		return
 	}
@@ -94,6 +96,17 @@ func (l *Loop) staff(now time.Duration) {
 	for t := l.ready.first; stuck && t != nil; t = t.next {
 		l.addRunner()
 	}
+}
+
+func (l *Loop) detachStuck(now time.Duration) (found bool) {
+	l.oldestStep = now
+	return l.detachIf(func(r *runner) bool {
+		stuck := now-r.began >= patience
+		if !stuck {
+			l.oldestStep = min(l.oldestStep, r.began)
+		}
+		return stuck
+	})
 }
 
 func (l *Loop) addRunner() {

@@ -156,3 +156,23 @@ func TestNoKickIsLostAndNoTaskOverlapsItself(t *testing.T) {
 	}
 	kickers.Wait()
 }
+
+// An overloaded node has thousands of tasks waiting when a step is held up, and each then gets a runner.
+func BenchmarkACrowdBehindAStuckStep(b *testing.B) {
+	const tasks = 10_000
+	l := New()
+	defer l.Close()
+	for b.Loop() {
+		var ran sync.WaitGroup
+		ran.Add(tasks)
+		crowd := make([]*Task, tasks)
+		for i := range crowd {
+			crowd[i] = l.NewTask(l.NewTask(ran.Done).Kick)
+		}
+		l.NewTask(ran.Wait).Kick()
+		for _, t := range crowd {
+			t.Kick()
+		}
+		ran.Wait()
+	}
+}
