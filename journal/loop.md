@@ -43,10 +43,10 @@ Small appends and acknowledgements for one peer share a frame for each lane and 
 Room and claims stay in each part, since they turned out to be facts about a strand: room is its size plus what is spare, and claims are on its seats. The stamp goes once a frame and not only on change, since it has the clock, and a lost frame then hides nothing.
 
 A shared frame can't be shared out fairly among strands, so frames are made only while the lane is empty. A later append in its strand's own flow could still have overtaken one, so frames have a flow that nothing overtakes.
-The simulated network takes frames apart, so that tests can still lose one strand's message. It therefore never carries a frame of several parts.
+The simulated network takes frames apart, so that tests can still lose one strand's message. It therefore never carries a frame of several parts, which `TestEachStrandsMessagesArriveOnceAndInOrder` makes up for.
 
 The news of a commit waits 0.2 to 0.3 s for the next entry, unless the follower has readers. That removes a third of the voters' messages in a strand with several payments a second. In a quiet one it only lets many strands' news share a packet.
-It costs the first stale read of a voter after 30 s of none, which may be that much older, and the first commit after a new watcher or subscriber has come to a follower.
+It costs the first stale read of a voter after 30 s of none, which may be that much older.
 
 ## Each step
 
@@ -102,6 +102,27 @@ One client's median was 1.3 and 1.2 ms, and is 0.9 in the one run that finished.
 - **A busy strand's failover took 820 ms in a quarter of runs,** against 720 and a limit of 800. Quiet strands that noticed the death a moment sooner held all 32 places among the node's elections. Busy ones now have 32 more, and 24 runs of 24 passed.
 - **After a blackout, followers that heard each other first elected a new leader,** in 3 runs of 194 of `TestLeadersThatReturnAfterABlackoutAreKept`, against none of 360 at eb8df601. The voters' new comparisons probably changed who is heard first.
   A lost leader now gets one round trip to answer once a majority is back, and 408 runs of 408 passed. An election that follows a time with no majority takes that much longer.
+
+## Found in review
+
+A model that wrote none of this read it against the source of Raft's library, v3.7.0.
+
+- **A follower could lack a commit for as long as its leader slept.** A leader that was suspended within 0.3 s of a write took the news with it. With two voters, or one of three away, nobody could be elected to tell it. News is now held only while the others are a majority.
+- **A new reader of a follower waited for held news:** 280 ms on a link of 20 ms, or 220 to 260 on one of 100. Only an acknowledgement could ask for it. The follower now asks as the reader comes, and those take 40 and 100 ms.
+- **A small append could overtake its strand's large one,** if another turn opened a frame while that was being encoded. Raft would have sent both again. The lane now counts as backlogged from the sending on.
+- **A frame of any size was decoded by the network's one reader,** before any check of its sender. 100,000 empty claims took as many allocations, and any member may send 72 MB. Frames now end at 16 KiB.
+- **A strand's panic went unnoticed in every test that opens a node by the public API,** and in the lab's own devices. It now ends those processes again.
+- **Each kick looked at every runner,** of which a stuck step makes one for each waiting task. `BenchmarkACrowdBehindAStuckStep` took 117 ms, and now 40, of which 20 may be the wait for the timer.
+
+These held, by reading unless a test is named:
+
+- Raft counts the leader's own copy only by its acknowledgement to itself. A new leader does assume its older entries, but the votes have waited for those.
+- A leader that is killed with commits that it never synced has shown none of them, and votes again at once (`TestALeaderKilledBeforeItsOwnSyncIsOnlyALaggard`).
+- No entry can take a held index: a change of seats needs a tenure, a tenure begins after the held data, and a leader that steps down can't lead that term again.
+- A fresh read's probe releases the news before it is answered. A recovery goes by the logs' ends, and not by what they know to be committed.
+- A challenge starts an election by the library's own path, so the floor, the leaver's rule and the bar on unapplied changes all apply.
+
+**Not mended:** a panic under one of a strand's locks that is released without `defer`, as a few of the sequencer's are, would keep that strand closed until the process restarts, and hold up its closing. No such panic is known.
 
 ## What is left
 

@@ -102,6 +102,9 @@ That costs no commit, since a leader applies the change before it serves. But wh
 
 Two smaller flaws were mended with it, each shown by a table and not by a loss. A log that sets no floor no longer proves that the voters hold their own change. And the claim on a live seat is never dropped for being the oldest of 64.
 
+Another model checked the rule by reading, for each number of voters, for a truncated removal and for two changes in one log, and found no fault.
+Nor did it in applying a removal on the leaver's word: that names an index and term of the receiver's own log, and a leaver that lied could do more with an append.
+
 **The floor can't be lowered for a learner whose promotion is pending.** This is argued, not run. Had the leader committed the promotion, then the next entry with the learner, and then been rolled back, the roll call's answers would be the same.
 So the learner's last entry may be a commit. The fix above ends the stall that was shown, since a learner with a later write knows that it votes.
 

@@ -150,6 +150,34 @@ func TestAVerdictNeedsAnyMajorityAndOutlivesItsLeader(t *testing.T) {
 	})
 }
 
+// It has promised nothing that it lost, so it is needed for the next majority and must not be in doubt.
+func TestALeaderKilledBeforeItsOwnSyncIsOnlyALaggard(t *testing.T) {
+	run(t, 3, 1, func(c *cluster) {
+		phone, disks := c.devices[3], map[*device]*atomic.Bool{}
+		for _, voter := range c.devices[:3] {
+			disks[voter] = voter.hangable()
+		}
+		c.eventually("a commit", func() bool { _, err := phone.exec("UPDATE t SET n = 1"); return err == nil })
+		leader := c.leader()
+		leader.wantCount(strand.Fresh, 1)
+
+		disks[leader].Store(true)
+		defer disks[leader].Store(false)
+		phone.mustExec(increment)
+		phone.wantCount(strand.Fresh, 2)
+		c.net.Unplug(leader.id)
+		leader.wantCount(strand.Stale, 1) // a restart would take anything later back
+		image, memory := leader.snapshot(), leader.slate.Clone()
+		disks[leader].Store(false)
+		leader.stop()
+		leader.killedAt(image, memory)
+		c.followers(leader)[0].crash()
+		leader.start()
+		leader.awaitFresh(2)
+		phone.commitsSoon()
+	})
+}
+
 func TestTheNewsOfACommitWaitsOnlyWhereNobodyReads(t *testing.T) {
 	run(t, 3, 0, func(c *cluster) {
 		const commits = 20

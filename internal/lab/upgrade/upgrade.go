@@ -101,6 +101,9 @@ func (s *Scenario) Run(ctx context.Context, env rig.Env) (result Result, err err
 	err = r.repeatKeys(ctx)
 	for _, p := range network.Nodes() {
 		err = errors.Join(err, r.audit(ctx, p))
+		if p.Panicked() {
+			err = errors.Join(err, fmt.Errorf("%s panicked; see %s", p.Name, p.Log))
+		}
 	}
 	result.Commits, result.Errors, result.Verdict = r.commits, r.errors, r.verdict
 	return result, err
