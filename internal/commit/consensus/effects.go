@@ -13,7 +13,8 @@ import (
 
 // effects are what the group has decided under its lock, and has yet to tell its host.
 type effects struct {
-	untold []effect
+	// untold is nil, or else not empty.
+	untold *[]effect
 	// emitting says that some goroutine is working through untold. Only one does, which keeps their order.
 	emitting bool
 	emitted  sync.Cond
@@ -25,9 +26,19 @@ type effect struct {
 	call    func()
 }
 
+// effectLists are shared by all groups, so that an idle one keeps none, and a busy one finds its list in the processor's cache.
+var effectLists = sync.Pool{New: func() any { return new([]effect) }}
+
+func (g *Group) decide(e effect) {
+	if g.untold == nil {
+		g.untold = effectLists.Get().(*[]effect)
+	}
+	*g.untold = append(*g.untold, e)
+}
+
 // post sends a message that is not Raft's.
 func (g *Group) post(to ids.Device, lane link.Lane, m *wire.Peer) {
-	g.untold = append(g.untold, effect{message: Message{To: to, Peer: m, Lane: lane, Deadline: g.expiry(to)}})
+	g.decide(effect{message: Message{To: to, Peer: m, Lane: lane, Deadline: g.expiry(to)}})
 }
 
 // expiry is when a question or its answer is not worth delivering any more, since it will have been asked again.
@@ -35,7 +46,7 @@ func (g *Group) expiry(to ids.Device) time.Time {
 	return time.Now().Add(overdue + 2*g.Liveness.roundTrip(to))
 }
 
-func (g *Group) later(call func()) { g.untold = append(g.untold, effect{call: call}) }
+func (g *Group) later(call func()) { g.decide(effect{call: call}) }
 
 // do runs fn under the lock, and then carries out what Raft asks. It reports false if the group has halted.
 // Raft panics on any error from its log, which halts only this group.
@@ -58,14 +69,17 @@ func (g *Group) emit() {
 		return
 	}
 	g.emitting = true
-	for len(g.untold) > 0 {
+	for g.untold != nil {
 		batch := g.untold
 		g.untold = nil
 		g.mu.Unlock()
 		var err error
-		for _, e := range batch {
+		for _, e := range *batch {
 			err = errors.Join(err, task.Guard(func() error { e.run(g.Host); return nil }))
 		}
+		clear(*batch)
+		*batch = (*batch)[:0]
+		effectLists.Put(batch)
 		g.mu.Lock()
 		if err != nil {
 			g.halt(Failed, err)

@@ -151,7 +151,7 @@ type Group struct {
 	lastTerm uint64 // of the entry there
 	commit   uint64
 	devices  map[uint64]ids.Device // by seat
-	heard    map[uint64]time.Time  // by seat
+	heard    hearings
 	removal  removal
 
 	toApply []*raftpb.Message
@@ -186,7 +186,7 @@ func (p Position) Before(q Position) bool {
 
 // Open starts a group asleep.
 func Open(o Options) (*Group, error) {
-	g := &Group{Options: o, devices: map[uint64]ids.Device{}, heard: map[uint64]time.Time{}}
+	g := &Group{Options: o, devices: map[uint64]ids.Device{}}
 	g.syncer, g.applier, g.looker = o.NewTask(g.keepPromises), o.NewTask(g.applyQueued), o.NewTask(func() { g.do(g.look) })
 	g.teller = o.NewTask(func() { g.do(g.tell) })
 	g.emitted.L = &g.mu
@@ -441,7 +441,7 @@ func (g *Group) step(from ids.Device, m *raftpb.Message) {
 	if !known {
 		g.devices[m.GetFrom()] = from
 	}
-	g.heard[m.GetFrom()] = time.Now()
+	g.heard.note(m.GetFrom())
 	switch kind := m.GetType(); {
 	case kind == raftpb.MsgSnap:
 		// Pages travel outside Raft, from whichever peer has time. The group opens again on the new state.
@@ -553,7 +553,7 @@ func (g *Group) transmit(m *raftpb.Message) {
 		g.node.ReportSnapshot(m.GetTo(), raft.SnapshotFinish) // go on probing until the member is back
 	default:
 	}
-	g.untold = append(g.untold, effect{message: out})
+	g.decide(effect{message: out})
 }
 
 // Status is a member's own view of the group.

@@ -87,9 +87,36 @@ func (g *Group) votes(seat uint64) bool {
 	return g.countVoters(func(other uint64) bool { return other == seat }) > 0
 }
 
+// hearings says when each seat last spoke. Every message writes to it, and a list touches less memory than a map.
+type hearings []hearing
+
+type hearing struct {
+	seat uint64
+	at   time.Time
+}
+
+func (h *hearings) note(seat uint64) {
+	for i := range *h {
+		if (*h)[i].seat == seat {
+			(*h)[i].at = time.Now()
+			return
+		}
+	}
+	*h = append(*h, hearing{seat, time.Now()})
+}
+
+func (h *hearings) last(seat uint64) time.Time {
+	for _, heard := range *h {
+		if heard.seat == seat {
+			return heard.at
+		}
+	}
+	return time.Time{}
+}
+
 // present reports whether a member has spoken in this group lately.
 func (g *Group) present(seat uint64) bool {
-	return seat == g.Seat || time.Since(g.heard[seat]) < g.overdueFrom(seat)
+	return seat == g.Seat || time.Since(g.heard.last(seat)) < g.overdueFrom(seat)
 }
 
 // workingVoters counts those that take the leader's entries. One that has no room for them still answers.
