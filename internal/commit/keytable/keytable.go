@@ -30,7 +30,7 @@ const (
 
 	insertLarge = `INSERT INTO strand_private_key_pages VALUES((SELECT min(min(id), 0) - 1 FROM strand_private_key_pages), ?, ?)`
 	selectLarge = selectPages + `WHERE first = ?`
-	deleteLarge = `DELETE FROM strand_private_key_pages WHERE first = ?`
+	deleteLarge = `DELETE FROM strand_private_key_pages WHERE first = ? RETURNING id, first, data`
 )
 
 var errDamaged = errors.New("the table of idempotency keys is damaged")

@@ -165,6 +165,26 @@ func TestABurstIsDroppedThoughItsMemberNeverWritesAgain(t *testing.T) {
 	}
 }
 
+// A deleted page is overwritten, so it is in the leader's memory and in the entry of whoever wrote next.
+func TestOneWriteDropsOnlyAFewLargeOutcomes(t *testing.T) {
+	const outcomeBytes = 256 << 10
+	r := newRig(t)
+	for n := range 100 {
+		r.add("bulky", fmt.Sprint(n), Entry{Outcome: make([]byte, outcomeBytes)}, time.Hour)
+	}
+	r.now = r.now.Add(2 * time.Hour)
+	for n := range 30 {
+		before := r.bytesInUse()
+		r.add("payer", fmt.Sprint(n), payment(n), time.Hour)
+		if freed := before - r.bytesInUse(); freed > 2<<20 {
+			t.Fatalf("one write freed %d bytes", freed)
+		}
+	}
+	if left := r.bytesInUse(); left > outcomeBytes {
+		t.Errorf("%d bytes are still in use", left)
+	}
+}
+
 func TestMembersWhoseKeysHaveOneNameKeepTheirOwnEntries(t *testing.T) {
 	ada, eve := placeOf("ada", "k"), placeOf("ada", "k")
 	eve.member = "eve"

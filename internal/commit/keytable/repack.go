@@ -18,6 +18,9 @@ const (
 	// One new key in sweepEvery also has some other page rid of its expired keys, since its member may never write again.
 	// It goes on, for up to maxSweeps pages, while it finds any.
 	sweepEvery, maxSweeps = 16, 4
+	// maxFreedBytes bounds the large outcomes that one new key drops, since their pages are overwritten in its entry.
+	// A few pages of keys may have a gigabyte of them.
+	maxFreedBytes = 1 << 20
 
 	selectBefore = selectPages + `WHERE first < ? ORDER BY first DESC LIMIT ?`
 	selectAfter  = selectPages + `WHERE first > ? AND first < x'ff' ORDER BY first LIMIT ?`
@@ -31,6 +34,8 @@ type tidier struct {
 	now uint64
 	// A page is rewritten only for that if it has a key which had expired by overdue. Most fill up sooner.
 	overdue uint64
+	// freed counts the bytes of the large outcomes that it has dropped.
+	freed int
 }
 
 // scratch holds the records of the pages that are being rewritten.
@@ -39,12 +44,12 @@ type scratch struct{ own, all []record }
 var scratches = sync.Pool{New: func() any { return new(scratch) }}
 
 // sweep takes a new key's name as its random numbers, so it needs no state, and goes on where a leader never stays awake.
-func (t tidier) sweep(random [nameBytes]byte) error {
+func (t *tidier) sweep(random [nameBytes]byte) error {
 	if random[0]%sweepEvery != 0 {
 		return nil
 	}
-	for i := range maxSweeps {
-		at, err := queryOne(t, selectAny, int64(binary.BigEndian.Uint32(random[1+i:])))
+	for i := 0; i < maxSweeps && t.freed < maxFreedBytes; i++ {
+		at, err := queryOne(t.System, selectAny, int64(binary.BigEndian.Uint32(random[1+i:])))
 		if err != nil {
 			return err
 		}
@@ -59,7 +64,7 @@ func (t tidier) sweep(random [nameBytes]byte) error {
 }
 
 // rewrite packs a page afresh, with any new records.
-func (t tidier) rewrite(at row, added ...record) (err error) {
+func (t *tidier) rewrite(at row, added ...record) (err error) {
 	s := scratches.Get().(*scratch)
 	defer scratches.Put(s)
 	if s.own, err = t.unexpired(s.own[:0], at); err != nil {
@@ -72,11 +77,11 @@ func (t tidier) rewrite(at row, added ...record) (err error) {
 	if count, size := fitting(s.own, pageBytes); count == len(s.own) && size >= sparseBytes {
 		return t.Exec(updatePage, pack(s.own), at.id)
 	}
-	before, err := query(t, selectBefore, at.first, int64(neighbours))
+	before, err := query(t.System, selectBefore, at.first, int64(neighbours))
 	if err != nil {
 		return err
 	}
-	after, err := query(t, selectAfter, at.first, int64(neighbours))
+	after, err := query(t.System, selectAfter, at.first, int64(neighbours))
 	if err != nil {
 		return err
 	}
@@ -91,7 +96,7 @@ func (t tidier) rewrite(at row, added ...record) (err error) {
 }
 
 // unexpired appends the records of pages that are about to be rewritten, and deletes the large outcomes of the others.
-func (t tidier) unexpired(records []record, pages ...row) (_ []record, err error) {
+func (t *tidier) unexpired(records []record, pages ...row) (_ []record, err error) {
 	kept := len(records)
 	for _, p := range pages {
 		if records, err = unpack(records, p.data); err != nil {
@@ -99,12 +104,16 @@ func (t tidier) unexpired(records []record, pages ...row) (_ []record, err error
 		}
 	}
 	for _, r := range records[kept:] {
-		if r.numbers[expiry] > t.now {
+		if r.numbers[expiry] > t.now || (r.form.isLarge() && t.freed >= maxFreedBytes) {
 			records[kept] = r
 			kept++
 		} else if r.form.isLarge() {
-			if err := t.Exec(deleteLarge, r.largeName()); err != nil {
+			dropped, err := query(t.System, deleteLarge, r.largeName())
+			if err != nil {
 				return nil, err
+			}
+			for _, large := range dropped {
+				t.freed += len(large.data)
 			}
 		}
 	}
@@ -130,7 +139,7 @@ func divide(records []record) (shares [][]record) {
 }
 
 // replace puts shares in the place of adjacent pages. The first keeps its lower bound, so together they cover the same keys.
-func (t tidier) replace(old []row, shares [][]record) error {
+func (t *tidier) replace(old []row, shares [][]record) error {
 	for _, spare := range old[min(len(shares), len(old)):] {
 		if err := t.Exec(deletePage, spare.id); err != nil {
 			return err

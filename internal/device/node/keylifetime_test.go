@@ -2,10 +2,13 @@ package node_test
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/strands/strand"
 	"github.com/strandline/strandline/internal/trust/roster"
 )
@@ -49,6 +52,43 @@ func TestAShorterLifeAppliesOnlyToLaterKeys(t *testing.T) {
 		pay("short")
 		phone.wantCount(strand.Fresh, 5)
 	})
+}
+
+func TestAResendThatOutlivesItsKeyPaysOnce(t *testing.T) {
+	for _, queued := range []bool{false, true} {
+		t.Run(fmt.Sprint("queued ", queued), func(t *testing.T) {
+			run(t, 3, 1, func(c *cluster) {
+				admin, phone := c.devices[0], c.devices[3]
+				c.must(admin.op(roster.SetKeyLifetime(time.Hour)))
+				phone.wantCount(strand.Fresh, 0)
+				c.net.SetFate(func(_, to ids.Device, _ link.Lane, message []byte) (time.Duration, bool) {
+					return oneWay, to == phone.id && envelopeOf(message).GetVerdicts() != nil
+				})
+				if queued {
+					_, err := phone.strand().Outbox().Add(c.Context(), phone.program(increment), "k", time.Time{})
+					c.must(err)
+				} else if _, err := phone.strand().Submit(c.Context(), strand.Request{Program: phone.program(increment), Key: "k"}); !errors.Is(err, failure.UnknownOutcome) {
+					c.Fatal("the write gave", err)
+				}
+				admin.awaitCount(1)
+				for _, d := range c.devices {
+					d.clockError.Store(int64(2 * time.Hour))
+				}
+				time.Sleep(time.Minute)
+				admin.mustExec("CREATE TABLE later(a)")
+				_, err := admin.strand().Submit(c.Context(), strand.Request{Program: admin.program("DROP TABLE later"), Key: "later"})
+				if kept := admin.keysInFirstPage(); err != nil || kept != 1 {
+					c.Fatalf("%d keys are kept: %v", kept, err)
+				}
+				c.net.SetFate(healthy)
+				time.Sleep(time.Minute)
+				phone.wantCount(strand.Fresh, 1)
+				if entries, err := phone.strand().Outbox().List(); err != nil || len(entries) != 1 || entries[0].Position == 0 {
+					c.Errorf("the outbox has %+v, %v", entries, err)
+				}
+			})
+		})
+	}
 }
 
 func TestARepeatPaysNothingAfterARecoveryFromAPhone(t *testing.T) {

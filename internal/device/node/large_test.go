@@ -53,7 +53,14 @@ func (d *device) payDuring(work func()) (longest time.Duration) {
 	return longest
 }
 
-func (d *device) number(query string) (n int64) {
+func (d *device) number(query string) int64 {
+	d.Helper()
+	n, _ := d.value(query).(int64)
+	return n
+}
+
+// value reads fresh, and may read the private tables.
+func (d *device) value(query string) (value any) {
 	d.Helper()
 	reading, err := d.strand().Read(d.Context(), strand.Fresh)
 	d.must(err)
@@ -61,11 +68,11 @@ func (d *device) number(query string) (n int64) {
 	d.must(d.node.Pool().System(reading.Base, func(s programs.System) error {
 		rows, err := s.Query(query)
 		if err == nil {
-			n, _ = rows[0][0].(int64)
+			value = rows[0][0]
 		}
 		return err
 	}))
-	return n
+	return value
 }
 
 func noise(megabytes int) string {

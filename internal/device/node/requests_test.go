@@ -1,8 +1,10 @@
 package node_test
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -55,7 +57,26 @@ func TestAKeyHasOneRowWhoseOutcomesTheNextLeaderGives(t *testing.T) {
 		if rows := phone.number("SELECT count(*) FROM strand_private_key_pages"); rows != 1 {
 			c.Errorf("two keys have %d rows, where they should share a page", rows)
 		}
+		if records := phone.keysInFirstPage(); records != 2 {
+			c.Errorf("two keys have %d records", records)
+		}
 	})
+}
+
+// keysInFirstPage adds up the counts of docs/formats/keys.md.
+func (d *device) keysInFirstPage() (records int) {
+	d.Helper()
+	page := programs.Decoder{Rest: d.value("SELECT data FROM strand_private_key_pages WHERE id = 1").([]byte)}
+	for range 3 {
+		_, _, _ = page.Varint(), page.Byte(), page.Byte()
+	}
+	for range page.Bytes() { // a form for each tag
+		page.Bytes()
+	}
+	for count := range slices.Chunk(page.Bytes(), 2) {
+		records += int(binary.BigEndian.Uint16(count))
+	}
+	return records
 }
 
 // A rejection names the position of another's commit, whose results a resend must not be given.
