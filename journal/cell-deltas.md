@@ -41,7 +41,7 @@ Of the 120 in a run of 24, the ledger's row takes 24, its three indexes 30, the 
 **Nearly all of that catch-up is 42 MB in one burst,** the size of the largest strand, whose sleepers the scenario leaves that far behind in random bytes. No feed could have spared it, and it recurs in every run of this seed.
 Without it a payment takes 11 kB, by subtraction, so the target of 10 is missed either way. The one run `--without sizes` shared its cores at a load of over 200: it answered a third of its payments, at 66 kB each, with a clean audit. It needs repeating on quiet cores.
 
-Devices spent 8.7 ms once the feed ran on the loop, but the node's log and loop changed beside it. Three tenths of that is Go's scheduler waking threads, and decoding is a tenth. The target of 4 is missed.
+Devices [spent less](../docs/performance.md#figures) once the feed ran on the loop, but the node's log and loop changed beside it. Three tenths of that is Go's scheduler waking threads, and decoding is a tenth. The target of 4 is missed.
 
 ## What it costs
 
@@ -53,3 +53,13 @@ A page that an earlier release wrote is spelled by bytes once, when it is first 
 - Packing alone gains nothing: it moves half a page's pointers at each insert.
 - The first matcher searched both versions of a page for each cell that differed. Where the two are unrelated, probably as SQLite renumbers siblings, that used up the delta's budget, and a leap of 240 took 327 bytes a payment. It now gives up after four misses, and finds moved cells by their hash.
 - A second zstd encoder for these bodies (`39604638`) was started inside the tests' virtual clock, and crashed them. One encoder serves both.
+
+## What a review found
+
+No fault. These were checked:
+
+- **Only nodes are packed.** An overflow or trunk page starts with a page number, whose first byte is 0 below 64 GB, and a strand ends at 8. A parcel's frames are on overflow pages. Free pages are zeros, the first page starts with `S`, and imports lose their pointer maps.
+- **The encoder and decoder agree,** by reading each token and edit. A scratch test also drove real SQLite for 60,000 batches, with FTS5, R*Trees, descending indexes, cells at each overflow limit, blobs made of real pages, rollbacks and leaps. Every delta decoded to its checksum, the rows equalled an unpacked database's, and no damaged delta made the decoder panic.
+- **A hostile delta can't read a recycled page,** since a new cell is spelled only from bytes that the decoder has written.
+
+The leader still doesn't decode its own delta. That would cost 8 to 10 µs of a payment's 100, and turn a bug of the encoder from a committed entry that no follower can apply into a refusal.

@@ -1,6 +1,6 @@
 # A live query on an idle strand
 
-**Decision:** the leader feeds a watcher, and the other voters stand by. The watcher then asks every 30 s, where it asked every 2.
+**Decision:** the leader feeds a watcher, the voters stand by with its name on their disks, and it keeps a place at a second relay. It then asks every 30 s, where it asked every 2.
 
 ## The problem
 
@@ -12,23 +12,45 @@ A watcher couldn't tell an idle strand from a dead source, so it asked every 2 s
 |---|---|
 | Just ask less often | Every failover would freeze live queries for that long |
 | One check for each pair of nodes, with a digest of their subscriptions | It would flatter the lab, whose devices watch 50 strands each. A real phone watches one, and would gain nothing. Not built |
-| Voters store their subscriptions | The only way to send nothing at all, at a disk write for each live query. Not built |
-| **Whoever has news does the work** | While nothing commits, no failure matters. A commit is either the source's, which calls again if the device stays silent, or of a later term, which the other voters each tell once |
+| Voters store their subscriptions | The only way to send nothing at all, at a disk write for each live query. They now store just the names of watchers that have been idle for 10 s |
+| **Whoever has news does the work** | While nothing commits, no failure matters. A commit is either the source's, which calls again if the device stays silent, or of a later term, of which the voters that stand by tell it |
 
-Their word is only a reason to probe, so it needs no trust. The leader also has each commit first, so a watcher doesn't wait for a follower's notice.
+The leader also has each commit first, so a watcher doesn't wait for a follower's notice.
 
 ## What it gains
 
 An idle live query took 76 messages a minute, by arithmetic, and takes 8, of which 4 are shared by all the strand's watchers.
-In one run of `density --subscribers --strands 500 --devices 10`, a fifth of the size, the relay sent 6.8 kB/s at rest, where a fifth of the old figure is 92. The hosts took 0.034 of a core against 0.054, with whatever they spend on no strand at all, which was not traced.
+In the first version's one run of `density --subscribers --strands 500 --devices 10`, a fifth of the size, the relay sent 6.8 kB/s at rest, where a fifth of the old figure is 92. The hosts took 0.034 of a core against 0.054, with whatever they spend on no strand at all, which was not traced.
 
 The source and the follower are now tasks of the node's loop, with no goroutine or runtime timer. That was not measured by itself.
 
+## The first version lagged
+
+It (`bfafd69d`) kept standbys in memory, and told each once. A review measured how long a commit took to show, with real relays on the virtual clock (`TestAnIdlePayeeSoonSeesAPaymentAfterADeath`). Each is the worst of three moments, in seconds.
+
+| | Asking every 2 s | First version | Now | What mends it |
+|---|--:|--:|--:|---|
+| The voters lose power in turn | 1.0 | 28.5 | 0.2 | A voter saves its watchers before it answers them. A watcher rests only once half have answered, so every majority has one |
+| All at once | 1.1 | 15.5 | 0.4 | The same, which also covers an only voter's watchers |
+| Its relay dies | 0.1 | 8.2 | 1.1 | A standby reservation |
+
+The first two columns had a phone for payer, which is slower to notice a fault than the voter that pays now, and so flatters them. With the standby reservation and quick pings taken out, today's test gives up to 19 s.
+
+Four more holes:
+
+- **A leader that was cut off could cover a watcher for ever,** since its claim named no term. It does now. A watcher that has had a timeout also asks the voters again, as it may have missed their word.
+- **The news of a term was sent once.** It is now repeated each second until the device is heard, for 30 s.
+- **Any packet from the device passed for delivery,** though the network had given the entry up: 28 s. A path now says when that last happened.
+- **A voter looks ever more seldom for a phone that a restarted relay has forgotten:** up to 6 s more. The phone now sends its voters one probe as it returns.
+
+The first version also left the source's own check out for covered watchers, and `TestFollowerLeavesAVoterThatSleptThroughItsRemoval` failed.
+
 ## What it costs
 
-- If every voter is killed and restarted, or the watcher's relay dies, a commit can take up to 30 s to show. It took about 4.
-- If the leader is cut off and the others' word is lost too, it takes until the source's own check, once a minute. The first version left that check out for such watchers, and `TestFollowerLeavesAVoterThatSleptThroughItsRemoval` failed.
-- The watcher of an only voter, or one that can't use the leader, still asks every 2 s.
+- **With one relay, nothing but the device's own packets can show that it has restarted.** So it pings every 3 s, for all its strands together, and the hosts see none of that. [Its packets](../docs/performance.md#figures) are about a third of the 58 a minute that asking took, and with several relays a quarter.
+- An idle watcher takes a second reservation, and costs each voter a sync as it comes and one as it goes.
+- A watcher still asks every 2 s if it can't use the leader, if a restart has left an idle strand with none, or if the voters have 4,096 others or full disks.
+- If the only relay dies just as an entry and a packet from the device cross, the source takes that packet for delivery. The commit then shows at the next check. Not tested.
 
 `TestALiveQueryLeavesAVoterThatHasFallenBehind` now keeps its phone's subscriptions from the leader, which would otherwise feed it. Its faults and limit are the same.
 
@@ -36,7 +58,7 @@ The source and the follower are now tasks of the node's loop, with no goroutine 
 
 **Three paces.** One quick pace would remove few lines. At 2 ms a busy strand's watchers would get twice the messages, whose headers now outweigh a payment, and at 10 ms contended transactions would start from older snapshots. Neither was measured. An eighth of the subscriber's round trip is the rule to try, with `hammer --shape both`.
 
-**An idle phone** uses 32 MB a month and 43 MB of memory (`idle-phone`, one run), against targets of 10 and 30. The traffic is its relay's keepalive: 179 bytes every 15 s. IP and UDP headers alone would be 9.7 MB at that rate, and the rate follows from leaving a dead relay within 20 s.
+**An idle phone** [misses its targets](../docs/performance.md#figures) for traffic and memory. The traffic is its relay's keepalive: 179 bytes every 15 s. IP and UDP headers alone would be 9.7 MB at that rate, and the rate follows from leaving a dead relay within 20 s.
 To meet both, a phone that has long been unused must give up being reachable, and be woken by a push. Three quarters of the memory is [the program's own file](garbage-collector.md#an-idle-phone).
 
 **A run of entries** spends 36 bytes on framing each, of which 14 repeat the index, term and checksum of the one before. That is 7% of what a waking phone fetches.

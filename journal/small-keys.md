@@ -51,10 +51,19 @@ A recovery from a phone's copy has every key with its results, as before.
 The first version made 33 kB of garbage for each key, and not 7. It kept repacking pages, since the row id falls behind the position, and so fell below its column's range. That column now has room on both sides.
 It also repacked a page as soon as one key had expired, which in a steady state is every few inserts. It now waits until the page is full, or a key is overdue.
 
+## What a review found
+
+- **One write could drop a gigabyte.** Repacking deleted the large outcomes of every expired key in up to 35 pages, and each deleted page is overwritten in that write's entry. With 100 such keys, another member's payment freed 26 MB. A write now drops about 1 MiB.
+- **A short life counts a repeat's time in the outbox.** A write's own resends are safe, since its session remembers them (`TestAResendThatOutlivesItsKeyPaysOnce`). But a second attempt that is queued, and arrives after the key has gone, pays again. The leader can't tell it from a first, and rejecting every keyed write of that age would end offline payments. So the manual says to give it an expiry.
+- **The migration to level 1 reads every old row,** to date the last commit that a withdrawal could miss. Writes wait 1.1 s for each million keys, measured in memory. Level 2's adds one table.
+- **The two levels stay apart.** Folders of level 1 exist, and only a rise in level gives them that table.
+
+Columns, forms, the sharing of pages and their bounds held. Members' ids are hashes of one length, so none can sort into another's keys.
+
 ## Tests that changed
 
 | Test | Change |
 |---|---|
 | `TestKeysDatedByAFastClockDoNotKeepLaterOnes` | It counted rows after 31 days. It now repeats all 23 keys after 38, since an expired key may stay that long, and demands that exactly the ten old ones run again |
-| The test of a request's one row, in `node/requests_test.go` | It counted two rows for two keys. It now counts one page and no large outcome, which is weaker: more records in the page would pass. Only `recordKey` adds one |
+| The test of a request's one row, in `node/requests_test.go` | It counted two rows for two keys. It now counts one row, and two records in it |
 | `TestACommitFarIntoAnOldRequestIsFound` | It writes its old rows itself, since the product no longer can |

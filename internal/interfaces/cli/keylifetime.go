@@ -13,7 +13,8 @@ func (a *app) keyLifetimeCommand() *cobra.Command {
 	return &cobra.Command{
 		Use: "key-lifetime NAME [TIME]", Short: "Show or change how long a strand remembers idempotency keys",
 		Long: `Shows or changes how long a strand remembers idempotency keys: from 1h to 30d, which is the default.
-Each takes about 22 bytes on every device. A write that is repeated after its key's time may commit again.
+Each takes about 22 bytes on every device. A repeat that arrives after its key's time may commit again, even if it
+was queued before. So choose longer than members stay offline.
 A change takes an admin, and applies to keys that are used after it.`,
 		Example: "  strandline key-lifetime market 2d",
 		Args:    arguments(1, 2), ValidArgsFunction: a.completing(strandNames),
