@@ -216,6 +216,6 @@ func (kv *keyValues) DropLog(strand ids.Strand) error {
 // Shrink frees the disk that trimmed entries still take.
 func (l *Log) Shrink() error {
 	n := l.node
-	err := n.retireWhile(func() bool { return n.size()-n.live.Load() > n.limits.slack })
+	err := n.retireWhile(n.isWasteful)
 	return errors.Join(err, n.kv.shrink(entryKey(l.strand, 0), entryKey(l.strand, l.State().GetBaseIndex()+1)))
 }

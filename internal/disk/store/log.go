@@ -33,6 +33,7 @@ type Log struct {
 	strand ids.Strand
 	state  atomic.Pointer[wire.LogState] // replaced under mu, and never changed
 	waits  atomic.Pointer[func()]
+	pins   atomic.Pointer[func(upTo uint64)]
 
 	// mu is never held across a call to the disk.
 	mu    sync.Mutex
@@ -112,6 +113,10 @@ func (l *Log) waiting() {
 		(*fn)()
 	}
 }
+
+// WhenPinning has fn called if the entries up to an index keep the node's log from shrinking, because the disk has no
+// room to archive them. It should have them trimmed, and must not block.
+func (l *Log) WhenPinning(fn func(upTo uint64)) { l.pins.Store(&fn) }
 
 // Add adds entries, replacing any from the first one's index on, and records Raft's state unless it is nil.
 // It never waits. They are durable once [Store.Durable] has reached the mark.

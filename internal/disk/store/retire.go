@@ -51,13 +51,15 @@ type archiver struct {
 	failedAt time.Time
 }
 
-// size returns the bytes of all frames. The caller holds n.mu, as for isDue.
+// size returns the bytes of all frames. The caller holds n.mu, as for isWasteful and isDue.
 func (n *nodeLog) size() int64 {
 	if len(n.segments) == 0 {
 		return 0
 	}
 	return int64(LogMark(n.added.Load()) - n.segments[0].start)
 }
+
+func (n *nodeLog) isWasteful() bool { return n.size()-n.live.Load() > n.limits.slack }
 
 func (n *nodeLog) isDue() bool {
 	if len(n.segments) == 0 {
@@ -177,6 +179,7 @@ func (n *nodeLog) fill(batch *pebble.Batch, s segment, deposits []deposit) error
 	if size == 0 {
 		return nil
 	} else if size > flushAfter && !n.kv.Holds((writeCost-1)*size) { // a small one may be what frees the disk
+		n.askToTrim(deposits)
 		return ErrFull
 	}
 	frames, err := n.readSpan(s, from, to)
@@ -195,6 +198,18 @@ func (n *nodeLog) fill(batch *pebble.Batch, s segment, deposits []deposit) error
 		}
 	}
 	return nil
+}
+
+// askToTrim is for deposits that don't fit. Segments go oldest first, so these would let the log fill the disk.
+func (n *nodeLog) askToTrim(deposits []deposit) {
+	n.mu.Lock()
+	worthwhile := n.isWasteful()
+	n.mu.Unlock()
+	for _, d := range deposits {
+		if ask := d.log.pins.Load(); worthwhile && ask != nil && len(d.slots) > 0 {
+			(*ask)(d.after.GetLastIndex())
+		}
+	}
 }
 
 func (n *nodeLog) readSpan(s segment, from, to LogMark) ([]byte, error) {

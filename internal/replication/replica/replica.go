@@ -170,6 +170,7 @@ func Open(o Options) (*Replica, error) {
 	if !r.awake.Load() {
 		r.rest() // nothing was replayed, so no timer will
 	}
+	r.log.WhenPinning(r.shed)
 	return r, nil
 }
 
@@ -249,6 +250,7 @@ func (r *Replica) begin(first *State) {
 		r.expected = nil
 	}
 	r.postponed.Store(0)
+	r.shedTo.Store(0)
 	r.recent = []point{{first.Index, first.Checksum}}
 	r.state.Store(first)
 	for w := range r.watchers {

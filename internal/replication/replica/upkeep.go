@@ -36,6 +36,8 @@ type habits struct {
 	woke             atomic.Int64 // in Unix nanoseconds
 	heavy            atomic.Bool
 	lastUsed, rested time.Time
+	// shedTo is the index up to which the store has asked for the log to be trimmed.
+	shedTo atomic.Uint64
 	// lingering is what the disk has been told of the pages that wait for a checkpoint which was put off.
 	lingering int64
 	// failed says that the last checkpoint did, so that the next waits for the timer and not for a commit.
@@ -60,6 +62,17 @@ func (r *Replica) tidyIn(wait time.Duration) {
 func (r *Replica) Lighten() {
 	if r.pages.Dirty() > checkpointBytes/3 {
 		r.heavy.Store(true)
+		r.upkeep.Kick()
+	}
+}
+
+// shed has an idle replica trim the entries for which the disk has no room. One in use goes by [Replica.pressed], since a
+// peer may be just behind.
+func (r *Replica) shed(upTo uint64) {
+	if r.awake.Load() {
+		return
+	}
+	if before := r.shedTo.Swap(upTo); before != upTo { // or one that can't trim would ask itself again, for ever
 		r.upkeep.Kick()
 	}
 }
@@ -197,6 +210,11 @@ func (r *Replica) trimLog(checkpointed uint64) error {
 	keepBytes := min(max(uint64(engine.UsedBytes(head))/2, minLogBytes), maxLogBytes)
 	if r.DiskFull() {
 		pinned, keepBytes = checkpointed, minLogBytes
+	}
+	if upTo := min(checkpointed, pinned, r.shedTo.Load()); upTo > r.log.State().GetBaseIndex() {
+		if err := r.log.Trim(upTo, 0); err != nil {
+			return err
+		}
 	}
 	if err := r.log.Trim(min(checkpointed, pinned), keepBytes); err != nil || !r.pressed() {
 		return err
