@@ -179,3 +179,17 @@ A verdict that names no run or planted bug comes from reading. [fault-testing.md
 | e8a05375: the root's tests move | None is lost. All 284 functions were compared before and after, and differ only in names, receivers and paths. No file has a build tag, and CI's plain and race steps take every package |
 | [The independent check](promise-check.md) excuses a doubt's `no_quorum` if a later repeat may have committed | The old rule was wrong, since that verdict leaves the key free. **The new one is less strict:** it would also pass a rejection that was made after the repeat's commit. The records can't tell, as all 36 such verdicts were read only afterwards. But the leader looks for the key before it rejects, and `TestADoubtIsRejectedOnlyIfItsRepeatHasYetToCommit` forces both orders, and fails without that look |
 | `TestAJoinThatCannotSaveIsInDoubtIfItHasUsedTheLink` counts only synced batches | The old one had a race: the outbox's unsynced note of the join's position could take the refusal, and the join then rightly succeeded. With a pause of 50 ms before the join's save, the old form fails 5 runs of 5 and the new one none. A second model found it as strict. That note may fail by design, the join's three saves are all synced, and the assertions are the same. It fails if a failed save after admission is ignored, or is reported as `disk_full` |
+
+## The node's log
+
+[node-log.md](node-log.md#tests) lists the changes. The last three rows are the judge's own, and nobody else has judged them.
+
+| Change | Verdict |
+|---|---|
+| `TestDamageFoundWhileRunningMendsByItself` runs for segments, and for a table of records | **It no longer tested its name.** It did the damage while the node was stopped, and a start reads all segments and small tables. So it would have passed with no mending at all |
+| `TestAPatientSyncSharesAnothersOrMakesItsOwn`, `TestAFailedReadDoesNotEmptyTheLog`, `TestALogThatHasFilledTheDiskIsGivenBack`, and the model's copies of pages | As strict. Each follows its subject to the new place |
+| `TestANewLeaderThatCannotReadItsLog…` fails reads of segments, and not tables | As strict for the leader. It no longer covers a failed read of an archived entry |
+| `TestDamagedVoterElectsNoLaggard`, `TestAHeavyEntryTakesLittleMemoryOnAShortDisk` | Stricter: three more cases, and a demand for the fix |
+| `TestDamageFoundWhileRunningMendsByItself` is rewritten | It rots the files of a running, loaded voter, makes it read them, and demands the reopening, besides all that it did. It writes 12 and 46 MB in place of 184 twice. Damage that a start finds is left to `TestDamagedVoterElectsNoLaggard` and `TestDamagedKeyValuesAreSetAside` |
+| `TestPowerCutAtEveryWriteOfTheLog` runs one history of its three under the race detector | They took turns on one core. The plain run has all three, and the overlaps that only the detector's timing reached now have a test that makes them |
+| `TestFlippedVersionIsDamageNotALaterFormat` flips 3 to 7, and `TestOpenRefusesWhatItMustNotReplace` writes format 4 | The format is now 3. It is still one bit, and still the next number |

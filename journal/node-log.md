@@ -76,6 +76,26 @@ Closing idle strands would, but a closed leader needs an election, which a cold 
 **A trim inside a retirement lost a strand's later entries at the next start.** The archive's state ended at one entry, and the trim dropped the next from memory, so nothing held its segment back. The rest of the log then no longer continued the archive, and was passed over under the same disk id.
 The sweep of power cuts passed it, and found it only under the race detector's timing. `TestATrimDuringARetirementLeavesNoGap` now sets it up by hand. A strand whose last record doesn't fit now also counts as damage.
 
+## What a review found
+
+A model that had not written the code read it, and showed each of these by a test that failed.
+
+| Fault | Now | Test |
+|---|---|---|
+| **A commit was acknowledged that one disk of two had.** A strand that is reopened, as after a panic, finds entries in its log that are only in memory, and Raft acknowledges what it finds. The mark to wait for was kept with the seat, which had gone | The log itself says what is unsynced | `TestAReopenedVoterAcknowledgesNothingThatItHasNotSynced` |
+| **A diverged replica gave up its commits with no copy kept,** if a read failed while it decoded postponed entries. Taking a snapshot could not fail in that way before | It tries again | `TestAFailedReadDoesNotAbandonPostponedCommitsUnkept` |
+| **One failed read let a copy overwrite commits that the strand lacked.** This is older than the log, and was found by looking for more of the last kind | The copy tries again | `TestAFailedReadDoesNotLetACopyOverwriteCommitsThatTheStrandLacks` |
+| An idle strand did pin the log, on a disk with no room to archive its entries. All that the others trimmed piled up behind them | It trims them. A strand that can't be opened, or whose pages are damaged, still can't | `TestAnIdleStrandThatCannotBeArchivedDoesNotPinTheLog` |
+| The last segment was deleted while open. Unix keeps its space until the next write, which a full disk refuses, and Windows keeps the file, with an erased strand in it. Nothing repeated a failed deletion on a quiet node | It is closed first, and a failure is repeated each minute | `TestAQuietNodeDeletesTheSegmentsOfAnErasedStrand` |
+| A follower that was read often never reached the code that starts a checkpoint, or counts its pages against the disk, until its timer fired | It does | `TestAFollowerThatIsReadSavesItsPagesWhenThatIsDue` |
+
+A program from before the log would have opened the folder and ignored `log/`, so the folder's format is now 3. Such a build was seen to refuse it.
+
+**What held.** No fault was found in `plan`, `finish` and `continues`. `TestChangesDuringARetirementOutlastAPowerCut` makes replacements, leaps, trims and installs in the middle of retirements, and finds the earlier loss in its first seed when that is put back.
+It passes 150 seeds. One failed at first, since the model told empty data from none. Recycling and the two orders were checked by reading only. A folder whose `log/` is missing or older gets a new disk id.
+
+**What no log can tell.** After a power cut, the last write may have been synced and have rotted since, and then passes for torn if the unsynced pulse was lost too. Pebble's log had the same limit. A start after a power cut needs a roll call in any case.
+
 ## Tests
 
 The sweep has since passed 11,600 power cuts in 24 histories. Eleven safeguards were each taken out, and a test failed: the file's sync, the folder's, both halves of the rule for torn writes, the length that Pebble saves, the replay's check, the order of a salvage, the purge after an erasure, and the three rules of recycling.
@@ -87,7 +107,7 @@ The sweep has since passed 11,600 power cuts in 24 histories. Eleven safeguards 
 | `TestAFailedReadDoesNotEmptyTheLog` | Terms are in memory, so the restart reads nothing. The failed read is now of an entry, and must not pass for its absence |
 | `TestANewLeaderThatCannotReadItsLog…`, `TestALogThatHasFilledTheDiskIsGivenBack` | They fail the reads of segments, and count their size too |
 | `TestDamagedVoterElectsNoLaggard` | It damages segments, as well as Pebble's logs |
-| `TestDamageFoundWhileRunningMendsByItself` | It runs for segments and for tables. Its 24 MB no longer reach a table, so a restart makes one, of records |
+| `TestDamageFoundWhileRunningMendsByItself` | It damages segments and tables beneath a running node, and demands that the node reopens. See [its verdict](changed-tests.md#the-nodes-log) |
 | `TestAHeavyEntryTakesLittleMemoryOnAShortDisk` | It was expected to fail, and now demands [the fix](bugs/large-write-kills-voter.md) |
 | The planted bug `shown-before-synced` | It moved with the code, and the simulation still finds it |
 | The model in the store's tests | It gives the store copies of its pages. It shared them, so recycling poisoned what `TestPowerCutAtEveryWrite` expected, in one run |
