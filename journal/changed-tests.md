@@ -193,3 +193,14 @@ A verdict that names no run or planted bug comes from reading. [fault-testing.md
 | `TestDamageFoundWhileRunningMendsByItself` is rewritten | It rots the files of a running, loaded voter, makes it read them, and demands the reopening, besides all that it did. It writes 12 and 46 MB in place of 184 twice. Damage that a start finds is left to `TestDamagedVoterElectsNoLaggard` and `TestDamagedKeyValuesAreSetAside` |
 | `TestPowerCutAtEveryWriteOfTheLog` runs one history of its three under the race detector | They took turns on one core. The plain run has all three, and the overlaps that only the detector's timing reached now have a test that makes them |
 | `TestFlippedVersionIsDamageNotALaterFormat` flips 3 to 7, and `TestOpenRefusesWhatItMustNotReplace` writes format 4 | The format is now 3. It is still one bit, and still the next number |
+
+## The loop and consensus
+
+| Change | Verdict |
+|---|---|
+| `TestAPanicCostsNoSeat` panics in `Unsent` | As strict: it is still inside the voter's `Post`. A panic in sending a frame now ends the process, as one in the network's writer always did |
+| The planted `unsynced-log` | As strict. It fails 13 seeds of 60 |
+| The other eleven plants | At 0b7bf2c8 all apply and are caught. `read-past-a-later-term` is the weakest: it fails 5 of 200 and none of the first 60, where it failed 9 of 100 |
+| The lab reads its processes' logs for panics | **Less strict,** since devices inside the lab's own process, and all tests of the public API, outlived a panic unnoticed. It now ends them. `strandlab upgrade` now reads the logs too. Scripts that run the real program don't |
+| `TestALoadThatNoVoterCanCarryMovesNoLead` | Stricter: no election, where it allowed two |
+| `TestTwoOfThreeVotersGoOnThough…` | An expected failure that now demands its fix, and that the returning leader catches up |
