@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/failure"
@@ -50,6 +51,8 @@ type Courier struct {
 	options Options
 	// chaining is held while a chain is being delivered.
 	chaining task.LongLock
+	// history is that of the machine's council. Every message asks for it.
+	history atomic.Uint64
 
 	mu      sync.Mutex
 	machine *machine
@@ -66,8 +69,13 @@ func New(o Options) *Courier {
 	}
 	m := newMachine(time.Now(), ids.Nonce(), o.Council)
 	m.paths, m.joinedAt, m.removed, m.jitter = o.Paths, o.JoinedAt, o.Removed, rand.N[time.Duration]
-	return &Courier{options: o, chaining: task.NewLongLock(), machine: m}
+	c := &Courier{options: o, chaining: task.NewLongLock(), machine: m}
+	c.history.Store(council.History(m.council))
+	return c
 }
+
+// History returns that of [Courier.Voters].
+func (c *Courier) History() uint64 { return c.history.Load() }
 
 // step gives the machine an event, and carries out what it asks once the lock is free.
 func (c *Courier) step(event func(m *machine, now time.Time)) {
@@ -77,6 +85,7 @@ func (c *Courier) step(event func(m *machine, now time.Time)) {
 		m, now := c.machine, time.Now()
 		before := m.clocks.wall
 		event(m, now)
+		c.history.Store(council.History(m.council))
 		c.arm(now, m.advance(now))
 		if wall := m.clocks.wall; wall != before && wall.ms != 0 {
 			c.wallAt = c.options.Now().Round(0).Add(-time.Since(wall.at))

@@ -8,14 +8,13 @@ import (
 	"github.com/strandline/strandline/internal/commit/courier"
 	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/network/wire"
-	"github.com/strandline/strandline/internal/trust/council"
 )
 
 // Every message names the history that its sender is on, and one that names a log index also gives the checksum of the
 // pages there. They are written here and checked on receipt, so no other code meets another history's indexes.
 
 // History names the history of the voters that this device believes in. Its replica may have yet to copy that.
-func (s *Strand) History() uint64 { return council.History(s.Courier.Voters()) }
+func (s *Strand) History() uint64 { return s.Courier.History() }
 
 // IndexNamedBy returns the committed log index that a message vouches for, or 0.
 func IndexNamedBy(e *wire.Envelope) uint64 {
