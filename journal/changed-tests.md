@@ -204,3 +204,13 @@ A verdict that names no run or planted bug comes from reading. [fault-testing.md
 | The lab reads its processes' logs for panics | **Less strict,** since devices inside the lab's own process, and all tests of the public API, outlived a panic unnoticed. It now ends them. `strandlab upgrade` now reads the logs too. Scripts that run the real program don't |
 | `TestALoadThatNoVoterCanCarryMovesNoLead` | Stricter: no election, where it allowed two |
 | `TestTwoOfThreeVotersGoOnThough…` | An expected failure that now demands its fix, and that the returning leader catches up |
+
+## Small keys and idle watchers
+
+| Change | Verdict |
+|---|---|
+| `TestKeysAndOutboxesOfEarlierReleasesAreHonoured` wants `unknown_outcome` of a withdrawal on the second release's folder | The old answer was one that the leader can't prove. It still wants one exact code, and now also that the key is taken |
+| `TestKeysDatedByAFastClockDoNotKeepLaterOnes` waits 38 days, not 31 | Sound, since nothing promises that a key goes at 30. It is stricter about which keys stay: the old count would have passed with the wrong ten gone |
+| `TestACommitFarIntoAnOldRequestIsFound` writes its own old rows | As strict. Its cases are the same, and the stored folders cover the rows' real form |
+| `TestAKeyHasOneRowWhoseOutcomesTheNextLeaderGives` counted a page | **Weaker, and restored:** it counts the page's records too |
+| `TestALiveQueryLeavesAVoterThatHasFallenBehind` keeps its phone from the leader | As strict, and it couldn't reach its faults otherwise. But it left the usual source untried with a hung disk, so `TestAnIdleLiveQueryOutlastsItsLeadersDisk` is new |
