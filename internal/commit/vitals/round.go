@@ -103,8 +103,10 @@ func (r *round) waits(now time.Time, leader, rival int) (leaders, rivals time.Du
 		leaders += duration(l.GetRelayUs())
 		rivals += duration(v.GetRelayUs())
 	}
-	// The leader's transactions would take as long anywhere else, but on a faster processor.
-	if v.GetJobNs() > 0 && l.GetJobNs()/uneven > v.GetJobNs() {
+	// The leader's transactions would take as long anywhere else, but on a faster processor, or a disk that reads faster.
+	// A rival that has read nothing gets one try, after which it has a figure.
+	slowerCore := v.GetJobNs() > 0 && l.GetJobNs()/uneven > v.GetJobNs()
+	if slowerCore || clearlySlower(duration(l.GetReadUs()), duration(v.GetReadUs())*uneven) {
 		leaders += duration(l.GetWorkUs())
 	}
 	return leaders, rivals, knowsLeader && knowsRival

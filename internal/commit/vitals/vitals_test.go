@@ -188,6 +188,12 @@ var ailments = map[string]ailment{
 			v.WorkUs = Micros(300 * ms)
 		}
 	}},
+	"slow reads with a queue": {figures: func(n *node, v *wire.Vitals) {
+		v.ReadUs = Micros(40*ms + n.upTo(40*ms))
+		if n.place == n.leader {
+			v.WorkUs = Micros(300 * ms)
+		}
+	}},
 	"a metered link": {figures: func(_ *node, v *wire.Vitals) { v.Metered = true }},
 }
 

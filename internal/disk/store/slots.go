@@ -7,6 +7,7 @@ import (
 	"io"
 	"sync"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -38,6 +39,7 @@ type slotFile struct {
 	folder     folder
 	name       string
 	unreadable *unreadable
+	reads      *readTimes // or nil
 
 	mu     sync.RWMutex // held for reading while file is in use
 	file   vfs.File
@@ -107,6 +109,9 @@ func (f *slotFile) readSlot(slot uint32, dst *pages.Page) error {
 
 func (f *slotFile) readAt(slot uint32, dst *pages.Page) error {
 	return f.use(func(file vfs.File) error {
+		if f.reads != nil {
+			defer f.reads.note(time.Now())
+		}
 		_, err := file.ReadAt(dst[:], offset(slot))
 		return err
 	})

@@ -53,6 +53,7 @@ type Store struct {
 	owning     sync.Once
 	complete   atomic.Bool
 	unreadable unreadable
+	reads      readTimes
 
 	mu      sync.Mutex
 	strands map[ids.Strand]*Pages // nil once closed

@@ -113,11 +113,8 @@ func (p *peer) isFellowVoter() bool {
 
 // withinStrangersRation charges for a packet to or from one. Strangers get only what members leave of the cap for all.
 func (m *Mesh) withinStrangersRation(now time.Time, stranger *peer) bool {
-	if stranger.allowance == nil {
-		stranger.allowance = rate.NewLimiter(strangerMessagesPerSecond, strangerMessageBurst)
-	}
 	spare := m.forwardCap.TokensAt(now) > float64(m.forwardCap.Burst()/2)
-	return spare && stranger.allowance.AllowN(now, 1) && m.forwardCap.AllowN(now, forwardRateAll/forwardStrangers)
+	return spare && stranger.spendAllowance(now) && m.forwardCap.AllowN(now, forwardRateAll/forwardStrangers)
 }
 
 // reply answers a packet from a device that may have no peer here.

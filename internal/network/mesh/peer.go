@@ -63,7 +63,7 @@ type peer struct {
 	// punches counts those that have failed in a row.
 	punches    int
 	punchAfter time.Time
-	allowance  *rate.Limiter // of a stranger's messages
+	allowance  *rate.Limiter // of a stranger's messages and forwarded packets
 	forwardCap *rate.Limiter // of the bytes that are forwarded for it
 	// held is what a stranger's unfinished messages count for in the table.
 	held int
@@ -99,9 +99,10 @@ func (p *peer) enqueue(now time.Time, m link.Message) bool {
 
 // mayDeliver rations a stranger's messages.
 func (p *peer) mayDeliver(now time.Time) bool {
-	if p.known() {
-		return true
-	}
+	return p.known() || p.spendAllowance(now)
+}
+
+func (p *peer) spendAllowance(now time.Time) bool {
 	if p.allowance == nil {
 		p.allowance = rate.NewLimiter(strangerMessagesPerSecond, strangerMessageBurst)
 	}

@@ -2788,8 +2788,10 @@ type Vitals struct {
 	JobNs   uint64 `protobuf:"varint,7,opt,name=job_ns,json=jobNs,proto3" json:"job_ns,omitempty"`
 	Metered bool   `protobuf:"varint,8,opt,name=metered,proto3" json:"metered,omitempty"`
 	// Running counts of the packets between it and its relays, and of those that were lost. They wrap around.
-	RelayPackets  uint32 `protobuf:"varint,9,opt,name=relay_packets,json=relayPackets,proto3" json:"relay_packets,omitempty"`
-	RelayLost     uint32 `protobuf:"varint,10,opt,name=relay_lost,json=relayLost,proto3" json:"relay_lost,omitempty"`
+	RelayPackets uint32 `protobuf:"varint,9,opt,name=relay_packets,json=relayPackets,proto3" json:"relay_packets,omitempty"`
+	RelayLost    uint32 `protobuf:"varint,10,opt,name=relay_lost,json=relayLost,proto3" json:"relay_lost,omitempty"`
+	// How long its disk took over the slower of its latest reads of pages. It is sent only when job_ns is asked for.
+	ReadUs        uint32 `protobuf:"varint,11,opt,name=read_us,json=readUs,proto3" json:"read_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2890,6 +2892,13 @@ func (x *Vitals) GetRelayPackets() uint32 {
 func (x *Vitals) GetRelayLost() uint32 {
 	if x != nil {
 		return x.RelayLost
+	}
+	return 0
+}
+
+func (x *Vitals) GetReadUs() uint32 {
+	if x != nil {
+		return x.ReadUs
 	}
 	return 0
 }
@@ -4320,7 +4329,7 @@ const file_messages_proto_rawDesc = "" +
 	"\n" +
 	"last_index\x18\x04 \x01(\x04R\tlastIndex\x12\x14\n" +
 	"\x05backs\x18\x05 \x01(\bR\x05backs\x12!\n" +
-	"\fneeds_leader\x18\x06 \x01(\bR\vneedsLeader\"\x91\x02\n" +
+	"\fneeds_leader\x18\x06 \x01(\bR\vneedsLeader\"\xaa\x02\n" +
 	"\x06Vitals\x12\x12\n" +
 	"\x04ping\x18\x01 \x01(\x06R\x04ping\x12\x18\n" +
 	"\aanswers\x18\x02 \x01(\x06R\aanswers\x12\x17\n" +
@@ -4333,7 +4342,8 @@ const file_messages_proto_rawDesc = "" +
 	"\rrelay_packets\x18\t \x01(\rR\frelayPackets\x12\x1d\n" +
 	"\n" +
 	"relay_lost\x18\n" +
-	" \x01(\rR\trelayLost\"\xc5\x01\n" +
+	" \x01(\rR\trelayLost\x12\x17\n" +
+	"\aread_us\x18\v \x01(\rR\x06readUs\"\xc5\x01\n" +
 	"\x05Stamp\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\x06R\x04disk\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\x06R\x03run\x12!\n" +

@@ -41,7 +41,7 @@ func (n *monitored) Vitals(withSpeed bool) *wire.Vitals {
 	d := n.device
 	v := &wire.Vitals{SyncUs: vitals.Micros(max(d.Disk.LogSyncTook(), d.Disk.Stalled())), WorkUs: vitals.Micros(n.cores.Turnaround())}
 	if withSpeed {
-		v.JobNs = uint64(n.cores.JobTime(n.spawn))
+		v.JobNs, v.ReadUs = uint64(n.cores.JobTime(n.spawn)), vitals.Micros(d.Disk.PageReadTook())
 	}
 	relays := d.Network.Relays(ids.Strand{})
 	v.RelayUs, v.Metered = vitals.Micros(n.nearestRelay(relays)), d.Metered.Load()
