@@ -14,12 +14,14 @@ type Stamp struct {
 	// LacksOwnWrites is set if it is older than a commit that this device has acknowledged, or may be,
 	// because the app was killed just after a write, and has not reached a majority since.
 	LacksOwnWrites bool
+	// Behind is set if the replica is catching up. Position is its own, and a storage device has confirmed that the answer is still current.
+	Behind bool
 	// Queued counts the queued writes that the answer includes. They may yet be rejected.
 	Queued int
 }
 
 func stampFrom(s strandline.Stamp) *Stamp {
-	return &Stamp{Position: int64(s.Position), Stale: s.Stale, LacksOwnWrites: s.LacksOwnWrites, Queued: s.Queued}
+	return &Stamp{Position: int64(s.Position), Stale: s.Stale, LacksOwnWrites: s.LacksOwnWrites, Behind: s.Behind, Queued: s.Queued}
 }
 
 // Result is what one statement produced. Rows and columns count from 0.

@@ -263,6 +263,24 @@ var stories = []struct {
 		op := s.look("b", pick(flawed, 0, 1))
 		op.Level, op.LabelledStale = Remote, false
 	}},
+	{"a replica that is behind shows a balance that has changed", Serializable, func(s *story, flawed bool) {
+		s.read("c", Fresh, 0)
+		s.pay(1)
+		saw := []Balance{{Account: pick(flawed, 0, 2), Min: 1000, Max: 1000}}
+		s.add(Op{Kind: Look, Node: "b", Level: Fresh, Behind: true, Position: position(s.states[0]), Saw: saw})
+	}},
+	{"a replica that is behind shows a balance that it lacks", Snapshot, func(s *story, flawed bool) {
+		s.read("c", Fresh, 0)
+		s.pay(1)
+		saw := pick(flawed, Balance{Account: 0, Min: 999, Max: 999}, Balance{Account: 2, Min: 1000, Max: 1000})
+		s.add(Op{Kind: Look, Node: "b", Level: Fresh, Behind: true, Position: position(s.states[0]), Saw: []Balance{saw}})
+	}},
+	{"an old position is not labelled as behind", FreshRead, func(s *story, flawed bool) {
+		s.read("c", Fresh, 0)
+		s.pay(1)
+		saw := []Balance{{Account: 2, Min: 1000, Max: 1000}}
+		s.add(Op{Kind: Look, Node: "b", Level: Fresh, Behind: !flawed, Position: position(s.states[0]), Saw: saw})
+	}},
 	{"a queued write is forecast twice", Forecasts, func(s *story, flawed bool) {
 		queued := s.queue("q")
 		s.settle(queued)

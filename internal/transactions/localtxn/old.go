@@ -29,8 +29,10 @@ func (t *transaction) goBehind(ctx context.Context, readIndex uint64) bool {
 	}
 	if reading.Snapshot.History() == m.strand.History() {
 		if tx, err := m.pool.Begin(reading.Base, reading.Env, true); err == nil {
-			t.GoBehind(readIndex, reading.Env, &oldState{reading, tx})
-			return true
+			if t.GoBehind(readIndex, reading.Env, &oldState{reading, tx}) {
+				return true
+			}
+			tx.Close()
 		}
 	}
 	reading.Release()

@@ -126,3 +126,59 @@ func TestATransactionMovesToAReplicaThatHasCaughtUp(t *testing.T) {
 		w.want("SELECT balance FROM account", "[[90] [120]]")
 	})
 }
+
+func TestAPauseCostsATransactionFromBehindNoSnapshot(t *testing.T) {
+	simulate(t, func(w *world) {
+		w.leaveBehind(credit)
+		tx := w.begin(declared)
+		w.sees(tx, balance, "[[100]]")
+		w.starved.Store(false)
+		time.Sleep(time.Minute)
+		w.exec(debit)
+		time.Sleep(time.Second)
+		w.begin(txn.Options{ReadOnly: true}).Close()
+		w.sees(tx, "SELECT sum(balance) FROM account", "[[210]]")
+	})
+}
+
+func TestManyTransactionsFromBehindKeepTheirSnapshots(t *testing.T) {
+	simulate(t, func(w *world) {
+		w.leaveBehind(credit)
+		time.AfterFunc(4*time.Second, func() { w.starved.Store(false) })
+		var open []*txn.Tx
+		for range 20 {
+			open = append(open, w.begin(declared))
+			w.sees(open[len(open)-1], balance, "[[100]]")
+		}
+		w.exec(debit)
+		w.begin(txn.Options{ReadOnly: true}).Close()
+		for _, tx := range open {
+			w.sees(tx, balance, "[[100]]")
+			tx.Close()
+		}
+		old := w.leaveBehind(credit) // their places are free again
+		w.wantStamp(w.begin(declared), txn.Stamp{Position: old, Behind: true})
+	})
+}
+
+func TestATransactionThatEndedWaitingForTheReplicaWaitsNoMore(t *testing.T) {
+	simulate(t, func(w *world) {
+		w.leaveBehind(debit)
+		tx := w.begin(declared)
+		w.wantCode(errOf(w.run(tx, balance)), failure.CatchingUp)
+		w.within(trip, func() { w.wantCode(errOf(tx.Describe(w.Context(), balance)), failure.CatchingUp) })
+	})
+}
+
+func TestALostSessionShowsNothingThatTheOldReplicaLacks(t *testing.T) {
+	simulate(t, func(w *world) {
+		old := w.leaveBehind()
+		tx := w.begin(declared)
+		must(tx.RunAll(w.Context(), statements("SAVEPOINT a", debit, "ROLLBACK TO a")))
+		w.exec(credit)
+		time.Sleep(5 * time.Minute)
+		w.sees(tx, balance, "[[100]]")
+		w.wantStamp(tx, txn.Stamp{Position: old, Behind: true})
+		w.wantCode(errOf(w.run(tx, "SELECT sum(balance) FROM account")), failure.CatchingUp)
+	})
+}

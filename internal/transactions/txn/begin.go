@@ -50,11 +50,10 @@ func (t *Tx) askIndex(ctx context.Context, asking func()) (_ uint64, err error) 
 
 // beginOnCopy moves a transaction that has shown nothing to the copy that its device has just begun, if that arrives in time.
 func (t *Tx) beginOnCopy(ctx context.Context) error {
+	t.remote.close()
 	onCopy, err := t.manager.copy.BeginAt(ctx, Handle{t}, t.remote.needs)
 	if err == nil {
-		t.remote.close()
 		t.remote, t.local, t.ran = nil, onCopy, false
-		return nil
 	}
-	return t.remote.End(err) // the voter has run statements whose answers were never shown
+	return err
 }

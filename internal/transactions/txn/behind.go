@@ -3,9 +3,11 @@ package txn
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/sql/programs"
 )
 
@@ -17,12 +19,24 @@ import (
 //
 // Automatic row ids are always the voter's, as those of a commit are the leader's.
 
+const (
+	// maxBehind bounds a strand's transactions of this kind on one device, and the rest wait for the replica.
+	// A voter keeps only a few sessions for a device, and nobody has asked for a snapshot that can be lost.
+	maxBehind = 8
+	// longestPause is for how long after a statement the device keeps such a session alive.
+	longestPause = 2 * time.Minute
+)
+
 // behind is the state of such a transaction. It is set only while Tx.remote is.
 type behind struct {
 	// old is nil once the replica has reached the voter's snapshot.
 	old OldState
 	// tried says that the transaction has failed to move to the replica.
 	tried bool
+	// stopKeeping lets the session go idle.
+	stopKeeping func()
+	// leave gives up its place among maxBehind. It may be called again.
+	leave func()
 }
 
 // OldState is a transaction's twin on a replica that is far behind.
@@ -35,9 +49,24 @@ type OldState interface {
 }
 
 // GoBehind has the transaction run on a voter, at or after a read index, beside a twin that has env's time and seed.
-func (h Handle) GoBehind(readIndex uint64, env programs.Env, old OldState) {
-	t := h.tx
-	t.remote = &remote{Proxy: programs.NewProxy(env), manager: t.manager, needs: readIndex, behind: &behind{old: old}}
+// It reports false if too many do so already.
+func (h Handle) GoBehind(readIndex uint64, env programs.Env, old OldState) bool {
+	m := h.tx.manager
+	b := &behind{old: old, stopKeeping: func() {}, leave: sync.OnceFunc(func() { m.behind.Add(-1) })}
+	if m.behind.Add(1) > maxBehind {
+		b.leave()
+		return false
+	}
+	h.tx.remote = &remote{Proxy: programs.NewProxy(env), manager: m, needs: readIndex, behind: b}
+	return true
+}
+
+func (b *behind) close() {
+	b.stopKeeping()
+	b.leave()
+	if b.old != nil {
+		b.old.Close()
+	}
 }
 
 func (b *behind) stamp(onVoter uint64) Stamp {
@@ -50,6 +79,9 @@ func (b *behind) stamp(onVoter uint64) Stamp {
 // runBehind is [remote.run], but holds back the answers that can't be shown yet.
 // It returns errCopyBegun if a transaction that has shown nothing had better begin on the replica.
 func (r *remote) runBehind(ctx context.Context, statements []programs.Statement) ([]*programs.Result, error) {
+	if err := r.Err(); err != nil {
+		return nil, err
+	}
 	b, before, began := r.behind, r.Statements(), time.Now()
 	asking, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
@@ -61,22 +93,42 @@ func (r *remote) runBehind(ctx context.Context, statements []programs.Statement)
 		})
 	}
 	results, err := r.run(asking, statements, false)
+	r.keepSession()
 	switch answered := statements[:r.Statements()-before]; {
 	case errors.Is(context.Cause(asking), errCopyBegun):
 		return nil, errCopyBegun
-	case r.opening && (errors.Is(err, failure.Overloaded) || errors.Is(err, failure.TooLarge)): // the replica has no such limits
+	case r.opening && r.metLimit():
 		return nil, errCopyBegun
+	case r.metLimit():
+		return nil, err
 	case b.old == nil || b.old.Agrees(ctx, answered, results, &r.Record):
 		return results, err
 	case r.opening:
 		return nil, errCopyBegun
 	}
+	b.old.Close() // or its snapshot would keep all the pages that the wait replaces
 	if unreached := r.manager.copy.AwaitShown(ctx, began, Receipt{Position: r.position, Index: r.needs}); unreached != nil {
 		return nil, r.End(unreached)
 	}
-	b.old.Close()
 	b.old = nil
 	return results, err
+}
+
+// keepSession keeps the voter's snapshot while the transaction waits for the replica or for its application.
+func (r *remote) keepSession() {
+	r.behind.stopKeeping()
+	if r.session == 0 {
+		return
+	}
+	m, voter, step := r.manager, r.voter, &wire.Step{Session: r.session}
+	ctx, stop := context.WithTimeout(m.strand.Context(), longestPause)
+	r.behind.stopKeeping = stop
+	m.strand.Go(func() { m.client.keepSession(ctx, voter, step) })
+}
+
+// metLimit reports whether a limit that the replica may not have has ended a transaction from behind.
+func (r *remote) metLimit() bool {
+	return r.behind != nil && (errors.Is(r.Err(), failure.Overloaded) || errors.Is(r.Err(), failure.TooLarge))
 }
 
 // comeHome moves a transaction to a replica that has caught up, where a statement costs no round trip.
@@ -87,8 +139,16 @@ func (t *Tx) comeHome(ctx context.Context) {
 		return
 	}
 	r.behind.tried = true
-	if onCopy, err := t.manager.copy.Resume(ctx, Handle{t}, r.needs, r.Record); err == nil {
-		r.close()
-		t.remote, t.local = nil, onCopy
+	_ = t.resumeOnCopy(ctx, r.Record) // if not, it stays where it is
+}
+
+// resumeOnCopy waits for the replica, and goes on there from a record of all that has been shown.
+func (t *Tx) resumeOnCopy(ctx context.Context, shown programs.Record) error {
+	onCopy, err := t.manager.copy.Resume(ctx, Handle{t}, t.remote.needs, shown)
+	if err != nil {
+		return ExplainLoss(err, t.remote.writes)
 	}
+	t.remote.close()
+	t.remote, t.local = nil, onCopy
+	return nil
 }

@@ -182,8 +182,8 @@ var errCopyBegun = failure.New(failure.SnapshotExpired, "this device has begun t
 // close lets go of all but the record.
 func (r *remote) close() {
 	r.hangUp()
-	if r.behind != nil && r.behind.old != nil {
-		r.behind.old.Close()
+	if r.behind != nil {
+		r.behind.close()
 	}
 }
 

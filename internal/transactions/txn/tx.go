@@ -88,13 +88,15 @@ func (t *Tx) Run(ctx context.Context, s programs.Statement) (*programs.Result, e
 func (t *Tx) RunAll(ctx context.Context, statements []programs.Statement) (results []*programs.Result, _ error) {
 	t.comeHome(ctx)
 	if t.remote != nil {
-		first := !t.ran
+		first, shown := !t.ran, t.remote.Record
 		t.ran, t.remote.opening = true, first
 		results, err := t.runOnVoter(ctx, statements)
-		if t.remote.opening = false; first && errors.Is(err, errCopyBegun) && !t.manager.strand.KeepsNoCopy() {
-			if err = t.beginOnCopy(ctx); err == nil {
-				return t.RunAll(ctx, statements)
-			}
+		t.remote.opening = false
+		if err != nil {
+			err = t.fallBack(ctx, first, shown, err)
+		}
+		if t.remote == nil {
+			return t.RunAll(ctx, statements)
 		}
 		for i, result := range results {
 			t.track(statements[i], result)
@@ -115,6 +117,26 @@ func (t *Tx) RunAll(ctx context.Context, statements []programs.Statement) (resul
 		results = append(results, result)
 	}
 	return results, nil
+}
+
+// fallBack moves a transaction to the copy if a voter's error calls for that, and otherwise returns the error.
+// A move that fails ends the transaction, since the voter has run statements whose answers were never shown.
+func (t *Tx) fallBack(ctx context.Context, first bool, shown programs.Record, err error) error {
+	r, begun := t.remote, first && errors.Is(err, errCopyBegun)
+	switch {
+	case begun && t.manager.strand.KeepsNoCopy():
+		err = errCopyDropped
+	case begun:
+		err = t.beginOnCopy(ctx)
+	case r.metLimit() && shown.Err() == nil:
+		err = t.resumeOnCopy(ctx, shown)
+	default:
+		return err
+	}
+	if err != nil {
+		return r.End(err)
+	}
+	return nil
 }
 
 func (t *Tx) runOnVoter(ctx context.Context, statements []programs.Statement) ([]*programs.Result, error) {

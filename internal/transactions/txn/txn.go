@@ -10,6 +10,7 @@ package txn
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/failure"
@@ -63,6 +64,8 @@ type Manager struct {
 	submitter *Submitter
 	client    *RemoteClient
 	copy      Copy
+	// behind counts the open transactions that [Handle.GoBehind] has sent to a voter.
+	behind atomic.Int32
 }
 
 // New returns a Manager that runs transactions on a copy, or through a client on the voters.
