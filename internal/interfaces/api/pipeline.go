@@ -145,6 +145,9 @@ func (s *Server) reply(w http.ResponseWriter, r *http.Request, p hranaPath, aske
 	if strings.HasPrefix(asked.Baton, openBaton) || strings.HasPrefix(reply.Baton, openBaton) {
 		s.follow(r, p, asked, reply.Baton)
 	}
+	if asked.Baton != "" && r.Header.Get(clientHeader) == "" {
+		s.unended.confirm(asked.Baton)
+	}
 	buffer := buffers.Get().(*bytes.Buffer)
 	defer recycle(buffer)
 	if p.endpoint == "cursor" {

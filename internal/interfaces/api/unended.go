@@ -14,6 +14,9 @@ import (
 // maxSilence is how long a transaction may go unheard before writes stop waiting for it. It is a usual busy timeout of SQLite.
 const maxSilence = 5 * time.Second
 
+// maxBeliefBytes is more than a real name and baton take. A request that is refused gets its own back, whatever they are.
+const maxBeliefBytes = 1024
+
 var errMayBeStray = failure.New(failure.Conflict, "the database is locked for new connections of this client, so nothing was run: "+
 	"one of its transactions has gone silent, and the client may have forgotten that this statement belongs to it. "+
 	"Send that transaction's ROLLBACK, or try again once it has ended, in two minutes at most")
@@ -34,6 +37,8 @@ type unended struct {
 	mu      sync.Mutex
 	beliefs []*belief     // longest silent first
 	changed chan struct{} // closed at the next change; nil if nobody waits
+	// unconfirmed are the transactions whose ends were answered, until their clients show that they heard so. Oldest first.
+	unconfirmed []*belief
 }
 
 // belief is an application's belief that it is inside a transaction.
@@ -46,6 +51,8 @@ type belief struct {
 	forgotten bool
 	// ended is set once COMMIT or ROLLBACK has come with the baton, after which no statement belongs to the transaction.
 	ended bool
+	// rolledBack, unless zero, is when a ROLLBACK with no baton came that is taken for its own. It then counts only until it lapses.
+	rolledBack, lapses time.Time
 }
 
 // follow notes the reply to a request that came with one baton and is answered with the next.
@@ -55,36 +62,73 @@ func (u *unended) follow(at origin, baton, next string, serverless, hungUp bool)
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	now := time.Now()
-	b := u.removeFirst(func(b *belief) bool { return b.baton == baton })
+	b := u.removeFirst(func(b *belief) bool { return b.baton == baton && b.at == at && !b.ended })
 	if b == nil {
-		if !serverless || !open || hungUp { // an application whose BEGIN failed believes nothing
+		// An application whose BEGIN failed believes nothing.
+		if !serverless || !open || hungUp || len(at.name)+len(next) > maxBeliefBytes {
 			return
 		}
-		b = &belief{at: at, issued: now}
+		b = &belief{at: origin{at.level, strings.Clone(at.name)}, issued: now}
 	}
-	b.baton, b.known, b.issued, b.forgotten, b.ended = next, b.issued, now, hungUp, !open
+	switch {
+	case b.rolledBack.IsZero():
+	case hungUp: // either the request was overtaken by its own ROLLBACK, or its strays are yet to come
+		b.lapses = now.Add(maxSilence)
+	default: // it goes on, so that ROLLBACK was another's
+		u.countRollback(at, b.rolledBack)
+		b.rolledBack, b.lapses = time.Time{}, time.Time{}
+	}
+	b.baton, b.known, b.issued, b.forgotten, b.ended = strings.Clone(next), b.issued, now, hungUp, !open
 	if open || hungUp { // an unanswered COMMIT is followed by a ROLLBACK, which must not pass for another transaction's
 		u.beliefs = append(u.beliefs, b)
+	} else if next != "" {
+		u.unconfirmed = append(u.unconfirmed, b)
 	}
 	u.prune(now)
 }
 
-// endForgotten notes a COMMIT or ROLLBACK that came with no baton, and so doesn't say whose it is. If it is counted for the
-// wrong transaction, the right one goes on keeping strays out in that one's stead.
+// confirm notes the use of a baton that is of no transaction.
+func (u *unended) confirm(baton string) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.unconfirmed = slices.DeleteFunc(u.unconfirmed, func(b *belief) bool { return b.baton == baton })
+}
+
+// endForgotten notes a COMMIT or ROLLBACK that came with no baton, and so doesn't say whose it is.
 func (u *unended) endForgotten(at origin) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	u.prune(time.Now())
-	for _, likely := range []func(*belief) bool{
-		func(b *belief) bool { return b.at == at && b.ended },
-		func(b *belief) bool { return b.at == at && b.forgotten },
-		func(b *belief) bool { return b.at == at },
-	} {
-		if b := u.removeFirst(likely); b != nil {
-			b.forgotten = true
-			return
+	now := time.Now()
+	u.prune(now)
+	if u.removeFirst(func(b *belief) bool { return b.at == at && b.ended }) == nil {
+		u.countRollback(at, now)
+	}
+}
+
+// countRollback guesses whose ROLLBACK came at a time. If the guess is wrong, the right transaction keeps strays out in the
+// wrong one's stead, until that shows itself. But the right one may have committed, and lost only the reply, and a
+// broken network that did that has cut others off too. In that case the guess takes effect only once their strays have come.
+func (u *unended) countRollback(at origin, came time.Time) {
+	var guess *belief
+	for _, b := range u.beliefs {
+		possible := b.at == at && !b.ended && b.rolledBack.IsZero() && !b.issued.After(came)
+		if possible && (guess == nil || (b.forgotten && !guess.forgotten)) {
+			guess = b
 		}
 	}
+	switch {
+	case guess == nil:
+	case slices.ContainsFunc(u.unconfirmed, guess.mayShareAMishapWith):
+		guess.rolledBack, guess.lapses = came, came.Add(maxSilence)
+	default:
+		guess.rolledBack, guess.lapses, guess.forgotten = came, came, true
+		u.announce()
+	}
+}
+
+// mayShareAMishapWith is false if a reply has reached b that was sent clearly after the one that ended another transaction.
+func (b *belief) mayShareAMishapWith(ended *belief) bool {
+	return b.at == ended.at && b.known.Sub(ended.issued) < time.Second
 }
 
 func (u *unended) removeFirst(match func(*belief) bool) *belief {
@@ -94,27 +138,37 @@ func (u *unended) removeFirst(match func(*belief) bool) *belief {
 	}
 	b := u.beliefs[i]
 	u.beliefs = slices.Delete(u.beliefs, i, i+1)
+	u.announce()
+	return b
+}
+
+func (u *unended) announce() {
 	if u.changed != nil {
 		close(u.changed)
 		u.changed = nil
 	}
-	return b
 }
 
 // prune gives up on applications that have been silent for as long as a stream lasts. They have probably crashed.
 func (u *unended) prune(now time.Time) {
-	for len(u.beliefs) > 0 && (len(u.beliefs) > 4*maxStreams || now.Sub(u.beliefs[0].issued) >= streamTimeout) {
-		u.beliefs = slices.Delete(u.beliefs, 0, 1)
+	u.beliefs, u.unconfirmed = pruned(u.beliefs, now), pruned(u.unconfirmed, now)
+}
+
+func pruned(beliefs []*belief, now time.Time) []*belief {
+	for len(beliefs) > 0 && (len(beliefs) > 4*maxStreams || now.Sub(beliefs[0].issued) >= streamTimeout) {
+		beliefs = slices.Delete(beliefs, 0, 1)
 	}
+	return beliefs
 }
 
 // list returns the transactions that a request arriving now could have strayed from.
 func (u *unended) list(at origin) (open []*belief) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	u.prune(time.Now())
+	now := time.Now()
+	u.prune(now)
 	for _, b := range u.beliefs {
-		if b.at == at && !b.ended {
+		if b.at == at && !b.ended && (b.rolledBack.IsZero() || now.Before(b.lapses)) {
 			open = append(open, b)
 		}
 	}

@@ -33,7 +33,29 @@ func TestAWriteWaitsForProofThatItIsNoStray(t *testing.T) {
 		"a ROLLBACK behind the write":      {[]step{begin}, []step{loneRollback}, errMayBeStray, time.Second},
 		"two forgotten, one rolled back":   {[]step{begin, answer("", "open-a"), loneRollback}, nil, errMayBeStray, maxSilence},
 		"the ROLLBACK of another's COMMIT": {[]step{begin, answer("", "open-a"), hangUp("open-a", ""), loneRollback}, nil, errMayBeStray, maxSilence},
-		"one whose application crashed":    {before: []step{begin, func(*unended) { time.Sleep(streamTimeout) }}},
+		"the ROLLBACK of a COMMIT whose reply was lost": {
+			[]step{begin, answer("", "open-a"), answer("open-a", "blank-a"), hangUp("open-1", "open-2"), loneRollback}, nil, errMayBeStray, 0,
+		},
+		"a ROLLBACK after another's COMMIT was heard": {
+			before: []step{begin, answer("", "open-a"), answer("open-a", "blank-a"), func(u *unended) { u.confirm("blank-a") }, loneRollback},
+		},
+		"a ROLLBACK that may be another's, long ago": {
+			before: []step{begin, answer("", "open-a"), answer("open-a", "blank-a"), loneRollback, func(*unended) { time.Sleep(maxSilence) }},
+		},
+		"one that goes on after a needless ROLLBACK, and then falls silent": {
+			[]step{begin, loneRollback, func(u *unended) { u.follow(bank, "open-1", "open-2", false, false) }}, nil, errMayBeStray, maxSilence,
+		},
+		"a ROLLBACK that was first counted for a healthy one": {
+			before: []step{begin, answer("", "open-a"), loneRollback, answer("open-1", "open-2"), answer("open-2", "blank-1"), func(*unended) { time.Sleep(maxSilence) }},
+		},
+		"a BEGIN after an unanswered close elsewhere": {
+			[]step{
+				func(u *unended) { u.follow(origin{name: "shop"}, "", "open-a", true, false) },
+				func(u *unended) { u.follow(origin{name: "shop"}, "open-a", "", true, true) },
+				begin,
+			}, nil, errMayBeStray, maxSilence,
+		},
+		"one whose application crashed": {before: []step{begin, func(*unended) { time.Sleep(streamTimeout) }}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
