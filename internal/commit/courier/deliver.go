@@ -87,6 +87,7 @@ type deliveries struct {
 	abandoned []parcelID
 	lingering []*orphan
 	window    window
+	callers   callers
 	shedding
 	// heldUntil is when the leader said to come back.
 	heldUntil time.Time
@@ -153,6 +154,7 @@ func (m *machine) begin(now time.Time, d *delivery, deadline time.Time) {
 	default:
 		d.moveTo(&m.line)
 		m.window.steadiness.offered(now)
+		m.callers.arrive(now, m.line.Len()+m.window.used, now.Sub(m.window.movedAt) > freshFor)
 	}
 	m.expectWrite(now)
 	m.due(now, m.searchEnds(now))
@@ -195,18 +197,29 @@ func (m *machine) dispatch(now time.Time) {
 		d := deliveryAt(m.line.Front())
 		m.window.drain(now, m.clocks.ticks.msAt(now), m.stands(now) || m.line.Len() >= freeBurst)
 		room, next := m.window.room(now)
+		if shownAt := d.began.Add(patientAfter); now.Before(shownAt) {
+			m.wakeBy(shownAt)
+		} else {
+			m.callers.verdicts = fixedAfter // on a crowded strand, so many would be long in coming
+		}
+		if m.isOfFixedNumber(now, d) {
+			room = max(room, fixedWindow-m.window.used)
+		}
 		if now.Before(m.heldUntil) {
 			room, next = 0, m.heldUntil
 		}
+		chosen := m.nextInLine(now)
 		switch {
-		case m.line.Len() > room && m.shed(now, d):
-		case room > 0:
-			d.inWindow = true
-			m.window.take(now)
-			m.send(now, d)
-		default:
+		case (m.line.Len() > room || chosen != d) && m.shed(now, d):
+		case room <= 0:
 			m.wakeBy(next)
 			return
+		case chosen == nil:
+			return
+		default:
+			chosen.inWindow = true
+			m.window.take(now)
+			m.send(now, chosen)
 		}
 	}
 }
@@ -216,7 +229,7 @@ func (m *machine) send(now time.Time, d *delivery) {
 	out := &wire.Submit{
 		Incarnation: s.GetIncarnation(), Floor: s.GetFloor(), Ordered: s.GetOrdered(), Chain: s.GetChain(), Backlog: s.GetBacklog(),
 		JoinedAt: cmp.Or(s.GetJoinedAt(), m.joinedAt()), DeadlineMs: m.clocks.deadlineMs(d.deadline),
-		Patient: now.Sub(d.began) >= patientAfter,
+		Patient: now.Sub(d.began) >= patientAfter || m.isOfFixedNumber(now, d),
 	}
 	if out.GetDeadlineMs() != 0 {
 		out.DeadlineTerm = m.route.term
@@ -318,6 +331,9 @@ func (m *machine) note(now time.Time, from ids.Device, p *parcel, v *wire.Verdic
 		}
 	default:
 		p.Verdict, p.Index = v, list.GetIndex()
+		if current && d.inWindow {
+			m.callers.verdicts = min(m.callers.verdicts+1, fixedAfter)
+		}
 		// The wait for a copy that was sent again, behind long work or for many bytes says nothing of queues.
 		if current && d.inWindow && d.sends == d.returns+1 && d.sentAt.After(m.busyAt) && wire.LaneFor(len(v.GetResults())) == link.Urgent {
 			m.window.answered(now, d.sentAt, said)
@@ -351,7 +367,7 @@ func (m *machine) proceed(now time.Time, d *delivery) {
 // giveUp ends a delivery whose caller has gone. What it has sent is still in the queues, so it keeps its place in the window.
 func (m *machine) giveUp(now time.Time, d *delivery, cause error) {
 	if (d.inWindow || d.list == &m.line) && now.Sub(d.began) >= timing.BurstWait {
-		m.hungUp++
+		m.hungUp, m.callers.hungUpAt = m.hungUp+1, now
 	}
 	if d.inWindow && d.list == &m.flying {
 		d.inWindow, d.orphan = false, &orphan{sentAt: d.sentAt, holdsPlace: true}

@@ -93,6 +93,8 @@ func (m *machine) needed(now time.Time) round {
 	need := m.queriesNeed
 	if m.flying.Len() > 0 {
 		need = max(need, m.doubt, 1)
+	} else if m.line.Len() > 0 {
+		need = max(need, m.doubt)
 	}
 	wants := func(d *delivery) {
 		if !m.proven(now, d.began) {

@@ -229,7 +229,7 @@ func (m *machine) majorityWith(leader ids.Device, r round) []ids.Device {
 // setRoute has whatever was in flight sent again, since a new tenure knows nothing of it.
 func (m *machine) setRoute(r route) {
 	m.route, m.confirmed, m.provenAt, m.clocks.ticks = r, 0, time.Time{}, reading{}
-	m.window.base = 0
+	m.window.base, m.window.congestedAt = 0, time.Time{}
 	maps.DeleteFunc(m.answers, func(_ ids.Device, a answer) bool { return a.GetLeading() && a.GetTerm() < r.term })
 	each(&m.flying, func(d *delivery) { d.moveTo(&m.parked) })
 }

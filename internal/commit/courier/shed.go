@@ -115,14 +115,21 @@ func (m *machine) refuseFromLine(now time.Time) error {
 // longestWait is how long the oldest in a congested line may wait before the line counts as a standing one.
 func (m *machine) longestWait(now time.Time, d *delivery) time.Duration {
 	wait := timing.BurstWait
-	if m.line.Len() > floodLine {
+	long, hasty := m.line.Len() > floodLine, !m.mayBePatient(now, d)
+	if long && hasty {
 		wait /= 2
 	}
-	growing := m.grewAt.Sub(d.began) > wait*3/4 // a burst would have ended by then
-	if growing || (m.stoodLately(now) && m.window.isOverloaded(now)) {
+	hopeless := long && float64(m.line.Len()) > m.window.carries(timing.Patience)
+	flood := (hopeless || hasty) && m.grewBehind(d, wait)
+	if flood || (m.stoodLately(now) && m.window.isOverloaded(now)) {
 		return wait
 	}
 	return allowance(d.began, d.deadline)
+}
+
+// grewBehind reports whether the line went on growing for most of a wait after a delivery came. A burst would have ended by then.
+func (s *shedding) grewBehind(d *delivery, wait time.Duration) bool {
+	return s.grewAt.Sub(d.began) > wait*3/4
 }
 
 // mayReturn reports whether a delivery that the leader has refused for its wait can wait here instead.

@@ -57,3 +57,28 @@ func (s *steadiness) burst() float64 { return steadyBurst + s.usual()/4 }
 func (s *steadiness) holds(now time.Time) bool {
 	return s.excessAt(now) <= s.burst()
 }
+
+// lengthenedAfter is how long a way must stay longer under a steady load to count as the path's own.
+const lengthenedAfter = 2 * time.Second
+
+// lengthening lets a device raise its load on a path that has grown longer. It may be wrong, since the queue of other
+// devices looks the same. So steadyDelay still counts from the base, and any proof of an overload undoes it.
+type lengthening struct {
+	by time.Duration
+	// least is the least gain since a time from which the load has been steady.
+	least time.Duration
+	since time.Time
+}
+
+// note takes what one verdict's way has gained on the base.
+func (l *lengthening) note(now time.Time, gain time.Duration, steady, overloaded bool) {
+	l.by, l.least = min(l.by, gain), min(l.least, gain)
+	switch {
+	case overloaded:
+		*l = lengthening{since: now}
+	case !steady:
+		l.least, l.since = gain, now
+	case now.Sub(l.since) >= lengthenedAfter:
+		l.by, l.least, l.since = l.least, gain, now
+	}
+}

@@ -57,6 +57,9 @@ func (m *machine) reviewDelivery(now time.Time, d *delivery) {
 	if d.sawQuorum {
 		end = m.searchEnds(task.Later(d.began, m.progressAt))
 	}
+	if d.sawQuorum && (d.list == &m.line || d.inWindow) && m.doubt <= m.confirmed && m.due(now, end.Add(-timing.Search/2)) {
+		m.doubt = m.issued + 1 // one that the window held back has asked nobody, so the silence proves nothing yet
+	}
 	if d.list == &m.flying {
 		end = task.Later(end, m.progressAt.Add(timing.Search+min(m.delay, crowdPatience))) // on a slow path the verdict is still to come
 	}

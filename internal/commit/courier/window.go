@@ -31,6 +31,8 @@ type window struct {
 	newest wait
 	// base is the way there and back when that has no queue, or 0 if unknown. quickestCommit goes with it.
 	base, quickestCommit time.Duration
+	// lengthening is what the way has gained on base while the device's load was steady, so that it is no queue of its making.
+	lengthening lengthening
 	// quickestRound is the shortest time in which a round has ever been confirmed.
 	quickestRound time.Duration
 	// span counts the leader's clock in units of drainEvery. The window is shut until drainedAt at the start of one,
@@ -57,8 +59,8 @@ type window struct {
 	// overloadAt is when the device last had proof of an overload: the leader's refusal, a way that had grown by more
 	// than steadyDelay, or a line that had stood for long.
 	overloadAt time.Time
-	// congestedSince is zero unless the latest period had a queue.
-	congestedSince time.Time
+	// congestedSince is zero unless the latest period had a queue, and congestedAt is when one last did.
+	congestedSince, congestedAt time.Time
 }
 
 // wait is how long a verdict took.
@@ -99,6 +101,11 @@ func (w *window) trip() time.Duration {
 	return w.base + w.quickestCommit
 }
 
+// carries returns how many transactions the window lets through in a time, at its present size.
+func (w *window) carries(within time.Duration) float64 {
+	return w.size * float64(within) / float64(max(w.newest.total(), 1))
+}
+
 func (w *window) isOverloaded(now time.Time) bool { return now.Sub(w.overloadAt) < timing.LoadMemory }
 
 // exempts reports whether a transaction may leave whatever the size, because nothing suggests that the device is to blame for a delay.
@@ -117,7 +124,7 @@ func (w *window) room(now time.Time) (n int, next time.Time) {
 		return 0, w.drainedAt
 	}
 	// Once no answer has come for longer than is tolerated, more could only lengthen a queue that the window knows nothing of yet.
-	if w.used > 0 && now.Sub(w.movedAt) > w.base+w.newest.commit+w.tolerance(now) {
+	if w.used > 0 && now.Sub(w.movedAt) > w.usualWay()+w.newest.commit+w.tolerance(now) {
 		w.size = min(w.size, float64(max(w.used, freeBurst)))
 	}
 	size := w.size * min(w.fit(now, w.newest), 1) // behind a long queue, the end of the period would be too late
@@ -155,8 +162,10 @@ func (w *window) drain(now time.Time, leaderMs int64, limiting bool) {
 	}
 	w.base = max(w.base, least)
 	w.measured = measured
+	// If the way has just been as short as ever, the queue is the leader's, which names it.
+	wasClear := w.newest.queue > timing.QueueTarget/2 && w.spanShortest != 0 && w.spanShortest <= w.base+timing.QueueTarget/4
 	w.span, w.spanShortest, w.drainedAt, w.measuring = span, 0, time.Time{}, false
-	if limiting && !w.congestedSince.IsZero() && !rested {
+	if limiting && !w.congestedSince.IsZero() && !rested && !wasClear {
 		w.measuring = true
 		pause := min(w.newest.way-w.base, freshFor/2)
 		w.drainedAt, w.sentAt = now.Add(pause-into), w.sentAt.Add(pause)
@@ -194,11 +203,13 @@ func (w *window) fit(now time.Time, took wait) float64 {
 		return 1
 	}
 	atLeader := time.Duration((1 + w.leeway()/2) * float64(timing.QueueTarget))
-	goal := took.commit + min(took.way+atLeader, w.base+w.tolerance(now))
+	goal := took.commit + min(took.way+atLeader, w.usualWay()+w.tolerance(now))
 	return float64(goal) / float64(took.total())
 }
 
-func (w *window) delay(took wait) time.Duration { return took.queue + took.way - w.base }
+func (w *window) delay(took wait) time.Duration { return took.queue + took.way - w.usualWay() }
+
+func (w *window) usualWay() time.Duration { return w.base + w.lengthening.by }
 
 func (w *window) isPrompt(took wait) bool {
 	return w.delay(took) <= max(timing.QueueTarget*3/4, w.trip()/4) && took.queue <= timing.QueueTarget/2
@@ -212,6 +223,7 @@ func (w *window) answered(now, sent time.Time, took wait) {
 		w.base, w.quickestCommit = 2*cmp.Or(w.quickestRound, took.way)+timing.QueueTarget/2, took.commit
 	}
 	w.newest, w.base, w.quickestCommit = took, min(w.base, took.way), min(w.quickestCommit, took.commit)
+	w.lengthening.note(now, took.way-w.base, w.steadiness.holds(now), w.isOverloaded(now))
 	w.spanShortest = min(cmp.Or(w.spanShortest, took.way), took.way)
 	w.measuring = w.measuring && sent.Before(w.drainedAt)
 	w.steadiness.answered(now, w.isPrompt(took))
@@ -239,6 +251,9 @@ func (w *window) endPeriod(now, sent time.Time) {
 		w.overloadAt = now
 	}
 	w.congestedSince = since(w.congestedSince, now, w.period.refused || !w.isPrompt(typical))
+	if !w.congestedSince.IsZero() {
+		w.congestedAt = now
+	}
 	w.periodBegan, w.period = now, period{mostUsed: w.used}
 }
 

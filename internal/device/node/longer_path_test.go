@@ -72,15 +72,14 @@ func TestAPathThatLengthensGraduallyIsNoOverload(t *testing.T) {
 	})
 }
 
-// This is expected to fail: it shows an open fault, and passes only for as long as that is there.
-func TestARisingLoadOnALongerPathStillPassesForAnOverload(t *testing.T) {
+func TestARisingLoadOnALongerPathIsNoOverload(t *testing.T) {
 	run(t, 1, 1, func(c *cluster) {
 		c.shareOnALongerPath(func() time.Duration { return 350 * time.Millisecond })
 		var running sync.WaitGroup
 		risen := c.offer(c.devices[1:], 200, 8*time.Second, &running)
 		running.Wait()
-		if risen.committed > risen.offered*9/10 {
-			c.Error("its payments commit, so this can become an ordinary test")
+		if risen.committed <= risen.offered*9/10 {
+			c.Errorf("%d of %d committed", risen.committed, risen.offered)
 		}
 	})
 }

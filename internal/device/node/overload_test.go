@@ -221,6 +221,45 @@ func TestAFixedNumberOfPatientCallersIsNeverRefused(t *testing.T) {
 	})
 }
 
+// Each case's callers can all be served within the 5 s that the manual promises them.
+func TestAPoolOfWorkersIsNeverRefusedHoweverItStarts(t *testing.T) {
+	const ms = time.Millisecond
+	for _, pool := range []struct {
+		capacity                time.Duration
+		devices, workers, turns int
+		startsOver, way         time.Duration
+	}{
+		{25, 1, 32, 6, time.Second, 10 * ms},
+		{25, 1, 32, 10, 0, 180 * ms},
+		{25, 10, 40, 6, 3 * time.Second, 180 * ms},
+		{100, 1, 100, 4, 3 * time.Second, 180 * ms},
+		{50, 1, 120, 1, time.Second, 10 * ms},
+		{400, 1, 1000, 1, time.Second, 10 * ms},
+	} {
+		t.Run(fmt.Sprint(pool.workers, " workers over ", pool.startsOver), func(t *testing.T) {
+			run(t, 1, pool.devices, func(c *cluster) {
+				c.devices[0].slowTo(pool.capacity)
+				c.net.SetFate(func(_, _ ids.Device, _ link.Lane, _ []byte) (time.Duration, bool) { return pool.way, false })
+				for _, d := range c.devices[1:] {
+					d.mustExec(increment)
+				}
+				var workers sync.WaitGroup
+				for i := range pool.workers {
+					time.Sleep(pool.startsOver / time.Duration(pool.workers))
+					workers.Go(func() {
+						for turn := 0; turn < pool.turns && !t.Failed(); turn++ {
+							if _, err := c.devices[1+i%pool.devices].exec(increment); err != nil {
+								t.Error(err)
+							}
+						}
+					})
+				}
+				workers.Wait()
+			})
+		})
+	}
+}
+
 // Stock clients state no deadline. They only hang up.
 func TestCallersThatHangUpKeepALeadersGoodput(t *testing.T) {
 	const capacity, pulse = 120, 10 * time.Second
@@ -238,11 +277,39 @@ func TestCallersThatHangUpKeepALeadersGoodput(t *testing.T) {
 			t.Errorf("afterwards %d of %d were good", after.good, after.offered)
 		}
 		good := goodput(judged, pulse, onset, flood)
-		t.Logf("of %d payments, %d were good, %d refused promptly and %d unknown", flood.offered, good, flood.shed, flood.unknown)
+		t.Logf("%d payments were good; of the other %d, %d were refused promptly and %d unknown", good, flood.offered-flood.good, flood.shed, flood.unknown)
 		if good < capacity*int(pulse.Seconds())*9/10 || flood.shed < (flood.offered-flood.good)*95/100 || flood.unknown > 0 {
 			t.Fail()
 		}
 	})
+}
+
+func TestCallersOfAnyPatienceKeepALeadersGoodput(t *testing.T) {
+	const capacity, pulse = 100, 5 * time.Second
+	for _, patience := range []time.Duration{700 * time.Millisecond, 3 * time.Second, time.Minute} {
+		t.Run(patience.String(), func(t *testing.T) {
+			limit := func(ctx context.Context, _ time.Duration) (context.Context, context.CancelFunc) {
+				return hangUpAfter(ctx, patience)
+			}
+			run(t, 1, 4, func(c *cluster) {
+				c.devices[0].slowTo(capacity)
+				var running sync.WaitGroup
+				onset := c.offerWith(limit, c.devices[1:], 2*capacity, 12*time.Second, &running)
+				judged := time.Now()
+				flood := c.offerWith(limit, c.devices[1:], 2*capacity, pulse, &running)
+				running.Wait()
+				good := goodput(judged, pulse, onset, flood)
+				t.Logf("%d were good at the onset and %d later; of the other %d, %d were refused promptly", onset.good, good, flood.offered-flood.good, flood.shed)
+				if good < capacity*int(pulse.Seconds())*9/10 || flood.shed < (flood.offered-flood.good)*95/100 {
+					t.Fail()
+				}
+				n, err := c.devices[0].count(strand.Fresh)
+				if told := int64(onset.committed + flood.committed); err != nil || n < told || n > told+int64(onset.unknown+flood.unknown) {
+					t.Errorf("%d were acknowledged and %d unknown, and the count is %d (%v)", told, onset.unknown+flood.unknown, n, err)
+				}
+			})
+		})
+	}
 }
 
 func hangUpAfter(ctx context.Context, wait time.Duration) (context.Context, context.CancelFunc) {

@@ -1,0 +1,67 @@
+package courier
+
+import (
+	"time"
+
+	"github.com/strandline/strandline/internal/basics/timing"
+)
+
+// A pool of workers that is starting up looks just like the start of a flood, and neither states a deadline. Only time
+// tells them apart: the pool stops growing, and the flood's callers hang up or become too many to serve. Until then nobody who
+// has the time is refused. The newest go first instead, so that a flood's verdicts still find their callers there.
+const (
+	// The callers are a fixed number once fixedAfter verdicts have come without their number rising.
+	fixedAfter = 16
+	// fixedWindow is how many of a fixed number may always be in flight. They bound the leader's queue by themselves.
+	fixedWindow = 8
+)
+
+// callers follows how many wait on a device at once.
+type callers struct {
+	// most is their recent peak, and verdicts counts those that have come since it rose.
+	most, verdicts int
+	// These are when one last came, and when one last gave up after a wait.
+	arrivedAt, hungUpAt time.Time
+}
+
+func (c *callers) arrive(now time.Time, waiting int, rested bool) {
+	c.arrivedAt = now
+	if rested || waiting > c.most+c.most/16 {
+		c.most, c.verdicts = waiting, 0
+	} else if waiting < c.most/2 {
+		c.most = 2 * waiting
+	}
+}
+
+// mayBePatient reports whether nothing yet says that a delivery's caller won't wait its turn.
+func (m *machine) mayBePatient(now time.Time, d *delivery) bool {
+	return outlastsCrowd(d.began, d.deadline) && !m.stoodLately(now) && now.Sub(m.callers.hungUpAt) >= timing.Search
+}
+
+// isOfFixedNumber reports whether a delivery's caller is one of some who each wait for an answer before they send more.
+func (m *machine) isOfFixedNumber(now time.Time, d *delivery) bool {
+	return m.callers.verdicts >= fixedAfter && m.mayBePatient(now, d)
+}
+
+// nextInLine returns the oldest, unless that has been passed over: it may be part of a flood, and has yet to show its
+// patience. Such a caller may hang up at any moment, and would then be left in doubt. So it stays here while newer
+// ones keep the queue full, and nextInLine may return nil.
+func (m *machine) nextInLine(now time.Time) *delivery {
+	oldest, newest := deliveryAt(m.line.Front()), deliveryAt(m.line.Back())
+	if now.Sub(m.window.congestedAt) > patientAfter {
+		return oldest
+	}
+	burst := m.callers.arrivedAt.Sub(oldest.began) < standingWait
+	if burst || !m.isPassedOver(now, oldest) {
+		return oldest
+	}
+	if m.isPassedOver(now, newest) || !m.proven(now, newest.began) {
+		return nil
+	}
+	return newest
+}
+
+func (m *machine) isPassedOver(now time.Time, d *delivery) bool {
+	waited := now.Sub(d.began)
+	return waited > timing.BurstWait && waited < patientAfter && outlastsCrowd(d.began, d.deadline) && !m.isOfFixedNumber(now, d)
+}
