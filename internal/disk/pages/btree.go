@@ -157,11 +157,13 @@ func (c Changes) Pack() {
 	if len(c.Pages) > maxNodes {
 		return
 	}
-	packed := New()
-	defer Recycle(packed)
+	loose := New()
+	defer Recycle(loose)
 	for _, page := range c.Pages {
-		if n := nodeOf(page); n.header != 0 && !n.isPacked() && n.packInto(packed) {
-			*page = *packed
+		// The page has left the processor's cache, and comes back sooner in one sweep than cell by cell.
+		*loose = *page
+		if n := nodeOf(loose); n.header != 0 && !n.isPacked() && !n.packInto(page) {
+			*page = *loose
 		}
 	}
 }
