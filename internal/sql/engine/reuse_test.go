@@ -187,3 +187,26 @@ func TestWritersThatShareTooFewConnectionsWriteWhatEachWouldAlone(t *testing.T) 
 		}
 	}
 }
+
+// The two strands of each pair have the same first page, and differ only in what a connection loads later.
+func TestARestingWriterTakesNoOtherStrandsRules(t *testing.T) {
+	common := `CREATE TABLE t(v); CREATE VIRTUAL TABLE f USING fts5(x, y); INSERT INTO f VALUES('jam', 'tea'), ('tea', 'jam');
+		CREATE TABLE padding(` + strings.Repeat("c", 3800) + `);`
+	const trigger, rank = `CREATE TRIGGER g AFTER INSERT ON t BEGIN UPDATE t SET v = %d; END`, `INSERT INTO f(f, rank) VALUES('rank', 'bm25(%s)')`
+	for write, pair := range map[string][]string{
+		`INSERT INTO t VALUES(0)`: {fmt.Sprintf(trigger, 1), fmt.Sprintf(trigger, 2)},
+		`INSERT INTO t SELECT rowid FROM f('jam') ORDER BY rank LIMIT 1`: {fmt.Sprintf(rank, "9, 1"), fmt.Sprintf(rank, "1, 9")},
+	} {
+		strands := []*testStrand{newStrand(t, common+pair[0]), newStrand(t, common+pair[1])}
+		strands[1].writer.Close()
+		var err error
+		strands[1].writer, err = strands[0].pool.NewWriter(strands[1].head)
+		must(t, err)
+		for round := range 6 {
+			s := strands[round%2]
+			s.exec(write)
+			s.writer.Rest()
+			s.want(`SELECT DISTINCT v FROM t`, fmt.Sprint(1+round%2))
+		}
+	}
+}
