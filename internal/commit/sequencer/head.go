@@ -86,7 +86,7 @@ func openHead(s *Sequencer) (*head, error) {
 		proposals:   proposals{sum: committed.Checksum},
 		storedUntil: map[ids.Device]uint64{},
 	}
-	h.proposer = s.NewTask(h.proposeCuts)
+	h.proposer = s.newTask(h.proposeCuts)
 	if h.writer, err = s.Pool.NewWriter(h.pages); err != nil {
 		committed.Release()
 		return nil, err

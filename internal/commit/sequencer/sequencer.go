@@ -132,7 +132,7 @@ func New(o Options) *Sequencer {
 		o.NewTask = func(func()) *loop.Task { return own.NewTask(func() {}) }
 	}
 	s := &Sequencer{Options: o, nonce: ids.Nonce(), born: time.Now(), countdown: o.Countdown, queue: newQueue(), held: map[jobID]time.Duration{}}
-	s.task, s.sweeper = o.NewTask(s.step), o.NewTask(s.sweep)
+	s.task, s.sweeper = s.newTask(s.step), s.newTask(s.sweep)
 	s.turn = turn{cores: o.Cores, granted: s.task.Kick}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	return s

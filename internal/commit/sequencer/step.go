@@ -5,12 +5,28 @@ import (
 	"errors"
 	"time"
 
+	"github.com/strandline/strandline/internal/basics/loop"
 	"github.com/strandline/strandline/internal/basics/task"
 )
 
 // inTurn is how long a strand may work in the loop's turn. One that needs more is heavy: it leaves the loop, and takes
 // turns at the [Cores] until it has caught up and its jobs are short again.
 const inTurn = time.Millisecond
+
+// newTask makes a task whose panic ends the tenure at once. The node closes the strand only later, and by then a
+// half-judged transaction could have been proposed, or a batch whose predecessor is in no log.
+func (s *Sequencer) newTask(run func()) *loop.Task {
+	return s.NewTask(func() {
+		returned := false
+		defer func() {
+			if !returned {
+				s.cancel()
+			}
+		}()
+		run()
+		returned = true
+	})
+}
 
 // step is the sequencer's task. It does what is due, and asks to be run again when more will be.
 func (s *Sequencer) step() {
