@@ -214,3 +214,11 @@ A verdict that names no run or planted bug comes from reading. [fault-testing.md
 | `TestACommitFarIntoAnOldRequestIsFound` writes its own old rows | As strict. Its cases are the same, and the stored folders cover the rows' real form |
 | `TestAKeyHasOneRowWhoseOutcomesTheNextLeaderGives` counted a page | **Weaker, and restored:** it counts the page's records too |
 | `TestALiveQueryLeavesAVoterThatHasFallenBehind` keeps its phone from the leader | As strict, and it couldn't reach its faults otherwise. But it left the usual source untried with a hung disk, so `TestAnIdleLiveQueryOutlastsItsLeadersDisk` is new |
+
+## The leader's execution
+
+| Change | Verdict |
+|---|---|
+| `TestPragmaOptimizeGathersStatistics` demands the statistics | Stricter, but it also demanded the refusal of `optimize(-1)`, which used to succeed. It now demands the list, and has an empty table |
+| The adapter in `cores_test.go`, the list that `TestWritersThatRestTakeTurnsOnOneConnection` counts, and the order of durations | As strict |
+| `index-holds-up-payments` takes 4 million rows in place of 3, and allows 250 ms in place of 500. It also runs with a rewrite | It is expected to fail, and at 0.6 s did so only narrowly. It now asks for the target, and is harder to satisfy. Its own author gave this verdict |

@@ -25,6 +25,18 @@ Values of 10 MB through a relay of 16 Mbit/s (`--megabytes 2 --rate 50 --relay-m
 ## What it costs, and what is left
 
 - The pause is shorter, but still grows with the index. By the profile, 200 ms of it is the program's run, beside which the parcel takes 180 to open, and then comes the delta. The parcel could be opened, and the pages copied, before the last step.
-- These still build in their place: a program that also drops a table or alters one other than by `ADD COLUMN`; any build during which another transaction changes the schema, or makes a `UNIQUE` index impossible;
+- These still build in their place: a program that also drops a table or alters one other than by `ADD COLUMN`, or changes over a fiftieth of the rows; any build during which another transaction changes the schema, or makes a `UNIQUE` index impossible;
   a `WITHOUT ROWID` table with generated columns; an imported UTF-16 or auto-vacuum file; `REINDEX`; and the check of old indexes after an upgrade.
-- Interactive transactions and Hrana requests take the same path, but only scripts are tested. No test changes the leader during a build.
+- With the real programs on a busy machine, once each, a payment waited 1.04 s for an index on 4 million rows, and 2.69 s for a rewrite of 2 million.
+
+## What a review found
+
+| Fault | Fix |
+|---|---|
+| **A wrong index.** A request's conditions made its trial add `x DEFAULT 'a, b'`, and its second run `x DEFAULT 'a'`. The first passed for the second with one more column, since only the texts were compared | The difference must begin where a column ends |
+| **The commonest migration got slower:** add a column, fill it, and index it. Every row was copied to the draft, at about 100 µs each. On 200,000 rows and a busy machine that took 22 s, and then the pause was 2.0 s where an ordinary run took 0.35 | A program that changes over a fiftieth of the rows keeps no draft. Its pause is as it was before there were drafts |
+| Each change of a row counted against the 32 MiB of keys, so a few busy accounts could spoil a long build | A key that is already noted isn't counted again |
+
+These held, with tests: cascades, upserts, `OR REPLACE`, extreme row ids, open R\*Tree and FTS5 tables, a unique index that fails and is made again without `UNIQUE`, requests and interactive transactions,
+two builds on one table, and a lost leader, a hang-up or a new duplicate while the index is staged. A column added under the name `rowid` would mislead the build, but SQLite refuses it, and a test pins that.
+A restore during a build was only reasoned about: it changes rows by SQL, or changes the schema.

@@ -31,6 +31,10 @@ The queue keeps its mutex, which is never held over SQL. Trials keep their gorou
 Our guess is that SQL in the turn holds up the messages of the strand's own last batch. So a strand whose batches are under 2 ms apart now leaves the loop at once, if a core is spare.
 **It was still 2% and 15% slower,** and two noisy runs don't prove the rule. `Changes.Pack` takes a tenth of the task that runs SQL, and is the next suspect.
 
+On quiet cores, in three alternate runs, 40 clients were level and 256 were 9% slower: 10,359 to 11,001 against 11,072 to 12,164. One profile of each, on busy cores, gave that task 72 µs a payment against 67.
+`Pack` took 7.5 of those, half of it in cache misses, so it now copies a page before it looks at the cells: 1.2 to 1.7 µs for a cold page, against 1.8 to 2.3.
+New pages took 7, of which 4 were Go's heap profiler walking SQLite's stack. The program now samples a sixteenth as often.
+
 ## Connections by schema
 
 Writers' connections are kept under a SHA-256 of the pages that their schema was loaded from, for two minutes, in an eighth of the machine's memory. One that has run no member's statement stays 3 s.
@@ -76,7 +80,21 @@ The leader's memory rose from 229 to 769 MB, since each waiting query holds a co
 
 ## `PRAGMA optimize`
 
-It did nothing. It now analyzes every table that needs it, as a write, for any member who may change data. Asking for `schema` would have left it without effect on most devices.
+It did nothing. It now analyzes every table that needs it, for any member who may change data. Asking for `schema` would have left it without effect on most devices.
+
+At first it counted as a write. But libraries send it as they open and close a connection, and on a stale one that was offline it then waited and failed. Each also took a position, and `optimize(-1)` was refused.
+So it counts as a query again, which gathers statistics in any transaction that can write. After a fresh read, `Run` repeats it in such a transaction and ignores a failure.
+The price is a second round trip, and no statistics for a program that only ever sends it on stale connections.
+
+SQLite asks to analyze an empty table with no index every time, which made every call a change of schema. Empty tables are now left out.
+
+## What a review found
+
+- **After a panic the sequencer went on.** The node closes such a strand from another goroutine, and until then the task could run again. A test had it propose a batch on top of one that was in no log. A panic now ends the tenure at once.
+- Eight guards were removed in turn. No test noticed two: that a schema's name covers its later pages, and that a connection which has read FTS5's settings stays with its strand. Both were right, and `TestARestingWriterTakesNoOtherStrandsRules` now fails without either.
+- The goroutine that opens a parcel early could read a snapshot that had been released, if its write failed. Nobody used what it read. It now holds the snapshot; no test shows this one.
+- By reading, these held: `forgetSize`, `readPages` against recycling, the rows that skip SQL, the task's wake-ups and the turns for reads.
+- Each node of a process may keep an eighth of the memory in connections. It keeps about one for each schema that it has led in the last two minutes, so a phone has few. That was not measured.
 
 ## Tests that changed
 
