@@ -22,8 +22,10 @@ A voter is asked only once the relays have denied the peer, or it has been silen
 The cut-off member of `gray` went from 0% to 100%, at 1.00 to 1.02 hops more, in three seeds. In simulation a session that is cut takes 1.0 to 2.7 s to find the way, and a new one 0.65 s.
 
 **What it costs.** Forwarded packets travel between voters in the quorum's class, even a member's bulk, so they are capped.
-**And a joiner is no member yet.** The old handover let it in after 30 s. Now it can't join while the leader has no relay at all: `TestADeviceJoinsThoughTheLeaderHasLostItsRelays` is expected to fail.
-Forwarding a stranger's ration to fellow voters would cure that, but would tell anyone who knows two keys that they vote together. So would moving the lead off such a leader, as one more thing that voters compare.
+On an uplink of 2 Mbit/s, a forwarded copy took 77% of it, and the voters' own p99 went from 40 to 63 ms.
+
+**A joiner is no member yet,** and at first could not join while the leader had no relay. A voter now forwards a stranger's ration, to and from its fellow voters only. The price is that anyone who knows two keys can tell whether they vote together.
+Moving the lead off such a leader was [tried and taken out](slow-leaders.md#what-went-wrong).
 
 ## Judging a relay
 
@@ -41,6 +43,7 @@ Routes are compared by one number, the wait that all but 0.2% of exchanges beat.
 | One ping when a session slows | It leaves just as the late packets come, and so while the relay runs. There are now four, at random moments |
 | Expect any unknown relay within 150 ms | A phone on a link like `3g` dialled a second relay in up to half of its wakings. That is now expected only until another relay has proved as slow: 1 to 17%, and none on a link like `lte` |
 | TCP once a tenth of the packets are lost | Small packets hid the loss of every large one. The relay now counts those apart |
+| Move to TCP at once, and back if pings are then slower | With every voter losing 22% each way, the worst second's median was 747 ms, with refusals and two elections. With a trial of the stream first it was 234, with neither. That is one run each of `gray --cases all:loss --strength 0.75`, side by side |
 
 ## Results
 
@@ -69,12 +72,12 @@ A join of 2 MB takes 5 and 12 s in the two networks whose UDP drops large packet
 
 ## What is still weak
 
-- A lossy relay still moves the lead in about one run of thirty, for a cause that we did not find. `TestALossyRelaySoonCostsPaymentsNothing` first forbade that too, and now only logs it.
-- Rare, short stalls are found by luck. A relay that stops for 60 ms in every 170 or 400 was still in use after 10 s in 1 simulated run of 40. The test has 85 ms in 170, and allows 15 s.
+- Rare, short stalls are found by luck. A relay that stops for 60 ms in every 170 or 400 was still in use after 10 s in 6 simulated runs of 120. The test has 85 ms in 170.
 - The first payment after a relay turns slow is slow: a waking phone's probe and payment took 330 to 360 ms in place of 120. Later wakings avoid the relay.
-- A busy phone whose own link loses packets dials a second relay and may move once, since an unused leg shows no loss.
+- An unused leg shows no loss, so a busy phone whose own link loses 3 or 15% blames its relays. In five simulated minutes it moved 8 to 13 times and dialled 1 to 4 more, of eight. At 3% it sent 11% more packets for each request, resends included.
+  Remembering the losses of two legs that had outdone each other made no clear difference, and was dropped.
 - If the two relays that a device uses are both slow, it takes the fault for its own and tries no third.
-- A relay that loses a tenth of everything for seconds, with no other to go to, draws a TCP handshake from each busy device. That was not tried with a crowd, nor was TCP on a lossy link.
+- A relay that loses a tenth of everything for seconds draws a TCP handshake and a trial from each busy device, once a minute at first. That was not tried with a crowd.
 
 ## Bugs on the way
 
@@ -84,7 +87,7 @@ A join of 2 MB takes 5 and 12 s in the two networks whose UDP drops large packet
 
 ## Next
 
-Let a joiner reach a leader that has no relay. Find what else moves the lead beside a lossy relay. Run `rehome` and a crawling relay in `tallyfield` at full size, since a crowd now pings and compares.
+Run `rehome` and a crawling relay in `tallyfield` at full size, since a crowd now pings and compares.
 
 ## Tests that changed
 

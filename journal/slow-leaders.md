@@ -31,7 +31,7 @@ Only the chosen ones were built.
 - **A dead follower made the leader doubt itself,** so 640 entries took 1,450 pings and answers.
 - **Doubts that could lead to nothing used up the spare rounds,** and a severe fault was then found late. A part is now kept for severe ones.
 - **A move cost a quiet device 200 ms.** A new leader answers recent probes again. The device then dropped the old leader's answer, and took the new one alone for its quickest majority. Its next round waited for a timeout: 361 ms, for 161. That was an old fault, which frequent moves brought out.
-- **A shared relay that is capped queues the leader's packets most,** so `strandlab overload` had 3 and 6 elections where it had none. Such slowness follows the lead. Losses had been left out of the ousted voter's record, and probations only doubled. That was not run again.
+- **A shared relay that is capped queues the leader's packets most,** so `strandlab overload` had 3 and 6 elections where it had none. Such slowness follows the lead. Losses had been left out of the ousted voter's record, and probations only doubled. With both mended it still had 7: see [the review](#what-a-review-found).
 - **A lossy relay made a voter look lossy,** and moved 8 to 21 quiet strands for nothing.
 - **A leader with no relay** was first counted as far slower, after 15 s. That moved leads which three tests demand should stay, and was taken out.
 
@@ -62,18 +62,35 @@ The simulator now slows links, relays and processors too. Of 500 seeds, from 350
 No move caused that failure (36243). An idle leader held payments back for a starving reader, took their wait for a queue, and refused them. Its waiting clock now stops meanwhile, and the same run passes (`TestAHushIsNoOverload`).
 Four minutes of `strandlab faults` (seed 3501) broke no promise, with 28 slow spells among kills, power cuts and replaced voters.
 
+## What a review found
+
+A second model read the rules and ran their tests many times.
+
+| Fault | Cause | Fix |
+|---|---|---|
+| A lossy relay moved the lead in 2 simulated runs of 60 | Seconds after the routes had left it, one stray loss made its burst look both lasting and recent | Losses that have ended count again only after eight more. None in 200 runs |
+| `overload --bottlenecks link` had 7 elections | A capped relay queued pings behind the leader's entries, for 50 to 100 ms | Two voters' urgent packets have a queue of their own. None in one run on quiet cores; 0, 0 and 2 on starved ones |
+| A leader on 30 kB/s missed its target in 12 runs of 144 | Its entries dried up, and so did the rounds that they pay for, for up to 5 s. After the move, its late verdicts kept phones from asking anyone else | Steady work that stops earns one round. A phone polls while its leader is far slower than the other voters. None in 168 |
+| Beside a slow disk, quiet strands had a p99 of 1.5 to 1.8 times | The probe began the move, which takes just as long as the payment takes to come | Only what delays a verdict moves a strand ahead of its payment. 1.04 against 1.54, side by side |
+| A slow or metered leader stayed while one voter of three was off | A rival's majority never included the leader | It does if the rest are too few |
+| A stall of 2 s cost a quiet host the next 162 strands that were used | So little work paid for too few rounds to displace it | A move earns eight rounds |
+| Slow reads of pages moved nothing, where 35 s in SQL once did | Only a slower processor made a queue count | So does a disk whose reads are clearly slower. This was tested in parts, not on a real disk |
+
+Counting an overtaken ping as no slower than its overtaker was tried for the third, and moved the lead when all voters lost 10%.
+
+**Not traced:** in that run of `overload` on quiet cores, the quiet strand kept only 28% of its goodput at ten times capacity. It had kept all in the run with 7 elections.
+
 ## What it costs
 
 A round is 12 small messages among three voters. It takes 32 entries to earn one, and there are ten a second at most. An idle strand has none.
 So a strand that is alone on its voters, and seldom used, keeps a mildly slow leader for up to 32 payments. A device that has waited in vain starts the rounds at once.
 A verdict takes 1.2 s at the least, and a shorter stall moves nothing.
 
-Devices' own waits are not reported, since any member could then move the lead. The voters' round trips and losses to their relays stand in for them. A path that is slow only between devices and the leader, and not through a relay, goes unseen. So do slow reads of pages.
+Devices' own waits are not reported, since any member could then move the lead. The voters' round trips and losses to their relays stand in for them. A path that is slow only between devices and the leader, and not through a relay, goes unseen. So do slow reads of pages, unless they leave all the node's transactions waiting.
 
 ## What to try next
 
 - A former leader could name its successor when it refuses a payment, which would save the device a round of probes.
-- A slow disk no longer delays verdicts, so it should perhaps not count as severe, which moves a quiet strand ahead of its payment.
 - Hosts near their capacity have not been measured. The busiest may shed strands that its fellows then hand back.
 
 ## Tests that changed

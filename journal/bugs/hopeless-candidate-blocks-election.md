@@ -21,3 +21,4 @@ So the removed device answers a candidate with the index and term that it has ap
 
 `TestTwoOfThreeVotersGoOnThoughNeitherHeardThatTheFourthHadLeft` was expected to fail, and now demands a commit in 15 s.
 If the removed device is gone too, or never heard, the two still wait. For all that they can know, two voters of four are left.
+`TestTwoOfThreeVotersGoOnThoughTheFourthHasLeftUnheardAndIsOff` is expected to fail.
