@@ -133,9 +133,9 @@ func TestASessionLeavesARelayThatIsStoppedMoreAndMore(t *testing.T) {
 			since := now.Sub(began)
 			return max(min(since/(ramp/longest), longest)-since%period, 0)
 		}})
-		r.slowest(15*time.Second, 0)
+		r.slowest(10*time.Second, 0)
 		if wait := r.slowest(5*time.Second, 0); wait > calmTrip*11/10 {
-			t.Errorf("15 s into the fault, a round trip still took %v", wait)
+			t.Errorf("10 s into the fault, a round trip still took %v", wait)
 		}
 	})
 }
