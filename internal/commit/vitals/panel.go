@@ -57,6 +57,8 @@ type Panel struct {
 	// entries have been seen since the last round, and moves begun. owed counts the rounds that are wanted beyond those that work pays for.
 	entries, moves, owed int
 	spare                *rate.Limiter
+	// paid is when work last paid for a round. overdue, unless zero, is when steady work should have paid for the next.
+	paid, overdue time.Time
 }
 
 type voter struct {
@@ -187,6 +189,7 @@ func (p *Panel) takeRound(now time.Time) bool {
 	if gain := p.newDoubt(now); gain > Severe || (gain > 0 && p.spare.TokensAt(now) > keptForSevere) {
 		p.owed = followUps
 	}
+	p.watchWork(now)
 	switch {
 	case p.strands == 0:
 		return false
@@ -196,6 +199,18 @@ func (p *Panel) takeRound(now time.Time) bool {
 	default:
 		p.owed = 0
 		return false
+	}
+}
+
+// watchWork asks for one round when steady work dries up, since that is also how a very slow leader shows.
+func (p *Panel) watchWork(now time.Time) {
+	switch gap := now.Sub(p.paid); {
+	case p.entries >= entriesPerRound && gap < time.Second:
+		p.paid, p.overdue = now, now.Add(gap+max(gap/2, roundGap))
+	case p.entries >= entriesPerRound:
+		p.paid, p.overdue = now, time.Time{}
+	case !p.overdue.IsZero() && now.After(p.overdue):
+		p.owed, p.overdue = max(p.owed, 1), time.Time{}
 	}
 }
 

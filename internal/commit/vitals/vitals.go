@@ -121,7 +121,7 @@ func (m *Monitor) step(now time.Time) (pings []*ping) {
 		case p.takeRound(now):
 			p.addRound(now, own, pingOnce)
 			served = append(served, p) // its answers may call for another
-		case p.awaitsAnswers(now):
+		case p.awaitsAnswers(now) || !p.overdue.IsZero():
 			waiting = append(waiting, p)
 		default:
 			p.active = false

@@ -376,3 +376,12 @@ func TestAStallThatIsOverCostsAQuietHostFewStrands(t *testing.T) {
 		t.Errorf("it lost %d", w.moves)
 	}
 }
+
+func TestALeaderWhoseEntriesDryUpIsJudgedAsSoon(t *testing.T) {
+	w := newWorld(3, 1)
+	w.commit(100, 5*time.Second)
+	w.nodes[0].ailment = delayed(time.Second)
+	if w.commit(4, 2500*ms); w.moves != 1 {
+		t.Error("the lead has not moved")
+	}
+}
