@@ -1,15 +1,18 @@
 package courier
 
 import (
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/network/wire"
+	"github.com/strandline/strandline/internal/trust/council"
 )
 
 // A verdict can be late for two reasons that need action. The leader may be gone, which a round shows. Or the transaction
@@ -86,12 +89,26 @@ func (m *machine) watchLeader(now time.Time) {
 		m.due(now, now.Add(min(patience, freshFor)))
 		return
 	}
+	if m.leaderLags() {
+		m.poll(now, wire.Probe_EXPECTANT)
+	}
 	since := task.Later(deliveryAt(oldest).sentAt, m.progressAt)
 	silent := !m.suspected && m.due(now, task.Later(since, m.paths.Heard(m.route.leader)).Add(patience))
 	if silent || m.due(now, since.Add(min(max(freshFor, patience), timing.Search/2))) {
 		m.doubt, m.insist, m.suspected = m.issued+1, silent, true
 		m.due(now, now.Add(min(patience, freshFor)))
 	}
+}
+
+// leaderLags reports whether the way to the leader is long, and twice that to a majority of other voters. They may
+// then replace it, and its late verdicts would go on hiding that. A successor tells only those who have lately asked.
+func (m *machine) leaderLags() bool {
+	delay := m.paths.Delay(m.route.leader)
+	if delay < minSilence {
+		return false
+	}
+	nearer := slices.DeleteFunc(council.Devices(m.council), func(d ids.Device) bool { return 2*m.paths.Delay(d) > delay })
+	return len(nearer) >= council.Majority(m.council)
 }
 
 // checkOverdue asks the leader whether it has the transactions whose verdicts are overdue.
