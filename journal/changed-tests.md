@@ -222,3 +222,15 @@ A verdict that names no run or planted bug comes from reading. [fault-testing.md
 | `TestPragmaOptimizeGathersStatistics` demands the statistics | Stricter, but it also demanded the refusal of `optimize(-1)`, which used to succeed. It now demands the list, and has an empty table |
 | The adapter in `cores_test.go`, the list that `TestWritersThatRestTakeTurnsOnOneConnection` counts, and the order of durations | As strict |
 | `index-holds-up-payments` takes 4 million rows in place of 3, and allows 250 ms in place of 500. It also runs with a rewrite | It is expected to fail, and at 0.6 s did so only narrowly. It now asks for the target, and is harder to satisfy. Its own author gave this verdict |
+
+## Routes and slow leaders
+
+[routes.md](routes.md#tests-that-changed) and [slow-leaders.md](slow-leaders.md#tests-that-changed) list the changes.
+
+| Change | Verdict |
+|---|---|
+| `TestALossyRelaySoonCostsPaymentsNothing` only logged elections | **Weakened, and restored.** It hid a real fault |
+| `TestASessionLeavesARelayThatIsStoppedMoreAndMore` had stalls of 85 ms, and allowed 15 s | **Fitted to the code.** It allows the target's 10 s again. Stalls of 60 ms still miss that in one run of twenty, and have no test |
+| `TestTwoOfThreeVotersGoOnThoughNeitherHeard…` demands a commit | Sound, but its known issue went too early. A new expected failure stops the removed device |
+| Two tests of an unreachable leader drop the member's messages to it | Sound. Their cut no longer cut, and they assert the same |
+| Two expected failures demand commits; an overload may move no lead; three tests are renamed | Stricter, or the same |
