@@ -45,11 +45,21 @@ Four more holes:
 
 The first version also left the source's own check out for covered watchers, and `TestFollowerLeavesAVoterThatSleptThroughItsRemoval` failed.
 
+## A leader could die with the news
+
+A second review broke "while nothing commits, no failure matters". A commit that has yet to reach the watcher is lost with its leader, and an idle strand then elects nobody, so there is no new term to tell of.
+With the watcher out of reach for half a second, a payment took 27.3 s to show (`TestAnIdlePayeeSoonSeesAPaymentThatItsLeaderCouldNotDeliver`, whose limit is 5 s).
+
+The voters that stand by now also call if the leader's node is silent for 2 s within 30 s of a commit. Hosts hear each other all the time, so they send nothing more.
+Calling after every commit would triple a watcher's messages there too, and a leader that asked the others for help could die before asking. Neither was built.
+
 ## What it costs
 
 - **With one relay, nothing but the device's own packets can show that it has restarted.** So it pings every 3 s, for all its strands together, and the hosts see none of that. [Its packets](../docs/performance.md#figures) are about a third of the 58 a minute that asking took, and with several relays a quarter.
 - An idle watcher takes a second reservation, and costs each voter a sync as it comes and one as it goes.
 - A watcher still asks every 2 s if it can't use the leader, if a restart has left an idle strand with none, or if the voters have 4,096 others or full disks.
+- Voters that share no busy strand fall silent after each run of commits, so each follower then sends each watcher one word. That was not measured.
+- A leader that the other voters hear, but that can't reach a watcher which they can, leaves it to its next check. Not tested.
 - If the only relay dies just as an entry and a packet from the device cross, the source takes that packet for delivery. The commit then shows at the next check. Not tested.
 
 `TestALiveQueryLeavesAVoterThatHasFallenBehind` now keeps its phone's subscriptions from the leader, which would otherwise feed it. Its faults and limit are the same.

@@ -138,3 +138,53 @@ func (w *world) foundWithPayee(count int) (voters []*device, payee *device) {
 	}
 	return voters, w.admit(voters[0], w.newNode(), "write")
 }
+
+// Here the fault comes after the commit, and nothing commits after the fault.
+func TestAnIdlePayeeSoonSeesAPaymentThatItsLeaderCouldNotDeliver(t *testing.T) {
+	faults := map[string]func(w *world, leader *device){
+		"the leader stays": func(*world, *device) {},
+		"the leader dies":  func(w *world, leader *device) { w.kill(leader) },
+		"the leader restarts": func(w *world, leader *device) {
+			w.kill(leader)
+			leader.start()
+		},
+		"the leader loses power": func(w *world, leader *device) { w.cyclePower(leader) },
+	}
+	for name, strike := range faults {
+		for _, away := range []time.Duration{0, 500 * time.Millisecond, 3 * time.Second, 12 * time.Second} {
+			t.Run(fmt.Sprint(name, " after ", away), func(t *testing.T) {
+				runWorld(t, 2, func(w *world) {
+					_, payee := w.foundWithPayee(3)
+					defer payee.strand().Watch().Close()
+					time.Sleep(2 * time.Minute)
+					leader := w.leader()
+					leader.mustExec(increment) // which puts the payee's next check off
+					time.Sleep(2 * time.Second)
+					w.block(w.hosts[payee], w.hosts[payee], true)
+					position := leader.mustExec(increment).Position
+					time.Sleep(away)
+					strike(w, leader)
+					w.block(w.hosts[payee], w.hosts[payee], false)
+					payee.awaitPosition(position, 5*time.Second)
+				})
+			})
+		}
+	}
+}
+
+func TestAnIdlePayeeStaysCoveredThroughARenewal(t *testing.T) {
+	for _, rest := range []time.Duration{20*time.Minute + 20*time.Second, 21*time.Minute + 15*time.Second, 42 * time.Minute} {
+		t.Run(rest.String(), func(t *testing.T) {
+			runWorld(t, 2, func(w *world) {
+				_, payee := w.foundWithPayee(3)
+				defer payee.strand().Watch().Close()
+				time.Sleep(rest)
+				leader, before := w.leader(), payee.strand().Status().Position
+				payer := w.followers(leader)[0]
+				w.kill(leader)
+				payer.commitsWithin(time.Minute)
+				payee.awaitPosition(before+1, 4*time.Second)
+			})
+		})
+	}
+}

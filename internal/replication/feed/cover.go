@@ -14,7 +14,8 @@ import (
 //
 //   - The leader feeds it. That makes every commit of its term, and calls again if the device is then silent.
 //   - So many voters stand by that every majority has one. Any later term commits on a majority, so one of them tells it.
-//     They have the device on their disks, so that holds after any restart.
+//     They have the device on their disks, so that holds after any restart. They also call if the leader falls silent
+//     soon after a commit, since it may have died with the news, and an idle strand elects nobody.
 //
 // Meanwhile the network keeps the device reachable, though its relay should die.
 const (

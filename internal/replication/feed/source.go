@@ -55,8 +55,10 @@ type SourceOptions struct {
 	Encode func(*wire.Envelope) func(to ids.Device, m link.Message)
 	// Current reports whether Raft keeps the replica current. Subscribers are declined otherwise:
 	// they can't tell an ex-voter that hears nothing from a strand in which nothing happens.
-	Current  func() bool
-	Leads    func() bool
+	Current func() bool
+	Self    ids.Device
+	// Leader is the one that this device's seat knows, or zero.
+	Leader   func() ids.Device
 	NewTask  func(run func()) *loop.Task
 	Watchers Watchers
 }
@@ -163,7 +165,7 @@ func (s *Source) Applied() {
 	defer s.mu.Unlock()
 	state := s.Replica.State()
 	s.horizon.observe(state.Index, now)
-	s.standby.applied(state.Term)
+	s.standby.applied(state.Term, now)
 	switch {
 	case !s.subscribed:
 	case current && state.Roster == s.roster:

@@ -22,6 +22,8 @@ const (
 	saveGap = time.Second
 	// callGap is how often a covered device is called until the news has reached it. After coveredCheck it will have asked.
 	callGap = time.Second
+	// leaderSilence is how long a leader may go unheard, in any strand, before the other voters call in its place.
+	leaderSilence = livelyCheck
 )
 
 // Watchers keeps, through a restart, the devices for which a voter stands by.
@@ -31,7 +33,7 @@ type Watchers interface {
 	Save([]ids.Device) error
 }
 
-// standby tells a strand's watchers of each new term. It is safe for concurrent use.
+// standby tells a strand's watchers of each new term, and of commits whose leader may have died. It is safe for concurrent use.
 type standby struct {
 	source *Source
 	task   *loop.Task
@@ -43,6 +45,8 @@ type standby struct {
 	savedAt time.Time
 	// term is the one that they have been called about. It is 0 after a start, which may have cut such calls short.
 	term uint64
+	// newsAt, unless zero, is when the last commit was applied, of which the leader may still be trying to tell them.
+	newsAt time.Time
 }
 
 // watcher is told nothing until it is saved, since any word says that this voter stands by.
@@ -81,13 +85,33 @@ func (b *standby) take(from ids.Device, m *wire.Follow) {
 	b.task.Kick()
 }
 
-// applied says that the replica has reached a term.
-func (b *standby) applied(term uint64) {
+// applied says that the replica has advanced, and is in a term.
+func (b *standby) applied(term uint64, now time.Time) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if len(b.watchers) > 0 && term != b.term {
-		b.task.Kick()
+	if len(b.watchers) == 0 {
+		return
 	}
+	if term != b.term {
+		b.task.Kick()
+	} else if b.newsAt.IsZero() {
+		b.task.KickAt(now.Add(leaderSilence))
+	}
+	b.newsAt = now
+}
+
+// newsMayBeLost reports, once, that the leader has fallen silent before every watcher is sure to have asked. The caller holds the lock.
+func (b *standby) newsMayBeLost(leader ids.Device, now time.Time) bool {
+	if leader == b.source.Self || now.Sub(b.newsAt) > coveredCheck {
+		b.newsAt = time.Time{}
+		return false
+	}
+	if due := b.source.Paths.Heard(leader).Add(leaderSilence); now.Before(due) {
+		b.task.KickAt(due)
+		return false
+	}
+	b.newsAt = time.Time{}
+	return true
 }
 
 func (b *standby) work() {
@@ -99,11 +123,12 @@ func (b *standby) work() {
 
 // call sends the words that are due, and returns the devices if it is time to save them.
 func (b *standby) call(now time.Time) (devices []ids.Device, save bool) {
-	state := b.source.Replica.State()
+	state, leader := b.source.Replica.State(), b.source.Leader()
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	allOwed := b.newsMayBeLost(leader, now) || state.Term != b.term
 	for device, w := range b.watchers {
-		if state.Term != b.term {
+		if allOwed {
 			w.owe(now)
 		}
 		switch {
@@ -149,7 +174,7 @@ func (b *standby) noteSaved(devices []ids.Device, err error) {
 
 // ledTerm is 0 unless the source takes itself for the leader.
 func (s *Source) ledTerm(t turn) uint64 {
-	if !s.Leads() {
+	if s.Leader() != s.Self {
 		return 0
 	}
 	return t.Term

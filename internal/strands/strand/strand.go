@@ -113,7 +113,7 @@ func (s *Strand) assemble(l *local.Strand, d *Device) (_ *steward, err error) {
 	s.local = l
 	s.source = feed.NewSource(feed.SourceOptions{
 		Replica: l.Replica, Paths: d.Network, Encode: l.Encode, Current: func() bool { return s.seat.Current() },
-		Leads: func() bool { return s.seat.Status().Leader == d.Self }, NewTask: l.NewTask, Watchers: follow.Watchers{Strand: l},
+		Self: d.Self, Leader: func() ids.Device { return s.seat.Status().Leader }, NewTask: l.NewTask, Watchers: follow.Watchers{Strand: l},
 	})
 	s.feed = follow.NewFeed(l, s.source.Applied, func(awaits bool) { s.circle.presence.AwaitCalls(awaits) })
 	s.copier = follow.NewCopier(s.feed)
