@@ -33,13 +33,34 @@ func (c *callers) arrive(now time.Time, waiting int, rested bool) {
 	}
 }
 
+// noteWait follows how long the oldest in line has waited.
+func (m *machine) noteWait(now time.Time, oldest *delivery) {
+	switch waited := now.Sub(oldest.began); {
+	case waited < timing.BurstWait:
+		m.wakeBy(oldest.began.Add(timing.BurstWait))
+	case waited < patientAfter:
+		m.wakeBy(oldest.began.Add(patientAfter))
+	default:
+		m.callers.verdicts = fixedAfter // on a crowded strand, so many would be long in coming
+	}
+}
+
 // mayBePatient reports whether nothing yet says that a delivery's caller won't wait its turn.
 func (m *machine) mayBePatient(now time.Time, d *delivery) bool {
-	return outlastsCrowd(d.began, d.deadline) && !m.stoodLately(now) && now.Sub(m.callers.hungUpAt) >= timing.Search
+	return outlastsCrowd(d.began, d.deadline) && !m.floodedLately(now)
+}
+
+func (m *machine) floodedLately(now time.Time) bool {
+	return m.stoodLately(now) || now.Sub(m.callers.hungUpAt) < timing.Search
 }
 
 // isOfFixedNumber reports whether a delivery's caller is one of some who each wait for an answer before they send more.
+// A device's only caller is, once it has been held back, unless that was for a crowd of such devices.
 func (m *machine) isOfFixedNumber(now time.Time, d *delivery) bool {
+	heldBack := d.returns > 0 || now.Sub(d.began) >= timing.BurstWait
+	if heldBack && m.line.Len()+m.window.used == 1 && m.turnedAwayUntil.Before(d.began) {
+		return !m.floodedLately(now)
+	}
 	return m.callers.verdicts >= fixedAfter && m.mayBePatient(now, d)
 }
 

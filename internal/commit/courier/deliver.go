@@ -197,11 +197,7 @@ func (m *machine) dispatch(now time.Time) {
 		d := deliveryAt(m.line.Front())
 		m.window.drain(now, m.clocks.ticks.msAt(now), m.stands(now) || m.line.Len() >= freeBurst)
 		room, next := m.window.room(now)
-		if shownAt := d.began.Add(patientAfter); now.Before(shownAt) {
-			m.wakeBy(shownAt)
-		} else {
-			m.callers.verdicts = fixedAfter // on a crowded strand, so many would be long in coming
-		}
+		m.noteWait(now, d)
 		if m.isOfFixedNumber(now, d) {
 			room = max(room, fixedWindow-m.window.used)
 		}
@@ -229,7 +225,6 @@ func (m *machine) send(now time.Time, d *delivery) {
 	out := &wire.Submit{
 		Incarnation: s.GetIncarnation(), Floor: s.GetFloor(), Ordered: s.GetOrdered(), Chain: s.GetChain(), Backlog: s.GetBacklog(),
 		JoinedAt: cmp.Or(s.GetJoinedAt(), m.joinedAt()), DeadlineMs: m.clocks.deadlineMs(d.deadline),
-		Patient: now.Sub(d.began) >= patientAfter || m.isOfFixedNumber(now, d),
 	}
 	if out.GetDeadlineMs() != 0 {
 		out.DeadlineTerm = m.route.term
@@ -250,6 +245,7 @@ func (m *machine) send(now time.Time, d *delivery) {
 	}
 	d.sentTo, d.sentAt, d.lane = m.route.leader, now, wire.LaneFor(size)
 	d.moveTo(&m.flying)
+	out.Patient = now.Sub(d.began) >= patientAfter || m.isOfFixedNumber(now, d)
 	m.startWatch(now, d)
 	message := Message{To: d.sentTo, Lane: d.lane, Deadline: d.deadline, Envelope: &wire.Envelope{Body: &wire.Envelope_Submit{Submit: out}}}
 	if s.GetOrdered() && d.lane == link.Steady {

@@ -52,12 +52,13 @@ func (s *shedding) measure(now time.Time, callers int) {
 	}
 }
 
-// allowance is how long a transaction may wait its turn: half the time that its caller has, within limits.
+// allowance is how long a transaction may wait its turn: the rest of its caller's time, half or patientAfter, is for the verdict.
 func allowance(began, deadline time.Time) time.Duration {
 	if deadline.IsZero() {
 		return timing.Patience
 	}
-	return min(max(deadline.Sub(began)/2, timing.BurstWait), timing.Patience)
+	has := deadline.Sub(began)
+	return min(max(has/2, has-patientAfter, timing.BurstWait), timing.Patience)
 }
 
 // outlastsCrowd reports whether a caller has the time to wait on its device until a crowded leader must let it in.

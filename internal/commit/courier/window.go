@@ -162,10 +162,8 @@ func (w *window) drain(now time.Time, leaderMs int64, limiting bool) {
 	}
 	w.base = max(w.base, least)
 	w.measured = measured
-	// If the way has just been as short as ever, the queue is the leader's, which names it.
-	wasClear := w.newest.queue > timing.QueueTarget/2 && w.spanShortest != 0 && w.spanShortest <= w.base+timing.QueueTarget/4
 	w.span, w.spanShortest, w.drainedAt, w.measuring = span, 0, time.Time{}, false
-	if limiting && !w.congestedSince.IsZero() && !rested && !wasClear {
+	if limiting && !w.congestedSince.IsZero() && !rested {
 		w.measuring = true
 		pause := min(w.newest.way-w.base, freshFor/2)
 		w.drainedAt, w.sentAt = now.Add(pause-into), w.sentAt.Add(pause)

@@ -83,3 +83,19 @@ func TestARisingLoadOnALongerPathIsNoOverload(t *testing.T) {
 		}
 	})
 }
+
+// This is expected to fail: it shows an open fault, and passes only for as long as that is there.
+func TestALoadThatRisesAsItsPathLengthensStillPassesForAnOverload(t *testing.T) {
+	run(t, 1, 1, func(c *cluster) {
+		var running sync.WaitGroup
+		c.offer(c.devices[1:], 50, 3*time.Second, &running)
+		c.net.SetFate(func(_, _ ids.Device, _ link.Lane, _ []byte) (time.Duration, bool) {
+			return oneWay + 350*time.Millisecond, false
+		})
+		risen := c.offer(c.devices[1:], 200, 8*time.Second, &running)
+		running.Wait()
+		if risen.committed > risen.offered*9/10 {
+			c.Error("its payments commit, so this can become an ordinary test")
+		}
+	})
+}

@@ -260,6 +260,25 @@ func TestAPoolOfWorkersIsNeverRefusedHoweverItStarts(t *testing.T) {
 	}
 }
 
+func TestMembersWithOneCallerEachWaitWithinTheirDeadlines(t *testing.T) {
+	run(t, 1, 20, func(c *cluster) {
+		c.devices[0].slowTo(25)
+		var callers sync.WaitGroup
+		for _, d := range c.devices[1:] {
+			callers.Go(func() {
+				for range 10 {
+					ctx, cancel := context.WithTimeout(c.Context(), 3*time.Second)
+					if _, err := d.strand().Submit(ctx, strand.Request{Program: d.program(increment)}); err != nil {
+						t.Error(err)
+					}
+					cancel()
+				}
+			})
+		}
+		callers.Wait()
+	})
+}
+
 // Stock clients state no deadline. They only hang up.
 func TestCallersThatHangUpKeepALeadersGoodput(t *testing.T) {
 	const capacity, pulse = 120, 10 * time.Second
