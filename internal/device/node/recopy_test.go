@@ -70,13 +70,13 @@ func TestADeviceWithRoomForOneCopyCatchesUpAfterARewrite(t *testing.T) {
 		voter.mustExec(increment)
 		time.Sleep(10 * time.Minute)
 		phone.start()
-		queued := phone.queue(increment)
 		reads(1)
 		time.Sleep(2 * time.Minute)
 		if _, err := phone.count(strand.Fresh); !errors.Is(err, follow.ErrNoRoomForTwo) || !phone.warnsOf("drop the old copy") {
 			c.Fatal("the device doesn't say what it needs:", err)
 		}
 		phone.wantCount(strand.Stale, 0) // nothing is dropped unasked
+		queued := phone.queue(increment) // the copy has left room for that
 		stuck := phone.snapshot()
 
 		c.must(phone.strand().DropCopy(c.Context()))

@@ -62,6 +62,8 @@ type health struct {
 	// stopped is closed once failing writes should give up.
 	stopped chan struct{}
 	unsaved atomic.Int64
+	// unmeasured counts the bytes that copies have written since they last had the space measured.
+	unmeasured atomic.Int64
 
 	// Every entry asks after the disk's health several times, so the usual answers take no lock.
 	space   atomic.Pointer[space]

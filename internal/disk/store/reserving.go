@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"io"
 )
 
@@ -29,6 +30,14 @@ func (w *sparingWriter) Write(b []byte) (int, error) {
 	n, err := w.file.Write(b)
 	w.written += int64(n)
 	return n, explainFull(err)
+}
+
+// willGrow has the space measured often enough that a fast copy can't run through a reserve between two readings.
+func (h *health) willGrow(bytes int64) {
+	if h.unmeasured.Add(bytes) >= min(cmp.Or(h.space.Load().quarter, measureEvery), measureEvery) {
+		h.unmeasured.Store(0)
+		h.measureAgain()
+	}
 }
 
 // SpareUntilSaved returns how many bytes one write may take for its log entry, and for new copies of its pages.

@@ -27,6 +27,7 @@ func (p *Pages) Stage() (*Staging, error) {
 // Write stages a copy of page n. It refuses with [ErrFull] to use the last of the disk.
 func (g *Staging) Write(n uint32, page *pages.Page) error {
 	p, digest := g.p, pages.DigestOf(page[:])
+	p.store.willGrow(pages.Size)
 	if p.store.lacks(reserveFor(int64(min(n, p.slotsTaken())) * pages.Size)) {
 		return ErrFull
 	}
