@@ -56,6 +56,8 @@ type Options struct {
 	Failed func()
 	// Lag, which may be nil, is how long storage members have lately taken to answer anything.
 	Lag func() time.Duration
+	// Metered, which may be nil, reports whether bytes are too dear to spend on finding a faster donor.
+	Metered func() bool
 	// AtLeast is the lowest acceptable Mark.Index.
 	AtLeast uint64
 	// Replica, which may be nil, lets Fetch use the log: after the pages, and instead of them where that is less.
@@ -83,6 +85,9 @@ func (o *Options) complete() {
 	}
 	if o.Failed == nil {
 		o.Failed = func() {}
+	}
+	if o.Metered == nil {
+		o.Metered = func() bool { return false }
 	}
 	if o.Lag == nil {
 		o.Lag = func() time.Duration { return 0 }

@@ -20,3 +20,12 @@ func TestAReplyThatWaitedOutAFreezeDoesNotExcuseAsLongASilence(t *testing.T) {
 		}
 	}
 }
+
+// This one is small enough for the race detector.
+func TestASmallCopyLeavesAVerySlowDonor(t *testing.T) {
+	simulate(t, func(_ *testing.T, w *world) {
+		slow, fast := w.add().commit(400, 0), w.add().commit(400, 0)
+		slow.uplink.rate, fast.uplink.rate = 8e3, 100e3
+		w.add().mustReach(fast, 50*time.Second, Options{Trusted: list(slow, fast)})
+	})
+}

@@ -61,7 +61,7 @@ type rival struct {
 
 // race is how one went. The rates are those of its second half.
 type race struct {
-	rival                ids.Device
+	rival, donor         ids.Device
 	refusal              *donorError
 	asked                int // pages
 	rivalRate, donorRate float64
@@ -111,7 +111,7 @@ func (s *scout) look(ctx context.Context, donor *source, now time.Time) error {
 	switch elapsed := now.Sub(s.since); {
 	case s.since.IsZero():
 		s.since, s.sentBefore, s.listed = now, s.count(donor.device, 0), false
-	case !isLimit || !isLong || elapsed < scoutEvery-raceTime:
+	case !isLimit || !isLong || s.fetch.Metered() || elapsed < scoutEvery-raceTime:
 	case !s.listed:
 		s.listed = true
 		s.fetch.Failed()
@@ -166,6 +166,8 @@ func (s *scout) judge(outcome race, now time.Time) error {
 	}
 	*r = rival{rate: outcome.rivalRate, debt: int64(outcome.asked) * pages.Size * raceShare}
 	if outcome.rivalRate > muchFaster*outcome.donorRate {
+		// A race may flatter any device, as when the log is slower to read than pages. So what this donor really gave counts.
+		s.rivals[outcome.donor] = &rival{rate: outcome.donorRate, debt: r.debt}
 		return fasterError{outcome.rival}
 	}
 	return nil
@@ -183,7 +185,7 @@ func (s *scout) race(ctx context.Context, device, donor ids.Device, open *catchu
 	}
 	half := raceLength(time.Since(began)) / 2
 
-	outcome := race{rival: device}
+	outcome := race{rival: device, donor: donor}
 	var taking sync.WaitGroup
 	ctx, cancel := context.WithCancel(ctx)
 	taking.Go(func() { outcome.asked = s.takeRandom(ctx, device, reply.GetOffer(), open.GetRemaining()) })

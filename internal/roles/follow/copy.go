@@ -231,6 +231,7 @@ func (c *Copier) fetch(ctx context.Context, o catchup.Options) error {
 		}
 	}
 	o.Reserve, o.Spread, o.Arrived = c.reserveCopy, c.Device.Network.Spread, c.Device.Network.BulkFrom
+	o.Metered = c.Device.Metered.Load
 	turns := semaphore.NewWeighted(meteredCalls)
 	o.Call = func(ctx context.Context, peer ids.Device, lane link.Lane, request []byte) ([]byte, error) {
 		if c.Device.Metered.Load() {
