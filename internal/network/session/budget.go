@@ -56,6 +56,8 @@ type Budget struct {
 	// bulkAt is when a packet of bulk last left, and clearAt when the latest that proved to find no queue did.
 	bulkAt, clearAt time.Time
 	clearedBy       *witness
+	// bulkSince is when bulk last began. It can't have delayed a packet that left earlier.
+	bulkSince time.Time
 	// usual is the rate of sending over the last few seconds.
 	usual float64
 }
@@ -85,6 +87,9 @@ func timeFor(bytes int, rate float64) time.Duration {
 // sent notes a packet. A live one never waits, but puts bulk off by as long as it takes on the link.
 func (b *Budget) sent(now time.Time, bytes int, isBulk bool) {
 	if isBulk && bytes > MaxPacket*9/10 { // requests for pages are bulk too, but fill no link
+		if !b.hasBulk(now) {
+			b.bulkSince = now
+		}
 		b.bulkAt = now
 	} else if !b.hasBulk(now) {
 		return
@@ -132,7 +137,8 @@ func (b *Budget) measured(now, sentAt time.Time, queue time.Duration, from *witn
 	if queue <= timing.OwnQueue {
 		b.clearAt, b.clearedBy = sentAt, from
 	}
-	if !b.hasBulk(now) || sentAt.Before(b.drainedAt) || queue <= timing.OwnQueue || queue <= timing.OwnQueue+b.noiseAt(now) {
+	metBulk := b.hasBulk(now) && !sentAt.Before(b.bulkSince) && !sentAt.Before(b.drainedAt)
+	if !metBulk || queue <= timing.OwnQueue || queue <= timing.OwnQueue+b.noiseAt(now) {
 		s.since, s.witnesses = time.Time{}, 0
 		return
 	}

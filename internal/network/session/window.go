@@ -59,6 +59,8 @@ type window struct {
 	// pausedUntil is the end of the latest pause that let the queue empty, and pausedTrip the round trip before it.
 	pausedUntil time.Time
 	pausedTrip  time.Duration
+	// unsure is set for bulk whose shortest round trip has moved since its last pause, and so may still hold others' queue.
+	unsure bool
 	// starting doubles the size in each round trip, until the rate has stayed near startRate for some stale rounds.
 	starting  bool
 	startRate float64
@@ -96,6 +98,8 @@ type round struct {
 	rate        float64
 	flight      int // the largest
 	acked, lost int
+	// followsCut says that its losses are of packets that left before the window was cut for an overflow.
+	followsCut bool
 }
 
 // sample is the round trip of one packet.
@@ -148,11 +152,8 @@ func (w *window) fit(rate float64, queue time.Duration) int {
 }
 
 func (w *window) measured(now time.Time, s sample) {
-	before, paused := w.base.trip(), w.isPaused(now)
-	w.base.add(now, s.trip)
-	if w.base.trip() > before*3/2 {
-		w.restart() // the longer path holds more
-	}
+	paused := w.isPaused(now)
+	w.learnPath(now, s)
 	if !paused {
 		w.planPause(s)
 	}
@@ -172,13 +173,41 @@ func (w *window) measured(now time.Time, s sample) {
 	}
 }
 
+// learnPath adds a sample to the baseline, and acts on any change in that.
+func (w *window) learnPath(now time.Time, s sample) {
+	before := w.base.trip()
+	w.base.add(now, s.trip, w.channel)
+	after := w.base.trip()
+	if after > before*3/2 {
+		w.restart() // the longer path holds more
+	}
+	if w.channel != Bulk {
+		return
+	}
+	if (after - before).Abs() > 2*before/drift {
+		w.unsure = true
+		if after < before && w.followsPause(s.sentAt) { // the window was sized for a queue that has now gone
+			fitting := int(float64(w.size) * float64(after) / float64(before))
+			w.resize(max(fitting, min(w.size, channelLimits[Bulk].firstWindow)))
+		}
+	}
+	if w.fit(float64(w.size)/s.trip.Seconds(), w.allowance()) >= w.size {
+		w.base.stands = true
+	}
+}
+
 // planPause has a flow that may be keeping a queue pause at the next epoch: see [baseline]. The pause outlasts the queue
-// that it knows of, so that it also finds one that was there before it.
+// that it knows of, so that it also finds one that was there before it. A flow that is unsure pauses until it has
+// nothing in flight, since the queue that it doesn't know of may be nearly its whole round trip.
 func (w *window) planPause(s sample) {
 	isFull := w.channel == Bulk || (2*s.flight > w.size && w.size > max(w.floor, channelLimits[w.channel].firstWindow))
 	w.pauseAt = time.Time{}
 	if queue := s.trip - w.base.trip(); isFull && queue > w.allowance()/2 {
-		w.pauseAt, w.pauseFor = w.base.epochEnd, min(queue+w.base.trip()/4, epochLength/4)
+		length := queue + w.base.trip()/4
+		if w.unsure && 2*s.flight > w.size {
+			length = s.trip
+		}
+		w.pauseAt, w.pauseFor = w.base.epochEnd, min(length, epochLength/4)
 	}
 }
 
@@ -186,6 +215,7 @@ func (w *window) planPause(s sample) {
 func (w *window) isPaused(now time.Time) bool {
 	if !w.pauseAt.IsZero() && !now.Before(w.pauseAt) {
 		w.pausedUntil, w.pausedTrip, w.pauseAt = w.pauseAt.Add(w.pauseFor), w.lastTrip, time.Time{}
+		w.unsure = false
 	}
 	return now.Before(w.pausedUntil)
 }
@@ -226,13 +256,15 @@ func (w *window) endRound(now time.Time) {
 	}
 	// A small window has too few packets in one round to tell a rate of loss.
 	isSmallAndLossy := w.size < limits.firstWindow && r.lost > 0 && float64(w.lossRate) > 3*w.chance()
+	next := round{start: now}
 	switch {
+	case r.followsCut:
 	case isSmallAndLossy && queue > w.allowance()/2:
 		w.starting = false
 		w.resize(int(float64(w.size) * min(0.5, arrived)))
 	case isSmallAndLossy || w.overflows():
 		w.yield(int(float64(w.size) * min(0.7, arrived)))
-		w.step = MaxPacket
+		w.step, next.followsCut = MaxPacket, w.channel == Bulk && !isSmallAndLossy
 	case w.followsPause(r.start):
 	case w.starting:
 		w.judgeStart(queue)
@@ -247,7 +279,7 @@ func (w *window) endRound(now time.Time) {
 	if w.lossyRounds = max(w.lossyRounds-1, 0); r.lost > 0 {
 		w.lossyRounds = lossMemory
 	}
-	w.round, w.lastTrip = round{start: now}, r.trip
+	w.round, w.lastTrip = next, r.trip
 }
 
 // judgeStart ends the start once a larger window has brought only a longer queue.
@@ -295,7 +327,7 @@ func (w *window) judgeQueue(queue time.Duration) {
 		}
 		if w.size > max(2*MaxPacket, channelLimits[w.channel].minWindow, w.floor) {
 			w.settle(q.rate)
-		} else if !w.isLossy() {
+		} else if !w.isLossy() && (w.channel != Bulk || w.base.hasDoubled()) {
 			w.base = baseline{} // the smallest window makes no such queue: the path has got longer
 			w.restart()
 		}

@@ -1,0 +1,117 @@
+// These tests have one goroutine, and are slow under the race detector.
+
+//go:build !race
+
+package session
+
+import (
+	"testing"
+	"time"
+)
+
+// wired returns a machine that is so far away, and receives at a rate, unless that is zero.
+func wired(delay time.Duration, rate int) *machine {
+	return &machine{up: line{delay: delay}, down: line{delay: delay, rate: rate, buffer: time.Second}}
+}
+
+// crowd starts copies one after another through a line, from donors whose clocks differ by up to skew.
+func (c *commons) crowd(donors, copiesEach int, skew time.Duration) *line {
+	shared := &line{rate: 12 * mbit, buffer: time.Second}
+	for range donors {
+		donor := wired(10*ms, 0)
+		donor.ahead = c.upTo(skew)
+		for range copiesEach {
+			c.join(donor, wired(20*ms, 0), shared).copying()
+			c.run(500*ms + c.upTo(time.Second))
+		}
+	}
+	return shared
+}
+
+func TestManyCopiesKeepLittleMoreQueueThanOne(t *testing.T) {
+	for name, crowd := range map[string]struct {
+		donors, copiesEach int
+		skew               time.Duration
+	}{"equal clocks": {10, 1, 0}, "close clocks": {10, 1, 100 * ms}, "three wrong clocks": {3, 3, 8 * time.Second}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for seed := range uint64(3) {
+				c := newCommons(seed)
+				used, median, p99 := c.measure(c.crowd(crowd.donors, crowd.copiesEach, crowd.skew), 40*time.Second)
+				t.Logf("seed %d: they used %.2f of the link, whose queue had a median of %v and a p99 of %v", seed, used, median, p99)
+				if used < 0.9 || median > 35*ms {
+					t.Fail()
+				}
+			}
+		})
+	}
+}
+
+// This is expected to fail: it shows an open fault, and passes only for as long as that is there.
+func TestManyDonorsWithWrongClocksKeepAShortQueue(t *testing.T) {
+	t.Parallel()
+	c := newCommons(0)
+	if _, median, _ := c.measure(c.crowd(10, 1, 8*time.Second), 40*time.Second); median <= 35*ms {
+		t.Error("the fault is gone: have this test demand that, and take the fault out of the manual")
+	}
+}
+
+func TestACopyFillsLinksThatDropOrBunchPackets(t *testing.T) {
+	for name, path := range map[string]struct {
+		shape func(phone *machine)
+		used  float64
+	}{
+		"a policer":        {func(m *machine) { m.down.policed, m.down.buffer = true, 100*ms }, 0.8},
+		"a shallow buffer": {func(m *machine) { m.down.buffer = 4 * ms }, 0.65},
+		"bunched acknowledgements": {func(m *machine) {
+			m.up.wander = func(at time.Duration) time.Duration { return 40*ms - at%(40*ms) }
+		}, 0.8},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, phone := newCommons(0), wired(20*ms, 20*mbit)
+			path.shape(phone)
+			c.join(wired(10*ms, 0), phone).copying()
+			if used, _, _ := c.measure(&phone.down, 30*time.Second); used < path.used {
+				t.Errorf("it used %.2f of the link", used)
+			}
+		})
+	}
+}
+
+func TestLatePaymentsThatBulkDidNotDelayLeaveItItsBudget(t *testing.T) {
+	const copyAt = 7 * time.Second
+	for name, delay := range map[string]func(c *commons, donor, payer *machine){
+		"a stall that ends as the copy begins": func(_ *commons, donor, _ *machine) {
+			donor.down.wander = func(at time.Duration) time.Duration {
+				if at > 3000*ms && at < 3200*ms {
+					return 4 * time.Second
+				}
+				return 0
+			}
+		},
+		"a slow phone": func(c *commons, _, payer *machine) { payer.up.wander = c.wandering(100*ms, 200*ms) },
+		"a peer that holds its acknowledgements back": func(_ *commons, _, payer *machine) {
+			payer.up.wander = func(at time.Duration) time.Duration { return max(at-copyAt, 0) / 20 }
+		},
+		"a donor that often waits for a core": func(c *commons, donor, _ *machine) {
+			c.every(100*ms, func() { donor.frozenUntil = c.at + c.upTo(50*ms) })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for _, gap := range []time.Duration{5 * ms, 60 * ms} {
+				c, donor, payer, phone := newCommons(0), wired(10*ms, 0), wired(10*ms, 0), wired(30*ms, 10*mbit)
+				phone.up.wander = c.wandering(100*ms, 20*ms)
+				delay(c, donor, payer)
+				c.join(donor, payer).paying(gap)
+				c.run(copyAt)
+				c.join(donor, phone).copying()
+				used, _, _ := c.measure(&phone.down, 20*time.Second)
+				if used < 0.75 {
+					t.Errorf("it used %.2f of the link, beside a payment every %v", used, gap)
+				}
+			}
+		})
+	}
+}
