@@ -86,7 +86,7 @@ func timeFor(bytes int, rate float64) time.Duration {
 
 // sent notes a packet. A live one never waits, but puts bulk off by as long as it takes on the link.
 func (b *Budget) sent(now time.Time, bytes int, isBulk bool) {
-	if isBulk && bytes > MaxPacket*9/10 { // requests for pages are bulk too, but fill no link
+	if isBulk && bytes > fullPacket { // requests for pages are bulk too, but fill no link
 		if !b.hasBulk(now) {
 			b.bulkSince = now
 		}

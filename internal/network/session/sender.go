@@ -198,7 +198,7 @@ func (s *sender) acknowledge(now time.Time, a *ack) bool {
 			continue
 		}
 		if p.number >= s.sampledTo {
-			s.sampledTo, newest = p.number+1, sample{p.at, a.tripOf(now.Sub(p.at)), int(p.flight)}
+			s.sampledTo, newest = p.number+1, sample{p.at, a.tripOf(now.Sub(p.at)), int(p.flight), int(p.size) > fullPacket}
 		}
 		acked += int(p.size)
 		for _, c := range p.chunks {

@@ -7,6 +7,8 @@ package session
 import (
 	"testing"
 	"time"
+
+	"github.com/strandline/strandline/internal/lab/netlab"
 )
 
 // wired returns a machine that is so far away, and receives at a rate, unless that is zero.
@@ -113,5 +115,29 @@ func TestLatePaymentsThatBulkDidNotDelayLeaveItItsBudget(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// The donor has no steady peer by which to tell its own queue from the phones' wandering delays.
+func TestAFullDonorSparesPaymentsThoughEveryPathWanders(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		c, donor := newCommons(seed), wired(10*ms, 0)
+		donor.up.rate, donor.up.buffer = 20*mbit, time.Second
+		onLTE := func() *machine {
+			lte, seed := netlab.LTE.Device, c.random.Uint64()
+			l := line{delay: lte.Delay, loss: lte.Loss, wander: func(at time.Duration) time.Duration {
+				return time.Duration(netlab.Wander(seed, at) * float64(lte.Wander))
+			}}
+			return &machine{up: l, down: l}
+		}
+		c.join(donor, onLTE()).paying(20 * ms)
+		c.run(15 * time.Second)
+		for i := range 4 {
+			c.after(time.Duration(i)*time.Second, func() { c.join(donor, onLTE()).copying() })
+		}
+		if used, median, _ := c.measure(&donor.up, 15*time.Second); used < 0.8 || median > 10*ms {
+			t.Errorf("seed %d: the copies used %.2f of the link, whose queue had a median of %v", seed, used, median)
+		}
 	}
 }

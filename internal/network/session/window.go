@@ -19,6 +19,8 @@ const (
 	leastWindow  = MaxPacket / 16
 	quorumWindow = 16 * MaxPacket
 	smallWindow  = 48 * MaxPacket
+	// fullPacket is the size above which a packet counts as full.
+	fullPacket = MaxPacket * 9 / 10
 	// A delay is taken for a queue once it has lasted queueRounds rounds, or sooner if their excesses add up to
 	// queueExcess whole round trips. A wandering delay comes back down before that.
 	queueRounds, queueExcess = 16, 3.0
@@ -61,6 +63,8 @@ type window struct {
 	pausedTrip  time.Duration
 	// unsure is set for bulk whose shortest round trip has moved since its last pause, and so may still hold others' queue.
 	unsure bool
+	// hasTimedFull is set once a full packet of bulk has been timed.
+	hasTimedFull bool
 	// starting doubles the size in each round trip, until the rate has stayed near startRate for some stale rounds.
 	starting  bool
 	startRate float64
@@ -108,6 +112,7 @@ type sample struct {
 	trip   time.Duration
 	// flight is the bytes that were in flight with it. They have all left the path in that trip, which gives the path's rate.
 	flight int
+	isFull bool
 }
 
 func newWindow(c Channel) window {
@@ -175,8 +180,13 @@ func (w *window) measured(now time.Time, s sample) {
 
 // learnPath adds a sample to the baseline, and acts on any change in that.
 func (w *window) learnPath(now time.Time, s sample) {
-	before := w.base.trip()
-	w.base.add(now, s.trip, w.channel)
+	before, trip := w.base.trip(), s.trip
+	if s.isFull {
+		w.hasTimedFull = w.channel == Bulk
+	} else if w.hasTimedFull {
+		trip = max(trip, before) // a short packet crosses a slow link much sooner, so the full ones would seem queued
+	}
+	w.base.add(now, trip, w.channel)
 	after := w.base.trip()
 	if after > before*3/2 {
 		w.restart() // the longer path holds more
@@ -191,7 +201,8 @@ func (w *window) learnPath(now time.Time, s sample) {
 			w.resize(max(fitting, min(w.size, channelLimits[Bulk].firstWindow)))
 		}
 	}
-	if w.fit(float64(w.size)/s.trip.Seconds(), w.allowance()) >= w.size {
+	// A window of a few packets is content with almost any delay, and would stay that small.
+	if w.size >= 4*MaxPacket && w.fit(float64(w.size)/s.trip.Seconds(), w.allowance()) >= w.size {
 		w.base.stands = true
 	}
 }
