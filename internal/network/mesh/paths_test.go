@@ -194,8 +194,10 @@ func TestTransfersFillWanderingPathsAndSparePayments(t *testing.T) {
 		t.Run(c.name, func(t *testing.T) {
 			simulate(t, func(t *testing.T) {
 				tr := knownPaths[slices.IndexFunc(knownPaths, func(tr trial) bool { return tr.name == c.name })]
-				if used, median, _ := tr.run(t, 1, 15*time.Second); used < c.used || median > c.median {
-					t.Errorf("it used %.2f of the link, and the median echo took %v longer", used, median)
+				used, median, _ := tr.run(t, 1, 15*time.Second)
+				t.Logf("%s: it used %.2f of the link, and the median echo took %v longer", c.name, used, median)
+				if used < c.used || median > c.median {
+					t.Fail()
 				}
 			})
 		})

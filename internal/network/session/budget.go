@@ -34,11 +34,17 @@ type Budget struct {
 	// capacity is the rate in bytes a second at which the link last queued, at cutAt, or zero if there is no limit.
 	capacity float64
 	cutAt    time.Time
+	// confirmed says that the link queued as the rate passed the capacity before, and at about the same rate.
+	confirmed bool
 	// free is when the link will have carried all that has been granted, and drainedAt when the last queue should have gone.
 	free, drainedAt time.Time
+	// liveFree is when it will have carried the live packets alone.
+	liveFree time.Time
 	// strikes counts the queues in a row that came back before the rate did. Before the first, the limit was uncut.
 	strikes int
 	uncut   float64
+	// uncured is the shortest of those queues.
+	uncured time.Duration
 	// noise is a delay that cuts did not cure, as of cutAt.
 	noise time.Duration
 
@@ -64,8 +70,17 @@ type Budget struct {
 
 // rate rises steadily to the capacity, and soon afterwards doubles every half second.
 func (b *Budget) rate(now time.Time) float64 {
-	age := max(now.Sub(b.cutAt), 0).Seconds() / regainTime.Seconds()
+	age := b.age(now)
 	return b.capacity * (cutTo + (1-cutTo)*age + math.Exp2(4*min(age, 10)-10))
+}
+
+// age is 1 when the rate is back at the capacity. Passing a confirmed one will make a queue again, so there is no hurry.
+func (b *Budget) age(now time.Time) float64 {
+	age := max(now.Sub(b.cutAt), 0).Seconds() / regainTime.Seconds()
+	if b.confirmed {
+		return age / 2
+	}
+	return age
 }
 
 // grant returns some bytes of bulk that a flow may send, and from when.
@@ -98,7 +113,7 @@ func (b *Budget) sent(now time.Time, bytes int, isBulk bool) {
 		b.usual = (b.usual*regainTime.Seconds() + float64(b.sending[1].bytes)) / (regainTime.Seconds() + period.Seconds())
 		b.sending[0] = b.sending[1]
 		b.sending[1].since, b.sending[1].bytes = now, 0
-		if now.Sub(b.cutAt) > 4*regainTime {
+		if b.age(now) > 4 {
 			b.capacity = 0
 		}
 	}
@@ -107,6 +122,16 @@ func (b *Budget) sent(now time.Time, bytes int, isBulk bool) {
 	if !isBulk && b.capacity > 0 && b.free.Sub(now) < longestYield {
 		b.free = task.Later(b.free, now.Add(-lateTimer)).Add(timeFor(bytes, b.rate(now)))
 	}
+}
+
+// queueLive notes a live packet, and returns how long it will wait behind other live ones. That is not bulk's doing.
+func (b *Budget) queueLive(now time.Time, bytes int) time.Duration {
+	if b.capacity == 0 || !b.hasBulk(now) {
+		return 0
+	}
+	wait := min(max(b.liveFree.Sub(now), 0), longestYield)
+	b.liveFree = now.Add(wait + timeFor(bytes, b.rate(now)))
+	return wait
 }
 
 func (b *Budget) hasBulk(now time.Time) bool { return now.Sub(b.bulkAt) < sendingMemory }
@@ -128,11 +153,11 @@ func (w *witness) learn(delay time.Duration) {
 }
 
 // measured takes the delay of a flow's packet beyond its path's shortest.
-func (b *Budget) measured(now, sentAt time.Time, queue time.Duration, from *witness) {
-	s := &b.suspect
+func (b *Budget) measured(now time.Time, packet sample, queue time.Duration, from *witness) {
+	s, sentAt := &b.suspect, packet.sentAt
 	anotherFoundNone := b.clearedBy != from && sentAt.Sub(b.clearAt).Abs() <= max(queue/4, timing.OwnQueue)
 	if !b.hasBulk(now) || anotherFoundNone {
-		from.learn(queue)
+		from.learn(queue - packet.behindLive)
 	}
 	if queue <= timing.OwnQueue {
 		b.clearAt, b.clearedBy = sentAt, from
@@ -142,7 +167,7 @@ func (b *Budget) measured(now, sentAt time.Time, queue time.Duration, from *witn
 		s.since, s.witnesses = time.Time{}, 0
 		return
 	}
-	isWitness := from.counts && queue > 2*from.wander-timing.OwnQueue
+	isWitness := from.counts && queue-packet.behindLive > max(2*from.wander-timing.OwnQueue, timing.OwnQueue)
 	if s.since.IsZero() && isWitness {
 		s.since, s.sentAt, s.queue = now, sentAt, queue
 	}
@@ -173,15 +198,20 @@ func (b *Budget) drain(now time.Time, carried float64) {
 }
 
 // cut goes on below the rate that the link was carrying. If that twice fails to keep the queue away, it was not bulk's doing.
+// A queue that grows may only need deeper cuts, and gets four.
 func (b *Budget) cut(now time.Time, queue time.Duration, carried float64) {
 	carried = max(carried, cutTo*b.usual) // the last moments may have held a pause
+	b.confirmed = b.age(now) > 0.75 && math.Abs(carried-b.capacity) < 2*(1-cutTo)*b.capacity
 	b.strikes++
 	if now.Sub(b.cutAt) >= regainTime/2 {
-		b.strikes, b.uncut = 0, max(carried, b.capacity)
+		b.strikes, b.uncut, b.uncured = 0, max(carried, b.capacity), queue
+	} else { // the measure is rough, and a strike counts only against a real cut
+		carried, b.uncured = min(carried, cutTo*b.capacity), min(b.uncured, queue)
 	}
 	b.capacity, b.noise = carried, b.noiseAt(now)
-	if b.strikes >= 2 {
-		b.capacity, b.noise, b.strikes = max(cutTo*b.uncut, carried), queue*5/4, 0
+	if isGrowing := queue > b.uncured*3/2; b.strikes >= 4 || (b.strikes >= 2 && !isGrowing) {
+		// Doubling soon outruns a peer that lengthens its delay to keep the rate down.
+		b.capacity, b.noise, b.strikes = max(cutTo*b.uncut, carried), max(queue*5/4, 2*b.noise), 0
 	}
 	b.cutAt = now
 }

@@ -15,8 +15,10 @@ type sentPacket struct {
 	size, flight int32
 	// unhurried says that its acknowledgement may be seconds late, and awaitsAnswer that it may be a little.
 	unhurried, awaitsAnswer bool
-	at                      time.Time
-	chunks                  []*chunk
+	// behindLive is how long it should have waited behind the device's other live packets.
+	behindLive time.Duration
+	at         time.Time
+	chunks     []*chunk
 	// floors are the lanes whose floors it carried.
 	floors []*outLane
 }
@@ -164,6 +166,9 @@ func (s *sender) ackFlags() Flags {
 func (s *sender) sent(p sentPacket) {
 	s.bytes += int(p.size)
 	p.flight = int32(min(s.bytes, s.window.size))
+	if s.budget != nil && s.channel != Bulk {
+		p.behindLive = s.budget.queueLive(p.at, int(p.size))
+	}
 	s.flying = append(s.flying, p)
 	s.unasked += int(p.size)
 	s.probing, s.spare = false, max(s.spare-1, 0)
@@ -198,7 +203,7 @@ func (s *sender) acknowledge(now time.Time, a *ack) bool {
 			continue
 		}
 		if p.number >= s.sampledTo {
-			s.sampledTo, newest = p.number+1, sample{p.at, a.tripOf(now.Sub(p.at)), int(p.flight), int(p.size) > fullPacket}
+			s.sampledTo, newest = p.number+1, sample{p.at, a.tripOf(now.Sub(p.at)), int(p.flight), int(p.size) > fullPacket, p.behindLive}
 		}
 		acked += int(p.size)
 		for _, c := range p.chunks {
@@ -227,7 +232,7 @@ func (s *sender) acknowledge(now time.Time, a *ack) bool {
 		s.window.pauseAt = time.Time{} // it keeps no queue now, and its next message shouldn't wait
 	}
 	if s.budget != nil && newest.trip > 0 && s.window.base.isProven() {
-		s.budget.measured(now, newest.sentAt, newest.trip-s.window.base.trip(), &s.witness)
+		s.budget.measured(now, newest, newest.trip-s.window.base.trip(), &s.witness)
 	}
 	return true
 }

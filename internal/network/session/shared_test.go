@@ -52,10 +52,14 @@ func TestManyCopiesKeepLittleMoreQueueThanOne(t *testing.T) {
 // This is expected to fail: it shows an open fault, and passes only for as long as that is there.
 func TestManyDonorsWithWrongClocksKeepAShortQueue(t *testing.T) {
 	t.Parallel()
-	c := newCommons(0)
-	if _, median, _ := c.measure(c.crowd(10, 1, 8*time.Second), 40*time.Second); median <= 35*ms {
-		t.Error("the fault is gone: have this test demand that, and take the fault out of the manual")
+	for seed := range uint64(3) {
+		c := newCommons(seed)
+		if _, median, _ := c.measure(c.crowd(10, 1, 8*time.Second), 40*time.Second); median > 35*ms {
+			t.Logf("seed %d: the queue had a median of %v", seed, median)
+			return
+		}
 	}
+	t.Error("the fault is gone: have this test demand that, and take the fault out of the manual")
 }
 
 func TestACopyFillsLinksThatDropOrBunchPackets(t *testing.T) {

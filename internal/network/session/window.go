@@ -19,6 +19,8 @@ const (
 	leastWindow  = MaxPacket / 16
 	quorumWindow = 16 * MaxPacket
 	smallWindow  = 48 * MaxPacket
+	// Below tinyWindow, a round has too few packets to learn from.
+	tinyWindow = 4 * MaxPacket
 	// fullPacket is the size above which a packet counts as full.
 	fullPacket = MaxPacket * 9 / 10
 	// A delay is taken for a queue once it has lasted queueRounds rounds, or sooner if their excesses add up to
@@ -102,8 +104,14 @@ type round struct {
 	rate        float64
 	flight      int // the largest
 	acked, lost int
-	// followsCut says that its losses are of packets that left before the window was cut for an overflow.
-	followsCut bool
+	// uncut is set if the round before cut bulk's window for an overflow. This round's packets left before that.
+	uncut *uncut
+}
+
+// uncut is what a window goes back to if a cut proves needless.
+type uncut struct {
+	size, step int
+	starting   bool
 }
 
 // sample is the round trip of one packet.
@@ -113,6 +121,8 @@ type sample struct {
 	// flight is the bytes that were in flight with it. They have all left the path in that trip, which gives the path's rate.
 	flight int
 	isFull bool
+	// behindLive is as in [sentPacket].
+	behindLive time.Duration
 }
 
 func newWindow(c Channel) window {
@@ -132,6 +142,7 @@ func (w *window) yield(to int) {
 // collapse starts again from one packet or less, after several timeouts in a row.
 func (w *window) collapse() {
 	w.resize(min(w.size, MaxPacket))
+	w.round.uncut = nil
 	w.restart()
 }
 
@@ -202,7 +213,7 @@ func (w *window) learnPath(now time.Time, s sample) {
 		}
 	}
 	// A window of a few packets is content with almost any delay, and would stay that small.
-	if w.size >= 4*MaxPacket && w.fit(float64(w.size)/s.trip.Seconds(), w.allowance()) >= w.size {
+	if w.size >= tinyWindow && w.fit(float64(w.size)/s.trip.Seconds(), w.allowance()) >= w.size {
 		w.base.stands = true
 	}
 }
@@ -259,23 +270,30 @@ func (w *window) endRound(now time.Time) {
 	limits, r := channelLimits[w.channel], w.round
 	queue, arrived := r.trip-w.base.trip(), float64(r.acked)/float64(r.acked+r.lost)
 	w.level++
-	if (r.trip-w.lastTrip).Abs() > w.allowance()/8 || r.flight < 4*MaxPacket {
+	if (r.trip-w.lastTrip).Abs() > w.allowance()/8 || r.flight < tinyWindow {
 		w.level = 1
 	}
-	if w.channel == Bulk && queue < w.allowance() {
+	if w.channel == Bulk && queue < w.allowance() && w.size >= tinyWindow {
 		w.learnLoss()
 	}
 	// A small window has too few packets in one round to tell a rate of loss.
 	isSmallAndLossy := w.size < limits.firstWindow && r.lost > 0 && float64(w.lossRate) > 3*w.chance()
 	next := round{start: now}
 	switch {
-	case r.followsCut:
+	case r.uncut != nil:
+		// An overflow goes on until the cut takes effect, and calls for no second one. If it didn't, few packets met bad luck.
+		if !w.overflows() && r.acked >= limits.firstWindow/MaxPacket && r.uncut.size < 2*smallWindow {
+			w.size, w.step, w.starting = r.uncut.size, r.uncut.step, r.uncut.starting
+		}
 	case isSmallAndLossy && queue > w.allowance()/2:
 		w.starting = false
 		w.resize(int(float64(w.size) * min(0.5, arrived)))
 	case isSmallAndLossy || w.overflows():
+		if w.channel == Bulk && !isSmallAndLossy {
+			next.uncut = &uncut{w.size, w.step, w.starting}
+		}
 		w.yield(int(float64(w.size) * min(0.7, arrived)))
-		w.step, next.followsCut = MaxPacket, w.channel == Bulk && !isSmallAndLossy
+		w.step = min(MaxPacket, w.size/16)
 	case w.followsPause(r.start):
 	case w.starting:
 		w.judgeStart(queue)
