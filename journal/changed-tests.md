@@ -234,3 +234,17 @@ A verdict that names no run or planted bug comes from reading. [fault-testing.md
 | `TestTwoOfThreeVotersGoOnThoughNeitherHeard…` demands a commit | Sound, but its known issue went too early. A new expected failure stops the removed device |
 | Two tests of an unreachable leader drop the member's messages to it | Sound. Their cut no longer cut, and they assert the same |
 | Two expected failures demand commits; an overload may move no lead; three tests are renamed | Stricter, or the same |
+
+## Overload, and paying from behind
+
+| Change | Verdict |
+|---|---|
+| `TestNoDefaultTransactionIsAheadOfTheNextStaleRead` takes the error from a statement | As strict. It demands the same code, and now compares a stamp too |
+| The checker judges a `Behind` look by what it saw | Sound, and now has three planted cases: a balance that has changed, one that the replica lacks, and a missing label. Its old position lets a needless conflict pass if a balance has changed and changed back |
+| `TestPatientCallersWaitUnlessThereAreTooMany`, and the story of a window of eight | **They guarded real behaviour.** Without it, pools of workers were refused. `TestAPoolOfWorkersIsNeverRefusedHoweverItStarts` now demands that of whole nodes |
+| `TestOnlyAMemberWhoseLineStandsIsRefused` no longer spares a member's last four | **Likewise,** for members with one caller each: `TestMembersWithOneCallerEachWaitWithinTheirDeadlines` |
+| The other stories in `overload.txt` | As strict |
+| The gradual path and the staged write on slow disks | They keep their limits, and the second has two more disks |
+| Two tests stage a write before their large entry | As strict. Each still counts exactly one copy of it |
+| `slow-relay-holds-up-payments` gives way to a test of the link's queue | It holds the cause. Nothing now runs that write through a real relay |
+| The lab's `leader` slows all three voters | Sound, since the lead would move. But they share one core, so its capacity is that of a whole council, and doesn't compare with older figures |

@@ -39,6 +39,18 @@ The server receives the same bytes at the same times in both. So if it ever agai
 By the same argument a lone `ROLLBACK` can't be told from another connection's. Each one is counted against one transaction only, first against a `COMMIT` that was hung up on.
 Statements that were lined up come within milliseconds of the failure. What is left takes a request that hangs unseen for two minutes, an application that goes on after the error, or a needless `ROLLBACK` from a new connection in just that instant.
 
+### What a review found
+
+Another model showed three faults in counting a lone `ROLLBACK`, each by a case of `TestAWriteWaitsForProofThatItIsNoStray`.
+
+| Fault | Now |
+|---|---|
+| One broken network loses the reply to a `COMMIT`, and cuts off another transaction. The first one's `ROLLBACK` was counted for the second, whose strays then committed | While such a reply is unconfirmed, a `ROLLBACK` takes effect only after 5 s |
+| Counted for a healthy transaction, it left that one unguarded, and the real one locked new connections out for two minutes | It passes on when the healthy one shows itself |
+| A `BEGIN` could take over the record of an unanswered close on another strand, and go unguarded | A record belongs to one URL |
+
+Waiting those 5 s after any recent commit was simpler, but refused the next connection in the real client's tests. A record's size is now bounded too, since a refused request chooses its own baton.
+
 ## The `libsql` package
 
 [A failed `exec` that held a whole transaction](bugs/libsql-whole-exec-leaves-transaction.md) left that package believing in a transaction with no stream. Telling its later writes apart had failed, so such a call is refused even if it would succeed, and a developer finds out at the first run.

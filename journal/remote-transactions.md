@@ -117,3 +117,18 @@ With `cold behind --local --unpaid --behind 100 --phones 30` on three seeds, the
 `mobile` sends each of three writes alone. Taking those to succeed would save 180 ms, but a row count that is asked for later would then need the same check, and we left that.
 
 Two checks changed. `TestNoDefaultTransactionIsAheadOfTheNextStaleRead` now takes `catching_up` from the statement and not from `BEGIN`. And the lab's checker no longer judges a `Behind` answer's freshness by its position: what it showed must hold both there and in some state during the request.
+
+### What a review found
+
+Another model found no stale answer, and none ahead of the replica, through lost sessions, savepoints, descriptions and keys. It found transactions that had worked on the replica, and now failed.
+
+| Fault | Now |
+|---|---|
+| A pause of 10 s lost the voter's snapshot, and a reader got `snapshot_expired` | The device keeps the session alive for two minutes |
+| A seventeenth open transaction evicted the first one's session | Only eight go to a voter, and the rest wait |
+| A later statement met the voter's limit on time | It waits for the replica and runs there. That was shown once on a real clock with a lowered limit. No test keeps it, since a virtual clock stands still in SQL |
+| `Describe` on a transaction that had ended waited 12 s again | It fails at once |
+| By reading: if the copy was dropped during the first statement, that failed but stayed in the record | The transaction ends |
+| `mobile` had no `Behind`, so an old position passed for a fresh one | It has |
+
+Left as they are: a first statement that loses its race leaves a session on the voter for 10 s, and a conflict from behind doesn't count towards forming chains.

@@ -1295,7 +1295,7 @@ type Submit struct {
 	DeadlineTerm uint64 `protobuf:"varint,14,opt,name=deadline_term,json=deadlineTerm,proto3" json:"deadline_term,omitempty"`
 	// The last level, up to the sender's, that changed the requests outside the frozen core. Those are refused unless the receiver's is the same.
 	Form uint32 `protobuf:"varint,15,opt,name=form,proto3" json:"form,omitempty"`
-	// The caller has already waited for seconds, and is still there.
+	// The caller has already waited for seconds, or is one of a fixed number.
 	Patient       bool `protobuf:"varint,30,opt,name=patient,proto3" json:"patient,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
