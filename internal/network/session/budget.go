@@ -205,8 +205,8 @@ func (b *Budget) cut(now time.Time, queue time.Duration, carried float64) {
 	b.strikes++
 	if now.Sub(b.cutAt) >= regainTime/2 {
 		b.strikes, b.uncut, b.uncured = 0, max(carried, b.capacity), queue
-	} else { // the measure is rough, and a strike counts only against a real cut
-		carried, b.uncured = min(carried, cutTo*b.capacity), min(b.uncured, queue)
+	} else { // the measure may be a tenth too high, and a strike counts only against a real cut
+		carried, b.uncured = min(carried, cutTo*cutTo*b.capacity), min(b.uncured, queue)
 	}
 	b.capacity, b.noise = carried, b.noiseAt(now)
 	if isGrowing := queue > b.uncured*3/2; b.strikes >= 4 || (b.strikes >= 2 && !isGrowing) {
