@@ -248,3 +248,15 @@ A verdict that names no run or planted bug comes from reading. [fault-testing.md
 | Two tests stage a write before their large entry | As strict. Each still counts exactly one copy of it |
 | `slow-relay-holds-up-payments` gives way to a test of the link's queue | It holds the cause. Nothing now runs that write through a real relay |
 | The lab's `leader` slows all three voters | Sound, since the lead would move. But they share one core, so its capacity is that of a whole council, and doesn't compare with older figures |
+
+## Copies
+
+| Change | Verdict |
+|---|---|
+| The full donor of `TestTransfersFillWanderingPathsAndSparePayments` got steady peers after it failed | **Weaker, and restored** as `TestAFullDonorSparesPaymentsThoughEveryPathWanders`, with the same link, paths, length and 10 ms. It runs sessions alone, so that it repeats exactly, and reads the queue at the link |
+| Three expected failures became ordinary tests: the wandering delay, the retired donor, and room for one copy | The first two are as strict or stricter. The last accepts advice in place of a fix, which the README says of storage devices. It queued its write before the disk filled, which hid a fault, and now does so afterwards |
+| `TestEachMessageArrivesWhole…` names the ordered lanes, and `TestPagesGoUncompressed…` has a third case | As strict; stricter |
+| `OwnQueue` replaces `BulkQueue` in the order of durations | Sound where there is live traffic to protect |
+| Three new files skip the race detector | Fair, since one such test takes 20 s under it. But no race between donors ran under it, so `TestASmallCopyLeavesAVerySlowDonor` does |
+
+`TestBulkMakesWayForBurstsOfTheFeed`, that first test's `3g` and `TestACopyUsesHalfOfAVerySlowLink` were close to their limits, and failed now and then as the rules changed. Each failure was [a fault of the rules](filling-the-path.md#what-a-review-changed), and no limit was moved.

@@ -56,11 +56,48 @@ So `lte` had 89 to 94% in six rounds, and 41 to 62% in the last of each seed. Th
 
 ## What it costs
 
-- Where the bottleneck is not the sender's own link, a copy now keeps a queue of a fifth of the round trip, where it kept 3 ms. Many flows keep more: see the bold cells. A relay that is told its rate puts payments first anyway.
+- Where the bottleneck is not the sender's own link, a copy now keeps a queue of a fifth of the round trip, where it kept 3 ms. Many flows keep [more](#what-a-review-changed). A relay that is told its rate puts payments first anyway.
 - The budget covers only what a device sends. Nothing yet bounds what several donors send to one phone.
 - A live flow can't show a queue that is shorter than its own wander. With no steady peer, the budget acts late: one run in eight of 15 s added 28 ms to the median.
 - When a cell's rate falls eightfold, the queue takes some rounds to go, and the p99 rises by up to 750 ms.
-- Flows from different machines empty a queue together only as far as their clocks agree. That has been run only with equal clocks.
+- Flows from different machines empty a queue together only as far as their clocks agree. Ten whose clocks differ by seconds keep 170 to 260 ms, and up to 580 after two minutes.
+- A member that delays its own acknowledgements looks like a queue at the donor's link. One steady peer clears that. With none, it held a copy on `lte` to 77% of the link, and one on `3g` to 15%, at worst.
+  A member that claims to have held them back can also switch the budget off, and widen its own window, as in QUIC.
+
+## What a review changed
+
+A second model read these rules, and ran many sessions over shared links in one goroutine (`session/commons_test.go`), where clocks can differ and a seed always gives the same run.
+These are the medians of a shared link's queue, over three or four seeds, or the share of it that was used. One flow keeps 13 ms.
+
+| | Before | After |
+|---|---|---|
+| Ten donors | 22 to 89 ms | 20 to 21 ms |
+| Their clocks up to 200 ms apart | 61 to 336 ms | 24 to 25 ms |
+| Up to 8 s apart | 240 to 316 ms | **165 to 257 ms** |
+| Three such donors, with three copies each | 69 to 130 ms | Under 35 ms |
+| Thirty copies through 16 Mbit/s | 139 to 284 ms | 44 to 64 ms |
+| A policer; a buffer of 4 ms; acknowledgements in bunches of 40 ms | 58%; 52%; 81% | 92%; 71%; 85% |
+
+The first table's bold cells include the seconds in which the flows start. Their medians fell from 78 and 61 ms to **53 and 40,** and their p99 is still 190. So that regression is smaller, but not gone.
+
+- **A latecomer took the others' queue for its path,** and so paused too briefly to learn better. The others shrank to nothing, and then took the queue for their path too. Now a flow whose shortest round trip has just moved pauses for a whole one,
+  a shrunken one waits for two pauses, and a delay that the window keeps on purpose raises no baseline.
+- **One overflow cut a window twice,** since the next round's losses came from before the cut.
+- **Three losses by chance could end a start on `3g`.** In 300 runs of 15 s, the worst used 28% of the link. A cut is now undone if the next round loses little: 52%.
+- **A short packet crosses a slow link sooner,** so every full one seemed queued. At 32 kbit/s, a window's own overflows also came to pass for random loss.
+- **The budget took a queue for noise after two cuts that had cut nothing,** and blamed bulk for the feed's own bursts, and for packets that left before any bulk did.
+  It also passed a known capacity every three seconds. Beside a bursty feed, the p90 wait fell from about 13 ms to 7.
+
+| Also tried | Result |
+|---|---|
+| A third of the allowance on a steady path | Ten flows kept 11 ms and one kept 4, but it used 88% of the link for 98%, and 76% in low orbit |
+| Shrinking after three level rounds, not sixteen | Bunched acknowledgements: 71% of the link for 81% |
+| Pausing every 2 s until the baseline is sure | Less queue among thirty flows, but 74% of a geostationary link for 88% |
+| No packet of a burst is a witness | Too few were left, and the p90 beside a feed rose to 16 ms. The burst's own wait is subtracted instead |
+| No second start for a large window | Bunched acknowledgements: 69% |
+
+These held: a payer on `3g` left another's copy 95% of its link, a donor frozen for a quarter of the time used 88%, and a gigabit link was filled. By reading, a clock that jumps or sleeps moves only one pause.
+Next to try: pausing by the receiver's clock, which its greeting carries, and a gentler start for a flow that meets a queue.
 
 ## What failed on the way
 
@@ -85,4 +122,4 @@ A peer that overstates its delay still shortens the base, but now for three epoc
 - The order of durations had `BulkQueue` below a relay's `ShedStep`. The 3 ms is now the budget's `OwnQueue`, which takes its place there. A lone flow with no live traffic beside it no longer slows before a relay sheds it.
 - `TestEachMessageArrivesWholeAndAtMostOnceWhateverThePathDoes` names the two lanes that promise order. It had come to include the new forwarding lane, which promises none.
 - `TestPagesGoUncompressedOnlyWhenWorkersAreScarce` has a third case.
-- The new `TestTransfersFillWanderingPathsAndSparePayments` first held a full donor with only `lte` peers to 10 ms. The design doesn't give that, as above, so its peers are now on broadband. That is a weaker case.
+- The new `TestTransfersFillWanderingPathsAndSparePayments` first held a full donor with only `lte` peers to 10 ms. The design doesn't give that, as above, so its peers are now on broadband. That is a weaker case, and [has been restored](changed-tests.md#copies).

@@ -300,6 +300,27 @@ Two larger runs had the rules of b3faaf9d, 50 queued writes, a window of 60 s, a
 The 5,000 filled the seven cores: in the first ten seconds the phones took 4.4, and each server got 0.2. The servers counted 37,000 changes of route in that time. So that run says little of a real storm, but doesn't clear the product either.
 We didn't find why the first run slowed after 30 s. On overloaded cores the same run used 6% and 35% of the spare, and lost 2% and 9% of the busy payments; a trace showed the budget following the rate down to 4 Mbit/s.
 
+### Beside the older program
+
+A review ran eb08aa41 and e575978b with `--members 10 --behind-mb 25 --phone-strands 6 --window 40s --calm 8s --warmup 28s`, once each, with data in memory.
+
+| 1,500 phones on seven quiet cores | Busy rate; p99 ratio | Can pay; outboxes settled | Spare used | Routes taken at the servers |
+|---|---|---|--:|--:|
+| eb08aa41 | 100%; **2.85** | 1.7 s; 37 s | **46%** | 4,505 |
+| e575978b | 100%; **1.75** | 1.3 s; 37 s | **57%** | 6,319 |
+
+**Most of that count is no flapping.** A woken phone's first route to each server counts, which is 4,500 here, and 15,000 for 5,000 phones.
+
+| 1,800 phones on two cores, which they swamp | Phones that had not paid and settled | Routes | Changes of leader |
+|---|--:|--:|--:|
+| eb08aa41, whose busy strands kept 13% | 1,379 | 9,500 | 0 |
+| e575978b | 1,753 | 12,700 | 11 |
+| The same, where no relay ever counts as ailing | 1,789 | 11,100 | 12 |
+
+The last two columns are of about the first 40 s. The newer runs were stopped before their audits, so they have no figure for the busy rate.
+So the older program collapses too, and the choice of routes is not the cause. In the second run about two thirds of the routes were of sessions that had none, and most of the rest followed a phone's own move.
+**But the newer program fared worse, and its leaders changed.** Hosts that are all short of cores took leads from each other in `density` too. The storm has not been run since that was changed.
+
 ### What only a cluster can answer
 
 Do 5,000 waiting phones, with their probes and 250,000 queued writes, leave the busy strands their p99 while nine or more fetch a whole gigabyte each? And how much of the ratio above is the wait for cores that also carry the lab's links?

@@ -13,4 +13,6 @@ With another voter away, nothing committed.
 
 **What is done instead.** The choice is the user's, and dropping a copy and fetching one were already there in every interface. What was missing is that the device says so: in its status, and in the errors of fresh reads and `SyncOnce`. A storage device must first give up its storage.
 
+**The stuck copy also took the outbox's reserve,** so nothing could be queued. Free space was measured every 100 ms, in which a fast copy fills a small disk. It is now also measured after each megabyte.
+
 **Test.** `TestADeviceWithRoomForOneCopyCatchesUpAfterARewrite` was expected to fail, and waited for the device to act alone. It now demands the advice, that nothing is dropped unasked, and that following the advice works.

@@ -145,3 +145,23 @@ func TestAFullDonorSparesPaymentsThoughEveryPathWanders(t *testing.T) {
 		}
 	}
 }
+
+// This is expected to fail: it shows an open fault, and passes only for as long as that is there.
+func TestAPeerThatDelaysItsAcknowledgementsLeavesACopyOn3GItsLink(t *testing.T) {
+	c, donor, payer, phone := newCommons(0), wired(10*ms, 0), wired(10*ms, 0), wired(100*ms, 2*mbit)
+	phone.up.wander = c.wandering(500*ms, 200*ms)
+	payer.up.wander = func(at time.Duration) time.Duration {
+		if at < 3*time.Second || at%(2*time.Second) < 20*ms {
+			return 0
+		}
+		return 15*ms + at/200
+	}
+	c.join(donor, payer).paying(5 * ms)
+	c.run(3 * time.Second)
+	c.join(donor, phone).copying()
+	used, _, _ := c.measure(&phone.down, 30*time.Second)
+	t.Logf("it used %.2f of the link", used)
+	if used >= 0.75 {
+		t.Error("the fault is gone: have this test demand that, and take the fault out of the manual")
+	}
+}
