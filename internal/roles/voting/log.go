@@ -9,6 +9,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/loop"
 	"github.com/strandline/strandline/internal/disk/store"
 	"github.com/strandline/strandline/internal/replication/replica"
@@ -30,7 +31,21 @@ func (l groupLog) Add(entries []*raftpb.Entry, hard *raftpb.HardState) uint64 {
 func (l groupLog) Backlogged() bool { return l.voter.Device.Disk.Backlogged() }
 
 func (l groupLog) Flush(mark uint64, within time.Duration, then *loop.Task) {
-	l.voter.shared.Syncs.await(store.LogMark(mark), within, then)
+	v := l.voter
+	if within == 0 && v.sequencer.Load() == nil {
+		within = v.shared.Syncs.space(v.ID, v.nearestVoter()/syncsPerTrip)
+	}
+	v.shared.Syncs.await(store.LogMark(mark), within, then)
+}
+
+// nearestVoter returns the shortest round trip to another voter, or 0 if there is none.
+func (v *voter) nearestVoter() (nearest time.Duration) {
+	for i, d := range v.fellows().others {
+		if trip := v.Device.Network.Delay(d); i == 0 || trip < nearest {
+			nearest = trip
+		}
+	}
+	return nearest
 }
 
 func (l groupLog) Durable() (uint64, error) {
@@ -56,6 +71,7 @@ type Syncs struct {
 	waiting []syncWaiter
 	// within is the least patience among this turn's writes.
 	within time.Duration
+	spacing
 }
 
 type syncWaiter struct {
@@ -71,6 +87,16 @@ func NewSyncs(l *loop.Loop, disk *store.Store) *Syncs {
 	s.flusher = l.NewFlush(s.flush)
 	disk.OnDurable(s.release)
 	return s
+}
+
+// space returns the time within which a follower's write should be durable.
+func (s *Syncs) space(strand ids.Strand, gap time.Duration) time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if wait := s.wait(time.Now(), strand, gap); wait > 0 {
+		return wait + s.disk.LogSyncTook()
+	}
+	return 0
 }
 
 func (s *Syncs) await(mark store.LogMark, within time.Duration, then *loop.Task) {
