@@ -65,14 +65,18 @@ func tune(garbage func(now, last heap) int64) (tuned bool) {
 		return false
 	}
 	ballast = make([]byte, ballastBytes)
-	last := readHeap()
-	afterEachCollection(func() {
-		now := readHeap()
-		if now.bulkUntil = last.bulkUntil; 2*(now.inBuffers-last.inBuffers) > now.allocated-last.allocated {
-			now.bulkUntil = now.at.Add(bulkLasts)
+	p := &pacer{garbage: garbage, collected: readHeap(), setPercent: debug.SetGCPercent}
+	looker := task.NewWorker(func() {
+		for p.isLarge() {
+			time.Sleep(lookEvery)
+			if p.look(readHeap()) {
+				returner.Kick()
+			}
 		}
-		debug.SetGCPercent(int(100 * garbage(now, last) / max(now.live, 1)))
-		last = now
+	})
+	afterEachCollection(func() {
+		p.afterCollection(readHeap())
+		looker.Kick()
 	})
 	return true
 }
@@ -131,16 +135,15 @@ func (h heap) garbageForNode(last heap) int64 {
 }
 
 // returnMemoryWhenQuiet doesn't suit a relay, whose pings alone would set it off every few seconds.
-func returnMemoryWhenQuiet() {
-	// Memory is given back once more when the strands that were busy have let go of theirs.
-	watcher := task.NewWorker(func() {
-		if awaitQuiet(quietAfter); returnSpareMemory() {
-			awaitQuiet(timing.InUse)
-			debug.FreeOSMemory()
-		}
-	})
-	afterEachCollection(watcher.Kick)
-}
+func returnMemoryWhenQuiet() { afterEachCollection(returner.Kick) }
+
+// returner gives memory back, and does so once more when the strands that were busy have let go of theirs.
+var returner = task.NewWorker(func() {
+	if awaitQuiet(quietAfter); returnSpareMemory() {
+		awaitQuiet(timing.InUse)
+		debug.FreeOSMemory()
+	}
+})
 
 // awaitQuiet returns after a period in which little was allocated.
 func awaitQuiet(period time.Duration) {
