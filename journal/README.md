@@ -141,6 +141,7 @@ An entry is true of its day. [The manual](../README.md#manual) describes the pro
 - [What a payment into a quiet strand costs the servers](quiet-payments.md)
 - [The servers' cost of a payment, a second time](servers-cost.md)
 - [All of a node's strands on one loop](loop.md)
+- [Following a host's bottleneck](host-cost.md)
 - [What a strand costs beside the payment](costs.md)
 - [Garbage collection in `node` and `relay`](garbage-collector.md)
 - [Tallyfield's size: what was measured, and what breaks](scale.md)

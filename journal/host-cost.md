@@ -1,0 +1,91 @@
+# Following a host's bottleneck
+
+**Decision:** a busy follower spaces its syncs, a large host keeps its leads while it is briefly behind, and it gets room for garbage as soon as it is busy.
+**The targets of [density](measuring-density.md) are still missed,** and so is that for an idle host's memory.
+
+## Method
+
+`strandlab density --quick --postgres=false --rounds 1 --trial 0 --strands 1500`, with loads of 5 or 6 s, no wait afterwards, data in memory, and `perf` on the hosts' cores.
+Each variant was switched on and off in the running hosts, by a patch that was not kept. A "slow sync" is a blocking call of 0.5 ms, since other work stalled the real disk for seconds.
+The hosts had their own cores, but the machine's load average was over 100. **The same load differed by up to a fifth from one minute to the next,** so no gain below is known closely.
+
+## The profile has no peak
+
+| µs for a payment, over three hosts | 2,000 a second | 5,000, saturated |
+|---|--:|--:|
+| The payment's SQL | 140 | 86 |
+| Keys, sessions and the rest of the sequencer | 109 | 76 |
+| Packing and the delta | 45 | 38 |
+| Proposing; receiving; acknowledging | 44; 180; 29 | 31; 86; 18 |
+| Applying, and verdicts | 78 | 60 |
+| Sockets and sessions | 181 | 67 |
+| The collector's marking | 72 | 38 |
+| All, with the rest | 1,018 | 567 |
+
+No function of ours takes over 1% by itself. Spread over those rows at 2,000 a second, allocating takes 67 µs, maps 57 and page faults 34. A miss of the caches took 300 to 370 ns on this machine.
+At 400 a second a payment brings 7.4 packets, of which seven are accounted for by its messages, so bare acknowledgements are no lever.
+
+## Why goodput failed with cores to spare
+
+One load of 3,500 a second fell to 33%, after four had reached 100% and one 96%. Its profile showed a host marking its heap, with a quarter of its core, for two seconds. That is enough slow rounds to be [challenged](slow-leaders.md).
+Its fellows' work then rose from about 40% of a core to 90%: elections, catching up postponed pages, and two connections to SQLite for each new tenure.
+
+A leader whose loop has been behind must now be slow in one round for each 32 strands, up to 48 of the last 64, unless a move would gain a second. With 384 strands or fewer nothing changes.
+
+| Goodput, with slow syncs, when the hosts' cores were full at 4,000 | 4,000 a second | 5,000 |
+|---|---|--:|
+| With the rule | 98, 65, 81, 85% | 79% |
+| Without, later in the same run | 65, 83, 87, 83% | 33% |
+
+So it may prevent a collapse, on the evidence of one load, and **it doesn't raise the capacity.** That is what three quarters of a core can do, since any trial may meet a collection.
+The price is that a large host which is starved of processor time keeps its leads for 5 s, and not 1.5. If that comes and goes, and costs payments under a second, it may keep them for good.
+
+## Sharing syncs and packets
+
+| At 2,000 a second, once each | ms |
+|---|--:|
+| As it was, before and after the others | 1.01, 1.01 |
+| Frames of appends 5 ms apart | 0.93 |
+| Reads of the socket 1 ms apart; 2.5 ms | 0.97; 0.92 |
+| **Followers' syncs 5 ms apart** | 0.92 |
+
+Spacing reads gained nothing at 400 or 5,000 a second, and stops a one-core host's local clients too. Spacing frames as well as syncs gained no more than either.
+Syncs were chosen since their number then doesn't grow with the peers, and since Go leaves a one-core host idle during a short blocking call: with slow syncs a saturated host idled 8 to 15% of the time.
+
+The gap is an eighth of the round trip to the nearest voter, up to 5 ms, and none if that is under 1 ms. A write that comes alone doesn't wait, and nor does one busy strand.
+
+| With slow syncs, in turns | Without | With | Median wait, without; with |
+|---|---|---|---|
+| ms at 2,000 a second | 1.03, 1.04, 1.01 | 1.00, 0.96, 0.85 | 122, 121, 109; 119, 113, 110 |
+| ms at 400 | 2.48, 2.58, 2.39 | 2.54, 2.01, 2.05 | 163, 163, 163; 164, 163, 163 |
+
+## Room for garbage
+
+The room was set only after a collection, by the turnover since the one before. So a host that had been idle met a load with the least room, and then averaged the load with its idleness. A profile showed two collections in the first four seconds.
+A large heap's turnover is now measured each second. The most that it may take is unchanged.
+
+## Small things
+
+`go test ./internal/device/node -run TestCostInMemory -v -args -cost DIR` counts what a payment allocates and an idle strand keeps, and writes exact profiles. A payment makes about 420 objects on its payer and voters, with the simulated network and disks.
+Raft's own messages are the largest part that a host makes, and no line of ours makes more than a twentieth of the bytes, but for new pages.
+
+| Change | Gain |
+|---|---|
+| Groups share their lists of effects | 6 objects and 860 bytes a payment |
+| When each seat last spoke is a list, not a map | The map took about 3 µs. Not measured again |
+| A message's history is checked without the courier's lock | That took 6 µs. Not measured again |
+
+## What failed
+
+- **Huge pages.** They took a miss from 300 to 200 ns. With the whole heap collapsed into them, one run fell from 1.01 to 0.83 ms, but a second only from about 0.98 to 0.9. With just the first 160 MB it didn't fall.
+  Each page took 10 to 30 ms to get on this virtual machine, and a host gives its memory back whenever it is quiet. So we ask for none. Where the system gives them unasked, hosts have them already.
+- **Touching a strand's memory all at once** when a message comes, so that the misses overlap. With the group, Raft's state, the replica and the roles listed by reflection, a payment cost 1.01, 0.87 and 0.96 ms, against 1.06 and 0.92.
+
+## What is left
+
+Small changes won't halve the cost, nor the 27 kB that an idle strand keeps, of which no line has a tenth. We would next:
+
+1. Close idle strands, or keep only a small record of each. That alone meets the target for memory, and shortens each collection.
+2. Let a follower in a settled term take an append, or the news of a commit, without the Raft library's `Ready`, which builds five messages for each.
+3. Have a new tenure read the strand's clock on the connection that it will write with. Opening a second took as much time as opening the head.
+4. Try a profile-guided build, and handing the core over before a sync. One load with the runtime's private call for that had a p99 of 326 ms, against 468.
