@@ -2,17 +2,17 @@ package store
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/strandline/strandline/internal/disk/pages"
+	"github.com/strandline/strandline/internal/lab/bubble"
 )
 
 func TestSlowReadsAreReportedButNotOneStall(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		disk, s := vfs.NewMem(), new(Store)
 		ok(t, disk.MkdirAll("data", 0o700))
 		ok(t, folder{disk, "data"}.write("file", make([]byte, 8*pages.Size)))
