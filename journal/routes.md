@@ -78,6 +78,7 @@ A join of 2 MB takes 5 and 12 s in the two networks whose UDP drops large packet
   Remembering the losses of two legs that had outdone each other made no clear difference, and was dropped.
 - If the two relays that a device uses are both slow, it takes the fault for its own and tries no third.
 - A relay that loses a tenth of everything for seconds draws a TCP handshake and a trial from each busy device, once a minute at first. That was not tried with a crowd.
+- The trial takes a very unsteady delay for loss, so such a link stays on throttled UDP. The join at 8 kB/s was not run again with it.
 
 ## Bugs on the way
 

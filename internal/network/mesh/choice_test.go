@@ -301,8 +301,8 @@ func TestALossyDirectPathIsLeftForARelayAndNotSoonTriedAgain(t *testing.T) {
 	})
 }
 
+// This test and the next use the real clock, so they don't run beside the simulations, which take every core.
 func TestUDPThatAnswersPingsButCarriesNoDataGivesWayToTCP(t *testing.T) {
-	t.Parallel()
 	relays, addresses := startRelays(t, 1)
 	w := passOnlyTCP(t, relays[0]).set(func(w *wire) { w.silent, w.largest = false, 1000 })
 	a := startDevice(t, "a", relayedOnly).join([]string{w.address}, false, "b").awaitHomes(t, 1)
@@ -315,21 +315,32 @@ func TestUDPThatAnswersPingsButCarriesNoDataGivesWayToTCP(t *testing.T) {
 	})
 }
 
-func TestALinkThatLosesTCPsPacketsTooStaysWithUDP(t *testing.T) {
-	t.Parallel()
+func TestLossyUDPGivesWayOnlyToTCPThatIsSound(t *testing.T) {
+	var cases sync.WaitGroup
+	defer cases.Wait()
+	for _, streamLoss := range []float64{0, 0.2} {
+		cases.Go(func() { t.Run(fmt.Sprint(streamLoss), func(t *testing.T) { sendByLossyUDP(t, streamLoss) }) })
+	}
+}
+
+func sendByLossyUDP(t *testing.T, streamLoss float64) {
 	relays, addresses := startRelays(t, 1)
 	w := passOnlyTCP(t, relays[0]).set(func(w *wire) { w.silent = false })
 	a := startDevice(t, "a", relayedOnly).join([]string{w.address}, false, "b").awaitHomes(t, 1)
 	b := startDevice(t, "b", relayedOnly).join(addresses, false, "a").awaitHomes(t, 1)
-	w.set(func(w *wire) { w.loss, w.streamed = 0.2, 0 })
+	w.set(func(w *wire) { w.loss, w.streamLoss, w.streamed = 0.2, streamLoss, 0 })
 	sendAndCount := func() (streamed int) {
 		a.Send(b.id, link.Message{Lane: link.Urgent, Data: make([]byte, 500), Deadline: time.Now().Add(time.Second)})
 		time.Sleep(10 * time.Millisecond)
 		w.set(func(w *wire) { streamed = w.streamed })
 		return streamed
 	}
-	eventually(t, time.Minute, "it tries TCP", func() bool { return sendAndCount() > 0 })
 	const handshakeAndTrial = 12_000
+	if streamLoss == 0 {
+		eventually(t, time.Minute, "TCP carries the messages", func() bool { return sendAndCount() > handshakeAndTrial })
+		return
+	}
+	eventually(t, time.Minute, "it tries TCP", func() bool { return sendAndCount() > 0 })
 	for range 300 {
 		if streamed := sendAndCount(); streamed > handshakeAndTrial {
 			t.Fatalf("TCP carried %d bytes", streamed)

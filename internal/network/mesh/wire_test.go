@@ -21,12 +21,12 @@ type wire struct {
 	behind  netip.AddrPort
 	address string // the relay's, by way of the wire
 
-	mu     sync.Mutex
-	random *rand.Rand
-	delay  time.Duration
-	loss   float64
-	closed bool
-	silent bool
+	mu               sync.Mutex
+	random           *rand.Rand
+	delay            time.Duration
+	loss, streamLoss float64
+	closed           bool
+	silent           bool
 	// largest, unless zero, is the size beyond which packets are dropped.
 	largest int
 	// While gated, what goes to callers is held. While mute, they can send nothing.
@@ -189,7 +189,7 @@ type resender struct {
 
 func (r resender) Write(b []byte) (int, error) {
 	var lost bool
-	r.wire.set(func(w *wire) { lost = w.random.Float64() < w.loss })
+	r.wire.set(func(w *wire) { lost = w.random.Float64() < w.streamLoss })
 	if lost {
 		time.Sleep(200 * time.Millisecond)
 	}

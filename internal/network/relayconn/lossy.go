@@ -29,6 +29,8 @@ const (
 type losing struct {
 	lost        int
 	first, last time.Time
+	// So many of the largest packets have arrived in it, and been lost.
+	full, fullLost int32
 }
 
 func (l losing) goesOn(now time.Time) bool { return l.lost > 0 && now.Sub(l.last) <= spellLength }
@@ -59,13 +61,22 @@ func (c *Conn) noteLoss(now time.Time, change balance) {
 		*spell = losing{first: now}
 	}
 	spell.lost, spell.last = spell.lost+lost, now
+	spell.full, spell.fullLost = spell.full+change.full, spell.fullLost+change.fullLost
 	if spell.lost < spellPackets || now.Sub(spell.first) < spellLength {
 		return
 	}
 	udp.times++
-	udp.notBefore, *spell = now.Add(task.Backoff(udp.times, timing.ConnIdle, timing.MaxRelayRest)), losing{}
+	udp.notBefore = now.Add(task.Backoff(udp.times, timing.ConnIdle, timing.MaxRelayRest))
+	// To lose nearly every large packet is no matter of chance, and a trial might fail merely for an unsteady delay.
+	var trial []byte
+	if spell.fullLost >= spellPackets*(spell.full+1) {
+		udp.until = udp.notBefore
+	} else {
+		trial = c.appendTest(nil)
+	}
+	*spell = losing{}
 	c.set.Log.Debug("UDP loses too much, so trying TCP", "relay", c.Address().HostPort, "loss", c.meter.Loss)
-	c.dialStream(c.appendTest(nil))
+	c.dialStream(trial)
 }
 
 // tryStream sends a packet that the relay will refuse, again and again. It closes the stream, and fails, if that loses packets.
