@@ -51,8 +51,15 @@ A fixed target of 60 ms is too much for `lte` and too little for `3g`.
 | `lte` | 3,182, 3,041, **2,140** | 3,167, 3,119, **1,964** | 3,196, 3,133, **1,411** | 3,404 to 3,465 | 25; 85 ms at worst |
 | `3g` | 192, **169**, 181 | 182, 180, 178 | 173, **168**, **171** | 201 to 217 | 76 ms |
 
-So `lte` had 89 to 94% in six rounds, and 41 to 62% in the last of each seed. Those three ran at one moment, when another run on the same cores stalled too. Earlier builds had such spells as well, at 65 to 77%. We blame the wait for a core, which the kernel's TCP doesn't have, but there has been no run on quiet ones.
+So `lte` had 89 to 94% in six rounds, and 41 to 62% in the last of each seed. Those three ran at one moment, when another run on the same cores stalled too. Earlier builds had such spells as well, at 65 to 77%. We blame the wait for a core, which the kernel's TCP doesn't have.
 `3g` had 79 to 94%. **By the worst round, both miss 80%.**
+
+On a quiet machine, with one round of 25 s for each of three new seeds, and the two builds in turns, both met it:
+
+| Share of TCP | eb08aa41 | d92ff94e | What d92ff94e adds to the phone's payments: median; p99 |
+|---|---|---|---|
+| `lte` | 37, 44, 18% | 92, 97, 93% | 16 to 18; at most 11 ms |
+| `3g` | 10, 8, 7% | 82, 89, 88% | At most 72; 390 to 562 ms |
 
 ## What it costs
 
