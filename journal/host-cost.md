@@ -64,6 +64,9 @@ The gap is an eighth of the round trip to the nearest voter, up to 5 ms, and non
 The room was set only after a collection, by the turnover since the one before. So a host that had been idle met a load with the least room, and then averaged the load with its idleness. A profile showed two collections in the first four seconds.
 A large heap's turnover is now measured each second. The most that it may take is unchanged.
 
+In one run with 2,500 strands, a host that had rested had room for 100 MB. Five seconds into 1,000 payments a second it had 460, and it made no collection in those 30 s, which allocated 370.
+By arithmetic the old rule would have made two, each of over half a second of processor time. It was not run beside it. The price is that a short load now takes the memory that only a long one did.
+
 ## Small things
 
 `go test ./internal/device/node -run TestCostInMemory -v -args -cost DIR` counts what a payment allocates and an idle strand keeps, and writes exact profiles. A payment makes about 420 objects on its payer and voters, with the simulated network and disks.
@@ -80,6 +83,7 @@ Raft's own messages are the largest part that a host makes, and no line of ours 
 - **Huge pages.** They took a miss from 300 to 200 ns. With the whole heap collapsed into them, one run fell from 1.01 to 0.83 ms, but a second only from about 0.98 to 0.9. With just the first 160 MB it didn't fall.
   Each page took 10 to 30 ms to get on this virtual machine, and a host gives its memory back whenever it is quiet. So we ask for none. Where the system gives them unasked, hosts have them already.
 - **Touching a strand's memory all at once** when a message comes, so that the misses overlap. With the group, Raft's state, the replica and the roles listed by reflection, a payment cost 1.01, 0.87 and 0.96 ms, against 1.06 and 0.92.
+- **Timing the standard job for 6 s after a queue, and not for a minute.** That job is 50 µs of a payment at 400 a second. But `TestASlowServerGivesUpTheLead` then failed in 40 runs of 40, so the minute stays.
 
 ## What is left
 
