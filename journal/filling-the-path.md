@@ -54,6 +54,9 @@ A fixed target of 60 ms is too much for `lte` and too little for `3g`.
 So `lte` had 89 to 94% in six rounds, and 41 to 62% in the last of each seed. Those three ran at one moment, when another run on the same cores stalled too. Earlier builds had such spells as well, at 65 to 77%. We blame the wait for a core, which the kernel's TCP doesn't have.
 `3g` had 79 to 94%. **By the worst round, both miss 80%.**
 
+That spell didn't come back in the [review](#what-a-review-changed), whose cores were no quieter. Side by side, four rounds on `lte` gave 82 to 95% before its changes and 85 to 93% after, and two on `3g` gave 86 and 93%.
+Nine rounds of 20 s, in which the start counts for more, gave **79** to 91%. Joining 300 MB over loopback took 5.3 s beside eb08aa41's 5.4, with both short of cores.
+
 On a quiet machine, with one round of 25 s for each of three new seeds, and the two builds in turns, both met it:
 
 | Share of TCP | eb08aa41 | d92ff94e | What d92ff94e adds to the phone's payments: median; p99 |

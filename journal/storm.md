@@ -319,7 +319,12 @@ A review ran eb08aa41 and e575978b with `--members 10 --behind-mb 25 --phone-str
 
 The last two columns are of about the first 40 s. The newer runs were stopped before their audits, so they have no figure for the busy rate.
 So the older program collapses too, and the choice of routes is not the cause. In the second run about two thirds of the routes were of sessions that had none, and most of the rest followed a phone's own move.
-**But the newer program fared worse, and its leaders changed.** Hosts that are all short of cores took leads from each other in `density` too. The storm has not been run since that was changed.
+**But the newer program fared worse, and its leaders changed.** Hosts that are all short of cores took leads from each other in `density` too. After that and the windows had been changed, the two ran side by side twice more, on cores that other work also used. The audits were clean, and neither is clearly the better.
+
+| eb08aa41; eeffa9b5 | Busy rate | p99 ratio | Phones that had not paid and settled | Changes of leader |
+|---|---|---|---|---|
+| 1,800 phones on two cores | 21%; 43% | 19; 22 | 1,539; 1,717 | 0; **7** |
+| 1,500, all but stopped for 20 s by that other work | 41%; 31% | 5.7; 12.7 | 824; 61 | 6; 2 |
 
 ### What only a cluster can answer
 
