@@ -24,9 +24,6 @@ const (
 	connectionsPerStart, leastStarts = 2, startsPerCore / 8
 	// longLine is how many requests may wait on each core before the gate takes connections back.
 	longLine = 8 * startsPerCore
-	// unstatedPatience is how long a client that states no timeout is taken to wait. Such a client hangs up like any
-	// other, and its new connection costs three times what its refusal would have.
-	unstatedPatience = 2 * time.Second
 	// rememberedKeys is the size of the table of refused keys, in which a newer one may replace an older.
 	rememberedKeys = 1 << 14
 )
@@ -40,6 +37,8 @@ const (
 type admission struct {
 	// The pipes take turns. A goroutine that read back its own byte would find it there without waiting for its turn.
 	pipes [2]struct{ in, out *os.File }
+	// unstated is the patience of a client that states none.
+	unstated shownPatience
 
 	mu sync.Mutex
 	// cores is as of the last round's end, and started counts the requests since. The byte leaves when half have started.

@@ -92,18 +92,31 @@ func (g *gate) Close() error {
 // While a request waits there, its socket has no goroutine.
 func (g *gate) hold(s *socket, refusal []byte) {
 	stop := context.AfterFunc(g.open, s.close)
+	used := s.used
 	request, gated, err := g.nextRequest(s, refusal)
 	if !stop() || err != nil {
 		s.close()
 		return
 	}
 	arrived, isHrana, size := time.Now(), request.isHrana, request.size
+	telling := used && request.patience == 0
+	if request.patience == 0 {
+		request.patience = g.admission.unstated.get()
+	}
+	if !used && g.admission.isSwamped() {
+		request.patience /= 4 // it has waited in the kernel too
+	}
 	answer := func(admitted bool) {
 		if admitted {
 			go g.pass(&passage{socket: s, arrived: arrived, admitted: true})
 		} else {
 			s.unread = slices.Delete(s.unread, 0, size)
-			go g.hold(s, g.refusals.pick(isHrana))
+			go func() {
+				if telling {
+					g.admission.unstated.note(time.Now(), time.Since(arrived), hungUp(s.Conn))
+				}
+				g.hold(s, g.refusals.pick(isHrana))
+			}()
 		}
 	}
 	if !gated || g.admission.arrive(arrived, request.claim, answer) {
@@ -131,10 +144,8 @@ func (g *gate) nextRequest(s *socket, refusal []byte) (request glance, gated boo
 		return request, false, err
 	}
 	// A connection's first request may have waited in the kernel for any time.
-	if !s.used && g.admission.isSwamped() {
-		if request.patience /= 4; hungUp(s.Conn) {
-			return request, false, io.EOF
-		}
+	if !s.used && g.admission.isSwamped() && hungUp(s.Conn) {
+		return request, false, io.EOF
 	}
 	s.used = true
 	return request, !request.isHrana || !mayContinueAStream(s.unread[request.head:request.size]), nil

@@ -29,7 +29,6 @@ func glanceAt(request []byte) (g glance, ok bool) {
 		return g, false
 	}
 	length := -1
-	g.patience = unstatedPatience
 	for {
 		var line []byte
 		if line, rest, ok = bytes.Cut(rest, []byte("\r\n")); !ok || len(line) == 0 {

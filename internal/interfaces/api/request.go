@@ -87,7 +87,7 @@ func (s *Server) admit(r *http.Request, strand string) error {
 	if passageOf(r).admitted {
 		return nil
 	}
-	c := claim{strand: maphash.String(hashSeed, strand), patience: unstatedPatience, queues: strings.HasSuffix(r.Pattern, "/outbox")}
+	c := claim{strand: maphash.String(hashSeed, strand), patience: s.admission.unstated.get(), queues: strings.HasSuffix(r.Pattern, "/outbox")}
 	if deadline, ok := r.Context().Deadline(); ok {
 		c.patience = time.Until(deadline)
 	}
