@@ -70,7 +70,7 @@ The mean way, and a goal of 100 to 300 ms in place of 200 to 300, came in togeth
 **The leader.** Once the lead moved by comparison, slowing one voter only made it a follower, and the lab's own process collapsed under ten times the new leader's 5,900 a second. A profile with no SQL in it showed that. The scenario now slows all three.
 
 **The device can't meet its targets against this client.** A payment costs it about 125 µs and a refusal 20 or more, most of that the kernel's write. With three tries each, 90% at twice the capacity would need refusals of under 4 µs, and so would 75% at ten times, by far.
-Only a client that holds back could do it, and making the lab's do so would prove nothing. What can be mended is the hang-ups: a client with no timeout was told after up to 4 s, and came back as a new connection. It is now told in 1.6 s. That figure suits the lab's payers, who wait 2 s; a hastier client still reconnects.
+Only a client that holds back could do it, and making the lab's do so would prove nothing. What can be mended is the hang-ups: a client with no timeout was told after up to 4 s, and came back as a new connection. It was then told in 1.6 s. That figure suits the lab's payers, who wait 2 s; a hastier client still reconnects.
 Refusals given before they were due still took 41% of the processor, against 15% for serving. Cutting their ration gained most, and costs the few prompt refusals that there were.
 
 **The control** with no overload recovered within a second in every run on quiet cores, the old program's included. It failed only on cores that were shared with builds and tests, so that may explain the earlier failures too. They were not traced.
@@ -78,12 +78,43 @@ Refusals given before they were due still took 41% of the processor, against 15%
 `strandlab cold`, with 300 sleeping phones, one run each on shared cores, had a p99 of 266 ms on `lte` and 1,445 ms on `3g`, against targets of 500 and 2,000. So the handshake was left alone.
 What would shorten the `3g` tail: a handshake's packets are never echoed, and echoes stop whenever a round trip is 50 ms over the least, which there is nearly always.
 
+## What a review found
+
+Another model ran 80 pools of workers with no deadline on the virtual clock, before and after. Of those that had seen no error, over half now did: 32 workers that started over a second lost 273 of 320 writes.
+A pool that starts up is a growing line, and its refused workers come straight back, so the line stands for good. The one test had started all its callers in the same instant.
+
+| Fault | Now |
+|---|---|
+| Pools were refused | A caller that has the time is refused early only on evidence: a hang-up, or a line too long for 5 s. A fixed number gets its window of eight back. All those pools ran clean again, and four of 1,000 to 3,000 callers that had not before |
+| Twenty members with one caller each and deadlines of 3 s lost 82 of 200 writes, and before none | A device's only caller is held back once. They lose none, and one on a path of over 500 ms |
+| A device that was held back for 4 s asked nobody, and reported `no_quorum` of a healthy leader | It asks after 2 s |
+| A load that rose on a longer path was refused for 20 s | A steady device adopts the longer way. If both come within seconds, it is still refused |
+
+**The price is late refusals at the start of a flood,** until its first caller hangs up. On real processes at twice the capacity, 83% were refused in time at the link, where 97% had been, and 65% at the leader, where 93% had been.
+Goodput was 107% and 114% at the link, and 193% and 173% at the leader. That run moved the lead eight times, and did not count as recovered in its 6 s of rest, though payments were good after the first.
+On a long path to a slow leader, one device's pool still takes up to 40% longer than with the old window. Neither skipping the common pause nor a longer goal for the queue helped.
+
+Serving the newest first keeps the goodput meanwhile. Sending the older ones whenever there was room left a few in doubt in half the runs of `TestCallersThatHangUpKeepALeadersGoodput`. So they stay on the device, and that test keeps its limits.
+
+**The 1.6 s was fitted.** These are single runs of the device's core, with pulses of 7 s, at 2 and 10 times 2,030 a second.
+
+| Clients with no timeout are told after | Payers wait 2 s | Payers wait 1 s |
+|---|---|---|
+| 1.6 s | 62%, 67% | 12%, 3% |
+| 4 s | 21%, 14% | 13%, 7% |
+| **A wait that grows until one hangs up** | 33%, 27% | 11%, 3% |
+
+The last is kept since it presumes nothing, though it does worse in the lab. None helps with hasty payers, who also cost a quiet strand three fifths of its goodput.
+
+By reading, a refusal is still final, since only a transaction with no copy on its way returns to the line. A hush stops the waiting clock for a hundredth of the time at most, and never a deadline.
+A member whose every transaction goes on trial is never refused for its wait. That was so before, and holds up only its own line.
+
 ## Next
 
 - Run three seeds of each bottleneck on quiet cores.
 - Keep the lead from moving under an overload.
 - Offer the relay its load from several processes.
-- Let a steady device adopt a longer way as its base, which would end the 20 s for one whose load rises later.
+- Have the leader pass on the first hang-up, so that a flood is known sooner.
 
 ## Tests changed
 
