@@ -382,3 +382,29 @@ The checker caught all 19 planted records in each of the last seven runs. A prog
 
 **Not judged:** levels and upgrades; the light device itself, and the Go and mobile interfaces; power cuts, full disks, partitions and wrong clocks; five voters; `--trust-disk`; forced evictions; `maybe_undone`; a restore or recovery under load; former admins; live queries and reads of queued writes; capabilities; the 5 s to `no_quorum`; and the figures of scale.
 A reboot here only loses the note in memory, and a rollback overwrites files in place, which a node may notice more easily than one beneath the file system.
+
+## After the node's hot path was rebuilt
+
+A model that wrote none of that code ran the same recorder and checker. The first three runs began at a load average near 100. From seed 32 on it added these, beside the earlier faults:
+
+| Added | How it was judged | Cases |
+|---|---|--:|
+| Payments by a default `BEGIN`, the moment a device wakes from a pause, stop or kill, 12 MB behind | An answer stamped `Behind` is current, and the next stale read doesn't go back on it. The commits join the ledger's replay | 213 answers, 120 commits |
+| Live queries under load | Each result is the true state at its position, which never falls | Over 200,000 |
+| Live queries on idle strands, whose leaders, standbys and relays die, restart or pause | The next commit shows within 5 s. The slowest took 1.09 s | 704 |
+| An index built on the ledger, or on 150,000 rows that keep changing | It has exactly the table's rows | 124 |
+| All voters killed at a verdict, half the time with a follower paused. Any two return first | The ledger's replay | 48 |
+
+| Commit | Seed | Seconds | Records | Commits | Faults | Breaches |
+|---|--:|--:|--:|--:|--:|---|
+| d92ff94e | 30, 31 | 150 | 88,893 | 18,630 | 128 | None |
+| d92ff94e | 32 | 120 | 43,407 | 5,529 | 86 | Four live results, by a wrong rule |
+| 877a00b8 | 33 to 36 | 200 | 361,124 | 48,583 | 609 | None |
+| 3bded1e8 | 37 to 39 | 150 | 243,736 | 33,317 | 352 | None |
+
+In seed 32 four live queries outlived the load and showed the closing restore, which the new rule compared with the ledger. It now compares such a result with the export, and the same record passes. No second reader has judged that change. The checker caught every planted record: 19 in each of the first two runs, and with that change 22 in each of the others.
+
+Reading found what the runs didn't: [a leader could die with the news of a commit](idle-watchers.md#a-leader-could-die-with-the-news), which then took up to 27 s to reach an idle live query. That is fixed in 877a00b8.
+It found nothing in the holding back of commit notices, the order of frames, the retiring of segments, the shedding of entries, lazy applying or the spacing of syncs.
+
+**Not judged:** all that the last section lists, but for live queries. A kill loses what the log has only in memory, but not what it has written without a sync, so these runs can't show that a verdict waits for one.
