@@ -192,6 +192,7 @@ func (p *Panel) takeRound(now time.Time) bool {
 	p.watchWork(now)
 	switch {
 	case p.strands == 0:
+		p.overdue = time.Time{} // nothing will spend its entries, so they would pass for steady work for ever
 		return false
 	case p.entries >= entriesPerRound || (p.owed > 0 && p.spare.AllowN(now, 1)):
 		p.entries, p.moves, p.owed = 0, 0, max(p.owed-1, 0)

@@ -385,3 +385,17 @@ func TestALeaderWhoseEntriesDryUpIsJudgedAsSoon(t *testing.T) {
 		t.Error("the lead has not moved")
 	}
 }
+
+func TestAMonitorRestsThoughItsLastStrandLeftAmidWork(t *testing.T) {
+	w := newWorld(3, 1)
+	w.commit(500, time.Second)
+	n := w.nodes[0]
+	for range entriesPerRound {
+		n.panel.Worked(w.now, deviceAt(w.leader))
+	}
+	n.panel.Leave()
+	w.sleep(time.Minute)
+	if !n.monitor.stepAt.IsZero() {
+		t.Error("it is still being stepped")
+	}
+}
