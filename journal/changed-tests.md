@@ -221,7 +221,7 @@ A verdict that names no run or planted bug comes from reading. [fault-testing.md
 |---|---|
 | `TestPragmaOptimizeGathersStatistics` demands the statistics | Stricter, but it also demanded the refusal of `optimize(-1)`, which used to succeed. It now demands the list, and has an empty table |
 | The adapter in `cores_test.go`, the list that `TestWritersThatRestTakeTurnsOnOneConnection` counts, and the order of durations | As strict |
-| `index-holds-up-payments` takes 4 million rows in place of 3, and allows 250 ms in place of 500. It also runs with a rewrite | It is expected to fail, and at 0.6 s did so only narrowly. It now asks for the target, and is harder to satisfy. Its own author gave this verdict |
+| `index-holds-up-payments` takes 4 million rows in place of 3, and allows 250 ms in place of 500. It also runs with a rewrite | Sound, and stricter: a program that passes it would have passed the old one. It was changed so that it would go on failing, which is right while the pause still grows with the table. But it asks more than the target does, which is a p99 of 250 ms at one million rows. And being expected to fail, it would not notice if the pause went back to seconds |
 
 ## Routes and slow leaders
 
@@ -233,6 +233,7 @@ A verdict that names no run or planted bug comes from reading. [fault-testing.md
 | `TestASessionLeavesARelayThatIsStoppedMoreAndMore` had stalls of 85 ms, and allowed 15 s | **Fitted to the code.** It allows the target's 10 s again. Stalls of 60 ms still miss that in one run of twenty, and have no test |
 | `TestTwoOfThreeVotersGoOnThoughNeitherHeard…` demands a commit | Sound, but its known issue went too early. A new expected failure stops the removed device |
 | Two tests of an unreachable leader drop the member's messages to it | Sound. Their cut no longer cut, and they assert the same |
+| Two real-clock tests of UDP and TCP no longer run beside the package's others | Accepted. Their limits and losses are the same, and one has gained the case of a sound stream. But the busy cores had shown a real weakness, that the trial takes an unsteady delay for loss. It is mended only where nearly all large packets are lost, and no test holds [the rest](routes.md) |
 | Two expected failures demand commits; an overload may move no lead; three tests are renamed | Stricter, or the same |
 
 ## Overload, and paying from behind
