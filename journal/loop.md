@@ -122,6 +122,14 @@ These held, by reading unless a test is named:
 - A fresh read's probe releases the news before it is answered. A recovery goes by the logs' ends, and not by what they know to be committed.
 - A challenge starts an election by the library's own path, so the floor, the leaver's rule and the bar on unapplied changes all apply.
 
+**A strand went on after a panic,** until another goroutine had closed it. The first fix stopped [only the sequencer](leader-execution.md). Now the wrapper that all its tasks share freezes the strand before it reports the panic: no task runs again, and the strand's scope ends, which shuts out messages and calls. Three things went with that:
+
+- The sequencer gave back its core in a last step, which no longer comes. It now does so when it is closed.
+- The Raft group caught a panic in applying entries, and its successor went on with the same replica. That panic is now the strand's.
+- A panic while a strand was being reopened ended the whole process, and replaying the entry that had caused the first would do just that. The strand now stays unopened, and says why.
+
+A step that is already running on another core still finishes. And a strand's pages and log are the store's, so their state in memory outlives a reopening.
+
 **Not mended:** a panic under one of a strand's locks that is released without `defer`, as a few of the sequencer's are, would keep that strand closed until the process restarts, and hold up its closing. No such panic is known.
 
 ## What is left

@@ -9,7 +9,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/network/wire"
 )
 
@@ -66,11 +65,8 @@ func (g *Group) applyQueued() {
 	if len(entries) == 0 {
 		return
 	}
-	var config *wire.Config
-	err := task.Guard(func() (err error) {
-		config, err = g.Host.Apply(entries)
-		return err
-	})
+	// A panic here is not the group's alone: the next group would go on with the same replica.
+	config, err := g.Host.Apply(entries)
 	g.do(func() {
 		if err == nil {
 			err = g.applied(entries, config)

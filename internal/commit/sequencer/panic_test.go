@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"testing"
+	"time"
 
 	"github.com/strandline/strandline/internal/basics/loop"
 	"github.com/strandline/strandline/internal/basics/task"
@@ -35,5 +36,19 @@ func TestNothingIsBuiltOnABatchThatAPanicHasLost(t *testing.T) {
 	pay(2)
 	if v := l.nextVerdict(); !v.GetRefused() {
 		t.Error("the next payment got", v)
+	}
+}
+
+// After a panic none of a strand's tasks runs again, and the cores and the intake are the whole node's.
+func TestATenureGivesBackWhatItHeldWithoutALastStep(t *testing.T) {
+	l := newSoleLeader(t)
+	o := l.found(0, "CREATE TABLE t(x)").Options
+	o.NewTask, o.Cores = nil, new(Cores)
+	s := New(o)
+	s.turn.claimed, s.turn.since, o.Cores.running = true, time.Now(), 1
+	s.Stop()
+	s.Wait()
+	if o.Cores.running != 0 {
+		t.Error("it has kept its core")
 	}
 }

@@ -148,6 +148,7 @@ func (s *Sequencer) Stop() {
 func (s *Sequencer) Wait() {
 	s.task.Close()
 	s.sweeper.Close()
+	s.letGo() // its last step has done so, unless the strand had panicked
 	s.workers.Wait()
 	if s.head != nil {
 		s.head.close()

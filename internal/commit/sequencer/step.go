@@ -13,8 +13,8 @@ import (
 // turns at the [Cores] until it has caught up and its jobs are short again.
 const inTurn = time.Millisecond
 
-// newTask makes a task whose panic ends the tenure at once. The node closes the strand only later, and by then a
-// half-judged transaction could have been proposed, or a batch whose predecessor is in no log.
+// newTask makes a task whose panic ends the tenure at once. That also stops a step which is running beside it, and
+// would go on building on a batch that is in no log.
 func (s *Sequencer) newTask(run func()) *loop.Task {
 	return s.NewTask(func() {
 		returned := false
@@ -46,14 +46,19 @@ func (s *Sequencer) step() {
 	}
 }
 
-// end gives up the tenure, and tells everyone who waits. It may be called again.
+// end gives up the tenure. It may be called again.
 func (s *Sequencer) end(cause error) {
 	if !errors.Is(cause, context.Canceled) {
 		s.Logger.Warn("the sequencer is starting over", "error", cause)
 	}
 	s.cancel()
-	s.turn.release()
 	s.Abandon()
+	s.letGo()
+}
+
+// letGo gives back what a tenure holds of the node's, and tells everyone who waits.
+func (s *Sequencer) letGo() {
+	s.turn.release()
 	s.mu.Lock()
 	waiting := s.queue.drain()
 	for _, c := range s.rounds.Start() {

@@ -2,6 +2,7 @@ package node
 
 import (
 	"errors"
+	"log/slog"
 	"testing"
 	"time"
 
@@ -15,12 +16,13 @@ var PanicsEndProcess = testing.Testing()
 
 // panicked closes a strand whose memory can't be trusted any more, and later opens it from the disk, as a restart would.
 func (n *Node) panicked(id ids.Strand, cause error) {
-	log := n.device.Logger
-	if p, ok := errors.AsType[*task.PanicError](cause); ok {
-		log = log.With("stack", string(p.Stack))
-	}
-	log.Error("a strand has failed, and will be opened again", "strand", id, "cause", cause)
 	s := n.slotOf(id)
+	if s != nil {
+		if open := s.strand.Load(); open != nil {
+			open.Freeze() // the task may have been its inbox's, which outlives it
+		}
+	}
+	n.loggerFor(cause).Error("a strand has failed, and will be opened again", "strand", id, "cause", cause)
 	if s == nil || s.failing.Swap(true) {
 		return
 	}
@@ -34,4 +36,12 @@ func (n *Node) panicked(id ids.Strand, cause error) {
 			n.keepOpening(s)
 		}
 	})
+}
+
+// loggerFor adds the stack of a failure that is a panic.
+func (n *Node) loggerFor(failure error) *slog.Logger {
+	if p, ok := errors.AsType[*task.PanicError](failure); ok {
+		return n.device.Logger.With("stack", string(p.Stack))
+	}
+	return n.device.Logger
 }

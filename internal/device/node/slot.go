@@ -66,11 +66,15 @@ func (n *Node) open(s *slot) (*strand.Strand, error) {
 	var open *strand.Strand
 	err := n.finishErasure(s.id)
 	if err == nil {
-		open, err = strand.Open(n.device, s.id, s.membership, func() { n.spawn(func() { n.readmit(s) }) })
+		// An entry that made the strand panic is replayed here.
+		err = task.Guard(func() (err error) {
+			open, err = strand.Open(n.device, s.id, s.membership, func() { n.spawn(func() { n.readmit(s) }) })
+			return err
+		})
 	}
 	if err != nil {
 		s.err, s.failedAt = err, time.Now()
-		n.device.Logger.Error("a strand could not be opened, and will be tried again", "strand", s.membership.GetName(), "error", err)
+		n.loggerFor(err).Error("a strand could not be opened, and will be tried again", "strand", s.membership.GetName(), "error", err)
 		n.keepOpening(s)
 		return nil, err
 	}

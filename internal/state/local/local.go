@@ -29,6 +29,7 @@ type Strand struct {
 func Open(d *Device, id ids.Strand, m *wire.Membership, hooks member.Hooks) (*Strand, error) {
 	s := &Strand{Device: d}
 	s.Strand = member.Open(&d.Device, id, m, hooks, keeper{s})
+	defer s.FreezeOnPanic()
 	s.Own.open(s)
 	err := s.prepareWithoutCopy(m)
 	if err == nil {

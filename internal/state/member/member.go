@@ -36,6 +36,7 @@ type Strand struct {
 	// outline is the part of the roster that a device with no copy knows.
 	outline atomic.Pointer[roster.Roster]
 	probing atomic.Bool
+	frozen  atomic.Bool
 	// neededAt is the Unix second of the last call of NoteNeed.
 	neededAt atomic.Int64
 }
@@ -58,7 +59,12 @@ func Open(d *Device, id ids.Strand, m *wire.Membership, hooks Hooks, keeper Keep
 		keeper = &recordsOnly{records: d.Records, strand: id}
 	}
 	s := &Strand{Scope: task.NewScope(), Device: d, ID: id, Log: d.Logger.With("strand", m.GetName()), hooks: hooks, keeper: keeper}
-	s.Panicked = d.panicsOf(id)
+	if report := d.panicsOf(id); report != nil {
+		s.Panicked = func(cause error) {
+			s.Freeze()
+			report(cause)
+		}
+	}
 	s.record.saving = task.NewLongLock()
 	s.record.current.Store(m)
 	if r, err := roster.FromOutline(m.GetOutline()); err == nil { // otherwise it is fetched again

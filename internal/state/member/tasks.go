@@ -6,8 +6,30 @@ import (
 	"github.com/strandline/strandline/internal/basics/task"
 )
 
-// NewTask returns a task of the device's loop. A panic in it is the strand's, and goes to [Device.Panicked].
-func (s *Strand) NewTask(run func()) *loop.Task { return newTask(s.Device, s.ID, s.Panicked, run) }
+// NewTask returns a task of the device's loop. A panic in it freezes the strand, and goes to [Device.Panicked].
+// So its owner must be able to close without another run.
+func (s *Strand) NewTask(run func()) *loop.Task {
+	return newTask(s.Device, s.ID, s.Panicked, func() {
+		if !s.frozen.Load() {
+			run()
+		}
+	})
+}
+
+// Freeze is for a strand whose state a panic may have left half changed. From now on it begins no step of any task and no
+// background work, and takes no message or call. It doesn't wait, and the strand must still be closed.
+func (s *Strand) Freeze() {
+	s.frozen.Store(true)
+	s.Cancel(ErrClosed)
+}
+
+// FreezeOnPanic is deferred while a strand is being put together, since nobody could close one that was left half made.
+func (s *Strand) FreezeOnPanic() {
+	if p := recover(); p != nil {
+		s.Freeze()
+		panic(p)
+	}
+}
 
 // Detach says that the caller is about to wait. If that is one of the strand's tasks, the loop goes on without it.
 func (s *Strand) Detach() { s.Device.Network.Loop().Detach(s.ID) }

@@ -89,6 +89,7 @@ func Open(d *Device, id ids.Strand, m *wire.Membership, readmit func()) (*Strand
 	if err != nil {
 		return nil, err
 	}
+	defer l.FreezeOnPanic()
 	steward, err := s.assemble(l, d)
 	if err != nil {
 		l.Cancel(err)
@@ -169,6 +170,9 @@ func (s *Strand) Admission() *Admission { return s.admission }
 
 // Resign passes on the leadership of a busy strand, and reports whether it has begun to.
 func (s *Strand) Resign() bool { return s.seat.Resign() }
+
+// Freeze is [member.Strand.Freeze].
+func (s *Strand) Freeze() { s.local.Freeze() }
 
 // Close stops the strand. Transactions still in doubt go to the outbox first.
 func (s *Strand) Close() error {
