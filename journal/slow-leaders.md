@@ -78,7 +78,24 @@ A second model read the rules and ran their tests many times.
 
 Counting an overtaken ping as no slower than its overtaker was tried for the third, and moved the lead when all voters lost 10%.
 
-**Not traced:** in that run of `overload` on quiet cores, the quiet strand kept only 28% of its goodput at ten times capacity. It had kept all in the run with 7 elections.
+A third reading found that a panel whose last strand left amid steady work kept the monitor stepping ten times a second for ever (`TestAMonitorRestsThoughItsLastStrandLeftAmidWork`).
+
+### The quiet strand that kept 28%
+
+In that run of `overload --bottlenecks link`, the quiet strand kept only 28% of its goodput at ten times capacity. We suspected the relay's new queue, or the lead staying put. It didn't happen again until the lab's own process ran short of processor time. That process holds the forty flooding devices, and the quiet strand's payer too.
+
+| Runs of 02c9de65, data in memory | The busy strand at ten times | The quiet one | A payer in a process of its own: answered in 1 s; longest wait |
+|---|--:|--:|---|
+| Four on seven quiet cores, offered 18,000 to 24,000 a second | 90 to 120% | 100% in each | |
+| Two on shared cores | 113%, 78% | 100%, 99% | |
+| One of ba06e57b on shared cores | 28% | 49% | |
+| The lab's process alone held to one core, at 19,000 | 5% | 62% | Not measured. This run had two elections, and the others none |
+| The same again | 40% | 97% | 70 of 70; 160 ms |
+| The same at 30,000 | 2% | 49% | 77 of 77; 34 ms |
+
+The outside payer inserted rows into the quiet strand through the same device. So when the lab falls behind, it times its own delay. That is the likely cause of the 28%, but we have no trace of that run. The relay's rows of about 30% may have the same cause. The lab should pay into the quiet strand from another process.
+
+On quiet cores only 78 to 88% of refusals came in time at twice the capacity. Three of those runs were given a capacity of 2,400, where 1,833 was measured, and did not recover within their rests of 5 s. The fourth took 0.25 s.
 
 ## What it costs
 
