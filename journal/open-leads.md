@@ -16,6 +16,7 @@ Models saw each of these once, or found it by reading. They are where to look ne
 - Just after its machine has slept, an only voter still has its place at a relay but no longer trusts that relay's time, and `Invite` doesn't wait for it. Such a link would end at a reboot. That is from reading.
 - A former fellow can have a host that deleted a strand list it again, empty and within its creator's quota, since a ticket's date of joining is not signed. That is from reading.
 - Go's `Strand.Export` waits past its deadline if the disk that it writes to hangs. Returning sooner would let it replace the file after it had reported failure.
+- One busy second lets a host with over 64 MB to scan gather five times that in garbage, whatever memory its machine or container has. That is from reading.
 
 ## Tests
 
@@ -26,6 +27,8 @@ Models saw each of these once, or found it by reading. They are where to look ne
 
 ## Wrong refusals and messages
 
+- Two callers that run out of time within 4 s [pass for a flood](slow-or-full.md#what-a-review-found), however many patient ones wait beside them. When one was enough, a pool whose refused workers came straight back lost three quarters of its writes. Their share of the callers would be better evidence.
+- An overloaded API learns one patience for all the clients that state none. One that hangs up early has the others told after 0.4 s for a minute, which slows a flood less. Requests that bypass the gate teach it nothing. That is from reading.
 - A device that only reads gets `no_quorum` for a fresh read if [two or three probes of the leader in a row are lost](bugs/lost-probes-refuse-a-read.md), though its remote reads succeed. That is from reading.
 - Evicting a creator [says nothing](bugs/restored-host-forgets-creators.md) of a guest that has no recorded creator and can't be opened.
 - After a move, `doctor` on [an only device](bugs/moved-lone-folder-needs-recover.md) speaks of other storage devices.

@@ -109,6 +109,9 @@ The last is kept since it presumes nothing, though it does worse in the lab. Non
 By reading, a refusal is still final, since only a transaction with no copy on its way returns to the line. A hush stops the waiting clock for a hundredth of the time at most, and never a deadline.
 A member whose every transaction goes on trial is never refused for its wait. That was so before, and holds up only its own line.
 
+**One hasty caller passed for a flood,** as a later review by a model found. Beside 32 workers with no deadline, one caller that hung up or had a deadline of a second cost them up to 147 of 192 writes, in 7 cases of 16.
+Before these rules it was 2 of 16. It now takes two callers that run out of time within 4 s, and `TestOneHastyCallerGetsNoPatientOneRefused` loses no write. The figures on real processes are from before that.
+
 ## Next
 
 - Run three seeds of each bottleneck on quiet cores.

@@ -20,9 +20,12 @@ const (
 type callers struct {
 	// most is their recent peak, and verdicts counts those that have come since it rose.
 	most, verdicts int
-	// These are when one last came, and when one last gave up after a wait.
-	arrivedAt, hungUpAt time.Time
+	// These are when one last came, when one last ran out of time in a wait, and when the one before that did.
+	arrivedAt, lostAt, lostBefore time.Time
 }
+
+// lose notes a caller that has run out of time. One alone may just be hastier than the rest, so it takes two to show a flood.
+func (c *callers) lose(now time.Time) { c.lostAt, c.lostBefore = now, c.lostAt }
 
 func (c *callers) arrive(now time.Time, waiting int, rested bool) {
 	c.arrivedAt = now
@@ -51,7 +54,20 @@ func (m *machine) mayBePatient(now time.Time, d *delivery) bool {
 }
 
 func (m *machine) floodedLately(now time.Time) bool {
-	return m.stoodLately(now) || now.Sub(m.callers.hungUpAt) < timing.Search
+	return m.stoodLately(now) || now.Sub(m.callers.lostBefore) < timing.Search
+}
+
+// isAloneInHaste reports whether a delivery would be the first to run out of time, among callers who have more.
+func (m *machine) isAloneInHaste(now time.Time, d *delivery) bool {
+	if outlastsCrowd(d.began, d.deadline) || m.stoodLately(now) || now.Sub(m.callers.lostAt) < timing.Search {
+		return false
+	}
+	for e := m.line.Front(); e != nil; e = e.Next() {
+		if other := deliveryAt(e); outlastsCrowd(other.began, other.deadline) {
+			return true
+		}
+	}
+	return false
 }
 
 // isOfFixedNumber reports whether a delivery's caller is one of some who each wait for an answer before they send more.

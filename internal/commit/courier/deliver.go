@@ -363,7 +363,8 @@ func (m *machine) proceed(now time.Time, d *delivery) {
 // giveUp ends a delivery whose caller has gone. What it has sent is still in the queues, so it keeps its place in the window.
 func (m *machine) giveUp(now time.Time, d *delivery, cause error) {
 	if (d.inWindow || d.list == &m.line) && now.Sub(d.began) >= timing.BurstWait {
-		m.hungUp, m.callers.hungUpAt = m.hungUp+1, now
+		m.hungUp++
+		m.callers.lose(now)
 	}
 	if d.inWindow && d.list == &m.flying {
 		d.inWindow, d.orphan = false, &orphan{sentAt: d.sentAt, holdsPlace: true}

@@ -94,6 +94,11 @@ func (m *machine) shed(now time.Time, d *delivery) bool {
 		m.wakeBy(at)
 		return false
 	}
+	if m.isAloneInHaste(now, d) {
+		m.callers.lose(now)
+		m.end(now, d, m.errTooFast())
+		return true
+	}
 	if !m.stoodLately(now) {
 		m.standingSince = now
 	}
@@ -108,6 +113,10 @@ func (m *machine) refuseFromLine(now time.Time) error {
 	if m.window.isOverloaded(now) || now.Sub(m.standingSince) > lastingAfter {
 		m.window.overloadAt = now
 	}
+	return m.errTooFast()
+}
+
+func (m *machine) errTooFast() error {
 	return m.withRetryAfter(&failure.Error{
 		Code: failure.Overloaded, Message: "this device is sending transactions faster than the strand can commit them; this one was not sent",
 	})

@@ -1,0 +1,58 @@
+package node_test
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/strandline/strandline/internal/strands/strand"
+)
+
+// failuresBesideAHastyCaller starts 32 workers with no deadline over a second, and counts how many of their 192 writes fail.
+// One other caller comes at a time, and waits as long as limit lets it.
+func (c *cluster) failuresBesideAHastyCaller(limit limiter, comesAt, patience time.Duration) int64 {
+	const workers, turns = 32, 6
+	phone := c.devices[1]
+	c.devices[0].slowTo(25)
+	phone.mustExec(increment)
+	var callers sync.WaitGroup
+	var failed atomic.Int64
+	callers.Go(func() {
+		time.Sleep(comesAt)
+		ctx, cancel := limit(c.Context(), patience)
+		defer cancel()
+		_, _ = phone.strand().Submit(ctx, strand.Request{Program: phone.program(increment)}) // it may well fail
+	})
+	for range workers {
+		time.Sleep(time.Second / workers)
+		callers.Go(func() {
+			for range turns {
+				if _, err := phone.exec(increment); err != nil {
+					failed.Add(1)
+				}
+			}
+		})
+	}
+	callers.Wait()
+	return failed.Load()
+}
+
+func TestOneHastyCallerGetsNoPatientOneRefused(t *testing.T) {
+	const ms = time.Millisecond
+	for name, limit := range map[string]limiter{"hangs up": hangUpAfter, "has a deadline": context.WithTimeout} {
+		for _, comesAt := range []time.Duration{200 * ms, 600 * ms, 900 * ms, 3 * time.Second} {
+			for _, patience := range []time.Duration{450 * ms, time.Second} {
+				t.Run(fmt.Sprintf("comes at %v and %s after %v", comesAt, name, patience), func(t *testing.T) {
+					run(t, 1, 1, func(c *cluster) {
+						if failed := c.failuresBesideAHastyCaller(limit, comesAt, patience); failed > 0 {
+							t.Errorf("%d writes of the patient callers failed", failed)
+						}
+					})
+				})
+			}
+		}
+	}
+}
