@@ -59,6 +59,7 @@ type Panel struct {
 	spare                *rate.Limiter
 	// paid is when work last paid for a round. overdue, unless zero, is when steady work should have paid for the next.
 	paid, overdue time.Time
+	load          load
 }
 
 type voter struct {
@@ -157,6 +158,7 @@ func (p *Panel) placeOf(d ids.Device) int {
 func (p *Panel) Worked(now time.Time, leader ids.Device) {
 	p.about(leader, func(place int) {
 		p.voters[place].led = now
+		p.load.add(now)
 		p.entries++
 		if p.entries >= entriesPerRound {
 			p.activate(now)
@@ -186,7 +188,11 @@ func (p *Panel) activate(now time.Time) {
 
 // takeRound reports whether a round is due, and pays for it.
 func (p *Panel) takeRound(now time.Time) bool {
-	if gain := p.newDoubt(now); gain > Severe || (gain > 0 && p.spare.TokensAt(now) > keptForSevere) {
+	gain := p.newDoubt(now)
+	if gain > 0 {
+		p.load.doubt(now)
+	}
+	if gain > Severe || (gain > 0 && p.spare.TokensAt(now) > keptForSevere) {
 		p.owed = followUps
 	}
 	p.watchWork(now)
@@ -246,7 +252,7 @@ func (p *Panel) awaitsAnswers(now time.Time) bool {
 }
 
 func (p *Panel) addRound(now time.Time, own *wire.Vitals, pingOnce func(*fellow) *ping) {
-	r := &round{at: now, own: own, pings: make([]*ping, len(p.voters))}
+	r := &round{at: now, own: own, pings: make([]*ping, len(p.voters)), surged: p.load.excuses(now)}
 	for i, v := range p.voters {
 		if v.fellow != nil {
 			r.pings[i] = pingOnce(v.fellow)
@@ -264,7 +270,9 @@ func (p *Panel) waits(now time.Time, leader, rival, span int) (leaders, rivals [
 			break
 		}
 		l, v, known := r.waits(now, leader, rival)
-		if lossy {
+		if r.surged {
+			l = min(l, v+r.apartFromLoad(now, leader))
+		} else if lossy {
 			l += l + timing.AckDelay // its slowest payments wait for a resend, though few pings do
 		}
 		if known {

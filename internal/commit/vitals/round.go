@@ -30,6 +30,8 @@ type round struct {
 	pings []*ping
 	// doubt is the most by which it has so far made a leader look slow.
 	doubt time.Duration
+	// surged says that a surge of work accounted for a slow leader.
+	surged bool
 }
 
 // outcome returns how long a ping has taken so far, and the latest figures of its node. A ping that a later one has
@@ -110,6 +112,12 @@ func (r *round) waits(now time.Time, leader, rival int) (leaders, rivals time.Du
 		leaders += duration(l.GetWorkUs())
 	}
 	return leaders, rivals, knowsLeader && knowsRival
+}
+
+// apartFromLoad returns the part of the leader's wait that no surge explains. All voters sync the same entries.
+func (r *round) apartFromLoad(now time.Time, leader int) time.Duration {
+	_, v, _ := r.leadersReach(now, leader)
+	return handicap(v) - duration(v.GetLateUs()) + duration(v.GetSyncUs())/uneven
 }
 
 func handicap(v *wire.Vitals) time.Duration {

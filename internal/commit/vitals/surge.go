@@ -1,0 +1,64 @@
+package vitals
+
+import (
+	"math"
+	"time"
+)
+
+// A leader does more work than its followers, so an overload makes it look slow beside them, and would do so to any other.
+// Slowness that begins with a surge of work is therefore not held against it. A leader that only seemed well while it had
+// little to do looks the same, so that excuse ends after longestSurge.
+const (
+	// A surge is surgeFactor times the load that was last carried well, and leastSurge more, in entries a second.
+	// Less than leastSurge shows too little of what a leader can carry.
+	surgeFactor, leastSurge = 1.25, 10
+	// The load is a mean over about loadSpan, and has been carried well if no leader looks slow for trialSpan after.
+	loadSpan, trialSpan = time.Second, 2 * time.Second
+	// Queues take aftermath to drain.
+	aftermath, longestSurge = 5 * time.Second, 30 * time.Second
+)
+
+// load follows the work of a panel's strands.
+type load struct {
+	// rate is as of worked.
+	rate   float64
+	worked time.Time
+	// onTrial is the rate at tried, or 0 if a leader has looked slow since.
+	onTrial, carried float64
+	tried            time.Time
+	// The latest surge that made a leader look slow was first seen at began, and last at seen.
+	began, seen time.Time
+}
+
+func (l *load) rateAt(now time.Time) float64 {
+	return l.rate * math.Exp(-max(now.Sub(l.worked), 0).Seconds()/loadSpan.Seconds())
+}
+
+// add notes an entry.
+func (l *load) add(now time.Time) {
+	l.rate, l.worked = l.rateAt(now)+1/loadSpan.Seconds(), now
+	if now.Sub(l.tried) < trialSpan {
+		return
+	}
+	if l.onTrial > 0 {
+		l.carried = l.onTrial
+	}
+	l.onTrial, l.tried = l.rate, now
+}
+
+// doubt notes that a leader looks slow.
+func (l *load) doubt(now time.Time) {
+	l.onTrial = 0
+	if l.carried < leastSurge || l.rateAt(now) < surgeFactor*l.carried+leastSurge {
+		return
+	}
+	if now.Sub(l.seen) > longestSurge {
+		l.began = now
+	}
+	l.seen = now
+}
+
+// excuses reports whether a surge accounts for a slow leader.
+func (l *load) excuses(now time.Time) bool {
+	return now.Sub(l.seen) < aftermath && now.Sub(l.began) < longestSurge
+}
