@@ -97,6 +97,14 @@ The outside payer inserted rows into the quiet strand through the same device. S
 
 On quiet cores only 78 to 88% of refusals came in time at twice the capacity. Three of those runs were given a capacity of 2,400, where 1,833 was measured, and did not recover within their rests of 5 s. The fourth took 0.25 s.
 
+## An overload moved the lead
+
+`strandlab sim --pulses` demands that no overload causes an election, and nobody had run it since the comparisons began. 7 of 24 seeds failed, with 3 to 9 elections each. A leader sends and takes more packets than its followers, so it is the first to look slow, whoever it is.
+
+Now each panel remembers the load that it last carried with no leader in doubt. Slowness at a quarter more than that is excused for 30 s, but for the disk's part. 1 seed of 36 then failed, on the relays' narrow links.
+One voter there had seen nothing slow in the first two seconds, and took the surge for a load that was carried well. That was in another seed's trace, so it is only the likely cause.
+The price is that a leader whose processor or link fails just as the load rises keeps its strands for those 30 s.
+
 ## What it costs
 
 A round is 12 small messages among three voters. It takes 32 entries to earn one, and there are ten a second at most. An idle strand has none.
