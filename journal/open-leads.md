@@ -9,6 +9,21 @@ Models saw each of these once, or found it by reading. They are where to look ne
 - A voter that was emptied within a second of joining an idle strand stayed out for over 60 s.
 - In one run of three, [an emptied host](bugs/restored-host-misses-strands.md) of 400 idle strands had only 380 after a minute: `limited` may drop tickets.
 
+## Slower than before
+
+The pulse "load on the relays' links" of `strandlab sim --pulses` has got worse. These runs forced every seed to be of that kind, from 101 on.
+
+| Commit | Payments answered in time during the pulse, for each seed | Seeds that didn't recover in time |
+|---|--:|--:|
+| eb08aa41 | 1,400 | 2 of 16 |
+| f9a88a9e, with routes by estimate and both new windows | 1,160 | 0 of 6 |
+| e575978b, where the lead also moved | 1,080 | 1 of 6 |
+| 8e9cdb88, but for one fix to the courier | **600** | **4 of 16** |
+| The same, with `Conn.Ails` always false | 1,130 | 3 of 6, and the other three had elections |
+
+So choosing among relays that are all full halves the goodput, and something else slows the recovery. About half of all bytes sent in the pulse are resends, which suggests that the windows overrun a relay's cap. Neither is traced.
+One seed in 32 of the ordinary mix still has [elections](slow-leaders.md#an-overload-moved-the-lead): seed 27.
+
 ## Not traced
 
 - A join got no answer in 31 s, [partly while the machine stood still](closing-the-losses.md#what-found-the-new-faults) (`strandlab faults`, seed 270105).

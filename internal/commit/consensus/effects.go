@@ -57,7 +57,7 @@ func (g *Group) do(fn func()) bool {
 		return false
 	}
 	if err := task.Guard(func() error { fn(); g.flush(); return nil }); err != nil {
-		g.halt(Failed, err)
+		g.halt(Failed, unlessFromDisk(err))
 	}
 	g.emit()
 	return true

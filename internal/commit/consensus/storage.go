@@ -2,13 +2,16 @@ package consensus
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"time"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/network/wire"
 )
 
@@ -38,8 +41,13 @@ func (s storage) confState() *raftpb.ConfState {
 }
 
 func (s storage) Entries(lo, hi, maxBytes uint64) ([]*raftpb.Entry, error) {
-	return s.g.Log.Entries(lo, hi, maxBytes)
+	entries, err := s.g.Log.Entries(lo, hi, maxBytes)
+	if err != nil && !errors.Is(err, raft.ErrCompacted) && !errors.Is(err, raft.ErrUnavailable) {
+		err = readError{err}
+	}
+	return entries, err
 }
+
 func (s storage) Term(index uint64) (uint64, error) { return s.g.Log.Term(index) }
 func (s storage) LastIndex() (uint64, error)        { return s.g.Log.State().GetLastIndex(), nil }
 func (s storage) FirstIndex() (uint64, error)       { return s.g.Log.State().GetBaseIndex() + 1, nil }
@@ -53,6 +61,21 @@ func (s storage) Snapshot() (*raftpb.Snapshot, error) {
 		index = saved.GetLeaptTo() + 1
 	}
 	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: &index}}, nil
+}
+
+// readError is a failure of the disk, which Raft reports by panicking with it.
+type readError struct{ cause error }
+
+func (e readError) Error() string { return "read the log: " + e.cause.Error() }
+
+// unlessFromDisk keeps a failed read from being reported as a panic, which would mean a bug.
+func unlessFromDisk(err error) error {
+	if p, ok := errors.AsType[*task.PanicError](err); ok {
+		if failed, ok := p.Value.(readError); ok {
+			return failed
+		}
+	}
+	return err
 }
 
 func (g *Group) applyQueued() {
