@@ -85,6 +85,62 @@ Raft's own messages are the largest part that a host makes, and no line of ours 
 - **Touching a strand's memory all at once** when a message comes, so that the misses overlap. With the group, Raft's state, the replica and the roles listed by reflection, a payment cost 1.01, 0.87 and 0.96 ms, against 1.06 and 0.92.
 - **Timing the standard job for 6 s after a queue, and not for a minute.** That job is 50 µs of a payment at 400 a second. But `TestASlowServerGivesUpTheLead` then failed in 40 runs of 40, so the minute stays.
 
+## Beside the earlier build, on a quiet machine
+
+eb08aa41 and d10e2825 took turns on 32 cores that ran nothing else, with 2,500 strands on ext4:
+`timeout 340 strandlab density --rounds 1 --rates 400,2000 --duration 10s --settle 31s --trial 4s --seed N`.
+To save time both labs were patched: they made 192 strands at once and not 48, measured rest for 4 s, and began the search at 9,000 for PostgreSQL, 2,000 for eb08aa41 and 4,000 for d10e2825.
+
+- **All six runs met the time limit, so none was audited, and no search for Strandline's capacity ended.** The figures are from the logs.
+- **d10e2825 puts checkpoints off for five minutes, so its time and bytes leave them out.** PostgreSQL's include a checkpoint after only 10 s of load. Both flatter the new build.
+- In the first run the machine's host withheld 471 s of processor time, in the third 21 s, and in the others under 4.
+
+Each pair is Strandline's; PostgreSQL's. PostgreSQL's goodput was always 100%.
+
+| Rate | Build | Seed | ms a payment | Ratio | kB dirtied | kB to the device | kB relayed | Goodput | p99, ms |
+|--:|---|--:|---|--:|---|---|--:|--:|---|
+| 400 | eb08aa41 | 811 | 4.03; 1.52 | 2.7 | 110; 625 | 26.5; 32.8 | 3.1 | 99.75% | 891; 16 |
+| | | 812 | 3.60; 1.25 | 2.9 | 167; 739 | 35.7; 35.5 | 3.4 | 100% | 213; 4 |
+| | | 813 | 3.97; 1.20 | 3.3 | 161; 743 | 36.3; 35.4 | 3.4 | 100% | 245; 4 |
+| | d10e2825 | 811 | 1.80; 0.93 | 1.9 | 8.2; 720 | **165.6**; 33.0 | 2.4 | 100% | 168; 3 |
+| | | 812 | 2.42; 1.16 | 2.1 | 7.7; 739 | 26.7; 35.1 | 2.4 | 100% | 171; 5 |
+| | | 813 | 2.11; 1.08 | 2.0 | 8.0; 747 | 27.1; 35.4 | 2.4 | 100% | 170; 4 |
+| 2,000 | eb08aa41 | 811 | Cut short; 0.76 | | | | | | |
+| | | 812 | 5.85; 0.86 | 6.8 | 155; 299 | 55.0; 21.4 | 6.3 | 17% | 6,008; 8 |
+| | | 813 | 1.74; 0.70 | 2.5 | 94; 365 | 22.0; 25.1 | 2.9 | 72% | 5,709; 4 |
+| | d10e2825 | 811 | 0.93; 0.69 | 1.3 | 3.3; 368 | 28.6; 22.1 | 1.9 | 100% | 173; 4 |
+| | | 812 | 1.06; 0.81 | 1.3 | 3.3; 338 | 10.5; 17.3 | 1.8 | 100% | 175; 5 |
+| | | 813 | 1.00; 0.71 | 1.4 | 3.3; 365 | 10.5; 18.3 | 1.9 | 100% | 174; 4 |
+
+We did not trace the 165.6 kB. The device's count includes every process, and whatever was dirtied earlier.
+
+The table below has each trial that ended, with its goodput. A trial also fails if its answers don't keep pace, which over just 4 s failed PostgreSQL at times with a goodput of 100%. So its capacity may be understated.
+
+| Build | Seed | Strandline held | Failed | PostgreSQL held | Failed |
+|---|--:|--:|---|---|---|
+| eb08aa41 | 811 | Not reached | | Not reached | |
+| | 812 | | 2,000 (54%) | 6,000; 7,348 | 9,000 (49, 94%); 8,132 (81, 99%) |
+| | 813 | | 2,000 (67%) | 9,000 | 13,500 (21, 29%); 11,023 (100, 44%); 9,960 (100, 100%) |
+| d10e2825 | 811 | 4,000 | 6,000 (55%) | 9,000 | 13,500 (28, 16%); 11,023 (32, 49%); 9,960 (59, 50%) |
+| | 812 | 4,000 | 6,000 (96%) | 6,000 | 9,000 (38, 13%); 7,348 (100, 92%); 6,640 (100, 79%) |
+| | 813 | 4,000 | 6,000 (92, 98%); 4,899 (89%, as the limit came) | 6,000 | 9,000 (48, 100%); 7,348 (100, 100%); 6,640 (100, 100%) |
+
+So the capacity rose from under 2,000 to at least 4,000, where the hosts used 2.5 to 2.7 of their three cores. That is 0.44 to 0.67 of PostgreSQL's, and the target is 2.
+
+### One busy strand
+
+These are the ranges of three runs in turns, on such a machine. `peak` had `--duration 5s --warmup 1s`, and `hammer` loads of 8 s.
+
+| Commits a second | eb08aa41 | c3a0e896 |
+|---|---|---|
+| `peak`, 1 client | 399 to 483 | 539 to 612 |
+| 40 clients | 6,407 to 7,709 | 6,866 to 7,606 |
+| 256 clients | 11,072 to 12,164 | **10,359 to 11,001** |
+| `hammer`, `payer` through Go | 389 to 395 | 388 to 393 |
+| `payer` over HTTP | 246 to 254 | 245 to 251 |
+| `both` over HTTP | 99 to 100 | 99 to 102 |
+| A one-shot payment's p99, in ms | 109 | 109 to 110 |
+
 ## What is left
 
 Small changes won't halve the cost, nor the 27 kB that an idle strand keeps, of which no line has a tenth. We would next:
