@@ -141,6 +141,8 @@ These are the ranges of three runs in turns, on such a machine. `peak` had `--du
 | `both` over HTTP | 99 to 100 | 99 to 102 |
 | A one-shot payment's p99, in ms | 109 | 109 to 110 |
 
+With 256 clients the best new run is below the worst old one. None of this has been measured since c3a0e896.
+
 ## What is left
 
 Small changes won't halve the cost, nor the 27 kB that an idle strand keeps, of which no line has a tenth. We would next:
