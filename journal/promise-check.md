@@ -408,3 +408,11 @@ Reading found what the runs didn't: [a leader could die with the news of a commi
 It found nothing in the holding back of commit notices, the order of frames, the retiring of segments, the shedding of entries, lazy applying or the spacing of syncs.
 
 **Not judged:** all that the last section lists, but for live queries. A kill loses what the log has only in memory, but not what it has written without a sync, so these runs can't show that a verdict waits for one.
+
+### A live query that stood still
+
+Two more runs at cd3b9edc, on seeds 40 and 41, had 30,863 commits and no loss or wrong answer. But in the second, one idle live query showed nothing for 150 s after all its voters were killed.
+Forty watchers of one strand never did that. Four watchers each of 42 small strands, on crowded cores, did so 6 times in 168.
+
+A live query that began just after a read didn't wake its follower, which already had the right pace. So that slept on for its idle 20 minutes, and neither checked its source nor asked for cover. It now wakes whenever its plan was made for a strand that nobody watched.
+The same 168 then all passed, and `TestALiveQueryThatBeginsJustAfterAReadOutlivesItsSource` failed before.

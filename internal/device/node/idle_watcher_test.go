@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/strandline/strandline/internal/strands/strand"
 )
 
 // awaitPosition looks only at the replica, since a read might mend its feed.
@@ -66,6 +68,23 @@ func TestAnIdlePayeeSoonSeesAPaymentAfterADeath(t *testing.T) {
 			})
 		}
 	}
+}
+
+// The read has already asked for a watcher's pace, so the live query has nothing to tell its source.
+func TestALiveQueryThatBeginsJustAfterAReadOutlivesItsSource(t *testing.T) {
+	runWorld(t, 1, func(w *world) {
+		voters, payee := w.foundWithPayee(1)
+		time.Sleep(time.Minute)
+		_, err := payee.count(strand.Stale)
+		payee.must(err)
+		time.Sleep(time.Second)
+		defer payee.strand().Watch().Close()
+		time.Sleep(20 * time.Second)
+		before := payee.strand().Status().Position
+		w.cyclePower(voters...)
+		voters[0].commitsWithin(time.Minute)
+		payee.awaitPosition(before+1, 4*time.Second)
+	})
 }
 
 // cyclePower has some devices all be off at once, and starts them again.
