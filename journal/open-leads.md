@@ -22,10 +22,6 @@ The pulse "load on the relays' links" of `strandlab sim --pulses` has got worse.
 | The same, with `Conn.Ails` always false | 1,130 | 3 of 6, and the other three had elections |
 
 So choosing among relays that are all full halves the goodput, and something else slows the recovery. About half of all bytes sent in the pulse are resends, which suggests that the windows overrun a relay's cap. Neither is traced.
-
-At eed79fa8, seed 6 (the pulse of delay) fails: 399 payments took 8,021 packets before and 9,260 after, where 15% more is the limit. The messages were the same in number, but devices sent 3,436 packets for 2,589, and routes still changed 21 times in ten seconds.
-The same seed passes at cd3b9edc, which differs only by three lines in the feed. So the fault is probably in both.
-
 One seed in 32 of the ordinary mix still has [elections](slow-leaders.md#an-overload-moved-the-lead): seed 27.
 
 ## Not traced

@@ -414,7 +414,5 @@ It found nothing in the holding back of commit notices, the order of frames, the
 Two more runs at cd3b9edc, on seeds 40 and 41, had 30,863 commits and no loss or wrong answer. But in the second, one idle live query showed nothing for 150 s after all its voters were killed.
 Forty watchers of one strand never did that. Four watchers each of 42 small strands, on crowded cores, did so 6 times in 168.
 
-A live query that began just after a read didn't wake its follower, which already had the right pace. So that slept on for its idle 20 minutes, and neither checked its source nor asked for cover. With eed79fa8 it wakes whenever its plan was made for a strand that nobody watched.
+A live query that began just after a read didn't wake its follower, which already had the right pace. So that slept on for its idle 20 minutes, and neither checked its source nor asked for cover. It now wakes whenever its plan was made for a strand that nobody watched.
 The same 168 then all passed, and `TestALiveQueryThatBeginsJustAfterAReadOutlivesItsSource` failed before.
-
-**That fix is taken out again, and should go back in.** Its build shifted the simulator's seeds, and showed [another fault](open-leads.md#slower-than-before) that there was no time to mend.

@@ -252,6 +252,9 @@ func (p *Panel) awaitsAnswers(now time.Time) bool {
 }
 
 func (p *Panel) addRound(now time.Time, own *wire.Vitals, pingOnce func(*fellow) *ping) {
+	if p.allRelaysAreFar(own) { // which leaves a backlog, as a surge does
+		p.load.excuse(now)
+	}
 	r := &round{at: now, own: own, pings: make([]*ping, len(p.voters)), surged: p.load.excuses(now)}
 	for i, v := range p.voters {
 		if v.fellow != nil {
@@ -259,6 +262,16 @@ func (p *Panel) addRound(now time.Time, own *wire.Vitals, pingOnce func(*fellow)
 		}
 	}
 	p.rounds = withLatest(p.rounds, r)
+}
+
+// allRelaysAreFar reports whether every voter's last word was that its way to the relays is very slow.
+func (p *Panel) allRelaysAreFar(own *wire.Vitals) bool {
+	for _, v := range p.voters {
+		if f := v.fellow; f != nil && (f.answered == nil || duration(f.answered.answer.GetRelayUs()) <= Severe) {
+			return false
+		}
+	}
+	return duration(own.GetRelayUs()) > Severe
 }
 
 // waits returns those of two voters in the latest rounds that show both, longest first.

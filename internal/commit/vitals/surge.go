@@ -52,6 +52,10 @@ func (l *load) doubt(now time.Time) {
 	if l.carried < leastSurge || l.rateAt(now) < surgeFactor*l.carried+leastSurge {
 		return
 	}
+	l.excuse(now)
+}
+
+func (l *load) excuse(now time.Time) {
 	if now.Sub(l.seen) > longestSurge {
 		l.began = now
 	}

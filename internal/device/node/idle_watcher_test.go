@@ -70,7 +70,6 @@ func TestAnIdlePayeeSoonSeesAPaymentAfterADeath(t *testing.T) {
 	}
 }
 
-// This test is expected to fail: it shows an open fault, and passes only for as long as that is there.
 // The read has already asked for a watcher's pace, so the live query has nothing to tell its source.
 func TestALiveQueryThatBeginsJustAfterAReadOutlivesItsSource(t *testing.T) {
 	runWorld(t, 1, func(w *world) {
@@ -84,10 +83,7 @@ func TestALiveQueryThatBeginsJustAfterAReadOutlivesItsSource(t *testing.T) {
 		before := payee.strand().Status().Position
 		w.cyclePower(voters...)
 		voters[0].commitsWithin(time.Minute)
-		time.Sleep(4 * time.Second)
-		if payee.strand().Status().Position > before {
-			t.Error(faultIsGone)
-		}
+		payee.awaitPosition(before+1, 4*time.Second)
 	})
 }
 

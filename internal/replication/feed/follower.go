@@ -95,6 +95,8 @@ type Follower struct {
 	paused      bool
 	// yielded says that the source has been asked for news alone.
 	yielded bool
+	// watched says that the last plan was for a watched strand. Any other may not look again for [IdleCheck].
+	watched bool
 }
 
 // NewFollower starts following.
@@ -147,6 +149,8 @@ func (f *Follower) use(index uint64, note func(now time.Time)) {
 		f.failures = 0
 		f.task.Kick()
 	case f.wantsSooner(now, false) || f.asked.IsZero() && f.readUnchecked():
+		f.task.Kick()
+	case !f.watched && f.Replica.Watched():
 		f.task.Kick()
 	case fallsBehind:
 		f.lookIn(stalledAfter)
@@ -402,6 +406,7 @@ func (f *Follower) note(r report, now time.Time, applied uint64) {
 // plan decides what to send, and sets the timer for the next look.
 func (f *Follower) plan(r report, lag time.Duration) step {
 	now, applied := time.Now(), f.Replica.State().Index
+	f.watched = f.Replica.Watched()
 	if f.paused {
 		f.task.Cancel()
 		return wait
@@ -409,7 +414,7 @@ func (f *Follower) plan(r report, lag time.Duration) step {
 	if f.yielded {
 		return f.planYielded(now)
 	}
-	watched, due := f.Replica.Watched(), f.nextCheck()
+	watched, due := f.watched, f.nextCheck()
 	if !now.Before(due) {
 		f.Doze.End() // a device that has slept long may need a copy, which shouldn't wait either
 	}
