@@ -20,9 +20,13 @@ The pulse "load on the relays' links" of `strandlab sim --pulses` has got worse.
 | e575978b, where the lead also moved | 1,080 | 1 of 6 |
 | 8e9cdb88, but for one fix to the courier | **600** | **4 of 16** |
 | The same, with `Conn.Ails` always false | 1,130 | 3 of 6, and the other three had elections |
+| A search that keeps to its first relay if the next ails too, as now | **890** | 0 of 16, and one had elections |
 
 So choosing among relays that are all full halves the goodput, and something else slows the recovery. About half of all bytes sent in the pulse are resends, which suggests that the windows overrun a relay's cap. Neither is traced.
-One seed in 32 of the ordinary mix still has [elections](slow-leaders.md#an-overload-moved-the-lead): seed 27.
+Some seeds still have [elections](slow-leaders.md#an-overload-moved-the-lead).
+
+After the pulse of delay, the same payments can take over 15% more packets, which fails its check: seed 6 did at eed79fa8. There the lead had moved in the backlog, so that is now excused if every voter's relays were far. But 2 seeds of 10 failed after that, and the one that we traced had no election.
+Its routes had ended up spread over two relays, where fewer messages probably share a packet. A shorter `LossMemory` didn't help. Seeds shift with the build and its folder, so the eight that CI plays can fail.
 
 ## Not traced
 

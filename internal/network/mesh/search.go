@@ -98,6 +98,8 @@ func (p *peer) findRoute(now time.Time) (route, bool) {
 			if down == nil {
 				down = c
 			}
+		case suspect != nil && !suspect.Suspect() && !suspect.Outdone(now) && c.Ails(now): // both ail, so a move gains nothing
+			return route{relay: suspect}, true
 		case !c.Suspect() && !p.isBetterSoughtElsewhere(now, c, suspect == nil):
 			return route{relay: c}, true
 		case suspect == nil:
