@@ -39,6 +39,7 @@ Its routes had ended up spread over two relays, where fewer messages probably sh
 
 ## Tests
 
+- The case `3g feed` of `TestTransfersFillWanderingPathsAndSparePayments` failed once in a whole run at 5b48ffb7, with 0.51 of the link, and once in 420 more. It failed in none of 420 at cd3b9edc. It is not traced.
 - The lab's checker is looser than the manual about queued writes across a lost disk. It accepts [some rejections for order](bugs/revived-write-commits-late.md#what-the-lab-demands) that the manual doesn't.
 - `testkit.InterruptEverywhere` sometimes leaves its network stalled, at a second a hop. A command that needs a commit of two voters then [fails now and then](bugs/readded-host-stores-nothing.md).
 - `FuzzFrames` and `TestAStrandWhoseOnlyRelayIsGoneCanBeMended` each failed once, and left no record. They have since passed 300,000 inputs, and some 400 runs on a loaded machine.
