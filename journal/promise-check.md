@@ -416,3 +416,5 @@ Forty watchers of one strand never did that. Four watchers each of 42 small stra
 
 A live query that began just after a read didn't wake its follower, which already had the right pace. So that slept on for its idle 20 minutes, and neither checked its source nor asked for cover. It now wakes whenever its plan was made for a strand that nobody watched.
 The same 168 then all passed, and `TestALiveQueryThatBeginsJustAfterAReadOutlivesItsSource` failed before.
+
+Two runs of 100 s at 5b48ffb7, after that fix, on seeds 42 and 43, had 19,575 commits and no breach.
