@@ -5,10 +5,14 @@ import { createClient } from "@libsql/client";
 import { connect } from "@tursodatabase/serverless";
 import Database from "libsql";
 import { behindProxy, mishaps } from "./mishaps.js";
-import { phone } from "./network.js";
+import { call, inStrand, laptop, phone } from "./network.js";
 
-const direct = createClient(phone);
-const proxied = await behindProxy(phone);
+// A transaction that the serverless client forgot keeps its new connections from writing to that strand for some
+// seconds, so these tests share theirs with no others.
+await call(laptop, "strands", { name: "ended" });
+await call(phone, "join", { link: (await call(laptop, "strands/ended/invitations", { can: "read,write,schema" })).link });
+const direct = createClient(inStrand("ended", phone));
+const proxied = await behindProxy(inStrand("ended", phone));
 const debit = "UPDATE purses SET coins = coins - 5 WHERE id = 1";
 const credit = "UPDATE purses SET coins = coins + 5 WHERE id = 2";
 
