@@ -44,6 +44,12 @@ type Op struct {
 	//	*Op_KeyLifetimeMs
 	//	*Op_DropCopy
 	//	*Op_KeepCopy
+	//	*Op_StartPool
+	//	*Op_JoinPool
+	//	*Op_Report
+	//	*Op_Drain
+	//	*Op_SetPool
+	//	*Op_Dismiss
 	Change        isOp_Change `protobuf_oneof:"change"`
 	Endorsement   []byte      `protobuf:"bytes,11,opt,name=endorsement,proto3" json:"endorsement,omitempty"` // with take_seat: the device's signature on the last recovery's council, if there is one
 	unknownFields protoimpl.UnknownFields
@@ -256,6 +262,60 @@ func (x *Op) GetKeepCopy() int64 {
 	return 0
 }
 
+func (x *Op) GetStartPool() *Pool {
+	if x != nil {
+		if x, ok := x.Change.(*Op_StartPool); ok {
+			return x.StartPool
+		}
+	}
+	return nil
+}
+
+func (x *Op) GetJoinPool() *PoolHost {
+	if x != nil {
+		if x, ok := x.Change.(*Op_JoinPool); ok {
+			return x.JoinPool
+		}
+	}
+	return nil
+}
+
+func (x *Op) GetReport() *PoolLoad {
+	if x != nil {
+		if x, ok := x.Change.(*Op_Report); ok {
+			return x.Report
+		}
+	}
+	return nil
+}
+
+func (x *Op) GetDrain() bool {
+	if x != nil {
+		if x, ok := x.Change.(*Op_Drain); ok {
+			return x.Drain
+		}
+	}
+	return false
+}
+
+func (x *Op) GetSetPool() *Pooled {
+	if x != nil {
+		if x, ok := x.Change.(*Op_SetPool); ok {
+			return x.SetPool
+		}
+	}
+	return nil
+}
+
+func (x *Op) GetDismiss() []byte {
+	if x != nil {
+		if x, ok := x.Change.(*Op_Dismiss); ok {
+			return x.Dismiss
+		}
+	}
+	return nil
+}
+
 func (x *Op) GetEndorsement() []byte {
 	if x != nil {
 		return x.Endorsement
@@ -339,6 +399,30 @@ type Op_KeepCopy struct {
 	KeepCopy int64 `protobuf:"varint,52,opt,name=keep_copy,json=keepCopy,proto3,oneof"` // it keeps one again, after that many drops
 }
 
+type Op_StartPool struct {
+	StartPool *Pool `protobuf:"bytes,90,opt,name=start_pool,json=startPool,proto3,oneof"` // makes the strand a pool, which has no hosts yet
+}
+
+type Op_JoinPool struct {
+	JoinPool *PoolHost `protobuf:"bytes,91,opt,name=join_pool,json=joinPool,proto3,oneof"` // the actor's site, consent and load
+}
+
+type Op_Report struct {
+	Report *PoolLoad `protobuf:"bytes,92,opt,name=report,proto3,oneof"`
+}
+
+type Op_Drain struct {
+	Drain bool `protobuf:"varint,93,opt,name=drain,proto3,oneof"` // whether the actor is to be emptied
+}
+
+type Op_SetPool struct {
+	SetPool *Pooled `protobuf:"bytes,94,opt,name=set_pool,json=setPool,proto3,oneof"`
+}
+
+type Op_Dismiss struct {
+	Dismiss []byte `protobuf:"bytes,95,opt,name=dismiss,proto3,oneof"` // a host that the strand's pool takes away
+}
+
 func (*Op_Invite) isOp_Change() {}
 
 func (*Op_Revoke) isOp_Change() {}
@@ -374,6 +458,18 @@ func (*Op_KeyLifetimeMs) isOp_Change() {}
 func (*Op_DropCopy) isOp_Change() {}
 
 func (*Op_KeepCopy) isOp_Change() {}
+
+func (*Op_StartPool) isOp_Change() {}
+
+func (*Op_JoinPool) isOp_Change() {}
+
+func (*Op_Report) isOp_Change() {}
+
+func (*Op_Drain) isOp_Change() {}
+
+func (*Op_SetPool) isOp_Change() {}
+
+func (*Op_Dismiss) isOp_Change() {}
 
 type Invite struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -821,6 +917,8 @@ type Settings struct {
 	ReadLevel        uint32                 `protobuf:"varint,21,opt,name=read_level,json=readLevel,proto3" json:"read_level,omitempty"`                                                        // no program of a lower level may read the application's tables
 	Restores         []*Restore             `protobuf:"bytes,50,rep,name=restores,proto3" json:"restores,omitempty"`                                                                            // the latest, oldest first
 	KeyLifetimeMs    int64                  `protobuf:"varint,80,opt,name=key_lifetime_ms,json=keyLifetimeMs,proto3" json:"key_lifetime_ms,omitempty"`                                          // of idempotency keys, or 0 for the default
+	Pool             *Pool                  `protobuf:"bytes,90,opt,name=pool,proto3" json:"pool,omitempty"`                                                                                    // if the strand is a pool
+	Pooled           *Pooled                `protobuf:"bytes,91,opt,name=pooled,proto3" json:"pooled,omitempty"`                                                                                // if a pool has ever stored the strand
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -974,6 +1072,334 @@ func (x *Settings) GetKeyLifetimeMs() int64 {
 	return 0
 }
 
+func (x *Settings) GetPool() *Pool {
+	if x != nil {
+		return x.Pool
+	}
+	return nil
+}
+
+func (x *Settings) GetPooled() *Pooled {
+	if x != nil {
+		return x.Pooled
+	}
+	return nil
+}
+
+// Pool is a pool's table. Package pool explains its fields.
+type Pool struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Token          []byte                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
+	ReplaceAfterMs int64                  `protobuf:"varint,2,opt,name=replace_after_ms,json=replaceAfterMs,proto3" json:"replace_after_ms,omitempty"`
+	ReportedMs     int64                  `protobuf:"varint,3,opt,name=reported_ms,json=reportedMs,proto3" json:"reported_ms,omitempty"`
+	Hosts          []*PoolHost            `protobuf:"bytes,4,rep,name=hosts,proto3" json:"hosts,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Pool) Reset() {
+	*x = Pool{}
+	mi := &file_roster_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Pool) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Pool) ProtoMessage() {}
+
+func (x *Pool) ProtoReflect() protoreflect.Message {
+	mi := &file_roster_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Pool.ProtoReflect.Descriptor instead.
+func (*Pool) Descriptor() ([]byte, []int) {
+	return file_roster_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Pool) GetToken() []byte {
+	if x != nil {
+		return x.Token
+	}
+	return nil
+}
+
+func (x *Pool) GetReplaceAfterMs() int64 {
+	if x != nil {
+		return x.ReplaceAfterMs
+	}
+	return 0
+}
+
+func (x *Pool) GetReportedMs() int64 {
+	if x != nil {
+		return x.ReportedMs
+	}
+	return 0
+}
+
+func (x *Pool) GetHosts() []*PoolHost {
+	if x != nil {
+		return x.Hosts
+	}
+	return nil
+}
+
+type PoolHost struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Device        []byte                 `protobuf:"bytes,1,opt,name=device,proto3" json:"device,omitempty"`
+	Site          string                 `protobuf:"bytes,2,opt,name=site,proto3" json:"site,omitempty"`
+	Consent       []byte                 `protobuf:"bytes,3,opt,name=consent,proto3" json:"consent,omitempty"`
+	Load          *PoolLoad              `protobuf:"bytes,4,opt,name=load,proto3" json:"load,omitempty"`
+	Draining      bool                   `protobuf:"varint,5,opt,name=draining,proto3" json:"draining,omitempty"`
+	Failed        bool                   `protobuf:"varint,6,opt,name=failed,proto3" json:"failed,omitempty"`
+	Failures      int32                  `protobuf:"varint,7,opt,name=failures,proto3" json:"failures,omitempty"`
+	SilenceMs     int64                  `protobuf:"varint,8,opt,name=silence_ms,json=silenceMs,proto3" json:"silence_ms,omitempty"`
+	TroubleMs     int64                  `protobuf:"varint,9,opt,name=trouble_ms,json=troubleMs,proto3" json:"trouble_ms,omitempty"`
+	ProbationMs   int64                  `protobuf:"varint,10,opt,name=probation_ms,json=probationMs,proto3" json:"probation_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PoolHost) Reset() {
+	*x = PoolHost{}
+	mi := &file_roster_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PoolHost) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PoolHost) ProtoMessage() {}
+
+func (x *PoolHost) ProtoReflect() protoreflect.Message {
+	mi := &file_roster_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PoolHost.ProtoReflect.Descriptor instead.
+func (*PoolHost) Descriptor() ([]byte, []int) {
+	return file_roster_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *PoolHost) GetDevice() []byte {
+	if x != nil {
+		return x.Device
+	}
+	return nil
+}
+
+func (x *PoolHost) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *PoolHost) GetConsent() []byte {
+	if x != nil {
+		return x.Consent
+	}
+	return nil
+}
+
+func (x *PoolHost) GetLoad() *PoolLoad {
+	if x != nil {
+		return x.Load
+	}
+	return nil
+}
+
+func (x *PoolHost) GetDraining() bool {
+	if x != nil {
+		return x.Draining
+	}
+	return false
+}
+
+func (x *PoolHost) GetFailed() bool {
+	if x != nil {
+		return x.Failed
+	}
+	return false
+}
+
+func (x *PoolHost) GetFailures() int32 {
+	if x != nil {
+		return x.Failures
+	}
+	return 0
+}
+
+func (x *PoolHost) GetSilenceMs() int64 {
+	if x != nil {
+		return x.SilenceMs
+	}
+	return 0
+}
+
+func (x *PoolHost) GetTroubleMs() int64 {
+	if x != nil {
+		return x.TroubleMs
+	}
+	return 0
+}
+
+func (x *PoolHost) GetProbationMs() int64 {
+	if x != nil {
+		return x.ProbationMs
+	}
+	return 0
+}
+
+type PoolLoad struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Strands       int32                  `protobuf:"varint,1,opt,name=strands,proto3" json:"strands,omitempty"`
+	Capacity      int32                  `protobuf:"varint,2,opt,name=capacity,proto3" json:"capacity,omitempty"`
+	Bytes         int64                  `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Room          int64                  `protobuf:"varint,4,opt,name=room,proto3" json:"room,omitempty"`
+	LagMs         int64                  `protobuf:"varint,5,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PoolLoad) Reset() {
+	*x = PoolLoad{}
+	mi := &file_roster_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PoolLoad) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PoolLoad) ProtoMessage() {}
+
+func (x *PoolLoad) ProtoReflect() protoreflect.Message {
+	mi := &file_roster_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PoolLoad.ProtoReflect.Descriptor instead.
+func (*PoolLoad) Descriptor() ([]byte, []int) {
+	return file_roster_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *PoolLoad) GetStrands() int32 {
+	if x != nil {
+		return x.Strands
+	}
+	return 0
+}
+
+func (x *PoolLoad) GetCapacity() int32 {
+	if x != nil {
+		return x.Capacity
+	}
+	return 0
+}
+
+func (x *PoolLoad) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *PoolLoad) GetRoom() int64 {
+	if x != nil {
+		return x.Room
+	}
+	return 0
+}
+
+func (x *PoolLoad) GetLagMs() int64 {
+	if x != nil {
+		return x.LagMs
+	}
+	return 0
+}
+
+// Pooled names the pool that chooses a strand's hosts, if one still does, and the devices that it may add and remove.
+type Pooled struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Pool          []byte                 `protobuf:"bytes,1,opt,name=pool,proto3" json:"pool,omitempty"`
+	Hosts         [][]byte               `protobuf:"bytes,2,rep,name=hosts,proto3" json:"hosts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Pooled) Reset() {
+	*x = Pooled{}
+	mi := &file_roster_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Pooled) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Pooled) ProtoMessage() {}
+
+func (x *Pooled) ProtoReflect() protoreflect.Message {
+	mi := &file_roster_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Pooled.ProtoReflect.Descriptor instead.
+func (*Pooled) Descriptor() ([]byte, []int) {
+	return file_roster_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Pooled) GetPool() []byte {
+	if x != nil {
+		return x.Pool
+	}
+	return nil
+}
+
+func (x *Pooled) GetHosts() [][]byte {
+	if x != nil {
+		return x.Hosts
+	}
+	return nil
+}
+
 // Restore is a commit that undid those in (after, through].
 type Restore struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -989,7 +1415,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_roster_proto_msgTypes[8]
+	mi := &file_roster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1001,7 +1427,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_roster_proto_msgTypes[8]
+	mi := &file_roster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1014,7 +1440,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_roster_proto_rawDescGZIP(), []int{8}
+	return file_roster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Restore) GetPosition() uint64 {
@@ -1069,7 +1495,7 @@ type DiscoveryKey struct {
 
 func (x *DiscoveryKey) Reset() {
 	*x = DiscoveryKey{}
-	mi := &file_roster_proto_msgTypes[9]
+	mi := &file_roster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1081,7 +1507,7 @@ func (x *DiscoveryKey) String() string {
 func (*DiscoveryKey) ProtoMessage() {}
 
 func (x *DiscoveryKey) ProtoReflect() protoreflect.Message {
-	mi := &file_roster_proto_msgTypes[9]
+	mi := &file_roster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1094,7 +1520,7 @@ func (x *DiscoveryKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscoveryKey.ProtoReflect.Descriptor instead.
 func (*DiscoveryKey) Descriptor() ([]byte, []int) {
-	return file_roster_proto_rawDescGZIP(), []int{9}
+	return file_roster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DiscoveryKey) GetEra() int64 {
@@ -1121,7 +1547,7 @@ type ReplaceRelay struct {
 
 func (x *ReplaceRelay) Reset() {
 	*x = ReplaceRelay{}
-	mi := &file_roster_proto_msgTypes[10]
+	mi := &file_roster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1133,7 +1559,7 @@ func (x *ReplaceRelay) String() string {
 func (*ReplaceRelay) ProtoMessage() {}
 
 func (x *ReplaceRelay) ProtoReflect() protoreflect.Message {
-	mi := &file_roster_proto_msgTypes[10]
+	mi := &file_roster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1146,7 +1572,7 @@ func (x *ReplaceRelay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceRelay.ProtoReflect.Descriptor instead.
 func (*ReplaceRelay) Descriptor() ([]byte, []int) {
-	return file_roster_proto_rawDescGZIP(), []int{10}
+	return file_roster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReplaceRelay) GetListed() string {
@@ -1167,7 +1593,7 @@ var File_roster_proto protoreflect.FileDescriptor
 
 const file_roster_proto_rawDesc = "" +
 	"\n" +
-	"\froster.proto\x12\x11strandline.roster\"\x9b\x06\n" +
+	"\froster.proto\x12\x11strandline.roster\"\xb4\b\n" +
 	"\x02Op\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x123\n" +
 	"\x06invite\x18\x02 \x01(\v2\x19.strandline.roster.InviteH\x00R\x06invite\x12\x18\n" +
@@ -1189,7 +1615,14 @@ const file_roster_proto_rawDesc = "" +
 	"\x06retire\x182 \x01(\v2\x19.strandline.roster.RetireH\x00R\x06retire\x12(\n" +
 	"\x0fkey_lifetime_ms\x18P \x01(\x03H\x00R\rkeyLifetimeMs\x12\x1d\n" +
 	"\tdrop_copy\x183 \x01(\bH\x00R\bdropCopy\x12\x1d\n" +
-	"\tkeep_copy\x184 \x01(\x03H\x00R\bkeepCopy\x12 \n" +
+	"\tkeep_copy\x184 \x01(\x03H\x00R\bkeepCopy\x128\n" +
+	"\n" +
+	"start_pool\x18Z \x01(\v2\x17.strandline.roster.PoolH\x00R\tstartPool\x12:\n" +
+	"\tjoin_pool\x18[ \x01(\v2\x1b.strandline.roster.PoolHostH\x00R\bjoinPool\x125\n" +
+	"\x06report\x18\\ \x01(\v2\x1b.strandline.roster.PoolLoadH\x00R\x06report\x12\x16\n" +
+	"\x05drain\x18] \x01(\bH\x00R\x05drain\x126\n" +
+	"\bset_pool\x18^ \x01(\v2\x19.strandline.roster.PooledH\x00R\asetPool\x12\x1a\n" +
+	"\adismiss\x18_ \x01(\fH\x00R\adismiss\x12 \n" +
 	"\vendorsement\x18\v \x01(\fR\vendorsementB\b\n" +
 	"\x06change\"\x8d\x01\n" +
 	"\x06Invite\x12\x10\n" +
@@ -1226,7 +1659,7 @@ const file_roster_proto_rawDesc = "" +
 	"\x06member\x18\x04 \x01(\tR\x06member\x12\x16\n" +
 	"\x06issuer\x18\x05 \x01(\tR\x06issuer\x12\x12\n" +
 	"\x04name\x18\x06 \x01(\tR\x04name\x12\x12\n" +
-	"\x04kind\x18\a \x01(\tR\x04kind\"\xd5\x05\n" +
+	"\x04kind\x18\a \x01(\tR\x04kind\"\xb5\x06\n" +
 	"\bSettings\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1f\n" +
@@ -1249,11 +1682,42 @@ const file_roster_proto_rawDesc = "" +
 	"\n" +
 	"read_level\x18\x15 \x01(\rR\treadLevel\x126\n" +
 	"\brestores\x182 \x03(\v2\x1a.strandline.roster.RestoreR\brestores\x12&\n" +
-	"\x0fkey_lifetime_ms\x18P \x01(\x03R\rkeyLifetimeMs\x1a;\n" +
+	"\x0fkey_lifetime_ms\x18P \x01(\x03R\rkeyLifetimeMs\x12+\n" +
+	"\x04pool\x18Z \x01(\v2\x17.strandline.roster.PoolR\x04pool\x121\n" +
+	"\x06pooled\x18[ \x01(\v2\x19.strandline.roster.PooledR\x06pooled\x1a;\n" +
 	"\rPromotedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\t\x10\n" +
-	"\"\x99\x01\n" +
+	"\"\x9a\x01\n" +
+	"\x04Pool\x12\x14\n" +
+	"\x05token\x18\x01 \x01(\fR\x05token\x12(\n" +
+	"\x10replace_after_ms\x18\x02 \x01(\x03R\x0ereplaceAfterMs\x12\x1f\n" +
+	"\vreported_ms\x18\x03 \x01(\x03R\n" +
+	"reportedMs\x121\n" +
+	"\x05hosts\x18\x04 \x03(\v2\x1b.strandline.roster.PoolHostR\x05hosts\"\xb2\x02\n" +
+	"\bPoolHost\x12\x16\n" +
+	"\x06device\x18\x01 \x01(\fR\x06device\x12\x12\n" +
+	"\x04site\x18\x02 \x01(\tR\x04site\x12\x18\n" +
+	"\aconsent\x18\x03 \x01(\fR\aconsent\x12/\n" +
+	"\x04load\x18\x04 \x01(\v2\x1b.strandline.roster.PoolLoadR\x04load\x12\x1a\n" +
+	"\bdraining\x18\x05 \x01(\bR\bdraining\x12\x16\n" +
+	"\x06failed\x18\x06 \x01(\bR\x06failed\x12\x1a\n" +
+	"\bfailures\x18\a \x01(\x05R\bfailures\x12\x1d\n" +
+	"\n" +
+	"silence_ms\x18\b \x01(\x03R\tsilenceMs\x12\x1d\n" +
+	"\n" +
+	"trouble_ms\x18\t \x01(\x03R\ttroubleMs\x12!\n" +
+	"\fprobation_ms\x18\n" +
+	" \x01(\x03R\vprobationMs\"\x81\x01\n" +
+	"\bPoolLoad\x12\x18\n" +
+	"\astrands\x18\x01 \x01(\x05R\astrands\x12\x1a\n" +
+	"\bcapacity\x18\x02 \x01(\x05R\bcapacity\x12\x14\n" +
+	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\x12\x12\n" +
+	"\x04room\x18\x04 \x01(\x03R\x04room\x12\x15\n" +
+	"\x06lag_ms\x18\x05 \x01(\x03R\x05lagMs\"2\n" +
+	"\x06Pooled\x12\x12\n" +
+	"\x04pool\x18\x01 \x01(\fR\x04pool\x12\x14\n" +
+	"\x05hosts\x18\x02 \x03(\fR\x05hosts\"\x99\x01\n" +
 	"\aRestore\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x18\n" +
@@ -1280,7 +1744,7 @@ func file_roster_proto_rawDescGZIP() []byte {
 	return file_roster_proto_rawDescData
 }
 
-var file_roster_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_roster_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_roster_proto_goTypes = []any{
 	(*Op)(nil),           // 0: strandline.roster.Op
 	(*Invite)(nil),       // 1: strandline.roster.Invite
@@ -1290,26 +1754,38 @@ var file_roster_proto_goTypes = []any{
 	(*NameDevice)(nil),   // 5: strandline.roster.NameDevice
 	(*Issued)(nil),       // 6: strandline.roster.Issued
 	(*Settings)(nil),     // 7: strandline.roster.Settings
-	(*Restore)(nil),      // 8: strandline.roster.Restore
-	(*DiscoveryKey)(nil), // 9: strandline.roster.DiscoveryKey
-	(*ReplaceRelay)(nil), // 10: strandline.roster.ReplaceRelay
-	nil,                  // 11: strandline.roster.Settings.PromotedEntry
+	(*Pool)(nil),         // 8: strandline.roster.Pool
+	(*PoolHost)(nil),     // 9: strandline.roster.PoolHost
+	(*PoolLoad)(nil),     // 10: strandline.roster.PoolLoad
+	(*Pooled)(nil),       // 11: strandline.roster.Pooled
+	(*Restore)(nil),      // 12: strandline.roster.Restore
+	(*DiscoveryKey)(nil), // 13: strandline.roster.DiscoveryKey
+	(*ReplaceRelay)(nil), // 14: strandline.roster.ReplaceRelay
+	nil,                  // 15: strandline.roster.Settings.PromotedEntry
 }
 var file_roster_proto_depIdxs = []int32{
 	1,  // 0: strandline.roster.Op.invite:type_name -> strandline.roster.Invite
 	2,  // 1: strandline.roster.Op.redeem:type_name -> strandline.roster.Redeem
 	3,  // 2: strandline.roster.Op.grant:type_name -> strandline.roster.Grant
 	5,  // 3: strandline.roster.Op.name_device:type_name -> strandline.roster.NameDevice
-	10, // 4: strandline.roster.Op.replace_relay:type_name -> strandline.roster.ReplaceRelay
+	14, // 4: strandline.roster.Op.replace_relay:type_name -> strandline.roster.ReplaceRelay
 	4,  // 5: strandline.roster.Op.retire:type_name -> strandline.roster.Retire
-	9,  // 6: strandline.roster.Settings.discovery_keys:type_name -> strandline.roster.DiscoveryKey
-	11, // 7: strandline.roster.Settings.promoted:type_name -> strandline.roster.Settings.PromotedEntry
-	8,  // 8: strandline.roster.Settings.restores:type_name -> strandline.roster.Restore
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	8,  // 6: strandline.roster.Op.start_pool:type_name -> strandline.roster.Pool
+	9,  // 7: strandline.roster.Op.join_pool:type_name -> strandline.roster.PoolHost
+	10, // 8: strandline.roster.Op.report:type_name -> strandline.roster.PoolLoad
+	11, // 9: strandline.roster.Op.set_pool:type_name -> strandline.roster.Pooled
+	13, // 10: strandline.roster.Settings.discovery_keys:type_name -> strandline.roster.DiscoveryKey
+	15, // 11: strandline.roster.Settings.promoted:type_name -> strandline.roster.Settings.PromotedEntry
+	12, // 12: strandline.roster.Settings.restores:type_name -> strandline.roster.Restore
+	8,  // 13: strandline.roster.Settings.pool:type_name -> strandline.roster.Pool
+	11, // 14: strandline.roster.Settings.pooled:type_name -> strandline.roster.Pooled
+	9,  // 15: strandline.roster.Pool.hosts:type_name -> strandline.roster.PoolHost
+	10, // 16: strandline.roster.PoolHost.load:type_name -> strandline.roster.PoolLoad
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_roster_proto_init() }
@@ -1336,6 +1812,12 @@ func file_roster_proto_init() {
 		(*Op_KeyLifetimeMs)(nil),
 		(*Op_DropCopy)(nil),
 		(*Op_KeepCopy)(nil),
+		(*Op_StartPool)(nil),
+		(*Op_JoinPool)(nil),
+		(*Op_Report)(nil),
+		(*Op_Drain)(nil),
+		(*Op_SetPool)(nil),
+		(*Op_Dismiss)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1343,7 +1825,7 @@ func file_roster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_roster_proto_rawDesc), len(file_roster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
