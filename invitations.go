@@ -7,12 +7,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/network/link"
-	"github.com/strandline/strandline/internal/network/relayaddr"
 	"github.com/strandline/strandline/internal/sql/caps"
+	"github.com/strandline/strandline/internal/strands/strand"
 	"github.com/strandline/strandline/internal/trust/invite"
 	"github.com/strandline/strandline/internal/trust/roster"
 )
@@ -29,6 +28,8 @@ type InviteOptions struct {
 	Device bool `json:"device,omitempty"`
 	// For lets an admin invite a device for another member, who has lost theirs. It implies Device.
 	For string `json:"for,omitempty"`
+	// Page makes the link an https address that opens this web page, with the secret in its fragment. It works wherever links do.
+	Page string `json:"page,omitempty"`
 }
 
 // Invitation admits one device.
@@ -53,7 +54,11 @@ func (s *Strand) Invite(ctx context.Context, o InviteOptions) (Invitation, error
 	if err != nil {
 		return Invitation{}, err
 	}
-	offer := roster.Offer{Kind: roster.NewMember, Caps: can, Lifetime: cmp.Or(o.Expires, 24*time.Hour), Name: o.Name, For: o.For}
+	page, err := invite.ParsePage(o.Page)
+	if err != nil {
+		return Invitation{}, err
+	}
+	offer := roster.Offer{Kind: roster.NewMember, Caps: can, Lifetime: cmp.Or(o.Expires, invite.Lifetime), Name: o.Name, For: o.For}
 	if o.Device || o.For != "" {
 		offer.Kind = roster.NewDevice
 	}
@@ -63,7 +68,7 @@ func (s *Strand) Invite(ctx context.Context, o InviteOptions) (Invitation, error
 		return Invitation{}, err
 	}
 	invitation := invitationOf(issued)
-	invitation.Link = l.String()
+	invitation.Link = l.On(page)
 	return invitation, nil
 }
 
@@ -85,72 +90,15 @@ func (s *Strand) awaitRelay(ctx context.Context) {
 	}
 }
 
-// linkRelays bounds the relays in a link, so that it fits a QR code.
-const linkRelays = 4
-
 // link returns a link to the strand as it is now, which the strand knows nothing of yet.
-func (s *Strand) link(key ed25519.PrivateKey) (invite.Link, error) {
-	r, err := s.strand().Roster()
-	if err != nil {
-		return invite.Link{}, err
-	}
-	if len(r.Relays) == 0 {
-		return invite.Link{}, failure.New(ErrInvalid, "nobody could find the strand, as it has no relay: add one with `strandline relays %s add ADDRESS`", s.Name())
-	}
-	voters := s.strand().Status().Storage
-	l := invite.Link{Strand: s.strand().ID(), Name: r.Name, Key: key, Relays: s.relaysForLink(r.Relays, voters), View: s.strand().View()}
-	if self := s.strand().node.Device(); r.MayRecover(self) {
-		l.Admin = self
-	}
-	return l, nil
+func (s *Strand) link(key ed25519.PrivateKey) (invite.Link, error) { return s.strand().Link(key) }
+
+func (s *Strand) issue(ctx context.Context, offer roster.Offer) (invite.Link, roster.Invitation, error) {
+	return s.issueWith(ctx, invite.NewKey(), offer)
 }
 
-// relaysForLink picks the voters' likeliest relays. If not all fit, those that have failed this device are left out first.
-func (s *Strand) relaysForLink(listed []string, voters []ids.Device) []string {
-	hints := relayaddr.Hints(listed, voters, len(listed))
-	if len(hints) <= linkRelays {
-		return hints
-	}
-	failing := map[string]bool{}
-	for _, state := range s.strand().node.Network().Relays(s.strand().ID()) {
-		failing[state.Address] = state.Problem != ""
-	}
-	var working, failed []string
-	for _, hint := range hints {
-		if address, err := relayaddr.ParseAddress(hint); err == nil && failing[address.Public()] {
-			failed = append(failed, hint)
-		} else {
-			working = append(working, hint)
-		}
-	}
-	return append(working, failed...)[:linkRelays]
-}
-
-func (s *Strand) issue(ctx context.Context, offer roster.Offer) (l invite.Link, issued roster.Invitation, err error) {
-	_, key, err := ed25519.GenerateKey(nil)
-	if err != nil {
-		return l, issued, err
-	}
-	return s.issueWith(ctx, key, offer)
-}
-
-func (s *Strand) issueWith(ctx context.Context, key ed25519.PrivateKey, offer roster.Offer) (l invite.Link, issued roster.Invitation, err error) {
-	if l, err = s.link(key); err != nil {
-		return l, issued, err
-	}
-	offer.Key = l.PublicKey()
-	receipt, err := s.change(ctx, roster.Invite(offer))
-	if err != nil {
-		return l, issued, err
-	}
-	if issued, err = roster.Issued(receipt.Results); err != nil {
-		return l, issued, err
-	}
-	if newer, err := s.link(key); err == nil { // the commit may have brought news of the voters and relays
-		l = newer
-	}
-	l.Caps, l.Expires = issued.Caps.String(), issued.Expires
-	return l, issued, nil
+func (s *Strand) issueWith(ctx context.Context, key ed25519.PrivateKey, offer roster.Offer) (invite.Link, roster.Invitation, error) {
+	return s.strand().Issue(key, offer, func(op []byte) (strand.Receipt, error) { return s.change(ctx, op) })
 }
 
 func invitationOf(v roster.Invitation) Invitation {

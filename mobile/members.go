@@ -19,6 +19,8 @@ type InviteOptions struct {
 	Device bool
 	// ForMember lets an admin invite a device for a member who has lost theirs.
 	ForMember string
+	// Page makes the link an https address that opens this web page.
+	Page string
 }
 
 // NewInviteOptions returns the defaults.
@@ -38,7 +40,7 @@ func (s *Strand) Invite(options *InviteOptions) (*Invitation, error) {
 	options = cmp.Or(options, NewInviteOptions())
 	return call(s, func(ctx context.Context) (*Invitation, error) {
 		i, err := s.strand.Invite(ctx,
-			strandline.InviteOptions{Can: options.Can, Expires: millis(options.ExpiresMillis), Name: options.Name, Device: options.Device, For: options.ForMember})
+			strandline.InviteOptions{Can: options.Can, Expires: millis(options.ExpiresMillis), Name: options.Name, Device: options.Device, For: options.ForMember, Page: options.Page})
 		if err != nil {
 			return nil, err
 		}

@@ -70,6 +70,7 @@ func (a *app) inviteCommand() *cobra.Command {
 	flags.StringVar(&o.Name, "name", "", "call the new member `NEW`")
 	flags.BoolVar(&o.Device, "device", false, "add a device of your own, in place of a new member")
 	flags.StringVar(&o.For, "for", "", "with --device, as an admin: add it for `MEMBER`, visibly to all")
+	flags.StringVar(&o.Page, "page", "", "make the link open the web page at this https `URL`")
 	flags.BoolVar(&noQR, "no-qr", false, "leave out the QR code")
 	cmd.MarkFlagsMutuallyExclusive("name", "device")
 	cmd.MarkFlagsMutuallyExclusive("name", "for")

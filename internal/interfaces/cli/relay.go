@@ -22,6 +22,7 @@ type relayOptions struct {
 	maxReservations     uint32
 	bandwidth           byteRate
 	drain               time.Duration
+	web                 webOptions
 	log                 logOptions
 }
 
@@ -47,6 +48,7 @@ When told to stop, it first moves its devices to other relays.`,
 	flags.StringVar(&o.successor, "successor", "", "retire, and send devices to the relay with this `ADDRESS`")
 	flags.Var(&o.metrics, "metrics", "serve /metrics here, with no password")
 	flags.DurationVar(&o.drain, "drain", 10*time.Second, "when stopping, give devices this `TIME` to move")
+	o.web.register(cmd)
 	o.log.register(cmd)
 	must(cmd.MarkFlagRequired("listen"))
 	cmd.AddCommand(a.relayUsageCommand())
@@ -71,7 +73,7 @@ func (a *app) runRelay(ctx context.Context, o relayOptions) error {
 		}
 		defer server.Close()
 	}
-	server, err := relay.Start(relay.Config{
+	server, err := o.web.start(ctx, relay.Config{
 		Dir: dir, MonthlyTraffic: int64(o.monthlyTraffic), Successor: clean(o.successor),
 		Listen: string(o.listen), Announce: o.announce, MaxReservations: int(o.maxReservations), Bandwidth: int64(o.bandwidth),
 		Logger: log, Metrics: metrics,

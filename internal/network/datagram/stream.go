@@ -3,76 +3,39 @@ package datagram
 import (
 	"bufio"
 	"context"
-	"crypto/ecdsa"
-	"crypto/elliptic"
-	"crypto/rand"
-	"crypto/tls"
-	"crypto/x509"
 	"encoding/binary"
 	"io"
-	"net"
 	"net/netip"
 	"sync"
-	"time"
 )
 
 const (
 	// streamQueue bounds the bytes that wait to be written to a stream.
 	streamQueue = 256 << 10
 	lengthBytes = 2
-	protocol    = "strandline"
 )
 
-// Stream carries packets over TLS on TCP, each after its length. TLS is there only to pass firewalls: the packets
-// are sealed already, so nobody checks the certificate.
+// Stream carries packets over TLS or a WebSocket, each after its length.
 type Stream struct {
-	tcp  net.Conn
-	conn *tls.Conn
+	conn io.ReadWriter
+	peer netip.AddrPort
+	end  func()
 
 	mu      sync.Mutex
 	queued  []byte
 	writing bool
 }
 
-// Dial opens a stream to HOST:PORT.
-func Dial(ctx context.Context, address string) (*Stream, error) {
-	dialer := tls.Dialer{Config: &tls.Config{InsecureSkipVerify: true, MinVersion: tls.VersionTLS13, NextProtos: []string{protocol}}}
-	conn, err := dialer.DialContext(ctx, "tcp", address)
-	if err != nil {
-		return nil, err
-	}
-	return &Stream{tcp: conn.(*tls.Conn).NetConn(), conn: conn.(*tls.Conn)}, nil
+// NewStream carries packets over a connection with a peer. end must close that without waiting, however often it is called.
+func NewStream(conn io.ReadWriter, peer netip.AddrPort, end func()) *Stream {
+	return &Stream{conn: conn, peer: unmapped(peer), end: end}
 }
 
-// Acceptor turns the connections that a server accepts into streams.
-type Acceptor struct{ config *tls.Config }
-
-// NewAcceptor makes a certificate that names nobody.
-func NewAcceptor() (Acceptor, error) {
-	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
-	if err != nil {
-		return Acceptor{}, err
-	}
-	template := &x509.Certificate{NotAfter: time.Now().AddDate(10, 0, 0)}
-	certificate, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
-	return Acceptor{&tls.Config{
-		Certificates: []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: key}},
-		MinVersion:   tls.VersionTLS13, NextProtos: []string{protocol}, SessionTicketsDisabled: true,
-	}}, err
-}
-
-// Accept wraps a connection. The handshake happens in [Stream.Serve], which calls awaitTurn once the other end has
-// sent its hello, and before any public-key work.
-func (a Acceptor) Accept(conn net.Conn, awaitTurn func() error) *Stream {
-	config := &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) { return a.config, awaitTurn() }}
-	return &Stream{tcp: conn, conn: tls.Server(conn, config)}
-}
+// WebDialer opens a stream over a WebSocket.
+type WebDialer func(ctx context.Context, url string) (*Stream, error)
 
 // Endpoint names the stream's other end.
-func (s *Stream) Endpoint() Endpoint {
-	address, _ := netip.ParseAddrPort(s.tcp.RemoteAddr().String()) // a TCP address always has that form
-	return Endpoint{Addr: unmapped(address), Stream: s}
-}
+func (s *Stream) Endpoint() Endpoint { return Endpoint{Addr: s.peer, Stream: s} }
 
 // Exchange sends a packet, and waits for the next that comes, which it drops. It is for use before [Stream.Serve].
 func (s *Stream) Exchange(packet []byte) error {
@@ -142,4 +105,4 @@ func (s *Stream) drain() {
 }
 
 // Close ends the stream at once.
-func (s *Stream) Close() { _ = s.tcp.Close() }
+func (s *Stream) Close() { s.end() }

@@ -45,6 +45,8 @@ type tie struct {
 // circle alone.
 type directory struct {
 	self ids.Device
+	// webOnly leaves out the relays that take no browsers. Every device ranks the rest in the same order as before.
+	webOnly bool
 
 	pools   map[string]*pool
 	circles map[ids.Strand]*circle
@@ -75,7 +77,7 @@ func (d *directory) pool(relays []string) *pool {
 	}
 	p := &pool{key: key}
 	for _, text := range relays[:min(len(relays), maxRelays)] {
-		if a, err := relayaddr.ParseAddress(text); err != nil {
+		if a, err := relayaddr.ParseAddress(text); err != nil || d.webOnly && a.Web == "" {
 			continue
 		} else if slices.ContainsFunc(p.relays, func(b relayaddr.Address) bool { return a.Key == b.Key }) {
 			p.others = append(p.others, a)

@@ -44,6 +44,8 @@ type Options struct {
 	Logger      *slog.Logger
 	// Metrics, if set, registers the metrics until the Mesh closes.
 	Metrics func([]Metric) (unregister func(), err error)
+	// Web makes this a browser's network: it has no UDP, and uses only the relays that take WebSockets.
+	Web datagram.WebDialer
 	// Sockets is for simulations, which have no TCP.
 	Sockets datagram.Listener
 	// Level is for simulations too. It stands in for the program's.
@@ -118,8 +120,10 @@ func New(key ed25519.PrivateKey, h link.Handler, o Options) (*Mesh, error) {
 
 		forwardCap: newForwardCap(forwardRateAll),
 	}
-	relays := relayconn.Options{Key: m.key, Log: m.log, Go: m.background}
-	if o.Sockets == nil {
+	relays := relayconn.Options{Key: m.key, Log: m.log, Go: m.background, Web: o.Web}
+	if m.directory.webOnly = o.Web != nil; o.Web != nil {
+		m.options.Sockets, m.options.RelayedOnly, relays.Serve = datagram.NoSocket, true, m.receive
+	} else if o.Sockets == nil {
 		m.options.Sockets, relays.Serve = datagram.Listen, m.receive
 	}
 	m.relays = relayconn.NewSet(relays)

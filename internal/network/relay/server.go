@@ -55,8 +55,10 @@ type Config struct {
 	MonthlyTraffic int64
 	// Successor retires the relay. It is the address of another, which devices use in this one's place.
 	Successor string
-	Logger    *slog.Logger
-	Metrics   prometheus.Registerer
+	// Web has the relay take browsers too, if its Listen is set.
+	Web     WebConfig
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
 	// Sockets is for simulations, which have no TCP.
 	Sockets datagram.Listener
 }
@@ -71,19 +73,21 @@ type Server struct {
 	log       *slog.Logger
 	metrics   *metrics
 
-	sockets  []datagram.Socket
-	listener net.Listener
-	checker  *hop.Checker
-	run      *hop.Run
-	hellos   chan datagram.Packet
-	opened   openedHellos
-	registry *registry
-	favours  *favours
-	board    rendezvous.Board
-	shaper   *shaper
-	meter    *meter
-	bans     bans
-	lock     io.Closer
+	sockets     []datagram.Socket
+	listener    net.Listener
+	webListener net.Listener
+	lobby       *lobby
+	checker     *hop.Checker
+	run         *hop.Run
+	hellos      chan datagram.Packet
+	opened      openedHellos
+	registry    *registry
+	favours     *favours
+	board       rendezvous.Board
+	shaper      *shaper
+	meter       *meter
+	bans        bans
+	lock        io.Closer
 	// held counts the frames that wait for an address to be proved.
 	held       atomic.Int32
 	leaving    atomic.Bool
@@ -144,6 +148,9 @@ func (s *Server) start(c Config) (err error) {
 	if s.address.HostPort, err = announced(c.Announce, s.sockets[0].Local()); err != nil {
 		return err
 	}
+	if err := s.listenForBrowsers(c.Web); err != nil {
+		return err
+	}
 	lasting, err := openLastingLog(c.Dir, &s.board)
 	if err != nil {
 		return err
@@ -158,7 +165,11 @@ func (s *Server) start(c Config) (err error) {
 		if err != nil {
 			return err
 		}
+		s.lobby = newLobby()
 		s.running.Go(func() { s.acceptStreams(acceptor) })
+	}
+	if s.webListener != nil {
+		s.running.Go(func() { s.acceptBrowsers(c.Web) })
 	}
 	for _, socket := range s.sockets {
 		s.running.Go(func() { s.serve(socket) })
@@ -281,8 +292,10 @@ func (s *Server) Close() error {
 		for _, socket := range s.sockets {
 			_ = socket.Close()
 		}
-		if s.listener != nil {
-			_ = s.listener.Close()
+		for _, listener := range []net.Listener{s.listener, s.webListener} {
+			if listener != nil {
+				_ = listener.Close()
+			}
 		}
 		s.running.Wait()
 		s.metrics.unregister()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"net/netip"
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/task"
@@ -17,7 +18,6 @@ const unprovenPackets = 1024
 
 // acceptStreams serves the devices that can't use UDP. Each costs a goroutine, and the kernel's buffers.
 func (s *Server) acceptStreams(acceptor datagram.Acceptor) {
-	waiting := newLobby()
 	for {
 		conn, err := s.listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -26,25 +26,44 @@ func (s *Server) acceptStreams(acceptor datagram.Acceptor) {
 			task.Sleep(s.ctx, timing.PingGap) // most likely it is out of file descriptors
 			continue
 		}
-		ctx, end := context.WithCancel(s.ctx)
-		p, evicted := waiting.enter(conn.RemoteAddr().(*net.TCPAddr).AddrPort().Addr(), end)
-		if evicted {
-			s.metrics.refusals[hop.Busy].Inc()
-		}
-		s.running.Go(func() {
-			defer end()
-			defer p.leave()
-			stream := acceptor.Accept(conn, func() error { return p.awaitTurn(ctx) })
-			context.AfterFunc(ctx, stream.Close)
-			s.serveStream(stream, p, end)
-		})
+		c := s.arrive(conn)
+		s.running.Go(func() { s.serveStream(acceptor.Accept(conn, c.awaitTurn), c) })
 	}
 }
 
+// caller is a TCP connection, from its arrival until ctx ends.
+type caller struct {
+	ctx context.Context
+	end context.CancelFunc
+	// place is in the lobby until a device has proved its address, and idle ends the connection.
+	place *place
+	idle  *time.Timer
+}
+
+func (s *Server) arrive(conn net.Conn) *caller {
+	c := new(caller)
+	c.ctx, c.end = context.WithCancel(s.ctx)
+	c.idle = time.AfterFunc(timing.Dial, c.end)
+	context.AfterFunc(c.ctx, func() { _ = conn.Close() })
+	s.seat(c, conn.RemoteAddr().(*net.TCPAddr).AddrPort().Addr())
+	return c
+}
+
+// seat gives a caller a place in the lobby, among those from an address.
+func (s *Server) seat(c *caller, from netip.Addr) {
+	var evicted bool
+	if c.place, evicted = s.lobby.enter(from, c.end); evicted {
+		s.metrics.refusals[hop.Busy].Inc()
+	}
+	context.AfterFunc(c.ctx, c.place.leave)
+}
+
+func (c *caller) awaitTurn() error { return c.place.awaitTurn(c.ctx) }
+
 // serveStream ends a stream on which no device has proved its address, or that has brought nothing new for too long.
-func (s *Server) serveStream(stream *datagram.Stream, p *place, end func()) {
-	idle := time.AfterFunc(timing.Dial, end)
-	defer idle.Stop()
+func (s *Server) serveStream(stream *datagram.Stream, c *caller) {
+	defer c.end()
+	defer c.idle.Stop()
 	proven, brought := false, 0
 	stream.Serve(func(packets []datagram.Packet) {
 		t, counts := s.startTurn(s.sockets[0]), false
@@ -53,13 +72,13 @@ func (s *Server) serveStream(stream *datagram.Stream, p *place, end func()) {
 			counts = t.take(&packets[i]) || counts
 		}
 		if counts {
-			idle.Reset(timing.ConnIdle)
+			c.idle.Reset(timing.ConnIdle)
 		}
 		if brought += len(packets); counts && !proven {
 			proven = true
-			p.leave()
+			c.place.leave()
 		} else if !proven && brought > unprovenPackets {
-			end()
+			c.end()
 		}
 	})
 }

@@ -15,13 +15,14 @@ import (
 // MaxWeight is the largest weight that an address may carry.
 const MaxWeight = 1000
 
-// maxAddress bounds an address's text: a full DNS name and the fixed parts.
-const maxAddress = 350
+// maxAddress bounds an address's text: two full DNS names and the fixed parts.
+const maxAddress = 620
 
 // Pass is the secret that admits a device to a relay.
 type Pass = hop.Pass
 
-// Address is all that a device needs to use a relay. Its text is HOST:PORT/KEY/PASS, with /WEIGHT added unless that is 1.
+// Address is all that a device needs to use a relay. Its text is HOST:PORT/KEY/PASS, with /WEIGHT added unless that is 1,
+// and then /WEB if the relay takes browsers.
 type Address struct {
 	// HostPort is where the relay listens, on both UDP and TCP.
 	HostPort string
@@ -30,6 +31,8 @@ type Address struct {
 	Pass Pass
 	// Weight is the relay's share of devices, relative to the other relays of a strand.
 	Weight int
+	// Web is where the relay takes WebSockets, as wss:PORT or wss:HOST:PORT, or is empty. With ws in place of wss there is no TLS.
+	Web string
 }
 
 // ParseAddress reverses [Address.String]. Its errors never repeat the pass.
@@ -43,10 +46,14 @@ func ParseAddress(text string) (Address, error) {
 
 func parseAddress(text string) (a Address, err error) {
 	parts := strings.Split(text, "/")
+	var web string
+	if last := len(parts) - 1; last >= 3 && strings.HasPrefix(parts[last], "ws") {
+		parts, web = parts[:last], parts[last]
+	}
 	if len(text) > maxAddress || len(parts) < 3 || len(parts) > 4 {
 		return a, errors.New("it should look like HOST:PORT/KEY/PASS")
 	}
-	a = Address{HostPort: parts[0], Weight: 1}
+	a = Address{HostPort: parts[0], Weight: 1, Web: web}
 	if err := CheckHostPort(a.HostPort); err != nil {
 		return a, err
 	}
@@ -63,7 +70,7 @@ func parseAddress(text string) (a Address, err error) {
 			return a, fmt.Errorf("its weight must be from 1 to %d", MaxWeight)
 		}
 	}
-	return a, nil
+	return a, a.CheckWeb()
 }
 
 // CheckHostPort refuses what could not start an address.
@@ -84,8 +91,11 @@ func (a Address) String() string {
 	if a.Weight > 1 {
 		text += "/" + strconv.Itoa(a.Weight)
 	}
+	if a.Web != "" {
+		text += "/" + a.Web
+	}
 	return text
 }
 
-// Public is the address without its pass and weight.
+// Public is the address up to its key.
 func (a Address) Public() string { return a.HostPort + "/" + a.Key.String() }

@@ -2,6 +2,7 @@ package relayconn
 
 import (
 	"context"
+	"errors"
 	"net"
 	"net/netip"
 	"slices"
@@ -157,6 +158,9 @@ func (c *Conn) heardBy(now time.Time, from datagram.Endpoint) {
 
 // resolve reports whether there is an IP address to send to. A name is looked up in the background.
 func (c *Conn) resolve(now time.Time) bool {
+	if c.set.Web != nil { // which looks the name up as it dials
+		return c.stream != nil
+	}
 	if c.set.storage {
 		c.doubtName(now)
 	}
@@ -246,7 +250,7 @@ func (c *Conn) considerStream(now time.Time) {
 		c.silentSince = now
 	}
 	udpFails := c.pings > 1 && (s.udpAt.IsZero() || c.byTCP || now.Sub(c.silentSince) > timing.MinRelayRest)
-	if udpFails || s.udpBlocked || now.Before(c.lossyUDP.until) {
+	if s.Web != nil || udpFails || s.udpBlocked || now.Before(c.lossyUDP.until) {
 		c.dialStream(nil)
 	}
 }
@@ -260,17 +264,12 @@ func (c *Conn) dialStream(trial []byte) {
 	}
 	c.dialing = true
 	c.dials++
-	hostPort, began, patience := c.Address().HostPort, time.Now(), task.Backoff(c.dials, timing.AwaitPeer, timing.Dial)
+	address, began, patience := c.Address(), time.Now(), task.Backoff(c.dials, timing.AwaitPeer, timing.Dial)
 	refused, dials := c.refusedStreams, c.dials
 	s.Go(func(ctx context.Context) func(time.Time) {
 		dialing, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
-		if refused > 0 { // a dial by name would stop at the first that answers, which may be the one that refused
-			if ips, _ := s.lookUp(dialing, hostPort, refused+dials-1); len(ips) > 0 {
-				hostPort = ips[0].String()
-			}
-		}
-		stream, err := datagram.Dial(dialing, hostPort)
+		stream, err := s.dial(dialing, address, refused, dials)
 		if err == nil && trial != nil {
 			err = tryStream(ctx, stream, trial)
 		}
@@ -293,6 +292,21 @@ func (c *Conn) dialStream(trial []byte) {
 	})
 }
 
+// dial opens a stream, after so many that brought only refusals and so many tries.
+func (s *Set) dial(ctx context.Context, a relayaddr.Address, refused, dials int) (*datagram.Stream, error) {
+	if s.Web != nil && a.Web == "" { // a retired relay may name such a successor
+		return nil, errors.ErrUnsupported
+	} else if s.Web != nil {
+		return s.Web(ctx, a.WebURL())
+	}
+	if refused > 0 { // a dial by name would stop at the first that answers, which may be the one that refused
+		if ips, _ := s.lookUp(ctx, a.HostPort, refused+dials-1); len(ips) > 0 {
+			a.HostPort = ips[0].String()
+		}
+	}
+	return datagram.Dial(ctx, a.HostPort)
+}
+
 func (c *Conn) useStream(now time.Time, stream *datagram.Stream) {
 	c.seal()
 	c.stream, c.streamAt, c.confirmed, c.pings, c.observed = stream, now, false, 0, netip.AddrPort{}
@@ -306,7 +320,9 @@ func (c *Conn) useStream(now time.Time, stream *datagram.Stream) {
 			}
 		}
 	})
-	c.ping(now)
+	if c.ping(now); c.set.Web != nil { // there was no other way for them
+		c.release(now)
+	}
 }
 
 // streamIsUntried reports whether a stream is new and has brought nothing yet. Its first answer may only be late, and

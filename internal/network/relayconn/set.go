@@ -32,6 +32,8 @@ type Options struct {
 	Go func(work func(context.Context) (then func(now time.Time)))
 	// Serve takes the packets of a TCP stream, as it does the socket's. Nil forbids TCP.
 	Serve func([]datagram.Packet)
+	// Web, if set, is the only way to relays, as in a browser.
+	Web datagram.WebDialer
 }
 
 // Need is a number of reservations to hold, among relays in order of preference.

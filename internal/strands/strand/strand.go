@@ -21,7 +21,6 @@ import (
 	"github.com/strandline/strandline/internal/strands/recovery"
 	"github.com/strandline/strandline/internal/transactions/localtxn"
 	"github.com/strandline/strandline/internal/transactions/txn"
-	"github.com/strandline/strandline/internal/trust/council"
 	"github.com/strandline/strandline/internal/trust/roster"
 )
 
@@ -226,12 +225,6 @@ func (s *Strand) Roster() (*roster.Roster, error) {
 		return r, nil
 	}
 	return nil, replica.ErrCopying
-}
-
-// View describes the voters for an invitation, whose holder starts trusting from there.
-func (s *Strand) View() []byte {
-	c := s.local.Courier.Voters()
-	return wire.Marshal(council.Renumbered(c, c.GetNumber(), council.Devices(c)...))
 }
 
 // Advice tells of a recovery that waits for the user's consent, or is empty.

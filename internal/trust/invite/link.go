@@ -25,13 +25,16 @@ const (
 	version       = 1
 )
 
-// Link is an invitation as its holder sees it. Name, Caps and Expires are only for show: the strand's record decides.
+// Link is an invitation as its holder sees it. Name, Caps, Expires, Device and Member are only for show: the strand's record decides.
 type Link struct {
 	Strand  ids.Strand
 	Name    string
 	Key     ed25519.PrivateKey
 	Caps    string
 	Expires time.Time
+	// Device says that the link adds a device to a member. Member is that member's name, or the one that a new member must take.
+	Device bool
+	Member string
 	// Relays are where to look for the strand.
 	Relays []string
 	// View is opaque here. It names the voters when the link was made.
@@ -42,6 +45,15 @@ type Link struct {
 	Replaces bool
 	// Overrule says that the user follows the link's recovery though the old voters reject it. Nor is this part of the text.
 	Overrule bool
+}
+
+// Lifetime is how long an invitation lasts unless its issuer says.
+const Lifetime = 24 * time.Hour
+
+// NewKey returns a random key for a link.
+func NewKey() ed25519.PrivateKey {
+	_, key, _ := ed25519.GenerateKey(nil) // the system's source of randomness never fails
+	return key
 }
 
 // PublicKey is what the strand knows of the link.
@@ -67,6 +79,7 @@ func SecretOf(key ed25519.PublicKey) [32]byte {
 // String is the link as it is handed over. It leaves out any relay whose address is malformed.
 func (l Link) String() string {
 	m := &invitepb.Link{Seed: l.Key.Seed(), Caps: strings.ToValidUTF8(l.Caps, ""), Expires: l.Expires.Unix()}
+	m.Device, m.Member = l.Device, strings.ToValidUTF8(l.Member, "")
 	if !l.Admin.IsZero() {
 		m.Admin = l.Admin[:]
 	}
@@ -81,7 +94,7 @@ func (l Link) encode(prefix string, m *invitepb.Link) string {
 	for _, text := range l.Relays {
 		if a, err := relayaddr.ParseAddress(text); err == nil {
 			m.Relays = append(m.Relays, &invitepb.Relay{
-				HostPort: strings.ToValidUTF8(a.HostPort, ""), Key: a.Key[:], Pass: a.Pass[:], Weight: uint32(a.Weight),
+				HostPort: strings.ToValidUTF8(a.HostPort, ""), Key: a.Key[:], Pass: a.Pass[:], Weight: uint32(a.Weight), Web: a.Web,
 			})
 		}
 	}
@@ -104,7 +117,7 @@ func Parse(text string) (Link, error) {
 	if _, err := ParseRecoveryKey(text); err == nil {
 		return Link{}, invalid("this is a recovery key, not a link: give it as the recovery key, with the strand's address as the link")
 	}
-	return Link{}, invalid("this is not an invitation link: a link starts with %s", linkPrefix)
+	return Link{}, invalid("this is not an invitation link: a link starts with %s, or is a web address with %s in it", linkPrefix, pageMark)
 }
 
 // parse reads a link or an address. It returns nil if the text has nothing with that prefix.
@@ -124,7 +137,7 @@ func parse(prefix, text string) (*Link, error) {
 	if !ok {
 		return nil, errMalformed
 	}
-	l := &Link{Strand: strand, Name: m.Name, Caps: m.Caps, Expires: time.Unix(m.Expires, 0).UTC(), View: m.View}
+	l := &Link{Strand: strand, Name: m.Name, Caps: m.Caps, Expires: time.Unix(m.Expires, 0).UTC(), View: m.View, Device: m.Device, Member: m.Member}
 	l.Admin, _ = ids.DeviceFrom(m.Admin) // a link by any other member has none
 	if len(m.Seed) == ed25519.SeedSize {
 		l.Key = ed25519.NewKeyFromSeed(m.Seed)
@@ -144,7 +157,7 @@ func relayAddress(r *invitepb.Relay) (string, bool) {
 	if !ok || len(r.Pass) != len(relayaddr.Pass{}) || r.Weight > relayaddr.MaxWeight {
 		return "", false
 	}
-	a := relayaddr.Address{HostPort: r.HostPort, Key: key, Pass: relayaddr.Pass(r.Pass), Weight: int(r.Weight)}
+	a := relayaddr.Address{HostPort: r.HostPort, Key: key, Pass: relayaddr.Pass(r.Pass), Weight: int(r.Weight), Web: r.Web}
 	a, err := relayaddr.ParseAddress(a.String())
 	return a.String(), err == nil
 }

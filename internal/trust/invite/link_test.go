@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"net/url"
 	"strings"
 	"testing"
 	"time"
@@ -37,27 +38,31 @@ func wrap(text, between string) string {
 }
 
 func TestLinksSurvivePasting(t *testing.T) {
-	text := sample().String()
+	page, _ := ParsePage("https://wallet.example/join/?lang=de")
+	text, onPage := sample().String(), sample().On(page)
 	for name, pasted := range map[string]string{
-		"as is":                text,
-		"BOM and CRLF":         "\uFEFF" + text + "\r\n",
-		"spaces":               "  \t" + wrap(text, "\u00a0 ") + " ",
-		"wrapped":              wrap(text, "\r\n"),
-		"quoted mail":          "> " + wrap(text, "\n> "),
-		"soft hyphens":         wrap(text, "\u00ad\u200b"),
-		"upper case":           strings.ToUpper(text),
-		"in punctuation":       `"<` + text + `>".`,
-		"exclaimed":            text + "!?",
-		"in a sentence":        "Hi Ben, join us at " + text + " and bring 2 jars.\n\nAda",
-		"wrapped in a message": "On Monday Ada wrote:\n> > Here: " + wrap(text, "\n> > ") + "\n> > See you there",
-		"Markdown":             "[" + text + "](" + text + ")",
-		"chat bold":            "*" + text + "*",
-		"other quotes":         "«" + text + "»。",
-		"soft line breaks":     wrap(text, "=\r\n"),
-		"shell continuation":   wrap(text, "\\\n"),
-		"hyphenated":           wrap(text, "-\n"),
-		"trailing slash":       text + "/",
-		"UTF-16":               "\xff\xfe" + strings.Join(strings.Split(text, ""), "\x00") + "\x00",
+		"as is":                   text,
+		"BOM and CRLF":            "\uFEFF" + text + "\r\n",
+		"spaces":                  "  \t" + wrap(text, "\u00a0 ") + " ",
+		"wrapped":                 wrap(text, "\r\n"),
+		"quoted mail":             "> " + wrap(text, "\n> "),
+		"soft hyphens":            wrap(text, "\u00ad\u200b"),
+		"upper case":              strings.ToUpper(text),
+		"in punctuation":          `"<` + text + `>".`,
+		"exclaimed":               text + "!?",
+		"in a sentence":           "Hi Ben, join us at " + text + " and bring 2 jars.\n\nAda",
+		"wrapped in a message":    "On Monday Ada wrote:\n> > Here: " + wrap(text, "\n> > ") + "\n> > See you there",
+		"Markdown":                "[" + text + "](" + text + ")",
+		"chat bold":               "*" + text + "*",
+		"other quotes":            "«" + text + "»。",
+		"soft line breaks":        wrap(text, "=\r\n"),
+		"shell continuation":      wrap(text, "\\\n"),
+		"hyphenated":              wrap(text, "-\n"),
+		"on a page":               onPage,
+		"on a page, in a message": "Tap " + wrap(strings.ToUpper(onPage), "\n> ") + ", Ben",
+		"behind a mail filter":    "https://filter.example/?url=" + url.QueryEscape(onPage) + "&data=abc",
+		"trailing slash":          text + "/",
+		"UTF-16":                  "\xff\xfe" + strings.Join(strings.Split(text, ""), "\x00") + "\x00",
 	} {
 		got, err := Parse(pasted)
 		if diff := cmp.Diff(sample(), got); err != nil || diff != "" {

@@ -23,7 +23,7 @@ func unseal(prefix, text string) (body []byte, err error) {
 	if len(text) > maxText {
 		return nil, invalid("the text is too long to be a link")
 	}
-	candidates := strings.Split(unwrap(text), prefix)[1:]
+	candidates := strings.Split(fromPages.Replace(unwrap(text)), prefix)[1:]
 	for _, code := range candidates {
 		found := checkedStart(code)
 		if body != nil && found != nil && !bytes.Equal(body, found) {

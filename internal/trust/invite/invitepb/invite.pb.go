@@ -30,7 +30,9 @@ type Link struct {
 	Expires       int64                  `protobuf:"varint,5,opt,name=expires,proto3" json:"expires,omitempty"` // Unix seconds
 	Relays        []*Relay               `protobuf:"bytes,6,rep,name=relays,proto3" json:"relays,omitempty"`
 	View          []byte                 `protobuf:"bytes,7,opt,name=view,proto3" json:"view,omitempty"`
-	Admin         []byte                 `protobuf:"bytes,8,opt,name=admin,proto3" json:"admin,omitempty"` // the issuing device, if it is an admin's and no voter
+	Admin         []byte                 `protobuf:"bytes,8,opt,name=admin,proto3" json:"admin,omitempty"`    // the issuing device, if it is an admin's and no voter
+	Device        bool                   `protobuf:"varint,9,opt,name=device,proto3" json:"device,omitempty"` // it adds a device to a member
+	Member        string                 `protobuf:"bytes,10,opt,name=member,proto3" json:"member,omitempty"` // that member's name, or the one that a new member must take
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -121,6 +123,20 @@ func (x *Link) GetAdmin() []byte {
 	return nil
 }
 
+func (x *Link) GetDevice() bool {
+	if x != nil {
+		return x.Device
+	}
+	return false
+}
+
+func (x *Link) GetMember() string {
+	if x != nil {
+		return x.Member
+	}
+	return ""
+}
+
 // Relay is a relay's address in binary, which is a third shorter than its text.
 type Relay struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -128,6 +144,7 @@ type Relay struct {
 	Key           []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	Pass          []byte                 `protobuf:"bytes,3,opt,name=pass,proto3" json:"pass,omitempty"`
 	Weight        uint32                 `protobuf:"varint,4,opt,name=weight,proto3" json:"weight,omitempty"`
+	Web           string                 `protobuf:"bytes,5,opt,name=web,proto3" json:"web,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -190,11 +207,18 @@ func (x *Relay) GetWeight() uint32 {
 	return 0
 }
 
+func (x *Relay) GetWeb() string {
+	if x != nil {
+		return x.Web
+	}
+	return ""
+}
+
 var File_invite_proto protoreflect.FileDescriptor
 
 const file_invite_proto_rawDesc = "" +
 	"\n" +
-	"\finvite.proto\x12\x11strandline.invite\"\xd0\x01\n" +
+	"\finvite.proto\x12\x11strandline.invite\"\x80\x02\n" +
 	"\x04Link\x12\x16\n" +
 	"\x06strand\x18\x01 \x01(\fR\x06strand\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -203,12 +227,16 @@ const file_invite_proto_rawDesc = "" +
 	"\aexpires\x18\x05 \x01(\x03R\aexpires\x120\n" +
 	"\x06relays\x18\x06 \x03(\v2\x18.strandline.invite.RelayR\x06relays\x12\x12\n" +
 	"\x04view\x18\a \x01(\fR\x04view\x12\x14\n" +
-	"\x05admin\x18\b \x01(\fR\x05admin\"b\n" +
+	"\x05admin\x18\b \x01(\fR\x05admin\x12\x16\n" +
+	"\x06device\x18\t \x01(\bR\x06device\x12\x16\n" +
+	"\x06member\x18\n" +
+	" \x01(\tR\x06member\"t\n" +
 	"\x05Relay\x12\x1b\n" +
 	"\thost_port\x18\x01 \x01(\tR\bhostPort\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x12\n" +
 	"\x04pass\x18\x03 \x01(\fR\x04pass\x12\x16\n" +
-	"\x06weight\x18\x04 \x01(\rR\x06weightBAZ?github.com/strandline/strandline/internal/trust/invite/invitepbb\x06proto3"
+	"\x06weight\x18\x04 \x01(\rR\x06weight\x12\x10\n" +
+	"\x03web\x18\x05 \x01(\tR\x03webBAZ?github.com/strandline/strandline/internal/trust/invite/invitepbb\x06proto3"
 
 var (
 	file_invite_proto_rawDescOnce sync.Once

@@ -1,0 +1,9 @@
+package datagram
+
+import (
+	"context"
+	"errors"
+)
+
+// Dial fails, since a browser has no TCP. That spares it the download of TLS.
+func Dial(context.Context, string) (*Stream, error) { return nil, errors.ErrUnsupported }

@@ -1,0 +1,73 @@
+package certificate
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"log/slog"
+	"net"
+	"strconv"
+
+	"github.com/caddyserver/certmagic"
+	"go.uber.org/zap"
+	"go.uber.org/zap/zapcore"
+)
+
+// LetsEncrypt stands for the URL of that authority's directory.
+const LetsEncrypt = "letsencrypt"
+
+// Order says which certificate to keep. To use one is to accept the authority's terms.
+type Order struct {
+	// Authority is the URL of an ACME directory, or [LetsEncrypt].
+	Authority string
+	// Roots, unless nil, are trusted for that URL in place of the system's.
+	Roots *x509.CertPool
+	// Host is the name or IP address to certify. The authority calls its port 443, which must lead to Listen, a HOST:PORT.
+	Host, Listen string
+	// Dir keeps the account and the certificate.
+	Dir string
+	Log *slog.Logger
+}
+
+// Automatic gets a certificate by ACME, and renews it.
+type Automatic struct {
+	host   string
+	cache  *certmagic.Cache
+	config *certmagic.Config
+}
+
+// ByACME asks for nothing until [Automatic.Start].
+func ByACME(o Order) *Automatic {
+	warnings := zapcore.AddSync(slog.NewLogLogger(o.Log.Handler(), slog.LevelWarn).Writer())
+	log := zap.New(zapcore.NewCore(zapcore.NewConsoleEncoder(zapcore.EncoderConfig{MessageKey: "message"}), warnings, zap.WarnLevel))
+	a := &Automatic{host: o.Host}
+	a.cache = certmagic.NewCache(certmagic.CacheOptions{
+		Logger: log, GetConfigForCert: func(certmagic.Certificate) (*certmagic.Config, error) { return a.config, nil },
+	})
+	a.config = certmagic.New(a.cache, certmagic.Config{
+		Storage: &certmagic.FileStorage{Path: o.Dir}, Logger: log, OCSP: certmagic.OCSPConfig{DisableStapling: true},
+		DefaultServerName: o.Host, // a browser names no host when it calls an IP address
+	})
+	// CertMagic finds the port taken, and so leaves the challenge to the relay's own listener.
+	host, port, _ := net.SplitHostPort(o.Listen) // the relay refuses a malformed one
+	issuer := certmagic.ACMEIssuer{CA: o.Authority, TrustedRoots: o.Roots, Agreed: true, DisableHTTPChallenge: true, ListenHost: host, Logger: log}
+	issuer.AltTLSALPNPort, _ = strconv.Atoi(port)
+	if o.Authority == LetsEncrypt {
+		if issuer.CA = certmagic.LetsEncryptProductionCA; certmagic.SubjectIsIP(o.Host) {
+			issuer.Profile = "shortlived" // its only one for an IP address
+		}
+	}
+	a.config.Issuers = []certmagic.Issuer{certmagic.NewACMEIssuer(a.config, issuer)}
+	return a
+}
+
+// TLS serves the certificate, and answers the authority's challenges.
+func (a *Automatic) TLS() *tls.Config { return a.config.TLSConfig() }
+
+// Start works in the background until ctx ends, and tries again after failures. The listener must be open.
+func (a *Automatic) Start(ctx context.Context) error {
+	return a.config.ManageAsync(ctx, []string{a.host})
+}
+
+// Close ends the renewals.
+func (a *Automatic) Close() { a.cache.Stop() }
