@@ -6,6 +6,7 @@ import (
 	"github.com/strandline/strandline/internal/lab/crowd"
 	"github.com/strandline/strandline/internal/lab/load"
 	"github.com/strandline/strandline/internal/lab/rig"
+	"github.com/strandline/strandline/internal/network/hop"
 )
 
 type tallyfieldResult struct {
@@ -56,10 +57,32 @@ type phaseResult struct {
 
 // paymentCost is all that a role spent in a phase, for each payment answered.
 type paymentCost struct {
-	ServersMs float64 `json:"servers_ms"`
-	DevicesMs float64 `json:"devices_ms"`
-	RelaysMs  float64 `json:"relays_ms"`
-	RelaysKB  float64 `json:"relays_kb"`
+	ServersMs float64     `json:"servers_ms"`
+	DevicesMs float64     `json:"devices_ms"`
+	RelaysMs  float64     `json:"relays_ms"`
+	RelaysKB  float64     `json:"relays_kb"`
+	Relayed   relayedCost `json:"relayed"`
+}
+
+// relayedCost divides what the relays sent for each payment. Headers are those of IP, UDP and the relay, with its own answers.
+type relayedCost struct {
+	Packets   float64 `json:"packets"`
+	VotersKB  float64 `json:"voters_kb"`
+	LiveKB    float64 `json:"live_kb"`
+	FeedsKB   float64 `json:"feeds_kb"`
+	CatchUpKB float64 `json:"catch_up_kb"`
+	HeadersKB float64 `json:"headers_kb"`
+}
+
+func costOfEach(costs map[crowd.Role]crowd.RoleCost, paymentsPerS float64) paymentCost {
+	each := func(perSecond float64) float64 { return load.Ratio(perSecond, paymentsPerS) }
+	milliseconds := func(role crowd.Role) float64 { return each(1000 * costs[role].Cores) }
+	relays := costs[crowd.Relay]
+	kilobytes := func(class hop.Class) float64 { return each(relays.Relayed[class.String()] / 1000) }
+	sent := each(relays.SentMbit * 1000 / 8)
+	r := relayedCost{each(relays.Relayed[crowd.Packets]), kilobytes(hop.Quorum), kilobytes(hop.Live), kilobytes(hop.Feed), kilobytes(hop.Bulk), 0}
+	r.HeadersKB = load.Ratio(max(sent-r.VotersKB-r.LiveKB-r.FeedsKB-r.CatchUpKB, 0), 1)
+	return paymentCost{milliseconds(crowd.Storage), milliseconds(crowd.Device), milliseconds(crowd.Relay), sent, r}
 }
 
 func (r *tallyfieldResult) add(p phaseResult) {
@@ -98,8 +121,6 @@ func (t *tallyfield) sumUp(c *crowd.Conductor, p phase, outcome crowd.Outcome) p
 		r.Struck = of(func(strand int, _ uint8) bool { return p.strikes(c, strand) })
 		r.Spared = of(func(strand int, _ uint8) bool { return !p.strikes(c, strand) })
 	}
-	each := func(perSecond float64) float64 { return load.Ratio(perSecond, r.All.AnsweredPerS) }
-	milliseconds := func(role crowd.Role) float64 { return each(1000 * r.Costs[role].Cores) }
-	r.PerPayment = paymentCost{milliseconds(crowd.Storage), milliseconds(crowd.Device), milliseconds(crowd.Relay), each(r.Costs[crowd.Relay].SentMbit * 1000 / 8)}
+	r.PerPayment = costOfEach(r.Costs, r.All.AnsweredPerS)
 	return r
 }

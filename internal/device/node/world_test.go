@@ -33,6 +33,8 @@ type world struct {
 	relays  []*worldRelay
 	hosts   map[*device]netip.Addr
 	lastIP  netip.Addr
+	// tap, if set, wraps the network of each device that starts.
+	tap func(link.Network) link.Network
 
 	mu sync.Mutex
 	// blocked holds the pairs of hosts between which nothing passes. A host paired with itself is cut off.
@@ -154,7 +156,11 @@ func (w *world) restartWith(d *device, own ...*worldRelay) {
 	d.adapt = func(c *node.Config) {
 		c.Relays, c.RelayedOnly = relays, true
 		c.Connect = func(key ed25519.PrivateKey, h link.Handler) (link.Network, error) {
-			return mesh.New(key, h, mesh.Options{Listen: listen, Relays: relays, RelayedOnly: true, Sockets: w.packets.Listen, Logger: c.Logger})
+			network, err := mesh.New(key, h, mesh.Options{Listen: listen, Relays: relays, RelayedOnly: true, Sockets: w.packets.Listen, Logger: c.Logger})
+			if err == nil && w.tap != nil {
+				return w.tap(network), nil
+			}
+			return network, err
 		}
 	}
 	d.start()

@@ -14,6 +14,7 @@ import (
 
 	"github.com/strandline/strandline/internal/lab/load"
 	"github.com/strandline/strandline/internal/lab/rig"
+	"github.com/strandline/strandline/internal/network/hop"
 )
 
 // sample is what a part had used by a moment.
@@ -22,6 +23,8 @@ type sample struct {
 	rig.Usage
 	// SentBytes counts for the part's host, which on several machines it may share with other parts.
 	SentBytes int64
+	// Relayed is a relay's count of the packets that it has sent, and of the bytes that it has forwarded in each class.
+	Relayed map[string]float64 `json:",omitempty"`
 }
 
 // RoleCost is what all the parts of a role took over a window.
@@ -33,6 +36,25 @@ type RoleCost struct {
 	MemoryMB     int64   `json:"memory_mb"`
 	// SentMbit is a second, headers included. It is zero on loopback.
 	SentMbit float64 `json:"sent_mbit_s"`
+	// Relayed is what relays sent a second: [Packets], and under the name of each class the bytes of its sessions' packets.
+	Relayed map[string]float64 `json:"-"`
+}
+
+// Packets is a key of [RoleCost.Relayed].
+const Packets = "packets"
+
+func (p *Part) relayed() map[string]float64 {
+	metrics := p.watched.Load()
+	if p.ID.Role != Relay || metrics == nil {
+		return nil
+	}
+	counts := map[string]float64{}
+	rig.AddCounters(counts, metrics)
+	relayed := map[string]float64{Packets: counts["relay_sent_packets"]}
+	for class := range hop.Classes {
+		relayed[class.String()] = counts["relay_forwarded_bytes."+class.String()]
+	}
+	return relayed
 }
 
 // meter samples this process until the scripts have ended, and then reports.
@@ -45,7 +67,7 @@ func (p *Part) meter(ctx context.Context) {
 	ticker := time.NewTicker(time.Second / 2)
 	defer ticker.Stop()
 	for {
-		s := sample{time.Now(), rig.UsageOf(os.Getpid()), p.sentBytes()}
+		s := sample{time.Now(), rig.UsageOf(os.Getpid()), p.sentBytes(), p.relayed()}
 		p.mu.Lock()
 		p.samples = append(p.samples, s)
 		p.mu.Unlock()
@@ -101,9 +123,13 @@ func (o Outcome) Costs(w load.Window) map[Role]RoleCost {
 		seconds := last.At.Sub(first.At).Seconds()
 		cores := load.Ratio((last.CPU - first.CPU).Seconds(), seconds)
 		c := costs[id.Role]
+		relayed := map[string]float64{}
+		for name, count := range last.Relayed {
+			relayed[name] = c.Relayed[name] + load.Ratio(count-first.Relayed[name], seconds)
+		}
 		costs[id.Role] = RoleCost{
 			Processes: c.Processes + 1, Cores: load.Ratio(c.Cores+cores, 1), BusiestCores: max(c.BusiestCores, cores),
-			MemoryMB: c.MemoryMB + last.Memory/1e6,
+			MemoryMB: c.MemoryMB + last.Memory/1e6, Relayed: relayed,
 			SentMbit: load.Ratio(c.SentMbit+load.Ratio(float64(last.SentBytes-first.SentBytes)*8/1e6, seconds), 1),
 		}
 	}
