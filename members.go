@@ -22,7 +22,9 @@ type Member struct {
 	ID   string `json:"id"`
 	Name string `json:"name"`
 	// Can lists the member's capabilities, as [Strand.Grant] takes them.
-	Can     string   `json:"can"`
+	Can string `json:"can"`
+	// Role, unless empty, is the role that those follow.
+	Role    string   `json:"role,omitempty"`
 	Removed bool     `json:"removed,omitempty"`
 	Devices []Device `json:"devices"`
 }
@@ -54,7 +56,7 @@ func (s *Strand) Members(ctx context.Context, opts ...Option) ([]Member, error) 
 	}
 	members := make([]Member, 0, len(r.Members))
 	for _, m := range r.Members {
-		members = append(members, Member{ID: m.ID, Name: m.Name, Can: m.Caps.String(), Removed: m.Removed, Devices: append([]Device{}, devices[m.ID]...)})
+		members = append(members, Member{ID: m.ID, Name: m.Name, Can: m.Caps.String(), Role: m.Role, Removed: m.Removed, Devices: append([]Device{}, devices[m.ID]...)})
 	}
 	slices.SortFunc(members, func(a, b Member) int { return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.ID, b.ID)) })
 	return members, nil

@@ -24,6 +24,7 @@ import (
 	"github.com/strandline/strandline/internal/network/relayaddr"
 	"github.com/strandline/strandline/internal/sql/caps"
 	"github.com/strandline/strandline/internal/sql/engine"
+	"github.com/strandline/strandline/internal/sql/migration"
 	"github.com/strandline/strandline/internal/strands/strand"
 	"github.com/strandline/strandline/internal/trust/invite"
 	"github.com/strandline/strandline/internal/trust/roster"
@@ -183,8 +184,10 @@ type CreateOptions struct {
 	DeviceName string `json:"device_name,omitempty"`
 	// From is the path of a SQLite database or SQL script to start from.
 	From string `json:"from,omitempty"`
-	// DefaultCan is what an invitation grants when it names no capabilities. The default is "write".
+	// DefaultCan is what the role "member" may do, which an invitation gives by default. The default is "write".
 	DefaultCan string `json:"default_can,omitempty"`
+	// MigrationKey is as for [Strand.SetMigrationKey].
+	MigrationKey string `json:"migration_key,omitempty"`
 	// Hosts are passed to [Strand.AddHost].
 	Hosts []string `json:"hosts,omitempty"`
 }
@@ -194,6 +197,10 @@ type CreateOptions struct {
 // If a host can't be added, it returns the strand as well as the error, which is [ErrUnknownOutcome].
 func (n *Node) Create(ctx context.Context, name string, o CreateOptions) (*Strand, error) {
 	defaults, err := caps.Parse(o.DefaultCan)
+	if err != nil {
+		return nil, err
+	}
+	key, err := migration.ParseKey(o.MigrationKey)
 	if err != nil {
 		return nil, err
 	}
@@ -207,7 +214,7 @@ func (n *Node) Create(ctx context.Context, name string, o CreateOptions) (*Stran
 	}
 	inner := n.node()
 	created, err := onDisk(ctx, inner, true, func() (_ *strand.Strand, err error) {
-		options := node.CreateOptions{DefaultCaps: defaults, MemberName: o.As}
+		options := node.CreateOptions{DefaultCaps: defaults, MigrationKey: key, MemberName: o.As}
 		if o.From != "" {
 			var cleanUp func() error
 			if options.From, cleanUp, err = engine.Import(ctx, o.From, n.tempSpace()); err != nil {

@@ -19,6 +19,7 @@ import (
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/sql/caps"
 	"github.com/strandline/strandline/internal/sql/engine"
+	"github.com/strandline/strandline/internal/sql/migration"
 	"github.com/strandline/strandline/internal/sql/programs"
 	"github.com/strandline/strandline/internal/trust/council"
 	"github.com/strandline/strandline/internal/trust/roster"
@@ -438,6 +439,14 @@ func (h *head) runProgram(j *job, env programs.Env) (*wire.Verdict, error) {
 	if h.Oversized.holds(j) {
 		return &wire.Verdict{Failure: wire.FailureOf(errOversized)}, nil
 	}
+	if migration.Is(j.tx.GetProgram()) {
+		permit, err := h.permitMigration(j.tx.GetProgram(), env.Caps)
+		if err != nil {
+			h.giveRoomBack(j)
+			return h.conclude(engine.Outcome{Err: err})
+		}
+		j.permit, env.Caps = permit, permit.Caps
+	}
 	if err := h.sweep(j, sweepPages); err != nil {
 		return nil, err
 	}
@@ -461,6 +470,9 @@ func (h *head) concludeProgram(j *job, o engine.Outcome) (*wire.Verdict, error) 
 		verdict, err := h.conclude(o)
 		if err == nil && o.Restored != nil {
 			err = h.noteRestore(j, *o.Restored)
+		}
+		if err == nil && o.Wrote && j.permit != nil {
+			err = h.noteMigration(*j.permit)
 		}
 		if err == nil && o.Wrote && j.isLarge(o.Results) {
 			err = h.storeResults(o.Results, min(j.maxPages, h.Room.MaxPages()))

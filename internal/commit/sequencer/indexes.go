@@ -11,7 +11,7 @@ import (
 // A program's trial builds its indexes while others go on writing, and its second run takes them over: see [engine.IndexBuild].
 
 func (h *head) beginIndexBuild(j *job) (err error) {
-	j.tried.indexes, err = h.writer.BeginIndexBuild(j.tx.GetProgram())
+	j.tried.indexes, err = h.writer.BeginIndexBuild(j.program())
 	if j.tried.indexes != nil {
 		h.building = append(h.building, j)
 	}

@@ -41,7 +41,7 @@ func MemoryPages(bytes int64) uint32 {
 func (s *Sequencer) preview(ctx context.Context, base engine.Base, env programs.Env, j *job) (pages.Changes, engine.Outcome) {
 	memory, budget := int(cmp.Or(MemoryPages(s.Memory), math.MaxInt32)), j.budget()
 	budget.MaxDirtyPages = min(budget.MaxDirtyPages, memory/trialCopies)
-	changes, outcome := s.Pool.Preview(ctx, base, env, j.tx.GetProgram(), budget)
+	changes, outcome := s.Pool.Preview(ctx, base, env, j.program(), budget)
 	if outcome.OutOfDirtyPages && budget.MaxDirtyPages < MaxDirtyPages || len(changes.Pages)+(filledCopies-1)*filledPages(changes) > memory {
 		return pages.Changes{}, engine.Outcome{Err: ErrShortOfMemory}
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/strandline/strandline/internal/commit/protocol"
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/sql/engine"
+	"github.com/strandline/strandline/internal/trust/roster"
 )
 
 const (
@@ -40,6 +41,8 @@ type job struct {
 	charged bool
 	// tried is what a trial off the sequencer found, for a program that overran its first budget.
 	tried *trial
+	// permit is set for an application's migration.
+	permit *roster.Permit
 	// maxPages is the size to which it may bring the strand.
 	maxPages uint32
 	fullness fullness

@@ -88,7 +88,7 @@ func (h *head) runFirst(j *job, env programs.Env) (*wire.Verdict, error) {
 		if budget.MaxResult = max(inline, maxKeptResults); j.fullness == tight {
 			budget.MaxResult = smallResults
 		}
-		if outcome := h.writer.Run(env, j.tx.GetProgram(), budget); !outcome.OutOfTime && !outcome.OutOfPages && !outcome.OutOfResults {
+		if outcome := h.writer.Run(env, j.program(), budget); !outcome.OutOfTime && !outcome.OutOfPages && !outcome.OutOfResults {
 			return h.concludeProgram(j, outcome)
 		}
 	}
@@ -233,7 +233,7 @@ func (h *head) runTried(j *job, env programs.Env) (*wire.Verdict, error) {
 		return h.refuseForRoom(j)
 	}
 	env.Seed, h.open.lastTried = j.tried.seed, new(j.id())
-	outcome := h.writer.Run(env, j.tx.GetProgram(), budget)
+	outcome := h.writer.Run(env, j.program(), budget)
 	if outcome.Wrote {
 		h.open.parcel = parcel
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/strandline/strandline/internal/disk/store"
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/sql/caps"
+	"github.com/strandline/strandline/internal/sql/migration"
 	"github.com/strandline/strandline/internal/strands/discovery"
 	"github.com/strandline/strandline/internal/strands/join"
 	"github.com/strandline/strandline/internal/strands/strand"
@@ -24,9 +25,10 @@ import (
 // CreateOptions describe a new strand.
 type CreateOptions struct {
 	// From is the database to start from, or nil for an empty one.
-	From        pages.Source
-	DefaultCaps caps.Set
-	MemberName  string
+	From         pages.Source
+	DefaultCaps  caps.Set
+	MigrationKey migration.Key
+	MemberName   string
 }
 
 // Create starts a strand with this device as its admin and only voter.
@@ -38,7 +40,7 @@ func (n *Node) Create(ctx context.Context, name string, o CreateOptions) (*stran
 	if n.isTaken(name) {
 		return nil, taken
 	}
-	founding := roster.Founding{Name: name, MemberName: o.MemberName, DefaultCaps: o.DefaultCaps, Relays: n.config.Relays}
+	founding := roster.Founding{Name: name, MemberName: o.MemberName, DefaultCaps: o.DefaultCaps, MigrationKey: o.MigrationKey, Relays: n.config.Relays}
 	var id ids.Strand
 	m, err := strand.Found(ctx, n.device, founding, cmp.Or[pages.Source](o.From, pages.Empty{}), func(founded ids.Strand) error {
 		id = founded

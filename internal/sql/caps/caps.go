@@ -198,3 +198,12 @@ func (s Set) With(c Cap) Set { return Set{s.held | c, s.tables} }
 
 // Without returns s with the grant of c withdrawn. What remains may still imply c.
 func (s Set) Without(c Cap) Set { return Set{s.held &^ c, s.tables} }
+
+// IsOfTables reports whether s holds capabilities for single tables, and no others.
+func (s Set) IsOfTables() bool { return s.held == 0 && s.tables != "" }
+
+// ChangeTables returns s with the capabilities for single tables of one set, and without those of another.
+func (s Set) ChangeTables(gives, takes Set) Set {
+	taken := takes.grants()
+	return Set{s.held, join(slices.DeleteFunc(append(s.grants(), gives.grants()...), func(g string) bool { return slices.Contains(taken, g) }))}
+}

@@ -25,6 +25,7 @@ const (
 	ModeValidate              // only check that the application would see the same
 	ModeAbandoned             // reject it: the transaction failed before its commit
 	ModeRequest               // run each of its actions, and keep those that succeed
+	ModeMigration             // no program for the engine: see package migration
 )
 
 // Flags of a program's header.

@@ -106,6 +106,12 @@ func (c *change) apply(m *rosterpb.Op) (result []byte, err error) {
 		return nil, c.revoke(op.Revoke)
 	case *rosterpb.Op_Grant:
 		return nil, c.grant(op.Grant)
+	case *rosterpb.Op_GrantRole:
+		return nil, c.grantRole(op.GrantRole)
+	case *rosterpb.Op_SetRole:
+		return nil, c.setRole(op.SetRole)
+	case *rosterpb.Op_MigrationKey:
+		return nil, c.setMigrationKey(op.MigrationKey)
 	case *rosterpb.Op_Unseat:
 		return nil, c.unseat(op.Unseat)
 	case *rosterpb.Op_Retire:

@@ -8,6 +8,7 @@ import (
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/level"
 	"github.com/strandline/strandline/internal/sql/caps"
+	"github.com/strandline/strandline/internal/sql/migration"
 	"github.com/strandline/strandline/internal/sql/programs"
 )
 
@@ -20,10 +21,11 @@ type Founding struct {
 	Seat             uint64
 	Consent          []byte
 	// DefaultCaps is write if zero.
-	DefaultCaps caps.Set
-	Relays      []string
-	Now         time.Time
-	Level       level.Level
+	DefaultCaps  caps.Set
+	MigrationKey migration.Key
+	Relays       []string
+	Now          time.Time
+	Level        level.Level
 }
 
 // Genesis creates the system tables. The founder is an admin, and its device the only storage device.
@@ -36,7 +38,7 @@ func Genesis(s programs.System, f Founding) error {
 		Roster:  &Roster{Name: f.Name, DefaultCaps: cmp.Or(f.DefaultCaps, caps.Of(caps.Write)), defaultStorage: f.Device},
 		db:      s,
 	}
-	c.Level, c.ReadLevel = f.Level, f.Level.SQLite()
+	c.Level, c.ReadLevel, c.Migrations.Key = f.Level, f.Level.SQLite(), f.MigrationKey
 	for _, address := range f.Relays {
 		if err := c.listRelay(address); err != nil {
 			return err

@@ -50,12 +50,17 @@ func (c *change) invite(m *rosterpb.Invite) ([]byte, error) {
 	if err := c.write(`INSERT INTO strand_private_invitations VALUES (?, ?, ?, ?)`, v.ID, secret, c.Position, v.byClocks.Unix()); err != nil {
 		return nil, err
 	}
+	if v.Kind == NewMember {
+		if err := c.noteRole(v.ID, v.Role, v.Caps); err != nil {
+			return nil, err
+		}
+	}
 	return issued(v)
 }
 
 func issued(v Invitation) ([]byte, error) {
 	return proto.Marshal(&rosterpb.Issued{
-		Id: v.ID, Kind: string(v.Kind), Can: v.Caps.String(), Name: v.Name, Member: v.Member, Issuer: v.Issuer, Expires: v.Expires.Unix(),
+		Id: v.ID, Kind: string(v.Kind), Can: v.Caps.String(), Role: v.Role, Name: v.Name, Member: v.Member, Issuer: v.Issuer, Expires: v.Expires.Unix(),
 	})
 }
 
@@ -91,9 +96,12 @@ func (c *change) draft(m *rosterpb.Invite) (v Invitation, err error) {
 	if v.Name, err = tidyName(m.Name); err != nil {
 		return v, err
 	}
+	if m.Role != "" && v.Kind != NewMember {
+		return v, failure.New(failure.Invalid, "only a new member can be invited to a role: a device has its member's")
+	}
 	switch v.Kind {
 	case NewMember:
-		v.Caps = readable(cmp.Or(v.Caps, c.DefaultCaps))
+		err = c.inviteToRole(&v, m.Role)
 	case NewHost:
 		v.Caps = caps.Of(caps.Read, caps.Storage)
 	case Recovery:
@@ -109,7 +117,7 @@ func (c *change) draft(m *rosterpb.Invite) (v Invitation, err error) {
 	default:
 		return v, errUnknownOp
 	}
-	return v, nil
+	return v, err
 }
 
 // mayIssue checks that v's issuing device holds all that v gives. It runs at issue and again at redemption.
@@ -211,7 +219,11 @@ func (c *change) redeem(m *rosterpb.Redeem) (result string, err error) {
 		if err := c.admitMember(newcomer, v.Issuer); err != nil {
 			return "", err
 		}
-		member = newcomer.ID
+		if member = newcomer.ID; v.Kind == NewMember {
+			if err := c.noteRole(member, v.Role, newcomer.Caps); err != nil {
+				return "", err
+			}
+		}
 	}
 	if err := c.roomForDevice(v, member); err != nil {
 		return "", err
@@ -307,6 +319,11 @@ func (c *change) fate(id string) (state, device string, err error) {
 func (c *change) close(id, state string) error {
 	if err := c.write(`DELETE FROM strand_private_invitations WHERE id = ?`, id); err != nil {
 		return err
+	}
+	if c.listsRoles {
+		if err := c.write(`DELETE FROM strand_private_roles WHERE id = ?`, id); err != nil {
+			return err
+		}
 	}
 	return c.write(`UPDATE strand_invitations SET state = ?2 WHERE id = ?1`, id, state)
 }

@@ -153,7 +153,7 @@ func (c *change) grant(m *rosterpb.Grant) error {
 	if can.IsZero() {
 		return failure.New(failure.Invalid, "name the capabilities to grant; the least is read")
 	}
-	if err := c.grantMember(t.Member, can.Without(caps.Storage)); err != nil {
+	if err := c.grantMember(t.Member, "", can.Without(caps.Storage)); err != nil {
 		return err
 	}
 	switch devices := c.Active(t.has); {
@@ -168,15 +168,16 @@ func (c *change) grant(m *rosterpb.Grant) error {
 	}
 }
 
-func (c *change) grantMember(member string, can caps.Set) error {
+func (c *change) grantMember(member, role string, can caps.Set) error {
 	if can.IsZero() {
 		return nil
 	}
-	if !can.Has(caps.Admin) {
+	m := c.Members[member]
+	if wasAdmin := m.Caps.Has(caps.Admin); wasAdmin && !can.Has(caps.Admin) {
 		if err := c.keepsAnAdmin(Target{Member: member}); err != nil {
 			return err
 		}
-	} else if !c.Members[member].Caps.Has(caps.Admin) {
+	} else if !wasAdmin && can.Has(caps.Admin) {
 		promoted := map[string]uint64{}
 		maps.Copy(promoted, c.promoted)
 		promoted[member], c.promoted = c.Applied, promoted
@@ -184,6 +185,11 @@ func (c *change) grantMember(member string, can caps.Set) error {
 			return err
 		}
 	}
+	if err := c.noteRole(member, role, readable(can)); err != nil {
+		return err
+	}
+	m.Caps, m.Role = readable(can), role
+	c.Members[member] = m // a change of a role grants again
 	return c.write(`UPDATE strand_members SET can = ?2 WHERE id = ?1`, member, readable(can).String())
 }
 

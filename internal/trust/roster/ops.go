@@ -21,8 +21,9 @@ import (
 type Offer struct {
 	Key  ed25519.PublicKey
 	Kind Kind
-	// Caps is the strand's default if zero. For a device, it may hold only storage.
+	// With no Caps and no Role, a member gets [DefaultRole]. For a device or with a Role, Caps may hold only storage.
 	Caps     caps.Set
+	Role     string
 	Lifetime time.Duration
 	// Name fixes a new member's name. For names the member who gains a device, if that is not the issuer.
 	Name, For string
@@ -31,7 +32,7 @@ type Offer struct {
 // Invite records an invitation. Pass its result to [Issued].
 func Invite(o Offer) []byte {
 	return encode(&rosterpb.Op{Change: &rosterpb.Op_Invite{Invite: &rosterpb.Invite{
-		Key: o.Key, Kind: string(o.Kind), Can: text(o.Caps.String()),
+		Key: o.Key, Kind: string(o.Kind), Can: text(o.Caps.String()), Role: text(o.Role),
 		LifetimeMs: o.Lifetime.Milliseconds(), Name: text(o.Name), Member: text(o.For),
 	}}})
 }
@@ -44,7 +45,7 @@ func Issued(result []byte) (Invitation, error) {
 	}
 	c, err := caps.Parse(m.Can)
 	return Invitation{
-		ID: m.Id, Kind: Kind(m.Kind), Caps: c, Name: m.Name, Member: m.Member, Issuer: m.Issuer,
+		ID: m.Id, Kind: Kind(m.Kind), Caps: c, Role: m.Role, Name: m.Name, Member: m.Member, Issuer: m.Issuer,
 		Expires: time.Unix(m.Expires, 0).UTC(),
 	}, err
 }

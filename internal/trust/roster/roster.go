@@ -35,6 +35,7 @@ type Roster struct {
 	// An older key stays for as long as a device that joined under it does, so no sleep is too long.
 	DiscoveryKeys [][32]byte
 	Restores      Restores
+	Migrations    Migrations
 	// Closure is nil until a recovery has reached this history, or one that it descends from.
 	Closure *wire.Closure
 
@@ -53,6 +54,9 @@ type Roster struct {
 	listsNoCopy bool
 	// keyLifetime is 0 until an admin has chosen one.
 	keyLifetime time.Duration
+	// otherRoles are all but the default one, and listsRoles says that the table of who has which exists.
+	otherRoles map[string]caps.Set
+	listsRoles bool
 	// promoted holds a log index from just before a grant last made a member an admin. Earlier releases recorded none.
 	promoted map[string]uint64
 }
@@ -61,7 +65,9 @@ type Roster struct {
 type Member struct {
 	ID, Name string
 	// Caps never holds storage, which belongs to devices.
-	Caps    caps.Set
+	Caps caps.Set
+	// Role, unless empty, is the role that Caps follows.
+	Role    string `json:",omitempty"`
 	Removed bool
 }
 
@@ -114,6 +120,7 @@ type Invitation struct {
 	ID   string
 	Kind Kind
 	Caps caps.Set
+	Role string `json:",omitempty"`
 	// Name is the new member's name, if it is fixed. Member is who gains a device, if one does.
 	Name, Member string
 	Issuer       string

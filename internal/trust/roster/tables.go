@@ -97,6 +97,11 @@ func (r *Roster) complete(s programs.System, read func(table) error) (*Roster, e
 	if r.namesDevices {
 		err = cmp.Or(err, read(namesTable))
 	}
+	if r.listsRoles {
+		err = cmp.Or(err, read(rolesTable))
+	} else {
+		r.exceptHosts()
+	}
 	if r.listsNoCopy {
 		err = cmp.Or(err, read(noCopyTable))
 	}
@@ -140,6 +145,8 @@ func (r *Roster) addSettings(w *row) {
 	r.Restores = decodeRestores(s.Restores)
 	r.keyLifetime = time.Duration(s.KeyLifetimeMs) * time.Millisecond
 	w.fail(r.DefaultCaps.UnmarshalText([]byte(s.DefaultCan)))
+	r.loadRoles(&s, w)
+	r.Migrations.load(&s)
 	for _, k := range s.DiscoveryKeys {
 		r.DiscoveryKeys, r.eras = append(r.DiscoveryKeys, w.key(k.Key)), append(r.eras, k.Era)
 	}
@@ -147,6 +154,7 @@ func (r *Roster) addSettings(w *row) {
 
 func (r *Roster) addMember(w *row) {
 	m := Member{ID: next[string](w), Name: next[string](w), Caps: w.caps(), Removed: w.flag()}
+	m.Role = r.impliedRole(m.Caps)
 	r.Members[m.ID] = m
 }
 
@@ -166,6 +174,9 @@ func (r *Roster) addInvitation(w *row) {
 	v := Invitation{
 		ID: next[string](w), Kind: Kind(next[string](w)), Caps: w.caps(), Name: next[string](w), Member: next[string](w),
 		Issuer: next[string](w), IssuerDevice: w.device(), Expires: time.Unix(next[int64](w), 0).UTC(),
+	}
+	if v.Kind == NewMember {
+		v.Role = r.impliedRole(v.Caps)
 	}
 	secret := next[[]byte](w)
 	v.Secret, v.position, v.issuedAt = w.key(secret), uint64(next[int64](w)), next[int64](w)
@@ -191,6 +202,8 @@ func (r *Roster) saveSettings(s programs.System) error {
 	m.HasStoodIn, m.StorageGrantedAt, m.ListsNoCopy = r.hasStoodIn, r.storageGrantedAt, r.listsNoCopy
 	m.Closure, m.Promoted = r.encodeClosure(), r.promoted
 	m.Restores, m.KeyLifetimeMs = r.Restores.encode(), r.keyLifetime.Milliseconds()
+	r.saveRoles(m)
+	r.Migrations.save(m)
 	for i := range r.DiscoveryKeys {
 		m.DiscoveryKeys = append(m.DiscoveryKeys, &rosterpb.DiscoveryKey{Era: r.eras[i], Key: r.DiscoveryKeys[i][:]})
 	}

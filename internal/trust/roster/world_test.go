@@ -43,7 +43,9 @@ func relayAt(n byte) string {
 	return relayaddr.Address{HostPort: fmt.Sprintf("127.0.0.1:%d", 4000+int(n)), Key: ids.Device{n}}.String()
 }
 
-func newWorld(t testing.TB) *world {
+func newWorld(t testing.TB) *world { return newWorldWith(t, caps.Set{}) }
+
+func newWorldWith(t testing.TB, defaultCaps caps.Set) *world {
 	writer, err := engine.NewPool("").NewWriter(pages.Empty{})
 	if err != nil {
 		t.Fatal(err)
@@ -53,7 +55,7 @@ func newWorld(t testing.TB) *world {
 	w.ok(writer.System(func(s programs.System) error {
 		return Genesis(s, Founding{
 			Strand: strand, Name: "market", MemberName: "root", Device: device("root"), Seat: 1,
-			Consent: SignConsent(key("root"), strand), Relays: []string{relayAt(1)}, Now: w.now,
+			Consent: SignConsent(key("root"), strand), Relays: []string{relayAt(1)}, Now: w.now, DefaultCaps: defaultCaps,
 		})
 	}))
 	return w

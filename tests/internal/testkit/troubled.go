@@ -147,6 +147,7 @@ func (d *Troubled) Calls() (first, last map[string]func(context.Context) error) 
 	must(d.Node.Evict(d.Ctx, host.Device()))
 	write := func(tx *strandline.Tx) error { return errOf(tx.Exec(pay)) }
 	type c = context.Context
+	migrations := []strandline.Migration{{Name: "1.sql", SQL: "CREATE TABLE migrated(unused)"}}
 	first = map[string]func(c) error{
 		"Node.Create": func(ctx c) error { return errOf(d.Node.Create(ctx, "new", strandline.CreateOptions{})) },
 		"Node.Vouch":  func(ctx c) error { d.Node.Vouch(ctx); return nil },
@@ -206,6 +207,14 @@ func (d *Troubled) Calls() (first, last map[string]func(context.Context) error) 
 		"Withdraw":          func(ctx c) error { return errOf(d.Withdraw(ctx, "key")) },
 		"KeyLifetime":       func(ctx c) error { return errOf(d.KeyLifetime(ctx)) },
 		"SetKeyLifetime":    func(ctx c) error { return errOf(d.SetKeyLifetime(ctx, time.Hour)) },
+		"Roles":             func(ctx c) error { return errOf(d.Roles(ctx)) },
+		"SetRole":           func(ctx c) error { return errOf(d.SetRole(ctx, "clerk", "read")) },
+		"DeleteRole":        func(ctx c) error { return errOf(d.DeleteRole(ctx, "clerk")) },
+		"GrantRole":         func(ctx c) error { return errOf(d.GrantRole(ctx, host.Device(), "member")) },
+		"Migrate":           func(ctx c) error { return errOf(d.Migrate(ctx, migrations)) },
+		"Node.MigrateAll":   func(ctx c) error { return errOf(d.Node.MigrateAll(ctx, migrations)) },
+		"MigrationKey":      func(ctx c) error { return errOf(d.MigrationKey(ctx)) },
+		"SetMigrationKey":   func(ctx c) error { return errOf(d.SetMigrationKey(ctx, "")) },
 		"View": func(ctx c) error {
 			return errOf(d.View(ctx, func(tx *strandline.Tx) error { return errOf(tx.Exec(balance)) }))
 		},

@@ -42,6 +42,9 @@ type Op struct {
 	//	*Op_Close
 	//	*Op_Retire
 	//	*Op_KeyLifetimeMs
+	//	*Op_SetRole
+	//	*Op_GrantRole
+	//	*Op_MigrationKey
 	//	*Op_DropCopy
 	//	*Op_KeepCopy
 	//	*Op_StartPool
@@ -244,6 +247,33 @@ func (x *Op) GetKeyLifetimeMs() int64 {
 	return 0
 }
 
+func (x *Op) GetSetRole() *SetRole {
+	if x != nil {
+		if x, ok := x.Change.(*Op_SetRole); ok {
+			return x.SetRole
+		}
+	}
+	return nil
+}
+
+func (x *Op) GetGrantRole() *GrantRole {
+	if x != nil {
+		if x, ok := x.Change.(*Op_GrantRole); ok {
+			return x.GrantRole
+		}
+	}
+	return nil
+}
+
+func (x *Op) GetMigrationKey() []byte {
+	if x != nil {
+		if x, ok := x.Change.(*Op_MigrationKey); ok {
+			return x.MigrationKey
+		}
+	}
+	return nil
+}
+
 func (x *Op) GetDropCopy() bool {
 	if x != nil {
 		if x, ok := x.Change.(*Op_DropCopy); ok {
@@ -391,6 +421,18 @@ type Op_KeyLifetimeMs struct {
 	KeyLifetimeMs int64 `protobuf:"varint,80,opt,name=key_lifetime_ms,json=keyLifetimeMs,proto3,oneof"`
 }
 
+type Op_SetRole struct {
+	SetRole *SetRole `protobuf:"bytes,100,opt,name=set_role,json=setRole,proto3,oneof"`
+}
+
+type Op_GrantRole struct {
+	GrantRole *GrantRole `protobuf:"bytes,101,opt,name=grant_role,json=grantRole,proto3,oneof"`
+}
+
+type Op_MigrationKey struct {
+	MigrationKey []byte `protobuf:"bytes,102,opt,name=migration_key,json=migrationKey,proto3,oneof"` // zeros for none
+}
+
 type Op_DropCopy struct {
 	DropCopy bool `protobuf:"varint,51,opt,name=drop_copy,json=dropCopy,proto3,oneof"` // the actor keeps no copy of the strand
 }
@@ -455,6 +497,12 @@ func (*Op_Retire) isOp_Change() {}
 
 func (*Op_KeyLifetimeMs) isOp_Change() {}
 
+func (*Op_SetRole) isOp_Change() {}
+
+func (*Op_GrantRole) isOp_Change() {}
+
+func (*Op_MigrationKey) isOp_Change() {}
+
 func (*Op_DropCopy) isOp_Change() {}
 
 func (*Op_KeepCopy) isOp_Change() {}
@@ -479,6 +527,7 @@ type Invite struct {
 	LifetimeMs    int64                  `protobuf:"varint,4,opt,name=lifetime_ms,json=lifetimeMs,proto3" json:"lifetime_ms,omitempty"`
 	Name          string                 `protobuf:"bytes,5,opt,name=name,proto3" json:"name,omitempty"`
 	Member        string                 `protobuf:"bytes,6,opt,name=member,proto3" json:"member,omitempty"` // who gains a device, if not the issuer
+	Role          string                 `protobuf:"bytes,7,opt,name=role,proto3" json:"role,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -551,6 +600,13 @@ func (x *Invite) GetName() string {
 func (x *Invite) GetMember() string {
 	if x != nil {
 		return x.Member
+	}
+	return ""
+}
+
+func (x *Invite) GetRole() string {
+	if x != nil {
+		return x.Role
 	}
 	return ""
 }
@@ -699,6 +755,110 @@ func (x *Grant) GetCan() string {
 	return ""
 }
 
+type SetRole struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Can           string                 `protobuf:"bytes,2,opt,name=can,proto3" json:"can,omitempty"` // empty to delete it
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetRole) Reset() {
+	*x = SetRole{}
+	mi := &file_roster_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetRole) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetRole) ProtoMessage() {}
+
+func (x *SetRole) ProtoReflect() protoreflect.Message {
+	mi := &file_roster_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetRole.ProtoReflect.Descriptor instead.
+func (*SetRole) Descriptor() ([]byte, []int) {
+	return file_roster_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *SetRole) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *SetRole) GetCan() string {
+	if x != nil {
+		return x.Can
+	}
+	return ""
+}
+
+type GrantRole struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Who           string                 `protobuf:"bytes,1,opt,name=who,proto3" json:"who,omitempty"`
+	Role          string                 `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GrantRole) Reset() {
+	*x = GrantRole{}
+	mi := &file_roster_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GrantRole) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GrantRole) ProtoMessage() {}
+
+func (x *GrantRole) ProtoReflect() protoreflect.Message {
+	mi := &file_roster_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GrantRole.ProtoReflect.Descriptor instead.
+func (*GrantRole) Descriptor() ([]byte, []int) {
+	return file_roster_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *GrantRole) GetWho() string {
+	if x != nil {
+		return x.Who
+	}
+	return ""
+}
+
+func (x *GrantRole) GetRole() string {
+	if x != nil {
+		return x.Role
+	}
+	return ""
+}
+
 // Retire is a host's request to give up its own storage.
 type Retire struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -710,7 +870,7 @@ type Retire struct {
 
 func (x *Retire) Reset() {
 	*x = Retire{}
-	mi := &file_roster_proto_msgTypes[4]
+	mi := &file_roster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -722,7 +882,7 @@ func (x *Retire) String() string {
 func (*Retire) ProtoMessage() {}
 
 func (x *Retire) ProtoReflect() protoreflect.Message {
-	mi := &file_roster_proto_msgTypes[4]
+	mi := &file_roster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -735,7 +895,7 @@ func (x *Retire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retire.ProtoReflect.Descriptor instead.
 func (*Retire) Descriptor() ([]byte, []int) {
-	return file_roster_proto_rawDescGZIP(), []int{4}
+	return file_roster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Retire) GetIndex() uint64 {
@@ -762,7 +922,7 @@ type NameDevice struct {
 
 func (x *NameDevice) Reset() {
 	*x = NameDevice{}
-	mi := &file_roster_proto_msgTypes[5]
+	mi := &file_roster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -774,7 +934,7 @@ func (x *NameDevice) String() string {
 func (*NameDevice) ProtoMessage() {}
 
 func (x *NameDevice) ProtoReflect() protoreflect.Message {
-	mi := &file_roster_proto_msgTypes[5]
+	mi := &file_roster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -787,7 +947,7 @@ func (x *NameDevice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NameDevice.ProtoReflect.Descriptor instead.
 func (*NameDevice) Descriptor() ([]byte, []int) {
-	return file_roster_proto_rawDescGZIP(), []int{5}
+	return file_roster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *NameDevice) GetWho() string {
@@ -814,13 +974,14 @@ type Issued struct {
 	Issuer        string                 `protobuf:"bytes,5,opt,name=issuer,proto3" json:"issuer,omitempty"`
 	Name          string                 `protobuf:"bytes,6,opt,name=name,proto3" json:"name,omitempty"`
 	Kind          string                 `protobuf:"bytes,7,opt,name=kind,proto3" json:"kind,omitempty"`
+	Role          string                 `protobuf:"bytes,8,opt,name=role,proto3" json:"role,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Issued) Reset() {
 	*x = Issued{}
-	mi := &file_roster_proto_msgTypes[6]
+	mi := &file_roster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -832,7 +993,7 @@ func (x *Issued) String() string {
 func (*Issued) ProtoMessage() {}
 
 func (x *Issued) ProtoReflect() protoreflect.Message {
-	mi := &file_roster_proto_msgTypes[6]
+	mi := &file_roster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -845,7 +1006,7 @@ func (x *Issued) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Issued.ProtoReflect.Descriptor instead.
 func (*Issued) Descriptor() ([]byte, []int) {
-	return file_roster_proto_rawDescGZIP(), []int{6}
+	return file_roster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Issued) GetId() string {
@@ -897,6 +1058,13 @@ func (x *Issued) GetKind() string {
 	return ""
 }
 
+func (x *Issued) GetRole() string {
+	if x != nil {
+		return x.Role
+	}
+	return ""
+}
+
 // Settings is the one row of strand_private_settings.
 type Settings struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -917,6 +1085,11 @@ type Settings struct {
 	ReadLevel        uint32                 `protobuf:"varint,21,opt,name=read_level,json=readLevel,proto3" json:"read_level,omitempty"`                                                        // no program of a lower level may read the application's tables
 	Restores         []*Restore             `protobuf:"bytes,50,rep,name=restores,proto3" json:"restores,omitempty"`                                                                            // the latest, oldest first
 	KeyLifetimeMs    int64                  `protobuf:"varint,80,opt,name=key_lifetime_ms,json=keyLifetimeMs,proto3" json:"key_lifetime_ms,omitempty"`                                          // of idempotency keys, or 0 for the default
+	Roles            map[string]string      `protobuf:"bytes,100,rep,name=roles,proto3" json:"roles,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`       // the capabilities of each but the default one
+	ListsRoles       bool                   `protobuf:"varint,101,opt,name=lists_roles,json=listsRoles,proto3" json:"lists_roles,omitempty"`                                                    // strand_private_roles exists
+	MigrationKey     []byte                 `protobuf:"bytes,102,opt,name=migration_key,json=migrationKey,proto3" json:"migration_key,omitempty"`                                               // signs the migrations that any member may apply
+	MigrationVersion int64                  `protobuf:"varint,103,opt,name=migration_version,json=migrationVersion,proto3" json:"migration_version,omitempty"`                                  // of the last migration that ran
+	MigrationNumber  int64                  `protobuf:"varint,104,opt,name=migration_number,json=migrationNumber,proto3" json:"migration_number,omitempty"`                                     // in that one's name
 	Pool             *Pool                  `protobuf:"bytes,90,opt,name=pool,proto3" json:"pool,omitempty"`                                                                                    // if the strand is a pool
 	Pooled           *Pooled                `protobuf:"bytes,91,opt,name=pooled,proto3" json:"pooled,omitempty"`                                                                                // if a pool has ever stored the strand
 	unknownFields    protoimpl.UnknownFields
@@ -925,7 +1098,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_roster_proto_msgTypes[7]
+	mi := &file_roster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -937,7 +1110,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_roster_proto_msgTypes[7]
+	mi := &file_roster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -950,7 +1123,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_roster_proto_rawDescGZIP(), []int{7}
+	return file_roster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Settings) GetVersion() uint32 {
@@ -1072,6 +1245,41 @@ func (x *Settings) GetKeyLifetimeMs() int64 {
 	return 0
 }
 
+func (x *Settings) GetRoles() map[string]string {
+	if x != nil {
+		return x.Roles
+	}
+	return nil
+}
+
+func (x *Settings) GetListsRoles() bool {
+	if x != nil {
+		return x.ListsRoles
+	}
+	return false
+}
+
+func (x *Settings) GetMigrationKey() []byte {
+	if x != nil {
+		return x.MigrationKey
+	}
+	return nil
+}
+
+func (x *Settings) GetMigrationVersion() int64 {
+	if x != nil {
+		return x.MigrationVersion
+	}
+	return 0
+}
+
+func (x *Settings) GetMigrationNumber() int64 {
+	if x != nil {
+		return x.MigrationNumber
+	}
+	return 0
+}
+
 func (x *Settings) GetPool() *Pool {
 	if x != nil {
 		return x.Pool
@@ -1099,7 +1307,7 @@ type Pool struct {
 
 func (x *Pool) Reset() {
 	*x = Pool{}
-	mi := &file_roster_proto_msgTypes[8]
+	mi := &file_roster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1111,7 +1319,7 @@ func (x *Pool) String() string {
 func (*Pool) ProtoMessage() {}
 
 func (x *Pool) ProtoReflect() protoreflect.Message {
-	mi := &file_roster_proto_msgTypes[8]
+	mi := &file_roster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1124,7 +1332,7 @@ func (x *Pool) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pool.ProtoReflect.Descriptor instead.
 func (*Pool) Descriptor() ([]byte, []int) {
-	return file_roster_proto_rawDescGZIP(), []int{8}
+	return file_roster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Pool) GetToken() []byte {
@@ -1173,7 +1381,7 @@ type PoolHost struct {
 
 func (x *PoolHost) Reset() {
 	*x = PoolHost{}
-	mi := &file_roster_proto_msgTypes[9]
+	mi := &file_roster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1185,7 +1393,7 @@ func (x *PoolHost) String() string {
 func (*PoolHost) ProtoMessage() {}
 
 func (x *PoolHost) ProtoReflect() protoreflect.Message {
-	mi := &file_roster_proto_msgTypes[9]
+	mi := &file_roster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1198,7 +1406,7 @@ func (x *PoolHost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PoolHost.ProtoReflect.Descriptor instead.
 func (*PoolHost) Descriptor() ([]byte, []int) {
-	return file_roster_proto_rawDescGZIP(), []int{9}
+	return file_roster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PoolHost) GetDevice() []byte {
@@ -1284,7 +1492,7 @@ type PoolLoad struct {
 
 func (x *PoolLoad) Reset() {
 	*x = PoolLoad{}
-	mi := &file_roster_proto_msgTypes[10]
+	mi := &file_roster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1296,7 +1504,7 @@ func (x *PoolLoad) String() string {
 func (*PoolLoad) ProtoMessage() {}
 
 func (x *PoolLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_roster_proto_msgTypes[10]
+	mi := &file_roster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1309,7 +1517,7 @@ func (x *PoolLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PoolLoad.ProtoReflect.Descriptor instead.
 func (*PoolLoad) Descriptor() ([]byte, []int) {
-	return file_roster_proto_rawDescGZIP(), []int{10}
+	return file_roster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PoolLoad) GetStrands() int32 {
@@ -1358,7 +1566,7 @@ type Pooled struct {
 
 func (x *Pooled) Reset() {
 	*x = Pooled{}
-	mi := &file_roster_proto_msgTypes[11]
+	mi := &file_roster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1370,7 +1578,7 @@ func (x *Pooled) String() string {
 func (*Pooled) ProtoMessage() {}
 
 func (x *Pooled) ProtoReflect() protoreflect.Message {
-	mi := &file_roster_proto_msgTypes[11]
+	mi := &file_roster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1383,7 +1591,7 @@ func (x *Pooled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pooled.ProtoReflect.Descriptor instead.
 func (*Pooled) Descriptor() ([]byte, []int) {
-	return file_roster_proto_rawDescGZIP(), []int{11}
+	return file_roster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Pooled) GetPool() []byte {
@@ -1415,7 +1623,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_roster_proto_msgTypes[12]
+	mi := &file_roster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1427,7 +1635,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_roster_proto_msgTypes[12]
+	mi := &file_roster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1440,7 +1648,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_roster_proto_rawDescGZIP(), []int{12}
+	return file_roster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Restore) GetPosition() uint64 {
@@ -1495,7 +1703,7 @@ type DiscoveryKey struct {
 
 func (x *DiscoveryKey) Reset() {
 	*x = DiscoveryKey{}
-	mi := &file_roster_proto_msgTypes[13]
+	mi := &file_roster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1507,7 +1715,7 @@ func (x *DiscoveryKey) String() string {
 func (*DiscoveryKey) ProtoMessage() {}
 
 func (x *DiscoveryKey) ProtoReflect() protoreflect.Message {
-	mi := &file_roster_proto_msgTypes[13]
+	mi := &file_roster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1520,7 +1728,7 @@ func (x *DiscoveryKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscoveryKey.ProtoReflect.Descriptor instead.
 func (*DiscoveryKey) Descriptor() ([]byte, []int) {
-	return file_roster_proto_rawDescGZIP(), []int{13}
+	return file_roster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DiscoveryKey) GetEra() int64 {
@@ -1547,7 +1755,7 @@ type ReplaceRelay struct {
 
 func (x *ReplaceRelay) Reset() {
 	*x = ReplaceRelay{}
-	mi := &file_roster_proto_msgTypes[14]
+	mi := &file_roster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1559,7 +1767,7 @@ func (x *ReplaceRelay) String() string {
 func (*ReplaceRelay) ProtoMessage() {}
 
 func (x *ReplaceRelay) ProtoReflect() protoreflect.Message {
-	mi := &file_roster_proto_msgTypes[14]
+	mi := &file_roster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1572,7 +1780,7 @@ func (x *ReplaceRelay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceRelay.ProtoReflect.Descriptor instead.
 func (*ReplaceRelay) Descriptor() ([]byte, []int) {
-	return file_roster_proto_rawDescGZIP(), []int{14}
+	return file_roster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReplaceRelay) GetListed() string {
@@ -1593,7 +1801,7 @@ var File_roster_proto protoreflect.FileDescriptor
 
 const file_roster_proto_rawDesc = "" +
 	"\n" +
-	"\froster.proto\x12\x11strandline.roster\"\xb4\b\n" +
+	"\froster.proto\x12\x11strandline.roster\"\xd3\t\n" +
 	"\x02Op\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x123\n" +
 	"\x06invite\x18\x02 \x01(\v2\x19.strandline.roster.InviteH\x00R\x06invite\x12\x18\n" +
@@ -1613,7 +1821,11 @@ const file_roster_proto_rawDesc = "" +
 	"\tset_alias\x18( \x01(\tH\x00R\bsetAlias\x12\x16\n" +
 	"\x05close\x18F \x01(\fH\x00R\x05close\x123\n" +
 	"\x06retire\x182 \x01(\v2\x19.strandline.roster.RetireH\x00R\x06retire\x12(\n" +
-	"\x0fkey_lifetime_ms\x18P \x01(\x03H\x00R\rkeyLifetimeMs\x12\x1d\n" +
+	"\x0fkey_lifetime_ms\x18P \x01(\x03H\x00R\rkeyLifetimeMs\x127\n" +
+	"\bset_role\x18d \x01(\v2\x1a.strandline.roster.SetRoleH\x00R\asetRole\x12=\n" +
+	"\n" +
+	"grant_role\x18e \x01(\v2\x1c.strandline.roster.GrantRoleH\x00R\tgrantRole\x12%\n" +
+	"\rmigration_key\x18f \x01(\fH\x00R\fmigrationKey\x12\x1d\n" +
 	"\tdrop_copy\x183 \x01(\bH\x00R\bdropCopy\x12\x1d\n" +
 	"\tkeep_copy\x184 \x01(\x03H\x00R\bkeepCopy\x128\n" +
 	"\n" +
@@ -1624,7 +1836,7 @@ const file_roster_proto_rawDesc = "" +
 	"\bset_pool\x18^ \x01(\v2\x19.strandline.roster.PooledH\x00R\asetPool\x12\x1a\n" +
 	"\adismiss\x18_ \x01(\fH\x00R\adismiss\x12 \n" +
 	"\vendorsement\x18\v \x01(\fR\vendorsementB\b\n" +
-	"\x06change\"\x8d\x01\n" +
+	"\x06change\"\xa1\x01\n" +
 	"\x06Invite\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x10\n" +
@@ -1632,7 +1844,8 @@ const file_roster_proto_rawDesc = "" +
 	"\vlifetime_ms\x18\x04 \x01(\x03R\n" +
 	"lifetimeMs\x12\x12\n" +
 	"\x04name\x18\x05 \x01(\tR\x04name\x12\x16\n" +
-	"\x06member\x18\x06 \x01(\tR\x06member\"\xb5\x01\n" +
+	"\x06member\x18\x06 \x01(\tR\x06member\x12\x12\n" +
+	"\x04role\x18\a \x01(\tR\x04role\"\xb5\x01\n" +
 	"\x06Redeem\x12\x16\n" +
 	"\x06strand\x18\x01 \x01(\fR\x06strand\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x16\n" +
@@ -1644,14 +1857,20 @@ const file_roster_proto_rawDesc = "" +
 	"wants_name\x18\a \x01(\bR\twantsName\"+\n" +
 	"\x05Grant\x12\x10\n" +
 	"\x03who\x18\x01 \x01(\tR\x03who\x12\x10\n" +
-	"\x03can\x18\x02 \x01(\tR\x03can\"6\n" +
+	"\x03can\x18\x02 \x01(\tR\x03can\"/\n" +
+	"\aSetRole\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
+	"\x03can\x18\x02 \x01(\tR\x03can\"1\n" +
+	"\tGrantRole\x12\x10\n" +
+	"\x03who\x18\x01 \x01(\tR\x03who\x12\x12\n" +
+	"\x04role\x18\x02 \x01(\tR\x04role\"6\n" +
 	"\x06Retire\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06insist\x18\x02 \x01(\bR\x06insist\"2\n" +
 	"\n" +
 	"NameDevice\x12\x10\n" +
 	"\x03who\x18\x01 \x01(\tR\x03who\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\"\x9c\x01\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"\xb0\x01\n" +
 	"\x06Issued\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03can\x18\x02 \x01(\tR\x03can\x12\x18\n" +
@@ -1659,7 +1878,8 @@ const file_roster_proto_rawDesc = "" +
 	"\x06member\x18\x04 \x01(\tR\x06member\x12\x16\n" +
 	"\x06issuer\x18\x05 \x01(\tR\x06issuer\x12\x12\n" +
 	"\x04name\x18\x06 \x01(\tR\x04name\x12\x12\n" +
-	"\x04kind\x18\a \x01(\tR\x04kind\"\xb5\x06\n" +
+	"\x04kind\x18\a \x01(\tR\x04kind\x12\x12\n" +
+	"\x04role\x18\b \x01(\tR\x04role\"\xcb\b\n" +
 	"\bSettings\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1f\n" +
@@ -1682,12 +1902,22 @@ const file_roster_proto_rawDesc = "" +
 	"\n" +
 	"read_level\x18\x15 \x01(\rR\treadLevel\x126\n" +
 	"\brestores\x182 \x03(\v2\x1a.strandline.roster.RestoreR\brestores\x12&\n" +
-	"\x0fkey_lifetime_ms\x18P \x01(\x03R\rkeyLifetimeMs\x12+\n" +
+	"\x0fkey_lifetime_ms\x18P \x01(\x03R\rkeyLifetimeMs\x12<\n" +
+	"\x05roles\x18d \x03(\v2&.strandline.roster.Settings.RolesEntryR\x05roles\x12\x1f\n" +
+	"\vlists_roles\x18e \x01(\bR\n" +
+	"listsRoles\x12#\n" +
+	"\rmigration_key\x18f \x01(\fR\fmigrationKey\x12+\n" +
+	"\x11migration_version\x18g \x01(\x03R\x10migrationVersion\x12)\n" +
+	"\x10migration_number\x18h \x01(\x03R\x0fmigrationNumber\x12+\n" +
 	"\x04pool\x18Z \x01(\v2\x17.strandline.roster.PoolR\x04pool\x121\n" +
 	"\x06pooled\x18[ \x01(\v2\x19.strandline.roster.PooledR\x06pooled\x1a;\n" +
 	"\rPromotedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\t\x10\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a8\n" +
+	"\n" +
+	"RolesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\b\t\x10\n" +
 	"\"\x9a\x01\n" +
 	"\x04Pool\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\fR\x05token\x12(\n" +
@@ -1744,48 +1974,54 @@ func file_roster_proto_rawDescGZIP() []byte {
 	return file_roster_proto_rawDescData
 }
 
-var file_roster_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_roster_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_roster_proto_goTypes = []any{
 	(*Op)(nil),           // 0: strandline.roster.Op
 	(*Invite)(nil),       // 1: strandline.roster.Invite
 	(*Redeem)(nil),       // 2: strandline.roster.Redeem
 	(*Grant)(nil),        // 3: strandline.roster.Grant
-	(*Retire)(nil),       // 4: strandline.roster.Retire
-	(*NameDevice)(nil),   // 5: strandline.roster.NameDevice
-	(*Issued)(nil),       // 6: strandline.roster.Issued
-	(*Settings)(nil),     // 7: strandline.roster.Settings
-	(*Pool)(nil),         // 8: strandline.roster.Pool
-	(*PoolHost)(nil),     // 9: strandline.roster.PoolHost
-	(*PoolLoad)(nil),     // 10: strandline.roster.PoolLoad
-	(*Pooled)(nil),       // 11: strandline.roster.Pooled
-	(*Restore)(nil),      // 12: strandline.roster.Restore
-	(*DiscoveryKey)(nil), // 13: strandline.roster.DiscoveryKey
-	(*ReplaceRelay)(nil), // 14: strandline.roster.ReplaceRelay
-	nil,                  // 15: strandline.roster.Settings.PromotedEntry
+	(*SetRole)(nil),      // 4: strandline.roster.SetRole
+	(*GrantRole)(nil),    // 5: strandline.roster.GrantRole
+	(*Retire)(nil),       // 6: strandline.roster.Retire
+	(*NameDevice)(nil),   // 7: strandline.roster.NameDevice
+	(*Issued)(nil),       // 8: strandline.roster.Issued
+	(*Settings)(nil),     // 9: strandline.roster.Settings
+	(*Pool)(nil),         // 10: strandline.roster.Pool
+	(*PoolHost)(nil),     // 11: strandline.roster.PoolHost
+	(*PoolLoad)(nil),     // 12: strandline.roster.PoolLoad
+	(*Pooled)(nil),       // 13: strandline.roster.Pooled
+	(*Restore)(nil),      // 14: strandline.roster.Restore
+	(*DiscoveryKey)(nil), // 15: strandline.roster.DiscoveryKey
+	(*ReplaceRelay)(nil), // 16: strandline.roster.ReplaceRelay
+	nil,                  // 17: strandline.roster.Settings.PromotedEntry
+	nil,                  // 18: strandline.roster.Settings.RolesEntry
 }
 var file_roster_proto_depIdxs = []int32{
 	1,  // 0: strandline.roster.Op.invite:type_name -> strandline.roster.Invite
 	2,  // 1: strandline.roster.Op.redeem:type_name -> strandline.roster.Redeem
 	3,  // 2: strandline.roster.Op.grant:type_name -> strandline.roster.Grant
-	5,  // 3: strandline.roster.Op.name_device:type_name -> strandline.roster.NameDevice
-	14, // 4: strandline.roster.Op.replace_relay:type_name -> strandline.roster.ReplaceRelay
-	4,  // 5: strandline.roster.Op.retire:type_name -> strandline.roster.Retire
-	8,  // 6: strandline.roster.Op.start_pool:type_name -> strandline.roster.Pool
-	9,  // 7: strandline.roster.Op.join_pool:type_name -> strandline.roster.PoolHost
-	10, // 8: strandline.roster.Op.report:type_name -> strandline.roster.PoolLoad
-	11, // 9: strandline.roster.Op.set_pool:type_name -> strandline.roster.Pooled
-	13, // 10: strandline.roster.Settings.discovery_keys:type_name -> strandline.roster.DiscoveryKey
-	15, // 11: strandline.roster.Settings.promoted:type_name -> strandline.roster.Settings.PromotedEntry
-	12, // 12: strandline.roster.Settings.restores:type_name -> strandline.roster.Restore
-	8,  // 13: strandline.roster.Settings.pool:type_name -> strandline.roster.Pool
-	11, // 14: strandline.roster.Settings.pooled:type_name -> strandline.roster.Pooled
-	9,  // 15: strandline.roster.Pool.hosts:type_name -> strandline.roster.PoolHost
-	10, // 16: strandline.roster.PoolHost.load:type_name -> strandline.roster.PoolLoad
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	7,  // 3: strandline.roster.Op.name_device:type_name -> strandline.roster.NameDevice
+	16, // 4: strandline.roster.Op.replace_relay:type_name -> strandline.roster.ReplaceRelay
+	6,  // 5: strandline.roster.Op.retire:type_name -> strandline.roster.Retire
+	4,  // 6: strandline.roster.Op.set_role:type_name -> strandline.roster.SetRole
+	5,  // 7: strandline.roster.Op.grant_role:type_name -> strandline.roster.GrantRole
+	10, // 8: strandline.roster.Op.start_pool:type_name -> strandline.roster.Pool
+	11, // 9: strandline.roster.Op.join_pool:type_name -> strandline.roster.PoolHost
+	12, // 10: strandline.roster.Op.report:type_name -> strandline.roster.PoolLoad
+	13, // 11: strandline.roster.Op.set_pool:type_name -> strandline.roster.Pooled
+	15, // 12: strandline.roster.Settings.discovery_keys:type_name -> strandline.roster.DiscoveryKey
+	17, // 13: strandline.roster.Settings.promoted:type_name -> strandline.roster.Settings.PromotedEntry
+	14, // 14: strandline.roster.Settings.restores:type_name -> strandline.roster.Restore
+	18, // 15: strandline.roster.Settings.roles:type_name -> strandline.roster.Settings.RolesEntry
+	10, // 16: strandline.roster.Settings.pool:type_name -> strandline.roster.Pool
+	13, // 17: strandline.roster.Settings.pooled:type_name -> strandline.roster.Pooled
+	11, // 18: strandline.roster.Pool.hosts:type_name -> strandline.roster.PoolHost
+	12, // 19: strandline.roster.PoolHost.load:type_name -> strandline.roster.PoolLoad
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_roster_proto_init() }
@@ -1810,6 +2046,9 @@ func file_roster_proto_init() {
 		(*Op_Close)(nil),
 		(*Op_Retire)(nil),
 		(*Op_KeyLifetimeMs)(nil),
+		(*Op_SetRole)(nil),
+		(*Op_GrantRole)(nil),
+		(*Op_MigrationKey)(nil),
 		(*Op_DropCopy)(nil),
 		(*Op_KeepCopy)(nil),
 		(*Op_StartPool)(nil),
@@ -1825,7 +2064,7 @@ func file_roster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_roster_proto_rawDesc), len(file_roster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

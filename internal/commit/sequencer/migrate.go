@@ -1,0 +1,45 @@
+package sequencer
+
+import (
+	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/sql/caps"
+	"github.com/strandline/strandline/internal/sql/migration"
+	"github.com/strandline/strandline/internal/sql/programs"
+	"github.com/strandline/strandline/internal/trust/roster"
+)
+
+// program is what the engine runs for a job.
+func (j *job) program() []byte {
+	if j.permit != nil {
+		return j.permit.Program
+	}
+	return j.tx.GetProgram()
+}
+
+// permitMigration precedes each run of an application's migration in its place. So one that was on trial while another
+// member applied it, or while the strand's key changed, is rejected.
+func (h *head) permitMigration(program []byte, holds caps.Set) (*roster.Permit, error) {
+	m, err := migration.Decode(program)
+	if err != nil {
+		return nil, err
+	}
+	rows, err := h.writer.Query(migration.VersionQuery)
+	if err != nil {
+		return nil, err
+	}
+	if version := column[int64](rows[0], 0); version != m.Version-1 {
+		return nil, failure.New(failure.Rejected, "it follows version %d, and the strand's user_version is %d", m.Version-1, version)
+	}
+	permit, err := h.roster.PermitMigration(m, holds)
+	return &permit, err
+}
+
+func (h *head) noteMigration(permit roster.Permit) error {
+	return h.writer.System(func(s programs.System) error {
+		done, err := h.roster.NoteMigration(s, permit)
+		if err == nil {
+			h.changeRoster(done)
+		}
+		return err
+	})
+}

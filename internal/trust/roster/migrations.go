@@ -1,0 +1,101 @@
+package roster
+
+import (
+	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/sql/caps"
+	"github.com/strandline/strandline/internal/sql/migration"
+	"github.com/strandline/strandline/internal/sql/programs"
+	"github.com/strandline/strandline/internal/trust/roster/rosterpb"
+)
+
+// Migrations is what a strand keeps of its application's migrations, besides its user_version.
+type Migrations struct {
+	// Key, unless zero, signs those that any member may apply.
+	Key migration.Key
+	// Last is the latest that has run.
+	Last migration.Place
+}
+
+// SetMigrationKey replaces [Migrations.Key].
+func SetMigrationKey(key migration.Key) []byte {
+	return encode(&rosterpb.Op{Change: &rosterpb.Op_MigrationKey{MigrationKey: key[:]}})
+}
+
+func (c *change) setMigrationKey(key []byte) error {
+	if err := need(c.holds, caps.Admin, "choosing the key for migrations"); err != nil {
+		return err
+	}
+	if len(key) != len(migration.Key{}) {
+		return errUnknownOp
+	}
+	c.Migrations.Key = migration.Key(key)
+	return c.saveSettings(c.db)
+}
+
+// Permit lets a migration run.
+type Permit struct {
+	// Program is to run with Caps.
+	Program []byte
+	Caps    caps.Set
+
+	place migration.Place
+	roles map[string]caps.Set
+}
+
+// PermitMigration checks all of a migration but its SQL and its turn, so that nothing can refuse it once that has committed.
+func (r *Roster) PermitMigration(m migration.Migration, holds caps.Set) (p Permit, err error) {
+	p = Permit{Caps: holds, place: m.Place, roles: r.Roles()}
+	signed := m.SignedBy(r.Migrations.Key)
+	if signed {
+		p.Caps = caps.Of(caps.Write, caps.Schema)
+	} else if !holds.Has(caps.Schema) {
+		return p, r.errUnsigned(m, caps.Schema)
+	}
+	var grants []migration.Grant
+	if p.Program, grants, err = m.Compile(); err != nil {
+		return p, err
+	}
+	if len(grants) > 0 && !signed && !holds.Has(caps.Admin) {
+		return p, r.errUnsigned(m, caps.Admin)
+	}
+	for _, g := range grants {
+		if can, exists := p.roles[foldRole(g.Role)]; exists || !g.Gives.IsZero() {
+			p.roles[foldRole(g.Role)] = readable(can.ChangeTables(g.Gives, g.Takes))
+		}
+	}
+	return p, checkRoles(p.roles)
+}
+
+func (r *Roster) errUnsigned(m migration.Migration, lacking caps.Cap) error {
+	why := "it has changed since it was signed, or another key signed it"
+	if r.Migrations.Key == (migration.Key{}) {
+		why = "the strand names no key"
+	} else if len(m.Signature) == 0 {
+		why = "it is not signed"
+	}
+	return failure.New(failure.Forbidden, "it needs the %s capability, or the signature of the strand's key for migrations, but %s", lacking, why)
+}
+
+// NoteMigration follows, in the same log entry, the commit of a program that r has permitted.
+func (r *Roster) NoteMigration(s programs.System, p Permit) (o Outcome, err error) {
+	c := &change{Roster: r.clone(), db: s}
+	c.Migrations.Last = p.place
+	if err := c.replaceRoles(p.roles); err != nil {
+		return o, err
+	}
+	o.Touched = c.touched
+	o.Roster, err = r.Refresh(s, o.Touched)
+	return o, err
+}
+
+func (m *Migrations) load(s *rosterpb.Settings) {
+	*m = Migrations{Last: migration.Place{Version: s.GetMigrationVersion(), Number: s.GetMigrationNumber()}}
+	copy(m.Key[:], s.GetMigrationKey())
+}
+
+func (m *Migrations) save(s *rosterpb.Settings) {
+	s.MigrationVersion, s.MigrationNumber = m.Last.Version, m.Last.Number
+	if m.Key != (migration.Key{}) {
+		s.MigrationKey = m.Key[:]
+	}
+}

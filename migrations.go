@@ -1,0 +1,146 @@
+package strandline
+
+import (
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/sql/engine"
+	"github.com/strandline/strandline/internal/sql/migration"
+	"github.com/strandline/strandline/internal/strands/strand"
+	"github.com/strandline/strandline/internal/trust/roster"
+)
+
+// Migration is one of an application's numbered changes of schema: its file's Name, such as 0002_requests.sql, and its SQL.
+type Migration = migration.File
+
+// ReadMigrations reads a folder's .sql files, but for those that are hidden or end in .down.sql.
+func ReadMigrations(folder fs.FS) (migrations []Migration, _ error) {
+	entries, err := fs.ReadDir(folder, ".")
+	if err != nil {
+		return nil, failure.New(ErrInvalid, "the folder of migrations can't be read: %v", err)
+	}
+	for _, entry := range entries {
+		name := strings.ToLower(entry.Name())
+		if !strings.HasSuffix(name, ".sql") || strings.HasSuffix(name, ".down.sql") || strings.HasPrefix(name, ".") {
+			continue
+		}
+		text, err := readMigration(folder, entry.Name())
+		if err != nil {
+			return nil, migration.InFile(entry.Name(), failure.New(ErrInvalid, "%v", err))
+		}
+		migrations = append(migrations, Migration{Name: entry.Name(), SQL: string(text)})
+	}
+	_, err = migration.Parse(migrations)
+	return migrations, err
+}
+
+func readMigration(folder fs.FS, name string) ([]byte, error) {
+	file, err := folder.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return io.ReadAll(io.LimitReader(engine.DecodeText(file), migration.MaxBytes+1))
+}
+
+// Migrated says what migrating a strand has done.
+type Migrated struct {
+	Strand string `json:"strand"`
+	// Version is its user_version, which counts its migrations. A newer application may have taken it past the last of these.
+	Version int64 `json:"version"`
+	// Applied names the migrations that this call committed.
+	Applied []string `json:"applied"`
+	// Code and Reason say, for [Node.MigrateAll], why it stopped short.
+	Code   string `json:"code,omitempty"`
+	Reason string `json:"reason,omitempty"`
+}
+
+// Migrate commits, one by one, those of an application's migrations that the strand lacks. Give it all of them, from the first.
+// Each runs once however many devices call this at once, so it is safe to repeat after any error.
+// It needs the schema capability, unless they are signed by [Strand.MigrationKey].
+func (s *Strand) Migrate(ctx context.Context, migrations []Migration) (Migrated, error) {
+	list, err := migration.Parse(migrations)
+	if err != nil {
+		return Migrated{}, err
+	}
+	return s.migrate(ctx, list)
+}
+
+func (s *Strand) migrate(ctx context.Context, list []migration.Migration) (Migrated, error) {
+	version, applied, err := migration.Apply(ctx, migrating{s}, list)
+	return Migrated{Strand: s.Name(), Version: version, Applied: applied}, err
+}
+
+// migrating is a strand as a [migration.Strand].
+type migrating struct{ *Strand }
+
+func (s migrating) Progress(ctx context.Context) (version int64, last migration.Place, _ error) {
+	result, err := s.Query(ctx, SQL(migration.VersionQuery))
+	if err != nil {
+		return 0, last, err
+	}
+	r, err := s.roster(ctx, nil)
+	if err != nil {
+		return 0, last, err
+	}
+	version, _ = result.Rows[0][0].(int64)
+	return version, r.Migrations.Last, nil
+}
+
+func (s migrating) Commit(ctx context.Context, program []byte) error {
+	_, err := s.strand().Submit(ctx, strand.Request{Program: program})
+	return err
+}
+
+// migratingAtOnce is enough to hide the round trips, and leaves the hosts room for payments.
+const migratingAtOnce = 16
+
+// MigrateAll is [Strand.Migrate] for each of the node's strands. One's failure stops no other, and is told in its result.
+func (n *Node) MigrateAll(ctx context.Context, migrations []Migration) ([]Migrated, error) {
+	list, err := migration.Parse(migrations)
+	if err != nil {
+		return nil, err
+	}
+	strands := n.Strands()
+	results := make([]Migrated, len(strands))
+	var group errgroup.Group
+	group.SetLimit(migratingAtOnce)
+	for i, s := range strands {
+		group.Go(func() (err error) {
+			if results[i], err = s.migrate(ctx, list); err == nil || ctx.Err() != nil || errors.Is(err, ErrClosed) {
+				return err
+			}
+			results[i].Code, results[i].Reason = string(failure.From(err).Code), err.Error()
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return results, failure.Unfinished(err, "some strands may have been migrated, and others not: %v. It is safe to repeat", err)
+	}
+	return results, nil
+}
+
+// MigrationKey returns the public key whose signed migrations any member may apply, or "". It is fresh unless given [Stale].
+func (s *Strand) MigrationKey(ctx context.Context, opts ...Option) (string, error) {
+	r, err := s.roster(ctx, opts)
+	if err != nil {
+		return "", err
+	}
+	return r.Migrations.Key.String(), nil
+}
+
+// SetMigrationKey names that key, as `strandline sign` prints it, or none if it is empty. It takes an admin.
+// Whoever holds its secret half can rewrite every table, with the help of any one member.
+func (s *Strand) SetMigrationKey(ctx context.Context, key string) (Position, error) {
+	parsed, err := migration.ParseKey(key)
+	if err != nil {
+		return 0, err
+	}
+	return positionOf(s.change(ctx, roster.SetMigrationKey(parsed)))
+}
