@@ -154,6 +154,7 @@ type Envelope struct {
 	//	*Envelope_Upload
 	//	*Envelope_Cancel
 	//	*Envelope_Vitals
+	//	*Envelope_Synced
 	Body          isEnvelope_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -377,6 +378,15 @@ func (x *Envelope) GetVitals() *Vitals {
 	return nil
 }
 
+func (x *Envelope) GetSynced() *Synced {
+	if x != nil {
+		if x, ok := x.Body.(*Envelope_Synced); ok {
+			return x.Synced
+		}
+	}
+	return nil
+}
+
 type isEnvelope_Body interface {
 	isEnvelope_Body()
 }
@@ -449,6 +459,10 @@ type Envelope_Vitals struct {
 	Vitals *Vitals `protobuf:"bytes,17,opt,name=vitals,proto3,oneof"`
 }
 
+type Envelope_Synced struct {
+	Synced *Synced `protobuf:"bytes,18,opt,name=synced,proto3,oneof"`
+}
+
 func (*Envelope_Probe) isEnvelope_Body() {}
 
 func (*Envelope_Standing) isEnvelope_Body() {}
@@ -482,6 +496,8 @@ func (*Envelope_Upload) isEnvelope_Body() {}
 func (*Envelope_Cancel) isEnvelope_Body() {}
 
 func (*Envelope_Vitals) isEnvelope_Body() {}
+
+func (*Envelope_Synced) isEnvelope_Body() {}
 
 // Failure is a failure.Error.
 type Failure struct {
@@ -1296,7 +1312,9 @@ type Submit struct {
 	// The last level, up to the sender's, that changed the requests outside the frozen core. Those are refused unless the receiver's is the same.
 	Form uint32 `protobuf:"varint,15,opt,name=form,proto3" json:"form,omitempty"`
 	// The caller has already waited for seconds, or is one of a fixed number.
-	Patient       bool `protobuf:"varint,30,opt,name=patient,proto3" json:"patient,omitempty"`
+	Patient bool `protobuf:"varint,30,opt,name=patient,proto3" json:"patient,omitempty"`
+	// The sender asks for early verdicts. These are the seats of followers that it is in touch with, and that make a majority with the leader.
+	EarlyFrom     []uint64 `protobuf:"fixed64,13,rep,packed,name=early_from,json=earlyFrom,proto3" json:"early_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1406,6 +1424,13 @@ func (x *Submit) GetPatient() bool {
 		return x.Patient
 	}
 	return false
+}
+
+func (x *Submit) GetEarlyFrom() []uint64 {
+	if x != nil {
+		return x.EarlyFrom
+	}
+	return nil
 }
 
 type Transaction struct {
@@ -2018,6 +2043,220 @@ func (x *Verdict) GetMaybeUndone() bool {
 	return false
 }
 
+// Synced is a voter's word to a device that it has synced an entry. The leader and the followers that the device has named each
+// send one, and together they give it an early verdict.
+type Synced struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Index uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	// From the leader: an Early, encrypted.
+	Sealed []byte `protobuf:"bytes,2,opt,name=sealed,proto3" json:"sealed,omitempty"`
+	// From a follower: its part of the key.
+	KeyPart       []byte `protobuf:"bytes,3,opt,name=key_part,json=keyPart,proto3" json:"key_part,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Synced) Reset() {
+	*x = Synced{}
+	mi := &file_messages_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Synced) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Synced) ProtoMessage() {}
+
+func (x *Synced) ProtoReflect() protoreflect.Message {
+	mi := &file_messages_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Synced.ProtoReflect.Descriptor instead.
+func (*Synced) Descriptor() ([]byte, []int) {
+	return file_messages_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Synced) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Synced) GetSealed() []byte {
+	if x != nil {
+		return x.Sealed
+	}
+	return nil
+}
+
+func (x *Synced) GetKeyPart() []byte {
+	if x != nil {
+		return x.KeyPart
+	}
+	return nil
+}
+
+// Early is what a device may know once an entry has committed.
+type Early struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Verdicts *Verdicts              `protobuf:"bytes,1,opt,name=verdicts,proto3" json:"verdicts,omitempty"`
+	// Of the pages after the entry.
+	Checksum uint64 `protobuf:"fixed64,2,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	// For a contended device: the entry, after those that the leader did not yet know to have committed.
+	Entries       []*Entry `protobuf:"bytes,3,rep,name=entries,proto3" json:"entries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Early) Reset() {
+	*x = Early{}
+	mi := &file_messages_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Early) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Early) ProtoMessage() {}
+
+func (x *Early) ProtoReflect() protoreflect.Message {
+	mi := &file_messages_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Early.ProtoReflect.Descriptor instead.
+func (*Early) Descriptor() ([]byte, []int) {
+	return file_messages_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Early) GetVerdicts() *Verdicts {
+	if x != nil {
+		return x.Verdicts
+	}
+	return nil
+}
+
+func (x *Early) GetChecksum() uint64 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
+}
+
+func (x *Early) GetEntries() []*Entry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+// AskSynced has a follower send some devices a Synced, once it has acknowledged an entry in that entry's term.
+type AskSynced struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Index uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	// The follower's seat, and the last run of its node whose stamp the leader has accepted. Any other ignores this.
+	Seat    uint64   `protobuf:"fixed64,3,opt,name=seat,proto3" json:"seat,omitempty"`
+	Run     uint64   `protobuf:"fixed64,4,opt,name=run,proto3" json:"run,omitempty"`
+	Devices [][]byte `protobuf:"bytes,5,rep,name=devices,proto3" json:"devices,omitempty"`
+	// One for each device.
+	KeyParts      [][]byte `protobuf:"bytes,6,rep,name=key_parts,json=keyParts,proto3" json:"key_parts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AskSynced) Reset() {
+	*x = AskSynced{}
+	mi := &file_messages_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AskSynced) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AskSynced) ProtoMessage() {}
+
+func (x *AskSynced) ProtoReflect() protoreflect.Message {
+	mi := &file_messages_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AskSynced.ProtoReflect.Descriptor instead.
+func (*AskSynced) Descriptor() ([]byte, []int) {
+	return file_messages_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *AskSynced) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *AskSynced) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *AskSynced) GetSeat() uint64 {
+	if x != nil {
+		return x.Seat
+	}
+	return 0
+}
+
+func (x *AskSynced) GetRun() uint64 {
+	if x != nil {
+		return x.Run
+	}
+	return 0
+}
+
+func (x *AskSynced) GetDevices() [][]byte {
+	if x != nil {
+		return x.Devices
+	}
+	return nil
+}
+
+func (x *AskSynced) GetKeyParts() [][]byte {
+	if x != nil {
+		return x.KeyParts
+	}
+	return nil
+}
+
 // Check asks the leader whether it holds transactions whose verdicts are overdue. It travels in their lane.
 type Check struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2028,7 +2267,7 @@ type Check struct {
 
 func (x *Check) Reset() {
 	*x = Check{}
-	mi := &file_messages_proto_msgTypes[14]
+	mi := &file_messages_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2040,7 +2279,7 @@ func (x *Check) String() string {
 func (*Check) ProtoMessage() {}
 
 func (x *Check) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[14]
+	mi := &file_messages_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2053,7 +2292,7 @@ func (x *Check) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Check.ProtoReflect.Descriptor instead.
 func (*Check) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{14}
+	return file_messages_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Check) GetTransactions() []*TransactionId {
@@ -2074,7 +2313,7 @@ type TransactionId struct {
 
 func (x *TransactionId) Reset() {
 	*x = TransactionId{}
-	mi := &file_messages_proto_msgTypes[15]
+	mi := &file_messages_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2086,7 +2325,7 @@ func (x *TransactionId) String() string {
 func (*TransactionId) ProtoMessage() {}
 
 func (x *TransactionId) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[15]
+	mi := &file_messages_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2099,7 +2338,7 @@ func (x *TransactionId) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionId.ProtoReflect.Descriptor instead.
 func (*TransactionId) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{15}
+	return file_messages_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *TransactionId) GetIncarnation() uint64 {
@@ -2152,7 +2391,7 @@ type Follow struct {
 
 func (x *Follow) Reset() {
 	*x = Follow{}
-	mi := &file_messages_proto_msgTypes[16]
+	mi := &file_messages_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2164,7 +2403,7 @@ func (x *Follow) String() string {
 func (*Follow) ProtoMessage() {}
 
 func (x *Follow) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[16]
+	mi := &file_messages_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2177,7 +2416,7 @@ func (x *Follow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Follow.ProtoReflect.Descriptor instead.
 func (*Follow) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{16}
+	return file_messages_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Follow) GetApplied() uint64 {
@@ -2283,7 +2522,7 @@ type Feed struct {
 
 func (x *Feed) Reset() {
 	*x = Feed{}
-	mi := &file_messages_proto_msgTypes[17]
+	mi := &file_messages_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2295,7 +2534,7 @@ func (x *Feed) String() string {
 func (*Feed) ProtoMessage() {}
 
 func (x *Feed) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[17]
+	mi := &file_messages_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2308,7 +2547,7 @@ func (x *Feed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Feed.ProtoReflect.Descriptor instead.
 func (*Feed) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{17}
+	return file_messages_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Feed) GetEntries() []*Entry {
@@ -2388,7 +2627,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_messages_proto_msgTypes[18]
+	mi := &file_messages_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2400,7 +2639,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[18]
+	mi := &file_messages_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2413,7 +2652,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{18}
+	return file_messages_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Entry) GetIndex() uint64 {
@@ -2494,14 +2733,16 @@ type Peer struct {
 	// From a device whose seat has been removed, to a member that still sends to it: the term of its entry at applied.
 	LeftTerm uint64 `protobuf:"varint,43,opt,name=left_term,json=leftTerm,proto3" json:"left_term,omitempty"`
 	// The latest claim that the sender knows on each seat in the group.
-	Claims        []*Claim `protobuf:"bytes,40,rep,name=claims,proto3" json:"claims,omitempty"`
+	Claims []*Claim `protobuf:"bytes,40,rep,name=claims,proto3" json:"claims,omitempty"`
+	// An AskSynced.
+	AskSynced     []byte `protobuf:"bytes,13,opt,name=ask_synced,json=askSynced,proto3" json:"ask_synced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Peer) Reset() {
 	*x = Peer{}
-	mi := &file_messages_proto_msgTypes[19]
+	mi := &file_messages_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2513,7 +2754,7 @@ func (x *Peer) String() string {
 func (*Peer) ProtoMessage() {}
 
 func (x *Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[19]
+	mi := &file_messages_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2526,7 +2767,7 @@ func (x *Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Peer.ProtoReflect.Descriptor instead.
 func (*Peer) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{19}
+	return file_messages_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Peer) GetClaimsDigest() uint64 {
@@ -2683,6 +2924,13 @@ func (x *Peer) GetClaims() []*Claim {
 	return nil
 }
 
+func (x *Peer) GetAskSynced() []byte {
+	if x != nil {
+		return x.AskSynced
+	}
+	return nil
+}
+
 // Challenge is a follower's bid to replace a leader that is clearly slower, or another voter's backing of that.
 type Challenge struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2701,7 +2949,7 @@ type Challenge struct {
 
 func (x *Challenge) Reset() {
 	*x = Challenge{}
-	mi := &file_messages_proto_msgTypes[20]
+	mi := &file_messages_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2713,7 +2961,7 @@ func (x *Challenge) String() string {
 func (*Challenge) ProtoMessage() {}
 
 func (x *Challenge) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[20]
+	mi := &file_messages_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2726,7 +2974,7 @@ func (x *Challenge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Challenge.ProtoReflect.Descriptor instead.
 func (*Challenge) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{20}
+	return file_messages_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Challenge) GetSeat() uint64 {
@@ -2798,7 +3046,7 @@ type Vitals struct {
 
 func (x *Vitals) Reset() {
 	*x = Vitals{}
-	mi := &file_messages_proto_msgTypes[21]
+	mi := &file_messages_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2810,7 +3058,7 @@ func (x *Vitals) String() string {
 func (*Vitals) ProtoMessage() {}
 
 func (x *Vitals) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[21]
+	mi := &file_messages_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2823,7 +3071,7 @@ func (x *Vitals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vitals.ProtoReflect.Descriptor instead.
 func (*Vitals) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{21}
+	return file_messages_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Vitals) GetPing() uint64 {
@@ -2922,7 +3170,7 @@ type Stamp struct {
 
 func (x *Stamp) Reset() {
 	*x = Stamp{}
-	mi := &file_messages_proto_msgTypes[22]
+	mi := &file_messages_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2934,7 +3182,7 @@ func (x *Stamp) String() string {
 func (*Stamp) ProtoMessage() {}
 
 func (x *Stamp) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[22]
+	mi := &file_messages_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2947,7 +3195,7 @@ func (x *Stamp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stamp.ProtoReflect.Descriptor instead.
 func (*Stamp) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{22}
+	return file_messages_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Stamp) GetDisk() uint64 {
@@ -3011,7 +3259,7 @@ type StaleDisk struct {
 
 func (x *StaleDisk) Reset() {
 	*x = StaleDisk{}
-	mi := &file_messages_proto_msgTypes[23]
+	mi := &file_messages_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3023,7 +3271,7 @@ func (x *StaleDisk) String() string {
 func (*StaleDisk) ProtoMessage() {}
 
 func (x *StaleDisk) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[23]
+	mi := &file_messages_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3036,7 +3284,7 @@ func (x *StaleDisk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StaleDisk.ProtoReflect.Descriptor instead.
 func (*StaleDisk) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{23}
+	return file_messages_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *StaleDisk) GetRun() uint64 {
@@ -3069,7 +3317,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_messages_proto_msgTypes[24]
+	mi := &file_messages_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3081,7 +3329,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[24]
+	mi := &file_messages_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3094,7 +3342,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{24}
+	return file_messages_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Claim) GetSeat() uint64 {
@@ -3162,7 +3410,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_messages_proto_msgTypes[25]
+	mi := &file_messages_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3174,7 +3422,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[25]
+	mi := &file_messages_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3187,7 +3435,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{25}
+	return file_messages_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Call) GetId() uint64 {
@@ -3404,7 +3652,7 @@ type Cancel struct {
 
 func (x *Cancel) Reset() {
 	*x = Cancel{}
-	mi := &file_messages_proto_msgTypes[26]
+	mi := &file_messages_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3416,7 +3664,7 @@ func (x *Cancel) String() string {
 func (*Cancel) ProtoMessage() {}
 
 func (x *Cancel) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[26]
+	mi := &file_messages_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3429,7 +3677,7 @@ func (x *Cancel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cancel.ProtoReflect.Descriptor instead.
 func (*Cancel) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{26}
+	return file_messages_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Cancel) GetId() uint64 {
@@ -3451,7 +3699,7 @@ type ResultsAt struct {
 
 func (x *ResultsAt) Reset() {
 	*x = ResultsAt{}
-	mi := &file_messages_proto_msgTypes[27]
+	mi := &file_messages_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3463,7 +3711,7 @@ func (x *ResultsAt) String() string {
 func (*ResultsAt) ProtoMessage() {}
 
 func (x *ResultsAt) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[27]
+	mi := &file_messages_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3476,7 +3724,7 @@ func (x *ResultsAt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultsAt.ProtoReflect.Descriptor instead.
 func (*ResultsAt) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{27}
+	return file_messages_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ResultsAt) GetIndex() uint64 {
@@ -3503,7 +3751,7 @@ type Outline struct {
 
 func (x *Outline) Reset() {
 	*x = Outline{}
-	mi := &file_messages_proto_msgTypes[28]
+	mi := &file_messages_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3515,7 +3763,7 @@ func (x *Outline) String() string {
 func (*Outline) ProtoMessage() {}
 
 func (x *Outline) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[28]
+	mi := &file_messages_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3528,7 +3776,7 @@ func (x *Outline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outline.ProtoReflect.Descriptor instead.
 func (*Outline) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{28}
+	return file_messages_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Outline) GetWhole() bool {
@@ -3560,7 +3808,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_messages_proto_msgTypes[29]
+	mi := &file_messages_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3572,7 +3820,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[29]
+	mi := &file_messages_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3585,7 +3833,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{29}
+	return file_messages_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Step) GetSession() uint64 {
@@ -3656,7 +3904,7 @@ type LogAfter struct {
 
 func (x *LogAfter) Reset() {
 	*x = LogAfter{}
-	mi := &file_messages_proto_msgTypes[30]
+	mi := &file_messages_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3668,7 +3916,7 @@ func (x *LogAfter) String() string {
 func (*LogAfter) ProtoMessage() {}
 
 func (x *LogAfter) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[30]
+	mi := &file_messages_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3681,7 +3929,7 @@ func (x *LogAfter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogAfter.ProtoReflect.Descriptor instead.
 func (*LogAfter) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{30}
+	return file_messages_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *LogAfter) GetIndex() uint64 {
@@ -3718,7 +3966,7 @@ type Enlist struct {
 
 func (x *Enlist) Reset() {
 	*x = Enlist{}
-	mi := &file_messages_proto_msgTypes[31]
+	mi := &file_messages_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3730,7 +3978,7 @@ func (x *Enlist) String() string {
 func (*Enlist) ProtoMessage() {}
 
 func (x *Enlist) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[31]
+	mi := &file_messages_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3743,7 +3991,7 @@ func (x *Enlist) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enlist.ProtoReflect.Descriptor instead.
 func (*Enlist) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{31}
+	return file_messages_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Enlist) GetToken() []byte {
@@ -3790,7 +4038,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_messages_proto_msgTypes[32]
+	mi := &file_messages_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3802,7 +4050,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[32]
+	mi := &file_messages_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3815,7 +4063,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{32}
+	return file_messages_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Reply) GetId() uint64 {
@@ -3904,7 +4152,7 @@ type Unknown struct {
 
 func (x *Unknown) Reset() {
 	*x = Unknown{}
-	mi := &file_messages_proto_msgTypes[33]
+	mi := &file_messages_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3916,7 +4164,7 @@ func (x *Unknown) String() string {
 func (*Unknown) ProtoMessage() {}
 
 func (x *Unknown) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[33]
+	mi := &file_messages_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3929,7 +4177,7 @@ func (x *Unknown) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unknown.ProtoReflect.Descriptor instead.
 func (*Unknown) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{33}
+	return file_messages_proto_rawDescGZIP(), []int{36}
 }
 
 // Ticket gives a device that lost its disk, but not its key, the way back into a strand.
@@ -3950,7 +4198,7 @@ type Ticket struct {
 
 func (x *Ticket) Reset() {
 	*x = Ticket{}
-	mi := &file_messages_proto_msgTypes[34]
+	mi := &file_messages_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3962,7 +4210,7 @@ func (x *Ticket) String() string {
 func (*Ticket) ProtoMessage() {}
 
 func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[34]
+	mi := &file_messages_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3975,7 +4223,7 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{34}
+	return file_messages_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Ticket) GetName() string {
@@ -4030,7 +4278,7 @@ type Whereabouts struct {
 
 func (x *Whereabouts) Reset() {
 	*x = Whereabouts{}
-	mi := &file_messages_proto_msgTypes[35]
+	mi := &file_messages_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4042,7 +4290,7 @@ func (x *Whereabouts) String() string {
 func (*Whereabouts) ProtoMessage() {}
 
 func (x *Whereabouts) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[35]
+	mi := &file_messages_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4055,7 +4303,7 @@ func (x *Whereabouts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Whereabouts.ProtoReflect.Descriptor instead.
 func (*Whereabouts) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{35}
+	return file_messages_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Whereabouts) GetRelays() []string {
@@ -4069,7 +4317,7 @@ var File_messages_proto protoreflect.FileDescriptor
 
 const file_messages_proto_rawDesc = "" +
 	"\n" +
-	"\x0emessages.proto\x12\x0fstrandline.wire\"\xec\a\n" +
+	"\x0emessages.proto\x12\x0fstrandline.wire\"\x9f\b\n" +
 	"\bEnvelope\x12\x16\n" +
 	"\x06strand\x18\x01 \x01(\fR\x06strand\x12\x18\n" +
 	"\ahistory\x18\x1e \x01(\x06R\ahistory\x12\x1f\n" +
@@ -4093,7 +4341,8 @@ const file_messages_proto_rawDesc = "" +
 	"\asummons\x18\x10 \x01(\v2\x18.strandline.wire.SummonsH\x00R\asummons\x121\n" +
 	"\x06upload\x18\x1b \x01(\v2\x17.strandline.wire.UploadH\x00R\x06upload\x121\n" +
 	"\x06cancel\x18( \x01(\v2\x17.strandline.wire.CancelH\x00R\x06cancel\x121\n" +
-	"\x06vitals\x18\x11 \x01(\v2\x17.strandline.wire.VitalsH\x00R\x06vitalsB\x06\n" +
+	"\x06vitals\x18\x11 \x01(\v2\x17.strandline.wire.VitalsH\x00R\x06vitals\x121\n" +
+	"\x06synced\x18\x12 \x01(\v2\x17.strandline.wire.SyncedH\x00R\x06syncedB\x06\n" +
 	"\x04bodyB\v\n" +
 	"\t_checksum\"\xb6\x01\n" +
 	"\aFailure\x12\x12\n" +
@@ -4181,7 +4430,7 @@ const file_messages_proto_rawDesc = "" +
 	"\x06relays\x18\x01 \x03(\tR\x06relays\x12\x18\n" +
 	"\areceipt\x18\x02 \x01(\bR\areceipt\x12\x17\n" +
 	"\afor_all\x18\x03 \x01(\bR\x06forAll\x12\x17\n" +
-	"\ato_seat\x18\x04 \x01(\bR\x06toSeat\"\xdd\x02\n" +
+	"\ato_seat\x18\x04 \x01(\bR\x06toSeat\"\xfc\x02\n" +
 	"\x06Submit\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
 	"\x05floor\x18\x02 \x01(\x04R\x05floor\x12\x18\n" +
@@ -4194,7 +4443,9 @@ const file_messages_proto_rawDesc = "" +
 	"deadlineMs\x12#\n" +
 	"\rdeadline_term\x18\x0e \x01(\x04R\fdeadlineTerm\x12\x12\n" +
 	"\x04form\x18\x0f \x01(\rR\x04form\x12\x18\n" +
-	"\apatient\x18\x1e \x01(\bR\apatient\"\x95\x04\n" +
+	"\apatient\x18\x1e \x01(\bR\apatient\x12\x1d\n" +
+	"\n" +
+	"early_from\x18\r \x03(\x06R\tearlyFrom\"\x95\x04\n" +
 	"\vTransaction\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x18\n" +
 	"\aprogram\x18\x02 \x01(\fR\aprogram\x12\x0e\n" +
@@ -4255,7 +4506,22 @@ const file_messages_proto_rawDesc = "" +
 	"\x06of_key\x18\f \x01(\bR\x05ofKey\x12\x1b\n" +
 	"\tqueued_ms\x18\x0f \x01(\rR\bqueuedMs\x12\x1b\n" +
 	"\tundone_by\x18\x1e \x01(\x04R\bundoneBy\x12!\n" +
-	"\fmaybe_undone\x18\x1f \x01(\bR\vmaybeUndone\"K\n" +
+	"\fmaybe_undone\x18\x1f \x01(\bR\vmaybeUndone\"Q\n" +
+	"\x06Synced\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
+	"\x06sealed\x18\x02 \x01(\fR\x06sealed\x12\x19\n" +
+	"\bkey_part\x18\x03 \x01(\fR\akeyPart\"\x8c\x01\n" +
+	"\x05Early\x125\n" +
+	"\bverdicts\x18\x01 \x01(\v2\x19.strandline.wire.VerdictsR\bverdicts\x12\x1a\n" +
+	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\x120\n" +
+	"\aentries\x18\x03 \x03(\v2\x16.strandline.wire.EntryR\aentries\"\x92\x01\n" +
+	"\tAskSynced\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
+	"\x04seat\x18\x03 \x01(\x06R\x04seat\x12\x10\n" +
+	"\x03run\x18\x04 \x01(\x06R\x03run\x12\x18\n" +
+	"\adevices\x18\x05 \x03(\fR\adevices\x12\x1b\n" +
+	"\tkey_parts\x18\x06 \x03(\fR\bkeyParts\"K\n" +
 	"\x05Check\x12B\n" +
 	"\ftransactions\x18\x01 \x03(\v2\x1e.strandline.wire.TransactionIdR\ftransactions\"e\n" +
 	"\rTransactionId\x12 \n" +
@@ -4292,7 +4558,7 @@ const file_messages_proto_rawDesc = "" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04type\x18\x03 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04data\x18\x04 \x01(\fR\x04data\x12\x18\n" +
-	"\askipped\x18\x05 \x01(\x04R\askipped\"\x82\x06\n" +
+	"\askipped\x18\x05 \x01(\x04R\askipped\"\xa1\x06\n" +
 	"\x04Peer\x12#\n" +
 	"\rclaims_digest\x18\x0e \x01(\x06R\fclaimsDigest\x12,\n" +
 	"\x05stamp\x18\x01 \x01(\v2\x16.strandline.wire.StampR\x05stamp\x12\x12\n" +
@@ -4320,7 +4586,9 @@ const file_messages_proto_rawDesc = "" +
 	"\tchallenge\x18) \x01(\v2\x1a.strandline.wire.ChallengeR\tchallenge\x12\x1b\n" +
 	"\tlong_work\x18* \x01(\bR\blongWork\x12\x1b\n" +
 	"\tleft_term\x18+ \x01(\x04R\bleftTerm\x12.\n" +
-	"\x06claims\x18( \x03(\v2\x16.strandline.wire.ClaimR\x06claimsB\t\n" +
+	"\x06claims\x18( \x03(\v2\x16.strandline.wire.ClaimR\x06claims\x12\x1d\n" +
+	"\n" +
+	"ask_synced\x18\r \x01(\fR\taskSyncedB\t\n" +
 	"\a_curbedJ\x04\b\x06\x10\aJ\x04\b[\x10^\"\xa8\x01\n" +
 	"\tChallenge\x12\x12\n" +
 	"\x04seat\x18\x01 \x01(\x06R\x04seat\x12\x12\n" +
@@ -4448,7 +4716,7 @@ func file_messages_proto_rawDescGZIP() []byte {
 }
 
 var file_messages_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_messages_proto_goTypes = []any{
 	(Cause)(0),            // 0: strandline.wire.Cause
 	(Probe_Need)(0),       // 1: strandline.wire.Probe.Need
@@ -4466,86 +4734,92 @@ var file_messages_proto_goTypes = []any{
 	(*KeyOutcome)(nil),    // 13: strandline.wire.KeyOutcome
 	(*Verdicts)(nil),      // 14: strandline.wire.Verdicts
 	(*Verdict)(nil),       // 15: strandline.wire.Verdict
-	(*Check)(nil),         // 16: strandline.wire.Check
-	(*TransactionId)(nil), // 17: strandline.wire.TransactionId
-	(*Follow)(nil),        // 18: strandline.wire.Follow
-	(*Feed)(nil),          // 19: strandline.wire.Feed
-	(*Entry)(nil),         // 20: strandline.wire.Entry
-	(*Peer)(nil),          // 21: strandline.wire.Peer
-	(*Challenge)(nil),     // 22: strandline.wire.Challenge
-	(*Vitals)(nil),        // 23: strandline.wire.Vitals
-	(*Stamp)(nil),         // 24: strandline.wire.Stamp
-	(*StaleDisk)(nil),     // 25: strandline.wire.StaleDisk
-	(*Claim)(nil),         // 26: strandline.wire.Claim
-	(*Call)(nil),          // 27: strandline.wire.Call
-	(*Cancel)(nil),        // 28: strandline.wire.Cancel
-	(*ResultsAt)(nil),     // 29: strandline.wire.ResultsAt
-	(*Outline)(nil),       // 30: strandline.wire.Outline
-	(*Step)(nil),          // 31: strandline.wire.Step
-	(*LogAfter)(nil),      // 32: strandline.wire.LogAfter
-	(*Enlist)(nil),        // 33: strandline.wire.Enlist
-	(*Reply)(nil),         // 34: strandline.wire.Reply
-	(*Unknown)(nil),       // 35: strandline.wire.Unknown
-	(*Ticket)(nil),        // 36: strandline.wire.Ticket
-	(*Whereabouts)(nil),   // 37: strandline.wire.Whereabouts
+	(*Synced)(nil),        // 16: strandline.wire.Synced
+	(*Early)(nil),         // 17: strandline.wire.Early
+	(*AskSynced)(nil),     // 18: strandline.wire.AskSynced
+	(*Check)(nil),         // 19: strandline.wire.Check
+	(*TransactionId)(nil), // 20: strandline.wire.TransactionId
+	(*Follow)(nil),        // 21: strandline.wire.Follow
+	(*Feed)(nil),          // 22: strandline.wire.Feed
+	(*Entry)(nil),         // 23: strandline.wire.Entry
+	(*Peer)(nil),          // 24: strandline.wire.Peer
+	(*Challenge)(nil),     // 25: strandline.wire.Challenge
+	(*Vitals)(nil),        // 26: strandline.wire.Vitals
+	(*Stamp)(nil),         // 27: strandline.wire.Stamp
+	(*StaleDisk)(nil),     // 28: strandline.wire.StaleDisk
+	(*Claim)(nil),         // 29: strandline.wire.Claim
+	(*Call)(nil),          // 30: strandline.wire.Call
+	(*Cancel)(nil),        // 31: strandline.wire.Cancel
+	(*ResultsAt)(nil),     // 32: strandline.wire.ResultsAt
+	(*Outline)(nil),       // 33: strandline.wire.Outline
+	(*Step)(nil),          // 34: strandline.wire.Step
+	(*LogAfter)(nil),      // 35: strandline.wire.LogAfter
+	(*Enlist)(nil),        // 36: strandline.wire.Enlist
+	(*Reply)(nil),         // 37: strandline.wire.Reply
+	(*Unknown)(nil),       // 38: strandline.wire.Unknown
+	(*Ticket)(nil),        // 39: strandline.wire.Ticket
+	(*Whereabouts)(nil),   // 40: strandline.wire.Whereabouts
 }
 var file_messages_proto_depIdxs = []int32{
 	6,  // 0: strandline.wire.Envelope.probe:type_name -> strandline.wire.Probe
 	7,  // 1: strandline.wire.Envelope.standing:type_name -> strandline.wire.Standing
 	10, // 2: strandline.wire.Envelope.submit:type_name -> strandline.wire.Submit
 	14, // 3: strandline.wire.Envelope.verdicts:type_name -> strandline.wire.Verdicts
-	16, // 4: strandline.wire.Envelope.check:type_name -> strandline.wire.Check
-	18, // 5: strandline.wire.Envelope.follow:type_name -> strandline.wire.Follow
-	19, // 6: strandline.wire.Envelope.feed:type_name -> strandline.wire.Feed
-	21, // 7: strandline.wire.Envelope.peer:type_name -> strandline.wire.Peer
-	27, // 8: strandline.wire.Envelope.call:type_name -> strandline.wire.Call
-	34, // 9: strandline.wire.Envelope.reply:type_name -> strandline.wire.Reply
-	35, // 10: strandline.wire.Envelope.unknown:type_name -> strandline.wire.Unknown
-	36, // 11: strandline.wire.Envelope.ticket:type_name -> strandline.wire.Ticket
-	25, // 12: strandline.wire.Envelope.stale_disk:type_name -> strandline.wire.StaleDisk
+	19, // 4: strandline.wire.Envelope.check:type_name -> strandline.wire.Check
+	21, // 5: strandline.wire.Envelope.follow:type_name -> strandline.wire.Follow
+	22, // 6: strandline.wire.Envelope.feed:type_name -> strandline.wire.Feed
+	24, // 7: strandline.wire.Envelope.peer:type_name -> strandline.wire.Peer
+	30, // 8: strandline.wire.Envelope.call:type_name -> strandline.wire.Call
+	37, // 9: strandline.wire.Envelope.reply:type_name -> strandline.wire.Reply
+	38, // 10: strandline.wire.Envelope.unknown:type_name -> strandline.wire.Unknown
+	39, // 11: strandline.wire.Envelope.ticket:type_name -> strandline.wire.Ticket
+	28, // 12: strandline.wire.Envelope.stale_disk:type_name -> strandline.wire.StaleDisk
 	9,  // 13: strandline.wire.Envelope.summons:type_name -> strandline.wire.Summons
 	8,  // 14: strandline.wire.Envelope.upload:type_name -> strandline.wire.Upload
-	28, // 15: strandline.wire.Envelope.cancel:type_name -> strandline.wire.Cancel
-	23, // 16: strandline.wire.Envelope.vitals:type_name -> strandline.wire.Vitals
-	5,  // 17: strandline.wire.Council.signatures:type_name -> strandline.wire.Signature
-	1,  // 18: strandline.wire.Probe.need:type_name -> strandline.wire.Probe.Need
-	4,  // 19: strandline.wire.Standing.councils:type_name -> strandline.wire.Council
-	3,  // 20: strandline.wire.Standing.denial:type_name -> strandline.wire.Failure
-	24, // 21: strandline.wire.Standing.stamp:type_name -> strandline.wire.Stamp
-	24, // 22: strandline.wire.Standing.witnessed:type_name -> strandline.wire.Stamp
-	8,  // 23: strandline.wire.Standing.upload:type_name -> strandline.wire.Upload
-	26, // 24: strandline.wire.Standing.claims:type_name -> strandline.wire.Claim
-	10, // 25: strandline.wire.Upload.submit:type_name -> strandline.wire.Submit
-	11, // 26: strandline.wire.Submit.transactions:type_name -> strandline.wire.Transaction
-	17, // 27: strandline.wire.Transaction.after:type_name -> strandline.wire.TransactionId
-	12, // 28: strandline.wire.Transaction.question:type_name -> strandline.wire.Question
-	0,  // 29: strandline.wire.Transaction.cause:type_name -> strandline.wire.Cause
-	3,  // 30: strandline.wire.KeyOutcome.failure:type_name -> strandline.wire.Failure
-	15, // 31: strandline.wire.Verdicts.verdicts:type_name -> strandline.wire.Verdict
-	3,  // 32: strandline.wire.Verdict.failure:type_name -> strandline.wire.Failure
-	17, // 33: strandline.wire.Check.transactions:type_name -> strandline.wire.TransactionId
-	20, // 34: strandline.wire.Feed.entries:type_name -> strandline.wire.Entry
-	24, // 35: strandline.wire.Peer.stamp:type_name -> strandline.wire.Stamp
-	4,  // 36: strandline.wire.Peer.endorse:type_name -> strandline.wire.Council
-	22, // 37: strandline.wire.Peer.challenge:type_name -> strandline.wire.Challenge
-	26, // 38: strandline.wire.Peer.claims:type_name -> strandline.wire.Claim
-	24, // 39: strandline.wire.StaleDisk.seen:type_name -> strandline.wire.Stamp
-	33, // 40: strandline.wire.Call.enlist:type_name -> strandline.wire.Enlist
-	31, // 41: strandline.wire.Call.step:type_name -> strandline.wire.Step
-	30, // 42: strandline.wire.Call.outline:type_name -> strandline.wire.Outline
-	32, // 43: strandline.wire.Call.log_end:type_name -> strandline.wire.LogAfter
-	32, // 44: strandline.wire.Call.log_entries:type_name -> strandline.wire.LogAfter
-	29, // 45: strandline.wire.Call.results_at:type_name -> strandline.wire.ResultsAt
-	26, // 46: strandline.wire.Call.claims:type_name -> strandline.wire.Claim
-	5,  // 47: strandline.wire.LogAfter.warrant:type_name -> strandline.wire.Signature
-	3,  // 48: strandline.wire.Reply.failure:type_name -> strandline.wire.Failure
-	4,  // 49: strandline.wire.Reply.councils:type_name -> strandline.wire.Council
-	4,  // 50: strandline.wire.Ticket.councils:type_name -> strandline.wire.Council
-	51, // [51:51] is the sub-list for method output_type
-	51, // [51:51] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	31, // 15: strandline.wire.Envelope.cancel:type_name -> strandline.wire.Cancel
+	26, // 16: strandline.wire.Envelope.vitals:type_name -> strandline.wire.Vitals
+	16, // 17: strandline.wire.Envelope.synced:type_name -> strandline.wire.Synced
+	5,  // 18: strandline.wire.Council.signatures:type_name -> strandline.wire.Signature
+	1,  // 19: strandline.wire.Probe.need:type_name -> strandline.wire.Probe.Need
+	4,  // 20: strandline.wire.Standing.councils:type_name -> strandline.wire.Council
+	3,  // 21: strandline.wire.Standing.denial:type_name -> strandline.wire.Failure
+	27, // 22: strandline.wire.Standing.stamp:type_name -> strandline.wire.Stamp
+	27, // 23: strandline.wire.Standing.witnessed:type_name -> strandline.wire.Stamp
+	8,  // 24: strandline.wire.Standing.upload:type_name -> strandline.wire.Upload
+	29, // 25: strandline.wire.Standing.claims:type_name -> strandline.wire.Claim
+	10, // 26: strandline.wire.Upload.submit:type_name -> strandline.wire.Submit
+	11, // 27: strandline.wire.Submit.transactions:type_name -> strandline.wire.Transaction
+	20, // 28: strandline.wire.Transaction.after:type_name -> strandline.wire.TransactionId
+	12, // 29: strandline.wire.Transaction.question:type_name -> strandline.wire.Question
+	0,  // 30: strandline.wire.Transaction.cause:type_name -> strandline.wire.Cause
+	3,  // 31: strandline.wire.KeyOutcome.failure:type_name -> strandline.wire.Failure
+	15, // 32: strandline.wire.Verdicts.verdicts:type_name -> strandline.wire.Verdict
+	3,  // 33: strandline.wire.Verdict.failure:type_name -> strandline.wire.Failure
+	14, // 34: strandline.wire.Early.verdicts:type_name -> strandline.wire.Verdicts
+	23, // 35: strandline.wire.Early.entries:type_name -> strandline.wire.Entry
+	20, // 36: strandline.wire.Check.transactions:type_name -> strandline.wire.TransactionId
+	23, // 37: strandline.wire.Feed.entries:type_name -> strandline.wire.Entry
+	27, // 38: strandline.wire.Peer.stamp:type_name -> strandline.wire.Stamp
+	4,  // 39: strandline.wire.Peer.endorse:type_name -> strandline.wire.Council
+	25, // 40: strandline.wire.Peer.challenge:type_name -> strandline.wire.Challenge
+	29, // 41: strandline.wire.Peer.claims:type_name -> strandline.wire.Claim
+	27, // 42: strandline.wire.StaleDisk.seen:type_name -> strandline.wire.Stamp
+	36, // 43: strandline.wire.Call.enlist:type_name -> strandline.wire.Enlist
+	34, // 44: strandline.wire.Call.step:type_name -> strandline.wire.Step
+	33, // 45: strandline.wire.Call.outline:type_name -> strandline.wire.Outline
+	35, // 46: strandline.wire.Call.log_end:type_name -> strandline.wire.LogAfter
+	35, // 47: strandline.wire.Call.log_entries:type_name -> strandline.wire.LogAfter
+	32, // 48: strandline.wire.Call.results_at:type_name -> strandline.wire.ResultsAt
+	29, // 49: strandline.wire.Call.claims:type_name -> strandline.wire.Claim
+	5,  // 50: strandline.wire.LogAfter.warrant:type_name -> strandline.wire.Signature
+	3,  // 51: strandline.wire.Reply.failure:type_name -> strandline.wire.Failure
+	4,  // 52: strandline.wire.Reply.councils:type_name -> strandline.wire.Council
+	4,  // 53: strandline.wire.Ticket.councils:type_name -> strandline.wire.Council
+	54, // [54:54] is the sub-list for method output_type
+	54, // [54:54] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_messages_proto_init() }
@@ -4571,11 +4845,12 @@ func file_messages_proto_init() {
 		(*Envelope_Upload)(nil),
 		(*Envelope_Cancel)(nil),
 		(*Envelope_Vitals)(nil),
+		(*Envelope_Synced)(nil),
 	}
 	file_messages_proto_msgTypes[5].OneofWrappers = []any{}
-	file_messages_proto_msgTypes[17].OneofWrappers = []any{}
-	file_messages_proto_msgTypes[19].OneofWrappers = []any{}
-	file_messages_proto_msgTypes[25].OneofWrappers = []any{
+	file_messages_proto_msgTypes[20].OneofWrappers = []any{}
+	file_messages_proto_msgTypes[22].OneofWrappers = []any{}
+	file_messages_proto_msgTypes[28].OneofWrappers = []any{
 		(*Call_Pages)(nil),
 		(*Call_RemoteRead)(nil),
 		(*Call_Enlist)(nil),
@@ -4594,7 +4869,7 @@ func file_messages_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_messages_proto_rawDesc), len(file_messages_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   36,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
