@@ -61,6 +61,11 @@ func (s *Strand) confirm(ctx context.Context, o options) error {
 	return err
 }
 
+// Expect says that a write is coming, as when a payment screen opens. The device then keeps in touch with the storage
+// members for 30 seconds, or until it is suspended, and writes in that time take about half as long.
+// It returns at once, and changes no write's outcome.
+func (s *Strand) Expect() { s.strand().Expect() }
+
 // Exec commits one statement as a one-shot transaction. See [Strand.Batch].
 func (s *Strand) Exec(ctx context.Context, text string, args ...any) (*Result, error) {
 	return lastResult(s.Batch(ctx, []Statement{SQL(text, args...)}))

@@ -23,6 +23,7 @@ func TestAnAppJoinsAndPaysByCallAlone(t *testing.T) {
 	link := field(p.serverNode, "POST", jar+"/invitations", "", "link")
 	must(phone.Call("POST", "/v1/join", fmt.Sprintf(`{"link": %q}`, link)))
 	for range 2 {
+		equal(t, must(phone.Call("POST", jar+"/expect", "")), "{}\n")
 		must(phone.Call("POST", jar+"/sql", `{"sql": "UPDATE jar SET coins = coins - ?", "args": [3], "key": "once"}`))
 	}
 	phone.Suspend()

@@ -90,6 +90,11 @@ func (s *Strand) Query(query *Statement, level string) (*Result, error) {
 	})
 }
 
+// Expect says that a write is coming, as when a payment screen opens. The device then keeps in touch with the storage
+// members for 30 seconds, or until it is suspended, and writes in that time take about half as long.
+// It returns at once, and changes no write's outcome.
+func (s *Strand) Expect() { s.strand.Expect() }
+
 // Exec commits one statement as a one-shot transaction.
 func (s *Strand) Exec(statement *Statement) (*Result, error) {
 	commit, err := s.Commit(NewBatch().Add(statement))

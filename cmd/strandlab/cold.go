@@ -24,6 +24,8 @@ import (
 const (
 	coldSpacing = 50 * time.Millisecond
 	joinSpacing = 250 * time.Millisecond
+	// announcedBy is how long before a payment an app says that it is coming.
+	announcedBy = time.Second
 	// relayDeadFor gives the servers time to leave the dead relay. The links still name it.
 	relayDeadFor = 15 * time.Second
 )
@@ -31,13 +33,14 @@ const (
 // cold times payments from sleeping devices into idle strands. Each sample has a strand and a device of its own.
 //
 // Strand 0 has a trickle of payments, which keeps the circuits between three servers open. Those also store the next
-// `samples` strands. Each of the remaining strands has three servers to itself, so it is fully cold.
+// `samples` strands, and the last `announced`, whose devices say that their payments are coming. Each strand in between has
+// three servers to itself, so it is fully cold.
 type cold struct {
-	layout                    crowd.Layout
-	samples, fullyCold, joins int
-	idle                      time.Duration
-	joiners                   []int
-	behind                    behind
+	layout                               crowd.Layout
+	samples, fullyCold, announced, joins int
+	idle                                 time.Duration
+	joiners                              []int
+	behind                               behind
 }
 
 type coldResult struct {
@@ -46,6 +49,8 @@ type coldResult struct {
 	load.Summary
 	FullyCold      load.Summary `json:"fully_cold"`
 	FullyColdP99Ms float64      `json:"fully_cold_p99_ms"`
+	Announced      load.Summary `json:"announced"`
+	AnnouncedP99Ms float64      `json:"announced_p99_ms"`
 	// JoinMs is the slowest time from a link to a first commit.
 	JoinMs    float64 `json:"join_ms"`
 	JoinP50Ms float64 `json:"join_p50_ms"`
@@ -61,11 +66,12 @@ func coldCommand() *cobra.Command {
 	c.layout.AddFlags(flags)
 	flags.IntVar(&c.samples, "samples", 300, "payments into strands whose voters have circuits open")
 	flags.IntVar(&c.fullyCold, "fully-cold", 100, "payments into strands whose voters are wholly idle")
+	flags.IntVar(&c.announced, "announced", 300, "payments like those of --samples, which the app announces a second earlier")
 	flags.IntVar(&c.joins, "joins", 20, "joins, with the inviter offline and one relay dead")
 	flags.DurationVar(&c.idle, "idle", 2*time.Minute, "how long the strands rest first")
 	c.behind.addFlags(cmd)
 	cmd.AddCommand(behindCommand())
-	cmd.Args = cobra.MatchAll(positive("samples", "fully-cold", "joins", "behind", "phones", "rate"), func(*cobra.Command, []string) error {
+	cmd.Args = cobra.MatchAll(positive("samples", "fully-cold", "announced", "joins", "behind", "phones", "rate"), func(*cobra.Command, []string) error {
 		if c.layout.Relays < 2 || c.joins > c.samples {
 			return fmt.Errorf("cold needs two relays, and no more joins than its %d samples", c.samples)
 		}
@@ -83,6 +89,9 @@ func (c *cold) run(ctx context.Context, env rig.Env) (coldResult, error) {
 	}
 	for range c.fullyCold {
 		plan.AddStrand(plan.AddServers(3), plan.AddDevices(1))
+	}
+	for i := range c.announced {
+		plan.AddStrand(rotated(shared, i), plan.AddDevices(1))
 	}
 	c.joiners = plan.AddDevices(c.joins)
 	c.layout.DeviceParts = 1 // links pass from inviter to joiner within it
@@ -119,7 +128,7 @@ func rotated(servers []int, by int) []int {
 }
 
 func (c *cold) window(ready time.Time) load.Window {
-	return load.Window{To: ready.Add(c.idle)}.After(time.Duration(c.samples+c.fullyCold) * coldSpacing)
+	return load.Window{To: ready.Add(c.idle)}.After(time.Duration(c.samples+c.fullyCold+c.announced) * coldSpacing)
 }
 
 func (c *cold) conduct(ctx context.Context, conductor *crowd.Conductor) (coldResult, error) {
@@ -142,6 +151,8 @@ func (c *cold) conduct(ctx context.Context, conductor *crowd.Conductor) (coldRes
 	}
 	r.Summary = load.Summarize(between(1, c.samples), window)
 	r.FullyCold = load.Summarize(between(c.samples+1, c.samples+c.fullyCold), window)
+	r.Announced = load.Summarize(between(c.samples+c.fullyCold+1, c.samples+c.fullyCold+c.announced), window)
+	r.AnnouncedP99Ms = r.Announced.P99Ms
 	joins := load.Summarize(between(1, c.joins), window.After(time.Hour))
 	r.FullyColdP99Ms, r.JoinMs, r.JoinP50Ms, r.Verdict = r.FullyCold.P99Ms, joins.MaxMs, joins.P50Ms, outcome.Verdict
 	if joins.AnsweredShare < 1 {
@@ -167,6 +178,12 @@ func (c *cold) play(ctx context.Context, p *crowd.Part) error {
 	for i, s := range sleepers {
 		start, payment := window.From.Add(time.Duration(i)*coldSpacing), p.Draw(random, s)
 		payers.Go(func() {
+			if i >= c.samples+c.fullyCold {
+				load.SleepUntil(ctx, start.Add(-announcedBy))
+				release, _ := s.Node.Hold()
+				defer release()
+				s.Strand.Expect()
+			}
 			load.SleepUntil(ctx, start)
 			p.Pay(ctx, s, payment, start, 0)
 		})

@@ -20,7 +20,7 @@ import (
 )
 
 // These calls only read memory, but for Close, which must wait for a disk that hangs.
-var callsWithoutDisk = []string{"Node.Close", "Node.Device", "Node.HostAddress", "Address", "Hosts", "ID", "Member", "Name", "Relays"}
+var callsWithoutDisk = []string{"Node.Close", "Node.Device", "Node.HostAddress", "Address", "Expect", "Hosts", "ID", "Member", "Name", "Relays"}
 
 func TestEveryCallEndsByItsDeadlineWhateverTheDiskDoes(t *testing.T) {
 	t.Parallel()

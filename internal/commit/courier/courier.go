@@ -18,7 +18,7 @@ import (
 	"github.com/strandline/strandline/internal/trust/council"
 )
 
-// Options configure a Courier. Only Paths, JoinedAt, Removed and Now are called under its lock.
+// Options configure a Courier. Only Paths, JoinedAt, Removed, MayWrite and Now are called under its lock.
 type Options struct {
 	Strand ids.Strand
 	// Send never blocks, and may deliver to the local device before it returns.
@@ -30,6 +30,8 @@ type Options struct {
 	JoinedAt func() uint64
 	// Removed reports whether this device knows of its removal.
 	Removed func() bool
+	// MayWrite reports whether a write could leave the device. Once it can't, none is expected any more.
+	MayWrite func() bool
 	// Learned is called with each newer council of the same history that voters prove.
 	Learned func(newest *wire.Council)
 	// Heard is called with each answer from a voter.
@@ -68,7 +70,7 @@ func New(o Options) *Courier {
 		o.Now = time.Now
 	}
 	m := newMachine(time.Now(), ids.Nonce(), o.Council)
-	m.paths, m.joinedAt, m.removed, m.jitter = o.Paths, o.JoinedAt, o.Removed, rand.N[time.Duration]
+	m.paths, m.joinedAt, m.removed, m.mayWrite, m.jitter = o.Paths, o.JoinedAt, o.Removed, o.MayWrite, rand.N[time.Duration]
 	c := &Courier{options: o, chaining: task.NewLongLock(), machine: m}
 	c.history.Store(council.History(m.council))
 	return c

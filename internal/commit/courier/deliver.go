@@ -284,7 +284,8 @@ func (m *machine) verdicts(now time.Time, from ids.Device, list *wire.Verdicts) 
 	if from == m.route.leader && len(touched) > 0 {
 		m.clocks.read(now, list.GetTimeMs(), list.GetClockMs())
 		if list.GetIndex() != 0 {
-			m.provenAt, m.progressAt, m.doubt, m.insist, m.suspected = now, now, 0, false, false
+			m.prove(touched[0].began, now)
+			m.progressAt, m.doubt, m.insist, m.suspected = now, 0, false, false
 		}
 	}
 	if list.GetNotLeading() || slices.ContainsFunc(list.GetVerdicts(), refusedForNoQuorum) && len(touched) > 0 {

@@ -17,8 +17,9 @@ import (
 const (
 	// crowdPatience extends a search while a relay makes the device wait its turn. Together they are under the promised 5 s.
 	crowdPatience = 600 * time.Millisecond
-	// freshFor is how long proof of a quorum lets transactions leave without a probe.
-	freshFor = time.Second
+	// Proof of a quorum lets transactions leave without a probe for freshFor after it arrived, and for provenFor after it was
+	// asked for. Only in the first 2 s of an outage may a write end in doubt, and the outage began after the asking.
+	freshFor, provenFor = time.Second, 1800 * time.Millisecond
 	// trustedFor is how long a confirmed round vouches for the leader. Without a limit an ex-voter could go on answering.
 	trustedFor = time.Minute
 	// minPatience is the shortest wait for an answer to a probe.
@@ -71,6 +72,7 @@ type machine struct {
 	paths    Paths
 	joinedAt func() uint64
 	removed  func() bool
+	mayWrite func() bool
 	// jitter returns a random duration below its argument.
 	jitter func(time.Duration) time.Duration
 
@@ -108,8 +110,9 @@ func (m *machine) advance(now time.Time) time.Time {
 	m.dispatch(now)
 	m.probe(now)
 	if len(m.queries)+m.line.Len()+m.parked.Len()+m.flying.Len() == 0 {
-		m.reviewAt, m.doubt = time.Time{}, 0
-		return time.Time{}
+		if m.reviewAt, m.doubt = (time.Time{}), 0; !m.expects(now) {
+			return time.Time{}
+		}
 	}
 	m.wakeBy(m.reviewAt)
 	return m.wake
@@ -198,7 +201,7 @@ func (m *machine) finish(r *request, err error) {
 func (m *machine) forget() {
 	clear(m.answers)
 	clear(m.probed)
-	m.confirmed, m.provenAt, m.clocks = 0, time.Time{}, clocks{}
+	m.confirmed, m.provenUntil, m.clocks = 0, time.Time{}, clocks{}
 	m.forgotten, m.unansweredSince = m.issued, time.Time{}
 	m.window.base = 0
 	m.restartSearch()

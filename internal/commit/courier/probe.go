@@ -56,6 +56,8 @@ type rounds struct {
 	polledAt time.Time
 	// writingAt is when a transaction was last said to be coming.
 	writingAt time.Time
+	// expectedUntil is how long rounds are sent for a write that has not begun.
+	expectedUntil time.Time
 
 	// unansweredSince is when the first round was sent that a majority has yet to answer.
 	unansweredSince time.Time
@@ -96,9 +98,13 @@ func (m *machine) needed(now time.Time) round {
 	} else if m.line.Len() > 0 {
 		need = max(need, m.doubt)
 	}
+	proof := max(m.confirmed+1, m.roundAt(now.Add(-timing.Search))) // one that is on its way will do
+	if m.renewalDue(now) {
+		need = max(need, proof)
+	}
 	wants := func(d *delivery) {
 		if !m.proven(now, d.began) {
-			need = max(need, m.confirmed+1, m.roundAt(now.Add(-timing.Search))) // one that is on its way will do
+			need = max(need, proof)
 		}
 	}
 	each(&m.parked, wants)
@@ -288,10 +294,12 @@ func (m *machine) lookUpIfLost(now time.Time, need wire.Probe_Need) {
 
 func (m *machine) sendProbes(now time.Time, targets []ids.Device, need wire.Probe_Need) round {
 	m.issued = max(m.issued+1, m.roundAt(now))
+	reading := slices.ContainsFunc(m.queries, func(q *query) bool { return q.kind == forIndex })
 	probe := &wire.Probe{
 		Epoch: m.council.GetEpoch(), Number: m.council.GetNumber(), Need: need, Sent: m.mark + uint64(m.issued),
-		Reading: slices.ContainsFunc(m.queries, func(q *query) bool { return q.kind == forIndex }),
-		Writing: m.line.Len()+m.parked.Len() > 0 || now.Sub(m.writingAt) < freshFor,
+		Reading: reading,
+		// A voter with a full disk counts for a read but not for a write, so one that is only expected must not spoil a read.
+		Writing: m.line.Len()+m.parked.Len() > 0 || now.Sub(m.writingAt) < freshFor || m.expects(now) && !reading,
 	}
 	for _, d := range targets {
 		if council.Has(m.council, d) {

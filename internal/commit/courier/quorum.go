@@ -57,8 +57,8 @@ type quorum struct {
 	route   route
 	// confirmed is the latest round that has been confirmed for the route.
 	confirmed round
-	// provenAt is a time at which the route is known to have had a quorum, and progressAt when such proof last arrived.
-	provenAt, progressAt time.Time
+	// provenUntil is when the proof that the route has a quorum lapses, and progressAt when such proof last arrived.
+	provenUntil, progressAt time.Time
 	// quickest is the leader, and the voters that were first to make a majority with it.
 	quickest []ids.Device
 	clocks   clocks
@@ -162,7 +162,8 @@ func (m *machine) elect(now time.Time) {
 			m.window.quickestRound = min(cmp.Or(m.window.quickestRound, took), took)
 			// The proof dates from the arrival of its first part, so that on a slow link it isn't stale before it is whole.
 			first := slices.MinFunc(m.quickest, func(a, b ids.Device) int { return m.answers[a].at.Compare(m.answers[b].at) })
-			m.provenAt, m.progressAt = task.Later(m.provenAt, m.answers[first].at), now
+			m.prove(m.timeOf(confirmed), m.answers[first].at)
+			m.progressAt = now
 		}
 		m.measureDelay()
 		m.roundConfirmed(now)
@@ -228,7 +229,7 @@ func (m *machine) majorityWith(leader ids.Device, r round) []ids.Device {
 
 // setRoute has whatever was in flight sent again, since a new tenure knows nothing of it.
 func (m *machine) setRoute(r route) {
-	m.route, m.confirmed, m.provenAt, m.clocks.ticks = r, 0, time.Time{}, reading{}
+	m.route, m.confirmed, m.provenUntil, m.clocks.ticks = r, 0, time.Time{}, reading{}
 	m.window.base, m.window.congestedAt = 0, time.Time{}
 	maps.DeleteFunc(m.answers, func(_ ids.Device, a answer) bool { return a.GetLeading() && a.GetTerm() < r.term })
 	each(&m.flying, func(d *delivery) { d.moveTo(&m.parked) })
@@ -236,7 +237,7 @@ func (m *machine) setRoute(r route) {
 
 func (m *machine) dropRoute() {
 	if !m.route.leader.IsZero() {
-		m.route, m.confirmed, m.provenAt, m.quickest = route{}, 0, time.Time{}, nil
+		m.route, m.confirmed, m.provenUntil, m.quickest = route{}, 0, time.Time{}, nil
 		m.restartSearch()
 	}
 }
@@ -253,13 +254,22 @@ func (m *machine) deposed(from ids.Device) {
 // While probes go unanswered, it is likelier a message that was long on its way.
 func (m *machine) fed(now time.Time, age time.Duration) {
 	if m.retries == 0 || now.Sub(m.retryAt) > freshFor {
-		m.provenAt = task.Later(m.provenAt, now.Add(-age))
+		m.prove(time.Time{}, now.Add(-age))
 	}
+}
+
+// prove takes word of a quorum, which was there at some moment between a question and the arrival of its answer.
+// A crowded leader turns devices away at their probes, so one that has just been must soon ask again.
+func (m *machine) prove(asked, arrived time.Time) {
+	if arrived.Sub(m.turnedAwayUntil) < timing.LoadMemory {
+		asked = time.Time{}
+	}
+	m.provenUntil = task.Later(m.provenUntil, task.Later(asked.Add(provenFor), arrived.Add(freshFor)))
 }
 
 // proven reports whether something that began at a time may be sent to the leader.
 func (m *machine) proven(now, began time.Time) bool {
-	return m.confirmed > 0 && now.Sub(m.timeOf(m.confirmed)) < trustedFor && began.Sub(m.provenAt) <= freshFor
+	return m.confirmed > 0 && now.Sub(m.timeOf(m.confirmed)) < trustedFor && !began.After(m.provenUntil)
 }
 
 // answering counts the voters that have just answered.

@@ -24,6 +24,9 @@ func replyOf(r txn.Receipt, err error) (Reply, error) {
 	return Reply{r.Position, results}, err
 }
 
+// Expect says that a write is coming within 30 seconds, so that it need not wait for a probe. It returns at once.
+func (d *Device) Expect() { d.strand.Expect() }
+
 // Commit has the leader run statements as one transaction. All calls with one key, unless that is empty, are the same transaction.
 // After unknown_outcome, the outbox gives the verdict for the error's ID.
 func (d *Device) Commit(ctx context.Context, key string, statements ...programs.Statement) (Reply, error) {

@@ -39,6 +39,7 @@ func (s *Server) jsonRoutes() map[string]handler {
 		"GET" + strand + "/doctor":     strandDoctor,
 		"POST" + strand + "/vouch":     vouchInStrand,
 		"POST" + strand + "/sql":       s.admitted(with(runSQL)),
+		"POST" + strand + "/expect":    expect,
 		"GET" + strand + "/watch":      watchQuery,
 		"POST" + strand + "/watch":     with(watch),
 		"POST" + strand + "/copy":      fetchCopy,

@@ -59,5 +59,15 @@ func (s *Strand) AskReadIndex(ctx context.Context) (*wire.Standing, error) {
 	return claim, err
 }
 
+// Expect says that a write is coming, so that it need not wait for a probe. It doesn't block.
+func (s *Strand) Expect() {
+	s.NoteNeed()
+	s.Courier.Expect()
+}
+
+func (s *Strand) mayWrite() bool {
+	return s.Joined() && !s.Removed() && !s.Device.Suspended.Load() && s.Context().Err() == nil
+}
+
 // Warm has the next read index ready the leader for a write, and reports whether one could be sent without that.
 func (s *Strand) Warm() bool { return s.Removed() || s.Courier.Warm() }

@@ -64,6 +64,9 @@ type (
 	Receipt = txn.Receipt
 )
 
+// Expect says that a write is coming. See [member.Strand.Expect].
+func (s *Strand) Expect() { s.local.Expect() }
+
 // Submit sends a transaction to the leader and waits for its verdict. See [txn.Submitter.Submit].
 func (s *Strand) Submit(ctx context.Context, r Request) (Receipt, error) {
 	return s.submitter.Submit(ctx, r)
