@@ -20,5 +20,18 @@ A proof of the new voters is not enough to apply the change, since it doesn't sa
 So the removed device answers a candidate with the index and term that it has applied. If the candidate's log has that entry, it applies the removal, and nothing more.
 
 `TestTwoOfThreeVotersGoOnThoughNeitherHeardThatTheFourthHadLeft` was expected to fail, and now demands a commit in 15 s.
-If the removed device is gone too, or never heard, the two still wait. For all that they can know, two voters of four are left.
-`TestTwoOfThreeVotersGoOnThoughTheFourthHasLeftUnheardAndIsOff` is expected to fail.
+
+## If the removed device is gone too
+
+We had written that the two must then wait, since for all that they can know, two voters of four are left. That was wrong: it is true only of Raft's library, which counts a change from when it is applied.
+In the Raft thesis a change counts from when it is logged, and two of the three who stay may go on whether or not it has committed. It matters since every replacement of a dead host passes through this state.
+
+| Option | Verdict |
+|---|---|
+| A joint change, from three voters straight to another three | No better. Until it has ended, an election needs a majority of the old three, of which two are gone |
+| Take the dead voter out first | The strand would then have two voters for as long as a copy takes |
+| **Count the leaver for any candidate whose log removes it** | Chosen. Three of four with the leaver are two of the three who stay. `internal/commit/consensus/leaver.go` has the argument |
+
+`TestTwoOfThreeVotersGoOnThoughTheFourthHasLeftUnheardAndIsOff` now demands a commit in 15 s. `TestOnlyOnePairGoesOnWhileARemovalFromFourIsUndecided` splits the four in each way.
+
+What remains can't be mended. If the leader is lost before it has sent the removal, two of the former three are gone, and they may be merely cut off and still committing.

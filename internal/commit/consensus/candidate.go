@@ -125,7 +125,7 @@ func (g *Group) votingTime() time.Duration {
 func (g *Group) majorityLives() bool {
 	var next time.Time
 	living := g.countVoters(func(seat uint64) bool {
-		if seat == g.Seat {
+		if seat == g.Seat || g.seconds(seat) {
 			return true
 		}
 		node := g.check(seat, beat)

@@ -499,9 +499,7 @@ func (g *Group) route(m *raftpb.Message) {
 		g.toApply = append(g.toApply, m)
 		g.applier.Kick()
 	case g.Seat:
-		if !g.isLeaversVote(m) {
-			_ = g.node.Step(m) // local responses can't fail
-		}
+		g.stepOwn(m)
 	default:
 		g.send(m)
 	}
@@ -517,6 +515,9 @@ func (g *Group) transmit(m *raftpb.Message) {
 	device, known := g.devices[m.GetTo()]
 	if !known || g.belowFloor(m) {
 		return
+	}
+	if m.GetType() == raftpb.MsgHeartbeat && g.seconds(m.GetTo()) {
+		m.Commit = nil // it may lack what it is counted for
 	}
 	out := Message{To: device, Peer: &wire.Peer{Raft: wire.Append(nil, m)}, Lane: link.Urgent}
 	if m.GetType() != raftpb.MsgApp && m.GetType() != raftpb.MsgAppResp {

@@ -14,10 +14,16 @@ import (
 // Whoever wins an election holds every commit, and so the last removal that committed before the roll call. By this rule
 // it needs the vote of a device that was asked, which ignores the original. The rule costs no commit: a leader applies
 // the removal before it serves, and from then on needs the same majority.
+//
+// Among four or more, that majority is also enough. So two of three go on though they never heard that a fourth had left.
+// This is the rule of the Raft thesis, where a change counts from when it is logged. It is safe since a majority of those who
+// stay meets every majority of the former voters, and since a leader commits in its own term before it proposes a change,
+// which shuts out any rival change. The library counts the former voters, so the leaver is made to second the candidate.
+// Of two, the one that stays still needs the other: nobody else could know of its clone's claim.
 
 // removal is the last entry of the log that takes a seat away. It may be zero if that is known to have committed, since
 // Raft lets nobody stand before applying such a change.
-type removal struct{ index, seat uint64 }
+type removal struct{ index, term, seat uint64 }
 
 // note takes entries that replace the log from the first one's index on.
 func (r *removal) note(entries []*raftpb.Entry) {
@@ -30,7 +36,7 @@ func (r *removal) note(entries []*raftpb.Entry) {
 		}
 		change := new(raftpb.ConfChange)
 		if proto.Unmarshal(e.GetData(), change) == nil && change.GetType() == raftpb.ConfChangeRemoveNode {
-			*r = removal{e.GetIndex(), change.GetNodeId()}
+			*r = removal{e.GetIndex(), e.GetTerm(), change.GetNodeId()}
 		}
 	}
 }
@@ -54,4 +60,23 @@ func (g *Group) findRemoval() error {
 func (g *Group) isLeaversVote(m *raftpb.Message) bool {
 	isVote := m.GetType() == raftpb.MsgPreVoteResp || m.GetType() == raftpb.MsgVoteResp
 	return isVote && !m.GetReject() && m.GetFrom() == g.removal.seat && g.voters()%2 == 1
+}
+
+// seconds reports whether a seat is a leaver that counts for this member, until that has applied an earlier leader's removal of it.
+func (g *Group) seconds(seat uint64) bool {
+	inherited := !g.isLeader() || g.removal.term < g.term
+	return seat == g.removal.seat && seat != g.Seat && inherited && g.voters()%2 == 0 && g.voters() > 2 && g.votes(seat)
+}
+
+// stepOwn takes a response of this member's to itself.
+func (g *Group) stepOwn(m *raftpb.Message) {
+	if g.isLeaversVote(m) {
+		return
+	}
+	_ = g.node.Step(m) // local responses can't fail
+	if m.GetFrom() == g.Seat && g.removal.seat != none && g.seconds(g.removal.seat) {
+		second := proto.CloneOf(m)
+		second.From = new(g.removal.seat)
+		_ = g.node.Step(second)
+	}
 }

@@ -59,7 +59,6 @@ func TestTwoOfThreeVotersGoOnThoughNeitherHeardThatTheFourthHadLeft(t *testing.T
 	})
 }
 
-// This test is expected to fail: it passes only for as long as the fault is there. See journal/bugs/hopeless-candidate-blocks-election.md.
 func TestTwoOfThreeVotersGoOnThoughTheFourthHasLeftUnheardAndIsOff(t *testing.T) {
 	run(t, 4, 0, func(c *cluster) {
 		leader, left := c.loseLeaderAfterARemoval(2)
@@ -68,14 +67,56 @@ func TestTwoOfThreeVotersGoOnThoughTheFourthHasLeftUnheardAndIsOff(t *testing.T)
 				d.stop()
 			}
 		}
-		for range 20 {
-			if _, err := left[0].exec(increment); err == nil {
-				c.Fatal(faultIsGone)
-			}
-		}
+		left[0].commitsWithin(15 * time.Second)
+		want, err := left[1].count(strand.Fresh)
+		c.must(err)
 		leader.start()
-		left[0].commitsWithin(time.Minute)
+		leader.awaitCount(want)
 	})
+}
+
+// A removal from four reaches only one follower, so it has not committed. The strand is then split in each way into two pairs.
+func TestOnlyOnePairGoesOnWhileARemovalFromFourIsUndecided(t *testing.T) {
+	for partner := range 3 {
+		t.Run(fmt.Sprint(partner), func(t *testing.T) {
+			run(t, 4, 0, func(c *cluster) {
+				leader := c.leader()
+				others := slices.DeleteFunc(slices.Clone(c.devices), func(d *device) bool { return d == leader })
+				leaver, holder := others[0], others[1]
+				var proposed atomic.Bool
+				c.net.SetFate(func(_, to ids.Device, _ link.Lane, message []byte) (time.Duration, bool) {
+					if changesSeat(message, raftpb.ConfChangeRemoveNode) {
+						proposed.Store(true)
+						return oneWay, to != holder.id
+					}
+					return oneWay, proposed.Load()
+				})
+				c.must(leader.op(roster.Unseat(leaver.id.String())))
+				c.eventually("the proposal", proposed.Load)
+				time.Sleep(time.Second)
+				leader.killProcess()
+				pair := []ids.Device{holder.id, []*device{leader, leaver, others[2]}[partner].id}
+				c.net.SetFate(func(from, to ids.Device, _ link.Lane, _ []byte) (time.Duration, bool) {
+					return oneWay, slices.Contains(pair, from) != slices.Contains(pair, to)
+				})
+				leader.start()
+				time.Sleep(time.Minute)
+				var commits int64
+				for _, d := range c.devices {
+					if slices.Contains(pair, d.id) != slices.Contains(pair, leaver.id) {
+						d.commitsWithin(15 * time.Second)
+						commits++
+					} else {
+						d.wantNoQuorum()
+					}
+				}
+				c.net.SetFate(healthy)
+				for _, d := range c.devices {
+					d.awaitCount(commits)
+				}
+			})
+		})
+	}
 }
 
 // An only voter commits alone up to and including another's promotion, for which that need only be nearly up to date.
