@@ -31,3 +31,22 @@ for way in archive git; do
 	"from_$way"
 	(cd "$scratch/$way" && ./strandline --version && timeout 60 ./strandline demo | tail -n 2)
 done
+
+# The Debian package is installed over a throwaway layer, so that the machine keeps nothing of it. That takes root.
+from_package() {
+	local dir
+	mount -t tmpfs none "$1/layers"
+	for dir in etc usr var; do
+		mkdir "$1/layers/$dir"{,.work}
+		mount -t overlay none -o "lowerdir=/$dir,upperdir=$1/layers/$dir,workdir=$1/layers/$dir.work" "/$dir"
+	done
+	dpkg -i "$1"/dist/*.deb
+	dpkg -i "$1"/dist/*.deb # as an upgrade
+	systemd-analyze verify /lib/systemd/system/strandline-{node,relay}.service
+	runuser -u strandline -- /usr/bin/strandline --version
+	dpkg --purge strandline
+	[[ ! -e /usr/bin/strandline ]]
+}
+export -f from_package
+mkdir "$scratch/layers"
+unshare --mount bash -ec 'from_package "$1"' - "$scratch"

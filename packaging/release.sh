@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Builds release archives, and their checksums, in dist/ (or $DIST).
+# Builds release archives, Debian packages and their checksums, in dist/ (or $DIST). The packages need dpkg-deb.
 # Usage: packaging/release.sh [OS/ARCH]...
 set -euo pipefail
 cd "$(dirname "$0")/.."
@@ -12,6 +12,24 @@ targets=("$@")
 stage=$(mktemp -d)
 trap 'rm -rf "$stage"' EXIT
 
+# debian_package DIR ARCH packs what an archive holds.
+debian_package() {
+	local root=$1.deb.d architecture=$2 number=${version#v}
+	[[ $architecture != arm ]] || architecture=armhf
+	[[ $version == v* ]] || number=0~$(git show -s --format=%ct).$version
+	install -D -t "$root/usr/bin" "$1/strandline"
+	install -D -m 644 -t "$root/lib/systemd/system" "$1"/systemd/*
+	sed -i 's|/usr/local/bin/|/usr/bin/|' "$root"/lib/systemd/system/*
+	install -D -m 644 -t "$root/usr/share/strandline" "$1"/monitoring/*
+	install -D -m 644 -t "$root/usr/share/doc/strandline" "$1"/*.md
+	cp -r "$1/docs" "$root/usr/share/doc/strandline/"
+	install -D -m 600 -t "$root/etc/strandline" packaging/debian/*.env # a relay's address holds its pass
+	install -D -t "$root/DEBIAN" packaging/debian/{postinst,prerm}
+	install -m 644 -t "$root/DEBIAN" packaging/debian/{conffiles,control}
+	sed -i "s/@VERSION@/$number/; s/@ARCHITECTURE@/$architecture/" "$root/DEBIAN/control"
+	dpkg-deb -Zgzip --root-owner-group --build "$root" "$dist/$(basename "$1").deb"
+}
+
 for target in "${targets[@]}"; do
 	os=${target%/*} arch=${target#*/}
 	name=strandline-$version-$os-$arch
@@ -22,10 +40,12 @@ for target in "${targets[@]}"; do
 	if [[ $os == linux ]]; then
 		mkdir "$stage/$name/systemd"
 		cp packaging/*.service "$stage/$name/systemd/"
+		install -D -m 644 -t "$stage/$name/monitoring" packaging/monitoring/{alerts.yml,dashboard.json}
+		debian_package "$stage/$name" "$arch"
 	fi
 	tar -czf "$dist/$name.tar.gz" -C "$stage" "$name"
 	echo "$dist/$name.tar.gz"
 done
 
 cd "$dist"
-sha256sum strandline-"$version"-*.tar.gz >SHA256SUMS
+sha256sum strandline-"$version"-* >SHA256SUMS
