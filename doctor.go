@@ -12,6 +12,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/device/node"
 	"github.com/strandline/strandline/internal/trust/roster"
 )
@@ -29,7 +30,9 @@ const (
 // Finding is one conclusion of [Node.Doctor], in plain words.
 type Finding struct {
 	// Strand is the name of the strand concerned, or "" for the node.
-	Strand   string   `json:"strand,omitempty"`
+	Strand string `json:"strand,omitempty"`
+	// Strands is set if more than three have the finding in common. Its words and figures are then those of the first.
+	Strands  []string `json:"strands,omitempty"`
 	Severity Severity `json:"severity"`
 	Summary  string   `json:"summary"`
 	// Advice says what to do.
@@ -48,7 +51,8 @@ func (n *Node) Doctor(ctx context.Context) []Finding {
 			Advice: "Check the disk, and that the node's user owns all of the data folder. The node tries again whenever the strand is needed.",
 		}
 	})
-	findings = append(findings, slices.Concat(eachStrand(n, func(s *Strand) []Finding { return s.examine(ctx, !s.strand().Idle()) })...)...)
+	fellows := n.absentFellows(ctx)
+	findings = append(findings, slices.Concat(eachStrand(n, func(s *Strand) []Finding { return s.examine(ctx, !s.strand().Idle(), fellows) })...)...)
 	if len(findings) == 0 {
 		findings = append(relayFindings("", n.node().Network().Relays(ids.Strand{})),
 			Finding{Severity: Healthy, Summary: "The node is running, and is in no strand yet.", Advice: "Create one, or join one with an invitation."})
@@ -60,7 +64,24 @@ func (n *Node) Doctor(ctx context.Context) []Finding {
 			Advice: "If a strand is missing, join it again. Writes that were queued then, and are in no outbox now, may never have been sent.",
 		})
 	}
-	return worstFirst(findings)
+	return worstFirst(groupByCause(findings))
+}
+
+// absentFellows asks a host's fellow voters once for all its guests, in thousands of which each would be waited for.
+func (n *Node) absentFellows(ctx context.Context) func() []ids.Device {
+	var (
+		asking = task.NewLongLock()
+		asked  bool
+		absent []ids.Device
+	)
+	return func() []ids.Device {
+		asking.Lock()
+		defer asking.Unlock()
+		if !asked {
+			absent, asked = n.node().AbsentFellows(ctx), true
+		}
+		return absent
+	}
 }
 
 // Doctor is [Node.Doctor] for one strand, which it wakes.
@@ -68,7 +89,7 @@ func (s *Strand) Doctor(ctx context.Context) []Finding {
 	if s.owner.node().Suspended() {
 		return s.owner.Doctor(ctx)
 	}
-	return worstFirst(s.examine(ctx, true))
+	return worstFirst(s.examine(ctx, true, nil))
 }
 
 func worstFirst(findings []Finding) []Finding {
@@ -81,8 +102,8 @@ func worstFirst(findings []Finding) []Finding {
 const tolerableClockError = time.Minute
 
 // examine makes a fresh read, which needs all that a commit does, or only calls the voters' roll.
-// Then it looks at what the attempt left behind.
-func (s *Strand) examine(ctx context.Context, wake bool) []Finding {
+// Then it looks at what the attempt left behind. absentFellows, unless nil, spares a guest the wait for its voters.
+func (s *Strand) examine(ctx context.Context, wake bool, absentFellows func() []ids.Device) []Finding {
 	var err error
 	began, isGuest := time.Now(), s.owner.node().IsGuest(s.strand().Strand)
 	if wake {
@@ -92,7 +113,7 @@ func (s *Strand) examine(ctx context.Context, wake bool) []Finding {
 		err = s.strand().Poll(ctx) // the voters' answers also say how much room they have
 	}
 	if err == nil && !wake && s.strand().Behind() {
-		return s.examine(ctx, true) // it is idle only because it has missed something
+		return s.examine(ctx, true, absentFellows) // it is idle only because it has missed something
 	}
 	status := s.status()
 	findings := []Finding{s.diagnose(status, err, wake)}
@@ -140,9 +161,17 @@ func (s *Strand) examine(ctx context.Context, wake bool) []Finding {
 		})
 	}
 	var absent []ids.Device
-	if err == nil && !isGuest { // a host has thousands of strands, and can do nothing about their other voters
+	if err == nil && isGuest && absentFellows != nil {
+		absent = absentFellows()
+	} else if err == nil {
 		absent = s.strand().Absent(ctx, began)
 		findings = append(findings, s.unseated()...)
+	}
+	if err == nil && !known.Abstains && s.strand().Turnout(absent).Fragile() {
+		findings = append(findings, Finding{
+			Strand: status.Strand, Severity: Problem, Summary: "A storage device is missing, and one more failure would stop all commits.",
+			Advice: "Keep the others running until it is back, or has been replaced.",
+		})
 	}
 	findings = append(findings, s.unanswering(status, absent)...)
 	if !isGuest { // a host can do nothing about them

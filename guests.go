@@ -30,6 +30,9 @@ type Guest struct {
 	Bytes   int64  `json:"bytes"`
 	// Majority says that a majority of the strand's storage devices has just answered.
 	Majority bool `json:"majority"`
+	// Voters counts those devices, and Degraded says that a commit can't count on all of them.
+	Voters   int  `json:"voters"`
+	Degraded bool `json:"degraded"`
 	// Removed says that the strand no longer uses this host, which keeps its copy until it needs the room.
 	// It deletes a copy at once if two voters remain.
 	Removed bool `json:"removed,omitempty"`
@@ -42,9 +45,10 @@ func (n *Node) Guests(ctx context.Context) (Guests, error) {
 	inner, guests := n.node(), []Guest{}
 	for _, u := range inner.Unopened() {
 		if !u.Creator.IsZero() {
-			guests = append(guests, Guest{Strand: u.Name, ID: u.ID.String(), Creator: u.Creator.String(), Bytes: u.Bytes, Error: u.Cause.Error()})
+			guests = append(guests, Guest{Strand: u.Name, ID: u.ID.String(), Creator: u.Creator.String(), Bytes: u.Bytes, Degraded: true, Error: u.Cause.Error()})
 		}
 	}
+	absent := inner.AbsentFellows(ctx)
 	listed := eachStrand(n, func(s *Strand) []Guest {
 		part := s.strand().Strand
 		if !inner.IsGuest(part) {
@@ -55,6 +59,8 @@ func (n *Node) Guests(ctx context.Context) (Guests, error) {
 			g.Creator = creator.String()
 		}
 		g.Majority = !g.Removed && part.Poll(ctx) == nil
+		turnout := part.Turnout(absent)
+		g.Voters, g.Degraded = turnout.Voters, !g.Removed && (!g.Majority || turnout.Degraded())
 		return []Guest{g}
 	})
 	limits, usage := inner.HostUsage()

@@ -18,8 +18,10 @@ import (
 
 // InviteOptions adjusts [Strand.Invite].
 type InviteOptions struct {
-	// Can lists the capabilities to grant. The default is the strand's. For a device only "storage" is allowed.
+	// Can lists the capabilities to grant. For a device, or with a Role, only "storage" is allowed.
 	Can string `json:"can,omitempty"`
+	// Role gives the new member a role. With no Can either, it is "member".
+	Role string `json:"role,omitempty"`
 	// Expires is how long the invitation lasts. The default is 24 hours.
 	Expires time.Duration `json:"expires_ns,omitempty"`
 	// Name fixes the new member's name.
@@ -38,6 +40,7 @@ type Invitation struct {
 	// Link is the secret to hand over. Only Invite returns it.
 	Link    string    `json:"link,omitempty"`
 	Can     string    `json:"can"`
+	Role    string    `json:"role,omitempty"`
 	Expires time.Time `json:"expires"`
 	// Name is the new member's name, if fixed. For is the id of the member who gains a device, if one does.
 	Name string `json:"name,omitempty"`
@@ -58,7 +61,7 @@ func (s *Strand) Invite(ctx context.Context, o InviteOptions) (Invitation, error
 	if err != nil {
 		return Invitation{}, err
 	}
-	offer := roster.Offer{Kind: roster.NewMember, Caps: can, Lifetime: cmp.Or(o.Expires, invite.Lifetime), Name: o.Name, For: o.For}
+	offer := roster.Offer{Kind: roster.NewMember, Caps: can, Role: o.Role, Lifetime: cmp.Or(o.Expires, invite.Lifetime), Name: o.Name, For: o.For}
 	if o.Device || o.For != "" {
 		offer.Kind = roster.NewDevice
 	}
@@ -102,7 +105,7 @@ func (s *Strand) issueWith(ctx context.Context, key ed25519.PrivateKey, offer ro
 }
 
 func invitationOf(v roster.Invitation) Invitation {
-	i := Invitation{ID: v.ID, Can: v.Caps.String(), Expires: v.Expires, Name: v.Name, For: v.Member, Issuer: v.Issuer}
+	i := Invitation{ID: v.ID, Can: v.Caps.String(), Role: v.Role, Expires: v.Expires, Name: v.Name, For: v.Member, Issuer: v.Issuer}
 	if v.Kind == roster.Recovery {
 		i.Replaces = v.IssuerDevice.String()
 	}

@@ -137,7 +137,9 @@ func (s *Strand) status() Status {
 	}
 	for _, d := range known.Storage {
 		if d != self {
-			status.Paths[d.String()] = network.Path(d)
+			path := network.Path(d)
+			path.LastHeard = network.Heard(d)
+			status.Paths[d.String()] = path
 		}
 	}
 	status.Level = int(known.Level)

@@ -87,6 +87,7 @@ An entry is true of its day. [The manual](../README.md#manual) describes the pro
 - [Slow is not dead](liveness.md)
 - [The lead moves by comparison](slow-leaders.md)
 - [Idle strands, and waking them](idle-strands.md)
+- [Seeing that an idle strand lacks a voter](health.md)
 - [Noticing a disk that went back in time](disk-identity.md)
 - [What a voter concludes of its disk](disk-states.md)
 - [Evidence from outside the disk, and voters that vouch for one another](voters-in-doubt.md)
@@ -105,6 +106,7 @@ An entry is true of its day. [The manual](../README.md#manual) describes the pro
 ## Members
 
 - [Invitations](invitations.md)
+- [Roles, and migrations that need no admin](migrations.md)
 - [Which clocks end a link](link-clocks.md)
 - [Large rosters, and crowds of joiners](large-rosters.md)
 - [What strangers and ex-members can deny](strangers-and-ex-members.md)

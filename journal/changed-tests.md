@@ -261,3 +261,8 @@ A verdict that names no run or planted bug comes from reading. [fault-testing.md
 | Three new files skip the race detector | Fair, since one such test takes 20 s under it. But no race between donors ran under it, so `TestASmallCopyLeavesAVerySlowDonor` does |
 
 `TestBulkMakesWayForBurstsOfTheFeed`, that first test's `3g` and `TestACopyUsesHalfOfAVerySlowLink` were close to their limits, and failed now and then as the rules changed. Each failure was [a fault of the rules](filling-the-path.md#what-a-review-changed), and no limit was moved.
+
+## Clients
+
+`ended.test.js` now has a strand of its own. It leaves a forgotten transaction, which locks out the serverless client's new connections for 5 s, as the manual says.
+On a quick machine `serverless.test.js` began within those, and all nine of its tests failed. Running the two files back to back showed that, and passes now. No assertion changed.

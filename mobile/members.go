@@ -9,8 +9,9 @@ import (
 
 // InviteOptions adjusts [Strand.Invite].
 type InviteOptions struct {
-	// Can lists the capabilities to grant. The default is the strand's.
-	Can string
+	// Can lists the capabilities to grant. Role names a role instead. With neither, the role is "member".
+	Can  string
+	Role string
 	// ExpiresMillis is how long the invitation lasts. The default is 24 hours.
 	ExpiresMillis int64
 	// Name fixes the new member's name.
@@ -40,7 +41,7 @@ func (s *Strand) Invite(options *InviteOptions) (*Invitation, error) {
 	options = cmp.Or(options, NewInviteOptions())
 	return call(s, func(ctx context.Context) (*Invitation, error) {
 		i, err := s.strand.Invite(ctx,
-			strandline.InviteOptions{Can: options.Can, Expires: millis(options.ExpiresMillis), Name: options.Name, Device: options.Device, For: options.ForMember, Page: options.Page})
+			strandline.InviteOptions{Can: options.Can, Role: options.Role, Expires: millis(options.ExpiresMillis), Name: options.Name, Device: options.Device, For: options.ForMember, Page: options.Page})
 		if err != nil {
 			return nil, err
 		}
@@ -116,6 +117,16 @@ func (s *Strand) MembersJSON(level string) (string, error) {
 // Grant replaces the capabilities of a member or device, and returns the commit's position.
 func (s *Strand) Grant(who, can string) (int64, error) {
 	return call(s, func(ctx context.Context) (int64, error) { return position(s.strand.Grant(ctx, who, can)) })
+}
+
+// GrantRole gives a member a role, in place of its capabilities.
+func (s *Strand) GrantRole(who, role string) (int64, error) {
+	return call(s, func(ctx context.Context) (int64, error) { return position(s.strand.GrantRole(ctx, who, role)) })
+}
+
+// SetRole makes a role, or replaces the capabilities of all who have it.
+func (s *Strand) SetRole(role, can string) (int64, error) {
+	return call(s, func(ctx context.Context) (int64, error) { return position(s.strand.SetRole(ctx, role, can)) })
 }
 
 // Remove removes a member or device, and returns the commit's position.

@@ -170,6 +170,8 @@ type CreateOptions struct {
 	From string
 	// DefaultCan is what an invitation grants when it names no capabilities.
 	DefaultCan string
+	// MigrationKey is the public key whose signed migrations any member may apply.
+	MigrationKey string
 	// Hosts holds, separated by spaces, the addresses of hosts to store the strand.
 	Hosts string
 }
@@ -182,7 +184,8 @@ func (n *Node) Create(name string, options *CreateOptions) (*Strand, error) {
 	options = cmp.Or(options, NewCreateOptions())
 	return within(n, n.timeout, func(ctx context.Context) (*Strand, error) {
 		return n.wrap(n.node.Create(ctx, name,
-			strandline.CreateOptions{As: options.MemberName, From: options.From, DefaultCan: options.DefaultCan, Hosts: strings.Fields(options.Hosts)}))
+			strandline.CreateOptions{As: options.MemberName, From: options.From, DefaultCan: options.DefaultCan,
+				MigrationKey: options.MigrationKey, Hosts: strings.Fields(options.Hosts)}))
 	})
 }
 

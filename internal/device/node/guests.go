@@ -144,6 +144,9 @@ func (n *Node) registerGauges(r prometheus.Registerer) {
 		}
 		return count
 	})
+	if r != nil {
+		r.MustRegister(healthCollector{n})
+	}
 	q := n.device.Quota
 	if q == nil {
 		return

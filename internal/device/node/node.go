@@ -90,6 +90,7 @@ type Node struct {
 	ready  chan struct{}
 	busy   sync.WaitGroup
 	calls  calls
+	health lastHealth
 	// Either the node has a slate, or noSlate says why not.
 	slate   witness.Slate
 	noSlate error
@@ -137,7 +138,7 @@ func Open(c Config) (*Node, error) {
 		return nil, err
 	}
 	n := &Node{
-		config: c, ready: make(chan struct{}), calls: newCalls(), recalling: task.NewLongLock(),
+		config: c, ready: make(chan struct{}), calls: newCalls(), recalling: task.NewLongLock(), health: lastHealth{lock: task.NewLongLock()},
 		dismissed: make(chan struct{}, 1), rerouted: make(chan struct{}, 1), hurried: make(chan struct{}, 1),
 		slots: map[ids.Strand]*slot{}, names: map[string]*slot{}, left: map[ids.Strand]bool{}, ticketed: map[ids.Device]time.Time{},
 	}

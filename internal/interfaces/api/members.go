@@ -19,6 +19,12 @@ func members(ctx context.Context, c call) (any, error) {
 }
 
 func grant(ctx context.Context, c call, q jsonapi.Grant) (any, error) {
+	switch {
+	case q.Role != "" && q.Can != "":
+		return nil, failure.New(failure.Invalid, `give "can" or "role", and not both`)
+	case q.Role != "":
+		return committed(c.strand.GrantRole(ctx, c.PathValue("who"), q.Role))
+	}
 	return committed(c.strand.Grant(ctx, c.PathValue("who"), q.Can))
 }
 

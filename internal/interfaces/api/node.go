@@ -14,6 +14,8 @@ func (s *Server) doctor(ctx context.Context, _ call) (any, error) {
 	return jsonapi.Findings{Findings: list(s.node.Doctor(ctx))}, nil
 }
 
+func (s *Server) health(ctx context.Context, _ call) (any, error) { return s.node.Health(ctx) }
+
 func strandDoctor(ctx context.Context, c call) (any, error) {
 	return jsonapi.Findings{Findings: list(c.strand.Doctor(ctx))}, nil
 }

@@ -20,6 +20,7 @@ func (s *Server) jsonRoutes() map[string]handler {
 	return map[string]handler{
 		"GET /v1/status":   s.nodeStatus,
 		"GET /v1/doctor":   s.doctor,
+		"GET /v1/health":   s.health,
 		"GET /v1/strands":  s.listStrands,
 		"POST /v1/strands": with(s.create),
 		"POST /v1/join":    with(s.join),
@@ -53,6 +54,14 @@ func (s *Server) jsonRoutes() map[string]handler {
 		"POST" + strand + "/withdraw":    with(withdraw),
 		"GET" + strand + "/key-lifetime": keyLifetime,
 		"PUT" + strand + "/key-lifetime": with(setKeyLifetime),
+
+		"POST /v1/migrate":                  with(s.migrateAll),
+		"POST" + strand + "/migrate":        with(migrate),
+		"GET" + strand + "/migration-key":   migrationKey,
+		"PUT" + strand + "/migration-key":   with(setMigrationKey),
+		"GET" + strand + "/roles":           roles,
+		"PUT" + strand + "/roles/{role}":    with(setRole),
+		"DELETE" + strand + "/roles/{role}": deleteRole,
 
 		"GET" + strand + "/outbox":              outbox,
 		"POST" + strand + "/outbox":             s.admitted(with(queue)),

@@ -102,7 +102,8 @@ running, and use "create" or "join" in another terminal.`,
 	group("Strands", a.createCommand(), a.joinCommand(), a.strandsCommand(), a.relaysCommand(), a.hostsCommand(),
 		a.copyCommand(), a.leaveCommand(), a.forgetCommand())
 	group("Data", a.sqlCommand(), a.watchCommand(), a.outboxCommand(), a.keyLifetimeCommand(), a.exportCommand(), a.restoreCommand())
-	group("Members", a.inviteCommand(), a.invitationsCommand(), a.revokeCommand(), a.membersCommand(), a.grantCommand(),
+	group("Schema", a.migrateCommand(), a.signCommand(), a.migrationKeyCommand())
+	group("Members", a.inviteCommand(), a.invitationsCommand(), a.revokeCommand(), a.membersCommand(), a.grantCommand(), a.roleCommand(),
 		a.removeCommand(), a.nameDeviceCommand(), a.recoveryKeyCommand(), a.strandAddressCommand())
 	group("Health", a.statusCommand(), a.doctorCommand(), a.vouchCommand(), a.recoverCommand(), a.historiesCommand(), a.chooseCommand())
 	return root

@@ -16,6 +16,7 @@ import (
 )
 
 func (a *app) guestsCommand() *cobra.Command {
+	var filter guestFilter
 	cmd := &cobra.Command{
 		Use: "guests", Short: "List or evict the strands that this node stores as a host",
 		Args: arguments(0, 0), ValidArgsFunction: cobra.NoFileCompletions,
@@ -24,9 +25,12 @@ func (a *app) guestsCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return a.answer(guests, func() error { return a.showGuests(guests) })
+			all := len(guests.Guests)
+			guests.Guests = filter.apply(guests.Guests)
+			return a.answer(guests, func() error { return a.showGuests(guests, all) })
 		}),
 	}
+	filter.addTo(cmd)
 	cmd.AddCommand(a.evictCommand(), &cobra.Command{
 		Use: "unbar ID", Short: "Let an evicted strand or creator use this host again",
 		Args: arguments(1, 1), ValidArgsFunction: cobra.NoFileCompletions,
@@ -50,8 +54,8 @@ func (a *app) guestsCommand() *cobra.Command {
 	return cmd
 }
 
-func (a *app) showGuests(g strandline.Guests) error {
-	table := screen.Table{Header: []string{"strand", "size", "state", "creator"}, Right: []bool{false, true}}
+func (a *app) showGuests(g strandline.Guests, all int) error {
+	table := screen.Table{Header: []string{"strand", "size", "state", "creator", "voters"}, Right: []bool{false, true}}
 	for _, guest := range g.Guests {
 		state := "no majority"
 		switch {
@@ -59,16 +63,18 @@ func (a *app) showGuests(g strandline.Guests) error {
 			state = "can't be opened"
 		case guest.Removed:
 			state = "has left"
+		case guest.Majority && guest.Degraded:
+			state = "degraded"
 		case guest.Majority:
 			state = "ok"
 		}
-		table.Add(guest.Strand, humanize.Bytes(uint64(guest.Bytes)), state, guest.Creator)
+		table.Add(guest.Strand, humanize.Bytes(uint64(guest.Bytes)), state, guest.Creator, fmt.Sprint(guest.Voters))
 	}
-	if err := a.show(table, "This node stores no strands for others."); err != nil {
+	if err := a.show(table, "This node stores no "+when(all > 0, "such ")+"strands for others."); err != nil {
 		return err
 	}
 	if g.Quota.Strands > 0 {
-		a.note("%s of %d, and %s of %s.", screen.Count(len(g.Guests), "guest"), g.Quota.Strands,
+		a.note("%s of %d, and %s of %s.", screen.Count(all, "guest"), g.Quota.Strands,
 			humanize.Bytes(uint64(g.Bytes)), humanize.Bytes(uint64(g.Quota.Bytes)))
 	}
 	for _, id := range g.Barred {

@@ -65,7 +65,8 @@ func (a *app) inviteCommand() *cobra.Command {
 		}),
 	}
 	flags := cmd.Flags()
-	flags.StringVar(&o.Can, "can", "", "grant `CAPS` (default the strand's, which is write unless changed)")
+	flags.StringVar(&o.Can, "can", "", "grant `CAPS`, in place of a role")
+	flags.StringVar(&o.Role, "role", "", "give the new member `ROLE` (default member, which can write unless changed)")
 	flags.Var((*lifetime)(&o.Expires), "expires", "let it last this long, as in 30m, 24h or 7d")
 	flags.StringVar(&o.Name, "name", "", "call the new member `NEW`")
 	flags.BoolVar(&o.Device, "device", false, "add a device of your own, in place of a new member")
@@ -172,7 +173,7 @@ func membersTable(members []strandline.Member, self string) *screen.Table {
 			table.Add(m.Name, short(m.ID), "", "", "removed")
 			continue
 		}
-		row := []string{m.Name, short(m.ID), m.Can}
+		row := []string{m.Name, short(m.ID), m.Can + when(m.Role != "", " ("+m.Role+")")}
 		if len(m.Devices) == 0 {
 			table.Add(row...)
 		}
@@ -200,12 +201,18 @@ func when(condition bool, text string) string {
 func short(id string) string { return id[:min(len(id), 10)] }
 
 func (a *app) grantCommand() *cobra.Command {
-	return &cobra.Command{
+	var role string
+	cmd := &cobra.Command{
 		Use: "grant NAME WHO CAPS", Short: "Set what a member or device may do",
 		Long: "Replaces what a member may do. " + whoHelp + "\n" +
 			"\"storage\" alone adds storage and changes nothing else. Naming a device without it takes its storage away.\n\n" + capsHelp,
-		Example: "  strandline grant club Ada write,invite\n  strandline grant club k7qm2xwd storage",
-		Args:    arguments(3, 3),
+		Example: "  strandline grant club Ada write,invite\n  strandline grant club k7qm2xwd storage\n  strandline grant club Ada --role treasurer",
+		Args: func(cmd *cobra.Command, args []string) error {
+			if cmd.Flags().Changed("role") {
+				return arguments(2, 2)(cmd, args)
+			}
+			return arguments(3, 3)(cmd, args)
+		},
 		ValidArgsFunction: func(cmd *cobra.Command, args []string, typed string) ([]cobra.Completion, cobra.ShellCompDirective) {
 			if len(args) == 2 {
 				return completeCaps(cmd, args, typed)
@@ -213,10 +220,16 @@ func (a *app) grantCommand() *cobra.Command {
 			return a.completing(strandNames, memberIDs)(cmd, args, typed)
 		},
 		RunE: a.withStrand(func(ctx context.Context, s *client.Strand, args []string) error {
+			if role != "" {
+				position, err := s.GrantRole(ctx, clean(args[1]), clean(role))
+				return a.committed(position, err, "%s now has the role %s.", args[1], role)
+			}
 			position, err := s.Grant(ctx, clean(args[1]), args[2])
 			return a.committed(position, err, "Granted %s to %s.", args[2], args[1])
 		}),
 	}
+	cmd.Flags().StringVar(&role, "role", "", "give `ROLE`, in place of CAPS")
+	return cmd
 }
 
 func (a *app) removeCommand() *cobra.Command {

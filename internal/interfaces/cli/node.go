@@ -49,7 +49,7 @@ Strands created here start with the relays given. Joining needs none: an invitat
 	flags.Var((*byteCount)(&o.config.HostQuota.Bytes), "host-bytes", "as a host, store at most this much of strands (default half the disk)")
 	flags.IntVar(&o.config.HostQuota.StrandsEach, "host-strands-each", 0, "as a host, accept at most `N` strands from one device")
 	flags.Var((*byteCount)(&o.config.HostQuota.BytesEach), "host-bytes-each", "as a host, store at most this much of one device's strands")
-	flags.Var(&o.metrics, "metrics", "also serve /metrics here, with no token")
+	flags.Var(&o.metrics, "metrics", "also serve /metrics and /health here, with no token")
 	flags.StringVar(&o.clockFile, "clock-offset-file", "", "for tests: shift the wall clock by the duration in `FILE`")
 	must(flags.MarkHidden("clock-offset-file"))
 	o.log.register(cmd)
@@ -82,7 +82,10 @@ func (a *app) serveNode(ctx context.Context, o nodeOptions) (err error) {
 	}
 	defer func() { err = errors.Join(err, node.Close()) }()
 	if o.metrics != "" {
-		server, err := serveMetrics(string(o.metrics), metrics)
+		server, err := serveMonitoring(string(o.metrics), metrics, func(ctx context.Context) bool {
+			health, err := node.Health(ctx)
+			return err == nil && health.Healthy
+		})
 		if err != nil {
 			return explainListen(err)
 		}

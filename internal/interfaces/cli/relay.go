@@ -3,12 +3,8 @@ package cli
 import (
 	"context"
 	"errors"
-	"net"
-	"net/http"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"github.com/spf13/cobra"
 
 	"github.com/strandline/strandline/internal/basics/collector"
@@ -46,7 +42,7 @@ When told to stop, it first moves its devices to other relays.`,
 	flags.Var(&o.bandwidth, "bandwidth", "forward at most this much a second, as in 100Mbit or 12MB")
 	flags.Var(&o.monthlyTraffic, "monthly-traffic", "turn devices away after sending this much in a calendar month, as in 500GB")
 	flags.StringVar(&o.successor, "successor", "", "retire, and send devices to the relay with this `ADDRESS`")
-	flags.Var(&o.metrics, "metrics", "serve /metrics here, with no password")
+	flags.Var(&o.metrics, "metrics", "serve /metrics and /health here, with no password")
 	flags.DurationVar(&o.drain, "drain", 10*time.Second, "when stopping, give devices this `TIME` to move")
 	o.web.register(cmd)
 	o.log.register(cmd)
@@ -67,7 +63,7 @@ func (a *app) runRelay(ctx context.Context, o relayOptions) error {
 	log, metrics := a.serverSetup(o.log)
 	collector.TuneForRelay()
 	if o.metrics != "" {
-		server, err := serveMetrics(string(o.metrics), metrics)
+		server, err := serveMonitoring(string(o.metrics), metrics, func(context.Context) bool { return ctx.Err() == nil })
 		if err != nil {
 			return explainListen(err)
 		}
@@ -102,16 +98,4 @@ func (a *app) runRelay(ctx context.Context, o relayOptions) error {
 	}
 	defer log.Info("relay stopped")
 	return server.Close()
-}
-
-func serveMetrics(address string, metrics prometheus.Gatherer) (*http.Server, error) {
-	listener, err := net.Listen("tcp", address)
-	if err != nil {
-		return nil, err
-	}
-	mux := http.NewServeMux()
-	mux.Handle("GET /metrics", promhttp.HandlerFor(metrics, promhttp.HandlerOpts{}))
-	server := &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second}
-	go server.Serve(listener) //nolint:errcheck // it ends only when the server is closed
-	return server, nil
 }

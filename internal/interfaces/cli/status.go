@@ -97,7 +97,7 @@ func (a *app) showStrand(s strandline.Status, members []strandline.Member) error
 	for i, device := range s.Storage {
 		route := "this device"
 		if device != s.Device {
-			route = describePath(s.Paths[device])
+			route = describePath(s.Paths[device]) + describePeer(s.Paths[device])
 		}
 		table.Add(when(i == 0, "storage"), strings.TrimSpace(short(device)+" "+owners[device])+when(device == s.Leader, ", the leader")+": "+route)
 	}
@@ -111,6 +111,10 @@ func (a *app) showStrand(s strandline.Status, members []strandline.Member) error
 		}
 	}
 	return nil
+}
+
+func describePeer(p strandline.Path) string {
+	return when(p.Level != 0, fmt.Sprintf("; level %d", p.Level)) + when(!p.LastHeard.IsZero(), "; last heard "+humanize.Time(p.LastHeard))
 }
 
 func describePath(p strandline.Path) string {
@@ -189,7 +193,8 @@ func (a *app) showFindings(findings []strandline.Finding) error {
 	}
 	for _, f := range findings {
 		format := "%-8s %s%s" + when(f.Advice != "", "\n         ") + "%s"
-		if err := say(a.stdout, format, string(f.Severity), when(f.Strand != "", f.Strand+": "), f.Summary, f.Advice); err != nil {
+		strands := f.Strand + when(len(f.Strands) > 1, fmt.Sprintf(" and %d others", len(f.Strands)-1))
+		if err := say(a.stdout, format, string(f.Severity), when(f.Strand != "", strands+": "), f.Summary, f.Advice); err != nil {
 			return err
 		}
 	}

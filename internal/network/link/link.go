@@ -116,6 +116,8 @@ type Path struct {
 	DroppedAt time.Time `json:"-"`
 	// Level is that of the peer's program, if it has been heard.
 	Level level.Level `json:"level,omitempty"`
+	// LastHeard is [Network.Heard]. Only a status has it.
+	LastHeard time.Time `json:"last_heard,omitzero"`
 	// OtherVersion, unless zero, is the version of the protocol that the peer speaks and this device doesn't.
 	// It is not authenticated, so it is only for explaining.
 	OtherVersion uint8 `json:"other_version,omitempty"`

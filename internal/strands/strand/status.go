@@ -12,7 +12,6 @@ import (
 	"github.com/strandline/strandline/internal/replication/catchup"
 	"github.com/strandline/strandline/internal/sql/engine"
 	"github.com/strandline/strandline/internal/transactions/txn"
-	"github.com/strandline/strandline/internal/trust/council"
 )
 
 // Status is a strand as this device sees it.
@@ -40,7 +39,7 @@ func (s *Strand) Status() Status {
 	state, seat := s.local.Replica.State(), s.seat.Status()
 	status := Status{
 		Level: s.local.Level(), Ready: s.local.Ready(), Removed: s.local.Removed(), Position: state.Position, Checksum: uint64(state.Checksum),
-		Leader: s.local.Courier.Leader(), Storage: council.Devices(s.local.Courier.Voters()), Queued: s.submitter.Outbox.Waiting(), CatchUp: s.copier.Progress(),
+		Leader: s.local.Courier.Leader(), Storage: s.Voters(), Queued: s.submitter.Outbox.Waiting(), CatchUp: s.copier.Progress(),
 	}
 	if head, err := s.reader.Show(s.local.Context(), txn.Stale); err == nil {
 		status.Position, status.Checksum, status.Bytes = head.Position, uint64(head.Checksum), engine.UsedBytes(head)
@@ -61,7 +60,7 @@ func (s *Strand) Status() Status {
 	}
 	self, known := s.local.Device.Self, s.local.KnownState().Roster
 	stores := s.local.IsStorage(self) || known != nil && known.Devices[self].Storage
-	status.Abstains = stores && !status.Removed && (!seat.Voting || seat.Hung || s.local.Replica.Full())
+	status.Abstains = stores && !status.Removed && !s.canVote()
 	status.DiskRefuses = s.diskHangs() || s.local.Replica.DiskFull()
 	return status
 }
@@ -128,9 +127,8 @@ func (s *Strand) Absent(ctx context.Context, since time.Time) []ids.Device {
 	ctx, cancel := context.WithTimeout(ctx, timing.Answer)
 	defer cancel()
 	for {
-		absent := s.local.Courier.Absent(since)
-		if len(absent) == 0 || s.local.Courier.Poll(ctx) != nil || !task.Sleep(ctx, timing.FirstRetry) {
-			return absent
+		if len(s.local.Courier.Absent(since)) == 0 || s.local.Courier.Poll(ctx) != nil || !task.Sleep(ctx, timing.FirstRetry) {
+			return s.local.Courier.Absent(since)
 		}
 	}
 }

@@ -154,6 +154,7 @@ func (d *Troubled) Calls() (first, last map[string]func(context.Context) error) 
 		"Node.Doctor": func(ctx c) error { d.Node.Doctor(ctx); return nil },
 		"Node.Evict":  func(ctx c) error { return errOf(d.Node.Evict(ctx, guest.ID())) },
 		"Node.Guests": func(ctx c) error { return errOf(d.Node.Guests(ctx)) },
+		"Node.Health": func(ctx c) error { return errOf(d.Node.Health(ctx)) },
 		"Node.Join":   func(ctx c) error { return errOf(d.Node.Join(ctx, otherLink, strandline.JoinOptions{})) },
 		"Node.Status": func(ctx c) error { return errOf(d.Node.Status(ctx)) },
 

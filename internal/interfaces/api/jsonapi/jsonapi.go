@@ -143,7 +143,8 @@ type Invite struct {
 
 // Grant replaces capabilities.
 type Grant struct {
-	Can string `json:"can"`
+	Role string `json:"role,omitempty"`
+	Can  string `json:"can"`
 }
 
 // Address names a relay or a host.

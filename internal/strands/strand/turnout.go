@@ -1,0 +1,35 @@
+package strand
+
+import (
+	"slices"
+
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/trust/council"
+)
+
+// Turnout counts a strand's voters, and those that a commit could count on.
+type Turnout struct{ Voters, Present int }
+
+// Degraded reports whether a voter is missing.
+func (t Turnout) Degraded() bool { return t.Present < t.Voters }
+
+// Fragile reports whether, because of that, the strand can spare no other. One that never could is thin, but as its admin chose.
+func (t Turnout) Fragile() bool { return t.Degraded() && t.Present-1 <= t.Voters/2 }
+
+// Voters returns the latest voters that this device knows of.
+func (s *Strand) Voters() []ids.Device { return council.Devices(s.local.Courier.Voters()) }
+
+// Turnout takes the other voters to be present, unless they are listed. It sends nothing.
+func (s *Strand) Turnout(absent []ids.Device) (t Turnout) {
+	for _, d := range s.Voters() {
+		if t.Voters++; d == s.local.Device.Self && s.canVote() || d != s.local.Device.Self && !slices.Contains(absent, d) {
+			t.Present++
+		}
+	}
+	return t
+}
+
+func (s *Strand) canVote() bool {
+	seat := s.seat.Status()
+	return seat.Voting && !seat.Hung && !s.local.Replica.Full()
+}
