@@ -3397,6 +3397,7 @@ type Call struct {
 	//	*Call_Close
 	//	*Call_RollCall
 	//	*Call_ResultsAt
+	//	*Call_PoolTable
 	Request isCall_Request `protobuf_oneof:"request"`
 	// As in Submit.
 	Form uint32 `protobuf:"varint,15,opt,name=form,proto3" json:"form,omitempty"`
@@ -3551,6 +3552,15 @@ func (x *Call) GetResultsAt() *ResultsAt {
 	return nil
 }
 
+func (x *Call) GetPoolTable() []byte {
+	if x != nil {
+		if x, ok := x.Request.(*Call_PoolTable); ok {
+			return x.PoolTable
+		}
+	}
+	return nil
+}
+
 func (x *Call) GetForm() uint32 {
 	if x != nil {
 		return x.Form
@@ -3620,6 +3630,10 @@ type Call_ResultsAt struct {
 	ResultsAt *ResultsAt `protobuf:"bytes,50,opt,name=results_at,json=resultsAt,proto3,oneof"`
 }
 
+type Call_PoolTable struct {
+	PoolTable []byte `protobuf:"bytes,90,opt,name=pool_table,json=poolTable,proto3,oneof"` // the token in a pool's address; the reply has the pool's table for its body, and its councils
+}
+
 func (*Call_Pages) isCall_Request() {}
 
 func (*Call_RemoteRead) isCall_Request() {}
@@ -3641,6 +3655,8 @@ func (*Call_Close) isCall_Request() {}
 func (*Call_RollCall) isCall_Request() {}
 
 func (*Call_ResultsAt) isCall_Request() {}
+
+func (*Call_PoolTable) isCall_Request() {}
 
 // Cancel says that nobody awaits the reply to a Call any more.
 type Cancel struct {
@@ -3959,7 +3975,9 @@ type Enlist struct {
 	Token []byte                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
 	Link  string                 `protobuf:"bytes,2,opt,name=link,proto3" json:"link,omitempty"`
 	// The strand's size, so that a host without room can say so at once.
-	Bytes         int64 `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Bytes int64 `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	// From a fellow host of a pool: the device that first brought the strand, against whose share it counts.
+	Creator       []byte `protobuf:"bytes,4,opt,name=creator,proto3" json:"creator,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4013,6 +4031,13 @@ func (x *Enlist) GetBytes() int64 {
 		return x.Bytes
 	}
 	return 0
+}
+
+func (x *Enlist) GetCreator() []byte {
+	if x != nil {
+		return x.Creator
+	}
+	return nil
 }
 
 type Reply struct {
@@ -4630,7 +4655,7 @@ const file_messages_proto_rawDesc = "" +
 	"\x04disk\x18\x03 \x01(\x06R\x04disk\x12 \n" +
 	"\vincarnation\x18\x06 \x01(\x06R\vincarnation\x12\x16\n" +
 	"\x06number\x18\x05 \x01(\x04R\x06number\x12\x1b\n" +
-	"\tseated_at\x18\a \x01(\x04R\bseatedAtJ\x04\b\x01\x10\x02J\x04\b\x04\x10\x05\"\xd6\x04\n" +
+	"\tseated_at\x18\a \x01(\x04R\bseatedAtJ\x04\b\x01\x10\x02J\x04\b\x04\x10\x05\"\xf7\x04\n" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
 	"\x05pages\x18\x02 \x01(\fH\x00R\x05pages\x12!\n" +
@@ -4646,7 +4671,9 @@ const file_messages_proto_rawDesc = "" +
 	"\x05close\x18\x1e \x01(\fH\x00R\x05close\x12\x1d\n" +
 	"\troll_call\x18( \x01(\bH\x00R\brollCall\x12;\n" +
 	"\n" +
-	"results_at\x182 \x01(\v2\x1a.strandline.wire.ResultsAtH\x00R\tresultsAt\x12\x12\n" +
+	"results_at\x182 \x01(\v2\x1a.strandline.wire.ResultsAtH\x00R\tresultsAt\x12\x1f\n" +
+	"\n" +
+	"pool_table\x18Z \x01(\fH\x00R\tpoolTable\x12\x12\n" +
 	"\x04form\x18\x0f \x01(\rR\x04form\x12\x18\n" +
 	"\ahistory\x18\x1f \x01(\x06R\ahistory\x12.\n" +
 	"\x06claims\x18) \x03(\v2\x16.strandline.wire.ClaimR\x06claimsB\t\n" +
@@ -4670,11 +4697,12 @@ const file_messages_proto_rawDesc = "" +
 	"\bLogAfter\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x124\n" +
-	"\awarrant\x18\x03 \x01(\v2\x1a.strandline.wire.SignatureR\awarrant\"H\n" +
+	"\awarrant\x18\x03 \x01(\v2\x1a.strandline.wire.SignatureR\awarrant\"b\n" +
 	"\x06Enlist\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\fR\x05token\x12\x12\n" +
 	"\x04link\x18\x02 \x01(\tR\x04link\x12\x14\n" +
-	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\"\xcd\x02\n" +
+	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\x12\x18\n" +
+	"\acreator\x18\x04 \x01(\fR\acreator\"\xcd\x02\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\x12\x1a\n" +
@@ -4862,6 +4890,7 @@ func file_messages_proto_init() {
 		(*Call_Close)(nil),
 		(*Call_RollCall)(nil),
 		(*Call_ResultsAt)(nil),
+		(*Call_PoolTable)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

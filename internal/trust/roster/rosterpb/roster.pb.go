@@ -47,7 +47,6 @@ type Op struct {
 	//	*Op_MigrationKey
 	//	*Op_DropCopy
 	//	*Op_KeepCopy
-	//	*Op_StartPool
 	//	*Op_JoinPool
 	//	*Op_Report
 	//	*Op_Drain
@@ -292,15 +291,6 @@ func (x *Op) GetKeepCopy() int64 {
 	return 0
 }
 
-func (x *Op) GetStartPool() *Pool {
-	if x != nil {
-		if x, ok := x.Change.(*Op_StartPool); ok {
-			return x.StartPool
-		}
-	}
-	return nil
-}
-
 func (x *Op) GetJoinPool() *PoolHost {
 	if x != nil {
 		if x, ok := x.Change.(*Op_JoinPool); ok {
@@ -441,10 +431,6 @@ type Op_KeepCopy struct {
 	KeepCopy int64 `protobuf:"varint,52,opt,name=keep_copy,json=keepCopy,proto3,oneof"` // it keeps one again, after that many drops
 }
 
-type Op_StartPool struct {
-	StartPool *Pool `protobuf:"bytes,90,opt,name=start_pool,json=startPool,proto3,oneof"` // makes the strand a pool, which has no hosts yet
-}
-
 type Op_JoinPool struct {
 	JoinPool *PoolHost `protobuf:"bytes,91,opt,name=join_pool,json=joinPool,proto3,oneof"` // the actor's site, consent and load
 }
@@ -506,8 +492,6 @@ func (*Op_MigrationKey) isOp_Change() {}
 func (*Op_DropCopy) isOp_Change() {}
 
 func (*Op_KeepCopy) isOp_Change() {}
-
-func (*Op_StartPool) isOp_Change() {}
 
 func (*Op_JoinPool) isOp_Change() {}
 
@@ -1801,7 +1785,7 @@ var File_roster_proto protoreflect.FileDescriptor
 
 const file_roster_proto_rawDesc = "" +
 	"\n" +
-	"\froster.proto\x12\x11strandline.roster\"\xd3\t\n" +
+	"\froster.proto\x12\x11strandline.roster\"\x99\t\n" +
 	"\x02Op\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x123\n" +
 	"\x06invite\x18\x02 \x01(\v2\x19.strandline.roster.InviteH\x00R\x06invite\x12\x18\n" +
@@ -1827,9 +1811,7 @@ const file_roster_proto_rawDesc = "" +
 	"grant_role\x18e \x01(\v2\x1c.strandline.roster.GrantRoleH\x00R\tgrantRole\x12%\n" +
 	"\rmigration_key\x18f \x01(\fH\x00R\fmigrationKey\x12\x1d\n" +
 	"\tdrop_copy\x183 \x01(\bH\x00R\bdropCopy\x12\x1d\n" +
-	"\tkeep_copy\x184 \x01(\x03H\x00R\bkeepCopy\x128\n" +
-	"\n" +
-	"start_pool\x18Z \x01(\v2\x17.strandline.roster.PoolH\x00R\tstartPool\x12:\n" +
+	"\tkeep_copy\x184 \x01(\x03H\x00R\bkeepCopy\x12:\n" +
 	"\tjoin_pool\x18[ \x01(\v2\x1b.strandline.roster.PoolHostH\x00R\bjoinPool\x125\n" +
 	"\x06report\x18\\ \x01(\v2\x1b.strandline.roster.PoolLoadH\x00R\x06report\x12\x16\n" +
 	"\x05drain\x18] \x01(\bH\x00R\x05drain\x126\n" +
@@ -2005,23 +1987,22 @@ var file_roster_proto_depIdxs = []int32{
 	6,  // 5: strandline.roster.Op.retire:type_name -> strandline.roster.Retire
 	4,  // 6: strandline.roster.Op.set_role:type_name -> strandline.roster.SetRole
 	5,  // 7: strandline.roster.Op.grant_role:type_name -> strandline.roster.GrantRole
-	10, // 8: strandline.roster.Op.start_pool:type_name -> strandline.roster.Pool
-	11, // 9: strandline.roster.Op.join_pool:type_name -> strandline.roster.PoolHost
-	12, // 10: strandline.roster.Op.report:type_name -> strandline.roster.PoolLoad
-	13, // 11: strandline.roster.Op.set_pool:type_name -> strandline.roster.Pooled
-	15, // 12: strandline.roster.Settings.discovery_keys:type_name -> strandline.roster.DiscoveryKey
-	17, // 13: strandline.roster.Settings.promoted:type_name -> strandline.roster.Settings.PromotedEntry
-	14, // 14: strandline.roster.Settings.restores:type_name -> strandline.roster.Restore
-	18, // 15: strandline.roster.Settings.roles:type_name -> strandline.roster.Settings.RolesEntry
-	10, // 16: strandline.roster.Settings.pool:type_name -> strandline.roster.Pool
-	13, // 17: strandline.roster.Settings.pooled:type_name -> strandline.roster.Pooled
-	11, // 18: strandline.roster.Pool.hosts:type_name -> strandline.roster.PoolHost
-	12, // 19: strandline.roster.PoolHost.load:type_name -> strandline.roster.PoolLoad
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	11, // 8: strandline.roster.Op.join_pool:type_name -> strandline.roster.PoolHost
+	12, // 9: strandline.roster.Op.report:type_name -> strandline.roster.PoolLoad
+	13, // 10: strandline.roster.Op.set_pool:type_name -> strandline.roster.Pooled
+	15, // 11: strandline.roster.Settings.discovery_keys:type_name -> strandline.roster.DiscoveryKey
+	17, // 12: strandline.roster.Settings.promoted:type_name -> strandline.roster.Settings.PromotedEntry
+	14, // 13: strandline.roster.Settings.restores:type_name -> strandline.roster.Restore
+	18, // 14: strandline.roster.Settings.roles:type_name -> strandline.roster.Settings.RolesEntry
+	10, // 15: strandline.roster.Settings.pool:type_name -> strandline.roster.Pool
+	13, // 16: strandline.roster.Settings.pooled:type_name -> strandline.roster.Pooled
+	11, // 17: strandline.roster.Pool.hosts:type_name -> strandline.roster.PoolHost
+	12, // 18: strandline.roster.PoolHost.load:type_name -> strandline.roster.PoolLoad
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_roster_proto_init() }
@@ -2051,7 +2032,6 @@ func file_roster_proto_init() {
 		(*Op_MigrationKey)(nil),
 		(*Op_DropCopy)(nil),
 		(*Op_KeepCopy)(nil),
-		(*Op_StartPool)(nil),
 		(*Op_JoinPool)(nil),
 		(*Op_Report)(nil),
 		(*Op_Drain)(nil),
