@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -31,7 +32,19 @@ func overloadCommand() *cobra.Command {
 		}
 		return among("bottlenecks", s.Bottlenecks, overload.Bottlenecks)
 	})
+	quiet := &cobra.Command{
+		Use: "pay-quietly", Hidden: true, Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			return overload.PayQuietly(cmd.Context(), os.Stdin, os.Stdout)
+		},
+	}
+	cmd.AddCommand(quiet)
 	cmd.PreRunE = func(cmd *cobra.Command, args []string) error {
+		self, err := os.Executable()
+		if err != nil {
+			return runError{err}
+		}
+		s.QuietPayer = []string{self, cmd.Name(), quiet.Name()}
 		if s.Profile == netlab.Loopback {
 			return nil
 		}

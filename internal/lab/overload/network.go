@@ -23,7 +23,7 @@ import (
 // usualSlowdown lowers each capacity until one machine can offer ten times as much, three times over.
 var usualSlowdown = map[string]int{Leader: 4, Relay: 16, Device: 4}
 
-const quietStrand, bandwidthFlag = "quiet", "--bandwidth"
+const bandwidthFlag = "--bandwidth"
 
 // network is one relay, three voters, and one device as processes, and any further devices embedded in this one.
 type network struct {
@@ -35,6 +35,8 @@ type network struct {
 	busy       *load.Book
 	quiet      *load.Book
 	streams    int
+	// bystanders are the cores of the processes that are neither the bottleneck nor the flood, if they have any to themselves.
+	bystanders []int
 }
 
 func (s *Scenario) start(ctx context.Context, env rig.Env, bottleneck string) (*network, error) {
@@ -73,8 +75,7 @@ func (n *network) populate(ctx context.Context, members int) (err error) {
 		n.busy.Replicas, n.busy.Places = append(n.busy.Replicas, n.busy.Payers...), make(chan struct{}, mostEmbedded)
 	}
 	n.quiet = load.NewBook(load.Economy{Accounts: 6, Members: 4})
-	n.quiet.Places = make(chan struct{}, mostOverHTTP)
-	n.quiet.Replicas, n.quiet.Payers = testbed.DBsOf(quietStrand, n.bed.Nodes()...), testbed.DBsOf(quietStrand, n.device())
+	n.quiet.Replicas = testbed.DBsOf(quietStrand, n.bed.Nodes()...)
 	if err := n.bed.Found(ctx, quietStrand, n.bed.Admin(), n.quiet.Economy.Schema()); err != nil {
 		return err
 	}
@@ -103,6 +104,7 @@ func (n *network) constrict(ctx context.Context) (release func() error, err erro
 	}
 	loops := rig.BusyLoops{Core: core}
 	release = func() error { return errors.Join(loops.Set(0), restore()) }
+	err = n.keepFloodApart()
 	for _, victim := range victims {
 		err = errors.Join(err, rig.Confine(victim.PID(), core))
 	}
@@ -111,6 +113,19 @@ func (n *network) constrict(ctx context.Context) (release func() error, err erro
 	}
 	time.Sleep(1500 * time.Millisecond) // Go notices within a second that it has other cores
 	return release, nil
+}
+
+// keepFloodApart divides this process's cores between it and the others, so that making the flood starves no bystander.
+func (n *network) keepFloodApart() error {
+	cores, err := rig.Cores()
+	if err != nil || len(cores) < 2 {
+		return err
+	}
+	n.bystanders = cores[:min(len(cores)/2, len(n.bed.Processes()))]
+	for _, p := range n.bed.Processes() {
+		err = errors.Join(err, rig.Confine(p.PID(), n.bystanders...))
+	}
+	return errors.Join(err, rig.Confine(os.Getpid(), cores[len(n.bystanders):]...))
 }
 
 // uncapRelay is for the audit. The pulses commit more than the capped relay could bring to every device in many minutes.

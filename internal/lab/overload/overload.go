@@ -41,6 +41,8 @@ type Scenario struct {
 	Capacity float64
 	// Pulse is the length of each overload, and Rest that of the half load around it.
 	Pulse, Rest time.Duration
+	// QuietPayer is a command that calls [PayQuietly].
+	QuietPayer []string
 }
 
 // Figures are those that have targets.
@@ -102,6 +104,8 @@ type Pulse struct {
 	NoDeadlineGoodputPerS float64 `json:"no_deadline_goodput_per_s"`
 	RecoveredS            float64 `json:"recovered_s"`
 	Recovered             bool    `json:"recovered"`
+	// LabLateShare is the share of payments that the lab itself began late. Unless it is near 0, the pulse measures the lab.
+	LabLateShare float64 `json:"lab_late_share"`
 	// Cores shows whether the intended process was the one that ran out. "lab" makes the load, and holds the embedded devices.
 	Cores map[string]float64 `json:"cores"`
 }
@@ -165,19 +169,27 @@ func (s *Scenario) measure(ctx context.Context, n *network) (t Trial, err error)
 	}
 	log.Printf("%s: the capacity is %.0f a second", n.bottleneck, t.Capacity)
 
-	calm := load.Window{To: time.Now()}.After(s.Pulse)
+	// The search was an overload too. Feeds that have made way for it would leave the calm quicker than any rest can be.
+	settling := load.Window{To: time.Now()}.After(s.Rest)
+	calm := settling.After(s.Pulse)
 	control := calm.After(s.Rest)
-	whole := load.Window{From: calm.From, To: control.To}
-	steps := []step{{whole, t.Capacity / 2}}
+	whole := load.Window{From: settling.From, To: control.To}
+	steps := []*step{{Window: whole, rate: t.Capacity / 2}}
 	for _, multiple := range []float64{2, 10} {
 		pulse := whole.After(s.Pulse)
 		rest := pulse.After(s.Rest)
-		steps, whole.To = append(steps, step{pulse, multiple * t.Capacity}, step{rest, t.Capacity / 2}), rest.To
+		steps, whole.To = append(steps, &step{Window: pulse, rate: multiple * t.Capacity}, &step{Window: rest, rate: t.Capacity / 2}), rest.To
 		t.Pulses = append(t.Pulses, Pulse{Multiple: multiple})
 	}
 	meters := n.meter(ctx, calm.To, steps[1].Window, steps[3].Window)
-	busy, quiet := n.offer(ctx, whole, steps...)
+	quietSeed, quietEnded := n.random().Uint64(), make(chan error, 1)
+	go func() { quietEnded <- n.payQuietly(ctx, s.QuietPayer, quietSeed, whole) }()
+	busy := n.offer(ctx, steps...)
 	cores, memoryRatio := meters()
+	if err := <-quietEnded; err != nil {
+		return t, err
+	}
+	quiet := n.quiet.Journal.Records()
 	load.Trace(whole, busy, quiet)
 
 	t.Calm, t.MemoryRatio = load.Summarize(busy, calm), memoryRatio
@@ -186,6 +198,7 @@ func (s *Scenario) measure(ctx context.Context, n *network) (t Trial, err error)
 	for i := range t.Pulses {
 		p, pulse, rest := &t.Pulses[i], steps[2*i+1].Window, steps[2*i+2].Window
 		p.Summary, p.Cores = load.Summarize(busy, pulse), cores[i]
+		p.LabLateShare = load.Ratio(int(steps[2*i+1].late.Load()), p.Offered)
 		p.NoDeadlineGoodputPerS = load.Summarize(hangingUp, pulse).GoodputPerS
 		p.RecoveredS, p.Recovered = load.Recovery(busy, rest, t.Calm.P50Ms)
 		t.RecoveredS = max(t.RecoveredS, p.RecoveredS)

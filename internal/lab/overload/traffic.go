@@ -5,17 +5,20 @@ import (
 	"log"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/strandline/strandline/internal/lab/load"
 )
 
-const quietRate = 10
+// lateAfter is how long after its time the lab may begin a payment without being to blame for the outcome.
+const lateAfter = 100 * time.Millisecond
 
 // step is a stretch of load at one rate a second.
 type step struct {
 	load.Window
 	rate float64
+	late atomic.Int64
 }
 
 func (n *network) random() *rand.Rand {
@@ -23,19 +26,26 @@ func (n *network) random() *rand.Rand {
 	return n.env.Random(n.streams)
 }
 
-// offer loads the busy strand in steps, and the quiet one for a window, and returns all records of each so far.
-func (n *network) offer(ctx context.Context, quiet load.Window, steps ...step) (busyRecords, quietRecords []load.Record) {
+// offer loads the busy strand in steps, and returns all its records so far.
+func (n *network) offer(ctx context.Context, steps ...*step) []load.Record {
 	var loops sync.WaitGroup
-	run := func(b *load.Book, s step) {
-		random := n.random()
-		loops.Go(func() { load.Books{b}.Offer(ctx, random, s.Window, s.rate) })
-	}
-	run(n.quiet, step{quiet, quietRate})
 	for _, s := range steps {
-		run(n.busy, s)
+		random := n.random()
+		payments := n.busy.Economy.Payments(random)
+		loops.Go(func() {
+			load.OpenLoop(ctx, random, s.Window, s.rate, func(start time.Time) func() {
+				p := payments.Next()
+				return func() {
+					if time.Since(start) > lateAfter {
+						s.late.Add(1)
+					}
+					n.busy.Pay(ctx, p, start)
+				}
+			})
+		})
 	}
 	loops.Wait()
-	return n.busy.Journal.Records(), n.quiet.Journal.Records()
+	return n.busy.Journal.Records()
 }
 
 // saturate returns the payments a second that closed-loop clients get.
@@ -66,7 +76,7 @@ func (n *network) findCapacity(ctx context.Context) (float64, error) {
 		lead := load.Window{To: time.Now()}.After(time.Second)
 		w := lead.After(3 * time.Second)
 		whole := load.Window{From: lead.From, To: w.To}
-		records, _ := n.offer(ctx, whole, step{whole, rate})
+		records := n.offer(ctx, &step{Window: whole, rate: rate})
 		sustained := load.Sustains(records, w)
 		log.Printf("%s: %.0f a second is sustained: %v", n.bottleneck, rate, sustained)
 		return sustained, nil
