@@ -1313,6 +1313,8 @@ type Submit struct {
 	Form uint32 `protobuf:"varint,15,opt,name=form,proto3" json:"form,omitempty"`
 	// The caller has already waited for seconds, or is one of a fixed number.
 	Patient bool `protobuf:"varint,30,opt,name=patient,proto3" json:"patient,omitempty"`
+	// The sender is refusing callers, since more keep coming than it can send.
+	Flooded bool `protobuf:"varint,51,opt,name=flooded,proto3" json:"flooded,omitempty"`
 	// The sender asks for early verdicts. These are the seats of followers that it is in touch with, and that make a majority with the leader.
 	EarlyFrom     []uint64 `protobuf:"fixed64,13,rep,packed,name=early_from,json=earlyFrom,proto3" json:"early_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1426,6 +1428,13 @@ func (x *Submit) GetPatient() bool {
 	return false
 }
 
+func (x *Submit) GetFlooded() bool {
+	if x != nil {
+		return x.Flooded
+	}
+	return false
+}
+
 func (x *Submit) GetEarlyFrom() []uint64 {
 	if x != nil {
 		return x.EarlyFrom
@@ -1446,6 +1455,10 @@ type Transaction struct {
 	Cancel bool `protobuf:"varint,6,opt,name=cancel,proto3" json:"cancel,omitempty"`
 	// In a chain: it clashes with an earlier link, so its conflict doesn't mean that the chain lost its round.
 	Doomed bool `protobuf:"varint,7,opt,name=doomed,proto3" json:"doomed,omitempty"`
+	// In a chain: names for the rows that it has read and changed. They decide only its place in the round.
+	Rows []uint32 `protobuf:"fixed32,50,rep,packed,name=rows,proto3" json:"rows,omitempty"`
+	// In a chain: it was run on the committed state, as were all the others, so they may be judged in any order.
+	Rival bool `protobuf:"varint,51,opt,name=rival,proto3" json:"rival,omitempty"`
 	// With a redemption: the largest strand for which the joiner has room. 0 if it keeps no copy.
 	RoomPages uint32 `protobuf:"varint,20,opt,name=room_pages,json=roomPages,proto3" json:"room_pages,omitempty"`
 	// With a redemption: what the joiner's clock says, in Unix seconds.
@@ -1546,6 +1559,20 @@ func (x *Transaction) GetCancel() bool {
 func (x *Transaction) GetDoomed() bool {
 	if x != nil {
 		return x.Doomed
+	}
+	return false
+}
+
+func (x *Transaction) GetRows() []uint32 {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
+}
+
+func (x *Transaction) GetRival() bool {
+	if x != nil {
+		return x.Rival
 	}
 	return false
 }
@@ -1769,6 +1796,8 @@ type Verdicts struct {
 	NotLeading bool `protobuf:"varint,7,opt,name=not_leading,json=notLeading,proto3" json:"not_leading,omitempty"`
 	// How much of the verdicts' wait was for their commit, and would have been no shorter under a lighter load.
 	CommitMs uint32 `protobuf:"varint,14,opt,name=commit_ms,json=commitMs,proto3" json:"commit_ms,omitempty"`
+	// Several members have just said that they are flooded.
+	Flooded bool `protobuf:"varint,51,opt,name=flooded,proto3" json:"flooded,omitempty"`
 	// As in a Standing.
 	RestoredAt    uint64 `protobuf:"varint,120,opt,name=restored_at,json=restoredAt,proto3" json:"restored_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1861,6 +1890,13 @@ func (x *Verdicts) GetCommitMs() uint32 {
 	return 0
 }
 
+func (x *Verdicts) GetFlooded() bool {
+	if x != nil {
+		return x.Flooded
+	}
+	return false
+}
+
 func (x *Verdicts) GetRestoredAt() uint64 {
 	if x != nil {
 		return x.RestoredAt
@@ -1886,6 +1922,8 @@ type Verdict struct {
 	Turn bool `protobuf:"varint,9,opt,name=turn,proto3" json:"turn,omitempty"`
 	// The device is so far from the front that its chains would lose for this long.
 	RestMs uint32 `protobuf:"varint,20,opt,name=rest_ms,json=restMs,proto3" json:"rest_ms,omitempty"`
+	// To a chain: other devices want its rows, and rivals would help. To a request for the turn: others want that too.
+	Contended bool `protobuf:"varint,50,opt,name=contended,proto3" json:"contended,omitempty"`
 	// To a check: the leader doesn't hold the transaction. That is no refusal, since its verdict may have been lost.
 	Missing bool `protobuf:"varint,10,opt,name=missing,proto3" json:"missing,omitempty"`
 	// To a question: the key has no outcome.
@@ -1999,6 +2037,13 @@ func (x *Verdict) GetRestMs() uint32 {
 		return x.RestMs
 	}
 	return 0
+}
+
+func (x *Verdict) GetContended() bool {
+	if x != nil {
+		return x.Contended
+	}
+	return false
 }
 
 func (x *Verdict) GetMissing() bool {
@@ -4455,7 +4500,7 @@ const file_messages_proto_rawDesc = "" +
 	"\x06relays\x18\x01 \x03(\tR\x06relays\x12\x18\n" +
 	"\areceipt\x18\x02 \x01(\bR\areceipt\x12\x17\n" +
 	"\afor_all\x18\x03 \x01(\bR\x06forAll\x12\x17\n" +
-	"\ato_seat\x18\x04 \x01(\bR\x06toSeat\"\xfc\x02\n" +
+	"\ato_seat\x18\x04 \x01(\bR\x06toSeat\"\x96\x03\n" +
 	"\x06Submit\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
 	"\x05floor\x18\x02 \x01(\x04R\x05floor\x12\x18\n" +
@@ -4468,9 +4513,10 @@ const file_messages_proto_rawDesc = "" +
 	"deadlineMs\x12#\n" +
 	"\rdeadline_term\x18\x0e \x01(\x04R\fdeadlineTerm\x12\x12\n" +
 	"\x04form\x18\x0f \x01(\rR\x04form\x12\x18\n" +
-	"\apatient\x18\x1e \x01(\bR\apatient\x12\x1d\n" +
+	"\apatient\x18\x1e \x01(\bR\apatient\x12\x18\n" +
+	"\aflooded\x183 \x01(\bR\aflooded\x12\x1d\n" +
 	"\n" +
-	"early_from\x18\r \x03(\x06R\tearlyFrom\"\x95\x04\n" +
+	"early_from\x18\r \x03(\x06R\tearlyFrom\"\xbf\x04\n" +
 	"\vTransaction\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x18\n" +
 	"\aprogram\x18\x02 \x01(\fR\aprogram\x12\x0e\n" +
@@ -4479,7 +4525,9 @@ const file_messages_proto_rawDesc = "" +
 	"\n" +
 	"expires_ms\x18\x05 \x01(\x03R\texpiresMs\x12\x16\n" +
 	"\x06cancel\x18\x06 \x01(\bR\x06cancel\x12\x16\n" +
-	"\x06doomed\x18\a \x01(\bR\x06doomed\x12\x1d\n" +
+	"\x06doomed\x18\a \x01(\bR\x06doomed\x12\x12\n" +
+	"\x04rows\x182 \x03(\aR\x04rows\x12\x14\n" +
+	"\x05rival\x183 \x01(\bR\x05rival\x12\x1d\n" +
 	"\n" +
 	"room_pages\x18\x14 \x01(\rR\troomPages\x12\x14\n" +
 	"\x05clock\x18) \x01(\x03R\x05clock\x124\n" +
@@ -4501,7 +4549,7 @@ const file_messages_proto_rawDesc = "" +
 	"\afailure\x18\x05 \x01(\v2\x18.strandline.wire.FailureR\afailure\x12!\n" +
 	"\fresults_lost\x18\b \x01(\bR\vresultsLost\x12\x16\n" +
 	"\x06placed\x18\v \x01(\bR\x06placed\x12\x1a\n" +
-	"\bsurvived\x18\r \x03(\x06R\bsurvived\"\x96\x02\n" +
+	"\bsurvived\x18\r \x03(\x06R\bsurvived\"\xb0\x02\n" +
 	"\bVerdicts\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x124\n" +
@@ -4511,9 +4559,10 @@ const file_messages_proto_rawDesc = "" +
 	"\x04busy\x18\x06 \x01(\bR\x04busy\x12\x1f\n" +
 	"\vnot_leading\x18\a \x01(\bR\n" +
 	"notLeading\x12\x1b\n" +
-	"\tcommit_ms\x18\x0e \x01(\rR\bcommitMs\x12\x1f\n" +
+	"\tcommit_ms\x18\x0e \x01(\rR\bcommitMs\x12\x18\n" +
+	"\aflooded\x183 \x01(\bR\aflooded\x12\x1f\n" +
 	"\vrestored_at\x18x \x01(\x04R\n" +
-	"restoredAt\"\xe1\x03\n" +
+	"restoredAt\"\xff\x03\n" +
 	"\aVerdict\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1a\n" +
@@ -4524,7 +4573,8 @@ const file_messages_proto_rawDesc = "" +
 	"\x06cancel\x18\a \x01(\bR\x06cancel\x12!\n" +
 	"\fresults_lost\x18\b \x01(\bR\vresultsLost\x12\x12\n" +
 	"\x04turn\x18\t \x01(\bR\x04turn\x12\x17\n" +
-	"\arest_ms\x18\x14 \x01(\rR\x06restMs\x12\x18\n" +
+	"\arest_ms\x18\x14 \x01(\rR\x06restMs\x12\x1c\n" +
+	"\tcontended\x182 \x01(\bR\tcontended\x12\x18\n" +
 	"\amissing\x18\n" +
 	" \x01(\bR\amissing\x12\x1e\n" +
 	"\vkey_is_free\x18\v \x01(\bR\tkeyIsFree\x12\x15\n" +
