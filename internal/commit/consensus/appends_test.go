@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/strandline/strandline/internal/network/wire"
 )
 
 func TestAnAppendWhoseEntriesDoNotFollowOneAnotherIsDropped(t *testing.T) {
@@ -25,7 +27,7 @@ func TestAnAppendWhoseEntriesDoNotFollowOneAnotherIsDropped(t *testing.T) {
 		for _, e := range c.entries {
 			m.Entries = append(m.Entries, &raftpb.Entry{Term: &e.Term, Index: &e.Index})
 		}
-		if acceptable(m) != c.sound {
+		if head, entries, ok := decodeRPC(wire.Append(nil, m)); !ok || acceptable(head, entries) != c.sound {
 			t.Errorf("%+v", c)
 		}
 	}

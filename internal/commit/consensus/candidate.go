@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"github.com/zeebo/xxh3"
-	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/basics/timing"
@@ -102,7 +100,7 @@ func (g *Group) asksSuspectAgain() bool {
 	now := time.Now()
 	if g.isolated && g.suspect != none {
 		g.ping(g.suspect)
-		g.graceUntil = now.Add(min(g.Liveness.roundTrip(g.devices[g.suspect]), overdue) + grid)
+		g.graceUntil = now.Add(min(g.Liveness.roundTrip(g.device(g.suspect)), overdue) + grid)
 	}
 	g.isolated = false
 	if now.Before(g.graceUntil) {
@@ -144,7 +142,7 @@ func (g *Group) majorityLives() bool {
 func (g *Group) takeTurn() {
 	ran := g.do(func() {
 		g.queued, g.standing = false, true
-		if g.role.Lead == none && !g.standAt.IsZero() && !time.Now().Before(g.standAt) && !g.awaitsSuspect() {
+		if g.leader == none && !g.standAt.IsZero() && !time.Now().Before(g.standAt) && !g.awaitsSuspect() {
 			g.stand()
 		} else {
 			g.leaveElections() // someone else has stood meanwhile, or the leader is back
@@ -158,7 +156,7 @@ func (g *Group) takeTurn() {
 func (g *Group) stand() {
 	g.standing, g.yielded = true, false
 	g.awaitOutcome()
-	_ = g.node.Campaign() // it can't fail
+	g.campaign(false)
 }
 
 // awaitOutcome gives an attempt its time, before the next.
@@ -187,7 +185,7 @@ func (g *Group) electionTime() time.Duration {
 	var longest time.Duration
 	for _, seat := range g.Config.GetSeats() {
 		if id := seat.GetId(); seat.GetVoting() && id != g.Seat && id != g.former {
-			longest = max(longest, g.Liveness.roundTrip(g.devices[id]))
+			longest = max(longest, g.Liveness.roundTrip(g.device(id)))
 		}
 	}
 	return beat + 2*longest
@@ -196,7 +194,7 @@ func (g *Group) electionTime() time.Duration {
 // votersAhead counts the voters that stand before this one. The order differs by strand and term, which shares out a
 // dead server's strands. After a restart the last leader goes first, and the others leave it room.
 func (g *Group) votersAhead() int {
-	ledLast := g.former == none && g.role.RaftState == raft.StateFollower && g.node.BasicStatus().GetVote() == g.Seat
+	ledLast := g.former == none && g.role == asFollower && g.vote == g.Seat
 	if g.voters() == 1 || ledLast {
 		return 0
 	}
@@ -220,24 +218,24 @@ func (g *Group) precedes(other uint64) bool {
 
 // vetoes reports whether a request for a pre-vote is to be ignored, because the leader's node is heard,
 // or because this member is standing too and has the better right or may have won.
-func (g *Group) vetoes(m *raftpb.Message) bool {
-	if m.GetFrom() == g.suspect {
+func (g *Group) vetoes(m rpc) bool {
+	if m.from == g.suspect {
 		g.suspect = none
 	}
-	switch leader := g.role.Lead; {
+	switch leader := g.leader; {
 	case leader == none && g.awaitsSuspect():
 		return true
-	case g.role.RaftState == raft.StateCandidate && !g.appendDeadline.IsZero():
+	case g.role == asCandidate && !g.appendDeadline.IsZero():
 		return true // the answer would wait for the disk too, and depose this member just as it has won
 	case leader == none:
-		return g.standing && g.role.RaftState == raft.StatePreCandidate && m.GetTerm() == g.term+1 && g.mayYetWin() &&
-			g.claim == Position{m.GetLogTerm(), m.GetIndex()} && !g.precedes(m.GetFrom())
+		return g.standing && g.role == asPreCandidate && m.term == g.term+1 && g.mayYetWin() &&
+			g.claim == m.at && !g.precedes(m.from)
 	case leader == g.Seat:
-		g.heartbeat(m.GetFrom())
+		g.heartbeat(m.from)
 		return true
-	case leader == m.GetFrom():
+	case leader == m.from:
 		g.loseLeader()
-	case time.Since(g.Liveness.paths.Heard(g.devices[leader])) < beat+g.Liveness.pingGap(g.devices[leader]):
+	case time.Since(g.Liveness.paths.Heard(g.device(leader))) < beat+g.Liveness.pingGap(g.device(leader)):
 		g.ping(leader) // the candidate may know that it no longer leads
 		return true
 	default:
@@ -254,10 +252,10 @@ func (g *Group) mayYetWin() bool {
 }
 
 // answeredCandidate follows this member's answer to a request for its vote.
-func (g *Group) answeredCandidate(answer *raftpb.Message) {
+func (g *Group) answeredCandidate(answer rpc) {
 	switch {
-	case g.role.Lead != none || time.Since(g.wanted) >= timing.Pursuit:
-	case !answer.GetReject():
+	case g.leader != none || time.Since(g.wanted) >= timing.Pursuit:
+	case !answer.reject:
 		g.yielded = true
 		g.leaveElections()
 		g.standIn(2 * g.electionTime())

@@ -58,7 +58,7 @@ func (g *Group) leavePanel() {
 // contested returns the contest of the present term, and notes that it goes on.
 func (g *Group) contested(now time.Time) *contest {
 	if g.contest == nil || g.contest.term != g.term {
-		g.contest = &contest{leader: g.role.Lead, term: g.term, backers: map[uint64]Position{}, backed: map[uint64]Position{}}
+		g.contest = &contest{leader: g.leader, term: g.term, backers: map[uint64]Position{}, backed: map[uint64]Position{}}
 	}
 	g.contest.latest = now
 	return g.contest
@@ -66,7 +66,7 @@ func (g *Group) contested(now time.Time) *contest {
 
 // tookEntries follows each append. A small gain is taken only now, when the payment is on its way and needn't wait for the election.
 func (g *Group) tookEntries(now time.Time) {
-	g.panel.Worked(now, g.devices[g.role.Lead])
+	g.panel.Worked(now, g.device(g.leader))
 	g.challenge(now, 0)
 }
 
@@ -83,7 +83,7 @@ func (g *Group) challenge(now time.Time, least time.Duration) {
 	if now.Before(g.sparedUntil) {
 		least = vitals.Severe
 	}
-	gain := g.panel.Gain(now, g.devices[g.role.Lead])
+	gain := g.panel.Gain(now, g.device(g.leader))
 	if gain <= least {
 		return
 	}
@@ -101,7 +101,7 @@ func (g *Group) challenge(now time.Time, least time.Duration) {
 		if id := seat.GetId(); seat.GetVoting() && id != g.Seat {
 			m := g.ownChallenge()
 			m.NeedsLeader = g.voters() == 2 || c.tries > 1
-			g.post(g.devices[id], link.Urgent, &wire.Peer{Challenge: m})
+			g.post(g.device(id), link.Urgent, &wire.Peer{Challenge: m})
 		}
 	}
 }
@@ -112,13 +112,13 @@ func (g *Group) hangsAlone() bool {
 	if !g.appendLate(0) {
 		return false
 	}
-	now, self := time.Now(), g.devices[g.Seat]
+	now, self := time.Now(), g.device(g.Seat)
 	g.panel.Awaited(now, self)
-	return g.appendLate(overdue) && g.countVoters(func(seat uint64) bool { return g.panel.Prefers(now, g.devices[seat], self) }) > g.voters()/2
+	return g.appendLate(overdue) && g.countVoters(func(seat uint64) bool { return g.panel.Prefers(now, g.device(seat), self) }) > g.voters()/2
 }
 
 func (g *Group) mayLead(seat uint64) bool {
-	return g.votes(seat) && !g.barred(seat) && !g.Host.Cramped(g.devices[seat]) && (g.wantedSeats == nil || g.wantedSeats[g.devices[seat]] == seat)
+	return g.votes(seat) && !g.barred(seat) && !g.Host.Cramped(g.device(seat)) && (g.wantedSeats == nil || g.wantedSeats[g.device(seat)] == seat)
 }
 
 func (g *Group) ownChallenge() *wire.Challenge {
@@ -128,7 +128,7 @@ func (g *Group) ownChallenge() *wire.Challenge {
 // hearChallenge takes another voter's challenge, or its backing of this one's.
 func (g *Group) hearChallenge(from ids.Device, m *wire.Challenge) {
 	seat, now := m.GetSeat(), time.Now()
-	if m.GetTerm() != g.term || g.role.Lead == none || g.devices[seat] != from || !g.votes(seat) {
+	if m.GetTerm() != g.term || g.leader == none || g.device(seat) != from || !g.votes(seat) {
 		return
 	}
 	c, theirs := g.contested(now), Position{m.GetLastTerm(), m.GetLastIndex()}
@@ -136,7 +136,7 @@ func (g *Group) hearChallenge(from ids.Device, m *wire.Challenge) {
 	case m.GetBacks():
 		c.backers[seat] = theirs
 		g.standIfBacked(now)
-	case !g.mayLead(seat) || !g.panel.Prefers(now, from, g.devices[g.role.Lead]):
+	case !g.mayLead(seat) || !g.panel.Prefers(now, from, g.device(g.leader)):
 	case !g.isLeader():
 		if !now.Before(c.backedUntil) {
 			clear(c.backed)
@@ -145,15 +145,15 @@ func (g *Group) hearChallenge(from ids.Device, m *wire.Challenge) {
 		backing := g.ownChallenge()
 		backing.Backs = true
 		g.post(from, link.Urgent, &wire.Peer{Challenge: backing})
-	case m.GetNeedsLeader() && !g.handingOver():
+	case m.GetNeedsLeader() && !g.handingOver:
 		g.transfer(seat)
 	}
 }
 
 // standIfBacked stands for election if a challenge can now win it, and no rival that this member has backed has a better right.
 func (g *Group) standIfBacked(now time.Time) {
-	c, own := g.contest, Position{g.lastTerm, g.last}
-	if c == nil || c.term != g.term || !now.Before(c.openUntil) || own.Before(g.Floor) {
+	c, own := g.contest, g.end()
+	if c == nil || c.term != g.term || g.role != asFollower || !now.Before(c.openUntil) || own.Before(g.Floor) {
 		return
 	}
 	votes := g.countVoters(func(seat uint64) bool {
@@ -169,27 +169,24 @@ func (g *Group) standIfBacked(now time.Time) {
 			return
 		}
 	}
-	g.Logger.Info("taking the lead from a slower storage device", "leader", g.devices[c.leader].Short())
-	// The backing has done the work of a pre-vote, which this message makes Raft skip.
-	_ = g.node.Step(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: new(c.leader), To: new(g.Seat), Term: new(g.term)}) // it can't fail
-	g.flush()
+	g.Logger.Info("taking the lead from a slower storage device", "leader", g.device(c.leader).Short())
+	g.campaign(true) // the backing has done the work of a pre-vote
 	c.openUntil = time.Time{}
 	g.wanted, g.former = now, c.leader
 	g.awaitOutcome()
 }
 
 // holdsStill reports whether this member must take no entries from a leader, since it has backed a challenger.
-func (g *Group) holdsStill(m *raftpb.Message) bool {
-	return g.contest != nil && g.contest.term == m.GetTerm() && time.Now().Before(g.contest.backedUntil)
+func (g *Group) holdsStill(m rpc) bool {
+	return g.contest != nil && g.contest.term == m.term && g.now.Before(g.contest.backedUntil)
 }
 
 // spareIfAsked spares a leader that is amid long work, and a candidate that its leader has chosen unchallenged.
-// Only such a request for a vote has a context.
-func (g *Group) spareIfAsked(p *wire.Peer, m *raftpb.Message) {
+func (g *Group) spareIfAsked(p *wire.Peer, m rpc) {
 	if p.GetLongWork() {
 		g.sparedUntil = task.Later(g.sparedUntil, time.Now().Add(overdue))
 	}
-	if m.GetType() == raftpb.MsgVote && len(m.GetContext()) > 0 && !g.justContested() {
+	if m.kind == raftpb.MsgVote && m.chosen && !g.justContested() {
 		g.sparedUntil = time.Now().Add(timing.Pursuit)
 	}
 }
@@ -201,7 +198,7 @@ func (g *Group) justContested() bool {
 // endContest follows the election of a leader.
 func (g *Group) endContest(winner uint64) {
 	if g.justContested() {
-		g.panel.Moved(time.Now(), g.devices[winner], g.devices[g.contest.leader])
+		g.panel.Moved(time.Now(), g.device(winner), g.device(g.contest.leader))
 	}
 	g.contest = nil
 }

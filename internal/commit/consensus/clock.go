@@ -40,7 +40,7 @@ func (g *Group) lookAt(t time.Time) {
 	g.looker.KickAt(time.Now().Add(task.OnGrid(max(time.Until(t), 1), grid)))
 }
 
-func (g *Group) lookIn(d time.Duration) { g.lookAt(time.Now().Add(d)) }
+func (g *Group) lookIn(d time.Duration) { g.lookAt(g.now.Add(d)) }
 
 func (g *Group) stopClock() {
 	if !g.due.IsZero() {
@@ -52,7 +52,7 @@ func (g *Group) stopClock() {
 // look does whatever has fallen due, and sets the timer for what has not. Looking too often does no harm.
 func (g *Group) look() {
 	g.stopClock()
-	if g.flush(); g.isLeader() {
+	if g.isLeader() {
 		g.lookAsLeader()
 	} else {
 		g.lookAsFollower()
@@ -70,7 +70,7 @@ func (g *Group) want() {
 		}
 		g.wanted = g.active
 	}
-	g.panel.Awaited(g.active, g.devices[g.role.Lead])
+	g.panel.Awaited(g.active, g.device(g.leader))
 	g.look()
 }
 
@@ -85,9 +85,9 @@ func (g *Group) warm(writing bool) {
 		switch {
 		case g.isLeader():
 			g.prepare(writing)
-		case g.role.Lead == none || g.Liveness.dead(g.devices[g.role.Lead]):
+		case g.leader == none || g.Liveness.dead(g.device(g.leader)):
 			g.want()
-		case !writing || g.panel.HoldsUpWrites(time.Now(), g.devices[g.role.Lead]):
+		case !writing || g.panel.HoldsUpWrites(g.now, g.device(g.leader)):
 			g.challenge(time.Now(), vitals.Severe)
 		}
 	})
@@ -97,7 +97,7 @@ func (g *Group) warm(writing bool) {
 // the news of the last commit, and only a leader can tell it again.
 func (g *Group) Recall() {
 	g.do(func() {
-		if g.role.Lead == none && g.commit < g.last && !g.waiting() && !g.Host.DiskFull() {
+		if g.leader == none && g.commit < g.last && !g.waiting() && !g.Host.DiskFull() {
 			g.want()
 		}
 	})

@@ -5,6 +5,8 @@ import (
 	"sync"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/network/link"
@@ -14,26 +16,35 @@ import (
 // effects are what the group has decided under its lock, and has yet to tell its host.
 type effects struct {
 	// untold is nil, or else not empty.
-	untold *[]effect
+	untold *effectList
 	// emitting says that some goroutine is working through untold. Only one does, which keeps their order.
 	emitting bool
 	emitted  sync.Cond
 }
 
-// effect is a message to send, or else a call to make.
+// effect is a message to send, or else a call to make. One of Raft's messages has no Peer yet, but an rpc and its entries.
 type effect struct {
 	message Message
+	rpc     rpc
+	entries []*raftpb.Entry
 	call    func()
 }
 
+// effectList is some effects, and the memory in which each of Raft's messages is encoded in its turn.
+type effectList struct {
+	effects []effect
+	peer    wire.Peer
+	encoded [2 << 10]byte
+}
+
 // effectLists are shared by all groups, so that an idle one keeps none, and a busy one finds its list in the processor's cache.
-var effectLists = sync.Pool{New: func() any { return new([]effect) }}
+var effectLists = sync.Pool{New: func() any { return new(effectList) }}
 
 func (g *Group) decide(e effect) {
 	if g.untold == nil {
-		g.untold = effectLists.Get().(*[]effect)
+		g.untold = effectLists.Get().(*effectList)
 	}
-	*g.untold = append(*g.untold, e)
+	g.untold.effects = append(g.untold.effects, e)
 }
 
 // post sends a message that is not Raft's.
@@ -48,16 +59,20 @@ func (g *Group) expiry(to ids.Device) time.Time {
 
 func (g *Group) later(call func()) { g.decide(effect{call: call}) }
 
-// do runs fn under the lock, and then carries out what Raft asks. It reports false if the group has halted.
-// Raft panics on any error from its log, which halts only this group.
+// do runs fn under the lock, and then tells the host what was decided. It reports false if the group has halted.
+// A panic halts only this group.
 func (g *Group) do(fn func()) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.halted {
 		return false
 	}
-	if err := task.Guard(func() error { fn(); g.flush(); return nil }); err != nil {
-		g.halt(Failed, unlessFromDisk(err))
+	if g.now.IsZero() {
+		g.applySoon() // not in Open, since the host can't know its group before that has returned
+	}
+	g.now = time.Now()
+	if err := task.Guard(func() error { fn(); g.saveVote(); return nil }); err != nil {
+		g.halt(Failed, err)
 	}
 	g.emit()
 	return true
@@ -74,11 +89,13 @@ func (g *Group) emit() {
 		g.untold = nil
 		g.mu.Unlock()
 		var err error
-		for _, e := range *batch {
-			err = errors.Join(err, task.Guard(func() error { e.run(g.Host); return nil }))
+		for i := range batch.effects {
+			if failed := task.Guard(func() error { batch.run(&batch.effects[i], g.Host); return nil }); failed != nil {
+				err = errors.Join(err, failed)
+			}
 		}
-		clear(*batch)
-		*batch = (*batch)[:0]
+		clear(batch.effects)
+		batch.effects, batch.peer.Raft = batch.effects[:0], nil
 		effectLists.Put(batch)
 		g.mu.Lock()
 		if err != nil {
@@ -89,12 +106,16 @@ func (g *Group) emit() {
 	g.emitted.Broadcast()
 }
 
-func (e effect) run(host Host) {
+func (l *effectList) run(e *effect, host Host) {
 	if e.call != nil {
 		e.call()
-	} else {
-		host.Post(e.message)
+		return
 	}
+	if e.message.Peer == nil {
+		l.peer.Reset()
+		l.peer.Raft, e.message.Peer = e.rpc.appendTo(l.encoded[:0], e.entries), &l.peer
+	}
+	host.Post(e.message)
 }
 
 func (g *Group) halt(why Trouble, err error) {

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/loop"
@@ -129,7 +130,7 @@ type fleetVoter struct {
 }
 
 func (v *fleetVoter) Post(out Message) {
-	to, m := out.To, out.Peer
+	to, m := out.To, proto.CloneOf(out.Peer)
 	other := v.voters[slices.IndexFunc(v.voters, func(o *fleetVoter) bool { return o.server.device == to })]
 	f := v.fleet
 	f.mu.Lock()

@@ -44,21 +44,21 @@ func (g *Group) waiting() bool {
 	return g.wanted.After(g.word) && time.Since(g.wanted) < timing.Pursuit
 }
 
-func (g *Group) heatNow() float64 { return g.heat * math.Exp(-time.Since(g.heated).Seconds()) }
+func (g *Group) heatNow() float64 { return g.heat * math.Exp(-g.now.Sub(g.heated).Seconds()) }
 
 // heardLeader follows a message from the present leader.
-func (g *Group) heardLeader(m *raftpb.Message) {
-	now := time.Now()
-	if len(m.GetEntries()) == 0 && m.GetType() == raftpb.MsgApp && g.commit == g.last {
-		g.Liveness.answered(g.devices[m.GetFrom()], g.heated) // the news of the commit answers the acknowledgement
+func (g *Group) heardLeader(m rpc, hasEntries bool) {
+	now := g.now
+	if !hasEntries && m.kind == raftpb.MsgApp && g.commit == g.last {
+		g.Liveness.answered(g.device(m.from), g.heated) // the news of the commit answers the acknowledgement
 	}
 	g.word, g.questions, g.suspect = now, 0, none
 	g.endCandidacy()
-	if len(m.GetEntries()) > 0 {
+	if hasEntries {
 		g.heat, g.heated, g.active = g.heatNow()+1, now, now
 		g.watching = g.heat >= busyHeat
 		g.tookEntries(now)
-	} else if m.GetType() == raftpb.MsgHeartbeat && g.commit == g.last {
+	} else if m.kind == raftpb.MsgHeartbeat && g.commit == g.last {
 		g.watching = false // the leader lives, and has nothing to send
 	}
 	switch {
@@ -72,17 +72,17 @@ func (g *Group) heardLeader(m *raftpb.Message) {
 }
 
 func (g *Group) lookAsFollower() {
-	if g.role.Lead != none {
+	if g.leader != none {
 		g.challengeIfAwaited()
 		g.watchLeader()
 	}
-	if g.role.Lead == none {
+	if g.leader == none {
 		g.seekLeader()
 	}
 }
 
 func (g *Group) watchLeader() {
-	leader := g.role.Lead
+	leader := g.leader
 	waiting := g.waiting() || g.commit < g.last && time.Since(g.word) < timing.Pursuit
 	if g.watching = g.watching && time.Since(g.word) < g.overdueFrom(leader); !waiting && !g.watching {
 		return
@@ -94,13 +94,13 @@ func (g *Group) watchLeader() {
 	}
 	g.lookAt(node.next)
 	// The other followers are needed for an election. A busy strand's also witness one another's disks.
-	for _, seat := range g.Config.GetSeats() {
-		switch id := seat.GetId(); {
-		case id == g.Seat || id == leader:
+	for p := range g.others {
+		switch {
+		case p.seat == leader:
 		case !node.heard:
-			g.check(id, beat)
+			g.check(p.seat, beat)
 		case g.watching:
-			g.check(id, overdue)
+			g.check(p.seat, overdue)
 		}
 	}
 	if waiting {
@@ -124,7 +124,7 @@ func (g *Group) question(leader uint64, justPinged bool) {
 		g.lookAt(due)
 		return
 	}
-	if g.Liveness.working(g.devices[leader], since) {
+	if g.Liveness.working(g.device(leader), since) {
 		return
 	}
 	if g.questions >= missedQuestions {
@@ -139,7 +139,7 @@ func (g *Group) question(leader uint64, justPinged bool) {
 
 // suspectLeader gives up a leader whose node is silent, but keeps its place in case that returns.
 func (g *Group) suspectLeader() {
-	leader := g.role.Lead
+	leader := g.leader
 	g.loseLeader()
 	g.suspect, g.suspected = leader, time.Now()
 }
@@ -147,7 +147,7 @@ func (g *Group) suspectLeader() {
 // awaitsSuspect reports whether the lost leader's node is back, and has yet to say whether it still leads.
 // After an outage both its followers have given it up, and would otherwise elect each other.
 func (g *Group) awaitsSuspect() bool {
-	if g.suspect == none || !g.Liveness.paths.Heard(g.devices[g.suspect]).After(g.suspected) {
+	if g.suspect == none || !g.Liveness.paths.Heard(g.device(g.suspect)).After(g.suspected) {
 		return false
 	}
 	node := g.check(g.suspect, beat)
@@ -174,14 +174,15 @@ func (g *Group) loseLeader() {
 	if g.watching || g.commit < g.last {
 		g.wanted = time.Now()
 	}
-	g.former, g.watching, g.questions, g.suspect = g.role.Lead, false, 0, none
-	_ = g.node.ForgetLeader() // it can't fail
-	g.flush()
+	g.former, g.watching, g.questions, g.suspect = g.leader, false, 0, none
+	if g.role == asFollower {
+		g.follow(g.term, none)
+	}
 }
 
 // check judges a member's node, and pings it if that falls to this group.
 func (g *Group) check(seat uint64, within time.Duration) verdict {
-	v := g.Liveness.judge(g.devices[seat], within)
+	v := g.Liveness.judge(g.device(seat), within)
 	if v.ping {
 		g.ping(seat)
 	}
@@ -193,10 +194,10 @@ func (g *Group) ping(seat uint64) {
 	if g.isLeader() {
 		g.heartbeat(seat)
 	} else {
-		g.post(g.devices[seat], link.Early, &wire.Peer{Ping: true})
+		g.post(g.device(seat), link.Early, &wire.Peer{Ping: true})
 	}
 }
 
 func (g *Group) overdueFrom(seat uint64) time.Duration {
-	return overdue + 2*g.Liveness.roundTrip(g.devices[seat])
+	return overdue + 2*g.Liveness.roundTrip(g.device(seat))
 }

@@ -11,11 +11,9 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math"
 	"sync"
 	"time"
 
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/strandline/strandline/internal/basics/ids"
@@ -30,16 +28,14 @@ import (
 // ErrNotLeading means that this member doesn't lead, or no longer in the tenure that the caller named.
 var ErrNotLeading = errors.New("not the leader")
 
-// none is no seat.
-const none = raft.None
-
 // Log is the group's durable log.
 type Log interface {
 	State() *wire.LogState
+	// Entries fails with [raft.ErrCompacted] or [raft.ErrUnavailable] if it lacks the first, and Term only then.
 	Entries(lo, hi, maxBytes uint64) ([]*raftpb.Entry, error)
 	Term(index uint64) (uint64, error)
 	// Add appends in memory, where the methods above find it at once. It returns a mark, which is higher than any before.
-	Add(entries []*raftpb.Entry, hard *raftpb.HardState) (mark uint64)
+	Add(entries []*raftpb.Entry, term, vote, commit uint64) (mark uint64)
 	// Backlogged reports whether so much waits for the disk that no more should be added.
 	Backlogged() bool
 	// Flush has the log made durable up to a mark, and then kicks a task. That may be put off for a while, to share a sync.
@@ -55,6 +51,7 @@ type Host interface {
 
 	// The next five are called one at a time, in order, and outside the group's lock. They must not block.
 
+	// Post may change the message, but must not keep it.
 	Post(Message)
 	// Lead begins a tenure: this member leads, and has applied everything in its log. Yield ends it.
 	Lead(Tenure)
@@ -142,19 +139,14 @@ type Group struct {
 	// Each job has a task of its own, so that a replica which is stuck holds up no acknowledgement and no handover.
 	syncer, applier, looker, teller *loop.Task
 
-	mu       sync.Mutex
-	node     *raft.RawNode
-	halted   bool
-	role     raft.SoftState
-	term     uint64
-	last     uint64 // the last index, on disk or not
-	lastTerm uint64 // of the entry there
-	commit   uint64
-	devices  map[uint64]ids.Device // by seat
-	heard    hearings
-	removal  removal
-
-	toApply []*raftpb.Message
+	mu     sync.Mutex
+	halted bool
+	// now is when the lock was taken for the present step.
+	now time.Time
+	raftState
+	participants participants
+	voterCount   int
+	removal      removal
 
 	// acknowledged is what this follower last told its leader that it has, unless a heartbeat has come since.
 	acknowledged Position
@@ -186,88 +178,24 @@ func (p Position) Before(q Position) bool {
 
 // Open starts a group asleep.
 func Open(o Options) (*Group, error) {
-	g := &Group{Options: o, devices: map[uint64]ids.Device{}}
-	g.syncer, g.applier, g.looker = o.NewTask(g.keepPromises), o.NewTask(g.applyQueued), o.NewTask(func() { g.do(g.look) })
+	g := &Group{Options: o}
+	g.syncer, g.applier, g.looker = o.NewTask(g.keepPromises), o.NewTask(g.applyCommitted), o.NewTask(func() { g.do(g.look) })
 	g.teller = o.NewTask(func() { g.do(g.tell) })
 	g.emitted.L = &g.mu
+	if g.loadState(); g.commit > g.last || g.Applied < o.Log.State().GetBaseIndex() {
+		return nil, fmt.Errorf("the log doesn't go on from entry %d, which has been applied", g.Applied)
+	}
+	g.applicable = g.last
 	g.noteSeats()
-	err := task.Guard(func() (err error) {
-		g.node, err = raft.NewRawNode(&raft.Config{
-			ID:                        o.Seat,
-			ElectionTick:              2, // it is never ticked, but checks these
-			HeartbeatTick:             1,
-			Storage:                   storage{g},
-			Applied:                   o.Applied,
-			AsyncStorageWrites:        true,
-			MaxSizePerMsg:             256 << 10,
-			MaxCommittedSizePerReady:  8 << 20,
-			MaxInflightMsgs:           512,
-			MaxInflightBytes:          8 << 20,
-			PreVote:                   true,
-			StepDownOnRemoval:         true,
-			DisableProposalForwarding: true,
-			Logger:                    raftLogger{o.Logger},
-		})
-		return err
-	})
-	if err != nil {
+	if err := g.eachEntry(g.commit+1, g.last, g.removal.note); err != nil {
 		return nil, err
 	}
-	status := g.node.BasicStatus()
-	g.term, g.commit, g.last = status.GetTerm(), status.GetCommit(), o.Log.State().GetLastIndex()
-	if err := g.findRemoval(); err != nil {
-		return nil, err
-	}
-	g.lastTerm = o.Log.State().GetLastTerm()
 	g.joinPanel()
 	if o.Unsynced != 0 {
 		g.do(func() { g.await(write{mark: o.Unsynced}) })
 	}
 	return g, nil
 }
-
-func (g *Group) flush() {
-	for !g.halted && g.node.HasReady() {
-		ready := g.node.Ready()
-		if n := len(ready.Entries); n > 0 {
-			g.last, g.lastTerm = ready.Entries[n-1].GetIndex(), ready.Entries[n-1].GetTerm()
-			g.removal.note(ready.Entries)
-		}
-		if ready.HardState != nil {
-			if ready.GetTerm() > g.term {
-				g.terms, g.termBegan = g.terms+1, time.Now()
-			}
-			g.term, g.commit = ready.GetTerm(), ready.GetCommit()
-		}
-		if ready.SoftState != nil {
-			g.changeRole(*ready.SoftState)
-		}
-		for _, m := range ready.Messages {
-			g.route(m)
-		}
-	}
-}
-
-func (g *Group) changeRole(role raft.SoftState) {
-	if role.Lead != g.role.Lead && role.Lead != none {
-		g.Logger.Info("new leader", "leader", g.devices[role.Lead].Short(), "term", g.term)
-		g.endContest(role.Lead)
-	}
-	led := g.isLeader()
-	g.role, g.leadership, g.held = role, leadership{}, nil
-	g.endTenure()
-	switch {
-	case g.isLeader():
-		g.suspect = none
-		g.endCandidacy()
-		g.stir()
-	case led && g.awake():
-		g.wanted = time.Now()
-		g.lookIn(0)
-	}
-}
-
-func (g *Group) isLeader() bool { return g.role.RaftState == raft.StateLeader }
 
 func (g *Group) endTenure() {
 	g.barrier, g.endorsing = g.last+uint64(len(g.held)), nil
@@ -280,7 +208,7 @@ func (g *Group) endTenure() {
 
 func (g *Group) maybeBeginTenure() {
 	g.proposeHeld()
-	if g.leading || g.halted || !g.isLeader() || g.Applied < g.barrier || g.handingOver() {
+	if g.leading || g.halted || !g.isLeader() || g.Applied < g.barrier || g.handingOver {
 		return
 	}
 	if g.barred(g.Seat) {
@@ -297,7 +225,7 @@ func (g *Group) maybeBeginTenure() {
 	g.later(func() { g.Host.Lead(tenure) })
 }
 
-// Propose appends data to the log and returns its index. The entry there is this one if it has the tenure's term.
+// Propose appends data to the log and returns its index. It keeps the data. The entry there is this one if it has the tenure's term.
 //
 // While a change of seats is unapplied, the data is held back from Raft. So whoever gets a later write also hears that the
 // change has committed. Otherwise a removed voter and a clone's original, which have not heard, could commit that write as
@@ -311,40 +239,30 @@ func (g *Group) Propose(t Tenure, data []byte) (index uint64, err error) {
 		next := g.last + uint64(len(g.held)) + 1
 		if g.changeIndex > g.Applied {
 			g.held = append(g.held, data)
-		} else if !g.propose(data) {
-			g.endTenure()
-			g.lookIn(0)
-			return
+		} else {
+			g.propose(data)
 		}
 		index, err, g.abandoned = next, nil, 0
 	})
 	return index, err
 }
 
-func (g *Group) propose(data []byte) bool {
-	if g.node.Propose(data) != nil {
-		return false
-	}
-	g.stir()
+func (g *Group) propose(data []byte) {
+	g.extend(raftpb.EntryNormal, data)
 	g.proposed = g.active
-	g.panel.Worked(g.active, g.devices[g.Seat])
-	return true
+	g.panel.Worked(g.active, g.device(g.Seat))
 }
 
-// proposeHeld runs before a tenure begins, and after each entry has been applied. Raft takes no proposal during a handover.
+// proposeHeld runs before a tenure begins, and after each entry has been applied. The log must not grow during a handover.
 func (g *Group) proposeHeld() {
-	if len(g.held) == 0 || g.halted || g.changeIndex > g.Applied || g.handingOver() {
+	if len(g.held) == 0 || g.halted || g.changeIndex > g.Applied || g.handingOver {
 		return
 	}
 	held := g.held
 	g.held = nil
 	for _, data := range held {
-		if !g.propose(data) {
-			g.stepDown() // or another entry could take the index in this term
-			return
-		}
+		g.propose(data)
 	}
-	g.flush()
 }
 
 // Abandon ends a tenure whose proposer can't go on. Another begins once the log has been applied, here or,
@@ -358,203 +276,6 @@ func (g *Group) Abandon(t Tenure) {
 			g.lookIn(0)
 		}
 	})
-}
-
-// Receive takes a message from a device that the caller knows to be a storage member.
-func (g *Group) Receive(from ids.Device, m *wire.Peer) {
-	var message *raftpb.Message
-	if len(m.GetRaft()) > 0 {
-		if message = Decode(m); !acceptable(message) {
-			return
-		}
-	}
-	g.do(func() {
-		if message == nil && m.GetAwaited() {
-			g.hearOfReader(from)
-		}
-		switch {
-		case message != nil:
-			g.spareIfAsked(m, message)
-			if message.GetType() == raftpb.MsgAppResp && g.devices[message.GetFrom()] == from {
-				g.noteAwaited(message.GetFrom(), m.GetAwaited())
-			}
-			g.repairing = message.GetReject() || message.GetType() == raftpb.MsgHeartbeatResp
-			g.step(from, message)
-			g.repairing = false
-		case m.GetChallenge() != nil:
-			g.hearChallenge(from, m.GetChallenge())
-		case m.GetEndorse() != nil:
-			g.endorse(from, m.GetEndorse())
-		case m.GetPing():
-			g.pinged(from)
-		case m.GetNotLeading() && g.role.Lead != none && from == g.devices[g.role.Lead]:
-			g.loseLeader()
-			g.look()
-		case m.GetNotLeading() && g.suspect != none && from == g.devices[g.suspect]:
-			g.suspect = none
-			g.look()
-		}
-		if g.isLeader() && !g.halted {
-			g.arrangeSeats()
-		}
-	})
-}
-
-func acceptable(m *raftpb.Message) bool {
-	if m.GetTerm() == 0 || m.GetFrom() == none || raft.IsLocalMsgTarget(m.GetFrom()) {
-		return false
-	}
-	switch m.GetType() {
-	case raftpb.MsgHeartbeatResp:
-		return len(m.GetContext()) == 0
-	case raftpb.MsgApp:
-		return consecutive(m)
-	case raftpb.MsgAppResp, raftpb.MsgHeartbeat, raftpb.MsgSnap, raftpb.MsgTimeoutNow,
-		raftpb.MsgPreVote, raftpb.MsgPreVoteResp, raftpb.MsgVote, raftpb.MsgVoteResp:
-		return true
-	default:
-		return false
-	}
-}
-
-// consecutive reports whether an append's entries follow one another. Raft assumes so, and can loop for ever if not.
-func consecutive(m *raftpb.Message) bool {
-	last := Position{m.GetLogTerm(), m.GetIndex()}
-	for _, e := range m.GetEntries() {
-		if e.GetIndex() != last.Index+1 || e.GetIndex() == 0 || e.GetTerm() < last.Term {
-			return false
-		}
-		last = Position{e.GetTerm(), e.GetIndex()}
-	}
-	return last.Term <= m.GetTerm() && last.Index < math.MaxUint64
-}
-
-func (g *Group) step(from ids.Device, m *raftpb.Message) {
-	if m.GetTo() != g.Seat && m.GetType() == raftpb.MsgHeartbeat {
-		// The leader may spend all its pings of this node on the device's old seat, and must not take it for dead.
-		g.post(from, link.Urgent, new(wire.Peer))
-	}
-	owner, known := g.devices[m.GetFrom()]
-	if m.GetTo() != g.Seat || (known && owner != from) {
-		return
-	}
-	if !known {
-		g.devices[m.GetFrom()] = from
-	}
-	g.heard.note(m.GetFrom())
-	switch kind := m.GetType(); {
-	case kind == raftpb.MsgSnap:
-		// Pages travel outside Raft, from whichever peer has time. The group opens again on the new state.
-		if m.GetSnapshot().GetMetadata().GetIndex() > g.commit {
-			g.halt(Behind, errors.New("the leader's log starts after this member's ends"))
-		}
-		return
-	case kind == raftpb.MsgHeartbeat && m.GetTerm() >= g.term && m.GetCommit() > g.last:
-		g.halt(Forgetful, fmt.Errorf("this member acknowledged entry %d but its log ends at %d", m.GetCommit(), g.last))
-		return
-	case kind == raftpb.MsgApp && g.contradicts(m):
-		g.halt(Diverged, errors.New("the leader's log lacks commits that this member has applied"))
-		return
-	case g.isLeader() && m.GetTerm() == g.term && (kind == raftpb.MsgApp || kind == raftpb.MsgHeartbeat):
-		g.stepDown() // a voter that was rolled back has voted twice, and Raft's two leaders would ignore each other
-		return
-	case g.belowFloor(m), g.isLeaversVote(m):
-		return
-	case kind == raftpb.MsgPreVote && g.vetoes(m), kind == raftpb.MsgPreVoteResp && g.yielded && !m.GetReject():
-		return
-	case kind == raftpb.MsgApp && len(m.GetEntries()) > 0 && (len(g.unsynced) > maxUnsynced || g.Log.Backlogged() || g.holdsStill(m) || !g.Host.Takes(m.GetEntries())):
-		// The leader sends them again when it next calls.
-	case kind == raftpb.MsgVoteResp && m.GetTerm() == g.term:
-		// Raft would lead on the others' votes alone, before its own term is durable. After a crash it could then win that
-		// term again, and write other entries in it. So their votes wait for the disk, as its own does.
-		g.store(&raftpb.Message{Responses: []*raftpb.Message{m}})
-		g.flush()
-	default:
-		_ = g.node.Step(m) // fails only for a response from outside the configuration
-		g.flush()
-	}
-	switch {
-	case g.halted:
-	case g.isLeader():
-		if m.GetType() == raftpb.MsgAppResp && m.GetIndex() > g.commit {
-			g.hurry(m.GetIndex())
-		}
-		if m.GetType() == raftpb.MsgAppResp && m.GetIndex() == g.last {
-			g.Liveness.answered(from, g.proposed)
-			g.restIfDone()
-		}
-	case m.GetFrom() == g.role.Lead && m.GetTerm() == g.term:
-		g.heardLeader(m)
-		g.standIfBacked(g.word)
-	case g.role.Lead == none && time.Since(g.wanted) < timing.Pursuit:
-		g.lookIn(beat)
-	}
-}
-
-func (g *Group) route(m *raftpb.Message) {
-	switch to := m.GetTo(); to {
-	case raft.LocalAppendThread:
-		g.store(m)
-	case raft.LocalApplyThread:
-		g.toApply = append(g.toApply, m)
-		g.applier.Kick()
-	case g.Seat:
-		g.stepOwn(m)
-	default:
-		g.send(m)
-	}
-}
-
-func (g *Group) send(m *raftpb.Message) {
-	if m.GetType() != raftpb.MsgApp || !g.holdsBack(m) {
-		g.transmit(m)
-	}
-}
-
-func (g *Group) transmit(m *raftpb.Message) {
-	device, known := g.devices[m.GetTo()]
-	if !known || g.belowFloor(m) {
-		return
-	}
-	if m.GetType() == raftpb.MsgHeartbeat && g.seconds(m.GetTo()) {
-		m.Commit = nil // it may lack what it is counted for
-	}
-	out := Message{To: device, Peer: &wire.Peer{Raft: wire.Append(nil, m)}, Lane: link.Urgent}
-	if m.GetType() != raftpb.MsgApp && m.GetType() != raftpb.MsgAppResp {
-		out.Deadline = g.expiry(device)
-	}
-	switch m.GetType() {
-	case raftpb.MsgApp:
-		if g.absent(m.GetTo()) {
-			return // it is called later, and then sent what it lacks
-		}
-		// The news of a commit has no answer on which the network's acknowledgement could ride.
-		out.Lane, out.Unhurried = link.Steady, len(m.GetEntries()) == 0 && g.commit == g.last && g.leading
-		if len(m.GetEntries()) > 0 {
-			out.After = Position{m.GetTerm(), m.GetIndex()}
-		}
-	case raftpb.MsgHeartbeat:
-		out.Lane = link.Early
-	case raftpb.MsgAppResp:
-		// Raft answers the news of each commit with the acknowledgement that it has already sent.
-		// If that one was lost, the leader sends a heartbeat. One of no index is something else: it deposes an outdated leader.
-		if !m.GetReject() && m.GetIndex() > 0 && g.acknowledged == (Position{m.GetTerm(), m.GetIndex()}) {
-			return
-		}
-		if g.acknowledged = (Position{}); !m.GetReject() {
-			g.acknowledged = Position{m.GetTerm(), m.GetIndex()}
-		}
-	case raftpb.MsgHeartbeatResp:
-		g.acknowledged = Position{}
-	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
-		g.answeredCandidate(m)
-	case raftpb.MsgPreVote:
-		g.claim, out.Lane = Position{m.GetLogTerm(), m.GetIndex()}, link.Early
-	case raftpb.MsgSnap:
-		g.node.ReportSnapshot(m.GetTo(), raft.SnapshotFinish) // go on probing until the member is back
-	default:
-	}
-	g.decide(effect{message: out})
 }
 
 // Status is a member's own view of the group.
@@ -575,7 +296,7 @@ func (g *Group) Status() Status {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	return Status{
-		Term: g.term, Leader: g.devices[g.role.Lead], Leading: g.leading, Awake: g.awake(), Commit: g.commit, Seats: g.Config.GetSeats(),
+		Term: g.term, Leader: g.device(g.leader), Leading: g.leading, Awake: g.awake(), Commit: g.commit, Seats: g.Config.GetSeats(),
 		Hung: g.appendLate(timing.Search), // a disk that is only slow should delay commits, and not refuse them
 	}
 }

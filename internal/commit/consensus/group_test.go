@@ -131,10 +131,11 @@ func (m *memoryLog) Term(index uint64) (uint64, error) {
 	return entries[0].GetTerm(), nil
 }
 
-func (m *memoryLog) Add(entries []*raftpb.Entry, hard *raftpb.HardState) uint64 {
+func (m *memoryLog) Add(entries []*raftpb.Entry, term, vote, commit uint64) uint64 {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.hard = hard; len(entries) > 0 {
+	m.hard = &raftpb.HardState{Term: &term, Vote: &vote, Commit: &commit}
+	if len(entries) > 0 {
 		m.entries = append(m.entries[:entries[0].GetIndex()-1], entries...)
 	}
 	m.added++
@@ -173,7 +174,7 @@ func (m *memoryLog) Durable() (uint64, error) {
 }
 
 func (m *member) Post(out Message) {
-	to, p := out.To, out.Peer
+	to, p := out.To, proto.CloneOf(out.Peer)
 	message := new(raftpb.Message)
 	if lose := m.lose.Load(); lose != 0 && proto.Unmarshal(p.GetRaft(), message) == nil && int32(message.GetType()) == lose {
 		return

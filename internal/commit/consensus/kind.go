@@ -3,7 +3,6 @@ package consensus
 import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/encoding/protowire"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/strandline/strandline/internal/network/wire"
 )
@@ -28,18 +27,4 @@ func Kind(m *wire.Peer) string {
 	default:
 		return "peer"
 	}
-}
-
-// Decode returns a message's Raft message, or nil if that is malformed. Its usual numbers share its allocation, and are never nil.
-func Decode(m *wire.Peer) *raftpb.Message {
-	d := new(struct {
-		raftpb.Message
-		kind                                   raftpb.MessageType
-		to, from, term, logTerm, index, commit uint64
-	})
-	d.Type, d.To, d.From, d.Term, d.LogTerm, d.Index, d.Commit = &d.kind, &d.to, &d.from, &d.term, &d.logTerm, &d.index, &d.commit
-	if (proto.UnmarshalOptions{Merge: true}).Unmarshal(m.GetRaft(), &d.Message) != nil {
-		return nil
-	}
-	return &d.Message
 }

@@ -5,9 +5,7 @@ import (
 	"maps"
 	"time"
 
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/timing"
@@ -20,6 +18,8 @@ import (
 
 // leadership is what a leader keeps for as long as its Raft role lasts.
 type leadership struct {
+	// firstOwn is the index of its first entry.
+	firstOwn uint64
 	laggards map[uint64]*laggard // by seat
 	// committing and applying tell how long the commit index and the replica have stood still with work to do.
 	committing, applying stall
@@ -29,9 +29,10 @@ type leadership struct {
 	// abandoned counts the tenures in a row that ended with nothing proposed. The next begins no sooner than resumeAt.
 	abandoned int
 	resumeAt  time.Time
-	// heir is the voter that was last asked to take over, at handedOver.
-	heir       uint64
-	handedOver time.Time
+	// heir is the voter that was last asked to take over, at handedOver. handingOver says that it still may.
+	heir        uint64
+	handingOver bool
+	handedOver  time.Time
 	// passAt is when a barred leader next looks for an heir.
 	passAt time.Time
 	// offered says when Offer last chose each voter, if that was lately.
@@ -66,15 +67,15 @@ func (s *stall) lasted(index, goal uint64) time.Duration {
 
 // stir follows work that a leader has given to Raft.
 func (g *Group) stir() {
-	g.active = time.Now()
+	g.active = g.now
 	g.lookAt(g.active.Add(beat))
 }
 
 // restIfDone spares a leader its look back, if that would find nothing to do.
 func (g *Group) restIfDone() {
 	done := g.leading && g.Applied == g.last && g.abandoned == 0 && g.doubted.IsZero()
-	if done {
-		g.node.WithProgress(func(_ uint64, _ raft.ProgressType, p tracker.Progress) { done = done && p.Match == g.last })
+	for p := range g.seated {
+		done = done && p.match == g.last
 	}
 	if done && !g.unsettled() && !g.Host.DiskFull() {
 		g.laggards, g.committing, g.applying = nil, stall{}, stall{}
@@ -84,7 +85,7 @@ func (g *Group) restIfDone() {
 
 // prepare readies a leader for work. It looks at once at any trouble that it had put off.
 func (g *Group) prepare(writing bool) {
-	if g.active = time.Now(); !g.leading || g.laggards != nil || g.Host.DiskFull() {
+	if g.active = g.now; !g.leading || g.laggards != nil || g.Host.DiskFull() {
 		g.look()
 	}
 	if !writing {
@@ -93,9 +94,9 @@ func (g *Group) prepare(writing bool) {
 	}
 	g.reminded = g.active // the write will do that
 	// A ping opens the path to a follower and fetches its clock, unless other strands' work has.
-	for _, seat := range g.Config.GetSeats() {
-		if seat.GetId() != g.Seat && !g.absent(seat.GetId()) {
-			g.check(seat.GetId(), overdue)
+	for p := range g.others {
+		if !g.absent(p.seat) {
+			g.check(p.seat, overdue)
 		}
 	}
 }
@@ -107,9 +108,9 @@ func (g *Group) remind() {
 		return
 	}
 	g.reminded = time.Now()
-	for _, seat := range g.Config.GetSeats() {
-		if seat.GetId() != g.Seat && !g.absent(seat.GetId()) {
-			g.heartbeat(seat.GetId())
+	for p := range g.others {
+		if !g.absent(p.seat) {
+			g.heartbeat(p.seat)
 		}
 	}
 }
@@ -150,7 +151,7 @@ func (g *Group) deserted() bool {
 // stillDoubted reports whether a follower's doubt stands, and ends it if most voters' nodes have been heard since just before it.
 func (g *Group) stillDoubted() bool {
 	heard := func(seat uint64) bool {
-		return seat == g.Seat || g.doubted.Sub(g.Liveness.paths.Heard(g.devices[seat])) < overdue
+		return seat == g.Seat || g.doubted.Sub(g.Liveness.paths.Heard(g.device(seat))) < overdue
 	}
 	if !g.doubted.IsZero() && g.countVoters(heard) > g.voters()/2 {
 		g.doubted = time.Time{}
@@ -158,20 +159,15 @@ func (g *Group) stillDoubted() bool {
 	return !g.doubted.IsZero()
 }
 
+// stepDown gives up the lead within the term, unless nobody else could take it.
 func (g *Group) stepDown() {
-	// The first check makes Raft forget who has answered, and the second finds that nobody has.
-	g.stepLocal(raftpb.MsgCheckQuorum)
-	g.stepLocal(raftpb.MsgCheckQuorum)
-	g.flush()
-	for _, seat := range g.Config.GetSeats() {
-		if seat.GetId() != g.Seat {
-			g.post(g.devices[seat.GetId()], link.Urgent, &wire.Peer{NotLeading: true})
-		}
+	if g.countVoters(func(seat uint64) bool { return seat != g.Seat }) == 0 {
+		return
 	}
-}
-
-func (g *Group) stepLocal(kind raftpb.MessageType) {
-	_ = g.node.Step(&raftpb.Message{Type: &kind, From: new(raft.LocalAppendThread)}) // a local message can't fail
+	g.follow(g.term, none)
+	for p := range g.others {
+		g.post(p.device, link.Urgent, &wire.Peer{NotLeading: true})
+	}
 }
 
 // callMembers sends a heartbeat to each member that is overdue, which has Raft send whatever it lacks.
@@ -181,16 +177,16 @@ func (g *Group) callMembers() {
 		goal++ // every member's word is needed
 	}
 	waiting := map[uint64]*laggard{}
-	for seat, match := range g.matches() {
-		if seat == g.Seat || match >= goal {
+	for p := range g.others {
+		if p.match >= goal {
 			continue
 		}
-		m := g.laggards[seat]
+		m := g.laggards[p.seat]
 		if m == nil {
 			m = &laggard{called: time.Now()}
 		}
-		waiting[seat] = m
-		g.callMember(seat, m, m.lasted(match, goal))
+		waiting[p.seat] = m
+		g.callMember(p.seat, m, m.lasted(p.match, goal))
 	}
 	if g.laggards = waiting; len(waiting) == 0 {
 		g.laggards = nil
@@ -205,7 +201,7 @@ func (g *Group) callMember(seat uint64, m *laggard, stalled time.Duration) {
 		g.lookAt(g.check(seat, beat).next)
 		return
 	}
-	if g.Liveness.working(g.devices[seat], m.since) {
+	if g.Liveness.working(g.device(seat), m.since) {
 		g.lookIn(overdue / 2)
 		return
 	}
@@ -226,7 +222,7 @@ func (g *Group) callMember(seat uint64, m *laggard, stalled time.Duration) {
 
 // absent reports whether a member's node has long been gone. Such a member, like a laptop that is shut, is sent no entries
 // and is seldom called. It asks by itself when it returns, and is pinged at once if a commit has to wait for it.
-func (g *Group) absent(seat uint64) bool { return g.Liveness.gone(g.devices[seat]) }
+func (g *Group) absent(seat uint64) bool { return g.Liveness.gone(g.device(seat)) }
 
 // call sends a member a heartbeat, unless its node is dead.
 func (g *Group) call(seat uint64) {
@@ -235,32 +231,24 @@ func (g *Group) call(seat uint64) {
 	}
 }
 
-// matches returns how far each member's log is known to be the same as the leader's.
-func (g *Group) matches() map[uint64]uint64 {
-	matches := map[uint64]uint64{}
-	g.node.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) { matches[id] = p.Match })
-	return matches
-}
-
-// heartbeat sends one member what Raft would send all on a tick, and reports whether the seat is in the group.
+// heartbeat sends a member one, and reports whether the seat is in the group.
 func (g *Group) heartbeat(seat uint64) (sent bool) {
-	g.node.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
-		if id == seat {
-			sent = true
-			g.send(&raftpb.Message{
-				Type: raftpb.MsgHeartbeat.Enum(), To: &seat, From: new(g.Seat), Term: new(g.term), Commit: new(min(p.Match, g.commit)),
-			})
-		}
-	})
-	return sent
+	p := g.participant(seat)
+	if p == nil || !p.seated {
+		return false
+	}
+	m := g.rpcTo(seat, raftpb.MsgHeartbeat)
+	m.commit = min(p.match, g.commit) // beyond that, its entries may not be the leader's
+	g.transmit(m, nil)
+	return true
 }
 
 // pinged answers another member, which wants to know whether this one lives and leads.
 func (g *Group) pinged(from ids.Device) {
 	answered := false
 	if g.isLeader() {
-		for _, seat := range g.Config.GetSeats() {
-			if g.devices[seat.GetId()] == from && g.heartbeat(seat.GetId()) {
+		for p := range g.seated {
+			if p.device == from && g.heartbeat(p.seat) {
 				answered = true
 			}
 		}
@@ -274,12 +262,12 @@ func (g *Group) pinged(from ids.Device) {
 
 // checkFitness passes the lead on if this member can't do the work, and takes it back from an heir that didn't come.
 func (g *Group) checkFitness() {
-	if g.handingOver() {
+	if g.handingOver {
 		if due := g.handedOver.Add(g.overdueFrom(g.heir) / 2); time.Now().Before(due) {
 			g.lookAt(due)
 			return
 		}
-		g.node.TransferLeader(g.Seat)
+		g.handingOver = false
 	}
 	if time.Since(g.active) >= timing.Pursuit {
 		return
@@ -304,7 +292,7 @@ func (g *Group) checkFitness() {
 	}
 }
 
-func (g *Group) barred(seat uint64) bool { return g.Barred != nil && g.Barred(g.devices[seat]) }
+func (g *Group) barred(seat uint64) bool { return g.Barred != nil && g.Barred(g.device(seat)) }
 
 // passOn is all that a barred leader does, for as long as a leader is wanted. It may not refuse to be elected:
 // its log may be the only whole one in a majority, and then only it can bring an heir up to date.
@@ -319,47 +307,37 @@ func (g *Group) passOn() {
 	g.lookAt(g.passAt)
 }
 
-func (g *Group) handingOver() bool { return g.node.BasicStatus().LeadTransferee != none }
-
 // handOver asks the voter that is furthest along to lead, and reports whether there was one.
 // The one that was asked before may be unable to, so only those that are short of room come after it.
 func (g *Group) handOver() bool { return g.handOverTo(func(ids.Device) bool { return true }) }
 
 func (g *Group) handOverTo(fit func(ids.Device) bool) bool {
 	var heir, best uint64
-	for _, seat := range g.Config.GetSeats() {
-		id := seat.GetId()
-		if id == g.Seat || !seat.GetVoting() || !g.present(id) || !fit(g.devices[id]) || g.barred(id) {
+	for p := range g.others {
+		if !p.votes || !g.present(p.seat) || !fit(p.device) || g.barred(p.seat) {
 			continue
 		}
-		merit := g.matches()[id] + 3
-		if id == g.heir {
+		merit := p.match + 3
+		if p.seat == g.heir {
 			merit = 2
-		} else if g.Host.Cramped(g.devices[id]) {
+		} else if g.Host.Cramped(p.device) {
 			merit = 1
 		}
 		if merit > best {
-			heir, best = id, merit
+			heir, best = p.seat, merit
 		}
 	}
 	if heir == none {
-		for _, seat := range g.Config.GetSeats() {
+		for p := range g.others {
 			// One that is here but unfit is not called, or each answer would bring another call.
-			if seat.GetVoting() && !g.present(seat.GetId()) {
-				g.call(seat.GetId()) // the answers show the next try who is here
+			if p.votes && !g.present(p.seat) {
+				g.call(p.seat) // the answers show the next try who is here
 			}
 		}
 		return false
 	}
 	g.transfer(heir)
 	return true
-}
-
-func (g *Group) transfer(heir uint64) {
-	g.heir, g.handedOver = heir, time.Now()
-	g.node.TransferLeader(heir)
-	g.endTenure()
-	g.lookAt(g.handedOver.Add(g.overdueFrom(heir) / 2))
 }
 
 // Resign passes on the leadership of a strand that is in use, and reports whether it has begun to.
@@ -386,6 +364,6 @@ func (g *Group) Offer(fit func(ids.Device) bool, pause time.Duration) {
 		if g.offered == nil {
 			g.offered = map[ids.Device]time.Time{}
 		}
-		g.offered[g.devices[g.heir]] = g.handedOver
+		g.offered[g.device(g.heir)] = g.handedOver
 	})
 }

@@ -18,65 +18,36 @@ import (
 // Among four or more, that majority is also enough. So two of three go on though they never heard that a fourth had left.
 // This is the rule of the Raft thesis, where a change counts from when it is logged. It is safe since a majority of those who
 // stay meets every majority of the former voters, and since a leader commits in its own term before it proposes a change,
-// which shuts out any rival change. The library counts the former voters, so the leaver is made to second the candidate.
+// which shuts out any rival change. The applied voters are the ones counted, so the leaver is made to second the candidate.
 // Of two, the one that stays still needs the other: nobody else could know of its clone's claim.
 
 // removal is the last entry of the log that takes a seat away. It may be zero if that is known to have committed, since
 // Raft lets nobody stand before applying such a change.
 type removal struct{ index, term, seat uint64 }
 
-// note takes entries that replace the log from the first one's index on.
-func (r *removal) note(entries []*raftpb.Entry) {
-	if len(entries) > 0 && entries[0].GetIndex() <= r.index {
+// note takes an entry that replaces the log from its index on.
+func (r *removal) note(e *raftpb.Entry) {
+	if e.GetIndex() <= r.index {
 		*r = removal{}
 	}
-	for _, e := range entries {
-		if e.GetType() != raftpb.EntryConfChange {
-			continue
-		}
-		change := new(raftpb.ConfChange)
-		if proto.Unmarshal(e.GetData(), change) == nil && change.GetType() == raftpb.ConfChangeRemoveNode {
-			*r = removal{e.GetIndex(), e.GetTerm(), change.GetNodeId()}
-		}
+	if e.GetType() != raftpb.EntryConfChange {
+		return
 	}
-}
-
-// findRemoval reads the part of the log that is not known to have committed.
-func (g *Group) findRemoval() error {
-	const batchBytes = 1 << 20
-	for next := g.commit + 1; next <= g.last; {
-		entries, err := g.Log.Entries(next, g.last+1, batchBytes)
-		if err != nil {
-			return err
-		}
-		g.removal.note(entries)
-		next += uint64(len(entries))
+	change := new(raftpb.ConfChange)
+	if proto.Unmarshal(e.GetData(), change) == nil && change.GetType() == raftpb.ConfChangeRemoveNode {
+		*r = removal{e.GetIndex(), e.GetTerm(), change.GetNodeId()}
 	}
-	return nil
 }
 
 // isLeaversVote reports whether a message is a vote that must not count, which may be this member's own.
 // Among an even number of voters it may, since any majority of them includes one of those who stay.
-func (g *Group) isLeaversVote(m *raftpb.Message) bool {
-	isVote := m.GetType() == raftpb.MsgPreVoteResp || m.GetType() == raftpb.MsgVoteResp
-	return isVote && !m.GetReject() && m.GetFrom() == g.removal.seat && g.voters()%2 == 1
+func (g *Group) isLeaversVote(m rpc) bool {
+	isVote := m.kind == raftpb.MsgPreVoteResp || m.kind == raftpb.MsgVoteResp
+	return isVote && !m.reject && m.from == g.removal.seat && g.voters()%2 == 1
 }
 
 // seconds reports whether a seat is a leaver that counts for this member, until that has applied an earlier leader's removal of it.
 func (g *Group) seconds(seat uint64) bool {
 	inherited := !g.isLeader() || g.removal.term < g.term
 	return seat == g.removal.seat && seat != g.Seat && inherited && g.voters()%2 == 0 && g.voters() > 2 && g.votes(seat)
-}
-
-// stepOwn takes a response of this member's to itself.
-func (g *Group) stepOwn(m *raftpb.Message) {
-	if g.isLeaversVote(m) {
-		return
-	}
-	_ = g.node.Step(m) // local responses can't fail
-	if m.GetFrom() == g.Seat && g.removal.seat != none && g.seconds(g.removal.seat) {
-		second := proto.CloneOf(m)
-		second.From = new(g.removal.seat)
-		_ = g.node.Step(second)
-	}
 }

@@ -25,11 +25,11 @@ type Liveness struct {
 
 	mu       sync.Mutex
 	silences map[ids.Device]*silence
-	queues   map[ids.Device]progress
+	queues   map[ids.Device]headway
 }
 
-// progress is how far a node has got with its queue: at answered, it answered something that was sent at asked.
-type progress struct{ asked, answered time.Time }
+// headway is how far a node has got with its queue: at answered, it answered something that was sent at asked.
+type headway struct{ asked, answered time.Time }
 
 // silence is a run of pings that a node has not answered.
 type silence struct {
@@ -41,7 +41,7 @@ type silence struct {
 
 // NewLiveness returns a Liveness that knows of no dead node.
 func NewLiveness(paths Paths) *Liveness {
-	return &Liveness{paths: paths, silences: map[ids.Device]*silence{}, queues: map[ids.Device]progress{}}
+	return &Liveness{paths: paths, silences: map[ids.Device]*silence{}, queues: map[ids.Device]headway{}}
 }
 
 // verdict is what is known of a node. One that is neither heard nor dead is still being asked.
@@ -118,7 +118,7 @@ func (l *Liveness) answered(d ids.Device, asked time.Time) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if asked.After(l.queues[d].asked) {
-		l.queues[d] = progress{asked, time.Now()}
+		l.queues[d] = headway{asked, time.Now()}
 	}
 }
 

@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -18,73 +17,82 @@ import (
 // News is held for newsHeld and up to a beat more, so that many strands' leaves in one packet.
 const newsHeld = 2 * beat
 
-// news is what a leader holds back.
+// news is when a leader may hold it back.
 type news struct {
-	// unsent has at most one append for each member, and none with entries. It is empty outside a tenure.
-	unsent []*raftpb.Message
-	// awaited lists the seats that have asked for news at once, in their last acknowledgement or since.
-	// Until promptUntil all get it so.
-	awaited     []uint64
+	// Until promptUntil all members get it at once.
 	promptUntil time.Time
 	// repairing says that Raft is answering a member that may lack entries, for which an empty append is a question.
 	repairing bool
+	// withheld counts the members that have some held back. It is 0 outside a tenure, and the teller is due unless it is.
+	withheld int
+}
+
+// heldNews is what a leader holds back from one member.
+type heldNews struct {
+	// unsent, unless zero, is the position of an append without entries, of the tenure's term.
+	unsent Position
+	// awaited says that the member has asked for news at once, in its last acknowledgement or since.
+	awaited bool
 }
 
 // holdsBack reports whether an append is only news that can wait, and if so keeps it.
-func (g *Group) holdsBack(m *raftpb.Message) bool {
-	g.takeUnsent(m.GetTo()) // this one has the same commit index or a later
-	prompt := len(m.GetEntries()) > 0 || !g.leading || g.repairing || g.changeIndex > g.Applied || slices.Contains(g.awaited, m.GetTo())
-	if prompt || time.Now().Before(g.promptUntil) || !g.othersAreAMajority() {
-		if len(g.unsent) == 0 {
-			g.teller.Cancel()
-		}
+func (g *Group) holdsBack(p *participant, m rpc, entries []*raftpb.Entry) bool {
+	prompt := len(entries) > 0 || !g.leading || g.repairing || g.changeIndex > g.Applied || p.awaited
+	if prompt || g.now.Before(g.promptUntil) || !g.othersAreAMajority() {
+		g.dropUnsent(p) // this one has the same commit index or a later
 		return false
 	}
-	g.unsent = append(g.unsent, m)
-	if len(g.unsent) == 1 {
+	if g.withheld == 0 {
 		g.teller.KickAt(time.Now().Add(task.OnGrid(newsHeld, beat)))
 	}
+	if p.unsent == (Position{}) {
+		g.withheld++
+	}
+	p.unsent = m.at
 	return true
 }
 
 func (g *Group) othersAreAMajority() bool {
-	return g.countVoters(func(seat uint64) bool { return seat != g.Seat && !g.Liveness.Away(g.devices[seat]) }) > g.voters()/2
+	return g.countVoters(func(seat uint64) bool { return seat != g.Seat && !g.Liveness.Away(g.device(seat)) }) > g.voters()/2
 }
 
-func (g *Group) takeUnsent(seat uint64) (m *raftpb.Message) {
-	if i := slices.IndexFunc(g.unsent, func(held *raftpb.Message) bool { return held.GetTo() == seat }); i >= 0 {
-		m = g.unsent[i]
-		g.unsent = slices.Delete(g.unsent, i, i+1)
+func (g *Group) dropUnsent(p *participant) {
+	if p.unsent == (Position{}) {
+		return
 	}
-	return m
+	if p.unsent, g.withheld = (Position{}), g.withheld-1; g.withheld == 0 {
+		g.teller.Cancel()
+	}
 }
 
 // tell sends what has been held back.
 func (g *Group) tell() {
-	for _, m := range g.unsent {
-		g.transmit(m)
+	for p := range g.seated {
+		g.tellOne(p)
 	}
-	clear(g.unsent)
-	g.unsent = g.unsent[:0]
+}
+
+func (g *Group) tellOne(p *participant) {
+	if p.unsent != (Position{}) {
+		// The tenure may be ending because a later term has begun.
+		g.transmit(rpc{kind: raftpb.MsgApp, to: p.seat, from: g.Seat, term: g.tenure.Term, at: p.unsent, commit: p.toldCommit}, nil)
+		g.dropUnsent(p)
+	}
 }
 
 // hearOfReader takes a member's word that its replica has gained a reader.
 func (g *Group) hearOfReader(from ids.Device) {
-	for _, seat := range g.Config.GetSeats() {
-		if g.devices[seat.GetId()] == from {
-			g.noteAwaited(seat.GetId(), true)
+	for p := range g.seated {
+		if p.device == from {
+			g.noteAwaited(p, true)
 		}
 	}
 }
 
 // noteAwaited takes what a member says of its readers.
-func (g *Group) noteAwaited(seat uint64, awaited bool) {
-	g.awaited = slices.DeleteFunc(g.awaited, func(other uint64) bool { return other == seat })
-	if awaited {
-		g.awaited = append(g.awaited, seat)
-		if m := g.takeUnsent(seat); m != nil {
-			g.transmit(m)
-		}
+func (g *Group) noteAwaited(p *participant, awaited bool) {
+	if p.awaited = awaited; awaited {
+		g.tellOne(p)
 	}
 }
 

@@ -90,7 +90,7 @@ func TestAFormerLeaderSaysSoWhenAsked(t *testing.T) {
 	runTrio(t, func(t *testing.T, c *trio) {
 		former, follower := c.members[0], c.members[1]
 		c.pass(3*time.Second, func() {}, c.members...)
-		former.group.do(func() { former.group.stepLocal(raftpb.MsgCheckQuorum); former.group.stepLocal(raftpb.MsgCheckQuorum) }) // as after a restart
+		former.group.do(func() { former.group.follow(former.group.term, none) }) // as after a restart
 		follower.group.Wake()
 		if c.pass(time.Second+4*grid, func() {}, c.members...); follower.group.Status().Leader == former.device {
 			t.Error("the follower still believes in it")
@@ -121,7 +121,7 @@ func TestAVoterInALaterTermKeepsTellingTheLeader(t *testing.T) {
 		term := leader.tenure().Term
 		c.lose.Store(int32(raftpb.MsgAppResp))
 		ahead.group.do(func() { // as after an election of its own that nobody heard of
-			_ = ahead.group.node.Step(&raftpb.Message{Type: raftpb.MsgVoteResp.Enum(), From: new(uint64(2)), Term: new(term + 1)})
+			ahead.group.follow(term+1, none)
 		})
 		propose := func() { _, _ = leader.group.Propose(leader.tenure(), []byte("x")) } // it fails once the leader has heard
 		c.pass(300*time.Millisecond, propose)

@@ -42,9 +42,7 @@ func TestALeaderThatCommitsItsOwnRemovalIsReplacedAtOnce(t *testing.T) {
 			m.group.do(func() { m.group.Host = &removingHost{m, c.config, after} })
 		}
 		leaver.group.do(func() {
-			if err := leaver.group.node.ProposeConfChange(&raftpb.ConfChange{Type: raftpb.ConfChangeRemoveNode.Enum(), NodeId: new(uint64(1))}); err != nil {
-				t.Error(err)
-			}
+			leaver.group.extend(raftpb.EntryConfChange, wire.Append(nil, &raftpb.ConfChange{Type: raftpb.ConfChangeRemoveNode.Enum(), NodeId: new(uint64(1))}))
 		})
 		for began := time.Now(); !rest[0].group.Status().Leading && !rest[1].group.Status().Leading; time.Sleep(10 * time.Millisecond) {
 			if time.Since(began) > time.Second {

@@ -5,9 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/network/link"
@@ -47,76 +45,21 @@ func (g *Group) Seated(d ids.Device) bool {
 	defer g.mu.Unlock()
 	_, wanted := g.wantedSeats[d]
 	return wanted || g.changeIndex > g.Applied ||
-		slices.ContainsFunc(g.Config.GetSeats(), func(s *wire.Seat) bool { return g.devices[s.GetId()] == d })
+		slices.ContainsFunc(g.Config.GetSeats(), func(s *wire.Seat) bool { return g.device(s.GetId()) == d })
 }
 
 // CanGoOnWith reports whether the voters that stay have a majority that takes the leader's entries, and holds them up to an index.
 func (g *Group) CanGoOnWith(stays func(ids.Device) bool, index uint64) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	staying := func(seat uint64) bool { return stays(g.devices[seat]) }
-	holds := map[uint64]bool{}
-	g.node.WithProgress(func(seat uint64, _ raft.ProgressType, p tracker.Progress) { holds[seat] = p.Match >= index })
-	return g.countVoters(func(seat uint64) bool { return staying(seat) && holds[seat] && g.works(seat) }) > g.countVoters(staying)/2
-}
-
-func (g *Group) noteSeats() {
-	for _, seat := range g.Config.GetSeats() {
-		g.devices[seat.GetId()], _ = ids.DeviceFrom(seat.GetDevice())
-	}
-	g.seatsDiffer = g.compareSeats()
+	staying := func(seat uint64) bool { return stays(g.device(seat)) }
+	holds := func(seat uint64) bool { return g.isLeader() && g.participant(seat).match >= index }
+	return g.countVoters(func(seat uint64) bool { return staying(seat) && holds(seat) && g.works(seat) }) > g.countVoters(staying)/2
 }
 
 func (g *Group) council() *wire.Council {
 	chain := g.Config.GetCouncils()
 	return chain[len(chain)-1]
-}
-
-func (g *Group) voters() int { return len(g.council().GetDevices()) }
-
-func (g *Group) countVoters(counts func(seat uint64) bool) (n int) {
-	for _, seat := range g.Config.GetSeats() {
-		if seat.GetVoting() && counts(seat.GetId()) {
-			n++
-		}
-	}
-	return n
-}
-
-func (g *Group) votes(seat uint64) bool {
-	return g.countVoters(func(other uint64) bool { return other == seat }) > 0
-}
-
-// hearings says when each seat last spoke. Every message writes to it, and a list touches less memory than a map.
-type hearings []hearing
-
-type hearing struct {
-	seat uint64
-	at   time.Time
-}
-
-func (h *hearings) note(seat uint64) {
-	for i := range *h {
-		if (*h)[i].seat == seat {
-			(*h)[i].at = time.Now()
-			return
-		}
-	}
-	*h = append(*h, hearing{seat, time.Now()})
-}
-
-func (h *hearings) last(seat uint64) time.Time {
-	for _, heard := range *h {
-		if heard.seat == seat {
-			return heard.at
-		}
-	}
-	return time.Time{}
-}
-
-// present reports whether a member has spoken in this group lately.
-func (g *Group) present(seat uint64) bool {
-	return seat == g.Seat || time.Since(g.heard.last(seat)) < g.overdueFrom(seat)
 }
 
 // workingVoters counts those that take the leader's entries. One that has no room for them still answers.
@@ -146,17 +89,15 @@ func (g *Group) compareSeats() bool {
 		}
 	}
 	return announced != len(g.Config.GetSeats()) || slices.ContainsFunc(g.Config.GetSeats(), func(seat *wire.Seat) bool {
-		return g.wantedSeats[g.devices[seat.GetId()]] != seat.GetId() || !seat.GetVoting() && g.voters() < council.MaxVoters
+		return g.wantedSeats[g.device(seat.GetId())] != seat.GetId() || !seat.GetVoting() && g.voters() < council.MaxVoters
 	})
 }
 
 // caughtUp reports whether a member is here and within a second or two of the leader. It must also hold the commit that
 // asks for other seats. Otherwise one that stopped just before would be counted on, and a working voter unseated for it.
-func (g *Group) caughtUp(seat uint64) (is bool) {
-	g.node.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
-		is = is || id == seat && g.present(id) && p.State == tracker.StateReplicate && p.Match >= max(g.lastCommit, g.changeIndex, g.wantedAt)
-	})
-	return is
+func (g *Group) caughtUp(seat uint64) bool {
+	p := g.participant(seat)
+	return g.isLeader() && p != nil && p.seated && g.present(seat) && !p.probing && p.match >= max(g.lastCommit, g.changeIndex, g.wantedAt)
 }
 
 type seatChange struct {
@@ -172,7 +113,7 @@ func (g *Group) nextChange() *seatChange {
 	voters := council.Devices(g.council())
 	seated := map[uint64]bool{}
 	for _, seat := range g.Config.GetSeats() {
-		id, device := seat.GetId(), g.devices[seat.GetId()]
+		id, device := seat.GetId(), g.device(seat.GetId())
 		wanted, storage := g.wantedSeats[device]
 		seated[id] = true
 		switch {
@@ -187,7 +128,7 @@ func (g *Group) nextChange() *seatChange {
 		}
 	}
 	for _, device := range slices.SortedFunc(maps.Keys(g.wantedSeats), ids.Device.Compare) {
-		if seat := g.wantedSeats[device]; seat != none && !seated[seat] && !raft.IsLocalMsgTarget(seat) {
+		if seat := g.wantedSeats[device]; isSeat(seat) && !seated[seat] {
 			return &seatChange{raftpb.ConfChangeAddLearnerNode, seat, device, nil}
 		}
 	}
@@ -195,11 +136,11 @@ func (g *Group) nextChange() *seatChange {
 }
 
 func (g *Group) arrangeSeats() {
-	if since := time.Since(g.notedCommit); since >= overdue {
+	if since := g.now.Sub(g.notedCommit); since >= overdue {
 		if g.lastCommit = g.thisCommit; since >= 2*overdue {
 			g.lastCommit = g.commit
 		}
-		g.thisCommit, g.notedCommit = g.commit, time.Now()
+		g.thisCommit, g.notedCommit = g.commit, g.now
 	}
 	if !g.leading || g.changeIndex > g.Applied || !g.unsettled() {
 		return
@@ -219,10 +160,8 @@ func (g *Group) arrangeSeats() {
 		}
 	}
 	g.Logger.Info("changing the storage members", "change", change.kind, "device", change.device.Short())
-	g.stir()
-	if g.node.ProposeConfChange(&raftpb.ConfChange{Type: &change.kind, NodeId: &change.seat, Context: wire.Marshal(detail)}) == nil {
-		g.changeIndex, g.endorsing = g.last+1, nil
-	}
+	g.changeIndex, g.endorsing = g.last+1, nil
+	g.extend(raftpb.EntryConfChange, wire.Append(nil, &raftpb.ConfChange{Type: &change.kind, NodeId: &change.seat, Context: wire.Marshal(detail)}))
 }
 
 // endorsed returns the next council once a majority has signed it, and until then asks them to.
@@ -240,7 +179,7 @@ func (g *Group) endorsed(voters []ids.Device) *wire.Council {
 	if time.Since(g.askedAt) >= overdue {
 		g.askedAt = time.Now()
 		for _, d := range council.Devices(current) {
-			if d != g.devices[g.Seat] {
+			if d != g.device(g.Seat) {
 				g.post(d, link.Urgent, &wire.Peer{Endorse: council.Renumbered(next, next.GetNumber(), voters...)})
 			}
 		}
@@ -258,7 +197,7 @@ func (g *Group) endorse(from ids.Device, next *wire.Council) {
 	switch {
 	case !council.Follows(current, next) || !council.Has(current, from):
 	case len(next.GetSignatures()) == 0:
-		if from == g.devices[g.role.Lead] {
+		if from == g.device(g.leader) {
 			next.Signatures = []*wire.Signature{council.Sign(g.Key, g.Strand, next)}
 			g.post(from, link.Urgent, &wire.Peer{Endorse: next})
 		}

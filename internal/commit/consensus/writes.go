@@ -7,9 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// Raft asks for two things to follow a write, and here they are told apart.
-//
-// That the log has the entries is true at once, since it serves them from memory. Raft then lets committed ones be applied.
+// The log serves entries from memory as soon as they have been added, so committed ones can be applied at once.
 //
 // Votes and acknowledgements are promises, and wait until the disk has this write and all before it. That includes a leader's
 // acknowledgement to itself, so Raft commits only what a majority has synced, and the leader need not be among them.
@@ -33,6 +31,8 @@ const (
 type writes struct {
 	// unsynced is in the order of its marks.
 	unsynced []write
+	// applicable is the last index that may be applied. It is the log's last, unless the disk is far behind.
+	applicable uint64
 	// hurried is the highest mark for which a sync has been asked without delay.
 	hurried uint64
 	// The disk has had the unsynced writes to itself since appendBegan. appendDeadline is zero exactly if there are none.
@@ -44,58 +44,67 @@ type writes struct {
 type write struct {
 	mark  uint64
 	bytes int
-	// first is the index of its first entry, or else of the log's last.
-	first uint64
-	// promises are what Raft may say once the log is durable up to mark.
-	promises []*raftpb.Message
+	// first and last are the indexes of its entries, or else both that of the log's last.
+	first, last uint64
+	// promise, unless zero, may be said once the log is durable up to mark.
+	promise rpc
 }
 
-// store adds to the log what Raft wants written. A commit index alone can wait for the next entries.
-func (g *Group) store(m *raftpb.Message) {
-	w := write{first: min(g.last, g.last+1-uint64(len(m.GetEntries()))), promises: m.GetResponses()}
-	var taken *raftpb.Message
+// save adds the term and vote to the log, with entries that replace any from the first one's index on.
+// A commit index alone can wait for the next entries.
+func (g *Group) save(entries []*raftpb.Entry) { g.saveWith(entries, g.commit) }
+
+func (g *Group) saveWith(entries []*raftpb.Entry, commit uint64) {
+	for _, e := range entries {
+		g.last, g.lastTerm = e.GetIndex(), e.GetTerm()
+		g.removal.note(e)
+	}
+	w := write{bytes: dataBytes(entries), first: min(g.last, g.last+1-uint64(len(entries))), last: g.last}
 	// On a disk that is far behind, applying waits too. That bounds what a leader adds to the backlog.
-	if last := len(w.promises) - 1; last >= 0 && w.promises[last].GetType() == raftpb.MsgStorageAppendResp && !g.Log.Backlogged() {
-		taken, w.promises = w.promises[last], w.promises[:last]
+	if !g.Log.Backlogged() {
+		g.letApply(g.last)
 	}
-	saved := g.Log.State()
-	term, vote := saved.GetTerm(), saved.GetVote()
-	if m.Term != nil {
-		term, vote = m.GetTerm(), m.GetVote()
-	}
-	switch {
-	case len(m.GetEntries()) > 0 || term != saved.GetTerm() || vote != saved.GetVote():
-		for _, e := range m.GetEntries() {
-			w.bytes += len(e.GetData())
-		}
-		// Every entry up to the commit index is in the log already, or among these.
-		w.mark = g.Log.Add(m.GetEntries(), newHardState(term, vote, g.commit))
-		g.await(w)
-	case len(g.unsynced) == 0:
-		g.routeAll(w.promises)
-	case len(w.promises) > 0:
-		w.mark = g.unsynced[len(g.unsynced)-1].mark
-		g.unsynced = append(g.unsynced, w)
-	}
-	if taken != nil {
-		g.route(taken)
+	w.mark, g.unsaved = g.Log.Add(entries, g.term, g.vote, commit), false
+	g.await(w)
+}
+
+func (g *Group) saveVote() {
+	if g.unsaved {
+		g.save(nil)
 	}
 }
 
-// newHardState makes one allocation, where a literal would make four.
-func newHardState(term, vote, commit uint64) *raftpb.HardState {
-	h := &struct {
-		raftpb.HardState
-		term, vote, commit uint64
-	}{term: term, vote: vote, commit: commit}
-	h.Term, h.Vote, h.Commit = &h.term, &h.vote, &h.commit
-	return &h.HardState
+func (g *Group) letApply(index uint64) {
+	waited := g.applicable < g.commit
+	if g.applicable = max(g.applicable, index); waited {
+		g.applySoon()
+	}
+}
+
+// promise has a vote or an acknowledgement kept once all that this member has decided so far is durable.
+func (g *Group) promise(m rpc) {
+	if g.saveVote(); len(g.unsynced) == 0 {
+		g.keep(m)
+	} else if last := &g.unsynced[len(g.unsynced)-1]; last.promise.to == none {
+		last.promise = m
+	} else {
+		g.unsynced = append(g.unsynced, write{mark: last.mark, first: g.last, promise: m})
+	}
+}
+
+// keep sends a promise that is durable, or counts it if it is to this member itself.
+func (g *Group) keep(m rpc) {
+	if m.to != g.Seat {
+		g.transmit(m, nil)
+	} else if !g.isLeaversVote(m) {
+		g.obey(m, nil)
+	}
 }
 
 func (g *Group) await(w write) {
 	g.unsynced = append(g.unsynced, w)
 	if len(g.unsynced) == 1 {
-		g.startWriteClock(time.Now())
+		g.startWriteClock(g.now)
 	}
 	slack := g.syncSlack()
 	if slack == 0 {
@@ -119,9 +128,9 @@ func (g *Group) syncSlack() time.Duration {
 		return 0
 	}
 	slack := most
-	for _, seat := range g.Config.GetSeats() {
-		if seat.GetVoting() && seat.GetId() != g.Seat {
-			slack = min(slack, g.Liveness.paths.Delay(g.devices[seat.GetId()])/4)
+	for p := range g.others {
+		if p.votes {
+			slack = min(slack, g.Liveness.paths.Delay(p.device)/4)
 		}
 	}
 	if slack < least {
@@ -148,25 +157,18 @@ func (g *Group) keepPromises() {
 			return
 		}
 		kept := 0
-		for ; kept < len(g.unsynced) && g.unsynced[kept].mark <= durable; kept++ {
-			g.routeAll(g.unsynced[kept].promises)
+		for ; kept < len(g.unsynced) && g.unsynced[kept].mark <= durable; kept++ { // keeping one may add another
+			w := g.unsynced[kept]
+			if g.letApply(w.last); w.promise.to != none {
+				g.keep(w.promise)
+			}
 		}
 		if kept == 0 {
 			return
 		}
-		now := time.Now()
-		g.slowness = min(2*now.Sub(g.appendBegan), maxSlowness)
-		g.unsynced, g.appendDeadline = slices.Delete(g.unsynced, 0, kept), time.Time{}
-		if len(g.unsynced) > 0 {
-			g.startWriteClock(now)
-		} else if cap(g.unsynced) > 2 {
-			g.unsynced = nil // an idle strand keeps little
+		g.slowness = min(2*g.now.Sub(g.appendBegan), maxSlowness)
+		if g.unsynced, g.appendDeadline = dropFirst(g.unsynced, kept), (time.Time{}); len(g.unsynced) > 0 {
+			g.startWriteClock(g.now)
 		}
 	})
-}
-
-func (g *Group) routeAll(messages []*raftpb.Message) {
-	for _, m := range messages {
-		g.route(m)
-	}
 }

@@ -34,7 +34,7 @@ func (h slowToReport) Handle(_ context.Context, r slog.Record) error {
 }
 
 func TestAStrandStandsStillFromAPanicUntilItIsReopened(t *testing.T) {
-	for _, where := range []string{"(*Node).drain", "(*Group).applyQueued"} {
+	for _, where := range []string{"(*Node).drain", "(*Group).applyCommitted"} {
 		t.Run(where, func(t *testing.T) {
 			run(t, 3, 1, func(c *cluster) { c.panicUnder(where) })
 		})

@@ -11,9 +11,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/strandline/strandline/internal/basics/ids"
-	"github.com/strandline/strandline/internal/commit/consensus"
 	"github.com/strandline/strandline/internal/device/node"
 	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/network/wire"
@@ -192,7 +192,8 @@ func TestTheNewsOfACommitWaitsOnlyWhereNobodyReads(t *testing.T) {
 			time.Sleep(400 * time.Millisecond)
 		})
 		news := slices.DeleteFunc(sent, func(e *wire.Envelope) bool {
-			m := consensus.Decode(e.GetPeer())
+			m := new(raftpb.Message)
+			c.must(proto.Unmarshal(e.GetPeer().GetRaft(), m))
 			return m.GetType() != raftpb.MsgApp || len(m.GetEntries()) > 0
 		})
 		if len(news) > commits/4 {

@@ -90,7 +90,7 @@ func (s *Seat) stake(ctx context.Context, seat, disk uint64) (*wire.Claim, error
 
 // usurps reports whether a message speaks for a seat that another holder has claimed.
 func usurps(m *wire.Peer, claims wire.Claims) bool {
-	return len(claims) > 0 && claims.Oust(consensus.Decode(m).GetFrom(), m.GetStamp())
+	return len(claims) > 0 && claims.Oust(consensus.Sender(m), m.GetStamp())
 }
 
 var errClaimed = errors.New("a copy of this device's disk has taken its seat")

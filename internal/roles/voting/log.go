@@ -24,8 +24,8 @@ type groupLog struct {
 
 var errDisowned = errors.New("this device's disk no longer answers for its seat")
 
-func (l groupLog) Add(entries []*raftpb.Entry, hard *raftpb.HardState) uint64 {
-	return uint64(l.Log.Add(entries, hard))
+func (l groupLog) Add(entries []*raftpb.Entry, term, vote, commit uint64) uint64 {
+	return uint64(l.Log.Add(entries, &raftpb.HardState{Term: &term, Vote: &vote, Commit: &commit}))
 }
 
 func (l groupLog) Backlogged() bool { return l.voter.Device.Disk.Backlogged() }

@@ -7,7 +7,7 @@ import (
 
 // plants are bugs that the simulation must catch, as edits relative to the repository.
 var plants = map[string][]edit{
-	"unsynced-log":             {{"internal/commit/consensus/writes.go", "g.await(w)", "g.routeAll(w.promises)"}},
+	"unsynced-log":             {{"internal/commit/consensus/writes.go", "g.await(w)", "_ = w"}},
 	"read-without-quorum":      {{"internal/commit/courier/quorum.go", "m.answerQueries(confirmed, claim)", "m.answerQueries(claim.round, claim)"}},
 	"read-of-an-earlier-round": {{"internal/commit/courier/query.go", "q.needs = m.issued + 1\n\tcase forLeader", "if q.needs = m.issued + 1; m.asked > m.confirmed { q.needs = m.asked }\n\tcase forLeader"}},
 	"read-past-a-later-term":   {{"internal/commit/courier/quorum.go", "a.GetVoting() && a.GetTerm() <= term", "a.GetVoting() && term > 0"}},
@@ -20,7 +20,7 @@ var plants = map[string][]edit{
 	"rollback-unwitnessed":     {{"internal/trust/witness/witness.go", "w.announce(o.Slate, o.TrustDisk)", "w.announce(nil, true)"}, {"internal/network/wire/stamp.go", "s.GetStartedFrom() < seen.GetCounter()", "false"}, {"internal/trust/witness/lineage.go", "if mark.GetRun() == w.run {", "if true {"}},
 	"never-rests": {
 		{"internal/commit/consensus/leader.go", "if done && !g.unsettled()", "if false && !g.unsettled()"},
-		{"internal/commit/consensus/leader.go", "g.callMembers()\n", "g.callMembers(); g.lookIn(beat); for id := range g.devices { if id != g.Seat { g.heartbeat(id) } }\n"},
+		{"internal/commit/consensus/leader.go", "g.callMembers()\n", "g.callMembers(); g.lookIn(beat); for p := range g.others { g.heartbeat(p.seat) }\n"},
 	},
 }
 
