@@ -35,6 +35,7 @@ done
 # The Debian package is installed over a throwaway layer, so that the machine keeps nothing of it. That takes root.
 from_package() {
 	local dir
+	mount -t tmpfs none /run # so that its scripts find no systemd to talk to
 	mount -t tmpfs none "$1/layers"
 	for dir in etc usr var; do
 		mkdir "$1/layers/$dir"{,.work}
