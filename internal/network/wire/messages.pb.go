@@ -3449,7 +3449,9 @@ type Call struct {
 	// With pages, results or an outline: the history that they must be of.
 	History uint64 `protobuf:"fixed64,31,opt,name=history,proto3" json:"history,omitempty"`
 	// With a roll call: the claims that the caller knows, and so any that it has just made.
-	Claims        []*Claim `protobuf:"bytes,41,rep,name=claims,proto3" json:"claims,omitempty"`
+	Claims []*Claim `protobuf:"bytes,41,rep,name=claims,proto3" json:"claims,omitempty"`
+	// With a remote read: it is a device's live queries.
+	Live          *Live `protobuf:"bytes,22,opt,name=live,proto3" json:"live,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3627,6 +3629,13 @@ func (x *Call) GetClaims() []*Claim {
 	return nil
 }
 
+func (x *Call) GetLive() *Live {
+	if x != nil {
+		return x.Live
+	}
+	return nil
+}
+
 type isCall_Request interface {
 	isCall_Request()
 }
@@ -3703,6 +3712,70 @@ func (*Call_ResultsAt) isCall_Request() {}
 
 func (*Call_PoolTable) isCall_Request() {}
 
+// Live says what a device has of its live queries. The body of the reply has each statement's result after its length,
+// which is 0 if the device has it.
+type Live struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The digest of each statement's last result, and the position of those.
+	Seen     [][]byte `protobuf:"bytes,1,rep,name=seen,proto3" json:"seen,omitempty"`
+	Position uint64   `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
+	// For how long the voter may hold the read back while no result has changed.
+	HoldMs        uint32 `protobuf:"varint,3,opt,name=hold_ms,json=holdMs,proto3" json:"hold_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Live) Reset() {
+	*x = Live{}
+	mi := &file_messages_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Live) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Live) ProtoMessage() {}
+
+func (x *Live) ProtoReflect() protoreflect.Message {
+	mi := &file_messages_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Live.ProtoReflect.Descriptor instead.
+func (*Live) Descriptor() ([]byte, []int) {
+	return file_messages_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *Live) GetSeen() [][]byte {
+	if x != nil {
+		return x.Seen
+	}
+	return nil
+}
+
+func (x *Live) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *Live) GetHoldMs() uint32 {
+	if x != nil {
+		return x.HoldMs
+	}
+	return 0
+}
+
 // Cancel says that nobody awaits the reply to a Call any more.
 type Cancel struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3713,7 +3786,7 @@ type Cancel struct {
 
 func (x *Cancel) Reset() {
 	*x = Cancel{}
-	mi := &file_messages_proto_msgTypes[29]
+	mi := &file_messages_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3725,7 +3798,7 @@ func (x *Cancel) String() string {
 func (*Cancel) ProtoMessage() {}
 
 func (x *Cancel) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[29]
+	mi := &file_messages_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3738,7 +3811,7 @@ func (x *Cancel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cancel.ProtoReflect.Descriptor instead.
 func (*Cancel) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{29}
+	return file_messages_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Cancel) GetId() uint64 {
@@ -3760,7 +3833,7 @@ type ResultsAt struct {
 
 func (x *ResultsAt) Reset() {
 	*x = ResultsAt{}
-	mi := &file_messages_proto_msgTypes[30]
+	mi := &file_messages_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3772,7 +3845,7 @@ func (x *ResultsAt) String() string {
 func (*ResultsAt) ProtoMessage() {}
 
 func (x *ResultsAt) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[30]
+	mi := &file_messages_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3785,7 +3858,7 @@ func (x *ResultsAt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultsAt.ProtoReflect.Descriptor instead.
 func (*ResultsAt) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{30}
+	return file_messages_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ResultsAt) GetIndex() uint64 {
@@ -3812,7 +3885,7 @@ type Outline struct {
 
 func (x *Outline) Reset() {
 	*x = Outline{}
-	mi := &file_messages_proto_msgTypes[31]
+	mi := &file_messages_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3824,7 +3897,7 @@ func (x *Outline) String() string {
 func (*Outline) ProtoMessage() {}
 
 func (x *Outline) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[31]
+	mi := &file_messages_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3837,7 +3910,7 @@ func (x *Outline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outline.ProtoReflect.Descriptor instead.
 func (*Outline) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{31}
+	return file_messages_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Outline) GetWhole() bool {
@@ -3869,7 +3942,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_messages_proto_msgTypes[32]
+	mi := &file_messages_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3881,7 +3954,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[32]
+	mi := &file_messages_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3894,7 +3967,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{32}
+	return file_messages_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Step) GetSession() uint64 {
@@ -3965,7 +4038,7 @@ type LogAfter struct {
 
 func (x *LogAfter) Reset() {
 	*x = LogAfter{}
-	mi := &file_messages_proto_msgTypes[33]
+	mi := &file_messages_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3977,7 +4050,7 @@ func (x *LogAfter) String() string {
 func (*LogAfter) ProtoMessage() {}
 
 func (x *LogAfter) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[33]
+	mi := &file_messages_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3990,7 +4063,7 @@ func (x *LogAfter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogAfter.ProtoReflect.Descriptor instead.
 func (*LogAfter) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{33}
+	return file_messages_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *LogAfter) GetIndex() uint64 {
@@ -4029,7 +4102,7 @@ type Enlist struct {
 
 func (x *Enlist) Reset() {
 	*x = Enlist{}
-	mi := &file_messages_proto_msgTypes[34]
+	mi := &file_messages_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4041,7 +4114,7 @@ func (x *Enlist) String() string {
 func (*Enlist) ProtoMessage() {}
 
 func (x *Enlist) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[34]
+	mi := &file_messages_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4054,7 +4127,7 @@ func (x *Enlist) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enlist.ProtoReflect.Descriptor instead.
 func (*Enlist) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{34}
+	return file_messages_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Enlist) GetToken() []byte {
@@ -4097,6 +4170,8 @@ type Reply struct {
 	// The term of the entry at index.
 	Term    uint64   `protobuf:"varint,7,opt,name=term,proto3" json:"term,omitempty"`
 	Entries [][]byte `protobuf:"bytes,8,rep,name=entries,proto3" json:"entries,omitempty"` // raftpb.Entry
+	// To a remote read: it asked for the time, so its result may change with no commit.
+	UsedClock bool `protobuf:"varint,9,opt,name=used_clock,json=usedClock,proto3" json:"used_clock,omitempty"`
 	// To a query: as in a Standing.
 	RestoredAt uint64 `protobuf:"varint,120,opt,name=restored_at,json=restoredAt,proto3" json:"restored_at,omitempty"`
 	// To a question about progress: the sender's history, and councils that the asker may lack.
@@ -4108,7 +4183,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_messages_proto_msgTypes[35]
+	mi := &file_messages_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4120,7 +4195,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[35]
+	mi := &file_messages_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4133,7 +4208,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{35}
+	return file_messages_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Reply) GetId() uint64 {
@@ -4192,6 +4267,13 @@ func (x *Reply) GetEntries() [][]byte {
 	return nil
 }
 
+func (x *Reply) GetUsedClock() bool {
+	if x != nil {
+		return x.UsedClock
+	}
+	return false
+}
+
 func (x *Reply) GetRestoredAt() uint64 {
 	if x != nil {
 		return x.RestoredAt
@@ -4222,7 +4304,7 @@ type Unknown struct {
 
 func (x *Unknown) Reset() {
 	*x = Unknown{}
-	mi := &file_messages_proto_msgTypes[36]
+	mi := &file_messages_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4234,7 +4316,7 @@ func (x *Unknown) String() string {
 func (*Unknown) ProtoMessage() {}
 
 func (x *Unknown) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[36]
+	mi := &file_messages_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4247,7 +4329,7 @@ func (x *Unknown) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unknown.ProtoReflect.Descriptor instead.
 func (*Unknown) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{36}
+	return file_messages_proto_rawDescGZIP(), []int{37}
 }
 
 // Ticket gives a device that lost its disk, but not its key, the way back into a strand.
@@ -4268,7 +4350,7 @@ type Ticket struct {
 
 func (x *Ticket) Reset() {
 	*x = Ticket{}
-	mi := &file_messages_proto_msgTypes[37]
+	mi := &file_messages_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4280,7 +4362,7 @@ func (x *Ticket) String() string {
 func (*Ticket) ProtoMessage() {}
 
 func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[37]
+	mi := &file_messages_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4293,7 +4375,7 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{37}
+	return file_messages_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Ticket) GetName() string {
@@ -4348,7 +4430,7 @@ type Whereabouts struct {
 
 func (x *Whereabouts) Reset() {
 	*x = Whereabouts{}
-	mi := &file_messages_proto_msgTypes[38]
+	mi := &file_messages_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4360,7 +4442,7 @@ func (x *Whereabouts) String() string {
 func (*Whereabouts) ProtoMessage() {}
 
 func (x *Whereabouts) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[38]
+	mi := &file_messages_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4373,7 +4455,7 @@ func (x *Whereabouts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Whereabouts.ProtoReflect.Descriptor instead.
 func (*Whereabouts) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{38}
+	return file_messages_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Whereabouts) GetRelays() []string {
@@ -4705,7 +4787,7 @@ const file_messages_proto_rawDesc = "" +
 	"\x04disk\x18\x03 \x01(\x06R\x04disk\x12 \n" +
 	"\vincarnation\x18\x06 \x01(\x06R\vincarnation\x12\x16\n" +
 	"\x06number\x18\x05 \x01(\x04R\x06number\x12\x1b\n" +
-	"\tseated_at\x18\a \x01(\x04R\bseatedAtJ\x04\b\x01\x10\x02J\x04\b\x04\x10\x05\"\xf7\x04\n" +
+	"\tseated_at\x18\a \x01(\x04R\bseatedAtJ\x04\b\x01\x10\x02J\x04\b\x04\x10\x05\"\xa2\x05\n" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
 	"\x05pages\x18\x02 \x01(\fH\x00R\x05pages\x12!\n" +
@@ -4726,8 +4808,13 @@ const file_messages_proto_rawDesc = "" +
 	"pool_table\x18Z \x01(\fH\x00R\tpoolTable\x12\x12\n" +
 	"\x04form\x18\x0f \x01(\rR\x04form\x12\x18\n" +
 	"\ahistory\x18\x1f \x01(\x06R\ahistory\x12.\n" +
-	"\x06claims\x18) \x03(\v2\x16.strandline.wire.ClaimR\x06claimsB\t\n" +
-	"\arequest\"\x18\n" +
+	"\x06claims\x18) \x03(\v2\x16.strandline.wire.ClaimR\x06claims\x12)\n" +
+	"\x04live\x18\x16 \x01(\v2\x15.strandline.wire.LiveR\x04liveB\t\n" +
+	"\arequest\"O\n" +
+	"\x04Live\x12\x12\n" +
+	"\x04seen\x18\x01 \x03(\fR\x04seen\x12\x1a\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x17\n" +
+	"\ahold_ms\x18\x03 \x01(\rR\x06holdMs\"\x18\n" +
 	"\x06Cancel\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\"?\n" +
 	"\tResultsAt\x12\x14\n" +
@@ -4752,7 +4839,7 @@ const file_messages_proto_rawDesc = "" +
 	"\x05token\x18\x01 \x01(\fR\x05token\x12\x12\n" +
 	"\x04link\x18\x02 \x01(\tR\x04link\x12\x14\n" +
 	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\x12\x18\n" +
-	"\acreator\x18\x04 \x01(\fR\acreator\"\xcd\x02\n" +
+	"\acreator\x18\x04 \x01(\fR\acreator\"\xec\x02\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\x12\x1a\n" +
@@ -4761,7 +4848,9 @@ const file_messages_proto_rawDesc = "" +
 	"\afailure\x18\x05 \x01(\v2\x18.strandline.wire.FailureR\afailure\x12\x1b\n" +
 	"\twithin_ms\x18\x06 \x01(\rR\bwithinMs\x12\x12\n" +
 	"\x04term\x18\a \x01(\x04R\x04term\x12\x18\n" +
-	"\aentries\x18\b \x03(\fR\aentries\x12\x1f\n" +
+	"\aentries\x18\b \x03(\fR\aentries\x12\x1d\n" +
+	"\n" +
+	"used_clock\x18\t \x01(\bR\tusedClock\x12\x1f\n" +
 	"\vrestored_at\x18x \x01(\x04R\n" +
 	"restoredAt\x12\x18\n" +
 	"\ahistory\x18\x1e \x01(\x06R\ahistory\x124\n" +
@@ -4794,7 +4883,7 @@ func file_messages_proto_rawDescGZIP() []byte {
 }
 
 var file_messages_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_messages_proto_goTypes = []any{
 	(Cause)(0),            // 0: strandline.wire.Cause
 	(Probe_Need)(0),       // 1: strandline.wire.Probe.Need
@@ -4827,16 +4916,17 @@ var file_messages_proto_goTypes = []any{
 	(*StaleDisk)(nil),     // 28: strandline.wire.StaleDisk
 	(*Claim)(nil),         // 29: strandline.wire.Claim
 	(*Call)(nil),          // 30: strandline.wire.Call
-	(*Cancel)(nil),        // 31: strandline.wire.Cancel
-	(*ResultsAt)(nil),     // 32: strandline.wire.ResultsAt
-	(*Outline)(nil),       // 33: strandline.wire.Outline
-	(*Step)(nil),          // 34: strandline.wire.Step
-	(*LogAfter)(nil),      // 35: strandline.wire.LogAfter
-	(*Enlist)(nil),        // 36: strandline.wire.Enlist
-	(*Reply)(nil),         // 37: strandline.wire.Reply
-	(*Unknown)(nil),       // 38: strandline.wire.Unknown
-	(*Ticket)(nil),        // 39: strandline.wire.Ticket
-	(*Whereabouts)(nil),   // 40: strandline.wire.Whereabouts
+	(*Live)(nil),          // 31: strandline.wire.Live
+	(*Cancel)(nil),        // 32: strandline.wire.Cancel
+	(*ResultsAt)(nil),     // 33: strandline.wire.ResultsAt
+	(*Outline)(nil),       // 34: strandline.wire.Outline
+	(*Step)(nil),          // 35: strandline.wire.Step
+	(*LogAfter)(nil),      // 36: strandline.wire.LogAfter
+	(*Enlist)(nil),        // 37: strandline.wire.Enlist
+	(*Reply)(nil),         // 38: strandline.wire.Reply
+	(*Unknown)(nil),       // 39: strandline.wire.Unknown
+	(*Ticket)(nil),        // 40: strandline.wire.Ticket
+	(*Whereabouts)(nil),   // 41: strandline.wire.Whereabouts
 }
 var file_messages_proto_depIdxs = []int32{
 	6,  // 0: strandline.wire.Envelope.probe:type_name -> strandline.wire.Probe
@@ -4848,13 +4938,13 @@ var file_messages_proto_depIdxs = []int32{
 	22, // 6: strandline.wire.Envelope.feed:type_name -> strandline.wire.Feed
 	24, // 7: strandline.wire.Envelope.peer:type_name -> strandline.wire.Peer
 	30, // 8: strandline.wire.Envelope.call:type_name -> strandline.wire.Call
-	37, // 9: strandline.wire.Envelope.reply:type_name -> strandline.wire.Reply
-	38, // 10: strandline.wire.Envelope.unknown:type_name -> strandline.wire.Unknown
-	39, // 11: strandline.wire.Envelope.ticket:type_name -> strandline.wire.Ticket
+	38, // 9: strandline.wire.Envelope.reply:type_name -> strandline.wire.Reply
+	39, // 10: strandline.wire.Envelope.unknown:type_name -> strandline.wire.Unknown
+	40, // 11: strandline.wire.Envelope.ticket:type_name -> strandline.wire.Ticket
 	28, // 12: strandline.wire.Envelope.stale_disk:type_name -> strandline.wire.StaleDisk
 	9,  // 13: strandline.wire.Envelope.summons:type_name -> strandline.wire.Summons
 	8,  // 14: strandline.wire.Envelope.upload:type_name -> strandline.wire.Upload
-	31, // 15: strandline.wire.Envelope.cancel:type_name -> strandline.wire.Cancel
+	32, // 15: strandline.wire.Envelope.cancel:type_name -> strandline.wire.Cancel
 	26, // 16: strandline.wire.Envelope.vitals:type_name -> strandline.wire.Vitals
 	16, // 17: strandline.wire.Envelope.synced:type_name -> strandline.wire.Synced
 	5,  // 18: strandline.wire.Council.signatures:type_name -> strandline.wire.Signature
@@ -4882,22 +4972,23 @@ var file_messages_proto_depIdxs = []int32{
 	25, // 40: strandline.wire.Peer.challenge:type_name -> strandline.wire.Challenge
 	29, // 41: strandline.wire.Peer.claims:type_name -> strandline.wire.Claim
 	27, // 42: strandline.wire.StaleDisk.seen:type_name -> strandline.wire.Stamp
-	36, // 43: strandline.wire.Call.enlist:type_name -> strandline.wire.Enlist
-	34, // 44: strandline.wire.Call.step:type_name -> strandline.wire.Step
-	33, // 45: strandline.wire.Call.outline:type_name -> strandline.wire.Outline
-	35, // 46: strandline.wire.Call.log_end:type_name -> strandline.wire.LogAfter
-	35, // 47: strandline.wire.Call.log_entries:type_name -> strandline.wire.LogAfter
-	32, // 48: strandline.wire.Call.results_at:type_name -> strandline.wire.ResultsAt
+	37, // 43: strandline.wire.Call.enlist:type_name -> strandline.wire.Enlist
+	35, // 44: strandline.wire.Call.step:type_name -> strandline.wire.Step
+	34, // 45: strandline.wire.Call.outline:type_name -> strandline.wire.Outline
+	36, // 46: strandline.wire.Call.log_end:type_name -> strandline.wire.LogAfter
+	36, // 47: strandline.wire.Call.log_entries:type_name -> strandline.wire.LogAfter
+	33, // 48: strandline.wire.Call.results_at:type_name -> strandline.wire.ResultsAt
 	29, // 49: strandline.wire.Call.claims:type_name -> strandline.wire.Claim
-	5,  // 50: strandline.wire.LogAfter.warrant:type_name -> strandline.wire.Signature
-	3,  // 51: strandline.wire.Reply.failure:type_name -> strandline.wire.Failure
-	4,  // 52: strandline.wire.Reply.councils:type_name -> strandline.wire.Council
-	4,  // 53: strandline.wire.Ticket.councils:type_name -> strandline.wire.Council
-	54, // [54:54] is the sub-list for method output_type
-	54, // [54:54] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	31, // 50: strandline.wire.Call.live:type_name -> strandline.wire.Live
+	5,  // 51: strandline.wire.LogAfter.warrant:type_name -> strandline.wire.Signature
+	3,  // 52: strandline.wire.Reply.failure:type_name -> strandline.wire.Failure
+	4,  // 53: strandline.wire.Reply.councils:type_name -> strandline.wire.Council
+	4,  // 54: strandline.wire.Ticket.councils:type_name -> strandline.wire.Council
+	55, // [55:55] is the sub-list for method output_type
+	55, // [55:55] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_messages_proto_init() }
@@ -4948,7 +5039,7 @@ func file_messages_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_messages_proto_rawDesc), len(file_messages_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   39,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
