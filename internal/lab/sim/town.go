@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -104,7 +105,7 @@ func (t *town) build() error {
 	}
 	for range townServers {
 		t.metrics = append(t.metrics, prometheus.NewRegistry())
-		config := node.Config{Relays: addresses, Metrics: t.metrics[len(t.metrics)-1]}
+		config := node.Config{Relays: addresses, Metrics: onlyCounters{t.metrics[len(t.metrics)-1]}}
 		if t.work > 0 {
 			config.Cores = &sequencer.Cores{Count: 1, Work: func() { time.Sleep(t.work) }}
 		}
@@ -256,6 +257,26 @@ func (t *town) packets() (sent []int) {
 		sent = append(sent, t.net.Traffic(h.ip).Packets)
 	}
 	return sent
+}
+
+// onlyCounters leaves out the collectors that have none. Reading a node's health asks its fellows, and waits seconds for
+// an absent one, which would lengthen a blackout by as much.
+type onlyCounters struct{ prometheus.Registerer }
+
+func (r onlyCounters) MustRegister(collectors ...prometheus.Collector) {
+	for _, c := range collectors {
+		metrics, counts := make(chan *prometheus.Desc), false
+		go func() {
+			defer close(metrics)
+			c.Describe(metrics)
+		}()
+		for m := range metrics {
+			counts = counts || strings.Contains(m.String(), `_total"`)
+		}
+		if counts {
+			r.Registerer.MustRegister(c)
+		}
+	}
 }
 
 // counters sums the servers', by name and labels.

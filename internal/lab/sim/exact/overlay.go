@@ -29,6 +29,8 @@ var runtimeEdits = []edit{
 	{"runtime/proc.go", "func retake(now int64) uint32 {", "func retake(now int64) uint32 { if simulating { return 0 }"},
 	{"runtime/proc.go", "if randomizeScheduler && next && randn(2) == 0 {", "if simulating && next && (gp.bubble == nil || simRand()&1 == 0) {"},
 	{"runtime/proc.go", "func gosched_m(gp *g) {", "func gosched_m(gp *g) { if simulating { goyield_m(gp) }"},
+	// A flood's goroutines overflow into the global queue, which is read on every 61st tick. So only the simulation's own count.
+	{"runtime/proc.go", "mp.p.ptr().schedtick++", "if !simulating || gp.bubble != nil { mp.p.ptr().schedtick++ }"},
 	{"sync/mutex.go", `isync "internal/sync"`, `isync "internal/sync"; "runtime"`},
 	{"sync/mutex.go", "m.mu.Lock()", "runtime.MaybeYield(); m.mu.Lock()"},
 	{"sync/mutex.go", "m.mu.Unlock()", "m.mu.Unlock(); runtime.MaybeYield()"},
@@ -56,7 +58,10 @@ var (
 	simState, simYieldMask uint64
 )
 
-func Simulate(seed, yieldMask uint64) { simulating, simState, simYieldMask = true, seed, yieldMask }
+func Simulate(seed, yieldMask uint64) {
+	simulating, simState, simYieldMask = true, seed, yieldMask
+	getg().m.p.ptr().schedtick = 0
+}
 
 //go:nosplit
 func simRand() uint64 {
