@@ -277,7 +277,7 @@ func (p *Panel) allRelaysAreFar(own *wire.Vitals) bool {
 // waits returns those of two voters in the latest rounds that show both, longest first.
 func (p *Panel) waits(now time.Time, leader, rival, span int) (leaders, rivals []time.Duration) {
 	leaders, rivals = make([]time.Duration, 0, span), make([]time.Duration, 0, span)
-	lossy := len(p.rounds) > 0 && losesMore(p.rounds[max(len(p.rounds)-2*span, 0):], leader, rival)
+	lossy := len(p.rounds) > 0 && !p.rounds[len(p.rounds)-1].surged && losesMore(p.rounds[max(len(p.rounds)-2*span, 0):], leader, rival)
 	for _, r := range slices.Backward(p.rounds) {
 		if len(leaders) == span || now.Sub(r.at) > memory {
 			break

@@ -16,6 +16,7 @@ type Estimate struct {
 	// At is when the latest round trip ended.
 	At time.Time
 	// Total counts every packet, for a caller that compares routes over one stretch of time.
+	// A [Network] gives it only for a direct path.
 	Total Count
 }
 

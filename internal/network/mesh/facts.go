@@ -53,6 +53,9 @@ func (p *peer) publish(now time.Time, c *circuit) {
 		f.variation.Store(int64(e.Variation))
 		f.loss.Store(math.Float64bits(e.Loss))
 		f.packets.Store(math.Float64bits(e.Packets))
+		if !c.route.isDirect() {
+			e.Total = link.Count{} // each leg has a count of its own, and what a full relay drops is neither end's fault
+		}
 		f.total.Store(e.Total.Packets)
 		f.totalLost.Store(e.Total.Lost)
 		f.measured.set(began, now)

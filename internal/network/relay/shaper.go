@@ -12,8 +12,9 @@ import (
 )
 
 // classShares are the percentages of a cap that each class gets when all want more.
-// With strict priority, a flood of live traffic would stop catch-up for good.
-var classShares = [hop.Classes]float64{43, 43, 10, 4}
+// With strict priority, a flood of live traffic would stop catch-up for good. Each request that gets through makes
+// several times its bytes between voters, so with even shares more would be started than can be finished (journal/full-relays.md).
+var classShares = [hop.Classes]float64{72, 14, 10, 4}
 
 const (
 	// quantum is what a pair may send in one round.

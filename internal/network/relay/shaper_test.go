@@ -75,6 +75,14 @@ func TestLiveTrafficGoesFirstButBulkIsNotStarved(t *testing.T) {
 	expectShare(t, "bulk by itself", shares(bulk)[bulk.to.Device], 1)
 }
 
+func TestVotersGetSeveralTimesTheBytesOfTheRequestsThatFloodThem(t *testing.T) {
+	quorum, live := flood{guestOf(1, 1), hop.Quorum, 8}, flood{guestOf(2, 2), hop.Live, 8}
+	got := shares(quorum, live)
+	if q, l := got[quorum.to.Device], got[live.to.Device]; q < 4*l || l < 0.1 {
+		t.Errorf("voters got %.2f of the cap, and requests %.2f", q, l)
+	}
+}
+
 // standingQueue returns a shedder that has seen every packet wait so long, for long enough.
 func standingQueue(waited time.Duration) *shedder {
 	s, now := new(shedder), time.Now()
