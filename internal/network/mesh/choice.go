@@ -16,8 +16,8 @@ import (
 //
 // A route is in doubt only on evidence that a slow peer can't cause: one of its legs is outdone, as either end has
 // measured; it is forwarded; or it is direct, and clearly worse than the route before it was. Another is then timed from
-// end to end, and taken if that bears the evidence out. Nothing draws a circuit off a route that is in no doubt,
-// so none goes back and forth. Each device tries relays in its own order, so a crowd doesn't gather at the best.
+// end to end, and taken if that bears the evidence out. Only a [homecoming] draws a circuit off a route that is in no
+// doubt, so none goes back and forth. Each device tries relays in its own order, so a crowd doesn't gather at the best.
 // All of it is set off by acknowledgements, so an idle circuit sends nothing. See journal/routes.md.
 
 // directTrial is how many rounds a direct path must lose. It has no legs, so they are all the evidence against it.
@@ -48,8 +48,8 @@ type choice struct {
 	wins         int
 }
 
-// tag tells the echoes of this round from late ones. It is never zero, which is for probes that aren't timed.
-func (t *choice) tag() byte { return byte(t.rounds%255) + 1 }
+// tag tells the echoes of this round from late ones. It is never that of another kind of probe.
+func (t *choice) tag() byte { return byte(t.rounds%254) + 1 }
 
 // review looks for a better route if this one is in use and in doubt.
 func (c *circuit) review(now time.Time) {
@@ -74,6 +74,8 @@ func (c *circuit) review(now time.Time) {
 	// Only a voter is sure to be found at other relays. Any other peer moves itself, if this side's packets ask for a detour.
 	if c.isInDoubt(now) && (c.peer.is().voter || c.route.isDirect()) {
 		c.startRound(now)
+	} else {
+		c.seekHome(now)
 	}
 }
 

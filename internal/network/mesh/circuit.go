@@ -59,9 +59,10 @@ type circuit struct {
 	probes   int
 	probedAt time.Time
 	// judgeAt is when the relay will have answered or missed the ping that a timeout caused, or the silence will be long.
-	judgeAt time.Time
-	choice  choice
-	punch   punch
+	judgeAt    time.Time
+	choice     choice
+	homecoming homecoming
+	punch      punch
 	// spreadAt is when [Mesh.Spread] last chose the route.
 	spreadAt time.Time
 }
@@ -120,6 +121,7 @@ func (c *circuit) setRoute(now time.Time, way route, chosen bool) {
 	moved := way.relay != c.route.relay || c.route.isProven() || way.relay == nil
 	if moved {
 		c.choice.moved(c.route, way, c.Estimate())
+		c.homecoming.moved(now, c.route)
 	}
 	c.leaveRoute()
 	c.route, c.activeAt = way, now.Round(0)
@@ -147,7 +149,9 @@ func (c *circuit) dropStaleRoute(now time.Time) {
 	}
 	if at := c.route.relay; at != nil && at.Failures() != c.failures {
 		c.failures = at.Failures()
-		if relays, _ := c.peer.candidates(); c == c.peer.current && at.Down() && firstWorking(relays, at) != at {
+		// A phone that is in touch is at no other relay yet, so a search would only drop its messages. It will move by itself.
+		inTouch := c.peer.isSleeper() && now.Sub(c.peer.heardAt) < timing.GiveUp && !at.Leaving()
+		if relays, _ := c.peer.candidates(); c == c.peer.current && at.Down() && !inTouch && firstWorking(relays, at) != at {
 			c.leaveRoute()
 		}
 	}

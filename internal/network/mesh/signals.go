@@ -29,8 +29,9 @@ const (
 
 const (
 	tokenSize = 8
-	// untimed is the tag of a probe that is no part of a [choice].
+	// untimed is the tag of a probe that is no part of a [choice], and homeward that of one in a [homecoming].
 	untimed      = 0
+	homeward     = 255
 	maxAddresses = 8
 	punchTries   = 4
 )
@@ -84,12 +85,17 @@ func (c *circuit) signalled(now time.Time, from route, a *session.Arrival) {
 	}
 	switch kind, body := a.Signal[0], a.Signal[1:]; {
 	case kind == signalProbe && len(body) == tokenSize+1:
+		if body[tokenSize] == homeward && !c.mayReturnTo(now, from.relay) {
+			return
+		}
 		c.signal(now, from, append([]byte{signalEcho}, body...))
 		c.probeBack(now, from)
 	case kind == signalEcho && len(body) == tokenSize+1 && bytes.HasPrefix(body, c.token(from)):
 		switch body[tokenSize] {
 		case untimed:
 			c.echoed(now, from)
+		case homeward:
+			c.heardFromHome(now, from)
 		case c.choice.tag():
 			c.endRound(now, from, a.Flags)
 		}

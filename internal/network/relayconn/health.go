@@ -163,6 +163,7 @@ func (c *Conn) pingGap() time.Duration {
 
 // missed is called when the latest ping is overdue.
 func (c *Conn) missed(now time.Time) {
+	c.hurt(now, timing.AckDelay) // circuits may leave a lossy leg before its losses have been counted
 	if c.pings >= pingsToFail {
 		if c.giveUp(now, c.silence()); !c.streamIsUntried(now) {
 			c.dropStream()

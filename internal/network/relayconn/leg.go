@@ -1,6 +1,7 @@
 package relayconn
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -34,6 +35,9 @@ type leg struct {
 	samples int
 	// ailingSince is zero for a sound leg.
 	ailingSince time.Time
+	// scar is the most that an ailment has added to the wait, faded as of scarredAt.
+	scar      time.Duration
+	scarredAt time.Time
 
 	// unmeasured counts the packets in both directions since the last ping.
 	unmeasured int
@@ -61,18 +65,34 @@ func (c *Conn) Ails(now time.Time) bool {
 	return !c.ailingSince.IsZero() && now.Round(0).Sub(c.meter.At) < timing.MaxRelayRest
 }
 
-// Outdone reports whether the leg ails, and a sound one has since proved clearly better.
+// Outdone reports whether the leg ails, and a sound one has since proved clearly better. A rival counts as no better
+// than it lately was: a relay that was left for being full is quick because it was left, and the same crowd would fill it again.
 func (c *Conn) Outdone(now time.Time) bool {
 	if !c.Ails(now) {
 		return false
 	}
 	for _, rival := range c.set.conns {
 		comparable := !rival.down && rival.ailingSince.IsZero() && rival.timedAt[0].After(c.ailingSince)
-		if comparable && link.ClearlyLonger(c.meter.Wait(), rival.meter.Wait()) {
+		if comparable && link.ClearlyLonger(c.meter.Wait(), max(rival.meter.Wait(), min(rival.usual, rival.meter.Wait())+rival.scarAt(now))) {
 			return true
 		}
 	}
 	return false
+}
+
+// HasFaredAsWell reports whether the leg's recent troubles, if it has had any, were of the same order as another's.
+func (c *Conn) HasFaredAsWell(now time.Time, other *Conn) bool {
+	// Circuits leave a leg as soon as it ails, so even a small scar may stand for a bad fault. It takes over a minute to heal.
+	const sameOrder, healed = 3, timing.HostDelay / 4
+	return !c.Outdone(now) && c.scarAt(now) <= sameOrder*other.scarAt(now)+healed
+}
+
+func (l *leg) hurt(now time.Time, by time.Duration) {
+	l.scar, l.scarredAt = max(l.scarAt(now), by), now.Round(0)
+}
+
+func (l *leg) scarAt(now time.Time) time.Duration {
+	return time.Duration(float64(l.scar) * math.Exp2(-now.Sub(l.scarredAt).Abs().Seconds()/timing.LossMemory.Seconds()))
 }
 
 // CompareWith measures an ailing leg and a rival at the same moment, so that whatever delays the device delays both.
@@ -100,11 +120,15 @@ func (c *Conn) noteTrip(now time.Time, trip time.Duration) {
 		l.usual = wait
 	}
 	// It takes more to begin ailing than to go on, so that a leg near the line doesn't keep crossing it.
-	switch expected := c.expectedWait(); {
+	expected := c.expectedWait()
+	switch {
 	case !link.ClearlyLonger(wait, expected):
 		l.ailingSince = time.Time{}
 	case l.ailingSince.IsZero() && wait > expected*3/2:
 		l.ailingSince = now
+	}
+	if !l.ailingSince.IsZero() {
+		l.hurt(now, wait-expected)
 	}
 	// Once it has been learnt, a fault takes minutes to become usual, however bad or gradual it is, and longer if it
 	// is known to be the relay's.
