@@ -85,7 +85,7 @@ func fields() (lines []string) {
 		}
 	}
 	for _, m := range []proto.Message{
-		&wire.Envelope{}, &wire.Batch{}, &wire.Results{}, &wire.Config{}, &wire.SeatChange{}, &wire.Attendance{}, &wire.Whereabouts{},
+		&wire.Envelope{}, &wire.Batch{}, &wire.Run{}, &wire.Results{}, &wire.Config{}, &wire.SeatChange{}, &wire.Attendance{}, &wire.Whereabouts{},
 		&raftpb.Message{}, &raftpb.ConfChange{}, &catchuppb.Request{}, &catchuppb.Reply{}, &rosterpb.Settings{},
 	} {
 		describe(m.ProtoReflect().Descriptor())

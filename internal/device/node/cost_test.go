@@ -36,7 +36,7 @@ func TestCostInMemory(t *testing.T) {
 		before := c.countMemory("before")
 		strands := make([]*strand.Strand, count)
 		for i := range strands {
-			strands[i] = c.foundOnAll(fmt.Sprint("s", i))
+			strands[i] = c.foundOnAll(fmt.Sprint("s", i), false)
 		}
 		program := c.devices[0].program(increment)
 		pay := func(round int) {
@@ -66,8 +66,8 @@ func TestCostInMemory(t *testing.T) {
 	})
 }
 
-// foundOnAll makes a strand that all devices but the last vote in, and returns it as that one has it, with no copy.
-func (c *cluster) foundOnAll(name string) (last *strand.Strand) {
+// foundOnAll makes a strand that all devices but the last vote in, and returns it as that one has it.
+func (c *cluster) foundOnAll(name string, keepsCopy bool) (last *strand.Strand) {
 	founder := c.devices[0]
 	s, err := founder.node.Create(c.Context(), name, node.CreateOptions{})
 	c.must(err)
@@ -77,14 +77,16 @@ func (c *cluster) foundOnAll(name string) (last *strand.Strand) {
 	for _, d := range c.devices[1:] {
 		can, join := "write,storage", d.node.Join
 		if d == c.devices[voters] {
-			can, join = "write", d.node.JoinWithoutCopy
+			if can = "write"; !keepsCopy {
+				join = d.node.JoinWithoutCopy
+			}
 		}
 		public, key, err := ed25519.GenerateKey(nil)
 		c.must(err)
 		offer := roster.Offer{Key: public, Kind: roster.NewMember, Caps: caps.MustParse(can), Lifetime: time.Minute}
 		_, err = s.Submit(c.Context(), strand.Request{Op: roster.Invite(offer)})
 		c.must(err)
-		last, err = join(c.Context(), invite.Link{Strand: s.ID(), Name: name, Key: key, View: s.View()}, d.name)
+		last, err = join(c.Context(), invite.Link{Strand: s.ID(), Name: name, Key: key, View: s.View(), Relays: s.Membership().GetRelays()}, d.name)
 		c.must(err)
 	}
 	c.eventually("all vote", func() bool { return len(s.Status().Storage) == voters })

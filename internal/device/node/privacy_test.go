@@ -28,7 +28,7 @@ func TestANewMemberIsGivenNoLogFromBeforeItJoined(t *testing.T) {
 			time.Sleep(time.Second)
 		})
 		for _, e := range sent {
-			if slices.ContainsFunc(e.GetFeed().GetEntries(), func(e *wire.Entry) bool { return e.GetIndex() == secret }) {
+			if slices.ContainsFunc(e.GetFeed().GetEntries(), func(e *wire.Entry) bool { return e.GetIndex()-e.GetSkipped() <= secret }) {
 				c.Fatal("the feed gave the entry")
 			}
 		}

@@ -215,3 +215,35 @@ func (a *account) report(t testing.TB, payments int) float64 {
 	t.Logf("%s: %.0f bytes for each payment\nmessages%s\npackets%s", t.Name(), total, list(a.messages), list(a.packets))
 	return total
 }
+
+func TestTrafficOfAnIdlePhone(t *testing.T) {
+	const strands, watched, month = 10, 2 * time.Hour, 30 * 24 * time.Hour
+	for metered, limit := range map[bool]float64{false: 1e9, true: 1e9} {
+		t.Run(fmt.Sprint("metered ", metered), func(t *testing.T) {
+			runWorld(t, 3, func(w *world) {
+				a := &account{roles: map[netip.Addr]string{}}
+				w.tap = a.tap
+				for _, r := range w.relays {
+					a.roles[r.host] = "relays"
+				}
+				for _, role := range []string{"voters", "voters", "voters", "phones"} {
+					a.roles[w.hosts[w.newNode(w.relays...)]] = role
+				}
+				for i := range strands {
+					w.foundOnAll(fmt.Sprint("s", i), true)
+				}
+				w.devices[3].node.NetworkChanged(metered)
+				w.packets.SetFilter(a.notePacket)
+				time.Sleep(30 * time.Minute)
+				a.reset()
+				a.setOpen(true)
+				time.Sleep(watched)
+				if monthly := a.report(w, 1) * float64(month/watched); monthly > limit {
+					w.Errorf("it would use %.1f MB a month", monthly/1e6)
+				} else {
+					w.Logf("it would use %.1f MB a month", monthly/1e6)
+				}
+			})
+		})
+	}
+}

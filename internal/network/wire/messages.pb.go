@@ -125,6 +125,63 @@ func (Probe_Need) EnumDescriptor() ([]byte, []int) {
 	return file_messages_proto_rawDescGZIP(), []int{4, 0}
 }
 
+// What the subscriber's application does with the strand, from the most demanding down. Lately is in the last 30 s.
+type Follow_Use int32
+
+const (
+	// It gets each entry at once.
+	Follow_READING Follow_Use = 0
+	// It gets entries every 0.6 s.
+	Follow_READ_LATELY Follow_Use = 1
+	// It gets entries every few seconds, and news every 0.6 s.
+	Follow_WRITTEN_LATELY Follow_Use = 2
+	// It gets entries every few seconds.
+	Follow_UNUSED Follow_Use = 3
+)
+
+// Enum value maps for Follow_Use.
+var (
+	Follow_Use_name = map[int32]string{
+		0: "READING",
+		1: "READ_LATELY",
+		2: "WRITTEN_LATELY",
+		3: "UNUSED",
+	}
+	Follow_Use_value = map[string]int32{
+		"READING":        0,
+		"READ_LATELY":    1,
+		"WRITTEN_LATELY": 2,
+		"UNUSED":         3,
+	}
+)
+
+func (x Follow_Use) Enum() *Follow_Use {
+	p := new(Follow_Use)
+	*p = x
+	return p
+}
+
+func (x Follow_Use) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Follow_Use) Descriptor() protoreflect.EnumDescriptor {
+	return file_messages_proto_enumTypes[2].Descriptor()
+}
+
+func (Follow_Use) Type() protoreflect.EnumType {
+	return &file_messages_proto_enumTypes[2]
+}
+
+func (x Follow_Use) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Follow_Use.Descriptor instead.
+func (Follow_Use) EnumDescriptor() ([]byte, []int) {
+	return file_messages_proto_rawDescGZIP(), []int{19, 0}
+}
+
 // Envelope is every message between two nodes. Any of them may be lost; senders repeat what matters.
 type Envelope struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -2407,16 +2464,16 @@ func (x *TransactionId) GetCancel() bool {
 	return false
 }
 
-// Follow subscribes to a voter's feed, changes its pace, or asks how it stands.
+// Follow subscribes to a voter's feed, says that the strand's use has changed, or asks how it stands.
 type Follow struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Applied uint64                 `protobuf:"varint,1,opt,name=applied,proto3" json:"applied,omitempty"`
 	// Start again after applied, whatever is in flight.
 	Restart bool `protobuf:"varint,2,opt,name=restart,proto3" json:"restart,omitempty"`
 	// End the subscription.
-	Stop bool `protobuf:"varint,3,opt,name=stop,proto3" json:"stop,omitempty"`
-	// How often the subscriber wants to be fed, at most. Entries up to wanted are sent at once.
-	PaceMs uint32 `protobuf:"varint,4,opt,name=pace_ms,json=paceMs,proto3" json:"pace_ms,omitempty"`
+	Stop bool       `protobuf:"varint,3,opt,name=stop,proto3" json:"stop,omitempty"`
+	Use  Follow_Use `protobuf:"varint,4,opt,name=use,proto3,enum=strandline.wire.Follow_Use" json:"use,omitempty"`
+	// Entries up to this index are sent at once.
 	Wanted uint64 `protobuf:"varint,5,opt,name=wanted,proto3" json:"wanted,omitempty"`
 	// The subscriber wants an answer, even if there is nothing new.
 	Ask bool `protobuf:"varint,8,opt,name=ask,proto3" json:"ask,omitempty"`
@@ -2424,8 +2481,6 @@ type Follow struct {
 	Number uint64 `protobuf:"fixed64,9,opt,name=number,proto3" json:"number,omitempty"`
 	// The subscriber stores no log for others, so one leap may stand for a run of entries.
 	Leaps bool `protobuf:"varint,10,opt,name=leaps,proto3" json:"leaps,omitempty"`
-	// The subscriber wants news without entries, until it restarts the feed.
-	NewsOnly bool `protobuf:"varint,11,opt,name=news_only,json=newsOnly,proto3" json:"news_only,omitempty"`
 	// This is no subscription. The sender wants to be told of each new term, or with stop, no longer does.
 	Standby bool `protobuf:"varint,12,opt,name=standby,proto3" json:"standby,omitempty"`
 	// The voters stand by for the subscriber, so it seldom asks.
@@ -2485,11 +2540,11 @@ func (x *Follow) GetStop() bool {
 	return false
 }
 
-func (x *Follow) GetPaceMs() uint32 {
+func (x *Follow) GetUse() Follow_Use {
 	if x != nil {
-		return x.PaceMs
+		return x.Use
 	}
-	return 0
+	return Follow_READING
 }
 
 func (x *Follow) GetWanted() uint64 {
@@ -2516,13 +2571,6 @@ func (x *Follow) GetNumber() uint64 {
 func (x *Follow) GetLeaps() bool {
 	if x != nil {
 		return x.Leaps
-	}
-	return false
-}
-
-func (x *Follow) GetNewsOnly() bool {
-	if x != nil {
-		return x.NewsOnly
 	}
 	return false
 }
@@ -2664,8 +2712,10 @@ type Entry struct {
 	Term  uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	Type  int32                  `protobuf:"varint,3,opt,name=type,proto3" json:"type,omitempty"`
 	Data  []byte                 `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
-	// In a leap: how many entries before this index it also stands for.
-	Skipped       uint64 `protobuf:"varint,5,opt,name=skipped,proto3" json:"skipped,omitempty"`
+	// In a leap or a run: how many entries before this index it also stands for.
+	Skipped uint64 `protobuf:"varint,5,opt,name=skipped,proto3" json:"skipped,omitempty"`
+	// The data is a Run, deflated (RFC 1951).
+	Run           bool `protobuf:"varint,6,opt,name=run,proto3" json:"run,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2733,6 +2783,13 @@ func (x *Entry) GetSkipped() uint64 {
 		return x.Skipped
 	}
 	return 0
+}
+
+func (x *Entry) GetRun() bool {
+	if x != nil {
+		return x.Run
+	}
+	return false
 }
 
 // Peer is a message between storage members.
@@ -4684,20 +4741,25 @@ const file_messages_proto_rawDesc = "" +
 	"\rTransactionId\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x16\n" +
-	"\x06cancel\x18\x03 \x01(\bR\x06cancel\"\x92\x02\n" +
+	"\x06cancel\x18\x03 \x01(\bR\x06cancel\"\xd0\x02\n" +
 	"\x06Follow\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\x04R\aapplied\x12\x18\n" +
 	"\arestart\x18\x02 \x01(\bR\arestart\x12\x12\n" +
-	"\x04stop\x18\x03 \x01(\bR\x04stop\x12\x17\n" +
-	"\apace_ms\x18\x04 \x01(\rR\x06paceMs\x12\x16\n" +
+	"\x04stop\x18\x03 \x01(\bR\x04stop\x12-\n" +
+	"\x03use\x18\x04 \x01(\x0e2\x1b.strandline.wire.Follow.UseR\x03use\x12\x16\n" +
 	"\x06wanted\x18\x05 \x01(\x04R\x06wanted\x12\x10\n" +
 	"\x03ask\x18\b \x01(\bR\x03ask\x12\x16\n" +
 	"\x06number\x18\t \x01(\x06R\x06number\x12\x14\n" +
 	"\x05leaps\x18\n" +
-	" \x01(\bR\x05leaps\x12\x1b\n" +
-	"\tnews_only\x18\v \x01(\bR\bnewsOnly\x12\x18\n" +
+	" \x01(\bR\x05leaps\x12\x18\n" +
 	"\astandby\x18\f \x01(\bR\astandby\x12\x18\n" +
-	"\acovered\x18\r \x01(\bR\acovered\"\xb5\x02\n" +
+	"\acovered\x18\r \x01(\bR\acovered\"C\n" +
+	"\x03Use\x12\v\n" +
+	"\aREADING\x10\x00\x12\x0f\n" +
+	"\vREAD_LATELY\x10\x01\x12\x12\n" +
+	"\x0eWRITTEN_LATELY\x10\x02\x12\n" +
+	"\n" +
+	"\x06UNUSED\x10\x03\"\xb5\x02\n" +
 	"\x04Feed\x120\n" +
 	"\aentries\x18\x01 \x03(\v2\x16.strandline.wire.EntryR\aentries\x12\x18\n" +
 	"\aapplied\x18\x02 \x01(\x04R\aapplied\x12$\n" +
@@ -4709,13 +4771,14 @@ const file_messages_proto_rawDesc = "" +
 	"\asending\x18\t \x01(\bR\asending\x12\x19\n" +
 	"\bled_term\x18\v \x01(\x04R\aledTerm\x12!\n" +
 	"\fstandby_term\x18\f \x01(\x04R\vstandbyTermB\x0e\n" +
-	"\f_news_age_ms\"s\n" +
+	"\f_news_age_ms\"\x85\x01\n" +
 	"\x05Entry\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04type\x18\x03 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04data\x18\x04 \x01(\fR\x04data\x12\x18\n" +
-	"\askipped\x18\x05 \x01(\x04R\askipped\"\xa1\x06\n" +
+	"\askipped\x18\x05 \x01(\x04R\askipped\x12\x10\n" +
+	"\x03run\x18\x06 \x01(\bR\x03run\"\xa1\x06\n" +
 	"\x04Peer\x12#\n" +
 	"\rclaims_digest\x18\x0e \x01(\x06R\fclaimsDigest\x12,\n" +
 	"\x05stamp\x18\x01 \x01(\v2\x16.strandline.wire.StampR\x05stamp\x12\x12\n" +
@@ -4882,113 +4945,115 @@ func file_messages_proto_rawDescGZIP() []byte {
 	return file_messages_proto_rawDescData
 }
 
-var file_messages_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_messages_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
 var file_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_messages_proto_goTypes = []any{
 	(Cause)(0),            // 0: strandline.wire.Cause
 	(Probe_Need)(0),       // 1: strandline.wire.Probe.Need
-	(*Envelope)(nil),      // 2: strandline.wire.Envelope
-	(*Failure)(nil),       // 3: strandline.wire.Failure
-	(*Council)(nil),       // 4: strandline.wire.Council
-	(*Signature)(nil),     // 5: strandline.wire.Signature
-	(*Probe)(nil),         // 6: strandline.wire.Probe
-	(*Standing)(nil),      // 7: strandline.wire.Standing
-	(*Upload)(nil),        // 8: strandline.wire.Upload
-	(*Summons)(nil),       // 9: strandline.wire.Summons
-	(*Submit)(nil),        // 10: strandline.wire.Submit
-	(*Transaction)(nil),   // 11: strandline.wire.Transaction
-	(*Question)(nil),      // 12: strandline.wire.Question
-	(*KeyOutcome)(nil),    // 13: strandline.wire.KeyOutcome
-	(*Verdicts)(nil),      // 14: strandline.wire.Verdicts
-	(*Verdict)(nil),       // 15: strandline.wire.Verdict
-	(*Synced)(nil),        // 16: strandline.wire.Synced
-	(*Early)(nil),         // 17: strandline.wire.Early
-	(*AskSynced)(nil),     // 18: strandline.wire.AskSynced
-	(*Check)(nil),         // 19: strandline.wire.Check
-	(*TransactionId)(nil), // 20: strandline.wire.TransactionId
-	(*Follow)(nil),        // 21: strandline.wire.Follow
-	(*Feed)(nil),          // 22: strandline.wire.Feed
-	(*Entry)(nil),         // 23: strandline.wire.Entry
-	(*Peer)(nil),          // 24: strandline.wire.Peer
-	(*Challenge)(nil),     // 25: strandline.wire.Challenge
-	(*Vitals)(nil),        // 26: strandline.wire.Vitals
-	(*Stamp)(nil),         // 27: strandline.wire.Stamp
-	(*StaleDisk)(nil),     // 28: strandline.wire.StaleDisk
-	(*Claim)(nil),         // 29: strandline.wire.Claim
-	(*Call)(nil),          // 30: strandline.wire.Call
-	(*Live)(nil),          // 31: strandline.wire.Live
-	(*Cancel)(nil),        // 32: strandline.wire.Cancel
-	(*ResultsAt)(nil),     // 33: strandline.wire.ResultsAt
-	(*Outline)(nil),       // 34: strandline.wire.Outline
-	(*Step)(nil),          // 35: strandline.wire.Step
-	(*LogAfter)(nil),      // 36: strandline.wire.LogAfter
-	(*Enlist)(nil),        // 37: strandline.wire.Enlist
-	(*Reply)(nil),         // 38: strandline.wire.Reply
-	(*Unknown)(nil),       // 39: strandline.wire.Unknown
-	(*Ticket)(nil),        // 40: strandline.wire.Ticket
-	(*Whereabouts)(nil),   // 41: strandline.wire.Whereabouts
+	(Follow_Use)(0),       // 2: strandline.wire.Follow.Use
+	(*Envelope)(nil),      // 3: strandline.wire.Envelope
+	(*Failure)(nil),       // 4: strandline.wire.Failure
+	(*Council)(nil),       // 5: strandline.wire.Council
+	(*Signature)(nil),     // 6: strandline.wire.Signature
+	(*Probe)(nil),         // 7: strandline.wire.Probe
+	(*Standing)(nil),      // 8: strandline.wire.Standing
+	(*Upload)(nil),        // 9: strandline.wire.Upload
+	(*Summons)(nil),       // 10: strandline.wire.Summons
+	(*Submit)(nil),        // 11: strandline.wire.Submit
+	(*Transaction)(nil),   // 12: strandline.wire.Transaction
+	(*Question)(nil),      // 13: strandline.wire.Question
+	(*KeyOutcome)(nil),    // 14: strandline.wire.KeyOutcome
+	(*Verdicts)(nil),      // 15: strandline.wire.Verdicts
+	(*Verdict)(nil),       // 16: strandline.wire.Verdict
+	(*Synced)(nil),        // 17: strandline.wire.Synced
+	(*Early)(nil),         // 18: strandline.wire.Early
+	(*AskSynced)(nil),     // 19: strandline.wire.AskSynced
+	(*Check)(nil),         // 20: strandline.wire.Check
+	(*TransactionId)(nil), // 21: strandline.wire.TransactionId
+	(*Follow)(nil),        // 22: strandline.wire.Follow
+	(*Feed)(nil),          // 23: strandline.wire.Feed
+	(*Entry)(nil),         // 24: strandline.wire.Entry
+	(*Peer)(nil),          // 25: strandline.wire.Peer
+	(*Challenge)(nil),     // 26: strandline.wire.Challenge
+	(*Vitals)(nil),        // 27: strandline.wire.Vitals
+	(*Stamp)(nil),         // 28: strandline.wire.Stamp
+	(*StaleDisk)(nil),     // 29: strandline.wire.StaleDisk
+	(*Claim)(nil),         // 30: strandline.wire.Claim
+	(*Call)(nil),          // 31: strandline.wire.Call
+	(*Live)(nil),          // 32: strandline.wire.Live
+	(*Cancel)(nil),        // 33: strandline.wire.Cancel
+	(*ResultsAt)(nil),     // 34: strandline.wire.ResultsAt
+	(*Outline)(nil),       // 35: strandline.wire.Outline
+	(*Step)(nil),          // 36: strandline.wire.Step
+	(*LogAfter)(nil),      // 37: strandline.wire.LogAfter
+	(*Enlist)(nil),        // 38: strandline.wire.Enlist
+	(*Reply)(nil),         // 39: strandline.wire.Reply
+	(*Unknown)(nil),       // 40: strandline.wire.Unknown
+	(*Ticket)(nil),        // 41: strandline.wire.Ticket
+	(*Whereabouts)(nil),   // 42: strandline.wire.Whereabouts
 }
 var file_messages_proto_depIdxs = []int32{
-	6,  // 0: strandline.wire.Envelope.probe:type_name -> strandline.wire.Probe
-	7,  // 1: strandline.wire.Envelope.standing:type_name -> strandline.wire.Standing
-	10, // 2: strandline.wire.Envelope.submit:type_name -> strandline.wire.Submit
-	14, // 3: strandline.wire.Envelope.verdicts:type_name -> strandline.wire.Verdicts
-	19, // 4: strandline.wire.Envelope.check:type_name -> strandline.wire.Check
-	21, // 5: strandline.wire.Envelope.follow:type_name -> strandline.wire.Follow
-	22, // 6: strandline.wire.Envelope.feed:type_name -> strandline.wire.Feed
-	24, // 7: strandline.wire.Envelope.peer:type_name -> strandline.wire.Peer
-	30, // 8: strandline.wire.Envelope.call:type_name -> strandline.wire.Call
-	38, // 9: strandline.wire.Envelope.reply:type_name -> strandline.wire.Reply
-	39, // 10: strandline.wire.Envelope.unknown:type_name -> strandline.wire.Unknown
-	40, // 11: strandline.wire.Envelope.ticket:type_name -> strandline.wire.Ticket
-	28, // 12: strandline.wire.Envelope.stale_disk:type_name -> strandline.wire.StaleDisk
-	9,  // 13: strandline.wire.Envelope.summons:type_name -> strandline.wire.Summons
-	8,  // 14: strandline.wire.Envelope.upload:type_name -> strandline.wire.Upload
-	32, // 15: strandline.wire.Envelope.cancel:type_name -> strandline.wire.Cancel
-	26, // 16: strandline.wire.Envelope.vitals:type_name -> strandline.wire.Vitals
-	16, // 17: strandline.wire.Envelope.synced:type_name -> strandline.wire.Synced
-	5,  // 18: strandline.wire.Council.signatures:type_name -> strandline.wire.Signature
+	7,  // 0: strandline.wire.Envelope.probe:type_name -> strandline.wire.Probe
+	8,  // 1: strandline.wire.Envelope.standing:type_name -> strandline.wire.Standing
+	11, // 2: strandline.wire.Envelope.submit:type_name -> strandline.wire.Submit
+	15, // 3: strandline.wire.Envelope.verdicts:type_name -> strandline.wire.Verdicts
+	20, // 4: strandline.wire.Envelope.check:type_name -> strandline.wire.Check
+	22, // 5: strandline.wire.Envelope.follow:type_name -> strandline.wire.Follow
+	23, // 6: strandline.wire.Envelope.feed:type_name -> strandline.wire.Feed
+	25, // 7: strandline.wire.Envelope.peer:type_name -> strandline.wire.Peer
+	31, // 8: strandline.wire.Envelope.call:type_name -> strandline.wire.Call
+	39, // 9: strandline.wire.Envelope.reply:type_name -> strandline.wire.Reply
+	40, // 10: strandline.wire.Envelope.unknown:type_name -> strandline.wire.Unknown
+	41, // 11: strandline.wire.Envelope.ticket:type_name -> strandline.wire.Ticket
+	29, // 12: strandline.wire.Envelope.stale_disk:type_name -> strandline.wire.StaleDisk
+	10, // 13: strandline.wire.Envelope.summons:type_name -> strandline.wire.Summons
+	9,  // 14: strandline.wire.Envelope.upload:type_name -> strandline.wire.Upload
+	33, // 15: strandline.wire.Envelope.cancel:type_name -> strandline.wire.Cancel
+	27, // 16: strandline.wire.Envelope.vitals:type_name -> strandline.wire.Vitals
+	17, // 17: strandline.wire.Envelope.synced:type_name -> strandline.wire.Synced
+	6,  // 18: strandline.wire.Council.signatures:type_name -> strandline.wire.Signature
 	1,  // 19: strandline.wire.Probe.need:type_name -> strandline.wire.Probe.Need
-	4,  // 20: strandline.wire.Standing.councils:type_name -> strandline.wire.Council
-	3,  // 21: strandline.wire.Standing.denial:type_name -> strandline.wire.Failure
-	27, // 22: strandline.wire.Standing.stamp:type_name -> strandline.wire.Stamp
-	27, // 23: strandline.wire.Standing.witnessed:type_name -> strandline.wire.Stamp
-	8,  // 24: strandline.wire.Standing.upload:type_name -> strandline.wire.Upload
-	29, // 25: strandline.wire.Standing.claims:type_name -> strandline.wire.Claim
-	10, // 26: strandline.wire.Upload.submit:type_name -> strandline.wire.Submit
-	11, // 27: strandline.wire.Submit.transactions:type_name -> strandline.wire.Transaction
-	20, // 28: strandline.wire.Transaction.after:type_name -> strandline.wire.TransactionId
-	12, // 29: strandline.wire.Transaction.question:type_name -> strandline.wire.Question
+	5,  // 20: strandline.wire.Standing.councils:type_name -> strandline.wire.Council
+	4,  // 21: strandline.wire.Standing.denial:type_name -> strandline.wire.Failure
+	28, // 22: strandline.wire.Standing.stamp:type_name -> strandline.wire.Stamp
+	28, // 23: strandline.wire.Standing.witnessed:type_name -> strandline.wire.Stamp
+	9,  // 24: strandline.wire.Standing.upload:type_name -> strandline.wire.Upload
+	30, // 25: strandline.wire.Standing.claims:type_name -> strandline.wire.Claim
+	11, // 26: strandline.wire.Upload.submit:type_name -> strandline.wire.Submit
+	12, // 27: strandline.wire.Submit.transactions:type_name -> strandline.wire.Transaction
+	21, // 28: strandline.wire.Transaction.after:type_name -> strandline.wire.TransactionId
+	13, // 29: strandline.wire.Transaction.question:type_name -> strandline.wire.Question
 	0,  // 30: strandline.wire.Transaction.cause:type_name -> strandline.wire.Cause
-	3,  // 31: strandline.wire.KeyOutcome.failure:type_name -> strandline.wire.Failure
-	15, // 32: strandline.wire.Verdicts.verdicts:type_name -> strandline.wire.Verdict
-	3,  // 33: strandline.wire.Verdict.failure:type_name -> strandline.wire.Failure
-	14, // 34: strandline.wire.Early.verdicts:type_name -> strandline.wire.Verdicts
-	23, // 35: strandline.wire.Early.entries:type_name -> strandline.wire.Entry
-	20, // 36: strandline.wire.Check.transactions:type_name -> strandline.wire.TransactionId
-	23, // 37: strandline.wire.Feed.entries:type_name -> strandline.wire.Entry
-	27, // 38: strandline.wire.Peer.stamp:type_name -> strandline.wire.Stamp
-	4,  // 39: strandline.wire.Peer.endorse:type_name -> strandline.wire.Council
-	25, // 40: strandline.wire.Peer.challenge:type_name -> strandline.wire.Challenge
-	29, // 41: strandline.wire.Peer.claims:type_name -> strandline.wire.Claim
-	27, // 42: strandline.wire.StaleDisk.seen:type_name -> strandline.wire.Stamp
-	37, // 43: strandline.wire.Call.enlist:type_name -> strandline.wire.Enlist
-	35, // 44: strandline.wire.Call.step:type_name -> strandline.wire.Step
-	34, // 45: strandline.wire.Call.outline:type_name -> strandline.wire.Outline
-	36, // 46: strandline.wire.Call.log_end:type_name -> strandline.wire.LogAfter
-	36, // 47: strandline.wire.Call.log_entries:type_name -> strandline.wire.LogAfter
-	33, // 48: strandline.wire.Call.results_at:type_name -> strandline.wire.ResultsAt
-	29, // 49: strandline.wire.Call.claims:type_name -> strandline.wire.Claim
-	31, // 50: strandline.wire.Call.live:type_name -> strandline.wire.Live
-	5,  // 51: strandline.wire.LogAfter.warrant:type_name -> strandline.wire.Signature
-	3,  // 52: strandline.wire.Reply.failure:type_name -> strandline.wire.Failure
-	4,  // 53: strandline.wire.Reply.councils:type_name -> strandline.wire.Council
-	4,  // 54: strandline.wire.Ticket.councils:type_name -> strandline.wire.Council
-	55, // [55:55] is the sub-list for method output_type
-	55, // [55:55] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	4,  // 31: strandline.wire.KeyOutcome.failure:type_name -> strandline.wire.Failure
+	16, // 32: strandline.wire.Verdicts.verdicts:type_name -> strandline.wire.Verdict
+	4,  // 33: strandline.wire.Verdict.failure:type_name -> strandline.wire.Failure
+	15, // 34: strandline.wire.Early.verdicts:type_name -> strandline.wire.Verdicts
+	24, // 35: strandline.wire.Early.entries:type_name -> strandline.wire.Entry
+	21, // 36: strandline.wire.Check.transactions:type_name -> strandline.wire.TransactionId
+	2,  // 37: strandline.wire.Follow.use:type_name -> strandline.wire.Follow.Use
+	24, // 38: strandline.wire.Feed.entries:type_name -> strandline.wire.Entry
+	28, // 39: strandline.wire.Peer.stamp:type_name -> strandline.wire.Stamp
+	5,  // 40: strandline.wire.Peer.endorse:type_name -> strandline.wire.Council
+	26, // 41: strandline.wire.Peer.challenge:type_name -> strandline.wire.Challenge
+	30, // 42: strandline.wire.Peer.claims:type_name -> strandline.wire.Claim
+	28, // 43: strandline.wire.StaleDisk.seen:type_name -> strandline.wire.Stamp
+	38, // 44: strandline.wire.Call.enlist:type_name -> strandline.wire.Enlist
+	36, // 45: strandline.wire.Call.step:type_name -> strandline.wire.Step
+	35, // 46: strandline.wire.Call.outline:type_name -> strandline.wire.Outline
+	37, // 47: strandline.wire.Call.log_end:type_name -> strandline.wire.LogAfter
+	37, // 48: strandline.wire.Call.log_entries:type_name -> strandline.wire.LogAfter
+	34, // 49: strandline.wire.Call.results_at:type_name -> strandline.wire.ResultsAt
+	30, // 50: strandline.wire.Call.claims:type_name -> strandline.wire.Claim
+	32, // 51: strandline.wire.Call.live:type_name -> strandline.wire.Live
+	6,  // 52: strandline.wire.LogAfter.warrant:type_name -> strandline.wire.Signature
+	4,  // 53: strandline.wire.Reply.failure:type_name -> strandline.wire.Failure
+	5,  // 54: strandline.wire.Reply.councils:type_name -> strandline.wire.Council
+	5,  // 55: strandline.wire.Ticket.councils:type_name -> strandline.wire.Council
+	56, // [56:56] is the sub-list for method output_type
+	56, // [56:56] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_messages_proto_init() }
@@ -5038,7 +5103,7 @@ func file_messages_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_messages_proto_rawDesc), len(file_messages_proto_rawDesc)),
-			NumEnums:      2,
+			NumEnums:      3,
 			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   0,

@@ -69,7 +69,7 @@ func (x LogState_Divergence) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use LogState_Divergence.Descriptor instead.
 func (LogState_Divergence) EnumDescriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{5, 0}
+	return file_records_proto_rawDescGZIP(), []int{6, 0}
 }
 
 // Batch is the part of a log entry that every replica gets.
@@ -187,6 +187,69 @@ func (x *Batch) GetLeapsFrom() uint64 {
 	return 0
 }
 
+// Run is a short form of consecutive entries of one term, each with a batch that was built on the one before.
+type Run struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The first batch's before, and then each one's after.
+	Checksums []uint64 `protobuf:"fixed64,1,rep,packed,name=checksums,proto3" json:"checksums,omitempty"`
+	Deltas    [][]byte `protobuf:"bytes,2,rep,name=deltas,proto3" json:"deltas,omitempty"`
+	// Each batch without those three fields.
+	Rests         []*Batch `protobuf:"bytes,3,rep,name=rests,proto3" json:"rests,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Run) Reset() {
+	*x = Run{}
+	mi := &file_records_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Run) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Run) ProtoMessage() {}
+
+func (x *Run) ProtoReflect() protoreflect.Message {
+	mi := &file_records_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Run.ProtoReflect.Descriptor instead.
+func (*Run) Descriptor() ([]byte, []int) {
+	return file_records_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Run) GetChecksums() []uint64 {
+	if x != nil {
+		return x.Checksums
+	}
+	return nil
+}
+
+func (x *Run) GetDeltas() [][]byte {
+	if x != nil {
+		return x.Deltas
+	}
+	return nil
+}
+
+func (x *Run) GetRests() []*Batch {
+	if x != nil {
+		return x.Rests
+	}
+	return nil
+}
+
 // Results is the part of a log entry that only voters get, so that a new leader can answer a repeated transaction.
 type Results struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -198,7 +261,7 @@ type Results struct {
 
 func (x *Results) Reset() {
 	*x = Results{}
-	mi := &file_records_proto_msgTypes[1]
+	mi := &file_records_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -210,7 +273,7 @@ func (x *Results) String() string {
 func (*Results) ProtoMessage() {}
 
 func (x *Results) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[1]
+	mi := &file_records_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -223,7 +286,7 @@ func (x *Results) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Results.ProtoReflect.Descriptor instead.
 func (*Results) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{1}
+	return file_records_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Results) GetPositions() []uint64 {
@@ -251,7 +314,7 @@ type Config struct {
 
 func (x *Config) Reset() {
 	*x = Config{}
-	mi := &file_records_proto_msgTypes[2]
+	mi := &file_records_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -263,7 +326,7 @@ func (x *Config) String() string {
 func (*Config) ProtoMessage() {}
 
 func (x *Config) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[2]
+	mi := &file_records_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -276,7 +339,7 @@ func (x *Config) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Config.ProtoReflect.Descriptor instead.
 func (*Config) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{2}
+	return file_records_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Config) GetSeats() []*Seat {
@@ -305,7 +368,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_records_proto_msgTypes[3]
+	mi := &file_records_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -317,7 +380,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[3]
+	mi := &file_records_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -330,7 +393,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{3}
+	return file_records_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Seat) GetId() uint64 {
@@ -366,7 +429,7 @@ type SeatChange struct {
 
 func (x *SeatChange) Reset() {
 	*x = SeatChange{}
-	mi := &file_records_proto_msgTypes[4]
+	mi := &file_records_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -378,7 +441,7 @@ func (x *SeatChange) String() string {
 func (*SeatChange) ProtoMessage() {}
 
 func (x *SeatChange) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[4]
+	mi := &file_records_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -391,7 +454,7 @@ func (x *SeatChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeatChange.ProtoReflect.Descriptor instead.
 func (*SeatChange) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{4}
+	return file_records_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SeatChange) GetDevice() []byte {
@@ -428,7 +491,7 @@ type LogState struct {
 
 func (x *LogState) Reset() {
 	*x = LogState{}
-	mi := &file_records_proto_msgTypes[5]
+	mi := &file_records_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -440,7 +503,7 @@ func (x *LogState) String() string {
 func (*LogState) ProtoMessage() {}
 
 func (x *LogState) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[5]
+	mi := &file_records_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -453,7 +516,7 @@ func (x *LogState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogState.ProtoReflect.Descriptor instead.
 func (*LogState) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{5}
+	return file_records_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LogState) GetTerm() uint64 {
@@ -603,7 +666,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_records_proto_msgTypes[6]
+	mi := &file_records_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -615,7 +678,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[6]
+	mi := &file_records_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -628,7 +691,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{6}
+	return file_records_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Membership) GetName() string {
@@ -940,7 +1003,7 @@ type Notice struct {
 
 func (x *Notice) Reset() {
 	*x = Notice{}
-	mi := &file_records_proto_msgTypes[7]
+	mi := &file_records_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -952,7 +1015,7 @@ func (x *Notice) String() string {
 func (*Notice) ProtoMessage() {}
 
 func (x *Notice) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[7]
+	mi := &file_records_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -965,7 +1028,7 @@ func (x *Notice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notice.ProtoReflect.Descriptor instead.
 func (*Notice) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{7}
+	return file_records_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Notice) GetFormer() *Council {
@@ -1045,7 +1108,7 @@ type Session struct {
 
 func (x *Session) Reset() {
 	*x = Session{}
-	mi := &file_records_proto_msgTypes[8]
+	mi := &file_records_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1057,7 +1120,7 @@ func (x *Session) String() string {
 func (*Session) ProtoMessage() {}
 
 func (x *Session) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[8]
+	mi := &file_records_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1070,7 +1133,7 @@ func (x *Session) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Session.ProtoReflect.Descriptor instead.
 func (*Session) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{8}
+	return file_records_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Session) GetFloor() uint64 {
@@ -1140,7 +1203,7 @@ type PositionRun struct {
 
 func (x *PositionRun) Reset() {
 	*x = PositionRun{}
-	mi := &file_records_proto_msgTypes[9]
+	mi := &file_records_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1152,7 +1215,7 @@ func (x *PositionRun) String() string {
 func (*PositionRun) ProtoMessage() {}
 
 func (x *PositionRun) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[9]
+	mi := &file_records_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1165,7 +1228,7 @@ func (x *PositionRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PositionRun.ProtoReflect.Descriptor instead.
 func (*PositionRun) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{9}
+	return file_records_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PositionRun) GetFirst() uint64 {
@@ -1200,7 +1263,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_records_proto_msgTypes[10]
+	mi := &file_records_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1212,7 +1275,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[10]
+	mi := &file_records_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1225,7 +1288,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{10}
+	return file_records_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Outcome) GetSequence() uint64 {
@@ -1304,7 +1367,7 @@ type QueuedWrite struct {
 
 func (x *QueuedWrite) Reset() {
 	*x = QueuedWrite{}
-	mi := &file_records_proto_msgTypes[11]
+	mi := &file_records_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1316,7 +1379,7 @@ func (x *QueuedWrite) String() string {
 func (*QueuedWrite) ProtoMessage() {}
 
 func (x *QueuedWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[11]
+	mi := &file_records_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1329,7 +1392,7 @@ func (x *QueuedWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueuedWrite.ProtoReflect.Descriptor instead.
 func (*QueuedWrite) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{11}
+	return file_records_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *QueuedWrite) GetIncarnation() uint64 {
@@ -1432,7 +1495,11 @@ const file_records_proto_rawDesc = "" +
 	"\n" +
 	"roster_ids\x18\a \x03(\tR\trosterIds\x12\x1d\n" +
 	"\n" +
-	"leaps_from\x18\x1e \x01(\x04R\tleapsFrom\"A\n" +
+	"leaps_from\x18\x1e \x01(\x04R\tleapsFrom\"i\n" +
+	"\x03Run\x12\x1c\n" +
+	"\tchecksums\x18\x01 \x03(\x06R\tchecksums\x12\x16\n" +
+	"\x06deltas\x18\x02 \x03(\fR\x06deltas\x12,\n" +
+	"\x05rests\x18\x03 \x03(\v2\x16.strandline.wire.BatchR\x05rests\"A\n" +
 	"\aResults\x12\x1c\n" +
 	"\tpositions\x18\x01 \x03(\x04R\tpositions\x12\x18\n" +
 	"\aresults\x18\x02 \x03(\fR\aresults\"k\n" +
@@ -1581,49 +1648,51 @@ func file_records_proto_rawDescGZIP() []byte {
 }
 
 var file_records_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_records_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_records_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_records_proto_goTypes = []any{
 	(LogState_Divergence)(0), // 0: strandline.wire.LogState.Divergence
 	(*Batch)(nil),            // 1: strandline.wire.Batch
-	(*Results)(nil),          // 2: strandline.wire.Results
-	(*Config)(nil),           // 3: strandline.wire.Config
-	(*Seat)(nil),             // 4: strandline.wire.Seat
-	(*SeatChange)(nil),       // 5: strandline.wire.SeatChange
-	(*LogState)(nil),         // 6: strandline.wire.LogState
-	(*Membership)(nil),       // 7: strandline.wire.Membership
-	(*Notice)(nil),           // 8: strandline.wire.Notice
-	(*Session)(nil),          // 9: strandline.wire.Session
-	(*PositionRun)(nil),      // 10: strandline.wire.PositionRun
-	(*Outcome)(nil),          // 11: strandline.wire.Outcome
-	(*QueuedWrite)(nil),      // 12: strandline.wire.QueuedWrite
-	(*Council)(nil),          // 13: strandline.wire.Council
-	(*Claim)(nil),            // 14: strandline.wire.Claim
-	(*Close)(nil),            // 15: strandline.wire.Close
-	(*Failure)(nil),          // 16: strandline.wire.Failure
-	(*Transaction)(nil),      // 17: strandline.wire.Transaction
-	(*Verdict)(nil),          // 18: strandline.wire.Verdict
+	(*Run)(nil),              // 2: strandline.wire.Run
+	(*Results)(nil),          // 3: strandline.wire.Results
+	(*Config)(nil),           // 4: strandline.wire.Config
+	(*Seat)(nil),             // 5: strandline.wire.Seat
+	(*SeatChange)(nil),       // 6: strandline.wire.SeatChange
+	(*LogState)(nil),         // 7: strandline.wire.LogState
+	(*Membership)(nil),       // 8: strandline.wire.Membership
+	(*Notice)(nil),           // 9: strandline.wire.Notice
+	(*Session)(nil),          // 10: strandline.wire.Session
+	(*PositionRun)(nil),      // 11: strandline.wire.PositionRun
+	(*Outcome)(nil),          // 12: strandline.wire.Outcome
+	(*QueuedWrite)(nil),      // 13: strandline.wire.QueuedWrite
+	(*Council)(nil),          // 14: strandline.wire.Council
+	(*Claim)(nil),            // 15: strandline.wire.Claim
+	(*Close)(nil),            // 16: strandline.wire.Close
+	(*Failure)(nil),          // 17: strandline.wire.Failure
+	(*Transaction)(nil),      // 18: strandline.wire.Transaction
+	(*Verdict)(nil),          // 19: strandline.wire.Verdict
 }
 var file_records_proto_depIdxs = []int32{
-	4,  // 0: strandline.wire.Config.seats:type_name -> strandline.wire.Seat
-	13, // 1: strandline.wire.Config.councils:type_name -> strandline.wire.Council
-	13, // 2: strandline.wire.SeatChange.council:type_name -> strandline.wire.Council
-	0,  // 3: strandline.wire.LogState.divergence:type_name -> strandline.wire.LogState.Divergence
-	13, // 4: strandline.wire.Membership.council:type_name -> strandline.wire.Council
-	14, // 5: strandline.wire.Membership.claims:type_name -> strandline.wire.Claim
-	8,  // 6: strandline.wire.Membership.notices:type_name -> strandline.wire.Notice
-	15, // 7: strandline.wire.Membership.closed:type_name -> strandline.wire.Close
-	13, // 8: strandline.wire.Notice.former:type_name -> strandline.wire.Council
-	13, // 9: strandline.wire.Notice.recovery:type_name -> strandline.wire.Council
-	11, // 10: strandline.wire.Session.outcomes:type_name -> strandline.wire.Outcome
-	10, // 11: strandline.wire.Session.positions:type_name -> strandline.wire.PositionRun
-	16, // 12: strandline.wire.Outcome.failure:type_name -> strandline.wire.Failure
-	17, // 13: strandline.wire.QueuedWrite.transaction:type_name -> strandline.wire.Transaction
-	18, // 14: strandline.wire.QueuedWrite.verdict:type_name -> strandline.wire.Verdict
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	1,  // 0: strandline.wire.Run.rests:type_name -> strandline.wire.Batch
+	5,  // 1: strandline.wire.Config.seats:type_name -> strandline.wire.Seat
+	14, // 2: strandline.wire.Config.councils:type_name -> strandline.wire.Council
+	14, // 3: strandline.wire.SeatChange.council:type_name -> strandline.wire.Council
+	0,  // 4: strandline.wire.LogState.divergence:type_name -> strandline.wire.LogState.Divergence
+	14, // 5: strandline.wire.Membership.council:type_name -> strandline.wire.Council
+	15, // 6: strandline.wire.Membership.claims:type_name -> strandline.wire.Claim
+	9,  // 7: strandline.wire.Membership.notices:type_name -> strandline.wire.Notice
+	16, // 8: strandline.wire.Membership.closed:type_name -> strandline.wire.Close
+	14, // 9: strandline.wire.Notice.former:type_name -> strandline.wire.Council
+	14, // 10: strandline.wire.Notice.recovery:type_name -> strandline.wire.Council
+	12, // 11: strandline.wire.Session.outcomes:type_name -> strandline.wire.Outcome
+	11, // 12: strandline.wire.Session.positions:type_name -> strandline.wire.PositionRun
+	17, // 13: strandline.wire.Outcome.failure:type_name -> strandline.wire.Failure
+	18, // 14: strandline.wire.QueuedWrite.transaction:type_name -> strandline.wire.Transaction
+	19, // 15: strandline.wire.QueuedWrite.verdict:type_name -> strandline.wire.Verdict
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_records_proto_init() }
@@ -1639,7 +1708,7 @@ func file_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_records_proto_rawDesc), len(file_records_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -5,61 +5,75 @@ import (
 	"sync"
 	"time"
 
+	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/disk/pages"
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/replication/replica"
 )
 
 const (
+	// editionCommits is how many an edition aims to gather. More would merge little better, and a reader that
+	// returns would need a second round trip to fetch them.
+	editionCommits = 64
 	// minLeap is the fewest entries that are worth the work of merging.
-	minLeap = 4
+	minLeap = 8
 	// keptLeaps lets a subscriber miss a few slots, and still be sent leaps.
 	keptLeaps = 4
 )
 
 var encoders = sync.Pool{New: func() any { return new(pages.Encoder) }}
 
-// editions are the states to which a busy strand's slow subscribers are brought: one for each period, whenever in it
-// their slots come. So they all take the same leaps, and each commit is encoded once.
+// editions are the states to which a strand's slow subscribers are brought, whenever their slots come.
+// So they all take the same leaps, and each commit is encoded once.
 type editions struct {
-	// trail starts at the latest edition, whose index that is. It is nil while the strand is too quiet to have any.
+	// The latest was made at madeAt, of the state with this index and position.
+	index, position uint64
+	madeAt          time.Time
+	// next is when the following one may be made, which is at most pace later.
+	next time.Time
+	pace time.Duration
+	// trail starts at the latest edition. It is nil while the strand is too quiet for leaps.
 	trail *replica.Trail
-	index uint64
-	// next is when the following edition may be made.
-	next  time.Time
 	leaps []*wire.Entry
 }
 
-// begin makes the state at an index the first edition, unless there is one, or the replica has moved on.
-func (e *editions) begin(r *replica.Replica, index uint64, next time.Time) {
-	if e.trail == nil {
-		*e = editions{trail: r.Trail(index), index: index, next: next}
+// edition returns the index to which slow subscribers are to be brought now. It makes an edition if one is due.
+func (s *Source) edition(t turn) uint64 {
+	e := &s.editions
+	if t.now.Before(e.next) || t.Index <= e.index {
+		return e.index
 	}
-}
-
-func (e *editions) end() {
-	if e.trail != nil {
-		e.trail.Close()
+	e.pace = paceAfter(e.pace, t.now.Sub(e.madeAt), t.Position-e.position)
+	busy := t.Index >= e.index+minLeap && t.now.Sub(e.next) < idlePace
+	if !busy || e.trail == nil || !e.leap(t) {
+		e.endLeaps()
+		if e.index = t.Index; busy {
+			e.trail = s.Replica.Trail(t.Index)
+		}
 	}
-	*e = editions{}
-}
-
-// latest returns the index to which slow subscribers are to be brought now. It makes an edition if one is due.
-func (e *editions) latest(t turn, next time.Time) uint64 {
-	if e.trail != nil && !t.now.Before(e.next) && !e.leap(t, next) {
-		e.end()
-	}
-	if e.trail == nil {
-		return t.Index
-	}
+	e.position, e.madeAt, e.next = t.Position, t.now, nextSlot(s.born, t.now.Add(e.pace-slowPace), slowPace)
 	return e.index
 }
 
-// leap makes the next edition, and reports false if the entries since the last can't be merged or aren't worth it.
-func (e *editions) leap(t turn, next time.Time) bool {
-	if t.Index < e.index+minLeap {
-		return false
+// paceAfter returns how long to wait for the next edition, if the latest has gathered so many commits in some time.
+// The wait starts short and only doubles, so a few commits after a pause soon reach everyone, as does a sudden flood.
+func paceAfter(last, took time.Duration, commits uint64) time.Duration {
+	if took >= timing.InUse {
+		return slowPace
 	}
+	enough := time.Duration(float64(took) * editionCommits / float64(max(commits, 1)))
+	return max(min(enough, 2*last, idlePace).Truncate(slowPace), slowPace)
+}
+
+func (e *editions) endLeaps() {
+	if e.trail != nil {
+		e.trail.Close()
+	}
+	e.trail, e.leaps = nil, nil
+}
+
+// leap moves the edition to the replica's head, and reports false if the entries since the last can't be merged.
+func (e *editions) leap(t turn) bool {
 	encoder, _ := encoders.Get().(*pages.Encoder)
 	defer encoders.Put(encoder)
 	merged, trail := e.trail.Leap(encoder, t.State)
@@ -68,7 +82,7 @@ func (e *editions) leap(t turn, next time.Time) bool {
 	}
 	leap := &wire.Entry{Index: merged.GetIndex(), Term: merged.GetTerm(), Data: merged.GetData(), Skipped: merged.GetIndex() - e.index - 1}
 	e.trail.Close()
-	e.trail, e.index, e.next = trail, leap.GetIndex(), next
+	e.trail, e.index = trail, leap.GetIndex()
 	e.leaps = append(slices.Delete(e.leaps, 0, max(len(e.leaps)+1-keptLeaps, 0)), leap)
 	return len(leap.GetData()) <= largeEntry
 }
@@ -83,11 +97,11 @@ func (e *editions) leapFrom(index uint64) *wire.Entry {
 	return nil
 }
 
-// expire ends the editions once a whole period has passed without one. It returns when to call again, or never.
+// expire lets go of the trail once an edition is overdue. It returns when to call again, or never.
 func (e *editions) expire(now, never time.Time) time.Time {
 	if over := e.next.Add(slowPace); e.trail != nil && now.Before(over) {
 		return over
 	}
-	e.end()
+	e.endLeaps()
 	return never
 }

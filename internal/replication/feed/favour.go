@@ -5,6 +5,7 @@ import (
 
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/timing"
+	"github.com/strandline/strandline/internal/network/wire"
 )
 
 const (
@@ -31,7 +32,7 @@ func (f *Follower) Prefer(source ids.Device) {
 	f.mu.Lock()
 	if !source.IsZero() && time.Since(f.favour.shunned) >= shunFor {
 		f.pressed = time.Now()
-		if f.told > promptPace {
+		if f.told != wire.Follow_READING {
 			defer f.task.Kick()
 		}
 	}

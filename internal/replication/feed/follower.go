@@ -79,22 +79,20 @@ type Follower struct {
 	wantedAt time.Time // since when the replica has been behind it without progress
 	delays   int       // how often in a row the source has said that entries are on their way
 	heard    time.Time
-	// fed and fedEarlier are when the last two runs of entries came.
+	// fed and fedEarlier are when entries or news last came, and the time before.
 	fed, fedEarlier time.Time
 	asked           time.Time // zero unless an answer is awaited
 	// restarting says that the source has been told to start again, and has yet to.
 	restarting bool
 	interest
-	told        time.Duration // the pace that the source has
-	hurry       bool          // the source is yet to be told of an index that can't wait for that
+	told        wire.Follow_Use // the one that the source goes by
+	hurry       bool            // the source is yet to be told of an index that can't wait for that
 	favour      favour
 	cover       cover
 	sourceLag   sourceLag
 	anticipated anticipation
 	failures    int
 	paused      bool
-	// yielded says that the source has been asked for news alone.
-	yielded bool
 	// watched says that the last plan was for a watched strand. Any other may not look again for [IdleCheck].
 	watched bool
 }
@@ -138,7 +136,7 @@ func (f *Follower) use(index uint64, note func(now time.Time)) {
 	now, applied := time.Now(), f.Replica.State().Index
 	fallsBehind, wasIdle := index > applied && f.wanted <= applied, !f.lively(now) || f.Doze.left(now) > 0
 	// A device that writes only once may be about to sleep, so it doesn't wait for its slot.
-	f.hurry = f.hurry || index > applied && f.told > readerPace && now.Sub(f.wrote) >= timing.InUse
+	f.hurry = f.hurry || index > applied && f.told != wire.Follow_READING && now.Sub(f.wrote) >= timing.InUse
 	note(now)
 	f.wanted = max(f.wanted, index)
 	if fallsBehind {
@@ -157,16 +155,16 @@ func (f *Follower) use(index uint64, note func(now time.Time)) {
 	}
 }
 
-// wantsSooner reports whether the source must be told that the pace it has is too slow.
+// wantsSooner reports whether the source must be told that it feeds too seldom.
 func (f *Follower) wantsSooner(now time.Time, watched bool) bool {
-	return f.hurry || f.pace(now, watched) < f.told
+	return f.hurry || f.usage(now, watched) < f.told
 }
 
-// wantsLater reports whether a slower pace would do, and would have merged the last two messages. In a quiet strand it
-// wouldn't, and changing the pace to and fro would cost more than it saved.
+// wantsLater reports whether the strand is used less than the source thinks, and has been sent a message that it could
+// have been spared. In a quiet strand it hasn't, and telling of each change would cost more than it saved.
 func (f *Follower) wantsLater(now time.Time, watched bool) bool {
-	pace := f.pace(now, watched)
-	return pace > f.told && now.Sub(f.fedEarlier) < pace
+	use := f.usage(now, watched)
+	return use > f.told && now.Sub(f.fedEarlier) < heldBack(use)
 }
 
 // readUnchecked reports whether the strand has been read since its source's silence grew long enough to doubt.
@@ -191,9 +189,9 @@ func (f *Follower) Poke() {
 // follow tells a source what the follower has and wants.
 func (f *Follower) follow(source ids.Device, next step) {
 	f.mu.Lock()
-	f.told, f.hurry = f.pace(time.Now(), f.Replica.Watched()), false
+	f.told, f.hurry = f.usage(time.Now(), f.Replica.Watched()), false
 	m := &wire.Follow{
-		Applied: f.Replica.State().Index, PaceMs: uint32(f.told.Milliseconds()), Wanted: f.wanted, Ask: next >= ask, Restart: next >= restart,
+		Applied: f.Replica.State().Index, Use: f.told, Wanted: f.wanted, Ask: next >= ask, Restart: next >= restart,
 		Leaps: f.mayLeap(), Covered: f.isCovered(),
 	}
 	f.cover.told = m.GetCovered()
@@ -230,7 +228,7 @@ func unsubscribe(send wire.Sender, source ids.Device) {
 
 // Refuse answers a message of a feed that this device doesn't follow.
 func Refuse(send wire.Sender, from ids.Device, m *wire.Feed) {
-	if len(m.GetEntries()) > 0 {
+	if len(m.GetEntries()) > 0 || m.NewsAgeMs != nil {
 		unsubscribe(send, from)
 	}
 }
@@ -242,7 +240,7 @@ func (f *Follower) Pause(paused bool) {
 	if f.paused && !paused {
 		f.interest = interest{read: f.read}
 	}
-	f.paused, f.yielded, f.source, f.asked, f.failures = paused, false, ids.Device{}, time.Time{}, 0
+	f.paused, f.source, f.asked, f.failures = paused, ids.Device{}, time.Time{}, 0
 	f.dropCover()
 	f.dropAnticipation()
 	f.mu.Unlock()
@@ -333,8 +331,8 @@ func (f *Follower) awaitRoom() {
 
 // report sums up a run of messages.
 type report struct {
-	heard, advanced, gap, sending, declined, tooFar bool
-	sourceApplied, ledTerm                          uint64
+	heard, news, advanced, gap, sending, declined, tooFar bool
+	sourceApplied, ledTerm                                uint64
 }
 
 // absorb applies the entries of a run of messages together.
@@ -348,13 +346,15 @@ func (f *Follower) absorb(inbox []*wire.Feed) (r report) {
 	for _, m := range inbox {
 		r.heard, r.sending, r.declined = true, r.sending || m.GetSending(), r.declined || m.GetDeclined()
 		r.tooFar, r.sourceApplied = r.tooFar || m.GetTooFarBehind(), max(r.sourceApplied, m.GetApplied())
-		r.gap, r.ledTerm = r.gap || m.GetSent() >= next, m.GetLedTerm()
+		r.gap, r.news = r.gap || m.GetSent() >= next, r.news || m.NewsAgeMs != nil
+		if m.GetApplied() != 0 {
+			r.ledTerm = m.GetLedTerm()
+		}
 		for _, e := range m.GetEntries() {
-			// A leap is of use only from its very start.
-			fits := e.GetIndex()-e.GetSkipped() == next && (e.GetSkipped() == 0 || f.mayLeap())
-			if r.gap = !fits && e.GetIndex() >= next; fits {
-				entries, next = append(entries, raftEntry(e)), e.GetIndex()+1
+			if more := f.continuation(e, next); len(more) > 0 {
+				entries, next = append(entries, more...), e.GetIndex()+1
 			}
+			r.gap = e.GetIndex() >= next
 		}
 	}
 	if len(entries) > 0 {
@@ -368,12 +368,27 @@ func (f *Follower) absorb(inbox []*wire.Feed) (r report) {
 	return r
 }
 
+// continuation returns the entries from next on that one in a message stands for, or none if it doesn't have next.
+func (f *Follower) continuation(e *wire.Entry, next uint64) []*raftpb.Entry {
+	first, isLeap := e.GetIndex()-e.GetSkipped(), e.GetSkipped() > 0 && !e.GetRun()
+	// A leap is of use only from its very start.
+	if first > next || e.GetIndex() < next || (isLeap && (first != next || !f.mayLeap())) {
+		return nil
+	}
+	entries, err := unpack(e)
+	if err != nil {
+		f.Replica.Logger.Warn("a message of the feed was dropped", "error", err)
+		return nil
+	}
+	return entries[next-first:]
+}
+
 // step is what a follower sends next. Each but the first includes those before it.
 type step int
 
 const (
 	wait       step = iota
-	tell            // give the source a new pace, or an index that can't wait
+	tell            // give the source a new use, or an index that can't wait
 	ask             // have it answer
 	restart         // have it start again from where the replica is
 	lookAround      // find a source
@@ -395,7 +410,7 @@ func (f *Follower) note(r report, now time.Time, applied uint64) {
 	case r.sending:
 		f.wantedAt, f.delays = now, f.delays+1
 	}
-	if r.advanced {
+	if r.advanced || r.news {
 		f.fed, f.fedEarlier = now, f.fed
 	}
 	f.noteLeading(r)
@@ -411,9 +426,6 @@ func (f *Follower) plan(r report, lag time.Duration) step {
 		f.task.Cancel()
 		return wait
 	}
-	if f.yielded {
-		return f.planYielded(now)
-	}
 	watched, due := f.watched, f.nextCheck()
 	if !now.Before(due) {
 		f.Doze.End() // a device that has slept long may need a copy, which shouldn't wait either
@@ -428,7 +440,7 @@ func (f *Follower) plan(r report, lag time.Duration) step {
 	case !lively && f.failures > 2:
 		patience = task.Backoff(f.failures, time.Second, IdleCheck)
 	case f.wanted > applied:
-		due = f.wantedAt.Add(task.Backoff(f.delays+1, stalledAfter, timing.AwaitedRetry) + slack + f.told)
+		due = f.wantedAt.Add(task.Backoff(f.delays+1, stalledAfter, timing.AwaitedRetry) + slack + heldBack(f.told))
 	case watched && f.isCovered() && !f.readUnchecked():
 		due = f.heard.Add(coveredCheck)
 	case watched || f.readUnchecked():
@@ -446,7 +458,7 @@ func (f *Follower) plan(r report, lag time.Duration) step {
 		next = restart
 	case f.asked.IsZero() && !now.Before(due):
 		next = ask
-	case f.wantsSooner(now, watched) || (r.advanced && f.wantsLater(now, watched)) || (f.isCovered() && !f.cover.told):
+	case f.wantsSooner(now, watched) || ((r.advanced || r.news) && f.wantsLater(now, watched)) || (f.isCovered() && !f.cover.told):
 		next = tell
 	}
 	if next == moveOn || next == restart || next >= ask && f.asked.IsZero() {

@@ -23,7 +23,7 @@ func (f *Follower) judgeSource(r report, now time.Time, lag time.Duration) (ques
 		*l = sourceLag{}
 	case r.sourceApplied >= l.mark:
 		*l = sourceLag{mark: f.wanted, since: now}
-	case now.Sub(l.since) < laggingAfter+lagFactor*lag+f.told:
+	case now.Sub(l.since) < laggingAfter+lagFactor*lag+heldBack(f.told):
 	case !l.asked:
 		l.since, l.asked = now, true
 		return true, false

@@ -1,7 +1,7 @@
 // Package feed carries committed entries from a storage member to the devices that don't vote.
 //
 // A source pushes entries in order, and the network delivers them. So the feed has no window and no acknowledgement.
-// A follower speaks only to change its pace, or when it misses something: then it asks how things stand.
+// A follower speaks only when its use of the strand changes, or when it misses something: then it asks how things stand.
 package feed
 
 import (
@@ -32,6 +32,8 @@ const (
 	largeEntry = 4 << 20
 	livePeriod = 5 * time.Second
 	referEvery = 5 * time.Second
+	// sourceGrid is what the times at which sources are born are multiples of.
+	sourceGrid = slowPace / 25
 	// maxShared bounds the large entries that are kept encoded for subscribers who have yet to be sent them.
 	maxShared = 4
 	// maxRequests bounds the messages of subscribers that wait while the log is being read.
@@ -43,6 +45,7 @@ type Paths interface {
 	Unsent(to ids.Device, lane link.Lane) int
 	UnsentOf(to ids.Device, strand ids.Strand) int
 	Heard(peer ids.Device) time.Time
+	Delay(peer ids.Device) time.Duration
 	Path(peer ids.Device) link.Path
 	Level(peer ids.Device) level.Level
 }
@@ -74,8 +77,9 @@ type Source struct {
 	requests []request
 	horizon  horizon
 	// due is when the first subscriber may be sent the next commit.
-	due        time.Time
-	subscribed bool
+	due time.Time
+	// subscribed says that there is any, and awaited that one's strand is in use.
+	subscribed, awaited bool
 	// roster is the one that the last turn saw.
 	roster *roster.Roster
 
@@ -117,7 +121,7 @@ func (h *horizon) observe(index uint64, now time.Time) {
 func NewSource(o SourceOptions) *Source {
 	s := &Source{SourceOptions: o, subscribers: map[ids.Device]*subscriber{}, messages: map[uint64]*message{}}
 	s.horizon.last = o.Replica.State().Index
-	s.born = time.Now().Add(task.OnGrid(0, readerPace) - readerPace) // so that the slots of many strands share a wake-up
+	s.born = time.Now().Add(task.OnGrid(0, sourceGrid) - sourceGrid) // so that the slots of many strands share a wake-up
 	s.standby.open(s)
 	s.pump = o.NewTask(s.push)
 	return s
@@ -127,7 +131,7 @@ func NewSource(o SourceOptions) *Source {
 func (s *Source) Close() {
 	s.pump.Close()
 	s.standby.task.Close()
-	s.editions.end()
+	s.editions.endLeaps()
 }
 
 // Follow starts, changes or ends a member's subscription.
@@ -151,11 +155,11 @@ func (s *Source) Follow(from ids.Device, m *wire.Follow) {
 // Unsubscribe stops feeding a device.
 func (s *Source) Unsubscribe(d ids.Device) { s.Follow(d, &wire.Follow{Stop: true}) }
 
-// Subscribed reports whether the source feeds any device.
-func (s *Source) Subscribed() bool {
+// Awaited reports whether the source feeds any device that is using the strand.
+func (s *Source) Awaited() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.subscribed
+	return s.awaited
 }
 
 // Applied says that the replica has advanced, or is no longer kept current. It wakes the pump only for a subscriber that is due.
@@ -230,10 +234,11 @@ func (s *Source) push() {
 	}
 
 	never := t.now.Add(IdleCheck)
-	due, unfinished := never, never
+	due, unfinished, awaited := never, never, false
 	serving := t.Usable() && s.Current()
-	if !serving || rosterChanged {
-		s.editions.end()
+	if !serving || rosterChanged || t.Index < s.editions.index { // a replica that had diverged may go back
+		s.editions.endLeaps()
+		s.editions = editions{}
 	}
 	for device, sub := range s.subscribers {
 		// A change of members waits for no slot. Whose recovery a device would believe depends on it.
@@ -244,7 +249,7 @@ func (s *Source) push() {
 		if !serving || !t.Admits(device) || t.Roster.MayGetPages(device, s.Paths.Level) != nil {
 			s.drop(device, &wire.Feed{Declined: true})
 		} else if next := s.serve(device, sub, t); s.subscribers[device] != nil {
-			due = task.Earlier(due, next)
+			due, awaited = task.Earlier(due, next), awaited || sub.use < wire.Follow_UNUSED
 			if sub.owed || sub.sent < t.Index {
 				unfinished = task.Earlier(unfinished, next)
 			} else if !sub.unheardSince.IsZero() {
@@ -253,13 +258,13 @@ func (s *Source) push() {
 		}
 	}
 	if s.forgetMessages(); len(s.subscribers) == 0 {
-		s.editions.end()
+		s.editions.endLeaps()
 	}
 	unfinished = task.Earlier(unfinished, s.editions.expire(t.now, never))
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.due, s.subscribed = due, len(s.subscribers) > 0
+	s.due, s.subscribed, s.awaited = due, len(s.subscribers) > 0, awaited
 	switch {
 	case !s.subscribed:
 	case !s.Current() || s.Replica.State().Roster != t.Roster:
@@ -302,40 +307,57 @@ func (s *Source) serve(device ids.Device, sub *subscriber, t turn) time.Time {
 		return t.now
 	}
 	if s.Paths.UnsentOf(device, s.Replica.Strand) >= messageBytes {
-		return nextSlot(s.born, t.now, readerPace)
+		return nextSlot(s.born, t.now, 4*promptPace)
 	}
-	if sub.newsOnly {
-		return s.serveNews(device, sub, t)
-	}
-	// A storage device's log is for others too.
-	merges := sub.leaps && sub.pace > readerPace && !t.Roster.Devices[device].Storage
-	goal, period := t.Index, nextSlot(s.born, t.now, slowPace)
-	if merges && sub.sent >= sub.wanted {
-		goal = s.editions.latest(t, period)
+	goal, slow := t.Index, s.takesEditions(sub)
+	if slow && sub.sent >= sub.wanted && sub.admitted {
+		goal = s.edition(t)
 	}
 	if goal <= sub.sent && !sub.owed {
-		sub.notBefore = s.slotAfter(sub, 0, t.now)
+		s.sendNews(device, sub, t)
+		sub.notBefore = s.slotAfter(device, sub, 0, t.now)
 		return sub.dueAt()
 	}
+	// A storage device's log is for others too.
+	merges := slow && sub.leaps && !t.Roster.Devices[device].Storage
 	m := s.messageFor(sub, goal, merges, t)
 	if m == nil || sub.sent < t.LogFrom(device) || !sub.suits(m, t.horizon.index) {
 		s.drop(device, &wire.Feed{TooFarBehind: true, Applied: t.Index})
 		return t.now
 	}
-	m.send(device, link.Message{Lane: link.Steady, Unhurried: sub.pace > readerPace && !sub.dueAt().IsZero()})
-	if merges && m.last >= sub.sent+minLeap {
-		s.editions.begin(s.Replica, m.last, period)
-	}
+	m.send(device, link.Message{Lane: link.Steady, Unhurried: sub.use != wire.Follow_READING && !sub.dueAt().IsZero()})
 	s.noteSent(device, sub, m, t.now)
 	sub.sent, sub.sentAt, sub.owed, sub.admitted = m.last, t.now, false, true
 	if sub.sent >= goal && m.bytes > 0 {
-		sub.notBefore = s.slotAfter(sub, m.bytes, t.now)
+		sub.notBefore = s.slotAfter(device, sub, m.bytes, t.now)
 	}
 	return sub.dueAt()
 }
 
-func (s *Source) slotAfter(sub *subscriber, bytes int, now time.Time) time.Time {
-	return nextSlot(s.born.Add(-s.offset(sub, bytes)), now, max(sub.pace, promptPace))
+// takesEditions reports whether those come often enough for a subscriber.
+func (s *Source) takesEditions(sub *subscriber) bool {
+	return heldBack(sub.use) >= max(s.editions.pace, slowPace)
+}
+
+// sendNews tells a subscriber that may write, while its entries gather, that there is a quorum.
+func (s *Source) sendNews(device ids.Device, sub *subscriber, t turn) {
+	if age := t.newsAgeMs(); age != nil && sub.use < wire.Follow_UNUSED {
+		s.Encode(&wire.Envelope{Body: &wire.Envelope_Feed{Feed: &wire.Feed{NewsAgeMs: age}}})(device, link.Message{Lane: link.Steady, Unhurried: true})
+		sub.sentAt = t.now
+	}
+}
+
+// slotAfter returns when a subscriber that has just been sent so many bytes may have its next message.
+func (s *Source) slotAfter(device ids.Device, sub *subscriber, bytes int, now time.Time) time.Time {
+	if sub.use == wire.Follow_READING {
+		return nextSlot(s.born, now, readerPace(s.Paths.Delay(device)))
+	}
+	offset := s.offset(sub, bytes)
+	slot := nextSlot(s.born.Add(offset-slowPace), now, slowPace)
+	if sub.use < wire.Follow_UNUSED {
+		return slot
+	}
+	return task.Later(slot, s.editions.next.Add(offset))
 }
 
 // hasGone reports whether the network has given a subscriber up. Each further message would start a search of the relays.
@@ -403,7 +425,7 @@ func (s *Source) seal(feed *wire.Feed, t turn) *message {
 	if m.bytes > 0 && !m.isLarge() && m.last >= feed.GetApplied() {
 		feed.NewsAgeMs = t.newsAgeMs()
 	}
-	feed.LedTerm = s.ledTerm(t)
+	feed.Entries, feed.LedTerm = packRuns(feed.GetEntries()), s.ledTerm(t)
 	m.send = s.Encode(&wire.Envelope{Body: &wire.Envelope_Feed{Feed: feed}})
 	return m
 }

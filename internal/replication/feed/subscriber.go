@@ -13,14 +13,12 @@ type subscriber struct {
 	// sent is the index up to which entries have been handed to the network, at sentAt.
 	sent   uint64
 	sentAt time.Time
-	// Once it is up to date it gets nothing more before notBefore, unless that is on the way to the index that it wants.
-	pace      time.Duration
+	use    wire.Follow_Use
+	// Once it has had its due it gets nothing more before notBefore, unless that is on the way to the index that it wants.
 	notBefore time.Time
 	wanted    uint64
 	// leaps says that it takes one entry in place of a run.
 	leaps bool
-	// newsOnly says that it wants no entries for now.
-	newsOnly bool
 	// covered says that it seldom asks. Such a one has been silent since it was sent entries at unheardSince, unless that is zero.
 	covered      bool
 	unheardSince time.Time
@@ -28,7 +26,7 @@ type subscriber struct {
 	owed bool
 	// admitted is set once it has been fed. If it lags after that, it is still live traffic.
 	admitted bool
-	// phase is how far into each period its slot lies, from 0 to 1.
+	// phase is by what part of slowPace its slots are late.
 	phase    float64
 	referred time.Time
 }
@@ -38,14 +36,12 @@ func (sub *subscriber) follow(m *wire.Follow) {
 	if m.GetRestart() {
 		sub.sent, sub.wanted = 0, 0
 	}
-	pace := min(time.Duration(m.GetPaceMs())*time.Millisecond, slowPace)
-	if pace < sub.pace {
+	if m.GetUse() < sub.use {
 		sub.notBefore = time.Time{}
 	}
 	// It may have got further than this source has brought it.
-	sub.number, sub.sent, sub.pace, sub.wanted = m.GetNumber(), max(sub.sent, m.GetApplied()), pace, max(sub.wanted, m.GetWanted())
-	sub.owed, sub.leaps, sub.newsOnly = sub.owed || m.GetAsk(), m.GetLeaps(), m.GetNewsOnly()
-	sub.covered = m.GetCovered()
+	sub.number, sub.sent, sub.use, sub.wanted = m.GetNumber(), max(sub.sent, m.GetApplied()), m.GetUse(), max(sub.wanted, m.GetWanted())
+	sub.owed, sub.leaps, sub.covered = sub.owed || m.GetAsk(), m.GetLeaps(), m.GetCovered()
 }
 
 // dueAt is when the subscriber may be sent the entry after those that it has.

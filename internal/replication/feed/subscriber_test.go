@@ -47,7 +47,7 @@ func TestOnlySmallMessagesShareASlot(t *testing.T) {
 	const small, large = 100, 2 * sharedSlotBytes
 	var offsets []time.Duration
 	for range 13 {
-		sub := &subscriber{pace: slowPace}
+		sub := new(subscriber)
 		if source.offset(sub, small) != 0 {
 			t.Error("a small message has a slot of its own")
 		}

@@ -61,7 +61,7 @@ func (s *Seat) Confirm(from ids.Device, m *wire.Follow) {
 	if v == nil || !state.Admits(from) {
 		return
 	}
-	if !m.GetStop() && !m.GetStandby() {
+	if feed.IsAwaited(m) {
 		s.AskForNews()
 	}
 	if !m.GetAsk() {

@@ -118,7 +118,7 @@ func (s *Strand) assemble(l *local.Strand, d *Device) (_ *steward, err error) {
 	s.feed = follow.NewFeed(l, s.source.Applied, func(awaits bool) { s.circle.presence.AwaitCalls(awaits) })
 	s.copier = follow.NewCopier(s.feed)
 	s.seat = voting.NewSeat(l, voting.Options{
-		Shared: &d.Shared, RoleLock: roleLock, Applied: s.source.Applied, Expected: func() { s.feed.Need(0) }, Feeds: s.source.Subscribed,
+		Shared: &d.Shared, RoleLock: roleLock, Applied: s.source.Applied, Expected: func() { s.feed.Need(0) }, Feeds: s.source.Awaited,
 	})
 	s.roles = &roles{Strand: l, feed: s.feed, seat: s.seat, lock: roleLock}
 

@@ -23,10 +23,7 @@ func (w *OwnWrites) Sending(program []byte) func(uint64) {
 	return func(index uint64) { w.pending.settle(write, index, w.strand.Replica.State().Index) }
 }
 
-func (w *OwnWrites) Judged(index uint64) {
-	w.feed.Wrote(index)
-	w.feed.Yield()
-}
+func (w *OwnWrites) Judged(index uint64) { w.feed.Wrote(index) }
 
 func (w *OwnWrites) MayHaveLost() bool {
 	membership := w.strand.Membership()
