@@ -375,13 +375,6 @@ func (c *Courier) Lag() time.Duration {
 	})
 }
 
-// Congested reports whether verdicts have been waiting in a queue for a while. A lost packet or a passing stall doesn't count.
-func (c *Courier) Congested() bool {
-	return look(c, func(m *machine) bool {
-		return !m.window.congestedSince.IsZero() && time.Since(m.window.congestedSince) > freshFor/2
-	})
-}
-
 // Trip is how long the leader takes over a verdict at best, or 0 if it has given none.
 func (c *Courier) Trip() time.Duration {
 	return look(c, func(m *machine) time.Duration { return m.window.trip() })

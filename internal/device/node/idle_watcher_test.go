@@ -1,12 +1,17 @@
 package node_test
 
 import (
+	"context"
 	"fmt"
 	"net/netip"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/strandline/strandline/internal/basics/task"
+	"github.com/strandline/strandline/internal/network/link"
+	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/strands/strand"
 )
 
@@ -206,4 +211,56 @@ func TestAnIdlePayeeStaysCoveredThroughARenewal(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAnIdlePayeeSoonSeesAPaymentThatCrossedItsOwnPacketAndWasLost(t *testing.T) {
+	runWorld(t, 1, func(w *world) {
+		voters, payee := w.foundWithPayee(1)
+		defer payee.strand().Watch().Close()
+		time.Sleep(2 * time.Minute)
+		voters[0].mustExec(increment) // which puts the payee's next check off
+		time.Sleep(2 * time.Second)
+		var deaf atomic.Bool
+		host := w.hosts[payee]
+		w.packets.SetFilter(func(from, to netip.AddrPort, _ []byte) bool {
+			return w.passes(from.Addr(), to.Addr()) && (to.Addr() != host || !deaf.Load())
+		})
+		deaf.Store(true)
+		position := voters[0].mustExec(increment).Position
+		payee.node.Network().Send(voters[0].id, link.Message{Lane: link.Urgent, Data: wire.Marshal(new(wire.Envelope))})
+		time.Sleep(1500 * time.Millisecond)
+		w.relays[0].kill()
+		w.relays[0].start()
+		time.Sleep(14 * time.Second) // the voter gives the entry up
+		deaf.Store(false)
+		payee.awaitPosition(position, 5*time.Second)
+	})
+}
+
+func TestAnIdlePayeeSoonSeesAPaymentThoughItsLeaderLosesItsRelays(t *testing.T) {
+	runWorld(t, 3, func(w *world) {
+		_, payee := w.foundWithPayee(3)
+		defer payee.strand().Watch().Close()
+		time.Sleep(2 * time.Minute)
+		leader := w.leader()
+		followers := w.followers(leader)
+		leader.mustExec(increment) // which puts the payee's next check off
+		time.Sleep(time.Second)
+		for _, r := range w.rankedFor(payee)[:2] {
+			w.block(w.hosts[leader], r.host, true)
+		}
+		ctx, stop := context.WithCancel(w.Context())
+		var talking sync.WaitGroup
+		defer talking.Wait()
+		defer stop()
+		talking.Go(func() { // as hosts do that share other strands
+			for task.Sleep(ctx, 200*time.Millisecond) {
+				for _, d := range followers {
+					leader.node.Network().Send(d.id, link.Message{Lane: link.Urgent, Data: wire.Marshal(new(wire.Envelope))})
+				}
+			}
+		})
+		time.Sleep(6 * time.Second)
+		payee.awaitPosition(leader.mustExec(increment).Position, 8*time.Second)
+	})
 }

@@ -3,7 +3,6 @@ package node_test
 import (
 	"slices"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -300,37 +299,31 @@ func TestAPhoneThatWakesOnlyToPayLeavesItsCopyUnfinishedUntilItReads(t *testing.
 	})
 }
 
-func TestAnUnreadFeedMakesWayForPaymentsThatQueue(t *testing.T) {
+func TestAPhoneThatOnlyWritesIsSeldomSentEntries(t *testing.T) {
 	run(t, 3, 1, func(c *cluster) {
-		for _, reads := range []bool{false, true} {
-			phone, leader := c.devices[3], c.leader()
-			var delay, fed atomic.Int64
-			c.net.SetFate(func(_, to ids.Device, _ link.Lane, message []byte) (time.Duration, bool) {
-				if len(envelopeOf(message).GetFeed().GetEntries()) > 0 {
-					fed.Add(1)
+		phone, leader := c.devices[3], c.leader()
+		pay := func(length time.Duration, afterEach func()) (fed int) {
+			for _, e := range c.overhear(nil, func() {
+				for began := time.Now(); time.Since(began) < length; afterEach() {
+					phone.mustExec(increment)
 				}
-				return oneWay + time.Duration(delay.Load()), false
-			})
-			pay := func(length time.Duration) (messages int64) {
-				fed.Store(0)
-				for began := time.Now(); time.Since(began) < length; phone.mustExec(increment) {
-					if reads {
-						_, _ = phone.count(strand.Stale)
-					}
-				}
-				return fed.Load()
+			}) {
+				fed += min(len(e.GetFeed().GetEntries()), 1)
 			}
-			time.Sleep(time.Minute)
-			calm := pay(3 * time.Second)
-			delay.Store(int64(60 * time.Millisecond))
-			pay(2 * time.Second)
-			if queued := pay(5 * time.Second); calm == 0 || (queued > 0) != reads {
-				c.Fatalf("a phone that reads (%v) was fed %d times in calm, and %d behind a queue", reads, calm, queued)
-			}
-			delay.Store(0)
-			if time.Sleep(25 * time.Second); phone.strand().Status().Position != leader.strand().Status().Position {
-				c.Fatal("the phone did not catch up afterwards")
-			}
+			return fed
+		}
+		time.Sleep(time.Minute)
+		pay(10*time.Second, func() {})
+		if fed := pay(15*time.Second, func() {}); fed < 3 || fed > 4 {
+			c.Fatalf("it was sent entries %d times in 15 s", fed)
+		}
+		if time.Sleep(6 * time.Second); phone.strand().Status().Position != leader.strand().Status().Position {
+			c.Fatal("the phone did not catch up afterwards")
+		}
+		_, _ = phone.count(strand.Stale)
+		pay(10*time.Second, func() {})
+		if fed := pay(6*time.Second, func() {}); fed < 9 || fed > 11 {
+			c.Fatalf("soon after a read it was sent entries %d times in 6 s", fed)
 		}
 	})
 }

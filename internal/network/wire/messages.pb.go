@@ -2484,7 +2484,9 @@ type Follow struct {
 	// This is no subscription. The sender wants to be told of each new term, or with stop, no longer does.
 	Standby bool `protobuf:"varint,12,opt,name=standby,proto3" json:"standby,omitempty"`
 	// The voters stand by for the subscriber, so it seldom asks.
-	Covered       bool `protobuf:"varint,13,opt,name=covered,proto3" json:"covered,omitempty"`
+	Covered bool `protobuf:"varint,13,opt,name=covered,proto3" json:"covered,omitempty"`
+	// With standby, from the leader: a watcher that its news has not reached, and that the receiver should call.
+	Unreached     []byte `protobuf:"bytes,14,opt,name=unreached,proto3" json:"unreached,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2587,6 +2589,13 @@ func (x *Follow) GetCovered() bool {
 		return x.Covered
 	}
 	return false
+}
+
+func (x *Follow) GetUnreached() []byte {
+	if x != nil {
+		return x.Unreached
+	}
+	return nil
 }
 
 // Feed carries committed entries.
@@ -4741,7 +4750,7 @@ const file_messages_proto_rawDesc = "" +
 	"\rTransactionId\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x16\n" +
-	"\x06cancel\x18\x03 \x01(\bR\x06cancel\"\xd0\x02\n" +
+	"\x06cancel\x18\x03 \x01(\bR\x06cancel\"\xee\x02\n" +
 	"\x06Follow\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\x04R\aapplied\x12\x18\n" +
 	"\arestart\x18\x02 \x01(\bR\arestart\x12\x12\n" +
@@ -4753,7 +4762,8 @@ const file_messages_proto_rawDesc = "" +
 	"\x05leaps\x18\n" +
 	" \x01(\bR\x05leaps\x12\x18\n" +
 	"\astandby\x18\f \x01(\bR\astandby\x12\x18\n" +
-	"\acovered\x18\r \x01(\bR\acovered\"C\n" +
+	"\acovered\x18\r \x01(\bR\acovered\x12\x1c\n" +
+	"\tunreached\x18\x0e \x01(\fR\tunreached\"C\n" +
 	"\x03Use\x12\v\n" +
 	"\aREADING\x10\x00\x12\x0f\n" +
 	"\vREAD_LATELY\x10\x01\x12\x12\n" +

@@ -44,6 +44,7 @@ const (
 type Paths interface {
 	Unsent(to ids.Device, lane link.Lane) int
 	UnsentOf(to ids.Device, strand ids.Strand) int
+	Delivering(to ids.Device, lane link.Lane) bool
 	Heard(peer ids.Device) time.Time
 	Delay(peer ids.Device) time.Duration
 	Path(peer ids.Device) link.Path
@@ -138,6 +139,10 @@ func (s *Source) Close() {
 func (s *Source) Follow(from ids.Device, m *wire.Follow) {
 	if !m.GetStop() && !s.Replica.State().Admits(from) {
 		s.notify(from, &wire.Feed{Declined: true})
+		return
+	}
+	if m.GetUnreached() != nil {
+		s.standby.callFor(from, m.GetUnreached())
 		return
 	}
 	if m.GetStandby() {
@@ -245,7 +250,7 @@ func (s *Source) push() {
 		if rosterChanged {
 			sub.wanted = max(sub.wanted, t.Index)
 		}
-		s.callAgain(device, sub, t.now)
+		s.callAgain(device, sub, t)
 		if !serving || !t.Admits(device) || t.Roster.MayGetPages(device, s.Paths.Level) != nil {
 			s.drop(device, &wire.Feed{Declined: true})
 		} else if next := s.serve(device, sub, t); s.subscribers[device] != nil {

@@ -8,7 +8,9 @@ import (
 
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/loop"
+	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/network/wire"
+	"github.com/strandline/strandline/internal/trust/council"
 )
 
 // This file is the voters' side of cover.go.
@@ -33,7 +35,8 @@ type Watchers interface {
 	Save([]ids.Device) error
 }
 
-// standby tells a strand's watchers of each new term, and of commits whose leader may have died. It is safe for concurrent use.
+// standby tells a strand's watchers of each new term, and of commits whose leader may have died or can't reach them.
+// It is safe for concurrent use.
 type standby struct {
 	source *Source
 	task   *loop.Task
@@ -83,6 +86,19 @@ func (b *standby) take(from ids.Device, m *wire.Follow) {
 		b.watchers[from], b.changed = &watcher{until: now.Add(standbyLife), owedSince: now}, true
 	}
 	b.task.Kick()
+}
+
+// callFor has a watcher called in place of a leader that can't reach it.
+func (b *standby) callFor(leader ids.Device, unreached []byte) {
+	if len(unreached) != len(ids.Device{}) || !council.Has(b.source.Replica.State().Council(), leader) {
+		return
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if w := b.watchers[ids.Device(unreached)]; w != nil {
+		w.owe(time.Now())
+		b.task.Kick()
+	}
 }
 
 // applied says that the replica has advanced, and is in a term.
@@ -138,7 +154,7 @@ func (b *standby) call(now time.Time) (devices []ids.Device, save bool) {
 		case w.owedSince.IsZero() || !w.saved:
 		case now.Sub(w.calledAt) < callGap:
 			b.task.KickAt(w.calledAt.Add(callGap))
-		case now.Sub(w.owedSince) > coveredCheck || (!w.calledAt.IsZero() && b.source.hasReached(device, w.calledAt)):
+		case now.Sub(w.owedSince) > coveredCheck || (!w.calledAt.IsZero() && b.source.hasReached(device, link.Urgent, w.calledAt)):
 			w.owedSince = time.Time{}
 		default:
 			b.source.notify(device, &wire.Feed{StandbyTerm: state.Term, Applied: state.Index})
@@ -180,28 +196,43 @@ func (s *Source) ledTerm(t turn) uint64 {
 	return t.Term
 }
 
-// hasReached reports whether a device has been heard since it was sent something, and the network has not given that up.
-func (s *Source) hasReached(device ids.Device, sentAt time.Time) bool {
-	return !s.Paths.Heard(device).Before(sentAt) && s.Paths.Path(device).DroppedAt.Before(sentAt)
+// hasReached reports whether a device has acknowledged what it was sent in a lane. Merely hearing it would not show that,
+// since its packet may have crossed the message, which the network may yet give up.
+func (s *Source) hasReached(device ids.Device, lane link.Lane, sentAt time.Time) bool {
+	return !s.Paths.Delivering(device, lane) && !s.Paths.Heard(device).Before(sentAt) && s.Paths.Path(device).DroppedAt.Before(sentAt)
 }
 
 // callAgain has a covered subscriber told how far the feed has got, until its last entries or such a word have reached it.
-func (s *Source) callAgain(device ids.Device, sub *subscriber, now time.Time) {
+// If it is silent, the other voters are asked to call too.
+func (s *Source) callAgain(device ids.Device, sub *subscriber, t turn) {
 	switch {
 	case sub.unheardSince.IsZero():
-	case now.Sub(sub.unheardSince) > coveredCheck: // if it is still there, it will have asked
+	case t.now.Sub(sub.unheardSince) > coveredCheck: // if it is still there, it will have asked
 		sub.unheardSince, sub.covered = time.Time{}, false
-	case now.Sub(sub.sentAt) < callGap:
-	case s.hasReached(device, sub.sentAt):
+	case t.now.Sub(sub.sentAt) < callGap:
+	case s.hasReached(device, link.Steady, sub.sentAt):
 		sub.unheardSince = time.Time{}
 	default:
 		sub.owed = true
+	}
+	if !sub.unheardSince.IsZero() && !sub.helped && t.now.Sub(sub.unheardSince) >= callGap && s.Paths.Heard(device).Before(sub.unheardSince) {
+		sub.helped = true
+		s.askForHelp(device, t)
+	}
+}
+
+func (s *Source) askForHelp(unreached ids.Device, t turn) {
+	send := s.Encode(&wire.Envelope{Body: &wire.Envelope_Follow{Follow: &wire.Follow{Standby: true, Unreached: unreached[:]}}})
+	for _, voter := range council.Devices(t.Council()) {
+		if voter != s.Self {
+			send(voter, link.Message{Lane: link.Urgent})
+		}
 	}
 }
 
 // noteSent starts waiting to hear from a covered subscriber, unless the source already is.
 func (s *Source) noteSent(device ids.Device, sub *subscriber, m *message, now time.Time) {
 	if sub.covered && m.bytes > 0 && !s.Paths.Heard(device).Before(sub.unheardSince) {
-		sub.unheardSince = now
+		sub.unheardSince, sub.helped = now, false
 	}
 }

@@ -22,6 +22,8 @@ type subscriber struct {
 	// covered says that it seldom asks. Such a one has been silent since it was sent entries at unheardSince, unless that is zero.
 	covered      bool
 	unheardSince time.Time
+	// helped says that the other voters have since been asked to call it.
+	helped bool
 	// owed is set when the subscriber should hear something even if there is nothing new.
 	owed bool
 	// admitted is set once it has been fed. If it lags after that, it is still live traffic.
