@@ -12,7 +12,8 @@ import (
 // A device with a live query must soon learn of a commit, whatever has failed. But while nothing commits, no failure
 // matters. So the voters that have news do the work, and the watcher of an idle strand needn't keep asking. It is covered if:
 //
-//   - The leader feeds it. That makes every commit of its term, and calls again if the device is then silent.
+//   - The leader feeds it. That makes every commit of its term, and calls again until the device has acknowledged it.
+//     If the device is silent, the leader has the other voters call too.
 //   - So many voters stand by that every majority has one. Any later term commits on a majority, so one of them tells it.
 //     They have the device on their disks, so that holds after any restart. They also call if the leader falls silent
 //     soon after a commit, since it may have died with the news, and an idle strand elects nobody.

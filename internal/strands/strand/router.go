@@ -120,6 +120,7 @@ func (r *Router) Serve(ctx context.Context, from ids.Device, call *wire.Call, pr
 		return nil, err
 	}
 	if call.GetProgress() || call.GetLogEnd() != nil || call.GetLogEntries() != nil {
+		r.feed.Need(0) // a recovery must see any commits that the feed is holding back, when it asks again
 		return recovery.Answer(r.ID, r.Replica, from, call)
 	}
 	if r.Device.Metered.Load() && !r.seat.Occupied() {
