@@ -28,19 +28,11 @@ func (d *Doze) Sleep(asleep bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.asleep && !asleep {
-		d.until = dozeEnd(time.Now())
+		d.until = time.Now().Add(dozeFor + rand.N(dozeFor))
 	}
 	d.asleep = asleep
 	d.changed.Broadcast()
 }
-
-func (d *Doze) begin(now time.Time) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.until = dozeEnd(now)
-}
-
-func dozeEnd(began time.Time) time.Time { return began.Add(dozeFor + rand.N(dozeFor)) }
 
 // End says that the strand is being read.
 func (d *Doze) End() {
