@@ -43,8 +43,9 @@ func (f *fetch) whileFlowing(ctx context.Context, donor ids.Device, patience tim
 	ctx, cancel := context.WithCancelCause(ctx)
 	in := f.inflowFrom(donor)
 	go func() {
-		for task.Sleep(ctx, patience) && in.isFlowing() {
-			patience = maxPatience // such a link takes seconds over one lost packet
+		for began := time.Now(); task.Sleep(ctx, patience) && in.isFlowing(); {
+			// Such a link takes seconds over one lost packet, and giving up wastes all the time that the reply has taken.
+			patience = max(maxPatience, time.Since(began)/8)
 		}
 		cancel(context.DeadlineExceeded)
 	}()
