@@ -23,6 +23,7 @@ const (
 	ErrUnknownOutcome  = failure.UnknownOutcome  // may have committed; the outbox settles it under Error.ID
 	ErrCatchingUp      = failure.CatchingUp      // the local replica can't answer yet; see [Remote]
 	ErrUndone          = failure.Undone          // the key's transaction committed, and [Strand.Restore] has undone it
+	ErrHistoryGone     = failure.HistoryGone     // the strand doesn't keep that position, or keeps no history
 	ErrMaybeUndone     = failure.MaybeUndone     // it committed, and a restore of a file that names no position may have undone it
 	ErrInviteUsed      = failure.InviteUsed      // another device redeemed the invitation
 	ErrInviteExpired   = failure.InviteExpired   // the invitation is past its expiry

@@ -186,6 +186,8 @@ type CreateOptions struct {
 	From string `json:"from,omitempty"`
 	// DefaultCan is what the role "member" may do, which an invitation gives by default. The default is "write".
 	DefaultCan string `json:"default_can,omitempty"`
+	// KeepHistory is as for [Strand.KeepHistory].
+	KeepHistory time.Duration `json:"keep_history_ns,omitempty"`
 	// MigrationKey is as for [Strand.SetMigrationKey].
 	MigrationKey string `json:"migration_key,omitempty"`
 	// Hosts are passed to [Strand.AddHost].
@@ -204,7 +206,7 @@ func (n *Node) Create(ctx context.Context, name string, o CreateOptions) (*Stran
 	if err != nil {
 		return nil, err
 	}
-	if err := roster.CheckName(o.DeviceName); err != nil {
+	if err := cmp.Or(roster.CheckName(o.DeviceName), roster.CheckKeep(o.KeepHistory)); err != nil {
 		return nil, err
 	}
 	for _, host := range o.Hosts {
@@ -233,6 +235,11 @@ func (n *Node) Create(ctx context.Context, name string, o CreateOptions) (*Stran
 	}
 	// Create can't be repeated, so one step's failure stops no other, and each says how to finish it.
 	unfinished := []error{s.nameNewDevice(ctx, o.DeviceName)}
+	if o.KeepHistory != 0 {
+		if _, err := s.KeepHistory(ctx, o.KeepHistory); err != nil {
+			unfinished = append(unfinished, failure.Unfinished(err, "strand %q was created, but keeps no history yet: %v. Finish with `strandline history`", name, err))
+		}
+	}
 	for i, host := range o.Hosts {
 		if err := s.AddHost(ctx, host); err != nil {
 			unfinished = append(unfinished, failure.Unfinished(err, "strand %q was created, but a host could not be added: %v. "+

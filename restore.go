@@ -12,19 +12,21 @@ import (
 	"github.com/strandline/strandline/internal/trust/roster"
 )
 
-// Restore describes a commit that [Strand.Restore] made.
+// Restore describes a commit that [Strand.Restore] or [Strand.Undo] made.
 type Restore struct {
 	Position Position `json:"position"`
-	// BackTo is the position of the export, so the commits between the two were undone.
+	// BackTo is the position of the export, so the commits after it were undone.
 	// It is 0 if that is not known, and any commit before Position may have been.
 	BackTo Position `json:"back_to,omitempty"`
+	// Through is the last commit that it undid. For [Strand.Undo] that is the only one, and those after it stand.
+	Through Position `json:"through"`
 	// Member is the id of the admin who made it.
 	Member string    `json:"member"`
 	Time   time.Time `json:"time"`
 }
 
 func restoreOf(r roster.Restore) Restore {
-	return Restore{Position: r.Position, BackTo: r.After, Member: r.Member, Time: r.Time}
+	return Restore{Position: r.Position, BackTo: r.After, Through: r.Through, Member: r.Member, Time: r.Time}
 }
 
 // restoreNotice is how long a restore is a warning: as long as the keys of the writes that it undid may be repeated.
@@ -41,6 +43,8 @@ func restoreWarnings(r *roster.Roster, now time.Time) []string {
 	undone := fmt.Sprint("took the tables back to position ", last.After)
 	if last.Unsure {
 		undone = "may have undone any earlier write"
+	} else if last.Through < last.Position-1 {
+		undone = fmt.Sprint("undid the commit at position ", last.Through)
 	}
 	return []string{fmt.Sprintf("a restore on %s, at position %d, %s. Ask %s, who made it, before you make an undone write again",
 		last.Time.Format(time.DateOnly), last.Position, undone, r.Members[last.Member].Name)}
@@ -53,8 +57,8 @@ const restoreAttempts = 3
 // Members, devices and invitations stay as they are now. Only an admin may restore.
 // The writes that it undoes become [Undone], their keys give [ErrUndone], and no AUTOINCREMENT id is given again.
 //
-// A file with over 32 MiB of rows, or a strand of over 256 MiB, is restored by the rows that differ. Those must then fit 32 MiB,
-// and nothing else may commit while they are found, or Restore fails with [ErrConflict].
+// A file with over 32 MiB of rows, or a strand of over 256 MiB, is restored by the rows that differ. Those must then fit 32 MiB.
+// If anything commits while they are found, they are found again, and for up to two minutes of that other writes get [ErrOverloaded].
 func (s *Strand) Restore(ctx context.Context, path string) (Position, error) {
 	r, err := s.roster(ctx, nil)
 	if err != nil {

@@ -55,6 +55,7 @@ An entry is true of its day. [The manual](../README.md#manual) describes the pro
 - [Quarantine for what another SQLite wrote](quarantine.md)
 - [Scrubbing what earlier releases wrote](scrub.md)
 - [Restoring an export in place](restore.md)
+- [Keeping a strand's history](changelog.md)
 - [Moving connections between strands](connection-reuse.md)
 - [Large writes, and writes that will be refused](large-writes.md)
 

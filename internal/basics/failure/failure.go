@@ -23,6 +23,7 @@ const (
 	SnapshotExpired Code = "snapshot_expired" // an open transaction has lost the state that it was reading
 	Undone          Code = "undone"           // it committed, and a restore has undone it
 	MaybeUndone     Code = "maybe_undone"     // it committed, and a restore may have undone it
+	HistoryGone     Code = "history_gone"     // the strand doesn't keep that position
 	InviteUsed      Code = "invite_used"
 	InviteExpired   Code = "invite_expired"
 	InviteInvalid   Code = "invite_invalid"

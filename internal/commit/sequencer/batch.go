@@ -58,6 +58,7 @@ type batch struct {
 	count       int
 	answerBytes int
 	results     wire.Results
+	recording
 
 	base    layers // the state before it
 	changes pages.Changes
@@ -153,6 +154,7 @@ func (h *head) cut() error {
 		return err
 	}
 	b.changes, b.tables = h.writer.Cut()
+	b.steps, b.position = h.writer.TakeSteps(), h.position
 	if len(b.changes.Pages) == 0 && !b.uncertain && h.flights.count() == 0 {
 		h.announce(b, h.Replica.State().Index) // these verdicts were all committed before
 		return nil
@@ -204,6 +206,9 @@ func (b *batch) encode(before pages.Checksum) (delta []byte, after pages.Checksu
 // propose encodes the next batch and appends it to the log.
 func (h *head) propose(b *batch) {
 	delta, after, err := b.encode(h.sum)
+	if err == nil && b.recorded {
+		err = b.encodeRecord(len(delta))
+	}
 	b.base.release()
 	entry := &wire.Batch{Before: uint64(h.sum), After: uint64(after), Commits: b.commits, Seats: b.seats, Delta: delta}
 	entry.RosterChanged, entry.RosterIds = b.rosterChanged, b.rosterIDs

@@ -58,7 +58,8 @@ type head struct {
 	// storedUntil is the position at which each device has lost its storage, since the head was opened.
 	storedUntil map[ids.Device]uint64
 	// unswept says that the last sweep stopped before it had finished.
-	unswept bool
+	unswept   bool
+	stillness stillness
 
 	round   round
 	open    *batch
@@ -199,6 +200,7 @@ func (h *head) openBatch(began time.Time) error {
 	h.clock.set(now)
 	h.batching.Store(true)
 	h.open, h.memory.latest = newBatch(began, h.memory.advanceClock(now)), latest
+	h.beginRecord()
 	return h.lapseInvitations(latest)
 }
 
@@ -208,7 +210,7 @@ var errNoVerdict = errors.New("the program has no verdict yet")
 // judge gives a job its verdict, or refuses it. It fails only if the head can't be used any more. Devices send a
 // transaction until it is answered, so if one could end the tenure it would end every other too.
 func (h *head) judge(j *job) error {
-	err := h.findVerdict(j)
+	err := h.judgeOnRecord(j)
 	if err == nil || j.committed || isDiskFault(err) {
 		return err
 	}
@@ -278,7 +280,7 @@ func (h *head) findVerdict(j *job) error {
 		if lacking, err = h.memory.lacksEarlierWrite(j); err != nil {
 			return err
 		}
-		if reason := cmp.Or(lacking, session.admit(j), h.memory.roomForVerdict(session.share)); reason != nil {
+		if reason := cmp.Or(lacking, h.stillness.refusal(j), session.admit(j), h.memory.roomForVerdict(session.share)); reason != nil {
 			h.refuse(reason, j)
 			return nil
 		}
@@ -423,6 +425,7 @@ func (h *head) runOnce(j *job, env programs.Env) (*wire.Verdict, error) {
 		if verdict, err = h.runProgram(j, env); verdict.GetFailure() != nil {
 			verdict.Position = cmp.Or(verdict.GetPosition(), h.position)
 		}
+		h.stillness.note(j, verdict)
 	}
 	if err == nil && tx.GetKey() != "" && !leavesKeyFree(tx, verdict.GetFailure()) {
 		err = h.memory.recordKey(env.Member, j, verdict, h.roster.KeyLifetime())
@@ -468,6 +471,9 @@ func (h *head) concludeProgram(j *job, o engine.Outcome) (*wire.Verdict, error) 
 	default:
 		j.committed = o.Wrote
 		verdict, err := h.conclude(o)
+		if err == nil && o.Undid != 0 {
+			err = h.noteUndo(j, o.Undid)
+		}
 		if err == nil && o.Restored != nil {
 			err = h.noteRestore(j, *o.Restored)
 		}

@@ -1,6 +1,8 @@
 package sequencer
 
 import (
+	"time"
+
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/sql/engine"
@@ -21,16 +23,52 @@ func (h *head) noteRestore(j *job, mark engine.Mark) error {
 		if err != nil {
 			return err
 		}
-		restore := roster.Restore{Position: h.position, Through: h.position - 1, Unsure: true, Member: h.roster.Devices[j.from].Member, Time: h.open.now}
+		restore := roster.Restore{Through: h.position - 1, Unsure: true}
 		if mark.Position != 0 && mark.Position < h.position && mark.Tenure == tenure {
 			restore.After, restore.Unsure = mark.Position, false
 		}
-		done, err := h.roster.NoteRestore(s, restore)
-		if err == nil {
-			h.changeRoster(done)
-		}
-		return err
+		return h.listRestore(s, j, restore)
 	})
+}
+
+// noteUndo lists an undo as a restore of just one commit.
+func (h *head) noteUndo(j *job, position uint64) error {
+	return h.writer.System(func(s programs.System) error {
+		return h.listRestore(s, j, roster.Restore{After: position - 1, Through: position})
+	})
+}
+
+func (h *head) listRestore(s programs.System, j *job, restore roster.Restore) error {
+	restore.Position, restore.Member, restore.Time = h.position, h.roster.Devices[j.from].Member, h.open.now
+	done, err := h.roster.NoteRestore(s, restore)
+	if err == nil {
+		h.changeRoster(done)
+	}
+	return err
+}
+
+// stillness keeps other programs out from when a restore is overtaken until its next attempt, which on a busy strand
+// would be overtaken too. They lose nothing by that: the restore would undo them.
+type stillness struct{ until time.Time }
+
+var errRestoring = &failure.Error{Code: failure.Overloaded, RetryAfter: time.Second, Message: "an admin is restoring the strand; this transaction was not run"}
+
+func (s *stillness) refusal(j *job) error {
+	if s.until.IsZero() || time.Now().After(s.until) || len(j.tx.GetProgram()) == 0 || j.tx.RunsNothing() || programs.IsRestore(j.tx.GetProgram()) {
+		return nil
+	}
+	return errRestoring
+}
+
+// note follows each program. Only an admin's restore gets far enough to be overtaken.
+func (s *stillness) note(j *job, verdict *wire.Verdict) {
+	switch f := verdict.GetFailure(); {
+	case verdict == nil || s.until.IsZero() && f == nil || f.Is(failure.Forbidden) || !programs.IsRestore(j.tx.GetProgram()):
+	case engine.IsOvertaken(f.Err()):
+		s.until = time.Now().Add(MaxSchemaTime)
+	default:
+		s.until = time.Time{}
+	}
 }
 
 // markUndone has the verdict of an earlier commit say what a restore has done to it. A change of members is never undone.

@@ -163,7 +163,8 @@ func (s *Sequencer) try(ctx context.Context, j *job, env programs.Env, inline in
 			blocks = append(blocks, pages.Compress(nil, part))
 		}
 	}
-	if totalBytes(blocks) > inline {
+	// A record would hold the staged bytes all over again, as it takes their deletion back.
+	if totalBytes(blocks) > inline && committed.Roster.Changelog.Keep == 0 {
 		// The write's batch changes the staged pages too, and both together must fit in one delta.
 		result.stage = &stage{job: j, blocks: blocks, bytes: totalBytes(blocks), maxFrames: max(MaxDirtyPages-written, 0), pacer: pacer{size: firstChunk}}
 		rand.Read(result.stage.key[:])

@@ -8,6 +8,7 @@ import (
 	"github.com/strandline/strandline/internal/commit/outbox"
 	"github.com/strandline/strandline/internal/disk/store"
 	"github.com/strandline/strandline/internal/network/wire"
+	"github.com/strandline/strandline/internal/replication/changelog"
 	"github.com/strandline/strandline/internal/replication/replica"
 	"github.com/strandline/strandline/internal/state/local"
 	"github.com/strandline/strandline/internal/state/member"
@@ -177,6 +178,7 @@ func (n *Node) commitErasure(id ids.Strand, e erasure, next *wire.Membership) er
 	if !e.keepsOutbox {
 		outbox.Erase(batch, id)
 	}
+	batch.DeleteRange(changelog.RangeOf(id))
 	putRecords(batch, id, next, e.creator)
 	batch.Set(erasingKey(id), []byte{1})
 	return batch.Commit(true)

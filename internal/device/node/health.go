@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -42,7 +43,12 @@ type Fellow struct {
 }
 
 type lastHealth struct {
-	lock task.LongLock
+	lock     task.LongLock
+	last     atomic.Pointer[datedHealth]
+	scraping atomic.Bool
+}
+
+type datedHealth struct {
 	Health
 	at time.Time
 }
@@ -72,8 +78,8 @@ func (n *Node) healthSince(ctx context.Context, since time.Time) (Health, error)
 		return Health{}, err
 	}
 	defer n.health.lock.Unlock()
-	if !n.health.at.Before(since) {
-		return n.health.Health, nil
+	if last := n.health.last.Load(); last != nil && !last.at.Before(since) {
+		return last.Health, nil
 	}
 	stored := slices.DeleteFunc(n.Strands(), func(s *strand.Strand) bool { return s.Removed() || !slices.Contains(s.Voters(), n.Device()) })
 	health := Health{Strands: len(stored), Fellows: n.pollFellows(ctx, stored)}
@@ -90,7 +96,7 @@ func (n *Node) healthSince(ctx context.Context, since time.Time) (Health, error)
 			health.Fragile++
 		}
 	}
-	n.health.Health, n.health.at = health, time.Now()
+	n.health.last.Store(&datedHealth{health, time.Now()})
 	return health, nil
 }
 
@@ -120,6 +126,23 @@ func (n *Node) pollFellows(ctx context.Context, stored []*strand.Strand) []Fello
 	return fellows
 }
 
+// scrapeWait is enough for fellows that are there to answer.
+const scrapeWait = 250 * time.Millisecond
+
+// lateHealth doesn't wait for an absent fellow, which shows in the next scrape. The other metrics matter most at just such a time.
+func (n *Node) lateHealth() Health {
+	if n.health.scraping.CompareAndSwap(false, true) {
+		waiting, done := context.WithTimeout(n.ctx, scrapeWait)
+		go func() {
+			defer done()
+			defer n.health.scraping.Store(false)
+			_, _ = n.Health(n.ctx) // it fails only if the node has closed
+		}()
+		<-waiting.Done()
+	}
+	return cmp.Or(n.health.last.Load(), new(datedHealth)).Health
+}
+
 // healthCollector gives Prometheus a node's [Health].
 type healthCollector struct{ *Node }
 
@@ -137,10 +160,7 @@ func (healthCollector) Describe(out chan<- *prometheus.Desc) {
 }
 
 func (c healthCollector) Collect(out chan<- prometheus.Metric) {
-	health, err := c.Health(c.ctx)
-	if err != nil {
-		return // the node has closed
-	}
+	health := c.lateHealth()
 	gauge := func(metric *prometheus.Desc, value int, labels ...string) {
 		out <- prometheus.MustNewConstMetric(metric, prometheus.GaugeValue, float64(value), labels...)
 	}

@@ -65,13 +65,21 @@ func relay[T, Event any](e *events, name string, values iter.Seq2[T, error], pre
 }
 
 // send needs no error: when a client has gone, its request's context ends.
-func (e *events) send(name string, v any) {
+func (e *events) send(name string, v any) { e.sendWithID(name, "", v) }
+
+// open starts the reply before any event is due.
+func (e *events) open() { e.write(":\n\n") }
+
+func (e *events) sendWithID(name, id string, v any) {
 	data, err := json.Marshal(v)
 	if err != nil {
 		e.end(err)
 		return
 	}
-	e.write("event: " + name + "\ndata: " + string(data) + "\n\n")
+	if id != "" {
+		id = "id: " + id + "\n"
+	}
+	e.write(id + "event: " + name + "\ndata: " + string(data) + "\n\n")
 }
 
 func (e *events) write(text string) {

@@ -86,6 +86,9 @@ func export(ctx context.Context, c call, q jsonapi.Export) (any, error) {
 	if err := checkPath(q.Path); err != nil {
 		return nil, err
 	}
+	if q.At != nil {
+		return strandline.Stamp{Position: *q.At}, c.strand.ExportAt(ctx, q.Path, *q.At)
+	}
 	opts, err := readOptions(q.Read)
 	if err != nil {
 		return nil, err
@@ -94,6 +97,11 @@ func export(ctx context.Context, c call, q jsonapi.Export) (any, error) {
 }
 
 func restore(ctx context.Context, c call, q jsonapi.Restore) (any, error) {
+	if q.At != nil && q.Path != "" {
+		return nil, failure.New(failure.Invalid, `give "path" or "at", and not both`)
+	} else if q.At != nil {
+		return committed(c.strand.RestoreAt(ctx, *q.At))
+	}
 	if err := checkPath(q.Path); err != nil {
 		return nil, err
 	}

@@ -25,6 +25,7 @@ var statuses = map[failure.Code]int{
 	failure.Conflict:        http.StatusConflict,
 	failure.SnapshotExpired: http.StatusConflict,
 	failure.Undone:          http.StatusGone,
+	failure.HistoryGone:     http.StatusGone,
 	failure.MaybeUndone:     http.StatusGone,
 	failure.InviteUsed:      http.StatusGone,
 	failure.InviteExpired:   http.StatusGone,

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"maps"
 	"net/http"
 
 	"github.com/strandline/strandline"
@@ -15,9 +16,12 @@ func (s *Server) routeJSON() {
 	}
 }
 
+// strandRoute follows the method in the pattern of a route that names a strand.
+const strandRoute = " /v1/strands/{strand}"
+
 func (s *Server) jsonRoutes() map[string]handler {
-	const strand = " /v1/strands/{strand}"
-	return map[string]handler{
+	const strand = strandRoute
+	routes := map[string]handler{
 		"GET /v1/status":   s.nodeStatus,
 		"GET /v1/doctor":   s.doctor,
 		"GET /v1/health":   s.health,
@@ -90,6 +94,8 @@ func (s *Server) jsonRoutes() map[string]handler {
 
 		"/": unknownRoute,
 	}
+	maps.Copy(routes, s.historyRoutes())
+	return routes
 }
 
 // call is one request to the JSON API.

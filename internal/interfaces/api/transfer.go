@@ -99,6 +99,9 @@ func (s *Server) snapshotPages(ctx context.Context, c call) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	if at := c.URL.Query().Get("at"); at != "" {
+		return s.pastPages(ctx, held, at)
+	}
 	reading, err := held.Read(ctx, level)
 	if err != nil {
 		return nil, err
@@ -111,14 +114,33 @@ func (s *Server) snapshotPages(ctx context.Context, c call) (any, error) {
 	}
 	return download(func(w http.ResponseWriter) {
 		defer reading.Release()
-		stamp, _ := json.Marshal(strandline.Stamp(reading.Stamp())) // it has only numbers and flags
-		w.Header().Set(jsonapi.StampHeader, string(stamp))
-		marked, _ := json.Marshal(mark) // likewise
-		w.Header().Set(jsonapi.MarkHeader, string(marked))
-		w.Header().Set("Content-Type", "application/octet-stream")
-		w.Header().Set("Content-Length", strconv.FormatInt(int64(public.Count())*pages.Size, 10))
-		if err := engine.WritePages(ctx, public, w); err != nil && ctx.Err() == nil {
-			s.logger.Warn("an export was cut short", "error", err) // which the client sees by its length
-		}
+		s.sendPages(ctx, w, public, strandline.Stamp(reading.Stamp()), mark)
 	}), nil
+}
+
+func (s *Server) pastPages(ctx context.Context, held *strand.Strand, at string) (any, error) {
+	position, err := parsePosition("at", at)
+	return download(func(w http.ResponseWriter) {
+		if err := held.AtPosition(ctx, position, func(past engine.Base, mark engine.Mark) error {
+			public, err := node.Unwrap(s.node).Pool().Public(ctx, past)
+			if err == nil {
+				s.sendPages(ctx, w, public, strandline.Stamp{Position: position}, mark)
+			}
+			return err
+		}); err != nil {
+			writeFailure(w, explainEnd(ctx, err))
+		}
+	}), err
+}
+
+func (s *Server) sendPages(ctx context.Context, w http.ResponseWriter, public pages.Source, at strandline.Stamp, mark engine.Mark) {
+	stamp, _ := json.Marshal(at) // it has only numbers and flags
+	w.Header().Set(jsonapi.StampHeader, string(stamp))
+	marked, _ := json.Marshal(mark) // likewise
+	w.Header().Set(jsonapi.MarkHeader, string(marked))
+	w.Header().Set("Content-Type", "application/octet-stream")
+	w.Header().Set("Content-Length", strconv.FormatInt(int64(public.Count())*pages.Size, 10))
+	if err := engine.WritePages(ctx, public, w); err != nil && ctx.Err() == nil {
+		s.logger.Warn("an export was cut short", "error", err) // which the client sees by its length
+	}
 }

@@ -102,6 +102,7 @@ running, and use "create" or "join" in another terminal.`,
 	group("Strands", a.createCommand(), a.joinCommand(), a.strandsCommand(), a.relaysCommand(), a.hostsCommand(),
 		a.copyCommand(), a.leaveCommand(), a.forgetCommand())
 	group("Data", a.sqlCommand(), a.watchCommand(), a.outboxCommand(), a.keyLifetimeCommand(), a.exportCommand(), a.restoreCommand())
+	group("History", a.historyCommand(), a.logCommand(), a.undoCommand())
 	group("Schema", a.migrateCommand(), a.signCommand(), a.migrationKeyCommand())
 	group("Members", a.inviteCommand(), a.invitationsCommand(), a.revokeCommand(), a.membersCommand(), a.grantCommand(), a.roleCommand(),
 		a.removeCommand(), a.nameDeviceCommand(), a.recoveryKeyCommand(), a.strandAddressCommand())

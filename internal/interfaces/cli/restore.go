@@ -16,11 +16,19 @@ keys and outbox entries of undone writes say so. Those are never sent again.`
 
 func (a *app) restoreCommand() *cobra.Command {
 	var agreed bool
+	var at string
 	cmd := &cobra.Command{
 		Use: "restore NAME FILE", Short: "As an admin, put an export's data back and keep the members", Long: restoreWarning,
-		Args: arguments(2, 2), ValidArgsFunction: a.completing(strandNames, nil),
+		Example: "  strandline restore club monday.db\n  strandline restore club --at 1088   # from its history",
+		Args: func(cmd *cobra.Command, args []string) error {
+			if at != "" {
+				return arguments(1, 1)(cmd, args)
+			}
+			return arguments(2, 2)(cmd, args)
+		},
+		ValidArgsFunction: a.completing(strandNames, nil),
 		PreRunE: func(_ *cobra.Command, args []string) error {
-			if args[1] == "-" {
+			if at == "" && args[1] == "-" {
 				return usagef("FILE can't be standard input")
 			}
 			return nil
@@ -29,6 +37,14 @@ func (a *app) restoreCommand() *cobra.Command {
 			if err := a.confirm(ctx, agreed, restoreWarning); err != nil {
 				return err
 			}
+			if at != "" {
+				backTo, err := positionOf(ctx, s, at)
+				if err != nil {
+					return err
+				}
+				position, err := s.RestoreAt(ctx, backTo)
+				return a.committed(position, err, "Took %s back to position %d, by a commit at %d.", args[0], backTo, position)
+			}
 			position, err := s.Restore(ctx, args[1])
 			if err != nil {
 				return uncertain(err)
@@ -36,6 +52,7 @@ func (a *app) restoreCommand() *cobra.Command {
 			return a.tell(jsonapi.Committed{Position: position}, "Restored %s from %s, at position %d.", args[0], args[1], position)
 		}),
 	}
+	atFlag(cmd, &at)
 	yesFlag(cmd, &agreed)
 	return cmd
 }

@@ -197,6 +197,7 @@ func (a *app) watchCommand() *cobra.Command {
 
 func (a *app) exportCommand() *cobra.Command {
 	var o sqlOptions
+	var at string
 	var agreed bool
 	cmd := &cobra.Command{
 		Use: "export NAME FILE", Short: "Write a snapshot as an ordinary SQLite file",
@@ -213,6 +214,9 @@ func (a *app) exportCommand() *cobra.Command {
 			if err := a.confirm(ctx, agreed || absent != nil, "That file exists, and will be replaced."); err != nil {
 				return err
 			}
+			if at != "" {
+				return a.exportAt(ctx, s, args[1], at)
+			}
 			stamp, err := s.Export(ctx, args[1], o.level())
 			switch {
 			case errors.Is(err, failure.NoQuorum), errors.Is(err, failure.UpgradeRequired):
@@ -226,6 +230,20 @@ func (a *app) exportCommand() *cobra.Command {
 		}),
 	}
 	cmd.Flags().BoolVar(&o.stale, "stale", false, "export this device's copy as it is; works offline")
+	atFlag(cmd, &at)
+	cmd.MarkFlagsMutuallyExclusive("stale", "at")
 	yesFlag(cmd, &agreed)
 	return cmd
+}
+
+func (a *app) exportAt(ctx context.Context, s *client.Strand, path, at string) error {
+	position, err := positionOf(ctx, s, at)
+	if err != nil {
+		return err
+	}
+	stamp, err := s.ExportAt(ctx, path, position)
+	if err != nil {
+		return err
+	}
+	return a.tell(stamp, "Wrote %s, at %s.", path, describeStamp(stamp))
 }

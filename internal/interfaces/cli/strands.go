@@ -46,6 +46,7 @@ func (a *app) createCommand() *cobra.Command {
 	flags := cmd.Flags()
 	flags.StringVar(&o.From, "from", "", "start from `FILE`, a SQLite database or SQL script; - is standard input")
 	flags.StringVar(&o.DefaultCan, "default-can", "", "give `CAPS` to the role \"member\", which invitations grant by default (default write)")
+	flags.Var((*lifetime)(&o.KeepHistory), "keep-history", "keep each commit's author and rows for this long, as in 30d")
 	flags.StringVar(&o.MigrationKey, "migration-key", "", "let any member apply the migrations that `KEY` has signed, which can rewrite every table")
 	flags.StringArrayVar(&o.Hosts, "host", nil, "have the host at `ADDR` store it too; repeat for more")
 	flags.StringVar(&o.As, "as", "", "take this `NAME` as a member (default founder)")

@@ -3508,6 +3508,7 @@ type Call struct {
 	//	*Call_Close
 	//	*Call_RollCall
 	//	*Call_ResultsAt
+	//	*Call_Changelog
 	//	*Call_PoolTable
 	Request isCall_Request `protobuf_oneof:"request"`
 	// As in Submit.
@@ -3665,6 +3666,15 @@ func (x *Call) GetResultsAt() *ResultsAt {
 	return nil
 }
 
+func (x *Call) GetChangelog() []byte {
+	if x != nil {
+		if x, ok := x.Request.(*Call_Changelog); ok {
+			return x.Changelog
+		}
+	}
+	return nil
+}
+
 func (x *Call) GetPoolTable() []byte {
 	if x != nil {
 		if x, ok := x.Request.(*Call_PoolTable); ok {
@@ -3750,6 +3760,10 @@ type Call_ResultsAt struct {
 	ResultsAt *ResultsAt `protobuf:"bytes,50,opt,name=results_at,json=resultsAt,proto3,oneof"`
 }
 
+type Call_Changelog struct {
+	Changelog []byte `protobuf:"bytes,130,opt,name=changelog,proto3,oneof"` // a query for package changelog
+}
+
 type Call_PoolTable struct {
 	PoolTable []byte `protobuf:"bytes,90,opt,name=pool_table,json=poolTable,proto3,oneof"` // the token in a pool's address; the reply has the pool's table for its body, and its councils
 }
@@ -3775,6 +3789,8 @@ func (*Call_Close) isCall_Request() {}
 func (*Call_RollCall) isCall_Request() {}
 
 func (*Call_ResultsAt) isCall_Request() {}
+
+func (*Call_Changelog) isCall_Request() {}
 
 func (*Call_PoolTable) isCall_Request() {}
 
@@ -4860,7 +4876,7 @@ const file_messages_proto_rawDesc = "" +
 	"\x04disk\x18\x03 \x01(\x06R\x04disk\x12 \n" +
 	"\vincarnation\x18\x06 \x01(\x06R\vincarnation\x12\x16\n" +
 	"\x06number\x18\x05 \x01(\x04R\x06number\x12\x1b\n" +
-	"\tseated_at\x18\a \x01(\x04R\bseatedAtJ\x04\b\x01\x10\x02J\x04\b\x04\x10\x05\"\xa2\x05\n" +
+	"\tseated_at\x18\a \x01(\x04R\bseatedAtJ\x04\b\x01\x10\x02J\x04\b\x04\x10\x05\"\xc3\x05\n" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
 	"\x05pages\x18\x02 \x01(\fH\x00R\x05pages\x12!\n" +
@@ -4877,6 +4893,7 @@ const file_messages_proto_rawDesc = "" +
 	"\troll_call\x18( \x01(\bH\x00R\brollCall\x12;\n" +
 	"\n" +
 	"results_at\x182 \x01(\v2\x1a.strandline.wire.ResultsAtH\x00R\tresultsAt\x12\x1f\n" +
+	"\tchangelog\x18\x82\x01 \x01(\fH\x00R\tchangelog\x12\x1f\n" +
 	"\n" +
 	"pool_table\x18Z \x01(\fH\x00R\tpoolTable\x12\x12\n" +
 	"\x04form\x18\x0f \x01(\rR\x04form\x12\x18\n" +
@@ -5106,6 +5123,7 @@ func file_messages_proto_init() {
 		(*Call_Close)(nil),
 		(*Call_RollCall)(nil),
 		(*Call_ResultsAt)(nil),
+		(*Call_Changelog)(nil),
 		(*Call_PoolTable)(nil),
 	}
 	type x struct{}

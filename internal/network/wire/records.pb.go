@@ -252,9 +252,11 @@ func (x *Run) GetRests() []*Batch {
 
 // Results is the part of a log entry that only voters get, so that a new leader can answer a repeated transaction.
 type Results struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Positions     []uint64               `protobuf:"varint,1,rep,packed,name=positions,proto3" json:"positions,omitempty"`
-	Results       [][]byte               `protobuf:"bytes,2,rep,name=results,proto3" json:"results,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Positions []uint64               `protobuf:"varint,1,rep,packed,name=positions,proto3" json:"positions,omitempty"`
+	Results   [][]byte               `protobuf:"bytes,2,rep,name=results,proto3" json:"results,omitempty"`
+	// For package changelog, in a strand that keeps one.
+	Record        []byte `protobuf:"bytes,3,opt,name=record,proto3" json:"record,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -299,6 +301,13 @@ func (x *Results) GetPositions() []uint64 {
 func (x *Results) GetResults() [][]byte {
 	if x != nil {
 		return x.Results
+	}
+	return nil
+}
+
+func (x *Results) GetRecord() []byte {
+	if x != nil {
+		return x.Record
 	}
 	return nil
 }
@@ -1499,10 +1508,11 @@ const file_records_proto_rawDesc = "" +
 	"\x03Run\x12\x1c\n" +
 	"\tchecksums\x18\x01 \x03(\x06R\tchecksums\x12\x16\n" +
 	"\x06deltas\x18\x02 \x03(\fR\x06deltas\x12,\n" +
-	"\x05rests\x18\x03 \x03(\v2\x16.strandline.wire.BatchR\x05rests\"A\n" +
+	"\x05rests\x18\x03 \x03(\v2\x16.strandline.wire.BatchR\x05rests\"Y\n" +
 	"\aResults\x12\x1c\n" +
 	"\tpositions\x18\x01 \x03(\x04R\tpositions\x12\x18\n" +
-	"\aresults\x18\x02 \x03(\fR\aresults\"k\n" +
+	"\aresults\x18\x02 \x03(\fR\aresults\x12\x16\n" +
+	"\x06record\x18\x03 \x01(\fR\x06record\"k\n" +
 	"\x06Config\x12+\n" +
 	"\x05seats\x18\x01 \x03(\v2\x15.strandline.wire.SeatR\x05seats\x124\n" +
 	"\bcouncils\x18\x02 \x03(\v2\x18.strandline.wire.CouncilR\bcouncils\"F\n" +

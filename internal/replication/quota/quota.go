@@ -49,6 +49,8 @@ type share struct {
 	// creator is zero for a strand of the host's own member, or if it is not known.
 	creator ids.Device
 	bytes   int64
+	// archive is what its changelog takes besides.
+	archive int64
 	// grant is the size that a write which is on its way would bring it to.
 	grant int64
 	// ceiling is set when the strand has grown without room. It is the size past which even a curbed strand is stopped.
@@ -127,7 +129,7 @@ func (q *Quota) Grant(id ids.Strand, bytes int64) {
 
 func (q *Quota) set(id ids.Strand, s share) {
 	q.release(id)
-	q.shares[id], q.total = s, q.total+s.bytes
+	q.shares[id], q.total = s, q.total+s.bytes+s.archive
 	q.tally(s, 1)
 	if q.dismissed.strands > 0 && q.Bytes > 0 && q.total > q.Bytes-q.Bytes/10 || q.outgrowsDismissed(s.creator) {
 		task.Notify(q.crowded)
@@ -135,7 +137,7 @@ func (q *Quota) set(id ids.Strand, s share) {
 }
 
 func (q *Quota) tally(s share, sign int) {
-	change := guest{strands: sign, bytes: int64(sign) * s.bytes, granted: int64(sign) * s.granted()}
+	change := guest{strands: sign, bytes: int64(sign) * (s.bytes + s.archive), granted: int64(sign) * s.granted()}
 	q.granted += change.granted
 	if s.dismissed {
 		q.dismissed.strands, q.dismissed.bytes = q.dismissed.strands+sign, q.dismissed.bytes+change.bytes
@@ -175,7 +177,7 @@ func (q *Quota) Crowded() <-chan struct{} { return q.crowded }
 func (q *Quota) release(id ids.Strand) {
 	if held, known := q.shares[id]; known {
 		delete(q.shares, id)
-		q.total -= held.bytes
+		q.total -= held.bytes + held.archive
 		q.tally(held, -1)
 	}
 }
@@ -229,6 +231,19 @@ func (q *Quota) note(id ids.Strand, bytes int64, grew bool) {
 			held.ceiling = bytes + q.grace()
 		}
 		held.bytes = bytes
+		q.set(id, held)
+	}
+}
+
+// CountArchive notes how many bytes a counted strand's changelog takes.
+func (q *Quota) CountArchive(id ids.Strand, bytes int64) {
+	if q == nil {
+		return
+	}
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if held, known := q.shares[id]; known && held.archive != bytes {
+		held.archive = bytes
 		q.set(id, held)
 	}
 }

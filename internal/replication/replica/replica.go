@@ -91,6 +91,8 @@ type Options struct {
 	// KeepLog says whether others may want old entries, and the index after which none may be dropped.
 	// It may be called before Open has returned.
 	KeepLog func(*State) (keep bool, pinned uint64)
+	// BeforeTrim, if set, takes from the log whatever must outlast it, up to at least a state. If it fails, nothing is trimmed.
+	BeforeTrim func(*State) error
 	// Unpin ends the transfers to other devices of the states before an index.
 	Unpin func(before uint64)
 	// Changed is called when the roster, the configuration or the replica's health has changed. It must not block.

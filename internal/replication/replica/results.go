@@ -12,7 +12,16 @@ import (
 // It gives the position before that entry too.
 func (r *Replica) PastResults(visit func(before uint64, kept *wire.Results) bool) error {
 	state := r.State()
-	position, sum := state.Position, uint64(state.Checksum)
+	position := state.Position
+	return r.PastEntries(state, func(_ uint64, batch *wire.Batch, kept *wire.Results) bool {
+		position -= batch.GetCommits()
+		return visit(position, kept)
+	})
+}
+
+// PastEntries visits the batches that led to a state, in the same way.
+func (r *Replica) PastEntries(state *State, visit func(index uint64, batch *wire.Batch, kept *wire.Results) bool) error {
+	sum := uint64(state.Checksum)
 	for index := state.Index; index > 0; index-- {
 		entries, err := r.log.Entries(index, index+1, 0)
 		if errors.Is(err, raft.ErrCompacted) || errors.Is(err, raft.ErrUnavailable) {
@@ -28,8 +37,8 @@ func (r *Replica) PastResults(visit func(before uint64, kept *wire.Results) bool
 		if batch == nil || batch.GetAfter() != sum {
 			continue
 		}
-		position, sum = position-batch.GetCommits(), batch.GetBefore()
-		if kept, err := wire.ResultsOf(entries[0].GetData()); err != nil || !visit(position, kept) {
+		sum = batch.GetBefore()
+		if kept, err := wire.ResultsOf(entries[0].GetData()); err != nil || !visit(index, batch, kept) {
 			return err
 		}
 	}

@@ -198,6 +198,11 @@ func (r *Replica) checkpoint() error {
 // trimLog drops the entries up to a checkpoint that no peer is likely to need.
 func (r *Replica) trimLog(checkpointed uint64) error {
 	defer func() { r.logKept.Store(r.log.State().GetBytes()) }()
+	if r.BeforeTrim != nil {
+		if err := r.BeforeTrim(r.State()); err != nil {
+			return err
+		}
+	}
 	keep, pinned := r.KeepLog(r.State())
 	if !keep {
 		return r.log.Trim(checkpointed, 0)

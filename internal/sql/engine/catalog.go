@@ -21,6 +21,7 @@ type table struct {
 	autoIncrement bool
 	replaces      bool // one of its constraints says ON CONFLICT REPLACE
 	columns       []string
+	stored        *StoredTable // nil until it is needed
 }
 
 // isHiddenRowID reports whether column is one of the row id's built-in names.

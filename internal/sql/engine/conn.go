@@ -50,6 +50,8 @@ type conn struct {
 	outdated bool
 	// builds are those of the Writer that is using the connection.
 	builds []*IndexBuild
+	// recording says that the Writer wants each transaction's rows.
+	recording bool
 
 	// trusted is set while the node's own SQL runs, and compiling while a statement is prepared.
 	trusted   bool
@@ -130,7 +132,11 @@ func (c *conn) configure() error {
 		c.db.Limit(limit, value)
 	}
 	c.db.SetInterrupt(c.watchdog)
-	c.db.PreUpdateHook(c.beforeRowChange)
+	c.db.PreUpdateHook(func(row sqlite3.PreUpdateData) {
+		if c.beforeRowChange(row); c.recording {
+			c.touches.note(row)
+		}
+	})
 	// Defensive mode shields the schema table and FTS5's own tables. No function is unsafe in a view or trigger.
 	_, defensive := c.db.Config(sqlite3.DBCONFIG_DEFENSIVE, true)
 	_, trustedSchema := c.db.Config(sqlite3.DBCONFIG_TRUSTED_SCHEMA, true)

@@ -50,6 +50,8 @@ type Budget struct {
 
 // Outcome is the verdict on one program.
 type Outcome struct {
+	// Undid is the position of the commit that it has reversed, or 0.
+	Undid uint64
 	// Results is what a one-shot program produced, for [DecodeResults].
 	Results []byte
 	// Err is a *failure.Error if the program is refused: conflict, rejected, sql, forbidden or too_large.

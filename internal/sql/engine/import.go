@@ -36,7 +36,7 @@ func Import(ctx context.Context, path string, tmp TempSpace) (src pages.Source, 
 		file, err = openPageFile(target)
 	}
 	if err == nil {
-		if err = tmp.check(UsedBytes(file)); err != nil { // the strand's own pages are a second copy
+		if err = tmp.Check(UsedBytes(file)); err != nil { // the strand's own pages are a second copy
 			_ = file.Close() // only read
 		}
 	}

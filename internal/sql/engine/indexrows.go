@@ -42,19 +42,17 @@ type followedTable struct {
 
 // followTable returns nil for anything but a stored table whose rows can be told apart by SQLite's hook.
 func (c *conn) followTable(name string) (*followedTable, error) {
-	const place, columnName, collation, inKey, hidden = 1, 2, 4, 5, 6
+	const hidden = 6
 	described, err := c.describeTable(name)
 	if err != nil || described.virtual || described.columns == nil {
 		return nil, err
 	}
 	t := &followedTable{name: name, from: "main." + sqlite3.QuoteIdentifier(name), missing: map[string]struct{}{}, copied: map[string]int{}, stale: map[string]struct{}{}}
+	if t.keyColumns, t.match, err = c.keyOf(described); t.keyColumns == nil {
+		return nil, err
+	}
 	if described.hasRowID {
-		names := []string{"rowid", "oid", "_rowid_"} // SQLite lets no added column take one
-		free := slices.IndexFunc(names, described.isHiddenRowID)
-		if free < 0 {
-			return nil, nil //nolint:nilnil // as documented
-		}
-		t.rowID, t.match = names[free], " WHERE "+names[free]+" = ?"
+		t.rowID, t.keyColumns = described.rowIDName(), nil
 		return t, nil
 	}
 	columns, err := c.query(pragmaOn("table_xinfo", name))
@@ -62,16 +60,7 @@ func (c *conn) followTable(name string) (*followedTable, error) {
 	if err != nil || slices.ContainsFunc(columns, func(column []any) bool { return column[hidden] != int64(0) }) {
 		return nil, err
 	}
-	key, err := c.query(pragmaOn("index_xinfo", name))
-	var terms []string
-	for _, part := range key {
-		if part[inKey] == int64(1) {
-			t.keyColumns = append(t.keyColumns, int(integer(part[place])))
-			terms = append(terms, sqlite3.QuoteIdentifier(text(part[columnName]))+" = ? COLLATE "+sqlite3.QuoteIdentifier(text(part[collation])))
-		}
-	}
-	t.match = " WHERE " + strings.Join(terms, " AND ")
-	return t, err
+	return t, nil
 }
 
 // note marks a row as stale under its old key and its new one. A change that is rolled back stays marked, which does no harm.

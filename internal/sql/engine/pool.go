@@ -59,6 +59,9 @@ type pooled struct {
 	footprint int64
 }
 
+// TempDir returns the folder for temporary files that may be large.
+func (p *Pool) TempDir() string { return p.spareDir }
+
 // NewPool returns an empty pool. spareDir, unless empty, takes the temporary files that don't fit in TMPDIR.
 func NewPool(spareDir string) *Pool {
 	p := &Pool{spareDir: spareDir, background: semaphore.NewWeighted(maxBackground)}

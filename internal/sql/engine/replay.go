@@ -76,6 +76,11 @@ func (c *conn) finishProgram(r *programs.Reader, now time.Time) (committed bool,
 			return false, err
 		}
 	}
+	if r.Flags&programs.FlagUndo != 0 {
+		if err := c.beginUndo(r.Undoes); err != nil {
+			return false, err
+		}
+	}
 	if err := c.runSteps(r); err != nil {
 		return false, err
 	}

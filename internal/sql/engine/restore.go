@@ -98,7 +98,7 @@ func (b *Backup) Close() error { return os.RemoveAll(b.dir) }
 func (b *Backup) Program(ctx context.Context, current pages.Source, position uint64) (program []byte, err error) {
 	held := filepath.Join(b.dir, "held")
 	_ = os.Remove(held) // an earlier attempt's
-	if err := b.tmp.check(exportBytes(current)); err != nil {
+	if err := b.tmp.Check(exportBytes(current)); err != nil {
 		return nil, err
 	}
 	if err := Export(ctx, current, held); err != nil {
@@ -399,15 +399,13 @@ func (r *restore) copyRows(query, template string) error {
 	for r.err == nil && stmt.Step() {
 		args = append(args, make([]any, width)...)
 		values := args[len(args)-width:]
-		r.err = stmt.Columns(values...)
-		for i, value := range values {
+		r.err = readColumns(stmt, values)
+		for _, value := range values {
 			switch value := value.(type) {
 			case string:
 				size += len(value)
 			case []byte:
-				if size += len(value); value == nil {
-					values[i] = []byte{} // or the empty blob would pass for NULL
-				}
+				size += len(value)
 			}
 		}
 		if len(args) == maxRowsPerStep*width || len(args)+width > maxArgsPerStep || size > programs.MaxValue/16 {

@@ -29,7 +29,7 @@ func errNoTempSpace(room int64) error {
 	return failure.New(failure.DiskFull, "this device's disk has room for %.1f MB more, and the copies that are made of the file need more than that", float64(room)/1e6)
 }
 
-func (t TempSpace) check(bytes int64) error {
+func (t TempSpace) Check(bytes int64) error {
 	if room := t.room(); bytes > room {
 		return errNoTempSpace(room)
 	}
@@ -43,7 +43,7 @@ func (t TempSpace) checkCopyOf(f *plainFile) error {
 		return err
 	}
 	bytes, _ := rows[0][0].(int64)
-	return t.check(bytes)
+	return t.Check(bytes)
 }
 
 // bounding keeps a new file within the room while fill runs.
@@ -67,3 +67,6 @@ func exportBytes(src pages.Source) int64 {
 	}
 	return all
 }
+
+// NewFolder makes a folder there, for the named thing. The caller deletes it.
+func (t TempSpace) NewFolder(what string) (string, error) { return importFolder(what, t.Dir) }

@@ -24,6 +24,8 @@ type transaction struct {
 	leaves rowSet // see noteLeaf
 
 	restored origin // of the file that it restores
+	undoes   uint64 // the position of the commit that it reverses
+	touches  touches
 
 	dropping *drop // the running statement, if it is one
 

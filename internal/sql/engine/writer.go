@@ -33,6 +33,7 @@ type Writer struct {
 
 	builds     []*IndexBuild
 	scrubLimit uint32 // in pages, or 0
+	steps      []Step // nil unless the batch is recorded
 }
 
 // NewWriter returns a Writer on head. After each [Writer.Cut], the caller makes head include those changes
@@ -52,7 +53,7 @@ func (w *Writer) connect() error {
 		return errors.New("the writer is closed")
 	}
 	if w.conn != nil {
-		w.conn.builds = w.builds
+		w.conn.builds, w.conn.recording = w.builds, w.steps != nil
 		return nil
 	}
 	c, err := w.borrow()
@@ -64,7 +65,7 @@ func (w *Writer) connect() error {
 		c.close()
 		return asFault(err)
 	}
-	w.conn, c.builds = c, w.builds
+	w.conn, c.builds, c.recording = c, w.builds, w.steps != nil
 	return nil
 }
 
@@ -105,6 +106,9 @@ func (w *Writer) runOnce(ctx context.Context, env programs.Env, program []byte, 
 	o.Err = asShortage(o.Err)
 	if o.Wrote && w.conn.restoring {
 		o.Restored = new(w.conn.restored.mark)
+	}
+	if o.Wrote {
+		o.Undid = w.conn.undoes
 	}
 	w.settle(o.Wrote)
 	return o
@@ -176,12 +180,16 @@ func (w *Writer) settle(committed bool) {
 	if committed && len(c.file.written) > 0 {
 		cookie := c.file.schemaCookie()
 		c.file.keepChangeCounter()
+		w.keepEarlierPages()
 		c.file.moveTo(&w.batch.Changes)
 		if c.schemaChanged || c.file.schemaCookie() != cookie {
 			w.tables[AnyTable] = struct{}{}
 		}
 		for _, name := range c.written {
 			w.tables[name] = struct{}{}
+		}
+		if w.steps != nil {
+			w.recordRows(c.file.schemaCookie() != cookie)
 		}
 	}
 	if !c.reusable() {
@@ -219,7 +227,7 @@ func (w *Writer) Rest() {
 	if c == nil {
 		return
 	}
-	c.lent, c.builds = spells.Add(1), nil
+	c.lent, c.builds, c.recording = spells.Add(1), nil, false
 	if c.schema.partial {
 		c.schema.name = schemaName{}
 		binary.BigEndian.PutUint64(c.schema.name[:], c.lent)

@@ -5,3 +5,9 @@ func IsPlain(program []byte) bool {
 	var r Reader
 	return r.Open(program) == nil && r.Mode == ModeOneShot && r.Flags&^FlagForeignKeysOff == 0
 }
+
+// IsRestore reports whether a program puts a file's tables back.
+func IsRestore(program []byte) bool {
+	var r Reader
+	return r.Open(program) == nil && r.Flags&FlagRestore != 0
+}

@@ -35,6 +35,7 @@ const (
 	FlagPosition
 	FlagForeignKeysOff
 	FlagRestore
+	FlagUndo
 	FlagsKnown = 1<<iota - 1
 )
 
@@ -49,6 +50,7 @@ type Header struct {
 	Seed     [32]byte
 	Position uint64
 	stale    bool
+	Undoes   uint64 // a position
 	Taken    []byte // encoded takings, in order
 }
 
@@ -62,6 +64,9 @@ func (h *Header) Append(b []byte) []byte {
 	}
 	if h.Flags&FlagPosition != 0 {
 		b = AppendBool(binary.AppendUvarint(b, h.Position), h.stale)
+	}
+	if h.Flags&FlagUndo != 0 {
+		b = binary.AppendUvarint(b, h.Undoes)
 	}
 	return AppendBytes(b, h.Taken)
 }
@@ -231,8 +236,11 @@ func (r *Reader) Open(program []byte) error {
 	if r.Flags&FlagPosition != 0 {
 		r.Position, r.stale = r.uvarint(), r.Byte() != 0
 	}
+	if r.Flags&FlagUndo != 0 {
+		r.Undoes = r.uvarint()
+	}
 	r.Taken = r.Bytes()
-	choosesEnv := r.Mode == ModeOneShot && r.Flags&^(FlagForeignKeysOff|FlagRestore) != 0
+	choosesEnv := r.Mode == ModeOneShot && r.Flags&^(FlagForeignKeysOff|FlagRestore|FlagUndo) != 0
 	choosesEnv = choosesEnv || (r.Mode == ModeRequest && r.Flags != 0)
 	if r.Bad || r.Mode > ModeRequest || r.Flags&^FlagsKnown != 0 || choosesEnv {
 		return ErrMalformed()
@@ -294,6 +302,9 @@ func OneShot(statements []Statement, o OneShotOptions) ([]byte, error) {
 	h := Header{Mode: ModeOneShot}
 	if o.ForeignKeysOff {
 		h.Flags |= FlagForeignKeysOff
+	}
+	if h.Undoes = o.Undoes; h.Undoes != 0 {
+		h.Flags |= FlagUndo
 	}
 	size := maxHeader
 	for i, s := range statements {

@@ -62,6 +62,8 @@ type OneShotOptions struct {
 	// ForeignKeysOff suspends foreign keys and their actions, and checks all of them at the commit.
 	// Writing then needs the schema capability.
 	ForeignKeysOff bool
+	// Undoes, unless 0, is the position of the commit that an admin's program reverses. No trigger then fires.
+	Undoes uint64
 }
 
 // System runs the node's own SQL, with full authority. Statements are cached.

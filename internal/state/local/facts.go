@@ -85,9 +85,11 @@ func (s *Strand) ForgetIndexes() {
 }
 
 // Room returns the size in pages to which this device's disk and quota let the strand grow, or 0 if that is no limit.
-func (s *Strand) Room() uint32 {
+func (s *Strand) Room() uint32 { return pageLimit(s.largestSize()) }
+
+func (s *Strand) largestSize() int64 {
 	size := int64(s.Replica.Pages().Count()) * pages.Size
-	return pageLimit(min(size+s.Device.Disk.Spare(s.Replica.UsedBytes(), s.grantedToOthers()), s.Device.Quota.Room(s.ID)))
+	return min(size+s.Device.Disk.Spare(s.Replica.UsedBytes(), s.grantedToOthers()), s.Device.Quota.Room(s.ID))
 }
 
 // DiskRoom returns how many pages this device's disk lets the strand have in use, or 0 if that is no limit.

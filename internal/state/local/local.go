@@ -16,9 +16,10 @@ import (
 // Strand is safe for concurrent use.
 type Strand struct {
 	*member.Strand
-	Device  *Device
-	Replica *replica.Replica
-	Own     OwnCommits
+	archiving archiving
+	Device    *Device
+	Replica   *replica.Replica
+	Own       OwnCommits
 
 	// mustReach, unless 0, is an index that only a copy can bring the replica to.
 	mustReach atomic.Uint64
@@ -35,13 +36,14 @@ func Open(d *Device, id ids.Strand, m *wire.Membership, hooks member.Hooks) (*St
 	if err == nil {
 		s.Replica, err = replica.Open(replica.Options{
 			Strand: id, Disk: d.Disk, Quota: d.Quota, Pool: d.Pool, Memory: d.Memory, Logger: s.Log, KeepLog: s.keepLog, Changed: hooks.Changed, Waiting: s.Detach,
-			NewTask: s.NewTask, Unpin: func(before uint64) { d.Donor.Unpin(id, before) },
+			NewTask: s.NewTask, BeforeTrim: s.saveRecords, Unpin: func(before uint64) { d.Donor.Unpin(id, before) },
 		})
 	}
 	if err != nil {
 		s.Cancel(err)
 		return nil, err
 	}
+	s.openArchive()
 	return s, nil
 }
 

@@ -87,5 +87,5 @@ func (d *Device) Call(ctx context.Context, to ids.Device, lane link.Lane, strand
 // RunsSQL reports whether a call takes one of a voter's few turns, perhaps for seconds. Its sender would take silence
 // for a failure, and ask another voter.
 func RunsSQL(call *wire.Call) bool {
-	return call.GetRemoteRead() != nil || call.GetStep() != nil || call.GetOutline() != nil
+	return call.GetRemoteRead() != nil || call.GetStep() != nil || call.GetOutline() != nil || call.GetChangelog() != nil
 }

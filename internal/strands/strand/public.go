@@ -16,8 +16,10 @@ func (s *Strand) PublicPages(ctx context.Context, r *localtxn.Reading) (pages.So
 }
 
 // MarkOf returns the mark that an export of a reading bears.
-func (s *Strand) MarkOf(r *localtxn.Reading) (engine.Mark, error) {
-	mark := engine.Mark{Position: r.Env.Position}
+func (s *Strand) MarkOf(r *localtxn.Reading) (engine.Mark, error) { return s.markAt(r, r.Env.Position) }
+
+func (s *Strand) markAt(r *localtxn.Reading, position uint64) (engine.Mark, error) {
+	mark := engine.Mark{Position: position}
 	err := s.local.Device.Pool.System(r.Base, func(sys programs.System) (err error) {
 		mark.Tenure, err = sequencer.TenureAt(sys, mark.Position)
 		return err

@@ -107,6 +107,9 @@ func (r *Router) Serve(ctx context.Context, from ids.Device, call *wire.Call, pr
 	if call.GetResultsAt() != nil {
 		return r.seat.AnswerResults(ctx, from, call)
 	}
+	if query := call.GetChangelog(); query != nil {
+		return r.queries.Changelog(ctx, from, query, promise)
+	}
 	if call.GetOutline() != nil {
 		return r.queries.Outline(ctx, from, call, promise)
 	}

@@ -64,6 +64,7 @@ func (s *steward) adjust() {
 	if s.owesCopyReport() {
 		s.Chore(&s.reportingCopy, s.reportCopy)
 	}
+	s.MendArchiveSoon()
 	if s.owesAlias() {
 		s.Chore(&s.aliasing, s.recordAlias)
 	}
@@ -85,6 +86,10 @@ func (s *steward) perform(ctx context.Context, todo role.Task) error {
 	case role.Verify:
 		return s.verify(ctx)
 	case role.TakeSeat:
+		// The voter that this one replaces may soon erase its records. But a strand needs a voter more than it needs those.
+		if s.KeepsChangelog() {
+			_, _ = s.MendArchive(ctx)
+		}
 		return s.takeSeat(ctx)
 	default:
 		return nil

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/basics/timing"
@@ -81,4 +83,10 @@ func (c *RemoteClient) renewOutlineSoon() {
 			task.Sleep(ctx, timing.BackgroundRetry)
 		}
 	})
+}
+
+// Ask puts a call that any voter can answer to one of them.
+func (c *RemoteClient) Ask(ctx context.Context, call *wire.Call) (*wire.Reply, error) {
+	reply, _, err := c.askAny(ctx, func(ids.Device) *wire.Call { return proto.CloneOf(call) })
+	return reply, err
 }

@@ -112,6 +112,8 @@ func (c *change) apply(m *rosterpb.Op) (result []byte, err error) {
 		return nil, c.setRole(op.SetRole)
 	case *rosterpb.Op_MigrationKey:
 		return nil, c.setMigrationKey(op.MigrationKey)
+	case *rosterpb.Op_KeepChangelogNs:
+		return nil, c.keepChangelog(time.Duration(op.KeepChangelogNs))
 	case *rosterpb.Op_Unseat:
 		return nil, c.unseat(op.Unseat)
 	case *rosterpb.Op_Retire:

@@ -23,6 +23,7 @@ type outline struct {
 	KeyLifetime time.Duration       `json:",omitempty"`
 	Roles       map[string]caps.Set `json:",omitempty"`
 	Migrations  Migrations          `json:",omitzero"`
+	Changelog   Changelog           `json:",omitzero"`
 	// DiscoveryKeys are the newest, and the one under which the device joined.
 	DiscoveryKeys [][32]byte
 	// Closure is encoded as in the settings.
@@ -35,7 +36,7 @@ func (r *Roster) Outline(reader ids.Device, whole bool) ([]byte, error) {
 	o := outline{Name: r.Name, DefaultCaps: r.DefaultCaps, Relays: r.Relays, DiscoveryKeys: r.DiscoveryKeysOf(reader), Closure: r.encodeClosure()}
 	o.Level = r.Level
 	o.Restores, o.KeyLifetime = r.Restores, r.keyLifetime
-	o.Roles, o.Migrations = r.otherRoles, r.Migrations
+	o.Roles, o.Migrations, o.Changelog = r.otherRoles, r.Migrations, r.Changelog
 	listed := map[string]bool{}
 	for _, d := range r.Devices {
 		matters := !d.Removed && (d.Member == r.Devices[reader].Member || d.Storage) || r.Members[d.Member].Caps.Has(caps.Admin)
@@ -78,7 +79,7 @@ func FromOutline(encoded []byte) (*Roster, error) {
 		eras: []int64{1, 0}[:min(len(o.DiscoveryKeys), 2)], // every device is taken to have joined under the older key
 	}
 	r.Restores, r.keyLifetime = o.Restores, o.KeyLifetime
-	r.otherRoles, r.Migrations = o.Roles, o.Migrations
+	r.otherRoles, r.Migrations, r.Changelog = o.Roles, o.Migrations, o.Changelog
 	for _, m := range o.Members {
 		r.Members[m.ID] = m
 	}

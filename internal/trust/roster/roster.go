@@ -36,6 +36,7 @@ type Roster struct {
 	DiscoveryKeys [][32]byte
 	Restores      Restores
 	Migrations    Migrations
+	Changelog     Changelog
 	// Closure is nil until a recovery has reached this history, or one that it descends from.
 	Closure *wire.Closure
 

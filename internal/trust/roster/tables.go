@@ -147,6 +147,7 @@ func (r *Roster) addSettings(w *row) {
 	w.fail(r.DefaultCaps.UnmarshalText([]byte(s.DefaultCan)))
 	r.loadRoles(&s, w)
 	r.Migrations.load(&s)
+	r.Changelog = Changelog{time.Duration(s.KeepChangelogNs), s.ChangelogFrom}
 	for _, k := range s.DiscoveryKeys {
 		r.DiscoveryKeys, r.eras = append(r.DiscoveryKeys, w.key(k.Key)), append(r.eras, k.Era)
 	}
@@ -204,6 +205,7 @@ func (r *Roster) saveSettings(s programs.System) error {
 	m.Restores, m.KeyLifetimeMs = r.Restores.encode(), r.keyLifetime.Milliseconds()
 	r.saveRoles(m)
 	r.Migrations.save(m)
+	m.KeepChangelogNs, m.ChangelogFrom = int64(r.Changelog.Keep), r.Changelog.From
 	for i := range r.DiscoveryKeys {
 		m.DiscoveryKeys = append(m.DiscoveryKeys, &rosterpb.DiscoveryKey{Era: r.eras[i], Key: r.DiscoveryKeys[i][:]})
 	}

@@ -26,6 +26,7 @@ type Errands struct {
 	Net          *simnet.Net
 	Voter, Admin *strandline.Strand
 	Stalled      atomic.Bool
+	CloseVoter   func() error
 }
 
 func (e *Errands) Open(host *node.HostQuota) *strandline.Node { return e.OpenOn(vfs.NewMem(), host) }
@@ -56,7 +57,8 @@ func InterruptEverywhere(t *testing.T, story func(e *Errands, interrupt func(fun
 				}
 				return Hop, false
 			})
-			e.Voter = must(e.Open(nil).Create(t.Context(), "s", strandline.CreateOptions{}))
+			founder := e.Open(nil)
+			e.Voter, e.CloseVoter = must(founder.Create(t.Context(), "s", strandline.CreateOptions{})), founder.Close
 			e.Admin = must(e.Open(nil).Join(t.Context(), e.Link(strandline.InviteOptions{Can: "admin"}), strandline.JoinOptions{}))
 			story(e, func(command func(context.Context) error) error {
 				ctx, cancel := context.WithTimeout(t.Context(), after)

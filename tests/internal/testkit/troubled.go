@@ -3,6 +3,7 @@ package testkit
 import (
 	"context"
 	"errors"
+	"iter"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -216,6 +217,20 @@ func (d *Troubled) Calls() (first, last map[string]func(context.Context) error) 
 		"Node.MigrateAll":   func(ctx c) error { return errOf(d.Node.MigrateAll(ctx, migrations)) },
 		"MigrationKey":      func(ctx c) error { return errOf(d.MigrationKey(ctx)) },
 		"SetMigrationKey":   func(ctx c) error { return errOf(d.SetMigrationKey(ctx, "")) },
+		"HistoryKept":       func(ctx c) error { return errOf(d.HistoryKept(ctx)) },
+		"KeepHistory":       func(ctx c) error { return errOf(d.KeepHistory(ctx, time.Hour)) },
+		"PositionAt":        func(ctx c) error { return errOf(d.PositionAt(ctx, time.Now())) },
+		"ExportAt":          func(ctx c) error { return d.ExportAt(ctx, backup+"3", 1) },
+		"RestoreAt":         func(ctx c) error { return errOf(d.RestoreAt(ctx, 1)) },
+		"Undo":              func(ctx c) error { return errOf(d.Undo(ctx, 1)) },
+		"Log":               func(ctx c) error { return lastError(d.Log(ctx, 1)) },
+		"Changes":           func(ctx c) error { return lastError(d.Changes(ctx, 1)) },
+		"Node.Changes": func(ctx c) error {
+			for commit := range d.Node.Changes(ctx, map[string]strandline.Position{d.Name(): 1}) {
+				return commit.Err
+			}
+			return nil
+		},
 		"View": func(ctx c) error {
 			return errOf(d.View(ctx, func(tx *strandline.Tx) error { return errOf(tx.Exec(balance)) }))
 		},
@@ -265,4 +280,11 @@ func (d *Troubled) CallAll(calls map[string]func(context.Context) error, also *s
 		}
 	}
 	all.Wait()
+}
+
+func lastError[T any](values iter.Seq2[T, error]) (last error) {
+	for _, err := range values {
+		last = err
+	}
+	return last
 }

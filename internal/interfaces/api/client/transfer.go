@@ -45,8 +45,12 @@ func (s *Strand) Restore(ctx context.Context, path string) (strandline.Position,
 }
 
 // Export writes a snapshot to a SQLite file, in place of any database at path.
-func (s *Strand) Export(ctx context.Context, path string, level Level) (stamp strandline.Stamp, err error) {
-	response, err := s.client.exchange(ctx, streaming, http.MethodGet, s.path+"/pages?read="+url.QueryEscape(string(level)), "*/*", nil)
+func (s *Strand) Export(ctx context.Context, path string, level Level) (strandline.Stamp, error) {
+	return s.export(ctx, path, "read="+url.QueryEscape(string(level)))
+}
+
+func (s *Strand) export(ctx context.Context, path, query string) (stamp strandline.Stamp, err error) {
+	response, err := s.client.exchange(ctx, streaming, http.MethodGet, s.path+"/pages?"+query, "*/*", nil)
 	if err != nil {
 		return stamp, err
 	}

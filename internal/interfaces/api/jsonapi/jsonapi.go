@@ -154,13 +154,16 @@ type Address struct {
 
 // Export asks for a snapshot in a new file, at an absolute path on the node's machine.
 type Export struct {
-	Path string `json:"path"`
-	Read Level  `json:"read,omitempty"`
+	At   *strandline.Position `json:"at,omitempty"`
+	Path string               `json:"path"`
+	Read Level                `json:"read,omitempty"`
 }
 
 // Restore asks for a strand's data to be replaced with a file's, at an absolute path on the node's machine.
 type Restore struct {
-	Path string `json:"path"`
+	// At stands in for a path.
+	At   *strandline.Position `json:"at,omitempty"`
+	Path string               `json:"path"`
 }
 
 // Committed answers a request that made one commit.

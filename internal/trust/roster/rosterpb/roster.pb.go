@@ -45,6 +45,7 @@ type Op struct {
 	//	*Op_SetRole
 	//	*Op_GrantRole
 	//	*Op_MigrationKey
+	//	*Op_KeepChangelogNs
 	//	*Op_DropCopy
 	//	*Op_KeepCopy
 	//	*Op_JoinPool
@@ -273,6 +274,15 @@ func (x *Op) GetMigrationKey() []byte {
 	return nil
 }
 
+func (x *Op) GetKeepChangelogNs() int64 {
+	if x != nil {
+		if x, ok := x.Change.(*Op_KeepChangelogNs); ok {
+			return x.KeepChangelogNs
+		}
+	}
+	return 0
+}
+
 func (x *Op) GetDropCopy() bool {
 	if x != nil {
 		if x, ok := x.Change.(*Op_DropCopy); ok {
@@ -423,6 +433,10 @@ type Op_MigrationKey struct {
 	MigrationKey []byte `protobuf:"bytes,102,opt,name=migration_key,json=migrationKey,proto3,oneof"` // zeros for none
 }
 
+type Op_KeepChangelogNs struct {
+	KeepChangelogNs int64 `protobuf:"varint,103,opt,name=keep_changelog_ns,json=keepChangelogNs,proto3,oneof"`
+}
+
 type Op_DropCopy struct {
 	DropCopy bool `protobuf:"varint,51,opt,name=drop_copy,json=dropCopy,proto3,oneof"` // the actor keeps no copy of the strand
 }
@@ -488,6 +502,8 @@ func (*Op_SetRole) isOp_Change() {}
 func (*Op_GrantRole) isOp_Change() {}
 
 func (*Op_MigrationKey) isOp_Change() {}
+
+func (*Op_KeepChangelogNs) isOp_Change() {}
 
 func (*Op_DropCopy) isOp_Change() {}
 
@@ -1074,6 +1090,8 @@ type Settings struct {
 	MigrationKey     []byte                 `protobuf:"bytes,102,opt,name=migration_key,json=migrationKey,proto3" json:"migration_key,omitempty"`                                               // signs the migrations that any member may apply
 	MigrationVersion int64                  `protobuf:"varint,103,opt,name=migration_version,json=migrationVersion,proto3" json:"migration_version,omitempty"`                                  // of the last migration that ran
 	MigrationNumber  int64                  `protobuf:"varint,104,opt,name=migration_number,json=migrationNumber,proto3" json:"migration_number,omitempty"`                                     // in that one's name
+	KeepChangelogNs  int64                  `protobuf:"varint,105,opt,name=keep_changelog_ns,json=keepChangelogNs,proto3" json:"keep_changelog_ns,omitempty"`                                   // or 0 if none is kept
+	ChangelogFrom    uint64                 `protobuf:"varint,106,opt,name=changelog_from,json=changelogFrom,proto3" json:"changelog_from,omitempty"`                                           // the position at which one last began
 	Pool             *Pool                  `protobuf:"bytes,90,opt,name=pool,proto3" json:"pool,omitempty"`                                                                                    // if the strand is a pool
 	Pooled           *Pooled                `protobuf:"bytes,91,opt,name=pooled,proto3" json:"pooled,omitempty"`                                                                                // if a pool has ever stored the strand
 	unknownFields    protoimpl.UnknownFields
@@ -1260,6 +1278,20 @@ func (x *Settings) GetMigrationVersion() int64 {
 func (x *Settings) GetMigrationNumber() int64 {
 	if x != nil {
 		return x.MigrationNumber
+	}
+	return 0
+}
+
+func (x *Settings) GetKeepChangelogNs() int64 {
+	if x != nil {
+		return x.KeepChangelogNs
+	}
+	return 0
+}
+
+func (x *Settings) GetChangelogFrom() uint64 {
+	if x != nil {
+		return x.ChangelogFrom
 	}
 	return 0
 }
@@ -1785,7 +1817,7 @@ var File_roster_proto protoreflect.FileDescriptor
 
 const file_roster_proto_rawDesc = "" +
 	"\n" +
-	"\froster.proto\x12\x11strandline.roster\"\x99\t\n" +
+	"\froster.proto\x12\x11strandline.roster\"\xc7\t\n" +
 	"\x02Op\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x123\n" +
 	"\x06invite\x18\x02 \x01(\v2\x19.strandline.roster.InviteH\x00R\x06invite\x12\x18\n" +
@@ -1809,7 +1841,8 @@ const file_roster_proto_rawDesc = "" +
 	"\bset_role\x18d \x01(\v2\x1a.strandline.roster.SetRoleH\x00R\asetRole\x12=\n" +
 	"\n" +
 	"grant_role\x18e \x01(\v2\x1c.strandline.roster.GrantRoleH\x00R\tgrantRole\x12%\n" +
-	"\rmigration_key\x18f \x01(\fH\x00R\fmigrationKey\x12\x1d\n" +
+	"\rmigration_key\x18f \x01(\fH\x00R\fmigrationKey\x12,\n" +
+	"\x11keep_changelog_ns\x18g \x01(\x03H\x00R\x0fkeepChangelogNs\x12\x1d\n" +
 	"\tdrop_copy\x183 \x01(\bH\x00R\bdropCopy\x12\x1d\n" +
 	"\tkeep_copy\x184 \x01(\x03H\x00R\bkeepCopy\x12:\n" +
 	"\tjoin_pool\x18[ \x01(\v2\x1b.strandline.roster.PoolHostH\x00R\bjoinPool\x125\n" +
@@ -1861,7 +1894,7 @@ const file_roster_proto_rawDesc = "" +
 	"\x06issuer\x18\x05 \x01(\tR\x06issuer\x12\x12\n" +
 	"\x04name\x18\x06 \x01(\tR\x04name\x12\x12\n" +
 	"\x04kind\x18\a \x01(\tR\x04kind\x12\x12\n" +
-	"\x04role\x18\b \x01(\tR\x04role\"\xcb\b\n" +
+	"\x04role\x18\b \x01(\tR\x04role\"\x9e\t\n" +
 	"\bSettings\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1f\n" +
@@ -1890,7 +1923,9 @@ const file_roster_proto_rawDesc = "" +
 	"listsRoles\x12#\n" +
 	"\rmigration_key\x18f \x01(\fR\fmigrationKey\x12+\n" +
 	"\x11migration_version\x18g \x01(\x03R\x10migrationVersion\x12)\n" +
-	"\x10migration_number\x18h \x01(\x03R\x0fmigrationNumber\x12+\n" +
+	"\x10migration_number\x18h \x01(\x03R\x0fmigrationNumber\x12*\n" +
+	"\x11keep_changelog_ns\x18i \x01(\x03R\x0fkeepChangelogNs\x12%\n" +
+	"\x0echangelog_from\x18j \x01(\x04R\rchangelogFrom\x12+\n" +
 	"\x04pool\x18Z \x01(\v2\x17.strandline.roster.PoolR\x04pool\x121\n" +
 	"\x06pooled\x18[ \x01(\v2\x19.strandline.roster.PooledR\x06pooled\x1a;\n" +
 	"\rPromotedEntry\x12\x10\n" +
@@ -2030,6 +2065,7 @@ func file_roster_proto_init() {
 		(*Op_SetRole)(nil),
 		(*Op_GrantRole)(nil),
 		(*Op_MigrationKey)(nil),
+		(*Op_KeepChangelogNs)(nil),
 		(*Op_DropCopy)(nil),
 		(*Op_KeepCopy)(nil),
 		(*Op_JoinPool)(nil),

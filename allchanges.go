@@ -1,0 +1,67 @@
+package strandline
+
+import (
+	"context"
+	"iter"
+	"sync"
+	"time"
+
+	"github.com/strandline/strandline/internal/basics/timing"
+)
+
+// StrandCommit is a commit of one of a node's strands, or the error that has ended that strand's feed.
+type StrandCommit struct {
+	Strand string
+	Commit
+	Err error
+}
+
+// Changes is [Strand.Changes] for all the node's strands that keep a history, or come to, until ctx ends.
+// after has the cursors, by the strands' names. A strand that has one is followed in any case, so that no gap goes untold.
+func (n *Node) Changes(ctx context.Context, after map[string]Position) iter.Seq[StrandCommit] {
+	return func(yield func(StrandCommit) bool) {
+		var feeds sync.WaitGroup
+		defer feeds.Wait()
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		for name := range after {
+			if _, err := n.Strand(name); err != nil && !yield(StrandCommit{Strand: name, Err: err}) {
+				return
+			}
+		}
+		commits, followed := make(chan StrandCommit), map[string]bool{}
+		for look := time.NewTimer(0); ; {
+			select {
+			case <-look.C:
+				for _, s := range n.Strands() {
+					if cursor := after[s.Name()]; !followed[s.ID()] && (cursor != 0 || s.seemsToKeepHistory()) {
+						followed[s.ID()] = true
+						feeds.Go(func() { s.sendChanges(ctx, cursor, commits) })
+					}
+				}
+				look.Reset(timing.Answer)
+			case commit := <-commits:
+				if !yield(commit) {
+					return
+				}
+			case <-ctx.Done():
+				return
+			}
+		}
+	}
+}
+
+func (s *Strand) seemsToKeepHistory() bool {
+	r, err := s.strand().Roster()
+	return err == nil && r.Changelog.Keep != 0
+}
+
+func (s *Strand) sendChanges(ctx context.Context, after Position, to chan<- StrandCommit) {
+	for commit, err := range s.Changes(ctx, after) {
+		select {
+		case to <- StrandCommit{s.Name(), commit, err}:
+		case <-ctx.Done():
+			return
+		}
+	}
+}

@@ -1,0 +1,63 @@
+package sequencer
+
+import (
+	"github.com/strandline/strandline/internal/disk/pages"
+	"github.com/strandline/strandline/internal/network/wire"
+	"github.com/strandline/strandline/internal/replication/changelog/changelogpb"
+	"github.com/strandline/strandline/internal/sql/engine"
+)
+
+// A batch is recorded if the strand keeps a changelog as it opens. A change of that setting ends the batch.
+// Each commit then has a step of its own, and b.authors has one entry for each, in order.
+
+func (h *head) beginRecord() {
+	if h.open.recorded = h.roster.Changelog.Keep != 0; h.open.recorded {
+		h.writer.BeginStep()
+	}
+}
+
+// judgeOnRecord is findVerdict, and notes the author of any commit.
+func (h *head) judgeOnRecord(j *job) error {
+	b, position := h.open, h.position
+	if b == nil || !b.recorded {
+		return h.findVerdict(j)
+	}
+	if b.stepIsTaken {
+		b.stepIsTaken = false
+		h.writer.BeginStep()
+	}
+	err := h.findVerdict(j)
+	if b.stepIsTaken = h.position != position; b.stepIsTaken {
+		b.authors = append(b.authors, &changelogpb.Step{
+			Device: j.from[:], Member: h.roster.Devices[j.from].Member, Restores: h.roster.Restores.Latest() == h.position,
+		})
+	}
+	return err
+}
+
+// recording is the part of a batch that makes its record.
+type recording struct {
+	recorded bool
+	// stepIsTaken says that the Writer's present step has its commit.
+	stepIsTaken bool
+	authors     []*changelogpb.Step
+	// steps and position are set at the cut.
+	steps    []engine.Step
+	position uint64
+}
+
+// encodeRecord adds the record to what only voters get. It shares the limit on an entry with a delta of so many bytes.
+func (b *batch) encodeRecord(deltaBytes int) error {
+	undo, err := engine.Undo(&b.base, b.changes, b.steps)
+	if err != nil {
+		return err
+	}
+	record := &changelogpb.Record{Position: b.position, TimeMs: b.now.UnixMilli(), Steps: append(b.authors, new(changelogpb.Step))[:len(b.steps)]}
+	for i, step := range record.GetSteps() {
+		step.Undo, step.Rows, step.Unrecorded = undo[i], b.steps[i].Rows, b.steps[i].Unrecorded
+	}
+	if b.results.Record, b.recording = wire.Marshal(record), (recording{}); len(b.results.GetRecord())+deltaBytes > pages.MaxDelta {
+		return pages.ErrTooLarge
+	}
+	return nil
+}

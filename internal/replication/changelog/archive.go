@@ -1,0 +1,292 @@
+package changelog
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"math"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/task"
+	"github.com/strandline/strandline/internal/disk/kv"
+	"github.com/strandline/strandline/internal/network/wire"
+	pb "github.com/strandline/strandline/internal/replication/changelog/changelogpb"
+	"github.com/strandline/strandline/internal/replication/replica"
+)
+
+const (
+	// maxBytes is as much as the largest strand.
+	maxBytes = 8 << 30
+	// partBytes is about how much is stored at once, or sent in one answer.
+	partBytes = 256 << 10
+)
+
+// Archive is a voter's records. It is safe for concurrent use.
+//
+// It grows only backwards. Each new run starts empty at the replica's state, and takes the records that lead there, from
+// the log or from another voter, until it meets the run before it. So the last run is always of the replica's own past.
+// The others wait for a gap to be filled, and are never read. Each batch stores the contents with the records that they describe.
+type Archive struct {
+	Disk kv.Disk
+	// Prefix comes from [PrefixOf]. The contents are under the prefix itself.
+	Prefix []byte
+	// Spare returns how many more bytes the strand has room for, which may be negative. Count is told how many the archive takes.
+	Spare func() int64
+	Count func(bytes int64)
+	Lock  task.LongLock
+}
+
+// PrefixOf starts the keys of a strand's archive.
+func PrefixOf(strand ids.Strand) []byte { return append([]byte{'h'}, strand[:]...) }
+
+// RangeOf returns the bounds of those keys.
+func RangeOf(strand ids.Strand) (from, to []byte) {
+	return PrefixOf(strand), append(PrefixOf(strand), 0xff)
+}
+
+func (a *Archive) key(position, index uint64) []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(slices.Clip(a.Prefix), position), index)
+}
+
+func (a *Archive) lastKey() []byte { return a.key(math.MaxUint64, math.MaxUint64) }
+
+// scan visits the records in a range of keys, oldest first.
+func (a *Archive) scan(from, to []byte, visit func(r *pb.Record, size int) (more bool)) (err error) {
+	if bytes.Compare(from, to) >= 0 {
+		return nil
+	}
+	unread := a.Disk.Scan(from, to, func(_, value []byte) bool {
+		r := new(pb.Record)
+		err = wire.Unmarshal(value, r)
+		return err == nil && visit(r, len(value))
+	})
+	return cmp.Or(unread, err)
+}
+
+// Contents reads what the archive holds, and has that counted.
+func (a *Archive) Contents() (*pb.Contents, error) {
+	contents := new(pb.Contents)
+	stored, err := a.Disk.Get(a.Prefix)
+	if stored != nil {
+		err = wire.Unmarshal(stored, contents)
+		a.Count(contents.GetBytes())
+	}
+	return contents, err
+}
+
+// edit is one change of an archive, under its lock.
+type edit struct {
+	*Archive
+	*pb.Contents
+	state   *replica.State
+	batch   kv.Batch
+	pending int
+}
+
+// change returns the last run afterwards.
+func (a *Archive) change(state *replica.State, fn func(*edit) error) (*pb.Run, error) {
+	a.Lock.Lock()
+	defer a.Lock.Unlock()
+	contents, err := a.Contents()
+	if err != nil {
+		return nil, err
+	}
+	e := &edit{Archive: a, Contents: proto.CloneOf(contents), state: state, batch: a.Disk.NewBatch()}
+	if err = fn(e); err == nil && !proto.Equal(contents, e.Contents) {
+		err = e.commit()
+	}
+	return e.last(), err
+}
+
+func (e *edit) commit() error {
+	if err := e.Disk.Writable(); err != nil {
+		return err
+	}
+	e.batch.Set(e.Prefix, wire.Marshal(e.Contents))
+	err := e.batch.Commit(false)
+	e.batch, e.pending = e.Disk.NewBatch(), 0
+	e.Count(e.Bytes)
+	return err
+}
+
+func (e *edit) last() *pb.Run {
+	if len(e.Runs) == 0 {
+		return nil
+	}
+	return e.Runs[len(e.Runs)-1]
+}
+
+// Gather takes the records that the replica has applied from its log, drops those that are no longer wanted, and returns
+// the run that leads to its state. That is nil if the strand keeps none. It syncs nothing.
+func (a *Archive) Gather(r *replica.Replica) (*pb.Run, error) {
+	return a.change(nil, func(e *edit) (err error) {
+		// It is taken under the lock, so that it is no older than the last caller's.
+		if e.state = r.State(); !e.state.Usable() {
+			return replica.ErrCopying
+		}
+		head, end := &pb.Point{Position: e.state.Position, Checksum: uint64(e.state.Checksum)}, a.key(e.state.Position, e.state.Index+1)
+		switch {
+		case e.state.Roster.Changelog.Keep == 0:
+			return e.clear()
+		case same(e.last().GetTo(), head):
+			return nil
+		}
+		if err := e.cutBack(e.Runs, end, a.lastKey()); err != nil {
+			return err
+		}
+		e.Runs = append(e.Runs, &pb.Run{From: head, To: head, FirstKey: end, EndKey: end})
+		more, err := e.link()
+		unread := r.PastEntries(e.state, func(index uint64, batch *wire.Batch, kept *wire.Results) bool {
+			record := new(pb.Record)
+			if !more || err != nil || batch.GetBefore() == batch.GetAfter() && batch.GetCommits() == 0 {
+				return more && err == nil
+			} else if kept.GetRecord() == nil || wire.Unmarshal(kept.GetRecord(), record) != nil { // the entry came by a feed
+				return false
+			}
+			record.Index, record.Before, record.After = index, batch.GetBefore(), batch.GetAfter()
+			more, err = e.prepend(record)
+			return more && err == nil
+		})
+		if err := cmp.Or(err, unread, e.commit()); err != nil {
+			return err
+		}
+		return e.expire()
+	})
+}
+
+// Clear deletes every record.
+func (a *Archive) Clear() error {
+	_, err := a.change(nil, (*edit).clear)
+	return err
+}
+
+func (e *edit) clear() error {
+	e.Runs = nil
+	return e.delete(e.key(0, 0), e.lastKey())
+}
+
+// prepend adds a record to the start of the last run, if it leads there. It reports whether the one before it is wanted too.
+func (e *edit) prepend(r *pb.Record) (more bool, _ error) {
+	run, key := e.last(), e.key(r.GetPosition(), r.GetIndex())
+	if run.GetComplete() || !same(endOf(r), run.GetFrom()) || bytes.Compare(key, run.GetFirstKey()) >= 0 {
+		return false, nil
+	}
+	if err := e.cutBack(e.Runs[:len(e.Runs)-1], key, run.GetFirstKey()); err != nil {
+		return false, err
+	}
+	value := wire.Marshal(r)
+	e.batch.Set(key, value)
+	run.From, run.FirstKey, e.Bytes = startOf(r), key, e.Bytes+int64(len(value))
+	if e.pending += len(value); e.pending > partBytes {
+		if err := e.commit(); err != nil {
+			return false, err
+		}
+	}
+	return e.link()
+}
+
+// cutBack makes way for newer records in a range of keys. Earlier runs reach there if they are of an abandoned history,
+// or if the replica has restarted a little behind them.
+func (e *edit) cutBack(earlier []*pb.Run, from, to []byte) error {
+	overlaps := false
+	for _, run := range earlier {
+		if bytes.Compare(run.GetEndKey(), from) > 0 {
+			run.EndKey, run.To, overlaps = from, nil, true
+		}
+	}
+	if !overlaps {
+		return nil
+	}
+	return e.delete(from, to)
+}
+
+func (e *edit) delete(from, to []byte) error {
+	before := e.Bytes
+	err := e.Disk.Scan(from, to, func(_, value []byte) bool {
+		e.Bytes -= int64(len(value))
+		return true
+	})
+	if e.Bytes != before {
+		e.batch.DeleteRange(from, to)
+	}
+	return err
+}
+
+// link joins the last run to the one before it, if that passes through its first state. It reports whether a gap is left at that state.
+func (e *edit) link() (open bool, err error) {
+	run := e.last()
+	e.Runs = slices.DeleteFunc(e.Runs, func(r *pb.Run) bool { return r != run && bytes.Compare(r.GetFirstKey(), r.GetEndKey()) >= 0 })
+	if len(e.Runs) > 1 {
+		earlier := e.Runs[len(e.Runs)-2]
+		joint := earlier.GetEndKey()
+		if !same(earlier.GetTo(), run.GetFrom()) {
+			if joint, err = e.keyAfter(earlier, run.GetFrom()); joint != nil {
+				err = e.delete(joint, run.GetFirstKey())
+			}
+		}
+		if joint != nil {
+			earlier.To, earlier.EndKey, e.Runs = run.GetTo(), run.GetEndKey(), e.Runs[:len(e.Runs)-1]
+			return false, err
+		}
+	}
+	run.Complete = run.GetFrom().GetPosition() <= e.state.Roster.Changelog.From
+	return !run.GetComplete(), err
+}
+
+// keyAfter returns the key that follows a run's record which ends at a state, or nil if there is none.
+func (a *Archive) keyAfter(run *pb.Run, at *pb.Point) (key []byte, _ error) {
+	from := slices.MaxFunc([][]byte{a.key(at.GetPosition(), 0), run.GetFirstKey()}, bytes.Compare)
+	err := a.scan(from, run.GetEndKey(), func(r *pb.Record, _ int) bool {
+		if same(endOf(r), at) {
+			key = a.key(r.GetPosition(), r.GetIndex()+1)
+		}
+		return key == nil && r.GetPosition() == at.GetPosition()
+	})
+	return key, err
+}
+
+// allowance is half of the room that the strand would have left without an archive, so that it can always still grow.
+func (e *edit) allowance() int64 { return min((min(e.Spare(), 2*maxBytes)+e.Bytes)/2, maxBytes) }
+
+// horizon is the time before which nothing is kept. It counts back from the last entry, so that no voter's wrong clock erases a history.
+func (e *edit) horizon() (ms int64, _ error) {
+	run := e.last()
+	err := e.scan(e.key(run.GetTo().GetPosition(), 0), run.GetEndKey(), func(r *pb.Record, _ int) bool {
+		ms = time.UnixMilli(r.GetTimeMs()).Add(-e.state.Roster.Changelog.Keep).UnixMilli()
+		return false
+	})
+	return ms, err
+}
+
+// expire drops the oldest records while they are too old, take too much room, or precede a time when none were kept.
+func (e *edit) expire() error {
+	horizon, err := e.horizon()
+	if err != nil {
+		return err
+	}
+	var last *pb.Record
+	allowance := e.allowance()
+	err = e.scan(e.Runs[0].GetFirstKey(), e.lastKey(), func(r *pb.Record, size int) bool {
+		expired := r.GetTimeMs() < horizon || e.Bytes > allowance || r.GetPosition() <= e.state.Roster.Changelog.From
+		if expired {
+			last, e.Bytes = r, e.Bytes-int64(size)
+		}
+		return expired
+	})
+	if last == nil {
+		return err
+	}
+	end := e.key(last.GetPosition(), last.GetIndex()+1)
+	e.batch.DeleteRange(e.Runs[0].GetFirstKey(), end)
+	for len(e.Runs) > 1 && bytes.Compare(e.Runs[0].GetEndKey(), end) <= 0 {
+		e.Runs = e.Runs[1:]
+	}
+	if oldest := e.Runs[0]; bytes.Compare(oldest.GetFirstKey(), end) < 0 {
+		oldest.From, oldest.FirstKey, oldest.Complete = endOf(last), end, true
+	}
+	return err
+}

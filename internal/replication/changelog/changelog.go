@@ -1,0 +1,54 @@
+// Package changelog keeps, for a strand that asks, who changed which rows, and the way back to each earlier state.
+//
+// The leader adds a record to each entry, in the part that only voters get. A record has each commit's author and rows,
+// and a page delta that takes the commit back. So an earlier state is exact whatever has happened to the schema, and needs
+// no second copy of the database. Records are the same on every voter, which moves them to its [Archive] before it trims its log.
+//
+// A record names the checksums before and after it. Only those that lead, unbroken, to a state which the replica has
+// reached are ever given out. So nothing is shown of a history that a recovery or a rollback has abandoned.
+package changelog
+
+import (
+	"github.com/strandline/strandline/internal/basics/failure"
+	pb "github.com/strandline/strandline/internal/replication/changelog/changelogpb"
+)
+
+// ErrOff answers any question to a strand that keeps no records.
+var ErrOff = failure.New(failure.HistoryGone, "the strand keeps no history: an admin can start one with `strandline history NAME --keep 30d`")
+
+var errBroken = failure.New(failure.HistoryGone, "a part of the strand's history is missing, or has just expired")
+
+func errBefore(first uint64) error {
+	return failure.New(failure.HistoryGone, "the history that this member can see starts at position %d. "+
+		"What came before has expired, or is from before it was kept, the member joined or the strand was recovered", first)
+}
+
+// IsCommit reports whether a step took a position.
+func IsCommit(s *pb.Step) bool { return len(s.GetDevice()) > 0 }
+
+func startOf(r *pb.Record) *pb.Point {
+	start := &pb.Point{Position: r.GetPosition(), Checksum: r.GetBefore()}
+	for _, s := range r.GetSteps() {
+		if IsCommit(s) {
+			start.Position--
+		}
+	}
+	return start
+}
+
+func endOf(r *pb.Record) *pb.Point {
+	return &pb.Point{Position: r.GetPosition(), Checksum: r.GetAfter()}
+}
+
+func same(a, b *pb.Point) bool {
+	return a.GetPosition() == b.GetPosition() && a.GetChecksum() == b.GetChecksum()
+}
+
+// dropThrough takes from a record its steps up to the commit at a position.
+func dropThrough(r *pb.Record, position uint64) {
+	for at := startOf(r).GetPosition(); at < position && len(r.GetSteps()) > 0; r.Steps = r.GetSteps()[1:] {
+		if r.Before = 0; IsCommit(r.GetSteps()[0]) {
+			at++
+		}
+	}
+}

@@ -1,0 +1,123 @@
+package changelog
+
+import (
+	"context"
+	"errors"
+	"os"
+
+	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/disk/pages"
+	pb "github.com/strandline/strandline/internal/replication/changelog/changelogpb"
+	"github.com/strandline/strandline/internal/sql/engine"
+)
+
+// maxHeldPages is how many changed pages a Past keeps in memory. The rest go to a file.
+const maxHeldPages = 16 << 20 / pages.Size
+
+// Past is a snapshot that can be taken back to earlier positions. It is a [pages.Source]. Close it.
+type Past struct {
+	pages.Overlay
+	spilled  spill
+	position uint64
+	sum      pages.Checksum
+}
+
+// NewPast starts at a snapshot, which must stay open.
+func NewPast(snapshot pages.Source, position uint64, sum pages.Checksum, tmp engine.TempSpace) *Past {
+	p := &Past{spilled: spill{base: snapshot, count: snapshot.Count(), tmp: tmp, slots: map[uint32]int64{}}, position: position, sum: sum}
+	p.Overlay = pages.Overlay{Base: &p.spilled, Changes: pages.Changes{Count: snapshot.Count(), Pages: map[uint32]*pages.Page{}}}
+	return p
+}
+
+// Rewind goes back to a position. It is called once.
+func (p *Past) Rewind(ctx context.Context, ask Ask, to uint64) error {
+	if to > p.position {
+		return failure.New(failure.Invalid, "the strand has not reached position %d, and is at %d", to, p.position)
+	}
+	for records := []*pb.Record(nil); p.position > to; records = records[1:] {
+		if len(records) == 0 {
+			answer, err := ask(ctx, &pb.Query{After: to, BackFrom: &pb.Point{Position: p.position, Checksum: uint64(p.sum)}})
+			if records = answer.GetRecords(); err != nil {
+				return err
+			}
+		}
+		if len(records) == 0 || records[0].GetAfter() != uint64(p.sum) || records[0].GetPosition() != p.position {
+			return errBroken
+		}
+		if err := p.undo(records[0]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// undo takes back all of a record's steps. The voter has left out any that are to stay, and then the checksum before them.
+func (p *Past) undo(r *pb.Record) error {
+	for i := len(r.GetSteps()) - 1; i >= 0; i-- {
+		changes, sum, err := pages.Decode(p, p.sum, r.GetSteps()[i].GetUndo())
+		if err != nil {
+			return err
+		}
+		p.Changes.Absorb(changes)
+		p.sum = sum
+	}
+	if p.position = startOf(r).GetPosition(); r.GetBefore() != 0 && r.GetBefore() != uint64(p.sum) {
+		return errBroken
+	}
+	if len(p.Changes.Pages) > maxHeldPages {
+		return p.spilled.take(p.Changes)
+	}
+	return nil
+}
+
+// Close deletes its file.
+func (p *Past) Close() error {
+	if file := p.spilled.file; file != nil {
+		return errors.Join(file.Close(), os.RemoveAll(p.spilled.dir))
+	}
+	return nil
+}
+
+// spill is a snapshot with changed pages in a file on top.
+type spill struct {
+	base  pages.Source
+	count uint32
+	tmp   engine.TempSpace
+	dir   string
+	file  *os.File
+	slots map[uint32]int64
+}
+
+func (s *spill) Count() uint32 { return s.count }
+
+func (s *spill) Read(n uint32, dst *pages.Page) error {
+	if at, ok := s.slots[n]; ok {
+		_, err := s.file.ReadAt(dst[:], at)
+		return err
+	}
+	return s.base.Read(n, dst)
+}
+
+// take moves pages to the file.
+func (s *spill) take(c pages.Changes) error {
+	err := s.tmp.Check(int64(len(c.Pages)) * pages.Size)
+	if s.file == nil && err == nil {
+		if s.dir, err = s.tmp.NewFolder("the earlier state"); err == nil {
+			s.file, err = os.CreateTemp(s.dir, "pages")
+		}
+	}
+	if err != nil {
+		return err
+	}
+	for n, page := range c.Pages {
+		if _, ok := s.slots[n]; !ok {
+			s.slots[n] = int64(len(s.slots)) * pages.Size
+		}
+		if _, err := s.file.WriteAt(page[:], s.slots[n]); err != nil {
+			return err
+		}
+	}
+	s.count = c.Count
+	clear(c.Pages)
+	return nil
+}

@@ -1,0 +1,185 @@
+package engine
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/ncruces/go-sqlite3"
+
+	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/disk/pages"
+)
+
+// The stated limits on the rows of a [Difference].
+const maxDifferingRows, maxDifferingBytes = 100_000, 32 << 20
+
+// Difference is what lies between two states of a strand.
+type Difference struct {
+	Objects []ObjectChange
+	// Rows has all those of a table whose definition is new, as if it had been empty, and none of one that was dropped.
+	Rows []RowChange
+	// Truncated says that the rows are left out, since they pass the limits or can't be told apart.
+	Truncated bool
+}
+
+// ObjectChange is a change of a table's, index's, view's or trigger's definition. Old or New is empty where there was none.
+type ObjectChange struct{ Type, Name, Old, New string }
+
+var errTooDifferent = failure.New(failure.TooLarge, "too many rows differ")
+
+// DifferenceOf compares two states. It reads every page of each table, and the rows of those in which any differs.
+func DifferenceOf(ctx context.Context, before, after pages.Source) (Difference, error) {
+	var d differ
+	for i, src := range []pages.Source{before, after} {
+		c, err := openConn(src, "")
+		if err != nil {
+			return Difference{}, err
+		}
+		defer c.close()
+		d.states[i] = c
+	}
+	err := d.states[0].guard(ctx, func() error { return d.states[1].guard(ctx, d.compare) })
+	if d.Truncated = errors.Is(err, failure.TooLarge); d.Truncated {
+		d.Rows, err = nil, nil
+	}
+	return d.Difference, err
+}
+
+type differ struct {
+	Difference
+	states [2]*conn // before and after
+	bytes  int
+}
+
+func (d *differ) compare() error {
+	const query, kind, name, definition, root = `SELECT type, name, sql, rootpage FROM main.sqlite_schema WHERE sql NOT NULL ORDER BY rowid`, 0, 1, 2, 3
+	before, unread := d.states[0].query(query)
+	after, err := d.states[1].query(query)
+	if err = cmp.Or(unread, err); err != nil {
+		return err
+	}
+	in := func(objects [][]any, o []any) []any {
+		if i := slices.IndexFunc(objects, func(other []any) bool { return other[kind] == o[kind] && other[name] == o[name] }); i >= 0 {
+			return objects[i]
+		}
+		return make([]any, len(o))
+	}
+	for _, o := range before {
+		if in(after, o)[name] == nil && hasHistory(text(o[name])) {
+			d.Objects = append(d.Objects, ObjectChange{Type: text(o[kind]), Name: text(o[name]), Old: text(o[definition])})
+		}
+	}
+	for _, o := range slices.DeleteFunc(after, func(o []any) bool { return !hasHistory(text(o[name])) }) {
+		old := in(before, o)
+		if old[definition] != o[definition] {
+			d.Objects = append(d.Objects, ObjectChange{text(o[kind]), text(o[name]), text(old[definition]), text(o[definition])})
+		}
+		if err == nil && o[kind] == "table" && integer(o[root]) > 0 {
+			err = d.compareTable(text(o[name]), old[definition] != o[definition], uint32(integer(old[root])), uint32(integer(o[root])))
+		}
+	}
+	return err
+}
+
+func (d *differ) compareTable(name string, isNew bool, oldRoot, root uint32) error {
+	before, after := d.states[0], d.states[1]
+	if !isNew && oldRoot == root {
+		if same, err := sameTree(before.file.base, after.file.base, root); same || err != nil {
+			return err
+		}
+	}
+	t, err := after.storedTable(name)
+	if t == nil {
+		return cmp.Or[error](err, errTooDifferent)
+	}
+	if isNew {
+		return after.eachRow(t, func(row []any) error { return d.add(RowChange{Table: t, New: row}) })
+	}
+	err = before.eachRow(t, func(old []any) error {
+		row, err := after.find(t, old)
+		return cmp.Or(err, d.add(RowChange{t, old, row}))
+	})
+	if err != nil {
+		return err
+	}
+	return after.eachRow(t, func(row []any) error {
+		if old, err := before.find(t, row); old != nil || err != nil {
+			return err
+		}
+		return d.add(RowChange{Table: t, New: row})
+	})
+}
+
+func (d *differ) add(change RowChange) error {
+	if change.isEmpty() {
+		return nil
+	}
+	d.Rows, d.bytes = append(d.Rows, change), d.bytes+len(appendChanges(nil, []RowChange{change}))
+	if len(d.Rows) > maxDifferingRows || d.bytes > maxDifferingBytes {
+		return errTooDifferent
+	}
+	return nil
+}
+
+func (c *conn) eachRow(t *StoredTable, visit func([]any) error) error {
+	c.trusted = true
+	stmt, _, err := c.db.Prepare(t.query)
+	if c.trusted = false; err != nil {
+		return fmt.Errorf("read %s: %w", t.Name, err)
+	}
+	for err == nil && stmt.Step() {
+		row := make([]any, len(t.Columns))
+		if err = readColumns(stmt, row); err == nil {
+			err = visit(row)
+		}
+	}
+	return cmp.Or(err, stmt.Err()) // closing the connection ends the statement
+}
+
+func readColumns(stmt *sqlite3.Stmt, row []any) error {
+	err := stmt.Columns(row...)
+	for i, value := range row {
+		if blob, ok := value.([]byte); ok && blob == nil {
+			row[i] = []byte{} // or the empty blob would pass for NULL
+		}
+	}
+	return err
+}
+
+// sameTree reports whether a b-tree has the same pages in two states.
+func sameTree(a, b pages.Source, root uint32) (bool, error) {
+	type visit struct {
+		number     uint32
+		isOverflow bool
+	}
+	var own, other pages.Page
+	for left, visited := []visit{{number: root}}, uint32(0); len(left) > 0; visited++ {
+		next := left[len(left)-1]
+		if left = left[:len(left)-1]; next.number == 0 {
+			continue
+		} else if next.number > min(a.Count(), b.Count()) || visited > 2*a.Count() {
+			return false, nil
+		}
+		if err := cmp.Or(a.Read(next.number-1, &own), b.Read(next.number-1, &other)); err != nil || own != other {
+			return false, err
+		}
+		if next.isOverflow {
+			left = append(left, visit{binary.BigEndian.Uint32(own[:]), true})
+			continue
+		}
+		children, cells := contentsOf(&own)
+		for _, child := range children {
+			left = append(left, visit{number: child})
+		}
+		for _, c := range cells {
+			if c.overflow != 0 {
+				left = append(left, visit{c.overflow, true})
+			}
+		}
+	}
+	return true, nil
+}

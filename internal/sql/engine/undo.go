@@ -1,0 +1,111 @@
+package engine
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/ncruces/go-sqlite3"
+
+	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/sql/caps"
+	"github.com/strandline/strandline/internal/sql/programs"
+)
+
+// An undo puts back what one commit changed, and nothing else. It fails unless all of that is still as the commit left it.
+// Of an updated row only the changed columns count, so payments may have moved a balance beside a limit that was set wrongly.
+
+// beginUndo switches triggers off, since what they did is among the commit's rows. Constraints still hold.
+func (c *conn) beginUndo(position uint64) error {
+	if !c.world.env.Caps.Has(caps.Admin) {
+		return forbidden("undoing a commit needs the admin capability")
+	}
+	if c.undoes = position; position == 0 || position >= c.world.own || c.restoring {
+		return programs.ErrMalformed()
+	}
+	c.startSchemaWork() // which also throws the connection away afterwards
+	_, triggers := c.db.Config(sqlite3.DBCONFIG_ENABLE_TRIGGER, false)
+	_, defensive := c.db.Config(sqlite3.DBCONFIG_DEFENSIVE, false) // for the tables behind virtual ones
+	return errors.Join(triggers, defensive)
+}
+
+// UndoProgram returns the program that undoes the commit at a position.
+func UndoProgram(position uint64, changes []RowChange) ([]byte, error) {
+	statements := []programs.Statement{{SQL: "PRAGMA defer_foreign_keys = ON"}}
+	for _, r := range changes {
+		stands := r.Stands()
+		statements = append(statements, programs.Statement{SQL: "SELECT require((" + stands.SQL + "), ?)", Args: append(stands.Args, r.String()+" has changed since")})
+	}
+	// Deleting comes first and inserting last, so that no key is taken twice.
+	for _, now := range []func(RowChange) bool{
+		func(r RowChange) bool { return r.Old == nil }, func(r RowChange) bool { return r.Old != nil && r.New != nil }, func(r RowChange) bool { return r.New == nil },
+	} {
+		for _, r := range slices.Backward(changes) {
+			if now(r) {
+				statements = append(statements, r.reversal())
+			}
+		}
+	}
+	statements = append(statements, programs.Statement{
+		SQL: "SELECT require(total_changes() = ?, ?)", Args: []any{len(changes), "a foreign key's action would also change rows that were written since"},
+	})
+	return programs.OneShot(statements, programs.OneShotOptions{Undoes: position})
+}
+
+func (r RowChange) either() []any {
+	if r.Old != nil {
+		return r.Old
+	}
+	return r.New
+}
+
+// String names the row.
+func (r RowChange) String() string {
+	return failure.Shorten(fmt.Sprintf("the row %v of %s", r.Table.keyIn(r.either()), r.Table.Name), 200)
+}
+
+// changed lists the places of the columns to which the commit gave a value.
+func (r RowChange) changed() (places []int) {
+	for i, value := range r.New {
+		if r.Old == nil || !sameValue(r.Old[i], value) {
+			places = append(places, i)
+		}
+	}
+	return places
+}
+
+// terms spells some of a row's columns, each with a parameter after it.
+func (r RowChange) terms(places []int, row []any, operator, separator string) (_ string, args []any) {
+	var terms []string
+	for _, place := range places {
+		terms, args = append(terms, sqlite3.QuoteIdentifier(r.Table.Columns[place])+operator), append(args, row[place])
+	}
+	return strings.Join(terms, separator), args
+}
+
+// Stands is a query that gives 1 if the change is still in place, and otherwise 0.
+func (r RowChange) Stands() programs.Statement {
+	key, args := r.terms(r.Table.Key, r.either(), " = ?", " AND ")
+	from := "EXISTS (SELECT 1 FROM main." + sqlite3.QuoteIdentifier(r.Table.Name) + " WHERE " + key
+	if r.New == nil {
+		return programs.Statement{SQL: "SELECT NOT " + from + ")", Args: args}
+	}
+	same, values := r.terms(r.changed(), r.New, " IS ? COLLATE BINARY", " AND ")
+	return programs.Statement{SQL: "SELECT " + from + " AND " + same + ")", Args: append(args, values...)}
+}
+
+func (r RowChange) reversal() programs.Statement {
+	table := "main." + sqlite3.QuoteIdentifier(r.Table.Name)
+	key, args := r.terms(r.Table.Key, r.either(), " = ?", " AND ")
+	switch {
+	case r.Old == nil:
+		return programs.Statement{SQL: "DELETE FROM " + table + " WHERE " + key, Args: args}
+	case r.New == nil:
+		return programs.Statement{
+			SQL: "INSERT OR ABORT INTO " + table + "(" + quoteAll(r.Table.Columns) + ") VALUES (?" + strings.Repeat(", ?", len(r.Old)-1) + ")", Args: r.Old,
+		}
+	}
+	set, values := r.terms(r.changed(), r.Old, " = ?", ", ")
+	return programs.Statement{SQL: "UPDATE OR ABORT " + table + " SET " + set + " WHERE " + key, Args: append(values, args...)}
+}

@@ -1,0 +1,131 @@
+package local
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/strandline/strandline/internal/basics/task"
+	"github.com/strandline/strandline/internal/basics/timing"
+	"github.com/strandline/strandline/internal/disk/kv"
+	"github.com/strandline/strandline/internal/disk/pages"
+	"github.com/strandline/strandline/internal/network/link"
+	"github.com/strandline/strandline/internal/network/wire"
+	"github.com/strandline/strandline/internal/replication/changelog"
+	"github.com/strandline/strandline/internal/replication/changelog/changelogpb"
+	"github.com/strandline/strandline/internal/replication/replica"
+	"github.com/strandline/strandline/internal/trust/council"
+)
+
+// archiving is a voter's part in the changelog. A strand that has never kept one has no archive.
+type archiving struct {
+	once    sync.Once
+	archive *changelog.Archive
+	mending atomic.Bool
+	// mendedFor is the replica's configuration when gaps were last filled. A copy of pages or a new seat brings another.
+	mendedFor atomic.Pointer[wire.Config]
+	// opened says that the replica is there to be asked.
+	opened atomic.Bool
+}
+
+// Archive returns this device's records of commits.
+func (s *Strand) Archive() *changelog.Archive {
+	s.archiving.once.Do(func() {
+		s.archiving.archive = &changelog.Archive{
+			Disk: s.Device.Disk.Records(), Prefix: changelog.PrefixOf(s.ID), Lock: task.NewLongLock(),
+			Spare: func() int64 { return s.largestSize() - int64(s.Replica.Pages().Count())*pages.Size },
+			Count: func(bytes int64) { s.Device.Quota.CountArchive(s.ID, bytes) },
+		}
+	})
+	return s.archiving.archive
+}
+
+func (s *Strand) hasKeptChangelog(state *replica.State) bool {
+	return state.Roster != nil && state.Roster.Changelog.From != 0
+}
+
+// openArchive has it counted against the host's quota.
+func (s *Strand) openArchive() {
+	if s.archiving.opened.Store(true); s.hasKeptChangelog(s.Replica.State()) {
+		_, _ = s.Archive().Contents() // its next use reports any trouble
+	}
+}
+
+var errOpening = errors.New("the strand is still opening")
+
+// saveRecords precedes each trimming of the log. On a full disk the log goes regardless, and the other voters fill the gap later.
+func (s *Strand) saveRecords(state *replica.State) error {
+	switch stores, _ := s.keepLog(state); {
+	case !s.hasKeptChangelog(state):
+		return nil
+	case !s.archiving.opened.Load():
+		return errOpening
+	case !stores:
+		return unlessFull(s.Archive().Clear())
+	}
+	if _, err := s.Archive().Gather(s.Replica); err != nil {
+		return unlessFull(err)
+	}
+	return s.Archive().Disk.Sync()
+}
+
+func unlessFull(err error) error {
+	if errors.Is(err, kv.ErrFull) {
+		return nil
+	}
+	return err
+}
+
+// MendArchive fetches the records that this device lacks from the voters, and returns what it then has.
+func (s *Strand) MendArchive(ctx context.Context) (*changelogpb.Run, error) {
+	var fellows []changelog.Ask
+	for _, voter := range council.Devices(s.Courier.Voters()) {
+		if voter != s.Device.Self {
+			fellows = append(fellows, AskChangelog(func(ctx context.Context, call *wire.Call) (*wire.Reply, error) {
+				ctx, cancel := context.WithCancel(ctx)
+				defer cancel()
+				silence := time.AfterFunc(timing.Answer, cancel)
+				defer silence.Stop()
+				return s.Device.Call(ctx, voter, link.Bulk, s.ID, call, func(within time.Duration) { silence.Reset(within + timing.Answer) })
+			}))
+		}
+	}
+	return s.Archive().Mend(ctx, s.Replica, fellows)
+}
+
+// KeepsChangelog reports whether this device is to have an archive.
+func (s *Strand) KeepsChangelog() bool {
+	state := s.Replica.State()
+	if !state.Usable() || state.Roster.Changelog.Keep == 0 {
+		return false
+	}
+	stores, _ := s.keepLog(state)
+	return stores
+}
+
+// MendArchiveSoon does that in the background, until every voter has answered.
+func (s *Strand) MendArchiveSoon() {
+	if config := s.Replica.State().Config; s.KeepsChangelog() && config != s.archiving.mendedFor.Load() {
+		s.Chore(&s.archiving.mending, func(ctx context.Context) error {
+			_, err := s.MendArchive(ctx)
+			if err == nil {
+				s.archiving.mendedFor.Store(config)
+			}
+			return err
+		})
+	}
+}
+
+// AskChangelog sends queries by a way of calling a voter.
+func AskChangelog(call func(context.Context, *wire.Call) (*wire.Reply, error)) changelog.Ask {
+	return func(ctx context.Context, q *changelogpb.Query) (*changelogpb.Answer, error) {
+		reply, err := call(ctx, &wire.Call{Request: &wire.Call_Changelog{Changelog: append([]byte{}, wire.Marshal(q)...)}})
+		if err != nil {
+			return nil, err
+		}
+		answer := new(changelogpb.Answer)
+		return answer, wire.Unmarshal(reply.GetBody(), answer)
+	}
+}

@@ -1,0 +1,32 @@
+package strand
+
+import (
+	"context"
+	"errors"
+
+	"github.com/strandline/strandline/internal/replication/changelog"
+	"github.com/strandline/strandline/internal/sql/engine"
+	"github.com/strandline/strandline/internal/state/local"
+)
+
+// AskChangelog puts queries to the voters.
+func (s *Strand) AskChangelog() changelog.Ask { return local.AskChangelog(s.remote.Ask) }
+
+// AtPosition lends fn the strand's pages as they were at a position, and the mark of their export.
+func (s *Strand) AtPosition(ctx context.Context, position uint64, fn func(engine.Base, engine.Mark) error) (err error) {
+	r, err := s.Read(ctx, Fresh)
+	if err != nil {
+		return err
+	}
+	defer r.Release()
+	past := changelog.NewPast(r.Base.Pages, r.Env.Position, r.Snapshot.Checksum, engine.TempSpace{Dir: s.local.Device.Pool.TempDir(), Room: s.local.Device.Disk.SpareForTemp})
+	defer func() { err = errors.Join(err, past.Close()) }()
+	if err := past.Rewind(ctx, s.AskChangelog(), position); err != nil {
+		return err
+	}
+	mark, err := s.markAt(r, position)
+	if err != nil {
+		return err
+	}
+	return fn(engine.Base{Strand: s.ID(), Pages: past, Provisional: true}, mark)
+}

@@ -1,0 +1,35 @@
+# Keeping a strand's history
+
+**Problem.** A model that played a treasurer deleted a table of payments. Nothing said who had, and the only way back was last night's export. A feed of changes took triggers on every table, whose trail that treasurer could also delete.
+
+**Decision.** The leader adds a record to each entry, in the part that phones don't get. It has each commit's rows, and a page delta that takes the commit back. The other options were weighed by reasoning, and not built.
+
+## The way back
+
+| Option | Why not |
+|---|---|
+| Undo rows by SQL | It can't cross a change of schema, and SQLite's hook sees nothing of `ALTER`, `DROP`, `CREATE TABLE AS` or `sqlite_sequence` |
+| Keep an old base, and go forward by the entries | It doubles each strand's disk, and the base must be sent to each new voter and each reader |
+| Each voter takes one reverse delta at each checkpoint | It is the cheapest for a payment. But voters checkpoint at different places, so one couldn't fill another's gap |
+| One entry for each commit | Phones' feeds would grow on a busy strand |
+| **A reverse delta for each commit, in its entry** | Chosen. The reader starts from its own replica, and checks each record's checksum |
+
+So the rows needn't be complete. If a commit changes the schema or over 256 KiB of rows, the leader records none, and a reader compares the states on either side. That costs the reader a walk back for each such commit, and the leader nothing.
+
+The price is that deleted bytes cross the voters' links once more. Nor is a large write staged in such a strand, since taking back the deletion of its sealed chunks would send them a second time.
+
+## Rows
+
+The hook also reports rows that are later rolled back. We keep a row's values at its first touch, and read it again after the commit, so savepoints and failed statements need no care.
+A seeded test rebuilds six awkward tables from the feed, through crashes of each voter, and compares them with an export at every position. Its first failure was its own: the library reuses a blob's buffer.
+
+## The archive
+
+Taking records from the log, filling a gap from another voter and dropping an abandoned branch looked like three jobs. They are one: start at the replica's state, and go backwards by checksum until that meets what is stored.
+
+Expiry counts back from the last record, so a host whose clock jumps a year erases nothing. The first rule for room took half of what was left, counted as at least nothing. An archive that had already passed the quota then kept 3.5 MB of 4.
+
+## A restore of a busy strand
+
+A large restore sends only the rows that differ, so any commit meanwhile spoils it. The leader now refuses other programs from the first such failure until the next attempt, for at most two minutes. Those writes would have been undone anyway.
+**A restore whose differing rows take over 32 MiB is still refused.** It would have to run on the leader, or in several commits.
