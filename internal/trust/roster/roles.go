@@ -6,6 +6,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/sql/caps"
@@ -22,6 +23,7 @@ const (
 	// DefaultRole is what an invitation gives if it names no role and no capabilities.
 	DefaultRole = "member"
 	maxRoles    = 32
+	maxRoleName = 32
 )
 
 const createRoles = `CREATE TABLE IF NOT EXISTS strand_private_roles(id TEXT PRIMARY KEY, role TEXT NOT NULL) STRICT, WITHOUT ROWID`
@@ -29,7 +31,7 @@ const createRoles = `CREATE TABLE IF NOT EXISTS strand_private_roles(id TEXT PRI
 var (
 	rolesTable = table{`SELECT id, role FROM strand_private_roles`, (*Roster).addRole}
 	hostCaps   = caps.Of(caps.Read)
-	roleName   = regexp.MustCompile(`^[\pL\pM\pN_-]{1,32}$`)
+	roleName   = regexp.MustCompile(`^[\pL\pM\pN_-]+$`) // a counted repeat would compile to over a megabyte
 )
 
 // Roles returns each role's capabilities, the default one's included.
@@ -151,8 +153,8 @@ func checkRoles(roles map[string]caps.Set) error {
 		return failure.New(failure.TooLarge, "a strand may have %d roles", maxRoles)
 	}
 	for name, can := range roles {
-		if !roleName.MatchString(name) {
-			return failure.New(failure.Invalid, "%.40q can't name a role: use up to 32 letters, digits, hyphens and underscores", name)
+		if !roleName.MatchString(name) || utf8.RuneCountInString(name) > maxRoleName {
+			return failure.New(failure.Invalid, "%.40q can't name a role: use up to %d letters, digits, hyphens and underscores", name, maxRoleName)
 		}
 		if can.Has(caps.Storage) {
 			return failure.New(failure.Invalid, "storage is granted device by device, so it can't be part of a role")
