@@ -461,6 +461,7 @@ func (n *Node) Resume() {
 // NetworkChanged says that the device has moved to another network. A metered one holds large copies back.
 func (n *Node) NetworkChanged(metered bool) {
 	n.device.Metered.Store(metered)
+	n.device.Network.SetMetered(metered)
 	n.device.Network.Changed()
 	n.rouse()
 }

@@ -200,7 +200,7 @@ func (t tapped) Send(to ids.Device, m link.Message) {
 	t.Network.Send(to, m)
 }
 
-// report logs the account, and returns the bytes that phones sent and received for each payment.
+// report logs the account for each of so many payments, and returns the bytes that phones sent and received.
 func (a *account) report(t testing.TB, payments int) float64 {
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -212,13 +212,13 @@ func (a *account) report(t testing.TB, payments int) float64 {
 		return rows
 	}
 	total := each(a.packets["phones to relays"].bytes + a.packets["relays to phones"].bytes)
-	t.Logf("%s: %.0f bytes for each payment\nmessages%s\npackets%s", t.Name(), total, list(a.messages), list(a.packets))
+	t.Logf("%s: %.0f bytes at the phones\nmessages%s\npackets%s", t.Name(), total, list(a.messages), list(a.packets))
 	return total
 }
 
 func TestTrafficOfAnIdlePhone(t *testing.T) {
 	const strands, watched, month = 10, 2 * time.Hour, 30 * 24 * time.Hour
-	for metered, limit := range map[bool]float64{false: 45e6, true: 45e6} {
+	for metered, limit := range map[bool]float64{false: 45e6, true: 11e6} {
 		t.Run(fmt.Sprint("metered ", metered), func(t *testing.T) {
 			runWorld(t, 3, func(w *world) {
 				a := &account{roles: map[netip.Addr]string{}}
@@ -246,4 +246,41 @@ func TestTrafficOfAnIdlePhone(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAMeteredPhoneThatHasLeftItsRelaysReturnsWhenItIsUsed(t *testing.T) {
+	runWorld(t, 2, func(w *world) {
+		voters, phone := w.foundWithPayee(3)
+		isReachable := func(d *device) bool {
+			return slices.ContainsFunc(d.node.Network().Relays(ids.Strand{}), func(r link.RelayState) bool { return r.Reserved })
+		}
+		missCommit := func() {
+			// Its check may fall in one such wait, but not in two.
+			if time.Sleep(2 * time.Minute); isReachable(phone) {
+				time.Sleep(2 * time.Minute)
+			}
+			if isReachable(phone) || !isReachable(voters[1]) {
+				w.Fatal("only the voter should be reachable")
+			}
+			voters[0].mustExec(increment)
+			time.Sleep(5 * time.Second)
+		}
+		phone.node.NetworkChanged(true)
+		voters[1].node.NetworkChanged(true)
+
+		missCommit()
+		began := time.Now()
+		if phone.wantCount(strand.Fresh, 2); time.Since(began) > 10*oneWay {
+			w.Error("a read took", time.Since(began))
+		}
+		missCommit()
+		w.rankedFor(phone)[0].kill()
+		phone.commitsWithin(5 * time.Second)
+
+		missCommit()
+		defer phone.strand().Watch().Close()
+		phone.awaitPosition(voters[0].strand().Status().Position, 3*time.Second)
+		time.Sleep(5 * time.Minute)
+		phone.awaitPosition(voters[0].mustExec(increment).Position, time.Second)
+	})
 }

@@ -301,6 +301,7 @@ func (p *port) Loop() *loop.Loop { return p.loop }
 
 func (*port) SetCircle(ids.Strand, link.Circle) {}
 func (*port) DropCircle(ids.Strand)             {}
+func (*port) SetMetered(bool)                   {}
 func (*port) Changed()                          {}
 
 func (p *port) Path(to ids.Device) link.Path {

@@ -201,5 +201,7 @@ type Network interface {
 	Resume()
 	// Changed says that the device's addresses changed or that it slept, so that open paths are suspect.
 	Changed()
+	// SetMetered says whether bytes are dear. An idle device that stores nothing and awaits no calls then can't be called.
+	SetMetered(metered bool)
 	Close() error
 }

@@ -186,6 +186,16 @@ func (d *directory) needs(hub bool) (needs []relayconn.Need) {
 	return needs
 }
 
+// expectsCalls reports whether others must be able to reach this device.
+func (d *directory) expectsCalls() bool {
+	for _, p := range d.pools {
+		if p.storing+p.awaiting > 0 {
+			return true
+		}
+	}
+	return false
+}
+
 // awaitsCallsFrom reports whether a device votes in a strand whose news this one waits for.
 func (d *directory) awaitsCallsFrom(device ids.Device) bool {
 	return slices.ContainsFunc(d.ties[device], func(t tie) bool {

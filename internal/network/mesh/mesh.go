@@ -76,6 +76,7 @@ type Mesh struct {
 	directory *directory
 	relays    *relayconn.Set
 	hub       bool
+	metered   bool
 	peers     peerTable
 	budget    session.Budget
 	schedule  schedule
@@ -300,6 +301,14 @@ func (m *Mesh) Changed() {
 		m.schedule.now(p)
 	}
 	m.kick()
+}
+
+// SetMetered implements [link.Network].
+func (m *Mesh) SetMetered(metered bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.metered = metered
+	m.rehome()
 }
 
 // Close implements [link.Network]. The handler is not called after it returns.

@@ -114,6 +114,7 @@ func (m *Mesh) deservesHub() bool {
 func (m *Mesh) rehome() {
 	m.hub = m.deservesHub()
 	m.relays.SetNeeds(m.directory.needs(m.hub), m.directory.storing > 0, m.hub)
+	m.relays.AllowLapse(m.metered && !m.directory.expectsCalls())
 	m.kick()
 }
 

@@ -78,6 +78,7 @@ type Set struct {
 	// that started together don't find a relay dead together.
 	phase  float64
 	rehome bool
+	lapse
 	// udpAt is when a relay last answered by UDP on this network. udpBlocked says that lately they have only by TCP.
 	udpAt      time.Time
 	udpBlocked bool
@@ -226,6 +227,9 @@ func (s *Set) Due() time.Time { return s.due }
 
 // Tend sends the pings that are due, and moves reservations.
 func (s *Set) Tend(now time.Time) {
+	if s.staysLapsed() {
+		return
+	}
 	for s.rehome || s.compare || !s.due.IsZero() && !now.Before(s.due) {
 		rehome := s.rehome
 		if s.rehome = false; rehome || s.relist {
@@ -236,6 +240,9 @@ func (s *Set) Tend(now time.Time) {
 		}
 		// Keepalives leave together, so that a phone's radio wakes once for them all.
 		together := slices.ContainsFunc(s.tended, func(c *Conn) bool { return c.confirmed && !c.down && !now.Before(c.keepaliveAt()) })
+		if together && s.lapses(now) {
+			return
+		}
 		s.due = time.Time{}
 		for _, c := range s.tended {
 			s.wakeAt(c.tend(now, together))
