@@ -34,7 +34,7 @@ func TestTrafficOfAPayment(t *testing.T) {
 	}{
 		"a phone wakes to pay":               {habit{payers: 1, sleeps: true, gap: 30 * time.Second, payments: 6}, 4000},
 		"a phone wakes after hours":          {habit{payers: 1, sleeps: true, gap: 125 * time.Minute, payments: 1}, 8000},
-		"twenty phones wake to pay and read": {habit{payers: 20, sleeps: true, reads: true, gap: 4 * time.Second, payments: 40}, 7200},
+		"twenty phones wake to pay and read": {habit{payers: 20, sleeps: true, reads: true, gap: 4 * time.Second, payments: 40}, 7800},
 		"ten replicas idle in a quiet one":   {habit{payers: 1, idlers: 10, gap: 2 * time.Second, payments: 40}, 5200},
 		"twenty pay into a busy one":         {habit{payers: 20, gap: 100 * time.Millisecond, payments: 300}, 3500},
 	} {
@@ -218,7 +218,7 @@ func (a *account) report(t testing.TB, payments int) float64 {
 
 func TestTrafficOfAnIdlePhone(t *testing.T) {
 	const strands, watched, month = 10, 2 * time.Hour, 30 * 24 * time.Hour
-	for metered, limit := range map[bool]float64{false: 45e6, true: 11e6} {
+	for metered, limit := range map[bool]float64{false: 45e6, true: 10e6} {
 		t.Run(fmt.Sprint("metered ", metered), func(t *testing.T) {
 			runWorld(t, 3, func(w *world) {
 				a := &account{roles: map[netip.Addr]string{}}

@@ -20,7 +20,7 @@ func (s *Set) AllowLapse(allowed bool) { s.mayLapse = allowed }
 
 // lapses is asked when a keepalive is due, and reports whether the connections have been closed instead.
 func (s *Set) lapses(now time.Time) bool {
-	inUse := func(c *Conn) bool { return now.Sub(c.usedAt) < timing.ConnIdle }
+	inUse := func(c *Conn) bool { return now.Sub(c.usedAt) < timing.RouteIdle }
 	if !s.mayLapse || slices.ContainsFunc(s.tended, inUse) {
 		return false
 	}
