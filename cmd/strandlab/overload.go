@@ -18,7 +18,7 @@ func overloadCommand() *cobra.Command {
 	flags.StringSliceVar(&s.Bottlenecks, "bottlenecks", overload.Bottlenecks, "which to try, each on a new network")
 	flags.Var(&s.Profile, "profile", "the links' delay and loss; only loopback runs without root, and the others take one bottleneck a run")
 	flags.IntVar(&s.Members, "members", 40, "members who pay")
-	flags.IntVar(&s.Slowdown, "slowdown", 0, "busy processes on the bottleneck's core, itself included (default: 4, and 16 for the relay)")
+	flags.IntVar(&s.Slowdown, "slowdown", 0, "busy processes on the bottleneck's core, itself included (default: 4, and 48 for the relay)")
 	flags.IntVar(&s.LinkMbit, "link-mbit", 20, "the relay's bandwidth, when its link is the bottleneck")
 	flags.Float64Var(&s.Capacity, "capacity", 0, "take this many payments a second as the capacity (default: measure it)")
 	flags.DurationVar(&s.Pulse, "pulse", 10*time.Second, "the length of each overload")

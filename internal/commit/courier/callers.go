@@ -22,6 +22,8 @@ type callers struct {
 	most, verdicts int
 	// These are when one last came, when one last ran out of time in a wait, and when the one before that did.
 	arrivedAt, lostAt, lostBefore time.Time
+	// othersFloodedAt is when the leader last said that members are refusing theirs.
+	othersFloodedAt time.Time
 }
 
 // lose notes a caller that has run out of time. One alone may just be hastier than the rest, so it takes two to show a flood.
@@ -54,7 +56,7 @@ func (m *machine) mayBePatient(now time.Time, d *delivery) bool {
 }
 
 func (m *machine) floodedLately(now time.Time) bool {
-	return m.stoodLately(now) || now.Sub(m.callers.lostBefore) < timing.Search
+	return m.stoodLately(now) || now.Sub(m.callers.lostBefore) < timing.Search || now.Sub(m.callers.othersFloodedAt) < freshFor
 }
 
 // isAloneInHaste reports whether a delivery would be the first to run out of time, among callers who have more.

@@ -246,6 +246,7 @@ func (m *machine) send(now time.Time, d *delivery) {
 	d.sentTo, d.sentAt, d.lane = m.route.leader, now, wire.LaneFor(size)
 	d.moveTo(&m.flying)
 	out.Patient = now.Sub(d.began) >= patientAfter || m.isOfFixedNumber(now, d)
+	out.Flooded = m.stands(now)
 	m.startWatch(now, d)
 	message := Message{To: d.sentTo, Lane: d.lane, Deadline: d.deadline, Envelope: &wire.Envelope{Body: &wire.Envelope_Submit{Submit: out}}}
 	if s.GetOrdered() && d.lane == link.Steady {
@@ -264,6 +265,9 @@ func (m *machine) verdicts(now time.Time, from ids.Device, list *wire.Verdicts) 
 	}
 	if list.GetBusy() {
 		m.busyAt = now
+	}
+	if list.GetFlooded() {
+		m.callers.othersFloodedAt = now
 	}
 	var touched []*delivery
 	for _, v := range list.GetVerdicts() {

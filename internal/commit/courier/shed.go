@@ -82,6 +82,11 @@ func (m *machine) refusal(now, deadline time.Time) error {
 // A window that is still opening, or a leader that has paused, is no congestion.
 func (m *machine) shed(now time.Time, d *delivery) bool {
 	m.measure(now, m.line.Len()+m.window.used)
+	// If it left now, its caller would only be left in doubt.
+	if !d.deadline.IsZero() && now.Sub(d.began) > timing.BurstWait && d.deadline.Sub(now) < m.window.usualWay()+m.window.quickestCommit {
+		m.end(now, d, m.errTooFast())
+		return true
+	}
 	at, standing := d.began.Add(standingWait), m.stands(now)
 	if m.window.congestedSince.IsZero() && (!standing || m.line.Len() < freeBurst) {
 		return false

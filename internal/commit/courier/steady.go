@@ -28,10 +28,15 @@ type steadiness struct {
 	// excess is how many more have been offered than a steady load would have, as of offeredAt.
 	excess    float64
 	offeredAt time.Time
+	// heldAt is when an offer last found the load steady.
+	heldAt time.Time
 }
 
 func (s *steadiness) offered(now time.Time) {
 	s.excess, s.offeredAt = min(s.excessAt(now)+1, 2*s.burst()), now
+	if s.holds(now) {
+		s.heldAt = now
+	}
 }
 
 func (s *steadiness) answered(now time.Time, prompt bool) {
@@ -54,31 +59,43 @@ func (s *steadiness) excessAt(now time.Time) float64 {
 
 func (s *steadiness) burst() float64 { return steadyBurst + s.usual()/4 }
 
+// inFlight returns the most that a steady load has on its way, if each takes so long.
+func (s *steadiness) inFlight(trip time.Duration) float64 {
+	return steadyMargin*s.usual()*trip.Seconds() + s.burst()
+}
+
 func (s *steadiness) holds(now time.Time) bool {
 	return s.excessAt(now) <= s.burst()
 }
 
-// lengthenedAfter is how long a way must stay longer under a steady load to count as the path's own.
-const lengthenedAfter = 2 * time.Second
+// A longer way counts as the path's own once it has lasted for lengthenedAfter under a steady load. If the load has
+// risen meanwhile, so many witnesses will do: transactions that left before it rose, and so met no queue of its making.
+const lengthenedAfter, witnesses = 2 * time.Second, 8
 
 // lengthening lets a device raise its load on a path that has grown longer. It may be wrong, since the queue of other
 // devices looks the same. So steadyDelay still counts from the base, and any proof of an overload undoes it.
 type lengthening struct {
 	by time.Duration
-	// least is the least gain since a time from which the load has been steady.
-	least time.Duration
-	since time.Time
+	// least is the least gain since a time from which the load has been steady, and witnesses counts those since.
+	least     time.Duration
+	since     time.Time
+	witnesses int
 }
 
 // note takes what one verdict's way has gained on the base.
-func (l *lengthening) note(now time.Time, gain time.Duration, steady, overloaded bool) {
+func (l *lengthening) note(now, sent time.Time, gain time.Duration, load *steadiness, overloaded bool) {
 	l.by, l.least = min(l.by, gain), min(l.least, gain)
+	risen := !load.holds(now)
 	switch {
 	case overloaded:
 		*l = lengthening{since: now}
-	case !steady:
-		l.least, l.since = gain, now
-	case now.Sub(l.since) >= lengthenedAfter:
-		l.by, l.least, l.since = l.least, gain, now
+	case risen && sent.After(load.heldAt):
+		*l = lengthening{by: l.by, least: gain, since: now}
+	case risen && l.witnesses == 0:
+		*l = lengthening{by: l.by, least: gain, since: now, witnesses: 1}
+	case now.Sub(l.since) >= lengthenedAfter || l.witnesses+1 == witnesses:
+		*l = lengthening{by: l.least, least: gain, since: now}
+	case risen:
+		l.witnesses++
 	}
 }

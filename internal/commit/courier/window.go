@@ -221,7 +221,10 @@ func (w *window) answered(now, sent time.Time, took wait) {
 		w.base, w.quickestCommit = 2*cmp.Or(w.quickestRound, took.way)+timing.QueueTarget/2, took.commit
 	}
 	w.newest, w.base, w.quickestCommit = took, min(w.base, took.way), min(w.quickestCommit, took.commit)
-	w.lengthening.note(now, took.way-w.base, w.steadiness.holds(now), w.isOverloaded(now))
+	before := w.usualWay()
+	if w.lengthening.note(now, sent, took.way-w.base, &w.steadiness, w.isOverloaded(now)); w.usualWay() > before+timing.QueueTarget {
+		w.size, w.congestedSince = max(w.size, w.steadiness.inFlight(took.total())), time.Time{} // it has been held down for nothing
+	}
 	w.spanShortest = min(cmp.Or(w.spanShortest, took.way), took.way)
 	w.measuring = w.measuring && sent.Before(w.drainedAt)
 	w.steadiness.answered(now, w.isPrompt(took))

@@ -111,6 +111,9 @@ func (s *Sequencer) admit(member string, j *job) error {
 	}
 	now := time.Now()
 	j.arrived = s.waitingClock(now)
+	if j.submit.GetFlooded() && member != outsiders {
+		s.floods.note(now, member)
+	}
 	if j.sheddable() && !j.submit.GetPatient() {
 		if s.queue.lines[member].stands(j.arrived) && s.queue.queued[j.id()] == nil {
 			return errOverloaded

@@ -1,6 +1,8 @@
 package sequencer
 
 import (
+	"time"
+
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/commit/protocol"
 	"github.com/strandline/strandline/internal/network/link"
@@ -24,12 +26,15 @@ func (s *Sequencer) Missing(from ids.Device, m *wire.Check) (missing []*wire.Ver
 
 // tell sends devices their verdicts or refusals, and then lets go of those transactions.
 func (s *Sequencer) tell(lists map[ids.Device]*wire.Verdicts) {
+	s.mu.Lock()
+	flooded := s.floods.agree(time.Now())
+	s.mu.Unlock()
 	for device, list := range lists {
 		size := 0
 		for _, v := range list.GetVerdicts() {
 			size += len(v.GetResults())
 		}
-		list.ClockMs = s.ClockMs()
+		list.ClockMs, list.Flooded = s.ClockMs(), flooded
 		if list.GetIndex() != 0 {
 			list.RestoredAt = s.lastRestore()
 		}

@@ -122,6 +122,7 @@ type Sequencer struct {
 	held map[jobID]time.Duration
 	// counted says that the strand is among those that the Intake has waiting.
 	counted bool
+	floods  floodReports
 }
 
 // New returns a sequencer for a replica that has applied its whole log.

@@ -84,8 +84,7 @@ func TestARisingLoadOnALongerPathIsNoOverload(t *testing.T) {
 	})
 }
 
-// This is expected to fail: it shows an open fault, and passes only for as long as that is there.
-func TestALoadThatRisesAsItsPathLengthensStillPassesForAnOverload(t *testing.T) {
+func TestALoadThatRisesAsItsPathLengthensIsNoOverload(t *testing.T) {
 	run(t, 1, 1, func(c *cluster) {
 		var running sync.WaitGroup
 		c.offer(c.devices[1:], 50, 3*time.Second, &running)
@@ -94,8 +93,8 @@ func TestALoadThatRisesAsItsPathLengthensStillPassesForAnOverload(t *testing.T) 
 		})
 		risen := c.offer(c.devices[1:], 200, 8*time.Second, &running)
 		running.Wait()
-		if risen.committed > risen.offered*9/10 {
-			c.Error("its payments commit, so this can become an ordinary test")
+		if c.Log(risen.committed, "of", risen.offered, "committed"); risen.committed <= risen.offered*9/10 {
+			c.Fail()
 		}
 	})
 }

@@ -21,7 +21,7 @@ import (
 )
 
 // usualSlowdown lowers each capacity until one machine can offer ten times as much, three times over.
-var usualSlowdown = map[string]int{Leader: 4, Relay: 16, Device: 4}
+var usualSlowdown = map[string]int{Leader: 4, Relay: 48, Device: 4}
 
 const bandwidthFlag = "--bandwidth"
 
