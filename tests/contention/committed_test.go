@@ -19,11 +19,11 @@ func TestBusyStrandWithCommittedReads(t *testing.T) {
 		// atLeast is the commits a second for payer, both and rowid payments.
 		atLeast [3]float64
 	}
-	runs := []run{{testkit.Broadband, 8, 80, 6 * time.Second, [3]float64{40, 8, 65}}}
+	runs := []run{{testkit.Broadband, 8, 80, 6 * time.Second, [3]float64{40, 22, 65}}}
 	if *fullSize {
 		runs = append(runs,
 			run{testkit.Broadband, 8, 14, 20 * time.Second, [3]float64{12, 8, 12}},
-			run{testkit.Broadband, 40, 400, 20 * time.Second, [3]float64{200, 30, 200}},
+			run{testkit.Broadband, 40, 400, 20 * time.Second, [3]float64{200, 150, 200}},
 		)
 	}
 	for _, r := range runs {

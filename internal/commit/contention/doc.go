@@ -6,6 +6,7 @@
 // the device that has waited longest. One good round trip then commits a device's whole backlog.
 //
 // Within a chain, several transactions may run at once while few conflicts come of it.
+// Where they can't follow one another, devices send rivals for the leader to [Match]. Where only one chain can win, they [Rounds.Ask] for the turn.
 //
 // Nothing here bears on correctness. The leader replays each transaction of a chain and checks what it saw, as it does
 // any other, so one that built on a failed predecessor is simply a conflict.

@@ -32,6 +32,8 @@ const (
 	// Places overlap more and more until one in four conflicts for it. With no overlap, it is tried once in a while.
 	maxOverlap                 = 7
 	widenBy, narrowBy, probeBy = 1.0 / 8, 3.0 / 8, 1.0 / 128
+	// A device stops asking for the turn once nobody else has wanted it needlessAsks times in a row.
+	needlessAsks = 4
 )
 
 // Gate is where a contended device's transactions wait for their places, of type T, in its next chain.
@@ -53,6 +55,8 @@ type Gate[T any] struct {
 	stragglers  int
 	doomed      int     // links of the latest chain that conflicted within it
 	overlap     float64 // how many places may be open beside the first
+	// rivals is how many the leader wants in place of the next chain, and asks before how many more the device asks for the turn.
+	rivals, asks int
 }
 
 // Claim is what a transaction asks of its place.
@@ -63,6 +67,8 @@ type Claim struct {
 	Topic uint64
 	// Alone says that it must be the first of its chain.
 	Alone bool
+	// Numbered says that its like conflict over automatic row ids.
+	Numbered bool
 }
 
 type waiter[T any] struct {
@@ -84,6 +90,41 @@ func (g *Gate[T]) Note(conflict bool) {
 	if n, now := bits.OnesCount16(g.history), time.Now(); n >= closeAt || n >= stayAt && now.Before(g.closedUntil) {
 		g.closedUntil = now.Add(timing.LoadMemory)
 	}
+}
+
+// NoteLostID records a conflict over an automatic row id, which closes the gate at once. Two devices that want such ids
+// each win half the time, and taking turns spares them all the rest.
+func (g *Gate[T]) NoteLostID() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.takeTurns()
+}
+
+func (g *Gate[T]) takeTurns() {
+	g.asks, g.closedUntil = needlessAsks, time.Now().Add(timing.LoadMemory)
+}
+
+// NeedsTurn reports whether the device should ask for the turn before it builds its next chain.
+func (g *Gate[T]) NeedsTurn() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.asks > 0 && !g.turn && slices.ContainsFunc(g.waiting, func(w waiter[T]) bool { return w.Numbered })
+}
+
+// Granted records the answer to that request, and whether other devices want the turn too.
+func (g *Gate[T]) Granted(wanted bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.turn, g.retries, g.rivals, g.asks = true, 0, 0, g.asks-1; wanted {
+		g.takeTurns()
+	}
+}
+
+// Passed records that no chain came of the device's chance to send one. The leader doesn't keep the turn for it.
+func (g *Gate[T]) Passed() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.turn = g.turn && g.asks == 0
 }
 
 // Closed reports whether a transaction should Wait, rather than run alone.
@@ -164,6 +205,34 @@ func (g *Gate[T]) Admit(base uint64) (admit func(open []uint64, linked bool) (gr
 		}
 		return w.granted, w.Topic
 	}
+}
+
+// AdmitRivals is Admit for rivals, which all run at once. It returns nil unless the leader has just asked for some.
+func (g *Gate[T]) AdmitRivals(base uint64) (admit func(open []uint64, linked bool) (granted chan<- T, topic uint64)) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	left, began := g.rivals, time.Now()
+	if left == 0 || began.Sub(g.answered) > timing.LoadMemory {
+		return nil
+	}
+	g.began = began
+	return func([]uint64, bool) (chan<- T, uint64) {
+		if left == 0 || time.Since(began) >= maxBuildTime {
+			return nil, 0
+		}
+		w, _ := g.take(func(c Claim) bool { return c.Needs <= base }, false)
+		if w.granted != nil {
+			left--
+		}
+		return w.granted, 0
+	}
+}
+
+// OfferRivals follows Answered if the leader wants a choice, and is given how many of the last chain won.
+func (g *Gate[T]) OfferRivals(winners int) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.rivals = min(max(winners, 1)+spareRivals, maxGrown)
 }
 
 // Arrival returns a channel that is closed when another transaction gets in line.
@@ -284,7 +353,7 @@ func (g *Gate[T]) Answered(conflicts int, turn bool) {
 	default:
 		g.grown = min(max(g.grown, shortChain)*growth, maxGrown)
 	}
-	g.retries, g.turn, g.answered = conflicts, turn, time.Now()
+	g.retries, g.turn, g.answered, g.rivals = conflicts, turn, time.Now(), 0
 	g.trip += (min(time.Since(g.began), maxPatience) - g.trip) / 4
 }
 

@@ -40,6 +40,7 @@ type Rounds[T any] struct {
 	finished time.Time // the last round
 
 	hushUntil, nextHush time.Time
+	turns[T]
 }
 
 type heldChain[T any] struct {
@@ -60,18 +61,14 @@ type place struct {
 	lost     bool
 	sent     int
 	wasted   int
+	// losses counts the rounds since it last won, and rivals says that it offered some in the last.
+	losses int
+	rivals bool
 }
 
 // Hold keeps a device's chain for the next round. It refuses a second one from the same device.
 func (r *Rounds[T]) Hold(now time.Time, from ids.Device, chain T) bool {
-	p := r.places[from]
-	if p == nil {
-		if r.places == nil {
-			r.places = map[ids.Device]*place{}
-		}
-		p = &place{ticket: r.nextTicket()}
-		r.places[from] = p
-	}
+	p := r.placeOf(from)
 	if !p.arrived.IsZero() {
 		return false
 	}
@@ -83,6 +80,16 @@ func (r *Rounds[T]) Hold(now time.Time, from ids.Device, chain T) bool {
 	return true
 }
 
+func (r *Rounds[T]) placeOf(d ids.Device) *place {
+	if r.places == nil {
+		r.places = map[ids.Device]*place{}
+	}
+	if r.places[d] == nil {
+		r.places[d] = &place{ticket: r.nextTicket()}
+	}
+	return r.places[d]
+}
+
 func (r *Rounds[T]) nextTicket() uint64 {
 	r.tickets++
 	return r.tickets
@@ -90,8 +97,11 @@ func (r *Rounds[T]) nextTicket() uint64 {
 
 // Due returns how long the next round should wait, unless more chains arrive. It reports false if none can.
 func (r *Rounds[T]) Due(now time.Time) (time.Duration, bool) {
-	if len(r.held) == 0 || len(r.running) > 0 {
+	if len(r.running) > 0 || r.next != nil {
 		return 0, false
+	}
+	if len(r.held) == 0 {
+		return r.untilFree(now), len(r.asking) > 0
 	}
 	var first *place
 	allBack := now
@@ -144,21 +154,34 @@ func byTicket(a, b *place) int { return cmp.Compare(a.ticket, b.ticket) }
 
 // Ran records how many transactions a device's chain had, and whether any lost to another device's.
 func (r *Rounds[T]) Ran(from ids.Device, sent int, lost bool) {
-	r.places[from].sent, r.places[from].lost = sent, lost
+	p := r.places[from]
+	p.sent, p.lost, p.rivals = sent, lost, false
+	if p.losses++; !lost {
+		p.losses = 0
+	}
 }
+
+// RanRivals is Ran for rivals, which have lost only if all have.
+func (r *Rounds[T]) RanRivals(from ids.Device, sent int, lost bool) {
+	r.Ran(from, sent, lost)
+	r.places[from].rivals = true
+}
+
+// IsOverdue reports whether a device has lost so many rounds that it should go first. See [Match].
+func (r *Rounds[T]) IsOverdue(d ids.Device) bool { return r.places[d].losses >= maxLosses }
 
 // Finish ends the round, and hands out the turns for the next.
 func (r *Rounds[T]) Finish(now time.Time) {
 	turnsUsed, issued, length := 0, r.tickets, now.Sub(r.finished)
 	r.finished, r.hushUntil = now, time.Time{}
 	for i, p := range r.running {
-		if p.lost && p.turn && i == 0 {
+		if p.lost && p.turn && i == 0 && (!p.rivals || p.losses > maxLosses) {
 			p.wasted++
 		}
-		if !p.lost && (p.turn || p.sent > shortChain) {
+		if !p.lost && !p.rivals && (p.turn || p.sent > shortChain) {
 			turnsUsed++
 		}
-		p.awaited = p.lost || !p.turn && p.sent == shortChain
+		p.awaited = p.lost || !p.turn && !p.rivals && p.sent == shortChain
 		p.answered, p.arrived = now, time.Time{}
 		switch starving := p.wasted >= maxWastedTurns; {
 		case starving && p.awaited && !now.Before(r.nextHush):
@@ -166,6 +189,9 @@ func (r *Rounds[T]) Finish(now time.Time) {
 			r.nextHush = now.Add(hushShare * r.hushUntil.Sub(now))
 		case starving || !p.awaited:
 			p.ticket, p.wasted = r.nextTicket(), 0
+		}
+		if p.rivals { // the losers need a read index first, so only those that were left in line can come in time
+			p.awaited = p.sent > spareRivals
 		}
 	}
 	// Offering more turns than were just used finds how many chains fit in a round. But where only one fits, a second
@@ -175,6 +201,7 @@ func (r *Rounds[T]) Finish(now time.Time) {
 		p.turn = i < max(2*turnsUsed-1, 1)
 	}
 	r.prescribeRest(int(r.tickets-issued), length)
+	r.passTurn(now)
 	r.running = nil
 	maps.DeleteFunc(r.places, func(_ ids.Device, p *place) bool { return p.arrived.IsZero() && now.Sub(p.answered) > forgetAfter })
 }
@@ -208,4 +235,6 @@ func (r *Rounds[T]) Hush(now time.Time) time.Duration { return max(r.hushUntil.S
 func (r *Rounds[T]) HasTurn(d ids.Device) bool { return r.places[d].turn }
 
 // Empty reports that no chain is held or running.
-func (r *Rounds[T]) Empty() bool { return len(r.held) == 0 && len(r.running) == 0 }
+func (r *Rounds[T]) Empty() bool {
+	return len(r.held)+len(r.running)+len(r.asking) == 0 && r.next == nil
+}

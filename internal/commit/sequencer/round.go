@@ -19,18 +19,46 @@ type chain struct {
 	jobs     []*job
 	took     time.Duration
 	verdicts []*wire.Verdict
-	lost     bool // to another device's transactions
+	// conflicts counts those of its transactions that lost to another device's, or to their rivals.
+	conflicts int
+}
+
+// asksForTurn reports that it is no chain, but a question that stands in for one.
+func (c *chain) asksForTurn() bool { return c.jobs[0].tx.GetQuestion() != nil }
+
+func (c *chain) isOfRivals() bool { return c.jobs[0].tx.GetRival() }
+
+// entries returns the parts in which it is run. Only a transaction that stands alone is matched by its rows.
+func (c *chain) entries() (entries []contention.Entry[[]*job]) {
+	if len(c.jobs) > 1 && !c.isOfRivals() {
+		return append(entries, contention.Entry[[]*job]{From: c.from, Work: c.jobs})
+	}
+	for i, j := range c.jobs {
+		rows := j.tx.GetRows()
+		entries = append(entries, contention.Entry[[]*job]{From: c.from, Rows: rows[:min(len(rows), contention.MaxRows)], Work: c.jobs[i : i+1]})
+	}
+	return entries
+}
+
+func (c *chain) lost() bool {
+	return c.conflicts > 0 && (!c.isOfRivals() || c.conflicts == len(c.verdicts))
 }
 
 func (c *chain) add(j *job, v *wire.Verdict) {
 	c.verdicts = append(c.verdicts, v)
-	c.lost = c.lost || v.GetFailure().Is(failure.Conflict) && !j.tx.GetDoomed()
+	if v.GetFailure().Is(failure.Conflict) && !j.tx.GetDoomed() {
+		c.conflicts++
+	}
 }
 
 // round is the chains being run.
 type round struct {
 	chains []*chain
 	left   int // jobs
+	// request, unless nil, is answered with the turn.
+	request *chain
+	// competing is as [contention.Match] gives it.
+	competing map[ids.Device]bool
 }
 
 // holdChain keeps a submission for the next round, if it asks for that and may. The caller holds the lock.
@@ -43,7 +71,11 @@ func (s *Sequencer) holdChain(member string, from ids.Device, m *wire.Submit) bo
 		j := &job{from: from, submit: m, tx: tx, chain: c}
 		c.jobs, size = append(c.jobs, j), size+j.size()
 	}
-	if size > contention.MaxChainBytes || !s.rounds.Hold(time.Now(), from, c) {
+	hold := s.rounds.Hold
+	if c.asksForTurn() {
+		hold = s.rounds.Ask
+	}
+	if size > contention.MaxChainBytes || !hold(time.Now(), from, c) {
 		return false
 	}
 	for _, j := range c.jobs {
@@ -67,18 +99,26 @@ func (h *head) schedule() time.Duration {
 	case ready && wait > 0:
 		again = min(again, wait)
 	case ready:
-		h.startRound()
+		h.startRound(now)
 	}
 	return again
 }
 
-func (h *head) startRound() {
+func (h *head) startRound(now time.Time) {
 	h.round = round{chains: h.rounds.Start()}
+	var entries []contention.Entry[[]*job]
 	for _, c := range h.round.chains {
-		for _, j := range c.jobs {
+		entries = append(entries, c.entries()...)
+	}
+	h.round.competing = contention.Match(entries, h.rounds.IsOverdue)
+	if request, granted := h.rounds.Grant(now); granted {
+		h.round.request, entries = request, append(entries, request.entries()...)
+	}
+	for _, e := range entries {
+		for _, j := range e.Work {
 			h.queue.push(h.queue.lineOf(roundLine), j)
 		}
-		h.round.left += len(c.jobs)
+		h.round.left += len(e.Work)
 	}
 }
 
@@ -111,15 +151,29 @@ func (s *Sequencer) leaveRound(j *job) {
 
 // finishRound puts all the round's verdicts in its last batch, so that every device builds its next chain on the whole round.
 func (h *head) finishRound() {
+	winners := 0
 	for _, c := range h.round.chains {
-		h.rounds.Ran(c.from, len(c.verdicts), c.lost)
+		ran := h.rounds.Ran
+		if c.isOfRivals() {
+			ran = h.rounds.RanRivals
+		}
+		if ran(c.from, len(c.verdicts), c.lost()); !c.lost() {
+			winners++
+		}
 	}
 	h.rounds.Finish(time.Now())
 	for _, c := range h.round.chains {
-		for _, v := range c.verdicts {
-			v.Turn, v.RestMs = h.rounds.HasTurn(c.from), uint32(h.rounds.Rest(c.from).Milliseconds())
-			h.open.add(c.from, v)
-		}
+		h.answerChain(c, h.round.competing[c.from] && winners > 1) // where only one can win, a choice is no help
+	}
+	if request := h.round.request; request != nil {
+		h.answerChain(request, h.rounds.TurnIsWanted())
 	}
 	h.round, h.open.roundEnded = round{}, true
+}
+
+func (h *head) answerChain(c *chain, contended bool) {
+	for _, v := range c.verdicts {
+		v.Turn, v.RestMs, v.Contended = h.rounds.HasTurn(c.from), uint32(h.rounds.Rest(c.from).Milliseconds()), contended
+		h.open.add(c.from, v)
+	}
 }

@@ -290,6 +290,7 @@ func (c *conn) beforeRowChange(row sqlite3.PreUpdateData) {
 	if w.mayErase && !c.trusted && (row.Op == sqlite3.AUTH_DELETE || w.doubted != nil) {
 		c.noteErasure(&row)
 	}
+	c.world.rewrites.noteChange(&row)
 	if c.dropping != nil {
 		c.dropping.note(&row)
 	}

@@ -43,6 +43,8 @@ type world struct {
 
 	// refusal is the reason behind the error that a callback has just given SQLite.
 	refusal *failure.Error
+	// rewrites is set for a contended transaction.
+	rewrites *rewrites
 }
 
 type counts struct{ last, total int64 }

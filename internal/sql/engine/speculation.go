@@ -25,13 +25,19 @@ type Speculation struct {
 	*Tx
 	committed *Tx // nil once an answer has differed
 	ahead     bool
+	rewrites  rewrites
 }
 
 // Speculate goes on with a record, which must hold on both states. It fails with a conflict if it doesn't.
 func (p *Pool) Speculate(ctx context.Context, record programs.Record, committed, pending Base, env programs.Env) (*Speculation, error) {
 	first, err := p.Resume(ctx, record, pending, env)
-	if err != nil || !pending.Provisional {
-		return &Speculation{Tx: first}, err
+	if err != nil {
+		return nil, err
+	}
+	if !pending.Provisional {
+		s := &Speculation{Tx: first, rewrites: rewrites{shown: map[any]bool{}}}
+		first.conn.world.rewrites = &s.rewrites
+		return s, nil
 	}
 	second, err := p.Resume(ctx, record, committed, env)
 	if err != nil {
@@ -56,6 +62,7 @@ func (s *Speculation) Close() {
 func (s *Speculation) Run(ctx context.Context, statement programs.Statement) (_ *programs.Result, differs bool, _ error) {
 	if s.committed == nil {
 		r, err := s.Tx.Run(ctx, statement)
+		s.rewrites.noteShown(r)
 		return r, false, err
 	}
 	shown := s.Record

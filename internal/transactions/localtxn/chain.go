@@ -1,6 +1,7 @@
 package localtxn
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,6 +27,8 @@ import (
 type chain struct {
 	base  *Reading
 	links []chainLink
+	// rivals says that the links were each run on the base instead, for the leader to choose among.
+	rivals bool
 	// open holds the places whose transactions are running, oldest first. left has room for them all.
 	open  []*place
 	left  chan *place
@@ -35,6 +38,8 @@ type chain struct {
 	sent, answered chan struct{}
 	delivery       *txn.ChainDelivery
 	err            error
+	// followed is closed once the next chain has been built, or is known not to be needed.
+	followed chan struct{}
 }
 
 // place is a transaction's right to be a link of a chain.
@@ -85,7 +90,16 @@ func (p *place) collect(ctx context.Context, writes bool) (txn.Receipt, error) {
 		case <-time.After(contention.PlaceTime):
 		}
 	}
-	return c.delivery.Conclude(ctx, p.index, undelivered, writes)
+	receipt, err := c.delivery.Conclude(ctx, p.index, undelivered, writes)
+	// Its retry can't be in time for the next rivals, and would only take the processor from them while all devices wait.
+	if c.rivals && errors.Is(err, failure.Conflict) {
+		select {
+		case <-c.followed:
+		case <-ctx.Done():
+		case <-time.After(contention.PlaceTime):
+		}
+	}
+	return receipt, err
 }
 
 // topicOf names a first query. See [contention.Claim].
@@ -120,10 +134,16 @@ func (m *Manager) awaitPlace(ctx context.Context, claim contention.Claim) (*plac
 
 // sendChains sends one chain at a time for as long as transactions wait. It repeats nothing.
 func (m *Manager) sendChains() {
+	followed := make(chan struct{})
+	defer func() { close(followed) }()
 	for m.gate.Busy() {
 		c, err := m.buildChain()
-		if err == nil && len(c.links) > 0 {
+		close(followed)
+		if followed = make(chan struct{}); err == nil && len(c.links) > 0 {
+			c.followed = followed
 			err = m.sendChain(c)
+		} else {
+			m.gate.Passed()
 		}
 		switch {
 		case courier.Unreached(err), errors.Is(err, failure.Overloaded):
@@ -134,7 +154,40 @@ func (m *Manager) sendChains() {
 	}
 }
 
+// awaitTurn returns once the leader has given the device the turn, and the replica holds the round before.
+func (m *Manager) awaitTurn() error {
+	request, err := m.submitter.PrepareChain([]*wire.Transaction{{Question: new(wire.Question)}})
+	if err != nil {
+		return err
+	}
+	ctx, stop := m.whileAnswered()
+	defer stop()
+	undelivered := request.Run(ctx)
+	verdicts, index := request.Verdicts()
+	if _, err := request.Conclude(ctx, 0, undelivered, false); err != nil || len(verdicts) == 0 {
+		return cmp.Or(undelivered, err)
+	}
+	m.gate.Granted(verdicts[0].GetContended())
+	return m.awaitRound(ctx, index, 0)
+}
+
+// whileAnswered watches for an outage. A chain may have to wait out its callers' deadlines, but whoever is in line is owed a prompt no_quorum.
+func (m *Manager) whileAnswered() (_ context.Context, stop func()) {
+	ctx, stop := txn.WhileAnswered(m.ctx, m.strand.Strand, time.Now(), m.ReadIndex)
+	context.AfterFunc(ctx, func() {
+		if cause := context.Cause(ctx); courier.Unreached(cause) {
+			m.gate.Refuse(cause)
+		}
+	})
+	return ctx, stop
+}
+
 func (m *Manager) buildChain() (*chain, error) {
+	if m.gate.NeedsTurn() {
+		if err := m.awaitTurn(); err != nil {
+			return nil, err
+		}
+	}
 	own := m.strand.Own.Acknowledged()
 	base, err := m.readStale(m.ctx, OwnWritesWait)
 	if err != nil {
@@ -145,7 +198,10 @@ func (m *Manager) buildChain() (*chain, error) {
 		return nil, failure.New(failure.CatchingUp, "the replica lacks this device's own commits")
 	}
 	c := &chain{base: base, left: make(chan *place, contention.MaxChain), sent: make(chan struct{}), answered: make(chan struct{})}
-	admit := m.gate.Admit(base.Snapshot.Index)
+	admit := m.gate.AdmitRivals(base.Snapshot.Index)
+	if c.rivals = admit != nil; !c.rivals {
+		admit = m.gate.Admit(base.Snapshot.Index)
+	}
 	for {
 		arrival := m.gate.Arrival()
 		for c.hasRoom() {
@@ -216,14 +272,8 @@ func (m *Manager) sendChain(c *chain) error {
 	if close(c.sent); c.delivery == nil {
 		return c.err
 	}
-	// The chain may have to wait out its callers' deadlines, but whoever is in line is owed a prompt no_quorum.
-	ctx, stop := txn.WhileAnswered(m.ctx, m.strand.Strand, time.Now(), m.ReadIndex)
+	ctx, stop := m.whileAnswered()
 	defer stop()
-	context.AfterFunc(ctx, func() {
-		if cause := context.Cause(ctx); courier.Unreached(cause) {
-			m.gate.Refuse(cause)
-		}
-	})
 	c.err = c.delivery.Run(m.ctx)
 	verdicts, index := c.delivery.Verdicts()
 	conflicts, turn, rest := 0, false, time.Duration(0)
@@ -236,7 +286,9 @@ func (m *Manager) sendChain(c *chain) error {
 	if slices.ContainsFunc(c.links, func(l chainLink) bool { return l.fresh }) {
 		m.gate.RetriesTake(m.strand.Courier.Trip() * 3 / 5) // for a read index
 	}
-	m.gate.Answered(conflicts, turn)
+	if m.gate.Answered(conflicts, turn); slices.ContainsFunc(verdicts, (*wire.Verdict).GetContended) {
+		m.gate.OfferRivals(len(verdicts) - conflicts)
+	}
 	close(c.answered)
 	if c.err != nil {
 		return c.err

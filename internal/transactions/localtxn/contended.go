@@ -26,6 +26,9 @@ func (t *transaction) Run(ctx context.Context, s programs.Statement) (*programs.
 	if err := t.prepareFor(ctx, s); err != nil {
 		return nil, err
 	}
+	if t.options.Level == txn.Fresh && len(t.texts) == t.local.Statements() && len(t.texts) < maxTexts {
+		t.texts = append(t.texts, s.SQL)
+	}
 	if t.ran = true; t.speculation == nil {
 		return t.runPlainly(ctx, s)
 	}
@@ -41,10 +44,10 @@ func (t *transaction) Run(ctx context.Context, s programs.Statement) (*programs.
 	m.gate.Note(true) // it would have conflicted
 	if t.ahead {
 		// Its row ids hold only in this chain, so it can't wait, and no committed state has them. Its like must not follow others.
-		m.openings.note(t.opening, 0, true)
+		m.openings.keepAlone(t.opening)
 		return nil, t.local.End(errFollowed)
 	}
-	if err := t.lineUp(ctx, before, contention.Claim{Alone: true}); err != nil {
+	if err := t.lineUp(ctx, before, contention.Claim{Alone: true, Numbered: t.claim.Numbered}); err != nil {
 		return nil, err
 	}
 	return t.Run(ctx, s)
@@ -79,7 +82,7 @@ func (t *transaction) prepareFor(ctx context.Context, next programs.Statement) e
 	m, level := t.manager, t.options.Level
 	if !t.ran && !t.options.ReadOnly && (level == txn.Fresh || level == txn.Chained) {
 		if t.opening = next.SQL; t.place == nil && m.gate.Closed() {
-			t.linesUpAt, t.alone = m.openings.find(next.SQL)
+			t.linesUpAt, t.claim = m.openings.find(next.SQL)
 		}
 		if t.linesUpAt == 0 && level == txn.Fresh {
 			return t.foreseeFresh(ctx, next)
@@ -89,7 +92,8 @@ func (t *transaction) prepareFor(ctx context.Context, next programs.Statement) e
 		return nil
 	}
 	t.linesUpAt = 0
-	return t.lineUp(ctx, t.local.Record, contention.Claim{Topic: topicOf(next), Alone: t.alone && level == txn.Fresh})
+	t.claim.Topic, t.claim.Alone = topicOf(next), t.claim.Alone && level == txn.Fresh
+	return t.lineUp(ctx, t.local.Record, t.claim)
 }
 
 // lineUp waits for a place, and moves the transaction there as it was when record was its own.

@@ -7,6 +7,8 @@ import (
 
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/network/wire"
+	"github.com/strandline/strandline/internal/sql/caps"
+	"github.com/strandline/strandline/internal/sql/sqltext"
 	"github.com/strandline/strandline/internal/transactions/txn"
 )
 
@@ -43,7 +45,7 @@ func (t *transaction) Finish(ctx context.Context, commit bool) (txn.Receipt, err
 	}
 	if misread {
 		m.misread.Store(true)
-		m.openings.note(t.opening, failure.From(err).Statement, false)
+		t.noteMisreading(failure.From(err).Statement, tx.GetDoomed())
 	}
 	if conflict {
 		m.conflicted.Store(true)
@@ -53,9 +55,20 @@ func (t *transaction) Finish(ctx context.Context, commit bool) (txn.Receipt, err
 	return receipt, err
 }
 
+// noteMisreading has the transaction's like line up at the statement that has conflicted.
+func (t *transaction) noteMisreading(statement int, withOwnChain bool) {
+	numbered := statement > 0 && statement <= len(t.texts) && sqltext.ShapeOf(t.texts[statement-1]).Verb == caps.Insert
+	if t.manager.openings.note(t.opening, statement, numbered); numbered && !withOwnChain {
+		t.manager.gate.NoteLostID()
+	}
+}
+
 func (t *transaction) deliver(ctx context.Context, tx *wire.Transaction, write bool) (txn.Receipt, error) {
 	m, r, fresh := t.manager, t.reading, t.KnownIndex()
 	p := t.place
+	if t.speculation != nil {
+		tx.Rows = t.speculation.Rewritten()
+	}
 	chained := p != nil && ctx.Err() == nil && p.leave(tx, t.pagesForChain(write))
 	t.Handle.Release()
 	switch unreached := t.asked.justFailed(); {

@@ -21,7 +21,7 @@ type chainLink struct {
 
 // pagesForChain spares the chain, for which every device waits, from running the transaction again. It returns nil if it can't.
 func (t *transaction) pagesForChain(write bool) *pages.Changes {
-	if !t.place.lone || t.place.closed.Load() || t.EndsOpen() {
+	if !t.place.lone || t.place.chain.rivals || t.place.closed.Load() || t.EndsOpen() {
 		return nil
 	}
 	if !write {
@@ -37,6 +37,10 @@ func (t *transaction) pagesForChain(write bool) *pages.Changes {
 // before them. Failing that it is doomed: nothing builds on it, but only the leader can say that it conflicts.
 func (m *Manager) link(c *chain, p *place) {
 	l, overlapped := chainLink{place: p}, len(c.links) > p.saw
+	if p.tx.Rival = c.rivals; c.rivals {
+		c.links, c.bytes = append(c.links, l), c.bytes+len(p.tx.GetProgram())
+		return
+	}
 	if p.written != nil && !overlapped {
 		l.changes = merge(changesAfter(c.links), *p.written)
 		c.links, c.bytes = append(c.links, l), c.bytes+len(p.tx.GetProgram())

@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/strandline/strandline/internal/commit/contention"
 	"github.com/strandline/strandline/internal/sql/sqltext"
 )
 
@@ -23,10 +24,21 @@ type opening struct {
 	from int
 	// conflicted is when one last did, and aloneUntil how long they must not follow others in a chain.
 	conflicted, aloneUntil time.Time
+	// numbered says that the last conflict was over an automatic row id.
+	numbered bool
 }
 
 // note records that a transaction that began with sql has conflicted at a statement, or with 0 at no known one.
-func (o *openings) note(sql string, statement int, alone bool) {
+func (o *openings) note(sql string, statement int, numbered bool) {
+	o.update(sql, statement, func(known *opening) { known.numbered = numbered })
+}
+
+// keepAlone records that a transaction that began with sql has failed for following others in its chain.
+func (o *openings) keepAlone(sql string) {
+	o.update(sql, 0, func(known *opening) { known.aloneUntil = known.conflicted.Add(openingLasts) })
+}
+
+func (o *openings) update(sql string, statement int, change func(*opening)) {
 	form, now := sqltext.FormOf(sql), time.Now()
 	o.mu.Lock()
 	defer o.mu.Unlock()
@@ -37,20 +49,19 @@ func (o *openings) note(sql string, statement int, alone bool) {
 	if now.Sub(known.conflicted) >= openingLasts || statement > 0 && statement < known.from {
 		known.from = max(statement, 1)
 	}
-	if known.conflicted = now; alone {
-		known.aloneUntil = now.Add(openingLasts)
-	}
+	known.conflicted = now
+	change(&known)
 	o.byForm[form] = known
 }
 
 // find returns the statement before which a transaction that begins with sql should line up, or 0 if its like don't conflict.
-func (o *openings) find(sql string) (from int, alone bool) {
+func (o *openings) find(sql string) (from int, claim contention.Claim) {
 	form := sqltext.FormOf(sql)
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	known := o.byForm[form]
 	if time.Since(known.conflicted) >= openingLasts {
-		return 0, false
+		return 0, claim
 	}
-	return known.from, time.Now().Before(known.aloneUntil)
+	return known.from, contention.Claim{Alone: time.Now().Before(known.aloneUntil), Numbered: known.numbered}
 }

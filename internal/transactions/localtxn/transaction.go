@@ -3,10 +3,13 @@ package localtxn
 import (
 	"context"
 
+	"github.com/strandline/strandline/internal/commit/contention"
 	"github.com/strandline/strandline/internal/sql/engine"
 	"github.com/strandline/strandline/internal/sql/programs"
 	"github.com/strandline/strandline/internal/transactions/txn"
 )
+
+const maxTexts = 64
 
 // transaction is a [txn.Local].
 type transaction struct {
@@ -24,10 +27,12 @@ type transaction struct {
 	// ahead says that it has been given a row id that holds only if those before it in its chain commit.
 	ahead bool
 	// opening is its first statement. From that follow linesUpAt, the number of the statement before which it is to
-	// wait for a place or else 0, and whether that must be the first of a chain.
+	// wait for a place or else 0, and what it asks of that.
 	opening   string
 	linesUpAt int
-	alone     bool
+	claim     contention.Claim
+	// texts has the first maxTexts statements of one that is Fresh.
+	texts []string
 	// asked is set if a read index was asked for when it began.
 	asked *question
 	// woken says that the entries which the replica lacked were asked for at that moment too.

@@ -1,0 +1,74 @@
+package contention
+
+import (
+	"slices"
+	"time"
+
+	"github.com/strandline/strandline/internal/basics/ids"
+)
+
+// Of the chains that want a table's next row id, only one can win a round. So their devices first ask for the turn, and
+// the leader keeps each request until the chain of the device before has come. Its answer leaves with that round's verdicts.
+
+// turns is the line of devices that have asked.
+type turns[T any] struct {
+	asking []heldChain[T]
+	// holder has been given the turn, and has yet to win with it. next gets it when the running round ends.
+	holder, next *place
+	// The turn last went to latest, at givenAt. wanted says that it came straight from another device.
+	latest  *place
+	givenAt time.Time
+	wanted  bool
+}
+
+// Ask keeps a device's request for the turn. It refuses one from a device that has another, or a chain, here.
+func (r *Rounds[T]) Ask(now time.Time, from ids.Device, request T) bool {
+	p := r.placeOf(from)
+	if !p.arrived.IsZero() {
+		return false
+	}
+	if p == r.holder {
+		r.holder = nil
+	}
+	p.arrived, p.awaited, p.rest = now, false, 0
+	r.asking = append(r.asking, heldChain[T]{p, request})
+	return true
+}
+
+// untilFree returns how much longer the holder's chain is waited for.
+func (t *turns[T]) untilFree(now time.Time) time.Duration {
+	if t.holder == nil || !t.holder.arrived.IsZero() {
+		return 0
+	}
+	return t.holder.deadline().Sub(now)
+}
+
+// Grant follows [Rounds.Start], and returns the request that the round is to answer, if there is one.
+func (r *Rounds[T]) Grant(now time.Time) (request T, ok bool) {
+	if len(r.asking) == 0 || r.untilFree(now) > 0 {
+		return request, false
+	}
+	r.next, request = r.asking[0].from, r.asking[0].chain
+	r.asking = slices.Delete(r.asking, 0, 1)
+	return request, true
+}
+
+// passTurn ends a round. A holder that has lost keeps the turn, unless another has asked.
+func (r *Rounds[T]) passTurn(now time.Time) {
+	if p := r.holder; slices.Contains(r.running, p) && !p.lost {
+		p.turn, r.holder = false, nil
+	}
+	p := r.next
+	if p == nil {
+		return
+	}
+	for _, other := range r.running {
+		other.turn = false
+	}
+	p.turn, p.awaited, p.answered, p.arrived = true, true, now, time.Time{}
+	r.wanted = r.latest != p && now.Sub(r.givenAt) < 2*maxPatience
+	r.holder, r.next, r.latest, r.givenAt = p, nil, p, now
+}
+
+// TurnIsWanted reports whether the device that was last given the turn shares it with others.
+func (r *Rounds[T]) TurnIsWanted() bool { return r.wanted }

@@ -1,0 +1,62 @@
+package contention
+
+import (
+	"testing"
+	"time"
+
+	"github.com/strandline/strandline/internal/basics/ids"
+)
+
+func (l *leader) ask(devices string) {
+	for _, d := range []byte(devices) {
+		if !l.Ask(l.now, ids.Device{d}, d) {
+			l.Fatalf("%c was refused", d)
+		}
+	}
+}
+
+// grants runs a round, and checks whose request it answers, if anyone's.
+func (l *leader) grants(want byte, lost bool) {
+	l.Helper()
+	for _, d := range l.Start() {
+		l.Ran(ids.Device{d}, 1, lost)
+	}
+	got, _ := l.Grant(l.now)
+	if l.Finish(l.now); got != want || got != 0 && !l.HasTurn(ids.Device{got}) {
+		l.Fatalf("the turn went to %q, want %q", got, want)
+	}
+}
+
+func TestTheTurnPassesWithItsHoldersChain(t *testing.T) {
+	l := &leader{T: t, now: time.Unix(1, 0)}
+	l.ask("abcd")
+	l.waits(0)
+	if l.grants('a', false); l.TurnIsWanted() {
+		t.Error("the first turn was shared")
+	}
+	l.arrive(10*ms, "x") // which doesn't take turns
+	l.grants(0, false)
+	l.arrive(90*ms, "a")
+	l.waits(0)
+	if l.grants('b', false); !l.TurnIsWanted() || l.withTurns("ab") != "b" {
+		t.Error("b should have the turn alone, and know that it is wanted")
+	}
+
+	l.waits(2*firstTrip + maxBuildTime) // b has gone
+	l.now = l.now.Add(2*firstTrip + maxBuildTime)
+	l.grants('c', false)
+	l.ask("c") // it had nothing to send
+	l.waits(0)
+	l.grants('d', false)
+	l.arrive(100*ms, "d")
+	l.grants('c', true)
+
+	l.arrive(100*ms, "c")
+	if l.grants(0, true); l.withTurns("c") != "c" {
+		t.Error("a loser gave up a turn that nobody wanted")
+	}
+	l.arrive(100*ms, "c")
+	if l.grants(0, false); l.withTurns("c") != "" || !l.Empty() {
+		t.Error("a winner kept the turn")
+	}
+}
