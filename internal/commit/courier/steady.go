@@ -25,6 +25,8 @@ type steadiness struct {
 	// rates are prompt verdicts a second, as of answeredAt. They stand still while verdicts are delayed.
 	rates      [len(rateMemories)]float64
 	answeredAt time.Time
+	// The recent verdicts, prompt or not, came in so many seconds.
+	verdicts, seconds float64
 	// excess is how many more have been offered than a steady load would have, as of offeredAt.
 	excess    float64
 	offeredAt time.Time
@@ -40,13 +42,20 @@ func (s *steadiness) offered(now time.Time) {
 }
 
 func (s *steadiness) answered(now time.Time, prompt bool) {
-	gap := now.Sub(s.answeredAt)
-	s.answeredAt = now
+	// Verdicts come in bunches, in which the oldest ends a gap and the prompt ones follow at once. So each counts for the mean gap.
+	gap := now.Sub(s.answeredAt).Seconds()
+	fading := math.Exp(-gap / rateMemories[0].Seconds())
+	s.answeredAt, s.verdicts, s.seconds = now, s.verdicts*fading+1, s.seconds*fading+gap
+	if gap > steadyDelay.Seconds() { // a lull
+		s.verdicts, s.seconds = 0, 0
+	} else {
+		gap = s.seconds / s.verdicts
+	}
 	if !prompt {
 		return
 	}
 	for i, memory := range rateMemories {
-		s.rates[i] = s.rates[i]*math.Exp(-gap.Seconds()/memory.Seconds()) + 1/memory.Seconds()
+		s.rates[i] = s.rates[i]*math.Exp(-gap/memory.Seconds()) + 1/memory.Seconds()
 	}
 }
 
