@@ -217,14 +217,17 @@ func (g *Gate[T]) AdmitRivals(base uint64) (admit func(open []uint64, linked boo
 	}
 	g.began = began
 	return func([]uint64, bool) (chan<- T, uint64) {
-		if left == 0 || time.Since(began) >= maxBuildTime {
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		// Always the oldest: the newest have just lost, and would be likely to again.
+		hasTime := g.hasTime()
+		i := slices.IndexFunc(g.waiting, func(w waiter[T]) bool { return w.Needs <= base && hasTime(w) })
+		if i < 0 || left == 0 || time.Since(began) >= maxBuildTime {
 			return nil, 0
 		}
-		w, _ := g.take(func(c Claim) bool { return c.Needs <= base }, false)
-		if w.granted != nil {
-			left--
-		}
-		return w.granted, 0
+		granted := g.waiting[i].granted
+		g.waiting, left = slices.Delete(g.waiting, i, i+1), left-1
+		return granted, 0
 	}
 }
 

@@ -17,7 +17,7 @@ const (
 	// spareRivals is how many more a device offers than have been winning. Each costs its application a conflict.
 	spareRivals = 3
 	// After maxLosses rounds a device goes first, whatever that costs the rest. Popular accounts would otherwise never pay.
-	maxLosses = 2
+	maxLosses = 3
 	// MaxRows is the most that count of one transaction.
 	MaxRows = 8
 )

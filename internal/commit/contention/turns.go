@@ -58,16 +58,17 @@ func (r *Rounds[T]) passTurn(now time.Time) {
 	if p := r.holder; slices.Contains(r.running, p) && !p.lost {
 		p.turn, r.holder = false, nil
 	}
-	p := r.next
-	if p == nil {
-		return
+	if p := r.next; p != nil {
+		p.turn, p.awaited, p.answered, p.arrived = true, true, now, time.Time{}
+		r.wanted = r.latest != p && now.Sub(r.givenAt) < 2*maxPatience
+		r.holder, r.next, r.latest, r.givenAt = p, nil, p, now
 	}
-	for _, other := range r.running {
-		other.turn = false
+	// A device that has the turn doesn't ask for it, so a second would lose to each holder for good.
+	if r.untilFree(now) > 0 {
+		for _, p := range r.running {
+			p.turn = p == r.holder
+		}
 	}
-	p.turn, p.awaited, p.answered, p.arrived = true, true, now, time.Time{}
-	r.wanted = r.latest != p && now.Sub(r.givenAt) < 2*maxPatience
-	r.holder, r.next, r.latest, r.givenAt = p, nil, p, now
 }
 
 // TurnIsWanted reports whether the device that was last given the turn shares it with others.

@@ -38,8 +38,6 @@ type chain struct {
 	sent, answered chan struct{}
 	delivery       *txn.ChainDelivery
 	err            error
-	// followed is closed once the next chain has been built, or is known not to be needed.
-	followed chan struct{}
 }
 
 // place is a transaction's right to be a link of a chain.
@@ -90,16 +88,7 @@ func (p *place) collect(ctx context.Context, writes bool) (txn.Receipt, error) {
 		case <-time.After(contention.PlaceTime):
 		}
 	}
-	receipt, err := c.delivery.Conclude(ctx, p.index, undelivered, writes)
-	// Its retry can't be in time for the next rivals, and would only take the processor from them while all devices wait.
-	if c.rivals && errors.Is(err, failure.Conflict) {
-		select {
-		case <-c.followed:
-		case <-ctx.Done():
-		case <-time.After(contention.PlaceTime):
-		}
-	}
-	return receipt, err
+	return c.delivery.Conclude(ctx, p.index, undelivered, writes)
 }
 
 // topicOf names a first query. See [contention.Claim].
@@ -134,13 +123,9 @@ func (m *Manager) awaitPlace(ctx context.Context, claim contention.Claim) (*plac
 
 // sendChains sends one chain at a time for as long as transactions wait. It repeats nothing.
 func (m *Manager) sendChains() {
-	followed := make(chan struct{})
-	defer func() { close(followed) }()
 	for m.gate.Busy() {
 		c, err := m.buildChain()
-		close(followed)
-		if followed = make(chan struct{}); err == nil && len(c.links) > 0 {
-			c.followed = followed
+		if err == nil && len(c.links) > 0 {
 			err = m.sendChain(c)
 		} else {
 			m.gate.Passed()
