@@ -62,19 +62,19 @@ func TestTheLongestWaiterGoesFirst(t *testing.T) {
 		l.waits(0)
 		l.run(want, 1)
 	}
-	if turns := l.withTurns("abcde"); turns != "d" {
+	if turns := l.turns("abcde"); turns != "d" {
 		t.Errorf("after one turn was used, %s have turns", turns)
 	}
 	l.arrive(100*ms, "abcde")
 	for _, d := range l.Start() { // e wins out of turn, with a chain that has grown
 		l.Ran(ids.Device{d}, shortChain*growth, d < 'd')
 	}
-	if l.Finish(l.now); l.withTurns("abcde") != "abc" {
-		t.Errorf("after two long chains won, %s have turns", l.withTurns("abcde"))
+	if l.Finish(l.now); l.turns("abcde") != "abc" {
+		t.Errorf("after two long chains won, %s have turns", l.turns("abcde"))
 	}
 }
 
-func (l *leader) withTurns(devices string) string {
+func (l *leader) turns(devices string) string {
 	return string(slices.DeleteFunc([]byte(devices), func(d byte) bool { return !l.HasTurn(ids.Device{d}) }))
 }
 

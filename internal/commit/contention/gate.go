@@ -108,7 +108,7 @@ func (g *Gate[T]) takeTurns() {
 func (g *Gate[T]) NeedsTurn() bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return g.asks > 0 && !g.turn && slices.ContainsFunc(g.waiting, func(w waiter[T]) bool { return w.Numbered })
+	return g.asks > 0 && slices.ContainsFunc(g.waiting, func(w waiter[T]) bool { return w.Numbered })
 }
 
 // Granted records the answer to that request, and whether other devices want the turn too.
@@ -118,13 +118,6 @@ func (g *Gate[T]) Granted(wanted bool) {
 	if g.turn, g.retries, g.rivals, g.asks = true, 0, 0, g.asks-1; wanted {
 		g.takeTurns()
 	}
-}
-
-// Passed records that no chain came of the device's chance to send one. The leader doesn't keep the turn for it.
-func (g *Gate[T]) Passed() {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	g.turn = g.turn && g.asks == 0
 }
 
 // Closed reports whether a transaction should Wait, rather than run alone.

@@ -173,6 +173,7 @@ func (r *Rounds[T]) IsOverdue(d ids.Device) bool { return r.places[d].losses >= 
 // Finish ends the round, and hands out the turns for the next.
 func (r *Rounds[T]) Finish(now time.Time) {
 	turnsUsed, issued, length := 0, r.tickets, now.Sub(r.finished)
+	hushed := r.Hush(now) > 0
 	r.finished, r.hushUntil = now, time.Time{}
 	for i, p := range r.running {
 		if p.lost && p.turn && i == 0 && (!p.rivals || p.losses > maxLosses) {
@@ -201,7 +202,7 @@ func (r *Rounds[T]) Finish(now time.Time) {
 		p.turn = i < max(2*turnsUsed-1, 1)
 	}
 	r.prescribeRest(int(r.tickets-issued), length)
-	r.passTurn(now)
+	r.passTurn(now, hushed)
 	r.running = nil
 	maps.DeleteFunc(r.places, func(_ ids.Device, p *place) bool { return p.arrived.IsZero() && now.Sub(p.answered) > forgetAfter })
 }

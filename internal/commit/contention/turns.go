@@ -13,7 +13,7 @@ import (
 // turns is the line of devices that have asked.
 type turns[T any] struct {
 	asking []heldChain[T]
-	// holder has been given the turn, and has yet to win with it. next gets it when the running round ends.
+	// holder has been given the turn, and its chain has yet to run. next gets it when the running round ends.
 	holder, next *place
 	// The turn last went to latest, at givenAt. wanted says that it came straight from another device.
 	latest  *place
@@ -53,21 +53,20 @@ func (r *Rounds[T]) Grant(now time.Time) (request T, ok bool) {
 	return request, true
 }
 
-// passTurn ends a round. A holder that has lost keeps the turn, unless another has asked.
-func (r *Rounds[T]) passTurn(now time.Time) {
-	if p := r.holder; slices.Contains(r.running, p) && !p.lost {
-		p.turn, r.holder = false, nil
+// passTurn ends a round.
+func (r *Rounds[T]) passTurn(now time.Time, hushed bool) {
+	if slices.Contains(r.running, r.holder) {
+		r.holder = nil
 	}
-	if p := r.next; p != nil {
-		p.turn, p.awaited, p.answered, p.arrived = true, true, now, time.Time{}
-		r.wanted = r.latest != p && now.Sub(r.givenAt) < 2*maxPatience
-		r.holder, r.next, r.latest, r.givenAt = p, nil, p, now
+	p := r.next
+	if p == nil {
+		return
 	}
-	// A device that has the turn doesn't ask for it, so a second would lose to each holder for good.
-	if r.untilFree(now) > 0 {
-		for _, p := range r.running {
-			p.turn = p == r.holder
-		}
+	p.turn, p.awaited, p.answered, p.arrived = true, true, now, time.Time{}
+	r.wanted = r.latest != p && now.Sub(r.givenAt) < 2*maxPatience
+	r.holder, r.next, r.latest, r.givenAt = p, nil, p, now
+	if hushed && len(r.running) == 0 && p.wasted >= maxWastedTurns { // the hush was for the chain that it has yet to send
+		r.hushUntil, p.wasted = p.deadline(), 0
 	}
 }
 

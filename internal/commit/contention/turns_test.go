@@ -38,8 +38,8 @@ func TestTheTurnPassesWithItsHoldersChain(t *testing.T) {
 	l.grants(0, false)
 	l.arrive(90*ms, "a")
 	l.waits(0)
-	if l.grants('b', false); !l.TurnIsWanted() || l.withTurns("ab") != "b" {
-		t.Error("b should have the turn alone, and know that it is wanted")
+	if l.grants('b', false); !l.TurnIsWanted() {
+		t.Error("b should know that the turn is wanted")
 	}
 
 	l.waits(2*firstTrip + maxBuildTime) // b has gone
@@ -52,11 +52,24 @@ func TestTheTurnPassesWithItsHoldersChain(t *testing.T) {
 	l.grants('c', true)
 
 	l.arrive(100*ms, "c")
-	if l.grants(0, true); l.withTurns("c") != "c" {
-		t.Error("a loser gave up a turn that nobody wanted")
+	if l.grants(0, false); !l.Empty() {
+		t.Error("something is still held")
 	}
-	l.arrive(100*ms, "c")
-	if l.grants(0, false); l.withTurns("c") != "" || !l.Empty() {
-		t.Error("a winner kept the turn")
+}
+
+func TestAHushLastsUntilTheTurnThatWasAskedForIsUsed(t *testing.T) {
+	l := &leader{T: t, now: time.Unix(1, 0)}
+	for range maxWastedTurns {
+		l.ask("a")
+		l.grants('a', false)
+		l.arrive(100*ms, "a")
+		l.grants(0, true)
+	}
+	l.now = l.now.Add(150 * ms)
+	for _, want := range []time.Duration{2*100*ms + maxBuildTime, 0} { // asking again doesn't prolong it
+		l.ask("a")
+		if l.grants('a', false); l.Hush(l.now) != want {
+			t.Errorf("the hush lasts %v, want %v", l.Hush(l.now), want)
+		}
 	}
 }

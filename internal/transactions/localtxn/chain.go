@@ -127,8 +127,6 @@ func (m *Manager) sendChains() {
 		c, err := m.buildChain()
 		if err == nil && len(c.links) > 0 {
 			err = m.sendChain(c)
-		} else {
-			m.gate.Passed()
 		}
 		switch {
 		case courier.Unreached(err), errors.Is(err, failure.Overloaded):
