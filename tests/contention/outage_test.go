@@ -20,7 +20,9 @@ func TestAContendedDeviceSaysNoQuorumInTime(t *testing.T) {
 					return errOf(device.Update(b.Context(), func(tx *strandline.Tx) error { return errOf(tx.Exec("UPDATE flag SET n = n + 1")) }))
 				}
 				conflictOften(b, device, 11)
-				b.Overhear.Store(new(func(e *wire.Envelope) { b.Silenced.Store(map[bool]*string{true: &id}[e.GetFeed() != nil]) }))
+				b.Overhear.Store(new(func(e *wire.Envelope) {
+					b.Silenced.Store(map[bool]*string{true: &id}[e.GetFeed() != nil || e.GetSynced() != nil])
+				}))
 				if err := pay(); err != nil {
 					b.Fatal(err)
 				}

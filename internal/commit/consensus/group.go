@@ -159,6 +159,7 @@ type Group struct {
 
 	effects
 	writes
+	owing
 	clock
 	following
 	candidacy
@@ -289,6 +290,8 @@ type Status struct {
 	// Commit is the commit index, and Seats the configuration that the member has applied.
 	Commit uint64
 	Seats  []*wire.Seat
+	// ReadIndex, on a leader, covers every commit that anybody can know of. It may not have committed yet, or ever.
+	ReadIndex uint64
 }
 
 // Status returns the member's view. An idle member may name a leader that has since died.
@@ -297,7 +300,8 @@ func (g *Group) Status() Status {
 	defer g.mu.Unlock()
 	return Status{
 		Term: g.term, Leader: g.device(g.leader), Leading: g.leading, Awake: g.awake(), Commit: g.commit, Seats: g.Config.GetSeats(),
-		Hung: g.appendLate(timing.Search), // a disk that is only slow should delay commits, and not refuse them
+		ReadIndex: g.readIndex(),
+		Hung:      g.appendLate(timing.Search), // a disk that is only slow should delay commits, and not refuse them
 	}
 }
 

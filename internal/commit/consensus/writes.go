@@ -94,7 +94,7 @@ func (g *Group) promise(m rpc) {
 
 // keep sends a promise that is durable, or counts it if it is to this member itself.
 func (g *Group) keep(m rpc) {
-	if m.to != g.Seat {
+	if g.noteSynced(m); m.to != g.Seat {
 		g.transmit(m, nil)
 	} else if !g.isLeaversVote(m) {
 		g.obey(m, nil)

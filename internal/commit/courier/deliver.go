@@ -247,6 +247,7 @@ func (m *machine) send(now time.Time, d *delivery) {
 	d.moveTo(&m.flying)
 	out.Patient = now.Sub(d.began) >= patientAfter || m.isOfFixedNumber(now, d)
 	out.Flooded = m.stands(now)
+	out.EarlyFrom = m.earlyFrom(now, d)
 	m.startWatch(now, d)
 	message := Message{To: d.sentTo, Lane: d.lane, Deadline: d.deadline, Envelope: &wire.Envelope{Body: &wire.Envelope_Submit{Submit: out}}}
 	if s.GetOrdered() && d.lane == link.Steady {

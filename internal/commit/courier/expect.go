@@ -43,3 +43,17 @@ func (m *machine) renewalDue(now time.Time) bool {
 	m.wakeBy(m.provenUntil.Add(timing.Granularity - m.renewalLead()))
 	return false
 }
+
+// earlyFrom returns the seats of the followers that should tell the device of a delivery's commit, if that is worth their
+// packets. They are those that answered first, so each has a session with it. See package early.
+func (m *machine) earlyFrom(now time.Time, d *delivery) (seats []uint64) {
+	if d.submit.GetOrdered() || !d.submit.GetChain() && !m.expects(now) {
+		return nil
+	}
+	for _, voter := range m.quickest {
+		if voter != m.route.leader {
+			seats = append(seats, m.answers[voter].GetSeat())
+		}
+	}
+	return seats
+}

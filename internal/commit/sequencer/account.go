@@ -3,26 +3,33 @@ package sequencer
 import (
 	"time"
 
+	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/network/link"
+	"github.com/strandline/strandline/internal/network/wire"
 )
 
 // account says in a batch's verdicts how long each transaction queued, and how long the commit took.
 // Devices hold back for the first, and not for the second, since sending less would not shorten it.
 func (s *Sequencer) account(b *batch) {
-	now, took := time.Now(), time.Duration(0)
+	var took time.Duration
 	if !b.cutAt.IsZero() {
-		took = now.Sub(b.cutAt)
+		took = time.Since(b.cutAt)
 	}
 	commit := s.commitTime(took)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	cut := s.waitingClock(now) - took
 	for device, list := range b.verdicts {
-		list.CommitMs = uint32(commit.Milliseconds())
-		for _, v := range list.GetVerdicts() {
-			if arrived, held := s.held[jobID{device, v.GetIncarnation(), v.GetSequence(), v.GetCancel()}]; held {
-				v.QueuedMs = uint32(max(cut-arrived, 0).Milliseconds())
-			}
+		s.accountFor(device, list, took, commit)
+	}
+}
+
+// accountFor is account for one device. The caller holds the lock.
+func (s *Sequencer) accountFor(device ids.Device, list *wire.Verdicts, sinceCut, commit time.Duration) {
+	cut := s.waitingClock(time.Now()) - sinceCut
+	list.CommitMs = uint32(commit.Milliseconds())
+	for _, v := range list.GetVerdicts() {
+		if arrived, held := s.held[jobID{device, v.GetIncarnation(), v.GetSequence(), v.GetCancel()}]; held {
+			v.QueuedMs = uint32(max(cut-arrived, 0).Milliseconds())
 		}
 	}
 }

@@ -231,6 +231,7 @@ func (h *head) propose(b *batch) {
 		return
 	}
 	h.sum = after
+	h.sendEarly(b, index, after)
 	h.flights.proposed(b, index)
 	h.Applied()
 }

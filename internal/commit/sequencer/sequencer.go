@@ -19,6 +19,7 @@ import (
 	"github.com/strandline/strandline/internal/basics/loop"
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/commit/contention"
+	"github.com/strandline/strandline/internal/disk/pages"
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/replication/replica"
 	"github.com/strandline/strandline/internal/sql/engine"
@@ -73,8 +74,10 @@ type Options struct {
 	// SeekResults looks in the voters' logs for the results at some positions, which an index covers. It doesn't block,
 	// and calls done with those that it has found. It may be nil.
 	SeekResults func(index uint64, positions []uint64, done func(map[uint64][]byte))
-	Send        wire.Sender
-	Logger      *slog.Logger
+	// SendEarly is given verdicts whose entry has just been proposed, and the checksum after it. It keeps none, and may be nil.
+	SendEarly func(index uint64, after pages.Checksum, wanted []EarlyVerdicts)
+	Send      wire.Sender
+	Logger    *slog.Logger
 }
 
 // Sequencer serves one tenure of one leader. It is safe for concurrent use.
@@ -123,6 +126,7 @@ type Sequencer struct {
 	// counted says that the strand is among those that the Intake has waiting.
 	counted bool
 	floods  floodReports
+	haste   map[ids.Device]Haste
 }
 
 // New returns a sequencer for a replica that has applied its whole log.
@@ -165,6 +169,7 @@ func (s *Sequencer) Submit(from ids.Device, m *wire.Submit) {
 	}
 	var refused []*job
 	s.mu.Lock()
+	s.noteHaste(member, from, m)
 	// Another tenure's deadline may have passed, whatever this one's clock says. A sender that still waits will ask again.
 	if s.ctx.Err() != nil || (m.GetDeadlineMs() != 0 && m.GetDeadlineTerm() != s.Term) {
 		err = ErrNotLeading

@@ -181,5 +181,8 @@ func (s *Sequencer) retire() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.running = !s.queue.empty() || !s.rounds.Empty() || s.flights.count() > 0
+	if !s.running {
+		s.haste = nil
+	}
 	return !s.running
 }

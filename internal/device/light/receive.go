@@ -46,6 +46,10 @@ func (d *Device) route(from ids.Device, e *wire.Envelope) {
 	switch body := e.GetBody().(type) {
 	case *wire.Envelope_Verdicts:
 		d.contact.Verdicts(from, body.Verdicts)
+	case *wire.Envelope_Synced:
+		if leader, _, verdicts := d.contact.Synced(from, e); verdicts != nil {
+			d.route(leader, verdicts)
+		}
 	case *wire.Envelope_Standing:
 		d.strand.Courier.Standing(from, body.Standing)
 	case *wire.Envelope_Summons:

@@ -25,7 +25,7 @@ func (w *world) injectFaults() {
 	kinds := []func(){
 		w.crashOne, w.crashOne, w.restartOne, w.cutAllPower, w.partition, w.partition, w.partitionOneWay, w.holdMessages,
 		w.depose, w.depose, w.deposeInPublic, w.dropHalf, w.isolate, w.suspend, w.jumpClock, w.backUp,
-		w.killOne, w.killAll, w.rebootOne, w.slowLeaders, w.slowLeaders, w.slowRelay, w.slowProcessor,
+		w.killOne, w.killAll, w.rebootOne, w.slowLeaders, w.slowLeaders, w.slowRelay, w.slowProcessor, w.outrunLeader,
 	}
 	if slowDisks {
 		kinds = append(kinds, w.slowDisk, w.hangDisk, w.fillDisk, w.failReads)

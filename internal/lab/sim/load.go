@@ -27,7 +27,7 @@ type client struct {
 
 var requests = []func(client){
 	client.pay, client.pay, client.pay, client.payWithKey, client.payInteractively, client.contend, client.peekCarelessly,
-	client.queue, client.queue, client.collectVerdicts, client.addBallast,
+	client.queue, client.queue, client.collectVerdicts, client.addBallast, client.expect,
 	func(c client) { c.read(check.Fresh) }, func(c client) { c.read(check.Fresh) },
 	func(c client) { c.read(check.Stale) }, func(c client) { c.read(check.Stale) }, func(c client) { c.read(check.Remote) },
 }

@@ -45,6 +45,7 @@ func (s *Seat) ReceiveProbe(from ids.Device, history uint64, p *wire.Probe) {
 			v.group.Warm()
 		}
 		if p.GetReading() {
+			v.readAt.Store(time.Now().UnixNano())
 			v.group.Announce() // the reader may be a follower, or fed by one
 		}
 		if q := s.sequencer.Load(); q == nil || !v.group.Status().Leading {
@@ -92,7 +93,7 @@ func (s *Seat) answerAskers() {
 	}
 }
 
-// answerProbe says how this device stands. Fresh reads rest on the term, seat, voters and commit index being
+// answerProbe says how this device stands. Fresh reads rest on the term, seat, voters and read index being
 // those of one moment after the probe came: see package courier.
 func (s *Seat) answerProbe(to ids.Device, a asker) {
 	if a.probe.GetReading() && s.Occupied() && !s.Device.Witness.Alert() {
@@ -106,10 +107,10 @@ func (s *Seat) answerProbe(to ids.Device, a asker) {
 		}
 		return
 	}
-	standing, commit := s.standingFor(to, a), uint64(0)
+	standing, readIndex := s.standingFor(to, a), uint64(0)
 	if v := s.voter.Load(); v != nil {
 		status := v.group.Status()
-		standing.Term, standing.Leading, standing.Seat, commit = status.Term, status.Leading, v.seat, status.Commit
+		standing.Term, standing.Leading, standing.Seat, readIndex = status.Term, status.Leading, v.seat, status.ReadIndex
 		for _, seat := range status.Seats {
 			if seat.GetVoting() && status.Leading {
 				standing.Voters = append(standing.Voters, seat.GetId())
@@ -147,7 +148,7 @@ func (s *Seat) answerProbe(to ids.Device, a asker) {
 		send()
 		return
 	}
-	s.whenNameable(commit, func(index uint64) {
+	s.whenNameable(readIndex, func(index uint64) {
 		s.giveReadIndex(to, standing, index)
 		send()
 	})
@@ -215,7 +216,7 @@ func (s *Seat) giveReadIndex(to ids.Device, standing *wire.Standing, index uint6
 	}
 }
 
-// whenNameable calls fn once the replica can give the checksum at a committed index, or at the later one that fn is given.
+// whenNameable calls fn once the replica can give the checksum at an index, or at the later one that fn is given.
 func (s *Seat) whenNameable(index uint64, fn func(index uint64)) {
 	if _, known := s.Replica.ChecksumAt(index); known {
 		fn(index)

@@ -44,6 +44,8 @@ type voter struct {
 	askedForNews atomic.Bool
 	// calling says that callOnCramped is at work.
 	calling atomic.Bool
+	// readAt is when it was last asked for a read index, in Unix nanoseconds.
+	readAt atomic.Int64
 	// searches counts those for results that are under way.
 	searches atomic.Int32
 	// shortages paces the handovers that a lack of room or memory causes, since every voter may lack the same.
@@ -109,6 +111,9 @@ func (v *voter) receive(from ids.Device, m *wire.Peer) {
 	if m.GetApplied() != 0 && v.group.Status().Leader == from {
 		v.Replica.Expect(m.GetApplied(), pages.Checksum(m.GetChecksum()))
 	}
+	if ask := m.GetAskSynced(); ask != nil {
+		v.hearAskSynced(from, ask)
+	}
 	v.yieldToNewer()
 }
 
@@ -148,6 +153,9 @@ func (v *voter) Lead(t consensus.Tenure) {
 		Disks:       gauge{v, quota.Used},
 		Transients:  gauge{v, quota.Transient},
 		Oversized:   &v.oversized, Seated: v.group.Seated, Now: v.votersTime, SoleClock: v.soleClock(v.beganAt, v.Replica.State().Position), Send: v.Strand.Send, Logger: v.Log,
+		SendEarly: func(index uint64, after pages.Checksum, wanted []sequencer.EarlyVerdicts) {
+			v.sendEarly(consensus.Position{Term: t.Term, Index: index}, after, wanted)
+		},
 	})
 	v.sequencer.Store(q)
 	if v.Replica.State().Roster.Level < v.Device.Level {

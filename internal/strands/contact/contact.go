@@ -9,6 +9,7 @@ import (
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/basics/timing"
+	"github.com/strandline/strandline/internal/commit/early"
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/state/member"
 	"github.com/strandline/strandline/internal/strands/arbiter"
@@ -27,6 +28,7 @@ type Contact struct {
 	// Update passes the membership on to Presence.
 	Update func()
 
+	tally                             early.Tally
 	lookingUp, relisting, reoutlining atomic.Bool
 }
 
@@ -57,7 +59,11 @@ func (c *Contact) Heard(standing *wire.Standing) {
 // Verdicts takes the leader's answers, which may be all that a device hears while it writes without a pause.
 func (c *Contact) Verdicts(from ids.Device, list *wire.Verdicts) {
 	c.Courier.Verdicts(from, list)
-	if at := list.GetRestoredAt(); at != 0 && council.Has(c.Courier.Voters(), from) {
+	if !council.Has(c.Courier.Voters(), from) {
+		return
+	}
+	c.tally.Forget(list.GetIndex())
+	if at := list.GetRestoredAt(); at != 0 {
 		c.Remote.HeardOfRestore(at)
 	}
 }

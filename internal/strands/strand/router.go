@@ -57,6 +57,8 @@ func (r *Router) Receive(from ids.Device, e *wire.Envelope) {
 		r.seat.ReceiveUpload(from, body.Upload)
 	case *wire.Envelope_Verdicts:
 		r.contact.Verdicts(from, body.Verdicts)
+	case *wire.Envelope_Synced:
+		r.synced(from, e)
 	case *wire.Envelope_Feed:
 		r.feed.Receive(from, body.Feed)
 	case *wire.Envelope_Follow:
@@ -70,6 +72,16 @@ func (r *Router) Receive(from ids.Device, e *wire.Envelope) {
 		r.seat.ReceiveCheck(from, body.Check)
 	case *wire.Envelope_Summons:
 		r.summoned(from, body.Summons, e.GetHistory() == r.History())
+	}
+}
+
+func (r *Router) synced(from ids.Device, e *wire.Envelope) {
+	leader, entries, verdicts := r.contact.Synced(from, e)
+	if entries != nil && r.feed.ComesFrom(leader) {
+		r.Receive(leader, entries)
+	}
+	if verdicts != nil {
+		r.Receive(leader, verdicts)
 	}
 }
 

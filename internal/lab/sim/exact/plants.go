@@ -12,6 +12,8 @@ var plants = map[string][]edit{
 	"read-of-an-earlier-round": {{"internal/commit/courier/query.go", "q.needs = m.issued + 1\n\tcase forLeader", "if q.needs = m.issued + 1; m.asked > m.confirmed { q.needs = m.asked }\n\tcase forLeader"}},
 	"read-past-a-later-term":   {{"internal/commit/courier/quorum.go", "a.GetVoting() && a.GetTerm() <= term", "a.GetVoting() && term > 0"}},
 	"verdict-before-commit":    {{"internal/commit/sequencer/batch.go", "h.flights.proposed(b, index)", "h.flights.proposed(b, index); h.announce(b, index)"}},
+	"early-before-synced":      {{"internal/commit/consensus/synced.go", "g.synced.Term != o.entry.Term || g.synced.Index < o.entry.Index", "false"}},
+	"read-behind-early":        {{"internal/commit/consensus/synced.go", "return max(g.commit, g.told.Index)", "return g.commit"}},
 	"forgotten-verdicts":       {{"internal/commit/sequencer/memory.go", "s.find(sequence); found {", "s.find(sequence); found && false {"}},
 	"doubt-as-refusal":         {{"internal/commit/courier/deliver.go", "p.Verdict == nil && p.copies > 0", "false"}},
 	"shown-before-synced":      {{"internal/disk/store/log.go", "l.node.flush()\n\treturn l.node.await(mark)", "return nil"}},
