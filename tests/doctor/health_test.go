@@ -60,6 +60,7 @@ func TestTheAlertsAndTheDashboardUseMetricsThatExist(t *testing.T) {
 	host := n.Open(strandline.Config{Dir: t.TempDir(), Host: true, Relays: []string{n.StartRelay().Address()}, Metrics: registry})
 	n.Is(n.Root.AddHost(n.Ctx, host.Node.HostAddress()), nil)
 	n.Eventually("the host has a fellow voter", func() bool { return len(must(must(host.Node.Strand(n.Root.ID())).Status(n.Ctx)).Storage) == 2 })
+	must(host.Node.Health(n.Ctx)) // since a scrape waits only briefly for that
 	defer must(strandline.StartRelay(strandline.RelayConfig{Dir: t.TempDir(), Listen: "127.0.0.1:0", Metrics: registry})).Close()
 	exported := map[string]bool{}
 	for _, family := range must(registry.Gather()) {
