@@ -8,8 +8,8 @@ import (
 	"github.com/strandline/strandline/internal/trust/roster"
 )
 
-// DropCopy deletes this device's replica, and keeps its membership and its outbox. From then on its transactions and
-// fresh reads run on a storage device, and stale reads, [Strand.Watch] and [Strand.Export] fail.
+// DropCopy deletes this device's replica, and keeps its membership and its outbox. From then on its transactions,
+// fresh reads and live queries run on a storage device, and stale reads and [Strand.Export] fail.
 // It needs a majority, and a device that doesn't store the strand. An open transaction that has given a result ends with
 // [ErrSnapshotExpired], and other calls that are under way with [ErrClosed].
 func (s *Strand) DropCopy(ctx context.Context) error {

@@ -93,13 +93,7 @@ func (s *Strand) manage(ctx context.Context, o options, fn func(*Tx) error) (t *
 		if refusal = t.configure(ctx, o); refusal == nil {
 			refusal = fn(t)
 		}
-		if !o.ReadOnly {
-			refusal = cmp.Or(refusal, inner.Err())
-		}
-		if refusal != nil && !inner.Ran() {
-			return txn.Receipt{}, inner.CheckKey(ctx)
-		}
-		return inner.Finish(ctx, refusal == nil)
+		return inner.FinishAfter(ctx, &refusal)
 	}
 	receipt, err := acrossDrop(s, func(m *txn.Manager) (txn.Receipt, error) {
 		receipt, err := m.Retry(ctx, o.Options, attempt)

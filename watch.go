@@ -14,10 +14,12 @@ import (
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/sql/engine"
 	"github.com/strandline/strandline/internal/strands/strand"
+	"github.com/strandline/strandline/internal/transactions/txn/live"
 )
 
 // Watch yields a query's result at once, and again whenever it changes, until ctx ends or after an error.
 // Results come from the local replica, so they are labelled stale. A slow receiver skips to the latest. It takes [WithQueued].
+// On a device that keeps no copy they are fresh reads on a storage device.
 // A query that asks for the time is run again every second. A result with LacksOwnWrites is followed by one without.
 func (s *Strand) Watch(ctx context.Context, query Statement, opts ...Option) iter.Seq2[*Result, error] {
 	queued := gather(opts).queued
@@ -44,6 +46,11 @@ func (s *Strand) Watch(ctx context.Context, query Statement, opts ...Option) ite
 }
 
 func (s *Strand) follow(ctx context.Context, p *part, query Statement, queued bool, show func(*Result) bool) error {
+	if p.KeepsNoCopy() && !queued {
+		if err := followRemotely(ctx, p, query, show); !errors.Is(err, errCopyBegun) {
+			return err
+		}
+	}
 	watcher := p.Watch() // before the first read, so that no change falls between
 	defer watcher.Close()
 	for answered := false; ; answered = true {
@@ -89,6 +96,30 @@ func (s *Strand) follow(ctx context.Context, p *part, query Statement, queued bo
 			return err
 		}
 	}
+}
+
+var errCopyBegun = errors.New("the device has begun a copy")
+
+// followRemotely fails at once if no voter answers, but outlasts any later outage.
+func followRemotely(ctx context.Context, p *part, query Statement, show func(*Result) bool) error {
+	bound, ended := query.bind()
+	if ended != nil {
+		return ended
+	}
+	answered := false
+	err := p.Live().Watch(ctx, bound, "", func(a live.Answer) bool {
+		switch {
+		case !p.KeepsNoCopy(): // the copy may be older than this answer, and the next read of it would go back
+			ended = errCopyBegun
+		case a.Result != nil:
+			answered = true
+			return show(newResult(a.Result, Stamp{Position: a.Position, Remote: true}))
+		case !answered:
+			ended = a.Trouble
+		}
+		return ended == nil
+	})
+	return cmp.Or(ended, err)
 }
 
 // longestRest bounds the pause after a live query has run. Most of the time that it took may have been a frozen process's, or a hung disk's.

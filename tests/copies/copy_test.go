@@ -63,7 +63,7 @@ func TestADeviceWithNoCopyDoesAllThatNeedsNone(t *testing.T) {
 	}
 	n.Is(errOf(ada.Query(n.Ctx, strandline.SQL(testkit.FirstBalance), strandline.Stale())), strandline.ErrInvalid)
 	n.Is(errOf(ada.Export(n.Ctx, filepath.Join(t.TempDir(), "x.db"))), strandline.ErrInvalid)
-	for _, err := range ada.Watch(n.Ctx, strandline.SQL(testkit.FirstBalance)) {
+	for _, err := range ada.Watch(n.Ctx, strandline.SQL(testkit.FirstBalance), strandline.WithQueued()) {
 		n.Is(err, strandline.ErrInvalid)
 	}
 

@@ -25,6 +25,7 @@ import (
 	"github.com/strandline/strandline/internal/strands/contact"
 	"github.com/strandline/strandline/internal/strands/discovery"
 	"github.com/strandline/strandline/internal/transactions/txn"
+	"github.com/strandline/strandline/internal/transactions/txn/live"
 )
 
 // Config says where a device keeps its records, and how it reaches others.
@@ -98,7 +99,7 @@ func (d *Device) assemble() (err error) {
 		Move: func(_ context.Context, m arbiter.Move) error { return d.move(m, &own.LastCommit) },
 	})
 	d.outbox, d.transactions = c.Submitter.Outbox, txn.New(c.Submitter, c.Remote, own)
-	return nil
+	return c.Live().Load()
 }
 
 type uncounted struct{}
@@ -111,6 +112,12 @@ func (d *Device) ID() ids.Device { return d.strand.Device.Self }
 
 // Member returns the member for whom the device acts.
 func (d *Device) Member() string { return d.strand.Membership().GetMember() }
+
+// Strand returns the strand's id and name.
+func (d *Device) Strand() (ids.Strand, string) { return d.strand.ID, d.strand.Membership().GetName() }
+
+// Live returns the live queries. Once any is kept, [live.Queries.Reach] must precede the showing of every other read.
+func (d *Device) Live() *live.Queries { return d.contact.Live() }
 
 // Removed reports whether the device knows that it is no longer a member.
 func (d *Device) Removed() bool { return d.strand.Removed() }
@@ -126,6 +133,12 @@ func (d *Device) Suspend() {
 func (d *Device) Resume() {
 	d.strand.Device.Network.Resume()
 	d.strand.Device.Suspended.Store(false)
+	d.rouse()
+}
+
+// NetworkChanged says that the device is on another network, or has slept.
+func (d *Device) NetworkChanged() {
+	d.strand.Device.Network.Changed()
 	d.rouse()
 }
 

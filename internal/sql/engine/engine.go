@@ -66,6 +66,8 @@ type Outcome struct {
 	OutOfResults bool
 	// Wrote reports that the program committed, rather than failing or only being validated.
 	Wrote bool
+	// UsedClock reports that a [Pool.Trial] asked for the time.
+	UsedClock bool
 	// Restored is set if a [Writer] has committed a restore. It is zero unless the file was an export, and unchanged.
 	Restored *Mark
 }

@@ -153,6 +153,7 @@ func (p *Pool) tryOnce(ctx context.Context, base Base, env programs.Env, program
 		budget.MaxDirtyPages = maxOverlayPages
 	}
 	o := c.runProgram(ctx, env, program, readOnly, budget, known)
+	o.UsedClock = c.world.used&programs.FlagClock != 0
 	if o.Wrote {
 		c.provisional = true
 		wrote(c.conn)

@@ -4,6 +4,7 @@ package contact
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 
 	"github.com/strandline/strandline/internal/basics/ids"
@@ -15,6 +16,7 @@ import (
 	"github.com/strandline/strandline/internal/strands/arbiter"
 	"github.com/strandline/strandline/internal/strands/discovery"
 	"github.com/strandline/strandline/internal/transactions/txn"
+	"github.com/strandline/strandline/internal/transactions/txn/live"
 	"github.com/strandline/strandline/internal/trust/council"
 )
 
@@ -30,6 +32,15 @@ type Contact struct {
 
 	tally                             early.Tally
 	lookingUp, relisting, reoutlining atomic.Bool
+	// live is made when it is first needed, which on a host is never.
+	live       *live.Queries
+	makingLive sync.Once
+}
+
+// Live returns the live queries of a device that keeps no copy.
+func (c *Contact) Live() *live.Queries {
+	c.makingLive.Do(func() { c.live = live.New(c.Remote) })
+	return c.live
 }
 
 // LookUp asks the relays for the strand's storage members, in the background.

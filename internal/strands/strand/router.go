@@ -107,7 +107,9 @@ func (r *Router) Serve(ctx context.Context, from ids.Device, call *wire.Call, pr
 		return nil, err
 	}
 	defer done()
-	if program := call.GetRemoteRead(); program != nil {
+	if program := call.GetRemoteRead(); program != nil && call.GetLive() != nil {
+		return r.queries.RunLive(ctx, from, program, call.GetLive(), promise)
+	} else if program != nil {
 		return r.queries.Run(ctx, from, program, promise)
 	}
 	if request := call.GetClose(); request != nil {

@@ -27,6 +27,7 @@ const stepWait = protocol.MaxTime + timing.Answer
 type Serving struct {
 	turns    *task.Turns[ids.Device]
 	sessions sessions
+	holds    holds
 }
 
 // NewServing bounds the remote reads that a node runs at once. Each may take a core and hundreds of megabytes.
@@ -60,7 +61,9 @@ func (s *Server) Run(ctx context.Context, from ids.Device, program []byte, promi
 	defer r.Release()
 	return s.inTurn(ctx, from, promise, func() (*wire.Reply, error) {
 		outcome := s.Device.Pool.Trial(ctx, r.Base, r.Env, program, true, sequencer.Budget)
-		return &wire.Reply{Body: outcome.Results, Position: r.Env.Position, Index: r.Snapshot.Index, RestoredAt: r.Snapshot.Roster.Restores.Latest()}, outcome.Err
+		return &wire.Reply{
+			Body: outcome.Results, Position: r.Env.Position, Index: r.Snapshot.Index, RestoredAt: r.Snapshot.Roster.Restores.Latest(), UsedClock: outcome.UsedClock,
+		}, outcome.Err
 	})
 }
 

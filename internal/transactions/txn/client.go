@@ -150,12 +150,17 @@ func (c *RemoteClient) askAny(ctx context.Context, call callFor) (_ *wire.Reply,
 		}
 		reply, answered, err = c.ask(ctx, call, c.targets(), RemoteTimeout)
 	}
+	c.noteReply(membership, reply, err)
+	return reply, answered, err
+}
+
+// noteReply acts on what a voter says of a fresh state, in answer to a call that was made with the given membership.
+func (c *RemoteClient) noteReply(asked *wire.Membership, reply *wire.Reply, err error) {
 	if err == nil {
 		c.heard(reply.GetPosition())
 	}
 	c.HeardOfRestore(reply.GetRestoredAt())
-	c.HeedRemoval(membership, err) // the voter speaks of a fresh state
-	return reply, answered, err
+	c.HeedRemoval(asked, err)
 }
 
 // targets lists the voters to ask. The leader is first, and is asked again last, in case only a message was lost.

@@ -1,0 +1,215 @@
+// Package live runs the live queries of a device that keeps no copy of its strand.
+//
+// All of them travel as one remote read, called a round, which a voter holds back until a result has changed. So every
+// result is a fresh read, and those of one round have one position. A round begins only when the last has ended, so
+// that position never goes back.
+//
+// A query can be kept, under a name. Its last result is then on disk, to be shown as stale until a round succeeds.
+package live
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/basics/task"
+	"github.com/strandline/strandline/internal/sql/programs"
+	"github.com/strandline/strandline/internal/transactions/txn"
+)
+
+// Every round sends every query, so both their number and their size are bounded.
+const maxQueries, maxQueryBytes = 256, 64 << 10
+
+// Answer is what a watcher is shown.
+type Answer struct {
+	// Result is nil if there is none that the watcher may be shown. Trouble then says why.
+	Result   *programs.Result
+	Position uint64
+	// Stale says that the result is a kept one, which no voter has confirmed since the watch began or Trouble did.
+	Stale bool
+	// Trouble is why the last round has failed, if it has. The device keeps trying.
+	Trouble error
+}
+
+// Queries is safe for concurrent use. With no watcher it runs nothing.
+type Queries struct {
+	client *txn.RemoteClient
+
+	mu sync.Mutex
+	// list has each query that is watched or kept, once. The results in it are all of one position.
+	list     []*query
+	position uint64
+	// onDisk says that there are kept results there. Their position is never below one that has been shown.
+	onDisk bool
+	// Rounds are numbered from 1. The results are those of answered, and trouble is the failure of the last that has ended.
+	begun, ended, answered uint64
+	trouble                error
+	changed                task.Signal
+
+	// running says that the goroutine of the rounds is. While hurried, it owes a round that waits for no change.
+	running, hurried bool
+	// stopWaiting ends that goroutine's hold or pause.
+	stopWaiting func()
+}
+
+type query struct {
+	statement programs.Statement
+	// program is the statement alone, and identifies the query.
+	program  []byte
+	watchers int
+	// names are those under which it is kept, as it has been since before the round keptFrom. Other reads may have
+	// overtaken the result of an earlier round, so that is never shown as stale.
+	names    []string
+	keptFrom uint64
+	// result is encoded. It is replaced, and never changed.
+	result []byte
+	// err ends its watchers. It has then left the list.
+	err error
+}
+
+// New returns a device's live queries in one strand. A device that may keep any must call [Queries.Load] next.
+func New(client *txn.RemoteClient) *Queries { return &Queries{client: client, stopWaiting: func() {}} }
+
+// Watch calls show with a query's answer, and again whenever that changes, until it returns false or the query fails
+// for good. A slow show skips to the latest. Unless name is empty the query is kept, in place of any other of that name.
+func (l *Queries) Watch(ctx context.Context, s programs.Statement, name string, show func(Answer) bool) error {
+	q, since, err := l.subscribe(s, name)
+	if err != nil {
+		return err
+	}
+	defer l.unsubscribe(q)
+	for shown := (sight{}); ; {
+		changed := l.changed.Next()
+		now, err := l.look(q, since, name != "")
+		if err != nil {
+			return err
+		}
+		if now.isNewsAfter(shown) {
+			if answer, err := now.decode(); err != nil || !show(answer) {
+				return err
+			}
+			shown = now
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-l.client.Context().Done():
+			return context.Cause(l.client.Context())
+		}
+	}
+}
+
+// sight is an Answer whose result has yet to be decoded.
+type sight struct {
+	Answer
+	result []byte
+}
+
+// isNewsAfter counts a stale answer's position, so that all the stale ones that an application has are of the same.
+func (s sight) isNewsAfter(shown sight) bool {
+	return !bytes.Equal(s.result, shown.result) || s.Stale != shown.Stale || (s.Trouble == nil) != (shown.Trouble == nil) ||
+		s.Stale && s.Position != shown.Position
+}
+
+func (s sight) decode() (Answer, error) {
+	results, err := programs.DecodeResults(s.result)
+	if len(results) > 0 {
+		s.Result = &results[0]
+	}
+	return s.Answer, err
+}
+
+// look returns what a watcher may be shown. Only a round after since is fresh for it.
+func (l *Queries) look(q *query, since uint64, takesStale bool) (sight, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	var s sight
+	if l.ended > since {
+		s.Trouble = l.trouble
+	}
+	if fresh := l.ended > since && l.trouble == nil; q.result != nil && (fresh || takesStale && q.isKept() && q.keptFrom <= l.answered) {
+		s.result, s.Position, s.Stale = q.result, l.position, !fresh
+	}
+	return s, q.err
+}
+
+func (l *Queries) subscribe(s programs.Statement, name string) (_ *query, since uint64, _ error) {
+	program, err := programs.OneShot([]programs.Statement{s}, programs.OneShotOptions{})
+	if err != nil {
+		return nil, 0, err
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	q, err := l.enter(program, name)
+	if err != nil {
+		return nil, 0, err
+	}
+	q.watchers++
+	l.prune()
+	l.hurry()
+	return q, l.begun, nil
+}
+
+// enter finds or lists a query, and gives it a name unless that is empty. The caller holds l.mu.
+func (l *Queries) enter(program []byte, name string) (*query, error) {
+	entries := 0
+	for _, q := range l.list {
+		entries += max(len(q.names), 1)
+	}
+	i := slices.IndexFunc(l.list, func(q *query) bool { return bytes.Equal(q.program, program) })
+	if isNew := i < 0 || name != "" && !slices.Contains(l.list[i].names, name); isNew && entries >= maxQueries || len(program)+len(name) > maxQueryBytes {
+		return nil, failure.New(failure.TooLarge, "a device with no copy may watch or keep %d queries of a strand, each of %d KiB with its arguments", maxQueries, maxQueryBytes>>10)
+	}
+	if i < 0 {
+		statements, err := programs.DecodeOneShot(program) // a copy, whose arguments nobody else can change
+		if err != nil || len(statements) != 1 {
+			return nil, programs.ErrMalformed()
+		}
+		i, l.list = len(l.list), append(l.list, &query{statement: statements[0], program: program})
+	}
+	if q := l.list[i]; name != "" {
+		if !q.isKept() {
+			q.keptFrom = l.begun + 1
+		}
+		l.unname(name)
+		q.names = append(q.names, name)
+	}
+	return l.list[i], nil
+}
+
+func (l *Queries) unname(name string) {
+	for _, q := range l.list {
+		q.names = slices.DeleteFunc(q.names, func(n string) bool { return n == name })
+	}
+}
+
+func (l *Queries) unsubscribe(q *query) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	q.watchers--
+	if l.prune(); !l.watched() {
+		l.stopWaiting()
+	}
+}
+
+func (l *Queries) prune() {
+	l.list = slices.DeleteFunc(l.list, func(q *query) bool { return q.err != nil || q.watchers == 0 && !q.isKept() })
+}
+
+func (q *query) isKept() bool { return len(q.names) > 0 }
+
+func (l *Queries) watched() bool {
+	return slices.ContainsFunc(l.list, func(q *query) bool { return q.watchers > 0 })
+}
+
+// hurry has another round begin soon, and wait for no change. The caller holds l.mu.
+func (l *Queries) hurry() {
+	l.hurried = true
+	if l.stopWaiting(); !l.running {
+		l.running = true
+		l.client.Go(l.run)
+	}
+}
