@@ -1,7 +1,7 @@
-// Tallyfield is a mutual-credit wallet, as a web page on Strandline's public API.
+// Tallyfield is a mutual-credit wallet, as static files on Strandline's npm package.
 //
-// With no flags it starts a village to play in: a relay, three members' phones and a new phone, all in this process.
-// With -data it is one wallet that lasts.
+// With no flags it starts a village to play in: a relay, three members' computers and a server for the files, all in
+// this process. With -out it only writes the files.
 package main
 
 import (
@@ -9,25 +9,20 @@ import (
 	"errors"
 	"flag"
 	"fmt"
-	"net"
-	"net/http"
 	"os"
 	"os/signal"
-	"strings"
+	"path/filepath"
 	"syscall"
-	"time"
 
 	"github.com/strandline/strandline"
 )
 
 func main() {
-	dir := flag.String("data", "", "run one wallet that keeps its data in this `folder`, in place of the village")
-	relays := flag.String("relay", "", "with -data, the relay `addresses`, separated by commas, for a circle that you start")
-	listen := flag.String("listen", "127.0.0.1:0", "the page's `address`")
+	out := flag.String("out", "", "write the wallet's files to this `folder`, for any web server, in place of starting the village")
 	flag.Parse()
 
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	err := run(ctx, *dir, strings.Fields(strings.ReplaceAll(*relays, ",", " ")), *listen)
+	err := run(ctx, *out)
 	stop()
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "tallyfield:", err)
@@ -35,37 +30,37 @@ func main() {
 	}
 }
 
-func run(ctx context.Context, dir string, relays []string, listen string) error {
-	if dir != "" {
-		w, err := openWallet("wallet", strandline.Config{Dir: dir, Relays: relays})
-		if err != nil {
-			return err
-		}
-		return errors.Join(serve(ctx, dir, listen, w), w.node.Close())
+func run(ctx context.Context, out string) error {
+	fmt.Fprintln(os.Stderr, "Building the wallet. The first time, that may take a minute.")
+	if out != "" {
+		return buildSite(ctx, out)
 	}
 	v, err := startVillage(ctx)
 	if err != nil {
 		return err
 	}
-	return errors.Join(serve(ctx, v.dir, listen, v.wallets...), v.close())
+	return errors.Join(play(ctx, v), v.close())
 }
 
-// serve shows the wallets until ctx ends.
-func serve(ctx context.Context, dir, listen string, wallets ...*wallet) error {
-	listener, secret, err := listenForPage(ctx, dir, listen)
-	if err != nil {
+// play prints a link for each phone, and serves the wallet until ctx ends.
+// A browser keeps each port's data apart, so one can stand for all the phones.
+func play(ctx context.Context, v *village) error {
+	site := filepath.Join(v.dir, "site")
+	if err := buildSite(ctx, site); err != nil {
 		return err
 	}
-	server := &http.Server{
-		Handler:           http.StripPrefix("/"+secret, site(wallets)),
-		ReadHeaderTimeout: 10 * time.Second,
-		BaseContext:       func(net.Listener) context.Context { return ctx },
+	for i, name := range append(villagers, "A newcomer") {
+		page, err := serveSite(ctx, site)
+		if err != nil {
+			return err
+		}
+		invitation, err := v.circles[i%len(villagers)].Invite(ctx, strandline.InviteOptions{Device: i < len(villagers), Page: page})
+		if err != nil {
+			return err
+		}
+		fmt.Printf("\n%s's phone:\n%s\n", name, invitation.Link)
 	}
-	context.AfterFunc(ctx, func() { _ = server.Close() })
-
-	fmt.Printf("Open http://%s/%s/%s/\n", listener.Addr(), secret, wallets[0].label)
-	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
-		return err
-	}
+	fmt.Println("\nOpen any of those links. Ada is the admin. The village lasts until you press Ctrl-C.")
+	<-ctx.Done()
 	return nil
 }

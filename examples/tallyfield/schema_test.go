@@ -2,7 +2,7 @@ package main
 
 import (
 	"errors"
-	"math"
+	"fmt"
 	"strings"
 	"testing"
 
@@ -17,11 +17,14 @@ func TestTheSchemaStopsADishonestMember(t *testing.T) {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = v.close() })
-	ada, ben := v.wallets[0].circle(), v.wallets[1].circle()
+	ada, ben := v.circles[0], v.circles[1]
 	ledger := func() (text string) {
-		result, err := ada.Query(ctx, strandline.SQL(ledgerQuery, int64(math.MaxInt64), int64(math.MaxInt64), pageSize))
-		if err != nil || result.Scan(&text) != nil {
-			t.Fatal(result, err)
+		for _, table := range []string{"accounts", "payments", "messages"} {
+			result, err := ada.Query(ctx, strandline.SQL("SELECT * FROM "+table))
+			if err != nil {
+				t.Fatal(err)
+			}
+			text += fmt.Sprintln(result.Rows)
 		}
 		return text
 	}
@@ -37,6 +40,8 @@ func TestTheSchemaStopsADishonestMember(t *testing.T) {
 		"INSERT INTO pay VALUES (uuid7(), 'nobody', 1, '')":                                           strandline.ErrRejected,
 		"INSERT INTO pay SELECT id, " + toAda + ", 1, '' FROM payments LIMIT 1":                       strandline.ErrRejected,
 		"INSERT INTO say VALUES (uuid7(), hex(zeroblob(1e6)))":                                        strandline.ErrRejected,
+		"INSERT INTO say VALUES (uuid7(), '  ')":                                                      strandline.ErrRejected,
+		"INSERT INTO pay VALUES (uuid7(), " + toAda + ", 1.5, '')":                                    strandline.ErrRejected,
 		"INSERT OR IGNORE INTO pay VALUES (uuid7(), " + toAda + ", 156, '')":                          strandline.ErrForbidden,
 		"REPLACE INTO pay SELECT id, " + toAda + ", 1, '' FROM payments LIMIT 1":                      strandline.ErrForbidden,
 		"INSERT INTO payments VALUES (NULL, uuid7(), " + toAda + ", strand_member(), 50, '', 0)":      strandline.ErrForbidden,
@@ -52,7 +57,7 @@ func TestTheSchemaStopsADishonestMember(t *testing.T) {
 	if after := ledger(); after != before {
 		t.Errorf("the ledger changed from\n%s\nto\n%s", before, after)
 	}
-	if _, err := ben.Exec(ctx, "INSERT INTO pay VALUES (uuid7(), "+toAda+", 155, '')"); err != nil {
+	if _, err := ben.Exec(ctx, "INSERT INTO pay VALUES (uuid7(), "+toAda+", ?, '')", 155.0); err != nil { // as @libsql/client sends any number
 		t.Errorf("he can't spend his last credit: %v", err)
 	}
 }
@@ -64,10 +69,13 @@ func TestQueuedWritesSurviveAMigration(t *testing.T) {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = v.close() })
-	ada, ben := v.wallets[0], v.wallets[1]
-	ben.setOffline(true)
-	payment, payErr := ben.pay(ctx, strings.Repeat("1", 36), ada.circle().Member(), 5, "Eggs")
-	message, sayErr := ben.say(ctx, strings.Repeat("2", 36), "Thanks")
+	ada, ben := v.circles[0], v.circles[1]
+	v.nodes[1].Suspend()
+	// These are the page's statements.
+	payment, payErr := ben.Queue(ctx, []strandline.Statement{
+		strandline.SQL("INSERT INTO pay(id, payee, amount, memo) VALUES (?, ?, ?, ?)", strings.Repeat("1", 36), ada.Member(), 5, "Eggs"),
+	})
+	message, sayErr := ben.Queue(ctx, []strandline.Statement{strandline.SQL("INSERT INTO say(id, body) VALUES (?, ?)", strings.Repeat("2", 36), "Thanks")})
 
 	// Each table and view gains a column. Dropping a view drops its trigger, so that is made again as it was.
 	_, triggers, _ := strings.Cut(string(schema), "CREATE TRIGGER")
@@ -76,14 +84,14 @@ func TestQueuedWritesSurviveAMigration(t *testing.T) {
 		ALTER TABLE messages ADD topic TEXT; DROP VIEW say; CREATE VIEW say AS SELECT topic, id, body FROM messages;
 		CREATE TRIGGER` + triggers)
 	if err == nil {
-		_, err = ada.circle().Batch(ctx, migration)
+		_, err = ada.Batch(ctx, migration)
 	}
 	if err := errors.Join(payErr, sayErr, err); err != nil {
 		t.Fatal(err)
 	}
-	ben.setOffline(false)
+	v.nodes[1].Resume()
 	for _, id := range []string{payment, message} {
-		if write, err := ben.circle().Await(ctx, id); err != nil || write.State != strandline.Committed {
+		if write, err := ben.Await(ctx, id); err != nil || write.State != strandline.Committed {
 			t.Errorf("%+v, %v", write, err)
 		}
 	}

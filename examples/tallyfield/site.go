@@ -2,106 +2,82 @@ package main
 
 import (
 	"context"
+	"crypto/sha256"
 	"embed"
+	"encoding/base64"
 	"encoding/json"
-	"errors"
-	"io/fs"
+	"fmt"
+	"net"
 	"net/http"
-	"strings"
+	"os"
+	"path/filepath"
 	"time"
 
-	"golang.org/x/net/websocket"
+	"github.com/klauspost/compress/gzhttp"
 
-	"github.com/strandline/strandline"
+	"github.com/strandline/strandline/web/bundle"
 )
 
-//go:embed web
-var web embed.FS
+//go:embed static
+var static embed.FS
 
-// site serves each wallet's page under its label.
-func site(wallets []*wallet) http.Handler {
-	files, _ := fs.Sub(web, "web") // fails only for a malformed name
-	var labels []string
-	for _, w := range wallets {
-		labels = append(labels, w.label)
+const serviceWorker = "offline.js"
+
+// buildSite writes all that a web server needs to the folder out.
+func buildSite(ctx context.Context, out string) error {
+	built, err := os.MkdirTemp("", "tallyfield")
+	if err != nil {
+		return err
 	}
-	mux := http.NewServeMux()
-	for _, w := range wallets {
-		root := "/" + w.label
-		mux.Handle("GET "+root+"/", http.StripPrefix(root, http.FileServerFS(files)))
-		mux.Handle("GET "+root+"/events", websocket.Handler(func(page *websocket.Conn) { w.serveEvents(page, labels) }))
-		mux.HandleFunc("POST "+root+"/{action}", w.serveAction)
+	defer os.RemoveAll(built)
+	if err := os.CopyFS(built, static); err != nil {
+		return err
 	}
-	return http.NewCrossOriginProtection().Handler(mux)
+	built = filepath.Join(built, "static")
+	if err := bundle.Build(ctx, built, "examples/tallyfield/web/app.ts", "examples/tallyfield/web/offline.ts"); err != nil {
+		return err
+	}
+	return publish(built, out)
 }
 
-// form has the fields of every action.
-type form struct {
-	ID, Name, Link, Member, Text string
-	Amount                       int64
-	Offline                      bool
-}
-
-func (w *wallet) serveAction(rw http.ResponseWriter, r *http.Request) {
-	ctx, cancel := context.WithTimeout(r.Context(), time.Minute)
-	defer cancel()
-	var (
-		f     form
-		reply string
-	)
-	err := json.NewDecoder(http.MaxBytesReader(rw, r.Body, 64<<10)).Decode(&f)
-	if err == nil {
-		reply, err = w.act(ctx, r.PathValue("action"), f)
+// publish copies the files, and lists their hashes in the service worker. So a browser sees any change as a new
+// release, and never keeps parts of two.
+func publish(from, to string) error {
+	entries, err := os.ReadDir(from)
+	if err != nil {
+		return err
 	}
-	switch {
-	case errors.Is(err, strandline.ErrUnknownOutcome) || err != nil && ctx.Err() != nil:
-		http.Error(rw, "That may or may not have been done: "+err.Error(), http.StatusServiceUnavailable)
-	case errors.Is(err, strandline.ErrNoQuorum):
-		http.Error(rw, "That wasn’t done, as too few of the hosts or wallets that keep the ledger are online. Try again when they are.", http.StatusBadRequest)
-	case err != nil:
-		http.Error(rw, err.Error(), http.StatusBadRequest)
-	default:
-		rw.Header().Set("Content-Type", "text/plain; charset=utf-8")
-		_, _ = rw.Write([]byte(reply))
-	}
-}
-
-func (w *wallet) act(ctx context.Context, action string, f form) (reply string, err error) {
-	switch circle := w.circle(); {
-	case circle == nil && action == "found":
-		return "", w.found(ctx, f.Name, hostAddresses(f.Text))
-	case circle == nil && action == "join":
-		return "", w.join(ctx, f.Link, f.Name)
-	case circle == nil:
-		return "", errors.New("join a circle first")
-	case action == "pay":
-		return w.pay(ctx, f.ID, f.Member, f.Amount, f.Text)
-	case action == "say":
-		return w.say(ctx, f.ID, f.Text)
-	case action == "dismiss":
-		return "", circle.Dismiss(f.ID)
-	case action == "credit":
-		return "", w.setCredit(ctx, f.Member, f.Amount)
-	case action == "invite":
-		invitation, err := circle.Invite(ctx, strandline.InviteOptions{})
-		return invitation.Link, err
-	case action == "host":
-		return "", circle.AddHost(ctx, f.Text)
-	case action == "signal":
-		w.setOffline(f.Offline)
-		return "", nil
-	default:
-		return "", errors.New("this wallet can't do that")
-	}
-}
-
-// hostAddresses splits pasted text where each address begins, since one may be wrapped over several lines.
-func hostAddresses(text string) (addresses []string) {
-	for word := range strings.FieldsSeq(text) {
-		if len(addresses) == 0 || strings.HasPrefix(word, "host:") {
-			addresses = append(addresses, "")
+	files, hashes := map[string][]byte{}, map[string]string{}
+	for _, entry := range entries {
+		name := entry.Name()
+		if files[name], err = os.ReadFile(filepath.Join(from, name)); err != nil {
+			return err
 		}
-		addresses[len(addresses)-1] += word
+		sum := sha256.Sum256(files[name])
+		hashes[name] = "sha256-" + base64.StdEncoding.EncodeToString(sum[:])
 	}
-	return addresses
+	delete(hashes, serviceWorker)
+	list, _ := json.Marshal(hashes) // strings always encode
+	files[serviceWorker] = fmt.Appendf(nil, "const release = %s;\n%s", list, files[serviceWorker])
+	if err := os.MkdirAll(to, 0o755); err != nil {
+		return err
+	}
+	for name, content := range files {
+		if err := os.WriteFile(filepath.Join(to, name), content, 0o644); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// serveSite serves a folder on a new port until ctx ends, and returns its address.
+func serveSite(ctx context.Context, dir string) (string, error) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return "", err
+	}
+	server := &http.Server{Handler: gzhttp.GzipHandler(http.FileServer(http.Dir(dir))), ReadHeaderTimeout: 10 * time.Second}
+	context.AfterFunc(ctx, func() { _ = server.Close() })
+	go server.Serve(listener) //nolint:errcheck // it ends only when the server is closed
+	return fmt.Sprintf("http://%s/", listener.Addr()), nil
 }

@@ -2,22 +2,30 @@ package main
 
 import (
 	"context"
+	_ "embed"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
-	"strings"
 	"time"
 
 	"github.com/strandline/strandline"
 )
 
-// village is a whole network on loopback, in a temporary folder. Ada, Ben and Cleo each store the strand, so payments
-// go on while any one of them is offline. The fourth phone has joined nothing.
+//go:embed schema.sql
+var schema []byte
+
+// memberCan is all that a member needs. The schema's triggers do the rest.
+const memberCan = "read,insert:pay,insert:say,devices"
+
+// village is a whole network on loopback, in a temporary folder. Ada, Ben and Cleo each have a computer that stores
+// the strand, since a browser can't.
 type village struct {
-	dir     string
-	relay   *strandline.Relay
-	wallets []*wallet
+	dir   string
+	relay *strandline.Relay
+	// nodes are those computers, and circles the strand on each.
+	nodes   []*strandline.Node
+	circles []*strandline.Strand
 }
 
 var villagers = []string{"Ada", "Ben", "Cleo"}
@@ -28,7 +36,7 @@ func startVillage(ctx context.Context) (*village, error) {
 		return nil, err
 	}
 	v := &village{dir: dir}
-	for _, step := range []func(context.Context) error{v.openPhones, v.formCircle, v.trade, v.awaitVoters} {
+	for _, step := range []func(context.Context) error{v.openNodes, v.formCircle, v.trade, v.awaitVoters} {
 		if err := step(ctx); err != nil {
 			return nil, errors.Join(err, v.close())
 		}
@@ -36,46 +44,50 @@ func startVillage(ctx context.Context) (*village, error) {
 	return v, nil
 }
 
-func (v *village) openPhones(context.Context) (err error) {
-	if v.relay, err = strandline.StartRelay(strandline.RelayConfig{Dir: filepath.Join(v.dir, "relay"), Listen: "127.0.0.1:0"}); err != nil {
+func (v *village) openNodes(context.Context) (err error) {
+	config := strandline.RelayConfig{Dir: filepath.Join(v.dir, "relay"), Listen: "127.0.0.1:0"}
+	config.Web.Listen = "127.0.0.1:0"
+	if v.relay, err = strandline.StartRelay(config); err != nil {
 		return err
 	}
-	for _, name := range append(villagers, "New phone") {
-		label := strings.ToLower(strings.ReplaceAll(name, " ", "-"))
-		w, err := openWallet(label, strandline.Config{Dir: filepath.Join(v.dir, label), Relays: []string{v.relay.Address()}, Listen: "127.0.0.1:0"})
+	for _, name := range villagers {
+		node, err := strandline.Open(strandline.Config{Dir: filepath.Join(v.dir, name), Relays: []string{v.relay.Address()}, Listen: "127.0.0.1:0"})
 		if err != nil {
 			return err
 		}
-		v.wallets = append(v.wallets, w)
+		v.nodes = append(v.nodes, node)
 	}
 	return nil
 }
 
 func (v *village) formCircle(ctx context.Context) error {
-	ada := v.wallets[0]
-	if err := ada.found(ctx, villagers[0], nil); err != nil {
+	path := filepath.Join(v.dir, "schema.sql")
+	if err := os.WriteFile(path, schema, 0o600); err != nil {
 		return err
 	}
+	ada, err := v.nodes[0].Create(ctx, "tallyfield", strandline.CreateOptions{As: villagers[0], From: path, DefaultCan: memberCan})
+	if err != nil {
+		return err
+	}
+	v.circles = append(v.circles, ada)
 	for i, name := range villagers[1:] {
-		invitation, err := ada.circle().Invite(ctx, strandline.InviteOptions{Can: memberCan + ",storage"})
+		invitation, err := ada.Invite(ctx, strandline.InviteOptions{Can: memberCan + ",storage"})
 		if err != nil {
 			return err
 		}
-		if err := v.wallets[i+1].join(ctx, invitation.Link, name); err != nil {
+		circle, err := v.nodes[i+1].Join(ctx, invitation.Link, strandline.JoinOptions{As: name})
+		if err != nil {
 			return fmt.Errorf("%s joins: %w", name, err)
 		}
+		v.circles = append(v.circles, circle)
 	}
-	for _, w := range v.wallets[:len(villagers)] {
-		if err := ada.setCredit(ctx, w.circle().Member(), 200); err != nil {
-			return err
-		}
-	}
-	return nil
+	_, err = ada.Exec(ctx, "INSERT INTO accounts(member, credit) SELECT id, 200 FROM strand_members")
+	return err
 }
 
 // trade gives the ledger a past.
 func (v *village) trade(ctx context.Context) error {
-	ada, ben, cleo := v.wallets[0].circle(), v.wallets[1].circle(), v.wallets[2].circle()
+	ada, ben, cleo := v.circles[0], v.circles[1], v.circles[2]
 	const pay, say = "INSERT INTO pay(id, payee, amount, memo) VALUES (uuid7(), ?, ?, ?)", "INSERT INTO say(id, body) VALUES (uuid7(), ?)"
 	for _, step := range []struct {
 		by *strandline.Strand
@@ -94,10 +106,10 @@ func (v *village) trade(ctx context.Context) error {
 	return nil
 }
 
-// awaitVoters waits until Ben and Cleo vote. Until then, Ada going offline would stop everyone.
+// awaitVoters waits until Ben and Cleo vote. Links then name all three.
 func (v *village) awaitVoters(ctx context.Context) error {
 	for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
-		if status, err := v.wallets[0].circle().Status(ctx); err != nil || len(status.Storage) == len(villagers) {
+		if status, err := v.circles[0].Status(ctx); err != nil || len(status.Storage) == len(villagers) {
 			return err
 		}
 	}
@@ -105,8 +117,8 @@ func (v *village) awaitVoters(ctx context.Context) error {
 }
 
 func (v *village) close() (err error) {
-	for _, w := range v.wallets {
-		err = errors.Join(err, w.node.Close())
+	for _, node := range v.nodes {
+		err = errors.Join(err, node.Close())
 	}
 	if v.relay != nil {
 		err = errors.Join(err, v.relay.Close())

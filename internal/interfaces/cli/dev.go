@@ -21,7 +21,7 @@ import (
 const devStartLimit = 3 * time.Minute
 
 func (a *app) devCommand() *cobra.Command {
-	var o devnet.Options
+	o := devnet.Options{Web: true}
 	cmd := &cobra.Command{
 		Use:   "dev --dir DIR",
 		Short: "Keep a whole network running on this machine, to develop against",

@@ -38,6 +38,8 @@ type Options struct {
 	Relays, Storage, Devices int
 	// Relayed forbids direct paths between nodes.
 	Relayed bool
+	// Web has the relays take browsers too.
+	Web bool
 	// Strand names the strand that storage-1 creates and every node joins. The default is "dev".
 	Strand string
 	// From is a SQLite file or SQL script for the strand to start from.
@@ -168,6 +170,13 @@ func (n *Network) plan(role Role) (*Process, error) {
 	p.Command = slices.Concat(at.Prefix, []string{n.options.Program})
 	if role == Relay {
 		p.Command = append(p.Command, "relay")
+		if n.options.Web {
+			web, err := n.ports.address(name + "-web")
+			if err != nil {
+				return nil, err
+			}
+			p.Command = append(p.Command, "--web", web)
+		}
 	} else {
 		p.BaseURL = "http://" + at.API
 		p.URL = p.BaseURL + "/strands/" + n.options.Strand + "/"

@@ -1,0 +1,146 @@
+// The wallet: it watches the ledger and the outbox, and does what the member asks for.
+
+import { open, StrandlineError, type Device, type Statement, type Write } from 'strandline'
+import { $, setText } from './dom.js'
+import { agreed, ask, complain, onSubmit, showLink, toast, wordsFor } from './forms.js'
+import { ledgerQuery, pay, say, setCredit, type Ledger, type List } from './ledger.js'
+import { draw, type Actions, type State } from './view.js'
+import { dropLink, welcome } from './welcome.js'
+
+let device: Device
+const state: State = { position: 0, outbox: [], link: 'connecting', removed: false, persistent: false, turned: { payments: [], messages: [] } }
+
+function update() {
+  if (!state.ledger) return
+  // A committed write needs no more attention once the ledger on the page shows it.
+  const shown = (write: Write) => write.state === 'committed' && (write.position ?? 0) <= state.position
+  for (const { id } of state.outbox.filter(shown)) device.dismiss(id).catch(() => undefined) // another tab may be first
+  state.outbox = state.outbox.filter(write => !shown(write))
+  draw(state, state.ledger, actions)
+  $('#waiting').hidden = true
+  $('#wallet').hidden = false
+}
+
+let stopWatching: (() => void) | undefined
+
+/** Watches the pages that the member has turned to. Only the newest are kept for when there is no network. */
+function watchLedger() {
+  const [payments, messages] = [state.turned.payments.at(-1), state.turned.messages.at(-1)]
+  stopWatching?.()
+  let troubled = false
+  stopWatching = device.watch<{ ledger: string }>(ledgerQuery(payments, messages), ({ rows, position, stale }) => {
+    state.ledger = JSON.parse(rows[0]!.ledger) as Ledger
+    state.position = position
+    state.link = !stale ? 'fresh' : troubled ? 'offline' : 'connecting'
+    update()
+  }, {
+    keep: payments ?? messages ? undefined : 'ledger',
+    onTrouble(trouble) {
+      troubled = !!trouble
+      if (trouble) lose('The circle can’t be reached. The wallet keeps trying.')
+    },
+    onError(error) {
+      state.removed = error.code === 'removed'
+      lose(wordsFor(error))
+      if (!state.removed) setTimeout(watchLedger, 5000)
+      else if (!state.ledger) $('#waiting').after(Object.assign($('#leave'), { hidden: false }))
+    },
+  })
+}
+
+function lose(why: string) {
+  state.link = 'offline'
+  setText('#waiting', why)
+  update()
+}
+
+function watchOutbox() {
+  device.watchOutbox(writes => {
+    state.outbox = writes
+    update()
+  }, { onError: () => setTimeout(watchOutbox, 5000) })
+}
+
+/**
+ * Goes through the outbox whether or not there is a network, so there is one way to pay and one way to learn the outcome.
+ * Online, a write leaves at once, so it hardly matters whether the browser would keep it. Offline, the member decides.
+ */
+async function write(list: List, key: string, statement: Statement) {
+  try {
+    await device.queue([statement], { key, acceptEviction: state.link !== 'offline' && navigator.onLine })
+  } catch (error) {
+    if (!(error instanceof StrandlineError) || error.code !== 'not_persistent') throw error
+    const risk = 'You are offline, and this browser may delete the wallet’s data before it is sent. It is safer once you have installed the wallet, from the browser’s menu.'
+    if (!await agreed('This could be lost', risk, 'Keep it anyway')) return false
+    await device.queue([statement], { key, acceptEviction: true })
+  }
+  state.persistent = await navigator.storage.persisted()
+  if (state.turned[list].splice(0).length) watchLedger()
+  update()
+}
+
+const actions: Actions = {
+  dismiss: id => device.dismiss(id),
+  async manage(member) {
+    const credit = $<HTMLInputElement>('#credit input')
+    credit.valueAsNumber = member.credit
+    const choice = await ask('#credit', `${member.name}’s credit limit`)
+    if (choice === 'save') await device.run(setCredit(member.id, credit.valueAsNumber))
+    if (choice !== 'lost') return
+    const { link } = await device.invite({ for: member.id })
+    await showLink(`A way back for ${member.name}`, 'Whoever opens this link within a day can spend their balance. Make sure that it is them.', link)
+  },
+  async removeDevice(id) {
+    if (await agreed('Remove that device?', 'It will no longer see the ledger or pay, and any link that it made will stop working.', 'Remove')) await device.remove(id)
+  },
+  older(list, seq) {
+    if (state.turned[list].at(-1) !== seq) state.turned[list].push(seq) // a second tap may beat the new page
+    watchLedger()
+  },
+  newer(list) {
+    state.turned[list].pop()
+    watchLedger()
+  },
+}
+
+async function invite() {
+  await showLink('Invitation', 'This link admits one person within a day. Send it privately.', (await device.invite()).link)
+}
+
+async function makeSpare() {
+  const earlier = state.ledger?.spares ?? [], year = 365 * 24 * 3600_000
+  for (const { id } of earlier) await device.revoke(id)
+  const { link } = await device.invite({ device: true, lifetimeMs: year })
+  await showLink('Your spare link', 'Keep it outside this browser, as you would a password. Whoever opens it can spend your balance. It works once, within a year.', link)
+}
+
+function refuseLink() {
+  if (!location.hash || state.removed) return
+  toast('This browser is in a circle already, so the link has not been used.')
+  dropLink()
+}
+
+async function start() {
+  device = open()
+  const membership = await device.membership()
+  // Only now, or it would download the program a second time. A private window may refuse.
+  navigator.serviceWorker?.register('offline.js').catch(console.warn)
+  if (!membership) {
+    await welcome(device)
+    void device.persist()
+  }
+  state.removed = !!membership?.removed
+  state.persistent = await navigator.storage.persisted()
+  refuseLink()
+  onhashchange = refuseLink
+  watchLedger()
+  watchOutbox()
+}
+
+onSubmit('#pay', (field, id) => write('payments', id, pay(id, field('member'), Number(field('amount')), field('text'))))
+onSubmit('#say', (field, id) => write('messages', id, say(id, field('text'))))
+onSubmit('#spare', makeSpare)
+onSubmit('#leave', () => device.erase().then(() => location.reload()))
+$('#pay').addEventListener('input', () => device.expect())
+$('#invite').onclick = () => invite().catch(complain)
+start().catch((error: unknown) => setText('#waiting', wordsFor(error)))

@@ -1,0 +1,162 @@
+// Drawing the wallet. Other members wrote the names, memos and messages here, so they only ever become text nodes.
+
+import type { Failure, Write } from 'strandline'
+import { $, h, isolated, setRows, setText } from './dom.js'
+import { complain } from './forms.js'
+import { pageSize, unsettled, type Ledger, type List, type Member, type Payment, type Unsettled } from './ledger.js'
+
+export interface State {
+  ledger?: Ledger
+  position: number
+  outbox: Write[]
+  link: 'connecting' | 'fresh' | 'offline'
+  removed: boolean
+  /** The browser has promised to keep the outbox. */
+  persistent: boolean
+  /** For each list, the seq below which each of the pages that the member has turned to begins. */
+  turned: Record<List, number[]>
+}
+
+export interface Actions {
+  dismiss(write: string): Promise<void>
+  manage(member: Member): Promise<void>
+  removeDevice(id: string): Promise<void>
+  older(list: List, seq: number): void
+  newer(list: List): void
+}
+
+// A format is costly to make, and toLocaleString makes one at each call.
+const formats = { number: new Intl.NumberFormat(), time: new Intl.DateTimeFormat([], { timeStyle: 'short' }), day: new Intl.DateTimeFormat([], { dateStyle: 'medium' }) }
+const number = (n: number) => formats.number.format(n)
+const signed = (n: number) => (n < 0 ? '−' : n > 0 ? '+' : '') + number(Math.abs(n))
+const amountOf = (text: string, kind = '') => h('span', { className: `amount ${kind}` }, text)
+const button = (className: string, text: string, act: () => Promise<void>) => h('button', { className, onclick: () => act().catch(complain) }, text)
+
+function when(seconds: number) {
+  const date = new Date(seconds * 1000)
+  return (date.toDateString() === new Date().toDateString() ? formats.time : formats.day).format(date)
+}
+
+// The schema's reasons, in words.
+const reasons = { over_limit: 'over your credit limit', bad_payee: 'they are not a member', duplicate: 'already paid' }
+const explain = ({ message }: Failure) => Object.entries(reasons).find(([code]) => message.includes(code))?.[1] ?? message
+
+function row(id: string, { name }: Member, title: string, detail: (Node | string)[], end: Node | string = '', className = '') {
+  const avatar = h('span', { className: 'avatar', ariaHidden: 'true' }, /\P{Cf}/u.exec(name)?.[0] ?? '')
+  avatar.style.setProperty('--hue', String([...name].reduce((hue, c) => (hue * 31 + c.codePointAt(0)!) % 360, 0)))
+  return h('li', { id, className }, avatar, h('div', {}, h('span', { dir: title.startsWith(name) ? 'ltr' : 'auto' }, title), h('small', {}, ...detail)), end)
+}
+
+/** A name in other letters than the member's own, or with invisible ones, can pass for someone else's. It gets part of its id. */
+function tellApart({ members, me }: Ledger) {
+  const letters = (name: string) => [/\p{sc=Latin}/u, /\p{sc=Cyrillic}/u, /\p{sc=Greek}/u, /\p{DI}/u].map(kind => kind.test(name)).join()
+  const own = letters(members.find(({ id }) => id === me)?.name ?? '')
+  return members.map(m => ({ ...m, name: isolated(m.name) + (letters(m.name) === own ? '' : ` #${m.id.slice(0, 4)}`) }))
+}
+
+export function draw(state: State, ledger: Ledger, actions: Actions) {
+  const members = tellApart(ledger).sort((a, b) => a.name.localeCompare(b.name))
+  const byID = new Map(members.map(m => [m.id, m]))
+  const member = (id: string) => byID.get(id) ?? { id, name: 'Someone', can: '', removed: 1, balance: 0, credit: 0 }
+  const me = member(ledger.me)
+  const can = (capability: string) => !state.removed && me.can.split(',').some(held => held === capability || held === 'admin')
+  const payments = unsettled(state.outbox, 'pay', ledger.payments), messages = unsettled(state.outbox, 'say', ledger.messages)
+
+  $('#pay').hidden = $('#say').hidden = state.removed
+  $('#leave').hidden = !state.removed
+  $('#invite').hidden = !can('invite')
+  $('#devices').hidden = !can('devices')
+  drawAccount(state, me, payments)
+  drawDecline(payments, member, actions)
+  drawPayees(members.filter(m => !m.removed && m !== me))
+  drawMembers(members, me, can('admin'), actions)
+  drawDevices(ledger, me, actions)
+
+  function waitingRow(write: Write, who: Member, title: string, to = '', amount?: Node) {
+    const waiting = state.link !== 'offline' ? 'Sending…' : `Waiting for a connection${state.persistent ? '' : '. The browser may delete it before then'}`
+    const detail = write.reason ? [`Declined: ${explain(write.reason)} · `, button('plain', 'Dismiss', () => actions.dismiss(write.id))] : [waiting]
+    return row(`write-${write.id}`, who, title, [to, ...detail], amount, write.reason ? 'declined' : 'waiting')
+  }
+  drawHistory('payments', ledger.payments, state, actions, {
+    waiting: payments.map(({ write, row: p }) => waitingRow(write, member(p.payee), p.memo || 'Payment', `To ${member(p.payee).name} · `, amountOf(signed(-p.amount)))),
+    rowOf: p => paymentRow(p, member(p.payer), member(p.payee), me),
+  })
+  drawHistory('messages', ledger.messages, state, actions, {
+    waiting: messages.map(({ write, row: m }) => waitingRow(write, me, m.body)),
+    rowOf: m => row(`message-${m.seq}`, member(m.author), m.body, [`${member(m.author).name} · ${when(m.at)}`]),
+  })
+}
+
+function drawAccount({ link, position, removed }: State, me: Member, payments: Unsettled<Payment>[]) {
+  const waiting = payments.reduce((sum, { write, row }) => write.reason ? sum : sum + row.amount, 0)
+  const left = `${number(Math.max(0, me.balance + me.credit - waiting))} to spend`
+  setText('#owner', `${me.name}’s balance`)
+  setText('#balance', signed(me.balance))
+  $('#balance').style.setProperty('--length', String(signed(me.balance).length))
+  const spendable = waiting ? `${left}, after ${number(waiting)} waiting to be sent` : `${left} · credit limit ${number(me.credit)}`
+  setText('#spendable', removed ? 'This wallet has been removed from the circle' : spendable)
+  setText('#freshness', { fresh: `Up to date at position ${number(position)}`, connecting: 'May be out of date. Connecting…', offline: 'Offline, and may be out of date' }[link])
+  $('#account').classList.toggle('stale', link !== 'fresh')
+}
+
+/** Balances sum to zero only with those that removed members have left. */
+function drawMembers(members: Member[], me: Member, admin: boolean, actions: Actions) {
+  $('#no-credit').hidden = !admin || members.every(m => m.removed || m.credit > 0)
+  setRows($('#members'), members.filter(m => !m.removed || m.balance !== 0).map(m => {
+    const limit = `Limit ${m.credit < 1e6 ? number(m.credit) : m.credit.toLocaleString([], { notation: 'compact' })}`
+    const detail = m.removed ? 'Removed' : admin ? button('outline', m.credit ? limit : 'Give credit', () => actions.manage(m)) : limit
+    return row(`member-${m.id}`, m, m === me ? `${m.name} (you)` : m.name, [detail], amountOf(signed(m.balance), m.balance > 0 ? 'gain' : ''))
+  }))
+}
+
+function drawDevices({ devices, spares }: Ledger, me: Member, actions: Actions) {
+  const until = Math.max(...spares.map(spare => spare.expires))
+  setText('#spare p', until * 1000 > Date.now()
+    ? `You have a spare link, which lasts until ${when(until)}. A new one replaces it.`
+    : 'If this browser is wiped or lost, a spare link gets you back in. Without one, you will need an admin’s help.')
+  setRows($('#devices ul'), devices.map(({ id, storage, at }) => row(
+    `device-${id}`, me, storage ? 'A computer that keeps the ledger' : 'Another wallet', [`Added ${when(at)}`],
+    storage ? '' : button('outline', 'Remove', () => actions.removeDevice(id)),
+  )))
+}
+
+/** On a phone the list of payments is off the screen, so the newest decline also floats above the page. */
+function drawDecline(payments: Unsettled<Payment>[], member: (id: string) => Member, actions: Actions) {
+  const [newest, ...others] = payments.filter(({ write }) => write.reason)
+  $('#decline').hidden = !newest
+  if (!newest) return
+  const { write, row } = newest, more = others.length ? ` ${others.length} more declined.` : ''
+  setText('#decline p', `${number(row.amount)} to ${member(row.payee).name} was declined: ${explain(write.reason!)}.${more}`)
+  // It stays for a moment, so that a second tap lands on it and not on whatever is beneath. That one finds nothing to dismiss.
+  $('#decline button').onclick = () => setTimeout(() => void actions.dismiss(write.id).catch(() => undefined), 400)
+}
+
+function drawHistory<Row extends { seq: number }>(
+  list: List, rows: Row[], { turned, link }: State, actions: Actions, { waiting, rowOf }: { waiting: Element[], rowOf: (row: Row) => Element },
+) {
+  const page = rows.slice(0, pageSize)
+  const hasNewer = turned[list].length > 0, hasOlder = rows.length > pageSize, canFetch = hasOlder && link !== 'offline'
+  setRows($(`#${list}`), [...hasNewer ? [] : waiting, ...page.map(rowOf)])
+  const pager = `#${list} + .pager`
+  $(pager).hidden = !hasNewer && !hasOlder
+  Object.assign($(`${pager} :first-child`), { ariaDisabled: String(!hasNewer), onclick: () => hasNewer && actions.newer(list) })
+  Object.assign($(`${pager} :last-child`), { ariaDisabled: String(!canFetch), onclick: () => canFetch && actions.older(list, page.at(-1)!.seq) })
+}
+
+function paymentRow({ seq, amount, memo, at }: Payment, payer: Member, payee: Member, me: Member) {
+  const between = (other: Member, who: string, shown: Node) => row(`payment-${seq}`, other, memo || 'Payment', [`${who} · ${when(at)}`], shown)
+  if (payer === me) return between(payee, `You paid ${payee.name}`, amountOf(signed(-amount)))
+  if (payee === me) return between(payer, `${payer.name} paid you`, amountOf(signed(amount), 'gain'))
+  return between(payer, `${payer.name} paid ${payee.name}`, amountOf(number(amount), 'others'))
+}
+
+/**
+ * Redrawing the list would close it under the member's finger, so it changes only when the members do.
+ * The page never picks a payee: if the chosen one has left, nobody is chosen.
+ */
+function drawPayees(payees: Member[]) {
+  const select = $<HTMLSelectElement>('#pay select')
+  if ([...select.options].slice(1).map(o => o.value).join() === payees.map(m => m.id).join()) return
+  const chosen = select.value
+  select.replaceChildren(select.options[0]!, ...payees.map(m => new Option(m.name, m.id, false, m.id === chosen)))
+}

@@ -1,0 +1,8 @@
+import js from '@eslint/js'
+import { defineConfig } from 'eslint/config'
+import ts from 'typescript-eslint'
+
+export default defineConfig(
+  { ignores: ['**/dist'] },
+  { files: ['**/*.ts'], extends: [js.configs.recommended, ts.configs.recommendedTypeChecked], languageOptions: { parserOptions: { projectService: true } } },
+)

@@ -1,0 +1,198 @@
+import { Connection, snapshot } from './connection.js'
+import { StrandlineError } from './error.js'
+import { resultOf, type EventOf, type Operations, type RawResult } from './protocol.js'
+import { transact, type Transaction, type TransactionOptions } from './transaction.js'
+import type { Invitation, InviteOptions, LinkDescription, Membership, Result, Statement, Value, Write } from './types.js'
+
+export interface OpenOptions {
+  /** A device belongs to one strand, so a site that uses several gives each a name. */
+  name?: string
+  /** Lets `queue` work though the browser may delete this site's data, and with it any write that has yet to be sent. */
+  acceptEviction?: boolean
+}
+
+export interface Cancellable { signal?: AbortSignal }
+
+export interface WriteOptions extends Cancellable {
+  /** All writes of this member with one key are the same write, so it is safe to repeat. */
+  key?: string
+}
+
+export interface WatchOptions extends Cancellable {
+  /** Is told why the watch has ended. The default reports an uncaught error. */
+  onError?: (error: StrandlineError) => void
+}
+
+export interface LiveOptions extends WatchOptions {
+  /** Keeps the last result under this name, and shows it as stale whenever the strand has yet to confirm it. */
+  keep?: string
+  /** Is told why the strand can't be reached, and `undefined` when it can again. The watch goes on. */
+  onTrouble?: (trouble: StrandlineError | undefined) => void
+}
+
+type AnyRow = Record<string, Value>
+
+/** This browser's device. All the tabs of a site share it. */
+export class Device {
+  readonly #connection: Connection
+  readonly #acceptEviction: boolean
+  #queueing: Promise<unknown> = Promise.resolve()
+
+  constructor({ name = 'default', acceptEviction = false }: OpenOptions = {}) {
+    if (!globalThis.isSecureContext || !('locks' in navigator)) {
+      throw new StrandlineError({ code: 'unsupported', message: 'Strandline needs a page that has https or is on localhost, in a browser with Web Locks' })
+    }
+    this.#connection = new Connection(name)
+    this.#acceptEviction = acceptEviction
+    // A phone closes a hidden page's sockets without a word.
+    const signal = this.#connection.closed, sleptAfterMs = 10_000
+    const wake = () => this.#hint('networkChanged')
+    let hiddenAt = Infinity
+    addEventListener('online', wake, { signal })
+    addEventListener('visibilitychange', () => {
+      if (document.hidden) hiddenAt = Date.now()
+      else if (Date.now() - hiddenAt > sleptAfterMs) wake()
+    }, { signal })
+  }
+
+  /** Says which strand this browser has joined, if any. It needs no network. */
+  membership(): Promise<Membership | undefined> { return this.#connection.call('membership', {}) }
+
+  /** Says what a link is for, without using it or the network. The text may be a page's address, or a whole message. */
+  inspect(link: string): Promise<LinkDescription> { return this.#connection.call('inspect', { link }) }
+
+  /**
+   * Redeems a link. Call it only when the user asks: apps and mail filters open links by themselves, in browsers of
+   * their own. After `unknown_outcome`, repeat it with the same link.
+   */
+  join(link: string, { as, signal }: { as?: string } & Cancellable = {}): Promise<Membership> {
+    return this.#connection.call('join', { link, as }, { signal })
+  }
+
+  /** Looks for this device's strand where a link or address says that it is, and follows any recovery that it comes from. */
+  async follow(link: string, options: Cancellable = {}) { await this.#connection.call('follow', { link }, options) }
+
+  /** Reads fresh: the result has every commit that was acknowledged before the call. */
+  async query<Row = AnyRow>(statement: Statement, options: Cancellable = {}): Promise<Result<Row>> {
+    return only(await this.#connection.call('read', { statements: [statement] }, options))
+  }
+
+  /** Is `batch` for one statement. */
+  async run<Row = AnyRow>(statement: Statement, { key, signal }: WriteOptions = {}): Promise<Result<Row>> {
+    return only(await this.#connection.call('run', { statements: [statement], key }, { signal }))
+  }
+
+  /** Runs statements as one transaction, which can't conflict. Any failure undoes them all. If none writes, it is a fresh read. */
+  async batch(statements: readonly Statement[], { key, signal }: WriteOptions = {}): Promise<Result[]> {
+    return (await this.#connection.call('run', { statements, key }, { signal })).map(resultOf<AnyRow>)
+  }
+
+  /** Says that a write is coming within 30 s, as when a form gets the focus, so that it will take one round trip less. */
+  expect() { this.#hint('expect') }
+
+  /** Commits those of an application's numbered migrations that the strand lacks. It is safe to repeat after any error. */
+  migrate(files: readonly { name: string, sql: string }[], options: Cancellable = {}): Promise<{ version: number, applied: string[] }> {
+    return this.#connection.call('migrate', { files: files.map(({ name, sql }) => ({ name, sql })) }, options)
+  }
+
+  /** Commits what a function does, unless it throws. It runs again after a conflict, so it must have no other effect. */
+  transaction<T>(work: (tx: Transaction) => T | Promise<T>, options: TransactionOptions = {}): Promise<T> {
+    return transact(this.#connection, work, options)
+  }
+
+  /** Shows a query's result, and again whenever it changes. It returns the function that ends that. */
+  watch<Row = AnyRow>(statement: Statement, show: (result: Result<Row>) => unknown, options: LiveOptions = {}): () => void {
+    let troubled = false
+    return this.#subscribe('watch', { statement, keep: options.keep }, options, ({ result, trouble }) => {
+      if (trouble || troubled) options.onTrouble?.(trouble && new StrandlineError(trouble))
+      troubled = !!trouble
+      return result && show(resultOf(result))
+    })
+  }
+
+  /** Stops keeping the result that has a name. */
+  async forget(name: string) { await this.#connection.call('forget', { name }) }
+
+  /**
+   * Puts a batch in the outbox, and returns its id once it is on disk. It commits exactly once, or is rejected with a
+   * reason. It fails with `not_persistent` unless the browser promises to keep this site's data, or the risk is accepted.
+   */
+  async queue(statements: readonly Statement[], options: { key?: string, expires?: Date, acceptEviction?: boolean } = {}): Promise<string> {
+    const { key, expires, acceptEviction = this.#acceptEviction } = options
+    const args = snapshot({ statements, key, expires })
+    const queued = this.#queueing.then(async () => { // one at a time, so that they commit in the order of the calls
+      if (!acceptEviction && !await this.persist()) {
+        throw new StrandlineError({
+          code: 'not_persistent',
+          message: "the write was not queued, since the browser may delete this site's data: install the site as an app, or set acceptEviction",
+        })
+      }
+      return this.#connection.call('queue', args)
+    })
+    this.#queueing = Promise.allSettled([queued])
+    return queued
+  }
+
+  /** Asks the browser to keep this site's data until its user clears it, and says whether it will. It may ask the user. */
+  async persist(): Promise<boolean> { return await navigator.storage.persisted() || navigator.storage.persist() }
+
+  /** Lists the writes that have not been dismissed, oldest first. */
+  outbox(): Promise<Write[]> { return this.#connection.call('outbox', {}) }
+
+  /** Shows the outbox, and again whenever it changes. It returns the function that ends that. */
+  watchOutbox(show: (writes: Write[]) => unknown, options: WatchOptions = {}): () => void {
+    return this.#subscribe('watchOutbox', {}, options, show)
+  }
+
+  /** Waits until a write has been committed or rejected. */
+  verdict(id: string, options: Cancellable = {}): Promise<Write> { return this.#connection.call('verdict', { id }, options) }
+
+  /** Asks that a queued write be rejected. It may be too late: its verdict tells. */
+  async cancel(id: string) { await this.#connection.call('cancel', { id }) }
+
+  /** Drops a write that has its verdict from the outbox. */
+  async dismiss(id: string) { await this.#connection.call('dismiss', { id }) }
+
+  /** Commits an invitation that admits one device. */
+  invite(options: InviteOptions = {}): Promise<Invitation> {
+    return this.#connection.call('invite', { ...options, page: options.page ?? location.origin + location.pathname })
+  }
+
+  /** Cancels an unused invitation. */
+  async revoke(id: string) { await this.#connection.call('revoke', { id }) }
+
+  /** Removes a member, or a device that doesn't store the strand. */
+  async remove(who: string) { await this.#connection.call('remove', { who }) }
+
+  /** Deletes the key, the outbox and the kept results of a device that has been removed, so that the browser can join again. */
+  async erase() { await this.#connection.call('erase', {}) }
+
+  /** Ends this tab's calls. The device goes on in any other. */
+  close() { this.#connection.close() }
+
+  #hint(op: 'expect' | 'networkChanged') {
+    this.#connection.call(op, {}).catch(() => undefined) // a device that hasn't joined has no use for it
+  }
+
+  #subscribe<Op extends 'watch' | 'watchOutbox'>(op: Op, args: Operations[Op]['args'], options: WatchOptions, take: (event: EventOf<Op>) => unknown) {
+    const ending = new AbortController(), { signal } = ending, end = () => ending.abort()
+    options.signal?.addEventListener('abort', end, { signal })
+    if (options.signal?.aborted) end()
+    const onEvent = async (event: EventOf<Op>) => {
+      try {
+        if (!signal.aborted) await take(event)
+      } catch (error) {
+        reportError(error)
+      }
+    }
+    this.#connection.call(op, args, { signal, onEvent }).catch((error: unknown) => {
+      if (!signal.aborted && !this.#connection.closed.aborted) (options.onError ?? reportError)(error as StrandlineError)
+    })
+    return end
+  }
+}
+
+function only<Row>([result]: RawResult[]): Result<Row> {
+  if (!result) throw new StrandlineError({ code: 'sql', message: 'the statement is empty' })
+  return resultOf(result)
+}

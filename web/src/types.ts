@@ -1,0 +1,110 @@
+/** What SQL gives. An integer is a number if that holds it exactly, and otherwise a bigint. */
+export type Value = null | number | bigint | string | Uint8Array
+
+/** What SQL takes. A whole number is an INTEGER, as is a boolean. */
+export type Argument = Value | boolean | ArrayBuffer
+
+/** One SQL statement. Its arguments go by position, or by name. */
+export type Statement = string | BoundStatement
+
+export interface BoundStatement {
+  sql: string
+  args?: readonly Argument[] | Readonly<Record<string, Argument>>
+}
+
+/** What one statement produced. */
+export interface Result<Row = Record<string, Value>> {
+  columns: string[]
+  /** Each row by its columns' names. */
+  rows: Row[]
+  /** The same rows, in the order of `columns`. */
+  values: Value[][]
+  rowsAffected: number
+  /** It is absent inside a transaction, where `RETURNING` gives it. */
+  lastInsertRowid?: number | bigint
+  /** That of the commit, or of the state that was read. */
+  position: number
+  /** It is a kept result, and the strand may have changed since. */
+  stale: boolean
+}
+
+export type Code =
+  | 'conflict' | 'rejected' | 'sql' | 'forbidden' | 'removed' | 'no_quorum' | 'unknown_outcome' | 'catching_up'
+  | 'snapshot_expired' | 'undone' | 'maybe_undone' | 'invite_used' | 'invite_expired' | 'invite_invalid' | 'too_large'
+  | 'overloaded' | 'disk_full' | 'upgrade_required' | 'frozen' | 'not_found' | 'invalid' | 'internal'
+  | 'cancelled' | 'not_persistent' | 'unsupported'
+
+export interface Failure {
+  code: Code
+  message: string
+  /** After `unknown_outcome`, the id to ask `verdict` about. Without one, repeat the write under the same key. */
+  id?: string
+  /** SQLite's extended result code. */
+  sqlite?: number
+  /** The statement that failed, counted from 1. */
+  statement?: number
+  retryAfterMs?: number
+}
+
+/** A queued write, or a transaction whose outcome was unknown. */
+export interface Write {
+  id: string
+  state: 'queued' | 'committed' | 'rejected' | 'undone' | 'maybe_undone'
+  statements: Required<BoundStatement>[]
+  key?: string
+  /** That of its commit. */
+  position?: number
+  /** Why it was rejected or undone. */
+  reason?: Failure
+  queuedAt?: Date
+  expires?: Date
+}
+
+export interface Membership {
+  /** The strand's name. */
+  strand: string
+  strandId: string
+  /** What `strand_member()` gives. */
+  member: string
+  /** What `strand_device()` gives. */
+  device: string
+  /** The device knows that it has been removed. */
+  removed: boolean
+}
+
+/** What a link says of itself. Whoever made it chose these words, and the strand's own record decides. */
+export interface LinkDescription {
+  strand: string
+  strandId: string
+  /** The capabilities that it grants, separated by commas. */
+  can: string
+  expires: Date
+  /** It adds a device to a member, and no new member. */
+  device: boolean
+  /** That member's name, or the one that a new member must take. */
+  member?: string
+}
+
+export interface InviteOptions {
+  /** The default is `member`. */
+  role?: string
+  /** Grants these capabilities, in place of a role. */
+  can?: string
+  /** The default is a day, and the most is a year. */
+  lifetimeMs?: number
+  /** Fixes the new member's name. */
+  name?: string
+  /** Invites another device of this member. */
+  device?: boolean
+  /** Lets an admin invite a device for a member who has lost theirs. */
+  for?: string
+  /** The page that the link opens. The default is this one. */
+  page?: string
+}
+
+export interface Invitation extends LinkDescription {
+  /** What `revoke` takes. */
+  id: string
+  /** The secret to hand over. */
+  link: string
+}

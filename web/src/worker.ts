@@ -1,0 +1,85 @@
+// The device. One tab starts this worker, and it serves them all.
+
+/*! Includes wasm_exec.js. Copyright The Go Authors, under the BSD licence at https://go.dev/LICENSE */
+import 'wasm_exec'
+import { sharedName, tabName, type Addressed, type Report, type Request, type Shared, type Start } from './protocol.js'
+import { openStorage, type Change, type Entry } from './storage.js'
+import type { Failure } from './types.js'
+
+/** What package wasm calls. */
+interface Host {
+  started(begin: (request: Request) => void, cancel: (id: string) => void): void
+  tell(id: string, event: unknown): Promise<unknown>
+  finish(id: string, value: unknown, failure?: Failure): void
+  takeRecords(): Entry[]
+  commit(changes: Change[]): Promise<void>
+  socket(url: string): Promise<WebSocket>
+}
+
+/** A hidden tab's timers, and so its pings, may come only once a minute. */
+const maxSilentMinutes = 3
+
+interface Tab { channel: BroadcastChannel, silentMinutes: number }
+interface Call { tab: Tab, respond?: (response: unknown) => void }
+
+const report = (message: Report) => postMessage(message)
+
+onmessage = ({ data }: MessageEvent<Start>) => {
+  serve(data).catch((error: unknown) => report({ kind: 'failed', message: String(error) }))
+}
+
+async function serve({ name, run }: Start) {
+  const go = new Go()
+  const [{ instance }, storage] = await Promise.all([
+    WebAssembly.instantiateStreaming(fetch(new URL('./strandline.wasm', import.meta.url)), go.importObject),
+    openStorage(sharedName(name), () => report({ kind: 'lost' })),
+  ])
+  const calls = new Map<string, Call>()
+  const tabs = new Map<string, Tab>()
+  const send = (call: Call | undefined, message: Addressed) => call?.tab.channel.postMessage(message)
+
+  const host: Host = {
+    started(begin, cancel) {
+      /** Ends a tab's calls. If it was only asleep, it sends them again. */
+      function forget(id: string) {
+        const tab = tabs.get(id)
+        tabs.delete(id)
+        tab?.channel.postMessage({ kind: 'forgotten', run } satisfies Addressed)
+        tab?.channel.close()
+        for (const [id, call] of calls) if (call.tab === tab && calls.delete(id)) cancel(id)
+      }
+      setInterval(() => tabs.forEach((tab, id) => ++tab.silentMinutes > maxSilentMinutes && forget(id)), 60_000)
+
+      const shared = new BroadcastChannel(sharedName(name))
+      shared.onmessage = ({ data }: MessageEvent<Shared>) => {
+        if ('run' in data && data.run !== run) return
+        if (data.kind === 'request' || data.kind === 'ping') {
+          const tab = tabs.get(data.tab) ?? { channel: new BroadcastChannel(tabName(data.tab)), silentMinutes: 0 }
+          tabs.set(data.tab, Object.assign(tab, { silentMinutes: 0 }))
+          if (data.kind === 'ping') return
+          calls.set(data.request.id, { tab })
+          begin(data.request)
+        } else if (data.kind === 'response') calls.get(data.id)?.respond?.(data.response)
+        else if (data.kind === 'cancel') cancel(data.id)
+        else if (data.kind === 'leaving') forget(data.tab)
+      }
+      // A new channel misses what is sent before it has connected, and only a message through it shows that it has.
+      shared.postMessage({ kind: 'started', run } satisfies Shared)
+    },
+    tell: (id, event) => new Promise(respond => {
+      const call = calls.get(id)
+      if (call) call.respond = respond
+      send(call, { kind: 'event', run, id, event })
+    }),
+    finish(id, value, failure) {
+      send(calls.get(id), { kind: 'result', run, id, value, failure })
+      calls.delete(id)
+    },
+    takeRecords: () => storage.entries.splice(0),
+    commit: changes => storage.commit(changes),
+    socket: url => new Promise(resolve => resolve(Object.assign(new WebSocket(url), { binaryType: 'arraybuffer' }))),
+  }
+  Object.assign(globalThis, { strandlineHost: host })
+  await go.run(instance)
+  throw new Error('the device has stopped, and the console says why')
+}

@@ -1,0 +1,28 @@
+// An application's page, which hands what it has imported to the tests.
+
+import { eq } from 'drizzle-orm'
+import { integer, sqliteTable, text } from 'drizzle-orm/sqlite-core'
+import { Kysely, type Generated } from 'kysely'
+import { open, sql, StrandlineError, type Device } from 'strandline'
+import * as forDrizzle from 'strandline/drizzle'
+import * as forKysely from 'strandline/kysely'
+
+const accounts = sqliteTable('accounts', { id: integer().primaryKey(), name: text().notNull(), balance: integer().notNull() })
+interface Tables { accounts: { id: Generated<number>, name: string, balance: number } }
+
+const own = open({ acceptEviction: !location.search.includes('strict') })
+const imported = {
+  sql, eq, accounts, forDrizzle, forKysely,
+  drizzle: forDrizzle.drizzle(own, { schema: { accounts } }),
+  kysely: new Kysely<Tables>({ dialect: forKysely.dialect(own) }),
+  /** Gives the code with which a call fails. */
+  codeOf: (call: Promise<unknown>) => call.then(() => 'ok', (error: unknown) => error instanceof StrandlineError ? error.code : String(error)),
+  /** Is for a test to note what it has seen. */
+  seen: [] as unknown[],
+}
+
+declare global {
+  const device: Device
+  const app: typeof imported
+}
+Object.assign(globalThis, { device: own, app: imported })

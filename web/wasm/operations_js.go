@@ -1,0 +1,190 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"syscall/js"
+
+	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/commit/courier"
+	"github.com/strandline/strandline/internal/commit/outbox"
+	"github.com/strandline/strandline/internal/device/light"
+	"github.com/strandline/strandline/internal/network/wire"
+	"github.com/strandline/strandline/internal/sql/migration"
+	"github.com/strandline/strandline/internal/sql/programs"
+	"github.com/strandline/strandline/internal/sql/sqltext"
+	"github.com/strandline/strandline/internal/transactions/txn"
+	"github.com/strandline/strandline/internal/transactions/txn/live"
+	"github.com/strandline/strandline/internal/trust/roster"
+)
+
+// deviceOperations are those that need a device that has joined.
+var deviceOperations = map[string]func(*light.Device, call) (any, error){
+	"read": read, "run": run, "transaction": transact, "watch": watch, "watchOutbox": watchOutbox, "invite": issue, "follow": follow, "migrate": migrate,
+	"queue": func(d *light.Device, c call) (any, error) {
+		return d.Queue(c.ctx, c.key(), timeIn(c.args, "expires"), statementsIn(c.args)...)
+	},
+	"outbox": func(d *light.Device, _ call) (any, error) {
+		writes, err := d.Outbox().List()
+		return listTo(writes, writeTo), err
+	},
+	"verdict": func(d *light.Device, c call) (any, error) {
+		w, err := d.Outbox().Await(c.ctx, textIn(c.args, "id"))
+		return writeTo(w), err
+	},
+	"cancel": func(d *light.Device, c call) (any, error) { return nil, d.Outbox().Cancel(c.ctx, textIn(c.args, "id")) },
+	"dismiss": func(d *light.Device, c call) (any, error) {
+		return nil, d.Outbox().Dismiss(c.ctx, textIn(c.args, "id"))
+	},
+	"revoke": func(d *light.Device, c call) (any, error) {
+		return d.Change(c.ctx, roster.Revoke(textIn(c.args, "id")))
+	},
+	"remove": func(d *light.Device, c call) (any, error) {
+		who := textIn(c.args, "who")
+		if who == roster.Self { // which would remove the whole member, for an argument that was only forgotten
+			return nil, failure.New(failure.Invalid, "say which member or device to remove")
+		}
+		return d.Change(c.ctx, roster.Remove(who))
+	},
+	"forget": func(d *light.Device, c call) (any, error) {
+		d.Live().Forget(textIn(c.args, "name"))
+		return nil, nil
+	},
+	"expect": func(d *light.Device, _ call) (any, error) {
+		d.Expect()
+		return nil, nil
+	},
+	"networkChanged": func(d *light.Device, _ call) (any, error) {
+		d.NetworkChanged()
+		return nil, nil
+	},
+}
+
+// key gives every one-shot write one, so that its tab can repeat it to another worker.
+func (c call) key() string { return cmp.Or(textIn(c.args, "key"), wire.AutomaticKey+c.automaticKey) }
+
+func mayWrite(statements []programs.Statement) bool {
+	return slices.ContainsFunc(statements, func(s programs.Statement) bool { return sqltext.Writes(s.SQL) })
+}
+
+// doubtIfRepeated words the failure of a change that an earlier worker may have made. Only a verdict holds for both attempts.
+func (c call) doubtIfRepeated(op string, err error) error {
+	if err == nil || !c.again {
+		return err
+	}
+	verdicts := []failure.Code{failure.Rejected, failure.SQL, failure.Forbidden, failure.Invalid, failure.Undone, failure.MaybeUndone, failure.UnknownOutcome}
+	changes := op == "queue" || op == "remove" || op == "revoke" || op == "run" && mayWrite(statementsIn(c.args))
+	if !changes || slices.Contains(verdicts, failure.From(err).Code) {
+		return err
+	}
+	return failure.New(failure.UnknownOutcome, "the tab that was making the change has gone, and it may have been made. To ask again failed: %v", err)
+}
+
+func resultsTo(reply light.Reply) []any {
+	return listTo(reply.Results, func(r programs.Result) object { return resultTo(r, reply.Position) })
+}
+
+func read(d *light.Device, c call) (any, error) {
+	reply, err := d.Read(c.ctx, statementsIn(c.args)...)
+	if err != nil {
+		return nil, err
+	}
+	return resultsTo(reply), d.Live().Reach(c.ctx, reply.Position)
+}
+
+func run(d *light.Device, c call) (any, error) {
+	statements := statementsIn(c.args)
+	if !mayWrite(statements) {
+		return read(d, c)
+	}
+	reply, err := d.Commit(c.ctx, c.key(), statements...)
+	return resultsTo(reply), err
+}
+
+func migrate(d *light.Device, c call) (any, error) {
+	files := listIn(c.args, "files", func(v js.Value) migration.File { return migration.File{Name: textIn(v, "name"), SQL: textIn(v, "sql")} })
+	version, applied, err := d.Migrate(c.ctx, files)
+	return object{"version": version, "applied": listTo(applied, strings.Clone)}, err
+}
+
+func watch(d *light.Device, c call) (any, error) {
+	return nil, d.Live().Watch(c.ctx, statementOf(c.args.Get("statement")), textIn(c.args, "keep"), func(a live.Answer) bool {
+		event := object{"trouble": failureTo(a.Trouble)}
+		if a.Result != nil {
+			result := resultTo(*a.Result, a.Position)
+			result["stale"], event["result"] = a.Stale, result
+		}
+		_, err := c.tell(event)
+		return err == nil
+	})
+}
+
+func watchOutbox(d *light.Device, c call) (any, error) {
+	return nil, d.Outbox().Watch(c.ctx, func(writes []outbox.Write) bool {
+		_, err := c.tell(listTo(writes, writeTo))
+		return err == nil
+	})
+}
+
+// errRolledBack stands for whatever the tab's function has thrown.
+var errRolledBack = errors.New("rolled back")
+
+// transact runs a function that is in the tab, which responds to each event with its next step.
+// It returns the position of the commit, or nothing after a rollback.
+func transact(d *light.Device, c call) (_ any, err error) {
+	c.ctx = courier.WithOneSearch(c.ctx)
+	o := txn.Options{Declared: true, ReadOnly: c.args.Get("readOnly").Truthy(), Key: textIn(c.args, "key")}.Careful()
+	var refusal error
+	attempt := func(t *txn.Tx) (txn.Receipt, error) {
+		defer t.Close()
+		refusal = takeSteps(d, c, t)
+		return t.FinishAfter(c.ctx, &refusal)
+	}
+	var receipt txn.Receipt
+	var t *txn.Tx
+	if !c.args.Get("once").Truthy() {
+		receipt, err = d.Transactions().Retry(c.ctx, o, attempt)
+	} else if t, err = d.Transactions().Begin(c.ctx, o); err == nil {
+		receipt, err = attempt(t)
+	}
+	if err = cmp.Or(err, refusal); errors.Is(err, errRolledBack) {
+		return js.Undefined(), nil
+	}
+	return receipt.Position, err
+}
+
+// takeSteps runs one attempt's statements. It returns nil if the tab then asks to commit.
+func takeSteps(d *light.Device, c call, t *txn.Tx) error {
+	for event := (object{"begun": true}); ; {
+		step, err := c.tell(event)
+		switch {
+		case err != nil:
+			return err
+		case step.Get("commit").Truthy():
+			return nil
+		case !step.Get("commit").IsUndefined():
+			return errRolledBack
+		}
+		result, err := guarded(func() (any, error) { return runStep(c.ctx, t, statementOf(step.Get("statement"))) })
+		if err := d.Live().Reach(c.ctx, t.Stamp().Position); err != nil {
+			return err
+		}
+		event = object{"result": result, "failure": failureTo(err)}
+	}
+}
+
+// runStep withholds the row id, since to take it would make any two inserts conflict.
+func runStep(ctx context.Context, t *txn.Tx, s programs.Statement) (any, error) {
+	if err := t.RolledBack(); err != nil {
+		return nil, err
+	}
+	r, err := t.Run(ctx, s)
+	if err != nil {
+		return nil, err
+	}
+	count, err := t.RowsAffected(ctx, r)
+	return resultTo(programs.Result{Columns: r.Columns, Rows: r.Rows, RowsAffected: count}, t.Stamp().Position), err
+}

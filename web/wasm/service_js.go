@@ -1,0 +1,165 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"log/slog"
+	"os"
+	"slices"
+	"syscall/js"
+	"time"
+
+	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/basics/task"
+	"github.com/strandline/strandline/internal/device/light"
+	"github.com/strandline/strandline/internal/network/link"
+	"github.com/strandline/strandline/internal/network/mesh"
+	"github.com/strandline/strandline/internal/network/relayaddr"
+	"github.com/strandline/strandline/internal/sql/caps"
+	"github.com/strandline/strandline/internal/trust/invite"
+	"github.com/strandline/strandline/internal/trust/roster"
+)
+
+// service holds the device, which is nil until it has joined.
+type service struct {
+	config light.Config
+	// lock guards the rest, and is held for the whole of a join.
+	lock   task.LongLock
+	device *light.Device
+	// broken is why the records could not be opened. Nothing may then replace them.
+	broken error
+}
+
+func newService() *service {
+	log := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))
+	connect := func(key ed25519.PrivateKey, h link.Handler) (link.Network, error) {
+		return mesh.New(key, h, mesh.Options{Web: dial, Logger: log})
+	}
+	s := &service{config: light.Config{Records: loadRecords(), Connect: connect, Logger: log}, lock: task.NewLongLock()}
+	s.lock.Lock()
+	go func() {
+		defer s.lock.Unlock()
+		var err error
+		if s.device, err = light.Open(context.Background(), s.config); err == nil || errors.Is(err, failure.NotFound) {
+			return
+		}
+		if log.Warn("the device can't start", "error", err); failure.From(err).Code == failure.Internal { // any other is of a join, which can be repeated
+			s.broken = err
+		}
+	}()
+	return s
+}
+
+var errNotJoined = failure.New(failure.NotFound, "this browser has joined no strand: it needs a link")
+
+// serve does one of the Operations of protocol.ts.
+func (s *service) serve(op string, c call) (any, error) {
+	if op == "inspect" {
+		l, err := invite.Parse(textIn(c.args, "link"))
+		return linkTo(l), err
+	}
+	if err := s.lock.LockUnless(c.ctx); err != nil {
+		return nil, c.doubtIfRepeated(op, err)
+	}
+	d, broken := s.device, s.broken
+	if onDevice := deviceOperations[op]; onDevice != nil {
+		if s.lock.Unlock(); d == nil {
+			return nil, c.doubtIfRepeated(op, cmp.Or[error](broken, errNotJoined))
+		}
+		value, err := onDevice(d, c)
+		return value, c.doubtIfRepeated(op, err)
+	}
+	defer s.lock.Unlock()
+	switch {
+	case broken != nil:
+		return nil, broken
+	case op == "membership":
+		return s.membership(), nil
+	case op == "join":
+		err := s.join(c)
+		return s.membership(), err
+	case op == "erase":
+		return nil, s.erase()
+	}
+	return nil, failure.New(failure.UpgradeRequired, "another tab runs an older version of this page: close it")
+}
+
+func (s *service) membership() any {
+	if s.device == nil {
+		return js.Undefined()
+	}
+	id, name := s.device.Strand()
+	return object{"strand": name, "strandId": id.String(), "member": s.device.Member(), "device": s.device.ID().String(), "removed": s.device.Removed()}
+}
+
+func linkTo(l invite.Link) object {
+	return object{
+		"strand": l.Name, "strandId": l.Strand.String(), "can": l.Caps, "expires": timeTo(l.Expires), "device": l.Device, "member": unlessZero(l.Member),
+	}
+}
+
+func (s *service) join(c call) error {
+	if s.device != nil && c.again {
+		return nil
+	}
+	text := textIn(c.args, "link")
+	if l, err := invite.Parse(text); err == nil && !slices.ContainsFunc(l.Relays, relayaddr.TakesBrowsers) {
+		return failure.New(failure.InviteInvalid, "none of the link's relays takes browsers, so it has not been used: the strand needs one that runs with --web")
+	}
+	d, err := light.Join(c.ctx, s.config, text, textIn(c.args, "as"))
+	if err == nil {
+		s.device = d
+	}
+	return err
+}
+
+// erase lets a browser whose device was removed begin again, with a new key.
+func (s *service) erase() error {
+	switch d := s.device; {
+	case d == nil:
+		return nil
+	case !d.Removed():
+		return failure.New(failure.Invalid, "this device is still a member: remove it first")
+	case d.Outbox().Waiting() > 0:
+		return failure.New(failure.Invalid, "%d queued writes have yet to get their verdicts", d.Outbox().Waiting())
+	}
+	closed := s.device.Close()
+	all := s.config.Records.NewBatch()
+	all.DeleteRange([]byte{0}, []byte{0xff})
+	s.device, s.broken = nil, all.Commit(true)
+	return errors.Join(s.broken, closed)
+}
+
+func issue(d *light.Device, c call) (any, error) {
+	can, badCaps := caps.Parse(textIn(c.args, "can"))
+	page, badPage := invite.ParsePage(textIn(c.args, "page"))
+	if err := cmp.Or(badCaps, badPage); err != nil {
+		return nil, err
+	}
+	offer := roster.Offer{
+		Kind: roster.NewMember, Caps: can, Role: textIn(c.args, "role"), Name: textIn(c.args, "name"), For: textIn(c.args, "for"),
+		Lifetime: cmp.Or(time.Duration(min(numberIn(c.args, "lifetimeMs"), 1e12))*time.Millisecond, invite.Lifetime),
+	}
+	if c.args.Get("device").Equal(js.ValueOf(true)) || offer.For != "" {
+		offer.Kind = roster.NewDevice
+	}
+	l, err := d.Invite(c.ctx, offer)
+	if err != nil {
+		return nil, err
+	}
+	invitation := linkTo(l)
+	invitation["id"], invitation["link"] = l.ID(), l.On(page)
+	return invitation, nil
+}
+
+func follow(d *light.Device, c call) (any, error) {
+	l, err := invite.Parse(textIn(c.args, "link"))
+	if address, ok := invite.ParseAddress(textIn(c.args, "link")); ok && err != nil {
+		l = address
+	} else if err != nil {
+		return nil, err
+	}
+	return nil, d.Follow(c.ctx, l)
+}
