@@ -203,11 +203,13 @@ func (t *talker) receive(packet []byte) {
 }
 
 // copying keeps the bulk lane full from now on.
-func (t *talker) copying() *talker {
+func (t *talker) copying() *talker { return t.filling(link.Bulk) }
+
+func (t *talker) filling(lane link.Lane) *talker {
 	piece := make([]byte, 8000)
 	t.every(10*ms, func() {
-		for t.queue.Bytes(link.Bulk) < 2<<20 {
-			t.queue.Push(t.now(), link.Message{Lane: link.Bulk, Data: piece}, 1<<30)
+		for t.queue.Bytes(lane) < 2<<20 {
+			t.queue.Push(t.now(), link.Message{Lane: lane, Data: piece}, 1<<30)
 		}
 		t.whenRunning(t.serve)
 	})

@@ -9,11 +9,35 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/lab/netlab"
+	"github.com/strandline/strandline/internal/network/link"
 )
 
 // wired returns a machine that is so far away, and receives at a rate, unless that is zero.
 func wired(delay time.Duration, rate int) *machine {
 	return &machine{up: line{delay: delay}, down: line{delay: delay, rate: rate, buffer: time.Second}}
+}
+
+// phone returns a machine with a profile's delays and losses, but not its rates.
+func (c *commons) phone(p netlab.Profile) *machine {
+	seed := c.random.Uint64()
+	l := line{delay: p.Device.Delay, loss: p.Device.Loss, wander: func(at time.Duration) time.Duration {
+		return time.Duration(netlab.Wander(seed, at) * float64(p.Device.Wander))
+	}}
+	return &machine{up: l, down: l}
+}
+
+// In each of these seeds, chance losses or a spell of delay come just as the window opens.
+func TestAnUnluckyStartLeavesAFeedOn3GItsSpeed(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{166, 257, 287, 299, 334, 529, 555, 589} {
+		c := newCommons(seed)
+		phone := c.phone(netlab.ThreeG)
+		phone.down.rate, phone.down.buffer = 2*mbit, 2*time.Second
+		c.join(wired(10*ms, 0), phone).filling(link.Steady)
+		if used, _, _ := c.measure(&phone.down, 15*time.Second); used < 0.6 {
+			t.Errorf("seed %d: it used %.2f of the link", seed, used)
+		}
+	}
 }
 
 // crowd starts copies one after another through a line, from donors whose clocks differ by up to skew.
@@ -128,17 +152,10 @@ func TestAFullDonorSparesPaymentsThoughEveryPathWanders(t *testing.T) {
 	for seed := range uint64(3) {
 		c, donor := newCommons(seed), wired(10*ms, 0)
 		donor.up.rate, donor.up.buffer = 20*mbit, time.Second
-		onLTE := func() *machine {
-			lte, seed := netlab.LTE.Device, c.random.Uint64()
-			l := line{delay: lte.Delay, loss: lte.Loss, wander: func(at time.Duration) time.Duration {
-				return time.Duration(netlab.Wander(seed, at) * float64(lte.Wander))
-			}}
-			return &machine{up: l, down: l}
-		}
-		c.join(donor, onLTE()).paying(20 * ms)
+		c.join(donor, c.phone(netlab.LTE)).paying(20 * ms)
 		c.run(15 * time.Second)
 		for i := range 4 {
-			c.after(time.Duration(i)*time.Second, func() { c.join(donor, onLTE()).copying() })
+			c.after(time.Duration(i)*time.Second, func() { c.join(donor, c.phone(netlab.LTE)).copying() })
 		}
 		if used, median, _ := c.measure(&donor.up, 15*time.Second); used < 0.8 || median > 10*ms {
 			t.Errorf("seed %d: the copies used %.2f of the link, whose queue had a median of %v", seed, used, median)

@@ -104,7 +104,7 @@ type round struct {
 	rate        float64
 	flight      int // the largest
 	acked, lost int
-	// uncut is set if the round before cut bulk's window for an overflow. This round's packets left before that.
+	// uncut is set if the round before cut the window for an overflow. This round's packets left before that.
 	uncut *uncut
 }
 
@@ -175,8 +175,8 @@ func (w *window) measured(now time.Time, s sample) {
 	}
 	r, rate := &w.round, float64(s.flight)/s.trip.Seconds()
 	r.rate, r.flight, r.trip = max(r.rate, rate), max(r.flight, s.flight), min(cmp.Or(r.trip, s.trip), s.trip)
-	// A wandering delay may stay long for seconds. A small window of bulk does little harm by growing meanwhile.
-	mayWander := w.channel == Bulk && w.level < levelRounds && w.size < smallWindow
+	// A wandering delay may stay long for seconds. A small window does little harm by growing meanwhile.
+	mayWander := w.channel != Urgent && w.level < levelRounds && w.size < smallWindow
 	switch {
 	case !w.starting || w.overflows() || w.followsPause(s.sentAt):
 	case s.trip < w.base.trip()+w.allowance() || mayWander:
@@ -289,7 +289,7 @@ func (w *window) endRound(now time.Time) {
 		w.starting = false
 		w.resize(int(float64(w.size) * min(0.5, arrived)))
 	case isSmallAndLossy || w.overflows():
-		if w.channel == Bulk && !isSmallAndLossy {
+		if w.channel != Urgent && !isSmallAndLossy {
 			next.uncut = &uncut{w.size, w.step, w.starting}
 		}
 		w.yield(int(float64(w.size) * min(0.7, arrived)))
