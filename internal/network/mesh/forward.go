@@ -37,6 +37,8 @@ const (
 	forwardRateAll  = 2 << 20
 	// Keys cost nothing, so all strangers together get at most so many packets a second.
 	forwardStrangers = 100
+	// joinPackets is more than a join needs.
+	joinPackets = 32
 )
 
 func newForwardCap(bytesPerSecond int) *rate.Limiter {
@@ -112,9 +114,15 @@ func (p *peer) isFellowVoter() bool {
 }
 
 // withinStrangersRation charges for a packet to or from one. Strangers get only what members leave of the cap for all.
+// The more one has had, the more it must leave, so those that flood keep nothing from a joiner, who needs few packets.
 func (m *Mesh) withinStrangersRation(now time.Time, stranger *peer) bool {
-	spare := m.forwardCap.TokensAt(now) > float64(m.forwardCap.Burst()/2)
-	return spare && stranger.spendAllowance(now) && m.forwardCap.AllowN(now, forwardRateAll/forwardStrangers)
+	had := float64(stranger.rationed) / float64(stranger.rationed+joinPackets)
+	spare := m.forwardCap.TokensAt(now) > float64(m.forwardCap.Burst())*(1.0/2+had/3)
+	if !spare || !stranger.spendAllowance(now) || !m.forwardCap.AllowN(now, forwardRateAll/forwardStrangers) {
+		return false
+	}
+	stranger.rationed++
+	return true
 }
 
 // reply answers a packet from a device that may have no peer here.

@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"slices"
 	"strconv"
+	"sync"
 	"testing"
 	"time"
 
@@ -213,6 +214,31 @@ func TestStrangersGetASmallRationAndOnlyToFellowVoters(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestStrangersThatFloodAForwarderLeaveAJoinerItsRation(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		r := startTriangle(t)
+		r.x.join(r.relays, true, "x", "y")
+		r.y.join(r.relays, true, "x", "y")
+		r.cutForLong()
+		r.x.reach(t, r.y.id, 3*time.Second)
+		var flooding sync.WaitGroup
+		defer flooding.Wait()
+		for i, name := range numberedNames(30) {
+			d := r.start(name, phoneHost(i+1), phoneDelay).join(r.relays, false, "x", "y")
+			d.reach(t, r.y.id, time.Second)
+			flooding.Go(func() {
+				for range 500 {
+					d.sendForwarding(r.y, forwardRequest(r.x, 100))
+					time.Sleep(50 * time.Millisecond)
+				}
+			})
+		}
+		time.Sleep(15 * time.Second)
+		r.member.reach(t, r.y.id, time.Second)
+		r.member.reach(t, r.x.id, 3*time.Second)
+	})
 }
 
 func TestAForwardersWordAloneTakesNoMemory(t *testing.T) {

@@ -65,6 +65,7 @@ type peer struct {
 	punchAfter time.Time
 	allowance  *rate.Limiter // of a stranger's messages and forwarded packets
 	forwardCap *rate.Limiter // of the bytes that are forwarded for it
+	rationed   int64         // packets that were forwarded for it as a stranger
 	// held is what a stranger's unfinished messages count for in the table.
 	held int
 }
