@@ -266,6 +266,23 @@ func TestAPeerOrAnOwnLinkThatTurnsSlowMovesNoSession(t *testing.T) {
 	}
 }
 
+func TestAWakingPhoneKeepsToItsHomeIfTheNextRelayAilsToo(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		r := startRegion(t, 2, 1)
+		phone := r.phones[0]
+		r.slowest(5*time.Second, 0)
+		home := r.relayOf(phone)
+		r.SetLink(phoneHost(0), packetnet.Link{Delay: 3 * phoneDelay})
+		r.slowest(5*time.Second, 0)
+		phone.Suspend()
+		time.Sleep(time.Minute)
+		phone.Resume()
+		if phone.ask(t, r.hub); r.relayOf(phone) != home {
+			t.Error("it went to the other relay")
+		}
+	})
+}
+
 func TestAnIdleDeviceSendsNoMoreBesideASlowRelay(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		r := startRegion(t, 2, 1)

@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"cmp"
 	"crypto/subtle"
 	"slices"
 	"time"
@@ -87,7 +88,8 @@ func (p *peer) findRoute(now time.Time) (route, bool) {
 	if p.isWorthEveryRelay() {
 		enough = len(relays)
 	}
-	var suspect, down *relayconn.Conn
+	var ailing, poor, down *relayconn.Conn // the first of each
+	voter := p.is().voter                  // no other peer is sure to be at a second relay
 	for _, c := range relays {
 		switch {
 		case s.denials >= enough || slices.Contains(s.asked, c):
@@ -98,16 +100,18 @@ func (p *peer) findRoute(now time.Time) (route, bool) {
 			if down == nil {
 				down = c
 			}
-		case suspect != nil && !suspect.Suspect() && !suspect.Outdone(now) && c.Ails(now): // both ail, so a move gains nothing
-			return route{relay: suspect}, true
-		case !c.Suspect() && !p.isBetterSoughtElsewhere(now, c, suspect == nil):
+		case c.Suspect() || voter && c.Outdone(now):
+			poor = cmp.Or(poor, c)
+		case !voter || !c.Ails(now):
 			return route{relay: c}, true
-		case suspect == nil:
-			suspect = c
+		case ailing != nil: // the fault is probably the device's own, or all the relays are full
+			return route{relay: ailing}, true
+		default:
+			ailing = c
 		}
 	}
-	if suspect != nil {
-		return route{relay: suspect}, true
+	if best := cmp.Or(ailing, poor); best != nil {
+		return route{relay: best}, true
 	}
 	// If every relay is down, it may be this device that was cut off. One that is only leaving still forwards.
 	if down != nil && (len(s.asked) == 0 || down.Leaving()) {
@@ -118,12 +122,6 @@ func (p *peer) findRoute(now time.Time) (route, bool) {
 	}
 	p.endRound(now, len(relays) > 0)
 	return route{}, false
-}
-
-// isBetterSoughtElsewhere reports whether to pass over a relay that works. Only a voter is at the others too. If more than
-// the first ails, the fault is probably the device's own.
-func (p *peer) isBetterSoughtElsewhere(now time.Time, at *relayconn.Conn, first bool) bool {
-	return p.is().voter && at.Ails(now) && (first || at.Outdone(now))
 }
 
 func (p *peer) endRound(now time.Time, hasRelays bool) {
