@@ -52,10 +52,7 @@ func lossesOf(rounds []*round, voter, leader int) (sum losses) {
 	var relays link.Count
 	routes := make([]link.Count, len(rounds[0].pings))
 	for _, r := range rounds {
-		figures, own := r.own, r.pings[voter] == nil
-		if !own {
-			figures = r.pings[voter].answer
-		}
+		figures, own := r.figures(voter), r.pings[voter] == nil
 		if figures != nil {
 			sum.add(r.at, &relays, link.Count{Packets: figures.GetRelayPackets(), Lost: figures.GetRelayLost()})
 		}

@@ -70,6 +70,8 @@ type voter struct {
 	// gain is the last answer of Gain for it, given at judged.
 	gain   time.Duration
 	judged time.Time
+	// cleared is the time of the round, with all its answers in, as of which there was no gain.
+	cleared time.Time
 	// It has been outdone so often, lately, and last at ousted, when it added record to a payment's wait.
 	oustings int
 	ousted   time.Time
@@ -252,26 +254,17 @@ func (p *Panel) awaitsAnswers(now time.Time) bool {
 }
 
 func (p *Panel) addRound(now time.Time, own *wire.Vitals, pingOnce func(*fellow) *ping) {
-	if p.allRelaysAreFar(own) { // which leaves a backlog, as a surge does
-		p.load.excuse(now)
-	}
+	p.load.noteRelay(now, duration(own.GetRelayUs()))
 	r := &round{at: now, own: own, pings: make([]*ping, len(p.voters)), surged: p.load.excuses(now)}
+	if r.surged || p.load.isSurging(now) && duration(own.GetLateUs()) > leastGain {
+		p.monitor.burdened = now
+	}
 	for i, v := range p.voters {
 		if v.fellow != nil {
 			r.pings[i] = pingOnce(v.fellow)
 		}
 	}
 	p.rounds = withLatest(p.rounds, r)
-}
-
-// allRelaysAreFar reports whether every voter's last word was that its way to the relays is very slow.
-func (p *Panel) allRelaysAreFar(own *wire.Vitals) bool {
-	for _, v := range p.voters {
-		if f := v.fellow; f != nil && (f.answered == nil || duration(f.answered.answer.GetRelayUs()) <= Severe) {
-			return false
-		}
-	}
-	return duration(own.GetRelayUs()) > Severe
 }
 
 // waits returns those of two voters in the latest rounds that show both, longest first.
@@ -283,7 +276,7 @@ func (p *Panel) waits(now time.Time, leader, rival, span int) (leaders, rivals [
 			break
 		}
 		l, v, known := r.waits(now, leader, rival)
-		if r.surged {
+		if r.surged && !r.hasFarSlowerCore(leader, rival) {
 			l = min(l, v+r.apartFromLoad(now, leader))
 		} else if lossy {
 			l += l + timing.AckDelay // its slowest payments wait for a resend, though few pings do
@@ -343,8 +336,13 @@ func (v *voter) atLeast(now time.Time) time.Duration {
 func (p *Panel) Gain(now time.Time, leader ids.Device) (gain time.Duration) {
 	p.about(leader, func(place int) {
 		v := &p.voters[place]
-		if now.Sub(v.judged) >= roundGap {
-			v.gain, v.judged = p.gainOver(now, place), now
+		if len(p.rounds) == 0 {
+			v.gain = 0
+		} else if last := p.rounds[len(p.rounds)-1].at; now.Sub(v.judged) >= roundGap && !v.cleared.Equal(last) {
+			// This walks every round, and each entry asks for it.
+			if v.gain, v.judged = p.gainOver(now, place), now; v.gain == 0 && !p.awaitsAnswers(now) {
+				v.cleared = last
+			}
 		}
 		gain = v.gain
 	})

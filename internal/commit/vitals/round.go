@@ -114,6 +114,20 @@ func (r *round) waits(now time.Time, leader, rival int) (leaders, rivals time.Du
 	return leaders, rivals, knowsLeader && knowsRival
 }
 
+// hasFarSlowerCore goes by the standard job, which a node's own load hardly lengthens. So no surge excuses this.
+func (r *round) hasFarSlowerCore(leader, rival int) bool {
+	job := r.figures(rival).GetJobNs()
+	return job > 0 && r.figures(leader).GetJobNs()/(uneven*uneven) > job
+}
+
+// figures returns what a voter said in the round, or nil.
+func (r *round) figures(voter int) *wire.Vitals {
+	if p := r.pings[voter]; p != nil {
+		return p.answer
+	}
+	return r.own
+}
+
 // apartFromLoad returns the part of the leader's wait that no surge explains. All voters sync the same entries.
 func (r *round) apartFromLoad(now time.Time, leader int) time.Duration {
 	_, v, _ := r.leadersReach(now, leader)

@@ -28,6 +28,8 @@ type load struct {
 	tried            time.Time
 	// The latest surge that made a leader look slow was first seen at began, and last at seen.
 	began, seen time.Time
+	// relay is this node's latest round trip to a relay.
+	relay time.Duration
 }
 
 func (l *load) rateAt(now time.Time) float64 {
@@ -49,10 +51,25 @@ func (l *load) add(now time.Time) {
 // doubt notes that a leader looks slow.
 func (l *load) doubt(now time.Time) {
 	l.onTrial = 0
-	if l.carried < leastSurge || l.rateAt(now) < surgeFactor*l.carried+leastSurge {
+	if l.isSurging(now) {
+		l.excuse(now)
+	}
+}
+
+func (l *load) isSurging(now time.Time) bool {
+	return l.carried >= leastSurge && l.rateAt(now) >= surgeFactor*l.carried+leastSurge
+}
+
+// noteRelay takes this node's round trip to a relay, or 0. A spell in which that is very long leaves a backlog of repeats,
+// which is a surge that adds no entries. Only its start and end count, so relays that are always far excuse nothing.
+func (l *load) noteRelay(now time.Time, trip time.Duration) {
+	if trip == 0 {
 		return
 	}
-	l.excuse(now)
+	if shorter, longer := min(trip, l.relay), max(trip, l.relay); shorter > 0 && longer > max(Severe, 2*shorter) {
+		l.excuse(now)
+	}
+	l.relay = trip
 }
 
 func (l *load) excuse(now time.Time) {

@@ -55,7 +55,7 @@ type Monitor struct {
 	// late is by how much the last step, at stepped, missed its time.
 	late    time.Duration
 	stepped time.Time
-	// burdened is when some voter's transactions were last seen to take long, which makes the voters' speeds matter.
+	// burdened is when some voter's transactions were last seen to take long, or a surge to slow it. Either makes the voters' speeds matter.
 	burdened time.Time
 	// forgot is when old rounds were last dropped.
 	forgot   time.Time

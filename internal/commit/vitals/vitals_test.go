@@ -44,9 +44,10 @@ type node struct {
 
 // ailment draws what a node adds to each message that it sends or gets, and to its figures.
 type ailment struct {
-	link    func(*node) time.Duration
-	figures func(*node, *wire.Vitals)
-	loss    float64
+	link       func(*node) time.Duration
+	figures    func(*node, *wire.Vitals)
+	loss       float64
+	lateTimers time.Duration
 }
 
 func deviceAt(place int) ids.Device { return ids.Device{byte(place + 1)} }
@@ -108,7 +109,7 @@ func (n *node) Send(to ids.Device, m *wire.Vitals) {
 	n.at(n.now.Add(n.crossing()+other.crossing()), func() { other.monitor.Receive(n.now, deviceAt(n.place), m) })
 }
 
-func (n *node) StepAt(t time.Time) { n.at(t, func() { n.monitor.Step(n.now) }) }
+func (n *node) StepAt(t time.Time) { n.at(t.Add(n.lateTimers), func() { n.monitor.Step(n.now) }) }
 
 func (w *world) sleep(d time.Duration) {
 	end := w.now.Add(d)
