@@ -16,7 +16,7 @@ import (
 
 // homecoming is a circuit's way back to its first choice of relay.
 type homecoming struct {
-	// dueAt is when to look next, or zero if the circuit has been found at home since it last moved, at movedAt.
+	// dueAt is when to look next. The circuit last moved at movedAt.
 	dueAt, movedAt time.Time
 	// returns counts the recent homecomings. Each makes the next wait eight times as long.
 	returns int
@@ -44,12 +44,12 @@ func (c *circuit) choosesHome(now time.Time) bool {
 // seekHome tries the first choice, less often the longer the circuit has been away. Only the circuit's own traffic calls it.
 func (c *circuit) seekHome(now time.Time) {
 	h := &c.homecoming
-	if h.dueAt.IsZero() || now.Before(h.dueAt) || !c.choosesHome(now) {
+	if now.Before(h.dueAt) || !c.choosesHome(now) {
 		return
 	}
 	relays, _ := c.peer.candidates()
 	if len(relays) == 0 || relays[0] == c.route.relay {
-		h.dueAt = time.Time{}
+		h.dueAt = now.Add(timing.Sweep) // the first choice changes with the relays, and when an end becomes a hub
 		return
 	}
 	gap := min(max(now.Sub(h.movedAt)/8, timing.TryElsewhere), timing.MaxRelayRest)

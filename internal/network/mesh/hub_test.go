@@ -112,3 +112,17 @@ func TestHubReachesOtherHubsThroughManyRelays(t *testing.T) {
 		}
 	})
 }
+
+func TestJoinersCountTowardsAHubAsSoonAsTheyAreMembers(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		_, addresses := startRelays(t, 1)
+		names := numberedNames(hubPeers)
+		storage := startDevice(t, "storage", relayedOnly).join(addresses, true).awaitHomes(t, 1)
+		for _, name := range names {
+			startDevice(t, name, relayedOnly).join(addresses, false, "storage").reach(t, storage.id, time.Second)
+		}
+		if storage.join(addresses, true, names...); !locked(storage, func() bool { return storage.hub }) {
+			t.Error("it is no hub")
+		}
+	})
+}

@@ -230,7 +230,11 @@ func (m *Mesh) DropCircle(strand ids.Strand) { m.setCircle(strand, nil) }
 func (m *Mesh) setCircle(strand ids.Strand, circle *link.Circle) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if rehome := m.directory.set(strand, circle); rehome || m.deservesHub() && !m.hub {
+	rehome := m.directory.set(strand, circle)
+	if !m.hub {
+		m.peers.countJoiners()
+	}
+	if rehome || m.deservesHub() && !m.hub {
 		m.rehome()
 	}
 	// A peer that could not be found may have other relays now.

@@ -77,6 +77,17 @@ func (m *Mesh) noteCaller(p *peer) {
 	}
 }
 
+// countJoiners counts the strangers that have become members.
+func (t *peerTable) countJoiners() {
+	t.strangers = slices.DeleteFunc(t.strangers, func(p *peer) bool {
+		joined := t.byID[p.id] == p && p.known()
+		if joined {
+			t.members++
+		}
+		return joined
+	})
+}
+
 // charge counts a stranger's unfinished messages. When all have too many, those that have waited longest are forgotten.
 func (m *Mesh) charge(p *peer) {
 	t, held := &m.peers, 0
