@@ -2,7 +2,10 @@
 // Its tests say how they relate.
 package timing
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 // Sessions between devices.
 const (
@@ -96,4 +99,9 @@ func Earlier(a, b time.Time) time.Time {
 		return b
 	}
 	return a
+}
+
+// Fade returns what is left at some age of a delay that is remembered, if that halves in each halfLife.
+func Fade(delay, age, halfLife time.Duration) time.Duration {
+	return time.Duration(float64(delay) * math.Exp2(-age.Abs().Seconds()/halfLife.Seconds()))
 }

@@ -39,3 +39,20 @@ func TestAHostOfManyStrandsKeepsThemThroughACollection(t *testing.T) {
 		}
 	}
 }
+
+func TestAHostThatHasJustBeenAsFarBehindTakesNoStrands(t *testing.T) {
+	for by, want := range map[time.Duration]int{150 * ms: 0, time.Second: 1} {
+		w := newWorld(3, 1)
+		w.commit(400, 7*time.Second)
+		for _, n := range w.nodes[1:] {
+			n.lateTimers = 150 * ms
+			w.commit(400, 3*time.Second)
+			n.lateTimers = 0
+		}
+		w.commit(400, 10*time.Second)
+		w.nodes[0].ailment = behind(by)
+		if w.commit(400, 5*time.Second); w.moves != want {
+			t.Errorf("a leader that was %v behind: %d moves", by, w.moves)
+		}
+	}
+}

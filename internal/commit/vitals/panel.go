@@ -23,14 +23,6 @@ const (
 	memory = 10 * time.Minute
 )
 
-// A busy host falls behind for seconds whenever it collects its garbage, and for longer the more strands it has. Taking
-// hundreds of them would cost its fellows milliseconds for each, and put them behind in turn. So a leader that has been behind
-// must be slow in one round for each strandsPerRound, up to mostRounds, unless payments would gain as much as unbearable.
-const (
-	strandsPerRound, mostRounds = 32, 3 * longSpan / 4
-	unbearable                  = time.Second
-)
-
 // Rounds are paid for by work, so an idle strand has none, and a quiet one few.
 const (
 	entriesPerRound = 32
@@ -308,16 +300,6 @@ func (p *Panel) compare(now time.Time, leader, rival, slowRounds int) (gain time
 		}
 	}
 	return gain
-}
-
-// gainOver is [Panel.Gain], worked out afresh.
-func (p *Panel) gainOver(now time.Time, leader int) time.Duration {
-	gain := p.compare(now, leader, p.self, toChallenge)
-	wasBehind := func(r *round) bool { return duration(r.pings[leader].answer.GetLateUs()) > leastGain }
-	if gain == 0 || gain >= unbearable || !slices.ContainsFunc(p.rounds, wasBehind) {
-		return gain
-	}
-	return p.compare(now, leader, p.self, min(max(p.strands/strandsPerRound, toChallenge), mostRounds))
 }
 
 func (v *voter) probation() time.Duration {

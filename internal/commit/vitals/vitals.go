@@ -55,6 +55,7 @@ type Monitor struct {
 	// late is by how much the last step, at stepped, missed its time.
 	late    time.Duration
 	stepped time.Time
+	arrears arrears
 	// burdened is when some voter's transactions were last seen to take long, or a surge to slow it. Either makes the voters' speeds matter.
 	burdened time.Time
 	// forgot is when old rounds were last dropped.
@@ -103,6 +104,7 @@ func (m *Monitor) step(now time.Time) (pings []*ping) {
 	}
 	m.late, m.stepped, m.stepAt = now.Sub(m.stepAt), now, time.Time{}
 	own.LateUs = Micros(m.late)
+	m.arrears.note(now, m.late)
 	m.noteBurden(now, own)
 	m.forget(now)
 	pingOnce := func(f *fellow) *ping {

@@ -1,7 +1,6 @@
 package relayconn
 
 import (
-	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -92,7 +91,7 @@ func (l *leg) hurt(now time.Time, by time.Duration) {
 }
 
 func (l *leg) scarAt(now time.Time) time.Duration {
-	return time.Duration(float64(l.scar) * math.Exp2(-now.Sub(l.scarredAt).Abs().Seconds()/timing.LossMemory.Seconds()))
+	return timing.Fade(l.scar, now.Sub(l.scarredAt), timing.LossMemory)
 }
 
 // CompareWith measures an ailing leg and a rival at the same moment, so that whatever delays the device delays both.

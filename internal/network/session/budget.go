@@ -182,7 +182,7 @@ func (b *Budget) measured(now time.Time, packet sample, queue time.Duration, fro
 }
 
 func (b *Budget) noiseAt(now time.Time) time.Duration {
-	return time.Duration(float64(b.noise) * math.Exp2(-now.Sub(b.cutAt).Seconds()/noiseHalfLife.Seconds()))
+	return timing.Fade(b.noise, now.Sub(b.cutAt), noiseHalfLife)
 }
 
 // drain pauses bulk until a queue has gone. That is all that a burst or a busy machine calls for. A queue that soon
