@@ -66,6 +66,8 @@ type batch struct {
 	parcel func() (*pages.Parcel, error)
 	tables []string
 	cutAt  time.Time
+	// bytes is the size of its delta, once that has been encoded.
+	bytes  int
 	index  uint64
 	landed chan struct{} // nil unless someone waits for it
 }
@@ -230,7 +232,7 @@ func (h *head) propose(b *batch) {
 		h.Stop()
 		return
 	}
-	h.sum = after
+	h.sum, b.bytes = after, len(delta)
 	h.sendEarly(b, index, after)
 	h.flights.proposed(b, index)
 	h.Applied()

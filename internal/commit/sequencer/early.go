@@ -65,6 +65,6 @@ func (f *flights) areRoutine() bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return !slices.ContainsFunc(f.batches, func(b *batch) bool {
-		return b.rosterChanged || len(b.changes.Pages) >= bulkyPages+pagesPerVerdict*b.count || time.Since(b.cutAt) > timing.StandingWait
+		return b.rosterChanged || b.bytes > wire.MaxUrgentBytes || time.Since(b.cutAt) > timing.StandingWait
 	})
 }

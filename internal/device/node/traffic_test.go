@@ -33,6 +33,7 @@ func TestTrafficOfAPayment(t *testing.T) {
 		limit float64
 	}{
 		"a phone wakes to pay":               {habit{payers: 1, sleeps: true, gap: 30 * time.Second, payments: 6}, 4000},
+		"a phone announces its payment":      {habit{payers: 1, sleeps: true, expects: true, gap: 30 * time.Second, payments: 6}, 5500},
 		"a phone wakes after hours":          {habit{payers: 1, sleeps: true, gap: 125 * time.Minute, payments: 1}, 8000},
 		"twenty phones wake to pay and read": {habit{payers: 20, sleeps: true, reads: true, gap: 4 * time.Second, payments: 40}, 7800},
 		"ten replicas idle in a quiet one":   {habit{payers: 1, idlers: 10, gap: 2 * time.Second, payments: 40}, 5200},
@@ -58,6 +59,8 @@ type habit struct {
 	gap                      time.Duration
 	// sleeps has a payer awake for 3 s around each payment, and reads has it make a fresh read then.
 	sleeps, reads bool
+	// expects has it announce each payment a second earlier.
+	expects bool
 }
 
 // market is a strand with the lab's ledger, on broadband's delays.
@@ -131,6 +134,10 @@ func (m *market) pay(phone *device, request strand.Request) {
 		phone.node.Resume()
 		defer phone.node.Suspend()
 		defer time.Sleep(3 * time.Second)
+	}
+	if m.expects {
+		phone.strand().Expect()
+		time.Sleep(time.Second)
 	}
 	_, err := phone.strand().Submit(m.Context(), request)
 	if err == nil && m.reads {
