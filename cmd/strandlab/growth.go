@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -29,6 +30,15 @@ type growth map[int]spurt
 
 // spurt adds moreMB to a strand, or whatever else brings it to leastMB.
 type spurt struct{ leastMB, moreMB int }
+
+// deviceBytes is about what the devices' folders hold once all have caught up.
+func (g growth) deviceBytes(plan crowd.Plan) int64 {
+	megabytes := plan.Devices
+	for index, spurt := range g {
+		megabytes += max(spurt.leastMB, spurt.moreMB) * len(slices.Concat(plan.Strands[index].Members...))
+	}
+	return int64(megabytes) * 1e6
+}
 
 // conduct returns the moment at which the strands have grown, and all who are online have followed.
 func (g growth) conduct(ctx context.Context, c *crowd.Conductor) (time.Time, error) {

@@ -19,7 +19,7 @@ import (
 	"github.com/strandline/strandline/internal/lab/rig"
 )
 
-var wholeTallyfield = population{members: 40000, devices: 110000, strands: 25000, servers: 30, rate: 6000, busiest: 400}
+var wholeTallyfield = population{members: 40000, devices: 110000, strands: 25000, servers: 12, rate: 6000, busiest: 400}
 
 const (
 	wholePhones    = 5000
@@ -55,7 +55,7 @@ func tallyfieldCommand() *cobra.Command {
 	flags.StringVar(&t.layout.Data, "data", "", "keep the network in this folder on each machine, and use the one that is there")
 	flags.BoolVar(&t.formOnly, "form-only", false, "form the network in --data, and run no phase")
 	flags.Float64Var(&t.scale, "scale", 0, "the share of 110,000 devices, 25,000 strands and 6,000 payments a second (default: 1 on several machines, 0.1 on one)")
-	flags.IntVar(&t.size.servers, "servers", 0, "storage servers (default: 30 times the scale, and at least 3)")
+	flags.IntVar(&t.size.servers, "servers", 0, "storage servers (default: 12 times the scale, and at least 3)")
 	flags.IntVar(&t.relayCores, "relay-cores", 1, "cores for each relay during the phases (0: all)")
 	flags.IntVar(&t.largestMB, "largest-mb", 0, "the size of the largest strand (default: 2,000 times the scale)")
 	flags.StringSliceVar(&t.phases, "phases", usualPhases, "the phases, in order; also relay-flap, and xN for N times the load")
@@ -146,6 +146,7 @@ func (t *tallyfield) run(ctx context.Context, env rig.Env) (tallyfieldResult, er
 	if t.layout.StorageParts == 0 {
 		t.layout.StorageParts = plan.Servers
 	}
+	t.layout.DeviceBytes = t.growth.deviceBytes(plan)
 	script := crowd.Script[tallyfieldResult]{Conduct: t.conduct, Relay: t.playRelay, Storage: t.playStorage, Device: t.playDevices}
 	return crowd.Run(ctx, env, t.layout.Fit(plan), plan, script)
 }

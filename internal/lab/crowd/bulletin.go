@@ -26,6 +26,8 @@ type bulletin struct {
 	At time.Time
 	rig.Usage
 	Counts map[string]float64
+	// Strain is since the bulletin before.
+	Strain Strain
 }
 
 // tally counts a part's events by name.
@@ -62,7 +64,7 @@ func everyBulletin(ctx context.Context, delay time.Duration, do func(topic strin
 
 func (p *Part) postBulletins(ctx context.Context) {
 	everyBulletin(ctx, 0, func(topic string) {
-		b := bulletin{time.Now(), rig.UsageOf(os.Getpid()), map[string]float64{}}
+		b := bulletin{time.Now(), rig.UsageOf(os.Getpid()), map[string]float64{}, strainOver(p.samplesSince(time.Now().Add(-bulletinEvery)))}
 		p.tally.copyTo(b.Counts)
 		if metrics := p.watched.Load(); metrics != nil {
 			rig.AddCounters(b.Counts, metrics)
@@ -100,6 +102,7 @@ type digest struct {
 	cores, busiest float64
 	memory         int64
 	silent         int
+	strain         Strain
 	counts         map[string]float64
 }
 
@@ -115,6 +118,7 @@ func (d *digest) add(before, now bulletin) bool {
 	}
 	cores := load.Ratio((now.CPU - before.CPU).Seconds(), elapsed.Seconds())
 	d.cores, d.busiest, d.memory = d.cores+cores, max(d.busiest, cores), d.memory+now.Memory
+	d.strain = d.strain.orWorse(now.Strain)
 	for name, count := range now.Counts {
 		d.counts[name] += count - before.Counts[name]
 	}
@@ -123,7 +127,7 @@ func (d *digest) add(before, now bulletin) bool {
 
 func (d digest) String() string {
 	var text strings.Builder
-	fmt.Fprintf(&text, "%.1f cores (busiest %.1f), %d MB", d.cores, d.busiest, d.memory/1e6)
+	fmt.Fprintf(&text, "%.1f cores (busiest %.1f), %d MB, %s", d.cores, d.busiest, d.memory/1e6, d.strain)
 	if d.silent > 0 {
 		fmt.Fprintf(&text, ", %d silent", d.silent)
 	}

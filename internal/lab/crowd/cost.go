@@ -25,6 +25,10 @@ type sample struct {
 	SentBytes int64
 	// Relayed is a relay's count of the packets that it has sent, and of the bytes that it has forwarded in each class.
 	Relayed map[string]float64 `json:",omitempty"`
+	// Late and Sync are the worst since the sample before.
+	Late, Sync time.Duration
+	Machine    rig.MachineTime
+	Overflows  int64
 }
 
 // RoleCost is what all the parts of a role took over a window.
@@ -38,6 +42,7 @@ type RoleCost struct {
 	SentMbit float64 `json:"sent_mbit_s"`
 	// Relayed is what relays sent a second: [Packets], and under the name of each class the bytes of its sessions' packets.
 	Relayed map[string]float64 `json:"-"`
+	Strain  Strain             `json:"strain"`
 }
 
 // Packets is a key of [RoleCost.Relayed].
@@ -57,27 +62,25 @@ func (p *Part) relayed() map[string]float64 {
 	return relayed
 }
 
-// meter samples this process until the scripts have ended, and then reports.
-func (p *Part) meter(ctx context.Context) {
-	done := make(chan struct{})
-	go func() {
-		defer close(done)
-		_, _ = Await[time.Time](ctx, &p.Crowd, "met/done")
-	}()
-	ticker := time.NewTicker(time.Second / 2)
-	defer ticker.Stop()
-	for {
-		s := sample{time.Now(), rig.UsageOf(os.Getpid()), p.sentBytes(), p.relayed()}
+// startMeter samples this process until the scripts have ended, and then reports. It goes on sampling for the bulletins.
+func (p *Part) startMeter(ctx context.Context) {
+	take := func(late, sync time.Duration) {
+		s := sample{time.Now(), rig.UsageOf(os.Getpid()), p.sentBytes(), p.relayed(), late, sync, rig.ReadMachineTime(), rig.UDPOverflows()}
 		p.mu.Lock()
+		defer p.mu.Unlock()
 		p.samples = append(p.samples, s)
-		p.mu.Unlock()
-		select {
-		case <-ticker.C:
-		case <-done:
-			_ = Report(ctx, p, "samples", p.samplesSince(time.Time{})) // this fails only if the run has
-			return
-		}
 	}
+	take(0, 0)
+	go func() {
+		for ctx.Err() == nil {
+			take(p.awaitSample(ctx))
+		}
+	}()
+	go func() {
+		// These fail only if the run has.
+		_, _ = Await[time.Time](ctx, &p.Crowd, "met/done")
+		_ = Report(ctx, p, "samples", p.samplesSince(time.Time{}))
+	}()
 }
 
 // samplesSince returns at least one.
@@ -93,10 +96,14 @@ func indexAt(samples []sample, moment time.Time) int {
 	return min(i, len(samples)-1)
 }
 
+func (p *Part) isFirstHere() bool {
+	return p.ID.Index == slices.IndexFunc(p.Layout.Parts(p.ID.Role), p.Layout.runsHere)
+}
+
 // sentBytes counts a machine's traffic once, at its first part of the role.
 func (p *Part) sentBytes() int64 {
-	switch first := slices.IndexFunc(p.Layout.Parts(p.ID.Role), p.Layout.runsHere); {
-	case p.Layout.Spread() && p.ID.Index == first:
+	switch {
+	case p.Layout.Spread() && p.isFirstHere():
 		return rig.SentBytes(rig.InterfaceOf(p.Layout.Self))
 	case p.Layout.inLab():
 		return rig.SentBytes("wan")
@@ -119,7 +126,8 @@ func (c *Conductor) gatherSamples(ctx context.Context, topic string) (map[PartID
 func (o Outcome) Costs(w load.Window) map[Role]RoleCost {
 	costs := map[Role]RoleCost{}
 	for id, samples := range o.samples {
-		first, last := samples[indexAt(samples, w.From)], samples[indexAt(samples, w.To)]
+		samples = samples[indexAt(samples, w.From) : indexAt(samples, w.To)+1]
+		first, last := samples[0], samples[len(samples)-1]
 		seconds := last.At.Sub(first.At).Seconds()
 		cores := load.Ratio((last.CPU - first.CPU).Seconds(), seconds)
 		c := costs[id.Role]
@@ -129,7 +137,7 @@ func (o Outcome) Costs(w load.Window) map[Role]RoleCost {
 		}
 		costs[id.Role] = RoleCost{
 			Processes: c.Processes + 1, Cores: load.Ratio(c.Cores+cores, 1), BusiestCores: max(c.BusiestCores, cores),
-			MemoryMB: c.MemoryMB + last.Memory/1e6, Relayed: relayed,
+			MemoryMB: c.MemoryMB + last.Memory/1e6, Relayed: relayed, Strain: c.Strain.orWorse(strainOver(samples)),
 			SentMbit: load.Ratio(c.SentMbit+load.Ratio(float64(last.SentBytes-first.SentBytes)*8/1e6, seconds), 1),
 		}
 	}

@@ -2,8 +2,11 @@ package crowd
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
+	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/strandline/strandline/internal/lab/load"
@@ -53,6 +56,23 @@ func (c *Conductor) Interim(ctx context.Context, s Stage) (o Outcome, err error)
 	if o.samples, err = c.gatherSamples(ctx, s.topic()+"/samples"); err != nil {
 		return o, err
 	}
-	o.Records, err = c.gatherRecords(ctx, s.topic())
-	return o, err
+	if o.Records, err = c.gatherRecords(ctx, s.topic()); err != nil || c.Layout.Profiles == "" {
+		return o, err
+	}
+	return o, c.saveWaits(s, o)
+}
+
+// saveWaits lists a stage's payments, so that one can see what the slowest have in common.
+func (c *Conductor) saveWaits(s Stage, o Outcome) error {
+	text := []byte("strand,founder,laptop,class,start_ms,wait_ms,repeats,code\n")
+	for index, records := range o.Records {
+		strand := c.Plan.Strands[index]
+		for _, r := range records {
+			start := time.Unix(0, r.Start).Sub(s.From)
+			text = fmt.Appendf(text, "%d,%d,%t,%d,%d,%d,%d,%s\n",
+				index, strand.Servers[0], strand.Laptop, r.Class, start.Milliseconds(), r.Wait().Milliseconds(), r.Repeats, r.Code)
+		}
+	}
+	name := fmt.Sprintf("waits-%s-%s.csv", s.To.Format("150405"), s.Name)
+	return errors.Join(os.MkdirAll(c.Layout.Profiles, 0o755), os.WriteFile(filepath.Join(c.Layout.Profiles, name), text, 0o644))
 }

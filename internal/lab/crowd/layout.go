@@ -55,7 +55,10 @@ type Layout struct {
 	Port int
 	// Data, if set, is a folder in which the network is kept, so that only the first run there has to form it.
 	Data string
-	// Profiles is a folder in which the first part of each role saves profiles as it goes.
+	// DeviceBytes, if set, is the room that the devices' folders need. On one machine they are then kept in memory, unless the
+	// network is kept or they don't fit. Each real device has a disk to itself, and thousands on one delay the servers' syncs too.
+	DeviceBytes int64
+	// Profiles is a folder in which the first part of each role saves profiles as it goes, and the conductor each stage's waits.
 	Profiles string
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"log"
 	"net"
 	"os"
 	"os/exec"
@@ -35,6 +36,8 @@ type machine struct {
 	lab     *netlab.Lab // nil on loopback and on several machines
 	kill    context.CancelFunc
 	running sync.WaitGroup
+	// inMemory holds the devices' folders, if they are not in the run's.
+	inMemory rig.Env
 }
 
 // startMachine returns a machine to stop, even beside an error.
@@ -46,6 +49,9 @@ func startMachine(ctx context.Context, c Crowd, board endpoint) (m *machine, err
 			return m, err
 		}
 	}
+	if err := m.findRoomForDevices(); err != nil {
+		return m, err
+	}
 	for _, id := range c.Layout.Parts(roles...) {
 		if c.Layout.runsHere(id) {
 			if err := m.start(ctx, ticket{ID: id, Board: board}); err != nil {
@@ -56,9 +62,25 @@ func startMachine(ctx context.Context, c Crowd, board endpoint) (m *machine, err
 	return m, nil
 }
 
+func (m *machine) findRoomForDevices() (err error) {
+	if m.Layout.DeviceBytes == 0 || m.Layout.Data != "" || m.Layout.Spread() {
+		return nil
+	}
+	folder := rig.MemoryFolder(m.Layout.DeviceBytes)
+	if folder == "" {
+		log.Printf("the devices share one disk, since %d MB don't fit in memory: expect longer waits", m.Layout.DeviceBytes/1e6)
+		return nil
+	}
+	m.inMemory.Dir, err = os.MkdirTemp(folder, "strandlab-devices-")
+	return err
+}
+
 func (m *machine) stop() {
 	m.kill()
 	m.running.Wait()
+	if m.inMemory.Dir != "" {
+		m.inMemory.Finish(false)
+	}
 	if m.lab != nil {
 		_ = m.lab.Close()
 	}
@@ -70,7 +92,11 @@ func (m *machine) start(ctx context.Context, t ticket) error {
 	if err != nil {
 		return err
 	}
-	command := slices.Concat([]string{program}, os.Args[1:], []string{"--dir", m.Env.Dir, "--program", m.Env.Program})
+	dir := m.Env.Dir
+	if t.ID.Role == Device {
+		dir = cmp.Or(m.inMemory.Dir, dir)
+	}
+	command := slices.Concat([]string{program}, os.Args[1:], []string{"--dir", dir, "--program", m.Env.Program})
 	host, err := m.place(&t)
 	if err != nil {
 		return err

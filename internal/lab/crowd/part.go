@@ -157,24 +157,29 @@ func runPart(ctx context.Context, c Crowd, encoded string, scriptOf func(Role) f
 	if script == nil {
 		script = func(context.Context, *Part) error { return nil }
 	}
-	go p.meter(ctx)
-	go p.postBulletins(ctx)
-	if p.Layout.Profiles != "" && p.ID.Index == 0 {
-		p.stages = make(chan string)
-		go p.profile(ctx)
-	}
-	if err = p.enter(ctx); err == nil && t.ID.Role == Relay {
-		err = p.playRelay(ctx, t.Listen, script)
-	} else if err == nil {
-		err = p.playNodes(ctx, script)
-	}
-	if err != nil && ctx.Err() == nil {
+	if err := p.play(ctx, t, script); err != nil && ctx.Err() == nil {
 		log.Print(err)
 		c.board.fail(fmt.Errorf("%s: %w", t.ID, err))
 		return 1
 	}
 	<-ctx.Done()
 	return 0
+}
+
+func (p *Part) play(ctx context.Context, t ticket, script func(context.Context, *Part) error) error {
+	if err := p.enter(ctx); err != nil {
+		return err
+	}
+	p.startMeter(ctx)
+	go p.postBulletins(ctx)
+	if p.Layout.Profiles != "" && p.ID.Index == 0 {
+		p.stages = make(chan string)
+		go p.profile(ctx)
+	}
+	if p.ID.Role == Relay {
+		return p.playRelay(ctx, t.Listen, script)
+	}
+	return p.playNodes(ctx, script)
 }
 
 func logger() *slog.Logger {

@@ -121,6 +121,25 @@ func LoadAverage() (load float64) {
 	return load
 }
 
+// ReadMachineTime returns what all the machine's cores have done since it booted.
+func ReadMachineTime() MachineTime {
+	var user, nice, system, idle, disk, interrupts, softInterrupts, stolen int64
+	text, _ := os.ReadFile("/proc/stat")
+	_, _ = fmt.Sscanf(string(text), "cpu %d %d %d %d %d %d %d %d", &user, &nice, &system, &idle, &disk, &interrupts, &softInterrupts, &stolen)
+	busy := user + nice + system + interrupts + softInterrupts
+	return MachineTime{All: busy + idle + disk + stolen, Busy: busy, Stolen: stolen}
+}
+
+// MemoryFolder returns a folder whose files are kept in memory, or nothing if it lacks room for so many bytes.
+func MemoryFolder(bytes int64) string {
+	const folder = "/dev/shm"
+	var info unix.Statfs_t
+	if unix.Statfs(folder, &info) != nil || info.Bavail*uint64(info.Bsize) < uint64(bytes) {
+		return ""
+	}
+	return folder
+}
+
 // SentBytes is what a network interface has sent.
 func SentBytes(name string) (sent int64) {
 	text, _ := os.ReadFile("/proc/self/net/dev")

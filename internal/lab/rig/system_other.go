@@ -33,6 +33,12 @@ func Children(int) []int { return nil }
 // LoadAverage is zero here.
 func LoadAverage() float64 { return 0 }
 
+// ReadMachineTime is zero here.
+func ReadMachineTime() MachineTime { return MachineTime{} }
+
+// MemoryFolder knows of none.
+func MemoryFolder(int64) string { return "" }
+
 // SentBytes is zero here.
 func SentBytes(string) int64 { return 0 }
 

@@ -17,6 +17,9 @@ type Usage struct {
 	Memory int64
 }
 
+// MachineTime is in the kernel's ticks. Stolen is what a hypervisor gave to others.
+type MachineTime struct{ All, Busy, Stolen int64 }
+
 // Cost is what a process took over a span of time.
 type Cost struct {
 	Cores    float64 `json:"cores"`
