@@ -31,6 +31,7 @@ func commands() []*cobra.Command {
 		idlePhoneCommand(),
 		stormCommand(),
 		tallyfieldCommand(),
+		paydayCommand(),
 		idleCommand(),
 		sizesCommand(),
 		densityCommand(),

@@ -92,7 +92,7 @@ func (t *tallyfield) playDevices(ctx context.Context, p *crowd.Part) (err error)
 	}
 	d.running.Wait()
 	for _, s := range p.Seats {
-		s.Unaudited = s.Unaudited || s.Index > 0 && float64(scatter(s.Node.Number)) >= 100*t.auditShare
+		s.Unaudited = s.Unaudited || !t.isAudited(s)
 	}
 	return err
 }
@@ -195,7 +195,7 @@ func (d *devices) stampede(ctx context.Context, at time.Time) {
 func (d *devices) gather(ctx context.Context, p phase) {
 	random := d.part.Env.Random(d.nextStream())
 	for _, n := range d.part.Nodes {
-		if n.Number < d.phones.first && d.part.IsHome(p.victim(d.part.Layout).Index, n) {
+		if n.Number < d.phones.first && d.part.IsHome(victim(d.part.Layout, crowd.Relay).Index, n) {
 			early := time.Duration((0.25 + 0.75*random.Float64()) * float64(p.From.Sub(p.gathering.From)))
 			d.running.Go(func() {
 				load.SleepUntil(ctx, p.From.Add(-early))

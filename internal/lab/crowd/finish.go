@@ -66,7 +66,7 @@ func (c *Conductor) Finish(ctx context.Context) (o Outcome, err error) {
 }
 
 func (c *Conductor) gatherRecords(ctx context.Context, topic string) (map[int][]load.Record, error) {
-	reports, err := Gather[map[int][]load.Record](ctx, &c.Crowd, topic, c.Layout.Parts(Device))
+	reports, err := Gather[map[int][]load.Record](ctx, &c.Crowd, topic, c.Layout.Parts(Storage, Device))
 	all := map[int][]load.Record{}
 	for _, report := range reports {
 		for strand, records := range report {
@@ -91,7 +91,13 @@ func (c *Conductor) dealRecords(ctx context.Context, all map[int][]load.Record) 
 func (p *Part) finish(ctx context.Context) error {
 	p.beginStage(ctx, "audit")
 	result := audited{Verdict: p.drain(ctx)}
+	if err := p.saveLightDevices(); err != nil {
+		return err
+	}
 	if _, err := p.Meet(ctx, "done"); err != nil {
+		return err
+	}
+	if err := Report(ctx, p, "records", p.records); err != nil {
 		return err
 	}
 	var err error
@@ -112,21 +118,11 @@ func (p *Part) finish(ctx context.Context) error {
 // drain waits for the verdict on every write that is in doubt, since one that committed during the audit would spoil it.
 func (p *Part) drain(ctx context.Context) (v rig.Verdict) {
 	var mu sync.Mutex
-	_ = Each(ctx, byNode(p.Seats), func(ctx context.Context, s *Seat) error { // it fails only if the run has
-		writes, err := s.Strand.Outbox()
-		if len(writes) > 0 {
-			release, _ := s.Node.Hold()
-			defer release()
-		}
-		for i := 0; i < len(writes) && err == nil; i++ {
-			err = p.Step(ctx, "settle a write", func(ctx context.Context) error {
-				if _, err := s.Strand.Await(ctx, writes[i].ID); err != nil {
-					return err
-				}
-				return s.Strand.Dismiss(writes[i].ID)
-			})
-		}
-		if err != nil {
+	unsettled := slices.DeleteFunc(byNode(p.Seats), func(s *Seat) bool { return !s.mayHaveWrites() })
+	_ = Each(ctx, unsettled, func(ctx context.Context, s *Seat) error { // it fails only if the run has
+		release, _ := s.Node.Hold()
+		defer release()
+		if err := p.Step(ctx, "settle its writes", s.settle); err != nil {
 			mu.Lock()
 			defer mu.Unlock()
 			v.Violate("%s: %s %d: %v", strandName(s.Index), p.ID.Role, s.Node.Number, err)
@@ -145,9 +141,6 @@ type summary struct {
 func (s *Seat) founder() bool { return s.Member == 0 && s.Rank == 0 }
 
 func (p *Part) race(ctx context.Context) error {
-	if err := Report(ctx, p, "records", p.records); err != nil {
-		return err
-	}
 	var racers []load.DB
 	for _, s := range p.Seats {
 		if s.Index == 0 && !s.Unaudited {

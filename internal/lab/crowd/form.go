@@ -115,6 +115,9 @@ func (p *Part) form(ctx context.Context) (err error) {
 		err = p.Plan.eachRound(ctx, func(ctx context.Context, round int, strands []int) error {
 			return p.formRound(ctx, round, strands, joining)
 		})
+		if err == nil {
+			err = p.saveLightDevices()
+		}
 	}
 	slices.SortFunc(p.Seats, func(a, b *Seat) int { return cmp.Or(a.Index-b.Index, a.Node.Number-b.Node.Number) })
 	if err != nil || !p.Plan.Settled {
@@ -213,7 +216,7 @@ func (p *Part) found(ctx context.Context, strands []int) (founded []*Seat, err e
 			return fmt.Errorf("create %s: %w", strandName(s.Index), err)
 		}
 		return p.Step(ctx, "make the tables of "+strandName(s.Index), func(ctx context.Context) error {
-			_, err := s.Strand.Batch(ctx, append(p.Plan.Strands[s.Index].Economy.Schema(), p.Plan.Tables...), strandline.Key("schema"))
+			_, err := s.Strand.Batch(ctx, p.Plan.schema(s.Index), strandline.Key("schema"))
 			return err
 		})
 	})
@@ -268,10 +271,7 @@ func (p *Part) join(ctx context.Context, topic string, joining *semaphore.Weight
 		defer joining.Release(1)
 		release, _ := s.Node.Hold()
 		defer release()
-		return p.Step(ctx, "join "+strandName(i.Strand), func(ctx context.Context) (err error) {
-			s.Strand, err = s.Node.Join(ctx, i.Link, strandline.JoinOptions{})
-			return err
-		})
+		return p.Step(ctx, "join "+strandName(i.Strand), func(ctx context.Context) error { return s.join(ctx, i.Link) })
 	})
 }
 

@@ -3,12 +3,14 @@ package crowd
 import (
 	"context"
 	"crypto/sha256"
+	"encoding/gob"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/secretfile"
@@ -98,8 +100,56 @@ func (p *Part) findSeats(ctx context.Context) error {
 			}
 		}
 	}
-	return Each(ctx, p.Seats, func(_ context.Context, s *Seat) (err error) {
-		s.Strand, err = s.Node.Strand(strandName(s.Index))
+	if err := p.loadLightDevices(); err != nil {
 		return err
-	})
+	}
+	return Each(ctx, p.Seats, func(_ context.Context, s *Seat) error { return s.find() })
+}
+
+// lightRecords holds the records of a part's light devices, by device and key.
+type lightRecords map[int]map[string][]byte
+
+func (p *Part) lightFile() string { return filepath.Join(p.Env.Dir, "light-devices") }
+
+// saveLightDevices is called once the strands are formed, and again when no write is in doubt any more.
+func (p *Part) saveLightDevices() error {
+	if p.Layout.Data == "" {
+		return nil
+	}
+	all := lightRecords{}
+	for _, n := range p.Nodes {
+		if n.Kind == Light {
+			all[n.Number] = map[string][]byte{}
+			_ = n.records.Scan(nil, []byte{0xff}, func(key, value []byte) bool { // memory never fails
+				all[n.Number][string(key)] = value
+				return true
+			})
+		}
+	}
+	file, err := os.Create(p.lightFile())
+	if err != nil {
+		return err
+	}
+	return errors.Join(gob.NewEncoder(file).Encode(all), file.Close())
+}
+
+func (p *Part) loadLightDevices() error {
+	if !slices.Contains(p.Plan.Kinds, Light) {
+		return nil
+	}
+	file, err := os.Open(p.lightFile())
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	var all lightRecords
+	err = gob.NewDecoder(file).Decode(&all)
+	for number, records := range all {
+		batch := p.Node(Device, number).records.NewBatch()
+		for key, value := range records {
+			batch.Set([]byte(key), value)
+		}
+		err = errors.Join(err, batch.Commit(true))
+	}
+	return err
 }

@@ -43,7 +43,10 @@ type Layout struct {
 	// DeviceNAT is shared by the devices of a part. The default, and every server's, is a cone.
 	DeviceNAT netlab.NAT
 	// Cap is the uplink of each relay and storage part, from Conductor.CapLinks on.
-	Cap netlab.Rate
+	Cap            netlab.Rate
+	CapsOnlyRelays bool
+	// FormsFast puts the Profile off too, until Conductor.CapLinks.
+	FormsFast bool
 	// DirectStorage lets servers use direct paths, and DirectDevices devices. Otherwise all traffic is relayed.
 	DirectStorage, DirectDevices bool
 
@@ -124,6 +127,14 @@ func (l Layout) otherMachines() []string {
 }
 
 func (l Layout) inLab() bool { return !l.Spread() && l.Profile != netlab.Loopback }
+
+// listen is every node's own address.
+func (l Layout) listen() string {
+	if l.Spread() || l.inLab() {
+		return ""
+	}
+	return "127.0.0.1:0"
+}
 
 func (l Layout) conducts() bool { return !l.Spread() || l.Self == l.RelayMachines[0] }
 

@@ -37,7 +37,7 @@ func (p *Part) level(ctx context.Context) error {
 	}
 	seats := byNode(p.Seats)
 	if p.ID.Role == Device {
-		seats = slices.DeleteFunc(seats, func(s *Seat) bool { return p.Plan.Strands[s.Index].Grows })
+		seats = slices.DeleteFunc(seats, func(s *Seat) bool { return p.Plan.Strands[s.Index].Grows || s.Node.Kind == Light })
 		if _, err := Await[bool](ctx, &p.Crowd, "led"); err != nil {
 			return err
 		}

@@ -131,7 +131,7 @@ func (m *machine) start(ctx context.Context, t ticket) error {
 		}
 	})
 	m.running.Go(func() { m.awaitOutages(ctx, t.ID, host, cmd.Process, kill) })
-	if host != nil && t.ID.Role != Device {
+	if host != nil {
 		m.running.Go(func() { m.awaitCap(ctx, t.ID, host) })
 	}
 	return nil
@@ -165,7 +165,11 @@ func (m *machine) place(t *ticket) (*netlab.Host, error) {
 	case Device:
 		nat = cmp.Or(m.Layout.DeviceNAT, nat)
 	}
-	host, err := m.lab.AddHost(t.ID.String(), nat, m.Layout.Profile.Link(string(t.ID.Role)))
+	link := m.Layout.Profile.Link(string(t.ID.Role))
+	if m.Layout.FormsFast {
+		link = netlab.Link{}
+	}
+	host, err := m.lab.AddHost(t.ID.String(), nat, link)
 	if err == nil {
 		host.Share()
 		t.Listen = net.JoinHostPort(host.Public().String(), port)
@@ -176,7 +180,9 @@ func (m *machine) place(t *ticket) (*netlab.Host, error) {
 func (m *machine) awaitCap(ctx context.Context, id PartID, host *netlab.Host) {
 	if _, err := Await[bool](ctx, &m.Crowd, "cap"); err == nil {
 		link := m.Layout.Profile.Link(string(id.Role))
-		link.Up = m.Layout.Cap
+		if id.Role == Relay || id.Role == Storage && !m.Layout.CapsOnlyRelays {
+			link.Up = m.Layout.Cap
+		}
 		if err := host.SetLink(link); err != nil {
 			m.board.fail(err)
 		}

@@ -8,7 +8,7 @@ import (
 	"log"
 	"log/slog"
 	"os"
-	"path/filepath"
+	"runtime"
 	"runtime/debug"
 	"slices"
 	"sync"
@@ -46,56 +46,15 @@ type Part struct {
 	// watched and tally go into the bulletins.
 	watched atomic.Pointer[prometheus.Registry]
 	tally   tally
+	// scripted says that the strands are formed, and the script has begun.
+	scripted atomic.Bool
 
 	mu      sync.Mutex
 	records map[int][]load.Record // by strand
 	samples []sample
+	wakings []Waking
 	// stages carries the name of each stage as it begins, if this part saves profiles.
 	stages chan string
-}
-
-// Node is a server or a device. Servers are always awake. A device is suspended unless something holds it.
-type Node struct {
-	*strandline.Node
-	Number int
-
-	mu    sync.Mutex
-	holds int
-}
-
-// Seat is one node's place in one strand.
-type Seat struct {
-	Node *Node
-	// Index is the strand's in the plan.
-	Index  int
-	Strand *strandline.Strand
-	// Member counts from 1, and is also the account to pay from. It is 0 for a server.
-	Member int
-	// Rank is the node's place among its member's devices, or among the strand's servers.
-	Rank int
-	// Unaudited spares the replica the final audit, for which it would have to catch up.
-	Unaudited bool
-}
-
-// DB reaches the seat's strand.
-func (s *Seat) DB() load.DB { return load.Embedded{Strand: s.Strand} }
-
-// Hold keeps a node awake until release is called. woke says that it was suspended until now.
-func (n *Node) Hold() (release func(), woke bool) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	if n.holds++; n.holds == 1 {
-		n.Resume()
-	}
-	return n.release, n.holds == 1
-}
-
-func (n *Node) release() {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	if n.holds--; n.holds == 0 {
-		n.Suspend()
-	}
 }
 
 // Note keeps a payment's record for the conductor and the audit. Every payment that was offered must have one.
@@ -158,12 +117,17 @@ func runPart(ctx context.Context, c Crowd, encoded string, scriptOf func(Role) f
 		script = func(context.Context, *Part) error { return nil }
 	}
 	if err := p.play(ctx, t, script); err != nil && ctx.Err() == nil {
-		log.Print(err)
-		c.board.fail(fmt.Errorf("%s: %w", t.ID, err))
-		return 1
+		p.abort(err)
 	}
 	<-ctx.Done()
 	return 0
+}
+
+// abort ends the run for everyone, and this process.
+func (p *Part) abort(err error) {
+	log.Print(err)
+	p.board.fail(fmt.Errorf("%s: %w", p.ID, err))
+	os.Exit(1)
 }
 
 func (p *Part) play(ctx context.Context, t ticket, script func(context.Context, *Part) error) error {
@@ -208,16 +172,24 @@ func (p *Part) playRelay(ctx context.Context, listen string, script func(context
 	return script(ctx, p)
 }
 
-// TakeCores confines a relay to so many of its machine's cores, which no other relay there has if there are enough.
-// It takes those that serve the fewest devices' interrupts, or it would have only part of each.
+// TakeCores confines a relay or server to so many of its machine's cores, which no other there has if there are enough.
+// Relays take those that serve the fewest devices' interrupts, or they would have only part of each. Zero leaves it all cores.
 func (p *Part) TakeCores(count int) error {
+	if count == 0 {
+		return nil
+	}
 	cores, err := rig.Cores()
 	if err != nil {
 		return err
 	}
 	interrupts := rig.Interrupts()
 	slices.SortStableFunc(cores, func(a, b int) int { return cmp.Compare(interrupts[a]/1e4, interrupts[b]/1e4) })
-	neighbours := slices.DeleteFunc(p.Layout.Parts(Relay), func(id PartID) bool { return !p.Layout.runsHere(id) })
+	if p.ID.Role == Storage {
+		if runtime.GOMAXPROCS(min(count, len(cores))); slices.ContainsFunc(p.Layout.Parts(Relay), p.Layout.runsHere) {
+			slices.Reverse(cores)
+		}
+	}
+	neighbours := slices.DeleteFunc(p.Layout.Parts(p.ID.Role), func(id PartID) bool { return !p.Layout.runsHere(id) })
 	own := make([]int, count)
 	for i := range own {
 		own[i] = cores[(slices.Index(neighbours, p.ID)*count+i)%len(cores)]
@@ -270,6 +242,7 @@ func (p *Part) playNodes(ctx context.Context, script func(context.Context, *Part
 		return err
 	}
 	p.beginStage(ctx, "script")
+	p.scripted.Store(true)
 	if err := script(ctx, p); err != nil {
 		return err
 	}
@@ -284,17 +257,18 @@ func (p *Part) openNodes(ctx context.Context) error {
 	} else if p.Layout.Spread() {
 		debug.SetGCPercent(200) // each collection holds up hundreds of devices, where a real one's would hold up itself
 	}
-	if !p.Layout.Spread() && !p.Layout.inLab() {
-		config.Listen = "127.0.0.1:0"
-	}
 	for number := range count {
 		if p.Layout.PartOf(p.ID.Role, number) == p.ID {
-			p.Nodes = append(p.Nodes, &Node{Number: number, holds: 1})
+			n := &Node{Number: number, part: p}
+			if p.Nodes = append(p.Nodes, n); p.ID.Role == Device && p.Plan.Kinds != nil {
+				n.Kind = p.Plan.Kinds[number]
+			}
 		}
 	}
 	metrics := prometheus.NewRegistry()
 	p.watched.Store(metrics)
-	return Each(ctx, p.Nodes, func(_ context.Context, n *Node) (err error) {
+	lasting := slices.DeleteFunc(slices.Clone(p.Nodes), func(n *Node) bool { return n.Kind != Suspending })
+	return Each(ctx, lasting, func(_ context.Context, n *Node) (err error) {
 		c := config
 		if p.ID.Role == Storage { // nearly all that devices say passes through these
 			c.Metrics = prometheus.WrapRegistererWith(prometheus.Labels{rig.NodeLabel: fmt.Sprint(n.Number)}, metrics)
@@ -302,8 +276,7 @@ func (p *Part) openNodes(ctx context.Context) error {
 		if c.Relays, err = p.weighed(c.Relays, n.Number); err != nil {
 			return err
 		}
-		c.Dir, c.Logger = filepath.Join(p.Env.Dir, fmt.Sprint(n.Number)), logger().With(string(p.ID.Role), n.Number)
-		if n.Node, err = strandline.Open(c); err == nil && p.ID.Role == Device {
+		if n.holds, err = 1, n.open(c); err == nil && p.ID.Role == Device {
 			n.release()
 		}
 		return err

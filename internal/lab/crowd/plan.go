@@ -2,6 +2,7 @@ package crowd
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/strandline/strandline/internal/lab/load"
@@ -12,11 +13,15 @@ type Plan struct {
 	// Servers and Devices count the nodes, which are numbered from 0.
 	Servers, Devices int
 	Strands          []Strand
+	// Kinds is by device. If it is nil, all are Suspending.
+	Kinds []Kind
 	// Settled starts every replica up to date. Otherwise a device wakes to the joins of all who came after it,
 	// which in a real network are spread over years.
 	Settled bool
 	// Tables are made in every strand, besides its economy's.
 	Tables []load.Statement
+	// Varied gives every other strand some tables of its own, so that no schema is shared by all.
+	Varied bool
 	// Weigh, if set, gives a relay's weight in the strands that a server founds.
 	Weigh func(server, relay int) int
 }
@@ -39,6 +44,15 @@ func (s Strand) voters() int {
 		return len(s.Servers) + 1
 	}
 	return len(s.Servers)
+}
+
+// schema makes a strand's tables and accounts.
+func (p Plan) schema(index int) []load.Statement {
+	schema := append(p.Strands[index].Economy.Schema(), p.Tables...)
+	if random := rand.New(rand.NewPCG(1, uint64(index))); p.Varied && random.IntN(2) == 0 {
+		return append(load.OwnTables(random), schema...)
+	}
+	return schema
 }
 
 // AddDevices adds devices to the plan, and returns their numbers.

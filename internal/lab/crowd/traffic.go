@@ -68,7 +68,7 @@ func (p *Part) Pay(ctx context.Context, s *Seat, payment load.Payment, start tim
 // PayImpatiently is Pay for a payer who tries again.
 func (p *Part) PayImpatiently(ctx context.Context, s *Seat, payment load.Payment, start time.Time, linger time.Duration) load.Record {
 	return p.awake(s, linger, func() load.Record {
-		return p.Teller(s).PayImpatiently(ctx, payment.Client(load.Embedded{Strand: s.Strand}), payment, start)
+		return p.Teller(s).PayImpatiently(ctx, payment.Client(s.DB()), payment, start)
 	})
 }
 
@@ -78,6 +78,9 @@ func (p *Part) awake(s *Seat, linger time.Duration, pay func() load.Record) load
 	time.AfterFunc(linger, release)
 	if woke {
 		r.Class = Woken
+	}
+	if r.Outcome == load.Unknown || r.Repeats > 0 {
+		s.Node.inDoubt.Store(true)
 	}
 	p.Note(s.Index, r)
 	return r

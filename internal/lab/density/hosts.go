@@ -83,7 +83,7 @@ func (h *hosts) form(ctx context.Context, env rig.Env, i int) (subscriber *stran
 	name, book, founder := fmt.Sprintf("dense-%05d", i), h.strands[i], h.Nodes()[i%hostCount]
 	schema := book.Economy.Schema()
 	if i%2 == 1 { // they come first, so that the ledger's pages differ too
-		schema = slices.Concat(ownTables(env.Random(-i)), schema)
+		schema = slices.Concat(load.OwnTables(env.Random(-i)), schema)
 	}
 	if err := h.Found(ctx, name, founder, schema); err != nil {
 		return nil, err

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 
 	"github.com/strandline/strandline/internal/lab/crowd"
@@ -9,12 +10,11 @@ import (
 	"github.com/strandline/strandline/internal/network/hop"
 )
 
-type tallyfieldResult struct {
-	Network string   `json:"network"`
-	Scale   float64  `json:"scale"`
-	Devices int      `json:"devices"`
-	Strands int      `json:"strands"`
-	Without []string `json:"without,omitempty"`
+type drillResult struct {
+	Network string  `json:"network"`
+	Scale   float64 `json:"scale"`
+	Devices int     `json:"devices"`
+	Strands int     `json:"strands"`
 	// Each of these is the worst of the phases at the usual load.
 	AnsweredShare float64 `json:"answered_share"`
 	AnsweredPerS  float64 `json:"answered_per_s"`
@@ -26,7 +26,6 @@ type tallyfieldResult struct {
 	CalmP99Ms   float64         `json:"calm_p99_ms"`
 	Levelling   crowd.Levelling `json:"levelling"`
 	Phases      []phaseResult   `json:"phases"`
-	Storm       phonesResult    `json:"storm,omitzero"`
 	Replicas    int             `json:"audited_replicas"`
 	LoadAverage float64         `json:"load_average"`
 	rig.Verdict
@@ -85,7 +84,7 @@ func costOfEach(costs map[crowd.Role]crowd.RoleCost, paymentsPerS float64) payme
 	return paymentCost{milliseconds(crowd.Storage), milliseconds(crowd.Device), milliseconds(crowd.Relay), sent, r}
 }
 
-func (r *tallyfieldResult) add(p phaseResult) {
+func (r *drillResult) add(p phaseResult) {
 	r.Phases, r.RecoveredS = append(r.Phases, p), max(r.RecoveredS, p.RecoveredS)
 	if p.Multiple > 1 {
 		return
@@ -97,12 +96,19 @@ func (r *tallyfieldResult) add(p phaseResult) {
 	r.BusyP99Ms, r.ColdP99Ms = max(r.BusyP99Ms, p.Busy.P99Ms), max(r.ColdP99Ms, p.Cold.P99Ms)
 }
 
+// audit ends the run.
+func (r *drillResult) audit(ctx context.Context, c *crowd.Conductor) error {
+	outcome, err := c.Finish(ctx)
+	r.Levelling, r.Replicas, r.Verdict = c.Levelling, outcome.Replicas, outcome.Verdict
+	return err
+}
+
 func (p phaseResult) String() string {
 	return fmt.Sprintf("RESULT %s: %.2f%% answered, goodput %.0f/s; p99 %.0f ms, busy %.0f, cold %.0f; recovered: %v after %.1f s; each payment %+v",
 		p.Name, 100*p.All.AnsweredShare, p.All.GoodputPerS, p.All.P99Ms, p.Busy.P99Ms, p.Cold.P99Ms, p.Recovered, p.RecoveredS, p.PerPayment)
 }
 
-func (t *tallyfield) sumUp(c *crowd.Conductor, p phase, outcome crowd.Outcome) phaseResult {
+func (d *drill) sumUp(c *crowd.Conductor, p phase, outcome crowd.Outcome) phaseResult {
 	counts := p.counts(c)
 	of := func(keep func(strand int, class uint8) bool) load.Summary {
 		kept := outcome.Select(func(strand int, r load.Record) bool { return keep(strand, r.Class) && counts(strand, r) })
@@ -113,11 +119,11 @@ func (t *tallyfield) sumUp(c *crowd.Conductor, p phase, outcome crowd.Outcome) p
 	}
 	r := phaseResult{Name: p.Name, Multiple: p.multiple, Costs: outcome.Costs(p.Window)}
 	r.All = of(func(int, uint8) bool { return true })
-	r.Busy = of(func(strand int, class uint8) bool { return class == crowd.Awake && t.isBusy(strand) })
+	r.Busy = of(func(strand int, class uint8) bool { return class == crowd.Awake && d.isBusy(strand) })
 	r.Cold = of(func(_ int, class uint8) bool { return class == crowd.Woken })
-	r.ColdInBusy = of(func(strand int, class uint8) bool { return class == crowd.Woken && t.isBusy(strand) })
+	r.ColdInBusy = of(func(strand int, class uint8) bool { return class == crowd.Woken && d.isBusy(strand) })
 	r.ColdBehind = of(func(strand int, class uint8) bool { return class == crowd.Woken && c.Plan.Strands[strand].Grows })
-	if p.role == crowd.Storage {
+	if p.breakdown[crowd.Storage] != "" {
 		r.Struck = of(func(strand int, _ uint8) bool { return p.strikes(c, strand) })
 		r.Spared = of(func(strand int, _ uint8) bool { return !p.strikes(c, strand) })
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -20,28 +21,30 @@ const (
 	stormPhase       = "storm"
 	relayDeathPhase  = "relay-death"
 	relayCrawlPhase  = "relay-crawl"
-	relayFlapPhase   = "relay-flap"
+	bothDiePhase     = "both-die"
 	serverDeathPhase = "server-death"
 )
 
-var usualPhases = []string{steadyPhase, herdPhase, relayDeathPhase, relayCrawlPhase, serverDeathPhase, stormPhase, "x4", "x10"}
+// breakdown gives the fault of the last part of some roles.
+type breakdown map[crowd.Role]crowd.Fault
 
-// breakdown is a fault of the last part that has a role.
-type breakdown struct {
-	role  crowd.Role
-	fault crowd.Fault
-}
-
-func (b breakdown) victim(l crowd.Layout) crowd.PartID {
-	parts := l.Parts(b.role)
+func victim(l crowd.Layout, role crowd.Role) crowd.PartID {
+	parts := l.Parts(role)
 	return parts[len(parts)-1]
 }
 
 var breakdowns = map[string]breakdown{
-	relayDeathPhase:  {crowd.Relay, crowd.Silence},
-	relayCrawlPhase:  {crowd.Relay, crowd.Crawl},
-	relayFlapPhase:   {crowd.Relay, crowd.Flap},
-	serverDeathPhase: {crowd.Storage, crowd.Silence},
+	relayDeathPhase:  {crowd.Relay: crowd.Silence},
+	relayCrawlPhase:  {crowd.Relay: crowd.Crawl},
+	"relay-flap":     {crowd.Relay: crowd.Flap},
+	serverDeathPhase: {crowd.Storage: crowd.Silence},
+	"server-crawl":   {crowd.Storage: crowd.Crawl},
+	bothDiePhase:     {crowd.Relay: crowd.Silence, crowd.Storage: crowd.Silence},
+}
+
+func (d *drill) phaseNames() string {
+	names := slices.Concat([]string{steadyPhase}, d.ownPhases, slices.Sorted(maps.Keys(breakdowns)))
+	return strings.Join(names, ", ") + ", or xN for N times the load, up to 100"
 }
 
 // phase is one event, under a multiple of the usual load, with the usual load before and after it.
@@ -61,30 +64,30 @@ type schedule struct {
 	phases []phase
 }
 
-func (t *tallyfield) schedule(start time.Time) (schedule, error) {
+func (d *drill) schedule(start time.Time) (schedule, error) {
 	s := schedule{Window: load.Window{From: start, To: start}}
 	next := func(length time.Duration) load.Window {
 		w := s.After(length)
 		s.To = w.To
 		return w
 	}
-	s.warmup = crowd.Stage{Name: "warmup", Window: next(t.warmup)}
-	for i, name := range t.phases {
-		p, length, rest := phase{multiple: 1, breakdown: breakdowns[name]}, t.phase, t.rest
+	s.warmup = crowd.Stage{Name: "warmup", Window: next(d.warmup)}
+	for i, name := range d.phases {
+		p, length, rest := phase{multiple: 1, breakdown: breakdowns[name]}, d.phase, d.rest
 		switch name {
 		case steadyPhase:
 			rest = 0
 		case relayDeathPhase:
-			p.gathering = next(t.rest / 2)
+			p.gathering = next(d.rest / 2)
 		case stormPhase:
-			if length *= 2; slices.Index(t.phases, name) < i {
+			if length *= 2; slices.Index(d.phases, name) < i {
 				return s, errors.New("a run has one storm at most")
 			}
-		case herdPhase, relayCrawlPhase, relayFlapPhase, serverDeathPhase:
-		default:
+		}
+		if name != steadyPhase && p.breakdown == nil && !slices.Contains(d.ownPhases, name) {
 			number, isMultiple := strings.CutPrefix(name, "x")
 			if p.multiple, _ = strconv.ParseFloat(number, 64); !isMultiple || !(1 < p.multiple && p.multiple <= 100) {
-				return s, fmt.Errorf("no phase %q: use some of %v, %s, or xN with N above 1 and up to 100", name, usualPhases, relayFlapPhase)
+				return s, fmt.Errorf("no phase %q: use %s", name, d.phaseNames())
 			}
 		}
 		p.Stage = crowd.Stage{Name: name, Window: next(length)}
@@ -110,8 +113,8 @@ func (s schedule) arrange(ctx context.Context, c *crowd.Conductor) error {
 		time.AfterFunc(time.Until(stage.From), func() { log.Print("phase: ", stage.Name) })
 	}
 	for _, p := range s.phases {
-		if p.fault != "" {
-			if err := c.Disturb(ctx, p.victim(c.Layout), p.fault, p.Window); err != nil {
+		for role, fault := range p.breakdown {
+			if err := c.Disturb(ctx, victim(c.Layout, role), fault, p.Window); err != nil {
 				return err
 			}
 		}
@@ -121,8 +124,8 @@ func (s schedule) arrange(ctx context.Context, c *crowd.Conductor) error {
 
 // strikes reports whether the phase takes one of a strand's servers away.
 func (p phase) strikes(c *crowd.Conductor, strand int) bool {
-	return p.role == crowd.Storage && slices.ContainsFunc(c.Plan.Strands[strand].Servers, func(server int) bool {
-		return c.Layout.PartOf(crowd.Storage, server) == p.victim(c.Layout)
+	return p.breakdown[crowd.Storage] != "" && slices.ContainsFunc(c.Plan.Strands[strand].Servers, func(server int) bool {
+		return c.Layout.PartOf(crowd.Storage, server) == victim(c.Layout, crowd.Storage)
 	})
 }
 
