@@ -24,7 +24,7 @@ var errNegativeSize = errors.New("sizes can't be negative")
 // drill takes a whole network through phases of faults and overload. tallyfield and payday each add their people.
 type drill struct {
 	layout                      crowd.Layout
-	scale, auditShare           float64
+	scale, share, auditShare    float64
 	warmup, phase, rest, linger time.Duration
 	relayCores, serverCores     int
 	formOnly                    bool
@@ -40,6 +40,7 @@ func (d *drill) addFlags(cmd *cobra.Command, whole string, oneMachineScale float
 	flags.StringVar(&d.layout.Data, "data", "", "keep the network in this folder on each machine, and use the one that is there")
 	flags.BoolVar(&d.formOnly, "form-only", false, "form the network in --data, and run no phase")
 	flags.Float64Var(&d.scale, "scale", 0, fmt.Sprintf("the share of %s (default: 1 on several machines, %g on one)", whole, oneMachineScale))
+	flags.Float64Var(&d.share, "load", 1, "the share of the peak load that is usual; with phases xN it finds the capacity")
 	flags.IntVar(&d.relayCores, "relay-cores", 1, "cores for each relay during the phases (0: all)")
 	flags.IntVar(&d.serverCores, "server-cores", d.serverCores, "cores for each server during the phases (0: all)")
 	flags.StringSliceVar(&d.phases, "phases", d.phases, "the phases, in order: "+d.phaseNames())
@@ -48,7 +49,7 @@ func (d *drill) addFlags(cmd *cobra.Command, whole string, oneMachineScale float
 	flags.DurationVar(&d.rest, "rest", 15*time.Second, "the usual load after each phase but steady")
 	flags.DurationVar(&d.linger, "linger", 3*time.Second, "how long a device stays online after it woke to pay")
 	flags.Float64Var(&d.auditShare, "audit-share", d.auditShare, "the share of devices whose replicas are audited; servers always are")
-	cmd.Args = cobra.MatchAll(positive("phase", "rest", "warmup", "phases"), d.checkFlags)
+	cmd.Args = cobra.MatchAll(positive("phase", "rest", "warmup", "phases", "load"), d.checkFlags)
 }
 
 func (d *drill) checkFlags(*cobra.Command, []string) error {

@@ -249,7 +249,9 @@ func (d *payday) playDevices(ctx context.Context, p *crowd.Part) error {
 	if err != nil {
 		return err
 	}
-	rate := func(s *crowd.Seat) float64 { return d.rates[s.Index] / float64(len(p.Plan.Strands[s.Index].Members)) }
+	rate := func(s *crowd.Seat) float64 {
+		return d.share * d.rates[s.Index] / float64(len(p.Plan.Strands[s.Index].Members))
+	}
 	pay := func(ctx context.Context, s *crowd.Seat, payment load.Payment, start time.Time, linger time.Duration) load.Record {
 		r := p.PayImpatiently(ctx, s, payment, start, linger)
 		if d.keepsReplicas(s.Index) && r.Answered() {

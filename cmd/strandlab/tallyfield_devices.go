@@ -104,7 +104,7 @@ func (d *devices) nextStream() int {
 
 func (d *devices) offer(ctx context.Context, w load.Window, multiple float64) {
 	random := d.part.Env.Random(d.nextStream())
-	rate := func(s *crowd.Seat) float64 { return multiple * d.rateOf(s) }
+	rate := func(s *crowd.Seat) float64 { return d.share * multiple * d.rateOf(s) }
 	d.running.Go(func() { d.part.Offer(ctx, random, crowd.Traffic{Window: w, Linger: d.linger, Rate: rate, Pay: d.pay}) })
 }
 

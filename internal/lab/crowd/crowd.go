@@ -12,6 +12,7 @@ package crowd
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"fmt"
 	"os"
 	"slices"
@@ -89,9 +90,12 @@ func Run[R any](ctx context.Context, env rig.Env, layout Layout, plan Plan, scri
 // conclude gives every machine the result, and keeps the board up until all have it.
 func conclude[R any](ctx context.Context, c Crowd, script Script[R]) (result R, err error) {
 	if !c.Layout.conducts() {
-		if result, err = Await[R](ctx, &c, "result"); err == nil {
-			_ = Post(ctx, &c, "left/"+c.Layout.Self, true) // the board may close before it has answered
+		encoded, err := Await[[]byte](ctx, &c, "result")
+		if err != nil {
+			return result, err
 		}
+		_ = Post(ctx, &c, "left/"+c.Layout.Self, true) // the board may close before it has answered
+		err = json.Unmarshal(encoded, &result)
 		return result, err
 	}
 	conductor := &Conductor{Crowd: c, failed: map[int]bool{}, outages: map[PartID]int{}, meeting: []Role{Storage, Device}}
@@ -103,7 +107,8 @@ func conclude[R any](ctx context.Context, c Crowd, script Script[R]) (result R, 
 	if result, err = script.Conduct(ctx, conductor); err != nil {
 		return result, err
 	}
-	if err := Post(ctx, &c, "result", result); err != nil {
+	encoded, _ := json.Marshal(result) // it is plain data, whose embedded parts gob would leave out
+	if err := Post(ctx, &c, "result", encoded); err != nil {
 		return result, err
 	}
 	for _, machine := range c.Layout.otherMachines() {
