@@ -41,6 +41,8 @@ type Loop struct {
 	runners []*runner
 	// oldestStep is no later than any of them began its present step. It spares a kick the look at each, and there may be thousands.
 	oldestStep time.Duration
+	// jammedSince is when the first step began that was found stuck since a detached one last ended, or never.
+	jammedSince time.Duration
 	// parked is an idle goroutine, kept for its stack, or nil.
 	parked *runner
 	closed bool
@@ -61,7 +63,7 @@ type runner struct {
 
 // New returns a loop with no tasks.
 func New() *Loop {
-	l := &Loop{born: time.Now(), timers: timers{firesAt: never}}
+	l := &Loop{born: time.Now(), jammedSince: never, timers: timers{firesAt: never}}
 	l.ended.L = &l.mu
 	return l
 }
@@ -93,7 +95,9 @@ func (l *Loop) staff(now time.Duration) {
 	}
 	l.addRunner()
 	// What stopped one step, such as a hung disk, may stop a thousand. Finding each out in turn would take seconds.
-	for t := l.ready.first; stuck && t != nil; t = t.next {
+	// But steps that only wait for a busy lock or core keep ending, and more goroutines would lengthen the line for it.
+	jam := stuck && l.jammedSince <= now-watchEvery
+	for t := l.ready.first; jam && t != nil; t = t.next {
 		l.addRunner()
 	}
 }
@@ -104,6 +108,8 @@ func (l *Loop) detachStuck(now time.Duration) (found bool) {
 		stuck := now-r.began >= patience
 		if !stuck {
 			l.oldestStep = min(l.oldestStep, r.began)
+		} else {
+			l.jammedSince = min(l.jammedSince, r.began)
 		}
 		return stuck
 	})
@@ -189,8 +195,13 @@ func (l *Loop) step(r *runner) {
 	} else if t.closed {
 		l.ended.Broadcast()
 	}
+	if !r.attached {
+		l.jammedSince = never
+	}
 	if len(l.runners) == 0 {
 		l.attach(r)
+	} else if len(l.runners) > 1 && len(l.runners) > runtime.GOMAXPROCS(0) {
+		l.detach(r) // a busy loop never runs dry, so those that a jam has added would stay for good
 	}
 }
 

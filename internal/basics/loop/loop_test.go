@@ -2,6 +2,7 @@ package loop
 
 import (
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -88,6 +89,32 @@ func TestStepsThatWaitHoldUpNoOthers(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestStepsThatWaitForABusyLockGetNoGoroutineEach(t *testing.T) {
+	withLoop(t, func(t *testing.T, l *Loop) {
+		lock := make(chan struct{}, 1)
+		var waiting, longest atomic.Int64
+		var ran sync.WaitGroup
+		// The lock is four fifths busy, and now and then its holder is held up.
+		for i := range 20_000 {
+			ran.Add(1)
+			l.NewTask(func() {
+				defer ran.Done()
+				waiting.Add(1)
+				lock <- struct{}{}
+				longest.Store(max(longest.Load(), waiting.Add(-1)))
+				if time.Sleep(8 * time.Microsecond); i%5000 == 0 {
+					time.Sleep(watchEvery / 2)
+				}
+				<-lock
+			}).Kick()
+			time.Sleep(10 * time.Microsecond)
+		}
+		if ran.Wait(); longest.Load() > 10*int64(runtime.GOMAXPROCS(0)) {
+			t.Errorf("%d goroutines waited for the lock at once", longest.Load())
+		}
+	})
 }
 
 func TestAKickFindsOutAStuckStep(t *testing.T) {

@@ -57,6 +57,7 @@ func (s *batchSocket) Serve(handle func([]Packet)) {
 	pool, pace := plainReadings, new(moderator)
 	var own *reading
 	var alarm monitorAlarm
+	streak := 0 // of reads, since the socket was last emptied or the reader gave way
 	if s.server {
 		memory, err := mapReadMemory()
 		if err != nil {
@@ -87,7 +88,11 @@ func (s *batchSocket) Serve(handle func([]Packet)) {
 		}
 		handle(packets)
 		full := r.used == len(r.headers)
-		if paused := s.server && pace.pause(now, r.used, full); paused || full {
+		if streak += r.used; !full {
+			streak = 0
+		}
+		if paused := s.server && pace.pause(now, r.used, full); paused || streak >= serverReads {
+			streak = 0
 			runtime.Gosched() // nothing else would interrupt a reader that always finds more
 		}
 		return r.used == 1, nil // a packet that came alone seldom has another close behind

@@ -13,7 +13,7 @@ import (
 	"github.com/strandline/strandline/internal/network/session"
 )
 
-// roundPackets is how many packets are built before they are written, which bounds how long the lock is held.
+// roundPackets is how many packets are built, and peers served, before they are written, which bounds how long the lock is held.
 const roundPackets = 128
 
 // awake is what a device has only between Resume and Suspend.
@@ -107,7 +107,7 @@ func (m *Mesh) flush(a *awake) {
 	m.relays.Tend(now)
 	m.fileRecords(now)
 	m.sweep(now)
-	for m.relays.Waiting() < roundPackets {
+	for served := 0; max(served, m.relays.Waiting()) < roundPackets; served++ {
 		p := m.schedule.next(now)
 		if p == nil {
 			break
