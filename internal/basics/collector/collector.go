@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/strandline/strandline/internal/basics/memory"
 	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/basics/timing"
 )
@@ -49,7 +50,8 @@ func TuneForRelay() { tune(func(now, _ heap) int64 { return now.modestGarbage() 
 
 // TuneForNode is TuneForRelay, except that a busy host of many strands takes more memory, and a quiet node gives it back.
 func TuneForNode() {
-	if tune(heap.garbageForNode) {
+	limit := memory.Limit()
+	if tune(func(now, last heap) int64 { return now.fit(now.garbageForNode(last), limit) }) {
 		returning.Do(returnMemoryWhenQuiet)
 	}
 }
@@ -133,6 +135,10 @@ func (h heap) garbageForNode(last heap) int64 {
 	wanted := int64(float64(h.allocated-last.allocated) / seconds * collectEvery.Seconds())
 	return max(h.modestGarbage(), min(wanted, garbagePerScanned*h.scanned))
 }
+
+// fit keeps the heap within half of the memory, since SQLite and the page cache need the rest. When too much is alive
+// for that, some garbage must still gather, or the node would do nothing but collect.
+func (h heap) fit(garbage, limit int64) int64 { return min(garbage, max(limit/2-h.live, h.live/4)) }
 
 // returnMemoryWhenQuiet doesn't suit a relay, whose pings alone would set it off every few seconds.
 func returnMemoryWhenQuiet() { afterEachCollection(returner.Kick) }
