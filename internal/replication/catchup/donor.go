@@ -34,7 +34,7 @@ type Donor struct {
 	workers chan struct{} // bounds the CPU and disk that catch-up takes from live work
 
 	mu      sync.Mutex
-	visits  map[visitor]*visit
+	visits  map[ids.Strand]map[ids.Device]*visit
 	pins    map[ids.Strand][]*pin // oldest first
 	opening map[ids.Strand]int    // requests that may be about to pin a state
 	seats   seats
@@ -74,7 +74,7 @@ func (v *visit) holds(state *catchuppb.State) bool {
 func NewDonor() *Donor {
 	return &Donor{
 		workers: make(chan struct{}, min(4, max(1, runtime.GOMAXPROCS(0)/4))),
-		visits:  map[visitor]*visit{},
+		visits:  map[ids.Strand]map[ids.Device]*visit{},
 		pins:    map[ids.Strand][]*pin{},
 		opening: map[ids.Strand]int{},
 	}
@@ -92,8 +92,8 @@ func (d *Donor) OldestPin(strand ids.Strand) (index uint64, ok bool) {
 	for _, p := range d.pins[strand] {
 		needed = append(needed, p.snapshot.Mark().Index)
 	}
-	for who, v := range d.visits {
-		if who.strand == strand && v.tail != nil {
+	for _, v := range d.visits[strand] {
+		if v.tail != nil {
 			needed = append(needed, v.tail.after)
 		}
 	}
@@ -146,10 +146,13 @@ func (d *Donor) Close() {
 
 // arrive returns a receiver's visit, and starts one if need be.
 func (d *Donor) arrive(who visitor, now time.Time) *visit {
-	v := d.visits[who]
+	if d.visits[who.strand] == nil {
+		d.visits[who.strand] = map[ids.Device]*visit{}
+	}
+	v := d.visits[who.strand][who.device]
 	if v == nil {
 		v = new(visit)
-		d.visits[who] = v
+		d.visits[who.strand][who.device] = v
 	}
 	if v.last = now; d.sweeper == nil {
 		d.sweeper = time.AfterFunc(timing.Sweep, d.sweep)
@@ -160,12 +163,12 @@ func (d *Donor) arrive(who visitor, now time.Time) *visit {
 func (d *Donor) sweep() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	for _, v := range d.visits {
+	d.forget(func(_ visitor, v *visit) bool {
 		if v.tail != nil && time.Since(v.last) >= timing.Sweep {
 			v.tail.rest()
 		}
-	}
-	d.forget(func(_ visitor, v *visit) bool { return time.Since(v.last) >= visitTimeout })
+		return time.Since(v.last) >= visitTimeout
+	})
 	if d.sweeper != nil {
 		d.sweeper.Reset(timing.Sweep)
 	}
@@ -174,15 +177,20 @@ func (d *Donor) sweep() {
 // forget ends the chosen visits, then releases the pins that are unused or too old.
 func (d *Donor) forget(chosen func(visitor, *visit) bool) {
 	used := map[*pin]bool{}
-	for who, v := range d.visits {
-		switch {
-		case chosen(who, v):
-			v.finish()
-			delete(d.visits, who)
-		case v.pin != nil && time.Since(v.pin.since) < maxPinAge && !v.pin.snapshot.Expired():
-			used[v.pin] = true
-		default:
-			v.pin = nil
+	for strand, visits := range d.visits {
+		for device, v := range visits {
+			switch {
+			case chosen(visitor{strand, device}, v):
+				v.finish()
+				delete(visits, device)
+			case v.pin != nil && time.Since(v.pin.since) < maxPinAge && !v.pin.snapshot.Expired():
+				used[v.pin] = true
+			default:
+				v.pin = nil
+			}
+		}
+		if len(visits) == 0 {
+			delete(d.visits, strand)
 		}
 	}
 	for strand, pins := range d.pins {

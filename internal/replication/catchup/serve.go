@@ -122,7 +122,7 @@ func (d *Donor) serve(ctx context.Context, who visitor, h Holdings, r *catchuppb
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.queued--; d.visits[who] != j.visit {
+	if d.queued--; d.visits[who.strand][who.device] != j.visit {
 		return nil, errDropped
 	}
 	if err != nil {
