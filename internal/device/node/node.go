@@ -27,6 +27,7 @@ import (
 	"github.com/strandline/strandline/internal/commit/sequencer"
 	"github.com/strandline/strandline/internal/disk/store"
 	"github.com/strandline/strandline/internal/network/link"
+	"github.com/strandline/strandline/internal/network/relayaddr"
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/replication/catchup"
 	"github.com/strandline/strandline/internal/roles/voting"
@@ -137,6 +138,7 @@ func Open(c Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
+	c.Relays = relayaddr.First(c.Relays, ids.DeviceOf(disk.Key()), relayaddr.PerNode)
 	n := &Node{
 		config: c, ready: make(chan struct{}), calls: newCalls(), recalling: task.NewLongLock(), health: lastHealth{lock: task.NewLongLock()},
 		dismissed: make(chan struct{}, 1), rerouted: make(chan struct{}, 1), hurried: make(chan struct{}, 1),

@@ -34,18 +34,52 @@ func Rank(device ids.Device, relays []Address) []Address {
 // Hints picks at most limit of a strand's relays through which a newcomer can reach the given storage devices:
 // their homes first, then their standbys, and so on.
 func Hints(relays []string, storage []ids.Device, limit int) (hints []string) {
-	var all []Address
-	for _, text := range relays {
-		if a, err := ParseAddress(text); err == nil {
-			all = append(all, a)
-		}
+	all := parseAll(relays)
+	orders := make([][]Address, len(storage))
+	for i, d := range storage {
+		orders[i] = Rank(d, all)
 	}
 	for place := 0; place < len(all) && len(hints) < limit; place++ {
-		for _, d := range storage {
-			if text := Rank(d, all)[place].String(); len(hints) < limit && !slices.Contains(hints, text) {
+		for _, order := range orders {
+			if text := order[place].String(); len(hints) < limit && !slices.Contains(hints, text) {
 				hints = append(hints, text)
 			}
 		}
 	}
 	return hints
+}
+
+// PerNode is how many of the relays that it is given a node uses, and gives to its strands. A community can then hand
+// everyone one list of any length, and each relay that it adds takes reservations and records off the others.
+const PerNode = 12
+
+// First keeps, in their given order, all the addresses of the first few relays in the order of a device or a secret.
+func First(relays []string, orderOf [32]byte, few int) []string {
+	if len(relays) <= few {
+		return relays
+	}
+	var keys []ids.Device
+	all := parseAll(relays)
+	for _, a := range Rank(orderOf, all) {
+		if len(keys) < few && !slices.Contains(keys, a.Key) {
+			keys = append(keys, a.Key)
+		}
+	}
+	var kept []string
+	for _, a := range all {
+		if slices.Contains(keys, a.Key) {
+			kept = append(kept, a.String())
+		}
+	}
+	return kept
+}
+
+// parseAll leaves out what is malformed.
+func parseAll(relays []string) (all []Address) {
+	for _, text := range relays {
+		if a, err := ParseAddress(text); err == nil {
+			all = append(all, a)
+		}
+	}
+	return all
 }

@@ -8,9 +8,7 @@ package discovery
 
 import (
 	"context"
-	"crypto/sha256"
 	"log/slog"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -20,7 +18,6 @@ import (
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/network/relayaddr"
-	"github.com/strandline/strandline/internal/network/rendezvous"
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/trust/council"
 	"github.com/strandline/strandline/internal/trust/invite"
@@ -77,6 +74,8 @@ type Presence struct {
 
 	mu   sync.Mutex
 	view View
+	// devices are the roster's others that have not been removed, in order. The slice is shared, and so never changed.
+	devices []ids.Device
 	// lost says that the voters were missed, and have not been reached through the listed relays since.
 	lost bool
 	// awaitsCalls is for [link.Circle.AwaitsCalls].
@@ -111,36 +110,42 @@ func (p *Presence) Update(v View) (removed []ids.Device) {
 	republish := v.Roster != p.view.Roster || v.Membership.GetRemoved() != p.view.Membership.GetRemoved()
 	if v.Roster != p.view.Roster {
 		p.foundPeers = nil // the roster has caught up, or they will be found again
-		removed = removedBetween(p.view.Roster, v.Roster)
+	}
+	if !roster.SameDevices(v.Roster, p.view.Roster) {
+		removed = p.listDevices(p.view.Roster, v.Roster)
 	}
 	p.view = v
 	p.announce(republish)
 	return removed
 }
 
-func removedBetween(before, now *roster.Roster) (removed []ids.Device) {
-	if before == nil || now == nil {
+// listDevices sets p.devices, and returns those that have been removed between two rosters.
+func (p *Presence) listDevices(before, now *roster.Roster) (removed []ids.Device) {
+	if p.devices = nil; now == nil {
 		return nil
 	}
+	p.devices = make([]ids.Device, 0, len(now.Devices))
 	for id, d := range now.Devices {
-		if d.Removed && !before.Devices[id].Removed {
+		if !d.Removed && id != p.Self {
+			p.devices = append(p.devices, id)
+		} else if d.Removed && before != nil && !before.Devices[id].Removed {
 			removed = append(removed, id)
 		}
 	}
+	slices.SortFunc(p.devices, ids.Device.Compare)
 	return removed
 }
 
 // announce brings the network up to date. The caller holds p.mu.
 func (p *Presence) announce(republish bool) {
 	circle, hinted := p.circles()
+	moved := !slices.Equal(circle.Relays, p.circle.Relays) || !slices.Equal(hinted.Relays, p.hinted.Relays)
 	if !sameCircle(circle, p.circle) {
-		republish = republish || !slices.Equal(circle.Relays, p.circle.Relays)
 		p.circle = circle
 		p.Network.SetCircle(p.Strand, circle)
 		p.Changed(link.Circle{Relays: slices.Concat(circle.Relays, p.OwnRelays), Peers: circle.Peers, Storage: circle.Storage})
 	}
 	if !sameCircle(hinted, p.hinted) {
-		republish = republish || !slices.Equal(hinted.Relays, p.hinted.Relays)
 		p.hinted = hinted
 		if len(hinted.Relays) > 0 {
 			p.Network.SetCircle(p.detour, hinted)
@@ -148,8 +153,8 @@ func (p *Presence) announce(republish bool) {
 			p.Network.DropCircle(p.detour)
 		}
 	}
-	if republish {
-		p.publish(p.secretsToPublish())
+	if republish || moved {
+		p.publish(p.secretsToPublish(), moved)
 	}
 }
 
@@ -165,18 +170,14 @@ func (p *Presence) circles() (circle, hinted link.Circle) {
 	circle.Unproven = slices.DeleteFunc(slices.Clone(p.foundPeers), func(d ids.Device) bool {
 		return council.Has(p.view.Voters, d) || r != nil && r.Devices[d].Member != "" && !r.Devices[d].Removed
 	})
-	circle.Peers = slices.Concat(circle.Stores, p.foundPeers)
 	if r != nil && !m.GetRemoved() {
-		circle.Peers = slices.Grow(circle.Peers, len(r.Devices))
-		for id, d := range r.Devices {
-			if !d.Removed {
-				circle.Peers = append(circle.Peers, id)
-			}
-		}
-		circle.Storage = r.Devices[p.Self].Storage
+		circle.Peers, circle.Storage = p.devices, r.Devices[p.Self].Storage
 	}
-	slices.SortFunc(circle.Peers, ids.Device.Compare)
-	circle.Peers = slices.DeleteFunc(slices.Compact(circle.Peers), func(d ids.Device) bool { return d == p.Self })
+	for _, d := range slices.Concat(circle.Stores, p.foundPeers) {
+		if at, listed := slices.BinarySearchFunc(circle.Peers, d, ids.Device.Compare); !listed && d != p.Self {
+			circle.Peers = slices.Insert(slices.Clip(circle.Peers), at, d)
+		}
+	}
 
 	aliases, others := sortHints(m.GetRelays(), slices.Concat(m.Hints(), p.OwnRelays, p.foundRelays))
 	circle.Relays, circle.Lost = slices.Concat(m.GetRelays(), aliases), p.lost
@@ -214,58 +215,11 @@ func sortHints(listed, hints []string) (aliases, others []string) {
 	return aliases, others
 }
 
-// lastResort is the secret that every device which was ever invited can work out: one that slept before it had a copy,
-// or was removed in its sleep, or has lost all but its tickets. So its records say only who has filed them.
-func lastResort(strand ids.Strand) [32]byte {
-	return sha256.Sum256(append([]byte("strandline storage\x00"), strand[:]...))
-}
-
-// secretsToPublish returns each secret by which a member or an invited device may look for this one.
-func (p *Presence) secretsToPublish() map[[32]byte]bool {
-	secrets := map[[32]byte]bool{}
-	if r := p.view.Roster; r != nil && p.circle.Storage {
-		secrets[lastResort(p.Strand)] = true
-		for _, key := range r.DiscoveryKeys {
-			secrets[key] = true
-		}
-		for _, invitation := range r.Invitations {
-			if invitation.Expires.After(p.Now()) {
-				secrets[invitation.Secret] = true
-			}
-		}
-	}
-	return secrets
-}
-
-// publish files the device's whereabouts under these secrets, and under no others.
-func (p *Presence) publish(secrets map[[32]byte]bool) {
-	maps.DeleteFunc(p.published, func(secret [32]byte, _ bool) bool { return secrets[secret] })
-	for secret := range p.published {
-		p.Network.Publish(secret, nil, nil)
-	}
-	// A record names only the listed relays. The passes of the node's own are not the strand's to know.
-	// Its first few are enough to reach this device, and a host files a record for each strand at every relay.
-	var record []byte
-	for named := maxNamed; record == nil || len(record) > rendezvous.MaxRecord; named-- { // three very long names don't fit
-		record = wire.Marshal(&wire.Whereabouts{Relays: relayaddr.Hints(p.view.Membership.GetRelays(), []ids.Device{p.Self}, named)})
-	}
-	for secret := range secrets {
-		if secret == lastResort(p.Strand) {
-			p.Network.Publish(secret, p.allRelays(), wire.Marshal(new(wire.Whereabouts)))
-		} else {
-			p.Network.Publish(secret, p.allRelays(), record)
-		}
-	}
-	p.published = secrets
-}
-
-func (p *Presence) allRelays() []string { return slices.Concat(p.circle.Relays, p.hinted.Relays) }
-
 // Withdraw ends the strand's use of the network.
 func (p *Presence) Withdraw() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.publish(nil)
+	p.publish(nil, false)
 	p.Network.DropCircle(p.Strand)
 	p.Network.DropCircle(p.detour)
 	p.Changed(link.Circle{})
@@ -349,27 +303,11 @@ func hasPass(addresses []string, of relayaddr.Address) bool {
 func (p *Presence) LookUp(ctx context.Context) {
 	p.Lost()
 	p.mu.Lock()
-	view, lists := p.view, [][]string{p.allRelays()}
-	// The network stops at the first relays that have a record, which may be a dead voter's. So while that leads nowhere,
-	// each lookup also asks one more in turn.
-	if all := lists[0]; p.lookUps > 0 && len(all) > 2 {
-		lists = append(lists, all[p.lookUps%len(all):][:1])
-	}
-	p.lookUps++
-	again := p.lookUps > 1
+	searches := p.nextSearches()
 	p.mu.Unlock()
-	var secrets [][32]byte
-	if view.Roster != nil {
-		secrets = view.Roster.DiscoveryKeysOf(p.Self)
-	} else if l, err := invite.Parse(view.Membership.GetLink()); err == nil {
-		secrets = append(secrets, l.Secret())
-	}
-	if again || view.Roster == nil {
-		secrets = append(secrets, lastResort(p.Strand))
-	}
 	var following sync.Mutex
 	var asking sync.WaitGroup // together, since each may wait for a dead relay
-	for _, secret := range secrets {
+	for secret, lists := range searches {
 		found := func(publisher ids.Device, record []byte) {
 			following.Lock()
 			defer following.Unlock()
@@ -391,6 +329,30 @@ func (p *Presence) LookUp(ctx context.Context) {
 	}
 	asking.Wait()
 	task.Sleep(ctx, lookUpPause)
+}
+
+// nextSearches returns each secret to look under, with the lists of relays to ask. The caller holds p.mu.
+func (p *Presence) nextSearches() map[[32]byte][][]string {
+	var secrets [][32]byte
+	if r := p.view.Roster; r != nil {
+		secrets = r.DiscoveryKeysOf(p.Self)
+	} else if l, err := invite.Parse(p.view.Membership.GetLink()); err == nil {
+		secrets = append(secrets, l.Secret())
+	}
+	if p.lookUps > 0 || p.view.Roster == nil {
+		secrets = append(secrets, lastResort(p.Strand))
+	}
+	searches := map[[32]byte][][]string{}
+	for _, secret := range secrets {
+		searches[secret] = [][]string{p.relaysFor(secret)}
+		// The network stops at the first relays that have a record, which may be a dead voter's. So while that leads nowhere,
+		// each lookup also asks one more in turn.
+		if all := p.allRelays(); p.lookUps > 0 && len(all) > 2 {
+			searches[secret] = append(searches[secret], all[p.lookUps%len(all):][:1])
+		}
+	}
+	p.lookUps++
+	return searches
 }
 
 func (p *Presence) follow(publisher ids.Device, record []byte) {

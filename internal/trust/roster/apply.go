@@ -76,7 +76,10 @@ func (r *Roster) Apply(s programs.System, ctx Context, op []byte) (o Outcome, er
 	if err != nil {
 		return o, err
 	}
-	c := &change{Context: ctx, Roster: r.clone(), db: s}
+	c := &change{Context: ctx, Roster: r.withSamePeople(), db: s}
+	if m.GetInvite() == nil && m.GetRedeem() == nil { // those two are most Ops of a large strand, and scribble on nobody
+		c.ownPeople()
+	}
 	if o.Result, err = c.apply(m); err != nil {
 		return o, err
 	}

@@ -1,0 +1,83 @@
+package discovery
+
+import (
+	"crypto/sha256"
+	"slices"
+
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/network/relayaddr"
+	"github.com/strandline/strandline/internal/network/rendezvous"
+	"github.com/strandline/strandline/internal/network/wire"
+)
+
+// The small record of last resort is at every relay of the strand, so any one of them leads to the voters. The others
+// are for when strangers have crowded that out, and each is filed only at the keepers that its secret ranks first.
+// A finder with fewer or older relays ranks a keeper behind none but other keepers, and relays that have been removed.
+const keepers = 3
+
+// lastResort is the secret that every device which was ever invited can work out: one that slept before it had a copy,
+// or was removed in its sleep, or has lost all but its tickets. So its records say only who has filed them.
+func lastResort(strand ids.Strand) [32]byte {
+	return sha256.Sum256(append([]byte("strandline storage\x00"), strand[:]...))
+}
+
+// secretsToPublish returns each secret by which a member or an invited device may look for this one.
+func (p *Presence) secretsToPublish() map[[32]byte]bool {
+	secrets := map[[32]byte]bool{}
+	if r := p.view.Roster; r != nil && p.circle.Storage {
+		secrets[lastResort(p.Strand)] = true
+		for _, key := range r.DiscoveryKeys {
+			secrets[key] = true
+		}
+		for _, invitation := range r.Invitations {
+			if invitation.Expires.After(p.Now()) {
+				secrets[invitation.Secret] = true
+			}
+		}
+	}
+	return secrets
+}
+
+// relaysFor returns where the records under a secret are filed, and so where to look first.
+func (p *Presence) relaysFor(secret [32]byte) []string {
+	if secret == lastResort(p.Strand) {
+		return p.allRelays()
+	}
+	return slices.Concat(relayaddr.First(p.circle.Relays, secret, keepers), p.hinted.Relays)
+}
+
+// publish files the device's whereabouts under these secrets, and under no others. Unless the relays have moved,
+// it leaves alone those that are filed already, of which a strand with many open invitations has thousands.
+func (p *Presence) publish(secrets map[[32]byte]bool, moved bool) {
+	for secret := range p.published {
+		if !secrets[secret] {
+			p.Network.Publish(secret, nil, nil)
+		}
+	}
+	var record []byte
+	for secret := range secrets {
+		switch {
+		case p.published[secret] && !moved:
+		case secret == lastResort(p.Strand):
+			p.Network.Publish(secret, p.relaysFor(secret), wire.Marshal(new(wire.Whereabouts)))
+		default:
+			if record == nil {
+				record = p.whereabouts()
+			}
+			p.Network.Publish(secret, p.relaysFor(secret), record)
+		}
+	}
+	p.published = secrets
+}
+
+// whereabouts names only listed relays, since the passes of the node's own are not the strand's to know.
+// Its first few are enough to reach this device.
+func (p *Presence) whereabouts() (record []byte) {
+	for named := maxNamed; record == nil || len(record) > rendezvous.MaxRecord; named-- { // three very long names don't fit
+		record = wire.Marshal(&wire.Whereabouts{Relays: relayaddr.Hints(p.view.Membership.GetRelays(), []ids.Device{p.Self}, named)})
+	}
+	return record
+}
+
+func (p *Presence) allRelays() []string { return slices.Concat(p.circle.Relays, p.hinted.Relays) }
+
