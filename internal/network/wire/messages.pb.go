@@ -3959,8 +3959,10 @@ func (x *ResultsAt) GetPositions() []uint64 {
 
 // Outline asks a voter for the present roster, for a device that keeps no copy. The body of the reply is roster.Outline's.
 type Outline struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Whole         bool                   `protobuf:"varint,1,opt,name=whole,proto3" json:"whole,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Whole bool                   `protobuf:"varint,1,opt,name=whole,proto3" json:"whole,omitempty"`
+	// The start of the SHA-256 of the outline that the device has. If that is current, the reply only repeats this.
+	Known         []byte `protobuf:"bytes,2,opt,name=known,proto3" json:"known,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4000,6 +4002,13 @@ func (x *Outline) GetWhole() bool {
 		return x.Whole
 	}
 	return false
+}
+
+func (x *Outline) GetKnown() []byte {
+	if x != nil {
+		return x.Known
+	}
+	return nil
 }
 
 // Step is part of a transaction that runs in a session on a voter. One with no program ends the session.
@@ -4909,9 +4918,10 @@ const file_messages_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\"?\n" +
 	"\tResultsAt\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1c\n" +
-	"\tpositions\x18\x02 \x03(\x04R\tpositions\"\x1f\n" +
+	"\tpositions\x18\x02 \x03(\x04R\tpositions\"5\n" +
 	"\aOutline\x12\x14\n" +
-	"\x05whole\x18\x01 \x01(\bR\x05whole\"\xcb\x01\n" +
+	"\x05whole\x18\x01 \x01(\bR\x05whole\x12\x14\n" +
+	"\x05known\x18\x02 \x01(\fR\x05known\"\xcb\x01\n" +
 	"\x04Step\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x18\n" +
 	"\aprogram\x18\x02 \x01(\fR\aprogram\x12\x1a\n" +

@@ -1,6 +1,7 @@
 package localtxn
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"sync"
@@ -169,6 +170,9 @@ func (s *Server) Outline(ctx context.Context, from ids.Device, call *wire.Call, 
 	defer r.Release()
 	return s.inTurn(ctx, from, promise, func() (*wire.Reply, error) {
 		body, err := r.Snapshot.Roster.Outline(from, call.GetOutline().GetWhole())
+		if known := call.GetOutline().GetKnown(); bytes.Equal(txn.OutlineDigest(body), known) {
+			body = known
+		}
 		return &wire.Reply{Body: body}, err
 	})
 }

@@ -1,7 +1,9 @@
 package txn
 
 import (
+	"bytes"
 	"context"
+	"crypto/sha256"
 	"slices"
 	"time"
 
@@ -22,14 +24,25 @@ const outlineLasts = 10 * time.Minute
 
 // AskOutline asks a voter for the part of the present roster that this device needs, or for all of it.
 func (c *RemoteClient) AskOutline(ctx context.Context, whole bool) (_ *roster.Roster, encoded []byte, _ error) {
+	encoded = c.Membership().GetOutline()
+	request := &wire.Outline{Whole: whole, Known: OutlineDigest(encoded)}
 	reply, _, err := c.askAny(ctx, func(ids.Device) *wire.Call {
-		return &wire.Call{Request: &wire.Call_Outline{Outline: &wire.Outline{Whole: whole}}, History: c.History()}
+		return &wire.Call{Request: &wire.Call_Outline{Outline: request}, History: c.History()}
 	})
 	if err != nil {
 		return nil, nil, err
 	}
-	r, err := roster.FromOutline(reply.GetBody())
-	return r, reply.GetBody(), err
+	if !bytes.Equal(reply.GetBody(), request.GetKnown()) {
+		encoded = reply.GetBody()
+	}
+	r, err := roster.FromOutline(encoded)
+	return r, encoded, err
+}
+
+// OutlineDigest spares a voter from sending an outline again, which would be a third of what a waking phone receives.
+func OutlineDigest(encoded []byte) []byte {
+	sum := sha256.Sum256(encoded)
+	return sum[:16]
 }
 
 // RenewOutline is what catching up means for a device that keeps no copy.

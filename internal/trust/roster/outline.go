@@ -1,8 +1,10 @@
 package roster
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/ids"
@@ -32,14 +34,15 @@ type outline struct {
 
 // Outline encodes the roster for a device. Unless whole is set, it holds only what the device needs to find the strand and
 // to judge a recovery: its own member, the admins (with their removed devices), the storage members and the recovery keys.
+// While those stay the same, so do its bytes.
 func (r *Roster) Outline(reader ids.Device, whole bool) ([]byte, error) {
 	o := outline{Name: r.Name, DefaultCaps: r.DefaultCaps, Relays: r.Relays, DiscoveryKeys: r.DiscoveryKeysOf(reader), Closure: r.encodeClosure()}
 	o.Level = r.Level
 	o.Restores, o.KeyLifetime = r.Restores, r.keyLifetime
 	o.Roles, o.Migrations, o.Changelog = r.otherRoles, r.Migrations, r.Changelog
-	listed := map[string]bool{}
+	listed, own := map[string]bool{}, r.Devices[reader].Member
 	for _, d := range r.Devices {
-		matters := !d.Removed && (d.Member == r.Devices[reader].Member || d.Storage) || r.Members[d.Member].Caps.Has(caps.Admin)
+		matters := !d.Removed && (d.Member == own || d.Storage) || r.Members[d.Member].Caps.Has(caps.Admin)
 		if whole || matters || d.ID == reader {
 			if d.Consent, d.Endorsement = nil, nil; d.ID != reader {
 				d.Alias = ""
@@ -57,6 +60,8 @@ func (r *Roster) Outline(reader ids.Device, whole bool) ([]byte, error) {
 			o.Invitations = append(o.Invitations, invitation)
 		}
 	}
+	slices.SortFunc(o.Devices, func(a, b Device) int { return a.ID.Compare(b.ID) })
+	slices.SortFunc(o.Members, func(a, b Member) int { return cmp.Compare(a.ID, b.ID) })
 	return json.Marshal(o)
 }
 
