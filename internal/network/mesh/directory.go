@@ -3,6 +3,7 @@ package mesh
 import (
 	"cmp"
 	"maps"
+	"reflect"
 	"slices"
 	"strings"
 
@@ -65,7 +66,7 @@ func newDirectory(self ids.Device, standing []string) *directory {
 		self: self, pools: map[string]*pool{}, circles: map[ids.Strand]*circle{},
 		ties: map[ids.Device][]tie{}, stores: map[ids.Device]int{}, unproven: map[ids.Device]int{},
 	}
-	d.count(&circle{pool: d.pool(standing)}, 1)
+	d.count(&circle{pool: d.pool(relayaddr.First(standing, self, relayaddr.PerNode))}, 1)
 	return d
 }
 
@@ -109,10 +110,36 @@ func (d *directory) set(strand ids.Strand, c *link.Circle) (rehome bool) {
 	delete(d.circles, strand)
 	if c != nil {
 		fresh := &circle{d.pool(c.Relays), slices.Clone(c.Peers), slices.Clone(c.Stores), slices.Clone(c.Unproven), c.Storage, c.Lost, c.Former, c.AwaitsCalls}
+		if existed && old.differsOnlyInPeers(fresh) {
+			d.circles[strand] = old
+			d.replacePeers(old, fresh.peers)
+			return false
+		}
 		d.circles[strand] = fresh
 		rehome = d.count(fresh, 1)
 	}
 	return (existed && d.count(old, -1)) || rehome
+}
+
+func (c *circle) differsOnlyInPeers(from *circle) bool {
+	rest := *from
+	rest.peers = c.peers // DeepEqual doesn't walk a slice that both have
+	return c.pool == from.pool && reflect.DeepEqual(c, &rest)
+}
+
+// replacePeers leaves alone those with which both lists begin or end, so one who joins a large strand costs little.
+func (d *directory) replacePeers(c *circle, peers []ids.Device) {
+	gone, come := c.peers, peers
+	for len(gone) > 0 && len(come) > 0 && gone[0] == come[0] {
+		gone, come = gone[1:], come[1:]
+	}
+	for len(gone) > 0 && len(come) > 0 && gone[len(gone)-1] == come[len(come)-1] {
+		gone, come = gone[:len(gone)-1], come[:len(come)-1]
+	}
+	d.tie(c, come, 1)
+	d.tie(c, gone, -1)
+	c.peers = peers
+	d.version++
 }
 
 func (d *directory) count(c *circle, change int) (rehome bool) {
@@ -135,7 +162,14 @@ func (d *directory) count(c *circle, change int) (rehome bool) {
 	}
 	tally(d.stores, c.stores, change)
 	tally(d.unproven, c.unproven, change)
-	for _, device := range c.peers {
+	d.tie(c, c.peers, change)
+	return p.uses() != before
+}
+
+// tie adds devices to a circle's ties, or takes them away.
+func (d *directory) tie(c *circle, devices []ids.Device, change int) {
+	p := c.pool
+	for _, device := range devices {
 		ties := d.ties[device]
 		i := slices.IndexFunc(ties, func(t tie) bool { return t.pool == p })
 		if i < 0 {
@@ -147,7 +181,9 @@ func (d *directory) count(c *circle, change int) (rehome bool) {
 			place := slices.Index(ties[i].circles, c)
 			ties[i].circles = slices.Delete(ties[i].circles, place, place+1)
 		}
-		ties[i].storing += int32(storing)
+		if c.storage {
+			ties[i].storing += int32(change)
+		}
 		if c.lost {
 			ties[i].lost += int32(change)
 		}
@@ -158,7 +194,6 @@ func (d *directory) count(c *circle, change int) (rehome bool) {
 			delete(d.ties, device)
 		}
 	}
-	return p.uses() != before
 }
 
 // uses is all that decides the pool's [relayconn.Need].

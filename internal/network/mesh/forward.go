@@ -149,6 +149,9 @@ func (m *Mesh) withinForwardCaps(now time.Time, from, to *peer, bytes int) bool 
 // probeThroughVoter seeks the peer through one of its fellow voters, by number. Only those are asked that are answering
 // this device already, so a crowd that has lost a voter opens nothing new for it.
 func (c *circuit) probeThroughVoter(now time.Time, turn int) {
+	if !c.peer.wanted { // or two voters would ask each other for ever, each to deliver the other's last probe
+		return
+	}
 	m := c.peer.mesh
 	var voters []*peer
 	for _, device := range m.directory.fellowVoters(c.peer.id) {

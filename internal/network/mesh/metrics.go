@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/network/link"
 )
 
@@ -56,11 +57,12 @@ func (m *Mesh) metrics() []Metric {
 func (m *Mesh) countPaths(kind string) func() int64 {
 	return func() (n int64) {
 		now := time.Now()
-		for _, p := range m.peers.byID {
-			if p.path(now).Kind == kind {
+		m.eachPeer(func(p *peer) {
+			// The route to a phone that has gone to sleep is kept, but leads nowhere.
+			if c := p.current; c != nil && (!p.isSleeper() || c.idle(now) <= timing.RouteIdle) && p.path(now).Kind == kind {
 				n++
 			}
-		}
+		})
 		return n
 	}
 }

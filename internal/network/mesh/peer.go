@@ -43,6 +43,8 @@ type peer struct {
 	search   search
 	// retries counts those since the peer was last heard.
 	retries int
+	// wanted says that this device has had a message of its own for the peer since it last gave up.
+	wanted bool
 
 	// flags is what the peer last said of itself, and stamp the highest in its handshakes.
 	flags session.Flags
@@ -90,7 +92,7 @@ func (p *peer) enqueue(now time.Time, m link.Message) bool {
 	if !p.known() {
 		limit = min(limit, strangerQueue)
 	}
-	p.usedAt = now
+	p.usedAt, p.wanted = now, p.wanted || m.Lane != session.Forwarding
 	if p.current != nil {
 		p.current.punch.messages++
 	}
@@ -183,7 +185,7 @@ func (p *peer) add(c *circuit, now time.Time) {
 // giveUp drops every message for the peer. The session stays, so that the peer can use it when it comes back.
 func (p *peer) giveUp(now time.Time) {
 	p.mesh.counts.dropped += int64(p.queue.Len(now))
-	p.droppedAt = now
+	p.droppedAt, p.wanted = now, false
 	p.queue.Clear()
 	if c := p.current; c != nil {
 		// If its call was a replay, the peer can neither read this session nor say so, and only a new call will do.

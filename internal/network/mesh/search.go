@@ -40,13 +40,19 @@ type search struct {
 func (p *peer) candidates() (relays []*relayconn.Conn, enough int) {
 	m, order := p.mesh, p.id
 	// A hub is at every relay. So a device calls it through its own home, and a pair of hubs has an order of its own.
-	if p.flags&session.Hub != 0 {
+	if p.flags&session.Hub != 0 || p.mayBeHub() {
 		if order = m.key.Device; m.hub {
 			subtle.XORBytes(order[:], order[:], p.id[:])
 		}
 	}
 	pools := p.likelyPools()
 	return m.relays.Conns(m.directory.whereabouts(pools, order)), len(pools) * likelyRelays
+}
+
+// mayBeHub is true of a voter until the first call to it has had any outcome. An app that has just been started can't know
+// which voters are hubs, and one that isn't has a spare reservation wherever there is room. So it needs one relay, and not four.
+func (p *peer) mayBeHub() bool {
+	return p.heardAt.IsZero() && p.retries == 0 && len(p.search.asked) == 0 && p.search.problem == "" && p.is().voter && p.mesh.directory.storing == 0
 }
 
 func (p *peer) likelyPools() []*pool {
@@ -158,10 +164,10 @@ func (m *Mesh) absent(at *relayconn.Conn, f hop.Frame) {
 			continue
 		}
 		if c.leaveRoute(); c == p.current && f.Conn == 0 {
-			p.search.asked = append(p.search.asked, at)
-			if !slices.Equal(f.Body, []byte{1}) {
+			if !slices.Equal(f.Body, []byte{1}) && !p.mayBeHub() {
 				p.search.denials++
 			}
+			p.search.asked = append(p.search.asked, at)
 			p.flags &^= session.Hub // if it still is one, its next packet will say so
 		}
 		m.schedule.now(p)

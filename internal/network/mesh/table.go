@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/ids"
-	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/network/relayconn"
 	"github.com/strandline/strandline/internal/network/session"
 )
@@ -154,28 +153,3 @@ func (m *Mesh) flags() (flags session.Flags) {
 	return flags
 }
 
-// sweep forgets unused sessions and their keys. It needs no timer of its own, since keepalives wake the device.
-func (m *Mesh) sweep(now time.Time) {
-	t := &m.peers
-	if now.Before(t.sweepAt) {
-		return
-	}
-	t.sweepAt, t.members, m.records.changed = now.Add(timing.BriefIdle/2), 0, true
-	for _, p := range t.byID {
-		known := p.known()
-		for _, c := range slices.Clone(p.circuits) {
-			if idle := c.idle(now); idle > timing.SessionIdle || idle > timing.BriefIdle && (!known || c.isReplaced()) {
-				c.close()
-			}
-		}
-		if m.charge(p); known && len(p.circuits) > 0 {
-			t.members++
-		} else if !known && len(p.circuits) == 0 && now.Sub(p.usedAt) > timing.BriefIdle {
-			m.forget(p)
-		}
-	}
-	t.strangers = slices.DeleteFunc(t.strangers, func(p *peer) bool { return t.byID[p.id] != p || p.known() })
-	if m.hub != m.deservesHub() {
-		m.rehome()
-	}
-}
