@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -187,7 +188,7 @@ func (n *Node) noteWaking() {
 func (p *Part) Wakings() []Waking {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.wakings[:len(p.wakings):len(p.wakings)]
+	return slices.Clip(p.wakings)
 }
 
 // join redeems a link. The node must be held. It may be called again after an error.

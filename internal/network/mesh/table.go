@@ -152,4 +152,3 @@ func (m *Mesh) flags() (flags session.Flags) {
 	}
 	return flags
 }
-

@@ -80,4 +80,3 @@ func (p *Presence) whereabouts() (record []byte) {
 }
 
 func (p *Presence) allRelays() []string { return slices.Concat(p.circle.Relays, p.hinted.Relays) }
-
