@@ -103,8 +103,8 @@ type part struct {
 func (s *Strand) strand() *part {
 	p := s.part.Load()
 	present := s.owner.node()
-	// Dropping a copy reopens the strand. So do a Forget that is refused at the last moment, and a backup's finding that it has joined again.
-	closed := isClosed(p.Closed())
+	// Dropping a copy reopens the strand. So do folding, a Forget that is refused at the last moment, and a backup's finding that it has joined again.
+	closed := !p.Use() || isClosed(p.Closed())
 	if reopened := present != p.node || p.Membership().GetEraseCopy() || closed && !p.Removed(); reopened || closed {
 		if next, err := present.Strand(p.ID().String()); err == nil && (reopened || next.Removed()) {
 			p = &part{next, present}

@@ -7,7 +7,6 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -44,6 +43,17 @@ var opened atomic.Int64
 // its memory from being returned, so a host gathers little while that goes on.
 func StrandOpened() { opened.Add(1) }
 
+// folded estimates the bytes that were alive at the last collection, in strands that have been folded since.
+var folded atomic.Int64
+
+// StrandsFolded says that some strands have become garbage. A quiet process would not collect that for minutes.
+func StrandsFolded(n int) {
+	const bytesEach = 32 << 10
+	if folded.Add(int64(n) * bytesEach); n > 0 && returns.Load() {
+		returner.Kick()
+	}
+}
+
 // TuneForRelay lets 32 MB more garbage gather between collections. The live heap is small and its turnover high,
 // so by default there would be several a second. Raising GOGC would do that too, but multiply a big heap.
 func TuneForRelay() { tune(func(now, _ heap) int64 { return now.modestGarbage() }) }
@@ -52,14 +62,15 @@ func TuneForRelay() { tune(func(now, _ heap) int64 { return now.modestGarbage() 
 func TuneForNode() {
 	limit := memory.Limit()
 	if tune(func(now, last heap) int64 { return now.fit(now.garbageForNode(last), limit) }) {
-		returning.Do(returnMemoryWhenQuiet)
+		returnMemoryWhenQuiet()
 	}
 }
 
 // TuneForPhone only gives memory back when the node is quiet. It may be called again.
-func TuneForPhone() { returning.Do(returnMemoryWhenQuiet) }
+func TuneForPhone() { returnMemoryWhenQuiet() }
 
-var returning sync.Once
+// returns says that the process gives memory back when it is quiet.
+var returns atomic.Bool
 
 // tune has garbage decide, after each collection, how much may gather before the next.
 func tune(garbage func(now, last heap) int64) (tuned bool) {
@@ -109,7 +120,7 @@ func readHeap() heap {
 		inBuffers -= int64(count) * int64(sizes.Buckets[i+1]-1)
 	}
 	return heap{
-		at: time.Now(), live: value(0), scanned: value(1), spare: value(3) + value(4) - value(0),
+		at: time.Now(), live: value(0), scanned: value(1), spare: value(3) + value(4) - value(0) + folded.Load(),
 		allocated: value(2), inBuffers: inBuffers, strands: opened.Load(),
 	}
 }
@@ -141,7 +152,14 @@ func (h heap) garbageForNode(last heap) int64 {
 func (h heap) fit(garbage, limit int64) int64 { return min(garbage, max(limit/2-h.live, h.live/4)) }
 
 // returnMemoryWhenQuiet doesn't suit a relay, whose pings alone would set it off every few seconds.
-func returnMemoryWhenQuiet() { afterEachCollection(returner.Kick) }
+func returnMemoryWhenQuiet() {
+	if !returns.Swap(true) {
+		afterEachCollection(func() {
+			folded.Store(0)
+			returner.Kick()
+		})
+	}
+}
 
 // returner gives memory back, and does so once more when the strands that were busy have let go of theirs.
 var returner = task.NewWorker(func() {

@@ -16,6 +16,8 @@ type Scope struct {
 	// mu keeps work from being added once Cancel has returned.
 	mu   sync.RWMutex
 	busy sync.WaitGroup
+	// working counts the work that Go has started, and the calls of Bind that are not done.
+	working atomic.Int32
 }
 
 // NewScope returns a Scope that lasts until Cancel.
@@ -45,14 +47,23 @@ func (s *Scope) enter() bool {
 		return false
 	}
 	s.busy.Add(1)
+	s.working.Add(1)
 	return true
 }
+
+func (s *Scope) leave() {
+	s.working.Add(-1)
+	s.busy.Done()
+}
+
+// Working reports whether any of the scope's work is under way.
+func (s *Scope) Working() bool { return s.working.Load() > 0 }
 
 // Go runs fn in the background, unless the scope is cancelled.
 func (s *Scope) Go(fn func()) {
 	if s.enter() {
 		go func() {
-			defer s.busy.Done()
+			defer s.leave()
 			Report(s.Panicked, fn)
 		}()
 	}
@@ -78,5 +89,5 @@ func (s *Scope) Bind(ctx context.Context) (_ context.Context, done func(), _ err
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	stop := context.AfterFunc(s.ctx, func() { cancel(context.Cause(s.ctx)) })
-	return ctx, func() { stop(); cancel(nil); s.busy.Done() }, nil
+	return ctx, func() { stop(); cancel(nil); s.leave() }, nil
 }

@@ -92,11 +92,16 @@ func (s *Signal) Next() <-chan struct{} {
 }
 
 // Broadcast announces a change.
-func (s *Signal) Broadcast() {
+func (s *Signal) Broadcast() { s.Awaited() }
+
+// Awaited is Broadcast, and reports whether anybody has begun to wait since the last. Whoever still waits begins again.
+func (s *Signal) Awaited() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.c != nil {
+	awaited := s.c != nil
+	if awaited {
 		close(s.c)
 		s.c = nil
 	}
+	return awaited
 }

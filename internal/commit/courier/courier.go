@@ -79,6 +79,9 @@ func New(o Options) *Courier {
 // History returns that of [Courier.Voters].
 func (c *Courier) History() uint64 { return c.history.Load() }
 
+// Idle reports whether the courier has nothing to do until it is next called.
+func (c *Courier) Idle() bool { return look(c, func(*machine) bool { return c.armed.IsZero() }) }
+
 // step gives the machine an event, and carries out what it asks once the lock is free.
 func (c *Courier) step(event func(m *machine, now time.Time)) {
 	out := func() output {

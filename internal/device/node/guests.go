@@ -137,8 +137,8 @@ func (n *Node) registerGauges(r prometheus.Registerer) {
 		promauto.With(r).NewGaugeFunc(prometheus.GaugeOpts{Name: "strandline_" + name, Help: help}, func() float64 { return float64(value()) })
 	}
 	gauge("leaderless_strands", "Strands in which this device votes, and which had no leader when one was last looked for.", func() (count int64) {
-		for _, s := range n.Strands() {
-			if s.Leaderless() {
+		for _, slot := range n.openSlots() { // no dormant strand is
+			if s := slot.strand.Load(); s != nil && s.Leaderless() {
 				count++
 			}
 		}

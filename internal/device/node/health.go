@@ -13,6 +13,7 @@ import (
 
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/task"
+	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/strands/strand"
 )
 
@@ -53,7 +54,7 @@ type datedHealth struct {
 	at time.Time
 }
 
-// Health takes a few seconds if a fellow is absent. It wakes no strand.
+// Health takes a few seconds if a fellow is absent. It wakes no Raft group, and opens only the dormant strands that it asks in.
 func (n *Node) Health(ctx context.Context) (Health, error) {
 	return n.healthSince(ctx, time.Now().Add(-healthLife))
 }
@@ -81,14 +82,16 @@ func (n *Node) healthSince(ctx context.Context, since time.Time) (Health, error)
 	if last := n.health.last.Load(); last != nil && !last.at.Before(since) {
 		return last.Health, nil
 	}
-	stored := slices.DeleteFunc(n.Strands(), func(s *strand.Strand) bool { return s.Removed() || !slices.Contains(s.Voters(), n.Device()) })
+	stored := slices.DeleteFunc(n.heldStrands(), func(s heldStrand) bool {
+		return s.membership.GetRemoved() || !slices.Contains(s.voters(), n.Device()) || n.failureToOpen(s.slot) != nil
+	})
 	health := Health{Strands: len(stored), Fellows: n.pollFellows(ctx, stored)}
 	if ctx.Err() != nil { // those who had yet to answer would pass for absent
 		return Health{}, ctx.Err()
 	}
 	absent := absentOf(health.Fellows)
 	for _, s := range stored {
-		turnout := s.Turnout(absent)
+		turnout := n.turnoutOf(s, absent)
 		if turnout.Degraded() {
 			health.Degraded++
 		}
@@ -100,10 +103,20 @@ func (n *Node) healthSince(ctx context.Context, since time.Time) (Health, error)
 	return health, nil
 }
 
-func (n *Node) pollFellows(ctx context.Context, stored []*strand.Strand) []Fellow {
-	shared := map[ids.Device][]*strand.Strand{}
+// turnoutOf opens no dormant strand. This device could vote in it, and still can unless the whole disk is in trouble.
+func (n *Node) turnoutOf(s heldStrand, absent []ids.Device) strand.Turnout {
+	if open := s.strand.Load(); open != nil && s.opening.TryLock() { // so it is not being folded
+		defer s.opening.Unlock()
+		return open.Turnout(absent)
+	}
+	disk := n.device.Disk
+	return strand.TurnoutOf(s.voters(), absent, n.Device(), !disk.Full() && disk.Stalled() < timing.Search)
+}
+
+func (n *Node) pollFellows(ctx context.Context, stored []heldStrand) []Fellow {
+	shared := map[ids.Device][]heldStrand{}
 	for _, s := range stored {
-		for _, d := range s.Voters() {
+		for _, d := range s.voters() {
 			shared[d] = append(shared[d], s)
 		}
 	}
@@ -116,7 +129,10 @@ func (n *Node) pollFellows(ctx context.Context, stored []*strand.Strand) []Fello
 		samples := min(len(shared[d]), strandsSampled)
 		for j := range samples {
 			s := shared[d][j*len(shared[d])/samples]
-			asking.Go(func() { answered[i][j] = !slices.Contains(s.Absent(ctx, time.Now()), d) })
+			asking.Go(func() {
+				open, err := n.open(s.slot)
+				answered[i][j] = err == nil && !slices.Contains(open.Absent(ctx, time.Now()), d)
+			})
 		}
 	}
 	asking.Wait()

@@ -78,6 +78,8 @@ type Config struct {
 	Slate func(key ed25519.PrivateKey, dir string) (witness.Slate, error)
 	// TrustDisk is as in [witness.Options].
 	TrustDisk bool
+	// FoldsAll has even a node with few strands fold the idle ones. That saves it next to nothing, so it is for tests. See journal/dormant-strands.md.
+	FoldsAll bool
 	// Cores is nil except in a simulation, which gives the node some, and makes SQL take time on them.
 	Cores *sequencer.Cores
 }
@@ -102,6 +104,8 @@ type Node struct {
 	rerouted, hurried chan struct{}
 	// dismissed says that a strand has removed this node as a host.
 	dismissed chan struct{}
+	// folder runs foldIdleStrands.
+	folder *task.Worker
 	// joins is broadcast as each call of join returns.
 	joins task.Signal
 	// displacements counts the times that a copy of the node has come to its relays, while checkSeats runs.
@@ -145,6 +149,7 @@ func Open(c Config) (*Node, error) {
 		slots: map[ids.Strand]*slot{}, names: map[string]*slot{}, left: map[ids.Strand]bool{}, ticketed: map[ids.Device]time.Time{},
 	}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
+	n.folder = task.NewWorker(n.foldIdleStrands)
 	metrics := local.NewMetrics(c.Metrics)
 	n.device = &strand.Device{
 		Device: local.Device{
@@ -343,6 +348,7 @@ func (n *Node) close() error {
 	if closed {
 		return nil
 	}
+	n.folder.Close()
 	var open []*strand.Strand
 	n.changing.Lock() // a strand that is being added must be among them
 	slots := n.allSlots()
@@ -391,7 +397,7 @@ func (n *Node) Network() link.Network { return n.device.Network }
 // Pool returns the node's SQLite connections.
 func (n *Node) Pool() *engine.Pool { return n.device.Pool }
 
-// Strands returns the strands that can be opened, by name.
+// Strands returns the strands that can be opened, by name. It wakes the dormant ones, so it doesn't suit work that recurs.
 func (n *Node) Strands() (strands []*strand.Strand) {
 	for _, slot := range n.allSlots() {
 		if s, err := n.open(slot); err == nil {

@@ -14,6 +14,7 @@ import (
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/strands/strand"
+	"github.com/strandline/strandline/internal/trust/council"
 )
 
 // reopenAfter is how long a strand that could not be opened stays closed.
@@ -22,13 +23,15 @@ const reopenAfter = time.Second
 // slot holds a strand, which is opened when first needed.
 type slot struct {
 	id         ids.Strand
-	membership *wire.Membership // as it was when the slot was made
+	membership *wire.Membership // as it was when the strand was last not open
 	inbox      inbox
 	// provisional says that the name is a link's, and that the call which brought that has yet to return. Node.naming guards it.
 	provisional bool
 
 	strand  atomic.Pointer[strand.Strand]
 	opening task.LongLock
+	// dormant is nil unless the strand has been folded. It changes under opening.
+	dormant atomic.Pointer[strand.Dormant]
 	// closingSince is set while the strand is being closed, and then erased or opened again.
 	closingSince atomic.Pointer[time.Time]
 	// These are guarded by opening.
@@ -44,9 +47,40 @@ func newSlot(id ids.Strand, m *wire.Membership) *slot {
 	return &slot{id: id, membership: m, opening: task.NewLongLock()}
 }
 
+// heldStrand is a slot, with the latest membership.
+type heldStrand struct {
+	*slot
+	membership *wire.Membership
+}
+
+func (s heldStrand) voters() []ids.Device { return council.Devices(s.membership.GetCouncil()) }
+
+// heldStrands lists all strands by name. Unlike [Node.Strands] it opens none, and keeps none from being folded.
+func (n *Node) heldStrands() (held []heldStrand) {
+	for _, slot := range n.allSlots() {
+		open := slot.strand.Load()
+		n.mu.RLock()
+		m := slot.membership
+		n.mu.RUnlock()
+		if open != nil {
+			m = open.Membership()
+		}
+		held = append(held, heldStrand{slot, m})
+	}
+	return held
+}
+
+// failureToOpen tries to open a strand, unless that is open or dormant.
+func (n *Node) failureToOpen(s *slot) (err error) {
+	if s.strand.Load() == nil && s.dormant.Load() == nil {
+		_, err = n.open(s)
+	}
+	return err
+}
+
 // open returns a slot's strand. A failure, such as a lack of file descriptors, lasts only until a later call succeeds.
 func (n *Node) open(s *slot) (*strand.Strand, error) {
-	if open := s.strand.Load(); open != nil {
+	if open := s.strand.Load(); open != nil && open.Use() {
 		return open, nil
 	}
 	n.device.Network.Loop().Detach(s.id)
@@ -57,6 +91,7 @@ func (n *Node) open(s *slot) (*strand.Strand, error) {
 	defer s.closingSince.Store(nil)
 	switch open := s.strand.Load(); {
 	case open != nil:
+		open.Use()
 		return open, nil
 	case s.closed:
 		return nil, strand.ErrClosed
@@ -64,11 +99,15 @@ func (n *Node) open(s *slot) (*strand.Strand, error) {
 		return nil, s.err
 	}
 	var open *strand.Strand
-	err := n.finishErasure(s.id)
+	var err error
+	dormant, folded := s.takeDormant()
+	if !folded {
+		err = n.finishErasure(s.id)
+	}
 	if err == nil {
 		// An entry that made the strand panic is replayed here.
 		err = task.Guard(func() (err error) {
-			open, err = strand.Open(n.device, s.id, s.membership, func() { n.spawn(func() { n.readmit(s) }) })
+			open, err = strand.Open(n.device, s.id, s.membership, dormant, func() { n.spawn(func() { n.readmit(s) }) })
 			return err
 		})
 	}
@@ -80,9 +119,12 @@ func (n *Node) open(s *slot) (*strand.Strand, error) {
 	}
 	n.device.Disk.Own()
 	s.strand.Store(open)
-	collector.StrandOpened()
+	n.folder.Kick()
 	open.Reconsider() // news of the disk may have come while it was opening
-	open.Start()
+	if !folded {
+		collector.StrandOpened()
+		open.Start()
+	}
 	return open, nil
 }
 
@@ -123,6 +165,7 @@ func (n *Node) closeSlot(s *slot, meanwhile func() error) error {
 		return strand.ErrClosed
 	}
 	s.closingSince.Store(new(time.Now()))
+	s.dormant.Store(nil)
 	if open := s.strand.Swap(nil); open != nil {
 		_ = open.Close() // the log makes up for its last checkpoint
 		n.mu.Lock()
@@ -140,12 +183,18 @@ func (s *slot) shut() *strand.Strand {
 	return s.strand.Load()
 }
 
-// reconsider tells the open strands that there is news of the node's disk.
+// reconsider tells the strands that have been opened that there is news of the node's disk.
 func (n *Node) reconsider() {
 	n.spawn(func() {
-		for _, slot := range n.allSlots() {
-			if s := slot.strand.Load(); s != nil {
+		slots := n.allSlots()
+		for _, slot := range slots {
+			if s := slot.strand.Load(); s != nil && s.Use() {
 				s.Reconsider()
+			}
+		}
+		for _, slot := range slots {
+			if s := slot.strand.Load(); (s != nil && !s.Use() || slot.dormant.Load() != nil) && task.Sleep(n.ctx, sweepPause) {
+				_, _ = n.open(slot) // which has it reconsider, or logs a failure
 			}
 		}
 	})
@@ -170,7 +219,7 @@ func (u Unopened) Err() error {
 // Unopened tries to open every strand, and returns those that it can't. Call it before [Node.Strands], or one that opens in between is in neither.
 func (n *Node) Unopened() (unopened []Unopened) {
 	for _, slot := range n.allSlots() {
-		if _, err := n.open(slot); err != nil && err != strand.ErrClosed && err != errClosing { //nolint:errorlint // failures with one code would match
+		if err := n.failureToOpen(slot); err != nil && err != strand.ErrClosed && err != errClosing { //nolint:errorlint // failures with one code would match
 			n.mu.RLock()
 			name := slot.membership.GetName()
 			n.mu.RUnlock()

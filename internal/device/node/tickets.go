@@ -211,28 +211,18 @@ func (n *Node) tickets() (records [][]byte) {
 	return records
 }
 
-type heldStrand struct {
-	id         ids.Strand
-	membership *wire.Membership
-}
-
 // worthATicket lists the strands that another device could give back, and opens none. Those in which the node votes
 // come last, since their voters call on it at the next commit anyway.
 func (n *Node) worthATicket() []heldStrand {
 	var followed, stored []heldStrand
-	for _, slot := range n.allSlots() {
-		n.mu.RLock()
-		m := slot.membership
-		n.mu.RUnlock()
-		if s := slot.strand.Load(); s != nil {
-			m = s.Membership()
-		}
+	for _, held := range n.heldStrands() {
+		m := held.membership
 		switch voters := m.GetCouncil(); {
 		case m.GetJoinedAt() == 0 || m.GetRemoved():
 		case !council.Has(voters, n.device.Self):
-			followed = append(followed, heldStrand{slot.id, m})
+			followed = append(followed, held)
 		case len(voters.GetDevices()) > 1:
-			stored = append(stored, heldStrand{slot.id, m})
+			stored = append(stored, held)
 		}
 	}
 	return append(followed, stored...)

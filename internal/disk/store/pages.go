@@ -81,6 +81,17 @@ func (p *Pages) Count() uint32 {
 	return p.head.count
 }
 
+// Holders counts the references to all the snapshots.
+func (p *Pages) Holders() int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	holders := p.head.refs + p.expired
+	for _, s := range p.old {
+		holders += s.refs
+	}
+	return holders
+}
+
 // Saved returns the mark of the state that a restart would find. The head may be ahead of it.
 func (p *Pages) Saved() Mark {
 	p.writer.Lock()

@@ -101,6 +101,8 @@ type Options struct {
 	NewTask func(run func()) *loop.Task
 	// Waiting, if set, is called on the goroutine that is about to wait for the disk, or to apply much.
 	Waiting func()
+	// Dormant, unless nil, is what was kept of the replica when it was last closed.
+	Dormant *Dormant
 }
 
 // Replica is safe for concurrent use, but only one goroutine at a time may apply entries or install pages.
@@ -160,19 +162,20 @@ func Open(o Options) (*Replica, error) {
 		return nil, fmt.Errorf("open the pages: %w", err)
 	}
 	r.state.Store(new(State))
+	defer func() { r.Dormant = nil }()
 	if err := r.reload(); err != nil && (!r.State().Damaged || !errors.Is(err, store.ErrDamaged)) {
 		r.upkeep.Close()
 		r.securing.Close()
 		r.restTimer.Close()
 		return nil, err
 	}
-	if r.bloated() {
+	if o.Dormant == nil && r.bloated() {
 		r.touch() // the last run stopped before it had given the disk back
 	}
 	if !r.awake.Load() {
 		r.rest() // nothing was replayed, so no timer will
 	}
-	r.log.WhenPinning(r.shed)
+	r.log.WhenPinning(r.Shed)
 	return r, nil
 }
 
@@ -181,10 +184,15 @@ func (r *Replica) reload() error {
 	r.Pool.Rest(r.Strand)
 	head := r.pages.Head()
 	defer head.Release()
-	r.noteFreePages(head)
 	r.refusal.Store(nil) // these pages may be past the entries that didn't fit
 	r.Quota.Count(r.Strand, int64(head.Count())*pages.Size)
 	next := &State{Mark: head.Mark(), Config: new(wire.Config), lineage: newLineage()}
+	if d := r.Dormant; d != nil && d.at == (point{next.Index, next.Checksum}) {
+		next.Roster, r.rested = d.roster, d.rested
+		r.freePages.Store(d.freePages)
+	} else {
+		r.noteFreePages(head)
+	}
 	divergence := r.log.State().GetDivergence()
 	next.Diverged = divergence != wire.LogState_NONE
 	if divergence == wire.LogState_KEPT {
@@ -200,8 +208,10 @@ func (r *Replica) reload() error {
 		return fmt.Errorf("read the configuration: %w", err)
 	}
 	r.log.restartAt(next.Index, next.Term)
-	if err := r.loadRoster(next, head, nil); err != nil {
-		return r.Damage(err)
+	if next.Roster == nil {
+		if err := r.loadRoster(next, head, nil); err != nil {
+			return r.Damage(err)
+		}
 	}
 	// Readers wait until the replay is over, or they could see a position lower than one already shown.
 	commit := r.log.State().GetCommit()
@@ -390,6 +400,9 @@ func (r *Replica) Close() error {
 	r.setSafe(Snapshot{})
 	r.restTimer.Close()
 	r.Pool.Rest(r.Strand)
+	if !r.awake.Load() && r.State().Index == r.checkpointed.Load() {
+		return nil
+	}
 	if err := r.checkpoint(); !errors.Is(err, store.ErrFull) && !store.MayPass(err) {
 		return err
 	}

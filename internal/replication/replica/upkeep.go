@@ -66,9 +66,9 @@ func (r *Replica) Lighten() {
 	}
 }
 
-// shed has an idle replica trim the entries for which the disk has no room. One in use goes by [Replica.pressed], since a
+// Shed has an idle replica trim the entries for which the disk has no room. One in use goes by [Replica.pressed], since a
 // peer may be just behind.
-func (r *Replica) shed(upTo uint64) {
+func (r *Replica) Shed(upTo uint64) {
 	if r.awake.Load() {
 		return
 	}

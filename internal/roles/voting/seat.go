@@ -68,6 +68,8 @@ type Seat struct {
 	sequencer    atomic.Pointer[sequencer.Sequencer]
 	setback      atomic.Pointer[setback]
 	knownFellows atomic.Pointer[fellows]
+	// resuming is nil except during Resume.
+	resuming atomic.Pointer[Dormant]
 	// leaderless says that the last search for a leader failed.
 	leaderless atomic.Bool
 	confirming atomic.Bool
@@ -102,7 +104,12 @@ func (s *Seat) Start(seat uint64) (started bool) {
 		return false
 	}
 	state, m := s.Replica.State(), s.Membership()
-	v := &voter{Seat: s, seat: seat, disk: m.GetSeatDisk(), claimedAs: m.GetClaimedAs(), began: state.Index, beganAt: state.Position, shortages: rate.Sometimes{Interval: timing.Complaint}}
+	v := &voter{Seat: s, shortages: rate.Sometimes{Interval: timing.Complaint}}
+	as, dormant := holder{seat, m.GetSeatDisk(), m.GetClaimedAs()}, s.resuming.Load()
+	if dormant == nil || dormant.holder != as {
+		dormant = &Dormant{spell: &spell{holder: as, began: state.Index, beganAt: state.Position}}
+	}
+	v.spell = dormant.spell
 	var err error
 	v.group, err = consensus.Open(consensus.Options{
 		Strand: s.ID, Key: s.Device.Key, Seat: seat, Applied: state.Index, Config: state.Config,
@@ -115,6 +122,7 @@ func (s *Seat) Start(seat uint64) (started bool) {
 		return false
 	}
 	v.group.SetStorage(storageSeats(state.Roster))
+	v.group.Resume(dormant.group)
 	s.arrears.clear() // the history may be another
 	s.voter.Store(v)
 	s.reachFloor()

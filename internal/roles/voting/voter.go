@@ -23,17 +23,11 @@ import (
 // voter is one spell of voting. It is the host of the Raft group.
 type voter struct {
 	*Seat
+	*spell
 	group     *consensus.Group
-	seat      uint64
-	disk      uint64
-	claimedAs uint64 // as in the membership
-	began     uint64 // the index that had been applied
-	beganAt   uint64 // and the position
 	halted    atomic.Pointer[halt]
 	oversized sequencer.Oversized
-	lifetimes roster.Lifetimes
 	appends   appends
-	rooms     quota.Rooms
 	// counted is the second in which it last compared the voters' levels.
 	counted atomic.Int64
 	// confirmed is the period in which the voter last checked that it still is one.
@@ -139,6 +133,12 @@ func (v *voter) Apply(entries []*raftpb.Entry) (*wire.Config, error) {
 // Lead implements [consensus.Host].
 func (v *voter) Lead(t consensus.Tenure) {
 	v.refusing.Store(false)
+	var carried *sequencer.Dormant
+	if d := v.resuming.Load(); d != nil && v.ledTerm == t.Term {
+		carried = d.sequencer
+	} else {
+		v.ledTerm, v.ledSince = t.Term, v.Replica.State().Position
+	}
 	q := sequencer.New(sequencer.Options{
 		Strand: v.ID, Level: v.Device.Level, Term: t.Term, Replica: v.Replica, Pool: v.Device.Pool, Cores: v.shared.Cores, Memory: v.shared.Memory, Intake: &v.shared.intake,
 		Propose:     func(data []byte) (uint64, error) { return v.group.Propose(t, data) },
@@ -152,11 +152,12 @@ func (v *voter) Lead(t consensus.Tenure) {
 		Room:        gauge{v, quota.Size},
 		Disks:       gauge{v, quota.Used},
 		Transients:  gauge{v, quota.Transient},
-		Oversized:   &v.oversized, Seated: v.group.Seated, Now: v.votersTime, SoleClock: v.soleClock(v.beganAt, v.Replica.State().Position), Send: v.Strand.Send, Logger: v.Log,
+		Oversized:   &v.oversized, Seated: v.group.Seated, Now: v.votersTime, SoleClock: v.soleClock(v.beganAt, v.ledSince), Send: v.Strand.Send, Logger: v.Log,
 		SendEarly: func(index uint64, after pages.Checksum, wanted []sequencer.EarlyVerdicts) {
 			v.sendEarly(consensus.Position{Term: t.Term, Index: index}, after, wanted)
 		},
 	})
+	q.Resume(carried)
 	v.sequencer.Store(q)
 	if v.Replica.State().Roster.Level < v.Device.Level {
 		q.Warm() // which raises the level

@@ -75,9 +75,12 @@ func (s *Strand) WithdrawGrant(w quota.Want) {
 	s.tallyGrants()
 }
 
+// Granting reports whether room is being kept for a write.
+func (s *Strand) Granting() bool { return s.grants.any.Load() }
+
 // UseGrants follows each change of the replica.
 func (s *Strand) UseGrants() {
-	if s.grants.any.Load() {
+	if s.Granting() {
 		s.Device.ledger.mu.Lock()
 		defer s.Device.ledger.mu.Unlock()
 		s.tallyGrants()

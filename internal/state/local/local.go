@@ -27,7 +27,7 @@ type Strand struct {
 }
 
 // Open loads a strand's replica. The caller must close that after cancelling the scope and waiting for it.
-func Open(d *Device, id ids.Strand, m *wire.Membership, hooks member.Hooks) (*Strand, error) {
+func Open(d *Device, id ids.Strand, m *wire.Membership, hooks member.Hooks, dormant *replica.Dormant) (*Strand, error) {
 	s := &Strand{Device: d}
 	s.Strand = member.Open(&d.Device, id, m, hooks, keeper{s})
 	defer s.FreezeOnPanic()
@@ -36,7 +36,7 @@ func Open(d *Device, id ids.Strand, m *wire.Membership, hooks member.Hooks) (*St
 	if err == nil {
 		s.Replica, err = replica.Open(replica.Options{
 			Strand: id, Disk: d.Disk, Quota: d.Quota, Pool: d.Pool, Memory: d.Memory, Logger: s.Log, KeepLog: s.keepLog, Changed: hooks.Changed, Waiting: s.Detach,
-			NewTask: s.NewTask, BeforeTrim: s.saveRecords, Unpin: func(before uint64) { d.Donor.Unpin(id, before) },
+			Dormant: dormant, NewTask: s.NewTask, BeforeTrim: s.saveRecords, Unpin: func(before uint64) { d.Donor.Unpin(id, before) },
 		})
 	}
 	if err != nil {

@@ -48,7 +48,7 @@ func TestAReplicasUpkeepMayRunBeforeItsStrandHasOpened(t *testing.T) {
 			check(err)
 		}
 		use := func(hooks member.Hooks, do func(*replica.Replica)) {
-			s, err := local.Open(d, id, new(wire.Membership), hooks)
+			s, err := local.Open(d, id, new(wire.Membership), hooks, nil)
 			check(err)
 			do(s.Replica)
 			s.Cancel(nil)

@@ -20,9 +20,9 @@ type circle struct {
 	lock task.LongLock
 }
 
-func newCircle(l *local.Strand, d *Device, seat *voting.Seat) *circle {
+func newCircle(l *local.Strand, d *Device, seat *voting.Seat, folded *discovery.Presence) *circle {
 	c := &circle{Strand: l, herald: &herald{Strand: l, seat: seat}, onDismissal: d.Dismissed, lock: task.NewLongLock()}
-	c.presence = discovery.New(discovery.Options{
+	c.presence = folded.Resume(discovery.Options{
 		Strand: l.ID, Self: d.Self, Network: d.Network, OwnRelays: d.Relays, Hidden: d.Hidden, Now: d.Now, Logger: l.Log,
 		Introduce: l.Courier.Introduce,
 		Changed: func(now link.Circle) {

@@ -72,11 +72,15 @@ type Strand struct {
 	steward atomic.Pointer[task.Worker]
 
 	copyReport copyReport
+
+	// unused counts the calls of Lapsed since the last of Use. quiet is what the last of them found.
+	unused atomic.Int32
+	quiet  bool
 }
 
-// Open loads a strand. Nothing happens until Start.
+// Open loads a strand. Nothing happens until Start, which one that was dormant doesn't need.
 // It calls readmit, which must not block, if m turns out to be an earlier membership of a device that has joined again.
-func Open(d *Device, id ids.Strand, m *wire.Membership, readmit func()) (*Strand, error) {
+func Open(d *Device, id ids.Strand, m *wire.Membership, dormant Dormant, readmit func()) (*Strand, error) {
 	s := new(Strand)
 	l, err := local.Open(&d.Device, id, m, member.Hooks{
 		Changed: s.changed,
@@ -84,12 +88,12 @@ func Open(d *Device, id ids.Strand, m *wire.Membership, readmit func()) (*Strand
 		Heard:   func(from ids.Device, standing *wire.Standing) { s.router.heard(from, standing) },
 		LookUp:  func() { s.contact.LookUp() },
 		Advice:  func() string { return s.histories.arbiter.Advice() },
-	})
+	}, dormant.replica)
 	if err != nil {
 		return nil, err
 	}
 	defer l.FreezeOnPanic()
-	steward, err := s.assemble(l, d)
+	steward, err := s.assemble(l, d, dormant)
 	if err != nil {
 		l.Cancel(err)
 		s.source.Close()
@@ -98,7 +102,7 @@ func Open(d *Device, id ids.Strand, m *wire.Membership, readmit func()) (*Strand
 	steward.readmit = readmit
 	s.histories.finishOldMove(m)
 	s.roles.lock.Lock()
-	s.roles.take()
+	s.seat.Resume(dormant.seat, func() { s.roles.take() })
 	s.roles.lock.Unlock()
 	s.circle.update()
 	s.steward.Store(task.NewWorker(steward.adjust))
@@ -108,7 +112,7 @@ func Open(d *Device, id ids.Strand, m *wire.Membership, readmit func()) (*Strand
 }
 
 // assemble makes each part from those that it uses.
-func (s *Strand) assemble(l *local.Strand, d *Device) (_ *steward, err error) {
+func (s *Strand) assemble(l *local.Strand, d *Device, dormant Dormant) (_ *steward, err error) {
 	roleLock := task.NewLongLock()
 	s.local = l
 	s.source = feed.NewSource(feed.SourceOptions{
@@ -126,13 +130,14 @@ func (s *Strand) assemble(l *local.Strand, d *Device) (_ *steward, err error) {
 	if s.submitter, err = txn.OpenSubmitter(l.Strand, own); err != nil {
 		return nil, err
 	}
+	s.submitter.NumberFrom(dormant.numbered)
 	s.remote = txn.NewRemoteClient(l.Strand, s.submitter.Heard)
 	s.reader = localtxn.NewReader(l, s.feed, s.copier, s.remote, s.submitter.Outbox, s.seat.ConfirmWhileRead)
 	s.queries = localtxn.NewServer(s.reader, d.Serving, s.seat.Occupied)
 	s.onCopy = localtxn.New(s.reader, s.submitter, own)
 	s.transactions = txn.New(s.submitter, s.remote, s.onCopy)
 
-	s.circle = newCircle(l, d, s.seat)
+	s.circle = newCircle(l, d, s.seat, dormant.presence)
 	s.contact = &contact.Contact{Strand: l.Strand, Submitter: s.submitter, Remote: s.remote, Presence: s.circle.presence, Update: s.circle.update}
 	s.histories = &histories{
 		Strand: l, roles: s.roles, circle: s.circle, copier: s.copier, reader: s.reader, outbox: s.submitter.Outbox,

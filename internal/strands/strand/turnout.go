@@ -20,9 +20,14 @@ func (t Turnout) Fragile() bool { return t.Degraded() && t.Present-1 <= t.Voters
 func (s *Strand) Voters() []ids.Device { return council.Devices(s.local.Courier.Voters()) }
 
 // Turnout takes the other voters to be present, unless they are listed. It sends nothing.
-func (s *Strand) Turnout(absent []ids.Device) (t Turnout) {
-	for _, d := range s.Voters() {
-		if t.Voters++; d == s.local.Device.Self && s.canVote() || d != s.local.Device.Self && !slices.Contains(absent, d) {
+func (s *Strand) Turnout(absent []ids.Device) Turnout {
+	return TurnoutOf(s.Voters(), absent, s.local.Device.Self, s.canVote())
+}
+
+// TurnoutOf is [Strand.Turnout] for one that need not be open.
+func TurnoutOf(voters, absent []ids.Device, self ids.Device, canVote bool) (t Turnout) {
+	for _, d := range voters {
+		if t.Voters++; d == self && canVote || d != self && !slices.Contains(absent, d) {
 			t.Present++
 		}
 	}

@@ -1,0 +1,86 @@
+package node
+
+import (
+	"time"
+
+	"github.com/strandline/strandline/internal/basics/collector"
+	"github.com/strandline/strandline/internal/basics/task"
+	"github.com/strandline/strandline/internal/basics/timing"
+	"github.com/strandline/strandline/internal/strands/strand"
+)
+
+const (
+	// neverFolded is how many strands stay open however idle they are. They take about 8 MB.
+	neverFolded = 256
+	// The others are looked at every foldEvery, and folded once they have been unused for foldAfter of those intervals.
+	// One that keeps being written stays open for minutes, since its replica puts its checkpoint off.
+	foldEvery, foldAfter = timing.InUse / 3, 3
+)
+
+// openSlots returns those whose strands are open, in no order.
+func (n *Node) openSlots() (open []*slot) {
+	n.mu.RLock()
+	defer n.mu.RUnlock()
+	for _, s := range n.slots {
+		if s.strand.Load() != nil {
+			open = append(open, s)
+		}
+	}
+	return open
+}
+
+// foldIdleStrands runs for as long as the node has many strands open.
+func (n *Node) foldIdleStrands() {
+	for len(n.openSlots()) > n.config.keptOpen() && task.Sleep(n.ctx, foldEvery) && n.device.Awake(n.ctx) == nil {
+		open, folded := n.openSlots(), 0
+		for _, s := range open {
+			if len(open)-folded > n.config.keptOpen() && n.foldIfIdle(s) {
+				if folded++; folded%32 == 0 {
+					task.Sleep(n.ctx, sweepPause)
+				}
+			}
+		}
+		collector.StrandsFolded(folded)
+	}
+}
+
+func (c *Config) keptOpen() int {
+	if c.FoldsAll {
+		return 0
+	}
+	return neverFolded
+}
+
+func (n *Node) foldIfIdle(s *slot) bool {
+	if !s.opening.TryLock() {
+		return false
+	}
+	defer s.opening.Unlock()
+	open := s.strand.Load()
+	if open == nil || s.closed || s.failing.Load() || !open.Lapsed(foldAfter) {
+		return false
+	}
+	s.closingSince.Store(new(time.Now()))
+	defer s.closingSince.Store(nil)
+	dormant := open.Fold(func(upTo uint64) {
+		n.spawn(func() {
+			if open, err := n.open(s); err == nil {
+				open.Shed(upTo)
+			}
+		})
+	})
+	n.mu.Lock()
+	s.membership = open.Membership()
+	n.mu.Unlock()
+	s.dormant.Store(&dormant)
+	s.strand.Store(nil)
+	return true
+}
+
+// takeDormant returns what has been kept of a slot's strand, which can be used only once.
+func (s *slot) takeDormant() (d strand.Dormant, folded bool) {
+	if kept := s.dormant.Swap(nil); kept != nil {
+		return *kept, true
+	}
+	return d, false
+}
