@@ -22,7 +22,7 @@ func densityCommand() *cobra.Command {
 	flags.IntVar(&s.Rounds, "rounds", 3, "how often to measure each figure")
 	flags.IntSliceVar(&s.Rates, "rates", []int{100, 400, 2000}, "payments a second at which to measure the cost")
 	flags.DurationVar(&s.Duration, "duration", 30*time.Second, "the load at each rate")
-	flags.DurationVar(&s.Settle, "settle", 35*time.Second, "the least wait after that, for the work that hosts put off")
+	flags.DurationVar(&s.Settle, "settle", 42*time.Second, "the least wait after that, for the work that hosts put off")
 	flags.DurationVar(&s.Trial, "trial", 10*time.Second, "each trial in the search for the capacity; 0 leaves the search out")
 	flags.BoolVar(&s.Quick, "quick", false, "for profiling: make strands faster, and don't wait until the hosts are idle, which understates the costs")
 	cmd.Args = cobra.MatchAll(positive("strands", "devices", "rounds", "rates", "duration", "settle"), func(*cobra.Command, []string) error {

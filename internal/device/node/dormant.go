@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/collector"
@@ -27,6 +28,15 @@ func (n *Node) openSlots() (open []*slot) {
 		}
 	}
 	return open
+}
+
+// Settle has the open strands begin the checkpoints that they have put off, one after another. It is for measuring those.
+func (n *Node) Settle(ctx context.Context) {
+	for _, slot := range n.openSlots() {
+		if s := slot.strand.Load(); s != nil && task.Sleep(ctx, sweepPause) {
+			s.Settle()
+		}
+	}
 }
 
 // foldIdleStrands runs for as long as the node has many strands open.

@@ -251,10 +251,16 @@ func (l *Log) limitTail(bytes int) {
 }
 
 // Rest gives up the entries that are in memory.
-func (l *Log) Rest() {
+func (l *Log) Rest() { l.Linger(0) }
+
+// Linger is Rest for all but the last few, and returns their size.
+func (l *Log) Linger(entries int) (bytes int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.limitTail(0)
+	for l.inMemory > entries {
+		l.evict(&l.recent[len(l.recent)-l.inMemory])
+	}
+	return l.tailBytes
 }
 
 // Append is Add for a caller that may wait: while the disk refuses writes, or is far behind.

@@ -203,6 +203,19 @@ func (p *Pages) Rest() {
 	}
 }
 
+// Linger is Rest, except that the pages from [Snapshot.ReadAndKeep] stay. It returns their size.
+func (p *Pages) Linger() (bytes int) {
+	p.mu.Lock()
+	t := p.head.view.Load().table
+	p.mu.Unlock()
+	kept := t.kept.Load()
+	if p.Rest(); kept == nil {
+		return 0
+	}
+	t.kept.Store(kept)
+	return kept.size * pages.Size
+}
+
 // Shrink releases the spare disk of a strand that may be in use, since the disk is short of space or much has been deleted.
 func (p *Pages) Shrink() {
 	p.writer.Lock()

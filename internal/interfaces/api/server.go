@@ -23,6 +23,7 @@ import (
 
 	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/basics/secretfile"
+	"github.com/strandline/strandline/internal/device/node"
 	"github.com/strandline/strandline/internal/interfaces/api/jsonapi"
 )
 
@@ -199,6 +200,7 @@ func (s *Server) routeDiagnostics(metrics prometheus.Gatherer) {
 	s.routes.HandleFunc("GET /debug/pprof/", pprof.Index)
 	s.routes.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 	s.routes.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
+	s.routes.HandleFunc("POST /debug/checkpoint", func(_ http.ResponseWriter, r *http.Request) { node.Unwrap(s.node).Settle(r.Context()) })
 }
 
 func urlOf(addr net.Addr) string {

@@ -24,6 +24,7 @@ type hosts struct {
 	*testbed.Bed
 	strands load.Books
 	settle  time.Duration
+	quick   bool
 	// The payers keep no copies. There are no subscribers, or as many as payers.
 	payers, subscribers []*strandline.Node
 	subscriptions       []subscription
@@ -43,7 +44,7 @@ func (s *Scenario) startHosts(ctx context.Context, env rig.Env, cores []int, eco
 	if err != nil {
 		return nil, err
 	}
-	h := &hosts{Bed: bed, strands: newBooks(economies), settle: s.Settle}
+	h := &hosts{Bed: bed, strands: newBooks(economies), settle: s.Settle, quick: s.Quick}
 	if err := h.populate(ctx, env, s); err != nil {
 		return nil, errors.Join(err, bed.Close())
 	}
@@ -114,9 +115,16 @@ func (h *hosts) form(ctx context.Context, env rig.Env, i int) (subscriber *stran
 
 func (h *hosts) books() load.Books { return h.strands }
 
-// flush only waits, since a host can't be told to write its pages.
+// flush has the hosts make the checkpoints that they would put off for minutes, and gives them time to fold their strands.
 func (h *hosts) flush(ctx context.Context) error {
-	load.SleepUntil(ctx, time.Now().Add(h.settle))
+	load.SleepUntil(ctx, time.Now().Add(time.Second)) // for the news of the last commits
+	until := time.Now().Add(h.settle)
+	if !h.quick {
+		if err := rig.Each(ctx, hostCount, func(ctx context.Context, i int) error { return h.Nodes()[i].Client().Checkpoint(ctx) }); err != nil {
+			return err
+		}
+	}
+	load.SleepUntil(ctx, until)
 	return ctx.Err()
 }
 

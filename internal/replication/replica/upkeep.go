@@ -40,6 +40,10 @@ type habits struct {
 	shedTo atomic.Uint64
 	// lingering is what the disk has been told of the pages that wait for a checkpoint which was put off.
 	lingering int64
+	// hurried says that the next tidy is to put nothing off.
+	hurried atomic.Bool
+	// mayBeBloated says that the file has been written since it was last seen not to be.
+	mayBeBloated bool
 	// failed says that the last checkpoint did, so that the next waits for the timer and not for a commit.
 	failed atomic.Bool
 }
@@ -66,6 +70,15 @@ func (r *Replica) Lighten() {
 	}
 }
 
+// Settle has the replica do now what it would once it had long been unused. It doesn't wait.
+func (r *Replica) Settle() {
+	if r.awake.Load() || r.State().Index != r.checkpointed.Load() {
+		r.used.Store(false)
+		r.hurried.Store(true)
+		r.tidyIn(0)
+	}
+}
+
 // Shed has an idle replica trim the entries for which the disk has no room. One in use goes by [Replica.pressed], since a
 // peer may be just behind.
 func (r *Replica) Shed(upTo uint64) {
@@ -86,9 +99,8 @@ func (r *Replica) checkpointDue() bool {
 func (r *Replica) tidy() {
 	resting := !r.checkpointDue() && !r.used.Swap(false)
 	r.setLingering(0)
-	if wait := r.checkpointCanWait(); resting && wait > 0 {
-		r.rest()
-		r.setLingering(int64(r.pages.Dirty()))
+	if wait := r.checkpointCanWait(); !r.hurried.Swap(false) && resting && wait > 0 {
+		r.linger()
 		r.tidyIn(wait)
 		r.sleep()
 		return
@@ -97,6 +109,7 @@ func (r *Replica) tidy() {
 	// On a full disk the log may be what has filled it, and retries would keep the replica from ever resting.
 	if resting || r.checkpointDue() || r.Full() {
 		err := r.checkpoint()
+		r.mayBeBloated = true
 		if r.failed.Store(err != nil); err != nil {
 			r.Logger.Warn("checkpoint failed; the log keeps the commits", "error", err)
 			resting = false
@@ -107,7 +120,7 @@ func (r *Replica) tidy() {
 	}
 	if pressed || r.DiskFull() {
 		r.giveBack()
-	} else if r.bloated() {
+	} else if r.mayBeBloated = r.mayBeBloated && r.bloated(); r.mayBeBloated {
 		r.pages.Shrink()
 	}
 	if !resting {
@@ -166,9 +179,21 @@ func (r *Replica) setLingering(bytes int64) {
 
 // rest gives up the replica's SQLite connections, file and caches.
 func (r *Replica) rest() {
-	r.Pool.Rest(r.Strand)
 	r.pages.Rest()
 	r.log.Rest()
+	r.standDown()
+}
+
+// linger is rest for a replica that is likely to be written again. It keeps the few pages that each transaction reads,
+// and the entries that it has yet to decode, since fetching those again costs about as much as the write.
+func (r *Replica) linger() {
+	kept := r.pages.Linger() + r.log.Linger(int(r.postponed.Load()))
+	r.setLingering(int64(r.pages.Dirty() + kept))
+	r.standDown()
+}
+
+func (r *Replica) standDown() {
+	r.Pool.Rest(r.Strand)
 	r.setTransient(0) // it would give back nothing, however pressed the others were
 	r.forgetRecent()
 }

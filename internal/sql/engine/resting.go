@@ -12,7 +12,7 @@ import (
 
 const (
 	// maxRestTime is long enough for a strand of a few members to pay again.
-	maxRestTime = 2 * time.Minute
+	maxRestTime = 5 * time.Minute
 	// They may have one part in restingShare of the machine's memory, or of assumedMemory if that is not known.
 	restingShare, assumedMemory = 8, 2 << 30
 )

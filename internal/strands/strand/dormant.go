@@ -62,3 +62,6 @@ func (s *Strand) Fold(shed func(upTo uint64)) (d Dormant) {
 
 // Shed is [replica.Replica.Shed].
 func (s *Strand) Shed(upTo uint64) { s.local.Replica.Shed(upTo) }
+
+// Settle is [replica.Replica.Settle].
+func (s *Strand) Settle() { s.local.Replica.Settle() }

@@ -157,6 +157,15 @@ func (c *Client) Profile(ctx context.Context, name string) ([]byte, error) {
 	return c.download(ctx, "/debug/pprof/"+name)
 }
 
+// Checkpoint returns once the node has begun all the checkpoints that it had put off.
+func (c *Client) Checkpoint(ctx context.Context) error {
+	body, err := c.send(ctx, streaming, http.MethodPost, "/debug/checkpoint", "*/*", nil)
+	if err != nil {
+		return err
+	}
+	return body.Close()
+}
+
 func (c *Client) download(ctx context.Context, path string) ([]byte, error) {
 	body, err := c.send(ctx, streaming, http.MethodGet, path, "*/*", nil)
 	if err != nil {
