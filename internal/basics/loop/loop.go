@@ -13,6 +13,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/strandline/strandline/internal/basics/task"
 )
 
 const (
@@ -32,7 +34,8 @@ const (
 // Loop is safe for concurrent use. An idle one has no goroutine, and no timer unless a task is due.
 type Loop struct {
 	// born is what all the durations below are counted from.
-	born time.Time
+	born  time.Time
+	owner Owner
 
 	mu sync.Mutex
 	// While any queue holds a task, runners is not empty.
@@ -183,7 +186,9 @@ func (l *Loop) step(r *runner) {
 	l.watch(now)
 
 	l.mu.Unlock()
-	t.run()
+	if !t.owner.Frozen.Load() {
+		task.Report(t.owner.Panicked, t.run)
+	}
 	if cutsTurnShort {
 		runtime.Gosched() // on one core, the goroutines that read packets and sync would otherwise wait for the loop to be idle
 	}

@@ -2,6 +2,7 @@ package loop
 
 import (
 	"container/heap"
+	"sync/atomic"
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/ids"
@@ -13,35 +14,44 @@ type Task struct {
 	loop  *Loop
 	queue *queue
 	run   func()
-	// strand is the one that the task works for, or zero.
-	strand ids.Strand
+	owner *Owner
 
 	// The rest is guarded by the loop's lock. The task is in its queue exactly if it is kicked and has no runner.
 	kicked, closed bool
 	runner         *runner
 	next           *Task
 	kickedAt       time.Duration
-	// due is never, unless the task is at place in the loop's heap of timers.
-	due   time.Duration
-	place int
+	// due is never, unless the task is in the loop's heap of timers, under ticket.
+	due    time.Duration
+	ticket int
+}
+
+// Owner is what the tasks of one strand have in common.
+type Owner struct {
+	// Strand is zero for the node's own tasks.
+	Strand ids.Strand
+	// Panicked is as in [task.Report].
+	Panicked func(error)
+	// Frozen keeps the tasks from running.
+	Frozen atomic.Bool
 }
 
 // NewTask returns a task that has not been kicked.
-func (l *Loop) NewTask(run func()) *Task { return l.NewTaskOf(ids.Strand{}, run) }
+func (l *Loop) NewTask(run func()) *Task { return l.NewTaskOf(&l.owner, run) }
 
 // NewTaskOf is NewTask for a task that works for one strand.
-func (l *Loop) NewTaskOf(strand ids.Strand, run func()) *Task {
-	return &Task{loop: l, queue: &l.ready, run: run, strand: strand, due: never}
+func (l *Loop) NewTaskOf(owner *Owner, run func()) *Task {
+	return &Task{loop: l, queue: &l.ready, run: run, owner: owner, due: never}
 }
 
 // NewFlush returns a task that runs at the end of a turn, for work that is cheaper done once for all the other tasks.
 func (l *Loop) NewFlush(run func()) *Task {
-	return &Task{loop: l, queue: &l.flushes, run: run, due: never}
+	return &Task{loop: l, queue: &l.flushes, run: run, owner: &l.owner, due: never}
 }
 
 // NewLastFlush is NewFlush for a task that other flushes leave work for.
 func (l *Loop) NewLastFlush(run func()) *Task {
-	return &Task{loop: l, queue: &l.lastFlushes, run: run, due: never}
+	return &Task{loop: l, queue: &l.lastFlushes, run: run, owner: &l.owner, due: never}
 }
 
 // Kick asks for a run. Kicks that come before it has begun share it. A task that has more to do kicks itself and returns,
@@ -75,14 +85,8 @@ func (t *Task) KickAt(at time.Time) {
 	if t.closed || due >= t.due {
 		return
 	}
-	waiting := t.due != never
-	t.due = due
-	if waiting {
-		l.timed[t.place].due = due
-		heap.Fix(&l.timed, t.place)
-	} else {
-		heap.Push(&l.timed, t)
-	}
+	t.cancel()
+	l.timed.add(t, due)
 	l.fireBy(due)
 }
 
@@ -95,7 +99,7 @@ func (t *Task) Cancel() {
 
 func (t *Task) cancel() {
 	if t.due != never {
-		heap.Remove(&t.loop.timed, t.place)
+		heap.Remove(&t.loop.timed, t.loop.timed.places[t.ticket])
 	}
 }
 
@@ -114,7 +118,7 @@ func (t *Task) Detach() {
 func (l *Loop) Detach(strand ids.Strand) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.detachIf(func(r *runner) bool { return r.task.strand == strand }) {
+	if l.detachIf(func(r *runner) bool { return r.task.owner.Strand == strand }) {
 		l.staff(l.now())
 	}
 }

@@ -33,12 +33,12 @@ func (l *Loop) fire() {
 	defer l.mu.Unlock()
 	now := l.now()
 	l.firesAt = never
-	for len(l.timed) > 0 && l.timed[0].due <= now {
+	for l.timed.Len() > 0 && l.timed.tasks[0].due <= now {
 		heap.Pop(&l.timed).(*Task).kick(now)
 	}
 	l.staff(now)
-	if len(l.timed) > 0 {
-		l.fireBy(l.timed[0].due)
+	if l.timed.Len() > 0 {
+		l.fireBy(l.timed.tasks[0].due)
 	}
 	if len(l.runners) > 0 {
 		l.watch(now)
@@ -52,31 +52,45 @@ func (l *Loop) fire() {
 	}
 }
 
-// byDue is a heap of tasks. It repeats their times, so that comparing them touches no task's cold memory.
-type byDue []timedTask
-
-type timedTask struct {
-	due time.Duration
-	*Task
+// byDue is a heap of tasks. It repeats their times, and lists their places itself, so that sorting them touches no task's cold memory.
+type byDue struct {
+	tasks []timedTask
+	// places has the place of each ticket's task, and spare the tickets that none holds.
+	places, spare []int
 }
 
-func (h *byDue) Len() int           { return len(*h) }
-func (h *byDue) Less(i, j int) bool { return (*h)[i].due < (*h)[j].due }
+type timedTask struct {
+	due    time.Duration
+	ticket int
+	task   *Task
+}
+
+func (h *byDue) Len() int           { return len(h.tasks) }
+func (h *byDue) Less(i, j int) bool { return h.tasks[i].due < h.tasks[j].due }
 
 func (h *byDue) Swap(i, j int) {
-	tasks := *h
-	tasks[i], tasks[j] = tasks[j], tasks[i]
-	tasks[i].place, tasks[j].place = i, j
+	h.tasks[i], h.tasks[j] = h.tasks[j], h.tasks[i]
+	h.places[h.tasks[i].ticket], h.places[h.tasks[j].ticket] = i, j
+}
+
+func (h *byDue) add(t *Task, due time.Duration) {
+	if last := len(h.spare) - 1; last >= 0 {
+		t.ticket, h.spare = h.spare[last], h.spare[:last]
+	} else {
+		t.ticket, h.places = len(h.places), append(h.places, 0)
+	}
+	t.due = due
+	heap.Push(h, t)
 }
 
 func (h *byDue) Push(task any) {
 	t := task.(*Task)
-	t.place, *h = len(*h), append(*h, timedTask{t.due, t})
+	h.places[t.ticket], h.tasks = len(h.tasks), append(h.tasks, timedTask{t.due, t.ticket, t})
 }
 
 func (h *byDue) Pop() any {
-	last := len(*h) - 1
-	t := (*h)[last].Task
-	(*h)[last], *h, t.due = timedTask{}, (*h)[:last], never
+	last := len(h.tasks) - 1
+	t := h.tasks[last].task
+	h.tasks[last], h.tasks, h.spare, t.due = timedTask{}, h.tasks[:last], append(h.spare, t.ticket), never
 	return t
 }

@@ -13,6 +13,7 @@ type Scope struct {
 
 	ctx    context.Context //nolint:containedctx // it is the lifetime
 	cancel context.CancelCauseFunc
+	ended  atomic.Bool
 	// mu keeps work from being added once Cancel has returned.
 	mu   sync.RWMutex
 	busy sync.WaitGroup
@@ -23,9 +24,15 @@ type Scope struct {
 // NewScope returns a Scope that lasts until Cancel.
 func NewScope() *Scope {
 	s := new(Scope)
-	s.ctx, s.cancel = context.WithCancelCause(context.Background())
+	s.BeginScope()
 	return s
 }
+
+// BeginScope readies a zero Scope.
+func (s *Scope) BeginScope() { s.ctx, s.cancel = context.WithCancelCause(context.Background()) }
+
+// Ended reports whether the scope has been cancelled.
+func (s *Scope) Ended() bool { return s.ended.Load() }
 
 // Context ends with the scope.
 func (s *Scope) Context() context.Context { return s.ctx }
@@ -34,6 +41,7 @@ func (s *Scope) Context() context.Context { return s.ctx }
 func (s *Scope) Cancel(cause error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.ended.Store(true)
 	s.cancel(cause)
 }
 

@@ -50,6 +50,7 @@ type inbox struct {
 	weight   int64
 	// drainer is nil until the first message.
 	drainer *loop.Task
+	owner   loop.Owner
 }
 
 // enqueue has a message handled in its turn, if there is room for it. The slot is nil for an unknown strand.
@@ -73,7 +74,8 @@ func (n *Node) enqueue(s *slot, a arrival, fromStorage bool) {
 	box.weight += min(a.weight(), heaviestMessage)
 	n.backlog.Add(a.weight())
 	if box.drainer == nil {
-		box.drainer = n.device.NewTask(strand, func() { n.drain(box) })
+		box.owner.Strand, box.owner.Panicked = strand, n.device.PanicsOf(strand)
+		box.drainer = n.device.Network.Loop().NewTaskOf(&box.owner, func() { n.drain(box) })
 	}
 	box.drainer.Kick()
 }

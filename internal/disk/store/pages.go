@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/disk/pages"
@@ -22,6 +23,8 @@ var defaultLimits = limits{memory: 256 << 20 / pages.Size, disk: 64 << 20 / page
 
 // Pages is one strand's pages: the head, which changes in memory, over a checkpoint in a copy-on-write file.
 type Pages struct {
+	// count is the head's. Every message between voters asks for it.
+	count  atomic.Uint32
 	store  *Store
 	file   slotFile
 	limits limits
@@ -61,6 +64,7 @@ func openPages(s *Store, strand ids.Strand) (*Pages, error) {
 	}
 	p.head = &Snapshot{owner: p, mark: p.saved.mark, count: p.saved.head.count}
 	p.head.view.Store(&view{table: p.saved.head})
+	p.count.Store(p.head.count)
 	return p, nil
 }
 
@@ -75,11 +79,7 @@ func (p *Pages) Head() *Snapshot {
 }
 
 // Count returns the number of pages in the latest state.
-func (p *Pages) Count() uint32 {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return p.head.count
-}
+func (p *Pages) Count() uint32 { return p.count.Load() }
 
 // Holders counts the references to all the snapshots.
 func (p *Pages) Holders() int {
@@ -145,6 +145,7 @@ func (p *Pages) replaceHead(next *Snapshot, v *view) {
 	next.owner, next.number = p, p.head.number+1
 	next.view.Store(v)
 	p.head = next
+	p.count.Store(next.count)
 }
 
 // limitMemory expires the snapshots that keep too many superseded pages in memory.

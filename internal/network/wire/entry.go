@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"strings"
@@ -14,9 +15,9 @@ var errEntry = errors.New("malformed log entry")
 
 // MarshalEntry encodes the data of a log entry.
 func MarshalEntry(b *Batch, r *Results) []byte {
-	batch := Marshal(b)
-	data := make([]byte, 0, binary.MaxVarintLen32+len(batch)+proto.Size(r))
-	return Append(append(binary.AppendUvarint(data, uint64(len(batch))), batch...), r)
+	size := 1 + proto.Size(b)
+	data := binary.AppendUvarint(make([]byte, 0, binary.MaxVarintLen32+size+proto.Size(r)), uint64(size))
+	return appendSized(appendSized(append(data, Version), b), r)
 }
 
 func splitEntry(data []byte) (batch, results []byte, err error) {
@@ -33,14 +34,25 @@ func WithoutResults(data []byte) []byte {
 	return data[:len(data)-len(results)]
 }
 
-// BatchOf decodes an entry's Batch.
+// deltaField is the number of that field of a [Batch].
+const deltaField = 4
+
+// BatchOf decodes an entry's Batch. The delta shares the entry's memory.
 func BatchOf(data []byte) (*Batch, error) {
 	encoded, _, err := splitEntry(data)
 	if err != nil {
 		return nil, err
 	}
 	b := new(Batch)
-	return b, Unmarshal(encoded, b)
+	for f := ReadFields(encoded[min(len(encoded), 1):]); ; {
+		if before := encoded[:len(encoded)-len(f.rest)]; !f.Next() {
+			return b, Unmarshal(encoded, b)
+		} else if f.Number == deltaField {
+			err := Unmarshal(before, b)
+			b.Delta = f.Bytes
+			return b, cmp.Or(err, proto.UnmarshalOptions{Merge: true}.Unmarshal(f.rest, b))
+		}
+	}
 }
 
 // ResultsOf decodes an entry's Results.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/loop"
 	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/commit/courier"
@@ -24,7 +25,7 @@ var ErrClosed = kv.ErrClosed
 
 // Strand is safe for concurrent use.
 type Strand struct {
-	*task.Scope
+	task.Scope
 	Device  *Device
 	ID      ids.Strand
 	Log     *slog.Logger
@@ -36,7 +37,7 @@ type Strand struct {
 	// outline is the part of the roster that a device with no copy knows.
 	outline atomic.Pointer[roster.Roster]
 	probing atomic.Bool
-	frozen  atomic.Bool
+	tasks   loop.Owner
 	// neededAt is the Unix second of the last call of NoteNeed.
 	neededAt atomic.Int64
 }
@@ -58,13 +59,15 @@ func Open(d *Device, id ids.Strand, m *wire.Membership, hooks Hooks, keeper Keep
 	if keeper == nil {
 		keeper = &recordsOnly{records: d.Records, strand: id}
 	}
-	s := &Strand{Scope: task.NewScope(), Device: d, ID: id, Log: d.Logger.With("strand", m.GetName()), hooks: hooks, keeper: keeper}
-	if report := d.panicsOf(id); report != nil {
+	s := &Strand{Device: d, ID: id, Log: d.Logger.With("strand", m.GetName()), hooks: hooks, keeper: keeper}
+	s.BeginScope()
+	if report := d.PanicsOf(id); report != nil {
 		s.Panicked = func(cause error) {
 			s.Freeze()
 			report(cause)
 		}
 	}
+	s.tasks.Strand, s.tasks.Panicked = id, s.Panicked
 	s.record.saving = task.NewLongLock()
 	s.record.current.Store(m)
 	if r, err := roster.FromOutline(m.GetOutline()); err == nil { // otherwise it is fetched again

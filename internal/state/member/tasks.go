@@ -3,23 +3,18 @@ package member
 import (
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/loop"
-	"github.com/strandline/strandline/internal/basics/task"
 )
 
 // NewTask returns a task of the device's loop. A panic in it freezes the strand, and goes to [Device.Panicked].
 // So its owner must be able to close without another run.
 func (s *Strand) NewTask(run func()) *loop.Task {
-	return newTask(s.Device, s.ID, s.Panicked, func() {
-		if !s.frozen.Load() {
-			run()
-		}
-	})
+	return s.Device.Network.Loop().NewTaskOf(&s.tasks, run)
 }
 
 // Freeze is for a strand whose state a panic may have left half changed. From now on it begins no step of any task and no
 // background work, and takes no message or call. It doesn't wait, and the strand must still be closed.
 func (s *Strand) Freeze() {
-	s.frozen.Store(true)
+	s.tasks.Frozen.Store(true)
 	s.Cancel(ErrClosed)
 }
 
@@ -34,16 +29,8 @@ func (s *Strand) FreezeOnPanic() {
 // Detach says that the caller is about to wait. If that is one of the strand's tasks, the loop goes on without it.
 func (s *Strand) Detach() { s.Device.Network.Loop().Detach(s.ID) }
 
-// NewTask is [Strand.NewTask] for a strand that need not be open.
-func (d *Device) NewTask(strand ids.Strand, run func()) *loop.Task {
-	return newTask(d, strand, d.panicsOf(strand), run)
-}
-
-func newTask(d *Device, strand ids.Strand, panicked func(error), run func()) *loop.Task {
-	return d.Network.Loop().NewTaskOf(strand, func() { task.Report(panicked, run) })
-}
-
-func (d *Device) panicsOf(strand ids.Strand) func(error) {
+// PanicsOf returns what is told of a panic in a strand's tasks, or nil.
+func (d *Device) PanicsOf(strand ids.Strand) func(error) {
 	if d.Panicked == nil {
 		return nil
 	}

@@ -41,7 +41,7 @@ type Router struct {
 
 // Receive takes a message from an authenticated device, which may be a stranger. It doesn't block.
 func (r *Router) Receive(from ids.Device, e *wire.Envelope) {
-	if r.Context().Err() != nil || !r.admit(from, e) {
+	if r.Ended() || !r.admit(from, e) {
 		return
 	}
 	if r.Membership().Halted() { // so it finds no majority: it sends no write, and takes no verdict or read index

@@ -31,7 +31,7 @@ func (p *pauses) note() (paused bool) {
 	last, now := p.ticked.Load(), time.Now()
 	if paused = last != nil && max(now.Sub(*last), now.Round(0).Sub(last.Round(0))) > longPause; paused {
 		p.count.Add(1)
-		p.ticked.Store(&now)
+		p.ticked.Store(new(now))
 	}
 	return paused
 }
