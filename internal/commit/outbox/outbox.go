@@ -77,6 +77,8 @@ type Options struct {
 	Committed func(courier.Answer)
 	// Settled is called with each verdict, once it is on disk, but for those of a former membership.
 	Settled func(ID, courier.Answer)
+	// Dormant is what was kept of the outbox when this run last closed it.
+	Dormant Dormant
 }
 
 // Outbox is safe for concurrent use.
@@ -174,6 +176,11 @@ func Open(options Options) (*Outbox, error) {
 	o.sender = task.NewWorker(o.send)
 	o.retry = time.AfterFunc(time.Hour, o.sender.Kick)
 	o.retry.Stop()
+	if o.Dormant.empty {
+		o.heard.saved = o.Dormant.saved
+		o.heard.position.Store(o.Dormant.heard)
+		return o, nil
+	}
 	if err := errors.Join(o.mend(), o.loadLatestCommit(), o.loadHeard()); err != nil {
 		return o, err
 	}

@@ -36,18 +36,6 @@ func (o *Outbox) Watch(ctx context.Context, show func([]Write) bool) error {
 	}
 }
 
-// Idle reports whether opening the outbox again would change nothing: every write has its verdict, this run has given out
-// no ticket, and nobody has watched since the last call.
-func (o *Outbox) Idle() bool {
-	if o.changed.Awaited() || o.unsettled.Load() > 0 || o.unconfirmed.Load() || !o.writing.TryLock() {
-		return false
-	}
-	defer o.writing.Unlock()
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	return o.last.Sequence == 0 && len(o.incarnations) == 1
-}
-
 // Await returns a write once it has its verdict, even if the disk has lost it. Other writes' changes don't wake it.
 func (o *Outbox) Await(ctx context.Context, id string) (Write, error) {
 	t, ok := parseTicket(id)

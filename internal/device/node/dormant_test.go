@@ -107,6 +107,18 @@ func TestADormantLeaderThatWasReplacedAnswersNothingStale(t *testing.T) {
 	})
 }
 
+func TestADormantStrandKeepsItsSubscribers(t *testing.T) {
+	run(t, 3, 1, func(c *cluster) {
+		leader, phone := c.foldingVoters(), c.devices[3]
+		phone.wantCount(strand.Fresh, 1)
+		c.awaitFolding(c.devices[:3]...)
+		position := leader.mustExec(increment).Position
+		if time.Sleep(20 * time.Second); phone.strand().Status().Position != position {
+			c.Error("the phone was not fed")
+		}
+	})
+}
+
 func TestDormantVotersStillKnowARolledBackDisk(t *testing.T) {
 	run(t, 3, 0, func(c *cluster) {
 		leader := c.foldingVoters()

@@ -157,13 +157,6 @@ func (s *Source) Follow(from ids.Device, m *wire.Follow) {
 	s.pump.Kick()
 }
 
-// Subscribed reports whether the source feeds any device.
-func (s *Source) Subscribed() bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.subscribed
-}
-
 // Unsubscribe stops feeding a device.
 func (s *Source) Unsubscribe(d ids.Device) { s.Follow(d, &wire.Follow{Stop: true}) }
 

@@ -172,7 +172,7 @@ func Open(o Options) (*Replica, error) {
 	if o.Dormant == nil && r.bloated() {
 		r.touch() // the last run stopped before it had given the disk back
 	}
-	if !r.awake.Load() {
+	if o.Dormant == nil && !r.awake.Load() {
 		r.rest() // nothing was replayed, so no timer will
 	}
 	r.log.WhenPinning(r.Shed)

@@ -1,10 +1,11 @@
 package strand
 
 import (
-	"github.com/strandline/strandline/internal/commit/outbox"
+	"github.com/strandline/strandline/internal/replication/feed"
 	"github.com/strandline/strandline/internal/replication/replica"
 	"github.com/strandline/strandline/internal/roles/voting"
 	"github.com/strandline/strandline/internal/strands/discovery"
+	"github.com/strandline/strandline/internal/transactions/txn"
 )
 
 // A host's idle strands would take most of its memory, and most of each collection. So it folds them: it closes each, and keeps
@@ -12,11 +13,11 @@ import (
 
 // Dormant is what is kept of a folded strand. The zero value is that of one which has not been open in this run.
 type Dormant struct {
-	replica  *replica.Dormant
-	seat     *voting.Dormant
-	presence *discovery.Presence
-	// numbered is the id of the device's last direct transaction.
-	numbered outbox.ID
+	replica   *replica.Dormant
+	seat      *voting.Dormant
+	presence  *discovery.Presence
+	source    *feed.Dormant
+	submitter txn.Dormant
 }
 
 // These are the values of [Strand.unused] that count no calls of Lapsed. Once it is folding it never changes.
@@ -50,13 +51,14 @@ func (s *Strand) isQuiet() bool {
 	l := s.local
 	awaited, hasWrites := l.Replica.Advanced().Awaited(), !s.submitter.Outbox.Idle()
 	return !awaited && !hasWrites && l.Replica.Idle() && s.seat.Idle() && s.canVote() && !l.Working() && !l.Removed() && !l.Granting() && l.Courier.Idle() &&
-		!s.source.Subscribed() && len(l.Membership().GetWatchers()) == 0 && !s.circle.presence.IsLost() && s.Advice() == ""
+		s.source.Idle() && !s.circle.presence.IsLost() && s.Advice() == ""
 }
 
 // Fold closes a strand that has Lapsed. Until it is opened again, shed takes the place of [Strand.Shed], and must not block.
 func (s *Strand) Fold(shed func(upTo uint64)) (d Dormant) {
+	d.source = s.source.Fold()
 	d.seat = s.seat.Fold(func() { _ = s.Close() }) // it has no checkpoint to make
-	d.replica, d.presence, d.numbered = s.local.Replica.Fold(shed), s.circle.presence.Fold(), s.submitter.Numbered()
+	d.replica, d.presence, d.submitter = s.local.Replica.Fold(shed), s.circle.presence.Fold(), s.submitter.Fold()
 	return d
 }
 

@@ -119,6 +119,7 @@ func (s *Strand) assemble(l *local.Strand, d *Device, dormant Dormant) (_ *stewa
 		Replica: l.Replica, Paths: d.Network, Encode: l.Encode, Current: func() bool { return s.seat.Current() },
 		Self: d.Self, Leader: func() ids.Device { return s.seat.Status().Leader }, NewTask: l.NewTask, Watchers: follow.Watchers{Strand: l},
 	})
+	s.source.Resume(dormant.source)
 	s.feed = follow.NewFeed(l, s.source.Applied, func(awaits bool) { s.circle.presence.AwaitCalls(awaits) })
 	s.copier = follow.NewCopier(s.feed)
 	s.seat = voting.NewSeat(l, voting.Options{
@@ -127,10 +128,9 @@ func (s *Strand) assemble(l *local.Strand, d *Device, dormant Dormant) (_ *stewa
 	s.roles = &roles{Strand: l, feed: s.feed, seat: s.seat, lock: roleLock}
 
 	own := localtxn.NewOwnWrites(l, s.feed)
-	if s.submitter, err = txn.OpenSubmitter(l.Strand, own); err != nil {
+	if s.submitter, err = dormant.submitter.Resume(l.Strand, own); err != nil {
 		return nil, err
 	}
-	s.submitter.NumberFrom(dormant.numbered)
 	s.remote = txn.NewRemoteClient(l.Strand, s.submitter.Heard)
 	s.reader = localtxn.NewReader(l, s.feed, s.copier, s.remote, s.submitter.Outbox, s.seat.ConfirmWhileRead)
 	s.queries = localtxn.NewServer(s.reader, d.Serving, s.seat.Occupied)

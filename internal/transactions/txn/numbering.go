@@ -55,24 +55,6 @@ func (s *Submitter) Renumber() {
 	s.direct.renew()
 }
 
-// Numbered returns the id of the last direct transaction, or zero if any is unanswered.
-func (s *Submitter) Numbered() (last outbox.ID) {
-	s.direct.mu.Lock()
-	defer s.direct.mu.Unlock()
-	if len(s.direct.open) == 0 {
-		last = s.direct.last
-	}
-	return last
-}
-
-// NumberFrom has an unused Submitter go on from [Submitter.Numbered] of one that this run has closed.
-// Each new incarnation would take a row of the strand for good.
-func (s *Submitter) NumberFrom(last outbox.ID) {
-	if last != (outbox.ID{}) {
-		s.direct.last, s.direct.floor = last, last.Sequence+1
-	}
-}
-
 func (n *numbering) release(id outbox.ID) {
 	n.mu.Lock()
 	defer n.mu.Unlock()

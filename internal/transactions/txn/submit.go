@@ -67,15 +67,42 @@ type Submitter struct {
 	direct numbering
 }
 
+// Dormant is what a Submitter keeps while its strand is closed.
+type Dormant struct {
+	outbox outbox.Dormant
+	// numbered, unless zero, is the id of the last direct transaction. Each new incarnation takes a row of the strand for good.
+	numbered outbox.ID
+}
+
+// Fold returns that, once the strand has been closed.
+func (s *Submitter) Fold() Dormant {
+	d := Dormant{outbox: s.Outbox.Fold()}
+	s.direct.mu.Lock()
+	defer s.direct.mu.Unlock()
+	if len(s.direct.open) == 0 {
+		d.numbered = s.direct.last
+	}
+	return d
+}
+
 // OpenSubmitter loads the strand's outbox.
-func OpenSubmitter(strand *member.Strand, own OwnWrites) (_ *Submitter, err error) {
+func OpenSubmitter(strand *member.Strand, own OwnWrites) (*Submitter, error) {
+	return Dormant{}.Resume(strand, own)
+}
+
+// Resume is [OpenSubmitter] for a strand that this run may have had open before.
+func (d Dormant) Resume(strand *member.Strand, own OwnWrites) (_ *Submitter, err error) {
 	s := &Submitter{Strand: strand, own: own, direct: newNumbering()}
+	if d.numbered != (outbox.ID{}) {
+		s.direct.last, s.direct.floor = d.numbered, d.numbered.Sequence+1
+	}
 	s.Outbox, err = outbox.Open(outbox.Options{
 		Strand: s.ID, Device: s.Device.Self, Disk: s.Device.Records, Courier: s.Courier, Now: s.Device.Now, Logger: s.Log, MaySend: s.maySend, Removed: s.Removed,
 		Applied: s.Held().Position, Sending: func() { s.own.Expect() }, Settled: s.settled, MayHaveLost: own.MayHaveLost,
 		Committed: func(a courier.Answer) { s.own.AcknowledgeLate(s.indexOf(a)) },
 		Roster:    s.KnownRoster,
 		Known:     s.knownPosition,
+		Dormant:   d.outbox,
 	})
 	return s, err
 }
