@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"slices"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
@@ -101,13 +102,13 @@ func (s migrating) Commit(ctx context.Context, program []byte) error {
 // migratingAtOnce is enough to hide the round trips, and leaves the hosts room for payments.
 const migratingAtOnce = 16
 
-// MigrateAll is [Strand.Migrate] for each of the node's strands. One's failure stops no other, and is told in its result.
+// MigrateAll is [Strand.Migrate] for each of the node's strands that is no pool. One's failure stops no other, and is told in its result.
 func (n *Node) MigrateAll(ctx context.Context, migrations []Migration) ([]Migrated, error) {
 	list, err := migration.Parse(migrations)
 	if err != nil {
 		return nil, err
 	}
-	strands := n.Strands()
+	strands := slices.DeleteFunc(n.Strands(), (*Strand).isPool)
 	results := make([]Migrated, len(strands))
 	var group errgroup.Group
 	group.SetLimit(migratingAtOnce)

@@ -18,6 +18,7 @@ import (
 	"github.com/strandline/strandline/internal/basics/memory"
 	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/device/node"
+	"github.com/strandline/strandline/internal/device/placement"
 	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/network/mesh"
 	"github.com/strandline/strandline/internal/network/mesh/meshmetrics"
@@ -192,6 +193,8 @@ type CreateOptions struct {
 	MigrationKey string `json:"migration_key,omitempty"`
 	// Hosts are passed to [Strand.AddHost].
 	Hosts []string `json:"hosts,omitempty"`
+	// Pool is passed to [Strand.SetPool]. Nothing is created unless that pool answers, and has room.
+	Pool string `json:"pool,omitempty"`
 }
 
 // Create starts a strand, with this device as its admin and only storage device. The device stops voting
@@ -215,6 +218,15 @@ func (n *Node) Create(ctx context.Context, name string, o CreateOptions) (*Stran
 		}
 	}
 	inner := n.node()
+	var found placement.Pool
+	if o.Pool != "" {
+		if found, err = inner.FindPool(ctx, o.Pool); err != nil {
+			return nil, err
+		}
+		if err := found.CheckRoom(); err != nil {
+			return nil, err
+		}
+	}
 	created, err := onDisk(ctx, inner, true, func() (_ *strand.Strand, err error) {
 		options := node.CreateOptions{DefaultCaps: defaults, MigrationKey: key, MemberName: o.As}
 		if o.From != "" {
@@ -244,6 +256,12 @@ func (n *Node) Create(ctx context.Context, name string, o CreateOptions) (*Stran
 		if err := s.AddHost(ctx, host); err != nil {
 			unfinished = append(unfinished, failure.Unfinished(err, "strand %q was created, but a host could not be added: %v. "+
 				"Finish with `strandline hosts %[1]s add ADDR` for host %[3]d of %[4]d", name, err, i+1, len(o.Hosts)))
+		}
+	}
+	if o.Pool != "" {
+		if err := s.handOver(ctx, found); err != nil {
+			unfinished = append(unfinished, failure.Unfinished(err, "strand %q was created, but is not yet on its pool: %v. "+
+				"Finish with `strandline hosts %[1]s pool ADDRESS`", name, err))
 		}
 	}
 	if first := cmp.Or(unfinished...); first != nil {

@@ -80,14 +80,9 @@ func (s *Strand) AddHost(ctx context.Context, address string) error {
 	if _, _, stranger := r.Authority(host.Device); stranger == nil {
 		return s.resumeHost(ctx, address, r.Devices[host.Device])
 	}
-	var relays []string
-	if len(r.Relays) == 0 {
-		relays = host.Relays
-	}
-	for i, relay := range relays {
-		if _, err := s.AddRelay(ctx, relay); err != nil {
-			return partlyAdded(i > 0, err)
-		}
+	relays, err := s.adoptRelays(ctx, r, host.Relays)
+	if err != nil {
+		return err
 	}
 	l, _, err := s.issue(ctx, roster.Offer{Kind: roster.NewHost, Lifetime: 10 * time.Minute})
 	if err != nil {
@@ -98,6 +93,19 @@ func (s *Strand) AddHost(ctx context.Context, address string) error {
 		return partlyAdded(len(relays) > 0 || unrevoked != nil, err)
 	}
 	return partlyAdded(true, s.confirm(ctx, options{}))
+}
+
+// adoptRelays gives a strand that has no relay those of its hosts to be, and returns any that it has added.
+func (s *Strand) adoptRelays(ctx context.Context, r *roster.Roster, relays []string) ([]string, error) {
+	if len(r.Relays) > 0 {
+		return nil, nil
+	}
+	for i, relay := range relays {
+		if _, err := s.AddRelay(ctx, relay); err != nil {
+			return nil, partlyAdded(i > 0, err)
+		}
+	}
+	return relays, nil
 }
 
 // partlyAdded words the failure, if any, of a step of adding a host. begun says that an earlier step has or may have taken effect.
@@ -133,19 +141,24 @@ func (s *Strand) remindHost(ctx context.Context, address string) error {
 	return s.enlist(ctx, address, l)
 }
 
-// enlist tells a host how large the strand is, with the free pages that a quota counts, which a device with no copy must ask a voter.
 func (s *Strand) enlist(ctx context.Context, address string, l invite.Link) error {
-	size := s.strand().FileBytes()
-	if s.strand().KeepsNoCopy() {
-		result, err := s.Query(ctx, SQL("SELECT page_count * page_size FROM pragma_page_count, pragma_page_size"))
-		if err != nil {
-			return err
-		}
-		if err := result.Scan(&size); err != nil {
-			return err
-		}
+	size, err := s.size(ctx)
+	if err != nil {
+		return err
 	}
 	return s.strand().node.Enlist(ctx, address, l, size)
+}
+
+// size is how large the strand is for a host, with the free pages that a quota counts. A device with no copy asks a voter.
+func (s *Strand) size(ctx context.Context) (size int64, _ error) {
+	if !s.strand().KeepsNoCopy() {
+		return s.strand().FileBytes(), nil
+	}
+	result, err := s.Query(ctx, SQL("SELECT page_count * page_size FROM pragma_page_count, pragma_page_size"))
+	if err == nil {
+		err = result.Scan(&size)
+	}
+	return size, err
 }
 
 // RemoveHost removes a host, given its address or device id. Repeating it does no harm.

@@ -174,6 +174,8 @@ type CreateOptions struct {
 	MigrationKey string
 	// Hosts holds, separated by spaces, the addresses of hosts to store the strand.
 	Hosts string
+	// Pool is the address of a pool to store it, which replaces its hosts when they fail.
+	Pool string
 }
 
 // NewCreateOptions returns the defaults.
@@ -185,7 +187,7 @@ func (n *Node) Create(name string, options *CreateOptions) (*Strand, error) {
 	return within(n, n.timeout, func(ctx context.Context) (*Strand, error) {
 		return n.wrap(n.node.Create(ctx, name,
 			strandline.CreateOptions{As: options.MemberName, From: options.From, DefaultCan: options.DefaultCan,
-				MigrationKey: options.MigrationKey, Hosts: strings.Fields(options.Hosts)}))
+				MigrationKey: options.MigrationKey, Hosts: strings.Fields(options.Hosts), Pool: options.Pool}))
 	})
 }
 

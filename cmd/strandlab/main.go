@@ -35,6 +35,7 @@ func commands() []*cobra.Command {
 		idleCommand(),
 		sizesCommand(),
 		densityCommand(),
+		churnCommand(),
 		faultsCommand(),
 		upgradeCommand(),
 		simCommand(),

@@ -115,10 +115,10 @@ func (h *head) giveRoomBack(j *job) {
 const invitationPages = 16
 
 // lacksRoomToInvite holds invitations to the limits on a member's writes, since their rows are never deleted.
-// An admin's are exempt: it takes one to add a larger host.
+// An admin's are exempt, and a pool's: it takes one to add a larger host.
 func (h *head) lacksRoomToInvite(j *job) bool {
 	_, allowed, _ := h.roster.Authority(j.from)
-	return !allowed.Has(caps.Admin) && roster.IsInvite(j.tx.GetOp()) && h.writer.FreePages() < invitationPages &&
+	return !allowed.Has(caps.Admin) && !h.roster.IsPools(j.from) && roster.IsInvite(j.tx.GetOp()) && h.writer.FreePages() < invitationPages &&
 		h.writer.Size()+invitationPages > min(j.maxPages, h.roomFor(allowed))
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/commit/sequencer"
+	"github.com/strandline/strandline/internal/device/placement"
 	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/state/member"
@@ -72,7 +73,14 @@ func (n *Node) callSelf(ctx context.Context, id ids.Strand, call *wire.Call, pro
 	if err != nil {
 		return nil, err
 	}
-	return s.Router().Serve(ctx, n.device.Self, call, promised)
+	return answer(ctx, s, n.device.Self, call, promised)
+}
+
+func answer(ctx context.Context, s *strand.Strand, from ids.Device, call *wire.Call, promise member.Promise) (*wire.Reply, error) {
+	if token := call.GetPoolTable(); token != nil {
+		return placement.ServeTable(ctx, s, token)
+	}
+	return s.Router().Serve(ctx, from, call, promise)
 }
 
 var errNotHeld error = failure.New(failure.CatchingUp, "this device doesn't hold the strand")
@@ -137,7 +145,7 @@ func (n *Node) serve(from ids.Device, lane link.Lane, s *strand.Strand, call *wi
 		if enlist := call.GetEnlist(); enlist != nil {
 			respond(new(wire.Reply), n.beEnlisted(ctx, from, enlist))
 		} else {
-			respond(s.Router().Serve(ctx, from, call, promise))
+			respond(answer(ctx, s, from, call, promise))
 		}
 	})
 	if !started {

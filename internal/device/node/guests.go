@@ -75,12 +75,12 @@ func (n *Node) MayHaveBrought(device ids.Device, s *strand.Strand) bool {
 		return n.config.Host != nil // its copy has yet to come
 	}
 	self := r.Devices[n.device.Self]
-	return self.Host && self.AddedBy == r.Devices[device].Member
+	return self.Host && r.Pool == nil && self.AddedBy == r.Devices[device].Member
 }
 
 // IsGuest tells the strands that this node stores for others from those of its own member.
 func (n *Node) IsGuest(s *strand.Strand) bool {
-	if r, err := s.Roster(); err == nil && r.Devices[n.device.Self].Host {
+	if r, err := s.Roster(); err == nil && r.Devices[n.device.Self].Host && r.Pool == nil {
 		return true
 	}
 	return !n.Creator(s).IsZero()
@@ -151,6 +151,8 @@ func (n *Node) registerGauges(r prometheus.Registerer) {
 	if q == nil {
 		return
 	}
+	promauto.With(r).NewCounterFunc(prometheus.CounterOpts{Name: "strandline_pool_moves_total", Help: "Guests whose hosts this one has changed, for its pool."},
+		func() float64 { return float64(n.tender.Moves()) })
 	gauge("host_strands", "Strands that this host stores.", func() int64 { return int64(q.Usage().Strands) })
 	gauge("host_strands_limit", "The most strands that this host accepts.", func() int64 { return int64(q.Strands) })
 	gauge("host_bytes", "The sizes of this host's strands together.", func() int64 { return q.Usage().Bytes })

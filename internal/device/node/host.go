@@ -50,8 +50,7 @@ func (n *Node) HostAddress() string {
 	if n.config.Host == nil {
 		return ""
 	}
-	address := hostScheme + n.device.Self.String() + "/" + ids.Encoding.EncodeToString(n.hostToken())
-	return strings.Join(append([]string{address}, n.config.Relays...), ",")
+	return HostAddress{n.device.Self, n.config.Relays, n.hostToken()}.String()
 }
 
 // HostAddress is a parsed [Node.HostAddress].
@@ -59,6 +58,10 @@ type HostAddress struct {
 	Device ids.Device
 	Relays []string
 	token  []byte
+}
+
+func (a HostAddress) String() string {
+	return strings.Join(append([]string{hostScheme + a.Device.String() + "/" + ids.Encoding.EncodeToString(a.token)}, a.Relays...), ",")
 }
 
 // ParseHostAddress reads an address as it was pasted.
@@ -81,6 +84,10 @@ func (n *Node) Enlist(ctx context.Context, hostAddress string, l invite.Link, by
 	if err != nil {
 		return err
 	}
+	return n.enlist(ctx, host, &wire.Enlist{Token: host.token, Link: l.String(), Bytes: bytes})
+}
+
+func (n *Node) enlist(ctx context.Context, host HostAddress, request *wire.Enlist) (err error) {
 	errand := ids.NewStrand()
 	n.device.Network.SetCircle(errand, link.Circle{Relays: host.Relays, Peers: []ids.Device{host.Device}})
 	defer n.device.Network.DropCircle(errand)
@@ -91,26 +98,41 @@ func (n *Node) Enlist(ctx context.Context, hostAddress string, l invite.Link, by
 	silent := failure.New(failure.NoQuorum, "the host did not answer; check that it is running and can reach its relay")
 	for _, timeout := range enlistTimeouts {
 		attempt, cancel := context.WithTimeoutCause(ctx, timeout, silent)
-		_, err = n.device.Call(attempt, host.Device, link.Urgent, errand, &wire.Call{
-			Request: &wire.Call_Enlist{Enlist: &wire.Enlist{Token: host.token, Link: l.String(), Bytes: bytes}},
-		}, nil)
+		_, err = n.device.Call(attempt, host.Device, link.Urgent, errand, &wire.Call{Request: &wire.Call_Enlist{Enlist: request}}, nil)
 		cancel()
-		if !errors.Is(err, failure.NoQuorum) {
+		if !errors.Is(err, failure.NoQuorum) || ctx.Err() != nil {
 			break
 		}
 	}
 	return err
 }
 
-func (n *Node) beEnlisted(ctx context.Context, creator ids.Device, request *wire.Enlist) (err error) {
+// creatorFor checks the token in a request to store a strand, and returns the device against whose share that counts.
+func (n *Node) creatorFor(ctx context.Context, sender ids.Device, request *wire.Enlist) (ids.Device, error) {
+	switch p, _, _ := n.tender.Pool(); { // the zero pool admits nobody
+	case n.config.Host != nil && hmac.Equal(request.GetToken(), n.hostToken()):
+	case !p.Admits(request.GetToken()):
+		return sender, failure.New(failure.Forbidden, "that device is not a host, or the address is wrong")
+	case p.Host(n.device.Self).Draining:
+		return sender, failure.New(failure.Forbidden, "the host is draining")
+	case p.Host(sender) != nil:
+		n.tender.GiveWay(ctx)
+		first, _ := ids.DeviceFrom(request.GetCreator())
+		return cmp.Or(first, sender), nil
+	}
+	return sender, nil
+}
+
+func (n *Node) beEnlisted(ctx context.Context, sender ids.Device, request *wire.Enlist) (err error) {
 	defer func() {
 		// An earlier attempt, or a move to another history, has started the strand afresh. A redemption in doubt is safe to repeat.
 		if errors.Is(err, strand.ErrClosed) || errors.Is(err, failure.UnknownOutcome) {
 			err = failure.New(failure.NoQuorum, "the host was busy with the strand; try again")
 		}
 	}()
-	if n.config.Host == nil || !hmac.Equal(request.GetToken(), n.hostToken()) {
-		return failure.New(failure.Forbidden, "that device is not a host, or the address is wrong")
+	creator, err := n.creatorFor(ctx, sender, request)
+	if err != nil {
+		return err
 	}
 	l, err := invite.Parse(request.GetLink())
 	if err != nil {
@@ -120,7 +142,7 @@ func (n *Node) beEnlisted(ctx context.Context, creator ids.Device, request *wire
 		return err
 	}
 	if held, err := n.Strand(l.Strand.String()); err == nil {
-		if err := held.Admission().FollowAsHost(ctx, l, creator, n.IsGuest(held)); err != nil {
+		if err := held.Admission().FollowAsHost(ctx, l, sender, n.IsGuest(held)); err != nil {
 			return err
 		}
 	}

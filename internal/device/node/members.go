@@ -19,6 +19,7 @@ import (
 	"github.com/strandline/strandline/internal/strands/strand"
 	"github.com/strandline/strandline/internal/trust/council"
 	"github.com/strandline/strandline/internal/trust/invite"
+	"github.com/strandline/strandline/internal/trust/pool"
 	"github.com/strandline/strandline/internal/trust/roster"
 )
 
@@ -29,6 +30,8 @@ type CreateOptions struct {
 	DefaultCaps  caps.Set
 	MigrationKey migration.Key
 	MemberName   string
+	// Pool, unless nil, makes the strand a pool.
+	Pool *pool.Table
 }
 
 // Create starts a strand with this device as its admin and only voter.
@@ -40,7 +43,10 @@ func (n *Node) Create(ctx context.Context, name string, o CreateOptions) (*stran
 	if n.isTaken(name) {
 		return nil, taken
 	}
-	founding := roster.Founding{Name: name, MemberName: o.MemberName, DefaultCaps: o.DefaultCaps, MigrationKey: o.MigrationKey, Relays: n.config.Relays}
+	if o.Pool != nil && len(n.config.Relays) == 0 {
+		return nil, failure.New(failure.Invalid, "a pool needs a relay at which apps and hosts can find it: start this node with --relay")
+	}
+	founding := roster.Founding{Pool: o.Pool, Name: name, MemberName: o.MemberName, DefaultCaps: o.DefaultCaps, MigrationKey: o.MigrationKey, Relays: n.config.Relays}
 	var id ids.Strand
 	m, err := strand.Found(ctx, n.device, founding, cmp.Or[pages.Source](o.From, pages.Empty{}), func(founded ids.Strand) error {
 		id = founded

@@ -25,6 +25,7 @@ import (
 	"github.com/strandline/strandline/internal/commit/consensus"
 	"github.com/strandline/strandline/internal/commit/outbox"
 	"github.com/strandline/strandline/internal/commit/sequencer"
+	"github.com/strandline/strandline/internal/device/placement"
 	"github.com/strandline/strandline/internal/disk/store"
 	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/network/relayaddr"
@@ -93,6 +94,7 @@ type Node struct {
 	ready  chan struct{}
 	busy   sync.WaitGroup
 	calls  calls
+	tender *placement.Tender
 	health lastHealth
 	// Either the node has a slate, or noSlate says why not.
 	slate   witness.Slate
@@ -181,6 +183,10 @@ func Open(c Config) (*Node, error) {
 	n.device.Moved = n.fileTicketsNow
 	n.device.Dismissed = func() { task.Notify(n.dismissed) }
 	n.device.Rename = n.rename
+	if c.Host != nil {
+		n.tender = n.newTender()
+		n.device.PoolChanged = n.tender.Notice
+	}
 	n.device.Donor.OnDamage = n.damaged
 	if err := n.start(); err != nil {
 		n.cancel()
@@ -233,6 +239,7 @@ func (n *Node) start() (err error) {
 	n.spawn(n.deleteSpareCopies)
 	if d.Quota != nil {
 		n.spawn(n.reclaimRoom)
+		n.spawn(func() { n.tender.Run(n.ctx) })
 	}
 	n.registerGauges(n.config.Metrics)
 	n.sweep(func(*strand.Strand) {})

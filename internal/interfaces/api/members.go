@@ -90,7 +90,7 @@ func removeRelay(ctx context.Context, c call, q jsonapi.Address) (any, error) {
 
 func hosts(_ context.Context, c call) (any, error) {
 	hosts, err := c.strand.Hosts()
-	return jsonapi.Hosts{Hosts: list(hosts)}, err
+	return jsonapi.Hosts{Hosts: list(hosts), Pool: c.strand.PoolID()}, err
 }
 
 func addHost(ctx context.Context, c call, q jsonapi.Address) (any, error) {

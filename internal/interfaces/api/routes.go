@@ -95,6 +95,7 @@ func (s *Server) jsonRoutes() map[string]handler {
 		"/": unknownRoute,
 	}
 	maps.Copy(routes, s.historyRoutes())
+	maps.Copy(routes, s.poolRoutes())
 	return routes
 }
 

@@ -98,7 +98,7 @@ running, and use "create" or "join" in another terminal.`,
 			root.AddCommand(cmd)
 		}
 	}
-	group("Running", a.nodeCommand(), a.guestsCommand(), a.relayCommand(), a.devCommand(), a.demoCommand())
+	group("Running", a.nodeCommand(), a.guestsCommand(), a.poolCommand(), a.relayCommand(), a.devCommand(), a.demoCommand())
 	group("Strands", a.createCommand(), a.joinCommand(), a.strandsCommand(), a.relaysCommand(), a.hostsCommand(),
 		a.copyCommand(), a.leaveCommand(), a.forgetCommand())
 	group("Data", a.sqlCommand(), a.watchCommand(), a.outboxCommand(), a.keyLifetimeCommand(), a.exportCommand(), a.restoreCommand())

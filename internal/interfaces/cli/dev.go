@@ -21,7 +21,7 @@ import (
 const devStartLimit = 3 * time.Minute
 
 func (a *app) devCommand() *cobra.Command {
-	o := devnet.Options{Web: true}
+	o := devnet.Options{Web: true, ReplaceAfter: 10 * time.Second}
 	cmd := &cobra.Command{
 		Use:   "dev --dir DIR",
 		Short: "Keep a whole network running on this machine, to develop against",
@@ -38,6 +38,7 @@ that starts it again: dev itself restarts nothing. With the same DIR, a later ru
 	flags.IntVar(&o.Relays, "relays", 2, "start `N` relays")
 	flags.IntVar(&o.Storage, "storage", 3, "start `N` storage nodes")
 	flags.IntVar(&o.Devices, "devices", 3, "start `N` ordinary devices")
+	flags.IntVar(&o.Hosts, "pool", 0, "also start a pool of `N` hosts, which replaces a dead one after 10 s")
 	flags.BoolVar(&o.Relayed, "relayed", false, "forbid direct paths")
 	must(cmd.MarkFlagRequired("dir"))
 	must(cmd.MarkFlagDirname("dir"))
@@ -83,6 +84,9 @@ func (a *app) showNetwork(network *devnet.Network, dir string) error {
 	}
 	if err := table.Write(a.stdout); err != nil {
 		return err
+	}
+	if address := network.Pool(); address != "" {
+		defer a.note("\nstorage-1 keeps the pool %q. Put a strand in it with `strandline create NAME --pool ADDRESS`, where that is:\n%s", devnet.PoolName, address)
 	}
 	nodes := network.Nodes()
 	return say(a.stdout, "\nThe network is running. Tokens are in %s. Try, in another terminal:\n  strandline sql %s --data %s",

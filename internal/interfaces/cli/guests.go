@@ -18,7 +18,7 @@ import (
 func (a *app) guestsCommand() *cobra.Command {
 	var filter guestFilter
 	cmd := &cobra.Command{
-		Use: "guests", Short: "List or evict the strands that this node stores as a host",
+		Use: "guests", Short: "List, move or evict the strands that this node stores as a host",
 		Args: arguments(0, 0), ValidArgsFunction: cobra.NoFileCompletions,
 		RunE: a.withNode(func(ctx context.Context, node *client.Client, _ []string) error {
 			guests, err := node.Guests(ctx)
@@ -31,7 +31,7 @@ func (a *app) guestsCommand() *cobra.Command {
 		}),
 	}
 	filter.addTo(cmd)
-	cmd.AddCommand(a.evictCommand(), &cobra.Command{
+	cmd.AddCommand(a.drainCommand(), a.evictCommand(), &cobra.Command{
 		Use: "unbar ID", Short: "Let an evicted strand or creator use this host again",
 		Args: arguments(1, 1), ValidArgsFunction: cobra.NoFileCompletions,
 		RunE: a.withNode(func(ctx context.Context, node *client.Client, args []string) error {

@@ -24,7 +24,7 @@ func (a *app) createCommand() *cobra.Command {
 		Use:     "create NAME",
 		Short:   "Start a strand, empty or from a SQLite database or SQL script",
 		Long:    "Starts a strand. You are its admin, and this device is its only storage until you add more.\n" + hostWarning,
-		Example: "  strandline create club\n  strandline create wallet --from wallet.sql --default-can insert:pay --host \"$HOST\"",
+		Example: "  strandline create club\n  strandline create wallet --from wallet.sql --default-can insert:pay --pool \"$POOL\"",
 		Args:    arguments(1, 1), ValidArgsFunction: cobra.NoFileCompletions,
 		RunE: a.withNode(func(ctx context.Context, node *client.Client, args []string) error {
 			for i, host := range o.Hosts {
@@ -37,7 +37,10 @@ func (a *app) createCommand() *cobra.Command {
 			if len(o.Hosts) > 0 {
 				a.note(hostWarning)
 			}
-			if len(o.Hosts) == 1 {
+			if o.Pool != "" {
+				a.note(poolWarning)
+			}
+			if len(o.Hosts) == 1 && o.Pool == "" {
 				a.note("With one host, each commit needs this device too. Add a second, and it can be offline.")
 			}
 			return a.tell(s, "Created %[1]s. Open it with `strandline sql %[1]s`, and share it with `strandline invite %[1]s`.", s.Strand)
@@ -49,10 +52,16 @@ func (a *app) createCommand() *cobra.Command {
 	flags.Var((*lifetime)(&o.KeepHistory), "keep-history", "keep each commit's author and rows for this long, as in 30d")
 	flags.StringVar(&o.MigrationKey, "migration-key", "", "let any member apply the migrations that `KEY` has signed, which can rewrite every table")
 	flags.StringArrayVar(&o.Hosts, "host", nil, "have the host at `ADDR` store it too; repeat for more")
+	flags.StringVar(&o.Pool, "pool", "", "have the pool at `ADDRESS` store it, and replace its hosts when they fail")
 	flags.StringVar(&o.As, "as", "", "take this `NAME` as a member (default founder)")
 	deviceNameFlag(cmd, &o.DeviceName)
 	must(cmd.RegisterFlagCompletionFunc("default-can", completeCaps))
 	return cmd
+}
+
+// oneLink takes any number of arguments but none, since a link may have been wrapped, and pasted without quotes.
+func oneLink(cmd *cobra.Command, args []string) error {
+	return arguments(1, 1)(cmd, args[:min(len(args), 1)])
 }
 
 func (a *app) joinCommand() *cobra.Command {
@@ -67,10 +76,9 @@ If the link comes from a recovery, the device follows that. A former admin can m
 
 With --recovery-key, this device takes the place of the admin's lost one, which is removed.
 LINK is then the strand's address, or any link to the strand, used or expired.`,
-		Args:              func(cmd *cobra.Command, args []string) error { return arguments(1, 1)(cmd, args[:min(len(args), 1)]) },
-		ValidArgsFunction: cobra.NoFileCompletions,
+		Args: oneLink, ValidArgsFunction: cobra.NoFileCompletions,
 		RunE: a.withNode(func(ctx context.Context, node *client.Client, args []string) (err error) {
-			link := strings.Join(args, " ") // a link that was wrapped, and pasted without quotes
+			link := strings.Join(args, " ")
 			if err := a.fromInput(ctx, &link, &o.RecoveryKey); err != nil {
 				return err
 			}
@@ -177,8 +185,10 @@ func listOrEdit(thing string, verbs ...string) cobra.PositionalArgs {
 // addressBook is a strand's list of relays or of hosts.
 type addressBook struct {
 	noun, warning string
-	list          func(*client.Strand, context.Context) ([]string, error)
-	add, remove   func(*client.Strand, context.Context, string) error
+	// pooled says that a pool can keep the list.
+	pooled      bool
+	list        func(*client.Strand, context.Context) ([]string, error)
+	add, remove func(*client.Strand, context.Context, string) error
 }
 
 func (a *app) relaysCommand() *cobra.Command {
@@ -190,7 +200,7 @@ func (a *app) relaysCommand() *cobra.Command {
 
 func (a *app) hostsCommand() *cobra.Command {
 	return a.addressCommand("List or edit the always-on servers that store a strand", addressBook{
-		noun: "host", warning: hostWarning, list: (*client.Strand).Hosts,
+		noun: "host", warning: hostWarning, pooled: true, list: (*client.Strand).Hosts,
 		add: (*client.Strand).AddHost, remove: withoutPosition((*client.Strand).RemoveHost),
 	})
 }
@@ -210,13 +220,20 @@ func (a *app) addressCommand(short string, book addressBook) *cobra.Command {
 		addresses, _ := book.list(node.Strand(before[0]), ctx)
 		return addresses
 	}
+	verbs, long := []string{"add", "remove"}, strings.TrimSpace(short+".\n"+book.warning)
+	if book.pooled {
+		verbs, long = append(verbs, "pool"), long+"\n\"pool ADDR\" leaves the choice of hosts to a pool, and \"pool none\" takes it back."
+	}
 	return &cobra.Command{
-		Use: book.noun + "s NAME [add|remove ADDR]", Short: short, Long: strings.TrimSpace(short + ".\n" + book.warning),
-		Args:              listOrEdit("ADDR", "add", "remove"),
-		ValidArgsFunction: a.completing(strandNames, words("add", "remove"), listed),
+		Use: book.noun + "s NAME [" + strings.Join(verbs, "|") + " ADDR]", Short: short, Long: long,
+		Args:              listOrEdit("ADDR", verbs...),
+		ValidArgsFunction: a.completing(strandNames, words(verbs...), listed),
 		RunE: a.withStrand(func(ctx context.Context, s *client.Strand, args []string) error {
 			if len(args) == 1 {
 				return a.listAddresses(ctx, s, args[0], book)
+			}
+			if args[1] == "pool" {
+				return a.setPool(ctx, s, clean(args[2]))
 			}
 			edit, key, done := book.remove, "removed", "Removed the %s."
 			if args[1] == "add" {

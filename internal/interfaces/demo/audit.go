@@ -31,7 +31,7 @@ func (d *demo) audit(ctx context.Context) error {
 	if unknown > 0 {
 		d.tell("Of those, %d had no answer at first, and were settled by the outbox.", unknown)
 	}
-	for _, node := range d.net.Nodes() {
+	for _, node := range append(d.net.Processes(devnet.Device), d.hosts...) {
 		b, err := readBooks(ctx, node)
 		if err == nil {
 			err = b.check(paid)

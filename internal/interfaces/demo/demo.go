@@ -38,6 +38,7 @@ type Report struct {
 	Payments   int     `json:"payments"`
 	Refused    int     `json:"refused"`
 	FailoverMS int64   `json:"failover_ms"`
+	ReplacedMS int64   `json:"replaced_ms"`
 	Seconds    float64 `json:"seconds"`
 }
 
@@ -48,6 +49,8 @@ type demo struct {
 	net   *devnet.Network
 	// Ada has two devices, and Ben one.
 	adaPhone, adaLaptop, benPhone *devnet.Process
+	// hosts are those that store the strand, once a pool has it.
+	hosts []*devnet.Process
 
 	receipts receipts
 	report   Report
@@ -100,6 +103,7 @@ func (d *demo) play(ctx context.Context) (err error) {
 		{"Spend the same credit on two devices at once", d.race},
 		{"Kill the leader under load", d.killLeader},
 		{"Lose the majority", d.loseMajority},
+		{"Lose a host for good, with no admin online", d.replaceHost},
 		{"Audit", d.audit},
 	} {
 		fmt.Fprintf(d.story, "%d. %s\n", i+1, scene.title)
@@ -120,7 +124,7 @@ func (d *demo) start(ctx context.Context) (err error) {
 	if err := os.WriteFile(from, schema, 0o600); err != nil {
 		return err
 	}
-	d.net, err = devnet.Start(ctx, devnet.Options{Dir: d.dir, Relays: 2, Storage: 3, Relayed: true, Strand: strand, From: from, Can: "read"})
+	d.net, err = devnet.Start(ctx, devnet.Options{Dir: d.dir, Relays: 2, Storage: 3, Relayed: true, Strand: strand, From: from, Can: "read", Hosts: 4, ReplaceAfter: replaceAfter})
 	if err != nil {
 		return err
 	}
@@ -129,7 +133,7 @@ func (d *demo) start(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	d.tell("Two relays, three storage nodes and three devices are running, each as its own process.")
+	d.tell("Two relays, three storage nodes, four spare hosts and three devices are running, each as its own process.")
 	d.tell("storage-1 created the strand %q, a mutual-credit ledger, and invited the other two to store it.", strand)
 	return nil
 }

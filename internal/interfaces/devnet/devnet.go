@@ -11,8 +11,11 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/strandline/strandline/internal/trust/pool"
 )
 
 // Role is what a process does in the network.
@@ -23,6 +26,8 @@ const (
 	Relay   Role = "relay"
 	Storage Role = "storage"
 	Device  Role = "device"
+	// A Host is in the network's pool, and no member of its strand.
+	Host Role = "host"
 )
 
 // maxOfRole stops a mistyped count from swamping the machine.
@@ -36,6 +41,9 @@ type Options struct {
 	Program string
 	// Relays, Storage and Devices count the processes, which are named relay-1, storage-1, device-1 and so on.
 	Relays, Storage, Devices int
+	// Hosts, unless zero, counts those of a pool that storage-1 keeps. ReplaceAfter is that pool's, or zero for the default.
+	Hosts        int
+	ReplaceAfter time.Duration
 	// Relayed forbids direct paths between nodes.
 	Relayed bool
 	// Web has the relays take browsers too.
@@ -58,11 +66,14 @@ type Placement struct {
 	Listen, API string
 	// Flags are added to the process's command line, and Env to its environment.
 	Flags, Env []string
+	// Site is a host's in the pool.
+	Site string
 }
 
 // Network is a running network. Its methods are safe for concurrent use.
 type Network struct {
 	options Options
+	pool    string
 
 	mu        sync.Mutex
 	processes []*Process
@@ -98,6 +109,8 @@ func (o *Options) Check() error {
 		return errors.New("a network needs at least one relay and one storage node")
 	case o.Devices < 0:
 		return errors.New("the number of devices can't be negative")
+	case o.Hosts < 0 || o.Hosts > pool.MaxHosts:
+		return fmt.Errorf("a pool has up to %d hosts", pool.MaxHosts)
 	case max(o.Relays, o.Storage, o.Devices) > maxOfRole:
 		return fmt.Errorf("a network can have at most %d processes of each kind", maxOfRole)
 	}
@@ -126,11 +139,16 @@ func (n *Network) start(ctx context.Context) error {
 		return err
 	}
 	nodes := slices.Concat(slices.Repeat([]Role{Storage}, n.options.Storage), slices.Repeat([]Role{Device}, n.options.Devices))
-	if err := n.launchAll(ctx, nodes); err != nil {
+	if err := n.launchAll(ctx, append(nodes, slices.Repeat([]Role{Host}, n.options.Hosts)...)); err != nil {
 		return err
 	}
 	if err := n.formStrand(ctx); err != nil {
 		return err
+	}
+	if n.options.Hosts > 0 {
+		if err := n.formPool(ctx); err != nil {
+			return err
+		}
 	}
 	return n.WriteManifest()
 }
@@ -165,7 +183,7 @@ func (n *Network) plan(role Role) (*Process, error) {
 	if err != nil {
 		return nil, fmt.Errorf("place %s: %w", name, err)
 	}
-	p := &Process{Name: name, Role: role, Data: filepath.Join(n.options.Dir, name), env: at.Env}
+	p := &Process{Name: name, Role: role, Site: at.Site, Data: filepath.Join(n.options.Dir, name), env: at.Env}
 	p.Log = p.Data + ".log"
 	p.Command = slices.Concat(at.Prefix, []string{n.options.Program})
 	if role == Relay {
@@ -185,6 +203,9 @@ func (n *Network) plan(role Role) (*Process, error) {
 			if !relay.superseded {
 				p.Command = append(p.Command, "--relay", relay.Address)
 			}
+		}
+		if role == Host {
+			p.Command = append(p.Command, "--host")
 		}
 		if n.options.Relayed {
 			p.Command = append(p.Command, "--relayed-only")
@@ -253,7 +274,7 @@ func (n *Network) Close() error {
 // stopAll stops the relays last, since the nodes say their goodbyes through them.
 func (n *Network) stopAll() error {
 	stop := func(p *Process, _ context.Context) error { return p.Stop() }
-	return errors.Join(each(context.Background(), n.Nodes(), stop), each(context.Background(), n.Processes(Relay), stop))
+	return errors.Join(each(context.Background(), n.Processes(Storage, Device, Host), stop), each(context.Background(), n.Processes(Relay), stop))
 }
 
 func withRole(all []*Process, roles ...Role) []*Process {

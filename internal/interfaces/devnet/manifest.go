@@ -19,6 +19,8 @@ const ManifestName = "network.json"
 type Manifest struct {
 	Strand string  `json:"strand"`
 	Nodes  []Entry `json:"nodes"`
+	// Pool is the address of the network's pool, if it has one.
+	Pool string `json:"pool,omitempty"`
 }
 
 // Entry describes one process to outside tools. See [Process] for the fields.
@@ -38,7 +40,7 @@ type Entry struct {
 
 // Manifest describes the network as it is now.
 func (n *Network) Manifest() Manifest {
-	m := Manifest{Strand: n.options.Strand}
+	m := Manifest{Strand: n.options.Strand, Pool: n.pool}
 	for _, p := range n.Processes() {
 		m.Nodes = append(m.Nodes, Entry{
 			Name: p.Name, Role: p.Role, PID: p.PID(), Data: p.Data, Address: p.Address, URL: p.URL, Token: p.Token,

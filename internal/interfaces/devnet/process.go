@@ -24,6 +24,7 @@ const stopGrace = 15 * time.Second
 type Process struct {
 	Name    string
 	Role    Role
+	Site    string   // a host's, in the pool
 	Data    string   // its data folder
 	Log     string   // the file that collects its standard error, across restarts
 	Command []string // starts it again, on the same ports and with the same token

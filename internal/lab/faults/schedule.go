@@ -113,6 +113,7 @@ var kinds = []kind{
 	{"recover-with-key", sideLane, false, (*fault).recoverWithKey},
 	{"only-voter-clone", sideLane, true, (*fault).cloneOnlyVoter},
 	{"full-hosts", sideLane, false, (*fault).fillHosts},
+	{"pool", sideLane, false, (*fault).churnPool},
 	{"relay-successor", sideLane, false, (*fault).retireRelay},
 	{"outlast", outlastLane, false, (*fault).outlast},
 	{"outlast-kills", outlastLane, false, (*fault).outlastKills},

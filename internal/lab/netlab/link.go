@@ -57,7 +57,7 @@ var (
 
 // Link returns the link for the role "device", "storage" or "relay".
 func (p Profile) Link(role string) Link {
-	return map[string]Link{"device": p.Device, "storage": p.Storage}[role]
+	return map[string]Link{"device": p.Device, "storage": p.Storage, "host": p.Storage}[role]
 }
 
 // Floor is the least that a relayed commit takes: a round trip to the leader, and one from there to a follower.

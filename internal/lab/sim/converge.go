@@ -1,11 +1,14 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
+	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/lab/check"
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/replication/feed"
+	"github.com/strandline/strandline/internal/strands/strand"
 )
 
 // converge demands that the healed strand settles by itself, and then audits it.
@@ -31,12 +34,13 @@ func (w *world) converge() check.Audit {
 	if len(members) == 0 {
 		return check.Audit{}
 	}
-	op := oneOf(w.dice, members...).payNothing()
+	mayNotWrite := func(c client) bool { return c.node.IsGuest(c.strand) }
+	op := oneOf(w.dice, slices.DeleteFunc(slices.Clone(members), mayNotWrite)...).payNothing()
 	if op.Code != "" {
 		w.report(check.Converges, "%s could not commit after the faults: %s", op.Node, op.Message)
 	}
 	w.demandAgreement(members, op.Position)
-	w.demandSilence(len(members) - len(w.all(isStorage)))
+	w.demandSilence(members[0].strand, len(members)-len(w.all(isStorage)))
 	return w.audit(members, removed)
 }
 
@@ -53,11 +57,14 @@ func (w *world) demandAgreement(members []client, position uint64) {
 }
 
 // demandSilence allows only each follower's rare check of its feed, for which its source checks with the other voters.
-func (w *world) demandSilence(followers int) {
+func (w *world) demandSilence(s *strand.Strand, followers int) {
 	const checks = 3
 	since := w.now()
 	time.Sleep(checks * feed.IdleCheck)
 	messages := w.messagesSince(since)
+	if r, err := s.Roster(); err == nil && r.Pooled != nil { // the pool's own strand looks for the voters that were stopped
+		messages = slices.DeleteFunc(messages, func(e *wire.Envelope) bool { id, _ := ids.StrandFrom(e.GetStrand()); return id != s.ID() })
+	}
 	feeds, probes := 2*(checks+1)*followers, 2*(checks+1)*followers*(len(w.all(isStorage))-1)
 	for _, e := range messages {
 		switch {

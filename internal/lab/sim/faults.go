@@ -54,7 +54,7 @@ func (w *world) last() {
 
 // victim picks a machine, and the leader more often than its share.
 func (w *world) victim() *machine {
-	m := oneOf(w.dice, w.all(func(m *machine) bool { return m.member.Load() || m.removed.Load() })...)
+	m := oneOf(w.dice, w.all(func(m *machine) bool { return m.member.Load() || m.removed.Load() || isHost(m) })...)
 	if w.oneIn(3) {
 		return m.leader()
 	}

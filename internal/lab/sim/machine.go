@@ -42,7 +42,7 @@ type machine struct {
 	workTime atomic.Int64
 
 	// What the machine is meant to be. Only changeMembers writes these.
-	member, storage, removed atomic.Bool
+	member, storage, removed, host atomic.Bool
 	// A fault holds process while it may stop the node or slow its disk, and role while the node may not be whole.
 	process, role claim
 	fs            *vfs.MemFS         // belongs to the holder of process
@@ -106,9 +106,13 @@ func (w *world) newMachine() *machine {
 func (m *machine) start() {
 	l := &life{machine: m, urge: make(chan func(client), 1)}
 	l.ctx, l.cancel = context.WithCancel(context.Background())
+	var quota *node.HostQuota
+	if isHost(m) {
+		quota = new(node.HostQuota)
+	}
 	var err error
 	l.node, err = node.Open(node.Config{
-		Dir: m.name, FS: errorfs.Wrap(m.fs, errorfs.InjectorFunc(l.diskOp)), Connect: m.world.network.Connect,
+		Host: quota, Dir: m.name, FS: errorfs.Wrap(m.fs, errorfs.InjectorFunc(l.diskOp)), Connect: m.world.network.Connect,
 		Relays: []string{theRelay}, Cores: &sequencer.Cores{Work: m.work},
 		Slate:  func(ed25519.PrivateKey, string) (witness.Slate, error) { return m.slate, nil },
 		Logger: slog.New(logHandler{m.world.journal, m.name}),

@@ -50,6 +50,8 @@ type world struct {
 	hasBallast bool
 	// badClock is the one machine whose clock may jump.
 	badClock *machine
+	// retired holds the hosts that have been drained or removed from the pool, once the faults have stopped.
+	retired []*machine
 	// These count the jumps that may put an only voter's clock back by an invitation's life.
 	longJumpsBegun, longJumpsEnded atomic.Int32
 
@@ -67,20 +69,29 @@ type world struct {
 }
 
 // Run plays one seed, and tells its story to trace unless that is nil. Watching a run doesn't change it.
-func Run(t *testing.T, seed uint64, trace io.Writer) exact.Result { return run(t, seed, false, trace) }
+func Run(t *testing.T, seed uint64, trace io.Writer) exact.Result { return run(t, seed, plain, trace) }
 
 // RunUpgrade is Run for a strand whose devices are upgraded to the next level meanwhile.
 func RunUpgrade(t *testing.T, seed uint64, trace io.Writer) exact.Result {
-	return run(t, seed, true, trace)
+	return run(t, seed, upgraded, trace)
 }
 
-func run(t *testing.T, seed uint64, upgrades bool, trace io.Writer) exact.Result {
+// A plot is what happens to the strand besides its faults.
+type plot int
+
+const (
+	plain plot = iota
+	upgraded
+	pooled
+)
+
+func run(t *testing.T, seed uint64, p plot, trace io.Writer) exact.Result {
 	var w *world
 	inBubble(t, seed, func() {
 		w = &world{dice: newDice(seed), journal: newJournal()}
 		watchdog := time.AfterFunc(hangAfter, func() { w.hang(trace) })
 		defer watchdog.Stop()
-		w.play(upgrades)
+		w.play(p)
 		last := w.histories[len(w.histories)-1]
 		last.Findings = w.recorder.Finish(last.Audit).Findings // closing the nodes may add some
 	})
@@ -93,7 +104,7 @@ func run(t *testing.T, seed uint64, upgrades bool, trace io.Writer) exact.Result
 	if slices.ContainsFunc(w.messagesSince(0), func(e *wire.Envelope) bool { return e.GetPeer().GetChallenge().GetBacks() }) {
 		result.Counts["runs with a backed challenge"] = 1
 	}
-	if upgrades && slices.ContainsFunc(w.messagesSince(0), namesNextLevel) {
+	if p == upgraded && slices.ContainsFunc(w.messagesSince(0), namesNextLevel) {
 		result.Counts["runs with a raised level"] = 1
 	}
 	for _, record := range w.histories {
@@ -128,7 +139,7 @@ func (w *world) hang(trace io.Writer) {
 	panic(fmt.Sprintf("the run hangs, having found %v\n%s", w.recorder.Finish(check.Audit{}).Findings, &stacks))
 }
 
-func (w *world) play(upgrades bool) {
+func (w *world) play(p plot) {
 	w.network = newNetwork(w)
 	w.minVoters = oneOf(w.dice, 1, 2, 3, 3, 3, 3, 3, 3, 4, 5)
 	if w.hasBallast = w.oneIn(8); w.hasBallast {
@@ -139,15 +150,22 @@ func (w *world) play(upgrades bool) {
 	w.faulting, stop = context.WithCancel(context.Background())
 	defer w.shutDown()
 	defer stop()
-	if !w.found() {
+	if p == pooled {
+		w.minVoters = 1 // until the pool has the strand
+	}
+	if !w.found() || p == pooled && !w.foundPool() {
 		w.endHistory(check.Audit{})
 		return
 	}
 	w.badClock = oneOf(w.dice, w.all()...)
 	w.network.worsen()
 	w.chaos.Go(w.injectFaults)
-	w.chaos.Go(w.changeMembers)
-	if upgrades {
+	if p == pooled {
+		w.chaos.Go(w.changeHosts)
+	} else {
+		w.chaos.Go(w.changeMembers)
+	}
+	if p == upgraded {
 		w.chaos.Go(w.upgrade)
 	}
 	for range 2 + w.IntN(3) {
@@ -163,8 +181,10 @@ func (w *world) play(upgrades bool) {
 	w.idle.Store(true)
 	stop()
 	w.network.mend()
-	w.chaos.Wait()
-	if record := w.endHistory(w.converge()); len(record.Findings) == 0 && w.oneIn(3) {
+	if w.chaos.Wait(); p == pooled {
+		w.settlePool()
+	}
+	if record := w.endHistory(w.converge()); len(record.Findings) == 0 && p != pooled && w.oneIn(3) {
 		w.recoverRepeatedly(record)
 	}
 }

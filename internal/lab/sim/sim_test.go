@@ -24,6 +24,8 @@ func TestSeeds(t *testing.T) {
 	})
 }
 
+func TestPools(t *testing.T) { play(t, RunPool, 2, func(*testing.T, exact.Result) {}) }
+
 func TestUpgrades(t *testing.T) {
 	play(t, RunUpgrade, 3, func(t *testing.T, result exact.Result) {
 		if result.Counts["runs with a raised level"] == 0 {

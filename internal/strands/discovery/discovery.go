@@ -324,7 +324,7 @@ func (p *Presence) LookUp(ctx context.Context) {
 		found := func(publisher ids.Device, record []byte) {
 			following.Lock()
 			defer following.Unlock()
-			if secret == lastResort(p.Strand) {
+			if secret == LastResort(p.Strand) {
 				p.Hint(publisher, nil) // whoever has seen a link could name a relay of its own, and learn who calls it
 			} else {
 				p.follow(publisher, record)
@@ -353,7 +353,7 @@ func (p *Presence) nextSearches() map[[32]byte][][]string {
 		secrets = append(secrets, l.Secret())
 	}
 	if p.lookUps > 0 || p.view.Roster == nil {
-		secrets = append(secrets, lastResort(p.Strand))
+		secrets = append(secrets, LastResort(p.Strand))
 	}
 	searches := map[[32]byte][][]string{}
 	for _, secret := range secrets {

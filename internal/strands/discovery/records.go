@@ -15,9 +15,9 @@ import (
 // A finder with fewer or older relays ranks a keeper behind none but other keepers, and relays that have been removed.
 const keepers = 3
 
-// lastResort is the secret that every device which was ever invited can work out: one that slept before it had a copy,
+// LastResort is the secret that every device which was ever invited can work out: one that slept before it had a copy,
 // or was removed in its sleep, or has lost all but its tickets. So its records say only who has filed them.
-func lastResort(strand ids.Strand) [32]byte {
+func LastResort(strand ids.Strand) [32]byte {
 	return sha256.Sum256(append([]byte("strandline storage\x00"), strand[:]...))
 }
 
@@ -25,7 +25,7 @@ func lastResort(strand ids.Strand) [32]byte {
 func (p *Presence) secretsToPublish() map[[32]byte]bool {
 	secrets := map[[32]byte]bool{}
 	if r := p.view.Roster; r != nil && p.circle.Storage {
-		secrets[lastResort(p.Strand)] = true
+		secrets[LastResort(p.Strand)] = true
 		for _, key := range r.DiscoveryKeys {
 			secrets[key] = true
 		}
@@ -40,7 +40,7 @@ func (p *Presence) secretsToPublish() map[[32]byte]bool {
 
 // relaysFor returns where the records under a secret are filed, and so where to look first.
 func (p *Presence) relaysFor(secret [32]byte) []string {
-	if secret == lastResort(p.Strand) {
+	if secret == LastResort(p.Strand) {
 		return p.allRelays()
 	}
 	return slices.Concat(relayaddr.First(p.circle.Relays, secret, keepers), p.hinted.Relays)
@@ -58,7 +58,7 @@ func (p *Presence) publish(secrets map[[32]byte]bool, moved bool) {
 	for secret := range secrets {
 		switch {
 		case p.published[secret] && !moved:
-		case secret == lastResort(p.Strand):
+		case secret == LastResort(p.Strand):
 			p.Network.Publish(secret, p.relaysFor(secret), wire.Marshal(new(wire.Whereabouts)))
 		default:
 			if record == nil {

@@ -1,6 +1,7 @@
 package strand
 
 import (
+	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/network/wire"
@@ -8,6 +9,7 @@ import (
 	"github.com/strandline/strandline/internal/state/local"
 	"github.com/strandline/strandline/internal/strands/discovery"
 	"github.com/strandline/strandline/internal/trust/council"
+	"github.com/strandline/strandline/internal/trust/pool"
 )
 
 // circle tells the network, and the rest of the node, who is in the strand and where.
@@ -16,12 +18,13 @@ type circle struct {
 	presence    *discovery.Presence
 	herald      *herald
 	onDismissal func()
+	onPool      func(ids.Strand, *pool.Table)
 	// lock is held while the roster is passed on.
 	lock task.LongLock
 }
 
 func newCircle(l *local.Strand, d *Device, seat *voting.Seat, folded *discovery.Presence) *circle {
-	c := &circle{Strand: l, herald: &herald{Strand: l, seat: seat}, onDismissal: d.Dismissed, lock: task.NewLongLock()}
+	c := &circle{Strand: l, herald: &herald{Strand: l, seat: seat}, onDismissal: d.Dismissed, onPool: d.PoolChanged, lock: task.NewLongLock()}
 	c.presence = folded.Resume(discovery.Options{
 		Strand: l.ID, Self: d.Self, Network: d.Network, OwnRelays: d.Relays, Hidden: d.Hidden, Now: d.Now, Logger: l.Log,
 		Introduce: l.Courier.Introduce,
@@ -61,6 +64,9 @@ func (c *circle) update() {
 	c.Device.Quota.Dismiss(c.ID, dismissed)
 	if dismissed {
 		c.onDismissal()
+	}
+	if r != nil && r.Pool != nil && c.onPool != nil && !c.Removed() {
+		c.onPool(c.ID, r.Pool)
 	}
 	c.Device.Witness.Times(c.ID, r != nil && r.Devices[c.Device.Self].Storage && len(r.Invitations) > 0)
 	for _, d := range c.presence.Update(discovery.View{Membership: c.Membership(), Voters: voters, Roster: c.KnownState().Roster}) {

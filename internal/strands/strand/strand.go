@@ -21,6 +21,7 @@ import (
 	"github.com/strandline/strandline/internal/strands/recovery"
 	"github.com/strandline/strandline/internal/transactions/localtxn"
 	"github.com/strandline/strandline/internal/transactions/txn"
+	"github.com/strandline/strandline/internal/trust/pool"
 	"github.com/strandline/strandline/internal/trust/roster"
 )
 
@@ -44,6 +45,8 @@ type Device struct {
 	Moved func()
 	// Dismissed is called at each change in a strand that has removed this device as a host. It must not block.
 	Dismissed func()
+	// PoolChanged, unless nil, is called at each change in a strand that is a pool. It must not block.
+	PoolChanged func(ids.Strand, *pool.Table)
 	// Rename gives an open strand its former name, or one like it if that is taken, provided that save succeeds.
 	Rename func(id ids.Strand, former string, save func(name string) error) error
 }

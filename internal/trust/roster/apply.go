@@ -145,6 +145,16 @@ func (c *change) apply(m *rosterpb.Op) (result []byte, err error) {
 		return nil, c.closeHistory(op.Close)
 	case *rosterpb.Op_HandToHosts:
 		return nil, c.handToHosts()
+	case *rosterpb.Op_JoinPool:
+		return nil, c.joinPool(op.JoinPool)
+	case *rosterpb.Op_Report:
+		return nil, c.report(op.Report)
+	case *rosterpb.Op_Drain:
+		return nil, c.drain(op.Drain)
+	case *rosterpb.Op_SetPool:
+		return nil, c.setPool(op.SetPool)
+	case *rosterpb.Op_Dismiss:
+		return nil, c.dismiss(op.Dismiss)
 	default:
 		return nil, errUnknownOp
 	}

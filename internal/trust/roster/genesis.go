@@ -10,6 +10,7 @@ import (
 	"github.com/strandline/strandline/internal/sql/caps"
 	"github.com/strandline/strandline/internal/sql/migration"
 	"github.com/strandline/strandline/internal/sql/programs"
+	"github.com/strandline/strandline/internal/trust/pool"
 )
 
 // Founding describes a new strand and its first member.
@@ -26,6 +27,8 @@ type Founding struct {
 	Relays       []string
 	Now          time.Time
 	Level        level.Level
+	// Pool, unless nil, makes the strand a pool.
+	Pool *pool.Table
 }
 
 // Genesis creates the system tables. The founder is an admin, and its device the only storage device.
@@ -35,7 +38,7 @@ func Genesis(s programs.System, f Founding) error {
 	}
 	c := &change{
 		Context: Context{Now: f.Now},
-		Roster:  &Roster{Name: f.Name, DefaultCaps: cmp.Or(f.DefaultCaps, caps.Of(caps.Write)), defaultStorage: f.Device},
+		Roster:  &Roster{Name: f.Name, DefaultCaps: cmp.Or(f.DefaultCaps, caps.Of(caps.Write)), Pool: f.Pool, defaultStorage: f.Device},
 		db:      s,
 	}
 	c.Level, c.ReadLevel, c.Migrations.Key = f.Level, f.Level.SQLite(), f.MigrationKey

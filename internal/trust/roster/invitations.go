@@ -102,8 +102,10 @@ func (c *change) draft(m *rosterpb.Invite) (v Invitation, err error) {
 	switch v.Kind {
 	case NewMember:
 		err = c.inviteToRole(&v, m.Role)
-	case NewHost:
-		v.Caps = caps.Of(caps.Read, caps.Storage)
+	case NewHost, PoolHost:
+		if v.Caps = caps.Of(caps.Read); c.Pool == nil { // a pool picks its own voters from among its hosts
+			v.Caps = v.Caps.With(caps.Storage)
+		}
 	case Recovery:
 		v.Member, v.Name, v.Caps = c.member, "", caps.Set{}
 		v.Expires, v.byClocks, v.byWall, v.byMost = never, never, never, never
@@ -126,6 +128,8 @@ func (r *Roster) mayIssue(v Invitation) error {
 	switch {
 	case err != nil:
 		return err
+	case v.Kind == PoolHost:
+		return r.mayActForPool(v.IssuerDevice, holds)
 	case holds.Has(caps.Admin): // An admin without storage could grant itself that.
 		return nil
 	case v.Kind == Recovery:
@@ -209,11 +213,16 @@ func (c *change) redeem(m *rosterpb.Redeem) (result string, err error) {
 	if err := c.mayRedeem(v); err != nil {
 		return "", err
 	}
+	if v.Kind == PoolHost {
+		if err := c.admitForPool(v); err != nil {
+			return "", err
+		}
+	}
 	member := v.Member
 	if member == "" {
 		newcomer := Member{ID: memberID(m.Key), Name: cmp.Or(v.Name, m.Name), Caps: v.Caps.Without(caps.Storage)}
 		c.Invitations = slices.DeleteFunc(c.Invitations, func(other Invitation) bool { return other.ID == v.ID }) // frees its name
-		if v.Kind == NewHost && newcomer.Name == "" {
+		if v.Kind.admitsHost() && newcomer.Name == "" {
 			newcomer.Name = c.hostName(newcomer.ID)
 		}
 		if err := c.admitMember(newcomer, v.Issuer); err != nil {
@@ -240,7 +249,7 @@ func (c *change) redeem(m *rosterpb.Redeem) (result string, err error) {
 		return "", err
 	}
 	if err := c.admitDevice(Device{
-		ID: c.Actor, Member: member, Storage: storage, Host: v.Kind == NewHost, AddedBy: v.Issuer, Consent: m.Consent,
+		ID: c.Actor, Member: member, Storage: storage, Host: v.Kind.admitsHost(), AddedBy: v.Issuer, Consent: m.Consent,
 	}); err != nil {
 		return "", err
 	}

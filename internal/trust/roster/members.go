@@ -224,9 +224,16 @@ func (c *change) unseat(who string) error {
 
 func (c *change) remove(who string) error {
 	t, err := c.removable(who)
-	if err != nil || c.gone(t) {
+	if err != nil {
 		return err
 	}
+	if err := c.release(t); err != nil || c.gone(t) {
+		return err
+	}
+	return c.expel(t)
+}
+
+func (c *change) expel(t Target) error {
 	for _, d := range c.Active(t.has) {
 		// A voter is demoted first, or its removal could wait on its own vote.
 		if d.Storage || c.Seated(d.ID) {

@@ -10,6 +10,7 @@ import (
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/level"
 	"github.com/strandline/strandline/internal/sql/caps"
+	"github.com/strandline/strandline/internal/trust/pool"
 )
 
 // outline is a roster as a device that keeps no copy of the strand gets it from a voter.
@@ -30,6 +31,8 @@ type outline struct {
 	DiscoveryKeys [][32]byte
 	// Closure is encoded as in the settings.
 	Closure []byte
+	Pool    *pool.Table `json:",omitempty"`
+	Pooled  *Pooled     `json:",omitempty"`
 }
 
 // Outline encodes the roster for a device. Unless whole is set, it holds only what the device needs to find the strand and
@@ -37,7 +40,7 @@ type outline struct {
 // While those stay the same, so do its bytes.
 func (r *Roster) Outline(reader ids.Device, whole bool) ([]byte, error) {
 	o := outline{Name: r.Name, DefaultCaps: r.DefaultCaps, Relays: r.Relays, DiscoveryKeys: r.DiscoveryKeysOf(reader), Closure: r.encodeClosure()}
-	o.Level = r.Level
+	o.Level, o.Pool, o.Pooled = r.Level, r.Pool, r.Pooled
 	o.Restores, o.KeyLifetime = r.Restores, r.keyLifetime
 	o.Roles, o.Migrations, o.Changelog = r.otherRoles, r.Migrations, r.Changelog
 	listed, own := map[string]bool{}, r.Devices[reader].Member
@@ -80,7 +83,7 @@ func FromOutline(encoded []byte) (*Roster, error) {
 	}
 	r := &Roster{
 		Name: o.Name, Level: o.Level, DefaultCaps: o.DefaultCaps, Relays: o.Relays, Invitations: o.Invitations, DiscoveryKeys: o.DiscoveryKeys,
-		Members: map[string]Member{}, Devices: map[ids.Device]Device{}, Closure: closure,
+		Members: map[string]Member{}, Devices: map[ids.Device]Device{}, Closure: closure, Pool: o.Pool, Pooled: o.Pooled,
 		eras: []int64{1, 0}[:min(len(o.DiscoveryKeys), 2)], // every device is taken to have joined under the older key
 	}
 	r.Restores, r.keyLifetime = o.Restores, o.KeyLifetime

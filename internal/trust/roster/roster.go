@@ -17,6 +17,7 @@ import (
 	"github.com/strandline/strandline/internal/basics/uptime"
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/sql/caps"
+	"github.com/strandline/strandline/internal/trust/pool"
 )
 
 // Roster is the system tables at one position. It never changes once loaded.
@@ -39,6 +40,9 @@ type Roster struct {
 	Changelog     Changelog
 	// Closure is nil until a recovery has reached this history, or one that it descends from.
 	Closure *wire.Closure
+	// Pool is nil unless the strand is a pool, and Pooled until it has been handed to one.
+	Pool   *pool.Table
+	Pooled *Pooled
 
 	eras         []int64 // of DiscoveryKeys
 	namesDevices bool
@@ -112,9 +116,13 @@ const (
 	NewMember Kind = "member"
 	NewDevice Kind = "device"
 	NewHost   Kind = "host"
+	// PoolHost admits a host that the strand's pool is then in charge of.
+	PoolHost Kind = "pool"
 	// Recovery is a recovery key. It admits a device in place of the admin's device that made it, and doesn't expire.
 	Recovery Kind = "recovery"
 )
+
+func (k Kind) admitsHost() bool { return k == NewHost || k == PoolHost }
 
 // Invitation is the strand's record of a link.
 type Invitation struct {

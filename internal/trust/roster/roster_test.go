@@ -313,6 +313,7 @@ func FuzzApply(f *testing.F) {
 	for _, op := range [][]byte{
 		Invite(Offer{Key: l.PublicKey(), Kind: NewDevice, Lifetime: time.Hour, For: "ada"}), Revoke(l.ID()), Redeem(l, key("eve"), "eve"),
 		Grant("ada", caps.MustParse("admin,storage")), Unseat("root"), Remove("ada"), AddRelay(relayAt(2)), RemoveRelay(relayAt(1)), TakeSeat(5, nil),
+		SetPool(ids.Strand{2}, []ids.Device{device("ada")}), Dismiss(device("root")), Drain(true),
 	} {
 		f.Add(op)
 	}

@@ -58,8 +58,11 @@ func (c *change) retire(m *rosterpb.Retire) error {
 	return nil
 }
 
-// dropStorage takes storage from t's devices, provided that another device is there to keep the strand.
-func (c *change) dropStorage(t Target) error {
+// dropStorage is takeStorage for anyone but a pool, which must not undo it.
+func (c *change) dropStorage(t Target) error { return cmp.Or(c.release(t), c.takeStorage(t)) }
+
+// takeStorage takes storage from t's devices, provided that another device is there to keep the strand.
+func (c *change) takeStorage(t Target) error {
 	leaving := c.Active(func(d Device) bool { return d.Storage && t.has(d) })
 	staying := c.Active(func(d Device) bool { return d.Storage && !t.has(d) })
 	if t.has(c.Devices[c.defaultStorage]) {

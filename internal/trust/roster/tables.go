@@ -18,6 +18,7 @@ import (
 	"github.com/strandline/strandline/internal/basics/level"
 	"github.com/strandline/strandline/internal/sql/caps"
 	"github.com/strandline/strandline/internal/sql/programs"
+	"github.com/strandline/strandline/internal/trust/pool"
 	"github.com/strandline/strandline/internal/trust/roster/rosterpb"
 )
 
@@ -166,6 +167,7 @@ func (r *Roster) addSettings(w *row) {
 	w.fail(err)
 	r.Closure, r.promoted = closure, s.Promoted
 	r.Restores = decodeRestores(s.Restores)
+	r.Pool, r.Pooled = pool.Decode(s.Pool), decodePooled(s.Pooled)
 	r.keyLifetime = time.Duration(s.KeyLifetimeMs) * time.Millisecond
 	w.fail(r.DefaultCaps.UnmarshalText([]byte(s.DefaultCan)))
 	r.loadRoles(&s, w)
@@ -225,6 +227,7 @@ func (r *Roster) saveSettings(s programs.System) error {
 	m.NamesDevices, m.HasAliases, m.DefaultStorage = r.namesDevices, r.hasAliases, r.defaultStorage[:]
 	m.HasStoodIn, m.StorageGrantedAt, m.ListsNoCopy = r.hasStoodIn, r.storageGrantedAt, r.listsNoCopy
 	m.Closure, m.Promoted = r.encodeClosure(), r.promoted
+	m.Pool, m.Pooled = r.Pool.Encode(), r.Pooled.encode()
 	m.Restores, m.KeyLifetimeMs = r.Restores.encode(), r.keyLifetime.Milliseconds()
 	r.saveRoles(m)
 	r.Migrations.save(m)

@@ -5,16 +5,20 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"maps"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/disk/pages"
 	"github.com/strandline/strandline/internal/network/relayaddr"
+	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/sql/caps"
 	"github.com/strandline/strandline/internal/sql/engine"
 	"github.com/strandline/strandline/internal/sql/programs"
+	"github.com/strandline/strandline/internal/trust/council"
 	"github.com/strandline/strandline/internal/trust/invite"
 )
 
@@ -77,6 +81,7 @@ func (w *world) apply(actor string, op []byte) (result []byte, err error) {
 	w.position++
 	c := Context{Strand: strand, Actor: device(actor), Now: w.now, Latest: w.now.Add(-w.ahead), Position: w.position, Seated: func(d ids.Device) bool { return w.seated[d] }}
 	c.Applied = w.position - 1
+	c.History.Councils = []*wire.Council{council.New(0, 0, slices.Collect(maps.Keys(w.seated))...)}
 	before, kept := w.roster(), w.roster()
 	var o Outcome
 	err = w.writer.System(func(s programs.System) (err error) {

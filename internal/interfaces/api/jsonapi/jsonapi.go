@@ -204,6 +204,8 @@ type Relays struct {
 // Hosts lists the ids of a strand's hosts.
 type Hosts struct {
 	Hosts []string `json:"hosts"`
+	// Pool is the id of the pool that chooses them, if one does.
+	Pool string `json:"pool,omitempty"`
 }
 
 // Findings is the doctor's report.

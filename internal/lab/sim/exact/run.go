@@ -31,10 +31,13 @@ type Result struct {
 // A run that panics or hangs is a violation.
 func (o Options) Play(ctx context.Context, seed uint64, trace io.Writer) Result {
 	test := "TestSeeds"
-	if o.Pulses {
+	switch {
+	case o.Pulses:
 		test = "TestPulses"
-	} else if o.Upgrades {
+	case o.Upgrades:
 		test = "TestUpgrades"
+	case o.Pools:
+		test = "TestPools"
 	}
 	ctx, cancel := context.WithTimeout(ctx, runLimit)
 	defer cancel()

@@ -22,6 +22,8 @@ type Options struct {
 	Pulses bool
 	// Upgrades has the devices upgraded to the next level among the random faults.
 	Upgrades bool
+	// Pools has a pool choose the voters, and replace them among the random faults.
+	Pools bool
 	// Twice plays each seed again, and compares the traces.
 	Twice bool
 	Trace io.Writer

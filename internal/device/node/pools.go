@@ -1,0 +1,57 @@
+package node
+
+import (
+	"context"
+
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/device/placement"
+	"github.com/strandline/strandline/internal/network/wire"
+	"github.com/strandline/strandline/internal/strands/strand"
+	"github.com/strandline/strandline/internal/trust/invite"
+)
+
+// probeKey is written to time the disk.
+const probeKey = 'y'
+
+func (n *Node) newTender() *placement.Tender {
+	return placement.NewTender(placement.Options{
+		Device: n.device, Strands: n.Strands, Enlist: n.enlistForPool,
+		Strand: func(id ids.Strand) (*strand.Strand, error) { return n.Strand(id.String()) },
+		Sync:   func() error { return n.record([]byte{probeKey}, []byte{1}) },
+		Count: func() int {
+			n.mu.RLock()
+			defer n.mu.RUnlock()
+			return len(n.slots)
+		},
+	})
+}
+
+// Tender does the node's work for its pool. It is nil unless the node is a host.
+func (n *Node) Tender() *placement.Tender { return n.tender }
+
+// FindPool reads a pool by its address.
+func (n *Node) FindPool(ctx context.Context, address string) (placement.Pool, error) {
+	l, err := invite.ParsePoolAddress(address)
+	if err != nil {
+		return placement.Pool{}, err
+	}
+	return placement.Find(ctx, &n.device.Device.Device, l)
+}
+
+// HandOver is [placement.HandOver].
+func (n *Node) HandOver(ctx context.Context, s *strand.Strand, bytes int64, to placement.Pool) error {
+	return placement.HandOver(ctx, s, bytes, to, n.device.Self, n.enlistForPool)
+}
+
+func (n *Node) enlistForPool(ctx context.Context, p placement.Pool, host ids.Device, l invite.Link, bytes int64) error {
+	request := &wire.Enlist{Token: p.Token, Link: l.String(), Bytes: bytes}
+	if creator := n.recordedCreator(l.Strand); !creator.IsZero() {
+		request.Creator = creator[:]
+	}
+	return n.enlist(ctx, AddressIn(p, host), request)
+}
+
+// AddressIn returns the address at which one of a pool's hosts takes that pool's guests.
+func AddressIn(p placement.Pool, host ids.Device) HostAddress {
+	return HostAddress{host, p.Relays, p.Token}
+}

@@ -1,0 +1,68 @@
+package placement
+
+import (
+	"context"
+	"slices"
+
+	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/timing"
+	"github.com/strandline/strandline/internal/strands/strand"
+	"github.com/strandline/strandline/internal/trust/pool"
+	"github.com/strandline/strandline/internal/trust/roster"
+)
+
+// CheckRoom fails unless the pool has a host that could take a new strand.
+func (p Pool) CheckRoom() error {
+	if p.Next(pool.Guest{Barred: func(ids.Device) bool { return false }}, ids.Device{}).None() {
+		return errNoHost
+	}
+	return nil
+}
+
+var errNoHost = failure.New(failure.Overloaded, "the pool has no host that is running and has room for the strand: ask its keeper to add some")
+
+// HandOver has a pool choose a strand's hosts from now on, and gives it the first of them. self is an admin's device,
+// and the strand has so many bytes. It may be repeated.
+func HandOver(ctx context.Context, s *strand.Strand, bytes int64, p Pool, self ids.Device, enlist Enlist) error {
+	var hosts []ids.Device
+	for _, h := range p.Hosts {
+		hosts = append(hosts, h.Device)
+	}
+	if g, repeated := asGuest(s, p.ID); repeated { // one that has just left the pool is still the pool's to replace
+		hosts = slices.Concat(hosts, g.Voting, g.Joining, g.Leaving)
+	}
+	if _, err := s.Submit(ctx, strand.Request{Op: roster.SetPool(p.ID, hosts)}); err != nil {
+		return err
+	}
+	m := &move{guest: s, bytes: bytes, self: self, enlist: enlist, hasty: true, read: func(context.Context) (Pool, error) { return p, nil }}
+	err := m.run(ctx)
+	if g, _ := asGuest(s, p.ID); err == nil && len(g.Voting)+len(g.Joining) == 0 {
+		err = errNoHost
+	}
+	if err != nil {
+		return failure.Unfinished(err, "the strand has been handed to the pool, but lacks some of its hosts: %v", err)
+	}
+	AwaitVoters(ctx, s)
+	return nil
+}
+
+// AwaitVoters gives a strand's storage devices a moment to take their seats and relieve its founder, which may then
+// be switched off. A large strand takes longer, and finishes by itself.
+func AwaitVoters(ctx context.Context, s *strand.Strand) {
+	ctx, cancel := context.WithTimeout(ctx, 2*timing.Patience)
+	defer cancel()
+	settled := func() bool {
+		r, err := s.Roster()
+		if err != nil || r.HostsToTakeOver() != nil {
+			return false
+		}
+		storage := r.Active(func(d roster.Device) bool { return d.Storage })
+		return slices.EqualFunc(storage, s.Voters(), func(d roster.Device, voter ids.Device) bool { return d.ID == voter })
+	}
+	for s.Refresh(ctx) == nil && !settled() && ctx.Err() == nil {
+		moment, cancel := context.WithTimeout(ctx, timing.Progress) // a device that has lost its vote may not be told
+		_ = s.Until(moment, settled)
+		cancel()
+	}
+}

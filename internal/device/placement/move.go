@@ -1,0 +1,204 @@
+// Package placement keeps strands on the hosts of a pool, by the steps that package pool chooses.
+//
+// An admin's device finds a pool by its address and hands it a strand. From then on each host's [Tender] reports to the
+// pool, and moves its own guests off hosts that have failed, are draining or have more than their share.
+package placement
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/task"
+	"github.com/strandline/strandline/internal/basics/timing"
+	"github.com/strandline/strandline/internal/strands/strand"
+	"github.com/strandline/strandline/internal/trust/invite"
+	"github.com/strandline/strandline/internal/trust/pool"
+	"github.com/strandline/strandline/internal/trust/roster"
+)
+
+const (
+	// offerTime is how long one host gets to take a guest, before the next is asked.
+	offerTime = 2 * timing.Answer
+	// maxOffers bounds the hosts that are asked in one step.
+	maxOffers = 4
+	// invitationLife outlasts the offers, on clocks that differ.
+	invitationLife = 10 * time.Minute
+	// A new host is given up if it doesn't vote after leastCopyTime, and the time that a copy takes at slowestCopy bytes a second.
+	leastCopyTime, slowestCopy = 2 * time.Minute, 20_000
+	// maxSetbacks bounds the steps of one move that are refused for the moment, or are overtaken by another host's.
+	maxSetbacks = 8
+)
+
+// Enlist asks one of a pool's hosts to redeem an invitation to a strand of so many bytes, and returns once it has.
+type Enlist func(ctx context.Context, p Pool, host ids.Device, l invite.Link, bytes int64) error
+
+// Pool is what one must know of a pool to give its hosts a guest.
+type Pool struct {
+	ID     ids.Strand
+	Relays []string
+	*pool.Table
+}
+
+// move takes the steps that one guest needs. It keeps nothing that matters: one that is cut short is finished by the next.
+type move struct {
+	guest  *strand.Strand
+	bytes  int64
+	self   ids.Device
+	enlist Enlist
+	// read returns the pool as it is now.
+	read func(context.Context) (Pool, error)
+	// shed is as in [pool.Table.Next].
+	shed ids.Device
+	// hasty ends the move once all that is left is to wait for copies.
+	hasty bool
+	// passedOver holds the hosts that have failed it.
+	passedOver []ids.Device
+}
+
+// asGuest describes a strand as this device last saw it, if the given pool is in charge of it.
+func asGuest(s *strand.Strand, of ids.Strand) (g pool.Guest, is bool) {
+	r, err := s.Roster()
+	if err != nil || s.Removed() {
+		return g, false
+	}
+	if id, _ := r.PoolID(); id != of {
+		return g, false
+	}
+	g = pool.Guest{ID: s.ID(), Bytes: s.FileBytes(), Barred: func(d ids.Device) bool { return !r.PoolMayAdd(d) }}
+	voters := s.Voters()
+	for _, id := range r.Pooled.Hosts {
+		switch d, known := r.Devices[id]; {
+		case !known || d.Removed:
+		case !d.Storage:
+			g.Leaving = append(g.Leaving, id)
+		case slices.Contains(voters, id):
+			g.Voting = append(g.Voting, id)
+		default:
+			g.Joining = append(g.Joining, id)
+		}
+	}
+	return g, true
+}
+
+func (m *move) run(ctx context.Context) error {
+	var awaited ids.Device
+	var awaitedSince time.Time
+	// A guest's leader could otherwise keep a host at work for ever, by accepting steps that change nothing.
+	for steps, setbacks := 0, 0; steps < pool.MaxHosts; steps++ {
+		p, step, err := m.next(ctx)
+		switch {
+		case err != nil:
+		case step.None() || m.hasty && !step.Await.IsZero():
+			return nil
+		case len(step.Appoint) > 0:
+			err = m.appoint(ctx, p, step.Appoint)
+		case !step.Dismiss.IsZero():
+			err = m.dismiss(ctx, step.Dismiss)
+		case !p.Well(p.Host(step.Await)):
+			return errors.New("the new host has fallen silent or slow")
+		case step.Await == awaited && time.Since(awaitedSince) > leastCopyTime+time.Duration(m.bytes/slowestCopy)*time.Second:
+			m.passedOver = append(m.passedOver, awaited)
+			err = m.dismiss(ctx, awaited)
+		default:
+			if step.Await == awaited {
+				steps--
+			} else {
+				awaited, awaitedSince = step.Await, time.Now()
+			}
+			m.awaitVote(ctx, awaited, true, timing.Patience)
+		}
+		if err == nil {
+			continue
+		}
+		passing := errors.Is(err, failure.Overloaded) || isOvertaken(err)
+		if setbacks++; !passing || setbacks > maxSetbacks || !task.Sleep(ctx, task.Backoff(setbacks, timing.FirstRetry, time.Second)) {
+			return err
+		}
+	}
+	return errors.New("the strand's hosts keep changing")
+}
+
+// next reads the guest and then the pool, both fresh. That also wakes an idle guest, and has it replace a dead leader.
+func (m *move) next(ctx context.Context) (p Pool, step pool.Step, err error) {
+	ctx, cancel := context.WithTimeout(ctx, timing.Pursuit)
+	defer cancel()
+	if err = m.guest.Refresh(ctx); err == nil {
+		p, err = m.read(ctx)
+	}
+	if m.guest.Removed() {
+		return p, step, nil
+	}
+	if g, is := asGuest(m.guest, p.ID); err == nil && is {
+		barred := g.Barred
+		g.Bytes, g.Barred = m.bytes, func(d ids.Device) bool { return barred(d) || slices.Contains(m.passedOver, d) }
+		step = p.Next(g, m.shed)
+	}
+	return p, step, err
+}
+
+// appoint offers one invitation to each host in turn, so at most one of them joins, however late it answers.
+func (m *move) appoint(ctx context.Context, p Pool, hosts []ids.Device) error {
+	r, err := m.guest.Roster()
+	if err != nil {
+		return err
+	}
+	l := invite.Link{Strand: m.guest.ID(), Name: r.Name, Key: invite.NewKey(), Relays: r.Relays, View: m.guest.View()}
+	if err := m.commit(ctx, roster.Invite(roster.Offer{Key: l.PublicKey(), Kind: roster.PoolHost, Lifetime: invitationLife})); err != nil {
+		return err
+	}
+	for _, host := range hosts[:min(len(hosts), maxOffers)] {
+		offer, cancel := context.WithTimeoutCause(ctx, offerTime, errSilentHost)
+		err = m.enlist(offer, p, host, l, m.bytes)
+		if cancel(); err == nil || isOvertaken(err) {
+			return err
+		}
+		m.passedOver = append(m.passedOver, host)
+	}
+	if unrevoked := m.commit(ctx, roster.Revoke(l.ID())); isOvertaken(unrevoked) {
+		return unrevoked
+	}
+	return failure.New(failure.NoQuorum, "none of the pool's hosts has taken the strand: %v", err)
+}
+
+var errSilentHost = failure.New(failure.NoQuorum, "the host did not answer")
+
+// isOvertaken reports whether an invitation has failed because some other host has joined meanwhile.
+func isOvertaken(err error) bool {
+	return errors.Is(err, failure.InviteUsed) || errors.Is(err, failure.InviteInvalid)
+}
+
+// dismiss takes one of the two steps by which a host leaves.
+func (m *move) dismiss(ctx context.Context, host ids.Device) error {
+	r, err := m.guest.Roster()
+	if err = cmp.Or(err, m.commit(ctx, roster.Dismiss(host))); err != nil {
+		return err
+	}
+	if m.shed = (ids.Device{}); r.Devices[host].Storage {
+		m.awaitVote(ctx, host, false, time.Second)
+	} else if host == m.self {
+		m.guest.NoteRemoval() // which has the node delete its copy
+	}
+	return nil
+}
+
+// awaitVote waits a while for a host to gain its vote, or to lose it.
+func (m *move) awaitVote(ctx context.Context, host ids.Device, votes bool, while time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, while)
+	defer cancel()
+	_ = m.guest.Until(ctx, func() bool { return slices.Contains(m.guest.Voters(), host) == votes }) // the next step looks again
+}
+
+func (m *move) commit(ctx context.Context, op []byte) error { return commit(ctx, m.guest, op) }
+
+// commit is for Ops that may be repeated, and whose outcome the roster shows.
+func commit(ctx context.Context, s *strand.Strand, op []byte) error {
+	ctx, cancel := context.WithTimeout(ctx, timing.Pursuit)
+	defer cancel()
+	_, err := s.Submit(ctx, strand.Request{Op: op, Harmless: true})
+	return err
+}

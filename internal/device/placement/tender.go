@@ -1,0 +1,145 @@
+package placement
+
+import (
+	"context"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/task"
+	"github.com/strandline/strandline/internal/basics/timing"
+	"github.com/strandline/strandline/internal/strands/strand"
+	"github.com/strandline/strandline/internal/trust/pool"
+	"github.com/strandline/strandline/internal/trust/roster"
+)
+
+// tripsPerReport is the most round trips that a report takes: a handshake, a probe, the request and the commit.
+const tripsPerReport = 4
+
+// Options connect a [Tender] to its node.
+type Options struct {
+	Device *strand.Device
+	// Strand returns one of the node's strands, Strands all of them, and Count how many there are.
+	Strand  func(ids.Strand) (*strand.Strand, error)
+	Strands func() []*strand.Strand
+	Count   func() int
+	Enlist  Enlist
+	// Sync writes something to the disk, durably.
+	Sync func() error
+}
+
+// Tender is a host's work for its pool, of which it has at most one. It is safe for concurrent use.
+type Tender struct {
+	Options
+	// serves is the id of the last pool that has listed this host with its consent.
+	serves atomic.Pointer[ids.Strand]
+	// prompted asks for a report now, and reported is broadcast after each.
+	prompted chan struct{}
+	reported task.Signal
+	moves    atomic.Int64
+}
+
+// NewTender returns a Tender that knows of no pool.
+func NewTender(o Options) *Tender { return &Tender{Options: o, prompted: make(chan struct{}, 1)} }
+
+// ErrNoPool means that the node is not one of any pool's hosts.
+var ErrNoPool = failure.New(failure.Invalid, "this node is in no pool: start it with --host, and give `strandline pool join` a keeper's link")
+
+// Notice is told whenever the roster of a strand that is a pool has changed. It doesn't block.
+func (t *Tender) Notice(id ids.Strand, table *pool.Table) {
+	served, row := t.serves.Load(), table.Host(t.Device.Self)
+	switch isServed := served != nil && *served == id; {
+	case isServed && row == nil:
+		t.serves.CompareAndSwap(served, nil)
+	case !isServed && row.Consents(id):
+		t.serves.Store(&id)
+		task.Notify(t.prompted)
+	}
+}
+
+// Pool returns this host's pool as it last saw it, and its strand. t is nil on a node that is no host.
+func (t *Tender) Pool() (Pool, *strand.Strand, error) {
+	if t == nil {
+		return Pool{}, nil, ErrNoPool
+	}
+	if id := t.serves.Load(); id != nil {
+		if s, err := t.Strand(*id); err == nil && !s.Removed() {
+			if p, err := Last(s); err == nil && p.Host(t.Device.Self) != nil {
+				return p, s, nil
+			}
+		}
+	}
+	return Pool{}, nil, ErrNoPool
+}
+
+// Join lists this host in a pool of which it is a member.
+func (t *Tender) Join(ctx context.Context, s *strand.Strand, site string) error {
+	if _, err := s.Submit(ctx, strand.Request{Op: roster.JoinPool(site, pool.SignConsent(t.Device.Key, s.ID()), t.load(0))}); err != nil {
+		return err
+	}
+	AwaitVoters(ctx, s)
+	p, err := Last(s)
+	t.Notice(s.ID(), p.Table)
+	return err
+}
+
+// Run works until ctx ends.
+func (t *Tender) Run(ctx context.Context) {
+	var work sync.WaitGroup
+	work.Go(func() { t.keepReporting(ctx) })
+	newRepairs(t).run(ctx)
+	work.Wait()
+}
+
+func (t *Tender) load(lag time.Duration) pool.Load {
+	q, room := t.Device.Quota, t.Device.Disk.SpareForCopy()
+	usage := q.Usage()
+	if q.Bytes > 0 {
+		room = min(room, q.Bytes-usage.Bytes)
+	}
+	// The pool's own strand takes a place, and is no guest.
+	return pool.Load{Strands: usage.Strands - 1, Capacity: q.Strands - 1, Bytes: usage.Bytes, Room: room, Lag: lag}
+}
+
+// keepReporting also reports once a second while the host's load is changing, since the others choose hosts by that.
+func (t *Tender) keepReporting(ctx context.Context) {
+	var trip time.Duration
+	var due time.Time
+	for count := 0; t.Device.Awake(ctx) == nil && ctx.Err() == nil; {
+		var tick <-chan time.Time
+		if p, s, err := t.Pool(); err == nil {
+			if now := time.Now(); !now.Before(due) || math.Abs(float64(t.Count()-count)) > float64(count)/100 {
+				count, due = t.Count(), now.Add(p.ReportEvery())
+				if trip, err = t.report(ctx, s, trip); err != nil {
+					t.Device.Logger.Debug("this host could not report to its pool", "error", err)
+					due = time.Now().Add(min(p.ReportEvery(), timing.AwaitedRetry))
+				}
+			}
+			tick = time.After(min(time.Until(due), time.Second))
+		}
+		select {
+		case <-tick:
+		case <-t.prompted:
+			due = time.Time{}
+		case <-ctx.Done():
+		}
+	}
+}
+
+// report is given how long the last report took, and returns the same. A host whose disk is full or hung sends none,
+// and so fails as a dead one does.
+func (t *Tender) report(ctx context.Context, s *strand.Strand, last time.Duration) (time.Duration, error) {
+	began := time.Now()
+	if err := t.Sync(); err != nil {
+		return last, err
+	}
+	synced := time.Now()
+	if err := commit(ctx, s, roster.Report(t.load(synced.Sub(began)+last/tripsPerReport))); err != nil {
+		return last, err
+	}
+	t.reported.Broadcast()
+	return time.Since(synced), nil
+}
