@@ -88,7 +88,7 @@ func (m *machine) shed(now time.Time, d *delivery) bool {
 		return true
 	}
 	at, standing := d.began.Add(standingWait), m.stands(now)
-	if m.window.congestedSince.IsZero() && (!standing || m.line.Len() < freeBurst) {
+	if m.window.congestedSince.IsZero() && (!standing || m.line.Len() < freeBurst) && !m.outrunsWindow(now) {
 		return false
 	}
 	if !standing {
@@ -109,6 +109,12 @@ func (m *machine) shed(now time.Time, d *delivery) bool {
 	}
 	m.end(now, d, m.refuseFromLine(now))
 	return true
+}
+
+// outrunsWindow reports whether verdicts are coming, but so many wait that the window can't open in time for them.
+func (m *machine) outrunsWindow(now time.Time) bool {
+	answering := now.Sub(m.window.steadiness.answeredAt) < timing.StandingWait && now.Sub(m.busyAt) > timing.Patience
+	return answering && float64(m.line.Len()) > max(floodLine, m.window.carries(timing.Patience/3))
 }
 
 // refuseFromLine notes that the line stands, and returns the error that says so.

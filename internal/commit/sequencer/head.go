@@ -450,6 +450,9 @@ func (h *head) runProgram(j *job, env programs.Env) (*wire.Verdict, error) {
 		}
 		j.permit, env.Caps = permit, permit.Caps
 	}
+	if h.isBeaten(j) {
+		return rejection(failure.Conflict, reasonBeaten), nil
+	}
 	if err := h.sweep(j, sweepPages); err != nil {
 		return nil, err
 	}

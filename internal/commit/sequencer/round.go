@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"slices"
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/failure"
@@ -21,6 +22,7 @@ type chain struct {
 	verdicts []*wire.Verdict
 	// conflicts counts those of its transactions that lost to another device's, or to their rivals.
 	conflicts int
+	overdue   bool
 }
 
 // asksForTurn reports that it is no chain, but a question that stands in for one.
@@ -34,8 +36,7 @@ func (c *chain) entries() (entries []contention.Entry[[]*job]) {
 		return append(entries, contention.Entry[[]*job]{From: c.from, Work: c.jobs})
 	}
 	for i, j := range c.jobs {
-		rows := j.tx.GetRows()
-		entries = append(entries, contention.Entry[[]*job]{From: c.from, Rows: rows[:min(len(rows), contention.MaxRows)], Work: c.jobs[i : i+1]})
+		entries = append(entries, contention.Entry[[]*job]{From: c.from, Rows: j.rows(), Work: c.jobs[i : i+1]})
 	}
 	return entries
 }
@@ -59,7 +60,19 @@ type round struct {
 	request *chain
 	// competing is as [contention.Match] gives it.
 	competing map[ids.Device]bool
+	// taken has the rows of the transactions that have committed.
+	taken map[uint32]bool
 }
+
+const reasonBeaten = "another transaction has just changed a row that this one read. Run the transaction again"
+
+// isBeaten reports whether a rival can be given its conflict without being run, which spares the round most of its time.
+// A conflict is never a wrong answer. An overdue device's rivals are always run, so no false word on rows can starve it.
+func (h *head) isBeaten(j *job) bool {
+	return j.chain != nil && j.tx.GetRival() && !j.chain.overdue && slices.ContainsFunc(j.rows(), func(row uint32) bool { return h.round.taken[row] })
+}
+
+func (j *job) rows() []uint32 { return j.tx.GetRows()[:min(len(j.tx.GetRows()), contention.MaxRows)] }
 
 // holdChain keeps a submission for the next round, if it asks for that and may. The caller holds the lock.
 func (s *Sequencer) holdChain(member string, from ids.Device, m *wire.Submit) bool {
@@ -105,10 +118,10 @@ func (h *head) schedule() time.Duration {
 }
 
 func (h *head) startRound(now time.Time) {
-	h.round = round{chains: h.rounds.Start()}
+	h.round = round{chains: h.rounds.Start(), taken: map[uint32]bool{}}
 	var entries []contention.Entry[[]*job]
 	for _, c := range h.round.chains {
-		entries = append(entries, c.entries()...)
+		entries, c.overdue = append(entries, c.entries()...), h.rounds.IsOverdue(c.from)
 	}
 	h.round.competing = contention.Match(entries, h.rounds.IsOverdue)
 	if request, granted := h.rounds.Grant(now); granted {
@@ -127,6 +140,9 @@ func (h *head) judgeInRound(j *job) (err error) {
 	slow := c.took > firstBudget
 	if !slow {
 		err = h.judge(j)
+	}
+	for _, row := range j.rows() {
+		h.round.taken[row] = h.round.taken[row] || j.committed
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
