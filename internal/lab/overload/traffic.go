@@ -73,10 +73,12 @@ func (n *network) findCapacity(ctx context.Context) (float64, error) {
 		if err := n.awaitCalm(ctx); err != nil {
 			return false, err
 		}
-		lead := load.Window{To: time.Now()}.After(time.Second)
+		// From rest, windows take seconds to open on a slow path, and the rate that was found would flatter every share of it.
+		ramp := load.Window{To: time.Now()}.After(2 * time.Second)
+		lead := ramp.After(time.Second)
 		w := lead.After(3 * time.Second)
 		whole := load.Window{From: lead.From, To: w.To}
-		records := n.offer(ctx, &step{Window: whole, rate: rate})
+		records := n.offer(ctx, &step{Window: ramp, rate: rate * 2 / 3}, &step{Window: whole, rate: rate})
 		sustained := load.Sustains(records, w)
 		log.Printf("%s: %.0f a second is sustained: %v", n.bottleneck, rate, sustained)
 		return sustained, nil
