@@ -14,7 +14,7 @@ const (
 	minPatience, maxPatience = 30 * time.Millisecond, time.Second
 	// firstTrip is assumed of a device that has not answered before.
 	firstTrip = 200 * time.Millisecond
-	// Once the first has answered, those who usually would have by then get this fraction of its time more.
+	// Once the first has answered, the others get this fraction of its time more.
 	graceDivisor = 8
 	// A device that loses this often although it went first is losing to transactions outside the rounds.
 	// It gets a hush if one is due, and otherwise goes to the back, so that it can't hold the line.
@@ -104,27 +104,25 @@ func (r *Rounds[T]) Due(now time.Time) (time.Duration, bool) {
 		return r.untilFree(now), len(r.asking) > 0
 	}
 	var first *place
-	allBack := now
+	allBack := true
 	for _, p := range r.places {
 		away := p.arrived.IsZero()
 		// A device that missed the last round has built on the state before it, so waiting for it would be in vain.
 		if !p.awaited || p.rest > 0 && away || !p.answered.Equal(r.finished) || away && !now.Before(p.deadline()) {
 			continue
 		}
-		if usual := p.answered.Add(p.usualTrip() + p.grace()); away && usual.After(allBack) {
-			allBack = usual
-		}
+		allBack = allBack && !away
 		if first == nil || p.ticket < first.ticket {
 			first = p
 		}
 	}
 	switch {
-	case first == nil:
+	case allBack:
 		return 0, true
 	case first.arrived.IsZero():
 		return first.deadline().Sub(now), true
 	default:
-		return min(allBack.Sub(now), first.arrived.Add(first.grace()).Sub(now)), true
+		return first.arrived.Add(first.grace()).Sub(now), true
 	}
 }
 
