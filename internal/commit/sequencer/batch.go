@@ -112,9 +112,10 @@ func (b *batch) keepResults(position uint64, results []byte) {
 }
 
 // full reports that nothing more may join. A removal ends its batch, so that it has an exact place.
+// A round's commits get their verdicts only at its end.
 func (b *batch) full(w *engine.Writer) bool {
 	return b.rosterNarrowed || b.roundEnded || b.parcel != nil || b.count >= maxBatchVerdicts ||
-		w.Dirty() >= min(maxBatchPages, bulkyPages+pagesPerVerdict*b.count) || b.answerBytes > maxKeptResults
+		w.Dirty() >= min(maxBatchPages, bulkyPages+pagesPerVerdict*max(b.count, int(b.commits))) || b.answerBytes > maxKeptResults
 }
 
 // untilCut says whether a batch is open, and how long to wait before cutting it or else before going idle.
