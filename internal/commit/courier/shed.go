@@ -111,10 +111,12 @@ func (m *machine) shed(now time.Time, d *delivery) bool {
 	return true
 }
 
-// outrunsWindow reports whether verdicts are coming, but so many wait that the window can't open in time for them.
+// outrunsWindow reports whether verdicts are coming late, and so many wait that the end of the period would be too late to act.
 func (m *machine) outrunsWindow(now time.Time) bool {
-	answering := now.Sub(m.window.steadiness.answeredAt) < timing.StandingWait && now.Sub(m.busyAt) > timing.Patience
-	return answering && float64(m.line.Len()) > max(floodLine, m.window.carries(timing.Patience/3))
+	w := &m.window
+	answering := now.Sub(w.steadiness.answeredAt) < timing.StandingWait && now.Sub(m.busyAt) > timing.Patience
+	queueing := !w.isPrompt(w.newest) && w.lengthening.witnesses == 0
+	return answering && queueing && float64(m.line.Len()) > max(floodLine, w.carries(timing.Patience/3))
 }
 
 // refuseFromLine notes that the line stands, and returns the error that says so.
