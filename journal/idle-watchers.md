@@ -53,18 +53,29 @@ With the watcher out of reach for half a second, a payment took 27.3 s to show (
 The voters that stand by now also call if the leader's node is silent for 2 s within 30 s of a commit. Hosts hear each other all the time, so they send nothing more.
 Calling after every commit would triple a watcher's messages there too, and a leader that asked the others for help could die before asking. Neither was built.
 
+## Two more ways to lag
+
+Both had been read, and not tested. Both were real.
+
+| Fault | Lag before; after | Rule |
+|---|---|---|
+| An entry is lost after a packet of the device's has crossed it | Until the next check; 1.3 s after the device hears again | News has arrived only when the network has had it acknowledged |
+| The leader loses the watcher's two relays, while the other voters hear it | 23.6; 2 s | A leader whose watcher is silent for a second asks the others to call |
+
+A second reader found no fault in `Follower.watched`. It is set under the same lock that a new live query takes after registering, so either the plan sees the query, or the query kicks the task.
+
 ## What it costs
 
 - **With one relay, nothing but the device's own packets can show that it has restarted.** So it pings every 3 s, for all its strands together, and the hosts see none of that. [Its packets](../docs/performance.md#figures) are about a third of the 58 a minute that asking took, and with several relays a quarter.
 - An idle watcher takes a second reservation, and costs each voter a sync as it comes and one as it goes.
 - A watcher still asks every 2 s if it can't use the leader, if a restart has left an idle strand with none, or if the voters have 4,096 others or full disks.
 - Voters that share no busy strand fall silent after each run of commits, so each follower then sends each watcher one word. That was not measured.
-- A leader that the other voters hear, but that can't reach a watcher which they can, leaves it to its next check. Not tested.
-- If the only relay dies just as an entry and a packet from the device cross, the source takes that packet for delivery. The commit then shows at the next check. Not tested.
 
 `TestALiveQueryLeavesAVoterThatHasFallenBehind` now keeps its phone's subscriptions from the leader, which would otherwise feed it. Its faults and limit are the same.
 
 ## Left as it was
+
+Later entries took up [the paces and runs](relays-bytes.md), and [the idle phone](idle-phone.md).
 
 **Three paces.** One quick pace would remove few lines. At 2 ms a busy strand's watchers would get twice the messages, whose headers now outweigh a payment, and at 10 ms contended transactions would start from older snapshots. Neither was measured. An eighth of the subscriber's round trip is the rule to try, with `hammer --shape both`.
 
