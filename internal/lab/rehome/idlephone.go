@@ -33,6 +33,8 @@ type PhoneResult struct {
 	MBPerDay       float64 `json:"mb_per_day"`
 	WakeUpsPerHour float64 `json:"wake_ups_per_hour"`
 	MemoryMB       int64   `json:"memory_mb"`
+	// OwnMemoryMB leaves out the pages of the program's file, which here is all of the lab's.
+	OwnMemoryMB int64 `json:"own_memory_mb"`
 	rig.Verdict
 }
 
@@ -82,6 +84,7 @@ func (i *IdlePhone) play(ctx context.Context, p *crowd.Part) error {
 		return err
 	}
 	r.MBPerDay, r.WakeUpsPerHour = load.Ratio(float64(last-first)*24/1e6, i.Watch.Hours()), load.Ratio(float64(wakeUps), i.Watch.Hours())
+	r.OwnMemoryMB = rig.OwnMemory(os.Getpid()) / 1e6
 	if r.MemoryMB = rig.UsageOf(os.Getpid()).Memory / 1e6; home(p.Seats[0], "") == "" {
 		r.Violate("the phone is not reachable, so its silence proves nothing")
 	}

@@ -177,6 +177,9 @@ func Freeze(p *os.Process, frozen bool) error {
 // PeakMemory is the largest resident size that a process has had, in bytes.
 func PeakMemory(pid int) int64 { return procFigure(pid, "status", "VmHWM:") << 10 }
 
+// OwnMemory is the part of a process's resident size that no file backs, and that the kernel therefore can't just drop.
+func OwnMemory(pid int) int64 { return procFigure(pid, "status", "RssAnon:") << 10 }
+
 // DenyDescriptors lets a process open no more files or sockets, until lift is called.
 func DenyDescriptors(pid int) (lift func() error, err error) {
 	var usual unix.Rlimit

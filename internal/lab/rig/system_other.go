@@ -54,6 +54,9 @@ func Freeze(*os.Process, bool) error { return errors.ErrUnsupported }
 // PeakMemory is zero here.
 func PeakMemory(int) int64 { return 0 }
 
+// OwnMemory is zero here.
+func OwnMemory(int) int64 { return 0 }
+
 // DenyDescriptors needs Linux.
 func DenyDescriptors(int) (lift func() error, err error) { return nil, errors.ErrUnsupported }
 
