@@ -68,7 +68,9 @@ An entry is true of its day. [The manual](../README.md#manual) describes the pro
 - [Building an index beside the payments](index-builds.md)
 - [What a feed costs](feed.md)
 - [Deltas that know b-trees](cell-deltas.md)
+- [Where a payment's bytes go](relays-bytes.md)
 - [A live query on an idle strand](idle-watchers.md)
+- [An idle phone's traffic and memory](idle-phone.md)
 - [Catching up](catch-up.md)
 - [The storm](storm.md)
 - [Filling a path whose delay wanders](filling-the-path.md)

@@ -19,7 +19,7 @@ The price is that such a phone's first stale read can be 20 minutes old, as afte
 
 ## Memory
 
-The lab's phone has 41 to 43 MB resident, against a target of 30. Of that, 32 are pages of the lab's program file, which the kernel maps in runs and can drop at no cost. A program with only the `mobile` package maps 21 as it opens.
+The lab's phone has 41 to 43 MB resident, against a target of 30. Only 12 are its own. The rest are pages of the lab's program file, which the kernel maps in runs and can drop at no cost. A program with only the `mobile` package maps 21 as it opens.
 
 One pattern, `[\pL\pM\pN_-]{1,32}`, allocated 1.2 MB in every process as it started, and is now a plain one. Nothing else at the start takes over 0.3.
 [Unmapping the program's pages](garbage-collector.md#an-idle-phone) would meet the target and free nothing, so it stays missed.

@@ -41,3 +41,19 @@ Coturn had been measured by hand, with a lighter load. `relay-cost --coturn` now
 
 **That is 1.4 times, not twice.** The lab's five cores were full at that rate, and the relay's at 0.85.
 The kernel takes 79% of the relay's time, sealing 12%, and all the rest under 10%. With no cost of our own it would carry a quarter more, so we changed nothing. [Circuits](circuits.md#what-bounds-a-relay) reached the same bound.
+
+### The roofline
+
+We suspected the lab's full cores, and ran the same on a quiet machine of 32, from 80,000 a second. Each cell has three runs, in thousands of messages a second.
+
+| | Sustained | Coturn in the same runs | The relay's core at 80,000 |
+|---|---|---|---|
+| As it is | 119; 110; 165 | 60; 100; 90 | 0.65 to 0.73 |
+| Reads of 1,024 packets, 2 ms apart | 165; 120; 165 | 80; 90; 100 | 0.54 to 0.57 |
+
+A full core of coturn delivered about 98,000, or 10.2 µs a message, so twice is 5.1. The relay's best is 5.9. By a profile at a lower rate, about 3.9 of that is the kernel's sending, 0.5 its receiving, 0.55 sealing, and 0.9 ours.
+**So twice needs all of our own code to be free.** Half of the messages go to a phone each, in a send of its own, and on loopback over two fifths of a send is the receiver's side of the kernel.
+
+Larger reads don't raise the best rate, and add up to 1.25 ms to each of a payment's four crossings. They were not kept.
+
+The low runs are no limit of the core. In each, the packets that arrived for a message rose from 0.8 to 1.1 at 120,000 a second, which the other runs carried on 0.8 of a core. That looks like [the resends after a stall](circuits.md#what-bounds-a-relay), and was not traced.

@@ -11,8 +11,10 @@
 | | kB |
 |---|--:|
 | As before | 24.8 |
-| `--without sizes`, so that no laptop fetches 40 MB of older messages during the 30 s | 11.0 |
+| `--without sizes`, so that no device fetches 40 MB of older messages during the 30 s | 11.0 |
 | And `--warmup 30s`, so that the dozes which began as the load did are over | 10.0 |
+
+About 100 MB of such copies cross the relays in each run, and chance decides how much falls in the phase. With the new feed two runs had 21 and 24 kB of them for each payment, and so 31 and 35 in all.
 
 That scale stands well for the whole. A payment's strand has 85 to 89 devices on average, of which 30 are online and 2 to 3 watch. At full size it has 90, 31, and 1.3 to 2. At a tenth, 47 are online, so that scale overstates the feed by half.
 
@@ -64,9 +66,9 @@ There were three, and a feed that yielded to its device's payments. A review pro
 | One long period for all who aren't reading | Writers would lose the news that spares them a probe, which is 60 ms of 103. A member who reads before each payment would start from a snapshot 4 s old. Not built |
 | **Four uses** | Readers get entries now, recent readers every 0.6 s, and the rest by editions, with news if they write |
 
-So it is not one period, and the package is no shorter. But the source holds all the numbers, and yielding is gone, with its doze and its restart.
+So it is not one period, and the package is longer, mostly for runs. But the source holds all the numbers, and yielding is gone, with its doze and its restart.
 
-- **One quick pace,** an eighth of the round trip, replaced 2 and 10 ms. `hammer --shape both` committed 357 a second, against 356 and 361.
+- **One quick pace,** an eighth of the round trip, replaced 2 and 10 ms. `hammer --shape both` committed 357 a second twice, against 356 and 361.
 - **Editions start 0.6 s apart, and the wait only doubles.** Otherwise the second of two commits would take 5 s to reach an idle laptop.
 - **A recovery went ahead while a member was still gaining commits,** since its feed held them back between the two looks. A question about progress now counts as a read.
 - **The price** is that an unread copy may be 5.4 s old, where it was 1.2. That is also what a recovery loses if it has nothing else.
@@ -79,6 +81,9 @@ Without yielding, a full relay must hold feeds back by itself:
 | The same, with news in the urgent lane | | 120; 8 |
 | The first, with the changes to a full relay that were made meanwhile | 428; 0 | 473; 0 |
 | `overload --bottlenecks link`, one run before those changes: capacity; goodput at twice that; refused in time | 2,003; 119%; 78% | 1,806; 99%; 56% |
+| The same after those changes, and others to admission | | 1,619; 112%; 94% |
+
+That capacity is a real loss, as far as single runs show. It was only ever reached by leaving forty replicas ever further behind: feeding them all would fill that link at about 450 a second.
 
 ## Runs
 
@@ -104,4 +109,4 @@ Every device would also need the leader's bookkeeping to the byte, and its relea
 
 The target of 4 ms is missed. In a profile, Go's scheduler and monitor take 40%, applying entries 10%, sockets and sessions 14%, live queries 5% and the collector 5%. With no scheduler at all it would just be met.
 
-The loop's timer fires twice after each sparse message, to look for a stuck step and to end its goroutine. Putting both off gave 7.2 ms against 7.4, side by side: the scheduler's share fell by six points, and the monitor's rose by four. It was not kept.
+The loop's timer fires twice after each sparse message, to look for a stuck step and to end its goroutine. Putting both off gave 7.2 ms against 7.4, side by side: the scheduler's share fell by six points, and the monitor's rose by four. It was not kept. With `GOMAXPROCS=1` for the whole lab, devices took 5.4 ms against 5.8, and the p99 rose by 50 ms.
