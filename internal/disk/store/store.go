@@ -62,7 +62,7 @@ type Store struct {
 // Open opens the data folder at dir, and creates it if need be.
 func Open(dir string, o Options) (*Store, error) {
 	if o.FS == nil {
-		o.FS = vfs.Default
+		o.FS = realDisk
 	}
 	if o.Logger == nil {
 		o.Logger = slog.New(slog.DiscardHandler)
@@ -81,7 +81,7 @@ func (s *Store) open(o Options) (err error) {
 	if err := s.folder.sub(pagesFolder).make(); err != nil {
 		return err
 	}
-	if o.FS == vfs.Default {
+	if o.FS == realDisk || o.FS == vfs.Default {
 		// Within one process, the lock goes by the spelling of the path.
 		if s.folder.dir, err = canonical(s.folder.dir); err != nil {
 			return err
