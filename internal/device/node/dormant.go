@@ -41,7 +41,7 @@ func (n *Node) Settle(ctx context.Context) {
 
 // foldIdleStrands runs for as long as the node has many strands open.
 func (n *Node) foldIdleStrands() {
-	for len(n.openSlots()) > n.config.keptOpen() && task.Sleep(n.ctx, foldEvery) && n.device.Awake(n.ctx) == nil {
+	for len(n.openSlots()) > n.config.keptOpen() && task.Sleep(n.ctx, n.foldingPace()) && n.device.Awake(n.ctx) == nil {
 		open, folded := n.openSlots(), 0
 		for _, s := range open {
 			if len(open)-folded > n.config.keptOpen() && n.foldIfIdle(s) {
@@ -52,6 +52,15 @@ func (n *Node) foldIdleStrands() {
 		}
 		collector.StrandsFolded(folded)
 	}
+}
+
+// foldingPace is quicker while a sweep opens one strand after another. If all were open at once, what is kept of each would lie
+// scattered among the rest, and little memory could be given back.
+func (n *Node) foldingPace() time.Duration {
+	if n.sweeps.Load() > 0 {
+		return foldEvery / 10
+	}
+	return foldEvery
 }
 
 func (c *Config) keptOpen() int {
@@ -84,6 +93,7 @@ func (n *Node) foldIfIdle(s *slot) bool {
 	n.mu.Unlock()
 	s.dormant.Store(&dormant)
 	s.strand.Store(nil)
+	s.inbox.shrink()
 	return true
 }
 

@@ -126,3 +126,12 @@ func (b *inbox) carryOn() {
 	}
 	b.handled = 0
 }
+
+// shrink gives up the room of an inbox that is empty.
+func (b *inbox) shrink() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if len(b.arrivals) == 0 {
+		b.arrivals = nil
+	}
+}

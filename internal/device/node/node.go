@@ -108,6 +108,8 @@ type Node struct {
 	dismissed chan struct{}
 	// folder runs foldIdleStrands.
 	folder *task.Worker
+	// sweeps counts those that are under way.
+	sweeps atomic.Int32
 	// joins is broadcast as each call of join returns.
 	joins task.Signal
 	// displacements counts the times that a copy of the node has come to its relays, while checkSeats runs.
@@ -315,6 +317,8 @@ func (n *Node) enter() bool {
 // sweep visits every strand in the background, at a steady pace.
 func (n *Node) sweep(visit func(*strand.Strand)) {
 	n.spawn(func() {
+		n.sweeps.Add(1)
+		defer n.sweeps.Add(-1)
 		for _, slot := range n.allSlots() {
 			if s, err := n.open(slot); err == nil {
 				visit(s)

@@ -97,19 +97,6 @@ type Presence struct {
 // New returns a Presence. Its first call must be Update.
 func New(o Options) *Presence { return &Presence{Options: o, detour: ids.NewStrand()} }
 
-// Fold leaves the network as it is, and lets go of the rest of the strand. Only Resume may be called on its result.
-func (p *Presence) Fold() *Presence { return p.Resume(Options{}) }
-
-// Resume is New for a strand that has had this Presence, if it is not nil. The network is told only of what changes.
-func (p *Presence) Resume(o Options) *Presence {
-	if p == nil {
-		return New(o)
-	}
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return &Presence{Options: o, detour: p.detour, view: View{Roster: p.view.Roster}, circle: p.circle, hinted: p.hinted, published: p.published}
-}
-
 // CircleOf is the part of the network that a strand uses, as far as its membership alone tells.
 func CircleOf(m *wire.Membership, self ids.Device) link.Circle {
 	voters := council.Devices(m.GetCouncil())

@@ -159,3 +159,20 @@ func TestARemovedDeviceLeavesTheCircleAndIsReportedOnce(t *testing.T) {
 	want(t, "removed again", p.Update(after))
 	want(t, "peers", n.circles[strand].Peers, voter)
 }
+
+func TestAPresenceThatWasFoldedTellsTheNetworkOnlyOfChanges(t *testing.T) {
+	p, n := start()
+	v := view(roster.Device{Storage: true}, address("a:1", 1))
+	v.Roster.Devices[other] = roster.Device{}
+	p.Update(v)
+	p = p.Fold().Resume(p.Options)
+	clear(n.circles)
+	if p.Update(v); len(n.circles) > 0 {
+		t.Error("it announced", n.circles)
+	}
+	p.Lost()
+	want(t, "the peers", n.circles[strand].Peers, voter, other)
+	if p.Withdraw(); len(n.published) > 0 {
+		t.Error("its records stay filed")
+	}
+}

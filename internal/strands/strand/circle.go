@@ -23,7 +23,7 @@ type circle struct {
 	lock task.LongLock
 }
 
-func newCircle(l *local.Strand, d *Device, seat *voting.Seat, folded *discovery.Presence) *circle {
+func newCircle(l *local.Strand, d *Device, seat *voting.Seat, folded discovery.Dormant) *circle {
 	c := &circle{Strand: l, herald: &herald{Strand: l, seat: seat}, onDismissal: d.Dismissed, onPool: d.PoolChanged, lock: task.NewLongLock()}
 	c.presence = folded.Resume(discovery.Options{
 		Strand: l.ID, Self: d.Self, Network: d.Network, OwnRelays: d.Relays, Hidden: d.Hidden, Now: d.Now, Logger: l.Log,

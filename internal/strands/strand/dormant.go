@@ -15,7 +15,7 @@ import (
 type Dormant struct {
 	replica   *replica.Dormant
 	seat      *voting.Dormant
-	presence  *discovery.Presence
+	presence  discovery.Dormant
 	source    *feed.Dormant
 	submitter txn.Dormant
 }
@@ -35,9 +35,8 @@ func (s *Strand) Use() bool {
 // Lapsed is called at intervals. It reports true, and then the strand must be folded, if nobody has used the strand
 // during the last few of them, and no work was under way at either end of the last.
 func (s *Strand) Lapsed(intervals int32) bool {
-	wasQuiet := s.quiet
-	s.quiet = s.isQuiet()
-	was := s.unused.Load()
+	was, wasQuiet := s.unused.Load(), s.quiet
+	s.quiet = was > justUsed && s.isQuiet()
 	if was < intervals {
 		s.unused.CompareAndSwap(was, was+1)
 		return false
