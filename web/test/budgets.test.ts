@@ -1,17 +1,16 @@
 // What the wallet costs a slow phone. Sizes are checked. Times are only reported, since they depend on the machine.
 
 import assert from 'node:assert/strict'
-import { readFileSync } from 'node:fs'
+import { readdirSync, readFileSync } from 'node:fs'
 import { test } from 'node:test'
 import { setTimeout as sleep } from 'node:timers/promises'
 import type { Page } from 'playwright-core'
 import { Phone } from './phone.js'
-import { run } from './rig.js'
 import { startVillage } from './village.js'
 
 const { ada: link } = await startVillage()
 const share = 1 / 4
-const status = (pid: number | 'self', field: string) => new RegExp(`${field}:\\s*(\\d+)`).exec(readFileSync(`/proc/${pid}/status`, 'utf8'))![1]
+const status = (pid: number, field: string) => new RegExp(`${field}:\\s*(\\d+)`).exec(readFileSync(`/proc/${pid}/status`, 'utf8'))![1]
 
 /** Runs in the page. It taps each button as soon as that is there, and gives the time at which the last payment shows as made. */
 async function payPromptly({ memo, payments }: { memo: string, payments: number }) {
@@ -43,45 +42,65 @@ async function processOf(page: Page) {
   return traceEvents.find(event => event.name === 'here')!.pid
 }
 
-/** Opens a page whose process, with all its threads, has a share of one core. Chromium's own throttle spares workers. */
-async function visitSlowly(phone: Phone, url: string, memo: string) {
-  const page = await phone.visit(new URL('manifest.json', url).href)
-  const pid = await processOf(page)
-  await run('taskset', ['--all-tasks', '--pid', '--cpu-list', status('self', 'Cpus_allowed_list'), String(pid)])
-  let megabytes = 0, ran = 0, done = false
-  const began = performance.now()
-  const throttling = (async () => {
-    while (!done) {
-      const woken = performance.now()
-      await sleep(2)
-      process.kill(pid, 'SIGSTOP')
-      ran += performance.now() - woken
-      megabytes = Math.max(megabytes, Math.round(Number(status(pid, 'RssAnon')) * 1024 / 1e6))
-      await sleep(Math.max(0, began + ran / share - performance.now()))
-      process.kill(pid, 'SIGCONT')
+/**
+ * Holds a process, with all its threads, to a share of one core, until done says so. It gives the most memory that it had.
+ * Chromium's own throttle spares workers. This goes by the time that was used, since a busy process is slow to stop.
+ */
+async function throttle(pid: number, done: () => boolean) {
+  const usedBy = new Map<string, number>()
+  function usedMs() {
+    for (const thread of readdirSync(`/proc/${pid}/task`)) {
+      try {
+        usedBy.set(thread, parseInt(readFileSync(`/proc/${pid}/task/${thread}/schedstat`, 'utf8')) / 1e6)
+      } catch { /* it has just ended */ }
     }
-  })()
+    return [...usedBy.values()].reduce((sum, ms) => sum + ms)
+  }
+  // Each stop costs every thread some time, so it runs in bursts, as under the kernel's own quotas.
+  const burstMs = 25
+  let megabytes = 0, used = usedMs(), at = performance.now(), credit = 0
+  while (!done()) {
+    await sleep(4)
+    const before = { used, at }
+    used = usedMs()
+    at = performance.now()
+    credit = Math.min(burstMs, credit + (at - before.at) * share - (used - before.used))
+    megabytes = Math.max(megabytes, Math.round(Number(status(pid, 'RssAnon')) * 1024 / 1e6))
+    if (credit >= 0) continue
+    process.kill(pid, 'SIGSTOP')
+    await sleep((burstMs - credit) / share)
+    process.kill(pid, 'SIGCONT')
+  }
+  return megabytes
+}
+
+async function visitSlowly(phone: Phone, url: string, memo: string) {
+  const page = await phone.visit(new URL('manifest.json', url).href), pid = await processOf(page)
+  let done = false, ms
+  const megabytes = throttle(pid, () => done)
   try {
     await page.goto(url, { waitUntil: 'domcontentloaded' })
-    const ms = await page.evaluate(payPromptly, { memo, payments: 1 })
+    ms = await page.evaluate(payPromptly, { memo, payments: 1 })
     await page.evaluate(payPromptly, { memo: `More, ${memo}`, payments: Number(process.env.PAYMENTS ?? 5) })
-    assert.equal(await processOf(page), pid, 'the page ran in another process')
-    return { ms, megabytes }
+    await page.evaluate(() => navigator.serviceWorker.ready.then(() => null))
   } finally {
     done = true
-    await throttling
+    await megabytes
   }
+  assert.equal(await processOf(page), pid, 'the page ran in another process')
+  return { ms, megabytes: await megabytes }
 }
 
 void test('the wallet fits a phone with a quarter of a core, 10 Mbit/s and a round trip of 60 ms', async t => {
   const phone = await Phone.start(t)
   Object.assign(phone.link, { bitsPerSecond: 10e6, roundTripMs: 60 })
-  const first = await visitSlowly(phone, link, 'First')
-  await phone.context.pages().at(-1)!.evaluate(() => navigator.serviceWorker.ready.then(() => null))
-  await phone.context.close()
-  await phone.launch()
-  const later = await visitSlowly(phone, link.split('#')[0], 'Later')
-  t.diagnostic(JSON.stringify({ downloadedBytes: phone.link.received, first, later }))
+  const visits = []
+  for (const url of [link, link.split('#')[0]]) {
+    visits.push(await visitSlowly(phone, url, `Visit ${visits.length}`))
+    await phone.context.close()
+    await phone.launch()
+  }
+  t.diagnostic(JSON.stringify({ downloadedBytes: phone.link.received, visits }))
   assert(phone.link.received <= 5e6)
-  assert(Math.max(first.megabytes, later.megabytes) <= 200)
+  assert(visits.every(visit => visit.megabytes <= 200))
 })

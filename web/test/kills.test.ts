@@ -5,7 +5,7 @@ import type { Page } from 'playwright-core'
 import { Phone } from './phone.js'
 import { eventually, startNetwork } from './rig.js'
 
-const kills = Number(process.env.KILLS ?? 12), phones = kills < 100 ? 2 : 5
+const kills = Number(process.env.KILLS ?? 12), phones = kills < 100 ? 2 : 10
 // No constraint would hide a second commit.
 const { isolate, join, rows, url } = await startNetwork('CREATE TABLE paid(phone, tab, n)')
 

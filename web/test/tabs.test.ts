@@ -65,17 +65,24 @@ void test('and if the next tab is offline, it is not said to have failed', async
 })
 
 void test('a frozen tab loses the device, and its worker can write no more', async t => {
-  const { phone, first, second } = await twoTabs(t)
-  const [worker] = first.workers(), control = await phone.context.newCDPSession(first)
-  await control.send('Debugger.enable')
-  const paused = new Promise(resolve => control.once('Debugger.paused', resolve)), thawed = first.evaluate('debugger')
-  await paused
+  const { first, second } = await twoTabs(t), [worker] = first.workers()
+  const thawed = first.evaluate(() => {
+    for (document.cookie = 'frozen'; document.cookie === 'frozen';);
+  })
+  await eventually(() => second.evaluate(() => document.cookie), 'frozen')
+  await second.evaluate(() => new Promise<void>(resolve => { // a call that stays open has it ping, and take over
+    device.watchOutbox(() => null)
+    new BroadcastChannel('strandline default').onmessage = ({ data }: MessageEvent<{ kind: string }>) => data.kind === 'started' && resolve()
+  }))
   await second.evaluate(async () => device.verdict(await device.queue(["INSERT INTO paid VALUES ('frozen')"])))
 
   // The old worker is still running, and now tries to delete every record.
-  await worker.evaluate('void strandlineHost.commit([{ from: Uint8Array.of(0), to: Uint8Array.of(255) }])')
+  assert.equal(await worker.evaluate(`new Promise(resolve => {
+    self.postMessage = report => resolve(report.kind)
+    strandlineHost.commit([{ from: Uint8Array.of(0), to: Uint8Array.of(255) }]).then(() => 'written', String).then(resolve)
+  })`), 'lost')
   await second.evaluate(() => device.queue(["INSERT INTO paid VALUES ('frozen')"]))
-  await control.send('Debugger.resume')
+  await second.evaluate(() => document.cookie = 'thawed')
   await thawed
   await second.close()
   await eventually(() => first.evaluate(async () => (await device.outbox()).map(write => write.state)), ['committed', 'committed'])
