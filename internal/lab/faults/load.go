@@ -102,6 +102,11 @@ func (s *session) load(n *node, rate float64) {
 			_ = s.collectVerdicts(ctx, n) // the node may be down; convergence insists later
 		}
 	})
+	users.Go(func() {
+		for ; ctx.Err() == nil; sleep(ctx, 2*period) {
+			_ = n.strand.Expect(ctx) // so that most payments get early verdicts, but not all; the node may be down
+		}
+	})
 	n.stopLoad = func() {
 		cancel()
 		users.Wait()

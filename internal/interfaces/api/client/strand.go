@@ -31,6 +31,9 @@ func (s *Strand) Run(ctx context.Context, t Transaction) (Result, error) {
 	return call[Result](ctx, s.client, http.MethodPost, s.path+"/sql", t)
 }
 
+// Expect says that a write is coming.
+func (s *Strand) Expect(ctx context.Context) error { return s.do(ctx, http.MethodPost, "/expect", nil) }
+
 // Withdraw returns the position of the commit under an idempotency key, or else sees to it that there will be none.
 func (s *Strand) Withdraw(ctx context.Context, key string) (strandline.Position, error) {
 	return s.commit(ctx, http.MethodPost, "/withdraw", jsonapi.Withdraw{Key: key})
