@@ -25,6 +25,7 @@ An entry is true of its day. [The manual](../README.md#manual) describes the pro
 - [The commit rule](commit-rule.md)
 - [Remembering verdicts without a row for each](exactly-once.md)
 - [Making `no_quorum` final](final-refusals.md)
+- [Halving the wait: `Expect` and early verdicts](early-verdicts.md)
 - [A fresh read in one round trip](fresh-reads.md)
 - [Own commits after a crash](own-commits.md)
 - [Contention](contention.md)

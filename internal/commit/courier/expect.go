@@ -46,6 +46,9 @@ func (m *machine) renewalDue(now time.Time) bool {
 
 // earlyFrom returns the seats of the followers that should tell the device of a delivery's commit, if that is worth their
 // packets. They are those that answered first, so each has a session with it. See package early.
+//
+// Any write would gain 20 ms on broadband, but cost the relays 0.6 kB, of the 7 that volunteers' can spend. So a write asks
+// only if its app has said that somebody will be waiting, or if a strand's rate depends on it. See journal/early-verdicts.md.
 func (m *machine) earlyFrom(now time.Time, d *delivery) (seats []uint64) {
 	if d.submit.GetOrdered() || !d.submit.GetChain() && !m.expects(now) {
 		return nil

@@ -30,6 +30,8 @@ import (
 // a majority of the council that it knows by signature, so that an ex-voter can't name itself the only voter.
 // A term does fall if a disk is rolled back, so the device also leaves out any voter whose stamp L would refuse.
 // Nor is a term that of the seat if a copy of the disk has claimed it, so such a disk neither leads nor counts.
+//
+// A device may count a commit of term T before L does, so L first waits until c covers any such: see package early.
 
 // answerLife is how long a voter counts as answering. It is not asked the same again sooner: if it wins an election
 // meanwhile, it says so unasked.
