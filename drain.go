@@ -26,17 +26,8 @@ func (n *Node) Draining() (Drain, error) {
 	if err != nil {
 		return Drain{}, err
 	}
-	d := Drain{Draining: p.Host(inner.Device()).Draining, Unpooled: []string{}}
-	for _, s := range inner.Strands() {
-		switch r, err := s.Roster(); {
-		case !inner.IsGuest(s) || s.Removed() && !s.Spare():
-		case err != nil || r.IsPools(inner.Device()) && r.Pooled.Pool == p.ID:
-			d.Remaining++
-		default:
-			d.Unpooled = append(d.Unpooled, s.Name())
-		}
-	}
-	return d, nil
+	remaining, unpooled := inner.SortGuests(p.ID)
+	return Drain{Draining: p.Host(inner.Device()).Draining, Remaining: remaining, Unpooled: append([]string{}, unpooled...)}, nil
 }
 
 // Drain has this host's pool move its guests to other hosts. Each is deleted here once three others vote in it.

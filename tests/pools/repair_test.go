@@ -2,6 +2,7 @@ package pools_test
 
 import (
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -15,13 +16,18 @@ func TestAPoolReplacesTheDeadLeaderOfIdleStrands(t *testing.T) {
 		w.within(time.Second, "the strands are placed", w.whole)
 		leader := must(must(w.holders("s0")[0].Strand("s0")).Status(w.Context())).Leader
 		dead := w.hosts[slices.IndexFunc(w.hosts, func(m *machine) bool { return m.id == leader })]
-		time.Sleep(time.Minute)
-		before := w.changes()
-		dead.stop()
-		if time.Sleep(replaceAfter * 3 / 4); w.changes() != before {
-			w.Fatal("the host was replaced early")
+		idle := must(node.Unwrap(dead.Node).Strand("s0"))
+		select {
+		case <-idle.Closed():
+		case <-time.After(10 * time.Minute):
+			w.Fatal("the pool keeps an idle strand from being folded")
 		}
-		w.within(replaceAfter/2, "the host is replaced", w.whole)
+		dead.stop()
+		if time.Sleep(replaceAfter * 3 / 4); dead.row().State != "silent" {
+			w.Fatal("the host was given up early")
+		}
+		time.Sleep(replaceAfter / 2) // looking would open the strands
+		w.within(0, "the host is replaced", w.whole)
 		for _, name := range w.strands {
 			sites := map[string]bool{}
 			for _, m := range w.holders(name) {
@@ -125,8 +131,10 @@ func TestManyHostsThatFallSilentTogetherAreNotReplaced(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			inPool(t, unnamed(8), func(w *world) {
 				w.found(6)
-				time.Sleep(replaceAfter)
-				before := w.changes()
+				before := 0
+				for ; w.changes() != before; time.Sleep(replaceAfter) { // until the load is even
+					before = w.changes()
+				}
 				var mends []func()
 				for _, m := range slices.DeleteFunc(slices.Clone(w.hosts), func(m *machine) bool { return m.row().Voter != (votersCut > 0) })[:3] {
 					mends = append(mends, m.cutOff())
@@ -213,5 +221,26 @@ func TestAHostThatWasCutOffDeletesTheIdleStrandsThatHaveMoved(t *testing.T) {
 		time.Sleep(2 * time.Minute)
 		mend()
 		w.within(replaceAfter*3/4, "it deletes them", func() bool { return len(away.guests()) == 0 })
+	})
+}
+
+// A new learner misses what the leader first sends it, and must not wait a second for the next try.
+func TestAMoveOfASmallStrandWaitsForNoTimeout(t *testing.T) {
+	inPool(t, unnamed(4), func(w *world) {
+		w.found(8)
+		leaver := w.hosts[0]
+		var moves sync.WaitGroup
+		for _, name := range leaver.guests() {
+			s := must(node.Unwrap(w.holders(name)[1].Node).Strand(name))
+			moves.Go(func() {
+				_ = s.Until(w.Context(), func() bool { return len(s.AsGuest().Joining) > 0 })
+				began := time.Now()
+				if _ = s.Until(w.Context(), func() bool { return len(s.AsGuest().Joining) == 0 }); time.Since(began) > time.Second {
+					w.Error("the new host voted after", time.Since(began))
+				}
+			})
+		}
+		must(leaver.Drain(w.Context()))
+		moves.Wait()
 	})
 }

@@ -84,7 +84,7 @@ func (w *world) newIP() netip.Addr {
 func (w *world) newMachine(host *node.HostQuota) *machine {
 	m, slate := &machine{world: w, ip: w.newIP()}, new(witness.HeapSlate)
 	m.config = node.Config{
-		Dir: "/data", CopiesDir: w.TempDir(), FS: vfs.NewMem(), Relays: []string{w.relay}, RelayedOnly: true, Host: host,
+		Dir: "/data", CopiesDir: w.TempDir(), FS: vfs.NewMem(), Relays: []string{w.relay}, RelayedOnly: true, Host: host, FoldsAll: true,
 		Logger: slog.New(slog.NewTextHandler(w.Output(), nil)).With("at", m.ip),
 		Slate:  func(ed25519.PrivateKey, string) (witness.Slate, error) { return slate, nil },
 		Connect: func(key ed25519.PrivateKey, h link.Handler) (link.Network, error) {

@@ -39,6 +39,18 @@ func (g *Group) SetStorage(seats map[ids.Device]uint64) {
 	})
 }
 
+// Greet has a learner tell the leader that it has started. It heard of its seat by the feed, and so has missed what the
+// leader first sent it. That would otherwise try again only once the answer was overdue.
+func (g *Group) Greet() {
+	g.do(func() {
+		for _, seat := range g.Config.GetSeats() {
+			if seat.GetVoting() && !g.votes(g.Seat) {
+				g.ping(seat.GetId())
+			}
+		}
+	})
+}
+
 // Seated reports whether a device may get entries through Raft, now or by a change already under way.
 func (g *Group) Seated(d ids.Device) bool {
 	g.mu.Lock()

@@ -2,12 +2,14 @@ package node
 
 import (
 	"context"
+	"slices"
 
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/device/placement"
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/strands/strand"
 	"github.com/strandline/strandline/internal/trust/invite"
+	"github.com/strandline/strandline/internal/trust/pool"
 )
 
 // probeKey is written to time the disk.
@@ -15,7 +17,7 @@ const probeKey = 'y'
 
 func (n *Node) newTender() *placement.Tender {
 	return placement.NewTender(placement.Options{
-		Device: n.device, Strands: n.Strands, Enlist: n.enlistForPool,
+		Device: n.device, Guests: n.guestsOf, Enlist: n.enlistForPool,
 		Strand: func(id ids.Strand) (*strand.Strand, error) { return n.Strand(id.String()) },
 		Sync:   func() error { return n.record([]byte{probeKey}, []byte{1}) },
 		Count: func() int {
@@ -24,6 +26,43 @@ func (n *Node) newTender() *placement.Tender {
 			return len(n.slots)
 		},
 	})
+}
+
+// asGuest doesn't open the strand, or keep it from being folded.
+func (s *slot) asGuest() pool.Guest {
+	if open := s.strand.Load(); open != nil {
+		return open.AsGuest()
+	} else if dormant := s.dormant.Load(); dormant != nil && dormant.Guest != nil {
+		return *dormant.Guest
+	}
+	return pool.Guest{}
+}
+
+func (n *Node) guestsOf(id ids.Strand) (guests []pool.Guest) {
+	for _, s := range n.allSlots() {
+		if g := s.asGuest(); g.Pool == id {
+			guests = append(guests, g)
+		}
+	}
+	return guests
+}
+
+// SortGuests counts the guests that a pool has yet to take from this host, and names those that it can't. It opens none.
+func (n *Node) SortGuests(id ids.Strand) (pooled int, others []string) {
+	for _, held := range n.heldStrands() {
+		g, open := held.asGuest(), held.strand.Load()
+		switch arriving := held.dormant.Load() == nil && (open == nil || !open.HasCopy()); {
+		case held.id == id || held.membership.GetRemoved() && open != nil && !open.Spare():
+		case g.Pool == id && slices.Contains(slices.Concat(g.Voting, g.Joining, g.Leaving), n.device.Self):
+			pooled++
+		case n.recordedCreator(held.id).IsZero():
+		case arriving || held.membership.GetRemoved():
+			pooled++
+		default:
+			others = append(others, held.membership.GetName())
+		}
+	}
+	return pooled, others
 }
 
 // Tender does the node's work for its pool. It is nil unless the node is a host.

@@ -14,7 +14,7 @@ import (
 
 // CheckRoom fails unless the pool has a host that could take a new strand.
 func (p Pool) CheckRoom() error {
-	if p.Next(pool.Guest{Barred: func(ids.Device) bool { return false }}, ids.Device{}).None() {
+	if p.Next(pool.Guest{}, ids.Device{}).None() {
 		return errNoHost
 	}
 	return nil
@@ -29,7 +29,7 @@ func HandOver(ctx context.Context, s *strand.Strand, bytes int64, p Pool, self i
 	for _, h := range p.Hosts {
 		hosts = append(hosts, h.Device)
 	}
-	if g, repeated := asGuest(s, p.ID); repeated { // one that has just left the pool is still the pool's to replace
+	if g := s.AsGuest(); g.Pool == p.ID { // one that has just left the pool is still the pool's to replace
 		hosts = slices.Concat(hosts, g.Voting, g.Joining, g.Leaving)
 	}
 	if _, err := s.Submit(ctx, strand.Request{Op: roster.SetPool(p.ID, hosts)}); err != nil {
@@ -37,7 +37,7 @@ func HandOver(ctx context.Context, s *strand.Strand, bytes int64, p Pool, self i
 	}
 	m := &move{guest: s, bytes: bytes, self: self, enlist: enlist, hasty: true, read: func(context.Context) (Pool, error) { return p, nil }}
 	err := m.run(ctx)
-	if g, _ := asGuest(s, p.ID); err == nil && len(g.Voting)+len(g.Joining) == 0 {
+	if g := s.AsGuest(); err == nil && len(g.Voting)+len(g.Joining) == 0 {
 		err = errNoHost
 	}
 	if err != nil {

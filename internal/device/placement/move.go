@@ -60,31 +60,6 @@ type move struct {
 	passedOver []ids.Device
 }
 
-// asGuest describes a strand as this device last saw it, if the given pool is in charge of it.
-func asGuest(s *strand.Strand, of ids.Strand) (g pool.Guest, is bool) {
-	r, err := s.Roster()
-	if err != nil || s.Removed() {
-		return g, false
-	}
-	if id, _ := r.PoolID(); id != of {
-		return g, false
-	}
-	g = pool.Guest{ID: s.ID(), Bytes: s.FileBytes(), Barred: func(d ids.Device) bool { return !r.PoolMayAdd(d) }}
-	voters := s.Voters()
-	for _, id := range r.Pooled.Hosts {
-		switch d, known := r.Devices[id]; {
-		case !known || d.Removed:
-		case !d.Storage:
-			g.Leaving = append(g.Leaving, id)
-		case slices.Contains(voters, id):
-			g.Voting = append(g.Voting, id)
-		default:
-			g.Joining = append(g.Joining, id)
-		}
-	}
-	return g, true
-}
-
 func (m *move) run(ctx context.Context) error {
 	var awaited ids.Device
 	var awaitedSince time.Time
@@ -130,12 +105,11 @@ func (m *move) next(ctx context.Context) (p Pool, step pool.Step, err error) {
 	if err = m.guest.Refresh(ctx); err == nil {
 		p, err = m.read(ctx)
 	}
-	if m.guest.Removed() {
+	if m.guest.Removed() || errors.Is(err, failure.Removed) {
 		return p, step, nil
 	}
-	if g, is := asGuest(m.guest, p.ID); err == nil && is {
-		barred := g.Barred
-		g.Bytes, g.Barred = m.bytes, func(d ids.Device) bool { return barred(d) || slices.Contains(m.passedOver, d) }
+	if g := m.guest.AsGuest(); err == nil && g.Pool == p.ID {
+		g.Bytes, g.Barred = m.bytes, append(g.Barred, m.passedOver...)
 		step = p.Next(g, m.shed)
 	}
 	return p, step, err

@@ -14,7 +14,7 @@ import (
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/basics/timing"
-	"github.com/strandline/strandline/internal/strands/strand"
+	"github.com/strandline/strandline/internal/trust/pool"
 )
 
 const (
@@ -45,7 +45,7 @@ type repairs struct {
 }
 
 type need struct {
-	guest *strand.Strand
+	guest pool.Guest
 	since time.Time
 	// shed says that the guest is sound, and only in the wrong place.
 	shed, moving bool
@@ -83,7 +83,7 @@ func (r *repairs) pass(ctx context.Context) (unfinished bool) {
 	r.recheckIfBack(ctx, p)
 	began := time.Now()
 	for _, n := range r.due(p) {
-		weight := min(1+n.guest.FileBytes()/bytesPerMove, heaviestMove)
+		weight := min(1+n.guest.Bytes/bytesPerMove, heaviestMove)
 		if r.GiveWay(ctx); r.slots.Acquire(ctx, weight) != nil {
 			return false
 		}
@@ -100,7 +100,7 @@ func (r *repairs) pass(ctx context.Context) (unfinished bool) {
 }
 
 // recheckIfBack has a host that was away ask each guest's voters whether it still is one, since an idle strand would never
-// say. It then deletes those that have moved. No strand wakes for that.
+// say. It then deletes those that have moved.
 func (r *repairs) recheckIfBack(ctx context.Context, p Pool) {
 	self := p.Host(r.Device.Self)
 	if !p.Well(self) || r.rechecking.Load() {
@@ -115,10 +115,14 @@ func (r *repairs) recheckIfBack(ctx context.Context, p Pool) {
 		defer r.rechecking.Store(false)
 		var polls errgroup.Group
 		polls.SetLimit(maxMoves / 2)
-		for _, s := range r.Strands() {
-			if _, is := asGuest(s, p.ID); is {
-				polls.Go(func() error { return s.Poll(ctx) })
-			}
+		for _, g := range r.Guests(p.ID) {
+			polls.Go(func() error {
+				s, err := r.Strand(g.ID)
+				if err != nil {
+					return err
+				}
+				return s.Poll(ctx)
+			})
 		}
 		_ = polls.Wait() // a strand with no majority has removed nobody
 	})
@@ -152,31 +156,30 @@ func (r *repairs) read(ctx context.Context) (Pool, error) {
 
 // due lists the guests that it is this host's turn to move, those in danger first. It wakes none.
 func (r *repairs) due(p Pool) []*need {
-	self, now, guests := r.Device.Self, time.Now(), r.Strands()
+	self, now, guests := r.Device.Self, time.Now(), r.Guests(p.ID)
 	// Hosts whose turns overlap then seldom pick the same guest.
 	rand.Shuffle(len(guests), func(i, j int) { guests[i], guests[j] = guests[j], guests[i] })
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	var endangered, others, misplaced []*need
 	needs := map[ids.Strand]*need{}
-	for _, s := range guests {
-		n := r.needs[s.ID()]
+	for _, g := range guests {
+		n := r.needs[g.ID]
 		if n != nil && n.moving {
-			needs[s.ID()] = n
+			needs[g.ID] = n
 			continue
 		}
-		g, is := asGuest(s, p.ID)
-		sound := !is || p.Next(g, ids.Device{}).None()
+		sound := p.Next(g, ids.Device{}).None()
 		if sound && !p.Misplaces(g, self) {
 			continue
 		}
 		if n == nil || n.shed != sound {
 			n = &need{since: now, shed: sound}
 		}
-		n.guest, needs[s.ID()] = s, n
+		n.guest, needs[g.ID] = g, n
 		switch waited := now.Sub(n.since); {
 		case now.Before(n.retryAt):
-		case sound && waited >= 2*p.ReportEvery(): // new guests may even the load by themselves
+		case sound && waited >= min(p.ReplaceAfter/2, time.Minute): // new guests may even the load by themselves
 			misplaced = append(misplaced, n)
 		case sound || waited < time.Duration(p.Turn(g, self))*turn:
 		case p.Endangers(g):
@@ -191,9 +194,14 @@ func (r *repairs) due(p Pool) []*need {
 }
 
 func (r *repairs) move(ctx context.Context, n *need) error {
-	m := &move{guest: n.guest, bytes: n.guest.FileBytes(), self: r.Device.Self, enlist: r.Enlist, read: r.read}
+	s, err := r.Strand(n.guest.ID)
+	if err != nil {
+		return err
+	}
+	m := &move{guest: s, bytes: n.guest.Bytes, self: r.Device.Self, enlist: r.Enlist, read: r.read}
 	if n.shed {
 		m.shed = m.self
+		defer task.Sleep(ctx, loadReportGap) // or the next would go by the new host's old load, and overfill it
 	}
 	return m.run(ctx)
 }
@@ -220,6 +228,6 @@ func (r *repairs) end(n *need, err error, p Pool) {
 	if err == nil {
 		r.moves.Add(1)
 	} else {
-		r.Device.Logger.Info("a guest could not be moved yet", "strand", n.guest.Name(), "cause", err)
+		r.Device.Logger.Info("a guest could not be moved yet", "strand", n.guest.ID, "cause", err)
 	}
 }

@@ -16,17 +16,22 @@ import (
 	"github.com/strandline/strandline/internal/trust/roster"
 )
 
-// tripsPerReport is the most round trips that a report takes: a handshake, a probe, the request and the commit.
-const tripsPerReport = 4
+const (
+	// tripsPerReport is the most round trips that a report takes: a handshake, a probe, the request and the commit.
+	tripsPerReport = 4
+	// loadReportGap separates a host's reports while its load is changing, since the others choose hosts by that.
+	loadReportGap = time.Second
+)
 
 // Options connect a [Tender] to its node.
 type Options struct {
 	Device *strand.Device
-	// Strand returns one of the node's strands, Strands all of them, and Count how many there are.
-	Strand  func(ids.Strand) (*strand.Strand, error)
-	Strands func() []*strand.Strand
-	Count   func() int
-	Enlist  Enlist
+	// Strand opens one of the node's strands, and Count says how many there are.
+	Strand func(ids.Strand) (*strand.Strand, error)
+	Count  func() int
+	// Guests describes those that a pool is in charge of, and opens none.
+	Guests func(of ids.Strand) []pool.Guest
+	Enlist Enlist
 	// Sync writes something to the disk, durably.
 	Sync func() error
 }
@@ -104,7 +109,6 @@ func (t *Tender) load(lag time.Duration) pool.Load {
 	return pool.Load{Strands: usage.Strands - 1, Capacity: q.Strands - 1, Bytes: usage.Bytes, Room: room, Lag: lag}
 }
 
-// keepReporting also reports once a second while the host's load is changing, since the others choose hosts by that.
 func (t *Tender) keepReporting(ctx context.Context) {
 	var trip time.Duration
 	var due time.Time
@@ -118,7 +122,7 @@ func (t *Tender) keepReporting(ctx context.Context) {
 					due = time.Now().Add(min(p.ReportEvery(), timing.AwaitedRetry))
 				}
 			}
-			tick = time.After(min(time.Until(due), time.Second))
+			tick = time.After(min(time.Until(due), loadReportGap))
 		}
 		select {
 		case <-tick:

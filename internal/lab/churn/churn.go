@@ -205,7 +205,7 @@ func (n *network) addHost(ctx context.Context, p *Phase) error {
 			last, changed = t, time.Now()
 			p.moved(t[host.Device].Strands, began)
 		}
-		return time.Since(changed) > 2*time.Second+n.ReplaceAfter/2
+		return time.Since(changed) > 2*time.Second+n.ReplaceAfter*3/4
 	})
 }
 

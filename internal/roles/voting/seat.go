@@ -125,6 +125,7 @@ func (s *Seat) Start(seat uint64) (started bool) {
 	v.group.Resume(dormant.group)
 	s.arrears.clear() // the history may be another
 	s.voter.Store(v)
+	v.group.Greet()
 	s.reachFloor()
 	return true
 }

@@ -2,8 +2,12 @@ package strand
 
 import (
 	"context"
+	"slices"
 
+	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/network/wire"
+	"github.com/strandline/strandline/internal/trust/pool"
+	"github.com/strandline/strandline/internal/trust/roster"
 )
 
 // Councils returns the replica's chain of voters, which is empty without a copy.
@@ -24,4 +28,35 @@ func (s *Strand) Refresh(ctx context.Context) error {
 // Until waits for something about the replica or the membership to hold. It asks nobody.
 func (s *Strand) Until(ctx context.Context, holds func() bool) error {
 	return s.local.Advanced().Until(ctx, holds)
+}
+
+// AsGuest describes the strand to its pool. The result is zero if it has none, or has removed this device.
+func (s *Strand) AsGuest() pool.Guest { return s.asGuest(func(roster.Device) bool { return true }) }
+
+// asGuest lists only the barred devices that matter.
+func (s *Strand) asGuest(matters func(roster.Device) bool) pool.Guest {
+	r, err := s.Roster()
+	if err != nil || s.Removed() {
+		return pool.Guest{}
+	}
+	id, pooled := r.PoolID()
+	if !pooled {
+		return pool.Guest{}
+	}
+	g, voters := pool.Guest{ID: s.ID(), Pool: id, Bytes: s.FileBytes()}, s.Voters()
+	for id, d := range r.Devices {
+		switch {
+		case !r.IsPools(id) && matters(d):
+			g.Barred = append(g.Barred, id)
+		case !r.IsPools(id) || d.Removed:
+		case !d.Storage:
+			g.Leaving = append(g.Leaving, id)
+		case slices.Contains(voters, id):
+			g.Voting = append(g.Voting, id)
+		default:
+			g.Joining = append(g.Joining, id)
+		}
+	}
+	slices.SortFunc(g.Joining, ids.Device.Compare) // a move waits for the first
+	return g
 }

@@ -25,12 +25,12 @@ const (
 
 // Guest is a strand as its pool sees it. The three lists hold only the pool's hosts, present or former.
 type Guest struct {
-	ID    ids.Strand
-	Bytes int64
+	ID, Pool ids.Strand
+	Bytes    int64
 	// Joining hosts have storage and no vote yet. Leaving ones have lost their storage, and are still members.
 	Voting, Joining, Leaving []ids.Device
-	// Barred reports whether the pool may not add a device.
-	Barred func(ids.Device) bool
+	// Barred lists any other devices that the pool may not add.
+	Barred []ids.Device
 }
 
 func (g Guest) stores() []ids.Device { return slices.Concat(g.Voting, g.Joining) }
@@ -39,7 +39,8 @@ func (h *Host) fullness(more int) float64 { return float64(h.Strands+more) / flo
 
 // takes reports whether a host could be given a guest now. It leaves the guest room to grow.
 func (t *Table) takes(h *Host, g Guest) bool {
-	return !unwanted(h) && t.Well(h) && h.Strands < h.Capacity && h.Room >= g.Bytes+g.Bytes/4 && !g.Barred(h.Device)
+	listed := slices.ContainsFunc([][]ids.Device{g.Voting, g.Joining, g.Leaving, g.Barred}, func(list []ids.Device) bool { return slices.Contains(list, h.Device) })
+	return !listed && !unwanted(h) && t.Well(h) && h.Strands < h.Capacity && h.Room >= g.Bytes+g.Bytes/4
 }
 
 // sharing counts the other hosts that are at h's site.
@@ -92,7 +93,8 @@ func (t *Table) rank(g Guest, candidates, staying []*Host) (ranked []ids.Device)
 	}
 	cost := map[*Host][]float64{}
 	for _, h := range candidates {
-		crowded := slices.ContainsFunc(candidates, func(other *Host) bool {
+		// A new guest keeps to its first host's trio. When many are made at once, the loads are too old to go by.
+		crowded := (len(staying) == 0 || len(g.stores()) >= Replicas) && slices.ContainsFunc(candidates, func(other *Host) bool {
 			return other.Probation == 0 && sharing(other, staying) <= sharing(h, staying) && h.fullness(-crowdSlack) > crowding*other.fullness(0)
 		})
 		distance := 0.0

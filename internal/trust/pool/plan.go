@@ -82,12 +82,10 @@ func (t *Table) mostExpendable(g Guest, shed ids.Device) ids.Device {
 }
 
 // Turn returns how many turns one of a guest's hosts waits before it takes a step, so that they seldom work at once.
-// A host that drains goes first, since it then knows when it can delete its copy. Whatever looks unfinished is probably
-// someone's work in progress, and waits a turn longer.
+// Whatever looks unfinished is probably someone's work in progress, and waits a turn longer.
 func (t *Table) Turn(g Guest, self ids.Device) int {
 	place := func(d ids.Device) []float64 {
-		h := t.Host(d)
-		return []float64{one(!t.Well(h)), one(!unwanted(h)), float64(draw(g.ID, d))}
+		return []float64{one(!t.Well(t.Host(d))), float64(draw(g.ID, d))}
 	}
 	order := slices.SortedFunc(slices.Values(g.Voting), func(a, b ids.Device) int { return slices.Compare(place(a), place(b)) })
 	turn := slices.Index(append(order, self), self)

@@ -28,7 +28,6 @@ func newModel(hosts, sites, guests int) *model {
 	}
 	for range guests {
 		g := new(Guest)
-		g.Barred = func(d ids.Device) bool { return slices.Contains(g.Voting, d) }
 		_, _ = m.random.Read(g.ID[:])
 		m.guests = append(m.guests, g)
 		m.move(g, ids.Device{})
@@ -181,7 +180,7 @@ func FuzzDecode(f *testing.F) {
 		if !proto.Equal(table.Encode(), Decode(table.Encode()).Encode()) {
 			t.Fatal("the table changes each time that it is stored")
 		}
-		for _, d := range table.Next(Guest{Barred: func(ids.Device) bool { return false }}, ids.Device{}).Appoint {
+		for _, d := range table.Next(Guest{}, ids.Device{}).Appoint {
 			if table.Host(d) == nil {
 				t.Fatal("a device outside the pool was chosen")
 			}
