@@ -194,7 +194,7 @@ func (s *Strand) unanswering(status Status, absent []ids.Device) (findings []Fin
 		if path.Kind == "none" && path.Problem != "" {
 			findings = append(findings, Finding{
 				Strand: status.Strand, Severity: Warning, Summary: fmt.Sprintf("Storage device %s can't be reached: %s.", s.describeDevice(device), path.Problem),
-				Advice: "Ask its owner whether it is on and online. If it is gone for good, an admin should remove it and add another.",
+				Advice: "Ask its owner whether it is on and online. If it is gone for good and no pool replaces it, an admin should remove it and add another.",
 			})
 		} else if device != status.Device && slices.ContainsFunc(absent, func(d ids.Device) bool { return d.String() == device }) {
 			findings = append(findings, Finding{

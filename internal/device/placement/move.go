@@ -89,6 +89,8 @@ func (m *move) run(ctx context.Context) error {
 		}
 		if err == nil {
 			continue
+		} else if m.guest.Removed() || errors.Is(err, failure.Removed) {
+			return nil // this is the host that has left
 		}
 		passing := errors.Is(err, failure.Overloaded) || isOvertaken(err)
 		if setbacks++; !passing || setbacks > maxSetbacks || !task.Sleep(ctx, task.Backoff(setbacks, timing.FirstRetry, time.Second)) {
@@ -104,9 +106,6 @@ func (m *move) next(ctx context.Context) (p Pool, step pool.Step, err error) {
 	defer cancel()
 	if err = m.guest.Refresh(ctx); err == nil {
 		p, err = m.read(ctx)
-	}
-	if m.guest.Removed() || errors.Is(err, failure.Removed) {
-		return p, step, nil
 	}
 	if g := m.guest.AsGuest(); err == nil && g.Pool == p.ID {
 		g.Bytes, g.Barred = m.bytes, append(g.Barred, m.passedOver...)

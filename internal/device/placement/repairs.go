@@ -19,9 +19,11 @@ import (
 
 const (
 	// maxMoves bounds a host's moves at one time. Each waits for its own commits, so they slow down as any host does.
-	maxMoves = 32
+	maxMoves = 96
+	// maxShedding bounds those that nobody is waiting for, and startGap keeps any from coming as one burst.
+	maxShedding, startGap = 16, 10 * time.Millisecond
 	// A move counts as one more for each bytesPerMove of its guest, up to heaviestMove. Its copy is sent as bulk.
-	bytesPerMove, heaviestMove = 4 << 20, 8
+	bytesPerMove, heaviestMove = 1 << 20, maxMoves / 4
 	// turn is how long a host leaves a guest to the one before it.
 	turn = 20 * time.Second
 	// passTime is how long a host works through one list of guests, before it looks for any that are more urgent.
@@ -84,7 +86,7 @@ func (r *repairs) pass(ctx context.Context) (unfinished bool) {
 	began := time.Now()
 	for _, n := range r.due(p) {
 		weight := min(1+n.guest.Bytes/bytesPerMove, heaviestMove)
-		if r.GiveWay(ctx); r.slots.Acquire(ctx, weight) != nil {
+		if r.GiveWay(ctx); !task.Sleep(ctx, startGap) || r.slots.Acquire(ctx, weight) != nil {
 			return false
 		}
 		r.begin(n)
@@ -114,7 +116,7 @@ func (r *repairs) recheckIfBack(ctx context.Context, p Pool) {
 	r.running.Go(func() {
 		defer r.rechecking.Store(false)
 		var polls errgroup.Group
-		polls.SetLimit(maxMoves / 2)
+		polls.SetLimit(maxShedding)
 		for _, g := range r.Guests(p.ID) {
 			polls.Go(func() error {
 				s, err := r.Strand(g.ID)
@@ -189,7 +191,7 @@ func (r *repairs) due(p Pool) []*need {
 		}
 	}
 	r.needs = needs
-	mayShed := min(p.Unevenness(p.Host(self)), maxMoves/2) - r.shedding
+	mayShed := min(p.Unevenness(p.Host(self)), maxShedding) - r.shedding
 	return slices.Concat(endangered, others, misplaced[:min(max(mayShed, 0), len(misplaced))])
 }
 

@@ -1,0 +1,71 @@
+# Pools: hosts that replace one another
+
+**Decision:** a pool is a strand, whose hosts report to it by commits. Any of a guest's three hosts moves it, one stateless step at a time, and the guest's leader holds them to the rules.
+
+## The problem
+
+Only a strand's admin could replace a host, and that admin is a sleeping phone. The way round it was one device that was admin of every strand, and so could rewrite every ledger. It replaced a dead host at 9 strands a second.
+
+## Who says that a host is dead
+
+| Option | Verdict |
+|---|---|
+| Each guest's leader, as it does for elections | An idle strand has no timer, and its leader may be the dead host |
+| Each host pings all the others | Not built. Hosts would differ, and each would need its own rules for partitions and flapping |
+| **Hosts commit reports to the pool's strand** | One judgement, no new message, and the load comes with it. A pool with no majority commits nothing, so it can start no stampede |
+
+Reports stamped with the time would make every host look dead after an outage of the pool itself. So the table has its own clock, which each report advances by at most the pause between reports.
+Slow and dead are one measure: trouble grows while a host is silent or slow, and shrinks while it is well. A host's probation doubles with each failure, so four failures in a row refilled one only once.
+
+Repairs stop while many hosts are in trouble. **We first let their trouble grow meanwhile.** When the first of three came back from a partition, the other two were no longer many, and were replaced on the spot. It now starts again from nothing.
+
+The pool's own voters are five of its hosts, chosen as each report is applied. Had all hosts voted, the dead would have piled up against its majority until a keeper woke.
+
+## Who may do what
+
+The plan was for a guest's leader to check the pool. But a leader may be a founder's phone, which is no member of the pool. So the host that acts reads the pool, and is trusted not to lie about it, as it is about everything else that it stores.
+The guest's leader checks all that must hold however many act at once: see `internal/trust/roster/pooled.go`. A move is the existing invitation, redemption and removal, and one single-use link is offered to each candidate in turn.
+
+A pool's address must outlast all its hosts, so it names none, and an app finds them at the relays. Anyone with the address could pose there.
+Certificates from the keeper would need no majority, but could never be revoked. So an app believes a majority of the pool's voters, which prove their descent as they would to the holder of a link.
+
+Every replacement passes through four voters, where [a lost leader could stop the strand](bugs/hopeless-candidate-blocks-election.md#if-the-removed-device-is-gone-too). That is fixed.
+
+## Where a strand goes
+
+These are from the model in `internal/trust/pool/pool_test.go`. A pair of hosts is fatal if their deaths together would stop some strand.
+
+| Hosts; sites | Fatal pairs by chance | On the ring | After a death and a new host |
+|---|---|---|---|
+| 12; none | 100% | 36% | 68% |
+| 12; 3 | 73% | 36% | 52% |
+| 12; 4 | 82% | 36% | 62% |
+| 24; 3 | 70% | 17% | 30% |
+
+**So copysets wear away.** A repair must spread a dead host's load, and no strand moves only to restore a trio. In `churn`, 38% of pairs were fatal at first and 80% after four events.
+A stored map from strands to trios would have the same choice between extra copies and more trios, and was not built. Moving strands back to the ring at leisure is the next thing to try.
+
+| Wrong guess | What showed it | Now |
+|---|---|---|
+| One threshold for passing a host over and for relieving it | Replacing a host of 147 strands took 231 moves, since they were moved on | It is passed over at 5% and relieved at 15%: 147 moves |
+| Load decides all three hosts of a new strand | 192 were made at once, on old reports, and 82% of pairs were fatal | It decides only the first: 38% |
+| A host can shed again as soon as a move ends | 20 moves brought a new host 16 strands | It waits for the other's next report |
+| A host that was cut off hears that it was replaced | It kept its idle strands for ever | It asks their voters when it is back |
+
+## Speed
+
+`strandlab churn --strands 2000 --rate 200`, with everything on six cores and data in memory. One run each, in strands a second:
+
+| | After a death | A drain |
+|---|---|---|
+| At first: 32 moves at a time on each host, and a draining host makes its own | 32 | 20 |
+| A new learner greets the leader, and all three hosts share a drain | 55 | 71 |
+
+The first column's gain is the greeting's alone. A learner hears of its seat by the feed, so it had dropped the leader's first entries, and the leader waited a second to send them again. That second was in every join of a storage device.
+A move then takes about 1.8 s, nearly all of it round trips. The ring leaves a third of a repair to each of the dead host's two neighbours, so 32 at a time can't pass 55 a second.
+
+## Left open
+
+- A strand that outgrows one host's quota is not moved, and hosts are evened by their number of strands, not by bytes or payments.
+- A pool's address can't be changed, and nor can its `--replace-after`.
+- A host that reboots while a fellow is dead and not yet replaced [can't vote](restarts.md) in the strands that they share. Those stop, and can't be repaired, until its operator vouches for it.
