@@ -149,7 +149,7 @@ func (h *head) runNext() (bool, error) {
 	if raised, err := h.raiseLevel(); raised || err != nil {
 		return raised, err
 	}
-	if checked, err := h.checkQuarantine(); checked || err != nil || !h.hasWaiting() {
+	if checked, err := h.checkQuarantine(); checked || err != nil || !h.hasWaiting() || h.awaitsLinks() {
 		return checked, err
 	}
 	h.mu.Lock()
