@@ -31,6 +31,8 @@ type Packet struct {
 	Peer Endpoint
 	// Waited is how long a packet lay in a server socket's buffer, where the system tells.
 	Waited time.Duration
+	// Overflows counts the packets that a device's socket has had no room for so far, where the system tells.
+	Overflows uint32
 }
 
 // Socket is a UDP port.

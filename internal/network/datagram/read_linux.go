@@ -150,6 +150,8 @@ func (r *reading) unpack(now time.Time) []Packet {
 				segment = int(binary.NativeEndian.Uint32(data))
 			case [2]int32{unix.SOL_SOCKET, unix.SO_TIMESTAMP}:
 				p.Waited = now.Sub(time.Unix((*unix.Timeval)(unsafe.Pointer(&data[0])).Unix()))
+			case [2]int32{unix.SOL_SOCKET, unix.SO_RXQ_OVFL}:
+				p.Overflows = binary.NativeEndian.Uint32(data)
 			case [2]int32{unix.SOL_IPV6, unix.IPV6_PKTINFO}:
 				p.Peer.Local = netip.AddrFrom16((*unix.Inet6Pktinfo)(unsafe.Pointer(&data[0])).Addr)
 			case [2]int32{unix.SOL_IP, unix.IP_PKTINFO}:

@@ -41,6 +41,8 @@ func newSocket(port udpPort, server bool) Socket {
 	if server {
 		_ = setOption(raw, unix.SOL_SOCKET, unix.SO_TIMESTAMP, 1) // without it, Waited is zero
 		_ = setOption(raw, unix.SOL_UDP, unix.UDP_GRO, 1)         // without it, trains arrive cut up
+	} else {
+		_ = setOption(raw, unix.SOL_SOCKET, unix.SO_RXQ_OVFL, 1) // without it, Overflows is zero
 	}
 	if server && port.Local().Addr().IsUnspecified() {
 		if s.ipv6 {

@@ -49,6 +49,7 @@ func (c *Conn) noteLoss(now time.Time, change balance) {
 	spell, udp, lost := &c.losing, &c.lossyUDP, 0
 	switch {
 	case c.set.Serve == nil || c.dialing || now.Before(udp.notBefore):
+	case now.Sub(c.set.overflowedAt) < timing.LossMemory: // the device itself was behind, and TCP would only turn that into a queue
 	case c.meter.Loss >= heavyLoss:
 		lost = int(change.lost)
 	case change.fullLost > change.full: // however many small ones arrive

@@ -79,6 +79,9 @@ type Set struct {
 	phase  float64
 	rehome bool
 	lapse
+	// overflows is the socket's last count of the packets that it had no room for, which changed at overflowedAt.
+	overflows    uint32
+	overflowedAt time.Time
 	// udpAt is when a relay last answered by UDP on this network. udpBlocked says that lately they have only by TCP.
 	udpAt      time.Time
 	udpBlocked bool
@@ -171,6 +174,9 @@ func (s *Set) Take() *datagram.Batch {
 
 // Receive takes a packet from a relay, and passes the frames that are about peers or records to handle.
 func (s *Set) Receive(now time.Time, prefix hop.Prefix, p *datagram.Packet, handle func(*Conn, hop.Frame)) {
+	if p.Overflows != 0 && p.Overflows != s.overflows {
+		s.overflows, s.overflowedAt = p.Overflows, now
+	}
 	c := s.byID[prefix.Conn|testBit]
 	refusal, refused := hop.ParseRefusal(p.Data)
 	switch {
