@@ -79,6 +79,13 @@ func (l *Loop) Close() {
 	l.dismiss()
 }
 
+// Lag is how long the task whose turn is next has waited for it.
+func (l *Loop) Lag() time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.ready.waited(l.now())
+}
+
 func (l *Loop) dismiss() {
 	if l.parked != nil {
 		close(l.parked.wake)
@@ -141,12 +148,12 @@ func (l *Loop) detach(r *runner) {
 
 // detachIf detaches some of the runners that are in a step, and reports whether there were any.
 func (l *Loop) detachIf(chosen func(*runner) bool) (found bool) {
-	for _, r := range slices.Backward(l.runners) {
+	l.runners = slices.DeleteFunc(l.runners, func(r *runner) bool {
 		if r.task != nil && chosen(r) {
-			l.detach(r)
-			found = true
+			r.attached, found = false, true
 		}
-	}
+		return !r.attached
+	})
 	return found
 }
 

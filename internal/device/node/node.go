@@ -99,6 +99,7 @@ type Node struct {
 	// Either the node has a slate, or noSlate says why not.
 	slate   witness.Slate
 	noSlate error
+	door    *door
 	// inbox takes the messages for no strand that the node holds, and backlog is the weight of all that wait anywhere.
 	inbox   inbox
 	backlog atomic.Int64
@@ -235,6 +236,7 @@ func (n *Node) start() (err error) {
 		n.spawn(n.askFellows)
 	}
 	d.Witness.Start(d.Network, d.Awake)
+	n.door = newDoor(n.device.Network.Loop(), func(s *slot, a arrival) { n.enqueue(s, a, false) }, n.device.Metrics.Dropped)
 	close(n.ready)
 	n.spawn(func() { n.resumeErasures(unfinished) })
 	n.spawn(n.keepTickets)

@@ -24,7 +24,12 @@ func (n *Node) Receive(from ids.Device, lane link.Lane, message []byte) {
 	}
 	if !wire.IsFrame(message) {
 		id, isPeer := wire.Skim(message)
-		n.enqueue(n.slotOf(id), arrival{from: from, lane: lane, data: message, size: len(message)}, isPeer)
+		a := arrival{from: from, lane: lane, data: message, size: len(message)}
+		if lane == link.Early && !isPeer && len(message) <= messageOverhead {
+			n.door.knock(n.slotOf(id), a)
+		} else {
+			n.enqueue(n.slotOf(id), a, isPeer)
+		}
 		return
 	}
 	missed := false

@@ -22,6 +22,8 @@ const (
 	requestIDSize = 4
 	// requestTries is how often a request about records is sent. The wait doubles each time.
 	requestTries = 5
+	// lookupsAtOnce keeps a host whose fellows are slow from checking the records of a thousand strands as well.
+	lookupsAtOnce = 32
 )
 
 // records is the state of filing and finding rendezvous records.
@@ -33,6 +35,8 @@ type records struct {
 
 	lastID  uint32
 	waiting map[request]chan []byte
+	// looking holds a place for each lookup. It needs no lock.
+	looking chan struct{}
 }
 
 type filing struct {
@@ -47,7 +51,7 @@ type request struct {
 }
 
 func newRecords() records {
-	return records{filings: map[relayaddr.Address]*filing{}, waiting: map[request]chan []byte{}}
+	return records{filings: map[relayaddr.Address]*filing{}, waiting: map[request]chan []byte{}, looking: make(chan struct{}, lookupsAtOnce)}
 }
 
 func (r *records) replied(at *relayconn.Conn, body []byte) {
@@ -175,6 +179,14 @@ type lookupAnswer struct {
 // Every relay should hold every record, and devices look when storage is slow to answer, which is the worst time for
 // each to ask a dozen. So it asks two, those in use first, and others in turn only until one has had something.
 func (m *Mesh) Lookup(ctx context.Context, secret [32]byte, relays []string, found func(ids.Device, []byte)) error {
+	if rendezvous.Lasting(secret) != secret { // a node's own marks and tickets are few, and its vote may wait for them
+		select {
+		case m.records.looking <- struct{}{}:
+			defer func() { <-m.records.looking }()
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
 	search := rendezvous.NewSearch(secret)
 	unasked, err := m.lookups(search, relays)
 	if err != nil {

@@ -1,0 +1,40 @@
+package node
+
+import (
+	"runtime"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/strandline/strandline/internal/basics/loop"
+	"github.com/strandline/strandline/internal/lab/bubble"
+)
+
+// Each probe starts a payment of eight steps, which all wait for their turns.
+func TestAHostThatIsOfferedTwiceItsCapacityGoesOnFinishingPayments(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const steps, stepTime, length = 8, time.Millisecond, 10 * time.Second
+		l := loop.New()
+		defer l.Close()
+		var good, ended atomic.Int64
+		var pay func(began time.Time, left int)
+		pay = func(began time.Time, left int) {
+			if left > 0 {
+				l.NewTask(func() { time.Sleep(stepTime); pay(began, left-1) }).Kick()
+			} else if ended.Add(1); time.Since(began) < time.Second {
+				good.Add(1)
+			}
+		}
+		start, gap := time.Now(), steps*stepTime/time.Duration(2*runtime.GOMAXPROCS(0))
+		d := newDoor(l, func(_ *slot, a arrival) { pay(start.Add(time.Duration(a.size)*gap), steps) }, func() { ended.Add(1) })
+		offered := int(length / gap)
+		for i := range offered {
+			d.knock(nil, arrival{size: i})
+			time.Sleep(gap)
+		}
+		time.Sleep(2 * length)
+		if int(ended.Load()) != offered || int(good.Load()) < offered*4/10 {
+			t.Errorf("of %d payments, %d ended, and %d of those within a second", offered, ended.Load(), good.Load())
+		}
+	})
+}
