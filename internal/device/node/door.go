@@ -15,8 +15,8 @@ import (
 const (
 	// The loop is behind once its first task has waited doorLag.
 	doorLag = 10 * time.Millisecond
-	// So many are let in at each of the door's turns: while the loop is behind, and otherwise.
-	fewAtDoor, manyAtDoor = 4, 32
+	// So many of each line are let in at each of the door's turns: while the loop is behind, and otherwise.
+	fewAtDoor, manyAtDoor = 4, 24
 	doorRoom              = 8192
 )
 
@@ -28,9 +28,13 @@ type door struct {
 	admit   func(*slot, arrival)
 	dropped func()
 
-	mu      sync.Mutex
-	waiting []caller // oldest first
+	mu sync.Mutex
+	// Payers soon give up and try again, so of a standing line of them the newest go first. Readers mostly wait, and keep their order.
+	writers, readers line
 }
+
+// line has the oldest first.
+type line []caller
 
 type caller struct {
 	slot *slot
@@ -48,17 +52,23 @@ func newDoor(l *loop.Loop, admit func(*slot, arrival), dropped func()) *door {
 func (d *door) knock(s *slot, a arrival) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if len(d.waiting) == 0 && d.loop.Lag() < doorLag {
+	if d.isEmpty() && d.loop.Lag() < doorLag {
 		d.admit(s, a)
 		return
 	}
-	if len(d.waiting) == doorRoom {
-		d.take(0)
+	l := &d.readers
+	if e, err := a.decode(); err == nil && e.GetProbe().GetWriting() {
+		l = &d.writers
+	}
+	if len(*l) == doorRoom {
+		l.takeOldest()
 		d.dropped()
 	}
-	d.waiting = append(d.waiting, caller{s, a, time.Now()})
+	*l = append(*l, caller{s, a, time.Now()})
 	d.opener.Kick()
 }
+
+func (d *door) isEmpty() bool { return len(d.writers)+len(d.readers) == 0 }
 
 func (d *door) open() {
 	count := manyAtDoor
@@ -67,35 +77,46 @@ func (d *door) open() {
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	for count > 0 && len(d.waiting) > 0 {
-		waited, next := time.Since(d.waiting[0].at), 0
-		if waited > timing.Search {
-			d.take(0)
-			d.dropped()
-			continue
-		}
-		// A line that stands can't all be served in time. The newest can, and are the ones that fellow voters pick too.
-		if waited > timing.BurstWait {
-			next = len(d.waiting) - 1
-		}
-		c := d.take(next)
-		d.admit(c.slot, c.arrival)
-		count--
-	}
-	if len(d.waiting) > 0 {
+	d.serve(&d.writers, count, timing.BurstWait)
+	d.serve(&d.readers, count, timing.Search)
+	if !d.isEmpty() {
 		d.opener.Kick()
-	} else {
-		d.waiting = nil
 	}
 }
 
-// take removes the first caller or the last.
-func (d *door) take(i int) caller {
-	c := d.waiting[i]
-	if d.waiting[i] = (caller{}); i == 0 {
-		d.waiting = d.waiting[1:]
-	} else {
-		d.waiting = d.waiting[:i]
+// serve lets some of a line in: the oldest, unless that has waited so long that the line stands.
+func (d *door) serve(l *line, count int, stands time.Duration) {
+	for l.waited() > timing.Search {
+		l.takeOldest()
+		d.dropped()
 	}
+	for range min(count, len(*l)) {
+		take := l.takeOldest
+		if l.waited() > stands {
+			take = l.takeNewest
+		}
+		c := take()
+		d.admit(c.slot, c.arrival)
+	}
+	if len(*l) == 0 {
+		*l = nil
+	}
+}
+
+func (l *line) waited() time.Duration {
+	if len(*l) == 0 {
+		return 0
+	}
+	return time.Since((*l)[0].at)
+}
+
+func (l *line) takeOldest() (c caller) {
+	c, *l = (*l)[0], (*l)[1:]
+	return c
+}
+
+func (l *line) takeNewest() (c caller) {
+	last := len(*l) - 1
+	c, *l = (*l)[last], (*l)[:last]
 	return c
 }

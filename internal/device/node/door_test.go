@@ -8,6 +8,7 @@ import (
 
 	"github.com/strandline/strandline/internal/basics/loop"
 	"github.com/strandline/strandline/internal/lab/bubble"
+	"github.com/strandline/strandline/internal/network/wire"
 )
 
 // Each probe starts a payment of eight steps, which all wait for their turns.
@@ -29,7 +30,7 @@ func TestAHostThatIsOfferedTwiceItsCapacityGoesOnFinishingPayments(t *testing.T)
 		d := newDoor(l, func(_ *slot, a arrival) { pay(start.Add(time.Duration(a.size)*gap), steps) }, func() { ended.Add(1) })
 		offered := int(length / gap)
 		for i := range offered {
-			d.knock(nil, arrival{size: i})
+			d.knock(nil, arrival{size: i, envelope: &wire.Envelope{Body: &wire.Envelope_Probe{Probe: &wire.Probe{Writing: true}}}})
 			time.Sleep(gap)
 		}
 		time.Sleep(2 * length)
