@@ -19,7 +19,7 @@ type Dormant struct {
 func (s *Sequencer) Fold() *Dormant {
 	s.clock.mu.Lock()
 	defer s.clock.mu.Unlock()
-	return &Dormant{s.Term, s.nonce, s.born, s.clock.last, s.clock.at, s.countdown}
+	return &Dormant{s.Term, s.nonce, s.born, s.clock.last, s.clock.at, s.countdown.Fold()}
 }
 
 // Resume is for a sequencer that has yet to be used. It does nothing unless d is of its own term.

@@ -188,7 +188,7 @@ func (r *Replica) reload() error {
 	r.Quota.Count(r.Strand, int64(head.Count())*pages.Size)
 	next := &State{Mark: head.Mark(), Config: new(wire.Config), lineage: newLineage()}
 	if d := r.Dormant; d != nil && d.at == (point{next.Index, next.Checksum}) {
-		next.Roster, r.rested = d.roster, d.rested
+		next.Roster, r.rested = d.roster.Unpack(), d.rested
 		r.freePages.Store(d.freePages)
 	} else {
 		r.noteFreePages(head)

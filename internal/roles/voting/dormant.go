@@ -45,6 +45,7 @@ func (s *Seat) Fold(stop func()) *Dormant {
 	if stop(); v == nil || v.halted.Load() != nil {
 		return nil
 	}
+	v.lifetimes.Fold()
 	d := &Dormant{spell: v.spell, excused: s.excused.Load(), group: v.group.Fold()}
 	if q != nil {
 		d.sequencer = q.Fold()

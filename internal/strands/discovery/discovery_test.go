@@ -165,7 +165,7 @@ func TestAPresenceThatWasFoldedTellsTheNetworkOnlyOfChanges(t *testing.T) {
 	v := view(roster.Device{Storage: true}, address("a:1", 1))
 	v.Roster.Devices[other] = roster.Device{}
 	p.Update(v)
-	p = p.Fold().Resume(p.Options)
+	p = p.Fold().Resume(p.Options, v.Roster)
 	clear(n.circles)
 	if p.Update(v); len(n.circles) > 0 {
 		t.Error("it announced", n.circles)

@@ -5,11 +5,13 @@ import (
 	"slices"
 
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/trust/roster"
 )
 
 // Dormant is what a [Presence] keeps while its strand is closed. The network stays as it was.
 type Dormant struct {
-	detour    ids.Strand
+	detour ids.Strand
+	// view has no roster, which the replica keeps.
 	view      View
 	published [][32]byte
 }
@@ -21,11 +23,11 @@ func (p *Presence) Fold() Dormant {
 	// From here on, what the network has been told follows from the view alone.
 	p.lost, p.awaitsCalls, p.foundPeers, p.foundRelays = false, false, nil, nil
 	p.announce(false)
-	return Dormant{p.detour, p.view, slices.Collect(maps.Keys(p.published))}
+	return Dormant{p.detour, View{Membership: p.view.Membership, Voters: p.view.Voters}, slices.Collect(maps.Keys(p.published))}
 }
 
-// Resume is [New] for a strand that may have been folded. The network is told only of what changes.
-func (d Dormant) Resume(o Options) *Presence {
+// Resume is [New] for a strand that may have been folded, with the same roster. The network is told only of what changes.
+func (d Dormant) Resume(o Options, r *roster.Roster) *Presence {
 	if d.view == (View{}) {
 		return New(o)
 	}
@@ -33,7 +35,8 @@ func (d Dormant) Resume(o Options) *Presence {
 	for _, secret := range d.published {
 		p.published[secret] = true
 	}
-	p.listDevices(nil, p.view.Roster)
+	p.view.Roster = r
+	p.listDevices(nil, r)
 	p.circle, p.hinted = p.circles()
 	return p
 }

@@ -48,6 +48,16 @@ func (l *Lifetimes) Watch(r *Roster) {
 	l.roster, l.ends = r, ends
 }
 
+// Fold lets go of the roster, and keeps the times.
+func (l *Lifetimes) Fold() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.roster = nil
+}
+
+// Fold is as for [Lifetimes].
+func (c *Countdown) Fold() Countdown { return Countdown{ends: c.ends} }
+
 // Countdown returns one that goes on from what has been watched.
 func (l *Lifetimes) Countdown() Countdown {
 	l.mu.Lock()
