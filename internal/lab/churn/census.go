@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/strandline/strandline"
@@ -41,6 +42,18 @@ func (n *network) awaitTable(ctx context.Context, holds func(table) bool) error 
 			t[h.Device] = h
 		}
 		return err == nil && holds(t), err
+	})
+}
+
+// awaitRest waits until the hosts' loads have stood still for longer than any of them waits before it evens those.
+func (n *network) awaitRest(ctx context.Context, changed func(table)) error {
+	last, since := table{}, time.Now()
+	return n.awaitTable(ctx, func(t table) bool {
+		if slices.ContainsFunc(n.hosts, func(h *devnet.Process) bool { return t[h.Device].Strands != last[h.Device].Strands }) {
+			last, since = t, time.Now()
+			changed(t)
+		}
+		return time.Since(since) > 2*time.Second+n.ReplaceAfter*3/4
 	})
 }
 
@@ -123,15 +136,34 @@ func (n *network) crashes() (v rig.Verdict) {
 func (n *network) audit(ctx context.Context) (v rig.Verdict, _ error) {
 	if err := rig.EachAtOnce(ctx, n.Strands, atOnce, func(ctx context.Context, i int) error {
 		book := n.books[i]
-		book.Replicas = testbed.DBsOf(nameOf(i), n.holders[i]...)
 		if r := book.Pay(ctx, book.Economy.Payments(n.env.Random(int(n.streams.Add(1)))).Next(), time.Now()); !r.Answered() {
 			return fmt.Errorf("it has stopped: %w", r.Code)
 		}
-		_, err := book.Replicas[0].Query(ctx, load.Statement{SQL: "SELECT count(memo) FROM ledger"})
+		_, err := book.Payers[0].Query(ctx, load.Statement{SQL: "SELECT count(memo) FROM ledger"})
 		return err
 	}); err != nil {
 		v.Violate("%v", err)
 		return v, ctx.Err()
 	}
-	return n.books.Audit(ctx)
+	// A host that was slow may still be given its share back. It can't be audited for a strand that has just left it.
+	for {
+		holders := n.holders
+		for i, book := range n.books {
+			book.Replicas = testbed.DBsOf(nameOf(i), holders[i]...)
+		}
+		v, err := n.books.Audit(ctx)
+		if v.Violations == 0 && err == nil || !onlyAbsences(v, err) {
+			return v, err
+		}
+		if census := n.takeCensus(ctx, new(Phase)); census.Violations > 0 || slices.EqualFunc(holders, n.holders, slices.Equal) {
+			v.Add(census)
+			return v, err
+		}
+	}
+}
+
+// onlyAbsences reports whether all that an audit found wrong is that hosts lacked strands.
+func onlyAbsences(v rig.Verdict, err error) bool {
+	isOther := func(detail string) bool { return !strings.Contains(detail, "is in no strand") }
+	return (err == nil || errors.Is(err, strandline.ErrNotFound)) && v.Violations == len(v.Details) && !slices.ContainsFunc(v.Details, isOther)
 }

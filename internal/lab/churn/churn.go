@@ -167,7 +167,7 @@ func (n *network) kill(ctx context.Context, p *Phase) error {
 	began := time.Now()
 	err := n.awaitReplacement(ctx, host)
 	p.moved(strands, began)
-	return err
+	return errors.Join(err, n.awaitRest(ctx, func(table) {}))
 }
 
 func (n *network) drain(ctx context.Context, p *Phase) error {
@@ -184,10 +184,9 @@ func (n *network) drain(ctx context.Context, p *Phase) error {
 	if guests, unlisted := host.Client().Guests(ctx); err == nil && (unlisted != nil || len(guests.Guests) > 0) {
 		err = errors.Join(unlisted, fmt.Errorf("the drained host still has %d guests", len(guests.Guests)))
 	}
-	return errors.Join(err, host.Stop())
+	return errors.Join(err, host.Stop(), n.awaitRest(ctx, func(table) {}))
 }
 
-// addHost ends once the hosts' loads have stood still for longer than any of them waits before a move.
 func (n *network) addHost(ctx context.Context, p *Phase) error {
 	emptied := n.Processes(devnet.Host)[slices.IndexFunc(n.Processes(devnet.Host), func(h *devnet.Process) bool { return !h.Running() })]
 	host, err := n.Add(ctx, devnet.Host)
@@ -199,14 +198,7 @@ func (n *network) addHost(ctx context.Context, p *Phase) error {
 	if _, err := host.Client().JoinPool(ctx, n.spareLink, strandline.JoinPoolOptions{Site: host.Site}); err != nil {
 		return err
 	}
-	last, changed := table{}, began
-	return n.awaitTable(ctx, func(t table) bool {
-		if slices.ContainsFunc(n.hosts, func(h *devnet.Process) bool { return t[h.Device].Strands != last[h.Device].Strands }) {
-			last, changed = t, time.Now()
-			p.moved(t[host.Device].Strands, began)
-		}
-		return time.Since(changed) > 2*time.Second+n.ReplaceAfter*3/4
-	})
+	return n.awaitRest(ctx, func(t table) { p.moved(t[host.Device].Strands, began) })
 }
 
 // migrate has each strand's payer, who has no right to change the schema, apply a signed migration.
