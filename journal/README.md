@@ -84,6 +84,7 @@ An entry is true of its day. [The manual](../README.md#manual) describes the pro
 - [An error is not evidence](errors-and-evidence.md)
 - [Erasing a strand](erasing.md)
 - [When a host may delete a strand](leaving-hosts.md)
+- [Pools: hosts that replace one another](pools.md)
 
 ## Voters, restarts and upgrades
 

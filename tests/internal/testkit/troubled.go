@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"maps"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -252,6 +253,7 @@ func (d *Troubled) Calls() (first, last map[string]func(context.Context) error) 
 			return err
 		},
 	}
+	maps.Copy(first, d.poolCalls())
 	return first, map[string]func(c) error{
 		"DropCopy":     func(ctx c) error { return d.DropCopy(ctx) },
 		"Leave":        func(ctx c) error { return errOf(d.Leave(ctx)) },
@@ -287,4 +289,23 @@ func lastError[T any](values iter.Seq2[T, error]) (last error) {
 		last = err
 	}
 	return last
+}
+
+// poolCalls makes the device a pool's only host.
+func (d *Troubled) poolCalls() map[string]func(context.Context) error {
+	pool := must(d.Founder.CreatePool(d.Ctx, "commons", strandline.PoolOptions{}))
+	link, address := must(pool.Invite(d.Ctx)).Link, must(pool.Address())
+	must(d.Node.JoinPool(d.Ctx, link, strandline.JoinPoolOptions{}))
+	type c = context.Context
+	return map[string]func(c) error{
+		"Node.CreatePool":  func(ctx c) error { return errOf(d.Node.CreatePool(ctx, "own", strandline.PoolOptions{})) },
+		"Node.JoinPool":    func(ctx c) error { return errOf(d.Node.JoinPool(ctx, link, strandline.JoinPoolOptions{Site: "attic"})) },
+		"Node.Pool":        func(ctx c) error { return errOf(must(d.Node.Pool("commons")).Status(ctx)) },
+		"Node.Drain":       func(ctx c) error { return errOf(d.Node.Drain(ctx)) },
+		"Node.Draining":    func(c) error { return errOf(d.Node.Draining()) },
+		"Node.CancelDrain": func(ctx c) error { return errOf(d.Node.CancelDrain(ctx)) },
+		"SetPool":          func(ctx c) error { return d.SetPool(ctx, address) },
+		"LeavePool":        func(ctx c) error { return errOf(d.LeavePool(ctx)) },
+		"PoolID":           func(c) error { d.PoolID(); return nil },
+	}
 }
