@@ -47,6 +47,10 @@ type Config struct {
 	Host bool
 	// HostQuota bounds what Host accepts.
 	HostQuota HostQuota
+	// PushOrigins are the Web Push services, such as "https://push.example.org", through which this node wakes the members
+	// of strands that it leads. There are none by default, since members choose the addresses that it would post to.
+	// Name the services that your members' phones use. See journal/wake-ups.md.
+	PushOrigins []string
 	// TrustDisk says that the disk never goes back beneath its file system, and is never cloned there. A storage device
 	// then votes after a reboot, or after any start on a system other than Linux, without waiting for a voter that is away.
 	// Over a simulated year, that took three home machines from 98.7% available to 99.7%, and a server with two laptops
@@ -128,7 +132,7 @@ func (c Config) tempDir() string { return filepath.Join(c.Dir, "imports.tmp") }
 func (c Config) open() (*node.Node, error) {
 	config := node.Config{
 		Dir: c.Dir, TempDir: c.tempDir(), Relays: c.Relays, RelayedOnly: c.RelayedOnly, Logger: c.Logger, Metrics: c.Metrics, Now: c.Now, MayPause: true, OutlivePanics: !node.PanicsEndProcess,
-		Memory: memory.Limit(), Slate: witness.OpenSlate, TrustDisk: c.TrustDisk,
+		Memory: memory.Limit(), Slate: witness.OpenSlate, TrustDisk: c.TrustDisk, PushOrigins: c.PushOrigins,
 		Connect: func(key ed25519.PrivateKey, h link.Handler) (link.Network, error) {
 			return mesh.New(key, h, mesh.Options{Listen: c.Listen, Relays: c.Relays, RelayedOnly: c.RelayedOnly, Logger: c.Logger, Metrics: meshmetrics.In(c.Metrics)})
 		},

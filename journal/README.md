@@ -57,6 +57,7 @@ An entry is true of its day. [The manual](../README.md#manual) describes the pro
 - [Scrubbing what earlier releases wrote](scrub.md)
 - [Restoring an export in place](restore.md)
 - [Keeping a strand's history](changelog.md)
+- [Waking a payee](wake-ups.md)
 - [Moving connections between strands](connection-reuse.md)
 - [Large writes, and writes that will be refused](large-writes.md)
 

@@ -29,6 +29,19 @@ Taking records from the log, filling a gap from another voter and dropping an ab
 
 Expiry counts back from the last record, so a host whose clock jumps a year erases nothing. The first rule for room took half of what was left, counted as at least nothing. An archive that had already passed the quota then kept 3.5 MB of 4.
 
+## Measured
+
+One run of `strandline dev` on six cores, with data in memory and no added delay. The strand held a million payments, and took 400 keyed ones a second throughout.
+
+| | |
+|---|---|
+| The three voters' µs for a payment, in turns of 8 s: without history; with it | 2,096, 1,810, 1,868; 2,037, 2,016, 1,877 |
+| `undo` of five rows, 8,000 commits later | 0.54 s. One payment waited 0.23 s |
+| `log` of 8,600 commits; an export from before them | 0.32; 0.13 s |
+| `restore --at` that position | 7.5 s. One payment waited 2 s |
+
+So the cost is within the noise for one busy strand. It has not been measured over many small ones, where each checkpoint adds a sync of the archive.
+
 ## A restore of a busy strand
 
 A large restore sends only the rows that differ, so any commit meanwhile spoils it. The leader now refuses other programs from the first such failure until the next attempt, for at most two minutes. Those writes would have been undone anyway.

@@ -192,3 +192,26 @@ func TestAFeedAndThePastAreExactThroughCrashes(t *testing.T) {
 		})
 	}
 }
+
+func TestOneFeedFollowsAllOfANodesStrands(t *testing.T) {
+	testkit.Uninterrupted(t, func(e *testkit.Errands) {
+		node := e.Open(nil)
+		write := func(name string, keep time.Duration) strandline.Position {
+			s := must(node.Create(e.Context(), name, strandline.CreateOptions{KeepHistory: keep}))
+			defer func() { must(s.Exec(e.Context(), "INSERT INTO t VALUES (1)")) }()
+			return must(s.Exec(e.Context(), "CREATE TABLE t(a)")).Position
+		}
+		write("unkept", 0)
+		cursors := map[string]strandline.Position{"resumed": write("resumed", time.Hour), "gone": write("gone", 0)}
+		time.AfterFunc(time.Second, func() { write("new", time.Hour) })
+		ctx, cancel := context.WithTimeout(e.Context(), time.Minute)
+		defer cancel()
+		var got []string
+		for commit := range node.Changes(ctx, cursors) {
+			got = append(got, fmt.Sprint(commit.Strand, ":", commit.Err == nil))
+		}
+		if slices.Sort(got); fmt.Sprint(got) != "[gone:false new:true new:true resumed:true]" {
+			e.Error("the feed gave", got)
+		}
+	})
+}

@@ -1,8 +1,13 @@
 package history_test
 
 import (
+	"context"
+	"fmt"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/tests/internal/testkit"
@@ -61,5 +66,28 @@ func TestARestoreGoesBackAcrossAChangeOfSchema(t *testing.T) {
 		s.shows("SELECT balance, credit, (SELECT count(*) FROM payments) FROM accounts", "[[-1 10 1] [1 10 1]]")
 		s.is(errOf(s.Admin.Batch(s.Context(), payment, strandline.Key("first"))), nil)
 		s.is(errOf(s.Admin.Batch(s.Context(), payment, strandline.Key("second"))), strandline.ErrUndone)
+	})
+}
+
+func TestARestoreGetsThroughAStrandThatKeepsChanging(t *testing.T) {
+	tell(t, ledger, func(s story) {
+		ctx, stop := context.WithCancel(s.Context())
+		var writing sync.WaitGroup
+		var last string
+		writing.Go(func() {
+			for i := 0; ctx.Err() == nil; i++ { // a new table overtakes even a small restore
+				last = must(s.Voter.Queue(s.Context(), testkit.Statements(fmt.Sprintf("CREATE TABLE t%d(unused)", i))))
+				time.Sleep(testkit.Hop)
+			}
+		})
+		_, err := s.Admin.RestoreAt(s.Context(), s.start)
+		stop()
+		writing.Wait()
+		s.is(err, nil)
+		began := time.Now()
+		must(s.Voter.Await(s.Context(), last))
+		if slices.ContainsFunc(must(s.Voter.Outbox()), func(w strandline.Write) bool { return w.State == strandline.Rejected }) || time.Since(began) > 10*time.Second {
+			s.Errorf("after %v, the outbox is %v", time.Since(began), must(s.Voter.Outbox()))
+		}
 	})
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/replication/replica"
 	"github.com/strandline/strandline/internal/sql/engine"
+	"github.com/strandline/strandline/internal/trust/roster"
 )
 
 const (
@@ -58,6 +59,7 @@ type batch struct {
 	count       int
 	answerBytes int
 	results     wire.Results
+	wakeUps     []roster.PushAddress
 	recording
 
 	base    layers // the state before it
@@ -275,6 +277,9 @@ func (s *Sequencer) announce(b *batch, index uint64) {
 	s.account(b)
 	if s.tell(b.verdicts); b.lacking != nil {
 		s.seekResults(b.lacking, index)
+	}
+	for _, address := range b.wakeUps {
+		s.WakeUp(s.Strand, address)
 	}
 }
 

@@ -474,6 +474,7 @@ func (h *head) concludeProgram(j *job, o engine.Outcome) (*wire.Verdict, error) 
 	default:
 		j.committed = o.Wrote
 		verdict, err := h.conclude(o)
+		h.noteWakeUps(j, o.Notified)
 		if err == nil && o.Undid != 0 {
 			err = h.noteUndo(j, o.Undid)
 		}

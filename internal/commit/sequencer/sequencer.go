@@ -71,6 +71,8 @@ type Options struct {
 	SoleClock func() roster.SoleClock
 	// BackedUp reports whether entries are waiting for room on the links to a majority. It may be nil.
 	BackedUp func() bool
+	// WakeUp has a device woken, without waiting. It is nil if this node wakes none.
+	WakeUp func(ids.Strand, roster.PushAddress)
 	// SeekResults looks in the voters' logs for the results at some positions, which an index covers. It doesn't block,
 	// and calls done with those that it has found. It may be nil.
 	SeekResults func(index uint64, positions []uint64, done func(map[uint64][]byte))

@@ -55,6 +55,8 @@ type Config struct {
 	TempDir string
 	// CopiesDir, if set, takes the copies of abandoned histories in place of Dir. SQLite writes them, to the real disk.
 	CopiesDir string
+	// PushOrigins are the push services through which it may wake devices.
+	PushOrigins []string
 	// FS is nil for the real disk.
 	FS vfs.FS
 	// Relays are given to the strands that this node creates, and tried by any strand whose own fail.
@@ -200,6 +202,9 @@ func Open(c Config) (*Node, error) {
 
 func (n *Node) start() (err error) {
 	d := n.device
+	if err := n.startPusher(); err != nil {
+		return err
+	}
 	if err := n.openWitness(); err != nil {
 		return err
 	}

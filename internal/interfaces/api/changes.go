@@ -23,6 +23,7 @@ func (s *Server) historyRoutes() map[string]handler {
 		"PUT" + strand + "/history":  with(keepHistory),
 		"GET" + strand + "/position": positionAt,
 		"POST" + strand + "/undo":    with(undo),
+		"PUT" + strand + "/push":     with(setPushAddress),
 	}
 }
 
@@ -60,6 +61,10 @@ func positionAt(ctx context.Context, c call) (any, error) {
 
 func undo(ctx context.Context, c call, q jsonapi.Undo) (any, error) {
 	return committed(c.strand.Undo(ctx, q.Position))
+}
+
+func setPushAddress(ctx context.Context, c call, q jsonapi.PushAddress) (any, error) {
+	return committed(c.strand.SetPushAddress(ctx, q.URL, q.Key))
 }
 
 // changes gives each event its position as an id, which an EventSource sends back when it reconnects.

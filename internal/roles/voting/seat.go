@@ -25,8 +25,9 @@ type Shared struct {
 	Cores  *sequencer.Cores
 	Frames *Frames
 	Syncs  *Syncs
-	// Memory is as in [sequencer.Options].
+	// Memory and WakeUp are as in [sequencer.Options].
 	Memory int64
+	WakeUp func(ids.Strand, roster.PushAddress)
 	// Uptime is nil in a simulation, whose clock the machine's doesn't follow.
 	Uptime func() uptime.Reading
 	intake sequencer.Intake

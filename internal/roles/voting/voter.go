@@ -145,6 +145,7 @@ func (v *voter) Lead(t consensus.Tenure) {
 		Abandon:     func() { v.group.Abandon(t) },
 		NewTask:     v.NewTask,
 		BackedUp:    v.backedUp,
+		WakeUp:      v.shared.WakeUp,
 		SeekResults: v.seekResults,
 		Short:       v.short,
 		CanGoOnWith: v.group.CanGoOnWith,

@@ -52,6 +52,8 @@ type Budget struct {
 type Outcome struct {
 	// Undid is the position of the commit that it has reversed, or 0.
 	Undid uint64
+	// Notified are the members whom a Writer's commit asks to have woken.
+	Notified []string
 	// Results is what a one-shot program produced, for [DecodeResults].
 	Results []byte
 	// Err is a *failure.Error if the program is refused: conflict, rejected, sql, forbidden or too_large.

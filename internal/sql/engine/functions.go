@@ -41,6 +41,9 @@ type world struct {
 	// counted is set if the running statement's triggers ask for changes(), and holds SQLite's counts from before it.
 	counted *counts
 
+	// notified are the members that strand_notify() has named, even in what was rolled back: a needless wake-up does no harm.
+	notified map[string]struct{}
+
 	// refusal is the reason behind the error that a callback has just given SQLite.
 	refusal *failure.Error
 	// rewrites is set for a contended transaction.
@@ -74,7 +77,7 @@ func (w *world) forgetWrites(db *sqlite3.Conn) {
 
 // install gives db Strandline's dialect.
 func (w *world) install(db *sqlite3.Conn, m module) error {
-	errs := []error{m.setClock(w.unixMilli), m.screenDateModifiers(w.allowModifiers), m.keepSignOfZero(), m.keepAddedDefaults(db), fts5.Register(db), rtree.Register(db)}
+	errs := []error{m.setClock(w.unixMilli), m.screenDateModifiers(w.allowModifiers), m.keepSignOfZero(), m.keepAddedDefaults(db), fts5.Register(db), rtree.Register(db), defineHashes(db)}
 	define := func(name string, args int, fn sqlite3.ScalarFunction) {
 		errs = append(errs, db.CreateFunction(name, args, sqlite3.INNOCUOUS, fn))
 	}
@@ -86,6 +89,7 @@ func (w *world) install(db *sqlite3.Conn, m module) error {
 	define("randomblob", 1, w.randomBlob)
 	define("strand_member", 0, func(ctx sqlite3.Context, _ ...sqlite3.Value) { ctx.ResultText(w.env.Member) })
 	define("strand_device", 0, func(ctx sqlite3.Context, _ ...sqlite3.Value) { ctx.ResultText(w.env.Device.String()) })
+	define("strand_notify", 1, w.notify)
 	define("strand_position", 0, w.position)
 	define("strand_stale", 0, w.stale)
 	define("total_changes", 0, func(ctx sqlite3.Context, _ ...sqlite3.Value) { ctx.ResultInt64(db.TotalChanges() - w.changesWas) })
@@ -142,6 +146,21 @@ func (w *world) position(ctx sqlite3.Context, _ ...sqlite3.Value) {
 	}
 	w.used |= programs.FlagPosition
 	ctx.ResultInt64(int64(w.env.Position))
+}
+
+// maxNotified is as many members as a large market has. No member's id is as long as maxMemberID.
+const maxNotified, maxMemberID = 2000, 64
+
+func (w *world) notify(ctx sqlite3.Context, args ...sqlite3.Value) {
+	if w.notified == nil {
+		w.notified = map[string]struct{}{}
+	}
+	if member := args[0].RawText(); len(member) < maxMemberID {
+		w.notified[string(member)] = struct{}{}
+	}
+	if len(w.notified) > maxNotified {
+		w.fail(ctx, failure.New(failure.TooLarge, "one transaction may notify %d members", maxNotified))
+	}
 }
 
 func (w *world) stale(ctx sqlite3.Context, _ ...sqlite3.Value) {

@@ -108,7 +108,9 @@ func (w *Writer) runOnce(ctx context.Context, env programs.Env, program []byte, 
 		o.Restored = new(w.conn.restored.mark)
 	}
 	if o.Wrote {
-		o.Undid = w.conn.undoes
+		if o.Undid = w.conn.undoes; w.conn.world.notified != nil {
+			o.Notified = slices.Sorted(maps.Keys(w.conn.world.notified))
+		}
 	}
 	w.settle(o.Wrote)
 	return o

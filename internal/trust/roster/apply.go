@@ -111,12 +111,6 @@ func (c *change) apply(m *rosterpb.Op) (result []byte, err error) {
 		return nil, c.grant(op.Grant)
 	case *rosterpb.Op_GrantRole:
 		return nil, c.grantRole(op.GrantRole)
-	case *rosterpb.Op_SetRole:
-		return nil, c.setRole(op.SetRole)
-	case *rosterpb.Op_MigrationKey:
-		return nil, c.setMigrationKey(op.MigrationKey)
-	case *rosterpb.Op_KeepChangelogNs:
-		return nil, c.keepChangelog(time.Duration(op.KeepChangelogNs))
 	case *rosterpb.Op_Unseat:
 		return nil, c.unseat(op.Unseat)
 	case *rosterpb.Op_Retire:
@@ -139,8 +133,6 @@ func (c *change) apply(m *rosterpb.Op) (result []byte, err error) {
 		return nil, c.nameDevice(op.NameDevice)
 	case *rosterpb.Op_SetAlias:
 		return nil, c.setAlias(op.SetAlias)
-	case *rosterpb.Op_KeyLifetimeMs:
-		return nil, c.setKeyLifetime(op.KeyLifetimeMs)
 	case *rosterpb.Op_Close:
 		return nil, c.closeHistory(op.Close)
 	case *rosterpb.Op_HandToHosts:
@@ -156,7 +148,24 @@ func (c *change) apply(m *rosterpb.Op) (result []byte, err error) {
 	case *rosterpb.Op_Dismiss:
 		return nil, c.dismiss(op.Dismiss)
 	default:
-		return nil, errUnknownOp
+		return nil, c.applySetting(m)
+	}
+}
+
+func (c *change) applySetting(m *rosterpb.Op) error {
+	switch op := m.Change.(type) {
+	case *rosterpb.Op_SetRole:
+		return c.setRole(op.SetRole)
+	case *rosterpb.Op_MigrationKey:
+		return c.setMigrationKey(op.MigrationKey)
+	case *rosterpb.Op_KeepChangelogNs:
+		return c.keepChangelog(time.Duration(op.KeepChangelogNs))
+	case *rosterpb.Op_PushAddress:
+		return c.setPushAddress(op.PushAddress)
+	case *rosterpb.Op_KeyLifetimeMs:
+		return c.setKeyLifetime(op.KeyLifetimeMs)
+	default:
+		return errUnknownOp
 	}
 }
 

@@ -258,6 +258,9 @@ func (c *change) expel(t Target) error {
 }
 
 func (c *change) removeDevice(d Device) error {
+	if err := c.dropPushAddress(d); err != nil {
+		return err
+	}
 	d.Removed = true
 	c.Devices[d.ID] = d
 	if err := c.chooseStorage(d.ID); err != nil {

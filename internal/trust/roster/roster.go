@@ -62,6 +62,8 @@ type Roster struct {
 	// otherRoles are all but the default one, and listsRoles says that the table of who has which exists.
 	otherRoles map[string]caps.Set
 	listsRoles bool
+	// listsPush says that the table of push addresses exists.
+	listsPush bool
 	// promoted holds a log index from just before a grant last made a member an admin. Earlier releases recorded none.
 	promoted map[string]uint64
 }

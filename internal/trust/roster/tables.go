@@ -172,6 +172,7 @@ func (r *Roster) addSettings(w *row) {
 	w.fail(r.DefaultCaps.UnmarshalText([]byte(s.DefaultCan)))
 	r.loadRoles(&s, w)
 	r.Migrations.load(&s)
+	r.listsPush = s.ListsPush
 	r.Changelog = Changelog{time.Duration(s.KeepChangelogNs), s.ChangelogFrom}
 	for _, k := range s.DiscoveryKeys {
 		r.DiscoveryKeys, r.eras = append(r.DiscoveryKeys, w.key(k.Key)), append(r.eras, k.Era)
@@ -231,6 +232,7 @@ func (r *Roster) saveSettings(s programs.System) error {
 	m.Restores, m.KeyLifetimeMs = r.Restores.encode(), r.keyLifetime.Milliseconds()
 	r.saveRoles(m)
 	r.Migrations.save(m)
+	m.ListsPush = r.listsPush
 	m.KeepChangelogNs, m.ChangelogFrom = int64(r.Changelog.Keep), r.Changelog.From
 	for i := range r.DiscoveryKeys {
 		m.DiscoveryKeys = append(m.DiscoveryKeys, &rosterpb.DiscoveryKey{Era: r.eras[i], Key: r.DiscoveryKeys[i][:]})

@@ -232,6 +232,7 @@ func (d *Troubled) Calls() (first, last map[string]func(context.Context) error) 
 			}
 			return nil
 		},
+		"SetPushAddress": func(ctx c) error { return errOf(d.SetPushAddress(ctx, "", "")) },
 		"View": func(ctx c) error {
 			return errOf(d.View(ctx, func(tx *strandline.Tx) error { return errOf(tx.Exec(balance)) }))
 		},

@@ -43,3 +43,9 @@ type Cursors struct {
 type Undo struct {
 	Position strandline.Position `json:"position"`
 }
+
+// PushAddress says where the device can be woken.
+type PushAddress struct {
+	URL string `json:"url"`
+	Key string `json:"key,omitempty"`
+}

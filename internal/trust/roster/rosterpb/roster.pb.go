@@ -46,6 +46,7 @@ type Op struct {
 	//	*Op_GrantRole
 	//	*Op_MigrationKey
 	//	*Op_KeepChangelogNs
+	//	*Op_PushAddress
 	//	*Op_DropCopy
 	//	*Op_KeepCopy
 	//	*Op_JoinPool
@@ -283,6 +284,15 @@ func (x *Op) GetKeepChangelogNs() int64 {
 	return 0
 }
 
+func (x *Op) GetPushAddress() *PushAddress {
+	if x != nil {
+		if x, ok := x.Change.(*Op_PushAddress); ok {
+			return x.PushAddress
+		}
+	}
+	return nil
+}
+
 func (x *Op) GetDropCopy() bool {
 	if x != nil {
 		if x, ok := x.Change.(*Op_DropCopy); ok {
@@ -437,6 +447,10 @@ type Op_KeepChangelogNs struct {
 	KeepChangelogNs int64 `protobuf:"varint,103,opt,name=keep_changelog_ns,json=keepChangelogNs,proto3,oneof"`
 }
 
+type Op_PushAddress struct {
+	PushAddress *PushAddress `protobuf:"bytes,104,opt,name=push_address,json=pushAddress,proto3,oneof"`
+}
+
 type Op_DropCopy struct {
 	DropCopy bool `protobuf:"varint,51,opt,name=drop_copy,json=dropCopy,proto3,oneof"` // the actor keeps no copy of the strand
 }
@@ -504,6 +518,8 @@ func (*Op_GrantRole) isOp_Change() {}
 func (*Op_MigrationKey) isOp_Change() {}
 
 func (*Op_KeepChangelogNs) isOp_Change() {}
+
+func (*Op_PushAddress) isOp_Change() {}
 
 func (*Op_DropCopy) isOp_Change() {}
 
@@ -755,6 +771,58 @@ func (x *Grant) GetCan() string {
 	return ""
 }
 
+type PushAddress struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Url           string                 `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"` // empty for none
+	Key           []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PushAddress) Reset() {
+	*x = PushAddress{}
+	mi := &file_roster_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PushAddress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PushAddress) ProtoMessage() {}
+
+func (x *PushAddress) ProtoReflect() protoreflect.Message {
+	mi := &file_roster_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PushAddress.ProtoReflect.Descriptor instead.
+func (*PushAddress) Descriptor() ([]byte, []int) {
+	return file_roster_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *PushAddress) GetUrl() string {
+	if x != nil {
+		return x.Url
+	}
+	return ""
+}
+
+func (x *PushAddress) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
 type SetRole struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -765,7 +833,7 @@ type SetRole struct {
 
 func (x *SetRole) Reset() {
 	*x = SetRole{}
-	mi := &file_roster_proto_msgTypes[4]
+	mi := &file_roster_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -777,7 +845,7 @@ func (x *SetRole) String() string {
 func (*SetRole) ProtoMessage() {}
 
 func (x *SetRole) ProtoReflect() protoreflect.Message {
-	mi := &file_roster_proto_msgTypes[4]
+	mi := &file_roster_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -790,7 +858,7 @@ func (x *SetRole) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRole.ProtoReflect.Descriptor instead.
 func (*SetRole) Descriptor() ([]byte, []int) {
-	return file_roster_proto_rawDescGZIP(), []int{4}
+	return file_roster_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SetRole) GetName() string {
@@ -817,7 +885,7 @@ type GrantRole struct {
 
 func (x *GrantRole) Reset() {
 	*x = GrantRole{}
-	mi := &file_roster_proto_msgTypes[5]
+	mi := &file_roster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -829,7 +897,7 @@ func (x *GrantRole) String() string {
 func (*GrantRole) ProtoMessage() {}
 
 func (x *GrantRole) ProtoReflect() protoreflect.Message {
-	mi := &file_roster_proto_msgTypes[5]
+	mi := &file_roster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -842,7 +910,7 @@ func (x *GrantRole) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantRole.ProtoReflect.Descriptor instead.
 func (*GrantRole) Descriptor() ([]byte, []int) {
-	return file_roster_proto_rawDescGZIP(), []int{5}
+	return file_roster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GrantRole) GetWho() string {
@@ -870,7 +938,7 @@ type Retire struct {
 
 func (x *Retire) Reset() {
 	*x = Retire{}
-	mi := &file_roster_proto_msgTypes[6]
+	mi := &file_roster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -882,7 +950,7 @@ func (x *Retire) String() string {
 func (*Retire) ProtoMessage() {}
 
 func (x *Retire) ProtoReflect() protoreflect.Message {
-	mi := &file_roster_proto_msgTypes[6]
+	mi := &file_roster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -895,7 +963,7 @@ func (x *Retire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retire.ProtoReflect.Descriptor instead.
 func (*Retire) Descriptor() ([]byte, []int) {
-	return file_roster_proto_rawDescGZIP(), []int{6}
+	return file_roster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Retire) GetIndex() uint64 {
@@ -922,7 +990,7 @@ type NameDevice struct {
 
 func (x *NameDevice) Reset() {
 	*x = NameDevice{}
-	mi := &file_roster_proto_msgTypes[7]
+	mi := &file_roster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -934,7 +1002,7 @@ func (x *NameDevice) String() string {
 func (*NameDevice) ProtoMessage() {}
 
 func (x *NameDevice) ProtoReflect() protoreflect.Message {
-	mi := &file_roster_proto_msgTypes[7]
+	mi := &file_roster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -947,7 +1015,7 @@ func (x *NameDevice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NameDevice.ProtoReflect.Descriptor instead.
 func (*NameDevice) Descriptor() ([]byte, []int) {
-	return file_roster_proto_rawDescGZIP(), []int{7}
+	return file_roster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *NameDevice) GetWho() string {
@@ -981,7 +1049,7 @@ type Issued struct {
 
 func (x *Issued) Reset() {
 	*x = Issued{}
-	mi := &file_roster_proto_msgTypes[8]
+	mi := &file_roster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -993,7 +1061,7 @@ func (x *Issued) String() string {
 func (*Issued) ProtoMessage() {}
 
 func (x *Issued) ProtoReflect() protoreflect.Message {
-	mi := &file_roster_proto_msgTypes[8]
+	mi := &file_roster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1006,7 +1074,7 @@ func (x *Issued) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Issued.ProtoReflect.Descriptor instead.
 func (*Issued) Descriptor() ([]byte, []int) {
-	return file_roster_proto_rawDescGZIP(), []int{8}
+	return file_roster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Issued) GetId() string {
@@ -1092,6 +1160,7 @@ type Settings struct {
 	MigrationNumber  int64                  `protobuf:"varint,104,opt,name=migration_number,json=migrationNumber,proto3" json:"migration_number,omitempty"`                                     // in that one's name
 	KeepChangelogNs  int64                  `protobuf:"varint,105,opt,name=keep_changelog_ns,json=keepChangelogNs,proto3" json:"keep_changelog_ns,omitempty"`                                   // or 0 if none is kept
 	ChangelogFrom    uint64                 `protobuf:"varint,106,opt,name=changelog_from,json=changelogFrom,proto3" json:"changelog_from,omitempty"`                                           // the position at which one last began
+	ListsPush        bool                   `protobuf:"varint,107,opt,name=lists_push,json=listsPush,proto3" json:"lists_push,omitempty"`                                                       // strand_private_push exists
 	Pool             *Pool                  `protobuf:"bytes,90,opt,name=pool,proto3" json:"pool,omitempty"`                                                                                    // if the strand is a pool
 	Pooled           *Pooled                `protobuf:"bytes,91,opt,name=pooled,proto3" json:"pooled,omitempty"`                                                                                // if a pool has ever stored the strand
 	unknownFields    protoimpl.UnknownFields
@@ -1100,7 +1169,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_roster_proto_msgTypes[9]
+	mi := &file_roster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1112,7 +1181,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_roster_proto_msgTypes[9]
+	mi := &file_roster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1125,7 +1194,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_roster_proto_rawDescGZIP(), []int{9}
+	return file_roster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Settings) GetVersion() uint32 {
@@ -1296,6 +1365,13 @@ func (x *Settings) GetChangelogFrom() uint64 {
 	return 0
 }
 
+func (x *Settings) GetListsPush() bool {
+	if x != nil {
+		return x.ListsPush
+	}
+	return false
+}
+
 func (x *Settings) GetPool() *Pool {
 	if x != nil {
 		return x.Pool
@@ -1323,7 +1399,7 @@ type Pool struct {
 
 func (x *Pool) Reset() {
 	*x = Pool{}
-	mi := &file_roster_proto_msgTypes[10]
+	mi := &file_roster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1335,7 +1411,7 @@ func (x *Pool) String() string {
 func (*Pool) ProtoMessage() {}
 
 func (x *Pool) ProtoReflect() protoreflect.Message {
-	mi := &file_roster_proto_msgTypes[10]
+	mi := &file_roster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1348,7 +1424,7 @@ func (x *Pool) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pool.ProtoReflect.Descriptor instead.
 func (*Pool) Descriptor() ([]byte, []int) {
-	return file_roster_proto_rawDescGZIP(), []int{10}
+	return file_roster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Pool) GetToken() []byte {
@@ -1397,7 +1473,7 @@ type PoolHost struct {
 
 func (x *PoolHost) Reset() {
 	*x = PoolHost{}
-	mi := &file_roster_proto_msgTypes[11]
+	mi := &file_roster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1409,7 +1485,7 @@ func (x *PoolHost) String() string {
 func (*PoolHost) ProtoMessage() {}
 
 func (x *PoolHost) ProtoReflect() protoreflect.Message {
-	mi := &file_roster_proto_msgTypes[11]
+	mi := &file_roster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1422,7 +1498,7 @@ func (x *PoolHost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PoolHost.ProtoReflect.Descriptor instead.
 func (*PoolHost) Descriptor() ([]byte, []int) {
-	return file_roster_proto_rawDescGZIP(), []int{11}
+	return file_roster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PoolHost) GetDevice() []byte {
@@ -1508,7 +1584,7 @@ type PoolLoad struct {
 
 func (x *PoolLoad) Reset() {
 	*x = PoolLoad{}
-	mi := &file_roster_proto_msgTypes[12]
+	mi := &file_roster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1520,7 +1596,7 @@ func (x *PoolLoad) String() string {
 func (*PoolLoad) ProtoMessage() {}
 
 func (x *PoolLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_roster_proto_msgTypes[12]
+	mi := &file_roster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1533,7 +1609,7 @@ func (x *PoolLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PoolLoad.ProtoReflect.Descriptor instead.
 func (*PoolLoad) Descriptor() ([]byte, []int) {
-	return file_roster_proto_rawDescGZIP(), []int{12}
+	return file_roster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PoolLoad) GetStrands() int32 {
@@ -1582,7 +1658,7 @@ type Pooled struct {
 
 func (x *Pooled) Reset() {
 	*x = Pooled{}
-	mi := &file_roster_proto_msgTypes[13]
+	mi := &file_roster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1594,7 +1670,7 @@ func (x *Pooled) String() string {
 func (*Pooled) ProtoMessage() {}
 
 func (x *Pooled) ProtoReflect() protoreflect.Message {
-	mi := &file_roster_proto_msgTypes[13]
+	mi := &file_roster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1607,7 +1683,7 @@ func (x *Pooled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pooled.ProtoReflect.Descriptor instead.
 func (*Pooled) Descriptor() ([]byte, []int) {
-	return file_roster_proto_rawDescGZIP(), []int{13}
+	return file_roster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Pooled) GetPool() []byte {
@@ -1639,7 +1715,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_roster_proto_msgTypes[14]
+	mi := &file_roster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1651,7 +1727,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_roster_proto_msgTypes[14]
+	mi := &file_roster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1664,7 +1740,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_roster_proto_rawDescGZIP(), []int{14}
+	return file_roster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Restore) GetPosition() uint64 {
@@ -1719,7 +1795,7 @@ type DiscoveryKey struct {
 
 func (x *DiscoveryKey) Reset() {
 	*x = DiscoveryKey{}
-	mi := &file_roster_proto_msgTypes[15]
+	mi := &file_roster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1731,7 +1807,7 @@ func (x *DiscoveryKey) String() string {
 func (*DiscoveryKey) ProtoMessage() {}
 
 func (x *DiscoveryKey) ProtoReflect() protoreflect.Message {
-	mi := &file_roster_proto_msgTypes[15]
+	mi := &file_roster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1744,7 +1820,7 @@ func (x *DiscoveryKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscoveryKey.ProtoReflect.Descriptor instead.
 func (*DiscoveryKey) Descriptor() ([]byte, []int) {
-	return file_roster_proto_rawDescGZIP(), []int{15}
+	return file_roster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DiscoveryKey) GetEra() int64 {
@@ -1771,7 +1847,7 @@ type ReplaceRelay struct {
 
 func (x *ReplaceRelay) Reset() {
 	*x = ReplaceRelay{}
-	mi := &file_roster_proto_msgTypes[16]
+	mi := &file_roster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1783,7 +1859,7 @@ func (x *ReplaceRelay) String() string {
 func (*ReplaceRelay) ProtoMessage() {}
 
 func (x *ReplaceRelay) ProtoReflect() protoreflect.Message {
-	mi := &file_roster_proto_msgTypes[16]
+	mi := &file_roster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1796,7 +1872,7 @@ func (x *ReplaceRelay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceRelay.ProtoReflect.Descriptor instead.
 func (*ReplaceRelay) Descriptor() ([]byte, []int) {
-	return file_roster_proto_rawDescGZIP(), []int{16}
+	return file_roster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReplaceRelay) GetListed() string {
@@ -1817,7 +1893,8 @@ var File_roster_proto protoreflect.FileDescriptor
 
 const file_roster_proto_rawDesc = "" +
 	"\n" +
-	"\froster.proto\x12\x11strandline.roster\"\xc7\t\n" +
+	"\froster.proto\x12\x11strandline.roster\"\x8c\n" +
+	"\n" +
 	"\x02Op\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x123\n" +
 	"\x06invite\x18\x02 \x01(\v2\x19.strandline.roster.InviteH\x00R\x06invite\x12\x18\n" +
@@ -1842,7 +1919,8 @@ const file_roster_proto_rawDesc = "" +
 	"\n" +
 	"grant_role\x18e \x01(\v2\x1c.strandline.roster.GrantRoleH\x00R\tgrantRole\x12%\n" +
 	"\rmigration_key\x18f \x01(\fH\x00R\fmigrationKey\x12,\n" +
-	"\x11keep_changelog_ns\x18g \x01(\x03H\x00R\x0fkeepChangelogNs\x12\x1d\n" +
+	"\x11keep_changelog_ns\x18g \x01(\x03H\x00R\x0fkeepChangelogNs\x12C\n" +
+	"\fpush_address\x18h \x01(\v2\x1e.strandline.roster.PushAddressH\x00R\vpushAddress\x12\x1d\n" +
 	"\tdrop_copy\x183 \x01(\bH\x00R\bdropCopy\x12\x1d\n" +
 	"\tkeep_copy\x184 \x01(\x03H\x00R\bkeepCopy\x12:\n" +
 	"\tjoin_pool\x18[ \x01(\v2\x1b.strandline.roster.PoolHostH\x00R\bjoinPool\x125\n" +
@@ -1872,7 +1950,10 @@ const file_roster_proto_rawDesc = "" +
 	"wants_name\x18\a \x01(\bR\twantsName\"+\n" +
 	"\x05Grant\x12\x10\n" +
 	"\x03who\x18\x01 \x01(\tR\x03who\x12\x10\n" +
-	"\x03can\x18\x02 \x01(\tR\x03can\"/\n" +
+	"\x03can\x18\x02 \x01(\tR\x03can\"1\n" +
+	"\vPushAddress\x12\x10\n" +
+	"\x03url\x18\x01 \x01(\tR\x03url\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\fR\x03key\"/\n" +
 	"\aSetRole\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03can\x18\x02 \x01(\tR\x03can\"1\n" +
@@ -1894,7 +1975,7 @@ const file_roster_proto_rawDesc = "" +
 	"\x06issuer\x18\x05 \x01(\tR\x06issuer\x12\x12\n" +
 	"\x04name\x18\x06 \x01(\tR\x04name\x12\x12\n" +
 	"\x04kind\x18\a \x01(\tR\x04kind\x12\x12\n" +
-	"\x04role\x18\b \x01(\tR\x04role\"\x9e\t\n" +
+	"\x04role\x18\b \x01(\tR\x04role\"\xbd\t\n" +
 	"\bSettings\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1f\n" +
@@ -1925,7 +2006,9 @@ const file_roster_proto_rawDesc = "" +
 	"\x11migration_version\x18g \x01(\x03R\x10migrationVersion\x12)\n" +
 	"\x10migration_number\x18h \x01(\x03R\x0fmigrationNumber\x12*\n" +
 	"\x11keep_changelog_ns\x18i \x01(\x03R\x0fkeepChangelogNs\x12%\n" +
-	"\x0echangelog_from\x18j \x01(\x04R\rchangelogFrom\x12+\n" +
+	"\x0echangelog_from\x18j \x01(\x04R\rchangelogFrom\x12\x1d\n" +
+	"\n" +
+	"lists_push\x18k \x01(\bR\tlistsPush\x12+\n" +
 	"\x04pool\x18Z \x01(\v2\x17.strandline.roster.PoolR\x04pool\x121\n" +
 	"\x06pooled\x18[ \x01(\v2\x19.strandline.roster.PooledR\x06pooled\x1a;\n" +
 	"\rPromotedEntry\x12\x10\n" +
@@ -1991,53 +2074,55 @@ func file_roster_proto_rawDescGZIP() []byte {
 	return file_roster_proto_rawDescData
 }
 
-var file_roster_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_roster_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_roster_proto_goTypes = []any{
 	(*Op)(nil),           // 0: strandline.roster.Op
 	(*Invite)(nil),       // 1: strandline.roster.Invite
 	(*Redeem)(nil),       // 2: strandline.roster.Redeem
 	(*Grant)(nil),        // 3: strandline.roster.Grant
-	(*SetRole)(nil),      // 4: strandline.roster.SetRole
-	(*GrantRole)(nil),    // 5: strandline.roster.GrantRole
-	(*Retire)(nil),       // 6: strandline.roster.Retire
-	(*NameDevice)(nil),   // 7: strandline.roster.NameDevice
-	(*Issued)(nil),       // 8: strandline.roster.Issued
-	(*Settings)(nil),     // 9: strandline.roster.Settings
-	(*Pool)(nil),         // 10: strandline.roster.Pool
-	(*PoolHost)(nil),     // 11: strandline.roster.PoolHost
-	(*PoolLoad)(nil),     // 12: strandline.roster.PoolLoad
-	(*Pooled)(nil),       // 13: strandline.roster.Pooled
-	(*Restore)(nil),      // 14: strandline.roster.Restore
-	(*DiscoveryKey)(nil), // 15: strandline.roster.DiscoveryKey
-	(*ReplaceRelay)(nil), // 16: strandline.roster.ReplaceRelay
-	nil,                  // 17: strandline.roster.Settings.PromotedEntry
-	nil,                  // 18: strandline.roster.Settings.RolesEntry
+	(*PushAddress)(nil),  // 4: strandline.roster.PushAddress
+	(*SetRole)(nil),      // 5: strandline.roster.SetRole
+	(*GrantRole)(nil),    // 6: strandline.roster.GrantRole
+	(*Retire)(nil),       // 7: strandline.roster.Retire
+	(*NameDevice)(nil),   // 8: strandline.roster.NameDevice
+	(*Issued)(nil),       // 9: strandline.roster.Issued
+	(*Settings)(nil),     // 10: strandline.roster.Settings
+	(*Pool)(nil),         // 11: strandline.roster.Pool
+	(*PoolHost)(nil),     // 12: strandline.roster.PoolHost
+	(*PoolLoad)(nil),     // 13: strandline.roster.PoolLoad
+	(*Pooled)(nil),       // 14: strandline.roster.Pooled
+	(*Restore)(nil),      // 15: strandline.roster.Restore
+	(*DiscoveryKey)(nil), // 16: strandline.roster.DiscoveryKey
+	(*ReplaceRelay)(nil), // 17: strandline.roster.ReplaceRelay
+	nil,                  // 18: strandline.roster.Settings.PromotedEntry
+	nil,                  // 19: strandline.roster.Settings.RolesEntry
 }
 var file_roster_proto_depIdxs = []int32{
 	1,  // 0: strandline.roster.Op.invite:type_name -> strandline.roster.Invite
 	2,  // 1: strandline.roster.Op.redeem:type_name -> strandline.roster.Redeem
 	3,  // 2: strandline.roster.Op.grant:type_name -> strandline.roster.Grant
-	7,  // 3: strandline.roster.Op.name_device:type_name -> strandline.roster.NameDevice
-	16, // 4: strandline.roster.Op.replace_relay:type_name -> strandline.roster.ReplaceRelay
-	6,  // 5: strandline.roster.Op.retire:type_name -> strandline.roster.Retire
-	4,  // 6: strandline.roster.Op.set_role:type_name -> strandline.roster.SetRole
-	5,  // 7: strandline.roster.Op.grant_role:type_name -> strandline.roster.GrantRole
-	11, // 8: strandline.roster.Op.join_pool:type_name -> strandline.roster.PoolHost
-	12, // 9: strandline.roster.Op.report:type_name -> strandline.roster.PoolLoad
-	13, // 10: strandline.roster.Op.set_pool:type_name -> strandline.roster.Pooled
-	15, // 11: strandline.roster.Settings.discovery_keys:type_name -> strandline.roster.DiscoveryKey
-	17, // 12: strandline.roster.Settings.promoted:type_name -> strandline.roster.Settings.PromotedEntry
-	14, // 13: strandline.roster.Settings.restores:type_name -> strandline.roster.Restore
-	18, // 14: strandline.roster.Settings.roles:type_name -> strandline.roster.Settings.RolesEntry
-	10, // 15: strandline.roster.Settings.pool:type_name -> strandline.roster.Pool
-	13, // 16: strandline.roster.Settings.pooled:type_name -> strandline.roster.Pooled
-	11, // 17: strandline.roster.Pool.hosts:type_name -> strandline.roster.PoolHost
-	12, // 18: strandline.roster.PoolHost.load:type_name -> strandline.roster.PoolLoad
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	8,  // 3: strandline.roster.Op.name_device:type_name -> strandline.roster.NameDevice
+	17, // 4: strandline.roster.Op.replace_relay:type_name -> strandline.roster.ReplaceRelay
+	7,  // 5: strandline.roster.Op.retire:type_name -> strandline.roster.Retire
+	5,  // 6: strandline.roster.Op.set_role:type_name -> strandline.roster.SetRole
+	6,  // 7: strandline.roster.Op.grant_role:type_name -> strandline.roster.GrantRole
+	4,  // 8: strandline.roster.Op.push_address:type_name -> strandline.roster.PushAddress
+	12, // 9: strandline.roster.Op.join_pool:type_name -> strandline.roster.PoolHost
+	13, // 10: strandline.roster.Op.report:type_name -> strandline.roster.PoolLoad
+	14, // 11: strandline.roster.Op.set_pool:type_name -> strandline.roster.Pooled
+	16, // 12: strandline.roster.Settings.discovery_keys:type_name -> strandline.roster.DiscoveryKey
+	18, // 13: strandline.roster.Settings.promoted:type_name -> strandline.roster.Settings.PromotedEntry
+	15, // 14: strandline.roster.Settings.restores:type_name -> strandline.roster.Restore
+	19, // 15: strandline.roster.Settings.roles:type_name -> strandline.roster.Settings.RolesEntry
+	11, // 16: strandline.roster.Settings.pool:type_name -> strandline.roster.Pool
+	14, // 17: strandline.roster.Settings.pooled:type_name -> strandline.roster.Pooled
+	12, // 18: strandline.roster.Pool.hosts:type_name -> strandline.roster.PoolHost
+	13, // 19: strandline.roster.PoolHost.load:type_name -> strandline.roster.PoolLoad
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_roster_proto_init() }
@@ -2066,6 +2151,7 @@ func file_roster_proto_init() {
 		(*Op_GrantRole)(nil),
 		(*Op_MigrationKey)(nil),
 		(*Op_KeepChangelogNs)(nil),
+		(*Op_PushAddress)(nil),
 		(*Op_DropCopy)(nil),
 		(*Op_KeepCopy)(nil),
 		(*Op_JoinPool)(nil),
@@ -2080,7 +2166,7 @@ func file_roster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_roster_proto_rawDesc), len(file_roster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
