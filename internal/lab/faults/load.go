@@ -322,6 +322,9 @@ func (u *user) watch() check.Op {
 		if op.End = u.now(); err != nil || noteState(&op, result) != nil {
 			break // the other reads record why a node fails
 		}
+		if op.Level = check.Stale; result.Remote { // a device with no copy is held to the promises of a remote read
+			op.Level = check.Remote
+		}
 		if op.Position < last.Position {
 			u.breach(check.Monotonic, "a live query on %s went from position %d to %d", op.Node, last.Position, op.Position)
 		}
