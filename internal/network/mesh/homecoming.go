@@ -18,7 +18,7 @@ import (
 type homecoming struct {
 	// dueAt is when to look next. The circuit last moved at movedAt.
 	dueAt, movedAt time.Time
-	// returns counts the recent homecomings. Each makes the next wait eight times as long.
+	// returns counts the recent homecomings. Each makes the next wait twice as long.
 	returns int
 	// asked, unless nil, is the relay by which a probe left at sentAt.
 	asked  *relayconn.Conn
@@ -29,7 +29,7 @@ func (h *homecoming) moved(now time.Time, from route) {
 	if now.Sub(h.movedAt) > timing.Rarely {
 		h.returns = 0
 	}
-	rest := task.Backoff(1+3*h.returns, timing.MinRelayRest, timing.MaxRelayRest)
+	rest := task.Backoff(1+h.returns, timing.MinRelayRest, timing.MaxRelayRest)
 	if !from.isProven() && h.returns == 0 {
 		rest = timing.TryElsewhere // the peer may only have been arriving at that relay
 	}
