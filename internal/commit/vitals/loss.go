@@ -57,7 +57,11 @@ func lossesOf(rounds []*round, voter, leader int) (sum losses) {
 			sum.add(r.at, &relays, link.Count{Packets: figures.GetRelayPackets(), Lost: figures.GetRelayLost()})
 		}
 		for i, p := range r.pings {
-			if p != nil && (i == voter || (own && voter != leader && i != leader)) {
+			// A full relay drops most from whoever leads, so its drops are held only against a rival.
+			if p == nil || voter == leader && p.route.Indirect {
+				continue
+			}
+			if i == voter || (own && voter != leader && i != leader) {
 				sum.add(r.at, &routes[i], p.route)
 			}
 		}

@@ -24,6 +24,7 @@ type world struct {
 	leader int
 	moves  int
 	sent   int
+	route  func(from, to int) link.Count
 }
 
 type event struct {
@@ -93,7 +94,12 @@ func (n *node) Vitals(withSpeed bool) *wire.Vitals {
 	return v
 }
 
-func (*node) Route(ids.Device) link.Count { return link.Count{} }
+func (n *node) Route(to ids.Device) link.Count {
+	if n.route == nil {
+		return link.Count{}
+	}
+	return n.route(n.place, int(to[0]-1))
+}
 
 func (n *node) crossing() time.Duration {
 	d := 10*ms + n.upTo(ms)
@@ -315,6 +321,23 @@ func TestAStrangersPingIsNotAnswered(t *testing.T) {
 	w := newWorld(3, 1)
 	if w.nodes[0].monitor.Receive(w.now, ids.Device{2, 2}, &wire.Vitals{Ping: 1}); w.sent > 0 {
 		t.Error("it was")
+	}
+}
+
+func TestLossesBetweenVotersCountAgainstALeaderOnlyOnADirectPath(t *testing.T) {
+	for indirect, want := range map[bool]int{true: 0, false: 1} {
+		w := newWorld(3, 1)
+		began := w.now
+		w.route = func(from, to int) link.Count {
+			count := link.Count{Packets: uint32(w.now.Sub(began) / ms), Indirect: indirect}
+			if from == 0 || to == 0 {
+				count.Lost = count.Packets / 10
+			}
+			return count
+		}
+		if w.commit(400, 9*time.Second); w.moves != want {
+			t.Errorf("indirect %v: %d moves", indirect, w.moves)
+		}
 	}
 }
 

@@ -16,12 +16,15 @@ type Estimate struct {
 	// At is when the latest round trip ended.
 	At time.Time
 	// Total counts every packet, for a caller that compares routes over one stretch of time.
-	// A [Network] gives it only for a direct path.
 	Total Count
 }
 
 // Count is how many packets have had a known fate, and how many of those were lost. Both wrap around.
-type Count struct{ Packets, Lost uint32 }
+type Count struct {
+	Packets, Lost uint32
+	// Indirect says that they went through a relay or a forwarder, which may have dropped them itself.
+	Indirect bool
+}
 
 // rare is the share of exchanges that may take longer than [Estimate.Wait]. The slowest 1% of payments are what
 // counts, and each needs about five packets to arrive.
@@ -81,7 +84,7 @@ func (m *Meter) Time(now time.Time, trip time.Duration) {
 
 // Count takes packets whose fate has just become known. Lost is negative if some that were taken for lost have come after all.
 func (m *Meter) Count(now time.Time, arrived, lost int) {
-	m.Total = Count{m.Total.Packets + uint32(arrived+lost), m.Total.Lost + uint32(lost)}
+	m.Total = Count{Packets: m.Total.Packets + uint32(arrived+lost), Lost: m.Total.Lost + uint32(lost)}
 	added := float64(arrived + lost)
 	age := float64(now.Sub(m.countedAt).Abs())/float64(timing.LossMemory) + added/lossPackets
 	m.Packets, m.lost, m.countedAt = m.Packets/(1+age)+added, max(m.lost/(1+age)+float64(lost), 0), now

@@ -18,6 +18,7 @@ type facts struct {
 	measured, heard  moment
 	level            atomic.Uint32
 	total, totalLost atomic.Uint32
+	direct           atomic.Bool
 }
 
 // moment is a time as one more than the nanoseconds since the mesh began, or zero for none.
@@ -53,9 +54,7 @@ func (p *peer) publish(now time.Time, c *circuit) {
 		f.variation.Store(int64(e.Variation))
 		f.loss.Store(math.Float64bits(e.Loss))
 		f.packets.Store(math.Float64bits(e.Packets))
-		if !c.route.isDirect() {
-			e.Total = link.Count{} // each leg has a count of its own, and what a full relay drops is neither end's fault
-		}
+		f.direct.Store(c.route.isDirect())
 		f.total.Store(e.Total.Packets)
 		f.totalLost.Store(e.Total.Lost)
 		f.measured.set(began, now)
@@ -68,7 +67,7 @@ func (m *Mesh) Estimate(device ids.Device) link.Estimate {
 	return link.Estimate{
 		Delay: time.Duration(f.delay.Load()), Variation: time.Duration(f.variation.Load()),
 		Loss: math.Float64frombits(f.loss.Load()), Packets: math.Float64frombits(f.packets.Load()),
-		At: f.measured.get(m.began), Total: link.Count{Packets: f.total.Load(), Lost: f.totalLost.Load()},
+		At: f.measured.get(m.began), Total: link.Count{Packets: f.total.Load(), Lost: f.totalLost.Load(), Indirect: !f.direct.Load()},
 	}
 }
 

@@ -59,13 +59,13 @@ func TestSlownessThatFollowsASessionDoesNotChaseItFromRelayToRelay(t *testing.T)
 	})
 }
 
-// Voters compare these counts to choose a leader. Each leg's losses are counted apart.
-func TestWhatIsLostBeyondARelayIsNotCountedAgainstThePeer(t *testing.T) {
+// Voters compare these counts to choose a leader.
+func TestLossesThroughARelayAreMarkedAsSuch(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		r := startRegion(t, 1, 1)
 		r.SetLink(relayHost(0), packetnet.Link{Loss: 0.05})
 		r.slowest(20*time.Second, 0)
-		if e := r.phones[0].Estimate(r.hub.id); e.Loss == 0 || e.Total.Lost > 0 {
+		if e := r.phones[0].Estimate(r.hub.id); e.Total.Lost == 0 || !e.Total.Indirect {
 			t.Errorf("the estimate is %+v", e)
 		}
 	})
