@@ -122,6 +122,7 @@ An entry is true of its day. [The manual](../README.md#manual) describes the pro
 - [The transport](transport.md)
 - [Circuits on datagrams](circuits.md)
 - [Choosing routes](routes.md)
+- [Full relays, and routes that come home](full-relays.md)
 - [What packets cost a host and a relay](network-cost.md)
 - [Large messages: our own sender, or QUIC inside a session](large-messages.md)
 - [One sender, and what it took to keep a crowd from flooding a link](congestion.md)

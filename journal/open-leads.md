@@ -11,22 +11,7 @@ Models saw each of these once, or found it by reading. They are where to look ne
 
 ## Slower than before
 
-The pulse "load on the relays' links" of `strandlab sim --pulses` has got worse. These runs forced every seed to be of that kind, from 101 on.
-
-| Commit | Payments answered in time during the pulse, for each seed | Seeds that didn't recover in time |
-|---|--:|--:|
-| eb08aa41 | 1,400 | 2 of 16 |
-| f9a88a9e, with routes by estimate and both new windows | 1,160 | 0 of 6 |
-| e575978b, where the lead also moved | 1,080 | 1 of 6 |
-| 8e9cdb88, but for one fix to the courier | **600** | **4 of 16** |
-| The same, with `Conn.Ails` always false | 1,130 | 3 of 6, and the other three had elections |
-| A search that keeps to its first relay if the next ails too, as now | **890** | 0 of 16, and one had elections |
-
-So choosing among relays that are all full halves the goodput, and something else slows the recovery. About half of all bytes sent in the pulse are resends, which suggests that the windows overrun a relay's cap. Neither is traced.
-Some seeds still have [elections](slow-leaders.md#an-overload-moved-the-lead).
-
-After the pulse of delay, the same payments can take over 15% more packets, which fails its check: seed 6 did at eed79fa8. There the lead had moved in the backlog, so that is now excused if every voter's relays were far. But 2 seeds of 10 failed after that, and the one that we traced had no election.
-Its routes had ended up spread over two relays, where fewer messages probably share a packet. A shorter `LossMemory` didn't help. Seeds shift with the build and its folder, so the eight that CI plays can fail.
+When all three pairs of voters end up at one full relay, and the phones at another, the simulated flood of the relays' links has [under half its usual goodput](full-relays.md). That is about one seed in seven.
 
 ## Not traced
 
@@ -39,7 +24,7 @@ Its routes had ended up spread over two relays, where fewer messages probably sh
 
 ## Tests
 
-- The case `3g feed` of `TestTransfersFillWanderingPathsAndSparePayments` failed once in a whole run at 5b48ffb7, with 0.51 of the link, and once in 420 more. It failed in none of 420 at cd3b9edc. It is not traced.
+- A feed on `3g` still gets [under half its link](full-relays.md#a-feed-on-3g) in one start of 600.
 - The lab's checker is looser than the manual about queued writes across a lost disk. It accepts [some rejections for order](bugs/revived-write-commits-late.md#what-the-lab-demands) that the manual doesn't.
 - `testkit.InterruptEverywhere` sometimes leaves its network stalled, at a second a hop. A command that needs a commit of two voters then [fails now and then](bugs/readded-host-stores-nothing.md).
 - `FuzzFrames` and `TestAStrandWhoseOnlyRelayIsGoneCanBeMended` each failed once, and left no record. They have since passed 300,000 inputs, and some 400 runs on a loaded machine.

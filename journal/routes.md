@@ -78,7 +78,6 @@ A join of 2 MB takes 5 and 12 s in the two networks whose UDP drops large packet
   Remembering the losses of two legs that had outdone each other made no clear difference, and was dropped.
 - If the two relays that a device uses are both slow, it takes the fault for its own and tries no third.
 - A relay that loses a tenth of everything for seconds draws a TCP handshake and a trial from each busy device, once a minute at first. That was not tried with a crowd.
-- Five keys can use up the strangers' ration at a forwarder. Members lose nothing by that, but a device that shares no relay with the leader may then fail to join. This comes from reading the code, and has no test.
 - The trial takes a very unsteady delay for loss, so such a link stays on throttled UDP. The join at 8 kB/s was not run again with it.
 
 ## Bugs on the way

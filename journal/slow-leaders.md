@@ -105,6 +105,26 @@ Now each panel remembers the load that it last carried with no leader in doubt. 
 One voter there had seen nothing slow in the first two seconds, and took the surge for a load that was carried well. That was in another seed's trace, so it is only the likely cause.
 The price is that a leader whose processor or link fails just as the load rises keeps its strands for those 30 s.
 
+## A later review
+
+| Fault | Now |
+|---|---|
+| A surge excused a processor that had failed | Not if the standard job takes four times as long as the rival's. A failed link is still excused, since no round tells it from a full one |
+| Relays that were always over 250 ms away used up the excuse for good | Only the start and end of such a spell excuse anything |
+| A full relay's drops counted as the leader's losses | [They don't](full-relays.md#elections) |
+| Twelve equally overloaded hosts moved up to 2,000 leads in 10 s, since probations are kept for each set of voters | A host that has lately been half as far behind takes no strands. This has only a unit test, and has not been shown to help at that size |
+
+`gray --rate 200 --devices 6 --quiet 30 --calm 8s --fault 20s` met **52 of 60** cases just before a35c061d, whose change it had, on seeds 5201 to 5206. Ten ran at once, on three cores each. Every goodput target was met, and no audit found anything.
+
+| Miss | Figure |
+|---|---|
+| All voters lose 2% in spells, twice | 7 and 9 elections. Mended: none when run again |
+| A follower's processor, twice, or its link, creeping | Quiet strands' p99 was 1.53, 2.2 and 1.54 times the calm one |
+| The leader's syncs creep to 70 ms | The busy strand's was 2.2 times |
+| A relay creeps to 10 ms more; one loses 1.4% in spells | 2.0; 1.6 times |
+
+The last six are not traced. Five are creeping faults, which may become clear only after the 10 s from which the tail is judged.
+
 ## What it costs
 
 A round is 12 small messages among three voters. It takes 32 entries to earn one, and there are ten a second at most. An idle strand has none.
