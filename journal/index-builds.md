@@ -25,6 +25,8 @@ Values of 10 MB through a relay of 16 Mbit/s (`--megabytes 2 --rate 50 --relay-m
 ## What it costs, and what is left
 
 - The pause is shorter, but still grows with the index. By the profile, 200 ms of it is the program's run, beside which the parcel takes 180 to open, and then comes the delta. The parcel could be opened, and the pages copied, before the last step.
+- Timers in one later run of `index-ledger`, on six cores, put its last step at 550 ms: 77 to copy the tree, 137 to graft it, 101 to encode the delta, and 212 for the quickest voter to apply it.
+  No one of those decides it. A pause that doesn't grow needs the pages to reach their final places ahead of the commit, which was not built.
 - These still build in their place: a program that also drops a table or alters one other than by `ADD COLUMN`, or changes over a fiftieth of the rows; any build during which another transaction changes the schema, or makes a `UNIQUE` index impossible;
   a `WITHOUT ROWID` table with generated columns; an imported UTF-16 or auto-vacuum file; `REINDEX`; and the check of old indexes after an upgrade.
 - With the real programs on a busy machine, once each, a payment waited 1.04 s for an index on 4 million rows, and 2.69 s for a rewrite of 2 million.

@@ -10,7 +10,7 @@ Each device offered one payment, and about 11 of those shared no account. And tw
 The plan was for devices to say which rows each waiting transaction reads, and for the leader to grant each row as its last commit lands, with no rounds. Its model assumed that a waiting payment's payee is known. It isn't.
 An application names the payee only once it has been shown the payer's balance. That balance changes within a cycle, so the transaction then has to conflict, and its retry is a new transaction that nothing ties to the old one.
 
-So we modelled what can be known. The model has `hammer`'s traffic, 60 ms for each retry's read index, and no loss. It was not built for the first three rows.
+So we modelled what can be known. The model has `hammer`'s traffic, 60 ms for each retry's read index, and no loss. The first three rows were not built.
 
 | Commits a second; conflicts a commit | A cycle of 90 ms | 110 ms |
 |---|---|---|
@@ -40,14 +40,29 @@ Offering the newest waiters in place of the oldest cost a fifth, since those hav
 | Four rivals, matched (c7fb9425) | 167 | 147 |
 | Always the oldest, and three lost rounds in place of two (6e449165) | 180 | |
 | Early verdicts, which bring the entry too | 209 | |
-RESULTS
+| Beaten rivals are not replayed, a round is one entry, and its wait counts from its first device (91c6f7c6). These were not measured apart | | 183 |
+| **Six rivals** | | **188.5, 188.9, 189.2** |
+| Nine | | 188 |
+
+**That misses 200 by 6%.** The three figures are seeds 1 to 3 of 20 s, from a build with a line of trace for each round. The worst member had 0.58 of the mean, and no audit found a violation.
+On six cores four rivals gave 133 and 140, since all forty devices run theirs at the same moment. `payer` gave 293 and `rowid` 295, once each.
+
+A round has 19.5 winners and takes 103 ms, where the wires need 80 and the target 97:
+
+| Part | ms |
+|---|--:|
+| The leader runs the round | 3 |
+| The entry is encoded, synced and sent to forty devices | 5 |
+| Each device syncs it before showing it. With data in memory the rate was 193 | 3 |
+| Each runs six rivals, of two HTTP requests each | 8 |
+| The round waits for the last device | 4 |
 
 With c7fb9425, two, three, four and six rivals gave 121, 129, 142 and 153 a second, in rounds of 117, 119, 124 and 128 ms. Those are single runs of 10 s.
 
 **What failed.** Losers begin again just as the next rivals run, so we held their conflicts back until those had left. That gave 142 against 147, and 6e449165 took it out.
 Early verdicts at first gained nothing: a round's verdicts are added at its end, so its batch looked like a bulky write, and was split.
 
-**The price** is about four times the conflicts, and so the application's work. The oldest are also those most likely to hang up in flight, if they state no deadline. We did not measure that.
+**The price** is 11 conflicts a commit in place of 2.4, and so the application's work. One that gives up after a few tries fares worse. The oldest are also those most likely to hang up in flight, if they state no deadline. We did not measure that.
 
 ## Turns
 

@@ -114,10 +114,7 @@ Before these rules it was 2 of 16. It now takes two callers that run out of time
 
 ## Next
 
-- Run three seeds of each bottleneck on quiet cores.
-- Keep the lead from moving under an overload.
-- Offer the relay its load from several processes.
-- Have the leader pass on the first hang-up, so that a flood is known sooner.
+[The first seconds of a flood](floods.md) goes on from here.
 
 ## Tests changed
 

@@ -23,7 +23,7 @@ func TestBusyStrandWithCommittedReads(t *testing.T) {
 	if *fullSize {
 		runs = append(runs,
 			run{testkit.Broadband, 8, 14, 20 * time.Second, [3]float64{12, 8, 12}},
-			run{testkit.Broadband, 40, 400, 20 * time.Second, [3]float64{200, 150, 200}},
+			run{testkit.Broadband, 40, 400, 20 * time.Second, [3]float64{200, 200, 200}},
 		)
 	}
 	for _, r := range runs {

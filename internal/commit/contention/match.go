@@ -15,7 +15,7 @@ import (
 // committed state, of which the leader runs first those that stand in the way of the fewest others.
 const (
 	// spareRivals is how many more a device offers than have been winning. Each costs its application a conflict.
-	spareRivals = 3
+	spareRivals = 5
 	// After maxLosses rounds a device goes first, whatever that costs the rest. Popular accounts would otherwise never pay.
 	maxLosses = 3
 	// MaxRows is the most that count of one transaction.
