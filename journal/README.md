@@ -30,6 +30,7 @@ An entry is true of its day. [The manual](../README.md#manual) describes the pro
 - [Own commits after a crash](own-commits.md)
 - [Contention](contention.md)
 - [Committed reads under contention](committed-reads.md)
+- [Rivals and turns](rivals-and-turns.md)
 - [Guards that flip](guards.md)
 - [Counts and row ids that are read late](late-effects.md)
 - [Paying from far behind](remote-transactions.md)
@@ -144,6 +145,7 @@ An entry is true of its day. [The manual](../README.md#manual) describes the pro
 - [Making a collapse cheap to see](seeing-overload.md)
 - [A commit client that does less when the network is slow](commit-client.md)
 - [Telling slow from full](slow-or-full.md)
+- [The first seconds of a flood](floods.md)
 - [Admission at a device's own API](api-admission.md)
 - [A crowd that wakes at once](crowds.md)
 - [Where a commit's processor time goes](processor-time.md)
