@@ -60,9 +60,25 @@ A stored map from strands to trios would have the same choice between extra copi
 |---|---|---|
 | At first: 32 moves at a time on each host, and a draining host makes its own | 32 | 20 |
 | A new learner greets the leader, and all three hosts share a drain | 55 | 71 |
+| 96 moves at a time | 99 | 56 |
 
-The first column's gain is the greeting's alone. A learner hears of its seat by the feed, so it had dropped the leader's first entries, and the leader waited a second to send them again. That second was in every join of a storage device.
+The second run also kept to the ring better, which leaves a repair to fewer hosts. The greeting alone took a learner's promotion from about 1.2 s to 0.2. A learner hears of its seat by the feed, so it had dropped the leader's first entries, and the leader waited a second to send them again. That second was in every join of a storage device.
 A move then takes about 1.8 s, nearly all of it round trips. The ring leaves a third of a repair to each of the dead host's two neighbours, so 32 at a time can't pass 55 a second.
+
+### At full size
+
+`strandlab churn` at 3743e927: 12 hosts, 10,000 strands and 500 payments a second. The three seeds ran at once on 32 cores, so the machine was overfull, with a load of 30 to 60 in the later phases and more before. Every audit was clean.
+
+| Seed | Data | First death; second | Drain | New host | Migrations a second | Payments refused once; never answered | Fatal pairs at first; at the end |
+|---|---|---|---|---|---|---|---|
+| 1 | On disk | 113; 156 | 34 | 43 | 237 | 0; 0 | 39%; 82% |
+| 2 | In memory | 144; 138 | 33 | 41 | 213 | 5; 4 | 64%; 82% |
+| 3 | In memory | 146; 141 | 32 | 43 | 213 | 1; 1 | 47%; 82% |
+
+The slowest 1% of payments waited 0.17 to 0.19 s when calm, and up to 0.54 s during a repair. With four sites, 82% is what chance gives, so four events had undone the copysets.
+
+**Every drain took 81 s, and all the unanswered payments were in drains.** 80 s is four turns, which is how long a host waited before it looked at a strand whose last step it had not heard of. It now looks at once.
+The refusals were `overloaded`. We take that to come from the draining host, which had a part in up to 96 moves of each fellow while it still led payments. Moves of a strand in no danger now go 24 at a time. That cause is a guess.
 
 ## Left open
 

@@ -24,6 +24,8 @@ const (
 	maxShedding, startGap = 16, 10 * time.Millisecond
 	// A move counts as one more for each bytesPerMove of its guest, up to heaviestMove. Its copy is sent as bulk.
 	bytesPerMove, heaviestMove = 1 << 20, maxMoves / 4
+	// One whose guest is in no danger counts as several. A host that drains has a part in all its fellows' moves, and still leads payments.
+	unhurriedMove = 4
 	// turn is how long a host leaves a guest to the one before it.
 	turn = 20 * time.Second
 	// passTime is how long a host works through one list of guests, before it looks for any that are more urgent.
@@ -86,6 +88,9 @@ func (r *repairs) pass(ctx context.Context) (unfinished bool) {
 	began := time.Now()
 	for _, n := range r.due(p) {
 		weight := min(1+n.guest.Bytes/bytesPerMove, heaviestMove)
+		if !p.Endangers(n.guest) {
+			weight = max(weight, unhurriedMove)
+		}
 		if r.GiveWay(ctx); !task.Sleep(ctx, startGap) || r.slots.Acquire(ctx, weight) != nil {
 			return false
 		}

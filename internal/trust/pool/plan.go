@@ -84,6 +84,9 @@ func (t *Table) mostExpendable(g Guest, shed ids.Device) ids.Device {
 // Turn returns how many turns one of a guest's hosts waits before it takes a step, so that they seldom work at once.
 // Whatever looks unfinished is probably someone's work in progress, and waits a turn longer.
 func (t *Table) Turn(g Guest, self ids.Device) int {
+	if slices.Contains(g.Leaving, self) { // it may have been removed since, and nobody need tell it
+		return 0
+	}
 	place := func(d ids.Device) []float64 {
 		return []float64{one(!t.Well(t.Host(d))), float64(draw(g.ID, d))}
 	}

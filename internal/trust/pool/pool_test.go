@@ -187,3 +187,12 @@ func FuzzDecode(f *testing.F) {
 		}
 	})
 }
+
+func TestAHostThatHasLostItsStorageFinishesLeavingWithoutWaitingForATurn(t *testing.T) {
+	m := newModel(4, 0, 1)
+	g := *m.guests[0]
+	g.Leaving = []ids.Device{m.where(func(h *Host) bool { return h.Strands == 0 })[0].Device}
+	if own, other := m.Turn(g, g.Leaving[0]), m.Turn(g, g.Voting[0]); own != 0 || other == 0 {
+		t.Errorf("it waits %d turns, and a fellow %d", own, other)
+	}
+}
