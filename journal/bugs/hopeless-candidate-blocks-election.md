@@ -34,4 +34,15 @@ In the Raft thesis a change counts from when it is logged, and two of the three 
 
 `TestTwoOfThreeVotersGoOnThoughTheFourthHasLeftUnheardAndIsOff` now demands a commit in 15 s. `TestOnlyOnePairGoesOnWhileARemovalFromFourIsUndecided` splits the four in each way.
 
+**That rule alone split a strand, as a review found.** The thesis counts every change from when it is logged, and we did so only for the removal. In a replacement, A, B and D become A, B, C and D, and then A, B and C.
+If the removal came straight after the promotion, B could hold the promotion without knowing that it had committed. B and D then elected a leader as two of the first three, while A and C did as two of the last.
+`TestTwoOfTheFormerThreeVotersElectNobodyBesideTwoOfTheNextThree` had two leaders in one term, and two committed entries at one index. In a later term, B's would have displaced acknowledged commits.
+The first tests had begun with four voters that all knew of each other, and the comparison with the library can't cover a rule that it lacks.
+
+| Option | Verdict |
+|---|---|
+| Count an inherited promotion from when it is logged too | Sound, but it makes elections wait for a learner, which roll calls assume that they don't |
+| Rely on the endorsements, which show that three of four have applied the promotion | Unsound. D has, and still votes for B |
+| **Commit an entry under the four before proposing the removal** | Chosen. It is empty, is made only if there is no other, and travels while the endorsements do |
+
 What remains can't be mended. If the leader is lost before it has sent the removal, two of the former three are gone, and they may be merely cut off and still committing.

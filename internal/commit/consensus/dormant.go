@@ -43,7 +43,7 @@ func (g *Group) Resume(d Dormant) {
 		if g.raftState = d.state; !g.isLeader() {
 			return
 		}
-		g.firstOwn = g.last
+		g.firstOwn, g.reseatedAt = g.last, g.last
 		for p := range g.seated {
 			p.progress = progress{match: g.last, next: g.last + 1, toldCommit: g.commit, answered: true}
 		}

@@ -20,7 +20,9 @@ import (
 type leadership struct {
 	// firstOwn is the index of its first entry.
 	firstOwn uint64
-	laggards map[uint64]*laggard // by seat
+	// The entries after reseatedAt were proposed under the present seats.
+	reseatedAt uint64
+	laggards   map[uint64]*laggard // by seat
 	// committing and applying tell how long the commit index and the replica have stood still with work to do.
 	committing, applying stall
 	proposed             time.Time // when the last entry was

@@ -20,6 +20,9 @@ import (
 // stay meets every majority of the former voters, and since a leader commits in its own term before it proposes a change,
 // which shuts out any rival change. The applied voters are the ones counted, so the leaver is made to second the candidate.
 // Of two, the one that stays still needs the other: nobody else could know of its clone's claim.
+//
+// But here a promotion counts only once it is applied. One who has not heard that the fourth's has committed would need two of
+// the three before, which needn't meet two of the three who stay. See [Group.shutOutFormerVoters].
 
 // removal is the last entry of the log that takes a seat away. It may be zero if that is known to have committed, since
 // Raft lets nobody stand before applying such a change.
@@ -49,5 +52,20 @@ func (g *Group) isLeaversVote(m rpc) bool {
 // seconds reports whether a seat is a leaver that counts for this member, until that has applied an earlier leader's removal of it.
 func (g *Group) seconds(seat uint64) bool {
 	inherited := !g.isLeader() || g.removal.term < g.term
-	return seat == g.removal.seat && seat != g.Seat && inherited && g.voters()%2 == 0 && g.voters() > 2 && g.votes(seat)
+	return seat == g.removal.seat && seat != g.Seat && inherited && g.leaversSecond() && g.votes(seat)
+}
+
+// leaversSecond reports whether a removal would let fewer than a majority of the present voters go on.
+func (g *Group) leaversSecond() bool { return g.voters()%2 == 0 && g.voters() > 2 }
+
+// shutOutFormerVoters precedes such a removal. It reports whether an entry has committed that was proposed under the present
+// seats, and sees to it that one will. Whoever holds that entry has saved, with it, that those seats are committed. Whoever
+// lacks it is refused by most of them, and so by some voter in each majority of the seats before.
+//
+// An endorsement shows less: its signer may forget what it had applied, and would vote for one who never knew.
+func (g *Group) shutOutFormerVoters() (done bool) {
+	if g.last == g.reseatedAt {
+		g.extend(raftpb.EntryNormal, nil)
+	}
+	return g.commit > g.reseatedAt
 }

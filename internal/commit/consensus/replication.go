@@ -235,7 +235,7 @@ func (g *Group) reseated() {
 		g.follow(g.term, none)
 		return
 	}
-	if !g.commitIfHeld() {
+	if g.reseatedAt = g.last; !g.commitIfHeld() {
 		for p := range g.others {
 			g.sendLacking(p)
 		}

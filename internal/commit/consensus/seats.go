@@ -167,7 +167,8 @@ func (g *Group) arrangeSeats() {
 	}
 	detail := &wire.SeatChange{Device: change.device[:]}
 	if change.voters != nil {
-		if detail.Council = g.endorsed(change.voters); detail.GetCouncil() == nil {
+		safe := change.kind != raftpb.ConfChangeRemoveNode || !g.leaversSecond() || g.shutOutFormerVoters()
+		if detail.Council = g.endorsed(change.voters); detail.GetCouncil() == nil || !safe {
 			return
 		}
 	}

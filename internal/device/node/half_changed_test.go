@@ -119,6 +119,46 @@ func TestOnlyOnePairGoesOnWhileARemovalFromFourIsUndecided(t *testing.T) {
 	}
 }
 
+// One of three voters is to be replaced while another lags, so that the removal could follow straight on the promotion.
+// The laggard never hears that the promotion has committed, and so takes itself and the leaver for a majority.
+func TestTwoOfTheFormerThreeVotersElectNobodyBesideTwoOfTheNextThree(t *testing.T) {
+	run(t, 3, 1, func(c *cluster) {
+		leader, joiner := c.leader(), c.devices[3]
+		others := slices.DeleteFunc(slices.Clone(c.devices[:3]), func(d *device) bool { return d == leader })
+		leaver, laggard := others[0], others[1]
+		isFormer := func(d ids.Device) bool { return d == leaver.id || d == laggard.id }
+		var promoted, split atomic.Bool
+		c.net.SetFate(func(from, to ids.Device, _ link.Lane, message []byte) (time.Duration, bool) {
+			if changesSeat(message, raftpb.ConfChangeRemoveNode) {
+				split.Store(true)
+			}
+			switch {
+			case split.Load():
+				return oneWay, isFormer(from) != isFormer(to)
+			case to == laggard.id:
+				return oneWay, promoted.Swap(promoted.Load() || changesSeat(message, raftpb.ConfChangeAddNode))
+			default:
+				return oneWay, from == laggard.id && raftMessage(message).GetType() == raftpb.MsgAppResp
+			}
+		})
+		c.must(leader.op(roster.Unseat(leaver.id.String())))
+		c.must(leader.op(roster.Grant(joiner.id.String(), caps.MustParse("write,storage"))))
+		c.eventually("the removal is proposed", split.Load)
+		term := leader.strand().Admission().Replica.State().Term
+		leader.killProcess()
+		leader.start()
+		joiner.commitsWithin(time.Minute)
+		laggard.wantNoQuorum()
+		if laggard.strand().Admission().Replica.State().Term != term {
+			t.Error("both pairs have elected a leader")
+		}
+		c.net.SetFate(healthy)
+		for _, d := range c.devices {
+			d.awaitCount(1)
+		}
+	})
+}
+
 // An only voter commits alone up to and including another's promotion, for which that need only be nearly up to date.
 func TestABackupDoesNotResumeOnTheWordOfAVoterThatLacksItsOwnPromotion(t *testing.T) {
 	runRelayed(t, 2, nil, func(c *cluster, _ *relays) {
