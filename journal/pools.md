@@ -61,6 +61,7 @@ A stored map from strands to trios would have the same choice between extra copi
 | At first: 32 moves at a time on each host, and a draining host makes its own | 32 | 20 |
 | A new learner greets the leader, and all three hosts share a drain | 55 | 71 |
 | 96 moves at a time | 99 | 56 |
+| 24 at a time for a drain, at 097d208b. Repairs are paced as before, and we did not find why they were slower | 74 | 42 |
 
 The second run also kept to the ring better, which leaves a repair to fewer hosts. The greeting alone took a learner's promotion from about 1.2 s to 0.2. A learner hears of its seat by the feed, so it had dropped the leader's first entries, and the leader waited a second to send them again. That second was in every join of a storage device.
 A move then takes about 1.8 s, nearly all of it round trips. The ring leaves a third of a repair to each of the dead host's two neighbours, so 32 at a time can't pass 55 a second.
