@@ -53,7 +53,13 @@ type heldStrand struct {
 	membership *wire.Membership
 }
 
-func (s heldStrand) voters() []ids.Device { return council.Devices(s.membership.GetCouncil()) }
+// voters asks an open strand, whose membership is saved only some time after they change.
+func (s heldStrand) voters() []ids.Device {
+	if open := s.strand.Load(); open != nil {
+		return open.Voters()
+	}
+	return council.Devices(s.membership.GetCouncil())
+}
 
 // heldStrands lists all strands by name. Unlike [Node.Strands] it opens none, and keeps none from being folded.
 func (n *Node) heldStrands() (held []heldStrand) {

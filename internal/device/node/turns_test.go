@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/device/node"
 	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/network/wire"
@@ -84,6 +85,7 @@ func (c *cluster) payBeside(trouble string) {
 	}
 	phone.commitsSoon()
 	c.eventually("a commit in the other strand", func() bool { return write("CREATE TABLE IF NOT EXISTS warm(v)") == nil })
+	time.Sleep(timing.Search) // so that its next write probes: its entries alone would travel in the node's shared frames
 	phone.mustExec(increment)
 
 	troubled.Store(true)

@@ -17,6 +17,7 @@ func TestATransactionThatAskedAVoterTwiceKeepsOneSnapshot(t *testing.T) {
 	simulate(t, func(w *world) {
 		var leader atomic.Pointer[ids.Device]
 		var opens, answers atomic.Int32
+		arrival := time.Now().Add(3500 * time.Millisecond) // by when it has asked each other voter in vain
 		w.net.SetFate(func(from, to ids.Device, lane link.Lane, message []byte) (time.Duration, bool) {
 			e := new(wire.Envelope)
 			must(0, wire.Unmarshal(message, e))
@@ -27,7 +28,7 @@ func TestATransactionThatAskedAVoterTwiceKeepsOneSnapshot(t *testing.T) {
 				opens.Add(1)
 			}
 			if len(e.GetReply().GetBody()) > 0 && opens.Load() > 0 && answers.Add(1) <= 2 {
-				return 1500 * time.Millisecond / time.Duration(answers.Load()), false // the second arrives just after the first
+				return time.Until(arrival) + time.Duration(answers.Load())*100*time.Millisecond, false // the second arrives just after the first
 			}
 			return w.fate(from, to, lane, message)
 		})
