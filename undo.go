@@ -2,7 +2,9 @@ package strandline
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -50,25 +52,85 @@ func (s *Strand) Undo(ctx context.Context, position Position) (Position, error) 
 	if err != nil {
 		return 0, err
 	}
-	standing, err := s.readRemotely(ctx, convert(rows, func(r engine.RowChange) Statement { q := r.Stands(); return SQL(q.SQL, q.Args...) }))
+	changed, err := s.notStanding(ctx, rows)
+	if err == nil && len(changed) == 0 {
+		changed, err = s.replacedSince(ctx, position, rows)
+	}
 	if err != nil {
 		return 0, err
+	} else if len(changed) > 0 {
+		return 0, failure.New(ErrConflict, "nothing was undone, because %d of the commit's %d rows have changed since: %s",
+			len(changed), len(rows), failure.Shorten(strings.Join(convert(changed, engine.RowChange.String), ", "), failure.MaxMessage))
 	}
-	var changed []string
-	for i, result := range standing.Results {
-		if result.Rows[0][0] != int64(1) {
-			changed = append(changed, rows[i].String())
+	submit := func(keysOff bool) (Position, error) {
+		program, err := engine.UndoProgram(position, rows, keysOff) // which checks the values again, in its place
+		if err != nil {
+			return 0, err
+		}
+		return positionOf(s.strand().Submit(ctx, strand.Request{Program: program}))
+	}
+	at, err := submit(false)
+	if engine.MetKeyAction(err) { // which may have reached only the commit's own rows
+		if at, err := submit(true); !errors.Is(err, ErrRejected) {
+			return at, err
 		}
 	}
-	if len(changed) > 0 {
-		return 0, failure.New(ErrConflict, "nothing was undone, because %d of the commit's %d rows have changed since: %s",
-			len(changed), len(rows), failure.Shorten(strings.Join(changed, ", "), failure.MaxMessage))
+	return at, err
+}
+
+// notStanding returns those of some changes that are no longer in place.
+func (s *Strand) notStanding(ctx context.Context, rows []engine.RowChange) (changed []engine.RowChange, _ error) {
+	if len(rows) == 0 {
+		return nil, nil
 	}
-	program, err := engine.UndoProgram(position, rows) // which checks all that again, in its place
+	standing, err := s.readRemotely(ctx, convert(rows, func(r engine.RowChange) Statement { q := r.Stands(); return SQL(q.SQL, q.Args...) }))
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
-	return positionOf(s.strand().Submit(ctx, strand.Request{Program: program}))
+	for i, result := range standing.Results {
+		if result.Rows[0][0] != int64(1) {
+			changed = append(changed, rows[i])
+		}
+	}
+	return changed, nil
+}
+
+// replacedSince returns the rows that a commit updated, and whose ids may now be other rows'. SQLite gives a deleted row's id again.
+// Only the log can tell that from a change of the row's other columns.
+func (s *Strand) replacedSince(ctx context.Context, position Position, rows []engine.RowChange) (replaced []engine.RowChange, _ error) {
+	var whole []engine.RowChange
+	for _, r := range rows {
+		if r.Table.HasRowID && r.Old != nil && r.New != nil {
+			whole = append(whole, engine.RowChange{Table: r.Table, New: r.New})
+		}
+	}
+	differing, err := s.notStanding(ctx, whole)
+	if len(differing) == 0 {
+		return nil, err
+	}
+	suspects := map[string]map[any]engine.RowChange{} // by table and row id
+	for _, r := range differing {
+		if suspects[r.Table.Name] == nil {
+			suspects[r.Table.Name] = map[any]engine.RowChange{}
+		}
+		suspects[r.Table.Name][r.New[0]] = r
+	}
+	for commit, err := range s.Log(ctx, position) {
+		if err != nil || commit.Truncated {
+			return differing, err
+		}
+		for _, c := range commit.Changes {
+			switch ofTable := suspects[c.Table]; {
+			case c.Op == "drop" || c.Op == "alter": // a table that is built anew may number its rows anew
+				replaced = slices.AppendSeq(replaced, maps.Values(ofTable))
+				clear(ofTable)
+			case c.Op == "delete" && c.RowID != nil && ofTable[*c.RowID].Table != nil:
+				replaced = append(replaced, ofTable[*c.RowID])
+				delete(ofTable, *c.RowID)
+			}
+		}
+	}
+	return replaced, nil
 }
 
 func (s *Strand) rowsToUndo(ctx context.Context, position Position) ([]engine.RowChange, error) {
@@ -83,8 +145,8 @@ func (s *Strand) rowsToUndo(ctx context.Context, position Position) ([]engine.Ro
 	switch {
 	case err != nil:
 		return nil, err
-	case len(d.Objects) > 0:
-		why = "it changed the schema: restore the position before it"
+	case len(d.Objects) > 0 || d.Migrates:
+		why = "it changed the schema or the user_version: restore the position before it"
 	case d.Truncated:
 		why = "it changed too many rows for this device: restore the position before it"
 	case len(d.Rows) == 0:

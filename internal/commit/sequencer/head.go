@@ -442,6 +442,10 @@ func (h *head) runProgram(j *job, env programs.Env) (*wire.Verdict, error) {
 	if h.Oversized.holds(j) {
 		return &wire.Verdict{Failure: wire.FailureOf(errOversized)}, nil
 	}
+	if err := h.checkUndo(j); err != nil {
+		h.giveRoomBack(j)
+		return h.conclude(engine.Outcome{Err: err})
+	}
 	if migration.Is(j.tx.GetProgram()) {
 		permit, err := h.permitMigration(j.tx.GetProgram(), env.Caps)
 		if err != nil {

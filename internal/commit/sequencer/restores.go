@@ -31,6 +31,19 @@ func (h *head) noteRestore(j *job, mark engine.Mark) error {
 	})
 }
 
+// checkUndo lets a commit be undone only while it counts. Rows that look like those of one that doesn't are a later write's.
+func (h *head) checkUndo(j *job) error {
+	if len(h.roster.Restores) == 0 {
+		return nil
+	}
+	if position := programs.Undoes(j.tx.GetProgram()); position != 0 {
+		if undoing := h.roster.Restores.Undoing(position); undoing.By != 0 && !undoing.Unsure {
+			return failure.New(failure.Conflict, "the commit at position %d has been undone already, at position %d", position, undoing.By)
+		}
+	}
+	return nil
+}
+
 // noteUndo lists an undo as a restore of just one commit.
 func (h *head) noteUndo(j *job, position uint64) error {
 	return h.writer.System(func(s programs.System) error {

@@ -24,7 +24,11 @@ type Difference struct {
 	Rows []RowChange
 	// Truncated says that the rows are left out, since they pass the limits or can't be told apart.
 	Truncated bool
+	// Migrates says that the user_version differs.
+	Migrates bool
 }
+
+func userVersion(header []byte) uint32 { return binary.BigEndian.Uint32(header[60:]) }
 
 // ObjectChange is a change of a table's, index's, view's or trigger's definition. Old or New is empty where there was none.
 type ObjectChange struct{ Type, Name, Old, New string }
@@ -33,7 +37,12 @@ var errTooDifferent = failure.New(failure.TooLarge, "too many rows differ")
 
 // DifferenceOf compares two states. It reads every page of each table, and the rows of those in which any differs.
 func DifferenceOf(ctx context.Context, before, after pages.Source) (Difference, error) {
+	var first [2]pages.Page
+	if err := cmp.Or(before.Read(0, &first[0]), after.Read(0, &first[1])); err != nil {
+		return Difference{}, err
+	}
 	var d differ
+	d.Migrates = userVersion(first[0][:]) != userVersion(first[1][:])
 	for i, src := range []pages.Source{before, after} {
 		c, err := openConn(src, "")
 		if err != nil {

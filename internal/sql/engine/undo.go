@@ -30,12 +30,19 @@ func (c *conn) beginUndo(position uint64) error {
 	return errors.Join(triggers, defensive)
 }
 
+const reasonKeyAction = "a foreign key's action would also change rows that were written since"
+
+// MetKeyAction reports whether an undo was rejected because it set off a foreign key's action.
+func MetKeyAction(err error) bool {
+	return errors.Is(err, failure.Rejected) && strings.Contains(err.Error(), reasonKeyAction)
+}
+
 // UndoProgram returns the program that undoes the commit at a position.
-func UndoProgram(position uint64, changes []RowChange) ([]byte, error) {
+// With keysOff it sets off no foreign key's action, but then has every key of the strand checked.
+func UndoProgram(position uint64, changes []RowChange, keysOff bool) ([]byte, error) {
 	statements := []programs.Statement{{SQL: "PRAGMA defer_foreign_keys = ON"}}
 	for _, r := range changes {
-		stands := r.Stands()
-		statements = append(statements, programs.Statement{SQL: "SELECT require((" + stands.SQL + "), ?)", Args: append(stands.Args, r.String()+" has changed since")})
+		statements = append(statements, r.mustStand(r.String()+" has changed since"))
 	}
 	// Deleting comes first and inserting last, so that no key is taken twice.
 	for _, now := range []func(RowChange) bool{
@@ -47,10 +54,20 @@ func UndoProgram(position uint64, changes []RowChange) ([]byte, error) {
 			}
 		}
 	}
-	statements = append(statements, programs.Statement{
-		SQL: "SELECT require(total_changes() = ?, ?)", Args: []any{len(changes), "a foreign key's action would also change rows that were written since"},
-	})
-	return programs.OneShot(statements, programs.OneShotOptions{Undoes: position})
+	// If each row is as it was, and there were only so many changes, then no other row has changed. The count alone
+	// won't do: an action may have deleted a row that was to be updated.
+	for _, r := range changes {
+		if r.Old != nil && r.New != nil {
+			statements = append(statements, RowChange{r.Table, r.New, r.Old}.mustStand(reasonKeyAction))
+		}
+	}
+	statements = append(statements, programs.Statement{SQL: "SELECT require(total_changes() = ?, ?)", Args: []any{len(changes), reasonKeyAction}})
+	return programs.OneShot(statements, programs.OneShotOptions{Undoes: position, ForeignKeysOff: keysOff})
+}
+
+func (r RowChange) mustStand(reason string) programs.Statement {
+	stands := r.Stands()
+	return programs.Statement{SQL: "SELECT require((" + stands.SQL + "), ?)", Args: append(stands.Args, reason)}
 }
 
 func (r RowChange) either() []any {

@@ -180,7 +180,7 @@ func (w *Writer) guarded(ctx context.Context, fn func(*conn) error) error {
 func (w *Writer) settle(committed bool) {
 	c := w.conn
 	if committed && len(c.file.written) > 0 {
-		cookie := c.file.schemaCookie()
+		cookie, version := c.file.schemaCookie(), userVersion(c.file.first[:])
 		c.file.keepChangeCounter()
 		w.keepEarlierPages()
 		c.file.moveTo(&w.batch.Changes)
@@ -191,7 +191,7 @@ func (w *Writer) settle(committed bool) {
 			w.tables[name] = struct{}{}
 		}
 		if w.steps != nil {
-			w.recordRows(c.file.schemaCookie() != cookie)
+			w.recordRows(c.file.schemaCookie() != cookie || userVersion(c.file.first[:]) != version)
 		}
 	}
 	if !c.reusable() {

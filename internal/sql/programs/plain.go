@@ -11,3 +11,12 @@ func IsRestore(program []byte) bool {
 	var r Reader
 	return r.Open(program) == nil && r.Flags&FlagRestore != 0
 }
+
+// Undoes returns the position of the commit that a program reverses, or 0.
+func Undoes(program []byte) uint64 {
+	var r Reader
+	if r.Open(program) != nil {
+		return 0
+	}
+	return r.Undoes
+}

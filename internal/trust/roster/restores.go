@@ -40,6 +40,9 @@ type Undoing struct {
 func (list Restores) Undoing(position uint64) Undoing {
 	var standing Restores
 	for _, r := range slices.Backward(list) {
+		if r.Position <= position { // so a new commit costs nothing, however long the list is
+			break
+		}
 		// A restore can be undone like any other commit, which brings back all that it had taken.
 		if slices.ContainsFunc(standing, func(later Restore) bool { return later.covers(r.Position) }) {
 			continue
