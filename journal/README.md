@@ -157,6 +157,8 @@ An entry is true of its day. [The manual](../README.md#manual) describes the pro
 - [Garbage collection in `node` and `relay`](garbage-collector.md)
 - [Tallyfield's size: what was measured, and what breaks](scale.md)
 - [The slowest payments at full size](full-size-tail.md)
+- [Tallyfield on 24 cores of hosts](whole-network.md)
+- [Payday: a million members](payday.md)
 - [The baseline](baseline.md)
 - [Measurements of the first release](first-release-measurements.md)
 

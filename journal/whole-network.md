@@ -24,3 +24,70 @@ We didn't see the earlier p99s of seconds again, so that they had the same cause
 A tenth of the size has a tenth of the strands, sessions and payments on each of three hosts, and 110,000 real devices need 250 GB. So one machine can't say:
 do twelve hosts of two cores, with 6,250 strands each, answer 6,000 payments a second within the targets, and through each failure? If not, what runs out first?
 The smallest cluster has 44 machines: a host or relay on each of 24, with spare cores for the tunnels that carry its packets, and 20 of 8 cores and 32 GB for the devices.
+
+## What the cluster showed
+
+Each host was confined to two cores of a four-core machine, and each relay to one of three. The delays were broadband's. The largest strand held 2 GB, phases lasted 20 s, and the audit read every host and 5% of the devices.
+One network served every run, so all but the first began as after a crash of every node. Forming it took 448 s, at about 1,000 joins a second. Its strands all had one schema.
+
+**These machines were poor.** Their hypervisors withheld 10 to 40% of the worst host's time, and 50 to 70% of the worst device machine's. A host was full when its process had 1.4 to 1.5 cores. So the runs say much about collapse, and little about the p99.
+Each column is one run, and each build also has whatever else had changed meanwhile.
+
+| Answered; p99 | 1: at first | 2: and the mesh mended | 3: and the loop | 4: and the door |
+|---|---|---|---|---|
+| 2,000 a second | | 100%; 323 ms | | |
+| 3,000; 4,000; 5,000 | | 99.99%; 99.4%; 97.9% | | |
+| 6,000 | **3%**, within 30 s | 96.3%, for 20 s | 93.2% | 100%; 2.2 s |
+| A herd wakes | | | 96.8% | 99.97%; 1.8 s |
+| A relay dies | | | 64.8% | 92.5% |
+| A relay crawls | | | **3.7%** | 99.1%; 5.0 s |
+| A host dies | | | **0.1%** | 99.8%; 4.2 s |
+| A host crawls | | | **0.03%** | 99.9%; 0.8 s |
+| 5,000 phones return, 100 MB behind or more | | | **0.05%** | 97.8% |
+| 12,000: goodput | | | **0** | 4,241 a second |
+| Of 432,664 reads before the load: failed tries; failed three times | 28,344; 2,129 | 39,378; 407 | 5,210; 69 | 58,359; 3,137 |
+
+In the last run a payment cost the hosts 2.35 ms, the devices 7.8 ms, and the relays 12.5 kB. The hosts' profile is flat: SQL is 5%, and system calls 10 to 20%.
+
+**The audits.** Run 1 was stopped. The other three each read 91,330 replicas and found no wrong ledger, even after three minutes of collapse. Every violation was one of those reads before the load, when 11,500 devices ask at once and hosts serve 6,500 a second.
+Nearly all ended in `no_quorum`, and a few in `catching_up`. In runs 2 to 4 each needs a handshake, and the hosts' queues for those refused 3,000 to 22,000 calls a second. **A device can't tell a voter that is too busy to answer from one that is away.** That is still so.
+
+### Two voters sought a sleeper for ever
+
+With no payments at all, the hosts took 27,000 new routes a second. A voter that can't find a third asks its fellow to forward a probe. The fellow then has a message for the absent one, can't find it either, and asks the first. Each of 2,500 shut laptops kept such a pair busy.
+Now only a device's own messages make it ask a fellow. With three nodes on the virtual clock, that took 230 routes a minute to none.
+
+### Walks over every peer
+
+A host had sessions with tens of thousands of devices. Each look at its metrics walked them all twice under the network's lock, for about 190 ms each, and the sweep of idle sessions walked them too. The socket overflowed meanwhile.
+The hosts took their own overflows for lossy UDP, and moved to TCP. Walks now let go of the lock after 256 peers, and loss counts for nothing while the kernel reports overflows. The second change came with run 4, and has no figure or test of its own.
+Finding one strand's receivers among all of a donor's took 8% of a host's time, and is now a lookup.
+
+### A goroutine for every task
+
+The loop took any step of over 2 ms for a hung disk, and gave each waiting task a goroutine. But on a busy host the step had only waited for a lock. Those goroutines stayed for as long as the loop had work, and profiles showed 270 to 1,400 of them, mostly in line for locks that the socket's reader also needs.
+Now that happens only if no detached step has ended for 20 ms, and a runner that isn't needed leaves. On the virtual clock, the line for a lock fell from 999 to under 200. Between runs 2 and 3, the failed tries fell to an eighth.
+Our first form waited 40 ms and three steps. That broke the promise that a hung disk holds others up for 20 ms, so we dropped it.
+
+### The collapse, and the door
+
+In run 3 a relay died and came back, and the network never recovered. Probes rose from two for each payment to ten. The hosts answered them all, in turn with everything else, and each step of a commit waited behind them. Nothing bounded that queue by time, and the leader's intake refuses only once the probe has had its turn.
+
+| Option | Why not, or why |
+|---|---|
+| Classes of tasks in the loop | A strand's one inbox holds both its probes and its appends. Not built |
+| Drop probes whenever the loop is behind | A device asks again only after 1.5 s, so each short stall would be in the tail. Not built |
+| **Probes wait outside the loop while it is 10 ms behind, and of a standing line the newest go first** | Run 4. In a model on the virtual clock at twice its capacity, goodput rose from 7% of capacity to over 80% |
+
+Run 4 also bounds a node's lookups, of which a collapsed host had 2,500 under way, and has fewer [moves of the lead](slow-leaders.md). So its gain is not the door's alone.
+
+**The door made the crowd of readers worse:** 3,137 failed, against 69. They wait for their answers, so serving the newest first only starves the rest. Readers now have a line of their own, in order. That has not been run at full size.
+
+### What is left, in the order that we would take it
+
+1. The hosts have no slack: 6,000 payments take 14 of the 17 or so cores that they really got. Repeat the run on machines that aren't shared before tuning anything.
+2. A busy voter should say so, cheaply, from the door and from the queue of handshakes. Silence costs retries and lookups, and ends in a `no_quorum` that misleads.
+3. A relay's death costs more than a host's. Within 15 s the online devices subscribe and fetch again, and the hosts send twice as much.
+4. Leads still move 30 to 80 times a second with no fault.
+5. Strands with a laptop had a cold p99 of 1,028 ms in run 2, and the others 291.
+6. A host is resident at 4 GB, of which about 1 GB is alive, and over a third of that is sessions.

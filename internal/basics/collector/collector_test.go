@@ -70,3 +70,12 @@ func TestLargeBuffersAreToldFromSmallObjects(t *testing.T) {
 		}
 	}
 }
+
+func TestGarbageLeavesHalfOfTheMemory(t *testing.T) {
+	const gigabyte = 1 << 30
+	for live, want := range map[int64]int64{gigabyte / 4: gigabyte, 3 * gigabyte / 2: gigabyte / 2, 3 * gigabyte: 3 * gigabyte / 4} {
+		if got := (heap{live: live}).fit(gigabyte, 4*gigabyte); got != want {
+			t.Errorf("with %d bytes alive, %d may gather, and not %d", live, got, want)
+		}
+	}
+}
