@@ -5,3 +5,38 @@
 One machine forms about 250 members a second, and holds a fiftieth of Payday. There each host has a tenth of its strands and of its payments, and no relay is near its cap. So one machine can't say:
 do hosts of one core, each with 10,000 strands and 240,000 devices that wake with no session, answer 2,500 payments a second through relays of 16 Mbit/s? If not, what runs out first?
 The smallest cluster has 37 machines: a host or relay on each of 27, and 10 of 8 cores for the devices, which need them mostly to join.
+
+## The whole size did not form
+
+The cluster joined 1,500 to 1,700 members a second, and broke off at 17,400 strands: a host with over half its time withheld couldn't reach the leaders for its invitations. A try at a third of the size was given up, for starved hosts too. **So the question is still open.**
+Forming should carry on where it broke off, before anyone tries again.
+
+## A twelfth of it
+
+`--scale 0.08 --load 1.25 --cap-mbit 0`, in one run: 96,000 devices, three relays with no caps, and three hosts of one core. Each host had 4,008 strands, and a vote in 250 payments a second, which is half its share of the peak. The audit of 13,694 replicas was clean.
+
+| | Answered | p50 | p99 | Relays' kB for a payment |
+|---|--:|--:|--:|--:|
+| One host had a phone's link, by our mistake | | | 755 | 9.3 |
+| Calm | 100% | 277 | 428 | 8.4 |
+| A host and a relay are dead | 100% | | 747 | 11.6 |
+
+- The calm row is the phase `x2`, which the lab then played at the plain rate. That is mended, but the peak has not been run.
+- A payment took 6.5 ms of hosts' time, which makes 16 cores at the peak. Handshakes were 17% of it, the collector 19%, and outlines 5%. Each host held 4.7 GB, with no limit set.
+- A waking cost the relays 5.6 kB for a light device, 5.7 in a market, and 10.1 with a replica. Had all payers kept replicas, a payment would have cost about 12 kB. The target is 7.
+- Before a waking device kept to three relays and stated a digest of the outline that it knew, a light one's waking cost 11.1 kB, on one machine at `--scale 0.01`. Those changes were not measured apart.
+
+## A market of 2,000
+
+`BenchmarkMarket` gives milliseconds of processor time, for all the devices in one process, on a busy machine.
+
+| Members | A payment | A read | A join | A join, when each copied the roster and rebuilt the circle |
+|--:|--:|--:|--:|--:|
+| 20 | 11.2 | 8.1 | 12.9 | 15.4 |
+| 2,000 | 8.7 | 9.8 | **27.9** | 48.6 |
+
+A join still copies the roster's maps. A persistent map would end that. On the cluster, markets' p99 was 427 ms, the same as everyone's.
+
+## Records and reservations
+
+A host kept each record at every relay, so an invitation cost about 18 kB. Records now go to three relays, and a node uses at most twelve. But a host still reserves at every relay that its strands list, and the record of last resort is at all of them.

@@ -331,3 +331,21 @@ So the older program collapses too, and the choice of routes is not the cause. I
 Do 5,000 waiting phones, with their probes and 250,000 queued writes, leave the busy strands their p99 while nine or more fetch a whole gigabyte each? And how much of the ratio above is the wait for cores that also carry the lab's links?
 The smallest cluster has 11 machines and 38 cores: four relays of 1 core and three servers of 2, each alone so that it can be capped; one of 4 cores for the busy members, with 60 GB of disk; and three of 8 cores for the phones. Each server needs 25 GB.
 `all_done_h_extrapolated` then gives the time until all are done. By arithmetic it is about 47 hours through three servers of 100 Mbit/s, whatever the sender does. Only peers can shorten that.
+
+### What a cluster answered
+
+**No, not at the onset; yes, later.** 13 machines with 47 cores ran 5,000 phones a gigabyte behind for 180 s, with each relay and host capped at 100 Mbit/s. Both audits were clean, and no phone finished in that time.
+
+| | At about 317dec69, seed 71 | After 6d7de8cf, seed 72 |
+|---|--:|--:|
+| Busy payments answered | 99.6% | 96.3% |
+| Busy p99 over the calm one | 18.6 | 34.5 |
+| The worst of it lasted | 7 s | 20 s |
+| Spare bandwidth used; after the first minute | 77%; 86% | 62%; 68% |
+| Queued writes had settled | 54 s | 46 s |
+| Phones whose first payment failed or was late | 115 | 169 |
+| All done, extrapolated | 48 hours | 60 hours |
+
+From 40 s on, the first run's p99 was 135 to 157 ms, against a calm 145: so the copies themselves cost the payers nothing, and the ratios on one machine were mostly the lab's.
+The harm is in the onset, when 5,000 handshakes and 250,000 queued writes arrive together. Hosts' sockets overflow, and 4 to 7 leads move. Pacing the queued writes is the next thing to try.
+In the second run up to 58% of a host's time was withheld, and syncs took up to 2 s. We did not separate that from the code that had landed between the runs, which includes the [door](whole-network.md#the-collapse-and-the-door).

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -249,9 +250,6 @@ func (d *payday) playDevices(ctx context.Context, p *crowd.Part) error {
 	if err != nil {
 		return err
 	}
-	rate := func(s *crowd.Seat) float64 {
-		return d.share * d.rates[s.Index] / float64(len(p.Plan.Strands[s.Index].Members))
-	}
 	pay := func(ctx context.Context, s *crowd.Seat, payment load.Payment, start time.Time, linger time.Duration) load.Record {
 		r := p.PayImpatiently(ctx, s, payment, start, linger)
 		if d.keepsReplicas(s.Index) && r.Answered() {
@@ -259,7 +257,22 @@ func (d *payday) playDevices(ctx context.Context, p *crowd.Part) error {
 		}
 		return r
 	}
-	p.Offer(ctx, p.Env.Random(p.Stream(0)), crowd.Traffic{Window: d.observe(ctx, p, start).Window, Linger: d.linger, Rate: rate, Pay: pay})
+	var offering sync.WaitGroup
+	offer := func(stream int, w load.Window, multiple float64) {
+		random := p.Env.Random(p.Stream(stream))
+		rate := func(s *crowd.Seat) float64 {
+			return multiple * d.share * d.rates[s.Index] / float64(len(p.Plan.Strands[s.Index].Members))
+		}
+		offering.Go(func() { p.Offer(ctx, random, crowd.Traffic{Window: w, Linger: d.linger, Rate: rate, Pay: pay}) })
+	}
+	s := d.observe(ctx, p, start)
+	offer(0, s.Window, 1)
+	for i, phase := range s.phases {
+		if phase.multiple > 1 {
+			offer(1+i, phase.Window, phase.multiple-1)
+		}
+	}
+	offering.Wait()
 	load.SleepUntil(ctx, time.Now().Add(d.linger+time.Second))
 	return crowd.Report(ctx, p, "wakings", p.Wakings())
 }

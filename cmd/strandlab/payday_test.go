@@ -29,13 +29,16 @@ func TestPaydayHasItsShape(t *testing.T) {
 }
 
 func TestPaydayKeepsItsLightDevicesForAnotherRun(t *testing.T) {
-	line := fmt.Sprint("payday --scale 0.00012 --market-size 10 --load 100 --relays 1 --profile loopback --phases steady --phase 2s --warmup 1s --linger 10ms",
+	line := fmt.Sprint("payday --scale 0.00012 --market-size 10 --load 100 --relays 1 --profile loopback --phases steady,x4 --rest 1s --phase 2s --warmup 1s --linger 10ms",
 		" --relay-cores 0 --server-cores 0 --data ", t.TempDir(), " --port ", freePorts(t))
 	for range 2 {
 		status, stdout, stderr := strandlab(t, line)
 		var r paydayResult
 		if err := json.Unmarshal([]byte(stdout), &r); err != nil || status != 0 || r.Replicas < 7*3 || r.Payers[0].Light.Offered == 0 {
 			t.Fatalf("status %d: %s%s", status, stderr, stdout)
+		}
+		if steady, raised := r.Phases[0].All.Offered, r.Phases[1].All.Offered; raised < 2*steady {
+			t.Errorf("x4 offered %d payments, and steady %d", raised, steady)
 		}
 	}
 }
