@@ -153,6 +153,9 @@ An entry is true of its day. [The manual](../README.md#manual) describes the pro
 - [The servers' cost of a payment, a second time](servers-cost.md)
 - [All of a node's strands on one loop](loop.md)
 - [Following a host's bottleneck](host-cost.md)
+- [A Raft of our own](own-raft.md)
+- [Dormant strands](dormant-strands.md)
+- [A payment's cost beside the spike's](host-steps.md)
 - [What a strand costs beside the payment](costs.md)
 - [Garbage collection in `node` and `relay`](garbage-collector.md)
 - [Tallyfield's size: what was measured, and what breaks](scale.md)

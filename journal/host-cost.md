@@ -143,11 +143,6 @@ These are the ranges of three runs in turns, on such a machine. `peak` had `--du
 
 With 256 clients the best new run is below the worst old one. None of this has been measured since c3a0e896.
 
-## What is left
+## What followed
 
-Small changes won't halve the cost, nor the 27 kB that an idle strand keeps, of which no line has a tenth. We would next:
-
-1. Close idle strands, or keep only a small record of each. That alone meets the target for memory, and shortens each collection.
-2. Let a follower in a settled term take an append, or the news of a commit, without the Raft library's `Ready`, which builds five messages for each.
-3. Have a new tenure read the strand's clock on the connection that it will write with. Opening a second took as much time as opening the head.
-4. Try a profile-guided build, and handing the core over before a sync. One load with the runtime's private call for that had a p99 of 326 ms, against 468.
+See [a payment's cost beside the spike's](host-steps.md).

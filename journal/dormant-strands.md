@@ -1,0 +1,28 @@
+# Dormant strands
+
+**Decision:** a node with over 256 strands open folds those that have been unused for 30 to 40 s into a small record. A message or a call opens the strand again from it.
+**The target of 200 MB is missed, and a host whose strands were all open at once takes more than before.**
+
+The record keeps what would cost a round trip or a promise to lose: the role in Raft, the tenure with its nonce and clock, subscribers, numbering, presence and the packed roster.
+So waking needs no election. It took 130 to 300 µs on each host in the first version. A strand that keeps being written stays open, since its checkpoint is put off.
+A watcher, a queued write or a lagging follower also keeps it open. Health checks and metrics don't wake it, but listing the strands does, and so do the probes of a fellow host that has restarted.
+
+## Figures
+
+`strandlab idle --strands 10000`, with data in memory, on a busy machine. The earlier release took 448 MB and 1.5% of a core, on another machine.
+
+| The host | MB | Of a core |
+|---|--:|--:|
+| Started on existing data, in two runs | 212, 246 | 1.1, 0.7% |
+| About a minute after making all its strands, in one run | **621** | 4.8% |
+| In that run, after a fellow's restart under load; the fellow itself | **518**; 234 | 2.6% |
+
+The records of strands that were open together lie scattered through the heap, which Go doesn't compact: a coarse profile of the 621 MB found about 200 alive.
+At a start the node therefore folds every second while it opens one strand after another, which took it from 351 MB to 243. One run with that used 4% of a core and sent 220 kB in 30 s. We didn't trace it, and later runs didn't repeat the traffic.
+
+Next we would copy each record into one slab without pointers, and answer a restarted fellow from the record.
+
+## What testing found
+
+`Config.FoldsAll` folds every idle strand. With it the node's tests found that an only voter's invitations ended, since the time from which it led was lost. That is now kept.
+Subscriptions never lapse, so they had to be carried in the record, or no strand that a phone had read would have folded.
