@@ -47,3 +47,8 @@ Bold is over 1.5 times. The widest gaps are in finding and waking a strand, and 
 | The loop's timers are a heap, and a batch's delta isn't copied | Not measured by itself |
 
 A profile-guided build was not measured, and the standard job still takes up to 50 µs of a payment at 400 a second.
+
+## One busy strand
+
+`peak --duration 4s --warmup 1s` took turns with eb08aa41. With 256 clients, on six cores of a busy machine, that answered 14,511 to 16,966 a second, and this build 14,758 to 19,753.
+With data in memory they answered 15,132 to 17,211, and 16,217 to 17,427. So the earlier loss no longer shows, but the noise is as large as it was. With one client, on a quiet machine, they answered 611 to 668, and 598 to 706.
