@@ -46,3 +46,19 @@ So the cost is within the noise for one busy strand. It has not been measured ov
 
 A large restore sends only the rows that differ, so any commit meanwhile spoils it. The leader now refuses other programs from the first such failure until the next attempt, for at most two minutes. Those writes would have been undone anyway.
 **A restore whose differing rows take over 32 MiB is still refused.** It would have to run on the leader, or in several commits.
+
+## What a review found
+
+Each was found by reading, and has a test that failed.
+
+| Fault | Fix |
+|---|---|
+| Undoing a parent's new name deleted its children by cascade. Each deletion stood in for an update that then found no row, so the count of changes matched | Each updated row is checked afterwards. If an action fired, the undo is tried with keys off, which checks every key and so is not the first choice |
+| A repeated undo took back the same payment made again, since it had the same row id and values | The leader refuses to undo a commit that no longer counts |
+| An update was undone in a later row that had taken a deleted one's id | If the row's other columns differ, the device reads the log since. That costs time for an old commit, and misses a reuse within one commit or during the undo itself |
+| Undoing a migration of rows, or a restore across one, left `user_version` wrong, so the migration would be skipped or run twice | Such a commit counts as a change of schema |
+| A leader with little room answered `history_gone` for what the other voters still had | It refers the query to them |
+| Any writer could end a tenure by deleting over 64 MiB, since only the batch measured the record | The trial measures it too |
+
+Also, each 256 KiB of a walk back read a thousand records, however large. The window now widens from one. That was not measured.
+One guess was wrong: an invitation that lapses changes only a private table, so it doesn't show in the next commit's rows.

@@ -30,3 +30,5 @@ The signature is a comment in the file, so that it can't be left behind, and it 
 
 The leader checks the turn and the key again after a slow migration's trial. It checks the roles before the SQL runs, so nothing can refuse the second half of the commit.
 A migration can grant only rights to single tables. Its key could rewrite those anyway, but it can't make an admin who would outlast it.
+
+A review found that a member could invite to any role whose rights it then held, and the newcomer gained whatever that role later did. It can now name only its own role or the default.

@@ -1,9 +1,12 @@
 package sequencer
 
 import (
+	"errors"
+
 	"github.com/strandline/strandline/internal/disk/pages"
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/replication/changelog/changelogpb"
+	"github.com/strandline/strandline/internal/replication/replica"
 	"github.com/strandline/strandline/internal/sql/engine"
 )
 
@@ -44,6 +47,19 @@ type recording struct {
 	// steps and position are set at the cut.
 	steps    []engine.Step
 	position uint64
+}
+
+// recordBytes is about what the record of some changes would take, if the strand keeps one.
+// A trial asks, since to find that it is too large from its batch would end the tenure.
+func recordBytes(base replica.Snapshot, changes pages.Changes) int {
+	if base.Roster.Changelog.Keep == 0 {
+		return 0
+	}
+	undo, err := engine.UndoAll(base, changes)
+	if errors.Is(err, pages.ErrTooLarge) {
+		return pages.MaxDelta
+	}
+	return len(undo)
 }
 
 // encodeRecord adds the record to what only voters get. It shares the limit on an entry with a delta of so many bytes.

@@ -147,8 +147,9 @@ func (s *Sequencer) try(ctx context.Context, j *job, env programs.Env, inline in
 	}
 	written, filled, used := len(changes.Pages), filledPages(changes), engine.UsedBytes(pages.Overlay{Base: committed, Changes: changes})
 	result.keepIndexes(committed, changes)
-	blocks, err := pages.Blocks(committed, changes)
-	if errors.Is(err, pages.ErrTooLarge) {
+	record := recordBytes(committed, changes)
+	blocks, err := pages.Blocks(committed, changes) // which empties them
+	if errors.Is(err, pages.ErrTooLarge) || record+totalBytes(blocks) > pages.MaxDelta {
 		result.failure, result.noRoom = errOversized, false
 		return true
 	}

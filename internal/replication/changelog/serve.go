@@ -24,7 +24,7 @@ func (a *Archive) Mend(ctx context.Context, r *replica.Replica, fellows []Ask) (
 			return run, silence
 		}
 		from := run.GetFrom()
-		answer, unanswered := fellows[i](ctx, &pb.Query{BackFrom: from, Mending: true})
+		answer, unanswered := fellows[i](ctx, &pb.Query{FromStart: true, BackFrom: from, Mending: true})
 		if run, err = a.change(r.State(), func(e *edit) error { return e.prependAll(answer.GetRecords()) }); !same(run.GetFrom(), from) {
 			inVain, silence = 0, nil
 			continue
@@ -51,11 +51,25 @@ func (e *edit) prependAll(newestFirst []*pb.Record) error {
 	return err
 }
 
+// Refer puts a query that this voter can't answer to the others, which may have had more room. It returns nil if none can either.
+// They take this voter for the asker, so only a query that names a start which the true asker may see is passed on.
+func Refer(ctx context.Context, fellows []Ask, q *pb.Query, floor uint64) *pb.Answer {
+	if q.GetMending() || q.GetFromStart() || q.TimeMs != nil || q.GetAfter() < floor {
+		return nil
+	}
+	for _, ask := range fellows {
+		if answer, err := ask(ctx, &pb.Query{After: q.GetAfter(), BackFrom: q.GetBackFrom(), Mending: true}); err == nil {
+			return answer
+		}
+	}
+	return nil
+}
+
 // Answer reads a run, for a device that may see only what follows the position floor.
 func (a *Archive) Answer(run *pb.Run, q *pb.Query, floor uint64) (*pb.Answer, error) {
 	floor = max(floor, run.GetFrom().GetPosition())
 	after := q.GetAfter()
-	if q.GetFromStart() || q.GetMending() {
+	if q.GetFromStart() {
 		after = floor
 	}
 	switch {
@@ -92,23 +106,27 @@ func (a *Archive) forwards(run *pb.Run, after uint64) (*pb.Answer, error) {
 }
 
 // backwards reads forwards through a window of positions, which is all that the store can, and keeps the last part.
+// The window widens only while the records are small, or each part of a history of large ones would cost a thousand of them.
 func (a *Archive) backwards(run *pb.Run, after uint64, from *pb.Point) (*pb.Answer, error) {
-	const window = 1000
+	const widening, maxWindow = 4, 1024
 	end, err := a.keyAfter(run, from)
 	if end == nil {
 		return nil, cmp.Or[error](err, errBroken)
 	}
 	var records []*pb.Record
-	var sizes []int
-	total := 0
-	err = a.scan(a.key(max(after+1, from.GetPosition()-min(from.GetPosition(), window)), 0), end, func(r *pb.Record, size int) bool {
-		dropThrough(r, after)
-		records, sizes, total = append(records, r), append(sizes, size), total+size
-		for ; total > partBytes && len(records) > 1; records, sizes = records[1:], sizes[1:] {
-			records[0], total = nil, total-sizes[0]
-		}
-		return true
-	})
+	for window, filled := uint64(1), false; window <= maxWindow && !filled && err == nil; window *= widening {
+		var sizes []int
+		first, total := max(after+1, from.GetPosition()-min(from.GetPosition(), window)), 0
+		records, filled = nil, first == after+1
+		err = a.scan(a.key(first, 0), end, func(r *pb.Record, size int) bool {
+			dropThrough(r, after)
+			records, sizes, total = append(records, r), append(sizes, size), total+size
+			for filled = filled || total > partBytes; total > partBytes && len(records) > 1; records, sizes = records[1:], sizes[1:] {
+				records[0], total = nil, total-sizes[0]
+			}
+			return true
+		})
+	}
 	slices.Reverse(records)
 	return &pb.Answer{Records: records}, err
 }

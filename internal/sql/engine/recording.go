@@ -86,6 +86,15 @@ func Undo(base pages.Source, changes pages.Changes, steps []Step) (deltas [][]by
 	return deltas, nil
 }
 
+// UndoAll returns the one delta that takes changes back.
+func UndoAll(base pages.Source, changes pages.Changes) ([]byte, error) {
+	deltas, err := Undo(base, changes, []Step{{count: base.Count()}})
+	if err != nil {
+		return nil, err
+	}
+	return deltas[0], nil
+}
+
 // touch is one call of SQLite's hook. The hook can't be told what a table is like, so it takes every value that may be needed.
 type touch struct {
 	table        string

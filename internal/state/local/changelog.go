@@ -80,7 +80,11 @@ func unlessFull(err error) error {
 
 // MendArchive fetches the records that this device lacks from the voters, and returns what it then has.
 func (s *Strand) MendArchive(ctx context.Context) (*changelogpb.Run, error) {
-	var fellows []changelog.Ask
+	return s.Archive().Mend(ctx, s.Replica, s.OtherArchives())
+}
+
+// OtherArchives returns a way to ask each of the other voters.
+func (s *Strand) OtherArchives() (fellows []changelog.Ask) {
 	for _, voter := range council.Devices(s.Courier.Voters()) {
 		if voter != s.Device.Self {
 			fellows = append(fellows, AskChangelog(func(ctx context.Context, call *wire.Call) (*wire.Reply, error) {
@@ -92,7 +96,7 @@ func (s *Strand) MendArchive(ctx context.Context) (*changelogpb.Run, error) {
 			}))
 		}
 	}
-	return s.Archive().Mend(ctx, s.Replica, fellows)
+	return fellows
 }
 
 // KeepsChangelog reports whether this device is to have an archive.

@@ -6,7 +6,9 @@ import (
 
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/disk/kv"
 	"github.com/strandline/strandline/internal/network/wire"
+	"github.com/strandline/strandline/internal/replication/changelog"
 	"github.com/strandline/strandline/internal/replication/changelog/changelogpb"
 	"github.com/strandline/strandline/internal/state/member"
 )
@@ -21,17 +23,13 @@ func (s *Server) Changelog(ctx context.Context, from ids.Device, query []byte, p
 	if err != nil {
 		return nil, err
 	}
-	floor := r.Snapshot.Roster.SeesChangesAfter(from)
+	floor, keeps := r.Snapshot.Roster.SeesChangesAfter(from), r.Snapshot.Roster.Changelog.Keep != 0
 	r.Release()
 	return s.inTurn(ctx, from, promise, func() (*wire.Reply, error) {
-		run, err := s.Archive().Gather(s.Replica)
-		if err != nil {
-			return nil, err
-		}
-		answer, err := s.Archive().Answer(run, q, floor)
-		if run != nil && !run.GetComplete() && !q.GetMending() && (q.GetFromStart() || errors.Is(err, failure.HistoryGone)) {
-			if run, err = s.MendArchive(ctx); err == nil {
-				answer, err = s.Archive().Answer(run, q, floor)
+		answer, err := s.fromArchive(ctx, q, floor)
+		if keeps && (errors.Is(err, failure.HistoryGone) || errors.Is(err, kv.ErrFull)) {
+			if answer = changelog.Refer(ctx, s.OtherArchives(), q, floor); answer != nil {
+				err = nil
 			}
 		}
 		if err != nil {
@@ -43,4 +41,18 @@ func (s *Server) Changelog(ctx context.Context, from ids.Device, query []byte, p
 		}
 		return &wire.Reply{Body: wire.Marshal(answer)}, nil
 	})
+}
+
+func (s *Server) fromArchive(ctx context.Context, q *changelogpb.Query, floor uint64) (*changelogpb.Answer, error) {
+	run, err := s.Archive().Gather(s.Replica)
+	if err != nil {
+		return nil, err
+	}
+	answer, err := s.Archive().Answer(run, q, floor)
+	if run != nil && !run.GetComplete() && !q.GetMending() && (q.GetFromStart() || errors.Is(err, failure.HistoryGone)) {
+		if run, err = s.MendArchive(ctx); err == nil {
+			answer, err = s.Archive().Answer(run, q, floor)
+		}
+	}
+	return answer, err
 }

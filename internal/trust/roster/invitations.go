@@ -140,6 +140,8 @@ func (r *Roster) mayIssue(v Invitation) error {
 		return need(holds, caps.Admin, "adding a device for another member")
 	case v.Kind == NewDevice:
 		err = need(holds, caps.Devices, "adding a device")
+	case v.Role != "" && v.Role != DefaultRole && v.Role != r.Members[member].Role: // which may later gain more
+		return need(holds, caps.Admin, "inviting to a role that is neither one's own nor the default")
 	default:
 		err = need(holds, caps.Invite, "inviting a member")
 	}

@@ -105,3 +105,14 @@ func TestOnlyAnUnusedRoleCanBeDeleted(t *testing.T) {
 	w.ok(w.setRole("r0", ""))
 	w.ok(w.setRole("more", "read"))
 }
+
+// The newcomer, who may be the inviter under another name, would gain whatever the role later does.
+func TestAMemberInvitesOnlyToItsOwnRoleOrTheDefault(t *testing.T) {
+	w := newWorld(t)
+	w.ok(w.setRole("treasurer", "write,invite"))
+	w.join("ada", "write,invite")
+	w.refuses("ada", Offer{Kind: NewMember, Role: "treasurer"}, failure.Forbidden)
+	w.ok(w.do("root", GrantRole("ada", "treasurer")))
+	w.ok(w.redeem("ben", w.link("ada", Offer{Kind: NewMember, Role: "treasurer"})))
+	w.ok(w.redeem("cy", w.link("ada", Offer{Kind: NewMember})))
+}
