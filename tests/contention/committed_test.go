@@ -54,6 +54,7 @@ func TestFreshPaymentsInABusyStrandDoNotWaitForAFollowersFeed(t *testing.T) {
 		for i, db := range b.Payers {
 			b.Payers[i] = onDefaultURL{db.(load.Embedded)}
 		}
+		b.Seed = 946684805060000000
 		if s, _ := b.Offer(load.Guarded, 160, 0, 2*time.Second, 3*time.Second); s.P99Ms > 185 {
 			b.Error("want little more than a read index and a commit, which take 160 ms")
 		}
