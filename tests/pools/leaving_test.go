@@ -1,6 +1,7 @@
 package pools_test
 
 import (
+	"crypto/ed25519"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,8 @@ import (
 
 	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/device/node"
+	"github.com/strandline/strandline/internal/lab/packetnet"
+	"github.com/strandline/strandline/internal/trust/witness"
 )
 
 // withHeirs adds as many hosts as the pool has, and returns those that it had.
@@ -45,28 +48,30 @@ func TestAStrandIsMovedThoughAllItsHostsAreRemovedAtOnce(t *testing.T) {
 	})
 }
 
-func TestHistoryOutlastsADrainOfAllAStrandsHosts(t *testing.T) {
+// The history takes far longer to copy than the strand does.
+func TestALongHistoryIsMovedWithItsStrand(t *testing.T) {
 	inPool(t, unnamed(3), func(w *world) {
 		admin := w.found(1)
 		admin.start()
 		s := must(admin.Strand("s0"))
-		must(s.KeepHistory(w.Context(), 24*time.Hour))
-		first := must(s.Exec(w.Context(), "UPDATE t SET n = 0")).Position
-		for range 60 {
-			must(s.Exec(w.Context(), "UPDATE t SET n = randomblob(100000)"))
+		first := must(s.KeepHistory(w.Context(), 24*time.Hour))
+		for range 50 {
+			must(s.Exec(w.Context(), "UPDATE t SET n = randomblob(50000)"))
 		}
 		must(s.Exec(w.Context(), "UPDATE t SET n = 1"))
 		admin.stop()
 		old := w.withHeirs()
-		for _, m := range old {
+		for i, m := range old {
+			w.packets.SetLink(w.hosts[3+i].ip.String(), packetnet.Link{Delay: 3 * time.Millisecond, Down: 32_000})
 			must(m.Drain(w.Context()))
 		}
-		w.within(3*replaceAfter, "the strand is moved", func() bool { return areEmpty(old) && w.whole() })
+		w.within(25*time.Minute, "the strand is moved", func() bool { return areEmpty(old) && w.whole() })
 		admin.start()
 		for _, err := range must(admin.Strand("s0")).Log(w.Context(), first) {
 			w.is(err, nil)
-			break
+			return
 		}
+		w.Fatal("the history is empty")
 	})
 }
 
@@ -115,5 +120,50 @@ func TestAnAdminCanKeepOutAHostThatThePoolHasJustTakenAway(t *testing.T) {
 		if time.Sleep(3 * replaceAfter); len(unwelcome.guests()) > 0 {
 			w.Fatal("the host is back")
 		}
+	})
+}
+
+func TestARecoveredPoolLooksAfterItsGuestsAgain(t *testing.T) {
+	inPool(t, unnamed(5), func(w *world) {
+		admin := w.found(1)
+		survivors := w.holders("s0")[1:]
+		var lost []string
+		for _, m := range w.hosts {
+			if !slices.Contains(survivors, m) {
+				m.stop()
+				lost = append(lost, m.id)
+			}
+		}
+		time.Sleep(replaceAfter)
+		w.asKeeper(func(*strandline.Pool) {
+			must(must(w.keeper.Strand("commons")).Recover(w.Context(), lost...))
+			for _, m := range survivors {
+				must(m.JoinPool(w.Context(), must(must(w.keeper.Pool("commons")).Invite(w.Context())).Link, strandline.JoinPoolOptions{}))
+			}
+			w.addHost("", node.HostQuota{})
+			for _, id := range lost {
+				must(must(w.keeper.Pool("commons")).Remove(w.Context(), id))
+			}
+		})
+		w.within(3*replaceAfter, "the strand is repaired", w.whole)
+		admin.start()
+		admin.pay()
+	})
+}
+
+// This test is expected to fail: it passes only for as long as the fault is there. See journal/pools.md.
+func TestAStrandIsRepairedThoughAHostRebootsWhileAnotherIsDead(t *testing.T) {
+	inPool(t, unnamed(6), func(w *world) {
+		w.found(1)
+		hosts, slate := w.holders("s0"), new(witness.HeapSlate)
+		hosts[0].stop()
+		hosts[1].stop()
+		hosts[1].config.Slate = func(ed25519.PrivateKey, string) (witness.Slate, error) { return slate, nil }
+		hosts[1].start()
+		if time.Sleep(4 * replaceAfter); w.whole() {
+			w.Fatal("the fault is gone: take it off the README's list, and have this test expect the repair")
+		}
+		hosts[1].Vouch(w.Context())
+		w.within(3*replaceAfter, "the strand is repaired", w.whole)
 	})
 }

@@ -37,9 +37,14 @@ func (n *Node) onEach(signals <-chan struct{}, act func()) {
 	}
 }
 
+// forgetDismissed wakes no other strand, since anyone whom the host refuses can have it called.
 func (n *Node) forgetDismissed(but ids.Strand) {
-	for _, s := range n.Strands() {
-		if s.ID() != but && s.Dismissed() {
+	for _, held := range n.heldStrands() {
+		s := held.strand.Load()
+		if s == nil && held.membership.GetRemoved() {
+			s, _ = n.open(held.slot) // which has logged a failure
+		}
+		if s != nil && s.ID() != but && s.Dismissed() {
 			n.deleteDismissed(s)
 		}
 	}

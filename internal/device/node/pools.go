@@ -12,14 +12,18 @@ import (
 	"github.com/strandline/strandline/internal/trust/pool"
 )
 
-// probeKey is written to time the disk.
-const probeKey = 'y'
+// poolKey holds the address of the last pool to which this host has reported.
+const poolKey = 'y'
 
 func (n *Node) newTender() *placement.Tender {
 	return placement.NewTender(placement.Options{
 		Device: n.device, Guests: n.guestsOf, Enlist: n.enlistForPool,
 		Strand: func(id ids.Strand) (*strand.Strand, error) { return n.Strand(id.String()) },
-		Sync:   func() error { return n.record([]byte{probeKey}, []byte{1}) },
+		Save:   func(address string) error { return n.record([]byte{poolKey}, []byte(address)) },
+		Saved: func() string {
+			address, _ := n.device.Disk.Get([]byte{poolKey}) // without it, the moves are left to the other hosts
+			return string(address)
+		},
 		Count: func() int {
 			n.mu.RLock()
 			defer n.mu.RUnlock()

@@ -76,7 +76,7 @@ func (m *move) run(ctx context.Context) error {
 			err = m.dismiss(ctx, step.Dismiss)
 		case !p.Well(p.Host(step.Await)):
 			return errors.New("the new host has fallen silent or slow")
-		case step.Await == awaited && time.Since(awaitedSince) > leastCopyTime+time.Duration(m.bytes/slowestCopy)*time.Second:
+		case step.Await == awaited && time.Since(awaitedSince) > m.copyTime():
 			m.passedOver = append(m.passedOver, awaited)
 			err = m.dismiss(ctx, awaited)
 		default:
@@ -98,6 +98,11 @@ func (m *move) run(ctx context.Context) error {
 		}
 	}
 	return errors.New("the strand's hosts keep changing")
+}
+
+// copyTime is how long a new host gets. It fetches the guest's history before it votes, and that may be far the larger.
+func (m *move) copyTime() time.Duration {
+	return leastCopyTime + time.Duration((m.bytes+m.guest.ArchiveBytes())/slowestCopy)*time.Second
 }
 
 // next reads the guest and then the pool, both fresh. That also wakes an idle guest, and has it replace a dead leader.

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/task"
@@ -37,6 +38,7 @@ type repairs struct {
 	*Tender
 	slots   *semaphore.Weighted
 	running sync.WaitGroup
+	finding singleflight.Group
 	// trouble is this host's, as of the last pass at which it was well. Only run uses it.
 	trouble    time.Duration
 	rechecking atomic.Bool
@@ -147,10 +149,10 @@ func (r *repairs) read(ctx context.Context) (Pool, error) {
 	ctx, cancel := context.WithTimeout(ctx, timing.Pursuit)
 	defer cancel()
 	_, s, err := r.Pool()
-	if err == nil {
-		err = s.Refresh(ctx)
-	}
 	if err != nil {
+		return r.findFormer(ctx)
+	}
+	if err := s.Refresh(ctx); err != nil {
 		return Pool{}, err
 	}
 	p, _, err := r.Pool()
@@ -158,6 +160,17 @@ func (r *repairs) read(ctx context.Context) (Pool, error) {
 		p.Table = p.Clone()
 		p.Host(r.Device.Self).Strands = r.Count() - 1
 	}
+	return p, err
+}
+
+// findFormer reads the pool as any holder of its address would.
+func (r *repairs) findFormer(ctx context.Context) (Pool, error) {
+	address, err := r.formerPool()
+	if err != nil {
+		return Pool{}, ErrNoPool
+	}
+	found, err, _ := r.finding.Do("", func() (any, error) { return Find(ctx, &r.Device.Device.Device, address) })
+	p, _ := found.(Pool)
 	return p, err
 }
 
@@ -196,8 +209,11 @@ func (r *repairs) due(p Pool) []*need {
 		}
 	}
 	r.needs = needs
-	mayShed := min(p.Unevenness(p.Host(self)), maxShedding) - r.shedding
-	return slices.Concat(endangered, others, misplaced[:min(max(mayShed, 0), len(misplaced))])
+	if len(misplaced) > 0 { // so this host is in the pool
+		mayShed := min(p.Unevenness(p.Host(self)), maxShedding) - r.shedding
+		misplaced = misplaced[:min(max(mayShed, 0), len(misplaced))]
+	}
+	return slices.Concat(endangered, others, misplaced)
 }
 
 func (r *repairs) move(ctx context.Context, n *need) error {

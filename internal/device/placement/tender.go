@@ -12,6 +12,7 @@ import (
 	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/strands/strand"
+	"github.com/strandline/strandline/internal/trust/invite"
 	"github.com/strandline/strandline/internal/trust/pool"
 	"github.com/strandline/strandline/internal/trust/roster"
 )
@@ -32,8 +33,9 @@ type Options struct {
 	// Guests describes those that a pool is in charge of, and opens none.
 	Guests func(of ids.Strand) []pool.Guest
 	Enlist Enlist
-	// Sync writes something to the disk, durably.
-	Sync func() error
+	// Save durably records the address of this host's pool, and Saved returns the last one, or "".
+	Save  func(address string) error
+	Saved func() string
 }
 
 // Tender is a host's work for its pool, of which it has at most one. It is safe for concurrent use.
@@ -41,7 +43,7 @@ type Tender struct {
 	Options
 	// serves is the id of the last pool that has listed this host with its consent.
 	serves atomic.Pointer[ids.Strand]
-	// prompted asks for a report now, and reported is broadcast after each.
+	// prompted asks for a report now, and reported is broadcast after each, or in its place on a removed host.
 	prompted chan struct{}
 	reported task.Signal
 	moves    atomic.Int64
@@ -79,6 +81,10 @@ func (t *Tender) Pool() (Pool, *strand.Strand, error) {
 	}
 	return Pool{}, nil, ErrNoPool
 }
+
+// formerPool returns the address of the pool that has removed this host. It goes on moving that pool's guests off itself,
+// since only a guest's own hosts can move it, and a keeper may have removed them all.
+func (t *Tender) formerPool() (invite.Link, error) { return invite.ParsePoolAddress(t.Saved()) }
 
 // Join lists this host in a pool of which it is a member.
 func (t *Tender) Join(ctx context.Context, s *strand.Strand, site string) error {
@@ -123,6 +129,10 @@ func (t *Tender) keepReporting(ctx context.Context) {
 				}
 			}
 			tick = time.After(min(time.Until(due), loadReportGap))
+		} else if former, err := t.formerPool(); err == nil {
+			if tick = time.After(turn / 2); len(t.Guests(former.Strand)) > 0 {
+				t.reported.Broadcast()
+			}
 		}
 		select {
 		case <-tick:
@@ -136,8 +146,12 @@ func (t *Tender) keepReporting(ctx context.Context) {
 // report is given how long the last report took, and returns the same. A host whose disk is full or hung sends none,
 // and so fails as a dead one does.
 func (t *Tender) report(ctx context.Context, s *strand.Strand, last time.Duration) (time.Duration, error) {
+	address, err := Address(s)
+	if err != nil {
+		return last, err
+	}
 	began := time.Now()
-	if err := t.Sync(); err != nil {
+	if err := t.Save(address); err != nil { // which also times the disk
 		return last, err
 	}
 	synced := time.Now()

@@ -73,8 +73,8 @@ func (t *Table) mostExpendable(g Guest, shed ids.Device) ids.Device {
 	staying := t.staying(g, ids.Device{})
 	reasons := func(d ids.Device) []float64 {
 		h := t.Host(d)
-		if h == nil {
-			return []float64{0, 0, 1}
+		if h == nil { // it has left the pool, and may well be dead
+			return []float64{0, 1}
 		}
 		return []float64{one(t.silent(h)), one(h.Failed), one(h.Draining), one(d == shed), float64(sharing(h, staying)), h.fullness(0)}
 	}

@@ -196,3 +196,14 @@ func TestAHostThatHasLostItsStorageFinishesLeavingWithoutWaitingForATurn(t *test
 		t.Errorf("it waits %d turns, and a fellow %d", own, other)
 	}
 }
+
+// A keeper removes hosts that are dead, and the table then knows nothing of them.
+func TestAHostThatHasLeftThePoolIsDismissedBeforeOneThatDrains(t *testing.T) {
+	m := newModel(3, 0, 1)
+	g, gone := *m.guests[0], ids.Device{0xff}
+	m.Host(g.Voting[0]).Draining = true
+	g.Voting = append(g.Voting, gone)
+	if step := m.Next(g, ids.Device{}); step.Dismiss != gone {
+		t.Errorf("the step is %+v", step)
+	}
+}
