@@ -127,7 +127,7 @@ func (n *Node) serve(from ids.Device, lane link.Lane, s *strand.Strand, call *wi
 		size := len(reply.GetBody())
 		back := max(lane, wire.LaneFor(size))
 		n.device.Send(from, back, ids.Strand{}, &wire.Envelope{Body: &wire.Envelope_Reply{Reply: reply}})
-		if err == nil && back == link.Steady && member.RunsSQL(call) {
+		if err == nil && back != link.Urgent && member.RunsSQL(call) {
 			n.device.PromiseWhileSending(from, back, size, func() bool { return n.ctx.Err() == nil }, promise)
 		}
 	}

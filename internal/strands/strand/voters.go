@@ -66,6 +66,7 @@ func (s *Strand) ArchiveBytes() int64 {
 	if !s.local.KeepsChangelog() {
 		return 0
 	}
+	_, _ = s.local.Archive().Gather(s.local.Replica) // much of it may still be in the log
 	contents, _ := s.local.Archive().Contents()
 	return contents.GetBytes()
 }
