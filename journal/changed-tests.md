@@ -266,3 +266,7 @@ A verdict that names no run or planted bug comes from reading. [fault-testing.md
 
 `ended.test.js` now has a strand of its own. It leaves a forgotten transaction, which locks out the serverless client's new connections for 5 s, as the manual says.
 On a quick machine `serverless.test.js` began within those, and all nine of its tests failed. Running the two files back to back showed that, and passes now. No assertion changed.
+
+## Pools
+
+`TestAPoolReplacesTheDeadLeaderOfIdleStrands` checks that the host is only `silent` at first, where it counted changes of voters, which would open the folded strands. `TestManyHostsThatFallSilentTogetherAreNotReplaced` still counts them for silent hosts, now from when the load is even. A reviewer accepted both.
