@@ -76,7 +76,7 @@ func (m *move) run(ctx context.Context) error {
 			err = m.dismiss(ctx, step.Dismiss)
 		case !p.Well(p.Host(step.Await)):
 			return errors.New("the new host has fallen silent or slow")
-		case step.Await == awaited && time.Since(awaitedSince) > m.copyTime():
+		case step.Await == awaited && m.isOverdue(ctx, time.Since(awaitedSince)):
 			m.passedOver = append(m.passedOver, awaited)
 			err = m.dismiss(ctx, awaited)
 		default:
@@ -100,9 +100,10 @@ func (m *move) run(ctx context.Context) error {
 	return errors.New("the strand's hosts keep changing")
 }
 
-// copyTime is how long a new host gets. It fetches the guest's history before it votes, and that may be far the larger.
-func (m *move) copyTime() time.Duration {
-	return leastCopyTime + time.Duration((m.bytes+m.guest.ArchiveBytes())/slowestCopy)*time.Second
+// isOverdue reports whether a new host has had its time. It fetches the guest's history before it votes, and that may be far the larger.
+func (m *move) isOverdue(ctx context.Context, waited time.Duration) bool {
+	copied := int64((waited - leastCopyTime).Seconds()) * slowestCopy
+	return copied > m.bytes && copied > m.bytes+m.guest.ArchiveBytes(ctx)
 }
 
 // next reads the guest and then the pool, both fresh. That also wakes an idle guest, and has it replace a dead leader.
