@@ -40,8 +40,8 @@ type Archive struct {
 	Lock  task.LongLock
 }
 
-// PrefixOf starts the keys of a strand's archive.
-func PrefixOf(strand ids.Strand) []byte { return append([]byte{'h'}, strand[:]...) }
+// PrefixOf starts the keys of a strand's archive. They share a store with the log's, and with all that docs/formats/protocol.md lists.
+func PrefixOf(strand ids.Strand) []byte { return append([]byte{'j'}, strand[:]...) }
 
 // RangeOf returns the bounds of those keys.
 func RangeOf(strand ids.Strand) (from, to []byte) {
