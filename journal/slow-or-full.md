@@ -125,3 +125,13 @@ Before these rules it was 2 of 16. It now takes two callers that run out of time
 | The courier's `overload.txt` | Two stories need a final refusal by the leader, so their first caller has a short deadline. One with no deadline now waits after a refusal, and has no window of eight. A growing line is seen when it grows, not at the next tenth of a second |
 | `TestAPathThatLengthensGraduallyIsNoOverload`, `TestALargeWriteIsStagedInHalfAMinuteOnSlowDisks` | They were expected to fail, and keep their limits |
 | `slow-relay-holds-up-payments` | The script gives way to `TestAWriteOfJustUnderAMebibyteIsStaged` |
+
+## Open: large transactions are refused early
+
+Three callers a strand, each with 60 s and a batch of 1 MB, were refused within 2 s on a host whose cores were full. This cause was found by reading, and has no test yet.
+
+A large delivery skips the window (`needsRoom`), so `mayReturn` never takes it back, and its verdicts never show that its callers are a fixed number.
+It therefore leaves without `Patient`. The leader's sweep refuses it after 400 ms unless it is alone in the queue, and that refusal is final.
+The courier had the same gap before the refusals were seen. What probably exposed it is a35c061d, since which jobs wait in the queue while the links to a majority are backed up. That was not bisected.
+
+The fix to try is to send a large delivery as `Patient` whenever `mayBePatient` holds. `largeWindow` already bounds what a device has in flight.
