@@ -270,3 +270,18 @@ On a quick machine `serverless.test.js` began within those, and all nine of its 
 ## Pools
 
 `TestAPoolReplacesTheDeadLeaderOfIdleStrands` checks that the host is only `silent` at first, where it counted changes of voters, which would open the folded strands. `TestManyHostsThatFallSilentTogetherAreNotReplaced` still counts them for silent hosts, now from when the load is even. A reviewer accepted both.
+
+## Early verdicts, feeds and live queries
+
+A model that made none of these changes judged them by reading.
+
+| Change | Verdict |
+|---|---|
+| The fault test judges a live result as a remote read if the node says that it is one | **Weaker.** A node with a copy could so escape the checks of order and of own writes. Only one without a copy should be believed |
+| The simulation's town leaves out the health collector | Sound. Reading it stretched a blackout of 6 s to 15, and every counter is still read. Nothing now runs the longer blackout |
+| `TestAContendedDeviceSaysNoQuorumInTime` drops `Synced` too | As strict. Entries now come that way as well, so the test needs it to reach the same state |
+| The simulation's and the fault test's users call `Expect` | The checks are the same, and reach more. But each seed is now another run, and in a fault run of 30 s or less nearly every payment is announced |
+| `TestAPhoneThatOnlyWritesIsSeldomSentEntries` replaces `TestAnUnreadFeedMakesWayForPaymentsThatQueue` | Accepted, but not the same promise: yielding is gone, at [a measured cost](relays-bytes.md). It bounds the new paces from both sides, and allows 6 s to catch up in place of 25 |
+| `ended.test.js` has its own strand | Sound. No assertion changed, and the manual states the lockout |
+| `TestAStrandInTroubleStallsNoOtherInItsLoop` waits so that a write probes; `TestATransactionThatAskedAVoterTwiceKeepsOneSnapshot` holds its answers for longer | As strict. Only the set-ups' timing changed, and each still asserts that it met its case |
+| `TestFreshPaymentsInABusyStrandDoNotWaitForAFollowersFeed` got a fixed seed after it failed | **Doubtful.** The seed is meant to be the one that the clock used to give, and the limit is the same. But another draw failed, so 185 ms holds for these payments and not for all |

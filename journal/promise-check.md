@@ -418,3 +418,28 @@ A live query that began just after a read didn't wake its follower, which alread
 The same 168 then all passed, and `TestALiveQueryThatBeginsJustAfterAReadOutlivesItsSource` failed before.
 
 Two runs of 100 s at 5b48ffb7, after that fix, on seeds 42 and 43, had 19,575 commits and no breach.
+
+## After early verdicts, pools and history
+
+A model that wrote none of that code used a new recorder and checker, through HTTP and the command line. Real processes ran on loopback, behind a proxy that added 10 ms each way:
+two relays, a pool of five hosts with 608 strands, five devices of which one had no copy, and guests. Hosts, relays and devices were killed, paused, cut off and emptied, a leader often at the moment of a verdict. In each run one host died, and the pool replaced it.
+Payments, reads, live queries, change feeds, exports of the past, migrations, removals and links were judged against a replay of each final ledger.
+
+| Commit | Seed | Seconds | Commits | Faults | What the checker flagged |
+|---|--:|--:|--:|--:|---|
+| f4ee784c | 1 | 130 | 10,902 | 27 | A, B |
+| 2d40e0c7 | 2 | 130 | 11,469 | 26 | Nothing |
+| 005fd0ed | 3 | 130 | 11,175 | 24 | A |
+| 005fd0ed | 1 | 130 | 11,274 | 25 | Nothing |
+| 6a05ba32 | 4 | 70 | 6,596 | 14 | Nothing |
+
+No commit was lost or doubled, and no read was wrong. The checker caught all 27 doctored records in each run. Two refusals are **open**, with no test:
+
+- **A.** A fresh read on a host that the pool was just adding got `forbidden`. In the first run it worked a second later.
+- **B.** A guest that had just joined asked for the change feed from its start, and got `history_gone`, with no fault under way. It was not traced, and may come from the following.
+
+**A strand's history and its log overwrote each other's records.** No client saw it. It showed as one warning in each of two runs: a checkpoint had failed on "format 32", or 33.
+Both kept their keys under `h` and the strand's id, in one store. So a voter's list of runs replaced its archived term, vote and log bounds, and the reverse. The log writes those only as it retires a segment or trims its archive, which short tests seldom reach.
+The history now has `j`. So read the logs of a clean run too. One list of prefixes in the code would have prevented it.
+
+**Not judged:** power cuts, full disks, clocks, rollbacks, undo, roles, draining, and the Go and browser interfaces. Six hundred strands idled for 45 to 80 s between payments, but no metric shows folding, so the runs don't prove that any was folded.
