@@ -19,7 +19,7 @@ import (
 // In the output shown, … stands for any text, and alone on a line for any lines.
 func TestManual(t *testing.T) {
 	t.Parallel()
-	for _, page := range []string{"tutorial", "operations", "pools", "migrations"} {
+	for _, page := range []string{"tutorial", "going-live", "operations", "pools", "migrations"} {
 		t.Run(page, func(t *testing.T) {
 			t.Parallel()
 			text, err := os.ReadFile("../../docs/" + page + ".md")
@@ -70,7 +70,11 @@ func startShell(t *testing.T) *shell {
 	s := &shell{outputs: t.TempDir()}
 	cmd := exec.Command("bash")
 	cmd.Dir = t.TempDir()
-	cmd.Env = append(os.Environ(), "GORACE=atexit_sleep_ms=0")
+	checkout, err := filepath.Abs("../..")
+	if err != nil {
+		t.Fatal(err)
+	}
+	cmd.Env = append(os.Environ(), "GORACE=atexit_sleep_ms=0", "SRC="+checkout)
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	keys, _ := cmd.StdinPipe() // these fail only after Start
 	statuses, _ := cmd.StdoutPipe()
