@@ -126,12 +126,13 @@ Before these rules it was 2 of 16. It now takes two callers that run out of time
 | `TestAPathThatLengthensGraduallyIsNoOverload`, `TestALargeWriteIsStagedInHalfAMinuteOnSlowDisks` | They were expected to fail, and keep their limits |
 | `slow-relay-holds-up-payments` | The script gives way to `TestAWriteOfJustUnderAMebibyteIsStaged` |
 
-## Open: large transactions are refused early
+## Large transactions were refused early
 
-Three callers a strand, each with 60 s and a batch of 1 MB, were refused within 2 s on a host whose cores were full. This cause was found by reading, and has no test yet.
+Three callers a strand, each with 60 s and a batch of 1 MB, were refused within 2 s on a host whose cores were full. The cause was found by reading.
 
 A large delivery skips the window (`needsRoom`), so `mayReturn` never takes it back, and its verdicts never show that its callers are a fixed number.
-It therefore leaves without `Patient`. The leader's sweep refuses it after 400 ms unless it is alone in the queue, and that refusal is final.
+It therefore left without `Patient`. The leader's sweep refused it after 400 ms unless it was alone in the queue, and that refusal was final.
 The courier had the same gap before the refusals were seen. What probably exposed it is a35c061d, since which jobs wait in the queue while the links to a majority are backed up. That was not bisected.
 
-The fix to try is to send a large delivery as `Patient` whenever `mayBePatient` holds. `largeWindow` already bounds what a device has in flight.
+A large delivery now goes as `Patient` whenever `mayBePatient` holds, so it may queue for 5 s. `largeWindow` already bounds what a device has in flight.
+In `TestPatientCallersOfLargeTransactionsWaitTheirTurn`, 52 of 72 writes were refused before, and none is now.

@@ -245,7 +245,8 @@ func (m *machine) send(now time.Time, d *delivery) {
 	}
 	d.sentTo, d.sentAt, d.lane = m.route.leader, now, wire.LaneFor(size)
 	d.moveTo(&m.flying)
-	out.Patient = now.Sub(d.began) >= patientAfter || m.isOfFixedNumber(now, d)
+	// A large transaction has no line to go back to, so a refusal for its wait would be final. largeWindow bounds those.
+	out.Patient = now.Sub(d.began) >= patientAfter || m.isOfFixedNumber(now, d) || d.largeBytes() > 0 && m.mayBePatient(now, d)
 	out.Flooded = m.stands(now)
 	out.EarlyFrom = m.earlyFrom(now, d)
 	m.startWatch(now, d)

@@ -3,11 +3,13 @@ package node_test
 import (
 	"context"
 	"fmt"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/strands/strand"
 )
 
@@ -55,4 +57,24 @@ func TestOneHastyCallerGetsNoPatientOneRefused(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestPatientCallersOfLargeTransactionsWaitTheirTurn(t *testing.T) {
+	run(t, 1, 1, func(c *cluster) {
+		phone := c.devices[1]
+		c.devices[0].slowTo(25)
+		phone.mustExec(increment)
+		large := increment + " WHERE length('" + strings.Repeat("x", 2*wire.MaxUrgentBytes) + "') > 0"
+		var callers sync.WaitGroup
+		for range 24 {
+			callers.Go(func() {
+				for range 3 {
+					if _, err := phone.exec(large); err != nil {
+						c.Error(err)
+					}
+				}
+			})
+		}
+		callers.Wait()
+	})
 }
