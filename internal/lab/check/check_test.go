@@ -478,6 +478,10 @@ var stories = []struct {
 		op := s.look("a", 0)
 		op.Level, op.LabelledStale, op.Diverted = Remote, false, true
 	}},
+	{"a live query on a node with a copy asks a voter", Monotonic, func(s *story, flawed bool) {
+		s.fault(pick(flawed, "b", "a"), NoCopy, time.Second)
+		s.read("a", Remote, 0).Diverted = true
+	}},
 	{"late refusal", NoQuorum, func(s *story, flawed bool) {
 		s.fault("a", NoMajority, time.Minute)
 		s.now += 10 * time.Second

@@ -14,6 +14,9 @@ func (c *checker) checkSnapshots() {
 			continue
 		}
 		c.expect(op.LabelledStale == (op.Level == Stale), Stamp, "a read's label is not its level's", op)
+		if op.Diverted {
+			c.expect(c.suffered(op.Node, op.Start, op.End, NoCopy, JoinedWithoutCopy), Monotonic, "a live query ran on a voter though its node has a copy", op)
+		}
 		if c.expect(c.soundRead(op), Snapshot, "a read showed commits that are not the ledger's", op) {
 			c.expect(c.states[op.State.Seq].state() == op.State, Snapshot, "a read's balances don't follow from its ledger", op)
 		}

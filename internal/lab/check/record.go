@@ -133,7 +133,7 @@ type Op struct {
 	LacksOwnWrites bool `json:"lacks_own_writes,omitempty"`
 	Provisional    bool `json:"provisional,omitempty"`
 	Behind         bool `json:"behind,omitempty"`
-	// Diverted says that a Look's transaction ran on a voter unasked, which only a node with no copy may let it.
+	// Diverted says that a Look's transaction, or a live query, ran on a voter unasked, which only a node with no copy may let it.
 	Diverted bool `json:"diverted,omitempty"`
 
 	// Subject is the invitation of an Invite, Revoke or Join, or the device of a Remove or Demote.

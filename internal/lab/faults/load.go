@@ -312,7 +312,8 @@ func stateOf[R ~[]any](rows []R) (check.State, error) {
 	return check.NewState(seq, chain, balances), err
 }
 
-// watch follows a live query for a moment. Each result is a stale read that began when the query did.
+// watch follows a live query for a moment. Each result is a read that began when the query did: a stale one or,
+// on a device with no copy, a remote one.
 func (u *user) watch() check.Op {
 	ctx, cancel := context.WithTimeout(context.Background(), pollInterval/2)
 	defer cancel()
@@ -322,7 +323,7 @@ func (u *user) watch() check.Op {
 		if op.End = u.now(); err != nil || noteState(&op, result) != nil {
 			break // the other reads record why a node fails
 		}
-		if op.Level = check.Stale; result.Remote { // a device with no copy is held to the promises of a remote read
+		if op.Level, op.Diverted = check.Stale, result.Remote; op.Diverted {
 			op.Level = check.Remote
 		}
 		if op.Position < last.Position {
