@@ -58,21 +58,22 @@ func (s *Strand) begin(ctx context.Context, o options) (*Tx, error) {
 	return t, nil
 }
 
-// runAll begins again if dropping the copy has cut the transaction short before it showed anything.
+// runAll begins again whenever dropping the copy cuts the transaction short before it has shown anything, or says why it can't.
 func (t *Tx) runAll(ctx context.Context, statements []programs.Statement) ([]*programs.Result, error) {
 	how := t.unshown
 	t.unshown = nil
-	results, err := t.inner.RunAll(ctx, statements)
-	if how == nil || !errors.Is(err, ErrSnapshotExpired) || !how.manager.Retired() {
-		return results, err
+	for {
+		results, err := t.inner.RunAll(ctx, statements)
+		if how == nil || !errors.Is(err, ErrSnapshotExpired) || !how.manager.Retired() {
+			return results, err
+		}
+		next, err := how.strand.begin(ctx, how.options)
+		if err != nil {
+			return nil, err
+		}
+		t.inner.Close()
+		t.inner, how = next.inner, next.unshown
 	}
-	next, refusal := how.strand.begin(ctx, how.options)
-	if refusal != nil {
-		return results, err
-	}
-	t.inner.Close()
-	t.inner = next.inner
-	return t.inner.RunAll(ctx, statements)
 }
 
 func (t *Tx) configure(ctx context.Context, o options) (err error) {

@@ -142,3 +142,20 @@ func TestATransactionThatMovesToANewCopyHasItsLevelsLabel(t *testing.T) {
 		tx.Discard()
 	}
 }
+
+func TestAFirstStatementThatCannotBeginAgainSaysWhy(t *testing.T) {
+	testkit.InSmallWorld(t, func(w *testkit.SmallWorld) {
+		phone, ctx := w.Open(), w.Context()
+		s := w.Admit(phone, "write")
+		tx := must(s.Begin(ctx))
+		defer tx.Discard()
+		must(0, s.DropCopy(ctx))
+		phone.Suspend()
+		if _, err := tx.Query("SELECT 1"); !errors.Is(err, strandline.ErrNoQuorum) {
+			w.Error("with no copy and no network, it gave", err)
+		}
+		if _, err := tx.Commit(ctx); err == nil {
+			w.Error("it then committed")
+		}
+	})
+}
