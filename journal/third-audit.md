@@ -24,7 +24,7 @@ One fault check had been narrowed after it failed, which also excused a real bug
 ## What held
 
 - **Hrana 3,** read against its specification and tried with about thirty odd requests: precedence of named arguments, conditions on skipped and later steps, unpadded base64, null fields and closed streams.
-  It differs in ways that [the docs](../docs/http.md#where-it-differs-from-sqlite) state: a spare named argument is ignored. Also, a second `store_sql` under one id is an error of that request, and a baton of a stream with no state can be guessed and gains nothing.
+  It differs in ways that [the docs](../docs/libsql.md#where-it-differs-from-sqlite) state: a spare named argument is ignored. Also, a second `store_sql` under one id is an error of that request, and a baton of a stream with no state can be guessed and gains nothing.
 - **Files and links.** Scripts with other line ends, byte order marks and encodings either gave the same rows or named the cause. So did databases in WAL mode, in UTF-16, with small pages, cut short or compressed.
   Links worked in brackets, quotes and capitals, and folded in a quoted mail. A relay's address in brackets or capitals is refused, with the part that is wrong.
 - **Defaults.** None was found that gives a wrong answer. The nearest are that every member may write every table unless `--default-can` says otherwise, and that a busy host takes up to four times its idle memory, whatever its container allows.
