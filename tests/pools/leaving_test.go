@@ -49,7 +49,6 @@ func TestAStrandIsMovedThoughAllItsHostsAreRemovedAtOnce(t *testing.T) {
 }
 
 // The history takes far longer to copy than the strand does, and must not be lost.
-// The move itself is expected to fail: see journal/pools.md.
 func TestALongHistoryIsMovedWithItsStrand(t *testing.T) {
 	inPool(t, unnamed(3), func(w *world) {
 		admin := w.found(1)
@@ -66,16 +65,19 @@ func TestALongHistoryIsMovedWithItsStrand(t *testing.T) {
 			w.packets.SetLink(w.hosts[3+i].ip.String(), packetnet.Link{Delay: 3 * time.Millisecond, Down: 32_000})
 			must(m.Drain(w.Context()))
 		}
-		time.Sleep(25 * time.Minute)
-		moved := areEmpty(old) && w.whole()
-		admin.start()
-		for _, err := range must(admin.Strand("s0")).Log(w.Context(), first) {
-			if w.is(err, nil); !moved {
-				w.Skip("expected failure: the history is kept, but the drain has not ended")
-			}
-			return
+		w.within(25*time.Minute, "the strand is moved", func() bool { return areEmpty(old) && w.whole() })
+		for _, m := range w.hosts[3:] {
+			w.packets.SetLink(m.ip.String(), packetnet.Link{Delay: 3 * time.Millisecond})
 		}
-		w.Fatal("the history is empty")
+		admin.start()
+		reached := first
+		for commit, err := range must(admin.Strand("s0")).Log(w.Context(), first) {
+			w.is(err, nil)
+			reached = commit.Position
+		}
+		if reached < first+51 {
+			w.Fatalf("the history ends at position %d", reached)
+		}
 	})
 }
 

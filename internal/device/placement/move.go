@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -29,6 +30,7 @@ const (
 	// invitationLife outlasts the offers, on clocks that differ.
 	invitationLife = 10 * time.Minute
 	// A new host is given up if it doesn't vote after leastCopyTime, and the time that a copy takes at slowestCopy bytes a second.
+	// It gets that time again whenever it has fetched more of the guest's history.
 	leastCopyTime, slowestCopy = 2 * time.Minute, 20_000
 	// maxSetbacks bounds the steps of one move that are refused for the moment, or are overtaken by another host's.
 	maxSetbacks = 8
@@ -61,8 +63,7 @@ type move struct {
 }
 
 func (m *move) run(ctx context.Context) error {
-	var awaited ids.Device
-	var awaitedSince time.Time
+	var awaited newcomer
 	// A guest's leader could otherwise keep a host at work for ever, by accepting steps that change nothing.
 	for steps, setbacks := 0, 0; steps < pool.MaxHosts; steps++ {
 		p, step, err := m.next(ctx)
@@ -76,16 +77,16 @@ func (m *move) run(ctx context.Context) error {
 			err = m.dismiss(ctx, step.Dismiss)
 		case !p.Well(p.Host(step.Await)):
 			return errors.New("the new host has fallen silent or slow")
-		case step.Await == awaited && m.isOverdue(ctx, time.Since(awaitedSince)):
-			m.passedOver = append(m.passedOver, awaited)
-			err = m.dismiss(ctx, awaited)
+		case step.Await == awaited.host && m.hasStalled(ctx, &awaited):
+			m.passedOver = append(m.passedOver, awaited.host)
+			err = m.dismiss(ctx, awaited.host)
 		default:
-			if step.Await == awaited {
+			if step.Await == awaited.host {
 				steps--
 			} else {
-				awaited, awaitedSince = step.Await, time.Now()
+				awaited = newcomer{step.Await, time.Now(), math.MaxUint64}
 			}
-			m.awaitVote(ctx, awaited, true, timing.Patience)
+			m.awaitVote(ctx, awaited.host, true, timing.Patience)
 		}
 		if err == nil {
 			continue
@@ -100,10 +101,25 @@ func (m *move) run(ctx context.Context) error {
 	return errors.New("the strand's hosts keep changing")
 }
 
-// isOverdue reports whether a new host has had its time. It fetches the guest's history before it votes, and that may be far the larger.
-func (m *move) isOverdue(ctx context.Context, waited time.Duration) bool {
-	copied := int64((waited - leastCopyTime).Seconds()) * slowestCopy
-	return copied > m.bytes && copied > m.bytes+m.guest.ArchiveBytes(ctx)
+// newcomer is a host whose vote is awaited. It lacked so many positions of the history at the time since.
+type newcomer struct {
+	host    ids.Device
+	since   time.Time
+	lacking uint64
+}
+
+// hasStalled reports whether a new host has had its time. It fetches the guest's history before it votes, which may be
+// far the larger, and another host would have to start again. So it is kept for as long as that gets anywhere.
+func (m *move) hasStalled(ctx context.Context, n *newcomer) bool {
+	if int64((time.Since(n.since)-leastCopyTime).Seconds())*slowestCopy <= m.bytes {
+		return false
+	}
+	lacking, err := m.guest.HistoryLacking(ctx, n.host)
+	if err != nil || lacking == 0 || lacking >= n.lacking { // 0 says that it has no archive
+		return true
+	}
+	n.since, n.lacking = time.Now(), lacking
+	return false
 }
 
 // next reads the guest and then the pool, both fresh. That also wakes an idle guest, and has it replace a dead leader.

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -29,7 +30,8 @@ const (
 //
 // It grows only backwards. Each new run starts empty at the replica's state, and takes the records that lead there, from
 // the log or from another voter, until it meets the run before it. So the last run is always of the replica's own past.
-// The others wait for a gap to be filled, and are never read. Each batch stores the contents with the records that they describe.
+// The others wait for a gap to be filled, and are read only back from a state that the asker has reached.
+// Each batch stores the contents with the records that they describe.
 type Archive struct {
 	Disk kv.Disk
 	// Prefix comes from [PrefixOf]. The contents are under the prefix itself.
@@ -37,7 +39,10 @@ type Archive struct {
 	// Spare returns how many more bytes the strand has room for, which may be negative. Count is told how many the archive takes.
 	Spare func() int64
 	Count func(bytes int64)
-	Lock  task.LongLock
+	// Lock is held for each change, and Mending for as long as gaps are being filled, so that no part is fetched twice.
+	Lock, Mending task.LongLock
+
+	unasked atomic.Bool
 }
 
 // PrefixOf starts the keys of a strand's archive. They share a store with the log's, and with all that docs/formats/protocol.md lists.
@@ -122,7 +127,16 @@ func (e *edit) last() *pb.Run {
 
 // Gather takes the records that the replica has applied from its log, drops those that are no longer wanted, and returns
 // the run that leads to its state. That is nil if the strand keeps none. It syncs nothing.
-func (a *Archive) Gather(r *replica.Replica) (*pb.Run, error) {
+func (a *Archive) Gather(r *replica.Replica) (*pb.Run, error) { return a.gather(r, false) }
+
+// Save is Gather for a log that is about to be trimmed. It starts no empty run: a device that follows a busy feed would
+// otherwise open a new gap while each part of the last was on its way, and never fill one.
+func (a *Archive) Save(r *replica.Replica) error {
+	_, err := a.gather(r, true)
+	return err
+}
+
+func (a *Archive) gather(r *replica.Replica, unlessEmpty bool) (*pb.Run, error) {
 	return a.change(nil, func(e *edit) (err error) {
 		// It is taken under the lock, so that it is no older than the last caller's.
 		if e.state = r.State(); !e.state.Usable() {
@@ -151,12 +165,20 @@ func (a *Archive) Gather(r *replica.Replica) (*pb.Run, error) {
 			more, err = e.prepend(record)
 			return more && err == nil
 		})
+		if unlessEmpty && len(e.Runs) > 1 && !e.last().GetComplete() && bytes.Equal(e.last().GetFirstKey(), end) {
+			e.Runs = e.Runs[:len(e.Runs)-1]
+		} else if more {
+			a.unasked.Store(true)
+		}
 		if err := cmp.Or(err, unread, e.commit()); err != nil {
 			return err
 		}
 		return e.expire()
 	})
 }
+
+// HasNewGap reports whether a gap has opened since [Archive.Mend] last looked.
+func (a *Archive) HasNewGap() bool { return a.unasked.Load() }
 
 // Clear deletes every record.
 func (a *Archive) Clear() error {
@@ -237,10 +259,14 @@ func (e *edit) link() (open bool, err error) {
 	return !run.GetComplete(), err
 }
 
+// keyIn returns the first of a run's keys that is at or after a position.
+func (a *Archive) keyIn(run *pb.Run, position uint64) []byte {
+	return slices.MaxFunc([][]byte{a.key(position, 0), run.GetFirstKey()}, bytes.Compare)
+}
+
 // keyAfter returns the key that follows a run's record which ends at a state, or nil if there is none.
 func (a *Archive) keyAfter(run *pb.Run, at *pb.Point) (key []byte, _ error) {
-	from := slices.MaxFunc([][]byte{a.key(at.GetPosition(), 0), run.GetFirstKey()}, bytes.Compare)
-	err := a.scan(from, run.GetEndKey(), func(r *pb.Record, _ int) bool {
+	err := a.scan(a.keyIn(run, at.GetPosition()), run.GetEndKey(), func(r *pb.Record, _ int) bool {
 		if same(endOf(r), at) {
 			key = a.key(r.GetPosition(), r.GetIndex()+1)
 		}
@@ -287,6 +313,7 @@ func (e *edit) expire() error {
 	}
 	if oldest := e.Runs[0]; bytes.Compare(oldest.GetFirstKey(), end) < 0 {
 		oldest.From, oldest.FirstKey, oldest.Complete = endOf(last), end, true
+		oldest.Cramped = last.GetTimeMs() >= horizon && last.GetPosition() > e.state.Roster.Changelog.From
 	}
 	return err
 }

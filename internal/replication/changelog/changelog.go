@@ -16,6 +16,9 @@ import (
 // ErrOff answers any question to a strand that keeps no records.
 var ErrOff = failure.New(failure.HistoryGone, "the strand keeps no history: an admin can start one with `strandline history NAME --keep 30d`")
 
+// ErrSilent takes the place of an answer that only a voter who can't be reached might better.
+var ErrSilent = failure.New(failure.Overloaded, "a storage device that may have that part of the history doesn't answer")
+
 var errBroken = failure.New(failure.HistoryGone, "a part of the strand's history is missing, or has just expired")
 
 func errBefore(first uint64) error {

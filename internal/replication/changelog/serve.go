@@ -6,6 +6,8 @@ import (
 	"errors"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/strandline/strandline/internal/basics/failure"
 	pb "github.com/strandline/strandline/internal/replication/changelog/changelogpb"
 	"github.com/strandline/strandline/internal/replication/replica"
@@ -14,26 +16,46 @@ import (
 // Ask puts a query to a voter.
 type Ask func(context.Context, *pb.Query) (*pb.Answer, error)
 
-// Mend is [Archive.Gather], and then fills the gap before the run from other voters. It fails if one that may have more doesn't answer.
-func (a *Archive) Mend(ctx context.Context, r *replica.Replica, fellows []Ask) (*pb.Run, error) {
+// Mend is [Archive.Gather], and then fills the gap before the run from other voters.
+// If one is left, it also returns how many of those didn't say whether they have more.
+func (a *Archive) Mend(ctx context.Context, r *replica.Replica, fellows []Ask) (_ *pb.Run, silent int, _ error) {
+	select {
+	case a.Mending <- struct{}{}:
+		defer a.Mending.Unlock()
+	case <-ctx.Done():
+		return nil, 0, context.Cause(ctx)
+	}
 	run, err := a.Gather(r)
-	var silence error
+	a.unasked.Store(false)
 	// They may have different parts, so it ends only once all have been asked in vain for the same one.
 	for i, inVain := 0, 0; err == nil && run != nil && !run.GetComplete(); {
 		if inVain == len(fellows) {
-			return run, silence
+			return run, silent, nil
 		}
 		from := run.GetFrom()
 		answer, unanswered := fellows[i](ctx, &pb.Query{FromStart: true, BackFrom: from, Mending: true})
 		if run, err = a.change(r.State(), func(e *edit) error { return e.prependAll(answer.GetRecords()) }); !same(run.GetFrom(), from) {
-			inVain, silence = 0, nil
+			inVain, silent = 0, 0
 			continue
 		}
-		if i, inVain = (i+1)%len(fellows), inVain+1; unanswered != nil && !errors.Is(unanswered, failure.HistoryGone) {
-			silence = failure.New(failure.Overloaded, "a storage device that may have that part of the history doesn't answer: %v", unanswered)
+		if i, inVain = (i+1)%len(fellows), inVain+1; isSilence(unanswered) {
+			silent++
 		}
 	}
-	return run, err
+	return run, 0, err
+}
+
+func isSilence(err error) bool { return err != nil && !errors.Is(err, failure.HistoryGone) }
+
+// Progress counts the positions that no run holds, up to the last run. That falls for as long as mending gets anywhere.
+func (a *Archive) Progress() (*pb.Answer, error) {
+	contents, err := a.Contents()
+	answer, reached := new(pb.Answer), uint64(0)
+	for _, run := range contents.GetRuns() {
+		answer.Lacking += max(run.GetFrom().GetPosition(), reached) - reached
+		reached = max(run.GetFrom().GetPosition(), run.GetTo().GetPosition())
+	}
+	return answer, err
 }
 
 func (e *edit) prependAll(newestFirst []*pb.Record) error {
@@ -43,40 +65,65 @@ func (e *edit) prependAll(newestFirst []*pb.Record) error {
 	horizon, err := e.horizon()
 	allowance := e.allowance()
 	for more := true; more && err == nil && len(newestFirst) > 0; newestFirst = newestFirst[1:] {
-		if newestFirst[0].GetTimeMs() < horizon || e.Bytes > allowance {
-			e.last().Complete = true
+		if expired := newestFirst[0].GetTimeMs() < horizon; expired || e.Bytes > allowance {
+			e.last().Complete, e.last().Cramped = true, !expired
 		}
 		more, err = e.prepend(newestFirst[0])
 	}
 	return err
 }
 
-// Refer puts a query that this voter can't answer to the others, which may have had more room. It returns nil if none can either.
-// They take this voter for the asker, so only a query that names a start which the true asker may see is passed on.
-func Refer(ctx context.Context, fellows []Ask, q *pb.Query, floor uint64) *pb.Answer {
-	if q.GetMending() || q.GetFromStart() || q.TimeMs != nil || q.GetAfter() < floor {
-		return nil
+// Refer puts a query to the other voters, which may have had more room, and returns the answer that starts earliest.
+// own is this voter's, or nil. They take this voter for the asker, so the query that they get starts no earlier than floor.
+// Unless an answer is all that was asked for, it fails if one of them is silent: that one may have the rest.
+func Refer(ctx context.Context, fellows []Ask, q *pb.Query, floor uint64, own *pb.Answer) (best *pb.Answer, err error) {
+	if q.GetAfter() < floor && !isOpenEnded(q) {
+		return own, nil
 	}
-	for _, ask := range fellows {
-		if answer, err := ask(ctx, &pb.Query{After: q.GetAfter(), BackFrom: q.GetBackFrom(), Mending: true}); err == nil {
-			return answer
+	q, best = proto.CloneOf(q), own
+	q.After, q.Mending = max(q.GetAfter(), floor), true
+	isWhole := func() bool { return best != nil && (!q.GetFromStart() || best.GetPosition() <= q.GetAfter()) }
+	for ; len(fellows) > 0 && !isWhole(); fellows = fellows[1:] {
+		switch answer, unanswered := fellows[0](ctx, q); {
+		case isSilence(unanswered):
+			err = ErrSilent
+		case unanswered == nil && (best == nil || answer.GetPosition() < best.GetPosition()):
+			best = answer
 		}
 	}
-	return nil
+	if isWhole() {
+		return best, nil
+	}
+	return best, err
+}
+
+// isOpenEnded reports whether a query takes whatever start there is.
+func isOpenEnded(q *pb.Query) bool { return q.GetFromStart() || q.TimeMs != nil }
+
+// Lend is [Archive.Answer] for a fellow that fills a gap, and reads any run. The fellow names a state that it has reached,
+// so what leads there is its own past. Two voters with different gaps could otherwise each hide what the other needs.
+func (a *Archive) Lend(q *pb.Query, floor uint64) (*pb.Answer, error) {
+	contents, err := a.Contents()
+	for _, run := range slices.Backward(contents.GetRuns()) {
+		if answer, err := a.backwards(run, floor, q.GetBackFrom()); len(answer.GetRecords()) > 0 || isSilence(err) {
+			return answer, err
+		}
+	}
+	return nil, cmp.Or[error](err, errBroken)
 }
 
 // Answer reads a run, for a device that may see only what follows the position floor.
 func (a *Archive) Answer(run *pb.Run, q *pb.Query, floor uint64) (*pb.Answer, error) {
 	floor = max(floor, run.GetFrom().GetPosition())
 	after := q.GetAfter()
-	if q.GetFromStart() {
-		after = floor
+	if isOpenEnded(q) {
+		after = max(after, floor)
 	}
 	switch {
 	case run == nil:
 		return nil, ErrOff
 	case q.TimeMs != nil:
-		return a.positionAt(run, floor, q.GetTimeMs())
+		return a.positionAt(run, after, q.GetTimeMs())
 	case after < floor:
 		return nil, errBefore(floor)
 	case after > run.GetTo().GetPosition():
@@ -118,7 +165,7 @@ func (a *Archive) backwards(run *pb.Run, after uint64, from *pb.Point) (*pb.Answ
 		var sizes []int
 		first, total := max(after+1, from.GetPosition()-min(from.GetPosition(), window)), 0
 		records, filled = nil, first == after+1
-		err = a.scan(a.key(first, 0), end, func(r *pb.Record, size int) bool {
+		err = a.scan(a.keyIn(run, first), end, func(r *pb.Record, size int) bool {
 			dropThrough(r, after)
 			records, sizes, total = append(records, r), append(sizes, size), total+size
 			for filled = filled || total > partBytes; total > partBytes && len(records) > 1; records, sizes = records[1:], sizes[1:] {

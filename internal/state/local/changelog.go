@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/disk/kv"
@@ -34,7 +35,7 @@ type archiving struct {
 func (s *Strand) Archive() *changelog.Archive {
 	s.archiving.once.Do(func() {
 		s.archiving.archive = &changelog.Archive{
-			Disk: s.Device.Disk.Records(), Prefix: changelog.PrefixOf(s.ID), Lock: task.NewLongLock(),
+			Disk: s.Device.Disk.Records(), Prefix: changelog.PrefixOf(s.ID), Lock: task.NewLongLock(), Mending: task.NewLongLock(),
 			Spare: func() int64 { return s.largestSize() - int64(s.Replica.Pages().Count())*pages.Size },
 			Count: func(bytes int64) { s.Device.Quota.CountArchive(s.ID, bytes) },
 		}
@@ -65,9 +66,10 @@ func (s *Strand) saveRecords(state *replica.State) error {
 	case !stores:
 		return unlessFull(s.Archive().Clear())
 	}
-	if _, err := s.Archive().Gather(s.Replica); err != nil {
+	if err := s.Archive().Save(s.Replica); err != nil {
 		return unlessFull(err)
 	}
+	s.MendArchiveSoon()
 	return s.Archive().Disk.Sync()
 }
 
@@ -78,25 +80,47 @@ func unlessFull(err error) error {
 	return err
 }
 
-// MendArchive fetches the records that this device lacks from the voters, and returns what it then has.
-func (s *Strand) MendArchive(ctx context.Context) (*changelogpb.Run, error) {
+// MendArchive is [changelog.Archive.Mend] from the other voters.
+func (s *Strand) MendArchive(ctx context.Context) (_ *changelogpb.Run, silent int, _ error) {
 	return s.Archive().Mend(ctx, s.Replica, s.OtherArchives())
+}
+
+// InheritArchive must succeed before a device becomes a voter, since the one that it replaces may then erase its records.
+//
+// Each record was committed by a majority, so any majority has them all. A newcomer that has all that a majority has keeps
+// that true, however many voters are replaced. Its seat takes a majority anyway, so a dead voter holds up no repair.
+// A device that already counts as a voter doesn't wait: the others may need it in order to answer at all.
+func (s *Strand) InheritArchive(ctx context.Context) error {
+	voters := s.Courier.Voters()
+	if !s.KeepsChangelog() || council.Has(voters, s.Device.Self) {
+		return nil
+	}
+	_, silent, err := s.MendArchive(ctx)
+	if err == nil && 2*silent >= len(voters.GetDevices()) {
+		return changelog.ErrSilent
+	}
+	return err
 }
 
 // OtherArchives returns a way to ask each of the other voters.
 func (s *Strand) OtherArchives() (fellows []changelog.Ask) {
 	for _, voter := range council.Devices(s.Courier.Voters()) {
 		if voter != s.Device.Self {
-			fellows = append(fellows, AskChangelog(func(ctx context.Context, call *wire.Call) (*wire.Reply, error) {
-				ctx, cancel := context.WithCancel(ctx)
-				defer cancel()
-				silence := time.AfterFunc(timing.Answer, cancel)
-				defer silence.Stop()
-				return s.Device.Call(ctx, voter, link.Bulk, s.ID, call, func(within time.Duration) { silence.Reset(within + timing.Answer) })
-			}))
+			fellows = append(fellows, s.ArchiveOf(voter))
 		}
 	}
 	return fellows
+}
+
+// ArchiveOf returns a way to ask one storage device.
+func (s *Strand) ArchiveOf(device ids.Device) changelog.Ask {
+	return AskChangelog(func(ctx context.Context, call *wire.Call) (*wire.Reply, error) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		silence := time.AfterFunc(timing.Answer, cancel)
+		defer silence.Stop()
+		return s.Device.Call(ctx, device, link.Bulk, s.ID, call, func(within time.Duration) { silence.Reset(within + timing.Answer) })
+	})
 }
 
 // KeepsChangelog reports whether this device is to have an archive.
@@ -109,12 +133,14 @@ func (s *Strand) KeepsChangelog() bool {
 	return stores
 }
 
-// MendArchiveSoon does that in the background, until every voter has answered.
+// MendArchiveSoon fills gaps in the background, until every voter has answered.
 func (s *Strand) MendArchiveSoon() {
-	if config := s.Replica.State().Config; s.KeepsChangelog() && config != s.archiving.mendedFor.Load() {
+	if config := s.Replica.State().Config; s.KeepsChangelog() && (config != s.archiving.mendedFor.Load() || s.Archive().HasNewGap()) {
 		s.Chore(&s.archiving.mending, func(ctx context.Context) error {
-			_, err := s.MendArchive(ctx)
-			if err == nil {
+			_, silent, err := s.MendArchive(ctx)
+			if silent > 0 {
+				return changelog.ErrSilent
+			} else if err == nil {
 				s.archiving.mendedFor.Store(config)
 			}
 			return err

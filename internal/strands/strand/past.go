@@ -4,13 +4,21 @@ import (
 	"context"
 	"errors"
 
+	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/replication/changelog"
+	"github.com/strandline/strandline/internal/replication/changelog/changelogpb"
 	"github.com/strandline/strandline/internal/sql/engine"
 	"github.com/strandline/strandline/internal/state/local"
 )
 
 // AskChangelog puts queries to the voters.
 func (s *Strand) AskChangelog() changelog.Ask { return local.AskChangelog(s.remote.Ask) }
+
+// HistoryLacking asks a storage device how many positions its archive lacks.
+func (s *Strand) HistoryLacking(ctx context.Context, device ids.Device) (uint64, error) {
+	answer, err := s.local.ArchiveOf(device)(ctx, &changelogpb.Query{Progress: true})
+	return answer.GetLacking(), err
+}
 
 // AtPosition lends fn the strand's pages as they were at a position, and the mark of their export.
 func (s *Strand) AtPosition(ctx context.Context, position uint64, fn func(engine.Base, engine.Mark) error) (err error) {

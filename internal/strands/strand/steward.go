@@ -86,9 +86,8 @@ func (s *steward) perform(ctx context.Context, todo role.Task) error {
 	case role.Verify:
 		return s.verify(ctx)
 	case role.TakeSeat:
-		// The voter that this one replaces may soon erase its records. But a strand needs a voter more than it needs those.
-		if s.KeepsChangelog() {
-			_, _ = s.MendArchive(ctx)
+		if err := s.InheritArchive(ctx); err != nil {
+			return err
 		}
 		return s.takeSeat(ctx)
 	default:

@@ -60,13 +60,3 @@ func (s *Strand) asGuest(matters func(roster.Device) bool) pool.Guest {
 	slices.SortFunc(g.Joining, ids.Device.Compare) // a move waits for the first
 	return g
 }
-
-// ArchiveBytes returns the size of the history that this device keeps, or 0 if that can't be read.
-func (s *Strand) ArchiveBytes(ctx context.Context) int64 {
-	if !s.local.KeepsChangelog() {
-		return 0
-	}
-	_, _ = s.local.MendArchive(ctx) // much of it may still be in the log, or only on other voters
-	contents, _ := s.local.Archive().Contents()
-	return contents.GetBytes()
-}

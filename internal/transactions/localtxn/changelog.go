@@ -1,6 +1,7 @@
 package localtxn
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -19,39 +20,62 @@ func (s *Server) Changelog(ctx context.Context, from ids.Device, query []byte, p
 	if wire.Unmarshal(query, q) != nil {
 		return nil, failure.New(failure.Invalid, "the query is malformed")
 	}
+	if q.GetProgress() {
+		answer, err := s.Archive().Progress()
+		return s.replyWith(from, answer, err)
+	}
 	r, err := s.readFor(ctx, from, 0)
 	if err != nil {
 		return nil, err
 	}
-	floor, keeps := r.Snapshot.Roster.SeesChangesAfter(from), r.Snapshot.Roster.Changelog.Keep != 0
-	r.Release()
+	kept := r.Snapshot.Roster.Changelog
+	floor := max(r.Snapshot.Roster.SeesChangesAfter(from), kept.From)
+	if r.Release(); kept.Keep == 0 {
+		return nil, changelog.ErrOff
+	}
 	return s.inTurn(ctx, from, promise, func() (*wire.Reply, error) {
-		answer, err := s.fromArchive(ctx, q, floor)
-		if keeps && (errors.Is(err, failure.HistoryGone) || errors.Is(err, kv.ErrFull)) {
-			if answer = changelog.Refer(ctx, s.OtherArchives(), q, floor); answer != nil {
-				err = nil
-			}
-		}
-		if err != nil {
-			return nil, err
-		}
-		// The run may be newer than the snapshot, and so hold the asker's removal.
-		if err := s.CheckMember(from); err != nil {
-			return nil, err
-		}
-		return &wire.Reply{Body: wire.Marshal(answer)}, nil
+		defer s.MendArchiveSoon()
+		answer, err := s.fromArchives(ctx, q, floor)
+		return s.replyWith(from, answer, err)
 	})
 }
 
-func (s *Server) fromArchive(ctx context.Context, q *changelogpb.Query, floor uint64) (*changelogpb.Answer, error) {
-	run, err := s.Archive().Gather(s.Replica)
-	if err != nil {
+// replyWith checks the asker last, since the archive may be newer than any snapshot, and so hold its removal.
+func (s *Server) replyWith(to ids.Device, answer *changelogpb.Answer, err error) (*wire.Reply, error) {
+	if err = cmp.Or(s.CheckMember(to), err); err != nil {
 		return nil, err
 	}
-	answer, err := s.Archive().Answer(run, q, floor)
-	if run != nil && !run.GetComplete() && !q.GetMending() && (q.GetFromStart() || errors.Is(err, failure.HistoryGone)) {
-		if run, err = s.MendArchive(ctx); err == nil {
+	return &wire.Reply{Body: wire.Marshal(answer)}, nil
+}
+
+// fromArchives answers for all the voters, unless one of them asks. Nothing is called gone that another may have.
+func (s *Server) fromArchives(ctx context.Context, q *changelogpb.Query, floor uint64) (answer *changelogpb.Answer, _ error) {
+	run, err := s.Archive().Gather(s.Replica)
+	switch {
+	case err != nil:
+	case q.GetMending() && q.GetFromStart() && q.GetBackFrom() != nil:
+		return s.Archive().Lend(q, floor)
+	default:
+		answer, err = s.Archive().Answer(run, q, floor)
+	}
+	fallsShort := func() bool {
+		return errors.Is(err, failure.HistoryGone) || err == nil && q.GetFromStart() && run.GetFrom().GetPosition() > floor
+	}
+	if q.GetMending() {
+		return answer, err
+	}
+	if run != nil && !run.GetComplete() && fallsShort() {
+		var silent int
+		if run, silent, err = s.MendArchive(ctx); err == nil {
 			answer, err = s.Archive().Answer(run, q, floor)
+		}
+		if silent > 0 && fallsShort() {
+			return nil, changelog.ErrSilent
+		}
+	}
+	if run.GetCramped() && fallsShort() || errors.Is(err, kv.ErrFull) {
+		if best, silence := changelog.Refer(ctx, s.OtherArchives(), q, floor, answer); best != nil || silence != nil {
+			return best, silence
 		}
 	}
 	return answer, err

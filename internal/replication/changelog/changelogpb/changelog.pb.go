@@ -258,7 +258,9 @@ type Run struct {
 	FirstKey []byte                 `protobuf:"bytes,3,opt,name=first_key,json=firstKey,proto3" json:"first_key,omitempty"`
 	EndKey   []byte                 `protobuf:"bytes,4,opt,name=end_key,json=endKey,proto3" json:"end_key,omitempty"`
 	// Nothing earlier is wanted.
-	Complete      bool `protobuf:"varint,5,opt,name=complete,proto3" json:"complete,omitempty"`
+	Complete bool `protobuf:"varint,5,opt,name=complete,proto3" json:"complete,omitempty"`
+	// That is for lack of room, so other voters may have more.
+	Cramped       bool `protobuf:"varint,6,opt,name=cramped,proto3" json:"cramped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -328,6 +330,13 @@ func (x *Run) GetComplete() bool {
 	return false
 }
 
+func (x *Run) GetCramped() bool {
+	if x != nil {
+		return x.Cramped
+	}
+	return false
+}
+
 // Contents describes a device's archive.
 type Contents struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -385,14 +394,16 @@ func (x *Contents) GetBytes() int64 {
 type Query struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	After uint64                 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
-	// Start at the first that the asker may see, in place of after.
+	// Start later than after, if the asker may see nothing so early.
 	FromStart bool `protobuf:"varint,2,opt,name=from_start,json=fromStart,proto3" json:"from_start,omitempty"`
 	// Asks for whole records that lead to this state, newest first.
 	BackFrom *Point `protobuf:"bytes,3,opt,name=back_from,json=backFrom,proto3" json:"back_from,omitempty"`
-	// Asks only for the position at that time.
+	// Asks only for the position at that time, which must be later than after.
 	TimeMs *int64 `protobuf:"varint,4,opt,name=time_ms,json=timeMs,proto3,oneof" json:"time_ms,omitempty"`
 	// The asker is filling its own gap, so the voter is not to ask others in turn.
-	Mending       bool `protobuf:"varint,5,opt,name=mending,proto3" json:"mending,omitempty"`
+	Mending bool `protobuf:"varint,5,opt,name=mending,proto3" json:"mending,omitempty"`
+	// Asks only how many positions the archive lacks. A storage device answers that before it votes.
+	Progress      bool `protobuf:"varint,6,opt,name=progress,proto3" json:"progress,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -462,6 +473,13 @@ func (x *Query) GetMending() bool {
 	return false
 }
 
+func (x *Query) GetProgress() bool {
+	if x != nil {
+		return x.Progress
+	}
+	return false
+}
+
 type Answer struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Records []*Record              `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
@@ -469,6 +487,7 @@ type Answer struct {
 	Position uint64 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
 	// The last that the voter has.
 	Latest        uint64 `protobuf:"varint,3,opt,name=latest,proto3" json:"latest,omitempty"`
+	Lacking       uint64 `protobuf:"varint,4,opt,name=lacking,proto3" json:"lacking,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -524,6 +543,13 @@ func (x *Answer) GetLatest() uint64 {
 	return 0
 }
 
+func (x *Answer) GetLacking() uint64 {
+	if x != nil {
+		return x.Lacking
+	}
+	return 0
+}
+
 var File_changelog_proto protoreflect.FileDescriptor
 
 const file_changelog_proto_rawDesc = "" +
@@ -547,29 +573,32 @@ const file_changelog_proto_rawDesc = "" +
 	"\brestores\x18\x06 \x01(\bR\brestores\"?\n" +
 	"\x05Point\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1a\n" +
-	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\"\xb5\x01\n" +
+	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\"\xcf\x01\n" +
 	"\x03Run\x12/\n" +
 	"\x04from\x18\x01 \x01(\v2\x1b.strandline.changelog.PointR\x04from\x12+\n" +
 	"\x02to\x18\x02 \x01(\v2\x1b.strandline.changelog.PointR\x02to\x12\x1b\n" +
 	"\tfirst_key\x18\x03 \x01(\fR\bfirstKey\x12\x17\n" +
 	"\aend_key\x18\x04 \x01(\fR\x06endKey\x12\x1a\n" +
-	"\bcomplete\x18\x05 \x01(\bR\bcomplete\"O\n" +
+	"\bcomplete\x18\x05 \x01(\bR\bcomplete\x12\x18\n" +
+	"\acramped\x18\x06 \x01(\bR\acramped\"O\n" +
 	"\bContents\x12-\n" +
 	"\x04runs\x18\x01 \x03(\v2\x19.strandline.changelog.RunR\x04runs\x12\x14\n" +
-	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\"\xba\x01\n" +
+	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\"\xd6\x01\n" +
 	"\x05Query\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x1d\n" +
 	"\n" +
 	"from_start\x18\x02 \x01(\bR\tfromStart\x128\n" +
 	"\tback_from\x18\x03 \x01(\v2\x1b.strandline.changelog.PointR\bbackFrom\x12\x1c\n" +
 	"\atime_ms\x18\x04 \x01(\x03H\x00R\x06timeMs\x88\x01\x01\x12\x18\n" +
-	"\amending\x18\x05 \x01(\bR\amendingB\n" +
+	"\amending\x18\x05 \x01(\bR\amending\x12\x1a\n" +
+	"\bprogress\x18\x06 \x01(\bR\bprogressB\n" +
 	"\n" +
-	"\b_time_ms\"t\n" +
+	"\b_time_ms\"\x8e\x01\n" +
 	"\x06Answer\x126\n" +
 	"\arecords\x18\x01 \x03(\v2\x1c.strandline.changelog.RecordR\arecords\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x16\n" +
-	"\x06latest\x18\x03 \x01(\x04R\x06latestBMZKgithub.com/strandline/strandline/internal/replication/changelog/changelogpbb\x06proto3"
+	"\x06latest\x18\x03 \x01(\x04R\x06latest\x12\x18\n" +
+	"\alacking\x18\x04 \x01(\x04R\alackingBMZKgithub.com/strandline/strandline/internal/replication/changelog/changelogpbb\x06proto3"
 
 var (
 	file_changelog_proto_rawDescOnce sync.Once
