@@ -102,6 +102,21 @@ var errUnwanted = errors.New("the caller has left the loop")
 
 // readLog moves a cursor past each commit that it yields.
 func (s *Strand) readLog(ctx context.Context, cursor *Position, yield func(Commit, error) bool) error {
+	return s.readSteps(ctx, cursor, func(position Position, record *changelogpb.Record, step *changelogpb.Step) error {
+		difference, err := s.differenceOf(ctx, position, step)
+		device, _ := ids.DeviceFrom(step.GetDevice()) // the leader wrote it
+		if err == nil && !yield(Commit{
+			Position: position, Time: time.UnixMilli(record.GetTimeMs()).UTC(), Member: step.GetMember(), Device: device.String(),
+			Changes: changesOf(difference), Restore: step.GetRestores(), Truncated: difference.Truncated,
+		}, nil) {
+			return errUnwanted
+		}
+		return err
+	})
+}
+
+// readSteps moves a cursor past each commit that visit accepts.
+func (s *Strand) readSteps(ctx context.Context, cursor *Position, visit func(Position, *changelogpb.Record, *changelogpb.Step) error) error {
 	for goal := Position(0); goal == 0 || *cursor < goal; {
 		answer, err := s.strand().AskChangelog()(ctx, &changelogpb.Query{After: *cursor, FromStart: *cursor == 0})
 		if err != nil {
@@ -112,18 +127,10 @@ func (s *Strand) readLog(ctx context.Context, cursor *Position, yield func(Commi
 		}
 		for _, record := range answer.GetRecords() {
 			for _, step := range record.GetSteps() {
-				difference, err := s.differenceOf(ctx, *cursor+1, step)
-				if err != nil {
+				if err := visit(*cursor+1, record, step); err != nil {
 					return err
 				}
 				*cursor++
-				device, _ := ids.DeviceFrom(step.GetDevice()) // the leader wrote it
-				if !yield(Commit{
-					Position: *cursor, Time: time.UnixMilli(record.GetTimeMs()).UTC(), Member: step.GetMember(), Device: device.String(),
-					Changes: changesOf(difference), Restore: step.GetRestores(), Truncated: difference.Truncated,
-				}, nil) {
-					return errUnwanted
-				}
 			}
 		}
 	}

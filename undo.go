@@ -14,7 +14,9 @@ import (
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/replication/changelog/changelogpb"
 	"github.com/strandline/strandline/internal/sql/engine"
+	"github.com/strandline/strandline/internal/sql/programs"
 	"github.com/strandline/strandline/internal/strands/strand"
+	"github.com/strandline/strandline/internal/trust/roster"
 )
 
 // PositionAt returns the position of the last commit that is no later than a time, if the strand's history has it.
@@ -48,22 +50,37 @@ func (s *Strand) RestoreAt(ctx context.Context, position Position) (Position, er
 // It fails with [ErrConflict], and names the rows, if a value that the commit wrote has changed since.
 // The write becomes [Undone], as after a restore.
 func (s *Strand) Undo(ctx context.Context, position Position) (Position, error) {
-	rows, err := s.rowsToUndo(ctx, position)
+	rows, vacated, err := s.rowsToUndo(ctx, position)
 	if err != nil {
 		return 0, err
 	}
-	changed, err := s.notStanding(ctx, rows)
-	if err == nil && len(changed) == 0 {
-		changed, err = s.replacedSince(ctx, position, rows)
+	// What looks like an update of such a row may have been one row's deletion and another's insertion.
+	doubtful := slices.DeleteFunc(rowsAmong(rows, vacated), func(r engine.RowChange) bool { return r.Old == nil })
+	changed, err := s.notStanding(ctx, slices.Concat(rows, asWholeRows(doubtful)))
+	for checked, attempts := position, 0; err == nil && len(changed) == 0; attempts++ {
+		if attempts == undoAttempts {
+			return 0, failure.New(ErrConflict, "nothing was undone, because the strand's schema or the rows beside the commit's kept changing: try again")
+		}
+		if changed, err = s.replacedSince(ctx, position, &checked, rows); err == nil && len(changed) == 0 {
+			if at, err := s.submitUndo(ctx, position, checked, rows); !engine.IsOvertaken(err) {
+				return at, err
+			}
+		}
 	}
 	if err != nil {
 		return 0, err
-	} else if len(changed) > 0 {
-		return 0, failure.New(ErrConflict, "nothing was undone, because %d of the commit's %d rows have changed since: %s",
-			len(changed), len(rows), failure.Shorten(strings.Join(convert(changed, engine.RowChange.String), ", "), failure.MaxMessage))
 	}
+	names := slices.Compact(slices.Sorted(slices.Values(convert(changed, engine.RowChange.String))))
+	return 0, failure.New(ErrConflict, "nothing was undone, because %d of the commit's %d rows have changed since: %s",
+		len(names), len(rows), failure.Shorten(strings.Join(names, ", "), failure.MaxMessage))
+}
+
+// undoAttempts is how often an undo reads the log further, because a commit since may have given one of its rows' ids away.
+const undoAttempts = 8
+
+func (s *Strand) submitUndo(ctx context.Context, position, checked Position, rows []engine.RowChange) (Position, error) {
 	submit := func(keysOff bool) (Position, error) {
-		program, err := engine.UndoProgram(position, rows, keysOff) // which checks the values again, in its place
+		program, err := engine.UndoProgram(position, checked, rows, keysOff) // which checks the values again, in its place
 		if err != nil {
 			return 0, err
 		}
@@ -95,56 +112,90 @@ func (s *Strand) notStanding(ctx context.Context, rows []engine.RowChange) (chan
 	return changed, nil
 }
 
-// replacedSince returns the rows that a commit updated, and whose ids may now be other rows'. SQLite gives a deleted row's id again.
-// Only the log can tell that from a change of the row's other columns.
-func (s *Strand) replacedSince(ctx context.Context, position Position, rows []engine.RowChange) (replaced []engine.RowChange, _ error) {
-	var whole []engine.RowChange
+// rowsAmong returns the changes that left a row with one of some ids.
+func rowsAmong(rows []engine.RowChange, ids programs.RowIDs) []engine.RowChange {
+	if len(ids) == 0 {
+		return nil
+	}
+	var among []engine.RowChange
 	for _, r := range rows {
-		if r.Table.HasRowID && r.Old != nil && r.New != nil {
-			whole = append(whole, engine.RowChange{Table: r.Table, New: r.New})
+		if id, ok := r.NewID(); ok && ids.Has(r.Table.Name, id) {
+			among = append(among, r)
 		}
 	}
-	differing, err := s.notStanding(ctx, whole)
-	if len(differing) == 0 {
-		return nil, err
-	}
-	suspects := map[string]map[any]engine.RowChange{} // by table and row id
-	for _, r := range differing {
-		if suspects[r.Table.Name] == nil {
-			suspects[r.Table.Name] = map[any]engine.RowChange{}
-		}
-		suspects[r.Table.Name][r.New[0]] = r
-	}
-	for commit, err := range s.Log(ctx, position) {
-		if err != nil || commit.Truncated {
-			return differing, err
-		}
-		for _, c := range commit.Changes {
-			switch ofTable := suspects[c.Table]; {
-			case c.Op == "drop" || c.Op == "alter": // a table that is built anew may number its rows anew
-				replaced = slices.AppendSeq(replaced, maps.Values(ofTable))
-				clear(ofTable)
-			case c.Op == "delete" && c.RowID != nil && ofTable[*c.RowID].Table != nil:
-				replaced = append(replaced, ofTable[*c.RowID])
-				delete(ofTable, *c.RowID)
-			}
-		}
-	}
-	return replaced, nil
+	return among
 }
 
-func (s *Strand) rowsToUndo(ctx context.Context, position Position) ([]engine.RowChange, error) {
-	answer, err := s.strand().AskChangelog()(ctx, &changelogpb.Query{After: max(position, 1) - 1})
+// asWholeRows returns changes that stand only if every column is as the commit left it.
+func asWholeRows(rows []engine.RowChange) []engine.RowChange {
+	return convert(rows, func(r engine.RowChange) engine.RowChange { return engine.RowChange{Table: r.Table, New: r.New} })
+}
+
+// replacedSince reads the log on from checked, and returns those of a commit's rows whose ids may now be other rows'.
+// SQLite gives a deleted row's id again. Where the log can't tell that from an update, the row must be the same in every column.
+func (s *Strand) replacedSince(ctx context.Context, position Position, checked *Position, rows []engine.RowChange) (deleted []engine.RowChange, _ error) {
+	r, err := s.roster(ctx, nil)
 	if err != nil {
 		return nil, err
-	} else if len(answer.GetRecords()) == 0 {
-		return nil, failure.New(ErrInvalid, "the strand has not reached position %d", position)
 	}
-	d, err := s.differenceOf(ctx, position, answer.GetRecords()[0].GetSteps()[0])
+	// A later commit and the restore or undo that took it back leave each row its id.
+	cancels := func(at Position) bool {
+		by := r.Restores.Undoing(at).By
+		return slices.ContainsFunc(r.Restores, func(u roster.Restore) bool {
+			return (u.Position == at || u.Position == by) && u.After >= position && !u.Unsure
+		})
+	}
+	type rowID struct {
+		table string
+		id    any
+	}
+	doubtful := map[rowID]engine.RowChange{}
+	err = s.readSteps(ctx, checked, func(at Position, _ *changelogpb.Record, step *changelogpb.Step) error {
+		suspects := rowsAmong(rows, programs.DecodeRowIDs(step.GetVacated()))
+		if len(suspects) == 0 || len(deleted) > 0 || cancels(at) {
+			return nil
+		}
+		d, err := s.differenceOf(ctx, at, step)
+		remains := map[rowID]bool{}
+		for _, c := range d.Rows {
+			if id, ok := c.NewID(); ok {
+				remains[rowID{c.Table.Name, id}] = true
+			} else if c.Table.HasRowID && c.New == nil {
+				id, _ := c.Old[0].(int64)
+				remains[rowID{c.Table.Name, id}] = false
+			}
+		}
+		for _, row := range suspects {
+			id := rowID{row.Table.Name, row.New[0]}
+			redefined := slices.ContainsFunc(d.Objects, func(o engine.ObjectChange) bool { return o.Name == id.table })
+			if stays, written := remains[id]; written && !stays {
+				deleted = append(deleted, row)
+			} else if written || redefined || d.Truncated {
+				doubtful[id] = row
+			}
+		}
+		return err
+	})
+	if err != nil || len(deleted) > 0 {
+		return deleted, err
+	}
+	return s.notStanding(ctx, asWholeRows(slices.Collect(maps.Values(doubtful))))
+}
+
+// rowsToUndo also returns the ids that the commit vacated.
+func (s *Strand) rowsToUndo(ctx context.Context, position Position) ([]engine.RowChange, programs.RowIDs, error) {
+	answer, err := s.strand().AskChangelog()(ctx, &changelogpb.Query{After: max(position, 1) - 1})
+	if err != nil {
+		return nil, nil, err
+	} else if len(answer.GetRecords()) == 0 {
+		return nil, nil, failure.New(ErrInvalid, "the strand has not reached position %d", position)
+	}
+	step := answer.GetRecords()[0].GetSteps()[0]
+	d, err := s.differenceOf(ctx, position, step)
 	var why string
 	switch {
 	case err != nil:
-		return nil, err
+		return nil, nil, err
 	case len(d.Objects) > 0 || d.Migrates:
 		why = "it changed the schema or the user_version: restore the position before it"
 	case d.Truncated:
@@ -154,7 +205,7 @@ func (s *Strand) rowsToUndo(ctx context.Context, position Position) ([]engine.Ro
 	case slices.ContainsFunc(d.Rows, func(r engine.RowChange) bool { return strings.HasPrefix(r.Table.Name, "strand_") }):
 		why = "it changed the strand's members: use grant, invite or revoke"
 	default:
-		return d.Rows, nil
+		return d.Rows, programs.DecodeRowIDs(step.GetVacated()), nil
 	}
-	return nil, failure.New(ErrInvalid, "the commit at position %d can't be undone, because %s", position, why)
+	return nil, nil, failure.New(ErrInvalid, "the commit at position %d can't be undone, because %s", position, why)
 }

@@ -33,7 +33,9 @@ func (h *head) judgeOnRecord(j *job) error {
 	if b.stepIsTaken = h.position != position; b.stepIsTaken {
 		b.authors = append(b.authors, &changelogpb.Step{
 			Device: j.from[:], Member: h.roster.Devices[j.from].Member, Restores: h.roster.Restores.Latest() == h.position,
+			Vacated: h.writer.Vacated(),
 		})
+		h.vacancies.note(h.position, h.writer.Vacated())
 	}
 	return err
 }

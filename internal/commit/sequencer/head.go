@@ -60,6 +60,7 @@ type head struct {
 	// unswept says that the last sweep stopped before it had finished.
 	unswept   bool
 	stillness stillness
+	vacancies vacancies
 
 	round   round
 	open    *batch

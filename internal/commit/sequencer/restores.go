@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"slices"
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/failure"
@@ -32,16 +33,48 @@ func (h *head) noteRestore(j *job, mark engine.Mark) error {
 }
 
 // checkUndo lets a commit be undone only while it counts. Rows that look like those of one that doesn't are a later write's.
+// So may those be that have its rows' ids. The device has ruled that out up to a position, and the leader does from there on.
 func (h *head) checkUndo(j *job) error {
-	if len(h.roster.Restores) == 0 {
+	if h.roster.Changelog.From == 0 && len(h.roster.Restores) == 0 {
 		return nil
 	}
-	if position := programs.Undoes(j.tx.GetProgram()); position != 0 {
-		if undoing := h.roster.Restores.Undoing(position); undoing.By != 0 && !undoing.Unsure {
-			return failure.New(failure.Conflict, "the commit at position %d has been undone already, at position %d", position, undoing.By)
-		}
+	undo := programs.Undoes(j.tx.GetProgram())
+	if undo.Position == 0 {
+		return nil
+	}
+	if undoing := h.roster.Restores.Undoing(undo.Position); undoing.By != 0 && !undoing.Unsure {
+		return failure.New(failure.Conflict, "the commit at position %d has been undone already, at position %d", undo.Position, undoing.By)
+	}
+	unseen := !h.open.recorded || undo.Checked < max(h.openedAt, h.roster.Changelog.From)
+	if unseen || h.vacancies.since(undo.Checked, programs.DecodeRowIDs(undo.RowIDs)) {
+		return engine.ErrOvertaken
 	}
 	return nil
+}
+
+// vacancies are the row ids that the latest recorded commits have vacated, oldest first.
+type vacancies []vacancy
+
+type vacancy struct {
+	position uint64
+	ids      programs.RowIDs
+}
+
+// maxVacancies covers the round trip of an undo, in a strand whose every commit deletes a row.
+const maxVacancies = 2048
+
+func (v *vacancies) note(position uint64, encoded []byte) {
+	if len(encoded) == 0 {
+		return
+	}
+	if *v = append(*v, vacancy{position, programs.DecodeRowIDs(encoded)}); len(*v) > maxVacancies {
+		*v = (*v)[1:]
+		(*v)[0].ids = programs.EveryRowID() // it stands for those that are forgotten
+	}
+}
+
+func (v *vacancies) since(position uint64, ids programs.RowIDs) bool {
+	return slices.ContainsFunc(*v, func(one vacancy) bool { return one.position > position && one.ids.Meets(ids) })
 }
 
 // noteUndo lists an undo as a restore of just one commit.

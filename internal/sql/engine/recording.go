@@ -8,6 +8,7 @@ import (
 	"github.com/ncruces/go-sqlite3"
 
 	"github.com/strandline/strandline/internal/disk/pages"
+	"github.com/strandline/strandline/internal/sql/programs"
 )
 
 // maxRecordedBytes bounds the rows that are kept of one commit. They are gathered while other writes wait.
@@ -18,6 +19,8 @@ type Step struct {
 	// Rows is for [DecodeChanges]. It is empty if Unrecorded, which says that they were many or that the schema changed.
 	Rows       []byte
 	Unrecorded bool
+	// Vacated encodes the [programs.RowIDs] that a row may have given up, and that another may so have taken.
+	Vacated []byte
 	// count and earlier are the size before it, and the pages as they were of those that it changed. A nil page is the batch's base's.
 	count   uint32
 	earlier map[uint32]*pages.Page
@@ -27,6 +30,9 @@ type Step struct {
 func (w *Writer) BeginStep() {
 	w.steps = append(w.steps, Step{count: w.batch.Changes.Count})
 }
+
+// Vacated returns [Step.Vacated] of the present step.
+func (w *Writer) Vacated() []byte { return w.steps[len(w.steps)-1].Vacated }
 
 // TakeSteps ends the record. It goes with [Writer.Cut].
 func (w *Writer) TakeSteps() (steps []Step) {
@@ -107,10 +113,18 @@ type touch struct {
 type touches struct {
 	list  []touch
 	bytes int
+	// vacated is kept even once the list is too long.
+	vacated programs.RowIDs
 }
 
 func (t *touches) note(row sqlite3.PreUpdateData) {
-	if t.bytes > maxRecordedBytes || row.Schema != "main" || !hasHistory(row.Table) {
+	if row.Schema != "main" || !hasHistory(row.Table) {
+		return
+	}
+	if row.Op == sqlite3.AUTH_DELETE || row.Op == sqlite3.AUTH_UPDATE && row.OldRowID != row.NewRowID {
+		t.vacated.Add(row.Table, row.OldRowID)
+	}
+	if t.bytes > maxRecordedBytes {
 		return
 	}
 	noted := touch{table: row.Table, oldID: row.OldRowID, newID: row.NewRowID}
@@ -162,6 +176,10 @@ func (t *StoredTable) rowOf(id int64, declared []any) []any {
 // recordRows follows a commit.
 func (w *Writer) recordRows(schemaChanged bool) {
 	c, step := w.conn.conn, &w.steps[len(w.steps)-1]
+	if schemaChanged { // the hook sees nothing of a table that is dropped or renamed
+		c.touches.vacated = programs.EveryRowID()
+	}
+	step.Vacated = c.touches.vacated.Append(step.Vacated)
 	whole := !schemaChanged && c.touches.bytes <= maxRecordedBytes
 	if whole && len(c.touches.list) > 0 {
 		_ = c.guard(context.Background(), func() (err error) { // what can't be recorded is found from the pages

@@ -77,7 +77,7 @@ func (c *conn) finishProgram(r *programs.Reader, now time.Time) (committed bool,
 		}
 	}
 	if r.Flags&programs.FlagUndo != 0 {
-		if err := c.beginUndo(r.Undoes); err != nil {
+		if err := c.beginUndo(r.Undoes.Position); err != nil {
 			return false, err
 		}
 	}

@@ -31,7 +31,10 @@ const (
 	overtaken = "the strand changed while the restore was being prepared"
 )
 
-// IsOvertaken reports whether a restore was rejected only because of a commit since its snapshot.
+// ErrOvertaken is such a rejection as [IsOvertaken] looks for.
+var ErrOvertaken = failure.New(failure.Rejected, "%s", overtaken)
+
+// IsOvertaken reports whether a restore or an undo was rejected only because of a commit since its snapshot.
 func IsOvertaken(err error) bool {
 	return errors.Is(err, failure.Rejected) && strings.Contains(err.Error(), overtaken)
 }

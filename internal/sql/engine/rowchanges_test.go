@@ -13,6 +13,6 @@ func FuzzDecodeChanges(f *testing.F) {
 		if again, err := DecodeChanges(appendChanges(nil, changes)); err != nil || len(again) != len(changes) {
 			t.Fatalf("%d changes came back as %d: %v", len(changes), len(again), err)
 		}
-		_, _ = UndoProgram(1, changes, false) // it must not panic
+		_, _ = UndoProgram(1, 1, changes, false) // it must not panic
 	})
 }

@@ -37,11 +37,15 @@ func MetKeyAction(err error) bool {
 	return errors.Is(err, failure.Rejected) && strings.Contains(err.Error(), reasonKeyAction)
 }
 
-// UndoProgram returns the program that undoes the commit at a position.
+// UndoProgram returns the program that undoes the commit at a position, whose rows had kept their ids at the position checked.
 // With keysOff it sets off no foreign key's action, but then has every key of the strand checked.
-func UndoProgram(position uint64, changes []RowChange, keysOff bool) ([]byte, error) {
+func UndoProgram(position, checked uint64, changes []RowChange, keysOff bool) ([]byte, error) {
 	statements := []programs.Statement{{SQL: "PRAGMA defer_foreign_keys = ON"}}
+	var ids programs.RowIDs
 	for _, r := range changes {
+		if id, ok := r.NewID(); ok {
+			ids.Add(r.Table.Name, id)
+		}
 		statements = append(statements, r.mustStand(r.String()+" has changed since"))
 	}
 	// Deleting comes first and inserting last, so that no key is taken twice.
@@ -62,12 +66,21 @@ func UndoProgram(position uint64, changes []RowChange, keysOff bool) ([]byte, er
 		}
 	}
 	statements = append(statements, programs.Statement{SQL: "SELECT require(total_changes() = ?, ?)", Args: []any{len(changes), reasonKeyAction}})
-	return programs.OneShot(statements, programs.OneShotOptions{Undoes: position, ForeignKeysOff: keysOff})
+	undo := programs.Undo{Position: position, Checked: checked, RowIDs: ids.Append(nil)}
+	return programs.OneShot(statements, programs.OneShotOptions{Undoes: undo, ForeignKeysOff: keysOff})
 }
 
 func (r RowChange) mustStand(reason string) programs.Statement {
 	stands := r.Stands()
 	return programs.Statement{SQL: "SELECT require((" + stands.SQL + "), ?)", Args: append(stands.Args, reason)}
+}
+
+// NewID returns the id of the row that the commit left, if there is one and it has one.
+func (r RowChange) NewID() (id int64, ok bool) {
+	if r.Table.HasRowID && r.New != nil {
+		id, ok = r.New[0].(int64)
+	}
+	return id, ok
 }
 
 func (r RowChange) either() []any {

@@ -12,11 +12,11 @@ func IsRestore(program []byte) bool {
 	return r.Open(program) == nil && r.Flags&FlagRestore != 0
 }
 
-// Undoes returns the position of the commit that a program reverses, or 0.
-func Undoes(program []byte) uint64 {
+// Undoes returns the commit that a program reverses, or zero.
+func Undoes(program []byte) Undo {
 	var r Reader
 	if r.Open(program) != nil {
-		return 0
+		return Undo{}
 	}
 	return r.Undoes
 }

@@ -50,7 +50,7 @@ type Header struct {
 	Seed     [32]byte
 	Position uint64
 	stale    bool
-	Undoes   uint64 // a position
+	Undoes   Undo
 	Taken    []byte // encoded takings, in order
 }
 
@@ -66,7 +66,7 @@ func (h *Header) Append(b []byte) []byte {
 		b = AppendBool(binary.AppendUvarint(b, h.Position), h.stale)
 	}
 	if h.Flags&FlagUndo != 0 {
-		b = binary.AppendUvarint(b, h.Undoes)
+		b = AppendBytes(binary.AppendUvarint(binary.AppendUvarint(b, h.Undoes.Position), h.Undoes.Checked), h.Undoes.RowIDs)
 	}
 	return AppendBytes(b, h.Taken)
 }
@@ -237,7 +237,7 @@ func (r *Reader) Open(program []byte) error {
 		r.Position, r.stale = r.uvarint(), r.Byte() != 0
 	}
 	if r.Flags&FlagUndo != 0 {
-		r.Undoes = r.uvarint()
+		r.Undoes = Undo{r.uvarint(), r.uvarint(), r.Bytes()}
 	}
 	r.Taken = r.Bytes()
 	choosesEnv := r.Mode == ModeOneShot && r.Flags&^(FlagForeignKeysOff|FlagRestore|FlagUndo) != 0
@@ -303,7 +303,7 @@ func OneShot(statements []Statement, o OneShotOptions) ([]byte, error) {
 	if o.ForeignKeysOff {
 		h.Flags |= FlagForeignKeysOff
 	}
-	if h.Undoes = o.Undoes; h.Undoes != 0 {
+	if h.Undoes = o.Undoes; h.Undoes.Position != 0 {
 		h.Flags |= FlagUndo
 	}
 	size := maxHeader

@@ -62,8 +62,16 @@ type OneShotOptions struct {
 	// ForeignKeysOff suspends foreign keys and their actions, and checks all of them at the commit.
 	// Writing then needs the schema capability.
 	ForeignKeysOff bool
-	// Undoes, unless 0, is the position of the commit that an admin's program reverses. No trigger then fires.
-	Undoes uint64
+	// Undoes, unless zero, is the commit that an admin's program reverses. No trigger then fires.
+	Undoes Undo
+}
+
+// Undo names a commit to reverse.
+type Undo struct {
+	Position uint64
+	// The commit's rows still had their ids at the position Checked. RowIDs encodes those.
+	Checked uint64
+	RowIDs  []byte
 }
 
 // System runs the node's own SQL, with full authority. Statements are cached.

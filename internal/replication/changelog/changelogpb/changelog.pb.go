@@ -120,7 +120,9 @@ type Step struct {
 	// The rows are left out, since they are many or the schema has changed. They can be found from the pages.
 	Unrecorded bool `protobuf:"varint,5,opt,name=unrecorded,proto3" json:"unrecorded,omitempty"`
 	// It is a restore or an undo.
-	Restores      bool `protobuf:"varint,6,opt,name=restores,proto3" json:"restores,omitempty"`
+	Restores bool `protobuf:"varint,6,opt,name=restores,proto3" json:"restores,omitempty"`
+	// The ids that rows may have given up in it.
+	Vacated       []byte `protobuf:"bytes,7,opt,name=vacated,proto3" json:"vacated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -195,6 +197,13 @@ func (x *Step) GetRestores() bool {
 		return x.Restores
 	}
 	return false
+}
+
+func (x *Step) GetVacated() []byte {
+	if x != nil {
+		return x.Vacated
+	}
+	return nil
 }
 
 // Point is one state of the pages.
@@ -561,7 +570,7 @@ const file_changelog_proto_rawDesc = "" +
 	"\x05steps\x18\x03 \x03(\v2\x1a.strandline.changelog.StepR\x05steps\x12\x14\n" +
 	"\x05index\x18\x04 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06before\x18\x05 \x01(\x06R\x06before\x12\x14\n" +
-	"\x05after\x18\x06 \x01(\x06R\x05after\"\x9a\x01\n" +
+	"\x05after\x18\x06 \x01(\x06R\x05after\"\xb4\x01\n" +
 	"\x04Step\x12\x12\n" +
 	"\x04undo\x18\x01 \x01(\fR\x04undo\x12\x16\n" +
 	"\x06device\x18\x02 \x01(\fR\x06device\x12\x16\n" +
@@ -570,7 +579,8 @@ const file_changelog_proto_rawDesc = "" +
 	"\n" +
 	"unrecorded\x18\x05 \x01(\bR\n" +
 	"unrecorded\x12\x1a\n" +
-	"\brestores\x18\x06 \x01(\bR\brestores\"?\n" +
+	"\brestores\x18\x06 \x01(\bR\brestores\x12\x18\n" +
+	"\avacated\x18\a \x01(\fR\avacated\"?\n" +
 	"\x05Point\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1a\n" +
 	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\"\xcf\x01\n" +
