@@ -24,19 +24,27 @@ func (n *Node) Changes(ctx context.Context, after map[string]Position) iter.Seq[
 		defer feeds.Wait()
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		for name := range after {
-			if _, err := n.Strand(name); err != nil && !yield(StrandCommit{Strand: name, Err: err}) {
+		commits, followed := make(chan StrandCommit), map[string]bool{}
+		follow := func(s *Strand, cursor Position) {
+			followed[s.ID()] = true
+			feeds.Go(func() { s.sendChanges(ctx, cursor, commits) })
+		}
+		for name, cursor := range after {
+			if s, err := n.Strand(name); err != nil && !yield(StrandCommit{Strand: name, Err: err}) {
 				return
+			} else if err == nil && cursor != 0 && !followed[s.ID()] {
+				follow(s, cursor)
 			}
 		}
-		commits, followed := make(chan StrandCommit), map[string]bool{}
 		for look := time.NewTimer(0); ; {
 			select {
 			case <-look.C:
-				for _, s := range n.Strands() {
-					if cursor := after[s.Name()]; !followed[s.ID()] && (cursor != 0 || s.seemsToKeepHistory()) {
-						followed[s.ID()] = true
-						feeds.Go(func() { s.sendChanges(ctx, cursor, commits) })
+				for _, id := range n.node().MayKeepHistory() {
+					if followed[id.String()] {
+						continue
+					}
+					if s, err := n.Strand(id.String()); err == nil && s.strand().KeepsHistory() {
+						follow(s, after[s.Name()])
 					}
 				}
 				look.Reset(timing.Answer)
@@ -49,11 +57,6 @@ func (n *Node) Changes(ctx context.Context, after map[string]Position) iter.Seq[
 			}
 		}
 	}
-}
-
-func (s *Strand) seemsToKeepHistory() bool {
-	r, err := s.strand().Roster()
-	return err == nil && r.Changelog.Keep != 0
 }
 
 func (s *Strand) sendChanges(ctx context.Context, after Position, to chan<- StrandCommit) {

@@ -62,3 +62,38 @@ Each was found by reading, and has a test that failed.
 
 Also, each 256 KiB of a walk back read a thousand records, however large. The window now widens from one. That was not measured.
 One guess was wrong: an invitation that lapses changes only a private table, so it doesn't show in the next commit's rows.
+
+## Who holds a history
+
+A new voter asked the others for the history, and took its seat whether or not they answered. A pool then dismissed the old host, so three moves could lose it all.
+
+| Option | Verdict |
+|---|---|
+| Wait until every voter has answered | Not built. A dead voter would hold up its own replacement |
+| The old host stays until the new one reports | Not built. It needs a new fact in the roster, and helps only pools |
+| **Take no seat until a majority has nothing more to give** | Each record was committed by a majority, and a seat needs one anyway. A pool already dismisses nobody until the new host votes |
+
+Moving 50 overwrites of 50 kB to three hosts on links of 32 kB/s didn't end in 25 minutes. The background mending and the taking of a seat could each fetch the same parts, and they now take turns.
+The first move took 8.5 minutes before and 5.5 after, and all three take 17, in one run each on the virtual clock. The host that moves a strand also no longer guesses the time from its own archive. It asks the new host how many positions it lacks, and gives up only when that stops falling.
+
+One voter had left a gap for 25 minutes. We didn't reproduce that. Reading found three ways to keep a gap, which are closed but have no tests of their own:
+
+- A gap was mended only after a change of voters or a copy, though a spell on the feed opens one too.
+- A voter lent only its last run, so two with different gaps could each say that the other's part was gone.
+- Each trimming of the log began a new run, which made the part that was on its way useless.
+
+A leader with little room passed on only those queries that named their start, since the others would take it for the asker and show too much. So `log` from 0 silently began late. The query now carries the asker's floor, and a silent voter makes the answer `overloaded`.
+The one `history_gone` that [a new guest got](promise-check.md#after-early-verdicts-pools-and-history) is still untraced. It was seen only before the archive had keys of its own.
+
+## Row ids that are given again
+
+`undo` looked in the log for deletions, and only if the row's other columns differed. A test found seven ways round that, and a race: a deletion and an insertion in one commit look like an update, and an equal row looks like the same one.
+
+| Option | Verdict |
+|---|---|
+| Demand that each row is the same in every column | Not built. It could never mend a limit beside a balance that moves |
+| A mark on each replaced row | Not built. Large commits record no rows, and it does nothing for the race |
+| **Each step lists the ids that it vacated, as one range for each table** | It is small for any commit, and empty for one that deletes nothing. The device checks the log up to a position, and the leader checks from there, by its last 2,048 such steps |
+
+The price is that every undo now reads the log since its commit. At the 27,000 commits a second measured above, one that is a million commits old would take over half a minute.
+A range can also hold a row that was only updated. Its undo is then refused unless all its columns are as the commit left them.

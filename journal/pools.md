@@ -86,7 +86,7 @@ The refusals were `overloaded`. We take that to come from the draining host, whi
 | Fault | Fix |
 |---|---|
 | **A guest's history was lost** when its three hosts drained to hosts on links of 32 kB/s. Each part took longer than the asker waits in silence, so each new host voted without any | A reply in the bulk lane is promised while it crosses, as others were |
-| With that fixed the move never ended, since a new host got two minutes however long the history was | **Still open:** the test's drain has not ended after 25 minutes, though the time now counts the history. Our first try missed the part that was still in the log, and the second a gap that one voter had left unmended for 25 minutes, for a reason that is not known |
+| With that fixed the move never ended, since a new host got two minutes however long the history was | Sizing that time by the history failed twice. A host is now [kept while its copy progresses](changelog.md#who-holds-a-history) |
 | **Nobody moved a guest whose three hosts were all removed from the pool,** as when a keeper replaces old machines | A host records the pool's address. Once removed, it reads the pool by that and goes on moving its guests |
 | Of four voters, a draining one was dismissed before one that had been removed, and may be dead | The removed one goes first |
 | Each guest that a host refused woke all its folded strands, which any holder of the address could repeat | It looks only at those that are open or have removed it |
@@ -96,5 +96,4 @@ The refusals were `overloaded`. We take that to come from the draining host, whi
 - A strand that outgrows one host's quota is not moved, and hosts are evened by their number of strands, not by bytes or payments.
 - A pool's address can't be changed, and nor can its `--replace-after`.
 - A host that reboots while a fellow is dead and not yet replaced [can't vote](restarts.md) in the strands that they share. Those stop, and can't be repaired, until its operator vouches for it.
-- A new host still votes without the history if every voter is silent for 5 s in turn, and fetches it afterwards. Nothing holds the old host back meanwhile, so that happening in three moves running could lose it.
 - A guest that a removed host moves counts as brought by that host. A removed host that joins another pool stops moving the first one's guests.

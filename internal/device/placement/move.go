@@ -111,11 +111,14 @@ type newcomer struct {
 // hasStalled reports whether a new host has had its time. It fetches the guest's history before it votes, which may be
 // far the larger, and another host would have to start again. So it is kept for as long as that gets anywhere.
 func (m *move) hasStalled(ctx context.Context, n *newcomer) bool {
-	if int64((time.Since(n.since)-leastCopyTime).Seconds())*slowestCopy <= m.bytes {
+	allowed := leastCopyTime + time.Duration(m.bytes/slowestCopy)*time.Second
+	if time.Since(n.since) <= allowed {
 		return false
 	}
 	lacking, err := m.guest.HistoryLacking(ctx, n.host)
-	if err != nil || lacking == 0 || lacking >= n.lacking { // 0 says that it has no archive
+	if err != nil { // its link may be full, so one silence proves nothing
+		return time.Since(n.since) > allowed+leastCopyTime/2
+	} else if lacking == 0 || lacking >= n.lacking { // 0 says that it has no archive
 		return true
 	}
 	n.since, n.lacking = time.Now(), lacking

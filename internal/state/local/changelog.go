@@ -106,20 +106,20 @@ func (s *Strand) InheritArchive(ctx context.Context) error {
 func (s *Strand) OtherArchives() (fellows []changelog.Ask) {
 	for _, voter := range council.Devices(s.Courier.Voters()) {
 		if voter != s.Device.Self {
-			fellows = append(fellows, s.ArchiveOf(voter))
+			fellows = append(fellows, s.ArchiveOf(voter, link.Bulk))
 		}
 	}
 	return fellows
 }
 
 // ArchiveOf returns a way to ask one storage device.
-func (s *Strand) ArchiveOf(device ids.Device) changelog.Ask {
+func (s *Strand) ArchiveOf(device ids.Device, lane link.Lane) changelog.Ask {
 	return AskChangelog(func(ctx context.Context, call *wire.Call) (*wire.Reply, error) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		silence := time.AfterFunc(timing.Answer, cancel)
 		defer silence.Stop()
-		return s.Device.Call(ctx, device, link.Bulk, s.ID, call, func(within time.Duration) { silence.Reset(within + timing.Answer) })
+		return s.Device.Call(ctx, device, lane, s.ID, call, func(within time.Duration) { silence.Reset(within + timing.Answer) })
 	})
 }
 

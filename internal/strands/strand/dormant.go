@@ -22,6 +22,8 @@ type Dormant struct {
 	submitter txn.Dormant
 	// Guest, unless nil, lets a pool see whether the strand needs a move. To stay small it bars only hosts.
 	Guest *pool.Guest
+	// LacksHistory spares the strand being opened by a feed of all that keep one.
+	LacksHistory bool
 }
 
 // These are the values of [Strand.unused] that count no calls of Lapsed. Once it is folding it never changes.
@@ -62,6 +64,7 @@ func (s *Strand) Fold(shed func(upTo uint64)) (d Dormant) {
 	if g := s.asGuest(func(d roster.Device) bool { return d.Host }); g.ID == s.ID() {
 		d.Guest = new(g)
 	}
+	d.LacksHistory = !s.KeepsHistory()
 	d.source = s.source.Fold()
 	d.seat = s.seat.Fold(func() { _ = s.Close() }) // it has no checkpoint to make
 	d.replica, d.presence, d.submitter = s.local.Replica.Fold(shed), s.circle.presence.Fold(), s.submitter.Fold()

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/replication/changelog"
 	"github.com/strandline/strandline/internal/replication/changelog/changelogpb"
 	"github.com/strandline/strandline/internal/sql/engine"
@@ -14,9 +15,15 @@ import (
 // AskChangelog puts queries to the voters.
 func (s *Strand) AskChangelog() changelog.Ask { return local.AskChangelog(s.remote.Ask) }
 
+// KeepsHistory reports whether the strand does, as far as this device knows.
+func (s *Strand) KeepsHistory() bool {
+	r, err := s.Roster()
+	return err == nil && r.Changelog.Keep != 0
+}
+
 // HistoryLacking asks a storage device how many positions its archive lacks.
 func (s *Strand) HistoryLacking(ctx context.Context, device ids.Device) (uint64, error) {
-	answer, err := s.local.ArchiveOf(device)(ctx, &changelogpb.Query{Progress: true})
+	answer, err := s.local.ArchiveOf(device, link.Urgent)(ctx, &changelogpb.Query{Progress: true}) // as bulk it would wait behind the history
 	return answer.GetLacking(), err
 }
 
