@@ -74,7 +74,7 @@ A new voter asked the others for the history, and took its seat whether or not t
 | **Take no seat until a majority has nothing more to give** | Each record was committed by a majority, and a seat needs one anyway. A pool already dismisses nobody until the new host votes |
 
 Moving 50 overwrites of 50 kB to three hosts on links of 32 kB/s didn't end in 25 minutes. The background mending and the taking of a seat could each fetch the same parts, and they now take turns.
-The first move took 8.5 minutes before and 5.5 after, and all three take 17, in one run each on the virtual clock. The host that moves a strand also no longer guesses the time from its own archive. It asks the new host how many positions it lacks, and gives up only when that stops falling.
+The first move took 8.5 minutes before and 5.5 after, and all three take 17, in one run each on the virtual clock. The host that moves a strand also no longer guesses the time from its own archive. It asks the new host how many positions it lacks, and gives up only when that stops falling. That question first went as bulk. One run of two then dropped host after host, presumably because it waited behind the history itself. It now goes as urgent, and one silence isn't enough.
 
 One voter had left a gap for 25 minutes. We didn't reproduce that. Reading found three ways to keep a gap, which are closed but have no tests of their own:
 
