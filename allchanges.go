@@ -39,13 +39,8 @@ func (n *Node) Changes(ctx context.Context, after map[string]Position) iter.Seq[
 		for look := time.NewTimer(0); ; {
 			select {
 			case <-look.C:
-				for _, id := range n.node().MayKeepHistory() {
-					if followed[id.String()] {
-						continue
-					}
-					if s, err := n.Strand(id.String()); err == nil && s.strand().KeepsHistory() {
-						follow(s, after[s.Name()])
-					}
+				for _, s := range n.historiesBesides(followed) {
+					follow(s, after[s.Name()])
 				}
 				look.Reset(timing.Answer)
 			case commit := <-commits:
@@ -57,6 +52,19 @@ func (n *Node) Changes(ctx context.Context, after map[string]Position) iter.Seq[
 			}
 		}
 	}
+}
+
+// historiesBesides returns the strands that keep a history, but for those with some ids. It leaves the others folded.
+func (n *Node) historiesBesides(known map[string]bool) (strands []*Strand) {
+	for _, id := range n.node().MayKeepHistory() {
+		if known[id.String()] {
+			continue
+		}
+		if s, err := n.Strand(id.String()); err == nil && s.strand().KeepsHistory() {
+			strands = append(strands, s)
+		}
+	}
+	return strands
 }
 
 func (s *Strand) sendChanges(ctx context.Context, after Position, to chan<- StrandCommit) {

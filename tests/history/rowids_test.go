@@ -35,13 +35,13 @@ func TestAnUndoKnowsEachWayInWhichARowsIDIsGivenAgain(t *testing.T) {
 
 func TestAnUndoSparesARowThatTakesTheIDMeanwhile(t *testing.T) {
 	tell(t, orders, func(s story) {
-		for hops := range time.Duration(14) {
+		for delay := testkit.Hop / 2; delay < 14*testkit.Hop; delay += testkit.Hop {
 			s.write("UPDATE orders SET item = 'figs', paid = 0")
 			paid := s.write("UPDATE orders SET paid = 1")
 			var undoing sync.WaitGroup
 			var err error
 			undoing.Go(func() { _, err = s.Admin.Undo(s.Context(), paid) })
-			time.Sleep(hops*testkit.Hop + testkit.Hop/2)
+			time.Sleep(delay)
 			must(s.Voter.Batch(s.Context(), testkit.Statements("DELETE FROM orders", "INSERT INTO orders VALUES ('pears', 1, '')")))
 			if undoing.Wait(); err != nil {
 				s.is(err, strandline.ErrConflict)
