@@ -28,6 +28,8 @@ const (
 	// stepTime bounds one try at one step of forming or auditing. A step is tried a few times.
 	stepTime  = time.Minute
 	stepTries = 3
+	// formPatience is how long a step of forming is repeated. A host may stall for a minute, and the run would lose all that it has formed.
+	formPatience = 4 * time.Minute
 )
 
 // wave is a group of seats that can be invited together.
@@ -85,16 +87,24 @@ func (i invitation) role() Role {
 	return Device
 }
 
+func (i invitation) name() string {
+	if i.Member == 0 {
+		return fmt.Sprint("server-", i.Node)
+	}
+	return fmt.Sprint("member-", i.Member)
+}
+
+// options leave the name to the joiner. An invitation whose outcome was unknown would hold it against the next try.
 func (i invitation) options() strandline.InviteOptions {
-	switch name := fmt.Sprint("member-", i.Member); {
+	switch {
 	case i.Member == 0:
-		return strandline.InviteOptions{Name: fmt.Sprint("server-", i.Node), Can: "read,storage"}
+		return strandline.InviteOptions{Can: "read,storage"}
 	case i.Laptop:
-		return strandline.InviteOptions{Name: name, Can: "write,invite,storage"}
+		return strandline.InviteOptions{Can: "write,invite,storage"}
 	case i.Rank == 0:
-		return strandline.InviteOptions{Name: name, Can: "write,invite"}
+		return strandline.InviteOptions{Can: "write,invite"}
 	default:
-		return strandline.InviteOptions{For: name}
+		return strandline.InviteOptions{For: i.name()}
 	}
 }
 
@@ -215,7 +225,7 @@ func (p *Part) found(ctx context.Context, strands []int) (founded []*Seat, err e
 		if s.Strand, err = s.Node.Create(ctx, strandName(s.Index), strandline.CreateOptions{}); err != nil {
 			return fmt.Errorf("create %s: %w", strandName(s.Index), err)
 		}
-		return p.Step(ctx, "make the tables of "+strandName(s.Index), func(ctx context.Context) error {
+		return p.persist(ctx, "make the tables of "+strandName(s.Index), func(ctx context.Context) error {
 			_, err := s.Strand.Batch(ctx, p.Plan.schema(s.Index), strandline.Key("schema"))
 			return err
 		})
@@ -235,7 +245,7 @@ func (p *Part) invite(ctx context.Context, topic string, founded []*Seat, w wave
 	var mu sync.Mutex
 	byPart := map[PartID][]invitation{}
 	err := Each(ctx, all, func(ctx context.Context, i invitation) error {
-		return p.Step(ctx, "invite to "+strandName(i.Strand), func(ctx context.Context) error {
+		return p.persist(ctx, "invite to "+strandName(i.Strand), func(ctx context.Context) error {
 			made, err := founders[i.Strand].Invite(ctx, i.options())
 			if i.Link = made.Link; err == nil {
 				mu.Lock()
@@ -271,12 +281,12 @@ func (p *Part) join(ctx context.Context, topic string, joining *semaphore.Weight
 		defer joining.Release(1)
 		release, _ := s.Node.Hold()
 		defer release()
-		return p.Step(ctx, "join "+strandName(i.Strand), func(ctx context.Context) error { return s.join(ctx, i.Link) })
+		return p.persist(ctx, "join "+strandName(i.Strand), func(ctx context.Context) error { return s.join(ctx, i.Link, i.name()) })
 	})
 }
 
 func (p *Part) awaitVoters(ctx context.Context, s *Seat) error {
-	return p.Step(ctx, "seat the voters of "+strandName(s.Index), func(ctx context.Context) error {
+	return p.persist(ctx, "seat the voters of "+strandName(s.Index), func(ctx context.Context) error {
 		for {
 			status, err := s.Strand.Status(ctx)
 			if err != nil || len(status.Storage) == p.Plan.Strands[s.Index].voters() {
@@ -287,6 +297,18 @@ func (p *Part) awaitVoters(ctx context.Context, s *Seat) error {
 			}
 		}
 	})
+}
+
+// persist repeats a step of forming for as long as its failure may pass.
+func (p *Part) persist(ctx context.Context, what string, do func(context.Context) error) error {
+	for began := time.Now(); ; {
+		err := p.Step(ctx, what, do)
+		passing := errors.Is(err, strandline.ErrNoQuorum) || errors.Is(err, strandline.ErrUnknownOutcome) || errors.Is(err, strandline.ErrOverloaded) ||
+			errors.Is(err, strandline.ErrCatchingUp) || errors.Is(err, context.DeadlineExceeded)
+		if !passing || ctx.Err() != nil || time.Since(began) > formPatience {
+			return err
+		}
+	}
 }
 
 // Step runs something that is not being measured. One hiccup among a million steps is logged, and doesn't end the run.

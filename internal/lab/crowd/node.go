@@ -192,12 +192,12 @@ func (p *Part) Wakings() []Waking {
 }
 
 // join redeems a link. The node must be held. It may be called again after an error.
-func (s *Seat) join(ctx context.Context, invitation string) (err error) {
+func (s *Seat) join(ctx context.Context, invitation, name string) (err error) {
 	n := s.Node
 	if n.Kind != Light {
-		s.Strand, err = n.Join(ctx, invitation, strandline.JoinOptions{})
+		s.Strand, err = n.Join(ctx, invitation, strandline.JoinOptions{As: name})
 	} else if n.light == nil {
-		n.light, err = light.Join(ctx, n.lightConfig(), invitation, "")
+		n.light, err = light.Join(ctx, n.lightConfig(), invitation, name)
 	}
 	if err != nil || n.Kind == Suspending {
 		return err
