@@ -66,7 +66,7 @@ type payersOfOne struct {
 
 func paydayCommand() *cobra.Command {
 	d := &payday{drill: drill{
-		layout:     crowd.Layout{Relays: 12, Profile: netlab.LTE, FormsFast: true, CapsOnlyRelays: true},
+		layout:     crowd.Layout{Relays: 12, Profile: netlab.LTE, FormsFast: true, CapsOnlyRelays: true, ServerMB: 4000},
 		auditShare: 1, serverCores: 1, phases: []string{steadyPhase, bothDiePhase},
 	}}
 	cmd := scenario("payday", "Runs a million members on small hosts and thin relays, and loses one of each", d.run)

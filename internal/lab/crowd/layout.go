@@ -61,6 +61,8 @@ type Layout struct {
 	// DeviceBytes, if set, is the room that the devices' folders need. On one machine they are then kept in memory, unless the
 	// network is kept or they don't fit. Each real device has a disk to itself, and thousands on one delay the servers' syncs too.
 	DeviceBytes int64
+	// ServerMB, if set, is the memory that each storage part believes it has.
+	ServerMB uint
 	// Profiles is a folder in which the first part of each role saves profiles as it goes, and the conductor each stage's waits.
 	Profiles string
 }
@@ -70,6 +72,7 @@ func (l *Layout) AddFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&l.Relays, "relays", l.Relays, "relays, each a process")
 	flags.IntVar(&l.StorageParts, "storage-processes", l.StorageParts, "processes for the storage servers (0: as needed)")
 	flags.IntVar(&l.DeviceParts, "device-processes", l.DeviceParts, "processes for the devices (0: as needed)")
+	flags.UintVar(&l.ServerMB, "server-mb", l.ServerMB, "the limit of memory for each process of servers (0: the machine's)")
 	flags.Var(&l.Profile, "profile", "the links' delay and loss on one machine; only loopback runs without root")
 	flags.BoolVar(&l.DirectStorage, "direct-storage", l.DirectStorage, "allow storage servers direct paths")
 	flags.BoolVar(&l.DirectDevices, "direct-devices", l.DirectDevices, "allow devices direct paths")

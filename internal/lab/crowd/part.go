@@ -253,6 +253,9 @@ func (p *Part) openNodes(ctx context.Context) error {
 	config, count := strandline.Config{RelayedOnly: !p.Layout.DirectDevices}, p.Plan.Devices
 	if p.ID.Role == Storage {
 		config, count = strandline.Config{RelayedOnly: !p.Layout.DirectStorage, Relays: p.Relays}, p.Plan.Servers
+		if p.Layout.ServerMB > 0 {
+			debug.SetMemoryLimit(int64(p.Layout.ServerMB) * 1e6)
+		}
 		collector.TuneForNode() // as the command does
 	} else if p.Layout.Spread() {
 		debug.SetGCPercent(200) // each collection holds up hundreds of devices, where a real one's would hold up itself
