@@ -135,8 +135,9 @@ func (d *payday) keepsReplicas(strand int) bool {
 	return !d.isMarket(strand) && strand%replicaEvery == replicaEvery/2
 }
 
+// isStall picks other members in each market. Devices are dealt to processes in turn, so a few processes would get them all.
 func (d *payday) isStall(strand, member int) bool {
-	return d.isMarket(strand) && member%stallEvery == 1
+	return d.isMarket(strand) && (member+strand-d.small)%stallEvery == 1
 }
 
 // groupOf returns the figures to which a strand's payers belong.
