@@ -88,6 +88,9 @@ func parse(f File) (m Migration, err error) {
 	if m.SQL, m.Signature, err = cutSignature(lineEnd.ReplaceAllString(strings.TrimPrefix(f.SQL, sqltext.ByteOrderMark), "\n")); err != nil {
 		return m, err
 	}
+	if strings.TrimSpace(m.SQL) == "" { // it would use up its number, so that what is later written in it never runs
+		return m, failure.New(failure.Invalid, "it is empty: put a comment in it if that is meant")
+	}
 	_, _, err = m.Compile()
 	return m, err
 }

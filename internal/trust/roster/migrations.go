@@ -59,7 +59,11 @@ func (r *Roster) PermitMigration(m migration.Migration, holds caps.Set) (p Permi
 		return p, r.errUnsigned(m, caps.Admin)
 	}
 	for _, g := range grants {
-		if can, exists := p.roles[foldRole(g.Role)]; exists || !g.Gives.IsZero() {
+		can, exists := p.roles[foldRole(g.Role)]
+		if !g.Takes.IsZero() && can.Has(caps.Write) {
+			return p, failure.New(failure.Invalid, "revoking %s would do nothing, since the role %s may write to every table: an admin must narrow it first", g.Takes, g.Role)
+		}
+		if exists || !g.Gives.IsZero() {
 			p.roles[foldRole(g.Role)] = readable(can.ChangeTables(g.Gives, g.Takes))
 		}
 	}
