@@ -1,11 +1,12 @@
 package members_test
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"runtime"
 	"testing"
 
 	"github.com/strandline/strandline"
-	"github.com/strandline/strandline/internal/network/relayaddr"
 	"github.com/strandline/strandline/internal/trust/invite"
 	"github.com/strandline/strandline/tests/internal/testkit"
 )
@@ -24,7 +25,8 @@ func TestALinkMadeWithNoRelayInReachOutlastsTheFoundersRestart(t *testing.T) {
 		t.Skip("the system doesn't name its boots")
 	}
 	t.Parallel()
-	relayConfig := strandline.RelayConfig{Dir: t.TempDir(), Listen: "127.0.0.1:0"}
+	// The port is below those that the system hands out, so that no other socket is given it while the relay is off.
+	relayConfig := strandline.RelayConfig{Dir: t.TempDir(), Listen: fmt.Sprint("127.0.0.1:", 6400+rand.N(1500))}
 	relay := must(strandline.StartRelay(relayConfig))
 	must(0, relay.Close())
 	config := strandline.Config{Dir: t.TempDir(), Relays: []string{relay.Address()}, Listen: "127.0.0.1:0"}
@@ -32,7 +34,6 @@ func TestALinkMadeWithNoRelayInReachOutlastsTheFoundersRestart(t *testing.T) {
 	link := must(must(founder.Create(t.Context(), "s", strandline.CreateOptions{})).Invite(t.Context(), strandline.InviteOptions{})).Link
 	must(0, founder.Close())
 
-	relayConfig.Listen = must(relayaddr.ParseAddress(relay.Address())).HostPort
 	defer must(strandline.StartRelay(relayConfig)).Close()
 	founder, phone := must(strandline.Open(config)), must(strandline.Open(strandline.Config{Dir: t.TempDir(), Listen: "127.0.0.1:0"}))
 	defer founder.Close()

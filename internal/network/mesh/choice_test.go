@@ -223,7 +223,8 @@ func TestAWakingPhoneGetsPastASlowHome(t *testing.T) {
 
 func TestSessionsNeitherReturnToAFitfulRelayNorGatherAtTheNearest(t *testing.T) {
 	simulate(t, func(t *testing.T) {
-		r := startRegion(t, 4, 40)
+		// A displaced session goes to the nearest relay a little over half the time. Of a dozen, all might by chance.
+		r := startRegion(t, 4, 120)
 		for i := 1; i < 4; i++ {
 			r.SetLink(relayHost(i), packetnet.Link{Delay: 15 * time.Millisecond})
 		}
@@ -241,7 +242,7 @@ func TestSessionsNeitherReturnToAFitfulRelayNorGatherAtTheNearest(t *testing.T) 
 				r.slowest(4*time.Second, pause)
 			}
 		}
-		if moves, gained := r.moves()-before, sessions(0)-atNearest; moves != displaced || gained == displaced || atNearest > 25 {
+		if moves, gained := r.moves()-before, sessions(0)-atNearest; moves != displaced || gained*10 > displaced*9 || atNearest > 70 {
 			t.Errorf("%d sessions made %d moves, and the nearest relay gained %d on top of %d", displaced, moves, gained, atNearest)
 		}
 	})
