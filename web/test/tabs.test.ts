@@ -64,6 +64,19 @@ void test('and if the next tab is offline, it is not said to have failed', async
   await eventually(() => second.evaluate(() => app.seen), ['unknown_outcome'])
 })
 
+void test('nor is a migration that the hosting tab had begun', async t => {
+  const { phone, first, second } = await twoTabs(t)
+  phone.link.deaf = true
+  await second.evaluate(async () => {
+    app.seen = []
+    void app.codeOf(device.migrate([{ name: '1.sql', sql: 'CREATE TABLE later(x)' }])).then(code => app.seen.push(code))
+    await device.membership() // answered by the worker, which therefore has the migration
+  })
+  isolate(phone)
+  await first.close()
+  await eventually(() => second.evaluate(() => app.seen), ['unknown_outcome'])
+})
+
 void test('a frozen tab loses the device, and its worker can write no more', async t => {
   const { first, second } = await twoTabs(t), [worker] = first.workers()
   const thawed = first.evaluate(() => {

@@ -76,7 +76,7 @@ func (c call) doubtIfRepeated(op string, err error) error {
 		return err
 	}
 	verdicts := []failure.Code{failure.Rejected, failure.SQL, failure.Forbidden, failure.Invalid, failure.Undone, failure.MaybeUndone, failure.UnknownOutcome}
-	changes := op == "queue" || op == "remove" || op == "revoke" || op == "run" && mayWrite(statementsIn(c.args))
+	changes := slices.Contains([]string{"queue", "remove", "revoke", "migrate", "invite"}, op) || op == "run" && mayWrite(statementsIn(c.args))
 	if !changes || slices.Contains(verdicts, failure.From(err).Code) {
 		return err
 	}
