@@ -2,6 +2,7 @@ package vitals
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/strandline/strandline/internal/network/link"
@@ -17,14 +18,24 @@ const (
 	soundPart, leastExpected = 0.2, 8
 	// Losses must have gone on for lastingLoss. A relay is counted each second, so a rival's may be that much later to show.
 	lastingLoss = 1500 * time.Millisecond
+	// That leaves out one loss in strayPart at each end. A packet that is only overtaken counts as lost for a while, and one
+	// of those, seconds before or after, would make a moment's burst look lasting.
+	strayPart = 8
 )
 
 // losses sums what some counts have gained.
 type losses struct {
 	packets, lost int
-	first, last   time.Time // of the rounds that showed any
+	last          time.Time // of the rounds that showed any
+	// peaks are the rounds in which lost was higher than ever, oldest first.
+	peaks []peak
 	// sound counts the packets since the last loss, and lately the losses since they last seemed to have ended.
 	sound, lately int
+}
+
+type peak struct {
+	at   time.Time
+	lost int
 }
 
 // add takes a count's next reading, and keeps it in place of the last.
@@ -38,11 +49,31 @@ func (l *losses) add(at time.Time, last *link.Count, next link.Count) {
 	l.packets, l.lost = l.packets+packets, l.lost+lost
 	l.sound, l.lately = l.sound+packets, l.lately+lost
 	if lost > 0 {
-		l.first, l.last, l.sound = cmp.Or(l.first, at), at, 0
+		l.last, l.sound = at, 0
+	}
+	if l.lost > l.most() {
+		l.peaks = append(l.peaks, peak{at, l.lost})
 	}
 	if at.Sub(l.last) > lastingLoss && l.share()*float64(l.sound) >= leastExpected {
 		l.lately = 0
 	}
+}
+
+func (l *losses) most() int {
+	if len(l.peaks) == 0 {
+		return 0
+	}
+	return l.peaks[len(l.peaks)-1].lost
+}
+
+// span is how long the losses went on, but for strays. There must have been some.
+func (l *losses) span() time.Duration {
+	timeOf := func(nth int) time.Time {
+		i, _ := slices.BinarySearchFunc(l.peaks, nth, func(p peak, n int) int { return cmp.Compare(p.lost, n) })
+		return l.peaks[i].at
+	}
+	strays := min((l.most()+strayPart-1)/strayPart, l.most()/2)
+	return timeOf(l.most() - strays).Sub(timeOf(strays + 1))
 }
 
 func (l *losses) share() float64 { return float64(l.lost) / float64(max(l.packets, 1)) }
@@ -72,7 +103,7 @@ func lossesOf(rounds []*round, voter, leader int) (sum losses) {
 // losesMore reports whether the leader has lost a harmful share of its packets in some rounds, and a rival clearly fewer.
 func losesMore(rounds []*round, leader, rival int) bool {
 	leaders := lossesOf(rounds, leader, leader)
-	if leaders.lately < leastExpected || leaders.share() < harmfulLoss || leaders.last.Sub(leaders.first) < lastingLoss {
+	if leaders.lately < leastExpected || leaders.share() < harmfulLoss || leaders.span() < lastingLoss {
 		return false
 	}
 	if rounds[len(rounds)-1].at.Sub(leaders.last) > lastingLoss {

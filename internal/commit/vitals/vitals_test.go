@@ -354,6 +354,20 @@ func TestAStrayLossDoesNotReviveABurstThatHasEnded(t *testing.T) {
 	}
 }
 
+func TestAStrayLossDoesNotMakeABurstLasting(t *testing.T) {
+	for _, losses := range [][]uint32{{0, 1, 36}, {0, 36, 1}, {0, 1, 14, 1}} {
+		w := newWorld(3, 1)
+		for _, lost := range losses {
+			w.nodes[0].relayed.Packets += lost
+			w.nodes[0].relayed.Lost += lost
+			w.commit(400, 1600*ms)
+		}
+		if w.moves > 0 {
+			t.Errorf("losses of %v moved the lead", losses)
+		}
+	}
+}
+
 func TestALeaderThatIsSlowInShortSpellsIsOutdoneOnce(t *testing.T) {
 	for _, name := range []string{"some loss", "a longer path", "a slow disk"} {
 		w := newWorld(3, 1)
