@@ -2,6 +2,7 @@ package contention_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -54,8 +55,24 @@ func TestFreshPaymentsInABusyStrandDoNotWaitForAFollowersFeed(t *testing.T) {
 		for i, db := range b.Payers {
 			b.Payers[i] = onDefaultURL{db.(load.Embedded)}
 		}
-		b.Seed = 946684805060000000
-		if s, _ := b.Offer(load.Guarded, 160, 0, 2*time.Second, 3*time.Second); s.P99Ms > 185 {
+		const warmUp = 2 * time.Second
+		warm := time.Now().Add(warmUp).UnixNano()
+		b.Offer(load.Guarded, 160, 0, warmUp, 3*time.Second)
+		// One member lives at its limit. Whenever it gets there, its guards conflict, or wait on purpose for its own payments in
+		// flight. How often depends on the draw, so its tail says nothing of the feed.
+		var ample, tight load.Durations
+		limits := b.Economy.Limits()
+		for _, r := range b.Journal.Records() {
+			switch {
+			case r.Start < warm:
+			case limits[r.Payer] < slices.Max(limits):
+				tight = append(tight, r.Wait())
+			default:
+				ample = append(ample, r.Wait())
+			}
+		}
+		b.Logf("p99 %.0f ms with ample credit, and p50 %.0f ms at the limit", ample.Ms(0.99), tight.Ms(0.5))
+		if ample.Ms(0.99) > 185 || tight.Ms(0.5) > 185 {
 			b.Error("want little more than a read index and a commit, which take 160 ms")
 		}
 	})

@@ -1,7 +1,6 @@
 package testkit
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -42,8 +41,6 @@ var (
 // BusyStrand is real nodes on a virtual clock, where only delays take time: three voters, and a device for each member.
 type BusyStrand struct {
 	*testing.T
-	// Seed draws the payments. If it is 0 they go by the time, and so change with the length of the set-up.
-	Seed    uint64
 	Economy load.Economy
 	Voters  []*strandline.Node
 	Devices []*strandline.Node
@@ -140,7 +137,7 @@ func (db thinking) Update(ctx context.Context, fn func(load.Tx) error) error {
 func (b *BusyStrand) Offer(shape load.Shape, rate float64, think, warmUp, length time.Duration) (s load.Summary, worstShare float64) {
 	start := time.Now()
 	window := load.Window{To: start.Add(warmUp)}.After(length)
-	teller, payments := b.Economy.Teller(shape), b.Economy.Payments(rand.New(rand.NewPCG(cmp.Or(b.Seed, uint64(start.UnixNano())), uint64(len(shape)))))
+	teller, payments := b.Economy.Teller(shape), b.Economy.Payments(rand.New(rand.NewPCG(uint64(start.UnixNano()), uint64(len(shape)))))
 	var journal load.Journal
 	load.OpenLoop(b.Context(), rand.New(rand.NewPCG(2, 2)), load.Window{From: start, To: window.To}, rate, func(start time.Time) func() {
 		p := payments.Next()
