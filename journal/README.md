@@ -189,6 +189,7 @@ An entry is true of its day. [The manual](../README.md#manual) describes the pro
 - [The promises, and what checks each under faults](promise-check.md)
 - [Can the tests fail?](tests-that-can-fail.md)
 - [Changed tests, judged](changed-tests.md)
+- [Tests that failed now and then](flaky-tests.md)
 
 ## Reviews
 

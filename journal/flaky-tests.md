@@ -1,0 +1,35 @@
+# Tests that failed now and then
+
+**Decision:** trace each rare failure to its cause. No test is retried, and none gets a chosen seed.
+
+## The problem
+
+Two runs of CI each failed on one test of about 2,300. A virtual clock doesn't make a test repeat, since scheduling, the order of maps and random keys still vary.
+
+## A census
+
+Each test ran in a process of its own, over and over, eleven at a time on eight cores. Cheap tests, new ones and those with thresholds ran most.
+Of 88,743 runs, nearly all at dd397dd8, one failed: `TestALinkMadeWithNoRelayInReachOutlastsTheFoundersRestart`, in 1 run of 43. c4595fe2 changed that test.
+
+That shows less than it seems to. The median test ran 32 times, and the slowest fewer than 8. So the census missed the lossy relay's failure below, which took 320 runs of its own to show twice.
+It left out the race detector, the namespaces and `strandlab sim`.
+
+## A lossy relay moved the lead
+
+`TestALossyRelaySoonCostsPaymentsNothing` failed 2 runs of 320. A leader's [losses count](slow-leaders.md) only if they have lasted 1.5 s, and routes leave a lossy relay sooner.
+But that time ran from the first loss to the last. In both traces one stray loss, on a link that dropped nothing, came about 2 s before or after the burst. An overtaken packet counts as lost until it arrives.
+
+The span now leaves out an eighth of the losses at each end. None of 320 runs failed, which chance alone would give about one time in seven. The better evidence is `TestAStrayLossDoesNotMakeABurstLasting`, whose three cases all moved the lead before.
+Steady losses must now last about 2 s. A leader that loses 4% was still left exactly once, and in time, in 96 runs of 96.
+
+**A second cause is open.** In 1 run of another 404, a follower's pings to the leader went through the lossy relay, and took 104 ms against 60. That moved the lead with no comparison of losses, so the test can still fail.
+
+## A pinned seed
+
+`TestFreshPaymentsInABusyStrandDoNotWaitForAFollowersFeed` had been given a seed after it failed. With random payments, its p99 passed the limit of 185 ms in 8 runs of 36.
+In those runs every measured payment over the limit was by the one member that lives at its credit limit. A few had conflicted. The rest fit the wait in `foresight.go`, where a guard waits on purpose for its device's payments in flight. That part is from reading.
+
+Raising the credit in the table changed nothing (129 failures of 400), since the guard takes its limit from the lab.
+
+The seed is gone, and the load and the 185 ms are the same. The p99 is now that of the other seven members, and the member at its limit is judged by its median. **This test no longer bounds that member's tail,** which reached 343 ms.
+In 414 random draws the p99 was 174 to 178 ms. Without `PreferLeader`, which is what the test guards, it is 193 ms and the test fails.
