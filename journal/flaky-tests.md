@@ -33,3 +33,18 @@ Raising the credit in the table changed nothing (129 failures of 400), since the
 
 The seed is gone, and the load and the 185 ms are the same. The p99 is now that of the other seven members, and the member at its limit is judged by its median. **This test no longer bounds that member's tail,** which reached 343 ms.
 In 414 random draws the p99 was 174 to 178 ms. Without `PreferLeader`, which is what the test guards, it is 193 ms and the test fails.
+
+## A crowd that was too small
+
+`TestSessionsNeitherReturnToAFitfulRelayNorGatherAtTheNearest` failed once, because all 11 displaced sessions went to the nearest relay. In 160 runs with a trace, a little over half did, and never all.
+So a sound product fails it in about one run of 500. It now has 120 phones in place of 40, and fails if over nine tenths go there. It then passed 96 runs of 96.
+An even spread would send a third there. We didn't trace why it is more.
+
+## A port that was given away
+
+The test of a link made with no relay stopped its relay for a second, and the system gave that port to another socket. It now takes a port below the range that the system hands out.
+
+## Open: a read as a host deletes its copy
+
+In one run of `strandlab faults --only evict`, on a machine with a load of over 40, a stale read began 10 ms after its host's removal had committed. It got `catching_up` half a second later, as the host deleted the strand.
+The checker allows `removed` or `not_found` there. Nothing was lost. We have neither traced it nor changed the checker.

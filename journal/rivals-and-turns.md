@@ -59,6 +59,9 @@ A round has 19.5 winners and takes 103 ms, where the wires need 80 and the targe
 
 With c7fb9425, two, three, four and six rivals gave 121, 129, 142 and 153 a second, in rounds of 117, 119, 124 and 128 ms. Those are single runs of 10 s.
 
+Forty accounts allow at most 20 winners, so only a shorter round can gain more. A later profile of the whole run, on 24 cores and under `perf`, gave 173 commits a second.
+The nodes spent 37% of all samples in system calls and 20% in Go's scheduler, which overlap, and 5% in running statements. So faster SQL would gain little. Nothing was changed.
+
 **What failed.** Losers begin again just as the next rivals run, so we held their conflicts back until those had left. That gave 142 against 147, and 6e449165 took it out.
 Early verdicts at first gained nothing: a round's verdicts are added at its end, so its batch looked like a bulky write, and was split.
 
