@@ -3,6 +3,8 @@
 Each entry is one decision: the problem, the options that were tried with their numbers, and why one won.
 An entry is true of its day. [The manual](../README.md#manual) describes the product as it is.
 
+[The design's rules in one place](design-rules.md) has the timers and thresholds that the manual leaves out.
+
 ## Start here
 
 | Question | Entry |
