@@ -1,6 +1,12 @@
 # Faults with no test yet
 
-Models saw each of these once, or found it by reading. They are where to look next. Bugs with a test are in the README.
+Models saw each of these once, or found it by reading. They are where to look next. Bugs with a test are in the [known issues](../docs/known-issues.md).
+
+## Could lose data or answer wrongly
+
+- Turso's serverless client [forgets its transaction](../docs/libsql.md) if a request gets no reply, so an application that goes on can commit the rest alone. We know of no sound way to refuse every such write.
+- A withdrawal misses an earlier release's commit that followed over 4,096 row-less transactions in one request.
+- `histories` would let an old SQLite read a newer one's pages. No level changes SQLite yet. That is from reading.
 
 ## Could stop a strand or a device
 
@@ -26,6 +32,7 @@ When all three pairs of voters end up at one full relay, and the phones at anoth
 
 ## Tests
 
+- `strandlab faults` takes [a true `snapshot_expired` at a request's second statement](bugs/first-statement-loses-its-snapshot.md#three-more-in-runs-of-30-minutes) for a breach.
 - A feed on `3g` still gets [under half its link](full-relays.md#a-feed-on-3g) in one start of 600.
 - The lab's checker is looser than the manual about queued writes across a lost disk. It accepts [some rejections for order](bugs/revived-write-commits-late.md#what-the-lab-demands) that the manual doesn't.
 - `testkit.InterruptEverywhere` sometimes leaves its network stalled, at a second a hop. A command that needs a commit of two voters then [fails now and then](bugs/readded-host-stores-nothing.md).
@@ -34,6 +41,7 @@ When all three pairs of voters end up at one full relay, and the phones at anoth
 
 ## Wrong refusals and messages
 
+- A fresh read on a host that is being added can get `forbidden`, where `catching_up` would be better. It took one round trip, between a `not_found` and a success. So a voter probably answered before the host's joining had committed.
 - Two callers that run out of time within 4 s [pass for a flood](slow-or-full.md#what-a-review-found), however many patient ones wait beside them. When one was enough, a pool whose refused workers came straight back lost three quarters of its writes. Their share of the callers would be better evidence.
 - An overloaded API learns one patience for all the clients that state none. One that hangs up early has the others told after 0.4 s for a minute, which slows a flood less. Requests that bypass the gate teach it nothing. That is from reading.
 - A device that only reads gets `no_quorum` for a fresh read if [two or three probes of the leader in a row are lost](bugs/lost-probes-refuse-a-read.md), though its remote reads succeed. That is from reading.

@@ -6,7 +6,7 @@
 
 **Cause.** After a drop, only `Begin` and `Update` began again by themselves, and not a statement that came between `Begin` and the first answer. After a fetch, the first statement waited for the copy, and hid why that failed.
 
-The first fix left the fault there, and two guesses at why were wrong. One was that a request's second statement had failed. No record has shown that, so the check does not allow it.
+The first fix left the fault there, and two guesses at why were wrong. One was that a request's second statement had failed. No record had shown that, so the check does not allow it.
 Printing each such error found the true causes. Naming the snapshot counted as showing it, and the HTTP interface asks for that name before every statement. And `Update` began again only once, though it can span two drops.
 
 **Fix.** A transaction that has given out no result or description begins again after a drop, and `Update` does after each. After a fetch it returns the wait's own error, such as `catching_up`.
@@ -14,3 +14,14 @@ Printing each such error found the true causes. Naming the snapshot counted as s
 **Cost.** None.
 
 **Tests.** `TestATransactionThatHasShownNothingOutlastsItsCopy`, `TestAnUpdateBeginsAgainAfterEachDrop` and `TestAFirstStatementThatWaitsInVainForANewCopySaysSo`.
+
+## Three more, in runs of 30 minutes
+
+Seed 290101 had two such failures and 290102 had one, all during `drop-copy`. Nothing was lost, and "begin again" was true advice. The records don't say which statement failed, so each cause was reproduced apart, and matched by its timing.
+
+**The reason for not beginning again was hidden** (290102, through `database/sql`, whose deadline probably passed while the strand reopened). If the second `Begin` failed, the statement gave the first error and not that one. It also began again only once. Both are fixed, and `TestAFirstStatementThatCannotBeginAgainSaysWhy` shows the former.
+
+**A request's second statement can wait in line** (290101). The gap between two statements of one request had seemed too short for a drop. But under contention a transaction may line up at its second statement, and wait there for a second.
+On the virtual clock, nine workers read twice and wrote, across 60 drops. There were 56 such failures, all at the second statement of a fresh transaction, and none at a first statement or from `Update`.
+The manual allows this, since the reply has the first statement's rows. But the lab's client throws those away beside an error, so the check takes the transaction to have shown nothing. **That is open, and can fail a run.**
+The record should say that a statement had a result, and the check should excuse only that, with this message, during a drop. The alternative is for the node to run a first request's statements again together.
