@@ -25,3 +25,13 @@ Seed 290101 had two such failures and 290102 had one, all during `drop-copy`. No
 On the virtual clock, nine workers read twice and wrote, across 60 drops. There were 56 such failures, all at the second statement of a fresh transaction, and none at a first statement or from `Update`.
 The manual allows this, since the reply has the first statement's rows. But the lab's client throws those away beside an error, so the check takes the transaction to have shown nothing. **That is open, and can fail a run.**
 The record should say that a statement had a result, and the check should excuse only that, with this message, during a drop. The alternative is for the node to run a first request's statements again together.
+
+Later runs, at `--rate 300` with every kind of fault allowed:
+
+| Commit | Seed | Minutes | Operations | Commits | Faults | Breaches |
+|---|--:|--:|--:|--:|--:|--:|
+| d9c7aceb, before the fix | 300101 | 30 | 763,586 | 249,557 | 899 | 0 |
+| d8fecb22 | 300201 | 30 | 733,617 | 228,998 | 861 | 0 |
+| d8fecb22 | 300202 | 30 | 535,054 | 179,750 | 626 | 7 |
+| 9871894e | 300301 | 6 | 187,745 | 82,223 | 168 | 0 |
+| 9871894e | 300302 | 6 | 182,245 | 79,864 | 198 | 0 |
