@@ -35,3 +35,5 @@ Later runs, at `--rate 300` with every kind of fault allowed:
 | d8fecb22 | 300202 | 30 | 535,054 | 179,750 | 626 | 7 |
 | 9871894e | 300301 | 6 | 187,745 | 82,223 | 168 | 0 |
 | 9871894e | 300302 | 6 | 182,245 | 79,864 | 198 | 0 |
+
+Seed 300202 failed for [another reason](../open-leads.md#could-stop-a-strand-or-a-device), an outage at 22 minutes, and ended early. It lost nothing. The runs of 6 minutes drew no rollback or pool.
