@@ -285,3 +285,17 @@ A model that made none of these changes judged them by reading.
 | `ended.test.js` has its own strand | Sound. No assertion changed, and the manual states the lockout |
 | `TestAStrandInTroubleStallsNoOtherInItsLoop` waits so that a write probes; `TestATransactionThatAskedAVoterTwiceKeepsOneSnapshot` holds its answers for longer | As strict. Only the set-ups' timing changed, and each still asserts that it met its case |
 | `TestFreshPaymentsInABusyStrandDoNotWaitForAFollowersFeed` got a fixed seed after it failed | **Doubtful.** The seed is meant to be the one that the clock used to give, and the limit is the same. But another draw failed, so 185 ms holds for these payments and not for all |
+
+## Before the release
+
+A model that made none of these changes judged them by reading.
+
+| Change | Verdict |
+|---|---|
+| The fault test lets only a device with no copy give a remote live result | Stricter. It mends the weakening above |
+| `TestALongHistoryIsMovedWithItsStrand` no longer skips | Stricter. The move must end in the same 25 minutes, and the whole history is read. The links are freed only after the move |
+| `TestSessionsNeitherReturnToAFitfulRelayNorGatherAtTheNearest` has 120 sessions in place of 40 | As strict. The nearest relay may gain 90% of those displaced, where it could gain all but one, and start with 58% of all, where it could with 62% |
+| `TestALinkMadeWithNoRelayInReachOutlastsTheFoundersRestart` picks a low port | Sound. No assertion changed. It fails if something else listens on the one of 1,500 that it draws |
+| `TestFreshPaymentsInABusyStrandDoNotWaitForAFollowersFeed` has no fixed seed, and holds the member at its limit only to a median | Accepted, but **narrower.** The others keep the p99 of 185 ms, which is what the name promises. This test no longer bounds that member's tail |
+| The crowd repeats a step of forming for four minutes | Sound, since forming isn't measured. A run that forms no longer shows that no host stalled meanwhile |
+| `TestManual` runs one more page; `FuzzDecodeChanges` passes a new argument | Sound |

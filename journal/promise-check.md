@@ -443,3 +443,30 @@ Both kept their keys under `h` and the strand's id, in one store. So a voter's l
 The history now has `j`. So read the logs of a clean run too. One list of prefixes in the code would have prevented it.
 
 **Not judged:** power cuts, full disks, clocks, rollbacks, undo, roles, draining, and the Go and browser interfaces. Six hundred strands idled for 45 to 80 s between payments, but no metric shows folding, so the runs don't prove that any was folded.
+
+## Before the release
+
+A model that wrote none of the code ran that recorder again, on shared cores, and after the first run added these:
+
+- **Slow machines:** a leader or device runs a tenth of the time, or its link gains 150 to 200 ms each way and loses 3%.
+- **An upgrade:** two relays, three voters and a device of 81810f18 are killed and replaced in random order, among payments and queued writes. Keys from before are repeated afterwards.
+- **A browser:** Chromium pays, reads, queues and watches in the ledger that the others use, and is killed every 10 to 30 s.
+- **Folding:** the builds of 9871894e have an overlay that prints a line at each folding and reopening, and changes nothing else.
+
+| Commit | Seed | Seconds | With | Commits | Faults | What the checker flagged |
+|---|--:|--:|---|--:|--:|---|
+| d476f35e | 5 | 150 | | 11,256 | 29 | Nothing |
+| d476f35e | 6 | 170 | Slowness, the upgrade | 14,932 | 31 | A once; C, D |
+| 9871894e | 7 | 150 | Slowness, the browser, 696 foldings | 13,975 | 27 | A twice |
+
+No commit was lost or doubled, and no read was wrong. The checker caught all 27 doctored records in each of those three. B did not recur, and is still untraced.
+
+- **A is open,** with no test. A fresh read on a pool's host gets `forbidden`. In seed 6 its reads of that strand gave `not_found` before, and succeeded from half a second later, so it was joining.
+  The guess is that it asks before its invitation is redeemed. The answer should be `catching_up`.
+- **C** was the checker's mistake. It expected the upgraded strand to stop while the pool's hosts were paused, though that has its own voters.
+- **D** was five answers of `upgrade_required`, during the upgrade, as the manual says. The checker now allows that code for that strand and time. No second reader has judged the changes for C and D.
+
+Reading all of the `consensus` package, and the mending of history and `undo`, found no loss or wrong answer. A voter whose disk was emptied still takes its new seat without waiting for the history, and fetches that in the background.
+
+**Not judged:** power cuts, slow or full disks, clocks, rollbacks, clones, `recover`, `undo`, `restore`, roles, draining, the Go and mobile interfaces, and a browser's interactive transactions. The browser met no upgrade.
+Feeds, small keys, contention, the device's half of early verdicts, and what a copy does to a voter's log were not read again.
