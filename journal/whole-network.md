@@ -91,3 +91,8 @@ Run 4 also bounds a node's lookups, of which a collapsed host had 2,500 under wa
 4. Leads still move 30 to 80 times a second with no fault.
 5. Strands with a laptop had a cold p99 of 1,028 ms in run 2, and the others 291.
 6. A host is resident at 4 GB, of which about 1 GB is alive, and over a third of that is sessions.
+
+## The second question for many machines
+
+Readers got their own line at the door after the last run, and strands got schemas of their own. Only the full size has 11,500 readers at once on hosts that are short of processor time.
+Is the audit now clean, and what are the final code's figures with three seeds, and on 48 cores? The cluster is the same 44 machines.
