@@ -96,3 +96,38 @@ Run 4 also bounds a node's lookups, of which a collapsed host had 2,500 under wa
 
 Readers got their own line at the door after the last run, and strands got schemas of their own. Only the full size has 11,500 readers at once on hosts that are short of processor time.
 Is the audit now clean, and what are the final code's figures with three seeds, and on 48 cores? The cluster is the same 44 machines.
+
+### The answer
+
+The audits are still not clean, and no row of the targets is met. The build was 9871894e, and each host's machine had five cores. Forming took 260 s, with the delays on. There was no time for a third seed, or for ten times the load.
+The command was `tallyfield --phase 20s --rest 10s --audit-share 0.05 --behind-mb 10`. The hypervisors withheld up to half of the worst host's time. Seed 421 formed the network, and 424 and 422 then opened it as after a crash.
+
+| Answered; p99 | 24 cores, seed 421 | 24 cores, seed 422 | 48 cores, seed 424 |
+|---|---|---|---|
+| 6,000 a second | 99.43%; 3.7 s | 100%; 481 ms | 100%; 334 ms |
+| Its busy p99; cold p99 | 5,000; 3,328 | 216; 581 | 190; 382 |
+| Its cost to hosts; devices; relays | 2.15 ms; 7.0 ms; 17.7 kB | 2.18; 6.9; 14.7 | 2.46; 6.6; 12.3 |
+| A herd wakes | 99.54%; 3.9 s | 100%; 776 ms | |
+| A relay dies | 98.2% | 92.0% | |
+| A relay crawls | 100%; 420 ms | 99.19%; 4.6 s | |
+| A host dies | 99.98%; 984 ms | 99.98%; 3.1 s | |
+| A host crawls | 99.98%; 1.6 s | 97.5% | |
+| 5,000 phones return; until each can pay | 98.0%; 1.2 s | 87.5%; over 40 s | |
+| 12,000 a second | | | 100%; 1.4 s, at 1.67 ms of the hosts |
+| 24,000 a second | | | 37.7%, and a goodput of 5,282 |
+| Reads before the load: failed tries; failed three times | 14,099; 86 | 10,842; 144 | 11,555; 53 |
+
+**The audits.** Each read over 91,000 replicas, and found no wrong ledger. All 283 violations were refused reads before the load: 248 with `no_quorum`, and 35 with `catching_up`.
+We had blamed the queue of handshakes, but that is not needed. With seed 421 the sessions existed, and in the 20 s that we examined no call was refused. The hosts dropped 7,000 to 11,000 messages a second instead, and the commonest errors named the same two leaders of twelve.
+That counter covers the door and the inboxes, so that they were probes at the door is an inference. Each reader starts when another ends, so the crowd gathers at the slowest hosts. Those drop probes in silence, and a device takes that for absence.
+A line of their own cut the failed reads from 3,137 to 144 at worst, on other machines. The cure is still for a busy voter to say so, which is not built.
+
+**That line has a fault of its own.** It keeps its order until its first has waited a whole search, which is just when the reader gives up. On the virtual clock, a host that can serve 1,000 probes a second and is offered 1,500 served 968, and none in time.
+With the newest going first after half a search, all 969 were in time. A host four times as fast was unaffected, since its line fills first. So this need not be what the cluster met, and the change has not run there.
+
+**Copies seem to make the tail.** With seed 421, the steady phase carried 7.8 kB of catching up for each payment, and its misses were all `overloaded`. The phase with a crawling relay carried 2.3 kB, and had a ninth of the p99.
+After a relay's death the relays' bulk rose from 29 to over 140 MB a second, and their sockets overflowed. Copies yield to a full link, and we suspect that they don't yield enough to a full processor. No experiment has isolated this.
+
+**At 24,000 a second** the hosts used only 23 of their 48 cores, but dropped about 100,000 messages a second. The relays had 10 of their 12 cores in use and shed live packets, and the devices' timers ran up to 3.9 s late. So that row shows the limits of the relays and the lab too.
+
+**Small savings that the earlier profiles show, and that were not made.** Comparing voters takes 6% of a host, over half of it in summing losses again for each verdict. Ranking a peer's relays at each review of a circuit takes 4% while a relay is dead.
