@@ -349,3 +349,8 @@ The smallest cluster has 11 machines and 38 cores: four relays of 1 core and thr
 From 40 s on, the first run's p99 was 135 to 157 ms, against a calm 145: so the copies themselves cost the payers nothing, and the ratios on one machine were mostly the lab's.
 The harm is in the onset, when 5,000 handshakes and 250,000 queued writes arrive together. Hosts' sockets overflow, and 4 to 7 leads move. Pacing the queued writes is the next thing to try.
 In the second run up to 58% of a host's time was withheld, and syncs took up to 2 s. We did not separate that from the code that had landed between the runs, which includes the [door](whole-network.md#the-collapse-and-the-door).
+
+## Where the payments wait
+
+**The question for a cluster.** In the storm's first seconds, does a busy payment wait on its device, on the way, in the leader's queue or for its commit? On one machine the waking phones take the hosts' cores, so every part grows.
+The 13 machines above are the fewest that keep each host and relay apart from 5,000 phones.
