@@ -18,6 +18,8 @@ const (
 	// So many of each line are let in at each of the door's turns: while the loop is behind, and otherwise.
 	fewAtDoor, manyAtDoor = 4, 24
 	doorRoom              = 8192
+	// The line of readers stands once its first has waited so long. That must leave time for the answer to be of use.
+	readersStand = timing.Search / 2
 )
 
 // door holds the probes that wait for the loop to catch up.
@@ -29,7 +31,7 @@ type door struct {
 	dropped func()
 
 	mu sync.Mutex
-	// Payers soon give up and try again, so of a standing line of them the newest go first. Readers mostly wait, and keep their order.
+	// Payers soon give up and try again, so of a standing line of them the newest go first. Readers mostly wait, and keep their order for longer.
 	writers, readers line
 }
 
@@ -78,7 +80,7 @@ func (d *door) open() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.serve(&d.writers, count, timing.BurstWait)
-	d.serve(&d.readers, count, timing.Search)
+	d.serve(&d.readers, count, readersStand)
 	if !d.isEmpty() {
 		d.opener.Kick()
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/loop"
+	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/lab/bubble"
 	"github.com/strandline/strandline/internal/network/wire"
 )
@@ -36,6 +37,32 @@ func TestAHostThatIsOfferedTwiceItsCapacityGoesOnFinishingPayments(t *testing.T)
 		time.Sleep(2 * length)
 		if int(ended.Load()) != offered || int(good.Load()) < offered*4/10 {
 			t.Errorf("of %d payments, %d ended, and %d of those within a second", offered, ended.Load(), good.Load())
+		}
+	})
+}
+
+// Taken strictly in order, every probe of a standing line would be answered just as its reader gave up.
+func TestAHostWithTooManyReadersAnswersSomeInTime(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const gap, trip, length = 10 * time.Millisecond, 60 * time.Millisecond, 10 * timing.Search
+		l := loop.New()
+		defer l.Close()
+		var good atomic.Int64
+		start, stepTime := time.Now(), 2*gap
+		d := newDoor(l, func(_ *slot, a arrival) {
+			if time.Since(start.Add(time.Duration(a.size)*gap))+trip < timing.Search {
+				good.Add(1)
+			}
+		}, func() {})
+		offered := int(length / gap)
+		for i := range offered {
+			d.readers = append(d.readers, caller{arrival: arrival{size: i}, at: time.Now()})
+			if time.Sleep(gap); time.Since(start)%stepTime == 0 {
+				d.serve(&d.readers, 1, readersStand)
+			}
+		}
+		if int(good.Load()) < offered*4/10 {
+			t.Errorf("of %d readers, %d were answered in time by a host that can answer half", offered, good.Load())
 		}
 	})
 }
