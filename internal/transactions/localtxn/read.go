@@ -187,7 +187,7 @@ func (r *Reader) Show(ctx context.Context, level txn.Level) (replica.Snapshot, e
 		err = context.Cause(ctx)
 	}
 	if errors.Is(err, replica.ErrCopying) {
-		err = cmp.Or(r.copier.Paused(), err)
+		err = cmp.Or(context.Cause(r.Context()), r.copier.Paused(), err) // a replica that has closed shows nothing either
 	}
 	return snapshot, err
 }
