@@ -23,8 +23,8 @@ Seed 290101 had two such failures and 290102 had one, all during `drop-copy`. No
 
 **A request's second statement can wait in line** (290101). The gap between two statements of one request had seemed too short for a drop. But under contention a transaction may line up at its second statement, and wait there for a second.
 On the virtual clock, nine workers read twice and wrote, across 60 drops. There were 56 such failures, all at the second statement of a fresh transaction, and none at a first statement or from `Update`.
-The manual allows this, since the reply has the first statement's rows. But the lab's client throws those away beside an error, so the check takes the transaction to have shown nothing. **That is open, and can fail a run.**
-The record should say that a statement had a result, and the check should excuse only that, with this message, during a drop. The alternative is for the node to run a first request's statements again together.
+The manual allows this, since the reply has the first statement's rows. But the lab's client threw those away beside an error, so the check took the transaction to have shown nothing.
+The record now says that a statement had a result, and the check excuses only that, with this message, during a drop. The alternative, which we didn't build, is for the node to run a first request's statements again together.
 
 Later runs, at `--rate 300` with every kind of fault allowed:
 

@@ -516,6 +516,16 @@ var stories = []struct {
 		op := s.read("a", Fresh, 0)
 		op.Code, op.HeldOpen = failure.SnapshotExpired, !flawed
 	}},
+	{"first statement loses its snapshot to a drop", Answered, func(s *story, flawed bool) {
+		s.fault("a", NoCopy, time.Minute)
+		op := s.read("a", Fresh, 0)
+		op.Code, op.Message, op.PartlyAnswered = failure.SnapshotExpired, "this device has dropped its copy", !flawed
+	}},
+	{"second statement loses its snapshot with no drop", Answered, func(s *story, flawed bool) {
+		s.fault(pick(flawed, "b", "a"), NoCopy, time.Minute)
+		op := s.read("a", Fresh, 0)
+		op.Code, op.Message, op.PartlyAnswered = failure.SnapshotExpired, "this device has dropped its copy", true
+	}},
 	{"refusal while nothing is wrong", Converges, func(s *story, flawed bool) {
 		s.fault(pick(flawed, "a", "b"), Calm, time.Minute)
 		s.fail(failure.NoQuorum, 1)

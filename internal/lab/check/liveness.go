@@ -123,7 +123,8 @@ func (c *checker) checkAnswers() {
 		case failure.Conflict:
 			fits = len(op.Saw) > 0 || op.Kind == Settle // checkSettled judges verdicts
 		case failure.SnapshotExpired:
-			fits = len(op.Saw) > 0 || op.HeldOpen
+			fits = len(op.Saw) > 0 || op.HeldOpen ||
+				op.PartlyAnswered && strings.Contains(op.Message, "dropped its copy") && c.suffered(op.Node, op.Start, op.End, NoCopy)
 		case failure.UnknownOutcome:
 			fits = !strings.Contains(op.Message, "results are no longer kept") || c.excusesLostResults(op)
 		case failure.DiskFull:

@@ -110,6 +110,8 @@ type Op struct {
 	Keyed bool `json:"keyed,omitempty"`
 	// HeldOpen marks a transaction that stayed open after its first reply, as does any that Saw something.
 	HeldOpen bool `json:"held_open,omitempty"`
+	// PartlyAnswered marks one whose first reply had a statement's result, and then an error.
+	PartlyAnswered bool `json:"partly_answered,omitempty"`
 	// Ticket is the outbox's id for a queued write or an unknown outcome.
 	Ticket string `json:"ticket,omitempty"`
 	// MayLapse marks a queued write that has an expiry or will be cancelled, or a key that will be withdrawn, and so may be rejected for that.

@@ -123,6 +123,7 @@ func (u *user) interact(t check.Transfer, ask []client.Stmt, decide decider) che
 		tx := begin(u.db(client.Level(level)))
 		defer func() { _ = tx.Rollback(ctx) }() // the node ends a transaction that this can't
 		reply, err := tx.Run(ctx, ask...)
+		op.PartlyAnswered = reply.Succeeded > 0
 		d, err := decide(reply, err)
 		if err != nil {
 			return err

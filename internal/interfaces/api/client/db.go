@@ -22,6 +22,8 @@ type Reply struct {
 	strandline.Stamp
 	// Results has one entry for each statement.
 	Results []*hrana.Result
+	// Succeeded counts, beside a transaction's error, the statements of that request which ran before it.
+	Succeeded int
 }
 
 // Rows returns the rows of the last statement.
@@ -153,7 +155,7 @@ func (t *Tx) send(ctx context.Context, statements []Stmt, commit bool) (Reply, e
 	}
 	results, err := resultsOf(answer.Responses[0], len(steps))
 	if err != nil {
-		return Reply{Stamp: stamp}, cmp.Or(closingError(answer), err)
+		return Reply{Stamp: stamp, Succeeded: max(len(results)-first, 0)}, cmp.Or(closingError(answer), err)
 	}
 	return Reply{Stamp: stamp, Results: results[first : first+len(statements)]}, nil
 }
@@ -168,6 +170,7 @@ func chain(steps []hrana.Step, statements ...Stmt) []hrana.Step {
 	return steps
 }
 
+// resultsOf returns the steps' results, up to the first that failed.
 func resultsOf(batch hrana.Response, steps int) ([]*hrana.Result, error) {
 	if batch.Err != nil {
 		return nil, batch.Err.Failure()
@@ -178,7 +181,7 @@ func resultsOf(batch hrana.Response, steps int) ([]*hrana.Result, error) {
 	results := make([]*hrana.Result, steps)
 	for i, step := range batch.Steps {
 		if step.Result == nil {
-			return nil, cmp.Or(step.Err, errRolledBack).Failure()
+			return results[:i], cmp.Or(step.Err, errRolledBack).Failure()
 		}
 		results[i] = step.Result
 	}
