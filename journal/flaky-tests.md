@@ -44,7 +44,16 @@ An even spread would send a third there. We didn't trace why it is more.
 
 The test of a link made with no relay stopped its relay for a second, and the system gave that port to another socket. It now takes a port below the range that the system hands out.
 
-## Open: a read as a host deletes its copy
+## A read as a host deletes its copy
 
 In one run of `strandlab faults --only evict`, on a machine with a load of over 40, a stale read began 10 ms after its host's removal had committed. It got `catching_up` half a second later, as the host deleted the strand.
-The checker allows `removed` or `not_found` there. Nothing was lost. We have neither traced it nor changed the checker.
+The checker allows `removed` or `not_found` there. Nothing was lost.
+
+That half second is a stale read's wait for its device's own commit. The strand closed meanwhile, and a closed replica has nothing to show, just like one that is being copied.
+The read now says that the strand has closed, as it would have had it begun later. `TestAStaleReadThatItsStrandsClosingOvertakesSaysSo` failed before. The checker is the same.
+
+## A wait that equalled the pace
+
+`TestTheFeedGoesAtThePaceOfItsUse` failed 2 runs of 201. It gave an unread replica 3 s to get the last commit, and at its rate [editions](../internal/replication/feed/editions.go) are exactly 3 s apart, which left no time for the journey.
+In 2,000 runs the commit took 3.03 s 43 times and 3.08 s twice, and never longer. So nothing stalls. Our first guess, to add one round trip, still failed 1 run of 500.
+The test now waits for the pace and one slot, 3.6 s, which is the source's own bound. Its counts of messages are the same.

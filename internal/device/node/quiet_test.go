@@ -157,7 +157,8 @@ func TestTheFeedGoesAtThePaceOfItsUse(t *testing.T) {
 					n++
 				}
 			}
-			time.Sleep(3 * time.Second)
+			// At this rate editions are 3 s apart. The last commit may just miss one, and the next is due within a slot of being made.
+			time.Sleep(3600 * time.Millisecond)
 			if got, want := phone.strand().Status().Position, leader.strand().Status().Position; got != want {
 				c.Fatalf("the phone is at %d of %d", got, want)
 			}
