@@ -57,3 +57,11 @@ The read now says that the strand has closed, as it would have had it begun late
 `TestTheFeedGoesAtThePaceOfItsUse` failed 2 runs of 201. It gave an unread replica 3 s to get the last commit, and at its rate [editions](../internal/replication/feed/editions.go) are exactly 3 s apart, which left no time for the journey.
 In 2,000 runs the commit took 3.03 s 43 times and 3.08 s twice, and never longer. So nothing stalls. Our first guess, to add one round trip, still failed 1 run of 500.
 The test now waits for the pace and one slot, 3.6 s, which is the source's own bound. Its counts of messages are the same.
+
+## Deadlines that a loaded machine never met
+
+`TestNoPaymentIsLostOrDoubledWhilePhonesAndVotersAreKilled` demands that each phone has a direct payment acknowledged, or its check of those would be empty. Their deadlines are 3 to 19 ms, on the real clock.
+Under the race detector at a load of 60, the phones had 3, 0, 3 and 3. Nothing was lost or doubled.
+
+The 25 kills, their seed, the deadlines and every check are the same. Each phone then pays with no deadline, while the voters still fail, and is killed once more as soon as that is acknowledged.
+We first tried more kills with doubling deadlines. On a third of a core that failed 6 runs of 6, since a life of under 400 ms was itself too short.

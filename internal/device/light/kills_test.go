@@ -40,11 +40,25 @@ func payUntilKilled(ctx context.Context, p *phone, name string) (known []payment
 		if p.dead.Load() {
 			return known
 		}
-		if errors.Is(next.outcome, failure.UnknownOutcome) {
-			next.ticket = failure.From(next.outcome).ID
-		}
-		known = append(known, next)
+		known = append(known, next.withTicket())
 	}
+}
+
+// payUntilAcknowledged makes direct payments with no deadline, since on a slow machine no hurried one may meet its own.
+func payUntilAcknowledged(ctx context.Context, p *phone, name string) (known []payment) {
+	for n := 0; n == 0 || n < 20 && known[n-1].outcome != nil; n++ {
+		next := payment{id: fmt.Sprint(name, "/", n)}
+		_, next.outcome = p.Commit(ctx, "", pay(next.id, 1))
+		known = append(known, next.withTicket())
+	}
+	return known
+}
+
+func (p payment) withTicket() payment {
+	if errors.Is(p.outcome, failure.UnknownOutcome) {
+		p.ticket = failure.From(p.outcome).ID
+	}
+	return p
 }
 
 func TestNoPaymentIsLostOrDoubledWhilePhonesAndVotersAreKilled(t *testing.T) {
@@ -61,6 +75,8 @@ func TestNoPaymentIsLostOrDoubledWhilePhonesAndVotersAreKilled(t *testing.T) {
 				known[i] = append(known[i], payUntilKilled(w.ctx, p, fmt.Sprint(i, "/", run))...)
 				phones[i] = w.open(<-left)
 			}
+			known[i] = append(known[i], payUntilAcknowledged(w.ctx, phones[i], fmt.Sprint(i, "/last"))...)
+			phones[i] = w.open(phones[i].sleep())
 		})
 	}
 	ctx, stop := context.WithCancel(w.ctx)
