@@ -43,6 +43,8 @@ type Archive struct {
 	Lock, Mending task.LongLock
 
 	unasked atomic.Bool
+	// crampedAt is the allowance that last proved too small in this run. Lock guards it.
+	crampedAt int64
 }
 
 // PrefixOf starts the keys of a strand's archive. They share a store with the log's, and with all that docs/formats/protocol.md lists.
@@ -143,7 +145,7 @@ func (a *Archive) gather(r *replica.Replica, unlessEmpty bool) (*pb.Run, error) 
 			return replica.ErrCopying
 		}
 		head, end := &pb.Point{Position: e.state.Position, Checksum: uint64(e.state.Checksum)}, a.key(e.state.Position, e.state.Index+1)
-		switch {
+		switch e.reopen(); {
 		case e.state.Roster.Changelog.Keep == 0:
 			return e.clear()
 		case same(e.last().GetTo(), head):
@@ -175,6 +177,22 @@ func (a *Archive) gather(r *replica.Replica, unlessEmpty bool) (*pb.Run, error) 
 		}
 		return e.expire()
 	})
+}
+
+// reopen wants back what was dropped for lack of room, or voters that were short of it in turn would lose it all.
+// It waits until the room has doubled, so that a large record isn't fetched and dropped again and again.
+func (e *edit) reopen() {
+	if run := e.last(); run.GetCramped() && e.allowance() > 2*max(e.Bytes, e.crampedAt) {
+		run.Complete, run.Cramped = false, false
+		e.unasked.Store(true)
+	}
+}
+
+// finish notes that nothing before a run is wanted, or that there is no room for it.
+func (e *edit) finish(run *pb.Run, cramped bool, allowance int64) {
+	if run.Complete, run.Cramped = true, cramped; cramped {
+		e.crampedAt = allowance
+	}
 }
 
 // HasNewGap reports whether a gap has opened since [Archive.Mend] last looked.
@@ -312,8 +330,8 @@ func (e *edit) expire() error {
 		e.Runs = e.Runs[1:]
 	}
 	if oldest := e.Runs[0]; bytes.Compare(oldest.GetFirstKey(), end) < 0 {
-		oldest.From, oldest.FirstKey, oldest.Complete = endOf(last), end, true
-		oldest.Cramped = last.GetTimeMs() >= horizon && last.GetPosition() > e.state.Roster.Changelog.From
+		oldest.From, oldest.FirstKey = endOf(last), end
+		e.finish(oldest, last.GetTimeMs() >= horizon && last.GetPosition() > e.state.Roster.Changelog.From, allowance)
 	}
 	return err
 }

@@ -66,7 +66,7 @@ func (e *edit) prependAll(newestFirst []*pb.Record) error {
 	allowance := e.allowance()
 	for more := true; more && err == nil && len(newestFirst) > 0; newestFirst = newestFirst[1:] {
 		if expired := newestFirst[0].GetTimeMs() < horizon; expired || e.Bytes > allowance {
-			e.last().Complete, e.last().Cramped = true, !expired
+			e.finish(e.last(), !expired, allowance)
 		}
 		more, err = e.prepend(newestFirst[0])
 	}

@@ -85,18 +85,18 @@ func (s *Strand) MendArchive(ctx context.Context) (_ *changelogpb.Run, silent in
 	return s.Archive().Mend(ctx, s.Replica, s.OtherArchives())
 }
 
-// InheritArchive must succeed before a device becomes a voter, since the one that it replaces may then erase its records.
+// InheritArchive must succeed before a device votes in a new seat, since any other voter may then be lost or replaced.
 //
 // Each record was committed by a majority, so any majority has them all. A newcomer that has all that a majority has keeps
-// that true, however many voters are replaced. Its seat takes a majority anyway, so a dead voter holds up no repair.
-// A device that already counts as a voter doesn't wait: the others may need it in order to answer at all.
+// that true, however many voters are replaced. A voter that has lost its disk is such a newcomer, and no part of that
+// majority. A new seat takes one anyway, so a dead voter holds up no repair.
 func (s *Strand) InheritArchive(ctx context.Context) error {
-	voters := s.Courier.Voters()
-	if !s.KeepsChangelog() || council.Has(voters, s.Device.Self) {
+	if !s.KeepsChangelog() {
 		return nil
 	}
-	_, silent, err := s.MendArchive(ctx)
-	if err == nil && 2*silent >= len(voters.GetDevices()) {
+	fellows := s.OtherArchives()
+	_, silent, err := s.Archive().Mend(ctx, s.Replica, fellows)
+	if err == nil && silent > 0 && len(fellows)-silent < council.Majority(s.Courier.Voters()) {
 		return changelog.ErrSilent
 	}
 	return err

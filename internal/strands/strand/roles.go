@@ -27,6 +27,10 @@ type roles struct {
 	following bool
 	// stopCopy ends the latest copy, which holds the lock while it runs.
 	stopCopy atomic.Pointer[context.CancelFunc]
+	// heir is a seat that this run has asked for, until the device has the history up to where that seat's log starts.
+	// Raft has never run under it, so nobody can be waiting for its vote.
+	heir       atomic.Uint64
+	inheriting atomic.Bool
 }
 
 // take puts the device in the role that [role.Next] calls for, and reports whether it has begun to vote.
@@ -59,11 +63,28 @@ func (r *roles) take() (beganVoting bool) {
 	case role.Voting:
 		if !r.seat.Continue(facts.Seat(), facts.Replica.Roster) {
 			r.drop()
-			return r.seat.Start(facts.Seat())
+			return r.hasInherited(facts.Seat()) && r.seat.Start(facts.Seat())
 		}
 	case role.Joining, role.Copying, role.Remote, role.Removed, role.Halted:
 		r.drop()
 	}
+	return false
+}
+
+// hasInherited holds back a new seat until the device has the records of what the feed brought while it fetched the rest.
+// The replica stands still meanwhile, so that no further gap opens.
+func (r *roles) hasInherited(seat uint64) bool {
+	if r.heir.Load() != seat || !r.KeepsChangelog() {
+		r.heir.CompareAndSwap(seat, 0)
+		return true
+	}
+	r.Chore(&r.inheriting, func(ctx context.Context) error {
+		err := r.InheritArchive(ctx)
+		if err == nil {
+			r.heir.CompareAndSwap(seat, 0)
+		}
+		return err
+	})
 	return false
 }
 

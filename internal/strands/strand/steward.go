@@ -86,9 +86,6 @@ func (s *steward) perform(ctx context.Context, todo role.Task) error {
 	case role.Verify:
 		return s.verify(ctx)
 	case role.TakeSeat:
-		if err := s.InheritArchive(ctx); err != nil {
-			return err
-		}
 		return s.takeSeat(ctx)
 	default:
 		return nil
@@ -160,9 +157,18 @@ func (s *steward) takeSeat(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	isNew := !s.Facts().Seated()
+	if isNew {
+		if err := s.InheritArchive(ctx); err != nil {
+			return err
+		}
+	}
 	op, err := s.seat.Announcement(ctx, expendable)
 	if op == nil {
 		return err
+	}
+	if isNew {
+		s.roles.heir.Store(s.Facts().Seat())
 	}
 	receipt, err := s.submitter.SubmitOwn(ctx, &wire.Transaction{Op: op})
 	if err != nil {

@@ -1,0 +1,120 @@
+package node_test
+
+import (
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/network/link"
+	"github.com/strandline/strandline/internal/network/wire"
+	"github.com/strandline/strandline/internal/replication/changelog/changelogpb"
+	"github.com/strandline/strandline/internal/sql/engine"
+	"github.com/strandline/strandline/internal/trust/roster"
+)
+
+// beginHistory returns the position from which the strand keeps one, which has a commit in it.
+func (d *device) beginHistory() (start uint64) {
+	d.must(d.op(roster.KeepChangelog(24 * time.Hour)))
+	start = d.mustExec(increment).Position - 1
+	time.Sleep(10 * time.Second)
+	return start
+}
+
+// loseMending loses the questions that storage devices ask each other about the history, unless spared says otherwise.
+func (c *cluster) loseMending(spared func(*changelogpb.Query) bool) {
+	c.net.SetFate(func(_, _ ids.Device, _ link.Lane, message []byte) (time.Duration, bool) {
+		e, q := new(wire.Envelope), new(changelogpb.Query)
+		asks := wire.Unmarshal(message, e) == nil && wire.Unmarshal(e.GetCall().GetChangelog(), q) == nil && q.GetMending()
+		return oneWay, asks && (spared == nil || !spared(q))
+	})
+}
+
+func (d *device) listsItselfAsStorage() bool {
+	return d.holdsStrand() && slices.Contains(d.strand().Status().Storage, d.id)
+}
+
+// mendUnlessListed lets the history through only if the devices turn out to wait for it.
+func (c *cluster) mendUnlessListed(voters int, devices ...*device) {
+	time.Sleep(time.Minute)
+	if slices.ContainsFunc(devices, func(d *device) bool { return !d.listsItselfAsStorage() }) {
+		c.net.SetFate(healthy)
+	}
+	c.awaitVoters(voters, devices...)
+}
+
+// wantHistoryWithout has a voter die and be removed, and goes back to a position.
+func (d *device) wantHistoryWithout(dead *device, position uint64) {
+	d.Helper()
+	dead.crash()
+	d.net.SetFate(healthy)
+	d.commitsWithin(time.Minute)
+	d.remove(dead)
+	time.Sleep(time.Minute)
+	d.must(d.strand().AtPosition(d.Context(), position, func(engine.Base, engine.Mark) error { return nil }))
+}
+
+func TestAHistoryOutlastsTheLossOfEachDiskInTurn(t *testing.T) {
+	run(t, 3, 0, func(c *cluster) {
+		admin := c.join("admin")
+		start := admin.beginHistory()
+		for _, d := range c.devices[1:3] {
+			c.loseMending(nil)
+			d.empty()
+			d.start()
+			c.eventually("a ticket", func() bool {
+				_, _ = admin.exec(increment)
+				return d.holdsStrand()
+			})
+			c.mendUnlessListed(3, d)
+		}
+		admin.wantHistoryWithout(c.devices[0], start)
+	})
+}
+
+func TestNewVotersHoldWhatWasCommittedWhileTheyFetchedTheHistory(t *testing.T) {
+	run(t, 1, 0, func(c *cluster) {
+		admin, heirs := c.join("admin"), []*device{c.join("write"), c.join("write")}
+		start := admin.beginHistory()
+		var first atomic.Uint64
+		c.loseMending(func(q *changelogpb.Query) bool { return q.GetBackFrom().GetPosition() <= first.Load() })
+		for _, d := range heirs {
+			admin.grant(d, "write,storage")
+		}
+		first.Store(admin.mustExec(increment).Position)
+		c.mendUnlessListed(3, heirs...)
+		admin.wantHistoryWithout(c.devices[0], start)
+	})
+}
+
+func TestAVoterFetchesBackTheHistoryThatItOnceHadNoRoomFor(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		t.Run(fmt.Sprint("it restarts: ", restarts), func(t *testing.T) {
+			run(t, 3, 0, func(c *cluster) {
+				const plenty = 1 << 40
+				admin := c.join("admin")
+				start := admin.beginHistory()
+				for _, d := range c.devices[1:3] {
+					free := d.startWithFree(plenty)
+					c.awaitVoters(3, d)
+					for _, bytes := range []uint64{80 * megabyte, plenty} { // the first is enough to commit, and not to grow
+						if free.Store(bytes); bytes == plenty && restarts {
+							d.stop()
+							d.start()
+						}
+						time.Sleep(time.Minute)
+						for range 10 {
+							admin.commitsWithin(time.Minute)
+						}
+						time.Sleep(time.Second)
+						d.node.Settle(c.Context())
+						time.Sleep(time.Minute)
+					}
+				}
+				admin.wantHistoryWithout(c.devices[0], start)
+			})
+		})
+	}
+}
