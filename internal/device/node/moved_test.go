@@ -84,10 +84,11 @@ func TestAHostRestoredFromWhileItWasRemovedVotes(t *testing.T) {
 }
 
 func TestAnOnlyVoterThatCrashesAsItTakesItsSeatAgainKeepsIt(t *testing.T) {
-	runRelayed(t, 1, nil, func(c *cluster, r *relays) {
+	runRelayed(t, 1, trustEveryDisk, func(c *cluster, r *relays) {
 		d := c.devices[0]
 		c.join("write")
 		d.stop()
+		d.slateFor = nil // or it would need no mark
 		for i := range r.addresses {
 			r.restart(i, true)
 		}

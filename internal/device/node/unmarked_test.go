@@ -18,12 +18,13 @@ func (d *device) predateMarks() {
 }
 
 func TestAMajorityThatHasNeverFiledAMarkGoesOnAfterItsUpgrade(t *testing.T) {
-	runRelayed(t, 3, nil, func(c *cluster, r *relays) {
+	runRelayed(t, 3, trustEveryDisk, func(c *cluster, r *relays) {
 		majority := c.devices[:2]
 		majority[0].mustExec(increment)
 		restart := func(relaysDown bool) {
 			for _, d := range c.devices {
 				d.stop()
+				d.slateFor = nil // so only marks decide
 			}
 			for i := range r.addresses {
 				r.restart(i, relaysDown)

@@ -45,8 +45,8 @@ type marks struct {
 	publisher *task.Worker
 	// firstLineage names the marks that earlier runs left.
 	firstLineage uint64
-	// neverMarked says that none did, so that a relay with no mark shows just what it should.
-	neverMarked bool
+	// needless says that none did, or that the slate has proved the disk. A relay with no mark is then as good as one with the last.
+	needless bool
 	// online is closed once a relay or a storage member has been heard in this run.
 	online     chan struct{}
 	goneOnline sync.Once
@@ -80,7 +80,7 @@ type markedRelay struct {
 func newMarks(w *Witness) *marks {
 	m := &marks{w: w, online: make(chan struct{}), byStrand: map[ids.Strand][]string{}, relays: map[string]*markedRelay{}}
 	l := w.lineage()
-	m.firstLineage, m.neverMarked = l.GetId(), l.GetPredatesMarks() && l.GetMarker() == 0
+	m.firstLineage, m.needless = l.GetId(), l.GetPredatesMarks() && l.GetMarker() == 0
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	m.publisher = task.NewWorker(m.renew)
 	return m
@@ -208,7 +208,7 @@ func (m *marks) review() {
 
 // doubtUnlessShown keeps the lack of a mark from passing for a good one: the relays may have lost it, or had no room.
 func (m *marks) doubtUnlessShown() {
-	if !m.reached(markShown) && !m.neverMarked {
+	if !m.reached(markShown) && !m.needless {
 		m.doubting.Do(m.w.doubt)
 	}
 }
@@ -255,7 +255,7 @@ func (m *marks) ask(ctx context.Context, address string, relay *markedRelay) boo
 			}
 		}
 		m.advance(markShown)
-	} else if err == nil && m.neverMarked {
+	} else if err == nil && m.needless {
 		m.advance(markShown)
 	}
 	m.mu.Lock()

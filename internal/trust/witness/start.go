@@ -74,6 +74,8 @@ func (w *Witness) announce(slate Slate, trusted bool) error {
 	}
 	if note.proves(found) {
 		w.start.incarnation, note = last.GetIncarnation(), found
+		// A kill is then no more than a pause. But trust may have let the last run resume unproved, and then it must have heard its relays.
+		w.marks.needless = w.marks.needless || !trusted || w.lineage().GetMarker() == last.GetToken()
 	} else {
 		note.Token = 0 // if a full disk delays step 3, other batches may raise the count under the old token
 	}
