@@ -25,7 +25,7 @@ export async function behindProxy(device) {
 async function serve(request, response) {
   const body = await buffer(request);
   const mishap = /mishap-(\w+)/.exec(body)?.[1];
-  const headers = { Authorization: request.headers.authorization };
+  const headers = { Authorization: request.headers.authorization, "Strandline-Url": request.headers["strandline-url"] ?? "" };
   const send = (body) => fetch(new URL(request.url, workerData), { method: request.method, headers, body: body.length ? body : undefined });
   if (mishap === "timeout" || mishap === "late") headers["Strandline-Timeout"] = mishap === "late" ? "1" : "100";
   if (mishap === "expired") {

@@ -61,6 +61,26 @@ for (const [name, refused] of Object.entries(refusals)) {
   });
 }
 
+for (const [name, refused] of Object.entries(refusals)) {
+  test(`with its URL stated, nothing commits alone after another connection's ROLLBACK, when ${name}`, async () => {
+    const proxied = await behindProxy(phone);
+    const config = { ...proxied, requestHeaders: { "Strandline-Url": proxied.url } };
+    const db = await withTins(config);
+    await db.exec("BEGIN");
+    await db.run(debit);
+    await assert.rejects(db.run(...refused));
+    await connect(config).exec("ROLLBACK");
+    await assert.rejects(db.batch([credit], "write"));
+    await assert.rejects(db.run(credit));
+    assert.equal(db.inTransaction, true);
+    await assert.rejects(db.exec("COMMIT"));
+    assert.deepEqual(await coins(db), [100, 0]);
+    await assert.rejects(db.transactionAsync((tx) => Promise.all([tx.run(debit), tx.run(...refused), tx.run(credit)]))());
+    await db.transaction(() => Promise.all([db.run(debit), db.run(credit)]))();
+    assert.deepEqual(await coins(db), [95, 5]);
+  });
+}
+
 test("new connections write beside transactions that go on", async () => {
   const db = await withTins(phone);
   const look = db.transactionAsync(async (tx) => {

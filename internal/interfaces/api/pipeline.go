@@ -16,10 +16,11 @@ import (
 	"github.com/strandline/strandline/internal/interfaces/api/jsonapi"
 )
 
-// hranaPath is /LEVEL/NAME/VERSION/ENDPOINT.
+// hranaPath is /LEVEL/NAME/VERSION/ENDPOINT. If [insideSegment] follows the name, inside is set.
 type hranaPath struct {
 	origin
 	version, endpoint string
+	inside            bool
 }
 
 var levels = map[string]jsonapi.Level{
@@ -34,7 +35,11 @@ func parseHranaPath(path string) (p hranaPath, ok bool) {
 		return segment
 	}
 	root := next()
-	p = hranaPath{origin: origin{levels[root], next()}, version: next(), endpoint: path}
+	p = hranaPath{origin: origin{levels[root], next()}, version: next()}
+	if p.inside = p.version == insideSegment; p.inside {
+		p.version = next()
+	}
+	p.endpoint = path
 	return p, p.level != "" || isHranaVersion(root)
 }
 
@@ -73,7 +78,8 @@ func (s *Server) serveHrana(w http.ResponseWriter, r *http.Request, p hranaPath,
 		return cmp.Or[error](missing, failure.New(failure.NotFound, "Hrana takes a POST to pipeline or cursor"))
 	}
 	pipeline, unreadable := readPipeline(w, r, p.endpoint)
-	err := cmp.Or(badHeader, missing, unreadable)
+	_, badURL := statedURL(r.Header, p)
+	err := cmp.Or(badHeader, badURL, missing, unreadable)
 	if err == nil {
 		err = s.servePipeline(w, r, p, strand, pipeline)
 	}
@@ -87,7 +93,12 @@ func (s *Server) serveHrana(w http.ResponseWriter, r *http.Request, p hranaPath,
 
 func (s *Server) servePipeline(w http.ResponseWriter, r *http.Request, p hranaPath, strand *strandline.Strand, pipeline hrana.Pipeline) (err error) {
 	suspect := false
-	if pipeline.Baton == "" && isServerless(r.Header, pipeline) {
+	if pipeline.Baton == "" && p.inside {
+		if reply, open, refused := refuseForgotten(p, pipeline); refused {
+			writeReply(w, r, p, reply, open)
+			return nil
+		}
+	} else if pipeline.Baton == "" && mayStrayUnseen(r.Header, pipeline) {
 		suspect, err = s.screen(r, p.origin, pipeline)
 		if err != nil {
 			s.reply(w, r, p, pipeline, refuseStray(pipeline, err))
@@ -148,10 +159,16 @@ func (s *Server) reply(w http.ResponseWriter, r *http.Request, p hranaPath, aske
 	if asked.Baton != "" && r.Header.Get(clientHeader) == "" {
 		s.unended.confirm(asked.Baton)
 	}
+	writeReply(w, r, p, reply, strings.HasPrefix(reply.Baton, openBaton))
+}
+
+// writeReply answers a client that is then inside a transaction, or not.
+func writeReply(w http.ResponseWriter, r *http.Request, p hranaPath, reply hrana.Reply, inside bool) {
+	reply.BaseURL = nextURL(r.Header, p, inside)
 	buffer := buffers.Get().(*bytes.Buffer)
 	defer recycle(buffer)
 	if p.endpoint == "cursor" {
-		writeBody(w, hrana.AppendCursor(buffer.AvailableBuffer(), reply.Baton, reply.Responses[0]))
+		writeBody(w, hrana.AppendCursor(buffer.AvailableBuffer(), reply))
 	} else {
 		writeBody(w, hrana.AppendReply(buffer.AvailableBuffer(), reply))
 	}

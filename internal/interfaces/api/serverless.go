@@ -13,7 +13,12 @@ import (
 
 // When a request gets no reply, Turso's serverless client forgets its transaction, and sends the statements that it has
 // lined up with no baton. Those are strays: each would commit alone, and looks exactly like a new connection's first request.
-// So such a request may write only once [unended] has ruled that out.
+// So such a request may write only once [unended] has ruled that out, as far as it can. inside.go has the exact way.
+
+// mayStrayUnseen reports whether a request is that client's, and doesn't state its URL.
+func mayStrayUnseen(h http.Header, p hrana.Pipeline) bool {
+	return h.Get(hrana.URLHeader) == "" && isServerless(h, p)
+}
 
 // isServerless recognizes that client by how it ends every request, with a question about autocommit. It has no header of its own.
 func isServerless(h http.Header, p hrana.Pipeline) bool {
@@ -32,7 +37,7 @@ func isServerless(h http.Header, p hrana.Pipeline) bool {
 
 // follow tells [unended] of a reply that begins, continues or ends a transaction.
 func (s *Server) follow(r *http.Request, p hranaPath, asked hrana.Pipeline, next string) {
-	serverless := isServerless(r.Header, asked)
+	serverless := mayStrayUnseen(r.Header, asked)
 	gone := serverless && (isAbandoned(r.Context()) || errors.Is(checkAwaited(r), errHungUp))
 	// Behind a proxy that drops its header, the libsql package differs only in its BEGIN and its cursors.
 	distinct := !strings.HasPrefix(asked.Baton, openBaton) || p.endpoint == "cursor"
@@ -42,22 +47,18 @@ func (s *Server) follow(r *http.Request, p hranaPath, asked hrana.Pipeline, next
 // screen deals with a request of the serverless client that has no baton. It returns an error if that must not run.
 // A read runs at once, but stays suspect: it must get no baton, so that whatever follows it is screened in turn.
 func (s *Server) screen(r *http.Request, at origin, p hrana.Pipeline) (suspect bool, err error) {
+	// With its own BEGIN, COMMIT or ROLLBACK an application leaves any earlier transaction behind.
+	switch kind := opening(p); {
+	case kind.IsBegin():
+		return false, nil
+	case kind == sqltext.Commit || kind == sqltext.Rollback:
+		s.unended.endForgotten(at)
+		return false, nil
+	}
 	var texts []string
 	for _, step := range statementsOf(&p.Requests[0]) {
 		cut, _ := sqltext.Cut(step.Stmt.SQL)
 		texts = append(texts, cut...)
-	}
-	// With its own BEGIN, COMMIT or ROLLBACK an application leaves any earlier transaction behind. But the BEGIN of a batch
-	// may be the client's, which adds one just when it knows of no transaction.
-	isBatch := len(p.Requests) == 2 && p.Requests[0].Op == hrana.Batch
-	if len(texts) > 0 && !isBatch {
-		switch kind := sqltext.Classify(texts[0]); {
-		case kind.IsBegin():
-			return false, nil
-		case kind == sqltext.Commit || kind == sqltext.Rollback:
-			s.unended.endForgotten(at)
-			return false, nil
-		}
 	}
 	if !slices.ContainsFunc(texts, doesMoreThanRead) {
 		return s.unended.has(at), nil

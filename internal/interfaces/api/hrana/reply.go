@@ -11,7 +11,7 @@ import (
 func AppendReply(dst []byte, reply Reply) []byte {
 	var w writer
 	w.Buf = dst
-	w.header(reply.Baton)
+	w.header(reply)
 	w.raw(`,"results":[`)
 	for i := range reply.Responses {
 		w.separate(i)
@@ -22,10 +22,11 @@ func AppendReply(dst []byte, reply Reply) []byte {
 }
 
 // AppendCursor encodes the answer to a cursor request: one line of JSON for each entry.
-func AppendCursor(dst []byte, baton string, batch Response) []byte {
+func AppendCursor(dst []byte, reply Reply) []byte {
+	batch := reply.Responses[0]
 	var w writer
 	w.Buf = dst
-	w.header(baton)
+	w.header(reply)
 	w.raw("}\n")
 	if batch.Err != nil {
 		w.raw(`{"type":"error","error":`)
@@ -38,10 +39,11 @@ func AppendCursor(dst []byte, baton string, batch Response) []byte {
 	return w.Buf
 }
 
-func (w *writer) header(baton string) {
+func (w *writer) header(reply Reply) {
 	w.raw(`{"baton":`)
-	w.optional(baton)
-	w.raw(`,"base_url":null`)
+	w.optional(reply.Baton)
+	w.raw(`,"base_url":`)
+	w.optional(reply.BaseURL)
 }
 
 func (w *writer) cursorStep(i int, step Outcome) {
