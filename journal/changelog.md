@@ -85,6 +85,24 @@ One voter had left a gap for 25 minutes. We didn't reproduce that. Reading found
 A leader with little room passed on only those queries that named their start, since the others would take it for the asker and show too much. So `log` from 0 silently began late. The query now carries the asker's floor, and a silent voter makes the answer `overloaded`.
 The one `history_gone` that [a new guest got](promise-check.md#after-early-verdicts-pools-and-history) is still untraced. It was seen only before the archive had keys of its own.
 
+## Keeping it on a majority
+
+A pool could replace the only voter that held the history while that was silent. The fault lay in there being only one, which came about in three ways. Each has a test in `internal/device/node/history_holders_test.go` that lost the history. There an admin removes the dead holder, as a pool would.
+
+| How a voter came to lack it | Rule now |
+|---|---|
+| An emptied voter took its new seat at once, and so counted as repaired. Two in turn left one holder | Every new seat waits for a majority's history, and the asker is no part of that majority. A seat that a roll call gives back doesn't wait, since the strand may need it to answer at all |
+| A new voter followed the feed while it fetched, and a feed has no records | Once its seat is in the group, it stands still and fetches those too, before Raft starts |
+| Records that were dropped for room never came back, so a tight minute on each of two disks was enough | They are fetched again once the room has doubled |
+
+| Not built | Why |
+|---|---|
+| The pool keeps a silent voter that may hold more | If that is dead, the strand has four voters for good, can spare none, and gets no further repair. That risks the data for the history |
+| A removed host hands its records in when it returns | A removed device is not trusted, and a record's author is not signed |
+| No removal while a voter that stays is still fetching | A stolen device's removal would wait for up to 8 GiB |
+
+So what a majority has no room for can still go with one device, and so can a gap that a returning voter has yet to fill when all the others are removed. The manual says both. An emptied voter is now out for as long as the history takes to copy, as a new one is.
+
 ## Row ids that are given again
 
 `undo` looked in the log for deletions, and only if the row's other columns differed. A test found seven ways round that, and a race: a deletion and an insertion in one commit look like an update, and an equal row looks like the same one.

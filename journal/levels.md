@@ -93,8 +93,6 @@ What held: a barred leader hands over to an heir that comes an hour late. By rea
 Each of the three releases made strands of one, two and three or four voters, with hosts, unused links, keyed and queued writes and, from the second on, a recovery key and a device with no copy.
 Every process was stopped, or killed, and upgraded. In all six runs each key gave its first outcome, each queued write committed once, and the links and keys worked.
 
-Still open: `histories`, and the report on a saved copy, compare rows without asking whether this SQLite may read them. No real level has changed SQLite yet.
-
 ## What it costs
 
 - One flag day, in which an old node still says `no_quorum` and suggests `recover`. Its `recover` does refuse beside two upgraded voters, unless it is given `--lost`.

@@ -2,15 +2,8 @@
 
 Models saw each of these once, or found it by reading. They are where to look next. Bugs with a test are in the [known issues](../docs/known-issues.md).
 
-## Could lose data or answer wrongly
-
-- Turso's serverless client [forgets its transaction](../docs/libsql.md) if a request gets no reply, so an application that goes on can commit the rest alone. We know of no sound way to refuse every such write.
-- A withdrawal misses an earlier release's commit that followed over 4,096 row-less transactions in one request.
-- `histories` would let an old SQLite read a newer one's pages. No level changes SQLite yet. That is from reading.
-
 ## Could stop a strand or a device
 
-- A voter that is killed just after taking a new identity can wait for a dead one, though kills alone should leave any majority working. In `strandlab faults`, seed 300202, a voter with a damaged disk rebooted and was given a new seat. All three voters were killed about a second after its start, and two came back. It logged "no relay has this device's mark" and called the roll, so the strand refused work for the 90 s that the third stayed dead. Probably no relay had the new identity's mark yet. If so, it should file that before it takes a seat.
 - If the voter with more memory is short of disk for a write, the lead went back and forth at each retry. Offers have since been [limited](bugs/refused-write-stalls-payments.md), and that case has not been run again.
 - A voter with room for one copy that catches up on a rewrite by the log can fill its disk to the last byte. Its checkpoints then fail, and [so does `recover`](bugs/stuck-voter-cannot-recover.md). That was 6 runs of 9.
 - A voter that was emptied within a second of joining an idle strand stayed out for over 60 s.

@@ -51,6 +51,22 @@ Another model showed three faults in counting a lone `ROLLBACK`, each by a case 
 
 Waiting those 5 s after any recent commit was simpler, but refused the next connection in the real client's tests. A record's size is now bounded too, since a refused request chooses its own baton.
 
+### What the client does remember
+
+The proof above missed one thing, which a second reading of the client's source found. After a failure it resets its baton and `autocommit`, but keeps the last `base_url`. It has no other state that a server can set, and keeps no cookies.
+So the reply to `BEGIN` can send it to a URL that ends in `tx/`, and the reply that ends the transaction back. A request there with no baton is a stray for certain, with no state or timer on the node, and no innocent connection waits.
+
+But the client puts `base_url` straight into `fetch`, so it must be absolute.
+
+| Where the address comes from | Verdict |
+|---|---|
+| `Host` | Not built. A proxy must rewrite that to get past the node's guard, and a TLS tunnel changes no byte. So a direct request and a proxied one can be the same, and the guess would break the latter and send its token elsewhere, in the clear |
+| `X-Forwarded-*` | Not built. They lack a path's prefix, and many proxies send none |
+| The client states it, or its `BEGIN` is refused | Not built. It is exact, and would delete the safeguard above, but every program that uses transactions would stop |
+| **The client may state it, in `Strandline-Url`** | Exact for those that do. The others keep the safeguard |
+
+For those others the proof stands, and the guarantees list it. `TestWithoutItsURLAStrayAfterARestartPassesForANewConnection` shows the limit, and `TestAClientThatStatesItsURLNeverSplitsATransaction` the rule. The real client goes through six mishaps with the header, behind a proxy.
+
 ## The `libsql` package
 
 [A failed `exec` that held a whole transaction](bugs/libsql-whole-exec-leaves-transaction.md) left that package believing in a transaction with no stream. Telling its later writes apart had failed, so such a call is refused even if it would succeed, and a developer finds out at the first run.

@@ -108,6 +108,20 @@ Nor did it in applying a removal on the leaver's word: that names an index and t
 **The floor can't be lowered for a learner whose promotion is pending.** This is argued, not run. Had the leader committed the promotion, then the next entry with the learner, and then been rolled back, the roll call's answers would be the same.
 So the learner's last entry may be a commit. The fix above ends the stall that was shown, since a learner with a later write knows that it votes.
 
+### A kill before the first mark
+
+In `strandlab faults`, seed 300202, a voter with a damaged disk took a new seat, and all three were killed a second later. No relay had its new lineage's mark, so it called the roll, and the strand waited 90 s for the dead third.
+
+| Option | Verdict |
+|---|---|
+| File a mark before taking a seat | Not built. A seat would wait for a relay, and one that lost its marks would still stop a killed voter |
+| **A start that the slate has proved needs no mark** | Such a kill is no more than a pause, after which a missing mark never counted. A mark that accuses the disk still stops it |
+
+Under `--trust-disk` the slate proves only that the disk is as the last run left it, and that run may have begun on an old one. So there the last run must also have got as far as filing: `TestATrustedDiskWithNoMarkWaitsForTheOthers`.
+One case that was caught by luck now passes: a snapshot of a machine's memory, then a restart of the node, and relays that have all lost its marks. Such snapshots are outside the fault model.
+
+`TestKillsLeaveAMajorityWorkingThoughNoRelayHasAMark` failed before in all three of its stories. Two tests demanded the doubt after a mere restart: `TestAMajorityThatHasNeverFiledAMark…` and `TestAnOnlyVoterThatCrashesAsItTakesItsSeatAgain…`. They demand all the same things after a trusted reboot, where only marks decide.
+
 ## Tests that changed
 
 `crash()` in `internal/device/node` is a power cut, and now clears the memory. `killProcess()` loses the same unsynced writes and keeps it. No rig sets `--trust-disk`.

@@ -36,4 +36,4 @@ Later runs, at `--rate 300` with every kind of fault allowed:
 | 9871894e | 300301 | 6 | 187,745 | 82,223 | 168 | 0 |
 | 9871894e | 300302 | 6 | 182,245 | 79,864 | 198 | 0 |
 
-Seed 300202 failed for [another reason](../open-leads.md#could-stop-a-strand-or-a-device), an outage at 22 minutes, and ended early. It lost nothing. The runs of 6 minutes drew no rollback or pool.
+Seed 300202 failed for [another reason](../restarts.md#a-kill-before-the-first-mark), an outage at 22 minutes, and ended early. It lost nothing. The runs of 6 minutes drew no rollback or pool.
