@@ -299,3 +299,13 @@ A model that made none of these changes judged them by reading.
 | `TestFreshPaymentsInABusyStrandDoNotWaitForAFollowersFeed` has no fixed seed, and holds the member at its limit only to a median | Accepted, but **narrower.** The others keep the p99 of 185 ms, which is what the name promises. This test no longer bounds that member's tail |
 | The crowd repeats a step of forming for four minutes | Sound, since forming isn't measured. A run that forms no longer shows that no host stalled meanwhile |
 | `TestManual` runs one more page; `FuzzDecodeChanges` passes a new argument | Sound |
+
+## Tests that failed by chance
+
+A model that made none of these changes judged them by reading. [Another entry](flaky-tests.md) has their causes.
+
+| Change | Verdict |
+|---|---|
+| The checker excuses `snapshot_expired` after a request's first statement had a result | Accepted. It is looser by just the case that the manual allows: it needs that result, the drop's own message, and a drop on that node at that time. Stories show that it fails without the first or the last |
+| `TestTheFeedGoesAtThePaceOfItsUse` waits 3.6 s in place of 3 | Accepted, though **a longer limit.** The old one equalled the pace, so the test was wrong. The new one is the pace and one slot of 600 ms, and so fails if an edition is missed. No promise names 3 s |
+| `TestNoPaymentIsLostOrDoubledWhilePhonesAndVotersAreKilled` ends with a payment that has no deadline, and one more kill | As strict about losses and doubles. Its guard against an empty run is **weaker:** it would pass if no hurried payment were ever acknowledged |
