@@ -309,3 +309,4 @@ A model that made none of these changes judged them by reading. [Another entry](
 | The checker excuses `snapshot_expired` after a request's first statement had a result | Accepted. It is looser by just the case that the manual allows: it needs that result, the drop's own message, and a drop on that node at that time. Stories show that it fails without the first or the last |
 | `TestTheFeedGoesAtThePaceOfItsUse` waits 3.6 s in place of 3 | Accepted, though **a longer limit.** The old one equalled the pace, so the test was wrong. The new one is the pace and one slot of 600 ms, and so fails if an edition is missed. No promise names 3 s |
 | `TestNoPaymentIsLostOrDoubledWhilePhonesAndVotersAreKilled` ends with a payment that has no deadline, and one more kill | As strict about losses and doubles. Its guard against an empty run is **weaker:** it would pass if no hurried payment were ever acknowledged |
+| Two tests of a missing mark now reboot a trusted disk, where they restarted | Accepted. A restart that memory proves no longer needs a mark, so the old set-ups would have met no doubt. No assertion changed, and a new test covers a kill after a trusted rollback |
