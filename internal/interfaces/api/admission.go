@@ -1,7 +1,6 @@
 package api
 
 import (
-	"container/heap"
 	"errors"
 	"os"
 	"runtime"
@@ -15,9 +14,9 @@ import (
 const (
 	// startsPerCore is how many requests may start in one round: a few milliseconds' worth of payments.
 	startsPerCore = 48
-	// Even a refusal costs a sixth of a payment, so a flood could take all the time just by being refused. A round gives
-	// refusalsPerCore, and refusalsPerStart more for each start that it can spare. Beyond those it gives only the ones that
-	// are due, so a client that keeps on sending waits ever longer to be told.
+	// Even a refusal costs a seventh of a payment, so a flood could take all the time just by being refused. A round gives
+	// refusalsPerCore, and refusalsPerStart more for each start that it can spare. Beyond those it gives only as many as
+	// must be if none is to be late, so a client that keeps on sending waits ever longer to be told.
 	refusalsPerCore, refusalsPerStart = startsPerCore / 2, 2
 	// Taking connectionsPerStart connections displaces one start, down to leastStarts on each core. A connection that
 	// waits in the kernel until its client gives up is as dear, comes back as another, and might be a quiet strand's.
@@ -37,8 +36,6 @@ const (
 type admission struct {
 	// The pipes take turns. A goroutine that read back its own byte would find it there without waiting for its turn.
 	pipes [2]struct{ in, out *os.File }
-	// unstated is the patience of a client that states none.
-	unstated shownPatience
 
 	mu sync.Mutex
 	// cores is as of the last round's end, and started counts the requests since. The byte leaves when half have started.
@@ -52,7 +49,7 @@ type admission struct {
 	waiting int
 	// refused are the requests that have yet to be told that they will never start.
 	// With the lines, it holds at most one request of each connection.
-	refused     byDue
+	refused     refusedRequests
 	lastRefusal time.Time
 	// toldAway holds the keys of refused requests, and until when their callers were told to stay away.
 	toldAway *[rememberedKeys]absence
@@ -62,33 +59,21 @@ type admission struct {
 type claim struct {
 	// These are hashes of the strand that a request names, and of its idempotency key. That is 0 if it has none.
 	strand, key uint64
-	// patience is how long its client will wait.
-	patience time.Duration
+	// patience is how long its client will wait, or 0 if it hasn't said. It may have waited for a part of that already.
+	patience, waited time.Duration
+	// stale says that nobody knows how long it has waited.
+	stale bool
+	// caller is nil unless a hang-up can be seen.
+	caller interface{ hungUp() bool }
 	// queues says that it only queues a write, which is the way out of an overload. It waits its turn, however long.
 	queues bool
 }
 
 type waiter struct {
-	key uint64
-	// A refusal is due shortly before the client would give up, which would cost a new connection.
-	since, due time.Time
+	claim
+	since time.Time
 	// answer is called once, under the lock.
 	answer func(admitted bool)
-}
-
-// byDue is a [heap.Interface].
-type byDue []*waiter
-
-func (h byDue) Len() int           { return len(h) }
-func (h byDue) Less(i, j int) bool { return h[i].due.Before(h[j].due) }
-func (h byDue) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
-func (h *byDue) Push(w any)        { *h = append(*h, w.(*waiter)) } //nolint:forcetypeassert // it holds nothing else
-
-func (h *byDue) Pop() any {
-	last := len(*h) - 1
-	w := (*h)[last]
-	(*h)[last], *h = nil, (*h)[:last]
-	return w
 }
 
 // line is one strand's waiting requests, oldest first: those that queue, or all the others.
@@ -142,7 +127,7 @@ func (a *admission) noteConnection() {
 func (a *admission) isSwamped() bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return a.waiting > longLine*a.cores || len(a.refused) > 0 || a.isRefusing(time.Now())
+	return a.waiting > longLine*a.cores || a.refused.len() > 0 || a.isRefusing(time.Now())
 }
 
 func (a *admission) isRefusing(now time.Time) bool {
@@ -154,14 +139,14 @@ func (a *admission) arrive(now time.Time, c claim, answer func(admitted bool)) b
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	early := !c.queues && a.isEarly(now, c.key)
-	if !a.inPipe || a.started < startsPerCore*a.cores && (!early || len(a.refused) == 0) {
+	if !a.inPipe || a.started < startsPerCore*a.cores && (!early || a.refused.len() == 0) {
 		a.started++
 		a.sendByte()
 		return true
 	}
-	w := &waiter{key: c.key, since: now, due: now.Add(min(c.patience, timing.Patience) * 4 / 5), answer: answer}
+	w := &waiter{claim: c, since: now, answer: answer}
 	if early {
-		heap.Push(&a.refused, w)
+		a.refused.add(now, w)
 		return false
 	}
 	i := slices.IndexFunc(a.lines, func(l *line) bool { return l.strand == c.strand && l.queues == c.queues })
@@ -183,7 +168,7 @@ func (a *admission) isEarly(now time.Time, key uint64) bool {
 }
 
 func (a *admission) sendByte() {
-	if !a.inPipe && (a.started >= startsPerCore*a.cores/2 || len(a.refused) > 0) {
+	if !a.inPipe && (a.started >= startsPerCore*a.cores/2 || a.refused.len() > 0) {
 		_, err := a.pipes[a.rounds%2].in.Write([]byte{0})
 		a.inPipe = err == nil
 	}
@@ -198,12 +183,13 @@ func (a *admission) awaitBytes(pipe *os.File) {
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	now := time.Now()
 	for _, l := range a.lines {
 		for _, w := range l.waiters {
-			heap.Push(&a.refused, w)
+			a.refused.add(now, w)
 		}
 	}
-	a.tellRefused(time.Now(), len(a.refused))
+	a.tellRefused(now, a.refused.len())
 	a.lines, a.waiting, a.inPipe = nil, 0, false
 }
 
@@ -217,7 +203,7 @@ func (a *admission) endRound(now time.Time, cores int) {
 	}
 	a.lines = slices.DeleteFunc(a.lines, func(l *line) bool {
 		for !l.queues && len(l.waiters) > 0 && now.Sub(l.waiters[0].since) > timing.StandingWait {
-			heap.Push(&a.refused, l.waiters[0])
+			a.refused.add(now, l.waiters[0])
 			l.waiters, a.waiting, a.lastRefusal = l.waiters[1:], a.waiting-1, now
 		}
 		return len(l.waiters) == 0
@@ -243,13 +229,11 @@ func (a *admission) takeTurn(now time.Time) (w *waiter) {
 
 // tellRefused gives the n refusals that are due first, and any more that are due now.
 func (a *admission) tellRefused(now time.Time, n int) {
-	for ; len(a.refused) > 0 && (n > 0 || !now.Before(a.refused[0].due)); n-- {
+	a.refused.take(now, n, func(w *waiter) {
 		if a.toldAway == nil {
 			a.toldAway = new([rememberedKeys]absence)
 		}
-		w := a.refused[0]
-		heap.Pop(&a.refused)
 		a.toldAway[w.key%rememberedKeys] = absence{w.key, now.Add(timing.StayAway)}
 		w.answer(false)
-	}
+	})
 }

@@ -31,6 +31,7 @@ type gate struct {
 	admission   *admission
 	connections *connections
 	refusals    refusals
+	untold      untold
 
 	// places bounds the open sockets.
 	places chan struct{}
@@ -68,7 +69,11 @@ func (g *gate) acceptAll() {
 		g.admission.noteConnection()
 		s := &socket{Conn: conn, gate: g}
 		g.connections.track(s, http.StateNew)
-		go g.hold(s, nil)
+		if g.admission.isSwamped() {
+			g.takeUp(s)
+		} else {
+			go g.hold(s, nil) // its request has hardly come yet
+		}
 	}
 }
 
@@ -88,51 +93,55 @@ func (g *gate) Close() error {
 	return g.Listener.Close()
 }
 
-// hold takes a socket's next request to admission, after sending the refusal of its last one, if that isn't nil.
-// While a request waits there, its socket has no goroutine.
-func (g *gate) hold(s *socket, refusal []byte) {
-	stop := context.AfterFunc(g.open, s.close)
-	used := s.used
-	request, gated, err := g.nextRequest(s, refusal)
-	if !stop() || err != nil {
-		s.close()
-		return
-	}
-	arrived, isHrana, size := time.Now(), request.isHrana, request.size
-	telling := used && request.patience == 0
-	if request.patience == 0 {
-		request.patience = g.admission.unstated.get()
-	}
-	if !used && g.admission.isSwamped() {
-		request.patience /= 4 // it has waited in the kernel too
-	}
-	answer := func(admitted bool) {
-		if admitted {
-			go g.pass(&passage{socket: s, arrived: arrived, admitted: true})
-		} else {
-			s.unread = slices.Delete(s.unread, 0, size)
-			go func() {
-				if telling {
-					g.admission.unstated.note(time.Now(), time.Since(arrived), hungUp(s.Conn))
-				}
-				g.hold(s, g.refusals.pick(isHrana))
-			}()
+// takeUp takes a socket from the listener, or back from package http.
+func (g *gate) takeUp(s *socket) {
+	g.connections.track(s, http.StateActive)
+	g.resume(s, 0)
+}
+
+// resume takes a socket's next request to admission, and never blocks. In a flood that request has usually come already,
+// and then costs no goroutine or timer.
+func (g *gate) resume(s *socket, unwatched time.Duration) {
+	if len(s.unread) == 0 {
+		s.unread = slices.Grow(s.unread, firstBuffer)
+		n, ended := readNow(s.Conn, s.unread[:cap(s.unread)])
+		if s.unread = s.unread[:n]; ended {
+			s.close()
+			return
 		}
 	}
-	if !gated || g.admission.arrive(arrived, request.claim, answer) {
-		g.pass(&passage{socket: s, arrived: arrived, admitted: gated})
+	request, gated := g.recognize(s.unread)
+	if !gated || len(s.unread) < request.size {
+		go g.hold(s, nil)
+		return
+	}
+	request.waited = unwatched
+	g.submit(s, request)
+}
+
+// hold is resume for a socket that must be waited for. It first sends the rest of a refusal, if there is any.
+func (g *gate) hold(s *socket, refusal []byte) {
+	stop := context.AfterFunc(g.open, s.close)
+	request, gated, err := g.nextRequest(s, refusal)
+	switch {
+	case !stop() || err != nil:
+		s.close()
+	case gated:
+		g.submit(s, request)
+	default:
+		g.pass(&passage{socket: s, arrived: time.Now()})
 	}
 }
 
 // nextRequest reads the start of a request, and all of it if it is one for the gate.
 func (g *gate) nextRequest(s *socket, refusal []byte) (request glance, gated bool, err error) {
 	_ = s.SetDeadline(time.Now().Add(idleTimeout)) // if it is closed, what follows fails
-	if refusal != nil {
+	if len(refusal) > 0 {
 		if _, err := s.Write(refusal); err != nil {
 			return request, false, err
 		}
-		g.connections.track(s, http.StateIdle)
 	}
+	g.connections.track(s, http.StateIdle)
 	if err := s.fill(1); err != nil {
 		return request, false, err
 	}
@@ -140,15 +149,34 @@ func (g *gate) nextRequest(s *socket, refusal []byte) (request glance, gated boo
 	if request, gated = g.recognize(s.unread); !gated {
 		return request, false, nil
 	}
-	if err := s.fill(request.size); err != nil {
-		return request, false, err
-	}
+	return request, true, s.fill(request.size)
+}
+
+// submit has a request that has been read whole either served or refused. While it waits, its socket has no goroutine.
+func (g *gate) submit(s *socket, request glance) {
 	// A connection's first request may have waited in the kernel for any time.
-	if !s.used && g.admission.isSwamped() && hungUp(s.Conn) {
-		return request, false, io.EOF
+	stale := !s.used && g.admission.isSwamped()
+	if g.open.Err() != nil || stale && s.hungUp() {
+		s.close()
+		return
 	}
-	s.used = true
-	return request, !request.isHrana || !mayContinueAStream(s.unread[request.head:request.size]), nil
+	arrived := time.Now()
+	if s.used = true; request.mayContinueAStream(s.unread) {
+		go g.pass(&passage{socket: s, arrived: arrived})
+		return
+	}
+	request.caller, request.stale = s, stale
+	isHrana, size := request.isHrana, request.size
+	answer := func(admitted bool) {
+		if admitted {
+			go g.pass(&passage{socket: s, arrived: arrived, admitted: true})
+		} else {
+			g.refuse(s, isHrana, size)
+		}
+	}
+	if g.admission.arrive(arrived, request.claim, answer) {
+		answer(true)
+	}
 }
 
 // pass hands a socket to package http.
@@ -198,6 +226,8 @@ func (s *socket) fill(n int) error {
 	return err
 }
 
+func (s *socket) hungUp() bool { return hungUp(s.Conn) }
+
 func (s *socket) Close() (err error) {
 	s.closed.Do(func() {
 		err = s.Conn.Close()
@@ -246,7 +276,7 @@ func (p *passage) Read(b []byte) (n int, err error) {
 func (p *passage) Close() (err error) {
 	p.ended.Do(func() {
 		if p.returning.Load() {
-			go p.gate.hold(p.socket, nil)
+			p.gate.takeUp(p.socket)
 		} else {
 			err = p.socket.Close()
 		}

@@ -2,6 +2,7 @@ package api
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -159,7 +160,7 @@ func (c *counter) swamp() (refuse func(n int)) {
 		c.Helper()
 		for deadline := time.Now().Add(time.Minute); ; time.Sleep(time.Millisecond) {
 			a.mu.Lock()
-			arrived := a.waiting + len(a.refused)
+			arrived := a.waiting + a.refused.len()
 			a.mu.Unlock()
 			if arrived >= n {
 				break
@@ -173,7 +174,7 @@ func (c *counter) swamp() (refuse func(n int)) {
 		a.mu.Lock()
 		defer a.mu.Unlock()
 		a.inPipe = true
-		a.tellRefused(time.Now().Add(time.Hour), len(a.refused))
+		a.tellRefused(time.Now().Add(time.Hour), a.refused.len())
 	}
 }
 
@@ -223,9 +224,9 @@ func TestAConnectionIsServedAndRefusedInTurn(t *testing.T) {
 func TestASwampedNodeStillTakesConnectionsAndTellsThemWhy(t *testing.T) {
 	const callers = 50
 	c := newCounter(t, stalledAdmission(t))
+	c.server.admission.refused.add(time.Now(), &waiter{answer: func(bool) {}})
 	c.start()
 	refuse := c.swamp()
-	c.server.admission.refused = append(c.server.admission.refused, &waiter{answer: func(bool) {}})
 	db, errs := client.New(c.listener.Addr().String(), "t").DB("s", client.Fresh), make(chan error, callers)
 	for range callers {
 		go func() {
@@ -243,6 +244,47 @@ func TestASwampedNodeStillTakesConnectionsAndTellsThemWhy(t *testing.T) {
 	stranger.send(strings.Replace(increments[0], "Bearer t", "Bearer u", 1))
 	stranger.expect(http.StatusUnauthorized, "token")
 	c.want(0)
+}
+
+func TestARefusalThatCannotBeSentAtOnceStillArrivesWhole(t *testing.T) {
+	c := newCounter(t, stalledAdmission(t))
+	one := c.dial()
+	conn, err := c.listener.Accept()
+	c.must(err)
+	g := newGate(c.listener, c.server.guard, c.server.admission)
+	defer g.Close()
+	g.places <- struct{}{}
+	reply := bytes.Repeat([]byte("more than a socket holds. "), 1<<20)
+	g.untold.replies = []refusal{{&socket{Conn: conn, gate: g}, reply}}
+	g.tellUntold()
+	got := make([]byte, len(reply))
+	_, err = io.ReadFull(one.replies, got)
+	if c.must(err); !bytes.Equal(got, reply) {
+		t.Error("the client read other bytes")
+	}
+}
+
+func TestRefusedClientsThatLeaveGiveUpTheirPlaces(t *testing.T) {
+	const callers = 20
+	c := newCounter(t, stalledAdmission(t))
+	refuse := c.swamp()
+	g := newGate(c.listener, c.server.guard, c.server.admission)
+	defer g.Close()
+	var all []caller
+	for i := range callers {
+		all = append(all, c.dial())
+		all[i].send(increments[0])
+	}
+	refuse(callers)
+	for _, one := range all {
+		one.expect(http.StatusServiceUnavailable, "nothing was run")
+		c.must(one.conn.CloseWrite())
+	}
+	for _, one := range all {
+		if _, err := one.replies.ReadByte(); !errors.Is(err, io.EOF) {
+			t.Fatal("the gate kept a connection that its client had closed:", err)
+		}
+	}
 }
 
 // Whatever the gate takes for a request, package http would take for the same one.

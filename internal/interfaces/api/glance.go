@@ -84,10 +84,13 @@ func (g *glance) readPath(path []byte) bool {
 	return string(parts[0]) == "v1" && string(parts[1]) == "strands" && (last == "sql" || g.queues)
 }
 
-// mayContinueAStream reports whether a Hrana body may hold the baton of a stream that has any state.
+// mayContinueAStream reports whether a whole request may hold the baton of a stream that has any state.
 // Inside a JSON string the quotes would be escaped.
-func mayContinueAStream(body []byte) bool {
-	_, value, found := bytes.Cut(body, []byte(`"baton"`))
+func (g *glance) mayContinueAStream(request []byte) bool {
+	if !g.isHrana {
+		return false
+	}
+	_, value, found := bytes.Cut(request[g.head:g.size], []byte(`"baton"`))
 	value = bytes.TrimLeft(value, ": ")
 	return found && !bytes.HasPrefix(value, []byte("null")) && !bytes.HasPrefix(value, []byte(`"`+blankBaton))
 }

@@ -87,9 +87,9 @@ func (s *Server) admit(r *http.Request, strand string) error {
 	if passageOf(r).admitted {
 		return nil
 	}
-	c := claim{strand: maphash.String(hashSeed, strand), patience: s.admission.unstated.get(), queues: strings.HasSuffix(r.Pattern, "/outbox")}
+	c := claim{strand: maphash.String(hashSeed, strand), queues: strings.HasSuffix(r.Pattern, "/outbox")}
 	if deadline, ok := r.Context().Deadline(); ok {
-		c.patience = time.Until(deadline)
+		c.patience = max(time.Until(deadline), 1)
 	}
 	if key := r.Header.Get(hrana.KeyHeader); key != "" {
 		c.key = maphash.String(hashSeed, key)
