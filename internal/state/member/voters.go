@@ -3,11 +3,13 @@ package member
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/basics/timing"
@@ -55,9 +57,15 @@ func (s *Strand) AskReadIndex(ctx context.Context) (*wire.Standing, error) {
 	}
 	asked := s.Membership()
 	claim, err := s.Courier.ReadIndex(ctx)
+	if asked.GetJoinedAt() == 0 && (errors.Is(err, failure.Forbidden) || errors.Is(err, failure.Removed)) {
+		return nil, ErrJoining // the voters answered before its redemption committed
+	}
 	s.HeedRemoval(asked, err)
 	return claim, err
 }
+
+// ErrJoining holds back a device's requests until it knows when it joined. The leader would take them for a stranger's or a removed device's.
+var ErrJoining = failure.New(failure.CatchingUp, "this device has not finished joining the strand")
 
 // Expect says that a write is coming, so that it need not wait for a probe. It doesn't block.
 func (s *Strand) Expect() {

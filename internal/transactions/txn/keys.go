@@ -81,7 +81,7 @@ func (s *Submitter) checkKey(ctx context.Context, key string, failed uint64) err
 	}
 	defer done()
 	if !s.Joined() {
-		return failure.OfOneAttempt(errJoining)
+		return failure.OfOneAttempt(member.ErrJoining)
 	}
 	receipt, err := s.ask(ctx, question)
 	switch {

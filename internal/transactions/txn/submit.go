@@ -146,7 +146,7 @@ func (s *Submitter) request(ctx context.Context, r Request, deliver func(context
 	}
 	defer done()
 	if !s.Joined() && !s.Removed() {
-		return Receipt{}, r.unasked(errJoining)
+		return Receipt{}, r.unasked(member.ErrJoining)
 	}
 	began := time.Now()
 	receipt, err := deliver(ctx)
@@ -317,9 +317,6 @@ func (s *Submitter) Heard(position uint64) {
 		s.Outbox.Heard(position)
 	}
 }
-
-// errJoining holds back a device's writes until it knows when it joined. The leader would take them for a removed device's.
-var errJoining = failure.New(failure.CatchingUp, "this device has not finished joining the strand")
 
 // ChainDelivery is a chain on its way to the leader.
 type ChainDelivery struct {
