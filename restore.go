@@ -3,11 +3,15 @@ package strandline
 import (
 	"context"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/basics/task"
+	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/sql/caps"
 	"github.com/strandline/strandline/internal/sql/engine"
+	"github.com/strandline/strandline/internal/sql/programs"
 	"github.com/strandline/strandline/internal/strands/strand"
 	"github.com/strandline/strandline/internal/trust/roster"
 )
@@ -72,7 +76,14 @@ func (s *Strand) Restore(ctx context.Context, path string) (Position, error) {
 		return 0, err
 	}
 	defer backup.Close()
-	for range restoreAttempts {
+	var reminding sync.WaitGroup
+	defer reminding.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	for attempt := range restoreAttempts {
+		if attempt == 1 {
+			reminding.Go(func() { s.remindOfRestore(ctx) })
+		}
 		program, err := s.planRestore(ctx, backup)
 		if err != nil {
 			return 0, err
@@ -83,6 +94,13 @@ func (s *Strand) Restore(ctx context.Context, path string) (Position, error) {
 		}
 	}
 	return 0, failure.New(ErrConflict, "nothing was restored, because the strand kept changing. A large one must be quiet meanwhile, so choose a quiet time")
+}
+
+// remindOfRestore has the leader go on keeping other writes out, until ctx ends.
+func (s *Strand) remindOfRestore(ctx context.Context) {
+	for task.Sleep(ctx, timing.Answer) {
+		_, _ = s.strand().Submit(ctx, strand.Request{Program: programs.Reminder(), Harmless: true}) // it is always refused
+	}
 }
 
 func (s *Strand) planRestore(ctx context.Context, backup *engine.Backup) ([]byte, error) {

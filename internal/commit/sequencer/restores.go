@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/sql/engine"
 	"github.com/strandline/strandline/internal/sql/programs"
@@ -95,23 +97,39 @@ func (h *head) listRestore(s programs.System, j *job, restore roster.Restore) er
 
 // stillness keeps other programs out from when a restore is overtaken until its next attempt, which on a busy strand
 // would be overtaken too. They lose nothing by that: the restore would undo them.
-type stillness struct{ until time.Time }
+// It lapses unless the admin's device keeps sending [programs.Reminder], since that may have been stopped or cut off.
+type stillness struct {
+	admin ids.Device
+	// Reminders put off until, as far as limit.
+	until, limit time.Time
+}
 
 var errRestoring = &failure.Error{Code: failure.Overloaded, RetryAfter: time.Second, Message: "an admin is restoring the strand; this transaction was not run"}
 
+var errReminder = failure.New(failure.Invalid, "a reminder of a restore runs nothing")
+
 func (s *stillness) refusal(j *job) error {
+	if programs.IsReminder(j.tx.GetProgram()) {
+		if j.from == s.admin && time.Now().Before(s.until) {
+			s.prolong()
+		}
+		return errReminder
+	}
 	if s.until.IsZero() || time.Now().After(s.until) || len(j.tx.GetProgram()) == 0 || j.tx.RunsNothing() || programs.IsRestore(j.tx.GetProgram()) {
 		return nil
 	}
 	return errRestoring
 }
 
+func (s *stillness) prolong() { s.until = time.Now().Add(min(timing.Pursuit, time.Until(s.limit))) }
+
 // note follows each program. Only an admin's restore gets far enough to be overtaken.
 func (s *stillness) note(j *job, verdict *wire.Verdict) {
 	switch f := verdict.GetFailure(); {
 	case verdict == nil || s.until.IsZero() && f == nil || f.Is(failure.Forbidden) || !programs.IsRestore(j.tx.GetProgram()):
 	case engine.IsOvertaken(f.Err()):
-		s.until = time.Now().Add(MaxSchemaTime)
+		s.admin, s.limit = j.from, time.Now().Add(MaxSchemaTime)
+		s.prolong()
 	default:
 		s.until = time.Time{}
 	}

@@ -12,6 +12,14 @@ func IsRestore(program []byte) bool {
 	return r.Open(program) == nil && r.Flags&FlagRestore != 0
 }
 
+var reminder = string((&Header{Mode: ModeOneShot, Flags: FlagRestore}).Append(nil))
+
+// Reminder returns a restore with no steps, which tells the leader that a real one is still on its way.
+func Reminder() []byte { return []byte(reminder) }
+
+// IsReminder recognizes a [Reminder].
+func IsReminder(program []byte) bool { return string(program) == reminder }
+
 // Undoes returns the commit that a program reverses, or zero.
 func Undoes(program []byte) Undo {
 	var r Reader
