@@ -45,6 +45,7 @@ So the cost is within the noise for one busy strand. It has not been measured ov
 ## A restore of a busy strand
 
 A large restore sends only the rows that differ, so any commit meanwhile spoils it. The leader now refuses other programs from the first such failure until the next attempt, for at most two minutes. Those writes would have been undone anyway.
+An abandoned restore then stopped writes for all that time. A word of farewell wouldn't come from a device that was killed, so the admin's device now sends an empty restore every 3 s, and the leader waits only 15 s beyond the last. The short wait alone failed a restore that took 30 s to send.
 **A restore whose differing rows take over 32 MiB is still refused.** It would have to run on the leader, or in several commits.
 
 ## What a review found
@@ -83,7 +84,7 @@ One voter had left a gap for 25 minutes. We didn't reproduce that. Reading found
 - Each trimming of the log began a new run, which made the part that was on its way useless.
 
 A leader with little room passed on only those queries that named their start, since the others would take it for the asker and show too much. So `log` from 0 silently began late. The query now carries the asker's floor, and a silent voter makes the answer `overloaded`.
-The one `history_gone` that [a new guest got](promise-check.md#after-early-verdicts-pools-and-history) is still untraced. It was seen only before the archive had keys of its own.
+The one `history_gone` that [a new guest got](promise-check.md#after-early-verdicts-pools-and-history) is still untraced. It was seen only before the archive had keys of its own. A later try had 120 devices read the log as soon as they had joined, with and without a copy and while voters changed, and none got it.
 
 ## Keeping it on a majority
 

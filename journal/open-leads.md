@@ -34,7 +34,6 @@ When all three pairs of voters end up at one full relay, and the phones at anoth
 
 ## Wrong refusals and messages
 
-- A fresh read on a host that is being added can get `forbidden`, where `catching_up` would be better. It took one round trip, between a `not_found` and a success. So a voter probably answered before the host's joining had committed.
 - Two callers that run out of time within 4 s [pass for a flood](slow-or-full.md#what-a-review-found), however many patient ones wait beside them. When one was enough, a pool whose refused workers came straight back lost three quarters of its writes. Their share of the callers would be better evidence.
 - An overloaded API learns one patience for all the clients that state none. One that hangs up early has the others told after 0.4 s for a minute, which slows a flood less. Requests that bypass the gate teach it nothing. That is from reading.
 - A device that only reads gets `no_quorum` for a fresh read if [two or three probes of the leader in a row are lost](bugs/lost-probes-refuse-a-read.md), though its remote reads succeed. That is from reading.
