@@ -57,7 +57,9 @@ func TestWritesSoonGoOnAfterARestoreIsAbandoned(t *testing.T) {
 		ctx, abandon := context.WithCancel(s.Context())
 		outcome := s.overtakeSlowRestore(ctx)
 		abandon()
-		<-outcome
+		if <-outcome == nil {
+			s.Fatal("the restore was not abandoned")
+		}
 		for began := time.Now(); s.standsStill(); {
 			if time.Since(began) > 20*time.Second {
 				s.Fatal("writes are still refused")
