@@ -7,6 +7,7 @@ import (
 	"runtime/debug"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/ncruces/go-sqlite3"
 	"github.com/ncruces/go-sqlite3/vfs"
@@ -181,7 +182,7 @@ func (c *conn) guardWithin(ctx context.Context, budget Budget, fn func() error) 
 			err = ctx.Err()
 		case stopped:
 			c.timedOut = true
-			err = failure.New(failure.TooLarge, "the transaction ran for more than %v: add an index, or split it into several", limit)
+			err = c.explainTimeout(limit)
 		case c.file.err != nil:
 			err = c.file.err
 		case p != nil:
@@ -192,6 +193,14 @@ func (c *conn) guardWithin(ctx context.Context, budget Budget, fn func() error) 
 		c.dead = true
 	}()
 	return fn()
+}
+
+func (c *conn) explainTimeout(limit time.Duration) error {
+	advice := "add an index, or split it into several"
+	if c.leaves != nil {
+		advice = "split it into several. It changes a search index, whose secure-delete setting makes deleting and editing slow"
+	}
+	return failure.New(failure.TooLarge, "the transaction ran for more than %v: %s", limit, advice)
 }
 
 func (c *conn) explainPanic(p any) error {

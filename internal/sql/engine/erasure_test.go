@@ -7,6 +7,9 @@ import (
 	"regexp"
 	"strconv"
 	"testing"
+	"time"
+
+	"github.com/strandline/strandline/internal/basics/failure"
 )
 
 // Later members are given every page, so nothing of a deleted row may be left in one.
@@ -124,5 +127,18 @@ func TestUndoneRowsLeaveNoTrace(t *testing.T) {
 			}
 		}
 		s.want(`SELECT count(*), (SELECT * FROM pragma_integrity_check) FROM t`, "2|ok")
+	}
+}
+
+func TestATimeoutNamesSecureDeleteOnlyAfterASearchIndexHasChanged(t *testing.T) {
+	const numbers = `WITH n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n) `
+	s := newStrand(t, `CREATE VIRTUAL TABLE t USING fts5(body); INSERT INTO t `+numbers+`SELECT 'word' || i FROM n LIMIT 3000`)
+	for first, advice := range map[string]string{
+		``: "add an index",
+		`DELETE FROM t WHERE rowid = 999; DELETE FROM t WHERE rowid = 1;`: "secure-delete", // the second has FTS5 write out the first
+	} {
+		endless := script(t, first+numbers+`SELECT count(*) FROM n`)
+		err := s.pool.Trial(background, s.base(), admin, endless, false, Budget{Time: 2 * time.Second}).Err
+		wantFailure(t, err, failure.TooLarge, advice)
 	}
 }
