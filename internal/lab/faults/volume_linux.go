@@ -72,10 +72,10 @@ func (v *volume) losePower() error {
 	if err := v.offline(func() error { return nil }); err != nil {
 		return err
 	}
-	// A mount namespace that was made meanwhile has its own mount of the dead file system, which then comes back as it was.
+	// If anything has held on to the dead file system, that comes back as it was.
 	probe, err := os.CreateTemp(v.dir, "probe")
 	if errors.Is(err, unix.EIO) {
-		return fmt.Errorf("%w; does another mount namespace hold the volume?", err)
+		return fmt.Errorf("%w; does something else hold the volume?", err)
 	} else if err != nil {
 		return nil //nolint:nilerr // a full disk is another fault's doing
 	}
@@ -102,7 +102,9 @@ func (v *volume) offline(meanwhile func() error) error {
 	if err != nil {
 		return fmt.Errorf("unmount %s: %w", v.dir, err)
 	}
-	return errors.Join(meanwhile(), v.mount())
+	// Any mount namespace that was made meanwhile has a copy of the mount, which would keep the file system as it is.
+	// Removing the mount point ends those too.
+	return errors.Join(os.Remove(v.dir), os.Mkdir(v.dir, 0o700), meanwhile(), v.mount())
 }
 
 // freeze blocks every write until thaw.

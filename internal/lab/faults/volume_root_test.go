@@ -6,7 +6,9 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"syscall"
 	"testing"
 )
 
@@ -21,5 +23,22 @@ func TestFreedSpaceOutlastsAPowerCut(t *testing.T) {
 	}
 	if _, err := os.Stat(v.filler()); !errors.Is(err, fs.ErrNotExist) {
 		t.Errorf("the filler is back: %v", err)
+	}
+}
+
+func TestAVolumeOutlastsAPowerCutBesideAnotherMountNamespace(t *testing.T) {
+	v, err := newVolume(filepath.Join(t.TempDir(), "node"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer v.close()
+	bystander := exec.CommandContext(t.Context(), "sleep", "600")
+	bystander.SysProcAttr = &syscall.SysProcAttr{Unshareflags: syscall.CLONE_NEWNS}
+	if err := bystander.Start(); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = bystander.Wait() }) // it has been killed
+	if err := v.losePower(); err != nil {
+		t.Error(err)
 	}
 }
