@@ -164,7 +164,7 @@ type PoolHost struct {
 func (p *Pool) Status(ctx context.Context) (PoolStatus, error) {
 	s := p.own.strand().Strand
 	unreached := s.Refresh(ctx)
-	if unreached != nil && !errors.Is(unreached, ErrNoQuorum) {
+	if unreached != nil && !errors.Is(unreached, ErrNoQuorum) && !errors.Is(unreached, ErrOverloaded) {
 		return PoolStatus{}, unreached
 	}
 	table, err := placement.Last(s)

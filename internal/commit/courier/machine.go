@@ -35,6 +35,7 @@ type Paths interface {
 	Estimate(peer ids.Device) link.Estimate
 	Delay(peer ids.Device) time.Duration
 	Heard(peer ids.Device) time.Time
+	TurnedAway(peer ids.Device) time.Time
 }
 
 // Message is an envelope and how it is to travel. The fields after To are those of [link.Message].
@@ -86,7 +87,9 @@ type machine struct {
 	// delay is the round trip to the leader and to a majority, as the network last gave it.
 	delay time.Duration
 	// crowded says that a relay has just made this device wait its turn.
-	crowded  bool
+	crowded bool
+	// putOffAt is when each voter last said that it had no time for a probe. It is nil until one has.
+	putOffAt map[ids.Device]time.Time
 	reviewAt time.Time
 
 	output
@@ -168,6 +171,7 @@ func (m *machine) searchEnds(began time.Time) time.Time {
 	return end
 }
 
+// noQuorum explains a search that has failed.
 func (m *machine) noQuorum(now time.Time) error {
 	answered := m.answered(now)
 	answering, voters := len(answered), len(m.council.GetDevices())
@@ -177,6 +181,8 @@ func (m *machine) noQuorum(now time.Time) error {
 			"a relay is letting in a crowd, and no majority has been reached yet; this device is still in line, so try again")
 	case room.full > 0:
 		return room.failure(failure.NoQuorum)
+	case m.onlyBusy(now):
+		return m.errBusy()
 	case answering >= council.Majority(m.council):
 		if leader := m.unreachedLeader(answered); !leader.IsZero() {
 			return failure.New(failure.NoQuorum, "%d of %d storage members answered, but this device can't reach their leader, %s", answering, voters, leader.Short())
@@ -201,6 +207,7 @@ func (m *machine) finish(r *request, err error) {
 func (m *machine) forget() {
 	clear(m.answers)
 	clear(m.probed)
+	clear(m.putOffAt)
 	m.confirmed, m.provenUntil, m.clocks = 0, time.Time{}, clocks{}
 	m.forgotten, m.unansweredSince = m.issued, time.Time{}
 	m.window.base = 0

@@ -16,7 +16,7 @@ type outage struct {
 	err     error
 }
 
-// Unreached reports whether err may be that of a search that found no leader.
+// Unreached reports whether err may be that of a search that found no leader, and no majority that was merely busy.
 func Unreached(err error) bool {
 	return errors.Is(err, failure.NoQuorum) || errors.Is(err, failure.UpgradeRequired)
 }

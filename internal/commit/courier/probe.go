@@ -203,11 +203,11 @@ func (m *machine) worthAsking(now time.Time, d ids.Device, wanted round, need wi
 
 // isOvertaken reports whether the leader's overdue probe, or its answer, was probably lost. To wait out answerLife would leave
 // a read only two or three tries. A verdict shows that at once. Any other packet may be just the probe's acknowledgement,
-// from a leader that is slow, unless it came after the probe was overdue.
+// from a leader that is slow, unless it came after the probe was overdue. A leader that is busy would only be the busier for it.
 func (m *machine) isOvertaken(now time.Time, d ids.Device) bool {
 	sent := m.timeOf(m.probed[d].round)
 	overdue := sent.Add(m.probePatience())
-	return d == m.route.leader && !now.Before(overdue) && (m.progressAt.After(sent) || m.paths.Heard(d).After(overdue))
+	return d == m.route.leader && !now.Before(overdue) && !m.isBusy(now, d) && (m.progressAt.After(sent) || m.paths.Heard(d).After(overdue))
 }
 
 // retry follows up an overdue round.
@@ -297,7 +297,7 @@ func (m *machine) sendProbes(now time.Time, targets []ids.Device, need wire.Prob
 	reading := slices.ContainsFunc(m.queries, func(q *query) bool { return q.kind == forIndex })
 	probe := &wire.Probe{
 		Epoch: m.council.GetEpoch(), Number: m.council.GetNumber(), Need: need, Sent: m.mark + uint64(m.issued),
-		Reading: reading,
+		Reading: reading, WaitedS: uint32(m.longestQuery(now) / time.Second),
 		// A voter with a full disk counts for a read but not for a write, so one that is only expected must not spoil a read.
 		Writing: m.line.Len()+m.parked.Len() > 0 || now.Sub(m.writingAt) < freshFor || m.expects(now) && !reading,
 	}

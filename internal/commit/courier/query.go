@@ -79,7 +79,7 @@ func (m *machine) answerPolls(now time.Time) {
 
 func (m *machine) reviewQueries(now time.Time) {
 	m.sweepQueries(func(q *query) {
-		if m.due(now, m.searchEnds(q.began)) {
+		if m.due(now, m.searchEnds(q.began)) && !m.waitsItsTurn(now, q) {
 			m.finish(&q.request, m.noQuorum(now))
 		} else if q.kind == forMajority && m.due(now, m.timeOf(m.issued).Add(freshFor)) {
 			m.poll(now, wire.Probe_CURIOUS)

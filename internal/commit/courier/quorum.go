@@ -80,6 +80,7 @@ func (m *machine) adopt(next *wire.Council) bool {
 	}
 	m.council, m.quickest = next, nil
 	clear(m.probed)
+	clear(m.putOffAt)
 	for d, a := range m.answers {
 		if !m.isVoter(d, a.Standing) {
 			delete(m.answers, d)

@@ -25,6 +25,7 @@ import (
 //	start [voters=N] [led]              a new machine; if led, v1 has just been confirmed in term 1 by round 1
 //	delay d=D; heard V; unsent V n=N    what the network says; unsent takes steady for that lane
 //	flowing                             other strands' messages are always on their way, and are answered
+//	busy V; no-call V                   V has had no time for a probe; for a handshake
 //	write [n=N] [deadline=D] [bytes=N] [cancel=TX] [quiet]
 //	read; find; poll; warm; fed; forget; crowded; curious; refusal
 //	council voters=(V, ...)
@@ -61,6 +62,7 @@ type story struct {
 	delay      time.Duration
 	flowing    bool
 	heard      map[ids.Device]time.Time
+	turnedAway map[ids.Device]time.Time
 	unsent     map[[2]int]int
 	rounds     []uint64
 	latest     map[ids.Device]int // the round that each voter was last sent
@@ -78,6 +80,8 @@ func (s *story) Heard(d ids.Device) time.Time {
 	}
 	return s.heard[d]
 }
+
+func (s *story) TurnedAway(d ids.Device) time.Time { return s.turnedAway[d] }
 
 func (s *story) Unsent(d ids.Device, lane link.Lane) int {
 	return s.unsent[[2]int{int(d[0]), int(lane)}]
@@ -130,6 +134,8 @@ func (s *story) play() {
 		},
 		"curious": func() { s.m.poll(s.now, wire.Probe_CURIOUS) },
 		"refusal": func() { s.say("refusal: %s", describe(s.m.refusal(s.now, s.now.Add(time.Second)))) },
+		"busy":    func() { s.m.putOff(s.now, s.sender()) },
+		"no-call": func() { s.turnedAway[s.voter(s.line.CmdArgs[0].Key)] = s.now },
 		"flowing": func() { s.flowing = true },
 	}
 	if commands[s.line.Cmd] == nil {
@@ -140,7 +146,7 @@ func (s *story) play() {
 
 func (s *story) start() {
 	*s = story{
-		t: s.t, line: s.line, now: time.Unix(1e9, 0),
+		t: s.t, line: s.line, now: time.Unix(1e9, 0), turnedAway: map[ids.Device]time.Time{},
 		latest: map[ids.Device]int{}, heard: map[ids.Device]time.Time{}, unsent: map[[2]int]int{}, endings: map[*request]func() string{},
 	}
 	var voters []ids.Device

@@ -52,6 +52,8 @@ func (d *Device) route(from ids.Device, e *wire.Envelope) {
 		}
 	case *wire.Envelope_Standing:
 		d.strand.Courier.Standing(from, body.Standing)
+	case *wire.Envelope_Busy:
+		d.strand.Courier.Busy(from)
 	case *wire.Envelope_Summons:
 		if relays := body.Summons.GetRelays(); sameHistory && len(relays) > 0 && !body.Summons.GetReceipt() {
 			d.contact.HeardOfRelays(from, relays)

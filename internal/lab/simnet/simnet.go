@@ -220,6 +220,8 @@ func (p *port) Heard(peer ids.Device) time.Time {
 	return p.heard[peer]
 }
 
+func (*port) TurnedAway(ids.Device) time.Time { return time.Time{} }
+
 func (p *port) Level(d ids.Device) level.Level {
 	p.net.mu.Lock()
 	defer p.net.mu.Unlock()

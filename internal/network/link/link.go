@@ -162,12 +162,14 @@ type Network interface {
 	// Delivering reports whether any message of a lane to a peer has neither been acknowledged nor given up.
 	Delivering(to ids.Device, lane Lane) bool
 	// Estimate describes the route to a peer, from all packets but bulk. It outlasts sleep.
-	// Like Delay, Heard and Level, it takes no lock.
+	// Like Delay, Heard, TurnedAway and Level, it takes no lock.
 	Estimate(peer ids.Device) Estimate
 	// Delay returns just that estimate's round trip, which is zero if it is not known.
 	Delay(peer ids.Device) time.Duration
 	// Heard returns when a packet last came from a peer, or the zero time.
 	Heard(peer ids.Device) time.Time
+	// TurnedAway returns when a peer last said that it was too busy for a handshake, or the zero time. A relay could make that up.
+	TurnedAway(peer ids.Device) time.Time
 	// BulkFrom counts the bytes that have come from a peer in the Bulk lane, those of unfinished messages included.
 	BulkFrom(peer ids.Device) int64
 	// Level returns this device's own level, or the one in the handshake of the session by which a peer was last heard.

@@ -16,6 +16,7 @@ type facts struct {
 	delay, variation atomic.Int64
 	loss, packets    atomic.Uint64
 	measured, heard  moment
+	turnedAway       moment
 	level            atomic.Uint32
 	total, totalLost atomic.Uint32
 	direct           atomic.Bool
@@ -78,6 +79,11 @@ func (m *Mesh) Delay(device ids.Device) time.Duration {
 
 // Heard implements [link.Network].
 func (m *Mesh) Heard(device ids.Device) time.Time { return m.factsOf(device).heard.get(m.began) }
+
+// TurnedAway implements [link.Network].
+func (m *Mesh) TurnedAway(device ids.Device) time.Time {
+	return m.factsOf(device).turnedAway.get(m.began)
+}
 
 // Level implements [link.Network].
 func (m *Mesh) Level(device ids.Device) level.Level {

@@ -173,6 +173,7 @@ func (m *Mesh) called(now time.Time, from route, caller ids.Device, index uint32
 	}
 	if len(h.incoming) >= callQueue || !m.directory.knows(caller) && (len(h.incoming) >= callQueue/4 || !h.strangers.AllowN(now, 1)) {
 		m.counts.refused++
+		m.reply(now, caller, from, session.Busy(index))
 		return
 	}
 	greeting := m.greeting(caller, now)

@@ -105,6 +105,8 @@ func (m *Mesh) receivePacket(now time.Time, from route, f hop.Frame) {
 		c.answered(from, f.Body)
 	case kind == session.KindOtherVersion && !c.Established():
 		c.peer.noteVersion(now, f.Body)
+	case kind == session.KindBusy && !c.Established():
+		c.peer.facts.turnedAway.set(m.began, now)
 	}
 }
 

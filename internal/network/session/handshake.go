@@ -35,6 +35,8 @@ const (
 	KindReset
 	// KindOtherVersion answers a call. It has the same form in every version, as has the start of a call.
 	KindOtherVersion
+	// KindBusy answers a call that the device has no time for.
+	KindBusy
 )
 
 const (
@@ -48,7 +50,7 @@ const (
 
 var leastSize = [...]int{
 	KindData: headerSize + 1 + tagSize, KindCall: callHeader + 32, KindAnswer: answerHeader,
-	KindReset: 1 + len(Token{}), KindOtherVersion: callHeader,
+	KindReset: 1 + len(Token{}), KindOtherVersion: callHeader, KindBusy: callHeader,
 }
 
 // Classify returns a packet's kind. The index is the caller's in a call, and otherwise that of the receiver's session.
@@ -57,7 +59,7 @@ func Classify(packet []byte) (kind Kind, index uint32, ok bool) {
 		return 0, 0, false
 	}
 	kind = max(Kind(packet[0]), KindData)
-	if kind > KindOtherVersion || len(packet) < leastSize[kind] {
+	if kind > KindBusy || len(packet) < leastSize[kind] {
 		return 0, 0, false
 	}
 	return kind, binary.BigEndian.Uint32(packet[1:]), true
@@ -70,6 +72,9 @@ func VersionOf(packet []byte) uint8 { return packet[answerHeader] }
 func OtherVersion(callerIndex uint32) []byte {
 	return appendCallHeader(nil, KindOtherVersion, callerIndex)
 }
+
+// Busy answers a call that is turned away.
+func Busy(callerIndex uint32) []byte { return appendCallHeader(nil, KindBusy, callerIndex) }
 
 func appendCallHeader(b []byte, kind Kind, index uint32) []byte {
 	return append(binary.BigEndian.AppendUint32(append(b, byte(kind)), index), Version)

@@ -179,7 +179,7 @@ func (x Follow_Use) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Follow_Use.Descriptor instead.
 func (Follow_Use) EnumDescriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{19, 0}
+	return file_messages_proto_rawDescGZIP(), []int{20, 0}
 }
 
 // Envelope is every message between two nodes. Any of them may be lost; senders repeat what matters.
@@ -212,6 +212,7 @@ type Envelope struct {
 	//	*Envelope_Cancel
 	//	*Envelope_Vitals
 	//	*Envelope_Synced
+	//	*Envelope_Busy
 	Body          isEnvelope_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -444,6 +445,15 @@ func (x *Envelope) GetSynced() *Synced {
 	return nil
 }
 
+func (x *Envelope) GetBusy() *Busy {
+	if x != nil {
+		if x, ok := x.Body.(*Envelope_Busy); ok {
+			return x.Busy
+		}
+	}
+	return nil
+}
+
 type isEnvelope_Body interface {
 	isEnvelope_Body()
 }
@@ -520,6 +530,10 @@ type Envelope_Synced struct {
 	Synced *Synced `protobuf:"bytes,18,opt,name=synced,proto3,oneof"`
 }
 
+type Envelope_Busy struct {
+	Busy *Busy `protobuf:"bytes,19,opt,name=busy,proto3,oneof"`
+}
+
 func (*Envelope_Probe) isEnvelope_Body() {}
 
 func (*Envelope_Standing) isEnvelope_Body() {}
@@ -555,6 +569,8 @@ func (*Envelope_Cancel) isEnvelope_Body() {}
 func (*Envelope_Vitals) isEnvelope_Body() {}
 
 func (*Envelope_Synced) isEnvelope_Body() {}
+
+func (*Envelope_Busy) isEnvelope_Body() {}
 
 // Failure is a failure.Error.
 type Failure struct {
@@ -838,7 +854,9 @@ type Probe struct {
 	// The sender wants a read index.
 	Reading bool `protobuf:"varint,5,opt,name=reading,proto3" json:"reading,omitempty"`
 	// A transaction is about to follow, for which the leader opens the database.
-	Writing       bool `protobuf:"varint,6,opt,name=writing,proto3" json:"writing,omitempty"`
+	Writing bool `protobuf:"varint,6,opt,name=writing,proto3" json:"writing,omitempty"`
+	// For how many whole seconds the sender's oldest read has waited. A voter that is behind serves the longest waits first.
+	WaitedS       uint32 `protobuf:"varint,7,opt,name=waited_s,json=waitedS,proto3" json:"waited_s,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -915,6 +933,50 @@ func (x *Probe) GetWriting() bool {
 	return false
 }
 
+func (x *Probe) GetWaitedS() uint32 {
+	if x != nil {
+		return x.WaitedS
+	}
+	return 0
+}
+
+// Busy answers a Probe that the voter's node has had no time for. It says nothing of the strand.
+type Busy struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Busy) Reset() {
+	*x = Busy{}
+	mi := &file_messages_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Busy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Busy) ProtoMessage() {}
+
+func (x *Busy) ProtoReflect() protoreflect.Message {
+	mi := &file_messages_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Busy.ProtoReflect.Descriptor instead.
+func (*Busy) Descriptor() ([]byte, []int) {
+	return file_messages_proto_rawDescGZIP(), []int{5}
+}
+
 // Standing answers a Probe.
 type Standing struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -970,7 +1032,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_messages_proto_msgTypes[5]
+	mi := &file_messages_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -982,7 +1044,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[5]
+	mi := &file_messages_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -995,7 +1057,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{5}
+	return file_messages_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Standing) GetTerm() uint64 {
@@ -1212,7 +1274,7 @@ type Upload struct {
 
 func (x *Upload) Reset() {
 	*x = Upload{}
-	mi := &file_messages_proto_msgTypes[6]
+	mi := &file_messages_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1224,7 +1286,7 @@ func (x *Upload) String() string {
 func (*Upload) ProtoMessage() {}
 
 func (x *Upload) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[6]
+	mi := &file_messages_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1237,7 +1299,7 @@ func (x *Upload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upload.ProtoReflect.Descriptor instead.
 func (*Upload) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{6}
+	return file_messages_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Upload) GetId() uint64 {
@@ -1291,7 +1353,7 @@ type Summons struct {
 
 func (x *Summons) Reset() {
 	*x = Summons{}
-	mi := &file_messages_proto_msgTypes[7]
+	mi := &file_messages_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1303,7 +1365,7 @@ func (x *Summons) String() string {
 func (*Summons) ProtoMessage() {}
 
 func (x *Summons) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[7]
+	mi := &file_messages_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1316,7 +1378,7 @@ func (x *Summons) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Summons.ProtoReflect.Descriptor instead.
 func (*Summons) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{7}
+	return file_messages_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Summons) GetRelays() []string {
@@ -1380,7 +1442,7 @@ type Submit struct {
 
 func (x *Submit) Reset() {
 	*x = Submit{}
-	mi := &file_messages_proto_msgTypes[8]
+	mi := &file_messages_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1392,7 +1454,7 @@ func (x *Submit) String() string {
 func (*Submit) ProtoMessage() {}
 
 func (x *Submit) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[8]
+	mi := &file_messages_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1405,7 +1467,7 @@ func (x *Submit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submit.ProtoReflect.Descriptor instead.
 func (*Submit) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{8}
+	return file_messages_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Submit) GetIncarnation() uint64 {
@@ -1543,7 +1605,7 @@ type Transaction struct {
 
 func (x *Transaction) Reset() {
 	*x = Transaction{}
-	mi := &file_messages_proto_msgTypes[9]
+	mi := &file_messages_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1555,7 +1617,7 @@ func (x *Transaction) String() string {
 func (*Transaction) ProtoMessage() {}
 
 func (x *Transaction) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[9]
+	mi := &file_messages_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1568,7 +1630,7 @@ func (x *Transaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transaction.ProtoReflect.Descriptor instead.
 func (*Transaction) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{9}
+	return file_messages_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Transaction) GetSequence() uint64 {
@@ -1714,7 +1776,7 @@ type Question struct {
 
 func (x *Question) Reset() {
 	*x = Question{}
-	mi := &file_messages_proto_msgTypes[10]
+	mi := &file_messages_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1726,7 +1788,7 @@ func (x *Question) String() string {
 func (*Question) ProtoMessage() {}
 
 func (x *Question) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[10]
+	mi := &file_messages_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1739,7 +1801,7 @@ func (x *Question) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Question.ProtoReflect.Descriptor instead.
 func (*Question) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{10}
+	return file_messages_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Question) GetFailure() uint64 {
@@ -1767,7 +1829,7 @@ type KeyOutcome struct {
 
 func (x *KeyOutcome) Reset() {
 	*x = KeyOutcome{}
-	mi := &file_messages_proto_msgTypes[11]
+	mi := &file_messages_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1779,7 +1841,7 @@ func (x *KeyOutcome) String() string {
 func (*KeyOutcome) ProtoMessage() {}
 
 func (x *KeyOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[11]
+	mi := &file_messages_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1792,7 +1854,7 @@ func (x *KeyOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyOutcome.ProtoReflect.Descriptor instead.
 func (*KeyOutcome) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{11}
+	return file_messages_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *KeyOutcome) GetPosition() uint64 {
@@ -1863,7 +1925,7 @@ type Verdicts struct {
 
 func (x *Verdicts) Reset() {
 	*x = Verdicts{}
-	mi := &file_messages_proto_msgTypes[12]
+	mi := &file_messages_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1875,7 +1937,7 @@ func (x *Verdicts) String() string {
 func (*Verdicts) ProtoMessage() {}
 
 func (x *Verdicts) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[12]
+	mi := &file_messages_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1888,7 +1950,7 @@ func (x *Verdicts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdicts.ProtoReflect.Descriptor instead.
 func (*Verdicts) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{12}
+	return file_messages_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Verdicts) GetIndex() uint64 {
@@ -1998,7 +2060,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_messages_proto_msgTypes[13]
+	mi := &file_messages_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2010,7 +2072,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[13]
+	mi := &file_messages_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2023,7 +2085,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{13}
+	return file_messages_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Verdict) GetIncarnation() uint64 {
@@ -2160,7 +2222,7 @@ type Synced struct {
 
 func (x *Synced) Reset() {
 	*x = Synced{}
-	mi := &file_messages_proto_msgTypes[14]
+	mi := &file_messages_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2172,7 +2234,7 @@ func (x *Synced) String() string {
 func (*Synced) ProtoMessage() {}
 
 func (x *Synced) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[14]
+	mi := &file_messages_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2185,7 +2247,7 @@ func (x *Synced) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Synced.ProtoReflect.Descriptor instead.
 func (*Synced) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{14}
+	return file_messages_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Synced) GetIndex() uint64 {
@@ -2223,7 +2285,7 @@ type Early struct {
 
 func (x *Early) Reset() {
 	*x = Early{}
-	mi := &file_messages_proto_msgTypes[15]
+	mi := &file_messages_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2235,7 +2297,7 @@ func (x *Early) String() string {
 func (*Early) ProtoMessage() {}
 
 func (x *Early) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[15]
+	mi := &file_messages_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2248,7 +2310,7 @@ func (x *Early) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Early.ProtoReflect.Descriptor instead.
 func (*Early) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{15}
+	return file_messages_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Early) GetVerdicts() *Verdicts {
@@ -2289,7 +2351,7 @@ type AskSynced struct {
 
 func (x *AskSynced) Reset() {
 	*x = AskSynced{}
-	mi := &file_messages_proto_msgTypes[16]
+	mi := &file_messages_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2301,7 +2363,7 @@ func (x *AskSynced) String() string {
 func (*AskSynced) ProtoMessage() {}
 
 func (x *AskSynced) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[16]
+	mi := &file_messages_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2314,7 +2376,7 @@ func (x *AskSynced) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AskSynced.ProtoReflect.Descriptor instead.
 func (*AskSynced) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{16}
+	return file_messages_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AskSynced) GetTerm() uint64 {
@@ -2369,7 +2431,7 @@ type Check struct {
 
 func (x *Check) Reset() {
 	*x = Check{}
-	mi := &file_messages_proto_msgTypes[17]
+	mi := &file_messages_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2381,7 +2443,7 @@ func (x *Check) String() string {
 func (*Check) ProtoMessage() {}
 
 func (x *Check) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[17]
+	mi := &file_messages_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2394,7 +2456,7 @@ func (x *Check) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Check.ProtoReflect.Descriptor instead.
 func (*Check) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{17}
+	return file_messages_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Check) GetTransactions() []*TransactionId {
@@ -2415,7 +2477,7 @@ type TransactionId struct {
 
 func (x *TransactionId) Reset() {
 	*x = TransactionId{}
-	mi := &file_messages_proto_msgTypes[18]
+	mi := &file_messages_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2427,7 +2489,7 @@ func (x *TransactionId) String() string {
 func (*TransactionId) ProtoMessage() {}
 
 func (x *TransactionId) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[18]
+	mi := &file_messages_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2440,7 +2502,7 @@ func (x *TransactionId) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionId.ProtoReflect.Descriptor instead.
 func (*TransactionId) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{18}
+	return file_messages_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *TransactionId) GetIncarnation() uint64 {
@@ -2493,7 +2555,7 @@ type Follow struct {
 
 func (x *Follow) Reset() {
 	*x = Follow{}
-	mi := &file_messages_proto_msgTypes[19]
+	mi := &file_messages_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2505,7 +2567,7 @@ func (x *Follow) String() string {
 func (*Follow) ProtoMessage() {}
 
 func (x *Follow) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[19]
+	mi := &file_messages_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2518,7 +2580,7 @@ func (x *Follow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Follow.ProtoReflect.Descriptor instead.
 func (*Follow) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{19}
+	return file_messages_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Follow) GetApplied() uint64 {
@@ -2624,7 +2686,7 @@ type Feed struct {
 
 func (x *Feed) Reset() {
 	*x = Feed{}
-	mi := &file_messages_proto_msgTypes[20]
+	mi := &file_messages_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2636,7 +2698,7 @@ func (x *Feed) String() string {
 func (*Feed) ProtoMessage() {}
 
 func (x *Feed) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[20]
+	mi := &file_messages_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2649,7 +2711,7 @@ func (x *Feed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Feed.ProtoReflect.Descriptor instead.
 func (*Feed) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{20}
+	return file_messages_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Feed) GetEntries() []*Entry {
@@ -2731,7 +2793,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_messages_proto_msgTypes[21]
+	mi := &file_messages_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2743,7 +2805,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[21]
+	mi := &file_messages_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2756,7 +2818,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{21}
+	return file_messages_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Entry) GetIndex() uint64 {
@@ -2853,7 +2915,7 @@ type Peer struct {
 
 func (x *Peer) Reset() {
 	*x = Peer{}
-	mi := &file_messages_proto_msgTypes[22]
+	mi := &file_messages_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2865,7 +2927,7 @@ func (x *Peer) String() string {
 func (*Peer) ProtoMessage() {}
 
 func (x *Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[22]
+	mi := &file_messages_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2878,7 +2940,7 @@ func (x *Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Peer.ProtoReflect.Descriptor instead.
 func (*Peer) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{22}
+	return file_messages_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Peer) GetClaimsDigest() uint64 {
@@ -3060,7 +3122,7 @@ type Challenge struct {
 
 func (x *Challenge) Reset() {
 	*x = Challenge{}
-	mi := &file_messages_proto_msgTypes[23]
+	mi := &file_messages_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3072,7 +3134,7 @@ func (x *Challenge) String() string {
 func (*Challenge) ProtoMessage() {}
 
 func (x *Challenge) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[23]
+	mi := &file_messages_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3085,7 +3147,7 @@ func (x *Challenge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Challenge.ProtoReflect.Descriptor instead.
 func (*Challenge) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{23}
+	return file_messages_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Challenge) GetSeat() uint64 {
@@ -3157,7 +3219,7 @@ type Vitals struct {
 
 func (x *Vitals) Reset() {
 	*x = Vitals{}
-	mi := &file_messages_proto_msgTypes[24]
+	mi := &file_messages_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3169,7 +3231,7 @@ func (x *Vitals) String() string {
 func (*Vitals) ProtoMessage() {}
 
 func (x *Vitals) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[24]
+	mi := &file_messages_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3182,7 +3244,7 @@ func (x *Vitals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vitals.ProtoReflect.Descriptor instead.
 func (*Vitals) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{24}
+	return file_messages_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Vitals) GetPing() uint64 {
@@ -3281,7 +3343,7 @@ type Stamp struct {
 
 func (x *Stamp) Reset() {
 	*x = Stamp{}
-	mi := &file_messages_proto_msgTypes[25]
+	mi := &file_messages_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3293,7 +3355,7 @@ func (x *Stamp) String() string {
 func (*Stamp) ProtoMessage() {}
 
 func (x *Stamp) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[25]
+	mi := &file_messages_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3306,7 +3368,7 @@ func (x *Stamp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stamp.ProtoReflect.Descriptor instead.
 func (*Stamp) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{25}
+	return file_messages_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Stamp) GetDisk() uint64 {
@@ -3370,7 +3432,7 @@ type StaleDisk struct {
 
 func (x *StaleDisk) Reset() {
 	*x = StaleDisk{}
-	mi := &file_messages_proto_msgTypes[26]
+	mi := &file_messages_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3382,7 +3444,7 @@ func (x *StaleDisk) String() string {
 func (*StaleDisk) ProtoMessage() {}
 
 func (x *StaleDisk) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[26]
+	mi := &file_messages_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3395,7 +3457,7 @@ func (x *StaleDisk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StaleDisk.ProtoReflect.Descriptor instead.
 func (*StaleDisk) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{26}
+	return file_messages_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *StaleDisk) GetRun() uint64 {
@@ -3428,7 +3490,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_messages_proto_msgTypes[27]
+	mi := &file_messages_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3440,7 +3502,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[27]
+	mi := &file_messages_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3453,7 +3515,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{27}
+	return file_messages_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Claim) GetSeat() uint64 {
@@ -3525,7 +3587,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_messages_proto_msgTypes[28]
+	mi := &file_messages_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3537,7 +3599,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[28]
+	mi := &file_messages_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3550,7 +3612,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{28}
+	return file_messages_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Call) GetId() uint64 {
@@ -3809,7 +3871,7 @@ type Live struct {
 
 func (x *Live) Reset() {
 	*x = Live{}
-	mi := &file_messages_proto_msgTypes[29]
+	mi := &file_messages_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3821,7 +3883,7 @@ func (x *Live) String() string {
 func (*Live) ProtoMessage() {}
 
 func (x *Live) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[29]
+	mi := &file_messages_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3834,7 +3896,7 @@ func (x *Live) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Live.ProtoReflect.Descriptor instead.
 func (*Live) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{29}
+	return file_messages_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Live) GetSeen() [][]byte {
@@ -3868,7 +3930,7 @@ type Cancel struct {
 
 func (x *Cancel) Reset() {
 	*x = Cancel{}
-	mi := &file_messages_proto_msgTypes[30]
+	mi := &file_messages_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3880,7 +3942,7 @@ func (x *Cancel) String() string {
 func (*Cancel) ProtoMessage() {}
 
 func (x *Cancel) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[30]
+	mi := &file_messages_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3893,7 +3955,7 @@ func (x *Cancel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cancel.ProtoReflect.Descriptor instead.
 func (*Cancel) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{30}
+	return file_messages_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Cancel) GetId() uint64 {
@@ -3915,7 +3977,7 @@ type ResultsAt struct {
 
 func (x *ResultsAt) Reset() {
 	*x = ResultsAt{}
-	mi := &file_messages_proto_msgTypes[31]
+	mi := &file_messages_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3927,7 +3989,7 @@ func (x *ResultsAt) String() string {
 func (*ResultsAt) ProtoMessage() {}
 
 func (x *ResultsAt) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[31]
+	mi := &file_messages_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3940,7 +4002,7 @@ func (x *ResultsAt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultsAt.ProtoReflect.Descriptor instead.
 func (*ResultsAt) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{31}
+	return file_messages_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ResultsAt) GetIndex() uint64 {
@@ -3969,7 +4031,7 @@ type Outline struct {
 
 func (x *Outline) Reset() {
 	*x = Outline{}
-	mi := &file_messages_proto_msgTypes[32]
+	mi := &file_messages_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3981,7 +4043,7 @@ func (x *Outline) String() string {
 func (*Outline) ProtoMessage() {}
 
 func (x *Outline) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[32]
+	mi := &file_messages_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3994,7 +4056,7 @@ func (x *Outline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outline.ProtoReflect.Descriptor instead.
 func (*Outline) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{32}
+	return file_messages_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Outline) GetWhole() bool {
@@ -4033,7 +4095,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_messages_proto_msgTypes[33]
+	mi := &file_messages_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4045,7 +4107,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[33]
+	mi := &file_messages_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4058,7 +4120,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{33}
+	return file_messages_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Step) GetSession() uint64 {
@@ -4129,7 +4191,7 @@ type LogAfter struct {
 
 func (x *LogAfter) Reset() {
 	*x = LogAfter{}
-	mi := &file_messages_proto_msgTypes[34]
+	mi := &file_messages_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4141,7 +4203,7 @@ func (x *LogAfter) String() string {
 func (*LogAfter) ProtoMessage() {}
 
 func (x *LogAfter) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[34]
+	mi := &file_messages_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4154,7 +4216,7 @@ func (x *LogAfter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogAfter.ProtoReflect.Descriptor instead.
 func (*LogAfter) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{34}
+	return file_messages_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *LogAfter) GetIndex() uint64 {
@@ -4193,7 +4255,7 @@ type Enlist struct {
 
 func (x *Enlist) Reset() {
 	*x = Enlist{}
-	mi := &file_messages_proto_msgTypes[35]
+	mi := &file_messages_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4205,7 +4267,7 @@ func (x *Enlist) String() string {
 func (*Enlist) ProtoMessage() {}
 
 func (x *Enlist) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[35]
+	mi := &file_messages_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4218,7 +4280,7 @@ func (x *Enlist) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enlist.ProtoReflect.Descriptor instead.
 func (*Enlist) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{35}
+	return file_messages_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Enlist) GetToken() []byte {
@@ -4274,7 +4336,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_messages_proto_msgTypes[36]
+	mi := &file_messages_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4286,7 +4348,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[36]
+	mi := &file_messages_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4299,7 +4361,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{36}
+	return file_messages_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Reply) GetId() uint64 {
@@ -4395,7 +4457,7 @@ type Unknown struct {
 
 func (x *Unknown) Reset() {
 	*x = Unknown{}
-	mi := &file_messages_proto_msgTypes[37]
+	mi := &file_messages_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4407,7 +4469,7 @@ func (x *Unknown) String() string {
 func (*Unknown) ProtoMessage() {}
 
 func (x *Unknown) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[37]
+	mi := &file_messages_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4420,7 +4482,7 @@ func (x *Unknown) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unknown.ProtoReflect.Descriptor instead.
 func (*Unknown) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{37}
+	return file_messages_proto_rawDescGZIP(), []int{38}
 }
 
 // Ticket gives a device that lost its disk, but not its key, the way back into a strand.
@@ -4441,7 +4503,7 @@ type Ticket struct {
 
 func (x *Ticket) Reset() {
 	*x = Ticket{}
-	mi := &file_messages_proto_msgTypes[38]
+	mi := &file_messages_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4453,7 +4515,7 @@ func (x *Ticket) String() string {
 func (*Ticket) ProtoMessage() {}
 
 func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[38]
+	mi := &file_messages_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4466,7 +4528,7 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{38}
+	return file_messages_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Ticket) GetName() string {
@@ -4521,7 +4583,7 @@ type Whereabouts struct {
 
 func (x *Whereabouts) Reset() {
 	*x = Whereabouts{}
-	mi := &file_messages_proto_msgTypes[39]
+	mi := &file_messages_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4533,7 +4595,7 @@ func (x *Whereabouts) String() string {
 func (*Whereabouts) ProtoMessage() {}
 
 func (x *Whereabouts) ProtoReflect() protoreflect.Message {
-	mi := &file_messages_proto_msgTypes[39]
+	mi := &file_messages_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4546,7 +4608,7 @@ func (x *Whereabouts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Whereabouts.ProtoReflect.Descriptor instead.
 func (*Whereabouts) Descriptor() ([]byte, []int) {
-	return file_messages_proto_rawDescGZIP(), []int{39}
+	return file_messages_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Whereabouts) GetRelays() []string {
@@ -4560,7 +4622,7 @@ var File_messages_proto protoreflect.FileDescriptor
 
 const file_messages_proto_rawDesc = "" +
 	"\n" +
-	"\x0emessages.proto\x12\x0fstrandline.wire\"\x9f\b\n" +
+	"\x0emessages.proto\x12\x0fstrandline.wire\"\xcc\b\n" +
 	"\bEnvelope\x12\x16\n" +
 	"\x06strand\x18\x01 \x01(\fR\x06strand\x12\x18\n" +
 	"\ahistory\x18\x1e \x01(\x06R\ahistory\x12\x1f\n" +
@@ -4585,7 +4647,8 @@ const file_messages_proto_rawDesc = "" +
 	"\x06upload\x18\x1b \x01(\v2\x17.strandline.wire.UploadH\x00R\x06upload\x121\n" +
 	"\x06cancel\x18( \x01(\v2\x17.strandline.wire.CancelH\x00R\x06cancel\x121\n" +
 	"\x06vitals\x18\x11 \x01(\v2\x17.strandline.wire.VitalsH\x00R\x06vitals\x121\n" +
-	"\x06synced\x18\x12 \x01(\v2\x17.strandline.wire.SyncedH\x00R\x06syncedB\x06\n" +
+	"\x06synced\x18\x12 \x01(\v2\x17.strandline.wire.SyncedH\x00R\x06synced\x12+\n" +
+	"\x04busy\x18\x13 \x01(\v2\x15.strandline.wire.BusyH\x00R\x04busyB\x06\n" +
 	"\x04bodyB\v\n" +
 	"\t_checksum\"\xb6\x01\n" +
 	"\aFailure\x12\x12\n" +
@@ -4612,18 +4675,20 @@ const file_messages_proto_rawDesc = "" +
 	"\x0eadopted_tenure\x18\v \x01(\x06R\radoptedTenure\"A\n" +
 	"\tSignature\x12\x16\n" +
 	"\x06device\x18\x01 \x01(\fR\x06device\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xe1\x01\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xfc\x01\n" +
 	"\x05Probe\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12/\n" +
 	"\x04need\x18\x03 \x01(\x0e2\x1b.strandline.wire.Probe.NeedR\x04need\x12\x12\n" +
 	"\x04sent\x18\x04 \x01(\x04R\x04sent\x12\x18\n" +
 	"\areading\x18\x05 \x01(\bR\areading\x12\x18\n" +
-	"\awriting\x18\x06 \x01(\bR\awriting\"1\n" +
+	"\awriting\x18\x06 \x01(\bR\awriting\x12\x19\n" +
+	"\bwaited_s\x18\a \x01(\rR\awaitedS\"1\n" +
 	"\x04Need\x12\v\n" +
 	"\aCURIOUS\x10\x00\x12\r\n" +
 	"\tEXPECTANT\x10\x01\x12\r\n" +
-	"\tINSISTENT\x10\x02\"\x96\a\n" +
+	"\tINSISTENT\x10\x02\"\x06\n" +
+	"\x04Busy\"\x96\a\n" +
 	"\bStanding\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x16\n" +
@@ -4983,7 +5048,7 @@ func file_messages_proto_rawDescGZIP() []byte {
 }
 
 var file_messages_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_messages_proto_goTypes = []any{
 	(Cause)(0),            // 0: strandline.wire.Cause
 	(Probe_Need)(0),       // 1: strandline.wire.Probe.Need
@@ -4993,104 +5058,106 @@ var file_messages_proto_goTypes = []any{
 	(*Council)(nil),       // 5: strandline.wire.Council
 	(*Signature)(nil),     // 6: strandline.wire.Signature
 	(*Probe)(nil),         // 7: strandline.wire.Probe
-	(*Standing)(nil),      // 8: strandline.wire.Standing
-	(*Upload)(nil),        // 9: strandline.wire.Upload
-	(*Summons)(nil),       // 10: strandline.wire.Summons
-	(*Submit)(nil),        // 11: strandline.wire.Submit
-	(*Transaction)(nil),   // 12: strandline.wire.Transaction
-	(*Question)(nil),      // 13: strandline.wire.Question
-	(*KeyOutcome)(nil),    // 14: strandline.wire.KeyOutcome
-	(*Verdicts)(nil),      // 15: strandline.wire.Verdicts
-	(*Verdict)(nil),       // 16: strandline.wire.Verdict
-	(*Synced)(nil),        // 17: strandline.wire.Synced
-	(*Early)(nil),         // 18: strandline.wire.Early
-	(*AskSynced)(nil),     // 19: strandline.wire.AskSynced
-	(*Check)(nil),         // 20: strandline.wire.Check
-	(*TransactionId)(nil), // 21: strandline.wire.TransactionId
-	(*Follow)(nil),        // 22: strandline.wire.Follow
-	(*Feed)(nil),          // 23: strandline.wire.Feed
-	(*Entry)(nil),         // 24: strandline.wire.Entry
-	(*Peer)(nil),          // 25: strandline.wire.Peer
-	(*Challenge)(nil),     // 26: strandline.wire.Challenge
-	(*Vitals)(nil),        // 27: strandline.wire.Vitals
-	(*Stamp)(nil),         // 28: strandline.wire.Stamp
-	(*StaleDisk)(nil),     // 29: strandline.wire.StaleDisk
-	(*Claim)(nil),         // 30: strandline.wire.Claim
-	(*Call)(nil),          // 31: strandline.wire.Call
-	(*Live)(nil),          // 32: strandline.wire.Live
-	(*Cancel)(nil),        // 33: strandline.wire.Cancel
-	(*ResultsAt)(nil),     // 34: strandline.wire.ResultsAt
-	(*Outline)(nil),       // 35: strandline.wire.Outline
-	(*Step)(nil),          // 36: strandline.wire.Step
-	(*LogAfter)(nil),      // 37: strandline.wire.LogAfter
-	(*Enlist)(nil),        // 38: strandline.wire.Enlist
-	(*Reply)(nil),         // 39: strandline.wire.Reply
-	(*Unknown)(nil),       // 40: strandline.wire.Unknown
-	(*Ticket)(nil),        // 41: strandline.wire.Ticket
-	(*Whereabouts)(nil),   // 42: strandline.wire.Whereabouts
+	(*Busy)(nil),          // 8: strandline.wire.Busy
+	(*Standing)(nil),      // 9: strandline.wire.Standing
+	(*Upload)(nil),        // 10: strandline.wire.Upload
+	(*Summons)(nil),       // 11: strandline.wire.Summons
+	(*Submit)(nil),        // 12: strandline.wire.Submit
+	(*Transaction)(nil),   // 13: strandline.wire.Transaction
+	(*Question)(nil),      // 14: strandline.wire.Question
+	(*KeyOutcome)(nil),    // 15: strandline.wire.KeyOutcome
+	(*Verdicts)(nil),      // 16: strandline.wire.Verdicts
+	(*Verdict)(nil),       // 17: strandline.wire.Verdict
+	(*Synced)(nil),        // 18: strandline.wire.Synced
+	(*Early)(nil),         // 19: strandline.wire.Early
+	(*AskSynced)(nil),     // 20: strandline.wire.AskSynced
+	(*Check)(nil),         // 21: strandline.wire.Check
+	(*TransactionId)(nil), // 22: strandline.wire.TransactionId
+	(*Follow)(nil),        // 23: strandline.wire.Follow
+	(*Feed)(nil),          // 24: strandline.wire.Feed
+	(*Entry)(nil),         // 25: strandline.wire.Entry
+	(*Peer)(nil),          // 26: strandline.wire.Peer
+	(*Challenge)(nil),     // 27: strandline.wire.Challenge
+	(*Vitals)(nil),        // 28: strandline.wire.Vitals
+	(*Stamp)(nil),         // 29: strandline.wire.Stamp
+	(*StaleDisk)(nil),     // 30: strandline.wire.StaleDisk
+	(*Claim)(nil),         // 31: strandline.wire.Claim
+	(*Call)(nil),          // 32: strandline.wire.Call
+	(*Live)(nil),          // 33: strandline.wire.Live
+	(*Cancel)(nil),        // 34: strandline.wire.Cancel
+	(*ResultsAt)(nil),     // 35: strandline.wire.ResultsAt
+	(*Outline)(nil),       // 36: strandline.wire.Outline
+	(*Step)(nil),          // 37: strandline.wire.Step
+	(*LogAfter)(nil),      // 38: strandline.wire.LogAfter
+	(*Enlist)(nil),        // 39: strandline.wire.Enlist
+	(*Reply)(nil),         // 40: strandline.wire.Reply
+	(*Unknown)(nil),       // 41: strandline.wire.Unknown
+	(*Ticket)(nil),        // 42: strandline.wire.Ticket
+	(*Whereabouts)(nil),   // 43: strandline.wire.Whereabouts
 }
 var file_messages_proto_depIdxs = []int32{
 	7,  // 0: strandline.wire.Envelope.probe:type_name -> strandline.wire.Probe
-	8,  // 1: strandline.wire.Envelope.standing:type_name -> strandline.wire.Standing
-	11, // 2: strandline.wire.Envelope.submit:type_name -> strandline.wire.Submit
-	15, // 3: strandline.wire.Envelope.verdicts:type_name -> strandline.wire.Verdicts
-	20, // 4: strandline.wire.Envelope.check:type_name -> strandline.wire.Check
-	22, // 5: strandline.wire.Envelope.follow:type_name -> strandline.wire.Follow
-	23, // 6: strandline.wire.Envelope.feed:type_name -> strandline.wire.Feed
-	25, // 7: strandline.wire.Envelope.peer:type_name -> strandline.wire.Peer
-	31, // 8: strandline.wire.Envelope.call:type_name -> strandline.wire.Call
-	39, // 9: strandline.wire.Envelope.reply:type_name -> strandline.wire.Reply
-	40, // 10: strandline.wire.Envelope.unknown:type_name -> strandline.wire.Unknown
-	41, // 11: strandline.wire.Envelope.ticket:type_name -> strandline.wire.Ticket
-	29, // 12: strandline.wire.Envelope.stale_disk:type_name -> strandline.wire.StaleDisk
-	10, // 13: strandline.wire.Envelope.summons:type_name -> strandline.wire.Summons
-	9,  // 14: strandline.wire.Envelope.upload:type_name -> strandline.wire.Upload
-	33, // 15: strandline.wire.Envelope.cancel:type_name -> strandline.wire.Cancel
-	27, // 16: strandline.wire.Envelope.vitals:type_name -> strandline.wire.Vitals
-	17, // 17: strandline.wire.Envelope.synced:type_name -> strandline.wire.Synced
-	6,  // 18: strandline.wire.Council.signatures:type_name -> strandline.wire.Signature
-	1,  // 19: strandline.wire.Probe.need:type_name -> strandline.wire.Probe.Need
-	5,  // 20: strandline.wire.Standing.councils:type_name -> strandline.wire.Council
-	4,  // 21: strandline.wire.Standing.denial:type_name -> strandline.wire.Failure
-	28, // 22: strandline.wire.Standing.stamp:type_name -> strandline.wire.Stamp
-	28, // 23: strandline.wire.Standing.witnessed:type_name -> strandline.wire.Stamp
-	9,  // 24: strandline.wire.Standing.upload:type_name -> strandline.wire.Upload
-	30, // 25: strandline.wire.Standing.claims:type_name -> strandline.wire.Claim
-	11, // 26: strandline.wire.Upload.submit:type_name -> strandline.wire.Submit
-	12, // 27: strandline.wire.Submit.transactions:type_name -> strandline.wire.Transaction
-	21, // 28: strandline.wire.Transaction.after:type_name -> strandline.wire.TransactionId
-	13, // 29: strandline.wire.Transaction.question:type_name -> strandline.wire.Question
-	0,  // 30: strandline.wire.Transaction.cause:type_name -> strandline.wire.Cause
-	4,  // 31: strandline.wire.KeyOutcome.failure:type_name -> strandline.wire.Failure
-	16, // 32: strandline.wire.Verdicts.verdicts:type_name -> strandline.wire.Verdict
-	4,  // 33: strandline.wire.Verdict.failure:type_name -> strandline.wire.Failure
-	15, // 34: strandline.wire.Early.verdicts:type_name -> strandline.wire.Verdicts
-	24, // 35: strandline.wire.Early.entries:type_name -> strandline.wire.Entry
-	21, // 36: strandline.wire.Check.transactions:type_name -> strandline.wire.TransactionId
-	2,  // 37: strandline.wire.Follow.use:type_name -> strandline.wire.Follow.Use
-	24, // 38: strandline.wire.Feed.entries:type_name -> strandline.wire.Entry
-	28, // 39: strandline.wire.Peer.stamp:type_name -> strandline.wire.Stamp
-	5,  // 40: strandline.wire.Peer.endorse:type_name -> strandline.wire.Council
-	26, // 41: strandline.wire.Peer.challenge:type_name -> strandline.wire.Challenge
-	30, // 42: strandline.wire.Peer.claims:type_name -> strandline.wire.Claim
-	28, // 43: strandline.wire.StaleDisk.seen:type_name -> strandline.wire.Stamp
-	38, // 44: strandline.wire.Call.enlist:type_name -> strandline.wire.Enlist
-	36, // 45: strandline.wire.Call.step:type_name -> strandline.wire.Step
-	35, // 46: strandline.wire.Call.outline:type_name -> strandline.wire.Outline
-	37, // 47: strandline.wire.Call.log_end:type_name -> strandline.wire.LogAfter
-	37, // 48: strandline.wire.Call.log_entries:type_name -> strandline.wire.LogAfter
-	34, // 49: strandline.wire.Call.results_at:type_name -> strandline.wire.ResultsAt
-	30, // 50: strandline.wire.Call.claims:type_name -> strandline.wire.Claim
-	32, // 51: strandline.wire.Call.live:type_name -> strandline.wire.Live
-	6,  // 52: strandline.wire.LogAfter.warrant:type_name -> strandline.wire.Signature
-	4,  // 53: strandline.wire.Reply.failure:type_name -> strandline.wire.Failure
-	5,  // 54: strandline.wire.Reply.councils:type_name -> strandline.wire.Council
-	5,  // 55: strandline.wire.Ticket.councils:type_name -> strandline.wire.Council
-	56, // [56:56] is the sub-list for method output_type
-	56, // [56:56] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	9,  // 1: strandline.wire.Envelope.standing:type_name -> strandline.wire.Standing
+	12, // 2: strandline.wire.Envelope.submit:type_name -> strandline.wire.Submit
+	16, // 3: strandline.wire.Envelope.verdicts:type_name -> strandline.wire.Verdicts
+	21, // 4: strandline.wire.Envelope.check:type_name -> strandline.wire.Check
+	23, // 5: strandline.wire.Envelope.follow:type_name -> strandline.wire.Follow
+	24, // 6: strandline.wire.Envelope.feed:type_name -> strandline.wire.Feed
+	26, // 7: strandline.wire.Envelope.peer:type_name -> strandline.wire.Peer
+	32, // 8: strandline.wire.Envelope.call:type_name -> strandline.wire.Call
+	40, // 9: strandline.wire.Envelope.reply:type_name -> strandline.wire.Reply
+	41, // 10: strandline.wire.Envelope.unknown:type_name -> strandline.wire.Unknown
+	42, // 11: strandline.wire.Envelope.ticket:type_name -> strandline.wire.Ticket
+	30, // 12: strandline.wire.Envelope.stale_disk:type_name -> strandline.wire.StaleDisk
+	11, // 13: strandline.wire.Envelope.summons:type_name -> strandline.wire.Summons
+	10, // 14: strandline.wire.Envelope.upload:type_name -> strandline.wire.Upload
+	34, // 15: strandline.wire.Envelope.cancel:type_name -> strandline.wire.Cancel
+	28, // 16: strandline.wire.Envelope.vitals:type_name -> strandline.wire.Vitals
+	18, // 17: strandline.wire.Envelope.synced:type_name -> strandline.wire.Synced
+	8,  // 18: strandline.wire.Envelope.busy:type_name -> strandline.wire.Busy
+	6,  // 19: strandline.wire.Council.signatures:type_name -> strandline.wire.Signature
+	1,  // 20: strandline.wire.Probe.need:type_name -> strandline.wire.Probe.Need
+	5,  // 21: strandline.wire.Standing.councils:type_name -> strandline.wire.Council
+	4,  // 22: strandline.wire.Standing.denial:type_name -> strandline.wire.Failure
+	29, // 23: strandline.wire.Standing.stamp:type_name -> strandline.wire.Stamp
+	29, // 24: strandline.wire.Standing.witnessed:type_name -> strandline.wire.Stamp
+	10, // 25: strandline.wire.Standing.upload:type_name -> strandline.wire.Upload
+	31, // 26: strandline.wire.Standing.claims:type_name -> strandline.wire.Claim
+	12, // 27: strandline.wire.Upload.submit:type_name -> strandline.wire.Submit
+	13, // 28: strandline.wire.Submit.transactions:type_name -> strandline.wire.Transaction
+	22, // 29: strandline.wire.Transaction.after:type_name -> strandline.wire.TransactionId
+	14, // 30: strandline.wire.Transaction.question:type_name -> strandline.wire.Question
+	0,  // 31: strandline.wire.Transaction.cause:type_name -> strandline.wire.Cause
+	4,  // 32: strandline.wire.KeyOutcome.failure:type_name -> strandline.wire.Failure
+	17, // 33: strandline.wire.Verdicts.verdicts:type_name -> strandline.wire.Verdict
+	4,  // 34: strandline.wire.Verdict.failure:type_name -> strandline.wire.Failure
+	16, // 35: strandline.wire.Early.verdicts:type_name -> strandline.wire.Verdicts
+	25, // 36: strandline.wire.Early.entries:type_name -> strandline.wire.Entry
+	22, // 37: strandline.wire.Check.transactions:type_name -> strandline.wire.TransactionId
+	2,  // 38: strandline.wire.Follow.use:type_name -> strandline.wire.Follow.Use
+	25, // 39: strandline.wire.Feed.entries:type_name -> strandline.wire.Entry
+	29, // 40: strandline.wire.Peer.stamp:type_name -> strandline.wire.Stamp
+	5,  // 41: strandline.wire.Peer.endorse:type_name -> strandline.wire.Council
+	27, // 42: strandline.wire.Peer.challenge:type_name -> strandline.wire.Challenge
+	31, // 43: strandline.wire.Peer.claims:type_name -> strandline.wire.Claim
+	29, // 44: strandline.wire.StaleDisk.seen:type_name -> strandline.wire.Stamp
+	39, // 45: strandline.wire.Call.enlist:type_name -> strandline.wire.Enlist
+	37, // 46: strandline.wire.Call.step:type_name -> strandline.wire.Step
+	36, // 47: strandline.wire.Call.outline:type_name -> strandline.wire.Outline
+	38, // 48: strandline.wire.Call.log_end:type_name -> strandline.wire.LogAfter
+	38, // 49: strandline.wire.Call.log_entries:type_name -> strandline.wire.LogAfter
+	35, // 50: strandline.wire.Call.results_at:type_name -> strandline.wire.ResultsAt
+	31, // 51: strandline.wire.Call.claims:type_name -> strandline.wire.Claim
+	33, // 52: strandline.wire.Call.live:type_name -> strandline.wire.Live
+	6,  // 53: strandline.wire.LogAfter.warrant:type_name -> strandline.wire.Signature
+	4,  // 54: strandline.wire.Reply.failure:type_name -> strandline.wire.Failure
+	5,  // 55: strandline.wire.Reply.councils:type_name -> strandline.wire.Council
+	5,  // 56: strandline.wire.Ticket.councils:type_name -> strandline.wire.Council
+	57, // [57:57] is the sub-list for method output_type
+	57, // [57:57] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_messages_proto_init() }
@@ -5117,11 +5184,12 @@ func file_messages_proto_init() {
 		(*Envelope_Cancel)(nil),
 		(*Envelope_Vitals)(nil),
 		(*Envelope_Synced)(nil),
+		(*Envelope_Busy)(nil),
 	}
-	file_messages_proto_msgTypes[5].OneofWrappers = []any{}
-	file_messages_proto_msgTypes[20].OneofWrappers = []any{}
-	file_messages_proto_msgTypes[22].OneofWrappers = []any{}
-	file_messages_proto_msgTypes[28].OneofWrappers = []any{
+	file_messages_proto_msgTypes[6].OneofWrappers = []any{}
+	file_messages_proto_msgTypes[21].OneofWrappers = []any{}
+	file_messages_proto_msgTypes[23].OneofWrappers = []any{}
+	file_messages_proto_msgTypes[29].OneofWrappers = []any{
 		(*Call_Pages)(nil),
 		(*Call_RemoteRead)(nil),
 		(*Call_Enlist)(nil),
@@ -5142,7 +5210,7 @@ func file_messages_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_messages_proto_rawDesc), len(file_messages_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   40,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

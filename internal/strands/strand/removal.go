@@ -2,7 +2,9 @@ package strand
 
 import (
 	"context"
+	"errors"
 
+	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/commit/courier"
@@ -39,7 +41,7 @@ func (r *Router) settleDoubt(ctx context.Context) (answered bool) {
 	standing, err := r.Courier.ReadIndex(ctx)
 	// A leader may be a moment behind this replica in applying the removal itself.
 	if err != nil || standing.GetIndex() <= r.Replica.State().Index {
-		return !courier.Unreached(err)
+		return !courier.Unreached(err) && !errors.Is(err, failure.Overloaded)
 	}
 	err = r.Remember(func(m *wire.Membership) {
 		if council.History(m.GetCouncil()) == history {

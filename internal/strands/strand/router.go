@@ -68,6 +68,8 @@ func (r *Router) Receive(from ids.Device, e *wire.Envelope) {
 		r.seat.ReceiveProbe(from, e.GetHistory(), body.Probe)
 	case *wire.Envelope_Standing:
 		r.Courier.Standing(from, body.Standing)
+	case *wire.Envelope_Busy:
+		r.Courier.Busy(from)
 	case *wire.Envelope_Check:
 		r.seat.ReceiveCheck(from, body.Check)
 	case *wire.Envelope_Summons:

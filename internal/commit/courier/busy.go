@@ -1,0 +1,67 @@
+package courier
+
+import (
+	"slices"
+	"time"
+
+	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/task"
+	"github.com/strandline/strandline/internal/basics/timing"
+	"github.com/strandline/strandline/internal/trust/council"
+)
+
+// A voter's node that has no time for a probe or a handshake says so. That vouches for nothing, and only tells an overload
+// from an outage: a read then waits its turn, and whatever fails does so as overloaded. See journal/busy-voters.md.
+
+// AskAgain is how long a probe may go unanswered before another is sent.
+const AskAgain = answerLife
+
+// Busy takes a device's word that it has had no time for a probe.
+func (c *Courier) Busy(from ids.Device) {
+	c.step(func(m *machine, now time.Time) { m.putOff(now, from) })
+}
+
+func (m *machine) putOff(now time.Time, by ids.Device) {
+	if !council.Has(m.council, by) {
+		return
+	}
+	if m.putOffAt == nil {
+		m.putOffAt = map[ids.Device]time.Time{}
+	}
+	m.putOffAt[by] = now
+}
+
+// isBusy believes a voter for one search, so that a request which begins in an outage still ends as soon.
+func (m *machine) isBusy(now time.Time, d ids.Device) bool {
+	return now.Sub(task.Later(m.putOffAt[d], m.paths.TurnedAway(d))) < timing.Search
+}
+
+// onlyBusy reports whether some voters are busy, and make a majority with those that answer.
+func (m *machine) onlyBusy(now time.Time) bool {
+	busy := slices.DeleteFunc(council.Devices(m.council), func(d ids.Device) bool { return !m.isBusy(now, d) })
+	others := slices.DeleteFunc(m.answered(now), func(d ids.Device) bool { return slices.Contains(busy, d) })
+	return len(busy) > 0 && len(busy)+len(others) >= council.Majority(m.council)
+}
+
+// waitsItsTurn reports whether a query goes on though its search is over.
+func (m *machine) waitsItsTurn(now time.Time, q *query) bool {
+	if !m.onlyBusy(now) || m.due(now, q.began.Add(timing.Pursuit)) {
+		return false
+	}
+	m.due(now, now.Add(minPatience))
+	return true
+}
+
+func (m *machine) longestQuery(now time.Time) time.Duration {
+	if len(m.queries) == 0 {
+		return 0
+	}
+	return now.Sub(m.queries[0].began)
+}
+
+func (m *machine) errBusy() error {
+	return m.withRetryAfter(&failure.Error{
+		Code: failure.Overloaded, RetryAfter: timing.StayAway, Message: "a majority of the storage members is there, but too busy to answer",
+	})
+}
