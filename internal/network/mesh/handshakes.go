@@ -9,6 +9,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/network/hop"
 	"github.com/strandline/strandline/internal/network/session"
 )
@@ -18,6 +19,11 @@ const (
 	callQueue              = 1024
 	strangerCallsPerSecond = 1000
 	strangerCallBurst      = 4000
+	// A call that has waited callWait is turned away. Its caller repeats it about as often.
+	callWait = timing.MaxResendGap
+	// callsPerTurn are answered before the loop gets its turn. Each brings work for the loop, and on one core
+	// a crowd's handshakes would leave no time for that.
+	callsPerTurn = 4
 )
 
 // job is public-key work, which runs without the lock. What it returns runs under it.
@@ -26,12 +32,23 @@ type job func() (then func(now time.Time))
 // handshakes keeps public-key work away from the packets of sessions that exist.
 type handshakes struct {
 	// own are this device's calls, of which each peer has one or two at most. They go first.
-	own, incoming []job
-	workers       int
-	answering     map[ids.Device]bool
-	strangers     *rate.Limiter
+	own []job
+	// incoming has the oldest first.
+	incoming  []incomingCall
+	workers   int
+	answering map[ids.Device]bool
+	strangers *rate.Limiter
 	// stamp is the latest in this device's greetings, and beforeRun the last from before it started.
 	stamp, beforeRun uint64
+}
+
+// incomingCall is a call that waits to be answered.
+type incomingCall struct {
+	caller ids.Device
+	from   route
+	index  uint32
+	at     time.Time
+	answer job
 }
 
 func newHandshakes() handshakes {
@@ -41,9 +58,13 @@ func newHandshakes() handshakes {
 	}
 }
 
-func (m *Mesh) start(queue *[]job, j job) {
-	h, a := &m.calls, m.awake
-	if *queue = append(*queue, j); h.workers < max(1, runtime.GOMAXPROCS(0)/2) {
+func (m *Mesh) startOwn(j job) {
+	m.calls.own = append(m.calls.own, j)
+	m.staff()
+}
+
+func (m *Mesh) staff() {
+	if h, a := &m.calls, m.awake; h.workers < max(1, runtime.GOMAXPROCS(0)/2) {
 		h.workers++
 		a.running.Go(func() { m.work(a) })
 	}
@@ -53,23 +74,55 @@ func (m *Mesh) work(a *awake) {
 	h := &m.calls
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	for len(h.own)+len(h.incoming) > 0 {
-		queue := &h.own
-		if len(h.own) == 0 {
-			queue = &h.incoming
-		}
-		j := (*queue)[0]
-		*queue = slices.Delete(*queue, 0, 1)
+	for done := 1; len(h.own)+len(h.incoming) > 0; done++ {
+		j := h.next()
 		m.mu.Unlock()
 		then := j()
 		m.mu.Lock()
 		if m.awake == a {
 			then(time.Now())
+			m.turnAwayOldCalls(time.Now())
 			m.deliver()
 			m.kick()
 		}
+		if done%callsPerTurn == 0 && len(h.incoming) > 0 {
+			m.mu.Unlock()
+			m.loop.AwaitTurn()
+			m.mu.Lock()
+		}
 	}
 	h.workers--
+}
+
+// next takes a job. Of a standing line of calls the newest go first, since the oldest would be answered too late.
+func (h *handshakes) next() (j job) {
+	switch last := len(h.incoming) - 1; {
+	case len(h.own) > 0:
+		j = h.own[0]
+		h.own = slices.Delete(h.own, 0, 1)
+	case time.Since(h.incoming[0].at) > timing.BurstWait:
+		j = h.incoming[last].answer
+		h.incoming = slices.Delete(h.incoming, last, last+1)
+	default:
+		j = h.incoming[0].answer
+		h.incoming = slices.Delete(h.incoming, 0, 1)
+	}
+	return j
+}
+
+func (m *Mesh) turnAwayOldCalls(now time.Time) {
+	h, old := &m.calls, 0
+	for ; old < len(h.incoming) && now.Sub(h.incoming[old].at) > callWait; old++ {
+		delete(h.answering, h.incoming[old].caller)
+		m.turnAway(now, h.incoming[old])
+	}
+	h.incoming = slices.Delete(h.incoming, 0, old)
+}
+
+// turnAway says why a call isn't answered. The caller would take silence for absence.
+func (m *Mesh) turnAway(now time.Time, c incomingCall) {
+	m.counts.refused++
+	m.reply(now, c.caller, c.from, session.Busy(c.index))
 }
 
 // greeting picks an index for a new session.
@@ -93,7 +146,7 @@ func (p *peer) call(now time.Time, way route, queue *session.Queue) *circuit {
 	c.setRoute(now, way, true)
 	frames := c.FirstFrames(now, queue)
 	m.counts.handshakes++
-	m.start(&m.calls.own, func() func(time.Time) {
+	m.startOwn(func() func(time.Time) {
 		call, err := session.NewCall(m.key, p.id, greeting, frames)
 		return func(now time.Time) {
 			switch {
@@ -119,7 +172,7 @@ func (c *circuit) answered(from route, packet []byte) {
 	}
 	p, m, call := c.peer, c.peer.mesh, c.call
 	c.finishing, packet = true, bytes.Clone(packet)
-	m.start(&m.calls.own, func() func(time.Time) {
+	m.startOwn(func() func(time.Time) {
 		h, err := call.Finish(packet)
 		return func(now time.Time) {
 			following := c.following
@@ -171,22 +224,24 @@ func (m *Mesh) called(now time.Time, from route, caller ids.Device, index uint32
 	if h.answering[caller] {
 		return
 	}
-	if len(h.incoming) >= callQueue || !m.directory.knows(caller) && (len(h.incoming) >= callQueue/4 || !h.strangers.AllowN(now, 1)) {
-		m.counts.refused++
-		m.reply(now, caller, from, session.Busy(index))
+	call := incomingCall{caller: caller, from: from, index: index, at: now}
+	if m.turnAwayOldCalls(now); len(h.incoming) >= callQueue || !m.directory.knows(caller) && (len(h.incoming) >= callQueue/4 || !h.strangers.AllowN(now, 1)) {
+		m.turnAway(now, call)
 		return
 	}
 	greeting := m.greeting(caller, now)
 	h.answering[caller], packet = true, bytes.Clone(packet)
 	m.counts.handshakes++
-	m.start(&h.incoming, func() func(time.Time) {
+	call.answer = func() func(time.Time) {
 		outcome, err := session.Answer(m.key, caller, packet, greeting, newest)
 		return func(now time.Time) {
 			if delete(h.answering, caller); err == nil && m.peers.byIndex[greeting.Index] == nil {
 				m.peer(caller, now).accept(now, from, greeting.Index, outcome)
 			}
 		}
-	})
+	}
+	h.incoming = append(h.incoming, call)
+	m.staff()
 }
 
 // answerAgain reports whether a call has been answered before. The caller may have missed that, so it is repeated.
