@@ -40,3 +40,8 @@ A join still copies the roster's maps. A persistent map would end that. On the c
 ## Records and reservations
 
 A host kept each record at every relay, so an invitation cost about 18 kB. Records now go to three relays, and a node uses at most twelve. But a host still reserves at every relay that its strands list, and the record of last resort is at all of them.
+
+## The question, asked again
+
+Forming now outlasts a host that stalls. The whole size has since formed once, in 630 s, but a fault of the lab's ended that run, and the next one's results were lost.
+So the question above stands, on the same 37 machines. One kept network serves a few short runs: the load in steps up to the peak, the peak with a host and a relay lost, and the peak with whatever ran out relaxed.
