@@ -1,7 +1,6 @@
 package courier
 
 import (
-	"slices"
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/failure"
@@ -37,11 +36,17 @@ func (m *machine) isBusy(now time.Time, d ids.Device) bool {
 	return now.Sub(task.Later(m.putOffAt[d], m.paths.TurnedAway(d))) < timing.Search
 }
 
-// onlyBusy reports whether some voters are busy, and make a majority with those that answer.
+// onlyBusy reports whether some voters are busy, and make a majority with those that have answered, however slowly.
 func (m *machine) onlyBusy(now time.Time) bool {
-	busy := slices.DeleteFunc(council.Devices(m.council), func(d ids.Device) bool { return !m.isBusy(now, d) })
-	others := slices.DeleteFunc(m.answered(now), func(d ids.Device) bool { return slices.Contains(busy, d) })
-	return len(busy) > 0 && len(busy)+len(others) >= council.Majority(m.council)
+	busy, answered := 0, 0
+	for _, d := range council.Devices(m.council) {
+		if a := m.answers[d]; m.isBusy(now, d) {
+			busy++
+		} else if a.GetVoting() && now.Sub(a.at) < timing.Search {
+			answered++
+		}
+	}
+	return busy > 0 && busy+answered >= council.Majority(m.council)
 }
 
 // waitsItsTurn reports whether a query goes on though its search is over.

@@ -283,7 +283,7 @@ func (m *machine) lookUpIfLost(now time.Time, need wire.Probe_Need) {
 		wait = max(wait, timing.Search*5/8)
 	}
 	lost := !m.unansweredSince.IsZero() && now.Sub(m.unansweredSince) > wait && m.answering(now) < council.Majority(m.council)
-	if !lost || now.Sub(m.lookedUpAt) < answerLife {
+	if !lost || now.Sub(m.lookedUpAt) < answerLife || m.onlyBusy(now) {
 		return
 	}
 	if m.lookUp, m.lookedUpAt = true, now; len(m.strangers) > 0 {

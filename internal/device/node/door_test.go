@@ -28,7 +28,7 @@ func TestAHostThatIsOfferedTwiceItsCapacityGoesOnFinishingPayments(t *testing.T)
 			}
 		}
 		start, gap := time.Now(), steps*stepTime/time.Duration(2*runtime.GOMAXPROCS(0))
-		d := newDoor(l, func(_ *slot, a arrival) { pay(start.Add(time.Duration(a.size)*gap), steps) }, func() { ended.Add(1) })
+		d := newDoor(l, func(_ *slot, a arrival) { pay(start.Add(time.Duration(a.size)*gap), steps) }, func(*slot, arrival) { ended.Add(1) })
 		offered := int(length / gap)
 		for i := range offered {
 			d.knock(nil, arrival{size: i, envelope: &wire.Envelope{Body: &wire.Envelope_Probe{Probe: &wire.Probe{Writing: true}}}})
@@ -53,16 +53,47 @@ func TestAHostWithTooManyReadersAnswersSomeInTime(t *testing.T) {
 			if time.Since(start.Add(time.Duration(a.size)*gap))+trip < timing.Search {
 				good.Add(1)
 			}
-		}, func() {})
+		}, func(*slot, arrival) {})
 		offered := int(length / gap)
 		for i := range offered {
-			d.readers = append(d.readers, caller{arrival: arrival{size: i}, at: time.Now()})
+			d.readers[0], d.waiting = append(d.readers[0], caller{arrival: arrival{size: i}, at: time.Now()}), d.waiting+1
 			if time.Sleep(gap); time.Since(start)%stepTime == 0 {
-				d.serve(&d.readers, 1, readersStand)
+				d.serve(d.readers[:], 1)
 			}
 		}
 		if int(good.Load()) < offered*4/10 {
 			t.Errorf("of %d readers, %d were answered in time by a host that can answer half", offered, good.Load())
+		}
+	})
+}
+
+// Each reader of a crowd that needs nine seconds to be served asks again as a device does, and begins another read once it is answered.
+func TestNoReaderOfACrowdStarvesOrIsLeftInSilence(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const crowd, stepTime = 900, 10 * time.Millisecond
+		l := loop.New()
+		defer l.Close()
+		var readers [crowd]struct{ began, asked, heard time.Time }
+		begin := func(i int, at time.Time) { readers[i].began, readers[i].asked, readers[i].heard = at, at.Add(-doorWait), at }
+		d := newDoor(l, func(_ *slot, a arrival) { begin(a.size, time.Now()) }, func(_ *slot, a arrival) { readers[a.size].heard = time.Now() })
+		d.opener.Close()
+		start := time.Now()
+		for i := range readers {
+			begin(i, start.Add(time.Duration(i)*time.Millisecond))
+		}
+		for ; time.Since(start) < 4*timing.Pursuit; time.Sleep(stepTime) {
+			for i := range readers {
+				r := &readers[i]
+				if time.Since(r.began) >= timing.Pursuit || time.Since(r.heard) >= timing.Search {
+					t.Fatalf("a reader has waited for %v, and heard nothing for %v", time.Since(r.began), time.Since(r.heard))
+				}
+				if time.Since(r.asked) >= doorWait {
+					probe := &wire.Probe{Reading: true, WaitedS: uint32(time.Since(r.began) / time.Second)}
+					r.asked = time.Now()
+					d.knock(nil, arrival{size: i, envelope: &wire.Envelope{Body: &wire.Envelope_Probe{Probe: probe}}})
+				}
+			}
+			d.serve(d.readers[:], 1)
 		}
 	})
 }

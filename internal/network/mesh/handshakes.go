@@ -221,11 +221,11 @@ func (m *Mesh) called(now time.Time, from route, caller ids.Device, index uint32
 			newest = p.stamp
 		}
 	}
-	if h.answering[caller] {
+	if m.turnAwayOldCalls(now); h.answering[caller] {
 		return
 	}
 	call := incomingCall{caller: caller, from: from, index: index, at: now}
-	if m.turnAwayOldCalls(now); len(h.incoming) >= callQueue || !m.directory.knows(caller) && (len(h.incoming) >= callQueue/4 || !h.strangers.AllowN(now, 1)) {
+	if len(h.incoming) >= callQueue || !m.directory.knows(caller) && (len(h.incoming) >= callQueue/4 || !h.strangers.AllowN(now, 1)) {
 		m.turnAway(now, call)
 		return
 	}
