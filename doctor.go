@@ -276,6 +276,8 @@ func (s *Strand) diagnose(status Status, err error, woken bool) Finding {
 		f.Advice = "Wait. One-shot writes and remote reads work meanwhile."
 	case errors.Is(err, ErrUpgradeRequired):
 		f.Summary, f.Advice = sentence(err.Error()), "Finish the upgrade."+s.meanwhile()
+	case errors.Is(err, ErrOverloaded):
+		f.Summary, f.Advice = sentence(err.Error()), "Try again. If it lasts, tell the owners of the storage devices."+s.meanwhile()
 	case !errors.Is(err, ErrNoQuorum):
 		f.Summary = sentence(err.Error())
 	case len(status.Relays) > 0 && !slices.ContainsFunc(status.Relays, func(r RelayState) bool { return r.Reserved }):

@@ -45,3 +45,19 @@ A host kept each record at every relay, so an invitation cost about 18 kB. Recor
 
 Forming now outlasts a host that stalls. The whole size has since formed once, in 630 s, but a fault of the lab's ended that run, and the next one's results were lost.
 So the question above stands, on the same 37 machines. One kept network serves a few short runs: the load in steps up to the peak, the peak with a host and a relay lost, and the peak with whatever ran out relaxed.
+
+### The answer: a quarter of the peak
+
+All 50,100 strands formed in 1,042 s, of which the markets took 386. The hypervisors withheld up to half of the worst host's time. Devices had `lte`'s delay and loss, but no cap. Each row is one phase of 25 s, of one run (seed 431).
+
+| Offered a second | Answered | Goodput a second | p50; p99 | Hosts' cores, of 15 | Relays sent, of 173 Mbit/s | Devices sent |
+|--:|--:|--:|--:|--:|--:|--:|
+| 625 | 100% | 612 | 269; 943 ms | 7.9 | 48 | 16 |
+| 1,250 | **48%** | 307 | | 12.3 | 171 | 205 |
+| 1,875 | **17%** | 175 | | 11.2 | 172 | 475 |
+| 2,500 | **1.8%** | 21 | | 7.3 | 151 | 933 |
+
+At 625 a second a payment cost the hosts 12.8 ms and the relays 9.8 kB, or 13.7 had every payer kept a replica. The network did not recover in the 10 s between phases.
+
+The audit read 156,274 replicas, and found no wrong ledger. But it was not clean: 1,273 of 255,300 reads before the load ended three times in `catching_up`. None got `no_quorum`.
+Those that we looked at were markets' replicas, which had 2,000 joins to catch up on, on machines that were 97% busy.

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"slices"
 	"sync"
 	"time"
 
@@ -21,11 +20,13 @@ const (
 	doorLag = 10 * time.Millisecond
 	// So many of each line are let in at each of the door's turns: while the loop is behind, and otherwise.
 	fewAtDoor, manyAtDoor = 4, 24
-	doorRoom              = 16384
+	doorRoom              = 8192
 	// A device that has had no answer for doorWait asks again, so to keep a probe for longer would be to answer it twice.
 	doorWait = courier.AskAgain
 	// Readers are ranked by the seconds for which they have been asking.
-	readerRanks = int(timing.Pursuit / time.Second)
+	ranks = int(timing.Pursuit / time.Second)
+	// That is only their word, so one turn in lowestEvery goes to the lowest rank, and the rest to the highest.
+	lowestEvery = 4
 )
 
 // door holds the probes that wait for the loop to catch up.
@@ -36,10 +37,14 @@ type door struct {
 	admit, turnAway func(*slot, arrival)
 
 	mu sync.Mutex
-	// Payers soon give up and try again, so all have one rank. Readers wait, and would starve unless that raised theirs.
-	writers [1]line
-	readers [readerRanks]line
-	waiting int
+	// Payers soon give up and try again, so all have the lowest rank. Readers wait, and would starve unless that raised theirs.
+	writers, readers hall
+}
+
+// hall has a line for each rank, and room for doorRoom in all.
+type hall struct {
+	lines           [ranks]line
+	waiting, served int
 }
 
 // line has the oldest first.
@@ -69,27 +74,21 @@ func (n *Node) sayBusy(s *slot, a arrival) {
 func (d *door) knock(s *slot, a arrival) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.waiting == 0 && d.loop.Lag() < doorLag {
+	if d.isEmpty() && d.loop.Lag() < doorLag {
 		d.admit(s, a)
 		return
 	}
 	e, _ := a.decode() // a malformed message is dropped in its turn
-	l := &d.writers[0]
-	if p := e.GetProbe(); !p.GetWriting() || p.GetWaitedS() > 0 {
-		l = &d.readers[min(p.GetWaitedS(), uint32(readerRanks-1))]
+	h, rank := &d.readers, min(e.GetProbe().GetWaitedS(), uint32(ranks-1))
+	if e.GetProbe().GetWriting() && rank == 0 {
+		h = &d.writers
 	}
-	*l, d.waiting = append(*l, caller{s, a, time.Now()}), d.waiting+1
-	d.shorten(l) // the door's own turn may be long in coming
+	h.lines[rank], h.waiting = append(h.lines[rank], caller{s, a, time.Now()}), h.waiting+1
+	h.shorten(d.turnAway) // the door's own turn may be long in coming
 	d.opener.Kick()
 }
 
-// shorten turns away those that have waited too long, or that there is no room for.
-func (d *door) shorten(l *line) {
-	for ; l.waited() > doorWait || d.waiting > doorRoom; d.waiting-- {
-		c := l.takeOldest()
-		d.turnAway(c.slot, c.arrival)
-	}
-}
+func (d *door) isEmpty() bool { return d.writers.waiting+d.readers.waiting == 0 }
 
 func (d *door) open() {
 	count := manyAtDoor
@@ -98,29 +97,61 @@ func (d *door) open() {
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.serve(d.writers[:], count)
-	d.serve(d.readers[:], count)
-	if d.waiting > 0 {
+	d.serve(&d.writers, count)
+	d.serve(&d.readers, count)
+	if !d.isEmpty() {
 		d.opener.Kick()
 	}
 }
 
-// serve lets some in, from the highest rank down. Of one rank the oldest go first, unless they have waited so long that the line stands.
-func (d *door) serve(ranks []line, count int) {
-	for i := range slices.Backward(ranks) {
-		l := &ranks[i]
-		for d.shorten(l); count > 0 && len(*l) > 0; count, d.waiting = count-1, d.waiting-1 {
-			take := l.takeOldest
-			if l.waited() > timing.BurstWait {
-				take = l.takeNewest
-			}
-			c := take()
-			d.admit(c.slot, c.arrival)
+func (d *door) serve(h *hall, count int) {
+	h.shorten(d.turnAway)
+	for range min(count, h.waiting) {
+		c := h.next()
+		d.admit(c.slot, c.arrival)
+	}
+}
+
+// shorten turns away those that have waited too long, or that there is no room for.
+func (h *hall) shorten(turnAway func(*slot, arrival)) {
+	dismiss := func(l *line) {
+		c := l.takeOldest()
+		h.waiting--
+		turnAway(c.slot, c.arrival)
+	}
+	longest := &h.lines[0]
+	for i := range h.lines {
+		l := &h.lines[i]
+		for l.waited() > doorWait {
+			dismiss(l)
 		}
-		if len(*l) == 0 {
-			*l = nil
+		if len(*l) > len(*longest) {
+			longest = l
 		}
 	}
+	if h.waiting > doorRoom {
+		dismiss(longest)
+	}
+}
+
+// next takes a caller from a hall that isn't empty: the oldest of a line, unless that has waited so long that the line stands.
+func (h *hall) next() (c caller) {
+	rank, step := ranks-1, -1
+	if h.waiting, h.served = h.waiting-1, h.served+1; h.served%lowestEvery == 0 {
+		rank, step = 0, 1
+	}
+	for len(h.lines[rank]) == 0 {
+		rank += step
+	}
+	l := &h.lines[rank]
+	take := l.takeOldest
+	if l.waited() > timing.BurstWait {
+		take = l.takeNewest
+	}
+	if c = take(); len(*l) == 0 {
+		*l = nil
+	}
+	return c
 }
 
 func (l *line) waited() time.Duration {

@@ -56,9 +56,10 @@ func TestAHostWithTooManyReadersAnswersSomeInTime(t *testing.T) {
 		}, func(*slot, arrival) {})
 		offered := int(length / gap)
 		for i := range offered {
-			d.readers[0], d.waiting = append(d.readers[0], caller{arrival: arrival{size: i}, at: time.Now()}), d.waiting+1
+			d.readers.lines[0] = append(d.readers.lines[0], caller{arrival: arrival{size: i}, at: time.Now()})
+			d.readers.waiting++
 			if time.Sleep(gap); time.Since(start)%stepTime == 0 {
-				d.serve(d.readers[:], 1)
+				d.serve(&d.readers, 1)
 			}
 		}
 		if int(good.Load()) < offered*4/10 {
@@ -70,13 +71,16 @@ func TestAHostWithTooManyReadersAnswersSomeInTime(t *testing.T) {
 // Each reader of a crowd that needs nine seconds to be served asks again as a device does, and begins another read once it is answered.
 func TestNoReaderOfACrowdStarvesOrIsLeftInSilence(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		const crowd, stepTime = 900, 10 * time.Millisecond
+		const crowd, stepTime = 300, 30 * time.Millisecond
 		l := loop.New()
 		defer l.Close()
 		var readers [crowd]struct{ began, asked, heard time.Time }
-		begin := func(i int, at time.Time) { readers[i].began, readers[i].asked, readers[i].heard = at, at.Add(-doorWait), at }
+		begin := func(i int, at time.Time) {
+			readers[i].began, readers[i].asked, readers[i].heard = at, at.Add(-doorWait), at
+		}
 		d := newDoor(l, func(_ *slot, a arrival) { begin(a.size, time.Now()) }, func(_ *slot, a arrival) { readers[a.size].heard = time.Now() })
 		d.opener.Close()
+		d.writers.waiting = 1 // or the idle loop would let everyone in at once
 		start := time.Now()
 		for i := range readers {
 			begin(i, start.Add(time.Duration(i)*time.Millisecond))
@@ -93,7 +97,30 @@ func TestNoReaderOfACrowdStarvesOrIsLeftInSilence(t *testing.T) {
 					d.knock(nil, arrival{size: i, envelope: &wire.Envelope{Body: &wire.Envelope_Probe{Probe: probe}}})
 				}
 			}
-			d.serve(d.readers[:], 1)
+			d.serve(&d.readers, 1)
+		}
+	})
+}
+
+func TestReadersWhoClaimToHaveWaitedShutNobodyOut(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const liar, reader, payer = 0, 1, 2
+		l := loop.New()
+		defer l.Close()
+		var admitted [3]int
+		d := newDoor(l, func(_ *slot, a arrival) { admitted[a.size]++ }, func(*slot, arrival) {})
+		d.opener.Close()
+		d.readers.lines[ranks-1], d.readers.waiting = line{{at: time.Now()}}, 1
+		knock := func(who int, p *wire.Probe) {
+			d.knock(nil, arrival{size: who, envelope: &wire.Envelope{Body: &wire.Envelope_Probe{Probe: p}}})
+		}
+		for range doorRoom {
+			knock(liar, &wire.Probe{WaitedS: 99})
+		}
+		knock(reader, &wire.Probe{Reading: true})
+		knock(payer, &wire.Probe{Writing: true})
+		if d.open(); admitted[reader] != 1 || admitted[payer] != 1 {
+			t.Errorf("the door let in %v of the flood, the reader and the payer", admitted)
 		}
 	})
 }

@@ -154,7 +154,7 @@ func (a *app) membersCommand() *cobra.Command {
 // freshIfAble falls back on this device's copy, since who the members are matters most when they can't be reached.
 func freshIfAble[T any](ctx context.Context, a *app, read func(context.Context, client.Level) (T, error)) (_ T, stale bool, _ error) {
 	value, err := read(ctx, client.Fresh)
-	if !errors.Is(err, failure.NoQuorum) && !errors.Is(err, failure.UpgradeRequired) && !errors.Is(err, failure.Removed) {
+	if !errors.Is(err, failure.NoQuorum) && !errors.Is(err, failure.Overloaded) && !errors.Is(err, failure.UpgradeRequired) && !errors.Is(err, failure.Removed) {
 		return value, false, err
 	}
 	a.note("This list is stale: %s.", err.Error())
