@@ -61,3 +61,24 @@ At 625 a second a payment cost the hosts 12.8 ms and the relays 9.8 kB, or 13.7 
 
 The audit read 156,274 replicas, and found no wrong ledger. But it was not clean: 1,273 of 255,300 reads before the load ended three times in `catching_up`. None got `no_quorum`.
 Those that we looked at were markets' replicas, which had 2,000 joins to catch up on, on machines that were 97% busy.
+
+### With room: the whole peak
+
+The same network was opened again, as after a crash of every node, with hosts of two cores and 8 GB, and no caps on the relays (seed 432). It was level after 116 s. The audit of 151,550 replicas was clean.
+
+| Offered a second | Answered | p50; p99 | Hosts' cores, of 30; the busiest | Hosts' ms; relays' kB for a payment | Relays' cores; Mbit/s |
+|---|--:|--:|--:|--:|--:|
+| 1,250 | 100% | 256; 412 ms | 9.4; 0.79 | 7.5; 8.0 | 1.6; 79 |
+| The same, with a host and a relay dead | 100%, and recovered in 7 s | 264; 709 | 9.1; 0.79 | 7.3; 9.7 | 1.9; 97 |
+| 2,500 | All but 3 of 62,573 | 265; 500.2 | 12.7; 1.06 | 5.1; 8.0 | 2.4; 159 |
+
+A host was resident at 3.2 GB, of which 1.4 was alive in Go's heap, and a relay at 320 MB. Each includes about 100 MB of the lab's plan. Had every payer kept a replica, a payment would have cost the relays 11.6 kB.
+Three things changed between the runs, besides the restart, so neither says which of them matters how much. The cluster cost 87 core-hours.
+
+**A host of one core is bound by its collector.** That took 35% of its time at 625 a second, against 13% with two cores at the peak. A third of the live heap is the sessions of 60,000 sleepers.
+The lead moved about 110 times a second, and we suspect the collections, which last seconds and make each host the slow one in turn.
+
+## An outline is confirmed by probe
+
+Each device with no copy asked for its outline as it started, which made a voter ask the others for a read index. Its probe now names the outline, and the leader says whether that is current.
+At `--scale 0.02`, in one run each, the hosts' messages for a payment fell from 13.2 to 11.3. Their time didn't change measurably, at 6.8 and 6.9 ms on a busy machine. Both runs above had this.
