@@ -856,7 +856,9 @@ type Probe struct {
 	// A transaction is about to follow, for which the leader opens the database.
 	Writing bool `protobuf:"varint,6,opt,name=writing,proto3" json:"writing,omitempty"`
 	// For how many whole seconds the sender's oldest read has waited. A voter that is behind serves the longest waits first.
-	WaitedS       uint32 `protobuf:"varint,7,opt,name=waited_s,json=waitedS,proto3" json:"waited_s,omitempty"`
+	WaitedS uint32 `protobuf:"varint,7,opt,name=waited_s,json=waitedS,proto3" json:"waited_s,omitempty"`
+	// From a device with no copy, whose outline is due to be renewed: as known in Outline.
+	Outline       []byte `protobuf:"bytes,8,opt,name=outline,proto3" json:"outline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -938,6 +940,13 @@ func (x *Probe) GetWaitedS() uint32 {
 		return x.WaitedS
 	}
 	return 0
+}
+
+func (x *Probe) GetOutline() []byte {
+	if x != nil {
+		return x.Outline
+	}
+	return nil
 }
 
 // Busy answers a Probe that the voter's node has had no time for. It says nothing of the strand.
@@ -1025,7 +1034,9 @@ type Standing struct {
 	// The position of the last restore, by which a device with no copy knows that its outline is old.
 	RestoredAt uint64 `protobuf:"varint,120,opt,name=restored_at,json=restoredAt,proto3" json:"restored_at,omitempty"`
 	// From a voter in doubt, whose operator could vouch for it: the voters that have yet to answer its roll call.
-	Awaited       [][]byte `protobuf:"bytes,93,rep,name=awaited,proto3" json:"awaited,omitempty"`
+	Awaited [][]byte `protobuf:"bytes,93,rep,name=awaited,proto3" json:"awaited,omitempty"`
+	// From a leader: the outline that the probe named is current.
+	SameOutline   bool `protobuf:"varint,21,opt,name=same_outline,json=sameOutline,proto3" json:"same_outline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1254,6 +1265,13 @@ func (x *Standing) GetAwaited() [][]byte {
 		return x.Awaited
 	}
 	return nil
+}
+
+func (x *Standing) GetSameOutline() bool {
+	if x != nil {
+		return x.SameOutline
+	}
+	return false
 }
 
 // Upload is one part of a large Submit of queued writes. The leader keeps the parts, so that a device that is online
@@ -4675,7 +4693,7 @@ const file_messages_proto_rawDesc = "" +
 	"\x0eadopted_tenure\x18\v \x01(\x06R\radoptedTenure\"A\n" +
 	"\tSignature\x12\x16\n" +
 	"\x06device\x18\x01 \x01(\fR\x06device\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xfc\x01\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\x96\x02\n" +
 	"\x05Probe\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12/\n" +
@@ -4683,12 +4701,13 @@ const file_messages_proto_rawDesc = "" +
 	"\x04sent\x18\x04 \x01(\x04R\x04sent\x12\x18\n" +
 	"\areading\x18\x05 \x01(\bR\areading\x12\x18\n" +
 	"\awriting\x18\x06 \x01(\bR\awriting\x12\x19\n" +
-	"\bwaited_s\x18\a \x01(\rR\awaitedS\"1\n" +
+	"\bwaited_s\x18\a \x01(\rR\awaitedS\x12\x18\n" +
+	"\aoutline\x18\b \x01(\fR\aoutline\"1\n" +
 	"\x04Need\x12\v\n" +
 	"\aCURIOUS\x10\x00\x12\r\n" +
 	"\tEXPECTANT\x10\x01\x12\r\n" +
 	"\tINSISTENT\x10\x02\"\x06\n" +
-	"\x04Busy\"\x96\a\n" +
+	"\x04Busy\"\xb9\a\n" +
 	"\bStanding\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x16\n" +
@@ -4724,7 +4743,8 @@ const file_messages_proto_rawDesc = "" +
 	"read_level\x18\x13 \x01(\rR\treadLevel\x12\x1f\n" +
 	"\vrestored_at\x18x \x01(\x04R\n" +
 	"restoredAt\x12\x18\n" +
-	"\aawaited\x18] \x03(\fR\aawaitedB\v\n" +
+	"\aawaited\x18] \x03(\fR\aawaited\x12!\n" +
+	"\fsame_outline\x18\x15 \x01(\bR\vsameOutlineB\v\n" +
 	"\t_checksumB\n" +
 	"\n" +
 	"\b_follows\"\x8b\x01\n" +

@@ -13,6 +13,7 @@ import (
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/state/local"
 	"github.com/strandline/strandline/internal/trust/council"
+	"github.com/strandline/strandline/internal/trust/roster"
 )
 
 const (
@@ -134,6 +135,7 @@ func (s *Seat) answerProbe(to ids.Device, a asker) {
 		standing.Crowded = a.turnedAway
 		if to != s.Device.Self && s.Replica.State().Admits(to) {
 			standing.Upload = s.shared.uploads.offer(uploader{s.ID, to})
+			standing.SameOutline = s.hasOutline(to, a.probe.GetOutline())
 		}
 	}
 	// The deadline is fixed now, so that an answer that has to wait can't replace the answer to a later probe.
@@ -152,6 +154,16 @@ func (s *Seat) answerProbe(to ids.Device, a asker) {
 		s.giveReadIndex(to, standing, index)
 		send()
 	})
+}
+
+// hasOutline reports whether a digest is that of the outline which a member would now be sent.
+func (s *Seat) hasOutline(member ids.Device, digest []byte) bool {
+	r := s.Replica.State().Roster
+	if len(digest) == 0 || r == nil {
+		return false
+	}
+	outline, err := r.Outline(member, false)
+	return err == nil && bytes.Equal(roster.OutlineDigest(outline), digest)
 }
 
 // liveLeader names a leader to a device that can't find it, unless that is this device or may have died. It is never nil.

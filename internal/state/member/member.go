@@ -35,9 +35,10 @@ type Strand struct {
 	keeper Keeper
 	record record
 	// outline is the part of the roster that a device with no copy knows.
-	outline atomic.Pointer[roster.Roster]
-	probing atomic.Bool
-	tasks   loop.Owner
+	outline    atomic.Pointer[roster.Roster]
+	outlinedAt atomic.Int64 // in Unix seconds
+	probing    atomic.Bool
+	tasks      loop.Owner
 	// neededAt is the Unix second of the last call of NoteNeed.
 	neededAt atomic.Int64
 }
@@ -129,6 +130,17 @@ func (s *Strand) SetOutline(r *roster.Roster) {
 	s.outline.Store(r)
 	s.Changed()
 	s.Advanced().Broadcast()
+}
+
+// outlineLasts is how long a device goes on using the strand before it renews its outline.
+const outlineLasts = 10 * time.Minute
+
+// NoteOutlineCurrent says that a voter has just sent the outline, or said that it has not changed.
+func (s *Strand) NoteOutlineCurrent() { s.outlinedAt.Store(time.Now().Unix()) }
+
+// OutlineIsOld reports whether the device goes by an outline that is due to be renewed.
+func (s *Strand) OutlineIsOld() bool {
+	return s.KeepsNoCopy() && s.Outline() != nil && time.Since(time.Unix(s.outlinedAt.Load(), 0)) >= outlineLasts
 }
 
 // KnownRoster is the replica's roster, or the outline until the device has a copy. It may be nil.

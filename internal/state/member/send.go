@@ -8,6 +8,7 @@ import (
 	"github.com/strandline/strandline/internal/commit/courier"
 	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/network/wire"
+	"github.com/strandline/strandline/internal/trust/roster"
 )
 
 // Every message names the history that its sender is on, and one that names a log index also gives the checksum of the
@@ -49,6 +50,9 @@ func (s *Strand) Transmit(to ids.Device, e *wire.Envelope, m link.Message) {
 		return
 	}
 	s.stamp(e)
+	if probe := e.GetProbe(); probe != nil && s.OutlineIsOld() {
+		probe.Outline = roster.OutlineDigest(s.Membership().GetOutline()) // an app that has just started then needs no call for it
+	}
 	if submit := cmp.Or(e.GetSubmit(), e.GetUpload().GetSubmit()); submit != nil {
 		s.NoteNeed()
 		submit.Form = uint32(s.Device.Level.Requests())

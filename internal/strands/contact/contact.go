@@ -63,6 +63,9 @@ func (c *Contact) Heard(standing *wire.Standing) {
 			c.Once(&c.reoutlining, c.endSearchByOutline)
 		}
 		c.Submitter.Outbox.Retry()
+		if standing.GetSameOutline() {
+			c.NoteOutlineCurrent()
+		}
 		c.Remote.RenewOutlineIfOld()
 	}
 }

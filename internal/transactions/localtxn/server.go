@@ -18,6 +18,7 @@ import (
 	"github.com/strandline/strandline/internal/state/local"
 	"github.com/strandline/strandline/internal/state/member"
 	"github.com/strandline/strandline/internal/transactions/txn"
+	"github.com/strandline/strandline/internal/trust/roster"
 )
 
 // stepWait is how long a step of an open session waits for its turn. No other voter has its snapshot,
@@ -170,7 +171,7 @@ func (s *Server) Outline(ctx context.Context, from ids.Device, call *wire.Call, 
 	defer r.Release()
 	return s.inTurn(ctx, from, promise, func() (*wire.Reply, error) {
 		body, err := r.Snapshot.Roster.Outline(from, call.GetOutline().GetWhole())
-		if known := call.GetOutline().GetKnown(); bytes.Equal(txn.OutlineDigest(body), known) {
+		if known := call.GetOutline().GetKnown(); bytes.Equal(roster.OutlineDigest(body), known) {
 			body = known
 		}
 		return &wire.Reply{Body: body}, err

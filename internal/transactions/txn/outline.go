@@ -3,9 +3,7 @@ package txn
 import (
 	"bytes"
 	"context"
-	"crypto/sha256"
 	"slices"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -19,13 +17,10 @@ import (
 // A device that keeps no copy has an empty replica, and runs its SQL on voters. In place of the roster it keeps
 // an outline of that, which it renews when it is in touch with the voters anyway.
 
-// outlineLasts is how long a device goes on using the strand before it renews its outline.
-const outlineLasts = 10 * time.Minute
-
 // AskOutline asks a voter for the part of the present roster that this device needs, or for all of it.
 func (c *RemoteClient) AskOutline(ctx context.Context, whole bool) (_ *roster.Roster, encoded []byte, _ error) {
 	encoded = c.Membership().GetOutline()
-	request := &wire.Outline{Whole: whole, Known: OutlineDigest(encoded)}
+	request := &wire.Outline{Whole: whole, Known: roster.OutlineDigest(encoded)}
 	reply, _, err := c.askAny(ctx, func(ids.Device) *wire.Call {
 		return &wire.Call{Request: &wire.Call_Outline{Outline: request}, History: c.History()}
 	})
@@ -37,12 +32,6 @@ func (c *RemoteClient) AskOutline(ctx context.Context, whole bool) (_ *roster.Ro
 	}
 	r, err := roster.FromOutline(encoded)
 	return r, encoded, err
-}
-
-// OutlineDigest spares a voter from sending an outline again, which would be a third of what a waking phone receives.
-func OutlineDigest(encoded []byte) []byte {
-	sum := sha256.Sum256(encoded)
-	return sum[:16]
 }
 
 // RenewOutline is what catching up means for a device that keeps no copy.
@@ -57,7 +46,7 @@ func (c *RemoteClient) RenewOutline(ctx context.Context) error {
 			m.Relays = r.Relays
 		}
 	})
-	c.renewed.Store(time.Now().Unix())
+	c.NoteOutlineCurrent()
 	c.outlined.Store(history)
 	c.SetOutline(r)
 	return err
@@ -72,7 +61,7 @@ func (c *RemoteClient) RenewOutlineIfOld() {
 	for _, answer := range c.Courier.Vouched() {
 		current = current && !c.lacksRestore(answer.GetRestoredAt())
 	}
-	if !current || time.Since(time.Unix(c.renewed.Load(), 0)) >= outlineLasts {
+	if !current || c.OutlineIsOld() {
 		c.renewOutlineSoon()
 	}
 }

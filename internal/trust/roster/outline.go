@@ -2,6 +2,7 @@ package roster
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"slices"
@@ -66,6 +67,12 @@ func (r *Roster) Outline(reader ids.Device, whole bool) ([]byte, error) {
 	slices.SortFunc(o.Devices, func(a, b Device) int { return a.ID.Compare(b.ID) })
 	slices.SortFunc(o.Members, func(a, b Member) int { return cmp.Compare(a.ID, b.ID) })
 	return json.Marshal(o)
+}
+
+// OutlineDigest spares a voter from sending an outline again, which would be a third of what a waking phone receives.
+func OutlineDigest(encoded []byte) []byte {
+	sum := sha256.Sum256(encoded)
+	return sum[:16]
 }
 
 // FromOutline returns a roster that can be consulted, but not changed.
