@@ -11,6 +11,8 @@ import (
 	"strings"
 
 	"github.com/evanw/esbuild/pkg/api"
+
+	"github.com/strandline/strandline/web/bundle/relink"
 )
 
 const module = "github.com/strandline/strandline"
@@ -39,7 +41,7 @@ func Build(ctx context.Context, out string, entries ...string) error {
 	if err := errors.Join(noRoot, noGo, noPath); err != nil {
 		return err
 	}
-	if _, err := goTool(ctx, "build", "-trimpath", "-buildvcs=false", "-ldflags=-s -w", "-o", filepath.Join(out, "strandline.wasm"), module+"/web/wasm"); err != nil {
+	if err := buildProgram(ctx, filepath.Join(out, "strandline.wasm")); err != nil {
 		return err
 	}
 	result := api.Build(api.BuildOptions{
@@ -52,4 +54,18 @@ func Build(ctx context.Context, out string, entries ...string) error {
 		return errors.New(strings.Join(api.FormatMessages(result.Errors, api.FormatMessagesOptions{}), ""))
 	}
 	return nil
+}
+
+func buildProgram(ctx context.Context, path string) error {
+	if _, err := goTool(ctx, "build", "-trimpath", "-buildvcs=false", "-ldflags=-s -w", "-o", path, module+"/web/wasm"); err != nil {
+		return err
+	}
+	program, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	if program, err = relink.Module(program); err != nil {
+		return fmt.Errorf("relink %s: %w", path, err)
+	}
+	return os.WriteFile(path, program, 0o644)
 }
