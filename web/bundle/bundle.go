@@ -12,7 +12,7 @@ import (
 
 	"github.com/evanw/esbuild/pkg/api"
 
-	"github.com/strandline/strandline/web/bundle/relink"
+	"github.com/strandline/strandline/web/bundle/internal/relink"
 )
 
 const module = "github.com/strandline/strandline"

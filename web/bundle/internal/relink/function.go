@@ -1,5 +1,7 @@
 package relink
 
+import "bytes"
+
 // WebAssembly has no goto, and a goroutine must be able to resume after any call. So Go cuts a function into parts, and
 // begins it with a table that leads to any of them, by the number in local 0:
 //
@@ -17,8 +19,10 @@ package relink
 
 // function is one of that form.
 type function struct {
-	// head is what comes before the loop, and tail what comes after it.
-	head, tail []byte
+	// head declares the locals, and sets local 1 to the stack pointer.
+	head []byte
+	// registers are the types of the locals after that.
+	registers []byte
 	// table gives the part for each number, and its last entry serves for all higher ones.
 	table []int
 	parts [][]step
@@ -35,18 +39,25 @@ type step struct {
 	to int
 }
 
+// epilogue follows the loop. It returns 1 to have the caller unwind too, and a function with no calls lacks that half.
+var epilogue = []byte{opUnreachable, opEnd, opI32Const, 1, opEnd}
+
 // unwind stands for the block around the loop.
 const unwind = -1
 
 // parse returns nil for a function of any other form: one with no jumps, or one written in assembly.
 func parse(body []byte) (*function, error) {
 	r := &reader{rest: body}
-	for n := r.number(); n > 0 && r.err == nil; n-- {
-		r.skipNumbers(2) // a count of locals, and their type
+	var locals []byte
+	for n := r.number(); n > 0 && len(locals) <= len(registerTypes)*registersOfEachType && r.err == nil; n-- {
+		count := min(r.number(), 1<<8)
+		locals = append(locals, bytes.Repeat(r.bytes(1), count)...)
 	}
-	r.take(opGlobalGet, 0, opLocalSet, 1) // the stack pointer
+	if len(locals) == 0 || !r.take(opGlobalGet, 0, opLocalSet, 1) {
+		return nil, r.err
+	}
+	f := &function{head: body[:len(body)-len(r.rest)], registers: locals[1:]}
 	r.take(opBlock, noResult)
-	f := &function{head: body[:len(body)-len(r.rest)]}
 	if !r.take(opLoop, noResult) {
 		return nil, r.err
 	}
@@ -62,7 +73,9 @@ func parse(body []byte) (*function, error) {
 	for i := range f.parts {
 		f.parts[i] = f.parsePart(r, len(f.parts)-1-i)
 	}
-	f.tail = r.rest
+	if rest := string(r.rest); rest != string(epilogue) && rest != string(epilogue[:2]) {
+		r.fail(errMalformed)
+	}
 	return f, r.err
 }
 

@@ -8,18 +8,32 @@ import (
 
 // The opcodes that have a meaning here.
 const (
-	opBlock     = 0x02
-	opLoop      = 0x03
-	opIf        = 0x04
-	opEnd       = 0x0b
-	opBr        = 0x0c
-	opBrIf      = 0x0d
-	opBrTable   = 0x0e
-	opLocalGet  = 0x20
-	opLocalSet  = 0x21
-	opGlobalGet = 0x23
-	opI32Const  = 0x41
-	opI32Sub    = 0x6b
+	opUnreachable = 0x00
+	opBlock       = 0x02
+	opLoop        = 0x03
+	opIf          = 0x04
+	opElse        = 0x05
+	opEnd         = 0x0b
+	opBr          = 0x0c
+	opBrIf        = 0x0d
+	opBrTable     = 0x0e
+	opReturn      = 0x0f
+	opCall        = 0x10
+	opLocalGet    = 0x20
+	opLocalSet    = 0x21
+	opLocalTee    = 0x22
+	opGlobalGet   = 0x23
+	opGlobalSet   = 0x24
+	opI32Const    = 0x41
+	opI32LtU      = 0x49
+	opI32GeS      = 0x4e
+	opI32Add      = 0x6a
+	opI32Sub      = 0x6b
+)
+
+// The types of values.
+const (
+	i32, i64, f32, f64 = 0x7f, 0x7e, 0x7d, 0x7c
 	// noResult is the type of a block that leaves no value.
 	noResult = 0x40
 )
@@ -87,8 +101,8 @@ func (r *reader) table() (targets []int) {
 func (r *reader) instruction() (op byte, whole []byte) {
 	start := r.rest
 	switch op = r.byte(); {
-	case op <= 0x01, op == 0x05, op == opEnd, op == 0x0f, op == 0x1a, op == 0x1b, op >= 0x45 && op <= 0xc4:
-	case op <= opIf, op == opBr, op == opBrIf, op == 0x10, op >= opLocalGet && op <= 0x24, op >= 0x3f && op <= 0x42:
+	case op <= 0x01, op == opElse, op == opEnd, op == opReturn, op == 0x1a, op == 0x1b, op >= 0x45 && op <= 0xc4:
+	case op <= opIf, op == opBr, op == opBrIf, op == opCall, op >= opLocalGet && op <= opGlobalSet, op >= 0x3f && op <= 0x42:
 		r.skipNumbers(1)
 	case op == 0x11, op >= 0x28 && op <= 0x3e: // call_indirect, loads and stores
 		r.skipNumbers(2)

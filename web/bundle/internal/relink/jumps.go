@@ -2,18 +2,12 @@ package relink
 
 import "slices"
 
-// shortenJumps makes a jump forwards go straight to its part, and a jump backwards go round a loop of just the parts between.
-//
-// V8 optimises a function once its loops have covered so many bytes. With every jump a turn of one loop around the whole
-// function, it takes code that has run for a moment for hot code, and that loop makes it dear to optimise too.
-func shortenJumps(body []byte) ([]byte, error) {
-	f, err := parse(body)
-	if f == nil || err != nil {
-		return body, err
-	}
-	w := writer{function: f, loopEnds: f.loopEnds(), out: slices.Clone(f.head)}
-	w.write(span{0, len(f.parts)}, false)
-	return append(w.out, f.tail...), nil
+// appendParts appends some parts, behind a table that leads to each. A jump forwards goes straight to its part, and a
+// jump backwards goes round a loop of just the parts between. Any other branch goes to one of the blocks around.
+func (f *function) appendParts(out []byte, s span, around ...label) []byte {
+	w := writer{function: f, loopEnds: f.loopEnds(s), open: around, out: out}
+	w.write(s, false)
+	return w.out
 }
 
 // span is some parts in a row.
@@ -22,11 +16,11 @@ type span struct{ first, end int }
 func (s span) has(part int) bool { return s.first <= part && part < s.end }
 
 // loopEnds gives the end of the loop that starts at each part, or 0. Loops that would overlap are stretched until they nest.
-func (f *function) loopEnds() []int {
+func (f *function) loopEnds(within span) []int {
 	ends := make([]int, len(f.parts))
-	for i, part := range f.parts {
-		for _, s := range part {
-			if s.op != 0 && s.to != unwind && s.to <= i {
+	for i := within.first; i < within.end; i++ {
+		for _, s := range f.parts[i] {
+			if s.op != 0 && within.has(s.to) && s.to <= i {
 				ends[s.to] = i + 1
 			}
 		}
@@ -96,8 +90,8 @@ func (w *writer) begin(op byte, l label) {
 func (w *writer) end() { w.out, w.open = append(w.out, opEnd), w.open[:len(w.open)-1] }
 
 // number gives the lowest that leads to a part.
-func (w *writer) number(part int) int {
-	n, _ := slices.BinarySearch(w.table, part)
+func (f *function) number(part int) int {
+	n, _ := slices.BinarySearch(f.table, part)
 	return n
 }
 
@@ -122,10 +116,10 @@ func (w *writer) writeTable(s span, inner []label) {
 
 func (w *writer) writeBranch(s step) {
 	i := len(w.open) - 1
-	for i >= 0 && !w.open[i].has(s.to) {
+	for !w.open[i].has(s.to) {
 		i--
 	}
-	if i >= 0 && w.open[i].hasTable() {
+	if w.open[i].hasTable() {
 		w.setNumber(s.to) // which does no harm if the branch is not taken
 	}
 	w.out = appendNumber(append(w.out, s.op), s.depth+len(w.open)-1-i)
