@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+	"sync"
 
 	"github.com/strandline/strandline/internal/network/wire"
 )
@@ -28,7 +29,9 @@ func (id ID) String() string { return fmt.Sprintf("%016x-%d", id.Incarnation, id
 // unrecordedMark ends the ticket of a transaction in doubt that [Outbox.Settle] could not record.
 const unrecordedMark = "-unrecorded"
 
-var ticketForm = regexp.MustCompile(`^([[:xdigit:]]{1,16})-(\d{1,18})((?:-[0-9a-f]{8})?(?:\.([\w-]+))?)$`)
+var ticketForm = sync.OnceValue(func() *regexp.Regexp {
+	return regexp.MustCompile(`^([[:xdigit:]]{1,16})-(\d{1,18})((?:-[0-9a-f]{8})?(?:\.([\w-]+))?)$`)
+})
 
 // ticket is a parsed one.
 type ticket struct {
@@ -42,7 +45,7 @@ type ticket struct {
 
 func parseTicket(text string) (t ticket, ok bool) {
 	text, t.unrecorded = strings.CutSuffix(strings.TrimSpace(text), unrecordedMark)
-	fields := ticketForm.FindStringSubmatch(text)
+	fields := ticketForm().FindStringSubmatch(text)
 	if fields == nil {
 		return ticket{}, false
 	}

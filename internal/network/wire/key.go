@@ -4,6 +4,7 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+	"sync"
 	"unicode/utf8"
 
 	"github.com/strandline/strandline/internal/basics/failure"
@@ -18,7 +19,7 @@ const (
 )
 
 // keyNumber ends a [NumberedKey].
-var keyNumber = regexp.MustCompile(`\n[0-9]{1,10}$`)
+var keyNumber = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`\n[0-9]{1,10}$`) })
 
 // NumberedKey returns the key under which a strand with no level stored the outcome of a request's nth transaction,
 // counting from 1. Stored rows and outboxes may still hold such keys.
@@ -31,7 +32,7 @@ func NumberedKey(key string, n int) string {
 
 // RequestKey reverses [NumberedKey].
 func RequestKey(numbered string) string {
-	if at := strings.LastIndexByte(numbered, '\n'); at >= 0 && keyNumber.MatchString(numbered[at:]) {
+	if at := strings.LastIndexByte(numbered, '\n'); at >= 0 && keyNumber().MatchString(numbered[at:]) {
 		return numbered[:at]
 	}
 	return numbered

@@ -3,6 +3,7 @@ package migration
 import (
 	"regexp"
 	"strings"
+	"sync"
 
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/sql/caps"
@@ -12,8 +13,10 @@ import (
 const directive = "-- strandline:"
 
 var (
-	anyDirective   = regexp.MustCompile(`(?i)^--\s*strandline:\s*`)
-	grantDirective = regexp.MustCompile(`(?i)^(?:grant\s+(.+)\s+to|revoke\s+(.+)\s+from)\s+([^\s;]+)\s*;?$`)
+	anyDirective   = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`(?i)^--\s*strandline:\s*`) })
+	grantDirective = sync.OnceValue(func() *regexp.Regexp {
+		return regexp.MustCompile(`(?i)^(?:grant\s+(.+)\s+to|revoke\s+(.+)\s+from)\s+([^\s;]+)\s*;?$`)
+	})
 )
 
 // Grant changes what a role may do to tables. A migration can give nothing else, so its key can make nobody an admin.
@@ -30,11 +33,11 @@ func grantsIn(sql string) (grants []Grant, _ error) {
 			atTop = atTop && line == ""
 			continue
 		}
-		start := anyDirective.FindString(line)
+		start := anyDirective().FindString(line)
 		if start == "" {
 			continue
 		}
-		words := grantDirective.FindStringSubmatch(line[len(start):])
+		words := grantDirective().FindStringSubmatch(line[len(start):])
 		if words == nil || !atTop {
 			return nil, failure.New(failure.Invalid, "%.60q is out of place: a signature is the first line, and then come any like %q or %q, before the SQL",
 				line, directive+" grant insert:pay to member", directive+" revoke insert:pay from member")

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"unicode/utf8"
 
 	"github.com/strandline/strandline/internal/basics/failure"
@@ -48,8 +49,8 @@ type Migration struct {
 }
 
 var (
-	numbered = regexp.MustCompile(`^[Vv]?(\d{1,18})(\D|$)`)
-	lineEnd  = regexp.MustCompile(`\r+\n`)
+	numbered = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`^[Vv]?(\d{1,18})(\D|$)`) })
+	lineEnd  = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`\r+\n`) })
 )
 
 // Parse puts files in the order of their numbers, and checks all of them before any is run.
@@ -74,7 +75,7 @@ func Parse(files []File) ([]Migration, error) {
 }
 
 func parse(f File) (m Migration, err error) {
-	number := numbered.FindStringSubmatch(f.Name)
+	number := numbered().FindStringSubmatch(f.Name)
 	switch {
 	case number == nil:
 		return m, failure.New(failure.Invalid, "a migration's name starts with its number, as in 0001_first.sql")
@@ -85,7 +86,7 @@ func parse(f File) (m Migration, err error) {
 	}
 	m.Name = f.Name
 	m.Number, _ = strconv.ParseInt(number[1], 10, 64) // 18 digits fit
-	if m.SQL, m.Signature, err = cutSignature(lineEnd.ReplaceAllString(strings.TrimPrefix(f.SQL, sqltext.ByteOrderMark), "\n")); err != nil {
+	if m.SQL, m.Signature, err = cutSignature(lineEnd().ReplaceAllString(strings.TrimPrefix(f.SQL, sqltext.ByteOrderMark), "\n")); err != nil {
 		return m, err
 	}
 	if strings.TrimSpace(m.SQL) == "" { // it would use up its number, so that what is later written in it never runs

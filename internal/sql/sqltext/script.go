@@ -4,6 +4,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/zeebo/xxh3"
 
@@ -152,7 +153,7 @@ func Cut(script string) (statements []string, starts []int) {
 	}
 }
 
-var commentPastItsLine = regexp.MustCompile(`--[^\r\n]*\r[ \t\r]*\S`)
+var commentPastItsLine = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`--[^\r\n]*\r[ \t\r]*\S`) })
 
 // falseSpaces come with text that is copied from a page. To SQLite they are letters, so "id INTEGER" becomes one name.
 var falseSpaces = []string{"\u00a0", "\u202f", "\u200b", "\u3000"}
@@ -162,7 +163,7 @@ func CheckScript(script string) error {
 	hasFalseSpace := func(text string) bool {
 		return slices.ContainsFunc(falseSpaces, func(space string) bool { return strings.Contains(text, space) })
 	}
-	hasReturn := strings.Contains(script, "\r") && commentPastItsLine.MatchString(script)
+	hasReturn := strings.Contains(script, "\r") && commentPastItsLine().MatchString(script)
 	if !hasReturn && !hasFalseSpace(script) && !strings.HasPrefix(script, ".") && !strings.Contains(script, "\n.") {
 		return nil
 	}
@@ -170,7 +171,7 @@ func CheckScript(script string) error {
 		gap := l.End
 		t := l.Next()
 		switch {
-		case hasReturn && commentPastItsLine.MatchString(script[gap:l.Start]): // only a line feed ends a comment
+		case hasReturn && commentPastItsLine().MatchString(script[gap:l.Start]): // only a line feed ends a comment
 			return failure.New(failure.SQL, "a comment ends in a bare carriage return, which would hide the lines after it: save the script with Unix or Windows line ends")
 		case t.Kind == TokenWord && hasFalseSpace(t.Text):
 			return failure.New(failure.SQL, "%+q holds a no-break or invisible space, which SQL takes for a letter: type a plain one", failure.Shorten(t.Text, 60))

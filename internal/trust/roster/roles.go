@@ -6,6 +6,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"unicode/utf8"
 
 	"github.com/strandline/strandline/internal/basics/failure"
@@ -31,7 +32,7 @@ const createRoles = `CREATE TABLE IF NOT EXISTS strand_private_roles(id TEXT PRI
 var (
 	rolesTable = table{`SELECT id, role FROM strand_private_roles`, (*Roster).addRole}
 	hostCaps   = caps.Of(caps.Read)
-	roleName   = regexp.MustCompile(`^[\pL\pM\pN_-]+$`) // a counted repeat would compile to over a megabyte
+	roleName   = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`^[\pL\pM\pN_-]+$`) }) // a counted repeat would compile to over a megabyte
 )
 
 // Roles returns each role's capabilities, the default one's included.
@@ -153,7 +154,7 @@ func checkRoles(roles map[string]caps.Set) error {
 		return failure.New(failure.TooLarge, "a strand may have %d roles", maxRoles)
 	}
 	for name, can := range roles {
-		if !roleName.MatchString(name) || utf8.RuneCountInString(name) > maxRoleName {
+		if !roleName().MatchString(name) || utf8.RuneCountInString(name) > maxRoleName {
 			return failure.New(failure.Invalid, "%.40q can't name a role: use up to %d letters, digits, hyphens and underscores", name, maxRoleName)
 		}
 		if can.Has(caps.Storage) {
