@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"strings"
 	"syscall"
 
 	"github.com/strandline/strandline"
@@ -19,10 +20,11 @@ import (
 
 func main() {
 	out := flag.String("out", "", "write the wallet's files to this `folder`, for any web server, in place of starting the village")
+	push := flag.String("push-origin", "", "let the village notify payees through the push services at these `origins`, separated by spaces")
 	flag.Parse()
 
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	err := run(ctx, *out)
+	err := run(ctx, *out, strings.Fields(*push))
 	stop()
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "tallyfield:", err)
@@ -30,12 +32,12 @@ func main() {
 	}
 }
 
-func run(ctx context.Context, out string) error {
+func run(ctx context.Context, out string, pushOrigins []string) error {
 	fmt.Fprintln(os.Stderr, "Building the wallet. The first time, that may take a minute.")
 	if out != "" {
 		return buildSite(ctx, out)
 	}
-	v, err := startVillage(ctx)
+	v, err := startVillage(ctx, pushOrigins...)
 	if err != nil {
 		return err
 	}

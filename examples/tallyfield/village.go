@@ -21,8 +21,9 @@ const memberCan = "read,insert:pay,insert:say,devices"
 // village is a whole network on loopback, in a temporary folder. Ada, Ben and Cleo each have a computer that stores
 // the strand, since a browser can't.
 type village struct {
-	dir   string
-	relay *strandline.Relay
+	dir         string
+	pushOrigins []string
+	relay       *strandline.Relay
 	// nodes are those computers, and circles the strand on each.
 	nodes   []*strandline.Node
 	circles []*strandline.Strand
@@ -30,12 +31,12 @@ type village struct {
 
 var villagers = []string{"Ada", "Ben", "Cleo"}
 
-func startVillage(ctx context.Context) (*village, error) {
+func startVillage(ctx context.Context, pushOrigins ...string) (*village, error) {
 	dir, err := os.MkdirTemp("", "tallyfield")
 	if err != nil {
 		return nil, err
 	}
-	v := &village{dir: dir}
+	v := &village{dir: dir, pushOrigins: pushOrigins}
 	for _, step := range []func(context.Context) error{v.openNodes, v.formCircle, v.trade, v.awaitVoters} {
 		if err := step(ctx); err != nil {
 			return nil, errors.Join(err, v.close())
@@ -51,7 +52,9 @@ func (v *village) openNodes(context.Context) (err error) {
 		return err
 	}
 	for _, name := range villagers {
-		node, err := strandline.Open(strandline.Config{Dir: filepath.Join(v.dir, name), Relays: []string{v.relay.Address()}, Listen: "127.0.0.1:0"})
+		node, err := strandline.Open(strandline.Config{
+			Dir: filepath.Join(v.dir, name), Relays: []string{v.relay.Address()}, Listen: "127.0.0.1:0", PushOrigins: v.pushOrigins,
+		})
 		if err != nil {
 			return err
 		}

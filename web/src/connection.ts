@@ -159,7 +159,7 @@ export class Connection {
   }
 }
 
-const changes = new Set<Operation>(['run', 'queue', 'join', 'remove', 'revoke', 'cancel', 'migrate', 'invite'])
+const changes = new Set<Operation>(['run', 'queue', 'join', 'remove', 'revoke', 'cancel', 'migrate', 'invite', 'setPushAddress'])
 const cancelled: Failure = { code: 'cancelled', message: 'the call was cancelled before it began' }
 
 /** Copies arguments, so that a repeat sends what the first attempt did. */

@@ -1,6 +1,7 @@
 import { Connection, snapshot } from './connection.js'
 import { StrandlineError } from './error.js'
 import { resultOf, type EventOf, type Operations, type RawResult } from './protocol.js'
+import { subscribeAnew } from './push.js'
 import { transact, type Transaction, type TransactionOptions } from './transaction.js'
 import type { Invitation, InviteOptions, LinkDescription, Membership, Result, Statement, Value, Write } from './types.js'
 
@@ -103,7 +104,7 @@ export class Device {
   /** Shows a query's result, and again whenever it changes. It returns the function that ends that. */
   watch<Row = AnyRow>(statement: Statement, show: (result: Result<Row>) => unknown, options: LiveOptions = {}): () => void {
     let troubled = false
-    return this.#subscribe('watch', { statement, keep: options.keep }, options, ({ result, trouble }) => {
+    return this.#listen('watch', { statement, keep: options.keep }, options, ({ result, trouble }) => {
       if (trouble || troubled) options.onTrouble?.(trouble && new StrandlineError(trouble))
       troubled = !!trouble
       return result && show(resultOf(result))
@@ -141,7 +142,7 @@ export class Device {
 
   /** Shows the outbox, and again whenever it changes. It returns the function that ends that. */
   watchOutbox(show: (writes: Write[]) => unknown, options: WatchOptions = {}): () => void {
-    return this.#subscribe('watchOutbox', {}, options, show)
+    return this.#listen('watchOutbox', {}, options, show)
   }
 
   /** Waits until a write has been committed or rejected. */
@@ -164,6 +165,22 @@ export class Device {
   /** Removes a member, or a device that doesn't store the strand. */
   async remove(who: string) { await this.#connection.call('remove', { who }) }
 
+  /**
+   * Has a service worker get an empty `push` event after a commit calls `strand_notify()` with this member, and gives the
+   * subscription's endpoint. It replaces any earlier one. Call it at a tap. If the browser refuses, its own error is thrown.
+   */
+  async subscribe(worker: ServiceWorkerRegistration): Promise<string> {
+    const address = await subscribeAnew(worker)
+    await this.#connection.call('setPushAddress', address)
+    return address.url
+  }
+
+  /** Ends that. If it fails for want of the strand, the events have stopped all the same. */
+  async unsubscribe({ pushManager }: ServiceWorkerRegistration) {
+    await (await pushManager.getSubscription())?.unsubscribe()
+    await this.#connection.call('setPushAddress', { url: '' })
+  }
+
   /** Deletes the key, the outbox and the kept results of a device that has been removed, so that the browser can join again. */
   async erase() { await this.#connection.call('erase', {}) }
 
@@ -174,7 +191,7 @@ export class Device {
     this.#connection.call(op, {}).catch(() => undefined) // a device that hasn't joined has no use for it
   }
 
-  #subscribe<Op extends 'watch' | 'watchOutbox'>(op: Op, args: Operations[Op]['args'], options: WatchOptions, take: (event: EventOf<Op>) => unknown) {
+  #listen<Op extends 'watch' | 'watchOutbox'>(op: Op, args: Operations[Op]['args'], options: WatchOptions, take: (event: EventOf<Op>) => unknown) {
     const ending = new AbortController(), { signal } = ending, end = () => ending.abort()
     options.signal?.addEventListener('abort', end, { signal })
     if (options.signal?.aborted) end()

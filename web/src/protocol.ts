@@ -22,6 +22,7 @@ export interface Operations {
   invite: { args: InviteOptions, result: Invitation }
   revoke: { args: { id: string }, result: number }
   remove: { args: { who: string }, result: number }
+  setPushAddress: { args: { url: string, key?: string }, result: number }
   read: { args: { statements: readonly Statement[] }, result: RawResult[] }
   run: { args: { statements: readonly Statement[], key?: string }, result: RawResult[] }
   transaction: { args: { key?: string, readOnly: boolean, once: boolean }, event: Progress, result: number | undefined }

@@ -4,8 +4,8 @@ import { Phone } from './phone.js'
 import { eventually, serve } from './rig.js'
 
 /** Starts the example, and returns the links that it prints. */
-export async function startVillage() {
-  const [ada, ben, cleo, newcomer] = (await serve(/Ctrl-C/, 'tallyfield', [], process.env.CHECKOUT)).match(/^http\S+/gm)!
+export async function startVillage(...flags: string[]) {
+  const [ada, ben, cleo, newcomer] = (await serve(/Ctrl-C/, 'tallyfield', flags, process.env.CHECKOUT)).match(/^http\S+/gm)!
   return { ada, ben, cleo, newcomer }
 }
 

@@ -49,6 +49,13 @@ var deviceOperations = map[string]func(*light.Device, call) (any, error){
 		}
 		return d.Change(c.ctx, roster.Remove(who))
 	},
+	"setPushAddress": func(d *light.Device, c call) (any, error) {
+		op, err := roster.SetPushAddress(textIn(c.args, "url"), textIn(c.args, "key"))
+		if err != nil {
+			return nil, err
+		}
+		return d.Change(c.ctx, op)
+	},
 	"forget": func(d *light.Device, c call) (any, error) {
 		d.Live().Forget(textIn(c.args, "name"))
 		return nil, nil
@@ -76,7 +83,7 @@ func (c call) doubtIfRepeated(op string, err error) error {
 		return err
 	}
 	verdicts := []failure.Code{failure.Rejected, failure.SQL, failure.Forbidden, failure.Invalid, failure.Undone, failure.MaybeUndone, failure.UnknownOutcome}
-	changes := slices.Contains([]string{"queue", "remove", "revoke", "migrate", "invite"}, op) || op == "run" && mayWrite(statementsIn(c.args))
+	changes := slices.Contains([]string{"queue", "remove", "revoke", "migrate", "invite", "setPushAddress"}, op) || op == "run" && mayWrite(statementsIn(c.args))
 	if !changes || slices.Contains(verdicts, failure.From(err).Code) {
 		return err
 	}

@@ -1,6 +1,7 @@
 // The wallet: it watches the ledger and the outbox, and does what the member asks for.
 
 import { open, StrandlineError, type Device, type Statement, type Write } from 'strandline'
+import { offerAlerts } from './alerts.js'
 import { $, setText } from './dom.js'
 import { agreed, ask, complain, onSubmit, showLink, toast, wordsFor } from './forms.js'
 import { ledgerQuery, pay, say, setCredit, type Ledger, type List } from './ledger.js'
@@ -135,6 +136,7 @@ async function start() {
   onhashchange = refuseLink
   watchLedger()
   watchOutbox()
+  offerAlerts(device).catch(console.warn)
 }
 
 onSubmit('#pay', (field, id) => write('payments', id, pay(id, field('member'), Number(field('amount')), field('text'))))

@@ -1,4 +1,4 @@
-// The service worker. It keeps the wallet's files, so that it opens with no network.
+// The service worker. It keeps the wallet's files, so that it opens with no network, and shows its notifications.
 // A new release takes over once every tab of the old one has closed.
 
 export {}
@@ -22,6 +22,19 @@ async function answer(request: Request) {
   return await caches.match(request.url.replace(/\/index\.html\b/, '/'), { cacheName, ignoreSearch: true, ignoreVary: true }) ?? fetch(request)
 }
 
+/** A wake-up has no content, and any member could send one, so this must not say that a payment has been made. */
+const notify = () => self.registration.showNotification('Tallyfield', {
+  body: 'Open the wallet to check for a new payment.', icon: 'tally.png', tag: 'payment', renotify: true,
+} as NotificationOptions)
+
+async function openWallet(notification: Notification) {
+  notification.close()
+  const { scope } = self.registration, tabs = await self.clients.matchAll({ type: 'window', includeUncontrolled: true })
+  await (tabs.find(tab => tab.url.startsWith(scope))?.focus() ?? self.clients.openWindow(scope))
+}
+
+self.addEventListener('push', event => event.waitUntil(notify()))
+self.addEventListener('notificationclick', event => event.waitUntil(openWallet(event.notification)))
 self.addEventListener('install', event => event.waitUntil(keepRelease()))
 self.addEventListener('activate', event => event.waitUntil(dropOthers()))
 self.addEventListener('fetch', event => event.respondWith(answer(event.request)))
