@@ -13,6 +13,7 @@ func TestDurationsKeepTheirOrder(t *testing.T) {
 		"a chain has time to wait for a retry":               {lingerTime, maxBuildTime},
 		"a patient caller goes first before it is refused":   {patientWait, timing.Pursuit},
 		"a device that rests keeps its place":                {maxRest + maxPatience, forgetAfter},
+		"one that is passed over is not forgotten meanwhile": {(sitOut + 1) * maxPatience, forgetAfter},
 		"a new device is waited for":                         {firstTrip, maxPatience},
 	}.Check(t)
 }

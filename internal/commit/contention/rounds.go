@@ -64,6 +64,8 @@ type place struct {
 	// losses counts the rounds since it last won, and rivals says that it offered some in the last.
 	losses int
 	rivals bool
+	// Its request for the turn is not answered before passedOverUntil.
+	passedOverUntil time.Time
 }
 
 // Hold keeps a device's chain for the next round. It refuses a second one from the same device.
@@ -101,7 +103,7 @@ func (r *Rounds[T]) Due(now time.Time) (time.Duration, bool) {
 		return 0, false
 	}
 	if len(r.held) == 0 {
-		return r.untilFree(now), len(r.asking) > 0
+		return r.untilGrant(now), len(r.asking) > 0
 	}
 	var first *place
 	allBack := true

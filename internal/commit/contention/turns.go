@@ -10,6 +10,10 @@ import (
 // Of the chains that want a table's next row id, only one can win a round. So their devices first ask for the turn, and
 // the leader keeps each request until the chain of the device before has come. Its answer leaves with that round's verdicts.
 
+// A device that leaves its turn unused is passed over for sitOut times as long as it has kept others waiting.
+// So one that only ever asks costs them at most a fifth of their time, and one that missed a turn by mishap is soon back.
+const sitOut = 4
+
 // turns is the line of devices that have asked.
 type turns[T any] struct {
 	asking []heldChain[T]
@@ -28,7 +32,7 @@ func (r *Rounds[T]) Ask(now time.Time, from ids.Device, request T) bool {
 		return false
 	}
 	if p == r.holder {
-		r.holder = nil
+		r.forfeit(now)
 	}
 	p.arrived, p.awaited, p.rest = now, false, 0
 	r.asking = append(r.asking, heldChain[T]{p, request})
@@ -43,13 +47,40 @@ func (t *turns[T]) untilFree(now time.Time) time.Duration {
 	return t.holder.deadline().Sub(now)
 }
 
+// forfeit ends a turn for which no chain has come.
+func (r *Rounds[T]) forfeit(now time.Time) {
+	var wasted time.Duration
+	for _, p := range r.places {
+		if !p.arrived.IsZero() {
+			wasted = max(wasted, min(now.Sub(p.arrived), now.Sub(p.passedOverUntil), now.Sub(r.givenAt)))
+		}
+	}
+	r.holder.passedOverUntil, r.holder = now.Add(sitOut*min(wasted, maxPatience)), nil
+}
+
+// untilGrant returns how much longer all the requests must wait.
+func (t *turns[T]) untilGrant(now time.Time) time.Duration {
+	soonest := sitOut * maxPatience
+	for _, request := range t.asking {
+		soonest = min(soonest, request.from.passedOverUntil.Sub(now))
+	}
+	return max(soonest, t.untilFree(now), 0)
+}
+
 // Grant follows [Rounds.Start], and returns the request that the round is to answer, if there is one.
 func (r *Rounds[T]) Grant(now time.Time) (request T, ok bool) {
-	if len(r.asking) == 0 || r.untilFree(now) > 0 {
+	if r.untilFree(now) > 0 {
 		return request, false
 	}
-	r.next, request = r.asking[0].from, r.asking[0].chain
-	r.asking = slices.Delete(r.asking, 0, 1)
+	if r.holder != nil && r.holder.arrived.IsZero() {
+		r.forfeit(now)
+	}
+	i := slices.IndexFunc(r.asking, func(h heldChain[T]) bool { return !now.Before(h.from.passedOverUntil) })
+	if i < 0 {
+		return request, false
+	}
+	r.next, request = r.asking[i].from, r.asking[i].chain
+	r.asking = slices.Delete(r.asking, i, i+1)
 	return request, true
 }
 

@@ -73,3 +73,43 @@ func TestAHushLastsUntilTheTurnThatWasAskedForIsUsed(t *testing.T) {
 		}
 	}
 }
+
+// Two devices use each turn in 100 ms. A third asks again some time after each answer, and never sends a chain.
+func TestADeviceThatOnlyAsksForTurnsCostsTheOthersAFifthAtMost(t *testing.T) {
+	const length, trip = time.Minute, 100 * ms
+	for _, pause := range []time.Duration{60 * ms, 490 * ms, 700 * ms, 3 * time.Second} {
+		l := &leader{T: t, now: time.Unix(1, 0)}
+		asks, sends, used := map[time.Duration]string{0: "axb"}, map[time.Duration]string{}, 0
+		for at := time.Duration(0); at < length; at += 10 * ms {
+			l.arrive(10*ms, sends[at])
+			l.ask(asks[at])
+			if wait, ok := l.Due(l.now); !ok || wait > 0 {
+				continue
+			}
+			for _, d := range l.Start() {
+				l.Ran(ids.Device{d}, 1, false)
+				asks[at+trip] += string(d)
+				used++
+			}
+			if d, granted := l.Grant(l.now); d == 'x' {
+				asks[at+pause] += "x"
+			} else if granted {
+				sends[at+trip] += string(d)
+			}
+			l.Finish(l.now)
+		}
+		if want := int((length*4/5 - maxPatience) / trip); used < want {
+			t.Errorf("beside one that asks again after %v, the others had %d turns, want %d", pause, used, want)
+		}
+	}
+}
+
+func TestAnUnusedTurnThatNobodyWaitedForCostsNothing(t *testing.T) {
+	l := &leader{T: t, now: time.Unix(1, 0)}
+	for range 3 {
+		l.ask("a")
+		l.waits(0)
+		l.grants('a', false)
+		l.now = l.now.Add(time.Second)
+	}
+}
