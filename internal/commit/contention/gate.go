@@ -65,6 +65,8 @@ type Claim struct {
 	Needs uint64
 	// Topic stands for its first read, or is 0. Transactions with one topic would clash, so their places don't overlap.
 	Topic uint64
+	// Subject stands for the rows that it is likely to read and change, or is 0. See [Retries].
+	Subject uint64
 	// Alone says that it must be the first of its chain.
 	Alone bool
 	// Numbered says that its like conflict over automatic row ids.
@@ -77,6 +79,8 @@ type waiter[T any] struct {
 	Claim
 	since    time.Time
 	deadline time.Time // or zero
+	// setBack is how long it had waited when its subject was last offered.
+	setBack time.Duration
 }
 
 // Note records a transaction's verdict, whether or not it was in a chain.
@@ -138,7 +142,7 @@ func (g *Gate[T]) Wait(ctx context.Context, claim Claim, wake func()) (place T, 
 		return place, failure.New(failure.Overloaded, "%d transactions are waiting for data that others keep changing", maxWaiting)
 	}
 	deadline, _ := ctx.Deadline()
-	g.waiting, g.retries = append(g.waiting, waiter[T]{granted, &refusal, claim, time.Now(), deadline}), g.retries-1
+	g.waiting, g.retries = append(g.waiting, waiter[T]{granted, &refusal, claim, time.Now(), deadline, 0}), g.retries-1
 	g.mu.Unlock()
 	g.arrival.Broadcast()
 	wake()
@@ -198,37 +202,6 @@ func (g *Gate[T]) Admit(base uint64) (admit func(open []uint64, linked bool) (gr
 		}
 		return w.granted, w.Topic
 	}
-}
-
-// AdmitRivals is Admit for rivals, which all run at once. It returns nil unless the leader has just asked for some.
-func (g *Gate[T]) AdmitRivals(base uint64) (admit func(open []uint64, linked bool) (granted chan<- T, topic uint64)) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	left, began := g.rivals, time.Now()
-	if left == 0 || began.Sub(g.answered) > timing.LoadMemory {
-		return nil
-	}
-	g.began = began
-	return func([]uint64, bool) (chan<- T, uint64) {
-		g.mu.Lock()
-		defer g.mu.Unlock()
-		// Always the oldest: the newest have just lost, and would be likely to again.
-		hasTime := g.hasTime()
-		i := slices.IndexFunc(g.waiting, func(w waiter[T]) bool { return w.Needs <= base && hasTime(w) })
-		if i < 0 || left == 0 || time.Since(began) >= maxBuildTime {
-			return nil, 0
-		}
-		granted := g.waiting[i].granted
-		g.waiting, left = slices.Delete(g.waiting, i, i+1), left-1
-		return granted, 0
-	}
-}
-
-// OfferRivals follows Answered if the leader wants a choice, and is given how many of the last chain won.
-func (g *Gate[T]) OfferRivals(winners int) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	g.rivals = min(max(winners, 1)+spareRivals, maxGrown)
 }
 
 // Arrival returns a channel that is closed when another transaction gets in line.

@@ -1,6 +1,8 @@
 package contention
 
 import (
+	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/strandline/strandline/internal/basics/ids"
@@ -34,6 +36,49 @@ func TestARoundRunsFirstWhatStandsInTheWayOfFewest(t *testing.T) {
 		}
 		if order != c.want || len(competing) != c.competing {
 			t.Errorf("%s: the order is %s, and %d devices compete", c.name, order, len(competing))
+		}
+	}
+}
+
+// winners runs entries in order, and returns the work of those whose rows were still free.
+func winners(entries []Entry[int]) (won []int) {
+	var taken []uint32
+	for _, e := range entries {
+		if !slices.ContainsFunc(e.Rows, func(row uint32) bool { return slices.Contains(taken, row) }) {
+			taken, won = append(taken, e.Rows...), append(won, e.Work)
+		}
+	}
+	return won
+}
+
+func TestTwoEntriesGiveWayToThree(t *testing.T) {
+	var entries []Entry[int]
+	for _, row := range []uint32{2, 4, 1, 3, 5} {
+		entries = append(entries, Entry[int]{Rows: []uint32{row, row + 1}, Work: int(row)})
+	}
+	if choose(nil, entries); !slices.Equal(winners(entries), []int{1, 3, 5}) {
+		t.Errorf("the winners are %v", winners(entries))
+	}
+}
+
+// Devices may name any rows, and the same one twice.
+func TestChoosingLosesNoEntryAndNoWinner(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	for range 5000 {
+		entries := make([]Entry[int], 1+random.IntN(20))
+		for i := range entries {
+			entries[i].Work = i
+			for range random.IntN(4) {
+				entries[i].Rows = append(entries[i].Rows, random.Uint32N(12))
+			}
+		}
+		fixed, before, seen := random.IntN(len(entries))/2, winners(entries), map[int]bool{}
+		choose(entries[:fixed], entries[fixed:])
+		for _, e := range entries {
+			seen[e.Work] = true
+		}
+		if len(seen) != len(entries) || len(winners(entries)) < len(before) {
+			t.Fatalf("%v would have won, but the order is now %v", before, entries)
 		}
 	}
 }

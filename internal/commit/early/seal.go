@@ -22,16 +22,23 @@ func (k *key) cipher() cipher.AEAD {
 	return c
 }
 
-// Seal encrypts a message, so that it opens only with all the parts of its key. There must be at least one.
-func Seal(m *wire.Early, parts int) (sealed []byte, keyParts [][]byte) {
-	var k key
+// NewKey returns the parts of a key for one message. There must be at least one.
+func NewKey(parts int) (keyParts [][]byte) {
 	for range parts {
-		part := make([]byte, len(k))
-		rand.Read(part)
-		k.add(part)
-		keyParts = append(keyParts, part)
+		part := new(key)
+		rand.Read(part[:])
+		keyParts = append(keyParts, part[:])
 	}
-	return k.cipher().Seal(nil, nonce[:], wire.Marshal(m), nil), keyParts
+	return keyParts
+}
+
+// Seal encrypts a message, so that it opens only with all the parts of a [NewKey]. No other may be sealed with that.
+func Seal(m *wire.Early, keyParts [][]byte) []byte {
+	var k key
+	for _, part := range keyParts {
+		k.add(part)
+	}
+	return k.cipher().Seal(nil, nonce[:], wire.Marshal(m), nil)
 }
 
 // open returns nil unless the key is whole.

@@ -12,7 +12,8 @@ const secret = "a balance that has not committed"
 
 // words returns what a leader and its followers would send, in that order.
 func words(index uint64, followers int) []*wire.Synced {
-	sealed, parts := Seal(&wire.Early{Verdicts: &wire.Verdicts{Verdicts: []*wire.Verdict{{Results: []byte(secret)}}}}, followers)
+	parts := NewKey(followers)
+	sealed := Seal(&wire.Early{Verdicts: &wire.Verdicts{Verdicts: []*wire.Verdict{{Results: []byte(secret)}}}}, parts)
 	all := []*wire.Synced{{Index: index, Sealed: sealed}}
 	for _, part := range parts {
 		all = append(all, &wire.Synced{Index: index, KeyPart: part})

@@ -26,14 +26,39 @@ func (v *voter) sendEarly(entry consensus.Position, after pages.Checksum, wanted
 		return
 	}
 	muchRead := time.Since(time.Unix(0, v.readAt.Load())) < trip
-	asks, words := map[ids.Device]*wire.AskSynced{}, map[ids.Device]*wire.Synced{}
-	var entries []*wire.Entry
+	asks, keys := map[ids.Device]*wire.AskSynced{}, map[ids.Device][][]byte{}
 	for _, w := range wanted {
 		followers := v.group.MajorityWith(w.From, entry)
 		if len(followers) == 0 || muchRead && !w.Contended || proto.Size(w.Verdicts) > early.MaxBytes/4 || !v.Replica.State().Admits(w.To) {
 			continue
 		}
 		if w.To == v.Device.Self { // it hears of the commit first anyway
+			continue
+		}
+		keys[w.To] = early.NewKey(len(followers))
+		for i, follower := range followers {
+			if asks[follower] == nil {
+				asks[follower] = &wire.AskSynced{Term: entry.Term, Index: entry.Index, Seat: w.From[i]}
+			}
+			ask := asks[follower]
+			ask.Devices, ask.KeyParts = append(ask.Devices, w.To[:]), append(ask.KeyParts, keys[w.To][i])
+		}
+	}
+	for follower, ask := range asks {
+		for _, accepted := range v.Device.Witness.Seen([]ids.Device{follower}) {
+			ask.Run = accepted.GetRun()
+			v.Send(follower, link.Steady, &wire.Peer{AskSynced: wire.Marshal(ask)}) // the entry's lane, so that they share a frame
+		}
+	}
+	v.tellWhenSynced(entry, v.sealWords(entry, after, wanted, keys)) // these have a hop less to go, so they are made last
+}
+
+// sealWords returns what the leader itself tells each device that has a key.
+func (v *voter) sealWords(entry consensus.Position, after pages.Checksum, wanted []sequencer.EarlyVerdicts, keys map[ids.Device][][]byte) map[ids.Device]*wire.Synced {
+	words := map[ids.Device]*wire.Synced{}
+	var entries []*wire.Entry
+	for _, w := range wanted {
+		if keys[w.To] == nil {
 			continue
 		}
 		m := &wire.Early{Verdicts: w.Verdicts, Checksum: uint64(after)}
@@ -43,23 +68,9 @@ func (v *voter) sendEarly(entry consensus.Position, after pages.Checksum, wanted
 			}
 			m.Entries = entries
 		}
-		sealed, parts := early.Seal(m, len(followers))
-		words[w.To] = &wire.Synced{Index: entry.Index, Sealed: sealed}
-		for i, follower := range followers {
-			if asks[follower] == nil {
-				asks[follower] = &wire.AskSynced{Term: entry.Term, Index: entry.Index, Seat: w.From[i]}
-			}
-			ask := asks[follower]
-			ask.Devices, ask.KeyParts = append(ask.Devices, w.To[:]), append(ask.KeyParts, parts[i])
-		}
+		words[w.To] = &wire.Synced{Index: entry.Index, Sealed: early.Seal(m, keys[w.To])}
 	}
-	for follower, ask := range asks {
-		for _, accepted := range v.Device.Witness.Seen([]ids.Device{follower}) {
-			ask.Run = accepted.GetRun()
-			v.Send(follower, link.Steady, &wire.Peer{AskSynced: wire.Marshal(ask)}) // the entry's lane, so that they share a frame
-		}
-	}
-	v.tellWhenSynced(entry, words)
+	return words
 }
 
 // hearAskSynced takes a leader's request.

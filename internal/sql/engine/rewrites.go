@@ -3,6 +3,7 @@ package engine
 import (
 	"fmt"
 	"hash/fnv"
+	"io"
 
 	"github.com/ncruces/go-sqlite3"
 
@@ -18,11 +19,15 @@ type rewrites struct {
 	shown   map[any]bool
 	updated int
 	rows    []uint32
+	subject uint64
 }
 
 // Rewritten names the rows that the transaction seems to have read and then changed, if it has no pending ones before it.
 // Every device gives one version of a row the same name. It is only a hint, and works after Close.
 func (s *Speculation) Rewritten() []uint32 { return s.rewrites.rows }
+
+// Subject stands for those rows together, in any of their versions. It is 0 if there are none.
+func (s *Speculation) Subject() uint64 { return s.rewrites.subject }
 
 func (r *rewrites) noteShown(result *programs.Result) {
 	if r.shown == nil || result == nil || len(result.Rows)*len(result.Columns) > maxShownValues-len(r.shown) {
@@ -45,15 +50,18 @@ func (r *rewrites) noteChange(row *sqlite3.PreUpdateData) {
 	}
 	r.updated++
 	// The values name a row that has no id.
-	name, replaces := fnv.New32a(), false
-	_, _ = fmt.Fprintln(name, row.Table, row.OldRowID) // a hash never fails
+	name, lasting, replaces := fnv.New32a(), fnv.New64a(), false
+	_, _ = fmt.Fprintln(io.MultiWriter(name, lasting), row.Table, row.OldRowID) // a hash never fails
 	for column := range row.Count() {
 		old := comparableValue(row.Old(column))
-		replaces = replaces || r.shown[old] && old != comparableValue(row.New(column))
-		_, _ = fmt.Fprintln(name, old)
+		changes := old != comparableValue(row.New(column))
+		replaces = replaces || r.shown[old] && changes
+		if _, _ = fmt.Fprintln(name, old); row.OldRowID == 0 && !changes {
+			_, _ = fmt.Fprintln(lasting, old)
+		}
 	}
 	if replaces {
-		r.rows = append(r.rows, name.Sum32())
+		r.rows, r.subject = append(r.rows, name.Sum32()), r.subject+lasting.Sum64()
 	}
 }
 

@@ -11,6 +11,7 @@ func TestRowsThatWereReadAndChangedAreNamedWhateverTheSQL(t *testing.T) {
 	for _, kind := range []string{"", "WITHOUT ROWID"} {
 		s := newStrand(t, `CREATE TABLE account(name TEXT PRIMARY KEY, twice AS (2 * balance), balance INT, photo) `+kind+`;
 			INSERT INTO account VALUES ('ada', 10, x'00'), ('ben', 20, NULL), ('cy', 30, 1.5)`)
+		var subject uint64
 		rewritten := func(statements ...string) []uint32 {
 			tx, err := s.pool.Speculate(t.Context(), programs.NewProxy(admin).Record, s.base(), s.base(), admin)
 			must(t, err)
@@ -19,6 +20,7 @@ func TestRowsThatWereReadAndChangedAreNamedWhateverTheSQL(t *testing.T) {
 				must(t, err)
 			}
 			tx.Close()
+			subject = tx.Subject()
 			return tx.Rewritten()
 		}
 		both := rewritten("SELECT balance FROM account WHERE name = 'ada'", "SELECT * FROM account WHERE name = 'ben'",
@@ -31,6 +33,15 @@ func TestRowsThatWereReadAndChangedAreNamedWhateverTheSQL(t *testing.T) {
 		}
 		if got := rewritten("SELECT name FROM account", "UPDATE account SET balance = balance + 1"); len(got) != 0 {
 			t.Errorf("%s: balances that were not read are named %v", kind, got)
+		}
+		subjectOf := func(name string) uint64 {
+			rewritten("SELECT * FROM account", "UPDATE account SET balance = 1 WHERE name IN ('ada', '"+name+"')")
+			return subject
+		}
+		before := subjectOf("ben")
+		s.exec("UPDATE account SET balance = balance + 1")
+		if subjectOf("ben") != before || subjectOf("cy") == before {
+			t.Errorf("%s: a subject should stand for the rows, whatever their balances", kind)
 		}
 	}
 }

@@ -68,6 +68,9 @@ func (t *transaction) beginOnOldReplica(ctx context.Context) bool {
 
 func (t *transaction) beginFresh(ctx context.Context) (txn.Local, error) {
 	m, began := t.manager, time.Now()
+	if !t.options.ReadOnly {
+		t.subject = m.retries.Begin()
+	}
 	needs, err := t.AskIndex(ctx, func() { t.woken = m.feed.Anticipate() })
 	if err != nil {
 		return nil, err

@@ -101,6 +101,7 @@ func (t *transaction) prepareFor(ctx context.Context, next programs.Statement) e
 func (t *transaction) lineUp(ctx context.Context, record programs.Record, claim contention.Claim) error {
 	m := t.manager
 	t.leaveSnapshot()
+	claim.Subject = t.subject
 	p, err := m.awaitPlace(ctx, claim)
 	switch {
 	case p != nil:

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/basics/task"
+	"github.com/strandline/strandline/internal/commit/contention"
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/sql/caps"
 	"github.com/strandline/strandline/internal/sql/sqltext"
@@ -52,7 +54,19 @@ func (t *transaction) Finish(ctx context.Context, commit bool) (txn.Receipt, err
 		m.feed.PreferLeader()
 		t.awaitVerdictsState(ctx, began, receipt.Index)
 	}
+	if conflict && tx.GetRival() {
+		m.holdLoser(ctx, t.subject)
+	}
 	return receipt, err
+}
+
+// holdLoser returns when a rival may be told of its conflict. Its retry needs a read index, and so misses the next round
+// with time to spare for the one after. The rivals that all devices are waiting for get the processor first.
+func (m *Manager) holdLoser(ctx context.Context, subject uint64) {
+	if m.gate.Busy() {
+		task.Sleep(ctx, min(m.strand.Courier.Trip()/8, contention.PlaceTime))
+	}
+	m.retries.Lost(ctx, subject)
 }
 
 // noteMisreading has the transaction's like line up at the statement that has conflicted.
@@ -67,7 +81,7 @@ func (t *transaction) deliver(ctx context.Context, tx *wire.Transaction, write b
 	m, r, fresh := t.manager, t.reading, t.KnownIndex()
 	p := t.place
 	if t.speculation != nil {
-		tx.Rows = t.speculation.Rewritten()
+		tx.Rows, t.subject = t.speculation.Rewritten(), t.speculation.Subject()
 	}
 	chained := p != nil && ctx.Err() == nil && p.leave(tx, t.pagesForChain(write))
 	t.Handle.Release()

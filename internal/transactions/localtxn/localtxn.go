@@ -28,6 +28,7 @@ type Manager struct {
 	pool      *engine.Pool
 
 	gate      contention.Gate[*place]
+	retries   contention.Retries
 	openings  openings
 	forecasts forecasts
 	chaining  *task.Worker

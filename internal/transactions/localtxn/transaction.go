@@ -31,6 +31,8 @@ type transaction struct {
 	opening   string
 	linesUpAt int
 	claim     contention.Claim
+	// subject is that of its claims, which is a guess until it has run.
+	subject uint64
 	// texts has the first maxTexts statements of one that is Fresh.
 	texts []string
 	// asked is set if a read index was asked for when it began.
