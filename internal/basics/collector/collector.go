@@ -26,11 +26,13 @@ const (
 	largeScan         = 64 << 20
 	collectEvery      = 30 * time.Second
 	garbagePerScanned = 5
+	// While it opens one strand after another, it collects as often as this, if that finds a fifth as much garbage as is alive.
+	strandsPerCollection = 100
 	// A node that allocates less than quietBytesPerS for quietAfter gives its spare memory back, if that is
 	// half of what is alive, within these bounds.
 	quietAfter                    = 10 * time.Second
 	quietBytesPerS                = 3 << 20
-	leastReturned, worthReturning = 1 << 20, 64 << 20
+	leastReturned, worthReturning = 1 << 20, 16 << 20
 )
 
 // ballast is never touched, so it takes no real memory, but the collector counts it as live.
@@ -140,7 +142,11 @@ func (h heap) modestGarbage() int64 {
 
 func (h heap) garbageForNode(last heap) int64 {
 	seconds := max(h.at.Sub(last.at), time.Millisecond).Seconds()
-	if filling := float64(h.strands-last.strands) > seconds; filling || h.scanned < largeScan {
+	if opened := h.strands - last.strands; float64(opened) > seconds {
+		wanted := (h.allocated - last.allocated) / opened * strandsPerCollection
+		return min(max(wanted, h.live/5), h.modestGarbage())
+	}
+	if h.scanned < largeScan {
 		return h.modestGarbage()
 	}
 	wanted := int64(float64(h.allocated-last.allocated) / seconds * collectEvery.Seconds())

@@ -46,10 +46,12 @@ func TestOnlyABusyHostGathersMuchGarbage(t *testing.T) {
 		"an idle host":           {400, 200, 1, 0, 200},
 		"a host":                 {400, 200, 20, 1, 600},
 		"a host at its peak":     {400, 200, 200, 0, 1000},
+		"a host that starts":     {130, 60, 300, 1000, 30},
+		"one of tiny strands":    {130, 60, 10, 1000, 26},
 		"a host that is filling": {400, 200, 200, 20, 200},
 	} {
 		now := heap{at: last.at.Add(time.Second), live: c.live * mb, scanned: c.scanned * mb, allocated: c.allocated * mb, strands: c.strands}
-		if got := now.garbageForNode(last); got != c.want*mb {
+		if got := now.garbageForNode(last); (got+mb/2)/mb != c.want {
 			t.Errorf("%s may gather %d MB, not %d", name, got/mb, c.want)
 		}
 	}
