@@ -18,6 +18,8 @@ const (
 	spareRivals = 2
 	// After maxLosses rounds a device goes first, whatever that costs the rest. Popular accounts would otherwise never pay.
 	maxLosses = 3
+	// Until then each loss makes up for clashesPerLoss, so that most get their win where it displaces nobody.
+	clashesPerLoss = 2
 	// MaxRows is the most that count of one transaction.
 	MaxRows = 8
 )
@@ -27,9 +29,11 @@ type Entry[T any] struct {
 	From ids.Device
 	// Rows names those that it has read and changed, by its device's word. A false word changes only the order.
 	Rows []uint32
-	Work T
+	// Losses counts the rounds since its device last won.
+	Losses int
+	Work   T
 
-	// clashes counts the other entries' claims to its rows.
+	// clashes counts the other entries' claims to its rows, less the credit for its losses.
 	clashes int
 	// chosen says that it is in the matching, and tried that a search has been through it.
 	chosen, tried bool
@@ -50,6 +54,7 @@ func Match[T any](entries []Entry[T], overdue func(ids.Device) bool) (competing 
 	competing, rank := map[ids.Device]bool{}, map[ids.Device]int{}
 	for i := range entries {
 		e := &entries[i]
+		e.clashes = -clashesPerLoss * e.Losses
 		for _, row := range e.Rows {
 			if e.clashes += claims[row] - 1; shared[row] && len(e.Rows) > 1 {
 				competing[e.From] = true

@@ -82,3 +82,10 @@ func TestChoosingLosesNoEntryAndNoWinner(t *testing.T) {
 		}
 	}
 }
+
+func TestADeviceThatHasLostGoesBeforeItsEqual(t *testing.T) {
+	entries := []Entry[int]{{From: ids.Device{1}, Rows: []uint32{1, 9}, Work: 1}, {From: ids.Device{2}, Rows: []uint32{2, 9}, Losses: 1, Work: 2}}
+	if Match(entries, func(ids.Device) bool { return false }); !slices.Equal(winners(entries), []int{2}) {
+		t.Errorf("the winners are %v", winners(entries))
+	}
+}

@@ -167,6 +167,9 @@ func (r *Rounds[T]) RanRivals(from ids.Device, sent int, lost bool) {
 	r.places[from].rivals = true
 }
 
+// Losses returns how many rounds a device has lost since it last won.
+func (r *Rounds[T]) Losses(d ids.Device) int { return r.places[d].losses }
+
 // IsOverdue reports whether a device has lost so many rounds that it should go first. See [Match].
 func (r *Rounds[T]) IsOverdue(d ids.Device) bool { return r.places[d].losses >= maxLosses }
 

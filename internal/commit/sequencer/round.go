@@ -31,12 +31,12 @@ func (c *chain) asksForTurn() bool { return c.jobs[0].tx.GetQuestion() != nil }
 func (c *chain) isOfRivals() bool { return c.jobs[0].tx.GetRival() }
 
 // entries returns the parts in which it is run. Only a transaction that stands alone is matched by its rows.
-func (c *chain) entries() (entries []contention.Entry[[]*job]) {
+func (c *chain) entries(losses int) (entries []contention.Entry[[]*job]) {
 	if len(c.jobs) > 1 && !c.isOfRivals() {
 		return append(entries, contention.Entry[[]*job]{From: c.from, Work: c.jobs})
 	}
 	for i, j := range c.jobs {
-		entries = append(entries, contention.Entry[[]*job]{From: c.from, Rows: j.rows(), Work: c.jobs[i : i+1]})
+		entries = append(entries, contention.Entry[[]*job]{From: c.from, Rows: j.rows(), Losses: losses, Work: c.jobs[i : i+1]})
 	}
 	return entries
 }
@@ -121,11 +121,11 @@ func (h *head) startRound(now time.Time) {
 	h.round = round{chains: h.rounds.Start(), taken: map[uint32]bool{}}
 	var entries []contention.Entry[[]*job]
 	for _, c := range h.round.chains {
-		entries, c.overdue = append(entries, c.entries()...), h.rounds.IsOverdue(c.from)
+		entries, c.overdue = append(entries, c.entries(h.rounds.Losses(c.from))...), h.rounds.IsOverdue(c.from)
 	}
 	h.round.competing = contention.Match(entries, h.rounds.IsOverdue)
 	if request, granted := h.rounds.Grant(now); granted {
-		h.round.request, entries = request, append(entries, request.entries()...)
+		h.round.request, entries = request, append(entries, request.entries(0)...)
 	}
 	for _, e := range entries {
 		for _, j := range e.Work {
