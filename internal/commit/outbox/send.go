@@ -181,9 +181,6 @@ func (o *Outbox) oldest(line *[]uint64, recall context.CancelFunc) (ordinals []u
 	bytes, count, opening := 0, writesPerMessage, !o.underWay && len(*line) > smallBacklog
 	if opening {
 		count = 1
-	} else if time.Since(o.Courier.Appointment()) < timing.LoadMemory {
-		// Each message becomes a burst in the feed, so they stay small for a while after being put off.
-		count = smallBacklog
 	}
 	for _, ordinal := range (*line)[:min(len(*line), count)] {
 		w, err := o.load(ordinal)

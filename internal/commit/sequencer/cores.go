@@ -23,8 +23,11 @@ type Cores struct {
 	Work func()
 
 	speed speed
+	// whole is set in the half of a node's cores that is for backlogs.
+	whole *Cores
 
 	mu      sync.Mutex
+	half    *Cores
 	running int
 	waiting []*turn // whichever has had least comes first
 	// clock is what a strand that always wanted a core would have had. Nobody saves up credit by staying idle.
@@ -119,7 +122,20 @@ func (c *Cores) hasSpare() bool {
 	return max(c.running, 1) < c.count()
 }
 
+// forBacklogs returns the half of the cores that may run backlogs of queued writes. A strand needs one of the whole as well.
+func (c *Cores) forBacklogs() *Cores {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.half == nil {
+		c.half = &Cores{whole: c}
+	}
+	return c.half
+}
+
 func (c *Cores) count() int {
+	if c.whole != nil {
+		return max(c.whole.count()/2, 1)
+	}
 	if c.Count > 0 {
 		return c.Count
 	}

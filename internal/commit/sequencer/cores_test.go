@@ -8,6 +8,7 @@ import (
 
 	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/lab/bubble"
+	"github.com/strandline/strandline/internal/network/wire"
 )
 
 // waiter is a turn for a goroutine that may block.
@@ -103,5 +104,39 @@ func TestAStreamOfNewcomersDoesNotStarveAStrandThatHasRun(t *testing.T) {
 			}
 		}
 		crowd.Wait()
+	})
+}
+
+func TestBacklogsTakeTurnsAtHalfTheCoresAndPaymentsWaitForNone(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		cores, outbox := &Cores{Count: 2}, &wire.Submit{Incarnation: 1, Ordered: true}
+		add := func(h *head, m *wire.Submit, count uint64) {
+			for i := range count {
+				if err := h.queue.add("ada", &job{submit: m, tx: &wire.Transaction{Sequence: i}}); err != nil {
+					t.Fatal(err)
+				}
+			}
+		}
+		strandWith := func(queued uint64) *head {
+			h := &head{Sequencer: New(Options{Cores: cores})}
+			t.Cleanup(h.task.Close)
+			add(h, outbox, queued)
+			return h
+		}
+		next := func(h *head) *job {
+			h.rationBacklog()
+			return h.queue.next()
+		}
+		first, second, quiet := strandWith(50), strandWith(50), strandWith(shortBacklog)
+		if next(first) == nil || next(second) != nil {
+			t.Fatal("one backlog should run, and one wait")
+		}
+		add(second, new(wire.Submit), 1)
+		if j := next(second); j == nil || j.submit == outbox || next(quiet) == nil {
+			t.Error("a payment, or a few queued writes, waited for the backlogs")
+		}
+		if time.Sleep(slice); next(first) != nil || next(second) == nil {
+			t.Error("the backlogs didn't change places")
+		}
 	})
 }

@@ -70,3 +70,31 @@ func TestAStagedWriteIsChargedItsBytesOnce(t *testing.T) {
 		t.Error("30 chunks waited", waited)
 	}
 }
+
+func TestAPaymentPassesItsMembersQueuedWritesWhichKeepTheirOrder(t *testing.T) {
+	const backlog = 100
+	q, outbox := &busyQueue{queue: newQueue()}, &wire.Submit{Incarnation: 1, Ordered: true}
+	for i := range uint64(backlog) {
+		if err := q.add("ada", &job{submit: outbox, tx: &wire.Transaction{Sequence: i}}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	payments := 0
+	q.send(t, "ada", new(wire.Transaction))
+	for settled := 0; settled < backlog; {
+		j := q.next()
+		q.charge(j, time.Millisecond)
+		switch {
+		case j.submit != outbox:
+			payments++
+			q.send(t, "ada", new(wire.Transaction))
+		case j.tx.GetSequence() != uint64(settled):
+			t.Fatalf("write %d ran in place of %d", j.tx.GetSequence(), settled)
+		default:
+			settled++
+		}
+		if payments > settled+2 || settled > payments+2 {
+			t.Fatalf("%d payments ran beside %d queued writes", payments, settled)
+		}
+	}
+}

@@ -183,7 +183,10 @@ func (h *head) runNext() (bool, error) {
 	h.mu.Lock()
 	took := h.endWork()
 	h.queue.charge(j, took)
-	h.Cores.speed.note(max(took, h.waitingClock(time.Now())-j.arrived))
+	if !j.line.ofOutboxes { // whose wait is by design, and says nothing of the machine
+		took = max(took, h.waitingClock(time.Now())-j.arrived)
+	}
+	h.Cores.speed.note(took)
 	h.mu.Unlock()
 	return true, err
 }

@@ -16,6 +16,8 @@ const (
 	// opsLine ends the name of the line for a member's changes of the roster. They don't wait for its SQL, so that an
 	// admin can always remove whoever overloads the strand.
 	opsLine = " ops"
+	// outboxLine ends that of the line for a member's queued writes. Nobody is waiting for those, so its callers don't wait behind them.
+	outboxLine = " outbox"
 
 	maxQueuedJobs  = 4096 // for one member
 	maxMemberBytes = 64 << 20
@@ -83,6 +85,8 @@ type line struct {
 	// paused is set while the first job is on trial, and resumed is when that last ended, on the waiting clock.
 	paused  bool
 	resumed time.Duration
+	// ofOutboxes says that the jobs are queued writes.
+	ofOutboxes bool
 }
 
 // queue serves members in turn, by cost.
@@ -95,6 +99,9 @@ type queue struct {
 	clock time.Duration
 	// only, if set, is the one line that is served.
 	only *line
+	// fromOutboxes counts the jobs in lines of queued writes, which are not served while callersOnly is set.
+	fromOutboxes int
+	callersOnly  bool
 }
 
 func newQueue() queue { return queue{lines: map[string]*line{}, queued: map[jobID]*job{}} }
@@ -105,16 +112,26 @@ func (q *queue) add(member string, j *job) error {
 		earlier.dropped = min(earlier.dropped+1, maxDropped)
 		return nil
 	}
-	if j.tx.GetOp() != nil && !j.submit.GetOrdered() && member != outsiders {
-		member += opsLine
-	}
-	l := q.lineOf(member)
+	l := q.lineFor(member, j)
 	crowded := q.bytes > maxTotalBytes && j.size()+l.bytes > bytesPerMillisecond
 	if len(l.jobs) >= maxQueuedJobs || len(l.jobs) > 0 && l.bytes+j.size() > maxMemberBytes || crowded {
 		return errOverloaded
 	}
 	q.push(l, j)
 	return nil
+}
+
+func (q *queue) lineFor(member string, j *job) *line {
+	switch {
+	case member == outsiders:
+	case j.submit.GetOrdered():
+		l := q.lineOf(member + outboxLine)
+		l.ofOutboxes = true
+		return l
+	case j.tx.GetOp() != nil:
+		member += opsLine
+	}
+	return q.lineOf(member)
 }
 
 func (q *queue) lineOf(member string) *line {
@@ -139,6 +156,9 @@ func (q *queue) enter(j *job) {
 	q.queued[j.id()] = j
 	l.bytes += j.size()
 	q.bytes += j.size()
+	if l.ofOutboxes {
+		q.fromOutboxes++
+	}
 }
 
 // hold puts a job back at the front of its line, which waits until it is unpaused.
@@ -148,11 +168,15 @@ func (q *queue) hold(j *job) {
 	j.line.paused = true
 }
 
+func (q *queue) serves(l *line) bool {
+	return !l.paused && (q.only == nil || l == q.only) && (!l.ofOutboxes || !q.callersOnly)
+}
+
 // next takes the job whose turn it is, or returns nil.
 func (q *queue) next() *job {
 	best := -1
 	for i, l := range q.waiting {
-		if !l.paused && (q.only == nil || l == q.only) && (best < 0 || l.spent < q.waiting[best].spent) {
+		if q.serves(l) && (best < 0 || l.spent < q.waiting[best].spent) {
 			best = i
 		}
 	}
@@ -175,6 +199,9 @@ func (q *queue) leave(j *job) {
 	delete(q.queued, j.id())
 	j.line.bytes -= j.size()
 	q.bytes -= j.size()
+	if j.line.ofOutboxes {
+		q.fromOutboxes--
+	}
 }
 
 // charge counts one step of a job, and its bytes with the first. A debt is paid off as many times over as there are

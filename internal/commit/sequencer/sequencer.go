@@ -105,11 +105,11 @@ type Sequencer struct {
 	clock    clock
 	trials   docket
 	// These belong to the task. The head is nil until the tenure's first work.
-	head      *head
-	turn      turn
-	countdown roster.Countdown
-	stages    stages
-	company   company
+	head              *head
+	turn, backlogTurn turn
+	countdown         roster.Countdown
+	stages            stages
+	company           company
 
 	mu      sync.Mutex
 	queue   queue
@@ -138,9 +138,13 @@ func New(o Options) *Sequencer {
 		own.Close() // so that it keeps no goroutine
 		o.NewTask = func(func()) *loop.Task { return own.NewTask(func() {}) }
 	}
+	if o.Cores == nil {
+		o.Cores = new(Cores)
+	}
 	s := &Sequencer{Options: o, nonce: ids.Nonce(), born: time.Now(), countdown: o.Countdown, queue: newQueue(), held: map[jobID]time.Duration{}}
 	s.task, s.sweeper = s.newTask(s.step), s.newTask(s.sweep)
 	s.turn = turn{cores: o.Cores, granted: s.task.Kick}
+	s.backlogTurn = turn{cores: o.Cores.forBacklogs(), granted: s.task.Kick}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	return s
 }

@@ -58,7 +58,7 @@ func (s *Sequencer) end(cause error) {
 
 // letGo gives back what a tenure holds of the node's, and tells everyone who waits.
 func (s *Sequencer) letGo() {
-	s.turn.release()
+	s.releaseCores()
 	s.mu.Lock()
 	waiting := s.queue.drain()
 	for _, c := range s.rounds.Start() {
@@ -89,6 +89,9 @@ func (h *head) work() error {
 		} else if !ran {
 			if !lacksCore {
 				h.turn.release()
+				if !h.queue.callersOnly {
+					h.backlogTurn.release()
+				}
 				h.heavy = h.slow
 			}
 			return h.pause(min(wait, untilRound))
@@ -106,6 +109,7 @@ func (h *head) work() error {
 
 // runOne runs a job or a step of upkeep, if there is one. If it lacks a core for that, the task is kicked when it has one.
 func (h *head) runOne() (ran, lacksCore bool, err error) {
+	h.rationBacklog()
 	if (h.heavy || h.Cores.Work != nil) && h.hasWork() {
 		if !h.turn.take() {
 			h.task.KickAt(time.Now().Add(stalledAfter))
@@ -124,6 +128,23 @@ func (h *head) runOne() (ran, lacksCore bool, err error) {
 	return ran, false, err
 }
 
+// shortBacklog is how many queued writes may wait in a strand and still run as callers' transactions do.
+const shortBacklog = 8
+
+// rationBacklog lets a backlog of queued writes run only in its turn among the node's others. If all of a returning
+// crowd's strands ran theirs at once, each step of a commit that somebody waits for would come after all of them.
+func (h *head) rationBacklog() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	isLong := h.queue.fromOutboxes > shortBacklog
+	if !isLong {
+		h.backlogTurn.release()
+	}
+	if h.queue.callersOnly = isLong && !h.backlogTurn.take(); h.queue.callersOnly {
+		h.task.KickAt(time.Now().Add(stalledAfter))
+	}
+}
+
 // slowJob is longer than loading an ordinary schema takes.
 const slowJob = 5 * time.Millisecond
 
@@ -131,8 +152,13 @@ func (h *head) hasWork() bool { return h.hasWaiting() || h.unswept || !h.memory.
 
 // takeTime precedes work that may last minutes. Only its own strand need wait for that.
 func (h *head) takeTime() {
-	h.turn.release()
+	h.releaseCores()
 	h.task.Detach()
+}
+
+func (s *Sequencer) releaseCores() {
+	s.turn.release()
+	s.backlogTurn.release()
 }
 
 // pause gives up what the strand can do without, and has the task run again within a time unless the strand is idle.

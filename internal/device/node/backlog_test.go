@@ -42,3 +42,25 @@ func TestACrowdsBacklogsAreSpreadOutAndPaymentsPassThem(t *testing.T) {
 		c.devices[0].wantCount(strand.Fresh, phones*(writes+1))
 	})
 }
+
+func TestAMemberPaysWhileASlowLeaderRunsItsBacklog(t *testing.T) {
+	const capacity, writes = 100, 200
+	run(t, 1, 1, func(c *cluster) {
+		phone, last := c.devices[1], ""
+		c.devices[0].slowTo(capacity)
+		phone.mustExec(increment)
+		phone.node.Suspend()
+		for range writes {
+			last = phone.queue(increment)
+		}
+		phone.node.Resume()
+		time.Sleep(time.Second / 2)
+		began := time.Now()
+		phone.mustExec(increment)
+		paid := time.Since(began)
+		if w := phone.settled(last); w.State != outbox.Committed || paid > time.Second/5 || time.Since(began) < time.Second {
+			c.Errorf("paid after %v, and settled as %v after %v", paid, w.State, time.Since(began))
+		}
+		c.devices[0].wantCount(strand.Fresh, writes+2)
+	})
+}
