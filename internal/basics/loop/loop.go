@@ -162,7 +162,13 @@ func (l *Loop) work(r *runner) {
 	for wanted := true; wanted; _, wanted = <-r.wake {
 		l.mu.Lock()
 		for r.attached {
-			l.step(r)
+			if l.step(r) {
+				// On one core, the goroutines that read packets and sync would otherwise wait for the loop to be idle. The flush
+				// has been let go first: a busy node may be long in coming back here, and could send nothing meanwhile.
+				l.mu.Unlock()
+				runtime.Gosched()
+				l.mu.Lock()
+			}
 		}
 		kept := l.parked == nil && !l.closed
 		if kept {
@@ -177,15 +183,16 @@ func (l *Loop) work(r *runner) {
 }
 
 // step runs the next task without the lock, or detaches the runner if there is none.
-func (l *Loop) step(r *runner) {
+// It reports whether that was a flush which cut a turn short.
+func (l *Loop) step(r *runner) (cutsTurnShort bool) {
 	now := l.now()
 	from := l.nextQueue(now)
 	t := from.pop()
 	if t == nil {
 		l.detach(r)
-		return
+		return false
 	}
-	cutsTurnShort := from != &l.ready && l.ready.first != nil && l.nextQueue(now) == &l.ready
+	cutsTurnShort = from != &l.ready && l.ready.first != nil && l.nextQueue(now) == &l.ready
 	if l.ready.waited(now) >= behind && len(l.runners) < runtime.GOMAXPROCS(0) {
 		l.addRunner()
 	}
@@ -195,9 +202,6 @@ func (l *Loop) step(r *runner) {
 	l.mu.Unlock()
 	if !t.owner.Frozen.Load() {
 		task.Report(t.owner.Panicked, t.run)
-	}
-	if cutsTurnShort {
-		runtime.Gosched() // on one core, the goroutines that read packets and sync would otherwise wait for the loop to be idle
 	}
 	l.mu.Lock()
 
@@ -215,6 +219,7 @@ func (l *Loop) step(r *runner) {
 	} else if len(l.runners) > 1 && len(l.runners) > runtime.GOMAXPROCS(0) {
 		l.detach(r) // a busy loop never runs dry, so those that a jam has added would stay for good
 	}
+	return cutsTurnShort
 }
 
 func (l *Loop) nextQueue(now time.Duration) *queue {
