@@ -25,6 +25,7 @@ type turn struct {
 	owners []*guest
 	open   map[*guest]int
 
+	due       []queued
 	received  int
 	forwarded [hop.Classes]int
 	nonce     hop.Nonce
@@ -74,15 +75,20 @@ func (t *turn) finish() {
 // serve forwards what comes to one socket, until that is closed.
 func (s *Server) serve(socket datagram.Socket) {
 	shedder := new(shedder)
-	socket.Serve(func(packets []datagram.Packet) {
-		t := s.startTurn(socket)
-		t.shedder = shedder
-		for i := range packets {
-			shedder.observe(t.now, packets[i].Waited)
-			t.take(&packets[i])
-		}
-		t.finish()
-	})
+	socket.Serve(func(packets []datagram.Packet) { s.serveBatch(socket, shedder, packets) })
+}
+
+func (s *Server) serveBatch(socket datagram.Socket, shedder *shedder, packets []datagram.Packet) {
+	t := s.startTurn(socket)
+	t.shedder = shedder
+	for i := range packets {
+		shedder.observe(t.now, packets[i].Waited)
+		t.take(&packets[i])
+	}
+	if s.shaper != nil {
+		t.sendDue()
+	}
+	t.finish()
 }
 
 // take handles one packet. It reports whether that keeps its stream open, as only a new one from a proved address does.

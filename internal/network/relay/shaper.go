@@ -185,9 +185,19 @@ func (s *shaper) release(now time.Time, out []queued) (_ []queued, more bool) {
 	return out, !s.isEmpty()
 }
 
-// shape sends what has waited for the cap.
+// sendDue adds what has waited for the cap and may now leave, and reports whether any remains. A socket's reader does so
+// too, since on a busy core the timer's turn comes too seldom to use the cap.
+func (t *turn) sendDue() (more bool) {
+	t.due, more = t.shaper.release(time.Now(), t.due[:0])
+	for i := range t.due {
+		t.deliver(t.due[i].to, &t.due[i].frame)
+	}
+	clear(t.due)
+	return more
+}
+
+// shape sends what has waited for the cap, though no more packets come.
 func (s *Server) shape() {
-	var due []queued
 	for {
 		select {
 		case <-s.ctx.Done():
@@ -196,11 +206,7 @@ func (s *Server) shape() {
 		}
 		for more := true; more && task.Sleep(s.ctx, timing.Granularity); {
 			t := s.startTurn(s.sockets[0])
-			due, more = s.shaper.release(t.now, due[:0])
-			for i := range due {
-				t.deliver(due[i].to, &due[i].frame)
-			}
-			clear(due)
+			more = t.sendDue()
 			t.finish()
 		}
 	}

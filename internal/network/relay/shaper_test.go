@@ -192,3 +192,19 @@ func TestAVotersPingPassesItsOwnEntriesAtTheCap(t *testing.T) {
 		t.Error("it waits behind them")
 	}
 }
+
+func TestAReaderSendsWhatHasWaitedForTheCapThoughTheTimerNeverRuns(t *testing.T) {
+	withRelay(t, Config{}, func(t *testing.T, r *rig) {
+		settle()
+		frame, held := hop.Frame{Type: hop.TypeSend, Class: hop.Live, Body: make([]byte, 1000)}, newShaper(1e6, func(hop.Class) { t.Error("it was dropped") })
+		phone := &guest{Identity: hop.Identity{Key: r.visitor("phone").hello.Key}}
+		for held.isEmpty() {
+			held.pass(time.Now(), guestOf(0, 0), phone, &frame)
+		}
+		r.shaper = held
+		time.Sleep(2 * time.Millisecond)
+		if r.serveBatch(r.sockets[0], new(shedder), nil); !held.isEmpty() {
+			t.Error("the frame still waits")
+		}
+	})
+}
