@@ -79,6 +79,16 @@ func (c *circuit) review(now time.Time) {
 	}
 }
 
+// reviewDue returns when to wake for a review, or the zero time. With a peer that is no voter, a review only has the leg measured.
+// A host may have thousands of those at one relay, and the timer of one does for all.
+func (c *circuit) reviewDue(now time.Time) time.Time {
+	at, due := c.route.relay, c.choice.reviewAt
+	if due.IsZero() || at == nil || c.peer.is().voter || at.BookReview(now, due, c.Index) {
+		return due
+	}
+	return time.Time{}
+}
+
 // explain measures this side's leg when the route has got worse, in case that is to blame.
 func (c *circuit) explain(now time.Time, at *relayconn.Conn, wait time.Duration) {
 	t := &c.choice

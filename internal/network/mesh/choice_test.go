@@ -365,3 +365,25 @@ func sendByLossyUDP(t *testing.T, streamLoss float64) {
 		}
 	}
 }
+
+func TestAHubKeepsOneTimerForASlowRelayAndNotOneForEachPhone(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		const phones = 40
+		r := startRegion(t, 1, phones)
+		r.slowest(10*time.Second, 100*time.Millisecond)
+		r.SetLink(relayHost(0), packetnet.Link{Delay: 50 * time.Millisecond})
+		r.slowest(3*time.Second, 100*time.Millisecond)
+		time.Sleep(time.Second)
+		r.hub.mu.Lock()
+		defer r.hub.mu.Unlock()
+		timers := 0
+		for _, p := range r.hub.schedule.timers {
+			if p.turn.at.Equal(p.current.choice.reviewAt) {
+				timers++
+			}
+		}
+		if timers == 0 || timers > phones/4 {
+			t.Errorf("it has %d", timers)
+		}
+	})
+}

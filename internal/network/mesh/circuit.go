@@ -169,7 +169,7 @@ func (c *circuit) serve(now time.Time) time.Time {
 	}
 	c.review(now)
 	if !c.Busy() && c.Deadline().IsZero() && !c.FlightDue() && c.punch.tries == 0 && (queue == nil || queue.Len(now) == 0) {
-		return c.choice.reviewAt
+		return c.reviewDue(now)
 	}
 	if c.dropStaleRoute(now); !c.route.isSet() {
 		if queue == nil {
@@ -193,7 +193,7 @@ func (c *circuit) serve(now time.Time) time.Time {
 	if c.transmit(now, queue) == turnPackets {
 		p.mesh.schedule.now(p)
 	}
-	return timing.Earlier(timing.Earlier(c.Deadline(), c.judgeAt), timing.Earlier(c.choice.reviewAt, c.tryPunch(now)))
+	return timing.Earlier(timing.Earlier(c.Deadline(), c.judgeAt), timing.Earlier(c.reviewDue(now), c.tryPunch(now)))
 }
 
 func (c *circuit) transmit(now time.Time, queue *session.Queue) (packets int) {

@@ -37,6 +37,9 @@ type leg struct {
 	// scar is the most that an ailment has added to the wait, faded as of scarredAt.
 	scar      time.Duration
 	scarredAt time.Time
+	// reviewAt is when the leg will next be looked at, and reviewer the index of the session that will.
+	reviewAt time.Time
+	reviewer uint32
 
 	// unmeasured counts the packets in both directions since the last ping.
 	unmeasured int
@@ -105,6 +108,15 @@ func (c *Conn) CompareWith(now time.Time, rival *Conn) time.Time {
 	c.Check(now)
 	rival.Check(now)
 	return now.Add(gap + rand.N(timing.ReviewGap/2)) // out of step with a relay that stalls regularly
+}
+
+// BookReview reports whether a session's look at the leg would be the next, and if so expects it.
+func (c *Conn) BookReview(now, at time.Time, session uint32) bool {
+	if session != c.reviewer && now.Before(c.reviewAt) && !at.Before(c.reviewAt) {
+		return false
+	}
+	c.reviewAt, c.reviewer = at, session
+	return true
 }
 
 // noteTrip takes the time that the relay took to answer a ping.
