@@ -352,5 +352,28 @@ In the second run up to 58% of a host's time was withheld, and syncs took up to 
 
 ## Where the payments wait
 
-**The question for a cluster.** In the storm's first seconds, does a busy payment wait on its device, on the way, in the leader's queue or for its commit? On one machine the waking phones take the hosts' cores, so every part grows.
-The 13 machines above are the fewest that keep each host and relay apart from 5,000 phones.
+Earlier runs on one machine let the waking phones take the hosts' cores. This time the three hosts had cores to themselves, and a temporary patch timed every queue in each second:
+the sockets, the door, the inboxes, the loop, the leader's lines, the peers that were ready to send, the sessions and the relays' caps. With 5,000 phones, and four cores for the hosts and relays, the collapse came at the first try.
+
+| Queue | What we saw | Cause | Change |
+|---|---|---|---|
+| The member's line at the leader | The busiest strand refused over half its payments from 16 s to 28 s, while the other two answered in 150 to 250 ms | 500 of the phones belong to its members, and a payment stood behind their queued writes. It was refused for that wait, and its device then closed its window | Queued writes have their own line |
+| The hosts' cores | The loop's slowest tenth of steps waited 7 to 110 ms, and a commit takes about eight | Ten strands with backlogs took both of a host's cores | Backlogs take turns at half the cores |
+| Peers that were ready to send | The median urgent message, resends included, had waited 200 to 300 ms as it left | The loop gave way to other goroutines while it still held the flush, so no other runner could send. We found that by reading | It lets go first |
+| A relay's cap | Live packets waited up to 200 ms and were dropped, at 19 Mbit/s of 90 | Only a timer emptied that queue, by 4 ms' worth at a time, and on a busy core it ran far less often | The socket's reader empties it too |
+| Peers that were ready, again | 15,000 turns a second, at a host that got 1,600 probes | A relay seemed to ail, so each phone's circuit woke every 100 ms to have the same leg measured | One timer for each relay |
+
+**Wrong guesses.** We had blamed handshakes, but the hosts made none: the lab's phones sleep for minutes, and keep their sessions. **Phones that were really away for two weeks would need two or three each, so the lab's storm is milder than the brief's.**
+Nor did the queued writes need more pacing. They now go in one message after their appointment, and not eight at a time, which removes a rule. Their wait also counted as the leader's slowness, which may be why leads moved.
+
+Putting a payment ahead of the queued writes in one line would have kept a member to one share, but a member who never stops paying would never settle its outbox. So a member with both now gets two shares.
+
+These runs are **scaled down** by half: 2,500 phones 40 MB behind, for 45 s, beside 367 payments a second. The hosts shared three cores and the relays one. The phones' cores were crowded by other work, and leads fell differently in each run, so only large differences count.
+
+| Of about 16,500 busy payments | Caps | Over 140 ms | Over 200 | Over 500 | Refused | All phones had paid |
+|---|---|--:|--:|--:|--:|--:|
+| 8946a050 | 50 Mbit/s | 3,929 | 799 | 205 | 130 | 3.3 s |
+| The first four changes | 50 | 2,388 | 440 | 6 | 5 | 3.0 s |
+| All five | 100 | 1,949 | 447 | 0 | 0 | 2.0 s |
+
+**The question for a cluster.** Does that hold with 5,000 phones a whole gigabyte behind, which needs more disk than one machine has? The 13 machines above are the fewest that keep each host and relay apart from the phones.
