@@ -216,8 +216,10 @@ func (l *Loop) step(r *runner) (cutsTurnShort bool) {
 	}
 	if len(l.runners) == 0 {
 		l.attach(r)
-	} else if len(l.runners) > 1 && len(l.runners) > runtime.GOMAXPROCS(0) {
-		l.detach(r) // a busy loop never runs dry, so those that a jam has added would stay for good
+	} else if len(l.runners) > 1 && len(l.runners) > runtime.GOMAXPROCS(0) && l.ready.first != nil {
+		// A busy loop never runs dry, so those that a jam has added would stay for good.
+		// One that ends a turn stays for the flushes, since all the others may be stuck.
+		l.detach(r)
 	}
 	return cutsTurnShort
 }
