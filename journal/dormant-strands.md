@@ -20,6 +20,20 @@ A watcher, a queued write or a lagging follower also keeps it open. Health check
 The records of strands that were open together lie scattered through the heap, which Go doesn't compact: a coarse profile of the 621 MB found about 200 alive.
 At a start the node therefore folds every second while it opens one strand after another, which took it from 351 MB to 243. One run with that used 4% of a core and sent 220 kB in 30 s. We didn't trace it, and later runs didn't repeat the traffic.
 
+## Less garbage while strands open
+
+A dump of the heap showed which allocations keep each span from being returned. After a start, 95 MB were alive in 167 MB of spans. After making the strands, 106 were alive in 465, from over forty places, of which the worst pinned 30 MB. So no single record is to blame.
+What is kept of a strand is scattered among the garbage of opening the others. So a node that is opening strands now collects after each hundred, if a fifth as much is garbage as is alive, and gives back 16 MB where it waited for up to 64.
+
+| Three hosts that were started with 10,000 strands, once each | MB at rest | The most of three looks | Seconds of processor for the start |
+|---|---|---|---|
+| Before | 211 to 216 | 289 | 35 |
+| `GOGC=20` | 177 to 184 | | 50 |
+| **That rule** (02de994d) | 175 to 183 | 192 | 40 |
+
+The two changes were not measured apart. Payments raise the allowance with their own garbage: in one restart beside 400 a second, their p99 was 6.5 ms.
+A host that has just made its strands took **429 MB** and 2.5% of a core, and the worst had 402 MB and 0.9% after that restart. Thousands of its strands were open at once, so the target is still missed there.
+
 Next we would copy each record into one slab without pointers, and answer a restarted fellow from the record.
 
 ## What testing found

@@ -67,6 +67,61 @@ Early verdicts at first gained nothing: a round's verdicts are added at its end,
 
 **The price** is 11 conflicts a commit in place of 2.4, and so the application's work. One that gives up after a few tries fares worse. The oldest are also those most likely to hang up in flight, if they state no deadline. We did not measure that.
 
+## Three rivals that can win
+
+**The claim above that only a shorter round could gain more was wrong.** Twenty more accounts are only ever paid, by 9% of payments, so a round of 100 ms has room for 21.7 winners. Quiet payees are scarce too, so the bound is about 217 a second at 100 ms, and 240 at 80.
+A model of the rounds gave 190 at 103 ms, as measured, and 1.5 more for each millisecond saved.
+
+A trace of each round showed that all forty devices work in the same 13 ms, and that no function stands out there. So the work had to be less, and that meant fewer rivals.
+Six were needed because a line is mostly payments to the few popular accounts: the others have left it.
+
+A retry can be tied to its loser after all, by when it begins. So a device now tells its losers one at a time, and the next transaction to begin within 5 ms inherits the rows as its *subject*. Subjects take turns, and one with many waiting gives way. A wrong guess changes only the order of the line.
+
+| In the model: commits a second; conflicts a commit | 103 ms | 92 ms |
+|---|---|---|
+| Six rivals, oldest first | 190; 11.2 | 206; 11.5 |
+| With augmenting paths in the matching, as all below have | 194; 10.9 | 208; 11.4 |
+| Three rivals | 179; 5.5 | 195; 5.7 |
+| Three, with the fewest losses first | 182; 5.4 | 199; 5.6 |
+| Three, by turns of subjects | 191; 5.1 | 207; 5.3 |
+| And crowded subjects give way | 196; 4.9 | 212; 5.1 |
+| **And each lost round moves a device up** | 199; 4.8 | 215; 5.1 |
+| The same, with four lost rounds before it goes first. The worst member's share falls from 0.59 to 0.53 | 201; 4.8 | 216; 5.0 |
+| The leader plans each round ahead from the whole backlog, and devices run only what is planned or new | 204; 1.9 | 218; 1.8 |
+
+The last was not built. It would have the shortest round, but needs new messages, and rests wholly on the guess.
+
+These are single runs of 15 s on 32 quiet cores, from builds with the trace:
+
+| Build | Commits a second | A round, ms |
+|---|---|---|
+| Before, in runs of 10 s | 188.5, 190.0, 189.5 | 102 to 106 |
+| Four rivals, and augmenting paths | 187.7, 185.8 | 99, 100 |
+| Four, and turns of subjects | 195.7, 195.0 | 100 |
+| Four, with both | 197.1, 196.7 | 100, 101 |
+| Three, with both | 195.6, 193.9 | 98, 99 |
+| And crowded subjects give way, and the leader asks its followers before it seals | 201.5 | 98 |
+| **And losers wait an eighth of a trip** (f86c2aae) | 202.6, 205.9, 205.9 | 95 to 97 |
+| The same with four rivals | 203.9 | 97 |
+| The same with no guess: three rivals; four | 187.1; 191.3 | 95; 97 |
+
+So holding losers back, which had failed on the first try, gains about 2%. **An application that waits before it retries gets the last row:** the old rate, with half the conflicts.
+
+A round now spends 3 ms at the leader, 1 at the follower, 3 in reaching forty devices, 3 in their syncs to one shared disk, and 4 in their applications.
+
+Other sizes ran on the virtual clock, where work takes no time and so fewer rivals shorten nothing. Each is one run unless it gives a range.
+
+| Members; offered a second | Before: commits a second; conflicts a commit | After |
+|---|---|---|
+| 4; 40 | 25; 9.0 | 25; 4.3 |
+| 8; 80 | 46; 9.4 | 48; 5.0 |
+| 20; 200 | 116; 10.8 | 120; 5.1 |
+| 20; 200, on `mobile` | 66; 8.7 | 68; 4.0 |
+| 60; 600 | 309; 12.5 | 316; 6.3 |
+| 40; 150, in five runs | 114 to 119; 8.2 to 9.8 | **112 to 115**; 7.5 to 7.7 |
+
+The last is a loss of about 3% where lines are short. Neither more rivals nor telling losers at once undid it, and we didn't find its cause.
+
 ## Turns
 
 Closing the gate sooner would not have helped two devices: both would send a chain to each round, and one would lose. So a device whose insert has conflicted now asks for the turn before each chain.
@@ -81,3 +136,7 @@ The request is an empty question, so the courier resends it and follows a new le
 At first a loser kept the turn, to spare it the asking. After a change of leader, one run in nine then had a device that thought it had the turn, never asked, and lost to each holder.
 
 A device forgets after a minute that its transactions conflict, so each has a conflict or two a minute. One that is given the turn and has gone costs the rest up to half a second.
+
+**Unused turns.** One that kept asking and never sent a chain cost them that every time. In a scripted minute, two devices beside it had 171 turns of a possible 600.
+It is now passed over for four times as long as it kept others waiting, and they have at least 470. Time in which nobody waited isn't charged, so a lone device whose caller gave up loses nothing.
+Serving the least served first would not have done: between two devices' turns the idler is often the only one asking. A device that uses each turn, but late, still holds it for up to a second, as one on a slow link must.
