@@ -82,3 +82,23 @@ The lead moved about 110 times a second, and we suspect the collections, which l
 
 Each device with no copy asked for its outline as it started, which made a voter ask the others for a read index. Its probe now names the outline, and the leader says whether that is current.
 At `--scale 0.02`, in one run each, the hosts' messages for a payment fell from 13.2 to 11.3. Their time didn't change measurably, at 6.8 and 6.9 ms on a busy machine. Both runs above had this.
+
+## The collapse at the relays' caps
+
+At 1,250 a second the payments needed under 60% of the caps. But once hosts were slow, each phone tried more relays, and made eight connections. The full relays then dropped their own answers to pings, so phones took them for dead, and tried TCP too.
+At the peak, TCP and its handshakes took 37% of a relay's time, and phones sent 47 kB for each payment, against 3. The relay turned newcomers away only when it was short of processor time, and never for its cap.
+
+`payday --scale 0.01 --load 4 --cap-mbit 1 --phases steady,x2` collapses in the same way, from a goodput of 97 a second to 4. Our one machine was too busy to compare cures on, so these are single runs of real meshes and relays on the virtual clock, with no TCP and with hosts that only echo.
+1,360 phones woke in 8 s, beside six relays of 80 kB/s, and each waited up to 6 s.
+
+| Change | Paid | Within 1 s, each second | Connections | Phones sent, MB |
+|---|--:|--:|--:|--:|
+| None | 188 | 0 | 7,622 | 21.9 |
+| A phone keeps to its own three relays after a silence | 189 | 0 | 5,833 | 21.3 |
+| **A relay whose cap a crowd has filled tells newcomers to wait** | 757 | 12 | 6,209 | 10.7 |
+| Both | 792 | 13 | 3,710 | 8.6 |
+| The relay's rule, and a phone that is told to wait tries no other relay | 794 | 19 | 2,772 | 6.3 |
+| All three | 789 | 22 | 2,210 | 6.3 |
+
+Only the relay's rule was kept. A relay that crawls also says that it is busy, so the last change would hold its phones for 8 s. The first would slow the search for a voter that is no hub.
+Our first form turned tickets away too, and so the hosts as they came back. In the lab it answered almost nobody, though at a load average of 267.

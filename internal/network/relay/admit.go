@@ -39,6 +39,8 @@ func (t *turn) admit(up hop.Up, p *datagram.Packet) {
 		}
 	case !t.checker.HasPass(up):
 		t.refuse(p, up.Conn, hop.WrongPass)
+	case !t.turnstile.admits(t.now): // those with tickets, such as storage, have sessions to go on with
+		t.refuse(p, up.Conn, hop.Busy)
 	default:
 		if h := t.opened.find(up.Conn); h != nil {
 			t.welcome(h, up, p)

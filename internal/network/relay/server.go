@@ -85,6 +85,7 @@ type Server struct {
 	favours     *favours
 	board       rendezvous.Board
 	shaper      *shaper
+	turnstile   *turnstile
 	meter       *meter
 	bans        bans
 	lock        io.Closer
@@ -158,6 +159,7 @@ func (s *Server) start(c Config) (err error) {
 	s.running.Go(func() { s.keepLasting(lasting) })
 	if c.Bandwidth > 0 {
 		s.shaper = newShaper(c.Bandwidth, func(class hop.Class) { s.metrics.dropped[class].Inc() })
+		s.turnstile = newTurnstile(s.shaper)
 		s.running.Go(s.shape)
 	}
 	if s.listener != nil {
