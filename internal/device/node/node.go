@@ -241,7 +241,6 @@ func (n *Node) start() (err error) {
 		n.spawn(n.askFellows)
 	}
 	d.Witness.Start(d.Network, d.Awake)
-	d.Donor.AwaitTurn = d.Network.Loop().AwaitTurn
 	n.door = newDoor(n.device.Network.Loop(), func(s *slot, a arrival) { n.enqueue(s, a, false) }, n.sayBusy)
 	close(n.ready)
 	n.spawn(func() { n.resumeErasures(unfinished) })

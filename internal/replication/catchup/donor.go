@@ -30,11 +30,8 @@ const (
 type Donor struct {
 	// OnDamage, if set before the first Serve, is told when one of a strand's own pages can't be read.
 	OnDamage func(ids.Strand)
-	// AwaitTurn, if set by then, waits for as long as the node's live work now has to.
-	AwaitTurn func()
 
-	workers  chan struct{} // bounds the CPU and disk that catch-up takes from live work
-	courtesy chan courtesy
+	workers chan struct{} // bounds the CPU and disk that catch-up takes from live work
 
 	mu      sync.Mutex
 	visits  map[ids.Strand]map[ids.Device]*visit
@@ -75,15 +72,12 @@ func (v *visit) holds(state *catchuppb.State) bool {
 
 // NewDonor returns a donor that uses at most a quarter of the cores, and at most four.
 func NewDonor() *Donor {
-	d := &Donor{
-		courtesy: make(chan courtesy, 1),
-		workers:  make(chan struct{}, min(4, max(1, runtime.GOMAXPROCS(0)/4))),
-		visits:   map[ids.Strand]map[ids.Device]*visit{},
-		pins:     map[ids.Strand][]*pin{},
-		opening:  map[ids.Strand]int{},
+	return &Donor{
+		workers: make(chan struct{}, min(4, max(1, runtime.GOMAXPROCS(0)/4))),
+		visits:  map[ids.Strand]map[ids.Device]*visit{},
+		pins:    map[ids.Strand][]*pin{},
+		opening: map[ids.Strand]int{},
 	}
-	d.courtesy <- courtesy{}
-	return d
 }
 
 // OldestPin returns the index after which a strand's receivers need the log, or soon will.

@@ -98,7 +98,6 @@ type job struct {
 	visit    *visit
 	snapshot *store.Snapshot // retained
 	tail     *tail
-	isLong   bool
 }
 
 func (d *Donor) serve(ctx context.Context, who visitor, h Holdings, r *catchuppb.Request) (reply *catchuppb.Reply, err error) {
@@ -109,9 +108,6 @@ func (d *Donor) serve(ctx context.Context, who visitor, h Holdings, r *catchuppb
 	}
 	defer j.snapshot.Release()
 
-	if j.isLong && weight > 0 && !h.Pressing && d.AwaitTurn != nil {
-		d.giveWay(ctx, weight)
-	}
 	queued := time.Now()
 	select {
 	case d.workers <- struct{}{}:
@@ -230,7 +226,6 @@ func (d *Donor) admit(who visitor, head *store.Snapshot, j *job) (refusal *catch
 		j.snapshot, v.pin.used = v.pin.snapshot, now
 	}
 	j.snapshot.Retain()
-	j.isLong = v.seated && !v.size.isSmall()
 	d.queued++
 	return nil
 }
