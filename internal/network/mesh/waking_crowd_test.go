@@ -1,3 +1,5 @@
+//go:build !race
+
 package mesh
 
 import (
@@ -33,6 +35,7 @@ func (d *device) wakeAndPay(patience time.Duration) (paid bool) {
 	}
 }
 
+// Its handshakes would take a minute under the race detector.
 func TestCappedRelaysGoOnServingACrowdThatIsTwiceTooLarge(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		const crowd, perSecond = 400, 65
