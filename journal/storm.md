@@ -377,3 +377,4 @@ These runs are **scaled down** by half: 2,500 phones 40 MB behind, for 45 s, bes
 | All five | 100 | 1,949 | 447 | 0 | 0 | 2.0 s |
 
 **The question for a cluster.** Does that hold with 5,000 phones a whole gigabyte behind, which needs more disk than one machine has? The 13 machines above are the fewest that keep each host and relay apart from the phones.
+If the first seconds still miss there, a second, short run with the timing patch is to say in which queue.

@@ -23,7 +23,7 @@ const (
 	bulkLasts, bulkGarbage = 2 * time.Second, 4 << 20
 	// A node with more than largeScan to scan delays payments whenever it collects. While it is busy it aims to collect
 	// only every collectEvery, with at most garbagePerScanned bytes of garbage for each that it scans.
-	largeScan         = 64 << 20
+	largeScan         = 16 << 20
 	collectEvery      = 30 * time.Second
 	garbagePerScanned = 5
 	// While it opens one strand after another, it collects as often as this, if that finds a fifth as much garbage as is alive.
