@@ -131,3 +131,9 @@ After a relay's death the relays' bulk rose from 29 to over 140 MB a second, and
 **At 24,000 a second** the hosts used only 23 of their 48 cores, but dropped about 100,000 messages a second. The relays had 10 of their 12 cores in use and shed live packets, and the devices' timers ran up to 3.9 s late. So that row shows the limits of the relays and the lab too.
 
 **Small savings that the earlier profiles show, and that were not made.** Comparing voters takes 6% of a host, over half of it in summing losses again for each verdict. Ranking a peer's relays at each review of a circuit takes 4% while a relay is dead.
+
+## The third question for many machines
+
+Busy voters [now say so](busy-voters.md). Only the full size has the crowd that was refused: is the audit clean, and what are the final code's figures?
+And are copies what makes a relay's death so costly? That phase wakes devices that are up to 2 GB behind, on links with no caps. With f5f873c7, which is reverted, long copies rest while a host's loop is behind. A second run on the same network tries that.
+The cluster is the same, with 18 machines for the devices.
