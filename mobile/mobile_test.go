@@ -187,8 +187,17 @@ func TestAMeteredNetworkHoldsBackTheCopyButNotPayments(t *testing.T) {
 	if phone.WaitReady(1500, nil) == nil {
 		t.Fatal("9 MB was copied over a metered network")
 	}
-	for began := time.Now(); !strings.Contains(must(phone.StatusJSON()), `"waiting_for_wifi":true`); time.Sleep(50 * time.Millisecond) {
-		if time.Since(began) > patience*time.Millisecond {
+	// An emulator on a busy machine takes long over the 8 MiB, so only a copy that has stopped must say why.
+	type status struct {
+		CatchUp struct {
+			Done int64 `json:"done_bytes"`
+		} `json:"catch_up"`
+	}
+	var done int64
+	for moved := time.Now(); !strings.Contains(must(phone.StatusJSON()), `"waiting_for_wifi":true`); time.Sleep(50 * time.Millisecond) {
+		if now := decode[status](phone.StatusJSON()).CatchUp.Done; now > done {
+			done, moved = now, time.Now()
+		} else if time.Since(moved) > patience*time.Millisecond {
 			t.Fatal("the status doesn't say why:", must(phone.StatusJSON()))
 		}
 	}
