@@ -81,6 +81,8 @@ The slowest 1% of payments waited 0.17 to 0.19 s when calm, and up to 0.54 s dur
 **Every drain took 81 s, and all the unanswered payments were in drains.** 80 s is four turns, which is how long a host waited before it looked at a strand whose last step it had not heard of. It now looks at once.
 The refusals were `overloaded`. We take that to come from the draining host, which had a part in up to 96 moves of each fellow while it still led payments. Moves of a strand in no danger now go 24 at a time. That cause is a guess.
 
+**The question for a borrowed machine:** which rule refuses those payments, and does it still do so when one run has the cores to itself? A drain of 149 strands on the virtual clock refused none, and the development machine had no 14 cores to spare.
+
 ## What a review found
 
 | Fault | Fix |

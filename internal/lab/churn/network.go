@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -43,7 +44,19 @@ type network struct {
 func nameOf(strand int) string { return fmt.Sprintf("circle-%05d", strand) }
 
 func (n *network) payer(strand int) *strandline.Strand {
-	return n.books[strand].Payers[0].(load.Embedded).Strand
+	return n.books[strand].Payers[0].(till).Strand
+}
+
+// till is a payer that logs each try which gets no answer. There should be none, and only its words say who refused it.
+type till struct{ load.Embedded }
+
+func (t till) BatchOnce(ctx context.Context, key string, statements []load.Statement) error {
+	began := time.Now()
+	err := t.Embedded.BatchOnce(ctx, key, statements)
+	if err != nil && !errors.Is(err, strandline.ErrRejected) {
+		log.Printf("%s (%s), after %v: %v", t.Strand.Name(), t.Strand.ID(), time.Since(began).Round(time.Millisecond), err)
+	}
+	return err
 }
 
 func (s *Scenario) start(ctx context.Context, env rig.Env) (*network, error) {
@@ -111,6 +124,6 @@ func (n *network) found(ctx context.Context, i int, key migration.Key) error {
 		return fmt.Errorf("invite a payer: %w", err)
 	}
 	payer, err := n.EmbeddedNodes()[i%n.Devices].Join(ctx, invitation.Link, strandline.JoinOptions{As: "payer", NoCopy: true})
-	n.books[i].Payers = []load.DB{load.Embedded{Strand: payer}}
+	n.books[i].Payers = []load.DB{till{load.Embedded{Strand: payer}}}
 	return err
 }
