@@ -102,7 +102,7 @@ var errUnwanted = errors.New("the caller has left the loop")
 
 // readLog moves a cursor past each commit that it yields.
 func (s *Strand) readLog(ctx context.Context, cursor *Position, yield func(Commit, error) bool) error {
-	return s.readSteps(ctx, cursor, func(position Position, record *changelogpb.Record, step *changelogpb.Step) error {
+	return s.readSteps(ctx, cursor, nil, func(position Position, record *changelogpb.Record, step *changelogpb.Step) error {
 		difference, err := s.differenceOf(ctx, position, step)
 		device, _ := ids.DeviceFrom(step.GetDevice()) // the leader wrote it
 		if err == nil && !yield(Commit{
@@ -115,10 +115,11 @@ func (s *Strand) readLog(ctx context.Context, cursor *Position, yield func(Commi
 	})
 }
 
-// readSteps moves a cursor past each commit that visit accepts.
-func (s *Strand) readSteps(ctx context.Context, cursor *Position, visit func(Position, *changelogpb.Record, *changelogpb.Step) error) error {
+// readSteps moves a cursor past each commit that visit accepts. Unless vacating is nil, it may pass over those that
+// vacated none of the row ids which that encodes.
+func (s *Strand) readSteps(ctx context.Context, cursor *Position, vacating []byte, visit func(Position, *changelogpb.Record, *changelogpb.Step) error) error {
 	for goal := Position(0); goal == 0 || *cursor < goal; {
-		answer, err := s.strand().AskChangelog()(ctx, &changelogpb.Query{After: *cursor, FromStart: *cursor == 0})
+		answer, err := s.strand().AskChangelog()(ctx, &changelogpb.Query{After: *cursor, FromStart: *cursor == 0, Vacating: vacating})
 		if err != nil {
 			return err
 		}

@@ -150,7 +150,7 @@ func (s *Strand) replacedSince(ctx context.Context, position Position, checked *
 		id    any
 	}
 	doubtful := map[rowID]engine.RowChange{}
-	err = s.readSteps(ctx, checked, func(at Position, _ *changelogpb.Record, step *changelogpb.Step) error {
+	err = s.readSteps(ctx, checked, engine.NewIDs(rows).Append([]byte{}), func(at Position, _ *changelogpb.Record, step *changelogpb.Step) error {
 		suspects := rowsAmong(rows, programs.DecodeRowIDs(step.GetVacated()))
 		if len(suspects) == 0 || len(deleted) > 0 || cancels(at) {
 			return nil

@@ -59,3 +59,20 @@ func TestCommitsCanBeUndoneFromTheLastToTheFirst(t *testing.T) {
 		s.shows("SELECT item, paid FROM orders", "[[figs 0]]")
 	})
 }
+
+func TestAnUndoIsNotSentTheCommitsThatGaveNoneOfItsIDsAway(t *testing.T) {
+	tell(t, orders+", ('plums', 0, ''); CREATE TABLE notes(body)", func(s story) {
+		figs, plums := s.write("UPDATE orders SET paid = 1 WHERE rowid = 1"), s.write("UPDATE orders SET paid = 1 WHERE rowid = 2")
+		const parts = 20
+		for range parts {
+			s.write("DELETE FROM notes; INSERT INTO notes VALUES (randomblob(100000))")
+		}
+		s.write("DELETE FROM orders WHERE rowid = 2; INSERT INTO orders VALUES ('pears', 1, '')")
+		s.is(errOf(s.Admin.Undo(s.Context(), plums)), strandline.ErrConflict)
+		began := time.Now()
+		if must(s.Admin.Undo(s.Context(), figs)); time.Since(began) > 2*parts*testkit.Hop {
+			s.Error("it took a round trip for each part of the history:", time.Since(began))
+		}
+		s.shows("SELECT item, paid FROM orders", "[[figs 0] [pears 1]]")
+	})
+}

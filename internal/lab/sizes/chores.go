@@ -24,7 +24,7 @@ import (
 // Chores lists what can be done among payments. Another member than the payer does each, except own-blobs.
 var Chores = []string{
 	"blobs", "own-blobs", "large-blobs", "live-queries", "index-ledger", "bulk", "script", "runaway", "runaway-read", "export", "join",
-	"add-column", "create-index", "drop-table", "drop-in-steps",
+	"add-column", "create-index", "drop-table", "drop-in-steps", "undo",
 }
 
 const (
@@ -262,7 +262,13 @@ func (r *run) timeChore(ctx context.Context, name string) (c Chore, err error) {
 	if err != nil {
 		return c, err
 	}
-	t, spent := r.task(name), r.voterCPU()
+	t := r.task(name)
+	if name == "undo" {
+		if t, err = r.undo(ctx); err != nil {
+			return c, err
+		}
+	}
+	spent := r.voterCPU()
 	defer r.profile(ctx, leader, name)()
 	c.Beside, err = r.payers.During(ctx, r.Watch, func() error {
 		load.SleepUntil(ctx, time.Now().Add(r.Watch/10))

@@ -32,6 +32,8 @@ type Scenario struct {
 	// Rounds is how many times the interfaces take turns at each read, and the sizes at payments.
 	Rounds int
 	Chores []string
+	// Since is how many payments follow the mistake that is undone.
+	Since int
 	// RelayMbit, unless 0, sends all traffic through a relay of that bandwidth.
 	RelayMbit int
 	// Profiles, if set, is a folder for a CPU profile of the leader during each chore.

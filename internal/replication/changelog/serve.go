@@ -11,6 +11,7 @@ import (
 	"github.com/strandline/strandline/internal/basics/failure"
 	pb "github.com/strandline/strandline/internal/replication/changelog/changelogpb"
 	"github.com/strandline/strandline/internal/replication/replica"
+	"github.com/strandline/strandline/internal/sql/programs"
 )
 
 // Ask puts a query to a voter.
@@ -130,8 +131,34 @@ func (a *Archive) Answer(run *pb.Run, q *pb.Query, floor uint64) (*pb.Answer, er
 		return nil, failure.New(failure.Invalid, "the strand has not reached position %d, and is at %d", after, run.GetTo().GetPosition())
 	case q.GetBackFrom() != nil:
 		return a.backwards(run, after, q.GetBackFrom())
+	case q.Vacating != nil:
+		return a.nextVacating(run, after, q.GetVacating())
 	}
 	return a.forwards(run, after)
+}
+
+// nextVacating is forwards, from the first record that vacated one of some ids. An undo must rule those out among all the
+// commits since its own, which are far too many to send. If there is none for a long way, the answer only says how far it got.
+func (a *Archive) nextVacating(run *pb.Run, after uint64, encoded []byte) (*pb.Answer, error) {
+	// These bound the work for one answer.
+	const maxScanned, maxEncoded = 256 * partBytes, 1024
+	answer, wanted := &pb.Answer{Position: after, Latest: run.GetTo().GetPosition()}, programs.EveryRowID()
+	if len(encoded) <= maxEncoded {
+		wanted = programs.DecodeRowIDs(encoded)
+	}
+	isWanted := func(s *pb.Step) bool { return wanted.Meets(programs.DecodeRowIDs(s.GetVacated())) }
+	scanned := 0
+	err := a.scan(a.key(after+1, 0), run.GetEndKey(), func(r *pb.Record, size int) bool {
+		if dropThrough(r, after); startOf(r).GetPosition() != answer.GetPosition() || slices.ContainsFunc(r.GetSteps(), isWanted) {
+			return false
+		}
+		answer.Position, scanned = r.GetPosition(), scanned+size
+		return scanned < maxScanned
+	})
+	if err != nil || scanned >= maxScanned && answer.GetPosition() > after {
+		return answer, err
+	}
+	return a.forwards(run, answer.GetPosition()) // which also reports a gap
 }
 
 func (a *Archive) forwards(run *pb.Run, after uint64) (*pb.Answer, error) {

@@ -41,11 +41,7 @@ func MetKeyAction(err error) bool {
 // With keysOff it sets off no foreign key's action, but then has every key of the strand checked.
 func UndoProgram(position, checked uint64, changes []RowChange, keysOff bool) ([]byte, error) {
 	statements := []programs.Statement{{SQL: "PRAGMA defer_foreign_keys = ON"}}
-	var ids programs.RowIDs
 	for _, r := range changes {
-		if id, ok := r.NewID(); ok {
-			ids.Add(r.Table.Name, id)
-		}
 		statements = append(statements, r.mustStand(r.String()+" has changed since"))
 	}
 	// Deleting comes first and inserting last, so that no key is taken twice.
@@ -66,7 +62,7 @@ func UndoProgram(position, checked uint64, changes []RowChange, keysOff bool) ([
 		}
 	}
 	statements = append(statements, programs.Statement{SQL: "SELECT require(total_changes() = ?, ?)", Args: []any{len(changes), reasonKeyAction}})
-	undo := programs.Undo{Position: position, Checked: checked, RowIDs: ids.Append(nil)}
+	undo := programs.Undo{Position: position, Checked: checked, RowIDs: NewIDs(changes).Append(nil)}
 	return programs.OneShot(statements, programs.OneShotOptions{Undoes: undo, ForeignKeysOff: keysOff})
 }
 
@@ -81,6 +77,16 @@ func (r RowChange) NewID() (id int64, ok bool) {
 		id, ok = r.New[0].(int64)
 	}
 	return id, ok
+}
+
+// NewIDs returns the ids of the rows that a commit left.
+func NewIDs(changes []RowChange) (ids programs.RowIDs) {
+	for _, r := range changes {
+		if id, ok := r.NewID(); ok {
+			ids.Add(r.Table.Name, id)
+		}
+	}
+	return ids
 }
 
 func (r RowChange) either() []any {

@@ -412,7 +412,9 @@ type Query struct {
 	// The asker is filling its own gap, so the voter is not to ask others in turn.
 	Mending bool `protobuf:"varint,5,opt,name=mending,proto3" json:"mending,omitempty"`
 	// Asks only how many positions the archive lacks. A storage device answers that before it votes.
-	Progress      bool `protobuf:"varint,6,opt,name=progress,proto3" json:"progress,omitempty"`
+	Progress bool `protobuf:"varint,6,opt,name=progress,proto3" json:"progress,omitempty"`
+	// The answer may start later than after, if the steps before then vacated none of these row ids.
+	Vacating      []byte `protobuf:"bytes,7,opt,name=vacating,proto3,oneof" json:"vacating,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -487,6 +489,13 @@ func (x *Query) GetProgress() bool {
 		return x.Progress
 	}
 	return false
+}
+
+func (x *Query) GetVacating() []byte {
+	if x != nil {
+		return x.Vacating
+	}
+	return nil
 }
 
 type Answer struct {
@@ -593,7 +602,7 @@ const file_changelog_proto_rawDesc = "" +
 	"\acramped\x18\x06 \x01(\bR\acramped\"O\n" +
 	"\bContents\x12-\n" +
 	"\x04runs\x18\x01 \x03(\v2\x19.strandline.changelog.RunR\x04runs\x12\x14\n" +
-	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\"\xd6\x01\n" +
+	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\"\x84\x02\n" +
 	"\x05Query\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x1d\n" +
 	"\n" +
@@ -601,9 +610,11 @@ const file_changelog_proto_rawDesc = "" +
 	"\tback_from\x18\x03 \x01(\v2\x1b.strandline.changelog.PointR\bbackFrom\x12\x1c\n" +
 	"\atime_ms\x18\x04 \x01(\x03H\x00R\x06timeMs\x88\x01\x01\x12\x18\n" +
 	"\amending\x18\x05 \x01(\bR\amending\x12\x1a\n" +
-	"\bprogress\x18\x06 \x01(\bR\bprogressB\n" +
+	"\bprogress\x18\x06 \x01(\bR\bprogress\x12\x1f\n" +
+	"\bvacating\x18\a \x01(\fH\x01R\bvacating\x88\x01\x01B\n" +
 	"\n" +
-	"\b_time_ms\"\x8e\x01\n" +
+	"\b_time_msB\v\n" +
+	"\t_vacating\"\x8e\x01\n" +
 	"\x06Answer\x126\n" +
 	"\arecords\x18\x01 \x03(\v2\x1c.strandline.changelog.RecordR\arecords\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x16\n" +
