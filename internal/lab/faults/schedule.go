@@ -108,6 +108,7 @@ var kinds = []kind{
 	{"roam", phoneLane, true, (*fault).roam},
 	{"recover-again", sideLane, false, (*fault).recoverAgain},
 	{"restore", sideLane, false, (*fault).restoreExport},
+	{"history", sideLane, false, (*fault).followHistory},
 	{"ex-admin", sideLane, false, (*fault).recoverAsFormerAdmin},
 	{"recover-and-choose", sideLane, false, (*fault).recoverAndChoose},
 	{"recover-with-key", sideLane, false, (*fault).recoverWithKey},
