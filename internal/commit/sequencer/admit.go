@@ -125,7 +125,9 @@ func (s *Sequencer) admit(member string, j *job) error {
 	if err := s.queue.add(member, j); err != nil {
 		return err
 	}
-	s.beginWaiting()
+	if j.tx.GetOp() == nil {
+		s.beginWaiting()
+	}
 	s.held[j.id()] = j.arrived
 	s.planSweep(now)
 	return nil

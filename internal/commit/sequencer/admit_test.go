@@ -13,6 +13,7 @@ import (
 	"github.com/strandline/strandline/internal/lab/bubble"
 	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/network/wire"
+	"github.com/strandline/strandline/internal/trust/roster"
 )
 
 // counter is a sequencer that runs nothing, so that its lines only grow.
@@ -128,4 +129,27 @@ func TestALongJobRefusesOnlyThoseWhoseDeadlinesPass(t *testing.T) {
 			t.Error("a transaction was admitted after its deadline")
 		}
 	})
+}
+
+func TestChangesOfMembersThatWaitTurnNoPaymentAway(t *testing.T) {
+	for _, op := range [][]byte{nil, roster.Dismiss(ids.Device{1})} {
+		bubble.Test(t, func(t *testing.T) {
+			intake := new(Intake)
+			offer := func(op []byte) error {
+				s := New(Options{Intake: intake})
+				s.mu.Lock()
+				defer s.mu.Unlock()
+				return s.admit("ada", &job{submit: new(wire.Submit), tx: &wire.Transaction{Op: op}})
+			}
+			for range 2 * leastIntake {
+				if err := offer(op); err != nil {
+					t.Fatal(err)
+				}
+			}
+			time.Sleep(2 * burstFor)
+			if err, crowd := offer(nil), op == nil; (err != nil) != crowd || intake.Crowded() != crowd {
+				t.Errorf("behind strands that wait with the op %x, a payment got %v", op, err)
+			}
+		})
+	}
 }

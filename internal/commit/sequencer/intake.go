@@ -21,6 +21,9 @@ const (
 // window. So the node counts the strands that have begun to wait, and compares that with how fast they are served.
 // By Little's law the quotient is the wait, whether that is for a core, the disk, a relay or a follower.
 //
+// Changes of the roster don't count. They are never turned away, and a pool makes dozens at once, so after any short stall
+// the payments would be refused in their place.
+//
 // The zero value is ready. It is safe for concurrent use.
 type Intake struct {
 	mu      sync.Mutex
