@@ -158,7 +158,7 @@ func TestARecoveredPoolLooksAfterItsGuestsAgain(t *testing.T) {
 }
 
 // This test is expected to fail: it passes only for as long as the fault is there. See journal/pools.md.
-func TestAStrandIsRepairedThoughAHostRebootsWhileAnotherIsDead(t *testing.T) {
+func TestAHostThatRebootsWhileAnotherIsDeadWaitsToBeVouchedFor(t *testing.T) {
 	inPool(t, unnamed(6), func(w *world) {
 		w.found(1)
 		hosts, slate := w.holders("s0"), new(witness.HeapSlate)
@@ -167,7 +167,7 @@ func TestAStrandIsRepairedThoughAHostRebootsWhileAnotherIsDead(t *testing.T) {
 		hosts[1].config.Slate = func(ed25519.PrivateKey, string) (witness.Slate, error) { return slate, nil }
 		hosts[1].start()
 		if time.Sleep(4 * replaceAfter); w.whole() {
-			w.Fatal("the fault is gone: take it off the README's list, and have this test expect the repair")
+			w.Fatal("a host voted with no proof that its disk is current")
 		}
 		hosts[1].Vouch(w.Context())
 		w.within(3*replaceAfter, "the strand is repaired", w.whole)
