@@ -157,7 +157,7 @@ func TestARecoveredPoolLooksAfterItsGuestsAgain(t *testing.T) {
 	})
 }
 
-// This test is expected to fail: it passes only for as long as the fault is there. See journal/pools.md.
+// A reboot looks like a rollback, and only the dead host could tell them apart.
 func TestAHostThatRebootsWhileAnotherIsDeadWaitsToBeVouchedFor(t *testing.T) {
 	inPool(t, unnamed(6), func(w *world) {
 		w.found(1)

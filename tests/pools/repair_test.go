@@ -2,6 +2,7 @@ package pools_test
 
 import (
 	"slices"
+	"strconv"
 	"sync"
 	"testing"
 	"time"
@@ -243,4 +244,30 @@ func TestAMoveOfASmallStrandWaitsForNoTimeout(t *testing.T) {
 		must(leaver.Drain(w.Context()))
 		moves.Wait()
 	})
+}
+
+// A phone first asks only the two voters that were quickest last time, and those may be the two that have gone.
+func TestAPhoneDoesNotWaitForHostsThatAreGone(t *testing.T) {
+	for survivor := range 3 {
+		t.Run(strconv.Itoa(survivor), func(t *testing.T) {
+			inPool(t, unnamed(5), func(w *world) {
+				admin, phone := w.found(1), w.newMachine(nil)
+				admin.start()
+				link := must(must(admin.Strand("s0")).Invite(w.Context(), strandline.InviteOptions{})).Link
+				must(phone.Join(w.Context(), link, strandline.JoinOptions{NoCopy: true}))
+				admin.stop()
+				phone.pay()
+				time.Sleep(2 * time.Minute) // so that it hears no news
+				for _, host := range slices.Delete(w.holders("s0"), survivor, survivor+1) {
+					must(host.Drain(w.Context()))
+					w.within(replaceAfter, "the host is emptied", func() bool { return len(host.guests()) == 0 && w.whole() })
+					host.stop()
+				}
+				began := time.Now()
+				if phone.pay(); time.Since(began) >= 2*time.Second { // when a payer gives up
+					w.Error("the payment took", time.Since(began))
+				}
+			})
+		})
+	}
 }

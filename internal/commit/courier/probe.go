@@ -215,7 +215,9 @@ func (m *machine) retry(now time.Time, wanted round) {
 	m.measureDelay()
 	patience := m.probePatience()
 	arrived := func(d ids.Device) bool { return !m.isDelivering(now, d) }
-	if m.narrow && !slices.ContainsFunc(m.quickest, arrived) && now.Sub(m.timeOf(m.asked)) < timing.Search/2 {
+	// By then the network takes a peer for silent. A pool may have replaced all the quickest while the device slept.
+	silentAfter := min(timing.TryElsewhere+2*m.delay, timing.Search/2)
+	if m.narrow && !slices.ContainsFunc(m.quickest, arrived) && now.Sub(m.timeOf(m.asked)) < silentAfter {
 		m.retryAt = now.Add(patience) // it is this device's own path that is slow, and asking the rest would load it more
 		return
 	}

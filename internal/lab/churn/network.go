@@ -54,7 +54,7 @@ func (t till) BatchOnce(ctx context.Context, key string, statements []load.State
 	began := time.Now()
 	err := t.Embedded.BatchOnce(ctx, key, statements)
 	if err != nil && !errors.Is(err, strandline.ErrRejected) {
-		log.Printf("%s (%s), after %v: %v", t.Strand.Name(), t.Strand.ID(), time.Since(began).Round(time.Millisecond), err)
+		log.Printf("%s (%s), after %v: %v", t.Name(), t.ID(), time.Since(began).Round(time.Millisecond), err)
 	}
 	return err
 }
