@@ -116,3 +116,24 @@ So what a majority has no room for can still go with one device, and so can a ga
 
 The price is that every undo now reads the log since its commit. At the 27,000 commits a second measured above, one that is a million commits old would take over half a minute.
 A range can also hold a row that was only updated. Its undo is then refused unless all its columns are as the commit left them.
+
+## Undoing an old commit
+
+| Option | Verdict |
+|---|---|
+| The device reads every commit since | A round trip for each 256 KiB of records |
+| **The voter passes over records that vacated none of the commit's ids** | Kept (9ee65967). A round trip for each 64 MiB. An older voter ignores the field and sends everything, which is as right |
+| An index of vacated ids | Not built. It would end the scan too, but changes what is stored |
+
+`strandlab sizes --chores undo` times it. Its first run reported a wrong total, which was its own fault: an earlier step of that scenario also changes the credit limits.
+
+## Under faults
+
+`strandlab faults --only history` follows the feed over HTTP and takes 22 exports, while real processes are killed, paused, cut off and lose power, and a voter is replaced.
+With seeds 1 to 3, each of about 7,200 commits, the rebuilt tables and a later `export --at` equalled every one of those exports.
+Its first run failed because the checker took a `create` for a row. The consumer's node is the admin's, and the only change of schema is a new table.
+
+## A restore of any size
+
+Not built. Sending the rows is only the first limit: one commit's delta and record must also fit 64 MiB, so running the restore on the leader would gain little.
+Several commits would show members a ledger that is half restored, and leave it so if the admin's device died. It needs pages that are staged out of sight and switched to by one commit, as an index's are.

@@ -83,6 +83,28 @@ The refusals were `overloaded`. We take that to come from the draining host, whi
 
 **The question for a borrowed machine:** which rule refuses those payments, and does it still do so when one run has the cores to itself? A drain of 149 strands on the virtual clock refused none, and the development machine had no 14 cores to spare.
 
+Seed 2 then ran alone on 16 cores, on disk, at 8946a050 with each failed try logged. It refused none of 128,801 payments and lost none, and repaired 127 and 141 strands a second. The drain moved 56 a second.
+
+**The old refusals were never reproduced,** so their cause is still inferred. A leader turns payments away once too many strands have waited for it for half a second, and it counted a pool's moves among those.
+In this run one host came within 0.2 s of that, during the migration. Moves are never turned away themselves, so they no longer count (e1a4837b).
+Only a unit test shows that gain: on the virtual clock, drains at the old pace from a host whose link stalled refused nothing either way.
+
+**But 31 payments waited 2 s and were sent again,** which no figure had shown. In those of them that we traced to the end, two of the three voters that the payer last knew had gone.
+A waking device asks only the quickest two, and took the silence of both for its own slow path. `TestAPhoneDoesNotWaitForHostsThatAreGone` gave 2.1 s.
+
+| Ask the third voter | Result |
+|---|---|
+| When a relay says that one of the two is offline | Still 2.1 s. A relay doesn't know at once of a host that died without a word |
+| When the network calls one silent | Still 2.1 s. It says that only of a route that is proven, and an idle one isn't |
+| As soon as the round is overdue | Not built. It would add half to the probes of a crowd behind a slow relay |
+| **After a second and two round trips, which is the network's own measure of silence** | Kept (25ac93ca). The third is asked at 1.2 s |
+
+## A reboot beside a dead host
+
+A and B commit, and then A dies. If B's disk goes back in time, B and C hold just what they would if B had only rebooted and nothing had committed: see [restarts](restarts.md#the-problem).
+The pool knows nothing of a guest's commits, so it can't tell these apart either, and a new seat needs a majority of B's fellows, which includes A.
+B's reports to the pool would expose a long rollback, as relays' marks do, but not one since its last report. So this is a permanent limit, and no bug.
+
 ## What a review found
 
 | Fault | Fix |
@@ -97,5 +119,4 @@ The refusals were `overloaded`. We take that to come from the draining host, whi
 
 - A strand that outgrows one host's quota is not moved, and hosts are evened by their number of strands, not by bytes or payments.
 - A pool's address can't be changed, and nor can its `--replace-after`.
-- A host that reboots while a fellow is dead and not yet replaced [can't vote](restarts.md) in the strands that they share. Those stop, and can't be repaired, until its operator vouches for it.
 - A guest that a removed host moves counts as brought by that host. A removed host that joins another pool stops moving the first one's guests.
