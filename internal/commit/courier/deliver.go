@@ -89,6 +89,8 @@ type deliveries struct {
 	window    window
 	callers   callers
 	shedding
+	// learnedOf is the leader whose answers have shaped the window and the line.
+	learnedOf ids.Device
 	// heldUntil is when the leader said to come back.
 	heldUntil time.Time
 	// appointment is when the leader said that it would take this device's backlog of queued writes.
@@ -177,6 +179,10 @@ func (m *machine) end(now time.Time, d *delivery, err error) {
 
 // dispatch sends what may leave, and refuses what has waited too long for room.
 func (m *machine) dispatch(now time.Time) {
+	if leader := m.route.leader; leader != m.learnedOf && !leader.IsZero() {
+		m.learnedOf = leader
+		m.forgetQueue(now)
+	}
 	largeWaits := false
 	each(&m.parked, func(d *delivery) {
 		readyAt := task.Later(d.notBefore, m.spareCancellations(d))

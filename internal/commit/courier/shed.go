@@ -183,6 +183,12 @@ func (m *machine) returnToLine(now time.Time, d *delivery) {
 	}
 }
 
+// forgetQueue follows a change of leader. The last one was probably replaced for being slow, and its queue went with it.
+func (m *machine) forgetQueue(now time.Time) {
+	m.shedding, m.heldUntil = shedding{}, time.Time{}
+	m.window.reopen(now)
+}
+
 // turnAway takes the leader's word that its node is crowded. Callers who try again at once are refused here,
 // which costs the network nothing. Those that have the time wait.
 func (m *machine) turnAway(now time.Time) {

@@ -170,6 +170,13 @@ func (w *window) drain(now time.Time, leaderMs int64, limiting bool) {
 	}
 }
 
+// reopen makes room for the load that the device had when its verdicts were last prompt. A flood gets no more than that.
+func (w *window) reopen(now time.Time) {
+	w.size = max(w.size, w.steadiness.inFlight(2*w.quickestRound))
+	w.newest, w.period, w.periodBegan, w.movedAt = wait{}, period{mostUsed: w.used}, now, now
+	w.overloadAt, w.congestedSince, w.drainedAt, w.measuring = time.Time{}, time.Time{}, time.Time{}, false
+}
+
 func (w *window) take(now time.Time) {
 	if w.used++; w.used == 1 {
 		w.movedAt = now

@@ -179,6 +179,34 @@ func TestABusyDeviceSoonTakesALongerPathAsItIs(t *testing.T) {
 	})
 }
 
+func TestANewLeaderIsNotHeldToItsPredecessorsQueue(t *testing.T) {
+	run(t, 3, 2, func(c *cluster) {
+		phones, leader := c.devices[3:], c.leader()
+		var running sync.WaitGroup
+		c.offer(phones, 100, 3*time.Second, &running)
+		c.net.SetFate(func(from, _ ids.Device, _ link.Lane, message []byte) (time.Duration, bool) {
+			if from == leader.id && envelopeOf(message).GetVerdicts().GetIndex() != 0 {
+				return 1200 * time.Millisecond, false
+			}
+			return oneWay, false
+		})
+		slow := c.offer(phones, 100, 4*time.Second, &running)
+		leader.strand().Resign()
+		for _, phone := range phones {
+			running.Go(func() { // so that it asks who leads
+				time.Sleep(8 * oneWay)
+				_, err := phone.count(strand.Fresh)
+				c.must(err)
+			})
+		}
+		c.offer(phones, 100, 12*oneWay, &running)
+		after := c.offer(phones, 100, 2*time.Second, &running)
+		if running.Wait(); slow.shed == 0 || after.good != after.offered {
+			t.Errorf("%d were refused before the move, and %d of %d were good after it", slow.shed, after.good, after.offered)
+		}
+	})
+}
+
 // The delays have nothing to do with the payments, so holding those back would gain nothing.
 func TestSpellsOfDelayRefuseNothingAtAnOrdinaryLoad(t *testing.T) {
 	run(t, 3, 4, func(c *cluster) {
