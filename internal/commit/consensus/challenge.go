@@ -65,12 +65,8 @@ func (g *Group) contested(now time.Time) *contest {
 }
 
 // tookEntries follows each append. A small gain is taken only now, when the payment is on its way and needn't wait for the election.
-func (g *Group) tookEntries(now time.Time, entries []*raftpb.Entry) {
-	size := 0
-	for _, e := range entries {
-		size += len(e.Data)
-	}
-	g.panel.Worked(now, g.device(g.leader), size)
+func (g *Group) tookEntries(now time.Time) {
+	g.panel.Worked(now, g.device(g.leader))
 	g.challenge(now, 0)
 }
 

@@ -251,7 +251,7 @@ func (g *Group) Propose(t Tenure, data []byte) (index uint64, err error) {
 func (g *Group) propose(data []byte) {
 	g.extend(raftpb.EntryNormal, data)
 	g.proposed = g.active
-	g.panel.Worked(g.active, g.device(g.Seat), len(data))
+	g.panel.Worked(g.active, g.device(g.Seat))
 }
 
 // proposeHeld runs before a tenure begins, and after each entry has been applied. The log must not grow during a handover.

@@ -148,11 +148,11 @@ func (p *Panel) placeOf(d ids.Device) int {
 	return -1
 }
 
-// Worked notes that a leader has added an entry of so many bytes to some strand's log.
-func (p *Panel) Worked(now time.Time, leader ids.Device, size int) {
+// Worked notes that a leader has added an entry to some strand's log.
+func (p *Panel) Worked(now time.Time, leader ids.Device) {
 	p.about(leader, func(place int) {
 		p.voters[place].led = now
-		p.load.add(now, size)
+		p.load.add(now)
 		p.entries++
 		if p.entries >= entriesPerRound {
 			p.activate(now)
@@ -248,7 +248,7 @@ func (p *Panel) awaitsAnswers(now time.Time) bool {
 func (p *Panel) addRound(now time.Time, own *wire.Vitals, pingOnce func(*fellow) *ping) {
 	p.load.noteRelay(now, duration(own.GetRelayUs()))
 	r := &round{at: now, own: own, pings: make([]*ping, len(p.voters)), surged: p.load.excuses(now)}
-	if r.surged {
+	if r.surged || p.load.isSurging(now) && duration(own.GetLateUs()) > leastGain {
 		p.monitor.burdened = now
 	}
 	for i, v := range p.voters {
@@ -263,15 +263,12 @@ func (p *Panel) addRound(now time.Time, own *wire.Vitals, pingOnce func(*fellow)
 func (p *Panel) waits(now time.Time, leader, rival, span int) (leaders, rivals []time.Duration) {
 	leaders, rivals = make([]time.Duration, 0, span), make([]time.Duration, 0, span)
 	lossy := len(p.rounds) > 0 && !p.rounds[len(p.rounds)-1].surged && losesMore(p.rounds[max(len(p.rounds)-2*span, 0):], leader, rival)
-	job := p.slowestJobBeside(leader)
 	for _, r := range slices.Backward(p.rounds) {
 		if len(leaders) == span || now.Sub(r.at) > memory {
 			break
 		}
 		l, v, known := r.waits(now, leader, rival)
-		// A ping needs so little of a crowded core that it gets its turn at once. A batch of transactions is more like the job.
-		l += r.jobOver(leader, uneven*job)
-		if r.surged && r.jobOver(leader, uneven*uneven*job) == 0 { // no surge excuses a far slower core
+		if r.surged && !r.hasFarSlowerCore(leader, rival) {
 			l = min(l, v+r.apartFromLoad(now, leader))
 		} else if lossy {
 			l += l + timing.AckDelay // its slowest payments wait for a resend, though few pings do
@@ -285,19 +282,6 @@ func (p *Panel) waits(now time.Time, leader, rival, span int) (leaders, rivals [
 		slices.Reverse(list)
 	}
 	return leaders, rivals
-}
-
-// slowestJobBeside returns the longest that the standard job has lately taken any follower. On a crowded core, a node that
-// has used little of its share often gets to run the job at once, and a busy one never does.
-func (p *Panel) slowestJobBeside(leader int) (job time.Duration) {
-	for _, r := range p.rounds {
-		for voter := range p.voters {
-			if voter != leader {
-				job = max(job, r.job(voter))
-			}
-		}
-	}
-	return job
 }
 
 // compare returns by how much a rival outdoes the leader, going by so many slow rounds, or 0.

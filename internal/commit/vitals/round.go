@@ -114,16 +114,10 @@ func (r *round) waits(now time.Time, leader, rival int) (leaders, rivals time.Du
 	return leaders, rivals, knowsLeader && knowsRival
 }
 
-// jobOver returns by how much the standard job took a voter longer than a bound, or 0 if that is 0.
-func (r *round) jobOver(voter int, bound time.Duration) time.Duration {
-	if bound == 0 {
-		return 0
-	}
-	return max(r.job(voter)-bound, 0)
-}
-
-func (r *round) job(voter int) time.Duration {
-	return time.Duration(min(r.figures(voter).GetJobNs(), uint64(time.Hour)))
+// hasFarSlowerCore goes by the standard job, which a node's own load hardly lengthens. So no surge excuses this.
+func (r *round) hasFarSlowerCore(leader, rival int) bool {
+	job := r.figures(rival).GetJobNs()
+	return job > 0 && r.figures(leader).GetJobNs()/(uneven*uneven) > job
 }
 
 // figures returns what a voter said in the round, or nil.

@@ -14,21 +14,17 @@ const (
 	surgeFactor, leastSurge = 1.25, 10
 	// The load is a mean over about loadSpan, and has been carried well if no leader looks slow for trialSpan after.
 	loadSpan, trialSpan = time.Second, 2 * time.Second
-	// A full leader batches, so more work may come as fewer entries, and show only in their bytes. Those count up to fullEntry for each,
-	// so that a large write is no surge. Half of the rise must show in the mean over bulkSpan, in which a stall and its backlog cancel out.
-	bulkSpan, fullEntry = 3 * time.Second, 16 << 10
 	// Queues take aftermath to drain.
 	aftermath, longestSurge = 5 * time.Second, 30 * time.Second
 )
 
 // load follows the work of a panel's strands.
 type load struct {
-	// rate and bulk, which is in bytes a second, are as of worked.
-	rate   work
-	bulk   float64
+	// rate is as of worked.
+	rate   float64
 	worked time.Time
 	// onTrial is the rate at tried, or 0 if a leader has looked slow since.
-	onTrial, carried work
+	onTrial, carried float64
 	tried            time.Time
 	// The latest surge that made a leader look slow was first seen at began, and last at seen.
 	began, seen time.Time
@@ -36,23 +32,17 @@ type load struct {
 	relay time.Duration
 }
 
-// work is an amount a second.
-type work struct{ entries, bytes float64 }
-
-// left returns what remains of a mean over a span, since the last entry.
-func (l *load) left(now time.Time, span time.Duration) float64 {
-	return math.Exp(-max(now.Sub(l.worked), 0).Seconds() / span.Seconds())
+func (l *load) rateAt(now time.Time) float64 {
+	return l.rate * math.Exp(-max(now.Sub(l.worked), 0).Seconds()/loadSpan.Seconds())
 }
 
 // add notes an entry.
-func (l *load) add(now time.Time, size int) {
-	left, bytes := l.left(now, loadSpan), float64(min(size, fullEntry))
-	l.rate = work{l.rate.entries*left + 1/loadSpan.Seconds(), l.rate.bytes*left + bytes/loadSpan.Seconds()}
-	l.bulk, l.worked = l.bulk*l.left(now, bulkSpan)+bytes/bulkSpan.Seconds(), now
+func (l *load) add(now time.Time) {
+	l.rate, l.worked = l.rateAt(now)+1/loadSpan.Seconds(), now
 	if now.Sub(l.tried) < trialSpan {
 		return
 	}
-	if l.onTrial.entries > 0 {
+	if l.onTrial > 0 {
 		l.carried = l.onTrial
 	}
 	l.onTrial, l.tried = l.rate, now
@@ -60,17 +50,14 @@ func (l *load) add(now time.Time, size int) {
 
 // doubt notes that a leader looks slow.
 func (l *load) doubt(now time.Time) {
-	l.onTrial = work{}
+	l.onTrial = 0
 	if l.isSurging(now) {
 		l.excuse(now)
 	}
 }
 
 func (l *load) isSurging(now time.Time) bool {
-	left := l.left(now, loadSpan)
-	more, larger := l.rate.entries*left >= surgeFactor*l.carried.entries+leastSurge, l.rate.bytes*left >= surgeFactor*l.carried.bytes+fullEntry
-	backlog := l.bulk*l.left(now, bulkSpan) < (1+surgeFactor)/2*l.carried.bytes
-	return l.carried.entries >= leastSurge && (more || larger && !backlog)
+	return l.carried >= leastSurge && l.rateAt(now) >= surgeFactor*l.carried+leastSurge
 }
 
 // noteRelay takes this node's round trip to a relay, or 0. A spell in which that is very long leaves a backlog of repeats,
@@ -86,10 +73,8 @@ func (l *load) noteRelay(now time.Time, trip time.Duration) {
 }
 
 func (l *load) excuse(now time.Time) {
-	if lull := now.Sub(l.seen); lull > longestSurge {
+	if now.Sub(l.seen) > longestSurge {
 		l.began = now
-	} else if lull > aftermath {
-		l.began = l.began.Add(lull) // only time spent in surges uses up the excuse
 	}
 	l.seen = now
 }

@@ -56,7 +56,7 @@ type Monitor struct {
 	late    time.Duration
 	stepped time.Time
 	arrears arrears
-	// burdened is when some voter was last seen to be behind, or a surge to slow it. Either makes the voters' speeds matter.
+	// burdened is when some voter's transactions were last seen to take long, or a surge to slow it. Either makes the voters' speeds matter.
 	burdened time.Time
 	// forgot is when old rounds were last dropped.
 	forgot   time.Time
@@ -195,7 +195,7 @@ func (m *Monitor) receive(now time.Time, from ids.Device, v *wire.Vitals) (late 
 }
 
 func (m *Monitor) noteBurden(now time.Time, v *wire.Vitals) {
-	if duration(max(v.GetWorkUs(), v.GetLateUs())) > leastGain {
+	if duration(v.GetWorkUs()) > leastGain {
 		m.burdened = now
 	}
 }

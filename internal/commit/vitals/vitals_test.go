@@ -24,9 +24,7 @@ type world struct {
 	leader int
 	moves  int
 	sent   int
-	// entryBytes is the size of each entry.
-	entryBytes int
-	route      func(from, to int) link.Count
+	route  func(from, to int) link.Count
 }
 
 type event struct {
@@ -134,7 +132,7 @@ func (w *world) commit(perSecond int, length time.Duration) {
 	gap := time.Second / time.Duration(perSecond)
 	for range length / gap {
 		for _, n := range w.nodes {
-			n.panel.Worked(w.now, deviceAt(w.leader), w.entryBytes)
+			n.panel.Worked(w.now, deviceAt(w.leader))
 			w.challenge(n)
 		}
 		w.sleep(gap)
@@ -197,7 +195,6 @@ var ailments = map[string]ailment{
 			v.WorkUs = Micros(300 * ms)
 		}
 	}},
-	"a crowded core that still answers pings at once": {lateTimers: 26 * ms, figures: func(_ *node, v *wire.Vitals) { v.JobNs = uint64(30 * ms) }},
 	"slow reads with a queue": {figures: func(n *node, v *wire.Vitals) {
 		v.ReadUs = Micros(40*ms + n.upTo(40*ms))
 		if n.place == n.leader {
@@ -432,7 +429,7 @@ func TestAMonitorRestsThoughItsLastStrandLeftAmidWork(t *testing.T) {
 	w.commit(500, time.Second)
 	n := w.nodes[0]
 	for range entriesPerRound {
-		n.panel.Worked(w.now, deviceAt(w.leader), w.entryBytes)
+		n.panel.Worked(w.now, deviceAt(w.leader))
 	}
 	n.panel.Leave()
 	w.sleep(time.Minute)
