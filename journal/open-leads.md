@@ -16,7 +16,7 @@ When all three pairs of voters end up at one full relay, and the phones at anoth
 ## Not traced
 
 - At 6d7de8cf, three patient callers with writes of 1 MB got `overloaded` within 2 s, on starved machines. They had not at 466cf17e. The lab now sends those again.
-- The second [storm on a cluster](storm.md#what-a-cluster-answered) was worse than the first, and we don't know if its machines or its code made it so.
+- Of two [storms on one cluster](storm.md#the-third-cluster), the first refused payments for 7 s and the second none. We don't know if the code, the machines or the strands' size made it so.
 - A join got no answer in 31 s, [partly while the machine stood still](closing-the-losses.md#what-found-the-new-faults) (`strandlab faults`, seed 270105).
 - A handover for distance may pick a voter that is caught up and of the strand's level, but can't be elected. That is from reading, and would cost one election.
 - Just after its machine has slept, an only voter still has its place at a relay but no longer trusts that relay's time, and `Invite` doesn't wait for it. Such a link would end at a reboot. That is from reading.

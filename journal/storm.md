@@ -375,6 +375,44 @@ These runs are **scaled down** by half: 2,500 phones 40 MB behind, for 45 s, bes
 | 8946a050 | 50 Mbit/s | 3,929 | 799 | 205 | 130 | 3.3 s |
 | The first four changes | 50 | 2,388 | 440 | 6 | 5 | 3.0 s |
 | All five | 100 | 1,949 | 447 | 0 | 0 | 2.0 s |
+| And more garbage between collections (e6f63eed) | 100 | 438 | 23 | 0 | 0 | 1.4 s |
+
+The runs at 100 Mbit/s had three relays, and the others four. None of them was audited, and the first five changes were not measured one by one.
+
+**The collector.** Serving copies looks like a large write, for which a node gathers little garbage. So a host with 30 MB to scan collected up to five times a second. The rule for busy hosts now starts at 16 MB to scan, and not 64.
+The hosts' collections fell from 256 to 99, and each host took 110 MB more. Some of that row's gain may be a quieter machine.
 
 **The question for a cluster.** Does that hold with 5,000 phones a whole gigabyte behind, which needs more disk than one machine has? The 13 machines above are the fewest that keep each host and relay apart from the phones.
 If the first seconds still miss there, a second, short run with the timing patch is to say in which queue.
+
+### The third cluster
+
+**The target is still missed, in the first seconds.** The 13 machines had 47 cores, with each host confined to two, and two for each relay. Both audits were clean. The second run had the timing patch, and the newer door.
+
+| 5,000 phones | 1 GB behind, 180 s, seed 72 | 12 MB behind, 15 s, seed 73 |
+|---|--:|--:|
+| Busy payments answered | **97.7%** | 100% |
+| Busy p99, calm and in the storm | 173; **over 5,000 ms** | 124; **373 ms** |
+| The worst of it lasted | 7 s | 2 s |
+| The p99 of each later ten seconds; of each later second | 150 to 281 ms | 134 to 188 ms |
+| All phones had paid; first payments that failed | **5.4 s**; none | 2.1 s; none |
+| Queued writes had settled | 40 s | |
+| Spare bandwidth used; after the first minute | **67%**; 73% | |
+| Leads that moved | 7 | 0 |
+| Time withheld from the worst host at the onset | 42% | about 20% |
+
+While the queued writes went in, the p99 was 164 to 245 ms, no relay dropped a packet at the onset, and no host's socket overflowed. But the first run's hosts got 45,000 probes in 8 s, where 10,000 would do, and 3,064 busy payments were refused.
+We don't know whether the newer door, the better machines or the smaller strands spared the second.
+
+Its patch shows what is left. In the first second the door kept the loop's lag near 10 ms, but the slowest tenth of payments waited 130 to 300 ms in the leaders' lines, and on one host peers waited 40 to 70 ms to send.
+The door sees neither queue. A probe is cheap, so it lets in more than the hosts can commit, and one host answered 5,800 in that second. Next to try, in order:
+
+1. Open the door only as fast as the payments that it has let in are answered.
+2. Have the lab's phones forget their sessions, as they would in two weeks.
+3. For the spare bandwidth: a trace showed the onset's delays cutting a donor's budget to 22 to 27 Mbit/s for 3 s or more, though its link was idle.
+
+Repeating the loop's tests showed that one failed in 5 runs of 1,576, and in 1 of 1,419 before our change. A spare runner left just as a flush was due, while all the others were stuck. It now stays (4c574d17), and 1,876 runs passed.
+
+### Copies and cold payments afterwards
+
+With a load average of 130 to 290, `copy` got 92%, **61%** and 90% of TCP's rate on `lte`, and **79%**, 86% and **38%** on `3g`. Overloaded cores gave such figures before too, so these clear nothing.
