@@ -32,11 +32,12 @@ We also weighed taking a delay that holding back doesn't cure for the path's. It
 
 ## A device's core
 
-It is not mended. By `perf`, at twice the capacity the gate's refusals take 47% of the node's time, and over half of that is the kernel's write. Each costs about a sixth of a payment, and each failed payer draws three.
+It was not mended [until later](#refusing-in-batches). By `perf`, at twice the capacity the gate's refusals take 47% of the node's time, and over half of that is the kernel's write. Each costs about a sixth of a payment, and each failed payer draws three.
 So refusing in time and keeping 90% can't both be had from this client, [as before](api-admission.md#a-gate-before-package-http). Trimming our own share of a refusal would gain under a tenth.
 
 ## Where it stands
 
+The two sections after this one have later runs.
 Single runs on six quiet cores, with data in memory and rests of 9 s, each with its own search for the capacity. Pulses lasted 6 s in the rows marked before, and 10 s in the others, which flatters those: most late refusals are in a pulse's first seconds.
 The rest of the program changed between rows. Every audit was clean, and the quiet strand kept 100% in all. **No bottleneck has met its targets in three seeds.**
 
@@ -59,3 +60,44 @@ The rest of the program changed between rows. Every audit was clean, and the qui
 | | All, seed 3 | 2,196 | **42%, 43%** | **0%** | **No** | 0 |
 
 The lead still moves among three voters that are all starved. That may be what cost the run with 77% its second and third seconds. The last run's median rose for two seconds, 3 s after its first pulse, and we don't know why.
+
+## Refusing in batches
+
+The guess that trimming a refusal would gain under a tenth took the kernel's write for a fixed cost. It isn't: most of it is waking the client. A C program on 8,000 loopback connections measured:
+
+| Replies in a row | 1 | 10 | 100 | 1,000 |
+|---|--:|--:|--:|--:|
+| µs for a write | 58 | 16 | 8.6 | 9.5 |
+| µs for a read | 2.7 | 2.0 | 2.2 | 2.4 |
+
+**The roofline.** So a refusal costs at least 11 µs, and a payment about 140. Refusing all three tries of each failed payer promptly leaves 69% of the goodput at twice the capacity, and none at ten times.
+**The target of 95% refused in 500 ms can't be met at a device's own core** against this client, and we keep goodput instead. Holding each refusal for 1.8 s of the payer's 2 s makes the lab's 8,000 connections draw 4,450 a second.
+That is 18% of the lab's quarter of a core, and opening them is perhaps 7% more of a 10 s pulse. So about 75% is the most there, and over 90% on a whole core. A client with no bound on its connections gains nothing by the holding.
+
+Each row adds to the last. They are single runs on six cores of a busy machine, each with its own search for the capacity.
+
+| Version | Capacity | Goodput at 2 and 10 times | Recovered |
+|---|--:|---|---|
+| Before | 2,269 | 46%, 50% | 3.75 s |
+| One goroutine writes a round's refusals, and reads the next requests 20 ms later. Refusals are held until 200 ms before the client would go, and a scout shows when that is | 1,567 | 42%, 44% | 3.25 s |
+| **And they keep an even pace** (13fd6cf4) | 1,861 | 67%, 66% | 1.75 s |
+| The same on a whole core, whose search found too low a capacity | 5,867 | 122%, 134% | Goodput at once, but the median drifted from 2.5 to 7 ms |
+
+Batches took the refusals' share of the profile from 47% to 32%, and yet gained nothing alone. Requests that came together fell due together, and for those seconds next to nothing was served. The pace alone was not measured.
+The scout replaces a peek at every socket. It costs one client at a time a hang-up in place of a refusal.
+
+On a quiet machine, beside the old build, seeds 61 and 62 gave 61%, 58% and 62%, 62%, against 44%, 45% and 53%, 40%. Recovery took 2 and 3.25 s, against 3.5 and 4. A whole core kept 100% and 88%, and recovered in 0.25 s.
+A refusal still costs about 24 µs. And nearly every request that is served in a flood gets a new goroutine of package http, which we put at 8% of the core.
+
+## Why an overload moves the lead
+
+With the voters' core as the bottleneck, three seeds on a quiet machine had 2, 1 and 2 elections, and kept 109%, 76% and 99% at twice the capacity. A trace of the voters' rounds showed two faults in [the excuse for a surge](slow-leaders.md#an-overload-moved-the-lead), and a log suggested a third.
+
+| Fault | Evidence | Tried in de061362 |
+|---|---|---|
+| A surge is counted in entries, but a full leader batches | Entries fell from 335 to 70 a second, while their bytes rose from 130 to 220 kB | Count bytes too |
+| A node's own load does lengthen the standard job, on a crowded core | It took the leader 38 ms, and followers on the same core 5 and 15. So the leader's core passed for one that had failed | Compare with the slowest that any follower has lately had |
+| The 30 s of excuse run on through a lull | An election at the very end of the second pulse | Count only time in surges |
+
+**It gained nothing that we could measure, and was reverted.** Its unit tests pass, but real processes had 2, 3 and 0 elections, beside 2 and 2 without it. Goodput at twice the capacity was 89%, 76% and 83%, against 89% and 82%.
+Those elections were not traced. The same commit counted a long job against a leader, [for `gray`'s sake](slow-leaders.md#at-full-size), which may have made as many as the rest saved. Try the three alone next.

@@ -22,6 +22,10 @@ It took 2.6 s. Payments had a p99 of 242 ms and a longest wait of 337, against 8
 
 Values of 10 MB through a relay of 16 Mbit/s (`--megabytes 2 --rate 50 --relay-mbit 16 --chores large-blobs`) left payments a p99 of 53 and 87 ms, in two runs on shared cores.
 
+**Three later seeds missed it,** with p99s of 324, 452 and 298 ms, on six cores of a busy machine. Live queries left 13 to 17 ms, and the large values 49 to 67.
+In a profile of a fourth run the pause was 400 ms: 85 to copy the tree, 155 to allocate its pages, 75 to encode the delta, and 85 for a follower to decode it. Opening the parcel took 210 beside the first two.
+The pause must fall to about 315. That takes opening the parcel before the last step, and also allocating while the tree is copied. Neither was built.
+
 ## What it costs, and what is left
 
 - The pause is shorter, but still grows with the index. By the profile, 200 ms of it is the program's run, beside which the parcel takes 180 to open, and then comes the delta. The parcel could be opened, and the pages copied, before the last step.

@@ -125,6 +125,30 @@ The price is that a leader whose processor or link fails just as the load rises 
 
 The last six are not traced. Five are creeping faults, which may become clear only after the 10 s from which the tail is judged.
 
+## At full size
+
+With its default 400 payments a second, 60 quiet strands and 40 s of fault, `gray` met **28 of 30** cases at 13fd6cf4, on seeds 6101 to 6103. Ten ran at once on a quiet machine, on three cores each.
+By arithmetic a move delays about 140 ms' worth of payments. That is over 1% of the shorter runs' last 10 s, so some of their misses were probably their scale's.
+
+| Miss | Figure | Cause |
+|---|---|---|
+| The leader is all but stopped, in spells | Goodput was 97.3% | The first spell was too short to move the lead. The second did, but devices went on refusing: their windows and standing lines outlived the leader that had caused them |
+| Six busy loops share the leader's core, in spells | The busy p99 was 2.8 times the calm one | The lead stayed. A ping needs so little of the core that few were late |
+
+**A device now forgets a leader's queue when that is replaced,** and reopens its window to its last steady load. In `TestANewLeaderIsNotHeldToItsPredecessorsQueue`, 67 of 222 payments were good after a move, and now all are.
+The first case rose from 97.1% to 98.5%, so it still misses. A verdict on a leader takes 1.2 s, which is too late for the first payments of a stall.
+The lab also began this fault about a second late, so its "from 3 s" was stricter than it says. That was left as it is.
+
+For the second, de061362 added the standard job's excess to a leader's wait. The case then gave 0.96, once. But on seeds 6201 to 6203 that build met only 27 of 30, and it was reverted:
+
+| Miss, with de061362 | Figure |
+|---|---|
+| Six busy loops beside the leader, creeping | The busy p99 was 2.05 times |
+| A follower's link creeps down to 0.7 Mbit/s | The quiet p99 was 2.9 times |
+| All voters lose 1.8% | 8 elections |
+
+None of those was traced, or run without that commit. A quiet strand moves only when it is next paid into, so each pays once for a slow leader. Moving a few recently used ones ahead in each round was not built.
+
 ## What it costs
 
 A round is 12 small messages among three voters. It takes 32 entries to earn one, and there are ten a second at most. An idle strand has none.
