@@ -175,6 +175,8 @@ An entry is true of its day. [The manual](../README.md#manual) describes the pro
 - [What a call says when it is cut off](unfinished-calls.md)
 - [The command line](command-line.md)
 - [The wallet example](wallet.md)
+- [A device in the browser](browser.md)
+- [Starting in a browser](browser-start.md)
 - [A light device from the full device's parts](light-device.md)
 - [Checking the phone bindings without a phone](android-binding.md)
 
