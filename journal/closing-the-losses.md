@@ -32,3 +32,26 @@ Between them they had only four unwitnessed rollbacks and five unwitnessed clone
 
 Two more ran at 22eb8b5a, after that fix. Seed 270104 was clean, with 1,683,331 operations and 879 faults. **Seed 270105, relayed on `broadband`, failed:** one join of 944,169 operations was unanswered after 31 s. Nothing was lost or wrong.
 The whole machine stood still during that run, for 23 s by its own clock and over three minutes by the wall's, and the join's last 13 s fell in that. But it had already waited 18 s, and was not traced.
+
+## After the last of them
+
+These followed the rules for [history](changelog.md#keeping-it-on-a-majority) and [marks](restarts.md#a-kill-before-the-first-mark). They ran at `--rate 300`, a tenth of the default, on 14 cores that other work shared, with the machine's load between about 40 and 300.
+
+| Seed | Commit | Minutes | Operations | Commits | Faults | Unwitnessed rollbacks; clones | Violations |
+|---|---|--:|--:|--:|--:|---|--:|
+| 340101 | 46b151cf | 30 | 655,825 | 216,644 | 768 | 2; 3 | 0 |
+| 340103 | e468507b | 30 | 622,460 | 179,054 | 678 | 2; 2 | 0 |
+| 340102, relayed on `broadband` | 46b151cf | 20 | | | | | The rig failed |
+| The same, on the mended rig | e468507b | 13 | 214,411 | 75,145 | 157 | 1; 1 | **21** |
+
+**The rig** lost a volume to EIO after a power cut, while scripts that make mount namespaces ran beside it. Such a namespace keeps the dead file system mounted. `TestAVolumeOutlastsAPowerCutBesideAnotherMountNamespace` gave the same error, and af4015f0 ends it. The runs of e468507b had that change.
+
+**Seed 340102 then failed, and that is open.** Two waits of 90 s ran out, within 4 s of each other. The other violations that it listed follow from those. It showed nothing lost or wrong, but the strand of the second wait was left without a full judgement.
+
+- A phone took about 100 s to fetch its copy, where the whole fault had taken 4 to 17 s on twelve earlier occasions. A new host took 73 s at the same time, while payments went on at their usual rate.
+- `full-hosts` didn't write its 8 MB in time, amid its own unbroken faults. That had taken 27 to 45 s in the first run, and 66 s just before. Such writes aren't bulk, so the guess below doesn't explain this one.
+
+The machine was at its busiest so far, and a local call took twice as long as before. Our guess is that a starved donor's `session.Budget` takes the scheduler's delays for a queue at its link, and cuts its copies.
+One pair of runs, side by side at a load of 260 with only `drop-copy` and large writes, agrees but doesn't prove it. The longest faults took 15, 27 and 29 s as built, and 11, 11 and 13 s with the budget never cutting. Neither came near 90 s.
+
+`strandlab upgrade` from 81810f18 was clean on seeds 3401 to 3404. Commits paused for 5.4 to 12.6 s at the break of the wire, and for at most 0.42 s at the trial level.
