@@ -13,7 +13,10 @@
 | 2,000 | 1.20; 0.73 | 0.20 | 1.6 | 18; 18 |
 
 Without the work after the load the ratios are 2.0 and 1.4, **no better than [before](host-cost.md).** Each load now begins by waking [dormant strands](dormant-strands.md), which may have used up the gain of [our own Raft](own-raft.md).
-A load of 20 s at 400 a second shares a strand's waking and checkpoint among three payments, where a steady one would have 48 for each checkpoint. We didn't run one that long.
+A load of 20 s at 400 a second shares a strand's waking and checkpoint among three payments, where a steady one would have 48 for each checkpoint.
+
+A later run had loads of five minutes, without PostgreSQL. With their checkpoints, the hosts dirtied 10.7 kB for a payment at 400 a second, and 30.8 at 100. So most of the 56 kB came of the short load.
+That machine was very busy, and its slow syncs each took more payments, which flatters those bytes. Its count at the disk included other programs, and says nothing. A payment took 2.2 and 5.3 ms of processor time, on cores that were at times shared.
 
 Both sustained 6,750 a second for 4 s at the second try, and failed 7,470 twice. The earlier build held 4,000, and failed 6,000.
 

@@ -109,6 +109,10 @@ So holding losers back, which had failed on the first try, gains about 2%. **An 
 
 A round now spends 3 ms at the leader, 1 at the follower, 3 in reaching forty devices, 3 in their syncs to one shared disk, and 4 in their applications.
 
+**A confirmation on new seeds did not hold.** At fce1cb07, runs of 20 s gave 204.1 and **174.7**. The machine's host withheld 17 and 116 s of processor time from those two series of 135 s, against at most 3.6 s from any run above.
+That is the likely cause, but there was no trace to show it. A third seed's output was lost to a mistake in the script, and no run was repeated. So the margin is 1 to 3% on a quiet machine, and none on a busy one.
+The same two seeds gave 270 and 290 for `payer`, 286 and 290 for `rowid`, and 387 and 392 for both `guarded` and `oneshot`, in runs of 10 to 12 s. All but `rowid` ran at once. The worst member had 0.51 of the mean, in `payer`.
+
 Other sizes ran on the virtual clock, where work takes no time and so fewer rivals shorten nothing. Each is one run unless it gives a range.
 
 | Members; offered a second | Before: commits a second; conflicts a commit | After |
