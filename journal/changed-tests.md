@@ -310,3 +310,9 @@ A model that made none of these changes judged them by reading. [Another entry](
 | `TestTheFeedGoesAtThePaceOfItsUse` waits 3.6 s in place of 3 | Accepted, though **a longer limit.** The old one equalled the pace, so the test was wrong. The new one is the pace and one slot of 600 ms, and so fails if an edition is missed. No promise names 3 s |
 | `TestNoPaymentIsLostOrDoubledWhilePhonesAndVotersAreKilled` ends with a payment that has no deadline, and one more kill | As strict about losses and doubles. Its guard against an empty run is **weaker:** it would pass if no hurried payment were ever acknowledged |
 | Two tests of a missing mark now reboot a trusted disk, where they restarted | Accepted. A restart that memory proves no longer needs a mark, so the old set-ups would have met no doubt. No assertion changed, and a new test covers a kill after a trusted rollback |
+| A power cut removes the volume's mount point before it mounts it again | Sound. The fault and the checks are the same |
+| The metered copy's 20 s count from its last progress | Accepted. A copy that stalls or ends without saying why still fails. It no longer bounds the copy's speed |
+| `cold.txt` expects the third voter to be asked after 1.2 s, and not 2 | Sound: the product changed. No probe is repeated, and `no_quorum` comes as soon |
+| The pool's test of a reboot beside a dead host is no longer "expected to fail" | The same assertions. But the outage is **now called a limit, and was not fixed** |
+| `TestRefusalsComeJustBeforeClientsOfAnyPatienceHangUp` drives 200 clients through the new queue | Accepted, since the old mechanism is gone. It allows 10 hang-ups in some 2,000 refusals, where it allowed 2 in 10, and bounds the mean wait in place of the last |
+| The tests of the door, the gate and the sealed verdict follow new signatures; the collector's rounds to a megabyte | Sound |

@@ -470,3 +470,41 @@ Reading all of the `consensus` package, and the mending of history and `undo`, f
 
 **Not judged:** power cuts, slow or full disks, clocks, rollbacks, clones, `recover`, `undo`, `restore`, roles, draining, the Go and mobile interfaces, and a browser's interactive transactions. The browser met no upgrade.
 Feeds, small keys, contention, the device's half of early verdicts, and what a copy does to a voter's log were not read again.
+
+## After busy voters and rationed backlogs
+
+A model that wrote none of the code compared the project's goals and the guarantees with the list at the top, and ran `strandlab faults` as root on shared cores. It used that recorder and checker, and none of its own. Each seed ran once.
+
+| Commit | Seed and flags | Minutes | Requests | Commits | Faults | Violations |
+|---|---|--:|--:|--:|--:|--:|
+| 396f0e4c | 350701, `--rate 400 --relayed` | 8 | 167,878 | 37,192 | 195 | 0 |
+| 64e4430e | 350801, `--rate 600`, aimed at overload, lost majorities and emptied disks | 4 | 90,892 | 27,224 | 102 | 0 |
+| d7cdf7ea | 351001, `--rate 400 --relayed --profile broadband` | 12 | 229,152 | 62,593 | 270 | 0 |
+
+These don't clear [seed 340102](closing-the-losses.md#after-the-last-of-them), which failed on a busier machine. The last run judged this many cases:
+
+| Promise | Cases |
+|---|---|
+| A commit is durable, once, in one order that respects real time; no credit is spent twice | `durable` 62,618; `at_most_once`, `real_time` and `no_overspend` 62,593; `serializable` 103,505 |
+| Refusals are final, and conflicts real | `refusal_final` 44,868; `real_conflict` 6,271 |
+| Reads see one snapshot, which never goes back, and fresh ones every commit | `snapshot` 203,350; `monotonic` 118,653; `fresh_read` 55,394; `own_writes` 62,438; `live_query` 2,071 |
+| Queued writes get one true verdict, in order | `settled` 67,233; `outbox_order` 11,703 |
+| A removed device commits and gets nothing; a link works once | `removed_writes` 17,071; `removed_reads` 1,841; `capability` 5,500; `single_use` 295 |
+| Without a majority, commits are refused and stale reads work | `no_quorum` 664; `stale_works` 49,968 |
+| Every request is answered, and the replicas agree afterwards | `answered` 323,047; `converges` 3,163 |
+| The change feed and past exports are true; a pool replaces a host | One `history` fault, and one `pool` |
+
+**Not judged:** browsers, libSQL clients, upgrades, the time of a failover, and anything at full size. The last run drew no `no-majority`, `voters-hung-disks` or `recover-with-key`, which the first did. Nothing shows whether a voter said that it was busy, or a relay made newcomers wait.
+
+Reading the changes since 8946a050 found no loss or wrong answer, but these:
+
+| Finding | State |
+|---|---|
+| At a busy host, a device that claimed a long wait took all 1,400 turns, and 140 honest readers got none | Eased: one turn in four goes to the lowest rank. The ranks between can still be starved |
+| A full line of readers made all of 100 payers turn themselves away | Fixed |
+| `members` didn't fall back on its copy beside busy voters | Fixed |
+| A relay can forge "busy", and so turn `no_quorum` in 5 s into `overloaded` in 15 | A stated limit |
+| A voter that restarts just after taking a new seat votes before it has the last stretch of history, since only memory holds it back | **Open.** Read, and not run |
+| Each probe that names an outline has the leader walk the roster on its loop, with no ration | **Open.** Read, and not run |
+
+The browser's program is now rewritten after it is built. As a check, the short tests of nine of Go's packages, among them `reflect`, `math` and three of `crypto`, and of our `session` and `courier`, were rewritten so and run in Node.js. All passed. `encoding/json` gave no verdict, since Node.js refused its test's HTTP request.
