@@ -15,6 +15,8 @@ When all three pairs of voters end up at one full relay, and the phones at anoth
 
 ## Not traced
 
+- A new voter that restarts just after it is seated votes before it has the last stretch of the kept history, which it then fetches in the background. That is from reading.
+- `hasOutline` walks the whole roster on the loop, for each probe that names an outline, with no ration. That is from reading.
 - At 6d7de8cf, three patient callers with writes of 1 MB got `overloaded` within 2 s, on starved machines. They had not at 466cf17e. The lab now sends those again.
 - Of two [storms on one cluster](storm.md#the-third-cluster), the first refused payments for 7 s and the second none. We don't know if the code, the machines or the strands' size made it so.
 - A join got no answer in 31 s, [partly while the machine stood still](closing-the-losses.md#what-found-the-new-faults) (`strandlab faults`, seed 270105).
