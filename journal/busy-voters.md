@@ -31,3 +31,8 @@ Now it lets the loop have a turn after every four calls, and of a standing line 
 
 `payday --scale 0.02` offered 250 payments a second to hosts that got about a fifth of a core each, on a busy machine. Goodput was 4 a second before, and 239 after.
 Those are single runs, the machine's other load differed, and the second also [confirms outlines by probe](payday.md). So they show only that the collapse can be had, and wasn't had again.
+
+## At full size
+
+[Tallyfield's crowd](whole-network.md#the-third-answer) had 292 and 140 reads fail, against 889 for an earlier build on the same machines. But most of the first run's were still `no_quorum`, since the busiest hosts' sockets overflowed.
+The limit on handshakes may also have slowed the recovery from a restart. [Payday's crowd](payday.md#with-room-the-whole-peak), which is a third as large, had a clean audit in one run of two, and no `no_quorum` in the other.

@@ -91,5 +91,5 @@ The lab prints only a run's first 20 violations, so ten of seed 32's 123 were ne
 
 **A relay's death is solved.** With 15,300 to 15,600 of 75,407 devices on the relay, all could commit again in 16.4, 16.6 and 16.5 s, at f90e2cd. No payment went unanswered, and the survivors used a third of a core.
 
-[performance.md](../docs/performance.md#at-1000000-devices) has what would break at ten times the size.
+[performance.md](../docs/performance.md#at-ten-million-members) has what would break in a far larger network.
 [full-size-tail.md](full-size-tail.md) goes on from here.

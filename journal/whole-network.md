@@ -137,3 +137,35 @@ After a relay's death the relays' bulk rose from 29 to over 140 MB a second, and
 Busy voters [now say so](busy-voters.md). Only the full size has the crowd that was refused: is the audit clean, and what are the final code's figures?
 And are copies what makes a relay's death so costly? That phase wakes devices that are up to 2 GB behind, on links with no caps. With f5f873c7, which is reverted, long copies rest while a host's loop is behind. A second run on the same network tries that.
 The cluster is the same, with 18 machines for the devices.
+
+### The third answer
+
+The audit is still not clean, no row of the targets is met, and most figures are worse than on the last cluster. Three runs shared one network on 42 machines, whose hosts' machines had four cores, where they had had five.
+The first formed it, in 347 s, and the others opened it as after a crash. The third is a control, with a program that was built at about 8946a050 for another experiment, and whose exact source wasn't recorded. It was ended before its audit.
+
+| Answered; p99 | d7cdf7ea, seed 441 | With f5f873c7, seed 442 | The control, seed 442 |
+|---|---|---|---|
+| Reads before the load: failed tries; failed three times | 10,555; 292 | 10,237; 140 | 27,949; 889 |
+| The most withheld from a host in the warm-up | 32% | 53% | 26% |
+| 6,000 a second | 98.5%; 5.7 s | 74.8% | 98.5%; 5.0 s |
+| Its goodput; median | 86%; 228 ms | 57%; 451 | 96%; 186 |
+| Its cost to hosts; devices; relays | 2.40 ms; 7.5 ms; 15.2 kB | 3.16; 12.2; 19.8 | 2.27; 7.4; 11.9 |
+| A herd wakes | 97.4% | 88.2% | |
+| A relay dies; what the hosts sent | 74.9%; 1,224 Mbit/s | 75.3%; 966 | 88.1%; 928 |
+| A relay crawls | 98.4% | | |
+| A host dies | All but one; 2.2 s | 80.4% | |
+| A host crawls | 95.8% | | |
+| 5,000 phones return; until each can pay | 64.6%; over 40 s | | |
+
+**The audits** each read over 91,000 replicas, and found no wrong ledger. Every violation was a read before the load. In the first run 286 of 292 were still `no_quorum`, and only a fifth of all failed tries were `overloaded`.
+**We had put the cure in the wrong place.** The kernels of two hosts dropped 255,000 and 124,000 packets at their sockets, and no other over 10,000. On the device machine that we examined, 70% of the failures were in the strands that those two had founded.
+So the crowd overflows the one reader of a host's socket, before any door can answer. The busiest host had under two of its four cores in use. Reading must be cheaper than the crowd's resends, or shed before it takes the network's lock.
+
+**The control answered more payments than either new build.** With one run each, and such uneven machines, that is not proof, but there are two suspects.
+
+- After the restart, the second run's hosts turned away up to 14,000 calls a second, and the control's none. Since 2ca1b4d3 a host answers four calls in each turn of its loop, which may be far too few where turns are long. Letting handshakes have a share of the time would not have that fault.
+- In the first run's steady phase the lead moved 40 to 120 times a second, and in the control's under 7. But only the first had just formed, with every lead still at its founder.
+
+**Resting copies showed no gain,** so f5f873c7 stays reverted. That run was already overloaded before its relay died, so it says little. The phases with the most copying are still the worst: 22 kB for each payment as a relay died, and 36 as the phones returned.
+
+Next, on machines that aren't shared: alternate d7cdf7ea with and without 2ca1b4d3, and profile a host's reader under the crowd. The cluster cost 99 core-hours.
