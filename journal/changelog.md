@@ -125,7 +125,9 @@ A range can also hold a row that was only updated. Its undo is then refused unle
 | **The voter passes over records that vacated none of the commit's ids** | Kept (9ee65967). A round trip for each 64 MiB. An older voter ignores the field and sends everything, which is as right |
 | An index of vacated ids | Not built. It would end the scan too, but changes what is stored |
 
-`strandlab sizes --chores undo` times it. Its first run reported a wrong total, which was its own fault: an earlier step of that scenario also changes the credit limits.
+`strandlab sizes --chores undo` times it. At d7cdf7ea, with a million payments offered since the mistake and 970,000 committed, it took 1.4 and 1.3 s for two seeds. Of the 400 payments a second beside it, none waited over 35 ms.
+The admin was a voter, on loopback. The million came 256 at a time and so shared records: one record for each commit would take longer to scan, and was not run.
+The scenario's first run reported a wrong total, which was its own fault: an earlier step of that scenario also changes the credit limits.
 
 ## Under faults
 

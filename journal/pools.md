@@ -89,7 +89,7 @@ Seed 2 then ran alone on 16 cores, on disk, at 8946a050 with each failed try log
 In this run one host came within 0.2 s of that, during the migration. Moves are never turned away themselves, so they no longer count (e1a4837b).
 Only a unit test shows that gain: on the virtual clock, drains at the old pace from a host whose link stalled refused nothing either way.
 
-**But 31 payments waited 2 s and were sent again,** which no figure had shown. In those of them that we traced to the end, two of the three voters that the payer last knew had gone.
+**But 31 payments waited 2 s and were sent again,** which no figure had shown. We read the logs of ten. In nine, two of the strand's first three hosts had died or left it. The tenth met an election, and was not explained.
 A waking device asks only the quickest two, and took the silence of both for its own slow path. `TestAPhoneDoesNotWaitForHostsThatAreGone` gave 2.1 s.
 
 | Ask the third voter | Result |
@@ -98,6 +98,19 @@ A waking device asks only the quickest two, and took the silence of both for its
 | When the network calls one silent | Still 2.1 s. It says that only of a route that is proven, and an idle one isn't |
 | As soon as the round is overdue | Not built. It would add half to the probes of a crowd behind a slow relay |
 | **After a second and two round trips, which is the network's own measure of silence** | Kept (25ac93ca). The third is asked at 1.2 s |
+
+### Three seeds
+
+`strandlab churn` at d7cdf7ea, on disk. Each run had 16 of a machine's 32 cores, and another run had the rest. No try was refused or timed out, and every audit was clean.
+The two changes above were not measured apart, nor from others' that came with them.
+
+| Seed | Payments | Strands a second: first death; second | Drain | New host | Migrations a second | The worst phase's p99; the longest wait |
+|---|---|---|---|---|---|---|
+| 1 | 120,531 | 141; 218 | 55 | 41 | 233 | 0.48; 1.2 s |
+| 2 | 120,610 | 145; 155 | 66 | 41 | 235 | 0.48; 1.1 s |
+| 3 | 137,561 | 130; 138 | 54 | 41 | 230 | 0.49; 1.8 s |
+
+The runs that refused payments had 11 cores each. Those conditions were not run again.
 
 ## A reboot beside a dead host
 
