@@ -43,6 +43,22 @@ V8 now optimises 16 functions in 35 ms, mostly field arithmetic and the allocato
 | Running the program, and starting the worker | 190 |
 | Receiving and validating 16 MB | 100 |
 
+## Two machines disagree
+
+`web/check.sh budgets`, unchanged:
+
+| Machine | Commit | First visit, s | Later visit, s |
+|---|---|---|---|
+| Two cores of the busy one | 8946a050, two runs | 10.5, 11.1 | 6.6, 6.8 |
+| | This work, just before it landed as 19ff4e09, six runs | 6.0 to 6.5 | 2.4 to 2.7 |
+| All 32 cores of an idle one, in turn | 8946a050 | 14.5, 12.3, 12.9 | 12.8, 7.6, 10.1 |
+| | d7cdf7ea | **10.1, 8.0, 9.6** | **4.7, 4.3, 6.3** |
+
+The gain is about the same on both, but the second misses both targets, and the old program is slower there too. The cause is not known.
+One guess is that Chromium starts more threads on more cores, and the throttle charges each for every stop. To tell, run it there under `taskset` with 2 cores, and with a phone's 8, and list each thread's time.
+
+On the second machine, at d7cdf7ea and with the profiles on ext4, 1,000 kills lost, doubled and reordered none of 25,431 writes.
+
 ## What it costs
 
 A jump between pieces carries the registers through globals. Go's own benchmarks, warm in Node.js 20, one run each on a busy machine:

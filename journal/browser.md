@@ -61,7 +61,7 @@ Three seconds allow 750 ms of processor time. A traced later visit used about 1,
 
 V8 optimises any large function that has been called some hundreds of times, and most of these never run again. Of that compiler's time, roughly a third goes to protobuf's setting up of its tables, a fifth to `encoding/json` reading the outline, and a tenth to compiling regular expressions at start.
 I guessed that V8's cache of compiled code would spare later visits. A third visit was no faster than the second, with the program served by the service worker.
-[Starting in a browser](browser-start.md) says how both times were then met.
+[Starting in a browser](browser-start.md) says how both times were then cut.
 
 ## Kills
 
