@@ -54,4 +54,7 @@ These followed the rules for [history](changelog.md#keeping-it-on-a-majority) an
 The machine was at its busiest so far, and a local call took twice as long as before. Our guess is that a starved donor's `session.Budget` takes the scheduler's delays for a queue at its link, and cuts its copies.
 One pair of runs, side by side at a load of 260 with only `drop-copy` and large writes, agrees but doesn't prove it. The longest faults took 15, 27 and 29 s as built, and 11, 11 and 13 s with the budget never cutting. Neither came near 90 s.
 
+Two more runs of 30 minutes followed at d7cdf7ea, at the same rate, on 32 cores beside CI. Seed 340102, relayed on `broadband`, had 166,530 commits, 681 faults and no violation. The new seed 340201 had 252,815, 915 and none.
+No change had aimed at that failure. So this points to the load as its cause, and it stays open.
+
 `strandlab upgrade` from 81810f18 was clean on seeds 3401 to 3404. Commits paused for 5.4 to 12.6 s at the break of the wire, and for at most 0.42 s at the trial level.

@@ -113,6 +113,9 @@ A round now spends 3 ms at the leader, 1 at the follower, 3 in reaching forty de
 That is the likely cause, but there was no trace to show it. A third seed's output was lost to a mistake in the script, and no run was repeated. So the margin is 1 to 3% on a quiet machine, and none on a busy one.
 The same two seeds gave 270 and 290 for `payer`, 286 and 290 for `rowid`, and 387 and 392 for both `guarded` and `oneshot`, in runs of 10 to 12 s. All but `rowid` ran at once. The worst member had 0.51 of the mean, in `payer`.
 
+We then ran all three seeds once at d7cdf7ea, on another machine: 202.7, 206.3 and 214.4, with 82, 36 and 10 s withheld. The second is the seed that had given 174.7. The worst member had 0.65 of the mean.
+An announced payment's p99 was 87.1, 88.7 and 87.5 ms, in three runs of `cold` at once, with data in memory.
+
 Other sizes ran on the virtual clock, where work takes no time and so fewer rivals shorten nothing. Each is one run unless it gives a range.
 
 | Members; offered a second | Before: commits a second; conflicts a commit | After |
