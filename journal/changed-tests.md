@@ -316,3 +316,11 @@ A model that made none of these changes judged them by reading. [Another entry](
 | The pool's test of a reboot beside a dead host is no longer "expected to fail" | The same assertions. But the outage is **now called a limit, and was not fixed** |
 | `TestRefusalsComeJustBeforeClientsOfAnyPatienceHangUp` drives 200 clients through the new queue | Accepted, since the old mechanism is gone. It allows 10 hang-ups in some 2,000 refusals, where it allowed 2 in 10, and bounds the mean wait in place of the last |
 | The tests of the door, the gate and the sealed verdict follow new signatures; the collector's rounds to a megabyte | Sound |
+
+## Three more, judged by reading
+
+| Change | Verdict |
+|---|---|
+| `TestRefusalsComeJustBeforeClientsOfAnyPatienceHangUp`, rewritten in 13fd6cf4 | **Weaker.** The old test demanded that hang-ups stop. With no stated timeout they now never quite do, by design, and it allows 10 in about 2,000 at any time. Only the mean wait must now be half the patience. The manual promises neither |
+| The checker of the fault `history` | Sound. It misses doubled identical rows, `1` against `1.0`, the schema and the system tables |
+| The check of `sizes --chores undo` | Narrow. It compares one sum, so undoing the wrong rows would pass, as would a refusal as `too_large` |
