@@ -416,3 +416,16 @@ Repeating the loop's tests showed that one failed in 5 runs of 1,576, and in 1 o
 ### Copies and cold payments afterwards
 
 With a load average of 130 to 290, `copy` got 92%, **61%** and 90% of TCP's rate on `lte`, and **79%**, 86% and **38%** on `3g`. Overloaded cores gave such figures before too, so these clear nothing.
+So we ran aeb04f8d on 32 quiet cores, with all of these at once, each on two to seven cores of its own. Every audit that ended was clean.
+
+| | Target | Seed 1 | 2 | 3 |
+|---|---|--:|--:|--:|
+| `copy` on `lte`; the same at 8946a050 | 80% | 95%; 94% | 94%; 94% | 92%; 91% |
+| `copy` on `3g`; the same at 8946a050 | 80% | **41%**; 84% | 81%; 91% | **79.7%**; 83% |
+| `cold` on `broadband`; announced | 180; 90 ms | 167; 85 | 168; 86 | 168; 84 |
+| `cold` on `lte` | 500 ms | 260 | 265 | 263 |
+| 100 MB behind | 500 ms | 430 | 432 | 434 |
+
+**The copy on `3g` was worse in all three pairs,** and at half speed in two of our six rounds, so it is probably a regression. We have not traced it. The builds differ by much other work too,
+but the build of the overloaded runs had less of that, and already gave 38%. So start with d01ef1a2 and 42e390a6; the relay has no cap there.
+The payment from 100 MB behind meets its target, but took 263 ms when it was last measured, and we didn't run the older build beside it. `cold` on `3g` outlasted the 170 s that we allowed, and has no figure.
