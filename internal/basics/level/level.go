@@ -18,6 +18,8 @@ const (
 	First
 	// SmallKeys packs idempotency keys, and lets a strand choose their life.
 	SmallKeys
+	// Strict adds checks that a leader makes, and what they need to have recorded.
+	Strict
 
 	// The trials exist for tests of upgrades. No released program has one.
 
@@ -30,7 +32,7 @@ const (
 )
 
 // Latest is the level of a released build of this program.
-const Latest = SmallKeys
+const Latest = Strict
 
 // changes says what each level changes that a peer must know of. Migrations are in package sequencer.
 // A change of SQLite changes what a recorded transaction saw, so it counts as a change of the requests too.
