@@ -156,8 +156,12 @@ func (c *conn) close() {
 
 // reusable reports whether another transaction may follow on c.
 func (c *conn) reusable() bool {
-	return !c.dead && !c.spoiled && c.module.memoryUsed() <= c.loadedMemory+maxKeptMemory
+	return !c.dead && !c.spoiled && c.module.memoryUsed() <= c.loadedMemory+maxKeptMemory && c.isIdle()
 }
+
+// isIdle reports whether SQLite has no transaction of any kind. Autocommit alone doesn't show that: a read transaction
+// outlasts a rollback if a cursor was open then, as an R*Tree's is.
+func (c *conn) isIdle() bool { return c.db.GetAutocommit() && c.db.TxnState("") == sqlite3.TXN_NONE }
 
 // hasLargeSchema reports whether loading it again would take over ten milliseconds or so.
 func (c *conn) hasLargeSchema() bool { return len(c.schema.rest) > 128 }

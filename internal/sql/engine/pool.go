@@ -310,7 +310,7 @@ func (p *Pool) release(c *pooled) {
 // keep makes c idle, or closes it if it is of no more use.
 func (p *Pool) keep(c *pooled, since time.Time) {
 	c.file.base, c.idleSince = nil, since
-	useful := c.reusable() && c.db.GetAutocommit()
+	useful := c.reusable()
 	unwanted := []*pooled{c}
 	p.mu.Lock()
 	if useful && !p.closed {

@@ -100,12 +100,15 @@ func (c *conn) observeSchema(fn func() error) error {
 // adopt puts c on a database of its own format, and reports whether it could. Unless that has the same schema, c forgets its own.
 func (c *conn) adopt(src pages.Source, sameSchema bool) bool {
 	return c.guard(context.Background(), func() error {
+		if err := c.forgetPages(); err != nil {
+			return err
+		}
 		if c.locked {
 			if err := c.module.forgetSize(c.db); err != nil {
 				return err
 			}
 		}
-		if err := errors.Join(c.file.attach(src), c.forgetPages()); err != nil || sameSchema {
+		if err := c.file.attach(src); err != nil || sameSchema {
 			return err
 		}
 		c.members.clear()
@@ -118,6 +121,9 @@ func (c *conn) adopt(src pages.Source, sameSchema bool) bool {
 
 // forgetPages empties SQLite's cache. SQLite would trust the header's change counter, which the Writer doesn't move.
 func (c *conn) forgetPages() error {
+	if !c.isIdle() { // SQLite would report success, and keep them
+		return errors.New("the connection can't forget its pages, since it still has a transaction")
+	}
 	c.file.moved, c.outdated = 0, false
 	_, err := c.db.FileControl("", sqlite3.FCNTL_RESET_CACHE)
 	return err
