@@ -36,7 +36,10 @@ func (g *Group) applyCommitted() {
 			g.halt(Failed, err)
 			return
 		}
-		if g.Applied += uint64(len(entries)); config != g.Config {
+		if g.Applied += uint64(len(entries)); g.removal.index <= g.Applied {
+			g.removal = removal{}
+		}
+		if config != g.Config {
 			g.reconfigure(config)
 		}
 		g.applySoon()

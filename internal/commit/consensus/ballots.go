@@ -80,11 +80,13 @@ func (g *Group) countBallot(m rpc) {
 			p.ballot = refused
 		}
 	}
-	won := g.majority(func(p *participant) bool { return p.ballot == granted })
+	grants := func(p *participant) bool { return p.ballot == granted }
+	won := g.majority(grants)
 	switch {
 	case won && g.role == asPreCandidate:
 		g.canvass(asCandidate, false)
 	case won:
+		g.assertMajority(grants)
 		g.lead()
 	case !g.majority(func(p *participant) bool { return p.ballot != refused }):
 		g.follow(g.term, none)

@@ -24,8 +24,8 @@ import (
 // But here a promotion counts only once it is applied. One who has not heard that the fourth's has committed would need two of
 // the three before, which needn't meet two of the three who stay. See [Group.shutOutFormerVoters].
 
-// removal is the last entry of the log that takes a seat away. It may be zero if that is known to have committed, since
-// Raft lets nobody stand before applying such a change.
+// removal is the last entry of the log that takes a seat away, until that is applied. It may be zero once that is known
+// to have committed, since Raft lets nobody stand before applying such a change.
 type removal struct{ index, term, seat uint64 }
 
 // note takes an entry that replaces the log from its index on.
@@ -68,4 +68,27 @@ func (g *Group) shutOutFormerVoters() (done bool) {
 		g.extend(raftpb.EntryNormal, nil)
 	}
 	return g.commit > g.reseatedAt
+}
+
+// assertMajority precedes the winning of an election and each commit. It counts again, without the group's note of a removal:
+// most voters must have agreed, or else most of those whom an unapplied entry of the log leaves. A panic halts only this group.
+func (g *Group) assertMajority(agrees func(*participant) bool) {
+	most := func(but uint64) bool {
+		agreed, all := 0, 0
+		for p := range g.seated {
+			if p.votes && p.seat != but {
+				if all++; agrees(p) {
+					agreed++
+				}
+			}
+		}
+		return 2*agreed > all
+	}
+	if most(none) {
+		return
+	}
+	var logged removal
+	if err := g.eachEntry(g.Applied+1, g.last, logged.note); err != nil || !most(logged.seat) {
+		panic("consensus: a minority of the voters was taken for a majority")
+	}
 }

@@ -224,6 +224,7 @@ func (g *Group) commitIfHeld() bool {
 	if held == g.commit {
 		return false
 	}
+	g.assertMajority(func(p *participant) bool { return p.match >= held })
 	g.commitTo(held)
 	g.appendToAll(nil)
 	return true

@@ -96,7 +96,7 @@ func (g *Group) compareSeats() bool {
 	}
 	announced := 0
 	for _, seat := range g.wantedSeats {
-		if seat != none {
+		if seat != none && !g.Config.HasDeparted(seat) {
 			announced++
 		}
 	}
@@ -140,7 +140,7 @@ func (g *Group) nextChange() *seatChange {
 		}
 	}
 	for _, device := range slices.SortedFunc(maps.Keys(g.wantedSeats), ids.Device.Compare) {
-		if seat := g.wantedSeats[device]; isSeat(seat) && !seated[seat] {
+		if seat := g.wantedSeats[device]; isSeat(seat) && !seated[seat] && !g.Config.HasDeparted(seat) {
 			return &seatChange{raftpb.ConfChangeAddLearnerNode, seat, device, nil}
 		}
 	}

@@ -314,9 +314,11 @@ func (x *Results) GetRecord() []byte {
 
 // Config is the Raft group as of a log index. It is stored with the pages.
 type Config struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Seats         []*Seat                `protobuf:"bytes,1,rep,name=seats,proto3" json:"seats,omitempty"`
-	Councils      []*Council             `protobuf:"bytes,2,rep,name=councils,proto3" json:"councils,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Seats    []*Seat                `protobuf:"bytes,1,rep,name=seats,proto3" json:"seats,omitempty"`
+	Councils []*Council             `protobuf:"bytes,2,rep,name=councils,proto3" json:"councils,omitempty"`
+	// The last seats to have been removed since level 3, oldest first. None is added again.
+	Departed      []uint64 `protobuf:"fixed64,3,rep,packed,name=departed,proto3" json:"departed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -361,6 +363,13 @@ func (x *Config) GetSeats() []*Seat {
 func (x *Config) GetCouncils() []*Council {
 	if x != nil {
 		return x.Councils
+	}
+	return nil
+}
+
+func (x *Config) GetDeparted() []uint64 {
+	if x != nil {
+		return x.Departed
 	}
 	return nil
 }
@@ -1512,10 +1521,11 @@ const file_records_proto_rawDesc = "" +
 	"\aResults\x12\x1c\n" +
 	"\tpositions\x18\x01 \x03(\x04R\tpositions\x12\x18\n" +
 	"\aresults\x18\x02 \x03(\fR\aresults\x12\x16\n" +
-	"\x06record\x18\x03 \x01(\fR\x06record\"k\n" +
+	"\x06record\x18\x03 \x01(\fR\x06record\"\x87\x01\n" +
 	"\x06Config\x12+\n" +
 	"\x05seats\x18\x01 \x03(\v2\x15.strandline.wire.SeatR\x05seats\x124\n" +
-	"\bcouncils\x18\x02 \x03(\v2\x18.strandline.wire.CouncilR\bcouncils\"F\n" +
+	"\bcouncils\x18\x02 \x03(\v2\x18.strandline.wire.CouncilR\bcouncils\x12\x1a\n" +
+	"\bdeparted\x18\x03 \x03(\x06R\bdeparted\"F\n" +
 	"\x04Seat\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
 	"\x06device\x18\x02 \x01(\fR\x06device\x12\x16\n" +

@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/strandline/strandline/internal/basics/level"
 	"github.com/strandline/strandline/internal/disk/pages"
 	"github.com/strandline/strandline/internal/network/wire"
 )
@@ -267,7 +268,7 @@ func changeSeats(next *State, data []byte) error {
 	if err := wire.Unmarshal(change.GetContext(), detail); err != nil {
 		return err
 	}
-	config := &wire.Config{Councils: next.Config.GetCouncils()}
+	config := &wire.Config{Councils: next.Config.GetCouncils(), Departed: next.Config.GetDeparted()}
 	for _, seat := range next.Config.GetSeats() {
 		if seat.GetId() != change.GetNodeId() {
 			config.Seats = append(config.Seats, seat)
@@ -276,6 +277,8 @@ func changeSeats(next *State, data []byte) error {
 	if change.GetType() != raftpb.ConfChangeRemoveNode {
 		voting := change.GetType() == raftpb.ConfChangeAddNode
 		config.Seats = append(config.Seats, &wire.Seat{Id: change.GetNodeId(), Device: detail.GetDevice(), Voting: voting})
+	} else if next.Roster.Level >= level.Strict { // the seat's holder must agree that it is spent, which an older program wouldn't
+		config.Departed = config.DepartedWith(change.GetNodeId())
 	}
 	if detail.GetCouncil() != nil {
 		config.Councils = append(slices.Clip(config.GetCouncils()), detail.GetCouncil())

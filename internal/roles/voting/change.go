@@ -113,7 +113,8 @@ func (s *Seat) chooseSeat(expendable bool) (uint64, error) {
 	if inDoubt && !expendable { // the doubt has arisen since the caller looked
 		return 0, nil
 	}
-	// An id that has left the group never returns, so nothing said under it can count again.
+	// An id that has left the group never returns, so nothing said under it can count again. If this one's removal
+	// is already on its way, the leader won't add it again, and the device comes back here for another.
 	if !facts.Seated() {
 		unproven := s.unprovenSeat()
 		err := s.Remember(func(m *wire.Membership) {

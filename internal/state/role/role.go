@@ -120,8 +120,9 @@ func (f Facts) Seat() uint64 {
 // Seated reports whether that id is in the Raft group, as far as the replica knows.
 func (f Facts) Seated() bool { return f.Replica.Seat(f.Seat()) != nil }
 
-// LacksSeat reports whether the roster wants the device to store the strand, and doesn't have its present Raft id.
+// LacksSeat reports whether the roster wants the device to store the strand, and doesn't have its present Raft id,
+// or has one that left the group while the device was asking to keep it.
 func (f Facts) LacksSeat() bool {
 	me := f.Replica.Roster.Devices[f.Self]
-	return me.Storage && (me.Seat == 0 || me.Seat != f.Seat())
+	return me.Storage && (me.Seat == 0 || me.Seat != f.Seat() || f.Replica.Config.HasDeparted(me.Seat))
 }

@@ -48,14 +48,16 @@ func TestARemoteReadWhoseCallsWereAllLostAsksAgain(t *testing.T) {
 }
 
 // answerAsCopies has the calls that run SQL answered for a while as a copy of a voter does, which has its key and no vote.
-func (w *world) answerAsCopies(span time.Duration) {
+func (w *world) answerAsCopies(span time.Duration) { w.refuseCalls(span, replica.ErrCopying) }
+
+func (w *world) refuseCalls(span time.Duration, why error) {
 	until := time.Now().Add(span)
 	w.net.SetFate(func(from, to ids.Device, lane link.Lane, message []byte) (time.Duration, bool) {
 		e := new(wire.Envelope)
 		must(0, wire.Unmarshal(message, e))
 		delay, lost := w.fate(from, to, lane, message)
 		if call := e.GetCall(); (call.GetRemoteRead() != nil || call.GetStep() != nil) && time.Now().Before(until) {
-			refusal := &wire.Reply{Id: call.GetId(), Failure: wire.FailureOf(replica.ErrCopying)}
+			refusal := &wire.Reply{Id: call.GetId(), Failure: wire.FailureOf(why)}
 			for _, v := range w.voters {
 				if v.node.Device() == to {
 					server, _ := localtxn.SecondServer(v.Transactions())

@@ -114,10 +114,17 @@ func (s *Server) readFor(ctx context.Context, reader ids.Device, index uint64) (
 	r, err := s.reader.readFresh(ctx, reader, time.Now(), index)
 	if errors.Is(err, errDiskLags) { // a majority has answered
 		err = failure.New(failure.Overloaded, "the storage member's disk is full or too slow to store the latest commits")
-	} else if errors.Is(err, failure.Removed) && s.Removed() || txn.Passing(err) {
+	} else if s.refusesServer(reader, err) || txn.Passing(err) {
 		err = failure.New(failure.NoQuorum, "the storage member could not confirm that it is current: %v", err)
 	}
 	return r, err
+}
+
+// refusesServer reports whether an error about membership is not about the reader, whom the roster admits. It is then the
+// voters' answer to this device's own request for a read index.
+func (s *Server) refusesServer(reader ids.Device, err error) bool {
+	ofMembership := errors.Is(err, failure.Removed) || errors.Is(err, failure.Forbidden)
+	return ofMembership && !errors.Is(s.CheckMember(reader), failure.From(err).Code)
 }
 
 // inTurn runs SQL that any voter could, and keeps its device patient once it has begun.

@@ -125,7 +125,7 @@ func (c *RemoteClient) askAny(ctx context.Context, call callFor) (_ *wire.Reply,
 	if c.Removed() {
 		return nil, answered, member.ErrRemoved
 	}
-	began, membership := time.Now(), c.Membership()
+	began := time.Now()
 	if err := c.Courier.Find(ctx); err != nil {
 		return nil, answered, err
 	}
@@ -149,17 +149,29 @@ func (c *RemoteClient) askAny(ctx context.Context, call callFor) (_ *wire.Reply,
 		}
 		reply, answered, err = c.ask(ctx, call, c.targets(), RemoteTimeout)
 	}
-	c.noteReply(membership, reply, err)
+	c.noteReply(reply, err)
 	return reply, answered, err
 }
 
-// noteReply acts on what a voter says of a fresh state, in answer to a call that was made with the given membership.
-func (c *RemoteClient) noteReply(asked *wire.Membership, reply *wire.Reply, err error) {
+// noteReply acts on what a voter says of a fresh state.
+func (c *RemoteClient) noteReply(reply *wire.Reply, err error) {
 	if err == nil {
 		c.heard(reply.GetPosition())
 	}
 	c.HeardOfRestore(reply.GetRestoredAt())
-	c.HeedRemoval(asked, err)
+}
+
+// ownError turns a voter's refusal into what is true of this device. A voter of an older program passes on its own removal,
+// so the device asks the leader before it believes in one.
+func (c *RemoteClient) ownError(ctx context.Context, refusal error) error {
+	if errors.Is(refusal, failure.Removed) {
+		if _, err := c.AskReadIndex(ctx); err != nil {
+			return err
+		}
+	} else if !errors.Is(refusal, failure.CatchingUp) {
+		return refusal
+	}
+	return cmp.Or(context.Cause(ctx), errUnready)
 }
 
 // targets lists the voters to ask. The leader is first, and is asked again last, in case only a message was lost.
@@ -229,10 +241,7 @@ func (c *RemoteClient) ask(ctx context.Context, callFor callFor, targets []ids.D
 					default: // the network must not wait
 					}
 				})
-				if errors.Is(err, failure.CatchingUp) {
-					err = cmp.Or(context.Cause(ctx), errUnready)
-				}
-				results <- result{reply, attempt{to, call}, err}
+				results <- result{reply, attempt{to, call}, c.ownError(ctx, err)}
 			}(targets[0])
 			pending = append(pending, sentCall{targets[0], time.Now().Add(lostAfter)})
 			targets = targets[1:]

@@ -26,8 +26,7 @@ func (c *RemoteClient) RunLive(ctx context.Context, program []byte, live *wire.L
 
 // RunHeld is RunLive at one voter, which may hold the read back. It fails if that falls silent.
 func (c *RemoteClient) RunHeld(ctx context.Context, voter ids.Device, program []byte, live *wire.Live) (*wire.Reply, error) {
-	asked := c.Membership()
 	reply, _, err := c.ask(ctx, liveCall(program, live), []ids.Device{voter}, 0)
-	c.noteReply(asked, reply, err)
+	c.noteReply(reply, err)
 	return reply, err
 }
