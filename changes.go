@@ -115,11 +115,11 @@ func (s *Strand) readLog(ctx context.Context, cursor *Position, yield func(Commi
 	})
 }
 
-// readSteps moves a cursor past each commit that visit accepts. Unless vacating is nil, it may pass over those that
-// vacated none of the row ids which that encodes.
-func (s *Strand) readSteps(ctx context.Context, cursor *Position, vacating []byte, visit func(Position, *changelogpb.Record, *changelogpb.Step) error) error {
+// readSteps moves a cursor past each commit that visit accepts. Unless meeting is nil, it may pass over those that
+// don't meet the footprint which that encodes.
+func (s *Strand) readSteps(ctx context.Context, cursor *Position, meeting []byte, visit func(Position, *changelogpb.Record, *changelogpb.Step) error) error {
 	for goal := Position(0); goal == 0 || *cursor < goal; {
-		answer, err := s.strand().AskChangelog()(ctx, &changelogpb.Query{After: *cursor, FromStart: *cursor == 0, Vacating: vacating})
+		answer, err := s.strand().AskChangelog()(ctx, &changelogpb.Query{After: *cursor, FromStart: *cursor == 0, Meeting: meeting})
 		if err != nil {
 			return err
 		}

@@ -1,10 +1,10 @@
 package strandline
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/replication/changelog"
 	"github.com/strandline/strandline/internal/replication/changelog/changelogpb"
 	"github.com/strandline/strandline/internal/sql/engine"
 	"github.com/strandline/strandline/internal/sql/programs"
@@ -47,40 +48,45 @@ func (s *Strand) RestoreAt(ctx context.Context, position Position) (Position, er
 }
 
 // Undo reverses the rows of the commit at a position, in a new commit, and keeps all later ones. No trigger fires. It takes an admin.
-// It fails with [ErrConflict], and names the rows, if a value that the commit wrote has changed since.
+// It fails with [ErrConflict], and says why, if a later commit has written any of the same values, or redefined their tables.
 // The write becomes [Undone], as after a restore.
 func (s *Strand) Undo(ctx context.Context, position Position) (Position, error) {
-	rows, vacated, err := s.rowsToUndo(ctx, position)
+	m, err := s.mistakeAt(ctx, position)
 	if err != nil {
 		return 0, err
 	}
-	// What looks like an update of such a row may have been one row's deletion and another's insertion.
-	doubtful := slices.DeleteFunc(rowsAmong(rows, vacated), func(r engine.RowChange) bool { return r.Old == nil })
-	changed, err := s.notStanding(ctx, slices.Concat(rows, asWholeRows(doubtful)))
-	for checked, attempts := position, 0; err == nil && len(changed) == 0; attempts++ {
-		if attempts == undoAttempts {
-			return 0, failure.New(ErrConflict, "nothing was undone, because the strand's schema or the rows beside the commit's kept changing: try again")
+	for range undoAttempts {
+		if err := s.checkLaterCommits(ctx, m); err != nil {
+			return 0, err
 		}
-		if changed, err = s.replacedSince(ctx, position, &checked, rows); err == nil && len(changed) == 0 {
-			if at, err := s.submitUndo(ctx, position, checked, rows); !engine.IsOvertaken(err) {
-				return at, err
-			}
+		if changed, err := s.notStanding(ctx, m.rows); err != nil {
+			return 0, cmp.Or(s.checkLaterCommits(ctx, m), err) // a table may have just been dropped
+		} else if len(changed) > 0 {
+			return 0, failure.New(ErrConflict, "nothing was undone, because %d of the commit's %d rows have changed since: %s", len(changed), len(m.rows), nameRows(changed))
+		}
+		if at, err := s.submitUndo(ctx, m); !engine.IsOvertaken(err) {
+			return at, err
 		}
 	}
-	if err != nil {
-		return 0, err
-	}
-	names := slices.Compact(slices.Sorted(slices.Values(convert(changed, engine.RowChange.String))))
-	return 0, failure.New(ErrConflict, "nothing was undone, because %d of the commit's %d rows have changed since: %s",
-		len(names), len(rows), failure.Shorten(strings.Join(names, ", "), failure.MaxMessage))
+	return 0, failure.New(ErrConflict, "nothing was undone, because other commits kept overtaking the check of it: try again")
 }
 
-// undoAttempts is how often an undo reads the log further, because a commit since may have given one of its rows' ids away.
+// undoAttempts is how often an undo reads the log further, because the leader couldn't rule out harm to a commit since.
 const undoAttempts = 8
 
-func (s *Strand) submitUndo(ctx context.Context, position, checked Position, rows []engine.RowChange) (Position, error) {
+// mistake is a commit that is to be undone.
+type mistake struct {
+	position Position
+	rows     []engine.RowChange
+	// own is its footprint, and claim holds the values that no later commit may have written. None has, up to checked.
+	own, claim programs.Footprint
+	checked    Position
+}
+
+func (s *Strand) submitUndo(ctx context.Context, m *mistake) (Position, error) {
+	undo := programs.Undo{Position: m.position, Checked: m.checked, Claim: m.claim.Claim()}
 	submit := func(keysOff bool) (Position, error) {
-		program, err := engine.UndoProgram(position, checked, rows, keysOff) // which checks the values again, in its place
+		program, err := engine.UndoProgram(undo, m.rows, keysOff) // which checks the values again, in its place
 		if err != nil {
 			return 0, err
 		}
@@ -112,100 +118,75 @@ func (s *Strand) notStanding(ctx context.Context, rows []engine.RowChange) (chan
 	return changed, nil
 }
 
-// rowsAmong returns the changes that left a row with one of some ids.
-func rowsAmong(rows []engine.RowChange, ids programs.RowIDs) []engine.RowChange {
-	if len(ids) == 0 {
-		return nil
-	}
-	var among []engine.RowChange
-	for _, r := range rows {
-		if id, ok := r.NewID(); ok && ids.Has(r.Table.Name, id) {
-			among = append(among, r)
-		}
-	}
-	return among
-}
-
-// asWholeRows returns changes that stand only if every column is as the commit left it.
-func asWholeRows(rows []engine.RowChange) []engine.RowChange {
-	return convert(rows, func(r engine.RowChange) engine.RowChange { return engine.RowChange{Table: r.Table, New: r.New} })
-}
-
-// replacedSince reads the log on from checked, and returns those of a commit's rows whose ids may now be other rows'.
-// SQLite gives a deleted row's id again. Where the log can't tell that from an update, the row must be the same in every column.
-func (s *Strand) replacedSince(ctx context.Context, position Position, checked *Position, rows []engine.RowChange) (deleted []engine.RowChange, _ error) {
+// checkLaterCommits reads the log on from where it was last checked, and fails at a commit that the undo would harm.
+func (s *Strand) checkLaterCommits(ctx context.Context, m *mistake) error {
 	r, err := s.roster(ctx, nil)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	// A later commit and the restore or undo that took it back leave each row its id.
+	if err := r.Restores.CheckNotUndone(m.position); err != nil {
+		return err
+	}
+	// A later commit and the restore or undo that took it back have together written nothing.
 	cancels := func(at Position) bool {
-		by := r.Restores.Undoing(at).By
+		by := r.Restores.Undoing(at)
 		return slices.ContainsFunc(r.Restores, func(u roster.Restore) bool {
-			return (u.Position == at || u.Position == by) && u.After >= position && !u.Unsure
+			return (u.Position == at || u.Position == by.By && !by.Unsure) && u.After >= m.position && !u.Unsure
 		})
 	}
-	type rowID struct {
-		table string
-		id    any
-	}
-	doubtful := map[rowID]engine.RowChange{}
-	err = s.readSteps(ctx, checked, engine.NewIDs(rows).Append([]byte{}), func(at Position, _ *changelogpb.Record, step *changelogpb.Step) error {
-		suspects := rowsAmong(rows, programs.DecodeRowIDs(step.GetVacated()))
-		if len(suspects) == 0 || len(deleted) > 0 || cancels(at) {
-			return nil
+	return s.readSteps(ctx, &m.checked, m.claim.EncodeWithin(changelog.MaxMeeting), func(at Position, _ *changelogpb.Record, step *changelogpb.Step) error {
+		if met := changelog.FootprintOf(step).Meeting(m.claim); met != nil && !cancels(at) {
+			return m.conflictWith(at, *met)
 		}
-		d, err := s.differenceOf(ctx, at, step)
-		remains := map[rowID]bool{}
-		for _, c := range d.Rows {
-			if id, ok := c.NewID(); ok {
-				remains[rowID{c.Table.Name, id}] = true
-			} else if c.Table.HasRowID && c.New == nil {
-				id, _ := c.Old[0].(int64)
-				remains[rowID{c.Table.Name, id}] = false
-			}
-		}
-		for _, row := range suspects {
-			id := rowID{row.Table.Name, row.New[0]}
-			redefined := slices.ContainsFunc(d.Objects, func(o engine.ObjectChange) bool { return o.Name == id.table })
-			if stays, written := remains[id]; written && !stays {
-				deleted = append(deleted, row)
-			} else if written || redefined || d.Truncated {
-				doubtful[id] = row
-			}
-		}
-		return err
+		return nil
 	})
-	if err != nil || len(deleted) > 0 {
-		return deleted, err
-	}
-	return s.notStanding(ctx, asWholeRows(slices.Collect(maps.Values(doubtful))))
 }
 
-// rowsToUndo also returns the ids that the commit vacated.
-func (s *Strand) rowsToUndo(ctx context.Context, position Position) ([]engine.RowChange, programs.RowIDs, error) {
+func (m *mistake) conflictWith(later Position, met programs.Patch) error {
+	rows := slices.DeleteFunc(slices.Clone(m.rows), func(r engine.RowChange) bool { return !met.Meets(r.Claim(m.own)) })
+	what := "has written to " + nameRows(rows)
+	switch met.Kind {
+	case programs.Written:
+	case programs.Redefined:
+		what = "has redefined " + met.Table + ", or given it a trigger or a search index"
+	default:
+		what = "may have written to " + nameRows(rows)
+	}
+	return failure.New(ErrConflict, "nothing was undone, because the later commit at position %d %s", later, what)
+}
+
+func nameRows(rows []engine.RowChange) string {
+	return failure.Shorten(strings.Join(slices.Sorted(slices.Values(convert(rows, engine.RowChange.String))), ", "), failure.MaxMessage)
+}
+
+func (s *Strand) mistakeAt(ctx context.Context, position Position) (*mistake, error) {
 	answer, err := s.strand().AskChangelog()(ctx, &changelogpb.Query{After: max(position, 1) - 1})
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	} else if len(answer.GetRecords()) == 0 {
-		return nil, nil, failure.New(ErrInvalid, "the strand has not reached position %d", position)
+		return nil, failure.New(ErrInvalid, "the strand has not reached position %d", position)
 	}
 	step := answer.GetRecords()[0].GetSteps()[0]
+	own := changelog.FootprintOf(step)
+	isOld := step.Footprint == nil // so its rows may be wrong, and are found from the pages instead
+	step.Unrecorded = step.GetUnrecorded() || isOld
 	d, err := s.differenceOf(ctx, position, step)
 	var why string
 	switch {
 	case err != nil:
-		return nil, nil, err
+		return nil, err
 	case len(d.Objects) > 0 || d.Migrates:
 		why = "it changed the schema or the user_version: restore the position before it"
+	case d.Truncated && s.strand().KeepsNoCopy():
+		why = "only a device with a copy can find its rows"
 	case d.Truncated:
-		why = "it changed too many rows for this device: restore the position before it"
+		why = "it changed too many rows: restore the position before it"
 	case len(d.Rows) == 0:
 		why = "it changed no row"
 	case slices.ContainsFunc(d.Rows, func(r engine.RowChange) bool { return strings.HasPrefix(r.Table.Name, "strand_") }):
 		why = "it changed the strand's members: use grant, invite or revoke"
 	default:
-		return d.Rows, programs.DecodeRowIDs(step.GetVacated()), nil
+		return &mistake{position: position, rows: d.Rows, own: own, claim: engine.ClaimOf(d.Rows, own), checked: position}, nil
 	}
-	return nil, nil, failure.New(ErrInvalid, "the commit at position %d can't be undone, because %s", position, why)
+	return nil, failure.New(ErrInvalid, "the commit at position %d can't be undone, because %s", position, why)
 }

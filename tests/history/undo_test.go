@@ -38,12 +38,12 @@ func TestAnUndoKeepsThePaymentsMadeSince(t *testing.T) {
 }
 
 func TestAnUndoThatWouldHarmALaterCommitIsRefused(t *testing.T) {
-	tell(t, ledger, func(s story) {
+	tell(t, ledger+"; CREATE TABLE debts(debtor REFERENCES accounts ON DELETE CASCADE, creditor REFERENCES accounts)", func(s story) {
 		for _, c := range []struct{ mistake, later, reason string }{
 			{"INSERT INTO payments VALUES ('ada', 'ben', 1)", "INSERT INTO payments VALUES ('ada', 'ben', 2)", "the row [ben] of accounts"},
 			{"UPDATE accounts SET credit = 1000", "INSERT INTO payments VALUES ('ada', 'ben', 500)", "CHECK"},
-			{"INSERT INTO accounts VALUES ('cy', 0, 10)", "INSERT INTO payments VALUES ('cy', 'ben', 0)", "a foreign key's action"},
-			{"INSERT INTO accounts VALUES ('di', 0, 10)", "INSERT INTO payments VALUES ('ben', 'di', 0)", "FOREIGN KEY"},
+			{"INSERT INTO accounts VALUES ('cy', 0, 10)", "INSERT INTO debts VALUES ('cy', 'ben')", "a foreign key's action"},
+			{"INSERT INTO accounts VALUES ('di', 0, 10)", "INSERT INTO debts VALUES ('ben', 'di')", "FOREIGN KEY"},
 			{"CREATE TABLE notes(body)", "INSERT INTO notes VALUES (1)", "changed the schema"},
 		} {
 			position := s.write(c.mistake)

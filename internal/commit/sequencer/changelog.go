@@ -33,9 +33,9 @@ func (h *head) judgeOnRecord(j *job) error {
 	if b.stepIsTaken = h.position != position; b.stepIsTaken {
 		b.authors = append(b.authors, &changelogpb.Step{
 			Device: j.from[:], Member: h.roster.Devices[j.from].Member, Restores: h.roster.Restores.Latest() == h.position,
-			Vacated: h.writer.Vacated(),
+			Footprint: h.writer.Footprint(),
 		})
-		h.vacancies.note(h.position, h.writer.Vacated())
+		h.footprints.note(footprint{h.position, b.now, h.writer.Footprint()})
 	}
 	return err
 }

@@ -58,9 +58,9 @@ type head struct {
 	// storedUntil is the position at which each device has lost its storage, since the head was opened.
 	storedUntil map[ids.Device]uint64
 	// unswept says that the last sweep stopped before it had finished.
-	unswept   bool
-	stillness stillness
-	vacancies vacancies
+	unswept    bool
+	stillness  stillness
+	footprints footprints
 
 	round   round
 	open    *batch

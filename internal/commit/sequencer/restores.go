@@ -1,13 +1,13 @@
 package sequencer
 
 import (
-	"slices"
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/network/wire"
+	"github.com/strandline/strandline/internal/sql/caps"
 	"github.com/strandline/strandline/internal/sql/engine"
 	"github.com/strandline/strandline/internal/sql/programs"
 	"github.com/strandline/strandline/internal/trust/roster"
@@ -35,7 +35,7 @@ func (h *head) noteRestore(j *job, mark engine.Mark) error {
 }
 
 // checkUndo lets a commit be undone only while it counts. Rows that look like those of one that doesn't are a later write's.
-// So may those be that have its rows' ids. The device has ruled that out up to a position, and the leader does from there on.
+// Nor may a later commit have written any of its values. The device has ruled that out up to a position, and the leader does from there on.
 func (h *head) checkUndo(j *job) error {
 	if h.roster.Changelog.From == 0 && len(h.roster.Restores) == 0 {
 		return nil
@@ -44,39 +44,21 @@ func (h *head) checkUndo(j *job) error {
 	if undo.Position == 0 {
 		return nil
 	}
-	if undoing := h.roster.Restores.Undoing(undo.Position); undoing.By != 0 && !undoing.Unsure {
-		return failure.New(failure.Conflict, "the commit at position %d has been undone already, at position %d", undo.Position, undoing.By)
+	if err := h.roster.Restores.CheckNotUndone(undo.Position); err != nil {
+		return err
+	}
+	if !h.roster.Members[h.roster.Devices[j.from].Member].Caps.Has(caps.Admin) {
+		return engine.ErrUndoNeedsAdmin() // before a claim of any size is decoded
+	}
+	claim, ok := undo.Claimed()
+	if !ok {
+		return failure.New(failure.Invalid, "nothing was undone, because this device's release can't tell whether that would harm a later commit: upgrade it")
 	}
 	unseen := !h.open.recorded || undo.Checked < max(h.openedAt, h.roster.Changelog.From)
-	if unseen || h.vacancies.since(undo.Checked, programs.DecodeRowIDs(undo.RowIDs)) {
+	if unseen || h.footprints.mayMeet(undo.Checked, claim) {
 		return engine.ErrOvertaken
 	}
 	return nil
-}
-
-// vacancies are the row ids that the latest recorded commits have vacated, oldest first.
-type vacancies []vacancy
-
-type vacancy struct {
-	position uint64
-	ids      programs.RowIDs
-}
-
-// maxVacancies covers the round trip of an undo, in a strand whose every commit deletes a row.
-const maxVacancies = 2048
-
-func (v *vacancies) note(position uint64, encoded []byte) {
-	if len(encoded) == 0 {
-		return
-	}
-	if *v = append(*v, vacancy{position, programs.DecodeRowIDs(encoded)}); len(*v) > maxVacancies {
-		*v = (*v)[1:]
-		(*v)[0].ids = programs.EveryRowID() // it stands for those that are forgotten
-	}
-}
-
-func (v *vacancies) since(position uint64, ids programs.RowIDs) bool {
-	return slices.ContainsFunc(*v, func(one vacancy) bool { return one.position > position && one.ids.Meets(ids) })
 }
 
 // noteUndo lists an undo as a restore of just one commit.

@@ -131,22 +131,21 @@ func (a *Archive) Answer(run *pb.Run, q *pb.Query, floor uint64) (*pb.Answer, er
 		return nil, failure.New(failure.Invalid, "the strand has not reached position %d, and is at %d", after, run.GetTo().GetPosition())
 	case q.GetBackFrom() != nil:
 		return a.backwards(run, after, q.GetBackFrom())
-	case q.Vacating != nil:
-		return a.nextVacating(run, after, q.GetVacating())
+	case q.Meeting != nil:
+		return a.nextMeeting(run, after, q.GetMeeting())
 	}
 	return a.forwards(run, after)
 }
 
-// nextVacating is forwards, from the first record that vacated one of some ids. An undo must rule those out among all the
+// nextMeeting is forwards, from the first record that meets a footprint. An undo must rule those out among all the
 // commits since its own, which are far too many to send. If there is none for a long way, the answer only says how far it got.
-func (a *Archive) nextVacating(run *pb.Run, after uint64, encoded []byte) (*pb.Answer, error) {
-	// These bound the work for one answer.
-	const maxScanned, maxEncoded = 256 * partBytes, 1024
-	answer, wanted := &pb.Answer{Position: after, Latest: run.GetTo().GetPosition()}, programs.EveryRowID()
-	if len(encoded) <= maxEncoded {
-		wanted = programs.DecodeRowIDs(encoded)
+func (a *Archive) nextMeeting(run *pb.Run, after uint64, encoded []byte) (*pb.Answer, error) {
+	const maxScanned = 256 * partBytes // for one answer
+	answer, wanted := &pb.Answer{Position: after, Latest: run.GetTo().GetPosition()}, programs.EveryValue()
+	if len(encoded) <= MaxMeeting {
+		wanted = programs.DecodeFootprint(encoded)
 	}
-	isWanted := func(s *pb.Step) bool { return wanted.Meets(programs.DecodeRowIDs(s.GetVacated())) }
+	isWanted := func(s *pb.Step) bool { return FootprintOf(s).Meeting(wanted) != nil }
 	scanned := 0
 	err := a.scan(a.key(after+1, 0), run.GetEndKey(), func(r *pb.Record, size int) bool {
 		if dropThrough(r, after); startOf(r).GetPosition() != answer.GetPosition() || slices.ContainsFunc(r.GetSteps(), isWanted) {

@@ -3,6 +3,7 @@ package engine
 import (
 	"encoding/binary"
 	"errors"
+	"reflect"
 
 	"github.com/ncruces/go-sqlite3"
 )
@@ -75,6 +76,16 @@ func (m module) hasAffinity(walker, expr uint32) bool {
 	}
 	return false
 }
+
+// gaveDefault reports whether the running preupdate hook has worked a column's value out from its default.
+func (m module) gaveDefault(db *sqlite3.Conn, column int) bool {
+	const dbPreUpdate, preUpdateDefaults = 292, 108
+	handle := uint32(reflect.ValueOf(db).Elem().FieldByIndex(connHandle.Index).Uint())
+	defaults := m.pointerAt(m.pointerAt(handle+dbPreUpdate) + preUpdateDefaults)
+	return defaults != 0 && m.pointerAt(defaults+4*uint32(column)) != 0
+}
+
+var connHandle, _ = reflect.TypeFor[sqlite3.Conn]().FieldByName("handle")
 
 func (m module) pointerAt(address uint32) uint32 { return binary.LittleEndian.Uint32(m.Buf[address:]) }
 

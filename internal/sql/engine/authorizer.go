@@ -127,6 +127,12 @@ func (p *prepared) note(action sqlite3.AuthorizerActionCode, name, detail, schem
 		if action != sqlite3.AUTH_DELETE && inner != "" {
 			p.fills = addName(p.fills, name)
 		}
+		if action == sqlite3.AUTH_UPDATE {
+			if p.sets == nil {
+				p.sets = map[string][]string{}
+			}
+			p.sets[name] = addName(p.sets[name], caps.Fold(detail))
+		}
 		if p.writes = addName(p.writes, name); inner == "" && name == p.Table {
 			p.sawTarget = p.sawTarget || verbs[action] == p.Verb
 			p.setsRowID = p.setsRowID || action == sqlite3.AUTH_UPDATE && detail == "ROWID"

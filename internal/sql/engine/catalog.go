@@ -15,6 +15,7 @@ const AnyTable = "*"
 // table is what an INSERT needs to know of its target.
 type table struct {
 	name          string
+	spelt         string // as in its definition
 	virtual       bool
 	hasRowID      bool
 	rowIDColumn   string // the INTEGER PRIMARY KEY, if there is one
@@ -34,9 +35,9 @@ func (c *conn) describeTable(name string) (*table, error) {
 		return t, nil
 	}
 	t := &table{name: name}
-	found, err := c.query(`SELECT rootpage = 0, sql FROM sqlite_schema WHERE type = 'table' AND name = ? COLLATE NOCASE`, name)
+	found, err := c.query(`SELECT rootpage = 0, sql, name FROM sqlite_schema WHERE type = 'table' AND name = ? COLLATE NOCASE`, name)
 	if err == nil && len(found) > 0 {
-		t.virtual, t.replaces = found[0][0] == int64(1), hasReplaceClause(text(found[0][1]))
+		t.virtual, t.replaces, t.spelt = found[0][0] == int64(1), hasReplaceClause(text(found[0][1])), text(found[0][2])
 		err = c.describeKey(t)
 	}
 	if err != nil {

@@ -135,7 +135,7 @@ func (c *conn) configure() error {
 	c.db.SetInterrupt(c.watchdog)
 	c.db.PreUpdateHook(func(row sqlite3.PreUpdateData) {
 		if c.beforeRowChange(row); c.recording {
-			c.touches.note(row)
+			c.noteTouch(&row)
 		}
 	})
 	// Defensive mode shields the schema table and FTS5's own tables. No function is unsafe in a view or trigger.

@@ -127,7 +127,7 @@ func (d *differ) add(change RowChange) error {
 	if change.isEmpty() {
 		return nil
 	}
-	d.Rows, d.bytes = append(d.Rows, change), d.bytes+len(appendChanges(nil, []RowChange{change}))
+	d.Rows, d.bytes = append(d.Rows, change), d.bytes+len(change.appendValues(nil))
 	if len(d.Rows) > maxDifferingRows || d.bytes > maxDifferingBytes {
 		return errTooDifferent
 	}

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -19,8 +20,8 @@ type Step struct {
 	// Rows is for [DecodeChanges]. It is empty if Unrecorded, which says that they were many or that the schema changed.
 	Rows       []byte
 	Unrecorded bool
-	// Vacated encodes the [programs.RowIDs] that a row may have given up, and that another may so have taken.
-	Vacated []byte
+	// Footprint encodes its [programs.Footprint].
+	Footprint []byte
 	// count and earlier are the size before it, and the pages as they were of those that it changed. A nil page is the batch's base's.
 	count   uint32
 	earlier map[uint32]*pages.Page
@@ -28,11 +29,11 @@ type Step struct {
 
 // BeginStep starts or divides a record of the batch. Its first call must come before the batch changes anything.
 func (w *Writer) BeginStep() {
-	w.steps = append(w.steps, Step{count: w.batch.Changes.Count})
+	w.steps = append(w.steps, Step{count: w.batch.Changes.Count, Footprint: []byte{}})
 }
 
-// Vacated returns [Step.Vacated] of the present step.
-func (w *Writer) Vacated() []byte { return w.steps[len(w.steps)-1].Vacated }
+// Footprint returns [Step.Footprint] of the present step. It is never nil.
+func (w *Writer) Footprint() []byte { return w.steps[len(w.steps)-1].Footprint }
 
 // TakeSteps ends the record. It goes with [Writer.Cut].
 func (w *Writer) TakeSteps() (steps []Step) {
@@ -113,23 +114,35 @@ type touch struct {
 type touches struct {
 	list  []touch
 	bytes int
-	// vacated is kept even once the list is too long.
-	vacated programs.RowIDs
+	// These go on once the list is too long.
+	overwrites    overwrites
+	redefinitions redefinitions
 }
 
-func (t *touches) note(row sqlite3.PreUpdateData) {
+// expectTouches precedes each of a member's statements.
+func (c *conn) expectTouches(p *prepared) error {
+	if !c.recording {
+		return nil
+	}
+	return cmp.Or(c.touches.redefinitions.expect(c, p), c.touches.overwrites.expect(c, p))
+}
+
+func (c *conn) noteTouch(row *sqlite3.PreUpdateData) {
 	if row.Schema != "main" || !hasHistory(row.Table) {
 		return
 	}
-	if row.Op == sqlite3.AUTH_DELETE || row.Op == sqlite3.AUTH_UPDATE && row.OldRowID != row.NewRowID {
-		t.vacated.Add(row.Table, row.OldRowID)
-	}
-	if t.bytes > maxRecordedBytes {
+	t := &c.touches
+	if t.overwrites.note(row); t.bytes > maxRecordedBytes {
 		return
 	}
 	noted := touch{table: row.Table, oldID: row.OldRowID, newID: row.NewRowID}
 	if row.Op != sqlite3.AUTH_INSERT {
 		noted.old = t.values(row.Count(), row.Old)
+		for i := range noted.old {
+			if c.module.gaveDefault(c.db, i) {
+				noted.old[i] = lacking{}
+			}
+		}
 	}
 	switch {
 	case row.Op == sqlite3.AUTH_DELETE:
@@ -144,20 +157,27 @@ func (t *touches) note(row sqlite3.PreUpdateData) {
 func (t *touches) values(count int, column func(int) (sqlite3.Value, error)) []any {
 	values := make([]any, count)
 	for i := range values {
-		t.bytes += 8
-		switch v, err := column(i); {
-		case err != nil: // a generated column that is not stored
-		case v.Type() == sqlite3.INTEGER:
-			values[i] = v.Int64()
-		case v.Type() == sqlite3.FLOAT:
-			values[i] = v.Float()
-		case v.Type() == sqlite3.TEXT:
-			values[i], t.bytes = v.Text(), t.bytes+len(v.RawText())
-		case v.Type() == sqlite3.BLOB:
-			values[i], t.bytes = v.Blob([]byte{}), t.bytes+len(v.RawBlob())
-		}
+		var size int
+		values[i], size = hookValue(column(i))
+		t.bytes += 8 + size
 	}
 	return values
+}
+
+// hookValue copies a value, and gives the length of a text or blob.
+func hookValue(v sqlite3.Value, err error) (_ any, size int) {
+	switch {
+	case err != nil: // a generated column that is not stored
+	case v.Type() == sqlite3.INTEGER:
+		return v.Int64(), 0
+	case v.Type() == sqlite3.FLOAT:
+		return v.Float(), 0
+	case v.Type() == sqlite3.TEXT:
+		return v.Text(), len(v.RawText())
+	case v.Type() == sqlite3.BLOB:
+		return v.Blob([]byte{}), len(v.RawBlob())
+	}
+	return nil, 0
 }
 
 // rowOf arranges what the hook gave as a table's columns.
@@ -173,14 +193,23 @@ func (t *StoredTable) rowOf(id int64, declared []any) []any {
 	return row
 }
 
+// recordFootprint follows a commit, even one that changed no page: it may have written what was there.
+func (w *Writer) recordFootprint(schemaChanged bool) {
+	c, step := w.conn.conn, &w.steps[len(w.steps)-1]
+	var redefined programs.Footprint
+	if schemaChanged && c.touches.redefinitions.before != nil { // the node's own changes leave tables' meanings alone
+		if c.guard(context.Background(), func() (err error) { redefined, err = c.touches.redefinitions.footprint(c); return err }) != nil {
+			redefined = programs.EveryValue()
+		}
+	}
+	step.Footprint = append(step.Footprint, append(redefined, c.touches.overwrites.footprint(c.undid)...).EncodeWithin(maxRecordedBytes)...)
+}
+
 // recordRows follows a commit.
 func (w *Writer) recordRows(schemaChanged bool) {
 	c, step := w.conn.conn, &w.steps[len(w.steps)-1]
-	if schemaChanged { // the hook sees nothing of a table that is dropped or renamed
-		c.touches.vacated = programs.EveryRowID()
-	}
-	step.Vacated = c.touches.vacated.Append(step.Vacated)
-	whole := !schemaChanged && c.touches.bytes <= maxRecordedBytes
+	// Touches go by name and place. While a table was displaced, those meant other rows and columns.
+	whole := !schemaChanged && len(c.touches.redefinitions.displaced) == 0 && c.touches.bytes <= maxRecordedBytes
 	if whole && len(c.touches.list) > 0 {
 		_ = c.guard(context.Background(), func() (err error) { // what can't be recorded is found from the pages
 			var changes []RowChange
@@ -195,7 +224,7 @@ func (w *Writer) recordRows(schemaChanged bool) {
 	}
 }
 
-// changedRows compares each row as the transaction first found it with what is there now. So rollbacks need no care.
+// changedRows compares each row as the transaction first found it with what is there now. So rows that were rolled back need no care.
 func (c *conn) changedRows() (changes []RowChange, whole bool, _ error) {
 	seen, bytes := map[string]bool{}, c.touches.bytes
 	for _, touched := range c.touches.list {
@@ -213,6 +242,9 @@ func (c *conn) changedRows() (changes []RowChange, whole bool, _ error) {
 				continue
 			}
 			if seen[identity] = true; side == 0 {
+				if err := c.fillLacking(t, like); err != nil {
+					return nil, false, err
+				}
 				change.Old = like
 			}
 			change.New, err = c.find(t, like)

@@ -32,6 +32,8 @@ type StoredTable struct {
 	// declared is each column's place in the table's definition, or -1 for the row id.
 	declared      []int
 	query, lookUp string
+	// defaults has, by place, the values that rows have been found to lack.
+	defaults map[int]any
 }
 
 // hasHistory reports whether a table's changes are any member's business.
@@ -48,7 +50,7 @@ func (c *conn) storedTable(name string) (*StoredTable, error) {
 	} else if described.stored != nil {
 		return described.stored, nil
 	}
-	t := &StoredTable{Name: name, HasRowID: described.hasRowID}
+	t := &StoredTable{Name: described.spelt, HasRowID: described.hasRowID, defaults: map[int]any{}}
 	key, match, err := c.keyOf(described)
 	if key == nil {
 		return nil, err
@@ -112,16 +114,22 @@ func (t *StoredTable) keyIn(row []any) []any {
 	return key
 }
 
-// identity is the same for keys that are spelt the same. SQLite's hook may give a whole number for a float.
+// identity is the same for keys that are spelt the same.
 func (t *StoredTable) identity(row []any) string {
 	b := programs.AppendBytes(nil, t.Name)
 	for _, value := range t.keyIn(row) {
-		if f, ok := value.(float64); ok && f == math.Trunc(f) && math.Abs(f) < math.MaxInt64 {
-			value = int64(f)
-		}
-		b, _ = programs.AppendValue(b, value) // it came from SQLite
+		b = appendKeyValue(b, value)
 	}
 	return string(b)
+}
+
+// appendKeyValue allows for SQLite's hook, which may give a whole number for a float.
+func appendKeyValue(b []byte, value any) []byte {
+	if f, ok := value.(float64); ok && f == math.Trunc(f) && math.Abs(f) < math.MaxInt64 {
+		value = int64(f)
+	}
+	b, _ = programs.AppendValue(b, value) // it came from SQLite
+	return b
 }
 
 // find returns the row whose key is spelt as another's is, or nil.
@@ -169,15 +177,20 @@ func appendChanges(b []byte, changes []RowChange) []byte {
 				b = programs.AppendBool(programs.AppendBytes(b, column), slices.Contains(t.Key, place))
 			}
 		}
-		for _, value := range r.Old {
-			b, _ = programs.AppendValue(b, value) // it came from SQLite
-		}
-		for place, value := range r.New {
-			if r.Old != nil && sameValue(r.Old[place], value) {
-				b = append(b, tagUnchanged)
-			} else {
-				b, _ = programs.AppendValue(b, value)
-			}
+		b = r.appendValues(b)
+	}
+	return b
+}
+
+func (r RowChange) appendValues(b []byte) []byte {
+	for _, value := range r.Old {
+		b, _ = programs.AppendValue(b, value) // it came from SQLite
+	}
+	for place, value := range r.New {
+		if r.Old != nil && sameValue(r.Old[place], value) {
+			b = append(b, tagUnchanged)
+		} else {
+			b, _ = programs.AppendValue(b, value)
 		}
 	}
 	return b

@@ -1,6 +1,10 @@
 package engine
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/strandline/strandline/internal/sql/programs"
+)
 
 func FuzzDecodeChanges(f *testing.F) {
 	table := &StoredTable{Name: "t", Columns: []string{"rowid", "a"}, HasRowID: true, Key: []int{0}}
@@ -13,6 +17,6 @@ func FuzzDecodeChanges(f *testing.F) {
 		if again, err := DecodeChanges(appendChanges(nil, changes)); err != nil || len(again) != len(changes) {
 			t.Fatalf("%d changes came back as %d: %v", len(changes), len(again), err)
 		}
-		_, _ = UndoProgram(1, 1, changes, false) // it must not panic
+		_, _ = UndoProgram(programs.Undo{Position: 1, Claim: ClaimOf(changes, nil).Claim()}, changes, false) // it must not panic
 	})
 }

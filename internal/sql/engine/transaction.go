@@ -273,7 +273,7 @@ func (c *conn) performAtomically(p *prepared, args []byte) (programs.Effect, err
 }
 
 func (c *conn) perform(p *prepared, args []byte) (e programs.Effect, err error) {
-	if err := c.watchRows(p); err != nil {
+	if err := cmp.Or(c.watchRows(p), c.expectTouches(p)); err != nil {
 		return e, err
 	}
 	if c.world.counted = nil; p.Class == sqltext.ClassChange && slices.Contains(p.nestedUses, "changes()") {

@@ -16,10 +16,13 @@ import (
 // An undo puts back what one commit changed, and nothing else. It fails unless all of that is still as the commit left it.
 // Of an updated row only the changed columns count, so payments may have moved a balance beside a limit that was set wrongly.
 
+// ErrUndoNeedsAdmin refuses any other member's undo.
+func ErrUndoNeedsAdmin() error { return forbidden("undoing a commit needs the admin capability") }
+
 // beginUndo switches triggers off, since what they did is among the commit's rows. Constraints still hold.
 func (c *conn) beginUndo(position uint64) error {
 	if !c.world.env.Caps.Has(caps.Admin) {
-		return forbidden("undoing a commit needs the admin capability")
+		return ErrUndoNeedsAdmin()
 	}
 	if c.undoes = position; position == 0 || position >= c.world.own || c.restoring {
 		return programs.ErrMalformed()
@@ -37,9 +40,9 @@ func MetKeyAction(err error) bool {
 	return errors.Is(err, failure.Rejected) && strings.Contains(err.Error(), reasonKeyAction)
 }
 
-// UndoProgram returns the program that undoes the commit at a position, whose rows had kept their ids at the position checked.
+// UndoProgram returns the program that undoes the commit of some changes.
 // With keysOff it sets off no foreign key's action, but then has every key of the strand checked.
-func UndoProgram(position, checked uint64, changes []RowChange, keysOff bool) ([]byte, error) {
+func UndoProgram(undo programs.Undo, changes []RowChange, keysOff bool) ([]byte, error) {
 	statements := []programs.Statement{{SQL: "PRAGMA defer_foreign_keys = ON"}}
 	for _, r := range changes {
 		statements = append(statements, r.mustStand(r.String()+" has changed since"))
@@ -62,31 +65,12 @@ func UndoProgram(position, checked uint64, changes []RowChange, keysOff bool) ([
 		}
 	}
 	statements = append(statements, programs.Statement{SQL: "SELECT require(total_changes() = ?, ?)", Args: []any{len(changes), reasonKeyAction}})
-	undo := programs.Undo{Position: position, Checked: checked, RowIDs: NewIDs(changes).Append(nil)}
 	return programs.OneShot(statements, programs.OneShotOptions{Undoes: undo, ForeignKeysOff: keysOff})
 }
 
 func (r RowChange) mustStand(reason string) programs.Statement {
 	stands := r.Stands()
 	return programs.Statement{SQL: "SELECT require((" + stands.SQL + "), ?)", Args: append(stands.Args, reason)}
-}
-
-// NewID returns the id of the row that the commit left, if there is one and it has one.
-func (r RowChange) NewID() (id int64, ok bool) {
-	if r.Table.HasRowID && r.New != nil {
-		id, ok = r.New[0].(int64)
-	}
-	return id, ok
-}
-
-// NewIDs returns the ids of the rows that a commit left.
-func NewIDs(changes []RowChange) (ids programs.RowIDs) {
-	for _, r := range changes {
-		if id, ok := r.NewID(); ok {
-			ids.Add(r.Table.Name, id)
-		}
-	}
-	return ids
 }
 
 func (r RowChange) either() []any {
@@ -120,9 +104,19 @@ func (r RowChange) terms(places []int, row []any, operator, separator string) (_
 	return strings.Join(terms, separator), args
 }
 
+// byKey selects the row. Changes tell keys apart by their spelling, but only the key's own collation can use its index.
+func (r RowChange) byKey() (_ string, args []any) {
+	key, args := r.terms(r.Table.Key, r.either(), " = ?", " AND ")
+	if r.Table.HasRowID {
+		return key, args
+	}
+	spelt, _ := r.terms(r.Table.Key, r.either(), " = ? COLLATE BINARY", " AND ")
+	return key + " AND " + spelt, slices.Concat(args, args)
+}
+
 // Stands is a query that gives 1 if the change is still in place, and otherwise 0.
 func (r RowChange) Stands() programs.Statement {
-	key, args := r.terms(r.Table.Key, r.either(), " = ?", " AND ")
+	key, args := r.byKey()
 	from := "EXISTS (SELECT 1 FROM main." + sqlite3.QuoteIdentifier(r.Table.Name) + " WHERE " + key
 	if r.New == nil {
 		return programs.Statement{SQL: "SELECT NOT " + from + ")", Args: args}
@@ -133,7 +127,7 @@ func (r RowChange) Stands() programs.Statement {
 
 func (r RowChange) reversal() programs.Statement {
 	table := "main." + sqlite3.QuoteIdentifier(r.Table.Name)
-	key, args := r.terms(r.Table.Key, r.either(), " = ?", " AND ")
+	key, args := r.byKey()
 	switch {
 	case r.Old == nil:
 		return programs.Statement{SQL: "DELETE FROM " + table + " WHERE " + key, Args: args}

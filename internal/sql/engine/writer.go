@@ -178,21 +178,24 @@ func (w *Writer) guarded(ctx context.Context, fn func(*conn) error) error {
 
 // settle keeps or drops the pages of the transaction that has just ended.
 func (w *Writer) settle(committed bool) {
-	c := w.conn
+	c, redefined := w.conn, false
 	if committed && len(c.file.written) > 0 {
 		cookie, version := c.file.schemaCookie(), userVersion(c.file.first[:])
 		c.file.keepChangeCounter()
 		w.keepEarlierPages()
 		c.file.moveTo(&w.batch.Changes)
-		if c.schemaChanged || c.file.schemaCookie() != cookie {
+		if redefined = c.file.schemaCookie() != cookie; c.schemaChanged || redefined {
 			w.tables[AnyTable] = struct{}{}
 		}
 		for _, name := range c.written {
 			w.tables[name] = struct{}{}
 		}
 		if w.steps != nil {
-			w.recordRows(c.file.schemaCookie() != cookie || userVersion(c.file.first[:]) != version)
+			w.recordRows(redefined || userVersion(c.file.first[:]) != version)
 		}
+	}
+	if committed && w.steps != nil {
+		w.recordFootprint(redefined)
 	}
 	if !c.reusable() {
 		c.close()

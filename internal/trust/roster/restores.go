@@ -58,6 +58,14 @@ func (list Restores) Undoing(position uint64) Undoing {
 	return Undoing{}
 }
 
+// CheckNotUndone refuses to undo a commit that is known to count no longer.
+func (list Restores) CheckNotUndone(position uint64) error {
+	if undoing := list.Undoing(position); undoing.By != 0 && !undoing.Unsure {
+		return failure.New(failure.Conflict, "the commit at position %d has been undone already, at position %d", position, undoing.By)
+	}
+	return nil
+}
+
 func (r Restore) covers(position uint64) bool { return r.After < position && position <= r.Through }
 
 // Latest returns the position of the last restore, or 0.

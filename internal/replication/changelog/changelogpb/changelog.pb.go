@@ -121,8 +121,10 @@ type Step struct {
 	Unrecorded bool `protobuf:"varint,5,opt,name=unrecorded,proto3" json:"unrecorded,omitempty"`
 	// It is a restore or an undo.
 	Restores bool `protobuf:"varint,6,opt,name=restores,proto3" json:"restores,omitempty"`
-	// The ids that rows may have given up in it.
-	Vacated       []byte `protobuf:"bytes,7,opt,name=vacated,proto3" json:"vacated,omitempty"`
+	// Before level 3, the ids that rows may have given up in it.
+	Vacated []byte `protobuf:"bytes,7,opt,name=vacated,proto3" json:"vacated,omitempty"`
+	// From level 3, the values that it overwrote or deleted, and the tables that it redefined.
+	Footprint     []byte `protobuf:"bytes,8,opt,name=footprint,proto3,oneof" json:"footprint,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -202,6 +204,13 @@ func (x *Step) GetRestores() bool {
 func (x *Step) GetVacated() []byte {
 	if x != nil {
 		return x.Vacated
+	}
+	return nil
+}
+
+func (x *Step) GetFootprint() []byte {
+	if x != nil {
+		return x.Footprint
 	}
 	return nil
 }
@@ -413,8 +422,8 @@ type Query struct {
 	Mending bool `protobuf:"varint,5,opt,name=mending,proto3" json:"mending,omitempty"`
 	// Asks only how many positions the archive lacks. A storage device answers that before it votes.
 	Progress bool `protobuf:"varint,6,opt,name=progress,proto3" json:"progress,omitempty"`
-	// The answer may start later than after, if the steps before then vacated none of these row ids.
-	Vacating      []byte `protobuf:"bytes,7,opt,name=vacating,proto3,oneof" json:"vacating,omitempty"`
+	// The answer may start later than after, if no step before then meets this footprint.
+	Meeting       []byte `protobuf:"bytes,8,opt,name=meeting,proto3,oneof" json:"meeting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -491,9 +500,9 @@ func (x *Query) GetProgress() bool {
 	return false
 }
 
-func (x *Query) GetVacating() []byte {
+func (x *Query) GetMeeting() []byte {
 	if x != nil {
-		return x.Vacating
+		return x.Meeting
 	}
 	return nil
 }
@@ -579,7 +588,7 @@ const file_changelog_proto_rawDesc = "" +
 	"\x05steps\x18\x03 \x03(\v2\x1a.strandline.changelog.StepR\x05steps\x12\x14\n" +
 	"\x05index\x18\x04 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06before\x18\x05 \x01(\x06R\x06before\x12\x14\n" +
-	"\x05after\x18\x06 \x01(\x06R\x05after\"\xb4\x01\n" +
+	"\x05after\x18\x06 \x01(\x06R\x05after\"\xe5\x01\n" +
 	"\x04Step\x12\x12\n" +
 	"\x04undo\x18\x01 \x01(\fR\x04undo\x12\x16\n" +
 	"\x06device\x18\x02 \x01(\fR\x06device\x12\x16\n" +
@@ -589,7 +598,10 @@ const file_changelog_proto_rawDesc = "" +
 	"unrecorded\x18\x05 \x01(\bR\n" +
 	"unrecorded\x12\x1a\n" +
 	"\brestores\x18\x06 \x01(\bR\brestores\x12\x18\n" +
-	"\avacated\x18\a \x01(\fR\avacated\"?\n" +
+	"\avacated\x18\a \x01(\fR\avacated\x12!\n" +
+	"\tfootprint\x18\b \x01(\fH\x00R\tfootprint\x88\x01\x01B\f\n" +
+	"\n" +
+	"_footprint\"?\n" +
 	"\x05Point\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1a\n" +
 	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\"\xcf\x01\n" +
@@ -602,7 +614,7 @@ const file_changelog_proto_rawDesc = "" +
 	"\acramped\x18\x06 \x01(\bR\acramped\"O\n" +
 	"\bContents\x12-\n" +
 	"\x04runs\x18\x01 \x03(\v2\x19.strandline.changelog.RunR\x04runs\x12\x14\n" +
-	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\"\x84\x02\n" +
+	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\"\x87\x02\n" +
 	"\x05Query\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x1d\n" +
 	"\n" +
@@ -610,11 +622,12 @@ const file_changelog_proto_rawDesc = "" +
 	"\tback_from\x18\x03 \x01(\v2\x1b.strandline.changelog.PointR\bbackFrom\x12\x1c\n" +
 	"\atime_ms\x18\x04 \x01(\x03H\x00R\x06timeMs\x88\x01\x01\x12\x18\n" +
 	"\amending\x18\x05 \x01(\bR\amending\x12\x1a\n" +
-	"\bprogress\x18\x06 \x01(\bR\bprogress\x12\x1f\n" +
-	"\bvacating\x18\a \x01(\fH\x01R\bvacating\x88\x01\x01B\n" +
+	"\bprogress\x18\x06 \x01(\bR\bprogress\x12\x1d\n" +
+	"\ameeting\x18\b \x01(\fH\x01R\ameeting\x88\x01\x01B\n" +
 	"\n" +
-	"\b_time_msB\v\n" +
-	"\t_vacating\"\x8e\x01\n" +
+	"\b_time_msB\n" +
+	"\n" +
+	"\b_meetingJ\x04\b\a\x10\b\"\x8e\x01\n" +
 	"\x06Answer\x126\n" +
 	"\arecords\x18\x01 \x03(\v2\x1c.strandline.changelog.RecordR\arecords\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x16\n" +
@@ -662,6 +675,7 @@ func file_changelog_proto_init() {
 	if File_changelog_proto != nil {
 		return
 	}
+	file_changelog_proto_msgTypes[1].OneofWrappers = []any{}
 	file_changelog_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
