@@ -124,9 +124,6 @@ func (s *Strand) checkLaterCommits(ctx context.Context, m *mistake) error {
 	if err != nil {
 		return err
 	}
-	if err := r.Restores.CheckNotUndone(m.position); err != nil {
-		return err
-	}
 	// A later commit and the restore or undo that took it back have together written nothing.
 	cancels := func(at Position) bool {
 		by := r.Restores.Undoing(at)
@@ -136,18 +133,20 @@ func (s *Strand) checkLaterCommits(ctx context.Context, m *mistake) error {
 	}
 	return s.readSteps(ctx, &m.checked, m.claim.EncodeWithin(changelog.MaxMeeting), func(at Position, _ *changelogpb.Record, step *changelogpb.Step) error {
 		if met := changelog.FootprintOf(step).Meeting(m.claim); met != nil && !cancels(at) {
-			return m.conflictWith(at, *met)
+			return m.conflictWith(at, *met, r.Restores.Undoing(m.position) == roster.Undoing{By: at})
 		}
 		return nil
 	})
 }
 
-func (m *mistake) conflictWith(later Position, met programs.Patch) error {
+func (m *mistake) conflictWith(later Position, met programs.Patch, undidIt bool) error {
 	rows := slices.DeleteFunc(slices.Clone(m.rows), func(r engine.RowChange) bool { return !met.Meets(r.Claim(m.own)) })
 	what := "has written to " + nameRows(rows)
-	switch met.Kind {
-	case programs.Written:
-	case programs.Redefined:
+	switch {
+	case undidIt:
+		what = "has undone it already, in " + nameRows(rows)
+	case met.Kind == programs.Written:
+	case met.Kind == programs.Redefined:
 		what = "has redefined " + met.Table + ", or given it a trigger or a search index"
 	default:
 		what = "may have written to " + nameRows(rows)
