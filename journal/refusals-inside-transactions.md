@@ -67,6 +67,11 @@ But the client puts `base_url` straight into `fetch`, so it must be absolute.
 
 For those others the proof stands, and the guarantees list it. `TestWithoutItsURLAStrayAfterARestartPassesForANewConnection` shows the limit, and `TestAClientThatStatesItsURLNeverSplitsATransaction` the rule. The real client goes through six mishaps with the header, behind a proxy.
 
+### The exact rule, after all
+
+A model then [split a payment in three ways](bugs/k14-split-after-restart.md) with the default settings, and in two of them the application ignored no error. So the third row won: `BEGIN` is refused unless the client states its URL, with a message that gives the line to add.
+The safeguard is deleted, and with it its timers, its guesses and the lock that a dead application put on new connections. A script that holds both `BEGIN` and `COMMIT` is refused too, since its failure leaves the transaction open.
+
 ## The `libsql` package
 
 [A failed `exec` that held a whole transaction](bugs/libsql-whole-exec-leaves-transaction.md) left that package believing in a transaction with no stream. Telling its later writes apart had failed, so such a call is refused even if it would succeed, and a developer finds out at the first run.

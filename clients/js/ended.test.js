@@ -5,14 +5,10 @@ import { createClient } from "@libsql/client";
 import { connect } from "@tursodatabase/serverless";
 import Database from "libsql";
 import { behindProxy, mishaps } from "./mishaps.js";
-import { call, inStrand, laptop, phone } from "./network.js";
+import { phone, stating } from "./network.js";
 
-// A transaction that the serverless client forgot keeps its new connections from writing to that strand for some
-// seconds, so these tests share theirs with no others.
-await call(laptop, "strands", { name: "ended" });
-await call(phone, "join", { link: (await call(laptop, "strands/ended/invitations", { can: "read,write,schema" })).link });
-const direct = createClient(inStrand("ended", phone));
-const proxied = await behindProxy(inStrand("ended", phone));
+const direct = createClient(phone);
+const proxied = await behindProxy(phone);
 const debit = "UPDATE purses SET coins = coins - 5 WHERE id = 1";
 const credit = "UPDATE purses SET coins = coins + 5 WHERE id = 2";
 
@@ -28,7 +24,7 @@ const clients = {
     return { run: (sql) => tx.execute(sql), commit: () => tx.commit() };
   },
   serverless: async () => {
-    const db = connect(proxied);
+    const db = connect(stating(proxied));
     await db.exec("BEGIN");
     return { run: (sql) => db.run(sql), commit: () => db.exec("COMMIT") };
   },

@@ -75,3 +75,26 @@ test("a call that holds a whole transaction is refused, and leaves none open", (
   db.transaction(() => db.exec("INSERT INTO parts VALUES (2); INSERT INTO parts VALUES (3)"))();
   assert.deepEqual(db.prepare("SELECT n FROM parts").raw().all(), [[2], [3]]);
 });
+
+test("a failed COMMIT has its code in its message", () => {
+  const [db, rival] = [0, 1].map(() => new Database(phone.url, { authToken: phone.authToken }));
+  db.exec("CREATE TABLE rivals AS SELECT 0 AS n");
+  const lose = db.transaction(() => {
+    db.prepare("SELECT n FROM rivals").all();
+    rival.exec("UPDATE rivals SET n = 1");
+    db.exec("UPDATE rivals SET n = 2");
+  });
+  assert.throws(lose, /SQLITE_BUSY_SNAPSHOT/);
+});
+
+test("once a BEGIN shows that a transaction was left open, no write joins that", () => {
+  const db = new Database(phone.url, { authToken: phone.authToken });
+  const insert = () => db.exec("INSERT INTO orphans VALUES (1)");
+  db.exec("CREATE TABLE orphans(n)");
+  db.exec("BEGIN");
+  assert.throws(db.transaction(insert), /has not committed/);
+  assert.throws(insert, /send ROLLBACK/);
+  db.exec("ROLLBACK");
+  db.transaction(insert)();
+  assert.equal(db.prepare("SELECT n FROM orphans").all().length, 1);
+});

@@ -19,3 +19,6 @@ export async function call(device, path, body) {
 }
 
 export const inStrand = (name, device) => ({ ...device, url: new URL(`/strands/${name}/`, device.url).href });
+
+// stating adds the header that the serverless client needs for transactions.
+export const stating = (device) => ({ ...device, requestHeaders: { "Strandline-Url": device.url } });

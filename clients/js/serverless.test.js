@@ -2,15 +2,16 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { connect } from "@tursodatabase/serverless";
+import { createClient } from "@tursodatabase/serverless/compat";
 import { behindProxy, mishaps } from "./mishaps.js";
-import { phone } from "./network.js";
+import { phone, stating } from "./network.js";
 
 const debit = "UPDATE tins SET coins = coins - 5 WHERE id = 1";
 const credit = "UPDATE tins SET coins = coins + 5 WHERE id = 2";
 const coins = async (db) => (await db.all("SELECT coins FROM tins")).map((row) => row.coins);
 
 async function withTins(device) {
-  const db = connect(device);
+  const db = connect(stating(device));
   await db.exec(`DROP TABLE IF EXISTS tins;
     CREATE TABLE tins(id INTEGER PRIMARY KEY, coins INT CHECK (coins >= 0)); INSERT INTO tins VALUES (1, 100), (2, 0)`);
   return db;
@@ -63,8 +64,7 @@ for (const [name, refused] of Object.entries(refusals)) {
 
 for (const [name, refused] of Object.entries(refusals)) {
   test(`with its URL stated, nothing commits alone after another connection's ROLLBACK, when ${name}`, async () => {
-    const proxied = await behindProxy(phone);
-    const config = { ...proxied, requestHeaders: { "Strandline-Url": proxied.url } };
+    const config = stating(await behindProxy(phone));
     const db = await withTins(config);
     await db.exec("BEGIN");
     await db.run(debit);
@@ -88,4 +88,44 @@ test("new connections write beside transactions that go on", async () => {
   });
   await Promise.all([look(), look(), ...Array.from({ length: 10 }, () => connect(phone).batch([debit, credit], "write"))]);
   assert.deepEqual(await coins(db), [50, 50]);
+});
+
+test("without its URL it begins nothing, but statements and batches work", async () => {
+  await withTins(phone);
+  const [db, compat, advice] = [connect(phone), createClient(phone), /requestHeaders: \{ "Strandline-Url": url \}/];
+  await assert.rejects(db.transaction(() => db.run(debit))(), advice);
+  await assert.rejects(db.run("BEGIN"), advice);
+  await assert.rejects(db.batch(["BEGIN", debit]), advice);
+  await assert.rejects(db.exec(`${debit}; BEGIN; ${credit}; COMMIT`), advice);
+  await assert.rejects(compat.transaction("write"), advice);
+  assert.equal(db.inTransaction, false);
+  await db.batch([debit, credit], "write");
+  await compat.batch([debit, credit], "write");
+  await db.run(debit);
+  assert.deepEqual(await coins(db), [85, 10]);
+});
+
+test("a setting that a new stream would lack is refused", async () => {
+  const db = await withTins(phone);
+  await assert.rejects(db.exec("PRAGMA foreign_keys = OFF"), /silently lose/);
+  await assert.rejects(db.pragma("legacy_alter_table = ON"), /silently lose/);
+  await db.exec(`PRAGMA foreign_keys = OFF; ${debit}; PRAGMA foreign_keys = ON`);
+  await db.transaction(() => db.exec(`PRAGMA foreign_keys = OFF; ${credit}`))();
+  assert.deepEqual(await coins(db), [95, 5]);
+});
+
+test("a prepared ROLLBACK ends a lost transaction", async () => {
+  const db = await withTins(await behindProxy(phone));
+  for (const mishap of ["the stream has expired", "the answer is lost"]) {
+    await db.exec(`BEGIN; ${debit}`);
+    await assert.rejects(db.run(mishaps[mishap]));
+    await (await db.prepare("ROLLBACK")).run().catch((error) => assert.equal(error.code, "STREAM_EXPIRED"));
+    assert.deepEqual(await coins(db), [100, 0]);
+  }
+});
+
+test("a keyed repeat gets the rows that its query first gave", async () => {
+  const db = await withTins(phone);
+  const take = async (key) => (await db.batch([debit, "SELECT coins FROM tins"], undefined, { requestHeaders: { "Idempotency-Key": key } }))[1].rows[0].coins;
+  assert.deepEqual([await take("take-1"), await take("take-2"), await take("take-1")], [95, 90, 95]);
 });

@@ -22,7 +22,9 @@ func (s *stream) batch(ctx context.Context, steps []hrana.Step) []hrana.Outcome 
 		if s.upcoming = (hrana.Stmt{}); i+1 < len(steps) {
 			s.upcoming = steps[i+1].Stmt
 		}
-		if c, ok := s.chainAt(steps, i); ok {
+		if asksAutocommit(&steps[i]) && steps[i].Stmt.NoRows {
+			outcomes[i].Result = noResult // as a read it could wait for the replica, and hold back a write's answer
+		} else if c, ok := s.chainAt(steps, i); ok {
 			s.runChain(ctx, c, steps, outcomes)
 			i = c.commit
 		} else if c, ok := s.remoteRunAt(steps, i, &scanned); ok {
@@ -88,10 +90,11 @@ func (s *stream) runChain(ctx context.Context, c chain, steps []hrana.Step, outc
 func (s *stream) concludeChain(c chain, reply strandline.Reply, err error, steps []hrana.Step, outcomes []hrana.Outcome) {
 	last := c.commit
 	if f := failure.From(err); f != nil && f.Statement > 0 && f.Statement <= len(c.steps) {
-		last, s.aborted = c.steps[f.Statement-1], true
+		last = c.steps[f.Statement-1]
 	} else if err != nil && !errors.Is(err, failure.Rejected) {
 		last = c.steps[0]
 	}
+	s.aborted = last != c.commit // a client that is shown its COMMIT as skipped takes the transaction to go on
 	for i := c.begin; i <= last; i++ {
 		outcomes[i].Result = noResult
 	}

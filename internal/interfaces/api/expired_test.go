@@ -51,7 +51,7 @@ func TestTheNativeClientCanPrepareItsWayOutOfAnExpiredBaton(t *testing.T) {
 	}
 	for _, sql := range []string{"rollback", "begin", "BEGIN IMMEDIATE"} {
 		describe(sql, "libsql-remote-0.9").want(t, http.StatusOK, `"baton":"open-forgotten"`, `"type":"describe"`) // so the rest of the lost transaction still fails
-		describe(sql, "another").want(t, http.StatusOK, `"baton":"open-forgotten"`, hrana.StreamExpired)
+		describe(sql, "another").want(t, http.StatusOK, `"baton":"open-forgotten"`, `"type":"describe"`)
 	}
 	for _, sql := range []string{"commit", "rollback to s", debit} {
 		describe(sql, "libsql-remote-0.9").want(t, http.StatusBadRequest, hrana.StreamExpired)

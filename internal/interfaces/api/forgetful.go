@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/interfaces/api/hrana"
@@ -16,18 +17,24 @@ import (
 // isForgetful recognizes the libsql package, the Rust crate beneath it, and the Go driver.
 func isForgetful(client string) bool { return strings.HasPrefix(client, "libsql-remote-") }
 
-var errFleeting = failure.New(failure.SQL, "this client would silently lose the setting, since it closes its stream between calls, so nothing was run: "+
+var errFleeting = failure.New(failure.SQL, "this client would silently lose the setting, since it may start a new stream between calls, so nothing was run: "+
 	"put PRAGMA foreign_keys = OFF inside the transaction that needs it, or switch the setting back by the end of the call or transaction that changed it")
 
 var errCutOff = failure.New(failure.SQL, "the client asked to close its stream straight after this statement, so the transaction is undone and awaits its ROLLBACK: "+
 	"with the libsql package, prepare a transaction's statements inside it")
 
-// handleForgetful is handleAll for a forgetful client. It runs nothing that would leave a setting changed outside a transaction.
+// errLeftOpen answers a BEGIN inside a transaction. These clients send a ROLLBACK only once, so if that is lost, all that
+// follows joins a transaction which nobody will commit. A BEGIN is the first request that shows it.
+var errLeftOpen = failure.New(failure.SQL, "cannot start a transaction within a transaction, so the open one is undone; send ROLLBACK. "+
+	"If an earlier ROLLBACK was lost, every write on this connection since then was part of it, and has not committed")
+
+// handleForgetful is handleAll for a client that may lose its stream unknown to the application.
+// It runs nothing that would leave a setting changed outside a transaction.
 func (s *stream) handleForgetful(ctx context.Context, requests []hrana.Request, responses []hrana.Response) {
 	if !s.leavesSetting(requests) {
 		s.handleAll(ctx, requests, responses)
 	} else {
-		s.discard() // as after any COMMIT that fails
+		s.refuseAll(requests)
 		for i := range requests {
 			switch q, refusal := &requests[i], hrana.ErrorFrom(errFleeting); {
 			case statementsOf(q) == nil:
@@ -115,4 +122,12 @@ func firstFailure(batch hrana.Response) error {
 func (s *stream) abort() {
 	s.discard()
 	s.aborted = true
+}
+
+// forsake aborts a transaction whose ROLLBACK may never come. Its stream then expires however often it is used, which frees the client.
+func (s *stream) forsake() {
+	if s.forsaken.IsZero() {
+		s.abort()
+		s.forsaken = time.Now()
+	}
 }

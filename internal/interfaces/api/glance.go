@@ -94,3 +94,11 @@ func (g *glance) mayContinueAStream(request []byte) bool {
 	value = bytes.TrimLeft(value, ": ")
 	return found && !bytes.HasPrefix(value, []byte("null")) && !bytes.HasPrefix(value, []byte(`"`+blankBaton))
 }
+
+// mayOnlyRollBack reports whether a whole request's first statement is a ROLLBACK. [onlyRollsBack] then decides.
+func (g *glance) mayOnlyRollBack(request []byte) bool {
+	const word = "ROLLBACK"
+	_, value, _ := bytes.Cut(request[g.head:g.size], []byte(`"sql"`))
+	value = bytes.TrimLeft(value, `: "`)
+	return g.isHrana && len(value) > len(word) && is(value[:len(word)], word)
+}

@@ -1,35 +1,10 @@
 package api_test
 
 import (
-	"encoding/json"
-	"strings"
 	"testing"
 
 	"github.com/strandline/strandline/internal/interfaces/api/hrana"
 )
-
-// stating plays the serverless client with the header that states its URL. It goes where replies send it.
-type stating struct {
-	serverless
-	given string
-}
-
-func (c *stating) ask(request string) reply {
-	c.Helper()
-	got := c.post("pipeline", `"requests": [`+request+`, `+getAutocommit+`]`, hrana.URLHeader, "https://proxy.test"+c.given)
-	var next struct {
-		URL string `json:"base_url"`
-	}
-	if check(json.Unmarshal([]byte(got.body), &next)); next.URL != "" {
-		c.url = strings.TrimPrefix(next.URL, "https://proxy.test")
-	}
-	return got
-}
-
-func (c *stating) exec(sql string) reply {
-	c.Helper()
-	return c.ask(`{"type": "sequence", "sql": "` + sql + `"}`)
-}
 
 func (d *device) restartServer(t *testing.T) {
 	d.Close()
@@ -47,7 +22,7 @@ func TestAClientThatStatesItsURLNeverSplitsATransaction(t *testing.T) {
 		{"/strands/bank", "BEGIN; COMMIT", `"sequence"`},
 		{"/optimistic/bank", "ROLLBACK", lost},
 	} {
-		connect := func() *stating { return &stating{serverless{T: t, d: d, url: way.url}, way.url} }
+		connect := func() *serverless { return d.connectServerless(t, way.url) }
 		c := connect()
 		c.exec("UPDATE accounts SET balance = 100; BEGIN")
 		c.exec(debit)
@@ -76,17 +51,4 @@ func TestAWrongStatedURLIsRefused(t *testing.T) {
 		c.run(credit, hrana.URLHeader, url).want(t, 400, hrana.URLHeader)
 	}
 	d.wantBalances(t, 100, 100)
-}
-
-// This shows a limit that docs/guarantees.md states. The stray is byte for byte a new connection's first write.
-func TestWithoutItsURLAStrayAfterARestartPassesForANewConnection(t *testing.T) {
-	t.Parallel()
-	d := startBank(t)
-	c := &serverless{T: t, d: d, url: "/strands/bank"}
-	c.exec("BEGIN")
-	c.run(debit)
-	d.restartServer(t)
-	c.baton = ""
-	c.run(credit)
-	d.wantBalances(t, 100, 110)
 }

@@ -59,6 +59,7 @@ func TestTheCommitThatClosesAStreamWithASettingSucceeds(t *testing.T) {
 	baton := ""
 	send := func(closes bool, sql string) {
 		p := asNative(baton, sql)
+		p.Requests[0].Steps[0].Stmt.NoRows = true // as in its exec
 		if !closes {
 			p.Requests = p.Requests[:2]
 		}

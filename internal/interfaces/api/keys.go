@@ -11,7 +11,7 @@ import (
 // An Idempotency-Key has one outcome, so a request that carries one sends at most one program under it:
 //
 //   - If it continues a transaction, or leaves one open, that takes the key, and the request may hold no other.
-//   - If it holds one write or one chain, which runs whatever came before, that takes the key.
+//   - If it holds one write or one chain, which runs whatever came before, and no query outside it, that takes the key.
 //   - If it holds any other writes, it goes to the leader whole, conditions included.
 //
 // Which of these applies depends only on the request's text, so a repeat goes the same way.
@@ -53,12 +53,7 @@ func (s *stream) applyKey(key string, requests []hrana.Request) {
 	switch spans := continues || found.open; {
 	case spans && (found.transactions > 1 || found.beginsOnCondition):
 		s.whole = &whole{err: errOneTransaction}
-		s.discard()
-		believedOpen := continues
-		for i := range requests {
-			believedOpen = staysOpen(&requests[i], believedOpen)
-		}
-		s.aborted = continues && believedOpen
+		s.refuseAll(requests)
 	case spans:
 		s.requestKey = requestKey{key, continues}
 		s.keyTransaction()
@@ -114,7 +109,8 @@ func stepsOf(q *hrana.Request) []hrana.Step {
 type survey struct {
 	// writes counts the chains that write, and the other statements that do.
 	writes int
-	// entangled says that one of those has a condition or is in a script, or that a transaction begins outside them.
+	// entangled says that one of those has a condition or is in a script, or that a transaction begins or a query
+	// gives rows outside them.
 	entangled bool
 
 	// If every statement succeeds, the request has so many transactions that may write, and open says that it ends in one.
@@ -136,6 +132,8 @@ func (v *survey) add(s *stream, steps []hrana.Step, isScript bool) {
 			v.entangled = true
 		case changesData(sql):
 			v.writes, v.entangled = v.writes+1, v.entangled || conditional
+		case kind == sqltext.Other && !steps[i].Stmt.NoRows && !isSetting(sql) && !sqltext.OnlyTunes(sql):
+			v.entangled = true // a repeat must get its first rows
 		}
 	}
 }

@@ -61,7 +61,7 @@ func TestAKeyedRequestThatSpansATransactionHoldsNoOther(t *testing.T) {
 		if c.begun {
 			begun, _, _ = db.Pipeline(t.Context(), hrana.Pipeline{Requests: []hrana.Request{executing("BEGIN")}}, "")
 		}
-		reply, _, err := db.Pipeline(t.Context(), hrana.Pipeline{Baton: begun.Baton, Requests: []hrana.Request{batchOf(c.steps...), {Op: hrana.GetAutocommit}}}, name)
+		reply, _, err := db.Pipeline(t.Context(), hrana.Pipeline{Baton: begun.Baton, Requests: []hrana.Request{batchOf(c.steps...), {Op: hrana.GetAutocommit}, {Op: hrana.CloseSQL, Stmt: hrana.Stmt{HasID: true}}}}, name)
 		check(err)
 		wantCode(t, errorOf(reply.Responses[0].Err), failure.Invalid)
 		equal(t, reply.Responses[1].Autocommit, !c.staysOpen)

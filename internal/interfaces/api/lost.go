@@ -26,9 +26,12 @@ func refuseInTransaction(p hrana.Pipeline, reason error) hrana.Reply {
 	for i := range p.Requests {
 		q := &p.Requests[i]
 		open, closed = staysOpen(q, open), closed || q.Op == hrana.Close
-		if q.Op == hrana.GetAutocommit {
+		switch kind := sqltext.Classify(q.Stmt.SQL); {
+		case q.Op == hrana.GetAutocommit:
 			reply.Responses[i] = hrana.Response{Op: q.Op, Autocommit: !open}
-		} else {
+		case q.Op == hrana.Describe && (kind.IsBegin() || kind == sqltext.Commit || kind == sqltext.Rollback): // or it could never send its way out
+			reply.Responses[i] = hrana.Response{Op: q.Op, Description: describeControl(kind)}
+		default:
 			reply.Responses[i].Err = refusal
 		}
 	}
@@ -54,4 +57,15 @@ func staysOpen(q *hrana.Request, open bool) bool {
 		}
 	}
 	return open
+}
+
+// refuseAll undoes the open transaction for requests of which none is run. Unless they were sure to end it, it awaits its ROLLBACK.
+func (s *stream) refuseAll(requests []hrana.Request) {
+	continues := !s.autocommit()
+	believedOpen := continues
+	for i := range requests {
+		believedOpen = staysOpen(&requests[i], believedOpen)
+	}
+	s.discard()
+	s.aborted = continues && believedOpen
 }

@@ -9,23 +9,43 @@ import (
 	"testing"
 	"time"
 
+	"github.com/strandline/strandline/internal/interfaces/api/hrana"
 	"github.com/strandline/strandline/internal/interfaces/api/jsonapi"
 )
 
-// serverless plays Turso's serverless client, which drops its baton after any status but 200.
+// serverless plays Turso's serverless client, which drops its baton after any status but 200, and goes where replies send it.
 type serverless struct {
 	*testing.T
 	d          *device
 	url, baton string
+	// stated is the URL that it states, if any.
+	stated string
+}
+
+const proxyURL = "https://proxy.test"
+
+func (d *device) connectServerless(t *testing.T, url string) *serverless {
+	return &serverless{T: t, d: d, url: url, stated: proxyURL + url}
 }
 
 func (c *serverless) post(endpoint, fields string, headers ...string) reply {
 	c.Helper()
+	headers = append([]string{hrana.URLHeader, c.stated}, headers...)
 	got := c.d.raw(c, "POST", c.url+"/v3/"+endpoint, fmt.Sprintf(`{"baton": %q, %s}`, c.baton, fields), headers...)
-	var next struct{ Baton string }
+	var next struct {
+		Baton string `json:"baton"`
+		URL   string `json:"base_url"`
+	}
 	check(json.NewDecoder(strings.NewReader(got.body)).Decode(&next))
-	c.baton = next.Baton
+	if c.baton = next.Baton; next.URL != "" {
+		c.url = strings.TrimPrefix(next.URL, proxyURL)
+	}
 	return got
+}
+
+func (c *serverless) ask(request string, headers ...string) reply {
+	c.Helper()
+	return c.post("pipeline", `"requests": [`+request+`, `+getAutocommit+`]`, headers...)
 }
 
 func (c *serverless) run(sql string, headers ...string) reply {
@@ -35,7 +55,7 @@ func (c *serverless) run(sql string, headers ...string) reply {
 
 func (c *serverless) exec(sql string) reply {
 	c.Helper()
-	return c.post("pipeline", `"requests": [{"type": "sequence", "sql": "`+sql+`"}, `+getAutocommit+`]`)
+	return c.ask(`{"type": "sequence", "sql": "` + sql + `"}`)
 }
 
 func TestNoRefusalInsideATransactionLetsTheRestCommitAlone(t *testing.T) {
@@ -43,8 +63,8 @@ func TestNoRefusalInsideATransactionLetsTheRestCommitAlone(t *testing.T) {
 	const url, inTransaction = "/strands/bank", `"is_autocommit":false`
 	at := func(other string) func(*serverless) reply {
 		return func(c *serverless) reply {
-			defer func() { c.url = url }()
-			c.url = other
+			defer func(url, stated string) { c.url, c.stated = url, stated }(c.url, c.stated)
+			c.url, c.stated = other, proxyURL+other
 			return c.run(balance)
 		}
 	}
@@ -66,7 +86,7 @@ func TestNoRefusalInsideATransactionLetsTheRestCommitAlone(t *testing.T) {
 	} {
 		t.Run(says, func(t *testing.T) {
 			for _, end := range []string{"ROLLBACK", "COMMIT"} {
-				c := &serverless{T: t, d: d, url: url}
+				c := d.connectServerless(t, url)
 				c.exec("UPDATE accounts SET balance = 100; BEGIN")
 				c.run(debit)
 				refused := mishap(c)
@@ -105,7 +125,7 @@ func TestNoLostReplyLetsTheRestOfATransactionCommitAlone(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			d := startBank(t)
-			connect := func() *serverless { return &serverless{T: t, d: d, url: "/strands/bank"} }
+			connect := func() *serverless { return d.connectServerless(t, "/strands/bank") }
 			c, older := connect(), connect()
 			older.run(balance)
 			c.exec("BEGIN")
@@ -114,13 +134,13 @@ func TestNoLostReplyLetsTheRestOfATransactionCommitAlone(t *testing.T) {
 			c.baton = ""
 			refused := c.run(credit)
 			d.wantBalances(t, 100, 100)
-			refused.want(t, 200, "SQLITE_BUSY", "ROLLBACK")
+			refused.want(t, 200, "got no reply", "ROLLBACK")
 			// Neither a read nor the client's question after an error clears it.
 			c.post("pipeline", `"requests": [`+getAutocommit+`]`)
-			c.run(balance).want(t, 200, `"100"`)
-			c.exec(credit).want(t, 200, "SQLITE_BUSY")
+			c.run(balance).want(t, 200, "got no reply")
+			c.exec(credit).want(t, 200, "got no reply")
 			c.post("pipeline", `"requests": [{"type": "batch", "batch": {"steps": [{"stmt": {"sql": "BEGIN IMMEDIATE"}}, {"stmt": {"sql": "`+
-				credit+`"}}, {"stmt": {"sql": "COMMIT"}}]}}, `+getAutocommit+`]`).want(t, 200, "SQLITE_BUSY")
+				credit+`"}}, {"stmt": {"sql": "COMMIT"}, "condition": {"type": "ok", "step": 1}}]}}, `+getAutocommit+`]`).want(t, 200, "got no reply")
 			d.wantBalances(t, 100, 100)
 
 			older.run(credit)

@@ -14,6 +14,7 @@ import (
 	"github.com/strandline/strandline/internal/commit/courier"
 	"github.com/strandline/strandline/internal/interfaces/api/hrana"
 	"github.com/strandline/strandline/internal/interfaces/api/jsonapi"
+	"github.com/strandline/strandline/internal/sql/sqltext"
 )
 
 // hranaPath is /LEVEL/NAME/VERSION/ENDPOINT. If [insideSegment] follows the name, inside is set.
@@ -21,6 +22,12 @@ type hranaPath struct {
 	origin
 	version, endpoint string
 	inside            bool
+}
+
+// origin is the part of a URL that all the requests of one connection share.
+type origin struct {
+	level jsonapi.Level
+	name  string
 }
 
 var levels = map[string]jsonapi.Level{
@@ -87,39 +94,39 @@ func (s *Server) serveHrana(w http.ResponseWriter, r *http.Request, p hranaPath,
 		return err
 	}
 	s.streams.expire(pipeline.Baton)
-	s.reply(w, r, p, pipeline, refuseInTransaction(pipeline, err))
+	writeReply(w, r, p, refuseInTransaction(pipeline, err))
 	return nil
 }
 
 func (s *Server) servePipeline(w http.ResponseWriter, r *http.Request, p hranaPath, strand *strandline.Strand, pipeline hrana.Pipeline) (err error) {
-	suspect := false
+	if beginsUnguarded(r.Header, pipeline) {
+		writeReply(w, r, p, refuseUnguarded(pipeline))
+		return nil
+	}
 	if pipeline.Baton == "" && p.inside {
 		if reply, open, refused := refuseForgotten(p, pipeline); refused {
-			writeReply(w, r, p, reply, open)
-			return nil
-		}
-	} else if pipeline.Baton == "" && mayStrayUnseen(r.Header, pipeline) {
-		suspect, err = s.screen(r, p.origin, pipeline)
-		if err != nil {
-			s.reply(w, r, p, pipeline, refuseStray(pipeline, err))
+			writeReplyTo(w, r, p, reply, open)
 			return nil
 		}
 	}
-	if pipeline.Baton == "" || strings.HasPrefix(pipeline.Baton, blankBaton) { // what has been started is finished
+	isNew := pipeline.Baton == "" || strings.HasPrefix(pipeline.Baton, blankBaton)
+	mustAnswer := isNew && onlyRollsBack(pipeline.Requests)
+	if isNew && !mustAnswer { // what has been started is finished
 		if err := s.admit(r, p.name); err != nil {
 			return err
 		}
 	}
-	if isForgetful(r.Header.Get(clientHeader)) && !strings.HasPrefix(pipeline.Baton, openBaton) && beginsAndCloses(pipeline.Requests) {
+	forgetful := isForgetful(r.Header.Get(clientHeader))
+	if forgetful && !strings.HasPrefix(pipeline.Baton, openBaton) && beginsAndCloses(pipeline.Requests) {
 		return errWholeCall
 	}
 	keyed := r.Header.Get(hrana.KeyHeader) != ""
 	stream, err := s.streams.take(pipeline.Baton, strand, p.level)
-	if isExpiry(err) && (!keyed || !mayCommit(pipeline)) && isForgetful(r.Header.Get(clientHeader)) && beginsAnew(pipeline.Requests) {
+	if isExpiry(err) && (!keyed || !mayCommit(pipeline)) && forgetful && beginsAnew(pipeline.Requests) {
 		pipeline.Baton = "" // its ROLLBACK may have been sent while the node was down, and will never come again
 		stream, err = s.streams.take("", strand, p.level)
 	}
-	if isExpiry(err) && isForgetful(r.Header.Get(clientHeader)) && preparesWayOut(pipeline.Requests) {
+	if isExpiry(err) && forgetful && preparesWayOut(pipeline.Requests) {
 		describeWayOut(r.Context(), w, pipeline)
 		return nil
 	}
@@ -128,12 +135,17 @@ func (s *Server) servePipeline(w http.ResponseWriter, r *http.Request, p hranaPa
 	} else if err != nil {
 		return err
 	}
+	if !stream.autocommit() && forgetful && (beginsAnew(pipeline.Requests) || opening(pipeline).IsBegin()) {
+		stream.forsake()
+		s.streams.putBack(pipeline.Baton, stream)
+		return errLeftOpen
+	}
 	if stream.cutsOff(pipeline) {
 		stream.abort()
 		s.streams.putBack(pipeline.Baton, stream)
 		return errCutOff
 	}
-	if err := checkAwaited(r); err != nil {
+	if err := checkAwaited(r); err != nil && !mustAnswer {
 		stream.close() // the client will never get the next baton
 		s.streams.put(stream)
 		return err
@@ -142,28 +154,41 @@ func (s *Server) servePipeline(w http.ResponseWriter, r *http.Request, p hranaPa
 	if err != nil {
 		return err
 	}
-	if strings.HasPrefix(r.Header.Get(clientHeader), goClient) {
-		reply.PrefixCodes() // that driver drops them, and its users couldn't tell a conflict from a rejection
+	if forgetful {
+		reply.PrefixCodes() // those clients drop them, and their users couldn't tell a conflict from a rejection
 	}
-	if suspect {
-		reply.Baton = ""
-	}
-	s.reply(w, r, p, pipeline, reply)
+	writeReply(w, r, p, reply)
 	return nil
 }
 
-func (s *Server) reply(w http.ResponseWriter, r *http.Request, p hranaPath, asked hrana.Pipeline, reply hrana.Reply) {
-	if strings.HasPrefix(asked.Baton, openBaton) || strings.HasPrefix(reply.Baton, openBaton) {
-		s.follow(r, p, asked, reply.Baton)
+// onlyRollsBack recognizes the ROLLBACK with which clients follow a failed COMMIT. They show its error in place of that
+// one's, which may have been unknown_outcome. So it is never refused for load: with no transaction open, it runs nothing.
+func onlyRollsBack(requests []hrana.Request) bool {
+	rollbacks := 0
+	for i := range requests {
+		if requests[i].Op == hrana.Describe {
+			return false
+		}
+		for _, step := range statementsOf(&requests[i]) {
+			if asksAutocommit(&step) {
+				continue
+			}
+			if sqltext.Classify(step.Stmt.SQL) != sqltext.Rollback {
+				return false
+			}
+			texts, _ := sqltext.Cut(step.Stmt.SQL)
+			rollbacks += len(texts)
+		}
 	}
-	if asked.Baton != "" && r.Header.Get(clientHeader) == "" {
-		s.unended.confirm(asked.Baton)
-	}
-	writeReply(w, r, p, reply, strings.HasPrefix(reply.Baton, openBaton))
+	return rollbacks == 1
 }
 
-// writeReply answers a client that is then inside a transaction, or not.
-func writeReply(w http.ResponseWriter, r *http.Request, p hranaPath, reply hrana.Reply, inside bool) {
+func writeReply(w http.ResponseWriter, r *http.Request, p hranaPath, reply hrana.Reply) {
+	writeReplyTo(w, r, p, reply, strings.HasPrefix(reply.Baton, openBaton))
+}
+
+// writeReplyTo answers a client that is then inside a transaction, or not.
+func writeReplyTo(w http.ResponseWriter, r *http.Request, p hranaPath, reply hrana.Reply, inside bool) {
 	reply.BaseURL = nextURL(r.Header, p, inside)
 	buffer := buffers.Get().(*bytes.Buffer)
 	defer recycle(buffer)
@@ -205,7 +230,7 @@ func (s *Server) runPipeline(ctx context.Context, stream *stream, asked http.Hea
 	stream.applyKey(asked.Get(hrana.KeyHeader), requests)
 	responses := make([]hrana.Response, len(requests))
 	handle := stream.handleAll
-	if stream.forgetful {
+	if stream.forgetful || isServerless(asked, p) { // that one starts a new stream after any lost reply
 		handle = stream.handleForgetful
 	}
 	if strings.HasPrefix(p.Baton, openBaton) && closesUnasked(requests) {

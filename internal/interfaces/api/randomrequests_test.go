@@ -96,6 +96,7 @@ func TestRandomRequestsEndAlikeWithAndWithoutAKey(t *testing.T) {
 			equal(t, run(key, requests), want)
 		}
 	}
+	compare("only a failed write", batchOf(loose("BEGIN", "INSERT OR FAIL INTO parent VALUES (7), (1)", "COMMIT", "SELECT count(*) FROM parent")...))
 	for seed := range uint64(200) {
 		compare(fmt.Sprint("batch ", seed), batchOf(randomSteps(seed)...))
 	}

@@ -52,7 +52,6 @@ type Server struct {
 	guard     guard
 	routes    *http.ServeMux
 	streams   *streams
-	unended   unended
 	admission *admission
 	http      *http.Server
 	logger    *slog.Logger

@@ -1,10 +1,8 @@
 package api
 
 import (
-	"errors"
 	"net/http"
 	"slices"
-	"strings"
 
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/interfaces/api/hrana"
@@ -13,12 +11,10 @@ import (
 
 // When a request gets no reply, Turso's serverless client forgets its transaction, and sends the statements that it has
 // lined up with no baton. Those are strays: each would commit alone, and looks exactly like a new connection's first request.
-// So such a request may write only once [unended] has ruled that out, as far as it can. inside.go has the exact way.
+// inside.go tells them apart for a client that states its URL. Nothing can for any other, so that gets no transaction.
 
-// mayStrayUnseen reports whether a request is that client's, and doesn't state its URL.
-func mayStrayUnseen(h http.Header, p hrana.Pipeline) bool {
-	return h.Get(hrana.URLHeader) == "" && isServerless(h, p)
-}
+var errURLNotStated = failure.New(failure.Invalid, "after a lost reply this client would commit the rest of a transaction piece by piece, so nothing was run: "+
+	`state its URL, as in connect({ url, authToken, requestHeaders: { %q: url } }), or use batch(statements, "write")`, hrana.URLHeader)
 
 // isServerless recognizes that client by how it ends every request, with a question about autocommit. It has no header of its own.
 func isServerless(h http.Header, p hrana.Pipeline) bool {
@@ -27,7 +23,7 @@ func isServerless(h http.Header, p hrana.Pipeline) bool {
 	}
 	switch first, last := &p.Requests[0], &p.Requests[len(p.Requests)-1]; {
 	case last.Op != hrana.GetAutocommit: // a cursor asks by a step
-		return len(last.Steps) == 2 && last.Steps[1].If.Kind == hrana.IsAutocommit && last.Steps[1].Stmt.SQL == "SELECT 1"
+		return len(last.Steps) == 2 && asksAutocommit(&last.Steps[1])
 	case first.Op == hrana.Batch: // the libsql package asks too, but its BEGIN wants no rows
 		return slices.ContainsFunc(first.Steps, func(s hrana.Step) bool { return !s.Stmt.NoRows })
 	default:
@@ -35,46 +31,26 @@ func isServerless(h http.Header, p hrana.Pipeline) bool {
 	}
 }
 
-// follow tells [unended] of a reply that begins, continues or ends a transaction.
-func (s *Server) follow(r *http.Request, p hranaPath, asked hrana.Pipeline, next string) {
-	serverless := mayStrayUnseen(r.Header, asked)
-	gone := serverless && (isAbandoned(r.Context()) || errors.Is(checkAwaited(r), errHungUp))
-	// Behind a proxy that drops its header, the libsql package differs only in its BEGIN and its cursors.
-	distinct := !strings.HasPrefix(asked.Baton, openBaton) || p.endpoint == "cursor"
-	s.unended.follow(p.origin, asked.Baton, next, serverless && distinct, gone)
+// asksAutocommit recognizes the step that the client adds to a cursor, only to see whether it runs.
+func asksAutocommit(step *hrana.Step) bool {
+	return step.If.Kind == hrana.IsAutocommit && step.Stmt.SQL == "SELECT 1"
 }
 
-// screen deals with a request of the serverless client that has no baton. It returns an error if that must not run.
-// A read runs at once, but stays suspect: it must get no baton, so that whatever follows it is screened in turn.
-func (s *Server) screen(r *http.Request, at origin, p hrana.Pipeline) (suspect bool, err error) {
-	// With its own BEGIN, COMMIT or ROLLBACK an application leaves any earlier transaction behind.
-	switch kind := opening(p); {
-	case kind.IsBegin():
-		return false, nil
-	case kind == sqltext.Commit || kind == sqltext.Rollback:
-		s.unended.endForgotten(at)
-		return false, nil
+// beginsUnguarded reports whether that client's application begins a transaction, and has not stated its URL.
+// The BEGIN that the client itself puts around a batch wants no rows, and never outlasts its request.
+func beginsUnguarded(h http.Header, p hrana.Pipeline) bool {
+	if h.Get(hrana.URLHeader) != "" || !isServerless(h, p) {
+		return false
 	}
-	var texts []string
-	for _, step := range statementsOf(&p.Requests[0]) {
-		cut, _ := sqltext.Cut(step.Stmt.SQL)
-		texts = append(texts, cut...)
-	}
-	if !slices.ContainsFunc(texts, doesMoreThanRead) {
-		return s.unended.has(at), nil
-	}
-	err = s.unended.ruleOut(r.Context(), at)
-	if err != nil && r.Header.Get(hrana.KeyHeader) != "" {
-		err = failure.OfOneAttempt(err)
-	}
-	return false, err
+	first := &p.Requests[0]
+	return slices.ContainsFunc(statementsOf(first), func(step hrana.Step) bool {
+		texts, _ := sqltext.Cut(step.Stmt.SQL)
+		begins := slices.ContainsFunc(texts, func(sql string) bool { return sqltext.Classify(sql).IsBegin() })
+		return begins && (first.Op != hrana.Batch || !step.Stmt.NoRows)
+	})
 }
 
-func doesMoreThanRead(sql string) bool {
-	return sqltext.Classify(sql) != sqltext.Other || sqltext.Writes(sql) || sqltext.LeavesState(sql)
-}
-
-// refuseStray answers with status 200, since the client shows no other reply's message, and with no baton.
-func refuseStray(p hrana.Pipeline, reason error) hrana.Reply {
-	return hrana.Reply{Responses: slices.Repeat([]hrana.Response{{Err: hranaError(reason)}}, len(p.Requests))}
+// refuseUnguarded answers with status 200, since the client shows no other reply's message. Its stream stays as it was.
+func refuseUnguarded(p hrana.Pipeline) hrana.Reply {
+	return hrana.Reply{Baton: p.Baton, Responses: slices.Repeat([]hrana.Response{{Err: hranaError(errURLNotStated)}}, len(p.Requests))}
 }

@@ -108,8 +108,11 @@ func (s *stream) sequence(ctx context.Context, q *hrana.Stmt) error {
 	s.scripted = true
 	defer func() { s.scripted = false }()
 	end, stray := s.strayRollback(texts)
-	outcomes := s.batch(ctx, scriptSteps(texts[:end]))
-	if i := slices.IndexFunc(outcomes, func(o hrana.Outcome) bool { return o.Err != nil }); i >= 0 {
+	steps, continues := scriptSteps(texts[:end]), !s.autocommit()
+	outcomes := s.batch(ctx, steps)
+	if i := slices.IndexFunc(outcomes, hasFailed); i >= 0 {
+		// The client isn't told which statement failed. Unless it knows that COMMIT was reached, it may send those before it again.
+		s.aborted = s.aborted || continues && i > 0 && i == slices.IndexFunc(steps, s.endsTransaction)
 		return outcomes[i].Err.Failure()
 	}
 	return stray

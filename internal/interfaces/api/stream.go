@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"time"
 
 	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/basics/failure"
@@ -31,7 +32,9 @@ type stream struct {
 	// aborted is set between a one-shot chain's failed statement and the ROLLBACK that the client owes. In SQLite the
 	// transaction would still be open, so what follows must not commit on its own.
 	aborted bool
-	session sqltext.Session
+	// forsaken is when [stream.forsake] aborted it, or zero.
+	forsaken time.Time
+	session  sqltext.Session
 
 	stored      map[int32]string
 	storedBytes int
@@ -269,8 +272,8 @@ func (s *stream) describe(ctx context.Context, q *hrana.Stmt) (*strandline.Descr
 	var d strandline.Description
 	isFresh := s.level == jsonapi.Fresh || s.level == jsonapi.Optimistic
 	switch kind := sqltext.Classify(statement.SQL); {
-	case kind != sqltext.Other: // the stream carries these out itself
-		d.ReadOnly = kind != sqltext.BeginImmediate
+	case kind != sqltext.Other:
+		return describeControl(kind), nil
 	case s.tx != nil:
 		d, err = s.tx.Describe(statement.SQL)
 	case isFresh && sqltext.Writes(statement.SQL): // the write itself will wait for no replica
@@ -281,4 +284,9 @@ func (s *stream) describe(ctx context.Context, q *hrana.Stmt) (*strandline.Descr
 		d, err = s.strand.Describe(ctx, statement.SQL, withLevel(nil, s.level)...)
 	}
 	return &d, err
+}
+
+// describeControl describes a statement that a stream carries out itself.
+func describeControl(kind sqltext.Kind) *strandline.Description {
+	return &strandline.Description{ReadOnly: kind != sqltext.BeginImmediate}
 }

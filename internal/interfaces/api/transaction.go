@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/basics/failure"
@@ -118,5 +119,5 @@ func (s *stream) discard() {
 		s.note(s.tx.Stamp())
 		s.tx.Discard()
 	}
-	s.tx, s.aborted, s.unbegun = nil, false, nil
+	s.tx, s.aborted, s.unbegun, s.forsaken = nil, false, nil, time.Time{}
 }

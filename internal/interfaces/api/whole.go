@@ -147,7 +147,7 @@ func (w *whole) addScript(session sqltext.Session, texts []string) bool {
 	script := make([]programs.ScriptStatement, len(flat))
 	for i, sql := range flat {
 		script[i].SQL = sql
-		if divisible && inside[i] {
+		if inside[i] {
 			script[i].Role = programs.RoleInside
 		} else if divisible {
 			script[i].Role = programs.RoleKeepsEarlier

@@ -283,7 +283,8 @@ var noArguments = []byte{0, 0}
 func (q *request) run(sql, args []byte) (*prepared, programs.Effect, error) {
 	q.c.world.statement = q.step - 1
 	p, e, err := q.c.run(sql, args, q.open)
-	q.wrote = q.wrote || (err == nil && p.isLasting())
+	// A write that fails may keep some of its rows, as under OR FAIL, and an open transaction can go on to commit those.
+	q.wrote = q.wrote || (p != nil && p.isLasting() && (err == nil || q.open))
 	return p, e, err
 }
 

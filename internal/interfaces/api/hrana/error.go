@@ -69,7 +69,7 @@ func (e *Error) Failure() *failure.Error {
 // PrefixCodes starts the message of each error in the reply with its code.
 func (r Reply) PrefixCodes() {
 	prefix := func(e *Error) {
-		if e != nil {
+		if e != nil && !strings.HasPrefix(e.Message, e.Code+": ") { // steps may share one
 			e.Message = e.Code + ": " + e.Message
 		}
 	}
