@@ -3,8 +3,9 @@ package api
 import (
 	"net/http"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/strandline/strandline/internal/lab/bubble"
 )
 
 func TestTheRollbackAfterAFailedCommitIsNotRefusedForLoad(t *testing.T) {
@@ -25,7 +26,7 @@ func TestTheRollbackAfterAFailedCommitIsNotRefusedForLoad(t *testing.T) {
 }
 
 func TestAForsakenStreamExpiresThoughItIsUsed(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		table, s := newStreams(1, streamTimeout), new(stream)
 		s.forsake()
 		for _, lasts := range []bool{true, false} {
