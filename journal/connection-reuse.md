@@ -43,6 +43,24 @@ Two things escaped that argument.
 
 `TestConnectionsCarryNothingFromStrandToStrand` requires the same answers and the same written bytes as on connections of a strand's own. It fails if either the pages or FTS5's settings are ignored.
 
+## Showing that a connection is clean
+
+That argument covers the schema. The page cache was emptied by one call, which was trusted, and which [does nothing in a read transaction](bugs/rolled-back-booking-overwrites-another-strand.md).
+
+| Option | Verdict |
+|---|---|
+| End the sharing between strands | Not enough: a lone strand lost a payment, since its connections also move between positions. It would cost each cold payment the 2 ms above |
+| Close a connection after every failure | Any member could then make a leader reopen at each refused payment, and it would miss a leftover that no failure causes |
+| Move the header's change counter, so that SQLite notices | Each commit would change page 0, a Writer never rereads it, and two strands can have one count |
+| Tag each cached page with its state, and check at each use | A cost on each page, and it misses the pages that an open cursor already holds |
+| Ask SQLite what is left, and close the connection unless that is nothing | Built: `isClean` |
+| Measure the cache before the file changes, and kill the connection unless it is empty | Built: `checkCacheEmpty`. An empty cache has no page to pass on, whatever went before |
+
+Either of the last two closes the bug alone. What remains is whatever SQLite keeps outside the cache and the schema, and no call lists that. So `TestAReusedConnectionDoesWhatANewOneWould` looks for it.
+Three strands share connections through random reads, writes, trials, failures and interrupts, with six virtual tables, and each step is repeated on new connections. Answers and pages must be equal. `-reuse-seeds 400` runs 160,000 steps.
+
+It found one more leftover at seed 88: [a search's rank](bugs/tried-rank-orders-later-searches.md). It also showed a harmless difference, which stays: a connection's first commit counts page 0 against the limit on changed pages, and its later ones don't.
+
 ## The price
 
 [Connections used never to be cleaned](sql-engine.md#replacing-connections-not-cleaning-them), and one that changed a schema or a setting still isn't.

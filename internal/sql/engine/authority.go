@@ -107,9 +107,7 @@ func (c *conn) watchRows(p *prepared) (err error) {
 			return err
 		}
 	}
-	// FTS5 caches the settings that a command can change.
 	command := p.target != nil && p.target.virtual && slices.Contains(p.Columns, p.Table)
-	c.spoiled = c.spoiled || command && slices.Contains(p.Columns, "rank")
 	switch t := p.target; {
 	case !c.rows.restricted:
 	case p.setsRowID:
@@ -297,6 +295,7 @@ func (c *conn) beforeRowChange(row sqlite3.PreUpdateData) {
 	if row.Op == sqlite3.AUTH_INSERT && !c.trusted {
 		w.noteNode(row.Table, row.NewRowID)
 	}
+	c.spoiled = c.spoiled || storesSearchSetting(&row, w.table)
 	if !c.restoring {
 		c.noteLeaf(row.Table, row.NewRowID) // of a deleted row it is the old id
 	}

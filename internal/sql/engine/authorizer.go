@@ -22,8 +22,8 @@ func (c *conn) authorize(action sqlite3.AuthorizerActionCode, name, detail, sche
 	if p := c.compiling; p != nil {
 		p.note(action, name, detail, schema, inner)
 	}
-	if action == sqlite3.AUTH_READ {
-		c.schema.noteRead(name)
+	if action == sqlite3.AUTH_CREATE_INDEX { // compiling one, if only for EXPLAIN, changes the estimate of its table's size
+		c.spoiled = true
 	}
 	// Finding the caller takes longer than compiling the statement, so it is done only where an INSERT may be asking.
 	afterInsert := c.lastAction == sqlite3.AUTH_INSERT

@@ -143,6 +143,7 @@ func (c *conn) configure() error {
 	_, trustedSchema := c.db.Config(sqlite3.DBCONFIG_TRUSTED_SCHEMA, true)
 	return c.observeSchema(func() error {
 		return errors.Join(defensive, trustedSchema, c.world.install(c.db, c.module), c.module.runEveryCheck(),
+			c.module.watchVirtualTables(func() { c.schema.partial = true }),
 			c.db.CreateFunction(noteGivenID, 1, sqlite3.DIRECTONLY, c.noteGivenID),
 			c.db.Exec(commonSettings), c.db.SetAuthorizer(c.authorize))
 	})
@@ -156,12 +157,8 @@ func (c *conn) close() {
 
 // reusable reports whether another transaction may follow on c.
 func (c *conn) reusable() bool {
-	return !c.dead && !c.spoiled && c.module.memoryUsed() <= c.loadedMemory+maxKeptMemory && c.isIdle()
+	return !c.dead && !c.spoiled && c.module.memoryUsed() <= c.loadedMemory+maxKeptMemory && c.isClean()
 }
-
-// isIdle reports whether SQLite has no transaction of any kind. Autocommit alone doesn't show that: a read transaction
-// outlasts a rollback if a cursor was open then, as an R*Tree's is.
-func (c *conn) isIdle() bool { return c.db.GetAutocommit() && c.db.TxnState("") == sqlite3.TXN_NONE }
 
 // hasLargeSchema reports whether loading it again would take over ten milliseconds or so.
 func (c *conn) hasLargeSchema() bool { return len(c.schema.rest) > 128 }

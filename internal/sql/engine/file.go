@@ -21,6 +21,8 @@ type file struct {
 	count   uint32
 	// moved counts the pages that SQLite has read or added since its cache was emptied.
 	moved int
+	// diverged says that SQLite has written since the file was attached, so its cache may have pages that the base lacks.
+	diverged bool
 
 	// first is the base's page 0, which SQLite reads in pieces before each transaction.
 	first pages.Page
@@ -50,6 +52,7 @@ func newFile(spareDir string) *file {
 // attach puts the file on base, with nothing written.
 func (f *file) attach(base pages.Source) error {
 	f.base, f.count, f.first, f.ahead = base, base.Count(), pages.Page{}, readAhead{}
+	f.diverged = false
 	f.forgetWritten()
 	if f.count > 0 {
 		if err := base.Read(0, &f.first); err != nil {
@@ -145,6 +148,7 @@ func (f *file) WriteAt(p []byte, off int64) (int, error) {
 		return 0, sqlite3.IOERR_WRITE
 	}
 	n := uint32(off / pages.Size)
+	f.diverged = true
 	page := f.written[n]
 	if page == nil {
 		f.countNewBytes(n, p)

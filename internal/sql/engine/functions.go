@@ -32,6 +32,7 @@ type world struct {
 
 	random     *rand.ChaCha8
 	seededFor  int // the statement
+	searchedIn int // the last statement that opened an FTS5 cursor
 	uuids      uint64
 	changesWas int64 // SQLite's total when the transaction began
 
@@ -77,7 +78,10 @@ func (w *world) forgetWrites(db *sqlite3.Conn) {
 
 // install gives db Strandline's dialect.
 func (w *world) install(db *sqlite3.Conn, m module) error {
-	errs := []error{m.setClock(w.unixMilli), m.screenDateModifiers(w.allowModifiers), m.keepSignOfZero(), m.keepAddedDefaults(db), fts5.Register(db), rtree.Register(db), defineHashes(db)}
+	errs := []error{
+		fts5.Register(db), rtree.Register(db), m.setClock(w.unixMilli), m.screenDateModifiers(w.allowModifiers), m.keepSignOfZero(),
+		m.keepAddedDefaults(db), m.renumberSearches(w.noteSearch), defineHashes(db),
+	}
 	define := func(name string, args int, fn sqlite3.ScalarFunction) {
 		errs = append(errs, db.CreateFunction(name, args, sqlite3.INNOCUOUS, fn))
 	}
@@ -107,6 +111,12 @@ func (w *world) install(db *sqlite3.Conn, m module) error {
 		define(name, 2, inexactBinary[name])
 	}
 	return errors.Join(errs...)
+}
+
+// noteSearch reports whether it is the running statement's first.
+func (w *world) noteSearch() (first bool) {
+	first, w.searchedIn = w.searchedIn != w.statement, w.statement
+	return first
 }
 
 func (w *world) fail(ctx sqlite3.Context, reason *failure.Error) {

@@ -13,7 +13,7 @@ import (
 )
 
 // module is one connection's instance of SQLite, which is WebAssembly translated to Go, as an extension sees it.
-// This file and addeddefault.go hold all that depends on how the library is built.
+// This file, addeddefault.go and virtualtables.go hold all that depends on how the library is built.
 type module struct {
 	*sqlite3.ExtEnv
 	ownStack, stackEnd int32  // the top of the stack that the module was built with, and the bottom of the one in use
@@ -92,7 +92,7 @@ func callerOf(name string) string {
 	return ""
 }
 
-// intercept replaces every use of a pointer to the named C function.
+// intercept replaces every use of a pointer to the named C function. All extensions must have been registered.
 func intercept[F any](m module, name string, wrap func(original F) F) error {
 	table := *m.X__indirect_function_table()
 	slots.once.Do(func() {

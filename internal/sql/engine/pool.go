@@ -51,7 +51,7 @@ type pooled struct {
 	*conn
 	strand       ids.Strand
 	epoch, index uint64
-	provisional  bool // the page cache holds uncommitted pages
+	provisional  bool // as its [Base] is
 	writes       bool // it serves Writers, and belongs to no strand
 	idleSince    time.Time
 	// lent names its last spell with a Writer, and footprint is the memory that it had afterwards.
@@ -155,7 +155,6 @@ func (p *Pool) tryOnce(ctx context.Context, base Base, env programs.Env, program
 	o := c.runProgram(ctx, env, program, readOnly, budget, known)
 	o.UsedClock = c.world.used&programs.FlagClock != 0
 	if o.Wrote {
-		c.provisional = true
 		wrote(c.conn)
 	}
 	c.file.forgetWritten()
@@ -286,15 +285,12 @@ func (p *Pool) reserve(base Base, limited bool) (*pooled, error) {
 
 // moveTo puts c on another state of the same history, and reports whether it could.
 func (c *pooled) moveTo(base Base) bool {
-	if c.index == base.Index && !c.provisional && !base.Provisional {
+	if c.index == base.Index && !c.provisional && !base.Provisional && !c.file.diverged {
 		c.file.base = base.Pages
 		return true
 	}
 	cookie := c.file.schemaCookie()
-	if c.file.attach(base.Pages) != nil || c.file.schemaCookie() != cookie {
-		return false
-	}
-	return c.guard(context.Background(), c.forgetPages) == nil
+	return c.adopt(base.Pages, true) && c.file.schemaCookie() == cookie
 }
 
 // release takes back a connection whose transaction has ended, or only its reservation if c is nil.

@@ -3,12 +3,8 @@ package engine
 import (
 	"context"
 	"encoding/binary"
-	"errors"
 	"maps"
 	"slices"
-	"strings"
-
-	"github.com/ncruces/go-sqlite3"
 
 	"github.com/strandline/strandline/internal/disk/pages"
 )
@@ -58,11 +54,6 @@ func (s *schemaPages) setName() {
 	s.name = schemaName(pages.DigestOf(all))
 }
 
-// noteRead watches for FTS5 and R*Tree reading their settings, which they keep for as long as the schema is loaded.
-func (s *schemaPages) noteRead(table string) {
-	s.partial = s.partial || strings.HasSuffix(table, "_config") || strings.HasSuffix(table, "_node")
-}
-
 // digestOfFirst covers page 0, apart from the header's counts of changes, pages and free pages, and its last writer's version.
 func digestOfFirst(first *pages.Page) pages.Digest {
 	page := *first
@@ -100,15 +91,7 @@ func (c *conn) observeSchema(fn func() error) error {
 // adopt puts c on a database of its own format, and reports whether it could. Unless that has the same schema, c forgets its own.
 func (c *conn) adopt(src pages.Source, sameSchema bool) bool {
 	return c.guard(context.Background(), func() error {
-		if err := c.forgetPages(); err != nil {
-			return err
-		}
-		if c.locked {
-			if err := c.module.forgetSize(c.db); err != nil {
-				return err
-			}
-		}
-		if err := c.file.attach(src); err != nil || sameSchema {
+		if err := c.attach(src); err != nil || sameSchema {
 			return err
 		}
 		c.members.clear()
@@ -117,14 +100,4 @@ func (c *conn) adopt(src pages.Source, sameSchema bool) bool {
 		c.namesPrivate, c.named, c.quarantine = nil, nil, quarantineCache{}
 		return c.observeSchema(func() error { return c.exec("PRAGMA writable_schema = RESET") })
 	}) == nil
-}
-
-// forgetPages empties SQLite's cache. SQLite would trust the header's change counter, which the Writer doesn't move.
-func (c *conn) forgetPages() error {
-	if !c.isIdle() { // SQLite would report success, and keep them
-		return errors.New("the connection can't forget its pages, since it still has a transaction")
-	}
-	c.file.moved, c.outdated = 0, false
-	_, err := c.db.FileControl("", sqlite3.FCNTL_RESET_CACHE)
-	return err
 }

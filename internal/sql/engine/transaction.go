@@ -242,7 +242,7 @@ func (c *conn) forgetSchemaAfter(p *prepared) {
 	if p.Kind == sqltext.Savepoint { // rows that a proof didn't see may be back
 		c.proved = nil
 	}
-	if p.Class == sqltext.ClassSchema || p.cures != nil || p.Kind == sqltext.Savepoint && (c.schemaChanged || c.hasTemporary) {
+	if p.Class == sqltext.ClassSchema || p.cures != nil || p.Explain && c.spoiled || p.Kind == sqltext.Savepoint && (c.schemaChanged || c.hasTemporary) {
 		c.members.clear()
 		clear(c.tables)
 		c.quarantine = quarantineCache{}

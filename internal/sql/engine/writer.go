@@ -234,8 +234,7 @@ func (w *Writer) Rest() {
 	}
 	c.lent, c.builds, c.recording = spells.Add(1), nil, false
 	if c.schema.partial {
-		c.schema.name = schemaName{}
-		binary.BigEndian.PutUint64(c.schema.name[:], c.lent)
+		c.schema.name = nameOfSpell(c.lent)
 	}
 	w.conn, w.schema, w.lent = nil, c.schema.name, c.lent
 	c.watchdog.disarm()
@@ -245,13 +244,23 @@ func (w *Writer) Rest() {
 // spells counts the times that Writers have given connections back.
 var spells atomic.Uint64
 
+// nameOfSpell makes up a name that only one Writer knows.
+func nameOfSpell(lent uint64) (name schemaName) {
+	binary.BigEndian.PutUint64(name[:], lent)
+	return name
+}
+
 // Warm reports whether the Writer would find its schema loaded.
 func (w *Writer) Warm() bool { return w.conn != nil || w.pool.hasResting(w.schema) }
 
-// Close gives the connection back to the pool. What hasn't been cut is lost.
+// Close gives the connection back to the pool, unless no other Writer could find it there. What hasn't been cut is lost.
 func (w *Writer) Close() {
 	w.closed = true
-	w.Rest()
+	if w.Rest(); w.lent != 0 && w.schema == nameOfSpell(w.lent) {
+		if c := w.pool.takeResting(w.schema); c != nil {
+			c.close()
+		}
+	}
 }
 
 func (c *conn) setUpForWriter() error {

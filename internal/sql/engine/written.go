@@ -13,7 +13,6 @@ func (t *Tx) Conclude() (_ pages.Changes, ok bool) {
 	if c == nil || t.Err() != nil || c.spoiled {
 		return pages.Changes{}, false
 	}
-	c.provisional = true
 	if c.guard(context.Background(), c.commit) != nil {
 		return pages.Changes{}, false
 	}

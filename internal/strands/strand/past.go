@@ -43,5 +43,5 @@ func (s *Strand) AtPosition(ctx context.Context, position uint64, fn func(engine
 	if err != nil {
 		return err
 	}
-	return fn(engine.Base{Strand: s.ID(), Pages: past, Provisional: true}, mark)
+	return fn(engine.Base{Strand: s.ID(), Epoch: r.Base.Epoch, Pages: past, Provisional: true}, mark)
 }
