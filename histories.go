@@ -3,6 +3,8 @@ package strandline
 import (
 	"context"
 	"crypto/ed25519"
+	"fmt"
+	"strings"
 
 	"github.com/strandline/strandline/internal/strands/strand"
 	"github.com/strandline/strandline/internal/trust/invite"
@@ -61,4 +63,14 @@ func (s *Strand) parseRecoveryKey(key string) (ed25519.PrivateKey, error) {
 		return nil, err
 	}
 	return k.Private(s.strand().ID())
+}
+
+// firstNames lists as many devices as a warning has room for.
+func firstNames(devices []string) string {
+	const maxNamed = 10
+	names := strings.Join(devices[:min(len(devices), maxNamed)], ", ")
+	if len(devices) > maxNamed {
+		names += fmt.Sprintf(" and %d more", len(devices)-maxNamed)
+	}
+	return names
 }

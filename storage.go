@@ -237,12 +237,10 @@ func (s *Strand) recover(ctx context.Context, key ed25519.PrivateKey, lost []str
 		warning += fmt.Sprintf(" These storage devices did not answer: %s.", strings.Join(convert(r.Unheard, ids.Device.Short), ", "))
 	}
 	if len(r.Missed) > 0 {
-		const maxNamed = 10
-		names := strings.Join(r.Missed[:min(len(r.Missed), maxNamed)], ", ")
-		if len(r.Missed) > maxNamed {
-			names += fmt.Sprintf(" and %d more", len(r.Missed)-maxNamed)
-		}
-		warning += fmt.Sprintf(" These members' devices did not answer, and may hold later commits: %s.", names)
+		warning += fmt.Sprintf(" These members' devices did not answer, and may hold later commits: %s.", firstNames(r.Missed))
+	}
+	if len(r.PassedOver) > 0 {
+		warning += fmt.Sprintf(" These devices may hold commits of another history, which each saves to a file when it follows: %s.", firstNames(r.PassedOver))
 	}
 	if r.Unvouched != "" {
 		warning += fmt.Sprintf(" The data came from %q, who had no storage and could have altered it: check it against an export.", r.Unvouched)

@@ -27,3 +27,32 @@ func (m Move) LastComparable(before *wire.Membership, s State) uint64 {
 	}
 	return 0
 }
+
+// FormerVoters returns the last that the device knew of a history which it has left for a recovery, or nil.
+func (a *Arbiter) FormerVoters(history uint64) *wire.Council {
+	if history == a.history() {
+		return nil
+	}
+	if m := a.Membership(); noticeFor(m, history) >= 0 {
+		return m.GetNotices()[noticeFor(m, history)].GetFormer()
+	}
+	if chain := council.Through(a.State().Councils, history); chain != nil {
+		return chain[len(chain)-1]
+	}
+	return nil
+}
+
+// MoveBack returns the move to such a history, or nil. A chain may prove later voters of it.
+func (a *Arbiter) MoveBack(history uint64, chain []*wire.Council) *Move {
+	former := a.FormerVoters(history)
+	if former == nil {
+		return nil
+	}
+	return &Move{From: a.Voters.Voters(), To: council.Advance(a.Strand, former, chain, nil)}
+}
+
+// GivesUpOwnHistory reports whether a choice is against the device's history, or one that it descends from.
+// It doesn't say that the chooser had the right.
+func (a *Arbiter) GivesUpOwnHistory(c *wire.Choice) bool {
+	return c.GetKeepOld() && c.GetRecovered() != 0 && a.isOnOrPast(c.GetRecovered()) && !council.Chooser(a.Strand, c).IsZero()
+}

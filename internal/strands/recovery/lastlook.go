@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/replication/replica"
 	"github.com/strandline/strandline/internal/trust/council"
 )
 
@@ -16,8 +17,9 @@ import (
 const maxAttempts = 3
 
 // lookAgain returns the answers that show more than a survey did, and than the stranger's that has been checked since.
-// It also describes the devices other than voters that have been silent throughout.
-func (s Survivor) lookAgain(ctx context.Context, surveyed []progress, checked progress) (news []progress, missed []string, err error) {
+// It also notes in the result the devices that may hold more than the draft.
+func (s Survivor) lookAgain(ctx context.Context, draft *replica.Draft, surveyed []progress, checked progress, result *Result) (news []progress, err error) {
+	result.Missed, result.PassedOver = nil, nil
 	heard := map[ids.Device]bool{}
 	for _, a := range surveyed {
 		heard[a.device] = true
@@ -37,20 +39,26 @@ func (s Survivor) lookAgain(ctx context.Context, surveyed []progress, checked pr
 	asking.Wait()
 	s.refresh(ctx, answers)
 	if ctx.Err() != nil {
-		return nil, nil, context.Cause(ctx)
+		return nil, context.Cause(ctx)
 	}
 	r := s.Replica.State().Roster
 	for _, a := range answers {
 		votes := slices.Contains(voters, a.device)
 		switch {
 		case a.move != nil:
-			return []progress{a}, nil, s.checkDead(ctx, *a.move)
+			return []progress{a}, s.checkDead(ctx, *a.move)
+		case a.aside != nil && s.betterHistory(surveyed, []progress{a}) != nil:
+			news = append(news, a)
+		case a.aside != nil && a.aside.chosen:
+			return nil, s.errGivenUp(a)
+		case a.aside != nil && !a.aside.isWithin(draft):
+			result.PassedOver = append(result.PassedOver, r.Describe(a.device))
 		case a.silent && !heard[a.device] && !votes:
-			missed = append(missed, r.Describe(a.device))
+			result.Missed = append(result.Missed, r.Describe(a.device))
 		case a.index == 0 || heard[a.device] && slices.Contains(s.Lost, a.device):
 		case s.lacks(a) || !heard[a.device] && (votes || r.Devices[a.device].Storage): // storage may hold more than it has applied
 			news = append(news, a)
 		}
 	}
-	return news, missed, nil
+	return news, nil
 }

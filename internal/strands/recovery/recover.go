@@ -31,6 +31,8 @@ type Result struct {
 	Unheard []ids.Device
 	// Missed describes the other devices that gave none, and of which the same is true.
 	Missed []string
+	// PassedOver describes the devices that answered from another history, where they may hold commits that this one lacks.
+	PassedOver []string
 }
 
 // Survivor is an admin's device, or one with an admin's recovery key, that has found no majority. Nothing else may change its replica while it recovers.
@@ -57,6 +59,8 @@ type Survivor struct {
 	Enter func(m arbiter.Move, before *replica.State) error
 
 	began time.Time
+	// first are the voters that the device believed in when it began.
+	first *wire.Council
 }
 
 // ErrNotAdmin refuses a recovery, or the uncommitted entries that one asks for.
@@ -90,7 +94,7 @@ func (s Survivor) Recover(ctx context.Context) (Result, error) {
 	if err := s.checkLevel(s.Replica.State().Roster); err != nil {
 		return Result{}, err
 	}
-	s.began = time.Now()
+	s.began, s.first = time.Now(), s.Voters.Voters()
 	var result Result
 	for attempts := 1; ; attempts++ {
 		switch news, err := s.attempt(ctx, &result); {
@@ -143,7 +147,7 @@ func (s Survivor) attempt(ctx context.Context, result *Result) (news []progress,
 			return nil, err
 		}
 	}
-	if news, result.Missed, err = s.lookAgain(ctx, answers, shown); err != nil || len(news) > 0 {
+	if news, err = s.lookAgain(ctx, draft, answers, shown, result); err != nil || len(news) > 0 {
 		return news, err
 	}
 	if err := s.startHistory(ctx, draft); err != nil {
@@ -175,7 +179,8 @@ func (s Survivor) startHistory(ctx context.Context, head *replica.Draft) error {
 	}
 	seat, before, known, councils := ids.Nonce(), s.Replica.State(), s.Voters.Voters(), head.Config.GetCouncils()
 	from := council.Point{Index: head.Index, Term: head.Term, Position: head.Position, Tenure: tenure}
-	next := council.NewRecovery(s.Key, s.Strand, councils[len(councils)-1], known, from, s.Now())
+	newest := slices.MaxFunc([]*wire.Council{known, s.first}, council.Compare) // the survey may have led back to an earlier history
+	next := council.NewRecovery(s.Key, s.Strand, councils[len(councils)-1], newest, from, s.Now())
 	if s.RecoveryKey != nil {
 		council.Authorize(s.RecoveryKey, s.Strand, next)
 	}

@@ -52,6 +52,8 @@ type progress struct {
 	unproven bool
 	// silent says that the device may have something to offer, but has not said so.
 	silent bool
+	// aside is set if the device has answered from a history that is neither this one nor a later one. The index is then 0.
+	aside *aside
 }
 
 // voters returns the council of a later history that the device is on, or nil.
@@ -72,9 +74,10 @@ func (p progress) onWordOf(r *roster.Roster) string {
 
 // progressOf answers a survey by a device on the given history.
 func progressOf(state *replica.State, asker uint64) *wire.Reply {
-	reply := &wire.Reply{Index: state.Index, History: state.History()}
+	reply := &wire.Reply{Index: state.Index, Term: state.Term, History: state.History()}
 	if state.History() != asker {
 		reply.Councils = council.Page(council.Since(state.Config.GetCouncils(), asker, math.MaxUint64))
+		reply.Body = wire.Marshal(&wire.Closure{Kept: state.Roster.Closure.GetKept()})
 	}
 	return reply
 }
@@ -99,7 +102,7 @@ func (s Survivor) holders(voters []ids.Device) []ids.Device {
 
 // survey lists the holders that have something to offer, the furthest first, and of equals the voters. A voter may hold
 // commits that nobody else does, so the survey fails if one stays silent, unless its relays or the admin say that it is gone.
-func (s Survivor) survey(ctx context.Context, voters []ids.Device) ([]progress, error) {
+func (s Survivor) survey(ctx context.Context, voters []ids.Device) (offers, asides []progress, _ error) {
 	devices := s.holders(voters)
 	answers := make([]progress, len(devices))
 	var asking, lingering sync.WaitGroup
@@ -123,17 +126,18 @@ func (s Survivor) survey(ctx context.Context, voters []ids.Device) ([]progress, 
 		answers = slices.Concat(answers, []progress{answer})
 	}
 	if ctx.Err() != nil {
-		return nil, context.Cause(ctx)
+		return nil, nil, context.Cause(ctx)
 	}
 	if silent := slices.DeleteFunc(slices.Clone(answers), func(a progress) bool { return !a.silent }); len(silent) > 0 {
 		names, flags := s.name(silent)
-		return nil, failure.New(failure.NoQuorum, "the strand was not recovered, since storage that may still be running has not answered, and may hold "+
+		return nil, nil, failure.New(failure.NoQuorum, "the strand was not recovered, since storage that may still be running has not answered, and may hold "+
 			"commits that nobody else does: %s. Try again, or if it is gone for good, say that it is lost (%s)", names, flags)
 	}
 	slices.SortStableFunc(answers, func(a, b progress) int {
 		return cmp.Or(council.Compare(b.voters(), a.voters()), cmp.Compare(b.index, a.index))
 	})
-	return slices.DeleteFunc(answers, func(a progress) bool { return a.index == 0 }), nil
+	asides = slices.DeleteFunc(slices.Clone(answers), func(a progress) bool { return a.aside == nil })
+	return slices.DeleteFunc(answers, func(a progress) bool { return a.index == 0 }), asides, nil
 }
 
 // refresh asks again those that have answered. While others were waited for, they may have gained commits, or another recovery.
@@ -170,7 +174,9 @@ func (s Survivor) awaitProgress(ctx context.Context, d ids.Device) progress {
 		if !absent {
 			mayHaveBeenThere = time.Now()
 		} else if time.Since(mayHaveBeenThere) >= absenceTime {
-			answer.silent = false
+			// A program from before there were levels may be running, and unable to connect to a relay that has been upgraded.
+			answer.silent = answer.silent && s.Replica.State().Roster.Level == 0
+			return answer
 		}
 		if !answer.silent || !absent && time.Since(began) >= surveyTime || !task.Sleep(ctx, timing.FirstRetry) {
 			return answer
@@ -229,7 +235,11 @@ func (s Survivor) askProgress(ctx context.Context, d ids.Device) progress {
 	if err != nil {
 		// One that is too busy to answer, or is about to restart, has refused nothing.
 		refused := errors.Is(err, failure.CatchingUp) || errors.Is(err, failure.Forbidden) || errors.Is(err, failure.Removed)
-		return progress{device: d, silent: !refused}
+		answer := progress{device: d, silent: !refused}
+		if refused && call.GetHistory() != 0 && !errors.Is(err, failure.CatchingUp) { // its history may be one that lacks this device
+			answer.aside = new(aside)
+		}
+		return answer
 	}
 	if reply.GetHistory() == call.GetHistory() {
 		return progress{device: d, index: reply.GetIndex()}
@@ -242,8 +252,11 @@ func (s Survivor) askProgress(ctx context.Context, d ids.Device) progress {
 		move, ok = s.MoveAlong(reply.GetCouncils(), state.Roster.MayRecover)
 		ok = ok && !slices.ContainsFunc(move.Recoveries(), lacksRight)
 	}
-	if !ok || council.Compare(move.To, move.From) < 0 || slices.Contains(s.Lost, d) {
-		return progress{device: d}
+	if !ok {
+		return progress{device: d, aside: s.asideOf(d, reply, s.MoveBack(reply.GetHistory(), reply.GetCouncils()))}
+	}
+	if council.Compare(move.To, move.From) < 0 || slices.Contains(s.Lost, d) {
+		return progress{device: d, aside: s.asideOf(d, reply, &move)}
 	}
 	return progress{device: d, index: reply.GetIndex(), move: &move, unproven: slices.ContainsFunc(move.Recoveries(), lacksRight)}
 }
@@ -260,11 +273,20 @@ func unheard(voters []ids.Device, answers []progress) []ids.Device {
 // or whose word it took for an earlier recovery.
 func (s Survivor) adoptCommitted(ctx context.Context) (answers []progress, unvouched string, err error) {
 	var consulted []ids.Device // the holders whose best replica was copied before a move
+	wentAside := false         // which is done once, or a member that lies could keep the device moving to and fro
 	for {
 		voters := s.voters()
 		asked := s.holders(voters)
-		if answers, err = s.survey(ctx, voters); err != nil {
+		var asides []progress
+		if answers, asides, err = s.survey(ctx, voters); err != nil {
 			return nil, "", err
+		}
+		if way := s.betterHistory(answers, asides); way != nil && !wentAside {
+			if err := s.Leave(*way); err != nil {
+				return nil, "", err
+			}
+			wentAside = true
+			continue
 		}
 		state := s.Replica.State()
 		donors, moving := answers, len(answers) > 0 && answers[0].move != nil
@@ -322,7 +344,7 @@ func (s Survivor) copyBest(ctx context.Context, answers []progress) (donor progr
 // checkDead fails unless a later history's majority is gone too. One that works is for the admin to follow, or not:
 // its founder may have been removed, and would be sent this device's queued writes.
 func (s Survivor) checkDead(ctx context.Context, m arbiter.Move) error {
-	answers, err := s.survey(ctx, slices.DeleteFunc(council.Devices(m.To), func(d ids.Device) bool { return d == s.Self }))
+	answers, _, err := s.survey(ctx, slices.DeleteFunc(council.Devices(m.To), func(d ids.Device) bool { return d == s.Self }))
 	if err != nil {
 		return err
 	}

@@ -87,6 +87,8 @@ func (h *histories) recover(ctx context.Context, key ed25519.PrivateKey, lost []
 	}.Recover(ctx)
 	if err == nil {
 		h.roles.change()
+	} else if h.History() != history {
+		err = failure.Unfinished(err, "this device has moved to the history that it meant to go on from, but has not finished the recovery: %v", err)
 	}
 	return result, err
 }
