@@ -156,7 +156,11 @@ type Choice struct {
 	Recovered uint64                 `protobuf:"fixed64,2,opt,name=recovered,proto3" json:"recovered,omitempty"`
 	KeepOld   bool                   `protobuf:"varint,3,opt,name=keep_old,json=keepOld,proto3" json:"keep_old,omitempty"`
 	// By an admin's device or recovery key.
-	Signature     *Signature `protobuf:"bytes,4,opt,name=signature,proto3" json:"signature,omitempty"`
+	Signature *Signature `protobuf:"bytes,4,opt,name=signature,proto3" json:"signature,omitempty"`
+	// With a recovery key's: that of the device on which it was used. Each history may know only one of the two for an admin's.
+	Seconded *Signature `protobuf:"bytes,5,opt,name=seconded,proto3" json:"seconded,omitempty"`
+	// The recovered history's first council, by which its voters are found again. It is not signed here, since it proves itself.
+	Recovery      *Council `protobuf:"bytes,6,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -215,6 +219,20 @@ func (x *Choice) GetKeepOld() bool {
 func (x *Choice) GetSignature() *Signature {
 	if x != nil {
 		return x.Signature
+	}
+	return nil
+}
+
+func (x *Choice) GetSeconded() *Signature {
+	if x != nil {
+		return x.Seconded
+	}
+	return nil
+}
+
+func (x *Choice) GetRecovery() *Council {
+	if x != nil {
+		return x.Recovery
 	}
 	return nil
 }
@@ -388,12 +406,14 @@ const file_history_proto_rawDesc = "" +
 	"\ahistory\x18\x01 \x01(\x06R\ahistory\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x124\n" +
 	"\brecovery\x18\x04 \x01(\v2\x18.strandline.wire.CouncilR\brecovery\x12/\n" +
-	"\x06choice\x18\x06 \x01(\v2\x17.strandline.wire.ChoiceR\x06choiceJ\x04\b\x03\x10\x04J\x04\b\x05\x10\x06\"\x8d\x01\n" +
+	"\x06choice\x18\x06 \x01(\v2\x17.strandline.wire.ChoiceR\x06choiceJ\x04\b\x03\x10\x04J\x04\b\x05\x10\x06\"\xfb\x01\n" +
 	"\x06Choice\x12\x10\n" +
 	"\x03old\x18\x01 \x01(\x06R\x03old\x12\x1c\n" +
 	"\trecovered\x18\x02 \x01(\x06R\trecovered\x12\x19\n" +
 	"\bkeep_old\x18\x03 \x01(\bR\akeepOld\x128\n" +
-	"\tsignature\x18\x04 \x01(\v2\x1a.strandline.wire.SignatureR\tsignature\"\x8c\x02\n" +
+	"\tsignature\x18\x04 \x01(\v2\x1a.strandline.wire.SignatureR\tsignature\x126\n" +
+	"\bseconded\x18\x05 \x01(\v2\x1a.strandline.wire.SignatureR\bseconded\x124\n" +
+	"\brecovery\x18\x06 \x01(\v2\x18.strandline.wire.CouncilR\brecovery\"\x8c\x02\n" +
 	"\n" +
 	"CloseReply\x12\x18\n" +
 	"\ahistory\x18\x01 \x01(\x06R\ahistory\x124\n" +
@@ -441,18 +461,20 @@ var file_history_proto_depIdxs = []int32{
 	5,  // 0: strandline.wire.Close.recovery:type_name -> strandline.wire.Council
 	2,  // 1: strandline.wire.Close.choice:type_name -> strandline.wire.Choice
 	6,  // 2: strandline.wire.Choice.signature:type_name -> strandline.wire.Signature
-	5,  // 3: strandline.wire.CloseReply.councils:type_name -> strandline.wire.Council
-	0,  // 4: strandline.wire.CloseReply.ruling:type_name -> strandline.wire.Ruling
-	2,  // 5: strandline.wire.CloseReply.choice:type_name -> strandline.wire.Choice
-	7,  // 6: strandline.wire.CloseReply.refusal:type_name -> strandline.wire.Failure
-	0,  // 7: strandline.wire.Closure.ruling:type_name -> strandline.wire.Ruling
-	1,  // 8: strandline.wire.Closure.cause:type_name -> strandline.wire.Close
-	2,  // 9: strandline.wire.Closure.kept:type_name -> strandline.wire.Choice
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	6,  // 3: strandline.wire.Choice.seconded:type_name -> strandline.wire.Signature
+	5,  // 4: strandline.wire.Choice.recovery:type_name -> strandline.wire.Council
+	5,  // 5: strandline.wire.CloseReply.councils:type_name -> strandline.wire.Council
+	0,  // 6: strandline.wire.CloseReply.ruling:type_name -> strandline.wire.Ruling
+	2,  // 7: strandline.wire.CloseReply.choice:type_name -> strandline.wire.Choice
+	7,  // 8: strandline.wire.CloseReply.refusal:type_name -> strandline.wire.Failure
+	0,  // 9: strandline.wire.Closure.ruling:type_name -> strandline.wire.Ruling
+	1,  // 10: strandline.wire.Closure.cause:type_name -> strandline.wire.Close
+	2,  // 11: strandline.wire.Closure.kept:type_name -> strandline.wire.Choice
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_history_proto_init() }

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/trust/council"
 )
@@ -36,22 +37,38 @@ func (a *Arbiter) forks(ctx context.Context) (forks []*wire.Notice) {
 
 var (
 	errOldUnreached = failure.New(failure.NoQuorum, "most storage devices of the old history don't answer, so nothing was chosen; try again")
+	errGivenUp      = failure.New(failure.Rejected, "that recovery has been given up already, by an earlier choice, so only the old history can go on")
 	errChosenOther  = failure.New(failure.Rejected, "it has been settled already, and the other history goes on")
 )
 
-// Choose has the named side of a fork go on, on the word of an admin's device or recovery key. It may be repeated.
-func (a *Arbiter) Choose(ctx context.Context, key ed25519.PrivateKey, name string) error {
+// Chooser signs a choice. RecoveryKey may be nil.
+type Chooser struct{ Device, RecoveryKey ed25519.PrivateKey }
+
+// sign uses both keys: an admin who has joined a recovery with her key is known there only by her new device, and in the old
+// history only by that key.
+func (c Chooser) sign(strand ids.Strand, old uint64, recovery *wire.Council, keepOld bool) *wire.Choice {
+	choice := council.NewChoice(c.Device, strand, old, council.History(recovery), keepOld)
+	if choice.Recovery = recovery; c.RecoveryKey != nil {
+		choice.Signature, choice.Seconded = council.SignChoice(c.RecoveryKey, strand, choice), choice.GetSignature()
+	}
+	return choice
+}
+
+// Choose has the named side of a fork go on, on an admin's word. It succeeds only if the other can commit no more, and may be repeated.
+func (a *Arbiter) Choose(ctx context.Context, by Chooser, name string) error {
 	for _, fork := range a.forks(ctx) {
 		if keepOld := name == sideOf(fork, true); keepOld || name == sideOf(fork, false) {
-			old, recovered := council.History(fork.GetFormer()), council.History(fork.GetRecovery())
-			return a.settle(ctx, fork, council.NewChoice(key, a.Strand, old, recovered, keepOld))
+			return a.settle(ctx, fork, by.sign(a.Strand, council.History(fork.GetFormer()), fork.GetRecovery(), keepOld))
 		}
 	}
 	if r := a.State().Roster; r != nil {
 		for _, c := range r.Closure.GetKept() {
 			switch name {
 			case nameOf(c.GetOld(), c.GetRecovered(), true):
-				return nil
+				if council.History(c.GetRecovery()) != c.GetRecovered() { // an earlier release made the choice, and named nobody to ask
+					return nil
+				}
+				return a.end(ctx, c.GetRecovery(), by.sign(a.Strand, c.GetOld(), c.GetRecovery(), true))
 			case nameOf(c.GetOld(), c.GetRecovered(), false):
 				return errChosenOther
 			}
@@ -71,6 +88,10 @@ func (a *Arbiter) settle(ctx context.Context, fork *wire.Notice, choice *wire.Ch
 		return errOldUnreached
 	}
 	if h.ruling == frozen {
+		// Each fork is settled by itself, so with two recoveries the choices could otherwise form a ring, and close every history.
+		if !choice.GetKeepOld() && a.find(ctx, fork.GetRecovery()).ruling == closed {
+			return errGivenUp
+		}
 		h = a.hear(ctx, fork, choice)
 	}
 	refusal := h.first(func(r *wire.CloseReply) bool { return r.GetRefusal() != nil }).GetRefusal()
@@ -91,15 +112,40 @@ func (a *Arbiter) settle(ctx context.Context, fork *wire.Notice, choice *wire.Ch
 		a.rulings.Delete(choice.GetOld())
 		return nil
 	case isOnOld:
-		a.giveUp(ctx, fork.GetRecovery(), choice) // if its voters are away, they find the choice when they next deliver their notices
-		return nil
+		return a.end(ctx, fork.GetRecovery(), choice)
 	default:
-		a.giveUp(ctx, from, choice)
+		isClosed := a.giveUp(ctx, from, choice)
 		if err := a.goBack(ctx, from, h); err != nil {
 			return failure.New(failure.UnknownOutcome, "the old history goes on, but this device has yet to return to it: %v", err)
 		}
-		return nil
+		if isClosed {
+			return nil
+		}
+		return a.end(ctx, from, choice) // this device may have taken its majority away
 	}
+}
+
+// end gives up a recovered history that has lost, and fails unless that can commit no more.
+func (a *Arbiter) end(ctx context.Context, recovered *wire.Council, choice *wire.Choice) error {
+	const open = "the old history goes on, but the recovered one is not closed yet, and its members may still commit there. "
+	h := a.hear(ctx, a.noticeTo(recovered, nil), choice)
+	isOnIt := func(r *wire.CloseReply) bool { return r.GetHistory() == council.History(recovered) }
+	switch {
+	case h.ruling == closed || !most(h.voters, func(v ids.Device) bool { return h.replies[v] == nil || h.replies[v].GetHistory() != choice.GetOld() }):
+		return nil
+	case h.first(isOnIt) != nil:
+		return failure.New(failure.UnknownOutcome, open+"Its storage lacks a majority, or doesn't know this device or key for an admin's: "+
+			"repeat the choice, on a device of one of its own admins")
+	}
+	return failure.New(failure.UnknownOutcome, open+"Its storage doesn't answer. If that is gone for good, nothing is left to do. Otherwise repeat the choice once it is back")
+}
+
+// find looks for today's voters of a recovered history. Their ruling is "closed" if it has been given up.
+func (a *Arbiter) find(ctx context.Context, recovery *wire.Council) hearing {
+	if own := a.Voters.Voters(); council.History(own) == council.History(recovery) {
+		recovery = own
+	}
+	return a.hear(ctx, a.noticeTo(recovery, nil), nil)
 }
 
 // Side is one history of a fork.
@@ -113,6 +159,8 @@ type Side struct {
 	// Voters hold it. They were found at Relays, unless this device is on it.
 	Voters *wire.Council
 	Relays []string
+	// Barred, unless nil, says why it can't be chosen.
+	Barred error
 }
 
 // Sides returns both sides of the fork that waits for a choice, the old one first, or nothing if no history within reach is frozen.
@@ -136,7 +184,10 @@ func (a *Arbiter) Sides(ctx context.Context) ([]Side, error) {
 	}
 	holders := []hearing{hearings[i], {voters: a.Voters.Voters()}}
 	if isOnOld {
-		holders[1] = a.hear(ctx, a.noticeTo(fork.GetRecovery(), nil), nil) // which asks nothing, but finds today's voters
+		holders[1] = a.find(ctx, fork.GetRecovery())
+	}
+	if holders[1].ruling == closed {
+		sides[1].Barred = errGivenUp
 	}
 	for i, h := range holders {
 		sides[i].Voters, sides[i].Relays = h.voters, h.relays

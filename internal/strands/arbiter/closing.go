@@ -123,8 +123,9 @@ func (a *Arbiter) isClosedBy(asked *wire.Close) bool {
 }
 
 // sameCause reports whether two requests would end one history for the same other.
+// One that names no other only asks whether the history has been given up.
 func sameCause(a, b *wire.Close) bool {
-	if a.GetRecovery() == nil && a.GetChoice().GetOld() != b.GetChoice().GetOld() {
+	if a.GetRecovery() == nil && b.GetChoice() != nil && a.GetChoice().GetOld() != b.GetChoice().GetOld() {
 		return false
 	}
 	return a.GetHistory() == b.GetHistory() && council.Same(a.GetRecovery(), b.GetRecovery())

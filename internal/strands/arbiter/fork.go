@@ -54,5 +54,5 @@ func (a *Arbiter) MoveBack(history uint64, chain []*wire.Council) *Move {
 // GivesUpOwnHistory reports whether a choice is against the device's history, or one that it descends from.
 // It doesn't say that the chooser had the right.
 func (a *Arbiter) GivesUpOwnHistory(c *wire.Choice) bool {
-	return c.GetKeepOld() && c.GetRecovered() != 0 && a.isOnOrPast(c.GetRecovered()) && !council.Chooser(a.Strand, c).IsZero()
+	return c.GetKeepOld() && c.GetRecovered() != 0 && a.isOnOrPast(c.GetRecovered()) && len(council.Choosers(a.Strand, c)) > 0
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -68,7 +69,7 @@ func (c *Comparer) Compare(ctx context.Context, dir string) ([]History, error) {
 		side.Name, side.RecoveredBy, side.Current = holders.Name, holders.RecoveredBy, holders.Current
 		path := filepath.Join(dir, fmt.Sprintf("history-%s-%s%s", c.Strand, side.Name, copySuffix))
 		switch position, err := c.export(ctx, holders, path); {
-		case errors.Is(err, failure.NoQuorum): // a recovery may have died with its founder
+		case errors.Is(err, failure.NoQuorum) || holders.Barred != nil: // a recovery may have died with its founder
 			side.Problem = err.Error()
 		case err != nil:
 			return nil, err
@@ -95,12 +96,17 @@ func reportBoth(ctx context.Context, sides []History) (err error) {
 	return nil
 }
 
-// export saves the history that some voters hold, from the replica if that is of the same one.
+// export saves every commit of the history that some voters hold, from the replica if that is shown to have them.
 func (c *Comparer) export(ctx context.Context, holders arbiter.Side, path string) (position uint64, err error) {
-	if head, err := c.Replica.Head(); err == nil {
-		defer head.Release()
-		if head.History() == council.History(c.Voters.Voters()) && head.History() == council.History(holders.Voters) {
-			return head.Position, c.exportReadable(ctx, head, path)
+	if holders.Barred != nil {
+		return 0, holders.Barred
+	}
+	if holders.Current && c.CatchUp(ctx) == nil {
+		if head, err := c.Replica.Head(); err == nil {
+			defer head.Release()
+			if head.History() == council.History(c.Voters.Voters()) && head.History() == council.History(holders.Voters) {
+				return head.Position, c.exportReadable(ctx, head, path)
+			}
 		}
 	}
 	// A store of its own keeps the other history's pages away from the replica's.
@@ -144,13 +150,17 @@ func (c *Comparer) exportReadable(ctx context.Context, state pages.Source, path 
 
 // fetch copies the pages that some voters hold. It fails with no_quorum once that has long gained nothing.
 func (c *Comparer) fetch(ctx context.Context, holders arbiter.Side, into *store.Pages) error {
-	errand, donors := ids.NewStrand(), council.Devices(holders.Voters)
-	c.Visit(errand, holders.Relays, donors)
+	errand := ids.NewStrand()
+	c.Visit(errand, holders.Relays, council.Devices(holders.Voters))
 	defer c.Network.DropCircle(errand)
+	donors, err := c.current(ctx, holders.Voters)
+	if err != nil {
+		return err
+	}
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	done, gainedAt := uint64(0), time.Now()
-	_, err := catchup.Fetch(ctx, into, catchup.Options{
+	_, err = catchup.Fetch(ctx, into, catchup.Options{
 		Trusted: func() []ids.Device { return donors },
 		Call: func(ctx context.Context, to ids.Device, lane link.Lane, request []byte) ([]byte, error) {
 			reply, err := c.Call(ctx, to, lane, &wire.Call{Request: &wire.Call_Pages{Pages: request}, History: council.History(holders.Voters)})
@@ -168,4 +178,32 @@ func (c *Comparer) fetch(ctx context.Context, holders arbiter.Side, into *store.
 		return cmp.Or(context.Cause(ctx), err)
 	}
 	return nil
+}
+
+// current returns the voters whose replicas hold every commit acknowledged before the call. A voter gives its pages whatever
+// their age, but an outline only after a fresh read.
+func (c *Comparer) current(ctx context.Context, voters *wire.Council) (current []ids.Device, _ error) {
+	asking, cancel := context.WithTimeout(ctx, arbiter.HearingTime)
+	defer cancel()
+	devices := council.Devices(voters)
+	errs := make([]error, len(devices))
+	var calls sync.WaitGroup
+	for i, d := range devices {
+		calls.Go(func() {
+			_, errs[i] = c.Call(asking, d, link.Urgent, &wire.Call{Request: &wire.Call_Outline{Outline: new(wire.Outline)}, History: council.History(voters)})
+		})
+	}
+	calls.Wait()
+	why := "most of its storage doesn't answer, so no copy is known to have all its commits"
+	for i, err := range errs {
+		if err == nil {
+			current = append(current, devices[i])
+		} else if errors.Is(err, failure.Forbidden) || errors.Is(err, failure.Removed) {
+			why = "this device is no member there"
+		}
+	}
+	if len(current) == 0 {
+		return nil, cmp.Or[error](context.Cause(ctx), failure.New(failure.NoQuorum, "it can't be fetched: %s", why))
+	}
+	return current, nil
 }

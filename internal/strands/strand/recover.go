@@ -15,6 +15,7 @@ import (
 	"github.com/strandline/strandline/internal/commit/courier"
 	"github.com/strandline/strandline/internal/replication/replica"
 	"github.com/strandline/strandline/internal/roles/follow"
+	"github.com/strandline/strandline/internal/strands/arbiter"
 	"github.com/strandline/strandline/internal/strands/recovery"
 	"github.com/strandline/strandline/internal/trust/council"
 )
@@ -52,10 +53,7 @@ func (s *Strand) Choose(ctx context.Context, key ed25519.PrivateKey, history str
 		return err
 	}
 	defer done()
-	if key == nil {
-		key = s.local.Device.Key
-	}
-	return s.histories.arbiter.Choose(ctx, key, history)
+	return s.histories.arbiter.Choose(ctx, arbiter.Chooser{Device: s.local.Device.Key, RecoveryKey: key}, history)
 }
 
 // Shut says why the strand takes no writes, if a recovery has frozen or closed its history, or returns nil.

@@ -19,16 +19,23 @@ func chosen(strand ids.Strand, c *wire.Choice) []byte {
 
 // NewChoice returns a key's signed word on which of two histories goes on.
 func NewChoice(key ed25519.PrivateKey, strand ids.Strand, old, recovered uint64, keepOld bool) *wire.Choice {
-	c, signer := &wire.Choice{Old: old, Recovered: recovered, KeepOld: keepOld}, ids.DeviceOf(key)
-	c.Signature = &wire.Signature{Device: signer[:], Signature: ed25519.Sign(key, chosen(strand, c))}
+	c := &wire.Choice{Old: old, Recovered: recovered, KeepOld: keepOld}
+	c.Signature = SignChoice(key, strand, c)
 	return c
 }
 
-// Chooser returns the device or recovery key that has signed a choice, or zero.
-func Chooser(strand ids.Strand, c *wire.Choice) ids.Device {
-	signer, ok := ids.DeviceFrom(c.GetSignature().GetDevice())
-	if !ok || !signer.Verify(chosen(strand, c), c.GetSignature().GetSignature()) {
-		return ids.Device{}
+// SignChoice returns a key's signature on a choice.
+func SignChoice(key ed25519.PrivateKey, strand ids.Strand, c *wire.Choice) *wire.Signature {
+	signer := ids.DeviceOf(key)
+	return &wire.Signature{Device: signer[:], Signature: ed25519.Sign(key, chosen(strand, c))}
+}
+
+// Choosers returns the devices and recovery keys that have signed a choice.
+func Choosers(strand ids.Strand, c *wire.Choice) (signers []ids.Device) {
+	for _, s := range []*wire.Signature{c.GetSignature(), c.GetSeconded()} {
+		if signer, ok := ids.DeviceFrom(s.GetDevice()); ok && signer.Verify(chosen(strand, c), s.GetSignature()) {
+			signers = append(signers, signer)
+		}
 	}
-	return signer
+	return signers
 }

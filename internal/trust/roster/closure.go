@@ -74,6 +74,14 @@ func (r *Roster) Shut() error {
 	}
 }
 
+// Closed is Shut for a history that has ended. Commits go on in another, so none of its states is fresh.
+func (r *Roster) Closed() error {
+	if r.Closure.GetRuling() != wire.Ruling_RULING_CLOSED {
+		return nil
+	}
+	return r.Shut()
+}
+
 // ShutTo is Shut for a transaction, whose op is nil if it is SQL. What the voters need to keep their quorum still commits.
 func (r *Roster) ShutTo(op []byte) error {
 	reason := r.Shut()
@@ -122,7 +130,7 @@ func (r *Roster) RulingOn(strand ids.Strand, recovery *wire.Council) wire.Ruling
 
 // CheckChoice fails unless an admin has signed a choice.
 func (r *Roster) CheckChoice(strand ids.Strand, choice *wire.Choice) error {
-	if r.MayRecover(council.Chooser(strand, choice)) {
+	if slices.ContainsFunc(council.Choosers(strand, choice), r.MayRecover) {
 		return nil
 	}
 	return failure.New(failure.Forbidden, "only an admin that the frozen history knows can choose, on their own device or with a recovery key that is valid there")
@@ -191,7 +199,7 @@ func (c *change) choose(voters *wire.Council, cause *wire.Close) error {
 		return c.setClosure(&wire.Closure{Kept: []*wire.Choice{choice}})
 	case isAwaited:
 		return c.setClosure(&wire.Closure{Ruling: wire.Ruling_RULING_CLOSED, Cause: &wire.Close{History: cause.GetHistory(), Recovery: recovery}})
-	case givesUp && c.Shut() == nil:
+	case givesUp && c.Closed() == nil: // a rival may have frozen it
 		return c.setClosure(&wire.Closure{Ruling: wire.Ruling_RULING_CLOSED, Cause: cause})
 	default:
 		return failure.New(failure.Invalid, "the history doesn't wait for that choice")
