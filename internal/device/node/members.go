@@ -124,6 +124,9 @@ func (n *Node) join(ctx context.Context, j joining) (*strand.Strand, error) {
 		if isMember, err := held.Admission().Revisit(ctx, j.link, j.memberName, j.noCopy, j.creator.IsZero()); err != nil {
 			if held.Admission().History() != history && !held.Removed() {
 				err = failure.Unfinished(err, "this device has followed the recovery, but has not heard from its voters since: %v. Repeat the join to carry on", err)
+			} else if held.Admission().History() != history {
+				err = failure.New(failure.From(err).Code, "this device has moved to the link's history, where it is no member, so its queued writes won't run, "+
+					"and `strandline status` names any copy that it has saved. The link did not admit it: %v", err)
 			}
 			return nil, err
 		} else if isMember {

@@ -159,8 +159,8 @@ type Choice struct {
 	Signature *Signature `protobuf:"bytes,4,opt,name=signature,proto3" json:"signature,omitempty"`
 	// With a recovery key's: that of the device on which it was used. Each history may know only one of the two for an admin's.
 	Seconded *Signature `protobuf:"bytes,5,opt,name=seconded,proto3" json:"seconded,omitempty"`
-	// The recovered history's first council, by which its voters are found again. It is not signed here, since it proves itself.
-	Recovery      *Council `protobuf:"bytes,6,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	// The recovered history's voters as the chooser knew them, by which a repeat finds them. Only a hint, so it is not signed.
+	Voters        *Council `protobuf:"bytes,6,opt,name=voters,proto3" json:"voters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -230,9 +230,9 @@ func (x *Choice) GetSeconded() *Signature {
 	return nil
 }
 
-func (x *Choice) GetRecovery() *Council {
+func (x *Choice) GetVoters() *Council {
 	if x != nil {
-		return x.Recovery
+		return x.Voters
 	}
 	return nil
 }
@@ -406,14 +406,14 @@ const file_history_proto_rawDesc = "" +
 	"\ahistory\x18\x01 \x01(\x06R\ahistory\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x124\n" +
 	"\brecovery\x18\x04 \x01(\v2\x18.strandline.wire.CouncilR\brecovery\x12/\n" +
-	"\x06choice\x18\x06 \x01(\v2\x17.strandline.wire.ChoiceR\x06choiceJ\x04\b\x03\x10\x04J\x04\b\x05\x10\x06\"\xfb\x01\n" +
+	"\x06choice\x18\x06 \x01(\v2\x17.strandline.wire.ChoiceR\x06choiceJ\x04\b\x03\x10\x04J\x04\b\x05\x10\x06\"\xf7\x01\n" +
 	"\x06Choice\x12\x10\n" +
 	"\x03old\x18\x01 \x01(\x06R\x03old\x12\x1c\n" +
 	"\trecovered\x18\x02 \x01(\x06R\trecovered\x12\x19\n" +
 	"\bkeep_old\x18\x03 \x01(\bR\akeepOld\x128\n" +
 	"\tsignature\x18\x04 \x01(\v2\x1a.strandline.wire.SignatureR\tsignature\x126\n" +
-	"\bseconded\x18\x05 \x01(\v2\x1a.strandline.wire.SignatureR\bseconded\x124\n" +
-	"\brecovery\x18\x06 \x01(\v2\x18.strandline.wire.CouncilR\brecovery\"\x8c\x02\n" +
+	"\bseconded\x18\x05 \x01(\v2\x1a.strandline.wire.SignatureR\bseconded\x120\n" +
+	"\x06voters\x18\x06 \x01(\v2\x18.strandline.wire.CouncilR\x06voters\"\x8c\x02\n" +
 	"\n" +
 	"CloseReply\x12\x18\n" +
 	"\ahistory\x18\x01 \x01(\x06R\ahistory\x124\n" +
@@ -462,7 +462,7 @@ var file_history_proto_depIdxs = []int32{
 	2,  // 1: strandline.wire.Close.choice:type_name -> strandline.wire.Choice
 	6,  // 2: strandline.wire.Choice.signature:type_name -> strandline.wire.Signature
 	6,  // 3: strandline.wire.Choice.seconded:type_name -> strandline.wire.Signature
-	5,  // 4: strandline.wire.Choice.recovery:type_name -> strandline.wire.Council
+	5,  // 4: strandline.wire.Choice.voters:type_name -> strandline.wire.Council
 	5,  // 5: strandline.wire.CloseReply.councils:type_name -> strandline.wire.Council
 	0,  // 6: strandline.wire.CloseReply.ruling:type_name -> strandline.wire.Ruling
 	2,  // 7: strandline.wire.CloseReply.choice:type_name -> strandline.wire.Choice

@@ -3586,6 +3586,7 @@ type Call struct {
 	//	*Call_LogEnd
 	//	*Call_LogEntries
 	//	*Call_Close
+	//	*Call_WouldAdmit
 	//	*Call_RollCall
 	//	*Call_ResultsAt
 	//	*Call_Changelog
@@ -3593,7 +3594,7 @@ type Call struct {
 	Request isCall_Request `protobuf_oneof:"request"`
 	// As in Submit.
 	Form uint32 `protobuf:"varint,15,opt,name=form,proto3" json:"form,omitempty"`
-	// With pages, results or an outline: the history that they must be of.
+	// With pages, results, an outline or a roll call: the history that they must be of.
 	History uint64 `protobuf:"fixed64,31,opt,name=history,proto3" json:"history,omitempty"`
 	// With a roll call: the claims that the caller knows, and so any that it has just made.
 	Claims []*Claim `protobuf:"bytes,41,rep,name=claims,proto3" json:"claims,omitempty"`
@@ -3728,6 +3729,15 @@ func (x *Call) GetClose() []byte {
 	return nil
 }
 
+func (x *Call) GetWouldAdmit() string {
+	if x != nil {
+		if x, ok := x.Request.(*Call_WouldAdmit); ok {
+			return x.WouldAdmit
+		}
+	}
+	return ""
+}
+
 func (x *Call) GetRollCall() bool {
 	if x != nil {
 		if x, ok := x.Request.(*Call_RollCall); ok {
@@ -3832,6 +3842,10 @@ type Call_Close struct {
 	Close []byte `protobuf:"bytes,30,opt,name=close,proto3,oneof"` // a Close; the body of the reply is a CloseReply
 }
 
+type Call_WouldAdmit struct {
+	WouldAdmit string `protobuf:"bytes,32,opt,name=would_admit,json=wouldAdmit,proto3,oneof"` // do you know me, or have an open invitation with this id? The reply is empty, or a failure
+}
+
 type Call_RollCall struct {
 	RollCall bool `protobuf:"varint,40,opt,name=roll_call,json=rollCall,proto3,oneof"` // from a storage member in doubt; the body of the reply is an Attendance
 }
@@ -3865,6 +3879,8 @@ func (*Call_LogEnd) isCall_Request() {}
 func (*Call_LogEntries) isCall_Request() {}
 
 func (*Call_Close) isCall_Request() {}
+
+func (*Call_WouldAdmit) isCall_Request() {}
 
 func (*Call_RollCall) isCall_Request() {}
 
@@ -4970,7 +4986,7 @@ const file_messages_proto_rawDesc = "" +
 	"\x04disk\x18\x03 \x01(\x06R\x04disk\x12 \n" +
 	"\vincarnation\x18\x06 \x01(\x06R\vincarnation\x12\x16\n" +
 	"\x06number\x18\x05 \x01(\x04R\x06number\x12\x1b\n" +
-	"\tseated_at\x18\a \x01(\x04R\bseatedAtJ\x04\b\x01\x10\x02J\x04\b\x04\x10\x05\"\xc3\x05\n" +
+	"\tseated_at\x18\a \x01(\x04R\bseatedAtJ\x04\b\x01\x10\x02J\x04\b\x04\x10\x05\"\xe6\x05\n" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
 	"\x05pages\x18\x02 \x01(\fH\x00R\x05pages\x12!\n" +
@@ -4983,7 +4999,9 @@ const file_messages_proto_rawDesc = "" +
 	"\alog_end\x18\x06 \x01(\v2\x19.strandline.wire.LogAfterH\x00R\x06logEnd\x12<\n" +
 	"\vlog_entries\x18\a \x01(\v2\x19.strandline.wire.LogAfterH\x00R\n" +
 	"logEntries\x12\x16\n" +
-	"\x05close\x18\x1e \x01(\fH\x00R\x05close\x12\x1d\n" +
+	"\x05close\x18\x1e \x01(\fH\x00R\x05close\x12!\n" +
+	"\vwould_admit\x18  \x01(\tH\x00R\n" +
+	"wouldAdmit\x12\x1d\n" +
 	"\troll_call\x18( \x01(\bH\x00R\brollCall\x12;\n" +
 	"\n" +
 	"results_at\x182 \x01(\v2\x1a.strandline.wire.ResultsAtH\x00R\tresultsAt\x12\x1f\n" +
@@ -5219,6 +5237,7 @@ func file_messages_proto_init() {
 		(*Call_LogEnd)(nil),
 		(*Call_LogEntries)(nil),
 		(*Call_Close)(nil),
+		(*Call_WouldAdmit)(nil),
 		(*Call_RollCall)(nil),
 		(*Call_ResultsAt)(nil),
 		(*Call_Changelog)(nil),

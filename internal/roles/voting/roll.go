@@ -64,7 +64,7 @@ func (s *Seat) callOn(ctx context.Context, d ids.Device) *wire.Attendance {
 	ctx, cancel := context.WithTimeout(ctx, timing.Answer)
 	defer cancel()
 	answer := new(wire.Attendance)
-	reply, err := s.Call(ctx, d, link.Urgent, &wire.Call{Request: &wire.Call_RollCall{RollCall: true}, Claims: s.liveClaims()})
+	reply, err := s.Call(ctx, d, link.Urgent, &wire.Call{Request: &wire.Call_RollCall{RollCall: true}, Claims: s.liveClaims(), History: s.History()})
 	if err == nil {
 		err = wire.Unmarshal(reply.GetBody(), answer)
 	}

@@ -46,9 +46,9 @@ type Chooser struct{ Device, RecoveryKey ed25519.PrivateKey }
 
 // sign uses both keys: an admin who has joined a recovery with her key is known there only by her new device, and in the old
 // history only by that key.
-func (c Chooser) sign(strand ids.Strand, old uint64, recovery *wire.Council, keepOld bool) *wire.Choice {
-	choice := council.NewChoice(c.Device, strand, old, council.History(recovery), keepOld)
-	if choice.Recovery = recovery; c.RecoveryKey != nil {
+func (c Chooser) sign(strand ids.Strand, old uint64, recovered *wire.Council, keepOld bool) *wire.Choice {
+	choice := council.NewChoice(c.Device, strand, old, council.History(recovered), keepOld)
+	if choice.Voters = recovered; c.RecoveryKey != nil {
 		choice.Signature, choice.Seconded = council.SignChoice(c.RecoveryKey, strand, choice), choice.GetSignature()
 	}
 	return choice
@@ -58,17 +58,17 @@ func (c Chooser) sign(strand ids.Strand, old uint64, recovery *wire.Council, kee
 func (a *Arbiter) Choose(ctx context.Context, by Chooser, name string) error {
 	for _, fork := range a.forks(ctx) {
 		if keepOld := name == sideOf(fork, true); keepOld || name == sideOf(fork, false) {
-			return a.settle(ctx, fork, by.sign(a.Strand, council.History(fork.GetFormer()), fork.GetRecovery(), keepOld))
+			return a.settle(ctx, fork, by.sign(a.Strand, council.History(fork.GetFormer()), a.newestOf(fork.GetRecovery()), keepOld))
 		}
 	}
 	if r := a.State().Roster; r != nil {
 		for _, c := range r.Closure.GetKept() {
 			switch name {
 			case nameOf(c.GetOld(), c.GetRecovered(), true):
-				if council.History(c.GetRecovery()) != c.GetRecovered() { // an earlier release made the choice, and named nobody to ask
+				if council.History(c.GetVoters()) != c.GetRecovered() { // an earlier release made the choice, and named nobody to ask
 					return nil
 				}
-				return a.end(ctx, c.GetRecovery(), by.sign(a.Strand, c.GetOld(), c.GetRecovery(), true))
+				return a.end(ctx, c.GetVoters(), by.sign(a.Strand, c.GetOld(), c.GetVoters(), true))
 			case nameOf(c.GetOld(), c.GetRecovered(), false):
 				return errChosenOther
 			}
@@ -142,10 +142,15 @@ func (a *Arbiter) end(ctx context.Context, recovered *wire.Council, choice *wire
 
 // find looks for today's voters of a recovered history. Their ruling is "closed" if it has been given up.
 func (a *Arbiter) find(ctx context.Context, recovery *wire.Council) hearing {
+	return a.hear(ctx, a.noticeTo(a.newestOf(recovery), nil), nil)
+}
+
+// newestOf returns the last voters that the device knows of a recovered history.
+func (a *Arbiter) newestOf(recovery *wire.Council) *wire.Council {
 	if own := a.Voters.Voters(); council.History(own) == council.History(recovery) {
-		recovery = own
+		return own
 	}
-	return a.hear(ctx, a.noticeTo(recovery, nil), nil)
+	return recovery
 }
 
 // Side is one history of a fork.

@@ -1,6 +1,7 @@
 package arbiter
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -27,6 +28,8 @@ var (
 type Consent struct {
 	// Overrule says that the user knows the old voters to reject the recovery, and takes them for a thief's.
 	Overrule bool
+	// Invitation is the id of the one that the device will redeem, if the link's history doesn't know it.
+	Invitation string
 	// Vouch is set if no user has opened the link. Each recovery's authority must pass it, and for a move back, Sender.
 	Vouch  council.MayRecover
 	Sender ids.Device
@@ -61,6 +64,11 @@ func (a *Arbiter) followTo(ctx context.Context, named *wire.Council, consent Con
 	m.Overruled = consent.Overrule && consent.Vouch == nil
 	if !m.Overruled {
 		if err := a.checkMove(ctx, m, consent.Vouch); err != nil {
+			return err
+		}
+	}
+	if consent.Vouch == nil && a.Membership().GetJoinedAt() != 0 {
+		if err := cmp.Or(a.checkWelcome(ctx, m.To, consent.Invitation), context.Cause(ctx)); err != nil {
 			return err
 		}
 	}

@@ -4,12 +4,14 @@ import (
 	"context"
 
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/level"
 	"github.com/strandline/strandline/internal/commit/protocol"
 	"github.com/strandline/strandline/internal/commit/sequencer"
 	"github.com/strandline/strandline/internal/disk/pages"
 	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/state/member"
+	"github.com/strandline/strandline/internal/trust/council"
 )
 
 // admit reports whether a message belongs to this device's history, and deals with one that doesn't.
@@ -53,4 +55,15 @@ func (r *Router) checkHistory(from ids.Device, e *wire.Envelope) {
 		// The replica is well past a new verdict's index. Either that was long on its way, or the voters have lost commits.
 		r.Once(&r.rechecking, func(ctx context.Context) { _, _ = r.reader.ReadIndex(ctx) })
 	}
+}
+
+// leftBehind returns the last voters that this device knew of a caller's history, if it has left that and holds none of its log.
+// After a reboot the others need its answer to their roll call, or they could never rule on the recovery that it has followed.
+func (r *Router) leftBehind(caller ids.Device, history uint64) *wire.Council {
+	namesHistory := r.Device.Network.Level(caller) >= level.Strict
+	former := r.arbiter.FormerVoters(history)
+	if !namesHistory || former == nil || r.Replica.State().History() == history {
+		return nil
+	}
+	return council.Renumbered(former, former.GetNumber())
 }

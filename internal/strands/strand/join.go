@@ -61,7 +61,7 @@ func (a *Admission) Revisit(ctx context.Context, l invite.Link, memberName strin
 	if err != nil {
 		return false, err
 	}
-	consent := arbiter.Consent{Overrule: l.Overrule}
+	consent := arbiter.Consent{Overrule: l.Overrule, Invitation: l.ID()}
 	if !byUser {
 		consent.Vouch = func(ids.Device) bool { return false }
 	}

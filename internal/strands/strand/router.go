@@ -117,7 +117,13 @@ func (r *Router) Serve(ctx context.Context, from ids.Device, call *wire.Call, pr
 	if request := call.GetClose(); request != nil {
 		return r.arbiter.ServeClose(ctx, from, request)
 	}
+	if asked, ok := call.GetRequest().(*wire.Call_WouldAdmit); ok {
+		return new(wire.Reply), r.arbiter.ServeWouldAdmit(from, asked.WouldAdmit, call.GetHistory())
+	}
 	if call.GetRollCall() {
+		if voters := r.leftBehind(from, call.GetHistory()); voters != nil {
+			return voting.AnswerEmptyHanded(call, voters), nil
+		}
 		return r.seat.AnswerRollCall(ctx, from, call.GetClaims())
 	}
 	if call.GetResultsAt() != nil {

@@ -79,7 +79,7 @@ func (m *Manager) replay(ctx context.Context, program []byte, c *recheck) {
 	}
 	defer head.Release()
 	env, err := m.reader.env(head, m.strand.Device.Self)
-	if err != nil || head.Index <= c.tried {
+	if err != nil || head.Index <= c.tried || head.Roster.Closed() != nil { // the leader then says why it is closed
 		return
 	}
 	switch err := m.pool.Trial(ctx, head.Base(), env, program, false, sequencer.Budget).Err; {

@@ -47,7 +47,19 @@ func (r *Reader) Fresh(ctx context.Context) (*Reading, error) { return r.freshAt
 
 // freshAt is Fresh for a caller that asked for a read index at began.
 func (r *Reader) freshAt(ctx context.Context, began time.Time, index uint64) (*Reading, error) {
-	return r.readFresh(ctx, r.Device.Self, began, index)
+	return unlessClosed(r.readFresh(ctx, r.Device.Self, began, index))
+}
+
+// unlessClosed fails a fresh read of a history that has ended, since it lacks what has been acknowledged in the one that goes on.
+func unlessClosed(r *Reading, err error) (*Reading, error) {
+	if err != nil {
+		return nil, err
+	}
+	if err := r.Snapshot.Roster.Closed(); err != nil {
+		r.Release()
+		return nil, err
+	}
+	return r, nil
 }
 
 // readFresh shows a device the replica once that has reached a read index. It asks for one if index is 0.

@@ -1,0 +1,61 @@
+package arbiter
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+
+	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/timing"
+	"github.com/strandline/strandline/internal/network/link"
+	"github.com/strandline/strandline/internal/network/wire"
+	"github.com/strandline/strandline/internal/trust/council"
+	"github.com/strandline/strandline/internal/trust/roster"
+)
+
+// A recovery may have gone on from before a device joined. Following it then ends the device's membership, its stale reads
+// and its queued writes. So a user's link first asks whether the device would have a place there.
+
+var errUnwelcome = failure.New(failure.InviteInvalid, "the recovery went on from before this device joined, and has no open invitation for this link, "+
+	"so the device stays as it was: ask an admin of the recovered strand for a new link")
+
+// ServeWouldAdmit fails with invite_invalid if a history has neither heard of a device, nor has an open invitation with an id.
+// Strangers ask, so it makes no fresh read.
+func (a *Arbiter) ServeWouldAdmit(d ids.Device, invitation string, history uint64) error {
+	switch s := a.State(); {
+	case !s.Usable || s.History != history:
+		return failure.New(failure.CatchingUp, "this device holds no copy of that history")
+	case s.Roster.Admits(d), s.Roster.HasRemoved(d),
+		slices.ContainsFunc(s.Roster.Invitations, func(v roster.Invitation) bool { return v.ID == invitation }):
+		return nil
+	}
+	return errUnwelcome
+}
+
+// checkWelcome fails if some of a history's voters say that the device has no place there, and none says that it has.
+func (a *Arbiter) checkWelcome(ctx context.Context, voters *wire.Council, invitation string) (refusal error) {
+	errand, devices := ids.NewStrand(), council.Devices(voters)
+	a.Visit(errand, a.Membership().GetRelays(), devices)
+	defer a.Network.DropCircle(errand)
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	ctx, cancel := context.WithTimeout(ctx, timing.Answer)
+	defer cancel()
+	answers := make(chan error, len(devices))
+	for _, d := range devices {
+		asking.Go(func() {
+			_, err := a.Call(ctx, d, link.Urgent, &wire.Call{Request: &wire.Call_WouldAdmit{WouldAdmit: invitation}, History: council.History(voters)})
+			answers <- err
+		})
+	}
+	for range devices {
+		if err := <-answers; err == nil {
+			return nil
+		} else if errors.Is(err, failure.InviteInvalid) {
+			refusal = errUnwelcome
+		}
+	}
+	return refusal
+}
