@@ -252,7 +252,10 @@ func TestARecoveryThatIsGivenUpStopsForThoseWhoJoinedIt(t *testing.T) {
 		if _, err := newcomer.exec(increment); !errors.Is(err, failure.Frozen) || !strings.Contains(err.Error(), "given up") {
 			c.Fatal("the newcomer's write gave", err)
 		}
-		newcomer.wantCount(strand.Fresh, 1)
+		if n, err := newcomer.count(strand.Fresh); !errors.Is(err, failure.Frozen) {
+			c.Fatal("the newcomer's fresh read gave", n, err)
+		}
+		newcomer.wantCount(strand.Stale, 1)
 		c.converge(1000, founder)
 
 		_, err = newcomer.node.Join(c.Context(), c.devices[0].invite("write"), newcomer.name)
@@ -271,7 +274,7 @@ func TestAThiefsChoiceTakesNobodyBack(t *testing.T) {
 		if sides[recoveredSide].File != "" {
 			c.Fatal("the thief has fetched the recovered strand")
 		}
-		c.must(c.devices[0].strand().Choose(c.Context(), nil, sides[oldSide].Name))
+		c.devices[0].chooseOldWithoutClosing(nil, sides[oldSide].Name)
 		time.Sleep(2 * timing.OutageRetry)
 		for _, d := range []*device{founder, follower} {
 			d.isHalted(1)
@@ -306,7 +309,11 @@ func TestFoldersThatWereStoredInMidRecoveryFinishIt(t *testing.T) {
 				c.devices[0].mustExec(increment)
 				store(c, founder, founder.strand().Membership().GetCouncil())
 				c.devices[0].isFrozen(1)
-				c.devices[0].choose(oldSide)
+				if founder.node == nil {
+					c.devices[0].chooseOldWithoutClosing(nil, c.devices[0].histories()[oldSide].Name)
+				} else {
+					c.devices[0].choose(oldSide)
+				}
 				time.Sleep(2 * timing.OutageRetry)
 				c.devices[1].mustExec(increment)
 			})

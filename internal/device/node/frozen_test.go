@@ -139,7 +139,7 @@ func TestAFollowerThatHaltedGoesBackOnceTheRecoveryHasBeenGivenUp(t *testing.T) 
 	run(t, 3, 0, func(c *cluster) {
 		founder, follower := c.freeze()
 		founder.stop()
-		c.devices[0].choose(oldSide)
+		c.devices[0].chooseOldWithoutClosing(nil, c.devices[0].histories()[oldSide].Name)
 		c.eventually("a halt", func() bool { return follower.warnsOf("until you choose") })
 		time.Sleep(10 * time.Minute)
 		founder.start()

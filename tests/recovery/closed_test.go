@@ -1,0 +1,109 @@
+package recovery_test
+
+import (
+	"errors"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/strandline/strandline"
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/device/node"
+	"github.com/strandline/strandline/internal/lab/bubble"
+	"github.com/strandline/strandline/internal/network/link"
+	"github.com/strandline/strandline/internal/network/relayaddr"
+	"github.com/strandline/strandline/tests/internal/testkit"
+)
+
+// islands is a network that can be cut in two.
+type islands struct {
+	*testing.T
+	net *simnet.Network
+	// apart has a key for each device that is cut off from the rest.
+	apart sync.Map
+}
+
+func onIslands(t *testing.T, test func(*islands)) {
+	t.Helper()
+	bubble.Test(t, func(t *testing.T) {
+		w := &islands{T: t}
+		w.net = simnet.New(func(from, to ids.Device, _ link.Lane, _ []byte) (time.Duration, bool) {
+			_, here := w.apart.Load(from)
+			_, there := w.apart.Load(to)
+			return time.Millisecond, here != there
+		})
+		t.Cleanup(func() { time.Sleep(time.Minute) }) // for what is still in the network
+		test(w)
+	})
+}
+
+func (w *islands) open(host *node.HostQuota) *strandline.Node {
+	relays := []string{relayaddr.Address{HostPort: "relay.invalid:1"}.String()}
+	n := must(node.Open(node.Config{Dir: "/data", FS: vfs.NewMem(), CopiesDir: w.TempDir(), Connect: w.net.Connect, Relays: relays, Host: host}))
+	w.Cleanup(func() { n.Close() })
+	return testkit.Wrap(n)
+}
+
+func (w *islands) admit(by *strandline.Strand, n *strandline.Node, can string, o strandline.JoinOptions) *strandline.Strand {
+	return must(n.Join(w.Context(), must(by.Invite(w.Context(), strandline.InviteOptions{Can: can})).Link, o))
+}
+
+func (w *islands) cutOff(nodes ...*strandline.Node) {
+	for _, n := range nodes {
+		w.apart.Store(must(ids.ParseDevice(n.Device())), true)
+	}
+}
+
+func (w *islands) succeeds(err error) {
+	if w.Helper(); err != nil {
+		w.Fatal(err)
+	}
+}
+
+// giveUpARecovery has the old history chosen over one with some hosts, which newcomers join meanwhile. It returns the old one.
+func (w *islands) giveUpARecovery(hosts int, meanwhile func(recovered *strandline.Strand)) *strandline.Strand {
+	ctx, server := w.Context(), w.open(nil)
+	old := must(server.Create(ctx, "club", strandline.CreateOptions{}))
+	must(old.Exec(ctx, "CREATE TABLE voucher AS SELECT 'unspent' AS state"))
+	recovered := w.admit(old, w.open(nil), "admin", strandline.JoinOptions{})
+	w.cutOff(server)
+	must(recovered.Recover(ctx, "founder"))
+	for range hosts {
+		w.succeeds(recovered.AddHost(ctx, w.open(&node.HostQuota{Bytes: 1 << 30}).HostAddress()))
+	}
+	time.Sleep(time.Minute)
+	meanwhile(recovered)
+	must(old.Exec(ctx, "UPDATE voucher SET state = 'spent'"))
+	w.apart.Clear()
+	time.Sleep(2 * time.Minute)
+	w.succeeds(recovered.Choose(ctx, must(recovered.Histories(ctx))[0].Name))
+	return old
+}
+
+func TestAHistoryThatWasGivenUpAnswersOnlyStaleReads(t *testing.T) {
+	onIslands(t, func(w *islands) {
+		const query = "SELECT state FROM voucher"
+		var laptop, phone *strandline.Strand
+		w.giveUpARecovery(3, func(recovered *strandline.Strand) {
+			laptop = w.admit(recovered, w.open(nil), "write", strandline.JoinOptions{})
+			phone = w.admit(recovered, w.open(nil), "write", strandline.JoinOptions{NoCopy: true})
+		})
+		ctx := w.Context()
+		read := func(tx *strandline.Tx) error { _, err := tx.Query(ctx, query); return err }
+		for name, s := range map[string]*strandline.Strand{"laptop": laptop, "phone": phone} {
+			_, fresh := s.Query(ctx, query)
+			_, remote := s.Query(ctx, query, strandline.Remote())
+			for what, err := range map[string]error{
+				"fresh read": fresh, "remote read": remote, "transaction": s.Update(ctx, read), "remote transaction": s.Update(ctx, read, strandline.Remote()),
+				"optimistic transaction": s.Update(ctx, read, strandline.Optimistic()),
+			} {
+				if !errors.Is(err, strandline.ErrFrozen) {
+					w.Errorf("the %s's %s gave %v", name, what, err)
+				}
+			}
+		}
+		must(laptop.Query(ctx, query, strandline.Stale()))
+	})
+}
