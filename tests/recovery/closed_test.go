@@ -12,6 +12,7 @@ import (
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/device/node"
 	"github.com/strandline/strandline/internal/lab/bubble"
+	"github.com/strandline/strandline/internal/lab/simnet"
 	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/network/relayaddr"
 	"github.com/strandline/strandline/tests/internal/testkit"
@@ -91,19 +92,19 @@ func TestAHistoryThatWasGivenUpAnswersOnlyStaleReads(t *testing.T) {
 			phone = w.admit(recovered, w.open(nil), "write", strandline.JoinOptions{NoCopy: true})
 		})
 		ctx := w.Context()
-		read := func(tx *strandline.Tx) error { _, err := tx.Query(ctx, query); return err }
+		read := func(tx *strandline.Tx) error { _, err := tx.Query(query); return err }
 		for name, s := range map[string]*strandline.Strand{"laptop": laptop, "phone": phone} {
-			_, fresh := s.Query(ctx, query)
-			_, remote := s.Query(ctx, query, strandline.Remote())
+			_, fresh := s.Query(ctx, strandline.SQL(query))
+			_, remote := s.Query(ctx, strandline.SQL(query), strandline.Remote())
 			for what, err := range map[string]error{
-				"fresh read": fresh, "remote read": remote, "transaction": s.Update(ctx, read), "remote transaction": s.Update(ctx, read, strandline.Remote()),
-				"optimistic transaction": s.Update(ctx, read, strandline.Optimistic()),
+				"fresh read": fresh, "remote read": remote, "transaction": errOf(s.Update(ctx, read)), "remote transaction": errOf(s.Update(ctx, read, strandline.Remote())),
+				"optimistic transaction": errOf(s.Update(ctx, read, strandline.Optimistic())),
 			} {
 				if !errors.Is(err, strandline.ErrFrozen) {
 					w.Errorf("the %s's %s gave %v", name, what, err)
 				}
 			}
 		}
-		must(laptop.Query(ctx, query, strandline.Stale()))
+		must(laptop.Query(ctx, strandline.SQL(query), strandline.Stale()))
 	})
 }

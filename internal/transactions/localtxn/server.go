@@ -56,7 +56,7 @@ func (s *Server) Close() { s.shared.sessions.Close(s.ID) }
 
 // Run answers a remote read.
 func (s *Server) Run(ctx context.Context, from ids.Device, program []byte, promise member.Promise) (*wire.Reply, error) {
-	r, err := s.readFor(ctx, from, 0)
+	r, err := unlessClosed(s.readFor(ctx, from, 0))
 	if err != nil {
 		return nil, err
 	}
@@ -87,7 +87,7 @@ func (s *Server) Step(ctx context.Context, from ids.Device, step *wire.Step, pro
 	case step.GetHistory() != s.History():
 		err = replica.ErrCopying
 	default:
-		if r, err = s.readFor(ctx, from, step.GetNeeds()); err == nil {
+		if r, err = unlessClosed(s.readFor(ctx, from, step.GetNeeds())); err == nil {
 			defer r.Release()
 		}
 	}
