@@ -21,7 +21,7 @@ import (
 // islands is a network that can be cut in two.
 type islands struct {
 	*testing.T
-	net *simnet.Network
+	net *simnet.Net
 	// apart has a key for each device that is cut off from the rest.
 	apart sync.Map
 }
