@@ -6,7 +6,7 @@ A model found this, in the part `operator`.
 
 **Cause.** Each fork was settled by itself, without asking whether the winner was still open. And a frozen history could not be given up.
 
-**Fix.** `choose` first asks a recovery's voters whether it has been given up, and refuses if so. `histories` gives that as its `problem`. A frozen history can be given up.
+**Fix.** `choose` first asks a recovery's voters whether it has been given up, as `histories` does for its `problem`. If so, the earlier choice stands: the frozen history goes on, and the error says so. A frozen history can be given up.
 
 **Cost.** If those voters don't answer, the choice is still taken, as for any recovery whose storage is away.
 

@@ -169,9 +169,9 @@ func TestChoicesFormNoRing(t *testing.T) {
 		if err := earlier.strand().Choose(c.Context(), nil, givenUp.Name); !errors.Is(err, failure.Rejected) || !strings.Contains(givenUp.Problem, "given up") {
 			c.Fatalf("choosing %+v gave %v", givenUp, err)
 		}
-		earlier.choose(oldSide)
+		earlier.mustExec(increment)
 		time.Sleep(2 * timing.OutageRetry)
-		c.converge(1, c.devices...)
+		c.converge(2, c.devices...)
 	})
 }
 

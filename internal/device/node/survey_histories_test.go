@@ -23,10 +23,7 @@ func TestARecoveryGoesOnFromAMemberThatNeverFollowedADeadOne(t *testing.T) {
 		c.converge(1, member, founder)
 		voter.crash()
 		founder.mustRecover(voter, admin)
-		c.net.SetFate(func(_, _ ids.Device, _ link.Lane, data []byte) (time.Duration, bool) {
-			e := new(wire.Envelope)
-			return oneWay, wire.Unmarshal(data, e) == nil && e.GetCall().GetPages() != nil
-		})
+		c.loseRequestsForPages()
 		admin.start()
 		admin.follow(founder)
 		founder.crash()
@@ -142,4 +139,32 @@ func TestAStrandWithNoLevelIsNotRecoveredOnItsRelaysWord(t *testing.T) {
 
 func (c *cluster) isolateAll() {
 	c.net.SetFate(func(_, _ ids.Device, _ link.Lane, _ []byte) (time.Duration, bool) { return oneWay, true })
+}
+
+func (c *cluster) loseRequestsForPages() {
+	c.net.SetFate(func(_, _ ids.Device, _ link.Lane, data []byte) (time.Duration, bool) {
+		e := new(wire.Envelope)
+		return oneWay, wire.Unmarshal(data, e) == nil && e.GetCall().GetPages() != nil
+	})
+}
+
+func TestARecoveryDoesNotGoBackToAMemberThatHoldsLess(t *testing.T) {
+	run(t, 1, 1, func(c *cluster) {
+		voter, admin, second := c.devices[0], c.join("admin"), c.join("admin")
+		c.converge(0, c.devices...)
+		voter.crash()
+		admin.mustRecover(voter)
+		admin.mustExec(increment)
+		second.follow(admin)
+		second.awaitFresh(1)
+		admin.stop()
+		second.mustRecover(admin)
+		c.loseRequestsForPages()
+		admin.start()
+		admin.follow(second)
+		second.crash()
+		c.net.SetFate(healthy)
+		admin.mustRecover(second)
+		admin.wantCount(strand.Fresh, 1)
+	})
 }

@@ -58,7 +58,13 @@ func (c Chooser) sign(strand ids.Strand, old uint64, recovered *wire.Council, ke
 func (a *Arbiter) Choose(ctx context.Context, by Chooser, name string) error {
 	for _, fork := range a.forks(ctx) {
 		if keepOld := name == sideOf(fork, true); keepOld || name == sideOf(fork, false) {
-			return a.settle(ctx, fork, by.sign(a.Strand, council.History(fork.GetFormer()), a.newestOf(fork.GetRecovery()), keepOld))
+			// Each fork is settled by itself, so with two recoveries the choices could form a ring, and close every history.
+			hasLost := !keepOld && a.find(ctx, fork.GetRecovery()).ruling == closed
+			err := a.settle(ctx, fork, by.sign(a.Strand, council.History(fork.GetFormer()), a.newestOf(fork.GetRecovery()), keepOld || hasLost))
+			if err == nil && hasLost {
+				return errChosenOther
+			}
+			return err
 		}
 	}
 	if r := a.State().Roster; r != nil {
@@ -88,10 +94,6 @@ func (a *Arbiter) settle(ctx context.Context, fork *wire.Notice, choice *wire.Ch
 		return errOldUnreached
 	}
 	if h.ruling == frozen {
-		// Each fork is settled by itself, so with two recoveries the choices could otherwise form a ring, and close every history.
-		if !choice.GetKeepOld() && a.find(ctx, fork.GetRecovery()).ruling == closed {
-			return errGivenUp
-		}
 		h = a.hear(ctx, fork, choice)
 	}
 	refusal := h.first(func(r *wire.CloseReply) bool { return r.GetRefusal() != nil }).GetRefusal()

@@ -41,15 +41,26 @@ func (s Survivor) asideOf(d ids.Device, reply *wire.Reply, way *arbiter.Move) *a
 	return a
 }
 
-// betterHistory returns the move to the latest history that the recovery should rather go on from, or nil.
-func (s Survivor) betterHistory(offers, asides []progress) (way *arbiter.Move) {
-	isGone := len(offers) == 0 && s.Replica.State().History() != council.History(s.Voters.Voters())
-	for _, p := range asides {
-		if a := p.aside; a.way != nil && (a.chosen || isGone) && (way == nil || council.Compare(a.way.To, way.To) > 0) {
-			way = a.way
+// betterHistory returns the answer from the latest history that the recovery should rather go on from, or the zero one.
+func (s Survivor) betterHistory(surveyed, answers []progress) (better progress) {
+	isOffered := len(surveyed) > 0 || slices.ContainsFunc(answers, func(p progress) bool { return p.index != 0 })
+	own := s.Replica.State()
+	isGone := !isOffered && own.History() != council.History(s.Voters.Voters())
+	for _, p := range answers {
+		a := p.aside
+		if a != nil && a.way != nil && (a.chosen || isGone && a.isBeyond(own)) && (better.aside == nil || council.Compare(a.way.To, better.aside.way.To) > 0) {
+			better = p
 		}
 	}
-	return way
+	return better
+}
+
+// isBeyond reports whether the device is further than a replica in the same history, or on a later one. It must have a way.
+func (a *aside) isBeyond(own *replica.State) bool {
+	if a.history == own.History() {
+		return a.point.Index > own.Index
+	}
+	return council.Compare(a.way.To, own.Council()) > 0
 }
 
 // isWithin reports whether a draft is known to hold every commit of the device's.

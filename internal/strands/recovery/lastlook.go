@@ -41,14 +41,16 @@ func (s Survivor) lookAgain(ctx context.Context, draft *replica.Draft, surveyed 
 	if ctx.Err() != nil {
 		return nil, context.Cause(ctx)
 	}
+	// This counts as an attempt, or a member that lies could keep the device moving to and fro.
+	if better := s.betterHistory(surveyed, answers); better.aside != nil {
+		return []progress{better}, s.Leave(*better.aside.way)
+	}
 	r := s.Replica.State().Roster
 	for _, a := range answers {
 		votes := slices.Contains(voters, a.device)
 		switch {
 		case a.move != nil:
 			return []progress{a}, s.checkDead(ctx, *a.move)
-		case a.aside != nil && s.betterHistory(surveyed, []progress{a}) != nil:
-			news = append(news, a)
 		case a.aside != nil && a.aside.chosen:
 			return nil, s.errGivenUp(a)
 		case a.aside != nil && !a.aside.isWithin(draft):

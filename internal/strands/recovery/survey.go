@@ -102,7 +102,7 @@ func (s Survivor) holders(voters []ids.Device) []ids.Device {
 
 // survey lists the holders that have something to offer, the furthest first, and of equals the voters. A voter may hold
 // commits that nobody else does, so the survey fails if one stays silent, unless its relays or the admin say that it is gone.
-func (s Survivor) survey(ctx context.Context, voters []ids.Device) (offers, asides []progress, _ error) {
+func (s Survivor) survey(ctx context.Context, voters []ids.Device) ([]progress, error) {
 	devices := s.holders(voters)
 	answers := make([]progress, len(devices))
 	var asking, lingering sync.WaitGroup
@@ -126,18 +126,17 @@ func (s Survivor) survey(ctx context.Context, voters []ids.Device) (offers, asid
 		answers = slices.Concat(answers, []progress{answer})
 	}
 	if ctx.Err() != nil {
-		return nil, nil, context.Cause(ctx)
+		return nil, context.Cause(ctx)
 	}
 	if silent := slices.DeleteFunc(slices.Clone(answers), func(a progress) bool { return !a.silent }); len(silent) > 0 {
 		names, flags := s.name(silent)
-		return nil, nil, failure.New(failure.NoQuorum, "the strand was not recovered, since storage that may still be running has not answered, and may hold "+
+		return nil, failure.New(failure.NoQuorum, "the strand was not recovered, since storage that may still be running has not answered, and may hold "+
 			"commits that nobody else does: %s. Try again, or if it is gone for good, say that it is lost (%s)", names, flags)
 	}
 	slices.SortStableFunc(answers, func(a, b progress) int {
 		return cmp.Or(council.Compare(b.voters(), a.voters()), cmp.Compare(b.index, a.index))
 	})
-	asides = slices.DeleteFunc(slices.Clone(answers), func(a progress) bool { return a.aside == nil })
-	return slices.DeleteFunc(answers, func(a progress) bool { return a.index == 0 }), asides, nil
+	return slices.DeleteFunc(answers, func(a progress) bool { return a.index == 0 }), nil
 }
 
 // refresh asks again those that have answered. While others were waited for, they may have gained commits, or another recovery.
@@ -273,20 +272,11 @@ func unheard(voters []ids.Device, answers []progress) []ids.Device {
 // or whose word it took for an earlier recovery.
 func (s Survivor) adoptCommitted(ctx context.Context) (answers []progress, unvouched string, err error) {
 	var consulted []ids.Device // the holders whose best replica was copied before a move
-	wentAside := false         // which is done once, or a member that lies could keep the device moving to and fro
 	for {
 		voters := s.voters()
 		asked := s.holders(voters)
-		var asides []progress
-		if answers, asides, err = s.survey(ctx, voters); err != nil {
+		if answers, err = s.survey(ctx, voters); err != nil {
 			return nil, "", err
-		}
-		if way := s.betterHistory(answers, asides); way != nil && !wentAside {
-			if err := s.Leave(*way); err != nil {
-				return nil, "", err
-			}
-			wentAside = true
-			continue
 		}
 		state := s.Replica.State()
 		donors, moving := answers, len(answers) > 0 && answers[0].move != nil
@@ -295,7 +285,7 @@ func (s Survivor) adoptCommitted(ctx context.Context) (answers []progress, unvou
 				return nil, "", err
 			}
 			// A replica that stayed behind may show that the founder had lost its right, so the move is judged again by that.
-			donors = slices.DeleteFunc(slices.Clone(answers), func(a progress) bool { return a.move != nil || !s.lacks(a) || slices.Contains(s.Lost, a.device) })
+			donors = s.stayedWithMore(answers)
 			if len(donors) == 0 || slices.Equal(asked, consulted) {
 				if err := s.Leave(*answers[0].move); err != nil {
 					return nil, "", err
@@ -312,14 +302,25 @@ func (s Survivor) adoptCommitted(ctx context.Context) (answers []progress, unvou
 		if err != nil {
 			return nil, "", err
 		}
-		if d := state.Roster.Devices[best.device]; !d.Storage && !slices.Contains(voters, best.device) && d.Member != state.Roster.Devices[s.Self].Member {
-			unvouched = state.Roster.Members[d.Member].Name
-		}
+		unvouched = cmp.Or(s.unvouched(state.Roster, voters, best.device), unvouched)
 		// The copy may name voters and devices that this one had not heard of, and they may hold more.
 		if !moving && slices.Equal(s.voters(), voters) && !slices.ContainsFunc(s.holders(voters), func(d ids.Device) bool { return !slices.Contains(asked, d) }) {
 			return answers, unvouched, nil
 		}
 	}
+}
+
+// stayedWithMore returns the answers from this history that the replica could gain by.
+func (s Survivor) stayedWithMore(answers []progress) []progress {
+	return slices.DeleteFunc(slices.Clone(answers), func(a progress) bool { return a.move != nil || !s.lacks(a) || slices.Contains(s.Lost, a.device) })
+}
+
+// unvouched names a donor's member, if that is another member and the donor doesn't store the strand.
+func (s Survivor) unvouched(r *roster.Roster, voters []ids.Device, donor ids.Device) string {
+	if d := r.Devices[donor]; !d.Storage && !slices.Contains(voters, donor) && d.Member != r.Devices[s.Self].Member {
+		return r.Members[d.Member].Name
+	}
+	return ""
 }
 
 // lacks reports whether a device on this history has applied more than the replica can show.
@@ -344,7 +345,7 @@ func (s Survivor) copyBest(ctx context.Context, answers []progress) (donor progr
 // checkDead fails unless a later history's majority is gone too. One that works is for the admin to follow, or not:
 // its founder may have been removed, and would be sent this device's queued writes.
 func (s Survivor) checkDead(ctx context.Context, m arbiter.Move) error {
-	answers, _, err := s.survey(ctx, slices.DeleteFunc(council.Devices(m.To), func(d ids.Device) bool { return d == s.Self }))
+	answers, err := s.survey(ctx, slices.DeleteFunc(council.Devices(m.To), func(d ids.Device) bool { return d == s.Self }))
 	if err != nil {
 		return err
 	}

@@ -23,7 +23,7 @@ func (m *Manager) confirm(ctx context.Context, r *Reading, tx *wire.Transaction,
 	// A change that arrives within this time was committed before the leader was asked, so the answer needn't be awaited.
 	surelyEarlier := m.strand.Courier.Trip() * 3 / 5
 	check := recheck{held: txn.Receipt{Position: r.Env.Position, Index: r.Snapshot.Index}, tried: r.Snapshot.Index}
-	if r.Base.Provisional {
+	if r.Base.Provisional || r.Snapshot.Roster.Closed() != nil {
 		check = recheck{}
 	}
 	var fresh uint64

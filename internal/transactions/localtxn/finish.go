@@ -92,7 +92,7 @@ func (t *transaction) deliver(ctx context.Context, tx *wire.Transaction, write b
 		return txn.Receipt{}, unreached
 	case write || t.ahead: // its snapshot never had those ids
 		return m.submitter.Send(ctx, tx, write)
-	case fresh != 0 && r.Snapshot.Covers(fresh) && !r.Base.Provisional:
+	case fresh != 0 && r.Snapshot.Covers(fresh) && !r.Base.Provisional && r.Snapshot.Roster.Closed() == nil:
 		return txn.Receipt{Position: r.Env.Position, Index: fresh}, nil
 	}
 	return m.confirm(ctx, r, tx, t.asked)
