@@ -29,6 +29,7 @@ func (n *Node) Changes(ctx context.Context, after map[string]Position) iter.Seq[
 			followed[s.ID()] = true
 			feeds.Go(func() { s.sendChanges(ctx, cursor, commits) })
 		}
+		feeds.Go(func() { n.node().AskForHistories(ctx) })
 		for name, cursor := range after {
 			if s, err := n.Strand(name); err != nil && !yield(StrandCommit{Strand: name, Err: err}) {
 				return

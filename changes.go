@@ -6,9 +6,11 @@ import (
 	"iter"
 	"time"
 
+	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/basics/timing"
+	"github.com/strandline/strandline/internal/replication/changelog"
 	"github.com/strandline/strandline/internal/replication/changelog/changelogpb"
 	"github.com/strandline/strandline/internal/sql/engine"
 	"github.com/strandline/strandline/internal/trust/roster"
@@ -58,10 +60,11 @@ type Change struct {
 }
 
 // Log yields the commits after a position, in order, up to the last that was acknowledged before it began, or a little further.
-// After 0 it starts with the first that this member may see. It fails with [ErrHistoryGone] rather than pass over one.
+// After 0 it starts with the first that this member may see. It fails with [ErrHistoryGone] rather than pass over one,
+// or go on from one that the strand has lost.
 func (s *Strand) Log(ctx context.Context, after Position) iter.Seq2[Commit, error] {
 	return func(yield func(Commit, error) bool) {
-		cursor := after
+		cursor := logCursor{position: after}
 		if err := s.readLog(ctx, &cursor, yield); err != nil && !errors.Is(err, errUnwanted) {
 			yield(Commit{}, err)
 		}
@@ -71,7 +74,7 @@ func (s *Strand) Log(ctx context.Context, after Position) iter.Seq2[Commit, erro
 // Changes is [Strand.Log], but goes on to yield each new commit, until ctx ends or after an error. It waits out an outage.
 func (s *Strand) Changes(ctx context.Context, after Position) iter.Seq2[Commit, error] {
 	return func(yield func(Commit, error) bool) {
-		cursor := after
+		cursor := logCursor{position: after}
 		catchUp := func() error {
 			for attempt := 1; ; attempt++ {
 				err := s.readLog(ctx, &cursor, yield)
@@ -84,7 +87,7 @@ func (s *Strand) Changes(ctx context.Context, after Position) iter.Seq2[Commit, 
 		err := catchUp()
 		if err == nil {
 			for now, ended := range s.Watch(ctx, SQL("SELECT strand_position()")) {
-				if err = ended; err == nil && now.Position > cursor {
+				if err = ended; err == nil && now.Position != cursor.position { // a lower one may be another history's
 					err = catchUp()
 				}
 				if err != nil {
@@ -100,8 +103,14 @@ func (s *Strand) Changes(ctx context.Context, after Position) iter.Seq2[Commit, 
 
 var errUnwanted = errors.New("the caller has left the loop")
 
+// logCursor is the last commit that was read. Its tenure is 0 until a voter has named that.
+type logCursor struct {
+	position Position
+	tenure   uint64
+}
+
 // readLog moves a cursor past each commit that it yields.
-func (s *Strand) readLog(ctx context.Context, cursor *Position, yield func(Commit, error) bool) error {
+func (s *Strand) readLog(ctx context.Context, cursor *logCursor, yield func(Commit, error) bool) error {
 	return s.readSteps(ctx, cursor, nil, func(position Position, record *changelogpb.Record, step *changelogpb.Step) error {
 		difference, err := s.differenceOf(ctx, position, step)
 		device, _ := ids.DeviceFrom(step.GetDevice()) // the leader wrote it
@@ -117,25 +126,43 @@ func (s *Strand) readLog(ctx context.Context, cursor *Position, yield func(Commi
 
 // readSteps moves a cursor past each commit that visit accepts. Unless meeting is nil, it may pass over those that
 // don't meet the footprint which that encodes.
-func (s *Strand) readSteps(ctx context.Context, cursor *Position, meeting []byte, visit func(Position, *changelogpb.Record, *changelogpb.Step) error) error {
-	for goal := Position(0); goal == 0 || *cursor < goal; {
-		answer, err := s.strand().AskChangelog()(ctx, &changelogpb.Query{After: *cursor, FromStart: *cursor == 0, Meeting: meeting})
+func (s *Strand) readSteps(ctx context.Context, cursor *logCursor, meeting []byte, visit func(Position, *changelogpb.Record, *changelogpb.Step) error) error {
+	for goal := Position(0); goal == 0 || cursor.position < goal; {
+		answer, err := s.recordsAfter(ctx, *cursor, meeting)
 		if err != nil {
 			return err
 		}
-		if *cursor = answer.GetPosition(); goal == 0 {
+		if *cursor = (logCursor{answer.GetPosition(), answer.GetTenure()}); goal == 0 {
 			goal = answer.GetLatest()
 		}
 		for _, record := range answer.GetRecords() {
 			for _, step := range record.GetSteps() {
-				if err := visit(*cursor+1, record, step); err != nil {
+				if err := visit(cursor.position+1, record, step); err != nil {
 					return err
 				}
-				*cursor++
+				*cursor = logCursor{cursor.position + 1, record.GetTenure()}
 			}
 		}
 	}
 	return nil
+}
+
+// recordsAfter fails if the strand may have gone on without the commit that a cursor stands for.
+func (s *Strand) recordsAfter(ctx context.Context, cursor logCursor, meeting []byte) (*changelogpb.Answer, error) {
+	answer, err := s.strand().AskChangelog()(ctx, &changelogpb.Query{After: cursor.position, FromStart: cursor.position == 0, Meeting: meeting})
+	switch {
+	case changelog.IsUnreached(err): // the answer is fresh, so no commit of this history has been given that position
+		err = failure.New(ErrHistoryGone, "%s: if it once had, it has since been rolled back, or another history has been chosen", failure.From(err).Message)
+	case err != nil || answer.GetPosition() != cursor.position:
+	case cursor.tenure == 0 && answer.GetTenure() != 0:
+		err = s.strand().Cursors().Check(cursor.position, answer.GetTenure())
+	case answer.GetTenure() != 0 && answer.GetTenure() != cursor.tenure:
+		err = changelog.ErrAbandoned(cursor.position)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return answer, s.strand().Cursors().Note(changelog.SpansOf(answer)...)
 }
 
 // differenceOf compares the states before and after a commit, unless its rows are on record.

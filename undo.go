@@ -80,11 +80,11 @@ type mistake struct {
 	rows     []engine.RowChange
 	// own is its footprint, and claim holds the values that no later commit may have written. None has, up to checked.
 	own, claim programs.Footprint
-	checked    Position
+	checked    logCursor
 }
 
 func (s *Strand) submitUndo(ctx context.Context, m *mistake) (Position, error) {
-	undo := programs.Undo{Position: m.position, Checked: m.checked, Claim: m.claim.Claim()}
+	undo := programs.Undo{Position: m.position, Checked: m.checked.position, Claim: m.claim.Claim()}
 	submit := func(keysOff bool) (Position, error) {
 		program, err := engine.UndoProgram(undo, m.rows, keysOff) // which checks the values again, in its place
 		if err != nil {
@@ -165,7 +165,8 @@ func (s *Strand) mistakeAt(ctx context.Context, position Position) (*mistake, er
 	} else if len(answer.GetRecords()) == 0 {
 		return nil, failure.New(ErrInvalid, "the strand has not reached position %d", position)
 	}
-	step := answer.GetRecords()[0].GetSteps()[0]
+	record := answer.GetRecords()[0]
+	step := record.GetSteps()[0]
 	own := changelog.FootprintOf(step)
 	isOld := step.Footprint == nil // so its rows may be wrong, and are found from the pages instead
 	step.Unrecorded = step.GetUnrecorded() || isOld
@@ -185,7 +186,7 @@ func (s *Strand) mistakeAt(ctx context.Context, position Position) (*mistake, er
 	case slices.ContainsFunc(d.Rows, func(r engine.RowChange) bool { return strings.HasPrefix(r.Table.Name, "strand_") }):
 		why = "it changed the strand's members: use grant, invite or revoke"
 	default:
-		return &mistake{position: position, rows: d.Rows, own: own, claim: engine.ClaimOf(d.Rows, own), checked: position}, nil
+		return &mistake{position: position, rows: d.Rows, own: own, claim: engine.ClaimOf(d.Rows, own), checked: logCursor{position, record.GetTenure()}}, nil
 	}
 	return nil, failure.New(ErrInvalid, "the commit at position %d can't be undone, because %s", position, why)
 }

@@ -15,6 +15,7 @@ import (
 
 func (h *head) beginRecord() {
 	if h.open.recorded = h.roster.Changelog.Keep != 0; h.open.recorded {
+		h.open.tenure = h.nonce
 		h.writer.BeginStep()
 	}
 }
@@ -43,6 +44,7 @@ func (h *head) judgeOnRecord(j *job) error {
 // recording is the part of a batch that makes its record.
 type recording struct {
 	recorded bool
+	tenure   uint64
 	// stepIsTaken says that the Writer's present step has its commit.
 	stepIsTaken bool
 	authors     []*changelogpb.Step
@@ -70,7 +72,7 @@ func (b *batch) encodeRecord(deltaBytes int) error {
 	if err != nil {
 		return err
 	}
-	record := &changelogpb.Record{Position: b.position, TimeMs: b.now.UnixMilli(), Steps: append(b.authors, new(changelogpb.Step))[:len(b.steps)]}
+	record := &changelogpb.Record{Position: b.position, TimeMs: b.now.UnixMilli(), Tenure: b.tenure, Steps: append(b.authors, new(changelogpb.Step))[:len(b.steps)]}
 	for i, step := range record.GetSteps() {
 		step.Undo, step.Rows, step.Unrecorded = undo[i], b.steps[i].Rows, b.steps[i].Unrecorded
 	}

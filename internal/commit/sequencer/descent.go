@@ -3,9 +3,11 @@ package sequencer
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"github.com/strandline/strandline/internal/disk/pages"
 	"github.com/strandline/strandline/internal/network/wire"
+	"github.com/strandline/strandline/internal/replication/changelog/changelogpb"
 	"github.com/strandline/strandline/internal/sql/engine"
 	"github.com/strandline/strandline/internal/sql/programs"
 )
@@ -31,6 +33,26 @@ func (s State) Tenure(pool *engine.Pool) (name uint64, err error) {
 		return err
 	})
 	return name, err
+}
+
+// Spans returns the positions that the state's latest tenures committed, without those that a recovery leapt over.
+func (s State) Spans(pool *engine.Pool) (spans []*changelogpb.Span, _ error) {
+	const latest, recoveryLeap = 128, 1 << 32
+	w, err := pool.NewWriter(s.Pages)
+	if err != nil {
+		return nil, err
+	}
+	defer w.Close()
+	tenures, err := tenuresIn(w, latest)
+	last := s.Position
+	for _, t := range slices.Backward(tenures) {
+		if t.from < last && last-t.from < recoveryLeap {
+			spans = append(spans, &changelogpb.Span{Tenure: t.name, First: t.from + 1, Last: last})
+		}
+		last = t.from
+	}
+	slices.Reverse(spans)
+	return spans, err
 }
 
 // Descends reports whether a state that is further on in the log holds every commit and verdict of an earlier one.

@@ -1,6 +1,13 @@
 package node
 
-import "github.com/strandline/strandline/internal/basics/ids"
+import (
+	"context"
+	"sync"
+
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/task"
+	"github.com/strandline/strandline/internal/basics/timing"
+)
 
 // MayKeepHistory lists the strands, but for those that are known to keep none. It opens none, nor keeps one from being folded.
 func (n *Node) MayKeepHistory() (strands []ids.Strand) {
@@ -16,4 +23,23 @@ func (n *Node) MayKeepHistory() (strands []ids.Strand) {
 		}
 	}
 	return strands
+}
+
+// AskForHistories lets the strands of which the node has no copy learn that they have begun a history, until ctx ends.
+// Nothing else would tell them.
+func (n *Node) AskForHistories(ctx context.Context) {
+	const atOnce = 16
+	for turns, more := make(chan struct{}, atOnce), true; more; more = task.Sleep(ctx, timing.Pursuit) {
+		var renewing sync.WaitGroup
+		for _, slot := range n.allSlots() {
+			if s := slot.strand.Load(); s != nil && s.KeepsNoCopy() && !s.KeepsHistory() && !s.Removed() {
+				turns <- struct{}{}
+				renewing.Go(func() {
+					_ = s.RenewOutline(ctx) // the next round asks again
+					<-turns
+				})
+			}
+		}
+		renewing.Wait()
+	}
 }

@@ -3,7 +3,6 @@ package api
 import (
 	"cmp"
 	"context"
-	"iter"
 	"math"
 	"strconv"
 	"time"
@@ -82,22 +81,28 @@ func changes(_ context.Context, c call) (any, error) {
 		return nil, failure.New(failure.Invalid, `"follow" is true or false`)
 	}
 	return eventSource(func(ctx context.Context, e *events) error {
-		send := func(commits func(context.Context, strandline.Position) iter.Seq2[strandline.Commit, error]) error {
-			for commit, err := range commits(ctx, after) {
+		commits := c.strand.Log(ctx, after)
+		if follow {
+			// A feed that can't begin fails the request. One that has begun waits out an outage, even in its backlog.
+			for _, err := range commits {
 				if err != nil {
 					return err
 				}
-				after = commit.Position
-				e.sendWithID(jsonapi.EventCommit, strconv.FormatUint(after, 10), presentCommit("", commit))
+				break
 			}
+			e.open()
+			commits = c.strand.Changes(ctx, after)
+		}
+		for commit, err := range commits {
+			if err != nil {
+				return err
+			}
+			e.sendWithID(jsonapi.EventCommit, strconv.FormatUint(commit.Position, 10), presentCommit("", commit))
+		}
+		if follow {
 			return nil
 		}
-		if err := send(c.strand.Log); err != nil {
-			return err
-		}
-		if e.open(); follow {
-			return send(c.strand.Changes)
-		}
+		e.open()
 		e.send(jsonapi.EventCurrent, done)
 		e.complete = true
 		return nil

@@ -37,7 +37,10 @@ func (a *app) historyCommand() *cobra.Command {
 			default:
 				if err = (*lifetime)(&keep).Set(asked); err != nil {
 					return usagef("--keep takes a time, or off: %v", err)
+				} else if keep%time.Second != 0 {
+					return usagef("--keep takes whole seconds")
 				}
+				err = a.confirmShorter(ctx, s, agreed, keep)
 			}
 			if err == nil && asked != "" {
 				result["position"], err = s.KeepHistory(ctx, keep)
@@ -50,9 +53,18 @@ func (a *app) historyCommand() *cobra.Command {
 			return a.tell(result, "%s keeps each commit for %s.", args[0], (*lifetime)(&keep))
 		}),
 	}
-	cmd.Flags().StringVar(&asked, "keep", "", "keep later commits for `TIME`, as in 30d; off erases them")
+	cmd.Flags().StringVar(&asked, "keep", "", "keep each commit for `TIME`, as in 30d, and erase older ones; off erases them all")
 	yesFlag(cmd, &agreed)
 	return cmd
+}
+
+// confirmShorter asks before the history's older part is erased.
+func (a *app) confirmShorter(ctx context.Context, s *client.Strand, agreed bool, keep time.Duration) error {
+	kept, err := s.HistoryKept(ctx, client.Fresh)
+	if err != nil || keep >= kept {
+		return err
+	}
+	return a.confirm(ctx, agreed, fmt.Sprintf("Each commit is now kept for %s. The history that is older than %s will be erased.", (*lifetime)(&kept), (*lifetime)(&keep)))
 }
 
 func (a *app) logCommand() *cobra.Command {
@@ -148,12 +160,16 @@ func atFlag(cmd *cobra.Command, at *string) {
 }
 
 // positionOf reads the value of --at. A time with no zone is this machine's.
+// One that names a second includes all of it, as it does in the log.
 func positionOf(ctx context.Context, s *client.Strand, at string) (strandline.Position, error) {
 	if position, err := strconv.ParseUint(clean(at), 10, 63); err == nil {
 		return position, nil
 	}
 	for _, layout := range []string{time.RFC3339, "2006-01-02T15:04:05", "2006-01-02T15:04", time.DateOnly} {
 		if t, err := time.ParseInLocation(layout, strings.Replace(clean(at), " ", "T", 1), time.Local); err == nil {
+			if strings.Contains(layout, ":05") && !strings.ContainsAny(at, ".,") {
+				t = t.Add(time.Second - time.Millisecond)
+			}
 			return s.PositionAt(ctx, t)
 		}
 	}

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/spf13/cobra"
 
@@ -11,7 +12,13 @@ import (
 
 const restoreWarning = `Replaces the strand's tables and rows with the file's, for every member, in one commit.
 Whatever was written since the export is undone, so export the present state first if you may want it.
-Members, devices and invitations stay as they are now. Members are told, and the
+` + restoreSequel
+
+const restoreAtWarning = `Takes the strand's tables and rows back to position %d, for every member, in one commit.
+Every later commit is undone, so export the present state first if you may want it.
+` + restoreSequel
+
+const restoreSequel = `Members, devices and invitations stay as they are now. Members are told, and the
 keys and outbox entries of undone writes say so. Those are never sent again.`
 
 func (a *app) restoreCommand() *cobra.Command {
@@ -34,16 +41,19 @@ func (a *app) restoreCommand() *cobra.Command {
 			return nil
 		},
 		RunE: a.withStrand(func(ctx context.Context, s *client.Strand, args []string) error {
-			if err := a.confirm(ctx, agreed, restoreWarning); err != nil {
-				return err
-			}
 			if at != "" {
 				backTo, err := positionOf(ctx, s, at)
+				if err == nil {
+					err = a.confirm(ctx, agreed, fmt.Sprintf(restoreAtWarning, backTo))
+				}
 				if err != nil {
 					return err
 				}
 				position, err := s.RestoreAt(ctx, backTo)
 				return a.committed(position, err, "Took %s back to position %d, by a commit at %d.", args[0], backTo, position)
+			}
+			if err := a.confirm(ctx, agreed, restoreWarning); err != nil {
+				return err
 			}
 			position, err := s.Restore(ctx, args[1])
 			if err != nil {

@@ -221,6 +221,9 @@ func (e *edit) prepend(r *pb.Record) (more bool, _ error) {
 	value := wire.Marshal(r)
 	e.batch.Set(key, value)
 	run.From, run.FirstKey, e.Bytes = startOf(r), key, e.Bytes+int64(len(value))
+	if run.GetFrom().GetPosition() != r.GetPosition() {
+		run.FromTimeMs, run.FromTenure = 0, 0
+	}
 	if e.pending += len(value); e.pending > partBytes {
 		if err := e.commit(); err != nil {
 			return false, err
@@ -273,8 +276,18 @@ func (e *edit) link() (open bool, err error) {
 			return false, err
 		}
 	}
-	run.Complete = run.GetFrom().GetPosition() <= e.state.Roster.Changelog.From
+	kept := e.state.Roster.Changelog
+	if run.Complete = run.GetFrom().GetPosition() <= kept.From; run.GetFrom().GetPosition() == kept.From {
+		run.FromTimeMs = kept.BeganMs
+	}
 	return !run.GetComplete(), err
+}
+
+// noteOrigin keeps what a run needs of a record that it doesn't hold, if that made the commit which the run starts from.
+func noteOrigin(run *pb.Run, r *pb.Record) {
+	if r.GetPosition() == run.GetFrom().GetPosition() && slices.ContainsFunc(r.GetSteps(), IsCommit) {
+		run.FromTimeMs, run.FromTenure = r.GetTimeMs(), r.GetTenure()
+	}
 }
 
 // keyIn returns the first of a run's keys that is at or after a position.
@@ -312,12 +325,14 @@ func (e *edit) expire() error {
 	if err != nil {
 		return err
 	}
-	var last *pb.Record
+	var last, lastCommit *pb.Record
 	allowance := e.allowance()
 	err = e.scan(e.Runs[0].GetFirstKey(), e.lastKey(), func(r *pb.Record, size int) bool {
 		expired := r.GetTimeMs() < horizon || e.Bytes > allowance || r.GetPosition() <= e.state.Roster.Changelog.From
 		if expired {
-			last, e.Bytes = r, e.Bytes-int64(size)
+			if last, e.Bytes = r, e.Bytes-int64(size); slices.ContainsFunc(r.GetSteps(), IsCommit) {
+				lastCommit = r
+			}
 		}
 		return expired
 	})
@@ -331,6 +346,7 @@ func (e *edit) expire() error {
 	}
 	if oldest := e.Runs[0]; bytes.Compare(oldest.GetFirstKey(), end) < 0 {
 		oldest.From, oldest.FirstKey = endOf(last), end
+		noteOrigin(oldest, lastCommit)
 		e.finish(oldest, last.GetTimeMs() >= horizon && last.GetPosition() > e.state.Roster.Changelog.From, allowance)
 	}
 	return err

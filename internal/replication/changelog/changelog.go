@@ -9,6 +9,9 @@
 package changelog
 
 import (
+	"errors"
+	"strings"
+
 	"github.com/strandline/strandline/internal/basics/failure"
 	pb "github.com/strandline/strandline/internal/replication/changelog/changelogpb"
 )
@@ -24,6 +27,17 @@ var errBroken = failure.New(failure.HistoryGone, "a part of the strand's history
 func errBefore(first uint64) error {
 	return failure.New(failure.HistoryGone, "the history that this member can see starts at position %d. "+
 		"What came before has expired, or is from before it was kept, the member joined or the strand was recovered", first)
+}
+
+const unreached = "the strand has not reached position"
+
+func errUnreached(position, latest uint64) error {
+	return failure.New(failure.Invalid, "%s %d, and is at %d", unreached, position, latest)
+}
+
+// IsUnreached reports whether a voter refused a query because it named a position beyond the strand's.
+func IsUnreached(err error) bool {
+	return errors.Is(err, failure.Invalid) && strings.Contains(err.Error(), unreached)
 }
 
 // IsCommit reports whether a step took a position.

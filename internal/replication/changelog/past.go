@@ -5,7 +5,6 @@ import (
 	"errors"
 	"os"
 
-	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/disk/pages"
 	pb "github.com/strandline/strandline/internal/replication/changelog/changelogpb"
 	"github.com/strandline/strandline/internal/sql/engine"
@@ -32,7 +31,7 @@ func NewPast(snapshot pages.Source, position uint64, sum pages.Checksum, tmp eng
 // Rewind goes back to a position. It is called once.
 func (p *Past) Rewind(ctx context.Context, ask Ask, to uint64) error {
 	if to > p.position {
-		return failure.New(failure.Invalid, "the strand has not reached position %d, and is at %d", to, p.position)
+		return errUnreached(to, p.position)
 	}
 	for records := []*pb.Record(nil); p.position > to; records = records[1:] {
 		if len(records) == 0 {

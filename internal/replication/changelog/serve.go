@@ -68,6 +68,7 @@ func (e *edit) prependAll(newestFirst []*pb.Record) error {
 	for more := true; more && err == nil && len(newestFirst) > 0; newestFirst = newestFirst[1:] {
 		if expired := newestFirst[0].GetTimeMs() < horizon; expired || e.Bytes > allowance {
 			e.finish(e.last(), !expired, allowance)
+			noteOrigin(e.last(), newestFirst[0])
 		}
 		more, err = e.prepend(newestFirst[0])
 	}
@@ -128,7 +129,7 @@ func (a *Archive) Answer(run *pb.Run, q *pb.Query, floor uint64) (*pb.Answer, er
 	case after < floor:
 		return nil, errBefore(floor)
 	case after > run.GetTo().GetPosition():
-		return nil, failure.New(failure.Invalid, "the strand has not reached position %d, and is at %d", after, run.GetTo().GetPosition())
+		return nil, errUnreached(after, run.GetTo().GetPosition())
 	case q.GetBackFrom() != nil:
 		return a.backwards(run, after, q.GetBackFrom())
 	case q.Meeting != nil:
@@ -175,7 +176,18 @@ func (a *Archive) forwards(run *pb.Run, after uint64) (*pb.Answer, error) {
 	if err == nil && reached == after && after < run.GetTo().GetPosition() {
 		return nil, errBroken
 	}
-	return answer, err
+	origin, unread := a.originOf(run, after)
+	answer.Tenure = origin.GetTenure()
+	return answer, cmp.Or(err, unread)
+}
+
+// originOf returns the time and tenure of the commit at one of a run's positions. Either is 0 if it is not known.
+func (a *Archive) originOf(run *pb.Run, position uint64) (origin *pb.Record, _ error) {
+	if position == run.GetFrom().GetPosition() {
+		return &pb.Record{TimeMs: run.GetFromTimeMs(), Tenure: run.GetFromTenure()}, nil
+	}
+	err := a.scan(a.keyIn(run, position), run.GetEndKey(), func(r *pb.Record, _ int) bool { origin = r; return false })
+	return origin, err
 }
 
 // backwards reads forwards through a window of positions, which is all that the store can, and keeps the last part.
@@ -218,8 +230,10 @@ func (a *Archive) positionAt(run *pb.Run, floor uint64, ms int64) (*pb.Answer, e
 			low = middle
 		}
 	}
-	if low == floor { // nothing says since when the strand had been there
-		return nil, errBefore(floor)
+	if low == floor {
+		if origin, err := a.originOf(run, floor); err != nil || origin.GetTimeMs() == 0 || origin.GetTimeMs() > ms {
+			return nil, cmp.Or(err, errBefore(floor))
+		}
 	}
 	return &pb.Answer{Position: low}, nil
 }

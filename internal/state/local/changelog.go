@@ -24,6 +24,7 @@ import (
 type archiving struct {
 	once    sync.Once
 	archive *changelog.Archive
+	cursors atomic.Pointer[changelog.Cursors]
 	mending atomic.Bool
 	// mendedFor is the replica's configuration when gaps were last filled. A copy of pages or a new seat brings another.
 	mendedFor atomic.Pointer[wire.Config]
@@ -41,6 +42,14 @@ func (s *Strand) Archive() *changelog.Archive {
 		}
 	})
 	return s.archiving.archive
+}
+
+// Cursors returns what this device has told its feeds' consumers.
+func (s *Strand) Cursors() *changelog.Cursors {
+	if s.archiving.cursors.Load() == nil {
+		s.archiving.cursors.CompareAndSwap(nil, &changelog.Cursors{Disk: s.Device.Disk.Records(), Prefix: changelog.PrefixOf(s.ID), Lock: task.NewLongLock()})
+	}
+	return s.archiving.cursors.Load()
 }
 
 func (s *Strand) hasKeptChangelog(state *replica.State) bool {

@@ -187,7 +187,7 @@ func (h *histories) leave(ctx context.Context) error {
 		h.Log.Warn("the commits that the strand lacks have been saved", "copy", path)
 		resume, err := h.outbox.Recheck(0)
 		defer resume()
-		if err != nil {
+		if err = errors.Join(err, h.noteAbandoned(last)); err != nil {
 			return err
 		}
 		h.ForgetIndexes()

@@ -1,19 +1,34 @@
 package strand
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/commit/sequencer"
 	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/replication/changelog"
 	"github.com/strandline/strandline/internal/replication/changelog/changelogpb"
+	"github.com/strandline/strandline/internal/replication/replica"
 	"github.com/strandline/strandline/internal/sql/engine"
 	"github.com/strandline/strandline/internal/state/local"
 )
 
 // AskChangelog puts queries to the voters.
 func (s *Strand) AskChangelog() changelog.Ask { return local.AskChangelog(s.remote.Ask) }
+
+// Cursors returns what this device has told its feeds' consumers.
+func (s *Strand) Cursors() *changelog.Cursors { return s.local.Cursors() }
+
+// noteAbandoned precedes the loss of a state. Any read or export may have given a consumer one of its positions.
+func (h *histories) noteAbandoned(last replica.Snapshot) error {
+	if last.Roster == nil || last.Roster.Changelog.From == 0 {
+		return nil
+	}
+	spans, err := sequencer.State{Pages: last, Position: last.Position}.Spans(h.Device.Pool)
+	return cmp.Or(err, h.Cursors().Note(spans...))
+}
 
 // KeepsHistory reports whether the strand does, as far as this device knows.
 func (s *Strand) KeepsHistory() bool {

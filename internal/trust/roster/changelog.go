@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"maps"
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/failure"
@@ -17,6 +18,8 @@ type Changelog struct {
 	Keep time.Duration
 	// From is the position at which they last began to.
 	From uint64
+	// BeganMs is the time of that commit, or 0 if it was before level 3.
+	BeganMs int64 `json:"-"`
 }
 
 // CheckKeep reports whether [Changelog.Keep] could have a value.
@@ -40,9 +43,11 @@ func (c *change) keepChangelog(keep time.Duration) error {
 		return err
 	}
 	if c.Changelog.Keep == 0 && keep != 0 {
-		c.Changelog.From = c.Position
+		c.Changelog.From, c.Changelog.BeganMs = c.Position, c.Now.UnixMilli()
 	}
-	c.Changelog.Keep = keep
+	if c.Changelog.Keep = keep; keep == 0 {
+		c.joinedAt = nil
+	}
 	return c.saveSettings(c.db)
 }
 
@@ -52,8 +57,32 @@ func (r *Roster) SeesChangesAfter(id ids.Device) uint64 {
 	if device.Storage || r.Members[device.Member].Caps.Has(caps.Admin) {
 		return 0
 	}
+	return r.joining(device)
+}
+
+// joining returns the position at which a device's member joined.
+func (r *Roster) joining(device Device) uint64 {
+	since := device.Since
 	for _, d := range r.DevicesOf(device.Member) {
-		device.Since = min(device.Since, d.Since)
+		since = min(since, d.Since)
 	}
-	return device.Since
+	if earlier, known := r.joinedAt[device.Member]; known {
+		return min(since, earlier)
+	}
+	return since
+}
+
+// keepJoining precedes a removal, which may take the device by which a member joined. The caller saves the settings.
+func (c *change) keepJoining(t Target) {
+	if c.Changelog.Keep == 0 { // any later changelog begins after all its devices have joined
+		return
+	}
+	joinedAt := map[string]uint64{}
+	maps.Copy(joinedAt, c.joinedAt)
+	if t.Device.IsZero() {
+		delete(joinedAt, t.Member)
+	} else if d := c.Devices[t.Device]; c.joining(d) == d.Since {
+		joinedAt[d.Member] = d.Since
+	}
+	c.joinedAt = joinedAt
 }

@@ -234,6 +234,7 @@ func (c *change) remove(who string) error {
 }
 
 func (c *change) expel(t Target) error {
+	c.keepJoining(t)
 	for _, d := range c.Active(t.has) {
 		// A voter is demoted first, or its removal could wait on its own vote.
 		if d.Storage || c.Seated(d.ID) {

@@ -66,6 +66,8 @@ type Roster struct {
 	listsPush bool
 	// promoted holds a log index from just before a grant last made a member an admin. Earlier releases recorded none.
 	promoted map[string]uint64
+	// joinedAt holds the positions at which members joined whose devices no longer say. Only the changelog needs it.
+	joinedAt map[string]uint64
 }
 
 // Member is a person or a host. Its id is never reused.

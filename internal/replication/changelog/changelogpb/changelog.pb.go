@@ -29,9 +29,11 @@ type Record struct {
 	TimeMs   int64   `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	Steps    []*Step `protobuf:"bytes,3,rep,name=steps,proto3" json:"steps,omitempty"`
 	// These are the entry's own, and are filled in as it leaves the log.
-	Index         uint64 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
-	Before        uint64 `protobuf:"fixed64,5,opt,name=before,proto3" json:"before,omitempty"`
-	After         uint64 `protobuf:"fixed64,6,opt,name=after,proto3" json:"after,omitempty"`
+	Index  uint64 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
+	Before uint64 `protobuf:"fixed64,5,opt,name=before,proto3" json:"before,omitempty"`
+	After  uint64 `protobuf:"fixed64,6,opt,name=after,proto3" json:"after,omitempty"`
+	// The name of the tenure that made it, from level 3.
+	Tenure        uint64 `protobuf:"fixed64,7,opt,name=tenure,proto3" json:"tenure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -104,6 +106,13 @@ func (x *Record) GetBefore() uint64 {
 func (x *Record) GetAfter() uint64 {
 	if x != nil {
 		return x.After
+	}
+	return 0
+}
+
+func (x *Record) GetTenure() uint64 {
+	if x != nil {
+		return x.Tenure
 	}
 	return 0
 }
@@ -278,7 +287,10 @@ type Run struct {
 	// Nothing earlier is wanted.
 	Complete bool `protobuf:"varint,5,opt,name=complete,proto3" json:"complete,omitempty"`
 	// That is for lack of room, so other voters may have more.
-	Cramped       bool `protobuf:"varint,6,opt,name=cramped,proto3" json:"cramped,omitempty"`
+	Cramped bool `protobuf:"varint,6,opt,name=cramped,proto3" json:"cramped,omitempty"`
+	// The time and tenure of the commit at from's position, as far as they are known.
+	FromTimeMs    int64  `protobuf:"varint,7,opt,name=from_time_ms,json=fromTimeMs,proto3" json:"from_time_ms,omitempty"`
+	FromTenure    uint64 `protobuf:"fixed64,8,opt,name=from_tenure,json=fromTenure,proto3" json:"from_tenure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -353,6 +365,20 @@ func (x *Run) GetCramped() bool {
 		return x.Cramped
 	}
 	return false
+}
+
+func (x *Run) GetFromTimeMs() int64 {
+	if x != nil {
+		return x.FromTimeMs
+	}
+	return 0
+}
+
+func (x *Run) GetFromTenure() uint64 {
+	if x != nil {
+		return x.FromTenure
+	}
+	return 0
 }
 
 // Contents describes a device's archive.
@@ -513,8 +539,10 @@ type Answer struct {
 	// The position that the records follow, or the one at the time.
 	Position uint64 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
 	// The last that the voter has.
-	Latest        uint64 `protobuf:"varint,3,opt,name=latest,proto3" json:"latest,omitempty"`
-	Lacking       uint64 `protobuf:"varint,4,opt,name=lacking,proto3" json:"lacking,omitempty"`
+	Latest  uint64 `protobuf:"varint,3,opt,name=latest,proto3" json:"latest,omitempty"`
+	Lacking uint64 `protobuf:"varint,4,opt,name=lacking,proto3" json:"lacking,omitempty"`
+	// The tenure that committed the position which the records follow, or 0 if that is not known.
+	Tenure        uint64 `protobuf:"fixed64,5,opt,name=tenure,proto3" json:"tenure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -577,18 +605,132 @@ func (x *Answer) GetLacking() uint64 {
 	return 0
 }
 
+func (x *Answer) GetTenure() uint64 {
+	if x != nil {
+		return x.Tenure
+	}
+	return 0
+}
+
+// Span is positions that one tenure committed, with both ends.
+type Span struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tenure        uint64                 `protobuf:"fixed64,1,opt,name=tenure,proto3" json:"tenure,omitempty"`
+	First         uint64                 `protobuf:"varint,2,opt,name=first,proto3" json:"first,omitempty"`
+	Last          uint64                 `protobuf:"varint,3,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Span) Reset() {
+	*x = Span{}
+	mi := &file_changelog_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Span) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Span) ProtoMessage() {}
+
+func (x *Span) ProtoReflect() protoreflect.Message {
+	mi := &file_changelog_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Span.ProtoReflect.Descriptor instead.
+func (*Span) Descriptor() ([]byte, []int) {
+	return file_changelog_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Span) GetTenure() uint64 {
+	if x != nil {
+		return x.Tenure
+	}
+	return 0
+}
+
+func (x *Span) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *Span) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
+// Spans is what a device's consumers may have as cursors, oldest first.
+type Spans struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Spans         []*Span                `protobuf:"bytes,1,rep,name=spans,proto3" json:"spans,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Spans) Reset() {
+	*x = Spans{}
+	mi := &file_changelog_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Spans) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Spans) ProtoMessage() {}
+
+func (x *Spans) ProtoReflect() protoreflect.Message {
+	mi := &file_changelog_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Spans.ProtoReflect.Descriptor instead.
+func (*Spans) Descriptor() ([]byte, []int) {
+	return file_changelog_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Spans) GetSpans() []*Span {
+	if x != nil {
+		return x.Spans
+	}
+	return nil
+}
+
 var File_changelog_proto protoreflect.FileDescriptor
 
 const file_changelog_proto_rawDesc = "" +
 	"\n" +
-	"\x0fchangelog.proto\x12\x14strandline.changelog\"\xb3\x01\n" +
+	"\x0fchangelog.proto\x12\x14strandline.changelog\"\xcb\x01\n" +
 	"\x06Record\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x120\n" +
 	"\x05steps\x18\x03 \x03(\v2\x1a.strandline.changelog.StepR\x05steps\x12\x14\n" +
 	"\x05index\x18\x04 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06before\x18\x05 \x01(\x06R\x06before\x12\x14\n" +
-	"\x05after\x18\x06 \x01(\x06R\x05after\"\xe5\x01\n" +
+	"\x05after\x18\x06 \x01(\x06R\x05after\x12\x16\n" +
+	"\x06tenure\x18\a \x01(\x06R\x06tenure\"\xe5\x01\n" +
 	"\x04Step\x12\x12\n" +
 	"\x04undo\x18\x01 \x01(\fR\x04undo\x12\x16\n" +
 	"\x06device\x18\x02 \x01(\fR\x06device\x12\x16\n" +
@@ -604,14 +746,18 @@ const file_changelog_proto_rawDesc = "" +
 	"_footprint\"?\n" +
 	"\x05Point\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1a\n" +
-	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\"\xcf\x01\n" +
+	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\"\x92\x02\n" +
 	"\x03Run\x12/\n" +
 	"\x04from\x18\x01 \x01(\v2\x1b.strandline.changelog.PointR\x04from\x12+\n" +
 	"\x02to\x18\x02 \x01(\v2\x1b.strandline.changelog.PointR\x02to\x12\x1b\n" +
 	"\tfirst_key\x18\x03 \x01(\fR\bfirstKey\x12\x17\n" +
 	"\aend_key\x18\x04 \x01(\fR\x06endKey\x12\x1a\n" +
 	"\bcomplete\x18\x05 \x01(\bR\bcomplete\x12\x18\n" +
-	"\acramped\x18\x06 \x01(\bR\acramped\"O\n" +
+	"\acramped\x18\x06 \x01(\bR\acramped\x12 \n" +
+	"\ffrom_time_ms\x18\a \x01(\x03R\n" +
+	"fromTimeMs\x12\x1f\n" +
+	"\vfrom_tenure\x18\b \x01(\x06R\n" +
+	"fromTenure\"O\n" +
 	"\bContents\x12-\n" +
 	"\x04runs\x18\x01 \x03(\v2\x19.strandline.changelog.RunR\x04runs\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\"\x87\x02\n" +
@@ -627,12 +773,19 @@ const file_changelog_proto_rawDesc = "" +
 	"\n" +
 	"\b_time_msB\n" +
 	"\n" +
-	"\b_meetingJ\x04\b\a\x10\b\"\x8e\x01\n" +
+	"\b_meetingJ\x04\b\a\x10\b\"\xa6\x01\n" +
 	"\x06Answer\x126\n" +
 	"\arecords\x18\x01 \x03(\v2\x1c.strandline.changelog.RecordR\arecords\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06latest\x18\x03 \x01(\x04R\x06latest\x12\x18\n" +
-	"\alacking\x18\x04 \x01(\x04R\alackingBMZKgithub.com/strandline/strandline/internal/replication/changelog/changelogpbb\x06proto3"
+	"\alacking\x18\x04 \x01(\x04R\alacking\x12\x16\n" +
+	"\x06tenure\x18\x05 \x01(\x06R\x06tenure\"H\n" +
+	"\x04Span\x12\x16\n" +
+	"\x06tenure\x18\x01 \x01(\x06R\x06tenure\x12\x14\n" +
+	"\x05first\x18\x02 \x01(\x04R\x05first\x12\x12\n" +
+	"\x04last\x18\x03 \x01(\x04R\x04last\"9\n" +
+	"\x05Spans\x120\n" +
+	"\x05spans\x18\x01 \x03(\v2\x1a.strandline.changelog.SpanR\x05spansBMZKgithub.com/strandline/strandline/internal/replication/changelog/changelogpbb\x06proto3"
 
 var (
 	file_changelog_proto_rawDescOnce sync.Once
@@ -646,7 +799,7 @@ func file_changelog_proto_rawDescGZIP() []byte {
 	return file_changelog_proto_rawDescData
 }
 
-var file_changelog_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_changelog_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_changelog_proto_goTypes = []any{
 	(*Record)(nil),   // 0: strandline.changelog.Record
 	(*Step)(nil),     // 1: strandline.changelog.Step
@@ -655,6 +808,8 @@ var file_changelog_proto_goTypes = []any{
 	(*Contents)(nil), // 4: strandline.changelog.Contents
 	(*Query)(nil),    // 5: strandline.changelog.Query
 	(*Answer)(nil),   // 6: strandline.changelog.Answer
+	(*Span)(nil),     // 7: strandline.changelog.Span
+	(*Spans)(nil),    // 8: strandline.changelog.Spans
 }
 var file_changelog_proto_depIdxs = []int32{
 	1, // 0: strandline.changelog.Record.steps:type_name -> strandline.changelog.Step
@@ -663,11 +818,12 @@ var file_changelog_proto_depIdxs = []int32{
 	3, // 3: strandline.changelog.Contents.runs:type_name -> strandline.changelog.Run
 	2, // 4: strandline.changelog.Query.back_from:type_name -> strandline.changelog.Point
 	0, // 5: strandline.changelog.Answer.records:type_name -> strandline.changelog.Record
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	7, // 6: strandline.changelog.Spans.spans:type_name -> strandline.changelog.Span
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_changelog_proto_init() }
@@ -683,7 +839,7 @@ func file_changelog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_changelog_proto_rawDesc), len(file_changelog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1140,29 +1140,31 @@ type Settings struct {
 	Name             string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	DefaultCan       string                 `protobuf:"bytes,3,opt,name=default_can,json=defaultCan,proto3" json:"default_can,omitempty"`
 	Relays           []string               `protobuf:"bytes,4,rep,name=relays,proto3" json:"relays,omitempty"`
-	DiscoveryKeys    []*DiscoveryKey        `protobuf:"bytes,5,rep,name=discovery_keys,json=discoveryKeys,proto3" json:"discovery_keys,omitempty"`                                              // newest first
-	NamesDevices     bool                   `protobuf:"varint,6,opt,name=names_devices,json=namesDevices,proto3" json:"names_devices,omitempty"`                                                // strand_private_device_names exists
-	DefaultStorage   []byte                 `protobuf:"bytes,7,opt,name=default_storage,json=defaultStorage,proto3" json:"default_storage,omitempty"`                                           // the device that created or recovered the strand, and stores it whenever there are too few hosts
-	HasAliases       bool                   `protobuf:"varint,8,opt,name=has_aliases,json=hasAliases,proto3" json:"has_aliases,omitempty"`                                                      // strand_private_aliases exists
-	Closure          []byte                 `protobuf:"bytes,70,opt,name=closure,proto3" json:"closure,omitempty"`                                                                              // a wire.Closure, once a recovery has reached this history
-	Promoted         map[string]uint64      `protobuf:"bytes,10,rep,name=promoted,proto3" json:"promoted,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // for each member that a grant has made an admin, a log index from just before the last such grant
-	HasStoodIn       bool                   `protobuf:"varint,30,opt,name=has_stood_in,json=hasStoodIn,proto3" json:"has_stood_in,omitempty"`                                                   // default_storage has been given storage again since the hosts first took over
-	StorageGrantedAt uint64                 `protobuf:"varint,31,opt,name=storage_granted_at,json=storageGrantedAt,proto3" json:"storage_granted_at,omitempty"`                                 // a log index from just before the last grant of storage
-	ListsNoCopy      bool                   `protobuf:"varint,32,opt,name=lists_no_copy,json=listsNoCopy,proto3" json:"lists_no_copy,omitempty"`                                                // strand_private_no_copy exists
-	Level            uint32                 `protobuf:"varint,20,opt,name=level,proto3" json:"level,omitempty"`                                                                                 // the strand's; see package level
-	ReadLevel        uint32                 `protobuf:"varint,21,opt,name=read_level,json=readLevel,proto3" json:"read_level,omitempty"`                                                        // no program of a lower level may read the application's tables
-	Restores         []*Restore             `protobuf:"bytes,50,rep,name=restores,proto3" json:"restores,omitempty"`                                                                            // the latest, oldest first
-	KeyLifetimeMs    int64                  `protobuf:"varint,80,opt,name=key_lifetime_ms,json=keyLifetimeMs,proto3" json:"key_lifetime_ms,omitempty"`                                          // of idempotency keys, or 0 for the default
-	Roles            map[string]string      `protobuf:"bytes,100,rep,name=roles,proto3" json:"roles,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`       // the capabilities of each but the default one
-	ListsRoles       bool                   `protobuf:"varint,101,opt,name=lists_roles,json=listsRoles,proto3" json:"lists_roles,omitempty"`                                                    // strand_private_roles exists
-	MigrationKey     []byte                 `protobuf:"bytes,102,opt,name=migration_key,json=migrationKey,proto3" json:"migration_key,omitempty"`                                               // signs the migrations that any member may apply
-	MigrationVersion int64                  `protobuf:"varint,103,opt,name=migration_version,json=migrationVersion,proto3" json:"migration_version,omitempty"`                                  // of the last migration that ran
-	MigrationNumber  int64                  `protobuf:"varint,104,opt,name=migration_number,json=migrationNumber,proto3" json:"migration_number,omitempty"`                                     // in that one's name
-	KeepChangelogNs  int64                  `protobuf:"varint,105,opt,name=keep_changelog_ns,json=keepChangelogNs,proto3" json:"keep_changelog_ns,omitempty"`                                   // or 0 if none is kept
-	ChangelogFrom    uint64                 `protobuf:"varint,106,opt,name=changelog_from,json=changelogFrom,proto3" json:"changelog_from,omitempty"`                                           // the position at which one last began
-	ListsPush        bool                   `protobuf:"varint,107,opt,name=lists_push,json=listsPush,proto3" json:"lists_push,omitempty"`                                                       // strand_private_push exists
-	Pool             *Pool                  `protobuf:"bytes,90,opt,name=pool,proto3" json:"pool,omitempty"`                                                                                    // if the strand is a pool
-	Pooled           *Pooled                `protobuf:"bytes,91,opt,name=pooled,proto3" json:"pooled,omitempty"`                                                                                // if a pool has ever stored the strand
+	DiscoveryKeys    []*DiscoveryKey        `protobuf:"bytes,5,rep,name=discovery_keys,json=discoveryKeys,proto3" json:"discovery_keys,omitempty"`                                                               // newest first
+	NamesDevices     bool                   `protobuf:"varint,6,opt,name=names_devices,json=namesDevices,proto3" json:"names_devices,omitempty"`                                                                 // strand_private_device_names exists
+	DefaultStorage   []byte                 `protobuf:"bytes,7,opt,name=default_storage,json=defaultStorage,proto3" json:"default_storage,omitempty"`                                                            // the device that created or recovered the strand, and stores it whenever there are too few hosts
+	HasAliases       bool                   `protobuf:"varint,8,opt,name=has_aliases,json=hasAliases,proto3" json:"has_aliases,omitempty"`                                                                       // strand_private_aliases exists
+	Closure          []byte                 `protobuf:"bytes,70,opt,name=closure,proto3" json:"closure,omitempty"`                                                                                               // a wire.Closure, once a recovery has reached this history
+	Promoted         map[string]uint64      `protobuf:"bytes,10,rep,name=promoted,proto3" json:"promoted,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`                  // for each member that a grant has made an admin, a log index from just before the last such grant
+	HasStoodIn       bool                   `protobuf:"varint,30,opt,name=has_stood_in,json=hasStoodIn,proto3" json:"has_stood_in,omitempty"`                                                                    // default_storage has been given storage again since the hosts first took over
+	StorageGrantedAt uint64                 `protobuf:"varint,31,opt,name=storage_granted_at,json=storageGrantedAt,proto3" json:"storage_granted_at,omitempty"`                                                  // a log index from just before the last grant of storage
+	ListsNoCopy      bool                   `protobuf:"varint,32,opt,name=lists_no_copy,json=listsNoCopy,proto3" json:"lists_no_copy,omitempty"`                                                                 // strand_private_no_copy exists
+	Level            uint32                 `protobuf:"varint,20,opt,name=level,proto3" json:"level,omitempty"`                                                                                                  // the strand's; see package level
+	ReadLevel        uint32                 `protobuf:"varint,21,opt,name=read_level,json=readLevel,proto3" json:"read_level,omitempty"`                                                                         // no program of a lower level may read the application's tables
+	Restores         []*Restore             `protobuf:"bytes,50,rep,name=restores,proto3" json:"restores,omitempty"`                                                                                             // the latest, oldest first
+	KeyLifetimeMs    int64                  `protobuf:"varint,80,opt,name=key_lifetime_ms,json=keyLifetimeMs,proto3" json:"key_lifetime_ms,omitempty"`                                                           // of idempotency keys, or 0 for the default
+	Roles            map[string]string      `protobuf:"bytes,100,rep,name=roles,proto3" json:"roles,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`                        // the capabilities of each but the default one
+	ListsRoles       bool                   `protobuf:"varint,101,opt,name=lists_roles,json=listsRoles,proto3" json:"lists_roles,omitempty"`                                                                     // strand_private_roles exists
+	MigrationKey     []byte                 `protobuf:"bytes,102,opt,name=migration_key,json=migrationKey,proto3" json:"migration_key,omitempty"`                                                                // signs the migrations that any member may apply
+	MigrationVersion int64                  `protobuf:"varint,103,opt,name=migration_version,json=migrationVersion,proto3" json:"migration_version,omitempty"`                                                   // of the last migration that ran
+	MigrationNumber  int64                  `protobuf:"varint,104,opt,name=migration_number,json=migrationNumber,proto3" json:"migration_number,omitempty"`                                                      // in that one's name
+	KeepChangelogNs  int64                  `protobuf:"varint,105,opt,name=keep_changelog_ns,json=keepChangelogNs,proto3" json:"keep_changelog_ns,omitempty"`                                                    // or 0 if none is kept
+	ChangelogFrom    uint64                 `protobuf:"varint,106,opt,name=changelog_from,json=changelogFrom,proto3" json:"changelog_from,omitempty"`                                                            // the position at which one last began
+	ListsPush        bool                   `protobuf:"varint,107,opt,name=lists_push,json=listsPush,proto3" json:"lists_push,omitempty"`                                                                        // strand_private_push exists
+	JoinedAt         map[string]uint64      `protobuf:"bytes,108,rep,name=joined_at,json=joinedAt,proto3" json:"joined_at,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // the position at which a member joined, if it has lost its first device while a changelog was kept
+	ChangelogBeganMs int64                  `protobuf:"varint,109,opt,name=changelog_began_ms,json=changelogBeganMs,proto3" json:"changelog_began_ms,omitempty"`                                                 // the time of changelog_from, or 0 if that was before level 3
+	Pool             *Pool                  `protobuf:"bytes,90,opt,name=pool,proto3" json:"pool,omitempty"`                                                                                                     // if the strand is a pool
+	Pooled           *Pooled                `protobuf:"bytes,91,opt,name=pooled,proto3" json:"pooled,omitempty"`                                                                                                 // if a pool has ever stored the strand
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1370,6 +1372,20 @@ func (x *Settings) GetListsPush() bool {
 		return x.ListsPush
 	}
 	return false
+}
+
+func (x *Settings) GetJoinedAt() map[string]uint64 {
+	if x != nil {
+		return x.JoinedAt
+	}
+	return nil
+}
+
+func (x *Settings) GetChangelogBeganMs() int64 {
+	if x != nil {
+		return x.ChangelogBeganMs
+	}
+	return 0
 }
 
 func (x *Settings) GetPool() *Pool {
@@ -1975,7 +1991,8 @@ const file_roster_proto_rawDesc = "" +
 	"\x06issuer\x18\x05 \x01(\tR\x06issuer\x12\x12\n" +
 	"\x04name\x18\x06 \x01(\tR\x04name\x12\x12\n" +
 	"\x04kind\x18\a \x01(\tR\x04kind\x12\x12\n" +
-	"\x04role\x18\b \x01(\tR\x04role\"\xbd\t\n" +
+	"\x04role\x18\b \x01(\tR\x04role\"\xf0\n" +
+	"\n" +
 	"\bSettings\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1f\n" +
@@ -2008,7 +2025,9 @@ const file_roster_proto_rawDesc = "" +
 	"\x11keep_changelog_ns\x18i \x01(\x03R\x0fkeepChangelogNs\x12%\n" +
 	"\x0echangelog_from\x18j \x01(\x04R\rchangelogFrom\x12\x1d\n" +
 	"\n" +
-	"lists_push\x18k \x01(\bR\tlistsPush\x12+\n" +
+	"lists_push\x18k \x01(\bR\tlistsPush\x12F\n" +
+	"\tjoined_at\x18l \x03(\v2).strandline.roster.Settings.JoinedAtEntryR\bjoinedAt\x12,\n" +
+	"\x12changelog_began_ms\x18m \x01(\x03R\x10changelogBeganMs\x12+\n" +
 	"\x04pool\x18Z \x01(\v2\x17.strandline.roster.PoolR\x04pool\x121\n" +
 	"\x06pooled\x18[ \x01(\v2\x19.strandline.roster.PooledR\x06pooled\x1a;\n" +
 	"\rPromotedEntry\x12\x10\n" +
@@ -2017,7 +2036,10 @@ const file_roster_proto_rawDesc = "" +
 	"\n" +
 	"RolesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\b\t\x10\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a;\n" +
+	"\rJoinedAtEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\t\x10\n" +
 	"\"\x9a\x01\n" +
 	"\x04Pool\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\fR\x05token\x12(\n" +
@@ -2074,7 +2096,7 @@ func file_roster_proto_rawDescGZIP() []byte {
 	return file_roster_proto_rawDescData
 }
 
-var file_roster_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_roster_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_roster_proto_goTypes = []any{
 	(*Op)(nil),           // 0: strandline.roster.Op
 	(*Invite)(nil),       // 1: strandline.roster.Invite
@@ -2096,6 +2118,7 @@ var file_roster_proto_goTypes = []any{
 	(*ReplaceRelay)(nil), // 17: strandline.roster.ReplaceRelay
 	nil,                  // 18: strandline.roster.Settings.PromotedEntry
 	nil,                  // 19: strandline.roster.Settings.RolesEntry
+	nil,                  // 20: strandline.roster.Settings.JoinedAtEntry
 }
 var file_roster_proto_depIdxs = []int32{
 	1,  // 0: strandline.roster.Op.invite:type_name -> strandline.roster.Invite
@@ -2114,15 +2137,16 @@ var file_roster_proto_depIdxs = []int32{
 	18, // 13: strandline.roster.Settings.promoted:type_name -> strandline.roster.Settings.PromotedEntry
 	15, // 14: strandline.roster.Settings.restores:type_name -> strandline.roster.Restore
 	19, // 15: strandline.roster.Settings.roles:type_name -> strandline.roster.Settings.RolesEntry
-	11, // 16: strandline.roster.Settings.pool:type_name -> strandline.roster.Pool
-	14, // 17: strandline.roster.Settings.pooled:type_name -> strandline.roster.Pooled
-	12, // 18: strandline.roster.Pool.hosts:type_name -> strandline.roster.PoolHost
-	13, // 19: strandline.roster.PoolHost.load:type_name -> strandline.roster.PoolLoad
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	20, // 16: strandline.roster.Settings.joined_at:type_name -> strandline.roster.Settings.JoinedAtEntry
+	11, // 17: strandline.roster.Settings.pool:type_name -> strandline.roster.Pool
+	14, // 18: strandline.roster.Settings.pooled:type_name -> strandline.roster.Pooled
+	12, // 19: strandline.roster.Pool.hosts:type_name -> strandline.roster.PoolHost
+	13, // 20: strandline.roster.PoolHost.load:type_name -> strandline.roster.PoolLoad
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_roster_proto_init() }
@@ -2166,7 +2190,7 @@ func file_roster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_roster_proto_rawDesc), len(file_roster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

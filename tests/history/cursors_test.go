@@ -1,0 +1,194 @@
+package history_test
+
+import (
+	"context"
+	"crypto/ed25519"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/strandline/strandline"
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/device/node"
+	"github.com/strandline/strandline/internal/network/link"
+	"github.com/strandline/strandline/internal/network/relayaddr"
+	"github.com/strandline/strandline/tests/internal/testkit"
+)
+
+// unwitnessed leaves nothing at the relays, by which a voter could tell that it has been rolled back.
+type unwitnessed struct{ link.Network }
+
+func (unwitnessed) Publish([32]byte, []string, []byte) {}
+
+// openSaving opens a node that can save the commits which it has to give up.
+func openSaving(e *testkit.Errands, disk vfs.FS) *strandline.Node {
+	relays := []string{relayaddr.Address{HostPort: "relay.invalid:1"}.String()}
+	connect := func(key ed25519.PrivateKey, h link.Handler) (link.Network, error) {
+		return unwitnessed{must(e.Net.Connect(key, h))}, nil
+	}
+	n := must(node.Open(node.Config{Dir: "/data", FS: disk, CopiesDir: e.TempDir(), Connect: connect, Relays: relays}))
+	e.Cleanup(func() { n.Close() })
+	return testkit.Wrap(n)
+}
+
+// foundOn returns a strand that keeps a history, and has one voter.
+func foundOn(e *testkit.Errands, n *strandline.Node) story {
+	own := &testkit.Errands{T: e.T, Net: e.Net, Admin: must(n.Create(e.Context(), "club", strandline.CreateOptions{KeepHistory: 24 * time.Hour}))}
+	return story{own, must(own.Admin.Exec(e.Context(), "CREATE TABLE notes(body)")).Position}
+}
+
+func (s story) admit(n *strandline.Node, can string, o strandline.JoinOptions) *strandline.Strand {
+	return must(n.Join(s.Context(), must(s.Admin.Invite(s.Context(), strandline.InviteOptions{Can: can})).Link, o))
+}
+
+func (s story) writeNotes(count int) (last strandline.Position) {
+	for range count {
+		last = s.write("INSERT INTO notes VALUES (1)")
+	}
+	time.Sleep(2 * time.Minute)
+	return last
+}
+
+// endOfFeed gives the error that ends a feed, or nil after an hour.
+func endOfFeed(ctx context.Context, of *strandline.Strand, after strandline.Position) <-chan error {
+	ended := make(chan error, 1)
+	go func() {
+		ctx, cancel := context.WithTimeout(ctx, time.Hour)
+		defer cancel()
+		var last error
+		for _, err := range of.Changes(ctx, after) {
+			last = err
+		}
+		ended <- last
+	}()
+	return ended
+}
+
+func TestACursorDoesNotOutliveItsCommitInARollback(t *testing.T) {
+	for _, c := range []struct{ noCopy, follows bool }{{false, true}, {true, true}, {false, false}} {
+		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
+			testkit.Uninterrupted(t, func(e *testkit.Errands) {
+				disk, membersDisk := vfs.NewCrashableMem(), vfs.NewMem()
+				server, phone := openSaving(e, disk), openSaving(e, membersDisk)
+				s := foundOn(e, server)
+				member := s.admit(phone, "write", strandline.JoinOptions{NoCopy: c.noCopy})
+				kept := s.writeNotes(1)
+				server.Close()
+				backup := disk.CrashClone(vfs.CrashCloneCfg{})
+				server = openSaving(e, disk)
+				s.Admin = must(server.Strand("club"))
+				var ended <-chan error
+				if c.follows {
+					ended = endOfFeed(e.Context(), member, kept)
+				}
+				lost := s.writeNotes(3)
+
+				server.Close()
+				e.Net.SetFate(func(from, to ids.Device, _ link.Lane, _ []byte) (time.Duration, bool) {
+					return testkit.Hop, from != to && e.Stalled.Load()
+				})
+				e.Stalled.Store(true) // until the strand has given the positions out again
+				s.Admin = must(openSaving(e, backup).Strand("club"))
+				time.Sleep(time.Minute)
+				for range 5 {
+					s.write("INSERT INTO notes VALUES (2)")
+				}
+				e.Stalled.Store(false)
+				if last := s.writeNotes(1); len(must(s.log(member, lost+1))) != int(last-lost-1) {
+					s.Error("it can't go on from a position that only the new history has")
+				}
+				if c.follows {
+					s.is(<-ended, strandline.ErrHistoryGone)
+				}
+				_, _ = member.Query(e.Context(), strandline.SQL("SELECT 1")) // by which it notices, if it has yet to
+				time.Sleep(time.Minute)
+				phone.Close()
+				member = must(openSaving(e, membersDisk).Strand("club"))
+				if commits := must(s.log(member, kept)); len(commits) != 6 {
+					s.Errorf("after a commit that was kept come %+v", commits)
+				}
+				for cursor := kept + 1; cursor <= lost; cursor++ {
+					s.is(errOf(s.log(member, cursor)), strandline.ErrHistoryGone)
+				}
+			})
+		})
+	}
+}
+
+func TestAFeedEndsWhenAnotherHistoryIsChosen(t *testing.T) {
+	testkit.Uninterrupted(t, func(e *testkit.Errands) {
+		disk, adminsDisk := vfs.NewMem(), vfs.NewMem()
+		server, laptop := openSaving(e, disk), openSaving(e, adminsDisk)
+		s := foundOn(e, server)
+		s.admit(laptop, "admin", strandline.JoinOptions{})
+		shared := s.writeNotes(1)
+		laptop.Close()
+		s.writeNotes(1)
+		server.Close()
+		admin := must(openSaving(e, adminsDisk).Strand("club"))
+		ended := endOfFeed(e.Context(), admin, must(admin.Recover(e.Context(), "founder")).Position)
+		abandoned := must(admin.Exec(e.Context(), "INSERT INTO notes VALUES (2)")).Position
+
+		s.Admin = must(openSaving(e, disk).Strand("club"))
+		time.Sleep(2 * time.Minute)
+		s.is(s.Admin.Choose(e.Context(), must(s.Admin.Histories(e.Context()))[0].Name), nil)
+		last := s.writeNotes(1)
+		s.is(<-ended, strandline.ErrHistoryGone)
+		s.is(errOf(s.log(admin, abandoned)), strandline.ErrHistoryGone)
+		for cursor := shared; cursor <= last; cursor++ {
+			s.is(errOf(s.log(admin, cursor)), nil)
+		}
+	})
+}
+
+func TestTheFeedOfAllStrandsNoticesANewHistoryWithoutACopy(t *testing.T) {
+	testkit.Uninterrupted(t, func(e *testkit.Errands) {
+		backend := e.Open(nil)
+		must(backend.Join(e.Context(), e.Link(strandline.InviteOptions{}), strandline.JoinOptions{NoCopy: true}))
+		time.AfterFunc(time.Second, func() {
+			must(e.Admin.KeepHistory(e.Context(), time.Hour))
+			must(e.Admin.Exec(e.Context(), "CREATE TABLE notes(body)"))
+		})
+		ctx, cancel := context.WithTimeout(e.Context(), 30*time.Second)
+		defer cancel()
+		var got []error
+		for commit := range backend.Changes(ctx, nil) {
+			got = append(got, commit.Err)
+		}
+		if len(got) != 1 || got[0] != nil {
+			e.Error("the feed gave", got)
+		}
+	})
+}
+
+func TestAMemberKeepsItsHistoryThroughNewDevices(t *testing.T) {
+	tell(t, "CREATE TABLE notes(body)", func(s story) {
+		s.writeNotes(1)
+		device := s.Open(nil)
+		phone := s.admit(device, "write,devices", strandline.JoinOptions{})
+		first := s.writeNotes(1)
+		for range 2 {
+			old := device.Device()
+			device = s.Open(nil)
+			phone = must(device.Join(s.Context(), must(phone.Invite(s.Context(), strandline.InviteOptions{Device: true})).Link, strandline.JoinOptions{}))
+			if must(s.Admin.Remove(s.Context(), old)); must(s.log(phone, 0))[0].Position != first {
+				s.Fatalf("the new phone's log is %+v", must(s.log(phone, 0)))
+			}
+		}
+	})
+}
+
+func TestTheTimeBeforeTheFirstKeptCommitHasAPosition(t *testing.T) {
+	tell(t, "CREATE TABLE notes(body)", func(s story) {
+		s.is(errOf(s.Admin.PositionAt(s.Context(), time.Now().Add(-time.Second))), strandline.ErrHistoryGone)
+		for good := s.start; good < s.start+2; good++ { // where the history began, and then a commit that has expired
+			time.Sleep(25 * time.Hour)
+			before := time.Now().Add(-time.Second)
+			if s.writeNotes(1); must(s.Admin.PositionAt(s.Context(), before)) != good {
+				s.Error("it is not at", good)
+			}
+		}
+	})
+}
