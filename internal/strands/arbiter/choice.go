@@ -135,6 +135,8 @@ func (a *Arbiter) end(ctx context.Context, recovered *wire.Council, choice *wire
 	switch {
 	case h.ruling == closed || !most(h.voters, func(v ids.Device) bool { return h.replies[v] == nil || h.replies[v].GetHistory() != choice.GetOld() }):
 		return nil
+	case h.first(func(r *wire.CloseReply) bool { return r != nil }) != nil && a.find(ctx, h.voters).ruling == closed: // for a third history
+		return nil
 	case h.first(isOnIt) != nil:
 		return failure.New(failure.UnknownOutcome, open+"Its storage lacks a majority, or doesn't know this device or key for an admin's: "+
 			"repeat the choice, on a device of one of its own admins")
