@@ -1,5 +1,5 @@
-// Package upgrade takes a network of real processes through two upgrades under load: from a released program that speaks
-// another version of the protocol to the present one, and from that to a trial level. Then it audits every answer.
+// Package upgrade takes a network of real processes through two upgrades under load: from a released program to the
+// present one, and from that to a trial level. Then it audits every answer.
 package upgrade
 
 import (
@@ -84,13 +84,17 @@ func (s *Scenario) Run(ctx context.Context, env rig.Env) (result Result, err err
 	if _, err := network.StrandOn(network.Admin()).Run(ctx, client.Transaction{SQL: schema}); err != nil {
 		return result, err
 	}
+	founded, err := network.StrandOn(network.Admin()).Status(ctx)
+	if err != nil {
+		return result, err
+	}
 	r := run{
 		Scenario: *s, books: &books{errors: map[failure.Code]int{}, lastCommit: time.Now()},
 		network: network, phone: network.Processes(devnet.Device)[1], random: env.Random(0),
 	}
 	stopLoad := r.startLoad(ctx)
 	defer stopLoad()
-	for _, step := range []step{{old, env.Program, level.Latest}, {env.Program, next, trial}} {
+	for _, step := range []step{{old, env.Program, level.Level(founded.Level), level.Latest}, {env.Program, next, level.Latest, trial}} {
 		done, err := r.upgrade(ctx, step)
 		if err != nil {
 			return result, fmt.Errorf("upgrade to level %d: %w", step.level, err)
@@ -128,14 +132,14 @@ func (r *run) startLoad(ctx context.Context) (stop func()) {
 	return func() { cancel(); clients.Wait() }
 }
 
-// step is an upgrade from one program to another, which has a level.
+// step is an upgrade from one program to another.
 type step struct {
-	from, to string
-	level    level.Level
+	from, to         string
+	fromLevel, level level.Level
 }
 
 // breaksWire reports whether the two programs can't talk at all.
-func (s step) breaksWire() bool { return s.level == level.Latest }
+func (s step) breaksWire() bool { return s.fromLevel == level.None }
 
 // upgrade replaces every process's program, in a seeded order. The phone has two turns: in the first it only wakes.
 func (r *run) upgrade(ctx context.Context, s step) (Upgrade, error) {
@@ -150,7 +154,7 @@ func (r *run) upgrade(ctx context.Context, s step) (Upgrade, error) {
 	voters := slices.DeleteFunc(slices.Clone(order), func(p *devnet.Process) bool { return p.Role != devnet.Storage })
 	for _, p := range order {
 		if p == voters[2] && !s.breaksWire() {
-			r.checkLevelIsNamed(ctx, p)
+			r.checkLevelIsNamed(ctx, p, s)
 		}
 		if p == r.phone && !p.Running() {
 			log.Print(p.Name, " wakes with its old program")
@@ -283,10 +287,10 @@ func (r *run) checkVersionIsNamed(ctx context.Context, p *devnet.Process) {
 }
 
 // checkLevelIsNamed waits for the strand to rise without its last voter, and for that one to ask for its upgrade.
-func (r *run) checkLevelIsNamed(ctx context.Context, p *devnet.Process) {
+func (r *run) checkLevelIsNamed(ctx context.Context, p *devnet.Process, s step) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	want := fmt.Sprintf("program has level %d, and the strand has level %d", level.Latest, trial)
+	want := fmt.Sprintf("program has level %d, and the strand has level %d", s.fromLevel, s.level)
 	for task.Sleep(ctx, retryGap) {
 		if findings, _ := r.network.StrandOn(p).Doctor(ctx); strings.Contains(fmt.Sprint(findings), want) {
 			return
