@@ -111,8 +111,10 @@ type logCursor struct {
 
 // readLog moves a cursor past each commit that it yields.
 func (s *Strand) readLog(ctx context.Context, cursor *logCursor, yield func(Commit, error) bool) error {
+	unrecorded := s.strand().Differences()
+	defer unrecorded.Close()
 	return s.readSteps(ctx, cursor, nil, func(position Position, record *changelogpb.Record, step *changelogpb.Step) error {
-		difference, err := s.differenceOf(ctx, position, step)
+		difference, err := s.differenceOf(ctx, unrecorded, position, step)
 		device, _ := ids.DeviceFrom(step.GetDevice()) // the leader wrote it
 		if err == nil && !yield(Commit{
 			Position: position, Time: time.UnixMilli(record.GetTimeMs()).UTC(), Member: step.GetMember(), Device: device.String(),
@@ -166,20 +168,14 @@ func (s *Strand) recordsAfter(ctx context.Context, cursor logCursor, meeting []b
 }
 
 // differenceOf compares the states before and after a commit, unless its rows are on record.
-func (s *Strand) differenceOf(ctx context.Context, position Position, step *changelogpb.Step) (d engine.Difference, err error) {
+func (s *Strand) differenceOf(ctx context.Context, unrecorded *changelog.Differences, position Position, step *changelogpb.Step) (d engine.Difference, err error) {
 	if !step.GetUnrecorded() {
 		d.Rows, err = engine.DecodeChanges(step.GetRows())
 		return d, err
 	} else if s.strand().KeepsNoCopy() {
 		return engine.Difference{Truncated: true}, nil
 	}
-	err = s.strand().AtPosition(ctx, position, func(after engine.Base, _ engine.Mark) error {
-		return s.strand().AtPosition(ctx, position-1, func(before engine.Base, _ engine.Mark) (err error) {
-			d, err = engine.DifferenceOf(ctx, before.Pages, after.Pages)
-			return err
-		})
-	})
-	return d, err
+	return unrecorded.At(ctx, position)
 }
 
 func changesOf(d engine.Difference) []Change {

@@ -85,18 +85,23 @@ type mistake struct {
 
 func (s *Strand) submitUndo(ctx context.Context, m *mistake) (Position, error) {
 	undo := programs.Undo{Position: m.position, Checked: m.checked.position, Claim: m.claim.Claim()}
-	submit := func(keysOff bool) (Position, error) {
-		program, err := engine.UndoProgram(undo, m.rows, keysOff) // which checks the values again, in its place
+	submit := func(way engine.UndoWay) (Position, error) {
+		program, err := engine.UndoProgram(undo, m.rows, way) // which checks the values again, in its place
 		if err != nil {
 			return 0, err
 		}
 		return positionOf(s.strand().Submit(ctx, strand.Request{Program: program}))
 	}
-	at, err := submit(false)
+	at, first := submit(engine.RowByRow)
+	err := first
 	if engine.MetKeyAction(err) { // which may have reached only the commit's own rows
-		if at, err := submit(true); !errors.Is(err, ErrRejected) {
-			return at, err
-		}
+		at, err = submit(engine.WithKeysOff)
+	}
+	if engine.MetTakenValue(err) { // which another of the commit's rows may have been about to give up
+		at, err = submit(engine.SettingAside)
+	}
+	if engine.MetKeyAction(first) && errors.Is(err, ErrRejected) && !engine.IsOvertaken(err) {
+		return at, first
 	}
 	return at, err
 }
@@ -170,7 +175,9 @@ func (s *Strand) mistakeAt(ctx context.Context, position Position) (*mistake, er
 	own := changelog.FootprintOf(step)
 	isOld := step.Footprint == nil // so its rows may be wrong, and are found from the pages instead
 	step.Unrecorded = step.GetUnrecorded() || isOld
-	d, err := s.differenceOf(ctx, position, step)
+	unrecorded := s.strand().Differences()
+	defer unrecorded.Close()
+	d, err := s.differenceOf(ctx, unrecorded, position, step)
 	var why string
 	switch {
 	case err != nil:

@@ -91,6 +91,8 @@ func (p *peer) enqueue(now time.Time, m link.Message) bool {
 	limit := queueLimits[m.Lane]
 	if !p.known() {
 		limit = min(limit, strangerQueue)
+	} else if m.Lane == link.Bulk && len(m.Data) > limit/2 { // as a history's record may be, which would otherwise never pass
+		limit = limit/2 + min(len(m.Data), link.MaxMessage)
 	}
 	p.usedAt, p.wanted = now, p.wanted || m.Lane != session.Forwarding
 	if p.current != nil {

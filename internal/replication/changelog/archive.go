@@ -92,6 +92,8 @@ type edit struct {
 	state   *replica.State
 	batch   kv.Batch
 	pending int
+	// added counts the bytes of the records that it has stored, and room is the allowance from before the first.
+	added, room int64
 }
 
 // change returns the last run afterwards.
@@ -136,6 +138,22 @@ func (a *Archive) Gather(r *replica.Replica) (*pb.Run, error) { return a.gather(
 func (a *Archive) Save(r *replica.Replica) error {
 	_, err := a.gather(r, true)
 	return err
+}
+
+// Trim is Save, but drops what is no longer wanted even if nothing has committed. It returns a range of keys that holds no record.
+func (a *Archive) Trim(r *replica.Replica) (from, to []byte, _ error) {
+	if err := a.Save(r); err != nil {
+		return nil, nil, err
+	}
+	from, to = a.key(0, 0), a.lastKey()
+	_, err := a.change(r.State(), func(e *edit) error {
+		if len(e.Runs) == 0 || !e.state.Usable() {
+			return nil
+		}
+		defer func() { to = e.Runs[0].GetFirstKey() }()
+		return e.expire()
+	})
+	return from, to, err
 }
 
 func (a *Archive) gather(r *replica.Replica, unlessEmpty bool) (*pb.Run, error) {
@@ -215,11 +233,21 @@ func (e *edit) prepend(r *pb.Record) (more bool, _ error) {
 	if run.GetComplete() || !same(endOf(r), run.GetFrom()) || bytes.Compare(key, run.GetFirstKey()) >= 0 {
 		return false, nil
 	}
+	// Older records can make way afterwards. But to write one that would only be dropped could fill the disk.
+	value := wire.Marshal(r)
+	if e.added == 0 {
+		e.room = e.allowance()
+	}
+	if e.added+int64(len(value)) > e.room {
+		e.finish(run, true, e.room)
+		noteOrigin(run, r)
+		return false, nil
+	}
 	if err := e.cutBack(e.Runs[:len(e.Runs)-1], key, run.GetFirstKey()); err != nil {
 		return false, err
 	}
-	value := wire.Marshal(r)
 	e.batch.Set(key, value)
+	e.added += int64(len(value))
 	run.From, run.FirstKey, e.Bytes = startOf(r), key, e.Bytes+int64(len(value))
 	if run.GetFrom().GetPosition() != r.GetPosition() {
 		run.FromTimeMs, run.FromTenure = 0, 0

@@ -20,3 +20,11 @@ func FootprintOf(s *pb.Step) programs.Footprint {
 	}
 	return engine.ClaimOf(rows, programs.DecodeVacated(s.GetVacated()))
 }
+
+// trustedFootprint is FootprintOf for a reader that doesn't rely on an old step's rows.
+func trustedFootprint(s *pb.Step) programs.Footprint {
+	if s.Footprint == nil {
+		return programs.EveryValue()
+	}
+	return FootprintOf(s)
+}

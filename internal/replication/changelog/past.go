@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"slices"
 
 	"github.com/strandline/strandline/internal/disk/pages"
 	pb "github.com/strandline/strandline/internal/replication/changelog/changelogpb"
@@ -28,8 +29,11 @@ func NewPast(snapshot pages.Source, position uint64, sum pages.Checksum, tmp eng
 	return p
 }
 
-// Rewind goes back to a position. It is called once.
-func (p *Past) Rewind(ctx context.Context, ask Ask, to uint64) error {
+// Visit is shown a commit that is being taken back, between its two states.
+type Visit func(position uint64, step *pb.Step, before, after pages.Source) error
+
+// Rewind goes back to a position. It is called once. each may be nil.
+func (p *Past) Rewind(ctx context.Context, ask Ask, to uint64, each Visit) error {
 	if to > p.position {
 		return errUnreached(to, p.position)
 	}
@@ -43,7 +47,7 @@ func (p *Past) Rewind(ctx context.Context, ask Ask, to uint64) error {
 		if len(records) == 0 || records[0].GetAfter() != uint64(p.sum) || records[0].GetPosition() != p.position {
 			return errBroken
 		}
-		if err := p.undo(records[0]); err != nil {
+		if err := p.undo(records[0], each); err != nil {
 			return err
 		}
 	}
@@ -51,9 +55,13 @@ func (p *Past) Rewind(ctx context.Context, ask Ask, to uint64) error {
 }
 
 // undo takes back all of a record's steps. The voter has left out any that are to stay, and then the checksum before them.
-func (p *Past) undo(r *pb.Record) error {
-	for i := len(r.GetSteps()) - 1; i >= 0; i-- {
-		changes, sum, err := pages.Decode(p, p.sum, r.GetSteps()[i].GetUndo())
+func (p *Past) undo(r *pb.Record, each Visit) error {
+	for _, step := range slices.Backward(r.GetSteps()) {
+		changes, sum, err := pages.Decode(p, p.sum, step.GetUndo())
+		if err == nil && each != nil && IsCommit(step) {
+			err = each(p.position, step, pages.Overlay{Base: p, Changes: changes}, p)
+			p.position--
+		}
 		if err != nil {
 			return err
 		}

@@ -12,6 +12,8 @@ import (
 
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/disk/pages"
+	"github.com/strandline/strandline/internal/sql/caps"
+	"github.com/strandline/strandline/internal/sql/programs"
 )
 
 // The stated limits on the rows of a [Difference].
@@ -35,13 +37,13 @@ type ObjectChange struct{ Type, Name, Old, New string }
 
 var errTooDifferent = failure.New(failure.TooLarge, "too many rows differ")
 
-// DifferenceOf compares two states. It reads every page of each table, and the rows of those in which any differs.
-func DifferenceOf(ctx context.Context, before, after pages.Source) (Difference, error) {
+// DifferenceOf compares two states. The footprint of what lies between them spares it most of the rows that are the same.
+func DifferenceOf(ctx context.Context, before, after pages.Source, footprint programs.Footprint) (Difference, error) {
 	var first [2]pages.Page
 	if err := cmp.Or(before.Read(0, &first[0]), after.Read(0, &first[1])); err != nil {
 		return Difference{}, err
 	}
-	var d differ
+	d := differ{footprint: footprint}
 	d.Migrates = userVersion(first[0][:]) != userVersion(first[1][:])
 	for i, src := range []pages.Source{before, after} {
 		c, err := openConn(src, "")
@@ -60,8 +62,9 @@ func DifferenceOf(ctx context.Context, before, after pages.Source) (Difference, 
 
 type differ struct {
 	Difference
-	states [2]*conn // before and after
-	bytes  int
+	states    [2]*conn // before and after
+	bytes     int
+	footprint programs.Footprint
 }
 
 func (d *differ) compare() error {
@@ -96,31 +99,56 @@ func (d *differ) compare() error {
 
 func (d *differ) compareTable(name string, isNew bool, oldRoot, root uint32) error {
 	before, after := d.states[0], d.states[1]
+	t, err := after.storedTable(name)
+	if err != nil {
+		return err
+	}
+	suspect := programs.WholeTable(caps.Fold(name), programs.MaybeWritten)
 	if !isNew && oldRoot == root {
-		if same, err := sameTree(before.file.base, after.file.base, root); same || err != nil {
+		if suspect.Rows, err = d.suspectRows(t, suspect, root); len(suspect.Rows) == 0 || err != nil {
 			return err
 		}
 	}
-	t, err := after.storedTable(name)
 	if t == nil {
-		return cmp.Or[error](err, errTooDifferent)
+		return errTooDifferent
 	}
 	if isNew {
-		return after.eachRow(t, func(row []any) error { return d.add(RowChange{Table: t, New: row}) })
+		return after.eachRow(t, suspect.Rows, func(row []any) error { return d.add(RowChange{Table: t, New: row}) })
 	}
-	err = before.eachRow(t, func(old []any) error {
+	err = before.eachRow(t, suspect.Rows, func(old []any) error {
 		row, err := after.find(t, old)
 		return cmp.Or(err, d.add(RowChange{t, old, row}))
 	})
 	if err != nil {
 		return err
 	}
-	return after.eachRow(t, func(row []any) error {
+	return after.eachRow(t, suspect.Rows, func(row []any) error {
 		if old, err := before.find(t, row); old != nil || err != nil {
 			return err
 		}
 		return d.add(RowChange{Table: t, New: row})
 	})
+}
+
+// suspectRows returns those of a whole table's rows that may differ.
+func (d *differ) suspectRows(t *StoredTable, whole programs.Patch, root uint32) ([]programs.RowRange, error) {
+	before, after := d.states[0].file.base, d.states[1].file.base
+	var suspect programs.Patch
+	for _, p := range d.footprint {
+		if p.Meets(whole) {
+			suspect.Rows = append(suspect.Rows, p.Rows...)
+		}
+	}
+	if t == nil || !t.HasRowID || isSystem(t.Name) || slices.Contains(suspect.Rows, whole.Rows[0]) {
+		if same, err := sameTree(before, after, root); same || err != nil {
+			return nil, err
+		}
+		return whole.Rows, nil
+	}
+	inserted, err := idsInChangedLeaves(before, after, root)
+	suspect.Rows = append(suspect.Rows, inserted...)
+	suspect.Sort()
+	return suspect.Rows, err
 }
 
 func (d *differ) add(change RowChange) error {
@@ -134,19 +162,30 @@ func (d *differ) add(change RowChange) error {
 	return nil
 }
 
-func (c *conn) eachRow(t *StoredTable, visit func([]any) error) error {
+// eachRow visits the rows with some ids. A table that has none is given the one range of all.
+func (c *conn) eachRow(t *StoredTable, ids []programs.RowRange, visit func([]any) error) error {
+	query := t.query
+	if t.HasRowID {
+		query += " WHERE " + t.Columns[0] + " BETWEEN ? AND ?"
+	}
 	c.trusted = true
-	stmt, _, err := c.db.Prepare(t.query)
+	stmt, _, err := c.db.Prepare(query)
 	if c.trusted = false; err != nil {
 		return fmt.Errorf("read %s: %w", t.Name, err)
 	}
-	for err == nil && stmt.Step() {
-		row := make([]any, len(t.Columns))
-		if err = readColumns(stmt, row); err == nil {
-			err = visit(row)
+	for ; len(ids) > 0 && err == nil; ids = ids[1:] {
+		if t.HasRowID {
+			err = cmp.Or(stmt.Reset(), stmt.BindInt64(1, ids[0].Low), stmt.BindInt64(2, ids[0].High))
 		}
+		for err == nil && stmt.Step() {
+			row := make([]any, len(t.Columns))
+			if err = readColumns(stmt, row); err == nil {
+				err = visit(row)
+			}
+		}
+		err = cmp.Or(err, stmt.Err())
 	}
-	return cmp.Or(err, stmt.Err()) // closing the connection ends the statement
+	return err // closing the connection ends the statement
 }
 
 func readColumns(stmt *sqlite3.Stmt, row []any) error {

@@ -12,7 +12,7 @@ import (
 
 func spellChanges(changes []RowChange) (spelt []string) {
 	for _, r := range changes {
-		spelt = append(spelt, fmt.Sprintf("%s %v to %v, as %x", r.Table.Name, r.Old, r.New, r.appendValues(nil)))
+		spelt = append(spelt, fmt.Sprintf("%v, with %d and %d values: %x", r.Table.Name, len(r.Old), len(r.New), r.appendValues(nil)))
 	}
 	slices.Sort(spelt)
 	return spelt
@@ -25,14 +25,18 @@ func (s *testStrand) checkRecordOf(text string) bool {
 	s.writer.BeginStep()
 	_ = s.try(admin, text) // a failure must leave an empty record
 	step := s.writer.TakeSteps()[0]
-	d, err := DifferenceOf(background, before, s.head)
+	d, err := DifferenceOf(background, before, s.head, programs.EveryValue())
 	must(s.t, err)
 	recorded, err := DecodeChanges(step.Rows)
 	must(s.t, err)
 	if got, want := spellChanges(recorded), spellChanges(d.Rows); !step.Unrecorded && !slices.Equal(got, want) {
-		s.t.Fatalf("%s\nrecorded %q\n but did %q", text, got, want)
+		s.t.Fatalf("%s\nrecorded %.200q\n but did %.200q", text, got, want)
 	}
 	footprint := programs.DecodeFootprint(step.Footprint)
+	narrowed, err := DifferenceOf(background, before, s.head, footprint)
+	if got, want := spellChanges(narrowed.Rows), spellChanges(d.Rows); err != nil || !slices.Equal(got, want) {
+		s.t.Fatalf("%s\nby its footprint did %.200q (%v)\n but in fact %.200q", text, got, err, want)
+	}
 	for _, r := range slices.DeleteFunc(d.Rows, func(r RowChange) bool { return r.Old == nil }) {
 		value := r.Claim(nil)
 		columns := value.Columns
@@ -75,6 +79,7 @@ func TestARecordIsTheDifferenceBetweenItsStates(t *testing.T) {
 		"REPLACE INTO keyed(id, n) VALUES (#, #)", "UPDATE OR IGNORE keyed SET n = n + #", "DELETE FROM keyed WHERE n = #", "UPDATE OR REPLACE keyed SET id = # WHERE n = #",
 		"REPLACE INTO bare(v, weight, name) VALUES (#, #, 'a')", "INSERT INTO bare(v, weight, name) VALUES (#, #, 'A') ON CONFLICT DO UPDATE SET v = #",
 		"UPDATE OR REPLACE bare SET name = upper(name), weight = # WHERE v < #", "DELETE FROM bare WHERE v < #",
+		"REPLACE INTO plain(rowid, a) SELECT (value - 20) << #*6, zeroblob(#00) FROM generate_series(1, 40)", "UPDATE keyed SET note = printf('%9000d', #)",
 		"INSERT INTO words VALUES ('plum #')", "DELETE FROM words WHERE rowid = #", "REPLACE INTO spans VALUES (#, #, 1#)",
 	}
 	trials := []string{
@@ -111,7 +116,7 @@ func TestTheNamesOfColumnsDoNotCountTowardsADifferencesSize(t *testing.T) {
 	s := newStrand(t, "CREATE TABLE t("+strings.Repeat("n", 4000)+")")
 	before := s.head.clone()
 	s.exec("INSERT INTO t SELECT value FROM generate_series(1, 10000)")
-	if d, err := DifferenceOf(background, before, s.head); err != nil || len(d.Rows) != 10000 {
+	if d, err := DifferenceOf(background, before, s.head, programs.EveryValue()); err != nil || len(d.Rows) != 10000 {
 		t.Errorf("it has %d rows: %v", len(d.Rows), err)
 	}
 }

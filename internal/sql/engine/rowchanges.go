@@ -196,6 +196,9 @@ func (r RowChange) appendValues(b []byte) []byte {
 	return b
 }
 
+// EncodeChanges is the reverse of [DecodeChanges].
+func EncodeChanges(changes []RowChange) []byte { return appendChanges(nil, changes) }
+
 // DecodeChanges reads the rows of a [Step].
 func DecodeChanges(encoded []byte) (changes []RowChange, _ error) {
 	var t *StoredTable

@@ -40,23 +40,51 @@ func MetKeyAction(err error) bool {
 	return errors.Is(err, failure.Rejected) && strings.Contains(err.Error(), reasonKeyAction)
 }
 
+// MetTakenValue reports whether an undo was rejected because of a UNIQUE constraint.
+func MetTakenValue(err error) bool {
+	e, ok := errors.AsType[*failure.Error](err)
+	return ok && e.SQLite == int(sqlite3.CONSTRAINT_UNIQUE) || ok && e.SQLite == int(sqlite3.CONSTRAINT_PRIMARYKEY)
+}
+
+// UndoWay is how an undo puts rows back. Each way gets past more than the one before it, and costs more.
+type UndoWay int
+
+const (
+	// RowByRow reverses each change with one statement.
+	RowByRow UndoWay = iota
+	// WithKeysOff sets off no foreign key's action, but then has every key of the strand checked.
+	WithKeysOff
+	// SettingAside also takes all updated rows out before it puts any back, since they may have swapped unique values.
+	SettingAside
+)
+
 // UndoProgram returns the program that undoes the commit of some changes.
-// With keysOff it sets off no foreign key's action, but then has every key of the strand checked.
-func UndoProgram(undo programs.Undo, changes []RowChange, keysOff bool) ([]byte, error) {
-	statements := []programs.Statement{{SQL: "PRAGMA defer_foreign_keys = ON"}}
+func UndoProgram(undo programs.Undo, changes []RowChange, way UndoWay) ([]byte, error) {
+	statements, written := []programs.Statement{{SQL: "PRAGMA defer_foreign_keys = ON"}}, len(changes)
 	for _, r := range changes {
 		statements = append(statements, r.mustStand(r.String()+" has changed since"))
 	}
-	// Deleting comes first and inserting last, so that no key is taken twice.
-	for _, now := range []func(RowChange) bool{
-		func(r RowChange) bool { return r.Old == nil }, func(r RowChange) bool { return r.Old != nil && r.New != nil }, func(r RowChange) bool { return r.New == nil },
-	} {
-		for _, r := range slices.Backward(changes) {
-			if now(r) {
-				statements = append(statements, r.reversal())
+	var deletions, updates, insertions []programs.Statement
+	aside := map[string]string{}
+	for _, r := range slices.Backward(changes) {
+		switch {
+		case r.Old == nil:
+			deletions = append(deletions, r.reversal())
+		case r.New == nil:
+			insertions = append(insertions, r.reversal())
+		case way != SettingAside:
+			updates = append(updates, r.reversal())
+		default:
+			t := r.Table
+			if aside[t.Name] == "" {
+				aside[t.Name] = fmt.Sprintf(`temp."set aside by undo %d"`, len(aside))
+				updates = append(updates, programs.Statement{SQL: "CREATE TABLE " + aside[t.Name] + "(" + quoteAll(t.Columns) + ")"})
+				insertions = append(insertions, programs.Statement{SQL: t.insertion() + " SELECT * FROM " + aside[t.Name]})
 			}
+			updates, written = append(updates, r.copyReversed(aside[t.Name]), RowChange{Table: t, New: r.New}.reversal()), written+2
 		}
 	}
+	statements = slices.Concat(statements, deletions, updates, insertions) // in this order no key is taken twice
 	// If each row is as it was, and there were only so many changes, then no other row has changed. The count alone
 	// won't do: an action may have deleted a row that was to be updated.
 	for _, r := range changes {
@@ -64,8 +92,8 @@ func UndoProgram(undo programs.Undo, changes []RowChange, keysOff bool) ([]byte,
 			statements = append(statements, RowChange{r.Table, r.New, r.Old}.mustStand(reasonKeyAction))
 		}
 	}
-	statements = append(statements, programs.Statement{SQL: "SELECT require(total_changes() = ?, ?)", Args: []any{len(changes), reasonKeyAction}})
-	return programs.OneShot(statements, programs.OneShotOptions{Undoes: undo, ForeignKeysOff: keysOff})
+	statements = append(statements, programs.Statement{SQL: "SELECT require(total_changes() = ?, ?)", Args: []any{written, reasonKeyAction}})
+	return programs.OneShot(statements, programs.OneShotOptions{Undoes: undo, ForeignKeysOff: way != RowByRow})
 }
 
 func (r RowChange) mustStand(reason string) programs.Statement {
@@ -132,10 +160,29 @@ func (r RowChange) reversal() programs.Statement {
 	case r.Old == nil:
 		return programs.Statement{SQL: "DELETE FROM " + table + " WHERE " + key, Args: args}
 	case r.New == nil:
-		return programs.Statement{
-			SQL: "INSERT OR ABORT INTO " + table + "(" + quoteAll(r.Table.Columns) + ") VALUES (?" + strings.Repeat(", ?", len(r.Old)-1) + ")", Args: r.Old,
-		}
+		return programs.Statement{SQL: r.Table.insertion() + " VALUES (?" + strings.Repeat(", ?", len(r.Old)-1) + ")", Args: r.Old}
 	}
 	set, values := r.terms(r.changed(), r.Old, " = ?", ", ")
 	return programs.Statement{SQL: "UPDATE OR ABORT " + table + " SET " + set + " WHERE " + key, Args: append(values, args...)}
+}
+
+func (t *StoredTable) insertion() string {
+	return "INSERT OR ABORT INTO main." + sqlite3.QuoteIdentifier(t.Name) + "(" + quoteAll(t.Columns) + ")"
+}
+
+// copyReversed copies an updated row to another table, with its old values where the commit changed it.
+func (r RowChange) copyReversed(to string) programs.Statement {
+	var values []string
+	var old []any
+	for place, column := range r.Table.Columns {
+		if sameValue(r.Old[place], r.New[place]) {
+			values = append(values, sqlite3.QuoteIdentifier(column))
+		} else {
+			values, old = append(values, "?"), append(old, r.Old[place])
+		}
+	}
+	key, args := r.byKey()
+	return programs.Statement{
+		SQL: "INSERT INTO " + to + " SELECT " + strings.Join(values, ", ") + " FROM main." + sqlite3.QuoteIdentifier(r.Table.Name) + " WHERE " + key, Args: append(old, args...),
+	}
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/strandline/strandline/internal/replication/changelog/changelogpb"
 	"github.com/strandline/strandline/internal/replication/replica"
 	"github.com/strandline/strandline/internal/trust/council"
+	"github.com/strandline/strandline/internal/trust/roster"
 )
 
 // archiving is a voter's part in the changelog. A strand that has never kept one has no archive.
@@ -28,6 +29,9 @@ type archiving struct {
 	mending atomic.Bool
 	// mendedFor is the replica's configuration when gaps were last filled. A copy of pages or a new seat brings another.
 	mendedFor atomic.Pointer[wire.Config]
+	erasing   atomic.Bool
+	// erasedFor is the setting to which the archive was last cut down.
+	erasedFor atomic.Pointer[roster.Changelog]
 	// opened says that the replica is there to be asked.
 	opened atomic.Bool
 }
@@ -59,7 +63,10 @@ func (s *Strand) hasKeptChangelog(state *replica.State) bool {
 // openArchive has it counted against the host's quota.
 func (s *Strand) openArchive() {
 	if s.archiving.opened.Store(true); s.hasKeptChangelog(s.Replica.State()) {
-		_, _ = s.Archive().Contents() // its next use reports any trouble
+		contents, _ := s.Archive().Contents() // its next use reports any trouble
+		if kept := s.Replica.State().Roster.Changelog; kept.Keep != 0 || contents.GetBytes() == 0 {
+			s.archiving.erasedFor.Store(&kept)
+		}
 	}
 }
 
@@ -80,6 +87,37 @@ func (s *Strand) saveRecords(state *replica.State) error {
 	}
 	s.MendArchiveSoon()
 	return s.Archive().Disk.Sync()
+}
+
+// EraseArchiveSoon carries out a change of how long records are kept. The next checkpoint may be a day away.
+func (s *Strand) EraseArchiveSoon() {
+	state, last := s.Replica.State(), s.archiving.erasedFor.Load()
+	if !state.Usable() || !s.hasKeptChangelog(state) || last != nil && *last == state.Roster.Changelog {
+		return
+	}
+	s.Chore(&s.archiving.erasing, func(context.Context) error {
+		err := s.TrimArchive()
+		if err == nil {
+			s.archiving.erasedFor.Store(new(state.Roster.Changelog))
+		}
+		if err == nil && state.Roster.Changelog.Keep == 0 {
+			s.Replica.Settle() // whose log has the latest records
+		}
+		return err
+	})
+}
+
+// TrimArchive drops the records that are no longer wanted, or have no room, and frees their disk.
+func (s *Strand) TrimArchive() error {
+	if stores, _ := s.keepLog(s.Replica.State()); !stores {
+		return nil
+	}
+	from, to, err := s.Archive().Trim(s.Replica)
+	if err != nil {
+		return err
+	}
+	_ = s.Device.Disk.ShrinkRecords(from, to) // or it is freed as more is written
+	return nil
 }
 
 func unlessFull(err error) error {

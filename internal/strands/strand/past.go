@@ -13,6 +13,7 @@ import (
 	"github.com/strandline/strandline/internal/replication/replica"
 	"github.com/strandline/strandline/internal/sql/engine"
 	"github.com/strandline/strandline/internal/state/local"
+	"github.com/strandline/strandline/internal/transactions/localtxn"
 )
 
 // AskChangelog puts queries to the voters.
@@ -43,20 +44,40 @@ func (s *Strand) HistoryLacking(ctx context.Context, device ids.Device) (uint64,
 }
 
 // AtPosition lends fn the strand's pages as they were at a position, and the mark of their export.
-func (s *Strand) AtPosition(ctx context.Context, position uint64, fn func(engine.Base, engine.Mark) error) (err error) {
+func (s *Strand) AtPosition(ctx context.Context, position uint64, fn func(engine.Base, engine.Mark) error) error {
+	return s.withPast(ctx, func(r *localtxn.Reading, past *changelog.Past) error {
+		if err := past.Rewind(ctx, s.AskChangelog(), position, nil); err != nil {
+			return err
+		}
+		mark, err := s.markAt(r, position)
+		if err != nil {
+			return err
+		}
+		return fn(engine.Base{Strand: s.ID(), Pages: past, Provisional: true}, mark)
+	})
+}
+
+// Differences returns a way to find the rows of commits that have none on record.
+func (s *Strand) Differences() *changelog.Differences {
+	return &changelog.Differences{Temp: s.tempSpace(), Walk: func(ctx context.Context, to uint64, each changelog.Visit) error {
+		return s.withPast(ctx, func(_ *localtxn.Reading, past *changelog.Past) error {
+			return past.Rewind(ctx, s.AskChangelog(), to, each)
+		})
+	}}
+}
+
+// withPast lends fn a past that starts at a fresh read.
+func (s *Strand) withPast(ctx context.Context, fn func(*localtxn.Reading, *changelog.Past) error) (err error) {
 	r, err := s.Read(ctx, Fresh)
 	if err != nil {
 		return err
 	}
 	defer r.Release()
-	past := changelog.NewPast(r.Base.Pages, r.Env.Position, r.Snapshot.Checksum, engine.TempSpace{Dir: s.local.Device.Pool.TempDir(), Room: s.local.Device.Disk.SpareForTemp})
+	past := changelog.NewPast(r.Base.Pages, r.Env.Position, r.Snapshot.Checksum, s.tempSpace())
 	defer func() { err = errors.Join(err, past.Close()) }()
-	if err := past.Rewind(ctx, s.AskChangelog(), position); err != nil {
-		return err
-	}
-	mark, err := s.markAt(r, position)
-	if err != nil {
-		return err
-	}
-	return fn(engine.Base{Strand: s.ID(), Epoch: r.Base.Epoch, Pages: past, Provisional: true}, mark)
+	return fn(r, past)
+}
+
+func (s *Strand) tempSpace() engine.TempSpace {
+	return engine.TempSpace{Dir: s.local.Device.Pool.TempDir(), Room: s.local.Device.Disk.SpareForTemp}
 }

@@ -65,6 +65,7 @@ func (s *steward) adjust() {
 		s.Chore(&s.reportingCopy, s.reportCopy)
 	}
 	s.MendArchiveSoon()
+	s.EraseArchiveSoon()
 	if s.owesAlias() {
 		s.Chore(&s.aliasing, s.recordAlias)
 	}
