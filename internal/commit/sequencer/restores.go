@@ -13,11 +13,12 @@ import (
 	"github.com/strandline/strandline/internal/trust/roster"
 )
 
-// noteRestore records, in the same batch, which commits the one that was just made has undone. Its file bore the given mark.
+// noteRestore records, in the same batch, which commits the one that was just made has undone.
 //
 // Those are all since the mark's position, provided that the file is this history's state at that position. After a recovery
 // or a rollback it may be another's, with commits that this one lacks, or has made again at later positions.
-func (h *head) noteRestore(j *job, mark engine.Mark) error {
+func (h *head) noteRestore(j *job, file engine.Restored) error {
+	mark := file.Mark
 	if err := h.signTenure(); err != nil {
 		return err
 	}

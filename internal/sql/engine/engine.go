@@ -70,6 +70,6 @@ type Outcome struct {
 	Wrote bool
 	// UsedClock reports that a [Pool.Trial] asked for the time.
 	UsedClock bool
-	// Restored is set if a [Writer] has committed a restore. It is zero unless the file was an export, and unchanged.
-	Restored *Mark
+	// Restored is set if a [Writer] has committed a restore.
+	Restored *Restored
 }

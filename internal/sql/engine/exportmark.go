@@ -17,6 +17,14 @@ type Mark struct {
 	Position uint64
 	// Tenure is the one that committed the position. After a recovery or a rollback, another commit may have the same position.
 	Tenure uint64
+	// Queues says how far each device's queued writes had got, as package sequencer encodes it.
+	Queues string
+}
+
+// Restored describes the file that a restore has put back.
+type Restored struct {
+	// Mark is zero unless it was an export, and unchanged. Claimed is the one that it bore, even as a dump or after an edit.
+	Mark, Claimed Mark
 }
 
 const markTable = "strand_export"
@@ -29,11 +37,13 @@ func (m Mark) seal() []byte {
 	return binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(fields)|1<<31) // which no copy reaches by counting
 }
 
+// writeMark also repeats the two settings of the header that are the application's, since a dump keeps only tables.
 func (f *plainFile) writeMark(m Mark) error {
 	if m == (Mark{}) {
 		return nil
 	}
-	return f.exec(fmt.Sprintf(`CREATE TABLE %s AS SELECT %d AS position, %d AS tenure`, markTable, int64(m.Position), int64(m.Tenure)))
+	return f.exec(fmt.Sprintf(`CREATE TABLE %s AS SELECT %d AS position, %d AS tenure, x'%x' AS queues, user_version, application_id
+		FROM pragma_user_version, pragma_application_id`, markTable, int64(m.Position), int64(m.Tenure), m.Queues))
 }
 
 // sealFile must follow SQLite's last write to an export.
@@ -50,15 +60,42 @@ func (m Mark) sealFile(path string) error {
 	return errors.Join(first, second, file.Sync(), file.Close())
 }
 
-// readMark returns the mark of a copy of an export, if the original's header shows that it is unchanged.
-func (f *plainFile) readMark(header string) Mark {
+// readMark returns the mark that a file bears, even if it has been edited since, or is a dump.
+func (f *plainFile) readMark() (m Mark) {
 	rows, _ := f.query(`SELECT position, tenure FROM ` + markTable) // any other file has none
-	if len(rows) != 1 || len(header) < changeCounter {
-		return Mark{}
+	if len(rows) != 1 {
+		return m
 	}
-	m := Mark{uint64(integer(rows[0][0])), uint64(integer(rows[0][1]))}
-	if !strings.HasPrefix(header[changeCounter:], string(m.seal())) {
-		return Mark{}
+	m.Position, m.Tenure = uint64(integer(rows[0][0])), uint64(integer(rows[0][1]))
+	if rows, _ = f.query(`SELECT queues FROM ` + markTable); len(rows) == 1 { // an earlier release's lacks the column
+		queues, _ := rows[0][0].([]byte)
+		m.Queues = string(queues)
 	}
 	return m
+}
+
+// seals reports whether a file's header shows that it is unchanged since it got the mark.
+func (m Mark) seals(header string) bool {
+	return len(header) >= changeCounter && strings.HasPrefix(header[changeCounter:], string(m.seal()))
+}
+
+// settleDump gives a file that a script has built the settings that its mark repeats, unless the script has set them itself.
+// It reports whether either has said what the user_version is.
+func (f *plainFile) settleDump() (hasVersion bool, _ error) {
+	for _, name := range []string{"user_version", "application_id"} {
+		if rows, _ := f.query(`SELECT ` + name + ` FROM ` + markTable); len(rows) == 1 && !f.pragmasSet[name] { // as above
+			if err := f.exec(fmt.Sprintf("PRAGMA %s = %d", name, integer(rows[0][0]))); err != nil {
+				return false, err
+			}
+			f.notePragma(name)
+		}
+	}
+	return f.pragmasSet["user_version"], nil
+}
+
+func (f *plainFile) notePragma(name string) {
+	if f.pragmasSet == nil {
+		f.pragmasSet = map[string]bool{}
+	}
+	f.pragmasSet[strings.ToLower(name)] = true
 }

@@ -74,6 +74,10 @@ type origin struct {
 	// mark is set if it is an export that is unchanged, and sound if nothing in that was in quarantine.
 	mark  Mark
 	sound bool
+	// claimed is the mark that it bears, changed or not.
+	claimed Mark
+	// lacksVersion says that it is a script which doesn't say what its user_version is.
+	lacksVersion bool
 }
 
 // readOrigin describes the file of which f is a copy, given that file's header.
@@ -82,10 +86,13 @@ func (f *plainFile) readOrigin(header string) (origin, error) {
 	if !exported {
 		return origin{}, err
 	}
-	mark := f.readMark(header)
+	mark, claimed := Mark{}, f.readMark()
+	if claimed.seals(header) {
+		mark = claimed
+	}
 	suspects, unlisted := f.query(`SELECT 1 FROM ` + quarantineView)
 	members, err := f.query(`SELECT id FROM strand_members`)
-	return origin{exported: true, members: members, mark: mark, sound: mark != Mark{} && unlisted == nil && len(suspects) == 0}, err
+	return origin{exported: true, members: members, mark: mark, claimed: claimed, sound: mark != Mark{} && unlisted == nil && len(suspects) == 0}, err
 }
 
 func importInto(ctx context.Context, path, target string, tmp TempSpace) (o origin, err error) {
@@ -98,8 +105,14 @@ func importInto(ctx context.Context, path, target string, tmp TempSpace) (o orig
 	peeked, _ := script.Peek(validFor) // a shorter file is a script
 	header := string(peeked)
 	isScript := !strings.HasPrefix(header, sqliteMagic)
+	hasVersion := !isScript
 	if isScript {
-		err = withFile(ctx, target, "rwc", func(f *plainFile) error { return tmp.bounding(f, func() error { return f.runScript(script) }) })
+		err = withFile(ctx, target, "rwc", func(f *plainFile) (err error) {
+			if err = tmp.bounding(f, func() error { return f.runScript(script) }); err == nil {
+				hasVersion, err = f.settleDump()
+			}
+			return err
+		})
 		if err == nil {
 			err = withFile(ctx, target, "rwc", (*plainFile).checkUsable)
 		}
@@ -116,6 +129,7 @@ func importInto(ctx context.Context, path, target string, tmp TempSpace) (o orig
 			if o, err = f.readOrigin(header); err != nil {
 				return err
 			}
+			o.lacksVersion = !hasVersion
 			ambiguous := column.hasAmbiguousDefault
 			if !isScript && !o.exported {
 				ambiguous = column.isAmbiguousElsewhere
@@ -236,6 +250,10 @@ func (f *plainFile) authorizeScript(action sqlite3.AuthorizerActionCode, name, v
 		return sqlite3.AUTH_DENY
 	case sqlite3.AUTH_PRAGMA:
 		switch strings.ToLower(name) {
+		case "user_version", "application_id":
+			if value != "" {
+				f.notePragma(name)
+			}
 		case "page_size", "auto_vacuum", "journal_mode", "synchronous", "cache_size", "temp_store_directory", "max_page_count":
 			if value != "" { // R*Tree reads the page size
 				return sqlite3.AUTH_IGNORE

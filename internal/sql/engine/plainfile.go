@@ -21,6 +21,8 @@ import (
 type plainFile struct {
 	db    *sqlite3.Conn
 	world world
+	// pragmasSet has those of the application's settings that a script has given a value.
+	pragmasSet map[string]bool
 }
 
 func fileURI(path, query string) (string, error) {

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -54,11 +55,16 @@ func (c *conn) beginRestore() error {
 		c.db.CreateFunction(noteOrigin, 3, sqlite3.DIRECTONLY, c.noteOrigin))
 }
 
-// noteOrigin is the function by which a restore's program says what its file was.
+// noteOrigin is the function by which a restore's program says what its file was. It is called with the queues and the position
+// that the file claims, and then with its proved mark. A leader that knows only the second call forgets the first.
 const noteOrigin = "strand_restore_of"
 
 func (c *conn) noteOrigin(_ sqlite3.Context, args ...sqlite3.Value) {
-	c.restored = origin{mark: Mark{uint64(args[0].Int64()), uint64(args[1].Int64())}, sound: args[2].Bool()}
+	if args[0].Type() == sqlite3.BLOB {
+		c.restored.claimed = Mark{Queues: string(args[0].RawBlob()), Position: uint64(args[1].Int64())}
+		return
+	}
+	c.restored.mark, c.restored.sound = Mark{Position: uint64(args[0].Int64()), Tenure: uint64(args[1].Int64())}, args[2].Bool()
 }
 
 // finishRestore precedes the commit. The indexes and rows have been built afresh, but FTS5's parts were copied as they are.
@@ -119,7 +125,7 @@ func (b *Backup) Program(ctx context.Context, current pages.Source, position uin
 			return err
 		}
 		r := &restore{file: f, origin: b.origin, suspect: suspect}
-		if err := errors.Join(b.checkOrigin(f), r.listObjects()); err != nil {
+		if err := cmp.Or(b.checkOrigin(f), b.checkVersion(f), r.listObjects()); err != nil {
 			return err
 		}
 		if len(r.wanted) == 0 {
@@ -149,6 +155,16 @@ func (b *Backup) checkOrigin(f *plainFile) error {
 		return failure.New(failure.Invalid, "%s is an export of another strand, with other members: use it with `create --from`", b.path)
 	}
 	return err
+}
+
+// checkVersion refuses to guess how many migrations a script's rows have had. Too low a count would run them again.
+func (b *Backup) checkVersion(f *plainFile) error {
+	held, err := f.query(`PRAGMA held.user_version`)
+	if err != nil || !b.lacksVersion || integer(held[0][0]) == 0 {
+		return err
+	}
+	return failure.New(failure.Invalid, "%s doesn't say how many migrations its tables have had, and the strand has had %d: "+
+		"add the line `PRAGMA user_version = N;` to it, with their number at the time that it was made", b.path, integer(held[0][0]))
 }
 
 // object is a row of a schema.
@@ -232,6 +248,7 @@ func (r *restore) write(guard string, value any, kept map[string]bool) ([]byte, 
 	h := programs.Header{Mode: programs.ModeOneShot, Flags: programs.FlagForeignKeysOff | programs.FlagRestore}
 	r.steps, r.err = programs.StepWriter{Steps: h.Append(nil)}, nil
 	r.add("SELECT require("+guard+" = ?, ?)", value, overtaken)
+	r.add("SELECT "+noteOrigin+"(ifnull(?, x''), ?, 0)", []byte(r.claimed.Queues), int64(r.claimed.Position))
 	r.add("SELECT "+noteOrigin+"(?, ?, ?)", int64(r.mark.Position), int64(r.mark.Tenure), r.sound)
 	each := func(objects []object, kind string, do func(object)) {
 		for _, o := range objects {

@@ -105,7 +105,7 @@ func (w *Writer) runOnce(ctx context.Context, env programs.Env, program []byte, 
 	o := w.conn.runProgram(ctx, env, program, false, b, known)
 	o.Err = asShortage(o.Err)
 	if o.Wrote && w.conn.restoring {
-		o.Restored = new(w.conn.restored.mark)
+		o.Restored = &Restored{Mark: w.conn.restored.mark, Claimed: w.conn.restored.claimed}
 	}
 	if o.Wrote {
 		if o.Undid = w.conn.undoes; w.conn.world.notified != nil {
