@@ -61,7 +61,7 @@ func (n *Node) historiesBesides(known map[string]bool) (strands []*Strand) {
 		if known[id.String()] {
 			continue
 		}
-		if s, err := n.Strand(id.String()); err == nil && s.strand().KeepsHistory() {
+		if s, err := n.Strand(id.String()); err == nil && s.strand().ID() == id && s.strand().KeepsHistory() {
 			strands = append(strands, s)
 		}
 	}

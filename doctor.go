@@ -68,13 +68,13 @@ func (n *Node) Doctor(ctx context.Context) []Finding {
 }
 
 // absentFellows asks a host's fellow voters once for all its guests, in thousands of which each would be waited for.
-func (n *Node) absentFellows(ctx context.Context) func() []ids.Device {
+func (n *Node) absentFellows(ctx context.Context) func() node.Absences {
 	var (
 		asking = task.NewLongLock()
 		asked  bool
-		absent []ids.Device
+		absent node.Absences
 	)
-	return func() []ids.Device {
+	return func() node.Absences {
 		asking.Lock()
 		defer asking.Unlock()
 		if !asked {
@@ -103,7 +103,7 @@ const tolerableClockError = time.Minute
 
 // examine makes a fresh read, which needs all that a commit does, or only calls the voters' roll.
 // Then it looks at what the attempt left behind. absentFellows, unless nil, spares a guest the wait for its voters.
-func (s *Strand) examine(ctx context.Context, wake bool, absentFellows func() []ids.Device) []Finding {
+func (s *Strand) examine(ctx context.Context, wake bool, absentFellows func() node.Absences) []Finding {
 	var err error
 	began, isGuest := time.Now(), s.owner.node().IsGuest(s.strand().Strand)
 	if wake {
@@ -162,7 +162,7 @@ func (s *Strand) examine(ctx context.Context, wake bool, absentFellows func() []
 	}
 	var absent []ids.Device
 	if err == nil && isGuest && absentFellows != nil {
-		absent = absentFellows()
+		absent = absentFellows()[s.strand().ID()]
 	} else if err == nil {
 		absent = s.strand().Absent(ctx, began)
 		findings = append(findings, s.unseated()...)

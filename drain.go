@@ -13,7 +13,7 @@ import (
 // Drain says how far a host is from being empty.
 type Drain struct {
 	Draining bool `json:"draining"`
-	// Remaining counts the pool's strands that this host still holds. At 0, the pool needs it no more.
+	// Remaining counts the pool's strands that this host still holds, and the pool's own while it votes there. At 0, the pool needs it no more.
 	Remaining int `json:"remaining"`
 	// Unpooled names the guests that the pool didn't place here. Only their admins can move them.
 	Unpooled []string `json:"unpooled"`
@@ -53,10 +53,13 @@ func (n *Node) setDraining(ctx context.Context, draining bool) (Drain, error) {
 	case err != nil || d.Draining == draining:
 		return d, err
 	case draining && d.Remaining > 0 && len(others) < pool.Replicas:
-		return Drain{}, failure.New(ErrForbidden, "each strand needs %d hosts, and without this one the pool has %d: its keeper must add another first",
+		return Drain{}, failure.New(ErrForbidden, "each strand needs %d hosts, as does the pool itself, and without this one it has %d: its keeper must add another first",
 			pool.Replicas, len(others))
 	}
+	if _, err = n.wrap(inner, own).change(ctx, roster.Drain(draining)); err != nil {
+		return Drain{}, err
+	}
 	d.Draining = draining
-	_, err = n.wrap(inner, own).change(ctx, roster.Drain(draining))
-	return d, err
+	d.Remaining, _ = inner.SortGuests(p.ID) // it may have been given more until then
+	return d, nil
 }

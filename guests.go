@@ -59,7 +59,7 @@ func (n *Node) Guests(ctx context.Context) (Guests, error) {
 			g.Creator = creator.String()
 		}
 		g.Majority = !g.Removed && part.Poll(ctx) == nil
-		turnout := part.Turnout(absent)
+		turnout := part.Turnout(absent[part.ID()])
 		g.Voters, g.Degraded = turnout.Voters, !g.Removed && (!g.Majority || turnout.Degraded())
 		return []Guest{g}
 	})

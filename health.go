@@ -34,6 +34,7 @@ type Peer struct {
 
 // Health asks the node's fellow voters whether they are there, unless it has in the last ten seconds.
 // It takes three seconds if one is not. Unlike [Node.Doctor], it sends no more for thousands of strands than for a few.
+// It asks at most 512 fellows at a time, so any more take turns.
 func (n *Node) Health(ctx context.Context) (Health, error) {
 	inner := n.node()
 	h, err := inner.Health(ctx)

@@ -106,7 +106,7 @@ func (s *Strand) strand() *part {
 	// Dropping a copy reopens the strand. So do folding, a Forget that is refused at the last moment, and a backup's finding that it has joined again.
 	closed := !p.Use() || isClosed(p.Closed())
 	if reopened := present != p.node || p.Membership().GetEraseCopy() || closed && !p.Removed(); reopened || closed {
-		if next, err := present.Strand(p.ID().String()); err == nil && (reopened || next.Removed()) {
+		if next, err := present.StrandByID(p.ID()); err == nil && (reopened || next.Removed()) {
 			p = &part{next, present}
 			s.part.Store(p)
 		}

@@ -132,4 +132,4 @@ B's reports to the pool would expose a long rollback, as relays' marks do, but n
 
 - A strand that outgrows one host's quota is not moved, and hosts are evened by their number of strands, not by bytes or payments.
 - A pool's address can't be changed, and nor can its `--replace-after`.
-- A guest that a removed host moves counts as brought by that host. A removed host that joins another pool stops moving the first one's guests.
+- A removed host that joins another pool stops moving the first one's guests.

@@ -42,7 +42,8 @@ func newSoleLeader(tb testing.TB) *soleLeader {
 	l.options = Options{
 		NewTask: turns.NewTask,
 		Level:   level.SmallKeys, Term: 2, Pool: engine.NewPool(""), Cores: new(Cores), Intake: new(Intake), Oversized: new(Oversized),
-		Room: ampleRoom{}, Disks: ampleRoom{}, Transients: ampleRoom{}, Logger: slog.New(slog.DiscardHandler), Abandon: func() {},
+		Room: ampleRoom{}, Disks: ampleRoom{}, Transients: ampleRoom{}, Credits: ampleRoom{}, Unasked: ampleRoom{},
+		Logger: slog.New(slog.DiscardHandler), Abandon: func() {},
 		Now: func() (earliest, latest time.Time) { return time.Now(), time.Now() },
 		Send: func(_ ids.Device, _ link.Lane, e *wire.Envelope) {
 			for _, v := range e.GetVerdicts().GetVerdicts() {

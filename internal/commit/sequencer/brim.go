@@ -5,6 +5,7 @@ import (
 
 	"github.com/strandline/strandline/internal/disk/pages"
 	"github.com/strandline/strandline/internal/network/wire"
+	"github.com/strandline/strandline/internal/replication/quota"
 	"github.com/strandline/strandline/internal/sql/caps"
 	"github.com/strandline/strandline/internal/sql/engine"
 )
@@ -67,7 +68,7 @@ func (h *head) measureFullness(j *job, last bool) error {
 	leavesRecord := j.tx.GetKey() != "" || j.submit.GetOrdered() || j.tx.GetCancel() || s.row == 0
 	switch {
 	case size < room || !leavesRecord:
-	case free < recordPages && size >= mark.GetGrown()+overdraft:
+	case free < recordPages && size >= mark.GetGrown()+h.leftOf(overdraft):
 		j.fullness = brimful
 	case free < maxKeptResults/pages.Size+recordPages && keepsResults(j.tx):
 		j.fullness = tight
@@ -100,6 +101,9 @@ func (s *Sequencer) lacksRoom(j *job, allowed caps.Set, before pages.Source, cha
 		want.Used = used
 	}
 	if !grows && !recordsNeedRoom {
+		if j.isLarge(results) && size+uint32(len(results)/pages.Size) > s.Unasked.MaxPages() {
+			s.Room.Refresh(s.ctx, quota.Want{}) // they are stored only if there is room
+		}
 		return used > was && s.lacksDisk(*want, false)
 	}
 	want.Pages = size

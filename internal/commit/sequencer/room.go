@@ -27,11 +27,17 @@ type Room interface {
 
 const adminOverdraft = quota.AdminOverdraft
 
+// leftOf returns what the creator's other strands have left of an overdraft. There is always enough for a small deletion or a cancellation.
+func (s *Sequencer) leftOf(overdraft uint32) uint32 {
+	const least = 2 * recordPages
+	return overdraft - min(quota.Unlimited-s.Credits.MaxPages(), overdraft-least)
+}
+
 // roomFor returns the size to which the voters let a member bring the strand.
 func (s *Sequencer) roomFor(allowed caps.Set) uint32 {
 	room := min(s.Room.MaxPages(), MaxStrandPages)
 	if allowed.Has(caps.Admin) {
-		room += adminOverdraft
+		room += s.leftOf(adminOverdraft)
 	}
 	return room
 }

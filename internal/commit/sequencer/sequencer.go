@@ -55,7 +55,9 @@ type Options struct {
 	Short func(cause error)
 	// Room bounds the strand's size. Disks bounds the pages that it has in use, and has no overdraft for an admin.
 	// Transients bounds the disk that one write takes until it is saved.
-	Room, Disks, Transients Room
+	// Credits falls short of [quota.Unlimited] by the pages of the overdrafts that other strands have taken.
+	// Unasked bounds the size that a write may reach without asking the voters afresh.
+	Room, Disks, Transients, Credits, Unasked Room
 	// Memory is how many bytes the process may have, or 0 if that is not known.
 	Memory int64
 	// Oversized outlives the tenure.

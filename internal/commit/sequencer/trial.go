@@ -84,8 +84,10 @@ func (h *head) runFirst(j *job, env programs.Env) (*wire.Verdict, error) {
 	if j.size() <= inline && j.fullness != brimful && h.disksHold(h.inUse()+uint32(dirtyPages)) {
 		budget := j.budget()
 		budget.Elapsed, budget.MaxDirtyPages, budget.MaxNewBytes = firstBudget, dirtyPages, inline
-		budget.MaxPages = min(budget.MaxPages, h.roomFor(env.Caps), h.ownRoom())
-		if budget.MaxResult = max(inline, maxKeptResults); j.fullness == tight {
+		unasked := min(h.Unasked.MaxPages(), MaxStrandPages)
+		budget.MaxPages = min(budget.MaxPages, h.roomFor(env.Caps), h.ownRoom(), unasked)
+		storable := min(int64(inline), (int64(unasked)-int64(h.writer.Size()))*pages.Size) // as large results are
+		if budget.MaxResult = int(max(storable, maxKeptResults)); j.fullness == tight {
 			budget.MaxResult = smallResults
 		}
 		if outcome := h.writer.Run(env, j.program(), budget); !outcome.OutOfTime && !outcome.OutOfPages && !outcome.OutOfResults {

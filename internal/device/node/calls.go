@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -144,6 +145,8 @@ func (n *Node) serve(from ids.Device, lane link.Lane, s *strand.Strand, call *wi
 		defer end()
 		if enlist := call.GetEnlist(); enlist != nil {
 			respond(new(wire.Reply), n.beEnlisted(ctx, from, enlist))
+		} else if digests := call.GetSharedStrands(); digests != nil && slices.Contains(s.Voters(), from) {
+			respond(n.answerSharedStrands(from, digests))
 		} else {
 			respond(answer(ctx, s, from, call, promise))
 		}

@@ -23,7 +23,7 @@ func (n *Node) deleteSpareCopies() {
 
 // reclaimRoom runs on a host, and deletes the strands that have dismissed it when others grow into their room.
 func (n *Node) reclaimRoom() {
-	n.onEach(n.device.Quota.Crowded(), func() { n.forgetDismissed(ids.Strand{}) })
+	n.onEach(n.device.Quota.Crowded(), func() { n.forgetDismissed(n.device.Quota.Crowds) })
 }
 
 // onEach acts on signals until the node stops. It pauses between them, since a strand that can't be deleted yet keeps signalling.
@@ -38,13 +38,13 @@ func (n *Node) onEach(signals <-chan struct{}, act func()) {
 }
 
 // forgetDismissed wakes no other strand, since anyone whom the host refuses can have it called.
-func (n *Node) forgetDismissed(but ids.Strand) {
+func (n *Node) forgetDismissed(chosen func(ids.Strand) bool) {
 	for _, held := range n.heldStrands() {
 		s := held.strand.Load()
 		if s == nil && held.membership.GetRemoved() {
 			s, _ = n.open(held.slot) // which has logged a failure
 		}
-		if s != nil && s.ID() != but && s.Dismissed() {
+		if s != nil && chosen(s.ID()) && s.Dismissed() {
 			n.deleteDismissed(s)
 		}
 	}

@@ -80,10 +80,7 @@ func (n *Node) MayHaveBrought(device ids.Device, s *strand.Strand) bool {
 
 // IsGuest tells the strands that this node stores for others from those of its own member.
 func (n *Node) IsGuest(s *strand.Strand) bool {
-	if r, err := s.Roster(); err == nil && r.Devices[n.device.Self].Host && r.Pool == nil {
-		return true
-	}
-	return !n.Creator(s).IsZero()
+	return s.Hosted() || !n.Creator(s).IsZero()
 }
 
 func (n *Node) checkBars(id ids.Strand, creator ids.Device) error {

@@ -18,13 +18,14 @@ import (
 )
 
 // An idle strand sends nothing, so nobody notices that one of its voters has died. But a node's strands share few fellow
-// voters, so asking each of those in a few strands tells of them all. That is done only when someone wants to know.
+// voters, so it is enough to ask each of those. That is done only when someone wants to know.
 
 const (
 	// healthLife is how long an answer is used again, so that asking often costs the other voters nothing.
 	healthLife = 10 * time.Second
-	// maxFellows bounds those that are asked, to the ones that share most strands. The rest are mostly founders' phones.
-	maxFellows = 64
+	// The mainFellows that share most strands are listed, and asked each time. The rest are mostly founders' phones.
+	// If there are over maxFellows in all, those take turns.
+	mainFellows, maxFellows = 64, 512
 	// A fellow is absent if it votes in none of so many strands. One strand alone may have a fault of its own there.
 	strandsSampled = 3
 )
@@ -34,7 +35,11 @@ type Health struct {
 	// Degraded strands lack a voter. Fragile ones, which are among those, would stop without another, or have stopped.
 	Strands, Degraded, Fragile int
 	Fellows                    []Fellow
+	Absences                   Absences
 }
+
+// Absences holds the other voters that each strand lacks.
+type Absences map[ids.Strand][]ids.Device
 
 // Fellow is another voter in some of a node's strands.
 type Fellow struct {
@@ -47,6 +52,16 @@ type lastHealth struct {
 	lock     task.LongLock
 	last     atomic.Pointer[datedHealth]
 	scraping atomic.Bool
+	// polls holds what each fellow was last found to be. The lock guards it.
+	polls map[ids.Device]*poll
+}
+
+// poll is the result of asking one fellow.
+type poll struct {
+	at time.Time
+	// absent says that it votes in no strand. Otherwise it votes in all but the lacking.
+	absent  bool
+	lacking map[ids.Strand]bool
 }
 
 type datedHealth struct {
@@ -60,18 +75,16 @@ func (n *Node) Health(ctx context.Context) (Health, error) {
 }
 
 // AbsentFellows asks them anew.
-func (n *Node) AbsentFellows(ctx context.Context) (absent []ids.Device) {
+func (n *Node) AbsentFellows(ctx context.Context) Absences {
 	health, _ := n.healthSince(ctx, time.Now()) // if ctx has ended, so will whatever the caller does next
-	return absentOf(health.Fellows)
+	return health.Absences
 }
 
-func absentOf(fellows []Fellow) (absent []ids.Device) {
-	for _, f := range fellows {
-		if f.Absent {
-			absent = append(absent, f.Device)
-		}
-	}
-	return absent
+// storedStrands lists those of which this node is a voter.
+func (n *Node) storedStrands() []heldStrand {
+	return slices.DeleteFunc(n.heldStrands(), func(s heldStrand) bool {
+		return s.membership.GetRemoved() || !slices.Contains(s.voters(), n.Device()) || n.failureToOpen(s.slot) != nil
+	})
 }
 
 func (n *Node) healthSince(ctx context.Context, since time.Time) (Health, error) {
@@ -82,16 +95,13 @@ func (n *Node) healthSince(ctx context.Context, since time.Time) (Health, error)
 	if last := n.health.last.Load(); last != nil && !last.at.Before(since) {
 		return last.Health, nil
 	}
-	stored := slices.DeleteFunc(n.heldStrands(), func(s heldStrand) bool {
-		return s.membership.GetRemoved() || !slices.Contains(s.voters(), n.Device()) || n.failureToOpen(s.slot) != nil
-	})
-	health := Health{Strands: len(stored), Fellows: n.pollFellows(ctx, stored)}
-	if ctx.Err() != nil { // those who had yet to answer would pass for absent
-		return Health{}, ctx.Err()
+	stored := n.storedStrands()
+	health, err := n.pollFellows(ctx, stored)
+	if err != nil {
+		return Health{}, err
 	}
-	absent := absentOf(health.Fellows)
 	for _, s := range stored {
-		turnout := n.turnoutOf(s, absent)
+		turnout := n.turnoutOf(s, health.Absences[s.id])
 		if turnout.Degraded() {
 			health.Degraded++
 		}
@@ -113,7 +123,8 @@ func (n *Node) turnoutOf(s heldStrand, absent []ids.Device) strand.Turnout {
 	return strand.TurnoutOf(s.voters(), absent, n.Device(), !disk.Full() && disk.Stalled() < timing.Search)
 }
 
-func (n *Node) pollFellows(ctx context.Context, stored []heldStrand) []Fellow {
+// pollFellows fills in all but the counts of strands in trouble. The caller holds the lock.
+func (n *Node) pollFellows(ctx context.Context, stored []heldStrand) (Health, error) {
 	shared := map[ids.Device][]heldStrand{}
 	for _, s := range stored {
 		for _, d := range s.voters() {
@@ -122,24 +133,72 @@ func (n *Node) pollFellows(ctx context.Context, stored []heldStrand) []Fellow {
 	}
 	delete(shared, n.Device())
 	devices := slices.SortedFunc(maps.Keys(shared), func(a, b ids.Device) int { return cmp.Or(len(shared[b])-len(shared[a]), a.Compare(b)) })
-	fellows := make([]Fellow, min(len(devices), maxFellows))
-	answered := make([][strandsSampled]bool, len(fellows))
+	polls := map[ids.Device]*poll{}
+	for _, d := range devices {
+		polls[d] = new(*cmp.Or(n.health.polls[d], new(poll)))
+	}
+	slices.SortStableFunc(devices[min(len(devices), mainFellows):], func(a, b ids.Device) int { return polls[a].at.Compare(polls[b].at) })
 	var asking sync.WaitGroup
-	for i, d := range devices[:len(fellows)] {
-		samples := min(len(shared[d]), strandsSampled)
-		for j := range samples {
-			s := shared[d][j*len(shared[d])/samples]
-			asking.Go(func() {
-				open, err := n.open(s.slot)
-				answered[i][j] = err == nil && !slices.Contains(open.Absent(ctx, time.Now()), d)
-			})
+	for _, d := range devices[:min(len(devices), maxFellows)] {
+		asking.Go(func() { *polls[d] = n.pollFellow(ctx, d, shared[d]) })
+	}
+	if asking.Wait(); ctx.Err() != nil { // those who had yet to answer would pass for absent
+		return Health{}, ctx.Err()
+	}
+	n.health.polls = polls
+	health := Health{Strands: len(stored), Absences: Absences{}}
+	for i, d := range devices {
+		if i < mainFellows {
+			health.Fellows = append(health.Fellows, Fellow{Device: d, Strands: len(shared[d]), Absent: polls[d].absent})
+		}
+		for _, s := range shared[d] {
+			if polls[d].absent || polls[d].lacking[s.id] {
+				health.Absences[s.id] = append(health.Absences[s.id], d)
+			}
 		}
 	}
-	asking.Wait()
-	for i, d := range devices[:len(fellows)] {
-		fellows[i] = Fellow{Device: d, Strands: len(shared[d]), Absent: !slices.Contains(answered[i][:], true)}
+	return health, nil
+}
+
+func (n *Node) pollFellow(ctx context.Context, fellow ids.Device, shared []heldStrand) poll {
+	p := poll{at: time.Now(), lacking: map[ids.Strand]bool{}}
+	voting, lacking := n.sample(ctx, fellow, shared)
+	if p.absent = len(voting) == 0; !p.absent && len(shared) > strandsSampled {
+		// An older program can't be asked. A strand whose voters are changing is disowned for a moment, until it is asked in.
+		if disowned, err := n.disowned(ctx, fellow, voting[0].id, shared); err == nil {
+			if len(lacking) == 0 {
+				_, lacking = n.sample(ctx, fellow, disowned)
+			}
+			if len(lacking) > 0 {
+				lacking = append(lacking, disowned...)
+			}
+		}
 	}
-	return fellows
+	for _, s := range lacking {
+		p.lacking[s.id] = true
+	}
+	return p
+}
+
+// sample probes a few of some strands, and sorts them by whether a fellow has answered as a voter.
+func (n *Node) sample(ctx context.Context, fellow ids.Device, strands []heldStrand) (voting, lacking []heldStrand) {
+	var asking sync.WaitGroup
+	var sorting sync.Mutex
+	samples := min(len(strands), strandsSampled)
+	for i := range samples {
+		s := strands[i*len(strands)/samples]
+		asking.Go(func() {
+			into := &lacking
+			if open, err := n.open(s.slot); err == nil && !slices.Contains(open.Absent(ctx, time.Now()), fellow) {
+				into = &voting
+			}
+			sorting.Lock()
+			defer sorting.Unlock()
+			*into = append(*into, s)
+		})
+	}
+	asking.Wait()
+	return voting, lacking
 }
 
 // scrapeWait is enough for fellows that are there to answer.

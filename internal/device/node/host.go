@@ -109,18 +109,25 @@ func (n *Node) enlist(ctx context.Context, host HostAddress, request *wire.Enlis
 
 // creatorFor checks the token in a request to store a strand, and returns the device against whose share that counts.
 func (n *Node) creatorFor(ctx context.Context, sender ids.Device, request *wire.Enlist) (ids.Device, error) {
-	switch p, _, _ := n.tender.Pool(); { // the zero pool admits nobody
+	switch p, own, _ := n.tender.Pool(); { // the zero pool admits nobody
 	case n.config.Host != nil && hmac.Equal(request.GetToken(), n.hostToken()):
 	case !p.Admits(request.GetToken()):
 		return sender, failure.New(failure.Forbidden, "that device is not a host, or the address is wrong")
 	case p.Host(n.device.Self).Draining:
 		return sender, failure.New(failure.Forbidden, "the host is draining")
-	case p.Host(sender) != nil:
+	case p.Host(sender) != nil || movesGuests(own, sender):
 		n.tender.GiveWay(ctx)
 		first, _ := ids.DeviceFrom(request.GetCreator())
 		return cmp.Or(first, sender), nil
 	}
 	return sender, nil
+}
+
+// movesGuests reports whether a device that a pool's table lacks may once have been in it, and so still has guests to pass on.
+// A keeper that has stopped being a host stays a member.
+func movesGuests(pool *strand.Strand, id ids.Device) bool {
+	r, err := pool.Roster()
+	return err == nil && (r.Devices[id].Host || r.Admits(id))
 }
 
 func (n *Node) beEnlisted(ctx context.Context, sender ids.Device, request *wire.Enlist) (err error) {
@@ -141,7 +148,7 @@ func (n *Node) beEnlisted(ctx context.Context, sender ids.Device, request *wire.
 	if err := n.checkBars(l.Strand, creator); err != nil {
 		return err
 	}
-	if held, err := n.Strand(l.Strand.String()); err == nil {
+	if held, err := n.StrandByID(l.Strand); err == nil {
 		if err := held.Admission().FollowAsHost(ctx, l, sender, n.IsGuest(held)); err != nil {
 			return err
 		}
@@ -158,10 +165,14 @@ func (n *Node) beEnlisted(ctx context.Context, sender ids.Device, request *wire.
 // makeRoom reserves a strand's place, if need be by forgetting strands that have dismissed this host.
 func (n *Node) makeRoom(id ids.Strand, creator ids.Device, bytes int64) error {
 	n.counted.Do(func() { n.Strands() }) // a strand's size is known once it is open
-	if !n.device.Disk.Full() && n.device.Quota.Admit(id, creator, bytes) == nil {
-		return nil
+	inTheWay, err := n.device.Quota.InTheWay(id, creator, bytes)
+	if err != nil {
+		return err
 	}
-	if n.forgetDismissed(id); n.device.Disk.Full() {
+	if full := n.device.Disk.Full(); full || len(inTheWay) > 0 {
+		n.forgetDismissed(func(other ids.Strand) bool { return full && other != id || inTheWay[other] })
+	}
+	if n.device.Disk.Full() {
 		return quota.ErrFull
 	}
 	return n.device.Quota.Admit(id, creator, bytes)

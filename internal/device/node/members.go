@@ -119,7 +119,7 @@ func (n *Node) join(ctx context.Context, j joining) (*strand.Strand, error) {
 	m.NoCopy = j.noCopy
 	n.recall(j.link.Strand)
 	readmitted := false
-	if held, err := n.Strand(j.link.Strand.String()); err == nil {
+	if held, err := n.StrandByID(j.link.Strand); err == nil {
 		history := held.Admission().History()
 		if isMember, err := held.Admission().Revisit(ctx, j.link, j.memberName, j.noCopy, j.creator.IsZero()); err != nil {
 			if held.Admission().History() != history && !held.Removed() {
@@ -248,7 +248,7 @@ func (n *Node) giveUp(s *strand.Strand, hadLeft bool) {
 	}
 	if err := n.erase(s, e); err != nil {
 		n.device.Logger.Debug("a strand that was not joined stays", "cause", err)
-		if kept, err := n.Strand(s.ID().String()); err == nil && !kept.Admission().Joined() {
+		if kept, err := n.StrandByID(s.ID()); err == nil && !kept.Admission().Joined() {
 			kept.NoteRemoval()
 		}
 	}

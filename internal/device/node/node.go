@@ -434,6 +434,15 @@ func (n *Node) Strand(name string) (*strand.Strand, error) {
 	return n.open(slot)
 }
 
+// StrandByID is [Node.Strand] for an id. It never goes by names, which other devices choose.
+func (n *Node) StrandByID(id ids.Strand) (*strand.Strand, error) {
+	slot := n.slotOf(id)
+	if slot == nil {
+		return nil, failure.New(failure.NotFound, "this device is in no strand with the id %s", id)
+	}
+	return n.open(slot)
+}
+
 // Find returns the id of the strand that [Node.Strand] would open.
 func (n *Node) Find(name string) (ids.Strand, error) {
 	slot, err := n.slotCalled(name)
@@ -455,7 +464,7 @@ func (n *Node) slotCalled(name string) (*slot, error) {
 }
 
 func (n *Node) damaged(id ids.Strand) {
-	if s, err := n.Strand(id.String()); err == nil {
+	if s, err := n.StrandByID(id); err == nil {
 		s.Repair()
 	}
 }

@@ -17,8 +17,8 @@ const poolKey = 'y'
 
 func (n *Node) newTender() *placement.Tender {
 	return placement.NewTender(placement.Options{
-		Device: n.device, Guests: n.guestsOf, Enlist: n.enlistForPool,
-		Strand: func(id ids.Strand) (*strand.Strand, error) { return n.Strand(id.String()) },
+		Device: n.device, Relays: n.config.Relays, Guests: n.guestsOf, Enlist: n.enlistForPool,
+		Strand: n.StrandByID,
 		Save:   func(address string) error { return n.record([]byte{poolKey}, []byte(address)) },
 		Saved: func() string {
 			address, _ := n.device.Disk.Get([]byte{poolKey}) // without it, the moves are left to the other hosts
@@ -51,18 +51,27 @@ func (n *Node) guestsOf(id ids.Strand) (guests []pool.Guest) {
 	return guests
 }
 
-// SortGuests counts the guests that a pool has yet to take from this host, and names those that it can't. It opens none.
+// SortGuests counts the strands that a pool has yet to take from this host, its own among them, and names the guests that
+// it can't. It opens none that is dormant.
 func (n *Node) SortGuests(id ids.Strand) (pooled int, others []string) {
 	for _, held := range n.heldStrands() {
-		g, open := held.asGuest(), held.strand.Load()
-		switch arriving := held.dormant.Load() == nil && (open == nil || !open.HasCopy()); {
-		case held.id == id || held.membership.GetRemoved() && open != nil && !open.Spare():
+		broken := n.failureToOpen(held.slot) != nil
+		g, open, dormant := held.asGuest(), held.strand.Load(), held.dormant.Load()
+		isGuest := !n.recordedCreator(held.id).IsZero() || open != nil && open.Hosted() || dormant != nil && dormant.Hosted
+		switch {
+		case held.id == id:
+			if own, err := n.open(held.slot); err != nil || placement.Stores(own, n.device.Self) {
+				pooled++
+			}
+		case open != nil && open.Removed():
+			if open.Spare() { // it is about to be deleted
+				pooled++
+			}
 		case g.Pool == id && slices.Contains(slices.Concat(g.Voting, g.Joining, g.Leaving), n.device.Self):
 			pooled++
-		case n.recordedCreator(held.id).IsZero():
-		case arriving || held.membership.GetRemoved():
-			pooled++
-		default:
+		case !broken && dormant == nil && (open == nil || !open.HasCopy() && !open.KeepsNoCopy() && (isGuest || open.Admission().Joined())):
+			pooled++ // only its copy will tell whose it is
+		case isGuest:
 			others = append(others, held.membership.GetName())
 		}
 	}
@@ -78,7 +87,7 @@ func (n *Node) FindPool(ctx context.Context, address string) (placement.Pool, er
 	if err != nil {
 		return placement.Pool{}, err
 	}
-	return placement.Find(ctx, &n.device.Device.Device, l)
+	return placement.Find(ctx, &n.device.Device.Device, l, n.config.Relays)
 }
 
 // HandOver is [placement.HandOver].

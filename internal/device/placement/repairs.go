@@ -169,7 +169,7 @@ func (r *repairs) findFormer(ctx context.Context) (Pool, error) {
 	if err != nil {
 		return Pool{}, ErrNoPool
 	}
-	found, err, _ := r.finding.Do("", func() (any, error) { return Find(ctx, &r.Device.Device.Device, address) })
+	found, err, _ := r.finding.Do("", func() (any, error) { return Find(ctx, &r.Device.Device.Device, address, r.Relays) })
 	p, _ := found.(Pool)
 	return p, err
 }

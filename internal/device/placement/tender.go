@@ -3,6 +3,7 @@ package placement
 import (
 	"context"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/basics/timing"
+	"github.com/strandline/strandline/internal/disk/kv"
 	"github.com/strandline/strandline/internal/strands/strand"
 	"github.com/strandline/strandline/internal/trust/invite"
 	"github.com/strandline/strandline/internal/trust/pool"
@@ -27,6 +29,8 @@ const (
 // Options connect a [Tender] to its node.
 type Options struct {
 	Device *strand.Device
+	// Relays are the node's own.
+	Relays []string
 	// Strand opens one of the node's strands, and Count says how many there are.
 	Strand func(ids.Strand) (*strand.Strand, error)
 	Count  func() int
@@ -82,6 +86,12 @@ func (t *Tender) Pool() (Pool, *strand.Strand, error) {
 	return Pool{}, nil, ErrNoPool
 }
 
+// Stores reports whether a pool's own strand counts on a host, or is about to.
+func Stores(own *strand.Strand, host ids.Device) bool {
+	r, err := own.Roster()
+	return err != nil || r.Devices[host].Storage || slices.Contains(own.Voters(), host)
+}
+
 // formerPool returns the address of the pool that has removed this host. It goes on moving that pool's guests off itself,
 // since only a guest's own hosts can move it, and a keeper may have removed them all.
 func (t *Tender) formerPool() (invite.Link, error) { return invite.ParsePoolAddress(t.Saved()) }
@@ -125,6 +135,9 @@ func (t *Tender) keepReporting(ctx context.Context) {
 				count, due = t.Count(), now.Add(p.ReportEvery())
 				if trip, err = t.report(ctx, s, trip); err != nil {
 					t.Device.Logger.Debug("this host could not report to its pool", "error", err)
+				}
+				// Only a report has the pool take a draining host's seat, once another has its own.
+				if err != nil || p.Host(t.Device.Self).Draining && Stores(s, t.Device.Self) {
 					due = time.Now().Add(min(p.ReportEvery(), timing.AwaitedRetry))
 				}
 			}
@@ -146,6 +159,9 @@ func (t *Tender) keepReporting(ctx context.Context) {
 // report is given how long the last report took, and returns the same. A host whose disk is full or hung sends none,
 // and so fails as a dead one does.
 func (t *Tender) report(ctx context.Context, s *strand.Strand, last time.Duration) (time.Duration, error) {
+	if t.Device.Disk.Full() { // its reserve would still take the record below
+		return last, kv.ErrFull
+	}
 	address, err := Address(s)
 	if err != nil {
 		return last, err

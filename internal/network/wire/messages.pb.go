@@ -2916,6 +2916,10 @@ type Peer struct {
 	TransientPages uint32 `protobuf:"varint,83,opt,name=transient_pages,json=transientPages,proto3" json:"transient_pages,omitempty"`
 	// How many pages the sender's memory would hold for a write that it led. 0 if that is no limit.
 	MemoryPages uint32 `protobuf:"varint,84,opt,name=memory_pages,json=memoryPages,proto3" json:"memory_pages,omitempty"`
+	// How many pages of the strand's overdrafts its creator's other strands have taken on the sender.
+	DebtPages uint32 `protobuf:"varint,85,opt,name=debt_pages,json=debtPages,proto3" json:"debt_pages,omitempty"`
+	// The size past which the leader must ask for room, since the creator's other strands may be taking the same. 0 for no limit.
+	UnaskedPages uint32 `protobuf:"varint,86,opt,name=unasked_pages,json=unaskedPages,proto3" json:"unasked_pages,omitempty"`
 	// From a leader: whether it keeps the strand from growing past the receiver's room.
 	Curbed    *bool      `protobuf:"varint,22,opt,name=curbed,proto3,oneof" json:"curbed,omitempty"`
 	Challenge *Challenge `protobuf:"bytes,41,opt,name=challenge,proto3" json:"challenge,omitempty"`
@@ -3076,6 +3080,20 @@ func (x *Peer) GetTransientPages() uint32 {
 func (x *Peer) GetMemoryPages() uint32 {
 	if x != nil {
 		return x.MemoryPages
+	}
+	return 0
+}
+
+func (x *Peer) GetDebtPages() uint32 {
+	if x != nil {
+		return x.DebtPages
+	}
+	return 0
+}
+
+func (x *Peer) GetUnaskedPages() uint32 {
+	if x != nil {
+		return x.UnaskedPages
 	}
 	return 0
 }
@@ -3591,6 +3609,7 @@ type Call struct {
 	//	*Call_ResultsAt
 	//	*Call_Changelog
 	//	*Call_PoolTable
+	//	*Call_SharedStrands
 	Request isCall_Request `protobuf_oneof:"request"`
 	// As in Submit.
 	Form uint32 `protobuf:"varint,15,opt,name=form,proto3" json:"form,omitempty"`
@@ -3774,6 +3793,15 @@ func (x *Call) GetPoolTable() []byte {
 	return nil
 }
 
+func (x *Call) GetSharedStrands() []byte {
+	if x != nil {
+		if x, ok := x.Request.(*Call_SharedStrands); ok {
+			return x.SharedStrands
+		}
+	}
+	return nil
+}
+
 func (x *Call) GetForm() uint32 {
 	if x != nil {
 		return x.Form
@@ -3862,6 +3890,10 @@ type Call_PoolTable struct {
 	PoolTable []byte `protobuf:"bytes,90,opt,name=pool_table,json=poolTable,proto3,oneof"` // the token in a pool's address; the reply has the pool's table for its body, and its councils
 }
 
+type Call_SharedStrands struct {
+	SharedStrands []byte `protobuf:"bytes,91,opt,name=shared_strands,json=sharedStrands,proto3,oneof"` // digests of the strands in which the caller counts on the receiver's vote
+}
+
 func (*Call_Pages) isCall_Request() {}
 
 func (*Call_RemoteRead) isCall_Request() {}
@@ -3889,6 +3921,8 @@ func (*Call_ResultsAt) isCall_Request() {}
 func (*Call_Changelog) isCall_Request() {}
 
 func (*Call_PoolTable) isCall_Request() {}
+
+func (*Call_SharedStrands) isCall_Request() {}
 
 // Live says what a device has of its live queries. The body of the reply has each statement's result after its length,
 // which is 0 if the device has it.
@@ -4362,8 +4396,10 @@ type Reply struct {
 	// To a query: as in a Standing.
 	RestoredAt uint64 `protobuf:"varint,120,opt,name=restored_at,json=restoredAt,proto3" json:"restored_at,omitempty"`
 	// To a question about progress: the sender's history, and councils that the asker may lack.
-	History       uint64     `protobuf:"fixed64,30,opt,name=history,proto3" json:"history,omitempty"`
-	Councils      []*Council `protobuf:"bytes,31,rep,name=councils,proto3" json:"councils,omitempty"`
+	History  uint64     `protobuf:"fixed64,30,opt,name=history,proto3" json:"history,omitempty"`
+	Councils []*Council `protobuf:"bytes,31,rep,name=councils,proto3" json:"councils,omitempty"`
+	// With a pool's table: the pool's relays.
+	Relays        []string `protobuf:"bytes,90,rep,name=relays,proto3" json:"relays,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4478,6 +4514,13 @@ func (x *Reply) GetHistory() uint64 {
 func (x *Reply) GetCouncils() []*Council {
 	if x != nil {
 		return x.Councils
+	}
+	return nil
+}
+
+func (x *Reply) GetRelays() []string {
+	if x != nil {
+		return x.Relays
 	}
 	return nil
 }
@@ -4914,7 +4957,7 @@ const file_messages_proto_rawDesc = "" +
 	"\x04type\x18\x03 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04data\x18\x04 \x01(\fR\x04data\x12\x18\n" +
 	"\askipped\x18\x05 \x01(\x04R\askipped\x12\x10\n" +
-	"\x03run\x18\x06 \x01(\bR\x03run\"\xa1\x06\n" +
+	"\x03run\x18\x06 \x01(\bR\x03run\"\xe5\x06\n" +
 	"\x04Peer\x12#\n" +
 	"\rclaims_digest\x18\x0e \x01(\x06R\fclaimsDigest\x12,\n" +
 	"\x05stamp\x18\x01 \x01(\v2\x16.strandline.wire.StampR\x05stamp\x12\x12\n" +
@@ -4937,7 +4980,10 @@ const file_messages_proto_rawDesc = "" +
 	"want_pages\x18K \x01(\rR\twantPages\x12\x1b\n" +
 	"\twant_used\x18L \x01(\rR\bwantUsed\x12'\n" +
 	"\x0ftransient_pages\x18S \x01(\rR\x0etransientPages\x12!\n" +
-	"\fmemory_pages\x18T \x01(\rR\vmemoryPages\x12\x1b\n" +
+	"\fmemory_pages\x18T \x01(\rR\vmemoryPages\x12\x1d\n" +
+	"\n" +
+	"debt_pages\x18U \x01(\rR\tdebtPages\x12#\n" +
+	"\runasked_pages\x18V \x01(\rR\funaskedPages\x12\x1b\n" +
 	"\x06curbed\x18\x16 \x01(\bH\x00R\x06curbed\x88\x01\x01\x128\n" +
 	"\tchallenge\x18) \x01(\v2\x1a.strandline.wire.ChallengeR\tchallenge\x12\x1b\n" +
 	"\tlong_work\x18* \x01(\bR\blongWork\x12\x1b\n" +
@@ -4986,7 +5032,7 @@ const file_messages_proto_rawDesc = "" +
 	"\x04disk\x18\x03 \x01(\x06R\x04disk\x12 \n" +
 	"\vincarnation\x18\x06 \x01(\x06R\vincarnation\x12\x16\n" +
 	"\x06number\x18\x05 \x01(\x04R\x06number\x12\x1b\n" +
-	"\tseated_at\x18\a \x01(\x04R\bseatedAtJ\x04\b\x01\x10\x02J\x04\b\x04\x10\x05\"\xe6\x05\n" +
+	"\tseated_at\x18\a \x01(\x04R\bseatedAtJ\x04\b\x01\x10\x02J\x04\b\x04\x10\x05\"\x8f\x06\n" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
 	"\x05pages\x18\x02 \x01(\fH\x00R\x05pages\x12!\n" +
@@ -5007,7 +5053,8 @@ const file_messages_proto_rawDesc = "" +
 	"results_at\x182 \x01(\v2\x1a.strandline.wire.ResultsAtH\x00R\tresultsAt\x12\x1f\n" +
 	"\tchangelog\x18\x82\x01 \x01(\fH\x00R\tchangelog\x12\x1f\n" +
 	"\n" +
-	"pool_table\x18Z \x01(\fH\x00R\tpoolTable\x12\x12\n" +
+	"pool_table\x18Z \x01(\fH\x00R\tpoolTable\x12'\n" +
+	"\x0eshared_strands\x18[ \x01(\fH\x00R\rsharedStrands\x12\x12\n" +
 	"\x04form\x18\x0f \x01(\rR\x04form\x12\x18\n" +
 	"\ahistory\x18\x1f \x01(\x06R\ahistory\x12.\n" +
 	"\x06claims\x18) \x03(\v2\x16.strandline.wire.ClaimR\x06claims\x12)\n" +
@@ -5042,7 +5089,7 @@ const file_messages_proto_rawDesc = "" +
 	"\x05token\x18\x01 \x01(\fR\x05token\x12\x12\n" +
 	"\x04link\x18\x02 \x01(\tR\x04link\x12\x14\n" +
 	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\x12\x18\n" +
-	"\acreator\x18\x04 \x01(\fR\acreator\"\xec\x02\n" +
+	"\acreator\x18\x04 \x01(\fR\acreator\"\x84\x03\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\x12\x1a\n" +
@@ -5057,7 +5104,8 @@ const file_messages_proto_rawDesc = "" +
 	"\vrestored_at\x18x \x01(\x04R\n" +
 	"restoredAt\x12\x18\n" +
 	"\ahistory\x18\x1e \x01(\x06R\ahistory\x124\n" +
-	"\bcouncils\x18\x1f \x03(\v2\x18.strandline.wire.CouncilR\bcouncils\"\t\n" +
+	"\bcouncils\x18\x1f \x03(\v2\x18.strandline.wire.CouncilR\bcouncils\x12\x16\n" +
+	"\x06relays\x18Z \x03(\tR\x06relays\"\t\n" +
 	"\aUnknown\"\xc3\x01\n" +
 	"\x06Ticket\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -5242,6 +5290,7 @@ func file_messages_proto_init() {
 		(*Call_ResultsAt)(nil),
 		(*Call_Changelog)(nil),
 		(*Call_PoolTable)(nil),
+		(*Call_SharedStrands)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

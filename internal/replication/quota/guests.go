@@ -2,10 +2,12 @@ package quota
 
 import (
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/disk/pages"
 )
 
 // ErrShare refuses a strand whose creator has had its share of the host.
@@ -36,6 +38,51 @@ func (q *Quota) outgrowsDismissed(creator ids.Device) bool {
 	return q.BytesEach > 0 && !creator.IsZero() && g.dismissedBytes > 0 && g.bytes+g.dismissedBytes > q.BytesEach
 }
 
+// Crowds reports whether others need the room of a dismissed strand. A creator's growth within the host's limits needs only its own.
+func (q *Quota) Crowds(id ids.Strand) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.lackedDisk || q.nearlyFull() || q.outgrowsDismissed(q.shares[id].creator)
+}
+
+func (q *Quota) nearlyFull() bool { return q.Bytes > 0 && q.total > q.Bytes-q.Bytes/10 }
+
+// Debt returns how many pages of a strand's overdrafts its creator's other strands have taken already. Each strand may pass
+// its room a little, in order to delete something. If each had that to itself, a creator could multiply it by making more.
+func (q *Quota) Debt(id ids.Strand) uint32 {
+	if q == nil {
+		return 0
+	}
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return uint32(min(q.debt(id)/pages.Size, math.MaxInt32))
+}
+
+func (q *Quota) debt(id ids.Strand) int64 {
+	held := q.shares[id]
+	all := q.guests[held.creator]
+	others := all.bytes + all.granted - held.bytes - held.archive - held.granted()
+	return max(min(-q.roomBesideGrants(id), others), 0)
+}
+
+// Unasked returns the size in bytes that a strand may reach on the room that its leader last heard of. All of a creator's
+// strands have heard of the same room, some of them long ago, when they were fewer. Parts that shrink with the square of
+// their number add up to under half of it, whenever each was told. The least part is smaller than an empty strand.
+func (q *Quota) Unasked(id ids.Strand) int64 {
+	if q == nil || q.BytesEach == 0 {
+		return math.MaxInt64
+	}
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	held := q.shares[id]
+	if held.creator.IsZero() {
+		return math.MaxInt64
+	}
+	const least = 4 * pages.Size
+	strands := int64(q.guests[held.creator].strands)
+	return held.bytes + max((q.creatorRoom(id)-held.bytes)/(4*strands*strands), least)
+}
+
 // hasPlace reports why a creator can't bring one more strand, if it can't.
 func (q *Quota) hasPlace(creator ids.Device) error {
 	held, tenth := q.guests[creator].strands, (q.Strands+5)/10
@@ -54,6 +101,44 @@ func (q *Quota) hasPlace(creator ids.Device) error {
 func (q *Quota) Admit(id ids.Strand, creator ids.Device, bytes int64) error {
 	q.mu.Lock()
 	defer q.mu.Unlock()
+	return q.admit(id, creator, bytes)
+}
+
+// InTheWay returns the dismissed strands that must go before [Quota.Admit] can succeed: none, or else the creator's own,
+// or else all. It fails if not even that would do. It changes nothing.
+func (q *Quota) InTheWay(id ids.Strand, creator ids.Device, bytes int64) (map[ids.Strand]bool, error) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	// The trials are undone under the same lock, and must set off no deletion meanwhile.
+	q.onTrial = true
+	lifted, gone := map[ids.Strand]share{}, map[ids.Strand]bool{}
+	if held, known := q.shares[id]; known {
+		lifted[id] = held
+	}
+	defer func() {
+		q.release(id)
+		for other, held := range lifted {
+			q.set(other, held)
+		}
+		q.onTrial = false
+	}()
+	err := q.admit(id, creator, bytes)
+	for _, anyones := range []bool{false, true} {
+		if err == nil || q.dismissed.strands == 0 {
+			break
+		}
+		for other, held := range q.shares {
+			if held.dismissed && other != id && (anyones || held.creator == creator) {
+				lifted[other], gone[other] = held, true
+				q.release(other)
+			}
+		}
+		err = q.admit(id, creator, bytes)
+	}
+	return gone, err
+}
+
+func (q *Quota) admit(id ids.Strand, creator ids.Device, bytes int64) error {
 	if _, known := q.shares[id]; known {
 		return q.reserve(id, bytes, 0)
 	}

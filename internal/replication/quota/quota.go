@@ -43,6 +43,10 @@ type Quota struct {
 	granted int64
 	// dismissed is the part of the total that belongs to strands which have removed this host.
 	dismissed guest
+	// lackedDisk says that a strand has, since there were last none of those.
+	lackedDisk bool
+	// onTrial says that the counts are about to be put back.
+	onTrial bool
 }
 
 type share struct {
@@ -107,6 +111,10 @@ func (q *Quota) Room(id ids.Strand) int64 {
 	}
 	q.mu.Lock()
 	defer q.mu.Unlock()
+	return q.roomBesideGrants(id)
+}
+
+func (q *Quota) roomBesideGrants(id ids.Strand) int64 {
 	held, ofCreator := q.shares[id], q.creatorRoom(id)
 	if ofCreator != math.MaxInt64 {
 		ofCreator -= q.guests[held.creator].granted - held.granted()
@@ -131,7 +139,7 @@ func (q *Quota) set(id ids.Strand, s share) {
 	q.release(id)
 	q.shares[id], q.total = s, q.total+s.bytes+s.archive
 	q.tally(s, 1)
-	if q.dismissed.strands > 0 && q.Bytes > 0 && q.total > q.Bytes-q.Bytes/10 || q.outgrowsDismissed(s.creator) {
+	if !q.onTrial && (q.dismissed.strands > 0 && q.nearlyFull() || q.outgrowsDismissed(s.creator)) {
 		task.Notify(q.crowded)
 	}
 }
@@ -154,7 +162,7 @@ func (q *Quota) Dismiss(id ids.Strand, dismissed bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if held, known := q.shares[id]; known && held.dismissed != dismissed {
-		held.dismissed = dismissed
+		held.dismissed, q.lackedDisk = dismissed, q.lackedDisk && q.dismissed.strands > 0
 		q.set(id, held)
 	}
 }
@@ -167,11 +175,12 @@ func (q *Quota) LacksDisk() {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if q.dismissed.strands > 0 {
+		q.lackedDisk = true
 		task.Notify(q.crowded)
 	}
 }
 
-// Crowded is signalled when the dismissed strands must be deleted, because others are taking their room.
+// Crowded is signalled when some dismissed strand must be deleted: see [Quota.Crowds].
 func (q *Quota) Crowded() <-chan struct{} { return q.crowded }
 
 func (q *Quota) release(id ids.Strand) {
@@ -284,11 +293,13 @@ func (q *Quota) overdrawn(id ids.Strand) bool {
 // allows reports whether commits may bring a strand to a size. A leader that keeps to this host's room can't take them
 // back, and the room may have shrunk since it was told. But it was never more than the limits.
 func (q *Quota) allows(id ids.Strand, bytes int64) bool {
-	held, room := q.shares[id], q.room(id)
+	held, room, grace := q.shares[id], q.room(id), q.grace()
 	if held.curbed {
 		room = max(room, min(cmp.Or(q.Bytes, math.MaxInt64), cmp.Or(q.BytesEach, math.MaxInt64)))
+	} else {
+		grace = max(grace-q.debt(id), 0)
 	}
-	return bytes-q.grace() <= max(room, held.bytes)
+	return bytes-grace <= max(room, held.bytes)
 }
 
 // Takes reports whether a strand may take commits that bring it to a size. If not, it is [Quota.Over] until it takes others.

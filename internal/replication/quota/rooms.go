@@ -36,6 +36,8 @@ const (
 	Used                  // the pages that it has in use
 	Transient             // those that one write may change
 	Memory                // those that the voter could hold for a write that it led
+	Credit                // Unlimited, less the [Quota.Debt]
+	Unasked               // the size that it may reach without asking for a grant
 	kinds
 )
 
@@ -85,7 +87,7 @@ func (r *Rooms) reportOf(voter ids.Device) *report {
 			return &r.reports[i]
 		}
 	}
-	r.reports = append(r.reports, report{voter: voter, pages: Named{Unlimited, Unlimited, Unlimited, Unlimited}})
+	r.reports = append(r.reports, report{voter: voter, pages: Named{Unlimited, Unlimited, Unlimited, Unlimited, Unlimited, Unlimited}})
 	return &r.reports[len(r.reports)-1]
 }
 

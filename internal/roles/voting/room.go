@@ -39,7 +39,7 @@ func (v *voter) tellRoom(to ids.Device, m *wire.Peer, isAppend bool) {
 
 func (v *voter) nameRoom(m *wire.Peer) *wire.Peer {
 	m.RoomPages, m.DiskPages, m.TransientPages = v.Room(), v.DiskRoom(), v.TransientRoom()
-	m.MemoryPages = sequencer.MemoryPages(v.shared.Memory)
+	m.MemoryPages, m.DebtPages, m.UnaskedPages = sequencer.MemoryPages(v.shared.Memory), v.Device.Quota.Debt(v.ID), v.UnaskedRoom()
 	return m
 }
 
@@ -80,6 +80,7 @@ func (v *voter) noteRoom(of ids.Device, m *wire.Peer, answers bool) {
 	v.rooms.Note(of, quota.Named{
 		quota.Size: quota.OrUnlimited(m.GetRoomPages()), quota.Used: quota.OrUnlimited(m.GetDiskPages()),
 		quota.Transient: quota.OrUnlimited(m.GetTransientPages()), quota.Memory: quota.OrUnlimited(m.GetMemoryPages()),
+		quota.Credit: quota.Unlimited - m.GetDebtPages(), quota.Unasked: quota.OrUnlimited(m.GetUnaskedPages()),
 	}, answers)
 }
 

@@ -153,6 +153,8 @@ func (v *voter) Lead(t consensus.Tenure) {
 		Room:        gauge{v, quota.Size},
 		Disks:       gauge{v, quota.Used},
 		Transients:  gauge{v, quota.Transient},
+		Credits:     gauge{v, quota.Credit},
+		Unasked:     gauge{v, quota.Unasked},
 		Oversized:   &v.oversized, Seated: v.group.Seated, Now: v.votersTime, SoleClock: v.soleClock(v.beganAt, v.ledSince), Send: v.Strand.Send, Logger: v.Log,
 		SendEarly: func(index uint64, after pages.Checksum, wanted []sequencer.EarlyVerdicts) {
 			v.sendEarly(consensus.Position{Term: t.Term, Index: index}, after, wanted)

@@ -87,6 +87,9 @@ func (s *Strand) ForgetIndexes() {
 // Room returns the size in pages to which this device's disk and quota let the strand grow, or 0 if that is no limit.
 func (s *Strand) Room() uint32 { return pageLimit(s.largestSize()) }
 
+// UnaskedRoom is [quota.Quota.Unasked] in pages, or 0 if that is no limit.
+func (s *Strand) UnaskedRoom() uint32 { return pageLimit(s.Device.Quota.Unasked(s.ID)) }
+
 func (s *Strand) largestSize() int64 {
 	size := int64(s.Replica.Pages().Count()) * pages.Size
 	return min(size+s.Device.Disk.Spare(s.Replica.UsedBytes(), s.grantedToOthers()), s.Device.Quota.Room(s.ID))

@@ -51,7 +51,7 @@ func (s *Strand) Grant(w quota.Want) {
 	if (uint64(w.Pages) > size || !holds) && int64(w.Pages)*pages.Size <= s.Device.Quota.Room(s.ID) {
 		s.Device.Quota.LacksDisk()
 	}
-	if uint64(w.Pages) > size+quota.AdminOverdraft || !holds {
+	if uint64(w.Pages)+uint64(s.Device.Quota.Debt(s.ID)) > size+quota.AdminOverdraft || !holds {
 		return
 	}
 	s.grants.drop(w)

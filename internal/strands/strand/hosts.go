@@ -56,6 +56,12 @@ func (c *circle) dismissed() bool {
 	return c.Removed() && r != nil && r.Devices[c.Device.Self].Host
 }
 
+// Hosted reports whether the roster has this device as a host, of a strand that is no pool.
+func (s *Strand) Hosted() bool {
+	r, err := s.Roster()
+	return err == nil && r.Devices[s.local.Device.Self].Host && r.Pool == nil
+}
+
 // Dismissed reports whether this device was a host of the strand, and has been removed.
 func (s *Strand) Dismissed() bool { return s.circle.dismissed() }
 

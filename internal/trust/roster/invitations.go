@@ -155,13 +155,16 @@ func (c *change) roomForInvitation(kind Kind) error {
 	if kind == Recovery { // a device has at most one, and must be able to replace it
 		return nil
 	}
-	own := 0
+	own, most := 0, maxInvitations
 	for _, v := range c.Invitations {
 		if v.Issuer == c.member {
 			own++
 		}
 	}
-	if len(c.Invitations) >= maxInvitations || own >= maxInvitationsPerMember && !c.holds.Has(caps.Admin) {
+	if kind == PoolHost { // the members' links must not keep a dead host from being replaced
+		most += maxInvitationsPerMember
+	}
+	if len(c.Invitations) >= most || own >= maxInvitationsPerMember && !c.holds.Has(caps.Admin) {
 		return failure.New(failure.TooLarge, "too many invitations are open (a strand may have %d, and a member %d): revoke some",
 			maxInvitations, maxInvitationsPerMember)
 	}
@@ -216,9 +219,12 @@ func (c *change) redeem(m *rosterpb.Redeem) (result string, err error) {
 		return "", err
 	}
 	if v.Kind == PoolHost {
-		if err := c.admitForPool(v); err != nil {
-			return "", err
-		}
+		err = c.admitForPool(v)
+	} else if _, returning := c.Devices[c.Actor]; returning { // a pool may once have dismissed it
+		err = c.release(Target{Member: c.Devices[c.Actor].Member, Device: c.Actor})
+	}
+	if err != nil {
+		return "", err
 	}
 	member := v.Member
 	if member == "" {

@@ -45,10 +45,11 @@ func (r *Roster) PoolID() (id ids.Strand, pooled bool) {
 	return id, id != ids.Strand{}
 }
 
-// IsPools reports whether the strand's pool is in charge of a device.
+// IsPools reports whether the strand's pool is in charge of a device. It never is of one that can do more than store the
+// strand, whatever that once was.
 func (r *Roster) IsPools(d ids.Device) bool {
 	_, pooled := r.PoolID()
-	return pooled && slices.Contains(r.Pooled.Hosts, d)
+	return pooled && slices.Contains(r.Pooled.Hosts, d) && r.Devices[d].Host && caps.Of(caps.Read).Covers(r.Members[r.Devices[d].Member].Caps)
 }
 
 // PoolMayAdd reports whether a device is new to the strand, or was last removed by a pool.
@@ -77,8 +78,12 @@ func (c *change) setPool(m *rosterpb.Pooled) error {
 	case c.Pool != nil:
 		return failure.New(failure.Invalid, "a pool is stored by its own hosts, and can't be handed to a pool")
 	}
-	next.Hosts = slices.DeleteFunc(next.Hosts, func(d ids.Device) bool { return !c.Devices[d].Host || c.Devices[d].Removed })
-	for _, d := range cmp.Or(c.Pooled, new(Pooled)).Hosts {
+	before := cmp.Or(c.Pooled, new(Pooled)).Hosts
+	next.Hosts = slices.DeleteFunc(next.Hosts, func(id ids.Device) bool {
+		d := c.Devices[id]
+		return !d.Host || d.Removed || !d.Storage && !slices.Contains(before, id) // someone has begun to remove it
+	})
+	for _, d := range before {
 		if c.Devices[d].Removed {
 			next.Hosts = append(next.Hosts, d)
 		}

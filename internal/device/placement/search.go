@@ -1,0 +1,207 @@
+package placement
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/task"
+	"github.com/strandline/strandline/internal/basics/timing"
+	"github.com/strandline/strandline/internal/network/link"
+	"github.com/strandline/strandline/internal/network/wire"
+	"github.com/strandline/strandline/internal/state/member"
+	"github.com/strandline/strandline/internal/strands/discovery"
+	"github.com/strandline/strandline/internal/trust/council"
+	"github.com/strandline/strandline/internal/trust/invite"
+	"github.com/strandline/strandline/internal/trust/pool"
+	"github.com/strandline/strandline/internal/trust/roster/rosterpb"
+)
+
+const (
+	// maxAsked bounds the devices that one search calls.
+	maxAsked = 2 * pool.MaxHosts
+	// dissentTime is how long a search that has its answer waits for the devices that have given none, beyond the time that it took.
+	dissentTime = time.Second
+)
+
+var errForked = failure.New(failure.Forbidden, "two sets of hosts claim to be the pool at this address, and a former keeper or former hosts have made one of them: "+
+	"ask the pool's keeper for the address that `strandline pool status` prints today")
+
+// search is one call of [Find].
+type search struct {
+	device  *member.Device
+	address invite.Link
+	// errands holds the address's relays and the device's own, under the ids of their circles.
+	errands map[ids.Strand][]string
+	calls   sync.WaitGroup
+	news    task.Signal
+
+	mu sync.Mutex
+	// descent is the address's council, and those that have been proved to follow it.
+	descent []*wire.Council
+	forked  bool
+	asked   []ids.Device
+	// unheard counts the first calls and lookups that have not ended.
+	unheard int
+	answers map[ids.Device]Pool
+}
+
+// Find reads a pool, fresh, on a device that has only its address. It also looks at the device's own relays, since the
+// address may be older than the pool's.
+func Find(ctx context.Context, d *member.Device, address invite.Link, ownRelays []string) (Pool, error) {
+	first := new(wire.Council)
+	if wire.Unmarshal(address.View, first) != nil {
+		return Pool{}, errWrongAddress
+	}
+	s := &search{
+		device: d, address: address, errands: map[ids.Strand][]string{ids.NewStrand(): address.Relays},
+		descent: []*wire.Council{first}, answers: map[ids.Device]Pool{},
+	}
+	if others := slices.DeleteFunc(slices.Clone(ownRelays), func(r string) bool { return slices.Contains(address.Relays, r) }); len(others) > 0 {
+		s.errands[ids.NewStrand()] = others
+	}
+	ctx, cancel := context.WithTimeoutCause(ctx, 2*timing.Search, failure.New(failure.NoQuorum,
+		"the pool %q did not answer: check that most of its hosts are running, and that this device can reach its relays", address.Name))
+	for errand := range s.errands {
+		defer d.Network.DropCircle(errand)
+	}
+	defer s.calls.Wait()
+	defer cancel()
+	s.unheard = len(s.errands)
+	s.ask(ctx)
+	for _, relays := range s.errands {
+		s.calls.Go(func() { s.lookAt(ctx, relays) })
+	}
+	return s.await(ctx)
+}
+
+func (s *search) await(ctx context.Context) (found Pool, refusal error) {
+	for began := time.Now(); found.Table == nil && refusal == nil; {
+		if err := s.news.Until(ctx, func() bool { p, err := s.agreed(); return p.Table != nil || err != nil }); err != nil {
+			return Pool{}, err
+		}
+		moment, cancel := context.WithTimeout(ctx, dissentTime+min(time.Since(began), dissentTime))
+		_ = s.news.Until(moment, s.allHeard) // the rest may be dead
+		cancel()
+		found, refusal = s.agreed() // a late answer may have brought newer voters
+	}
+	return found, refusal
+}
+
+// lookAt asks whomever some relays name. One may have only records of hosts that are gone, so each look after the first asks one of them in turn.
+func (s *search) lookAt(ctx context.Context, relays []string) {
+	look := func(at []string) {
+		_ = s.device.Network.Lookup(ctx, discovery.LastResort(s.address.Strand), at, func(voter ids.Device, _ []byte) { s.ask(ctx, voter) }) // it is repeated
+	}
+	look(relays)
+	s.heard()
+	for i := 0; task.Sleep(ctx, time.Second/2); i++ {
+		look(relays[i%len(relays):][:1])
+	}
+}
+
+func (s *search) heard() {
+	defer s.news.Broadcast()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.unheard--
+}
+
+func (s *search) allHeard() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.unheard == 0
+}
+
+// voters is the newest council that has been proved. The caller holds s.mu.
+func (s *search) voters() *wire.Council { return s.descent[len(s.descent)-1] }
+
+// ask calls each device that has not been called yet.
+func (s *search) ask(ctx context.Context, devices ...ids.Device) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	before := len(s.asked)
+	for _, d := range devices {
+		if !slices.Contains(s.asked, d) && (len(s.asked) < maxAsked || council.Has(s.voters(), d)) {
+			s.asked = append(s.asked, d)
+		}
+	}
+	for errand, relays := range s.errands {
+		s.device.Network.SetCircle(errand, link.Circle{Relays: relays, Peers: s.asked, Unproven: s.asked})
+	}
+	for _, d := range s.asked[before:] {
+		s.unheard++
+		s.calls.Go(func() {
+			err := s.call(ctx, d)
+			for s.heard(); err != nil && task.Sleep(ctx, time.Second); {
+				err = s.call(ctx, d)
+			}
+		})
+	}
+}
+
+func (s *search) call(ctx context.Context, d ids.Device) error {
+	attempt, cancel := context.WithTimeout(ctx, timing.Answer)
+	defer cancel()
+	reply, err := s.device.Call(attempt, d, link.Urgent, s.address.Strand, &wire.Call{Request: &wire.Call_PoolTable{PoolTable: s.address.Key.Seed()}}, nil)
+	if err != nil {
+		return err
+	}
+	table := new(rosterpb.Pool)
+	if err := wire.Unmarshal(reply.GetBody(), table); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	s.answers[d] = Pool{s.address.Strand, reply.GetRelays(), pool.Decode(table)}
+	s.follow(reply.GetCouncils())
+	voters := s.voters()
+	s.mu.Unlock()
+	s.ask(ctx, council.Devices(voters)...)
+	s.news.Broadcast()
+	return nil
+}
+
+// follow extends the descent by a chain, or finds that the chain proves another. The caller holds s.mu.
+func (s *search) follow(chain []*wire.Council) {
+	shared := 1
+	for chain = council.After(chain, s.descent[0]); len(chain) > 0 && shared < len(s.descent); chain, shared = chain[1:], shared+1 {
+		if !slices.Equal(council.Devices(chain[0]), council.Devices(s.descent[shared])) {
+			break
+		}
+	}
+	if proved := council.Proved(s.address.Strand, s.descent[shared-1], chain, nil); shared == len(s.descent) {
+		s.descent = append(s.descent, proved...)
+	} else if len(proved) > 0 {
+		s.forked = true
+	}
+}
+
+// agreed returns the pool once a majority of the voters has answered, and until then one with no table.
+func (s *search) agreed() (Pool, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.forked {
+		return Pool{}, errForked
+	}
+	var answers []Pool
+	for _, d := range council.Devices(s.voters()) {
+		if p, answered := s.answers[d]; answered {
+			answers = append(answers, p)
+		}
+	}
+	if len(answers) < council.Majority(s.voters()) {
+		return Pool{}, nil
+	}
+	agreed := Pool{s.address.Strand, answers[0].Relays, answers[0].Clone()}
+	agreed.Hosts = slices.DeleteFunc(agreed.Hosts, func(h pool.Host) bool {
+		return slices.ContainsFunc(answers, func(p Pool) bool { return p.Host(h.Device) == nil })
+	})
+	// An older program names no relays.
+	if slices.ContainsFunc(answers, func(p Pool) bool { return len(p.Relays) == 0 || !slices.Equal(p.Relays, agreed.Relays) }) {
+		agreed.Relays = s.address.Relays
+	}
+	return agreed, nil
+}
