@@ -24,6 +24,7 @@ func (o *Outbox) Settle(ctx context.Context, id ID, tx *wire.Transaction) (strin
 }
 
 func (o *Outbox) takeOver(ctx context.Context, doubt *wire.QueuedWrite) error {
+	o.repeats.follow(doubt)
 	o.mu.Lock()
 	o.incarnations[doubt.GetIncarnation()] = true
 	o.unrecorded = append(o.unrecorded, doubt) // the device bounds its transactions that have no verdict
@@ -64,6 +65,7 @@ func (o *Outbox) settleUnrecorded(ctx context.Context, doubt *wire.QueuedWrite) 
 		if _, known, err := o.withID(id); known != nil || err != nil {
 			return err
 		}
+		o.repeats.follow(doubt)
 		return o.insert(doubt)
 	})
 }

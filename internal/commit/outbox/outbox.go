@@ -43,7 +43,7 @@ type Write struct {
 	State State
 	// Position is 0 unless it committed, and also if a restored device asks long after it did.
 	Position uint64
-	// Reason is a *failure.Error if it was rejected or undone.
+	// Reason is a *failure.Error if it was rejected or undone, or is a request of which only a part committed.
 	Reason error
 	// Program is nil for a transaction that was not queued, but whose outcome was unknown.
 	Program           []byte
@@ -63,6 +63,8 @@ type Options struct {
 	Applied uint64
 	// Known returns a position that is known to have committed by now. It may be nil.
 	Known func() uint64
+	// StrandTime is [courier.Courier.LeaderTime]. It may be nil.
+	StrandTime func() (time.Time, bool)
 	// Roster returns the newest roster that the device has, or nil. It may be nil.
 	Roster func() *roster.Roster
 	// MaySend reports whether the device has joined and is awake. Call Kick when that becomes true.
@@ -106,6 +108,8 @@ type Outbox struct {
 
 	// mayAsk holds a token unless the leader is being asked about a missing write. The courier carries an id only once at a time.
 	mayAsk chan struct{}
+
+	repeats repeats
 
 	// mu is never held while waiting for the disk.
 	mu      sync.Mutex
@@ -185,6 +189,7 @@ func Open(options Options) (*Outbox, error) {
 		return o, err
 	}
 	err := o.each(func(ordinal uint64, w *wire.QueuedWrite) {
+		o.repeats.follow(w)
 		if o.ordinal = ordinal; awaitsVerdict(w) {
 			o.line(w, ordinal)
 		} else if isCommittedInOrder(w) {
@@ -279,6 +284,7 @@ func (o *Outbox) Add(ctx context.Context, program []byte, key string, expires ti
 	if !expires.IsZero() {
 		tx.ExpiresMs = max(expires.UnixMilli(), 1) // 0 means never
 	}
+	o.stamp(tx)
 	var id string
 	var written atomic.Bool
 	err := o.change(ctx, func(begin func() error) error {
@@ -420,6 +426,9 @@ func describe(w *wire.QueuedWrite) Write {
 	}
 	if write.Reason != nil {
 		write.State, write.Position = Rejected, 0
+		if mayBeRepeated(w) {
+			write.Reason = failure.New(failure.NoQuorum, "this attempt did not commit, and now never will. It left its key free, so a repeat may have: withdraw the key to be sure")
+		}
 	} else if verdict != nil {
 		write.State = Committed
 	}
@@ -481,6 +490,7 @@ func (o *Outbox) Dismiss(ctx context.Context, id string) error {
 		if err := o.remove(batch, ordinal, w); err != nil {
 			return err
 		}
+		o.repeats.forget(w)
 		if i, found := slices.BinarySearch(o.committed, ordinal); found {
 			o.committed = slices.Delete(o.committed, i, i+1)
 		}

@@ -14,7 +14,7 @@ func (o *Outbox) Prospects(at time.Time) (writes []*wire.QueuedWrite, err error)
 	err = o.eachWhole(func(w *wire.QueuedWrite) {
 		tx, verdict := w.GetTransaction(), w.GetVerdict()
 		waits := verdict == nil && !tx.GetCancel() && !w.GetFormer() && (tx.GetExpiresMs() == 0 || now <= tx.GetExpiresMs())
-		if w.GetOrdered() && (waits || verdict != nil && verdict.GetFailure() == nil) {
+		if w.GetOrdered() && (waits && !o.hasOutwaitedKeys(w, at) || verdict != nil && verdict.GetFailure() == nil) {
 			writes = append(writes, w)
 		}
 	})

@@ -86,6 +86,7 @@ func setVerdict(w *wire.QueuedWrite, v *wire.Verdict) {
 		w.Verdict = &wire.Verdict{Failure: wire.FailureOf(errLeftBehind)}
 	default:
 		w.Verdict = &wire.Verdict{Position: v.GetPosition(), Failure: v.GetFailure(), OfKey: v.GetOfKey(), UndoneBy: v.GetUndoneBy(), MaybeUndone: v.GetMaybeUndone()}
+		w.Verdict.FailedPart = v.GetFailedPart()
 	}
 	w.Recheck = false
 }

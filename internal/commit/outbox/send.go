@@ -143,6 +143,9 @@ func (o *Outbox) sendOldest(line *[]uint64) error {
 			return err
 		}
 	}
+	for i, answer := range answers {
+		o.NoteVerdict(o.ctx, m.GetTransactions()[i], answer.Verdict)
+	}
 	if err := o.record(line, ordinals, m, answers); err != nil {
 		return err
 	}
@@ -227,7 +230,7 @@ func (o *Outbox) outgoing(ordinal uint64, w *wire.QueuedWrite, removed bool) (*w
 	if !goesAsCancellation(w) {
 		w.Transaction.UnknownFrom, w.Transaction.OwnRun = o.unknownFrom(w), w.GetIncarnation() == o.last.Incarnation
 		if err := o.loadParts(ordinal, w); err != nil || !goesAsCancellation(w) {
-			return w.GetTransaction(), err
+			return o.dated(w), err
 		}
 	}
 	c := cancellationOf(w)
@@ -275,6 +278,7 @@ func (o *Outbox) record(line *[]uint64, ordinals []uint64, sent *wire.Submit, an
 				w.Transaction.Cancel, w.Transaction.Cause = true, wire.Cause_CAUSE_DAMAGE
 			}
 			setVerdict(w, v)
+			o.repeats.amend(w)
 			settled, done = append(settled, w), append(done, ordinals[i])
 		}
 	}

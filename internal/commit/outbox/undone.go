@@ -1,6 +1,7 @@
 package outbox
 
 import (
+	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/trust/roster"
 )
@@ -22,6 +23,9 @@ func (o *Outbox) show(w *wire.QueuedWrite) Write {
 		write.State = MaybeUndone
 	case undoing.By != 0:
 		write.State = Undone
+	case w.GetVerdict().GetFailedPart() != nil:
+		part := w.GetVerdict().GetFailedPart()
+		write.Reason = failure.New(failure.Code(part.GetCode()), "only a part of the request committed, since a statement failed: %s", part.GetMessage())
 	}
 	return write
 }

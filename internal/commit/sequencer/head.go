@@ -270,6 +270,11 @@ func (h *head) findVerdict(j *job) error {
 		var outcome *wire.Verdict
 		outcome, err = h.memory.recallKey(member, j.tx)
 		verdict = cmp.Or(outcome, verdict)
+	case verdict.GetFailure().Is(failure.NoQuorum) && j.tx.GetCancel() && j.tx.GetKey() != "" && denial == nil: // a repeat may have committed since
+		var outcome *wire.Verdict
+		if outcome, err = h.memory.recallKey(member, j.tx); outcome.GetOfKey() {
+			verdict = outcome
+		}
 	case verdict != nil:
 	case denial != nil:
 		return h.deny(j, denial)
@@ -324,6 +329,7 @@ func (h *head) deny(j *job, denial error) error {
 			return h.answer(j, first, nil)
 		default:
 			verdict = &wire.Verdict{Position: first.GetPosition(), ResultsLost: first.GetResultsLost() || first.GetResults() != nil, OfKey: true}
+			verdict.FailedPart = first.GetFailedPart()
 			if err := h.markUndone(j, verdict); err != nil {
 				return err
 			}
@@ -407,7 +413,8 @@ func (h *head) runOnce(j *job, env programs.Env) (*wire.Verdict, error) {
 	}
 	var verdict *wire.Verdict
 	expired := tx.GetExpiresMs() != 0 && h.open.now.UnixMilli() > tx.GetExpiresMs()
-	unrun := tx.GetCancel() || expired || outOfTurn || isWithdrawal(tx)
+	outwaited := protocol.HasOutwaitedKeys(tx, h.open.now, h.roster.KeyLifetimeSince(time.UnixMilli(tx.GetQueuedMs())))
+	unrun := tx.GetCancel() || j.cancelled || expired || outwaited || outOfTurn || isWithdrawal(tx)
 	err = h.measureFullness(j, unrun || env.Caps.Has(caps.Admin))
 	switch {
 	case err != nil:
@@ -415,10 +422,13 @@ func (h *head) runOnce(j *job, env programs.Env) (*wire.Verdict, error) {
 		return h.refuseForRoom(j)
 	case tx.GetCancel() && (!j.submit.GetOrdered() || tx.GetCause() != wire.Cause_CAUSE_UNWANTED):
 		return endUnrun(j), nil // nobody has given the write up, so it may be made again under its key
-	case tx.GetCancel():
+	case tx.GetCancel(), j.cancelled:
+		h.giveRoomBack(j)
 		verdict = endUnrun(j)
 	case expired:
 		verdict = rejection(failure.Rejected, "expired before it could be sent")
+	case outwaited:
+		verdict = rejection(failure.Rejected, reasonOutwaited)
 	case outOfTurn:
 		verdict = rejection(failure.Rejected, reasonOutOfTurn)
 	case isWithdrawal(tx):
@@ -482,6 +492,9 @@ func (h *head) concludeProgram(j *job, o engine.Outcome) (*wire.Verdict, error) 
 	default:
 		j.committed = o.Wrote
 		verdict, err := h.conclude(o)
+		if err == nil && o.Err == nil {
+			verdict.FailedPart = protocol.Brief(wire.FailureOf(programs.FirstFailure(o.Results)))
+		}
 		h.noteWakeUps(j, o.Notified)
 		if err == nil && o.Undid != 0 {
 			err = h.noteUndo(j, o.Undid)

@@ -28,6 +28,7 @@ func (r keyRow) isWithdrawal() bool { return r.digest == 0 }
 func (r keyRow) verdict() *wire.Verdict {
 	return &wire.Verdict{
 		Position: r.GetPosition(), Failure: r.GetFailure(), Results: r.GetResults(), ResultsLost: r.GetResultsLost(), OfKey: r.GetFailure() == nil,
+		FailedPart: r.GetFailedPart(),
 	}
 }
 

@@ -20,6 +20,8 @@ const (
 	maxSurvived = 16
 
 	reasonWithdrawn = "no transaction had committed under this key when it was withdrawn, and now none will"
+	reasonOutwaited = "it waited in the outbox for about as long as keys last, so it was not run: " +
+		"the strand may have forgotten an earlier attempt under its key, or a withdrawal"
 )
 
 // withdrawn is the digest of a withdrawal, which has no program.
@@ -90,7 +92,7 @@ func leavesKeyFree(tx *wire.Transaction, f *wire.Failure) bool {
 
 // recordKey stores the verdict of a transaction for which its key was free.
 func (m *memory) recordKey(member string, j *job, v *wire.Verdict, life time.Duration) error {
-	outcome := &wire.KeyOutcome{Position: v.GetPosition(), Failure: protocol.Brief(v.GetFailure()), Results: v.GetResults()}
+	outcome := &wire.KeyOutcome{Position: v.GetPosition(), Failure: protocol.Brief(v.GetFailure()), Results: v.GetResults(), FailedPart: v.GetFailedPart()}
 	if len(v.GetResults()) > maxKeptResults || !keepsResults(j.tx) || (j.tried != nil && j.tried.noKeptResults) {
 		outcome.Results, outcome.ResultsLost = nil, len(v.GetResults()) > 0
 	}

@@ -267,7 +267,7 @@ const (
 // verdictOf leaves all but the smallest results for [head.answer] to find.
 func verdictOf(o *wire.Outcome) *wire.Verdict {
 	verdict := &wire.Verdict{Position: o.GetPosition(), Failure: o.GetFailure(), Results: o.GetResults(), ResultsLost: o.GetHasResults() && o.GetResults() == nil}
-	verdict.OfKey = o.GetOfKey()
+	verdict.OfKey, verdict.FailedPart = o.GetOfKey(), o.GetFailedPart()
 	if f := verdict.GetFailure(); f.Is(failure.Conflict) {
 		seer := "the transaction"
 		if f.GetStatement() > 0 {
@@ -281,7 +281,7 @@ func verdictOf(o *wire.Outcome) *wire.Verdict {
 // record remembers a new verdict, and forgets those that the device has confirmed.
 func (m *memory) record(s *session, j *job, v *wire.Verdict) error {
 	o := &wire.Outcome{Sequence: j.tx.GetSequence(), Position: v.GetPosition(), Failure: protocol.Brief(v.GetFailure()), OfKey: v.GetOfKey()}
-	o.HasResults = len(v.GetResults()) > 0 || v.GetResultsLost()
+	o.HasResults, o.FailedPart = len(v.GetResults()) > 0 || v.GetResultsLost(), v.GetFailedPart()
 	if !j.tx.GetCancel() {
 		o.Digest = uint32(digest(j.tx))
 	}

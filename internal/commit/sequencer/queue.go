@@ -39,6 +39,8 @@ type job struct {
 	// arrived is when it did, on the waiting clock, and swept says that it has been in the queue during a sweep.
 	arrived time.Duration
 	swept   bool
+	// cancelled says that its cancellation has arrived while it waited.
+	cancelled bool
 	// charged says that its bytes have been counted.
 	charged bool
 	// tried is what a trial off the sequencer found, for a program that overran its first budget.
@@ -108,6 +110,7 @@ func newQueue() queue { return queue{lines: map[string]*line{}, queued: map[jobI
 
 // add drops a job whose earlier copy is still waiting, or a long transaction would have everyone's resends fill their lines.
 func (q *queue) add(member string, j *job) error {
+	q.noteCancellation(j)
 	if earlier := q.queued[j.id()]; earlier != nil {
 		earlier.dropped = min(earlier.dropped+1, maxDropped)
 		return nil
@@ -119,6 +122,18 @@ func (q *queue) add(member string, j *job) error {
 	}
 	q.push(l, j)
 	return nil
+}
+
+// noteCancellation lets the cancellation of a queued write act in that one's place. Its own turn would come too late.
+func (q *queue) noteCancellation(j *job) {
+	if !j.tx.GetCancel() || !j.submit.GetOrdered() || j.tx.GetCause() != wire.Cause_CAUSE_UNWANTED {
+		return
+	}
+	id := j.id()
+	id.cancel = false
+	if write := q.queued[id]; write != nil {
+		write.cancelled = true
+	}
 }
 
 func (q *queue) lineFor(member string, j *job) *line {

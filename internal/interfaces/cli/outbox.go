@@ -69,7 +69,7 @@ func gist(w client.Write) string {
 func outcome(w client.Write) string {
 	switch w.State {
 	case strandline.Committed:
-		return fmt.Sprint("committed at position ", w.Position)
+		return fmt.Sprint("committed at position ", w.Position, when(w.Reason != "", ", but "+w.Reason))
 	case strandline.Rejected, strandline.Undone, strandline.MaybeUndone:
 		return strings.ReplaceAll(string(w.State), "_", " ") + ": " + w.Reason
 	default:

@@ -1616,7 +1616,10 @@ type Transaction struct {
 	// With unknown_from: the sender is the run that queued the write, so it is refused instead, and may be sent again.
 	OwnRun bool `protobuf:"varint,15,opt,name=own_run,json=ownRun,proto3" json:"own_run,omitempty"`
 	// With a cancellation that has a key: its transaction may be a request of several, which an earlier release numbered.
-	OfRequest     bool `protobuf:"varint,14,opt,name=of_request,json=ofRequest,proto3" json:"of_request,omitempty"`
+	OfRequest bool `protobuf:"varint,14,opt,name=of_request,json=ofRequest,proto3" json:"of_request,omitempty"`
+	// With a queued write that has a key: when it was queued, in Unix milliseconds, and how long ago that is by its device's clock.
+	QueuedMs      int64 `protobuf:"varint,70,opt,name=queued_ms,json=queuedMs,proto3" json:"queued_ms,omitempty"`
+	WaitedMs      int64 `protobuf:"varint,71,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1784,6 +1787,20 @@ func (x *Transaction) GetOfRequest() bool {
 	return false
 }
 
+func (x *Transaction) GetQueuedMs() int64 {
+	if x != nil {
+		return x.QueuedMs
+	}
+	return 0
+}
+
+func (x *Transaction) GetWaitedMs() int64 {
+	if x != nil {
+		return x.WaitedMs
+	}
+	return 0
+}
+
 type Question struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The hash of the statement that has just failed for the sender, or 0. If the key's commit went on from the same, the key counts as free.
@@ -1840,7 +1857,9 @@ type KeyOutcome struct {
 	// Only the third release wrote this. It says that the outcome is also under the key's own name, whatever its number.
 	Placed bool `protobuf:"varint,11,opt,name=placed,proto3" json:"placed,omitempty"`
 	// The hashes of the failed statements that the transaction went on from, before it committed.
-	Survived      []uint64 `protobuf:"fixed64,13,rep,packed,name=survived,proto3" json:"survived,omitempty"`
+	Survived []uint64 `protobuf:"fixed64,13,rep,packed,name=survived,proto3" json:"survived,omitempty"`
+	// As in a Verdict.
+	FailedPart    *Failure `protobuf:"bytes,14,opt,name=failed_part,json=failedPart,proto3" json:"failed_part,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1913,6 +1932,13 @@ func (x *KeyOutcome) GetPlaced() bool {
 func (x *KeyOutcome) GetSurvived() []uint64 {
 	if x != nil {
 		return x.Survived
+	}
+	return nil
+}
+
+func (x *KeyOutcome) GetFailedPart() *Failure {
+	if x != nil {
+		return x.FailedPart
 	}
 	return nil
 }
@@ -2070,8 +2096,10 @@ type Verdict struct {
 	// How long the transaction waited its turn at the leader.
 	QueuedMs uint32 `protobuf:"varint,15,opt,name=queued_ms,json=queuedMs,proto3" json:"queued_ms,omitempty"`
 	// The position of a restore that has undone the commit since or, if maybe_undone, may have.
-	UndoneBy      uint64 `protobuf:"varint,30,opt,name=undone_by,json=undoneBy,proto3" json:"undone_by,omitempty"`
-	MaybeUndone   bool   `protobuf:"varint,31,opt,name=maybe_undone,json=maybeUndone,proto3" json:"maybe_undone,omitempty"`
+	UndoneBy    uint64 `protobuf:"varint,30,opt,name=undone_by,json=undoneBy,proto3" json:"undone_by,omitempty"`
+	MaybeUndone bool   `protobuf:"varint,31,opt,name=maybe_undone,json=maybeUndone,proto3" json:"maybe_undone,omitempty"`
+	// With the commit of a request: the first of its actions that failed.
+	FailedPart    *Failure `protobuf:"bytes,70,opt,name=failed_part,json=failedPart,proto3" json:"failed_part,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2223,6 +2251,13 @@ func (x *Verdict) GetMaybeUndone() bool {
 		return x.MaybeUndone
 	}
 	return false
+}
+
+func (x *Verdict) GetFailedPart() *Failure {
+	if x != nil {
+		return x.FailedPart
+	}
+	return nil
 }
 
 // Synced is a voter's word to a device that it has synced an entry. The leader and the followers that the device has named each
@@ -4833,7 +4868,7 @@ const file_messages_proto_rawDesc = "" +
 	"\apatient\x18\x1e \x01(\bR\apatient\x12\x18\n" +
 	"\aflooded\x183 \x01(\bR\aflooded\x12\x1d\n" +
 	"\n" +
-	"early_from\x18\r \x03(\x06R\tearlyFrom\"\xbf\x04\n" +
+	"early_from\x18\r \x03(\x06R\tearlyFrom\"\xf9\x04\n" +
 	"\vTransaction\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x18\n" +
 	"\aprogram\x18\x02 \x01(\fR\aprogram\x12\x0e\n" +
@@ -4856,9 +4891,11 @@ const file_messages_proto_rawDesc = "" +
 	"\funknown_from\x18@ \x01(\x04R\vunknownFrom\x12\x17\n" +
 	"\aown_run\x18\x0f \x01(\bR\x06ownRun\x12\x1d\n" +
 	"\n" +
-	"of_request\x18\x0e \x01(\bR\tofRequestJ\x04\b<\x10=\"$\n" +
+	"of_request\x18\x0e \x01(\bR\tofRequest\x12\x1b\n" +
+	"\tqueued_ms\x18F \x01(\x03R\bqueuedMs\x12\x1b\n" +
+	"\twaited_ms\x18G \x01(\x03R\bwaitedMsJ\x04\b<\x10=\"$\n" +
 	"\bQuestion\x12\x18\n" +
-	"\afailure\x18\x01 \x01(\x06R\afailure\"\xcd\x01\n" +
+	"\afailure\x18\x01 \x01(\x06R\afailure\"\x88\x02\n" +
 	"\n" +
 	"KeyOutcome\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x18\n" +
@@ -4866,7 +4903,9 @@ const file_messages_proto_rawDesc = "" +
 	"\afailure\x18\x05 \x01(\v2\x18.strandline.wire.FailureR\afailure\x12!\n" +
 	"\fresults_lost\x18\b \x01(\bR\vresultsLost\x12\x16\n" +
 	"\x06placed\x18\v \x01(\bR\x06placed\x12\x1a\n" +
-	"\bsurvived\x18\r \x03(\x06R\bsurvived\"\xb0\x02\n" +
+	"\bsurvived\x18\r \x03(\x06R\bsurvived\x129\n" +
+	"\vfailed_part\x18\x0e \x01(\v2\x18.strandline.wire.FailureR\n" +
+	"failedPart\"\xb0\x02\n" +
 	"\bVerdicts\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x124\n" +
@@ -4879,7 +4918,7 @@ const file_messages_proto_rawDesc = "" +
 	"\tcommit_ms\x18\x0e \x01(\rR\bcommitMs\x12\x18\n" +
 	"\aflooded\x183 \x01(\bR\aflooded\x12\x1f\n" +
 	"\vrestored_at\x18x \x01(\x04R\n" +
-	"restoredAt\"\xff\x03\n" +
+	"restoredAt\"\xba\x04\n" +
 	"\aVerdict\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1a\n" +
@@ -4898,7 +4937,9 @@ const file_messages_proto_rawDesc = "" +
 	"\x06of_key\x18\f \x01(\bR\x05ofKey\x12\x1b\n" +
 	"\tqueued_ms\x18\x0f \x01(\rR\bqueuedMs\x12\x1b\n" +
 	"\tundone_by\x18\x1e \x01(\x04R\bundoneBy\x12!\n" +
-	"\fmaybe_undone\x18\x1f \x01(\bR\vmaybeUndone\"Q\n" +
+	"\fmaybe_undone\x18\x1f \x01(\bR\vmaybeUndone\x129\n" +
+	"\vfailed_part\x18F \x01(\v2\x18.strandline.wire.FailureR\n" +
+	"failedPart\"Q\n" +
 	"\x06Synced\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06sealed\x18\x02 \x01(\fR\x06sealed\x12\x19\n" +
@@ -5215,35 +5256,37 @@ var file_messages_proto_depIdxs = []int32{
 	14, // 30: strandline.wire.Transaction.question:type_name -> strandline.wire.Question
 	0,  // 31: strandline.wire.Transaction.cause:type_name -> strandline.wire.Cause
 	4,  // 32: strandline.wire.KeyOutcome.failure:type_name -> strandline.wire.Failure
-	17, // 33: strandline.wire.Verdicts.verdicts:type_name -> strandline.wire.Verdict
-	4,  // 34: strandline.wire.Verdict.failure:type_name -> strandline.wire.Failure
-	16, // 35: strandline.wire.Early.verdicts:type_name -> strandline.wire.Verdicts
-	25, // 36: strandline.wire.Early.entries:type_name -> strandline.wire.Entry
-	22, // 37: strandline.wire.Check.transactions:type_name -> strandline.wire.TransactionId
-	2,  // 38: strandline.wire.Follow.use:type_name -> strandline.wire.Follow.Use
-	25, // 39: strandline.wire.Feed.entries:type_name -> strandline.wire.Entry
-	29, // 40: strandline.wire.Peer.stamp:type_name -> strandline.wire.Stamp
-	5,  // 41: strandline.wire.Peer.endorse:type_name -> strandline.wire.Council
-	27, // 42: strandline.wire.Peer.challenge:type_name -> strandline.wire.Challenge
-	31, // 43: strandline.wire.Peer.claims:type_name -> strandline.wire.Claim
-	29, // 44: strandline.wire.StaleDisk.seen:type_name -> strandline.wire.Stamp
-	39, // 45: strandline.wire.Call.enlist:type_name -> strandline.wire.Enlist
-	37, // 46: strandline.wire.Call.step:type_name -> strandline.wire.Step
-	36, // 47: strandline.wire.Call.outline:type_name -> strandline.wire.Outline
-	38, // 48: strandline.wire.Call.log_end:type_name -> strandline.wire.LogAfter
-	38, // 49: strandline.wire.Call.log_entries:type_name -> strandline.wire.LogAfter
-	35, // 50: strandline.wire.Call.results_at:type_name -> strandline.wire.ResultsAt
-	31, // 51: strandline.wire.Call.claims:type_name -> strandline.wire.Claim
-	33, // 52: strandline.wire.Call.live:type_name -> strandline.wire.Live
-	6,  // 53: strandline.wire.LogAfter.warrant:type_name -> strandline.wire.Signature
-	4,  // 54: strandline.wire.Reply.failure:type_name -> strandline.wire.Failure
-	5,  // 55: strandline.wire.Reply.councils:type_name -> strandline.wire.Council
-	5,  // 56: strandline.wire.Ticket.councils:type_name -> strandline.wire.Council
-	57, // [57:57] is the sub-list for method output_type
-	57, // [57:57] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	4,  // 33: strandline.wire.KeyOutcome.failed_part:type_name -> strandline.wire.Failure
+	17, // 34: strandline.wire.Verdicts.verdicts:type_name -> strandline.wire.Verdict
+	4,  // 35: strandline.wire.Verdict.failure:type_name -> strandline.wire.Failure
+	4,  // 36: strandline.wire.Verdict.failed_part:type_name -> strandline.wire.Failure
+	16, // 37: strandline.wire.Early.verdicts:type_name -> strandline.wire.Verdicts
+	25, // 38: strandline.wire.Early.entries:type_name -> strandline.wire.Entry
+	22, // 39: strandline.wire.Check.transactions:type_name -> strandline.wire.TransactionId
+	2,  // 40: strandline.wire.Follow.use:type_name -> strandline.wire.Follow.Use
+	25, // 41: strandline.wire.Feed.entries:type_name -> strandline.wire.Entry
+	29, // 42: strandline.wire.Peer.stamp:type_name -> strandline.wire.Stamp
+	5,  // 43: strandline.wire.Peer.endorse:type_name -> strandline.wire.Council
+	27, // 44: strandline.wire.Peer.challenge:type_name -> strandline.wire.Challenge
+	31, // 45: strandline.wire.Peer.claims:type_name -> strandline.wire.Claim
+	29, // 46: strandline.wire.StaleDisk.seen:type_name -> strandline.wire.Stamp
+	39, // 47: strandline.wire.Call.enlist:type_name -> strandline.wire.Enlist
+	37, // 48: strandline.wire.Call.step:type_name -> strandline.wire.Step
+	36, // 49: strandline.wire.Call.outline:type_name -> strandline.wire.Outline
+	38, // 50: strandline.wire.Call.log_end:type_name -> strandline.wire.LogAfter
+	38, // 51: strandline.wire.Call.log_entries:type_name -> strandline.wire.LogAfter
+	35, // 52: strandline.wire.Call.results_at:type_name -> strandline.wire.ResultsAt
+	31, // 53: strandline.wire.Call.claims:type_name -> strandline.wire.Claim
+	33, // 54: strandline.wire.Call.live:type_name -> strandline.wire.Live
+	6,  // 55: strandline.wire.LogAfter.warrant:type_name -> strandline.wire.Signature
+	4,  // 56: strandline.wire.Reply.failure:type_name -> strandline.wire.Failure
+	5,  // 57: strandline.wire.Reply.councils:type_name -> strandline.wire.Council
+	5,  // 58: strandline.wire.Ticket.councils:type_name -> strandline.wire.Council
+	59, // [59:59] is the sub-list for method output_type
+	59, // [59:59] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_messages_proto_init() }

@@ -1274,7 +1274,8 @@ type Outcome struct {
 	// The results themselves, if they are only a few counts.
 	Results []byte `protobuf:"bytes,60,opt,name=results,proto3" json:"results,omitempty"`
 	// As in a Verdict.
-	OfKey         bool `protobuf:"varint,61,opt,name=of_key,json=ofKey,proto3" json:"of_key,omitempty"`
+	OfKey         bool     `protobuf:"varint,61,opt,name=of_key,json=ofKey,proto3" json:"of_key,omitempty"`
+	FailedPart    *Failure `protobuf:"bytes,70,opt,name=failed_part,json=failedPart,proto3" json:"failed_part,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1356,6 +1357,13 @@ func (x *Outcome) GetOfKey() bool {
 		return x.OfKey
 	}
 	return false
+}
+
+func (x *Outcome) GetFailedPart() *Failure {
+	if x != nil {
+		return x.FailedPart
+	}
+	return nil
 }
 
 // QueuedWrite is an entry of the outbox.
@@ -1630,7 +1638,7 @@ const file_records_proto_rawDesc = "" +
 	"\rlatest_commit\x18\b \x01(\x04R\flatestCommit\"9\n" +
 	"\vPositionRun\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x14\n" +
-	"\x05steps\x18\x02 \x03(\x12R\x05steps\"\xdf\x01\n" +
+	"\x05steps\x18\x02 \x03(\x12R\x05steps\"\x9a\x02\n" +
 	"\aOutcome\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\aR\x06digest\x12\x1a\n" +
@@ -1639,7 +1647,9 @@ const file_records_proto_rawDesc = "" +
 	"\vhas_results\x18\x05 \x01(\bR\n" +
 	"hasResults\x12\x18\n" +
 	"\aresults\x18< \x01(\fR\aresults\x12\x15\n" +
-	"\x06of_key\x18= \x01(\bR\x05ofKey\"\xc7\x03\n" +
+	"\x06of_key\x18= \x01(\bR\x05ofKey\x129\n" +
+	"\vfailed_part\x18F \x01(\v2\x18.strandline.wire.FailureR\n" +
+	"failedPart\"\xc7\x03\n" +
 	"\vQueuedWrite\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x18\n" +
 	"\aordered\x18\x02 \x01(\bR\aordered\x12>\n" +
@@ -1706,13 +1716,14 @@ var file_records_proto_depIdxs = []int32{
 	12, // 11: strandline.wire.Session.outcomes:type_name -> strandline.wire.Outcome
 	11, // 12: strandline.wire.Session.positions:type_name -> strandline.wire.PositionRun
 	17, // 13: strandline.wire.Outcome.failure:type_name -> strandline.wire.Failure
-	18, // 14: strandline.wire.QueuedWrite.transaction:type_name -> strandline.wire.Transaction
-	19, // 15: strandline.wire.QueuedWrite.verdict:type_name -> strandline.wire.Verdict
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	17, // 14: strandline.wire.Outcome.failed_part:type_name -> strandline.wire.Failure
+	18, // 15: strandline.wire.QueuedWrite.transaction:type_name -> strandline.wire.Transaction
+	19, // 16: strandline.wire.QueuedWrite.verdict:type_name -> strandline.wire.Verdict
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_records_proto_init() }

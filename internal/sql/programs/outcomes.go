@@ -45,20 +45,38 @@ func DecodeOutcomes(b []byte, actions int) ([]Outcome, error) {
 	}
 	outcomes := make([]Outcome, actions)
 	for i := range outcomes {
-		o := &outcomes[i]
-		switch o.Fate = Fate(d.Byte()); o.Fate {
-		case Skipped:
-		case Succeeded:
-			o.Result = d.result(i + 1)
-		case Failed:
-			o.Err = &failure.Error{Code: failure.Code(d.Bytes()), Message: string(d.Bytes())}
-		default:
-			d.Fail()
-		}
-		o.InTransaction = d.Byte() != 0
+		outcomes[i] = d.outcome(i + 1)
 	}
 	if d.Bad || len(d.Rest) > 0 {
 		return nil, errors.New("decode a request's outcomes: malformed")
 	}
 	return outcomes, nil
+}
+
+func (d *Decoder) outcome(number int) (o Outcome) {
+	switch o.Fate = Fate(d.Byte()); o.Fate {
+	case Skipped:
+	case Succeeded:
+		o.Result = d.result(number)
+	case Failed:
+		o.Err = &failure.Error{Code: failure.Code(d.Bytes()), Message: string(d.Bytes())}
+	default:
+		d.Fail()
+	}
+	o.InTransaction = d.Byte() != 0
+	return o
+}
+
+// FirstFailure returns the error of the first action to fail, if results are a request's and one did.
+func FirstFailure(results []byte) error {
+	d := Decoder{Rest: results}
+	if d.Byte() != OutcomesFormat {
+		return nil
+	}
+	for number := 1; len(d.Rest) > 0 && !d.Bad; number++ {
+		if o := d.outcome(number); o.Fate == Failed {
+			return o.Err
+		}
+	}
+	return nil
 }

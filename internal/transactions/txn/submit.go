@@ -99,10 +99,11 @@ func (d Dormant) Resume(strand *member.Strand, own OwnWrites) (_ *Submitter, err
 	s.Outbox, err = outbox.Open(outbox.Options{
 		Strand: s.ID, Device: s.Device.Self, Disk: s.Device.Records, Courier: s.Courier, Now: s.Device.Now, Logger: s.Log, MaySend: s.maySend, Removed: s.Removed,
 		Applied: s.Held().Position, Sending: func() { s.own.Expect() }, Settled: s.settled, MayHaveLost: own.MayHaveLost,
-		Committed: func(a courier.Answer) { s.own.AcknowledgeLate(s.indexOf(a)) },
-		Roster:    s.KnownRoster,
-		Known:     s.knownPosition,
-		Dormant:   d.outbox,
+		Committed:  func(a courier.Answer) { s.own.AcknowledgeLate(s.indexOf(a)) },
+		Roster:     s.KnownRoster,
+		Known:      s.knownPosition,
+		StrandTime: s.Courier.LeaderTime,
+		Dormant:    d.outbox,
 	})
 	return s, err
 }
@@ -225,6 +226,7 @@ func idIn(m *wire.Submit, i int) outbox.ID {
 // conclude turns what became of a transaction into what its caller is told.
 func (s *Submitter) conclude(ctx context.Context, m *wire.Submit, i int, answer courier.Answer, undelivered error, settle bool) (Receipt, error) {
 	id, verdict := idIn(m, i), answer.Verdict
+	s.Outbox.NoteVerdict(ctx, m.GetTransactions()[i], verdict)
 	if answer.InDoubt || verdict.GetResultsLost() && !programs.ShowedAll(m.GetTransactions()[i].GetProgram()) {
 		return Receipt{}, s.doubt(ctx, id, m.GetTransactions()[i], undelivered, settle)
 	}

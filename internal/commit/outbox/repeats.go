@@ -1,0 +1,114 @@
+package outbox
+
+import (
+	"context"
+	"sync"
+
+	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/network/wire"
+)
+
+// A doubt that is rejected leaves its key free, so a repeat may commit afterwards. A key has one outcome, so the doubt then shows that.
+
+// repeats follows the doubts whose keys may still be free. Its zero value is ready, and it is safe for concurrent use.
+type repeats struct {
+	mu    sync.Mutex
+	byKey map[string]map[ID]*attempt
+}
+
+type attempt struct {
+	digest uint64
+	// outcome is nil until a repeat has committed.
+	outcome *wire.Verdict
+}
+
+// mayBeRepeated reports whether an entry is a doubt that has not found an outcome under its key.
+func mayBeRepeated(w *wire.QueuedWrite) bool {
+	return !w.GetOrdered() && !w.GetFormer() && w.GetTransaction().GetKey() != "" && (awaitsVerdict(w) || w.GetVerdict().GetFailure().Is(failure.NoQuorum))
+}
+
+func (r *repeats) follow(w *wire.QueuedWrite) {
+	if !mayBeRepeated(w) {
+		return
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	key := w.GetTransaction().GetKey()
+	if r.byKey == nil {
+		r.byKey = map[string]map[ID]*attempt{}
+	}
+	if r.byKey[key] == nil {
+		r.byKey[key] = map[ID]*attempt{}
+	}
+	if r.byKey[key][idOf(w)] == nil {
+		r.byKey[key][idOf(w)] = &attempt{digest: w.GetTransaction().GetDigest()}
+	}
+}
+
+func (r *repeats) forget(w *wire.QueuedWrite) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	key := w.GetTransaction().GetKey()
+	if delete(r.byKey[key], idOf(w)); len(r.byKey[key]) == 0 {
+		delete(r.byKey, key)
+	}
+}
+
+// noteCommit returns the doubts to which a transaction's commit gives an outcome.
+func (r *repeats) noteCommit(tx *wire.Transaction, v *wire.Verdict) (doubts []ID) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for id, a := range r.byKey[tx.GetKey()] {
+		a.outcome = &wire.Verdict{Position: v.GetPosition(), OfKey: true, FailedPart: v.GetFailedPart(), UndoneBy: v.GetUndoneBy(), MaybeUndone: v.GetMaybeUndone()}
+		if a.digest != cancellationOf(&wire.QueuedWrite{Transaction: tx}).GetDigest() {
+			a.outcome = &wire.Verdict{Failure: wire.FailureOf(failure.KeyUsed(true, v.GetPosition()))}
+		}
+		doubts = append(doubts, id)
+	}
+	return doubts
+}
+
+func (r *repeats) outcomeOf(w *wire.QueuedWrite) *wire.Verdict {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if a := r.byKey[w.GetTransaction().GetKey()][idOf(w)]; a != nil {
+		return a.outcome
+	}
+	return nil
+}
+
+// amend gives an entry that has its own verdict that of a repeat, if one has committed. The caller holds Outbox.writing.
+func (r *repeats) amend(w *wire.QueuedWrite) {
+	if outcome := r.outcomeOf(w); outcome != nil && mayBeRepeated(w) {
+		w.Verdict = outcome
+	}
+	if r.follow(w); !mayBeRepeated(w) {
+		r.forget(w)
+	}
+}
+
+// NoteVerdict is told of each of the device's transactions before its caller is. The verdict may be nil.
+func (o *Outbox) NoteVerdict(ctx context.Context, tx *wire.Transaction, v *wire.Verdict) {
+	isWithdrawal := len(tx.GetProgram()) == 0 && tx.GetOp() == nil && tx.GetDigest() == 0 // which doesn't learn what has committed
+	if v == nil || v.GetFailure() != nil || tx.GetKey() == "" || isWithdrawal {
+		return
+	}
+	for _, id := range o.repeats.noteCommit(tx, v) {
+		err := o.change(ctx, func(begin func() error) error {
+			ordinal, w, err := o.withID(id)
+			if w == nil || err != nil || awaitsVerdict(w) { // then it is amended as its own verdict is recorded
+				return err
+			}
+			if err := begin(); err != nil {
+				return err
+			}
+			o.repeats.amend(w)
+			batch := o.Disk.NewBatch()
+			o.put(batch, ordinal, w)
+			return batch.Commit(false)
+		})
+		if err != nil { // its reason speaks only of its own attempt, and so stays true
+			o.Logger.Warn("the outbox could not record that the repeat of a transaction has committed", "id", id, "error", err)
+		}
+	}
+}

@@ -1,0 +1,40 @@
+package outbox
+
+import (
+	"time"
+
+	"github.com/strandline/strandline/internal/commit/protocol"
+	"github.com/strandline/strandline/internal/network/wire"
+)
+
+// stamp notes the strand's time in a keyed write that is being queued, if the device knows that.
+func (o *Outbox) stamp(tx *wire.Transaction) {
+	if o.StrandTime == nil || tx.GetKey() == "" {
+		return
+	}
+	if now, known := o.StrandTime(); known {
+		tx.QueuedMs = now.UnixMilli()
+	}
+}
+
+// dated returns a queued write's transaction, with what [protocol.HasOutwaitedKeys] needs. Both the device's clock and
+// its idea of the strand's time may have been behind as it was queued, so the later counts.
+// One that has committed, and is sent again after a recovery, has shown that its key was free.
+func (o *Outbox) dated(w *wire.QueuedWrite) *wire.Transaction {
+	tx := w.GetTransaction()
+	if tx.GetKey() == "" || ownCommit(w) != 0 {
+		tx.QueuedMs = 0
+	} else {
+		tx.QueuedMs, tx.WaitedMs = max(tx.GetQueuedMs(), w.GetQueuedMs(), 1), o.Now().UnixMilli()-w.GetQueuedMs()
+	}
+	return tx
+}
+
+// hasOutwaitedKeys foresees the leader's judgement, at the given time of the strand.
+func (o *Outbox) hasOutwaitedKeys(w *wire.QueuedWrite, at time.Time) bool {
+	if o.Roster == nil {
+		return false
+	}
+	r, tx := o.Roster(), o.dated(w)
+	return r != nil && protocol.HasOutwaitedKeys(tx, at, r.KeyLifetimeSince(time.UnixMilli(tx.GetQueuedMs())))
+}
