@@ -190,7 +190,7 @@ func (s *shell) execute(ctx context.Context, text string) error {
 			n, err = 0, errUnbegun
 		case s.options.queue && s.tx == nil && unended(statements[:1]) != nil:
 			n, _ = engine.FirstTransaction(statements)
-			err = s.queue(ctx, statements[:n])
+			err = s.transact(ctx, s.node.Strand(s.name), s.name, strings.Join(statements[:n], ";\n"), s.options)
 		default:
 			err = s.statement(ctx, statements[0])
 		}
@@ -203,14 +203,6 @@ func (s *shell) execute(ctx context.Context, text string) error {
 }
 
 var errUnbegun = withHint(failure.New(failure.Invalid, "that was not run: an error came before its transaction could begin"), "ROLLBACK ends that transaction.")
-
-// queue takes one transaction, from its BEGIN to its end.
-func (s *shell) queue(ctx context.Context, statements []string) error {
-	if sqltext.Classify(statements[len(statements)-1]) == sqltext.Rollback {
-		return say(s.stdout, "(rolled back)")
-	}
-	return s.transact(ctx, s.node.Strand(s.name), s.name, strings.Join(statements, ";\n"), s.options)
-}
 
 func (s *shell) statement(ctx context.Context, sql string) error {
 	kind := sqltext.Classify(sql)

@@ -55,6 +55,7 @@ func (s *shell) dotCommand(ctx context.Context, text string) error {
 	case s.tx != nil && (isMode || command == ".read"):
 		return withHint(failure.New(failure.Invalid, "%s doesn't work inside a transaction", command), "End it with COMMIT or ROLLBACK first.")
 	case isMode:
+		mode.expires = s.options.expires
 		s.options = mode
 		return nil
 	case command == ".help":

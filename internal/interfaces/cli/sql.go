@@ -111,6 +111,11 @@ func strandTime(ctx context.Context, s *client.Strand) time.Time {
 func (a *app) transact(ctx context.Context, s *client.Strand, name, script string, o sqlOptions) error {
 	t := client.Transaction{SQL: script, Key: keyOr(o.key)}
 	hint := repeatHint(name, t.Key, o.queue)
+	statements, _ := sqltext.Split(script) // the node reports whatever is wrong with it
+	undoes, keeps := rollsBack(statements)
+	if o.queue && undoes && !keeps {
+		return a.tell(object{"rolled_back": true}, "(rolled back)")
+	}
 	if o.queue {
 		if o.expires != 0 {
 			t.Expires = strandTime(ctx, s).Add(time.Duration(o.expires))
@@ -123,7 +128,7 @@ func (a *app) transact(ctx context.Context, s *client.Strand, name, script strin
 		if err := a.settle(ctx, name, queue(ctx, s), hint, queue); err != nil {
 			return err
 		}
-		a.note("Queued. `strandline outbox %s` shows its outcome.", name)
+		a.note("Queued. `strandline outbox %s` shows its outcome.%s", name, when(undoes, " What the script rolls back will not be part of that."))
 		return a.tell(object{"id": id}, "%s", id)
 	}
 	t.Read = o.level()
@@ -133,7 +138,6 @@ func (a *app) transact(ctx context.Context, s *client.Strand, name, script strin
 		return err
 	}
 	err := run(ctx, s)
-	statements, _ := sqltext.Split(script) // the node has reported whatever is wrong with it
 	wrote := slices.ContainsFunc(statements, sqltext.Writes)
 	var withoutResults strandline.Position // where it committed, if its results are no longer kept
 	if wrote {
@@ -147,7 +151,9 @@ func (a *app) transact(ctx context.Context, s *client.Strand, name, script strin
 	} else if lost, ok := errors.AsType[*client.LostError](err); ok {
 		lost.MayHaveChanged = false // which the route alone doesn't tell
 	}
-	if withoutResults != 0 {
+	if withoutResults != 0 && undoes {
+		result.Position = withoutResults
+	} else if withoutResults != 0 {
 		return a.tell(object{"position": withoutResults, "results_lost": true}, "(committed at position %d; its results are no longer kept)", withoutResults)
 	}
 	if err != nil {
@@ -156,7 +162,12 @@ func (a *app) transact(ctx context.Context, s *client.Strand, name, script strin
 	if len(statements) == 0 {
 		a.note("There was no statement to run, only comments or nothing.")
 	}
-	if err = a.showResult(result, wrote); wrote {
+	if undoes {
+		err = a.showRolledBack(result, keeps)
+	} else {
+		err = a.showResult(result, wrote)
+	}
+	if wrote && (keeps || !undoes) {
 		return unprinted(err, fmt.Sprint("the transaction committed at position ", result.Position))
 	}
 	return err

@@ -28,11 +28,14 @@ func Apply(ctx context.Context, s Strand, list []Migration) (version int64, appl
 		case refusal == nil:
 			version, pending, applied = m.Version, pending[1:], append(applied, m.Name)
 		case errors.Is(refusal, failure.Rejected): // perhaps because another device was first
-			if reached, rest, unread := lacking(ctx, s, list); unread == nil && reached >= m.Version {
+			switch reached, rest, unread := lacking(ctx, s, list); {
+			case unread != nil: // the rejection would pass for a fault of the file
+				err = reword(unread, "migration %.100q was refused, perhaps because it had just been applied, and the strand's version can't be read to tell: %v", m.Name, unread)
+			case reached >= m.Version:
 				version, pending = reached, rest
-				continue
+			default:
+				err = InFile(m.Name, refusal)
 			}
-			fallthrough
 		default:
 			err = InFile(m.Name, refusal)
 		}
