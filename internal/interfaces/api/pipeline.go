@@ -150,7 +150,7 @@ func (s *Server) servePipeline(w http.ResponseWriter, r *http.Request, p hranaPa
 		s.streams.put(stream)
 		return err
 	}
-	reply, err := s.runPipeline(courier.WithOneSearch(r.Context()), stream, r.Header, pipeline, w.Header())
+	reply, err := s.runPipeline(courier.WithOneSearch(r.Context()), stream, dueOf(r), r.Header, pipeline, w.Header())
 	if err != nil {
 		return err
 	}
@@ -220,13 +220,13 @@ func readPipeline(w http.ResponseWriter, r *http.Request, endpoint string) (pipe
 	return pipeline, nil
 }
 
-func (s *Server) runPipeline(ctx context.Context, stream *stream, asked http.Header, p hrana.Pipeline, header http.Header) (hrana.Reply, error) {
+func (s *Server) runPipeline(ctx context.Context, stream *stream, due due, asked http.Header, p hrana.Pipeline, header http.Header) (hrana.Reply, error) {
 	requests := p.Requests
 	isGo := strings.HasPrefix(asked.Get(clientHeader), goClient)
 	if isGo {
 		stream.dropAddedRollback(requests)
 	}
-	stream.turn = turn{node: s.node, forgetful: isForgetful(asked.Get(clientHeader))}
+	stream.turn = turn{node: s.node, due: due, forgetful: isForgetful(asked.Get(clientHeader))}
 	stream.applyKey(asked.Get(hrana.KeyHeader), requests)
 	responses := make([]hrana.Response, len(requests))
 	handle := stream.handleAll

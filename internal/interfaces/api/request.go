@@ -2,7 +2,6 @@ package api
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"hash/maphash"
@@ -72,8 +71,7 @@ func withTimeout(r *http.Request) (_ *http.Request, cancel func(), _ error) {
 	if !ok {
 		return r, func() {}, failure.New(failure.Invalid, "the header %s is a whole number of milliseconds above 0, not %.40q", jsonapi.TimeoutHeader, text)
 	}
-	arrived := cmp.Or(passageOf(r).arrived, time.Now())
-	ctx, cancel := context.WithDeadlineCause(r.Context(), arrived.Add(timeout), errTimeout)
+	ctx, cancel := context.WithDeadlineCause(r.Context(), arrivalOf(r).Add(timeout), errTimeout)
 	return r.WithContext(ctx), cancel, nil
 }
 

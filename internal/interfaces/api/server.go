@@ -23,6 +23,7 @@ import (
 
 	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/basics/secretfile"
+	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/device/node"
 	"github.com/strandline/strandline/internal/interfaces/api/jsonapi"
 )
@@ -63,6 +64,8 @@ type Server struct {
 	// stopping ends the requests that would otherwise never end.
 	stopping context.Context
 	stop     context.CancelFunc
+	// interrupt ends all the others.
+	interrupt context.CancelCauseFunc
 }
 
 // Serve starts serving node, and returns once clients can find and reach it.
@@ -134,7 +137,10 @@ func (s *Server) start(listener net.Listener, metrics prometheus.Gatherer) {
 	s.routeJSON()
 	s.routeDiagnostics(metrics)
 	gate := newGate(listener, s.guard, s.admission)
+	serving, interrupt := context.WithCancelCause(context.Background())
+	s.interrupt = interrupt
 	s.http = &http.Server{
+		BaseContext:       func(net.Listener) context.Context { return serving },
 		Handler:           http.HandlerFunc(s.serve),
 		MaxHeaderBytes:    maxHeaderBytes,
 		ReadHeaderTimeout: idleTimeout,
@@ -153,13 +159,19 @@ func (s *Server) start(listener net.Listener, metrics prometheus.Gatherer) {
 // URL is where a program on this machine reaches the API. It has no path.
 func (s *Server) URL() string { return s.url }
 
-// Shutdown lets requests finish until ctx ends, then cuts them off and rolls back open transactions.
+// Shutdown lets requests finish until ctx ends, then has the rest answered with an error, and rolls back open transactions.
 // It leaves the node open.
 func (s *Server) Shutdown(ctx context.Context) error {
 	s.withdrawAddress()
 	s.stop()
 	defer s.streams.close()
 	defer s.admission.close()
+	finished := s.http.Shutdown(ctx) == nil
+	if s.interrupt(errStopping); finished {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timing.Answer)
+	defer cancel()
 	if s.http.Shutdown(ctx) != nil {
 		return s.http.Close()
 	}

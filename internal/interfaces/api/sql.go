@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net/url"
+	"slices"
 	"strings"
 
 	"github.com/strandline/strandline"
@@ -23,7 +24,16 @@ func runSQL(ctx context.Context, c call, t jsonapi.Transaction) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	reply, err := c.strand.Run(ctx, statements, opts...)
+	var reply strandline.Reply
+	run := func(ctx context.Context) (err error) {
+		reply, err = c.strand.Run(ctx, statements, opts...)
+		return err
+	}
+	if due := dueOf(c.Request); slices.ContainsFunc(statements, func(s strandline.Statement) bool { return sqltext.Writes(s.SQL) }) {
+		err = run(ctx)
+	} else {
+		err = due.limit(ctx, statements, run)
+	}
 	if err == nil || reply.Position != 0 {
 		setStamp(c.w.Header(), reply.Stamp)
 	}

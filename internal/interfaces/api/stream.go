@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/strandline/strandline"
@@ -46,6 +47,7 @@ type stream struct {
 type turn struct {
 	requestKey
 	node *strandline.Node
+	due  due
 	// whole is set if one program answers all of the request's statements.
 	whole *whole
 
@@ -197,8 +199,14 @@ func (s *stream) execute(ctx context.Context, q *hrana.Stmt) (*hrana.Result, err
 		if s.ran = true; q.NoRows {
 			ctx = txn.WithoutRows(ctx, func(int) bool { return true })
 		}
-		if result, err = s.tx.Run(ctx, statement); err == nil {
+		err = s.due.limit(ctx, []strandline.Statement{statement}, func(ctx context.Context) (err error) {
+			result, err = s.tx.Run(ctx, statement)
+			return err
+		})
+		if err == nil {
 			s.session.Observe(statement.SQL)
+		} else if errors.Is(err, errOvertime) { // a COMMIT may be on its way
+			s.abort()
 		}
 	default:
 		var reply strandline.Reply
@@ -225,9 +233,15 @@ func (s *stream) runAlone(ctx context.Context, statements []strandline.Statement
 		s.ran = true
 	}
 	if writes {
-		reply, err = s.commitAlone(ctx, statements)
+		err = s.due.start(ctx, statements, func(ctx context.Context) (err error) {
+			reply, err = s.commitAlone(ctx, statements)
+			return err
+		})
 	} else {
-		reply, err = s.strand.Run(ctx, statements, withLevel(nil, s.level)...)
+		err = s.due.limit(ctx, statements, func(ctx context.Context) (err error) {
+			reply, err = s.strand.Run(ctx, statements, withLevel(nil, s.level)...)
+			return err
+		})
 	}
 	if err == nil || reply.Position != 0 {
 		s.note(reply.Stamp)

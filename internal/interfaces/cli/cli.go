@@ -17,6 +17,7 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+	"time"
 	"unicode"
 
 	"github.com/spf13/cobra"
@@ -29,6 +30,8 @@ var release string
 
 // app is one run of the program: its streams, and the flags that every command takes.
 type app struct {
+	// silence, unless 0, replaces how long a node may leave a ping unanswered.
+	silence        time.Duration
 	stdin          io.Reader
 	stdout, stderr io.Writer
 

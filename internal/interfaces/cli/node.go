@@ -97,7 +97,7 @@ func (a *app) serveNode(ctx context.Context, o nodeOptions) (err error) {
 		return explainListen(err)
 	}
 	defer func() {
-		finishing, cancel := context.WithTimeout(context.WithoutCancel(ctx), timing.Patience)
+		finishing, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeToFinish)
 		defer cancel()
 		if err := server.Shutdown(finishing); err != nil {
 			log.Warn("some requests were cut off", "error", err)
@@ -123,3 +123,6 @@ func (a *app) greet(node *strandline.Node, dir, url string) error {
 	return a.tell(hello, "The node is running in %s, with its API at %s.\n"+
 		"It will store a strand for anyone who gives this address to `create --host` or `hosts NAME add`:\n%s", dir, url, node.HostAddress())
 }
+
+// timeToFinish is how long a node that is stopping waits for its requests. A service manager gives it 30 s in all.
+const timeToFinish = timing.Pursuit

@@ -66,3 +66,30 @@ func isLostAnswer(err error) bool {
 	_, answered := errors.AsType[*failure.Error](err)
 	return err != nil && !answered && !errors.Is(err, client.ErrNoNode)
 }
+
+var errNodeSilent = errors.New("it has shown no sign of life, and may be paused")
+
+// whileNodeLives runs a request, which may rightly take minutes, unless the node stops answering others.
+// The port of a paused node still takes requests.
+func (a *app) whileNodeLives(ctx context.Context, s *client.Strand, request func(context.Context, *client.Strand) error) error {
+	ctx, end := context.WithCancelCause(ctx)
+	defer end(nil)
+	silence := cmp.Or(a.silence, timing.Pursuit)
+	go func() {
+		for task.Sleep(ctx, silence/3) {
+			giveUp := time.AfterFunc(silence, func() { end(errNodeSilent) })
+			s.Ping(ctx)
+			giveUp.Stop()
+		}
+	}()
+	err := request(ctx, s)
+	if isLostAnswer(err) && errors.Is(context.Cause(ctx), errNodeSilent) {
+		return &client.LostError{Cause: errNodeSilent, MayHaveChanged: true}
+	}
+	return err
+}
+
+// unhurried lifts the node's limit on the time of a statement that runs on this device. Its user can interrupt it.
+func unhurried(ctx context.Context) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(ctx, 24*time.Hour)
+}

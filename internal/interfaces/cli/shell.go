@@ -246,7 +246,8 @@ func (s *shell) inTransaction(ctx context.Context, kind sqltext.Kind, sql string
 	switch kind {
 	case sqltext.Rollback:
 		s.tx = nil
-		if err := tx.Rollback(ctx); failure.BeginAgain(err) { // if the node didn't hear, it drops the transaction by itself
+		_, err := s.await(ctx, func(ctx context.Context) (client.Reply, error) { return client.Reply{}, tx.Rollback(ctx) })
+		if failure.BeginAgain(err) { // if the node didn't hear, it drops the transaction by itself
 			return err
 		}
 		return say(s.stdout, "(rolled back)")
@@ -254,7 +255,7 @@ func (s *shell) inTransaction(ctx context.Context, kind sqltext.Kind, sql string
 		s.tx = nil
 		key := keyOr("")
 		tx.SetKey(key)
-		reply, err := tx.Commit(ctx)
+		reply, err := s.await(ctx, func(ctx context.Context) (client.Reply, error) { return tx.Commit(ctx) })
 		hint := fmt.Sprintf(`Before you repeat it, POST {"key": %q} to the node's /v1/strands/%s/withdraw. `+
 			"That gives its position if it committed, and otherwise makes sure that it never does.", key, url.PathEscape(s.name))
 		err = s.settle(ctx, s.name, err, hint, func(ctx context.Context, strand *client.Strand) (err error) {
@@ -266,7 +267,9 @@ func (s *shell) inTransaction(ctx context.Context, kind sqltext.Kind, sql string
 		}
 		return say(s.stdout, "(committed at %s)", describeStamp(reply.Stamp))
 	}
-	reply, err := tx.Exec(ctx, sql)
+	ctx, cancel := unhurried(ctx)
+	defer cancel()
+	reply, err := s.await(ctx, func(ctx context.Context) (client.Reply, error) { return tx.Exec(ctx, sql) })
 	if err != nil {
 		return err
 	}
@@ -283,4 +286,13 @@ func (s *shell) abandon(ctx context.Context) {
 	if s.tx != nil {
 		_ = s.inTransaction(ctx, sqltext.Rollback, "") // nobody is left to act on what it saw
 	}
+}
+
+// await is [app.whileNodeLives] for a request of the open transaction.
+func (s *shell) await(ctx context.Context, request func(context.Context) (client.Reply, error)) (reply client.Reply, err error) {
+	err = s.whileNodeLives(ctx, s.node.Strand(s.name), func(ctx context.Context, _ *client.Strand) (err error) {
+		reply, err = request(ctx)
+		return err
+	})
+	return reply, err
 }

@@ -125,7 +125,7 @@ func (a *app) transact(ctx context.Context, s *client.Strand, name, script strin
 			id, err = s.Queue(ctx, t)
 			return err
 		}
-		if err := a.settle(ctx, name, queue(ctx, s), hint, queue); err != nil {
+		if err := a.settle(ctx, name, a.whileNodeLives(ctx, s, queue), hint, queue); err != nil {
 			return err
 		}
 		a.note("Queued. `strandline outbox %s` shows its outcome.%s", name, when(undoes, " What the script rolls back will not be part of that."))
@@ -137,8 +137,13 @@ func (a *app) transact(ctx context.Context, s *client.Strand, name, script strin
 		result, err = s.Run(ctx, t)
 		return err
 	}
-	err := run(ctx, s)
 	wrote := slices.ContainsFunc(statements, sqltext.Writes)
+	if !wrote {
+		var cancel context.CancelFunc
+		ctx, cancel = unhurried(ctx)
+		defer cancel()
+	}
+	err := a.whileNodeLives(ctx, s, run)
 	var withoutResults strandline.Position // where it committed, if its results are no longer kept
 	if wrote {
 		err = a.settle(ctx, name, err, hint, func(ctx context.Context, s *client.Strand) error {

@@ -16,6 +16,11 @@ type Strand struct {
 	path   string
 }
 
+// Ping returns once the node has given any answer, or the request has failed. It asks for a route that takes no work.
+func (s *Strand) Ping(ctx context.Context) {
+	_, _ = call[struct{}](ctx, s.client, http.MethodGet, "/v1/", nil) // a refusal is a sign of life too
+}
+
 // Strand names a strand, by name or id. It makes no request.
 func (c *Client) Strand(name string) *Strand {
 	return &Strand{client: c, path: "/v1/strands/" + url.PathEscape(name)}
