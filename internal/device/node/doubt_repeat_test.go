@@ -35,10 +35,9 @@ func TestADoubtIsRejectedOnlyIfItsRepeatHasYetToCommit(t *testing.T) {
 					if !errors.Is(err, failure.UnknownOutcome) {
 						c.Fatal("the first attempt gave", err)
 					}
-					doubt, want := failure.From(err).ID, outbox.Committed
+					doubt := failure.From(err).ID
 					if order == "verdict first" {
-						want = outbox.Rejected
-						phone.wantOutcome(doubt, want)
+						phone.wantOutcome(doubt, outbox.Rejected)
 					}
 					c.overhear(func(e *wire.Envelope) bool {
 						sent := e.GetSubmit().GetTransactions()
@@ -52,7 +51,7 @@ func TestADoubtIsRejectedOnlyIfItsRepeatHasYetToCommit(t *testing.T) {
 							}
 						}
 					})
-					phone.wantOutcome(doubt, want)
+					phone.wantOutcome(doubt, outbox.Committed)
 					phone.awaitFresh(1)
 				})
 			})
