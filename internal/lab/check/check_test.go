@@ -359,6 +359,16 @@ var stories = []struct {
 			s.settle(op)
 		}
 	}},
+	{"doubt is rejected after it has shown its repeat's commit", Settled, func(s *story, flawed bool) {
+		op := s.fail(failure.UnknownOutcome, 1)
+		op.Ticket = "u"
+		rejection := Op{Kind: Settle, Ticket: "u", Code: failure.NoQuorum, Message: "why"}
+		s.add(rejection)
+		repeat := s.add(Op{Kind: Pay, Transfer: op.Transfer, Position: s.commit(op.Transfer)})
+		if s.add(Op{Kind: Settle, Ticket: "u", Position: repeat.Position}); flawed {
+			s.add(rejection)
+		}
+	}},
 	{"passing failure rejects a queued write", Settled, func(s *story, flawed bool) {
 		s.queue("q").Transfer.Amount = 2000
 		s.add(Op{Kind: Settle, Ticket: "q", Code: pick(flawed, failure.NoQuorum, failure.Rejected), Message: "why"})

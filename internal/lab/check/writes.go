@@ -162,8 +162,13 @@ func (c *checker) checkSettled(op *Op, verdicts []*Op) {
 		c.expect(lost, Settled, "a write never got a verdict", op)
 		return
 	}
+	first := verdicts[0]
 	for _, v := range verdicts {
-		c.expect(v.succeeded() == verdicts[0].succeeded(), Settled, "a verdict changed", op, verdicts[0], v)
+		if c.repeatExplains(op, first, v) {
+			first = v
+		}
+		overtaken := c.repeatExplains(op, v, first) && v.Start <= first.End
+		c.expect(v.succeeded() == first.succeeded() || overtaken, Settled, "a verdict changed", op, first, v)
 		c.expect(v.succeeded() || v.Message != "", Settled, "a rejection has no reason", op, v)
 		c.expect(v.Code != failure.Conflict || len(op.Saw) > 0, Settled, "a write that read nothing had a conflict", op, v)
 		passing := op.Kind == Queue && slices.Contains(passingFailures, v.Code)
@@ -198,4 +203,13 @@ func (c *checker) checkForecasts() {
 			c.expect(op.Count == 1 || op.Count == 0 && mayLack, Forecasts, "a read with queued writes didn't show one of them exactly once", w.first(), op)
 		}
 	}
+}
+
+// repeatExplains reports whether a doubt's rejection left its key free, and another attempt may then have committed.
+func (c *checker) repeatExplains(doubt, rejection, commit *Op) bool {
+	if doubt.Kind == Queue || rejection.Code != failure.NoQuorum || !commit.succeeded() {
+		return false
+	}
+	repeat := c.byID[doubt.Transfer.ID].earliestUnrefused()
+	return repeat != nil && repeat.Start <= commit.End
 }
