@@ -21,6 +21,11 @@ func (p *Pages) Checkpoint() (m Mark, err error) {
 	return m, err
 }
 
+// ConfirmSaved fails for as long as a power cut might undo the checkpoint that an earlier run left.
+func (p *Pages) ConfirmSaved() error {
+	return p.writing("confirm the checkpoint", func() error { return nil })
+}
+
 // writing runs an operation as the strand's one writer. If it fails, the slots that it took are free again.
 func (p *Pages) writing(name string, operation func() error) error {
 	p.writer.Lock()

@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/strandline/strandline/internal/basics/ids"
 )
@@ -93,7 +92,7 @@ func (kv *keyValues) open() error {
 	}
 	if err = kv.note(kv.writable()); errors.Is(err, ErrFull) && kv.db != nil {
 		kv.log.Warn("the disk is full; writes will wait for space")
-		if err := errors.Join(kv.syncLogs(), kv.nodeLog.syncFound()); err != nil { // reads must go on even so
+		if err := errors.Join(kv.syncLogs(), kv.nodeLog.repeatLastWrite()); err != nil { // reads must go on even so
 			kv.log.Warn("the last writes before the restart may not survive a power cut", "error", err)
 		}
 		return nil
@@ -118,15 +117,16 @@ func (kv *keyValues) checkRoom() error {
 	return kv.folder.probe(size)
 }
 
-// syncLogs makes durable what a read-only Pebble has replayed, which a crash may have left unsynced.
+// syncLogs makes durable what a read-only Pebble has replayed, whose sync may have failed or never come.
 // Opened for writing, it does that by flushing.
 func (kv *keyValues) syncLogs() (err error) {
-	for _, path := range kv.logs() {
-		file, failed := kv.folder.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
-		if failed == nil {
-			failed = errors.Join(file.Sync(), file.Close())
+	f, paths := kv.folder.sub(pebbleFolder), kv.logs()
+	for i, path := range paths {
+		name := f.fs.PathBase(path)
+		if i == len(paths)-1 { // no log follows one whose sync has failed
+			err = errors.Join(err, f.rewrite(name))
 		}
-		err = errors.Join(err, failed)
+		err = errors.Join(err, f.settle(name))
 	}
 	return err
 }
@@ -191,8 +191,7 @@ func (kv *keyValues) check(db *pebble.DB) error {
 	if err != nil {
 		return fmt.Errorf("read the log: %w", err)
 	}
-	logEnd, _ := kv.Durable()
-	commits, broken, err := kv.seal.check(db, logEnd, loss)
+	commits, broken, err := kv.seal.check(db, LogMark(kv.nodeLog.durable.Load()), loss)
 	if broken != "" && sealed {
 		kv.log.Warn("the data folder has a new identity, and will not vote until the other storage devices have confirmed it", "reason", broken)
 	}

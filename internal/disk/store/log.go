@@ -290,7 +290,7 @@ func (l *Log) Sync() error {
 func (l *Log) Unsynced() LogMark {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if LogMark(l.node.durable.Load()) >= l.mark {
+	if l.node.certain() >= l.mark {
 		return 0
 	}
 	return l.mark

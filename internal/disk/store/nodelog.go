@@ -33,6 +33,9 @@ type nodeLog struct {
 	archiver
 
 	added, durable atomic.Uint64 // marks
+	// doubted is an earlier run's last write, for as long as that may be only in the kernel's cache. It counts as
+	// durable for readers, who must be served on a disk that takes no writes, but no promise may rest on it.
+	doubted atomic.Pointer[foundWrite]
 	// failure ends the log. A refused write is repeated, so that happens only as the store closes.
 	failure atomic.Pointer[error]
 	// took is the shortest of tooks, which say how long the last few writes and their syncs did. Only the writer uses those.
@@ -111,11 +114,19 @@ func (kv *keyValues) FlushLogWithin(d time.Duration) {
 // Durable returns how far the node's log is durable. It stands still while the disk is full or has hung, which
 // [Store.Stalled] shows. An error says that it will never advance again, because the store is closing.
 func (kv *keyValues) Durable() (LogMark, error) {
-	failure, mark := kv.nodeLog.failure.Load(), LogMark(kv.nodeLog.durable.Load())
+	failure, mark := kv.nodeLog.failure.Load(), kv.nodeLog.certain()
 	if failure != nil {
 		return mark, *failure
 	}
 	return mark, nil
+}
+
+// certain returns how far the log is durable beyond doubt.
+func (n *nodeLog) certain() LogMark {
+	if last := n.doubted.Load(); last != nil {
+		return last.at
+	}
+	return LogMark(n.durable.Load())
 }
 
 // OnDurable has fn called whenever Durable's answer has changed, in place of any earlier function. It must not block.

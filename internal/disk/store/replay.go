@@ -7,6 +7,7 @@ import (
 	"io/fs"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/strandline/strandline/internal/basics/ids"
 )
@@ -16,6 +17,7 @@ import (
 func (n *nodeLog) replay(db *pebble.DB) (loss string, err error) {
 	n.strands, n.segments, n.leftovers, n.purgeTo = map[ids.Strand]*Log{}, nil, nil, 0
 	n.live.Store(0)
+	n.doubted.Store(nil)
 	saved, err := get(db, retiredKey)
 	if err != nil {
 		return "", err
@@ -53,7 +55,11 @@ func (n *nodeLog) replay(db *pebble.DB) (loss string, err error) {
 	n.writingFrom, n.pendingFrom = end, end
 	n.added.Store(uint64(end))
 	n.durable.Store(uint64(end))
-	return loss, nil
+	last, err := readPulse(n.kv.folder)
+	if last.logged >= end {
+		n.doubted.Store(nil)
+	}
+	return loss, err
 }
 
 // listSegments returns those from a place on, oldest first.
@@ -83,6 +89,7 @@ func (n *nodeLog) replaySegment(db *pebble.DB, s *segment, limit LogMark) (damag
 	if err != nil {
 		return false, err
 	}
+	lastWrite := s.start
 	damaged, err = s.scan(data[:min(LogMark(len(data)), limit-s.start)], func(at LogMark, payload []byte) error {
 		record, err := decodeRecord(payload)
 		if err != nil {
@@ -93,6 +100,9 @@ func (n *nodeLog) replaySegment(db *pebble.DB, s *segment, limit LogMark) (damag
 			return err
 		}
 		end := at + frameHeader + LogMark(len(payload))
+		if binary.LittleEndian.Uint32(data[at-s.start:])&startsWrite != 0 {
+			lastWrite = at
+		}
 		l.passedOver = !l.continues(record)
 		if !l.passedOver {
 			l.take(record, at, end)
@@ -102,6 +112,9 @@ func (n *nodeLog) replaySegment(db *pebble.DB, s *segment, limit LogMark) (damag
 		}
 		return nil
 	})
+	if s.end > lastWrite {
+		n.doubted.Store(&foundWrite{*s, lastWrite, data[lastWrite-s.start : s.end-s.start]})
+	}
 	return damaged || reader.file.scratched, err
 }
 
@@ -130,19 +143,39 @@ func (l *Log) continues(r logRecord) bool {
 	return true
 }
 
-// prepare readies the log's folder for writing. It syncs what the replay has found, which a kill may have left unsynced.
+// prepare readies the log's folder for writing.
 func (n *nodeLog) prepare() error {
 	if err := n.folder.make(); err != nil {
 		return err
 	}
-	return errors.Join(n.removeLeftovers(), n.syncFound())
+	return errors.Join(n.removeLeftovers(), n.repeatLastWrite())
 }
 
-func (n *nodeLog) syncFound() error {
-	if len(n.segments) == 0 {
+// foundWrite is a write that the replay has read.
+type foundWrite struct {
+	segment
+	at     LogMark
+	frames []byte
+}
+
+// repeatLastWrite makes sure of the one write that an earlier run may not have synced. A sync alone would not, if that
+// run's had failed: see [folder.rewrite].
+func (n *nodeLog) repeatLastWrite() error {
+	last := n.doubted.Load()
+	if last == nil {
 		return nil
 	}
-	return n.folder.settle(n.segments[len(n.segments)-1].name())
+	file, err := n.folder.fs.OpenReadWrite(n.folder.path(last.name()), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt(last.frames, int64(last.at-last.start))
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	n.doubted.Store(nil)
+	n.announce()
+	return nil
 }
 
 // salvage retires all that is left of a damaged log, so that the next start finds no damage. Nothing else is writing.

@@ -41,6 +41,7 @@ type root struct {
 	generation uint64
 	good       uint32 // the root slot known to hold the current generation
 	held       bitmap // the rest of the manifest
+	written    bool   // this run has made the good slot durable
 	linked     bool   // the file's name is durable
 	// inDoubt says that a restart might find another root than the good one. No slot may be reused until settle.
 	inDoubt bool
@@ -52,10 +53,15 @@ func (r *root) commit(s state) error {
 	if err != nil {
 		return err
 	}
+	if !r.written { // of two equal roots, the good one may be a mirror that only the kernel's cache has
+		if _, err := r.rewriteGood(); err != nil {
+			return err
+		}
+	}
 	if err := r.file.sync(); err != nil {
 		return err
 	}
-	if !r.linked {
+	if r.written = true; !r.linked {
 		if err := r.file.folder.sync(); err != nil {
 			return err
 		}
@@ -76,11 +82,11 @@ func (r *root) settle() error {
 	if !r.inDoubt {
 		return nil
 	}
-	good := new(pages.Page)
-	if err := r.file.readSlot(r.good, good); err != nil && !errors.Is(err, ErrDamaged) {
+	good, err := r.rewriteGood()
+	if err != nil {
 		return err
 	}
-	if err := r.writeDurably(r.good, good); err != nil {
+	if err := r.file.sync(); err != nil {
 		return err
 	}
 	if err := r.writeDurably(1-r.good, &erased); err != nil {
@@ -88,6 +94,15 @@ func (r *root) settle() error {
 	}
 	r.mirror(good)
 	return nil
+}
+
+// rewriteGood has the next sync write the good root, even if an earlier one failed to.
+func (r *root) rewriteGood() (*pages.Page, error) {
+	good := new(pages.Page)
+	if err := r.file.readSlot(r.good, good); err != nil && !errors.Is(err, ErrDamaged) {
+		return nil, err
+	}
+	return good, r.file.write(r.good, good[:])
 }
 
 func (r *root) writeDurably(slot uint32, link *pages.Page) error {
@@ -180,11 +195,11 @@ func (r *root) newest() (*pages.Page, error) {
 
 // confirm makes the good root durable before anyone sees it: the process may have died between writing and syncing it.
 // A full disk that refuses to have it written again can still sync it, once it has reported any earlier failure.
+// That is enough for readers. The doubt stays, since the earlier process may have been the one to hear of a failure.
 func (r *root) confirm() (err error) {
 	r.inDoubt = true
 	for range 10 {
 		if err = r.settle(); err == nil || r.file.sync() == nil {
-			r.inDoubt = false
 			return nil
 		}
 	}

@@ -2,7 +2,9 @@ package store
 
 import (
 	"errors"
+	"io"
 	"io/fs"
+	"math"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -56,10 +58,24 @@ func (f folder) settle(name string) error {
 			err = sync(f.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified))
 		}
 	}
-	if cannotSync(err) {
+	if err == nil || cannotSync(err) {
 		return nil
 	}
-	return err
+	return errors.Join(err, f.rewrite(name)) // so that the next start's sync can't pass over it
+}
+
+// rewrite writes a file over itself. Linux keeps the pages of a failed sync in its cache, and calls them clean: they read
+// back as written, and every later sync succeeds without them, until they are written again.
+func (f folder) rewrite(name string) error {
+	if there, err := f.has(name); !there {
+		return err
+	}
+	file, err := f.fs.OpenReadWrite(f.path(name), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(io.NewOffsetWriter(file, 0), io.NewSectionReader(file, 0, math.MaxInt64))
+	return errors.Join(err, file.Close())
 }
 
 // cannotSync reports whether a file has gone, is another user's, or lies where nothing is written. None of that may stop a start.

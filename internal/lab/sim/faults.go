@@ -28,7 +28,7 @@ func (w *world) injectFaults() {
 		w.killOne, w.killAll, w.rebootOne, w.slowLeaders, w.slowLeaders, w.slowRelay, w.slowProcessor, w.outrunLeader,
 	}
 	if slowDisks {
-		kinds = append(kinds, w.slowDisk, w.hangDisk, w.fillDisk, w.failReads)
+		kinds = append(kinds, w.slowDisk, w.hangDisk, w.fillDisk, w.failReads, w.failSyncs)
 	}
 	w.Shuffle(len(kinds), func(i, j int) { kinds[i], kinds[j] = kinds[j], kinds[i] })
 	kinds = kinds[:3+w.IntN(len(kinds)-2)]

@@ -74,7 +74,8 @@ func (l *life) ask(op check.Op, do func(ctx context.Context, op *check.Op) error
 	defer cancel()
 	err := failure.From(do(ctx, &op))
 	switch op.End = l.world.now(); {
-	case l.crashed.Load():
+	// A write that is being queued as its sync fails may be lost with the process, as its error says.
+	case l.crashed.Load(), l.syncsFail.Load() && op.Kind == check.Queue && err != nil && err.Code == failure.UnknownOutcome:
 		op.Code, op.Position, op.Ticket = check.NoReply, 0, ""
 	case errors.Is(ctx.Err(), context.DeadlineExceeded):
 		op.Code = check.TimedOut

@@ -20,6 +20,7 @@ import (
 	"github.com/strandline/strandline/internal/commit/sequencer"
 	"github.com/strandline/strandline/internal/device/node"
 	"github.com/strandline/strandline/internal/lab/check"
+	"github.com/strandline/strandline/internal/lab/pagecache"
 	"github.com/strandline/strandline/internal/network/relayaddr"
 	"github.com/strandline/strandline/internal/strands/strand"
 	"github.com/strandline/strandline/internal/trust/witness"
@@ -46,6 +47,7 @@ type machine struct {
 	// A fault holds process while it may stop the node or slow its disk, and role while the node may not be whole.
 	process, role claim
 	fs            *vfs.MemFS         // belongs to the holder of process
+	cache         *pagecache.Cache   // the same; of fs, for as long as that and the boot last
 	slate         *witness.HeapSlate // the same
 	backup        atomic.Pointer[vfs.MemFS]
 	life          atomic.Pointer[life] // nil while down
@@ -77,6 +79,8 @@ type life struct {
 
 	diskFull, diskHung, diskSlow atomic.Bool
 	diskChanged                  task.Signal
+	// syncsFail lasts until the process ends.
+	syncsFail atomic.Bool
 	// One open or read in failOdds fails, unless that is zero.
 	failOdds atomic.Int32
 }
@@ -110,9 +114,12 @@ func (m *machine) start() {
 	if isHost(m) {
 		quota = new(node.HostQuota)
 	}
+	if m.cache == nil || m.cache.MemFS != m.fs {
+		m.cache = pagecache.New(m.fs)
+	}
 	var err error
 	l.node, err = node.Open(node.Config{
-		Host: quota, Dir: m.name, FS: errorfs.Wrap(m.fs, errorfs.InjectorFunc(l.diskOp)), Connect: m.world.network.Connect,
+		Host: quota, Dir: m.name, FS: errorfs.Wrap(m.cache, errorfs.InjectorFunc(l.diskOp)), Connect: m.world.network.Connect,
 		Relays: []string{theRelay}, Cores: &sequencer.Cores{Work: m.work},
 		Slate:  func(ed25519.PrivateKey, string) (witness.Slate, error) { return m.slate, nil },
 		Logger: slog.New(logHandler{m.world.journal, m.name}),
@@ -173,7 +180,7 @@ func (l *life) mendDisk() {
 func (m *machine) stop() {
 	if l := m.life.Swap(nil); l != nil {
 		m.world.note(m.name, "stop")
-		if err := l.node.Close(); err != nil {
+		if err := l.node.Close(); err != nil && !l.syncsFail.Load() {
 			m.world.report(check.Answered, "%s didn't close cleanly: %v", m.name, err)
 		}
 		l.cancel()
@@ -190,7 +197,7 @@ func (m *machine) kill() { m.die("kill", m.slate.Clone(), oneOf(m.world.dice, 0,
 // reboot stops the node in good order, and clears the memory.
 func (m *machine) reboot() {
 	m.stop()
-	m.slate = new(witness.HeapSlate)
+	m.slate, m.cache = new(witness.HeapSlate), nil
 }
 
 // die ends the process at once, and leaves the given memory and percentage of unsynced writes.

@@ -204,6 +204,9 @@ func (r *Replica) checkpoint() error {
 	if state := r.State(); state.Damaged || state.Diverged {
 		return nil
 	} else if state.Index == r.checkpointed.Load() {
+		if err := r.pages.ConfirmSaved(); err != nil {
+			return err
+		}
 		return r.trimLog(state.Index)
 	}
 	if err := r.CatchUp(); err != nil {

@@ -1,0 +1,166 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/strandline/strandline/internal/disk/pages"
+	"github.com/strandline/strandline/internal/lab/bubble"
+	"github.com/strandline/strandline/internal/lab/pagecache"
+)
+
+// thinDisk takes writes into the kernel's cache, and fails its syncs once it has made a number of them.
+type thinDisk struct {
+	*pagecache.Cache
+	syncsLeft atomic.Int32
+	full      atomic.Bool
+}
+
+func newThinDisk() *thinDisk { return &thinDisk{Cache: pagecache.New(vfs.NewCrashableMem())} }
+
+func (d *thinDisk) fs() vfs.FS {
+	return errorfs.Wrap(d.Cache, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) && d.syncsLeft.Add(-1) == 0 {
+			d.FailSyncs(syscall.ENOSPC)
+		}
+		if d.full.Load() && op.Kind == errorfs.OpCreate {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+}
+
+// writeEverywhere syncs a change to the log, the key-value space and the pages.
+func writeEverywhere(t *testing.T, s *Store, p *Pages, round uint64) error {
+	l := logOf(t, s, 1)
+	addTo(l, 10_000)
+	if err := l.Sync(); err != nil {
+		return err
+	}
+	if err := put(s, "key", strings.Repeat(fmt.Sprint(round), 10_000)); err != nil {
+		return err
+	}
+	model{}.advance(p, rand.New(rand.NewPCG(round, 0)), 20, 20)
+	_, err := p.Checkpoint()
+	return err
+}
+
+// holdings describes what writeEverywhere has left.
+func holdings(t *testing.T, s *Store, p *Pages) string {
+	value, err := s.Get([]byte("key"))
+	head, page := p.Head(), new(pages.Page)
+	defer head.Release()
+	if ok(t, err); head.Count() > 0 {
+		ok(t, head.Read(0, page))
+	}
+	return fmt.Sprintf("disk %d, value %.1s, page %x, log %s", s.DiskID(), value, pages.Hash(page), described(t, logOf(t, s, 1)))
+}
+
+func TestWhatARestartFindsAfterAFailedSyncIsDurable(t *testing.T) {
+	for _, full := range []bool{false, true} {
+		for failsAt, failed := int32(1), true; failed; failsAt++ {
+			bubble.Test(t, func(t *testing.T) {
+				disk := newThinDisk()
+				s, p := openStrand(t, disk.fs())
+				ok(t, writeEverywhere(t, s, p, 1))
+				s.StopWaiting()
+				disk.syncsLeft.Store(failsAt)
+				failed = writeEverywhere(t, s, p, 2) != nil
+				_ = s.Close() // it may fail too
+				disk.syncsLeft.Store(0)
+				disk.FailSyncs(nil)
+
+				disk.full.Store(full)
+				s, p = openStrand(t, disk.fs())
+				if !full {
+					l := logOf(t, s, 1)
+					ok(t, s.nodeLog.await(flushed(s, addTo(l, 10))))
+				}
+				want := holdings(t, s, p)
+				s, p = openStrand(t, disk.CrashClone(vfs.CrashCloneCfg{}))
+				if got := holdings(t, s, p); got != want {
+					t.Errorf("sync %d failed, and the disk is full: %t\n got %.200s\nwant %.200s", failsAt, full, got, want)
+				}
+			})
+		}
+	}
+}
+
+func TestNoPromiseRestsOnAWriteThatARestartCouldNotRepeat(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		disk := newThinDisk()
+		s := open(t, "data", Options{FS: disk.fs()})
+		s.StopWaiting()
+		disk.FailSyncs(syscall.ENOSPC)
+		mark := addTo(logOf(t, s, 1), 10_000)
+		_ = s.Close() // it may fail too
+
+		disk.full.Store(true)
+		s = open(t, "data", Options{FS: disk.fs()})
+		if durable, _ := s.Durable(); durable >= mark || logOf(t, s, 1).Unsynced() != mark {
+			t.Errorf("the log is called durable up to %d of %d", durable, mark)
+		}
+		disk.full.Store(false)
+		disk.FailSyncs(nil)
+		ok(t, put(s, "room", "again"))
+		if durable, _ := s.Durable(); durable != mark {
+			t.Errorf("with room, the log is durable up to %d of %d", durable, mark)
+		}
+		sameLog(t, logOf(t, open(t, "data", Options{FS: disk.CrashClone(vfs.CrashCloneCfg{})}), 1), logOf(t, s, 1))
+	})
+}
+
+func TestACopyWhoseSyncFailedIsMadeDurableByTheNextStart(t *testing.T) {
+	old, disk := vfs.NewMem(), newThinDisk()
+	s, p := openStrand(t, old)
+	want := model{}.advance(p, rand.New(rand.NewPCG(1, 0)), 20, 20)
+	checkpoint(t, p)
+	ok(t, s.Close())
+	copyUnsynced(t, old, disk, "data")
+	if disk.FailSyncs(syscall.EIO); settleFiles(folder{disk, "data"}) == nil {
+		t.Fatal("the copy had been synced")
+	}
+	disk.FailSyncs(nil)
+
+	open(t, "data", Options{FS: disk})
+	_, p = openStrand(t, disk.CrashClone(vfs.CrashCloneCfg{}))
+	ok(t, want.compareHead(p))
+}
+
+func TestARootsCopyThatNeverReachedTheDiskIsNotReliedOn(t *testing.T) {
+	for checkpoints := range uint64(rootSlots) { // so that either slot has the copy
+		bubble.Test(t, func(t *testing.T) {
+			disk := newThinDisk()
+			s, p := openStrand(t, disk.fs())
+			for round := range 2 + checkpoints {
+				ok(t, writeEverywhere(t, s, p, round))
+			}
+			want := holdings(t, s, p)
+			if disk.FailSyncs(syscall.EIO); p.file.sync() == nil {
+				t.Fatal("the copy had been synced")
+			}
+			disk.FailSyncs(nil)
+			ok(t, s.Close())
+
+			_, p = openStrand(t, disk.fs())
+			model{}.advance(p, rand.New(rand.NewPCG(9, 0)), 20, 20)
+			checkpoint(t, p)
+			torn := disk.CrashClone(vfs.CrashCloneCfg{})
+			file, err := torn.OpenReadWrite(p.file.folder.path(p.file.name), vfs.WriteCategoryUnspecified)
+			ok(t, err)
+			_, err = file.WriteAt([]byte("torn"), offset(p.root.good))
+			ok(t, errors.Join(err, file.Close()))
+			if s, p = openStrand(t, torn); holdings(t, s, p) != want {
+				t.Error("a torn root undid the checkpoint before it")
+			}
+		})
+	}
+}
