@@ -16,6 +16,16 @@ import (
 // A transaction in which SQLite didn't enforce foreign keys may add no orphan. It isn't blamed for those that it found:
 // an import keeps what its file held, and so does a restore.
 
+// hidesBrokenKeys reports whether a definition may leave SQLite's count of violations too low. Adding a generated column
+// counts none for the rows that are there. And temporary tables share the count of deferred ones with the strand's, so a
+// member who may define those could mend a violation that was never counted, to cancel one that was.
+func (p *prepared) hidesBrokenKeys() bool {
+	if p.Temporary {
+		return hasWord(p.sql, "deferred")
+	}
+	return p.AddsColumn && hasWord(p.sql, "as") && hasWord(p.sql, "references")
+}
+
 // foreignKey is one constraint of a table. If parent is empty, it stands for those of the table that can't be checked.
 type foreignKey struct {
 	child, parent string

@@ -53,6 +53,7 @@ func (c *conn) changeSchema(p *prepared, args []byte) error {
 		c.deferring = c.deferring || p.Pragma == "defer_foreign_keys"
 		return c.execute(p, args, &c.out)
 	}
+	c.checkForeignKeys = c.checkForeignKeys || p.hidesBrokenKeys()
 	// Reading the whole schema after each statement would make a long migration quadratic.
 	var before [][]any
 	namesSystem := strings.Contains(caps.Fold(p.sql), strings.TrimSuffix(sqltext.SystemPrefix, "_")) // FTS5 adds the underscore
