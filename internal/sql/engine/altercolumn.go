@@ -106,7 +106,10 @@ func (c *conn) redefine(table, column, create, changed string) error {
 	if before == after {
 		return rewrite()
 	}
-	return inTurn(func() error { return c.define(table, create) }, func() error { return c.refill(table, changed) })
+	if err := c.define(table, create); err != nil {
+		return err
+	}
+	return c.keepingCopiesRight(table, column, func() error { return c.refill(table, changed) })
 }
 
 // inTurn runs steps until one fails.
