@@ -113,9 +113,6 @@ func importInto(ctx context.Context, path, target string, tmp TempSpace) (o orig
 			}
 			return err
 		})
-		if err == nil {
-			err = withFile(ctx, target, "rwc", (*plainFile).checkUsable)
-		}
 	} else if path, err = seekable(input, script, target+"-piped", tmp); err == nil {
 		err = withFile(ctx, path, "ro", func(f *plainFile) error {
 			if err := cmp.Or(f.checkUsable(), f.checkWhole(path), tmp.checkCopyOf(f)); err != nil {
@@ -123,6 +120,9 @@ func importInto(ctx context.Context, path, target string, tmp TempSpace) (o orig
 			}
 			return f.copyWithRowIDs(ctx, path, target)
 		})
+	}
+	if err == nil { // again for a database, since SQLite compiles no triggers in a file that it can't write
+		err = withFile(ctx, target, "rwc", (*plainFile).checkUsable)
 	}
 	if err == nil {
 		err = withFile(ctx, target, "rwc", func(f *plainFile) (err error) {
@@ -181,7 +181,7 @@ func seekable(input *os.File, contents io.Reader, spare string, tmp TempSpace) (
 func (f *plainFile) runScript(script io.Reader) error {
 	// A dump fills unique indexes in random order, so with a small cache each row would cost a read and a write.
 	settings := fmt.Sprintf(`PRAGMA synchronous=OFF; PRAGMA journal_mode=MEMORY; PRAGMA cache_size=-%d`, MaxMemory/4>>10)
-	if err := errors.Join(f.exec(settings), f.db.SetAuthorizer(f.authorizeScript)); err != nil {
+	if err := errors.Join(f.exec(settings), f.db.SetAuthorizer(f.authorizeScript), f.withholdStrand()); err != nil {
 		return err
 	}
 	chunks := bufio.NewScanner(DecodeText(script))
@@ -223,7 +223,23 @@ func (f *plainFile) runStatement(sql string) error {
 	case sqltext.HasPrefix(sql, "drop"):
 		return f.runDrop(sql)
 	}
-	return f.exec(sql)
+	f.askedStrand = false
+	if err := f.exec(sql); err == nil || !f.askedStrand {
+		return err
+	}
+	// It may have been only a check that asked. Such a check doesn't bind imported rows, and the others are run afterwards.
+	return cmp.Or(f.exec(`PRAGMA ignore_check_constraints=ON`), f.exec(sql), f.exec(`PRAGMA ignore_check_constraints=OFF`))
+}
+
+// withholdStrand has the functions fail whose answers a script can't be given, since it runs before its commit has a member or a place.
+func (f *plainFile) withholdStrand() (err error) {
+	for _, name := range []string{"strand_member", "strand_device", "strand_position"} {
+		err = errors.Join(err, f.db.CreateFunction(name, 0, sqlite3.INNOCUOUS, func(ctx sqlite3.Context, _ ...sqlite3.Value) {
+			f.askedStrand = true
+			f.world.fail(ctx, failure.New(failure.SQL, "%s() has no value in a script that is imported: run this statement in the strand afterwards", name))
+		}))
+	}
+	return err
 }
 
 // splitWholeStatements is a [bufio.SplitFunc] that returns as many whole statements as there are.

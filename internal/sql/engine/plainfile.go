@@ -23,6 +23,8 @@ type plainFile struct {
 	world world
 	// pragmasSet has those of the application's settings that a script has given a value.
 	pragmasSet map[string]bool
+	// askedStrand says that a script's statement has failed for want of a strand.
+	askedStrand bool
 }
 
 func fileURI(path, query string) (string, error) {
@@ -57,7 +59,8 @@ func withFile(ctx context.Context, path, mode string, fn func(*plainFile) error)
 	env := programs.Env{Now: time.Now()}
 	rand.Read(env.Seed[:])
 	f.world.enter(db, env)
-	f.world.changed = true // a script has one connection throughout, as in SQLite
+	// A script has one connection throughout, so SQLite's own count of changes is always right.
+	f.world.changed, f.world.counted = true, &counts{last: -1}
 	db.SetInterrupt(ctx)
 	// Foreign keys and double-quoted strings are as in the sqlite3 shell, for which scripts are written.
 	_, inStatements := db.Config(sqlite3.DBCONFIG_DQS_DML, true)

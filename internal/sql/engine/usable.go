@@ -99,8 +99,10 @@ func (f *plainFile) checkUsable() error {
 			found.add(objectType, name, f.tryTable(name, isExport))
 		case isExport && objectType != "table":
 		case objectType == "trigger":
-			found.add(objectType, name, f.tryTrigger(name, table))
-		case objectType != "index": // which is tried with its table
+			found.add(objectType, name, f.tryTrigger(name, table, text(o[3])))
+		case objectType == "table":
+			found.add(objectType, name, f.tryVirtualTable(name, text(o[3])))
+		case objectType == "view": // an index is tried with its table
 			found.add(objectType, name, unlessBroken(f.compile(usesOf(f.query, objectType, name)[0])))
 		}
 	}
@@ -179,7 +181,7 @@ func (f *plainFile) tryTable(name string, exported bool) error {
 }
 
 // tryTrigger compiles each kind of write to a trigger's table, and blames the trigger for an error that arises inside it.
-func (f *plainFile) tryTrigger(name, table string) error {
+func (f *plainFile) tryTrigger(name, table, definition string) error {
 	var inside string // the trigger that was last being compiled
 	writes := usesOf(f.query, "trigger", table)
 	err := errors.Join(f.enforce(false, true), f.db.SetAuthorizer(func(_ sqlite3.AuthorizerActionCode, _, _, _, inner string) sqlite3.AuthorizerReturnCode {
@@ -190,11 +192,33 @@ func (f *plainFile) tryTrigger(name, table string) error {
 	}))
 	for _, write := range writes {
 		inside = ""
-		if failed := unlessBroken(f.compile(write)); err == nil && inside == name {
+		if failed := unlessBroken(f.compile(write)); err == nil && (inside == name || lacksPartOf(definition, failed)) {
 			err = failed
 		}
 	}
 	return err
+}
+
+// lacksPartOf reports whether an error is about a function or collation that a definition names.
+// The authorizer isn't told whose WHEN is being compiled.
+func lacksPartOf(definition string, err error) bool {
+	for _, before := range []string{"function: ", "function ", "collation sequence: "} {
+		if _, name, found := strings.Cut(errorText(err), before); found {
+			return mentions(definition, caps.Fold(strings.TrimSuffix(name, "()")))
+		}
+	}
+	return false
+}
+
+// tryVirtualTable also runs a search, since FTS5 looks its tokenizer up only when it needs it.
+func (f *plainFile) tryVirtualTable(name, definition string) error {
+	use := usesOf(f.query, "table", name)[0]
+	if module, _ := moduleIn(definition); module == "fts5" {
+		if _, err := f.query(use + "('word') LIMIT 1"); strings.Contains(errorText(err), "tokenizer") {
+			return err
+		}
+	}
+	return unlessBroken(f.compile(use))
 }
 
 func (f *plainFile) enforce(foreignKeys, triggers bool) error {

@@ -1,0 +1,64 @@
+package engine
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/ncruces/go-sqlite3"
+	"github.com/ncruces/go-sqlite3/ext/fts5"
+
+	"github.com/strandline/strandline/internal/basics/failure"
+)
+
+func TestAnImportedScriptCountsItsChanges(t *testing.T) {
+	s := importStrand(t, writeFile(t, `CREATE TABLE t(v); CREATE TABLE counts(n);
+		CREATE TRIGGER counted AFTER DELETE ON t BEGIN UPDATE t SET v = v; INSERT INTO counts VALUES(changes()); END;
+		INSERT INTO counts VALUES(changes());
+		INSERT INTO t VALUES(1), (2), (3); INSERT INTO counts VALUES(changes());
+		UPDATE t SET v = 0 WHERE v > 3; INSERT INTO counts VALUES(changes());
+		DELETE FROM t WHERE v = 1; INSERT INTO counts VALUES(changes())`))
+	s.want(`SELECT n FROM counts`, "0 3 0 2 1")
+}
+
+func TestAnImportedScriptStoresNoIDOfNobody(t *testing.T) {
+	for _, call := range []string{"strand_member()", "strand_device()", "strand_position()"} {
+		for _, script := range []string{
+			`CREATE TABLE t(v); INSERT INTO t VALUES(` + call + `)`,
+			`CREATE TABLE t(v DEFAULT (` + call + `)); INSERT INTO t DEFAULT VALUES`,
+			`CREATE TABLE t(v); CREATE TRIGGER signed AFTER INSERT ON t BEGIN UPDATE t SET v = ` + call + `; END; INSERT INTO t VALUES(1)`,
+		} {
+			_, _, err := Import(background, writeFile(t, script), TempSpace{Dir: t.TempDir()})
+			wantFailure(t, err, failure.SQL, call)
+		}
+	}
+}
+
+func TestADumpsRowsNeedNotPassChecksThatAskWhoWrites(t *testing.T) {
+	const dump = `BEGIN; CREATE TABLE notes(author CHECK (n = 1 OR author = strand_member()), n CHECK (n > 0));
+		INSERT INTO notes VALUES('ann', 1), ('bob', 2);`
+	importStrand(t, writeFile(t, dump+`INSERT OR IGNORE INTO notes SELECT 'cy', 1; COMMIT`)).want(`SELECT author FROM notes`, "ann bob cy")
+	_, _, err := Import(background, writeFile(t, dump+`INSERT INTO notes VALUES('cy', 0); COMMIT`), TempSpace{Dir: t.TempDir()})
+	wantFailure(t, err, failure.Invalid, "n > 0")
+}
+
+func TestImportNamesTriggersAndTokenizersThatCannotWork(t *testing.T) {
+	const tables = `CREATE TABLE notes(body); CREATE TRIGGER innocent AFTER INSERT ON notes BEGIN SELECT 1; END;`
+	for _, culprit := range []string{
+		`CREATE TRIGGER culprit AFTER INSERT ON notes BEGIN SELECT syncing(); END`,
+		`CREATE TRIGGER culprit AFTER INSERT ON notes WHEN syncing() BEGIN SELECT 1; END`,
+		`CREATE TRIGGER culprit BEFORE DELETE ON notes WHEN lower(old.body, 'tr') BEGIN SELECT 1; END`,
+		`CREATE TRIGGER culprit AFTER UPDATE ON notes WHEN new.body < old.body COLLATE Swedish BEGIN SELECT 1; END`,
+		`CREATE VIRTUAL TABLE culprit USING fts5(body, content = notes, tokenize = porter);
+			PRAGMA writable_schema = ON; UPDATE sqlite_schema SET sql = replace(sql, 'porter', 'simple')`,
+	} {
+		path := writeFile(t, "")
+		db, err := sqlite3.OpenFlags(path, sqlite3.OPEN_READWRITE)
+		must(t, err)
+		must(t, errors.Join(fts5.Register(db), db.Exec(tables+culprit), db.Close()))
+		for _, file := range []string{path, writeFile(t, tables+culprit)} {
+			_, _, err = Import(background, file, TempSpace{Dir: t.TempDir()})
+			wantFailure(t, err, failure.SQL, "culprit")
+			equal(t, hasWord(errorText(err), "innocent"), false)
+		}
+	}
+}
