@@ -147,7 +147,7 @@ func (p *prepared) inspectsIntegrity() bool {
 		name = strings.TrimPrefix(name, "pragma_")
 		return name == "integrity_check" || name == "quick_check"
 	}
-	return p.Class == sqltext.ClassQuery && (isInspection(p.Pragma) || slices.ContainsFunc(p.reads, isInspection))
+	return isInspection(p.Pragma) || slices.ContainsFunc(p.reads, isInspection)
 }
 
 // withoutChecks runs fn on rows that passed their checks as they were written, perhaps by another member.
@@ -163,16 +163,12 @@ func (c *conn) withoutChecks(fn func() error) error {
 	return err
 }
 
-// inspect runs a statement that checks the database's integrity.
-func (c *conn) inspect(p *prepared, args []byte) error {
-	// FTS5 remembers the layout of its index. A search finds out whether that still holds, and its own check doesn't.
+// renewSearchLayouts precedes a check of integrity. FTS5 remembers the layout of its index. A search finds out whether
+// that still holds, and its own check doesn't.
+func (c *conn) renewSearchLayouts() error {
 	tables, err := c.query(`SELECT name FROM main.sqlite_schema WHERE type = 'table' AND rootpage = 0 AND sql LIKE '%fts5%'`)
-	if err != nil {
-		return err
-	}
 	for _, table := range tables {
-		_ = c.exec("SELECT 1 FROM main." + sqlite3.QuoteIdentifier(text(table[0])) + " LIMIT 1") // what is wrong with it is for p to say
+		_ = c.exec("SELECT 1 FROM main." + sqlite3.QuoteIdentifier(text(table[0])) + " LIMIT 1") // what is wrong with it is for the check to say
 	}
-	// A row isn't damaged just because its reader couldn't have written it.
-	return c.withoutChecks(func() error { return c.execute(p, args, &c.out) })
+	return err
 }

@@ -142,7 +142,7 @@ func (c *conn) configure() error {
 	_, defensive := c.db.Config(sqlite3.DBCONFIG_DEFENSIVE, true)
 	_, trustedSchema := c.db.Config(sqlite3.DBCONFIG_TRUSTED_SCHEMA, true)
 	return c.observeSchema(func() error {
-		return errors.Join(defensive, trustedSchema, c.world.install(c.db, c.module), c.module.runEveryCheck(),
+		return errors.Join(defensive, trustedSchema, c.world.install(c.db, c.module), c.module.runEveryCheck(), c.module.inspectWithoutChecks(),
 			c.module.watchVirtualTables(func() { c.schema.partial = true }),
 			c.db.CreateFunction(noteGivenID, 1, sqlite3.DIRECTONLY, c.noteGivenID),
 			c.db.Exec(commonSettings), c.db.SetAuthorizer(c.authorize))

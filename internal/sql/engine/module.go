@@ -189,6 +189,25 @@ func (m module) runEveryCheck() error {
 	})
 }
 
+// inspectWithoutChecks has pragma_integrity_check leave CHECK constraints out inside a write too, as it does in a query.
+// The pragma that switches them off would also do so for the rows that are being written.
+func (m module) inspectWithoutChecks() error {
+	const tableConnection, secondFlags, ignoreChecks = 12, 33, 0x02 // in PragmaVtab; SQLITE_IgnoreChecks in struct sqlite3
+	type filter = func(cursor, plan, planText, argc, argv int32) int32
+	return intercept(m, "pragmaVtabFilter", func(original filter) filter {
+		return func(cursor, plan, planText, argc, argv int32) int32 {
+			flags := m.pointerAt(m.pointerAt(uint32(cursor))+tableConnection) + secondFlags
+			if m.Buf[flags]&ignoreChecks != 0 {
+				return original(cursor, plan, planText, argc, argv)
+			}
+			m.Buf[flags] |= ignoreChecks
+			code := original(cursor, plan, planText, argc, argv) // which compiles the pragma; a panic ends the connection
+			m.Buf[flags] &^= ignoreChecks
+			return code
+		}
+	})
+}
+
 // forgetSize has a connection in exclusive mode ask for the file's size before its next transaction, as it does before its
 // first. The pragmas that would leave that mode and enter it again take a third as long as a payment.
 func (m *module) forgetSize(db *sqlite3.Conn) error {

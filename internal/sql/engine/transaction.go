@@ -282,6 +282,11 @@ func (c *conn) perform(p *prepared, args []byte) (e programs.Effect, err error) 
 		}
 		c.world.counted = new(countsOf(c.db))
 	}
+	if p.inspectsIntegrity() {
+		if err := c.renewSearchLayouts(); err != nil {
+			return e, err
+		}
+	}
 	totalWas := c.db.TotalChanges()
 	c.world.writing, c.world.sql = p.Class != sqltext.ClassQuery, p.sql
 	c.noteWrites(p)
@@ -302,8 +307,8 @@ func (c *conn) perform(p *prepared, args []byte) (e programs.Effect, err error) 
 		err = c.changeSchema(p, args)
 	case p.Class == sqltext.ClassChange:
 		err = c.change(p, args)
-	case p.inspectsIntegrity():
-		err = c.inspect(p, args)
+	case p.inspectsIntegrity(): // a row isn't damaged just because its reader couldn't have written it
+		err = c.withoutChecks(func() error { return c.execute(p, args, &c.out) })
 	default:
 		if err = c.execute(p, args, &c.out); err == nil && p.Pragma != "" {
 			err = c.applyPragma(p)
