@@ -72,4 +72,6 @@ type Outcome struct {
 	UsedClock bool
 	// Restored is set if a [Writer] has committed a restore.
 	Restored *Restored
+	// ToldTime reports that a [Writer]'s program asked for the time, other than to make an id.
+	ToldTime bool
 }

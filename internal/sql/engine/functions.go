@@ -24,6 +24,7 @@ type world struct {
 	env       programs.Env
 	own       uint64 // the position that the transaction takes if it commits on this state
 	used      byte   // flagClock, flagSeed and flagPosition
+	toldTime  bool   // the clock was used by more than uuid7()
 	statement int    // counts from 1
 	writing   bool   // the running statement may write
 	changed   bool   // an earlier statement was an INSERT, UPDATE or DELETE
@@ -79,7 +80,7 @@ func (w *world) forgetWrites(db *sqlite3.Conn) {
 // install gives db Strandline's dialect.
 func (w *world) install(db *sqlite3.Conn, m module) error {
 	errs := []error{
-		fts5.Register(db), rtree.Register(db), m.setClock(w.unixMilli), m.screenDateModifiers(w.allowModifiers), m.keepSignOfZero(),
+		fts5.Register(db), rtree.Register(db), m.setClock(w.tellTime), m.screenDateModifiers(w.allowModifiers), m.keepSignOfZero(),
 		m.keepAddedDefaults(db), m.renumberSearches(w.noteSearch), defineHashes(db),
 	}
 	define := func(name string, args int, fn sqlite3.ScalarFunction) {
@@ -180,6 +181,11 @@ func (w *world) stale(ctx sqlite3.Context, _ ...sqlite3.Value) {
 	}
 	w.used |= programs.FlagPosition
 	ctx.ResultBool(w.env.Stale)
+}
+
+func (w *world) tellTime() int64 {
+	w.toldTime = true
+	return w.unixMilli()
 }
 
 func (w *world) unixMilli() int64 {

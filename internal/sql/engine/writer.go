@@ -103,7 +103,7 @@ func (w *Writer) runOnce(ctx context.Context, env programs.Env, program []byte, 
 		return Outcome{Err: err}
 	}
 	o := w.conn.runProgram(ctx, env, program, false, b, known)
-	o.Err = asShortage(o.Err)
+	o.Err, o.ToldTime = asShortage(o.Err), w.conn.world.toldTime
 	if o.Wrote && w.conn.restoring {
 		o.Restored = &Restored{Mark: w.conn.restored.mark, Claimed: w.conn.restored.claimed}
 	}

@@ -27,6 +27,18 @@ type forecast struct {
 	changes      pages.Changes
 	// name keeps its connections apart from those of every other state, since a queued write may change the schema.
 	name uint64
+	// toldTime, unless zero, is the time that the first of the writes to ask was told, and took is how long they all ran.
+	toldTime time.Time
+	took     time.Duration
+}
+
+// forecastRest is how many times as long as it took a forecast may be kept while the clock moves. Without that, an app
+// that reads after each of a thousand writes would run half a million.
+const forecastRest = 10
+
+// holdsAt reports whether the writes need not be run again for a later time. Most of SQL's times are whole seconds.
+func (o *forecast) holdsAt(now time.Time) bool {
+	return o.toldTime.IsZero() || now.Unix() == o.toldTime.Unix() && now.Sub(o.toldTime) <= forecastRest*o.took
 }
 
 // forecasts keeps the latest forecast, so that a read runs only the writes that were queued since the one before.
@@ -57,6 +69,7 @@ func (m *Manager) readQueued(ctx context.Context) (*Reading, error) {
 		r.Release()
 		return nil, err
 	}
+	r.followsClock = !o.toldTime.IsZero()
 	if r.Queued = o.included; o.included > 0 {
 		r.Base.Epoch, r.Base.Pages = o.name, pages.Overlay{Base: r.Base.Pages, Changes: o.changes}
 	}
@@ -71,7 +84,7 @@ func (m *Manager) strandTime() time.Time {
 }
 
 func (t *transaction) Outdated() func() bool {
-	clock, expiresMs, m := t.local.UsedClock(), t.reading.expiresMs, t.manager
+	clock, expiresMs, m := t.local.UsedClock() || t.reading.followsClock, t.reading.expiresMs, t.manager
 	if !clock && expiresMs == 0 {
 		return nil
 	}
@@ -91,7 +104,8 @@ func (m *Manager) forecastOn(ctx context.Context, r *Reading, writes []*wire.Que
 	}
 	defer m.forecasts.running.Unlock()
 	o := m.forecasts.latest
-	if o == nil || o.epoch != r.Base.Epoch || o.index != r.Base.Index || len(o.writes) > len(names) || !slices.Equal(o.writes, names[:len(o.writes)]) {
+	if o == nil || o.epoch != r.Base.Epoch || o.index != r.Base.Index || !o.holdsAt(r.Env.Now) ||
+		len(o.writes) > len(names) || !slices.Equal(o.writes, names[:len(o.writes)]) {
 		o = &forecast{epoch: r.Base.Epoch, index: r.Base.Index, changes: pages.Changes{Count: r.Base.Pages.Count(), Pages: map[uint32]*pages.Page{}}}
 	}
 	if len(o.writes) < len(names) {
@@ -123,7 +137,12 @@ func (m *Manager) runQueued(ctx context.Context, r *Reading, o forecast, writes 
 		env.Position = r.Env.Position + uint64(o.included)
 		budget := sequencer.Budget
 		budget.MaxDirtyPages, budget.ProvesSuspects = maxForecastPages, true
-		switch outcome := writer.RunUntil(ctx, env, w.GetTransaction().GetProgram(), budget); {
+		began := time.Now()
+		outcome := writer.RunUntil(ctx, env, w.GetTransaction().GetProgram(), budget)
+		if o.took += time.Since(began); outcome.ToldTime && o.toldTime.IsZero() {
+			o.toldTime = env.Now
+		}
+		switch {
 		case ctx.Err() != nil:
 			return nil, ctx.Err()
 		case outcome.OutOfPages || len(o.changes.Pages)+writer.Dirty() > maxForecastPages:

@@ -18,6 +18,8 @@ type Reading struct {
 	Queued int
 	// expiresMs, unless it is 0, is when the first of the queued writes that wait will no longer count.
 	expiresMs int64
+	// followsClock says that what one of them does may depend on the time.
+	followsClock bool
 }
 
 // Release lets go of the snapshot.
