@@ -8,7 +8,7 @@ A model found this, in the part `clients`.
 
 **Fix.** Only in part. A `BEGIN` of this client, or of the Go driver, inside a transaction now undoes that, and says that the writes since the lost `ROLLBACK` have not committed. Later writes fail. `ROLLBACK` frees the connection at once, and otherwise its stream expires after two minutes, used or not.
 
-Writes before that `BEGIN` still report success. A failed request changes nothing in the client, so such a write is byte for byte the transaction's own next statement, and no node can refuse one without the other. What was weighed:
+Writes before that `BEGIN` still report success. A failed request changes nothing in the client, so such a write is byte for byte the transaction's own next statement, as a proxy's record of the real client confirmed. No node can refuse one without the other. What was weighed:
 
 | Option | Why not |
 |---|---|
@@ -19,4 +19,4 @@ Writes before that `BEGIN` still report success. A failed request changes nothin
 
 **Cost.** A program that tries `BEGIN` in that way now loses its transaction, with an error. It should ask `inTransaction`.
 
-**Test.** `TestABeginShowsThatARollbackWasLost`, `TestAForsakenStreamExpiresThoughItIsUsed` and `native.test.js`.
+**Test.** `TestABeginShowsThatARollbackWasLost`, `TestAForsakenStreamExpiresThoughItIsUsed` and `native.test.js`. `TestAWriteStraightAfterALostRollbackPassesForItsTransactionsOwn` shows what is left.

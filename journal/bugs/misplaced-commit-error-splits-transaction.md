@@ -10,4 +10,4 @@ A model found this, in the part `clients`.
 
 **Cost.** After `no_quorum` for a batch that has `BEGIN` and `COMMIT` but no `ROLLBACK`, the client must send one, as it must after a rejection.
 
-**Test.** `TestAClientThatCannotSeeItsCommitFailStaysInItsTransaction`.
+**Test.** `TestAClientThatCannotSeeItsCommitFailStaysInItsTransaction`, and `TestNoFailureAtAnyStepSplitsATransaction`, which sends random pieces to every kind of URL and device.

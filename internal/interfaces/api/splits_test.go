@@ -108,3 +108,20 @@ func TestABeginShowsThatARollbackWasLost(t *testing.T) {
 	}
 	d.wantBalances(t, 100, 120)
 }
+
+// This test is expected to fail: it passes only for as long as the fault is there. See journal/bugs/libsql-writes-vanish-after-outage.md.
+func TestAWriteStraightAfterALostRollbackPassesForItsTransactionsOwn(t *testing.T) {
+	t.Parallel()
+	c := &connection{T: t, d: startBank(t), client: nativeClient}
+	c.send(execing("BEGIN", debit), getAutocommit)
+	c.send(execing(credit), getAutocommit).want(t, 200, `"affected_row_count":1`)
+	c.d.wantBalances(t, 100, 100)
+}
+
+func TestTheServerlessClientsProbeDoesNotReadTheReplica(t *testing.T) {
+	t.Parallel()
+	c := startBank(t).connectServerless(t, "/stale/bank")
+	got := c.post("cursor", `"batch": {"steps": [{"stmt": {"sql": "`+credit+`"}}, {"stmt": {"sql": "SELECT 1", "want_rows": false}, "condition": {"type": "is_autocommit"}}]}`)
+	got.want(t, 200, `"step":1`)
+	equal(t, got.header.Get(hrana.StaleHeader), "false")
+}
