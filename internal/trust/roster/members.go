@@ -45,14 +45,19 @@ func (c *change) nameIsFree(name string) error {
 	if _, notDevice := ids.ParseDevice(name); notDevice == nil || c.Members[name].ID != "" {
 		return failure.New(failure.Invalid, "%q is the id of a member or a device: choose another name", name)
 	}
+	alike := looksLike(name)
 	for _, v := range c.Invitations {
-		if !c.expired(v) && strings.EqualFold(v.Name, name) {
+		if v.Name != "" && !c.expired(v) && alike(v.Name) {
 			return failure.New(failure.Invalid, "the name %q is taken by the open invitation %s: revoke that, or choose another", name, v.ID)
 		}
 	}
 	for _, m := range c.Members {
-		if !m.Removed && strings.EqualFold(m.Name, name) {
+		switch {
+		case m.Removed || !alike(m.Name):
+		case sameName(m.Name, name):
 			return failure.New(failure.Invalid, "the name %q is taken in this strand: choose another", name)
+		default:
+			return failure.New(failure.Invalid, "the name %q looks too like one that is taken in this strand: choose another", name)
 		}
 	}
 	return nil

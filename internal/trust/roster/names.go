@@ -2,7 +2,6 @@ package roster
 
 import (
 	"cmp"
-	"strings"
 
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
@@ -58,7 +57,7 @@ func (c *change) nameDevice(m *rosterpb.NameDevice) error {
 
 // isCalled reports whether who is MEMBER/DEVICE for d. A device's name alone finds nothing, so it can't hide a member's.
 func (r *Roster) isCalled(d Device, who string) bool {
-	return d.Name != "" && strings.EqualFold(who, r.Members[d.Member].Name+"/"+d.Name)
+	return d.Name != "" && sameName(who, r.Members[d.Member].Name+"/"+d.Name)
 }
 
 // Describe gives a device's short id, with its member's name and its own as far as they are known.

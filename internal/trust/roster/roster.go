@@ -226,8 +226,12 @@ func (r *Roster) Find(who string) (Target, error) {
 	}
 	abbreviates := func(id string) bool { return len(who) >= minPrefix && strings.HasPrefix(id, who) }
 	var found []Target
+	named, alike := false, looksLike(who)
 	for _, m := range r.Members {
-		if !m.Removed && (strings.EqualFold(m.Name, who) || abbreviates(m.ID)) {
+		named = named || !m.Removed && sameName(m.Name, who)
+	}
+	for _, m := range r.Members { // an older strand may have names that look alike, and then either may be meant
+		if !m.Removed && (named && alike(m.Name) || abbreviates(m.ID)) {
 			found = append(found, Target{Member: m.ID})
 		}
 	}

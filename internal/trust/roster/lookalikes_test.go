@@ -1,0 +1,40 @@
+package roster
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/strandline/strandline/internal/basics/failure"
+)
+
+func TestNoNameCanPassForAnother(t *testing.T) {
+	w := newWorld(t)
+	for i, name := range []string{"Jos\u00e9", "Jose", "Ben", "Ali", "Ian", "Lan", "Mary Ann", "دارا", "سارا", "Вера"} {
+		w.ok(w.do(fmt.Sprint(i), Redeem(w.link("root", member("")), key(fmt.Sprint(i)), name)))
+	}
+	w.link("root", Offer{Kind: NewMember, Name: "Zo\u00eb"})
+	l := w.link("root", member(""))
+	for _, name := range []string{
+		"Jose\u0301", "JOSE\u0301", "Ben\u2800", "B\ufe0fen", "Ben\u3164", "Be\u034fn", "\u0412\u0435n", "\uff22en", "AIi", "Mary\u2800Ann", "Zoe\u0308",
+	} {
+		w.is(w.do("eve", Redeem(l, key("eve"), name)), failure.Invalid)
+		w.refuses("root", Offer{Kind: NewMember, Name: name}, failure.Invalid)
+	}
+}
+
+func TestNamesThatAlreadyLookAlikeFindNobody(t *testing.T) {
+	r := Roster{Members: map[string]Member{}}
+	for id, name := range map[string]string{"1": "Jos\u00e9", "2": "Jose\u0301", "3": "Ben", "4": "Ben\u2800", "5": "Zo\u00eb", "6": "Amie"} {
+		r.Members[id] = Member{ID: id, Name: name}
+	}
+	for who, want := range map[string]string{"Jos\u00e9": "invalid", "ben": "invalid", "2": "2", "Zoe\u0308": "5", "Arnie": "not_found"} {
+		found, err := r.Find(who)
+		got := found.Member
+		if err != nil {
+			got = string(failure.From(err).Code)
+		}
+		if got != want {
+			t.Errorf("%+q finds %s, want %s", who, got, want)
+		}
+	}
+}
