@@ -1,6 +1,6 @@
 import type { DrizzleConfig, Query } from 'drizzle-orm'
 import { drizzle as overProxy, type SqliteRemoteDatabase } from 'drizzle-orm/sqlite-proxy'
-import type { Argument, BoundStatement, Device, Result, Transaction } from './index.js'
+import type { Argument, BoundStatement, Device, Result } from './index.js'
 
 /** Turns a Drizzle query into what `queue`, `watch` and a keyed `run` take. */
 export function statement(query: { toSQL(): Query }): BoundStatement {
@@ -22,8 +22,19 @@ export function drizzle<Schema extends Record<string, unknown> = Record<string, 
   const db = overProxy(async (sql, params, method) => shape(await device.run(bind({ sql, params })), method), batch, config)
 
   // Drizzle's proxy has one session, where any query that ran meanwhile would join a transaction. So each gets its own.
-  const within = (tx: Transaction) => overProxy(async (sql, params, method) =>
-    ['begin', 'commit', 'rollback'].includes(sql) ? { rows: [] } : shape(await tx.run(bind({ sql, params })), method), batch, config)
-  db.transaction = work => device.transaction(tx => within(tx).transaction(work))
+  db.transaction = work => device.transaction(tx => {
+    // Drizzle's own `begin`, `commit` and `rollback` are not needed. The application's must be refused, and not ignored.
+    let working = false
+    const own = overProxy(async (sql, params, method) =>
+      !working && ['begin', 'commit', 'rollback'].includes(sql) ? { rows: [] } : shape(await tx.run(bind({ sql, params })), method), batch, config)
+    return own.transaction(async within => {
+      working = true
+      try {
+        return await work(within)
+      } finally {
+        working = false
+      }
+    })
+  })
   return db
 }
