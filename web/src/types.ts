@@ -50,6 +50,8 @@ export interface Failure {
 export interface Write {
   id: string
   state: 'queued' | 'committed' | 'rejected' | 'undone' | 'maybe_undone'
+  /** It is known not to have left this browser yet. Any other queued write may have committed already. */
+  unsent: boolean
   statements: Required<BoundStatement>[]
   key?: string
   /** That of its commit. */

@@ -13,6 +13,7 @@ interface Host {
   finish(id: string, value: unknown, failure?: Failure): void
   takeRecords(): Entry[]
   commit(changes: Change[]): Promise<void>
+  revert(changes: Change[]): Promise<void>
   socket(url: string): Promise<WebSocket>
 }
 
@@ -44,9 +45,11 @@ async function serve({ name, run }: Start) {
       function forget(id: string) {
         const tab = tabs.get(id)
         tabs.delete(id)
+        // Cancelling one call lets others finish, and none may then find the closed channel.
+        const ended = [...calls].filter(([id, call]) => call.tab === tab && calls.delete(id))
         tab?.channel.postMessage({ kind: 'forgotten', run } satisfies Addressed)
         tab?.channel.close()
-        for (const [id, call] of calls) if (call.tab === tab && calls.delete(id)) cancel(id)
+        for (const [id] of ended) cancel(id)
       }
       setInterval(() => tabs.forEach((tab, id) => ++tab.silentMinutes > maxSilentMinutes && forget(id)), 60_000)
 
@@ -77,6 +80,7 @@ async function serve({ name, run }: Start) {
     },
     takeRecords: () => storage.entries.splice(0),
     commit: changes => storage.commit(changes),
+    revert: changes => storage.revert(changes),
     socket: url => new Promise(resolve => resolve(Object.assign(new WebSocket(url), { binaryType: 'arraybuffer' }))),
   }
   Object.assign(globalThis, { strandlineHost: host })

@@ -2,7 +2,7 @@
 
 import { eq } from 'drizzle-orm'
 import { integer, sqliteTable, text } from 'drizzle-orm/sqlite-core'
-import { Kysely, type Generated } from 'kysely'
+import { Kysely, Migrator, type Generated } from 'kysely'
 import { open, sql, StrandlineError, type Device } from 'strandline'
 import * as forDrizzle from 'strandline/drizzle'
 import * as forKysely from 'strandline/kysely'
@@ -12,7 +12,7 @@ interface Tables { accounts: { id: Generated<number>, name: string, balance: num
 
 const own = open({ acceptEviction: !location.search.includes('strict') })
 const imported = {
-  sql, eq, accounts, forDrizzle, forKysely,
+  sql, eq, accounts, forDrizzle, forKysely, Migrator,
   drizzle: forDrizzle.drizzle(own, { schema: { accounts } }),
   kysely: new Kysely<Tables>({ dialect: forKysely.dialect(own) }),
   /** Gives the code with which a call fails. */

@@ -29,36 +29,35 @@ var deviceOperations = map[string]func(*light.Device, call) (any, error){
 	},
 	"outbox": func(d *light.Device, _ call) (any, error) {
 		writes, err := d.Outbox().List()
-		return listTo(writes, writeTo), err
+		return writesTo(d, writes), err
 	},
 	"verdict": func(d *light.Device, c call) (any, error) {
 		w, err := d.Outbox().Await(c.ctx, textIn(c.args, "id"))
-		return writeTo(w), err
+		return writeTo(d, w), err
 	},
 	"cancel": func(d *light.Device, c call) (any, error) { return nil, d.Outbox().Cancel(c.ctx, textIn(c.args, "id")) },
 	"dismiss": func(d *light.Device, c call) (any, error) {
 		return nil, d.Outbox().Dismiss(c.ctx, textIn(c.args, "id"))
 	},
 	"revoke": func(d *light.Device, c call) (any, error) {
-		return d.Change(c.ctx, roster.Revoke(textIn(c.args, "id")))
+		return d.Change(c.ctx, c.key(), roster.Revoke(textIn(c.args, "id")))
 	},
 	"remove": func(d *light.Device, c call) (any, error) {
 		who := textIn(c.args, "who")
 		if who == roster.Self { // which would remove the whole member, for an argument that was only forgotten
 			return nil, failure.New(failure.Invalid, "say which member or device to remove")
 		}
-		return d.Change(c.ctx, roster.Remove(who))
+		return d.Change(c.ctx, c.key(), roster.Remove(who))
 	},
 	"setPushAddress": func(d *light.Device, c call) (any, error) {
 		op, err := roster.SetPushAddress(textIn(c.args, "url"), textIn(c.args, "key"))
 		if err != nil {
 			return nil, err
 		}
-		return d.Change(c.ctx, op)
+		return d.Change(c.ctx, c.key(), op)
 	},
 	"forget": func(d *light.Device, c call) (any, error) {
-		d.Live().Forget(textIn(c.args, "name"))
-		return nil, nil
+		return nil, d.Live().Forget(textIn(c.args, "name"))
 	},
 	"expect": func(d *light.Device, _ call) (any, error) {
 		d.Expect()
@@ -77,14 +76,22 @@ func mayWrite(statements []programs.Statement) bool {
 	return slices.ContainsFunc(statements, func(s programs.Statement) bool { return sqltext.Writes(s.SQL) })
 }
 
-// doubtIfRepeated words the failure of a change that an earlier worker may have made. Only a verdict holds for both attempts.
+// finalCodes gives, for each operation that changes something, the failures of a repeat that hold for the first attempt too.
+// A key gives both one verdict. Without one, only what is wrong with the request itself does.
+var finalCodes = map[string][]failure.Code{
+	"run": verdicts, "queue": verdicts, "remove": verdicts, "revoke": verdicts, "invite": verdicts, "setPushAddress": verdicts,
+	"migrate": {failure.Invalid}, "cancel": nil, "join": light.JoinVerdicts,
+}
+
+var verdicts = []failure.Code{failure.Rejected, failure.SQL, failure.Forbidden, failure.Invalid, failure.InviteUsed, failure.Undone, failure.MaybeUndone}
+
+// doubtIfRepeated words the failure of a change that an earlier worker may have made.
 func (c call) doubtIfRepeated(op string, err error) error {
-	if err == nil || !c.again {
+	if err == nil || !c.again || errors.Is(err, failure.UnknownOutcome) {
 		return err
 	}
-	verdicts := []failure.Code{failure.Rejected, failure.SQL, failure.Forbidden, failure.Invalid, failure.Undone, failure.MaybeUndone, failure.UnknownOutcome}
-	changes := slices.Contains([]string{"queue", "remove", "revoke", "migrate", "invite", "setPushAddress"}, op) || op == "run" && mayWrite(statementsIn(c.args))
-	if !changes || slices.Contains(verdicts, failure.From(err).Code) {
+	final, changes := finalCodes[op]
+	if !changes || slices.Contains(final, failure.From(err).Code) || op == "run" && !mayWrite(statementsIn(c.args)) {
 		return err
 	}
 	return failure.New(failure.UnknownOutcome, "the tab that was making the change has gone, and it may have been made. To ask again failed: %v", err)
@@ -108,6 +115,11 @@ func run(d *light.Device, c call) (any, error) {
 		return read(d, c)
 	}
 	reply, err := d.Commit(c.ctx, c.key(), statements...)
+	if err == nil && slices.ContainsFunc(reply.Results, func(r programs.Result) bool { return len(r.Columns) > 0 }) {
+		if err := d.Live().ReachOrDrop(c.ctx, reply.Position); err != nil {
+			return nil, failure.New(failure.UnknownOutcome, "the write has committed at position %d, but its rows can't be shown: %v", reply.Position, err)
+		}
+	}
 	return resultsTo(reply), err
 }
 
@@ -131,7 +143,7 @@ func watch(d *light.Device, c call) (any, error) {
 
 func watchOutbox(d *light.Device, c call) (any, error) {
 	return nil, d.Outbox().Watch(c.ctx, func(writes []outbox.Write) bool {
-		_, err := c.tell(listTo(writes, writeTo))
+		_, err := c.tell(writesTo(d, writes))
 		return err == nil
 	})
 }
@@ -165,6 +177,7 @@ func transact(d *light.Device, c call) (_ any, err error) {
 
 // takeSteps runs one attempt's statements. It returns nil if the tab then asks to commit.
 func takeSteps(d *light.Device, c call, t *txn.Tx) error {
+	var reached uint64
 	for event := (object{"begun": true}); ; {
 		step, err := c.tell(event)
 		switch {
@@ -176,8 +189,11 @@ func takeSteps(d *light.Device, c call, t *txn.Tx) error {
 			return errRolledBack
 		}
 		result, err := guarded(func() (any, error) { return runStep(c.ctx, t, statementOf(step.Get("statement"))) })
-		if err := d.Live().Reach(c.ctx, t.Stamp().Position); err != nil {
-			return err
+		if position := t.Stamp().Position; position != reached {
+			if err := d.Live().Reach(c.ctx, position); err != nil {
+				return err
+			}
+			reached = position
 		}
 		event = object{"result": result, "failure": failureTo(err)}
 	}

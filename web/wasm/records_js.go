@@ -13,15 +13,17 @@ import (
 )
 
 // records is a [kv.Store] in IndexedDB. Reads go to a mirror in memory, which a batch reaches only once it is durable.
-// So one that fails has changed nothing, and there is never anything left to sync.
+// So there is never anything left to sync.
 type records struct {
 	kv.Memory
 	// committing keeps the mirror's order the same as the database's.
 	committing sync.Mutex
+	// doubtful holds the keys that a failed batch may have changed in the database. The next batch sets them from the mirror.
+	doubtful map[string]bool
 }
 
 func loadRecords() *records {
-	r, entries := new(records), host.Call("takeRecords")
+	r, entries := &records{doubtful: map[string]bool{}}, host.Call("takeRecords")
 	mirror := r.Memory.NewBatch()
 	for i := range entries.Length() {
 		mirror.Set(bytesOf(entries.Index(i).Index(0)), bytesOf(entries.Index(i).Index(1)))
@@ -37,9 +39,14 @@ type batch struct {
 	mirror  kv.Batch
 	// changes are of the type Change, in storage.ts.
 	changes []any
+	spans   []span
 }
 
+// span is the keys in [from, to).
+type span struct{ from, to string }
+
 func (b *batch) Set(key, value []byte) {
+	b.spans = append(b.spans, span{string(key), string(key) + "\x00"})
 	b.mirror.Set(key, value)
 	b.changes = append(b.changes, object{"key": bytesTo(key), "value": bytesTo(value)})
 }
@@ -48,22 +55,69 @@ func (b *batch) Delete(key []byte) { b.DeleteRange(key, append(slices.Clip(key),
 
 func (b *batch) DeleteRange(from, to []byte) {
 	if string(from) < string(to) { // IndexedDB refuses an empty range
+		b.spans = append(b.spans, span{string(from), string(to)})
 		b.mirror.DeleteRange(from, to)
 		b.changes = append(b.changes, object{"from": bytesTo(from), "to": bytesTo(to)})
 	}
 }
 
+func (b *batch) covers(key string) bool {
+	return slices.ContainsFunc(b.spans, func(s span) bool { return s.from <= key && key < s.to })
+}
+
+// Commit fails for certain only once the database has taken the batch back. The error's name can't settle that, since a
+// sync that finds no room fails just as a refusal for the site's quota does.
 func (b *batch) Commit(bool) error {
 	if len(b.changes) == 0 {
 		return nil
 	}
-	b.records.committing.Lock()
-	defer b.records.committing.Unlock()
-	_, err := await(context.Background(), host.Call("commit", b.changes))
+	r := b.records
+	r.committing.Lock()
+	defer r.committing.Unlock()
+	err := r.write("commit", append(r.reversal(b.covers), b.changes...))
+	if err == nil {
+		return b.mirror.Commit(true)
+	}
+	r.doubt(b.spans)
+	if r.write("revert", r.reversal(func(string) bool { return false })) != nil {
+		return kv.ErrUnfinished
+	}
 	if thrown, ok := errors.AsType[js.Error](err); ok && thrown.Get("name").String() == "QuotaExceededError" {
 		return failure.New(failure.DiskFull, "the browser has no more room for this site's data")
-	} else if err != nil {
-		return fmt.Errorf("write to the browser's storage: %w", err)
 	}
-	return b.mirror.Commit(true)
+	return fmt.Errorf("write to the browser's storage: %w", err)
+}
+
+// write must be given changes that settle every doubtful key.
+func (r *records) write(method string, changes []any) error {
+	_, err := await(context.Background(), host.Call(method, changes))
+	if err == nil {
+		clear(r.doubtful)
+	}
+	return err
+}
+
+func (r *records) doubt(spans []span) {
+	for _, s := range spans {
+		r.doubtful[s.from] = true
+		_ = r.Scan([]byte(s.from), []byte(s.to), func(key, _ []byte) bool { // memory never fails
+			r.doubtful[string(key)] = true
+			return true
+		})
+	}
+}
+
+// reversal returns the changes that give the doubtful keys their values in the mirror.
+func (r *records) reversal(except func(key string) bool) []any {
+	back := batch{mirror: r.Memory.NewBatch()}
+	for key := range r.doubtful {
+		switch value, _ := r.Get([]byte(key)); {
+		case except(key): // its old value would only take up room
+		case value == nil:
+			back.Delete([]byte(key))
+		default:
+			back.Set([]byte(key), value)
+		}
+	}
+	return back.changes
 }

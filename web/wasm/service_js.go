@@ -17,6 +17,7 @@ import (
 	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/network/mesh"
 	"github.com/strandline/strandline/internal/network/relayaddr"
+	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/sql/caps"
 	"github.com/strandline/strandline/internal/trust/invite"
 	"github.com/strandline/strandline/internal/trust/roster"
@@ -79,7 +80,7 @@ func (s *service) serve(op string, c call) (any, error) {
 		return s.membership(), nil
 	case op == "join":
 		err := s.join(c)
-		return s.membership(), err
+		return s.membership(), c.doubtIfRepeated(op, err)
 	case op == "erase":
 		return nil, s.erase()
 	}
@@ -101,11 +102,17 @@ func linkTo(l invite.Link) object {
 }
 
 func (s *service) join(c call) error {
-	if s.device != nil && c.again {
-		return nil
-	}
 	text := textIn(c.args, "link")
-	if l, err := invite.Parse(text); err == nil && !slices.ContainsFunc(l.Relays, relayaddr.TakesBrowsers) {
+	l, err := invite.Parse(text)
+	if err != nil {
+		return err
+	}
+	if s.device != nil && c.again {
+		if joined, _ := s.device.Strand(); joined == l.Strand {
+			return nil
+		}
+	}
+	if !slices.ContainsFunc(l.Relays, relayaddr.TakesBrowsers) {
 		return failure.New(failure.InviteInvalid, "none of the link's relays takes browsers, so it has not been used: the strand needs one that runs with --web")
 	}
 	d, err := light.Join(c.ctx, s.config, text, textIn(c.args, "as"))
@@ -145,7 +152,7 @@ func issue(d *light.Device, c call) (any, error) {
 	if c.args.Get("device").Equal(js.ValueOf(true)) || offer.For != "" {
 		offer.Kind = roster.NewDevice
 	}
-	l, err := d.Invite(c.ctx, offer)
+	l, err := d.Invite(c.ctx, wire.AutomaticKey+c.automaticKey, offer)
 	if err != nil {
 		return nil, err
 	}

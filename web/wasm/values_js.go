@@ -12,6 +12,7 @@ import (
 
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/commit/outbox"
+	"github.com/strandline/strandline/internal/device/light"
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/sql/programs"
 )
@@ -215,14 +216,18 @@ func statementTo(s programs.Statement) object {
 	return object{"sql": s.SQL, "args": named}
 }
 
-func writeTo(w outbox.Write) object {
+func writesTo(d *light.Device, writes []outbox.Write) []any {
+	return listTo(writes, func(w outbox.Write) object { return writeTo(d, w) })
+}
+
+func writeTo(d *light.Device, w outbox.Write) object {
 	statements, _ := programs.DecodeOneShot(w.Program) // a transaction that was in doubt has none
 	if strings.HasPrefix(w.Key, wire.AutomaticKey) {
 		w.Key = ""
 	}
 	return object{
 		"id": w.ID, "state": string(w.State), "position": unlessZero(w.Position), "reason": failureTo(w.Reason), "key": unlessZero(w.Key),
-		"statements": listTo(statements, statementTo), "queuedAt": timeTo(w.QueuedAt), "expires": timeTo(w.Expires),
+		"statements": listTo(statements, statementTo), "queuedAt": timeTo(w.QueuedAt), "expires": timeTo(w.Expires), "unsent": d.Outbox().Unsent(w),
 	}
 }
 

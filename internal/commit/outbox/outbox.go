@@ -103,6 +103,8 @@ type Outbox struct {
 	refusal atomic.Pointer[error]
 	// lastRestore is the position of the last one that the watchers were told of.
 	lastRestore atomic.Uint64
+	// sentUpTo is the highest sequence of this run's queued writes that [Outbox.NoteSent] has seen.
+	sentUpTo atomic.Uint64
 	// drainBegan is when Drain was last called.
 	drainBegan atomic.Pointer[time.Time]
 
@@ -353,7 +355,7 @@ func (o *Outbox) enqueue(tx *wire.Transaction, known uint64, begin func(string) 
 	if err := o.insert(w); err != nil {
 		return err
 	}
-	o.last = id
+	o.last.Sequence = id.Sequence // the incarnation is read without the lock
 	return nil
 }
 

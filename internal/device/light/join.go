@@ -3,6 +3,7 @@ package light
 import (
 	"context"
 	"errors"
+	"slices"
 	"strings"
 
 	"github.com/strandline/strandline/internal/basics/failure"
@@ -70,13 +71,23 @@ func Join(ctx context.Context, c Config, link, memberName string) (*Device, erro
 		return nil, err
 	}
 	d, err := Open(ctx, c)
-	if err != nil && !errors.Is(err, failure.UnknownOutcome) {
-		if kept := replaceMembership(c.Records, earlierID, earlier); kept != nil {
-			return nil, failure.Unfinished(err, "the join has failed (%v), but will be tried again when the device is opened: %v", err, kept)
-		}
+	if err == nil || errors.Is(err, failure.UnknownOutcome) {
+		return d, err
 	}
-	return d, err
+	if pending, unparsed := invite.Parse(earlier.GetLink()); unparsed == nil && pending.ID() == l.ID() {
+		if !slices.Contains(JoinVerdicts, failure.From(err).Code) {
+			return nil, failure.Unfinished(err, "an earlier try may have used the link, and this one has failed: %v. Repeat it with the same link", err)
+		}
+		earlier = nil
+	}
+	if kept := replaceMembership(c.Records, earlierID, earlier); kept != nil {
+		return nil, failure.Unfinished(err, "the join has failed (%v), but will be tried again when the device is opened: %v", err, kept)
+	}
+	return nil, err
 }
+
+// JoinVerdicts are the failures of a join that hold for every earlier try with its link too.
+var JoinVerdicts = []failure.Code{failure.InviteUsed, failure.InviteExpired, failure.InviteInvalid, failure.Invalid, failure.Removed, failure.TooLarge}
 
 // Follow takes a link to the device's own strand, or its address, as a hint of where that now is, and as its user's
 // consent to any recovery that the link comes from. The link stays unused.

@@ -66,7 +66,7 @@ func start(c Config, key ed25519.PrivateKey, id ids.Strand, m *wire.Membership) 
 	self := ids.DeviceOf(key)
 	shared := &member.Device{
 		Key: key, Self: self, Level: network.Level(self), Records: kv.Prompt{Store: c.Records}, Network: network, Now: time.Now,
-		Logger: cmp.Or(c.Logger, slog.New(slog.DiscardHandler)), Counts: uncounted{},
+		Logger: cmp.Or(c.Logger, slog.New(slog.DiscardHandler)), Counts: departures{d},
 	}
 	d.strand = member.Open(shared, id, m, member.Hooks{
 		Changed: d.steward.Kick, Receive: d.route, LookUp: d.contact.LookUp,
@@ -102,10 +102,16 @@ func (d *Device) assemble() (err error) {
 	return c.Live().Load()
 }
 
-type uncounted struct{}
+// departures tells the outbox what has left the device, and counts nothing.
+type departures struct{ *Device }
 
-func (uncounted) Observe(error, time.Duration) {}
-func (uncounted) Sent(*wire.Envelope)          {}
+func (departures) Observe(error, time.Duration) {}
+
+func (d departures) Sent(e *wire.Envelope) {
+	if d.receiving.Load() {
+		d.outbox.NoteSent(e)
+	}
+}
 
 // ID returns the device's identity.
 func (d *Device) ID() ids.Device { return d.strand.Device.Self }

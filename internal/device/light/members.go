@@ -2,26 +2,33 @@ package light
 
 import (
 	"context"
+	"crypto/ed25519"
+	"crypto/hkdf"
+	"crypto/sha256"
 
 	"github.com/strandline/strandline/internal/transactions/txn"
 	"github.com/strandline/strandline/internal/trust/invite"
 	"github.com/strandline/strandline/internal/trust/roster"
 )
 
-// Invite commits an invitation, and returns its link.
-func (d *Device) Invite(ctx context.Context, offer roster.Offer) (invite.Link, error) {
+// Invite commits an invitation, and returns its link. All calls with one key, which must be random, give the same link.
+func (d *Device) Invite(ctx context.Context, key string, offer roster.Offer) (invite.Link, error) {
+	seed, err := hkdf.Key(sha256.New, d.strand.Device.Key.Seed(), []byte(key), "strandline invitation", ed25519.SeedSize)
+	if err != nil {
+		return invite.Link{}, err
+	}
 	if err := d.contact.Remote.RenewOutline(ctx); err != nil { // so that the link names today's relays
 		return invite.Link{}, err
 	}
-	l, _, err := d.contact.Issue(invite.NewKey(), offer, func(op []byte) (txn.Receipt, error) {
-		return d.contact.Submitter.Submit(ctx, txn.Request{Op: op})
+	l, _, err := d.contact.Issue(ed25519.NewKeyFromSeed(seed), offer, func(op []byte) (txn.Receipt, error) {
+		return d.contact.Submitter.Submit(ctx, txn.Request{Op: op, Key: key})
 	})
 	return l, err
 }
 
-// Change commits an operation on the roster, such as [roster.Remove], and returns its position.
-func (d *Device) Change(ctx context.Context, op []byte) (uint64, error) {
-	receipt, err := d.contact.Submitter.Submit(ctx, txn.Request{Op: op})
+// Change commits an operation on the roster, such as [roster.Remove], and returns its position. The key is as for [Device.Commit].
+func (d *Device) Change(ctx context.Context, key string, op []byte) (uint64, error) {
+	receipt, err := d.contact.Submitter.Submit(ctx, txn.Request{Op: op, Key: key})
 	if err == nil {
 		_ = d.contact.Remote.RenewOutline(ctx) // which is how a device learns that it has removed itself
 	}

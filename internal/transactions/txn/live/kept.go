@@ -96,20 +96,45 @@ func (l *Queries) write(record []byte) error {
 	return nil
 }
 
-// Forget ends the keeping of a query. Its result leaves the disk with the next round that succeeds.
-func (l *Queries) Forget(name string) {
+// Forget ends the keeping of a query, and returns once its result has left the disk.
+func (l *Queries) Forget(name string) error {
+	return l.amend(func() {
+		l.unname(name)
+		l.prune()
+		l.hurry()
+	})
+}
+
+// amend changes what is kept, under l.mu, and saves what is left of the last round's results.
+func (l *Queries) amend(change func()) error {
+	l.saving.Lock()
+	defer l.saving.Unlock()
 	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.unname(name)
-	l.prune()
-	l.hurry()
+	change()
+	last := l.newRound(l.answered)
+	l.mu.Unlock()
+	return l.save(last)
+}
+
+// ReachOrDrop is Reach for what must be shown even if the strand can no longer be asked. It then drops the kept results.
+func (l *Queries) ReachOrDrop(ctx context.Context, position uint64) error {
+	if l.Reach(ctx, position) == nil {
+		return nil
+	}
+	return l.amend(func() {
+		for _, q := range l.list {
+			q.keptFrom = l.begun + 1
+		}
+		l.changed.Broadcast()
+	})
 }
 
 // Reach must precede the showing of any other read, which has been answered at a position. It returns once no kept result
-// is older. A round that begins now is fresh, and so can't be.
+// is older. A round that begins now is fresh, and so can't be. A higher position proves nothing, since it may be of a
+// history that has been given up.
 func (l *Queries) Reach(ctx context.Context, position uint64) error {
 	l.mu.Lock()
-	since, lags := l.begun, l.position < position && (l.onDisk || slices.ContainsFunc(l.list, (*query).isKept))
+	since, lags := l.begun, l.position != position && (l.onDisk || slices.ContainsFunc(l.list, (*query).isKept))
 	if lags {
 		l.hurry()
 	}
@@ -124,10 +149,10 @@ func (l *Queries) Reach(ctx context.Context, position uint64) error {
 	ended := l.changed.Until(ctx, func() bool {
 		l.mu.Lock()
 		defer l.mu.Unlock()
-		if l.position < position && l.ended > since {
+		if l.position != position && l.ended > since {
 			err = l.trouble
 		}
-		return l.position >= position || l.ended > since
+		return l.position == position || l.ended > since
 	})
 	return errors.Join(ended, err)
 }

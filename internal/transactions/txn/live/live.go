@@ -36,6 +36,8 @@ type Answer struct {
 // Queries is safe for concurrent use. With no watcher it runs nothing.
 type Queries struct {
 	client *txn.RemoteClient
+	// saving is held while results go to disk, and until the list has them too.
+	saving task.LongLock
 
 	mu sync.Mutex
 	// list has each query that is watched or kept, once. The results in it are all of one position.
@@ -70,7 +72,9 @@ type query struct {
 }
 
 // New returns a device's live queries in one strand. A device that may keep any must call [Queries.Load] next.
-func New(client *txn.RemoteClient) *Queries { return &Queries{client: client, stopWaiting: func() {}} }
+func New(client *txn.RemoteClient) *Queries {
+	return &Queries{client: client, saving: task.NewLongLock(), stopWaiting: func() {}}
+}
 
 // Watch calls show with a query's answer, and again whenever that changes, until it returns false or the query fails
 // for good. A slow show skips to the latest. Unless name is empty the query is kept, in place of any other of that name.

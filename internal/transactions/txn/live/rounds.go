@@ -80,12 +80,18 @@ func (l *Queries) begin() *round {
 		return nil
 	}
 	l.begun++
-	r := &round{number: l.begun, queries: slices.Clone(l.list), position: l.position, hurried: l.hurried}
+	r := l.newRound(l.begun)
+	r.waiting, l.stopWaiting = context.WithCancel(l.client.Context())
+	l.hurried = false
+	return r
+}
+
+// newRound returns a round with the listed queries and their last results. The caller holds l.mu.
+func (l *Queries) newRound(number uint64) *round {
+	r := &round{number: number, queries: slices.Clone(l.list), position: l.position, hurried: l.hurried}
 	for _, q := range r.queries {
 		r.results = append(r.results, q.result)
 	}
-	r.waiting, l.stopWaiting = context.WithCancel(l.client.Context())
-	l.hurried = false
 	return r
 }
 
@@ -132,6 +138,8 @@ func (l *Queries) end(r *round, err error) error {
 	if l.client.Context().Err() != nil {
 		return nil
 	}
+	l.saving.Lock()
+	defer l.saving.Unlock()
 	if err == nil {
 		err = l.save(r)
 	} else if !txn.Passing(err) {
