@@ -2,14 +2,17 @@
 
 import { open, StrandlineError, type Device, type Statement, type Write } from 'strandline'
 import { offerAlerts } from './alerts.js'
+import { parseAmount } from './amount.js'
 import { $, setText } from './dom.js'
 import { agreed, ask, complain, onSubmit, showLink, toast, wordsFor } from './forms.js'
 import { ledgerQuery, pay, say, setCredit, type Ledger, type List } from './ledger.js'
-import { draw, type Actions, type State } from './view.js'
+import { draw, unconfirmedPayments, type Actions, type State } from './view.js'
 import { dropLink, welcome } from './welcome.js'
+import { showWiped } from './wiped.js'
 
-let device: Device
-const state: State = { position: 0, outbox: [], link: 'connecting', removed: false, persistent: false, turned: { payments: [], messages: [] } }
+let device: Device, joined = false
+const blank = (): State => ({ position: 0, outbox: [], link: 'connecting', removed: false, persistent: false, turned: { payments: [], messages: [] } })
+let state = blank()
 
 function update() {
   if (!state.ledger) return
@@ -22,7 +25,7 @@ function update() {
   $('#wallet').hidden = false
 }
 
-let stopWatching: (() => void) | undefined
+let stopWatching: (() => void) | undefined, stopWatchingOutbox: typeof stopWatching
 
 /** Watches the pages that the member has turned to. Only the newest are kept for when there is no network. */
 function watchLedger() {
@@ -41,12 +44,26 @@ function watchLedger() {
       if (trouble) lose('The circle can’t be reached. The wallet keeps trying.')
     },
     onError(error) {
+      if (error.code === 'not_found') return startOver()
       state.removed = error.code === 'removed'
       lose(wordsFor(error))
       if (!state.removed) setTimeout(watchLedger, 5000)
       else if (!state.ledger) $('#waiting').after(Object.assign($('#leave'), { hidden: false }))
     },
   })
+}
+
+/** The browser no longer has the device that the page shows. */
+function startOver() {
+  if (!joined) return
+  joined = false
+  stopWatching?.()
+  stopWatchingOutbox?.()
+  if (!state.removed) showWiped(unconfirmedPayments(state))
+  state = blank()
+  $('#wallet').hidden = true
+  for (const dialog of document.querySelectorAll('dialog')) dialog.close()
+  start().catch(halt)
 }
 
 function lose(why: string) {
@@ -56,10 +73,11 @@ function lose(why: string) {
 }
 
 function watchOutbox() {
-  device.watchOutbox(writes => {
+  stopWatchingOutbox?.()
+  stopWatchingOutbox = device.watchOutbox(writes => {
     state.outbox = writes
     update()
-  }, { onError: () => setTimeout(watchOutbox, 5000) })
+  }, { onError: ({ code }) => code === 'not_found' ? startOver() : setTimeout(watchOutbox, 5000) })
 }
 
 /**
@@ -84,9 +102,9 @@ const actions: Actions = {
   dismiss: id => device.dismiss(id),
   async manage(member) {
     const credit = $<HTMLInputElement>('#credit input')
-    credit.valueAsNumber = member.credit
+    credit.value = String(member.credit)
     const choice = await ask('#credit', `${member.name}’s credit limit`)
-    if (choice === 'save') await device.run(setCredit(member.id, credit.valueAsNumber))
+    if (choice === 'save') await device.run(setCredit(member.id, parseAmount(credit.value, 0)))
     if (choice !== 'lost') return
     const { link } = await device.invite({ for: member.id })
     await showLink(`A way back for ${member.name}`, 'Whoever opens this link within a day can spend their balance. Make sure that it is them.', link)
@@ -121,8 +139,10 @@ function refuseLink() {
   dropLink()
 }
 
+const halt = (error: unknown) => setText('#waiting', wordsFor(error))
+
 async function start() {
-  device = open()
+  device ??= open()
   const membership = await device.membership()
   // Only now, or it would download the program a second time. A private window may refuse.
   navigator.serviceWorker?.register('offline.js').catch(console.warn)
@@ -130,6 +150,7 @@ async function start() {
     await welcome(device)
     void device.persist()
   }
+  joined = true
   state.removed = !!membership?.removed
   state.persistent = await navigator.storage.persisted()
   refuseLink()
@@ -139,10 +160,10 @@ async function start() {
   offerAlerts(device).catch(console.warn)
 }
 
-onSubmit('#pay', (field, id) => write('payments', id, pay(id, field('member'), Number(field('amount')), field('text'))))
+onSubmit('#pay', (field, id) => write('payments', id, pay(id, field('member'), parseAmount(field('amount'), 1), field('text'))))
 onSubmit('#say', (field, id) => write('messages', id, say(id, field('text'))))
 onSubmit('#spare', makeSpare)
 onSubmit('#leave', () => device.erase().then(() => location.reload()))
 $('#pay').addEventListener('input', () => device.expect())
 $('#invite').onclick = () => invite().catch(complain)
-start().catch((error: unknown) => setText('#waiting', wordsFor(error)))
+start().catch(halt)

@@ -14,12 +14,12 @@ export function toast(text = '') {
 
 const wordings: Partial<Record<Code, string>> = {
   no_quorum: 'That wasn’t done, as the circle can’t be reached. Try again when you are online.',
-  unknown_outcome: 'That may or may not have been done, as the connection was lost. It is safe to try again.',
+  unknown_outcome: 'That may or may not have been done, as no answer came. It is safe to try again.',
   invite_used: 'This link has been used. Ask for a new one.',
   invite_expired: 'This link has expired. Ask for a new one.',
 }
 
-export const wordsFor = (error: unknown) => error instanceof StrandlineError ? wordings[error.code] ?? error.message : String(error)
+export const wordsFor = (error: unknown) => error instanceof StrandlineError && wordings[error.code] || (error instanceof Error ? error.message : String(error))
 export const complain = (error: unknown) => toast(wordsFor(error))
 
 /**

@@ -47,11 +47,33 @@ function row(id: string, { name }: Member, title: string, detail: (Node | string
   return h('li', { id, className }, avatar, h('div', {}, h('span', { dir: title.startsWith(name) ? 'ltr' : 'auto' }, title), h('small', {}, ...detail)), end)
 }
 
-/** A name in other letters than the member's own, or with invisible ones, can pass for someone else's. It gets part of its id. */
+/**
+ * A name gets part of its id if it could pass for someone else's: if it is in other letters than the member's own, has
+ * invisible ones, imitates such a suffix, or is another's but for its encoding, as names in an older strand may be.
+ */
 function tellApart({ members, me }: Ledger) {
   const letters = (name: string) => [/\p{sc=Latin}/u, /\p{sc=Cyrillic}/u, /\p{sc=Greek}/u, /\p{DI}/u].map(kind => kind.test(name)).join()
   const own = letters(members.find(({ id }) => id === me)?.name ?? '')
-  return members.map(m => ({ ...m, name: isolated(m.name) + (letters(m.name) === own ? '' : ` #${m.id.slice(0, 4)}`) }))
+  const look = (name: string) => name.normalize('NFKC').replace(/[\p{DI}\s\u2800]/gu, '').replace(/[I1|]/g, 'l').replaceAll('0', 'O').toLowerCase()
+  const counts = new Map<string, number>()
+  for (const { name } of members) counts.set(look(name), (counts.get(look(name)) ?? 0) + 1)
+  const isPlain = (name: string) => letters(name) === own && counts.get(look(name)) === 1 && !look(name).includes('#')
+  return members.map(m => ({ ...m, name: isolated(m.name) + (isPlain(m.name) ? '' : ` #${m.id.slice(0, 4)}`) }))
+}
+
+export function unconfirmedPayments({ ledger, outbox }: State) {
+  if (!ledger) return []
+  const names = new Map(tellApart(ledger).map(({ id, name }) => [id, name]))
+  return unsettled(outbox, 'pay', ledger.payments).filter(({ write }) => write.state === 'queued')
+    .map(({ row }) => `${number(row.amount)} to ${names.get(row.payee) ?? 'someone'}${row.memo && `, for ${isolated(row.memo)}`}`)
+}
+
+/** Only a write that is known not to have left is said to be waiting to be sent. Any other may have been made. */
+function progressOf(write: Write, { link, persistent }: State) {
+  if (write.state === 'committed') return 'Confirmed'
+  if (link !== 'offline') return 'Sending…'
+  if (write.unsent) return `Waiting for a connection${persistent ? '' : '. The browser may delete it before then'}`
+  return 'Waiting for a connection to confirm it. It may have gone through, so don’t repeat it'
 }
 
 export function draw(state: State, ledger: Ledger, actions: Actions) {
@@ -73,8 +95,7 @@ export function draw(state: State, ledger: Ledger, actions: Actions) {
   drawDevices(ledger, me, actions)
 
   function waitingRow(write: Write, who: Member, title: string, to = '', amount?: Node) {
-    const waiting = state.link !== 'offline' ? 'Sending…' : `Waiting for a connection${state.persistent ? '' : '. The browser may delete it before then'}`
-    const detail = write.reason ? [`Declined: ${explain(write.reason)} · `, button('plain', 'Dismiss', () => actions.dismiss(write.id))] : [waiting]
+    const detail = write.reason ? [`Declined: ${explain(write.reason)} · `, button('plain', 'Dismiss', () => actions.dismiss(write.id))] : [progressOf(write, state)]
     return row(`write-${write.id}`, who, title, [to, ...detail], amount, write.reason ? 'declined' : 'waiting')
   }
   drawHistory('payments', ledger.payments, state, actions, {
@@ -93,7 +114,8 @@ function drawAccount({ link, position, removed }: State, me: Member, payments: U
   setText('#owner', `${me.name}’s balance`)
   setText('#balance', signed(me.balance))
   $('#balance').style.setProperty('--length', String(signed(me.balance).length))
-  const spendable = waiting ? `${left}, after ${number(waiting)} waiting to be sent` : `${left} · credit limit ${number(me.credit)}`
+  const unsent = payments.every(({ write }) => write.reason ?? write.unsent)
+  const spendable = waiting ? `${left}, after ${number(waiting)} ${unsent ? 'waiting to be sent' : 'that this balance doesn’t show yet'}` : `${left} · credit limit ${number(me.credit)}`
   setText('#spendable', removed ? 'This wallet has been removed from the circle' : spendable)
   setText('#freshness', { fresh: `Up to date at position ${number(position)}`, connecting: 'May be out of date. Connecting…', offline: 'Offline, and may be out of date' }[link])
   $('#account').classList.toggle('stale', link !== 'fresh')

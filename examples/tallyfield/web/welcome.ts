@@ -23,6 +23,8 @@ export async function welcome(device: Device) {
   }
   const presentOwn = async () => location.hash && await present(location.href).catch(complain)
 
+  $('#join').hidden = true
+  $('#paste').hidden = false
   await presentOwn()
   $('#waiting').hidden = true
   $('#welcome').hidden = false
