@@ -148,6 +148,6 @@ void test('a tab that leaves as one of its calls ends does not stop the device',
     })
   }; null`)
   await second.evaluate(() => new Promise(resolve => device.watchOutbox(resolve)))
-  await second.evaluate(() => device.close())
+  await second.reload()
   assert.equal(await worker.evaluate('ended'), 1)
 })
