@@ -14,6 +14,6 @@ The id is in every link and ticket, and nowhere that a relay or a stranger can s
 - It names no relay, so a new pass doesn't reach an ex-member by it. The finder reaches the publisher at the relay where it found the record, by a [spare reservation](spare-reservations.md).
 - Anyone with the id can file one. A publisher used to count as a peer at once, and so could have asked for a direct path and learned an address. It is now *unproven* until the roster or a council names it.
 - A finder ignores any relay that such a record does name. At first it called them, so whoever had seen a link could have learned the addresses of members who looked for the voters. A model found that by reading (`TestNoRelayIsTakenFromARecordOfLastResort`).
-- The discovery keys stay, and come first. Their records name relays, which matters when a spare reservation can't be had.
+- The discovery keys stay, and come first. The [newest one's](bugs/removed-device-gets-the-new-pass.md) records name relays, which matters when a spare reservation can't be had.
 
 Whoever holds an old link can crowd this tag as an ex-member can an old key's, and [the same limits](strangers-and-ex-members.md) apply.

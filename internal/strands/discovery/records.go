@@ -21,21 +21,23 @@ func LastResort(strand ids.Strand) [32]byte {
 	return sha256.Sum256(append([]byte("strandline storage\x00"), strand[:]...))
 }
 
-// secretsToPublish returns each secret by which a member or an invited device may look for this one.
+// secretsToPublish returns each secret by which a member or an invited device may look for this one, and whether its
+// record may name relays. It may not if a removed device knows the secret, as it does all that the strand had before its removal.
 func (p *Presence) secretsToPublish() map[[32]byte]bool {
-	secrets := map[[32]byte]bool{}
+	namesRelays := map[[32]byte]bool{}
 	if r := p.view.Roster; r != nil && p.circle.Storage {
-		secrets[LastResort(p.Strand)] = true
-		for _, key := range r.DiscoveryKeys {
-			secrets[key] = true
+		namesRelays[LastResort(p.Strand)] = false
+		for i, key := range r.DiscoveryKeys {
+			namesRelays[key] = i == 0
 		}
+		lastRemoval := r.LastRemoval()
 		for _, invitation := range r.Invitations {
 			if invitation.Expires.After(p.Now()) {
-				secrets[invitation.Secret] = true
+				namesRelays[invitation.Secret] = invitation.MadeAfter(lastRemoval)
 			}
 		}
 	}
-	return secrets
+	return namesRelays
 }
 
 // relaysFor returns where the records under a secret are filed, and so where to look first.
@@ -50,15 +52,15 @@ func (p *Presence) relaysFor(secret [32]byte) []string {
 // it leaves alone those that are filed already, of which a strand with many open invitations has thousands.
 func (p *Presence) publish(secrets map[[32]byte]bool, moved bool) {
 	for secret := range p.published {
-		if !secrets[secret] {
+		if _, wanted := secrets[secret]; !wanted {
 			p.Network.Publish(secret, nil, nil)
 		}
 	}
 	var record []byte
-	for secret := range secrets {
+	for secret, namesRelays := range secrets {
 		switch {
 		case p.published[secret] && !moved:
-		case secret == LastResort(p.Strand):
+		case !namesRelays:
 			p.Network.Publish(secret, p.relaysFor(secret), wire.Marshal(new(wire.Whereabouts)))
 		default:
 			if record == nil {

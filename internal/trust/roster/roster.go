@@ -187,6 +187,19 @@ func (r *Roster) Active(match func(Device) bool) []Device {
 	return devices
 }
 
+// LastRemoval returns the position at which a device was last removed, of those that have not come back, or 0.
+func (r *Roster) LastRemoval() (position uint64) {
+	for _, d := range r.Devices {
+		if d.Removed {
+			position = max(position, d.Since)
+		}
+	}
+	return position
+}
+
+// MadeAfter reports whether the invitation is of a later position.
+func (v Invitation) MadeAfter(position uint64) bool { return v.position > position }
+
 // DiscoveryKeysOf returns the keys that d should look under: the newest that it knows,
 // and the one it joined under, which is published however many removals it has slept through.
 func (r *Roster) DiscoveryKeysOf(d ids.Device) [][32]byte {
