@@ -23,11 +23,10 @@ import (
 
 // Relays lists the addresses of the strand's relays.
 func (s *Strand) Relays() ([]string, error) {
-	r, err := s.strand().Roster()
-	if err != nil {
+	if _, err := s.strand().Roster(); err != nil {
 		return nil, err
 	}
-	return append([]string{}, r.Relays...), nil
+	return append([]string{}, s.strand().Relays()...), nil
 }
 
 // AddRelay adds a relay, or replaces the entry of one that the strand already has.

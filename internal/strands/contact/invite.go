@@ -47,11 +47,12 @@ func (c *Contact) Link(key ed25519.PrivateKey) (invite.Link, error) {
 	if r == nil {
 		return invite.Link{}, failure.New(failure.CatchingUp, "this device has yet to learn the strand's members and relays")
 	}
-	if len(r.Relays) == 0 {
+	relays := c.ListedRelays()
+	if len(relays) == 0 {
 		return invite.Link{}, failure.New(failure.Invalid,
 			"nobody could find the strand, as it has no relay: add one with `strandline relays %s add ADDRESS`", c.Membership().GetName())
 	}
-	l := invite.Link{Strand: c.ID, Name: r.Name, Key: key, Relays: c.relaysForLink(r.Relays), View: c.View()}
+	l := invite.Link{Strand: c.ID, Name: r.Name, Key: key, Relays: c.relaysForLink(relays), View: c.View()}
 	if self := c.Device.Self; r.MayRecover(self) {
 		l.Admin = self
 	}

@@ -32,6 +32,14 @@ func (c *Contact) HeardOfRelays(from ids.Device, relays []string) bool {
 	return false
 }
 
+// ListedRelays returns the strand's. A device with no copy hears of a new list long before it renews its outline.
+func (c *Contact) ListedRelays() []string {
+	if r := c.Held().Roster; r != nil {
+		return r.Relays
+	}
+	return c.Membership().GetRelays()
+}
+
 // relist saves a list once a majority has vouched for its sender, which may have been removed since this device last
 // heard. A replica's own list stays in force until it has caught up.
 func (c *Contact) relist(ctx context.Context, from ids.Device, relays []string) {

@@ -17,3 +17,6 @@ func (s *Strand) Link(key ed25519.PrivateKey) (invite.Link, error) { return s.co
 func (s *Strand) Issue(key ed25519.PrivateKey, offer roster.Offer, commit func(op []byte) (Receipt, error)) (invite.Link, roster.Invitation, error) {
 	return s.contact.Issue(key, offer, commit)
 }
+
+// Relays returns the strand's list, as far as the device knows.
+func (s *Strand) Relays() []string { return s.contact.ListedRelays() }
