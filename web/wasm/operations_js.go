@@ -16,6 +16,7 @@ import (
 	"github.com/strandline/strandline/internal/sql/migration"
 	"github.com/strandline/strandline/internal/sql/programs"
 	"github.com/strandline/strandline/internal/sql/sqltext"
+	"github.com/strandline/strandline/internal/strands/join"
 	"github.com/strandline/strandline/internal/transactions/txn"
 	"github.com/strandline/strandline/internal/transactions/txn/live"
 	"github.com/strandline/strandline/internal/trust/roster"
@@ -80,7 +81,7 @@ func mayWrite(statements []programs.Statement) bool {
 // A key gives both one verdict. Without one, only what is wrong with the request itself does.
 var finalCodes = map[string][]failure.Code{
 	"run": verdicts, "queue": verdicts, "remove": verdicts, "revoke": verdicts, "invite": verdicts, "setPushAddress": verdicts,
-	"migrate": {failure.Invalid}, "cancel": nil, "join": light.JoinVerdicts,
+	"migrate": {failure.Invalid}, "cancel": nil, "join": join.Verdicts,
 }
 
 var verdicts = []failure.Code{failure.Rejected, failure.SQL, failure.Forbidden, failure.Invalid, failure.InviteUsed, failure.Undone, failure.MaybeUndone}

@@ -2,11 +2,10 @@ package light
 
 import (
 	"context"
-	"errors"
-	"slices"
 	"strings"
 
 	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/strands/arbiter"
 	"github.com/strandline/strandline/internal/strands/join"
 	"github.com/strandline/strandline/internal/trust/invite"
@@ -71,23 +70,11 @@ func Join(ctx context.Context, c Config, link, memberName string) (*Device, erro
 		return nil, err
 	}
 	d, err := Open(ctx, c)
-	if err == nil || errors.Is(err, failure.UnknownOutcome) {
-		return d, err
+	if err != nil {
+		return nil, join.Fail(err, l, earlier, func(m *wire.Membership) error { return replaceMembership(c.Records, earlierID, m) })
 	}
-	if pending, unparsed := invite.Parse(earlier.GetLink()); unparsed == nil && pending.ID() == l.ID() {
-		if !slices.Contains(JoinVerdicts, failure.From(err).Code) {
-			return nil, failure.Unfinished(err, "an earlier try may have used the link, and this one has failed: %v. Repeat it with the same link", err)
-		}
-		earlier = nil
-	}
-	if kept := replaceMembership(c.Records, earlierID, earlier); kept != nil {
-		return nil, failure.Unfinished(err, "the join has failed (%v), but will be tried again when the device is opened: %v", err, kept)
-	}
-	return nil, err
+	return d, nil
 }
-
-// JoinVerdicts are the failures of a join that hold for every earlier try with its link too.
-var JoinVerdicts = []failure.Code{failure.InviteUsed, failure.InviteExpired, failure.InviteInvalid, failure.Invalid, failure.Removed, failure.TooLarge}
 
 // Follow takes a link to the device's own strand, or its address, as a hint of where that now is, and as its user's
 // consent to any recovery that the link comes from. The link stays unused.

@@ -138,7 +138,7 @@ func (n *Node) join(ctx context.Context, j joining) (*strand.Strand, error) {
 			}
 		}
 	}
-	s, undo, err := n.invited(j, m)
+	s, earlier, giveUp, err := n.invited(j, m)
 	if err != nil && readmitted {
 		return nil, errHalfReadmitted(err)
 	} else if err != nil {
@@ -152,16 +152,22 @@ func (n *Node) join(ctx context.Context, j joining) (*strand.Strand, error) {
 		}
 		return s, nil
 	case n.hasForgotten(s):
-		if errors.Is(err, failure.UnknownOutcome) {
+		if readmitted || errors.Is(err, failure.UnknownOutcome) {
 			return nil, failure.New(failure.UnknownOutcome, "%v. If the link has been used, the member stays until an admin removes it", errForgotten)
 		}
 		return nil, errForgotten
 	case readmitted && !errors.Is(err, failure.Removed):
 		return nil, failure.New(failure.UnknownOutcome, "this device has been admitted again, and will finish joining by itself: %v", err)
-	case undo != nil && !s.Admission().Joined() && !errors.Is(err, failure.UnknownOutcome):
-		undo()
+	case s.Admission().Joined():
+		return nil, err
 	}
-	return nil, err
+	return nil, join.Fail(err, j.link, earlier, func(resumed *wire.Membership) error {
+		if resumed != nil {
+			return s.Admission().Remember(func(m *wire.Membership) { join.PutBack(m, resumed) })
+		}
+		giveUp()
+		return nil
+	})
 }
 
 func errHalfReadmitted(cause error) error {
@@ -182,19 +188,19 @@ func (n *Node) hasForgotten(s *strand.Strand) bool {
 	return n.hasLeft(s.ID())
 }
 
-// invited returns the strand in which to redeem a link. If it has begun that afresh, undo gives the attempt up.
-func (n *Node) invited(j joining, m *wire.Membership) (s *strand.Strand, undo func(), err error) {
+// invited returns the strand in which to redeem a link. Unless it has begun that afresh, earlier is its membership so far.
+func (n *Node) invited(j joining, m *wire.Membership) (s *strand.Strand, earlier *wire.Membership, giveUp func(), err error) {
 	n.changing.Lock()
 	defer n.changing.Unlock()
 	id := j.link.Strand
 	n.mu.RLock()
 	slot, hadLeft := n.slots[id], n.left[id]
 	n.mu.RUnlock()
-	undo = func() { n.giveUp(s, hadLeft) }
+	giveUp = func() { n.giveUp(s, hadLeft) }
 	if slot == nil {
 		// An outbox can outlast its membership on a damaged disk.
 		if err := outbox.Disown(n.device.Disk.Records(), id, "", n.device.Logger); err != nil {
-			return nil, nil, err
+			return nil, nil, nil, err
 		}
 		n.naming.Lock()
 		defer n.naming.Unlock()
@@ -202,10 +208,12 @@ func (n *Node) invited(j joining, m *wire.Membership) (s *strand.Strand, undo fu
 		if s, err = n.add(n.device.Disk.NewBatch(), id, m, j.creator); err == nil {
 			n.slotOf(id).provisional = true
 		}
-		return s, undo, err
+		return s, nil, giveUp, err
 	}
-	if s, err = n.open(slot); err != nil || !s.Removed() {
-		return s, nil, err
+	if s, err = n.open(slot); err != nil {
+		return nil, nil, nil, err
+	} else if !s.Removed() {
+		return s, s.Membership(), giveUp, nil
 	}
 	// The name and the outbox stay, since the application goes by the one, and may not have seen the other's last rejections.
 	err = n.erase(s, erasure{keepsOutbox: true, creator: j.creator, next: func(last *wire.Membership) *wire.Membership {
@@ -218,7 +226,7 @@ func (n *Node) invited(j joining, m *wire.Membership) (s *strand.Strand, undo fu
 	if err == nil {
 		s, err = n.open(n.slotOf(id))
 	}
-	return s, undo, err
+	return s, nil, giveUp, err
 }
 
 var errWorthKeeping = errors.New("the strand has been joined, or has something to show")
