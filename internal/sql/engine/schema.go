@@ -15,7 +15,7 @@ import (
 // startSchemaWork notes that the transaction has begun a permitted change to the schema or to a setting,
 // or a write with foreign keys off.
 func (c *conn) startSchemaWork() {
-	c.spoiled, c.schemaChanged = true, true
+	c.spoiled, c.schemaChanged, c.redefines = true, true, true
 	c.checkForeignKeys = c.checkForeignKeys || c.foreignKeysOff
 	c.watchdog.extend(c.budget.SchemaTime)
 }

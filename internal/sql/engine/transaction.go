@@ -36,6 +36,7 @@ type transaction struct {
 	newTables    []string // those that it has created from a list of columns
 
 	schemaChanged    bool
+	redefines        bool // it may have changed more of the schema than PRAGMA optimize does
 	hasTemporary     bool // a temporary object has been defined
 	restoring        bool // it puts a file back as it is, whatever is wrong with that
 	queried          bool // a step whose result goes back to the device was a query
@@ -83,6 +84,11 @@ func (c *conn) commit() error {
 	}
 	if err := c.checkQuotedBodies(); err != nil {
 		return err
+	}
+	if c.redefines && !c.restoring {
+		if err := c.checkSchemaSize(); err != nil {
+			return err
+		}
 	}
 	if c.checkForeignKeys && !c.restoring {
 		if err := c.verifyForeignKeys(); err != nil {

@@ -77,6 +77,9 @@ func (f *plainFile) checkUsable() error {
 	if err != nil {
 		return err
 	}
+	if err := checkSchemaMemory(f.db); err != nil && !isExport {
+		return err
+	}
 	isTable := func(name string) bool {
 		return slices.ContainsFunc(objects, func(o []any) bool {
 			return o[4] != int64(0) && o[0] == "table" && caps.Fold(text(o[1])) == caps.Fold(name)
