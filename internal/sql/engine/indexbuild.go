@@ -88,15 +88,20 @@ func tablesIndexedBy(program []byte) (names []string) {
 	}
 	// A longer program is a load of data, which takes long whatever is done about its indexes.
 	const maxSteps = 1000
+	var alterations []string
 	for range maxSteps {
 		step, more := r.Next()
-		if !more {
+		if !more && slices.ContainsFunc(alterations, func(sql string) bool { return mentions(sql, names...) }) {
+			return nil
+		} else if !more {
 			return names
 		}
 		switch s := sqltext.ShapeOf(string(step.SQL)); {
 		case s.Subject != "":
 			names = addName(names, s.Subject)
-		case s.Action == "alter" && !s.AddsColumn, s.Action == "drop" && s.ObjectType == "table":
+		case s.Action == "alter" && !s.AddsColumn:
+			alterations = append(alterations, string(step.SQL))
+		case s.Action == "drop" && s.ObjectType == "table":
 			return nil
 		}
 	}

@@ -187,6 +187,11 @@ func (w *Writer) settle(committed bool) {
 		if redefined = c.file.schemaCookie() != cookie; c.schemaChanged || redefined {
 			w.tables[AnyTable] = struct{}{}
 		}
+		for _, b := range w.builds {
+			if c.schemaChanged && !c.redefines && b.cookie == cookie { // new statistics change no row
+				b.cookie = c.file.schemaCookie()
+			}
+		}
 		for _, name := range c.written {
 			w.tables[name] = struct{}{}
 		}
