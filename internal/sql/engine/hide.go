@@ -31,8 +31,6 @@ func withoutSystemTables(sql string, s *sqltext.Shape) string {
 	var catalogs []string
 	for t := l.Next(); t.Kind != sqltext.TokenEnd; t = l.Next() {
 		switch {
-		case t.Is("rowid"), t.Is("_rowid_"), t.Is("oid"):
-			return "" // which only the real table has
 		case t.Kind == sqltext.TokenString || len(t.Text) < len("sqlite_master"):
 		case ownCatalogs[t.Name()] != "" && !l.Accept("("):
 			catalogs = addName(catalogs, t.Name())
@@ -41,8 +39,20 @@ func withoutSystemTables(sql string, s *sqltext.Shape) string {
 	if catalogs == nil {
 		return ""
 	}
+	wantsRowID := mentions(sql, "rowid", "_rowid_", "oid")
+	if wantsRowID {
+		if spelled, ok := withoutStars(sql); ok {
+			sql = spelled
+		} else if wantsRowID = false; hasWord(sql, "rowid", "_rowid_", "oid") {
+			return "" // only the real table can hide a column from a star
+		}
+	}
 	for i, name := range catalogs {
-		catalogs[i] = name + " AS NOT MATERIALIZED (SELECT * FROM main." + name + " WHERE " + ownCatalogs[name] + " NOT GLOB '" + sqltext.SystemPrefix + "*')"
+		columns := "*"
+		if wantsRowID && isInternal(name) {
+			columns += ", rowid AS rowid, rowid AS _rowid_, rowid AS oid"
+		}
+		catalogs[i] = name + " AS NOT MATERIALIZED (SELECT " + columns + " FROM main." + name + " WHERE " + ownCatalogs[name] + " NOT GLOB '" + sqltext.SystemPrefix + "*')"
 	}
 	joint := " "
 	if start.Accept("with") {
@@ -50,6 +60,26 @@ func withoutSystemTables(sql string, s *sqltext.Shape) string {
 		joint = ", "
 	}
 	return "WITH " + strings.Join(catalogs, ", ") + joint + sql[start.End:]
+}
+
+// withoutStars spells out each * that selects the schema table's columns. It reports false if one may stand for others.
+func withoutStars(sql string) (spelled string, ok bool) {
+	l, copied := sqltext.Lexer{Text: sql}, 0
+	var last sqltext.Token
+	for t := l.Next(); t.Kind != sqltext.TokenEnd; last, t = t, l.Next() {
+		if !t.Is("*") || !slices.ContainsFunc([]string{"select", "distinct", "all", ",", "."}, last.Is) {
+			continue
+		}
+		ahead := l
+		if last.Is(".") || !ahead.Accept("from") || ownCatalogs[ahead.Next().Name()] != "tbl_name" {
+			return "", false
+		}
+		if next := ahead.Next(); next.Kind != sqltext.TokenEnd && !slices.ContainsFunc([]string{"where", "group", "order", "limit", ")", ";"}, next.Is) {
+			return "", false
+		}
+		spelled, copied = spelled+sql[copied:l.Start]+" type, name, tbl_name, rootpage, sql ", l.End
+	}
+	return spelled + sql[copied:], true
 }
 
 // screenPrivateNames backs up the authorizer, which isn't told of a table that is only joined with USING.

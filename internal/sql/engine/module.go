@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -165,6 +166,17 @@ func (m module) afterFunction(name string, amend func(ctx sqlite3.Context, resul
 // withResult shows fn what a function has set. A context starts with the pointer to its result, and so passes for a list of one value.
 func (m module) withResult(ctx int32, fn func(sqlite3.Context, sqlite3.Value)) {
 	m.CallWithContextValues(ctx, 1, ctx, func(c sqlite3.Context, result ...sqlite3.Value) { fn(c, result[0]) })
+}
+
+// columnName has no limit, where the library's stops at a million bytes. A column without AS is named by its whole text.
+func (m module) columnName(stmt *sqlite3.Stmt, column int) string {
+	handle := reflect.ValueOf(stmt).Elem().FieldByName("handle").Uint()
+	at := m.Xsqlite3_column_name(int32(handle), int32(column))
+	if at == 0 {
+		return stmt.ColumnName(column) // which reports the lack of memory
+	}
+	name, _, _ := bytes.Cut(m.Buf[uint32(at):], []byte{0})
+	return string(name)
 }
 
 // SQLite takes a CHECK for a fact about its row, and skips it wherever that can't have changed. Here a check may ask

@@ -158,7 +158,7 @@ func (c *conn) compile(p *prepared, cache *statementCache) (tail string, err err
 	if p.readOnly = p.stmt == nil || p.stmt.ReadOnly(); p.stmt != nil {
 		p.params = p.stmt.BindCount()
 		for i := range p.stmt.ColumnCount() {
-			p.result = append(p.result, programs.Column{Name: p.stmt.ColumnName(i), DeclType: p.stmt.ColumnDeclType(i)})
+			p.result = append(p.result, programs.Column{Name: c.module.columnName(p.stmt, i), DeclType: p.stmt.ColumnDeclType(i)})
 		}
 	}
 	p.header = programs.AppendColumns(nil, p.result)

@@ -1,0 +1,26 @@
+package engine
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/strandline/strandline/internal/sql/programs"
+)
+
+func TestASchemaInTheOrderOfItsMakingHasNoSystemTables(t *testing.T) {
+	s := newStrand(t, `CREATE TABLE b(v); CREATE TABLE a(v)`)
+	s.want(`SELECT name FROM sqlite_schema ORDER BY rowid`, "b a")
+	s.want(`SELECT m.name FROM sqlite_master m ORDER BY m."_ROWID_" DESC`, "a b")
+	s.want(`SELECT count(*) * 2 FROM sqlite_schema WHERE oid > 0`, "4")
+	const whole = ` WHERE name IN ('a', 'b') ORDER BY rowid`
+	s.want(`SELECT * FROM sqlite_schema ORDER BY rowid`, show(s.query(`SELECT * FROM main.sqlite_schema`+whole)))
+	s.want(`SELECT rowid, * FROM sqlite_master`, show(s.query(`SELECT rowid, * FROM main.sqlite_schema`+whole)))
+	s.want(`SELECT m.* FROM sqlite_master m`+whole, show(s.query(`SELECT * FROM main.sqlite_schema`+whole)))
+}
+
+func TestAColumnsNameMayBeAsLongAsItsStatement(t *testing.T) {
+	s, name := newStrand(t, `CREATE TABLE t(v)`), "length('"+strings.Repeat("x", programs.MaxSQL-100)+"')"
+	r := s.run(s.begin(admin), "SELECT "+name)
+	equal(t, r.Rows, [][]any{{int64(programs.MaxSQL - 100)}})
+	equal(t, r.Columns[0].Name == name, true)
+}
