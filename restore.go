@@ -36,22 +36,23 @@ func restoreOf(r roster.Restore) Restore {
 // restoreNotice is how long a restore is a warning: as long as the keys of the writes that it undid may be repeated.
 const restoreNotice = 30 * 24 * time.Hour
 
-func restoreWarnings(r *roster.Roster, now time.Time) []string {
-	if len(r.Restores) == 0 {
-		return nil
+// restoreWarnings tells of each restore that still stands, and of the last undo. Those may be many, and each takes only one commit.
+func restoreWarnings(r *roster.Roster, now time.Time) (warnings []string) {
+	for _, one := range r.Restores {
+		isUndo, later := !one.Unsure && one.Through == one.After+1, r.Restores.Undoing(one.Position)
+		if now.Sub(one.Time) > restoreNotice || later.By != 0 || isUndo && one.Position != r.Restores.Latest() {
+			continue
+		}
+		undone := fmt.Sprint("took the tables back to position ", one.After)
+		if one.Unsure {
+			undone = "may have undone any earlier write"
+		} else if one.Through < one.Position-1 {
+			undone = fmt.Sprint("undid the commit at position ", one.Through)
+		}
+		warnings = append(warnings, fmt.Sprintf("a restore on %s, at position %d, %s. Ask %s, who made it, before you make an undone write again",
+			one.Time.Format(time.DateOnly), one.Position, undone, r.Members[one.Member].Name))
 	}
-	last := r.Restores[len(r.Restores)-1]
-	if now.Sub(last.Time) > restoreNotice {
-		return nil
-	}
-	undone := fmt.Sprint("took the tables back to position ", last.After)
-	if last.Unsure {
-		undone = "may have undone any earlier write"
-	} else if last.Through < last.Position-1 {
-		undone = fmt.Sprint("undid the commit at position ", last.Through)
-	}
-	return []string{fmt.Sprintf("a restore on %s, at position %d, %s. Ask %s, who made it, before you make an undone write again",
-		last.Time.Format(time.DateOnly), last.Position, undone, r.Members[last.Member].Name)}
+	return warnings
 }
 
 // restoreAttempts is how often a restore is prepared afresh because another commit has overtaken it.

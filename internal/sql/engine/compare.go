@@ -9,6 +9,8 @@ import (
 	"strings"
 
 	"github.com/ncruces/go-sqlite3"
+
+	"github.com/strandline/strandline/internal/basics/failure"
 )
 
 // RowsOnlyIn calls each, table by table, with an INSERT for every row that the database at path holds and the one at
@@ -22,17 +24,24 @@ func RowsOnlyIn(ctx context.Context, path, otherPath string, each func(insert st
 		if err := errors.Join(err, f.exec(`ATTACH `+sqlite3.Quote(otherPath)+` AS other`)); err != nil {
 			return err
 		}
-		tables, err := f.query(`SELECT name FROM pragma_table_list
+		tables, err := f.query(`SELECT name, type FROM pragma_table_list
 			WHERE schema = 'main' AND type IN ('table', 'virtual') AND name NOT LIKE 'sqlite\_%' ESCAPE '\' ORDER BY name`)
 		for _, row := range tables {
 			table := text(row[0])
-			if err := f.rowsOnlyInMain(table, each); err != nil {
+			err := f.rowsOnlyInMain(table, each)
+			if errors.Is(err, failure.SQL) && row[1] == "virtual" { // as for a search index that stores no text, or whose content has gone
+				err = each(fmt.Sprintf("%s%q can't be compared: %q", Remark, table, err.Error()))
+			}
+			if err != nil {
 				return fmt.Errorf("compare %s: %w", table, err)
 			}
 		}
 		return err
 	})
 }
+
+// Remark starts the line that [RowsOnlyIn] gives for a virtual table which it can't read.
+const Remark = "-- "
 
 func (f *plainFile) rowsOnlyInMain(table string, each func(insert string) error) error {
 	columns, err := f.storedColumns("main", table)

@@ -113,7 +113,7 @@ func Pending(list []Migration, version int64, last Place) ([]Migration, error) {
 	if version < 0 {
 		return nil, failure.New(failure.Invalid, "the strand's user_version is %d, and should count its migrations", version)
 	}
-	if last.Version > 0 {
+	if last.Version > 0 && last.Version <= version { // otherwise a restore has taken that one back
 		// An older application has only the first of them.
 		m := list[min(last.Version, int64(len(list)))-1]
 		if m.Place != last && (m.Version == last.Version || m.Number >= last.Number) {

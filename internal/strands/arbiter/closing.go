@@ -89,7 +89,7 @@ func (a *Arbiter) hasWon(ctx context.Context, choice *wire.Choice) bool {
 	for _, n := range slices.Concat(saved, behind) {
 		if council.History(n.GetFormer()) == choice.GetOld() && council.History(n.GetRecovery()) == choice.GetRecovered() {
 			h := a.hear(ctx, n, nil)
-			return h.ruling == rejected && h.first(func(r *wire.CloseReply) bool { return r.GetChoice() != nil }) != nil
+			return h.ruling == rejected && h.choice() != nil
 		}
 	}
 	return false

@@ -45,6 +45,13 @@ func (a *Arbiter) Follow(ctx context.Context, named *wire.Council, consent Conse
 		if h := a.hear(ctx, left[i], nil); h.ruling == rejected {
 			return a.goBack(ctx, from, h)
 		}
+	} else if byUser && len(a.State().Councils) == 0 && history != a.history() && council.Compare(named, from) < 0 {
+		// A newcomer with no copy knows no earlier voters. It has only the link's word for them, so they must show an admin's choice.
+		h := a.hear(ctx, a.noticeTo(named, from), nil)
+		choice, r := h.choice(), a.State().Roster
+		if h.ruling == rejected && a.GivesUpOwnHistory(choice) && (consent.Overrule || r == nil || r.CheckChoice(a.Strand, choice) == nil) {
+			return a.goBack(ctx, from, h)
+		}
 	}
 	if err := a.followTo(ctx, named, consent); err != nil {
 		return err

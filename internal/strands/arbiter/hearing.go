@@ -145,6 +145,11 @@ func (h hearing) first(matches func(*wire.CloseReply) bool) *wire.CloseReply {
 	return nil
 }
 
+// choice returns the one on which a rejection rests, or nil.
+func (h hearing) choice() *wire.Choice {
+	return h.first(func(r *wire.CloseReply) bool { return r.GetChoice() != nil }).GetChoice()
+}
+
 // lookUp returns other devices that claim to store the former history, and adds their relays to the hearing's.
 func (a *Arbiter) lookUp(ctx context.Context, n *wire.Notice, h *hearing) (found []ids.Device) {
 	ctx, cancel := context.WithTimeout(ctx, HearingTime/2)

@@ -144,7 +144,7 @@ func (a *Arbiter) haveFollowed(n *wire.Notice, h hearing) bool {
 // heedRejection goes back if an admin of both histories has chosen so, and otherwise halts.
 // A device that has joined since the recovery has nowhere to go back to.
 func (a *Arbiter) heedRejection(ctx context.Context, from *wire.Council, n *wire.Notice, h hearing) {
-	choice := h.first(func(r *wire.CloseReply) bool { return r.GetChoice() != nil }).GetChoice()
+	choice := h.choice()
 	isGivenUp := choice != nil && choice.GetOld() == council.History(h.voters) && a.giveUp(ctx, from, choice)
 	switch {
 	case !a.cameFrom(n):

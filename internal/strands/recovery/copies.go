@@ -79,7 +79,9 @@ func writeReport(ctx context.Context, path, other, report, heading string) (rows
 	out := bufio.NewWriter(file)
 	fmt.Fprintln(out, "--", heading)
 	err = engine.RowsOnlyIn(ctx, path, other, func(insert string) error {
-		rows++
+		if !strings.HasPrefix(insert, engine.Remark) {
+			rows++
+		}
 		_, err := fmt.Fprintln(out, insert)
 		return err
 	})

@@ -96,6 +96,9 @@ func (s Survivor) Recover(ctx context.Context) (Result, error) {
 	}
 	s.began, s.first = time.Now(), s.Voters.Voters()
 	var result Result
+	if err := s.checkAuthority(ctx, &result); err != nil {
+		return Result{}, err
+	}
 	for attempts := 1; ; attempts++ {
 		switch news, err := s.attempt(ctx, &result); {
 		case err != nil:
@@ -108,6 +111,25 @@ func (s Survivor) Recover(ctx context.Context) (Result, error) {
 				"Its storage may be running out of this device's reach. Try again, or to go on in spite of that, add %s", names, flags)
 		}
 	}
+}
+
+// checkAuthority comes before any move to another history. For a key that the replica doesn't know, it first catches up on its own.
+func (s Survivor) checkAuthority(ctx context.Context, result *Result) error {
+	mayRecover := func() bool { return MayRecover(s.Replica.State().Roster, s.authority()) }
+	if mayRecover() {
+		return nil
+	}
+	answers, err := s.survey(ctx, nil) // which waits for no voter
+	if donors := s.stayedWithMore(answers); len(donors) > 0 {
+		r, voters := s.Replica.State().Roster, s.voters()
+		var donor progress
+		donor, err = s.copyBest(ctx, donors)
+		result.Unvouched = s.unvouched(r, voters, donor.device)
+	}
+	if err == nil && !mayRecover() {
+		return ErrNotAdmin
+	}
+	return err
 }
 
 // attempt gathers what is within reach, and starts the new history unless it returns news of more.

@@ -98,11 +98,8 @@ func (h *histories) checkRecoverable(ctx context.Context, key ed25519.PrivateKey
 	} else if r == nil {
 		return replica.ErrCopying
 	}
-	authority := h.Device.Self
-	if key != nil {
-		authority = ids.DeviceOf(key)
-	}
-	if h.Removed() || !recovery.MayRecover(r, authority) {
+	// A key may be newer than the replica. The recovery checks it on the best copy in reach.
+	if h.Removed() || key == nil && !recovery.MayRecover(r, h.Device.Self) {
 		return recovery.ErrNotAdmin
 	}
 	if h.Membership().Halted() {

@@ -80,14 +80,18 @@ func SecretOf(key ed25519.PublicKey) [32]byte {
 func (l Link) String() string {
 	m := &invitepb.Link{Seed: l.Key.Seed(), Caps: strings.ToValidUTF8(l.Caps, ""), Expires: l.Expires.Unix()}
 	m.Device, m.Member = l.Device, strings.ToValidUTF8(l.Member, "")
+	return l.encode(linkPrefix, l.withAdmin(m))
+}
+
+func (l Link) withAdmin(m *invitepb.Link) *invitepb.Link {
 	if !l.Admin.IsZero() {
 		m.Admin = l.Admin[:]
 	}
-	return l.encode(linkPrefix, m)
+	return m
 }
 
 // Address is the link without its key. It says where the strand is, and admits nobody.
-func (l Link) Address() string { return l.encode(addressPrefix, new(invitepb.Link)) }
+func (l Link) Address() string { return l.encode(addressPrefix, l.withAdmin(new(invitepb.Link))) }
 
 func (l Link) encode(prefix string, m *invitepb.Link) string {
 	m.Strand, m.Name, m.View = l.Strand[:], strings.ToValidUTF8(l.Name, ""), l.View
