@@ -3,6 +3,7 @@ package recovery_test
 import (
 	"errors"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"github.com/strandline/strandline/internal/lab/simnet"
 	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/network/relayaddr"
+	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/tests/internal/testkit"
 )
 
@@ -23,17 +25,20 @@ type islands struct {
 	*testing.T
 	net *simnet.Net
 	// apart has a key for each device that is cut off from the rest.
-	apart sync.Map
+	apart         sync.Map
+	losesVerdicts atomic.Bool
 }
 
 func onIslands(t *testing.T, test func(*islands)) {
 	t.Helper()
 	bubble.Test(t, func(t *testing.T) {
 		w := &islands{T: t}
-		w.net = simnet.New(func(from, to ids.Device, _ link.Lane, _ []byte) (time.Duration, bool) {
+		w.net = simnet.New(func(from, to ids.Device, _ link.Lane, data []byte) (time.Duration, bool) {
 			_, here := w.apart.Load(from)
 			_, there := w.apart.Load(to)
-			return time.Millisecond, here != there
+			e := new(wire.Envelope)
+			isLost := w.losesVerdicts.Load() && wire.Unmarshal(data, e) == nil && (e.GetVerdicts() != nil || e.GetSynced() != nil)
+			return time.Millisecond, here != there || isLost
 		})
 		t.Cleanup(func() { time.Sleep(time.Minute) }) // for what is still in the network
 		test(w)

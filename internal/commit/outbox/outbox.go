@@ -67,6 +67,8 @@ type Options struct {
 	StrandTime func() (time.Time, bool)
 	// Roster returns the newest roster that the device has, or nil. It may be nil.
 	Roster func() *roster.Roster
+	// JoinedAs returns the member as whom the device last joined, or "". It may be nil.
+	JoinedAs func() string
 	// MaySend reports whether the device has joined and is awake. Call Kick when that becomes true.
 	MaySend func() bool
 	// Removed reports whether the device has been told of its removal. It may be nil.
@@ -105,6 +107,8 @@ type Outbox struct {
 	lastRestore atomic.Uint64
 	// sentUpTo is the highest sequence of this run's queued writes that [Outbox.NoteSent] has seen.
 	sentUpTo atomic.Uint64
+	// savedRestore is that of the last one whose undoings are on disk. Only the sender touches it.
+	savedRestore uint64
 	// drainBegan is when Drain was last called.
 	drainBegan atomic.Pointer[time.Time]
 
@@ -156,8 +160,9 @@ const (
 	byKey     = 'k'
 	byPart    = 'p'
 	// These are one record each for the whole outbox.
-	ofLatestCommit = 'c'
-	ofHeard        = 'h'
+	ofLatestCommit  = 'c'
+	ofHeard         = 'h'
+	ofHistoriesLeft = 'l'
 )
 
 // KeyPrefix starts every key that an outbox stores.
@@ -287,6 +292,7 @@ func (o *Outbox) Add(ctx context.Context, program []byte, key string, expires ti
 		tx.ExpiresMs = max(expires.UnixMilli(), 1) // 0 means never
 	}
 	o.stamp(tx)
+	o.noteOrigin(tx)
 	var id string
 	var written atomic.Bool
 	err := o.change(ctx, func(begin func() error) error {

@@ -2,6 +2,7 @@ package outbox
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/disk/kv"
@@ -55,13 +56,34 @@ func (o *Outbox) keepLatestCommit(batch kv.Batch, w *wire.QueuedWrite) {
 	}
 }
 
-// ForgetPositionsAfter precedes a move to a history on which higher positions mean nothing, and would vouch for commits that the
-// device has never heard of. The outbox must be held for a [Outbox.Recheck], which finds those of its listed commits again.
-func (o *Outbox) ForgetPositionsAfter(last uint64) error {
+// maxLeft bounds the histories whose latest commits are kept.
+const maxLeft = 16
+
+// noteLeft saves the latest commit in a history that the device leaves, and returns the latest that it has made in the next, or
+// in what that holds of its ancestors. Without that, its own dismissed commit there would pass for another copy's.
+func (o *Outbox) noteLeft(batch kv.Batch, left uint64, holds func(history uint64) uint64) (latest uint64, _ error) {
+	const size = 16
+	key := storeKey(o.Strand, ofHistoriesLeft)
+	saved, err := o.Disk.Get(key)
+	saved = slices.Concat(saved[len(saved)%size:], binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, left), o.latestCommit))
+	for record := range slices.Chunk(saved, size) {
+		latest = max(latest, min(binary.BigEndian.Uint64(record[8:]), holds(binary.BigEndian.Uint64(record))))
+	}
+	batch.Set(key, saved[max(len(saved)-maxLeft*size, 0):])
+	return latest, err
+}
+
+// LeaveHistory precedes a move to one in which positions after last mean nothing, and would vouch for commits that the device has
+// never heard of. holds gives the position up to which that has another's commits. The outbox must be held for a [Outbox.Recheck].
+func (o *Outbox) LeaveHistory(left, last uint64, holds func(history uint64) uint64) error {
 	o.writing.Lock()
 	defer o.writing.Unlock()
 	batch := o.Disk.NewBatch()
-	err := o.each(func(ordinal uint64, w *wire.QueuedWrite) {
+	regained, err := o.noteLeft(batch, left, holds)
+	if err != nil {
+		return err
+	}
+	err = o.each(func(ordinal uint64, w *wire.QueuedWrite) {
 		if w.GetQueuedAfter() > last {
 			w.QueuedAfter = last
 			batch.Set(storeKey(o.Strand, byOrdinal, ordinal), wire.Marshal(w))
@@ -70,7 +92,7 @@ func (o *Outbox) ForgetPositionsAfter(last uint64) error {
 	if err != nil {
 		return err
 	}
-	o.latestCommit, o.outlived = min(o.latestCommit, last), min(o.outlived, last)
+	o.latestCommit, o.outlived = max(min(o.latestCommit, last), regained), min(o.outlived, last)
 	batch.Set(storeKey(o.Strand, ofLatestCommit), binary.AppendUvarint(nil, o.latestCommit))
 	batch.Set(storeKey(o.Strand, ofHeard), binary.AppendUvarint(nil, min(o.heard.position.Load(), last)))
 	return batch.Commit(true)

@@ -39,6 +39,7 @@ func (o *Outbox) Kick() {
 
 func (o *Outbox) send() {
 	o.saveHeard()
+	o.saveUndoings()
 	if err := o.recordLateDoubts(); err != nil && o.ctx.Err() == nil {
 		o.retry.Reset(timing.BackgroundRetry)
 		return
@@ -197,6 +198,7 @@ func (o *Outbox) oldest(line *[]uint64, recall context.CancelFunc) (ordinals []u
 		if err != nil {
 			return nil, nil, err
 		}
+		carry(w, tx)
 		if bytes += len(tx.GetProgram()) + len(tx.GetKey()) + bytesPerWrite; m == nil {
 			m = &wire.Submit{Incarnation: w.GetIncarnation(), Ordered: w.GetOrdered(), Backlog: opening}
 			if w.GetFormer() {

@@ -1,23 +1,26 @@
 package outbox
 
 import (
+	"google.golang.org/protobuf/proto"
+
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/trust/roster"
 )
 
-// A write that a restore has undone keeps the verdict of its commit, so nothing sends it again. Only how it is shown changes.
+// A write that a restore has undone keeps the verdict of its commit, and only how it is shown changes. Its user may then make it
+// anew, so the undoing is saved too: a history that lacks both the write and the restore must not run it.
 
 // show is describe, with what restores have done since.
 func (o *Outbox) show(w *wire.QueuedWrite) Write {
 	write := describe(w)
+	if write.State == Rejected && w.GetVerdict().GetFailure().Is(failure.MaybeUndone) { // it was not run, since it may stand already
+		write.State = MaybeUndone
+	}
 	if write.State != Committed || w.GetChangesMembers() {
 		return write
 	}
-	undoing := roster.Undoing{By: w.GetVerdict().GetUndoneBy(), Unsure: w.GetVerdict().GetMaybeUndone()}
-	if known := o.restores(); known.Latest() >= undoing.By { // otherwise the leader knew more than this device does yet
-		undoing = known.Undoing(write.Position)
-	}
+	undoing := o.undoing(w)
 	switch write.Reason = undoing.Err(write.Position); {
 	case undoing.Unsure:
 		write.State = MaybeUndone
@@ -30,11 +33,58 @@ func (o *Outbox) show(w *wire.QueuedWrite) Write {
 	return write
 }
 
-func (o *Outbox) restores() roster.Restores {
+// undoing returns what has become of an entry's commit.
+func (o *Outbox) undoing(w *wire.QueuedWrite) roster.Undoing {
+	v := w.GetVerdict()
+	if known := o.restores(); known.Latest() >= v.GetUndoneBy() {
+		return known.Undoing(v.GetPosition())
+	}
+	return roster.Undoing{By: v.GetUndoneBy(), Unsure: v.GetMaybeUndone()} // the leader knew more than this device does yet
+}
+
+// noteUndoing brings an entry's note of its undoing up to date, and reports whether that has changed it.
+// A roster that lacks the restore takes nothing back: only a later restore does.
+func (o *Outbox) noteUndoing(w *wire.QueuedWrite) bool {
+	if !isCommittedInOrder(w) || w.GetRecheck() || o.restores().Latest() < w.GetUndoneBy() {
+		return false
+	}
+	before := w.GetUndoneBy()
+	w.UndoneBy = o.undoing(w).By
+	return w.GetUndoneBy() != before
+}
+
+// saveUndoings follows the news of a restore. It leaves a failure for the sender's next turn, or for [Outbox.Recheck].
+func (o *Outbox) saveUndoings() {
+	latest := o.restores().Latest()
+	if latest == o.savedRestore {
+		return
+	}
+	o.writing.Lock()
+	defer o.writing.Unlock()
+	changed, bytes := map[uint64]*wire.QueuedWrite{}, 0
+	for _, ordinal := range o.committed {
+		w, err := o.load(ordinal)
+		if err != nil {
+			return
+		}
+		if o.noteUndoing(w) {
+			changed[ordinal], bytes = w, bytes+proto.Size(w)+bytesPerWrite
+		}
+	}
+	if len(changed) == 0 || o.Disk.Claim(bytes) && o.putAll(changed) == nil {
+		o.savedRestore = latest
+	}
+}
+
+func (o *Outbox) roster() *roster.Roster {
 	if o.Roster == nil {
 		return nil
 	}
-	if r := o.Roster(); r != nil {
+	return o.Roster()
+}
+
+func (o *Outbox) restores() roster.Restores {
+	if r := o.roster(); r != nil {
 		return r.Restores
 	}
 	return nil
@@ -44,5 +94,6 @@ func (o *Outbox) restores() roster.Restores {
 func (o *Outbox) NoteRestores() {
 	if latest := o.restores().Latest(); o.lastRestore.Swap(latest) != latest {
 		o.changed.Broadcast()
+		o.sender.Kick()
 	}
 }

@@ -293,7 +293,7 @@ func (h *head) findVerdict(j *job) error {
 			h.refuse(reason, j)
 			return nil
 		}
-		verdict, err = h.runOnce(j, programs.Env{Device: j.from, Member: member, Caps: allowed})
+		verdict, err = h.runUnlessCarried(j, programs.Env{Device: j.from, Member: member, Caps: allowed})
 		if errors.Is(err, errNoVerdict) {
 			return nil
 		}

@@ -149,12 +149,17 @@ func (m *memory) load(key sessionName) (*session, error) {
 	if s := m.sessions[key]; s != nil {
 		return s, nil
 	}
-	s := &session{name: shortName(key.device[:], append(binary.BigEndian.AppendUint64(nil, key.incarnation), key.member...))}
+	s := key.unread()
 	if err := m.writer.System(s.read); err != nil {
 		return nil, err
 	}
 	m.sessions[key] = s
 	return s, nil
+}
+
+// unread returns the session of that name, for [session.read] to fill.
+func (key sessionName) unread() *session {
+	return &session{name: shortName(key.device[:], append(binary.BigEndian.AppendUint64(nil, key.incarnation), key.member...))}
 }
 
 // read leaves a session as it is if it has no row.

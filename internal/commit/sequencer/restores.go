@@ -30,6 +30,8 @@ func (h *head) noteRestore(j *job, file engine.Restored) error {
 		restore := roster.Restore{Through: h.position - 1, Unsure: true}
 		if mark.Position != 0 && mark.Position < h.position && mark.Tenure == tenure {
 			restore.After, restore.Unsure = mark.Position, false
+		} else if err := h.noteForeignFile(s, file.Claimed); err != nil {
+			return err
 		}
 		return h.listRestore(s, j, restore)
 	})

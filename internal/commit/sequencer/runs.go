@@ -13,8 +13,10 @@ const reasonOutOfTurn = "it came back from a backup or copy that lacks other que
 
 // queueOf returns the row of a device's latest queued commit. No member's share has a device, and no incarnation a member.
 func (m *memory) queueOf(device ids.Device) (*session, error) {
-	return m.load(sessionName{device: device, member: "queue"})
+	return m.load(queueName(device))
 }
+
+func queueName(device ids.Device) sessionName { return sessionName{device: device, member: "queue"} }
 
 // isOutOfTurn reports whether running a queued write now might put it after one that was queued later.
 func (m *memory) isOutOfTurn(j *job) (bool, error) {

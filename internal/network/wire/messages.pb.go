@@ -1618,8 +1618,14 @@ type Transaction struct {
 	// With a cancellation that has a key: its transaction may be a request of several, which an earlier release numbered.
 	OfRequest bool `protobuf:"varint,14,opt,name=of_request,json=ofRequest,proto3" json:"of_request,omitempty"`
 	// With a queued write that has a key: when it was queued, in Unix milliseconds, and how long ago that is by its device's clock.
-	QueuedMs      int64 `protobuf:"varint,70,opt,name=queued_ms,json=queuedMs,proto3" json:"queued_ms,omitempty"`
-	WaitedMs      int64 `protobuf:"varint,71,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"`
+	QueuedMs int64 `protobuf:"varint,70,opt,name=queued_ms,json=queuedMs,proto3" json:"queued_ms,omitempty"`
+	WaitedMs int64 `protobuf:"varint,71,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"`
+	// With a queued write: the member who queued it, if its device knew. It runs as no other.
+	QueuedBy string `protobuf:"bytes,80,opt,name=queued_by,json=queuedBy,proto3" json:"queued_by,omitempty"`
+	// With a queued write that is sent again: the lowest position at which it has committed, in any history, and a position up to
+	// which every restore came before it. It doesn't run if a later restore's file may hold that commit.
+	CommittedAt   uint64 `protobuf:"varint,81,opt,name=committed_at,json=committedAt,proto3" json:"committed_at,omitempty"`
+	AfterRestore  uint64 `protobuf:"varint,82,opt,name=after_restore,json=afterRestore,proto3" json:"after_restore,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1797,6 +1803,27 @@ func (x *Transaction) GetQueuedMs() int64 {
 func (x *Transaction) GetWaitedMs() int64 {
 	if x != nil {
 		return x.WaitedMs
+	}
+	return 0
+}
+
+func (x *Transaction) GetQueuedBy() string {
+	if x != nil {
+		return x.QueuedBy
+	}
+	return ""
+}
+
+func (x *Transaction) GetCommittedAt() uint64 {
+	if x != nil {
+		return x.CommittedAt
+	}
+	return 0
+}
+
+func (x *Transaction) GetAfterRestore() uint64 {
+	if x != nil {
+		return x.AfterRestore
 	}
 	return 0
 }
@@ -4868,7 +4895,7 @@ const file_messages_proto_rawDesc = "" +
 	"\apatient\x18\x1e \x01(\bR\apatient\x12\x18\n" +
 	"\aflooded\x183 \x01(\bR\aflooded\x12\x1d\n" +
 	"\n" +
-	"early_from\x18\r \x03(\x06R\tearlyFrom\"\xf9\x04\n" +
+	"early_from\x18\r \x03(\x06R\tearlyFrom\"\xde\x05\n" +
 	"\vTransaction\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x18\n" +
 	"\aprogram\x18\x02 \x01(\fR\aprogram\x12\x0e\n" +
@@ -4893,7 +4920,10 @@ const file_messages_proto_rawDesc = "" +
 	"\n" +
 	"of_request\x18\x0e \x01(\bR\tofRequest\x12\x1b\n" +
 	"\tqueued_ms\x18F \x01(\x03R\bqueuedMs\x12\x1b\n" +
-	"\twaited_ms\x18G \x01(\x03R\bwaitedMsJ\x04\b<\x10=\"$\n" +
+	"\twaited_ms\x18G \x01(\x03R\bwaitedMs\x12\x1b\n" +
+	"\tqueued_by\x18P \x01(\tR\bqueuedBy\x12!\n" +
+	"\fcommitted_at\x18Q \x01(\x04R\vcommittedAt\x12#\n" +
+	"\rafter_restore\x18R \x01(\x04R\fafterRestoreJ\x04\b<\x10=\"$\n" +
 	"\bQuestion\x12\x18\n" +
 	"\afailure\x18\x01 \x01(\x06R\afailure\"\x88\x02\n" +
 	"\n" +

@@ -1386,7 +1386,11 @@ type QueuedWrite struct {
 	// The transaction in doubt is an Op, which no restore undoes.
 	ChangesMembers bool `protobuf:"varint,80,opt,name=changes_members,json=changesMembers,proto3" json:"changes_members,omitempty"`
 	// What follows the incarnation and sequence number in the id that the application was given.
-	TicketTail    string `protobuf:"bytes,63,opt,name=ticket_tail,json=ticketTail,proto3" json:"ticket_tail,omitempty"`
+	TicketTail string `protobuf:"bytes,63,opt,name=ticket_tail,json=ticketTail,proto3" json:"ticket_tail,omitempty"`
+	// The position of a restore that has been seen to undo its commit, or maybe to. It is then never run again.
+	UndoneBy uint64 `protobuf:"varint,81,opt,name=undone_by,json=undoneBy,proto3" json:"undone_by,omitempty"`
+	// The lowest position at which an earlier verdict said that it had committed.
+	FirstCommit   uint64 `protobuf:"varint,82,opt,name=first_commit,json=firstCommit,proto3" json:"first_commit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1503,6 +1507,20 @@ func (x *QueuedWrite) GetTicketTail() string {
 		return x.TicketTail
 	}
 	return ""
+}
+
+func (x *QueuedWrite) GetUndoneBy() uint64 {
+	if x != nil {
+		return x.UndoneBy
+	}
+	return 0
+}
+
+func (x *QueuedWrite) GetFirstCommit() uint64 {
+	if x != nil {
+		return x.FirstCommit
+	}
+	return 0
 }
 
 var File_records_proto protoreflect.FileDescriptor
@@ -1649,7 +1667,7 @@ const file_records_proto_rawDesc = "" +
 	"\aresults\x18< \x01(\fR\aresults\x12\x15\n" +
 	"\x06of_key\x18= \x01(\bR\x05ofKey\x129\n" +
 	"\vfailed_part\x18F \x01(\v2\x18.strandline.wire.FailureR\n" +
-	"failedPart\"\xc7\x03\n" +
+	"failedPart\"\x87\x04\n" +
 	"\vQueuedWrite\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x18\n" +
 	"\aordered\x18\x02 \x01(\bR\aordered\x12>\n" +
@@ -1663,7 +1681,9 @@ const file_records_proto_rawDesc = "" +
 	"\fqueued_after\x18> \x01(\x04R\vqueuedAfter\x12'\n" +
 	"\x0fchanges_members\x18P \x01(\bR\x0echangesMembers\x12\x1f\n" +
 	"\vticket_tail\x18? \x01(\tR\n" +
-	"ticketTailJ\x04\b=\x10>B8Z6github.com/strandline/strandline/internal/network/wireb\x06proto3"
+	"ticketTail\x12\x1b\n" +
+	"\tundone_by\x18Q \x01(\x04R\bundoneBy\x12!\n" +
+	"\ffirst_commit\x18R \x01(\x04R\vfirstCommitJ\x04\b=\x10>B8Z6github.com/strandline/strandline/internal/network/wireb\x06proto3"
 
 var (
 	file_records_proto_rawDescOnce sync.Once

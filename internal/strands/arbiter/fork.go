@@ -28,6 +28,14 @@ func (m Move) LastComparable(before *wire.Membership, s State) uint64 {
 	return 0
 }
 
+// Holds returns the position up to which the history being entered is known to have another's commits.
+func (m Move) Holds(history uint64) uint64 {
+	if history == council.History(m.To) {
+		return math.MaxUint64
+	}
+	return m.RecoveryOf(history).GetAdoptedPosition()
+}
+
 // FormerVoters returns the last that the device knew of a history which it has left for a recovery, or nil.
 func (a *Arbiter) FormerVoters(history uint64) *wire.Council {
 	if history == a.history() {

@@ -138,7 +138,7 @@ func (h *histories) enter(m arbiter.Move, state *replica.State) error {
 	if err != nil {
 		return err
 	}
-	if err := h.outbox.ForgetPositionsAfter(m.LastComparable(h.Membership(), recovery.StateOf(state))); err != nil {
+	if err := h.outbox.LeaveHistory(council.History(m.From), m.LastComparable(h.Membership(), recovery.StateOf(state)), m.Holds); err != nil {
 		return err
 	}
 	h.circle.lock.Lock()

@@ -21,7 +21,9 @@ func (s *Strand) MarkOf(r *localtxn.Reading) (engine.Mark, error) { return s.mar
 func (s *Strand) markAt(r *localtxn.Reading, position uint64) (engine.Mark, error) {
 	mark := engine.Mark{Position: position}
 	err := s.local.Device.Pool.System(r.Base, func(sys programs.System) (err error) {
-		mark.Tenure, err = sequencer.TenureAt(sys, mark.Position)
+		if mark.Tenure, err = sequencer.TenureAt(sys, mark.Position); err == nil {
+			mark.Queues, err = sequencer.QueueEnds(sys, r.Snapshot.Roster) // of an earlier position, they say too much, which is safe
+		}
 		return err
 	})
 	return mark, err

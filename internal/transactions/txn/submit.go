@@ -101,6 +101,7 @@ func (d Dormant) Resume(strand *member.Strand, own OwnWrites) (_ *Submitter, err
 		Applied: s.Held().Position, Sending: func() { s.own.Expect() }, Settled: s.settled, MayHaveLost: own.MayHaveLost,
 		Committed:  func(a courier.Answer) { s.own.AcknowledgeLate(s.indexOf(a)) },
 		Roster:     s.KnownRoster,
+		JoinedAs:   func() string { return s.Membership().GetMember() },
 		Known:      s.knownPosition,
 		StrandTime: s.Courier.LeaderTime,
 		Dormant:    d.outbox,

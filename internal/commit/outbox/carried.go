@@ -1,0 +1,58 @@
+package outbox
+
+import (
+	"cmp"
+	"math"
+
+	"github.com/strandline/strandline/internal/network/wire"
+)
+
+// A queued write may be sent to a history other than the one in which it was made. There its device may be another member's,
+// and a restore may have brought back its rows without its verdict. So it carries what the leader needs to tell.
+
+// noteOrigin records in a write that is being queued who makes it, and which restores it follows.
+func (o *Outbox) noteOrigin(tx *wire.Transaction) {
+	tx.AfterRestore = o.restores().Latest()
+	// A replica that is catching up may still show an earlier membership, and a recovery may have brought one back.
+	if o.JoinedAs == nil {
+		return
+	}
+	if joined, listed := o.JoinedAs(), o.listedMember(); listed == "" || joined == "" || listed == joined {
+		tx.QueuedBy = cmp.Or(listed, joined)
+	}
+}
+
+// listedMember returns the device's member by the roster, or "".
+func (o *Outbox) listedMember() string {
+	if r := o.roster(); r != nil {
+		return r.Devices[o.Device].Member
+	}
+	return ""
+}
+
+// noteLeaving adds what only the history that is being left can say of an entry, and reports whether that was news.
+func (o *Outbox) noteLeaving(w *wire.QueuedWrite) bool {
+	changed := o.noteUndoing(w)
+	if member := o.listedMember(); w.GetOrdered() && !w.GetFormer() && w.GetTransaction().GetQueuedBy() == "" && member != "" {
+		w.Transaction.QueuedBy, changed = member, true
+	}
+	return changed
+}
+
+// firstCommit returns the lowest position at which an entry has been said to have committed, or 0.
+func firstCommit(w *wire.QueuedWrite) uint64 {
+	v := w.GetVerdict()
+	if v == nil || v.GetFailure() != nil || w.GetChangesMembers() {
+		return w.GetFirstCommit()
+	}
+	return min(max(v.GetPosition(), 1), cmp.Or(w.GetFirstCommit(), math.MaxUint64))
+}
+
+// carry completes the transaction that is about to be sent for an entry.
+func carry(w *wire.QueuedWrite, tx *wire.Transaction) {
+	own := w.GetTransaction()
+	after := min(own.GetAfterRestore(), w.GetQueuedAfter()) // which a move has lowered to a position of both histories
+	if tx.QueuedBy, tx.CommittedAt, tx.AfterRestore = own.GetQueuedBy(), firstCommit(w), 0; tx.GetCommittedAt() != 0 {
+		tx.AfterRestore = after
+	}
+}
