@@ -17,6 +17,8 @@ func TestADismissedCommitOfTheChosenHistoryRejectsNoLaterWrite(t *testing.T) {
 		phone.wantOutcome(dismissed, outbox.Committed)
 		c.must(phone.strand().Outbox().Dismiss(c.Context(), dismissed))
 		c.isolate(voter)
+		phone.stop()
+		phone.start()
 		phone.follow(admin)
 		id := phone.queue(increment)
 		phone.wantOutcome(id, outbox.Committed)
