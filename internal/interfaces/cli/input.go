@@ -70,6 +70,9 @@ func (a *app) create(ctx context.Context, node *client.Client, name string, o st
 		if _, err := buffered.Peek(1); errors.Is(err, io.EOF) {
 			return none, withHint(failure.New(failure.Invalid, "nothing came from %s", o.From), "Check the command that should have written to it.")
 		}
+		if err := engine.CheckStream(buffered); err != nil {
+			return none, err
+		}
 		return node.CreateFrom(ctx, name, o, buffered)
 	})
 }

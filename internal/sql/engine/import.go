@@ -161,9 +161,12 @@ func (f *plainFile) checkWhole(path string) error {
 }
 
 // seekable returns a path at which SQLite can open input. What comes through a pipe is first copied to spare.
-func seekable(input *os.File, contents io.Reader, spare string, tmp TempSpace) (string, error) {
+func seekable(input *os.File, contents *bufio.Reader, spare string, tmp TempSpace) (string, error) {
 	if info, err := input.Stat(); err != nil || info.Mode().IsRegular() {
 		return input.Name(), err
+	}
+	if err := CheckStream(contents); err != nil {
+		return "", err
 	}
 	file, err := os.Create(spare)
 	if err != nil {

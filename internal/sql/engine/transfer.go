@@ -56,7 +56,13 @@ func OpenInput(ctx context.Context, path string) (io.ReadCloser, error) {
 	case info.IsDir():
 		err = errors.New("it is a folder")
 	case !info.Mode().IsRegular():
-		return file, nil
+		stream := bufio.NewReader(file)
+		if err = CheckStream(stream); err == nil {
+			return struct {
+				io.Reader
+				io.Closer
+			}{stream, file}, nil
+		}
 	case !isDatabase(path):
 		return steadyFile{file, info}, nil
 	case logBeside(path) == "":
@@ -74,10 +80,22 @@ func OpenInput(ctx context.Context, path string) (io.ReadCloser, error) {
 	return nil, errors.Join(describeImportError(ctx, path, err), file.Close())
 }
 
+// The header's byte at versionAt is withWAL in a database in WAL mode.
+const versionAt, withWAL = 18, 2
+
+// CheckStream refuses a database in WAL mode that comes with no path, since nothing says what its log holds.
+func CheckStream(stream *bufio.Reader) error {
+	header, _ := stream.Peek(versionAt + 1) // a shorter one is a script, and the next read repeats any error
+	if len(header) > versionAt && strings.HasPrefix(string(header), sqliteMagic) && header[versionAt] == withWAL {
+		return failure.New(failure.Invalid, "a database in WAL mode can't come through a pipe, which would leave out "+
+			"the commits in its -wal file: give the file's path, or pipe a dump of it")
+	}
+	return nil
+}
+
 // statAtRest describes a database with no log at a moment when no transaction is writing to its file.
 // One that keeps its journal in memory shows only in SQLite's lock.
 func statAtRest(ctx context.Context, file *os.File) (info os.FileInfo, _ error) {
-	const versionAt, withWAL = 18, 2
 	var version [1]byte
 	if _, err := file.ReadAt(version[:], versionAt); err != nil || version[0] == withWAL { // opening that would leave a log behind
 		return file.Stat()
