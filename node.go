@@ -26,6 +26,7 @@ import (
 	"github.com/strandline/strandline/internal/sql/caps"
 	"github.com/strandline/strandline/internal/sql/engine"
 	"github.com/strandline/strandline/internal/sql/migration"
+	"github.com/strandline/strandline/internal/strands/recovery"
 	"github.com/strandline/strandline/internal/strands/strand"
 	"github.com/strandline/strandline/internal/trust/invite"
 	"github.com/strandline/strandline/internal/trust/roster"
@@ -119,6 +120,7 @@ func Open(c Config) (*Node, error) {
 	var mending sync.WaitGroup
 	n := &Node{inner: inner, imports: c.tempDir(), closed: ctx.Done(), stopMending: func() { cancel(); mending.Wait() }}
 	_ = os.RemoveAll(n.imports) // what a crash left there only takes up space
+	recovery.NarrowCopies(c.Dir)
 	mending.Go(func() { n.mend(ctx, c.reopen) })
 	return n, nil
 }

@@ -38,6 +38,17 @@ func Read(path string) ([]byte, error) {
 	return io.ReadAll(f)
 }
 
+// Narrow leaves files and folders to their owner alone, since a backup that keeps no modes brings them back open to all.
+// It does what it can: some may not exist, and some file systems have no modes.
+func Narrow(paths ...string) {
+	const others = 0o077
+	for _, path := range paths {
+		if info, err := os.Stat(path); err == nil && info.Mode()&others != 0 {
+			_ = os.Chmod(path, info.Mode()&^others)
+		}
+	}
+}
+
 // Install moves a file that has been synced to path, in the same folder, and makes the new name outlast a power cut.
 func Install(synced, path string) error {
 	if err := os.Rename(synced, path); err != nil {

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"log/slog"
 	"path/filepath"
 	"sync"
@@ -17,6 +16,7 @@ import (
 
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/secretfile"
 )
 
 var (
@@ -28,8 +28,6 @@ var (
 	// [failure.Error], since the leader would take that for a verdict.
 	ErrSnapshotExpired = fmt.Errorf("%w: too much has changed since the transaction began, so begin again", failure.SnapshotExpired)
 )
-
-const lockFile = "lock"
 
 // Options configures [Open]. The zero value is ready to use.
 type Options struct {
@@ -82,17 +80,15 @@ func (s *Store) open(o Options) (err error) {
 		return err
 	}
 	if o.FS == realDisk || o.FS == vfs.Default {
-		// Within one process, the lock goes by the spelling of the path.
 		if s.folder.dir, err = canonical(s.folder.dir); err != nil {
 			return err
 		}
-	}
-	if s.lock, err = s.folder.fs.Lock(s.folder.path(lockFile)); err != nil {
-		// Lock names the file only if it couldn't open it, which on Unix is not for being locked.
-		if _, unopened := errors.AsType[*fs.PathError](err); unopened {
-			return err
+		for _, name := range []string{keyFile, logFolder, pebbleFolder, damagedFolder, pagesFolder} { // the folder itself may hold others' files
+			secretfile.Narrow(s.folder.path(name))
 		}
-		return fmt.Errorf("%w (%w)", ErrLocked, err)
+	}
+	if s.lock, err = s.folder.lock(); err != nil {
+		return err
 	}
 	if err := dropUnreadable(s.folder, o.Logger); err != nil {
 		return err
@@ -109,6 +105,7 @@ func (s *Store) open(o Options) (err error) {
 	return err
 }
 
+// canonical is needed since, within one process, the lock goes by the spelling of the path.
 func canonical(path string) (string, error) {
 	path, err := filepath.Abs(path)
 	if err != nil {

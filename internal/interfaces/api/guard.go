@@ -66,7 +66,7 @@ func loadToken(path string) (string, error) {
 		return "", fmt.Errorf("read the API's token: %w", err)
 	}
 	if token := strings.TrimSpace(string(data)); token != "" {
-		_ = os.Chmod(path, 0o600) // restoring a backup can widen it; some file systems have no modes
+		secretfile.Narrow(path)
 		return token, nil
 	}
 	token := rand.Text()

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/disk/store"
 	"github.com/strandline/strandline/internal/interfaces/api/client"
 	"github.com/strandline/strandline/internal/interfaces/cli/screen"
 )
@@ -48,15 +49,22 @@ func (a *app) connect(ctx context.Context) (*client.Client, error) {
 			return nil, withHint(err, "Run the command as the user who runs the node.")
 		case err != nil && !errors.Is(err, client.ErrNoNode):
 			return nil, err
-		case err == nil && listening(node):
+		case err != nil || !listening(node):
+		case store.IsIdle(dir): // a copy has the original's address and token
+			return nil, a.noNodeIn(dir)
+		default:
 			return node, nil
 		}
 	}
+	return nil, a.noNodeIn(dir)
+}
+
+func (a *app) noNodeIn(dir string) error {
 	start := "strandline node"
 	if a.data != "" {
 		start += " --data " + a.data
 	}
-	return nil, withHint(failure.New(codeNoNode, "no node is running in %s", dir),
+	return withHint(failure.New(codeNoNode, "no node is running in %s", dir),
 		"Start one with `"+start+"`, or name a running node's folder with --data.")
 }
 

@@ -50,6 +50,7 @@ func loadIdentity(dir string) (ed25519.PrivateKey, relayaddr.Pass, error) {
 }
 
 func loadSecret(path string, size int) ([]byte, error) {
+	secretfile.Narrow(path)
 	text, err := secretfile.Read(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		secret := make([]byte, size)

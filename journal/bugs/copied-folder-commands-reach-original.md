@@ -1,0 +1,13 @@
+# A command in a copy of a folder acted on the original node
+
+A model found this, in the part `backups`.
+
+**How it showed.** A folder was copied after a crash. `restore --data COPY`, meant as a rehearsal, undid a real payment.
+
+**Cause.** The copy has the same `api.address` and token, and something listened there.
+
+**Fix.** A command gives `no_node` if it can take the folder's lock. It tries that once, and only when the address answers, so that it doesn't keep a node from starting. Asking the node for its folder would fail across containers, and with a node that has yet to be upgraded.
+
+**Cost.** None. A program that reads `api.address` by itself still reaches the original.
+
+**Test.** `TestACommandInACopyOfAFolderDoesNotReachTheOriginal`.
