@@ -24,9 +24,13 @@ func (unwitnessed) Publish([32]byte, []string, []byte) {}
 
 // openSaving opens a node that can save the commits which it has to give up.
 func openSaving(e *testkit.Errands, disk vfs.FS) *strandline.Node {
+	return openThrough(e, disk, func(n link.Network) link.Network { return unwitnessed{n} })
+}
+
+func openThrough(e *testkit.Errands, disk vfs.FS, wrap func(link.Network) link.Network) *strandline.Node {
 	relays := []string{relayaddr.Address{HostPort: "relay.invalid:1"}.String()}
 	connect := func(key ed25519.PrivateKey, h link.Handler) (link.Network, error) {
-		return unwitnessed{must(e.Net.Connect(key, h))}, nil
+		return wrap(must(e.Net.Connect(key, h))), nil
 	}
 	n := must(node.Open(node.Config{Dir: "/data", FS: disk, CopiesDir: e.TempDir(), Connect: connect, Relays: relays}))
 	e.Cleanup(func() { n.Close() })

@@ -47,5 +47,5 @@ func (s *Sequencer) commitTime(took time.Duration) time.Duration {
 // awaitsLinks reports whether to open no batch until one has landed. More entries would only wait for the links, where
 // nothing bounds their wait or can refuse them. In the queue they are refused in time, and close their devices' windows.
 func (h *head) awaitsLinks() bool {
-	return h.open == nil && h.flights.count() > 0 && h.BackedUp != nil && h.BackedUp()
+	return h.open == nil && h.flights.count() > 0 && (h.flights.hasBulky() || h.BackedUp != nil && h.BackedUp())
 }

@@ -51,6 +51,10 @@ type batch struct {
 	// uncertain says that a verdict rests on this member still being the leader, though no page changed.
 	uncertain bool
 
+	// bulky says that it holds a large write that wasn't staged. Whatever was ordered behind it, even before it reached the
+	// links, could get no answer until it had crossed them.
+	bulky bool
+
 	// lastTried is its last program that had a trial. No other can be large.
 	lastTried *jobID
 	verdicts  map[ids.Device]*wire.Verdicts
@@ -116,7 +120,7 @@ func (b *batch) keepResults(position uint64, results []byte) {
 // full reports that nothing more may join. A removal ends its batch, so that it has an exact place.
 // A round's commits get their verdicts only at its end.
 func (b *batch) full(w *engine.Writer) bool {
-	return b.rosterNarrowed || b.roundEnded || b.parcel != nil || b.count >= maxBatchVerdicts ||
+	return b.rosterNarrowed || b.roundEnded || b.parcel != nil || b.bulky || b.count >= maxBatchVerdicts ||
 		w.Dirty() >= min(maxBatchPages, bulkyPages+pagesPerVerdict*max(b.count, int(b.commits))) || b.answerBytes > maxKeptResults
 }
 
@@ -261,7 +265,7 @@ func (s *Sequencer) Applied() {
 	for _, b := range landed {
 		s.announce(b, b.index)
 	}
-	if len(landed) > 0 && s.batching.Load() {
+	if len(landed) > 0 && s.batching.Load() || slices.ContainsFunc(landed, isBulky) {
 		s.task.Kick()
 	}
 }
@@ -302,6 +306,14 @@ func (f *flights) load() (count, dirty int, trip time.Duration) {
 func (f *flights) count() int {
 	count, _, _ := f.load()
 	return count
+}
+
+func isBulky(b *batch) bool { return b.bulky }
+
+func (f *flights) hasBulky() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return slices.ContainsFunc(f.batches, isBulky)
 }
 
 // takeOff adds a batch. The caller may propose it if it wants to, and all before it have been. Otherwise the proposer will.

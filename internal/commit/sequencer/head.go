@@ -243,7 +243,9 @@ func (h *head) findVerdict(j *job) error {
 		}
 		// A stranger may leave no trace, and redeeming twice from one device does no harm.
 		verdict, err := h.runOp(j)
-		if err == nil && verdict.GetFailure() == nil {
+		if errors.Is(err, errSweepFirst) {
+			return h.sweepBeforeJoiner(j)
+		} else if err == nil && verdict.GetFailure() == nil {
 			err = h.sweepForJoiner(j)
 		}
 		return h.answer(j, verdict, err)
@@ -528,11 +530,21 @@ func (h *head) runOp(j *job) (*wire.Verdict, error) {
 	if h.SoleClock != nil {
 		context.Sole, context.ActorsClock = h.SoleClock(), time.Unix(j.tx.GetClock(), 0)
 	}
+	muchToSweep, err := h.hasMuchToSweepFor(j)
+	if err != nil {
+		return nil, err
+	}
 	var done roster.Outcome
-	err := h.writer.System(func(s programs.System) (err error) {
+	err = h.writer.System(func(s programs.System) (err error) {
 		done, err = h.roster.Apply(s, context, j.tx.GetOp())
-		return cmp.Or(err, h.checkJoinersRoom(j, done))
+		if err = cmp.Or(err, h.checkJoinersRoom(j, done)); err == nil && muchToSweep {
+			return errSweepFirst
+		}
+		return err
 	})
+	if errors.Is(err, errSweepFirst) {
+		return nil, err
+	}
 	if h.open.uncertain = true; err == nil {
 		j.committed = true
 		h.changeRoster(done)

@@ -88,19 +88,28 @@ func (m *memory) storedResults(position uint64) (results []byte, err error) {
 	return results, nil
 }
 
+func (h *head) countResults() error {
+	l := &h.large
+	if l.counted {
+		return nil
+	}
+	row, err := h.memory.row(`SELECT min(id), name, sum(length(state)) FROM strand_private_sessions WHERE id < ?`, int64(lastResultRow))
+	if err != nil {
+		return err
+	}
+	l.counted, l.oldest, l.bytes, l.oldestAt = true, column[int64](row, 0), column[int64](row, 2), time.Time{}
+	if name := column[[]byte](row, 1); len(name) == 16 {
+		l.oldestAt = time.Unix(int64(binary.BigEndian.Uint64(name[8:])), 0)
+	}
+	return nil
+}
+
 // sweepResult deletes the oldest row if it has expired, or if the rows would pass their limit with so many bytes more.
 func (h *head) sweepResult(adding int) (deleted bool, _ error) {
-	l := &h.large
-	if !l.counted {
-		row, err := h.memory.row(`SELECT min(id), name, sum(length(state)) FROM strand_private_sessions WHERE id < ?`, int64(lastResultRow))
-		if err != nil {
-			return false, err
-		}
-		l.counted, l.oldest, l.bytes, l.oldestAt = true, column[int64](row, 0), column[int64](row, 2), time.Time{}
-		if name := column[[]byte](row, 1); len(name) == 16 {
-			l.oldestAt = time.Unix(int64(binary.BigEndian.Uint64(name[8:])), 0)
-		}
+	if err := h.countResults(); err != nil {
+		return false, err
 	}
+	l := &h.large
 	if l.bytes == 0 || l.bytes+int64(adding) <= maxLargeResultBytes && h.open.now.Sub(l.oldestAt) < largeResultLife && l.oldestAt.After(l.endedBy) {
 		return false, nil
 	}

@@ -1,9 +1,11 @@
 package sequencer
 
 import (
+	"errors"
 	"time"
 
 	"github.com/strandline/strandline/internal/disk/pages"
+	"github.com/strandline/strandline/internal/trust/roster"
 )
 
 // The leader deletes its own rows, of large results and of staged chunks, in steps. Any number of them may be waiting,
@@ -51,9 +53,41 @@ func (h *head) resumeSweep() (bool, error) {
 // sweepForJoiner keeps a new device from copying the results of calls that have ended, which may hold deleted rows,
 // the bytes of writes that will never run, and what an earlier release has left of deleted rows.
 func (h *head) sweepForJoiner(j *job) error {
+	maxPages := joinSweepPages
+	if h.open.recorded { // whose record holds all that is deleted
+		maxPages = 4 * sweepPages
+	}
 	h.large.endedBy = h.open.now.Add(-awaitedFor)
-	if err := h.sweep(j, joinSweepPages); err != nil {
+	if err := h.sweep(j, maxPages); err != nil {
 		return err
 	}
-	return h.scrub(joinSweepPages)
+	return h.scrub(maxPages)
+}
+
+// errSweepFirst undoes a join that would succeed, since nobody else may set a sweep off.
+var errSweepFirst = errors.New("the join must wait for a sweep")
+
+// hasMuchToSweepFor reports whether a job is a join whose sweep might not fit in its batch's record.
+func (h *head) hasMuchToSweepFor(j *job) (bool, error) {
+	if !h.open.recorded || !roster.IsRedeem(j.tx.GetOp()) {
+		return false, nil
+	}
+	err := h.countResults()
+	return h.large.bytes > sweepPages*pages.Size && !h.large.oldestAt.After(h.open.now.Add(-awaitedFor)), err
+}
+
+// sweepBeforeJoiner takes a step of that sweep, and holds the join until the step has committed.
+func (h *head) sweepBeforeJoiner(j *job) error {
+	h.large.endedBy = h.open.now.Add(-awaitedFor)
+	if err := h.sweep(j, sweepPages); err != nil {
+		return err
+	}
+	landed := h.open.whenLanded()
+	h.holdDuring(j, func() {
+		select {
+		case <-landed:
+		case <-h.ctx.Done():
+		}
+	})
+	return nil
 }

@@ -45,6 +45,8 @@ type trial struct {
 	noRoom, noKeptResults bool
 	// tooWide says that they have none for the pages that it changes.
 	tooWide bool
+	// bulky says that it is too large to go in its own entry unnoticed, and can't be staged.
+	bulky bool
 	// adds is how many more pages it leaves in use.
 	adds uint32
 	// want is the room that the voters were asked to keep for it.
@@ -155,7 +157,7 @@ func (s *Sequencer) try(ctx context.Context, j *job, env programs.Env, inline in
 		result.failure, result.noRoom = errOversized, false
 		return true
 	}
-	if result.tooWide = !result.noRoom && s.tooWide(filled, totalBytes(blocks)); result.tooWide {
+	if result.tooWide = !result.noRoom && s.tooWide(filled, record+totalBytes(blocks)); result.tooWide {
 		return true
 	}
 	if j.isLarge(outcome.Results) && !result.noRoom {
@@ -167,7 +169,11 @@ func (s *Sequencer) try(ctx context.Context, j *job, env programs.Env, inline in
 		}
 	}
 	// A record would hold the staged bytes all over again, as it takes their deletion back.
-	if totalBytes(blocks) > inline && committed.Roster.Changelog.Keep == 0 {
+	if entry := record + totalBytes(blocks); committed.Roster.Changelog.Keep != 0 {
+		if result.bulky = entry > max(inline, inlineAlone); entry > pages.MaxDelta { // with its results
+			result.failure = errOversized
+		}
+	} else if entry > inline {
 		// The write's batch changes the staged pages too, and both together must fit in one delta.
 		result.stage = &stage{job: j, blocks: blocks, bytes: totalBytes(blocks), maxFrames: max(MaxDirtyPages-written, 0), pacer: pacer{size: firstChunk}}
 		rand.Read(result.stage.key[:])
@@ -239,7 +245,7 @@ func (h *head) runTried(j *job, env programs.Env) (*wire.Verdict, error) {
 	env.Seed, h.open.lastTried = j.tried.seed, new(j.id())
 	outcome := h.writer.Run(env, j.program(), budget)
 	if outcome.Wrote {
-		h.open.parcel = parcel
+		h.open.parcel, h.open.bulky = parcel, j.tried.bulky
 	}
 	if outcome.OutOfPages && cramped {
 		return h.refuseForRoom(j)

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"sync"
+	"time"
 
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/task"
@@ -42,4 +43,18 @@ func (n *Node) AskForHistories(ctx context.Context) {
 		}
 		renewing.Wait()
 	}
+}
+
+// trimHistories runs on a host, and has idle strands' histories give way as other strands grow.
+func (n *Node) trimHistories() {
+	n.onEach(n.device.Quota.Squeezed(), func() {
+		for _, id := range n.device.Quota.Overgrown() {
+			if slot := n.slotOf(id); slot != nil {
+				if s, err := n.open(slot); err == nil { // which has logged a failure
+					s.TrimHistory()
+				}
+			}
+		}
+		task.Sleep(n.ctx, time.Second)
+	})
 }

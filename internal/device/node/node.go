@@ -248,6 +248,7 @@ func (n *Node) start() (err error) {
 	n.spawn(n.deleteSpareCopies)
 	if d.Quota != nil {
 		n.spawn(n.reclaimRoom)
+		n.spawn(n.trimHistories)
 		n.spawn(func() { n.tender.Run(n.ctx) })
 	}
 	n.registerGauges(n.config.Metrics)

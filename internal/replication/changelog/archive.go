@@ -16,6 +16,7 @@ import (
 	"github.com/strandline/strandline/internal/disk/kv"
 	"github.com/strandline/strandline/internal/network/wire"
 	pb "github.com/strandline/strandline/internal/replication/changelog/changelogpb"
+	"github.com/strandline/strandline/internal/replication/quota"
 	"github.com/strandline/strandline/internal/replication/replica"
 )
 
@@ -334,8 +335,7 @@ func (a *Archive) keyAfter(run *pb.Run, at *pb.Point) (key []byte, _ error) {
 	return key, err
 }
 
-// allowance is half of the room that the strand would have left without an archive, so that it can always still grow.
-func (e *edit) allowance() int64 { return min((min(e.Spare(), 2*maxBytes)+e.Bytes)/2, maxBytes) }
+func (e *edit) allowance() int64 { return min(quota.ArchiveShare(e.Bytes, e.Spare()), maxBytes) }
 
 // horizon is the time before which nothing is kept. It counts back from the last entry, so that no voter's wrong clock erases a history.
 func (e *edit) horizon() (ms int64, _ error) {

@@ -34,11 +34,15 @@ type Quota struct {
 	Limits
 	// crowded is signalled when the room that dismissed strands take is needed.
 	crowded chan struct{}
+	// squeezed is signalled when a strand grows beside another's changelog.
+	squeezed chan struct{}
 
 	mu     sync.Mutex
 	shares map[ids.Strand]share
 	guests map[ids.Device]guest // by creator
 	total  int64
+	// archived is the part of the total that changelogs take.
+	archived int64
 	// granted is how much more all the strands may grow by their grants.
 	granted int64
 	// dismissed is the part of the total that belongs to strands which have removed this host.
@@ -75,7 +79,7 @@ func (q *Quota) grace() int64 { return min(max(q.Bytes/10, 2<<20), 128<<20) }
 
 // New returns a quota with nothing counted.
 func New(l Limits) *Quota {
-	return &Quota{Limits: l, crowded: make(chan struct{}, 1), shares: map[ids.Strand]share{}, guests: map[ids.Device]guest{}}
+	return &Quota{Limits: l, crowded: make(chan struct{}, 1), squeezed: make(chan struct{}, 1), shares: map[ids.Strand]share{}, guests: map[ids.Device]guest{}}
 }
 
 // room returns the largest size that a counted strand may have.
@@ -136,6 +140,9 @@ func (q *Quota) Grant(id ids.Strand, bytes int64) {
 }
 
 func (q *Quota) set(id ids.Strand, s share) {
+	if was := q.shares[id]; !q.onTrial && q.archived > was.archive && s.bytes+s.archive > was.bytes+was.archive {
+		task.Notify(q.squeezed)
+	}
 	q.release(id)
 	q.shares[id], q.total = s, q.total+s.bytes+s.archive
 	q.tally(s, 1)
@@ -146,7 +153,7 @@ func (q *Quota) set(id ids.Strand, s share) {
 
 func (q *Quota) tally(s share, sign int) {
 	change := guest{strands: sign, bytes: int64(sign) * (s.bytes + s.archive), granted: int64(sign) * s.granted()}
-	q.granted += change.granted
+	q.granted, q.archived = q.granted+change.granted, q.archived+int64(sign)*s.archive
 	if s.dismissed {
 		q.dismissed.strands, q.dismissed.bytes = q.dismissed.strands+sign, q.dismissed.bytes+change.bytes
 		change.bytes, change.dismissedBytes = 0, change.bytes

@@ -37,6 +37,18 @@ func (s *Strand) KeepsHistory() bool {
 	return err == nil && r.Changelog.Keep != 0
 }
 
+// TrimHistory drops the records that no longer have room.
+func (s *Strand) TrimHistory() {
+	_, done, err := s.local.Bind(context.Background())
+	if err != nil {
+		return
+	}
+	defer done()
+	if err := s.local.TrimArchive(); err != nil {
+		s.local.Log.Debug("the history could not be trimmed", "error", err)
+	}
+}
+
 // HistoryLacking asks a storage device how many positions its archive lacks.
 func (s *Strand) HistoryLacking(ctx context.Context, device ids.Device) (uint64, error) {
 	answer, err := s.local.ArchiveOf(device, link.Urgent)(ctx, &changelogpb.Query{Progress: true}) // as bulk it would wait behind the history
