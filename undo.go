@@ -28,7 +28,14 @@ func (s *Strand) PositionAt(ctx context.Context, t time.Time) (Position, error) 
 
 // ExportAt is [Strand.Export] as it would have been at a position of the strand's history.
 func (s *Strand) ExportAt(ctx context.Context, path string, position Position) error {
+	return s.exportAt(ctx, path, position, engine.TempSpace{})
+}
+
+func (s *Strand) exportAt(ctx context.Context, path string, position Position, within engine.TempSpace) error {
 	return s.strand().AtPosition(ctx, position, func(past engine.Base, mark engine.Mark) error {
+		if err := within.CheckExport(past.Pages); err != nil {
+			return err
+		}
 		return engine.ExportAt(ctx, past.Pages, mark, path)
 	})
 }
@@ -41,7 +48,7 @@ func (s *Strand) RestoreAt(ctx context.Context, position Position) (Position, er
 	}
 	defer os.RemoveAll(dir)
 	path := filepath.Join(dir, fmt.Sprint("position-", position))
-	if err := s.ExportAt(ctx, path, position); err != nil {
+	if err := s.exportAt(ctx, path, position, s.owner.tempSpace()); err != nil {
 		return 0, err
 	}
 	return s.Restore(ctx, path)

@@ -1,6 +1,9 @@
 package history_test
 
 import (
+	"errors"
+	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -98,6 +101,26 @@ func TestAnIdleStrandsHistoryGivesWayToAnotherStrand(t *testing.T) {
 		for range 11 {
 			time.Sleep(time.Minute)
 			s.is(errOf(shop.Exec(s.Context(), "INSERT INTO photos VALUES (randomblob(500000))")), nil)
+		}
+	})
+}
+
+func TestARestoresTemporaryFilesCostNoHistory(t *testing.T) {
+	testkit.Uninterrupted(t, func(e *testkit.Errands) {
+		disk, temp := &tightDisk{FS: vfs.NewMem()}, e.TempDir()
+		disk.free.Store(250 << 20)
+		alone := testkit.Wrap(must(node.Open(node.Config{Dir: "/data", FS: disk, TempDir: temp, Connect: e.Net.Connect})))
+		defer alone.Close()
+		s := foundOn(e, alone)
+		s.write("INSERT INTO notes VALUES (randomblob(100000))")
+
+		copied := must(os.Create(filepath.Join(temp, "copy")))
+		s.is(errors.Join(copied.Truncate(210<<20), copied.Close()), nil)
+		disk.free.Store(40 << 20)
+		s.write("DELETE FROM notes")
+		time.Sleep(10 * time.Minute)
+		if commits, err := s.log(s.Admin, s.start); len(commits) != 2 {
+			s.Errorf("the log has %d commits: %v", len(commits), err)
 		}
 	})
 }

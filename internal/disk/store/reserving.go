@@ -49,6 +49,14 @@ func (h *health) SpareForTemp() int64 {
 	return h.SpareForCopy()
 }
 
+// SpareWithout is [Store.Spare] as it will be once some temporary files have gone. size measures those.
+func (h *health) SpareWithout(size func() int64, strandBytes, others int64) int64 {
+	before := size()
+	h.measureAgain()
+	h.beyond(0)
+	return h.spare(strandBytes, writeCost*others-max(before, size()), growthMargin) // they may be growing, or going
+}
+
 func (h *health) measureAgain() {
 	last := h.space.Load()
 	h.space.Store(&space{free: last.free, quarter: last.quarter})

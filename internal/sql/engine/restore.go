@@ -107,7 +107,7 @@ func (b *Backup) Close() error { return os.RemoveAll(b.dir) }
 func (b *Backup) Program(ctx context.Context, current pages.Source, position uint64) (program []byte, err error) {
 	held := filepath.Join(b.dir, "held")
 	_ = os.Remove(held) // an earlier attempt's
-	if err := b.tmp.Check(exportBytes(current)); err != nil {
+	if err := b.tmp.CheckExport(current); err != nil {
 		return nil, err
 	}
 	if err := Export(ctx, current, held); err != nil {

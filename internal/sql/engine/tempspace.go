@@ -3,7 +3,9 @@ package engine
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"math"
+	"path/filepath"
 
 	"github.com/ncruces/go-sqlite3"
 
@@ -70,3 +72,17 @@ func exportBytes(src pages.Source) int64 {
 
 // NewFolder makes a folder there, for the named thing. The caller deletes it.
 func (t TempSpace) NewFolder(what string) (string, error) { return importFolder(what, t.Dir) }
+
+// CheckExport fails unless an export of some pages has room.
+func (t TempSpace) CheckExport(src pages.Source) error { return t.Check(exportBytes(src)) }
+
+// Used returns the size of the files there, and whether there has ever been any.
+func (t TempSpace) Used() (bytes int64, ever bool) {
+	_ = filepath.Walk(t.Dir, func(_ string, info fs.FileInfo, err error) error {
+		if ever = ever || err == nil; err == nil && !info.IsDir() {
+			bytes += info.Size()
+		}
+		return nil // a file may just have been deleted
+	})
+	return bytes, ever
+}

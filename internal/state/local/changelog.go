@@ -17,6 +17,7 @@ import (
 	"github.com/strandline/strandline/internal/replication/changelog"
 	"github.com/strandline/strandline/internal/replication/changelog/changelogpb"
 	"github.com/strandline/strandline/internal/replication/replica"
+	"github.com/strandline/strandline/internal/sql/engine"
 	"github.com/strandline/strandline/internal/trust/council"
 	"github.com/strandline/strandline/internal/trust/roster"
 )
@@ -41,11 +42,21 @@ func (s *Strand) Archive() *changelog.Archive {
 	s.archiving.once.Do(func() {
 		s.archiving.archive = &changelog.Archive{
 			Disk: s.Device.Disk.Records(), Prefix: changelog.PrefixOf(s.ID), Lock: task.NewLongLock(), Mending: task.NewLongLock(),
-			Spare: func() int64 { return s.largestSize() - int64(s.Replica.Pages().Count())*pages.Size },
+			Spare: s.spareForArchive,
 			Count: func(bytes int64) { s.Device.Quota.CountArchive(s.ID, bytes) },
 		}
 	})
 	return s.archiving.archive
+}
+
+// spareForArchive doesn't count the node's temporary files, or a restore could erase the history that it is made from.
+func (s *Strand) spareForArchive() int64 {
+	size, temp := int64(s.Replica.Pages().Count())*pages.Size, engine.TempSpace{Dir: s.Device.Pool.TempDir()}
+	if _, ever := temp.Used(); !ever {
+		return s.largestSize() - size
+	}
+	used := func() int64 { bytes, _ := temp.Used(); return bytes }
+	return min(s.Device.Disk.SpareWithout(used, s.Replica.UsedBytes(), s.grantedToOthers()), s.Device.Quota.Room(s.ID)-size)
 }
 
 // Cursors returns what this device has told its feeds' consumers.
