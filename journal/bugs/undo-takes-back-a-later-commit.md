@@ -10,4 +10,4 @@ A model found this, in the part `user`.
 
 **Cost.** A few tens of bytes in the record of a commit that updates or deletes. An application that assigns every column in each `UPDATE` can undo only a row's latest one.
 
-**Test.** `TestAnUndoIsRefusedOnceALaterCommitHasWrittenItsValuesOrRedefinedThem`, `TestTheLeaderChecksAnUndoAgainstTheCommitsThatOvertakeIt` and `TestAnUndoPassesTheCommitsThatItCannotHarm`.
+**Test.** `TestAnUndoIsRefusedOnceALaterCommitHasWrittenItsValuesOrRedefinedThem`, the seeded `TestAnUndoSucceedsExactlyIfItHarmsNoLaterCommit`, `TestTheLeaderChecksAnUndoAgainstTheCommitsThatOvertakeIt` and `TestAnUndoPassesTheCommitsThatItCannotHarm`.
