@@ -6,7 +6,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/disk/kv"
 	"github.com/strandline/strandline/internal/network/wire"
 )
@@ -22,11 +21,11 @@ func (o *Outbox) keyIndex(key string) []byte {
 }
 
 // isKeyed reports whether queueing under an entry's key again is a repeat of it. It isn't if the entry was never a queued
-// write, or came to nothing through no fault of its own and left the key free.
+// write, or was lost and left the key free. Nor is it if the device has joined again since: keys are a member's own, and the
+// leader knows whether this one has used it.
 func isKeyed(w *wire.QueuedWrite) bool {
 	tx := w.GetTransaction()
-	return w.GetOrdered() && tx.GetKey() != "" && tx.GetCause() != wire.Cause_CAUSE_DAMAGE &&
-		(!w.GetFormer() || !w.GetVerdict().GetFailure().Is(failure.Removed))
+	return w.GetOrdered() && tx.GetKey() != "" && tx.GetCause() != wire.Cause_CAUSE_DAMAGE && !w.GetFormer()
 }
 
 // put stores an entry with its index keys.
@@ -94,7 +93,7 @@ func (o *Outbox) withKey(key string) (*wire.QueuedWrite, error) {
 	if err == nil {
 		err = o.loadParts(ordinal, w)
 	}
-	if err != nil || !isKeyed(w) {
+	if err != nil || !isKeyed(w) || o.mayHaveOutlivedKey(w) {
 		return nil, err
 	}
 	return w, nil

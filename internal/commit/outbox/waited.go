@@ -5,6 +5,7 @@ import (
 
 	"github.com/strandline/strandline/internal/commit/protocol"
 	"github.com/strandline/strandline/internal/network/wire"
+	"github.com/strandline/strandline/internal/trust/roster"
 )
 
 // stamp notes the strand's time in a keyed write that is being queued, if the device knows that.
@@ -37,4 +38,28 @@ func (o *Outbox) hasOutwaitedKeys(w *wire.QueuedWrite, at time.Time) bool {
 	}
 	r, tx := o.Roster(), o.dated(w)
 	return r != nil && protocol.HasOutwaitedKeys(tx, at, r.KeyLifetimeSince(time.UnixMilli(tx.GetQueuedMs())))
+}
+
+// mayHaveOutlivedKey reports whether a settled entry is so old that only the leader can say if its key is still taken.
+// A clock that is ahead does no harm here, so the older of its two ages counts.
+func (o *Outbox) mayHaveOutlivedKey(w *wire.QueuedWrite) bool {
+	if w.GetVerdict() == nil {
+		return false
+	}
+	queued := time.UnixMilli(w.GetQueuedMs())
+	age, life := o.Now().Sub(queued), roster.DefaultKeyLifetime
+	if ms := w.GetTransaction().GetQueuedMs(); ms != 0 {
+		queued = time.UnixMilli(ms)
+	}
+	if o.StrandTime != nil {
+		if now, known := o.StrandTime(); known {
+			age = max(age, now.Sub(queued))
+		}
+	}
+	if o.Roster != nil {
+		if r := o.Roster(); r != nil {
+			life = r.KeyLifetimeSince(queued)
+		}
+	}
+	return age >= life
 }
