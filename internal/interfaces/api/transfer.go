@@ -136,7 +136,7 @@ func (s *Server) pastPages(ctx context.Context, held *strand.Strand, at string) 
 func (s *Server) sendPages(ctx context.Context, w http.ResponseWriter, public pages.Source, at strandline.Stamp, mark engine.Mark) {
 	stamp, _ := json.Marshal(at) // it has only numbers and flags
 	w.Header().Set(jsonapi.StampHeader, string(stamp))
-	marked, _ := json.Marshal(mark) // likewise
+	marked, _ := json.Marshal(mark) // and this only numbers and bytes
 	w.Header().Set(jsonapi.MarkHeader, string(marked))
 	w.Header().Set("Content-Type", "application/octet-stream")
 	w.Header().Set("Content-Length", strconv.FormatInt(int64(public.Count())*pages.Size, 10))
