@@ -17,6 +17,8 @@ type Drain struct {
 	Remaining int `json:"remaining"`
 	// Unpooled names the guests that the pool didn't place here. Only their admins can move them.
 	Unpooled []string `json:"unpooled"`
+	// Stuck names those of the remaining that no other host can or will take just now.
+	Stuck []string `json:"stuck,omitempty"`
 }
 
 // Draining reports on a drain of this host, which must be in a pool.
@@ -27,7 +29,7 @@ func (n *Node) Draining() (Drain, error) {
 		return Drain{}, err
 	}
 	remaining, unpooled := inner.SortGuests(p.ID)
-	return Drain{Draining: p.Host(inner.Device()).Draining, Remaining: remaining, Unpooled: append([]string{}, unpooled...)}, nil
+	return Drain{Draining: p.Host(inner.Device()).Draining, Remaining: remaining, Unpooled: append([]string{}, unpooled...), Stuck: inner.StuckGuests()}, nil
 }
 
 // Drain has this host's pool move its guests to other hosts. Each is deleted here once three others vote in it.
@@ -62,4 +64,13 @@ func (n *Node) setDraining(ctx context.Context, draining bool) (Drain, error) {
 	d.Draining = draining
 	d.Remaining, _ = inner.SortGuests(p.ID) // it may have been given more until then
 	return d, nil
+}
+
+func (n *Node) stuckFindings() []Finding {
+	return convert(n.node().StuckGuests(), func(name string) Finding {
+		return Finding{
+			Strand: name, Severity: Warning, Summary: "The strand needs another of the pool's hosts, and none can take it.",
+			Advice: "Have the pool's keeper add a host. The others are in trouble, full or draining, have barred it, or are kept out by its admin.",
+		}
+	})
 }

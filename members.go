@@ -151,7 +151,8 @@ func (s *Strand) unseatAndRemove(ctx context.Context, who string) (_ Position, b
 				return 0, begun, err
 			}
 		}
-		if time.Since(began) > timing.Call || !task.Sleep(ctx, task.Backoff(attempt, 10*time.Millisecond, time.Second)) {
+		// Another pause and attempt must fit in the time of a call.
+		if time.Since(began) > timing.Call-2*timing.Answer || !task.Sleep(ctx, task.Backoff(attempt, 10*time.Millisecond, time.Second)) {
 			return 0, begun, err
 		}
 	}

@@ -247,7 +247,17 @@ func (n *Node) Create(ctx context.Context, name string, o CreateOptions) (*Stran
 	if err != nil {
 		return nil, err
 	}
-	s := n.wrap(inner, created)
+	s, finished := n.wrap(inner, created), make(chan error, 1)
+	go func() { finished <- s.finishCreating(context.WithoutCancel(ctx), name, o, found) }() // a caller that has left can't be told what is missing
+	select {
+	case err = <-finished:
+	case <-ctx.Done():
+		err = failure.Unfinished(context.Cause(ctx), "strand %q was created, and the node is still setting it up: %v. See how far it gets with `strandline status %[1]s`", name, context.Cause(ctx))
+	}
+	return s, err
+}
+
+func (s *Strand) finishCreating(ctx context.Context, name string, o CreateOptions, found placement.Pool) error {
 	if o.From != "" {
 		_ = s.confirm(ctx, options{}) // this only spares a first stale search the wait for the leader's check of the file's indexes
 	}
@@ -271,9 +281,9 @@ func (n *Node) Create(ctx context.Context, name string, o CreateOptions) (*Stran
 		}
 	}
 	if first := cmp.Or(unfinished...); first != nil {
-		return s, failure.Unfinished(first, "%v", errors.Join(unfinished...))
+		return failure.Unfinished(first, "%v", errors.Join(unfinished...))
 	}
-	return s, nil
+	return nil
 }
 
 // JoinOptions adjusts [Node.Join].

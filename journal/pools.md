@@ -17,7 +17,7 @@ Only a strand's admin could replace a host, and that admin is a sleeping phone. 
 Reports stamped with the time would make every host look dead after an outage of the pool itself. So the table has its own clock, which each report advances by at most the pause between reports.
 Slow and dead are one measure: trouble grows while a host is silent or slow, and shrinks while it is well. A host's probation doubles with each failure, so four failures in a row refilled one only once.
 
-Repairs stop while many hosts are in trouble. **We first let their trouble grow meanwhile.** When the first of three came back from a partition, the other two were no longer many, and were replaced on the spot. It now starts again from nothing.
+Repairs stop while many hosts are in trouble. **We first let their trouble grow meanwhile.** When the first of three came back from a partition, the other two were no longer many, and were replaced on the spot. It now [stands still](bugs/hiccups-keep-a-dead-host.md).
 
 The pool's own voters are five of its hosts, chosen as each report is applied. Had all hosts voted, the dead would have piled up against its majority until a keeper woke.
 

@@ -141,6 +141,10 @@ func (n *Node) beEnlisted(ctx context.Context, sender ids.Device, request *wire.
 	if err != nil {
 		return err
 	}
+	if id, asking := ids.StrandFrom(request.GetWouldTake()); asking {
+		_, err := n.inTheWay(id, creator, max(request.GetBytes(), 0))
+		return cmp.Or(n.checkBars(id, creator), err)
+	}
 	l, err := invite.Parse(request.GetLink())
 	if err != nil {
 		return err
@@ -164,8 +168,7 @@ func (n *Node) beEnlisted(ctx context.Context, sender ids.Device, request *wire.
 
 // makeRoom reserves a strand's place, if need be by forgetting strands that have dismissed this host.
 func (n *Node) makeRoom(id ids.Strand, creator ids.Device, bytes int64) error {
-	n.counted.Do(func() { n.Strands() }) // a strand's size is known once it is open
-	inTheWay, err := n.device.Quota.InTheWay(id, creator, bytes)
+	inTheWay, err := n.inTheWay(id, creator, bytes)
 	if err != nil {
 		return err
 	}
@@ -176,4 +179,9 @@ func (n *Node) makeRoom(id ids.Strand, creator ids.Device, bytes int64) error {
 		return quota.ErrFull
 	}
 	return n.device.Quota.Admit(id, creator, bytes)
+}
+
+func (n *Node) inTheWay(id ids.Strand, creator ids.Device, bytes int64) (map[ids.Strand]bool, error) {
+	n.counted.Do(func() { n.Strands() }) // a strand's size is known once it is open
+	return n.device.Quota.InTheWay(id, creator, bytes)
 }

@@ -232,6 +232,9 @@ func (n *Node) start() (err error) {
 	d.OldSeats = map[uint64]bool{}
 	for id, s := range n.slots {
 		d.OldSeats[s.membership.GetSeat()] = true
+		if seat := s.membership.GetUnprovenSeat(); seat != 0 { // to which it may return
+			d.OldSeats[seat] = true
+		}
 		d.Network.SetCircle(id, discovery.CircleOf(s.membership, d.Self))
 		if s.membership.GetSeat() != 0 && !s.membership.GetRemoved() {
 			d.Witness.UseRelays(id, s.membership.GetRelays())

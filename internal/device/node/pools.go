@@ -78,6 +78,19 @@ func (n *Node) SortGuests(id ids.Strand) (pooled int, others []string) {
 	return pooled, others
 }
 
+// StuckGuests names the guests that need another of the pool's hosts, and that none can or will take.
+func (n *Node) StuckGuests() (names []string) {
+	stuck := n.tender.Stuck()
+	n.mu.RLock()
+	defer n.mu.RUnlock()
+	for _, id := range stuck {
+		if s := n.slots[id]; s != nil {
+			names = append(names, s.membership.GetName())
+		}
+	}
+	return names
+}
+
 // Tender does the node's work for its pool. It is nil unless the node is a host.
 func (n *Node) Tender() *placement.Tender { return n.tender }
 
@@ -96,7 +109,12 @@ func (n *Node) HandOver(ctx context.Context, s *strand.Strand, bytes int64, to p
 }
 
 func (n *Node) enlistForPool(ctx context.Context, p placement.Pool, host ids.Device, l invite.Link, bytes int64) error {
-	request := &wire.Enlist{Token: p.Token, Link: l.String(), Bytes: bytes}
+	request := &wire.Enlist{Token: p.Token, Bytes: bytes}
+	if l.Key == nil {
+		request.WouldTake = l.Strand[:]
+	} else {
+		request.Link = l.String()
+	}
 	if creator := n.recordedCreator(l.Strand); !creator.IsZero() {
 		request.Creator = creator[:]
 	}

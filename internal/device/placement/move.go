@@ -25,8 +25,6 @@ import (
 const (
 	// offerTime is how long one host gets to take a guest, before the next is asked.
 	offerTime = 2 * timing.Answer
-	// maxOffers bounds the hosts that are asked in one step.
-	maxOffers = 4
 	// invitationLife outlasts the offers, on clocks that differ.
 	invitationLife = 10 * time.Minute
 	// A new host is given up if it doesn't vote after leastCopyTime, and the time that a copy takes at slowestCopy bytes a second.
@@ -37,6 +35,7 @@ const (
 )
 
 // Enlist asks one of a pool's hosts to redeem an invitation to a strand of so many bytes, and returns once it has.
+// If the link has no key, the host only says whether it would.
 type Enlist func(ctx context.Context, p Pool, host ids.Device, l invite.Link, bytes int64) error
 
 // Pool is what one must know of a pool to give its hosts a guest.
@@ -60,6 +59,8 @@ type move struct {
 	hasty bool
 	// passedOver holds the hosts that have failed it.
 	passedOver []ids.Device
+	// refusal is set once all that could be asked have.
+	refusal error
 }
 
 func (m *move) run(ctx context.Context) error {
@@ -140,27 +141,43 @@ func (m *move) next(ctx context.Context) (p Pool, step pool.Step, err error) {
 }
 
 // appoint offers one invitation to each host in turn, so at most one of them joins, however late it answers.
+// It commits that only once a host has said that it would, so that refusals leave an idle strand as it is.
 func (m *move) appoint(ctx context.Context, p Pool, hosts []ids.Device) error {
 	r, err := m.guest.Roster()
 	if err != nil {
 		return err
 	}
-	l := invite.Link{Strand: m.guest.ID(), Name: r.Name, Key: invite.NewKey(), Relays: r.Relays, View: m.guest.View()}
-	if err := m.commit(ctx, roster.Invite(roster.Offer{Key: l.PublicKey(), Kind: roster.PoolHost, Lifetime: invitationLife})); err != nil {
-		return err
-	}
-	for _, host := range hosts[:min(len(hosts), maxOffers)] {
-		offer, cancel := context.WithTimeoutCause(ctx, offerTime, errSilentHost)
-		err = m.enlist(offer, p, host, l, m.bytes)
-		if cancel(); err == nil || isOvertaken(err) {
+	question := invite.Link{Strand: m.guest.ID()}
+	l := invite.Link{Strand: m.guest.ID(), Name: r.Name, Relays: r.Relays, View: m.guest.View()}
+	for _, host := range hosts {
+		if err = m.offer(ctx, p, host, question); err != nil && !errors.Is(err, failure.InviteInvalid) { // as an older program answers
+			m.passedOver = append(m.passedOver, host)
+			continue
+		}
+		if l.Key == nil {
+			l.Key = invite.NewKey()
+			if err := m.commit(ctx, roster.Invite(roster.Offer{Key: l.PublicKey(), Kind: roster.PoolHost, Lifetime: invitationLife})); err != nil {
+				return err
+			}
+		}
+		if err = m.offer(ctx, p, host, l); err == nil || isOvertaken(err) {
 			return err
 		}
 		m.passedOver = append(m.passedOver, host)
 	}
-	if unrevoked := m.commit(ctx, roster.Revoke(l.ID())); isOvertaken(unrevoked) {
-		return unrevoked
+	if l.Key != nil {
+		if unrevoked := m.commit(ctx, roster.Revoke(l.ID())); isOvertaken(unrevoked) {
+			return unrevoked
+		}
 	}
-	return failure.New(failure.NoQuorum, "none of the pool's hosts has taken the strand: %v", err)
+	m.refusal = failure.New(failure.NoQuorum, "none of the pool's hosts has taken the strand: %v", err)
+	return m.refusal
+}
+
+func (m *move) offer(ctx context.Context, p Pool, host ids.Device, l invite.Link) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, offerTime, errSilentHost)
+	defer cancel()
+	return m.enlist(ctx, p, host, l, m.bytes)
 }
 
 var errSilentHost = failure.New(failure.NoQuorum, "the host did not answer")

@@ -57,6 +57,8 @@ type need struct {
 	shed, moving bool
 	failures     int
 	retryAt      time.Time
+	// refused says that no host would take it at the last try.
+	refused atomic.Bool
 }
 
 func newRepairs(t *Tender) *repairs {
@@ -65,6 +67,23 @@ func newRepairs(t *Tender) *repairs {
 
 // Moves counts those that this host has finished.
 func (t *Tender) Moves() int64 { return t.moves.Load() }
+
+// Stuck lists this host's guests that need another host, and that none can or will take.
+func (t *Tender) Stuck() (stuck []ids.Strand) {
+	p, _, err := t.Pool()
+	if err != nil {
+		return nil
+	}
+	guests := t.Guests(p.ID)
+	t.repairs.mu.Lock()
+	defer t.repairs.mu.Unlock()
+	for _, g := range guests {
+		if n := t.repairs.needs[g.ID]; p.HasNoHostFor(g) || n != nil && !n.shed && n.refused.Load() {
+			stuck = append(stuck, g.ID)
+		}
+	}
+	return stuck
+}
 
 // run looks at the guests after each report. So a host that can't reach its pool does nothing.
 func (r *repairs) run(ctx context.Context) {
@@ -226,7 +245,9 @@ func (r *repairs) move(ctx context.Context, n *need) error {
 		m.shed = m.self
 		defer task.Sleep(ctx, loadReportGap) // or the next would go by the new host's old load, and overfill it
 	}
-	return m.run(ctx)
+	err = m.run(ctx)
+	n.refused.Store(m.refusal != nil)
+	return err
 }
 
 func (r *repairs) begin(n *need) {

@@ -51,10 +51,15 @@ type Tender struct {
 	prompted chan struct{}
 	reported task.Signal
 	moves    atomic.Int64
+	repairs  *repairs
 }
 
 // NewTender returns a Tender that knows of no pool.
-func NewTender(o Options) *Tender { return &Tender{Options: o, prompted: make(chan struct{}, 1)} }
+func NewTender(o Options) *Tender {
+	t := &Tender{Options: o, prompted: make(chan struct{}, 1)}
+	t.repairs = newRepairs(t)
+	return t
+}
 
 // ErrNoPool means that the node is not one of any pool's hosts.
 var ErrNoPool = failure.New(failure.Invalid, "this node is in no pool: start it with --host, and give `strandline pool join` a keeper's link")
@@ -111,7 +116,7 @@ func (t *Tender) Join(ctx context.Context, s *strand.Strand, site string) error 
 func (t *Tender) Run(ctx context.Context) {
 	var work sync.WaitGroup
 	work.Go(func() { t.keepReporting(ctx) })
-	newRepairs(t).run(ctx)
+	t.repairs.run(ctx)
 	work.Wait()
 }
 

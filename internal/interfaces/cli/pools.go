@@ -160,7 +160,7 @@ func (a *app) drainCommand() *cobra.Command {
 func (a *app) awaitDrain(ctx context.Context, node *client.Client) (strandline.Drain, error) {
 	progress := screen.NewProgress(a.stderr)
 	defer progress.Clear()
-	for {
+	for told := false; ; {
 		drain, err := node.Draining(ctx)
 		switch {
 		case err != nil:
@@ -169,6 +169,10 @@ func (a *app) awaitDrain(ctx context.Context, node *client.Client) (strandline.D
 			return drain, failure.New(failure.Invalid, "the drain has been cancelled")
 		case drain.Remaining == 0:
 			return drain, nil
+		case len(drain.Stuck) > 0 && !told:
+			told = true
+			progress.Clear()
+			fmt.Fprintf(a.stderr, "No other host can take %s, such as %s. The drain waits until the pool has one that can.\n", screen.Count(len(drain.Stuck), "strand"), drain.Stuck[0])
 		case !a.json:
 			progress.Show(screen.Count(drain.Remaining, "strand") + " to go")
 		}

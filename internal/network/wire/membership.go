@@ -19,3 +19,9 @@ func (m *Membership) Halted() bool {
 func (m *Membership) HaltedAsRemoved() bool {
 	return slices.ContainsFunc(m.GetNotices(), func(n *Notice) bool { return n.GetHalted() && n.GetRemoved() })
 }
+
+// CopySeat takes on all that another membership says of its seat.
+func (m *Membership) CopySeat(from *Membership) {
+	m.Seat, m.SeatDisk, m.SeatIncarnation, m.ClaimedAs = from.GetSeat(), from.GetSeatDisk(), from.GetSeatIncarnation(), from.GetClaimedAs()
+	m.FloorTerm, m.FloorIndex, m.FloorAfterLoss = from.GetFloorTerm(), from.GetFloorIndex(), from.GetFloorAfterLoss()
+}

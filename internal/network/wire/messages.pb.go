@@ -3679,6 +3679,8 @@ type Call struct {
 	History uint64 `protobuf:"fixed64,31,opt,name=history,proto3" json:"history,omitempty"`
 	// With a roll call: the claims that the caller knows, and so any that it has just made.
 	Claims []*Claim `protobuf:"bytes,41,rep,name=claims,proto3" json:"claims,omitempty"`
+	// With a roll call: the caller's.
+	Stamp *Stamp `protobuf:"bytes,42,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	// With a remote read: it is a device's live queries.
 	Live          *Live `protobuf:"bytes,22,opt,name=live,proto3" json:"live,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3881,6 +3883,13 @@ func (x *Call) GetHistory() uint64 {
 func (x *Call) GetClaims() []*Claim {
 	if x != nil {
 		return x.Claims
+	}
+	return nil
+}
+
+func (x *Call) GetStamp() *Stamp {
+	if x != nil {
+		return x.Stamp
 	}
 	return nil
 }
@@ -4378,7 +4387,9 @@ type Enlist struct {
 	// The strand's size, so that a host without room can say so at once.
 	Bytes int64 `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	// From a fellow host of a pool: the device that first brought the strand, against whose share it counts.
-	Creator       []byte `protobuf:"bytes,4,opt,name=creator,proto3" json:"creator,omitempty"`
+	Creator []byte `protobuf:"bytes,4,opt,name=creator,proto3" json:"creator,omitempty"`
+	// In place of a link: the host only says whether it would take this strand.
+	WouldTake     []byte `protobuf:"bytes,5,opt,name=would_take,json=wouldTake,proto3" json:"would_take,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4437,6 +4448,13 @@ func (x *Enlist) GetBytes() int64 {
 func (x *Enlist) GetCreator() []byte {
 	if x != nil {
 		return x.Creator
+	}
+	return nil
+}
+
+func (x *Enlist) GetWouldTake() []byte {
+	if x != nil {
+		return x.WouldTake
 	}
 	return nil
 }
@@ -5103,7 +5121,7 @@ const file_messages_proto_rawDesc = "" +
 	"\x04disk\x18\x03 \x01(\x06R\x04disk\x12 \n" +
 	"\vincarnation\x18\x06 \x01(\x06R\vincarnation\x12\x16\n" +
 	"\x06number\x18\x05 \x01(\x04R\x06number\x12\x1b\n" +
-	"\tseated_at\x18\a \x01(\x04R\bseatedAtJ\x04\b\x01\x10\x02J\x04\b\x04\x10\x05\"\x8f\x06\n" +
+	"\tseated_at\x18\a \x01(\x04R\bseatedAtJ\x04\b\x01\x10\x02J\x04\b\x04\x10\x05\"\xbd\x06\n" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
 	"\x05pages\x18\x02 \x01(\fH\x00R\x05pages\x12!\n" +
@@ -5128,7 +5146,8 @@ const file_messages_proto_rawDesc = "" +
 	"\x0eshared_strands\x18[ \x01(\fH\x00R\rsharedStrands\x12\x12\n" +
 	"\x04form\x18\x0f \x01(\rR\x04form\x12\x18\n" +
 	"\ahistory\x18\x1f \x01(\x06R\ahistory\x12.\n" +
-	"\x06claims\x18) \x03(\v2\x16.strandline.wire.ClaimR\x06claims\x12)\n" +
+	"\x06claims\x18) \x03(\v2\x16.strandline.wire.ClaimR\x06claims\x12,\n" +
+	"\x05stamp\x18* \x01(\v2\x16.strandline.wire.StampR\x05stamp\x12)\n" +
 	"\x04live\x18\x16 \x01(\v2\x15.strandline.wire.LiveR\x04liveB\t\n" +
 	"\arequest\"O\n" +
 	"\x04Live\x12\x12\n" +
@@ -5155,12 +5174,14 @@ const file_messages_proto_rawDesc = "" +
 	"\bLogAfter\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x124\n" +
-	"\awarrant\x18\x03 \x01(\v2\x1a.strandline.wire.SignatureR\awarrant\"b\n" +
+	"\awarrant\x18\x03 \x01(\v2\x1a.strandline.wire.SignatureR\awarrant\"\x81\x01\n" +
 	"\x06Enlist\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\fR\x05token\x12\x12\n" +
 	"\x04link\x18\x02 \x01(\tR\x04link\x12\x14\n" +
 	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\x12\x18\n" +
-	"\acreator\x18\x04 \x01(\fR\acreator\"\x84\x03\n" +
+	"\acreator\x18\x04 \x01(\fR\acreator\x12\x1d\n" +
+	"\n" +
+	"would_take\x18\x05 \x01(\fR\twouldTake\"\x84\x03\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\x12\x1a\n" +
@@ -5307,16 +5328,17 @@ var file_messages_proto_depIdxs = []int32{
 	38, // 51: strandline.wire.Call.log_entries:type_name -> strandline.wire.LogAfter
 	35, // 52: strandline.wire.Call.results_at:type_name -> strandline.wire.ResultsAt
 	31, // 53: strandline.wire.Call.claims:type_name -> strandline.wire.Claim
-	33, // 54: strandline.wire.Call.live:type_name -> strandline.wire.Live
-	6,  // 55: strandline.wire.LogAfter.warrant:type_name -> strandline.wire.Signature
-	4,  // 56: strandline.wire.Reply.failure:type_name -> strandline.wire.Failure
-	5,  // 57: strandline.wire.Reply.councils:type_name -> strandline.wire.Council
-	5,  // 58: strandline.wire.Ticket.councils:type_name -> strandline.wire.Council
-	59, // [59:59] is the sub-list for method output_type
-	59, // [59:59] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	29, // 54: strandline.wire.Call.stamp:type_name -> strandline.wire.Stamp
+	33, // 55: strandline.wire.Call.live:type_name -> strandline.wire.Live
+	6,  // 56: strandline.wire.LogAfter.warrant:type_name -> strandline.wire.Signature
+	4,  // 57: strandline.wire.Reply.failure:type_name -> strandline.wire.Failure
+	5,  // 58: strandline.wire.Reply.councils:type_name -> strandline.wire.Council
+	5,  // 59: strandline.wire.Ticket.councils:type_name -> strandline.wire.Council
+	60, // [60:60] is the sub-list for method output_type
+	60, // [60:60] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_messages_proto_init() }

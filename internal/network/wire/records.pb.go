@@ -660,6 +660,8 @@ type Membership struct {
 	ClaimedAs       uint64 `protobuf:"fixed64,44,opt,name=claimed_as,json=claimedAs,proto3" json:"claimed_as,omitempty"`
 	// An earlier seat that was given up for want of proof, though nothing had accused the disk.
 	UnprovenSeat uint64 `protobuf:"fixed64,45,opt,name=unproven_seat,json=unprovenSeat,proto3" json:"unproven_seat,omitempty"`
+	// The fields about that seat, as they were then.
+	Unproven *Membership `protobuf:"bytes,47,opt,name=unproven,proto3" json:"unproven,omitempty"`
 	// The relays of the last link that was brought to a strand already held. They are tried if the listed ones fail.
 	RelayHints []string `protobuf:"bytes,31,rep,name=relay_hints,json=relayHints,proto3" json:"relay_hints,omitempty"`
 	// So are those that a leader has named, until the replica has reached the log index at which it did.
@@ -927,6 +929,13 @@ func (x *Membership) GetUnprovenSeat() uint64 {
 		return x.UnprovenSeat
 	}
 	return 0
+}
+
+func (x *Membership) GetUnproven() *Membership {
+	if x != nil {
+		return x.Unproven
+	}
+	return nil
 }
 
 func (x *Membership) GetRelayHints() []string {
@@ -1579,8 +1588,7 @@ const file_records_proto_rawDesc = "" +
 	"Divergence\x12\b\n" +
 	"\x04NONE\x10\x00\x12\t\n" +
 	"\x05FOUND\x10\x01\x12\b\n" +
-	"\x04KEPT\x10\x02\"\xd7\n" +
-	"\n" +
+	"\x04KEPT\x10\x02\"\x90\v\n" +
 	"\n" +
 	"Membership\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -1621,7 +1629,8 @@ const file_records_proto_rawDesc = "" +
 	"\x10seat_incarnation\x18+ \x01(\x06R\x0fseatIncarnation\x12\x1d\n" +
 	"\n" +
 	"claimed_as\x18, \x01(\x06R\tclaimedAs\x12#\n" +
-	"\runproven_seat\x18- \x01(\x06R\funprovenSeat\x12\x1f\n" +
+	"\runproven_seat\x18- \x01(\x06R\funprovenSeat\x127\n" +
+	"\bunproven\x18/ \x01(\v2\x1b.strandline.wire.MembershipR\bunproven\x12\x1f\n" +
 	"\vrelay_hints\x18\x1f \x03(\tR\n" +
 	"relayHints\x12!\n" +
 	"\fnamed_relays\x18d \x03(\tR\vnamedRelays\x12\x19\n" +
@@ -1731,19 +1740,20 @@ var file_records_proto_depIdxs = []int32{
 	15, // 6: strandline.wire.Membership.claims:type_name -> strandline.wire.Claim
 	9,  // 7: strandline.wire.Membership.notices:type_name -> strandline.wire.Notice
 	16, // 8: strandline.wire.Membership.closed:type_name -> strandline.wire.Close
-	14, // 9: strandline.wire.Notice.former:type_name -> strandline.wire.Council
-	14, // 10: strandline.wire.Notice.recovery:type_name -> strandline.wire.Council
-	12, // 11: strandline.wire.Session.outcomes:type_name -> strandline.wire.Outcome
-	11, // 12: strandline.wire.Session.positions:type_name -> strandline.wire.PositionRun
-	17, // 13: strandline.wire.Outcome.failure:type_name -> strandline.wire.Failure
-	17, // 14: strandline.wire.Outcome.failed_part:type_name -> strandline.wire.Failure
-	18, // 15: strandline.wire.QueuedWrite.transaction:type_name -> strandline.wire.Transaction
-	19, // 16: strandline.wire.QueuedWrite.verdict:type_name -> strandline.wire.Verdict
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	8,  // 9: strandline.wire.Membership.unproven:type_name -> strandline.wire.Membership
+	14, // 10: strandline.wire.Notice.former:type_name -> strandline.wire.Council
+	14, // 11: strandline.wire.Notice.recovery:type_name -> strandline.wire.Council
+	12, // 12: strandline.wire.Session.outcomes:type_name -> strandline.wire.Outcome
+	11, // 13: strandline.wire.Session.positions:type_name -> strandline.wire.PositionRun
+	17, // 14: strandline.wire.Outcome.failure:type_name -> strandline.wire.Failure
+	17, // 15: strandline.wire.Outcome.failed_part:type_name -> strandline.wire.Failure
+	18, // 16: strandline.wire.QueuedWrite.transaction:type_name -> strandline.wire.Transaction
+	19, // 17: strandline.wire.QueuedWrite.verdict:type_name -> strandline.wire.Verdict
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_records_proto_init() }

@@ -477,7 +477,9 @@ type Attendance struct {
 	// From a learner: the index of the entry in its log that would make it a voter, or else the highest number.
 	VotesFrom uint64 `protobuf:"varint,12,opt,name=votes_from,json=votesFrom,proto3" json:"votes_from,omitempty"`
 	// The number of the council which that entry makes, or 0.
-	VotesIn       uint64 `protobuf:"varint,13,opt,name=votes_in,json=votesIn,proto3" json:"votes_in,omitempty"`
+	VotesIn uint64 `protobuf:"varint,13,opt,name=votes_in,json=votesIn,proto3" json:"votes_in,omitempty"`
+	// An earlier Stamp of the caller's, if that shows its disk to have gone back.
+	SeenFurther   []byte `protobuf:"bytes,14,opt,name=seen_further,json=seenFurther,proto3" json:"seen_further,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -587,6 +589,13 @@ func (x *Attendance) GetVotesIn() uint64 {
 		return x.VotesIn
 	}
 	return 0
+}
+
+func (x *Attendance) GetSeenFurther() []byte {
+	if x != nil {
+		return x.SeenFurther
+	}
+	return nil
 }
 
 // OwnTickets is the record that a node keeps at its own relays, to find its strands if it loses its disk.
@@ -731,7 +740,7 @@ const file_witness_proto_rawDesc = "" +
 	"\bRIVALLED\x10\x00\x12\r\n" +
 	"\tOVERTAKEN\x10\x01\x12\f\n" +
 	"\bOUTDATED\x10\x02\x12\x0f\n" +
-	"\vUNWITNESSED\x10\x03\"\x93\x03\n" +
+	"\vUNWITNESSED\x10\x03\"\xb6\x03\n" +
 	"\n" +
 	"Attendance\x12\x16\n" +
 	"\x06change\x18\x01 \x01(\rR\x06change\x12\x12\n" +
@@ -750,7 +759,8 @@ const file_witness_proto_rawDesc = "" +
 	"superseded\x12\x1d\n" +
 	"\n" +
 	"votes_from\x18\f \x01(\x04R\tvotesFrom\x12\x19\n" +
-	"\bvotes_in\x18\r \x01(\x04R\avotesInJ\x04\b\x06\x10\aJ\x04\b\a\x10\b\"B\n" +
+	"\bvotes_in\x18\r \x01(\x04R\avotesIn\x12!\n" +
+	"\fseen_further\x18\x0e \x01(\fR\vseenFurtherJ\x04\b\x06\x10\aJ\x04\b\a\x10\b\"B\n" +
 	"\n" +
 	"OwnTickets\x124\n" +
 	"\atickets\x18\x01 \x03(\v2\x1a.strandline.wire.OwnTicketR\atickets\"`\n" +

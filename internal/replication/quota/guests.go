@@ -165,6 +165,16 @@ func (q *Quota) Credit(id ids.Strand, creator ids.Device) {
 	q.set(id, held)
 }
 
+// HasCreator reports whether a strand is known to have been brought by another device.
+func (q *Quota) HasCreator(id ids.Strand) bool {
+	if q == nil {
+		return false
+	}
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return !q.shares[id].creator.IsZero()
+}
+
 // Usage is how much of a quota is taken.
 type Usage struct {
 	Strands int

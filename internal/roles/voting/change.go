@@ -89,7 +89,8 @@ func storageSeats(r *roster.Roster) map[ids.Device]uint64 {
 // The leader then adds that id as a learner, and later lets it vote.
 // A seat in doubt is given up only if it is expendable, since only a majority without it can grant another.
 func (s *Seat) Announcement(ctx context.Context, expendable bool) ([]byte, error) {
-	if f := s.Facts(); f.Replica.Roster.Devices[f.Self].Seat != 0 && f.Seated() && f.LacksSeat() {
+	f := s.Facts()
+	if announced := f.Replica.Roster.Devices[f.Self].Seat; announced != 0 && announced != s.forsaken.Load() && f.Seated() && f.LacksSeat() {
 		s.Log.Warn("another copy of this device has asked for its vote; stop one of them")
 		task.Sleep(ctx, rivalPause)
 	}
@@ -118,7 +119,10 @@ func (s *Seat) chooseSeat(expendable bool) (uint64, error) {
 	if !facts.Seated() {
 		unproven := s.unprovenSeat()
 		err := s.Remember(func(m *wire.Membership) {
-			m.UnprovenSeat = unproven
+			if m.UnprovenSeat = unproven; unproven != 0 && unproven == m.GetSeat() {
+				m.Unproven = new(wire.Membership)
+				m.Unproven.CopySeat(m)
+			}
 			m.TakeSeat(ids.Nonce(), s.Device.Witness.Disk())
 			m.SeatIncarnation = facts.Incarnation
 		})

@@ -45,6 +45,8 @@ type doubt struct {
 	latest atomic.Pointer[attempt]
 	// contested is when the device first found its seat in doubt because of another copy, or nil.
 	contested atomic.Pointer[time.Time]
+	// forsaken is a new seat that the device has given up for its old one.
+	forsaken atomic.Uint64
 	// These say which background jobs are running.
 	seeking, recalling, repairing atomic.Bool
 }

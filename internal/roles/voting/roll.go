@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -16,6 +17,7 @@ import (
 	"github.com/strandline/strandline/internal/disk/store"
 	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/network/wire"
+	"github.com/strandline/strandline/internal/state/member"
 	"github.com/strandline/strandline/internal/trust/council"
 )
 
@@ -59,12 +61,18 @@ func (s *Seat) callRoll(ctx context.Context, voters *wire.Council) (answers roll
 	return answers, absent
 }
 
+// syncPatience is how long a device that is there may take to save a roll call's claims, and sync its log.
+const syncPatience = 2 * timing.Patience
+
 // callOn returns one device's answer to a roll call, or nil.
 func (s *Seat) callOn(ctx context.Context, d ids.Device) *wire.Attendance {
-	ctx, cancel := context.WithTimeout(ctx, timing.Answer)
+	ctx, cancel := context.WithTimeout(ctx, timing.Answer+syncPatience)
 	defer cancel()
-	answer := new(wire.Attendance)
-	reply, err := s.Call(ctx, d, link.Urgent, &wire.Call{Request: &wire.Call_RollCall{RollCall: true}, Claims: s.liveClaims(), History: s.History()})
+	silence := time.AfterFunc(timing.Answer, cancel)
+	defer silence.Stop()
+	answer, stamp := new(wire.Attendance), s.Device.Witness.Stamp()
+	call := &wire.Call{Request: &wire.Call_RollCall{RollCall: true}, Claims: s.liveClaims(), History: s.History(), Stamp: stamp}
+	reply, err := s.Device.Call(ctx, d, link.Urgent, s.ID, call, func(time.Duration) { silence.Stop() })
 	if err == nil {
 		err = wire.Unmarshal(reply.GetBody(), answer)
 	}
@@ -74,6 +82,11 @@ func (s *Seat) callOn(ctx context.Context, d ids.Device) *wire.Attendance {
 	}
 	if d != s.Device.Self {
 		s.Device.Witness.Online()
+	}
+	// It would otherwise say so at the first Raft message, when the others may no longer be there to give a new seat.
+	if seen := new(wire.Stamp); len(answer.GetSeenFurther()) > 0 && wire.Unmarshal(answer.GetSeenFurther(), seen) == nil {
+		s.Device.Witness.Accuse(d, &wire.StaleDisk{Run: stamp.GetRun(), Seen: seen})
+		return nil // the roll is called again, for the disk's new id
 	}
 	return answer
 }
@@ -226,22 +239,27 @@ func (r roll) best(voters *wire.Council) (term uint64, end consensus.Position) {
 }
 
 // AnswerRollCall saves the caller's claims, and then says how far this device's disk can be trusted, and what it holds.
-func (s *Seat) AnswerRollCall(ctx context.Context, from ids.Device, claims wire.Claims) (*wire.Reply, error) {
+func (s *Seat) AnswerRollCall(ctx context.Context, from ids.Device, call *wire.Call, promise member.Promise) (*wire.Reply, error) {
 	if !s.IsStorage(from) {
 		s.ProbeSoon() // it may have become a voter while this device was away
 		return nil, failure.New(failure.Forbidden, "only a storage device may call the roll")
 	}
-	ctx, cancel := context.WithTimeout(ctx, timing.Answer)
+	asking, cancel := context.WithTimeout(ctx, timing.Answer)
 	defer cancel()
 	w := s.Device.Witness
 	if from != s.Device.Self {
 		w.Online()
 		s.reclaimSoon() // the caller may be the last voter that this one was waiting for
 	}
-	if err := s.Replica.Advanced().Until(ctx, func() bool { return w.Settled() && w.Asked(s.isOnlyVoter()) }); err != nil {
+	if err := s.Replica.Advanced().Until(asking, func() bool { return w.Settled() && w.Asked(s.isOnlyVoter()) }); err != nil {
 		return nil, err
 	}
-	if err := s.honour(ctx, claims); err != nil {
+	ctx, cancel = context.WithTimeout(ctx, syncPatience)
+	defer cancel()
+	if s.Device.Disk.Stalled() < syncPatience { // a hung disk is not worth waiting for
+		defer time.AfterFunc(timing.Answer/3, func() { promise(syncPatience) }).Stop()
+	}
+	if err := s.honour(ctx, call.GetClaims()); err != nil {
 		return nil, err
 	}
 	var term uint64
@@ -251,6 +269,11 @@ func (s *Seat) AnswerRollCall(ctx context.Context, from ids.Device, claims wire.
 	answer, err := s.attendance(term)
 	if err != nil {
 		return nil, err
+	}
+	if call.GetStamp() != nil && from != s.Device.Self {
+		if seen := w.SeenFurther(from, call.GetStamp()); seen != nil {
+			answer.SeenFurther = wire.Marshal(seen)
+		}
 	}
 	// The caller will insist on a log this good, so a crash must not shorten it.
 	return &wire.Reply{Body: wire.Marshal(answer)}, s.Replica.Log().Sync()

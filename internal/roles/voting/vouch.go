@@ -7,6 +7,7 @@ import (
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/timing"
+	"github.com/strandline/strandline/internal/commit/courier"
 	"github.com/strandline/strandline/internal/disk/store"
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/trust/council"
@@ -45,6 +46,9 @@ func (s *Seat) accused() bool {
 // Vouch takes the operator's word that this disk holds all that the device last had, and that no other copy of it will run.
 // It reports whether that has ended a doubt. The word is for this once, and evidence that comes later still stops the voter.
 func (s *Seat) Vouch(ctx context.Context) (vouched bool, err error) {
+	if err := s.returnToUnprovenSeat(ctx); err != nil {
+		return false, err
+	}
 	if s.AwaitsLog() {
 		err := s.dropFloor(ctx)
 		return err == nil, err
@@ -65,6 +69,9 @@ func (s *Seat) Vouch(ctx context.Context) (vouched bool, err error) {
 		return false, err
 	}
 	defer s.proving.Unlock()
+	if s.Unwitnessed() { // or a relay that it hears of once it votes, and that has no mark either, would undo this
+		w.ForgoMark()
+	}
 	if s.MayReclaimNow() {
 		s.reclaim(ctx) // the voters that are there may know better than the operator, or may all be there
 	}
@@ -110,6 +117,37 @@ func (s *Seat) dropFloor(ctx context.Context) error {
 	return s.RememberWithin(ctx, func(m *wire.Membership) {
 		if !m.GetFloorAfterLoss() {
 			m.FloorTerm, m.FloorIndex = 0, 0
+		}
+	})
+}
+
+// returnToUnprovenSeat puts the device back in doubt on its old seat, if the majority that was giving it a new one has gone.
+// The new seat has never counted, since it votes only after the old one's removal, which this log would hold.
+func (s *Seat) returnToUnprovenSeat(ctx context.Context) error {
+	mayReturn := func() bool {
+		m, state := s.Membership(), s.Replica.State()
+		if !state.Seat(m.GetUnprovenSeat()).GetVoting() || m.GetUnproven().GetSeat() != m.GetUnprovenSeat() || !s.merelyUnproven() {
+			return false
+		}
+		pending, err := s.Replica.HandOversAfter(state)
+		return err == nil && len(pending) == 0
+	}
+	if !mayReturn() || !courier.Unreached(s.Courier.Poll(ctx)) {
+		return nil
+	}
+	if !s.roleLock.LockWithin(timing.Answer) {
+		return errBusy
+	}
+	defer s.Changed()
+	defer s.roleLock.Unlock()
+	if s.Stop(); !mayReturn() {
+		return nil
+	}
+	s.forsaken.Store(s.Membership().GetSeat())
+	return s.RememberWithin(ctx, func(m *wire.Membership) {
+		if m.GetUnproven() != nil {
+			m.CopySeat(m.GetUnproven())
+			m.UnprovenSeat, m.Unproven = 0, nil
 		}
 	})
 }

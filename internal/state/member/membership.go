@@ -118,7 +118,17 @@ func (s *Strand) HeedRemoval(asked *wire.Membership, err error) {
 func (s *Strand) NoteRemoval() {
 	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
 	defer cancel()
-	_ = s.RememberWithin(ctx, func(m *wire.Membership) { m.Removed, m.Link = true, "" }) // the voters will say it again
+	remove := func(m *wire.Membership) { m.Removed, m.Link = true, "" }
+	if s.RememberWithin(ctx, remove) == nil || !errors.Is(s.Device.Records.Writable(), kv.ErrFull) {
+		return // if it failed, the voters will say it again
+	}
+	// Deleting the strand may be the only way to make room. So the device acts on its removal unsaved, and hears of it again if it restarts.
+	before := s.Membership()
+	next := proto.CloneOf(before)
+	if remove(next); s.record.current.CompareAndSwap(before, next) {
+		s.Changed()
+		s.Advanced().Broadcast()
+	}
 }
 
 // learned records voters that the replica doesn't know of yet.

@@ -52,8 +52,15 @@ func (s *steward) handToHosts(ctx context.Context) error {
 }
 
 func (c *circle) dismissed() bool {
-	r := c.Replica.State().Roster
-	return c.Removed() && r != nil && r.Devices[c.Device.Self].Host
+	state := c.Replica.State()
+	switch {
+	case !c.Removed():
+		return false
+	case state.Roster != nil:
+		return state.Roster.Devices[c.Device.Self].Host
+	default: // its copy never came. If a ticket brought it back, the host can't even tell whose it was.
+		return c.Device.Quota.HasCreator(c.ID) || c.Device.Quota != nil && c.Membership().GetRestoredMs() != 0 && state.Index == 0 && !c.KeepsNoCopy()
+	}
 }
 
 // Hosted reports whether the roster has this device as a host, of a strand that is no pool.
@@ -71,10 +78,16 @@ func (s *Strand) Dismissed() bool { return s.circle.dismissed() }
 // copy may be all that a recovery from that one's backup could be checked against. A removal that was learned from
 // another history says nothing of what this one holds.
 func (s *Strand) Spare() bool {
-	if !s.Dismissed() || !s.local.Verified() { // a restored host may have been added again since
+	if !s.Dismissed() {
 		return false
 	}
 	state, voters := s.local.Replica.State(), s.local.Courier.Voters()
+	if state.Index == 0 { // a part of a copy is of no use to anyone
+		return true
+	}
+	if !s.local.Verified() { // a restored host may have been added again since
+		return false
+	}
 	if state.Diverged || state.History() != council.History(voters) {
 		return false
 	}

@@ -124,7 +124,7 @@ func (r *Router) Serve(ctx context.Context, from ids.Device, call *wire.Call, pr
 		if voters := r.leftBehind(from, call.GetHistory()); voters != nil {
 			return voting.AnswerEmptyHanded(call, voters), nil
 		}
-		return r.seat.AnswerRollCall(ctx, from, call.GetClaims())
+		return r.seat.AnswerRollCall(ctx, from, call, promise)
 	}
 	if call.GetResultsAt() != nil {
 		return r.seat.AnswerResults(ctx, from, call)

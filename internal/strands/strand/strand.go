@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"sync/atomic"
+	"time"
 
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/task"
@@ -200,6 +201,7 @@ func (s *Strand) Close() error {
 // Start has a strand find out what it has missed, and send what it has queued.
 func (s *Strand) Start() {
 	if s.seat.Occupied() {
+		s.recallLaggards(time.Now())
 		s.local.Courier.Probe(wire.Probe_CURIOUS)
 	}
 	if s.local.KeepsNoCopy() { // nothing else may save its membership, which is when a restore is noted

@@ -121,10 +121,13 @@ func (t *Table) Report(from *Host, load Load, now time.Time) {
 	t.Reported = now
 	limit := max(t.ReplaceAfter-missedReports*t.ReportEvery(), 2*t.ReportEvery())
 	for i := range t.Hosts {
-		h := &t.Hosts[i]
-		if h.Silence += passed; t.Well(h) {
+		t.Hosts[i].Silence += passed
+	}
+	wasPaused := t.Paused()
+	for i := range t.Hosts {
+		if h := &t.Hosts[i]; t.Well(h) {
 			h.Trouble, h.Probation = max(h.Trouble-passed, 0), max(h.Probation-passed, 0)
-		} else {
+		} else if !wasPaused { // or the last to return from a partition would fail as the first did
 			h.Trouble = min(h.Trouble+passed, limit)
 		}
 	}
@@ -134,9 +137,7 @@ func (t *Table) Report(from *Host, load Load, now time.Time) {
 		switch h := &t.Hosts[i]; {
 		case t.Well(h):
 			h.Failed = false
-		case h.Failed:
-		case paused: // or the last to return from a partition would fail as the first did
-			h.Trouble = 0
+		case h.Failed || paused:
 		case h.Trouble == limit:
 			if h.Probation == 0 {
 				h.Failures = min(h.Failures+1, maxFailures)

@@ -56,6 +56,11 @@ func (t *Table) Misplaces(g Guest, d ids.Device) bool {
 	return settled && !t.Endangers(g) && !unwanted(t.Host(d)) && len(t.better(g, t.Host(d))) > 0
 }
 
+// HasNoHostFor reports whether a guest needs another host, and none could be given it.
+func (t *Table) HasNoHostFor(g Guest) bool {
+	return len(t.staying(g, ids.Device{})) < Replicas && t.count(func(h *Host) bool { return t.takes(h, g) }) == 0
+}
+
 // Endangers reports whether fewer than [Replicas] of a guest's voters are known to be well.
 func (t *Table) Endangers(g Guest) bool {
 	well := 0
@@ -123,8 +128,20 @@ func (t *Table) OwnVoters(stores, votes func(ids.Device) bool) (add []ids.Device
 		best := slices.MinFunc(others, worse)
 		add, kept = append(add, best.Device), append(kept, best)
 	}
-	if len(storing) > want && t.count(func(h *Host) bool { return !unwanted(h) && stores(h.Device) && votes(h.Device) }) >= want {
-		drop = slices.MaxFunc(storing, worse).Device
+	if t.count(func(h *Host) bool { return !unwanted(h) && stores(h.Device) && votes(h.Device) }) < want {
+		return add, drop
+	}
+	if len(storing) == want {
+		if better := t.where(func(h *Host) bool { return !stores(h.Device) && t.spreads(h, kept) }); len(better) > 0 {
+			add = append(add, slices.MinFunc(better, worse).Device)
+		}
+	} else if worst := slices.MaxFunc(storing, worse); votes(worst.Device) || !t.spreads(worst, kept) { // or it is about to relieve another
+		drop = worst.Device
 	}
 	return add, drop
+}
+
+// spreads reports whether h is sound, and fewer of some hosts would share a site if it took the place of one.
+func (t *Table) spreads(h *Host, hosts []*Host) bool {
+	return t.State(h) == OK && slices.ContainsFunc(hosts, func(other *Host) bool { return sharing(other, hosts) > sharing(h, hosts) })
 }

@@ -90,11 +90,14 @@ func (c *change) takeStorage(t Target) error {
 const enoughHosts = 3
 
 // HostsToTakeOver returns the hosts that have seats, if they are enough to relieve the device that has storage only by default.
+// Once that merely stands in, any storage devices will do.
 func (r *Roster) HostsToTakeOver() []Device {
 	if !r.Devices[r.defaultStorage].Storage {
 		return nil
 	}
-	hosts := r.Active(func(d Device) bool { return d.Host && d.Storage && d.Seat != 0 && d.ID != r.defaultStorage })
+	hosts := r.Active(func(d Device) bool {
+		return (d.Host || r.hasStoodIn) && d.Storage && d.Seat != 0 && d.ID != r.defaultStorage
+	})
 	if len(hosts) < enoughHosts {
 		return nil
 	}
@@ -118,7 +121,7 @@ func (c *change) reviewStandIn() error {
 	case known && !d.Storage && !d.NoCopy && len(others) == enoughHosts-1:
 		c.hasStoodIn = true
 		return cmp.Or(c.saveSettings(c.db), c.addStorage(d.ID))
-	case d.Storage && c.hasStoodIn && len(others) == 1 && others[0].Host && others[0].Seat != 0:
+	case d.Storage && c.hasStoodIn && len(others) == 1 && others[0].Seat != 0:
 		return c.setStorage(d.ID, 0)
 	}
 	return nil

@@ -167,6 +167,9 @@ func (w *Witness) Unwitnessed() bool {
 	return !m.reached(allAnswered) && !m.reached(markShown) && (m.reached(allTried) || m.reached(patienceOver))
 }
 
+// ForgoMark does now what the lack of a mark would once every relay had answered, which may change [Witness.Disk].
+func (w *Witness) ForgoMark() { w.marks.doubtUnlessShown() }
+
 // Online says that another device has been heard, so that the relays' time to answer has begun.
 func (w *Witness) Online() { w.marks.goneOnline.Do(func() { close(w.marks.online) }) }
 

@@ -242,6 +242,16 @@ func (w *Witness) Accusation(from ids.Device, stamp *wire.Stamp) *wire.StaleDisk
 	return &wire.StaleDisk{Run: stamp.GetRun(), Seen: w.peers[from].stamp}
 }
 
+// SeenFurther returns an earlier stamp that shows the sender of this one to have been rolled back, or nil. It records nothing.
+func (w *Witness) SeenFurther(from ids.Device, stamp *wire.Stamp) *wire.Stamp {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if p := w.peer(from, stamp.GetDisk()); p != nil && stamp.RolledBackFrom(p.stamp) {
+		return p.stamp
+	}
+	return nil
+}
+
 // Seen returns the highest counts that some storage members have shown this run, for another device to check them by.
 func (w *Witness) Seen(devices []ids.Device) (seen []*wire.Stamp) {
 	w.mu.Lock()
