@@ -129,9 +129,7 @@ func (s *Strand) examine(ctx context.Context, wake bool, absentFellows func() no
 			Advice: "Keep the other storage devices running until it has caught up and votes.",
 		})
 	}
-	if s.strand().NoRoom() != nil && errors.Is(err, ErrNoQuorum) {
-		findings[0].Advice = "Ask the owners of the storage devices to free some disk, or to raise their quotas." + s.meanwhile()
-	}
+	s.explainNoRoom(&findings[0], err)
 	if advice := s.strand().Advice(); advice != "" && errors.Is(err, ErrNoQuorum) {
 		summary, next, _ := strings.Cut(advice, ". ")
 		findings[0].Summary, findings[0].Advice = "The strand has no majority, and "+summary+".", sentence(next)+s.meanwhile()
@@ -144,7 +142,7 @@ func (s *Strand) examine(ctx context.Context, wake bool, absentFellows func() no
 	}
 	if status.State == Removed {
 		if isGuest {
-			return []Finding{{Strand: status.Strand, Severity: Healthy, Summary: "The strand has removed this host, which will delete it when it needs the room."}}
+			return []Finding{s.dismissalFinding()}
 		}
 		return findings
 	}
@@ -182,6 +180,16 @@ func (s *Strand) examine(ctx context.Context, wake bool, absentFellows func() no
 		findings = append(findings, Finding{Strand: status.Strand, Severity: Warning, Summary: sentence(summary), Advice: sentence(advice)})
 	}
 	return findings
+}
+
+// explainNoRoom rewrites the finding of an attempt that gave err, if too many voters are full.
+func (s *Strand) explainNoRoom(f *Finding, err error) {
+	if full := s.strand().NoRoom(); full != nil && (err == nil || errors.Is(err, ErrNoQuorum)) {
+		if err == nil { // a full voter may still confirm a read
+			f.Severity, f.Summary = Problem, sentence("nothing can commit: "+full.Error())
+		}
+		f.Advice = "Ask the owners of the storage devices to free some disk, or to raise their quotas." + s.meanwhile()
+	}
 }
 
 // unanswering names the voters that can't be reached, or are reached and absent.

@@ -76,6 +76,8 @@ type Eviction struct {
 	ID     string `json:"id"`
 	// Told says that the host has left the strand. Otherwise the strand counts it as down until an admin removes it.
 	Told bool `json:"told"`
+	// SavedCopy is a file that stays, since it may have the only record of commits that a recovery gave up.
+	SavedCopy string `json:"saved_copy,omitempty"`
 }
 
 // EvictOption changes what [Node.Evict] does.
@@ -139,7 +141,7 @@ func (n *Node) Evict(ctx context.Context, what string, opts ...EvictOption) ([]E
 			return outcome{}
 		}
 		told, err := onDisk(ctx, inner, false, func() (bool, error) { return inner.Evict(ctx, part, options.force) })
-		return outcome{[]Eviction{{Strand: s.Name(), ID: s.ID(), Told: told}}, err}
+		return outcome{[]Eviction{{Strand: s.Name(), ID: s.ID(), Told: told, SavedCopy: part.Membership().GetAbandonedCopy()}}, err}
 	})) {
 		if o.err != nil {
 			failures = append(failures, o.err)
@@ -203,4 +205,16 @@ func (n *Node) RenewHostAddress() (string, error) {
 		return "", err
 	}
 	return n.HostAddress(), nil
+}
+
+// dismissalFinding is all that the doctor says of a guest that has removed this host.
+func (s *Strand) dismissalFinding() Finding {
+	saved := s.strand().Membership().GetAbandonedCopy()
+	if saved == "" {
+		return Finding{Strand: s.Name(), Severity: Healthy, Summary: "The strand has removed this host, which will delete it when it needs the room."}
+	}
+	return Finding{
+		Strand: s.Name(), Severity: Warning, Summary: "The strand has removed this host, which has saved commits that it gave up in " + saved + ".",
+		Advice: "Offer the file to the strand's admin. Then delete it, and evict the guest.",
+	}
 }

@@ -147,7 +147,7 @@ func (s *Strand) unseatAndRemove(ctx context.Context, who string) (_ Position, b
 		if !unseated {
 			verdict, refusal := s.strand().Submit(ctx, strand.Request{Op: roster.Unseat(who), Harmless: true})
 			unseated, err = refusal == nil, cmp.Or(refusal, err)
-			if begun = unseated || verdict.Index == 0 && !errors.Is(refusal, ErrOverloaded); !errors.Is(err, ErrOverloaded) {
+			if begun = unseated || strand.Unanswered(ctx, verdict, refusal); !errors.Is(err, ErrOverloaded) {
 				return 0, begun, err
 			}
 		}

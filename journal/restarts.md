@@ -122,6 +122,12 @@ One case that was caught by luck now passes: a snapshot of a machine's memory, t
 
 `TestKillsLeaveAMajorityWorkingThoughNoRelayHasAMark` failed before in all three of its stories. Two tests demanded the doubt after a mere restart: `TestAMajorityThatHasNeverFiledAMark…` and `TestAnOnlyVoterThatCrashesAsItTakesItsSeatAgain…`. They demand all the same things after a trusted reboot, where only marks decide.
 
+## Two waits that stay
+
+**Two of five reboot while a third is away.** Call the two A and B, and the absent one C. A commit may be on just those three. If the disks of A and B have both gone back, which is a minority, the four that run hold exactly what they would after two plain reboots and no commit. Any rule that lets them go on in the one case loses the commit in the other. The manual said that a majority of the others would do, and now says that most of all must still be voting.
+
+**A trusted disk has no mark at any relay.** This happens when a host was off while its strand changed relays. Letting `--trust-disk` excuse that was considered and left out: `TestATrustedDiskWithNoMarkWaitsForTheOthers` has a rollback that only this wait catches. One `vouch` ends it.
+
 ## Tests that changed
 
 `crash()` in `internal/device/node` is a power cut, and now clears the memory. `killProcess()` loses the same unsynced writes and keeps it. No rig sets `--trust-disk`.

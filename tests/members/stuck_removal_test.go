@@ -1,11 +1,13 @@
 package members_test
 
 import (
+	"context"
 	"errors"
 	"testing"
 	"time"
 
 	"github.com/strandline/strandline"
+	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/tests/internal/testkit"
 )
 
@@ -22,4 +24,22 @@ func TestARemovalThatCannotFinishIsAnsweredInTime(t *testing.T) {
 			e.Errorf("after %v: %v", time.Since(began), err)
 		}
 	})
+}
+
+// The API ends a request whose time is up with a cause of the same code as the leader's refusal.
+func TestARemovalWhoseTimeRunsOutIsFinalOnlyIfItHasTakenNothing(t *testing.T) {
+	for allowed := testkit.Hop / 2; allowed < 12*testkit.Hop; allowed += testkit.Hop {
+		testkit.Uninterrupted(t, func(e *testkit.Errands) {
+			leaver := e.Open(nil)
+			must(leaver.Join(e.Context(), e.Link(strandline.InviteOptions{Can: "write,storage"}), strandline.JoinOptions{}))
+			e.AwaitVoters(2)
+			ctx, cancel := context.WithTimeoutCause(e.Context(), allowed, failure.New(failure.Overloaded, "the time ran out"))
+			defer cancel()
+			_, err := e.Admin.Remove(ctx, leaver.Device())
+			time.Sleep(time.Minute)
+			if errors.Is(err, strandline.ErrOverloaded) && len(must(e.Voter.Status(e.Context())).Storage) != 2 {
+				e.Errorf("after %v it failed for good, and the device has lost its vote", allowed)
+			}
+		})
+	}
 }

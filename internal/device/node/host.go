@@ -157,6 +157,9 @@ func (n *Node) beEnlisted(ctx context.Context, sender ids.Device, request *wire.
 			return err
 		}
 	}
+	if err := n.dropGivenUp(l); err != nil {
+		return err
+	}
 	if err := n.makeRoom(l.Strand, creator, max(request.GetBytes(), 0)); err != nil {
 		return err
 	}

@@ -91,10 +91,10 @@ func TestAStampStopsAVoterThatIsTrustedOrVouchedFor(t *testing.T) {
 					victim.trustDisk()
 				}
 				victim.start()
-				lagging.start()
 				if !trusted {
-					victim.mustVouch()
+					victim.mustVouch() // before the other can accuse it, in its answer to the roll call
 				}
+				lagging.start()
 				time.Sleep(time.Second)
 				c.wantIncrementKept()
 			})
@@ -221,14 +221,19 @@ func TestARollCallAsksAVoterThatAPendingChangeAdds(t *testing.T) {
 		joiner.killProcess()
 		leader.crash()
 		time.Sleep(time.Minute)
-		c.net.SetFate(func(_, _ ids.Device, _ link.Lane, message []byte) (time.Duration, bool) {
-			return oneWay, envelopeOf(message).GetPeer() != nil // whose stamps would accuse it
+		var asked atomic.Bool
+		c.net.SetFate(func(from, to ids.Device, _ link.Lane, message []byte) (time.Duration, bool) {
+			e := envelopeOf(message)
+			if from == leader.id && to == joiner.id && e.GetCall().GetRollCall() {
+				asked.Store(true)
+			}
+			return oneWay, e.GetPeer() != nil
 		})
 		leader.fs = old
 		leader.start()
 		time.Sleep(time.Minute)
-		if !leader.warnsOf("waits for " + joiner.id.Short()) {
-			c.Fatal("it warns:", leader.strand().Status().Warnings)
+		if status := leader.strand().Status(); !asked.Load() || !status.Abstains {
+			c.Fatalf("it has asked the joiner: %v, and abstains: %v", asked.Load(), status.Abstains)
 		}
 		c.net.SetFate(healthy)
 		joiner.start()

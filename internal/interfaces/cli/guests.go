@@ -113,6 +113,9 @@ func (a *app) evictCommand() *cobra.Command {
 				table := screen.Table{Header: []string{"evicted", "id", "its members"}}
 				for _, e := range evicted {
 					table.Add(e.Strand, e.ID, map[bool]string{true: "see that the host has left", false: "see the host as down"}[e.Told])
+					if e.SavedCopy != "" {
+						fmt.Fprintf(a.stderr, "%s stays, with commits that %s has given up. Offer it to the strand's admin, and then delete it.\n", clean(e.SavedCopy), e.Strand)
+					}
 				}
 				return a.show(table, fmt.Sprintf("That device has no strands here. It is barred until `strandline guests unbar %s`.", clean(args[0])))
 			})

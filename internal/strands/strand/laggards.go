@@ -15,7 +15,7 @@ import (
 func (s *Strand) recallLaggards(started time.Time) {
 	l := s.local
 	log := l.Replica.Log().State()
-	if len(s.Voters()) < 3 || log.GetVote() != l.Membership().GetSeat() { // among fewer, no commit lacks any of them
+	if len(s.Voters()) < 3 || log.GetVote() == 0 || log.GetVote() != l.Membership().GetSeat() { // among fewer, no commit lacks any of them
 		return
 	}
 	l.Go(func() {

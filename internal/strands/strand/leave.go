@@ -43,9 +43,8 @@ func (s *Strand) pursue(ctx context.Context, patience time.Duration, op func(las
 	for began := time.Now(); ; {
 		attempt, cancel := context.WithTimeout(ctx, timing.Pursuit)
 		receipt, err := s.Submit(attempt, Request{Op: op(last), Harmless: true})
-		unanswered := err == txn.ErrUnanswered || attempt.Err() != nil || errors.Is(err, ErrClosed) //nolint:errorlint // any failure with its code would match
-		cancel()
-		if err != nil && receipt.Index == 0 && unanswered {
+		unanswered := Unanswered(attempt, receipt, err)
+		if cancel(); unanswered {
 			return failure.Unfinished(err, "its request got no answer")
 		}
 		if !errors.Is(err, failure.Overloaded) || time.Since(began) > patience || !task.Sleep(ctx, timing.FirstRetry) {
@@ -53,4 +52,10 @@ func (s *Strand) pursue(ctx context.Context, patience time.Duration, op func(las
 		}
 		last = receipt
 	}
+}
+
+// Unanswered reports whether a harmless request that has failed may have committed all the same, or still may.
+func Unanswered(ctx context.Context, receipt Receipt, err error) bool {
+	silent := err == txn.ErrUnanswered //nolint:errorlint // any failure with its code would match
+	return err != nil && receipt.Index == 0 && (silent || ctx.Err() != nil || errors.Is(err, ErrClosed))
 }

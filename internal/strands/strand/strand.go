@@ -200,8 +200,8 @@ func (s *Strand) Close() error {
 
 // Start has a strand find out what it has missed, and send what it has queued.
 func (s *Strand) Start() {
+	s.recallLaggards(time.Now())
 	if s.seat.Occupied() {
-		s.recallLaggards(time.Now())
 		s.local.Courier.Probe(wire.Probe_CURIOUS)
 	}
 	if s.local.KeepsNoCopy() { // nothing else may save its membership, which is when a restore is noted
