@@ -100,7 +100,10 @@ func importInto(ctx context.Context, path, target string, tmp TempSpace) (o orig
 	if err != nil {
 		return o, err
 	}
-	defer func() { _ = input.Close() }() // only read
+	defer func() {
+		_ = input.Close() // only read
+		tmp.discardIfOwn(path)
+	}()
 	script := bufio.NewReader(input)
 	peeked, _ := script.Peek(validFor) // a shorter file is a script
 	header := string(peeked)

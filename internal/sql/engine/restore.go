@@ -106,7 +106,7 @@ func (b *Backup) Close() error { return os.RemoveAll(b.dir) }
 // Program returns the restore as a program, given the strand's state at a position.
 func (b *Backup) Program(ctx context.Context, current pages.Source, position uint64) (program []byte, err error) {
 	held := filepath.Join(b.dir, "held")
-	_ = os.Remove(held) // an earlier attempt's
+	defer os.Remove(held) // the commit may need its room
 	if err := b.tmp.CheckExport(current); err != nil {
 		return nil, err
 	}

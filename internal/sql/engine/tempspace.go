@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"math"
+	"os"
 	"path/filepath"
 
 	"github.com/ncruces/go-sqlite3"
@@ -85,4 +86,13 @@ func (t TempSpace) Used() (bytes int64, ever bool) {
 		return nil // a file may just have been deleted
 	})
 	return bytes, ever
+}
+
+// discardIfOwn deletes a file that has been imported if it is in one of the space's own folders, as an upload is.
+// The copies that follow need its room.
+func (t TempSpace) discardIfOwn(path string) {
+	own, absent := os.Stat(t.Dir)
+	if above, err := os.Stat(filepath.Dir(filepath.Dir(path))); err == nil && absent == nil && os.SameFile(own, above) {
+		_ = os.Remove(path) // or it goes with its folder
+	}
 }

@@ -40,7 +40,7 @@ func (s *Strand) PositionAt(ctx context.Context, t time.Time) (strandline.Positi
 
 // ExportAt is Export at an earlier position.
 func (s *Strand) ExportAt(ctx context.Context, path string, position strandline.Position) (strandline.Stamp, error) {
-	return s.export(ctx, path, fmt.Sprint("at=", position))
+	return s.export(ctx, path, fmt.Sprint("at=", position), &position)
 }
 
 // RestoreAt puts the tables back as they were at a position.

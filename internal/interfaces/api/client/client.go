@@ -61,6 +61,8 @@ type Client struct {
 	pool       pool
 }
 
+const nodeIsOlder = "the node runs an older program, and can't do that: restart it with this one"
+
 // streaming carries the replies that are read as they come, each on a connection of its own.
 var streaming = &http.Transport{DialContext: dial, DisableKeepAlives: true, DisableCompression: true}
 
@@ -231,7 +233,7 @@ func (c *Client) exchange(ctx context.Context, via http.RoundTripper, method, pa
 		return nil, fmt.Errorf("%s is not answering as a node does: %s", c.url, response.Status)
 	}
 	if strings.HasPrefix(f.Error.Message, "the API has no route") {
-		f.Error.Code, f.Error.Message = failure.UpgradeRequired, "the node runs an older program, and can't do that: restart it with this one"
+		f.Error.Code, f.Error.Message = failure.UpgradeRequired, nodeIsOlder
 	}
 	return nil, f.Err()
 }

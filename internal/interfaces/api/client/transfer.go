@@ -9,6 +9,7 @@ import (
 	"net/url"
 
 	"github.com/strandline/strandline"
+	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/interfaces/api/jsonapi"
 	"github.com/strandline/strandline/internal/sql/engine"
 )
@@ -46,10 +47,11 @@ func (s *Strand) Restore(ctx context.Context, path string) (strandline.Position,
 
 // Export writes a snapshot to a SQLite file, in place of any database at path.
 func (s *Strand) Export(ctx context.Context, path string, level Level) (strandline.Stamp, error) {
-	return s.export(ctx, path, "read="+url.QueryEscape(string(level)))
+	return s.export(ctx, path, "read="+url.QueryEscape(string(level)), nil)
 }
 
-func (s *Strand) export(ctx context.Context, path, query string) (stamp strandline.Stamp, err error) {
+// export writes nothing unless the node sends the position at, if that is set.
+func (s *Strand) export(ctx context.Context, path, query string, at *strandline.Position) (stamp strandline.Stamp, err error) {
 	response, err := s.client.exchange(ctx, streaming, http.MethodGet, s.path+"/pages?"+query, "*/*", nil)
 	if err != nil {
 		return stamp, err
@@ -57,6 +59,9 @@ func (s *Strand) export(ctx context.Context, path, query string) (stamp strandli
 	defer response.Body.Close()
 	if err := json.Unmarshal([]byte(response.Header.Get(jsonapi.StampHeader)), &stamp); err != nil {
 		return stamp, err
+	}
+	if at != nil && stamp.Position != *at { // a node ignores a parameter that it doesn't know
+		return stamp, failure.New(failure.UpgradeRequired, "%s", nodeIsOlder)
 	}
 	var mark engine.Mark // an export without one is still whole
 	if err := json.Unmarshal([]byte(cmp.Or(response.Header.Get(jsonapi.MarkHeader), "{}")), &mark); err != nil {
