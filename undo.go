@@ -62,7 +62,16 @@ func (s *Strand) Undo(ctx context.Context, position Position) (Position, error) 
 	if err != nil {
 		return 0, err
 	}
+	listed, err := s.readRemotely(ctx, []Statement{SQL(engine.ListReferences)})
+	if err != nil {
+		return 0, err
+	}
+	m.references = engine.MovedReferences(listed.Results[0].Rows, m.rows, m.own)
 	for range undoAttempts {
+		guards, err := s.guardReferences(ctx, m.references)
+		if err != nil {
+			return 0, err
+		}
 		if err := s.checkLaterCommits(ctx, m); err != nil {
 			return 0, err
 		}
@@ -71,7 +80,7 @@ func (s *Strand) Undo(ctx context.Context, position Position) (Position, error) 
 		} else if len(changed) > 0 {
 			return 0, failure.New(ErrConflict, "nothing was undone, because %d of the commit's %d rows have changed since: %s", len(changed), len(m.rows), nameRows(changed))
 		}
-		if at, err := s.submitUndo(ctx, m); !engine.IsOvertaken(err) {
+		if at, err := s.submitUndo(ctx, m, guards); !engine.IsOvertaken(err) {
 			return at, err
 		}
 	}
@@ -88,12 +97,13 @@ type mistake struct {
 	// own is its footprint, and claim holds the values that no later commit may have written. None has, up to checked.
 	own, claim programs.Footprint
 	checked    logCursor
+	references []*engine.Reference
 }
 
-func (s *Strand) submitUndo(ctx context.Context, m *mistake) (Position, error) {
+func (s *Strand) submitUndo(ctx context.Context, m *mistake, guards []programs.Statement) (Position, error) {
 	undo := programs.Undo{Position: m.position, Checked: m.checked.position, Claim: m.claim.Claim()}
 	submit := func(way engine.UndoWay) (Position, error) {
-		program, err := engine.UndoProgram(undo, m.rows, way) // which checks the values again, in its place
+		program, err := engine.UndoProgram(undo, m.rows, way, guards...) // which checks the values again, in its place
 		if err != nil {
 			return 0, err
 		}
@@ -143,12 +153,51 @@ func (s *Strand) checkLaterCommits(ctx context.Context, m *mistake) error {
 			return (u.Position == at || u.Position == by.By && !by.Unsure) && u.After >= m.position && !u.Unsure
 		})
 	}
-	return s.readSteps(ctx, &m.checked, m.claim.EncodeWithin(changelog.MaxMeeting), func(at Position, _ *changelogpb.Record, step *changelogpb.Step) error {
-		if met := changelog.FootprintOf(step).Meeting(m.claim); met != nil && !cancels(at) {
+	var meeting []byte // no footprint says to what a row refers, so for that every commit is read
+	if len(m.references) == 0 {
+		meeting = m.claim.EncodeWithin(changelog.MaxMeeting)
+	}
+	unrecorded := s.strand().Differences()
+	defer unrecorded.Close()
+	return s.readSteps(ctx, &m.checked, meeting, func(at Position, _ *changelogpb.Record, step *changelogpb.Step) error {
+		switch met := changelog.FootprintOf(step).Meeting(m.claim); {
+		case met == nil && len(m.references) == 0 || cancels(at):
+			return nil
+		case met != nil:
 			return m.conflictWith(at, *met, r.Restores.Undoing(m.position) == roster.Undoing{By: at})
 		}
-		return nil
+		d, err := s.differenceOf(ctx, unrecorded, at, step)
+		return cmp.Or(err, m.checkReferences(at, d))
 	})
+}
+
+func (m *mistake) checkReferences(later Position, d engine.Difference) error {
+	referring := slices.DeleteFunc(d.Rows, func(r engine.RowChange) bool {
+		return !slices.ContainsFunc(m.references, func(ref *engine.Reference) bool { return ref.IsMadeBy(r) })
+	})
+	what := "made " + nameRows(referring)
+	if d.Truncated {
+		what = "may have made a row"
+	} else if len(referring) == 0 {
+		return nil
+	}
+	return failure.New(ErrConflict, "nothing was undone, because the later commit at position %d %s refer to a key that would pass to another row", later, what)
+}
+
+// guardReferences precedes a check of the log, and returns statements by which the leader notices references that are made after it.
+func (s *Strand) guardReferences(ctx context.Context, references []*engine.Reference) (guards []programs.Statement, _ error) {
+	queries := slices.Concat(convert(references, (*engine.Reference).Counts)...)
+	if len(queries) == 0 {
+		return nil, nil
+	}
+	counted, err := s.readRemotely(ctx, convert(queries, func(q programs.Statement) Statement { return SQL(q.SQL, q.Args...) }))
+	if err != nil {
+		return nil, err
+	}
+	for i, result := range counted.Results {
+		guards = append(guards, engine.StillGives(queries[i], result.Rows[0][0]))
+	}
+	return guards, nil
 }
 
 func (m *mistake) conflictWith(later Position, met programs.Patch, undidIt bool) error {

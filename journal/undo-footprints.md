@@ -16,7 +16,8 @@ The other options were weighed by reasoning, and not built.
 
 ## What it rests on
 
-- SQLite's hook doesn't say which columns an `UPDATE` assigns, but the authorizer does, when the statement is compiled. All the assignments of a statement and its triggers to one table count for each row that it updates there.
+- SQLite's hook doesn't say which columns an `UPDATE` assigns, but the authorizer does, when the statement is compiled. It names the trigger, but not the statement within that. So all of one trigger's assignments to a table count for each row that it may have updated. At first all triggers' counted, and one that never fired barred the manual's own example.
+- An undo's own footprint is its claim, since it may set whole rows aside to write one column.
 - Insertions are left out. A key is free only after a deletion, which is in a footprint, and a row that is still there fails the comparison of values. So a bulk import blocks no undo.
 - A patch of over 8,192 ranges becomes one range, and writes that were rolled back stay in. Both can only refuse too much, and the refusal then says "may have".
 - The leader keeps its footprints for a few minutes, and at most 4 MiB of them. An undo that was checked before those reads the log further.

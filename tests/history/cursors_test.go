@@ -196,3 +196,24 @@ func TestTheTimeBeforeTheFirstKeptCommitHasAPosition(t *testing.T) {
 		}
 	})
 }
+
+// This shows a fault: the device's memory of what it gave out goes back with the strand.
+func TestAConsumerOnARolledBackOnlyVoterIsNotToldOfTheLoss(t *testing.T) {
+	testkit.Uninterrupted(t, func(e *testkit.Errands) {
+		disk := vfs.NewCrashableMem()
+		server := openSaving(e, disk)
+		s := foundOn(e, server)
+		server.Close()
+		backup := disk.CrashClone(vfs.CrashCloneCfg{})
+		server = openSaving(e, disk)
+		s.Admin = must(server.Strand("club"))
+		s.writeNotes(1)
+		lost := must(s.log(s.Admin, s.start))[0].Position
+		server.Close()
+		s.Admin = must(openSaving(e, backup).Strand("club"))
+		s.is(errOf(s.log(s.Admin, lost)), strandline.ErrHistoryGone) // while the strand is short of that position
+		if s.writeNotes(2); errOf(s.log(s.Admin, lost)) != nil {
+			s.Error(testkit.FaultIsGone)
+		}
+	})
+}

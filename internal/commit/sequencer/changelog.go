@@ -8,6 +8,7 @@ import (
 	"github.com/strandline/strandline/internal/replication/changelog/changelogpb"
 	"github.com/strandline/strandline/internal/replication/replica"
 	"github.com/strandline/strandline/internal/sql/engine"
+	"github.com/strandline/strandline/internal/sql/programs"
 )
 
 // A batch is recorded if the strand keeps a changelog as it opens. A change of that setting ends the batch.
@@ -32,11 +33,15 @@ func (h *head) judgeOnRecord(j *job) error {
 	}
 	err := h.findVerdict(j)
 	if b.stepIsTaken = h.position != position; b.stepIsTaken {
+		written := h.writer.Footprint()
+		if claim, isUndo := programs.Undoes(j.tx.GetProgram()).Claimed(); isUndo { // it may have set whole rows aside to write only these
+			written = claim.EncodeWithin(engine.MaxRecordedBytes)
+		}
 		b.authors = append(b.authors, &changelogpb.Step{
 			Device: j.from[:], Member: h.roster.Devices[j.from].Member, Restores: h.roster.Restores.Latest() == h.position,
-			Footprint: h.writer.Footprint(),
+			Footprint: written,
 		})
-		h.footprints.note(footprint{h.position, b.now, h.writer.Footprint()})
+		h.footprints.note(footprint{h.position, b.now, written})
 	}
 	return err
 }

@@ -128,10 +128,7 @@ func (p *prepared) note(action sqlite3.AuthorizerActionCode, name, detail, schem
 			p.fills = addName(p.fills, name)
 		}
 		if action == sqlite3.AUTH_UPDATE {
-			if p.sets == nil {
-				p.sets = map[string][]string{}
-			}
-			p.sets[name] = addName(p.sets[name], caps.Fold(detail))
+			p.sets.add(name, inner, caps.Fold(detail))
 		}
 		if p.writes = addName(p.writes, name); inner == "" && name == p.Table {
 			p.sawTarget = p.sawTarget || verbs[action] == p.Verb

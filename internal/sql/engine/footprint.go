@@ -43,7 +43,7 @@ type overwrites struct {
 	// These describe the running statement, since the hook can't ask: the tables that it writes, the columns that it
 	// assigns in each, and those tables that are WITHOUT ROWID.
 	named []string
-	sets  map[string][]string
+	sets  assignments
 	keyed map[string]*StoredTable
 }
 
@@ -69,7 +69,7 @@ func (o *overwrites) expect(c *conn, p *prepared) error {
 	return nil
 }
 
-func (o *overwrites) note(row *sqlite3.PreUpdateData) {
+func (o *overwrites) note(c *conn, row *sqlite3.PreUpdateData) {
 	if row.Op == sqlite3.AUTH_INSERT || isSystem(row.Table) { // no commit that changed one of those is undone
 		return
 	}
@@ -81,10 +81,14 @@ func (o *overwrites) note(row *sqlite3.PreUpdateData) {
 		}
 	}
 	var columns []string
+	var doubtful bool
 	if row.Op == sqlite3.AUTH_UPDATE && oldID == newID {
-		columns = o.sets[table]
+		columns, doubtful = o.sets.inRow(c, table, row)
 	}
 	p := o.of(table, columns)
+	if doubtful {
+		p.Kind = programs.MaybeWritten
+	}
 	if t == nil && oldID == 0 && !slices.Contains(o.named, table) { // it is behind a virtual table, and its key is not known
 		*p = programs.WholeTable(table, programs.MaybeWritten)
 	} else if p.Rows = append(p.Rows, programs.RowRange{Low: oldID, High: oldID}); len(p.Rows) > 2*maxListedRanges {

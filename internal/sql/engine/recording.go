@@ -12,8 +12,8 @@ import (
 	"github.com/strandline/strandline/internal/sql/programs"
 )
 
-// maxRecordedBytes bounds the rows that are kept of one commit. They are gathered while other writes wait.
-const maxRecordedBytes = 256 << 10
+// MaxRecordedBytes bounds the rows that are kept of one commit. They are gathered while other writes wait.
+const MaxRecordedBytes = 256 << 10
 
 // Step is what a Writer has done between two calls of [Writer.BeginStep].
 type Step struct {
@@ -132,7 +132,7 @@ func (c *conn) noteTouch(row *sqlite3.PreUpdateData) {
 		return
 	}
 	t := &c.touches
-	if t.overwrites.note(row); t.bytes > maxRecordedBytes {
+	if t.overwrites.note(c, row); t.bytes > MaxRecordedBytes {
 		return
 	}
 	noted := touch{table: row.Table, oldID: row.OldRowID, newID: row.NewRowID}
@@ -202,14 +202,14 @@ func (w *Writer) recordFootprint(schemaChanged bool) {
 			redefined = programs.EveryValue()
 		}
 	}
-	step.Footprint = append(step.Footprint, append(redefined, c.touches.overwrites.footprint(c.undid)...).EncodeWithin(maxRecordedBytes)...)
+	step.Footprint = append(step.Footprint, append(redefined, c.touches.overwrites.footprint(c.undid)...).EncodeWithin(MaxRecordedBytes)...)
 }
 
 // recordRows follows a commit.
 func (w *Writer) recordRows(schemaChanged bool) {
 	c, step := w.conn.conn, &w.steps[len(w.steps)-1]
 	// Touches go by name and place. While a table was displaced, those meant other rows and columns.
-	whole := !schemaChanged && len(c.touches.redefinitions.displaced) == 0 && c.touches.bytes <= maxRecordedBytes
+	whole := !schemaChanged && len(c.touches.redefinitions.displaced) == 0 && c.touches.bytes <= MaxRecordedBytes
 	if whole && len(c.touches.list) > 0 {
 		_ = c.guard(context.Background(), func() (err error) { // what can't be recorded is found from the pages
 			var changes []RowChange
@@ -248,7 +248,7 @@ func (c *conn) changedRows() (changes []RowChange, whole bool, _ error) {
 				change.Old = like
 			}
 			change.New, err = c.find(t, like)
-			if bytes += len(c.systemOut.buf); err != nil || bytes > maxRecordedBytes {
+			if bytes += len(c.systemOut.buf); err != nil || bytes > MaxRecordedBytes {
 				return nil, false, err
 			}
 			if !change.isEmpty() {

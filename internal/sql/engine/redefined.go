@@ -55,36 +55,46 @@ func (r *redefinitions) expect(c *conn, p *prepared) (err error) {
 // footprint follows a commit that has changed the schema.
 func (r *redefinitions) footprint(c *conn) (f programs.Footprint, _ error) {
 	after, err := c.definitions()
-	tables, followed := map[string]bool{}, map[string]bool{}
+	tables := map[string]bool{}
 	for object := range r.before {
 		owner := object.name[:max(strings.LastIndexByte(object.name, '_'), 0)] // if it is behind a virtual table
 		if r.displaced[object.name] || r.displaced[owner] && !r.before[objectName{"table", owner}].stored {
 			tables[object.name] = true
 		}
 	}
-	// A virtual table may take its content from any table that it names, or by way of views.
-	var follow func(sql string)
-	follow = func(sql string) {
-		l := sqltext.Lexer{Text: sql}
-		for t := l.Next(); t.Kind != sqltext.TokenEnd; t = l.Next() {
-			if name := t.Name(); after[objectName{"table", name}].stored {
-				tables[name] = true
-			} else if !followed[name] {
-				followed[name] = true
-				follow(after[objectName{"view", name}].sql)
-			}
+	isNew := func(o objectName) bool { return r.before[o] != after[o] || o.kind != "trigger" && r.displaced[o.name] }
+	for object, definition := range after {
+		if isNew(object) && object.kind != "view" {
+			tables[definition.table] = true
 		}
-	}
-	for name, definition := range after {
-		if r.before[name] == definition || name.kind == "view" {
+		if object.kind != "table" || definition.stored {
 			continue
 		}
-		if tables[definition.table] = true; name.kind == "table" && !definition.stored {
-			follow(definition.sql)
+		content, _ := contentOption(definition.sql)
+		sources := sourcesOf(content, after, nil)
+		if isNew(object) || slices.ContainsFunc(sources, func(o objectName) bool { return o.kind == "view" && isNew(o) }) {
+			for _, source := range sources {
+				tables[source.name] = true
+			}
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(tables)) {
 		f = append(f, programs.WholeTable(name, programs.Redefined))
 	}
 	return f, err
+}
+
+// sourcesOf adds to a list the table of a name, or else the view and all that it may read.
+func sourcesOf(name string, schema map[objectName]objectDefinition, list []objectName) []objectName {
+	if table := (objectName{"table", name}); schema[table].stored && !slices.Contains(list, table) {
+		return append(list, table)
+	}
+	if view := (objectName{"view", name}); schema[view].sql != "" && !slices.Contains(list, view) {
+		list = append(list, view)
+		l := sqltext.Lexer{Text: schema[view].sql}
+		for t := l.Next(); t.Kind != sqltext.TokenEnd; t = l.Next() {
+			list = sourcesOf(t.Name(), schema, list)
+		}
+	}
+	return list
 }

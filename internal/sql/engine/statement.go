@@ -40,7 +40,7 @@ type prepared struct {
 	fills         []string  // those of writes that its triggers insert into or update
 
 	// sets has the columns that it assigns in each table, through triggers and foreign keys too.
-	sets map[string][]string
+	sets assignments
 
 	// What its triggers, and its views, use: columns as TABLE.COLUMN, and functions as NAME().
 	nestedUses []string

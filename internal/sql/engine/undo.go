@@ -58,9 +58,9 @@ const (
 	SettingAside
 )
 
-// UndoProgram returns the program that undoes the commit of some changes.
-func UndoProgram(undo programs.Undo, changes []RowChange, way UndoWay) ([]byte, error) {
-	statements, written := []programs.Statement{{SQL: "PRAGMA defer_foreign_keys = ON"}}, len(changes)
+// UndoProgram returns the program that undoes the commit of some changes. The guards run first.
+func UndoProgram(undo programs.Undo, changes []RowChange, way UndoWay, guards ...programs.Statement) ([]byte, error) {
+	statements, written := append([]programs.Statement{{SQL: "PRAGMA defer_foreign_keys = ON"}}, guards...), len(changes)
 	for _, r := range changes {
 		statements = append(statements, r.mustStand(r.String()+" has changed since"))
 	}

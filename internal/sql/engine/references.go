@@ -1,0 +1,115 @@
+package engine
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/ncruces/go-sqlite3"
+
+	"github.com/strandline/strandline/internal/sql/caps"
+	"github.com/strandline/strandline/internal/sql/programs"
+)
+
+// An undo may hand a key from one row to another, as when its commit swapped two, or gave a deleted row's id again.
+// No foreign key then breaks, but a row that was written since would refer to another parent than its writer meant.
+
+// Reference is a foreign key, with those of its parents' keys that an undo hands over.
+type Reference struct {
+	child, parent string
+	from, to      []string
+	// moved has the keys by their [likeness].
+	moved map[string][]any
+}
+
+// ListReferences is the query whose rows [MovedReferences] takes.
+const ListReferences = `SELECT s.name, k."table", k.seq, k."from", coalesce(k."to", (SELECT name FROM pragma_table_info(k."table") WHERE pk = k.seq + 1))
+	FROM sqlite_schema s, pragma_foreign_key_list(s.name) k WHERE s.type = 'table' ORDER BY s.name, k.id, k.seq`
+
+// MovedReferences returns the foreign keys for which undoing some changes hands a key over. own is their commit's footprint.
+func MovedReferences(listed [][]any, changes []RowChange, own programs.Footprint) (all []*Reference) {
+	const child, parent, place, from, to = 0, 1, 2, 3, 4
+	for _, row := range listed {
+		if len(all) == 0 || integer(row[place]) == 0 {
+			all = append(all, &Reference{child: text(row[child]), parent: caps.Fold(text(row[parent])), moved: map[string][]any{}})
+		}
+		ref := all[len(all)-1]
+		ref.from, ref.to = append(ref.from, text(row[from])), append(ref.to, text(row[to]))
+	}
+	return slices.DeleteFunc(all, func(ref *Reference) bool { ref.findMoved(changes, own); return len(ref.moved) == 0 })
+}
+
+func (ref *Reference) findMoved(changes []RowChange, own programs.Footprint) {
+	givenUp, taken := map[string]bool{}, map[string][]any{}
+	for _, r := range changes {
+		if caps.Fold(r.Table.Name) != ref.parent {
+			continue
+		}
+		old, key := r.Table.valuesOf(ref.to, r.Old), r.Table.valuesOf(ref.to, r.New)
+		if replaced := r.Claim(own).Columns == nil; replaced || likeness(old) != likeness(key) {
+			givenUp[likeness(old)], taken[likeness(key)] = true, key
+		}
+	}
+	for like, key := range taken {
+		if key != nil && givenUp[like] {
+			ref.moved[like] = key
+		}
+	}
+}
+
+// valuesOf returns some of a row's values, or nil if there is no row, or any is NULL or generated.
+func (t *StoredTable) valuesOf(columns []string, row []any) (values []any) {
+	for _, name := range columns {
+		place := slices.IndexFunc(t.Columns, func(column string) bool { return strings.EqualFold(column, name) })
+		if row == nil || place < 0 || row[place] == nil {
+			return nil
+		}
+		values = append(values, row[place])
+	}
+	return values
+}
+
+// likeness is the same for keys that any affinity or collation could make equal.
+func likeness(key []any) string {
+	var parts []string
+	for _, value := range key {
+		part := strings.ToLower(strings.TrimSpace(fmt.Sprint(value)))
+		if number, err := strconv.ParseFloat(part, 64); err == nil {
+			part = fmt.Sprint(number)
+		}
+		parts = append(parts, part)
+	}
+	return fmt.Sprintf("%q", parts)
+}
+
+// IsMadeBy reports whether a change has its row refer to a key that is handed over.
+func (ref *Reference) IsMadeBy(r RowChange) bool {
+	if r.Table.Name != ref.child {
+		return false
+	}
+	like := likeness(r.Table.valuesOf(ref.from, r.New))
+	return ref.moved[like] != nil && like != likeness(r.Table.valuesOf(ref.from, r.Old))
+}
+
+// Counts returns queries that count the rows which refer to those keys.
+func (ref *Reference) Counts() (queries []programs.Statement) {
+	const keysAtOnce = 500
+	var keys []any
+	for _, key := range ref.moved {
+		keys = append(keys, key...)
+	}
+	width := len(ref.from)
+	for args := range slices.Chunk(keys, keysAtOnce*width) {
+		rows := strings.Repeat(",(?"+strings.Repeat(", ?", width-1)+")", len(args)/width)[1:]
+		queries = append(queries, programs.Statement{
+			SQL: "SELECT count(*) FROM main." + sqlite3.QuoteIdentifier(ref.child) + " WHERE (" + quoteAll(ref.from) + ") IN (VALUES " + rows + ")", Args: args,
+		})
+	}
+	return queries
+}
+
+// StillGives returns a statement by which an undo is overtaken unless a query gives the value that it did.
+func StillGives(query programs.Statement, value any) programs.Statement {
+	return programs.Statement{SQL: "SELECT require((" + query.SQL + ") = ?, ?)", Args: slices.Concat(query.Args, []any{value, overtaken})}
+}
