@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"unicode"
@@ -90,7 +91,9 @@ var errQuit = errors.New("quit")
 // keepHistory loads the history, and returns a function that saves it.
 func (s *shell) keepHistory(editor *liner.State, path string) (save func()) {
 	if history, err := os.ReadFile(path); err == nil {
-		_, _ = editor.ReadHistory(bytes.NewReader(history)) // what it could read is better than nothing
+		for line := range strings.Lines(string(history)) { // the editor's own reader stops at one of over 4 KiB
+			editor.AppendHistory(strings.TrimRight(line, "\r\n"))
+		}
 	}
 	return func() {
 		var history bytes.Buffer
@@ -101,13 +104,13 @@ func (s *shell) keepHistory(editor *liner.State, path string) (save func()) {
 	}
 }
 
-// read gathers lines until they make a dot command or whole statements. Ctrl-C starts afresh.
+// read gathers lines until they make a dot command or whole statements.
 func (s *shell) read(editor *liner.State) (string, error) {
 	s.lines = nil
 	for {
-		line, err := editor.Prompt(s.prompt(len(s.lines) > 0))
+		line, err := editor.Prompt(s.prompt(len(s.lines) > 0 && !sqltext.Complete(strings.Join(s.lines, "\n"))))
 		if errors.Is(err, liner.ErrPromptAborted) {
-			s.lines = nil
+			s.dropUnfinished()
 			continue
 		} else if err != nil {
 			fmt.Fprintln(s.stdout)
@@ -128,12 +131,33 @@ func (s *shell) read(editor *liner.State) (string, error) {
 	}
 }
 
+// dropUnfinished answers Ctrl-C. It keeps the start of a transaction, or the rest would commit statement by statement.
+func (s *shell) dropUnfinished() {
+	text, open := finished(strings.Join(s.lines, "\n"))
+	if s.lines = nil; open {
+		s.lines = strings.Split(text, "\n")
+		s.note("Your finished statements are kept, and their transaction is still open. ROLLBACK ends it.")
+	} else if text != "" {
+		s.note("That also dropped these, which had not run: %s", failure.Shorten(text, 200))
+	}
+}
+
+// finished returns text up to the end of its last whole statement, and whether that leaves a transaction open.
+func finished(text string) (_ string, open bool) {
+	end := 0
+	for next := sqltext.CutStatement(text); next.Terminated; next = sqltext.CutStatement(text[end:]) {
+		end += next.Next
+	}
+	statements, _ := sqltext.Cut(strings.Map(plainSpace, text[:end]))
+	return text[:end], unended(statements) != nil
+}
+
 // whole reports whether text is ready to run. A transaction can only be queued in one piece, so that waits for its end.
 // So does one whose BEGIN is in a text that will be refused, or the rest of it would commit statement by statement.
 func (s *shell) whole(text string) bool {
 	_, fault := sqltext.Split(text) // running it reports what is wrong
-	statements, _ := sqltext.Cut(strings.Map(plainSpace, text))
-	return sqltext.Complete(text) && (!s.options.queue && fault == nil || unended(statements) == nil)
+	_, open := finished(text)
+	return sqltext.Complete(text) && (!s.options.queue && fault == nil || !open)
 }
 
 // plainSpace reads a no-break or invisible space as its writer meant it.
@@ -156,10 +180,10 @@ func unended(statements []string) []string {
 	return nil
 }
 
-// remember makes a statement one entry of the history, unless a comment would then swallow the lines after it.
+// remember makes a statement one entry of the history, unless joining its lines would change a quote or lengthen a comment.
 func remember(editor *liner.State, lines []string) {
-	if whole := strings.Join(lines, " "); !strings.Contains(whole, "--") {
-		lines = []string{whole}
+	if !slices.ContainsFunc(lines[:len(lines)-1], sqltext.EndsInside) {
+		lines = []string{strings.Join(lines, " ")}
 	}
 	for _, line := range lines {
 		editor.AppendHistory(line)
@@ -168,7 +192,8 @@ func remember(editor *liner.State, lines []string) {
 
 func (s *shell) prompt(continuing bool) string {
 	mode := when(s.options.stale || s.options.withQueued, " stale") + when(s.options.remote, " remote") + when(s.options.queue, " queue")
-	prompt := screen.Safe(s.name) + mode + when(s.tx != nil || s.unbegun != nil, "*")
+	_, open := finished(strings.Join(s.lines, "\n"))
+	prompt := screen.Safe(s.name) + mode + when(open || s.tx != nil || s.unbegun != nil, "*")
 	if continuing {
 		return fmt.Sprintf("%*s> ", len([]rune(prompt)), "...")
 	}
