@@ -34,7 +34,7 @@ func TestSQL(t *testing.T) {
 
 	post(`{"sql":"BEGIN; SELECT 1; SELECT nonsense; COMMIT"}`).want(t, 400, `"statement":3`)
 	post(`{"sql":"BEGIN; COMMIT"}`).want(t, 200, `"rows":[]`)
-	post(``).want(t, 200, `"rows":[]`)
+	post(`{"sql":" "}`).want(t, 200, `"rows":[]`)
 	post(`{"sql":"SELEC 1"}`).want(t, 400, `"code":"sql"`)
 	post(`{"sql":"SELECT 1","read":"soon"}`).want(t, 400, "fresh, stale, queued or remote")
 	post(`{"sql":"SELECT 1","stale":true}`).want(t, 400, "unknown field")

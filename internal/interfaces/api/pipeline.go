@@ -204,6 +204,9 @@ func writeReplyTo(w http.ResponseWriter, r *http.Request, p hranaPath, reply hra
 func readPipeline(w http.ResponseWriter, r *http.Request, endpoint string) (pipeline hrana.Pipeline, err error) {
 	buffer, err := readBody(w, r)
 	defer recycle(buffer)
+	if err == nil {
+		err = checkKeyGiven(r)
+	}
 	if err != nil {
 		return hrana.Outline(buffer.Bytes()), err
 	}

@@ -7,10 +7,12 @@ import (
 	"hash/maphash"
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
 	"time"
+	"unicode/utf8"
 
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/interfaces/api/hrana"
@@ -38,10 +40,24 @@ func readBody(w http.ResponseWriter, r *http.Request) (*bytes.Buffer, error) {
 	if _, err := buffer.ReadFrom(http.MaxBytesReader(w, r.Body, maxBodyBytes)); err != nil {
 		return buffer, malformed(err)
 	}
+	if !utf8.Valid(buffer.Bytes()) { // the decoders would replace such bytes, or pass them on as text
+		return buffer, malformed(errors.New("it is not UTF-8; send other bytes as a blob"))
+	}
 	if err := checkEscapes(buffer.Bytes()); err != nil {
 		return buffer, malformed(err)
 	}
 	return buffer, nil
+}
+
+// checkKeyGiven refuses a request whose sender believes that it has a key, and so would repeat it, when it has none.
+func checkKeyGiven(r *http.Request) error {
+	switch {
+	case slices.Contains(r.Header[hrana.KeyHeader], ""):
+		return failure.New(failure.Invalid, "the header %s is empty: give a key, or leave it out", hrana.KeyHeader)
+	case r.URL.RawQuery != "" && r.URL.Query().Has("key"):
+		return failure.New(failure.Invalid, "a key can't be given in the URL: use the header %s", hrana.KeyHeader)
+	}
+	return nil
 }
 
 // discardLargeBody lets a client that sends all of a request before it reads see its refusal, and not a broken

@@ -62,8 +62,12 @@ func TestAClientThatCannotSeeItsCommitFailStaysInItsTransaction(t *testing.T) {
 		c.run(balance)
 		c.run(debit)
 		must(d.DB("bank", client.Fresh).Exec(t.Context(), "UPDATE accounts SET balance = 50"))
-		c.ask(way.last, hrana.KeyHeader, way.key).want(t, 200, "SQLITE_BUSY_SNAPSHOT", stillInside)
-		c.ask(way.last, hrana.KeyHeader, way.key).want(t, 200, refused)
+		var headers []string
+		if way.key != "" {
+			headers = []string{hrana.KeyHeader, way.key}
+		}
+		c.ask(way.last, headers...).want(t, 200, "SQLITE_BUSY_SNAPSHOT", stillInside)
+		c.ask(way.last, headers...).want(t, 200, refused)
 		d.wantBalances(t, 50, 50)
 	}
 }

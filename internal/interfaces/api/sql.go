@@ -65,8 +65,11 @@ func queue(ctx context.Context, c call, t jsonapi.Transaction) (any, error) {
 // prepare returns the statements that t lists or whose script it holds, and its options.
 func prepare(c call, t jsonapi.Transaction) ([]strandline.Statement, []strandline.Option, error) {
 	opts, err := readOptions(t.Read)
-	if err != nil {
+	if err := cmp.Or(err, checkKeyGiven(c.Request)); err != nil {
 		return nil, nil, err
+	}
+	if c.URL.RawQuery != "" {
+		return nil, nil, failure.New(failure.Invalid, "this route takes no parameters in its URL: put them in the body")
 	}
 	inHeader := c.Header.Get(hrana.KeyHeader)
 	if t.Key != "" && inHeader != "" && t.Key != inHeader {
@@ -79,7 +82,12 @@ func prepare(c call, t jsonapi.Transaction) ([]strandline.Statement, []strandlin
 	switch {
 	case t.Statements != nil && (t.SQL != "" || hasArgs):
 		return nil, nil, failure.New(failure.Invalid, `give either "sql" with its arguments, or "statements"`)
+	case t.Statements == nil && t.SQL == "":
+		return nil, nil, failure.New(failure.Invalid, `give "sql" or "statements"`)
 	case t.Statements != nil:
+		if i := slices.IndexFunc(t.Statements, func(s jsonapi.Statement) bool { return s.SQL == "" }); i >= 0 { // the rest must not commit without it
+			return nil, nil, failure.New(failure.Invalid, `statement %d has no "sql"`, i+1)
+		}
 		return each(t.Statements, statementFrom), opts, nil
 	case hasArgs:
 		return []strandline.Statement{{SQL: t.SQL, Args: t.Args, Named: t.Named}}, opts, nil

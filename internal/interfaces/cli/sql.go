@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -109,7 +110,7 @@ func strandTime(ctx context.Context, s *client.Strand) time.Time {
 
 // transact runs or queues a script as one transaction, and prints the outcome.
 func (a *app) transact(ctx context.Context, s *client.Strand, name, script string, o sqlOptions) error {
-	t := client.Transaction{SQL: script, Key: keyOr(o.key)}
+	t := client.Transaction{SQL: cmp.Or(script, " "), Key: keyOr(o.key)} // to the node an empty one is a missing one
 	hint := repeatHint(name, t.Key, o.queue)
 	statements, _ := sqltext.Split(script) // the node reports whatever is wrong with it
 	undoes, keeps := rollsBack(statements)

@@ -86,7 +86,10 @@ func (t *Transaction) parse(data []byte) error {
 	if err != nil {
 		return err
 	}
-	return parseStrictly(rest, t)
+	if err = parseStrictly(rest, t); err == nil && others["key"] != nil && t.Key == "" {
+		return errors.New(`"key" is empty: give a key, or leave it out`)
+	}
+	return err
 }
 
 // maxOtherFields is more fields than a Transaction has.
