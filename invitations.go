@@ -53,7 +53,7 @@ type Invitation struct {
 
 // Invite commits a single-use invitation. The link works while the inviter is offline. Nobody can grant more than they hold.
 func (s *Strand) Invite(ctx context.Context, o InviteOptions) (Invitation, error) {
-	can, err := caps.Parse(o.Can)
+	can, err := caps.ParseInput(o.Can)
 	if err != nil {
 		return Invitation{}, err
 	}

@@ -29,7 +29,7 @@ func (s *Strand) Roles(ctx context.Context, opts ...Option) ([]Role, error) {
 // SetRole makes a role, or replaces its capabilities. In one commit, that changes what every member with the role may do,
 // and what its open invitations give. can is as for [Strand.Grant], without storage. It takes an admin.
 func (s *Strand) SetRole(ctx context.Context, role, can string) (Position, error) {
-	set, err := caps.Parse(can)
+	set, err := caps.ParseInput(can)
 	if err != nil {
 		return 0, err
 	}

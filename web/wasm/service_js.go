@@ -140,7 +140,7 @@ func (s *service) erase() error {
 }
 
 func issue(d *light.Device, c call) (any, error) {
-	can, badCaps := caps.Parse(textIn(c.args, "can"))
+	can, badCaps := caps.ParseInput(textIn(c.args, "can"))
 	page, badPage := invite.ParsePage(textIn(c.args, "page"))
 	if err := cmp.Or(badCaps, badPage); err != nil {
 		return nil, err

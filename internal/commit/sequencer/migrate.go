@@ -31,7 +31,28 @@ func (h *head) permitMigration(program []byte, holds caps.Set) (*roster.Permit, 
 		return nil, failure.New(failure.Rejected, "it follows version %d, and the strand's user_version is %d", m.Version-1, version)
 	}
 	permit, err := h.roster.PermitMigration(m, holds)
+	if err == nil && len(permit.Unheld) > 0 {
+		err = h.checkRevoked(permit.Unheld)
+	}
 	return &permit, err
+}
+
+// checkRevoked refuses a revocation that names no table, since the right that was meant would stay.
+func (h *head) checkRevoked(tables []string) error {
+	rows, err := h.writer.Query("SELECT name FROM main.sqlite_schema WHERE type IN ('table', 'view')")
+	if err != nil {
+		return err
+	}
+	exists := map[string]bool{}
+	for _, row := range rows {
+		exists[caps.Fold(column[string](row, 0))] = true
+	}
+	for _, table := range tables {
+		if !exists[table] {
+			return failure.New(failure.Invalid, "revoking a right to %.60q would do nothing, since the role has none, and there is no such table or view", table)
+		}
+	}
+	return nil
 }
 
 func (h *head) noteMigration(permit roster.Permit) error {

@@ -22,6 +22,9 @@ type Strand interface {
 func Apply(ctx context.Context, s Strand, list []Migration) (version int64, applied []string, err error) {
 	applied = []string{}
 	version, pending, err := lacking(ctx, s, list)
+	if err == nil {
+		err = checkSlips(pending)
+	}
 	for err == nil && len(pending) > 0 {
 		m := pending[0]
 		switch refusal := s.Commit(ctx, m.Program()); {

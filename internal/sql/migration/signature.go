@@ -59,6 +59,9 @@ func Sign(files []File, secret string) (signed []File, _ Key, _ error) {
 	}
 	key := ed25519.NewKeyFromSeed(seed)
 	list, err := Parse(files)
+	if err == nil {
+		err = checkSlips(list)
+	}
 	for _, m := range list {
 		signature := ids.Encoding.EncodeToString(ed25519.Sign(key, m.message()))
 		signed = append(signed, File{m.Name, signatureLine + signature + "\n" + m.SQL + "\n"})

@@ -1,6 +1,8 @@
 package roster
 
 import (
+	"slices"
+
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/sql/caps"
 	"github.com/strandline/strandline/internal/sql/migration"
@@ -37,6 +39,8 @@ type Permit struct {
 	// Program is to run with Caps.
 	Program []byte
 	Caps    caps.Set
+	// Unheld names the tables on which it revokes from a role that has no right to them. One that doesn't exist is misspelt.
+	Unheld []string
 
 	place migration.Place
 	roles map[string]caps.Set
@@ -63,9 +67,12 @@ func (r *Roster) PermitMigration(m migration.Migration, holds caps.Set) (p Permi
 		if !g.Takes.IsZero() && can.Has(caps.Write) {
 			return p, failure.New(failure.Invalid, "revoking %s would do nothing, since the role %s may write to every table: an admin must narrow it first", g.Takes, g.Role)
 		}
-		if exists || !g.Gives.IsZero() {
-			p.roles[foldRole(g.Role)] = readable(can.ChangeTables(g.Gives, g.Takes))
+		if !exists && g.Gives.IsZero() {
+			return p, failure.New(failure.Invalid, "revoking %s would do nothing, since the strand has no role %.40q: correct the name, or have an admin make that role", g.Takes, g.Role)
 		}
+		held := can.Tables()
+		p.Unheld = append(p.Unheld, slices.DeleteFunc(g.Takes.Tables(), func(table string) bool { return slices.Contains(held, table) })...)
+		p.roles[foldRole(g.Role)] = readable(can.ChangeTables(g.Gives, g.Takes))
 	}
 	return p, checkRoles(p.roles)
 }

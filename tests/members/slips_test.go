@@ -1,0 +1,39 @@
+package members_test
+
+import (
+	"testing"
+
+	"github.com/strandline/strandline"
+	"github.com/strandline/strandline/tests/internal/testkit"
+)
+
+func TestAMigrationThatWouldNotDoWhatItSaysIsRefused(t *testing.T) {
+	n := testkit.NewNetwork(t)
+	must(n.Root.SetRole(n.Ctx, "member", "insert:accounts,update:accounts,update:dropped"))
+	migrate := func(sql string) error {
+		return errOf(n.Root.Migrate(n.Ctx, []strandline.Migration{{Name: "1.sql", SQL: sql}}))
+	}
+	const down = "-- +goose Up\nCREATE TABLE t(x);\n-- +goose Down\nDROP TABLE t;"
+	for _, sql := range []string{
+		"-- strandline: revoke update:accounts from members",
+		"-- strandline: revoke update:accounts from member,treasurer",
+		"-- strandline: revoke update:acounts from member",
+		"-- strandline: revoke update:main.accounts from member",
+		`-- strandline: revoke update:"accounts" from member`,
+		"-- strandline: grant insert:notes and update:notes to member",
+		"-- migrate:up\r\nCREATE TABLE t(x);\r\n-- migrate:down\r\nDROP TABLE t;",
+		down,
+	} {
+		n.Is(migrate(sql), strandline.ErrInvalid)
+	}
+	n.Is(migrate("-- strandline: revoke update:Accounts, update:dropped, delete:Notes from Member"), nil)
+	n.Is(migrate(down), nil) // the strand has had its number
+}
+
+func TestCapabilitiesThatWouldBeMisreadAreRefused(t *testing.T) {
+	n := testkit.NewNetwork(t)
+	for _, can := range []string{",", " ", "insert:notes update:notes", `insert:"notes"`} {
+		n.Is(errOf(n.Root.Invite(n.Ctx, strandline.InviteOptions{Can: can})), strandline.ErrInvalid)
+		n.Is(errOf(n.Root.SetRole(n.Ctx, "clerk", can)), strandline.ErrInvalid)
+	}
+}
