@@ -26,3 +26,11 @@ func Disown(disk kv.Disk, strand ids.Strand, member string, logger *slog.Logger)
 	}
 	return o.putAll(marked)
 }
+
+// member returns whose the outbox's new writes are, or "" if that is not known yet.
+func (o *Outbox) member() string {
+	if o.JoinedAs == nil {
+		return ""
+	}
+	return o.JoinedAs()
+}

@@ -26,6 +26,9 @@ func (o *Outbox) awaitMissing(ctx context.Context, t ticket) (*wire.QueuedWrite,
 		return o.lookUpBare(ctx, t)
 	}
 	m := &wire.Submit{Incarnation: t.Incarnation, Ordered: w.GetOrdered(), Transactions: []*wire.Transaction{w.GetTransaction()}}
+	if w.GetFormer() {
+		m.JoinedAt = formerJoin
+	}
 	if w.GetOrdered() {
 		// The leader passes over the earlier writes of the run that it hasn't seen, so those that are still here go first.
 		earlier, err := o.awaitEarlier(ctx, t.ID)

@@ -69,6 +69,8 @@ type Options struct {
 	Roster func() *roster.Roster
 	// JoinedAs returns the member as whom the device last joined, or "". It may be nil.
 	JoinedAs func() string
+	// JoinedAt returns the position at which it did, or 0. It may be nil.
+	JoinedAt func() uint64
 	// MaySend reports whether the device has joined and is awake. Call Kick when that becomes true.
 	MaySend func() bool
 	// Removed reports whether the device has been told of its removal. It may be nil.

@@ -20,6 +20,9 @@ import (
 // Releases before 81810f18 recorded neither position. Their entries need no exemption, since no leader noted their commits.
 func (o *Outbox) unknownFrom(w *wire.QueuedWrite) uint64 {
 	known := max(w.GetQueuedAfter(), o.latestCommit)
+	if o.JoinedAt != nil { // even one that was queued during the join comes after all of an earlier membership's
+		known = max(known, o.JoinedAt())
+	}
 	if w.GetIncarnation() == o.last.Incarnation {
 		known = max(known, o.outlived)
 	}

@@ -19,7 +19,8 @@ import (
 //
 // CHECK shows that this device gave it out for this strand. Without that, "rejected" could be said of a payment that was
 // made, because its id was mistyped or taken to another device. KEY is there if the write has an idempotency key, since
-// another attempt may have committed under that. Writes that were stored before tickets had a check keep their bare ID.
+// another attempt may have committed under that. It also names the member whose key it is, since the device may
+// become another's. Writes that were stored before tickets had a check keep their bare ID.
 
 // ID names a transaction among those of its device.
 type ID struct{ Incarnation, Sequence uint64 }
@@ -68,17 +69,17 @@ func ticketOf(w *wire.QueuedWrite) string { return idOf(w).String() + w.GetTicke
 
 // tailFor works out the end of a new entry's ticket.
 func (o *Outbox) tailFor(w *wire.QueuedWrite) string {
-	key := packKey(w)
+	key := o.packKey(w)
 	return o.check(idOf(w), w.GetOrdered(), key) + key
 }
 
 // packKey returns the KEY of an entry's ticket, with its dot.
-func packKey(w *wire.QueuedWrite) string {
+func (o *Outbox) packKey(w *wire.QueuedWrite) string {
 	if w.GetTransaction().GetKey() == "" {
 		return ""
 	}
 	key := cancellationOf(w)
-	key.Sequence, key.Cancel = 0, false
+	key.Sequence, key.Cancel, key.Member = 0, false, o.member()
 	return "." + base64.RawURLEncoding.EncodeToString(wire.Marshal(key))
 }
 
@@ -92,6 +93,9 @@ func (o *Outbox) check(id ID, queued bool, key string) string {
 func (o *Outbox) standIn(t ticket) *wire.QueuedWrite {
 	w := doubtOf(t.ID, t.key)
 	w.TicketTail = t.tail
+	if w.Former = t.key.GetMember() != "" && t.key.GetMember() != o.member(); !w.Former {
+		w.Transaction.Member = ""
+	}
 	key := strings.TrimLeft(t.tail, "-0123456789abcdef")
 	switch t.tail {
 	case o.check(t.ID, false, key) + key:
