@@ -25,7 +25,7 @@ type options struct {
 
 // Fresh makes every attempt of [Strand.Update] read fresh, committed data, as [Strand.Begin] does by default.
 // That costs a round trip. It is for a function that lets what it reads escape before Update has returned.
-func Fresh() Option { return func(o *options) { o.fresh = true } }
+func Fresh() Option { return func(o *options) { o.fresh, o.Options = true, o.Careful() } }
 
 // Stale reads the local replica at once, without asking whether it is current. It works with no network.
 func Stale() Option { return func(o *options) { o.stale = true } }

@@ -29,7 +29,7 @@ func (s *Strand) Watch(ctx context.Context, query Statement, opts ...Option) ite
 			if shown != nil && sameAnswer(shown, r) && (!shown.LacksOwnWrites || r.LacksOwnWrites) {
 				return true
 			}
-			shown = r
+			shown = copyAnswer(r) // the application may change its own
 			return yield(r, nil)
 		}
 		if err := s.outlast(ctx, func(p *part) error {
@@ -171,4 +171,14 @@ func awaitChange(ctx context.Context, watcher *strand.Watcher, from inputs, outb
 
 func sameAnswer(a, b *Result) bool {
 	return a.Queued == b.Queued && slices.Equal(a.Columns, b.Columns) && reflect.DeepEqual(a.Rows, b.Rows)
+}
+
+func copyAnswer(r *Result) *Result {
+	copyValue := func(value any) any {
+		if blob, ok := value.([]byte); ok {
+			return slices.Clone(blob)
+		}
+		return value
+	}
+	return &Result{Stamp: r.Stamp, Columns: slices.Clone(r.Columns), Rows: convert(r.Rows, func(row []any) []any { return convert(row, copyValue) })}
 }

@@ -149,7 +149,7 @@ func (s *Strand) UpdateOptimistically(body Transaction) (int64, error) { return 
 // UpdateRemotely is Update on a storage device, so it doesn't wait for a replica that is far behind.
 // A later stale read may show an earlier state than body saw.
 func (s *Strand) UpdateRemotely(body Transaction) (int64, error) {
-	return s.update(body, strandline.Remote())
+	return s.update(body, strandline.Fresh(), strandline.Remote())
 }
 
 func (s *Strand) update(body Transaction, opts ...strandline.Option) (int64, error) {

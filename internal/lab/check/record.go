@@ -117,6 +117,8 @@ type Op struct {
 	// MayLapse marks a queued write that has an expiry or will be cancelled, or a key that will be withdrawn, and so may be rejected for that.
 	// It also marks an Invite that an only voter made while its clock was slow by the whole Lifetime.
 	MayLapse bool `json:"may_lapse,omitempty"`
+	// Withdraws marks an attempt that only withdraws the write's key. Its unknown outcome hides no commit, and is in no outbox.
+	Withdraws bool `json:"withdraws,omitempty"`
 	// Trespass marks a write that its device has no capability for.
 	Trespass bool `json:"trespass,omitempty"`
 	// Unstamped marks a request through database/sql, which gives a commit no position.
@@ -155,8 +157,11 @@ func (o *Op) succeeded() bool { return o.Code == "" }
 
 // undecided reports whether the reply leaves it open that the request had effect.
 func (o *Op) undecided() bool {
-	return o.Code == NoReply || o.Code == TimedOut || o.Code == failure.UnknownOutcome || o.Code == failure.Internal
+	return o.Code == NoReply || o.Code == TimedOut || o.inDoubt() || o.Code == failure.Internal
 }
+
+// inDoubt reports whether the reply says that the write may have committed.
+func (o *Op) inDoubt() bool { return o.Code == failure.UnknownOutcome && !o.Withdraws }
 
 // Effect is what a fault means for the promises.
 type Effect string

@@ -134,7 +134,7 @@ func (c *checker) checkOutboxes() {
 	for _, w := range c.writes {
 		for _, op := range w.attempts {
 			accepted := op.Kind == Queue && op.succeeded()
-			if accepted || op.Code == failure.UnknownOutcome {
+			if accepted || op.inDoubt() {
 				c.checkSettled(op, w.verdictsOf(op))
 			}
 			if accepted && w.seq > 0 && op == w.first() {

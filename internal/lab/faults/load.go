@@ -187,6 +187,7 @@ func (u *user) withdraw() check.Op {
 	withdrawing.Go(func() {
 		time.Sleep(delay)
 		u.request(u.node, op, func(ctx context.Context, op *check.Op) (err error) {
+			op.Withdraws = true
 			op.Position, err = u.node.strand.Withdraw(ctx, key)
 			return err
 		})

@@ -107,6 +107,11 @@ func (t *Tx) finishRemote(ctx context.Context, commit bool) (Receipt, error) {
 		return Receipt{Index: r.needs}, err
 	}
 	if !commit || r.readOnly || !r.Wrote() && !r.Waiting() {
+		if commit && r.Err() == nil && t.Stamp().Position == 0 { // only a statement gives it a snapshot
+			if _, err := r.run(ctx, []programs.Statement{{SQL: "SELECT 1"}}, false); err != nil {
+				return Receipt{Index: r.needs}, err
+			}
+		}
 		return Receipt{Position: t.Stamp().Position, Index: r.needs}, nil
 	}
 	t.askEffects()

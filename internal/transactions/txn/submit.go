@@ -31,6 +31,7 @@ type Request struct {
 	// Key, if set, makes every request of this member with the same key one transaction.
 	Key string
 	// Harmless says that it needn't be known whether it ran, so a doubt is no_quorum and stays out of the outbox.
+	// A withdrawal may have taken its key, so its doubt is still unknown_outcome.
 	Harmless bool
 }
 
@@ -101,6 +102,7 @@ func (d Dormant) Resume(strand *member.Strand, own OwnWrites) (_ *Submitter, err
 		Applied: s.Held().Position, Sending: func() { s.own.Expect() }, Settled: s.settled, MayHaveLost: own.MayHaveLost,
 		Committed:  func(a courier.Answer) { s.own.AcknowledgeLate(s.indexOf(a)) },
 		Roster:     s.KnownRoster,
+		JoinedAt:   func() uint64 { return s.Membership().GetJoinedAt() },
 		JoinedAs:   func() string { return s.Membership().GetMember() },
 		Known:      s.knownPosition,
 		StrandTime: s.Courier.LeaderTime,
@@ -129,7 +131,9 @@ func (s *Submitter) Submit(ctx context.Context, r Request) (Receipt, error) {
 		s.Device.Counts.Observe(err, 0)
 		return Receipt{}, r.unasked(err)
 	}
-	return s.request(ctx, r, func(ctx context.Context) (Receipt, error) { return s.Send(ctx, tx, !r.Harmless) })
+	settle := !r.Harmless
+	r.Harmless = r.Harmless && r.Key == ""
+	return s.request(ctx, r, func(ctx context.Context) (Receipt, error) { return s.Send(ctx, tx, settle) })
 }
 
 // unasked words an error that is no verdict on the request's key.
