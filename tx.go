@@ -209,7 +209,8 @@ func (t *Tx) Describe(text string) (Description, error) {
 func (t *Tx) Err() error { return t.inner.Err() }
 
 // Commit ends a transaction from [Strand.Begin], whatever it returns. After [ErrConflict], begin again at once.
-// A transaction that wrote nothing returns its snapshot's position without using the network, unless it is [Optimistic].
+// A transaction that wrote nothing returns its snapshot's position without using the network, unless it is [Optimistic],
+// or is on a storage device and has run nothing.
 func (t *Tx) Commit(ctx context.Context) (Position, error) {
 	reply, err := t.CommitWith(ctx, nil)
 	if err != nil {

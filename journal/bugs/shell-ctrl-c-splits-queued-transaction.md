@@ -6,7 +6,7 @@ A model found this, in the part `connectors`.
 
 **Cause.** A queued transaction exists only as the lines typed so far, and Ctrl-C dropped them all without a word.
 
-**Fix.** If the finished statements leave a transaction open, they stay, the shell says so, and the prompt has its `*`. That also covers a `BEGIN` on the line of an unfinished statement, in any mode. Any other finished statements that are dropped are named.
+**Fix.** If the finished statements leave a transaction open, they stay, and the shell says so. That also covers a `BEGIN` on the line of an unfinished statement, in any mode. Any other finished statements that are dropped are named.
 
 **Cost.** None.
 

@@ -108,7 +108,7 @@ func (s *shell) keepHistory(editor *liner.State, path string) (save func()) {
 func (s *shell) read(editor *liner.State) (string, error) {
 	s.lines = nil
 	for {
-		line, err := editor.Prompt(s.prompt(len(s.lines) > 0 && !sqltext.Complete(strings.Join(s.lines, "\n"))))
+		line, err := editor.Prompt(s.prompt(len(s.lines) > 0))
 		if errors.Is(err, liner.ErrPromptAborted) {
 			s.dropUnfinished()
 			continue
@@ -192,8 +192,7 @@ func remember(editor *liner.State, lines []string) {
 
 func (s *shell) prompt(continuing bool) string {
 	mode := when(s.options.stale || s.options.withQueued, " stale") + when(s.options.remote, " remote") + when(s.options.queue, " queue")
-	_, open := finished(strings.Join(s.lines, "\n"))
-	prompt := screen.Safe(s.name) + mode + when(open || s.tx != nil || s.unbegun != nil, "*")
+	prompt := screen.Safe(s.name) + mode + when(s.tx != nil || s.unbegun != nil, "*")
 	if continuing {
 		return fmt.Sprintf("%*s> ", len([]rune(prompt)), "...")
 	}

@@ -23,8 +23,8 @@ func TestCtrlCKeepsTheStartOfATransaction(t *testing.T) {
 		{[]string{"DELETE FROM t"}, nil},
 	} {
 		s.lines = c.typed
-		if s.dropUnfinished(); !slices.Equal(s.lines, c.kept) || strings.Contains(s.prompt(false), "*") != (c.kept != nil) {
-			t.Errorf("%q leaves %q, at the prompt %q", c.typed, s.lines, s.prompt(false))
+		if s.dropUnfinished(); !slices.Equal(s.lines, c.kept) {
+			t.Errorf("%q leaves %q", c.typed, s.lines)
 		}
 	}
 }
