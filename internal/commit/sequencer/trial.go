@@ -10,12 +10,15 @@ import (
 
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/disk/pages"
 	"github.com/strandline/strandline/internal/disk/store"
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/replication/quota"
+	"github.com/strandline/strandline/internal/sql/caps"
 	"github.com/strandline/strandline/internal/sql/engine"
 	"github.com/strandline/strandline/internal/sql/programs"
+	"github.com/strandline/strandline/internal/trust/roster"
 )
 
 // A program that is slow or large goes on trial: it runs beside the sequencer, on the committed state, while only its
@@ -51,12 +54,20 @@ type trial struct {
 	adds uint32
 	// want is the room that the voters were asked to keep for it.
 	want quota.Want
+	// held is what its device was allowed when its turn came.
+	held caps.Set
 	// seed gives the second run the same random bytes, which may have been staged.
 	seed  [32]byte
 	stage *stage
 	// indexes, unless nil, keeps what the trial has built, on the snapshot that it ran on.
 	indexes  *engine.IndexBuild
 	snapshot *store.Snapshot
+}
+
+// mayNowBeAllowed reports whether a trial was refused on capabilities that have changed in the state on which it ran.
+func (t *trial) mayNowBeAllowed(refusal error, r *roster.Roster, from ids.Device) bool {
+	_, held, _ := r.Authority(from) // a removed device has none
+	return errors.Is(refusal, failure.Forbidden) && held != t.held
 }
 
 // company knows whether more than one device is writing, and whether the way to the voters is fast.
@@ -97,6 +108,7 @@ func (h *head) runFirst(j *job, env programs.Env) (*wire.Verdict, error) {
 		}
 	}
 	j.tried = &trial{seed: env.Seed}
+	_, j.tried.held, _ = h.roster.Authority(j.from) // it has just been admitted
 	if err := h.beginIndexBuild(j); err != nil {
 		return nil, err
 	}
@@ -134,13 +146,14 @@ func (s *Sequencer) try(ctx context.Context, j *job, env programs.Env, inline in
 	defer committed.Release()
 	result := j.tried
 	env.Position, result.position = committed.Position, committed.Position
+	env.Now = task.Later(env.Now, s.Time()) // or rows that were committed during the wait would be from its future
 	changes, outcome := s.preview(ctx, committed.Base(), env, j)
 	if outcome.Err != nil && ctx.Err() != nil {
 		return false
 	}
 	if failure.IsShortage(outcome.Err) {
 		result.shortage = outcome.Err
-	} else if isVerdict(outcome.Err) {
+	} else if isVerdict(outcome.Err) && !result.mayNowBeAllowed(outcome.Err, committed.Roster, j.from) {
 		result.failure, result.results = outcome.Err, outcome.Results
 	}
 	if !outcome.Wrote {
