@@ -209,7 +209,7 @@ func (d *Donor) forget(chosen func(visitor, *visit) bool) {
 }
 
 // pinFor returns a pin on head, or on a slightly older state if the strand has many pins. It returns nil at the limit.
-func (d *Donor) pinFor(strand ids.Strand, head *store.Snapshot, atLeast uint64, now time.Time) *pin {
+func (d *Donor) pinFor(strand ids.Strand, head *store.Snapshot, suits func(*store.Snapshot) bool, now time.Time) *pin {
 	pins := d.pins[strand]
 	if len(pins) > 0 {
 		newest := pins[len(pins)-1]
@@ -218,7 +218,7 @@ func (d *Donor) pinFor(strand ids.Strand, head *store.Snapshot, atLeast uint64, 
 			newest.since = now // it has kept nothing alive so far
 			return newest
 		}
-		if len(pins) >= sharePinsFrom && age < sharePinsFor && newest.snapshot.Mark().Index >= atLeast && !newest.snapshot.Expired() {
+		if len(pins) >= sharePinsFrom && age < sharePinsFor && suits(newest.snapshot) && !newest.snapshot.Expired() {
 			return newest
 		}
 	}

@@ -33,6 +33,8 @@ var (
 type Holdings struct {
 	// Head returns the latest snapshot, which Serve releases, or nil if the replica has none fit to give.
 	Head func() *store.Snapshot
+	// Since is the position at which the receiver joined. An earlier state may have rows that it must not see.
+	Since uint64
 	// Log may be nil.
 	Log Log
 	// Peers, which may be nil, picks a few up-to-date devices that the receiver might ask instead.
@@ -94,15 +96,21 @@ func refuse(reason catchuppb.Refusal_Reason) *catchuppb.Reply {
 type job struct {
 	request  *catchuppb.Request
 	log      Log
+	since    uint64
 	claim    claim
 	visit    *visit
 	snapshot *store.Snapshot // retained
 	tail     *tail
 }
 
+// suits reports whether a state is new enough to be offered.
+func (j *job) suits(s *store.Snapshot) bool {
+	return s.Mark().Index >= j.request.GetOpen().GetAtLeast() && s.Mark().Position >= j.since
+}
+
 func (d *Donor) serve(ctx context.Context, who visitor, h Holdings, r *catchuppb.Request) (reply *catchuppb.Reply, err error) {
 	weight := len(r.GetGet().GetPages()) + logWeight(uint64(r.GetTail().GetLength()))
-	j := &job{request: r, log: h.Log, claim: claim{weight, r.GetRemaining(), h.Pressing}}
+	j := &job{request: r, log: h.Log, since: h.Since, claim: claim{weight, r.GetRemaining(), h.Pressing}}
 	if refusal := d.receive(who, h, j); refusal != nil {
 		return j.refer(refusal, h), nil
 	}
@@ -150,7 +158,7 @@ func (d *Donor) receive(who visitor, h Holdings, j *job) (refusal *catchuppb.Rep
 	if head != nil {
 		defer head.Release()
 	}
-	if head == nil || head.Mark().Index < max(r.GetOpen().GetAtLeast(), r.GetTail().GetAfter()) {
+	if head == nil || !j.suits(head) || head.Mark().Index < r.GetTail().GetAfter() {
 		return refuse(catchuppb.Refusal_BEHIND)
 	}
 	if open := r.GetOpen(); open.GetHelped() {
@@ -207,11 +215,11 @@ func (d *Donor) admit(who visitor, head *store.Snapshot, j *job) (refusal *catch
 	}
 	switch {
 	case r.GetOpen() != nil:
-		if v.tail = nil; !v.holds(r.GetOpen().GetResume()) || r.GetOpen().GetResume().GetIndex() < r.GetOpen().GetAtLeast() {
+		if v.tail = nil; !v.holds(r.GetOpen().GetResume()) || !j.suits(v.pin.snapshot) {
 			v.pin = nil
 		}
 		if admitted && v.pin == nil {
-			v.pin = d.pinFor(who.strand, head, r.GetOpen().GetAtLeast(), now)
+			v.pin = d.pinFor(who.strand, head, j.suits, now)
 		}
 		admitted = admitted && v.pin != nil
 	case r.GetTail() != nil && admitted && (v.tail == nil || v.tail.after != r.GetTail().GetAfter()):

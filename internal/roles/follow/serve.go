@@ -12,6 +12,7 @@ import (
 	"github.com/strandline/strandline/internal/replication/catchup"
 	"github.com/strandline/strandline/internal/replication/feed"
 	"github.com/strandline/strandline/internal/state/local"
+	"github.com/strandline/strandline/internal/trust/roster"
 )
 
 // ServePages answers a member that is copying the strand from this device. source knows whom else it might ask.
@@ -19,6 +20,10 @@ func ServePages(ctx context.Context, s *local.Strand, source *feed.Source, to id
 	state := s.Replica.State()
 	if err := state.Roster.MayGetPages(to, s.Device.Network.Level); err != nil {
 		return nil, err
+	}
+	var receiver roster.Device
+	if state.Roster != nil {
+		receiver = state.Roster.Devices[to]
 	}
 	body, err := s.Device.Donor.Serve(ctx, to, s.ID, catchup.Holdings{
 		Head: func() *store.Snapshot {
@@ -28,7 +33,8 @@ func ServePages(ctx context.Context, s *local.Strand, source *feed.Source, to id
 		Log:        feed.Backlog{Replica: s.Replica, From: state.LogFrom(to)},
 		Peers:      func() []ids.Device { return source.Refer(fellows(s.Replica.State().Roster, to)) },
 		Backlogged: func() bool { return s.Device.Network.Unsent(to, link.Bulk) > 0 },
-		Pressing:   state.Roster != nil && state.Roster.Devices[to].Storage,
+		Pressing:   receiver.Storage,
+		Since:      receiver.Since,
 	}, call.GetPages())
 	if err != nil {
 		return nil, err
