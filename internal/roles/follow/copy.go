@@ -188,8 +188,7 @@ func (c catchingUp) Installed() error {
 	if s.Membership().GetLink() == "" {
 		return nil
 	}
-	// A first copy can't be older than anything that this device has shown.
-	return s.Remember(func(m *wire.Membership) { m.Link, m.VerifiedDisk = "", s.Device.Witness.Disk() })
+	return s.Remember(func(m *wire.Membership) { m.Link = "" })
 }
 
 // lowestAcceptable is the least index that keeps this device's positions from moving backwards.

@@ -51,7 +51,11 @@ func (s keeper) Vouch(index uint64) (history uint64, checksum *uint64) {
 }
 
 // Amend records when the folder turned out to be a copy, so that the user is warned of queued writes that it may lack.
+// With a redemption it saves its index. A first copy that reaches that is no older than anything that this disk has shown.
 func (s keeper) Amend(before, next *wire.Membership) {
+	if before.GetJoinedAt() == 0 && next.GetJoinedAt() != 0 && next.GetLink() != "" && !next.GetNoCopy() {
+		next.Acknowledged, next.VerifiedDisk = s.Own.Acknowledged(), s.Device.Witness.Disk()
+	}
 	next.SavedDisk = 0
 	if next.GetNoCopy() {
 		next.SavedDisk = s.Device.Witness.Disk()

@@ -137,8 +137,9 @@ func (r *Reader) Stale(ctx context.Context, wait time.Duration) (*Reading, error
 	if r.KeepsNoCopy() {
 		return nil, r.errNoCopy()
 	}
-	if r.MayHaveGoneBack() {
-		return nil, failure.New(failure.CatchingUp, "this device's data was restored or copied, and it has not reached the strand's storage members since")
+	doubted := r.MayHaveGoneBack()
+	if doubted && r.Replica.State().Roster != nil {
+		return nil, errMayHaveGoneBack
 	}
 	r.feed.Need(0)
 	if !r.Removed() {
@@ -150,13 +151,20 @@ func (r *Reader) Stale(ctx context.Context, wait time.Duration) (*Reading, error
 			r.WaitBriefly(ctx, wait, own)
 		}
 	}
-	return r.reading(ctx, r.Device.Self, txn.Stale)
+	shown, err := r.reading(ctx, r.Device.Self, txn.Stale)
+	if err == nil && doubted { // its first copy has arrived meanwhile
+		shown.Release()
+		return nil, errMayHaveGoneBack
+	}
+	return shown, err
 }
 
-// MayHaveGoneBack reports whether the replica may be older than what the device has shown.
+var errMayHaveGoneBack = failure.New(failure.CatchingUp, "this device's data was restored or copied, and it has not reached the strand's storage members since")
+
+// MayHaveGoneBack reports whether the replica, or the one that is being copied, may be older than what the device has shown.
 // A device that has been removed can never catch up, so what it holds is all that it will ever have to show.
 func (r *Reader) MayHaveGoneBack() bool {
-	if r.Verified() || r.Removed() || r.Replica.State().Roster == nil {
+	if r.Verified() || r.Removed() {
 		return false
 	}
 	// Late news of a rollback before this run says nothing against a replica that has caught up since.
