@@ -100,7 +100,31 @@ func (c *conn) addColumn(p *prepared, args []byte) error {
 	if err := cmp.Or(c.resolveColumn(p.Object, p.sql), c.checkAddedDefault(p.Object)); err != nil {
 		return err
 	}
+	if hasWord(p.sql, "as") {
+		if err := verifyGenerated(c.screenedQuery, p.Object, func(name string) bool { return mentions(p.sql, name) }); err != nil {
+			return err
+		}
+	}
 	return verifyChecks(c.screenedQuery, p.Object, checksIn(p.sql, func(check) bool { return true }))
+}
+
+// verifyGenerated computes a table's wanted virtual columns for every row. SQLite adds one without doing so, and a row
+// for which that fails can then be neither checked nor restored.
+func verifyGenerated(query queryFunc, table string, wanted func(column string) bool) error {
+	const name, hidden, virtual = 1, 6, int64(2)
+	columns, err := query("PRAGMA table_xinfo(" + sqlite3.Quote(table) + ")")
+	for _, column := range columns {
+		if column[hidden] != virtual || !wanted(caps.Fold(text(column[name]))) {
+			continue
+		}
+		_, err := query("SELECT count(" + sqlite3.QuoteIdentifier(text(column[name])) + ") FROM " + sqlite3.QuoteIdentifier(table) + " NOT INDEXED")
+		if errors.Is(err, failure.SQL) && failure.From(err).SQLite == int(sqlite3.ERROR) { // and not damage
+			return failure.New(failure.Rejected, "the column %s can't be computed for a row of %s (%v): correct the row or the expression", column[name], table, err)
+		} else if err != nil {
+			return err
+		}
+	}
+	return err
 }
 
 // resolveColumn compiles the expressions in a column's new definition. SQLite reads them only as part of a stored schema,

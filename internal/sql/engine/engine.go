@@ -30,7 +30,7 @@ type Base struct {
 type Budget struct {
 	// Time bounds the processor time that the program uses. Waiting for a core or a disk doesn't count, nor does a pause.
 	Time time.Duration
-	// SchemaTime replaces Time, if it is longer, once a permitted schema change starts.
+	// SchemaTime replaces Time, if it is longer, for a program with a permitted schema change.
 	SchemaTime time.Duration
 	// Elapsed bounds the time that passes, in place of Time. Running out of it says nothing about the program.
 	Elapsed time.Duration

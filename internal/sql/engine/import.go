@@ -304,6 +304,9 @@ func (f *plainFile) becomeStrand(exported bool) error {
 		return err
 	}
 	problems, err := f.query(`PRAGMA integrity_check(1)`)
+	if err != nil {
+		problems, err = f.checkTableByTable(err, exported)
+	}
 	if err == nil && text(problems[0][0]) != "ok" {
 		// Functions such as round() differ between versions of SQLite.
 		problems, err = f.recheckAfter(`REINDEX EXPRESSIONS; REINDEX decimal;`+f.partialRebuilds(), problems)
@@ -329,6 +332,27 @@ func (f *plainFile) becomeStrand(exported bool) error {
 		}
 	}
 	return errors.Join(err, f.checkValueSizes(), checkSystemReferences(f.query))
+}
+
+// checkTableByTable follows a check of the whole file that has failed, perhaps on a row whose generated column can't be
+// computed. Earlier releases let a strand add such a column, so in an export that table goes unchecked.
+func (f *plainFile) checkTableByTable(cause error, exported bool) (problems [][]any, _ error) {
+	tables, _ := f.query(`SELECT name FROM sqlite_schema WHERE type = 'table'`) // then the cause stands
+	problems = [][]any{{"ok"}}
+	for _, table := range tables {
+		err := verifyGenerated(f.query, text(table[0]), func(string) bool { return true })
+		if exported && errors.Is(err, failure.Rejected) {
+			cause = nil
+			continue
+		}
+		if err == nil {
+			problems, err = f.query(pragmaOn("integrity_check", text(table[0])))
+		}
+		if err != nil || problems[0][0] != "ok" {
+			return problems, err
+		}
+	}
+	return problems, cause
 }
 
 // partialRebuilds returns a script that rebuilds each partial index, whose condition SQLite doesn't count as an expression.

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/sql/caps"
 	"github.com/strandline/strandline/internal/sql/programs"
 	"github.com/strandline/strandline/internal/sql/sqltext"
 )
@@ -31,6 +32,9 @@ func (c *conn) runProgram(ctx context.Context, env programs.Env, program []byte,
 	err := c.guardWithin(ctx, budget, func() (err error) {
 		if err = c.begin(r.ApplyTo(env), readOnly, budget); err != nil {
 			return asFault(err)
+		}
+		if budget.Elapsed == 0 && budget.SchemaTime > 0 && !readOnly && env.Caps.Has(caps.Schema) && changesSchema(program) {
+			c.watchdog.extend(budget.SchemaTime) // also for what comes before its first definition
 		}
 		c.world.own = env.Position + 1 // whatever snapshot the device had
 		if q != nil {

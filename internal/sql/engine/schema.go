@@ -9,6 +9,7 @@ import (
 	"github.com/ncruces/go-sqlite3"
 
 	"github.com/strandline/strandline/internal/sql/caps"
+	"github.com/strandline/strandline/internal/sql/programs"
 	"github.com/strandline/strandline/internal/sql/sqltext"
 )
 
@@ -18,6 +19,21 @@ func (c *conn) startSchemaWork() {
 	c.spoiled, c.schemaChanged, c.redefines = true, true, true
 	c.checkForeignKeys = c.checkForeignKeys || c.foreignKeysOff
 	c.watchdog.extend(c.budget.SchemaTime)
+}
+
+// changesSchema reports whether any of a program's statements is a change to the strand's schema or to a setting.
+func changesSchema(program []byte) bool {
+	var r programs.Reader
+	defer r.Release()
+	if r.Open(program) != nil {
+		return false
+	}
+	for step, more := r.Next(); more; step, more = r.Next() {
+		if s := sqltext.ShapeOf(string(step.SQL)); s.Class == sqltext.ClassSchema && !s.Temporary {
+			return true
+		}
+	}
+	return false
 }
 
 // applyPragma carries out the pragmas that SQLite isn't given.
