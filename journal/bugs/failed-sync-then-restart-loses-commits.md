@@ -20,6 +20,8 @@ A model found this, in the part `disk`.
 
 **Tried and dropped.** The first fix synced each file and dropped it from the cache before reading it, so that a start would see what a power cut leaves. That needs no room, and passed on the simulated disk. On real ext4 the dropped blocks then gave `EIO` until the next mount, so all three voters took their logs for damaged and none would vote. The same happens if the kernel drops those pages by itself before the restart. That loses nothing, and a reboot in place of the restart avoids it.
 
+Keeping a root's doubt at first made `TestPowerCutAtEveryWrite` fail now and then: one refused write at the open left the doubt to the next operation. The open now repeats each step before it gives up.
+
 **Cost.** One repeated write at a start after a kill or a failure. A strand's first checkpoint after it opens writes one more page.
 
 **Test.** `TestWhatARestartFindsAfterAFailedSyncIsDurable` fails each sync in turn. The others are `TestNoPromiseRestsOnAWriteThatARestartCouldNotRepeat`, `TestACopyWhoseSyncFailedIsMadeDurableByTheNextStart` and `TestARootsCopyThatNeverReachedTheDiskIsNotReliedOn`. Their disk, `pagecache`, behaves as Linux does. The simulator's machines now have it too, with the fault `failing syncs`.

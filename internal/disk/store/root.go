@@ -78,22 +78,36 @@ func (r *root) commit(s state) error {
 
 // settle ends any doubt by writing the good root again and erasing the other. The two are made equal only once that is
 // durable, because load takes equal roots to be beyond doubt.
-func (r *root) settle() error {
+func (r *root) settle() error { return r.settleWithin(1) }
+
+// settleWithin gives each of its two steps so many tries.
+func (r *root) settleWithin(tries int) error {
 	if !r.inDoubt {
 		return nil
 	}
-	good, err := r.rewriteGood()
-	if err != nil {
-		return err
+	var good *pages.Page
+	err := tryUpTo(tries, func() (err error) {
+		if good, err = r.rewriteGood(); err != nil {
+			return err
+		}
+		return r.file.sync()
+	})
+	if err == nil {
+		err = tryUpTo(tries, func() error { return r.writeDurably(1-r.good, &erased) })
 	}
-	if err := r.file.sync(); err != nil {
-		return err
+	if err == nil {
+		r.mirror(good)
 	}
-	if err := r.writeDurably(1-r.good, &erased); err != nil {
-		return err
+	return err
+}
+
+func tryUpTo(tries int, write func() error) (err error) {
+	for range tries {
+		if err = write(); err == nil {
+			break
+		}
 	}
-	r.mirror(good)
-	return nil
+	return err
 }
 
 // rewriteGood has the next sync write the good root, even if an earlier one failed to.
@@ -196,14 +210,12 @@ func (r *root) newest() (*pages.Page, error) {
 // confirm makes the good root durable before anyone sees it: the process may have died between writing and syncing it.
 // A full disk that refuses to have it written again can still sync it, once it has reported any earlier failure.
 // That is enough for readers. The doubt stays, since the earlier process may have been the one to hear of a failure.
-func (r *root) confirm() (err error) {
-	r.inDoubt = true
-	for range 10 {
-		if err = r.settle(); err == nil || r.file.sync() == nil {
-			return nil
-		}
+func (r *root) confirm() error {
+	const tries = 16
+	if r.inDoubt = true; r.settleWithin(tries) == nil {
+		return nil
 	}
-	return err
+	return tryUpTo(tries, r.file.sync)
 }
 
 func (s state) encode() *storepb.Manifest {
