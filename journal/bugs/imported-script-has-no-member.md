@@ -8,8 +8,10 @@ A model found this, in the part `sql`.
 
 **Fix.** Those three functions fail there, and say to run the statement afterwards. Passing the founder in was the other way. But its id follows from the strand's, which is made only once the import has succeeded, and a restore's position isn't known until it commits.
 
-A refusal alone would have stopped dumps whose `CHECK` asks who writes. The manual already excuses imported rows from such checks, so a statement that fails for asking is tried again without checks, and all other checks are run on the finished file. Dumps of the manual's own first table used to be refused, and now import.
+A refusal alone would have stopped dumps with a `CHECK (payee != strand_member())`. So a stored check still gets the old answer, which like a founder's id is none of those in the file. The authorizer tells the two apart, as it hears of every call but those.
 
-**Cost.** A script that stored or compared those empty values must move the statement. Rows under such a check are run twice.
+The first fix ran such a statement again with checks off. A tester showed that the second run saw the first one's `changes()` and row id, and that `OR IGNORE` then kept rows which it should have skipped.
 
-**Test.** `TestAnImportedScriptStoresNoIDOfNobody` and `TestADumpsRowsNeedNotPassChecksThatAskWhoWrites`.
+**Cost.** A script that stored or compared those empty values must move the statement.
+
+**Test.** `TestAnImportedScriptStoresNoIDOfNobody` and `TestAnImportedScriptRunsChecksThatAskWhoWrites`.

@@ -6,9 +6,9 @@ A model found this, in the part `sql`.
 
 **Cause.** They are hidden by a common table expression of the same name. That has no row id, so any query with the word was left as it was.
 
-**Fix.** For such a query the stand-in has the row id as a column, and a plain `SELECT *` on it is spelled out, so that it shows no more than before.
+**Fix.** If such a query reads the schema table alone, the stand-in has the row id as a column, and each `*` is spelled out, so that it shows no more than before.
 
-A query that has both a row id and another star, such as `m.*` or one over a join, still reads the real table. Spelling those out would need a resolver of names.
+A join or a nested query that names a row id still reads the real table. The first fix gave those the column too, and a tester showed that it clashed with a table's own `oid`. Telling them apart would need a resolver of names.
 
 **Cost.** None.
 

@@ -39,17 +39,16 @@ func withoutSystemTables(sql string, s *sqltext.Shape) string {
 	if catalogs == nil {
 		return ""
 	}
-	wantsRowID := mentions(sql, "rowid", "_rowid_", "oid")
+	// The stand-in can't hide a column, so in a join its row id would clash with others' columns.
+	wantsRowID := mentions(sql, "rowid", "_rowid_", "oid") && readsSchemaAlone(sql)
 	if wantsRowID {
-		if spelled, ok := withoutStars(sql); ok {
-			sql = spelled
-		} else if wantsRowID = false; hasWord(sql, "rowid", "_rowid_", "oid") {
-			return "" // only the real table can hide a column from a star
-		}
+		sql = withoutStars(sql)
+	} else if hasWord(sql, "rowid", "_rowid_", "oid") {
+		return ""
 	}
 	for i, name := range catalogs {
 		columns := "*"
-		if wantsRowID && isInternal(name) {
+		if wantsRowID {
 			columns += ", rowid AS rowid, rowid AS _rowid_, rowid AS oid"
 		}
 		catalogs[i] = name + " AS NOT MATERIALIZED (SELECT " + columns + " FROM main." + name + " WHERE " + ownCatalogs[name] + " NOT GLOB '" + sqltext.SystemPrefix + "*')"
@@ -62,24 +61,33 @@ func withoutSystemTables(sql string, s *sqltext.Shape) string {
 	return "WITH " + strings.Join(catalogs, ", ") + joint + sql[start.End:]
 }
 
-// withoutStars spells out each * that selects the schema table's columns. It reports false if one may stand for others.
-func withoutStars(sql string) (spelled string, ok bool) {
+// readsSchemaAlone reports whether a query has one FROM, with nothing in it but the schema table.
+func readsSchemaAlone(sql string) bool {
+	l := sqltext.Lexer{Text: sql}
+	for t := l.Next(); !t.Is("from") && t.Kind != sqltext.TokenEnd; t = l.Next() {
+		continue
+	}
+	if ownCatalogs[l.Next().Name()] != "tbl_name" || hasWord(sql[l.End:], "from") {
+		return false
+	}
+	ends := func(t sqltext.Token) bool {
+		return t.Kind == sqltext.TokenEnd || slices.ContainsFunc([]string{"where", "group", "order", "limit", ")", ";"}, t.Is)
+	}
+	l.Accept("as")
+	alias := l.Next()
+	return ends(alias) || ends(l.Next())
+}
+
+// withoutStars spells out each * that selects the columns of such a query.
+func withoutStars(sql string) (spelled string) {
 	l, copied := sqltext.Lexer{Text: sql}, 0
 	var last sqltext.Token
 	for t := l.Next(); t.Kind != sqltext.TokenEnd; last, t = t, l.Next() {
-		if !t.Is("*") || !slices.ContainsFunc([]string{"select", "distinct", "all", ",", "."}, last.Is) {
-			continue
+		if t.Is("*") && slices.ContainsFunc([]string{"select", "distinct", "all", ",", "."}, last.Is) {
+			spelled, copied = spelled+sql[copied:l.Start]+" type, name, tbl_name, rootpage, sql ", l.End
 		}
-		ahead := l
-		if last.Is(".") || !ahead.Accept("from") || ownCatalogs[ahead.Next().Name()] != "tbl_name" {
-			return "", false
-		}
-		if next := ahead.Next(); next.Kind != sqltext.TokenEnd && !slices.ContainsFunc([]string{"where", "group", "order", "limit", ")", ";"}, next.Is) {
-			return "", false
-		}
-		spelled, copied = spelled+sql[copied:l.Start]+" type, name, tbl_name, rootpage, sql ", l.End
 	}
-	return spelled + sql[copied:], true
+	return spelled + sql[copied:]
 }
 
 // screenPrivateNames backs up the authorizer, which isn't told of a table that is only joined with USING.

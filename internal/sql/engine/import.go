@@ -16,6 +16,7 @@ import (
 	"github.com/ncruces/go-sqlite3"
 
 	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/disk/pages"
 	"github.com/strandline/strandline/internal/sql/sqltext"
 )
@@ -221,6 +222,7 @@ func (f *plainFile) runScript(script io.Reader) error {
 }
 
 func (f *plainFile) runStatement(sql string) error {
+	f.callsStrand = false
 	switch {
 	case strings.IndexByte(sql, 0) >= 0 || !utf8.ValidString(sql):
 		return errors.New("it is neither a SQLite database nor SQL in UTF-8")
@@ -229,19 +231,25 @@ func (f *plainFile) runStatement(sql string) error {
 	case sqltext.HasPrefix(sql, "drop"):
 		return f.runDrop(sql)
 	}
-	f.askedStrand = false
-	if err := f.exec(sql); err == nil || !f.askedStrand {
-		return err
-	}
-	// It may have been only a check that asked. Such a check doesn't bind imported rows, and the others are run afterwards.
-	return cmp.Or(f.exec(`PRAGMA ignore_check_constraints=ON`), f.exec(sql), f.exec(`PRAGMA ignore_check_constraints=OFF`))
+	return f.exec(sql)
 }
 
-// withholdStrand has the functions fail whose answers a script can't be given, since it runs before its commit has a member or a place.
+// strandFunctions have no answer in a script, which runs before its commit has a member or a place. Only a CHECK is given
+// one, since it stores nothing: that of a stranger to every id in the file.
+var strandFunctions = map[string]func(sqlite3.Context){
+	"strand_member":   func(ctx sqlite3.Context) { ctx.ResultText("") },
+	"strand_device":   func(ctx sqlite3.Context) { ctx.ResultText(ids.Device{}.String()) },
+	"strand_position": func(ctx sqlite3.Context) { ctx.ResultInt(0) },
+}
+
+// withholdStrand has those fail in a statement that calls them outside its checks.
 func (f *plainFile) withholdStrand() (err error) {
-	for _, name := range []string{"strand_member", "strand_device", "strand_position"} {
+	for name, answer := range strandFunctions {
 		err = errors.Join(err, f.db.CreateFunction(name, 0, sqlite3.INNOCUOUS, func(ctx sqlite3.Context, _ ...sqlite3.Value) {
-			f.askedStrand = true
+			if !f.callsStrand {
+				answer(ctx)
+				return
+			}
 			f.world.fail(ctx, failure.New(failure.SQL, "%s() has no value in a script that is imported: run this statement in the strand afterwards", name))
 		}))
 	}
@@ -267,6 +275,8 @@ func splitWholeStatements(data []byte, atEOF bool) (advance int, chunk []byte, e
 // authorizeScript keeps a script inside its own file, and ignores its wishes about that file's layout.
 func (f *plainFile) authorizeScript(action sqlite3.AuthorizerActionCode, name, value, _, _ string) sqlite3.AuthorizerReturnCode {
 	switch action {
+	case sqlite3.AUTH_FUNCTION: // in the statement, a trigger, a view or a default, but not in a stored CHECK
+		f.callsStrand = f.callsStrand || strandFunctions[strings.ToLower(value)] != nil
 	case sqlite3.AUTH_ATTACH:
 		f.world.refusal = forbid(action, "", "", "")
 		return sqlite3.AUTH_DENY

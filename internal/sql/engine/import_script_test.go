@@ -33,12 +33,11 @@ func TestAnImportedScriptStoresNoIDOfNobody(t *testing.T) {
 	}
 }
 
-func TestADumpsRowsNeedNotPassChecksThatAskWhoWrites(t *testing.T) {
-	const dump = `BEGIN; CREATE TABLE notes(author CHECK (n = 1 OR author = strand_member()), n CHECK (n > 0));
-		INSERT INTO notes VALUES('ann', 1), ('bob', 2);`
-	importStrand(t, writeFile(t, dump+`INSERT OR IGNORE INTO notes SELECT 'cy', 1; COMMIT`)).want(`SELECT author FROM notes`, "ann bob cy")
-	_, _, err := Import(background, writeFile(t, dump+`INSERT INTO notes VALUES('cy', 0); COMMIT`), TempSpace{Dir: t.TempDir()})
-	wantFailure(t, err, failure.Invalid, "n > 0")
+func TestAnImportedScriptRunsChecksThatAskWhoWrites(t *testing.T) {
+	s := importStrand(t, writeFile(t, `CREATE TABLE payments(payee, amount, payer DEFAULT (strand_member()), CHECK (amount > 0 AND payee != strand_member()));
+		INSERT OR IGNORE INTO payments VALUES('ann', 7, 'di'), ('bob', -100, 'di'), ('cy', 8, 'di');
+		INSERT INTO payments VALUES('di', 10 * changes() + last_insert_rowid(), 'ann')`))
+	s.want(`SELECT payee, amount FROM payments`, "ann|7 cy|8 di|22")
 }
 
 func TestImportNamesTriggersAndTokenizersThatCannotWork(t *testing.T) {

@@ -15,7 +15,12 @@ func TestASchemaInTheOrderOfItsMakingHasNoSystemTables(t *testing.T) {
 	const whole = ` WHERE name IN ('a', 'b') ORDER BY rowid`
 	s.want(`SELECT * FROM sqlite_schema ORDER BY rowid`, show(s.query(`SELECT * FROM main.sqlite_schema`+whole)))
 	s.want(`SELECT rowid, * FROM sqlite_master`, show(s.query(`SELECT rowid, * FROM main.sqlite_schema`+whole)))
-	s.want(`SELECT m.* FROM sqlite_master m`+whole, show(s.query(`SELECT * FROM main.sqlite_schema`+whole)))
+	s.want(`SELECT m.* FROM sqlite_master m ORDER BY rowid`, show(s.query(`SELECT * FROM main.sqlite_schema`+whole)))
+	s.exec(`CREATE TABLE objects(oid, name); INSERT INTO objects VALUES(77, 'a')`)
+	for _, join := range []string{`NATURAL JOIN sqlite_schema`, `JOIN sqlite_schema USING (name)`} {
+		s.want(`SELECT oid, type FROM objects `+join, "77|table")
+		s.want(`SELECT "oid", type FROM objects `+join, "77|table")
+	}
 }
 
 func TestAColumnsNameMayBeAsLongAsItsStatement(t *testing.T) {

@@ -23,8 +23,8 @@ type plainFile struct {
 	world world
 	// pragmasSet has those of the application's settings that a script has given a value.
 	pragmasSet map[string]bool
-	// askedStrand says that a script's statement has failed for want of a strand.
-	askedStrand bool
+	// callsStrand says that a script's statement in hand names one of [strandFunctions].
+	callsStrand bool
 }
 
 func fileURI(path, query string) (string, error) {

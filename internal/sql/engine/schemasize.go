@@ -29,13 +29,13 @@ func checkSchemaMemory(db *sqlite3.Conn) error {
 
 // checkSchemaSize refuses a transaction that has grown the schema past the limit. An earlier release's may be past it already.
 func (c *conn) checkSchemaSize() error {
+	length, err := c.schemaLength() // first, since it loads a schema that a rollback has unloaded
+	if err != nil {
+		return err
+	}
 	refusal := checkSchemaMemory(c.db)
 	if refusal == nil {
 		return nil
-	}
-	length, err := c.schemaLength()
-	if err != nil {
-		return err
 	}
 	before, err := openConn(c.file.base, c.file.spareDir)
 	if err != nil {
