@@ -189,8 +189,12 @@ func (a *app) answer(value any, forPeople func() error) error {
 
 // tell is answer for a result that people read as a sentence.
 func (a *app) tell(value any, format string, args ...any) error {
+	outliveReader()
 	return unprinted(a.answer(value, func() error { return say(a.stdout, format, args...) }), "the command succeeded")
 }
+
+// outliveReader makes a closed pipe an error for [unprinted]. It would otherwise end the program without a word.
+func outliveReader() { signal.Ignore(syscall.SIGPIPE) }
 
 // unprinted keeps a failure to print a result from being taken for a failure of what was done, and that from being repeated.
 func unprinted(err error, done string) error {

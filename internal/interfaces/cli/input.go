@@ -34,6 +34,15 @@ func clean(text string) string {
 
 // readText reads UTF-8, or the UTF-16 that a byte order mark announces.
 func readText(ctx context.Context, r io.Reader) (string, error) {
+	text, err := readInput(ctx, r)
+	if err != nil {
+		return "", err
+	}
+	return text, checkText([]byte(text))
+}
+
+// readInput is readText for input of which nothing is stored, such as a mail with a link in it.
+func readInput(ctx context.Context, r io.Reader) (string, error) {
 	data, err := interruptibly(ctx, func() ([]byte, error) {
 		return io.ReadAll(io.LimitReader(engine.DecodeText(r), maxInput+1))
 	})
@@ -44,7 +53,7 @@ func readText(ctx context.Context, r io.Reader) (string, error) {
 		return "", withHint(failure.New(failure.TooLarge, "the input is longer than %d MiB", maxInput>>20),
 			"Run it in parts, or start a new strand from it with `strandline create NEW --from FILE`.")
 	}
-	return sqltext.AsTyped(string(data)), checkText(data)
+	return sqltext.AsTyped(string(data)), nil
 }
 
 // create starts a strand, from a file, a pipe, or standard input if o.From is "-".
@@ -83,7 +92,7 @@ func (a *app) fromInput(ctx context.Context, secrets ...*string) (err error) {
 	switch len(secrets) {
 	case 0:
 	case 1:
-		if *secrets[0], err = readText(ctx, a.stdin); err == nil && clean(*secrets[0]) == "" {
+		if *secrets[0], err = readInput(ctx, a.stdin); err == nil && clean(*secrets[0]) == "" {
 			err = failure.New(failure.InviteInvalid, "standard input was empty")
 		}
 	default:
@@ -124,7 +133,7 @@ func interruptibly[T any](ctx context.Context, read func() (T, error)) (none T, 
 
 // confirm asks a person at a terminal before something that can't be undone. A script is not asked.
 func (a *app) confirm(ctx context.Context, agreed bool, warning string) error {
-	if agreed || a.json || !screen.IsTerminal(a.stdin) {
+	if agreed || !screen.IsTerminal(a.stdin) {
 		return nil
 	}
 	fmt.Fprintf(a.stderr, "%s\nGo on? [y/N] ", warning)

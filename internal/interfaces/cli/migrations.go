@@ -43,10 +43,14 @@ A file can begin with lines like "-- strandline: grant insert:requests to member
 			if all {
 				return a.migrateAll(ctx, node, migrations)
 			}
-			done, err := node.Strand(args[0]).Migrate(ctx, migrations)
+			results, err := migrateInParts(migrations, func(part []strandline.Migration) ([]strandline.Migrated, error) {
+				done, err := node.Strand(args[0]).Migrate(ctx, part)
+				return []strandline.Migrated{done}, err
+			})
 			if err != nil {
 				return err
 			}
+			done := results[0]
 			if len(done.Applied) == 0 {
 				return a.tell(done, "Nothing to apply: %s is at version %d.", done.Strand, done.Version)
 			}
@@ -68,7 +72,7 @@ func readMigrations(folder string) ([]strandline.Migration, error) {
 
 // migrateAll passes over the strands in which it is forbidden, which belong to other applications, unless those are all.
 func (a *app) migrateAll(ctx context.Context, node *client.Client, migrations []strandline.Migration) error {
-	results, err := node.MigrateAll(ctx, migrations)
+	results, err := migrateInParts(migrations, func(part []strandline.Migration) ([]strandline.Migrated, error) { return node.MigrateAll(ctx, part) })
 	if err != nil {
 		return err
 	}

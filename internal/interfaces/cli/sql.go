@@ -139,7 +139,9 @@ func (a *app) transact(ctx context.Context, s *client.Strand, name, script strin
 		return err
 	}
 	wrote := slices.ContainsFunc(statements, sqltext.Writes)
-	if !wrote {
+	if wrote {
+		outliveReader()
+	} else {
 		var cancel context.CancelFunc
 		ctx, cancel = unhurried(ctx)
 		defer cancel()
