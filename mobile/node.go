@@ -79,7 +79,7 @@ func Open(c *Config) (*Node, error) {
 	collector.TuneForPhone()
 	n := &Node{node: node, timeout: cmp.Or(millis(c.TimeoutMillis), timing.Call)}
 	n.open, n.stop = context.WithCancel(context.Background())
-	n.routes = api.NewInProcess(n.open, node)
+	n.routes = api.NewInProcess(n.open, node, c.Dir)
 	return n, nil
 }
 

@@ -19,8 +19,8 @@ import (
 type InProcess struct{ server *Server }
 
 // NewInProcess returns the routes of a node that is open until ctx ends.
-func NewInProcess(ctx context.Context, node *strandline.Node) InProcess {
-	s := &Server{node: node, routes: http.NewServeMux(), logger: slog.New(slog.DiscardHandler), stopping: ctx}
+func NewInProcess(ctx context.Context, node *strandline.Node, dataDir string) InProcess {
+	s := &Server{node: node, dir: dataDir, routes: http.NewServeMux(), logger: slog.New(slog.DiscardHandler), stopping: ctx}
 	s.routeJSON()
 	return InProcess{s}
 }
