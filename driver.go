@@ -14,6 +14,7 @@ import (
 
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/sql/sqltext"
+	"github.com/strandline/strandline/internal/transactions/txn"
 )
 
 func init() { sql.Register("strandline", sqlDriver{}) }
@@ -106,11 +107,13 @@ func (c *conn) BeginTx(ctx context.Context, o driver.TxOptions) (_ driver.Tx, er
 		return nil, err
 	}
 	if given := gather(opts); !given.ReadOnly {
-		if _, err := c.runInside(ctx, bare(c.session.Prelude())); err != nil {
+		prelude := c.session.Prelude()
+		if _, err := c.runInside(ctx, bare(prelude)); err != nil {
 			c.tx.Discard()
 			c.tx = nil
 			return nil, err
 		}
+		c.tx.hidden += len(prelude)
 	}
 	return connTx{ctx, c}, nil
 }
@@ -167,10 +170,12 @@ func (c *conn) runAll(ctx context.Context, statements []Statement) (*Result, err
 	if c.tx != nil {
 		return c.runInside(ctx, statements)
 	}
+	own := len(statements)
 	if prelude := c.session.Prelude(); prelude != nil && slices.ContainsFunc(statements, func(s Statement) bool { return sqltext.Writes(s.SQL) }) {
 		statements = append(bare(prelude), statements...)
 	}
-	return lastResult(c.strand.Run(ctx, statements, c.opts...))
+	result, err := lastResult(c.strand.Run(ctx, statements, c.opts...))
+	return result, txn.Renumber(err, len(statements)-own)
 }
 
 func (c *conn) runInside(ctx context.Context, statements []Statement) (last *Result, err error) {

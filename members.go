@@ -85,7 +85,7 @@ func positionOf(r strand.Receipt, err error) (Position, error) { return r.Positi
 // storage and admin. Storage belongs to a device and the rest to its member. "storage" alone adds storage and changes
 // nothing else. Naming a device without "storage" takes its storage away.
 func (s *Strand) Grant(ctx context.Context, who, can string) (Position, error) {
-	set, err := caps.Parse(can)
+	set, err := caps.ParseInput(can)
 	if err != nil {
 		return 0, err
 	}

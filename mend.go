@@ -3,10 +3,9 @@ package strandline
 import (
 	"cmp"
 	"context"
+	"errors"
 	"sync"
 	"time"
-
-	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/basics/timing"
@@ -65,32 +64,13 @@ func (n *Node) replace(reopen func() (*node.Node, error)) error {
 	return nil
 }
 
-func (c Config) reopen() (*node.Node, error) {
+func (c Config) reopen(metrics *registrations) (*node.Node, error) {
 	c.Logger.Warn("reopening the node to mend its disk")
-	if c.Metrics != nil {
-		c.Metrics = successor{c.Metrics}
-	}
-	n, err := c.open()
+	n, err := c.open(metrics)
 	if err != nil {
 		c.Logger.Error("the node could not be reopened, and will try again", "error", err)
 	}
 	return n, err
-}
-
-// successor registers collectors in place of those of the node before.
-type successor struct{ prometheus.Registerer }
-
-func (r successor) Register(c prometheus.Collector) error {
-	r.Unregister(c) // this goes by the metrics' names
-	return r.Registerer.Register(c)
-}
-
-func (r successor) MustRegister(collectors ...prometheus.Collector) {
-	for _, c := range collectors {
-		if err := r.Register(c); err != nil {
-			panic(err)
-		}
-	}
 }
 
 // part is a strand in the node that opened it.
@@ -114,12 +94,15 @@ func (s *Strand) strand() *part {
 	return p
 }
 
-// outlast runs a long wait, and runs it again if it failed because its node was damaged, or found that it had joined again.
+// outlast runs a long wait, and runs it again if it failed because it was folded, or its node was damaged or found that it had joined again.
 func (s *Strand) outlast(ctx context.Context, wait func(*part) error) error {
 	for {
 		p := s.strand()
 		err := wait(p)
 		if err != nil && isClosed(p.Closed()) && s.strand().Membership().GetJoinedAt() > p.Membership().GetJoinedAt() {
+			continue
+		}
+		if errors.Is(err, ErrClosed) && !p.Use() && s.strand() != p {
 			continue
 		}
 		if err == nil || !isClosed(p.node.Damaged()) {

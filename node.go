@@ -61,7 +61,7 @@ type Config struct {
 	TrustDisk bool
 	// Logger receives the node's log. The default discards it.
 	Logger *slog.Logger
-	// Metrics receives the node's collectors, if set.
+	// Metrics receives the node's collectors until it closes, if set. Two open nodes can share one only under different labels.
 	Metrics prometheus.Registerer
 	// Now replaces the wall clock, for tests.
 	Now func() time.Time
@@ -112,16 +112,17 @@ func Open(c Config) (*Node, error) {
 	if c.Host && len(c.Relays) == 0 {
 		return nil, failure.New(ErrInvalid, "a host needs a relay at which others can find it")
 	}
-	inner, err := c.open()
+	metrics := &registrations{Registerer: c.Metrics}
+	inner, err := c.open(metrics)
 	if err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	var mending sync.WaitGroup
-	n := &Node{inner: inner, imports: c.tempDir(), closed: ctx.Done(), stopMending: func() { cancel(); mending.Wait() }}
+	n := &Node{inner: inner, imports: c.tempDir(), closed: ctx.Done(), stopMending: func() { cancel(); mending.Wait(); metrics.clear() }}
 	_ = os.RemoveAll(n.imports) // what a crash left there only takes up space
 	recovery.NarrowCopies(c.Dir)
-	mending.Go(func() { n.mend(ctx, c.reopen) })
+	mending.Go(func() { n.mend(ctx, func() (*node.Node, error) { return c.reopen(metrics) }) })
 	return n, nil
 }
 
@@ -131,7 +132,11 @@ func (n *Node) tempSpace() engine.TempSpace {
 
 func (c Config) tempDir() string { return filepath.Join(c.Dir, "imports.tmp") }
 
-func (c Config) open() (*node.Node, error) {
+// open puts the new node's collectors in place of any that metrics holds.
+func (c Config) open(metrics *registrations) (*node.Node, error) {
+	if metrics.clear(); c.Metrics != nil {
+		c.Metrics = metrics
+	}
 	config := node.Config{
 		Dir: c.Dir, TempDir: c.tempDir(), Relays: c.Relays, RelayedOnly: c.RelayedOnly, Logger: c.Logger, Metrics: c.Metrics, Now: c.Now, MayPause: true, OutlivePanics: !node.PanicsEndProcess,
 		Memory: memory.Limit(), Slate: witness.OpenSlate, TrustDisk: c.TrustDisk, PushOrigins: c.PushOrigins,
@@ -142,7 +147,15 @@ func (c Config) open() (*node.Node, error) {
 	if c.Host {
 		config.Host = new(node.HostQuota(c.HostQuota))
 	}
-	return node.Open(config)
+	n, err := node.Open(config)
+	if err == nil && metrics.refusal != nil {
+		_ = n.Close() // the refusal is the cause to report
+		n, err = nil, failure.New(ErrInvalid, "Config.Metrics refuses the node's collectors: %v", metrics.refusal)
+	}
+	if err != nil {
+		metrics.clear()
+	}
+	return n, err
 }
 
 // Close hands over any leadership, stops the node and releases its data folder.
@@ -207,7 +220,7 @@ type CreateOptions struct {
 // while three hosts do, unless it is granted storage.
 // If a host can't be added, it returns the strand as well as the error, which is [ErrUnknownOutcome].
 func (n *Node) Create(ctx context.Context, name string, o CreateOptions) (*Strand, error) {
-	defaults, err := caps.Parse(o.DefaultCan)
+	defaults, err := caps.ParseInput(o.DefaultCan)
 	if err != nil {
 		return nil, err
 	}
@@ -349,13 +362,16 @@ func (n *Node) Join(ctx context.Context, link string, o JoinOptions) (*Strand, e
 }
 
 func (s *Strand) finishJoining(ctx context.Context, l invite.Link, o JoinOptions) (err error) {
-	if o.NoCopy { // the device may have joined before, with a copy
-		err = s.DropCopy(ctx)
-	}
-	if err == nil && o.RecoveryKey != "" {
+	if o.RecoveryKey != "" { // first, since it may refuse the whole call
 		err = s.removeLost(ctx, l.PublicKey())
 	}
-	if err := cmp.Or(err, s.nameNewDevice(ctx, o.DeviceName)); err != nil || o.NoWait {
+	if err == nil && o.NoCopy { // the device may have joined before, with a copy
+		err = s.DropCopy(ctx)
+	}
+	if err == nil {
+		err = s.nameNewDevice(ctx, o.DeviceName)
+	}
+	if err != nil || o.NoWait {
 		return err
 	}
 	return s.WaitReady(ctx, o.Progress)

@@ -41,8 +41,11 @@ func bare(texts []string) []Statement {
 	return convert(texts, func(text string) Statement { return SQL(text) })
 }
 
-// bind reduces the arguments to SQLite's five types.
+// bind checks the text, and reduces the arguments to SQLite's five types.
 func (s Statement) bind() (bound programs.Statement, err error) {
+	if err := sqltext.CheckScript(s.SQL); err != nil {
+		return bound, err
+	}
 	bound = programs.Statement{SQL: s.SQL, Args: make([]any, 0, len(s.Args)), Named: maps.Clone(s.Named)}
 	for i, arg := range s.Args {
 		if named, ok := arg.(sql.NamedArg); ok {

@@ -22,6 +22,8 @@ type Tx struct {
 	// managed says that Update or View ends it, and chained that even its rollback is validated.
 	managed, chained bool
 	ended            bool
+	// hidden counts its first statements, which carry settings and are not the caller's.
+	hidden int
 	// cutShort is the error of its context, if database/sql has rolled it back for that.
 	cutShort error
 	// unshown is set while a transaction from Begin has given no result or description, and so could take another.
@@ -79,6 +81,7 @@ func (t *Tx) runAll(ctx context.Context, statements []programs.Statement) ([]*pr
 func (t *Tx) configure(ctx context.Context, o options) (err error) {
 	if o.foreignKeysOff && !o.ReadOnly {
 		_, err = t.Run(ctx, SQL("PRAGMA foreign_keys = OFF"))
+		t.hidden++
 	}
 	return err
 }
@@ -164,7 +167,7 @@ func (t *Tx) RunAll(ctx context.Context, statements []Statement) ([]*Result, err
 // explain words a statement's failure. Update asks for its key when it ends, but the caller of Begin may well drop
 // the error of Rollback.
 func (t *Tx) explain(ctx context.Context, err error) error {
-	if t.managed {
+	if err = txn.Renumber(err, t.hidden); t.managed {
 		return err
 	}
 	return t.inner.Explain(ctx, err)
@@ -192,7 +195,7 @@ func (t *Tx) usable() error {
 	if t.ended {
 		return errEnded
 	}
-	return t.inner.RolledBack()
+	return txn.Renumber(t.inner.RolledBack(), t.hidden)
 }
 
 // Describe prepares a statement against the transaction's schema.
@@ -206,7 +209,7 @@ func (t *Tx) Describe(text string) (Description, error) {
 }
 
 // Err is the failure that ended the transaction early, if one did: OR ROLLBACK, a limit, or a cancelled statement.
-func (t *Tx) Err() error { return t.inner.Err() }
+func (t *Tx) Err() error { return txn.Renumber(t.inner.Err(), t.hidden) }
 
 // Commit ends a transaction from [Strand.Begin], whatever it returns. After [ErrConflict], begin again at once.
 // A transaction that wrote nothing returns its snapshot's position without using the network, unless it is [Optimistic],

@@ -1,6 +1,8 @@
 package members_test
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/strandline/strandline"
@@ -32,8 +34,26 @@ func TestAMigrationThatWouldNotDoWhatItSaysIsRefused(t *testing.T) {
 
 func TestCapabilitiesThatWouldBeMisreadAreRefused(t *testing.T) {
 	n := testkit.NewNetwork(t)
+	n.Join("ada", "read")
 	for _, can := range []string{",", " ", "insert:notes update:notes", `insert:"notes"`} {
 		n.Is(errOf(n.Root.Invite(n.Ctx, strandline.InviteOptions{Can: can})), strandline.ErrInvalid)
 		n.Is(errOf(n.Root.SetRole(n.Ctx, "clerk", can)), strandline.ErrInvalid)
+		n.Is(errOf(n.Root.Grant(n.Ctx, "ada", can)), strandline.ErrInvalid)
+		n.Is(errOf(n.Root.Node.Create(n.Ctx, "other", strandline.CreateOptions{DefaultCan: can})), strandline.ErrInvalid)
 	}
+}
+
+func TestARefusedJoinChangesNothing(t *testing.T) {
+	n := testkit.NewNetwork(t)
+	bob, key := n.Join("bob", "write"), must(n.Root.NewRecoveryKey(n.Ctx))
+	n.Is(errOf(bob.Node.Join(n.Ctx, key.Address, strandline.JoinOptions{RecoveryKey: key.Key, NoCopy: true, DeviceName: "a spare"})), strandline.ErrInvalid)
+	n.Shows(bob, "SELECT 1", "[[1]]", strandline.Stale())
+	if members := fmt.Sprint(must(bob.Members(n.Ctx))); strings.Contains(members, "a spare") {
+		t.Error("it has named the device:", members)
+	}
+}
+
+func TestAStrandsNameMayHaveVowelSigns(t *testing.T) {
+	n := testkit.NewNetwork(t)
+	n.Is(errOf(n.Root.Node.Create(n.Ctx, "किसान", strandline.CreateOptions{})), nil)
 }

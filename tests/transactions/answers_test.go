@@ -66,3 +66,31 @@ func TestALiveQueryShowsAChangeThatItsReceiverForesaw(t *testing.T) {
 		w.Error("the commit was never shown")
 	})
 }
+
+func TestAnErrorCountsOnlyTheCallersStatements(t *testing.T) {
+	n := testkit.NewNetwork(t)
+	const duplicate = "INSERT INTO accounts(id, balance) VALUES (1, 5)"
+	db := n.Root.DB()
+	defer db.Close()
+	conn := must(db.Conn(n.Ctx))
+	defer conn.Close()
+	must(conn.ExecContext(n.Ctx, "PRAGMA foreign_keys = OFF"))
+	alone := errOf(conn.ExecContext(n.Ctx, duplicate))
+	own, drivers := must(n.Root.Begin(n.Ctx, strandline.ForeignKeysOff())), must(conn.BeginTx(n.Ctx, nil))
+	defer own.Discard()
+	for i, err := range []error{alone, errOf(own.Exec(duplicate)), errOf(drivers.ExecContext(n.Ctx, duplicate))} {
+		if e, ok := errors.AsType[*strandline.Error](err); !ok || e.Statement != 1 {
+			t.Errorf("way %d gives %#v", i, err)
+		}
+	}
+	n.Is(drivers.Rollback(), nil)
+}
+
+func TestALoneStatementThatSQLiteWouldMisreadIsRefused(t *testing.T) {
+	n := testkit.NewNetwork(t)
+	for _, sql := range []string{"CREATE TABLE vouchers(code TEXT\u00a0PRIMARY\u00a0KEY)", "DELETE FROM notes -- the duplicate\rWHERE id = 3"} {
+		n.Is(errOf(n.Root.Batch(n.Ctx, testkit.Statements(sql))), strandline.ErrSQL)
+		n.Is(errOf(n.Root.Queue(n.Ctx, testkit.Statements(sql))), strandline.ErrSQL)
+		n.Is(errOf(n.Root.Update(n.Ctx, func(tx *strandline.Tx) error { return errOf(tx.Exec(sql)) })), strandline.ErrSQL)
+	}
+}

@@ -14,7 +14,7 @@ import (
 
 const maxName = 64
 
-var nameCharacters = regexp.MustCompile(`^[\pL\pN][\pL\pN_.-]*$`)
+var nameCharacters = regexp.MustCompile(`^[\pL\pN][\pL\pM\pN_.-]*$`)
 
 // validName keeps a strand's name fit for a URL, a file name and a command line.
 // A count in the pattern would add milliseconds to the start of every command.

@@ -58,7 +58,7 @@ func (s *Strand) isQuiet() bool {
 	l := s.local
 	awaited, hasWrites := l.Replica.Advanced().Awaited(), !s.submitter.Outbox.Idle()
 	return !awaited && !hasWrites && l.Replica.Idle() && s.seat.Idle() && s.canVote() && !l.Working() && !l.Removed() && !l.Granting() && l.Courier.Idle() &&
-		s.source.Idle() && !s.circle.presence.IsLost() && s.Advice() == ""
+		s.source.Idle() && s.transactions.Idle() && !s.circle.presence.IsLost() && s.Advice() == ""
 }
 
 // Fold closes a strand that has Lapsed. Until it is opened again, shed takes the place of [Strand.Shed], and must not block.

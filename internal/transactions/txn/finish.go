@@ -29,7 +29,7 @@ func (t *Tx) FinishWith(ctx context.Context, last []programs.Statement) (results
 	defer t.Close()
 	ctx = courier.WithOneSearch(ctx)
 	if before := t.record().Statements(); len(last) > 0 {
-		defer func() { err = renumber(err, before) }()
+		defer func() { err = Renumber(err, before) }()
 	}
 	switch {
 	case t.remote != nil && !t.options.ReadOnly && (t.remote.writes || slices.ContainsFunc(last, writes)):
@@ -78,9 +78,10 @@ func (t *Tx) localProgram(write bool) []byte {
 
 func writes(s programs.Statement) bool { return sqltext.Writes(s.SQL) }
 
-func renumber(err error, before int) error {
+// Renumber leaves a transaction's first statements out of an error's count.
+func Renumber(err error, before int) error {
 	f, ok := errors.AsType[*failure.Error](err)
-	if !ok {
+	if !ok || before == 0 || f.Statement == 0 {
 		return err
 	}
 	renumbered := *f

@@ -38,12 +38,15 @@ type remote struct {
 	misjudged bool
 	// moved counts the statements that were answered on an earlier snapshot than the session's.
 	moved int
+	// counted says that it is among [Manager.onVoters].
+	counted bool
 }
 
 func (t *Tx) goRemote(readIndex uint64) {
 	var env programs.Env
 	t.manager.strand.Freshen(&env)
-	t.remote = &remote{Proxy: programs.NewProxy(env), manager: t.manager, readOnly: t.options.ReadOnly, chosen: t.options.Level == Remote, needs: readIndex}
+	t.manager.onVoters.Add(1)
+	t.remote = &remote{Proxy: programs.NewProxy(env), manager: t.manager, readOnly: t.options.ReadOnly, chosen: t.options.Level == Remote, needs: readIndex, counted: true}
 }
 
 func (r *remote) run(ctx context.Context, statements []programs.Statement, mayDefer bool) (results []*programs.Result, err error) {
@@ -181,6 +184,10 @@ var errCopyBegun = failure.New(failure.SnapshotExpired, "this device has begun t
 
 // close lets go of all but the record.
 func (r *remote) close() {
+	if r.counted {
+		r.counted = false
+		r.manager.onVoters.Add(-1)
+	}
 	r.hangUp()
 	if r.behind != nil {
 		r.behind.close()

@@ -66,7 +66,12 @@ type Manager struct {
 	copy      Copy
 	// behind counts the open transactions that [Handle.GoBehind] has sent to a voter.
 	behind atomic.Int32
+	// onVoters counts the others that run on one.
+	onVoters atomic.Int32
 }
+
+// Idle reports whether no transaction is open on a voter. The rest show by their snapshots.
+func (m *Manager) Idle() bool { return m.behind.Load() == 0 && m.onVoters.Load() == 0 }
 
 // New returns a Manager that runs transactions on a copy, or through a client on the voters.
 func New(submitter *Submitter, client *RemoteClient, c Copy) *Manager {
