@@ -101,10 +101,7 @@ func (o *Options) complete() {
 // or ctx ends. What it fetched is kept for the next call, in this process or another.
 // Nobody else may advance p meanwhile.
 func Fetch(ctx context.Context, p *store.Pages, o Options) (store.Mark, error) {
-	o.complete()
-	f := &fetch{Options: o, pages: p, meter: meter{report: o.Progress}, patience: firstPatience, records: map[ids.Device]*record{}}
-	f.staging.turns = make(chan struct{}, maxUnpacking)
-	f.scout = newScout(f)
+	f := newFetch(p, o)
 	problem := errNoDonor
 	for {
 		if f.Await != nil {
@@ -127,6 +124,14 @@ func Fetch(ctx context.Context, p *store.Pages, o Options) (store.Mark, error) {
 		f.meter.waiting(f.remaining, problem, f.noRoom)
 		f.pause(ctx, err)
 	}
+}
+
+func newFetch(p *store.Pages, o Options) *fetch {
+	o.complete()
+	f := &fetch{Options: o, pages: p, meter: meter{report: o.Progress}, patience: firstPatience, records: map[ids.Device]*record{}}
+	f.staging.turns = make(chan struct{}, maxUnpacking)
+	f.scout = newScout(f)
+	return f
 }
 
 // fetch is what outlasts an attempt.

@@ -44,6 +44,9 @@ func newLineage() *lineage { return &lineage{id: ids.Nonce()} }
 // History names the recovery that the state descends from. See [council.History].
 func (s *State) History() uint64 { return council.History(s.Council()) }
 
+// Mendable reports whether the state is out of service only for damage, and was once whole.
+func (s *State) Mendable() bool { return s.Damaged && !s.Diverged && s.Roster != nil }
+
 // Point returns the state's place in its history.
 func (s *State) Point() council.Point {
 	return council.Point{Index: s.Index, Term: s.Term, Position: s.Position}
@@ -204,7 +207,7 @@ func (r *Replica) MustAbandon() bool {
 }
 
 // Abandon gives up the history of a replica that has diverged. It first calls keep with the last state, unless that
-// has been done or the pages are damaged. They stay on disk, since most of them needn't be fetched again.
+// has been done. Some of its pages may be damaged. They all stay on disk, since most of them needn't be fetched again.
 func (r *Replica) Abandon(keep func(Snapshot) error) error {
 	if !r.MustAbandon() {
 		return nil
@@ -213,10 +216,13 @@ func (r *Replica) Abandon(keep func(Snapshot) error) error {
 		return err
 	}
 	last, err := r.headIf((*State).whole)
+	if state := r.State(); err != nil && state.Damaged && state.Roster != nil {
+		last, err = Snapshot{state, r.pages.Head(), r}, nil
+	}
 	if err == nil {
 		defer last.Release()
 		err = keep(last)
-	} else if errors.Is(err, ErrCopying) { // there are no whole pages to keep. A failure to decode postponed entries may pass
+	} else if errors.Is(err, ErrCopying) { // there are no pages to keep. A failure to decode postponed entries may pass
 		err = nil
 	}
 	if err != nil {

@@ -29,7 +29,8 @@ func RowsOnlyIn(ctx context.Context, path, otherPath string, each func(insert st
 		for _, row := range tables {
 			table := text(row[0])
 			err := f.rowsOnlyInMain(table, each)
-			if errors.Is(err, failure.SQL) && row[1] == "virtual" { // as for a search index that stores no text, or whose content has gone
+			// A search index may store no text, or its content may have gone. A copy may have been saved with damaged pages.
+			if errors.Is(err, failure.SQL) && row[1] == "virtual" || strings.Contains(errorText(err), "database disk image is malformed") {
 				err = each(fmt.Sprintf("%s%q can't be compared: %q", Remark, table, err.Error()))
 			}
 			if err != nil {
@@ -40,7 +41,7 @@ func RowsOnlyIn(ctx context.Context, path, otherPath string, each func(insert st
 	})
 }
 
-// Remark starts the line that [RowsOnlyIn] gives for a virtual table which it can't read.
+// Remark starts the line that [RowsOnlyIn] gives for a table which it can't read.
 const Remark = "-- "
 
 func (f *plainFile) rowsOnlyInMain(table string, each func(insert string) error) error {

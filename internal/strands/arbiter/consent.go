@@ -33,6 +33,8 @@ type Consent struct {
 	// Vouch is set if no user has opened the link. Each recovery's authority must pass it, and for a move back, Sender.
 	Vouch  council.MayRecover
 	Sender ids.Device
+	// Keeps, unless 0, is a position whose commits a voter must not leave behind, since no person has asked for this device.
+	Keeps uint64
 }
 
 // Follow moves to the history whose voters a link names, or stays on it. A user's link also ends a halt.
@@ -67,6 +69,10 @@ func (a *Arbiter) followTo(ctx context.Context, named *wire.Council, consent Con
 	m, err := a.awaitClaim(ctx, named)
 	if err != nil || a.isOnOrPast(council.History(named)) {
 		return err
+	}
+	// Old voters that moved one by one would never form the majority that freezes their history, and so shows an admin those commits.
+	if council.Has(m.From, a.Self) && consent.Keeps > m.Holds(council.History(m.From)) {
+		return failure.New(failure.Forbidden, "%s", errNeeded.Message)
 	}
 	m.Overruled = consent.Overrule && consent.Vouch == nil
 	if !m.Overruled {

@@ -5,12 +5,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
 
+	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/secretfile"
 	"github.com/strandline/strandline/internal/disk/pages"
+	"github.com/strandline/strandline/internal/disk/store"
 	"github.com/strandline/strandline/internal/sql/engine"
 )
 
@@ -26,7 +30,47 @@ const copySuffix, reportSuffix = ".sqlite", ".sql"
 // Keep saves the last state of a history, and returns the file's path.
 func (c Copies) Keep(ctx context.Context, last pages.Source, position uint64, sum pages.Checksum) (string, error) {
 	path := filepath.Join(c.Dir, fmt.Sprintf("abandoned-%s-%d-%08x%s", c.Strand, position, uint32(sum), copySuffix))
-	return path, engine.Export(ctx, last, path)
+	err := engine.Export(ctx, last, path)
+	if !errors.Is(err, store.ErrDamaged) {
+		return path, err
+	}
+	path = strings.TrimSuffix(path, copySuffix) + damagedSuffix
+	if err := engine.Export(ctx, readable{last}, path); err == nil || ctx.Err() != nil || errors.Is(err, failure.DiskFull) {
+		return path, err
+	}
+	return path, keepPages(ctx, readable{last}, path) // SQLite can't open it, but a tool may still find rows there
+}
+
+const damagedSuffix = "-damaged" + copySuffix
+
+// readable gives zeros for each damaged page, so that the others can be kept.
+type readable struct{ pages.Source }
+
+func (r readable) Read(n uint32, dst *pages.Page) error {
+	err := r.Source.Read(n, dst)
+	if errors.Is(err, store.ErrDamaged) {
+		*dst, err = pages.Page{}, nil
+	}
+	return err
+}
+
+func keepPages(ctx context.Context, src pages.Source, path string) error {
+	return writeWhole(path, func(out io.Writer) error { return engine.WritePages(ctx, src, out) })
+}
+
+// writeWhole makes a file that only its owner can read, and that appears only once it is whole.
+func writeWhole(path string, fill func(io.Writer) error) error {
+	partial := path + ".partial"
+	file, err := os.OpenFile(partial, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	defer os.Remove(partial)
+	out := bufio.NewWriter(file)
+	if err := errors.Join(fill(out), out.Flush(), file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	return secretfile.Install(partial, path)
 }
 
 func (c Copies) list() (paths []string) {
@@ -70,31 +114,26 @@ func (c Copies) Report(ctx context.Context, current pages.Source, position uint6
 
 // writeReport lists the rows of one export that another lacks, and counts them.
 func writeReport(ctx context.Context, path, other, report, heading string) (rows int, _ error) {
-	partial := report + ".partial"
-	file, err := os.OpenFile(partial, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
-	if err != nil {
-		return 0, err
-	}
-	defer os.Remove(partial)
-	out := bufio.NewWriter(file)
-	fmt.Fprintln(out, "--", heading)
-	err = engine.RowsOnlyIn(ctx, path, other, func(insert string) error {
-		if !strings.HasPrefix(insert, engine.Remark) {
-			rows++
-		}
-		_, err := fmt.Fprintln(out, insert)
-		return err
+	err := writeWhole(report, func(out io.Writer) error {
+		fmt.Fprintln(out, "--", heading)
+		return engine.RowsOnlyIn(ctx, path, other, func(insert string) error {
+			if !strings.HasPrefix(insert, engine.Remark) {
+				rows++
+			}
+			_, err := fmt.Fprintln(out, insert)
+			return err
+		})
 	})
-	if err := errors.Join(err, out.Flush(), file.Sync(), file.Close()); err != nil {
-		return 0, err
-	}
-	return rows, os.Rename(partial, report)
+	return rows, err
 }
 
 // Warnings tells the user of each copy.
 func (c Copies) Warnings() (warnings []string) {
 	for _, path := range c.list() {
 		where := "The database as this device held it is in " + path
+		if strings.HasSuffix(path, damagedSuffix) {
+			where += ", but for some pages that its disk had damaged"
+		}
 		if report, exists := reportOf(path); exists {
 			where += ", and " + report + " lists each row that the strand lacks"
 		}

@@ -130,7 +130,7 @@ func (s Survivor) survey(ctx context.Context, voters []ids.Device) ([]progress, 
 	}
 	if silent := slices.DeleteFunc(slices.Clone(answers), func(a progress) bool { return !a.silent }); len(silent) > 0 {
 		names, flags := s.name(silent)
-		return nil, failure.New(failure.NoQuorum, "the strand was not recovered, since storage that may still be running has not answered, and may hold "+
+		return nil, failure.New(failure.NoQuorum, "the strand was not recovered, since storage that may still be running has not answered, or is damaged, and may hold "+
 			"commits that nobody else does: %s. Try again, or if it is gone for good, say that it is lost (%s)", names, flags)
 	}
 	slices.SortStableFunc(answers, func(a, b progress) int {

@@ -35,7 +35,7 @@ type histories struct {
 	copies    recovery.Copies
 	moved     func()
 
-	reporting atomic.Bool
+	reporting, mending atomic.Bool
 }
 
 func (h *histories) newArbiter() *arbiter.Arbiter {

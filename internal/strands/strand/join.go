@@ -97,7 +97,8 @@ func (a *Admission) Revisit(ctx context.Context, l invite.Link, memberName strin
 // as every former admin may. So the host must itself know the founder for an admin, by all that it has stored.
 // To go back from a recovery that the old voters reject, it must know the sender for one.
 // A device that holds the strand for a member of its own leaves the choice to that member.
-func (a *Admission) FollowAsHost(ctx context.Context, l invite.Link, sender ids.Device, isGuest bool) error {
+// byPool says that a pool has picked this host, where no person has named it.
+func (a *Admission) FollowAsHost(ctx context.Context, l invite.Link, sender ids.Device, isGuest, byPool bool) error {
 	ctx, done, err := a.Bind(ctx)
 	if err != nil {
 		return err
@@ -113,18 +114,31 @@ func (a *Admission) FollowAsHost(ctx context.Context, l invite.Link, sender ids.
 			// It has nothing to judge by, so it must have nothing to lose.
 			return mayFollow && !a.KeepsNoCopy() && a.submitter.Outbox.Waiting() == 0
 		}
-		draft, err := a.Replica.Draft()
-		if err != nil {
-			return false
-		}
-		defer draft.Release()
-		if draft.AddStored() != nil {
-			return false
-		}
-		r, err := draft.Roster()
-		return err == nil && r.MayRecover(authority) && mayFollow
+		r, _ := a.stored()
+		return r != nil && r.MayRecover(authority) && mayFollow
 	}
-	return a.contact.FollowLink(ctx, invited, arbiter.Consent{Vouch: isAdmin, Sender: sender})
+	consent := arbiter.Consent{Vouch: isAdmin, Sender: sender}
+	if byPool && !a.Removed() && council.History(invited.GetCouncil()) != a.History() {
+		_, consent.Keeps = a.stored()
+	}
+	return a.contact.FollowLink(ctx, invited, consent)
+}
+
+// stored returns the roster and the position after all that the log holds, committed or not. They are zero if it can't be read.
+func (a *Admission) stored() (*roster.Roster, uint64) {
+	draft, err := a.Replica.Draft()
+	if err != nil {
+		return nil, 0
+	}
+	defer draft.Release()
+	if draft.AddStored() != nil {
+		return nil, 0
+	}
+	r, err := draft.Roster()
+	if err != nil {
+		return nil, 0
+	}
+	return r, draft.Position
 }
 
 // HintRelay has the device look for the strand at another relay too, until one that it lists leads to a majority, and

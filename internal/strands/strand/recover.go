@@ -143,6 +143,15 @@ func (h *histories) checkMajorityGone(since time.Time, lost []ids.Device) error 
 
 // copyFrom takes the pages of a device that needn't be a voter. The caller holds the role lock.
 func (h *histories) copyFrom(ctx context.Context, from ids.Device, index uint64) error {
+	if state := h.Replica.State(); state.Mendable() && state.History() == h.History() && index < state.Index {
+		if h.mend(ctx, from) {
+			return nil
+		}
+		// The log doesn't lead from those pages to this replica's commits, so they must be saved first.
+		if index < h.Replica.Log().State().GetBaseIndex() && ctx.Err() == nil {
+			h.Replica.Diverge(errRecoveredWithout)
+		}
+	}
 	err := h.tryCopy(ctx, from, index)
 	if errors.Is(err, follow.ErrOvertaken) {
 		return h.tryCopy(ctx, from, index) // which first saves the replica, and finds the pages still staged
@@ -178,4 +187,32 @@ func (h *histories) awaitStall(ctx context.Context, donor ids.Device) error {
 		}
 	}
 	return nil
+}
+
+// mend reports whether a damaged replica has been made whole from others' copies. The caller holds the role lock.
+func (h *histories) mend(ctx context.Context, first ids.Device) bool {
+	err := h.copier.Mend(ctx, first)
+	if err != nil {
+		h.Log.Warn("the damaged replica could not be mended for a recovery", "error", err)
+	}
+	return err == nil
+}
+
+// errMending makes a recovery wait, and then name the device. It would take catching_up to mean that there is nothing here.
+var errMending = failure.New(failure.Overloaded, "this device's replica is damaged, and it is looking for those pages")
+
+// mendFor returns errMending if a member's survey has found the replica damaged. It doesn't block.
+func (h *histories) mendFor(surveyor ids.Device) error {
+	if state := h.Replica.State(); !state.Mendable() || !state.Roster.Admits(surveyor) {
+		return nil
+	}
+	h.Once(&h.mending, func(ctx context.Context) {
+		if release, err := h.roles.seize(ctx); err == nil {
+			h.roles.drop()
+			h.mend(ctx, surveyor)
+			release()
+		}
+		task.Sleep(ctx, timing.Search) // each try reads every page, and interrupts any repair from the voters
+	})
+	return errMending
 }

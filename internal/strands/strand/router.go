@@ -1,6 +1,7 @@
 package strand
 
 import (
+	"cmp"
 	"context"
 	"sync/atomic"
 
@@ -25,16 +26,17 @@ import (
 // Router passes what other devices send to the part of the strand that it is for. It is safe for concurrent use.
 type Router struct {
 	*local.Strand
-	seat     *voting.Seat
-	feed     *follow.Feed
-	source   *feed.Source
-	reader   *localtxn.Reader
-	remote   *txn.RemoteClient
-	queries  *localtxn.Server
-	contact  *contact.Contact
-	arbiter  *arbiter.Arbiter
-	presence *discovery.Presence
-	herald   *herald
+	seat      *voting.Seat
+	feed      *follow.Feed
+	source    *feed.Source
+	reader    *localtxn.Reader
+	remote    *txn.RemoteClient
+	queries   *localtxn.Server
+	contact   *contact.Contact
+	arbiter   *arbiter.Arbiter
+	presence  *discovery.Presence
+	herald    *herald
+	histories *histories
 
 	doubting, stillDoubting, rechecking atomic.Bool
 }
@@ -141,7 +143,9 @@ func (r *Router) Serve(ctx context.Context, from ids.Device, call *wire.Call, pr
 		}
 		return r.queries.Step(ctx, from, step, promise)
 	}
-	if err := r.CheckMember(from); err != nil {
+	if err := r.CheckMember(from); err != nil && call.GetProgress() {
+		return nil, cmp.Or(r.histories.mendFor(from), err)
+	} else if err != nil {
 		return nil, err
 	}
 	if call.GetProgress() || call.GetLogEnd() != nil || call.GetLogEntries() != nil {

@@ -154,7 +154,7 @@ func (s *Strand) assemble(l *local.Strand, d *Device, dormant Dormant) (_ *stewa
 	s.admission.joiner = s.admission.newJoiner(d)
 	s.router = &Router{
 		Strand: l, seat: s.seat, feed: s.feed, source: s.source, reader: s.reader, remote: s.remote, queries: s.queries,
-		contact: s.contact, arbiter: s.histories.arbiter, presence: s.circle.presence, herald: s.circle.herald,
+		contact: s.contact, arbiter: s.histories.arbiter, presence: s.circle.presence, herald: s.circle.herald, histories: s.histories,
 	}
 	s.copyReport.lock = task.NewLongLock()
 	return &steward{
