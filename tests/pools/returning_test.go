@@ -1,16 +1,22 @@
 package pools_test
 
 import (
-	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/strandline/strandline"
+	"github.com/strandline/strandline/internal/device/node"
 )
 
 func TestAPoolDoesNotMoveOldHostsThatHoldMoreThanARecovery(t *testing.T) {
-	inPool(t, unnamed(5), func(w *world) {
+	inPool(t, nil, func(w *world) {
+		for range 3 { // which keep the pool going, whose table takes their one place
+			w.addHost("", node.HostQuota{Strands: 1})
+		}
+		for range 3 {
+			w.addHost("", node.HostQuota{})
+		}
 		ctx, admin := w.Context(), w.found(1)
 		admin.start()
 		club, payer := must(admin.Strand("s0")), w.newMachine(nil)
@@ -18,11 +24,6 @@ func TestAPoolDoesNotMoveOldHostsThatHoldMoreThanARecovery(t *testing.T) {
 		w.within(replaceAfter, "the hosts vote", w.whole)
 		time.Sleep(time.Minute)
 		hosts := w.holders("s0")
-		for _, m := range w.hosts {
-			if !slices.Contains(hosts, m) {
-				must(m.Drain(ctx))
-			}
-		}
 		admin.stop()
 		hosts[2].stop()
 		time.Sleep(time.Minute)
