@@ -11,3 +11,5 @@ A model found this, in the part `backups`.
 **Cost.** If the rest of the old majority never returns, the pool can't use that host for the strand until an admin adds it by its address, or its operator runs `join`.
 
 **Test.** `TestAPoolDoesNotMoveOldHostsThatHoldMoreThanARecovery`.
+
+The script that showed it drains hosts in its set-up, which a pool of that size now refuses. The test fills them instead.
