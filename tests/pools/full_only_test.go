@@ -23,5 +23,8 @@ func TestAStrandWhoseOnlyVoterIsFullDoesNotPassForWorking(t *testing.T) {
 		if worst := admin.Doctor(ctx)[0]; worst.Severity != strandline.Problem {
 			w.Error("the doctor finds", worst)
 		}
+		w.is(errOf(admin.Recover(ctx)), strandline.ErrInvalid) // until the admin says that it is lost
+		must(admin.Recover(ctx, server.id))
+		must(admin.Exec(ctx, "INSERT INTO t VALUES (1)"))
 	})
 }

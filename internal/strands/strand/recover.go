@@ -112,9 +112,12 @@ func (h *histories) checkRecoverable(ctx context.Context, key ed25519.PrivateKey
 func (h *histories) checkNeed(ctx context.Context, lost []ids.Device) (refusal error) {
 	for range 2 {
 		began := time.Now()
-		if _, err := h.Courier.ReadIndex(ctx); err == nil {
+		switch _, err := h.Courier.ReadIndex(ctx); {
+		case err == nil && h.Courier.NoRoom() != nil: // a full leader still confirms reads
+			return cmp.Or(h.arbiter.Shut(), h.checkMajorityGone(began, lost))
+		case err == nil:
 			return cmp.Or[error](h.arbiter.Shut(), failure.New(failure.Invalid, "the strand has a working majority, so it needs no recovery"))
-		} else if !courier.Unreached(err) {
+		case !courier.Unreached(err):
 			return err
 		}
 		if err := h.MismatchWithout(lost); err != nil {
