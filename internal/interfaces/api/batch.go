@@ -94,7 +94,9 @@ func (s *stream) concludeChain(c chain, reply strandline.Reply, err error, steps
 	} else if err != nil && !errors.Is(err, failure.Rejected) {
 		last = c.steps[0]
 	}
-	s.aborted = last != c.commit // a client that is shown its COMMIT as skipped takes the transaction to go on
+	if last != c.commit { // a client that is shown its COMMIT as skipped takes the transaction to go on
+		s.abortAfter(err)
+	}
 	for i := c.begin; i <= last; i++ {
 		outcomes[i].Result = noResult
 	}

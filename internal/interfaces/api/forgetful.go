@@ -120,8 +120,9 @@ func firstFailure(batch hrana.Response) error {
 
 // abort undoes the open transaction, and leaves the stream in it until the client's ROLLBACK.
 func (s *stream) abort() {
+	doubt := s.doubt
 	s.discard()
-	s.aborted = true
+	s.abortAfter(doubt)
 }
 
 // forsake aborts a transaction whose ROLLBACK may never come. Its stream then expires however often it is used, which frees the client.

@@ -66,6 +66,9 @@ func (s *stream) refuseAll(requests []hrana.Request) {
 	for i := range requests {
 		believedOpen = staysOpen(&requests[i], believedOpen)
 	}
-	s.discard()
-	s.aborted = continues && believedOpen
+	if continues && believedOpen {
+		s.abort()
+	} else {
+		s.discard()
+	}
 }

@@ -112,7 +112,9 @@ func (s *stream) sequence(ctx context.Context, q *hrana.Stmt) error {
 	outcomes := s.batch(ctx, steps)
 	if i := slices.IndexFunc(outcomes, hasFailed); i >= 0 {
 		// The client isn't told which statement failed. Unless it knows that COMMIT was reached, it may send those before it again.
-		s.aborted = s.aborted || continues && i > 0 && i == slices.IndexFunc(steps, s.endsTransaction)
+		if continues && i > 0 && i == slices.IndexFunc(steps, s.endsTransaction) {
+			s.abortAfter(outcomes[i].Err.Failure())
+		}
 		return outcomes[i].Err.Failure()
 	}
 	return stray

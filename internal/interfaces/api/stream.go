@@ -33,6 +33,8 @@ type stream struct {
 	// aborted is set between a one-shot chain's failed statement and the ROLLBACK that the client owes. In SQLite the
 	// transaction would still be open, so what follows must not commit on its own.
 	aborted bool
+	// doubt is the unknown_outcome after which it was aborted, if it was. Then the transaction may not have been undone.
+	doubt error
 	// forsaken is when [stream.forsake] aborted it, or zero.
 	forsaken time.Time
 	session  sqltext.Session
@@ -189,6 +191,8 @@ func (s *stream) execute(ctx context.Context, q *hrana.Stmt) (*hrana.Result, err
 	statement.SQL = s.session.Answer(statement.SQL)
 	var result *strandline.Result
 	switch {
+	case s.doubt != nil:
+		err = errAfterDoubt
 	case s.aborted:
 		err = engine.ErrAborted
 	case s.unbegun != nil:
