@@ -2,7 +2,7 @@
 
 A model found this, in the part `connectors`.
 
-**How it showed.** A folder written for dbmate or goose was applied, and its tables dropped.
+**How it showed.** A folder written for dbmate or goose was applied, and its tables dropped. The first fix missed the plain `-- Down` of the npm package `sqlite` (`plain-down-section-still-runs`).
 
 **Cause.** Those tools' marks are only comments.
 

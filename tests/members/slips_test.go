@@ -24,11 +24,13 @@ func TestAMigrationThatWouldNotDoWhatItSaysIsRefused(t *testing.T) {
 		`-- strandline: revoke update:"accounts" from member`,
 		"-- strandline: grant insert:notes and update:notes to member",
 		"-- migrate:up\r\nCREATE TABLE t(x);\r\n-- migrate:down\r\nDROP TABLE t;",
+		"-- Up\nCREATE TABLE t(x);\n------\n-- Down\n------\nDROP TABLE t;",
+		"CREATE TABLE t(x);\n-- Down Migration\nDROP TABLE t;",
 		down,
 	} {
 		n.Is(migrate(sql), strandline.ErrInvalid)
 	}
-	n.Is(migrate("-- strandline: revoke update:Accounts, update:dropped, delete:Notes from Member"), nil)
+	n.Is(migrate("-- strandline: revoke update:Accounts, update:dropped, delete:Notes from Member\n-- Down payments come later."), nil)
 	n.Is(migrate(down), nil) // the strand has had its number
 }
 

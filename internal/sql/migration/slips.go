@@ -9,9 +9,10 @@ import (
 	"github.com/strandline/strandline/internal/basics/failure"
 )
 
-// downSection matches the comment after which dbmate, goose, sql-migrate, tern, MyBatis or Play keeps a migration's way back.
+// downSection matches the comment after which dbmate, goose, sql-migrate, tern, MyBatis or Play keeps a migration's way back,
+// and the bare "Down" of several tools for Node.js.
 var downSection = sync.OnceValue(func() *regexp.Regexp {
-	return regexp.MustCompile(`(?im)^[ \t]*--[- \t]*(migrate:down|\+(goose|migrate)[ \t]+down|create above / drop below|//[ \t]*@undo|!downs)\b`)
+	return regexp.MustCompile(`(?im)^[ \t]*--[- \t]*(migrate:down|\+(goose|migrate)[ \t]+down|create above / drop below|//[ \t]*@undo|!downs|down( migration)?[- \t]*$)`)
 })
 
 // checkSlips refuses migrations that would run, but not as their author meant.
