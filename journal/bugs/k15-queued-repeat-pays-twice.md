@@ -8,7 +8,7 @@ A model found this, in the part `clients`.
 
 **Fix.** A keyed write carries how long it has waited, and the leader rejects it, with that reason, after fifteen sixteenths of a key's life. The last sixteenth is for the time between a first attempt and the queueing of its repeat. A key that is still remembered gives its outcome as before.
 
-The wait is the longer of two measures: by the strand's time since the write's date, and by the device's own clock. Either alone is too short under some wrong clock. An admin may lengthen keys' lives meanwhile, so the roster remembers the shortest recent one. Keys that the command line and the browser make for themselves are exempt, since each is new.
+Unless [the strand's time was known](corrected-clock-repeat-pays-twice.md) as the write was queued, the wait is the longer of two measures: by the strand's time since the write's date, and by the device's own clock. Either alone is too short under some wrong clock. An admin may lengthen keys' lives meanwhile, so the roster remembers the shortest recent one. Keys that the command line and the browser make for themselves are exempt, since each is new.
 
 Keeping every key for two lives would also cover a repeat that is queued late in the first. It was not built, since it doubles what each replica stores for keys.
 

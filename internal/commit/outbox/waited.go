@@ -18,15 +18,15 @@ func (o *Outbox) stamp(tx *wire.Transaction) {
 	}
 }
 
-// dated returns a queued write's transaction, with what [protocol.HasOutwaitedKeys] needs. Both the device's clock and
-// its idea of the strand's time may have been behind as it was queued, so the later counts.
+// dated returns a queued write's transaction, with what [protocol.HasOutwaitedKeys] needs. The device's clock may
+// have been put right since, so it counts only if the strand's time was not known.
 // One that has committed, and is sent again after a recovery, has shown that its key was free.
 func (o *Outbox) dated(w *wire.QueuedWrite) *wire.Transaction {
 	tx := w.GetTransaction()
 	if tx.GetKey() == "" || ownCommit(w) != 0 {
 		tx.QueuedMs = 0
-	} else {
-		tx.QueuedMs, tx.WaitedMs = max(tx.GetQueuedMs(), w.GetQueuedMs(), 1), o.Now().UnixMilli()-w.GetQueuedMs()
+	} else if tx.GetQueuedMs() == 0 {
+		tx.QueuedMs, tx.WaitedMs = max(w.GetQueuedMs(), 1), o.Now().UnixMilli()-w.GetQueuedMs()
 	}
 	return tx
 }

@@ -32,6 +32,8 @@ func TestAQueuedWriteThatOutwaitsItsKeyIsNotRunAsNew(t *testing.T) {
 		"its clock is fast":            {key: "used", away: 2 * life, before: 2 * life, after: 2 * life, want: outbox.Rejected},
 		"its clock stood still":        {key: "used", away: 2 * life, after: -2 * life, want: outbox.Rejected},
 		"a short wait by a slow clock": {key: "new", away: life / 2, before: -2 * life, after: -2 * life, want: outbox.Committed},
+		"its fast clock is put right":  {key: "used", away: 2 * life, before: 2 * life, want: outbox.Rejected},
+		"its slow clock is put right":  {key: "new", before: -2 * life, want: outbox.Committed},
 		"an automatic key":             {key: wire.AutomaticKey + "k", away: 2 * life, want: outbox.Committed},
 		"no key":                       {away: 2 * life, want: outbox.Committed},
 	} {

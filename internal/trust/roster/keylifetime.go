@@ -2,6 +2,7 @@ package roster
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/failure"
@@ -18,15 +19,46 @@ const (
 // KeyLifetime is how long an idempotency key that is used now will be remembered.
 func (r *Roster) KeyLifetime() time.Duration { return cmp.Or(r.keyLifetime, DefaultKeyLifetime) }
 
-// shorterKeys tells of the keys that were used before their lifetime was lengthened: none lasts less than lifeMs, or beyond endMs.
-type shorterKeys struct{ lifeMs, endMs int64 }
+// keyEra tells of keys that were used before their lifetime was lengthened: none lasts less than lifeMs, or beyond endMs.
+type keyEra struct{ lifeMs, endMs int64 }
+
+// shorterKeys has an era for each recent lengthening, oldest first. Rosters share it, so it is never changed.
+type shorterKeys []keyEra
+
+const maxKeyEras = 16
+
+func shorterKeysOf(lives, ends []int64) (s shorterKeys) {
+	for i := range min(len(lives), len(ends)) {
+		s = append(s, keyEra{lives[i], ends[i]})
+	}
+	return s
+}
+
+func (s shorterKeys) columns() (lives, ends []int64) {
+	for _, era := range s {
+		lives, ends = append(lives, era.lifeMs), append(ends, era.endMs)
+	}
+	return lives, ends
+}
+
+// with adds the era of a life that is lengthened now. It drops those so old that a write from then has outwaited any key.
+func (s shorterKeys) with(life time.Duration, now time.Time) shorterKeys {
+	s = slices.DeleteFunc(slices.Clone(s), func(era keyEra) bool { return era.endMs < now.Add(-DefaultKeyLifetime).UnixMilli() })
+	if len(s) >= maxKeyEras { // merging can only reject more writes
+		s = slices.Replace(s, 0, 2, keyEra{min(s[0].lifeMs, s[1].lifeMs), max(s[0].endMs, s[1].endMs)})
+	}
+	return append(s, keyEra{life.Milliseconds(), now.Add(life).UnixMilli()})
+}
 
 // KeyLifetimeSince is the shortest life of any key that has been remembered since a time.
 func (r *Roster) KeyLifetimeSince(t time.Time) time.Duration {
-	if r.shorterKeys.lifeMs != 0 && t.UnixMilli() <= r.shorterKeys.endMs {
-		return min(r.KeyLifetime(), time.Duration(r.shorterKeys.lifeMs)*time.Millisecond)
+	life := r.KeyLifetime()
+	for _, era := range r.shorterKeys {
+		if t.UnixMilli() <= era.endMs {
+			life = min(life, time.Duration(era.lifeMs)*time.Millisecond)
+		}
 	}
-	return r.KeyLifetime()
+	return life
 }
 
 // SetKeyLifetime changes [Roster.KeyLifetime]. Keys that have been used keep the life that they were promised.
@@ -42,8 +74,7 @@ func (c *change) setKeyLifetime(ms int64) error {
 		return failure.New(failure.Invalid, "an idempotency key may last from an hour to 30 days")
 	}
 	if old := c.KeyLifetime(); ms > old.Milliseconds() {
-		shortest := c.KeyLifetimeSince(c.Now.Add(-DefaultKeyLifetime))
-		c.shorterKeys = shorterKeys{shortest.Milliseconds(), max(c.shorterKeys.endMs, c.Now.Add(old).UnixMilli())}
+		c.shorterKeys = c.shorterKeys.with(old, c.Now)
 	}
 	c.keyLifetime = time.Duration(ms) * time.Millisecond
 	return c.saveSettings(c.db)

@@ -168,7 +168,7 @@ func (r *Roster) addSettings(w *row) {
 	r.Closure, r.promoted = closure, s.Promoted
 	r.Restores = decodeRestores(s.Restores)
 	r.Pool, r.Pooled = pool.Decode(s.Pool), decodePooled(s.Pooled)
-	r.shorterKeys = shorterKeys{s.ShorterKeyLifetimeMs, s.ShorterKeysEndMs}
+	r.shorterKeys = shorterKeysOf(s.ShorterKeyLifetimeMs, s.ShorterKeysEndMs)
 	r.keyLifetime = time.Duration(s.KeyLifetimeMs) * time.Millisecond
 	w.fail(r.DefaultCaps.UnmarshalText([]byte(s.DefaultCan)))
 	r.loadRoles(&s, w)
@@ -232,7 +232,7 @@ func (r *Roster) saveSettings(s programs.System) error {
 	m.Closure, m.Promoted = r.encodeClosure(), r.promoted
 	m.Pool, m.Pooled = r.Pool.Encode(), r.Pooled.encode()
 	m.Restores, m.KeyLifetimeMs = r.Restores.encode(), r.keyLifetime.Milliseconds()
-	m.ShorterKeyLifetimeMs, m.ShorterKeysEndMs = r.shorterKeys.lifeMs, r.shorterKeys.endMs
+	m.ShorterKeyLifetimeMs, m.ShorterKeysEndMs = r.shorterKeys.columns()
 	r.saveRoles(m)
 	r.Migrations.save(m)
 	m.ListsPush = r.listsPush

@@ -1153,8 +1153,8 @@ type Settings struct {
 	ReadLevel            uint32                 `protobuf:"varint,21,opt,name=read_level,json=readLevel,proto3" json:"read_level,omitempty"`                                                                         // no program of a lower level may read the application's tables
 	Restores             []*Restore             `protobuf:"bytes,50,rep,name=restores,proto3" json:"restores,omitempty"`                                                                                             // the latest, oldest first
 	KeyLifetimeMs        int64                  `protobuf:"varint,80,opt,name=key_lifetime_ms,json=keyLifetimeMs,proto3" json:"key_lifetime_ms,omitempty"`                                                           // of idempotency keys, or 0 for the default
-	ShorterKeyLifetimeMs int64                  `protobuf:"varint,81,opt,name=shorter_key_lifetime_ms,json=shorterKeyLifetimeMs,proto3" json:"shorter_key_lifetime_ms,omitempty"`                                    // the shortest that has been lengthened lately
-	ShorterKeysEndMs     int64                  `protobuf:"varint,82,opt,name=shorter_keys_end_ms,json=shorterKeysEndMs,proto3" json:"shorter_keys_end_ms,omitempty"`                                                // when the last key that was used before then expires
+	ShorterKeyLifetimeMs []int64                `protobuf:"varint,81,rep,packed,name=shorter_key_lifetime_ms,json=shorterKeyLifetimeMs,proto3" json:"shorter_key_lifetime_ms,omitempty"`                             // each that has been lengthened lately
+	ShorterKeysEndMs     []int64                `protobuf:"varint,82,rep,packed,name=shorter_keys_end_ms,json=shorterKeysEndMs,proto3" json:"shorter_keys_end_ms,omitempty"`                                         // for each of those, when the last key that was given it expires
 	Roles                map[string]string      `protobuf:"bytes,100,rep,name=roles,proto3" json:"roles,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`                        // the capabilities of each but the default one
 	ListsRoles           bool                   `protobuf:"varint,101,opt,name=lists_roles,json=listsRoles,proto3" json:"lists_roles,omitempty"`                                                                     // strand_private_roles exists
 	MigrationKey         []byte                 `protobuf:"bytes,102,opt,name=migration_key,json=migrationKey,proto3" json:"migration_key,omitempty"`                                                                // signs the migrations that any member may apply
@@ -1320,18 +1320,18 @@ func (x *Settings) GetKeyLifetimeMs() int64 {
 	return 0
 }
 
-func (x *Settings) GetShorterKeyLifetimeMs() int64 {
+func (x *Settings) GetShorterKeyLifetimeMs() []int64 {
 	if x != nil {
 		return x.ShorterKeyLifetimeMs
 	}
-	return 0
+	return nil
 }
 
-func (x *Settings) GetShorterKeysEndMs() int64 {
+func (x *Settings) GetShorterKeysEndMs() []int64 {
 	if x != nil {
 		return x.ShorterKeysEndMs
 	}
-	return 0
+	return nil
 }
 
 func (x *Settings) GetRoles() map[string]string {
@@ -2031,8 +2031,8 @@ const file_roster_proto_rawDesc = "" +
 	"read_level\x18\x15 \x01(\rR\treadLevel\x126\n" +
 	"\brestores\x182 \x03(\v2\x1a.strandline.roster.RestoreR\brestores\x12&\n" +
 	"\x0fkey_lifetime_ms\x18P \x01(\x03R\rkeyLifetimeMs\x125\n" +
-	"\x17shorter_key_lifetime_ms\x18Q \x01(\x03R\x14shorterKeyLifetimeMs\x12-\n" +
-	"\x13shorter_keys_end_ms\x18R \x01(\x03R\x10shorterKeysEndMs\x12<\n" +
+	"\x17shorter_key_lifetime_ms\x18Q \x03(\x03R\x14shorterKeyLifetimeMs\x12-\n" +
+	"\x13shorter_keys_end_ms\x18R \x03(\x03R\x10shorterKeysEndMs\x12<\n" +
 	"\x05roles\x18d \x03(\v2&.strandline.roster.Settings.RolesEntryR\x05roles\x12\x1f\n" +
 	"\vlists_roles\x18e \x01(\bR\n" +
 	"listsRoles\x12#\n" +
