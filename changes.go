@@ -164,7 +164,7 @@ func (s *Strand) recordsAfter(ctx context.Context, cursor logCursor, meeting []b
 	if err != nil {
 		return nil, err
 	}
-	return answer, s.strand().Cursors().Note(changelog.SpansOf(answer)...)
+	return answer, s.strand().Cursors().Note(ctx, changelog.SpansOf(answer)...)
 }
 
 // differenceOf compares the states before and after a commit, unless its rows are on record.

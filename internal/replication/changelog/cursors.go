@@ -1,6 +1,7 @@
 package changelog
 
 import (
+	"context"
 	"errors"
 	"slices"
 
@@ -45,8 +46,19 @@ func (c *Cursors) load() error {
 	return err
 }
 
-// Note precedes the giving out of some positions. It syncs nothing, and on a full disk they last only as long as the process.
-func (c *Cursors) Note(spans ...*pb.Span) error {
+// Note precedes the giving out of some positions. They are then durable, but on a full disk last only as long as the process.
+func (c *Cursors) Note(ctx context.Context, spans ...*pb.Span) error {
+	err := c.Disk.Attend(ctx, func(func() error) error { return c.save(spans) }) // it does no harm if it finishes late
+	switch {
+	case errors.Is(err, kv.ErrFull):
+		return nil
+	case errors.Is(err, kv.ErrUnfinished): // a reader has no outcome to doubt
+		return kv.ErrHung
+	}
+	return err
+}
+
+func (c *Cursors) save(spans []*pb.Span) error {
 	c.Lock.Lock()
 	defer c.Lock.Unlock()
 	if err := c.load(); err != nil {
@@ -61,7 +73,7 @@ func (c *Cursors) Note(spans ...*pb.Span) error {
 	}
 	batch := c.Disk.NewBatch()
 	batch.Set(c.key(), wire.Marshal(c.given))
-	return batch.Commit(false)
+	return batch.Commit(true)
 }
 
 func (c *Cursors) add(span *pb.Span) (changed bool) {

@@ -28,7 +28,7 @@ func (h *histories) noteAbandoned(last replica.Snapshot) error {
 		return nil
 	}
 	spans, err := sequencer.State{Pages: last, Position: last.Position}.Spans(h.Device.Pool)
-	return cmp.Or(err, h.Cursors().Note(spans...))
+	return cmp.Or(err, h.Cursors().Note(h.Context(), spans...))
 }
 
 // KeepsHistory reports whether the strand does, as far as this device knows.
