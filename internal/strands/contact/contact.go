@@ -48,13 +48,8 @@ func (c *Contact) LookUp() { c.Once(&c.lookingUp, c.Presence.LookUp) }
 
 // Heard acts on what a voter says of this device.
 func (c *Contact) Heard(standing *wire.Standing) {
-	if m := c.Membership(); !m.GetRemoved() && m.GetJoinedAt() != 0 {
-		for _, answer := range c.Courier.Vouched() {
-			if answer.GetRemovedAt() > m.GetJoinedAt() {
-				c.Go(c.NoteRemoval)
-				break
-			}
-		}
+	if m := c.Membership(); !m.GetRemoved() && m.GetJoinedAt() != 0 && showRemoval(c.Courier.Vouched(), m.GetJoinedAt()) {
+		c.Go(c.NoteRemoval)
 	}
 	if standing.GetLeading() {
 		if state := c.Held(); state.Usable && standing.GetApplied() > 0 {
@@ -68,6 +63,23 @@ func (c *Contact) Heard(standing *wire.Standing) {
 		}
 		c.Remote.RenewOutlineIfOld()
 	}
+}
+
+// showRemoval reports whether a majority's answers show that a device has been removed since a position. A voter that
+// lags may know of a removal, but not of a return that the device's restored folder has forgotten too. So where they
+// disagree, only the leader's word counts.
+func showRemoval(answers map[ids.Device]*wire.Standing, joinedAt uint64) bool {
+	var term uint64
+	var admitted bool
+	for _, a := range answers {
+		term, admitted = max(term, a.GetTerm()), admitted || a.GetApplied() > 0 // which only a member is told
+	}
+	for _, a := range answers {
+		if a.GetRemovedAt() > joinedAt && (!admitted || a.GetLeading() && a.GetTerm() == term) {
+			return true
+		}
+	}
+	return false
 }
 
 // Verdicts takes the leader's answers, which may be all that a device hears while it writes without a pause.
