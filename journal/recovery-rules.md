@@ -10,3 +10,5 @@ Recovery had been mended three times, a case at a time, and a fourth test found 
 6. **Every kind of device has a way onto the chosen history.**
 
 A clear refusal keeps any of these, provided that the strand has some way to go on. [What a recovery can't know](recovery-limits.md) lists what no rule can reach.
+
+`TestTwoRecoveriesAndTheirChoicesEndInOneHistory` checks rules 2, 4 and 6 on whole nodes, with two recoveries, sleepers and random choices. A separate model would have had to copy the arbiter. Its first 200 seeds found [one more bug](bugs/second-choice-leaves-followers-behind.md), and 400 passed after that. It has no restores, reboots or devices without a copy, which have only fixed cases.

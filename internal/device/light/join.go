@@ -2,6 +2,7 @@ package light
 
 import (
 	"context"
+	"errors"
 	"strings"
 
 	"github.com/strandline/strandline/internal/basics/failure"
@@ -91,8 +92,18 @@ func (d *Device) Follow(ctx context.Context, l invite.Link) error {
 		return err
 	}
 	defer done()
-	if err := d.contact.FollowLink(ctx, m, arbiter.Consent{Overrule: l.Overrule}); err != nil {
+	if err := d.contact.FollowLink(ctx, m, arbiter.Consent{Overrule: l.Overrule, Invitation: l.ID()}); err != nil {
+		return err
+	}
+	if _, err := d.strand.AskReadIndex(ctx); errors.Is(err, failure.Forbidden) { // on a majority's word
+		d.strand.NoteRemoval()
+		d.outbox.Kick()
+		return errLeftOut
+	} else if err != nil {
 		return err
 	}
 	return d.contact.Remote.RenewOutline(ctx)
 }
+
+var errLeftOut = failure.New(failure.Removed, "this device has followed the strand to a history that lacks its admission, so its queued writes are rejected. "+
+	"Once they have been, erase the device, and join with the link, which is still unused")

@@ -81,7 +81,13 @@ func (m Move) Record(to *wire.Membership, s State, self ids.Device, now time.Tim
 		to.Notices = to.GetNotices()[:i] // whatever was believed after the device left this history went with it
 	}
 	if len(m.Steps) == 0 { // a rival's notice may come after those of the recovery that is being left
-		to.Notices = slices.DeleteFunc(to.GetNotices(), func(n *wire.Notice) bool { return council.Compare(n.GetRecovery(), m.To) > 0 })
+		to.Notices = slices.DeleteFunc(to.GetNotices(), func(n *wire.Notice) bool { return council.Compare(n.GetFormer(), m.To) > 0 })
+		for _, n := range to.GetNotices() {
+			// That rival may be given up in its turn, for the history that the device first came from. The replica will name it.
+			if council.Compare(n.GetRecovery(), m.To) > 0 {
+				n.Recovery, n.Halted, n.Overruled, n.Removed = nil, false, false, false
+			}
+		}
 	}
 	if len(m.Relays) > 0 {
 		to.Relays = m.Relays
