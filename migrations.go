@@ -103,6 +103,7 @@ func (s migrating) Commit(ctx context.Context, program []byte) error {
 const migratingAtOnce = 16
 
 // MigrateAll is [Strand.Migrate] for each of the node's strands that is no pool. One's failure stops no other, and is told in its result.
+// A strand that names a key which has signed none of them is another application's, and its result is [ErrForbidden].
 func (n *Node) MigrateAll(ctx context.Context, migrations []Migration) ([]Migrated, error) {
 	list, err := migration.Parse(migrations)
 	if err != nil {
@@ -114,7 +115,7 @@ func (n *Node) MigrateAll(ctx context.Context, migrations []Migration) ([]Migrat
 	group.SetLimit(migratingAtOnce)
 	for i, s := range strands {
 		group.Go(func() (err error) {
-			if results[i], err = s.migrate(ctx, list); err == nil || ctx.Err() != nil || errors.Is(err, ErrClosed) {
+			if results[i], err = s.migrateIfOwn(ctx, list); err == nil || ctx.Err() != nil || errors.Is(err, ErrClosed) {
 				return err
 			}
 			results[i].Code, results[i].Reason = string(failure.From(err).Code), err.Error()
@@ -125,6 +126,20 @@ func (n *Node) MigrateAll(ctx context.Context, migrations []Migration) ([]Migrat
 		return results, failure.Unfinished(err, "some strands may have been migrated, and others not: %v. It is safe to repeat", err)
 	}
 	return results, nil
+}
+
+// migrateIfOwn passes over another application's strand even if this device may change its schema: each file would use up one of its numbers.
+func (s *Strand) migrateIfOwn(ctx context.Context, list []migration.Migration) (Migrated, error) {
+	r, err := s.roster(ctx, nil)
+	if err != nil {
+		return Migrated{Strand: s.Name(), Applied: []string{}}, err
+	}
+	key := r.Migrations.Key
+	if key != (migration.Key{}) && !slices.ContainsFunc(list, func(m migration.Migration) bool { return m.SignedBy(key) }) {
+		return Migrated{Strand: s.Name(), Applied: []string{}}, failure.New(ErrForbidden,
+			"the folder seems to be another application's, since it is not signed by the strand's key for migrations; if it isn't, migrate this strand by name")
+	}
+	return s.migrate(ctx, list)
 }
 
 // MigrationKey returns the public key whose signed migrations any member may apply, or "". It is fresh unless given [Stale].

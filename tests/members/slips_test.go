@@ -59,3 +59,15 @@ func TestAStrandsNameMayHaveVowelSigns(t *testing.T) {
 	n := testkit.NewNetwork(t)
 	n.Is(errOf(n.Root.Node.Create(n.Ctx, "किसान", strandline.CreateOptions{})), nil)
 }
+
+func TestMigratingAllPassesOverAnotherApplicationsStrand(t *testing.T) {
+	n := testkit.NewNetwork(t)
+	wallet, key := signMigrations(t, migrations[:1])
+	_, anothers := signMigrations(t, migrations[:1])
+	must(n.Root.SetMigrationKey(n.Ctx, anothers))
+	must(n.Root.Node.Create(n.Ctx, "wallet", strandline.CreateOptions{MigrationKey: key}))
+	if results := must(n.Root.Node.MigrateAll(n.Ctx, wallet)); results[0].Code != "forbidden" || results[1].Version != 1 {
+		t.Errorf("got %+v", results)
+	}
+	n.Shows(n.Root, "PRAGMA user_version", "[[0]]")
+}
