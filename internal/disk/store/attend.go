@@ -27,7 +27,7 @@ func (kv *keyValues) Writable() error {
 		return err
 	}
 	// The last reserve is there to be used, so only a write can tell whether anything is left of it.
-	if err := kv.note(kv.folder.probe(64 << 10)); errors.Is(err, ErrFull) {
+	if err := kv.note(kv.folder.probe(64<<10, false)); errors.Is(err, ErrFull) {
 		return err
 	}
 	return nil

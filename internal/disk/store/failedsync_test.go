@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -163,4 +164,21 @@ func TestARootsCopyThatNeverReachedTheDiskIsNotReliedOn(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAStoreOpensForReadingWhileItsSyncsFail(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		disk := newThinDisk()
+		s := open(t, "data", Options{FS: disk.fs()})
+		ok(t, errors.Join(put(s, "key", "value"), s.Close()))
+		disk.FailSyncs(syscall.ENOSPC)
+		began := time.Now()
+		time.AfterFunc(time.Minute, func() { disk.FailSyncs(nil) })
+
+		s = open(t, "data", Options{FS: disk.fs()})
+		if expect(t, s, "key", "value"); time.Since(began) > time.Second || !s.Full() {
+			t.Errorf("it opened after %v, and calls its disk full: %t", time.Since(began), s.Full())
+		}
+		ok(t, put(s, "key", "later"))
+	})
 }

@@ -84,14 +84,17 @@ func (f folder) write(name string, data []byte) error {
 	return f.sync()
 }
 
-// probe fails unless size bytes can be written.
-func (f folder) probe(size int64) error {
+// probe fails unless size bytes can be written. A thin volume takes any write, and fails only at a sync.
+func (f folder) probe(size int64, sync bool) error {
 	file, err := f.fs.Create(f.path("probe"), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
 	for chunk := make([]byte, 64<<10); size > 0 && err == nil; size -= int64(len(chunk)) {
 		_, err = file.Write(chunk)
+	}
+	if err == nil && sync {
+		err = file.Sync()
 	}
 	return errors.Join(err, file.Close(), f.fs.Remove(f.path("probe")))
 }

@@ -114,7 +114,7 @@ func (kv *keyValues) checkRoom() error {
 			size += info.Size()
 		}
 	}
-	return kv.folder.probe(size)
+	return kv.folder.probe(size, true)
 }
 
 // syncLogs makes durable what a read-only Pebble has replayed, whose sync may have failed or never come.
