@@ -2,6 +2,7 @@ package outbox
 
 import (
 	"encoding/binary"
+	"errors"
 	"sync/atomic"
 )
 
@@ -11,7 +12,9 @@ import (
 type heard struct {
 	position atomic.Uint64
 	inRun    atomic.Bool
-	saved    uint64 // only the sender touches this
+	// skewMs is [Outbox.skew], which is saved alike.
+	skewMs           atomic.Uint64
+	saved, savedSkew uint64 // only the sender touches these
 }
 
 // Heard notes a position that has committed. It never waits.
@@ -37,18 +40,25 @@ func (o *Outbox) loadHeard() error {
 	saved, err := o.Disk.Get(storeKey(o.Strand, ofHeard))
 	o.heard.saved, _ = binary.Uvarint(saved)
 	o.heard.position.Store(o.heard.saved)
-	return err
+	skew, unread := o.Disk.Get(storeKey(o.Strand, ofSkew))
+	o.heard.savedSkew, _ = binary.Uvarint(skew)
+	o.heard.skewMs.Store(o.heard.savedSkew)
+	return errors.Join(err, unread)
 }
 
 // saveHeard leaves a failure for the sender's next turn, since an older position is still true.
 func (o *Outbox) saveHeard() {
-	position := o.heard.position.Load()
-	if position == o.heard.saved || !o.Disk.Claim(bytesPerWrite) {
+	o.saveNumber(ofHeard, o.heard.position.Load(), &o.heard.saved)
+	o.saveNumber(ofSkew, o.heard.skewMs.Load(), &o.heard.savedSkew)
+}
+
+func (o *Outbox) saveNumber(kind byte, n uint64, saved *uint64) {
+	if n == *saved || !o.Disk.Claim(bytesPerWrite) {
 		return
 	}
 	batch := o.Disk.NewBatch()
-	batch.Set(storeKey(o.Strand, ofHeard), binary.AppendUvarint(nil, position))
+	batch.Set(storeKey(o.Strand, kind), binary.AppendUvarint(nil, n))
 	if batch.Commit(false) == nil {
-		o.heard.saved = position
+		*saved = n
 	}
 }

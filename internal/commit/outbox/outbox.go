@@ -163,6 +163,7 @@ const (
 	byPart    = 'p'
 	// These are one record each for the whole outbox.
 	ofLatestCommit  = 'c'
+	ofSkew          = 's'
 	ofHeard         = 'h'
 	ofHistoriesLeft = 'l'
 )

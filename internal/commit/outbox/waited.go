@@ -1,6 +1,7 @@
 package outbox
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/strandline/strandline/internal/commit/protocol"
@@ -8,13 +9,16 @@ import (
 	"github.com/strandline/strandline/internal/trust/roster"
 )
 
-// stamp notes the strand's time in a keyed write that is being queued, if the device knows that.
+// stamp notes the strand's time in a keyed write that is being queued, if the device knows that. Otherwise it allows for
+// a clock that was fast, and starts the count of WaitedMs, since the date is then only an estimate.
 func (o *Outbox) stamp(tx *wire.Transaction) {
-	if o.StrandTime == nil || tx.GetKey() == "" {
+	if tx.GetKey() == "" {
 		return
 	}
-	if now, known := o.StrandTime(); known {
+	if now, known := o.readStrandTime(); known {
 		tx.QueuedMs = now.UnixMilli()
+	} else {
+		tx.QueuedMs, tx.WaitedMs = max(o.Now().Add(-o.skew()).UnixMilli(), 1), 1
 	}
 }
 
@@ -25,8 +29,8 @@ func (o *Outbox) dated(w *wire.QueuedWrite) *wire.Transaction {
 	tx := w.GetTransaction()
 	if tx.GetKey() == "" || ownCommit(w) != 0 {
 		tx.QueuedMs = 0
-	} else if tx.GetQueuedMs() == 0 {
-		tx.QueuedMs, tx.WaitedMs = max(w.GetQueuedMs(), 1), o.Now().UnixMilli()-w.GetQueuedMs()
+	} else if tx.GetQueuedMs() == 0 || tx.GetWaitedMs() != 0 {
+		tx.QueuedMs, tx.WaitedMs = max(cmp.Or(tx.GetQueuedMs(), w.GetQueuedMs()), 1), max(o.Now().UnixMilli()-w.GetQueuedMs(), 1)
 	}
 	return tx
 }
@@ -51,10 +55,8 @@ func (o *Outbox) mayHaveOutlivedKey(w *wire.QueuedWrite) bool {
 	if ms := w.GetTransaction().GetQueuedMs(); ms != 0 {
 		queued = time.UnixMilli(ms)
 	}
-	if o.StrandTime != nil {
-		if now, known := o.StrandTime(); known {
-			age = max(age, now.Sub(queued))
-		}
+	if now, known := o.readStrandTime(); known {
+		age = max(age, now.Sub(queued))
 	}
 	if o.Roster != nil {
 		if r := o.Roster(); r != nil {
