@@ -60,3 +60,15 @@ func TestAHostOfAHistoryThatWasGivenUpCanJoinTheChosenOne(t *testing.T) {
 		})
 	})
 }
+
+func TestADrainNamesAGuestWhoseHistoryWasGivenUp(t *testing.T) {
+	inPool(t, unnamed(5), func(w *world) {
+		s, lost, third, sides := w.recoverWithoutACommit()
+		w.is(s.Choose(w.Context(), sides[0].Name), nil)
+		time.Sleep(time.Minute)
+		later := slices.DeleteFunc(w.running(), func(m *machine) bool { return m == third || slices.Contains(lost, m) })[0]
+		if d := later.drainAndWait(); !slices.Equal(d.Unpooled, []string{"s0"}) {
+			w.Errorf("the drain has ended with %+v", d)
+		}
+	})
+}

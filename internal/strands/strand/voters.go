@@ -40,7 +40,7 @@ func (s *Strand) asGuest(matters func(roster.Device) bool) pool.Guest {
 		return pool.Guest{}
 	}
 	id, pooled := r.PoolID()
-	if !pooled {
+	if !pooled || r.GivenUp() { // which commits no move
 		return pool.Guest{}
 	}
 	g, voters := pool.Guest{ID: s.ID(), Pool: id, Bytes: s.FileBytes()}, s.Voters()
