@@ -6,8 +6,10 @@ A model found this, in the part `browser`.
 
 **Cause.** The stock SQLite adapter takes no lock and uses no transaction, since it expects one connection.
 
-**Fix.** The dialect's own adapter has the migrations run in one transaction. Each reads the list of those applied, so the loser gets `conflict` and commits nothing. `disableTransactions` is refused. A lock in a row was rejected, since it would outlive a tab that closes.
+**Fix.** The `Migrator` is refused, with a pointer to `migrate`. A lock in a row would outlive a tab that closes.
 
-**Cost.** All pending migrations must fit in one transaction, and the loser must call again.
+The first fix ran the migrations in one transaction, so that the loser conflicted. A model broke that three ways, in the part `browser-fixes`: a migration's own transaction failed, its `insertId` was silently missing, and one that filled a column never committed while anybody paid.
 
-**Test.** In `web/test/answers.test.ts`, "has a Kysely migration run once".
+**Cost.** An app that used it must write its later migrations as SQL files.
+
+**Test.** In `web/test/answers.test.ts`, "is refused Kysely's Migrator".

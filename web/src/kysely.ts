@@ -1,6 +1,6 @@
 import {
   SqliteAdapter, SqliteIntrospector, SqliteQueryCompiler,
-  type Compilable, type CompiledQuery, type DatabaseConnection, type Dialect, type Driver, type Kysely, type QueryResult,
+  type Compilable, type CompiledQuery, type DatabaseConnection, type Dialect, type Driver, type QueryResult,
 } from 'kysely'
 import { StrandlineError } from './error.js'
 import type { Argument, BoundStatement, Device, Transaction } from './index.js'
@@ -15,8 +15,6 @@ const bind = ({ sql, parameters }: CompiledQuery): BoundStatement => ({ sql, arg
 const rollback = new Error('rolled back')
 
 class Connection implements DatabaseConnection {
-  /** A `Migrator` is using it. */
-  migrating = false
   #open?: { tx: Transaction, decide: (commit: boolean) => void, ended: Promise<void> }
 
   constructor(private readonly device: Device) {}
@@ -45,9 +43,6 @@ class Connection implements DatabaseConnection {
   }
 
   async executeQuery<Row>(query: CompiledQuery): Promise<QueryResult<Row>> {
-    if (this.migrating && !this.#open) {
-      throw new StrandlineError({ code: 'invalid', message: 'with disableTransactions, two devices could both run a migration: leave that option out' })
-    }
     const { rows, rowsAffected, lastInsertRowid } = await (this.#open?.tx ?? this.device).run<Row>(bind(query))
     return { rows, numAffectedRows: BigInt(rowsAffected), insertId: lastInsertRowid === undefined ? undefined : BigInt(lastInsertRowid) }
   }
@@ -57,18 +52,11 @@ class Connection implements DatabaseConnection {
   }
 }
 
-/**
- * The stock adapter takes it that no other connection exists. A lock would outlive a tab that closes, so migrations run in
- * one transaction instead: of two that have read the same list of applied ones, only one can commit.
- */
+/** The stock adapter takes it that no other connection exists. A real lock would outlive a tab that closes in mid-migration. */
 class Adapter extends SqliteAdapter {
-  override get supportsTransactionalDdl() { return true }
-  override acquireMigrationLock(db: Kysely<unknown>) { return setMigrating(db, true) }
-  override releaseMigrationLock(db: Kysely<unknown>) { return setMigrating(db, false) }
-}
-
-async function setMigrating(db: Kysely<unknown>, migrating: boolean) {
-  await db.getExecutor().provideConnection(connection => Promise.resolve((connection as Connection).migrating = migrating))
+  override acquireMigrationLock() {
+    return Promise.reject(new StrandlineError({ code: 'unsupported', message: "two devices could both run a migration of Kysely's Migrator: use device.migrate" }))
+  }
 }
 
 /** Returns a Kysely dialect. Kysely can't run a transaction again, so one may fail with `conflict` or `snapshot_expired`. */

@@ -33,21 +33,14 @@ void test('an admin', async t => {
     assert.equal(await notes('drizzle'), 0)
   })
 
-  await t.test('has a Kysely migration run once, however many try', async () => {
-    const migrate = (rivals: number, disableTransactions: boolean) => page.evaluate(({ rivals, disableTransactions }) => {
-      let begun = 0
-      const up = async (db: typeof app.kysely) => {
-        for (begun++; begun < rivals;) await new Promise(resolve => setTimeout(resolve, 10))
-        await db.updateTable('accounts').set(e => ({ balance: e('balance', '*', 100) })).where('id', '=', 1).execute()
-      }
-      const migrator = new app.Migrator({ db: app.kysely, disableTransactions, provider: { getMigrations: () => Promise.resolve({ cents: { up } }) } })
-      const attempts = Array.from({ length: rivals }, async () => ((await migrator.migrateToLatest()).error as { code?: string })?.code ?? 'ok')
-      return Promise.all(attempts)
-    }, { rivals, disableTransactions })
-    assert.deepEqual(await migrate(1, true), ['invalid'])
-    assert.deepEqual((await migrate(2, false)).sort(), ['conflict', 'ok'])
-    assert.deepEqual(await migrate(1, false), ['ok'])
-    assert.deepEqual(await rows('SELECT balance FROM accounts WHERE id = 1'), [[500]])
+  await t.test('is refused Kysely\'s Migrator', async () => {
+    const code = await page.evaluate(async () => {
+      const up = async (db: typeof app.kysely) => void await db.updateTable('accounts').set(e => ({ balance: e('balance', '*', 100) })).execute()
+      const migrator = new app.Migrator({ db: app.kysely, provider: { getMigrations: () => Promise.resolve({ cents: { up } }) } })
+      return ((await migrator.migrateToLatest()).error as { code?: string })?.code
+    })
+    assert.equal(code, 'unsupported')
+    assert.deepEqual(await rows('SELECT balance FROM accounts WHERE id = 1'), [[5]])
   })
 })
 
