@@ -10,6 +10,8 @@ A model found this, in the part `wallet`.
 
 A name still finds a member only if it is the same but for case and encoding. Finding by skeleton would let `remove Arnie` remove Amie. Skeletons are compared as written and of the lower-case names. Folding the skeletons themselves would make Ian and Lan one name.
 
+A model then got a lunate sigma and a dotted `i` past it, in the part `browser-fixes`. It also found that two open links of the last release, with names that look alike, barred each other. A name that a link has promised is now held only to the old rule.
+
 **Cost.** A table of Unicode 13's confusable characters, and two skeletons for each member at a join. `Arnie` can't join a strand that has `Amie`.
 
-**Test.** `TestNoNameCanPassForAnother` and `TestNamesThatAlreadyLookAlikeFindNobody`.
+**Test.** `TestNoNameCanPassForAnother`, `TestLinksThatPromisedNamesWhichLookAlikeStillWork` and `TestNamesThatAlreadyLookAlikeFindNobody`.

@@ -57,7 +57,7 @@ func Genesis(s programs.System, f Founding) error {
 		return err
 	}
 	founder := Member{ID: memberID(f.Strand[:]), Name: cmp.Or(f.MemberName, "founder"), Caps: caps.Of(caps.Admin)}
-	if err := c.admitMember(founder, ""); err != nil {
+	if err := c.admitMember(founder, Invitation{}); err != nil {
 		return err
 	}
 	return c.admitDevice(Device{ID: f.Device, Member: founder.ID, Storage: true, Seat: f.Seat, Consent: f.Consent})

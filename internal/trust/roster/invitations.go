@@ -233,7 +233,7 @@ func (c *change) redeem(m *rosterpb.Redeem) (result string, err error) {
 		if v.Kind.admitsHost() && newcomer.Name == "" {
 			newcomer.Name = c.hostName(newcomer.ID)
 		}
-		if err := c.admitMember(newcomer, v.Issuer); err != nil {
+		if err := c.admitMember(newcomer, v); err != nil {
 			return "", err
 		}
 		if member = newcomer.ID; v.Kind == NewMember {

@@ -34,6 +34,9 @@ func skeleton(name string) string {
 			return -1
 		}
 		return r
-	}, norm.NFKC.String(name))
-	return confusables.Skeleton(strings.Join(strings.Fields(visible), " "))
+	}, norm.NFKC.String(confusables.Skeleton(name))) // NFKC alone would make a sigma of the lunate one, which looks like C
+	return ownDots.Replace(confusables.Skeleton(strings.Join(strings.Fields(visible), " ")))
 }
+
+// A dot above these letters takes the place of their own.
+var ownDots = strings.NewReplacer("i\u0307", "i", "j\u0307", "j")

@@ -37,7 +37,9 @@ func tidyName(name string) (string, error) {
 }
 
 // nameIsFree checks that no member has a name, and that no invitation has promised it.
-func (c *change) nameIsFree(name string) error {
+func (c *change) nameIsFree(name string) error { return c.noNameIs(name, looksLike(name)) }
+
+func (c *change) noNameIs(name string, alike func(other string) bool) error {
 	if name == "" {
 		return nil
 	}
@@ -45,7 +47,6 @@ func (c *change) nameIsFree(name string) error {
 	if _, notDevice := ids.ParseDevice(name); notDevice == nil || c.Members[name].ID != "" {
 		return failure.New(failure.Invalid, "%q is the id of a member or a device: choose another name", name)
 	}
-	alike := looksLike(name)
 	for _, v := range c.Invitations {
 		if v.Name != "" && !c.expired(v) && alike(v.Name) {
 			return failure.New(failure.Invalid, "the name %q is taken by the open invitation %s: revoke that, or choose another", name, v.ID)
@@ -81,13 +82,18 @@ func readable(c caps.Set) caps.Set {
 	return c.With(caps.Read)
 }
 
-func (c *change) admitMember(m Member, invitedBy string) error {
+// admitMember takes a zero invitation for the founder.
+func (c *change) admitMember(m Member, by Invitation) error {
 	name, err := tidyName(m.Name)
 	if err != nil {
 		return err
 	}
 	name = cmp.Or(name, "member-"+m.ID[:6])
-	if err := c.nameIsFree(name); err != nil {
+	alike := looksLike(name)
+	if by.Name != "" { // it was promised, perhaps before names that look alike were refused
+		alike = func(other string) bool { return strings.EqualFold(other, name) }
+	}
+	if err := c.noNameIs(name, alike); err != nil {
 		return err
 	}
 	for _, other := range c.Members {
@@ -95,7 +101,7 @@ func (c *change) admitMember(m Member, invitedBy string) error {
 			return failure.New(failure.InviteInvalid, "a member has taken for its name the id that the invitation gives: ask for a new one")
 		}
 	}
-	return c.write(`INSERT INTO strand_members VALUES (?, ?, ?, nullif(?, ''), ?, NULL)`, m.ID, name, m.Caps.String(), invitedBy, c.Now.Unix())
+	return c.write(`INSERT INTO strand_members VALUES (?, ?, ?, nullif(?, ''), ?, NULL)`, m.ID, name, m.Caps.String(), by.Issuer, c.Now.Unix())
 }
 
 // roomForDevice checks the limits on devices. A recovery key only replaces one, and may be the last way to an admin.
