@@ -8,6 +8,8 @@ A model found this, in the part `backups`.
 
 **Fix.** A command gives `no_node` if it can take the folder's lock. It tries that once, and only when the address answers, so that it doesn't keep a node from starting. Asking the node for its folder would fail across containers, and with a node that has yet to be upgraded.
 
+A model then got past it twice, in the part `browser-fixes`. A read-only snapshot's lock can't be taken, so it is now only looked at. A node that is starting in the copy holds the lock, so it now withdraws the old address first.
+
 **Cost.** None. A program that reads `api.address` by itself still reaches the original.
 
 **Test.** `TestACommandInACopyOfAFolderDoesNotReachTheOriginal`.

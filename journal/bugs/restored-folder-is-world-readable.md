@@ -6,7 +6,7 @@ A model found this, in the part `backups`.
 
 **Cause.** Only `api.token` had its mode narrowed again at a start.
 
-**Fix.** So now do the key, the subfolders, abandoned copies, and a relay's key and pass. The folder itself is left alone, since it may be one that others share. So are `seal` and `pulse`, whose times of change count.
+**Fix.** So now do the key, the subfolders, abandoned copies, the shell's history, and a relay's key and pass. The folder itself is left alone, since it may be one that others share. So are `seal` and `pulse`, whose times of change count.
 
 **Cost.** A group can no longer be given those files, as for a backup's user.
 

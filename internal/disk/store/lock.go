@@ -28,5 +28,8 @@ func IsIdle(dir string) bool {
 		return false
 	}
 	lock, err := f.lock()
-	return err == nil && lock.Close() == nil
+	if err != nil {
+		return !errors.Is(err, ErrLocked) && isUnlocked(f.path(lockFile)) // as in a snapshot, which can't be written
+	}
+	return lock.Close() == nil
 }

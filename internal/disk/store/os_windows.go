@@ -28,3 +28,6 @@ func isOutOfSpace(err error) bool {
 	return errors.Is(err, windows.ERROR_DISK_FULL) || errors.Is(err, windows.ERROR_HANDLE_DISK_FULL) ||
 		errors.Is(err, syscall.ENOSPC)
 }
+
+// isUnlocked can't tell, since here the lock is what keeps the file from opening.
+func isUnlocked(string) bool { return false }

@@ -31,9 +31,14 @@ func announceAddress(dir, url string, logger *slog.Logger) (withdraw func()) {
 	return func() {
 		trying.Cancel(context.Canceled)
 		trying.Wait()
-		if os.Rename(path, spare) != nil {
-			_ = os.Remove(path) // a file left behind only costs clients a refused connection
-		}
+		WithdrawAddress(dir)
+	}
+}
+
+// WithdrawAddress keeps commands from finding any node through a folder.
+func WithdrawAddress(dir string) {
+	if path := filepath.Join(dir, jsonapi.AddressFile); os.Rename(path, filepath.Join(dir, spareFile)) != nil {
+		_ = os.Remove(path) // a file left behind only costs clients a refused connection
 	}
 }
 

@@ -2,10 +2,12 @@ package cli
 
 import (
 	"errors"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"runtime"
 	"testing"
 
 	"github.com/strandline/strandline"
@@ -30,5 +32,18 @@ func TestACommandInACopyOfAFolderDoesNotReachTheOriginal(t *testing.T) {
 		if _, err := (&app{data: dir}).connect(t.Context()); !errors.Is(err, want) {
 			t.Errorf("got %v, want %v", err, want)
 		}
+	}
+
+	// The start gets no further than its relay's address.
+	history := filepath.Join(copied, historyFile)
+	if err := errors.Join(os.WriteFile(history, nil, 0o600), os.Chmod(history, 0o644)); err != nil {
+		t.Fatal(err)
+	}
+	_ = (&app{stderr: io.Discard}).serveNode(t.Context(), nodeOptions{config: strandline.Config{Dir: copied, Relays: []string{"none"}}})
+	if _, err := os.Stat(filepath.Join(copied, jsonapi.AddressFile)); err == nil {
+		t.Error("a node starts in the copy with the original's address still there")
+	}
+	if info, err := os.Stat(history); err != nil || runtime.GOOS != "windows" && info.Mode() != 0o600 {
+		t.Error("the shell's history is open to others", err)
 	}
 }

@@ -77,6 +77,7 @@ func (a *app) serveNode(ctx context.Context, o nodeOptions) (err error) {
 	log, metrics := a.serverSetup(o.log)
 	collector.TuneForNode()
 	o.config.Listen, o.config.Logger, o.config.Metrics = string(o.listen), log, metrics
+	tidyAfterRestore(o.config.Dir)
 	node, err := strandline.Open(o.config)
 	if err != nil {
 		return explainListen(err)
