@@ -11,4 +11,4 @@ export function sql(text: TemplateStringsArray, ...args: Argument[]): BoundState
 }
 
 /** JavaScript drops any other backslash, as in `\d`. If one of these is malformed, as in `\users`, it drops all the text around. */
-const meaningfulEscape = /\\[\\`${bfnrtv0xu\r\n]/g
+const meaningfulEscape = /\\[\\`bfnrtv0xu\r\n]|\\\$\{|\$\\\{/g

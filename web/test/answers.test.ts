@@ -16,7 +16,7 @@ void test('an admin', async t => {
 
   await t.test('is refused a template that JavaScript would change', async () => {
     const made = (template: string) => page.evaluate(`try { app.sql\`${template}\`.sql } catch (error) { error.code }`)
-    for (const text of [String.raw`'C:\users'`, String.raw`'C:\Users'`, String.raw`'\1'`, String.raw`'\d+'`, String.raw`'\'`, String.raw`'\xyz'`]) {
+    for (const text of [String.raw`'C:\users'`, String.raw`'C:\Users'`, String.raw`'\1'`, String.raw`'\d+'`, String.raw`'\'`, String.raw`'\xyz'`, String.raw`'\$'`]) {
       assert.equal(await made(`SELECT \${1}, ${text}`), 'invalid', text)
     }
     assert.equal(await made(`SELECT \${1}, ${String.raw`'\\d\u00e9\n'`}`), "SELECT ?, '\\dé\n'")
