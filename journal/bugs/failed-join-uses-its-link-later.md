@@ -8,6 +8,8 @@ A model found this, in the part `network`, and in `browser`.
 
 **Fix.** `join.Fail` decides for both kinds of device. After a final error the earlier link is put back. If it is the same link, the error is `unknown_outcome`, unless the strand has refused the link, and then the join is given up.
 
-**Cost.** None.
+A model then had two such joins overlap, in the part `browser-fixes`, and one put back the other's link. Joins of one strand now take turns (`TestJoinsThatOverlapAndFailUseNeitherLink`).
+
+**Cost.** A join waits for an earlier one of the same strand.
 
 **Test.** `TestAJoinThatHasFailedNeverUsesItsLink`, and in `web/test/answers.test.ts`, "a join that the next visit will finish".

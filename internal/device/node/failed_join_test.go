@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -65,6 +66,30 @@ func TestAJoinThatIsForgottenAfterItsLinkWasUsedIsInDoubt(t *testing.T) {
 			}
 			_, err = phone.node.Join(c.Context(), l, fmt.Sprint("again ", i))
 			c.must(err)
+		}
+	})
+}
+
+func TestJoinsThatOverlapAndFailUseNeitherLink(t *testing.T) {
+	run(t, 1, 0, func(c *cluster) {
+		admin, phone := c.devices[0], c.newDevice()
+		first, later := admin.invite("read"), []invite.Link{admin.invite("admin"), admin.invite("admin")}
+		c.isolate(phone)
+		go phone.node.Join(context.Background(), first, "phone") //nolint:errcheck // the crash comes first
+		time.Sleep(100 * time.Millisecond)
+		phone.crash()
+		phone.start()
+		var joins sync.WaitGroup
+		for _, l := range later {
+			joins.Go(func() { phone.isRefused(l, failure.NoQuorum) })
+			time.Sleep(time.Second)
+		}
+		joins.Wait()
+
+		c.net.SetFate(healthy)
+		c.eventually("the first join finishes", func() bool { return phone.strand().Admission().Joined() })
+		if admin.hasOpen(first) {
+			c.Error("it has joined by a later link")
 		}
 	})
 }

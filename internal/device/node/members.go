@@ -115,6 +115,11 @@ func (n *Node) join(ctx context.Context, j joining) (*strand.Strand, error) {
 	if err != nil {
 		return nil, err
 	}
+	unlock, err := n.joinLocks.lock(ctx, j.link.Strand)
+	if err != nil {
+		return nil, err
+	}
+	defer unlock()
 	defer n.joins.Broadcast()
 	m.NoCopy = j.noCopy
 	n.recall(j.link.Strand)

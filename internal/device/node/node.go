@@ -114,7 +114,8 @@ type Node struct {
 	// sweeps counts those that are under way.
 	sweeps atomic.Int32
 	// joins is broadcast as each call of join returns.
-	joins task.Signal
+	joins     task.Signal
+	joinLocks joinLocks
 	// displacements counts the times that a copy of the node has come to its relays, while checkSeats runs.
 	displacements atomic.Int64
 	// recalled says that the node has tried to read its own tickets ahead of another's word. recalling guards it.
