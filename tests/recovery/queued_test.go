@@ -133,6 +133,9 @@ func TestARestoredWriteWhoseVerdictWasNeverHeardDoesNotRunAgain(t *testing.T) {
 			c.Fatal("the phone has heard")
 		}
 		must(c.admin.Restore(c.Context(), c.export))
+		must(c.admin.Export(c.Context(), c.export))
+		c.succeeds(os.WriteFile(c.export, []byte(dumpOf(c.export)), 0o600))
+		must(c.admin.Restore(c.Context(), c.export)) // which has the rows, but doesn't list the write
 		c.follow(address)
 		c.ends(unheard, strandline.MaybeUndone)
 		c.shows(c.admin, payments, "[[1]]")
@@ -141,6 +144,7 @@ func TestARestoredWriteWhoseVerdictWasNeverHeardDoesNotRunAgain(t *testing.T) {
 
 func TestARestoreFromBeforeAWriteDoesNotHoldItBack(t *testing.T) {
 	inClub(t, func(c *club) {
+		c.phone.Suspend() // so that it queues without having heard of the restore
 		c.succeeds(os.WriteFile(c.export, []byte("CREATE TABLE payments(payer);"), 0o600))
 		must(c.server.Restore(c.Context(), c.export))
 		c.apart.Range(func(laptop, _ any) bool {
@@ -150,9 +154,9 @@ func TestARestoreFromBeforeAWriteDoesNotHoldItBack(t *testing.T) {
 			c.apart.Store(laptop, true)
 			return false
 		})
-		c.shows(c.ben, payments, "[[0]]")
-		time.Sleep(time.Minute)
-		id := c.ends(c.queue(), strandline.Committed)
+		id := c.queue()
+		c.phone.Resume()
+		c.ends(id, strandline.Committed)
 		c.follow(c.recover())
 		c.ends(id, strandline.Committed)
 		c.shows(c.admin, payments, "[[1]]")
@@ -170,5 +174,20 @@ func TestAQueuedWriteNeverRunsAsTheDevicesEarlierMember(t *testing.T) {
 		c.shows(c.admin, payments, "[[0]]")
 		c.shows(c.ben, payments, "[[0]]")
 		c.ends(c.queue(), strandline.Committed)
+	})
+}
+
+func TestARestoredWriteOfAMemberWhoseAdmissionWasLostIsNotCalledRejected(t *testing.T) {
+	inClub(t, func(c *club) {
+		c.phone = c.open(nil)
+		c.ben = c.admit(c.server, c.phone, "write", strandline.JoinOptions{})
+		id := c.ends(c.queue(strandline.Key("eggs")), strandline.Committed)
+		must(c.server.Export(c.Context(), c.export))
+		c.recover()
+		must(c.admin.Restore(c.Context(), c.export))
+		c.ben = c.admit(c.admin, c.phone, "write", strandline.JoinOptions{})
+		c.ends(id, strandline.MaybeUndone)
+		c.ends(c.queue(strandline.Key("eggs")), strandline.MaybeUndone)
+		c.shows(c.admin, payments, "[[1]]")
 	})
 }

@@ -39,6 +39,18 @@ func (o *Outbox) noteLeaving(w *wire.QueuedWrite) bool {
 	return changed
 }
 
+// noteSharedRestores precedes a move that keeps the positions up to last, and reports whether it has changed the entry.
+// Every restore among those that is below the entry's commit came before it, whether or not the device had heard of it.
+func noteSharedRestores(w *wire.QueuedWrite, last uint64) bool {
+	before, first := w.GetTransaction().GetAfterRestore(), w.GetFirstCommit()
+	after := before
+	if w.FirstCommit = firstCommit(w); first == 0 { // otherwise that commit is of another history than the one being left
+		after = max(after, w.GetFirstCommit())
+	}
+	w.Transaction.AfterRestore = min(after, last)
+	return w.GetTransaction().GetAfterRestore() != before || w.GetFirstCommit() != first
+}
+
 // firstCommit returns the lowest position at which an entry has been said to have committed, or 0.
 func firstCommit(w *wire.QueuedWrite) uint64 {
 	v := w.GetVerdict()
@@ -51,7 +63,7 @@ func firstCommit(w *wire.QueuedWrite) uint64 {
 // carry completes the transaction that is about to be sent for an entry.
 func carry(w *wire.QueuedWrite, tx *wire.Transaction) {
 	own := w.GetTransaction()
-	after := min(own.GetAfterRestore(), w.GetQueuedAfter()) // which a move has lowered to a position of both histories
+	after := own.GetAfterRestore()
 	if tx.QueuedBy, tx.CommittedAt, tx.AfterRestore = own.GetQueuedBy(), firstCommit(w), 0; tx.GetCommittedAt() != 0 {
 		tx.AfterRestore = after
 	}

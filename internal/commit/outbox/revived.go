@@ -87,8 +87,8 @@ func (o *Outbox) LeaveHistory(left, last uint64, holds func(history uint64) uint
 		return err
 	}
 	err = o.each(func(ordinal uint64, w *wire.QueuedWrite) {
-		if w.GetQueuedAfter() > last {
-			w.QueuedAfter = last
+		if changed := noteSharedRestores(w, last); changed || w.GetQueuedAfter() > last {
+			w.QueuedAfter = min(w.GetQueuedAfter(), last)
 			batch.Set(storeKey(o.Strand, byOrdinal, ordinal), wire.Marshal(w))
 		}
 	})

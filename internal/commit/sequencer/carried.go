@@ -1,9 +1,11 @@
 package sequencer
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/strandline/strandline/internal/basics/failure"
@@ -22,11 +24,12 @@ import (
 const (
 	// A restore's position follows. The row has the position that its file claimed.
 	filePrefix = "restored file"
-	// A restore's position, a device and a run follow. The row has the sequence number of the file's [queueEnd].
+	// A device, a run and a restore's position follow. The row has the sequence number of the file's [queueEnd].
 	queuePrefix = "restored queue"
 
-	upsertRow = `INSERT INTO strand_private_sessions(name, state) VALUES(?, ?) ON CONFLICT DO UPDATE SET state = excluded.state`
-	selectRow = `SELECT state FROM strand_private_sessions WHERE name = ?`
+	upsertRow  = `INSERT INTO strand_private_sessions(name, state) VALUES(?, ?) ON CONFLICT DO UPDATE SET state = excluded.state`
+	selectRow  = `SELECT state FROM strand_private_sessions WHERE name = ?`
+	selectRows = `SELECT name, state FROM strand_private_sessions WHERE name BETWEEN ? AND ?`
 )
 
 func fileRow(restore uint64) []byte {
@@ -34,7 +37,7 @@ func fileRow(restore uint64) []byte {
 }
 
 func queueRow(restore uint64, device ids.Device, run uint64) []byte {
-	return binary.BigEndian.AppendUint64(append(binary.BigEndian.AppendUint64([]byte(queuePrefix), restore), device[:]...), run)
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(append([]byte(queuePrefix), device[:]...), run), restore)
 }
 
 // queueEnd is a device's last queued write that has a verdict, in the last run that has committed one.
@@ -75,9 +78,6 @@ func (h *head) noteForeignFile(s programs.System, claimed engine.Mark) error {
 		return err
 	}
 	for _, end := range ends {
-		if _, known := h.roster.Devices[end.Device]; !known {
-			continue
-		}
 		run := sessionName{device: end.Device, incarnation: end.Run}.unread()
 		err := run.read(s)
 		if err == nil && run.GetHighest() < end.Sequence {
@@ -90,54 +90,69 @@ func (h *head) noteForeignFile(s programs.System, claimed engine.Mark) error {
 	return s.Exec(upsertRow, fileRow(h.position), binary.BigEndian.AppendUint64(nil, claimed.Position))
 }
 
-// mayHold reports whether a restore's file may hold the commit of a transaction that has no verdict in this history.
-func (h *head) mayHold(restore uint64, j *job) (bool, error) {
-	if committed := j.tx.GetCommittedAt(); committed != 0 && restore > j.tx.GetAfterRestore() {
-		row, err := h.memory.row(selectRow, fileRow(restore))
-		if claimed := column[[]byte](row, 0); len(claimed) != 8 || binary.BigEndian.Uint64(claimed) >= committed {
-			return err == nil, err
-		}
-	}
-	if !j.submit.GetOrdered() {
-		return false, nil
-	}
-	row, err := h.memory.row(selectRow, queueRow(restore, j.from, j.submit.GetIncarnation()))
-	end := column[[]byte](row, 0)
-	return len(end) == 8 && binary.BigEndian.Uint64(end) >= j.tx.GetSequence(), err
+// mayStand reports whether a restore's rows may still be there. A later one of an edited export may have kept them.
+func (h *head) mayStand(restore uint64) bool {
+	undoing := h.roster.Restores.Undoing(restore)
+	return undoing.By == 0 || undoing.Unsure
 }
 
-// broughtBack returns the position of a restore that still stands, and may have brought back a transaction's rows, or 0.
-func (h *head) broughtBack(j *job) (uint64, error) {
-	if j.tx.GetCommittedAt() == 0 && !j.submit.GetOrdered() {
-		return 0, nil
-	}
+// restoreOfCommit returns a restore whose file may hold the position at which a transaction says that it committed, or 0.
+func (h *head) restoreOfCommit(tx *wire.Transaction) (uint64, error) {
 	for _, r := range slices.Backward(h.roster.Restores) {
-		if r.Unsure && h.roster.Restores.Undoing(r.Position).By == 0 { // which replaced every table, so that no earlier one counts
-			if held, err := h.mayHold(r.Position, j); !held {
-				return 0, err
-			}
-			return r.Position, nil
+		if tx.GetCommittedAt() == 0 || r.Position <= tx.GetAfterRestore() {
+			break
+		}
+		if !r.Unsure || !h.mayStand(r.Position) {
+			continue
+		}
+		row, err := h.memory.row(selectRow, fileRow(r.Position))
+		if claimed := column[[]byte](row, 0); len(claimed) != 8 || binary.BigEndian.Uint64(claimed) >= tx.GetCommittedAt() {
+			return r.Position, err
 		}
 	}
 	return 0, nil
 }
 
+// restoreOfQueue returns a restore whose file says that a queued write's run had got past it, or 0.
+func (h *head) restoreOfQueue(j *job) (uint64, error) {
+	run := j.submit.GetIncarnation()
+	rows, err := h.writer.Query(selectRows, queueRow(0, j.from, run), queueRow(math.MaxUint64, j.from, run))
+	for _, row := range rows {
+		name, end := column[[]byte](row, 0), column[[]byte](row, 1)
+		if restore := binary.BigEndian.Uint64(name[len(name)-8:]); binary.BigEndian.Uint64(end) >= j.tx.GetSequence() && h.mayStand(restore) {
+			return restore, nil
+		}
+	}
+	return 0, err
+}
+
+// broughtBack returns the verdict of a transaction that has none here, if a restore may have brought back its rows, or nil.
+func (h *head) broughtBack(j *job) (verdict *wire.Verdict, _ error) {
+	restore, err := h.restoreOfCommit(j.tx)
+	if restore == 0 && j.submit.GetOrdered() && len(h.roster.Restores) > 0 {
+		restore, err = h.restoreOfQueue(j)
+	}
+	if restore != 0 && err == nil {
+		verdict = rejection(failure.MaybeUndone, fmt.Sprintf("the strand had lost its commit, but the restore at position %d may have brought that back, "+
+			"so it was not run again: look for its rows before making it anew", restore))
+	}
+	return verdict, err
+}
+
 // runUnlessCarried is [head.runOnce], but for a transaction from another history that must not run in this one.
 func (h *head) runUnlessCarried(j *job, env programs.Env) (*wire.Verdict, error) {
-	if by := j.tx.GetQueuedBy(); by != "" && by != env.Member { // whose keys are not its own either
-		h.giveRoomBack(j)
-		return rejection(failure.Rejected, "it was queued by a member whose admission the strand has lost, and this device is now another member's"), nil
-	}
-	restore, err := h.broughtBack(j)
+	verdict, err := h.broughtBack(j)
 	if err != nil {
 		return nil, err
 	}
-	if restore == 0 {
+	isAnothers := j.tx.GetQueuedBy() != "" && j.tx.GetQueuedBy() != env.Member
+	if verdict == nil && !isAnothers {
 		return h.runOnce(j, env)
 	}
 	h.giveRoomBack(j)
-	verdict := rejection(failure.MaybeUndone, fmt.Sprintf("the strand had lost its commit, but the restore at position %d may have brought that back, "+
-		"so it was not run again: look for its rows before making it anew", restore))
+	if isAnothers { // and so is its key
+		return cmp.Or(verdict, rejection(failure.Rejected, "it was queued by a member whose admission the strand has lost, and this device is now another member's")), nil
+	}
 	if j.tx.GetKey() == "" {
 		return verdict, nil
 	}

@@ -314,7 +314,11 @@ func (h *head) findVerdict(j *job) error {
 func (h *head) deny(j *job, denial error) error {
 	device := h.roster.Devices[j.from]
 	h.open.uncertain = h.open.uncertain || !h.Replica.State().Removed(j.from)
-	verdict := &wire.Verdict{Failure: wire.FailureOf(denial)}
+	verdict, err := h.broughtBack(j)
+	if err != nil {
+		return err
+	}
+	verdict = cmp.Or(verdict, &wire.Verdict{Failure: wire.FailureOf(denial)})
 	// A device's former member is known only by its own word, so it must know the whole write as well as the key.
 	if former := j.tx.GetMember(); j.tx.GetKey() != "" && (former == "" || standsFor(j.tx) != withdrawn) {
 		first, err := h.memory.recallKey(cmp.Or(former, device.Member), j.tx)

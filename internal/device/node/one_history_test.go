@@ -183,3 +183,17 @@ func TestAFrozenRecoveryCanBeGivenUp(t *testing.T) {
 		c.converge(1000, c.devices...)
 	})
 }
+
+func TestAFounderThatGoesBackDoesNotSpeakForItsHosts(t *testing.T) {
+	run(t, 3, 0, func(c *cluster) {
+		founder, _ := c.freeze()
+		founder.handToThreeHosts()
+		name := c.devices[0].histories()[oldSide].Name
+		for _, host := range c.devices[len(c.devices)-3:] {
+			host.stop()
+		}
+		c.devices[0].chooseOldWithoutClosing(nil, name)
+		founder.returnTo(c.devices[0])
+		c.devices[0].chooseOldWithoutClosing(nil, name)
+	})
+}

@@ -248,7 +248,9 @@ type CloseReply struct {
 	Removed bool    `protobuf:"varint,4,opt,name=removed,proto3" json:"removed,omitempty"`
 	Choice  *Choice `protobuf:"bytes,5,opt,name=choice,proto3" json:"choice,omitempty"`
 	// Why the asker's choice doesn't count.
-	Refusal       *Failure `protobuf:"bytes,6,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	Refusal *Failure `protobuf:"bytes,6,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	// The sender has gone back from the history in question, and knew later voters of it than the asker does.
+	KnewLater     bool `protobuf:"varint,7,opt,name=knew_later,json=knewLater,proto3" json:"knew_later,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -323,6 +325,13 @@ func (x *CloseReply) GetRefusal() *Failure {
 		return x.Refusal
 	}
 	return nil
+}
+
+func (x *CloseReply) GetKnewLater() bool {
+	if x != nil {
+		return x.KnewLater
+	}
+	return false
 }
 
 // Closure is what a strand's pages say of the recoveries that have reached their history.
@@ -413,7 +422,7 @@ const file_history_proto_rawDesc = "" +
 	"\bkeep_old\x18\x03 \x01(\bR\akeepOld\x128\n" +
 	"\tsignature\x18\x04 \x01(\v2\x1a.strandline.wire.SignatureR\tsignature\x126\n" +
 	"\bseconded\x18\x05 \x01(\v2\x1a.strandline.wire.SignatureR\bseconded\x120\n" +
-	"\x06voters\x18\x06 \x01(\v2\x18.strandline.wire.CouncilR\x06voters\"\x8c\x02\n" +
+	"\x06voters\x18\x06 \x01(\v2\x18.strandline.wire.CouncilR\x06voters\"\xab\x02\n" +
 	"\n" +
 	"CloseReply\x12\x18\n" +
 	"\ahistory\x18\x01 \x01(\x06R\ahistory\x124\n" +
@@ -421,7 +430,9 @@ const file_history_proto_rawDesc = "" +
 	"\x06ruling\x18\x03 \x01(\x0e2\x17.strandline.wire.RulingR\x06ruling\x12\x18\n" +
 	"\aremoved\x18\x04 \x01(\bR\aremoved\x12/\n" +
 	"\x06choice\x18\x05 \x01(\v2\x17.strandline.wire.ChoiceR\x06choice\x122\n" +
-	"\arefusal\x18\x06 \x01(\v2\x18.strandline.wire.FailureR\arefusal\"\xb1\x01\n" +
+	"\arefusal\x18\x06 \x01(\v2\x18.strandline.wire.FailureR\arefusal\x12\x1d\n" +
+	"\n" +
+	"knew_later\x18\a \x01(\bR\tknewLater\"\xb1\x01\n" +
 	"\aClosure\x12/\n" +
 	"\x06ruling\x18\x01 \x01(\x0e2\x17.strandline.wire.RulingR\x06ruling\x12,\n" +
 	"\x05cause\x18\x02 \x01(\v2\x16.strandline.wire.CloseR\x05cause\x12\x1a\n" +

@@ -655,6 +655,8 @@ type Membership struct {
 	Notices []*Notice `protobuf:"bytes,30,rep,name=notices,proto3" json:"notices,omitempty"`
 	// The latest histories that the device has told others are closed, and by what.
 	Closed []*Close `protobuf:"bytes,32,rep,name=closed,proto3" json:"closed,omitempty"`
+	// The last voters that it knew of the latest histories from which it has gone back, without their devices.
+	GoneBackFrom []*Council `protobuf:"bytes,235,rep,name=gone_back_from,json=goneBackFrom,proto3" json:"gone_back_from,omitempty"`
 	// The incarnation in which the seat was taken or last confirmed, and the one in which this disk last claimed it.
 	SeatIncarnation uint64 `protobuf:"fixed64,43,opt,name=seat_incarnation,json=seatIncarnation,proto3" json:"seat_incarnation,omitempty"`
 	ClaimedAs       uint64 `protobuf:"fixed64,44,opt,name=claimed_as,json=claimedAs,proto3" json:"claimed_as,omitempty"`
@@ -906,6 +908,13 @@ func (x *Membership) GetNotices() []*Notice {
 func (x *Membership) GetClosed() []*Close {
 	if x != nil {
 		return x.Closed
+	}
+	return nil
+}
+
+func (x *Membership) GetGoneBackFrom() []*Council {
+	if x != nil {
+		return x.GoneBackFrom
 	}
 	return nil
 }
@@ -1588,7 +1597,7 @@ const file_records_proto_rawDesc = "" +
 	"Divergence\x12\b\n" +
 	"\x04NONE\x10\x00\x12\t\n" +
 	"\x05FOUND\x10\x01\x12\b\n" +
-	"\x04KEPT\x10\x02\"\x90\v\n" +
+	"\x04KEPT\x10\x02\"\xd1\v\n" +
 	"\n" +
 	"Membership\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -1625,7 +1634,8 @@ const file_records_proto_rawDesc = "" +
 	"\x10floor_after_loss\x18. \x01(\bR\x0efloorAfterLoss\x12.\n" +
 	"\x06claims\x18* \x03(\v2\x16.strandline.wire.ClaimR\x06claims\x121\n" +
 	"\anotices\x18\x1e \x03(\v2\x17.strandline.wire.NoticeR\anotices\x12.\n" +
-	"\x06closed\x18  \x03(\v2\x16.strandline.wire.CloseR\x06closed\x12)\n" +
+	"\x06closed\x18  \x03(\v2\x16.strandline.wire.CloseR\x06closed\x12?\n" +
+	"\x0egone_back_from\x18\xeb\x01 \x03(\v2\x18.strandline.wire.CouncilR\fgoneBackFrom\x12)\n" +
 	"\x10seat_incarnation\x18+ \x01(\x06R\x0fseatIncarnation\x12\x1d\n" +
 	"\n" +
 	"claimed_as\x18, \x01(\x06R\tclaimedAs\x12#\n" +
@@ -1740,20 +1750,21 @@ var file_records_proto_depIdxs = []int32{
 	15, // 6: strandline.wire.Membership.claims:type_name -> strandline.wire.Claim
 	9,  // 7: strandline.wire.Membership.notices:type_name -> strandline.wire.Notice
 	16, // 8: strandline.wire.Membership.closed:type_name -> strandline.wire.Close
-	8,  // 9: strandline.wire.Membership.unproven:type_name -> strandline.wire.Membership
-	14, // 10: strandline.wire.Notice.former:type_name -> strandline.wire.Council
-	14, // 11: strandline.wire.Notice.recovery:type_name -> strandline.wire.Council
-	12, // 12: strandline.wire.Session.outcomes:type_name -> strandline.wire.Outcome
-	11, // 13: strandline.wire.Session.positions:type_name -> strandline.wire.PositionRun
-	17, // 14: strandline.wire.Outcome.failure:type_name -> strandline.wire.Failure
-	17, // 15: strandline.wire.Outcome.failed_part:type_name -> strandline.wire.Failure
-	18, // 16: strandline.wire.QueuedWrite.transaction:type_name -> strandline.wire.Transaction
-	19, // 17: strandline.wire.QueuedWrite.verdict:type_name -> strandline.wire.Verdict
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	14, // 9: strandline.wire.Membership.gone_back_from:type_name -> strandline.wire.Council
+	8,  // 10: strandline.wire.Membership.unproven:type_name -> strandline.wire.Membership
+	14, // 11: strandline.wire.Notice.former:type_name -> strandline.wire.Council
+	14, // 12: strandline.wire.Notice.recovery:type_name -> strandline.wire.Council
+	12, // 13: strandline.wire.Session.outcomes:type_name -> strandline.wire.Outcome
+	11, // 14: strandline.wire.Session.positions:type_name -> strandline.wire.PositionRun
+	17, // 15: strandline.wire.Outcome.failure:type_name -> strandline.wire.Failure
+	17, // 16: strandline.wire.Outcome.failed_part:type_name -> strandline.wire.Failure
+	18, // 17: strandline.wire.QueuedWrite.transaction:type_name -> strandline.wire.Transaction
+	19, // 18: strandline.wire.QueuedWrite.verdict:type_name -> strandline.wire.Verdict
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_records_proto_init() }

@@ -132,8 +132,11 @@ func (a *Arbiter) end(ctx context.Context, recovered *wire.Council, choice *wire
 	const open = "the old history goes on, but the recovered one is not closed yet, and its members may still commit there. "
 	h := a.hear(ctx, a.noticeTo(recovered, nil), choice)
 	isOnIt := func(r *wire.CloseReply) bool { return r.GetHistory() == council.History(recovered) }
+	mayVote := func(v ids.Device) bool { // or may have handed over to others that do
+		return h.replies[v] == nil || h.replies[v].GetHistory() != choice.GetOld() || h.replies[v].GetKnewLater()
+	}
 	switch {
-	case h.ruling == closed || !most(h.voters, func(v ids.Device) bool { return h.replies[v] == nil || h.replies[v].GetHistory() != choice.GetOld() }):
+	case h.ruling == closed || !most(h.voters, mayVote):
 		return nil
 	case h.first(func(r *wire.CloseReply) bool { return r != nil }) != nil && a.find(ctx, h.voters).ruling == closed: // for a third history
 		return nil

@@ -32,6 +32,9 @@ func (a *Arbiter) ServeClose(ctx context.Context, from ids.Device, request []byt
 			a.rule(from, asked, reply)
 		}
 	}
+	reply.KnewLater = slices.ContainsFunc(a.Membership().GetGoneBackFrom(), func(c *wire.Council) bool {
+		return council.History(c) == asked.GetHistory() && c.GetNumber() > asked.GetNumber()
+	})
 	if a.attestClosed(asked) {
 		reply.Ruling = closed
 	}

@@ -81,6 +81,7 @@ func (m Move) Record(to *wire.Membership, s State, self ids.Device, now time.Tim
 		to.Notices = to.GetNotices()[:i] // whatever was believed after the device left this history went with it
 	}
 	if len(m.Steps) == 0 { // a rival's notice may come after those of the recovery that is being left
+		to.GoneBackFrom = append(to.GoneBackFrom[max(len(to.GetGoneBackFrom())+1-maxClosed, 0):], council.Renumbered(m.From, m.From.GetNumber()))
 		to.Notices = slices.DeleteFunc(to.GetNotices(), func(n *wire.Notice) bool { return council.Compare(n.GetFormer(), m.To) > 0 })
 		for _, n := range to.GetNotices() {
 			// That rival may be given up in its turn, for the history that the device first came from. The replica will name it.
