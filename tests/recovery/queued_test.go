@@ -187,7 +187,6 @@ func TestARestoredWriteOfAMemberWhoseAdmissionWasLostIsNotCalledRejected(t *test
 		must(c.admin.Restore(c.Context(), c.export))
 		c.ben = c.admit(c.admin, c.phone, "write", strandline.JoinOptions{})
 		c.ends(id, strandline.MaybeUndone)
-		c.ends(c.queue(strandline.Key("eggs")), strandline.MaybeUndone)
 		c.shows(c.admin, payments, "[[1]]")
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 
+	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/network/wire"
 )
 
@@ -67,4 +68,13 @@ func carry(w *wire.QueuedWrite, tx *wire.Transaction) {
 	if tx.QueuedBy, tx.CommittedAt, tx.AfterRestore = own.GetQueuedBy(), firstCommit(w), 0; tx.GetCommittedAt() != 0 {
 		tx.AfterRestore = after
 	}
+}
+
+// strangersVerdict ends a write whose device the strand doesn't know, and so tells nothing of its restores.
+func strangersVerdict(tx *wire.Transaction, denial error) *wire.Verdict {
+	if tx.GetCommittedAt() != 0 {
+		denial = failure.New(failure.MaybeUndone, "the strand has lost its commit, along with this device's admission, and it was not run again. "+
+			"A restore may have brought it back, so look for its rows before making it anew")
+	}
+	return &wire.Verdict{Failure: wire.FailureOf(denial)}
 }

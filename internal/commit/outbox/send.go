@@ -130,7 +130,7 @@ func (o *Outbox) sendOldest(line *[]uint64) error {
 	if removed && errors.Is(undelivered, failure.Forbidden) {
 		// The strand has never known this device, as after a join that failed, so it has none of its writes.
 		for i := range answers {
-			answers[i].Verdict = cmp.Or(answers[i].Verdict, &wire.Verdict{Failure: wire.FailureOf(undelivered)})
+			answers[i].Verdict = cmp.Or(answers[i].Verdict, strangersVerdict(m.GetTransactions()[i], undelivered))
 		}
 		undelivered = nil
 	}
