@@ -103,7 +103,7 @@ func TestAHistoryThatWasGivenUpAnswersOnlyStaleReads(t *testing.T) {
 			_, remote := s.Query(ctx, strandline.SQL(query), strandline.Remote())
 			for what, err := range map[string]error{
 				"fresh read": fresh, "remote read": remote, "transaction": errOf(s.Update(ctx, read)), "remote transaction": errOf(s.Update(ctx, read, strandline.Remote())),
-				"optimistic transaction": errOf(s.Update(ctx, read, strandline.Optimistic())),
+				"list of members": errOf(s.Members(ctx)), "optimistic transaction": errOf(s.Update(ctx, read, strandline.Optimistic())),
 			} {
 				if !errors.Is(err, strandline.ErrFrozen) {
 					w.Errorf("the %s's %s gave %v", name, what, err)

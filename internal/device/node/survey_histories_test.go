@@ -168,3 +168,22 @@ func TestARecoveryDoesNotGoBackToAMemberThatHoldsLess(t *testing.T) {
 		admin.wantCount(strand.Fresh, 1)
 	})
 }
+
+func TestARecoveryNamesTheMemberWhoseCopyARefusedOneAdopted(t *testing.T) {
+	run(t, 1, 2, func(c *cluster) {
+		voter, behind, donor := c.devices[0], c.devices[1], c.devices[2]
+		replaced, key := voter.recoveryKey(), voter.recoveryKey()
+		behind.awaitFresh(0)
+		behind.stop()
+		donor.mustExec(increment)
+		donor.awaitFresh(1)
+		voter.crash()
+		time.Sleep(10 * time.Minute) // until what was sent to the sleeper has lapsed
+		behind.start()
+		behind.mayNotRecoverWith(replaced)
+		recovery, err := behind.strand().RecoverWith(c.Context(), key, voter.id)
+		if c.must(err); recovery.Unvouched != donor.name {
+			c.Errorf("the recovery is %+v", recovery)
+		}
+	})
+}

@@ -657,6 +657,8 @@ type Membership struct {
 	Closed []*Close `protobuf:"bytes,32,rep,name=closed,proto3" json:"closed,omitempty"`
 	// The last voters that it knew of the latest histories from which it has gone back, without their devices.
 	GoneBackFrom []*Council `protobuf:"bytes,235,rep,name=gone_back_from,json=goneBackFrom,proto3" json:"gone_back_from,omitempty"`
+	// The member without storage whose copy an unfinished recovery has adopted.
+	Unvouched string `protobuf:"bytes,236,opt,name=unvouched,proto3" json:"unvouched,omitempty"`
 	// The incarnation in which the seat was taken or last confirmed, and the one in which this disk last claimed it.
 	SeatIncarnation uint64 `protobuf:"fixed64,43,opt,name=seat_incarnation,json=seatIncarnation,proto3" json:"seat_incarnation,omitempty"`
 	ClaimedAs       uint64 `protobuf:"fixed64,44,opt,name=claimed_as,json=claimedAs,proto3" json:"claimed_as,omitempty"`
@@ -917,6 +919,13 @@ func (x *Membership) GetGoneBackFrom() []*Council {
 		return x.GoneBackFrom
 	}
 	return nil
+}
+
+func (x *Membership) GetUnvouched() string {
+	if x != nil {
+		return x.Unvouched
+	}
+	return ""
 }
 
 func (x *Membership) GetSeatIncarnation() uint64 {
@@ -1597,7 +1606,7 @@ const file_records_proto_rawDesc = "" +
 	"Divergence\x12\b\n" +
 	"\x04NONE\x10\x00\x12\t\n" +
 	"\x05FOUND\x10\x01\x12\b\n" +
-	"\x04KEPT\x10\x02\"\xd1\v\n" +
+	"\x04KEPT\x10\x02\"\xf0\v\n" +
 	"\n" +
 	"Membership\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -1635,7 +1644,8 @@ const file_records_proto_rawDesc = "" +
 	"\x06claims\x18* \x03(\v2\x16.strandline.wire.ClaimR\x06claims\x121\n" +
 	"\anotices\x18\x1e \x03(\v2\x17.strandline.wire.NoticeR\anotices\x12.\n" +
 	"\x06closed\x18  \x03(\v2\x16.strandline.wire.CloseR\x06closed\x12?\n" +
-	"\x0egone_back_from\x18\xeb\x01 \x03(\v2\x18.strandline.wire.CouncilR\fgoneBackFrom\x12)\n" +
+	"\x0egone_back_from\x18\xeb\x01 \x03(\v2\x18.strandline.wire.CouncilR\fgoneBackFrom\x12\x1d\n" +
+	"\tunvouched\x18\xec\x01 \x01(\tR\tunvouched\x12)\n" +
 	"\x10seat_incarnation\x18+ \x01(\x06R\x0fseatIncarnation\x12\x1d\n" +
 	"\n" +
 	"claimed_as\x18, \x01(\x06R\tclaimedAs\x12#\n" +

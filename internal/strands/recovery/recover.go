@@ -96,7 +96,7 @@ func (s Survivor) Recover(ctx context.Context) (Result, error) {
 	}
 	s.began, s.first = time.Now(), s.Voters.Voters()
 	var result Result
-	if err := s.checkAuthority(ctx, &result); err != nil {
+	if err := s.checkAuthority(ctx); err != nil {
 		return Result{}, err
 	}
 	for attempts := 1; ; attempts++ {
@@ -104,6 +104,8 @@ func (s Survivor) Recover(ctx context.Context) (Result, error) {
 		case err != nil:
 			return Result{}, err
 		case len(news) == 0:
+			result.Unvouched = cmp.Or(s.Membership().GetUnvouched(), result.Unvouched)
+			_ = s.Remember(func(m *wire.Membership) { m.Unvouched = "" }) // or the next recovery warns once too often
 			return result, nil
 		case attempts == maxAttempts:
 			names, flags := s.name(news)
@@ -114,17 +116,14 @@ func (s Survivor) Recover(ctx context.Context) (Result, error) {
 }
 
 // checkAuthority comes before any move to another history. For a key that the replica doesn't know, it first catches up on its own.
-func (s Survivor) checkAuthority(ctx context.Context, result *Result) error {
+func (s Survivor) checkAuthority(ctx context.Context) error {
 	mayRecover := func() bool { return MayRecover(s.Replica.State().Roster, s.authority()) }
 	if mayRecover() {
 		return nil
 	}
 	answers, err := s.survey(ctx, nil) // which waits for no voter
 	if donors := s.stayedWithMore(answers); len(donors) > 0 {
-		r, voters := s.Replica.State().Roster, s.voters()
-		var donor progress
-		donor, err = s.copyBest(ctx, donors)
-		result.Unvouched = s.unvouched(r, voters, donor.device)
+		err = s.copyBest(ctx, donors)
 	}
 	if err == nil && !mayRecover() {
 		return ErrNotAdmin

@@ -268,8 +268,7 @@ func unheard(voters []ids.Device, answers []progress) []ids.Device {
 }
 
 // adoptCommitted brings the replica up to the furthest within reach, and returns the last survey.
-// It names the member whose replica it copied, if that is another member and the device doesn't store the strand,
-// or whose word it took for an earlier recovery.
+// It names any member whose word it took for an earlier recovery.
 func (s Survivor) adoptCommitted(ctx context.Context) (answers []progress, unvouched string, err error) {
 	var consulted []ids.Device // the holders whose best replica was copied before a move
 	for {
@@ -298,11 +297,9 @@ func (s Survivor) adoptCommitted(ctx context.Context) (answers []progress, unvou
 		if len(donors) == 0 || !s.lacks(donors[0]) {
 			return answers, unvouched, nil
 		}
-		best, err := s.copyBest(ctx, donors)
-		if err != nil {
+		if err := s.copyBest(ctx, donors); err != nil {
 			return nil, "", err
 		}
-		unvouched = cmp.Or(s.unvouched(state.Roster, voters, best.device), unvouched)
 		// The copy may name voters and devices that this one had not heard of, and they may hold more.
 		if !moving && slices.Equal(s.voters(), voters) && !slices.ContainsFunc(s.holders(voters), func(d ids.Device) bool { return !slices.Contains(asked, d) }) {
 			return answers, unvouched, nil
@@ -315,12 +312,15 @@ func (s Survivor) stayedWithMore(answers []progress) []progress {
 	return slices.DeleteFunc(slices.Clone(answers), func(a progress) bool { return a.move != nil || !s.lacks(a) || slices.Contains(s.Lost, a.device) })
 }
 
-// unvouched names a donor's member, if that is another member and the donor doesn't store the strand.
-func (s Survivor) unvouched(r *roster.Roster, voters []ids.Device, donor ids.Device) string {
-	if d := r.Devices[donor]; !d.Storage && !slices.Contains(voters, donor) && d.Member != r.Devices[s.Self].Member {
-		return r.Members[d.Member].Name
+// noteDonor saves the name of a donor's member, if that is another member and the donor doesn't store the strand.
+// Its copy stays if the recovery fails, so the next one must name it too.
+func (s Survivor) noteDonor(donor ids.Device) error {
+	r := s.Replica.State().Roster
+	d := r.Devices[donor]
+	if d.Storage || slices.Contains(s.voters(), donor) || d.Member == r.Devices[s.Self].Member {
+		return nil
 	}
-	return ""
+	return s.Remember(func(m *wire.Membership) { m.Unvouched = cmp.Or(r.Members[d.Member].Name, m.GetUnvouched()) })
 }
 
 // lacks reports whether a device on this history has applied more than the replica can show.
@@ -330,16 +330,19 @@ func (s Survivor) lacks(a progress) bool {
 }
 
 // copyBest copies the first replica of a survey, or failing that one that is as far. Taking less would lose commits.
-func (s Survivor) copyBest(ctx context.Context, answers []progress) (donor progress, err error) {
-	for _, donor = range answers {
+func (s Survivor) copyBest(ctx context.Context, answers []progress) (err error) {
+	for _, donor := range answers {
 		if donor.index < answers[0].index {
 			break
+		}
+		if err := s.noteDonor(donor.device); err != nil {
+			return err
 		}
 		if err = s.Copy(ctx, donor.device, donor.index); !errors.Is(err, failure.NoQuorum) {
 			break
 		}
 	}
-	return donor, err
+	return err
 }
 
 // checkDead fails unless a later history's majority is gone too. One that works is for the admin to follow, or not:

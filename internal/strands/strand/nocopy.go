@@ -136,7 +136,10 @@ func (s *steward) copyOp(noCopy bool) []byte {
 // WholeRoster asks a voter for the present roster.
 func (s *Strand) WholeRoster(ctx context.Context) (*roster.Roster, error) {
 	r, _, err := s.remote.AskOutline(ctx, true)
-	return r, err
+	if err != nil {
+		return nil, err
+	}
+	return r, r.Closed()
 }
 
 // HasCopy reports whether the device has a replica that it can read.
