@@ -11,6 +11,7 @@ import (
 
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/level"
 	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/replication/quota"
@@ -84,10 +85,10 @@ func (n *Node) Enlist(ctx context.Context, hostAddress string, l invite.Link, by
 	if err != nil {
 		return err
 	}
-	return n.enlist(ctx, host, &wire.Enlist{Token: host.token, Link: l.String(), Bytes: bytes})
+	return n.enlist(ctx, host, l.Strand, &wire.Enlist{Token: host.token, Link: l.String(), Bytes: bytes})
 }
 
-func (n *Node) enlist(ctx context.Context, host HostAddress, request *wire.Enlist) (err error) {
+func (n *Node) enlist(ctx context.Context, host HostAddress, id ids.Strand, request *wire.Enlist) (err error) {
 	errand := ids.NewStrand()
 	n.device.Network.SetCircle(errand, link.Circle{Relays: host.Relays, Peers: []ids.Device{host.Device}})
 	defer n.device.Network.DropCircle(errand)
@@ -104,7 +105,24 @@ func (n *Node) enlist(ctx context.Context, host HostAddress, request *wire.Enlis
 			break
 		}
 	}
+	if err == nil || request.GetWouldTake() != nil {
+		err = cmp.Or(n.checkLevel(host.Device, id), err)
+	}
 	return err
+}
+
+// checkLevel fails if a host that has just been called has too old a program to be given a seat in a strand.
+func (n *Node) checkLevel(host ids.Device, id ids.Strand) error {
+	var needed level.Level
+	if s, err := n.StrandByID(id); err == nil {
+		if r, err := s.Roster(); err == nil {
+			needed = r.Level
+		}
+	}
+	if theirs := n.device.Network.Level(host); theirs != 0 && theirs < needed {
+		return failure.New(failure.UpgradeRequired, "host %s can't vote until it is upgraded: its program has level %d, and the strand level %d", host.Short(), theirs, needed)
+	}
+	return nil
 }
 
 // creatorFor checks the token in a request to store a strand, and returns the device against whose share that counts.

@@ -118,7 +118,7 @@ func (n *Node) enlistForPool(ctx context.Context, p placement.Pool, host ids.Dev
 	if creator := n.recordedCreator(l.Strand); !creator.IsZero() {
 		request.Creator = creator[:]
 	}
-	return n.enlist(ctx, AddressIn(p, host), request)
+	return n.enlist(ctx, AddressIn(p, host), l.Strand, request)
 }
 
 // AddressIn returns the address at which one of a pool's hosts takes that pool's guests.
