@@ -12,6 +12,7 @@ import (
 
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/commit/consensus"
 	"github.com/strandline/strandline/internal/disk/store"
@@ -62,7 +63,8 @@ func (s *Seat) callRoll(ctx context.Context, voters *wire.Council) (answers roll
 }
 
 // syncPatience is how long a device that is there may take to save a roll call's claims, and sync its log.
-const syncPatience = 2 * timing.Patience
+// Its caller waits for syncPromise after each word that the disk is getting on.
+const syncPatience, syncPromise = 2 * timing.Patience, 2 * time.Second
 
 // callOn returns one device's answer to a roll call, or nil.
 func (s *Seat) callOn(ctx context.Context, d ids.Device) *wire.Attendance {
@@ -72,7 +74,7 @@ func (s *Seat) callOn(ctx context.Context, d ids.Device) *wire.Attendance {
 	defer silence.Stop()
 	answer, stamp := new(wire.Attendance), s.Device.Witness.Stamp()
 	call := &wire.Call{Request: &wire.Call_RollCall{RollCall: true}, Claims: s.liveClaims(), History: s.History(), Stamp: stamp}
-	reply, err := s.Device.Call(ctx, d, link.Urgent, s.ID, call, func(time.Duration) { silence.Stop() })
+	reply, err := s.Device.Call(ctx, d, link.Urgent, s.ID, call, func(time.Duration) { silence.Reset(syncPromise) })
 	if err == nil {
 		err = wire.Unmarshal(reply.GetBody(), answer)
 	}
@@ -256,9 +258,11 @@ func (s *Seat) AnswerRollCall(ctx context.Context, from ids.Device, call *wire.C
 	}
 	ctx, cancel = context.WithTimeout(ctx, syncPatience)
 	defer cancel()
-	if s.Device.Disk.Stalled() < syncPatience { // a hung disk is not worth waiting for
-		defer time.AfterFunc(timing.Answer/3, func() { promise(syncPatience) }).Stop()
-	}
+	go func() {
+		for task.Sleep(ctx, syncPromise/2) && s.Device.Disk.Stalled() < timing.Search { // a hung disk is not worth waiting for
+			promise(syncPromise)
+		}
+	}()
 	if err := s.honour(ctx, call.GetClaims()); err != nil {
 		return nil, err
 	}
