@@ -17,6 +17,8 @@ func FuzzDecodeChanges(f *testing.F) {
 		if again, err := DecodeChanges(appendChanges(nil, changes)); err != nil || len(again) != len(changes) {
 			t.Fatalf("%d changes came back as %d: %v", len(changes), len(again), err)
 		}
-		_, _ = UndoProgram(programs.Undo{Position: 1, Claim: ClaimOf(changes, nil).Claim()}, changes, SettingAside) // it must not panic
+		for _, way := range []UndoWay{RowByRow, WithKeysOff, SettingAside} {
+			_, _ = UndoProgram(programs.Undo{Position: 1, Claim: ClaimOf(changes, nil).Claim()}, changes, way) // it must not panic
+		}
 	})
 }
