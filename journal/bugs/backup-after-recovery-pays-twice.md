@@ -12,4 +12,4 @@ Holding back every write that was queued before the export was rejected, since t
 
 **Cost.** 48 bytes in an export for each device that has queued a write. A file with no position holds back every write that had committed. One with no list, as of an earlier release, can't hold back a write whose verdict was lost. A direct write's key is not brought back, so repeating it runs it again.
 
-**Test.** `TestAnExportThatIsRestoredAfterARecoveryPaysNothingTwice`, `TestARestoredWriteWhoseVerdictWasNeverHeardDoesNotRunAgain` and `TestARestoreFromBeforeAWriteDoesNotHoldItBack`.
+**Test.** `TestAnExportThatIsRestoredAfterARecoveryPaysNothingTwice`, `TestARestoredWriteWhoseVerdictWasNeverHeardDoesNotRunAgain` and `TestARestoreFromBeforeAWriteDoesNotHoldItBack`. `TestADirectWriteThatIsRestoredAfterARecoveryKeepsItsKey` is expected to fail.

@@ -10,4 +10,4 @@ A model found this, in the part `ledger`.
 
 **Cost.** Such ids are longer. Those from earlier releases, from a browser, or given out before a join has finished name no member, and are looked up as before.
 
-**Test.** `TestAnIDKeepsItsCommitOnceItsDeviceIsAnotherMembers`.
+**Test.** `TestAnIDKeepsItsCommitOnceItsDeviceIsAnotherMembers`. `TestAnIDThatNamesNoMemberKeepsItsCommitOnceItsDeviceIsAnotherMembers` is expected to fail.

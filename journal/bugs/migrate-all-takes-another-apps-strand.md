@@ -10,4 +10,4 @@ A model found this, in the part `connectors`.
 
 **Cost.** One more fresh read for each strand.
 
-**Test.** `TestMigratingAllPassesOverAnotherApplicationsStrand`.
+**Test.** `TestMigratingAllPassesOverAnotherApplicationsStrand`. `TestMigratingAllPassesOverAnotherApplicationsStrandThatNamesNoKey` is expected to fail.

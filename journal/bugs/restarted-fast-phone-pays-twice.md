@@ -12,4 +12,4 @@ A model found this, in the part `client-fixes`.
 
 **Cost.** A small record, on devices that are over a minute fast. If one is fast by a key's life and is put right offline, the keyed writes that it then queues are rejected.
 
-**Test.** `TestARestartedOutboxAllowsForAClockThatWasFast`.
+**Test.** `TestARestartedOutboxAllowsForAClockThatWasFast`. `TestAQueuedRepeatPaysOnceThoughTheClockWasFastOnlyOffline` is expected to fail.
