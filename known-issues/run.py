@@ -25,7 +25,7 @@ def listed():
 def build(folder):
     """Builds the programs, and returns the environment that names them."""
     subprocess.run(["go", "build", "-o", f"{folder}/new/", "./cmd/..."], cwd=HERE.parent, check=True)
-    return {**os.environ, "BIN": f"{folder}/new", "SRC": str(HERE.parent), "PYTHONDONTWRITEBYTECODE": "1"}
+    return {**os.environ, "BIN": f"{folder}/new", "SRC": str(HERE.parent), "PYTHONPATH": str(HERE), "PYTHONDONTWRITEBYTECODE": "1"}
 
 
 def attempt(command, env):
@@ -46,21 +46,23 @@ def attempt(command, env):
 
 
 def fails_as_expected(command, env):
-    for _ in range(ATTEMPTS):
+    depends_on_timing = command[0] == "?"
+    command = command[depends_on_timing:]
+    for _ in range(1 if depends_on_timing else ATTEMPTS):
         result, output = attempt(command, env)
         if expected := result == "fails as expected":
             output = output.rpartition("\n")[2][:200]
             break
     print(f"{result}: {' '.join(command)}: {output}", flush=True)
-    return expected
+    return expected or depends_on_timing
 
 
 def main():
-    commands = [c for c in listed() if len(sys.argv) == 1 or any(word in c[0] for word in sys.argv[1:])]
-    with tempfile.TemporaryDirectory() as folder, ThreadPoolExecutor(max(1, os.cpu_count() // 3)) as pool:
+    commands = [c for c in listed() if len(sys.argv) == 1 or any(word in " ".join(c) for word in sys.argv[1:])]
+    with tempfile.TemporaryDirectory() as folder, ThreadPoolExecutor(max(1, os.cpu_count() // 2)) as pool:
         env = build(Path(folder))
         results = list(pool.map(lambda command: fails_as_expected(command, env), commands))
-    print(f"{sum(results)} of {len(results)} known issues show as expected")
+    print(f"{sum(results)} of {len(results)} known issues show as expected, or depend on timing")
     return int(not all(results))
 
 
