@@ -60,6 +60,8 @@ An entry is true of its day. [The manual](../README.md#manual) describes the pro
 - [Scrubbing what earlier releases wrote](scrub.md)
 - [Restoring an export in place](restore.md)
 - [Keeping a strand's history](changelog.md)
+- [What an undo may touch](undo-footprints.md)
+- [Which history a feed's cursor belongs to](feed-cursors.md)
 - [Waking a payee](wake-ups.md)
 - [Moving connections between strands](connection-reuse.md)
 - [Large writes, and writes that will be refused](large-writes.md)
@@ -107,6 +109,7 @@ An entry is true of its day. [The manual](../README.md#manual) describes the pro
 
 - [Histories: an index proves nothing by itself](histories.md)
 - [Consent: silence proves nothing](consent.md)
+- [The rules that a recovery keeps](recovery-rules.md)
 - [Closing a history: a recovery is a transaction](closing.md)
 - [Tenures: pages record their descent](tenures.md)
 - [What a recovery or a restore can't know](recovery-limits.md)

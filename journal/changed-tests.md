@@ -324,3 +324,37 @@ A model that made none of these changes judged them by reading. [Another entry](
 | `TestRefusalsComeJustBeforeClientsOfAnyPatienceHangUp`, rewritten in 13fd6cf4 | **Weaker.** The old test demanded that hang-ups stop. With no stated timeout they now never quite do, by design, and it allows 10 in about 2,000 at any time. Only the mean wait must now be half the patience. The manual promises neither |
 | The checker of the fault `history` | Sound. It misses doubled identical rows, `1` against `1.0`, the schema and the system tables |
 | The check of `sizes --chores undo` | Narrow. It compares one sum, so undoing the wrong rows would pass, as would a refusal as `too_large` |
+
+## Since the fourth release
+
+Models that had made none of these changes judged them, by reading unless a row says otherwise.
+
+| Change | Verdict |
+|---|---|
+| fd126480: two cases of `TestAnUndoThatWouldHarmALaterCommitIsRefused` insert into a new table `debts`, and not `payments` | As strict. A payment's trigger writes the account, so the footprint would now refuse first. `debts` has the same keys, and the expected reasons are unchanged |
+| fd126480: `FuzzDecodeRowIDs` is deleted with its type | As strict for what is left. `FuzzDecodeFootprint` has the round trip and feeds `DecodeVacated`, though it asks of that only not to panic |
+| fd126480, 195cd418: `FuzzDecodeChanges` passes a claim, and `SettingAside` in place of `false` | Slightly weaker. It gains `ClaimOf` and `copyReversed`, but no longer reaches the `UPDATE` of `reversal`, which every plain undo uses. It should loop over the three ways |
+| 75bcfbc0: leftovers_test.go is deleted (`TestAReadAfterARolledBackBookingSeesLaterCommits`, `TestARolledBackBookingShowsNothingToTheNextStrand`, `TestThePaymentAfterARolledBackBookingIsStored`; all newer than b063cec2) | As strict. They moved unchanged to handover_test.go |
+| 195cd418: `TestARecordIsTheDifferenceBetweenItsStates`, `checkRecordOf`, `spellChanges` and `TestTheNamesOfColumnsDoNotCountTowardsADifferencesSize` (all newer than b063cec2) | Stricter. Encoded values are still compared, and the narrowed difference must now equal the full one |
+| a06df974: sim/faults.go and machine.go add `failSyncs`, and put disks on `pagecache` | Stricter, though seeds take other courses. The disk mends while the node is down, so no node starts with syncs failing: see `failing-syncs-hang-the-start` |
+| a06df974: sim's `machine.stop` excuses any error from `Close` while `syncsFail` | As strict for every earlier fault. Only the life that the new fault stops is excused |
+| a06df974: sim's `life.ask` records a `queue` that got `unknown_outcome` as `no_reply` while `syncsFail` | As strict for every earlier fault. Under the new one it is a little wider than the error's text: `checkSettled` is skipped even if the outbox does list the write afterwards |
+| 84b9d83a deletes `TestAWriteWaitsForProofThatItIsNoStray` | Sound. Its code is gone, and `TestAServerlessClientThatStatesNoURLBeginsNothing` holds the stricter rule that replaced it |
+| 84b9d83a deletes `TestWithoutItsURLAStrayAfterARestartPassesForANewConnection` | Sound. It required the split |
+| 84b9d83a: the client states its URL in `TestNoRefusalInsideATransactionLetsTheRestCommitAlone`, `serverless.test.js` and `ended.test.js`, which also shares its strand again | As strict. The assertions are the same, and a client with no URL can't begin, which two new tests check |
+| 84b9d83a: `TestNoLostReplyLetsTheRestOfATransactionCommitAlone` states its URL, expects "got no reply", also of a read, and makes its batch's `COMMIT` conditional | As strict. The balances are the same, and the real client (1.4.1) makes every later step conditional. An unconditional `COMMIT` in a stray batch, which it never sends, is no longer tried |
+| 84b9d83a: `TestAClientThatStatesItsURLNeverSplitsATransaction` uses the shared helper | As strict |
+| 84b9d83a: `TestTheNativeClientCanPrepareItsWayOutOfAnExpiredBaton` expects a description for other clients | As strict. A description runs nothing, and the baton must still be the lost one |
+| 84b9d83a: a third request in `TestAKeyedRequestThatSpansATransactionHoldsNoOther`, and `want_rows: false` in `TestTheCommitThatClosesAStreamWithASettingSucceeds` | The same assertions. But the old inputs are now refused, so a hand-written client of that shape breaks. docs/libsql.md says so, and the changelog must |
+| 84b9d83a adds cases to `TestRandomRequestsEndAlikeWithAndWithoutAKey` and `native.test.js` | Stricter |
+| 30839318: `TestADoubtIsRejectedOnlyIfItsRepeatHasYetToCommit` expects `committed` after the repeat | Stricter. It still requires the rejection first |
+| c28806db: the checker's "a verdict changed" lets a direct doubt go from `no_quorum` to committed | **Looser, and justified** by the new rule in docs/transactions.md. It needs another unrefused attempt to have begun, the commit must be in the ledger once, and queued writes and other codes are held as before. It doesn't require the change, so an entry that stayed rejected would still pass it. The one story covers only going back: none has a flip with no repeat, of a queued write, or from another code |
+| 3d5a7fe2: `internal/lab/upgrade` takes the old level from the strand, and CI runs from both b063cec2 and 81810f18 | Stricter, since the old run keeps every check. A gap in the new run: `checkFolderIsRefused` hangs on `breaksWire`, so nothing there checks that b063cec2 refuses a folder which the new program has used |
+| 76e83dc0: the checker's `inDoubt` leaves out a withdrawal's `unknown_outcome` | As strict. That reply was `no_quorum` before, which needed no verdict either, and it still can't explain a row in the ledger. No story covers it |
+| 7bb1dc0b: `TestSQL` posts `{"sql":" "}` for an empty body, and `TestAClientThatCannotSeeItsCommitFailStaysInItsTransaction` leaves out an empty key | As strict. The old inputs are now refused on purpose |
+| Later commits add cases to `TestAQueuedWriteThatOutwaitsItsKeyIsNotRunAsNew`, `TestAMigrationThatWouldNotDoWhatItSaysIsRefused` and `TestCapabilitiesThatWouldBeMisreadAreRefused` | Stricter |
+| `TestAThiefsChoiceTakesNobodyBack`, `TestAFollowerThatHaltedGoesBackOnceTheRecoveryHasBeenGivenUp` and `TestFoldersThatWereStoredInMidRecoveryFinishIt` expect `unknown_outcome` from `choose` | As strict. They demand the code and "not closed yet", only where the recovery can't be closed, and the later checks are unchanged |
+| `TestARecoveryThatIsGivenUpStopsForThoseWhoJoinedIt` expects `frozen` from a fresh read | Stricter. It had pinned a wrong answer, and a stale read still checks the count |
+| `TestAStampStopsAVoterThatIsTrustedOrVouchedFor` vouches before the accuser starts | As strict. The assertions are the same, and evidence that comes after a `vouch` must still stop the voter |
+| `TestARollCallAsksAVoterThatAPendingChangeAdds` checks the call and the abstention, in place of a warning | As strict for safety: with a planted bug that ignores the silent joiner, it failed 3 of 3 runs. It no longer checks that the warning names the joiner |
+| localtxn's `answerAsCopies` becomes a call of `refuseCalls`; the sequencer's `newSoleLeader` fills in two options | As strict. No assertion or fault changes |

@@ -2,6 +2,32 @@
 
 Models saw each of these once, or found it by reading. They are where to look next. Bugs with a test are in the [known issues](../README.md#known-issues).
 
+## Could lose data or answer wrongly
+
+Keys and the outbox:
+- A repeat that is queued over a sixteenth of a key's life after its first attempt can still arrive after the key has lapsed. An automatic key is exempt from that check, even if a user passes it to `--queue --key`.
+- A leader honours an expired key until its page is next packed. A rejected doubt turns `committed` if its key is used again much later, and stays `rejected` if another device makes the repeat.
+- A direct write's doubt is called rejected, though a restored export holds it.
+- A batch that stays open behind over 125 MB in flight gives later writes an old time, so one could commit past its expiry.
+- A queued write that misused a key keeps the true repeat from being queued. After a second join, queueing under a key gives a former entry that still waits.
+
+Clients:
+- A serverless app that lines statements up behind a `BEGIN` that it doesn't await commits them alone if that fails.
+- A Hrana stream's state is still decided in several places, and the seeded test doesn't compare replies with SQLite's.
+- The manual's rebuild script, run by `db.Exec`, leaves foreign keys off on a pooled connection. Lines that are pasted into the shell go on after that pragma is refused, and cascade.
+- The shell stores U+FFFD for typed bytes that aren't UTF-8, and doubles pasted line breaks. A `time.Time` argument compares wrongly with `CURRENT_TIMESTAMP`.
+
+Recovery, history and pools:
+- `histories` checks no room for its three copies, so it may erase a kept history. It lists no difference of schema.
+- `recovery-key > FILE` on a full disk ends the old key and loses the new one.
+- After a pool's own recovery, its frozen old hosts answer the old address. A lone old host that returns after a guest's recovery keeps that guest.
+- `undo` doesn't follow foreign keys through generated columns. `forget` deletes a device's memory of its feeds' cursors.
+- `/health` counts a fellow beyond the 512th as present until it has been asked. Abandoned copies count against no quota.
+- A search table that a script for `create --from` makes has no secure delete. A relay's certificates keep the modes that a restore gave them.
+
+Not tried: strands near 8 GiB; operators' commands on failing or hung disks; the tests of large writes, full disks and moves with history on; a sleeper behind a full relay after a removal.
+A lagging voter, crossed with a second membership, was the richest ground.
+
 ## Could stop a strand or a device
 
 - If the voter with more memory is short of disk for a write, the lead went back and forth at each retry. Offers have since been [limited](bugs/refused-write-stalls-payments.md), and that case has not been run again.
