@@ -358,3 +358,4 @@ Models that had made none of these changes judged them, by reading unless a row 
 | `TestAStampStopsAVoterThatIsTrustedOrVouchedFor` vouches before the accuser starts | As strict. The assertions are the same, and evidence that comes after a `vouch` must still stop the voter |
 | `TestARollCallAsksAVoterThatAPendingChangeAdds` checks the call and the abstention, in place of a warning | As strict for safety: with a planted bug that ignores the silent joiner, it failed 3 of 3 runs. It no longer checks that the warning names the joiner |
 | localtxn's `answerAsCopies` becomes a call of `refuseCalls`; the sequencer's `newSoleLeader` fills in two options | As strict. No assertion or fault changes |
+| `FuzzDecodeChanges` now loops over all three ways of undoing | Stricter. That closes the gap above |
