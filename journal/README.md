@@ -145,6 +145,7 @@ An entry is true of its day. [The manual](../README.md#manual) describes the pro
 
 ## Load and cost
 
+- [What the fixes since the fourth release cost](cost-of-fixes.md)
 - [Overload](overload.md)
 - [What was still queued after an overload](overload-recovery.md)
 - [Making a collapse cheap to see](seeing-overload.md)

@@ -359,3 +359,5 @@ Models that had made none of these changes judged them, by reading unless a row 
 | `TestARollCallAsksAVoterThatAPendingChangeAdds` checks the call and the abstention, in place of a warning | As strict for safety: with a planted bug that ignores the silent joiner, it failed 3 of 3 runs. It no longer checks that the warning names the joiner |
 | localtxn's `answerAsCopies` becomes a call of `refuseCalls`; the sequencer's `newSoleLeader` fills in two options | As strict. No assertion or fault changes |
 | `FuzzDecodeChanges` now loops over all three ways of undoing | Stricter. That closes the gap above |
+| Both runs of the known issue `operator/index-holds-up-payments` are marked as depending on timing, since a quick machine could pass them and so fail CI | **Looser.** They may now pass, or fail to set up, unnoticed |
+| `web/test/app.ts` also hands out Kysely's `Migrator` | As strict |
