@@ -13,7 +13,7 @@ const debit = "UPDATE purses SET coins = coins - 5 WHERE id = 1";
 const credit = "UPDATE purses SET coins = coins + 5 WHERE id = 2";
 
 const native = (run) => () => {
-  const db = new Database(proxied.url, { authToken: proxied.authToken });
+  const db = new Database(`${proxied.url}tx/`, { authToken: proxied.authToken });
   db.exec("BEGIN");
   return { run: (sql) => run(db, sql), commit: () => db.exec("COMMIT") };
 };

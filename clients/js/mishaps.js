@@ -22,10 +22,17 @@ export async function behindProxy(device) {
   return { ...device, url: `http://127.0.0.1:${port}${new URL(device.url).pathname}` };
 }
 
+// Neither this statement nor the request after it reaches the node.
+export const outage = "SELECT 'mishap-outage'";
+let down = false;
+
 async function serve(request, response) {
   const body = await buffer(request);
   const mishap = /mishap-(\w+)/.exec(body)?.[1];
-  const headers = { Authorization: request.headers.authorization, "Strandline-Url": request.headers["strandline-url"] ?? "" };
+  const wasDown = down;
+  down = mishap === "outage";
+  if (down || wasDown) return response.destroy();
+  const headers = Object.fromEntries(["authorization", "strandline-url", "x-libsql-client-version"].map((name) => [name, request.headers[name] ?? ""]));
   const send = (body) => fetch(new URL(request.url, workerData), { method: request.method, headers, body: body.length ? body : undefined });
   if (mishap === "timeout" || mishap === "late") headers["Strandline-Timeout"] = mishap === "late" ? "1" : "100";
   if (mishap === "expired") {

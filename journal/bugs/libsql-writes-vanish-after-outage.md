@@ -6,17 +6,21 @@ A model found this, in the part `clients`.
 
 **Cause.** The client sends `ROLLBACK` once, and keeps its baton if that fails. So later writes joined the old transaction, and each renewed its stream.
 
-**Fix.** Only in part. A `BEGIN` of this client, or of the Go driver, inside a transaction now undoes that, and says that the writes since the lost `ROLLBACK` have not committed. Later writes fail. `ROLLBACK` frees the connection at once, and otherwise its stream expires after two minutes, used or not.
+**Fix.** A failed request changes nothing in the client, so a lone write after it is byte for byte the transaction's own next statement, as a proxy's record of the real client confirmed. No node can refuse one without the other at that moment. But it can refuse the mixture while all is well, so that no working application has it:
 
-Writes before that `BEGIN` still report success. A failed request changes nothing in the client, so such a write is byte for byte the transaction's own next statement, as a proxy's record of the real client confirmed. No node can refuse one without the other. What was weighed:
+- The `libsql` package's `BEGIN` is refused on a strand's own URL. Beneath `tx/`, it gets nothing but transactions. There the request after a lost `ROLLBACK` is always a `BEGIN`, which shows the loss.
+- The Go driver's pool closes a stream before each reuse, so only a `sql.Conn` was at risk. Its baton says that it has held a transaction, and its lone writes are then refused. Its reads aren't, since migration tools read their version on the same connection; after a `Rollback` that returned an error they see the open transaction, as in SQLite.
+
+A first fix only let a `BEGIN` show the loss, and expired the stream on a timer. Writes before that `BEGIN` still vanished. The timer is gone. What else was weighed:
 
 | Option | Why not |
 |---|---|
-| Refuse this client's `BEGIN` | Exact, but it has no other kind of transaction |
+| Refuse the package's `BEGIN` everywhere | Exact, but it has no other kind of transaction |
+| Notice the mixture with no second URL, as for Go | The package drops its baton at every `COMMIT`. It keeps only a `base_url`, which a node behind a proxy can't know |
 | Tie a transaction to its TCP connection | Blind behind a proxy, which is where requests get lost, and wrong behind one that opens a connection for each request |
 | End a transaction after a second's silence | It misses a shorter outage, and fails sound transactions on a busy machine |
 | Let a second `BEGIN` start afresh | A program that tries `BEGIN` to learn whether it is in a transaction would have that split |
 
-**Cost.** A program that tries `BEGIN` in that way now loses its transaction, with an error. It should ask `inTransaction`.
+**Cost.** Every application of the `libsql` package that uses transactions must open a second connection. Its first `BEGIN` gives the line to add. The first script, which mixes the two, now finds every confirmed write stored and every `transaction()` refused.
 
-**Test.** `TestABeginShowsThatARollbackWasLost`, `TestAForsakenStreamExpiresThoughItIsUsed` and `native.test.js`. `TestAWriteStraightAfterALostRollbackPassesForItsTransactionsOwn` shows what is left.
+**Test.** `TestTheNativeClientGetsNoTransactionWhereItMayWriteAlone`, `TestAConnectionForTransactionsRunsNothingOutsideOne`, `TestTheGoDriverWritesNothingAloneOnAConnectionThatHeldATransaction`, `TestABeginShowsThatARollbackWasLost`, and the last of `native.test.js`, with the real client behind a failing proxy.

@@ -13,17 +13,20 @@ import (
 
 const goDriver, nativeClient = "libsql-remote-go-9d5d30", "libsql-remote-0.9.30"
 
+const forTransactions = "tx/"
+
 // connection sends requests as one of libSQL's clients does, and keeps its baton likewise.
 type connection struct {
 	*testing.T
 	d             *device
 	client, baton string
+	beneath       string // what its URL has after the strand's
 }
 
 func (c *connection) send(requests ...string) reply {
 	c.Helper()
 	body := fmt.Sprintf(`{"baton": %q, "requests": [%s]}`, c.baton, strings.Join(requests, ","))
-	got := c.d.raw(c, "POST", "/strands/bank/v3/pipeline", body, "X-Libsql-Client-Version", c.client)
+	got := c.d.raw(c, "POST", "/strands/bank/"+c.beneath+"v3/pipeline", body, "X-Libsql-Client-Version", c.client)
 	if got.status == 200 {
 		var next struct{ Baton string }
 		check(json.Unmarshal([]byte(got.body), &next))
@@ -112,7 +115,7 @@ func TestAStatementThatIsTooLargeEndsItsTransaction(t *testing.T) {
 func TestARowIDThatIsNotKnownCannotBeUsed(t *testing.T) {
 	t.Parallel()
 	const id = "-9007199254740881"
-	c := &connection{T: t, d: startBank(t), client: nativeClient}
+	c := &connection{T: t, d: startBank(t), client: nativeClient, beneath: forTransactions}
 	c.send(sending("BEGIN"))
 	c.send(sending("INSERT INTO accounts(balance) VALUES (0)")).want(t, 200, `"last_insert_rowid":"3"`)
 	c.send(sending(credit)).want(t, 200, `"last_insert_rowid":null`)
@@ -129,7 +132,7 @@ func TestARowIDThatIsNotKnownCannotBeUsed(t *testing.T) {
 
 func TestTheNativeClientCanBeginAfterItsRollbackWasLost(t *testing.T) {
 	t.Parallel()
-	c := &connection{T: t, d: startBank(t), client: nativeClient, baton: "open-before-a-restart"}
+	c := &connection{T: t, d: startBank(t), client: nativeClient, beneath: forTransactions, baton: "open-before-a-restart"}
 	c.send(batching(true, []string{credit}), getAutocommit).want(t, 400)
 	for _, sql := range []string{"BEGIN", debit} {
 		c.send(batching(true, []string{sql}), getAutocommit).want(t, 200)
@@ -150,7 +153,7 @@ func TestTheNativeClientIsToldOfATransactionThatItsCloseUndoes(t *testing.T) {
 
 func TestARollbackAfterALostCommitDoesNotSayThatNothingCommitted(t *testing.T) {
 	t.Parallel()
-	c := &connection{T: t, d: startBank(t), client: nativeClient}
+	c := &connection{T: t, d: startBank(t), client: nativeClient, beneath: forTransactions}
 	c.send(batching(true, []string{"BEGIN", debit}), getAutocommit)
 	spent := c.baton
 	c.send(batching(true, []string{"COMMIT"}), getAutocommit, closeStream)

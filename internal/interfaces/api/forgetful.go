@@ -2,9 +2,9 @@ package api
 
 import (
 	"context"
+	"iter"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/interfaces/api/hrana"
@@ -22,11 +22,6 @@ var errFleeting = failure.New(failure.SQL, "this client would silently lose the 
 
 var errCutOff = failure.New(failure.SQL, "the client asked to close its stream straight after this statement, so the transaction is undone and awaits its ROLLBACK: "+
 	"with the libsql package, prepare a transaction's statements inside it")
-
-// errLeftOpen answers a BEGIN inside a transaction. These clients send a ROLLBACK only once, so if that is lost, all that
-// follows joins a transaction which nobody will commit. A BEGIN is the first request that shows it.
-var errLeftOpen = failure.New(failure.SQL, "cannot start a transaction within a transaction, so the open one is undone; send ROLLBACK. "+
-	"If an earlier ROLLBACK was lost, every write on this connection since then was part of it, and has not committed")
 
 // handleForgetful is handleAll for a client that may lose its stream unknown to the application.
 // It runs nothing that would leave a setting changed outside a transaction.
@@ -54,22 +49,38 @@ func (s *stream) handleForgetful(ctx context.Context, requests []hrana.Request, 
 // leavesSetting reports whether requests, if all went well, would end outside a transaction with a setting changed.
 func (s *stream) leavesSetting(requests []hrana.Request) bool {
 	session, open, acts := s.session, !s.autocommit(), false
-	for i := range requests {
-		for _, step := range statementsOf(&requests[i]) {
-			statement, _ := s.resolve(&step.Stmt) // an unknown text fails when it is run
-			texts, _ := sqltext.Cut(statement.SQL)
-			for _, text := range texts {
-				kind := sqltext.Classify(text)
-				if acts = acts || kind != sqltext.Rollback; open {
-					session.Observe(text)
-				} else {
-					session.Set(text)
+	for text := range s.texts(requests) {
+		kind := sqltext.Classify(text)
+		if acts = acts || kind != sqltext.Rollback; open {
+			session.Observe(text)
+		} else {
+			session.Set(text)
+		}
+		open = isOpenAfter(kind, open)
+	}
+	return acts && !open && session != sqltext.Session{}
+}
+
+// texts yields each statement that requests would run if all went well.
+func (s *stream) texts(requests []hrana.Request) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for i := range requests {
+			for _, step := range statementsOf(&requests[i]) {
+				statement, _ := s.resolve(&step.Stmt) // an unknown text fails when it is run
+				texts, _ := sqltext.Cut(statement.SQL)
+				for _, text := range texts {
+					if !yield(text) {
+						return
+					}
 				}
-				open = kind.IsBegin() || open && kind != sqltext.Commit && kind != sqltext.Rollback
 			}
 		}
 	}
-	return acts && !open && session != sqltext.Session{}
+}
+
+// isOpenAfter reports whether a transaction is open once a statement has succeeded.
+func isOpenAfter(kind sqltext.Kind, open bool) bool {
+	return kind.IsBegin() || open && kind != sqltext.Commit && kind != sqltext.Rollback
 }
 
 // statementsOf lists what a request would run.
@@ -123,12 +134,4 @@ func (s *stream) abort() {
 	doubt := s.doubt
 	s.discard()
 	s.abortAfter(doubt)
-}
-
-// forsake aborts a transaction whose ROLLBACK may never come. Its stream then expires however often it is used, which frees the client.
-func (s *stream) forsake() {
-	if s.forsaken.IsZero() {
-		s.abort()
-		s.forsaken = time.Now()
-	}
 }

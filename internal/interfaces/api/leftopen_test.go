@@ -24,7 +24,7 @@ func (c *connection) query(text string) {
 	c.Helper()
 	c.prepare(text)
 	body := fmt.Sprintf(`{"baton": %q, "batch": {"steps": [{"stmt": {"sql": %q}}]}}`, c.baton, text)
-	got := c.d.raw(c, "POST", "/strands/bank/v3/cursor", body, "X-Libsql-Client-Version", c.client)
+	got := c.d.raw(c, "POST", "/strands/bank/"+c.beneath+"v3/cursor", body, "X-Libsql-Client-Version", c.client)
 	got.want(c.T, 200, "step_end")
 	var next struct{ Baton string }
 	check(json.NewDecoder(strings.NewReader(got.body)).Decode(&next))
@@ -39,10 +39,12 @@ func TestTheNativeClientCanWriteOnceItsTransactionHasEnded(t *testing.T) {
 	c.query(balance)
 	c.send(running(credit), getAutocommit).want(t, 200, inAutocommit) // prepared in an earlier transaction
 
+	c = &connection{T: t, d: c.d, client: nativeClient, beneath: forTransactions}
 	c.send(execing("BEGIN"), getAutocommit)
 	c.query("COMMIT")
+	c.query("BEGIN")
 	c.query(balance)
-	c.send(execing(credit), getAutocommit).want(t, 200, inAutocommit)
+	c.send(execing(credit, "COMMIT"), getAutocommit).want(t, 200, inAutocommit)
 
 	// The client heeds get_autocommit only in a reply whose requests all succeeded.
 	c.baton = "open-before-a-restart"
@@ -64,11 +66,11 @@ func TestTheNativeClientCanRunAStatementCachedInAnEarlierTransaction(t *testing.
 
 func TestASecondBeginDoesNotSplitTheNativeClientsUndoneTransaction(t *testing.T) {
 	t.Parallel()
-	c := &connection{T: t, d: startBank(t), client: nativeClient}
+	c := &connection{T: t, d: startBank(t), client: nativeClient, beneath: forTransactions}
 	c.send(execing("BEGIN", debit), getAutocommit)
 	c.send(running(credit), getAutocommit, closeStream).want(t, 400) // prepared long before
 	c.send(execing("BEGIN"), getAutocommit)
-	c.send(execing(credit), getAutocommit).want(t, 200, refused)
+	c.send(execing(credit), getAutocommit).want(t, 400, "nothing was run")
 	c.send(execing("COMMIT"), getAutocommit, closeStream)
 	c.d.wantBalances(t, 100, 100)
 }

@@ -103,20 +103,21 @@ func (s *Server) servePipeline(w http.ResponseWriter, r *http.Request, p hranaPa
 		writeReply(w, r, p, refuseUnguarded(pipeline))
 		return nil
 	}
-	if pipeline.Baton == "" && p.inside {
+	client := r.Header.Get(clientHeader)
+	forgetful := isForgetful(client)
+	if pipeline.Baton == "" && p.inside && !forgetful {
 		if reply, open, refused := refuseForgotten(p, pipeline); refused {
 			writeReplyTo(w, r, p, reply, open)
 			return nil
 		}
 	}
-	isNew := pipeline.Baton == "" || strings.HasPrefix(pipeline.Baton, blankBaton)
+	isNew := isBlank(pipeline.Baton)
 	mustAnswer := isNew && onlyRollsBack(pipeline.Requests)
 	if isNew && !mustAnswer { // what has been started is finished
 		if err := s.admit(r, p.name); err != nil {
 			return err
 		}
 	}
-	forgetful := isForgetful(r.Header.Get(clientHeader))
 	if forgetful && !strings.HasPrefix(pipeline.Baton, openBaton) && beginsAndCloses(pipeline.Requests) {
 		return errWholeCall
 	}
@@ -135,15 +136,9 @@ func (s *Server) servePipeline(w http.ResponseWriter, r *http.Request, p hranaPa
 	} else if err != nil {
 		return err
 	}
-	if !stream.autocommit() && forgetful && (beginsAnew(pipeline.Requests) || opening(pipeline).IsBegin()) {
-		stream.forsake()
+	if err := stream.vet(client, p, pipeline); err != nil {
 		s.streams.putBack(pipeline.Baton, stream)
-		return errLeftOpen
-	}
-	if stream.cutsOff(pipeline) {
-		stream.abort()
-		s.streams.putBack(pipeline.Baton, stream)
-		return errCutOff
+		return err
 	}
 	if err := checkAwaited(r); err != nil && !mustAnswer {
 		stream.close() // the client will never get the next baton
@@ -159,6 +154,24 @@ func (s *Server) servePipeline(w http.ResponseWriter, r *http.Request, p hranaPa
 	}
 	writeReply(w, r, p, reply)
 	return nil
+}
+
+// vet returns the HTTP error for a pipeline that must not run, after which the client keeps its baton.
+func (s *stream) vet(client string, p hranaPath, asked hrana.Pipeline) (err error) {
+	forgetful := isForgetful(client)
+	switch {
+	case forgetful && !s.autocommit() && (beginsAnew(asked.Requests) || opening(asked).IsBegin()):
+		s.discard() // the rest of it can't commit alone: see checkUnmixed
+		return errLeftOpen
+	case s.cutsOff(asked):
+		err = errCutOff
+	case forgetful:
+		err = s.checkUnmixed(client, p, asked)
+	}
+	if err != nil && !s.autocommit() {
+		s.abort()
+	}
+	return err
 }
 
 // onlyRollsBack recognizes the ROLLBACK with which clients follow a failed COMMIT. They show its error in place of that

@@ -97,31 +97,6 @@ func TestAKeyedRepeatOfOneWriteGetsItsFirstReads(t *testing.T) {
 	d.wantBalances(t, 40, 100)
 }
 
-func TestABeginShowsThatARollbackWasLost(t *testing.T) {
-	t.Parallel()
-	d := startBank(t)
-	for name, begin := range map[string][]string{nativeClient: {execing("BEGIN"), getAutocommit}, goDriver: {sending("BEGIN")}} {
-		c := &connection{T: t, d: d, client: name}
-		c.send(begin...)
-		c.send(sending(debit))
-		c.send(begin...).want(t, 400, "has not committed")
-		c.send(sending(credit)).want(t, 200, "STRANDLINE_SQL: ", refused)
-		c.send(begin...).want(t, 400, "has not committed") // it may be nested, so this can't start afresh
-		c.send(sending("ROLLBACK"))
-		c.send(sending(credit))
-	}
-	d.wantBalances(t, 100, 120)
-}
-
-// This test is expected to fail: it passes only for as long as the fault is there. See journal/bugs/libsql-writes-vanish-after-outage.md.
-func TestAWriteStraightAfterALostRollbackPassesForItsTransactionsOwn(t *testing.T) {
-	t.Parallel()
-	c := &connection{T: t, d: startBank(t), client: nativeClient}
-	c.send(execing("BEGIN", debit), getAutocommit)
-	c.send(execing(credit), getAutocommit).want(t, 200, `"affected_row_count":1`)
-	c.d.wantBalances(t, 100, 100)
-}
-
 func TestTheServerlessClientsProbeDoesNotReadTheReplica(t *testing.T) {
 	t.Parallel()
 	c := startBank(t).connectServerless(t, "/stale/bank")

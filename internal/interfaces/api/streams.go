@@ -1,7 +1,6 @@
 package api
 
 import (
-	"cmp"
 	"crypto/rand"
 	"slices"
 	"strconv"
@@ -24,6 +23,8 @@ const (
 	// blankBaton starts the baton of a stream that has nothing to remember. Such a stream takes no place here and
 	// never expires, which suits a driver's pool of idle connections. Forging one gains only what no baton does.
 	blankBaton = "blank-"
+	// transactedBaton starts a blank baton whose stream has held a transaction.
+	transactedBaton = blankBaton + "tx-"
 	// openBaton starts the baton of a stream that is in a transaction.
 	openBaton = "open-"
 	// expiredBaton names no stream.
@@ -59,10 +60,13 @@ func newStreams(limit int, timeout time.Duration) *streams {
 	return &streams{limit: limit, timeout: timeout, waiting: map[string]waitingStream{}}
 }
 
+// isBlank reports whether a request with that baton starts a new stream.
+func isBlank(baton string) bool { return baton == "" || strings.HasPrefix(baton, blankBaton) }
+
 // take returns the stream that a baton names, or a new one for no baton.
 func (t *streams) take(baton string, strand *strandline.Strand, level jsonapi.Level) (*stream, error) {
-	if baton == "" || strings.HasPrefix(baton, blankBaton) {
-		return &stream{strand: strand, level: level}, nil
+	if isBlank(baton) {
+		return &stream{strand: strand, level: level, transacted: strings.HasPrefix(baton, transactedBaton)}, nil
 	}
 	s := t.remove(baton)
 	if s == nil {
@@ -91,10 +95,14 @@ func (t *streams) put(s *stream) (baton string) {
 		return ""
 	}
 	if s.isBlank() {
-		return blankBaton + strconv.FormatUint(t.blanks.Add(1), 36)
+		prefix := blankBaton
+		if s.transacted {
+			prefix = transactedBaton
+		}
+		return prefix + strconv.FormatUint(t.blanks.Add(1), 36)
 	}
 	if baton = rand.Text(); !s.autocommit() {
-		baton = openBaton + baton
+		baton, s.transacted = openBaton+baton, true
 	}
 	t.putBack(baton, s)
 	return baton
@@ -102,6 +110,9 @@ func (t *streams) put(s *stream) (baton string) {
 
 // putBack keeps s under a baton that its client holds.
 func (t *streams) putBack(baton string, s *stream) {
+	if isBlank(baton) {
+		return
+	}
 	if evicted := t.insert(baton, s); evicted != nil {
 		evicted.close()
 	}
@@ -116,8 +127,7 @@ func (t *streams) insert(baton string, s *stream) (evicted *stream) {
 	if len(t.waiting) >= t.limit {
 		evicted = t.expireLocked(t.oldestLocked())
 	}
-	since := cmp.Or(s.forsaken, time.Now())
-	t.waiting[baton] = waitingStream{s, since, time.AfterFunc(t.timeout-time.Since(since), func() { t.expire(baton) })}
+	t.waiting[baton] = waitingStream{s, time.Now(), time.AfterFunc(t.timeout, func() { t.expire(baton) })}
 	return evicted
 }
 
