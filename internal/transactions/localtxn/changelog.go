@@ -33,7 +33,7 @@ func (s *Server) Changelog(ctx context.Context, from ids.Device, query []byte, p
 	if r.Release(); kept.Keep == 0 {
 		return nil, changelog.ErrOff
 	}
-	return s.inTurn(ctx, from, promise, func() (*wire.Reply, error) {
+	return s.inTurn(ctx, from, promise, func(ctx context.Context) (*wire.Reply, error) {
 		defer s.MendArchiveSoon()
 		answer, err := s.fromArchives(ctx, q, floor)
 		return s.replyWith(from, answer, err)

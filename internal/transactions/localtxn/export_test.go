@@ -25,7 +25,7 @@ func SecondServer(voter *txn.Manager) (*Server, uint64) {
 func (s *Server) Occupy(device ids.Device, while time.Duration) {
 	for range 2 {
 		go func() {
-			_ = s.shared.turns.Do(context.Background(), device, func() error { time.Sleep(while); return nil })
+			_ = s.shared.turns.do(context.Background(), context.Background(), caller{s.ID, device}, false, func(context.Context) error { time.Sleep(while); return nil })
 		}()
 	}
 	time.Sleep(time.Millisecond)

@@ -137,7 +137,7 @@ func (s *Server) hold(ctx context.Context, from ids.Device, program []byte, live
 func (s *Server) differs(ctx context.Context, from ids.Device, program []byte, live *wire.Live) bool {
 	var took time.Duration
 	var parts [][]byte
-	err := s.Device.Pool.InBackground(ctx, func(ctx context.Context) error {
+	err := s.inSpareTurn(ctx, from, func(ctx context.Context) error {
 		r, err := s.reader.reading(ctx, from, txn.Fresh)
 		if err != nil {
 			return err

@@ -9,7 +9,6 @@ import (
 
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
-	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/commit/protocol"
 	"github.com/strandline/strandline/internal/commit/sequencer"
@@ -27,16 +26,13 @@ const stepWait = protocol.MaxTime + timing.Answer
 
 // Serving is what a node's servers share.
 type Serving struct {
-	turns    *task.Turns[ids.Device]
+	turns    admission
 	sessions sessions
 	holds    holds
 }
 
-// NewServing bounds the remote reads that a node runs at once. Each may take a core and hundreds of megabytes.
-func NewServing() *Serving {
-	const inAll, perDevice = 8, 2
-	return &Serving{turns: task.NewTurns[ids.Device](inAll, perDevice)}
-}
+// NewServing returns one with nothing to serve yet.
+func NewServing() *Serving { return new(Serving) }
 
 // Server runs other devices' SQL on a voter. It is safe for concurrent use.
 type Server struct {
@@ -61,7 +57,7 @@ func (s *Server) Run(ctx context.Context, from ids.Device, program []byte, promi
 		return nil, err
 	}
 	defer r.Release()
-	return s.inTurn(ctx, from, promise, func() (*wire.Reply, error) {
+	return s.inTurn(ctx, from, promise, func(ctx context.Context) (*wire.Reply, error) {
 		outcome := s.Device.Pool.Trial(ctx, r.Base, r.Env, program, true, sequencer.Budget)
 		return &wire.Reply{
 			Body: outcome.Results, Position: r.Env.Position, Index: r.Snapshot.Index, RestoredAt: r.Snapshot.Roster.Restores.Latest(), UsedClock: outcome.UsedClock,
@@ -94,7 +90,14 @@ func (s *Server) Step(ctx context.Context, from ids.Device, step *wire.Step, pro
 	if err != nil {
 		return nil, err
 	}
-	serve := func() (*wire.Reply, error) { return s.shared.sessions.Serve(ctx, s.Device.Pool, owner, step, r) }
+	defer func() {
+		if errors.Is(err, errDisplaced) { // part of the step may have run
+			s.shared.sessions.End(owner, step.GetSession())
+		}
+	}()
+	serve := func(ctx context.Context) (*wire.Reply, error) {
+		return s.shared.sessions.Serve(ctx, s.Device.Pool, owner, step, r)
+	}
 	if step.GetOpen() {
 		return s.inTurn(ctx, from, promise, serve)
 	}
@@ -127,24 +130,34 @@ func (s *Server) refusesServer(reader ids.Device, err error) bool {
 	return ofMembership && !errors.Is(s.CheckMember(reader), failure.From(err).Code)
 }
 
+// read is work for another device. Its context also ends if it loses its turn.
+type read func(context.Context) (*wire.Reply, error)
+
 // inTurn runs SQL that any voter could, and keeps its device patient once it has begun.
-func (s *Server) inTurn(ctx context.Context, from ids.Device, promise member.Promise, run func() (*wire.Reply, error)) (*wire.Reply, error) {
+func (s *Server) inTurn(ctx context.Context, from ids.Device, promise member.Promise, run read) (*wire.Reply, error) {
 	// The sender must hear why it was not served before it gives up.
-	return s.awaitTurn(ctx, from, timing.Answer, func() (*wire.Reply, error) {
+	return s.awaitTurn(ctx, from, timing.Answer, func(ctx context.Context) (*wire.Reply, error) {
 		defer keepPromising(ctx, promise)()
-		return run()
+		return run(ctx)
 	})
 }
 
 // awaitTurn runs SQL for another device, if the node has room in time.
-func (s *Server) awaitTurn(ctx context.Context, from ids.Device, wait time.Duration, run func() (*wire.Reply, error)) (reply *wire.Reply, err error) {
-	waiting, cancel := context.WithTimeoutCause(ctx, wait, failure.New(failure.Overloaded, "the storage member has too many reads to run"))
+func (s *Server) awaitTurn(ctx context.Context, from ids.Device, wait time.Duration, run read) (reply *wire.Reply, err error) {
+	waiting, cancel := context.WithTimeoutCause(ctx, wait, errNoTurn)
 	defer cancel()
-	err = s.shared.turns.Do(waiting, from, func() (err error) {
-		reply, err = run()
+	err = s.shared.turns.do(ctx, waiting, caller{Strand: s.ID, Device: from}, false, func(ctx context.Context) (err error) {
+		reply, err = run(ctx)
 		return err
 	})
 	return reply, err
+}
+
+// inSpareTurn runs SQL that no device is waiting for, behind the reads that one is.
+func (s *Server) inSpareTurn(ctx context.Context, from ids.Device, run func(context.Context) error) error {
+	return s.shared.turns.do(ctx, ctx, caller{Strand: s.ID, Device: from}, true, func(ctx context.Context) error {
+		return s.Device.Pool.InBackground(ctx, run)
+	})
 }
 
 // keepPromising spares the other voters from being asked to run the same slow read. No promise follows stop.
@@ -176,7 +189,7 @@ func (s *Server) Outline(ctx context.Context, from ids.Device, call *wire.Call, 
 		return nil, err
 	}
 	defer r.Release()
-	return s.inTurn(ctx, from, promise, func() (*wire.Reply, error) {
+	return s.inTurn(ctx, from, promise, func(context.Context) (*wire.Reply, error) {
 		body, err := r.Snapshot.Roster.Outline(from, call.GetOutline().GetWhole())
 		if known := call.GetOutline().GetKnown(); bytes.Equal(roster.OutlineDigest(body), known) {
 			body = known
