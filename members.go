@@ -3,17 +3,15 @@ package strandline
 import (
 	"cmp"
 	"context"
-	"errors"
 	"maps"
 	"slices"
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
-	"github.com/strandline/strandline/internal/basics/task"
-	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/sql/caps"
 	"github.com/strandline/strandline/internal/strands/strand"
+	"github.com/strandline/strandline/internal/transactions/txn"
 	"github.com/strandline/strandline/internal/trust/roster"
 )
 
@@ -128,32 +126,10 @@ func (s *Strand) Leave(ctx context.Context) (Position, error) {
 }
 
 func (s *Strand) remove(ctx context.Context, who string) (Position, error) {
-	position, begun, err := s.unseatAndRemove(ctx, who)
-	if err != nil && begun {
-		err = failure.Unfinished(err, "the removal has begun, and is not finished: %v. Its storage may have been taken away, "+
-			"and then it stops voting once the others can take over. Repeat the removal to finish it, or grant storage to undo it", err)
-	}
-	return position, err
-}
-
-// unseatAndRemove takes two commits if who votes. begun says that the first may have been made.
-func (s *Strand) unseatAndRemove(ctx context.Context, who string) (_ Position, begun bool, _ error) {
-	began, unseated := time.Now(), false
-	for attempt := 1; ; attempt++ {
-		receipt, err := s.change(ctx, roster.Remove(who))
-		if !errors.Is(err, ErrOverloaded) {
-			return receipt.Position, begun && !errors.Is(err, ErrUnknownOutcome), err
+	return txn.Remove(ctx, who, func(r txn.Request) (txn.Receipt, error) {
+		if r.Harmless {
+			return s.strand().Submit(ctx, r)
 		}
-		if !unseated {
-			verdict, refusal := s.strand().Submit(ctx, strand.Request{Op: roster.Unseat(who), Harmless: true})
-			unseated, err = refusal == nil, cmp.Or(refusal, err)
-			if begun = unseated || strand.Unanswered(ctx, verdict, refusal); !errors.Is(err, ErrOverloaded) {
-				return 0, begun, err
-			}
-		}
-		// Another pause and attempt must fit in the time of a call.
-		if time.Since(began) > timing.Call-2*timing.Answer || !task.Sleep(ctx, task.Backoff(attempt, 10*time.Millisecond, time.Second)) {
-			return 0, begun, err
-		}
-	}
+		return s.change(ctx, r.Op)
+	})
 }

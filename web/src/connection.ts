@@ -3,8 +3,10 @@ import { Hosting } from './hosting.js'
 import { sharedName, tabName, type Addressed, type EventOf, type Operation, type Operations, type Request, type Shared } from './protocol.js'
 import type { Failure } from './types.js'
 
-/** A tab that is waiting pings the hosting one, and takes over after so many have gone unanswered. */
+/** A tab pings the hosting one, and takes over after so many have gone unanswered. */
 const pingEveryMs = 500, pingsToSeize = 4
+/** One with no call pings too, though less often, since some tab must send the outbox. */
+const idleSlowdown = 4
 
 export interface CallOptions<Op extends Operation> {
   signal?: AbortSignal
@@ -30,7 +32,8 @@ export class Connection {
   readonly #hosting: Hosting
   readonly #calls = new Set<Call>()
   readonly #closing = new AbortController()
-  readonly #timer = setInterval(() => this.#calls.size > 0 && this.#ping(), pingEveryMs)
+  readonly #timer = setInterval(() => (this.#calls.size > 0 || ++this.#idleTicks % idleSlowdown === 0) && this.#ping(), pingEveryMs)
+  #idleTicks = 0
   #run?: string
   #serial = 0
   /** Pings are counted and not timed, so that a tab which was itself frozen blames nobody. */
@@ -68,7 +71,7 @@ export class Connection {
       options.signal?.addEventListener('abort', cancel)
       this.#calls.add(call)
       if (this.#run) this.#send(call, this.#run)
-      else this.#hosting.volunteer()
+      else if (this.#calls.size === 1) this.#hosting.volunteer() // or tabs that can't host would pass the lock around for ever
     })
   }
 

@@ -162,7 +162,7 @@ export class Device {
   /** Cancels an unused invitation. */
   async revoke(id: string) { await this.#connection.call('revoke', { id }) }
 
-  /** Removes a member, or a device that doesn't store the strand. */
+  /** Removes a member or a device. */
   async remove(who: string) { await this.#connection.call('remove', { who }) }
 
   /**

@@ -1,4 +1,4 @@
-import { sharedName, type Report, type Start } from './protocol.js'
+import { sharedName, type Problem, type Report, type Start } from './protocol.js'
 import type { Failure } from './types.js'
 
 /** One tab's claim to run the worker. The tab that holds the device's lock does, and the others wait in line. */
@@ -36,15 +36,24 @@ export class Hosting {
     const { signal } = this.#claim = new AbortController()
     navigator.locks.request(sharedName(this.name), steal ? { steal } : { signal }, () => this.#host(signal)).catch((error: unknown) => {
       if (signal.aborted) return
-      this.#end(error instanceof DOMException && error.name === 'AbortError' ? undefined : String(error))
+      void this.#end(error instanceof DOMException && error.name === 'AbortError' ? undefined : { message: String(error) })
     })
   }
 
-  /** With no problem, the lock or the records were only taken away, so the tab gets in line again. */
-  #end(problem?: string) {
+  /**
+   * With no problem, the lock or the records were only taken away, so the tab gets in line again. A problem may be this
+   * tab's alone, as when its release is no longer served, so only the last in line gives up for all.
+   */
+  async #end(problem?: Problem) {
+    if (!problem) {
+      this.resign()
+      return this.volunteer()
+    }
+    const claim = this.#claim, line = this.held && (await navigator.locks.query()).pending
+    if (claim !== this.#claim) return
     this.resign()
-    if (problem === undefined) this.volunteer()
-    else this.failed({ code: 'internal', message: `the device can't run: ${problem}` })
+    if (line?.some(({ name }) => name === sharedName(this.name))) return
+    this.failed({ code: problem.code ?? 'internal', message: `the device can't run: ${problem.message}` })
   }
 
   async #host(signal: AbortSignal) {
@@ -52,8 +61,8 @@ export class Hosting {
     const worker = new Worker(new URL('./worker.js', import.meta.url), { type: 'module' })
     const run = crypto.randomUUID()
     this.held = { run, serving: false }
-    worker.onerror = event => this.#end(event.message || 'its worker could not be loaded')
-    worker.onmessage = ({ data }: MessageEvent<Report>) => this.#end(data.kind === 'failed' ? data.message : undefined)
+    worker.onerror = event => void this.#end({ message: event.message || 'its worker could not be loaded' })
+    worker.onmessage = ({ data }: MessageEvent<Report>) => void this.#end(data.kind === 'failed' ? data : undefined)
     worker.postMessage({ name: this.name, run } satisfies Start)
     await new Promise<void>(resolve => signal.addEventListener('abort', () => {
       worker.onerror = worker.onmessage = null

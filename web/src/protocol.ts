@@ -66,7 +66,8 @@ export type Addressed =
 export interface Start { name: string, run: string }
 
 /** From the worker to the hosting tab. `lost` says that it can no longer write, and must be replaced. */
-export type Report = { kind: 'lost' } | { kind: 'failed', message: string }
+export type Report = { kind: 'lost' } | { kind: 'failed' } & Problem
+export interface Problem { message: string, code?: Failure['code'] }
 
 /** Names a device's database, its lock and its shared channel. */
 export const sharedName = (name: string) => `strandline ${name}`

@@ -4,6 +4,9 @@
 // worker has a number, and leaves a fence with its predecessor's in the transaction that reads the records. Every later
 // transaction ends by adding a fence with the writer's own number, which aborts it if that is there. This needs no
 // callback, so a worker that freezes leaves no transaction open.
+//
+// A fence takes room. With none, a worker goes on under its predecessor's number and only deletes, until it finds room
+// and is replaced.
 
 export type Change = { key: Bytes, value: Bytes } | { from: Bytes, to: Bytes }
 export type Entry = [key: ArrayBuffer, value: Bytes]
@@ -42,15 +45,26 @@ export async function openStorage(name: string, lost: () => void): Promise<Stora
     return { transaction, durable, records: transaction.objectStore('records'), fences: transaction.objectStore('fences') }
   }
 
-  const first = begin()
-  const [last, keys, values] = await Promise.all([
-    succeeded(first.fences.openKeyCursor(null, 'prev')), succeeded(first.records.getAllKeys()), succeeded(first.records.getAll() as IDBRequest<Bytes[]>),
-  ])
-  const own = Number(last?.key ?? 0) + 2
-  first.fences.put(true, own - 1)
-  first.fences.delete(IDBKeyRange.upperBound(own - fencesKept))
-  first.transaction.commit()
-  await first.durable
+  /** Chromium keeps a large value in a file of its own, which can be lost. That record is dropped, and the device mends the damage. */
+  async function load(unreadable: IDBValidKey[]) {
+    const first = begin(), { records, fences, transaction, durable } = first
+    for (const key of unreadable) records.delete(key)
+    const [last, keys] = await Promise.all([succeeded(fences.openKeyCursor(null, 'prev')), succeeded(records.getAllKeys())])
+    const values = await Promise.all(keys.map(key => unlessLost(records.get(key) as IDBRequest<Bytes>)))
+    if (values.every(Boolean)) return { first, last, entries: keys.map((key, i) => [key, values[i]] as Entry) }
+    transaction.abort() // Chromium would not commit it now
+    await Promise.allSettled([durable])
+    return load([...unreadable, ...keys.filter((_, i) => !values[i])])
+  }
+  const { first, last, entries } = await load([])
+  const predecessor = Number(last?.key ?? 0) + 1
+  const shutOutPredecessor = ({ fences, transaction, durable }: typeof first) => {
+    fences.put(true, predecessor)
+    fences.delete(IDBKeyRange.upperBound(predecessor - fencesKept))
+    transaction.commit()
+    return durable
+  }
+  const alone = await shutOutPredecessor(first).then(() => true, withoutRoom(() => false)), own = predecessor + Number(alone)
 
   async function write(changes: Change[], fenced: (transaction: IDBTransaction, fences: IDBObjectStore) => void) {
     const { transaction, durable, records, fences } = begin()
@@ -66,19 +80,35 @@ export async function openStorage(name: string, lost: () => void): Promise<Stora
     await durable
   }
 
+  const store = (changes: Change[]) => !alone ? shutOutPredecessor(begin()).then(() => new Promise<void>(lost)) : write(changes, (transaction, fences) => {
+    fences.add(true, own)
+    fences.delete(own)
+    transaction.commit()
+  })
+  const storeWithoutFence = (changes: Change[]) => write(changes, (transaction, fences) => {
+    const count = fences.count(own)
+    count.onsuccess = () => count.result > 0 && transaction.abort()
+  })
   return {
-    entries: values.map((value, i) => [keys[i] as ArrayBuffer, value]),
-    commit: changes => write(changes, (transaction, fences) => {
-      fences.add(true, own)
-      fences.delete(own)
-      transaction.commit()
-    }),
-    // Adding a fence takes room, so this looks for one.
-    revert: changes => write(changes, (transaction, fences) => {
-      const count = fences.count(own)
-      count.onsuccess = () => count.result > 0 && transaction.abort()
-    }),
+    entries,
+    commit: changes => changes.some(change => 'key' in change) ? store(changes) : store(changes).catch(withoutRoom(() => storeWithoutFence(changes))),
+    revert: changes => alone ? storeWithoutFence(changes) : Promise.resolve(),
   }
+}
+
+/** Handles a refusal for want of room, and no other. */
+const withoutRoom = <T>(instead: () => T) => (error: unknown) => {
+  if (!(error instanceof DOMException) || error.name !== 'QuotaExceededError') throw error
+  return instead()
+}
+
+function unlessLost<T>(request: IDBRequest<T>): Promise<T | undefined> {
+  const isLost = () => request.error?.name === 'NotReadableError'
+  request.addEventListener('error', event => isLost() && event.preventDefault()) // or the other reads would fail with it
+  return succeeded(request).catch((error: unknown) => {
+    if (!isLost()) throw error
+    return undefined
+  })
 }
 
 function succeeded<T>(request: IDBRequest<T>): Promise<T> {

@@ -20,20 +20,25 @@ interface Host {
 /** A hidden tab's timers, and so its pings, may come only once a minute. */
 const maxSilentMinutes = 3
 
+/** Rejects when a call's time for a disk has passed. */
+const hung = () => new Promise<never>((_, reject) => setTimeout(reject, 15_000, new DOMException("the browser's storage is not answering", 'TimeoutError')))
+
 interface Tab { channel: BroadcastChannel, silentMinutes: number }
 interface Call { tab: Tab, respond?: (response: unknown) => void }
+
+const codes: Record<string, Failure['code']> = { QuotaExceededError: 'disk_full', TimeoutError: 'overloaded' }
 
 const report = (message: Report) => postMessage(message)
 
 onmessage = ({ data }: MessageEvent<Start>) => {
-  serve(data).catch((error: unknown) => report({ kind: 'failed', message: String(error) }))
+  serve(data).catch((error: unknown) => report({ kind: 'failed', message: String(error), code: codes[(error as Error).name] }))
 }
 
 async function serve({ name, run }: Start) {
   const go = new Go()
   const [{ instance }, storage] = await Promise.all([
     WebAssembly.instantiateStreaming(fetch(new URL('./strandline.wasm', import.meta.url)), go.importObject),
-    openStorage(sharedName(name), () => report({ kind: 'lost' })),
+    Promise.race([openStorage(sharedName(name), () => report({ kind: 'lost' })), hung()]),
   ])
   const calls = new Map<string, Call>()
   const tabs = new Map<string, Tab>()

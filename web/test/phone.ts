@@ -14,7 +14,7 @@ export class Phone {
   readonly errors: unknown[] = []
   context!: BrowserContext
   #control!: CDPSession
-  readonly #profile = newFolder()
+  readonly profile = newFolder()
   readonly #proxy = this.link.listen()
 
   /** Starts one that lasts as long as a test, and fails that if a page throws. */
@@ -28,9 +28,9 @@ export class Phone {
     return phone
   }
 
-  async launch() {
-    this.context = await chromium.launchPersistentContext(this.#profile, {
-      executablePath, viewport: { width: 360, height: 720 }, hasTouch: true,
+  async launch(ignoreDefaultArgs: string[] = []) {
+    this.context = await chromium.launchPersistentContext(this.profile, {
+      executablePath, viewport: { width: 360, height: 720 }, hasTouch: true, ignoreDefaultArgs,
       args: ['--disable-gpu', '--disable-quic', '--ignore-certificate-errors', `--proxy-server=${await this.#proxy}`, '--proxy-bypass-list=<-loopback>'],
     })
     this.context.setDefaultTimeout(patience)

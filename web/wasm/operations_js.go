@@ -48,7 +48,7 @@ var deviceOperations = map[string]func(*light.Device, call) (any, error){
 		if who == roster.Self { // which would remove the whole member, for an argument that was only forgotten
 			return nil, failure.New(failure.Invalid, "say which member or device to remove")
 		}
-		return d.Change(c.ctx, c.key(), roster.Remove(who))
+		return d.Remove(c.ctx, c.key(), who)
 	},
 	"setPushAddress": func(d *light.Device, c call) (any, error) {
 		op, err := roster.SetPushAddress(textIn(c.args, "url"), textIn(c.args, "key"))

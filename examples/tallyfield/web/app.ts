@@ -6,8 +6,9 @@ import { parseAmount } from './amount.js'
 import { $, setText } from './dom.js'
 import { agreed, ask, complain, onSubmit, showLink, toast, wordsFor } from './forms.js'
 import { ledgerQuery, pay, say, setCredit, type Ledger, type List } from './ledger.js'
+import { keepWhile, takeUnqueued } from './unqueued.js'
 import { draw, unconfirmedPayments, type Actions, type State } from './view.js'
-import { dropLink, welcome } from './welcome.js'
+import { dropLink, triedLink, welcome } from './welcome.js'
 import { showWiped } from './wiped.js'
 
 let device: Device, joined = false
@@ -36,6 +37,7 @@ function watchLedger() {
     state.ledger = JSON.parse(rows[0]!.ledger) as Ledger
     state.position = position
     state.link = !stale ? 'fresh' : troubled ? 'offline' : 'connecting'
+    refuseLink()
     update()
   }, {
     keep: payments ?? messages ? undefined : 'ledger',
@@ -80,18 +82,20 @@ function watchOutbox() {
   }, { onError: ({ code }) => code === 'not_found' ? startOver() : setTimeout(watchOutbox, 5000) })
 }
 
+const queue = (key: string, statement: Statement, acceptEviction: boolean) => keepWhile(key, statement, () => device.queue([statement], { key, acceptEviction }))
+
 /**
  * Goes through the outbox whether or not there is a network, so there is one way to pay and one way to learn the outcome.
  * Online, a write leaves at once, so it hardly matters whether the browser would keep it. Offline, the member decides.
  */
 async function write(list: List, key: string, statement: Statement) {
   try {
-    await device.queue([statement], { key, acceptEviction: state.link !== 'offline' && navigator.onLine })
+    await queue(key, statement, state.link !== 'offline' && navigator.onLine)
   } catch (error) {
     if (!(error instanceof StrandlineError) || error.code !== 'not_persistent') throw error
     const risk = 'You are offline, and this browser may delete the wallet’s data before it is sent. It is safer once you have installed the wallet, from the browser’s menu.'
     if (!await agreed('This could be lost', risk, 'Keep it anyway')) return false
-    await device.queue([statement], { key, acceptEviction: true })
+    await queue(key, statement, true)
   }
   state.persistent = await navigator.storage.persisted()
   if (state.turned[list].splice(0).length) watchLedger()
@@ -133,9 +137,10 @@ async function makeSpare() {
   await showLink('Your spare link', 'Keep it outside this browser, as you would a password. Whoever opens it can spend your balance. It works once, within a year.', link)
 }
 
+/** Only a fresh ledger shows that the device hasn't been removed, in which case the link is its way back. */
 function refuseLink() {
-  if (!location.hash || state.removed) return
-  toast('This browser is in a circle already, so the link has not been used.')
+  if (!location.hash || state.link !== 'fresh') return
+  if (!triedLink()) toast('This browser is in a circle already, so the link has not been used.')
   dropLink()
 }
 
@@ -146,6 +151,7 @@ async function start() {
   const membership = await device.membership()
   // Only now, or it would download the program a second time. A private window may refuse.
   navigator.serviceWorker?.register('offline.js').catch(console.warn)
+  for (const { key, statement } of takeUnqueued()) if (membership) queue(key, statement, true).catch(complain)
   if (!membership) {
     await welcome(device)
     void device.persist()
@@ -153,7 +159,6 @@ async function start() {
   joined = true
   state.removed = !!membership?.removed
   state.persistent = await navigator.storage.persisted()
-  refuseLink()
   onhashchange = refuseLink
   watchLedger()
   watchOutbox()
@@ -165,5 +170,6 @@ onSubmit('#say', (field, id) => write('messages', id, say(id, field('text'))))
 onSubmit('#spare', makeSpare)
 onSubmit('#leave', () => device.erase().then(() => location.reload()))
 $('#pay').addEventListener('input', () => device.expect())
-$('#invite').onclick = () => invite().catch(complain)
+let inviting: Promise<unknown> | undefined // a double tap makes one invitation
+$('#invite').onclick = () => inviting ??= invite().catch(complain).finally(() => inviting = undefined)
 start().catch(halt)

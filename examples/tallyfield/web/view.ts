@@ -117,7 +117,7 @@ function drawAccount({ link, position, removed }: State, me: Member, payments: U
   const unsent = payments.every(({ write }) => write.reason ?? write.unsent)
   const spendable = waiting ? `${left}, after ${number(waiting)} ${unsent ? 'waiting to be sent' : 'that this balance doesn’t show yet'}` : `${left} · credit limit ${number(me.credit)}`
   setText('#spendable', removed ? 'This wallet has been removed from the circle' : spendable)
-  setText('#freshness', { fresh: `Up to date at position ${number(position)}`, connecting: 'May be out of date. Connecting…', offline: 'Offline, and may be out of date' }[link])
+  setText('#freshness', removed ? 'No longer kept up to date' : { fresh: `Up to date at position ${number(position)}`, connecting: 'May be out of date. Connecting…', offline: 'Offline, and may be out of date' }[link])
   $('#account').classList.toggle('stale', link !== 'fresh')
 }
 

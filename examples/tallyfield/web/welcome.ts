@@ -1,11 +1,19 @@
 // Joining. The page says what a link is for, and uses it only at a tap.
 
-import type { Device } from 'strandline'
+import { StrandlineError, type Device } from 'strandline'
 import { $, isolated, setText } from './dom.js'
 import { complain, onSubmit } from './forms.js'
 
 /** Takes the link out of the address bar. Until it is used it stays there, so that "open in browser" carries it along. */
 export const dropLink = () => history.replaceState(null, '', location.pathname)
+
+/** Says whether this tab has tried to join by the link in its address bar. A join outlasts a reload. */
+export const triedLink = () => sessionStorage.getItem('tried') === location.href
+
+function askForLink() {
+  $('#join').hidden = true
+  $('#paste').hidden = false
+}
 
 /** Returns once this browser has joined, in this tab or in another. */
 export async function welcome(device: Device) {
@@ -15,16 +23,25 @@ export async function welcome(device: Device) {
     const as = member ? ` as ${isolated(member)}` : ''
     const grant = returning ? 'adds this browser to an account that exists already' : `makes you a new ${can.split(',').includes('admin') ? 'admin' : 'member'}`
     setText('#join h2', `${returning ? 'Open' : 'Join'} ${isolated(strand)}${as}`)
-    setText('#join p', `This link ${grant}. It lasts until ${expires.toLocaleString([], { dateStyle: 'medium', timeStyle: 'short' })}.`)
+    setText('#join p', `This link ${grant}. It ${expires < new Date() ? 'expired on' : 'lasts until'} ${expires.toLocaleString([], { dateStyle: 'medium', timeStyle: 'short' })}.`)
     $('#join label').hidden = $<HTMLInputElement>('#join input').disabled = returning || !!member
     link = text
     $('#join').hidden = false
     $('#paste').hidden = true
   }
+  async function join(as: string) {
+    sessionStorage.setItem('tried', link)
+    try {
+      await device.join(link, { as })
+    } catch (error) {
+      if (await device.membership()) return // another tab was first
+      if (error instanceof StrandlineError && ['invite_used', 'invite_expired'].includes(error.code)) askForLink()
+      throw error
+    }
+  }
   const presentOwn = async () => location.hash && await present(location.href).catch(complain)
 
-  $('#join').hidden = true
-  $('#paste').hidden = false
+  askForLink()
   await presentOwn()
   $('#waiting').hidden = true
   $('#welcome').hidden = false
@@ -32,7 +49,7 @@ export async function welcome(device: Device) {
     onhashchange = presentOwn
     onfocus = async () => await device.membership() && joined(true)
     onSubmit('#paste', field => present(field('link')))
-    onSubmit('#join', async field => joined(await device.join(link, { as: field('name') })))
+    onSubmit('#join', field => join(field('name')).then(joined))
   })
   onhashchange = onfocus = null
   dropLink()

@@ -65,7 +65,7 @@ func start(c Config, key ed25519.PrivateKey, id ids.Strand, m *wire.Membership) 
 	}
 	self := ids.DeviceOf(key)
 	shared := &member.Device{
-		Key: key, Self: self, Level: network.Level(self), Records: kv.Prompt{Store: c.Records}, Network: network, Now: time.Now,
+		Key: key, Self: self, Level: network.Level(self), Records: &kv.Plain{Store: c.Records}, Network: network, Now: time.Now,
 		Logger: cmp.Or(c.Logger, slog.New(slog.DiscardHandler)), Counts: departures{d},
 	}
 	d.strand = member.Open(shared, id, m, member.Hooks{

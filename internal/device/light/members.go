@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"crypto/hkdf"
 	"crypto/sha256"
+	"fmt"
 
 	"github.com/strandline/strandline/internal/transactions/txn"
 	"github.com/strandline/strandline/internal/trust/invite"
@@ -26,11 +27,24 @@ func (d *Device) Invite(ctx context.Context, key string, offer roster.Offer) (in
 	return l, err
 }
 
-// Change commits an operation on the roster, such as [roster.Remove], and returns its position. The key is as for [Device.Commit].
+// Change commits an operation on the roster, such as [roster.Revoke], and returns its position. The key is as for [Device.Commit].
 func (d *Device) Change(ctx context.Context, key string, op []byte) (uint64, error) {
 	receipt, err := d.contact.Submitter.Submit(ctx, txn.Request{Op: op, Key: key})
 	if err == nil {
 		_ = d.contact.Remote.RenewOutline(ctx) // which is how a device learns that it has removed itself
 	}
 	return receipt.Position, err
+}
+
+// Remove removes a member or device. All calls with one key, which must be random, are the same removal.
+func (d *Device) Remove(ctx context.Context, key, who string) (uint64, error) {
+	attempt := 0
+	return txn.Remove(ctx, who, func(r txn.Request) (txn.Receipt, error) {
+		if r.Harmless {
+			return d.contact.Submitter.Submit(ctx, r)
+		}
+		attempt++ // under the same key, it would get the same refusal
+		position, err := d.Change(ctx, fmt.Sprint(key, "-", attempt), r.Op)
+		return txn.Receipt{Position: position}, err
+	})
 }

@@ -59,15 +59,3 @@ type Disk interface {
 	// if that fails. So only [ErrUnfinished] leaves a doubt.
 	Attend(ctx context.Context, work func(begin func() error) error) error
 }
-
-// Prompt makes a Disk of a Store that never keeps a commit waiting, but fails it.
-type Prompt struct{ Store }
-
-func (Prompt) Claim(int) bool                  { return true }
-func (Prompt) Exhausted() bool                 { return false }
-func (Prompt) Writable() error                 { return nil }
-func (Prompt) AwaitRoom(context.Context) error { return nil }
-
-func (Prompt) Attend(ctx context.Context, work func(begin func() error) error) error {
-	return work(func() error { return context.Cause(ctx) })
-}

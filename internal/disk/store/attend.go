@@ -1,12 +1,13 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"sync/atomic"
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/timing"
+	keyvalue "github.com/strandline/strandline/internal/disk/kv"
 )
 
 // A write can't be taken back once the file system has it, and that may keep it for ever. Background work simply waits.
@@ -89,32 +90,21 @@ func (h *health) AwaitClosing(closed <-chan struct{}) bool {
 // Attend runs work, and waits for it as Await does. Work must call begin before it changes anything, and stop if that
 // says that the caller has gone. It gives [ErrFull] if a commit would wait for space. So only [ErrUnfinished] leaves a doubt.
 func (kv *keyValues) Attend(ctx context.Context, work func(begin func() error) error) error {
-	const waiting, begun, abandoned = 0, 1, 2
 	if kv.Stalled() >= hungAfter && (!kv.Exhausted() || kv.attending.Load() >= maxAttending) {
 		return kv.refusal()
 	}
 	kv.attending.Add(1)
-	var state atomic.Int32
-	var err error
-	done := make(chan struct{})
-	go func() {
+	err := keyvalue.Attend(func(begin func() error) error {
 		defer kv.attending.Add(-1)
-		defer close(done)
-		err = work(func() error {
+		return work(func() error {
 			err := kv.Writable()
-			if state.CompareAndSwap(waiting, begun); state.Load() == abandoned {
-				return ErrHung
-			}
-			return err
+			return cmp.Or(begin(), err)
 		})
-	}()
-	switch {
-	case kv.Await(ctx, done):
-		return err
-	case !state.CompareAndSwap(waiting, abandoned):
-		return ErrUnfinished
+	}, func(done <-chan struct{}) bool { return kv.Await(ctx, done) })
+	if err == ErrHung { //nolint:errorlint // any failure with its code would match
+		return kv.refusal()
 	}
-	return kv.refusal()
+	return err
 }
 
 func (h *health) refusal() error {

@@ -43,7 +43,7 @@ func (s *Strand) pursue(ctx context.Context, patience time.Duration, op func(las
 	for began := time.Now(); ; {
 		attempt, cancel := context.WithTimeout(ctx, timing.Pursuit)
 		receipt, err := s.Submit(attempt, Request{Op: op(last), Harmless: true})
-		unanswered := Unanswered(attempt, receipt, err)
+		unanswered := txn.Unanswered(attempt, receipt, err)
 		if cancel(); unanswered {
 			return failure.Unfinished(err, "its request got no answer")
 		}
@@ -52,10 +52,4 @@ func (s *Strand) pursue(ctx context.Context, patience time.Duration, op func(las
 		}
 		last = receipt
 	}
-}
-
-// Unanswered reports whether a harmless request that has failed may have committed all the same, or still may.
-func Unanswered(ctx context.Context, receipt Receipt, err error) bool {
-	silent := err == txn.ErrUnanswered //nolint:errorlint // any failure with its code would match
-	return err != nil && receipt.Index == 0 && (silent || ctx.Err() != nil || errors.Is(err, ErrClosed))
 }
