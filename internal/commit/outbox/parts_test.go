@@ -39,8 +39,9 @@ func TestALargeProgramIsStoredInPartsAndSentWholeOrNotAtAll(t *testing.T) {
 	}
 	listed, _ := o.List()
 	prospects, _ := o.Prospects(o.Now())
+	prospect, _ := o.Whole(prospects[0])
 	_, m, _ := o.oldest(&o.waiting, func() {})
-	for i, got := range [][]byte{listed[0].Program, prospects[0].GetTransaction().GetProgram(), m.GetTransactions()[0].GetProgram()} {
+	for i, got := range [][]byte{listed[0].Program, prospect.GetTransaction().GetProgram(), m.GetTransactions()[0].GetProgram()} {
 		if !bytes.Equal(got, program) {
 			t.Errorf("reader %d got %d other bytes", i, len(got))
 		}

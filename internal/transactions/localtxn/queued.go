@@ -2,6 +2,7 @@ package localtxn
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -12,7 +13,6 @@ import (
 	"github.com/strandline/strandline/internal/commit/outbox"
 	"github.com/strandline/strandline/internal/commit/sequencer"
 	"github.com/strandline/strandline/internal/disk/pages"
-	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/sql/programs"
 )
 
@@ -66,7 +66,9 @@ func (m *Manager) readQueued(ctx context.Context) (*Reading, error) {
 	}
 	o, err := m.forecastOn(ctx, r, writes)
 	if err != nil {
-		r.Release()
+		if r.Release(); errors.Is(err, errDismissed) {
+			return m.readQueued(ctx)
+		}
 		return nil, err
 	}
 	r.followsClock = !o.toldTime.IsZero()
@@ -91,8 +93,8 @@ func (t *transaction) Outdated() func() bool {
 	return func() bool { return clock || m.strandTime().UnixMilli() > expiresMs }
 }
 
-func (m *Manager) forecastOn(ctx context.Context, r *Reading, writes []*wire.QueuedWrite) (_ *forecast, err error) {
-	writes = slices.DeleteFunc(writes, func(w *wire.QueuedWrite) bool {
+func (m *Manager) forecastOn(ctx context.Context, r *Reading, writes []outbox.Prospect) (_ *forecast, err error) {
+	writes = slices.DeleteFunc(writes, func(w outbox.Prospect) bool {
 		return w.GetVerdict() != nil && w.GetVerdict().GetPosition() <= r.Env.Position
 	})
 	names := make([]outbox.ID, len(writes))
@@ -118,15 +120,26 @@ func (m *Manager) forecastOn(ctx context.Context, r *Reading, writes []*wire.Que
 	return o, nil
 }
 
+var errDismissed = errors.New("a queued write has left the outbox since it was listed")
+
 // runQueued runs more writes on top of o, as the leader would. One that fails is left out, and doesn't block the rest.
-func (m *Manager) runQueued(ctx context.Context, r *Reading, o forecast, writes []*wire.QueuedWrite) (*forecast, error) {
+func (m *Manager) runQueued(ctx context.Context, r *Reading, o forecast, writes []outbox.Prospect) (*forecast, error) {
 	writer, err := m.pool.NewWriter(pages.Overlay{Base: r.Base.Pages, Changes: o.changes})
 	if err != nil {
 		return nil, err
 	}
 	defer writer.Close()
 	verdicts, env := sequencer.VerdictsIn(writer, r.Env.Device, r.Env.Member), r.Env
-	for _, w := range writes {
+	for _, prospect := range writes {
+		w, err := m.submitter.Outbox.Whole(prospect)
+		switch {
+		case err != nil:
+			return nil, err
+		case w == nil:
+			return nil, errDismissed
+		case w.GetTransaction().GetProgram() == nil:
+			continue
+		}
 		judged, err := verdicts.Cover(w)
 		if err != nil {
 			return nil, err
