@@ -45,11 +45,16 @@ func (s *Strand) FetchCopy() error {
 // roster is as of a read with the given options.
 func (s *Strand) roster(ctx context.Context, opts []Option) (*roster.Roster, error) {
 	o := gather(opts)
-	if s.strand().KeepsNoCopy() && !o.stale {
+	if s.readsRemotely(o) {
 		return s.strand().WholeRoster(ctx)
 	}
 	if err := s.confirm(ctx, o); err != nil {
 		return nil, err
 	}
 	return s.strand().Roster()
+}
+
+// readsRemotely reports whether a voter answers a read with the given options.
+func (s *Strand) readsRemotely(o options) bool {
+	return o.remote || !o.stale && s.strand().KeepsNoCopy()
 }

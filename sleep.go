@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
+	"time"
 
 	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/basics/timing"
@@ -35,6 +37,7 @@ func (n *Node) adjustSleep(change func()) {
 }
 
 // SyncOnce settles every outbox and brings every replica up to date, or does what it can before ctx ends.
+// It looks for a strand's storage devices for 25 seconds at most.
 // A suspended node wakes for the call. It doesn't wait for a copy that needs Wi-Fi or more disk, but fails with [ErrCatchingUp].
 func (n *Node) SyncOnce(ctx context.Context) error {
 	n.adjustSleep(func() { n.syncing++ })
@@ -48,16 +51,53 @@ func (n *Node) SyncOnce(ctx context.Context) error {
 	})...)...)
 }
 
-// sync settles the outbox and then catches up. It gives up early on a strand that can't be reached.
+// sync settles the outbox and catches up.
 func (s *Strand) sync(ctx context.Context) error {
-	if err := s.strand().Reach(ctx); err != nil && !s.strand().Removed() {
+	if err := keepSearching(ctx, s.strand().Reach); err != nil && !s.strand().Removed() {
 		return err
 	}
-	if err := s.strand().Outbox().Drain(ctx); err != nil {
+	if err := s.drain(ctx); err != nil {
 		return err
 	}
+	return s.catchUp(ctx)
+}
+
+// longestSearch outlasts a slow fall back to TCP, and leaves the last search time to end within [timing.Call].
+const longestSearch = timing.Call - 2*timing.Patience
+
+// keepSearching repeats a request while it finds no quorum. The next call would start from nothing, since the node sleeps in between.
+func keepSearching(ctx context.Context, request func(context.Context) error) error {
+	err := request(ctx)
+	giveUp := time.Now().Add(longestSearch - timing.Search)
+	for errors.Is(err, ErrNoQuorum) && time.Now().Before(giveUp) && task.Sleep(ctx, timing.Progress) {
+		if again := request(ctx); again == nil || ctx.Err() == nil { // the outage says more than the deadline
+			err = again
+		}
+	}
+	return err
+}
+
+// drain settles the outbox. It catches up meanwhile, since a write may be held up for longer than the call has.
+func (s *Strand) drain(ctx context.Context) error {
+	var fetching sync.WaitGroup
+	defer fetching.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	box := s.strand().Outbox()
+	if box.Waiting() > 0 {
+		fetching.Go(func() { _ = s.catchUp(ctx) }) // the one that follows the drain reports
+	}
+	err := box.Drain(ctx)
+	if refusal := box.Refusal(); err != nil && refusal != nil {
+		return fmt.Errorf("%w, with a queued write held up: %w", err, refusal)
+	}
+	return err
+}
+
+// catchUp waits for the replica, unless that is waiting for the user.
+func (s *Strand) catchUp(ctx context.Context) error {
 	for {
-		err := s.confirm(ctx, options{})
+		err := keepSearching(ctx, func(ctx context.Context) error { return s.confirm(ctx, options{}) })
 		if !errors.Is(err, ErrCatchingUp) || errors.Is(err, follow.ErrMetered) || errors.Is(err, follow.ErrNoRoomForTwo) {
 			return err
 		}
