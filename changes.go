@@ -86,7 +86,7 @@ func (s *Strand) Changes(ctx context.Context, after Position) iter.Seq2[Commit, 
 		}
 		err := catchUp()
 		if err == nil {
-			for now, ended := range s.Watch(ctx, SQL("SELECT strand_position()")) {
+			for now, ended := range s.watch(ctx, liveQuery{query: SQL("SELECT strand_position()"), patient: true}) {
 				if err = ended; err == nil && now.Position != cursor.position { // a lower one may be another history's
 					err = catchUp()
 				}

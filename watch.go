@@ -9,33 +9,36 @@ import (
 	"slices"
 	"time"
 
+	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/basics/timing"
+	"github.com/strandline/strandline/internal/disk/store"
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/sql/engine"
 	"github.com/strandline/strandline/internal/strands/strand"
+	"github.com/strandline/strandline/internal/transactions/txn"
 	"github.com/strandline/strandline/internal/transactions/txn/live"
 )
 
 // Watch yields a query's result at once, and again whenever it changes, until ctx ends or after an error.
 // Results come from the local replica, so they are labelled stale. A slow receiver skips to the latest. It takes [WithQueued].
-// On a device that keeps no copy they are fresh reads on a storage device.
+// On a device that keeps no copy, or is waiting for its first, they are fresh reads on a storage device.
 // A query that asks for the time is run again every second. A result with LacksOwnWrites is followed by one without.
+//
+// Once it has given a result, it waits out an outage, a repair, and a lack of memory or disk. Until then it fails as a read
+// would, after trying for 15 seconds if the trouble may soon pass.
 func (s *Strand) Watch(ctx context.Context, query Statement, opts ...Option) iter.Seq2[*Result, error] {
-	queued := gather(opts).queued
+	return s.watch(ctx, liveQuery{query: query, queued: gather(opts).queued})
+}
+
+func (s *Strand) watch(ctx context.Context, asked liveQuery) iter.Seq2[*Result, error] {
 	return func(yield func(*Result, error) bool) {
-		var shown *Result
-		show := func(r *Result) bool {
-			if shown != nil && sameAnswer(shown, r) && (!shown.LacksOwnWrites || r.LacksOwnWrites) {
-				return true
-			}
-			shown = copyAnswer(r) // the application may change its own
-			return yield(r, nil)
-		}
+		q := asked
+		q.strand, q.yield, q.began = s, yield, time.Now()
 		if err := s.outlast(ctx, func(p *part) error {
 			live, stop := p.WhileMember(ctx)
 			defer stop()
-			if err := s.follow(live, p, query, queued, show); err != nil {
+			if err := q.follow(live, p); !errors.Is(err, errUnwanted) {
 				return cmp.Or(context.Cause(live), err)
 			}
 			return nil
@@ -45,49 +48,88 @@ func (s *Strand) Watch(ctx context.Context, query Statement, opts ...Option) ite
 	}
 }
 
-func (s *Strand) follow(ctx context.Context, p *part, query Statement, queued bool, show func(*Result) bool) error {
-	if p.KeepsNoCopy() && !queued {
-		if err := followRemotely(ctx, p, query, show); !errors.Is(err, errCopyBegun) {
+// liveQuery decides where a query runs, which results are shown, and which failures end it.
+type liveQuery struct {
+	query  Statement
+	queued bool
+	// patient says that it waits out whatever may pass. An application whose live query had ended would go on showing its last answer.
+	patient bool
+
+	strand *Strand
+	yield  func(*Result, error) bool
+	began  time.Time
+	shown  *Result
+	// failures counts those since its last result.
+	failures int
+}
+
+// triesBeforeRemote gives a small copy a second or two to arrive, and so spares the voters.
+const triesBeforeRemote = 4
+
+// follow returns the error that has ended the query, or errUnwanted.
+func (q *liveQuery) follow(ctx context.Context, p *part) error {
+	for {
+		follow, wasRemote := q.followCopy, q.shown != nil && q.shown.Remote
+		if !q.queued && (p.KeepsNoCopy() || (wasRemote || q.failures >= triesBeforeRemote) && p.AwaitsCopy()) {
+			follow = q.followVoters
+		}
+		err := follow(ctx, p)
+		if q.failures++; !q.outlasts(err) || !task.Sleep(ctx, task.Backoff(q.failures, timing.FirstRetry, txn.LongestRest)) {
 			return err
 		}
 	}
+}
+
+func (q *liveQuery) outlasts(err error) bool {
+	brief := failure.IsShortage(err) || errors.Is(err, ErrCatchingUp) || errors.Is(err, store.ErrDamaged) || store.MayPass(err)
+	if q.patient {
+		return brief || errors.Is(err, ErrSnapshotExpired)
+	}
+	return engine.IsUnchecked(err) || brief && time.Since(q.began) < timing.Pursuit
+}
+
+// show yields a result unless it is the last one again.
+func (q *liveQuery) show(r *Result) error {
+	q.patient, q.failures = true, 0
+	if q.shown != nil && sameAnswer(q.shown, r) && (!q.shown.LacksOwnWrites || r.LacksOwnWrites) {
+		return nil
+	}
+	if q.shown = copyAnswer(r); !q.yield(r, nil) { // the application may change its own
+		return errUnwanted
+	}
+	return nil
+}
+
+// followCopy runs the query on the replica until it fails.
+func (q *liveQuery) followCopy(ctx context.Context, p *part) error {
 	watcher := p.Watch() // before the first read, so that no change falls between
 	defer watcher.Close()
-	for answered := false; ; answered = true {
-		if err := p.WaitReady(ctx); err != nil {
-			return err
-		}
+	for {
 		applied := watcher.Position()
 		var outboxChanged <-chan struct{}
 		level := Stale()
-		if queued {
+		if q.queued {
 			outboxChanged, level = p.Outbox().Changed(), WithQueued()
 		}
 		var r *Result
 		var from inputs
 		var took time.Duration
-		err := p.node.Pool().InBackground(ctx, func(ctx context.Context) (err error) {
+		if err := p.node.Pool().InBackground(ctx, func(ctx context.Context) (err error) {
 			began := time.Now()
-			r, from, err = s.readWithInputs(ctx, query, level)
-			took = min(time.Since(began), longestRest)
+			r, from, err = q.strand.readWithInputs(ctx, q.query, level)
+			took = min(time.Since(began), txn.LongestRest)
 			return err
-		})
-		// These pass, and an application whose live query had ended would go on showing its last answer.
-		if (answered || engine.IsUnchecked(err)) && ctx.Err() == nil && (errors.Is(err, ErrOverloaded) || errors.Is(err, ErrCatchingUp)) {
-			task.Sleep(ctx, max(took, timing.Progress))
-			continue
-		}
-		if err != nil {
+		}); err != nil {
 			return err
 		}
-		if queued && (r.Queued > 0 || p.Outbox().Waiting() > 0) {
+		if q.queued && (r.Queued > 0 || p.Outbox().Waiting() > 0) {
 			from.tables = []string{engine.AnyTable} // a queued write may read any of them
 		}
 		if timed := from.outdated; r.LacksOwnWrites { // they may be to other tables, whose changes don't wake it
 			from.outdated = func() bool { return !p.MayLackOwnWrites() || timed != nil && timed() }
 		}
-		if !show(r) {
-			return nil
+		if err := q.show(r); err != nil {
+			return err
 		}
 		task.Sleep(ctx, took) // a slow query over a busy table leaves some of its core
 		if r.Position < applied {
@@ -98,32 +140,33 @@ func (s *Strand) follow(ctx context.Context, p *part, query Statement, queued bo
 	}
 }
 
-var errCopyBegun = errors.New("the device has begun a copy")
+var errCopyArrived = failure.New(ErrCatchingUp, "this device's copy of the strand has only just arrived")
 
-// followRemotely fails at once if no voter answers, but outlasts any later outage.
-func followRemotely(ctx context.Context, p *part, query Statement, show func(*Result) bool) error {
-	bound, ended := query.bind()
+// followVoters has the voters run the query until the device has a copy.
+func (q *liveQuery) followVoters(ctx context.Context, p *part) error {
+	bound, ended := q.query.bind()
 	if ended != nil {
 		return ended
 	}
-	answered := false
-	err := p.Live().Watch(ctx, bound, "", func(a live.Answer) bool {
+	take := func(a live.Answer) error {
+		copying := !p.KeepsNoCopy()
 		switch {
-		case !p.KeepsNoCopy(): // the copy may be older than this answer, and the next read of it would go back
-			ended = errCopyBegun
-		case a.Result != nil:
-			answered = true
-			return show(newResult(a.Result, Stamp{Position: a.Position, Remote: true}))
-		case !answered:
-			ended = a.Trouble
+		case copying && !p.AwaitsCopy():
+			return errCopyArrived
+		case a.Result == nil && q.patient:
+			return nil
+		case a.Result == nil:
+			return a.Trouble
+		case copying:
+			if err := p.RunAhead(ctx); err != nil {
+				return failure.New(ErrCatchingUp, "this device is waiting for its copy of the strand, and for its disk: %v", err)
+			}
 		}
-		return ended == nil
-	})
+		return q.show(newResult(a.Result, Stamp{Position: a.Position, Remote: true}))
+	}
+	err := p.Live().Watch(ctx, bound, "", func(a live.Answer) bool { ended = take(a); return ended == nil })
 	return cmp.Or(ended, err)
 }
-
-// longestRest bounds the pause after a live query has run. Most of the time that it took may have been a frozen process's, or a hung disk's.
-const longestRest = 2 * time.Second
 
 // inputs is what can change a live query's answer.
 type inputs struct {

@@ -181,6 +181,7 @@ An entry is true of its day. [The manual](../README.md#manual) describes the pro
 - [The wallet example](wallet.md)
 - [A device in the browser](browser.md)
 - [Starting in a browser](browser-start.md)
+- [Live queries on a device with no copy](live-queries.md)
 - [A light device from the full device's parts](light-device.md)
 - [Checking the phone bindings without a phone](android-binding.md)
 

@@ -4,6 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -51,6 +54,11 @@ type watching struct {
 const count = "SELECT count(*) FROM t"
 
 func (w *liveWorld) watch(query string) *watching {
+	defer time.Sleep(time.Second)
+	return w.startWatching(query)
+}
+
+func (w *liveWorld) startWatching(query string) *watching {
 	ctx, stop := context.WithCancel(w.Context())
 	seen := &watching{T: w.T, stop: stop}
 	go func() {
@@ -62,7 +70,6 @@ func (w *liveWorld) watch(query string) *watching {
 			seen.mu.Unlock()
 		}
 	}()
-	time.Sleep(time.Second)
 	return seen
 }
 
@@ -181,8 +188,132 @@ func TestALiveQueryMovesToTheCopyThatItsDeviceFetches(t *testing.T) {
 		must(0, w.remote.FetchCopy())
 		w.insert()
 		counted.after(5*time.Second, "[0 1]", nil)
-		if before, after := counted.results[0].Stamp, counted.results[1].Stamp; !before.Remote || before.Stale || after.Remote {
+		w.insert()
+		counted.after(time.Second, "[0 1 2]", nil)
+		if before, after := counted.results[0].Stamp, counted.results[2].Stamp; !before.Remote || before.Stale || after.Remote {
 			t.Errorf("the stamps are %+v and %+v", before, after)
 		}
+	})
+}
+
+func TestLiveQueriesGoOnWhileAFetchedCopyIsPausedAndItIsNoOlder(t *testing.T) {
+	inLiveWorld(t, func(w *liveWorld) {
+		must(w.Strand.Exec(w.Context(), "CREATE TABLE photos AS SELECT randomblob(1000000) FROM generate_series(1, 12)"))
+		w.phone.NetworkChanged(true)
+		counted := w.watch(count)
+		must(0, w.remote.FetchCopy())
+		later := w.watch(count)
+		later.after(4*time.Second, "[0]", nil)
+		w.insert()
+		counted.after(time.Second, "[0 1]", nil)
+		later.after(0, "[0 1]", nil)
+
+		w.phone.NetworkChanged(false)
+		must(0, w.remote.WaitReady(w.Context(), nil))
+		if r := must(w.remote.Query(w.Context(), strandline.SQL(count), strandline.Stale())); r.Rows[0][0] != int64(1) {
+			t.Errorf("the copy went back to %v", r.Rows)
+		}
+		w.insert()
+		counted.after(time.Second, "[0 1 2]", nil)
+	})
+}
+
+func TestACopyIsNotReadUntilItHasWhatALiveQueryShowed(t *testing.T) {
+	inLiveWorld(t, func(w *liveWorld) {
+		must(w.Strand.Exec(w.Context(), "CREATE TABLE photos AS SELECT randomblob(1000000) FROM generate_series(1, 4)"))
+		counted := w.watch(count)
+		ctx, stop := context.WithCancel(w.Context())
+		defer stop()
+		go func() {
+			for ctx.Err() == nil {
+				_, _ = w.Strand.Exec(ctx, "INSERT INTO t VALUES (1)")
+			}
+		}()
+		w.Net.SetFate(func(_, to ids.Device, lane link.Lane, _ []byte) (time.Duration, bool) {
+			if to.String() == w.phone.Device() && lane != link.Urgent {
+				return time.Second, false
+			}
+			return 10 * time.Millisecond, false
+		})
+		must(0, w.remote.FetchCopy())
+		for began := time.Now(); time.Since(began) < time.Minute; time.Sleep(5 * time.Millisecond) {
+			counted.mu.Lock()
+			shown := counted.results[len(counted.results)-1].Position
+			counted.mu.Unlock()
+			if r, err := w.remote.Query(ctx, strandline.SQL(count), strandline.Stale()); err == nil && r.Position < shown {
+				t.Fatalf("a read went back from %d to %d", shown, r.Position)
+			} else if err == nil {
+				return
+			}
+		}
+		t.Error("the copy was never read")
+	})
+}
+
+func TestLiveQueriesWithNoCopyEachHaveTheLimitOnAResult(t *testing.T) {
+	inLiveWorld(t, func(w *liveWorld) {
+		const large = "SELECT count(*), %d, zeroblob(count(*) * 3000000) FROM t UNION ALL SELECT 0, 0, zeroblob(3000000) FROM t, generate_series(1, 11)"
+		watches := []*watching{w.watch(fmt.Sprintf(large, 1)), w.watch(fmt.Sprintf(large, 2)), w.watch(count)}
+		w.insert()
+		for _, watch := range watches {
+			watch.after(3*time.Second, "[0 1]", nil)
+		}
+	})
+}
+
+func TestALiveQueryThatAVoterHasNoRoomToSortHoldsUpNoOther(t *testing.T) {
+	temporary := filepath.Join(t.TempDir(), "missing")
+	t.Setenv("TMPDIR", temporary)
+	inLiveWorld(t, func(w *liveWorld) {
+		sorted := w.watch("SELECT count(b) FROM (SELECT zeroblob(500000 + x) AS b FROM t, generate_series(1, 48) ORDER BY -value LIMIT 99)")
+		counted := w.watch(count)
+		w.insert()
+		counted.after(2*time.Second, "[0 1]", nil)
+		sorted.after(0, "[0]", nil)
+		must(0, os.Mkdir(temporary, 0o700))
+		sorted.after(2*time.Second, "[0 48]", nil)
+	})
+}
+
+// It needs the real clock, since SQL takes no time on the virtual one.
+func TestLiveQueriesWithNoCopyEachHaveTheLimitOnTime(t *testing.T) {
+	n := testkit.NewNetwork(t)
+	ada := n.JoinWithoutCopy("ada", "write")
+	const slow, each = "SELECT size, ?, count(*) FROM work, generate_series(0, size) WHERE value % 7 = 0", time.Second
+	must(n.Root.Exec(n.Ctx, "CREATE TABLE work AS SELECT 1000000 AS size"))
+	sample := time.Hour
+	for range 3 {
+		began := time.Now()
+		must(n.Root.Query(n.Ctx, strandline.SQL(slow, 0), strandline.Stale()))
+		sample = min(sample, time.Since(began))
+	}
+	var watches []func() (*strandline.Result, error, bool)
+	for i := range 8 {
+		next, stop := iter.Pull2(ada.Watch(t.Context(), strandline.SQL(slow, i)))
+		defer stop()
+		watches = append(watches, next)
+	}
+	for _, size := range []int64{1, int64(1000000 * each / sample), 2, 3} {
+		must(n.Root.Exec(t.Context(), "UPDATE work SET size = ?", size))
+		for i, next := range watches {
+			if r, err, _ := next(); err != nil || r.Rows[0][0] != size {
+				t.Fatalf("at a size of %d, query %d gave %+v, %v", size, i, r, err)
+			}
+		}
+	}
+}
+
+func TestADeviceThatWatchesManyStrandsOfOneVoterCanStillRead(t *testing.T) {
+	testkit.InSmallWorld(t, func(small *testkit.SmallWorld) {
+		w, ctx := &liveWorld{SmallWorld: small, phone: small.Open()}, small.Context()
+		for i := range 260 {
+			w.Strand = must(w.Founder.Create(ctx, fmt.Sprint("s", i), strandline.CreateOptions{}))
+			w.remote = must(w.phone.Join(ctx, must(w.Strand.Invite(ctx, strandline.InviteOptions{})).Link, strandline.JoinOptions{NoCopy: true}))
+			w.startWatching("PRAGMA user_version")
+		}
+		last := w.watch("PRAGMA user_version")
+		must(w.Strand.Exec(ctx, "PRAGMA user_version = 7"))
+		last.after(promptly, "[0 7]", nil)
+		must(w.remote.Query(ctx, strandline.SQL("SELECT 1")))
 	})
 }

@@ -1,6 +1,7 @@
 package disks_test
 
 import (
+	"bytes"
 	"crypto/rand"
 	"fmt"
 	"iter"
@@ -65,4 +66,31 @@ func TestANodeMendsItsRecordsBeneathItsCallers(t *testing.T) {
 		t.Fatalf("a later write is %+v", w)
 	}
 	watched("[[7]]")
+}
+
+func TestTheFirstToReadADamagedPageWaitsForItsRepair(t *testing.T) {
+	t.Run("a live query", func(t *testing.T) { readDamagedPage(t, true) })
+	t.Run("a read", func(t *testing.T) { readDamagedPage(t, false) })
+}
+
+func readDamagedPage(t *testing.T, live bool) {
+	n := testkit.NewNetwork(t)
+	must(n.Root.Batch(n.Ctx, testkit.Statements("CREATE TABLE people(name)", "INSERT INTO people VALUES ('Cleo' || 'patra')", "CREATE TABLE payments(payer)")))
+	ada := n.Join("ada", "write")
+	ada.Restart()
+	next, stop := iter.Pull2(ada.Watch(n.Ctx, strandline.SQL("SELECT (SELECT name FROM people WHERE rowid = payer) FROM payments")))
+	defer stop()
+	_, err, _ := next()
+	n.Is(err, nil)
+	path := must(filepath.Glob(filepath.Join(ada.Config.Dir, "pages", "*")))[0]
+	file := must(os.OpenFile(path, os.O_WRONLY, 0))
+	must(file.WriteAt([]byte("X"), int64(bytes.Index(must(os.ReadFile(path)), []byte("Cleopatra")))))
+	if file.Close(); !live {
+		_, err := ada.Query(n.Ctx, strandline.SQL("SELECT * FROM people"), strandline.Stale())
+		n.Is(err, strandline.ErrCatchingUp)
+	}
+	must(n.Root.Exec(n.Ctx, "INSERT INTO payments VALUES (1)"))
+	if r, err, _ := next(); err != nil || r == nil || fmt.Sprint(r.Rows) != "[[Cleopatra]]" {
+		t.Fatalf("the live query gave %v, %v", r, err)
+	}
 }

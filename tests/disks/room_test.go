@@ -92,7 +92,6 @@ func TestTheCopiesOfAnImportOrARestoreLeaveTheDisksReservesAlone(t *testing.T) {
 	}
 }
 
-// This is expected to fail: it shows an open fault, and passes only for as long as that is there.
 func TestALiveQueryOutlastsADiskWithNoRoomForItsSort(t *testing.T) {
 	temporary := filepath.Join(t.TempDir(), "missing")
 	t.Setenv("TMPDIR", temporary)
@@ -112,8 +111,8 @@ func TestALiveQueryOutlastsADiskWithNoRoomForItsSort(t *testing.T) {
 			t.Fatal("a read gave", err)
 		}
 		time.AfterFunc(time.Second, func() { must(0, os.Mkdir(temporary, 0o700)) })
-		if r, err, _ := next(); !errors.Is(err, strandline.ErrDiskFull) {
-			t.Errorf("the live query gave %+v, %v: %s", r, err, testkit.FaultIsGone)
+		if r, err, _ := next(); err != nil || r == nil || r.Rows[0][0] != int64(500000) {
+			t.Errorf("the live query gave %+v, %v", r, err)
 		}
 	})
 }

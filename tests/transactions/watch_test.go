@@ -67,8 +67,16 @@ func TestALiveQueryOutlastsANodeWithNoTransactionToSpare(t *testing.T) {
 }
 
 func TestALiveQueryWakesForAllThatCanChangeIt(t *testing.T) {
+	t.Run("with a copy", func(t *testing.T) { wakesForAll(t, true, strandline.Stale()) })
+	t.Run("with none", func(t *testing.T) { wakesForAll(t, false, strandline.Fresh()) })
+}
+
+func wakesForAll(t *testing.T, keepsCopy bool, level strandline.Option) {
 	testkit.Simulate(t, testkit.Broadband, load.Economy{Accounts: 2, Members: 1}, func(b *testkit.BusyStrand) {
 		founder, phone := b.Voters[0].Strands()[0], b.Payers[0].(load.Embedded).Strand
+		if !keepsCopy {
+			must(0, phone.DropCopy(b.Context()))
+		}
 		commit := func(script string) {
 			must(founder.Batch(b.Context(), must(strandline.Script(script))))
 			must(phone.Query(b.Context(), strandline.SQL("SELECT 1")))
@@ -87,10 +95,10 @@ func TestALiveQueryWakesForAllThatCanChangeIt(t *testing.T) {
 			{"PRAGMA page_count", "INSERT INTO blobs VALUES (randomblob(1e5))"},
 			{"PRAGMA user_version", "PRAGMA user_version = 7"},
 		} {
-			follows(b, phone, c[0], strandline.Stale(), func() { commit(c[1]) })
+			follows(b, phone, c[0], level, func() { commit(c[1]) })
 		}
 		soon := time.Now().Add(3 * time.Second)
-		follows(b, phone, fmt.Sprint("SELECT unixepoch() > ", soon.Unix()), strandline.Stale(), func() { time.Sleep(3 * time.Second) })
+		follows(b, phone, fmt.Sprint("SELECT unixepoch() > ", soon.Unix()), level, func() { time.Sleep(3 * time.Second) })
 	})
 }
 

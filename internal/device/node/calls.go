@@ -15,12 +15,15 @@ import (
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/state/member"
 	"github.com/strandline/strandline/internal/strands/strand"
+	"github.com/strandline/strandline/internal/transactions/localtxn"
 )
 
 const (
 	// Calls being served are bounded for each device and in all.
 	maxCallsPerDevice, maxCalls = 256, 4096
-	serveTimeout                = time.Minute
+	// A device's live queries wait in a call or two for each strand, so those are counted apart.
+	maxLiveCallsPerDevice = localtxn.MaxHoldsPerDevice + maxCallsPerDevice
+	serveTimeout          = time.Minute
 	// stepTimeout lets a step of a transaction change the schema.
 	stepTimeout = serveTimeout + sequencer.MaxSchemaTime
 )
@@ -30,17 +33,30 @@ type callID struct {
 	id   uint64
 }
 
+// allowance is what a call counts towards.
+type allowance struct {
+	peer ids.Device
+	live bool
+}
+
+func (a allowance) limit() int {
+	if a.live {
+		return maxLiveCallsPerDevice
+	}
+	return maxCallsPerDevice
+}
+
 // calls are the requests that are being served.
 type calls struct {
 	mu *sync.Mutex
 	// running ends the work on each call that is being served.
 	running map[callID]context.CancelFunc
-	serving map[ids.Device]int
+	serving map[allowance]int
 	total   int
 }
 
 func newCalls() calls {
-	return calls{mu: new(sync.Mutex), running: map[callID]context.CancelFunc{}, serving: map[ids.Device]int{}}
+	return calls{mu: new(sync.Mutex), running: map[callID]context.CancelFunc{}, serving: map[allowance]int{}}
 }
 
 // begin returns the context for serving a call, which its caller can cancel.
@@ -87,11 +103,11 @@ func answer(ctx context.Context, s *strand.Strand, from ids.Device, call *wire.C
 var errNotHeld error = failure.New(failure.CatchingUp, "this device doesn't hold the strand")
 
 // limited runs work that a peer has caused in the background, and reports false if the peer already has too much.
-func (n *Node) limited(peer ids.Device, work func()) bool {
+func (n *Node) limited(peer allowance, work func()) bool {
 	c := &n.calls
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.serving[peer] >= maxCallsPerDevice || c.total >= maxCalls {
+	if c.serving[peer] >= peer.limit() || c.total >= maxCalls {
 		return false
 	}
 	c.serving[peer]++
@@ -141,7 +157,7 @@ func (n *Node) serve(from ids.Device, lane link.Lane, s *strand.Strand, call *wi
 		timeout = stepTimeout
 	}
 	ctx, end := n.calls.begin(n.ctx, callID{from, id}, timeout) // here, since the next message may cancel it
-	started := n.limited(from, func() {
+	started := n.limited(allowance{from, call.GetLive() != nil && call.GetRemoteRead() != nil}, func() {
 		defer end()
 		if enlist := call.GetEnlist(); enlist != nil {
 			respond(new(wire.Reply), n.beEnlisted(ctx, from, enlist))

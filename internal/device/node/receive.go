@@ -101,7 +101,7 @@ func (n *Node) handle(a arrival) {
 	case *wire.Envelope_Cancel:
 		n.calls.cancel(callID{from, body.Cancel.GetId()})
 	case *wire.Envelope_Ticket:
-		n.limited(from, func() { n.restore(from, id, body.Ticket) })
+		n.limited(allowance{peer: from}, func() { n.restore(from, id, body.Ticket) })
 	case *wire.Envelope_Unknown:
 		if s != nil && s.Router().Knows(from) {
 			n.sendTickets(from, s)

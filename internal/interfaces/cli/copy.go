@@ -12,7 +12,7 @@ func (a *app) copyCommand() *cobra.Command {
 	return &cobra.Command{
 		Use: "copy NAME drop|fetch", Short: "Delete this device's copy of a strand without leaving it, or fetch one again",
 		Long: `Deletes this device's copy of a strand without leaving it, or fetches one again.
-With no copy, SQL runs on the storage devices and queued writes work as before. Stale reads, watch and export don't.`,
+With no copy, SQL and live queries run on the storage devices, and queued writes work as before. Stale reads and export don't.`,
 		Args: arguments(2, 2), ValidArgsFunction: a.completing(strandNames),
 		RunE: a.withStrand(func(ctx context.Context, s *client.Strand, args []string) error {
 			change, says := s.DropCopy, "This device keeps no copy of %[1]s now. `strandline copy %[1]s fetch` gets one again."

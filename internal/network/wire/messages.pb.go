@@ -4003,7 +4003,11 @@ type Live struct {
 	Seen     [][]byte `protobuf:"bytes,1,rep,name=seen,proto3" json:"seen,omitempty"`
 	Position uint64   `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
 	// For how long the voter may hold the read back while no result has changed.
-	HoldMs        uint32 `protobuf:"varint,3,opt,name=hold_ms,json=holdMs,proto3" json:"hold_ms,omitempty"`
+	HoldMs uint32 `protobuf:"varint,3,opt,name=hold_ms,json=holdMs,proto3" json:"hold_ms,omitempty"`
+	// If set, each statement runs alone, and none is begun after so long. The reply may then have only the first few results.
+	SliceMs uint32 `protobuf:"varint,4,opt,name=slice_ms,json=sliceMs,proto3" json:"slice_ms,omitempty"`
+	// These are the device's slow queries, whose hold doesn't end that of its others.
+	Slow          bool `protobuf:"varint,5,opt,name=slow,proto3" json:"slow,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4057,6 +4061,20 @@ func (x *Live) GetHoldMs() uint32 {
 		return x.HoldMs
 	}
 	return 0
+}
+
+func (x *Live) GetSliceMs() uint32 {
+	if x != nil {
+		return x.SliceMs
+	}
+	return 0
+}
+
+func (x *Live) GetSlow() bool {
+	if x != nil {
+		return x.Slow
+	}
+	return false
 }
 
 // Cancel says that nobody awaits the reply to a Call any more.
@@ -4473,6 +4491,9 @@ type Reply struct {
 	Entries [][]byte `protobuf:"bytes,8,rep,name=entries,proto3" json:"entries,omitempty"` // raftpb.Entry
 	// To a remote read: it asked for the time, so its result may change with no commit.
 	UsedClock bool `protobuf:"varint,9,opt,name=used_clock,json=usedClock,proto3" json:"used_clock,omitempty"`
+	// To live queries with a slice: how long each result took, and the failure of the query after those, if it had one.
+	TookUs     []uint64 `protobuf:"varint,130,rep,packed,name=took_us,json=tookUs,proto3" json:"took_us,omitempty"`
+	NextFailed *Failure `protobuf:"bytes,131,opt,name=next_failed,json=nextFailed,proto3" json:"next_failed,omitempty"`
 	// To a query: as in a Standing.
 	RestoredAt uint64 `protobuf:"varint,120,opt,name=restored_at,json=restoredAt,proto3" json:"restored_at,omitempty"`
 	// To a question about progress: the sender's history, and councils that the asker may lack.
@@ -4575,6 +4596,20 @@ func (x *Reply) GetUsedClock() bool {
 		return x.UsedClock
 	}
 	return false
+}
+
+func (x *Reply) GetTookUs() []uint64 {
+	if x != nil {
+		return x.TookUs
+	}
+	return nil
+}
+
+func (x *Reply) GetNextFailed() *Failure {
+	if x != nil {
+		return x.NextFailed
+	}
+	return nil
 }
 
 func (x *Reply) GetRestoredAt() uint64 {
@@ -5149,11 +5184,13 @@ const file_messages_proto_rawDesc = "" +
 	"\x06claims\x18) \x03(\v2\x16.strandline.wire.ClaimR\x06claims\x12,\n" +
 	"\x05stamp\x18* \x01(\v2\x16.strandline.wire.StampR\x05stamp\x12)\n" +
 	"\x04live\x18\x16 \x01(\v2\x15.strandline.wire.LiveR\x04liveB\t\n" +
-	"\arequest\"O\n" +
+	"\arequest\"~\n" +
 	"\x04Live\x12\x12\n" +
 	"\x04seen\x18\x01 \x03(\fR\x04seen\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x17\n" +
-	"\ahold_ms\x18\x03 \x01(\rR\x06holdMs\"\x18\n" +
+	"\ahold_ms\x18\x03 \x01(\rR\x06holdMs\x12\x19\n" +
+	"\bslice_ms\x18\x04 \x01(\rR\asliceMs\x12\x12\n" +
+	"\x04slow\x18\x05 \x01(\bR\x04slow\"\x18\n" +
 	"\x06Cancel\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\"?\n" +
 	"\tResultsAt\x12\x14\n" +
@@ -5181,7 +5218,7 @@ const file_messages_proto_rawDesc = "" +
 	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\x12\x18\n" +
 	"\acreator\x18\x04 \x01(\fR\acreator\x12\x1d\n" +
 	"\n" +
-	"would_take\x18\x05 \x01(\fR\twouldTake\"\x84\x03\n" +
+	"would_take\x18\x05 \x01(\fR\twouldTake\"\xda\x03\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\x12\x1a\n" +
@@ -5192,7 +5229,10 @@ const file_messages_proto_rawDesc = "" +
 	"\x04term\x18\a \x01(\x04R\x04term\x12\x18\n" +
 	"\aentries\x18\b \x03(\fR\aentries\x12\x1d\n" +
 	"\n" +
-	"used_clock\x18\t \x01(\bR\tusedClock\x12\x1f\n" +
+	"used_clock\x18\t \x01(\bR\tusedClock\x12\x18\n" +
+	"\atook_us\x18\x82\x01 \x03(\x04R\x06tookUs\x12:\n" +
+	"\vnext_failed\x18\x83\x01 \x01(\v2\x18.strandline.wire.FailureR\n" +
+	"nextFailed\x12\x1f\n" +
 	"\vrestored_at\x18x \x01(\x04R\n" +
 	"restoredAt\x12\x18\n" +
 	"\ahistory\x18\x1e \x01(\x06R\ahistory\x124\n" +
@@ -5332,13 +5372,14 @@ var file_messages_proto_depIdxs = []int32{
 	33, // 55: strandline.wire.Call.live:type_name -> strandline.wire.Live
 	6,  // 56: strandline.wire.LogAfter.warrant:type_name -> strandline.wire.Signature
 	4,  // 57: strandline.wire.Reply.failure:type_name -> strandline.wire.Failure
-	5,  // 58: strandline.wire.Reply.councils:type_name -> strandline.wire.Council
-	5,  // 59: strandline.wire.Ticket.councils:type_name -> strandline.wire.Council
-	60, // [60:60] is the sub-list for method output_type
-	60, // [60:60] is the sub-list for method input_type
-	60, // [60:60] is the sub-list for extension type_name
-	60, // [60:60] is the sub-list for extension extendee
-	0,  // [0:60] is the sub-list for field type_name
+	4,  // 58: strandline.wire.Reply.next_failed:type_name -> strandline.wire.Failure
+	5,  // 59: strandline.wire.Reply.councils:type_name -> strandline.wire.Council
+	5,  // 60: strandline.wire.Ticket.councils:type_name -> strandline.wire.Council
+	61, // [61:61] is the sub-list for method output_type
+	61, // [61:61] is the sub-list for method input_type
+	61, // [61:61] is the sub-list for extension type_name
+	61, // [61:61] is the sub-list for extension extendee
+	0,  // [0:61] is the sub-list for field type_name
 }
 
 func init() { file_messages_proto_init() }

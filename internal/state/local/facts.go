@@ -64,12 +64,18 @@ func (s *Strand) IsStorage(d ids.Device) bool {
 
 // CheckMember fails unless the replica is usable, and lists a device as a member.
 func (s *Strand) CheckMember(d ids.Device) error {
+	_, err := s.MemberOf(d)
+	return err
+}
+
+// MemberOf is CheckMember, and returns the member's id.
+func (s *Strand) MemberOf(d ids.Device) (string, error) {
 	state := s.Replica.State()
 	if !state.Usable() {
-		return replica.ErrCopying
+		return "", replica.ErrCopying
 	}
-	_, _, err := state.Roster.Authority(d)
-	return err
+	id, _, err := state.Roster.Authority(d)
+	return id, err
 }
 
 // FellBehind starts a copy that must gain something, or a voter that lags too could answer it again and again.

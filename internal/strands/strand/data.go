@@ -29,7 +29,7 @@ func (s *Strand) WaitReady(ctx context.Context) error {
 		return err
 	}
 	defer done()
-	err = s.local.Replica.Advanced().Until(ctx, func() bool { return s.local.Ready() || s.local.Removed() })
+	err = s.local.Replica.Advanced().Until(ctx, func() bool { return s.local.Ready() || s.ReadsStale() || s.local.Removed() })
 	if s.local.Removed() {
 		return member.ErrRemoved
 	}

@@ -1,6 +1,16 @@
 package strand
 
-import "github.com/strandline/strandline/internal/transactions/txn/live"
+import (
+	"context"
+
+	"github.com/strandline/strandline/internal/transactions/txn/live"
+)
 
 // Live returns the live queries of a device that keeps no copy.
 func (s *Strand) Live() *live.Queries { return s.contact.Live() }
+
+// AwaitsCopy reports whether the device has no copy to read yet, and may not have one soon.
+func (s *Strand) AwaitsCopy() bool { return s.reader.AwaitsCopy() }
+
+// RunAhead lets such a device show a voter's answer, by seeing to it that no later read of the copy is older.
+func (s *Strand) RunAhead(ctx context.Context) error { return s.reader.RunAhead(ctx) }

@@ -221,10 +221,10 @@ func (s *steward) floorAfterNoCopy(ctx context.Context) (uint64, error) {
 	if err := s.reportCopy(ctx); err != nil {
 		return 0, err
 	}
-	disk := s.Device.Witness.Disk()
+	verify := s.reader.BeginVerifying()
 	index, err := s.reader.ReadIndex(ctx)
 	if err != nil {
 		return 0, err
 	}
-	return index, s.Remember(func(m *wire.Membership) { m.VerifiedDisk = disk })
+	return index, s.Remember(verify)
 }

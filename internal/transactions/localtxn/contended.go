@@ -3,10 +3,13 @@ package localtxn
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/commit/contention"
+	"github.com/strandline/strandline/internal/disk/store"
+	"github.com/strandline/strandline/internal/replication/replica"
 	"github.com/strandline/strandline/internal/sql/engine"
 	"github.com/strandline/strandline/internal/sql/programs"
 	"github.com/strandline/strandline/internal/transactions/txn"
@@ -60,6 +63,9 @@ var errFollowed = failure.New(failure.Conflict, "the statement's answer depends 
 func (t *transaction) runPlainly(ctx context.Context, s programs.Statement) (*programs.Result, error) {
 	before := t.local.Record
 	result, err := t.local.Run(ctx, s)
+	if errors.Is(err, store.ErrDamaged) { // the repair has begun, as the next read will hear
+		return nil, fmt.Errorf("%w: %w", replica.ErrCopying, err)
+	}
 	if !t.misplaced(t.local, t.reading) || t.Err() != nil {
 		return result, err
 	}

@@ -33,6 +33,8 @@ type Reader struct {
 	caughtUp atomic.Bool
 	// checked says that the replica has had the leader's check of old data, and checkAwaited that [Reader.awaitCheck] has run its course.
 	checked, checkAwaited, askingForCheck atomic.Bool
+	// ranAhead counts the calls of [Reader.RunAhead].
+	ranAhead atomic.Uint64
 	// readStale is told of each stale read. It must not block.
 	readStale func()
 }
@@ -251,8 +253,10 @@ func (r *Reader) readIndex(ctx context.Context) (uint64, error) {
 }
 
 // CatchUp returns once the replica holds every commit acknowledged before the call.
-func (r *Reader) CatchUp(ctx context.Context) (uint64, error) {
-	began, disk := time.Now(), r.Device.Witness.Disk()
+func (r *Reader) CatchUp(ctx context.Context) (uint64, error) { return r.catchUp(ctx, time.Now()) }
+
+func (r *Reader) catchUp(ctx context.Context, began time.Time) (uint64, error) {
+	verify := r.BeginVerifying()
 	asking, cancel := context.WithDeadlineCause(ctx, began.Add(longestRequest), replica.ErrCopying)
 	defer cancel()
 	index, err := r.readIndex(asking)
@@ -260,7 +264,10 @@ func (r *Reader) CatchUp(ctx context.Context) (uint64, error) {
 		err = r.finishWaiting(ctx, began, index)
 	}
 	if err == nil && !r.Verified() && !r.KeepsNoCopy() {
-		err = r.RememberWithin(ctx, func(m *wire.Membership) { m.VerifiedDisk = disk })
+		err = r.RememberWithin(ctx, verify)
+		if err == nil && r.Membership().GetVerifiedDisk() == 0 { // a live query has run ahead of that index
+			return r.catchUp(ctx, began)
+		}
 	}
 	if err == nil {
 		r.caughtUp.Store(true)

@@ -4,13 +4,25 @@ import (
 	"context"
 	"time"
 
+	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/network/wire"
+	"github.com/strandline/strandline/internal/sql/programs"
 )
 
 // LongestHold is the longest that a voter holds a read back. That bounds how long one which is cut off from the others,
 // and so hears of no commit, can keep a live query standing still.
 const LongestHold = 15 * time.Second
+
+// LongestRest bounds the pause after a live query has run, here or on a voter. Most of the time that it took may have been
+// a frozen process's, or a hung disk's.
+const LongestRest = 2 * time.Second
+
+// MaxLiveReply bounds the results in one answer to live queries, in bytes.
+const MaxLiveReply = programs.MaxResult + 4<<20
+
+// ErrNotOneQuery ends a live query that gives no result, or several.
+var ErrNotOneQuery = failure.New(failure.Invalid, "a live query must be one statement, with one result")
 
 func liveCall(program []byte, live *wire.Live) callFor {
 	return func(ids.Device) *wire.Call {

@@ -36,7 +36,7 @@ func (l *Queries) Load() error {
 			l.list = nil
 			break
 		}
-		q.result, q.keptFrom = result, 0
+		q.outcome, q.keptFrom = outcome{result: result, position: l.position}, 0
 	}
 	return nil
 }
@@ -65,11 +65,11 @@ func (l *Queries) encode(r *round) (record []byte, needed bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for i, q := range r.queries {
-		if q.keptFrom > r.number {
+		if !q.keeps(r.outcomes[i], r.position) {
 			continue
 		}
 		for _, name := range q.names {
-			record = programs.AppendBytes(programs.AppendBytes(programs.AppendBytes(record, name), q.program), r.results[i])
+			record = programs.AppendBytes(programs.AppendBytes(programs.AppendBytes(record, name), q.program), r.outcomes[i].result)
 		}
 	}
 	if record == nil {
@@ -111,7 +111,7 @@ func (l *Queries) amend(change func()) error {
 	defer l.saving.Unlock()
 	l.mu.Lock()
 	change()
-	last := l.newRound(l.answered)
+	last := l.newRound()
 	l.mu.Unlock()
 	return l.save(last)
 }

@@ -1,8 +1,11 @@
 // Package live runs the live queries of a device that keeps no copy of its strand.
 //
-// All of them travel as one remote read, called a round, which a voter holds back until a result has changed. So every
+// They travel together as one remote read, called a round, which a voter holds back until a result has changed. So every
 // result is a fresh read, and those of one round have one position. A round begins only when the last has ended, so
 // that position never goes back.
+//
+// Each query has the limits of a read to itself. A voter answers as many as it can in a slice of time, and the next round
+// goes on with the rest. Slow queries move to a second lane, with rounds of its own, so that the others don't wait for them.
 //
 // A query can be kept, under a name. Its last result is then on disk, to be shown as stale until a round succeeds.
 package live
@@ -12,6 +15,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/task"
@@ -29,26 +33,29 @@ type Answer struct {
 	Position uint64
 	// Stale says that the result is a kept one, which no voter has confirmed since the watch began or Trouble did.
 	Stale bool
-	// Trouble is why the last round has failed, if it has. The device keeps trying.
+	// Trouble is why the query's last round has failed, if it has. The device keeps trying.
 	Trouble error
 }
 
 // Queries is safe for concurrent use. With no watcher it runs nothing.
 type Queries struct {
 	client *txn.RemoteClient
+	// other is the other lane. Nothing is kept in the slow one.
+	other *Queries
+	slow  bool
 	// saving is held while results go to disk, and until the list has them too.
 	saving task.LongLock
 
 	mu sync.Mutex
-	// list has each query that is watched or kept, once. The results in it are all of one position.
+	// list has each query that is watched or kept, once. position is that of the last round that was answered.
 	list     []*query
 	position uint64
 	// onDisk says that there are kept results there. Their position is never below one that has been shown.
 	onDisk bool
-	// Rounds are numbered from 1. The results are those of answered, and trouble is the failure of the last that has ended.
-	begun, ended, answered uint64
-	trouble                error
-	changed                task.Signal
+	// Rounds are numbered from 1. trouble is the failure of the last that has ended.
+	begun, ended uint64
+	trouble      error
+	changed      task.Signal
 
 	// running says that the goroutine of the rounds is. While hurried, it owes a round that waits for no change.
 	running, hurried bool
@@ -65,15 +72,32 @@ type query struct {
 	// overtaken the result of an earlier round, so that is never shown as stale.
 	names    []string
 	keptFrom uint64
-	// result is encoded. It is replaced, and never changed.
-	result []byte
+	outcome
+	// wanted is the first round that is fresh for its newest watcher, and tried the last in which it ran.
+	// ended is the last to give it an outcome, or else trouble.
+	wanted, tried, ended uint64
+	trouble              error
+	// starved says that the voter had too little memory or disk for it.
+	starved bool
 	// err ends its watchers. It has then left the list.
 	err error
 }
 
+// outcome is a query's last answer, which it got in the round answered.
+type outcome struct {
+	// result is encoded. It is replaced, and never changed.
+	result             []byte
+	answered, position uint64
+	took               time.Duration
+	// timed says that it may have asked for the time.
+	timed bool
+}
+
 // New returns a device's live queries in one strand. A device that may keep any must call [Queries.Load] next.
 func New(client *txn.RemoteClient) *Queries {
-	return &Queries{client: client, saving: task.NewLongLock(), stopWaiting: func() {}}
+	quick := &Queries{client: client, saving: task.NewLongLock(), stopWaiting: func() {}}
+	quick.other = &Queries{client: client, saving: task.NewLongLock(), stopWaiting: func() {}, other: quick, slow: true}
+	return quick
 }
 
 // Watch calls show with a query's answer, and again whenever that changes, until it returns false or the query fails
@@ -83,18 +107,26 @@ func (l *Queries) Watch(ctx context.Context, s programs.Statement, name string, 
 	if err != nil {
 		return err
 	}
-	defer l.unsubscribe(q)
+	lane := l
+	defer func() { lane.unsubscribe(q) }()
 	for shown := (sight{}); ; {
-		changed := l.changed.Next()
-		now, err := l.look(q, since, name != "")
+		changed := lane.changed.Next()
+		now, err := lane.look(q, since, name != "")
 		if err != nil {
 			return err
 		}
-		if now.isNewsAfter(shown) {
+		if moving := name == "" && now.result == nil && now.Trouble == nil; !moving && now.isNewsAfter(shown) {
 			if answer, err := now.decode(); err != nil || !show(answer) {
 				return err
 			}
 			shown = now
+		}
+		if now.misplaced && name == "" {
+			if moved, from, err := lane.other.subscribe(q.statement, ""); err == nil { // or else that lane is full
+				lane.unsubscribe(q)
+				lane, q, since = lane.other, moved, from
+				continue
+			}
 		}
 		select {
 		case <-changed:
@@ -109,7 +141,8 @@ func (l *Queries) Watch(ctx context.Context, s programs.Statement, name string, 
 // sight is an Answer whose result has yet to be decoded.
 type sight struct {
 	Answer
-	result []byte
+	result    []byte
+	misplaced bool
 }
 
 // isNewsAfter counts a stale answer's position, so that all the stale ones that an application has are of the same.
@@ -131,11 +164,12 @@ func (l *Queries) look(q *query, since uint64, takesStale bool) (sight, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	var s sight
-	if l.ended > since {
-		s.Trouble = l.trouble
+	if q.ended > since {
+		s.Trouble = q.trouble
 	}
-	if fresh := l.ended > since && l.trouble == nil; q.result != nil && (fresh || takesStale && q.isKept() && q.keptFrom <= l.answered) {
-		s.result, s.Position, s.Stale = q.result, l.position, !fresh
+	fresh := q.ended > since && q.trouble == nil
+	if q.result != nil && (fresh || takesStale && q.keeps(q.outcome, l.position)) {
+		s.result, s.Position, s.Stale, s.misplaced = q.result, q.position, !fresh, fresh && l.misplaced(q)
 	}
 	return s, q.err
 }
@@ -152,6 +186,7 @@ func (l *Queries) subscribe(s programs.Statement, name string) (_ *query, since 
 		return nil, 0, err
 	}
 	q.watchers++
+	q.wanted = l.begun + 1
 	l.prune()
 	l.hurry()
 	return q, l.begun, nil
@@ -204,6 +239,11 @@ func (l *Queries) prune() {
 }
 
 func (q *query) isKept() bool { return len(q.names) > 0 }
+
+// keeps reports whether an outcome of the query is among the kept results of a position.
+func (q *query) keeps(o outcome, position uint64) bool {
+	return q.isKept() && q.keptFrom <= o.answered && o.position == position
+}
 
 func (l *Queries) watched() bool {
 	return slices.ContainsFunc(l.list, func(q *query) bool { return q.watchers > 0 })

@@ -26,46 +26,55 @@ const (
 type round struct {
 	number  uint64
 	queries []*query
-	// results and position are the last round's, until this one has been answered.
-	results  [][]byte
+	slice   time.Duration
+	// outcomes and position are the earlier ones, until it has been answered.
+	outcomes []outcome
 	position uint64
-	hurried  bool
+	// done counts the queries that it has answered, which are the first. nextFailed is the failure of the one after.
+	done       int
+	nextFailed error
+	// behind says that it must wait for no change, since some query lacks a current result or someone awaits the round.
+	behind bool
 	// waiting ends when the round should wait no longer for a change, nor the next for its turn.
 	waiting context.Context
 }
 
-// holder is the voter that gave the last answer, and for how long it may hold the next. It is zero after a failure.
-type holder struct {
-	voter ids.Device
-	hold  time.Duration
+// hold returns for how long a voter may hold the round back.
+func (r *round) hold() time.Duration {
+	switch {
+	case r.behind:
+		return 0
+	case slices.ContainsFunc(r.outcomes, func(o outcome) bool { return o.timed }):
+		return pollGap
+	}
+	return txn.LongestHold
 }
 
 // run makes rounds for as long as anyone wants them.
 func (l *Queries) run() {
-	var at holder
+	var voter ids.Device // that gave the last answer, and may hold the next. It is zero after a failure
 	failures := 0
 	for r := l.begin(); r != nil; r = l.begin() {
-		began, gap, networkChanged := time.Now(), roundGap, l.client.Device.NetworkChanged.Next()
-		if r.hurried {
-			at = holder{}
-		}
-		answered, err := l.ask(r, at)
-		if err != nil && at.hold > 0 { // that says little, until an ordinary read has tried the other voters
+		began, from, gap, networkChanged := time.Now(), r.position, roundGap, l.client.Device.NetworkChanged.Next()
+		r.behind = r.behind || voter == ids.Device{}
+		var err error
+		if voter, err = l.ask(r, voter); err != nil && !r.behind { // that says little, until an ordinary read has tried the other voters
 			gap = pollGap
 		} else if err := l.end(r, err); err != nil {
 			failures++
 			gap = task.Backoff(failures, pollGap/4, timing.AwaitedRetry)
-		} else {
-			failures = 0
+		} else if failures = 0; failure.IsShortage(r.nextFailed) {
+			gap = time.Since(began) + pollGap
+		} else if r.done < len(r.queries) && r.position != from { // a busy strand's rounds would never be held, and so never rest
+			gap = time.Since(began) + pollGap/2
 		}
-		at = answered
 		select {
 		case <-time.After(gap - time.Since(began)):
 		case <-networkChanged:
 		case <-r.waiting.Done():
 		}
 		if failures > 0 {
-			at = holder{}
+			voter = ids.Device{}
 			_ = l.client.Device.Awake(r.waiting) // either way, begin decides what is next
 		}
 	}
@@ -80,57 +89,77 @@ func (l *Queries) begin() *round {
 		return nil
 	}
 	l.begun++
-	r := l.newRound(l.begun)
+	r := l.newRound()
 	r.waiting, l.stopWaiting = context.WithCancel(l.client.Context())
 	l.hurried = false
 	return r
 }
 
 // newRound returns a round with the listed queries and their last results. The caller holds l.mu.
-func (l *Queries) newRound(number uint64) *round {
-	r := &round{number: number, queries: slices.Clone(l.list), position: l.position, hurried: l.hurried}
+func (l *Queries) newRound() *round {
+	r := &round{number: l.begun, position: l.position, behind: l.hurried}
+	r.queries, r.slice = plan(l.list)
 	for _, q := range r.queries {
-		r.results = append(r.results, q.result)
+		r.outcomes = append(r.outcomes, q.outcome)
+		r.behind = r.behind || q.trouble != nil || q.answered < max(q.wanted, 1) || q.position != l.position
 	}
 	return r
 }
 
-// ask brings a round's results up to date.
-func (l *Queries) ask(r *round, at holder) (holder, error) {
+// ask brings a round's outcomes up to date, and returns the voter that did.
+func (l *Queries) ask(r *round, voter ids.Device) (ids.Device, error) {
 	if len(r.queries) == 0 { // it has only to erase what was kept
-		return holder{}, nil
+		return ids.Device{}, nil
 	}
-	request := &wire.Live{Position: r.position, HoldMs: uint32(at.hold.Milliseconds())}
+	request := &wire.Live{Position: r.position, HoldMs: uint32(r.hold().Milliseconds()), SliceMs: uint32(r.slice.Milliseconds()), Slow: l.slow}
 	var statements []programs.Statement
 	for i, q := range r.queries {
-		statements, request.Seen = append(statements, q.statement), append(request.Seen, programs.AppendDigest(nil, r.results[i]))
+		statements, request.Seen = append(statements, q.statement), append(request.Seen, programs.AppendDigest(nil, r.outcomes[i].result))
 	}
 	program, err := programs.OneShot(statements, programs.OneShotOptions{})
 	if err != nil {
-		return holder{}, err
+		return ids.Device{}, err
 	}
 	var reply *wire.Reply
-	if at.hold > 0 {
-		reply, err = l.client.RunHeld(r.waiting, at.voter, program, request)
+	if r.behind {
+		reply, voter, err = l.client.RunLive(l.client.Context(), program, request)
 	} else {
-		reply, at.voter, err = l.client.RunLive(l.client.Context(), program, request)
+		reply, err = l.client.RunHeld(r.waiting, voter, program, request)
+	}
+	if err == nil {
+		err = r.take(reply)
+	}
+	if err == nil && l.slow { // to the kept results, this is a read like any other
+		err = l.other.Reach(l.client.Context(), r.position)
 	}
 	if err != nil {
-		return holder{}, err
+		return ids.Device{}, err
 	}
+	return voter, nil
+}
+
+// take reads a reply. A voter of an older program answers all the queries, and gives no times.
+func (r *round) take(reply *wire.Reply) error {
+	took := reply.GetTookUs()
+	if r.nextFailed = reply.GetNextFailed().Err(); len(took) == 0 && r.nextFailed == nil {
+		took = make([]uint64, len(r.queries))
+	}
+	if len(took) > len(r.queries) || len(took) == len(r.queries) && r.nextFailed != nil {
+		return failure.New(failure.Internal, "a storage member answered more live queries than it was asked")
+	}
+	r.done, r.position = len(took), reply.GetPosition()
 	parts := programs.Decoder{Rest: reply.GetBody()}
-	for i := range r.results {
-		if part := parts.Bytes(); len(part) > 0 {
-			r.results[i] = part
+	for i, us := range took {
+		result := parts.Bytes()
+		if len(result) == 0 {
+			result = r.outcomes[i].result
 		}
+		r.outcomes[i] = outcome{result, r.number, r.position, time.Duration(us) * time.Microsecond, reply.GetUsedClock()}
 	}
 	if parts.Bad || len(parts.Rest) > 0 {
-		return holder{}, failure.New(failure.Invalid, "a live query must be one statement, with one result")
+		return txn.ErrNotOneQuery
 	}
-	if r.position, at.hold = reply.GetPosition(), txn.LongestHold; reply.GetUsedClock() {
-		at.hold = pollGap
-	}
-	return at, nil
+	return nil
 }
 
 // end lets the watchers see what has become of a round, and returns any trouble that may pass.
@@ -142,20 +171,32 @@ func (l *Queries) end(r *round, err error) error {
 	defer l.saving.Unlock()
 	if err == nil {
 		err = l.save(r)
-	} else if !txn.Passing(err) {
+	} else if !txn.Passing(err) && !failure.IsShortage(err) {
 		l.fail(r, err)
 		return nil
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.ended, l.trouble = r.number, err; err == nil {
-		l.position, l.answered = r.position, r.number
-		for i, q := range r.queries {
-			q.result = r.results[i]
+	defer l.changed.Broadcast()
+	if l.ended, l.trouble = r.number, err; err != nil {
+		for _, q := range r.queries {
+			q.ended, q.trouble = r.number, err
+		}
+		return err
+	}
+	l.position = r.position
+	for i, q := range r.queries[:r.done] {
+		q.outcome, q.tried, q.ended, q.trouble, q.starved = r.outcomes[i], r.number, r.number, nil, false
+	}
+	if r.nextFailed != nil {
+		q, reason := r.queries[r.done], failure.AtStatement(r.nextFailed, 1)
+		if q.tried, q.ended, q.trouble, q.starved = r.number, r.number, reason, failure.IsShortage(reason); !q.starved {
+			q.err = reason
+			l.prune()
+			l.hurry() // which also erases its kept result
 		}
 	}
-	l.changed.Broadcast()
-	return err
+	return nil
 }
 
 // fail ends the query that an error blames, or else all of the round's.
