@@ -1,7 +1,7 @@
 package node
 
 import (
-	"net/http"
+	"context"
 
 	"github.com/strandline/strandline/internal/network/webpush"
 )
@@ -10,7 +10,9 @@ func (n *Node) startPusher() error {
 	if len(n.config.PushOrigins) == 0 {
 		return nil
 	}
-	pusher, err := webpush.New(n.ctx, n.config.PushOrigins, http.DefaultTransport, n.device.Logger)
+	transport := webpush.NewTransport()
+	context.AfterFunc(n.ctx, transport.CloseIdleConnections)
+	pusher, err := webpush.New(n.ctx, n.config.PushOrigins, transport, n.device.Logger)
 	if err == nil {
 		n.device.WakeUp = pusher.Wake
 	}

@@ -8,18 +8,24 @@ import (
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"encoding/base64"
+	"errors"
+	"fmt"
 	"log/slog"
+	"net"
 	"net/http"
 	"net/url"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
 
 	"github.com/golang-jwt/jwt/v5"
+	"golang.org/x/time/rate"
 
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/task"
+	"github.com/strandline/strandline/internal/basics/timing"
 )
 
 const (
@@ -28,6 +34,8 @@ const (
 	// A post that may succeed later is tried so many times in all, each after a longer pause.
 	maxAttempts = 3
 	postTimeout = 10 * time.Second
+	// maxRetryAfter bounds the pause that a service may ask for.
+	maxRetryAfter = time.Hour
 	// So many addresses may be waiting in all, and for one strand. Each service has its own share of posts under way.
 	maxAddresses, maxAddressesEach, maxPosting = 20_000, 4_000, 32
 )
@@ -42,7 +50,8 @@ type Pusher struct {
 	transport http.RoundTripper
 	logger    *slog.Logger
 	// origins are those that may be posted to, each with its semaphore.
-	origins map[string]chan struct{}
+	origins    map[string]chan struct{}
+	complaints rate.Sometimes
 
 	mu sync.Mutex
 	// due has the addresses that have a goroutine, and says of each whether another post is wanted.
@@ -50,9 +59,20 @@ type Pusher struct {
 	count map[ids.Strand]int
 }
 
+// NewTransport returns one that gives up a connection which has gone silent. In HTTP/2 a timeout ends only its own
+// request, and every later one would follow it into the same connection.
+func NewTransport() *http.Transport {
+	return &http.Transport{
+		Proxy: http.ProxyFromEnvironment, DialContext: (&net.Dialer{Timeout: postTimeout}).DialContext, TLSHandshakeTimeout: postTimeout,
+		IdleConnTimeout: timing.ConnIdle, ForceAttemptHTTP2: true,
+		HTTP2: &http.HTTP2Config{SendPingTimeout: postTimeout, PingTimeout: postTimeout, WriteByteTimeout: postTimeout},
+	}
+}
+
 // New returns a Pusher that lasts until ctx ends. It uses a bare transport, and so follows no redirect.
 func New(ctx context.Context, origins []string, transport http.RoundTripper, logger *slog.Logger) (*Pusher, error) {
 	p := &Pusher{ctx: ctx, transport: transport, logger: logger, origins: map[string]chan struct{}{}, due: map[Address]bool{}, count: map[ids.Strand]int{}}
+	p.complaints.Interval = timing.Complaint
 	for _, origin := range origins {
 		tidy := strings.ToLower(strings.TrimSuffix(strings.TrimSpace(origin), "/"))
 		if tidy == "" || originOf(tidy) != tidy {
@@ -92,11 +112,14 @@ func (p *Pusher) Wake(strand ids.Strand, a Address) {
 func (p *Pusher) serve(strand ids.Strand, a Address, posting chan struct{}) {
 	for failures := 0; p.takeDue(strand, a, failures > 0); {
 		posting <- struct{}{}
-		if failures++; p.post(a) || failures == maxAttempts {
-			failures = 0
-		}
+		again, pause, err := p.post(a)
 		<-posting
-		task.Sleep(p.ctx, spacing<<failures)
+		if failures++; !again || failures == maxAttempts {
+			if failures = 0; err != nil && p.ctx.Err() == nil {
+				p.complaints.Do(func() { p.logger.Warn("a wake-up was not delivered", "origin", originOf(a.URL), "error", err) })
+			}
+		}
+		task.Sleep(p.ctx, max(spacing<<failures, pause))
 	}
 }
 
@@ -115,24 +138,43 @@ func (p *Pusher) takeDue(strand ids.Strand, a Address, retrying bool) bool {
 	return false
 }
 
-// post reports whether there is no more to be done.
-func (p *Pusher) post(a Address) (settled bool) {
+// post sends one message. After a failure it says whether another try may succeed, and what pause the service asks for.
+// That holds for this address alone, or a member could have one of its own throttled to silence everyone's.
+func (p *Pusher) post(a Address) (again bool, pause time.Duration, _ error) {
 	ctx, cancel := context.WithTimeout(p.ctx, postTimeout)
 	defer cancel()
 	request, err := newRequest(ctx, a)
 	if err != nil {
-		return true // the device has given a malformed address or key
+		return false, 0, errors.New("the device has given a malformed address or key")
 	}
 	response, err := p.transport.RoundTrip(request)
 	if err != nil {
-		p.logger.Debug("a push service can't be reached", "origin", originOf(a.URL), "error", err)
-		return false
+		return true, 0, err
 	}
 	defer response.Body.Close()
-	if response.StatusCode >= http.StatusMultipleChoices {
-		p.logger.Debug("a push service refused a wake-up", "origin", originOf(a.URL), "status", response.StatusCode)
+	status := response.StatusCode
+	if status < http.StatusMultipleChoices {
+		return false, 0, nil
 	}
-	return response.StatusCode != http.StatusTooManyRequests && response.StatusCode < http.StatusInternalServerError
+	again = status == http.StatusTooManyRequests || status >= http.StatusInternalServerError
+	return again, retryAfter(response.Header), fmt.Errorf("the push service answered with status %d", status)
+}
+
+// retryAfter reads a number of seconds, or a date by the service's own clock.
+func retryAfter(h http.Header) time.Duration {
+	text := h.Get("Retry-After")
+	if seconds, err := strconv.ParseUint(text, 10, 32); err == nil || errors.Is(err, strconv.ErrRange) {
+		return min(time.Duration(seconds)*time.Second, maxRetryAfter)
+	}
+	at, err := http.ParseTime(text)
+	if err != nil {
+		return 0
+	}
+	now, err := http.ParseTime(h.Get("Date"))
+	if err != nil {
+		now = time.Now()
+	}
+	return min(at.Sub(now), maxRetryAfter)
 }
 
 func newRequest(ctx context.Context, a Address) (*http.Request, error) {
