@@ -4,6 +4,9 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
+	"fmt"
+	"io/fs"
 	"log/slog"
 	"net"
 	"strconv"
@@ -66,7 +69,24 @@ func (a *Automatic) TLS() *tls.Config { return a.config.TLSConfig() }
 
 // Start works in the background until ctx ends, and tries again after failures. The listener must be open.
 func (a *Automatic) Start(ctx context.Context) error {
+	if err := a.discardUnusable(ctx); err != nil {
+		return fmt.Errorf("discard a stored certificate that can't be used: %w", err)
+	}
 	return a.config.ManageAsync(ctx, []string{a.host})
+}
+
+// discardUnusable deletes a certificate that doesn't load, since CertMagic orders one only if there is none.
+// It saves a new key and its certificate in two steps, so a crash can leave a pair that doesn't match.
+func (a *Automatic) discardUnusable(ctx context.Context) error {
+	stored, err := a.config.CacheManagedCertificate(ctx, a.host)
+	if err == nil {
+		a.cache.Remove([]string{stored.Hash()}) // or it would not be renewed at once if that is due
+	}
+	if err == nil || errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	a.config.Logger.Warn("the stored certificate can't be used, so ordering another", zap.Error(err))
+	return a.config.Storage.Delete(ctx, certmagic.StorageKeys.CertsSitePrefix(a.config.Issuers[0].IssuerKey(), a.host))
 }
 
 // Close ends the renewals.

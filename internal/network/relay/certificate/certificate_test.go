@@ -64,7 +64,7 @@ func TestARelayGetsItsCertificateByACMEAndKeepsIt(t *testing.T) {
 	browser := &tls.Config{RootCAs: x509.NewCertPool(), NextProtos: []string{"http/1.1"}}
 	browser.RootCAs.AddCert(issuer.GetRootCert(0).Cert)
 
-	for _, run := range []string{"at first", "after a restart with the authority gone"} {
+	serves := func(run string) {
 		automatic.Swap(ByACME(order)).Close()
 		must(0, automatic.Load().Start(t.Context()))
 		for began := time.Now(); ; time.Sleep(50 * time.Millisecond) {
@@ -76,8 +76,16 @@ func TestARelayGetsItsCertificateByACMEAndKeepsIt(t *testing.T) {
 				t.Fatal(run, err)
 			}
 		}
-		authority.Close()
 	}
+	serves("at first")
+
+	_, newKey, _ := ed25519.GenerateKey(nil)
+	keyFile := must(filepath.Glob(filepath.Join(order.Dir, "certificates", "*", "*", "*.key")))[0]
+	must(0, os.WriteFile(keyFile, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: must(x509.MarshalPKCS8PrivateKey(newKey))}), 0o600))
+	serves("after a renewal that saved only its key")
+
+	authority.Close()
+	serves("after a restart with the authority gone")
 }
 
 func TestRenewedFilesAreServedOnceBothAreThere(t *testing.T) {
