@@ -12,4 +12,5 @@ A model found it, testing the core (`core`).
 
 **Test.** `TestAStepOfTheRelaysClockAgesNoRecord`.
 
-**What is left.** Across a restart there is only the wall clock. Marks are still lost if the relay's clock is over 400 days ahead after one, or if they were filed that far behind and it restarts before the next sweep. `TestAMarkSurvivesARestartWithTheClockFarAhead` shows the first, and is expected to fail.
+**Across a restart.** There is then only the wall clock, so a relay that started over 400 days ahead still lost its marks. Now time counts only while the relay runs. The file's dates all count from one moment of the run that wrote it, so they agree however the clock steps, and the sweep no longer saves any again. At a start, each record is as old as it was at the file's last filing.
+A record therefore lasts longer, by the time from each run's last filing to the next start. The file's form is the same. `TestAMarkSurvivesARestartWithTheClockFarAhead` and `TestMarksKeepTheirAgesOverAStepOfTheClockAndARestart` show it.

@@ -26,7 +26,7 @@ const (
 type lastingLog struct {
 	path  string
 	board *rendezvous.Board
-	// room is how many more bytes may be appended. It is 0 until the file is known to end with a whole record.
+	// room is how many more bytes may be appended. It is 0 until this run has written the file, with whole records and its own dates.
 	room int
 	// behind says that the last save failed.
 	behind bool
@@ -38,7 +38,7 @@ func openLastingLog(dir string, board *rendezvous.Board) (*lastingLog, error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		return l, nil
 	}
-	board.Restore(saved)
+	board.Restore(saved, time.Now())
 	return l, err
 }
 

@@ -26,7 +26,6 @@ type entry struct {
 	source    fairshare.Source
 	sealed    []byte
 	// expires keeps its monotonic reading, so that a step of the relay's clock ages no record.
-	// One that was restored from disk has only the wall clock to go by.
 	expires time.Time
 	// serial is different for every filing.
 	serial uint64
@@ -53,7 +52,7 @@ func (b *Board) File(publisher ids.Device, from fairshare.Source, f Filing, now 
 	defer b.mu.Unlock()
 	if b.entries == nil {
 		b.entries, b.usage, b.room = map[Tag][]entry{}, map[ids.Device]int{}, fairshare.NewRoom(boardBytes)
-		b.lasting = lasting{tags: map[ids.Device][]Tag{}, unsaved: map[place]struct{}{}}
+		b.lasting = lasting{tags: map[ids.Device][]Tag{}, unsaved: map[place]struct{}{}, began: now}
 		b.lasting.marks, b.lasting.larger = newStock(maxMarks), newStock(lastingBytes)
 	}
 	b.filed++
@@ -126,15 +125,12 @@ func (b *Board) find(tags []Tag, now time.Time) (found []Filing, version uint64)
 	return found, version
 }
 
-// Sweep frees expired records, and corrects the dates of lasting ones.
+// Sweep frees expired records.
 func (b *Board) Sweep(now time.Time) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for tag := range b.entries {
 		b.remove(tag, func(e entry) bool { return !e.expires.After(now) })
-		if tag.lasts() {
-			b.redate(tag, now)
-		}
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/network/fairshare"
@@ -50,7 +51,7 @@ func TestOneSourceCannotFillTheRoomForMarksOrTickets(t *testing.T) {
 				t.Fatal("the voter's record was refused")
 			}
 			restarted := new(Board)
-			if restarted.Restore(b.AllLasting()); restarted.Bytes() != b.Bytes() {
+			if restarted.Restore(b.AllLasting(), time.Now()); restarted.Bytes() != b.Bytes() {
 				t.Errorf("a restart kept %d of %d bytes", restarted.Bytes(), b.Bytes())
 			}
 		})

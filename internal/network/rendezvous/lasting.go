@@ -10,13 +10,14 @@ import (
 	"golang.org/x/crypto/cryptobyte"
 
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/network/fairshare"
 )
 
 // A lasting record is one that its publisher leaves for its own later self, which may return after months or with
 // a wrong clock. Its tag never changes, and a relay keeps it on disk. It is small, and a device has only a few.
 const (
-	// LastingLifetime is how long a relay keeps a lasting record that isn't renewed.
+	// LastingLifetime is for how much of its running time a relay keeps a lasting record that isn't renewed.
 	LastingLifetime = 400 * 24 * time.Hour
 
 	// lastingPrefix starts the secret and the tag of a lasting record.
@@ -45,6 +46,8 @@ type lasting struct {
 	marks, larger *stock
 	// unsaved are those that have been filed or removed since the last call of Changes.
 	unsaved map[place]struct{}
+	// began is the first filing of this run. Saved dates count from it, so that they agree however the clock steps.
+	began time.Time
 }
 
 // stock is the room for one kind of lasting record. None is ever evicted, since a stranger could then destroy evidence.
@@ -117,17 +120,6 @@ func (b *Board) makeRoomToLast(tag Tag, e *entry) bool {
 	return true
 }
 
-// redate has the records that were filed while the clock was far behind saved again. By their old dates, the relay's next
-// start could find them expired.
-func (b *Board) redate(tag Tag, now time.Time) {
-	const farBehind = 24 * time.Hour
-	for i, e := range b.entries[tag] {
-		if due := now.Add(e.expires.Sub(now)); due.Round(0).Sub(e.expires) > farBehind {
-			b.entries[tag][i].expires, b.lasting.unsaved[place{e.publisher, tag}] = due, struct{}{}
-		}
-	}
-}
-
 // Changes returns what has happened to the lasting records since the last call, for [Board.Restore].
 func (b *Board) Changes() (log []byte) {
 	b.mu.Lock()
@@ -155,13 +147,36 @@ func (b *Board) AllLasting() (log []byte) {
 // appendSaved adds the record at a place, which is empty if it has been removed.
 func (b *Board) appendSaved(log []byte, p place) []byte {
 	e, start := b.entryAt(p), len(log)
-	log = binary.BigEndian.AppendUint64(append(append(log, p.publisher[:]...), p.tag[:]...), uint64(max(e.expires.Unix(), 0)))
+	expires := b.lasting.began.Add(e.expires.Sub(b.lasting.began))
+	log = binary.BigEndian.AppendUint64(append(append(log, p.publisher[:]...), p.tag[:]...), uint64(max(expires.Unix(), 0)))
 	log = append(binary.BigEndian.AppendUint16(log, uint16(len(e.sealed))), e.sealed...)
 	return binary.BigEndian.AppendUint32(log, crc32.ChecksumIEEE(log[start:]))
 }
 
-// Restore files the records of a saved log, up to the first that is torn or damaged.
-func (b *Board) Restore(log cryptobyte.String) {
+// Restore files the records of a saved log, up to the first that is torn or damaged. They are as old as they were at its
+// last filing: only the clock says how long ago that was, and it may be wrong by years. That gives them new dates, so
+// no more may be added to the same log.
+func (b *Board) Restore(log []byte, now time.Time) {
+	saved := readSaved(log)
+	var last time.Time
+	for _, r := range saved {
+		if r.filed.After(last) {
+			last = r.filed
+		}
+	}
+	last = timing.Earlier(last, now) // an earlier release may have dated some by a clock that was ahead
+	for _, r := range saved {
+		b.File(r.publisher, 0, Filing{r.tag, bytes.Clone(r.sealed)}, now.Add(-min(max(last.Sub(r.filed), 0), LastingLifetime)))
+	}
+}
+
+type savedRecord struct {
+	place
+	sealed []byte
+	filed  time.Time
+}
+
+func readSaved(log cryptobyte.String) (saved []savedRecord) {
 	const checksumSize = 4
 	for {
 		var (
@@ -173,8 +188,8 @@ func (b *Board) Restore(log cryptobyte.String) {
 		start := log
 		if !log.CopyBytes(p.publisher[:]) || !log.CopyBytes(p.tag[:]) || !log.ReadUint64(&expires) || !log.ReadUint16LengthPrefixed(&sealed) ||
 			!log.ReadUint32(&checksum) || checksum != crc32.ChecksumIEEE(start[:len(start)-len(log)-checksumSize]) {
-			return
+			return saved
 		}
-		b.File(p.publisher, 0, Filing{p.tag, bytes.Clone(sealed)}, time.Unix(int64(expires), 0).Add(-LastingLifetime))
+		saved = append(saved, savedRecord{p, sealed, time.Unix(int64(expires), 0).Add(-LastingLifetime)})
 	}
 }

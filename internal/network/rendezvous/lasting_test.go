@@ -26,7 +26,7 @@ func TestLastingRecordsAreFewAndSurviveATornLog(t *testing.T) {
 	}
 	board.File(device, 0, Filing{tagOf(3, now), []byte("torn")}, now)
 	torn := board.Changes()
-	restarted.Restore(append(log, torn[:len(torn)-1]...))
+	restarted.Restore(append(log, torn[:len(torn)-1]...), now)
 
 	later := now.Add(LastingLifetime - time.Hour)
 	for i := range lastingPerPublisher + 2 {
@@ -75,7 +75,7 @@ func TestAStepOfTheRelaysClockAgesNoRecord(t *testing.T) {
 	log := board.Changes()
 
 	want(&board, Lifetime-time.Minute, 2)
-	restarted.Restore(append(log, board.Changes()...))
+	restarted.Restore(append(log, board.Changes()...), now)
 	want(&board, Lifetime, 1)
 	if board.Changes() != nil {
 		t.Error("the mark was saved again though the clock had not stepped again")
@@ -86,23 +86,41 @@ func TestAStepOfTheRelaysClockAgesNoRecord(t *testing.T) {
 	}
 }
 
-// This test is expected to fail: it passes only for as long as the fault is there. See journal/bugs/relay-clock-step-loses-records.md.
 func TestAMarkSurvivesARestartWithTheClockFarAhead(t *testing.T) {
+	const age = 100 * 24 * time.Hour
 	now := time.Now()
 	mark := Lasting(Secret{}).tag(ids.Device{}, now)
-	var board Board
-	board.File(ids.Device{1}, 0, Filing{mark, []byte("mark")}, now)
-	survives := func(ahead time.Duration) bool {
-		var restarted Board
-		restarted.Restore(board.AllLasting())
-		restarted.Sweep(now.Add(ahead))
-		found, _ := restarted.find([]Tag{mark}, now) // the clock has been put right
-		return len(found) == 1
+	board := new(Board)
+	board.File(ids.Device{1}, 0, Filing{mark, []byte("old")}, now.Add(-age))
+	board.File(ids.Device{2}, 0, Filing{mark, []byte("new")}, now)
+	want := func(after time.Duration, marks int) {
+		t.Helper()
+		board.Sweep(now.Add(after))
+		if found, _ := board.find([]Tag{mark}, now.Add(after)); len(found) != marks {
+			t.Fatalf("with the clock %v ahead there are %d marks, want %d", after, len(found), marks)
+		}
 	}
-	if !survives(LastingLifetime - time.Hour) {
-		t.Error("a clock that was less far ahead lost the mark")
+	for _, ahead := range []time.Duration{LastingLifetime + time.Hour, 0, -30 * LastingLifetime, 30 * LastingLifetime, 0} {
+		log := board.AllLasting()
+		board = new(Board)
+		board.Restore(log, now.Add(ahead))
+		want(ahead, 2)
 	}
-	if survives(LastingLifetime + time.Hour) {
-		t.Error("the fault is gone: have this test demand that, and take the fault out of the manual")
+	want(LastingLifetime-age-time.Hour, 2)
+	want(LastingLifetime+time.Hour, 0)
+}
+
+func TestMarksKeepTheirAgesOverAStepOfTheClockAndARestart(t *testing.T) {
+	now := time.Now()
+	mark := Lasting(Secret{}).tag(ids.Device{}, now)
+	var board, restarted Board
+	board.File(ids.Device{1}, 0, Filing{mark, []byte("before")}, timingtest.Stepped(t, now, -2*LastingLifetime))
+	now = now.Add(time.Hour)
+	board.File(ids.Device{2}, 0, Filing{mark, []byte("after")}, now)
+	restarted.Restore(board.Changes(), now)
+	for after, marks := range map[time.Duration]int{LastingLifetime - 2*time.Hour: 2, LastingLifetime - time.Minute: 1} {
+		if found, _ := restarted.find([]Tag{mark}, now.Add(after)); len(found) != marks {
+			t.Errorf("after %v there are %d marks, want %d", after, len(found), marks)
+		}
 	}
 }
