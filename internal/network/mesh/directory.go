@@ -26,6 +26,8 @@ type pool struct {
 
 	// These count circles.
 	circles, storing, former, awaiting int
+	// own is 1 if one of them is that of the node's own relays.
+	own int
 }
 
 type circle struct {
@@ -66,7 +68,9 @@ func newDirectory(self ids.Device, standing []string) *directory {
 		self: self, pools: map[string]*pool{}, circles: map[ids.Strand]*circle{},
 		ties: map[ids.Device][]tie{}, stores: map[ids.Device]int{}, unproven: map[ids.Device]int{},
 	}
-	d.count(&circle{pool: d.pool(relayaddr.First(standing, self, relayaddr.PerNode))}, 1)
+	p := d.pool(relayaddr.First(standing, self, relayaddr.PerNode))
+	p.own = 1
+	d.count(&circle{pool: p}, 1)
 	return d
 }
 
@@ -197,7 +201,11 @@ func (d *directory) tie(c *circle, devices []ids.Device, change int) {
 }
 
 // uses is all that decides the pool's [relayconn.Need].
-func (p *pool) uses() [3]bool { return [...]bool{p.circles > 0, p.storing > 0, p.awaiting > 0} }
+func (p *pool) uses() [4]bool {
+	return [...]bool{p.circles > 0, p.storing > 0, p.awaiting > 0, p.isIncidental()}
+}
+
+func (p *pool) isIncidental() bool { return p.circles == p.former+p.own }
 
 func tally(counts map[ids.Device]int, devices []ids.Device, change int) {
 	for _, device := range devices {
@@ -216,7 +224,9 @@ func (d *directory) needs(hub bool) (needs []relayconn.Need) {
 		if hub && p.storing > 0 {
 			count = len(p.homes)
 		}
-		needs = append(needs, relayconn.Need{Relays: slices.Concat(p.homes, p.others), Count: count, Spares: p.storing > 0, AwaitsCalls: p.awaiting > 0})
+		needs = append(needs, relayconn.Need{
+			Relays: slices.Concat(p.homes, p.others), Count: count, Spares: p.storing > 0, AwaitsCalls: p.awaiting > 0, Incidental: p.isIncidental(),
+		})
 	}
 	return needs
 }

@@ -117,3 +117,38 @@ func TestSilentRelayIsStillPingedWhileSessionsTakeEveryRetry(t *testing.T) {
 		t.Errorf("in 30 s it sent %d pings, and the relay failed %d times", pings, c.Failures())
 	}
 }
+
+func TestAFarRelayIsJudgedOnlyBesideThoseThatCouldTakeItsPlace(t *testing.T) {
+	near, far, alsoFar := addressOf(1), addressOf(2), addressOf(3)
+	list := func(relays ...relayaddr.Address) Need { return Need{Relays: relays, Count: len(relays)} }
+	own := list(far)
+	own.Incidental = true
+	for name, c := range map[string]struct {
+		needs []Need
+		down  bool
+	}{
+		"one strand has both":        {[]Need{list(near, far)}, true},
+		"it is also the node's own":  {[]Need{list(near, far), own}, true},
+		"a strand has no other":      {[]Need{list(near), list(far)}, false},
+		"one strand of two has both": {[]Need{list(near, far), list(far)}, false},
+		"a strand has only far ones": {[]Need{list(near), list(far, alsoFar)}, false},
+	} {
+		s, now := newSet(), time.Now()
+		s.SetNeeds(c.needs, false, false)
+		s.Tend(now)
+		for range 3 {
+			asked := hop.Status{Stamp: s.stamp(now), Standing: hop.Reserved}
+			for range 90 {
+				s.Conn(near).noteStatus(now, hop.Status{Stamp: s.stamp(now), Standing: hop.Reserved})
+				now = now.Add(10 * time.Millisecond)
+				s.Tend(now)
+				s.Take()
+			}
+			s.Conn(far).noteStatus(now, asked)
+			s.Conn(alsoFar).noteStatus(now, asked)
+		}
+		if s.IsDown(far) != c.down {
+			t.Errorf("%s: down is %v", name, !c.down)
+		}
+	}
+}

@@ -28,6 +28,8 @@ type health struct {
 	askedFrom uint64
 	// paid says that the first of them came from the budget.
 	paid bool
+	// standIns are the relays, with this one, of the strand that could least do without it. They are nil if none lists it.
+	standIns []*Conn
 
 	down, leaving bool
 	// failures counts every failure, so that a route can tell that one has happened since it was chosen.
@@ -147,13 +149,12 @@ func (c *Conn) ping(now time.Time) {
 	c.set.wakeAt(now.Add(c.pingGap()))
 }
 
-// pingGap goes by the device's best relay. If they are all slow, the fault is with the device's own link.
+// pingGap goes by the best relay that could take this one's place. If they are all slow, the fault is with the
+// device's own link, or there is nothing to be gained by leaving.
 func (c *Conn) pingGap() time.Duration {
-	best := c.trip
-	for _, other := range c.set.tended {
-		if !other.down && other.trip > 0 && (best == 0 || other.trip < best) {
-			best = other.trip
-		}
+	best := shortestTrip(c.trip, c.set.tended)
+	if c.standIns != nil {
+		best = max(best, shortestTrip(c.trip, c.standIns))
 	}
 	if best == 0 {
 		return 2 * timing.PingGap
@@ -161,11 +162,24 @@ func (c *Conn) pingGap() time.Duration {
 	return max(timing.PingGap, best*3/2)
 }
 
+// shortestTrip returns the least of a round trip and those of the relays that work and are in use. Zero stands for none.
+func shortestTrip(best time.Duration, conns []*Conn) time.Duration {
+	for _, c := range conns {
+		if (c.active || c.kept()) && !c.down && c.trip > 0 && (best == 0 || c.trip < best) {
+			best = c.trip
+		}
+	}
+	return best
+}
+
 // missed is called when the latest ping is overdue.
 func (c *Conn) missed(now time.Time) {
 	c.hurt(now, timing.AckDelay) // circuits may leave a lossy leg before its losses have been counted
 	if c.pings >= pingsToFail {
 		if c.giveUp(now, c.silence()); !c.streamIsUntried(now) {
+			if c.stream != nil && c.heardAt.Before(c.streamAt) {
+				c.fruitlessStreams++
+			}
 			c.dropStream()
 		}
 		return
@@ -258,7 +272,7 @@ func (c *Conn) failAddress(now time.Time, problem string) {
 		return
 	}
 	if c.stream != nil {
-		c.refusedStreams++
+		c.fruitlessStreams++
 	}
 	c.fail(now, problem)
 }

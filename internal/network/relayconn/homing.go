@@ -1,6 +1,8 @@
 package relayconn
 
 import (
+	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -13,8 +15,12 @@ import (
 func (s *Set) chooseHomes(now time.Time) {
 	var wanted, needed, spare []*Conn
 	s.keepalive = timing.Keepalive
+	standIns := standIns{}
 	for _, need := range s.needs {
 		conns, homes, passed := s.Conns(need.Relays), 0, 0
+		if !need.Incidental {
+			standIns.offer(conns)
+		}
 		for ; passed < len(conns) && homes < need.Count; passed++ {
 			if conns[passed].canBeHome() {
 				homes++
@@ -30,6 +36,11 @@ func (s *Set) chooseHomes(now time.Time) {
 			needed = append(needed, conns[:passed]...)
 		}
 	}
+	for _, first := range s.conns {
+		for _, c := range first.connections() {
+			c.standIns = standIns[c].conns
+		}
+	}
 	for _, c := range slices.Concat(wanted, spare) {
 		s.tend(c)
 	}
@@ -42,6 +53,22 @@ func (s *Set) chooseHomes(now time.Time) {
 		case (!was && c.wanted || !wasKept && c.spare) && c.active && !c.down:
 			c.pings = 0
 			c.ping(now)
+		}
+	}
+}
+
+// standIns holds, for each relay, the list that would be worst off without it, and the round trip that would be left there.
+type standIns map[*Conn]struct {
+	conns []*Conn
+	left  time.Duration
+}
+
+func (s standIns) offer(conns []*Conn) {
+	for i, c := range conns {
+		left := cmp.Or(shortestTrip(shortestTrip(0, conns[:i]), conns[i+1:]), math.MaxInt64)
+		if worst := s[c]; left > worst.left {
+			worst.conns, worst.left = conns, left
+			s[c] = worst
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"net/netip"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -186,5 +187,38 @@ func TestARefusedDeviceTriesEachOfANamesIPAddressesOnce(t *testing.T) {
 	}
 	if sent != 2 || n.lookUps != 1 {
 		t.Errorf("%d pings and %d look-ups", sent, n.lookUps)
+	}
+}
+
+// The first IP address takes connections, and then hangs before or after the handshake.
+func TestASilentStreamLeadsToANamesNextIPAddress(t *testing.T) {
+	for _, opens := range []bool{false, true} {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer listener.Close()
+		var dialled atomic.Bool
+		go func() {
+			if conn, err := listener.Accept(); err == nil {
+				dialled.Store(true)
+				conn.Close()
+			}
+		}()
+		// No resolver would take this name, so a dial by it fails.
+		_, port, _ := net.SplitHostPort(listener.Addr().String())
+		n := newNamed(false, []string{"no name:" + port}, firstIP, netip.MustParseAddr("127.0.0.1"))
+		n.step(t.Context())
+		n.Serve, n.udpBlocked = func([]datagram.Packet) {}, true
+		wantDials := 2
+		if opens {
+			n.conn.stream, n.conn.streamAt, wantDials = datagram.NewStream(nil, netip.AddrPort{}, func() {}), n.now, 1
+		}
+		for end := n.now.Add(time.Minute); n.conn.dials < wantDials && n.now.Before(end); {
+			n.step(t.Context())
+		}
+		if !dialled.Load() {
+			t.Errorf("a stream opened: %v; the second IP address was not dialled next", opens)
+		}
 	}
 }

@@ -48,8 +48,8 @@ type reach struct {
 	silentSince time.Time
 	// dials counts those in a row that have failed. Each gets longer, in case the link is only slow.
 	dials int
-	// refusedStreams counts those that have brought only refusals.
-	refusedStreams int
+	// fruitlessStreams counts those that have brought nothing, or only refusals.
+	fruitlessStreams int
 
 	losing   losing
 	lossyUDP lossyUDP
@@ -265,11 +265,11 @@ func (c *Conn) dialStream(trial []byte) {
 	c.dialing = true
 	c.dials++
 	address, began, patience := c.Address(), time.Now(), task.Backoff(c.dials, timing.AwaitPeer, timing.Dial)
-	refused, dials := c.refusedStreams, c.dials
+	fruitless, dials := c.fruitlessStreams, c.dials
 	s.Go(func(ctx context.Context) func(time.Time) {
 		dialing, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
-		stream, err := s.dial(dialing, address, refused, dials)
+		stream, err := s.dial(dialing, address, fruitless, dials)
 		if err == nil && trial != nil {
 			err = tryStream(ctx, stream, trial)
 		}
@@ -292,15 +292,15 @@ func (c *Conn) dialStream(trial []byte) {
 	})
 }
 
-// dial opens a stream, after so many that brought only refusals and so many tries.
-func (s *Set) dial(ctx context.Context, a relayaddr.Address, refused, dials int) (*datagram.Stream, error) {
+// dial opens a stream, after so many that were of no use and so many tries.
+func (s *Set) dial(ctx context.Context, a relayaddr.Address, fruitless, dials int) (*datagram.Stream, error) {
 	if s.Web != nil && a.Web == "" { // a retired relay may name such a successor
 		return nil, errors.ErrUnsupported
 	} else if s.Web != nil {
 		return s.Web(ctx, a.WebURL())
 	}
-	if refused > 0 { // a dial by name would stop at the first that answers, which may be the one that refused
-		if ips, _ := s.lookUp(ctx, a.HostPort, refused+dials-1); len(ips) > 0 {
+	if turn := fruitless + dials - 1; turn > 0 { // a dial by name stops at the first IP address that connects, which may be the one at fault
+		if ips, _ := s.lookUp(ctx, a.HostPort, turn); len(ips) > 0 {
 			a.HostPort = ips[0].String()
 		}
 	}

@@ -44,6 +44,8 @@ type Need struct {
 	Spares bool
 	// AwaitsCalls asks for quick keepalives while only one of the relays works, since nobody could reach the device once that forgot it.
 	AwaitsCalls bool
+	// Incidental says that the list is no strand's.
+	Incidental bool
 }
 
 // Set is all of a device's connections.
