@@ -10,6 +10,7 @@ import (
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/commit/outbox"
 	"github.com/strandline/strandline/internal/sql/programs"
+	"github.com/strandline/strandline/internal/sql/sqltext"
 )
 
 // WriteState is how far a queued write has got.
@@ -48,8 +49,11 @@ func (s *Strand) Queue(ctx context.Context, statements []Statement, opts ...Opti
 	if err = cmp.Or(err, ctx.Err()); err != nil {
 		return "", err
 	}
+	texts := textsOf(statements)
+	if sqltext.UndoesAll(texts) {
+		return "", failure.New(ErrInvalid, "the script rolls back all that it writes, so there is nothing to queue")
+	}
 	// Any other trouble with the check, such as a lack of memory, is no reason to refuse the write.
-	texts := convert(statements, func(s Statement) string { return s.SQL })
 	if err := s.strand().node.Pool().CheckSyntax(ctx, texts); errors.Is(err, ErrSQL) {
 		return "", err
 	}

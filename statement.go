@@ -41,6 +41,10 @@ func bare(texts []string) []Statement {
 	return convert(texts, func(text string) Statement { return SQL(text) })
 }
 
+func textsOf(statements []Statement) []string {
+	return convert(statements, func(s Statement) string { return s.SQL })
+}
+
 // bind checks the text, and reduces the arguments to SQLite's five types.
 func (s Statement) bind() (bound programs.Statement, err error) {
 	if err := sqltext.CheckScript(s.SQL); err != nil {

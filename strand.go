@@ -86,6 +86,9 @@ func (s *Strand) Batch(ctx context.Context, statements []Statement, opts ...Opti
 			return reply, err
 		}
 	}
+	if o.Key != "" && sqltext.UndoesAll(textsOf(statements)) { // a rollback leaves its key free
+		o.Key = ""
+	}
 	receipt, err := s.strand().Submit(ctx, strand.Request{Program: program, Key: o.Key})
 	if engine.IsReadersQuery(err) { // this device has yet to learn what its member may do
 		return s.read(ctx, statements, options{})

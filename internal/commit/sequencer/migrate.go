@@ -57,7 +57,7 @@ func (h *head) checkRevoked(tables []string) error {
 
 func (h *head) noteMigration(permit roster.Permit) error {
 	return h.writer.System(func(s programs.System) error {
-		done, err := h.roster.NoteMigration(s, permit)
+		done, err := h.roster.NoteMigration(s, permit, h.position)
 		if err == nil {
 			h.changeRoster(done)
 		}

@@ -33,7 +33,7 @@ func (h *head) noteRestore(j *job, file engine.Restored) error {
 		} else if err := h.noteForeignFile(s, file.Claimed); err != nil {
 			return err
 		}
-		return h.listRestore(s, j, restore)
+		return h.listRestore(s, j, restore, max(mark.Position, file.Claimed.Position))
 	})
 }
 
@@ -67,13 +67,13 @@ func (h *head) checkUndo(j *job) error {
 // noteUndo lists an undo as a restore of just one commit.
 func (h *head) noteUndo(j *job, position uint64) error {
 	return h.writer.System(func(s programs.System) error {
-		return h.listRestore(s, j, roster.Restore{After: position - 1, Through: position})
+		return h.listRestore(s, j, roster.Restore{After: position - 1, Through: position}, 0)
 	})
 }
 
-func (h *head) listRestore(s programs.System, j *job, restore roster.Restore) error {
+func (h *head) listRestore(s programs.System, j *job, restore roster.Restore, asOf uint64) error {
 	restore.Position, restore.Member, restore.Time = h.position, h.roster.Devices[j.from].Member, h.open.now
-	done, err := h.roster.NoteRestore(s, restore)
+	done, err := h.roster.NoteRestore(s, restore, asOf)
 	if err == nil {
 		h.changeRoster(done)
 	}

@@ -21,7 +21,7 @@ func RowsOnlyIn(ctx context.Context, path, otherPath string, each func(insert st
 			digest := digestRow(args[0].RawText())
 			call.ResultBlob(digest[:])
 		})
-		if err := errors.Join(err, f.exec(`ATTACH `+sqlite3.Quote(otherPath)+` AS other`)); err != nil {
+		if err := errors.Join(err, f.attachTables(otherPath, "other")); err != nil {
 			return err
 		}
 		tables, err := f.query(`SELECT name, type FROM pragma_table_list

@@ -29,3 +29,15 @@ func TestRowsOnlyInCountsRowsByTheirExactValues(t *testing.T) {
 		t.Fatalf("got %q, %v", got, err)
 	}
 }
+
+func TestRowsAreComparedThoughAViewSaysMain(t *testing.T) {
+	const both = `CREATE VIEW v AS SELECT * FROM main.a; CREATE TABLE a(v); INSERT INTO a VALUES ('kept');`
+	var got []string
+	must(t, RowsOnlyIn(t.Context(), databaseOf(t, both+`INSERT INTO a VALUES ('lost')`), databaseOf(t, both), func(insert string) error {
+		got = append(got, insert)
+		return nil
+	}))
+	if !slices.Equal(got, []string{`INSERT INTO "a"("v") VALUES ('lost');`}) {
+		t.Errorf("got %q", got)
+	}
+}

@@ -44,7 +44,9 @@ func (c *conn) changesNothing(d *sqltext.Definition) (bool, error) {
 	if !d.Conditional || d.Temporary {
 		return false, nil
 	}
-	found, err := c.query(`SELECT 1 FROM main.sqlite_schema WHERE type = ? AND name = ? COLLATE NOCASE`, d.ObjectType, d.Object)
+	// To CREATE, a table and a view of one name are the same.
+	found, err := c.query(`SELECT 1 FROM main.sqlite_schema WHERE name = ?2 COLLATE NOCASE
+		AND (type = ?1 OR ?3 = 'create' AND type IN ('table', 'view') AND ?1 IN ('table', 'view'))`, d.ObjectType, d.Object, d.Action)
 	return (len(found) > 0) == (d.Action == "create"), err
 }
 

@@ -78,6 +78,12 @@ func withFile(ctx context.Context, path, mode string, fn func(*plainFile) error)
 
 func (f *plainFile) exec(sql string) error { return f.world.explain(f.db.Exec(sql)) }
 
+// attachTables lets a read-only connection see another file's tables. Under a schema's name other than main, SQLite can't
+// load a view or trigger that says "main", and only writable_schema has it pass over those.
+func (f *plainFile) attachTables(path, schema string) error {
+	return f.exec(`PRAGMA writable_schema = ON; ATTACH ` + sqlite3.Quote(path) + ` AS ` + schema)
+}
+
 // query takes no arguments.
 func (f *plainFile) query(sql string, _ ...any) (rows [][]any, err error) {
 	stmt, _, err := f.db.Prepare(sql)

@@ -118,7 +118,7 @@ func (b *Backup) Program(ctx context.Context, current pages.Source, position uin
 		return nil, err
 	}
 	err = withFile(ctx, b.wanted(), "ro", func(f *plainFile) error {
-		if err := f.exec(`ATTACH ` + sqlite3.Quote(held) + ` AS held`); strings.Contains(errorText(err), "same text encoding") {
+		if err := f.attachTables(held, "held"); strings.Contains(errorText(err), "same text encoding") {
 			return failure.New(failure.Invalid, "%s stores its text in another encoding than the strand: "+
 				"restore a SQL dump of it that starts by setting the strand's `PRAGMA encoding`, or use it with `create --from`", b.path)
 		} else if err != nil {

@@ -67,6 +67,25 @@ func (s *Session) Flattened(script []string) ([]string, error) {
 	return f.Flat[:end], nil
 }
 
+// UndoesAll reports whether a flattened script rolls a transaction back, and writes nothing outside such transactions.
+func UndoesAll(flat []string) bool {
+	if !slices.Contains(flat, BeginPart) {
+		return false
+	}
+	var undoes, wrote, wroteBefore bool
+	for _, sql := range flat {
+		switch sql = strings.TrimPrefix(sql, MarkEndKeysOn); {
+		case sql == BeginPart:
+			wroteBefore = wrote
+		case sql == UndoPart:
+			undoes, wrote = true, wroteBefore
+		case !wrote:
+			wrote = Writes(sql) && !new(Session).Set(sql)
+		}
+	}
+	return undoes && !wrote
+}
+
 // FlattenedInFull is Flattened for a script that others may follow, and so drops nothing from its end.
 // inside says, for each statement, whether it comes while one of the script's transactions is open.
 func (s *Session) FlattenedInFull(script []string) (flat []string, inside []bool, _ error) {

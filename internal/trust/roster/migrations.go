@@ -14,8 +14,38 @@ import (
 type Migrations struct {
 	// Key, unless zero, signs those that any member may apply.
 	Key migration.Key
-	// Last is the latest that has run.
+	// Last is the latest that the tables have had.
 	Last migration.Place
+	// steps are the latest changes of Last, oldest first. A restore brings back the one that its file had.
+	steps []migrationStep
+}
+
+const maxMigrationSteps = 64
+
+type migrationStep struct {
+	position uint64
+	migration.Place
+}
+
+func (m *Migrations) step(position uint64, to migration.Place) {
+	m.Last, m.steps = to, slices.Concat(m.steps[max(len(m.steps)+1-maxMigrationSteps, 0):], []migrationStep{{position, to}})
+}
+
+// restore follows a restore, at a position, of a file that holds the commits up to asOf. That is 0 if the file doesn't say.
+func (m *Migrations) restore(position, asOf uint64) {
+	var had migration.Place
+	for _, step := range m.steps {
+		if step.position <= asOf {
+			had = step.Place
+		}
+	}
+	if asOf != 0 && len(m.steps) > 0 && had != m.Last {
+		m.step(position, had)
+	}
+}
+
+func (m *Migrations) hasRun(p migration.Place) bool {
+	return m.Last == p || slices.ContainsFunc(m.steps, func(s migrationStep) bool { return s.Place == p })
 }
 
 // SetMigrationKey replaces [Migrations.Key].
@@ -74,6 +104,9 @@ func (r *Roster) PermitMigration(m migration.Migration, holds caps.Set) (p Permi
 		p.Unheld = append(p.Unheld, slices.DeleteFunc(g.Takes.Tables(), func(table string) bool { return slices.Contains(held, table) })...)
 		p.roles[foldRole(g.Role)] = readable(can.ChangeTables(g.Gives, g.Takes))
 	}
+	if r.Migrations.hasRun(m.Place) { // its first run took those rights, and a restore leaves the roles alone
+		p.Unheld = nil
+	}
 	return p, checkRoles(p.roles)
 }
 
@@ -88,9 +121,9 @@ func (r *Roster) errUnsigned(m migration.Migration, lacking caps.Cap) error {
 }
 
 // NoteMigration follows, in the same log entry, the commit of a program that r has permitted.
-func (r *Roster) NoteMigration(s programs.System, p Permit) (o Outcome, err error) {
+func (r *Roster) NoteMigration(s programs.System, p Permit, position uint64) (o Outcome, err error) {
 	c := &change{Roster: r.clone(), db: s}
-	c.Migrations.Last = p.place
+	c.Migrations.step(position, p.place)
 	if err := c.replaceRoles(p.roles); err != nil {
 		return o, err
 	}
@@ -102,10 +135,16 @@ func (r *Roster) NoteMigration(s programs.System, p Permit) (o Outcome, err erro
 func (m *Migrations) load(s *rosterpb.Settings) {
 	*m = Migrations{Last: migration.Place{Version: s.GetMigrationVersion(), Number: s.GetMigrationNumber()}}
 	copy(m.Key[:], s.GetMigrationKey())
+	for _, step := range s.GetMigrationSteps() {
+		m.steps = append(m.steps, migrationStep{step.GetPosition(), migration.Place{Version: step.GetVersion(), Number: step.GetNumber()}})
+	}
 }
 
 func (m *Migrations) save(s *rosterpb.Settings) {
 	s.MigrationVersion, s.MigrationNumber = m.Last.Version, m.Last.Number
+	for _, step := range m.steps {
+		s.MigrationSteps = append(s.MigrationSteps, &rosterpb.MigrationStep{Position: step.position, Version: step.Version, Number: step.Number})
+	}
 	if m.Key != (migration.Key{}) {
 		s.MigrationKey = m.Key[:]
 	}

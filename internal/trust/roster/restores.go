@@ -89,9 +89,10 @@ func (u Undoing) Err(position uint64) error {
 		"it won't run again, so if it is still wanted, make it anew under another key", position, u.By)
 }
 
-// NoteRestore adds a restore to s, whose roster is r.
-func (r *Roster) NoteRestore(s programs.System, restore Restore) (o Outcome, err error) {
+// NoteRestore adds a restore to s, whose roster is r. asOf is the position that its file claims, or 0.
+func (r *Roster) NoteRestore(s programs.System, restore Restore, asOf uint64) (o Outcome, err error) {
 	next := r.clone()
+	next.Migrations.restore(restore.Position, asOf)
 	next.Restores = slices.Concat(r.Restores[max(len(r.Restores)+1-maxRestores, 0):], Restores{restore})
 	if err := next.saveSettings(s); err != nil {
 		return o, err

@@ -1160,6 +1160,7 @@ type Settings struct {
 	MigrationKey         []byte                 `protobuf:"bytes,102,opt,name=migration_key,json=migrationKey,proto3" json:"migration_key,omitempty"`                                                                // signs the migrations that any member may apply
 	MigrationVersion     int64                  `protobuf:"varint,103,opt,name=migration_version,json=migrationVersion,proto3" json:"migration_version,omitempty"`                                                   // of the last migration that ran
 	MigrationNumber      int64                  `protobuf:"varint,104,opt,name=migration_number,json=migrationNumber,proto3" json:"migration_number,omitempty"`                                                      // in that one's name
+	MigrationSteps       []*MigrationStep       `protobuf:"bytes,120,rep,name=migration_steps,json=migrationSteps,proto3" json:"migration_steps,omitempty"`                                                          // the latest changes of those two, oldest first
 	KeepChangelogNs      int64                  `protobuf:"varint,105,opt,name=keep_changelog_ns,json=keepChangelogNs,proto3" json:"keep_changelog_ns,omitempty"`                                                    // or 0 if none is kept
 	ChangelogFrom        uint64                 `protobuf:"varint,106,opt,name=changelog_from,json=changelogFrom,proto3" json:"changelog_from,omitempty"`                                                            // the position at which one last began
 	ListsPush            bool                   `protobuf:"varint,107,opt,name=lists_push,json=listsPush,proto3" json:"lists_push,omitempty"`                                                                        // strand_private_push exists
@@ -1367,6 +1368,13 @@ func (x *Settings) GetMigrationNumber() int64 {
 		return x.MigrationNumber
 	}
 	return 0
+}
+
+func (x *Settings) GetMigrationSteps() []*MigrationStep {
+	if x != nil {
+		return x.MigrationSteps
+	}
+	return nil
 }
 
 func (x *Settings) GetKeepChangelogNs() int64 {
@@ -1732,6 +1740,67 @@ func (x *Pooled) GetHosts() [][]byte {
 	return nil
 }
 
+// MigrationStep says which migration the tables had had last, from a position on.
+type MigrationStep struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	Version       int64                  `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Number        int64                  `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MigrationStep) Reset() {
+	*x = MigrationStep{}
+	mi := &file_roster_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MigrationStep) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MigrationStep) ProtoMessage() {}
+
+func (x *MigrationStep) ProtoReflect() protoreflect.Message {
+	mi := &file_roster_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MigrationStep.ProtoReflect.Descriptor instead.
+func (*MigrationStep) Descriptor() ([]byte, []int) {
+	return file_roster_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *MigrationStep) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *MigrationStep) GetVersion() int64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *MigrationStep) GetNumber() int64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
 // Restore is a commit that undid those in (after, through].
 type Restore struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1747,7 +1816,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_roster_proto_msgTypes[15]
+	mi := &file_roster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1759,7 +1828,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_roster_proto_msgTypes[15]
+	mi := &file_roster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1772,7 +1841,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_roster_proto_rawDescGZIP(), []int{15}
+	return file_roster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Restore) GetPosition() uint64 {
@@ -1827,7 +1896,7 @@ type DiscoveryKey struct {
 
 func (x *DiscoveryKey) Reset() {
 	*x = DiscoveryKey{}
-	mi := &file_roster_proto_msgTypes[16]
+	mi := &file_roster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1839,7 +1908,7 @@ func (x *DiscoveryKey) String() string {
 func (*DiscoveryKey) ProtoMessage() {}
 
 func (x *DiscoveryKey) ProtoReflect() protoreflect.Message {
-	mi := &file_roster_proto_msgTypes[16]
+	mi := &file_roster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1852,7 +1921,7 @@ func (x *DiscoveryKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscoveryKey.ProtoReflect.Descriptor instead.
 func (*DiscoveryKey) Descriptor() ([]byte, []int) {
-	return file_roster_proto_rawDescGZIP(), []int{16}
+	return file_roster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DiscoveryKey) GetEra() int64 {
@@ -1879,7 +1948,7 @@ type ReplaceRelay struct {
 
 func (x *ReplaceRelay) Reset() {
 	*x = ReplaceRelay{}
-	mi := &file_roster_proto_msgTypes[17]
+	mi := &file_roster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1891,7 +1960,7 @@ func (x *ReplaceRelay) String() string {
 func (*ReplaceRelay) ProtoMessage() {}
 
 func (x *ReplaceRelay) ProtoReflect() protoreflect.Message {
-	mi := &file_roster_proto_msgTypes[17]
+	mi := &file_roster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1904,7 +1973,7 @@ func (x *ReplaceRelay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceRelay.ProtoReflect.Descriptor instead.
 func (*ReplaceRelay) Descriptor() ([]byte, []int) {
-	return file_roster_proto_rawDescGZIP(), []int{17}
+	return file_roster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReplaceRelay) GetListed() string {
@@ -2007,7 +2076,7 @@ const file_roster_proto_rawDesc = "" +
 	"\x06issuer\x18\x05 \x01(\tR\x06issuer\x12\x12\n" +
 	"\x04name\x18\x06 \x01(\tR\x04name\x12\x12\n" +
 	"\x04kind\x18\a \x01(\tR\x04kind\x12\x12\n" +
-	"\x04role\x18\b \x01(\tR\x04role\"\xd6\v\n" +
+	"\x04role\x18\b \x01(\tR\x04role\"\xa1\f\n" +
 	"\bSettings\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1f\n" +
@@ -2038,7 +2107,8 @@ const file_roster_proto_rawDesc = "" +
 	"listsRoles\x12#\n" +
 	"\rmigration_key\x18f \x01(\fR\fmigrationKey\x12+\n" +
 	"\x11migration_version\x18g \x01(\x03R\x10migrationVersion\x12)\n" +
-	"\x10migration_number\x18h \x01(\x03R\x0fmigrationNumber\x12*\n" +
+	"\x10migration_number\x18h \x01(\x03R\x0fmigrationNumber\x12I\n" +
+	"\x0fmigration_steps\x18x \x03(\v2 .strandline.roster.MigrationStepR\x0emigrationSteps\x12*\n" +
 	"\x11keep_changelog_ns\x18i \x01(\x03R\x0fkeepChangelogNs\x12%\n" +
 	"\x0echangelog_from\x18j \x01(\x04R\rchangelogFrom\x12\x1d\n" +
 	"\n" +
@@ -2086,7 +2156,11 @@ const file_roster_proto_rawDesc = "" +
 	"\x06lag_ms\x18\x05 \x01(\x03R\x05lagMs\"2\n" +
 	"\x06Pooled\x12\x12\n" +
 	"\x04pool\x18\x01 \x01(\fR\x04pool\x12\x14\n" +
-	"\x05hosts\x18\x02 \x03(\fR\x05hosts\"\x99\x01\n" +
+	"\x05hosts\x18\x02 \x03(\fR\x05hosts\"]\n" +
+	"\rMigrationStep\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x03R\aversion\x12\x16\n" +
+	"\x06number\x18\x03 \x01(\x03R\x06number\"\x99\x01\n" +
 	"\aRestore\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x18\n" +
@@ -2113,36 +2187,37 @@ func file_roster_proto_rawDescGZIP() []byte {
 	return file_roster_proto_rawDescData
 }
 
-var file_roster_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_roster_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_roster_proto_goTypes = []any{
-	(*Op)(nil),           // 0: strandline.roster.Op
-	(*Invite)(nil),       // 1: strandline.roster.Invite
-	(*Redeem)(nil),       // 2: strandline.roster.Redeem
-	(*Grant)(nil),        // 3: strandline.roster.Grant
-	(*PushAddress)(nil),  // 4: strandline.roster.PushAddress
-	(*SetRole)(nil),      // 5: strandline.roster.SetRole
-	(*GrantRole)(nil),    // 6: strandline.roster.GrantRole
-	(*Retire)(nil),       // 7: strandline.roster.Retire
-	(*NameDevice)(nil),   // 8: strandline.roster.NameDevice
-	(*Issued)(nil),       // 9: strandline.roster.Issued
-	(*Settings)(nil),     // 10: strandline.roster.Settings
-	(*Pool)(nil),         // 11: strandline.roster.Pool
-	(*PoolHost)(nil),     // 12: strandline.roster.PoolHost
-	(*PoolLoad)(nil),     // 13: strandline.roster.PoolLoad
-	(*Pooled)(nil),       // 14: strandline.roster.Pooled
-	(*Restore)(nil),      // 15: strandline.roster.Restore
-	(*DiscoveryKey)(nil), // 16: strandline.roster.DiscoveryKey
-	(*ReplaceRelay)(nil), // 17: strandline.roster.ReplaceRelay
-	nil,                  // 18: strandline.roster.Settings.PromotedEntry
-	nil,                  // 19: strandline.roster.Settings.RolesEntry
-	nil,                  // 20: strandline.roster.Settings.JoinedAtEntry
+	(*Op)(nil),            // 0: strandline.roster.Op
+	(*Invite)(nil),        // 1: strandline.roster.Invite
+	(*Redeem)(nil),        // 2: strandline.roster.Redeem
+	(*Grant)(nil),         // 3: strandline.roster.Grant
+	(*PushAddress)(nil),   // 4: strandline.roster.PushAddress
+	(*SetRole)(nil),       // 5: strandline.roster.SetRole
+	(*GrantRole)(nil),     // 6: strandline.roster.GrantRole
+	(*Retire)(nil),        // 7: strandline.roster.Retire
+	(*NameDevice)(nil),    // 8: strandline.roster.NameDevice
+	(*Issued)(nil),        // 9: strandline.roster.Issued
+	(*Settings)(nil),      // 10: strandline.roster.Settings
+	(*Pool)(nil),          // 11: strandline.roster.Pool
+	(*PoolHost)(nil),      // 12: strandline.roster.PoolHost
+	(*PoolLoad)(nil),      // 13: strandline.roster.PoolLoad
+	(*Pooled)(nil),        // 14: strandline.roster.Pooled
+	(*MigrationStep)(nil), // 15: strandline.roster.MigrationStep
+	(*Restore)(nil),       // 16: strandline.roster.Restore
+	(*DiscoveryKey)(nil),  // 17: strandline.roster.DiscoveryKey
+	(*ReplaceRelay)(nil),  // 18: strandline.roster.ReplaceRelay
+	nil,                   // 19: strandline.roster.Settings.PromotedEntry
+	nil,                   // 20: strandline.roster.Settings.RolesEntry
+	nil,                   // 21: strandline.roster.Settings.JoinedAtEntry
 }
 var file_roster_proto_depIdxs = []int32{
 	1,  // 0: strandline.roster.Op.invite:type_name -> strandline.roster.Invite
 	2,  // 1: strandline.roster.Op.redeem:type_name -> strandline.roster.Redeem
 	3,  // 2: strandline.roster.Op.grant:type_name -> strandline.roster.Grant
 	8,  // 3: strandline.roster.Op.name_device:type_name -> strandline.roster.NameDevice
-	17, // 4: strandline.roster.Op.replace_relay:type_name -> strandline.roster.ReplaceRelay
+	18, // 4: strandline.roster.Op.replace_relay:type_name -> strandline.roster.ReplaceRelay
 	7,  // 5: strandline.roster.Op.retire:type_name -> strandline.roster.Retire
 	5,  // 6: strandline.roster.Op.set_role:type_name -> strandline.roster.SetRole
 	6,  // 7: strandline.roster.Op.grant_role:type_name -> strandline.roster.GrantRole
@@ -2150,20 +2225,21 @@ var file_roster_proto_depIdxs = []int32{
 	12, // 9: strandline.roster.Op.join_pool:type_name -> strandline.roster.PoolHost
 	13, // 10: strandline.roster.Op.report:type_name -> strandline.roster.PoolLoad
 	14, // 11: strandline.roster.Op.set_pool:type_name -> strandline.roster.Pooled
-	16, // 12: strandline.roster.Settings.discovery_keys:type_name -> strandline.roster.DiscoveryKey
-	18, // 13: strandline.roster.Settings.promoted:type_name -> strandline.roster.Settings.PromotedEntry
-	15, // 14: strandline.roster.Settings.restores:type_name -> strandline.roster.Restore
-	19, // 15: strandline.roster.Settings.roles:type_name -> strandline.roster.Settings.RolesEntry
-	20, // 16: strandline.roster.Settings.joined_at:type_name -> strandline.roster.Settings.JoinedAtEntry
-	11, // 17: strandline.roster.Settings.pool:type_name -> strandline.roster.Pool
-	14, // 18: strandline.roster.Settings.pooled:type_name -> strandline.roster.Pooled
-	12, // 19: strandline.roster.Pool.hosts:type_name -> strandline.roster.PoolHost
-	13, // 20: strandline.roster.PoolHost.load:type_name -> strandline.roster.PoolLoad
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	17, // 12: strandline.roster.Settings.discovery_keys:type_name -> strandline.roster.DiscoveryKey
+	19, // 13: strandline.roster.Settings.promoted:type_name -> strandline.roster.Settings.PromotedEntry
+	16, // 14: strandline.roster.Settings.restores:type_name -> strandline.roster.Restore
+	20, // 15: strandline.roster.Settings.roles:type_name -> strandline.roster.Settings.RolesEntry
+	15, // 16: strandline.roster.Settings.migration_steps:type_name -> strandline.roster.MigrationStep
+	21, // 17: strandline.roster.Settings.joined_at:type_name -> strandline.roster.Settings.JoinedAtEntry
+	11, // 18: strandline.roster.Settings.pool:type_name -> strandline.roster.Pool
+	14, // 19: strandline.roster.Settings.pooled:type_name -> strandline.roster.Pooled
+	12, // 20: strandline.roster.Pool.hosts:type_name -> strandline.roster.PoolHost
+	13, // 21: strandline.roster.PoolHost.load:type_name -> strandline.roster.PoolLoad
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_roster_proto_init() }
@@ -2207,7 +2283,7 @@ func file_roster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_roster_proto_rawDesc), len(file_roster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

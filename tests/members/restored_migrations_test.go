@@ -1,0 +1,66 @@
+package members_test
+
+import (
+	"path/filepath"
+	"testing"
+
+	"github.com/strandline/strandline"
+	"github.com/strandline/strandline/tests/internal/testkit"
+)
+
+// migratedExport applies migrations, and returns an export of the result.
+func migratedExport(n *testkit.Network, list ...strandline.Migration) string {
+	path := filepath.Join(n.TempDir(), "export.db")
+	must(n.Root.Migrate(n.Ctx, list))
+	must(n.Root.Export(n.Ctx, path))
+	return path
+}
+
+func TestARestoreBringsBackWhichMigrationItsFileHad(t *testing.T) {
+	n := testkit.NewNetwork(t)
+	first := strandline.Migration{Name: "1.sql", SQL: "CREATE TABLE prices AS SELECT 6 AS cents"}
+	bad, good := strandline.Migration{Name: "2.sql", SQL: "UPDATE prices SET cents = 60"}, strandline.Migration{Name: "3.sql", SQL: "UPDATE prices SET cents = 600"}
+	before, spoilt := migratedExport(n, first), migratedExport(n, first, bad)
+	must(n.Root.Restore(n.Ctx, before))
+	mended := migratedExport(n, first, good)
+	for _, c := range []struct {
+		file       string
+		had, other strandline.Migration
+	}{{spoilt, bad, good}, {mended, good, bad}} {
+		must(n.Root.Restore(n.Ctx, c.file))
+		n.Is(errOf(n.Root.Migrate(n.Ctx, []strandline.Migration{first, c.other})), strandline.ErrInvalid)
+		n.Is(errOf(n.Root.Migrate(n.Ctx, []strandline.Migration{first, c.had})), nil)
+	}
+}
+
+func TestAMigrationRevokesAgainAfterARestore(t *testing.T) {
+	n := testkit.NewNetwork(t)
+	list := []strandline.Migration{
+		{Name: "1.sql", SQL: "-- strandline: grant insert:old to clerk\nCREATE TABLE old(x); ALTER TABLE old RENAME TO new"},
+		{Name: "2.sql", SQL: "-- strandline: revoke insert:old from clerk"},
+	}
+	between := migratedExport(n, list[0])
+	must(n.Root.Migrate(n.Ctx, list))
+	must(n.Root.Restore(n.Ctx, between))
+	n.Is(errOf(n.Root.Migrate(n.Ctx, list)), nil)
+	n.Shows(n.Root, "PRAGMA user_version", "[[2]]")
+}
+
+func TestAStrandWhoseSchemaSaysMainCanBeRestored(t *testing.T) {
+	n := testkit.NewNetwork(t)
+	file := migratedExport(n, strandline.Migration{Name: "1.sql", SQL: `CREATE TABLE a(x); CREATE VIEW v AS SELECT count(*) FROM main.b;
+		CREATE TRIGGER t AFTER INSERT ON main.a BEGIN INSERT INTO b SELECT x FROM main.a; END; CREATE TABLE b(x); INSERT INTO a VALUES (1)`})
+	must(n.Root.Exec(n.Ctx, "DELETE FROM b"))
+	n.Is(errOf(n.Root.Restore(n.Ctx, file)), nil)
+	must(n.Root.Exec(n.Ctx, "INSERT INTO a VALUES (2)"))
+	n.Shows(n.Root, "SELECT * FROM v", "[[3]]")
+}
+
+func TestAnIdleCreateNeedsNoRightThoughAViewHasTheTablesName(t *testing.T) {
+	n := testkit.NewNetwork(t)
+	must(n.Root.Exec(n.Ctx, "CREATE VIEW old AS SELECT 1"))
+	ada := n.Join("ada", "write")
+	n.Is(errOf(ada.Exec(n.Ctx, "CREATE TABLE IF NOT EXISTS Old(x)")), nil)
+	n.Is(errOf(ada.Exec(n.Ctx, "CREATE VIEW IF NOT EXISTS accounts AS SELECT 1")), nil)
+	n.Is(errOf(ada.Exec(n.Ctx, "CREATE TRIGGER IF NOT EXISTS old AFTER INSERT ON accounts BEGIN SELECT 1; END")), strandline.ErrForbidden)
+}
