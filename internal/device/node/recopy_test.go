@@ -131,3 +131,22 @@ func TestAnOvertakenReplicaNeedsNoRoomForAThirdCopy(t *testing.T) {
 		}
 	})
 }
+
+func TestAReplicaThatHasLostItsManifestIsCopiedIntoItsOwnRoom(t *testing.T) {
+	run(t, 1, 1, func(c *cluster) {
+		voter, phone := c.devices[0], c.devices[1]
+		for range 20 {
+			voter.mustExec("INSERT INTO t VALUES (0, randomblob(1000000))")
+		}
+		phone.awaitFresh(0)
+		time.Sleep(10 * time.Minute) // until the log is trimmed
+		path := "/data/pages/" + phone.strand().ID().String()
+		phone.stop()
+		file, err := phone.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+		c.must(err)
+		_, err = file.WriteAt(make([]byte, 8<<10), 0)
+		c.must(errors.Join(err, file.Close()))
+		phone.startOnDiskOf(36 * megabyte)
+		phone.awaitFresh(0)
+	})
+}

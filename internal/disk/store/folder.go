@@ -19,6 +19,8 @@ func (f folder) path(name string) string { return f.fs.PathJoin(f.dir, name) }
 
 func (f folder) sub(name string) folder { return folder{f.fs, f.path(name)} }
 
+func (f folder) parent() folder { return folder{f.fs, f.fs.PathDir(f.dir)} }
+
 // has reports whether a file exists. An error says neither.
 func (f folder) has(name string) (bool, error) {
 	_, err := f.fs.Stat(f.path(name))
@@ -30,7 +32,7 @@ func (f folder) has(name string) (bool, error) {
 
 // make creates the folder and its missing parents, for their owner alone.
 func (f folder) make() error {
-	parent := folder{f.fs, f.fs.PathDir(f.dir)}
+	parent := f.parent()
 	if _, err := f.fs.Stat(f.dir); !errors.Is(err, fs.ErrNotExist) || parent.dir == f.dir {
 		return err
 	}

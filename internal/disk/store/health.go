@@ -61,7 +61,9 @@ type health struct {
 	complaints rate.Sometimes
 	// stopped is closed once failing writes should give up.
 	stopped chan struct{}
-	unsaved atomic.Int64
+	// lostFolder is told of a write that can never succeed, since its folder has been deleted.
+	lostFolder func(cause error)
+	unsaved    atomic.Int64
 	// unmeasured counts the bytes that copies have written since they last had the space measured.
 	unmeasured atomic.Int64
 
@@ -215,7 +217,9 @@ func (h *health) retry(err error, write func() error) error {
 	_ = h.note(err)
 	// The first repeat comes at once, so that a single failure holds nobody up.
 	for err = write(); err != nil; err = write() {
-		err = h.note(err)
+		if err = h.note(err); h.folder.hasLostPart(err) {
+			h.lostFolder(err)
+		}
 		select {
 		case <-h.stopped:
 			return err

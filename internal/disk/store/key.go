@@ -4,7 +4,9 @@ import (
 	"crypto/ed25519"
 	"crypto/x509"
 	"encoding/pem"
+	"errors"
 	"fmt"
+	"io/fs"
 	"strings"
 
 	"github.com/strandline/strandline/internal/basics/ids"
@@ -88,4 +90,14 @@ func createKey(f folder) (ed25519.PrivateKey, error) {
 		return nil, err
 	}
 	return key, f.rename(keyFile+".new", keyFile)
+}
+
+// hasLostPart reports whether an error comes of a deletion within a data folder. One that has been moved or unmounted
+// as a whole may come back, and nothing must be made in its place.
+func (f folder) hasLostPart(err error) bool {
+	if !errors.Is(err, fs.ErrNotExist) {
+		return false
+	}
+	there, _ := f.has(keyFile)
+	return there
 }

@@ -34,6 +34,8 @@ type keyValues struct {
 	users    int
 	readOnly bool
 	closed   bool
+	// unflushed is how many bytes of its logs a read-only Pebble has replayed.
+	unflushed int64
 }
 
 func openKeyValues(f folder, device ids.Device, o Options) (*keyValues, error) {
@@ -41,6 +43,7 @@ func openKeyValues(f folder, device ids.Device, o Options) (*keyValues, error) {
 	kv.sectors = &sectorFS{FS: f.fs, probes: f}
 	kv.fs = &patientFS{FS: kv.sectors, health: kv.health, vouch: kv.seal.pulse.manifestSynced}
 	kv.nodeLog = newNodeLog(kv)
+	kv.lostFolder = func(cause error) { kv.reportDamage("the data folder", cause) }
 	kv.unused.L, kv.syncs.finished.L = &kv.mu, &kv.syncs.mu
 	if err := checkFormat(f); err != nil {
 		return nil, err
@@ -105,14 +108,9 @@ func (kv *keyValues) open() error {
 // checkRoom fails unless Pebble could flush its logs, which it does when opened for writing.
 // It writes that much to be sure, since a quota doesn't show in the free space.
 func (kv *keyValues) checkRoom() error {
-	if kv.lacks(lastReserve) {
+	size := 64<<10 + kv.unflushed
+	if kv.lacks(lastReserve) || kv.beyond(0) < size {
 		return ErrFull
-	}
-	size := int64(64 << 10)
-	for _, path := range kv.logs() {
-		if info, err := kv.folder.fs.Stat(path); err == nil {
-			size += info.Size()
-		}
 	}
 	return kv.folder.probe(size, true)
 }
@@ -158,7 +156,9 @@ func (kv *keyValues) openAs(readOnly bool) error {
 	if err != nil {
 		return errors.Join(err, db.Close())
 	}
-	kv.db, kv.readOnly = db, readOnly
+	if kv.db, kv.readOnly = db, readOnly; readOnly {
+		kv.unflushed = recordBytes(kv.folder.fs, kv.fs.replayed)
+	}
 	return nil
 }
 

@@ -22,6 +22,8 @@ type patientFS struct {
 	running atomic.Bool
 	// created says that Pebble has made a file since it began to open.
 	created atomic.Bool
+	// replayed lists the write-ahead logs that Pebble read as it last opened. Any others are spent.
+	replayed []string
 	// refused counts the writes that are waiting. Commits stay out of Pebble meanwhile, where they couldn't be cancelled.
 	refused atomic.Int32
 	// failedAt is when a call on a table's file last failed.
@@ -38,6 +40,7 @@ func isTable(name string) bool { return strings.HasSuffix(name, ".sst") }
 func (p *patientFS) open(open func() (*pebble.DB, error)) (*pebble.DB, error) {
 	p.running.Store(false)
 	p.created.Store(false)
+	p.replayed = nil
 	db, err := open()
 	p.running.Store(true)
 	if failed := p.err(); failed != nil {
@@ -90,7 +93,7 @@ func (p *patientFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 
 func (p *patientFS) ReuseForWrite(old, name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	return p.create(name, func() (vfs.File, error) {
-		if _, err := p.Stat(old); err != nil {
+		if info, err := p.Stat(old); err != nil || info.Size() > maxReusedWAL && p.FS.Remove(old) == nil {
 			return p.FS.Create(name, category)
 		}
 		return p.FS.ReuseForWrite(old, name, category)
@@ -167,6 +170,9 @@ func (p *patientFS) OpenDir(name string) (vfs.File, error) {
 }
 
 func (p *patientFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	if isWAL(name) && !p.running.Load() {
+		p.replayed = append(p.replayed, name)
+	}
 	file, err := p.FS.Open(name, options...)
 	if !isTable(name) {
 		return file, err

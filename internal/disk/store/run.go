@@ -28,7 +28,7 @@ func (s *Snapshot) ReadRun(first uint32, dst []pages.Page) (count int) {
 		return 0
 	}
 	// Whatever could not be read fails its hash, as does a slot that has been reused since the view was swapped.
-	_ = v.table.file.use(func(file vfs.File) error {
+	_ = v.table.file.use(toRead, func(file vfs.File) error {
 		_, err := file.ReadAt(unsafe.Slice(&dst[0][0], count*pages.Size), offset(slot)) //nolint:gosec // pages are arrays of bytes
 		return err
 	})

@@ -119,26 +119,21 @@ func (f *sectorFile) hasBadSector(offset int64, length int) bool {
 	if err != nil {
 		return false
 	}
-	sector := make([]byte, sectorSize)
-	// A file of one sector has no other to compare it with, so the key stands in for that.
-	const elsewhere = -1
-	fails := func(at int64) bool {
-		if at == elsewhere {
-			key, err := f.fs.probes.read(keyFile)
-			return err != nil || key == nil
+	scratch, sectors := make([]byte, sectorSize), (info.Size()+sectorSize-1)/sectorSize
+	fails := func(sector int64) bool {
+		if sector == elsewhere {
+			return keyFails(f.fs.probes)
 		}
-		_, err := f.File.ReadAt(sector, at)
+		_, err := f.File.ReadAt(scratch, sector*sectorSize)
 		return err != nil && !errors.Is(err, io.EOF)
 	}
-	for at := offset / sectorSize * sectorSize; at < min(offset+int64(length), info.Size()); at += sectorSize {
+	// No peer has these files, so only a short one is given up as a whole.
+	const shortFile = 8
+	for at := offset / sectorSize; at*sectorSize < min(offset+int64(length), info.Size()); at++ {
 		if fails(at) {
-			last := (info.Size() - 1) / sectorSize * sectorSize
-			other, spare := int64(0), last
-			if last == 0 {
-				other, spare = elsewhere, elsewhere
-			}
-			return (at != other && !fails(other) || at != spare && !fails(spare)) &&
-				f.fs.isBad(f.name, func() bool { return fails(at) }, func() bool { return failsAlone(fails, at, other, spare) })
+			other := soundSector(fails, at, sectors)
+			return (other != elsewhere || sectors <= shortFile && !fails(other)) &&
+				f.fs.isBad(f.name, func() bool { return fails(at) }, func() bool { return failsAlone(fails, at, other) })
 		}
 	}
 	return false

@@ -44,6 +44,8 @@ type slotFile struct {
 	mu     sync.RWMutex // held for reading while file is in use
 	file   vfs.File
 	closed bool
+	// readOnly says that the file could be opened only for reading.
+	readOnly bool
 
 	// These belong to the strand's one writer.
 	busy     bitmap // slots that can't be written; nil until it has been worked out
@@ -52,12 +54,17 @@ type slotFile struct {
 	unsynced int
 }
 
+// access is what an operation needs of the file.
+type access bool
+
+const toRead, toWrite access = false, true
+
 // use runs an operation on the open file.
-func (f *slotFile) use(operation func(vfs.File) error) error {
+func (f *slotFile) use(need access, operation func(vfs.File) error) error {
 	f.mu.RLock()
-	for f.file == nil {
+	for !f.isOpen(need) {
 		f.mu.RUnlock()
-		if err := f.open(); err != nil {
+		if err := f.open(need); err != nil {
 			return err
 		}
 		f.mu.RLock()
@@ -66,20 +73,36 @@ func (f *slotFile) use(operation func(vfs.File) error) error {
 	return operation(f.file)
 }
 
-func (f *slotFile) open() error {
+func (f *slotFile) isOpen(need access) bool { return f.file != nil && (need == toRead || !f.readOnly) }
+
+func (f *slotFile) open(need access) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.closed {
 		return ErrClosed
 	}
-	if f.file != nil {
+	if f.isOpen(need) {
 		return nil
 	}
-	file, err := f.folder.fs.OpenReadWrite(f.folder.path(f.name), vfs.WriteCategoryUnspecified)
-	if err == nil {
-		f.file = file
+	path := f.folder.path(f.name)
+	file, err := f.folder.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if f.folder.parent().hasLostPart(err) && f.folder.make() == nil { // the new file is empty, so its pages read as damaged
+		file, err = f.folder.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	}
-	return err
+	readOnly := err != nil
+	if readOnly && need == toRead && MayPass(err) { // as when the kernel has made the disk read-only
+		if readable, refusal := f.folder.fs.Open(path); refusal == nil {
+			file, err = readable, nil
+		}
+	}
+	if err != nil {
+		return err
+	}
+	if f.file != nil {
+		_ = f.file.Close() // nothing was written
+	}
+	f.file, f.readOnly = file, readOnly
+	return nil
 }
 
 // release closes the descriptor, and for good if final.
@@ -108,7 +131,7 @@ func (f *slotFile) readSlot(slot uint32, dst *pages.Page) error {
 }
 
 func (f *slotFile) readAt(slot uint32, dst *pages.Page) error {
-	return f.use(func(file vfs.File) error {
+	return f.use(toRead, func(file vfs.File) error {
 		if f.reads != nil {
 			defer f.reads.note(time.Now())
 		}
@@ -135,7 +158,7 @@ func (f *slotFile) read(at pointer, dst *pages.Page) error {
 
 func (f *slotFile) write(slot uint32, data []byte) error {
 	f.written = true
-	err := f.use(func(file vfs.File) error {
+	err := f.use(toWrite, func(file vfs.File) error {
 		_, err := file.WriteAt(data, offset(slot))
 		return err
 	})
@@ -147,7 +170,7 @@ func (f *slotFile) write(slot uint32, data []byte) error {
 
 func (f *slotFile) sync() error {
 	f.unsynced = 0
-	return f.use(vfs.File.SyncData)
+	return f.use(toWrite, vfs.File.SyncData)
 }
 
 // allocate takes the lowest free slot, which keeps the file short.
@@ -159,7 +182,7 @@ func (f *slotFile) allocate() uint32 {
 
 // punchFree turns the free slots into holes, unless the file takes up no more than keep slots beyond the busy ones.
 func (f *slotFile) punchFree(keep int) error {
-	return f.use(func(file vfs.File) error {
+	return f.use(toWrite, func(file vfs.File) error {
 		info, err := file.Stat()
 		if err != nil || allocated(info) <= offset(uint32(f.busy.count()+keep)) {
 			return err

@@ -166,7 +166,8 @@ func (s *Store) DropPages(strand ids.Strand) error {
 		defer s.measureSoon()
 		return s.folder.sub(pagesFolder).remove(strand.String())
 	}
-	err = errors.Join(p.close(), s.folder.sub(pagesFolder).remove(strand.String()))
+	// The strand's writer may be waiting for the very room that this makes. Its next use of the file fails.
+	err = errors.Join(p.file.release(true), s.folder.sub(pagesFolder).remove(strand.String()))
 	s.measureSoon()
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -1,14 +1,15 @@
 package store
 
 import (
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/strandline/strandline/internal/disk/pages"
 )
 
-// badSectorAfter is how long a slot must stay unreadable to count as lost.
-const badSectorAfter = 5 * time.Second
+// badSectorAfter is how long a slot must stay unreadable to count as lost, and badFileAfter how long all of a file must.
+const badSectorAfter, badFileAfter = 5 * time.Second, time.Minute
 
 // unreadable tells a bad sector, which must be repaired from a peer, from a disk that has dropped out for a while,
 // which has lost nothing. Both give EIO. The zero value is ready.
@@ -22,12 +23,32 @@ type failedRead struct {
 	at   time.Time
 }
 
-// failsAlone reports whether one place of a file fails time after time, while one of two others is read in between.
+// elsewhere stands for a sector of the device's key, with which a file is compared if none of its own can be read.
+const elsewhere = -1
+
+func keyFails(data folder) bool {
+	key, err := data.read(keyFile)
+	return err != nil || key == nil
+}
+
+// soundSector returns one of a file's sectors that can be read, or else elsewhere. Neighbours tend to fail together,
+// and each failure may take seconds, so it tries a few that are far apart.
+func soundSector(fails func(sector int64) bool, suspect, sectors int64) int64 {
+	last := max(sectors-1, 0)
+	for _, sector := range slices.Compact([]int64{0, last / 4, last / 2, last - last/4, last}) {
+		if sector != suspect && !fails(sector) {
+			return sector
+		}
+	}
+	return elsewhere
+}
+
+// failsAlone reports whether one sector fails time after time, while another is read in between.
 // A disk that fails some of its reads at random would do that a few times by chance.
-func failsAlone[Place any](fails func(Place) bool, suspect, other, spare Place) bool {
+func failsAlone(fails func(sector int64) bool, suspect, other int64) bool {
 	const trials = 16
 	for range trials {
-		if !fails(suspect) || fails(other) && fails(spare) {
+		if !fails(suspect) || fails(other) {
 			return false
 		}
 	}
@@ -50,11 +71,20 @@ func (u *unreadable) isBadSector(f *slotFile, slot uint32) bool {
 		u.first[f.name] = failedRead{slot, time.Now()}
 		return false
 	}
-	fails := func(slot uint32) bool { return f.readAt(slot, &scratch) != nil }
-	if time.Since(first.at) < badSectorAfter || !failsAlone(fails, slot, 0, 1) {
+	lasted := time.Since(first.at)
+	info, err := f.stat()
+	if lasted < badSectorAfter || err != nil {
 		return false
 	}
-	return failsOnASoundDisk(f.folder, f.name+".probe", func() bool { return fails(slot) })
+	fails := func(slot int64) bool {
+		if slot == elsewhere {
+			return keyFails(f.folder.parent())
+		}
+		return f.readAt(uint32(slot), &scratch) != nil
+	}
+	other := soundSector(fails, int64(slot), info.Size()/pages.Size)
+	return (other != elsewhere || lasted >= badFileAfter) && failsAlone(fails, int64(slot), other) &&
+		failsOnASoundDisk(f.folder, f.name+".probe", func() bool { return fails(int64(slot)) })
 }
 
 // failsOnASoundDisk reports whether the disk takes a write, and a read then still fails. What can be read may come from

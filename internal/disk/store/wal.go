@@ -1,6 +1,16 @@
 package store
 
-import "github.com/cockroachdb/pebble/v2/vfs"
+import (
+	"io"
+	"strconv"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/record"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// maxReusedWAL keeps a log that has held one large batch from taking that much disk for good.
+const maxReusedWAL = 8 << 20
 
 // A write-ahead log is lengthened by a quarter at a time, within these bounds. The least suits a phone.
 const minWALGrowth, maxWALGrowth = 16 << 10, 256 << 10
@@ -38,4 +48,23 @@ func (f *walFile) SyncData() error {
 		f.size = padWithZeros(f.File, end)
 	}
 	return f.logFile.SyncData()
+}
+
+// recordBytes returns the size of the records that can be read from some write-ahead logs. The file of one that has been
+// reused may be far larger.
+func recordBytes(fs vfs.FS, paths []string) (size int64) {
+	for _, path := range paths {
+		file, err := fs.Open(path)
+		if err != nil {
+			continue
+		}
+		number, _ := strconv.ParseUint(strings.TrimSuffix(fs.PathBase(path), ".log"), 10, 64) // Pebble has parsed it
+		log := openLog(record.NewReader, file, number)
+		for r, err := log.Next(); err == nil; r, err = log.Next() {
+			n, _ := io.Copy(io.Discard, r) // the next record then fails too
+			size += n
+		}
+		_ = file.Close() // nothing was written
+	}
+	return size
 }

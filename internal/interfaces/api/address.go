@@ -21,9 +21,12 @@ const spareFile = ".api.spare"
 func announceAddress(dir, url string, logger *slog.Logger) (withdraw func()) {
 	path, spare := filepath.Join(dir, jsonapi.AddressFile), filepath.Join(dir, spareFile)
 	trying := task.NewScope()
+	link := filepath.Join(dir, jsonapi.AddressLink)
+	_ = os.Remove(link) // which a crash has left
 	if err := writeAddress(path, spare, url); err != nil {
-		logger.Warn("commands won't find this node through its data folder until that can be written", "url", url, "error", err)
+		logger.Warn(jsonapi.AddressFile+" will be written once the disk takes it", "url", url, "error", errors.Join(err, os.Symlink(url, link)))
 		trying.Go(func() {
+			defer os.Remove(link)
 			for task.Sleep(trying.Context(), time.Second) && writeAddress(path, spare, url) != nil {
 			}
 		})
@@ -37,6 +40,7 @@ func announceAddress(dir, url string, logger *slog.Logger) (withdraw func()) {
 
 // WithdrawAddress keeps commands from finding any node through a folder.
 func WithdrawAddress(dir string) {
+	_ = os.Remove(filepath.Join(dir, jsonapi.AddressLink)) // there is seldom one
 	if path := filepath.Join(dir, jsonapi.AddressFile); os.Rename(path, filepath.Join(dir, spareFile)) != nil {
 		_ = os.Remove(path) // a file left behind only costs clients a refused connection
 	}
@@ -45,6 +49,9 @@ func WithdrawAddress(dir string) {
 // writeAddress overwrites the last run's file, so that it needs no room. It is not synced: it is of no use after a restart.
 func writeAddress(path, spare, url string) error {
 	_ = os.Rename(path, spare) // which a crash has left. Commands must not read it half written
+	if last, _ := os.ReadFile(spare); string(last) == url+"\n" {
+		return os.Rename(spare, path) // a file system that copies on write would need room even to overwrite it
+	}
 	file, err := os.OpenFile(spare, os.O_WRONLY, 0)
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) {
 		return secretfile.Write(path, url)

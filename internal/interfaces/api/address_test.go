@@ -1,6 +1,7 @@
 package api
 
 import (
+	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/interfaces/api/jsonapi"
+	"github.com/strandline/strandline/internal/interfaces/api/client"
 	"github.com/strandline/strandline/internal/lab/bubble"
 )
 
@@ -50,4 +52,33 @@ func TestAnAddressThatCouldNotBeWrittenIsWrittenLater(t *testing.T) {
 		time.Sleep(2 * time.Second)
 		wantAddress(t, dir, "http://127.0.0.1:80\n")
 	})
+}
+
+func TestAnUnchangedAddressIsNotWrittenAgain(t *testing.T) {
+	const url = "http://127.0.0.1:80"
+	dir, logger, written := t.TempDir(), slog.New(slog.DiscardHandler), time.Unix(1e9, 0)
+	announceAddress(dir, url, logger)()
+	if err := os.Chtimes(filepath.Join(dir, spareFile), written, written); err != nil {
+		t.Fatal(err)
+	}
+	defer announceAddress(dir, url, logger)()
+	if !wantAddress(t, dir, url+"\n").ModTime().Equal(written) {
+		t.Error("it was written again")
+	}
+}
+
+func TestCommandsFindANodeThatCannotWriteItsAddress(t *testing.T) {
+	dir := t.TempDir()
+	// A folder can't be written as a file.
+	if err := errors.Join(os.Mkdir(filepath.Join(dir, spareFile), 0o700), os.WriteFile(filepath.Join(dir, jsonapi.TokenFile), nil, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	withdraw := announceAddress(dir, "http://127.0.0.1:80", slog.New(slog.DiscardHandler))
+	if _, err := client.Open(dir); err != nil {
+		t.Error(err)
+	}
+	withdraw()
+	if _, err := client.Open(dir); !errors.Is(err, client.ErrNoNode) {
+		t.Error("once the node has stopped:", err)
+	}
 }

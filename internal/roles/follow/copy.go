@@ -269,7 +269,12 @@ func (c *Copier) donors() []ids.Device {
 
 // reserveCopy refuses a copy that could never be finished, and would only fill the disk.
 func (c *Copier) reserveCopy(bytes, used int64) error {
-	room := int64(c.Replica.Pages().Extent())*pages.Size + c.Device.Disk.SpareForCopy()
+	disk := c.Device.Disk
+	if used > disk.SpareForCopy() {
+		c.Replica.Pages().Shrink() // damage may have left most of the file unused
+	}
+	// Slots that can't be given back are used again.
+	room := max(int64(c.Replica.Pages().Extent())*pages.Size, disk.PageFileBytes(c.ID)) + disk.SpareForCopy()
 	if used > room && used > store.SmallStrand {
 		if bytes <= c.Device.Quota.Room(c.ID) {
 			c.Device.Quota.LacksDisk()

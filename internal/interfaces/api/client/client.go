@@ -69,6 +69,9 @@ var streaming = &http.Transport{DialContext: dial, DisableKeepAlives: true, Disa
 // Open finds the node that uses a data folder.
 func Open(dir string) (*Client, error) {
 	address, err := os.ReadFile(filepath.Join(dir, jsonapi.AddressFile))
+	if link, unlinked := os.Readlink(filepath.Join(dir, jsonapi.AddressLink)); err != nil && unlinked == nil {
+		address, err = []byte(filepath.ToSlash(link)), nil
+	}
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%w in %s", ErrNoNode, dir)
 	} else if err != nil {

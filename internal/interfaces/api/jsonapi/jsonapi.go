@@ -15,6 +15,8 @@ const (
 	TokenFile = "api.token"
 	// AddressFile holds the API's URL while the node runs.
 	AddressFile = "api.address"
+	// AddressLink stands in for it on a full disk. It is a symbolic link whose text is the URL, which takes no block.
+	AddressLink = ".api.link"
 )
 
 // TimeoutHeader says for how many milliseconds the client will wait. Work that can't start by then is dropped.

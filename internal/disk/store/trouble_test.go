@@ -1,0 +1,196 @@
+package store
+
+import (
+	"errors"
+	"math/rand/v2"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/strandline/strandline/internal/disk/pages"
+	"github.com/strandline/strandline/internal/lab/bubble"
+)
+
+// shortDisk says that so many bytes are free.
+type shortDisk struct {
+	vfs.FS
+	free uint64
+}
+
+func (d shortDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{TotalBytes: 2 * d.free, AvailBytes: d.free}, nil
+}
+
+func TestSpentLogsNeedNoRoomAtAStartAndALargeOneIsNotKept(t *testing.T) {
+	const free = 4 << 20
+	disk := &faultyDisk{MemFS: vfs.NewCrashableMem()}
+	s := open(t, "data", Options{FS: disk.MemFS})
+	spendLog := func(bytes int) { ok(t, errors.Join(put(s, "k", strings.Repeat("x", bytes)), s.db.Flush())) }
+	spendLog(maxReusedWAL + 1)
+	disk = &faultyDisk{MemFS: disk.CrashClone(vfs.CrashCloneCfg{})}
+	disk.set(func(op errorfs.Op) error {
+		if info, err := disk.Stat(op.Path); op.Kind == errorfs.OpFileWrite && err == nil && info.Size() > free {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	if err := open(t, "data", Options{FS: shortDisk{disk.fs(), free}}).Writable(); err != nil {
+		t.Error("after a restart:", err)
+	}
+
+	for range 10 {
+		spendLog(1)
+	}
+	for _, path := range s.logs() {
+		if info, err := s.folder.fs.Stat(path); err == nil && info.Size() > maxReusedWAL {
+			t.Error(path, "still takes", info.Size())
+		}
+	}
+}
+
+func TestAStartWaitsForRoomToFlushWhatItHasReplayed(t *testing.T) {
+	s := open(t, "data", Options{FS: shortDisk{diskWithRecords(t, false), 200 << 10}})
+	if err := s.Writable(); !errors.Is(err, ErrFull) || countKeys(t, s) != scratchedKeys {
+		t.Error("it has", countKeys(t, s), "keys, and says", err)
+	}
+}
+
+// savedStrand returns a strand that is at rest, and what it holds.
+func savedStrand(t *testing.T, fs vfs.FS) (*Store, *Pages, model) {
+	t.Helper()
+	s, p := openStrand(t, fs)
+	m := model{}.advance(p, rand.New(rand.NewPCG(1, 1)), 20, 40)
+	checkpoint(t, p)
+	p.Rest()
+	return s, p, m
+}
+
+func (m model) edited(p *Pages) model { return m.advance(p, rand.New(rand.NewPCG(2, 2)), 20, 1) }
+
+func TestPagesAreDroppedWhileTheirCheckpointWaitsForRoom(t *testing.T) {
+	disk := &faultyDisk{MemFS: vfs.NewMem()}
+	s, p, m := savedStrand(t, disk.fs())
+	m.edited(p)
+	disk.set(noSpace)
+	addTo(logOf(t, s, 1), 100)
+	saved, dropped := make(chan error, 1), make(chan error, 1)
+	go func() { _, err := p.Checkpoint(); saved <- err }()
+	for !s.Exhausted() {
+		time.Sleep(time.Millisecond)
+	}
+	go func() { dropped <- s.MakeRoom(strand, 1<<30) }()
+	select {
+	case err := <-dropped:
+		ok(t, err)
+	case <-time.After(30 * time.Second):
+		t.Error("making room waits for room")
+	}
+	disk.set(nil)
+	if err := <-saved; !errors.Is(err, ErrClosed) || s.PageFileBytes(strand) > 0 {
+		t.Error("the checkpoint gave", err, "and the file takes", s.PageFileBytes(strand))
+	}
+}
+
+// protectedDisk opens no file for writing while it is read-only.
+type protectedDisk struct {
+	vfs.FS
+	readOnly bool
+}
+
+func (d *protectedDisk) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	if d.readOnly {
+		return nil, syscall.EROFS
+	}
+	return d.FS.OpenReadWrite(name, category, options...)
+}
+
+func TestPagesAreReadFromAReadOnlyDiskAndSavedOnceItTakesWrites(t *testing.T) {
+	disk := &protectedDisk{FS: vfs.NewMem()}
+	_, p, m := savedStrand(t, disk)
+	disk.readOnly = true
+	ok(t, m.compareHead(p))
+	m = m.edited(p)
+	if _, err := p.Checkpoint(); !errors.Is(err, syscall.EROFS) {
+		t.Error("a checkpoint gave", err)
+	}
+	disk.readOnly = false
+	checkpoint(t, p)
+	ok(t, m.compareHead(p))
+}
+
+func TestPagesWhoseFolderWasDeletedAreDamaged(t *testing.T) {
+	fs := vfs.NewMem()
+	_, p, m := savedStrand(t, fs)
+	ok(t, fs.Rename("data", "away"))
+	if err := m.compareHead(p); err == nil || errors.Is(err, ErrDamaged) {
+		t.Error("with the whole data folder away:", err)
+	}
+	ok(t, fs.Rename("away", "data"))
+	ok(t, m.compareHead(p))
+	p.Rest()
+	ok(t, fs.RemoveAll("data/"+pagesFolder))
+	if err := m.compareHead(p); !errors.Is(err, ErrDamaged) {
+		t.Error("a read gave", err)
+	}
+}
+
+func TestALogWhoseFolderWasDeletedIsDamaged(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		fs, id := loggedDisk(t)
+		s := open(t, "data", Options{FS: fs})
+		ok(t, fs.RemoveAll("data/"+logFolder))
+		addTo(logOf(t, s, 1), 100)
+		s.FlushLog()
+		select {
+		case <-s.Damaged():
+		case <-time.After(time.Minute):
+			t.Fatal("the store waits for the folder")
+		}
+		_ = s.Close() // its last write has failed
+		if s = open(t, "data", Options{FS: fs}); s.DiskID() == id {
+			t.Error("the disk has kept its id")
+		}
+		addTo(logOf(t, s, 1), 100)
+		ok(t, s.Sync())
+	})
+}
+
+func TestAPageFileWhoseRootsCannotBeReadStartsEmptyInTime(t *testing.T) {
+	for badBytes, wait := range map[int64]time.Duration{rootSlots * pages.Size: 5 * time.Second, 1 << 30: time.Minute} {
+		bubble.Test(t, func(t *testing.T) {
+			disk := &faultyDisk{MemFS: vfs.NewMem()}
+			s, _, _ := savedStrand(t, disk.fs())
+			ok(t, s.Close())
+			disk.set(func(op errorfs.Op) error {
+				if op.Kind == errorfs.OpFileReadAt && strings.Contains(op.Path, pagesFolder) && op.Offset < badBytes {
+					return syscall.EIO
+				}
+				return nil
+			})
+			s = open(t, "data", Options{FS: disk.fs()})
+			for began := time.Now(); time.Since(began) < wait; time.Sleep(time.Second) {
+				if _, err := s.Pages(strand); !errors.Is(err, syscall.EIO) {
+					t.Fatal("after", time.Since(began), "it gave", err)
+				}
+			}
+			if p, err := s.Pages(strand); err != nil || p.Count() != 0 {
+				t.Error("with", badBytes, "bad bytes it gave", err)
+			}
+		})
+	}
+}
+
+func TestAShortTableThatCannotBeReadAtAllIsDamaged(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		fs := vfs.NewMem()
+		s := open(t, "data", Options{FS: fs})
+		ok(t, errors.Join(put(s, "k", randomText(6000)), s.db.Flush(), s.Close()))
+		if !open(t, "data", Options{FS: &scratchedFS{FS: fs, suffix: ".sst", to: 1 << 20}}).Rebuilt() {
+			t.Error("it was not rebuilt")
+		}
+	})
+}
