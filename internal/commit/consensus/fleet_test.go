@@ -153,7 +153,7 @@ func (v *fleetVoter) Lead(t Tenure)            { v.tenure.Store(&t) }
 func (v *fleetVoter) Yield()                   { v.tenure.Store(nil) }
 func (*fleetVoter) Lonely()                    {}
 func (*fleetVoter) Halt(_ Trouble, err error)  { panic(err) }
-func (*fleetVoter) Takes([]*raftpb.Entry) bool { return true }
+func (*fleetVoter) Takes([]*raftpb.Entry, uint64) bool { return true }
 func (*fleetVoter) DiskFull() bool             { return false }
 func (*fleetVoter) Cramped(ids.Device) bool    { return false }
 func (*fleetVoter) Fit() bool                  { return true }

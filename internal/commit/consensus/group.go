@@ -67,7 +67,8 @@ type Host interface {
 	// DiskFull reports whether new entries must be refused.
 	DiskFull() bool
 	// Takes reports whether this member has room for a leader's entries.
-	Takes([]*raftpb.Entry) bool
+	// The leader has committed up to an index.
+	Takes(entries []*raftpb.Entry, commit uint64) bool
 	// Cramped reports whether the strand has filled the room that a member has for it. Such a member would lead badly.
 	Cramped(ids.Device) bool
 	// Fit reports whether this member could serve the strand, if it took the lead from a slower one.

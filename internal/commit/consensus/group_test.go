@@ -206,7 +206,7 @@ func (m *member) Apply([]*raftpb.Entry) (*wire.Config, error) { return m.config,
 func (*member) Lead(Tenure)                {}
 func (*member) Yield()                     {}
 func (*member) Lonely()                    {}
-func (*member) Takes([]*raftpb.Entry) bool { return true }
+func (*member) Takes([]*raftpb.Entry, uint64) bool { return true }
 func (*member) DiskFull() bool             { return false }
 func (*member) Cramped(ids.Device) bool    { return false }
 func (*member) Fit() bool                  { return true }

@@ -101,7 +101,7 @@ func (g *Group) screen(m rpc, entries []*raftpb.Entry) (heard bool) {
 		g.stepDown() // a voter that was rolled back has voted twice
 	case g.belowFloor(m), g.isLeaversVote(m):
 	case m.kind == raftpb.MsgPreVote && g.vetoes(m), m.kind == raftpb.MsgPreVoteResp && g.yielded && !m.reject:
-	case len(entries) > 0 && (len(g.unsynced) > maxUnsynced || g.Log.Backlogged() || g.holdsStill(m) || !g.Host.Takes(entries)):
+	case len(entries) > 0 && (len(g.unsynced) > maxUnsynced || g.Log.Backlogged() || g.holdsStill(m) || !g.Host.Takes(entries, m.commit)):
 		return true // the leader sends them again when it next calls
 	case m.kind == raftpb.MsgVoteResp && m.term == g.term:
 		// A candidate that led on the others' votes alone, before its own term was durable, could crash, win that term again,

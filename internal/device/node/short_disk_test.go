@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/device/node"
 	"github.com/strandline/strandline/internal/sql/caps"
@@ -285,4 +286,49 @@ func (d *device) tryInvite() error {
 	public, _, err := ed25519.GenerateKey(nil)
 	d.must(err)
 	return d.op(roster.Invite(roster.Offer{Key: public, Kind: roster.NewMember, Caps: caps.MustParse("read"), Lifetime: time.Hour}))
+}
+
+func TestAWriteCommitsThoughTheIdleLeadersDiskHasFilled(t *testing.T) {
+	run(t, 3, 1, func(c *cluster) {
+		member, disks := c.devices[3], map[*device]*atomic.Uint64{}
+		for _, voter := range c.devices[:3] {
+			disks[voter] = voter.startWithFree(900 * megabyte)
+		}
+		c.eventually("a commit", func() bool { _, err := member.exec(increment); return err == nil })
+		for _, idle := range []time.Duration{time.Second, 30 * time.Second, time.Hour} {
+			free := disks[c.leader()]
+			free.Store(40 * megabyte)
+			time.Sleep(idle)
+			member.mustExec(increment)
+			free.Store(900 * megabyte)
+			time.Sleep(time.Minute)
+			member.mustExec(increment)
+			time.Sleep(time.Second)
+		}
+	})
+}
+
+func TestAVoterThatIsBehindWaitsItsTurnAtAShortDisk(t *testing.T) {
+	run(t, 3, 0, func(c *cluster) {
+		admin, late := c.devices[0], c.devices[2]
+		admin.mustExec(grow(9 * megabyte)) // so that the log is kept
+		time.Sleep(time.Minute)
+		late.startWithFree(90 * megabyte)
+		late.stop()
+		for range 12 {
+			c.eventually("a commit", func() bool { _, err := admin.exec("INSERT INTO t VALUES (0, randomblob(500000))"); return err == nil })
+		}
+		late.start()
+		other, err := late.node.Disk().Pages(ids.Strand{1})
+		c.must(err)
+		isCurrent := func() bool { return late.strand().Status().Position >= admin.strand().Status().Position }
+		for range 60 {
+			other.Borrow(0, 20*megabyte)
+			admin.mustExec(increment)
+			if time.Sleep(time.Second); isCurrent() {
+				c.Fatal("it took the room that was lent to another strand")
+			}
+		}
+		c.eventually("its turn, with no further write", isCurrent)
+	})
 }

@@ -150,6 +150,17 @@ func (g *Staging) Discard() error {
 	})
 }
 
+// GiveBackStaged forgets everything staged, and returns the disk that this has freed.
+func (p *Pages) GiveBackStaged() int64 {
+	before := p.Allocated()
+	_ = (&Staging{p}).Discard() // if it fails, the pages stay
+	p.Shrink()
+	return before - p.Allocated()
+}
+
+// RoomToStage returns how many more bytes may be staged for a strand of a size.
+func (p *Pages) RoomToStage(strandBytes int64) int64 { return p.store.beyond(reserveFor(strandBytes)) }
+
 // Install makes the first count staged pages the head, atomically and durably, and empties the staging area.
 // It fails with [ErrWrongChecksum] unless the hashes that the pages were written with sum to m.Checksum.
 // It syncs the key-value space first.

@@ -52,6 +52,7 @@ type Store struct {
 	complete   atomic.Bool
 	unreadable unreadable
 	reads      readTimes
+	loans      loans
 
 	mu      sync.Mutex
 	strands map[ids.Strand]*Pages // nil once closed

@@ -102,6 +102,7 @@ func (o *Options) complete() {
 // Nobody else may advance p meanwhile.
 func Fetch(ctx context.Context, p *store.Pages, o Options) (store.Mark, error) {
 	f := newFetch(p, o)
+	defer p.Repay()
 	problem := errNoDonor
 	for {
 		if f.Await != nil {
@@ -121,6 +122,7 @@ func Fetch(ctx context.Context, p *store.Pages, o Options) (store.Mark, error) {
 		case !errors.Is(err, errNoDonor):
 			problem = err
 		}
+		f.noteRoom(err)
 		f.meter.waiting(f.remaining, problem, f.noRoom)
 		f.pause(ctx, err)
 	}
@@ -137,6 +139,7 @@ func newFetch(p *store.Pages, o Options) *fetch {
 // fetch is what outlasts an attempt.
 type fetch struct {
 	Options
+	room
 	pages     *store.Pages
 	staging   staging
 	meter     meter
@@ -161,6 +164,9 @@ type fetch struct {
 // attempt catches up with one storage member.
 func (f *fetch) attempt(ctx context.Context) (err error) {
 	f.fruitful = false
+	if f.refused > 0 && f.borrow(f.refused) != nil { // no donor need hold a state meanwhile
+		return errNoTurn
+	}
 	donors := f.whomToAsk()
 	if len(donors) == 0 {
 		return errNoDonor
@@ -201,11 +207,14 @@ func (f *fetch) attempt(ctx context.Context) (err error) {
 
 // take acts on an offer.
 func (f *fetch) take(ctx context.Context, anchor ids.Device, offer *catchuppb.Offer) error {
-	if f.Reserve != nil {
-		count := int64(offer.GetCount())
-		if f.noRoom = f.Reserve(count*pages.Size, (count-int64(offer.GetFree()))*pages.Size); f.noRoom != nil {
+	count := int64(offer.GetCount())
+	if f.strandBytes = (count - int64(offer.GetFree())) * pages.Size; f.Reserve != nil {
+		if f.noRoom = f.Reserve(count*pages.Size, f.strandBytes); f.noRoom != nil {
 			return &donorError{donor: anchor, err: f.noRoom} // so that it is asked less and less often
 		}
+	}
+	if err := f.checkRoom(anchor); err != nil {
+		return err
 	}
 	if !proto.Equal(offer.GetState(), f.unfinishedState()) {
 		f.unfinished, f.offered = nil, time.Now()

@@ -86,6 +86,8 @@ func (m *meter) progress(remaining int) Progress {
 		Done:      uint64(m.done) * pages.Size,
 		Total:     uint64(m.done+remaining) * pages.Size,
 		FromPeers: uint64(m.fromPeers) * pages.Size,
-		Full:      m.full && m.done == m.doneWhenFull,
+		Full:      m.isFull(),
 	}
 }
+
+func (m *meter) isFull() bool { return m.full && m.done == m.doneWhenFull }

@@ -10,6 +10,7 @@ import (
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/disk/pages"
+	"github.com/strandline/strandline/internal/disk/store"
 	"github.com/strandline/strandline/internal/replication/catchup/catchuppb"
 )
 
@@ -127,6 +128,9 @@ func (r *replay) run(ctx context.Context) error {
 	for !r.ended && r.applied() > 0 {
 		now, rest := time.Now(), max(r.size, r.received)-r.received
 		r.remaining = logWeight(rest)
+		if err := r.borrow(store.LogCost(int64(min(rest, maxOfferedPages*pages.Size)))); err != nil {
+			return err
+		}
 		r.meter.moving(int(rest/pages.Size)+1, now)
 		for r.anchor.hasRoom() && r.asked-r.received < maxAhead {
 			r.ask(ctx)

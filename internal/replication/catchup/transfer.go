@@ -7,6 +7,7 @@ import (
 
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/timing"
+	"github.com/strandline/strandline/internal/disk/pages"
 	"github.com/strandline/strandline/internal/replication/catchup/catchuppb"
 )
 
@@ -77,6 +78,9 @@ func (t *transfer) run(ctx context.Context) error {
 	for t.pending > 0 || t.survey.hasMore() || len(t.wanted)+len(t.peersLack) > 0 {
 		now := time.Now()
 		t.remaining = t.unasked() + t.getting
+		if err := t.borrow(int64(t.remaining) * pages.Size); err != nil {
+			return err
+		}
 		t.meter.moving(max(1, t.remaining), now)
 		t.choosePeer(now)
 		t.judgePeers(now)

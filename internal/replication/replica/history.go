@@ -240,6 +240,9 @@ func (r *Replica) Replaced() error {
 	if err != nil {
 		r.withdraw(err) // its state describes the old pages, and nothing may be applied to the new ones under it
 	}
+	if r.pages.Allocated() > r.UsedBytes()+minLogBytes {
+		r.touch() // so that the upkeep gives the old pages' disk back, even if nothing uses the new ones
+	}
 	return err
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/disk/pages"
+	"github.com/strandline/strandline/internal/disk/store"
 	"github.com/strandline/strandline/internal/sql/engine"
 )
 
@@ -22,6 +23,8 @@ type room struct {
 	transientBytes atomic.Int64
 	// refusal is the last of entries for which the disk had no room.
 	refusal atomic.Pointer[refusal]
+	// backlogBytes counts the entries that were committed before they arrived, since the last that was not.
+	backlogBytes atomic.Int64
 }
 
 type refusal struct {
@@ -78,6 +81,29 @@ func (r *Replica) Takes(entries []*raftpb.Entry) bool {
 	}
 	r.refusal.Store(nil)
 	return r.Quota.Takes(r.Strand, next)
+}
+
+// HasTurn reports whether a voter may take entries, which may have been committed without it. If a short disk is lent
+// to other strands that are catching up, it must wait its turn as a copy does. No commit waits for such entries.
+func (r *Replica) HasTurn(entries []*raftpb.Entry, committed bool) bool {
+	if !committed {
+		if r.backlogBytes.Swap(0) > minLogBytes {
+			r.pages.Repay()
+		}
+		return true
+	}
+	taken := r.backlogBytes.Load()
+	for _, e := range entries {
+		taken += int64(store.EntrySize(e))
+	}
+	// Nothing says how much is to come, so it allows for a rewrite of the strand.
+	used := r.UsedBytes()
+	has := taken <= minLogBytes || r.pages.Borrow(used, store.LogCost(min(used+taken, pages.MaxDelta)))
+	if !has {
+		taken = 0
+	}
+	r.backlogBytes.Store(taken)
+	return has
 }
 
 // maxLightPages bounds the pages that one entry may change on a device that could copy them instead.

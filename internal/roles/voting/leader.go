@@ -19,10 +19,14 @@ func (s *Seat) ReceiveSubmit(from ids.Device, m *wire.Submit) {
 	case q == nil:
 		sequencer.Refuse(s.Send, from, m, sequencer.ErrNotLeading)
 	case s.Replica.Full():
-		sequencer.Refuse(s.Send, from, m, failure.New(failure.DiskFull, "the leader's disk, or its quota as a host, is full"))
+		refusal := failure.New(failure.DiskFull, "the leader's disk, or its quota as a host, is full")
 		if v := s.voter.Load(); v != nil {
 			v.group.Warm() // a leader that was resting now finds that it must hand over
+			if v.othersHaveRoom() {
+				refusal = sequencer.ErrNotLeading // so the device sends it to the heir
+			}
 		}
+		sequencer.Refuse(s.Send, from, m, refusal)
 	default:
 		if err := s.checkLevel(from, m); err != nil {
 			sequencer.Refuse(s.Send, from, m, err)

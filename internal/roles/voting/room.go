@@ -2,6 +2,7 @@ package voting
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/basics/timing"
+	"github.com/strandline/strandline/internal/commit/consensus"
 	"github.com/strandline/strandline/internal/commit/sequencer"
 	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/network/wire"
@@ -147,12 +149,27 @@ func (g gauge) MakeWay(ctx context.Context) {
 }
 
 // Takes implements [consensus.Host].
-func (v *voter) Takes(entries []*raftpb.Entry) bool {
+func (v *voter) Takes(entries []*raftpb.Entry, commit uint64) bool {
 	takes := v.Replica.Takes(entries)
 	if v.refusing.Store(!takes); !takes {
 		v.lacksDisk()
+	} else if takes = v.Replica.HasTurn(entries, entries[len(entries)-1].GetIndex() <= commit); !takes {
+		v.Halt(consensus.Behind, errNoTurn)
 	}
 	return takes
+}
+
+var errNoTurn = errors.New("the disk's room is lent to other strands that are catching up")
+
+// othersHaveRoom reports whether the other voters could commit without this one, for all that they have said.
+func (v *voter) othersHaveRoom() bool {
+	roomy := 0
+	for _, d := range v.otherVoters() {
+		if !v.Cramped(d) && !v.shared.Liveness.Away(d) {
+			roomy++
+		}
+	}
+	return roomy > len(v.fellows().voters)/2
 }
 
 // lacksDisk reports whether the disk keeps this voter from taking entries, and if so has a host free what it can.
