@@ -86,6 +86,7 @@ An entry is true of its day. [The manual](../README.md#manual) describes the pro
 - [Keeping one member from filling a strand](shares.md)
 - [A strand that fills its hosts](full-hosts.md)
 - [Who is in charge of a disk](hosts-and-disks.md)
+- [Catching up in turn on a short disk](turns-at-the-disk.md)
 - [Calls that wait for the disk](waiting-for-the-disk.md)
 - [An error is not evidence](errors-and-evidence.md)
 - [Erasing a strand](erasing.md)

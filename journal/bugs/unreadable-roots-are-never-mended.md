@@ -6,7 +6,9 @@ A model found it, testing storage and replication.
 
 **Cause.** A sector counts as bad only while the rest of its file can be read, and the roots stood for the rest. In `kv/` and `log/`, the first and last sectors did.
 
-**Fix.** Five sectors across the file stand for it. If none can be read, `device.key` does: for a page file after a minute, and for other files only up to 32 KiB, since no peer has those. The disk must still take a synced write.
+**Fix.** Five sectors across the file stand for it. For a file of `kv/` or `log/` of up to 32 KiB, so does `device.key`.
+
+**Tried and dropped.** A page file that could not be read at all was given up after a minute. `TestADiskThatDropsOutForAWhileLosesNothing` then failed: an only voter took a passing outage for damage. Such a file is waited for, until its user deletes it.
 
 **Cost.** None.
 

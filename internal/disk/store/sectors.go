@@ -122,12 +122,13 @@ func (f *sectorFile) hasBadSector(offset int64, length int) bool {
 	scratch, sectors := make([]byte, sectorSize), (info.Size()+sectorSize-1)/sectorSize
 	fails := func(sector int64) bool {
 		if sector == elsewhere {
-			return keyFails(f.fs.probes)
+			key, err := f.fs.probes.read(keyFile)
+			return err != nil || key == nil
 		}
 		_, err := f.File.ReadAt(scratch, sector*sectorSize)
 		return err != nil && !errors.Is(err, io.EOF)
 	}
-	// No peer has these files, so only a short one is given up as a whole.
+	// A few bad sectors can take all of a short file, so the key stands in for the rest of that.
 	const shortFile = 8
 	for at := offset / sectorSize; at*sectorSize < min(offset+int64(length), info.Size()); at++ {
 		if fails(at) {

@@ -160,28 +160,26 @@ func TestALogWhoseFolderWasDeletedIsDamaged(t *testing.T) {
 }
 
 func TestAPageFileWhoseRootsCannotBeReadStartsEmptyInTime(t *testing.T) {
-	for badBytes, wait := range map[int64]time.Duration{rootSlots * pages.Size: 5 * time.Second, 1 << 30: time.Minute} {
-		bubble.Test(t, func(t *testing.T) {
-			disk := &faultyDisk{MemFS: vfs.NewMem()}
-			s, _, _ := savedStrand(t, disk.fs())
-			ok(t, s.Close())
-			disk.set(func(op errorfs.Op) error {
-				if op.Kind == errorfs.OpFileReadAt && strings.Contains(op.Path, pagesFolder) && op.Offset < badBytes {
-					return syscall.EIO
-				}
-				return nil
-			})
-			s = open(t, "data", Options{FS: disk.fs()})
-			for began := time.Now(); time.Since(began) < wait; time.Sleep(time.Second) {
-				if _, err := s.Pages(strand); !errors.Is(err, syscall.EIO) {
-					t.Fatal("after", time.Since(began), "it gave", err)
-				}
+	bubble.Test(t, func(t *testing.T) {
+		disk := &faultyDisk{MemFS: vfs.NewMem()}
+		s, _, _ := savedStrand(t, disk.fs())
+		ok(t, s.Close())
+		disk.set(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileReadAt && strings.Contains(op.Path, pagesFolder) && op.Offset < rootSlots*pages.Size {
+				return syscall.EIO
 			}
-			if p, err := s.Pages(strand); err != nil || p.Count() != 0 {
-				t.Error("with", badBytes, "bad bytes it gave", err)
-			}
+			return nil
 		})
-	}
+		s = open(t, "data", Options{FS: disk.fs()})
+		for began := time.Now(); time.Since(began) < badSectorAfter; time.Sleep(time.Second) {
+			if _, err := s.Pages(strand); !errors.Is(err, syscall.EIO) {
+				t.Fatal("after", time.Since(began), "it gave", err)
+			}
+		}
+		if p, err := s.Pages(strand); err != nil || p.Count() != 0 {
+			t.Error("it gave", err)
+		}
+	})
 }
 
 func TestAShortTableThatCannotBeReadAtAllIsDamaged(t *testing.T) {

@@ -8,8 +8,8 @@ import (
 	"github.com/strandline/strandline/internal/disk/pages"
 )
 
-// badSectorAfter is how long a slot must stay unreadable to count as lost, and badFileAfter how long all of a file must.
-const badSectorAfter, badFileAfter = 5 * time.Second, time.Minute
+// badSectorAfter is how long a slot must stay unreadable to count as lost.
+const badSectorAfter = 5 * time.Second
 
 // unreadable tells a bad sector, which must be repaired from a peer, from a disk that has dropped out for a while,
 // which has lost nothing. Both give EIO. The zero value is ready.
@@ -23,13 +23,8 @@ type failedRead struct {
 	at   time.Time
 }
 
-// elsewhere stands for a sector of the device's key, with which a file is compared if none of its own can be read.
+// elsewhere stands for a sector of some other file.
 const elsewhere = -1
-
-func keyFails(data folder) bool {
-	key, err := data.read(keyFile)
-	return err != nil || key == nil
-}
 
 // soundSector returns one of a file's sectors that can be read, or else elsewhere. Neighbours tend to fail together,
 // and each failure may take seconds, so it tries a few that are far apart.
@@ -71,19 +66,13 @@ func (u *unreadable) isBadSector(f *slotFile, slot uint32) bool {
 		u.first[f.name] = failedRead{slot, time.Now()}
 		return false
 	}
-	lasted := time.Since(first.at)
 	info, err := f.stat()
-	if lasted < badSectorAfter || err != nil {
+	if time.Since(first.at) < badSectorAfter || err != nil {
 		return false
 	}
-	fails := func(slot int64) bool {
-		if slot == elsewhere {
-			return keyFails(f.folder.parent())
-		}
-		return f.readAt(uint32(slot), &scratch) != nil
-	}
+	fails := func(slot int64) bool { return f.readAt(uint32(slot), &scratch) != nil }
 	other := soundSector(fails, int64(slot), info.Size()/pages.Size)
-	return (other != elsewhere || lasted >= badFileAfter) && failsAlone(fails, int64(slot), other) &&
+	return other != elsewhere && failsAlone(fails, int64(slot), other) &&
 		failsOnASoundDisk(f.folder, f.name+".probe", func() bool { return fails(int64(slot)) })
 }
 
