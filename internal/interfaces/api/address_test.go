@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/strandline/strandline/internal/interfaces/api/jsonapi"
 	"github.com/strandline/strandline/internal/interfaces/api/client"
+	"github.com/strandline/strandline/internal/interfaces/api/jsonapi"
 	"github.com/strandline/strandline/internal/lab/bubble"
 )
 

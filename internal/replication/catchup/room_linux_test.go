@@ -44,6 +44,7 @@ func TestStrandsTakeTurnsAtAShortDisk(t *testing.T) {
 	simulate(t, func(t *testing.T, w *world) {
 		donor, phone := w.add().commit(count, 0), w.addWithRoom(strands*count+count*3/2)
 		donor.uplink.rate = 1e6
+		callers := [strands]*device{w.add(), w.add(), w.add()} // the donor has one strand, so each asks as another device
 		ctx, cancel := context.WithTimeout(t.Context(), 50*time.Second)
 		defer cancel()
 		for range 2 {
@@ -51,9 +52,8 @@ func TestStrandsTakeTurnsAtAShortDisk(t *testing.T) {
 			for i := range byte(strands) {
 				p, err := phone.store.Pages(ids.Strand{i})
 				ok(t, err)
-				caller := w.add() // the donor has one strand, so it takes these for several devices
 				copies.Go(func() {
-					if _, err := Fetch(ctx, p, Options{Call: caller.call, Trusted: list(donor)}); err != nil {
+					if _, err := Fetch(ctx, p, Options{Call: callers[i].call, Trusted: list(donor)}); err != nil {
 						t.Error(err)
 					}
 					p.Shrink()
