@@ -288,3 +288,23 @@ func TestAPlaceWaitsForItsTopicAndItsBase(t *testing.T) {
 		}
 	})
 }
+
+func TestASlowSpellKeepsNobodyOutForGood(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		var g Gate[int]
+		for range 10 {
+			g.Admit(0)
+			time.Sleep(500 * ms)
+			g.Answered(0, false)
+		}
+		var admits []bool
+		for range 20 {
+			ctx, cancel := context.WithTimeout(t.Context(), 500*ms)
+			_, _ = g.Wait(ctx, Claim{}, func() { admits = append(admits, g.Busy()) })
+			cancel()
+		}
+		if admits[0] || !admits[len(admits)-1] {
+			t.Errorf("callers with 500 ms, one after another, could be admitted: %v", admits)
+		}
+	})
+}

@@ -178,6 +178,10 @@ func (g *Gate[T]) Busy() bool {
 // hasTime passes over transactions that would give up before their verdict came. They time out here instead,
 // which tells their callers that nothing was committed, and leaves the place to one that can use it.
 func (g *Gate[T]) hasTime() func(waiter[T]) bool {
+	// Only a chain corrects the estimate, so one that keeps everybody out must lapse.
+	if time.Since(g.began) > timing.LoadMemory && time.Since(g.answered) > timing.LoadMemory {
+		g.trip = 0
+	}
 	answer := time.Now().Add(g.trip + g.trip/2)
 	return func(w waiter[T]) bool { return w.deadline.IsZero() || w.deadline.After(answer) }
 }
