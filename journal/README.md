@@ -165,6 +165,7 @@ An entry is true of its day. [The manual](../README.md#manual) describes the pro
 - [A payment's cost beside the spike's](host-steps.md)
 - [What a strand costs beside the payment](costs.md)
 - [Garbage collection in `node` and `relay`](garbage-collector.md)
+- [One budget of memory for a node](memory-budget.md)
 - [Tallyfield's size: what was measured, and what breaks](scale.md)
 - [The slowest payments at full size](full-size-tail.md)
 - [Tallyfield on 24 cores of hosts](whole-network.md)

@@ -64,6 +64,8 @@ type batch struct {
 	answerBytes int
 	results     wire.Results
 	wakeUps     []roster.PushAddress
+	// claims give back the memory of its large writes.
+	claims []func()
 	recording
 
 	base    layers // the state before it
@@ -152,6 +154,7 @@ func (h *head) untilCut(busy bool) (wait time.Duration, open bool) {
 
 // cut hands the open batch to the pipeline. The next is built on top of it at once.
 func (h *head) cut() error {
+	h.settleClaims()
 	b := h.open
 	h.open = nil
 	h.batching.Store(false)
@@ -272,6 +275,9 @@ func (s *Sequencer) Applied() {
 
 func (s *Sequencer) announce(b *batch, index uint64) {
 	now := s.Time()
+	for _, release := range b.claims {
+		release()
+	}
 	if b.landed != nil {
 		close(b.landed)
 	}

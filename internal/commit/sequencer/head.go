@@ -72,6 +72,7 @@ type head struct {
 	idleAt time.Time
 	// building are the jobs that have an index build.
 	building []*job
+	claims   []claim
 	proposer *loop.Task
 	proposals
 }

@@ -19,7 +19,7 @@ const (
 	baseMemory = 50 << 20
 	// A page that is emptied is in memory once, as it was. One that is filled may be there filledCopies times, of which
 	// the trial holds trialCopies.
-	filledCopies, trialCopies = 4, 2
+	filledCopies, trialCopies = engine.FilledCopies, 2
 	// leastMemory, in pages, is taken for granted. A limit that is set lower is more likely a wish than a cap.
 	leastMemory = filledCopies * 64 << 20 / pages.Size
 )
@@ -40,7 +40,7 @@ func MemoryPages(bytes int64) uint32 {
 // preview runs a program's trial, within this machine's memory.
 func (s *Sequencer) preview(ctx context.Context, base engine.Base, env programs.Env, j *job) (pages.Changes, engine.Outcome) {
 	memory, budget := int(cmp.Or(MemoryPages(s.Memory), math.MaxInt32)), j.budget()
-	budget.MaxDirtyPages = min(budget.MaxDirtyPages, memory/trialCopies)
+	budget.MaxDirtyPages, budget.Claim = min(budget.MaxDirtyPages, memory/trialCopies), j.tried.memory
 	changes, outcome := s.Pool.Preview(ctx, base, env, j.program(), budget)
 	if outcome.OutOfDirtyPages && budget.MaxDirtyPages < MaxDirtyPages || len(changes.Pages)+(filledCopies-1)*filledPages(changes) > memory {
 		return pages.Changes{}, engine.Outcome{Err: ErrShortOfMemory}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/ration"
 	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/disk/pages"
 	"github.com/strandline/strandline/internal/disk/store"
@@ -44,6 +45,9 @@ type trial struct {
 	results  []byte // that came with it
 	// shortage is set instead if this machine lacked the means to run it.
 	shortage error
+	// memory is what it may hold, and memoryTaken says that other work left it too little.
+	memory      *ration.Claim
+	memoryTaken bool
 	// noRoom says that the voters have none for it, or for its records, and noKeptResults that its key must do without results.
 	noRoom, noKeptResults bool
 	// tooWide says that they have none for the pages that it changes.
@@ -112,10 +116,11 @@ func (h *head) runFirst(j *job, env programs.Env) (*wire.Verdict, error) {
 	if err := h.beginIndexBuild(j); err != nil {
 		return nil, err
 	}
+	h.claimMemory(j, env.Member)
 	h.holdDuring(j, func() {
 		// The program may depend on its member's earlier ones, which are still in flight.
 		if h.Replica.Advanced().Until(h.ctx, func() bool { return h.Replica.State().Position >= env.Position }) == nil {
-			h.trials.run(h.ctx, func(ctx context.Context) bool { return h.try(ctx, j, env, inline) })
+			h.tryWithMemory(j, func(ctx context.Context) bool { return h.try(ctx, j, env, inline) })
 		}
 	})
 	return nil, errNoVerdict
@@ -150,6 +155,9 @@ func (s *Sequencer) try(ctx context.Context, j *job, env programs.Env, inline in
 	changes, outcome := s.preview(ctx, committed.Base(), env, j)
 	if outcome.Err != nil && ctx.Err() != nil {
 		return false
+	}
+	if result.memoryTaken = outcome.OutOfMemory; result.memoryTaken {
+		return true
 	}
 	if failure.IsShortage(outcome.Err) {
 		result.shortage = outcome.Err
@@ -213,6 +221,9 @@ func (h *head) diskTaken(t *trial) bool {
 // runTried takes a program that has been on trial a step towards its verdict.
 func (h *head) runTried(j *job, env programs.Env) (*wire.Verdict, error) {
 	switch tried := j.tried; {
+	case tried.memoryTaken: // which passes, so the lead stays
+		h.refuse(ration.ErrBusy, j)
+		return nil, errNoVerdict
 	case tried.noRoom:
 		return h.refuseForRoom(j)
 	case tried.tooWide:

@@ -9,6 +9,7 @@ import (
 
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/ration"
 	"github.com/strandline/strandline/internal/commit/sequencer"
 	"github.com/strandline/strandline/internal/device/placement"
 	"github.com/strandline/strandline/internal/network/link"
@@ -130,6 +131,7 @@ func (n *Node) serve(from ids.Device, lane link.Lane, s *strand.Strand, call *wi
 		reply := &wire.Reply{Id: id, WithinMs: uint32(within.Milliseconds())}
 		n.device.Send(from, link.Urgent, ids.Strand{}, &wire.Envelope{Body: &wire.Envelope_Reply{Reply: reply}})
 	}
+	var results ration.Tab
 	respond := func(reply *wire.Reply, err error) {
 		if err != nil && n.ctx.Err() != nil {
 			err = failure.New(failure.NoQuorum, "the device that was asked is stopping")
@@ -145,7 +147,10 @@ func (n *Node) serve(from ids.Device, lane link.Lane, s *strand.Strand, call *wi
 		back := max(lane, wire.LaneFor(size))
 		n.device.Send(from, back, ids.Strand{}, &wire.Envelope{Body: &wire.Envelope_Reply{Reply: reply}})
 		if err == nil && back != link.Urgent && member.RunsSQL(call) {
-			n.device.PromiseWhileSending(from, back, size, func() bool { return n.ctx.Err() == nil }, promise)
+			results.Reduce(int64(size))
+			n.device.PromiseWhileSending(from, back, size, func() bool { return n.ctx.Err() == nil }, promise, results.Settle)
+		} else {
+			results.Settle()
 		}
 	}
 	if call.GetEnlist() == nil && s == nil {
@@ -164,7 +169,7 @@ func (n *Node) serve(from ids.Device, lane link.Lane, s *strand.Strand, call *wi
 		} else if digests := call.GetSharedStrands(); digests != nil && slices.Contains(s.Voters(), from) {
 			respond(n.answerSharedStrands(from, digests))
 		} else {
-			respond(answer(ctx, s, from, call, promise))
+			respond(answer(results.Open(ctx), s, from, call, promise))
 		}
 	})
 	if !started {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/basics/ration"
 	"github.com/strandline/strandline/internal/commit/outbox"
 	"github.com/strandline/strandline/internal/device/node"
 	"github.com/strandline/strandline/internal/strands/strand"
@@ -122,5 +123,30 @@ func TestTheStatusSaysWhyAQueuedWriteIsRefused(t *testing.T) {
 		if member.wantOutcome(queued, outbox.Committed); warns() {
 			c.Error("the warning has outlasted the write")
 		}
+	})
+}
+
+func TestLargeWritesTakeTurnsAtALeadersMemory(t *testing.T) {
+	run(t, 1, 1, func(c *cluster) {
+		const large = "INSERT INTO t SELECT 0, printf('%.1000000c', 'x') FROM generate_series(1, 8)"
+		leader, member := c.devices[0], c.devices[1]
+		leader.startWithMemory(128 * megabyte)
+		c.eventually("a commit", func() bool { _, err := member.exec(increment); return err == nil })
+		budget := leader.node.Pool().Memory()
+		another := budget.Claim(ration.Write, ration.Owner{})
+		c.must(another.Grow(c.Context(), 90*megabyte, 0))
+
+		_, err := member.exec(large)
+		c.wantCode(err, failure.Overloaded)
+		queued := member.queue(large)
+		time.Sleep(time.Minute)
+		member.wantWaiting(1)
+		leader.mustExec(increment)
+
+		another.Release()
+		member.wantOutcome(queued, outbox.Committed)
+		_, err = member.exec(large, "SELECT require(0, 'no')")
+		c.wantCode(err, failure.Rejected)
+		c.eventually("all memory is given back", func() bool { return budget.Held() == 0 })
 	})
 }

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/strandline/strandline/internal/basics/ration"
 )
 
 const (
@@ -35,6 +37,7 @@ func (kv *keyValues) pebbleOptions(readOnly bool) *pebble.Options {
 		CacheSize:                   12 << 20,
 		MaxManifestFileSize:         4 << 20,
 		L0StopWritesThreshold:       64,
+		MaxOpenFiles:                ration.TableFiles(1000),
 		// A trimmed log frees its disk only once the deletion is flushed, and a quiet node may never fill a memtable.
 		FlushDelayDeleteRange: 10 * time.Second,
 		EventListener: &pebble.EventListener{

@@ -34,6 +34,15 @@ type events struct {
 
 // serveEvents lets produce send events until it returns, the client goes or the server stops.
 func (s *Server) serveEvents(w http.ResponseWriter, r *http.Request, produce func(context.Context, *events) error) {
+	if p := passageOf(r); p.socket != nil { // a call in process has none
+		end, err := p.gate.connections.beginStream(r.PathValue("strand"))
+		if err != nil {
+			w.Header().Set("Connection", "close")
+			writeFailure(w, err)
+			return
+		}
+		defer end()
+	}
 	ctx, cancel := s.untilStopping(r.Context())
 	defer cancel()
 	e := &events{w: w}

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/strandline/strandline/internal/basics/ration"
 	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/basics/timing"
 )
@@ -41,9 +42,10 @@ type gate struct {
 }
 
 func newGate(listener net.Listener, guard guard, a *admission) *gate {
+	places := ration.Connections(maxConnections)
 	g := &gate{
-		Listener: listener, guard: guard, admission: a, connections: newConnections(keptConnections), refusals: newRefusals(),
-		places: make(chan struct{}, maxConnections), passed: make(chan *passage),
+		Listener: listener, guard: guard, admission: a, connections: newConnections(places - min(64, places/8)), refusals: newRefusals(),
+		places: make(chan struct{}, places), passed: make(chan *passage),
 	}
 	g.open, g.shut = context.WithCancel(context.Background())
 	go g.acceptAll()

@@ -36,8 +36,9 @@ func readBody(w http.ResponseWriter, r *http.Request) (*bytes.Buffer, error) {
 		discardLargeBody(w, r)
 		return buffer, malformed(new(http.MaxBytesError))
 	}
-	buffer.Grow(int(max(r.ContentLength, 0)) + bytes.MinRead)
-	if _, err := buffer.ReadFrom(http.MaxBytesReader(w, r.Body, maxBodyBytes)); err != nil {
+	if err := fill(buffer, w, r); errors.Is(err, failure.Overloaded) || err != nil && errors.Is(err, r.Context().Err()) {
+		return buffer, explainEnd(r.Context(), err)
+	} else if err != nil {
 		return buffer, malformed(err)
 	}
 	if !utf8.Valid(buffer.Bytes()) { // the decoders would replace such bytes, or pass them on as text

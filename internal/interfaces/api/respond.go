@@ -93,6 +93,12 @@ func retryAfterSeconds(err error) string {
 }
 
 func writeJSON(w http.ResponseWriter, status int, v any) {
+	if result, ok := v.(jsonapi.Result); ok && hasLargeResults(w) {
+		w.Header()["Content-Type"] = jsonType
+		w.WriteHeader(status)
+		_ = result.Stream(w) // it fails only if the client has gone
+		return
+	}
 	var body bytes.Buffer
 	e := json.NewEncoder(&body)
 	e.SetEscapeHTML(false)

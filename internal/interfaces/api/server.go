@@ -30,9 +30,7 @@ import (
 
 const (
 	maxConnections = 16_384
-	// Past keptConnections, those that have been idle longest are closed.
-	keptConnections = maxConnections - 64
-	maxHeaderBytes  = 64 << 10
+	maxHeaderBytes = 64 << 10
 	// idleTimeout covers a new connection too, since clients open spare ones and use them much later.
 	idleTimeout = 5 * time.Minute
 )
@@ -189,6 +187,9 @@ func (s *Server) serve(w http.ResponseWriter, r *http.Request) {
 		}
 		return
 	}
+	m := &metered{ResponseWriter: w, node: s.node}
+	defer m.close()
+	w, r = m, r.WithContext(m.results.Open(r.Context()))
 	r, cancel, badHeader := withTimeout(r)
 	defer cancel()
 	switch {

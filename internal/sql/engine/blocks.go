@@ -12,8 +12,10 @@ var spareBlocks = sync.Pool{New: func() any { return new([blockBytes]byte) }}
 // blocks is memory that grows without being copied, and that other files use again once it is emptied.
 type blocks []*[blockBytes]byte
 
+func (b blocks) bytes() int64 { return int64(len(b)) * blockBytes }
+
 func (b *blocks) grow(size int64) {
-	for int64(len(*b))*blockBytes < size {
+	for b.bytes() < size {
 		*b = append(*b, spareBlocks.Get().(*[blockBytes]byte))
 	}
 }
@@ -32,7 +34,7 @@ func (b *blocks) empty(used int64) {
 // ReadAt implements [io.ReaderAt].
 func (b blocks) ReadAt(p []byte, off int64) (n int, _ error) {
 	for n < len(p) {
-		if off+int64(n) >= int64(len(b))*blockBytes {
+		if off+int64(n) >= b.bytes() {
 			return n, io.EOF
 		}
 		n += copy(p[n:], b.from(off+int64(n)))

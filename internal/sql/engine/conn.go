@@ -38,6 +38,7 @@ type conn struct {
 	vfsName  string
 	watchdog *watchdog
 	world    world
+	meter    meter
 
 	members, system statementCache
 	tables          map[string]*table
@@ -95,6 +96,7 @@ func openConfigured(base pages.Source, spareDir string, configure func(*conn) er
 		return nil, err
 	}
 	c.watchdog = newWatchdog(c.module.memory())
+	c.file.draw, c.out.draw = c.draw, c.drawForResult
 	if err := c.guard(context.Background(), func() error { return configure(c) }); err != nil {
 		c.close()
 		return nil, fmt.Errorf("open the database: %w", asFault(err))
@@ -143,6 +145,7 @@ func (c *conn) configure() error {
 	_, trustedSchema := c.db.Config(sqlite3.DBCONFIG_TRUSTED_SCHEMA, true)
 	return c.observeSchema(func() error {
 		return errors.Join(defensive, trustedSchema, c.world.install(c.db, c.module), c.module.runEveryCheck(), c.module.inspectWithoutChecks(),
+			c.module.beforeGrowth(c.draw),
 			c.module.watchVirtualTables(func() { c.schema.partial = true }),
 			c.db.CreateFunction(noteGivenID, 1, sqlite3.DIRECTONLY, c.noteGivenID),
 			c.db.Exec(commonSettings), c.db.SetAuthorizer(c.authorize))

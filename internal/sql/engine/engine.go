@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/ration"
 	"github.com/strandline/strandline/internal/disk/pages"
 )
 
@@ -46,6 +47,9 @@ type Budget struct {
 	ProvesSuspects bool
 	// Indexes, unless nil, was begun for this program. Its trial and its run in the Writer must both have it.
 	Indexes *IndexBuild
+	// Claim, unless nil, is charged for a trial and for the write that will follow it, and the caller releases it.
+	// Such a trial fails with [ration.ErrBusy] rather than wait.
+	Claim *ration.Claim
 }
 
 // Outcome is the verdict on one program.
@@ -64,6 +68,8 @@ type Outcome struct {
 	OutOfTime bool
 	// OutOfPages reports that Err is too_large because of the budget's MaxPages or MaxDirtyPages, and OutOfDirtyPages that it was the second.
 	OutOfPages, OutOfDirtyPages bool
+	// OutOfMemory reports that Err is [ration.ErrBusy].
+	OutOfMemory bool
 	// OutOfResults reports that Err is too_large because of the size of the results.
 	OutOfResults bool
 	// Wrote reports that the program committed, rather than failing or only being validated.

@@ -31,11 +31,14 @@ type file struct {
 	// observer, if set, is shown each page that SQLite reads.
 	observer *schemaPages
 
-	maxCount     uint32 // 0 means no limit
-	maxWritten   int    // likewise
-	maxNewBytes  int    // likewise
-	newBytes     int
-	scratchBytes int64
+	maxCount    uint32 // 0 means no limit
+	maxWritten  int    // likewise
+	maxNewBytes int    // likewise
+	newBytes    int
+	// scratchMemory is the part of scratchBytes that is not on disk.
+	scratchBytes, scratchMemory int64
+	// draw is asked before more memory is taken.
+	draw func(bytes int64) error
 	// spareDir takes the temporary files for which TMPDIR has no room. Phones and containers often have none.
 	spareDir string
 
@@ -46,7 +49,7 @@ type file struct {
 }
 
 func newFile(spareDir string) *file {
-	return &file{written: map[uint32]*pages.Page{}, spareDir: spareDir}
+	return &file{written: map[uint32]*pages.Page{}, spareDir: spareDir, draw: func(int64) error { return nil }}
 }
 
 // attach puts the file on base, with nothing written.
@@ -154,6 +157,9 @@ func (f *file) WriteAt(p []byte, off int64) (int, error) {
 		f.countNewBytes(n, p)
 		if err := f.checkLimits(n); err != nil {
 			f.outOfPages = true
+			return 0, f.refuse(err)
+		}
+		if err := f.draw(pages.Size); err != nil {
 			return 0, f.refuse(err)
 		}
 	}

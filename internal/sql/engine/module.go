@@ -67,6 +67,41 @@ func (m module) stackOverflowed() bool { return *m.X__stack_pointer() < m.stackE
 // destroy frees the module without running any of its code, so it is safe in any state.
 func (m module) destroy() { _ = m.Close() }
 
+// linearMemory is what the module asks for more memory, in pages of 64 KiB.
+type linearMemory = interface {
+	Slice() *[]byte
+	Grow(delta, limit int64) int64
+}
+
+type permittedMemory struct {
+	linearMemory
+	permit func(bytes int64) error
+}
+
+func (m permittedMemory) Grow(delta, limit int64) int64 {
+	if delta > 0 && m.permit(delta<<16) != nil {
+		return -1
+	}
+	return m.linearMemory.Grow(delta, limit)
+}
+
+// beforeGrowth has the module ask permit for more memory. Asking as SQLite polls would not do: it can take all that
+// it may have between two polls.
+func (m module) beforeGrowth(permit func(bytes int64) error) error {
+	field := reflect.ValueOf(m.Module).Elem().FieldByName("memImp")
+	if !field.IsValid() || field.Type() != reflect.TypeFor[linearMemory]() {
+		return errors.New("this build of SQLite gets its memory in another way")
+	}
+	source := (*linearMemory)(field.Addr().UnsafePointer())
+	*source = permittedMemory{*source, func(bytes int64) error {
+		if int64(m.memoryUsed())+bytes > MaxMemory {
+			return nil // it is about to be refused for good
+		}
+		return permit(bytes)
+	}}
+	return nil
+}
+
 // slots maps the names of SQLite's C functions to their places in the table of function pointers.
 var slots struct {
 	once   sync.Once

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"container/list"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/ration"
 	"github.com/strandline/strandline/internal/disk/kv"
 	"github.com/strandline/strandline/internal/disk/pages"
 	"github.com/strandline/strandline/internal/sql/programs"
@@ -34,16 +36,18 @@ const (
 type Pool struct {
 	spareDir   string
 	background *semaphore.Weighted
+	memory     *ration.Budget
 
 	awaitedTurns, backgroundTurns readTurns
 
-	mu      sync.Mutex
-	idle    []*pooled   // those of transactions and trials, oldest first
-	resting resting     // those of Writers
-	open    int         // in use
-	sweep   *time.Timer // nil unless one is due, at sweepAt
-	sweepAt time.Time
-	closed  bool
+	mu        sync.Mutex
+	idle      []*pooled   // those of transactions and trials, oldest first
+	idleBytes int64       // their footprints
+	resting   resting     // those of Writers
+	open      int         // in use
+	sweep     *time.Timer // nil unless one is due, at sweepAt
+	sweepAt   time.Time
+	closed    bool
 }
 
 // pooled is a connection and the state that its caches describe.
@@ -54,7 +58,7 @@ type pooled struct {
 	provisional  bool // as its [Base] is
 	writes       bool // it serves Writers, and belongs to no strand
 	idleSince    time.Time
-	// lent names its last spell with a Writer, and footprint is the memory that it had afterwards.
+	// lent names its last spell with a Writer, and footprint is the memory that it had when it was last given back.
 	lent      uint64
 	footprint int64
 }
@@ -71,11 +75,12 @@ func NewPool(spareDir string) *Pool {
 	return p
 }
 
-// FitMemory tells the pool how many bytes the process may have, or 0 if that is not known.
+// FitMemory tells the pool how many bytes the process may have, or 0 if that is not known. It precedes any use.
 func (p *Pool) FitMemory(bytes int64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.resting.maxBytes = cmp.Or(bytes, assumedMemory) / restingShare
+	p.memory = ration.NewBudget(bytes)
 }
 
 // InBackground calls fn, which opens one transaction at a time, once its turn has come.
@@ -144,16 +149,25 @@ func (p *Pool) tryOnce(ctx context.Context, base Base, env programs.Env, program
 	if err := ctx.Err(); err != nil {
 		return Outcome{Err: err}
 	}
+	m, err := p.newMeter(ctx, base, env, budget)
+	if budget.Claim == nil {
+		defer m.claim.Release()
+	}
+	if err != nil {
+		return Outcome{Err: err, OutOfMemory: errors.Is(err, ration.ErrBusy)}
+	}
 	c, err := p.acquire(base, true)
 	if err != nil {
 		return Outcome{Err: err}
 	}
 	defer p.release(c)
+	c.meter = m
 	if budget.MaxDirtyPages == 0 {
 		budget.MaxDirtyPages = maxOverlayPages
 	}
 	o := c.runProgram(ctx, env, program, readOnly, budget, known)
 	o.UsedClock = c.world.used&programs.FlagClock != 0
+	c.meter.handOver(ctx, len(o.Results))
 	if o.Wrote {
 		wrote(c.conn)
 	}
@@ -262,7 +276,7 @@ func (p *Pool) take(writes bool, suits func(*pooled) bool) *pooled {
 func (p *Pool) takeLocked(suits func(*pooled) bool) *pooled {
 	for i, c := range slices.Backward(p.idle) {
 		if suits(c) {
-			p.idle = slices.Delete(p.idle, i, i+1)
+			p.idle, p.idleBytes = slices.Delete(p.idle, i, i+1), p.idleBytes-c.footprint
 			return c
 		}
 	}
@@ -305,7 +319,7 @@ func (p *Pool) release(c *pooled) {
 
 // keep makes c idle, or closes it if it is of no more use.
 func (p *Pool) keep(c *pooled, since time.Time) {
-	c.file.base, c.idleSince = nil, since
+	c.file.base, c.idleSince, c.meter = nil, since, meter{}
 	useful := c.reusable()
 	unwanted := []*pooled{c}
 	p.mu.Lock()
@@ -324,8 +338,9 @@ func (p *Pool) park(c *pooled) (displaced []*pooled) {
 	if c.writes {
 		return p.resting.add(c)
 	}
-	if len(p.idle) == maxIdle {
-		displaced = append(displaced, p.idle[0])
+	c.footprint = c.module.footprint()
+	for p.idleBytes += c.footprint; len(p.idle) == maxIdle || len(p.idle) > 0 && p.idleBytes > p.resting.maxBytes/2; {
+		displaced, p.idleBytes = append(displaced, p.idle[0]), p.idleBytes-p.idle[0].footprint
 		p.idle = slices.Delete(p.idle, 0, 1)
 	}
 	p.idle = append(p.idle, c)
@@ -371,7 +386,7 @@ func (p *Pool) closeIdle(unwanted func(*pooled) bool) {
 		if !unwanted(c) {
 			return false
 		}
-		closing = append(closing, c)
+		closing, p.idleBytes = append(closing, c), p.idleBytes-c.footprint
 		return true
 	})
 	for e := p.resting.byAge.Front(); e != nil; {

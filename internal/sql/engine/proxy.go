@@ -4,27 +4,26 @@ import (
 	"context"
 
 	"github.com/strandline/strandline/internal/basics/failure"
-	"github.com/strandline/strandline/internal/disk/pages"
 	"github.com/strandline/strandline/internal/sql/programs"
 	"github.com/strandline/strandline/internal/sql/sqltext"
 )
 
 // BeginFor starts the Tx that is to answer a [Proxy]'s whole request. It has the snapshot's own position,
 // so a transaction that was shown another can't go on there.
-func (p *Pool) BeginFor(request []byte, base Base, env programs.Env, writable bool) (*Tx, error) {
+func (p *Pool) BeginFor(ctx context.Context, request []byte, base Base, env programs.Env, writable bool) (*Tx, error) {
 	var r programs.Reader
 	if err := r.Open(request); err != nil {
 		return nil, err
 	}
 	r.Flags &^= programs.FlagPosition
-	return p.Begin(base, r.ApplyTo(env), writable)
+	return p.BeginUntil(ctx, base, r.ApplyTo(env), writable)
 }
 
 // Resume goes on with a writable transaction on another snapshot. It fails with a conflict unless
 // all that the record has shown holds there too.
 func (p *Pool) Resume(ctx context.Context, record programs.Record, base Base, env programs.Env) (*Tx, error) {
 	request := record.Resumption()
-	t, err := p.BeginFor(request, base, env, true)
+	t, err := p.BeginFor(ctx, request, base, env, true)
 	if err != nil {
 		return nil, err
 	}
@@ -46,9 +45,10 @@ func (t *Tx) Answer(ctx context.Context, request []byte, budget Budget) ([]byte,
 }
 
 func (t *Tx) answer(ctx context.Context, request []byte, budget Budget, replayed func(programs.Effect)) ([]byte, error) {
-	if err := t.usable(ctx); err != nil {
+	if err := t.use(ctx); err != nil {
 		return nil, err
 	}
+	defer t.rest()
 	c, answer := t.conn, []byte{0}
 	var r programs.Reader
 	err := r.Open(request)
@@ -69,6 +69,7 @@ func (t *Tx) answer(ctx context.Context, request []byte, budget Budget, replayed
 	}
 	t.NoteUse(c.world.used)
 	answer[0] = c.world.used
+	c.meter.handOver(ctx, len(answer))
 	return answer, nil
 }
 
@@ -101,6 +102,4 @@ func (c *conn) answer(r *programs.Reader, answer []byte, replayed func(programs.
 }
 
 // Size is about the memory that the transaction holds, in bytes.
-func (t *Tx) Size() int64 {
-	return int64(t.conn.module.memoryUsed()) + int64(len(t.conn.file.written))*pages.Size
-}
+func (t *Tx) Size() int64 { return t.size }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/basics/ration"
 	"github.com/strandline/strandline/internal/sql/caps"
 	"github.com/strandline/strandline/internal/sql/programs"
 	"github.com/strandline/strandline/internal/sql/sqltext"
@@ -52,7 +53,7 @@ func (c *conn) runProgram(ctx context.Context, env programs.Env, program []byte,
 	}
 	if err != nil {
 		return Outcome{Err: failure.AtStatement(err, c.world.statement), OutOfTime: c.timedOut, OutOfPages: c.file.outOfPages, OutOfResults: c.out.check() != nil,
-			OutOfDirtyPages: c.file.outOfWritten}
+			OutOfDirtyPages: c.file.outOfWritten, OutOfMemory: errors.Is(c.file.err, ration.ErrBusy)}
 	}
 	if r.Mode == programs.ModeOneShot || len(c.out.buf) > 1 {
 		o.Results = bytes.Clone(c.out.buf)

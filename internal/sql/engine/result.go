@@ -17,6 +17,8 @@ type output struct {
 	buf    []byte
 	values int
 	limit  int
+	// draw, unless nil, is told as large results grow.
+	draw func() error
 }
 
 // maxKeptBuffer bounds the scratch space that outlives a large statement.
@@ -29,10 +31,14 @@ func reuse(b []byte) []byte {
 	return b[:0]
 }
 
-func (o *output) reset(limit int) { *o = output{buf: reuse(o.buf), limit: limit} }
+func (o *output) reset(limit int) { o.buf, o.values, o.limit = reuse(o.buf), 0, limit }
+
+func (o *output) size() int { return len(o.buf) + o.values*valueOverhead }
+
+func (o *output) isLarge() bool { return o.size() > claimStep/resultCopies }
 
 func (o *output) check() error {
-	if len(o.buf)+o.values*valueOverhead > o.limit {
+	if o.size() > o.limit {
 		return programs.ErrTooLarge("the result", o.limit, "read it in parts, with WHERE and LIMIT")
 	}
 	return nil
@@ -59,6 +65,11 @@ func (o *output) addRow(stmt *sqlite3.Stmt, columns int) error {
 		}
 		if err := o.check(); err != nil {
 			return err
+		}
+		if o.draw != nil && o.isLarge() {
+			if err := o.draw(); err != nil {
+				return err
+			}
 		}
 	}
 	return nil

@@ -69,8 +69,15 @@ func (s *scratchFile) grow(size int64) error {
 	case size > maxScratchMemory || s.owner.scratchBytes > 4*maxScratchMemory:
 		return s.moveToDisk()
 	}
+	had := s.memory.bytes()
 	s.memory.grow(size)
-	return nil
+	s.owner.scratchMemory += s.memory.bytes() - had
+	return s.owner.draw(0)
+}
+
+func (s *scratchFile) emptyMemory() {
+	s.owner.scratchMemory -= s.memory.bytes()
+	s.memory.empty(s.size)
 }
 
 func (s *scratchFile) moveToDisk() error {
@@ -78,7 +85,7 @@ func (s *scratchFile) moveToDisk() error {
 	if err != nil && s.moveTo(s.owner.spareDir, s.memory) != nil {
 		return errScratch(err)
 	}
-	s.memory.empty(s.size)
+	s.emptyMemory()
 	return nil
 }
 
@@ -129,7 +136,7 @@ func (s *scratchFile) Size() (int64, error) { return s.size, nil }
 func (s *scratchFile) Close() error {
 	discard(s.disk)
 	s.owner.scratchBytes -= s.size
-	s.memory.empty(s.size)
+	s.emptyMemory()
 	s.disk, s.dir, s.size = nil, "", 0
 	return nil
 }

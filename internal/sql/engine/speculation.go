@@ -36,6 +36,10 @@ func (p *Pool) Speculate(ctx context.Context, record programs.Record, committed,
 	}
 	if !pending.Provisional {
 		s := &Speculation{Tx: first, rewrites: rewrites{shown: map[any]bool{}}}
+		if err := first.wake(ctx); err != nil {
+			return nil, err
+		}
+		defer first.rest()
 		first.conn.world.rewrites = &s.rewrites
 		return s, nil
 	}
@@ -94,9 +98,10 @@ func (s *Speculation) idsBefore(ctx context.Context, sql string) (ids rowIDs) {
 		return ids
 	}
 	last := func(t *Tx) (id int64, err error) {
-		if err := t.usable(ctx); err != nil {
+		if err := t.use(ctx); err != nil {
 			return 0, err
 		}
+		defer t.rest()
 		err = t.conn.guard(ctx, func() (err error) {
 			if ids.table, err = t.conn.describeTable(shape.Table); err == nil && ids.table.rowIDColumn != "" {
 				id, err = t.conn.lastRowID(ids.table)
@@ -128,7 +133,7 @@ func (s *Speculation) agrees(ctx context.Context, guess, truth *programs.Result,
 	if !reflect.DeepEqual(*guess, expected) {
 		return false
 	}
-	if renumbered && s.committed.conn.guard(ctx, func() error { return s.committed.conn.renumber(ids, n) }) != nil {
+	if renumbered && s.committed.renumber(ctx, ids, n) != nil {
 		return false
 	}
 	s.ahead = s.ahead || renumbered
@@ -153,6 +158,14 @@ func (ids rowIDs) shift(r *programs.Result, inserted int64) [][]any {
 		}
 	}
 	return rows
+}
+
+func (t *Tx) renumber(ctx context.Context, ids rowIDs, inserted int64) error {
+	if err := t.use(ctx); err != nil {
+		return err
+	}
+	defer t.rest()
+	return t.conn.guard(ctx, func() error { return t.conn.renumber(ids, inserted) })
 }
 
 // renumber moves the rows just inserted to their ids on the pending state. It changes nothing if it fails.

@@ -111,7 +111,7 @@ func FuzzAnswer(f *testing.F) {
 	f.Add([]byte{0, 1, 0, 1})
 	s := newStrand(f, speculationSchema)
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if tx, err := s.pool.BeginFor(data, s.base(), admin, true); err == nil {
+		if tx, err := s.pool.BeginFor(t.Context(), data, s.base(), admin, true); err == nil {
 			_, _ = tx.Answer(t.Context(), data, Budget{Elapsed: 1e9})
 			tx.Close()
 		}

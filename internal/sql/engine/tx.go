@@ -22,16 +22,39 @@ type Tx struct {
 	last *prepared   // the latest that compiled
 	// replayed has the effect of each statement that [Pool.Resume] ran again.
 	replayed []programs.Effect
+
+	// meter and size are as the last statement left them.
+	meter   meter
+	size    int64
+	evict   func()
+	evicted bool
 }
 
 // maxRan bounds the statements that a Tx remembers for [Tx.Tables].
 const maxRan = 64
 
-var errClosed = failure.New(failure.Invalid, "the transaction has ended")
+var (
+	errClosed  = failure.New(failure.Invalid, "the transaction has ended")
+	errEvicted = failure.New(failure.SnapshotExpired, "the transaction was idle while the device needed its memory for others: begin again")
+)
 
 // Begin starts a transaction on base, whose pages must stay readable until [Tx.Close].
 // Only a writable transaction keeps a record.
 func (p *Pool) Begin(base Base, env programs.Env, writable bool) (*Tx, error) {
+	return p.BeginUntil(context.Background(), base, env, writable)
+}
+
+// BeginUntil is Begin for a caller that may give up waiting for memory.
+func (p *Pool) BeginUntil(ctx context.Context, base Base, env programs.Env, writable bool) (_ *Tx, err error) {
+	m, err := p.newMeter(ctx, base, env, Budget{})
+	defer func() {
+		if err != nil {
+			m.claim.Release()
+		}
+	}()
+	if err != nil {
+		return nil, err
+	}
 	c, err := p.acquire(base, true)
 	if err != nil {
 		return nil, err
@@ -53,15 +76,49 @@ func (p *Pool) Begin(base Base, env programs.Env, writable bool) (*Tx, error) {
 		return nil, err
 	}
 	c.keysStayOff = true
-	return &Tx{pool: p, conn: c, Record: programs.NewRecord(env, writable)}, nil
+	t := &Tx{pool: p, conn: c, Record: programs.NewRecord(env, writable)}
+	c.meter, t.evict = m, func() {
+		c.spoiled = true
+		c.file.forgetWritten()
+		p.release(c)
+	}
+	t.rest()
+	return t, nil
+}
+
+// rest leaves the connection to the pool, which takes it if the transaction stays idle while others lack memory.
+func (t *Tx) rest() {
+	c := t.conn
+	c.out.reset(0)
+	t.size = c.held()
+	t.meter, c.meter = c.meter, meter{}
+	t.meter.claimed = min(t.meter.claimed, inSteps(t.size))
+	t.meter.claim.Idle(t.meter.claimed, t.evict)
+}
+
+// wake precedes each use of the connection, and rest follows unless it fails.
+func (t *Tx) wake(ctx context.Context) error {
+	if t.conn != nil && !t.meter.claim.Resume() {
+		t.conn, t.ran, t.last, t.evict, t.evicted = nil, nil, nil, nil, true
+	}
+	switch {
+	case t.evicted:
+		return errEvicted
+	case t.conn == nil:
+		return errClosed
+	}
+	t.meter.patience = patienceOf(ctx)
+	t.conn.meter = t.meter
+	return nil
 }
 
 // Run runs one statement, and records its rows or its error as seen. After a failed statement the transaction
 // goes on, as in SQLite, unless [Tx.Err] says otherwise.
 func (t *Tx) Run(ctx context.Context, s programs.Statement) (*programs.Result, error) {
-	if err := t.usable(ctx); err != nil {
+	if err := t.use(ctx); err != nil {
 		return nil, err
 	}
+	defer t.rest()
 	c := t.conn
 	var err error
 	if t.args, err = t.EncodeArgs(reuse(t.args), s); err != nil {
@@ -89,17 +146,24 @@ func (t *Tx) Run(ctx context.Context, s programs.Statement) (*programs.Result, e
 	t.NoteRows(c.world.statement, p.result, rows)
 	result := &programs.Result{Statement: c.world.statement, Columns: slices.Clone(p.result), Rows: rows}
 	e.ApplyTo(result)
+	c.meter.handOver(ctx, c.out.size())
 	return result, nil
 }
 
-func (t *Tx) usable(ctx context.Context) error {
+// use is wake for a statement.
+func (t *Tx) use(ctx context.Context) error {
 	switch {
-	case t.conn == nil:
+	case t.conn == nil && !t.evicted:
 		return errClosed
 	case t.Err() != nil:
 		return t.Err()
+	case ctx.Err() != nil:
+		return ctx.Err()
 	}
-	return ctx.Err()
+	if err := t.wake(ctx); err != nil {
+		return t.End(err)
+	}
+	return nil
 }
 
 // failed records an error that a replay can repeat. Any other ends the transaction.
@@ -129,9 +193,10 @@ func (t *Tx) remember(p *prepared) {
 
 // Describe compiles a statement without running it. That alone can take minutes.
 func (t *Tx) Describe(ctx context.Context, sql string, budget Budget) (d programs.Description, err error) {
-	if err := t.usable(ctx); err != nil {
+	if err := t.use(ctx); err != nil {
 		return d, err
 	}
+	defer t.rest()
 	if kind := sqltext.Classify(sql); kind != sqltext.Other {
 		return programs.Description{ReadOnly: kind != sqltext.ForeignKeysOff}, nil
 	}
@@ -162,9 +227,11 @@ func (t *Tx) Describe(ctx context.Context, sql string, budget Budget) (d program
 // and must come before Close. The name "*" means that they can't be listed, so that any change may matter.
 func (t *Tx) Tables() (names []string) {
 	anything := []string{AnyTable}
-	if t.conn == nil || len(t.ran) > maxRan || t.UsedPosition() {
+	if len(t.ran) > maxRan || t.UsedPosition() || t.wake(context.Background()) != nil {
 		return anything
 	}
+	defer t.rest()
+	t.conn.meter.patience = 0
 	err := t.conn.guard(context.Background(), func() error {
 		for _, p := range t.ran {
 			scanned, err := t.conn.tablesScanned(p)
@@ -184,11 +251,12 @@ func (t *Tx) Tables() (names []string) {
 
 // Close throws the overlay away and frees the connection. It may be called again.
 func (t *Tx) Close() {
-	c := t.conn
-	if c == nil {
+	if t.wake(context.Background()) != nil {
 		return
 	}
-	t.conn, t.ran, t.last = nil, nil, nil
+	defer t.meter.claim.Release()
+	c := t.conn
+	t.conn, t.ran, t.last, t.evict, c.meter = nil, nil, nil, nil, meter{}
 	if !c.dead {
 		_ = c.guard(context.Background(), func() error { c.rollback(); return nil }) // a failure marks c dead
 	}

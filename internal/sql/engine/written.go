@@ -9,11 +9,12 @@ import (
 // Conclude ends a transaction that has written, and returns what [Pool.Rehearse] would for its program on its own
 // snapshot, without running that again. It reports false if only a rehearsal can tell. The caller must still Close it.
 func (t *Tx) Conclude() (_ pages.Changes, ok bool) {
-	c := t.conn
-	if c == nil || t.Err() != nil || c.spoiled {
+	if t.Err() != nil || t.wake(context.Background()) != nil {
 		return pages.Changes{}, false
 	}
-	if c.guard(context.Background(), c.commit) != nil {
+	defer t.rest()
+	c := t.conn
+	if c.meter.patience = 0; c.spoiled || c.guard(context.Background(), c.commit) != nil {
 		return pages.Changes{}, false
 	}
 	defer c.file.forgetWritten()

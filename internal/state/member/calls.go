@@ -70,7 +70,7 @@ func (d *Device) Call(ctx context.Context, to ids.Device, lane link.Lane, strand
 	d.calls.add(key, w)
 	d.Send(to, lane, strand, &wire.Envelope{Body: &wire.Envelope_Call{Call: call}})
 	if promised != nil && lane == link.Steady {
-		d.PromiseWhileSending(to, lane, proto.Size(call), func() bool { return d.calls.awaits(key) }, promised)
+		d.PromiseWhileSending(to, lane, proto.Size(call), func() bool { return d.calls.awaits(key) }, promised, func() {})
 	}
 	select {
 	case reply := <-w.reply:

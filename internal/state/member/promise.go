@@ -20,14 +20,15 @@ const (
 type Promise func(within time.Duration)
 
 // PromiseWhileSending makes promises for as long as a message that has just been sent is crossing, and wanted says that
-// they are of use. It doesn't block.
-func (d *Device) PromiseWhileSending(to ids.Device, lane link.Lane, size int, wanted func() bool, promise Promise) {
-	vouch(link.Follow(d.Network, to, lane, size), firstLook, wanted, promise)
+// they are of use. Then it calls done. It doesn't block.
+func (d *Device) PromiseWhileSending(to ids.Device, lane link.Lane, size int, wanted func() bool, promise Promise, done func()) {
+	vouch(link.Follow(d.Network, to, lane, size), firstLook, wanted, promise, done)
 }
 
-func vouch(t *link.Transit, after time.Duration, wanted func() bool, promise Promise) {
+func vouch(t *link.Transit, after time.Duration, wanted func() bool, promise Promise, done func()) {
 	time.AfterFunc(after, func() {
 		if !wanted() {
+			done()
 			return
 		}
 		underWay, moving := t.Look(timing.GiveUp)
@@ -35,7 +36,9 @@ func vouch(t *link.Transit, after time.Duration, wanted func() bool, promise Pro
 			promise(vouchFor)
 		}
 		if underWay {
-			vouch(t, min(2*after, lookEvery), wanted, promise)
+			vouch(t, min(2*after, lookEvery), wanted, promise, done)
+		} else {
+			done()
 		}
 	})
 }

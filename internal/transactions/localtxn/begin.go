@@ -30,18 +30,18 @@ func (m *Manager) Begin(ctx context.Context, h txn.Handle) (_ txn.Local, err err
 	case level == txn.Fresh || !t.beginOnOldReplica(ctx):
 		return t.beginFresh(ctx)
 	}
-	return t.open(err)
+	return t.open(ctx, err)
 }
 
 func (m *Manager) BeginAt(ctx context.Context, h txn.Handle, index uint64) (txn.Local, error) {
 	t := &transaction{Handle: h, manager: m, options: h.Options()}
-	return t.open(t.readAt(ctx, time.Now(), index))
+	return t.open(ctx, t.readAt(ctx, time.Now(), index))
 }
 
 // open starts SQLite on the transaction's reading, unless err says that it got none.
-func (t *transaction) open(err error) (txn.Local, error) {
+func (t *transaction) open(ctx context.Context, err error) (txn.Local, error) {
 	if err == nil {
-		t.local, err = t.manager.pool.Begin(t.reading.Base, t.reading.Env, !t.options.ReadOnly)
+		t.local, err = t.manager.pool.BeginUntil(ctx, t.reading.Base, t.reading.Env, !t.options.ReadOnly)
 	}
 	if err != nil {
 		t.Release()
@@ -81,7 +81,7 @@ func (t *transaction) beginFresh(ctx context.Context) (txn.Local, error) {
 	if t.goBehind(ctx, needs) {
 		return nil, nil
 	}
-	return t.open(t.readAt(ctx, began, needs))
+	return t.open(ctx, t.readAt(ctx, began, needs))
 }
 
 // readAt waits for a state that covers a read index, which was asked for at began.

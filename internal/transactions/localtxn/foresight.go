@@ -123,7 +123,7 @@ func (m *Manager) outlook(ctx context.Context, guard programs.Statement) outlook
 
 // recordGuard returns a program that checks a query's answer, or nil unless that is a yes or a no.
 func (m *Manager) recordGuard(ctx context.Context, base engine.Base, env programs.Env, query programs.Statement) []byte {
-	tx, err := m.pool.Begin(base, env, true)
+	tx, err := m.pool.BeginUntil(ctx, base, env, true)
 	if err != nil {
 		return nil
 	}

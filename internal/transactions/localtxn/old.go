@@ -28,7 +28,7 @@ func (t *transaction) goBehind(ctx context.Context, readIndex uint64) bool {
 		return false
 	}
 	if reading.Snapshot.History() == m.strand.History() {
-		if tx, err := m.pool.Begin(reading.Base, reading.Env, true); err == nil {
+		if tx, err := m.pool.BeginUntil(ctx, reading.Base, reading.Env, true); err == nil {
 			if t.GoBehind(readIndex, reading.Env, &oldState{reading, tx}) {
 				return true
 			}

@@ -62,7 +62,7 @@ func (t *sessions) Serve(ctx context.Context, pool *engine.Pool, from caller, st
 	if reading == nil {
 		s = t.take(named(from, step.GetSession()))
 	} else {
-		tx, err := pool.BeginFor(step.GetProgram(), reading.Base, reading.Env, !step.GetReadOnly())
+		tx, err := pool.BeginFor(ctx, step.GetProgram(), reading.Base, reading.Env, !step.GetReadOnly())
 		if err != nil {
 			return nil, err
 		}

@@ -1,0 +1,232 @@
+// Package ration shares out what a process has only so much of: its memory and its file descriptors.
+package ration
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/strandline/strandline/internal/basics/ids"
+)
+
+// Work can't say beforehand how much it will need, so its claim grows as it runs. Claims that all waited to grow would wait
+// for ever. So they share only a part of the memory, and the rest is for one at a time of those that don't fit: it has the floor.
+
+const (
+	// One part in sharedPart of the limit is shared, and at least leastShared.
+	sharedPart, leastShared = 4, 32 << 20
+	// Claims of over small bytes leave a quarter of that to the others.
+	small = 4 << 20
+	// leastAlone is taken for granted. A limit that is set lower is more likely a wish than a cap.
+	leastAlone = 256 << 20
+	// A member may hold memberShare times what is still free, and a strand strandShare times. So neither can take it all.
+	memberShare, strandShare = 3, 6
+	// idleAfter is how long a claim is left unused before one that waits may evict it.
+	idleAfter = 2 * time.Second
+	// longestFloor is how long a transaction that is never idle for that long may keep other owners from the floor.
+	longestFloor = 30 * time.Second
+)
+
+// Kind is what a claim is for.
+type Kind int
+
+// The kinds of claim. Reads and writes have one floor between them. Requests have their own, since they wait for those.
+const (
+	Read Kind = iota
+	Write
+	Request
+)
+
+// Owner is whom memory is used for. Its zero value stands for the node's own clients, before they have named a strand.
+type Owner struct {
+	Strand ids.Strand
+	Member string
+}
+
+// Budget shares a node's memory among the work that takes much of it. A nil Budget has no limit. It is safe for concurrent use.
+type Budget struct {
+	shared, alone int64
+
+	mu sync.Mutex
+	// taken is the part of shared that is in use. owed is what replies hold besides.
+	taken, owed int64
+	strands     tally[ids.Strand]
+	members     tally[Owner]
+	debts       tally[ids.Strand]
+	sql, intake floor
+	waiting     []*Claim
+	idle        map[*Claim]time.Time
+	// claims counts them, to give each an age.
+	claims uint64
+}
+
+// floor is the right to hold more than fits.
+type floor struct {
+	holder *Claim
+	since  time.Time
+	// These count who has had it since nobody last waited.
+	strands tally[ids.Strand]
+	members tally[Owner]
+}
+
+type tally[K comparable] map[K]int64
+
+func (t *tally[K]) add(key K, n int64) {
+	if *t == nil {
+		*t = tally[K]{}
+	}
+	if sum := (*t)[key] + n; sum == 0 {
+		delete(*t, key)
+	} else {
+		(*t)[key] = sum
+	}
+}
+
+// NewBudget returns the budget of a process that may have so many bytes. It is nil if that is 0, or [math.MaxInt64].
+func NewBudget(limit int64) *Budget {
+	if limit == 0 || limit == math.MaxInt64 {
+		return nil
+	}
+	shared := max(limit/sharedPart, leastShared)
+	return &Budget{shared: shared, alone: max(limit-shared, leastAlone), idle: map[*Claim]time.Time{}}
+}
+
+// Held returns the bytes of all claims.
+func (b *Budget) Held() int64 {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	held := b.taken + b.owed
+	for _, c := range []*Claim{b.sql.holder, b.intake.holder} {
+		if c != nil {
+			held += c.bytes
+		}
+	}
+	return held
+}
+
+// fits reports whether the shared part has room for a claim to be of a size.
+func (b *Budget) fits(c *Claim, bytes int64) bool {
+	more := bytes
+	if !c.hasFloor() {
+		more -= c.bytes
+	}
+	free := b.shared - b.taken - more
+	if bytes > small {
+		free -= b.shared / 4
+	}
+	return b.members[c.owner]+more <= memberShare*free && b.strands[c.owner.Strand]+more <= strandShare*free
+}
+
+// awaitsReplies reports whether a large result must wait until some of its strand's replies have been taken.
+func (b *Budget) awaitsReplies(c *Claim) bool {
+	return c.makesReply && b.owed > b.shared && b.debts[c.owner.Strand] > 0
+}
+
+// set changes a claim's size, and whether it has the floor.
+func (b *Budget) set(c *Claim, bytes int64, onFloor bool) {
+	b.count(c, -c.bytes)
+	if f := c.floor(); onFloor {
+		f.holder = c
+	} else if f.holder == c {
+		f.holder = nil
+	}
+	c.bytes = bytes
+	b.count(c, bytes)
+}
+
+func (b *Budget) count(c *Claim, bytes int64) {
+	switch {
+	case bytes == 0, c.hasFloor():
+	case c.isDebt:
+		b.owed += bytes
+		b.debts.add(c.owner.Strand, bytes)
+	default:
+		b.taken += bytes
+		b.strands.add(c.owner.Strand, bytes)
+		b.members.add(c.owner, bytes)
+	}
+}
+
+// grant enlarges a claim if it fits, or can have the floor.
+func (b *Budget) grant(c *Claim, bytes int64) bool {
+	switch f := c.floor(); {
+	case bytes <= c.bytes:
+	case f.holder == c:
+		b.set(c, bytes, true)
+	case b.awaitsReplies(c):
+		return false
+	case b.fits(c, bytes):
+		b.set(c, bytes, false)
+	case f.holder == nil:
+		f.since = time.Now()
+		f.strands.add(c.owner.Strand, 1)
+		f.members.add(c.owner, 1)
+		b.set(c, bytes, true)
+	default:
+		return false
+	}
+	return true
+}
+
+// serve follows whatever has freed memory.
+func (b *Budget) serve() {
+	for _, f := range []*floor{&b.sql, &b.intake} {
+		if len(b.waiting) == 0 {
+			f.strands, f.members = nil, nil
+		} else if next := b.nextFor(f); next != nil {
+			b.grant(next, next.wanted)
+		}
+	}
+	b.waiting = slices.DeleteFunc(b.waiting, func(c *Claim) bool {
+		done := c.released || b.grant(c, c.wanted)
+		if done {
+			close(c.served)
+		}
+		return done
+	})
+}
+
+// nextFor returns who gets a free floor. Strands take turns, and so do their members. Then the oldest goes first, as it has done most.
+func (b *Budget) nextFor(f *floor) (next *Claim) {
+	if f.holder != nil {
+		return nil
+	}
+	var best [3]int64
+	for _, c := range b.waiting {
+		if c.floor() != f || c.released || b.fits(c, c.wanted) || b.awaitsReplies(c) {
+			continue
+		}
+		rank := [3]int64{f.strands[c.owner.Strand], f.members[c.owner], int64(c.number)}
+		if next == nil || slices.Compare(rank[:], best[:]) < 0 {
+			next, best = c, rank
+		}
+	}
+	return next
+}
+
+// victimFor returns the idle claim that is most in the way of one that waits, if any is: of the owner who leaves most
+// memory idle, the one that has been so longest. A few open transactions are in nobody's way.
+func (b *Budget) victimFor(c *Claim) (victim *Claim) {
+	awaitsReplies := b.awaitsReplies(c)
+	var unused tally[Owner]
+	var candidates []*Claim
+	var total int64
+	for other, since := range b.idle {
+		switch {
+		case time.Since(since) < idleAfter, other.isDebt != awaitsReplies:
+		case other == c.floor().holder:
+			return other
+		case !other.hasFloor():
+			candidates, total = append(candidates, other), total+other.bytes
+			unused.add(other.owner, other.bytes)
+		}
+	}
+	if total < b.shared/4 {
+		return nil
+	}
+	return slices.MinFunc(candidates, func(x, y *Claim) int {
+		return cmp.Or(cmp.Compare(unused[y.owner], unused[x.owner]), b.idle[x].Compare(b.idle[y]), cmp.Compare(x.number, y.number))
+	})
+}

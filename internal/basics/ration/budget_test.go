@@ -1,0 +1,120 @@
+package ration
+
+import (
+	"errors"
+	"math"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/lab/bubble"
+)
+
+const mib = 1 << 20
+
+func owner(strand byte, member string) Owner { return Owner{ids.Strand{strand}, member} }
+
+func take(t *testing.T, b *Budget, kind Kind, o Owner, bytes int64) *Claim {
+	t.Helper()
+	c := b.Claim(kind, o)
+	if err := c.Grow(t.Context(), bytes, 0); err != nil {
+		t.Fatal(err)
+	}
+	return c
+}
+
+func TestGrowingClaimsAllFinishWithinTheBudget(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		b := NewBudget(400 * mib)
+		var all sync.WaitGroup
+		for seed := range uint64(200) {
+			all.Go(func() {
+				random := rand.New(rand.NewPCG(seed, 0))
+				c := b.Claim(Kind(seed%2), owner(byte(seed%5), string(rune('a'+seed%7))))
+				defer c.Release()
+				for size, goal := int64(mib), mib+random.Int64N(299*mib); size <= goal; size += random.Int64N(30 * mib) {
+					if err := c.Grow(t.Context(), size, time.Hour); err != nil || b.Held() > 400*mib {
+						t.Errorf("got %v, with %d MiB held", err, b.Held()/mib)
+					}
+					time.Sleep(time.Millisecond)
+				}
+			})
+		}
+		if all.Wait(); b.Held() != 0 || len(b.strands)+len(b.members)+len(b.waiting) > 0 {
+			t.Error("something is left over")
+		}
+	})
+}
+
+func TestNoMemberOrStrandTakesAllTheMemory(t *testing.T) {
+	b := NewBudget(400 * mib)
+	hoard := func(o Owner) {
+		for b.Claim(Read, o).Grow(t.Context(), mib, 0) == nil {
+			continue
+		}
+	}
+	hoard(owner(1, "eve"))
+	take(t, b, Read, owner(1, "ann"), small)
+	for member := range 100 {
+		hoard(owner(1, string(rune(member))))
+	}
+	take(t, b, Read, owner(2, "ann"), small)
+	if err := b.Claim(Request, Owner{}).Grow(t.Context(), 400*mib, time.Hour); !errors.Is(err, failure.TooLarge) {
+		t.Error("what could never fit got", err)
+	}
+}
+
+func TestAClaimThatHoldsOthersUpIsEvicted(t *testing.T) {
+	for pause, want := range map[time.Duration]time.Duration{time.Hour: idleAfter, time.Second: longestFloor + time.Second} {
+		bubble.Test(t, func(t *testing.T) {
+			b, began := NewBudget(400*mib), time.Now()
+			take(t, b, Read, owner(1, "ann"), mib).Idle(mib, func() { t.Error("a small claim was evicted") })
+			large := take(t, b, Read, owner(1, "eve"), 200*mib)
+			var evictions atomic.Int32
+			var using sync.WaitGroup
+			using.Go(func() {
+				for held := true; held; held = large.Resume() {
+					large.Idle(math.MaxInt64, func() { evictions.Add(1) })
+					time.Sleep(pause)
+				}
+			})
+			if err := b.Claim(Write, owner(2, "bob")).Grow(t.Context(), 200*mib, time.Minute); err != nil || time.Since(began) != want {
+				t.Errorf("got %v after %v, want memory after %v", err, time.Since(began), want)
+				large.Release()
+			}
+			if using.Wait(); evictions.Load() != 1 {
+				t.Error("evictions:", evictions.Load())
+			}
+		})
+	}
+}
+
+func TestUntakenRepliesHoldUpOnlyTheirStrandsLargeResults(t *testing.T) {
+	b := NewBudget(400 * mib)
+	answer := func(tab *Tab, strand byte) error {
+		ctx, c := tab.Open(t.Context()), b.Claim(Read, owner(strand, "ann"))
+		defer c.Release()
+		c.MakesReply(ctx)
+		err := c.Grow(ctx, 150*mib, 0)
+		if err == nil {
+			c.HandOver(ctx, 150*mib)
+		}
+		return err
+	}
+	var slow, next, other Tab
+	if err := errors.Join(answer(&slow, 1), answer(&slow, 1), answer(&other, 2)); err != nil {
+		t.Fatal(err)
+	}
+	take(t, b, Read, owner(1, "ann"), 200*mib).Release()
+	if err := answer(&next, 1); !errors.Is(err, ErrBusy) {
+		t.Error("one more reply got", err)
+	}
+	slow.Settle()
+	if err := answer(&next, 1); err != nil {
+		t.Error(err)
+	}
+}

@@ -1,0 +1,43 @@
+package api_test
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/strandline/strandline/internal/device/node"
+)
+
+func startSmallBank(t *testing.T) *device {
+	d := startDevice(t)
+	node.Unwrap(d.node).Pool().FitMemory(128 << 20)
+	d.raw(t, "POST", "/v1/strands", `{"name": "bank", "as": "ada"}`).want(t, http.StatusOK)
+	return d
+}
+
+func TestAReplyThatNobodyReadsGivesWayToAnother(t *testing.T) {
+	t.Parallel()
+	const path, large = "/v1/strands/bank/sql", `{"sql": "SELECT zeroblob(1000000) FROM generate_series(1, 30)"}`
+	d := startSmallBank(t)
+	r := must(http.NewRequestWithContext(t.Context(), http.MethodPost, d.URL()+path, strings.NewReader(large)))
+	r.Header.Set("Authorization", "Bearer "+d.Token())
+	unread, err := http.DefaultClient.Do(r)
+	check(err)
+	defer unread.Body.Close()
+	equal(t, d.raw(t, "POST", path, large).status, http.StatusOK)
+	if _, err := io.Copy(io.Discard, unread.Body); err == nil {
+		t.Error("the node held both replies")
+	}
+}
+
+func TestARequestThatTheNodeCouldNotHoldIsRefused(t *testing.T) {
+	t.Parallel()
+	d := startSmallBank(t)
+	list := func(n int) string {
+		return fmt.Sprintf(`{"statements": [%s{"sql": "SELECT 2"}]}`, strings.Repeat(`{"sql": "SELECT 1"},`, n))
+	}
+	d.raw(t, "POST", "/v1/strands/bank/sql", list(490_000)).want(t, http.StatusRequestEntityTooLarge, "memory")
+	d.raw(t, "POST", "/v1/strands/bank/sql", list(4_000)).want(t, http.StatusOK, "[[2]]")
+}

@@ -1,0 +1,59 @@
+package engine
+
+import (
+	"testing"
+
+	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/basics/ration"
+	"github.com/strandline/strandline/internal/lab/bubble"
+)
+
+// crampedStrand has 32 MiB to share, and a write has taken the rest until it is released.
+func crampedStrand(t *testing.T) (*testStrand, *ration.Claim) {
+	s := newStrand(t, `CREATE TABLE t(v); INSERT INTO t SELECT randomblob(1000) FROM generate_series(1, 3000)`)
+	s.pool.FitMemory(128 << 20)
+	write := s.pool.Memory().Claim(ration.Write, ration.Owner{})
+	must(t, write.Grow(t.Context(), 90<<20, 0))
+	return s, write
+}
+
+func TestEveryUseOfMemoryDrawsOnTheBudget(t *testing.T) {
+	for name, sql := range map[string]string{
+		"SQLite's own, within a few instructions": `SELECT length(min(randomblob(15000000), randomblob(15000000)))`,
+		"temporary files": `WITH a AS MATERIALIZED (SELECT v FROM t, generate_series(1, 4)), b AS MATERIALIZED (SELECT v FROM a)
+			SELECT max(v) FROM b`,
+		"written pages": `INSERT INTO t SELECT randomblob(1000) FROM generate_series(1, 25000)`,
+		"results":       `SELECT v, v, v FROM t`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				s, write := crampedStrand(t)
+				wantFailure(t, s.pool.Trial(t.Context(), s.base(), admin, script(t, sql), false, Budget{}).Err, failure.Overloaded, "memory")
+				tx := s.begin(admin)
+				_, err := tx.Run(t.Context(), stmt(sql))
+				wantFailure(t, err, failure.Overloaded, "memory")
+				tx.Close()
+				write.Release()
+				must(t, s.pool.Trial(t.Context(), s.base(), admin, script(t, sql), false, Budget{}).Err)
+				if held := s.pool.Memory().Held(); held != 0 {
+					t.Error(held, "bytes are still held")
+				}
+			})
+		})
+	}
+}
+
+func TestAbandonedTransactionsGiveWayToNewOnes(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		s, _ := crampedStrand(t)
+		var open []*Tx
+		for range 30 {
+			tx := s.begin(admin)
+			s.run(tx, `SELECT max(v) FROM t`)
+			open = append(open, tx)
+		}
+		_, err := open[0].Run(t.Context(), stmt(`SELECT 1`))
+		wantFailure(t, err, failure.SnapshotExpired, "memory")
+		s.run(open[29], `SELECT 1`)
+	})
+}
