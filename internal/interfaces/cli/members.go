@@ -157,9 +157,12 @@ func freshIfAble[T any](ctx context.Context, a *app, read func(context.Context, 
 	if !errors.Is(err, failure.NoQuorum) && !errors.Is(err, failure.Overloaded) && !errors.Is(err, failure.UpgradeRequired) && !errors.Is(err, failure.Removed) {
 		return value, false, err
 	}
+	value, unread := read(ctx, client.Stale)
+	if errors.Is(unread, failure.Invalid) { // it keeps no copy
+		return value, false, err
+	}
 	a.note("This list is stale: %s.", err.Error())
-	value, err = read(ctx, client.Stale)
-	return value, true, err
+	return value, true, unread
 }
 
 func membersTable(members []strandline.Member, self string) *screen.Table {
