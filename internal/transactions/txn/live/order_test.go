@@ -27,3 +27,13 @@ func TestEveryRoundHasTheCheapQueriesAndTheOthersTakeTurns(t *testing.T) {
 		}
 	}
 }
+
+func TestAQueryThatHasProvedSlowSitsOutOneRound(t *testing.T) {
+	l := &Queries{begun: 2, ended: 1, list: []*query{{outcome: outcome{answered: 1}}, {outcome: outcome{answered: 1, took: time.Second}}}}
+	if r := l.newRound(); len(r.queries) != 1 || r.hold() != 0 {
+		t.Errorf("the next round has %d queries, and may be held for %v", len(r.queries), r.hold())
+	}
+	if l.begun, l.ended = 3, 2; len(l.newRound().queries) != 2 {
+		t.Error("one that could not move is never run again")
+	}
+}

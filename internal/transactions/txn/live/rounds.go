@@ -97,8 +97,10 @@ func (l *Queries) begin() *round {
 
 // newRound returns a round with the listed queries and their last results. The caller holds l.mu.
 func (l *Queries) newRound() *round {
-	r := &round{number: l.begun, position: l.position, behind: l.hurried}
-	r.queries, r.slice = plan(l.list)
+	// One that has just proved to be misplaced sits a round out, in which its watchers move it.
+	staying := slices.DeleteFunc(slices.Clone(l.list), func(q *query) bool { return q.answered > 0 && q.answered == l.ended && l.misplaced(q) })
+	r := &round{number: l.begun, position: l.position, behind: l.hurried || len(staying) < len(l.list)}
+	r.queries, r.slice = plan(staying)
 	for _, q := range r.queries {
 		r.outcomes = append(r.outcomes, q.outcome)
 		r.behind = r.behind || q.trouble != nil || q.answered < max(q.wanted, 1) || q.position != l.position
