@@ -130,7 +130,7 @@ These held, by reading unless a test is named:
 
 A step that is already running on another core still finishes. And a strand's pages and log are the store's, so their state in memory outlives a reopening.
 
-**Not mended:** a panic under one of a strand's locks that is released without `defer`, as a few of the sequencer's are, would keep that strand closed until the process restarts, and hold up its closing. No such panic is known.
+Panics beside the loop, and under the sequencer's locks, were [mended later](bugs/panic-ends-the-process.md).
 
 ## What is left
 

@@ -78,7 +78,7 @@ func (s *Scope) Go(fn func()) {
 }
 
 // GoCleanUp runs fn in the background even if the scope is cancelled. It must be called before Wait.
-func (s *Scope) GoCleanUp(fn func()) { s.busy.Go(fn) }
+func (s *Scope) GoCleanUp(fn func()) { s.busy.Go(func() { Report(s.Panicked, fn) }) }
 
 // Once is Go for a job of which one runs at a time. It does nothing if running says that one is.
 func (s *Scope) Once(running *atomic.Bool, job func(context.Context)) {

@@ -16,6 +16,17 @@ type Worker struct {
 // NewWorker returns a Worker that has not been kicked.
 func NewWorker(run func()) *Worker { return &Worker{run: run} }
 
+// NewGuardedWorker is NewWorker for a strand's work. A panic goes to panicked as in [Report], and no run follows it.
+func NewGuardedWorker(panicked func(error), run func()) *Worker {
+	unfinished := false
+	return NewWorker(func() {
+		if !unfinished {
+			unfinished = true
+			Report(panicked, func() { run(); unfinished = false })
+		}
+	})
+}
+
 // Kick asks for a run. It doesn't block.
 func (w *Worker) Kick() {
 	w.mu.Lock()

@@ -20,6 +20,9 @@ import (
 
 // Options configure a Courier. Only Paths, JoinedAt, Removed, MayWrite and Now are called under its lock.
 type Options struct {
+	// Panicked is as in task.Report, for what the timer does.
+	Panicked func(error)
+
 	Strand ids.Strand
 	// Send never blocks, and may deliver to the local device before it returns.
 	Send  func(Message)
@@ -130,7 +133,7 @@ func (c *Courier) arm(now, wake time.Time) {
 	case wake.IsZero() || !c.armed.IsZero() && !wake.Before(c.armed):
 		return
 	case c.timer == nil:
-		c.timer = time.AfterFunc(wake.Sub(now), c.tick)
+		c.timer = time.AfterFunc(wake.Sub(now), func() { task.Report(c.options.Panicked, c.tick) })
 	default:
 		c.timer.Reset(wake.Sub(now))
 	}

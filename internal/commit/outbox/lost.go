@@ -3,6 +3,7 @@ package outbox
 import (
 	"slices"
 
+	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/network/wire"
 )
 
@@ -39,12 +40,12 @@ func (o *Outbox) confirm() (err error) {
 			o.unconfirmed.Store(true)
 		}
 	}()
-	o.writing.Lock()
 	var last *wire.TransactionId
-	if o.unconfirmed.Swap(false) && len(o.waiting) == 0 && o.held == 0 {
-		last, err = o.committedBefore(o.ordinal + 1)
-	}
-	o.writing.Unlock()
+	task.Locked(o.writing, func() {
+		if o.unconfirmed.Swap(false) && len(o.waiting) == 0 && o.held == 0 {
+			last, err = o.committedBefore(o.ordinal + 1)
+		}
+	})
 	if last == nil || err != nil {
 		return err
 	}

@@ -53,6 +53,9 @@ type Write struct {
 
 // Options configure an Outbox.
 type Options struct {
+	// Panicked is as in [task.Report], for the sending.
+	Panicked func(error)
+
 	Strand  ids.Strand
 	Device  ids.Device
 	Disk    kv.Disk
@@ -187,7 +190,7 @@ func Open(options Options) (*Outbox, error) {
 	o.mayAsk <- struct{}{}
 	o.writing = task.NewLongLock()
 	o.ctx, o.cancel = context.WithCancel(context.Background())
-	o.sender = task.NewWorker(o.send)
+	o.sender = task.NewGuardedWorker(o.Panicked, o.send)
 	o.retry = time.AfterFunc(time.Hour, o.sender.Kick)
 	o.retry.Stop()
 	if o.Dormant.empty {
@@ -370,19 +373,21 @@ func (o *Outbox) enqueue(tx *wire.Transaction, known uint64, begin func(string) 
 
 // change runs an application's change under o.writing, and syncs it. See [kv.Disk.Attend].
 func (o *Outbox) change(ctx context.Context, change func(begin func() error) error) error {
-	return o.Disk.Attend(ctx, func(begin func() error) error {
+	return o.Disk.Attend(ctx, kv.Guarded(o.Panicked, func(begin func() error) error {
 		o.writing.Lock()
+		unlock := sync.OnceFunc(o.writing.Unlock)
+		defer unlock()
 		err := kv.ErrClosed
 		if o.ctx.Err() == nil {
 			o.changing.Add(1)
 			defer o.changing.Done()
 			err = change(begin)
 		}
-		if o.writing.Unlock(); err != nil {
+		if unlock(); err != nil {
 			return err
 		}
 		return o.announce()
-	})
+	}))
 }
 
 func (o *Outbox) insert(w *wire.QueuedWrite) error {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/basics/timing"
 )
 
@@ -151,22 +152,23 @@ func (s *Sequencer) cancelSweep() {
 
 // sweep is a task of its own, so that callers hear in time even while SQL holds the head up.
 func (s *Sequencer) sweep() {
-	s.mu.Lock()
-	clock, soonMs := s.waitingClock(time.Now()), s.ClockMs()+2*sweepEvery.Milliseconds()
-	alone := len(s.queue.queued) == 1
-	late := s.queue.remove(func(l *line, j *job, _ int) bool {
-		return l.waited(j, clock) >= j.longestWait(alone) && j.sheddable()
+	var late, expired []*job
+	task.Locked(&s.mu, func() {
+		clock, soonMs := s.waitingClock(time.Now()), s.ClockMs()+2*sweepEvery.Milliseconds()
+		alone := len(s.queue.queued) == 1
+		late = s.queue.remove(func(l *line, j *job, _ int) bool {
+			return l.waited(j, clock) >= j.longestWait(alone) && j.sheddable()
+		})
+		expired = s.queue.remove(func(l *line, j *job, newer int) bool {
+			onTrial := l.paused && newer == len(l.jobs)-1
+			return j.swept && !onTrial && j.chain == nil && j.expired(soonMs)
+		})
+		for _, j := range s.queue.queued {
+			j.swept = true
+		}
+		s.sweepDue = false
+		s.planSweep(time.Now())
 	})
-	expired := s.queue.remove(func(l *line, j *job, newer int) bool {
-		onTrial := l.paused && newer == len(l.jobs)-1
-		return j.swept && !onTrial && j.chain == nil && j.expired(soonMs)
-	})
-	for _, j := range s.queue.queued {
-		j.swept = true
-	}
-	s.sweepDue = false
-	s.planSweep(time.Now())
-	s.mu.Unlock()
 	s.refuse(errOverloaded, late...)
 	s.refuse(errExpired, expired...)
 }

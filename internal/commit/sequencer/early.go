@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/disk/pages"
 	"github.com/strandline/strandline/internal/network/wire"
@@ -42,14 +43,14 @@ func (s *Sequencer) noteHaste(member string, from ids.Device, m *wire.Submit) {
 func (s *Sequencer) sendEarly(b *batch, index uint64, after pages.Checksum) {
 	var wanted []EarlyVerdicts
 	commit := time.Duration(s.clearCommit.Load())
-	s.mu.Lock()
-	for device, list := range b.verdicts {
-		if haste, asked := s.haste[device]; asked {
-			s.accountFor(device, list, time.Since(b.cutAt), commit/2)
-			wanted = append(wanted, EarlyVerdicts{haste, device, list})
+	task.Locked(&s.mu, func() {
+		for device, list := range b.verdicts {
+			if haste, asked := s.haste[device]; asked {
+				s.accountFor(device, list, time.Since(b.cutAt), commit/2)
+				wanted = append(wanted, EarlyVerdicts{haste, device, list})
+			}
 		}
-	}
-	s.mu.Unlock()
+	})
 	if len(wanted) == 0 || s.SendEarly == nil || commit > timing.StandingWait || !s.flights.areRoutine() {
 		return
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/loop"
+	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/commit/protocol"
 	"github.com/strandline/strandline/internal/disk/pages"
 	"github.com/strandline/strandline/internal/disk/store"
@@ -154,13 +155,15 @@ func (h *head) runNext() (bool, error) {
 	if checked, err := h.checkQuarantine(); checked || err != nil || !h.hasWaiting() || h.awaitsLinks() {
 		return checked, err
 	}
-	h.mu.Lock()
-	j, began := h.queue.next(), time.Now()
-	expired := j != nil && j.chain == nil && j.expired(h.ClockMs())
-	if j != nil && !expired {
-		h.working, h.backlog = began, len(h.queue.queued)
-	}
-	h.mu.Unlock()
+	var j *job
+	began, expired := time.Now(), false
+	task.Locked(&h.mu, func() {
+		j = h.queue.next()
+		expired = j != nil && j.chain == nil && j.expired(h.ClockMs())
+		if j != nil && !expired {
+			h.working, h.backlog = began, len(h.queue.queued)
+		}
+	})
 	if j == nil {
 		return false, nil
 	}
@@ -181,14 +184,14 @@ func (h *head) runNext() (bool, error) {
 		return true, h.judgeInRound(j)
 	}
 	err := h.judge(j)
-	h.mu.Lock()
-	took := h.endWork()
-	h.queue.charge(j, took)
-	if !j.line.ofOutboxes { // whose wait is by design, and says nothing of the machine
-		took = max(took, h.waitingClock(time.Now())-j.arrived)
-	}
-	h.Cores.speed.note(took)
-	h.mu.Unlock()
+	task.Locked(&h.mu, func() {
+		took := h.endWork()
+		h.queue.charge(j, took)
+		if !j.line.ofOutboxes { // whose wait is by design, and says nothing of the machine
+			took = max(took, h.waitingClock(time.Now())-j.arrived)
+		}
+		h.Cores.speed.note(took)
+	})
 	return true, err
 }
 

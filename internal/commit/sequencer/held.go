@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/commit/protocol"
 	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/network/wire"
@@ -26,9 +27,8 @@ func (s *Sequencer) Missing(from ids.Device, m *wire.Check) (missing []*wire.Ver
 
 // tell sends devices their verdicts or refusals, and then lets go of those transactions.
 func (s *Sequencer) tell(lists map[ids.Device]*wire.Verdicts) {
-	s.mu.Lock()
-	flooded := s.floods.agree(time.Now())
-	s.mu.Unlock()
+	var flooded bool
+	task.Locked(&s.mu, func() { flooded = s.floods.agree(time.Now()) })
 	for device, list := range lists {
 		size := 0
 		for _, v := range list.GetVerdicts() {
@@ -95,14 +95,14 @@ func NotLeading(send wire.Sender, to ids.Device) {
 
 // dismiss tells each device that still awaits a verdict that this tenure will give none.
 func (s *Sequencer) dismiss() {
-	s.mu.Lock()
 	waiting := map[ids.Device]bool{}
-	for id := range s.held {
-		waiting[id.from] = true
-	}
-	clear(s.held)
-	s.endWaiting()
-	s.mu.Unlock()
+	task.Locked(&s.mu, func() {
+		for id := range s.held {
+			waiting[id.from] = true
+		}
+		clear(s.held)
+		s.endWaiting()
+	})
 	for device := range waiting {
 		NotLeading(s.Send, device)
 	}

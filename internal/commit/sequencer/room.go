@@ -102,7 +102,7 @@ var errTooWide = failure.New(failure.DiskFull, "the strand's storage devices lac
 // refuseForRoom gives no verdict, so a queued write waits until there is room.
 func (h *head) refuseForRoom(j *job) (*wire.Verdict, error) {
 	if h.giveRoomBack(j); j.tried == nil { // so the voters have not been asked, and may have room by the next try
-		h.workers.Go(func() { h.Room.Refresh(h.ctx, quota.Want{}) })
+		h.beside(func() { h.Room.Refresh(h.ctx, quota.Want{}) })
 	}
 	room := min(h.Room.MaxPages(), h.Room.OwnPages(), h.Disks.MaxPages(), h.Disks.OwnPages())
 	h.refuse(failure.New(failure.DiskFull, "the strand's storage devices are full: their quotas or disks let it grow to %.1f MB, and this write needs more. "+

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/sql/engine"
 	"github.com/strandline/strandline/internal/sql/programs"
 )
@@ -70,9 +71,7 @@ func (h *head) checkQuarantine() (bool, error) {
 	h.beginWork()
 	h.limitScrub()
 	next, err := h.writer.CheckQuarantine(h.ctx, s.checking)
-	h.mu.Lock()
-	h.endWork()
-	h.mu.Unlock()
+	task.Locked(&h.mu, func() { h.endWork() })
 	if err != nil {
 		return false, err
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/level"
 	"github.com/strandline/strandline/internal/basics/loop"
+	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/commit/contention"
 	"github.com/strandline/strandline/internal/disk/pages"
@@ -47,6 +48,8 @@ type Options struct {
 	Intake  *Intake
 	// NewTask makes a task of the node's loop. If it is nil no task does anything, so that a test can take their place.
 	NewTask func(run func()) *loop.Task
+	// Panicked is as in [task.Report], for the work that runs beside those tasks.
+	Panicked func(error)
 	// Propose appends to the log. After it has failed once it always fails.
 	Propose func(data []byte) (index uint64, err error)
 	// Abandon is called if the sequencer can't go on.
@@ -161,11 +164,11 @@ func (s *Sequencer) Stop() {
 func (s *Sequencer) Wait() {
 	s.task.Close()
 	s.sweeper.Close()
-	s.letGo() // its last step has done so, unless the strand had panicked
-	s.workers.Wait()
 	if s.head != nil {
-		s.head.close()
+		defer s.head.close()
 	}
+	defer s.workers.Wait()
+	s.letGo() // its last step has done so, unless the strand had panicked
 }
 
 // Submit queues a device's transactions. Each is later refused or given a verdict, unless leadership is lost first.
@@ -176,28 +179,27 @@ func (s *Sequencer) Submit(from ids.Device, m *wire.Submit) {
 		return
 	}
 	var refused []*job
-	s.mu.Lock()
-	s.noteHaste(member, from, m)
-	// Another tenure's deadline may have passed, whatever this one's clock says. A sender that still waits will ask again.
-	if s.ctx.Err() != nil || (m.GetDeadlineMs() != 0 && m.GetDeadlineTerm() != s.Term) {
-		err = ErrNotLeading
-	} else if s.holdChain(member, from, m) {
-		s.mu.Unlock()
-		return
-	}
-	for _, tx := range m.GetTransactions() {
-		j := &job{from: from, submit: m, tx: tx}
-		if err == nil {
-			err = s.admit(member, j)
+	task.Locked(&s.mu, func() {
+		s.noteHaste(member, from, m)
+		// Another tenure's deadline may have passed, whatever this one's clock says. A sender that still waits will ask again.
+		if s.ctx.Err() != nil || (m.GetDeadlineMs() != 0 && m.GetDeadlineTerm() != s.Term) {
+			err = ErrNotLeading
+		} else if s.holdChain(member, from, m) {
+			return
 		}
-		if err != nil {
-			refused = append(refused, j)
+		for _, tx := range m.GetTransactions() {
+			j := &job{from: from, submit: m, tx: tx}
+			if err == nil {
+				err = s.admit(member, j)
+			}
+			if err != nil {
+				refused = append(refused, j)
+			}
 		}
-	}
-	if len(refused) < len(m.GetTransactions()) {
-		s.start()
-	}
-	s.mu.Unlock()
+		if len(refused) < len(m.GetTransactions()) {
+			s.start()
+		}
+	})
 	s.refuse(err, refused...)
 }
 

@@ -135,7 +135,7 @@ func (h *head) parcelOf(st *stage) func() (*pages.Parcel, error) {
 	open := sync.OnceValues(func() (*pages.Parcel, error) { return pages.FindParcel(&base, key, freed) })
 	if st.frames*pages.Size > 2*st.job.size() {
 		held := base.base.Retain() // if the write fails, its batch doesn't wait for this
-		h.workers.Go(func() {
+		h.beside(func() {
 			defer held.Release()
 			_, _ = open() // the encoder gets the result
 		})

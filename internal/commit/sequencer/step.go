@@ -15,8 +15,10 @@ const inTurn = time.Millisecond
 
 // newTask makes a task whose panic ends the tenure at once. That also stops a step which is running beside it, and
 // would go on building on a batch that is in no log.
-func (s *Sequencer) newTask(run func()) *loop.Task {
-	return s.NewTask(func() {
+func (s *Sequencer) newTask(run func()) *loop.Task { return s.NewTask(s.endingOnPanic(run)) }
+
+func (s *Sequencer) endingOnPanic(run func()) func() {
+	return func() {
 		returned := false
 		defer func() {
 			if !returned {
@@ -25,7 +27,12 @@ func (s *Sequencer) newTask(run func()) *loop.Task {
 		}()
 		run()
 		returned = true
-	})
+	}
+}
+
+// beside starts one of the workers. Its panic ends the tenure too.
+func (s *Sequencer) beside(work func()) {
+	s.workers.Go(func() { task.Report(s.Panicked, s.endingOnPanic(work)) })
 }
 
 // step is the sequencer's task. It does what is due, and asks to be run again when more will be.
@@ -34,9 +41,7 @@ func (s *Sequencer) step() {
 	if err == nil && s.head == nil {
 		s.beginWork()
 		s.head, err = openHead(s)
-		s.mu.Lock()
-		s.endWork()
-		s.mu.Unlock()
+		task.Locked(&s.mu, func() { s.endWork() })
 	}
 	if err == nil {
 		err = s.head.work()
@@ -59,12 +64,13 @@ func (s *Sequencer) end(cause error) {
 // letGo gives back what a tenure holds of the node's, and tells everyone who waits.
 func (s *Sequencer) letGo() {
 	s.releaseCores()
-	s.mu.Lock()
-	waiting := s.queue.drain()
-	for _, c := range s.rounds.Start() {
-		waiting = append(waiting, c.jobs...)
-	}
-	s.mu.Unlock()
+	var waiting []*job
+	task.Locked(&s.mu, func() {
+		waiting = s.queue.drain()
+		for _, c := range s.rounds.Start() {
+			waiting = append(waiting, c.jobs...)
+		}
+	})
 	s.refuse(ErrNotLeading, waiting...)
 	s.dismiss()
 }
@@ -173,9 +179,7 @@ func (h *head) pause(wait time.Duration) error {
 	if h.open == nil {
 		h.writer.Rest()
 		h.pages.release()
-		h.mu.Lock()
-		h.cancelSweep()
-		h.mu.Unlock()
+		task.Locked(&h.mu, h.cancelSweep)
 	}
 	now := time.Now()
 	switch {

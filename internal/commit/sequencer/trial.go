@@ -128,11 +128,11 @@ func (h *head) runFirst(j *job, env programs.Env) (*wire.Verdict, error) {
 
 // holdDuring puts a job back at the front of its member's line, which then waits for work done beside the sequencer.
 func (s *Sequencer) holdDuring(j *job, work func()) {
-	s.mu.Lock()
-	s.leaveRound(j)
-	s.queue.hold(j)
-	s.mu.Unlock()
-	s.workers.Go(func() {
+	task.Locked(&s.mu, func() {
+		s.leaveRound(j)
+		s.queue.hold(j)
+	})
+	s.beside(func() {
 		work()
 		s.mu.Lock()
 		defer s.mu.Unlock()

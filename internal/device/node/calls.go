@@ -10,6 +10,7 @@ import (
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/ration"
+	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/commit/sequencer"
 	"github.com/strandline/strandline/internal/device/placement"
 	"github.com/strandline/strandline/internal/network/link"
@@ -91,14 +92,19 @@ func (n *Node) callSelf(ctx context.Context, id ids.Strand, call *wire.Call, pro
 	if err != nil {
 		return nil, err
 	}
-	return answer(ctx, s, n.device.Self, call, promised)
+	return n.answer(ctx, s, n.device.Self, call, promised)
 }
 
-func answer(ctx context.Context, s *strand.Strand, from ids.Device, call *wire.Call, promise member.Promise) (*wire.Reply, error) {
-	if token := call.GetPoolTable(); token != nil {
-		return placement.ServeTable(ctx, s, token)
-	}
-	return s.Router().Serve(ctx, from, call, promise)
+func (n *Node) answer(ctx context.Context, s *strand.Strand, from ids.Device, call *wire.Call, promise member.Promise) (reply *wire.Reply, err error) {
+	err = errFailed
+	task.Report(n.device.PanicsOf(s.ID()), func() {
+		if token := call.GetPoolTable(); token != nil {
+			reply, err = placement.ServeTable(ctx, s, token)
+		} else {
+			reply, err = s.Router().Serve(ctx, from, call, promise)
+		}
+	})
+	return reply, err
 }
 
 var errNotHeld error = failure.New(failure.CatchingUp, "this device doesn't hold the strand")
@@ -169,7 +175,7 @@ func (n *Node) serve(from ids.Device, lane link.Lane, s *strand.Strand, call *wi
 		} else if digests := call.GetSharedStrands(); digests != nil && slices.Contains(s.Voters(), from) {
 			respond(n.answerSharedStrands(from, digests))
 		} else {
-			respond(answer(results.Open(ctx), s, from, call, promise))
+			respond(n.answer(results.Open(ctx), s, from, call, promise))
 		}
 	})
 	if !started {

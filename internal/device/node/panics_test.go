@@ -94,3 +94,51 @@ func (c *cluster) panicUnder(function string) {
 	planted.Store(nil)
 	victim.awaitFresh(2)
 }
+
+func TestAPanicBesideTheLoopClosesOnlyItsStrand(t *testing.T) {
+	for function, provoke := range map[string]func(voter, phone *device){
+		"(*Sequencer).try": func(_, phone *device) {
+			_, _ = phone.exec("INSERT INTO t VALUES (0, randomblob(2000000))") // whose verdict may be lost
+		},
+		"(*Server).Run": func(_, phone *device) {
+			_, _ = phone.strand().Remote(phone.Context(), phone.program("SELECT 1")) // likewise
+		},
+		"(*Pages).checkpoint": func(voter, _ *device) { voter.mustExec("INSERT INTO t VALUES (0, 'x')"); time.Sleep(10 * time.Minute) },
+		"(*Outbox).send":      func(voter, _ *device) { voter.queue("INSERT INTO t VALUES (0, 'x')") },
+	} {
+		t.Run(function, func(t *testing.T) {
+			run(t, 1, 1, func(c *cluster) {
+				voter, phone := c.devices[0], c.devices[1]
+				var planted, reported atomic.Bool
+				trip := func() { // every time, so also as the strand closes
+					if planted.Load() && strings.Contains(string(debug.Stack()), function+"(") {
+						panic("a planted fault")
+					}
+				}
+				voter.stop()
+				voter.adapt = func(config *node.Config) {
+					config.OutlivePanics = true
+					config.Logger = slog.New(slowToReport{slog.DiscardHandler, func() { reported.Store(true) }})
+					config.FS = errorfs.Wrap(config.FS, errorfs.InjectorFunc(func(errorfs.Op) error { trip(); return nil }))
+					config.Now = func() time.Time { trip(); return time.Now() }
+				}
+				voter.start()
+				c.eventually("a commit", func() bool { _, err := phone.exec("UPDATE t SET pad = NULL WHERE rowid = 1"); return err == nil })
+				voter.mustExec(increment)
+				before := voter.strand()
+
+				planted.Store(true)
+				provoke(voter, phone)
+				c.eventually("the panic", reported.Load)
+				<-before.Closed()
+				time.Sleep(time.Second / 2)
+				planted.Store(false)
+				time.Sleep(time.Minute)
+				phone.mustExec(increment)
+				voter.crash()
+				voter.start()
+				voter.awaitFresh(2)
+			})
+		})
+	}
+}

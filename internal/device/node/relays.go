@@ -49,7 +49,10 @@ func (n *Node) mendRelays() {
 		var mending errgroup.Group
 		mending.SetLimit(maxMending)
 		for _, s := range n.Strands() {
-			mending.Go(func() error { return s.MendRelays(n.ctx) })
+			mending.Go(func() (err error) {
+				task.Report(n.device.PanicsOf(s.ID()), func() { err = s.MendRelays(n.ctx) })
+				return err
+			})
 		}
 		if err := mending.Wait(); err != nil {
 			n.device.Logger.Debug("a strand's relays could not be mended yet", "error", err)

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/basics/timing"
 )
 
@@ -31,6 +32,15 @@ func Attend(work func(begin func() error) error, await func(done <-chan struct{}
 		return ErrUnfinished
 	}
 	return ErrHung
+}
+
+// Guarded wraps a strand's work for [Disk.Attend], which runs it on another goroutine. A panic goes to panicked, as in [task.Report].
+func Guarded(panicked func(error), work func(begin func() error) error) func(begin func() error) error {
+	return func(begin func() error) error {
+		var err error = ErrUnfinished
+		task.Report(panicked, func() { err = work(begin) })
+		return err
+	}
 }
 
 // Plain makes a Disk of a Store that fails a commit for which it has no space. It may still hang.

@@ -2,7 +2,8 @@ package pages
 
 import (
 	"cmp"
-	"sync"
+
+	"github.com/strandline/strandline/internal/basics/task"
 )
 
 // Every later commit waits for a large delta, so there are cores to spare for it.
@@ -28,12 +29,13 @@ func divide(shares []share, count int) []share {
 
 // eachShare works on all at once, and returns the first error that any is left with.
 func eachShare(shares []share, work func(*share)) (err error) {
-	var others sync.WaitGroup
+	var others task.Group
 	for i := range shares[1:] {
 		others.Go(func() { work(&shares[i+1]) })
 	}
-	work(&shares[0])
+	panicked := task.Catch(func() { work(&shares[0]) })
 	others.Wait()
+	task.Repanic(panicked)
 	for i := range shares {
 		err = cmp.Or(err, shares[i].err)
 	}

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/strandline/strandline/internal/basics/task"
 )
 
 // ownPrefix starts the store's own keys, and no caller's.
@@ -216,11 +218,12 @@ func (g *syncGroup) await(sync func(commits uint64) error) error {
 	g.syncing = true
 	g.mu.Unlock()
 	commits := g.committed.Load()
-	err := sync(commits)
+	err := task.Guard(func() error { return sync(commits) }) // other strands are waiting
 	g.mu.Lock()
 	if g.syncing = false; err == nil {
 		g.durable = commits
 	}
 	g.finished.Broadcast()
+	task.Repanic(err)
 	return err
 }

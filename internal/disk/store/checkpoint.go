@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/disk/pages"
 )
 
@@ -32,12 +33,13 @@ func (p *Pages) writing(name string, operation func() error) error {
 	defer p.writer.Unlock()
 	err := p.root.settle()
 	if err == nil {
-		err = operation()
+		err = task.Guard(operation) // these pages outlast their strand's reopening
 	}
 	if err == nil {
 		return nil
 	}
 	p.stage, p.file.busy = nil, nil
+	task.Repanic(err)
 	return fmt.Errorf("%s: %w", name, p.store.note(err))
 }
 

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -282,7 +281,7 @@ func (f *fetch) open(ctx context.Context, donors []ids.Device, request *catchupp
 		err   *donorError
 		took  time.Duration
 	}
-	var calls sync.WaitGroup
+	var calls task.Group
 	defer calls.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -298,12 +297,13 @@ func (f *fetch) open(ctx context.Context, donors []ids.Device, request *catchupp
 			asked++
 			next = time.After(askNextAfter + slack)
 			calls.Go(func() {
-				began := time.Now()
+				began, got := time.Now(), answer{from: donor}
+				defer func() { answers <- got }()
 				reply, err := f.call(ctx, donor, request, patience)
 				if err == nil && (reply.GetOffer() == nil || reply.GetOffer().GetState().GetIndex() < f.AtLeast || reply.GetOffer().GetCount() > maxOfferedPages) {
 					err = &donorError{donor: donor, err: errBadReply}
 				}
-				answers <- answer{donor, reply.GetOffer(), err, time.Since(began)}
+				got = answer{donor, reply.GetOffer(), err, time.Since(began)}
 			})
 		}
 		select {

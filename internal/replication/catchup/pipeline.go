@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/replication/catchup/catchuppb"
 )
@@ -39,12 +40,12 @@ type pipeline[T any] struct {
 }
 
 type outcome[T any] struct {
-	from      *source
-	weight    int // in pages
-	ahead     int
-	roundTrip time.Duration
-	result    T
-	err       error
+	from          *source
+	weight        int // in pages
+	ahead         int
+	roundTrip     time.Duration
+	result        T
+	err, panicked error
 }
 
 func newPipeline[T any](f *fetch) pipeline[T] {
@@ -63,10 +64,12 @@ func (p *pipeline[T]) start(ctx context.Context, s *source, weight int, exchange
 	arrived := uint32(s.arrived)
 	p.pending, s.arrived = p.pending+1, 0
 	go func() {
-		o.result, o.err = exchange(func(request *catchuppb.Request) (*catchuppb.Reply, error) {
-			request.Arrived = arrived
-			defer func(began time.Time) { o.roundTrip = max(time.Since(began), 1) }(time.Now())
-			return p.asker(ctx, s.device, patience)(request)
+		o.panicked = task.Catch(func() {
+			o.result, o.err = exchange(func(request *catchuppb.Request) (*catchuppb.Reply, error) {
+				request.Arrived = arrived
+				defer func(began time.Time) { o.roundTrip = max(time.Since(began), 1) }(time.Now())
+				return p.asker(ctx, s.device, patience)(request)
+			})
 		})
 		if errors.Is(o.err, errBadReply) {
 			o.err = &donorError{donor: s.device, err: errBadReply}
@@ -80,7 +83,7 @@ func (p *pipeline[T]) start(ctx context.Context, s *source, weight int, exchange
 func (p *pipeline[T]) await(ctx context.Context, anchor *source, tick <-chan time.Time, settle func(outcome[T]) error) error {
 	select {
 	case o := <-p.outcomes:
-		return settle(o)
+		return p.pass(o, settle)
 	case now := <-tick:
 		return cmp.Or(p.checkSilence(anchor, now), p.scout.look(ctx, anchor, now))
 	case <-ctx.Done():
@@ -88,10 +91,18 @@ func (p *pipeline[T]) await(ctx context.Context, anchor *source, tick <-chan tim
 	}
 }
 
+func (p *pipeline[T]) pass(o outcome[T], settle func(outcome[T]) error) error {
+	if o.panicked != nil {
+		p.pending--
+		task.Repanic(o.panicked)
+	}
+	return settle(o)
+}
+
 // drain passes on the outcomes of all that is in flight, whose context must have ended.
 func (p *pipeline[T]) drain(settle func(outcome[T]) error) {
 	for p.pending > 0 {
-		_ = settle(<-p.outcomes) // the run already has its error
+		_ = p.pass(<-p.outcomes, settle) // the run already has its error
 	}
 }
 

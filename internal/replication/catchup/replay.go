@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/disk/pages"
 	"github.com/strandline/strandline/internal/disk/store"
@@ -80,12 +81,15 @@ func (f *fetch) sample(ctx context.Context, anchor ids.Device, state *catchuppb.
 		from, to := groupRange(group, count)
 		compared += int(to - from)
 		calls.Go(func() error {
-			wants, err := findDifferences(f.asker(ctx, anchor, f.patience), f.staging, state, count, span{group, 1})
-			differing[i] = len(wants)
-			return err
+			return task.Guard(func() error {
+				wants, err := findDifferences(f.asker(ctx, anchor, f.patience), f.staging, state, count, span{group, 1})
+				differing[i] = len(wants)
+				return err
+			})
 		})
 	}
 	err, total := calls.Wait(), 0
+	task.Repanic(err)
 	for _, n := range differing {
 		total += n
 	}

@@ -65,6 +65,7 @@ type race struct {
 	refusal              *donorError
 	asked                int // pages
 	rivalRate, donorRate float64
+	panicked             error
 }
 
 // fasterError ends an attempt for the sake of a faster donor.
@@ -100,6 +101,7 @@ func (s *scout) look(ctx context.Context, donor *source, now time.Time) error {
 		case r := <-s.result:
 			s.stop()
 			s.stop = nil
+			task.Repanic(r.panicked)
 			return s.judge(r, now)
 		default:
 			return nil
@@ -144,8 +146,9 @@ func (s *scout) challenge(ctx context.Context, donor ids.Device, bytes int64, pe
 		racing, stop := context.WithCancel(ctx)
 		s.stop = stop
 		go func() {
-			outcome := s.race(racing, device, donor, open)
-			outcome.donorRate = max(outcome.donorRate, rate)
+			var outcome race
+			panicked := task.Catch(func() { outcome = s.race(racing, device, donor, open) })
+			outcome.donorRate, outcome.panicked = max(outcome.donorRate, rate), panicked
 			s.result <- outcome
 		}()
 		return
@@ -186,7 +189,7 @@ func (s *scout) race(ctx context.Context, device, donor ids.Device, open *catchu
 	half := raceLength(time.Since(began)) / 2
 
 	outcome := race{rival: device, donor: donor}
-	var taking sync.WaitGroup
+	var taking task.Group
 	ctx, cancel := context.WithCancel(ctx)
 	taking.Go(func() { outcome.asked = s.takeRandom(ctx, device, reply.GetOffer(), open.GetRemaining()) })
 	task.Sleep(ctx, half)

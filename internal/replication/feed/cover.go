@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/network/wire"
 )
@@ -83,12 +84,13 @@ func (f *Follower) tendCover() {
 	if f.Replica.Watched() {
 		f.seekCover()
 	}
-	f.mu.Lock()
-	if !f.Replica.Watched() {
-		f.dropCover()
-	}
-	awaits := len(f.cover.asked) > 0
-	f.mu.Unlock()
+	var awaits bool
+	task.Locked(&f.mu, func() {
+		if !f.Replica.Watched() {
+			f.dropCover()
+		}
+		awaits = len(f.cover.asked) > 0
+	})
 	f.awaitCalls(awaits)
 }
 

@@ -291,17 +291,18 @@ func (f *Follower) work() {
 		f.TooFarBehind(r.sourceApplied)
 		return
 	}
-	f.mu.Lock()
-	f.note(r, time.Now(), f.Replica.State().Index)
-	f.mu.Unlock()
+	task.Locked(&f.mu, func() { f.note(r, time.Now(), f.Replica.State().Index) })
 	f.tendCover()
 	lag := f.Lag()
-	f.mu.Lock()
-	step := f.plan(r, lag)
-	source := f.source
-	disappointed := f.disappointed(time.Now(), f.Replica.State().Index)
-	question, lags := f.judgeSource(r, time.Now(), lag)
-	f.mu.Unlock()
+	var step step
+	var source ids.Device
+	var disappointed, question, lags bool
+	task.Locked(&f.mu, func() {
+		step = f.plan(r, lag)
+		source = f.source
+		disappointed = f.disappointed(time.Now(), f.Replica.State().Index)
+		question, lags = f.judgeSource(r, time.Now(), lag)
+	})
 	if disappointed || lags {
 		f.leave()
 		return

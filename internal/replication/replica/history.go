@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/disk/pages"
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/trust/council"
@@ -105,21 +106,23 @@ func find(points []point, index uint64) (int, bool) {
 // Expect takes a voter's word for the checksum at a committed index. If the replica has another there, now or when it
 // gets there, it diverges. Expect reports false if the replica passed that index too long ago to tell.
 func (r *Replica) Expect(index uint64, sum pages.Checksum) bool {
-	r.mu.Lock()
-	own, known := r.checksumAt(index)
-	ahead := index > r.State().Index
-	if ahead && len(r.expected) < maxExpected {
-		if i, found := find(r.expected, index); !found {
-			r.expected = slices.Insert(r.expected, i, point{index, sum})
-		}
-	}
-	// A leap over the index shows as much as its checksum would: it fits only the pages that it was made from.
-	isRecent := len(r.recent) > 0 && index >= r.recent[0].index
+	var own pages.Checksum
+	var known, ahead, isRecent bool
 	var err error
-	if known && own != sum {
-		err = r.markDiverged(errOtherChecksum(index))
-	}
-	r.mu.Unlock()
+	task.Locked(&r.mu, func() {
+		own, known = r.checksumAt(index)
+		ahead = index > r.State().Index
+		if ahead && len(r.expected) < maxExpected {
+			if i, found := find(r.expected, index); !found {
+				r.expected = slices.Insert(r.expected, i, point{index, sum})
+			}
+		}
+		// A leap over the index shows as much as its checksum would: it fits only the pages that it was made from.
+		isRecent = len(r.recent) > 0 && index >= r.recent[0].index
+		if known && own != sum {
+			err = r.markDiverged(errOtherChecksum(index))
+		}
+	})
 	r.announceDivergence(err)
 	return isRecent || ahead
 }
@@ -131,12 +134,12 @@ func errOtherChecksum(index uint64) error {
 // ExpectAtLeast takes a read index that was asked for when the replica was in the given state. It covers all that was
 // committed by then, so a replica that was further on holds commits that the voters lack.
 func (r *Replica) ExpectAtLeast(before *State, index uint64) {
-	r.mu.Lock()
 	var err error
-	if index < before.Index && before.lineage == r.State().lineage {
-		err = r.markDiverged(fmt.Errorf("it has entry %d, and the storage members only %d", before.Index, index))
-	}
-	r.mu.Unlock()
+	task.Locked(&r.mu, func() {
+		if index < before.Index && before.lineage == r.State().lineage {
+			err = r.markDiverged(fmt.Errorf("it has entry %d, and the storage members only %d", before.Index, index))
+		}
+	})
 	r.announceDivergence(err)
 }
 
@@ -166,9 +169,7 @@ func (r *Replica) forgetRecent() {
 
 // Diverge takes the replica out of service, because it holds commits that the strand lacks. It doesn't block.
 func (r *Replica) Diverge(cause error) {
-	r.mu.Lock()
-	cause = r.markDiverged(cause)
-	r.mu.Unlock()
+	task.Locked(&r.mu, func() { cause = r.markDiverged(cause) })
 	r.announceDivergence(cause)
 }
 

@@ -99,6 +99,8 @@ type Options struct {
 	Changed func()
 	// NewTask makes a task of the node's loop. If it is nil, the replica has a loop of its own.
 	NewTask func(run func()) *loop.Task
+	// Panicked is as in [task.Report], for checkpoints and other background work.
+	Panicked func(error)
 	// Waiting, if set, is called on the goroutine that is about to wait for the disk, or to apply much.
 	Waiting func()
 	// Dormant, unless nil, is what was kept of the replica when it was last closed.
@@ -142,7 +144,7 @@ type Replica struct {
 // Open loads a replica and replays its log. The replica of a strand that was never stored is empty.
 func Open(o Options) (*Replica, error) {
 	r := &Replica{Options: o, watchers: map[*Watcher]struct{}{}, tables: []string{engine.AnyTable}}
-	r.upkeep, r.securing = task.NewWorker(r.tidy), task.NewWorker(r.secureHead)
+	r.upkeep, r.securing = task.NewGuardedWorker(o.Panicked, r.tidy), task.NewGuardedWorker(o.Panicked, r.secureHead)
 	r.decoding = task.NewLongLock()
 	if r.NewTask == nil {
 		own := loop.New()

@@ -3,6 +3,7 @@ package replica
 import (
 	"maps"
 	"slices"
+	"sync"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -84,13 +85,14 @@ func (t *Trail) Close() {
 func (t *Trail) Leap(encoder *pages.Encoder, known *State) (*raftpb.Entry, *Trail) {
 	r, from := t.from.replica, t.from
 	r.mu.Lock()
+	unlock := sync.OnceFunc(r.mu.Unlock)
+	defer unlock()
 	head, err := r.lockedHead((*State).Usable)
 	if err != nil {
-		r.mu.Unlock()
 		return nil, nil
 	}
 	numbers, tables, next := slices.Collect(maps.Keys(t.pages)), slices.Sorted(maps.Keys(t.tables)), r.startTrail(head)
-	r.mu.Unlock()
+	unlock()
 	sameShape := head.lineage == from.lineage && head.Roster == from.Roster && head.Config == from.Config && head.Roster == known.Roster
 	// Entries that are mostly new bytes, as a large write's are, would only be merged into one that is as large as all.
 	isBulk := next.logBytes > t.logBytes+max(uint64(len(numbers))*pages.Size/2, minBulkBytes)

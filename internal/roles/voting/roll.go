@@ -5,7 +5,6 @@ import (
 	"context"
 	"math"
 	"slices"
-	"sync"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -46,7 +45,7 @@ func (s *Seat) callRoll(ctx context.Context, voters *wire.Council) (answers roll
 		slices.SortFunc(unasked, ids.Device.Compare)
 		asked := slices.Compact(unasked)
 		replies := make([]*wire.Attendance, len(asked))
-		var calls sync.WaitGroup
+		var calls task.Group
 		for i, d := range asked {
 			calls.Go(func() { replies[i] = s.callOn(ctx, d) })
 		}

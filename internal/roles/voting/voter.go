@@ -9,6 +9,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/commit/consensus"
 	"github.com/strandline/strandline/internal/commit/sequencer"
@@ -141,6 +142,7 @@ func (v *voter) Lead(t consensus.Tenure) {
 	}
 	q := sequencer.New(sequencer.Options{
 		Strand: v.ID, Level: v.Device.Level, Term: t.Term, Replica: v.Replica, Pool: v.Device.Pool, Cores: v.shared.Cores, Memory: v.shared.Memory, Intake: &v.shared.intake,
+		Panicked:    v.Panicked,
 		Propose:     func(data []byte) (uint64, error) { return v.group.Propose(t, data) },
 		Abandon:     func() { v.group.Abandon(t) },
 		NewTask:     v.NewTask,
@@ -201,7 +203,7 @@ func (v *voter) Yield() {
 // Lonely implements [consensus.Host]. The group may have moved on without this seat.
 func (v *voter) Lonely() {
 	v.leaderless.Store(v.sequencer.Load() == nil)
-	go v.ProbeSoon()
+	go task.Report(v.Panicked, v.ProbeSoon)
 }
 
 // DiskFull implements [consensus.Host].

@@ -36,7 +36,8 @@ func Open(d *Device, id ids.Strand, m *wire.Membership, hooks member.Hooks, dorm
 	if err == nil {
 		s.Replica, err = replica.Open(replica.Options{
 			Strand: id, Disk: d.Disk, Quota: d.Quota, Pool: d.Pool, Memory: d.Memory, Logger: s.Log, KeepLog: s.keepLog, Changed: hooks.Changed, Waiting: s.Detach,
-			Dormant: dormant, NewTask: s.NewTask, BeforeTrim: s.saveRecords, Unpin: func(before uint64) { d.Donor.Unpin(id, before) },
+			Panicked: s.Panicked,
+			Dormant:  dormant, NewTask: s.NewTask, BeforeTrim: s.saveRecords, Unpin: func(before uint64) { d.Donor.Unpin(id, before) },
 		})
 	}
 	if err != nil {

@@ -35,7 +35,7 @@ type OwnCommits struct {
 }
 
 func (o *OwnCommits) open(s *Strand) {
-	o.strand, o.saver = s, task.NewWorker(o.save)
+	o.strand, o.saver = s, task.NewGuardedWorker(s.Panicked, o.save)
 	o.Note(s.Membership().GetAcknowledged())
 	o.forgetful.Store(s.Membership().GetForgetful())
 }
@@ -59,11 +59,16 @@ func (o *OwnCommits) Acknowledge(ctx context.Context, index uint64) bool {
 	}
 	gone, done := make(chan struct{}), make(chan struct{})
 	defer close(gone)
+	var panicked error
 	go func() {
 		defer close(done)
-		o.awaitMark(gone)
+		panicked = task.Catch(func() { o.awaitMark(gone) })
 	}()
-	return o.strand.Device.Disk.Await(ctx, done)
+	if !o.strand.Device.Disk.Await(ctx, done) {
+		return false
+	}
+	task.Report(o.strand.Panicked, func() { task.Repanic(panicked) })
+	return panicked == nil
 }
 
 // AcknowledgeLate is Acknowledge for a caller that can wait for ever.

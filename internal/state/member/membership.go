@@ -71,7 +71,7 @@ func (s *Strand) RememberWithin(ctx context.Context, change func(*wire.Membershi
 	if !s.differs(change) {
 		return nil
 	}
-	return s.Device.Records.Attend(ctx, func(begin func() error) error {
+	return s.Device.Records.Attend(ctx, kv.Guarded(s.Panicked, func(begin func() error) error {
 		_, done, err := s.Bind(context.Background()) // or it could outlast the strand, and bring back its record
 		if err != nil {
 			return err
@@ -81,7 +81,7 @@ func (s *Strand) RememberWithin(ctx context.Context, change func(*wire.Membershi
 			return err
 		}
 		return s.Remember(change)
-	})
+	}))
 }
 
 func (s *Strand) differs(change func(*wire.Membership)) bool {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/network/wire"
@@ -76,7 +77,7 @@ func (a *Arbiter) Visit(errand ids.Strand, relays []string, devices []ids.Device
 
 // askAll returns once the replies make a ruling, or no more are to be expected.
 func (a *Arbiter) askAll(ctx context.Context, devices []ids.Device, voters *wire.Council, asked *wire.Close) map[ids.Device]*wire.CloseReply {
-	var asking sync.WaitGroup
+	var asking task.Group
 	defer asking.Wait()
 	ctx, cancel := context.WithTimeout(ctx, HearingTime)
 	defer cancel()
@@ -86,7 +87,11 @@ func (a *Arbiter) askAll(ctx context.Context, devices []ids.Device, voters *wire
 	}
 	answers := make(chan answer, len(devices))
 	for _, to := range devices {
-		asking.Go(func() { answers <- answer{to, a.ask(ctx, to, asked)} })
+		asking.Go(func() {
+			got := answer{from: to}
+			defer func() { answers <- got }()
+			got.reply = a.ask(ctx, to, asked)
+		})
 	}
 	replies := map[ids.Device]*wire.CloseReply{}
 	mayAnswer := func(d ids.Device) bool { return replies[d] == nil && (d == a.Self || !a.Network.Path(d).Offline) }

@@ -3,12 +3,12 @@ package arbiter
 import (
 	"context"
 	"slices"
-	"sync"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/trust/council"
@@ -101,7 +101,7 @@ func noticePause(age time.Duration) time.Duration {
 // hearAll returns a hearing for each notice.
 func (a *Arbiter) hearAll(ctx context.Context, notices []*wire.Notice) []hearing {
 	hearings := make([]hearing, len(notices))
-	var asking sync.WaitGroup
+	var asking task.Group
 	for i, n := range notices {
 		asking.Go(func() { hearings[i] = a.hear(ctx, n, nil) })
 	}

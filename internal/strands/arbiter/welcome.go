@@ -4,10 +4,10 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync"
 
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/network/wire"
@@ -39,15 +39,16 @@ func (a *Arbiter) checkWelcome(ctx context.Context, voters *wire.Council, invita
 	errand, devices := ids.NewStrand(), council.Devices(voters)
 	a.Visit(errand, a.Membership().GetRelays(), devices)
 	defer a.Network.DropCircle(errand)
-	var asking sync.WaitGroup
+	var asking task.Group
 	defer asking.Wait()
 	ctx, cancel := context.WithTimeout(ctx, timing.Answer)
 	defer cancel()
 	answers := make(chan error, len(devices))
 	for _, d := range devices {
 		asking.Go(func() {
-			_, err := a.Call(ctx, d, link.Urgent, &wire.Call{Request: &wire.Call_WouldAdmit{WouldAdmit: invitation}, History: council.History(voters)})
-			answers <- err
+			var err error
+			defer func() { answers <- err }()
+			_, err = a.Call(ctx, d, link.Urgent, &wire.Call{Request: &wire.Call_WouldAdmit{WouldAdmit: invitation}, History: council.History(voters)})
 		})
 	}
 	for range devices {

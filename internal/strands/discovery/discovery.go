@@ -306,7 +306,7 @@ func (p *Presence) LookUp(ctx context.Context) {
 	searches := p.nextSearches()
 	p.mu.Unlock()
 	var following sync.Mutex
-	var asking sync.WaitGroup // together, since each may wait for a dead relay
+	var asking task.Group // together, since each may wait for a dead relay
 	for secret, lists := range searches {
 		found := func(publisher ids.Device, record []byte) {
 			following.Lock()
@@ -367,13 +367,13 @@ func (p *Presence) Hint(device ids.Device, relays []string) {
 	if device == p.Self || len(relays) > maxFound {
 		return
 	}
-	p.mu.Lock()
-	if p.lost = true; p.Hidden {
-		relays = p.seconded(device, relays)
-	}
-	p.foundPeers, p.foundRelays = remember(p.foundPeers, device), remember(p.foundRelays, relays...)
-	p.announce(false)
-	p.mu.Unlock()
+	task.Locked(&p.mu, func() {
+		if p.lost = true; p.Hidden {
+			relays = p.seconded(device, relays)
+		}
+		p.foundPeers, p.foundRelays = remember(p.foundPeers, device), remember(p.foundRelays, relays...)
+		p.announce(false)
+	})
 	p.Introduce(device)
 }
 

@@ -7,13 +7,13 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/level"
+	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/disk/pages"
 	"github.com/strandline/strandline/internal/disk/store"
@@ -187,7 +187,7 @@ func (c *Comparer) current(ctx context.Context, voters *wire.Council) (current [
 	defer cancel()
 	devices := council.Devices(voters)
 	errs := make([]error, len(devices))
-	var calls sync.WaitGroup
+	var calls task.Group
 	for i, d := range devices {
 		calls.Go(func() {
 			_, errs[i] = c.Call(asking, d, link.Urgent, &wire.Call{Request: &wire.Call_Outline{Outline: new(wire.Outline)}, History: council.History(voters)})

@@ -3,9 +3,9 @@ package recovery
 import (
 	"context"
 	"slices"
-	"sync"
 
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/replication/replica"
 	"github.com/strandline/strandline/internal/trust/council"
 )
@@ -27,7 +27,7 @@ func (s Survivor) lookAgain(ctx context.Context, draft *replica.Draft, surveyed 
 	voters := s.voters()
 	devices := s.holders(voters)
 	answers := make([]progress, len(devices)+1)
-	var asking sync.WaitGroup
+	var asking task.Group
 	for i, d := range devices {
 		asking.Go(func() { answers[i] = s.askProgress(ctx, d) })
 	}

@@ -8,7 +8,6 @@ import (
 	"math"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -105,7 +104,7 @@ func (s Survivor) holders(voters []ids.Device) []ids.Device {
 func (s Survivor) survey(ctx context.Context, voters []ids.Device) ([]progress, error) {
 	devices := s.holders(voters)
 	answers := make([]progress, len(devices))
-	var asking, lingering sync.WaitGroup
+	var asking, lingering task.Group
 	waiting, stop := context.WithCancel(ctx)
 	for i, d := range devices {
 		switch {
@@ -142,7 +141,7 @@ func (s Survivor) survey(ctx context.Context, voters []ids.Device) ([]progress, 
 // refresh asks again those that have answered. While others were waited for, they may have gained commits, or another recovery.
 // One that is silent now keeps its answer, since going on without it would lose what it holds.
 func (s Survivor) refresh(ctx context.Context, answers []progress) {
-	var asking sync.WaitGroup
+	var asking task.Group
 	for i, old := range answers {
 		if old.index == 0 {
 			continue

@@ -169,7 +169,7 @@ func (h *histories) tryCopy(ctx context.Context, from ids.Device, index uint64) 
 	defer h.circle.update()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	go func() { cancel(h.awaitStall(ctx, from)) }()
+	go task.Report(h.Panicked, func() { cancel(h.awaitStall(ctx, from)) })
 	if err := h.copier.From(ctx, from, index); err != nil {
 		return cmp.Or(context.Cause(ctx), err)
 	}

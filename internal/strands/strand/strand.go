@@ -109,7 +109,7 @@ func Open(d *Device, id ids.Strand, m *wire.Membership, dormant Dormant, readmit
 	s.seat.Resume(dormant.seat, func() { s.roles.take() })
 	s.roles.lock.Unlock()
 	s.circle.update()
-	s.steward.Store(task.NewWorker(steward.adjust))
+	s.steward.Store(task.NewGuardedWorker(s.local.Panicked, steward.adjust))
 	s.histories.reportLosses()
 	s.changed()
 	return s, nil
@@ -183,19 +183,18 @@ func (s *Strand) Resign() bool { return s.seat.Resign() }
 func (s *Strand) Freeze() { s.local.Freeze() }
 
 // Close stops the strand. Transactions still in doubt go to the outbox first.
-func (s *Strand) Close() error {
+func (s *Strand) Close() (err error) {
 	s.local.Cancel(ErrClosed)
-	s.steward.Load().Close()
-	s.onCopy.Close()
-	s.submitter.Outbox.Close()
-	s.roles.lock.Lock()
-	s.roles.drop()
-	s.roles.lock.Unlock()
-	s.local.Wait()
-	s.queries.Close()
-	s.source.Close()
-	s.local.Own.Close()
-	return s.local.Replica.Close()
+	// Whatever has panicked may do so again, and the other parts must still close.
+	for _, closePart := range []func(){
+		s.steward.Load().Close, s.onCopy.Close, s.submitter.Outbox.Close,
+		func() { task.Locked(s.roles.lock, s.roles.drop) },
+		s.local.Wait, s.queries.Close, s.source.Close, s.local.Own.Close,
+		func() { err = s.local.Replica.Close() },
+	} {
+		task.Report(s.local.Panicked, closePart)
+	}
+	return err
 }
 
 // Start has a strand find out what it has missed, and send what it has queued.

@@ -3,6 +3,7 @@ package localtxn
 import (
 	"context"
 
+	"github.com/strandline/strandline/internal/disk/kv"
 	"github.com/strandline/strandline/internal/network/wire"
 )
 
@@ -18,14 +19,14 @@ func (r *Reader) AwaitsCopy() bool {
 // RunAhead must precede the showing of such an answer.
 func (r *Reader) RunAhead(ctx context.Context) error {
 	r.ranAhead.Add(1)
-	return r.Device.Records.Attend(ctx, func(func() error) error {
+	return r.Device.Records.Attend(ctx, kv.Guarded(r.Panicked, func(func() error) error {
 		_, done, err := r.Bind(context.Background())
 		if err != nil {
 			return err
 		}
 		defer done()
 		return r.Remember(func(m *wire.Membership) { m.VerifiedDisk = 0 }) // which also waits for one that is being saved
-	})
+	}))
 }
 
 // BeginVerifying precedes the request for a read index. It returns the change that records the replica as verified by that.

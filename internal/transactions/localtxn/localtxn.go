@@ -52,7 +52,7 @@ func New(reader *Reader, submitter *txn.Submitter, own *OwnWrites) *Manager {
 		ctx:       s.Context(), strand: s, replica: s.Replica, pool: s.Device.Pool,
 		reader: reader, submitter: submitter, pending: &own.pending, feed: reader.feed,
 	}
-	m.chaining = task.NewWorker(m.sendChains)
+	m.chaining = task.NewGuardedWorker(m.strand.Panicked, m.sendChains)
 	return m
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/commit/sequencer"
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/sql/engine"
@@ -125,14 +126,14 @@ func (t *sessions) keep(s *session, replyBytes int) {
 	}
 	s.size = s.tx.Size()
 	idle := txn.SessionIdle + min(time.Duration(replyBytes)*time.Second/slowLinkBytesPerS, longestReply)
-	t.mu.Lock()
-	s.expiry = time.AfterFunc(idle, func() { t.drop(func(other *session) bool { return other == s }) })
-	t.idle = append(t.idle, s)
 	var evicted []*session
-	// Room is made at its own device's cost first.
-	evicted = t.evict(evicted, maxSessionsPerDevice, maxBytesPerDevice, func(other *session) bool { return other.Device == s.Device })
-	evicted = t.evict(evicted, maxSessions, maxBytes, func(*session) bool { return true })
-	t.mu.Unlock()
+	task.Locked(&t.mu, func() {
+		s.expiry = time.AfterFunc(idle, func() { t.drop(func(other *session) bool { return other == s }) })
+		t.idle = append(t.idle, s)
+		// Room is made at its own device's cost first.
+		evicted = t.evict(evicted, maxSessionsPerDevice, maxBytesPerDevice, func(other *session) bool { return other.Device == s.Device })
+		evicted = t.evict(evicted, maxSessions, maxBytes, func(*session) bool { return true })
+	})
 	for _, other := range evicted {
 		other.close()
 	}

@@ -102,6 +102,7 @@ func (d Dormant) Resume(strand *member.Strand, own OwnWrites) (_ *Submitter, err
 		Applied: s.Held().Position, Sending: func() { s.own.Expect() }, Settled: s.settled, MayHaveLost: own.MayHaveLost,
 		Committed:  func(a courier.Answer) { s.own.AcknowledgeLate(s.indexOf(a)) },
 		Roster:     s.KnownRoster,
+		Panicked:   s.Panicked,
 		JoinedAt:   func() uint64 { return s.Membership().GetJoinedAt() },
 		JoinedAs:   func() string { return s.Membership().GetMember() },
 		Known:      s.knownPosition,
