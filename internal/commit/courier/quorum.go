@@ -339,6 +339,11 @@ func (m *machine) vouched(now time.Time) map[ids.Device]*wire.Standing {
 	return recent
 }
 
+// SaidFull reports whether a voter's last answer was that it has no room.
+func (c *Courier) SaidFull(voter ids.Device) bool {
+	return look(c, func(m *machine) bool { return m.answers[voter].GetFull() })
+}
+
 // Absent returns the voters that have not said, since a time, that they vote.
 func (c *Courier) Absent(since time.Time) []ids.Device {
 	return look(c, func(m *machine) []ids.Device {

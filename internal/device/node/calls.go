@@ -109,6 +109,14 @@ func (n *Node) answer(ctx context.Context, s *strand.Strand, from ids.Device, ca
 
 var errNotHeld error = failure.New(failure.CatchingUp, "this device doesn't hold the strand")
 
+// whyUnserved answers a call about a strand that isn't open. A recovery must not take that for having no commits.
+func whyUnserved(held *slot, call *wire.Call) error {
+	if held != nil && call.GetProgress() {
+		return failure.New(failure.Overloaded, "this device holds the strand, but can't open it just now")
+	}
+	return errNotHeld
+}
+
 // limited runs work that a peer has caused in the background, and reports false if the peer already has too much.
 func (n *Node) limited(peer allowance, work func()) bool {
 	c := &n.calls
@@ -131,7 +139,8 @@ func (n *Node) limited(peer allowance, work func()) bool {
 	return true
 }
 
-func (n *Node) serve(from ids.Device, lane link.Lane, s *strand.Strand, call *wire.Call) {
+// serve answers a call. It gives unserved if s is nil or closes.
+func (n *Node) serve(from ids.Device, lane link.Lane, s *strand.Strand, call *wire.Call, unserved error) {
 	id := call.GetId()
 	promise := func(within time.Duration) {
 		reply := &wire.Reply{Id: id, WithinMs: uint32(within.Milliseconds())}
@@ -142,7 +151,7 @@ func (n *Node) serve(from ids.Device, lane link.Lane, s *strand.Strand, call *wi
 		if err != nil && n.ctx.Err() != nil {
 			err = failure.New(failure.NoQuorum, "the device that was asked is stopping")
 		} else if errors.Is(err, strand.ErrClosed) {
-			err = errNotHeld
+			err = unserved
 		}
 		if err != nil {
 			reply = &wire.Reply{Failure: wire.FailureOf(err), Position: reply.GetPosition()}
@@ -160,7 +169,7 @@ func (n *Node) serve(from ids.Device, lane link.Lane, s *strand.Strand, call *wi
 		}
 	}
 	if call.GetEnlist() == nil && s == nil {
-		respond(nil, errNotHeld)
+		respond(nil, unserved)
 		return
 	}
 	timeout := serveTimeout

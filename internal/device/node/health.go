@@ -180,7 +180,7 @@ func (n *Node) pollFellow(ctx context.Context, fellow ids.Device, shared []heldS
 	return p
 }
 
-// sample probes a few of some strands, and sorts them by whether a fellow has answered as a voter.
+// sample probes a few of some strands, and sorts them by whether a fellow has answered as a voter with room.
 func (n *Node) sample(ctx context.Context, fellow ids.Device, strands []heldStrand) (voting, lacking []heldStrand) {
 	var asking sync.WaitGroup
 	var sorting sync.Mutex
@@ -189,7 +189,7 @@ func (n *Node) sample(ctx context.Context, fellow ids.Device, strands []heldStra
 		s := strands[i*len(strands)/samples]
 		asking.Go(func() {
 			into := &lacking
-			if open, err := n.open(s.slot); err == nil && !slices.Contains(open.Absent(ctx, time.Now()), fellow) {
+			if open, err := n.open(s.slot); err == nil && !slices.Contains(open.Absent(ctx, time.Now()), fellow) && !open.SaidFull(fellow) {
 				into = &voting
 			}
 			sorting.Lock()

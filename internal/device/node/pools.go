@@ -115,10 +115,22 @@ func (n *Node) enlistForPool(ctx context.Context, p placement.Pool, host ids.Dev
 	} else {
 		request.Link = l.String()
 	}
-	if creator := n.recordedCreator(l.Strand); !creator.IsZero() {
+	if creator := n.creatorToPassOn(l.Strand); !creator.IsZero() {
 		request.Creator = creator[:]
 	}
 	return n.enlist(ctx, AddressIn(p, host), l.Strand, request)
+}
+
+// creatorToPassOn names a guest's creator to its next host, which would otherwise take this one for it.
+// If the record has been lost, the roster's word is the best that is left.
+func (n *Node) creatorToPassOn(id ids.Strand) ids.Device {
+	creator := n.recordedCreator(id)
+	if s, err := n.StrandByID(id); err == nil && creator.IsZero() && s.Hosted() {
+		if r, err := s.Roster(); err == nil {
+			return r.Founder()
+		}
+	}
+	return creator
 }
 
 // AddressIn returns the address at which one of a pool's hosts takes that pool's guests.

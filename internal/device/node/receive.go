@@ -95,7 +95,7 @@ func (n *Node) handle(a arrival) {
 				return
 			}
 		}
-		n.serve(from, lane, s, body.Call)
+		n.serve(from, lane, s, body.Call, whyUnserved(slot, body.Call))
 	case *wire.Envelope_Vitals:
 		n.device.Vitals.Receive(time.Now(), from, body.Vitals)
 	case *wire.Envelope_Cancel:

@@ -341,7 +341,8 @@ func (e *edit) allowance() int64 { return min(quota.ArchiveShare(e.Bytes, e.Spar
 func (e *edit) horizon() (ms int64, _ error) {
 	run := e.last()
 	err := e.scan(e.key(run.GetTo().GetPosition(), 0), run.GetEndKey(), func(r *pb.Record, _ int) bool {
-		ms = time.UnixMilli(r.GetTimeMs()).Add(-e.state.Roster.Changelog.Keep).UnixMilli()
+		kept := e.state.Roster.Changelog
+		ms = max(time.UnixMilli(r.GetTimeMs()).Add(-kept.Keep).UnixMilli(), kept.ErasedMs)
 		return false
 	})
 	return ms, err

@@ -122,6 +122,9 @@ func (s *Strand) Poll(ctx context.Context) error {
 	return err
 }
 
+// SaidFull reports whether a voter's last answer was that it has no room for commits.
+func (s *Strand) SaidFull(voter ids.Device) bool { return s.local.Courier.SaidFull(voter) }
+
 // Absent polls until every voter has answered as one, and returns those that don't in time. It wakes none of them.
 func (s *Strand) Absent(ctx context.Context, since time.Time) []ids.Device {
 	ctx, cancel := context.WithTimeout(ctx, timing.Answer)

@@ -20,6 +20,8 @@ type Changelog struct {
 	From uint64
 	// BeganMs is the time of that commit, or 0 if it was before level 3.
 	BeganMs int64 `json:"-"`
+	// ErasedMs is the time before which a shortening has erased it. A voter that missed that may since see a longer Keep.
+	ErasedMs int64 `json:"-"`
 }
 
 // CheckKeep reports whether [Changelog.Keep] could have a value.
@@ -43,7 +45,10 @@ func (c *change) keepChangelog(keep time.Duration) error {
 		return err
 	}
 	if c.Changelog.Keep == 0 && keep != 0 {
-		c.Changelog.From, c.Changelog.BeganMs = c.Position, c.Now.UnixMilli()
+		c.Changelog = Changelog{From: c.Position, BeganMs: c.Now.UnixMilli()}
+	}
+	if keep != 0 && keep < c.Changelog.Keep {
+		c.Changelog.ErasedMs = max(c.Changelog.ErasedMs, c.Now.Add(-keep).UnixMilli())
 	}
 	if c.Changelog.Keep = keep; keep == 0 {
 		c.joinedAt = nil

@@ -278,7 +278,8 @@ func (c *change) mayRedeem(v Invitation) error {
 		return errUntimed
 	case c.endedByOutsideClocks(v):
 		return errExpiredOutside
-	case !c.Latest.Before(v.Expires):
+	// A host's invitation is so short that one fast clock would refuse it at once, so that clock only times it.
+	case !c.Latest.Before(v.Expires) && (!v.Kind.admitsHost() || !c.Latest.Before(v.byWall)):
 		return failure.New(failure.Overloaded, "the storage members' clocks disagree on whether the invitation has expired; try again later")
 	case returning && v.position <= known.Since:
 		return failure.New(failure.Removed, "this device was removed from the strand after the invitation was made: ask for a new one")

@@ -107,3 +107,12 @@ func TestALinkSurvivesAMoveToAnOnlyVoterWhoseClockWasOnceAhead(t *testing.T) {
 		})
 	}
 }
+
+func TestOneFastClockKeepsNoHostOut(t *testing.T) {
+	w := newWorld(t)
+	w.ahead = -30 * 24 * time.Hour
+	first, second := w.link("root", Offer{Kind: NewHost}), w.link("root", Offer{Kind: NewHost})
+	w.ok(w.redeem("host", first))
+	w.ahead *= 2
+	w.is(w.redeem("late", second), failure.Overloaded)
+}

@@ -189,3 +189,13 @@ func Recover(s programs.System, survivor, authority ids.Device, seat uint64) err
 	c.Closure = &wire.Closure{Kept: r.Closure.GetKept()} // the new history takes writes, whatever became of the old
 	return cmp.Or(c.saveSettings(s), c.setStorage(survivor, seat))
 }
+
+// Founder returns the admins' oldest device. That created the strand, unless that one has gone.
+func (r *Roster) Founder() (founder ids.Device) {
+	for _, d := range r.Active(func(d Device) bool { return r.Members[d.Member].Caps.Has(caps.Admin) }) {
+		if founder.IsZero() || d.Since < r.Devices[founder].Since {
+			founder = d.ID
+		}
+	}
+	return founder
+}

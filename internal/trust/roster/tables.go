@@ -174,7 +174,7 @@ func (r *Roster) addSettings(w *row) {
 	r.loadRoles(&s, w)
 	r.Migrations.load(&s)
 	r.listsPush = s.ListsPush
-	r.Changelog = Changelog{time.Duration(s.KeepChangelogNs), s.ChangelogFrom, s.ChangelogBeganMs}
+	r.Changelog = Changelog{time.Duration(s.KeepChangelogNs), s.ChangelogFrom, s.ChangelogBeganMs, s.ChangelogErasedMs}
 	r.joinedAt = s.JoinedAt
 	for _, k := range s.DiscoveryKeys {
 		r.DiscoveryKeys, r.eras = append(r.DiscoveryKeys, w.key(k.Key)), append(r.eras, k.Era)
@@ -237,7 +237,7 @@ func (r *Roster) saveSettings(s programs.System) error {
 	r.Migrations.save(m)
 	m.ListsPush = r.listsPush
 	m.KeepChangelogNs, m.ChangelogFrom = int64(r.Changelog.Keep), r.Changelog.From
-	m.ChangelogBeganMs, m.JoinedAt = r.Changelog.BeganMs, r.joinedAt
+	m.ChangelogBeganMs, m.ChangelogErasedMs, m.JoinedAt = r.Changelog.BeganMs, r.Changelog.ErasedMs, r.joinedAt
 	for i := range r.DiscoveryKeys {
 		m.DiscoveryKeys = append(m.DiscoveryKeys, &rosterpb.DiscoveryKey{Era: r.eras[i], Key: r.DiscoveryKeys[i][:]})
 	}

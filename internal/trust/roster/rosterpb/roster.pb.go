@@ -1166,6 +1166,7 @@ type Settings struct {
 	ListsPush            bool                   `protobuf:"varint,107,opt,name=lists_push,json=listsPush,proto3" json:"lists_push,omitempty"`                                                                        // strand_private_push exists
 	JoinedAt             map[string]uint64      `protobuf:"bytes,108,rep,name=joined_at,json=joinedAt,proto3" json:"joined_at,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // the position at which a member joined, if it has lost its first device while a changelog was kept
 	ChangelogBeganMs     int64                  `protobuf:"varint,109,opt,name=changelog_began_ms,json=changelogBeganMs,proto3" json:"changelog_began_ms,omitempty"`                                                 // the time of changelog_from, or 0 if that was before level 3
+	ChangelogErasedMs    int64                  `protobuf:"varint,121,opt,name=changelog_erased_ms,json=changelogErasedMs,proto3" json:"changelog_erased_ms,omitempty"`                                              // the time before which a shortening has erased it
 	Pool                 *Pool                  `protobuf:"bytes,90,opt,name=pool,proto3" json:"pool,omitempty"`                                                                                                     // if the strand is a pool
 	Pooled               *Pooled                `protobuf:"bytes,91,opt,name=pooled,proto3" json:"pooled,omitempty"`                                                                                                 // if a pool has ever stored the strand
 	unknownFields        protoimpl.UnknownFields
@@ -1408,6 +1409,13 @@ func (x *Settings) GetJoinedAt() map[string]uint64 {
 func (x *Settings) GetChangelogBeganMs() int64 {
 	if x != nil {
 		return x.ChangelogBeganMs
+	}
+	return 0
+}
+
+func (x *Settings) GetChangelogErasedMs() int64 {
+	if x != nil {
+		return x.ChangelogErasedMs
 	}
 	return 0
 }
@@ -2076,7 +2084,7 @@ const file_roster_proto_rawDesc = "" +
 	"\x06issuer\x18\x05 \x01(\tR\x06issuer\x12\x12\n" +
 	"\x04name\x18\x06 \x01(\tR\x04name\x12\x12\n" +
 	"\x04kind\x18\a \x01(\tR\x04kind\x12\x12\n" +
-	"\x04role\x18\b \x01(\tR\x04role\"\xa1\f\n" +
+	"\x04role\x18\b \x01(\tR\x04role\"\xd1\f\n" +
 	"\bSettings\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1f\n" +
@@ -2114,7 +2122,8 @@ const file_roster_proto_rawDesc = "" +
 	"\n" +
 	"lists_push\x18k \x01(\bR\tlistsPush\x12F\n" +
 	"\tjoined_at\x18l \x03(\v2).strandline.roster.Settings.JoinedAtEntryR\bjoinedAt\x12,\n" +
-	"\x12changelog_began_ms\x18m \x01(\x03R\x10changelogBeganMs\x12+\n" +
+	"\x12changelog_began_ms\x18m \x01(\x03R\x10changelogBeganMs\x12.\n" +
+	"\x13changelog_erased_ms\x18y \x01(\x03R\x11changelogErasedMs\x12+\n" +
 	"\x04pool\x18Z \x01(\v2\x17.strandline.roster.PoolR\x04pool\x121\n" +
 	"\x06pooled\x18[ \x01(\v2\x19.strandline.roster.PooledR\x06pooled\x1a;\n" +
 	"\rPromotedEntry\x12\x10\n" +
