@@ -383,7 +383,12 @@ func (n *Node) Forget(name string) error {
 	inner := n.node()
 	s, err := inner.Strand(name)
 	if err != nil {
-		return err
+		id, unknown := inner.Find(name)
+		if unknown != nil || errors.Is(err, ErrClosed) {
+			return err
+		}
+		unopened := node.Unopened{ID: id, Name: name, Cause: err}
+		return changeOnDisk(context.Background(), inner, false, func() error { return inner.ForgetUnopened(unopened) })
 	}
 	if !s.Removed() && !s.Admission().Joined() {
 		return changeOnDisk(context.Background(), inner, false, func() error { return inner.ForgetUnjoined(s) })

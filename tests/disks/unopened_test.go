@@ -70,3 +70,27 @@ func TestAGuestThatCannotBeOpenedIsListedAndCanBeEvicted(t *testing.T) {
 		t.Error("it has barred", barred)
 	}
 }
+
+func TestStrandsThatCannotBeOpenedAreDeletedFromAFullDiskUnlessTheyAreNeeded(t *testing.T) {
+	d := testkit.NewTroubled(t, "write")
+	guest := must(d.Founder.Create(d.Ctx, "guest", strandline.CreateOptions{Hosts: []string{d.Node.HostAddress()}}))
+	d.Eventually("the host has a copy", func() bool { return len(must(guest.Status(d.Ctx)).Storage) == 2 })
+	must(guest.Exec(d.Ctx, "CREATE TABLE t AS SELECT randomblob(3000000) AS x"))
+	must(guest.Exec(d.Ctx, "INSERT INTO t VALUES (1)")) // by which the host knows that the first has committed
+	held := must(d.Node.Strand("guest"))
+	d.Eventually("the host has applied it", func() bool { return must(held.Status(d.Ctx)).Bytes > 3_000_000 })
+	d.Node.Close()
+	d.Disk.FreedByPages = true
+	d.Disk.Full.Store(true)
+	d.Node = d.Start(errorfs.Wrap(d.Disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpOpen && strings.Contains(op.Path, "pages") {
+			return syscall.EACCES
+		}
+		return nil
+	})))
+	d.Is(d.Node.Forget("market"), syscall.EACCES) // the device is still a member
+	must(d.Node.Evict(d.Ctx, "guest", strandline.Force()))
+	if files := must(d.Disk.List("/data/pages")); !slices.Equal(files, []string{d.Root.ID()}) {
+		t.Error("the page files are", files)
+	}
+}

@@ -53,7 +53,6 @@ func TestEvictingACreatorNamesTheGuestsThatARestoredHostCannotPlace(t *testing.T
 	})
 }
 
-// This test is expected to fail: it passes only for as long as the fault is there. See journal/bugs/unopened-strand-is-not-forgotten.md.
 func TestAStrandThatWasLeftAndCannotBeOpenedCanBeForgotten(t *testing.T) {
 	testkit.Uninterrupted(t, func(e *testkit.Errands) {
 		disk := vfs.NewMem()
@@ -69,12 +68,12 @@ func TestAStrandThatWasLeftAndCannotBeOpenedCanBeForgotten(t *testing.T) {
 			}
 			return nil
 		})), nil)
-		if err := device.Forget("s"); !errors.Is(err, syscall.EACCES) {
-			e.Fatalf("forgetting gave %v: %s", err, testkit.FaultIsGone)
-		}
+		must(0, device.Forget("s"))
 		denied.Store(false)
 		time.Sleep(time.Minute)
-		must(0, device.Forget("s"))
+		if _, err := device.Strand("s"); !errors.Is(err, strandline.ErrNotFound) || len(must(disk.List("/data/pages"))) > 0 {
+			e.Error("the strand or its pages are still there:", err)
+		}
 	})
 }
 

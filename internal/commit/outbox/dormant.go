@@ -1,5 +1,11 @@
 package outbox
 
+import (
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/disk/kv"
+	"github.com/strandline/strandline/internal/network/wire"
+)
+
 // Dormant spares an empty outbox from reading the disk when its strand is opened again. The zero value spares nothing.
 type Dormant struct {
 	empty        bool
@@ -28,4 +34,15 @@ func (o *Outbox) Fold() Dormant {
 	o.writing.Lock()
 	defer o.writing.Unlock()
 	return Dormant{o.unused() && o.ordinal == 0 && o.latestCommit == 0 && !o.strayParts && o.heard.savedSkew == 0, o.heard.position.Load(), o.heard.saved}
+}
+
+// CountWaiting is [Outbox.Waiting] for an outbox that isn't open.
+func CountWaiting(disk kv.Disk, strand ids.Strand) (waiting int, err error) {
+	o := &Outbox{Options: Options{Strand: strand, Disk: disk}}
+	err = o.each(func(_ uint64, w *wire.QueuedWrite) {
+		if awaitsVerdict(w) {
+			waiting++
+		}
+	})
+	return waiting, err
 }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/strandline/strandline/internal/basics/failure"
@@ -13,6 +14,7 @@ import (
 	"github.com/strandline/strandline/internal/state/local"
 	"github.com/strandline/strandline/internal/state/member"
 	"github.com/strandline/strandline/internal/strands/strand"
+	"github.com/strandline/strandline/internal/trust/council"
 )
 
 // Erasing a strand is one batch, which replaces the membership, and with it any seat, and notes that the replica is
@@ -147,8 +149,28 @@ func (n *Node) erase(s *strand.Strand, e erasure) error {
 	return n.finishErasure(slot.id)
 }
 
+// ForgetUnopened is Forget for a strand that can't be opened. It goes by the node's records alone.
+func (n *Node) ForgetUnopened(u Unopened) error {
+	return n.eraseUnopened(u.ID, func(last *wire.Membership) error {
+		log, err := n.device.Disk.Log(u.ID)
+		waiting, unread := outbox.CountWaiting(n.device.Disk.Records(), u.ID)
+		switch {
+		case err != nil || unread != nil:
+			return errors.Join(err, unread)
+		case !last.GetRemoved():
+			return fmt.Errorf("this device must first leave, but %w", u.Err())
+		case waiting > 0:
+			return fmt.Errorf("%d queued writes have no outcome yet, and %w", waiting, u.Err())
+		case log.State().GetDivergence() == wire.LogState_FOUND || last.GetAdopted() != 0:
+			return fmt.Errorf("this device may hold commits that it has yet to save to a file, and %w", u.Err())
+		}
+		return n.device.Disk.MakeRoom(u.ID)
+	})
+}
+
 // eraseUnopened forgets a strand that can't be opened, with whatever it holds. It refuses one that has since opened.
-func (n *Node) eraseUnopened(id ids.Strand) error {
+// It first calls prepare, while nothing can open it.
+func (n *Node) eraseUnopened(id ids.Strand, prepare func(last *wire.Membership) error) error {
 	n.changing.Lock()
 	defer n.changing.Unlock()
 	slot := n.slotOf(id)
@@ -158,7 +180,14 @@ func (n *Node) eraseUnopened(id ids.Strand) error {
 	slot.opening.Lock()
 	err := errOpenedSince
 	if slot.strand.Load() == nil {
-		err = n.commitErasure(id, erasure{}, forgotten(slot.membership))
+		err = prepare(slot.membership)
+	}
+	if err == nil {
+		next := forgotten(slot.membership)
+		if voters := slot.membership.GetCouncil(); voters != nil {
+			next.Council = council.Renumbered(voters, voters.GetNumber())
+		}
+		err = n.commitErasure(id, erasure{}, next)
 		slot.closed = slot.closed || err == nil
 	}
 	if slot.opening.Unlock(); err != nil {

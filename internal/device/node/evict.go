@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/strands/strand"
 )
 
@@ -75,14 +76,17 @@ func (n *Node) EvictUnopened(u Unopened, force bool) error {
 	if !force {
 		return failure.New(failure.Forbidden, "%v. Only a forced eviction deletes it now", u.Err())
 	}
-	if err := n.device.Disk.Writable(); err != nil {
+	barred := false
+	err := n.eraseUnopened(u.ID, func(*wire.Membership) error {
+		err := n.device.Disk.MakeRoom(u.ID)
+		if err == nil {
+			err = n.Bar(u.ID[:], true)
+		}
+		barred = err == nil
 		return err
-	}
-	if err := n.Bar(u.ID[:], true); err != nil {
-		return err
-	}
-	if err := n.eraseUnopened(u.ID); err != nil {
+	})
+	if err != nil && barred {
 		return errOnlyBarred(u.Name, err)
 	}
-	return nil
+	return err
 }

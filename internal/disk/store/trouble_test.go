@@ -82,7 +82,7 @@ func TestPagesAreDroppedWhileTheirCheckpointWaitsForRoom(t *testing.T) {
 	for !s.Exhausted() {
 		time.Sleep(time.Millisecond)
 	}
-	go func() { dropped <- s.MakeRoom(strand, 1<<30) }()
+	go func() { dropped <- s.MakeRoom(strand) }()
 	select {
 	case err := <-dropped:
 		ok(t, err)

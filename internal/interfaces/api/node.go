@@ -70,7 +70,7 @@ func (s *Server) join(ctx context.Context, c call, q jsonapi.Join) (any, error) 
 }
 
 func (s *Server) forget(_ context.Context, c call) (any, error) {
-	return done, s.node.Forget(c.strand.ID())
+	return done, s.node.Forget(c.PathValue("strand"))
 }
 
 func strandStatus(ctx context.Context, c call) (any, error) { return c.strand.Status(ctx) }

@@ -40,7 +40,7 @@ func (s *Server) jsonRoutes() map[string]handler {
 		"POST /v1/host/address":         s.renewHostAddress,
 
 		"GET" + strand:                 strandStatus,
-		"DELETE" + strand:              s.forget,
+		forgetRoute:                    s.forget,
 		"GET" + strand + "/doctor":     strandDoctor,
 		"POST" + strand + "/vouch":     vouchInStrand,
 		"POST" + strand + "/sql":       s.admitted(with(runSQL)),
@@ -99,6 +99,9 @@ func (s *Server) jsonRoutes() map[string]handler {
 	return routes
 }
 
+// forgetRoute must work for a strand that can't be opened.
+const forgetRoute = "DELETE" + strandRoute
+
 // call is one request to the JSON API.
 type call struct {
 	*http.Request
@@ -121,7 +124,7 @@ func (s *Server) answer(w http.ResponseWriter, r *http.Request, h handler) {
 		err   error
 	)
 	c := call{Request: r, w: w}
-	if name := r.PathValue("strand"); name != "" {
+	if name := r.PathValue("strand"); name != "" && r.Pattern != forgetRoute {
 		c.strand, err = s.node.Strand(name)
 	}
 	if err == nil {
