@@ -101,7 +101,7 @@ func TestADeviceWithRoomForOneCopyCatchesUpAfterARewrite(t *testing.T) {
 
 // This test is expected to fail: it passes only for as long as the fault is there. See journal/bugs/staged-pages-leave-no-room-to-abandon.md.
 // The saved file goes to a real folder, which the simulated disk can't fill, so the test adds the two up.
-func TestAnOvertakenReplicaNeedsNoRoomForAThirdCopy(t *testing.T) {
+func TestAnOvertakenReplicaNeedsNoThirdCopyWhereFilesHaveNoHoles(t *testing.T) {
 	const oneCopy, diskSize = 2 * megabyte, 5_700_000
 	run(t, 1, 1, func(c *cluster) {
 		voter, phone := c.devices[0], c.devices[1]

@@ -158,6 +158,22 @@ func (p *Pages) GiveBackStaged() int64 {
 	return before - p.Allocated()
 }
 
+// GiveBackHead empties the head, durably, and frees its disk. Its snapshots expire, and what is staged stays.
+func (p *Pages) GiveBackHead() error {
+	defer p.Shrink()
+	return p.writing("empty the pages", func() error {
+		staged, err := p.finishStage()
+		if err != nil {
+			return err
+		}
+		next := state{head: p.emptyTable(), staged: staged}
+		return p.commit(next, func() {
+			p.install(next)
+			p.expireThrough(len(p.old) - 1)
+		})
+	})
+}
+
 // RoomToStage returns how many more bytes may be staged for a strand of a size.
 func (p *Pages) RoomToStage(strandBytes int64) int64 { return p.store.beyond(reserveFor(strandBytes)) }
 

@@ -65,6 +65,8 @@ type Options struct {
 	Await func(context.Context)
 	// Reserve, which may be nil, can refuse a state for its size in bytes, or for that of its pages that are in use.
 	Reserve func(bytes, used int64) error
+	// Expendable, which may be nil, reports whether the present pages may be deleted to make room.
+	Expendable func() bool
 	// Vet, which may be nil, can refuse a state whose pages are all here, before they replace the present ones.
 	// They have yet to be compared with the checksum.
 	Vet func(ctx context.Context, staged pages.Source, mark store.Mark) error

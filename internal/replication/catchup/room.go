@@ -36,8 +36,8 @@ func (f *fetch) borrow(bytes int64) error {
 	return nil
 }
 
-// noteRoom takes the error of an attempt. New pages that don't fit beside the old ones are given back in the end,
-// since they keep every other large strand from committing.
+// noteRoom takes the error of an attempt. If the new pages don't fit beside the old ones, either are given back in the end,
+// since together they keep every other large strand from committing.
 func (f *fetch) noteRoom(err error) {
 	switch {
 	case !errors.Is(err, store.ErrFull) || f.pages.Count() == 0 || f.leastRoom > 0:
@@ -45,6 +45,10 @@ func (f *fetch) noteRoom(err error) {
 		f.fullSince = time.Now()
 	case time.Since(f.fullSince) >= giveBackAfter:
 		f.fullSince, f.unfinished = time.Time{}, nil
+		fitsAlone := f.pages.Allocated()+f.pages.RoomToStage(f.strandBytes) >= f.strandBytes
+		if fitsAlone && f.Expendable != nil && f.Expendable() && f.pages.GiveBackHead() == nil {
+			return
+		}
 		if freed := f.pages.GiveBackStaged(); freed > 0 {
 			f.leastRoom = freed + min(int64(f.remaining)*pages.Size, freed/4) // what remains is only an estimate
 		}

@@ -207,6 +207,9 @@ func (r *Replica) MustAbandon() bool {
 	return r.State().Diverged && r.log.State().GetDivergence() != wire.LogState_KEPT
 }
 
+// HasAbandoned reports whether the pages are of a history that has been saved and given up. They only spare a copy some work.
+func (r *Replica) HasAbandoned() bool { return r.log.State().GetDivergence() == wire.LogState_KEPT && r.log.Unsynced() == 0 }
+
 // Abandon gives up the history of a replica that has diverged. It first calls keep with the last state, unless that
 // has been done. Some of its pages may be damaged. They all stay on disk, since most of them needn't be fetched again.
 func (r *Replica) Abandon(keep func(Snapshot) error) error {
@@ -222,6 +225,9 @@ func (r *Replica) Abandon(keep func(Snapshot) error) error {
 	}
 	if err == nil {
 		defer last.Release()
+		if used := r.UsedBytes(); r.pages.RoomToStage(used) < used {
+			r.pages.GiveBackStaged() // those can be fetched again
+		}
 		err = keep(last)
 	} else if errors.Is(err, ErrCopying) { // there are no pages to keep. A failure to decode postponed entries may pass
 		err = nil

@@ -81,7 +81,7 @@ func (c *Copier) FromVoters(ctx context.Context, floor uint64) error {
 	defer c.progress.Store(nil)
 	err := c.fetch(ctx, catchup.Options{
 		Trusted: c.donors, Failed: c.ProbeSoon, Lag: c.Courier.Lag, AtLeast: max(floor, c.lowestAcceptable()),
-		Replica: catchingUp{feed.Backlog{Replica: c.Replica}, c.Strand}, Await: c.awaitNeed, Vet: c.vet,
+		Replica: catchingUp{feed.Backlog{Replica: c.Replica}, c.Strand}, Await: c.awaitNeed, Vet: c.vet, Expendable: c.Replica.HasAbandoned,
 	})
 	if err == nil {
 		c.Copied()
