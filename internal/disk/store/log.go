@@ -147,6 +147,9 @@ func (l *Log) Add(entries []*raftpb.Entry, hard *raftpb.HardState) LogMark {
 			s.LeaptTo = e.GetIndex()
 		}
 		s.LastIndex, s.LastTerm = e.GetIndex(), e.GetTerm()
+		for _, replaced := range l.recent[l.search(prevIndex+1):] {
+			s.Bytes -= min(uint64(replaced.size), s.GetBytes())
+		}
 		s.Bytes += uint64(EntrySize(e))
 		s.Commit = min(max(s.GetCommit(), hard.GetCommit()), s.GetLastIndex())
 		l.write(logRecord{state: s, entry: e, prevIndex: prevIndex, prevTerm: prevTerm})

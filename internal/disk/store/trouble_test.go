@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/strandline/strandline/internal/disk/pages"
 	"github.com/strandline/strandline/internal/lab/bubble"
@@ -191,4 +192,49 @@ func TestAShortTableThatCannotBeReadAtAllIsDamaged(t *testing.T) {
 			t.Error("it was not rebuilt")
 		}
 	})
+}
+
+func TestReplacedEntriesLeaveALogsSize(t *testing.T) {
+	l := logOf(t, open(t, "data", Options{FS: vfs.NewMem()}), 1)
+	kept, last := entryAt(1, 1, 10), entryAt(2, 2, 20)
+	l.Add([]*raftpb.Entry{kept, entryAt(2, 1, 1000), entryAt(3, 1, 1000)}, nil)
+	l.Add([]*raftpb.Entry{last}, nil)
+	if got, want := l.State().GetBytes(), uint64(EntrySize(kept)+EntrySize(last)); got != want {
+		t.Errorf("it counts %d bytes, want %d", got, want)
+	}
+}
+
+const faultIsGone = "the fault is gone: have this test demand that, and take the fault out of the manual"
+
+// This test is expected to fail: it passes only for as long as the fault is there. See journal/bugs/last-write-of-the-log-is-misjudged.md.
+func TestAWriteThatWasNeverSyncedIsNoDamageIfItCannotBeRead(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		disk := &faultyDisk{MemFS: vfs.NewMem()}
+		s := open(t, "data", Options{FS: disk.fs()})
+		disk.set(failing(syscall.EIO, errorfs.OpFileSyncData))
+		addTo(logOf(t, s, 1), 10*sectorSize)
+		s.FlushLog()
+		time.Sleep(time.Second)
+		_ = s.Close() // its last sync has failed
+		if open(t, "data", Options{FS: &scratchedFS{FS: disk.MemFS, suffix: ".seg", from: sectorSize, to: 1 << 20}}).DiskID() == s.DiskID() {
+			t.Error(faultIsGone)
+		}
+	})
+}
+
+// This test is expected to fail: it passes only for as long as the fault is there. See journal/bugs/last-write-of-the-log-is-misjudged.md.
+func TestASyncedLastWriteThatRotsAfterAPowerCutIsNoticed(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	s := open(t, "data", Options{FS: fs})
+	addTo(logOf(t, s, 1), 1000)
+	ok(t, s.nodeLog.sync())
+	fs = fs.CrashClone(vfs.CrashCloneCfg{})
+	paths, _ := segmentFiles(t, fs)
+	file, err := fs.OpenReadWrite(paths[0], vfs.WriteCategoryUnspecified)
+	ok(t, err)
+	_, err = file.WriteAt([]byte("rot"), 500)
+	ok(t, errors.Join(err, file.Close()))
+	if again := open(t, "data", Options{FS: fs}); again.DiskID() != s.DiskID() || hasEntries(logOf(t, again, 1).State()) {
+		t.Error(faultIsGone)
+	}
 }
