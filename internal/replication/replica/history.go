@@ -208,7 +208,9 @@ func (r *Replica) MustAbandon() bool {
 }
 
 // HasAbandoned reports whether the pages are of a history that has been saved and given up. They only spare a copy some work.
-func (r *Replica) HasAbandoned() bool { return r.log.State().GetDivergence() == wire.LogState_KEPT && r.log.Unsynced() == 0 }
+func (r *Replica) HasAbandoned() bool {
+	return r.log.State().GetDivergence() == wire.LogState_KEPT && r.log.Unsynced() == 0
+}
 
 // Abandon gives up the history of a replica that has diverged. It first calls keep with the last state, unless that
 // has been done. Some of its pages may be damaged. They all stay on disk, since most of them needn't be fetched again.
