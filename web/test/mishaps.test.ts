@@ -130,7 +130,7 @@ void test('queueing on a hung store ends in doubt, and refuses the writes behind
 })
 
 void test('an admin\'s browser removes a device that votes', async t => {
-  const page = await join(await Phone.start(t), 'admin'), voters = 'SELECT id FROM strand_devices WHERE storage AND removed_at IS NULL ORDER BY joined_at DESC'
+  const page = await join(await Phone.start(t), 'admin'), voters = 'SELECT id FROM strand_devices WHERE storage AND removed_at IS NULL ORDER BY added_by IS NULL'
   await page.evaluate(who => device.remove(who), String((await rows(voters))[0][0]))
   assert.equal((await rows(voters)).length, 2)
 })

@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"sync/atomic"
-	"time"
 
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/task"
@@ -199,7 +198,7 @@ func (s *Strand) Close() (err error) {
 
 // Start has a strand find out what it has missed, and send what it has queued.
 func (s *Strand) Start() {
-	s.recallLaggards(time.Now())
+	s.recallLaggards()
 	if s.seat.Occupied() {
 		s.local.Courier.Probe(wire.Probe_CURIOUS)
 	}

@@ -55,6 +55,7 @@ func (r *Router) heardOfSeat(from ids.Device) {
 	case r.Removed():
 	case council.Has(r.Courier.Voters(), from):
 		r.feed.Need(0)
+		r.ProbeSoon() // one that still runs under a lost seat has no feed
 	default:
 		r.Courier.Introduce(from)
 	}
