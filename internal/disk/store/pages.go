@@ -46,7 +46,7 @@ type Pages struct {
 }
 
 func openPages(s *Store, strand ids.Strand) (*Pages, error) {
-	p := &Pages{store: s, limits: defaultLimits, file: slotFile{folder: s.folder.sub(pagesFolder), name: strand.String(), unreadable: &s.unreadable, reads: &s.reads}}
+	p := &Pages{store: s, limits: defaultLimits, file: slotFile{folder: s.folder.sub(pagesFolder), name: strand.String(), unreadable: &s.unreadable, reads: &s.reads, share: &s.files}}
 	p.root.file = &p.file
 	p.saved = state{head: p.emptyTable(), staged: p.emptyTable()}
 	if there, err := p.file.folder.has(p.file.name); err != nil {

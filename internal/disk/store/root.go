@@ -130,6 +130,7 @@ func (r *root) writeDurably(slot uint32, link *pages.Page) error {
 // undo its commit. Nothing depends on the copy yet, so it needs no sync and may fail.
 func (r *root) mirror(good *pages.Page) {
 	r.inDoubt = false
+	defer r.file.dirty.Store(r.file.dirty.Load())
 	_ = r.file.write(1-r.good, good[:])
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -40,6 +41,9 @@ type slotFile struct {
 	name       string
 	unreadable *unreadable
 	reads      *readTimes // or nil
+	share      *openFiles
+	// dirty says that it has writes which must yet be synced.
+	dirty atomic.Bool
 
 	mu     sync.RWMutex // held for reading while file is in use
 	file   vfs.File
@@ -100,6 +104,8 @@ func (f *slotFile) open(need access) error {
 	}
 	if f.file != nil {
 		_ = f.file.Close() // nothing was written
+	} else {
+		f.share.add(f)
 	}
 	f.file, f.readOnly = file, readOnly
 	return nil
@@ -114,6 +120,7 @@ func (f *slotFile) release(final bool) error {
 	if f.file = nil; file == nil {
 		return nil
 	}
+	f.share.remove(f)
 	return file.Close()
 }
 
@@ -158,6 +165,7 @@ func (f *slotFile) read(at pointer, dst *pages.Page) error {
 
 func (f *slotFile) write(slot uint32, data []byte) error {
 	f.written = true
+	f.dirty.Store(true)
 	err := f.use(toWrite, func(file vfs.File) error {
 		_, err := file.WriteAt(data, offset(slot))
 		return err
@@ -169,6 +177,7 @@ func (f *slotFile) write(slot uint32, data []byte) error {
 }
 
 func (f *slotFile) sync() error {
+	defer f.dirty.Store(false)
 	f.unsynced = 0
 	return f.use(toWrite, vfs.File.SyncData)
 }

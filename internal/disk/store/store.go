@@ -16,6 +16,7 @@ import (
 
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/ration"
 	"github.com/strandline/strandline/internal/basics/secretfile"
 )
 
@@ -52,6 +53,7 @@ type Store struct {
 	complete   atomic.Bool
 	unreadable unreadable
 	reads      readTimes
+	files      openFiles
 	loans      loans
 
 	mu      sync.Mutex
@@ -66,7 +68,7 @@ func Open(dir string, o Options) (*Store, error) {
 	if o.Logger == nil {
 		o.Logger = slog.New(slog.DiscardHandler)
 	}
-	s := &Store{folder: folder{o.FS, dir}, strands: map[ids.Strand]*Pages{}}
+	s := &Store{files: openFiles{most: ration.PageFiles()}, folder: folder{o.FS, dir}, strands: map[ids.Strand]*Pages{}}
 	if err := s.open(o); err != nil {
 		if s.lock != nil {
 			err = errors.Join(err, s.lock.Close())
