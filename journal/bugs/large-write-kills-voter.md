@@ -14,7 +14,7 @@ SQLite needs a leader's pages in memory. So the leader reads its limit as it sta
 **Cost.** One more field from a voter with under 2 GB. A follower applies nothing else until those pages are on its disk, and for a while may use their size twice. A leader allows four times the pages that a write fills, so it refuses some that would just have fitted.
 If all the voters are that small, such a queued write waits until it is cancelled.
 
-**What is left.** `recover` applies in memory the entries that may not have committed. A leader judges each write alone, and not several at once.
+**Later.** A leader judged each write alone, until they shared [one budget](../memory-budget.md). `recover` applied in memory the entries that may not have committed. Past a quarter of the limit, or 128 MiB, those pages now wait in a temporary file (`TestADraftKeepsToItsShareOfMemory`).
 
 **A short disk.** A follower whose disk can't take the pages applies them in memory only if the filled ones fit in half of its limit, or in 128 MiB. It decodes the entry once to count them. Otherwise that strand stops on that device with `disk_full` until there is room, and the node's other strands go on.
 Refusing the entry by its count of pages would refuse a large deletion too, whose blank pages take no memory, and which is how a short disk is freed.

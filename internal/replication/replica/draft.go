@@ -2,18 +2,21 @@ package replica
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
+	"math"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/strandline/strandline/internal/disk/pages"
 	"github.com/strandline/strandline/internal/network/wire"
+	"github.com/strandline/strandline/internal/sql/engine"
 	"github.com/strandline/strandline/internal/sql/programs"
 	"github.com/strandline/strandline/internal/trust/roster"
 )
 
-// Draft is the replica, continued in memory by entries that are not known to be committed. Nobody else sees it,
+// Draft is the replica, continued by entries that are not known to be committed. Nobody else sees it,
 // so a recovery that fails leaves no trace of them. It is a [pages.Source].
 type Draft struct {
 	pages.Overlay
@@ -22,6 +25,8 @@ type Draft struct {
 
 	checksum pages.Checksum
 	head     Snapshot
+	// spills hold the pages that memory can't, each on top of the one before.
+	spills []*engine.Spill
 }
 
 // Draft starts from the newest snapshot, even of a replica that has diverged. The caller must Release it.
@@ -38,7 +43,12 @@ func (r *Replica) Draft() (*Draft, error) {
 }
 
 // Release frees the snapshot beneath the draft.
-func (d *Draft) Release() { d.head.Release() }
+func (d *Draft) Release() {
+	for _, s := range d.spills {
+		_ = s.Close() // a file that stays is deleted at the next start
+	}
+	d.head.Release()
+}
 
 // Add takes the next entry.
 func (d *Draft) Add(e *raftpb.Entry) error {
@@ -63,17 +73,61 @@ func (d *Draft) addBatch(batch *wire.Batch) error {
 	if batch.GetBefore() != uint64(d.checksum) {
 		return nil // every replica skips a batch that was built on other pages
 	}
-	changes, err := decodeBatch(d, batch, pages.MaxChanged)
+	changes, err := decodeBatch(d, batch, d.memoryPages())
+	if errors.Is(err, pages.ErrHeavy) {
+		changes.Count, err = d.spillBatch(batch)
+	}
 	if err != nil {
 		return err
 	}
 	for n := changes.Count; n < d.Count(); n++ {
-		d.Changes.Pages[n] = new(pages.Page) // or the snapshot's would show through if the file grew again
+		d.Changes.Pages[n] = pages.Blank // or the snapshot's would show through if the file grew again
 	}
 	maps.Copy(d.Changes.Pages, changes.Pages)
 	d.Changes.Count, d.checksum = changes.Count, pages.Checksum(batch.GetAfter())
 	d.Position += batch.GetCommits()
+	if len(d.Changes.Pages) > d.memoryPages() {
+		return d.spillChanges()
+	}
 	return nil
+}
+
+// memoryPages bounds the pages that the draft keeps in memory, and those of one more batch.
+func (d *Draft) memoryPages() int {
+	return int(min(max(cmp.Or(d.head.replica.Memory, math.MaxInt64)/4, leastHeavyBytes)/pages.Size, math.MaxInt32))
+}
+
+func (d *Draft) newSpill(base pages.Source, count uint32) *engine.Spill {
+	r := d.head.replica
+	return engine.TempSpace{Dir: r.Pool.TempDir(), Room: r.Disk.SpareForTemp}.NewSpill("the log's last entries", base, count)
+}
+
+func (d *Draft) spillChanges() error {
+	if len(d.spills) == 0 {
+		d.stack(d.newSpill(d.Base, d.Base.Count()))
+	}
+	return d.spills[len(d.spills)-1].Take(d.Changes)
+}
+
+func (d *Draft) stack(s *engine.Spill) { d.Base, d.spills = s, append(d.spills, s) }
+
+// spillBatch decodes a batch straight into a file, and returns its count of pages.
+func (d *Draft) spillBatch(batch *wire.Batch) (uint32, error) {
+	if err := d.spillChanges(); err != nil {
+		return 0, err
+	}
+	delta, err := pages.Open(d.Base, batch.GetDelta())
+	if err != nil {
+		return 0, err
+	}
+	next, scratch := d.newSpill(d.Base, delta.Count), d.newSpill(pages.Empty{}, 0)
+	defer scratch.Close()
+	sum, err := delta.Stream(d.checksum, scratch, next.Put)
+	if err = judgeDecoding(batch, sum, err); err != nil {
+		return 0, errors.Join(err, next.Close())
+	}
+	d.stack(next)
+	return delta.Count, nil
 }
 
 // AddStored takes all the entries that the replica's own log has beyond the draft.

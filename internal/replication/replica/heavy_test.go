@@ -173,3 +173,31 @@ func TestAHeavyEntryTakesLittleMemoryOnAShortDisk(t *testing.T) {
 		})
 	}
 }
+
+func TestADraftKeepsToItsShareOfMemory(t *testing.T) {
+	const most = leastHeavyBytes / pages.Size
+	h := newHistory(t)
+	h.scribble(rand.New(rand.NewPCG(1, 1)), 10)
+	count := h.first.Count() + most + 1000
+	for i, span := range [][2]uint32{{0, most + 1000}, {0, most/2 + 10}, {most / 2, most + 1000}, {5, 6}} {
+		c := pages.Changes{Count: count, Pages: map[uint32]*pages.Page{}}
+		for n := span[0]; n < span[1]; n++ {
+			if c.Pages[h.first.Count()+n] = pages.Blank; n%100 != uint32(i) {
+				c.Pages[h.first.Count()+n] = &pages.Page{byte(i + 1), byte(n), byte(n >> 8)}
+			}
+		}
+		h.add(c, "wide")
+	}
+	r := quiet(h.open(t, vfs.NewMem(), "/data"))
+	r.Memory = 200 << 20
+	draft := check(r.Draft())
+	defer draft.Release()
+	for _, e := range h.entries {
+		if check(0, draft.Add(e)); len(draft.Changes.Pages) > most {
+			t.Fatal("it holds", len(draft.Changes.Pages), "pages in memory")
+		}
+	}
+	if check(pages.Sum(draft)) != h.sum || len(draft.spills) != 2 {
+		t.Error("its pages differ from the leader's, or its files are", len(draft.spills))
+	}
+}
