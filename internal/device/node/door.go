@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/loop"
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/commit/courier"
@@ -27,6 +28,8 @@ const (
 	ranks = int(timing.Pursuit / time.Second)
 	// That is only their word, so one turn in lowestEvery goes to the lowest rank, and the rest to the highest.
 	lowestEvery = 4
+	// repeats is the line of the claims that come too often. It moves only when no other is waiting.
+	repeats = ranks
 )
 
 // door holds the probes that wait for the loop to catch up.
@@ -39,11 +42,19 @@ type door struct {
 	mu sync.Mutex
 	// Payers soon give up and try again, so all have the lowest rank. Readers wait, and would starve unless that raised theirs.
 	writers, readers hall
+	// ranked are the readers that have been given a rank since rankedSince.
+	ranked      map[reader]bool
+	rankedSince time.Time
+}
+
+type reader struct {
+	slot   *slot
+	device ids.Device
 }
 
 // hall has a line for each rank, and room for doorRoom in all.
 type hall struct {
-	lines           [ranks]line
+	lines           [ranks + 1]line
 	waiting, served int
 }
 
@@ -82,10 +93,23 @@ func (d *door) knock(s *slot, a arrival) {
 	h, rank := &d.readers, min(e.GetProbe().GetWaitedS(), uint32(ranks-1))
 	if e.GetProbe().GetWriting() && rank == 0 {
 		h = &d.writers
+	} else if rank > 0 && !d.mayRank(reader{s, a.from}) {
+		rank = uint32(repeats)
 	}
 	h.lines[rank], h.waiting = append(h.lines[rank], caller{s, a, time.Now()}), h.waiting+1
 	h.shorten(d.turnAway) // the door's own turn may be long in coming
 	d.opener.Kick()
+}
+
+// mayRank takes a reader's word for its wait only about as often as one that is waiting asks again.
+// So one that overstates it gets no more turns than the reader who has truly waited longest.
+func (d *door) mayRank(r reader) bool {
+	if time.Since(d.rankedSince) >= doorWait/2 || len(d.ranked) >= doorRoom {
+		d.ranked, d.rankedSince = map[reader]bool{}, time.Now()
+	}
+	first := !d.ranked[r]
+	d.ranked[r] = true
+	return first
 }
 
 func (d *door) isEmpty() bool { return d.writers.waiting+d.readers.waiting == 0 }
@@ -139,6 +163,9 @@ func (h *hall) next() (c caller) {
 	rank, step := ranks-1, -1
 	if h.waiting, h.served = h.waiting-1, h.served+1; h.served%lowestEvery == 0 {
 		rank, step = 0, 1
+	}
+	if len(h.lines[repeats]) > h.waiting {
+		rank = repeats
 	}
 	for len(h.lines[rank]) == 0 {
 		rank += step

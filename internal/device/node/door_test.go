@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/loop"
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/lab/bubble"
@@ -94,7 +95,7 @@ func TestNoReaderOfACrowdStarvesOrIsLeftInSilence(t *testing.T) {
 				if time.Since(r.asked) >= doorWait {
 					probe := &wire.Probe{Reading: true, WaitedS: uint32(time.Since(r.began) / time.Second)}
 					r.asked = time.Now()
-					d.knock(nil, arrival{size: i, envelope: &wire.Envelope{Body: &wire.Envelope_Probe{Probe: probe}}})
+					d.knock(nil, arrival{from: ids.Device{byte(i), byte(i >> 8)}, size: i, envelope: &wire.Envelope{Body: &wire.Envelope_Probe{Probe: probe}}})
 				}
 			}
 			d.serve(&d.readers, 1)
@@ -121,6 +122,32 @@ func TestReadersWhoClaimToHaveWaitedShutNobodyOut(t *testing.T) {
 		knock(payer, &wire.Probe{Writing: true})
 		if d.open(); admitted[reader] != 1 || admitted[payer] != 1 {
 			t.Errorf("the door let in %v of the flood, the reader and the payer", admitted)
+		}
+	})
+}
+
+func TestAReaderWhoOverstatesItsWaitStarvesNobodyWhoHasWaited(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const liar, newcomer, waiter = 0, 1, 2
+		l := loop.New()
+		defer l.Close()
+		var admitted [3]int
+		d := newDoor(l, func(_ *slot, a arrival) { admitted[a.size]++ }, func(*slot, arrival) {})
+		d.opener.Close()
+		d.writers.waiting = 1 // or the idle loop would let everyone in at once
+		knock := func(who int, waited uint32) {
+			probe := &wire.Probe{Reading: true, WaitedS: waited}
+			d.knock(nil, arrival{from: ids.Device{byte(who)}, size: who, envelope: &wire.Envelope{Body: &wire.Envelope_Probe{Probe: probe}}})
+		}
+		knock(waiter, 5)
+		for range 10 {
+			knock(liar, 99)
+			knock(liar, 98)
+			knock(newcomer, 0)
+			d.serve(&d.readers, 1)
+		}
+		if admitted[waiter] != 1 {
+			t.Errorf("the door let in %v of the liar, the newcomers and the reader who had waited", admitted)
 		}
 	})
 }

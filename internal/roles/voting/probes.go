@@ -13,7 +13,6 @@ import (
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/state/local"
 	"github.com/strandline/strandline/internal/trust/council"
-	"github.com/strandline/strandline/internal/trust/roster"
 )
 
 const (
@@ -154,16 +153,6 @@ func (s *Seat) answerProbe(to ids.Device, a asker) {
 		s.giveReadIndex(to, standing, index)
 		send()
 	})
-}
-
-// hasOutline reports whether a digest is that of the outline which a member would now be sent.
-func (s *Seat) hasOutline(member ids.Device, digest []byte) bool {
-	r := s.Replica.State().Roster
-	if len(digest) == 0 || r == nil {
-		return false
-	}
-	outline, err := r.Outline(member, false)
-	return err == nil && bytes.Equal(roster.OutlineDigest(outline), digest)
 }
 
 // liveLeader names a leader to a device that can't find it, unless that is this device or may have died. It is never nil.

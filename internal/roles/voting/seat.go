@@ -77,6 +77,7 @@ type Seat struct {
 	// waking says that the askers wait for the node to look for a clone.
 	waking atomic.Bool
 	askers askers
+	walks  walks
 	doubt
 	// askedAt is the replica's index when a subscriber last asked for news.
 	askedAt atomic.Uint64
