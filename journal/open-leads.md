@@ -32,7 +32,6 @@ A lagging voter, crossed with a second membership, was the richest ground.
 
 ## Could stop a strand or a device
 
-- If the voter with more memory is short of disk for a write, the lead went back and forth at each retry. Offers have since been [limited](bugs/refused-write-stalls-payments.md), and that case has not been run again.
 - A voter with room for one copy that catches up on a rewrite by the log can fill its disk to the last byte. Its checkpoints then fail, and [so does `recover`](bugs/stuck-voter-cannot-recover.md). That was 6 runs of 9.
 - A voter that was emptied within a second of joining an idle strand stayed out for over 60 s.
 - In one run of three, [an emptied host](bugs/restored-host-misses-strands.md) of 400 idle strands had only 380 after a minute: `limited` may drop tickets.
@@ -44,7 +43,6 @@ When all three pairs of voters end up at one full relay, and the phones at anoth
 ## Not traced
 
 - A new voter that restarts just after it is seated votes before it has the last stretch of the kept history, which it then fetches in the background. That is from reading.
-- `hasOutline` walks the whole roster on the loop, for each probe that names an outline, with no ration. That is from reading.
 - At 6d7de8cf, three patient callers with writes of 1 MB got `overloaded` within 2 s, on starved machines. They had not at 466cf17e. The lab now sends those again.
 - Of two [storms on one cluster](storm.md#the-third-cluster), the first refused payments for 7 s and the second none. We don't know if the code, the machines or the strands' size made it so.
 - A join got no answer in 31 s, [partly while the machine stood still](closing-the-losses.md#what-found-the-new-faults) (`strandlab faults`, seed 270105).
@@ -52,7 +50,6 @@ When all three pairs of voters end up at one full relay, and the phones at anoth
 - Just after its machine has slept, an only voter still has its place at a relay but no longer trusts that relay's time, and `Invite` doesn't wait for it. Such a link would end at a reboot. That is from reading.
 - A former fellow can have a host that deleted a strand list it again, empty and within its creator's quota, since a ticket's date of joining is not signed. That is from reading.
 - Go's `Strand.Export` waits past its deadline if the disk that it writes to hangs. Returning sooner would let it replace the file after it had reported failure.
-- One busy second lets a host with over 64 MB to scan gather five times that in garbage, whatever memory its machine or container has. That is from reading.
 
 ## Tests
 

@@ -149,14 +149,14 @@ func (v *fleetVoter) Apply(entries []*raftpb.Entry) (*wire.Config, error) {
 	return v.config, nil
 }
 
-func (v *fleetVoter) Lead(t Tenure)            { v.tenure.Store(&t) }
-func (v *fleetVoter) Yield()                   { v.tenure.Store(nil) }
-func (*fleetVoter) Lonely()                    {}
-func (*fleetVoter) Halt(_ Trouble, err error)  { panic(err) }
+func (v *fleetVoter) Lead(t Tenure)                    { v.tenure.Store(&t) }
+func (v *fleetVoter) Yield()                           { v.tenure.Store(nil) }
+func (*fleetVoter) Lonely()                            {}
+func (*fleetVoter) Halt(_ Trouble, err error)          { panic(err) }
 func (*fleetVoter) Takes([]*raftpb.Entry, uint64) bool { return true }
-func (*fleetVoter) DiskFull() bool             { return false }
-func (*fleetVoter) Cramped(ids.Device) bool    { return false }
-func (*fleetVoter) Fit() bool                  { return true }
+func (*fleetVoter) DiskFull() bool                     { return false }
+func (*fleetVoter) Cramped(ids.Device) bool            { return false }
+func (*fleetVoter) Fit() bool                          { return true }
 
 // runFleet gives a test four servers, each of which leads a quarter of the strands, all idle.
 func runFleet(t *testing.T, strands int, test func(t *testing.T, f *fleet)) {

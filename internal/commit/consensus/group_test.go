@@ -203,13 +203,13 @@ func (m *member) Delay(ids.Device) time.Duration { return 2 * time.Millisecond }
 
 func (m *member) Apply([]*raftpb.Entry) (*wire.Config, error) { return m.config, nil }
 
-func (*member) Lead(Tenure)                {}
-func (*member) Yield()                     {}
-func (*member) Lonely()                    {}
+func (*member) Lead(Tenure)                        {}
+func (*member) Yield()                             {}
+func (*member) Lonely()                            {}
 func (*member) Takes([]*raftpb.Entry, uint64) bool { return true }
-func (*member) DiskFull() bool             { return false }
-func (*member) Cramped(ids.Device) bool    { return false }
-func (*member) Fit() bool                  { return true }
+func (*member) DiskFull() bool                     { return false }
+func (*member) Cramped(ids.Device) bool            { return false }
+func (*member) Fit() bool                          { return true }
 
 func (m *member) Halt(why Trouble, err error) {
 	if why != Behind {

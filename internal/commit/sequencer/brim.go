@@ -104,7 +104,7 @@ func (s *Sequencer) lacksRoom(j *job, allowed caps.Set, before pages.Source, cha
 		if j.isLarge(results) && size+uint32(len(results)/pages.Size) > s.Unasked.MaxPages() {
 			s.Room.Refresh(s.ctx, quota.Want{}) // they are stored only if there is room
 		}
-		return used > was && s.lacksDisk(*want, false)
+		return used > was && s.lacksDisk(j.tried, false)
 	}
 	want.Pages = size
 	s.Room.Refresh(s.ctx, *want)
@@ -112,8 +112,8 @@ func (s *Sequencer) lacksRoom(j *job, allowed caps.Set, before pages.Source, cha
 	case grows && size > s.roomFor(allowed), recordsNeedRoom && size > s.Room.MaxPages():
 		return true
 	case grows && size > s.ownRoom():
-		s.Room.MakeWay(s.ctx) // the device then sends it to a voter that has room
+		s.Room.MakeWay(s.ctx, j.tried.memoryPages) // the device then sends it to a voter that has room
 		return true
 	}
-	return used > was && s.lacksDisk(*want, true)
+	return used > was && s.lacksDisk(j.tried, true)
 }

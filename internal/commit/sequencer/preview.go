@@ -42,7 +42,9 @@ func (s *Sequencer) preview(ctx context.Context, base engine.Base, env programs.
 	memory, budget := int(cmp.Or(MemoryPages(s.Memory), math.MaxInt32)), j.budget()
 	budget.MaxDirtyPages, budget.Claim = min(budget.MaxDirtyPages, memory/trialCopies), j.tried.memory
 	changes, outcome := s.Pool.Preview(ctx, base, env, j.program(), budget)
-	if outcome.OutOfDirtyPages && budget.MaxDirtyPages < MaxDirtyPages || len(changes.Pages)+(filledCopies-1)*filledPages(changes) > memory {
+	needed := len(changes.Pages) + (filledCopies-1)*filledPages(changes)
+	j.tried.memoryPages = uint32(needed)
+	if outcome.OutOfDirtyPages && budget.MaxDirtyPages < MaxDirtyPages || needed > memory {
 		return pages.Changes{}, engine.Outcome{Err: ErrShortOfMemory}
 	}
 	changes.Pack() // as its batch will be

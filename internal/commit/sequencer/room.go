@@ -22,7 +22,8 @@ type Room interface {
 	// OwnPages returns the size for which the leader last had room itself.
 	OwnPages() uint32
 	// MakeWay asks another voter to lead, and waits a moment for ctx, which is the tenure's, to end.
-	MakeWay(ctx context.Context)
+	// That voter must have the memory for the write, as [MemoryPages] counts it.
+	MakeWay(ctx context.Context, memoryPages uint32)
 }
 
 const adminOverdraft = quota.AdminOverdraft
@@ -57,13 +58,14 @@ func (s *Sequencer) disksHold(used uint32) bool {
 }
 
 // lacksDisk asks the voters whether they have room for a write's pages in use, unless they have just said that they do.
-func (s *Sequencer) lacksDisk(w quota.Want, justAsked bool) bool {
+func (s *Sequencer) lacksDisk(t *trial, justAsked bool) bool {
+	w := t.want
 	if !justAsked || !s.disksHold(w.Used) {
 		s.Disks.Refresh(s.ctx, w)
 	}
 	holds := s.disksHold(w.Used)
 	if !holds && w.Used <= s.Disks.MaxPages() {
-		s.Disks.MakeWay(s.ctx)
+		s.Disks.MakeWay(s.ctx, t.memoryPages)
 	}
 	return !holds
 }
@@ -73,7 +75,7 @@ const smallRewrite = 4 << 20 / pages.Size
 
 // tooWide reports whether the voters lack the disk to save a write, even one that adds nothing. A checkpoint writes each
 // page afresh before it frees the old one, and the log holds the write's bytes twice meanwhile.
-func (s *Sequencer) tooWide(filled, logBytes int) bool {
+func (s *Sequencer) tooWide(t *trial, filled, logBytes int) bool {
 	cost := uint32(filled + 2*logBytes/pages.Size)
 	if cost <= smallRewrite {
 		return false
@@ -81,7 +83,7 @@ func (s *Sequencer) tooWide(filled, logBytes int) bool {
 	s.Transients.Refresh(s.ctx, quota.Want{Transient: cost})
 	majority, own := s.Transients.MaxPages(), s.Transients.OwnPages()
 	if cost <= majority && cost > own {
-		s.Transients.MakeWay(s.ctx)
+		s.Transients.MakeWay(s.ctx, t.memoryPages)
 	}
 	return cost > min(majority, own)
 }

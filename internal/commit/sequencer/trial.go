@@ -48,6 +48,8 @@ type trial struct {
 	// memory is what it may hold, and memoryTaken says that other work left it too little.
 	memory      *ration.Claim
 	memoryTaken bool
+	// memoryPages is what a leader needs for it.
+	memoryPages uint32
 	// noRoom says that the voters have none for it, or for its records, and noKeptResults that its key must do without results.
 	noRoom, noKeptResults bool
 	// tooWide says that they have none for the pages that it changes.
@@ -178,7 +180,7 @@ func (s *Sequencer) try(ctx context.Context, j *job, env programs.Env, inline in
 		result.failure, result.noRoom = errOversized, false
 		return true
 	}
-	if result.tooWide = !result.noRoom && s.tooWide(filled, record+totalBytes(blocks)); result.tooWide {
+	if result.tooWide = !result.noRoom && s.tooWide(result, filled, record+totalBytes(blocks)); result.tooWide {
 		return true
 	}
 	if j.isLarge(outcome.Results) && !result.noRoom {

@@ -150,3 +150,42 @@ func TestLargeWritesTakeTurnsAtALeadersMemory(t *testing.T) {
 		c.eventually("all memory is given back", func() bool { return budget.Held() == 0 })
 	})
 }
+
+func TestTheLeadDoesNotGoBackToAVoterThatLacksTheMemoryForAWrite(t *testing.T) {
+	run(t, 3, 1, func(c *cluster) {
+		member, large := c.devices[3], c.devices[2]
+		large.stop()
+		for _, voter := range c.devices[:2] {
+			voter.startWithMemory(310 * megabyte)
+		}
+		c.eventually("a commit", func() bool { _, err := member.exec(increment); return err == nil })
+		large.start()
+		large.startWithFree(300 * megabyte)
+		c.converge(1, large)
+		time.Sleep(time.Minute)
+		first := large.term()
+		for range 3 {
+			if _, err := member.exec("INSERT INTO t SELECT 0, printf('%.1000000c', 'x') FROM generate_series(1, 72)"); !failure.IsShortage(err) {
+				c.Fatal("a write that no voter can lead got", err)
+			}
+			time.Sleep(5 * time.Second)
+			member.mustExec(increment)
+		}
+		if moves := large.term() - first; moves != 1 {
+			c.Error("the lead moved", moves, "times")
+		}
+	})
+}
+
+// This test is expected to fail: it shows an open fault, and passes only for as long as that is there.
+func TestAQueuedWriteThatNobodyCanLeadHoldsUpNoLaterOne(t *testing.T) {
+	run(t, 1, 1, func(c *cluster) {
+		voter, member := c.devices[0], c.devices[1]
+		voter.startWithMemory(310 * megabyte)
+		c.eventually("a commit", func() bool { _, err := member.exec(increment); return err == nil })
+		member.queue("INSERT INTO t SELECT 0, printf('%.1000000c', 'x') FROM generate_series(1, 72)")
+		member.queue(increment)
+		time.Sleep(10 * time.Second)
+		member.wantWaiting(2)
+	})
+}

@@ -37,7 +37,7 @@ func Attend(work func(begin func() error) error, await func(done <-chan struct{}
 // Guarded wraps a strand's work for [Disk.Attend], which runs it on another goroutine. A panic goes to panicked, as in [task.Report].
 func Guarded(panicked func(error), work func(begin func() error) error) func(begin func() error) error {
 	return func(begin func() error) error {
-		var err error = ErrUnfinished
+		err := ErrUnfinished
 		task.Report(panicked, func() { err = work(begin) })
 		return err
 	}

@@ -138,11 +138,14 @@ func (v *voter) callOnCramped() {
 }
 
 // MakeWay implements [sequencer.Room]. The heir must have a majority's room, or two small voters would choose each other.
-func (g gauge) MakeWay(ctx context.Context) {
+func (g gauge) MakeWay(ctx context.Context, memoryPages uint32) {
 	ctx, cancel := context.WithTimeout(ctx, 2*roomPatience)
 	defer cancel()
 	limit := g.MaxPages()
-	for ctx.Err() == nil && !g.group.ResignTo(func(d ids.Device) bool { return g.rooms.Of(g.kind, d) >= limit }) {
+	fit := func(d ids.Device) bool {
+		return g.rooms.Of(g.kind, d) >= limit && g.rooms.Of(quota.Memory, d) >= memoryPages
+	}
+	for ctx.Err() == nil && !g.group.ResignTo(fit) {
 		task.Sleep(ctx, timing.FirstRetry)
 	}
 	<-ctx.Done()
