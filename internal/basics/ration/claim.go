@@ -151,15 +151,16 @@ func (c *Claim) StartOver(ctx context.Context, patience time.Duration) error {
 }
 
 // Idle lowers the claim to a size, and says that its work is waiting for a client. If that lasts while others need the
-// memory, evict is called to free it, on any goroutine.
-func (c *Claim) Idle(bytes int64, evict func()) {
+// memory, evict is called to free it, on any goroutine. It reports whether the claim had ended already.
+func (c *Claim) Idle(bytes int64, evict func()) (ended bool) {
 	c.change(func(b *Budget) {
-		if !c.released {
+		if ended = c.released; !ended {
 			bytes = min(bytes, c.bytes)
 			b.set(c, bytes, c.hasFloor() && !b.fits(c, bytes))
 			b.idle[c], c.evict = time.Now(), evict
 		}
 	})
+	return ended
 }
 
 // Resume ends an idle time. It reports false if the claim has been evicted.
@@ -183,7 +184,9 @@ func (c *Claim) endIdling() (held, outstayed bool) {
 		return false, false
 	}
 	return true, c.hasFloor() && time.Since(c.floor().since) > longestFloor &&
-		slices.ContainsFunc(b.waiting, func(other *Claim) bool { return other.floor() == c.floor() && other.owner != c.owner })
+		slices.ContainsFunc(b.waiting, func(other *Claim) bool {
+			return other.floor() == c.floor() && (other.owner != c.owner || c.kind == Request)
+		})
 }
 
 func (c *Claim) expel() {

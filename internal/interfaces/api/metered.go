@@ -66,10 +66,12 @@ func (m *metered) Write(reply []byte) (written int, _ error) {
 // awaitClient reads or writes a part, and fails if the claim is evicted meanwhile.
 func awaitClient(claim *ration.Claim, setDeadline func(time.Time) error, move func([]byte) (int, error), part []byte) (int, error) {
 	stopped := make(chan struct{})
-	claim.Idle(math.MaxInt64, func() {
+	if ended := claim.Idle(math.MaxInt64, func() {
 		_ = setDeadline(time.Now()) // it fails only if the connection has ended
 		close(stopped)
-	})
+	}); ended {
+		return 0, ration.ErrBusy
+	}
 	n, err := move(part)
 	if !claim.Resume() {
 		<-stopped

@@ -89,7 +89,7 @@ func (c *conn) draw(more int64) error {
 
 // drawForResult is draw as a large result grows. A live query's is nobody's reply, since it may never be shown.
 func (c *conn) drawForResult() error {
-	if ctx := c.watchdog.caller; !c.meter.makesReply && c.meter.claim != nil && ctx.Value(backgroundKey{}) == nil {
+	if ctx := c.watchdog.caller; !c.meter.makesReply && c.meter.claim != nil && ctx != nil && ctx.Value(backgroundKey{}) == nil {
 		c.meter.makesReply = true
 		c.meter.claim.MakesReply(ctx)
 	}
