@@ -110,5 +110,8 @@ func (s *Strand) planRestore(ctx context.Context, backup *engine.Backup) ([]byte
 		return nil, err
 	}
 	defer reading.Release()
+	if backup.Kinship, err = s.strand().KinshipOf(reading, backup.Claimed()); err != nil {
+		return nil, err
+	}
 	return backup.Program(ctx, reading.Base.Pages, reading.Env.Position)
 }

@@ -10,6 +10,6 @@ A model found this, in the part `user`.
 
 Holding back every write that was queued before the export was rejected, since that takes in nearly all that wait out the outage. So was marking each write as sent, which costs a sync for each message.
 
-**Cost.** 48 bytes in an export for each device that has queued a write. A file with no position holds back every write that had committed. One with no list, as of an earlier release, can't hold back a write whose verdict was lost. A direct write's key is not brought back, so repeating it runs it again.
+**Cost.** 48 bytes in an export for each device that has queued a write. A file with no position holds back every write that had committed. Keys, and files with no list, have [an entry of their own](export-has-no-keys.md).
 
-**Test.** `TestAnExportThatIsRestoredAfterARecoveryPaysNothingTwice`, `TestARestoredWriteWhoseVerdictWasNeverHeardDoesNotRunAgain` and `TestARestoreFromBeforeAWriteDoesNotHoldItBack`. `TestADirectWriteThatIsRestoredAfterARecoveryKeepsItsKey` is expected to fail.
+**Test.** `TestAnExportThatIsRestoredAfterARecoveryPaysNothingTwice`, `TestARestoredWriteWhoseVerdictWasNeverHeardDoesNotRunAgain` and `TestARestoreFromBeforeAWriteDoesNotHoldItBack`.

@@ -17,9 +17,9 @@ const pay, payments = "INSERT INTO payments VALUES (strand_member())", "SELECT c
 // club is stored by its server alone. Its admin is cut off, and so has a copy from before all that follows.
 type club struct {
 	*islands
-	serverNode, phone  *strandline.Node
-	server, admin, ben *strandline.Strand
-	export             string
+	serverNode, phone, laptop *strandline.Node
+	server, admin, ben        *strandline.Strand
+	export                    string
 }
 
 func inClub(t *testing.T, test func(*club)) {
@@ -32,6 +32,7 @@ func inClub(t *testing.T, test func(*club)) {
 				must(c.server.Exec(w.Context(), "CREATE TABLE payments(payer)"))
 				c.ben = w.admit(c.server, c.phone, "write", strandline.JoinOptions{NoCopy: noCopy})
 				c.admin = w.admit(c.server, laptop, "admin", strandline.JoinOptions{})
+				c.laptop = laptop
 				w.cutOff(laptop)
 				test(c)
 			})
@@ -102,7 +103,8 @@ func TestAnExportThatIsRestoredAfterARecoveryPaysNothingTwice(t *testing.T) {
 				exported := c.ends(c.queue(strandline.Key("eggs")), strandline.Committed)
 				must(c.server.Export(c.Context(), c.export))
 				if kind == "dump" { // as of an earlier release's export
-					c.succeeds(os.WriteFile(c.export, []byte(dumpOf(c.export)+"ALTER TABLE strand_export DROP COLUMN queues;"), 0o600))
+					const edits = "ALTER TABLE strand_export DROP COLUMN queues; ALTER TABLE strand_export DROP COLUMN keys; UPDATE strand_export SET tenure = NULL;"
+					c.succeeds(os.WriteFile(c.export, []byte(dumpOf(c.export)+edits), 0o600))
 				}
 				later := c.ends(c.queue(), strandline.Committed)
 				address := c.recover()

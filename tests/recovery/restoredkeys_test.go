@@ -1,6 +1,8 @@
 package recovery_test
 
 import (
+	"errors"
+	"os"
 	"testing"
 	"time"
 
@@ -8,19 +10,86 @@ import (
 	"github.com/strandline/strandline/tests/internal/testkit"
 )
 
-// This test is expected to fail: it passes only for as long as the fault is there. See journal/bugs/backup-after-recovery-pays-twice.md.
+func (c *club) payUnder(key string) error {
+	_, err := c.ben.Batch(c.Context(), testkit.Statements(pay), strandline.Key(key))
+	return err
+}
+
 func TestADirectWriteThatIsRestoredAfterARecoveryKeepsItsKey(t *testing.T) {
 	inClub(t, func(c *club) {
-		must(c.ben.Batch(c.Context(), testkit.Statements(pay), strandline.Key("eggs")))
+		c.succeeds(errors.Join(c.payUnder("eggs"), c.payUnder("milk")))
+		if _, err := c.ben.Batch(c.Context(), testkit.Statements("SELECT require(0, 'no')", pay), strandline.Key("jam")); err == nil {
+			c.Fatal("it was not rejected")
+		}
 		must(c.server.Export(c.Context(), c.export))
+		c.succeeds(c.payUnder("tea"))
 		address := c.recover()
 		must(c.admin.Restore(c.Context(), c.export))
 		c.follow(address)
 		time.Sleep(time.Minute)
-		c.shows(c.admin, payments, "[[1]]")
-		_, err := c.ben.Batch(c.Context(), testkit.Statements(pay), strandline.Key("eggs"))
-		if paid := len(must(c.admin.Query(c.Context(), strandline.SQL("SELECT * FROM payments"))).Rows); paid != 2 {
-			c.Errorf("the repeat gave %v, and left %d payments: %s", err, paid, testkit.FaultIsGone)
+		_, other := c.ben.Batch(c.Context(), testkit.Statements(pay, pay), strandline.Key("eggs"))
+		_, withdrawal := c.ben.Withdraw(c.Context(), "eggs")
+		for _, err := range []error{c.payUnder("eggs"), other, withdrawal} {
+			if !errors.Is(err, strandline.ErrMaybeUndone) {
+				c.Error("the key gave", err)
+			}
 		}
+		c.ends(c.queue(strandline.Key("milk")), strandline.MaybeUndone)
+		c.shows(c.admin, payments, "[[2]]")
+		c.succeeds(errors.Join(c.payUnder("jam"), c.payUnder("tea"))) // of which the file has no rows
+		c.shows(c.admin, payments, "[[4]]")
+	})
+}
+
+func TestAnExportPassesOnWhatARestoreBroughtBack(t *testing.T) {
+	inClub(t, func(c *club) {
+		spare := c.open(nil)
+		second := c.admit(c.server, spare, "admin", strandline.JoinOptions{})
+		c.cutOff(spare)
+		c.succeeds(c.payUnder("eggs"))
+		c.losesVerdicts.Store(true)
+		unheard := c.queue()
+		time.Sleep(time.Minute)
+		must(c.server.Export(c.Context(), c.export))
+		c.phone.Suspend()
+		spare.Suspend()
+		c.recover()
+		c.losesVerdicts.Store(false)
+		must(c.admin.Restore(c.Context(), c.export))
+		must(c.admin.Export(c.Context(), c.export))
+		c.succeeds(c.laptop.Close())
+		spare.Resume()
+		c.cutOff(c.phone)
+		time.Sleep(10 * time.Minute)
+		address := must(second.Recover(c.Context(), "founder")).Address
+		c.shows(second, payments, "[[0]]")
+		must(second.Restore(c.Context(), c.export))
+		c.apart.Clear()
+		c.phone.Resume()
+		c.follow(address)
+		c.ends(unheard, strandline.MaybeUndone)
+		if err := c.payUnder("eggs"); !errors.Is(err, strandline.ErrMaybeUndone) {
+			c.Error("the repeat gave", err)
+		}
+		c.shows(second, payments, "[[2]]")
+	})
+}
+
+func TestLostCommitsAreNotRestoredWithoutTheirKeys(t *testing.T) {
+	inClub(t, func(c *club) {
+		withoutKeys := func(s *strandline.Strand, path string) string {
+			must(s.Export(c.Context(), path, strandline.Stale()))
+			c.succeeds(os.WriteFile(path, []byte(dumpOf(path)+"ALTER TABLE strand_export DROP COLUMN keys;"), 0o600))
+			return path
+		}
+		older := withoutKeys(c.admin, c.export+"0")
+		c.succeeds(c.payUnder("eggs"))
+		newer := withoutKeys(c.server, c.export)
+		c.recover()
+		if _, err := c.admin.Restore(c.Context(), newer); !errors.Is(err, strandline.ErrInvalid) {
+			c.Error("the restore gave", err)
+		}
+		c.shows(c.admin, payments, "[[0]]")
+		must(c.admin.Restore(c.Context(), older))
 	})
 }

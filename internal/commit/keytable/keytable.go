@@ -124,8 +124,10 @@ type Slot struct {
 }
 
 // Find returns the slot of a member's key. An entry is found until it has been dropped, which is some time after it expires.
-func Find(s programs.System, member, key string) (slot *Slot, err error) {
-	slot = &Slot{place: placeOf(member, key), buffer: pages.New()}
+func Find(s programs.System, member, key string) (*Slot, error) { return placeOf(member, key).find(s) }
+
+func (p place) find(s programs.System) (slot *Slot, err error) {
+	slot = &Slot{place: p, buffer: pages.New()}
 	if found, ok := s.TryFloor(table, slot.bytes(), slot.buffer[:]); ok {
 		slot.row = row{found.ID, found.Name, found.Value}
 	} else if slot.row, err = queryOne(s, selectPage, slot.bytes()); err != nil {
@@ -144,9 +146,13 @@ func (slot *Slot) Entry(s programs.System) (Entry, error) {
 	if err != nil {
 		return Entry{}, err
 	}
-	e := Entry{Digest: r.digest, Position: r.numbers[position]}
+	return r.entry(s)
+}
+
+func (r *record) entry(s programs.System) (e Entry, err error) {
+	e = Entry{Digest: r.digest, Position: r.numbers[position]}
 	if r.form.isLarge() {
-		large, err := queryOne(s, selectLarge, slot.largeName())
+		large, err := queryOne(s, selectLarge, r.largeName())
 		e.Outcome = large.data
 		return e, err
 	}
@@ -160,17 +166,22 @@ func (slot *Slot) Entry(s programs.System) (Entry, error) {
 // Fill gives a free slot an entry, which is kept for at least life after latest. Entries that had expired by earliest may be dropped.
 // After an error, the caller must undo s.
 func (slot *Slot) Fill(s programs.System, e Entry, earliest, latest time.Time, life time.Duration) error {
+	t := tidier{System: s, now: seconds(earliest), overdue: seconds(earliest.Add(-life / 4))}
+	return slot.fill(t, e, roundedExpiry(latest, life))
+}
+
+func (slot *Slot) fill(t tidier, e Entry, expires uint64) error {
+	s := t.System
 	defer pages.Recycle(slot.buffer)
 	slot.buffer = nil
 	r := record{place: slot.place, digest: e.Digest, form: formOf(e.Outcome, e.RowID)}
-	r.numbers[position], r.numbers[expiry] = e.Position, roundedExpiry(latest, life)
+	r.numbers[position], r.numbers[expiry] = e.Position, expires
 	r.setRowID(e.RowID)
 	if r.form.isLarge() {
 		if err := s.Exec(insertLarge, slot.largeName(), e.Outcome); err != nil {
 			return err
 		}
 	}
-	t := tidier{System: s, now: seconds(earliest), overdue: seconds(earliest.Add(-life / 4))}
 	var err error
 	if slot.page.hasExpired(t.overdue) || !slot.page.insert(slot.index, r) {
 		err = t.rewrite(slot.row, r)

@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"fmt"
@@ -47,9 +48,27 @@ type queueEnd struct {
 	Run, Sequence uint64
 }
 
-// QueueEnds returns [engine.Mark.Queues] for a state.
-func QueueEnds(s programs.System, r *roster.Roster) (string, error) {
-	var ends []queueEnd
+// restoredEnds returns those of the files that have been restored, whose rows an export passes on.
+func restoredEnds(s programs.System) (ends []queueEnd, _ error) {
+	first := queueRow(0, ids.Device{}, 0)
+	rows, err := s.Query(selectRows+` AND length(name) = ?`, first, append([]byte(queuePrefix), bytes.Repeat([]byte{0xff}, len(first))...), len(first))
+	for _, row := range rows {
+		var end queueEnd
+		deviceAndRun := column[[]byte](row, 0)[len(queuePrefix) : len(first)-8]
+		if _, err := binary.Decode(slices.Concat(deviceAndRun, column[[]byte](row, 1)), binary.BigEndian, &end); err != nil {
+			return nil, err
+		}
+		ends = append(ends, end)
+	}
+	return slices.Compact(ends), err
+}
+
+// queueEnds returns [engine.Mark.Queues] for a state.
+func queueEnds(s programs.System, r *roster.Roster) (string, error) {
+	ends, err := restoredEnds(s)
+	if err != nil {
+		return "", err
+	}
 	for _, d := range slices.SortedFunc(maps.Keys(r.Devices), ids.Device.Compare) {
 		queue := queueName(d).unread()
 		if err := queue.read(s); err != nil {
@@ -86,6 +105,9 @@ func (h *head) noteForeignFile(s programs.System, claimed engine.Mark) error {
 		if err != nil {
 			return err
 		}
+	}
+	if err := h.adoptKeys(s, claimed); err != nil {
+		return err
 	}
 	return s.Exec(upsertRow, fileRow(h.position), binary.BigEndian.AppendUint64(nil, claimed.Position))
 }
@@ -133,10 +155,14 @@ func (h *head) broughtBack(j *job) (verdict *wire.Verdict, _ error) {
 		restore, err = h.restoreOfQueue(j)
 	}
 	if restore != 0 && err == nil {
-		verdict = rejection(failure.MaybeUndone, fmt.Sprintf("the strand had lost its commit, but the restore at position %d may have brought that back, "+
-			"so it was not run again: look for its rows before making it anew", restore))
+		verdict = mayBeBack(restore)
 	}
 	return verdict, err
+}
+
+func mayBeBack(restore uint64) *wire.Verdict {
+	return rejection(failure.MaybeUndone, fmt.Sprintf("the strand had lost its commit, but the restore at position %d may have brought that back, "+
+		"so it was not run again: look for its rows before making it anew", restore))
 }
 
 // runUnlessCarried is [head.runOnce], but for a transaction from another history that must not run in this one.

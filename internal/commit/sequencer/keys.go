@@ -66,7 +66,7 @@ func (m *memory) recallKey(member string, tx *wire.Transaction) (*wire.Verdict, 
 
 // verdictForAnother is what a key's outcome tells a transaction that is not the one which had it, given its key digest.
 func (r keyRow) verdictForAnother(digest uint64) *wire.Verdict {
-	if digest != withdrawn && !r.isWithdrawal() {
+	if digest != withdrawn && !r.isWithdrawal() && !r.GetFailure().Is(failure.MaybeUndone) {
 		return &wire.Verdict{Failure: wire.FailureOf(failure.KeyUsed(r.GetFailure() == nil, r.GetPosition()))}
 	}
 	verdict := r.verdict()

@@ -93,28 +93,48 @@ func readOldRows(s programs.System, member, key string) (found []keyRow, _ error
 // their latest date, so it lasts until all of them have expired. Its digest is the date of the last commit that may
 // be under a number alone.
 func markOldKeys(s programs.System) error {
-	const rowsAtOnce = 256
 	lastUnplaced := int64(1) // long ago, where 0 would mean that nobody had looked
+	if err := eachOldCommit(s, func(at int64, outcome *wire.KeyOutcome) {
+		if !outcome.GetPlaced() {
+			lastUnplaced = max(lastUnplaced, at)
+		}
+	}); err != nil {
+		return err
+	}
+	return s.Exec(`INSERT INTO strand_private_keys(name, digest, at, verdict) SELECT x'', ?, max(at), x'' FROM strand_private_keys HAVING count(*) > 0`, lastUnplaced)
+}
+
+// lastCommit returns the last position, up to a given one, that committed under such a key, or 0.
+func (o *oldRows) lastCommit(s programs.System, through uint64) (last uint64, _ error) {
+	if remain, err := o.remain(s); !remain {
+		return 0, err
+	}
+	err := eachOldCommit(s, func(_ int64, outcome *wire.KeyOutcome) {
+		if outcome.GetPosition() <= through {
+			last = max(last, outcome.GetPosition())
+		}
+	})
+	return last, err
+}
+
+func eachOldCommit(s programs.System, visit func(at int64, outcome *wire.KeyOutcome)) error {
+	const rowsAtOnce = 256
 	for after := int64(0); ; {
 		rows, err := s.Query(`SELECT id, at, verdict FROM strand_private_keys WHERE id > ? ORDER BY id LIMIT ?`, after, rowsAtOnce)
-		if err != nil {
+		if len(rows) == 0 || err != nil {
 			return err
-		}
-		if len(rows) == 0 {
-			break
 		}
 		for _, row := range rows {
 			after = column[int64](row, 0)
-			var outcome wire.KeyOutcome
-			if err := wire.Unmarshal(column[[]byte](row, 2), &outcome); err != nil {
+			outcome := new(wire.KeyOutcome)
+			if err := wire.Unmarshal(column[[]byte](row, 2), outcome); err != nil {
 				return err
 			}
-			if outcome.GetFailure() == nil && outcome.GetPosition() != 0 && !outcome.GetPlaced() {
-				lastUnplaced = max(lastUnplaced, column[int64](row, 1))
+			if outcome.GetFailure() == nil && outcome.GetPosition() != 0 {
+				visit(column[int64](row, 1), outcome)
 			}
 		}
 	}
-	return s.Exec(`INSERT INTO strand_private_keys(name, digest, at, verdict) SELECT x'', ?, max(at), x'' FROM strand_private_keys HAVING count(*) > 0`, lastUnplaced)
 }
 
 func hasNumberedRows(s programs.System) (bool, error) {

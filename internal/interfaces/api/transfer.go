@@ -99,8 +99,9 @@ func (s *Server) snapshotPages(ctx context.Context, c call) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	withKeys := c.URL.Query().Has(jsonapi.KeysParameter)
 	if at := c.URL.Query().Get("at"); at != "" {
-		return s.pastPages(ctx, held, at)
+		return s.pastPages(ctx, held, at, withKeys)
 	}
 	reading, err := held.Read(ctx, level)
 	if err != nil {
@@ -114,17 +115,17 @@ func (s *Server) snapshotPages(ctx context.Context, c call) (any, error) {
 	}
 	return download(func(w http.ResponseWriter) {
 		defer reading.Release()
-		s.sendPages(ctx, w, public, strandline.Stamp(reading.Stamp()), mark)
+		s.sendPages(ctx, w, public, strandline.Stamp(reading.Stamp()), mark, withKeys)
 	}), nil
 }
 
-func (s *Server) pastPages(ctx context.Context, held *strand.Strand, at string) (any, error) {
+func (s *Server) pastPages(ctx context.Context, held *strand.Strand, at string, withKeys bool) (any, error) {
 	position, err := parsePosition("at", at)
 	return download(func(w http.ResponseWriter) {
 		if err := held.AtPosition(ctx, position, func(past engine.Base, mark engine.Mark) error {
 			public, err := node.Unwrap(s.node).Pool().Public(ctx, past)
 			if err == nil {
-				s.sendPages(ctx, w, public, strandline.Stamp{Position: position}, mark)
+				s.sendPages(ctx, w, public, strandline.Stamp{Position: position}, mark, withKeys)
 			}
 			return err
 		}); err != nil {
@@ -133,13 +134,18 @@ func (s *Server) pastPages(ctx context.Context, held *strand.Strand, at string) 
 	}), err
 }
 
-func (s *Server) sendPages(ctx context.Context, w http.ResponseWriter, public pages.Source, at strandline.Stamp, mark engine.Mark) {
+func (s *Server) sendPages(ctx context.Context, w http.ResponseWriter, public pages.Source, at strandline.Stamp, mark engine.Mark, withKeys bool) {
 	stamp, _ := json.Marshal(at) // it has only numbers and flags
 	w.Header().Set(jsonapi.StampHeader, string(stamp))
 	marked, _ := json.Marshal(mark) // and this only numbers and bytes
 	w.Header().Set(jsonapi.MarkHeader, string(marked))
 	w.Header().Set("Content-Type", "application/octet-stream")
-	w.Header().Set("Content-Length", strconv.FormatInt(int64(public.Count())*pages.Size, 10))
+	if !withKeys {
+		mark.Keys = ""
+	}
+	w.Header().Set(jsonapi.KeyBytesHeader, strconv.Itoa(len(mark.Keys)))
+	w.Header().Set("Content-Length", strconv.FormatInt(int64(len(mark.Keys))+int64(public.Count())*pages.Size, 10))
+	_, _ = io.WriteString(w, mark.Keys) // if it fails, so do the pages
 	if err := engine.WritePages(ctx, public, w); err != nil && ctx.Err() == nil {
 		s.logger.Warn("an export was cut short", "error", err) // which the client sees by its length
 	}

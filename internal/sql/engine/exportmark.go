@@ -19,6 +19,8 @@ type Mark struct {
 	Tenure uint64
 	// Queues says how far each device's queued writes had got, as package sequencer encodes it.
 	Queues string
+	// Keys names the idempotency keys of its latest commits, likewise. It is too large for a header.
+	Keys string `json:"-"`
 }
 
 // Restored describes the file that a restore has put back.
@@ -26,6 +28,16 @@ type Restored struct {
 	// Mark is zero unless it was an export, and unchanged. Claimed is the one that it bore, even as a dump or after an edit.
 	Mark, Claimed Mark
 }
+
+// Kinship says how the commits that a file claims stand to a strand's.
+type Kinship int
+
+// The strand holds all of an Ancestor's. It has lost some of the others', and the file may or may not name all the keys of those.
+const (
+	Ancestor Kinship = iota
+	LostWithKeys
+	LostWithoutKeys
+)
 
 const markTable = "strand_export"
 
@@ -42,8 +54,8 @@ func (f *plainFile) writeMark(m Mark) error {
 	if m == (Mark{}) {
 		return nil
 	}
-	return f.exec(fmt.Sprintf(`CREATE TABLE %s AS SELECT %d AS position, %d AS tenure, x'%x' AS queues, user_version, application_id
-		FROM pragma_user_version, pragma_application_id`, markTable, int64(m.Position), int64(m.Tenure), m.Queues))
+	return f.exec(fmt.Sprintf(`CREATE TABLE %s AS SELECT %d AS position, %d AS tenure, x'%x' AS queues, user_version, application_id, x'%x' AS keys
+		FROM pragma_user_version, pragma_application_id`, markTable, int64(m.Position), int64(m.Tenure), m.Queues, m.Keys))
 }
 
 // sealFile must follow SQLite's last write to an export.
@@ -67,11 +79,25 @@ func (f *plainFile) readMark() (m Mark) {
 		return m
 	}
 	m.Position, m.Tenure = uint64(integer(rows[0][0])), uint64(integer(rows[0][1]))
-	if rows, _ = f.query(`SELECT queues FROM ` + markTable); len(rows) == 1 { // an earlier release's lacks the column
-		queues, _ := rows[0][0].([]byte)
-		m.Queues = string(queues)
-	}
+	m.Queues, m.Keys = f.markedList("queues"), f.markedList("keys")
 	return m
+}
+
+func (f *plainFile) markedList(column string) string {
+	rows, _ := f.query(`SELECT ` + column + ` FROM ` + markTable) // an earlier release's lacks the column
+	if len(rows) != 1 {
+		return ""
+	}
+	list, _ := rows[0][0].([]byte)
+	return string(list)
+}
+
+// waiveKeys is the edit by which an admin has a file restored although it lacks the keys of lost commits.
+const waiveKeys = `UPDATE ` + markTable + ` SET tenure = NULL`
+
+func (f *plainFile) waivesKeys() bool {
+	rows, _ := f.query(`SELECT 1 FROM ` + markTable + ` WHERE tenure IS NULL`) // as above
+	return len(rows) > 0
 }
 
 // seals reports whether a file's header shows that it is unchanged since it got the mark.

@@ -76,7 +76,8 @@ type origin struct {
 	mark  Mark
 	sound bool
 	// claimed is the mark that it bears, changed or not.
-	claimed Mark
+	claimed    Mark
+	waivesKeys bool
 	// lacksVersion says that it is a script which doesn't say what its user_version is.
 	lacksVersion bool
 }
@@ -93,7 +94,8 @@ func (f *plainFile) readOrigin(header string) (origin, error) {
 	}
 	suspects, unlisted := f.query(`SELECT 1 FROM ` + quarantineView)
 	members, err := f.query(`SELECT id FROM strand_members`)
-	return origin{exported: true, members: members, mark: mark, claimed: claimed, sound: mark != Mark{} && unlisted == nil && len(suspects) == 0}, err
+	sound := mark != Mark{} && unlisted == nil && len(suspects) == 0
+	return origin{exported: true, members: members, mark: mark, claimed: claimed, waivesKeys: f.waivesKeys(), sound: sound}, err
 }
 
 func importInto(ctx context.Context, path, target string, tmp TempSpace) (o origin, err error) {

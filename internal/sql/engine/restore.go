@@ -52,7 +52,14 @@ func (c *conn) beginRestore() error {
 	_, triggers := c.db.Config(sqlite3.DBCONFIG_ENABLE_TRIGGER, false)
 	_, defensive := c.db.Config(sqlite3.DBCONFIG_DEFENSIVE, false)
 	return errors.Join(quotes, triggers, defensive, c.exec("PRAGMA ignore_check_constraints = ON"),
-		c.db.CreateFunction(noteOrigin, 3, sqlite3.DIRECTONLY, c.noteOrigin))
+		c.db.CreateFunction(noteOrigin, 3, sqlite3.DIRECTONLY, c.noteOrigin), c.db.CreateFunction(noteKeys, 1, sqlite3.DIRECTONLY, c.noteKeys))
+}
+
+// noteKeys follows [noteOrigin] with the file's keys, if the strand may lack some. A leader that couldn't take them over rejects the call.
+const noteKeys = "strand_restore_keys"
+
+func (c *conn) noteKeys(_ sqlite3.Context, args ...sqlite3.Value) {
+	c.restored.claimed.Keys = string(args[0].RawBlob())
 }
 
 // noteOrigin is the function by which a restore's program says what its file was. It is called with the queues and the position
@@ -83,7 +90,12 @@ type Backup struct {
 	tmp       TempSpace
 	// What a strand has held is put back even if it breaks a foreign key.
 	origin
+	// Kinship is that of the mark which it claims. The caller sets it for [Backup.Program].
+	Kinship Kinship
 }
+
+// Claimed returns the mark that the file bears, even as a dump or after an edit.
+func (b *Backup) Claimed() Mark { return b.claimed }
 
 // OpenBackup takes whatever [Import] does. Its copies live in tmp.
 func OpenBackup(ctx context.Context, path string, tmp TempSpace) (*Backup, error) {
@@ -125,7 +137,10 @@ func (b *Backup) Program(ctx context.Context, current pages.Source, position uin
 			return err
 		}
 		r := &restore{file: f, origin: b.origin, suspect: suspect}
-		if err := cmp.Or(b.checkOrigin(f), b.checkVersion(f), r.listObjects()); err != nil {
+		if b.Kinship == Ancestor {
+			r.claimed.Keys = ""
+		}
+		if err := cmp.Or(b.checkOrigin(f), b.checkVersion(f), b.checkKeys(), r.listObjects()); err != nil {
 			return err
 		}
 		if len(r.wanted) == 0 {
@@ -155,6 +170,16 @@ func (b *Backup) checkOrigin(f *plainFile) error {
 		return failure.New(failure.Invalid, "%s is an export of another strand, with other members: use it with `create --from`", b.path)
 	}
 	return err
+}
+
+// checkKeys refuses to bring back rows whose writes could then count twice.
+func (b *Backup) checkKeys() error {
+	if b.Kinship != LostWithoutKeys || b.waivesKeys {
+		return nil
+	}
+	return failure.New(failure.Invalid, "nothing was restored: %s holds commits that the strand has lost, but not all their idempotency keys, "+
+		"because an earlier release made it or them, or they are very many. A write among them that is repeated, or still queued, would count twice. "+
+		"Restore a copy on which you have run `%s` if you accept that, and look for doubled rows once every device has followed", b.path, waiveKeys)
 }
 
 // checkVersion refuses to guess how many migrations a script's rows have had. Too low a count would run them again.
@@ -250,6 +275,9 @@ func (r *restore) write(guard string, value any, kept map[string]bool) ([]byte, 
 	r.add("SELECT require("+guard+" = ?, ?)", value, overtaken)
 	r.add("SELECT "+noteOrigin+"(ifnull(?, x''), ?, 0)", []byte(r.claimed.Queues), int64(r.claimed.Position))
 	r.add("SELECT "+noteOrigin+"(?, ?, ?)", int64(r.mark.Position), int64(r.mark.Tenure), r.sound)
+	if r.claimed.Keys != "" {
+		r.add("SELECT "+noteKeys+"(?)", []byte(r.claimed.Keys))
+	}
 	each := func(objects []object, kind string, do func(object)) {
 		for _, o := range objects {
 			// Triggers have names of their own, which may be a table's.

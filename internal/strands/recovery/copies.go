@@ -28,9 +28,9 @@ type Copies struct {
 const copySuffix, reportSuffix = ".sqlite", ".sql"
 
 // Keep saves the last state of a history, and returns the file's path.
-func (c Copies) Keep(ctx context.Context, last pages.Source, position uint64, sum pages.Checksum) (string, error) {
+func (c Copies) Keep(ctx context.Context, last pages.Source, position uint64, sum pages.Checksum, mark engine.Mark) (string, error) {
 	path := filepath.Join(c.Dir, fmt.Sprintf("abandoned-%s-%d-%08x%s", c.Strand, position, uint32(sum), copySuffix))
-	err := engine.Export(ctx, last, path)
+	err := engine.ExportAt(ctx, last, mark, path)
 	if !errors.Is(err, store.ErrDamaged) {
 		return path, err
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/strandline/strandline/internal/basics/level"
 	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/basics/timing"
+	"github.com/strandline/strandline/internal/commit/sequencer"
 	"github.com/strandline/strandline/internal/disk/pages"
 	"github.com/strandline/strandline/internal/disk/store"
 	"github.com/strandline/strandline/internal/network/link"
@@ -105,7 +106,7 @@ func (c *Comparer) export(ctx context.Context, holders arbiter.Side, path string
 		if head, err := c.Replica.Head(); err == nil {
 			defer head.Release()
 			if head.History() == council.History(c.Voters.Voters()) && head.History() == council.History(holders.Voters) {
-				return head.Position, c.exportReadable(ctx, head, path)
+				return head.Position, c.exportReadable(ctx, head, head.Position, path)
 			}
 		}
 	}
@@ -129,23 +130,28 @@ func (c *Comparer) export(ctx context.Context, holders arbiter.Side, path string
 	}
 	head := fetched.Head()
 	defer head.Release()
-	return head.Mark().Position, c.exportReadable(ctx, head, path)
+	return head.Mark().Position, c.exportReadable(ctx, head, head.Mark().Position, path)
 }
 
 // exportReadable refuses pages that a later SQLite wrote, since a choice would rest on what this one made of them.
-func (c *Comparer) exportReadable(ctx context.Context, state pages.Source, path string) error {
+func (c *Comparer) exportReadable(ctx context.Context, state pages.Source, position uint64, path string) error {
 	w, err := c.Replica.Pool.NewWriter(state) // a shared connection would remember pages that may be no replica's
 	if err != nil {
 		return err
 	}
 	defer w.Close()
+	var mark engine.Mark
 	if err := w.System(func(s programs.System) error {
 		r, err := roster.Load(s)
-		return cmp.Or(err, r.Readable(c.Level))
+		if err := cmp.Or(err, r.Readable(c.Level)); err != nil {
+			return err
+		}
+		mark, err = sequencer.MarkAt(s, r, position)
+		return err
 	}); err != nil {
 		return err
 	}
-	return engine.Export(ctx, state, path)
+	return engine.ExportAt(ctx, state, mark, path)
 }
 
 // fetch copies the pages that some voters hold. It fails with no_quorum once that has long gained nothing.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/strandline/strandline/internal/commit/consensus"
 	"github.com/strandline/strandline/internal/commit/outbox"
+	"github.com/strandline/strandline/internal/commit/sequencer"
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/replication/replica"
 	"github.com/strandline/strandline/internal/roles/follow"
@@ -179,7 +180,9 @@ func (h *histories) leave(ctx context.Context) error {
 		}
 	}
 	return h.Replica.Abandon(func(last replica.Snapshot) error {
-		path, err := h.copies.Keep(ctx, last, last.Position, last.Checksum)
+		// Damaged pages may leave the mark without its lists. The rows are saved all the same.
+		mark, _ := sequencer.State{Pages: last, Position: last.Position}.Mark(h.Replica.Pool)
+		path, err := h.copies.Keep(ctx, last, last.Position, last.Checksum, mark)
 		if err != nil {
 			h.Log.Error("the commits that the strand lacks can't be saved, so the replica is not replaced yet", "error", err)
 			return err

@@ -18,13 +18,19 @@ func (s *Strand) PublicPages(ctx context.Context, r *localtxn.Reading) (pages.So
 // MarkOf returns the mark that an export of a reading bears.
 func (s *Strand) MarkOf(r *localtxn.Reading) (engine.Mark, error) { return s.markAt(r, r.Env.Position) }
 
-func (s *Strand) markAt(r *localtxn.Reading, position uint64) (engine.Mark, error) {
-	mark := engine.Mark{Position: position}
+func (s *Strand) markAt(r *localtxn.Reading, position uint64) (mark engine.Mark, _ error) {
 	err := s.local.Device.Pool.System(r.Base, func(sys programs.System) (err error) {
-		if mark.Tenure, err = sequencer.TenureAt(sys, mark.Position); err == nil {
-			mark.Queues, err = sequencer.QueueEnds(sys, r.Snapshot.Roster) // of an earlier position, they say too much, which is safe
-		}
+		mark, err = sequencer.MarkAt(sys, r.Snapshot.Roster, position)
 		return err
 	})
 	return mark, err
+}
+
+// KinshipOf compares the mark that a file claims with a reading.
+func (s *Strand) KinshipOf(r *localtxn.Reading, claimed engine.Mark) (kinship engine.Kinship, _ error) {
+	err := s.local.Device.Pool.System(r.Base, func(sys programs.System) (err error) {
+		kinship, err = sequencer.KinshipOf(sys, r.Env.Position, claimed)
+		return err
+	})
+	return kinship, err
 }

@@ -4,9 +4,12 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"fmt"
 	"io"
 	"net/http"
 	"net/url"
+	"strconv"
+	"strings"
 
 	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/basics/failure"
@@ -52,7 +55,7 @@ func (s *Strand) Export(ctx context.Context, path string, level Level) (strandli
 
 // export writes nothing unless the node sends the position at, if that is set.
 func (s *Strand) export(ctx context.Context, path, query string, at *strandline.Position) (stamp strandline.Stamp, err error) {
-	response, err := s.client.exchange(ctx, streaming, http.MethodGet, s.path+"/pages?"+query, "*/*", nil)
+	response, err := s.client.exchange(ctx, streaming, http.MethodGet, s.path+"/pages?"+jsonapi.KeysParameter+"&"+query, "*/*", nil)
 	if err != nil {
 		return stamp, err
 	}
@@ -67,7 +70,13 @@ func (s *Strand) export(ctx context.Context, path, query string, at *strandline.
 	if err := json.Unmarshal([]byte(cmp.Or(response.Header.Get(jsonapi.MarkHeader), "{}")), &mark); err != nil {
 		return stamp, err
 	}
-	return stamp, engine.ExportStream(ctx, response.Body, response.ContentLength, mark, path)
+	var keys strings.Builder
+	keyBytes, _ := strconv.ParseInt(response.Header.Get(jsonapi.KeyBytesHeader), 10, 64) // an earlier release sends none
+	if _, err := io.CopyN(&keys, response.Body, keyBytes); err != nil {
+		return stamp, fmt.Errorf("export to %s: %w", path, err)
+	}
+	mark.Keys = keys.String()
+	return stamp, engine.ExportStream(ctx, response.Body, response.ContentLength-keyBytes, mark, path)
 }
 
 func upload[T any](ctx context.Context, c *Client, path string, request any, file io.Reader) (reply T, err error) {
