@@ -152,13 +152,17 @@ func (s *Strand) readSteps(ctx context.Context, cursor *logCursor, meeting []byt
 // recordsAfter fails if the strand may have gone on without the commit that a cursor stands for.
 func (s *Strand) recordsAfter(ctx context.Context, cursor logCursor, meeting []byte) (*changelogpb.Answer, error) {
 	answer, err := s.strand().AskChangelog()(ctx, &changelogpb.Query{After: cursor.position, FromStart: cursor.position == 0, Meeting: meeting})
+	tenure := answer.GetTenure()
+	if answer.GetPosition() != cursor.position {
+		tenure = answer.GetTenureBeforeLeap()
+	}
 	switch {
 	case changelog.IsUnreached(err): // the answer is fresh, so no commit of this history has been given that position
 		err = failure.New(ErrHistoryGone, "%s: if it once had, it has since been rolled back, or another history has been chosen", failure.From(err).Message)
-	case err != nil || answer.GetPosition() != cursor.position:
-	case cursor.tenure == 0 && answer.GetTenure() != 0:
-		err = s.strand().Cursors().Check(cursor.position, answer.GetTenure())
-	case answer.GetTenure() != 0 && answer.GetTenure() != cursor.tenure:
+	case err != nil || tenure == 0:
+	case cursor.tenure == 0:
+		err = s.strand().Cursors().Check(cursor.position, tenure)
+	case tenure != cursor.tenure:
 		err = changelog.ErrAbandoned(cursor.position)
 	}
 	if err != nil {

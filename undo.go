@@ -223,6 +223,8 @@ func (s *Strand) mistakeAt(ctx context.Context, position Position) (*mistake, er
 	answer, err := s.strand().AskChangelog()(ctx, &changelogpb.Query{After: max(position, 1) - 1})
 	if err != nil {
 		return nil, err
+	} else if answer.GetPosition() >= max(position, 1) {
+		return nil, failure.New(ErrInvalid, "no commit has position %d: the strand has leapt over it", position)
 	} else if len(answer.GetRecords()) == 0 {
 		return nil, failure.New(ErrInvalid, "the strand has not reached position %d", position)
 	}

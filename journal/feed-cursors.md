@@ -13,4 +13,6 @@ The other options were weighed by reasoning, and not built.
 | Remember one range when the copy is given up | A device with no copy never notices, and the point where the histories part is not known yet |
 | Leap the positions ahead, as a recovery does | It alone would help a consumer on any device. But a rollback that loses commits is one that the voter couldn't tell from a reboot, so every reboot of an only voter would have to leap |
 
+The leap [was built later](bugs/feed-skips-after-rollback.md), beside the spans, which still cover a disk that was trusted and rolled back.
+
 A position that two commits have had stays refused on that device. Trusting it again once the new commit had been read would let anybody's `log` hide the loss from a consumer that was stopped.

@@ -4,6 +4,8 @@ import (
 	"context"
 	"crypto/ed25519"
 	"fmt"
+	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -27,12 +29,22 @@ func openSaving(e *testkit.Errands, disk vfs.FS) *strandline.Node {
 	return openThrough(e, disk, func(n link.Network) link.Network { return unwitnessed{n} })
 }
 
+// openTrusted is openSaving for a node that takes a rollback for no more than a restart, and so gives positions out again.
+func openTrusted(e *testkit.Errands, disk vfs.FS) *strandline.Node {
+	return openWith(e, node.Config{FS: disk, TrustDisk: true}, func(n link.Network) link.Network { return unwitnessed{n} })
+}
+
 func openThrough(e *testkit.Errands, disk vfs.FS, wrap func(link.Network) link.Network) *strandline.Node {
+	return openWith(e, node.Config{FS: disk}, wrap)
+}
+
+func openWith(e *testkit.Errands, c node.Config, wrap func(link.Network) link.Network) *strandline.Node {
 	relays := []string{relayaddr.Address{HostPort: "relay.invalid:1"}.String()}
 	connect := func(key ed25519.PrivateKey, h link.Handler) (link.Network, error) {
 		return wrap(must(e.Net.Connect(key, h))), nil
 	}
-	n := must(node.Open(node.Config{Dir: "/data", FS: disk, CopiesDir: e.TempDir(), Connect: connect, Relays: relays}))
+	c.Dir, c.CopiesDir, c.Connect, c.Relays = "/data", e.TempDir(), connect, relays
+	n := must(node.Open(c))
 	e.Cleanup(func() { n.Close() })
 	return testkit.Wrap(n)
 }
@@ -71,7 +83,9 @@ func endOfFeed(ctx context.Context, of *strandline.Strand, after strandline.Posi
 }
 
 func TestACursorDoesNotOutliveItsCommitInARollback(t *testing.T) {
-	for _, c := range []struct{ noCopy, follows bool }{{false, true}, {true, true}, {false, false}} {
+	for _, c := range []struct{ noCopy, follows, leaps bool }{
+		{false, true, false}, {true, true, false}, {false, false, false}, {false, true, true}, {true, true, true}, {true, false, true},
+	} {
 		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
 			testkit.Uninterrupted(t, func(e *testkit.Errands) {
 				disk, membersDisk := vfs.NewCrashableMem(), vfs.NewMem()
@@ -81,7 +95,11 @@ func TestACursorDoesNotOutliveItsCommitInARollback(t *testing.T) {
 				kept := s.writeNotes(1)
 				server.Close()
 				backup := disk.CrashClone(vfs.CrashCloneCfg{})
-				server = openSaving(e, disk)
+				reopen := openTrusted
+				if c.leaps {
+					reopen = openSaving
+				}
+				server = reopen(e, disk)
 				s.Admin = must(server.Strand("club"))
 				var ended <-chan error
 				if c.follows {
@@ -94,13 +112,13 @@ func TestACursorDoesNotOutliveItsCommitInARollback(t *testing.T) {
 					return testkit.Hop, from != to && e.Stalled.Load()
 				})
 				e.Stalled.Store(true) // until the strand has given the positions out again
-				s.Admin = must(openSaving(e, backup).Strand("club"))
+				s.Admin = must(reopen(e, backup).Strand("club"))
 				time.Sleep(time.Minute)
 				for range 5 {
 					s.write("INSERT INTO notes VALUES (2)")
 				}
 				e.Stalled.Store(false)
-				if last := s.writeNotes(1); len(must(s.log(member, lost+1))) != int(last-lost-1) {
+				if last := s.writeNotes(1); !c.leaps && len(must(s.log(member, lost+1))) != int(last-lost-1) {
 					s.Error("it can't go on from a position that only the new history has")
 				}
 				if c.follows {
@@ -113,7 +131,7 @@ func TestACursorDoesNotOutliveItsCommitInARollback(t *testing.T) {
 				if commits := must(s.log(member, kept)); len(commits) != 6 {
 					s.Errorf("after a commit that was kept come %+v", commits)
 				}
-				for cursor := kept + 1; cursor <= lost; cursor++ {
+				for cursor := lost - 2; cursor <= lost; cursor++ {
 					s.is(errOf(s.log(member, cursor)), strandline.ErrHistoryGone)
 				}
 			})
@@ -197,23 +215,69 @@ func TestTheTimeBeforeTheFirstKeptCommitHasAPosition(t *testing.T) {
 	})
 }
 
-// This shows a fault: the device's memory of what it gave out goes back with the strand.
-func TestAConsumerOnARolledBackOnlyVoterIsNotToldOfTheLoss(t *testing.T) {
+func TestAConsumerOfARolledBackOnlyVoterIsToldOfTheLoss(t *testing.T) {
 	testkit.Uninterrupted(t, func(e *testkit.Errands) {
 		disk := vfs.NewCrashableMem()
 		server := openSaving(e, disk)
 		s := foundOn(e, server)
 		server.Close()
-		backup := disk.CrashClone(vfs.CrashCloneCfg{})
-		server = openSaving(e, disk)
-		s.Admin = must(server.Strand("club"))
-		s.writeNotes(1)
-		lost := must(s.log(s.Admin, s.start))[0].Position
-		server.Close()
-		s.Admin = must(openSaving(e, backup).Strand("club"))
-		s.is(errOf(s.log(s.Admin, lost)), strandline.ErrHistoryGone) // while the strand is short of that position
-		if s.writeNotes(2); errOf(s.log(s.Admin, lost)) != nil {
-			s.Error(testkit.FaultIsGone)
+		var lost []strandline.Position
+		for round := range 3 { // each from the same backup
+			server = openSaving(e, disk.CrashClone(vfs.CrashCloneCfg{}))
+			s.Admin = must(server.Strand("club"))
+			last := s.writeNotes(1 + round)
+			for _, position := range lost {
+				s.is(errOf(s.log(s.Admin, position)), strandline.ErrHistoryGone)
+				s.is(s.Admin.ExportAt(s.Context(), filepath.Join(s.TempDir(), "lost.db"), position), strandline.ErrHistoryGone)
+			}
+			if commits := must(s.log(s.Admin, s.start)); len(commits) != 1+round || commits[round].Position != last {
+				s.Errorf("up to %d the log has %+v", last, commits)
+			}
+			lost = append(lost, last, s.start+1)
+			server.Close()
 		}
+	})
+}
+
+func TestTheHistoryIsWholeAcrossReboots(t *testing.T) {
+	testkit.Uninterrupted(t, func(e *testkit.Errands) {
+		disk := vfs.NewMem()
+		server := openSaving(e, disk)
+		s := foundOn(e, server)
+		phone := s.admit(openSaving(e, vfs.NewMem()), "read", strandline.JoinOptions{NoCopy: true})
+		written, times := []strandline.Position{s.writeNotes(1)}, []time.Time{time.Now()}
+		ended := endOfFeed(s.Context(), phone, written[0])
+		for range 3 {
+			server.Close()
+			time.Sleep(time.Minute)
+			server = openSaving(e, disk)
+			s.Admin = must(server.Strand("club"))
+			written, times = append(written, s.writeNotes(1)), append(times, time.Now())
+		}
+		s.is(<-ended, nil)
+		for i, position := range written {
+			for _, device := range []*strandline.Strand{s.Admin, phone} {
+				if later := must(s.log(device, position)); !slices.EqualFunc(later, written[i+1:], func(c strandline.Commit, p strandline.Position) bool { return c.Position == p }) {
+					s.Errorf("of %v, the log after %d has %+v", written, position, later)
+				}
+			}
+			if at := must(s.Admin.PositionAt(s.Context(), times[i])); at != position {
+				s.Errorf("just after %d it was at %d", position, at)
+			}
+		}
+		hasNotes := func(want int64) {
+			s.Helper()
+			if got := must(s.Admin.Query(s.Context(), strandline.SQL("SELECT count(*) FROM notes"))).Rows[0][0]; got != want {
+				s.Errorf("it has %d notes, want %d", got, want)
+			}
+		}
+		s.is(errOf(s.Admin.Undo(s.Context(), written[0]+1)), strandline.ErrInvalid)
+		must(s.Admin.Undo(s.Context(), written[1]))
+		must(s.Admin.Undo(s.Context(), written[0]))
+		hasNotes(2)
+		must(s.Admin.RestoreAt(s.Context(), written[3]-1))
+		hasNotes(3)
+		must(s.Admin.RestoreAt(s.Context(), written[0]))
+		hasNotes(1)
 	})
 }

@@ -39,10 +39,12 @@ const (
 
 // batch is a run of transactions that share one log entry.
 type batch struct {
-	opened        time.Time
-	now           time.Time // the strand's time for all of them
-	commits       uint64
-	seats         uint64 // of the commits
+	opened  time.Time
+	now     time.Time // the strand's time for all of them
+	commits uint64
+	seats   uint64 // of the commits
+	// leap is how many positions it passes over. It then has no commit.
+	leap          uint64
 	rosterChanged bool
 	rosterIDs     []string
 	// rosterNarrowed says that someone may have lost something by the last change of roster.
@@ -122,7 +124,7 @@ func (b *batch) keepResults(position uint64, results []byte) {
 // full reports that nothing more may join. A removal ends its batch, so that it has an exact place.
 // A round's commits get their verdicts only at its end.
 func (b *batch) full(w *engine.Writer) bool {
-	return b.rosterNarrowed || b.roundEnded || b.parcel != nil || b.bulky || b.count >= maxBatchVerdicts ||
+	return b.rosterNarrowed || b.leap != 0 || b.roundEnded || b.parcel != nil || b.bulky || b.count >= maxBatchVerdicts ||
 		w.Dirty() >= min(maxBatchPages, bulkyPages+pagesPerVerdict*max(b.count, int(b.commits))) || b.answerBytes > maxKeptResults
 }
 
@@ -160,6 +162,9 @@ func (h *head) cut() error {
 	h.batching.Store(false)
 	h.closeIndexBuilds(h.isGone)
 	if err := h.signTenure(); err != nil {
+		return err
+	}
+	if err := h.nameLeader(b); err != nil {
 		return err
 	}
 	if err := h.memory.save(); err != nil {
@@ -222,7 +227,7 @@ func (h *head) propose(b *batch) {
 		err = b.encodeRecord(len(delta))
 	}
 	b.base.release()
-	entry := &wire.Batch{Before: uint64(h.sum), After: uint64(after), Commits: b.commits, Seats: b.seats, Delta: delta}
+	entry := &wire.Batch{Before: uint64(h.sum), After: uint64(after), Commits: b.commits + b.leap, Seats: b.seats + b.leap, Delta: delta}
 	entry.RosterChanged, entry.RosterIds = b.rosterChanged, b.rosterIDs
 	if tables := applicationTables(b.tables); len(tables) > 0 && !slices.Equal(tables, h.named) {
 		entry.Tables, h.named = tables, tables

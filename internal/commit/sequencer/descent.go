@@ -35,7 +35,7 @@ func (s State) Tenure(pool *engine.Pool) (name uint64, err error) {
 	return name, err
 }
 
-// Spans returns the positions that the state's latest tenures committed, without those that a recovery leapt over.
+// Spans returns the positions that the state's latest tenures committed, without those that were leapt over.
 func (s State) Spans(pool *engine.Pool) (spans []*changelogpb.Span, _ error) {
 	const latest, recoveryLeap = 128, 1 << 32
 	w, err := pool.NewWriter(s.Pages)
@@ -44,12 +44,12 @@ func (s State) Spans(pool *engine.Pool) (spans []*changelogpb.Span, _ error) {
 	}
 	defer w.Close()
 	tenures, err := tenuresIn(w, latest)
-	last := s.Position
+	next := tenure{from: s.Position}
 	for _, t := range slices.Backward(tenures) {
-		if t.from < last && last-t.from < recoveryLeap {
+		if last := next.from; t.from < last && last-t.from < recoveryLeap && !t.isLeapOf(next) {
 			spans = append(spans, &changelogpb.Span{Tenure: t.name, First: t.from + 1, Last: last})
 		}
-		last = t.from
+		next = t
 	}
 	slices.Reverse(spans)
 	return spans, err

@@ -62,6 +62,7 @@ type head struct {
 	unswept    bool
 	stillness  stillness
 	footprints footprints
+	continuity continuity
 
 	round   round
 	open    *batch
@@ -154,6 +155,9 @@ func (h *head) runNext() (bool, error) {
 	}
 	if checked, err := h.checkQuarantine(); checked || err != nil || !h.hasWaiting() || h.awaitsLinks() {
 		return checked, err
+	}
+	if leapt, err := h.leap(); leapt || err != nil {
+		return leapt, err
 	}
 	var j *job
 	began, expired := time.Now(), false

@@ -74,6 +74,10 @@ type Options struct {
 	Countdown roster.Countdown
 	// SoleClock is what else is known of the time, if this is the only voter. It may be nil.
 	SoleClock func() roster.SoleClock
+	// Incarnation names this device's runs since its disk last started unproven. Unproven says that this run is
+	// the one that did, and OldSeat that its seat is from an earlier run.
+	Incarnation       uint64
+	Unproven, OldSeat bool
 	// BackedUp reports whether entries are waiting for room on the links to a majority. It may be nil.
 	BackedUp func() bool
 	// WakeUp has a device woken, without waiting. It is nil if this node wakes none.

@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -49,6 +50,13 @@ func (h *head) signTenure() error {
 
 // SignRecovery ends the last tenure at the position from which a recovery goes on.
 func SignRecovery(s programs.System, from uint64) error { return addTenure(s, ids.Nonce(), from) }
+
+// signLeap gives the positions that a tenure leaps over a row of their own, so that they pass for no tenure's commits.
+func signLeap(s programs.System, name, from, to uint64) error {
+	return errors.Join(addTenure(s, ^name, from), addTenure(s, name, to))
+}
+
+func (t tenure) isLeapOf(next tenure) bool { return t.name == ^next.name }
 
 // addTenure does nothing if the last row is that tenure's already.
 func addTenure(s programs.System, name, from uint64) error {

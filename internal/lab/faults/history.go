@@ -2,6 +2,7 @@ package faults
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"maps"
@@ -55,11 +56,16 @@ func (f *fault) followHistory() error {
 			return err
 		}
 		f.auditHistory(f.session)
+		f.await(f.ctx, check.Converges, "a last commit", func(ctx context.Context) error { // or the strand might end at a leap, which no feed shows
+			_, err := admin.client.DB(f.strand, client.Fresh).Exec(ctx, "CREATE VIEW last_"+rand.Text()+" AS SELECT 1")
+			return err
+		})
 		end := export()
 		if !f.await(f.ctx, check.Converges, "the feed to reach the end", func(context.Context) error { return feed.reached(end) }) {
 			return nil
 		}
-		f.checkFeed(feed.stop(), start, taken)
+		commits := feed.stop()
+		f.checkFeed(commits, start, taken)
 		for at, want := range taken {
 			f.await(f.ctx, check.Converges, fmt.Sprint("an export at position ", at), func(ctx context.Context) error {
 				if _, err := admin.strand.ExportAt(ctx, path, at); err != nil {
@@ -72,7 +78,7 @@ func (f *fault) followHistory() error {
 				return err
 			})
 		}
-		f.note("%d commits and %d exports were compared", end-start, len(taken))
+		f.note("%d commits and %d exports were compared", len(commits), len(taken))
 		return nil
 	})
 }
@@ -87,9 +93,13 @@ func (f *fault) unlessGone(err error) error {
 }
 
 func (f *fault) checkFeed(commits []jsonapi.Commit, start strandline.Position, taken map[strandline.Position]rowSet) {
-	rebuilt := maps.Clone(taken[start])
-	for i, commit := range commits {
-		at := start + 1 + uint64(i)
+	// After a reboot, positions leap by the microseconds since the last leap, which are more than a run's commits.
+	const leastLeap = 100_000
+	rebuilt, at := maps.Clone(taken[start]), start
+	for _, commit := range commits {
+		if at++; commit.Position > at+leastLeap && !slices.ContainsFunc(slices.Collect(maps.Keys(taken)), func(p uint64) bool { return at <= p && p < at+leastLeap }) {
+			at = commit.Position
+		}
 		switch err := rebuilt.apply(commit); {
 		case commit.Position != at:
 			f.breach(check.Stamp, "the feed gave commit %d in place of %d", commit.Position, at)

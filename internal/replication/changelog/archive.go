@@ -314,7 +314,7 @@ func (e *edit) link() (open bool, err error) {
 
 // noteOrigin keeps what a run needs of a record that it doesn't hold, if that made the commit which the run starts from.
 func noteOrigin(run *pb.Run, r *pb.Record) {
-	if r.GetPosition() == run.GetFrom().GetPosition() && slices.ContainsFunc(r.GetSteps(), IsCommit) {
+	if r.GetPosition() == run.GetFrom().GetPosition() && advances(r) {
 		run.FromTimeMs, run.FromTenure = r.GetTimeMs(), r.GetTenure()
 	}
 }
@@ -359,7 +359,7 @@ func (e *edit) expire() error {
 	err = e.scan(e.Runs[0].GetFirstKey(), e.lastKey(), func(r *pb.Record, size int) bool {
 		expired := r.GetTimeMs() < horizon || e.Bytes > allowance || r.GetPosition() <= e.state.Roster.Changelog.From
 		if expired {
-			if last, e.Bytes = r, e.Bytes-int64(size); slices.ContainsFunc(r.GetSteps(), IsCommit) {
+			if last, e.Bytes = r, e.Bytes-int64(size); advances(r) {
 				lastCommit = r
 			}
 		}

@@ -43,8 +43,11 @@ func IsUnreached(err error) bool {
 // IsCommit reports whether a step took a position.
 func IsCommit(s *pb.Step) bool { return len(s.GetDevice()) > 0 }
 
+// advances reports whether a record is the first at its position.
+func advances(r *pb.Record) bool { return startOf(r).GetPosition() != r.GetPosition() }
+
 func startOf(r *pb.Record) *pb.Point {
-	start := &pb.Point{Position: r.GetPosition(), Checksum: r.GetBefore()}
+	start := &pb.Point{Position: r.GetPosition() - r.GetLeap(), Checksum: r.GetBefore()}
 	for _, s := range r.GetSteps() {
 		if IsCommit(s) {
 			start.Position--

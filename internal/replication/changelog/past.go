@@ -51,6 +51,9 @@ func (p *Past) Rewind(ctx context.Context, ask Ask, to uint64, each Visit) error
 			return err
 		}
 	}
+	if p.position != to { // which is inside a leap
+		return ErrAbandoned(to)
+	}
 	return nil
 }
 

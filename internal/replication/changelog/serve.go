@@ -158,12 +158,21 @@ func (a *Archive) nextMeeting(run *pb.Run, after uint64, encoded []byte) (*pb.An
 	if err != nil || scanned >= maxScanned && answer.GetPosition() > after {
 		return answer, err
 	}
-	return a.forwards(run, answer.GetPosition()) // which also reports a gap
+	rest, err := a.forwards(run, answer.GetPosition()) // which also reports a gap
+	if err == nil && answer.GetPosition() != after {
+		rest.TenureBeforeLeap = 0 // the asker would take it for that of its own position
+	}
+	return rest, err
 }
 
 func (a *Archive) forwards(run *pb.Run, after uint64) (*pb.Answer, error) {
 	answer, reached, total := &pb.Answer{Position: after, Latest: run.GetTo().GetPosition()}, after, 0
+	var leap *pb.Record
 	err := a.scan(a.key(after+1, 0), run.GetEndKey(), func(r *pb.Record, size int) bool {
+		if r.GetLeap() != 0 { // a reader numbers an answer's commits in a row
+			leap = r
+			return false
+		}
 		if dropThrough(r, after); startOf(r).GetPosition() != reached {
 			return false
 		}
@@ -173,12 +182,29 @@ func (a *Archive) forwards(run *pb.Run, after uint64) (*pb.Answer, error) {
 		reached, total = r.GetPosition(), total+size
 		return total < partBytes
 	})
+	if leap != nil && reached == after {
+		return a.beyond(run, after, leap)
+	}
 	if err == nil && reached == after && after < run.GetTo().GetPosition() {
 		return nil, errBroken
 	}
 	origin, unread := a.originOf(run, after)
 	answer.Tenure = origin.GetTenure()
 	return answer, cmp.Or(err, unread)
+}
+
+// beyond is forwards, where the next record is a leap.
+func (a *Archive) beyond(run *pb.Run, after uint64, leap *pb.Record) (*pb.Answer, error) {
+	if startOf(leap).GetPosition() != after {
+		return nil, ErrAbandoned(after)
+	}
+	answer, err := a.forwards(run, leap.GetPosition())
+	if err != nil {
+		return nil, err
+	}
+	origin, err := a.originOf(run, after)
+	answer.TenureBeforeLeap = origin.GetTenure()
+	return answer, err
 }
 
 // originOf returns the time and tenure of the commit at one of a run's positions. Either is 0 if it is not known.

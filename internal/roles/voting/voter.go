@@ -157,7 +157,8 @@ func (v *voter) Lead(t consensus.Tenure) {
 		Transients:  gauge{v, quota.Transient},
 		Credits:     gauge{v, quota.Credit},
 		Unasked:     gauge{v, quota.Unasked},
-		Oversized:   &v.oversized, Seated: v.group.Seated, Now: v.votersTime, SoleClock: v.soleClock(v.beganAt, v.ledSince), Send: v.Strand.Send, Logger: v.Log,
+		Incarnation: v.Device.Witness.Incarnation(), Unproven: v.excused.Load(), OldSeat: v.shared.OldSeats[v.Membership().GetSeat()],
+		Oversized: &v.oversized, Seated: v.group.Seated, Now: v.votersTime, SoleClock: v.soleClock(v.beganAt, v.ledSince), Send: v.Strand.Send, Logger: v.Log,
 		SendEarly: func(index uint64, after pages.Checksum, wanted []sequencer.EarlyVerdicts) {
 			v.sendEarly(consensus.Position{Term: t.Term, Index: index}, after, wanted)
 		},

@@ -61,12 +61,30 @@ func NewRecovery(key ed25519.PrivateKey, strand ids.Strand, parent, known *wire.
 // the clock: no strand commits once a microsecond, so the later recovery starts above all that the earlier one reached.
 // Without a plausible clock it still leaves a wide gap above what it knows of.
 func origin(last uint64, now time.Time) uint64 {
-	const leastGap = 1 << 22
-	const latest = 1 << 52 // in the year 2112. JavaScript's numbers are exact up to twice this.
-	if micros := now.UnixMicro(); micros > 0 && micros < latest && uint64(micros) > last+leastGap {
-		return uint64(micros)
+	if micros := positionOf(now); micros > last+leastGap {
+		return micros
 	}
 	return last + 1<<EpochShift
+}
+
+const leastGap = 1 << 22
+
+// positionOf returns 0 for a time that is not plausible.
+func positionOf(now time.Time) uint64 {
+	const latest = 1 << 52 // in the year 2112. JavaScript's numbers are exact up to twice this.
+	if micros := now.UnixMicro(); micros > 0 && micros < latest {
+		return uint64(micros)
+	}
+	return 0
+}
+
+// Beyond is like a history's origin, for one that may have been rolled back to a position. It stays below the origin of any
+// later recovery, unless the clock is behind. Then it is random, since the same backup may be restored again.
+func Beyond(last uint64, now time.Time) uint64 {
+	if micros := positionOf(now); micros > last {
+		return micros
+	}
+	return last + leastGap + ids.Nonce()%(16*leastGap)
 }
 
 // Continues reports whether a recovery went on from a point of a history or from a later one.

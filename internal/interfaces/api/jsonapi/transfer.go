@@ -7,6 +7,8 @@ const (
 	StampHeader = "Strandline-Stamp"
 	// MarkHeader holds the JSON of the mark that an export of those pages bears.
 	MarkHeader = "Strandline-Mark"
-	// KeysParameter asks for that mark's keys to precede the pages, and KeyBytesHeader gives their length.
-	KeysParameter, KeyBytesHeader = "keys", "Strandline-Key-Bytes"
+	// KeysParameter asks for that mark's keys to precede the pages.
+	KeysParameter = "keys"
+	// KeyBytesHeader gives their length.
+	KeyBytesHeader = "Strandline-Key-Bytes"
 )

@@ -33,7 +33,9 @@ type Record struct {
 	Before uint64 `protobuf:"fixed64,5,opt,name=before,proto3" json:"before,omitempty"`
 	After  uint64 `protobuf:"fixed64,6,opt,name=after,proto3" json:"after,omitempty"`
 	// The name of the tenure that made it, from level 3.
-	Tenure        uint64 `protobuf:"fixed64,7,opt,name=tenure,proto3" json:"tenure,omitempty"`
+	Tenure uint64 `protobuf:"fixed64,7,opt,name=tenure,proto3" json:"tenure,omitempty"`
+	// How many positions it passes over, from level 3. It then has no commit.
+	Leap          uint64 `protobuf:"varint,8,opt,name=leap,proto3" json:"leap,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -113,6 +115,13 @@ func (x *Record) GetAfter() uint64 {
 func (x *Record) GetTenure() uint64 {
 	if x != nil {
 		return x.Tenure
+	}
+	return 0
+}
+
+func (x *Record) GetLeap() uint64 {
+	if x != nil {
+		return x.Leap
 	}
 	return 0
 }
@@ -542,9 +551,11 @@ type Answer struct {
 	Latest  uint64 `protobuf:"varint,3,opt,name=latest,proto3" json:"latest,omitempty"`
 	Lacking uint64 `protobuf:"varint,4,opt,name=lacking,proto3" json:"lacking,omitempty"`
 	// The tenure that committed the position which the records follow, or 0 if that is not known.
-	Tenure        uint64 `protobuf:"fixed64,5,opt,name=tenure,proto3" json:"tenure,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Tenure uint64 `protobuf:"fixed64,5,opt,name=tenure,proto3" json:"tenure,omitempty"`
+	// If a leap led to that position, the tenure that committed the one before the leap.
+	TenureBeforeLeap uint64 `protobuf:"fixed64,6,opt,name=tenure_before_leap,json=tenureBeforeLeap,proto3" json:"tenure_before_leap,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Answer) Reset() {
@@ -608,6 +619,13 @@ func (x *Answer) GetLacking() uint64 {
 func (x *Answer) GetTenure() uint64 {
 	if x != nil {
 		return x.Tenure
+	}
+	return 0
+}
+
+func (x *Answer) GetTenureBeforeLeap() uint64 {
+	if x != nil {
+		return x.TenureBeforeLeap
 	}
 	return 0
 }
@@ -722,7 +740,7 @@ var File_changelog_proto protoreflect.FileDescriptor
 
 const file_changelog_proto_rawDesc = "" +
 	"\n" +
-	"\x0fchangelog.proto\x12\x14strandline.changelog\"\xcb\x01\n" +
+	"\x0fchangelog.proto\x12\x14strandline.changelog\"\xdf\x01\n" +
 	"\x06Record\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x120\n" +
@@ -730,7 +748,8 @@ const file_changelog_proto_rawDesc = "" +
 	"\x05index\x18\x04 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06before\x18\x05 \x01(\x06R\x06before\x12\x14\n" +
 	"\x05after\x18\x06 \x01(\x06R\x05after\x12\x16\n" +
-	"\x06tenure\x18\a \x01(\x06R\x06tenure\"\xe5\x01\n" +
+	"\x06tenure\x18\a \x01(\x06R\x06tenure\x12\x12\n" +
+	"\x04leap\x18\b \x01(\x04R\x04leap\"\xe5\x01\n" +
 	"\x04Step\x12\x12\n" +
 	"\x04undo\x18\x01 \x01(\fR\x04undo\x12\x16\n" +
 	"\x06device\x18\x02 \x01(\fR\x06device\x12\x16\n" +
@@ -773,13 +792,14 @@ const file_changelog_proto_rawDesc = "" +
 	"\n" +
 	"\b_time_msB\n" +
 	"\n" +
-	"\b_meetingJ\x04\b\a\x10\b\"\xa6\x01\n" +
+	"\b_meetingJ\x04\b\a\x10\b\"\xd4\x01\n" +
 	"\x06Answer\x126\n" +
 	"\arecords\x18\x01 \x03(\v2\x1c.strandline.changelog.RecordR\arecords\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06latest\x18\x03 \x01(\x04R\x06latest\x12\x18\n" +
 	"\alacking\x18\x04 \x01(\x04R\alacking\x12\x16\n" +
-	"\x06tenure\x18\x05 \x01(\x06R\x06tenure\"H\n" +
+	"\x06tenure\x18\x05 \x01(\x06R\x06tenure\x12,\n" +
+	"\x12tenure_before_leap\x18\x06 \x01(\x06R\x10tenureBeforeLeap\"H\n" +
 	"\x04Span\x12\x16\n" +
 	"\x06tenure\x18\x01 \x01(\x06R\x06tenure\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x04R\x05first\x12\x12\n" +

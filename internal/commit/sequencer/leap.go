@@ -1,0 +1,82 @@
+package sequencer
+
+import (
+	"bytes"
+	"encoding/binary"
+	"time"
+
+	"github.com/strandline/strandline/internal/sql/programs"
+	"github.com/strandline/strandline/internal/trust/council"
+)
+
+// A consumer of the feed stores a bare position, so a strand that keeps a changelog must never give one out twice. But a
+// rollback can pass for a reboot. So a leader that may have had one first leaps over all that it could have forgotten.
+// The leap is an entry of its own, with no commit, and the positions inside it belong to no state.
+
+// leaderRow names the row of the table of sessions that has the incarnation of the last leader to make a record.
+const leaderRow = "leader's incarnation"
+
+// continuity says whether a head goes on from the last position that the strand has ever given out.
+type continuity int
+
+const (
+	unexamined continuity = iota
+	doubted
+	// It does, and the pages don't name this leader yet, or do.
+	unnamed
+	named
+)
+
+func (h *head) incarnation() []byte { return binary.BigEndian.AppendUint64(nil, h.Incarnation) }
+
+// examineContinuity does nothing unless the strand keeps a changelog.
+func (h *head) examineContinuity() error {
+	if h.continuity != unexamined || h.roster.Changelog.Keep == 0 {
+		return nil
+	}
+	row, err := h.memory.row(selectRow, []byte(leaderRow))
+	// An earlier run may have had the reboot. Among several voters, another leader's name is no sign of that.
+	mayHaveRebooted := h.OldSeat && h.roster.Changelog.From <= h.openedAt && len(council.Devices(h.Replica.State().Council())) == 1
+	switch {
+	case err != nil:
+	case bytes.Equal(column[[]byte](row, 0), h.incarnation()):
+		h.continuity = named
+	case h.Unproven || mayHaveRebooted:
+		h.continuity = doubted
+	default:
+		h.continuity = unnamed
+	}
+	return err
+}
+
+// leap precedes each job, and reports whether it has had to fill a batch.
+func (h *head) leap() (bool, error) {
+	if h.continuity > doubted || h.roster.Changelog.Keep == 0 {
+		return false, nil
+	}
+	if err := h.openBatch(time.Now()); err != nil {
+		return false, err
+	}
+	if err := h.examineContinuity(); err != nil || h.continuity != doubted {
+		return false, err
+	}
+	b, from := h.open, h.position
+	if b.commits != 0 || !b.recorded {
+		panic("sequencer: a leap must have a record of its own")
+	}
+	h.position, h.continuity, h.signed = council.Beyond(from, b.now), unnamed, true
+	b.leap = h.position - from
+	return true, h.writer.System(func(s programs.System) error { return signLeap(s, h.nonce, from, h.position) })
+}
+
+// nameLeader precedes the cut of a batch.
+func (h *head) nameLeader(b *batch) error {
+	if b.commits == 0 && b.leap == 0 {
+		return nil
+	}
+	if err := h.examineContinuity(); err != nil || h.continuity != unnamed {
+		return err
+	}
+	h.continuity = named
+	return h.writer.System(func(s programs.System) error { return s.Exec(upsertRow, []byte(leaderRow), h.incarnation()) })
+}
