@@ -6,10 +6,10 @@ A model found this, in the part `client-fixes`.
 
 **Cause.** With the strand's time unknown, the fast clock dated the write.
 
-**Fix.** The outbox saves how fast the clock is at each keyed write, and takes that off such a date. Dating by the last time heard would be safe under any clock, but would reject the new writes of every phone that has been away for a key's life.
+**Fix.** The device's own clock no longer shows a wait to be short. The outbox saves the strand's time beside the machine's uptime, which nobody can set. A write that shares a boot with that reading, or with its sending, gets its true wait. Any other is dated by the reading.
 
-**Still open.** A clock that goes fast only after the last keyed write that was made online, and is put right before the next contact, leaves no trace. Its repeat looks just like a write that was queued later.
+The first fix saved how fast the clock was at each keyed write. It missed a clock that goes fast only offline and is put right before the next contact, which leaves no trace. Dating every write by the last time heard would have rejected the new writes of each phone that has been away for a key's life.
 
-**Cost.** A small record, on devices that are over a minute fast. If one is fast by a key's life and is put right offline, the keyed writes that it then queues are rejected.
+**Cost.** A record of 24 bytes, written at most once a minute while the device is in touch. A keyed write that is queued offline between two reboots is rejected if the device has then been away for a key's life, even if it is new. Writes that an earlier release queued, or this one before it first reached the strand, have only the device's clock.
 
-**Test.** `TestARestartedOutboxAllowsForAClockThatWasFast`. `TestAQueuedRepeatPaysOnceThoughTheClockWasFastOnlyOffline` is expected to fail.
+**Test.** `TestNoWrongClockShortensAKeyedWritesWait` and `TestAQueuedRepeatPaysOnceThoughTheClockWasFastOnlyOffline`.

@@ -19,7 +19,6 @@ import (
 	"github.com/strandline/strandline/tests/internal/testkit"
 )
 
-// This test is expected to fail: it passes only for as long as the fault is there. See journal/bugs/restarted-fast-phone-pays-twice.md.
 func TestAQueuedRepeatPaysOnceThoughTheClockWasFastOnlyOffline(t *testing.T) {
 	testkit.Uninterrupted(t, func(e *testkit.Errands) {
 		ctx, pay, key := e.Context(), testkit.Statements("INSERT INTO payments VALUES (1)"), strandline.Key("rent")
@@ -45,8 +44,8 @@ func TestAQueuedRepeatPaysOnceThoughTheClockWasFastOnlyOffline(t *testing.T) {
 		if paid := payments(0); paid != 1 {
 			e.Fatalf("a phone with the right time made %d payments", paid)
 		}
-		if paid := payments(time.Hour); paid != 2 {
-			e.Errorf("the fast phone made %d payments: %s", paid, testkit.FaultIsGone)
+		if paid := payments(time.Hour); paid != 1 {
+			e.Errorf("the fast phone made %d payments", paid)
 		}
 	})
 }

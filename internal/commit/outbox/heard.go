@@ -2,7 +2,6 @@ package outbox
 
 import (
 	"encoding/binary"
-	"errors"
 	"sync/atomic"
 )
 
@@ -12,9 +11,11 @@ import (
 type heard struct {
 	position atomic.Uint64
 	inRun    atomic.Bool
-	// skewMs is [Outbox.skew], which is saved alike.
-	skewMs           atomic.Uint64
-	saved, savedSkew uint64 // only the sender touches these
+	// anchor is the latest of this opening, or nil. It is saved alike.
+	anchor atomic.Pointer[anchor]
+	// Only the sender touches these.
+	saved       uint64
+	savedAnchor *anchor
 }
 
 // Heard notes a position that has committed. It never waits.
@@ -25,7 +26,7 @@ func (o *Outbox) Heard(position uint64) {
 	for old := o.heard.position.Load(); old < position && !o.heard.position.CompareAndSwap(old, position); {
 		old = o.heard.position.Load()
 	}
-	if !o.heard.inRun.Swap(true) {
+	if o.readStrandTime(); !o.heard.inRun.Swap(true) {
 		o.sender.Kick()
 	}
 }
@@ -40,25 +41,22 @@ func (o *Outbox) loadHeard() error {
 	saved, err := o.Disk.Get(storeKey(o.Strand, ofHeard))
 	o.heard.saved, _ = binary.Uvarint(saved)
 	o.heard.position.Store(o.heard.saved)
-	skew, unread := o.Disk.Get(storeKey(o.Strand, ofSkew))
-	o.heard.savedSkew, _ = binary.Uvarint(skew)
-	o.heard.skewMs.Store(o.heard.savedSkew)
-	return errors.Join(err, unread)
+	return err
 }
 
-// saveHeard leaves a failure for the sender's next turn, since an older position is still true.
+// saveHeard leaves a failure for the sender's next turn, since an older position or time is still true.
 func (o *Outbox) saveHeard() {
-	o.saveNumber(ofHeard, o.heard.position.Load(), &o.heard.saved)
-	o.saveNumber(ofSkew, o.heard.skewMs.Load(), &o.heard.savedSkew)
+	if position := o.heard.position.Load(); position != o.heard.saved && o.saveRecord(ofHeard, binary.AppendUvarint(nil, position)) {
+		o.heard.saved = position
+	}
+	o.saveAnchor()
 }
 
-func (o *Outbox) saveNumber(kind byte, n uint64, saved *uint64) {
-	if n == *saved || !o.Disk.Claim(bytesPerWrite) {
-		return
+func (o *Outbox) saveRecord(kind byte, value []byte) (saved bool) {
+	if !o.Disk.Claim(bytesPerWrite) {
+		return false
 	}
 	batch := o.Disk.NewBatch()
-	batch.Set(storeKey(o.Strand, kind), binary.AppendUvarint(nil, n))
-	if batch.Commit(false) == nil {
-		*saved = n
-	}
+	batch.Set(storeKey(o.Strand, kind), value)
+	return batch.Commit(false) == nil
 }

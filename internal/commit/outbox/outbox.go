@@ -15,6 +15,7 @@ import (
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/task"
+	"github.com/strandline/strandline/internal/basics/uptime"
 	"github.com/strandline/strandline/internal/commit/courier"
 	"github.com/strandline/strandline/internal/disk/kv"
 	"github.com/strandline/strandline/internal/network/wire"
@@ -68,6 +69,8 @@ type Options struct {
 	Known func() uint64
 	// StrandTime is [courier.Courier.LeaderTime]. It may be nil.
 	StrandTime func() (time.Time, bool)
+	// Uptime may be nil.
+	Uptime func() uptime.Reading
 	// Roster returns the newest roster that the device has, or nil. It may be nil.
 	Roster func() *roster.Roster
 	// JoinedAs returns the member as whom the device last joined, or "". It may be nil.
@@ -121,6 +124,9 @@ type Outbox struct {
 	mayAsk chan struct{}
 
 	repeats repeats
+	// opening is a random name for the time since it was opened.
+	opening uint64
+	opened  time.Time
 
 	// mu is never held while waiting for the disk.
 	mu      sync.Mutex
@@ -166,7 +172,7 @@ const (
 	byPart    = 'p'
 	// These are one record each for the whole outbox.
 	ofLatestCommit  = 'c'
-	ofSkew          = 's'
+	ofAnchor        = 's'
 	ofHeard         = 'h'
 	ofHistoriesLeft = 'l'
 )
@@ -186,6 +192,7 @@ func storeKey(strand ids.Strand, kind byte, parts ...uint64) []byte {
 func Open(options Options) (*Outbox, error) {
 	o := &Outbox{Options: options, last: ID{Incarnation: ids.Nonce()}, recall: func() {}, awaited: map[uint64]*task.Signal{}}
 	o.incarnations = map[uint64]bool{o.last.Incarnation: true}
+	o.opening, o.opened = o.last.Incarnation, time.Now()
 	o.mayAsk = make(chan struct{}, 1)
 	o.mayAsk <- struct{}{}
 	o.writing = task.NewLongLock()
@@ -297,7 +304,6 @@ func (o *Outbox) Add(ctx context.Context, program []byte, key string, expires ti
 	if !expires.IsZero() {
 		tx.ExpiresMs = max(expires.UnixMilli(), 1) // 0 means never
 	}
-	o.stamp(tx)
 	o.noteOrigin(tx)
 	var id string
 	var written atomic.Bool
@@ -360,6 +366,7 @@ func (o *Outbox) enqueue(tx *wire.Transaction, known uint64, begin func(string) 
 	defer o.setEntering(ID{})
 	tx.Sequence = id.Sequence
 	w := &wire.QueuedWrite{Incarnation: id.Incarnation, Ordered: true, Transaction: tx, QueuedAfter: known}
+	o.stamp(w)
 	w.TicketTail = o.tailFor(w)
 	if err := begin(ticketOf(w)); err != nil {
 		return err

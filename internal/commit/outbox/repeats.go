@@ -89,9 +89,7 @@ func (r *repeats) amend(w *wire.QueuedWrite) {
 
 // NoteVerdict is told of each of the device's transactions before its caller is. The verdict may be nil.
 func (o *Outbox) NoteVerdict(ctx context.Context, tx *wire.Transaction, v *wire.Verdict) {
-	if tx.GetKey() != "" { // its repeat may be queued when the strand's time is no longer known
-		o.readStrandTime()
-	}
+	o.readStrandTime()                                                                    // a write may be queued when that is no longer known
 	isWithdrawal := len(tx.GetProgram()) == 0 && tx.GetOp() == nil && tx.GetDigest() == 0 // which doesn't learn what has committed
 	if v == nil || v.GetFailure() != nil || tx.GetKey() == "" || isWithdrawal {
 		return

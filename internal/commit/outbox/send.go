@@ -32,7 +32,7 @@ const (
 
 // Kick tries again now, because the strand may have come within reach.
 func (o *Outbox) Kick() {
-	if o.Waiting() > 0 || o.unconfirmed.Load() {
+	if o.readStrandTime(); o.Waiting() > 0 || o.unconfirmed.Load() {
 		o.sender.Kick()
 	}
 }
@@ -56,6 +56,9 @@ func (o *Outbox) send() {
 	if !courier.Unreached(err) {
 		queuedErr = o.sendQueued()
 		err = cmp.Or(queuedErr, err)
+	}
+	if err == nil {
+		o.readStrandTime()
 	}
 	o.writing.Lock()
 	defer o.writing.Unlock()

@@ -9,17 +9,23 @@ import (
 	"github.com/strandline/strandline/internal/trust/roster"
 )
 
-// stamp notes the strand's time in a keyed write that is being queued, if the device knows that. Otherwise it allows for
-// a clock that was fast, and starts the count of WaitedMs, since the date is then only an estimate.
-func (o *Outbox) stamp(tx *wire.Transaction) {
+// A keyed write must not run once the strand may have forgotten its key. A clock that was fast when it was queued, and has
+// been put right, leaves no trace. So the device's own clock may lengthen the wait, but is never what shows it to be short.
+
+// stamp notes the strand's time in a keyed write that is being queued. If the device doesn't know that, it notes
+// the earliest that it can be, and starts the count of WaitedMs.
+func (o *Outbox) stamp(w *wire.QueuedWrite) {
+	tx := w.GetTransaction()
 	if tx.GetKey() == "" {
 		return
 	}
 	if now, known := o.readStrandTime(); known {
 		tx.QueuedMs = now.UnixMilli()
-	} else {
-		tx.QueuedMs, tx.WaitedMs = max(o.Now().Add(-o.skew()).UnixMilli(), 1), 1
+		return
 	}
+	now := o.readUptime()
+	w.Boot, w.UptimeMs = now.Boot, now.Elapsed.Milliseconds()
+	tx.QueuedMs, tx.WaitedMs = o.earliestMs(now), 1
 }
 
 // dated returns a queued write's transaction, with what [protocol.HasOutwaitedKeys] needs. The device's clock may
@@ -31,8 +37,23 @@ func (o *Outbox) dated(w *wire.QueuedWrite) *wire.Transaction {
 		tx.QueuedMs = 0
 	} else if tx.GetQueuedMs() == 0 || tx.GetWaitedMs() != 0 {
 		tx.QueuedMs, tx.WaitedMs = max(cmp.Or(tx.GetQueuedMs(), w.GetQueuedMs()), 1), max(o.Now().UnixMilli()-w.GetQueuedMs(), 1)
+		o.dateByUptime(w)
 	}
 	return tx
+}
+
+// dateByUptime gives a write its true wait, if it was queued in this boot.
+func (o *Outbox) dateByUptime(w *wire.QueuedWrite) {
+	up := o.readUptime()
+	if w.GetBoot() == 0 || w.GetBoot() != up.Boot {
+		return
+	}
+	now, known := o.readStrandTime()
+	if !known {
+		now = o.Now()
+	}
+	tx, waited := w.GetTransaction(), up.Elapsed.Milliseconds()-w.GetUptimeMs()
+	tx.QueuedMs, tx.WaitedMs = max(tx.GetQueuedMs(), now.UnixMilli()-waited), max(tx.GetWaitedMs(), waited)
 }
 
 // hasOutwaitedKeys foresees the leader's judgement, at the given time of the strand.

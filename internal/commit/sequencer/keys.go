@@ -20,7 +20,7 @@ const (
 	maxSurvived = 16
 
 	reasonWithdrawn = "no transaction had committed under this key when it was withdrawn, and now none will"
-	reasonOutwaited = "it waited in the outbox for about as long as keys last, so it was not run: " +
+	reasonOutwaited = "it waited in the outbox for about as long as keys last, for all that its device can tell, so it was not run: " +
 		"the strand may have forgotten an earlier attempt under its key, or a withdrawal"
 )
 

@@ -12,7 +12,6 @@ import (
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/basics/timing"
-	"github.com/strandline/strandline/internal/basics/uptime"
 	"github.com/strandline/strandline/internal/commit/consensus"
 	"github.com/strandline/strandline/internal/commit/sequencer"
 	"github.com/strandline/strandline/internal/commit/vitals"
@@ -28,8 +27,6 @@ type Shared struct {
 	// Memory and WakeUp are as in [sequencer.Options].
 	Memory int64
 	WakeUp func(ids.Strand, roster.PushAddress)
-	// Uptime is nil in a simulation, whose clock the machine's doesn't follow.
-	Uptime func() uptime.Reading
 	intake sequencer.Intake
 	// Liveness judges the other storage nodes, and elections paces this one's candidacies.
 	Liveness  *consensus.Liveness

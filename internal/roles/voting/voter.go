@@ -222,8 +222,8 @@ func (s *Seat) votersTime() (earliest, latest time.Time) {
 // soleClock returns the source of what an only voter knows of the time, in a tenure that begins at a position.
 func (s *Seat) soleClock(votesSince, leadsSince uint64) func() roster.SoleClock {
 	return func() (c roster.SoleClock) {
-		if s.shared.Uptime != nil {
-			c.Uptime = s.shared.Uptime()
+		if s.Device.Uptime != nil {
+			c.Uptime = s.Device.Uptime()
 		}
 		if c.LeadsSince = leadsSince; len(s.fellows().others) > 0 {
 			return c

@@ -10,6 +10,7 @@ import (
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/level"
 	"github.com/strandline/strandline/internal/basics/task"
+	"github.com/strandline/strandline/internal/basics/uptime"
 	"github.com/strandline/strandline/internal/disk/kv"
 	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/network/wire"
@@ -25,6 +26,8 @@ type Device struct {
 	Now     func() time.Time
 	Logger  *slog.Logger
 	Counts  Counts
+	// Uptime is nil in a browser, and in a simulation, whose clock the machine's doesn't follow.
+	Uptime func() uptime.Reading
 	// Hidden says that members must not learn the device's address, so that it calls no relay on a mere member's word.
 	Hidden bool
 	// CallSelf serves a voter's calls to itself. It is nil on a device that never votes.

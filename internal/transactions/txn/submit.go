@@ -107,6 +107,7 @@ func (d Dormant) Resume(strand *member.Strand, own OwnWrites) (_ *Submitter, err
 		JoinedAs:   func() string { return s.Membership().GetMember() },
 		Known:      s.knownPosition,
 		StrandTime: s.Courier.LeaderTime,
+		Uptime:     s.Device.Uptime,
 		Dormant:    d.outbox,
 	})
 	return s, err

@@ -1,0 +1,61 @@
+package outbox
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/strandline/strandline/internal/basics/uptime"
+	"github.com/strandline/strandline/internal/commit/protocol"
+	"github.com/strandline/strandline/internal/lab/bubble"
+	"github.com/strandline/strandline/internal/network/wire"
+)
+
+func TestNoWrongClockShortensAKeyedWritesWait(t *testing.T) {
+	const life, short, long = time.Hour, 20 * time.Minute, 100 * time.Minute
+	for name, c := range map[string]struct {
+		// The device is offline for a time before it queues, and then waits.
+		offline, waits              time.Duration
+		rebootsBefore, rebootsAfter bool
+		outwaited                   bool
+	}{
+		"a short wait":                      {waits: short, rebootsBefore: true, rebootsAfter: true},
+		"a long wait":                       {waits: long, outwaited: true},
+		"a long wait after a reboot":        {waits: long, rebootsBefore: true, outwaited: true},
+		"a long wait between reboots":       {waits: long, rebootsBefore: true, rebootsAfter: true, outwaited: true},
+		"long offline, and rebooted before": {offline: long, waits: short, rebootsBefore: true},
+		"long offline, and rebooted after":  {offline: long, waits: short, rebootsAfter: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				o, boot, booted := openOffline(t), uint64(0), time.Now()
+				restart := func(reboots bool, fast time.Duration, online bool) {
+					synctest.Wait()
+					if o.Close(); reboots {
+						boot, booted = boot+1, time.Now()
+					}
+					next := o.Options
+					next.Now = func() time.Time { return time.Now().Add(fast) }
+					next.StrandTime = func() (time.Time, bool) { return time.Now(), online }
+					next.Uptime = func() uptime.Reading { return uptime.Reading{Boot: boot, Elapsed: time.Since(booted)} }
+					var err error
+					o, err = Open(next)
+					noError(t, err)
+				}
+				restart(true, 0, true)
+				o.NoteVerdict(t.Context(), new(wire.Transaction), nil)
+				time.Sleep(c.offline)
+				restart(c.rebootsBefore, life, false)
+				_, err := o.Add(t.Context(), []byte("pay"), "rent", time.Time{})
+				noError(t, err)
+				time.Sleep(c.waits)
+				restart(c.rebootsAfter, 0, false)
+				defer o.Close()
+				w, err := o.load(1)
+				if noError(t, err); protocol.HasOutwaitedKeys(o.dated(w), time.Now(), life) != c.outwaited {
+					t.Errorf("%v has outwaited its key: want %v", w, c.outwaited)
+				}
+			})
+		})
+	}
+}
