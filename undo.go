@@ -221,11 +221,12 @@ func nameRows(rows []engine.RowChange) string {
 
 func (s *Strand) mistakeAt(ctx context.Context, position Position) (*mistake, error) {
 	answer, err := s.strand().AskChangelog()(ctx, &changelogpb.Query{After: max(position, 1) - 1})
-	if err != nil {
+	switch {
+	case err != nil:
 		return nil, err
-	} else if answer.GetPosition() >= max(position, 1) {
+	case answer.GetPosition() >= max(position, 1):
 		return nil, failure.New(ErrInvalid, "no commit has position %d: the strand has leapt over it", position)
-	} else if len(answer.GetRecords()) == 0 {
+	case len(answer.GetRecords()) == 0:
 		return nil, failure.New(ErrInvalid, "the strand has not reached position %d", position)
 	}
 	record := answer.GetRecords()[0]

@@ -159,8 +159,12 @@ func TestAFeedEndsWhenAnotherHistoryIsChosen(t *testing.T) {
 		last := s.writeNotes(1)
 		s.is(<-ended, strandline.ErrHistoryGone)
 		s.is(errOf(s.log(admin, abandoned)), strandline.ErrHistoryGone)
-		for cursor := shared; cursor <= last; cursor++ {
-			s.is(errOf(s.log(admin, cursor)), nil)
+		kept := must(s.log(admin, shared))
+		if len(kept) != 2 || kept[1].Position != last {
+			s.Errorf("up to %d the log has %+v", last, kept)
+		}
+		for _, commit := range kept {
+			s.is(errOf(s.log(admin, commit.Position)), nil)
 		}
 	})
 }
