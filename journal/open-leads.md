@@ -5,7 +5,7 @@ Models saw each of these once, or found it by reading. They are where to look ne
 ## Could lose data or answer wrongly
 
 Keys and the outbox:
-- A repeat that is queued over a sixteenth of a key's life after its first attempt can still arrive after the key has lapsed. An automatic key is exempt from that check, even if a user passes it to `--queue --key`.
+- A repeat that is queued over a sixteenth of a key's life after its first attempt can still arrive after the key has lapsed.
 - A leader honours an expired key until its page is next packed. A rejected doubt turns `committed` if its key is used again much later, and stays `rejected` if another device makes the repeat.
 - A direct write's doubt is called rejected, though a restored export holds it.
 - A batch that stays open behind over 125 MB in flight gives later writes an old time, so one could commit past its expiry.

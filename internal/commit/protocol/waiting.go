@@ -9,9 +9,10 @@ import (
 
 // HasOutwaitedKeys reports whether a queued write has waited so long that its key may have had an outcome, and lost it.
 // life is the shortest that keys have had meanwhile. A sixteenth of it is left for the time from a first attempt to the
-// queueing of its repeat. An automatic key is made with its write, and so has had no other attempt.
+// queueing of its repeat. An automatic key that was made for a queued write has had no other attempt.
 func HasOutwaitedKeys(tx *wire.Transaction, now time.Time, life time.Duration) bool {
-	if tx.GetQueuedMs() == 0 || tx.GetKey() == "" || strings.HasPrefix(tx.GetKey(), wire.AutomaticKey) {
+	isNew := strings.HasPrefix(tx.GetKey(), wire.AutomaticKey) && !strings.HasPrefix(tx.GetKey(), wire.DirectKey)
+	if tx.GetQueuedMs() == 0 || tx.GetKey() == "" || isNew {
 		return false
 	}
 	// The first is too short if the device's clock is fast, and the second if that has stood still or gone back.

@@ -26,16 +26,17 @@ func TestAQueuedWriteThatOutwaitsItsKeyIsNotRunAsNew(t *testing.T) {
 		before, after time.Duration
 		want          outbox.State
 	}{
-		"a repeat":                     {key: "used", away: 2 * life, want: outbox.Rejected},
-		"a withdrawn write":            {key: "used", withdrawn: true, away: 2 * life, want: outbox.Rejected},
-		"keys now last longer":         {key: "used", lengthens: true, away: 2 * life, want: outbox.Rejected},
-		"its clock is fast":            {key: "used", away: 2 * life, before: 2 * life, after: 2 * life, want: outbox.Rejected},
-		"its clock stood still":        {key: "used", away: 2 * life, after: -2 * life, want: outbox.Rejected},
-		"a short wait by a slow clock": {key: "new", away: life / 2, before: -2 * life, after: -2 * life, want: outbox.Committed},
-		"its fast clock is put right":  {key: "used", away: 2 * life, before: 2 * life, want: outbox.Rejected},
-		"its slow clock is put right":  {key: "new", before: -2 * life, want: outbox.Committed},
-		"an automatic key":             {key: wire.AutomaticKey + "k", away: 2 * life, want: outbox.Committed},
-		"no key":                       {away: 2 * life, want: outbox.Committed},
+		"a repeat":                       {key: "used", away: 2 * life, want: outbox.Rejected},
+		"a withdrawn write":              {key: "used", withdrawn: true, away: 2 * life, want: outbox.Rejected},
+		"keys now last longer":           {key: "used", lengthens: true, away: 2 * life, want: outbox.Rejected},
+		"its clock is fast":              {key: "used", away: 2 * life, before: 2 * life, after: 2 * life, want: outbox.Rejected},
+		"its clock stood still":          {key: "used", away: 2 * life, after: -2 * life, want: outbox.Rejected},
+		"a short wait by a slow clock":   {key: "new", away: life / 2, before: -2 * life, after: -2 * life, want: outbox.Committed},
+		"its fast clock is put right":    {key: "used", away: 2 * life, before: 2 * life, want: outbox.Rejected},
+		"its slow clock is put right":    {key: "new", before: -2 * life, want: outbox.Committed},
+		"an automatic key":               {key: wire.AutomaticKey + "k", away: 2 * life, want: outbox.Committed},
+		"a direct write's automatic key": {key: wire.DirectKey + "k", away: 2 * life, want: outbox.Rejected},
+		"no key":                         {away: 2 * life, want: outbox.Committed},
 	} {
 		t.Run(name, func(t *testing.T) {
 			run(t, 1, 1, func(c *cluster) {

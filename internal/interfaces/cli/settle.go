@@ -18,7 +18,9 @@ import (
 
 // Every write goes under an idempotency key, so that a lost answer can be asked for again.
 
-func keyOr(given string) string { return cmp.Or(given, wire.AutomaticKey+rand.Text()) }
+func keyOr(given string) string { return cmp.Or(given, wire.DirectKey+rand.Text()) }
+
+func queueingKeyOr(given string) string { return cmp.Or(given, wire.AutomaticKey+rand.Text()) }
 
 // verdicts are the errors that speak for a key. Any other speaks only for its own attempt.
 var verdicts = []failure.Code{failure.Rejected, failure.SQL, failure.Forbidden, failure.TooLarge, failure.Invalid}

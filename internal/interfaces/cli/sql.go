@@ -111,6 +111,9 @@ func strandTime(ctx context.Context, s *client.Strand) time.Time {
 // transact runs or queues a script as one transaction, and prints the outcome.
 func (a *app) transact(ctx context.Context, s *client.Strand, name, script string, o sqlOptions) error {
 	t := client.Transaction{SQL: cmp.Or(script, " "), Key: keyOr(o.key)} // to the node an empty one is a missing one
+	if o.queue {
+		t.Key = queueingKeyOr(o.key)
+	}
 	hint := repeatHint(name, t.Key, o.queue)
 	statements, _ := sqltext.Split(script) // the node reports whatever is wrong with it
 	undoes, keeps := rollsBack(statements)
@@ -183,11 +186,12 @@ func (a *app) transact(ctx context.Context, s *client.Strand, name, script strin
 
 // repeatHint says how to repeat a write whose answer was lost.
 func repeatHint(name, key string, queued bool) string {
+	here := when(queued, " on this device")                    // whose outbox knows the write for as long as it waits
 	if screen.Safe(key) != key || strings.Contains(key, "`") { // it would not be shown as it is
-		return "To find out, run the same command with the same --key: it can commit only once."
+		return "To find out, run the same command with the same --key" + here + ": it can commit only once."
 	}
-	return fmt.Sprintf("To find out, run the same SQL with `strandline sql %s%s --key %s`: it can commit only once.",
-		shellWord(name), when(queued, " --queue"), shellWord(key))
+	return fmt.Sprintf("To find out, run the same SQL with `strandline sql %s%s --key %s`%s: it can commit only once.",
+		shellWord(name), when(queued, " --queue"), shellWord(key), here)
 }
 
 func (a *app) watchCommand() *cobra.Command {

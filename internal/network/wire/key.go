@@ -14,6 +14,8 @@ const (
 	// AutomaticKey starts the idempotency keys that the command line makes for itself. Their results are kept no longer than
 	// those of a write with no key, so that what a DELETE returned doesn't stay in the strand.
 	AutomaticKey = "strandline-automatic-"
+	// DirectKey starts those of them that are made for a direct write. A queued write with one is a repeat.
+	DirectKey = AutomaticKey + "direct-"
 	// MaxKey bounds an idempotency key, in bytes.
 	MaxKey = 256
 )
