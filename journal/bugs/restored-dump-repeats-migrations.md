@@ -8,6 +8,6 @@ A model found this, in the part `user`.
 
 **Fix.** An export repeats its `user_version` and `application_id` in `strand_export`, and a script that doesn't set them gets them from there, at `create --from` too. If nothing gives the count, and the strand's isn't 0, `restore` refuses and says which line to add. Keeping the strand's count would skip the migrations that an older dump lacks.
 
-**Cost.** Such a script needs one more line. `create --from` has no count to compare with, so a dump of an earlier release's export still starts at 0 there.
+**Cost.** Such a script needs one more line. `create --from` has no count to compare with, so it asks that of every dump of an export that lacks one.
 
 **Test.** `TestADumpKeepsTheCountOfMigrationsOrIsRefused`.

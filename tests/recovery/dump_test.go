@@ -56,7 +56,11 @@ func TestADumpKeepsTheCountOfMigrationsOrIsRefused(t *testing.T) {
 				w.Fatal("a script with no count gave", err)
 			}
 		}
+		if _, err := n.Create(ctx, "older", strandline.CreateOptions{From: write(older)}); !errors.Is(err, strandline.ErrInvalid) {
+			w.Fatal("a new strand from a dump with no count gave", err)
+		}
 		must(club.Restore(ctx, write(older+"PRAGMA user_version = 1;")))
+		w.shows(must(n.Create(ctx, "older", strandline.CreateOptions{From: script})), settings, "[[1 7]]")
 		w.shows(club, settings, "[[1 7]]")
 		must(club.Restore(ctx, write("PRAGMA USER_VERSION = 0;"+dump)))
 		w.shows(club, settings, "[[0 7]]")

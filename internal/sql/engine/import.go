@@ -33,7 +33,12 @@ func Import(ctx context.Context, path string, tmp TempSpace) (src pages.Source, 
 	}
 	var file *pageFile
 	target := filepath.Join(dir, "pages")
-	if _, err = importInto(ctx, path, target, tmp); err == nil {
+	from, err := importInto(ctx, path, target, tmp)
+	if err == nil && from.exported && from.lacksVersion { // starting at 0 would run its migrations again
+		err = failure.New(failure.Invalid, "it is a dump of a strand, and doesn't say how many migrations its tables have had: "+
+			"add the line `PRAGMA user_version = N;` to it, with their number at the time that it was made, or 0 if there were none")
+	}
+	if err == nil {
 		file, err = openPageFile(target)
 	}
 	if err == nil {
