@@ -93,6 +93,7 @@ func TestAHistoryThatWasGivenUpAnswersOnlyStaleReads(t *testing.T) {
 		const query = "SELECT state FROM voucher"
 		var laptop, phone *strandline.Strand
 		w.giveUpARecovery(3, func(recovered *strandline.Strand) {
+			must(recovered.KeepHistory(w.Context(), 24*time.Hour))
 			laptop = w.admit(recovered, w.open(nil), "write", strandline.JoinOptions{})
 			phone = w.admit(recovered, w.open(nil), "write", strandline.JoinOptions{NoCopy: true})
 		})
@@ -101,7 +102,12 @@ func TestAHistoryThatWasGivenUpAnswersOnlyStaleReads(t *testing.T) {
 		for name, s := range map[string]*strandline.Strand{"laptop": laptop, "phone": phone} {
 			_, fresh := s.Query(ctx, strandline.SQL(query))
 			_, remote := s.Query(ctx, strandline.SQL(query), strandline.Remote())
+			var log error
+			for _, err := range s.Log(ctx, 0) {
+				log = err
+			}
 			for what, err := range map[string]error{
+				"log":        log,
 				"fresh read": fresh, "remote read": remote, "transaction": errOf(s.Update(ctx, read)), "remote transaction": errOf(s.Update(ctx, read, strandline.Remote())),
 				"list of members": errOf(s.Members(ctx)), "optimistic transaction": errOf(s.Update(ctx, read, strandline.Optimistic())),
 			} {

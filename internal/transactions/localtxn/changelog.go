@@ -24,7 +24,7 @@ func (s *Server) Changelog(ctx context.Context, from ids.Device, query []byte, p
 		answer, err := s.Archive().Progress()
 		return s.replyWith(from, answer, err)
 	}
-	r, err := s.readFor(ctx, from, 0)
+	r, err := unlessClosed(s.readFor(ctx, from, 0))
 	if err != nil {
 		return nil, err
 	}
