@@ -8,6 +8,8 @@ A model found this, in the part `ledger`.
 
 **Fix.** A keyed write's id names its member. If that is not the present one, the leader is asked as for a listed entry of a former membership. Older leaders answer that too.
 
-**Cost.** Such ids are longer. Those from earlier releases, from a browser, or given out before a join has finished name no member, and are looked up as before.
+An id from an earlier release, from a browser, or from an unfinished join names no member, and the roster doesn't say whose a device has been. Before the leader rejects one, it looks under every member's key. If the same write has committed there, the answer is `unknown_outcome`.
 
-**Test.** `TestAnIDKeepsItsCommitOnceItsDeviceIsAnotherMembers`. `TestAnIDThatNamesNoMemberKeepsItsCommitOnceItsDeviceIsAnotherMembers` is expected to fail.
+**Cost.** Ids are longer, and that search takes one lookup for each member.
+
+**Test.** `TestAnIDKeepsItsCommitOnceItsDeviceIsAnotherMembers` and `TestACommittedIDThatNamesNoMemberIsNotRejectedOnceItsDeviceIsAnotherMembers`.

@@ -62,8 +62,7 @@ func withoutMember(p *testkit.Peer, id string) string {
 	return fmt.Sprintf("%s-%x%s", bare, check[:4], tail)
 }
 
-// This test is expected to fail: it passes only for as long as the fault is there. See journal/bugs/committed-id-turns-rejected-after-rejoin.md.
-func TestAnIDThatNamesNoMemberKeepsItsCommitOnceItsDeviceIsAnotherMembers(t *testing.T) {
+func TestACommittedIDThatNamesNoMemberIsNotRejectedOnceItsDeviceIsAnotherMembers(t *testing.T) {
 	n := testkit.NewNetwork(t)
 	phone, pay, key := n.Join("ada", "write"), testkit.Statements("INSERT INTO notes(body) VALUES ('rent')"), strandline.Key("rent")
 	must(phone.Batch(n.Ctx, pay, key))
@@ -73,9 +72,11 @@ func TestAnIDThatNamesNoMemberKeepsItsCommitOnceItsDeviceIsAnotherMembers(t *tes
 		t.Fatalf("the repeat is %+v", first)
 	}
 	id := withoutMember(phone, first.ID)
+	unpaid := withoutMember(phone, must(phone.Await(n.Ctx, must(phone.Queue(n.Ctx, pay, strandline.Key("eggs"))))).ID)
 	n.Is(phone.Node.Forget(phone.Name()), nil)
 	bob := must(phone.Node.Join(n.Ctx, must(n.Root.Invite(n.Ctx, strandline.InviteOptions{Can: "write"})).Link, strandline.JoinOptions{As: "bob"}))
-	if second := must(bob.Await(n.Ctx, id)); second.State != strandline.Rejected {
-		t.Errorf("it is %+v: %s", second, testkit.FaultIsGone)
+	n.Is(errOf(bob.Await(n.Ctx, id)), strandline.ErrUnknownOutcome)
+	if w := must(bob.Await(n.Ctx, unpaid)); w.State != strandline.Rejected {
+		t.Errorf("a write that never committed is %+v", w)
 	}
 }

@@ -46,6 +46,9 @@ func (o *Outbox) awaitMissing(ctx context.Context, t ticket) (*wire.QueuedWrite,
 		o.Confirm()
 		return nil, failure.New(failure.CatchingUp, "the writes before %s are being sent again, since the strand has lost them; try again soon", t.ID)
 	}
+	if why := w.GetVerdict().GetFailure(); why.Is(failure.UnknownOutcome) && w.GetTransaction().GetMemberUnknown() {
+		return nil, why.Err()
+	}
 	return w, err
 }
 

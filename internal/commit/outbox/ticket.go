@@ -96,6 +96,7 @@ func (o *Outbox) standIn(t ticket) *wire.QueuedWrite {
 	if w.Former = t.key.GetMember() != "" && t.key.GetMember() != o.member(); !w.Former {
 		w.Transaction.Member = ""
 	}
+	w.Transaction.MemberUnknown = t.key.GetKey() != "" && t.key.GetMember() == ""
 	key := strings.TrimLeft(t.tail, "-0123456789abcdef")
 	switch t.tail {
 	case o.check(t.ID, false, key) + key:

@@ -349,6 +349,9 @@ func (h *head) deny(j *job, denial error) error {
 			}
 		}
 	}
+	if err := h.doubtIfAnothers(j, verdict); err != nil {
+		return err
+	}
 	h.hand(j, verdict)
 	return nil
 }
@@ -358,7 +361,7 @@ func (h *head) answer(j *job, verdict *wire.Verdict, err error) error {
 	if err != nil {
 		return err
 	}
-	if err := h.markUndone(j, verdict); err != nil {
+	if err := cmp.Or(h.markUndone(j, verdict), h.doubtIfAnothers(j, verdict)); err != nil {
 		return err
 	}
 	if j.submit.GetOrdered() && j.tx.GetCancel() {

@@ -101,3 +101,29 @@ func (m *memory) recordKey(member string, j *job, v *wire.Verdict, life time.Dur
 	}
 	return m.insertKeyRow(member, j.tx.GetKey(), keyRow{outcome, shortDigest(standsFor(j.tx))}, life)
 }
+
+// doubtIfAnothers keeps a write from being called rejected if it may have committed under the key of a member whose
+// device this once was. Nothing records who that is, so any member counts that has committed the same write under that key.
+func (h *head) doubtIfAnothers(j *job, v *wire.Verdict) error {
+	if !j.tx.GetMemberUnknown() || v.GetFailure() == nil || standsFor(j.tx) == withdrawn {
+		return nil
+	}
+	device, known := h.roster.Devices[j.from]
+	if !known {
+		return nil
+	}
+	h.takeTime()
+	isSame := func(r keyRow) bool { return r.GetFailure() == nil && r.digest == shortDigest(standsFor(j.tx)) }
+	for member := range h.roster.Members {
+		rows, _, err := h.memory.keyRows(member, j.tx.GetKey())
+		if err != nil {
+			return err
+		}
+		if member != device.Member && slices.ContainsFunc(rows, isSame) {
+			v.Failure = wire.FailureOf(failure.New(failure.UnknownOutcome, "this attempt did not commit, but the same write has committed under its key as another member. "+
+				"The id doesn't say whose it was, so if this device has been another member's, don't make the write again"))
+			return nil
+		}
+	}
+	return nil
+}

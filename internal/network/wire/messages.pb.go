@@ -1624,8 +1624,10 @@ type Transaction struct {
 	QueuedBy string `protobuf:"bytes,80,opt,name=queued_by,json=queuedBy,proto3" json:"queued_by,omitempty"`
 	// With a queued write that is sent again: the lowest position at which it has committed, in any history, and a position up to
 	// which every restore came before it. It doesn't run if a later restore's file may hold that commit.
-	CommittedAt   uint64 `protobuf:"varint,81,opt,name=committed_at,json=committedAt,proto3" json:"committed_at,omitempty"`
-	AfterRestore  uint64 `protobuf:"varint,82,opt,name=after_restore,json=afterRestore,proto3" json:"after_restore,omitempty"`
+	CommittedAt  uint64 `protobuf:"varint,81,opt,name=committed_at,json=committedAt,proto3" json:"committed_at,omitempty"`
+	AfterRestore uint64 `protobuf:"varint,82,opt,name=after_restore,json=afterRestore,proto3" json:"after_restore,omitempty"`
+	// With a cancellation that has a key: its device may have been another member's when it made the write.
+	MemberUnknown bool `protobuf:"varint,83,opt,name=member_unknown,json=memberUnknown,proto3" json:"member_unknown,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1826,6 +1828,13 @@ func (x *Transaction) GetAfterRestore() uint64 {
 		return x.AfterRestore
 	}
 	return 0
+}
+
+func (x *Transaction) GetMemberUnknown() bool {
+	if x != nil {
+		return x.MemberUnknown
+	}
+	return false
 }
 
 type Question struct {
@@ -4948,7 +4957,7 @@ const file_messages_proto_rawDesc = "" +
 	"\apatient\x18\x1e \x01(\bR\apatient\x12\x18\n" +
 	"\aflooded\x183 \x01(\bR\aflooded\x12\x1d\n" +
 	"\n" +
-	"early_from\x18\r \x03(\x06R\tearlyFrom\"\xde\x05\n" +
+	"early_from\x18\r \x03(\x06R\tearlyFrom\"\x85\x06\n" +
 	"\vTransaction\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x18\n" +
 	"\aprogram\x18\x02 \x01(\fR\aprogram\x12\x0e\n" +
@@ -4976,7 +4985,8 @@ const file_messages_proto_rawDesc = "" +
 	"\twaited_ms\x18G \x01(\x03R\bwaitedMs\x12\x1b\n" +
 	"\tqueued_by\x18P \x01(\tR\bqueuedBy\x12!\n" +
 	"\fcommitted_at\x18Q \x01(\x04R\vcommittedAt\x12#\n" +
-	"\rafter_restore\x18R \x01(\x04R\fafterRestoreJ\x04\b<\x10=\"$\n" +
+	"\rafter_restore\x18R \x01(\x04R\fafterRestore\x12%\n" +
+	"\x0emember_unknown\x18S \x01(\bR\rmemberUnknownJ\x04\b<\x10=\"$\n" +
 	"\bQuestion\x12\x18\n" +
 	"\afailure\x18\x01 \x01(\x06R\afailure\"\x88\x02\n" +
 	"\n" +
