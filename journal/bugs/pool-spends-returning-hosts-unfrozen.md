@@ -8,7 +8,7 @@ A model found this, in the part `backups`.
 
 **Fix.** An old voter whose log holds more than the recovery adopted refuses to follow for a pool.
 
-**Cost.** If the rest of the old majority never returns, the pool can't use that host for the strand until an admin adds it by its address, or its operator runs `join`.
+**Cost.** If the rest of the old majority never returns, the pool can't use that host for the strand until its operator runs `join`.
 
 **Test.** `TestAPoolDoesNotMoveOldHostsThatHoldMoreThanARecovery`.
 

@@ -171,7 +171,7 @@ func (n *Node) beEnlisted(ctx context.Context, sender ids.Device, request *wire.
 		return err
 	}
 	if held, err := n.StrandByID(l.Strand); err == nil {
-		if err := held.Admission().FollowAsHost(ctx, l, sender, n.IsGuest(held), !hmac.Equal(request.GetToken(), n.hostToken())); err != nil {
+		if err := held.Admission().FollowAsHost(ctx, l, sender, n.IsGuest(held)); err != nil {
 			return err
 		}
 	}

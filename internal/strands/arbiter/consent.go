@@ -33,7 +33,7 @@ type Consent struct {
 	// Vouch is set if no user has opened the link. Each recovery's authority must pass it, and for a move back, Sender.
 	Vouch  council.MayRecover
 	Sender ids.Device
-	// Keeps, unless 0, is a position whose commits a voter must not leave behind, since no person has asked for this device.
+	// Keeps, unless 0, is a position whose commits a voter must not leave behind, since no person has chosen to give them up.
 	Keeps uint64
 }
 
@@ -72,7 +72,8 @@ func (a *Arbiter) followTo(ctx context.Context, named *wire.Council, consent Con
 	}
 	// Old voters that moved one by one would never form the majority that freezes their history, and so shows an admin those commits.
 	if council.Has(m.From, a.Self) && consent.Keeps > m.Holds(council.History(m.From)) {
-		return failure.New(failure.Forbidden, "%s", errNeeded.Message)
+		return failure.New(failure.Forbidden, "%s. If the rest of the old storage is gone for good, have its operator open the strand's address with "+
+			"`strandline join`, which first saves those commits in a file", errNeeded.Message)
 	}
 	m.Overruled = consent.Overrule && consent.Vouch == nil
 	if !m.Overruled {

@@ -97,8 +97,8 @@ func (a *Admission) Revisit(ctx context.Context, l invite.Link, memberName strin
 // as every former admin may. So the host must itself know the founder for an admin, by all that it has stored.
 // To go back from a recovery that the old voters reject, it must know the sender for one.
 // A device that holds the strand for a member of its own leaves the choice to that member.
-// byPool says that a pool has picked this host, where no person has named it.
-func (a *Admission) FollowAsHost(ctx context.Context, l invite.Link, sender ids.Device, isGuest, byPool bool) error {
+// An old voter stays if it holds more than the recovery, which whoever adds it can't have known.
+func (a *Admission) FollowAsHost(ctx context.Context, l invite.Link, sender ids.Device, isGuest bool) error {
 	ctx, done, err := a.Bind(ctx)
 	if err != nil {
 		return err
@@ -118,7 +118,7 @@ func (a *Admission) FollowAsHost(ctx context.Context, l invite.Link, sender ids.
 		return r != nil && r.MayRecover(authority) && mayFollow
 	}
 	consent := arbiter.Consent{Vouch: isAdmin, Sender: sender}
-	if byPool && !a.Removed() && council.History(invited.GetCouncil()) != a.History() {
+	if !a.Removed() && council.History(invited.GetCouncil()) != a.History() {
 		_, consent.Keeps = a.stored()
 	}
 	return a.contact.FollowLink(ctx, invited, consent)
