@@ -21,6 +21,7 @@ Recovery, history and pools:
 - `histories` checks no room for its three copies, so it may erase a kept history. It lists no difference of schema.
 - If an abandoned copy has a rotten byte in the table of its lost payments, its report lists none of them. `status` still says that it lists them all, and advises deleting the copy.
 - `recover` passes over a damaged member without storage that can't mend in time, even if that holds the most commits.
+- An only voter files no ticket, so once emptied it doesn't find its strand, though a member has a copy. That member must recover it, with a recovery key.
 - `recovery-key > FILE` on a full disk ends the old key and loses the new one.
 - After a pool's own recovery, its frozen old hosts answer the old address. A lone old host that returns after a guest's recovery keeps that guest.
 - `undo` doesn't follow foreign keys through generated columns. `forget` deletes a device's memory of its feeds' cursors.

@@ -2,10 +2,12 @@ package node_test
 
 import (
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
+	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/device/node"
 	"github.com/strandline/strandline/internal/network/link"
@@ -304,5 +306,36 @@ func TestAPhoneThatIsEmptiedJustAfterJoiningFindsItsStrand(t *testing.T) {
 		phone.start()
 		c.eventually("the strand", func() bool { return len(phone.node.Strands()) == 1 })
 		phone.awaitFresh(3)
+	})
+}
+
+func TestAnAdminWhoseDiskWasEmptiedRecoversFromASurvivingVoter(t *testing.T) {
+	runRelayed(t, 3, nil, func(c *cluster, _ *relays) {
+		admin, phone := c.join("admin"), c.join("write")
+		for _, d := range []*device{admin, phone} {
+			d.stop()
+			d.adapt = c.devices[0].adapt
+			d.start()
+		}
+		phone.mustExec(increment)
+		time.Sleep(2 * time.Minute)
+		for _, voter := range c.devices[:3] {
+			voter.crash()
+		}
+		for _, d := range []*device{admin, phone} {
+			d.empty()
+			d.start()
+			c.eventually("the strand", func() bool { return len(d.node.Strands()) == 1 })
+		}
+		if _, err := admin.strand().Recover(c.Context()); !errors.Is(err, failure.NoQuorum) {
+			c.Fatal("with no copy in reach, the recovery gave", err)
+		}
+		c.devices[2].start()
+		if _, err := phone.strand().Recover(c.Context()); !errors.Is(err, failure.Forbidden) {
+			c.Fatal("a mere member's recovery gave", err)
+		}
+		admin.mustRecover(c.devices[:2]...)
+		admin.awaitFresh(1)
+		admin.mustExec(increment)
 	})
 }

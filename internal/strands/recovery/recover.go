@@ -91,6 +91,11 @@ func (s Survivor) warrant() *wire.Signature {
 // Recover continues the strand from the most advanced replica within reach, with this device as its only voter.
 // Commits that no such replica holds are lost.
 func (s Survivor) Recover(ctx context.Context) (Result, error) {
+	if s.Replica.State().Roster == nil {
+		if err := s.copyFirst(ctx); err != nil {
+			return Result{}, err
+		}
+	}
 	if err := s.checkLevel(s.Replica.State().Roster); err != nil {
 		return Result{}, err
 	}
@@ -113,6 +118,20 @@ func (s Survivor) Recover(ctx context.Context) (Result, error) {
 				"Its storage may be running out of this device's reach. Try again, or to go on in spite of that, add %s", names, flags)
 		}
 	}
+}
+
+// copyFirst gives a device whose disk was emptied a replica to start from. The voters are all that it knows of.
+func (s Survivor) copyFirst(ctx context.Context) error {
+	var err error = failure.New(failure.NoQuorum, "the strand was not recovered, since this device has no copy of it, and none of its storage devices offers one. "+
+		"Bring one of those back, or run `strandline recover` on a device that has a copy, with a recovery key unless it is an admin's")
+	for _, voter := range s.voters() {
+		if answer := s.askProgress(ctx, voter); answer.index != 0 {
+			if err = s.Copy(ctx, voter, answer.index); !errors.Is(err, failure.NoQuorum) {
+				return err
+			}
+		}
+	}
+	return cmp.Or(context.Cause(ctx), err)
 }
 
 // checkAuthority comes before any move to another history. For a key that the replica doesn't know, it first catches up on its own.

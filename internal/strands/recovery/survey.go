@@ -243,6 +243,9 @@ func (s Survivor) askProgress(ctx context.Context, d ids.Device) progress {
 		return progress{device: d, index: reply.GetIndex()}
 	}
 	state := s.Replica.State()
+	if state.Roster == nil { // nothing shows who may have recovered it
+		return progress{device: d}
+	}
 	lacksRight := func(recovery *wire.Council) bool { return !state.Roster.Accepts(s.Strand, recovery) }
 	// A replica from before a recovery may have missed its founder's appointment. A later one can judge only the first founder.
 	move, ok := s.MoveAlong(reply.GetCouncils(), func(authority ids.Device) bool { return !state.Removed(authority) })

@@ -95,11 +95,11 @@ func (h *histories) checkRecoverable(ctx context.Context, key ed25519.PrivateKey
 	r := h.Replica.State().Roster
 	if h.KeepsNoCopy() {
 		return failure.New(failure.Invalid, "this device keeps no copy of the strand; recover it on one that does")
-	} else if r == nil {
+	} else if r == nil && !h.Joined() {
 		return replica.ErrCopying
 	}
-	// A key may be newer than the replica. The recovery checks it on the best copy in reach.
-	if h.Removed() || key == nil && !recovery.MayRecover(r, h.Device.Self) {
+	// A key may be newer than the replica, and an emptied disk has none. The recovery then checks on the best copy in reach.
+	if h.Removed() || key == nil && r != nil && !recovery.MayRecover(r, h.Device.Self) {
 		return recovery.ErrNotAdmin
 	}
 	if h.Membership().Halted() {

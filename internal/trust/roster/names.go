@@ -62,6 +62,9 @@ func (r *Roster) isCalled(d Device, who string) bool {
 
 // Describe gives a device's short id, with its member's name and its own as far as they are known.
 func (r *Roster) Describe(id ids.Device) string {
+	if r == nil {
+		return id.Short()
+	}
 	switch d, known := r.Devices[id]; {
 	case !known:
 		return id.Short()
