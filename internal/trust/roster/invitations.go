@@ -142,6 +142,9 @@ func (r *Roster) mayIssue(v Invitation) error {
 		err = need(holds, caps.Devices, "adding a device")
 	case v.Role != "" && v.Role != DefaultRole && v.Role != r.Members[member].Role: // which may later gain more
 		return need(holds, caps.Admin, "inviting to a role that is neither one's own nor the default")
+	case v.Role == "" && r.Members[member].Role != "" && holds.Has(caps.Invite) && !caps.Of(caps.Read, caps.Storage, caps.Devices).Covers(v.Caps):
+		// The newcomer would keep what the issuer's role later loses.
+		return need(holds, caps.Admin, "inviting with no role, to do more than read,")
 	default:
 		err = need(holds, caps.Invite, "inviting a member")
 	}
