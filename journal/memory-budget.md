@@ -34,7 +34,9 @@ Single runs of a node with `GOMEMLIMIT=500MiB` on four cores of a busy machine. 
 | 12 lists of 100,000 inserts at once | 249 | All, in 12 s |
 | 960 abandoned transactions that have each scanned 13 MB | 185 | In 213 s, since each waits for an older one to count as idle |
 
-At first 30 results of 40 MB peaked at 638, and one of 60 MB of control characters at 899, because the JSON was built whole, three times over. The JSON API now streams large results, and those peak at 528 and 314.
+At first 30 results of 40 MB peaked at 638, and one of 60 MB of control characters at 899, because the JSON was built whole, three times over. The JSON API now streams large results, and those peak at 528 and 314. Hrana streams them too.
+
+On three hosts of 700 MiB, migrating 12 strands of 55 MB peaked at 507. Twelve remote reads of 45 MB at once then took one host to 749, so the limit is not a hard one.
 
 ## What is not charged
 

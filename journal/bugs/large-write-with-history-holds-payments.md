@@ -11,3 +11,6 @@ A model found this, in the part `stress`.
 **Cost.** Payments are still refused while the entry is on its way. Each such write costs those behind it one more round trip.
 
 **Test.** `TestAPaymentIsAnsweredWhileALargeWriteCrossesASlowLink`.
+
+**Two ways to stage it, weighed and not built.** Leaving the chunks out of the record breaks the walk back, which checks each earlier state's checksum, on older devices too.
+Deleting them afterwards, a few at a time, needs no new format. But the bytes then cross the links twice, the strand needs room for both copies, and each large write pushes its own size of real history out. Neither helps a large deletion.

@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
@@ -40,4 +41,21 @@ func TestARequestThatTheNodeCouldNotHoldIsRefused(t *testing.T) {
 	}
 	d.raw(t, "POST", "/v1/strands/bank/sql", list(490_000)).want(t, http.StatusRequestEntityTooLarge, "memory")
 	d.raw(t, "POST", "/v1/strands/bank/sql", list(4_000)).want(t, http.StatusOK, "[[2]]")
+}
+
+func TestALargeHranaReplyIsSentAsItIsEncoded(t *testing.T) {
+	t.Parallel()
+	const stmt = `"stmt": {"sql": "SELECT value, printf('%.1000c', char(1)) FROM generate_series(1, 1000)"}`
+	d := startSmallBank(t)
+	for endpoint, body := range map[string]string{
+		"pipeline": `{"requests": [{"type": "execute", ` + stmt + `}]}`,
+		"cursor":   `{"batch": {"steps": [{` + stmt + `}]}}`,
+	} {
+		r := d.raw(t, "POST", "/strands/bank/v3/"+endpoint, body)
+		equal(t, r.header.Get("Content-Length"), "")
+		equal(t, strings.Count(r.body, `\u0001`), 1_000_000)
+		for line := range strings.Lines(r.body) {
+			equal(t, json.Valid([]byte(line)), true)
+		}
+	}
 }

@@ -203,6 +203,11 @@ func writeReply(w http.ResponseWriter, r *http.Request, p hranaPath, reply hrana
 // writeReplyTo answers a client that is then inside a transaction, or not.
 func writeReplyTo(w http.ResponseWriter, r *http.Request, p hranaPath, reply hrana.Reply, inside bool) {
 	reply.BaseURL = nextURL(r.Header, p, inside)
+	if hasLargeResults(w) {
+		w.Header()["Content-Type"] = jsonType
+		hrana.Stream(w, reply, p.endpoint == "cursor")
+		return
+	}
 	buffer := buffers.Get().(*bytes.Buffer)
 	defer recycle(buffer)
 	if p.endpoint == "cursor" {

@@ -1,6 +1,7 @@
 package hrana
 
 import (
+	"io"
 	"math"
 	"slices"
 
@@ -11,6 +12,22 @@ import (
 func AppendReply(dst []byte, reply Reply) []byte {
 	var w writer
 	w.Buf = dst
+	w.reply(reply)
+	return w.Buf
+}
+
+// Stream sends what [AppendReply] or [AppendCursor] would give, without holding it all. It can be six times its rows' size.
+func Stream(to io.Writer, reply Reply, isCursor bool) {
+	w := writer{sink: to}
+	if isCursor {
+		w.cursor(reply)
+	} else {
+		w.reply(reply)
+	}
+	w.drain()
+}
+
+func (w *writer) reply(reply Reply) {
 	w.header(reply)
 	w.raw(`,"results":[`)
 	for i := range reply.Responses {
@@ -18,14 +35,18 @@ func AppendReply(dst []byte, reply Reply) []byte {
 		w.response(&reply.Responses[i])
 	}
 	w.raw(`]}`)
-	return w.Buf
 }
 
 // AppendCursor encodes the answer to a cursor request: one line of JSON for each entry.
 func AppendCursor(dst []byte, reply Reply) []byte {
-	batch := reply.Responses[0]
 	var w writer
 	w.Buf = dst
+	w.cursor(reply)
+	return w.Buf
+}
+
+func (w *writer) cursor(reply Reply) {
+	batch := reply.Responses[0]
 	w.header(reply)
 	w.raw("}\n")
 	if batch.Err != nil {
@@ -36,7 +57,6 @@ func AppendCursor(dst []byte, reply Reply) []byte {
 	for i, step := range batch.Steps {
 		w.cursorStep(i, step)
 	}
-	return w.Buf
 }
 
 func (w *writer) header(reply Reply) {
@@ -131,7 +151,11 @@ func (w *writer) result(r *Result) {
 }
 
 // makeRoom spares a large result the many small steps in which append would grow it.
-func (w *writer) makeRoom(r *Result) { w.Buf = slices.Grow(w.Buf, r.Size()*5/4) }
+func (w *writer) makeRoom(r *Result) {
+	if w.sink == nil {
+		w.Buf = slices.Grow(w.Buf, r.Size()*5/4)
+	}
+}
 
 func (w *writer) counts(r *Result) {
 	w.raw(`"affected_row_count":`)

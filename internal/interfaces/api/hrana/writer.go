@@ -3,6 +3,7 @@ package hrana
 import (
 	"encoding/base64"
 	"fmt"
+	"io"
 	"math"
 	"strconv"
 	"strings"
@@ -15,6 +16,8 @@ import (
 type writer struct {
 	jx.Writer
 	err error
+	// sink, unless nil, takes the text as it grows.
+	sink io.Writer
 }
 
 func (w *writer) raw(s string) { w.Buf = append(w.Buf, s...) }
@@ -37,7 +40,15 @@ func (w *writer) optional(s string) {
 }
 
 // separate writes the comma that goes before every element of an array but the first.
+func (w *writer) drain() {
+	_, _ = w.sink.Write(w.Buf) // it fails only if the client has gone
+	w.Buf = w.Buf[:0]
+}
+
 func (w *writer) separate(i int) {
+	if w.sink != nil && len(w.Buf) >= 64<<10 {
+		w.drain()
+	}
 	if i > 0 {
 		w.raw(",")
 	}
