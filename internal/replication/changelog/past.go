@@ -2,8 +2,6 @@ package changelog
 
 import (
 	"context"
-	"errors"
-	"os"
 	"slices"
 
 	"github.com/strandline/strandline/internal/disk/pages"
@@ -17,15 +15,15 @@ const maxHeldPages = 16 << 20 / pages.Size
 // Past is a snapshot that can be taken back to earlier positions. It is a [pages.Source]. Close it.
 type Past struct {
 	pages.Overlay
-	spilled  spill
+	spilled  *engine.Spill
 	position uint64
 	sum      pages.Checksum
 }
 
 // NewPast starts at a snapshot, which must stay open.
 func NewPast(snapshot pages.Source, position uint64, sum pages.Checksum, tmp engine.TempSpace) *Past {
-	p := &Past{spilled: spill{base: snapshot, count: snapshot.Count(), tmp: tmp, slots: map[uint32]int64{}}, position: position, sum: sum}
-	p.Overlay = pages.Overlay{Base: &p.spilled, Changes: pages.Changes{Count: snapshot.Count(), Pages: map[uint32]*pages.Page{}}}
+	p := &Past{spilled: tmp.NewSpill("the earlier state", snapshot, snapshot.Count()), position: position, sum: sum}
+	p.Overlay = pages.Overlay{Base: p.spilled, Changes: pages.Changes{Count: snapshot.Count(), Pages: map[uint32]*pages.Page{}}}
 	return p
 }
 
@@ -75,59 +73,10 @@ func (p *Past) undo(r *pb.Record, each Visit) error {
 		return errBroken
 	}
 	if len(p.Changes.Pages) > maxHeldPages {
-		return p.spilled.take(p.Changes)
+		return p.spilled.Take(p.Changes)
 	}
 	return nil
 }
 
 // Close deletes its file.
-func (p *Past) Close() error {
-	if file := p.spilled.file; file != nil {
-		return errors.Join(file.Close(), os.RemoveAll(p.spilled.dir))
-	}
-	return nil
-}
-
-// spill is a snapshot with changed pages in a file on top.
-type spill struct {
-	base  pages.Source
-	count uint32
-	tmp   engine.TempSpace
-	dir   string
-	file  *os.File
-	slots map[uint32]int64
-}
-
-func (s *spill) Count() uint32 { return s.count }
-
-func (s *spill) Read(n uint32, dst *pages.Page) error {
-	if at, ok := s.slots[n]; ok {
-		_, err := s.file.ReadAt(dst[:], at)
-		return err
-	}
-	return s.base.Read(n, dst)
-}
-
-// take moves pages to the file.
-func (s *spill) take(c pages.Changes) error {
-	err := s.tmp.Check(int64(len(c.Pages)) * pages.Size)
-	if s.file == nil && err == nil {
-		if s.dir, err = s.tmp.NewFolder("the earlier state"); err == nil {
-			s.file, err = os.CreateTemp(s.dir, "pages")
-		}
-	}
-	if err != nil {
-		return err
-	}
-	for n, page := range c.Pages {
-		if _, ok := s.slots[n]; !ok {
-			s.slots[n] = int64(len(s.slots)) * pages.Size
-		}
-		if _, err := s.file.WriteAt(page[:], s.slots[n]); err != nil {
-			return err
-		}
-	}
-	s.count = c.Count
-	clear(c.Pages)
-	return nil
-}
+func (p *Past) Close() error { return p.spilled.Close() }
