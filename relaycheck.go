@@ -3,94 +3,85 @@ package strandline
 import (
 	"context"
 	"errors"
-	"slices"
 
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/commit/courier"
-	"github.com/strandline/strandline/internal/network/mesh"
 	"github.com/strandline/strandline/internal/network/relayaddr"
+	"github.com/strandline/strandline/internal/strands/relaylist"
+	"github.com/strandline/strandline/internal/strands/strand"
 	"github.com/strandline/strandline/internal/trust/roster"
 )
 
-// A strand whose list leads nowhere can't be mended by a commit, since its members no longer find each other.
-// So an address that works is given up only for one that does too.
+// relayTries is how often a change of relays is checked, if others keep coming first.
+const relayTries = 4
 
-// checkReplacement refuses an address that would replace a working one of the same relay, unless it works.
-func (s *Strand) checkReplacement(ctx context.Context, address string) error {
-	next, err := relayaddr.ParseAddress(address)
-	if err != nil {
-		return nil //nolint:nilerr // the roster says what is wrong with it
-	}
-	// With no majority the change must still be tried, and soon, since the new relay may be what brings one together.
-	brief, cancel := context.WithTimeout(ctx, timing.TryElsewhere)
-	defer cancel()
-	listed, _ := s.presentRelays(brief)
-	dropped := slices.DeleteFunc(slices.Clone(listed), func(text string) bool {
-		a, _ := relayaddr.ParseAddress(text) // one that doesn't parse matches nothing
-		return a.Key != next.Key || a.HostPort == next.HostPort && a.Pass == next.Pass
-	})
-	return s.checkSwap(ctx, dropped, []string{address})
+// relayChange is an admin's change of the strand's relays.
+type relayChange struct {
+	op []byte
+	// adds is the address that it lists, if any, and drops matches those that it gives up.
+	adds  string
+	drops func(relayaddr.Address) bool
 }
 
-// checkRemaining refuses to remove a working relay unless another works.
-func (s *Strand) checkRemaining(ctx context.Context, address string) error {
-	listed, err := s.presentRelays(ctx)
-	if courier.Unreached(err) { // a voter that is only too busy to say must not stop the change
-		return err
-	}
-	var dropped, relied []string
-	for _, text := range listed {
-		if a, err := relayaddr.ParseAddress(text); err == nil && roster.NamesRelay(address, a) {
-			dropped = append(dropped, text)
-		} else {
-			relied = append(relied, text)
+func addingRelay(address string) relayChange {
+	next, err := relayaddr.ParseAddress(address) // the roster says what is wrong with it
+	return relayChange{op: roster.AddRelay(address), adds: address, drops: func(a relayaddr.Address) bool {
+		a.Weight = next.Weight
+		return err == nil && a.Key == next.Key && a != next
+	}}
+}
+
+func removingRelay(address string) relayChange {
+	return relayChange{op: roster.RemoveRelay(address), drops: func(a relayaddr.Address) bool { return roster.NamesRelay(address, a) }}
+}
+
+// changeRelays commits a change, unless that would leave some kind of member with no address that works.
+func (s *Strand) changeRelays(ctx context.Context, c relayChange) (receipt strand.Receipt, err error) {
+	for try := range relayTries {
+		// With no majority an addition must still be tried, and soon, since the new relay may be what brings one together.
+		listed, browsers, unanswered := s.presentRelays(ctx, c.adds != "" && try == 0)
+		if c.adds == "" && courier.Unreached(unanswered) { // a voter that is only too busy to say must not stop the change
+			return receipt, unanswered
+		}
+		if err := s.checkRelayChange(ctx, c, listed, browsers); err != nil {
+			return receipt, err
+		}
+		if receipt, err = s.change(ctx, roster.IfRelaysAre(listed, c.op)); !errors.Is(err, ErrConflict) {
+			break
 		}
 	}
-	return s.checkSwap(ctx, dropped, relied)
+	return receipt, err
 }
 
-// presentRelays asks a voter for the list. After an error it returns the device's own, which may be from before
-// another admin's change.
-func (s *Strand) presentRelays(ctx context.Context) ([]string, error) {
+// presentRelays asks a voter for the list, and whether any member may be a browser, as one with no copy may.
+// After an error it returns the device's own list, which may be from before another admin's change.
+func (s *Strand) presentRelays(ctx context.Context, briefly bool) (listed []string, browsers bool, _ error) {
+	if briefly {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, timing.TryElsewhere)
+		defer cancel()
+	}
 	r, err := s.strand().WholeRoster(ctx)
 	if err != nil {
-		return s.strand().Membership().GetRelays(), err
+		return s.strand().Membership().GetRelays(), true, err
 	}
-	return r.Relays, nil
+	return r.Relays, len(r.Active(func(d roster.Device) bool { return d.NoCopy })) > 0, nil
 }
 
-// checkSwap fails if an address that a change drops works, and none does of those that it relies on instead.
-func (s *Strand) checkSwap(ctx context.Context, dropped, relied []string) error {
-	if len(dropped) == 0 || len(relied) == 0 || s.owner.node().Suspended() { // the change then does no harm, or fails
+func (s *Strand) checkRelayChange(ctx context.Context, c relayChange, listed []string, browsers bool) error {
+	dropped, kept := relayaddr.Split(listed, c.drops)
+	if c.adds != "" { // it must do all that the address which it replaces did, so that a slip is refused while it is harmless
+		kept, browsers = []string{c.adds}, browsers || relayaddr.TakesBrowsers(c.adds)
+	}
+	if len(dropped) == 0 || len(kept) == 0 || s.owner.node().Suspended() { // the change then does no harm, or fails
 		return nil
 	}
-	problem := checkAnyRelay(ctx, relied)
-	if problem == nil || checkAnyRelay(ctx, dropped) != nil {
-		return nil //nolint:nilerr // an address that doesn't work is no loss
+	survey := relaylist.NewSurvey(ctx, s.owner.node().Network().CheckRelay)
+	defer survey.Close()
+	loss := survey.Loss(dropped, kept, browsers)
+	if loss != nil && ctx.Err() == nil {
+		return failure.New(ErrInvalid, "nothing was changed, since %v", loss)
 	}
-	return failure.New(ErrInvalid, "the strand would give up a relay that works for none that does, so nothing was changed: %v", problem)
-}
-
-// checkAnyRelay fails unless one of some relays answers.
-func checkAnyRelay(ctx context.Context, addresses []string) (problems error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	answers := make(chan error)
-	for _, address := range addresses {
-		go func() { answers <- mesh.CheckRelay(ctx, address) }()
-	}
-	works := false
-	for range addresses {
-		if err := <-answers; err != nil {
-			problems = errors.Join(problems, err)
-		} else {
-			works = true
-			cancel()
-		}
-	}
-	if works {
-		return nil
-	}
-	return problems
+	return context.Cause(ctx)
 }

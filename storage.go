@@ -34,10 +34,7 @@ func (s *Strand) Relays() ([]string, error) {
 // If it finds no majority, this device looks for one at that relay from then on, even if the call fails.
 // A storage device that is no admin's likewise waits there for the admin, while no listed relay works.
 func (s *Strand) AddRelay(ctx context.Context, address string) (Position, error) {
-	if err := s.checkReplacement(ctx, address); err != nil {
-		return 0, err
-	}
-	receipt, err := s.change(ctx, roster.AddRelay(address))
+	receipt, err := s.changeRelays(ctx, addingRelay(address))
 	// The storage devices may still reach each other, by relays of their own or directly, where no admin can find them.
 	needsHint := courier.Unreached(err) || errors.Is(err, ErrForbidden) && council.Has(s.strand().Membership().GetCouncil(), s.owner.node().Device())
 	if _, malformed := relayaddr.ParseAddress(address); needsHint && malformed == nil && s.strand().Admission().HintRelay(address) == nil {
@@ -47,12 +44,10 @@ func (s *Strand) AddRelay(ctx context.Context, address string) (Position, error)
 	return positionOf(receipt, err)
 }
 
-// RemoveRelay takes a relay off the strand's list. It refuses to take the last that works.
+// RemoveRelay takes a relay off the strand's list. It refuses to take the last that works, or that works over TCP or
+// for the strand's browsers.
 func (s *Strand) RemoveRelay(ctx context.Context, address string) (Position, error) {
-	if err := s.checkRemaining(ctx, address); err != nil {
-		return 0, err
-	}
-	return positionOf(s.change(ctx, roster.RemoveRelay(address)))
+	return positionOf(s.changeRelays(ctx, removingRelay(address)))
 }
 
 // Hosts lists the ids of the devices that store the strand as hosts.

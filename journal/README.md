@@ -137,6 +137,7 @@ An entry is true of its day. [The manual](../README.md#manual) describes the pro
 - [Homing](homing.md)
 - [A relay's death at full load](relay-death.md)
 - [Relay hints](relay-hints.md)
+- [Changing relays without cutting anyone off](changing-relays.md)
 - [Spare reservations](spare-reservations.md)
 - [Rendezvous](rendezvous.md)
 - [When a search for a device widens](widening-searches.md)

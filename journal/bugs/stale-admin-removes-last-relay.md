@@ -8,6 +8,8 @@ A model found it, in testing the fixes to how devices find each other.
 
 **Fix.** It asks a voter for the present list first, and uses its own only if the voter is too busy to say. `relays add` waits only a second, and goes on with no majority too, since it also takes the address as a hint. An existing test showed that.
 
-**Cost.** A round trip more for `relays add` and `remove`. Two admins who each remove a relay within the same few seconds can still leave only dead ones.
+**Cost.** A round trip more for `relays add` and `remove`.
 
-**Test.** `TestAnAdminThatMissedAChangeOfRelaysKeepsTheLastThatWorks`.
+**Two admins at once.** Each could still remove the relay that the other's check had relied on. A change now [names the list](../changing-relays.md) on which it was checked, and is checked again if that is no longer the strand's.
+
+**Test.** `TestAnAdminThatMissedAChangeOfRelaysKeepsTheLastThatWorks` and `TestTwoAdminsWhoEachRemoveARelayLeaveOneThatWorks`.

@@ -2,6 +2,7 @@ package relays_test
 
 import (
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/strandline/strandline"
@@ -42,4 +43,44 @@ func TestAnAdminThatMissedAChangeOfRelaysKeepsTheLastThatWorks(t *testing.T) {
 	n.Root.Restart() // which ends its calls about the change
 	admin.Restart()
 	n.Is(errOf(admin.RemoveRelay(n.Ctx, n.Relay.Address())), strandline.ErrInvalid)
+}
+
+func TestAnAddressThatWorksForBrowsersIsNotGivenUpForNone(t *testing.T) {
+	n := testkit.NewNetwork(t)
+	config := strandline.RelayConfig{Dir: t.TempDir(), Listen: "127.0.0.1:0"}
+	config.Web.Listen = "127.0.0.1:0"
+	web := must(strandline.StartRelay(config))
+	defer web.Close()
+	must(n.Root.AddRelay(n.Ctx, web.Address()))
+	must(n.Root.RemoveRelay(n.Ctx, web.Address())) // no member can be a browser yet
+	must(n.Root.AddRelay(n.Ctx, web.Address()))
+	n.JoinWithoutCopy("bob", "write")
+
+	mistyped := must(relayaddr.ParseAddress(web.Address()))
+	for _, mistyped.Web = range []string{"ws:" + mistyped.HostPort, ""} {
+		n.Is(errOf(n.Root.AddRelay(n.Ctx, mistyped.String())), strandline.ErrInvalid)
+	}
+	n.Is(errOf(n.Root.RemoveRelay(n.Ctx, web.Address())), strandline.ErrInvalid)
+	must(n.Root.RemoveRelay(n.Ctx, n.Relay.Address()))
+}
+
+func TestTwoAdminsWhoEachRemoveARelayLeaveOneThatWorks(t *testing.T) {
+	n := testkit.NewNetwork(t)
+	admins, gone := []*testkit.Peer{n.Join("ann", "admin"), n.Join("bob", "admin")}, n.StartRelay()
+	working := []string{n.Relay.Address(), n.StartRelay().Address()}
+	must(n.Root.AddRelay(n.Ctx, gone.Address()))
+	gone.Close()
+	for range 3 {
+		for _, address := range working {
+			must(n.Root.AddRelay(n.Ctx, address))
+		}
+		var removals sync.WaitGroup
+		var errs [2]error
+		for i, admin := range admins {
+			removals.Go(func() { errs[i] = errOf(admin.RemoveRelay(n.Ctx, working[i])) })
+		}
+		if removals.Wait(); errs[0] == nil && errs[1] == nil {
+			t.Fatal("both were removed, and the strand lists", must(n.Root.Relays()))
+		}
+	}
 }

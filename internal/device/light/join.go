@@ -45,7 +45,7 @@ func (d *Device) redeem(ctx context.Context) error {
 		return err
 	}
 	keepName, noRoom := func(string) error { return nil }, func() uint32 { return 0 }
-	return d.contact.NewJoiner(keepName, noRoom).Redeem(ctx, l, m.GetMemberName())
+	return d.contact.NewJoiner(keepName, noRoom).Redeem(ctx, l, m.GetMemberName(), true)
 }
 
 // Join starts a device by redeeming an invitation. The records must hold no device that has joined.

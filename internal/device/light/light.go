@@ -79,6 +79,7 @@ func start(c Config, key ed25519.PrivateKey, id ids.Strand, m *wire.Membership) 
 	d.announce()
 	d.receiving.Store(true)
 	d.rouse()
+	d.strand.Go(d.watchRelays)
 	return d, nil
 }
 

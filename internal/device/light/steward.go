@@ -3,6 +3,8 @@ package light
 import (
 	"errors"
 
+	"github.com/strandline/strandline/internal/basics/task"
+	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/state/member"
 	"github.com/strandline/strandline/internal/strands/arbiter"
@@ -30,6 +32,13 @@ func (d *Device) announce() {
 	defer d.announcing.Unlock()
 	s := d.strand
 	d.contact.Presence.Update(discovery.View{Membership: s.Membership(), Voters: s.Courier.Voters(), Roster: s.Outline()})
+}
+
+// watchRelays notes the successors that relays name, until the device closes.
+func (d *Device) watchRelays() {
+	for ctx := d.strand.Context(); task.Sleep(ctx, timing.Sweep) && d.strand.Device.Awake(ctx) == nil; {
+		d.contact.KeepSuccessors()
+	}
 }
 
 var errMovedMeanwhile = errors.New("the device has already moved to another history")

@@ -93,3 +93,28 @@ func TestJoinsThatOverlapAndFailUseNeitherLink(t *testing.T) {
 		}
 	})
 }
+
+func TestTheJoinThatAdmitsADeviceSaysWhetherItKeepsACopy(t *testing.T) {
+	for _, secondFails := range []bool{false, true} {
+		t.Run(fmt.Sprint("the second fails: ", secondFails), func(t *testing.T) {
+			run(t, 1, 0, func(c *cluster) {
+				admin, phone := c.devices[0], c.newDevice()
+				first, second := admin.invite("read"), admin.invite("write,storage")
+				c.isolate(phone)
+				go phone.node.JoinWithoutCopy(context.Background(), first, "phone") //nolint:errcheck // the crash comes first
+				time.Sleep(100 * time.Millisecond)
+				phone.crash()
+				if phone.start(); secondFails {
+					phone.isRefused(second, failure.NoQuorum)
+				}
+				if c.net.SetFate(healthy); !secondFails {
+					_, err := phone.node.Join(c.Context(), second, "phone")
+					c.must(err)
+				}
+				if c.must(phone.strand().WaitReady(c.Context())); phone.strand().KeepsNoCopy() != secondFails {
+					c.Error("it keeps no copy:", !secondFails)
+				}
+			})
+		})
+	}
+}

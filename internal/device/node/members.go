@@ -150,7 +150,7 @@ func (n *Node) join(ctx context.Context, j joining) (*strand.Strand, error) {
 		return nil, err
 	}
 	defer n.settleName(j.link.Strand)
-	switch err = s.Admission().Redeem(ctx, j.link, j.memberName); {
+	switch err = s.Admission().Redeem(ctx, j.link, j.memberName, j.noCopy); {
 	case err == nil:
 		if j.creator.IsZero() { // a host's guests come in crowds, and their voters call on it anyway
 			n.fileTicketsNow()

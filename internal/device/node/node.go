@@ -179,7 +179,6 @@ func Open(c Config) (*Node, error) {
 		n.device.Panicked = n.panicked
 	}
 	n.device.Storing = sync.OnceFunc(func() {
-		n.spawn(n.mendRelays)
 		if c.MayPause {
 			n.spawn(func() { n.device.Witness.WatchForPauses(n.ctx, n.device.Awake) })
 		}
@@ -249,6 +248,7 @@ func (n *Node) start() (err error) {
 	close(n.ready)
 	n.spawn(func() { n.resumeErasures(unfinished) })
 	n.spawn(n.keepTickets)
+	n.spawn(n.mendRelays)
 	n.spawn(n.deleteSpareCopies)
 	if d.Quota != nil {
 		n.spawn(n.reclaimRoom)

@@ -12,6 +12,7 @@ import (
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/network/relayaddr"
+	"github.com/strandline/strandline/internal/strands/relaylist"
 )
 
 const (
@@ -28,7 +29,7 @@ func (n *Node) inUse(relays []string) []string {
 	})
 }
 
-// mendRelays has the strands that this node stores follow a relay that has named a successor or changed its pass,
+// mendRelays has the node's strands follow a relay that has named a successor or changed its pass,
 // so that their admins needn't each act.
 func (n *Node) mendRelays() {
 	var offered map[string]string
@@ -46,17 +47,19 @@ func (n *Node) mendRelays() {
 		if len(replacements) == 0 || time.Now().Before(due) {
 			continue
 		}
+		survey := relaylist.NewSurvey(n.ctx, n.device.Network.CheckRelay)
 		var mending errgroup.Group
 		mending.SetLimit(maxMending)
 		for _, s := range n.Strands() {
 			mending.Go(func() (err error) {
-				task.Report(n.device.PanicsOf(s.ID()), func() { err = s.MendRelays(n.ctx) })
+				task.Report(n.device.PanicsOf(s.ID()), func() { err = s.MendRelays(n.ctx, survey) })
 				return err
 			})
 		}
-		if err := mending.Wait(); err != nil {
-			n.device.Logger.Debug("a strand's relays could not be mended yet", "error", err)
+		if err := mending.Wait(); err != nil && n.ctx.Err() == nil {
+			n.device.Logger.Warn("a strand can't follow its relay yet", "error", err)
 		}
+		survey.Close()
 		rounds++
 		// While the same replacements stay on offer, the strands are gone through less and less often.
 		due = time.Now().Add(task.Backoff(rounds, timing.Sweep, timing.Rarely))

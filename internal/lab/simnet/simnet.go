@@ -315,6 +315,8 @@ func (p *port) Path(to ids.Device) link.Path {
 	return link.Path{Kind: link.Relayed, Level: p.levels[to]}
 }
 
+func (*port) CheckRelay(context.Context, string, link.Way) error { return nil }
+
 func (p *port) Relays(ids.Strand) []link.RelayState {
 	relay := link.RelayState{Address: "simulated", Reserved: true, RoundTrip: 20 * time.Millisecond}
 	if p.net.TellsTime {

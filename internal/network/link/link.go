@@ -143,9 +143,23 @@ type RelayState struct {
 	// Replacement is a whole address, with its pass, to list in place of this one. Either the relay has named it as its
 	// successor, or it has refused the listed pass and taken this one at the same host.
 	Replacement string `json:"-"`
+	// Working is the whole address, without its weight, at which the relay is working for this device, if it is.
+	Working string `json:"-"`
 	// Time is what the relay's clock says by now, to the second. It is zero until the relay has answered.
 	Time time.Time `json:"-"`
 }
+
+// Way is how a kind of device reaches relays.
+type Way uint8
+
+const (
+	// AnyWay is UDP, or TCP if that fails.
+	AnyWay Way = iota
+	// OnlyTCP is that of a device whose network blocks UDP.
+	OnlyTCP
+	// OnlyWeb is a browser's.
+	OnlyWeb
+)
 
 // Network carries messages between devices, encrypted end to end.
 type Network interface {
@@ -193,6 +207,8 @@ type Network interface {
 	Path(peer ids.Device) Path
 	// Relays reports on a strand's relays, or on all of them for the zero strand.
 	Relays(strand ids.Strand) []RelayState
+	// CheckRelay fails, with the reason, unless a relay answers that way at exactly this address, and takes its pass.
+	CheckRelay(ctx context.Context, address string, way Way) error
 
 	// StandAside leaves all peers to another running copy of this device, for as long as that has its place at one of
 	// a strand's relays. Meanwhile no message is sent or received.

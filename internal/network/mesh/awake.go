@@ -35,7 +35,7 @@ type awake struct {
 func (a *awake) scratch() []byte { return a.packet[:0] }
 
 func (m *Mesh) wake(listen string) error {
-	socket, err := m.options.Sockets(listen)
+	socket, err := m.options.listen(listen)
 	if err != nil {
 		return err
 	}

@@ -50,6 +50,20 @@ type Options struct {
 	Sockets datagram.Listener
 	// Level is for simulations too. It stands in for the program's.
 	Level level.Level
+
+	// withoutUDP is for the check of a relay's TCP.
+	withoutUDP bool
+}
+
+func (o Options) listen(hostPort string) (datagram.Socket, error) {
+	switch {
+	case o.Sockets != nil:
+		return o.Sockets(hostPort)
+	case o.withoutUDP:
+		return datagram.NoSocket(hostPort)
+	default:
+		return datagram.Listen(hostPort)
+	}
 }
 
 // Mesh is a [link.Network].
@@ -125,7 +139,7 @@ func New(key ed25519.PrivateKey, h link.Handler, o Options) (*Mesh, error) {
 	if m.directory.webOnly = o.Web != nil; o.Web != nil {
 		m.options.Sockets, m.options.RelayedOnly, relays.Serve = datagram.NoSocket, true, m.receive
 	} else if o.Sockets == nil {
-		m.options.Sockets, relays.Serve = datagram.Listen, m.receive
+		relays.Serve = m.receive
 	}
 	m.relays = relayconn.NewSet(relays)
 	m.relays.SetNeeds(m.directory.needs(false), false, false)

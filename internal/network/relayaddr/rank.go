@@ -74,6 +74,18 @@ func First(relays []string, orderOf [32]byte, few int) []string {
 	return kept
 }
 
+// Split separates the addresses that match from the rest. A malformed one matches nothing.
+func Split(relays []string, match func(Address) bool) (matching, rest []string) {
+	for _, text := range relays {
+		if a, err := ParseAddress(text); err == nil && match(a) {
+			matching = append(matching, text)
+		} else {
+			rest = append(rest, text)
+		}
+	}
+	return matching, rest
+}
+
 // parseAll leaves out what is malformed.
 func parseAll(relays []string) (all []Address) {
 	for _, text := range relays {

@@ -3,6 +3,7 @@ package relayconn
 import (
 	"bytes"
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/timing"
@@ -37,15 +38,15 @@ type Conn struct {
 	packet int
 	held   []hop.Frame
 
-	// wanted says that the device would like a reservation here, and needed that it has no other in some pool.
+	// wanted says that the device would like a reservation here, and needed that some pool has none to take its place.
 	wanted, needed bool
 	// spare says that it would like one only to be found by those who can't use its homes.
-	spare           bool
-	standing        hop.Standing
-	successor       *Conn
-	successorsPass  hop.Pass
-	successorsNamed int
-	observed        netip.AddrPort
+	spare            bool
+	standing         hop.Standing
+	successor        *Conn
+	successorAsNamed relayaddr.Address
+	successorsNamed  int
+	observed         netip.AddrPort
 	// relayTime is what the relay's clock said at relayTimeAt.
 	relayTime, relayTimeAt time.Time
 	order
@@ -64,6 +65,9 @@ func (c *Conn) Run() uint64 { return c.run }
 
 // Active reports whether the connection is in use.
 func (c *Conn) Active() bool { return c.active }
+
+// Admitted reports whether the relay has taken the pass in use.
+func (c *Conn) Admitted() bool { return c.passWorks }
 
 // kept reports whether the connection is to stay open though it isn't used.
 func (c *Conn) kept() bool { return c.wanted || c.spare }
@@ -304,7 +308,23 @@ func (c *Conn) noteSuccessor(address string) {
 			successor.successorsNamed = c.successorsNamed
 		}
 	}
-	if c.successorsPass = a.Pass; successor != c.successor {
+	if c.successorAsNamed = a; successor != c.successor {
 		c.successor, c.set.rehome = successor, true
 	}
+}
+
+// heir returns the address at which a line of successors ends, as far as each has taken the pass that was named.
+// It is empty if there is none, or the line is a ring.
+func (c *Conn) heir() (address string) {
+	for line := []*Conn{c}; c.successor != nil; line = append(line, c) {
+		named := c.successorAsNamed
+		if c = c.successor; slices.Contains(line, c) {
+			return ""
+		}
+		if !c.passWorks || c.down && !c.leaving || c.Address().Pass != named.Pass {
+			break
+		}
+		address = named.String()
+	}
+	return address
 }

@@ -80,11 +80,12 @@ func (c *Conn) State(now time.Time, listed relayaddr.Address) link.RelayState {
 	if c.active {
 		s.RoundTrip, s.TimedAt = c.trip, c.timedAt[fairSample-1]
 	}
-	if used, next := c.Address(), c.successor; next != nil {
-		// Only an address that has worked, and with no pass but the one that was named.
-		if next.passWorks && (!next.down || next.leaving) && next.Address().Pass == c.successorsPass {
-			s.Replacement = next.Address().String()
-		}
+	used := c.Address()
+	if c.worksAt(used) {
+		s.Working = used.String()
+	}
+	if c.successor != nil {
+		s.Replacement = c.heir()
 	} else if c.passWorks && used.HostPort == listed.HostPort && used.Pass != listed.Pass {
 		s.Replacement = used.String() // a relay has only one pass
 	}
@@ -97,6 +98,14 @@ func (c *Conn) State(now time.Time, listed relayaddr.Address) link.RelayState {
 	}
 	return s
 }
+
+func (c *Conn) worksAt(a relayaddr.Address) bool {
+	a.Weight = 1
+	return c.Address() == a && c.passWorks && c.confirmed && !c.down
+}
+
+// HeardAt is when the relay last sent anything.
+func (c *Conn) HeardAt() time.Time { return c.heardAt }
 
 // Check makes sure that the relay still answers, unless it just has or is being asked already.
 func (c *Conn) Check(now time.Time) {

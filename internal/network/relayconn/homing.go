@@ -32,9 +32,7 @@ func (s *Set) chooseHomes(now time.Time) {
 		if wanted = append(wanted, conns[:passed]...); need.Spares {
 			spare = append(spare, conns[passed:]...)
 		}
-		if !slices.ContainsFunc(conns, func(c *Conn) bool { return !c.down && c.standing == hop.Reserved }) {
-			needed = append(needed, conns[:passed]...)
-		}
+		needed = append(needed, need.indispensable(conns, passed)...)
 	}
 	for _, first := range s.conns {
 		for _, c := range first.connections() {
@@ -55,6 +53,18 @@ func (s *Set) chooseHomes(now time.Time) {
 			c.ping(now)
 		}
 	}
+}
+
+// indispensable returns those of a need's connections whose place no other can take. It wants so many of the first.
+func (need Need) indispensable(conns []*Conn, wanted int) (needed []*Conn) {
+	homeless := !slices.ContainsFunc(conns, func(c *Conn) bool { return !c.down && c.standing == hop.Reserved })
+	for i, c := range conns {
+		// Some members may be unable to follow a successor, so storage stays at a retired relay for as long as that is listed.
+		if homeless && i < wanted || need.Spares && c.successor != nil {
+			needed = append(needed, c)
+		}
+	}
+	return needed
 }
 
 // standIns holds, for each relay, the list that would be worst off without it, and the round trip that would be left there.

@@ -122,6 +122,14 @@ func (s *Set) IsDown(a relayaddr.Address) bool {
 	return c != nil && cmp.Or(c.copyAt(a.HostPort), c).down
 }
 
+// WorkingAt returns the connection that works at exactly this address, or nil. Unlike [Set.Conn], it takes no hint.
+func (s *Set) WorkingAt(a relayaddr.Address) *Conn {
+	if i := slices.IndexFunc(s.tended, func(c *Conn) bool { return c.worksAt(a) }); i >= 0 {
+		return s.tended[i]
+	}
+	return nil
+}
+
 // Conns returns the connections to some relays, in order. A retired relay's successor comes straight after it,
 // so that all devices rank that alike.
 func (s *Set) Conns(relays []relayaddr.Address) (conns []*Conn) {

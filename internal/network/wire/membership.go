@@ -10,6 +10,31 @@ func (m *Membership) TakeSeat(seat, disk uint64) {
 // Hints returns the relays to try if the listed ones fail.
 func (m *Membership) Hints() []string { return slices.Concat(m.GetRelayHints(), m.GetNamedRelays()) }
 
+// maxHints bounds the hints of each kind that a membership gathers.
+const maxHints = 8
+
+// AddHints keeps the latest few.
+func (m *Membership) AddHints(addresses ...string) {
+	m.RelayHints = latest(m.GetRelayHints(), addresses)
+}
+
+// SetRelays takes a new list, and keeps what that drops to fall back on. Its maker could not check it from where this device is.
+func (m *Membership) SetRelays(listed []string) {
+	if !slices.Equal(m.GetRelays(), listed) {
+		m.FallbackRelays = latest(without(m.GetFallbackRelays(), listed), without(m.GetRelays(), listed))
+		m.Relays, m.RelayHints = listed, without(m.GetRelayHints(), listed)
+	}
+}
+
+func latest(older, newer []string) []string {
+	all := append(without(older, newer), newer...)
+	return all[max(len(all)-maxHints, 0):]
+}
+
+func without(addresses, unwanted []string) []string {
+	return slices.DeleteFunc(slices.Clone(addresses), func(address string) bool { return slices.Contains(unwanted, address) })
+}
+
 // Halted reports whether the device waits for its user to choose between two histories.
 func (m *Membership) Halted() bool {
 	return slices.ContainsFunc(m.GetNotices(), (*Notice).GetHalted)

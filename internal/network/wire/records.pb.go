@@ -673,6 +673,8 @@ type Membership struct {
 	NamedAt     uint64   `protobuf:"varint,101,opt,name=named_at,json=namedAt,proto3" json:"named_at,omitempty"`
 	// A voter's lists of relays from before a change that the members have yet to be told of.
 	FormerRelays []string `protobuf:"bytes,102,rep,name=former_relays,json=formerRelays,proto3" json:"former_relays,omitempty"`
+	// Addresses that have left the list, until a listed one has led this device to a leader. They are tried if none works.
+	FallbackRelays []string `protobuf:"bytes,103,rep,name=fallback_relays,json=fallbackRelays,proto3" json:"fallback_relays,omitempty"`
 	// The device keeps no replica, and the one that it had may still have to be deleted.
 	NoCopy    bool `protobuf:"varint,50,opt,name=no_copy,json=noCopy,proto3" json:"no_copy,omitempty"`
 	EraseCopy bool `protobuf:"varint,51,opt,name=erase_copy,json=eraseCopy,proto3" json:"erase_copy,omitempty"`
@@ -980,6 +982,13 @@ func (x *Membership) GetNamedAt() uint64 {
 func (x *Membership) GetFormerRelays() []string {
 	if x != nil {
 		return x.FormerRelays
+	}
+	return nil
+}
+
+func (x *Membership) GetFallbackRelays() []string {
+	if x != nil {
+		return x.FallbackRelays
 	}
 	return nil
 }
@@ -1623,7 +1632,7 @@ const file_records_proto_rawDesc = "" +
 	"Divergence\x12\b\n" +
 	"\x04NONE\x10\x00\x12\t\n" +
 	"\x05FOUND\x10\x01\x12\b\n" +
-	"\x04KEPT\x10\x02\"\xf0\v\n" +
+	"\x04KEPT\x10\x02\"\x99\f\n" +
 	"\n" +
 	"Membership\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -1672,7 +1681,8 @@ const file_records_proto_rawDesc = "" +
 	"relayHints\x12!\n" +
 	"\fnamed_relays\x18d \x03(\tR\vnamedRelays\x12\x19\n" +
 	"\bnamed_at\x18e \x01(\x04R\anamedAt\x12#\n" +
-	"\rformer_relays\x18f \x03(\tR\fformerRelays\x12\x17\n" +
+	"\rformer_relays\x18f \x03(\tR\fformerRelays\x12'\n" +
+	"\x0ffallback_relays\x18g \x03(\tR\x0efallbackRelays\x12\x17\n" +
 	"\ano_copy\x182 \x01(\bR\x06noCopy\x12\x1d\n" +
 	"\n" +
 	"erase_copy\x183 \x01(\bR\teraseCopy\x12\x18\n" +

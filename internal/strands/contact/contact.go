@@ -32,6 +32,7 @@ type Contact struct {
 
 	tally                             early.Tally
 	lookingUp, relisting, reoutlining atomic.Bool
+	droppingFallbacks                 atomic.Bool
 	// live is made when it is first needed, which on a host is never.
 	live       *live.Queries
 	makingLive sync.Once
@@ -57,6 +58,7 @@ func (c *Contact) Heard(standing *wire.Standing) {
 		} else if c.KeepsNoCopy() && c.Outline() != nil && c.Presence.IsLost() {
 			c.Once(&c.reoutlining, c.endSearchByOutline)
 		}
+		c.dropFallbacks()
 		c.Submitter.Outbox.Retry()
 		if standing.GetSameOutline() {
 			c.NoteOutlineCurrent()

@@ -53,7 +53,7 @@ func (c *Contact) relist(ctx context.Context, from ids.Device, relays []string) 
 	err = c.Remember(func(m *wire.Membership) {
 		state := c.Held()
 		if state.Roster == nil {
-			m.Relays = relays
+			m.SetRelays(relays)
 		}
 		if m.NamedRelays, m.NamedAt = nil, 0; !m.GetNoCopy() && state.Index < standing.GetIndex() {
 			m.NamedRelays, m.NamedAt = relays, standing.GetIndex()
@@ -66,4 +66,29 @@ func (c *Contact) relist(ctx context.Context, from ids.Device, relays []string) 
 
 func (c *Contact) sendReceipt(to ids.Device, relays []string) {
 	c.Send(to, link.Urgent, &wire.Envelope{Body: &wire.Envelope_Summons{Summons: &wire.Summons{Relays: relays, Receipt: true}}})
+}
+
+// KeepSuccessors saves what the listed relays have named in their place. An idle device may hear of that from nobody
+// else, and they may be gone when it next starts.
+func (c *Contact) KeepSuccessors() {
+	for _, address := range c.Presence.Replacements() {
+		if m := c.Membership(); !slices.Contains(m.GetRelayHints(), address) && !slices.Contains(m.GetRelays(), address) {
+			c.RememberIfRoom(func(m *wire.Membership) { m.AddHints(address) })
+		}
+	}
+}
+
+// dropFallbacks is called when a leader has answered. A relay that the strand has given up is then called no more.
+func (c *Contact) dropFallbacks() {
+	proven := c.Membership()
+	if len(proven.GetFallbackRelays()) == 0 || !c.Presence.WorksAsListed(proven.GetRelays()) {
+		return
+	}
+	c.Once(&c.droppingFallbacks, func(context.Context) {
+		c.RememberIfRoom(func(m *wire.Membership) {
+			if slices.Equal(m.GetRelays(), proven.GetRelays()) {
+				m.FallbackRelays = nil
+			}
+		})
+	})
 }

@@ -78,6 +78,8 @@ type Presence struct {
 	devices []ids.Device
 	// lost says that the voters were missed, and have not been reached through the listed relays since.
 	lost bool
+	// cutOff says that every listed relay has failed in a search, so that those to fall back on are worth trying.
+	cutOff bool
 	// awaitsCalls is for [link.Circle.AwaitsCalls].
 	awaitsCalls bool
 	// lookUps counts those since the voters were missed.
@@ -114,7 +116,10 @@ func (p *Presence) Update(v View) (removed []ids.Device) {
 	if !roster.SameDevices(v.Roster, p.view.Roster) {
 		removed = p.listDevices(p.view.Roster, v.Roster)
 	}
-	p.view = v
+	if v.Membership.GetRemoved() && !p.view.Membership.GetRemoved() {
+		p.endSearch() // it looks again only if it has something to ask, such as a verdict
+	}
+	p.view, p.cutOff = v, p.cutOff && len(v.Membership.GetFallbackRelays()) > 0
 	p.announce(republish)
 	return removed
 }
@@ -179,9 +184,13 @@ func (p *Presence) circles() (circle, hinted link.Circle) {
 		}
 	}
 
-	aliases, others := sortHints(m.GetRelays(), slices.Concat(m.Hints(), p.OwnRelays, p.foundRelays))
+	hints := slices.Concat(m.Hints(), p.OwnRelays, p.foundRelays)
+	if p.cutOff {
+		hints = append(hints, m.GetFallbackRelays()...)
+	}
+	aliases, others := sortHints(m.GetRelays(), hints)
 	circle.Relays, circle.Lost = slices.Concat(m.GetRelays(), aliases), p.lost
-	if p.lost && len(others) > 0 && !m.GetRemoved() {
+	if p.lost && len(others) > 0 {
 		hinted = circle
 		hinted.Relays = others
 	}
@@ -237,8 +246,10 @@ func (p *Presence) AwaitCalls(awaits bool) {
 func (p *Presence) Lost() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if !p.lost {
-		p.lost = true
+	cutOff := p.cutOff || len(p.view.Membership.GetFallbackRelays()) > 0 &&
+		!slices.ContainsFunc(p.Network.Relays(p.Strand), func(r link.RelayState) bool { return r.Problem == "" })
+	if !p.lost || cutOff != p.cutOff {
+		p.lost, p.cutOff = true, cutOff
 		p.announce(false)
 	}
 }
@@ -262,9 +273,26 @@ func (p *Presence) Reached(leader, own uint64) {
 		p.listedAt = leader
 	}
 	if own >= p.listedAt && (len(p.hinted.Relays) == 0 || p.listedRelayWorks()) {
-		p.lost, p.lookUps, p.listedAt, p.foundRelays, p.named = false, 0, 0, nil, nil
+		p.endSearch()
 		p.announce(false)
 	}
+}
+
+func (p *Presence) endSearch() {
+	p.lost, p.lookUps, p.listedAt, p.foundRelays, p.named = false, 0, 0, nil, nil
+}
+
+// WorksAsListed reports whether this is the list in use, and one of its very addresses works.
+func (p *Presence) WorksAsListed(listed []string) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return slices.Equal(listed, p.view.Membership.GetRelays()) && slices.ContainsFunc(p.Network.Relays(p.Strand), func(r link.RelayState) bool {
+		working, _ := relayaddr.Split(listed, func(a relayaddr.Address) bool {
+			a.Weight = 1
+			return a.String() == r.Working
+		})
+		return len(working) > 0
+	})
 }
 
 func (p *Presence) listedRelayWorks() bool {

@@ -21,7 +21,7 @@ func (p *Presence) Fold() Dormant {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	// From here on, what the network has been told follows from the view alone.
-	p.lost, p.awaitsCalls, p.foundPeers, p.foundRelays = false, false, nil, nil
+	p.lost, p.cutOff, p.awaitsCalls, p.foundPeers, p.foundRelays = false, false, false, nil, nil
 	p.announce(false)
 	return Dormant{p.detour, View{Membership: p.view.Membership, Voters: p.view.Voters}, slices.Collect(maps.Keys(p.published))}
 }

@@ -30,7 +30,10 @@ func Fail(err error, l invite.Link, earlier *wire.Membership, putBack func(*wire
 	return err
 }
 
-// PutBack gives a membership the link and the name of an earlier try.
+// PutBack gives a membership the link, the name and the wish for a copy of an earlier try.
 func PutBack(m, earlier *wire.Membership) {
 	m.Link, m.MemberName, m.Replacing = earlier.GetLink(), earlier.GetMemberName(), earlier.GetReplacing()
+	if m.GetJoinedAt() == 0 {
+		m.NoCopy = earlier.GetNoCopy()
+	}
 }

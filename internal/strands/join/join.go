@@ -14,6 +14,7 @@ import (
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/network/wire"
+	"github.com/strandline/strandline/internal/sql/caps"
 	"github.com/strandline/strandline/internal/trust/council"
 	"github.com/strandline/strandline/internal/trust/invite"
 	"github.com/strandline/strandline/internal/trust/roster"
@@ -81,17 +82,30 @@ func noteLink(m *wire.Membership, l invite.Link, memberName string) {
 	}
 }
 
+// mayHaveStorage reports whether an unfinished join may have made the device a storage device, which must keep a copy.
+func mayHaveStorage(m *wire.Membership) bool {
+	l, err := invite.Parse(m.GetLink())
+	can, _ := caps.Parse(l.Caps) // they are for show, and may be anything
+	return err == nil && !m.GetNoCopy() && (l.Replaces || can.Has(caps.Storage))
+}
+
 // Anyone can claim a recovery, so this only explains a join that has failed anyway.
 var errLinkPredatesRecovery = failure.New(failure.InviteInvalid,
 	"the storage members that the link names don't answer, and the strand seems to have been recovered since it was made: ask for a new one")
 
 // Redeem uses an invitation. Repeating it from the same device does no harm, so a joiner that crashed can resume.
-// The link and the name replace those of an earlier try.
-func (j *Joiner) Redeem(ctx context.Context, l invite.Link, memberName string) error {
+// The link, the name and the wish for a copy replace those of an earlier try.
+func (j *Joiner) Redeem(ctx context.Context, l invite.Link, memberName string, noCopy bool) error {
 	j.callers.Add(1)
 	defer j.callers.Add(-1)
-	if m := j.Membership(); m.GetJoinedAt() == 0 && (m.GetLink() != l.String() || m.GetMemberName() != wire.Text(memberName)) {
-		if err := j.Remember(func(m *wire.Membership) { noteLink(m, l, memberName) }); err != nil {
+	if m := j.Membership(); m.GetJoinedAt() == 0 && (m.GetLink() != l.String() || m.GetMemberName() != wire.Text(memberName) || m.GetNoCopy() != noCopy) {
+		err := j.Remember(func(m *wire.Membership) {
+			if m.GetJoinedAt() == 0 && !mayHaveStorage(m) {
+				m.NoCopy = noCopy
+			}
+			noteLink(m, l, memberName)
+		})
+		if err != nil {
 			return err
 		}
 	}

@@ -76,7 +76,7 @@ func TestRedeemWaitsItsTurnAndSaysWhatIsKnown(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
 				s, began := newScene(t, c.tries...), time.Now()
 				s.hopeless, s.recovered = c.hopeless, c.recovered
-				err := s.Redeem(t.Context(), s.link, "ada")
+				err := s.Redeem(t.Context(), s.link, "ada", false)
 				if !errors.Is(err, c.want) || (s.membership.GetJoinedAt() == 7) != (c.want == nil) || c.once && s.tries != 1 || time.Since(began) > 21*time.Second {
 					t.Errorf("gave %v after %d tries and %v, and joined at %d", err, s.tries, time.Since(began), s.membership.GetJoinedAt())
 				}

@@ -36,7 +36,7 @@ func TestACallerWhoOverlapsAResumptionHearsOfTheLink(t *testing.T) {
 			_ = s.Resume(t.Context())
 		}()
 		<-sent
-		if err := s.Redeem(t.Context(), s.link, "ada"); !errors.Is(err, failure.InviteUsed) {
+		if err := s.Redeem(t.Context(), s.link, "ada", false); !errors.Is(err, failure.InviteUsed) {
 			t.Errorf("it was told %v", err)
 		}
 		if err := s.Resume(t.Context()); err != nil || !s.membership.GetRemoved() {

@@ -56,7 +56,7 @@ func noteRelays(m *wire.Membership, state *replica.State, votes bool) {
 	if votes && !slices.Equal(m.GetRelays(), state.Roster.Relays) {
 		m.FormerRelays = newestFirst(m.GetRelays(), m.GetFormerRelays())
 	}
-	if m.Relays = state.Roster.Relays; state.Index >= m.GetNamedAt() {
+	if m.SetRelays(state.Roster.Relays); state.Index >= m.GetNamedAt() {
 		m.NamedRelays, m.NamedAt = nil, 0
 	}
 }

@@ -3,7 +3,6 @@ package strand
 import (
 	"context"
 	"errors"
-	"slices"
 
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
@@ -38,13 +37,13 @@ func (a *Admission) newJoiner(d *Device) *join.Joiner {
 }
 
 // Redeem uses an invitation. See [join.Joiner.Redeem].
-func (a *Admission) Redeem(ctx context.Context, l invite.Link, memberName string) error {
+func (a *Admission) Redeem(ctx context.Context, l invite.Link, memberName string, noCopy bool) error {
 	ctx, done, err := a.Bind(ctx)
 	if err != nil {
 		return err
 	}
 	defer done()
-	return a.joiner.Redeem(ctx, l, memberName)
+	return a.joiner.Redeem(ctx, l, memberName, noCopy)
 }
 
 // Revisit takes a link to a strand that the device already holds, as a hint of where the strand now is and, if byUser, as
@@ -144,13 +143,9 @@ func (a *Admission) stored() (*roster.Roster, uint64) {
 // HintRelay has the device look for the strand at another relay too, until one that it lists leads to a majority, and
 // again whenever none does.
 func (a *Admission) HintRelay(address string) error {
-	const maxHints = 8
 	defer a.circle.presence.Lost()
 	defer a.circle.update()
-	return a.Remember(func(m *wire.Membership) {
-		hints := append(slices.DeleteFunc(m.GetRelayHints(), func(hint string) bool { return hint == address }), address)
-		m.RelayHints = hints[max(len(hints)-maxHints, 0):]
-	})
+	return a.Remember(func(m *wire.Membership) { m.AddHints(address) })
 }
 
 // roomToName is the room for [contact.Contact.Redeem].

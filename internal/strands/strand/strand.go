@@ -277,19 +277,6 @@ func (s *Strand) NoteRemoval() { s.local.NoteRemoval() }
 // Hint says that a device at these relays may store the strand. It must still prove that it descends from the voters.
 func (s *Strand) Hint(device ids.Device, relays []string) { s.circle.presence.Hint(device, relays) }
 
-// MendRelays commits the replacements that the network has found for the strand's listed relays, if this device votes.
-func (s *Strand) MendRelays(ctx context.Context) error {
-	if !s.seat.Occupied() {
-		return nil
-	}
-	for listed, replacement := range s.circle.presence.Replacements() {
-		if _, err := s.Submit(ctx, Request{Op: roster.ReplaceRelay(listed, replacement), Harmless: true}); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 // Reconsider has the strand act on news of the node's disk.
 func (s *Strand) Reconsider() {
 	s.local.Replica.Advanced().Broadcast()

@@ -43,7 +43,7 @@ func (c *RemoteClient) RenewOutline(ctx context.Context) error {
 	}
 	err = c.RememberWithin(ctx, func(m *wire.Membership) {
 		if m.Outline, m.Link = encoded, ""; slices.Equal(m.GetRelays(), relays) { // or the leader has named a later list meanwhile
-			m.Relays = r.Relays
+			m.SetRelays(r.Relays)
 		}
 	})
 	c.NoteOutlineCurrent()

@@ -121,12 +121,8 @@ func (c *change) apply(m *rosterpb.Op) (result []byte, err error) {
 		return nil, c.dropCopy()
 	case *rosterpb.Op_Remove:
 		return nil, c.remove(op.Remove)
-	case *rosterpb.Op_AddRelay:
-		return nil, c.addRelay(op.AddRelay)
-	case *rosterpb.Op_RemoveRelay:
-		return nil, c.removeRelay(op.RemoveRelay)
-	case *rosterpb.Op_ReplaceRelay:
-		return nil, c.replaceRelay(op.ReplaceRelay.GetListed(), op.ReplaceRelay.GetReplacement())
+	case *rosterpb.Op_AddRelay, *rosterpb.Op_RemoveRelay, *rosterpb.Op_ReplaceRelay:
+		return nil, c.changeRelays(m)
 	case *rosterpb.Op_TakeSeat:
 		return nil, c.takeSeat(op.TakeSeat, m.GetEndorsement())
 	case *rosterpb.Op_NameDevice:

@@ -143,6 +143,19 @@ func ReplaceRelay(listed, replacement string) []byte {
 	return encode(&rosterpb.Op{Change: &rosterpb.Op_ReplaceRelay{ReplaceRelay: m}})
 }
 
+// AddSuccessor lists a relay's successor beside it, for as long as some members still need the old one.
+// A storage device may send it.
+func AddSuccessor(listed, successor string) []byte {
+	m := &rosterpb.ReplaceRelay{Beside: text(listed), Replacement: text(successor)}
+	return encode(&rosterpb.Op{Change: &rosterpb.Op_ReplaceRelay{ReplaceRelay: m}})
+}
+
+// IfRelaysAre has a change of relays fail with a conflict if it would give up an address, and the list is no longer this one.
+// Two changes that are each harmless may together leave no address that works.
+func IfRelaysAre(listed []string, op []byte) []byte {
+	return slices.Concat(op, encode(&rosterpb.Op{RelaysChecked: relaysDigest(listed)})) // encoded messages merge
+}
+
 // TakeSeat announces the acting storage device's Raft id, and its [Device.Endorsement] if it has one.
 func TakeSeat(seat uint64, endorsement []byte) []byte {
 	return encode(&rosterpb.Op{Change: &rosterpb.Op_TakeSeat{TakeSeat: seat}, Endorsement: endorsement})

@@ -1,13 +1,39 @@
 package roster
 
 import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
 	"slices"
 	"strings"
 
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/network/relayaddr"
 	"github.com/strandline/strandline/internal/sql/caps"
+	"github.com/strandline/strandline/internal/trust/roster/rosterpb"
 )
+
+func (c *change) changeRelays(m *rosterpb.Op) (err error) {
+	before := slices.Clone(c.Relays)
+	switch op := m.Change.(type) {
+	case *rosterpb.Op_AddRelay:
+		err = c.addRelay(op.AddRelay)
+	case *rosterpb.Op_RemoveRelay:
+		err = c.removeRelay(op.RemoveRelay)
+	default:
+		err = c.replaceRelay(m.GetReplaceRelay())
+	}
+	dropsOne := slices.ContainsFunc(before, func(address string) bool { return !slices.Contains(c.Relays, address) })
+	if checked := m.GetRelaysChecked(); err == nil && dropsOne && len(checked) > 0 && !bytes.Equal(checked, relaysDigest(before)) {
+		return failure.New(failure.Conflict, "the strand's relays have changed meanwhile, so nothing was changed: try again")
+	}
+	return err
+}
+
+func relaysDigest(listed []string) []byte {
+	sum := sha256.Sum256([]byte(strings.Join(listed, " ")))
+	return sum[:16]
+}
 
 func (c *change) addRelay(address string) error {
 	if err := need(c.holds, caps.Admin, "changing the strand's relays"); err != nil {
@@ -32,28 +58,30 @@ func (r *Roster) listRelay(address string) error {
 }
 
 // replaceRelay does nothing if another storage device, or an admin, has changed the entry first.
-func (c *change) replaceRelay(listed, replacement string) error {
+func (c *change) replaceRelay(m *rosterpb.ReplaceRelay) error {
 	if err := need(c.holds, caps.Storage, "following a relay to its new address"); err != nil {
 		return err
 	}
-	next, err := relayaddr.ParseAddress(replacement)
+	next, err := relayaddr.ParseAddress(m.GetReplacement())
 	if err != nil {
 		return failure.New(failure.Invalid, "%v", err)
 	}
-	before := len(c.Relays)
+	found := false
 	c.dropRelays(func(a relayaddr.Address) bool {
-		if a.Public() == listed {
-			next.Weight = a.Weight
+		if a.Public() == cmp.Or(m.GetListed(), m.GetBeside()) {
+			next.Weight, found = a.Weight, true
 		}
-		return a.Public() == listed
+		return a.Public() == m.GetListed()
 	})
-	if len(c.Relays) == before {
+	if !found {
 		return nil
 	}
 	// A relay that names one which is listed already has no say in its address.
 	isListed := func(text string) bool { return strings.Contains(text, next.Key.String()) }
 	if !slices.ContainsFunc(c.Relays, isListed) {
-		c.Relays = append(c.Relays, next.String())
+		if err := c.listRelay(next.String()); err != nil {
+			return err
+		}
 	}
 	return c.saveSettings(c.db)
 }

@@ -55,7 +55,8 @@ type Op struct {
 	//	*Op_SetPool
 	//	*Op_Dismiss
 	Change        isOp_Change `protobuf_oneof:"change"`
-	Endorsement   []byte      `protobuf:"bytes,11,opt,name=endorsement,proto3" json:"endorsement,omitempty"` // with take_seat: the device's signature on the last recovery's council, if there is one
+	Endorsement   []byte      `protobuf:"bytes,11,opt,name=endorsement,proto3" json:"endorsement,omitempty"`                           // with take_seat: the device's signature on the last recovery's council, if there is one
+	RelaysChecked []byte      `protobuf:"bytes,110,opt,name=relays_checked,json=relaysChecked,proto3" json:"relays_checked,omitempty"` // with a change of relays: the digest of the list on which its sender has checked it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -359,6 +360,13 @@ func (x *Op) GetDismiss() []byte {
 func (x *Op) GetEndorsement() []byte {
 	if x != nil {
 		return x.Endorsement
+	}
+	return nil
+}
+
+func (x *Op) GetRelaysChecked() []byte {
+	if x != nil {
+		return x.RelaysChecked
 	}
 	return nil
 }
@@ -1950,6 +1958,7 @@ type ReplaceRelay struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Listed        string                 `protobuf:"bytes,1,opt,name=listed,proto3" json:"listed,omitempty"` // without its pass
 	Replacement   string                 `protobuf:"bytes,2,opt,name=replacement,proto3" json:"replacement,omitempty"`
+	Beside        string                 `protobuf:"bytes,3,opt,name=beside,proto3" json:"beside,omitempty"` // in place of listed: a relay that stays, while its successor is added
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1998,11 +2007,18 @@ func (x *ReplaceRelay) GetReplacement() string {
 	return ""
 }
 
+func (x *ReplaceRelay) GetBeside() string {
+	if x != nil {
+		return x.Beside
+	}
+	return ""
+}
+
 var File_roster_proto protoreflect.FileDescriptor
 
 const file_roster_proto_rawDesc = "" +
 	"\n" +
-	"\froster.proto\x12\x11strandline.roster\"\x8c\n" +
+	"\froster.proto\x12\x11strandline.roster\"\xb3\n" +
 	"\n" +
 	"\x02Op\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x123\n" +
@@ -2037,7 +2053,8 @@ const file_roster_proto_rawDesc = "" +
 	"\x05drain\x18] \x01(\bH\x00R\x05drain\x126\n" +
 	"\bset_pool\x18^ \x01(\v2\x19.strandline.roster.PooledH\x00R\asetPool\x12\x1a\n" +
 	"\adismiss\x18_ \x01(\fH\x00R\adismiss\x12 \n" +
-	"\vendorsement\x18\v \x01(\fR\vendorsementB\b\n" +
+	"\vendorsement\x18\v \x01(\fR\vendorsement\x12%\n" +
+	"\x0erelays_checked\x18n \x01(\fR\rrelaysCheckedB\b\n" +
 	"\x06change\"\xa1\x01\n" +
 	"\x06Invite\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
@@ -2179,10 +2196,11 @@ const file_roster_proto_rawDesc = "" +
 	"\x04time\x18\x06 \x01(\x03R\x04time\"2\n" +
 	"\fDiscoveryKey\x12\x10\n" +
 	"\x03era\x18\x01 \x01(\x03R\x03era\x12\x10\n" +
-	"\x03key\x18\x02 \x01(\fR\x03key\"H\n" +
+	"\x03key\x18\x02 \x01(\fR\x03key\"`\n" +
 	"\fReplaceRelay\x12\x16\n" +
 	"\x06listed\x18\x01 \x01(\tR\x06listed\x12 \n" +
-	"\vreplacement\x18\x02 \x01(\tR\vreplacementBAZ?github.com/strandline/strandline/internal/trust/roster/rosterpbb\x06proto3"
+	"\vreplacement\x18\x02 \x01(\tR\vreplacement\x12\x16\n" +
+	"\x06beside\x18\x03 \x01(\tR\x06besideBAZ?github.com/strandline/strandline/internal/trust/roster/rosterpbb\x06proto3"
 
 var (
 	file_roster_proto_rawDescOnce sync.Once
