@@ -17,7 +17,7 @@ type Drain struct {
 	Remaining int `json:"remaining"`
 	// Unpooled names the guests that the pool didn't place here. Only their admins can move them.
 	Unpooled []string `json:"unpooled"`
-	// Stuck names those of the remaining that no other host can or will take just now.
+	// Stuck names those of the remaining that no other host can or will take just now, or that have no majority to move them.
 	Stuck []string `json:"stuck,omitempty"`
 }
 
@@ -70,7 +70,8 @@ func (n *Node) stuckFindings() []Finding {
 	return convert(n.node().StuckGuests(), func(name string) Finding {
 		return Finding{
 			Strand: name, Severity: Warning, Summary: "The strand needs another of the pool's hosts, and none can take it.",
-			Advice: "Have the pool's keeper add a host. The others are in trouble, full or draining, have barred it, or are kept out by its admin.",
+			Advice: "Have the pool's keeper add a host. The others are in trouble, full or draining, have barred it, or are kept out by its admin. " +
+				"If the strand has no majority, that must come back first, or its admin must recover it.",
 		}
 	})
 }

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
+	"time"
 
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
@@ -34,11 +36,14 @@ type Guest struct {
 	Voters   int  `json:"voters"`
 	Degraded bool `json:"degraded"`
 	// Removed says that the strand no longer uses this host, which keeps its copy until it needs the room.
-	// It deletes a copy at once if two voters remain.
+	// It deletes a copy at once if two voters remain. That of a recovery which an admin has given up stays until it is evicted.
 	Removed bool `json:"removed,omitempty"`
 	// Error says why the strand can't be opened, if it can't.
 	Error string `json:"error,omitempty"`
 }
+
+// pollTurn is how long one guest's poll holds up the next. A poll that finds no majority takes seconds, and in an outage all do.
+const pollTurn = 250 * time.Millisecond
 
 // Guests lists the strands that this node stores as a host. It takes a few seconds if some have no majority, and wakes none.
 func (n *Node) Guests(ctx context.Context) (Guests, error) {
@@ -49,24 +54,36 @@ func (n *Node) Guests(ctx context.Context) (Guests, error) {
 		}
 	}
 	absent := inner.AbsentFellows(ctx)
-	listed := eachStrand(n, func(s *Strand) []Guest {
+	var polls sync.WaitGroup
+	listed := eachStrand(n, func(s *Strand) *Guest {
 		part := s.strand().Strand
 		if !inner.IsGuest(part) {
 			return nil
 		}
-		g := Guest{Strand: s.Name(), ID: s.ID(), Bytes: part.Status().Bytes, Removed: part.Removed()}
+		g := &Guest{Strand: s.Name(), ID: s.ID(), Bytes: part.Status().Bytes, Removed: part.Removed() || part.Orphaned()}
 		if creator := inner.Creator(part); !creator.IsZero() {
 			g.Creator = creator.String()
 		}
-		g.Majority = !g.Removed && part.Poll(ctx) == nil
-		turnout := part.Turnout(absent[part.ID()])
-		g.Voters, g.Degraded = turnout.Voters, !g.Removed && (!g.Majority || turnout.Degraded())
-		return []Guest{g}
+		turn, done := context.WithTimeout(ctx, pollTurn)
+		polls.Go(func() {
+			defer done()
+			g.Majority = !g.Removed && part.Poll(ctx) == nil
+			turnout := part.Turnout(absent[part.ID()])
+			g.Voters, g.Degraded = turnout.Voters, !g.Removed && (!g.Majority || turnout.Degraded())
+		})
+		<-turn.Done()
+		return g
 	})
+	polls.Wait()
+	for _, g := range listed {
+		if g != nil {
+			guests = append(guests, *g)
+		}
+	}
 	limits, usage := inner.HostUsage()
 	barred, err := inner.Barred()
 	return Guests{
-		Guests: append(guests, slices.Concat(listed...)...), Quota: HostQuota(limits), Bytes: usage.Bytes, Barred: append([]string{}, barred...),
+		Guests: guests, Quota: HostQuota(limits), Bytes: usage.Bytes, Barred: append([]string{}, barred...),
 	}, err
 }
 

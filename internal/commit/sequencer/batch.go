@@ -41,6 +41,7 @@ const (
 type batch struct {
 	opened  time.Time
 	now     time.Time // the strand's time for all of them
+	latest  time.Time // how late it may really be
 	commits uint64
 	seats   uint64 // of the commits
 	// leap is how many positions it passes over. It then has no commit.

@@ -78,6 +78,9 @@ func (b *batch) encodeRecord(deltaBytes int) error {
 		return err
 	}
 	record := &changelogpb.Record{Position: b.position, TimeMs: b.now.UnixMilli(), Tenure: b.tenure, Steps: append(b.authors, new(changelogpb.Step))[:len(b.steps)]}
+	if b.latest.After(b.now) {
+		record.LatestMs = b.latest.UnixMilli()
+	}
 	record.Leap = b.leap
 	for i, step := range record.GetSteps() {
 		step.Undo, step.Rows, step.Unrecorded = undo[i], b.steps[i].Rows, b.steps[i].Unrecorded

@@ -3,9 +3,11 @@ package sequencer
 import (
 	"encoding/binary"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
+	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/sql/programs"
 )
@@ -79,3 +81,22 @@ func storedTime(s programs.System) (time.Time, error) {
 	saved := time.UnixMilli(int64(binary.BigEndian.Uint64(column[[]byte](rows[0], 0))))
 	return saved.Truncate(time.Second).Add(time.Second - time.Millisecond), nil
 }
+
+// clockSlack is how far sound clocks may differ.
+const clockSlack = 2 * time.Second
+
+// mayBeAsLateAs returns how late it may really be at the strand's time now. That lags if a tenure began with too few voters
+// to outvote a slow clock. The relays can only lessen the doubt, by siding with the strand against a fast one.
+func (s *Sequencer) mayBeAsLateAs(now, latest time.Time) time.Time {
+	if latest.Sub(now) > clockSlack && s.RelayClocks != nil {
+		clocks := append(s.RelayClocks(), now, latest)
+		slices.SortFunc(clocks, time.Time.Compare)
+		latest = task.Earlier(latest, clocks[len(clocks)/2])
+	}
+	if latest.Sub(now) <= clockSlack {
+		return now
+	}
+	return latest
+}
+
+var errMayHaveExpired = failure.New(failure.Overloaded, "the storage members' clocks disagree on whether the write has expired")

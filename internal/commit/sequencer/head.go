@@ -212,6 +212,7 @@ func (h *head) openBatch(began time.Time) error {
 	h.clock.set(now)
 	h.batching.Store(true)
 	h.open, h.memory.latest = newBatch(began, h.memory.advanceClock(now)), latest
+	h.open.latest = h.mayBeAsLateAs(h.open.now, latest)
 	h.beginRecord()
 	return h.lapseInvitations(latest)
 }
@@ -450,6 +451,10 @@ func (h *head) runOnce(j *job, env programs.Env) (*wire.Verdict, error) {
 		verdict = rejection(failure.Rejected, reasonOutOfTurn)
 	case isWithdrawal(tx):
 		verdict = rejection(failure.Rejected, reasonWithdrawn)
+	case tx.GetExpiresMs() != 0 && h.open.latest.UnixMilli() > tx.GetExpiresMs():
+		h.giveRoomBack(j)
+		h.refuse(errMayHaveExpired, j)
+		return nil, errNoVerdict
 	case tx.GetOp() != nil:
 		verdict, err = h.runOp(j)
 	default:

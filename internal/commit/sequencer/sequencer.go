@@ -74,6 +74,8 @@ type Options struct {
 	Countdown roster.Countdown
 	// SoleClock is what else is known of the time, if this is the only voter. It may be nil.
 	SoleClock func() roster.SoleClock
+	// RelayClocks reads the clocks of the strand's relays. It may be nil.
+	RelayClocks func() []time.Time
 	// Incarnation names this device's runs since its disk last started unproven. Unproven says that this run is
 	// the one that did, and OldSeat that its seat is from an earlier run.
 	Incarnation       uint64

@@ -22,6 +22,9 @@ func (n *Node) Evict(ctx context.Context, s *strand.Strand, force bool) (left bo
 	if err := n.checkErasable(s); err != nil {
 		return false, err
 	}
+	if s.Orphaned() && !force {
+		return true, n.evictOrphan(s)
+	}
 	if force && errors.Is(n.device.Disk.Writable(), failure.DiskFull) {
 		// The whole node waits for the room. Once the pages have gone, it is too late to stop.
 		if err := s.MakeRoom(); err != nil {

@@ -1,7 +1,9 @@
 package node
 
 import (
+	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/strands/join"
+	"github.com/strandline/strandline/internal/strands/strand"
 	"github.com/strandline/strandline/internal/trust/council"
 	"github.com/strandline/strandline/internal/trust/invite"
 )
@@ -21,15 +23,28 @@ func (n *Node) dropGivenUp(l invite.Link) error {
 	if err != nil {
 		return err
 	}
-	r, _ := held.Roster() // a host with no copy has nothing in the way
-	if r == nil || !r.GivenUp() || !held.Hosted() || held.Admission().History() == council.History(invited.GetCouncil()) {
-		return nil
-	}
-	if len(held.Membership().GetNotices()) > 0 { // it has come from the old history, and goes back by itself
+	if !held.Orphaned() || held.Admission().History() == council.History(invited.GetCouncil()) {
 		return nil
 	}
 	if err := held.Preserve(invited.GetCouncil()); err != nil {
 		return err
 	}
 	return n.Forget(held)
+}
+
+// evictOrphan first saves what it holds, which may be the only record of the recovered history's commits.
+func (n *Node) evictOrphan(s *strand.Strand) error {
+	if err := s.Preserve(new(wire.Council)); err != nil { // of the first history, which no recovered one is
+		return err
+	}
+	return n.barAndForget(s)
+}
+
+// isOrphaned doesn't open the strand.
+func (s *slot) isOrphaned() bool {
+	if open := s.strand.Load(); open != nil {
+		return open.Orphaned()
+	}
+	dormant := s.dormant.Load()
+	return dormant != nil && dormant.Orphaned
 }

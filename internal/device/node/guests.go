@@ -1,6 +1,7 @@
 package node
 
 import (
+	"encoding/binary"
 	"errors"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -96,6 +97,7 @@ func (n *Node) checkBars(id ids.Strand, creator ids.Device) error {
 
 // Bar turns a strand or a creator away from now on, given its id, or lets it come again.
 func (n *Node) Bar(id []byte, barred bool) error {
+	defer n.fileTicketsNow()
 	if !barred {
 		return n.record(hostKey(barPrefix, id), nil)
 	}
@@ -113,11 +115,27 @@ func (n *Node) Barred() (barred []string, err error) {
 
 // RenewHostAddress makes the present host address useless for bringing more strands.
 func (n *Node) RenewHostAddress() error {
-	salt := ids.NewStrand()
-	if err := n.record([]byte{addressKey}, salt[:]); err != nil {
+	defer n.fileTicketsNow()
+	n.salting.Lock()
+	defer n.salting.Unlock()
+	secret, serial := ids.NewStrand(), max(saltSerial(*n.addressSalt.Load())+1, n.device.Now().UnixMilli())
+	return n.setSalt(binary.BigEndian.AppendUint64(secret[:], uint64(serial)))
+}
+
+// saltSerial orders a host's salts. It follows the random part, and goes by the clock, in case a later salt has been lost.
+func saltSerial(salt []byte) int64 {
+	if random := len(ids.Strand{}); len(salt) == random+8 {
+		return int64(binary.BigEndian.Uint64(salt[random:]))
+	}
+	return int64(min(len(salt), 1)) // an older program's has none
+}
+
+// setSalt changes the host address. The caller holds n.salting.
+func (n *Node) setSalt(salt []byte) error {
+	if err := n.record([]byte{addressKey}, salt); err != nil {
 		return err
 	}
-	n.addressSalt.Store(new(salt[:]))
+	n.addressSalt.Store(&salt)
 	return nil
 }
 

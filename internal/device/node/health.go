@@ -83,7 +83,7 @@ func (n *Node) AbsentFellows(ctx context.Context) Absences {
 // storedStrands lists those of which this node is a voter.
 func (n *Node) storedStrands() []heldStrand {
 	return slices.DeleteFunc(n.heldStrands(), func(s heldStrand) bool {
-		return s.membership.GetRemoved() || !slices.Contains(s.voters(), n.Device()) || n.failureToOpen(s.slot) != nil
+		return s.membership.GetRemoved() || !slices.Contains(s.voters(), n.Device()) || n.failureToOpen(s.slot) != nil || s.isOrphaned()
 	})
 }
 

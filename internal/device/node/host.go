@@ -125,6 +125,8 @@ func (n *Node) checkLevel(host ids.Device, id ids.Strand) error {
 	return nil
 }
 
+var errDraining = failure.New(failure.Forbidden, "the host is draining")
+
 // creatorFor checks the token in a request to store a strand, and returns the device against whose share that counts.
 func (n *Node) creatorFor(ctx context.Context, sender ids.Device, request *wire.Enlist) (ids.Device, error) {
 	switch p, own, _ := n.tender.Pool(); { // the zero pool admits nobody
@@ -132,7 +134,7 @@ func (n *Node) creatorFor(ctx context.Context, sender ids.Device, request *wire.
 	case !p.Admits(request.GetToken()):
 		return sender, failure.New(failure.Forbidden, "that device is not a host, or the address is wrong")
 	case p.Host(n.device.Self).Draining:
-		return sender, failure.New(failure.Forbidden, "the host is draining")
+		return sender, errDraining
 	case p.Host(sender) != nil || movesGuests(own, sender):
 		n.tender.GiveWay(ctx)
 		first, _ := ids.DeviceFrom(request.GetCreator())
@@ -155,11 +157,21 @@ func (n *Node) beEnlisted(ctx context.Context, sender ids.Device, request *wire.
 			err = failure.New(failure.NoQuorum, "the host was busy with the strand; try again")
 		}
 	}()
+	if n.config.Host != nil {
+		if err := n.recallRefusals(); err != nil {
+			return err
+		}
+	}
 	creator, err := n.creatorFor(ctx, sender, request)
-	if err != nil {
+	// A draining host still follows a guest's recovery, or it would never hear of its dismissal.
+	onlyFollows := err == errDraining && request.GetWouldTake() == nil //nolint:errorlint // any failure with its code would match
+	if err != nil && !onlyFollows {
 		return err
 	}
 	if id, asking := ids.StrandFrom(request.GetWouldTake()); asking {
+		if held := n.slotOf(id); held != nil && n.failureToOpen(held) != nil {
+			return failure.New(failure.Forbidden, "the host can't open its copy of the strand")
+		}
 		_, err := n.inTheWay(id, creator, max(request.GetBytes(), 0))
 		return cmp.Or(n.checkBars(id, creator), err)
 	}
@@ -174,6 +186,9 @@ func (n *Node) beEnlisted(ctx context.Context, sender ids.Device, request *wire.
 		if err := held.Admission().FollowAsHost(ctx, l, sender, n.IsGuest(held)); err != nil {
 			return err
 		}
+	}
+	if onlyFollows {
+		return errDraining
 	}
 	if err := n.dropGivenUp(l); err != nil {
 		return err

@@ -127,6 +127,7 @@ type Node struct {
 	counted sync.Once
 	// addressSalt is empty until the host address has been renewed.
 	addressSalt atomic.Pointer[[]byte]
+	salting     sync.Mutex
 	// changing is held while a strand is added or dropped. naming is taken after it, from the choice of a name until
 	// the strand has that, which keeps names unique. Nothing waits for a strand to close while it holds naming.
 	changing, naming sync.Mutex

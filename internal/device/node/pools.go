@@ -19,7 +19,11 @@ func (n *Node) newTender() *placement.Tender {
 	return placement.NewTender(placement.Options{
 		Device: n.device, Relays: n.config.Relays, Guests: n.guestsOf, Enlist: n.enlistForPool,
 		Strand: n.StrandByID,
-		Save:   func(address string) error { return n.record([]byte{poolKey}, []byte(address)) },
+		HasUnopened: func() bool {
+			return slices.ContainsFunc(n.allSlots(), func(s *slot) bool { return s.retrying.Load() })
+		},
+		Absences: func(ctx context.Context) map[ids.Strand][]ids.Device { return n.AbsentFellows(ctx) },
+		Save:     func(address string) error { return n.record([]byte{poolKey}, []byte(address)) },
 		Saved: func() string {
 			address, _ := n.device.Disk.Get([]byte{poolKey}) // without it, the moves are left to the other hosts
 			return string(address)

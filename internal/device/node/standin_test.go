@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/strandline/strandline/internal/device/node"
 	"github.com/strandline/strandline/internal/trust/roster"
 )
 
@@ -45,4 +46,25 @@ func TestAHostDoesNotLeaveTheStrandToAVoterThatIsDown(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestAMemberWhoRecoveredWithTheAdminsKeyDoesNotStandIn(t *testing.T) {
+	run(t, 1, 1, func(c *cluster) {
+		voter, helper, key := c.devices[0], c.devices[1], c.devices[0].recoveryKey()
+		helper.awaitFresh(0)
+		voter.stop()
+		_, err := helper.strand().RecoverWith(c.Context(), key, voter.id)
+		c.must(err)
+		admin := c.newDevice().joinBy(helper.linkWith(key), "")
+		for range 3 {
+			c.must(admin.node.Enlist(c.Context(), c.newHost(node.HostQuota{}).node.HostAddress(), admin.hostLink(), 0))
+		}
+		hosts := c.devices[len(c.devices)-3:]
+		time.Sleep(time.Minute)
+		c.awaitVoters(3, hosts...)
+		c.must(hosts[0].evict())
+		if time.Sleep(time.Minute); helper.listsItselfAsStorage() {
+			c.Error("the member has storage again")
+		}
+	})
 }

@@ -88,12 +88,20 @@ func TestAVoterCatchesUpInAnIdleStrandThoughItsLeaderHasRestarted(t *testing.T) 
 }
 
 func TestARollCallWaitsForASlowDisk(t *testing.T) {
+	rebootBesideASlowDisk(t, 2400*time.Millisecond, time.Minute)
+}
+
+func TestARollCallUsesAClaimThatADiskWasTooSlowToSaveInTime(t *testing.T) {
+	rebootBesideASlowDisk(t, 7*time.Second, 3*time.Minute)
+}
+
+func rebootBesideASlowDisk(t *testing.T, sync, limit time.Duration) {
 	run(t, 3, 0, func(c *cluster) {
 		var slow atomic.Bool
 		defer slow.Store(false)
 		c.devices[2].inject(func(op errorfs.Op) error {
 			if slow.Load() && (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) {
-				time.Sleep(2400 * time.Millisecond)
+				time.Sleep(sync)
 			}
 			return nil
 		})
@@ -105,7 +113,7 @@ func TestARollCallWaitsForASlowDisk(t *testing.T) {
 		for _, d := range c.devices[:2] {
 			d.start()
 		}
-		c.devices[0].commitsWithin(time.Minute)
+		c.devices[0].commitsWithin(limit)
 	})
 }
 

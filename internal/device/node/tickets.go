@@ -114,7 +114,7 @@ func (n *Node) readNewRelays() error {
 	}
 	reading.Wait()
 	for i, address := range unread { // the likeliest to be current come first
-		if errs[i] = errors.Join(errs[i], n.takeBack(filed[i])); errs[i] == nil {
+		if errs[i] = errors.Join(errs[i], n.takeBack(filed[i], true)); errs[i] == nil {
 			errs[i] = n.record(readKey(address), n.diskName())
 		}
 	}
@@ -124,7 +124,13 @@ func (n *Node) readNewRelays() error {
 // recall comes before a strand that the node doesn't hold is added on another's word. It may be one of several that
 // the disk has lost, whose names the node's own tickets know best.
 func (n *Node) recall(id ids.Strand) {
-	if n.slotOf(id) != nil || n.Suspended() {
+	if n.slotOf(id) == nil {
+		n.recallOnce()
+	}
+}
+
+func (n *Node) recallOnce() {
+	if n.Suspended() {
 		return
 	}
 	n.recalling.Lock()
@@ -146,14 +152,18 @@ func (n *Node) fileTickets(relays []string, anew bool) error {
 		sum := sha256.Sum256(fmt.Appendf(nil, "%x %q %x %d", records, relays, d.Disk.DiskID(), d.Now().Truncate(refileEvery).Unix()))
 		return sum[:]
 	}
-	if saved, err := d.Disk.Get([]byte{filedKey}); err != nil || !anew && bytes.Equal(saved, digest(n.tickets())) {
+	refusals, err := n.refusals()
+	if err != nil {
+		return err
+	}
+	if saved, err := d.Disk.Get([]byte{filedKey}); err != nil || !anew && bytes.Equal(saved, digest(n.tickets(refusals))) {
 		return err
 	}
 	filed, err := n.lookUpTickets(relays)
-	if err = errors.Join(err, n.takeBack(filed)); err != nil {
+	if err = errors.Join(err, n.takeBack(filed, false)); err != nil {
 		return err
 	}
-	records := n.tickets()
+	records := n.tickets(refusals)
 	for i, record := range records {
 		d.Network.Publish(n.ticketSecret(i), relays, record)
 	}
@@ -188,8 +198,11 @@ func (n *Node) lookUpTickets(relays []string) (filed [][]byte, err error) {
 	return filed, nil
 }
 
-// tickets returns the records to file. It leaves out the strands that don't fit.
-func (n *Node) tickets() (records [][]byte) {
+// tickets returns the records to file, after the given ones. It leaves out the strands that don't fit.
+func (n *Node) tickets(first []*wire.OwnTickets) (records [][]byte) {
+	for _, record := range first {
+		records = append(records, pages.Compress(nil, wire.Marshal(record)))
+	}
 	pack := func(tickets ...*wire.OwnTicket) []byte {
 		return pages.Compress(nil, wire.Marshal(&wire.OwnTickets{Tickets: tickets}))
 	}
@@ -229,20 +242,27 @@ func (n *Node) worthATicket() []heldStrand {
 }
 
 // takeBack adds the strands of filed records that the node neither holds nor has left.
-func (n *Node) takeBack(records [][]byte) (err error) {
+// Bars are taken only from another disk's records, since this one may have lifted those that it filed.
+func (n *Node) takeBack(records [][]byte, ofAnotherDisk bool) (err error) {
 	for _, record := range records {
-		err = errors.Join(err, n.takeBackRecord(record))
+		err = errors.Join(err, n.takeBackRecord(record, ofAnotherDisk))
 	}
 	return err
 }
 
-func (n *Node) takeBackRecord(record []byte) error {
+func (n *Node) takeBackRecord(record []byte, ofAnotherDisk bool) error {
 	all := new(wire.OwnTickets)
 	plain, err := pages.Decompress(nil, record, maxTicketBytes)
 	if err != nil {
 		return err
 	}
 	if err := wire.Unmarshal(plain, all); err != nil {
+		return err
+	}
+	if !ofAnotherDisk {
+		all.Barred = nil
+	}
+	if err := errors.Join(n.takeBackSalt(all.GetAddressSalt()), n.takeBackBars(all.GetBarred())); err != nil {
 		return err
 	}
 	for _, t := range all.GetTickets() {

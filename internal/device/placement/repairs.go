@@ -31,6 +31,8 @@ const (
 	turn = 20 * time.Second
 	// passTime is how long a host works through one list of guests, before it looks for any that are more urgent.
 	passTime = 2 * time.Second
+	// passingFailures is how often a guest's move may fail before a person is told.
+	passingFailures = 3
 )
 
 // repairs finds the guests of one host that need a move, and paces those.
@@ -42,6 +44,7 @@ type repairs struct {
 	// trouble is this host's, as of the last pass at which it was well. Only run uses it.
 	trouble    time.Duration
 	rechecking atomic.Bool
+	lapses     lapses
 
 	mu sync.Mutex
 	// needs has the guests that needed a move at the last look, and those that are moving.
@@ -57,8 +60,8 @@ type need struct {
 	shed, moving bool
 	failures     int
 	retryAt      time.Time
-	// refused says that no host would take it at the last try.
-	refused atomic.Bool
+	// stuck says that no host would take it at the last try, or that the tries keep failing.
+	stuck atomic.Bool
 }
 
 func newRepairs(t *Tender) *repairs {
@@ -68,7 +71,7 @@ func newRepairs(t *Tender) *repairs {
 // Moves counts those that this host has finished.
 func (t *Tender) Moves() int64 { return t.moves.Load() }
 
-// Stuck lists this host's guests that need another host, and that none can or will take.
+// Stuck lists this host's guests that need another host, and that none can or will take, or whose moves keep failing.
 func (t *Tender) Stuck() (stuck []ids.Strand) {
 	p, _, err := t.Pool()
 	if err != nil {
@@ -78,7 +81,7 @@ func (t *Tender) Stuck() (stuck []ids.Strand) {
 	t.repairs.mu.Lock()
 	defer t.repairs.mu.Unlock()
 	for _, g := range guests {
-		if n := t.repairs.needs[g.ID]; p.HasNoHostFor(g) || n != nil && !n.shed && n.refused.Load() {
+		if n := t.repairs.needs[g.ID]; t.repairs.lapses.seenBy(g.ID, p).HasNoHostFor(g) || n != nil && !n.shed && n.stuck.Load() {
 			stuck = append(stuck, g.ID)
 		}
 	}
@@ -106,6 +109,7 @@ func (r *repairs) pass(ctx context.Context) (unfinished bool) {
 		return false
 	}
 	r.recheckIfBack(ctx, p)
+	r.lapses.look(ctx, p, r.Absences)
 	began := time.Now()
 	for _, n := range r.due(p) {
 		weight := min(1+n.guest.Bytes/bytesPerMove, heaviestMove)
@@ -208,6 +212,7 @@ func (r *repairs) due(p Pool) []*need {
 			needs[g.ID] = n
 			continue
 		}
+		p := r.lapses.seenBy(g.ID, p)
 		sound := p.Next(g, ids.Device{}).None()
 		if sound && !p.Misplaces(g, self) {
 			continue
@@ -240,13 +245,20 @@ func (r *repairs) move(ctx context.Context, n *need) error {
 	if err != nil {
 		return err
 	}
-	m := &move{guest: s, bytes: n.guest.Bytes, self: r.Device.Self, enlist: r.Enlist, read: r.read}
+	read := func(ctx context.Context) (Pool, error) {
+		p, err := r.read(ctx)
+		if err != nil {
+			return p, err
+		}
+		return r.lapses.seenBy(s.ID(), p), nil
+	}
+	m := &move{guest: s, bytes: n.guest.Bytes, self: r.Device.Self, enlist: r.Enlist, read: read}
 	if n.shed {
 		m.shed = m.self
 		defer task.Sleep(ctx, loadReportGap) // or the next would go by the new host's old load, and overfill it
 	}
 	err = m.run(ctx)
-	n.refused.Store(m.refusal != nil)
+	n.stuck.Store(m.refusal != nil || err != nil && n.failures >= passingFailures)
 	return err
 }
 

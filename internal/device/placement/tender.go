@@ -37,6 +37,9 @@ type Options struct {
 	// Guests describes those that a pool is in charge of, and opens none.
 	Guests func(of ids.Strand) []pool.Guest
 	Enlist Enlist
+	// HasUnopened reports whether the node can't open some strand, and Absences which other voters each of its strands lacks.
+	HasUnopened func() bool
+	Absences    func(context.Context) map[ids.Strand][]ids.Device
 	// Save durably records the address of this host's pool, and Saved returns the last one, or "".
 	Save  func(address string) error
 	Saved func() string
@@ -127,7 +130,10 @@ func (t *Tender) load(lag time.Duration) pool.Load {
 		room = min(room, q.Bytes-usage.Bytes)
 	}
 	// The pool's own strand takes a place, and is no guest.
-	return pool.Load{Strands: usage.Strands - 1, Capacity: q.Strands - 1, Bytes: usage.Bytes, Room: room, Lag: lag}
+	return pool.Load{
+		Strands: usage.Strands - 1, Capacity: q.Strands - 1, Bytes: usage.Bytes, Room: room, Lag: lag,
+		Level: t.Device.Level, HasUnopened: t.HasUnopened(),
+	}
 }
 
 func (t *Tender) keepReporting(ctx context.Context) {

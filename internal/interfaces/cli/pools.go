@@ -172,7 +172,8 @@ func (a *app) awaitDrain(ctx context.Context, node *client.Client) (strandline.D
 		case len(drain.Stuck) > 0 && !told:
 			told = true
 			progress.Clear()
-			fmt.Fprintf(a.stderr, "No other host can take %s, such as %s. The drain waits until the pool has one that can.\n", screen.Count(len(drain.Stuck), "strand"), drain.Stuck[0])
+			fmt.Fprintf(a.stderr, "No other host can take %s, such as %s. The drain waits until the pool has one that can, and the strand has a majority.\n",
+				screen.Count(len(drain.Stuck), "strand"), drain.Stuck[0])
 		case !a.json:
 			progress.Show(screen.Count(drain.Remaining, "strand") + " to go")
 		}

@@ -600,8 +600,11 @@ func (x *Attendance) GetSeenFurther() []byte {
 
 // OwnTickets is the record that a node keeps at its own relays, to find its strands if it loses its disk.
 type OwnTickets struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Tickets       []*OwnTicket           `protobuf:"bytes,1,rep,name=tickets,proto3" json:"tickets,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Tickets []*OwnTicket           `protobuf:"bytes,1,rep,name=tickets,proto3" json:"tickets,omitempty"`
+	// What makes a host's address differ from its first, and the ids of the devices and strands that it has turned away.
+	AddressSalt   []byte   `protobuf:"bytes,2,opt,name=address_salt,json=addressSalt,proto3" json:"address_salt,omitempty"`
+	Barred        [][]byte `protobuf:"bytes,3,rep,name=barred,proto3" json:"barred,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -639,6 +642,20 @@ func (*OwnTickets) Descriptor() ([]byte, []int) {
 func (x *OwnTickets) GetTickets() []*OwnTicket {
 	if x != nil {
 		return x.Tickets
+	}
+	return nil
+}
+
+func (x *OwnTickets) GetAddressSalt() []byte {
+	if x != nil {
+		return x.AddressSalt
+	}
+	return nil
+}
+
+func (x *OwnTickets) GetBarred() [][]byte {
+	if x != nil {
+		return x.Barred
 	}
 	return nil
 }
@@ -760,10 +777,12 @@ const file_witness_proto_rawDesc = "" +
 	"\n" +
 	"votes_from\x18\f \x01(\x04R\tvotesFrom\x12\x19\n" +
 	"\bvotes_in\x18\r \x01(\x04R\avotesIn\x12!\n" +
-	"\fseen_further\x18\x0e \x01(\fR\vseenFurtherJ\x04\b\x06\x10\aJ\x04\b\a\x10\b\"B\n" +
+	"\fseen_further\x18\x0e \x01(\fR\vseenFurtherJ\x04\b\x06\x10\aJ\x04\b\a\x10\b\"}\n" +
 	"\n" +
 	"OwnTickets\x124\n" +
-	"\atickets\x18\x01 \x03(\v2\x1a.strandline.wire.OwnTicketR\atickets\"`\n" +
+	"\atickets\x18\x01 \x03(\v2\x1a.strandline.wire.OwnTicketR\atickets\x12!\n" +
+	"\faddress_salt\x18\x02 \x01(\fR\vaddressSalt\x12\x16\n" +
+	"\x06barred\x18\x03 \x03(\fR\x06barred\"`\n" +
 	"\tOwnTicket\x12\x16\n" +
 	"\x06strand\x18\x01 \x01(\fR\x06strand\x12;\n" +
 	"\n" +

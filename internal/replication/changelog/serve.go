@@ -245,16 +245,21 @@ func (a *Archive) backwards(run *pb.Run, after uint64, from *pb.Point) (*pb.Answ
 // positionAt finds the last commit that is no later than a time. A strand's time never goes back.
 func (a *Archive) positionAt(run *pb.Run, floor uint64, ms int64) (*pb.Answer, error) {
 	low, high := floor, run.GetTo().GetPosition()
+	var found *pb.Record
 	for low < high {
-		middle, isLater := high-(high-low)/2, true
-		if err := a.scan(a.key(middle, 0), run.GetEndKey(), func(r *pb.Record, _ int) bool { isLater = r.GetTimeMs() > ms; return false }); err != nil {
+		middle, next := high-(high-low)/2, (*pb.Record)(nil)
+		if err := a.scan(a.key(middle, 0), run.GetEndKey(), func(r *pb.Record, _ int) bool { next = r; return false }); err != nil {
 			return nil, err
 		}
-		if isLater {
+		if next == nil || next.GetTimeMs() > ms {
 			high = middle - 1
 		} else {
-			low = middle
+			low, found = middle, next
 		}
+	}
+	if latest := found.GetLatestMs(); latest != 0 && latest > ms {
+		return nil, failure.New(failure.Invalid, "the storage members' clocks disagreed on whether the commits up to position %d came before that time: "+
+			"find a position with `log`, and give that", low)
 	}
 	if low == floor {
 		if origin, err := a.originOf(run, floor); err != nil || origin.GetTimeMs() == 0 || origin.GetTimeMs() > ms {

@@ -88,6 +88,14 @@ func (s *Seat) stake(ctx context.Context, seat, disk uint64) (*wire.Claim, error
 	})
 }
 
+// hasWonClaim reports whether a roll call has carried a claim of this very holder's from an earlier try, and all have saved it.
+// Another would oust nobody else, and a disk that was too slow for that try would be too slow for each.
+func (s *Seat) hasWonClaim(answers roll, seat, disk uint64) bool {
+	claim := s.claims().On(seat)
+	isOwn := claim != nil && claim.GetDisk() == disk && claim.GetIncarnation() == s.Device.Witness.Incarnation()
+	return isOwn && !s.isSuperseded(s.Membership()) && answers.honour(claim)
+}
+
 // usurps reports whether a message speaks for a seat that another holder has claimed.
 func usurps(m *wire.Peer, claims wire.Claims) bool {
 	return len(claims) > 0 && claims.Oust(consensus.Sender(m), m.GetStamp())

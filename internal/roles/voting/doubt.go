@@ -1,6 +1,7 @@
 package voting
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -151,7 +152,7 @@ func (s *Seat) reclaimSoon() {
 
 // reclaim is one try. The caller holds s.proving.
 func (s *Seat) reclaim(ctx context.Context) {
-	if !s.InDoubt() {
+	if s.adoptListedSeat(ctx); !s.InDoubt() {
 		s.latest.Store(nil)
 		return
 	}
@@ -189,6 +190,29 @@ func (s *Seat) reclaim(ctx context.Context) {
 	s.Log.Debug("all the storage devices have confirmed this one, which votes again", "error", err)
 }
 
+// adoptListedSeat puts one of two voters in doubt on its seat, if its disk is from before it took that. A new seat would
+// need a commit, and so the old one's vote. No disk answers for the seat, so it counts as lost, and nobody can vouch for it.
+func (s *Seat) adoptListedSeat(ctx context.Context) {
+	f := s.Facts()
+	own := f.Membership.GetSeat()
+	if len(f.Voters.GetDevices()) != 2 || !f.Continuable() || council.Compare(f.Replica.Council(), f.Voters) != 0 || f.Replica.Seat(own) != nil {
+		return
+	}
+	if own != 0 && s.merelyUnproven() && !f.Replica.Config.HasDeparted(own) { // it may be a newer one than the replica knows
+		return
+	}
+	for _, listed := range f.Replica.Config.GetSeats() {
+		if listed.GetVoting() && bytes.Equal(listed.GetDevice(), f.Self[:]) {
+			_ = s.RememberWithin(ctx, func(m *wire.Membership) { // if this fails, the caller tries again
+				if m.GetSeat() == own {
+					m.TakeSeat(listed.GetId(), 0)
+					m.UnprovenSeat, m.Unproven = 0, nil
+				}
+			})
+		}
+	}
+}
+
 // seekRoll calls the roll, and reports whether it confirms this device. A seat that has a new holder then calls it again
 // with a claim. That shuts out any original, so it must not be made before the device knows that it will take the seat.
 func (s *Seat) seekRoll(ctx context.Context, voters *wire.Council, m *wire.Membership, disk uint64) (roll, bool) {
@@ -220,7 +244,7 @@ func (s *Seat) seekRoll(ctx context.Context, voters *wire.Council, m *wire.Membe
 			return nil, false
 		}
 	}
-	if confirmed && s.Facts().Seat() == 0 {
+	if confirmed && s.Facts().Seat() == 0 && !s.hasWonClaim(answers, m.GetSeat(), disk) {
 		claim, err := s.stake(ctx, m.GetSeat(), disk)
 		if err != nil {
 			return nil, false

@@ -157,6 +157,7 @@ func (v *voter) Lead(t consensus.Tenure) {
 		Transients:  gauge{v, quota.Transient},
 		Credits:     gauge{v, quota.Credit},
 		Unasked:     gauge{v, quota.Unasked},
+		RelayClocks: v.relayClocks,
 		Incarnation: v.Device.Witness.Incarnation(), Unproven: v.excused.Load(), OldSeat: v.shared.OldSeats[v.Membership().GetSeat()],
 		Oversized: &v.oversized, Seated: v.group.Seated, Now: v.votersTime, SoleClock: v.soleClock(v.beganAt, v.ledSince), Send: v.Strand.Send, Logger: v.Log,
 		SendEarly: func(index uint64, after pages.Checksum, wanted []sequencer.EarlyVerdicts) {
@@ -229,11 +230,16 @@ func (s *Seat) soleClock(votesSince, leadsSince uint64) func() roster.SoleClock 
 			return c
 		}
 		c.Voter, c.Steady, c.VotesSince = s.Device.Self, s.Device.Witness.SteadyTime(), votesSince
-		for _, relay := range s.Device.Network.Relays(s.ID) {
-			if !relay.Time.IsZero() {
-				c.Relays = append(c.Relays, relay.Time)
-			}
-		}
+		c.Relays = s.relayClocks()
 		return c
 	}
+}
+
+func (s *Seat) relayClocks() (clocks []time.Time) {
+	for _, relay := range s.Device.Network.Relays(s.ID) {
+		if !relay.Time.IsZero() {
+			clocks = append(clocks, relay.Time)
+		}
+	}
+	return clocks
 }

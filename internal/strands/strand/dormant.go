@@ -22,8 +22,8 @@ type Dormant struct {
 	submitter txn.Dormant
 	// Guest, unless nil, lets a pool see whether the strand needs a move. To stay small it bars only hosts.
 	Guest *pool.Guest
-	// Hosted is what [Strand.Hosted] said.
-	Hosted bool
+	// These are what [Strand.Hosted] and [Strand.Orphaned] said.
+	Hosted, Orphaned bool
 	// LacksHistory spares the strand being opened by a feed of all that keep one.
 	LacksHistory bool
 }
@@ -67,7 +67,7 @@ func (s *Strand) Fold(shed func(upTo uint64)) (d Dormant) {
 		d.Guest = new(g)
 	}
 	d.LacksHistory = !s.KeepsHistory()
-	d.Hosted = s.Hosted()
+	d.Hosted, d.Orphaned = s.Hosted(), s.Orphaned()
 	d.source = s.source.Fold()
 	d.seat = s.seat.Fold(func() { _ = s.Close() }) // it has no checkpoint to make
 	d.replica, d.presence, d.submitter = s.local.Replica.Fold(shed), s.circle.presence.Fold(), s.submitter.Fold()

@@ -72,6 +72,13 @@ func (s *Strand) Hosted() bool {
 // Dismissed reports whether this device was a host of the strand, and has been removed.
 func (s *Strand) Dismissed() bool { return s.circle.dismissed() }
 
+// Orphaned reports whether this host came after a recovery that an admin has since given up. It has no way back to the
+// chosen history, which counts on it for nothing.
+func (s *Strand) Orphaned() bool {
+	r, _ := s.Roster() // a host with no copy holds no history
+	return r != nil && r.GivenUp() && s.Hosted() && len(s.Membership().GetNotices()) == 0
+}
+
 // Spare reports whether this is a dismissed host's copy, all of which at least two other disks hold.
 //
 // Its removal committed on a majority of the voters that stayed, and so did every entry before. With one voter left, this

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/task"
 )
 
@@ -102,6 +103,15 @@ func (t *Table) Well(h *Host) bool { return h != nil && !t.silent(h) && !t.slow(
 
 // unwanted reports whether a host is to be emptied. h is nil for one that has left the pool.
 func unwanted(h *Host) bool { return h == nil || h.Failed || h.Draining }
+
+// WithDead returns the table for a guest to which a host is as good as dead, however well it serves others.
+func (t *Table) WithDead(d ids.Device) *Table {
+	t = t.Clone()
+	if h := t.Host(d); h != nil {
+		h.Failed, h.Silence = true, maxReplaceAfter
+	}
+	return t
+}
 
 // Paused reports whether too many hosts are in trouble at once for any of them to be taken for failed. That is more
 // likely a partition than so many deaths, and moving all their guests would swamp the rest.

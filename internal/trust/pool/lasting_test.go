@@ -37,7 +37,7 @@ func TestThePoolsOwnVotersSpreadOverSitesAndThenStay(t *testing.T) {
 			m.addHost(0)
 			m.Hosts[i].Site = site
 			for report := range 30 {
-				add, drop := m.OwnVoters(among(&storing), among(&voting))
+				add, drop := m.OwnVoters(among(&storing), among(&voting), 0)
 				if report > 20 && (len(add) > 0 || !drop.IsZero()) {
 					t.Fatalf("%s: the voters never settle", sites)
 				}

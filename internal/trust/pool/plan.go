@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/level"
 )
 
 // Step is the next thing to do for a guest. At most one field is set, and none if nothing should or can be done.
@@ -105,37 +106,39 @@ func (t *Table) Turn(g Guest, self ids.Device) int {
 
 // OwnVoters returns the hosts to make voters of the pool's own strand, or else one that needn't be any longer.
 // A pool has five if it can, so that it outlives two deaths at once, and otherwise three.
-func (t *Table) OwnVoters(stores, votes func(ids.Device) bool) (add []ids.Device, drop ids.Device) {
+// The leader gives no seat to a host below the least level, so such a host counts only if it has one.
+func (t *Table) OwnVoters(stores, votes func(ids.Device) bool, least level.Level) (add []ids.Device, drop ids.Device) {
+	unfit := func(h *Host) bool { return unwanted(h) || h.Level < least && !votes(h.Device) }
 	want := 5
-	if usable := t.count(func(h *Host) bool { return !unwanted(h) }); usable < Replicas {
+	if len(t.Hosts)-t.count(unwanted) < Replicas {
 		return nil, drop
-	} else if usable < want {
+	} else if len(t.Hosts)-t.count(unfit) < want {
 		want = Replicas
 	}
 	storing := t.where(func(h *Host) bool { return stores(h.Device) })
-	kept := slices.DeleteFunc(slices.Clone(storing), unwanted)
+	kept := slices.DeleteFunc(slices.Clone(storing), unfit)
 	worse := func(a, b *Host) int {
 		flaws := func(h *Host) []float64 {
-			return []float64{one(unwanted(h)), one(!t.Well(h)), one(!votes(h.Device)), one(h.Probation > 0), float64(sharing(h, kept))}
+			return []float64{one(unfit(h)), one(!t.Well(h)), one(!votes(h.Device)), one(h.Probation > 0), float64(sharing(h, kept))}
 		}
 		return cmp.Or(slices.Compare(flaws(a), flaws(b)), a.Device.Compare(b.Device))
 	}
 	for len(kept) < want {
-		others := t.where(func(h *Host) bool { return !unwanted(h) && t.Well(h) && !slices.Contains(kept, h) })
+		others := t.where(func(h *Host) bool { return !unfit(h) && t.Well(h) && !slices.Contains(kept, h) })
 		if len(others) == 0 {
 			break
 		}
 		best := slices.MinFunc(others, worse)
 		add, kept = append(add, best.Device), append(kept, best)
 	}
-	if t.count(func(h *Host) bool { return !unwanted(h) && stores(h.Device) && votes(h.Device) }) < want {
+	if t.count(func(h *Host) bool { return !unfit(h) && stores(h.Device) && votes(h.Device) }) < want {
 		return add, drop
 	}
 	if len(storing) == want {
-		if better := t.where(func(h *Host) bool { return !stores(h.Device) && t.spreads(h, kept) }); len(better) > 0 {
+		if better := t.where(func(h *Host) bool { return !stores(h.Device) && !unfit(h) && t.spreads(h, kept) }); len(better) > 0 {
 			add = append(add, slices.MinFunc(better, worse).Device)
 		}
-	} else if worst := slices.MaxFunc(storing, worse); votes(worst.Device) || !t.spreads(worst, kept) { // or it is about to relieve another
+	} else if worst := slices.MaxFunc(storing, worse); votes(worst.Device) || unfit(worst) || !t.spreads(worst, kept) { // or it is about to relieve another
 		drop = worst.Device
 	}
 	return add, drop

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/level"
 	"github.com/strandline/strandline/internal/trust/roster/rosterpb"
 )
 
@@ -55,6 +56,10 @@ type Load struct {
 	Bytes, Room int64
 	// Lag is about what the host adds to a commit: a sync of its disk, and a round trip.
 	Lag time.Duration
+	// Level is its program's, or 0 if that is too old to say.
+	Level level.Level
+	// HasUnopened says that it can't open some strand.
+	HasUnopened bool
 }
 
 // Host returns a device's row, or nil. t may be nil.
@@ -135,12 +140,18 @@ func Decode(m *rosterpb.Pool) *Table {
 // Encode returns the load as it is reported.
 func (l Load) Encode() *rosterpb.PoolLoad {
 	const most = 1 << 30
-	return &rosterpb.PoolLoad{Strands: int32(l.Strands), Capacity: int32(min(l.Capacity, most)), Bytes: l.Bytes, Room: l.Room, LagMs: l.Lag.Milliseconds()}
+	return &rosterpb.PoolLoad{
+		Strands: int32(l.Strands), Capacity: int32(min(l.Capacity, most)), Bytes: l.Bytes, Room: l.Room, LagMs: l.Lag.Milliseconds(),
+		Level: uint32(l.Level), HasUnopened: l.HasUnopened,
+	}
 }
 
 // DecodeLoad reverses [Load.Encode], and brings each figure into range.
 func DecodeLoad(m *rosterpb.PoolLoad) Load {
-	return Load{int(max(m.GetStrands(), 0)), int(max(m.GetCapacity(), 1)), max(m.GetBytes(), 0), max(m.GetRoom(), 0), duration(m.GetLagMs())}
+	return Load{
+		int(max(m.GetStrands(), 0)), int(max(m.GetCapacity(), 1)), max(m.GetBytes(), 0), max(m.GetRoom(), 0), duration(m.GetLagMs()),
+		level.Level(m.GetLevel()), m.GetHasUnopened(),
+	}
 }
 
 func duration(ms int64) time.Duration {

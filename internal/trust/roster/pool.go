@@ -78,7 +78,7 @@ func (c *change) changeOwnRow(edit func(*pool.Host)) error {
 
 // savePool also keeps the pool's own strand on hosts that are well, which so needs no keeper.
 func (c *change) savePool() error {
-	add, drop := c.Pool.OwnVoters(func(d ids.Device) bool { return c.Devices[d].Storage }, c.votes)
+	add, drop := c.Pool.OwnVoters(func(d ids.Device) bool { return c.Devices[d].Storage }, c.votes, c.Level)
 	err := c.saveSettings(c.db)
 	for _, id := range add {
 		if d := c.Devices[id]; !d.NoCopy {

@@ -113,12 +113,13 @@ func (c *change) handToHosts() error {
 
 // reviewStandIn follows a change in the storage devices. Once hosts have taken over from the device that has storage by
 // default, that stands in only to make three voters. It is often a phone, and as one of two it would stop the strand
-// whenever it slept. [change.handToHosts] relieves it when there are three without it.
+// whenever it slept. [change.handToHosts] relieves it when there are three without it. It must be an admin's, since
+// anyone may have run a recovery with the admin's key.
 func (c *change) reviewStandIn() error {
 	d, known := c.Devices[c.defaultStorage]
 	others := c.Active(func(other Device) bool { return other.Storage && other.ID != d.ID })
 	switch {
-	case known && !d.Storage && !d.NoCopy && len(others) == enoughHosts-1:
+	case known && !d.Storage && !d.NoCopy && c.MayRecover(d.ID) && len(others) == enoughHosts-1:
 		c.hasStoodIn = true
 		return cmp.Or(c.saveSettings(c.db), c.addStorage(d.ID))
 	case d.Storage && c.hasStoodIn && len(others) == 1 && others[0].Seat != 0:

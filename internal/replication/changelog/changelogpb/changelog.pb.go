@@ -35,7 +35,9 @@ type Record struct {
 	// The name of the tenure that made it, from level 3.
 	Tenure uint64 `protobuf:"fixed64,7,opt,name=tenure,proto3" json:"tenure,omitempty"`
 	// How many positions it passes over, from level 3. It then has no commit.
-	Leap          uint64 `protobuf:"varint,8,opt,name=leap,proto3" json:"leap,omitempty"`
+	Leap uint64 `protobuf:"varint,8,opt,name=leap,proto3" json:"leap,omitempty"`
+	// How late it may really have been made, if the clocks disagreed. From level 3.
+	LatestMs      int64 `protobuf:"varint,9,opt,name=latest_ms,json=latestMs,proto3" json:"latest_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -122,6 +124,13 @@ func (x *Record) GetTenure() uint64 {
 func (x *Record) GetLeap() uint64 {
 	if x != nil {
 		return x.Leap
+	}
+	return 0
+}
+
+func (x *Record) GetLatestMs() int64 {
+	if x != nil {
+		return x.LatestMs
 	}
 	return 0
 }
@@ -740,7 +749,7 @@ var File_changelog_proto protoreflect.FileDescriptor
 
 const file_changelog_proto_rawDesc = "" +
 	"\n" +
-	"\x0fchangelog.proto\x12\x14strandline.changelog\"\xdf\x01\n" +
+	"\x0fchangelog.proto\x12\x14strandline.changelog\"\xfc\x01\n" +
 	"\x06Record\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x120\n" +
@@ -749,7 +758,8 @@ const file_changelog_proto_rawDesc = "" +
 	"\x06before\x18\x05 \x01(\x06R\x06before\x12\x14\n" +
 	"\x05after\x18\x06 \x01(\x06R\x05after\x12\x16\n" +
 	"\x06tenure\x18\a \x01(\x06R\x06tenure\x12\x12\n" +
-	"\x04leap\x18\b \x01(\x04R\x04leap\"\xe5\x01\n" +
+	"\x04leap\x18\b \x01(\x04R\x04leap\x12\x1b\n" +
+	"\tlatest_ms\x18\t \x01(\x03R\blatestMs\"\xe5\x01\n" +
 	"\x04Step\x12\x12\n" +
 	"\x04undo\x18\x01 \x01(\fR\x04undo\x12\x16\n" +
 	"\x06device\x18\x02 \x01(\fR\x06device\x12\x16\n" +

@@ -1634,6 +1634,8 @@ type PoolLoad struct {
 	Bytes         int64                  `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	Room          int64                  `protobuf:"varint,4,opt,name=room,proto3" json:"room,omitempty"`
 	LagMs         int64                  `protobuf:"varint,5,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
+	Level         uint32                 `protobuf:"varint,6,opt,name=level,proto3" json:"level,omitempty"`
+	HasUnopened   bool                   `protobuf:"varint,7,opt,name=has_unopened,json=hasUnopened,proto3" json:"has_unopened,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1701,6 +1703,20 @@ func (x *PoolLoad) GetLagMs() int64 {
 		return x.LagMs
 	}
 	return 0
+}
+
+func (x *PoolLoad) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
+	}
+	return 0
+}
+
+func (x *PoolLoad) GetHasUnopened() bool {
+	if x != nil {
+		return x.HasUnopened
+	}
+	return false
 }
 
 // Pooled names the pool that chooses a strand's hosts, if one still does, and the devices that it may add and remove.
@@ -2173,13 +2189,15 @@ const file_roster_proto_rawDesc = "" +
 	"\n" +
 	"trouble_ms\x18\t \x01(\x03R\ttroubleMs\x12!\n" +
 	"\fprobation_ms\x18\n" +
-	" \x01(\x03R\vprobationMs\"\x81\x01\n" +
+	" \x01(\x03R\vprobationMs\"\xba\x01\n" +
 	"\bPoolLoad\x12\x18\n" +
 	"\astrands\x18\x01 \x01(\x05R\astrands\x12\x1a\n" +
 	"\bcapacity\x18\x02 \x01(\x05R\bcapacity\x12\x14\n" +
 	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\x12\x12\n" +
 	"\x04room\x18\x04 \x01(\x03R\x04room\x12\x15\n" +
-	"\x06lag_ms\x18\x05 \x01(\x03R\x05lagMs\"2\n" +
+	"\x06lag_ms\x18\x05 \x01(\x03R\x05lagMs\x12\x14\n" +
+	"\x05level\x18\x06 \x01(\rR\x05level\x12!\n" +
+	"\fhas_unopened\x18\a \x01(\bR\vhasUnopened\"2\n" +
 	"\x06Pooled\x12\x12\n" +
 	"\x04pool\x18\x01 \x01(\fR\x04pool\x12\x14\n" +
 	"\x05hosts\x18\x02 \x03(\fR\x05hosts\"]\n" +
