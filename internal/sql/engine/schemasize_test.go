@@ -29,3 +29,18 @@ func TestASchemaThatIsAlreadyTooLargeCanShrink(t *testing.T) {
 	s.exec(`DROP TABLE t`)
 	wantFailure(t, s.try(admin, `CREATE TABLE t(v)`), failure.TooLarge, "the schema's memory")
 }
+
+func TestShorterDefinitionsExcuseNoLargerSchema(t *testing.T) {
+	pad := "(x /*" + strings.Repeat("-", 900_000) + "*/, y);"
+	s := newStrand(t, longView(1)+longView(2)+"CREATE TABLE a"+pad+"CREATE TABLE b"+pad)
+	wantFailure(t, s.try(admin, `DROP TABLE a; DROP TABLE b;`+longView(3)+longView(4)), failure.TooLarge, "the schema's memory")
+}
+
+func TestSamplesCountAsPartOfTheSchema(t *testing.T) {
+	s := newStrand(t, `CREATE TABLE t(x); CREATE INDEX i ON t(x); INSERT INTO t VALUES(1); ANALYZE; CREATE VIRTUAL TABLE f USING fts5(x)`)
+	const samples = `INSERT INTO sqlite_stat4 SELECT 't', '%s', '1 1', '0 0', '0 0', zeroblob(%d) FROM generate_series(1, %d);`
+	wantFailure(t, s.try(admin, fmt.Sprintf(samples, "i", 12<<20, 3)), failure.TooLarge, "memory")
+	s.exec(`INSERT INTO f VALUES('kept');` + fmt.Sprintf(samples, "later", 12<<20, 3))
+	s.want(`SELECT x FROM f('kept')`, "kept")
+	wantFailure(t, s.try(admin, `CREATE INDEX later ON t(x)`), failure.TooLarge, "memory")
+}
