@@ -192,7 +192,7 @@ func remember(editor *liner.State, lines []string) {
 
 func (s *shell) prompt(continuing bool) string {
 	mode := when(s.options.stale || s.options.withQueued, " stale") + when(s.options.remote, " remote") + when(s.options.queue, " queue")
-	prompt := screen.Safe(s.name) + mode + when(s.tx != nil || s.unbegun != nil, "*")
+	prompt := screen.Safe(s.name) + mode + when(s.hasTransaction(), "*")
 	if continuing {
 		return fmt.Sprintf("%*s> ", len([]rune(prompt)), "...")
 	}
@@ -320,3 +320,5 @@ func (s *shell) await(ctx context.Context, request func(context.Context) (client
 	})
 	return reply, err
 }
+
+func (s *shell) hasTransaction() bool { return s.tx != nil || s.unbegun != nil }

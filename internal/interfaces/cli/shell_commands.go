@@ -52,7 +52,7 @@ func (s *shell) dotCommand(ctx context.Context, text string) error {
 	argument = strings.Trim(argument, ` "'`)
 	mode, isMode := modes[command]
 	switch {
-	case s.tx != nil && (isMode || command == ".read"):
+	case s.hasTransaction() && (isMode || command == ".read"):
 		return withHint(failure.New(failure.Invalid, "%s doesn't work inside a transaction", command), "End it with COMMIT or ROLLBACK first.")
 	case isMode:
 		mode.expires = s.options.expires

@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 )
@@ -22,5 +24,15 @@ func TestTheShellKeepsATransactionWholeHoweverItBegins(t *testing.T) {
 				t.Errorf("%s with queue %v: the table holds %s, after %v", lines, queue, rows, err)
 			}
 		}
+	}
+}
+
+func TestTheShellReadsNoFileInATransactionThatItDoesNotRun(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "try.sql")
+	if err := os.WriteFile(path, []byte("INSERT INTO t VALUES (1);"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if rows, err := typeInto(t, false, "SELECT nope; BEGIN;", ".read "+path+";", "ROLLBACK;", ".read "+path+";"); rows != "[[1]]" {
+		t.Errorf("the table holds %s, after %v", rows, err)
 	}
 }
