@@ -10,6 +10,7 @@ import (
 	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/timing"
+	"github.com/strandline/strandline/internal/commit/sequencer"
 	"github.com/strandline/strandline/internal/interfaces/api/jsonapi"
 	"github.com/strandline/strandline/internal/sql/sqltext"
 )
@@ -38,10 +39,17 @@ func (d *due) applies(ctx context.Context) bool {
 
 // limit runs statements on this device.
 func (d *due) limit(ctx context.Context, statements []strandline.Statement, run func(context.Context) error) error {
-	if !d.applies(ctx) || changesSchema(statements) {
-		return d.start(ctx, statements, run)
+	switch {
+	case !d.applies(ctx):
+		return run(ctx)
+	case changesSchema(statements):
+		return d.start(ctx, statements, func(ctx context.Context) error { return runUntil(ctx, d.at.Add(sequencer.MaxSchemaTime), run) })
 	}
-	limited, cancel := context.WithDeadline(ctx, d.at)
+	return runUntil(ctx, d.at, run)
+}
+
+func runUntil(ctx context.Context, deadline time.Time, run func(context.Context) error) error {
+	limited, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	err := run(limited)
 	if err != nil && limited.Err() != nil && ctx.Err() == nil {
@@ -67,5 +75,8 @@ func (d *due) start(ctx context.Context, statements []strandline.Statement, run 
 }
 
 func changesSchema(statements []strandline.Statement) bool {
-	return slices.ContainsFunc(statements, func(s strandline.Statement) bool { return sqltext.ShapeOf(s.SQL).Class == sqltext.ClassSchema })
+	return slices.ContainsFunc(statements, func(s strandline.Statement) bool {
+		shape := sqltext.ShapeOf(s.SQL)
+		return shape.Class == sqltext.ClassSchema && !shape.Temporary
+	})
 }

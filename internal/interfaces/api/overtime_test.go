@@ -27,6 +27,7 @@ func TestARequestThatNamesNoTimeoutIsAnsweredAllTheSame(t *testing.T) {
 		{inJSON, endlessQuery, "", stopped, 50 * time.Millisecond},
 		{inHrana, executing(endlessQuery, incrementInJSON), "", stopped, 50 * time.Millisecond},
 		{inHrana, executing(`{"sql":"BEGIN"}`, endlessQuery, incrementInJSON, `{"sql":"COMMIT"}`), "", stopped, 50 * time.Millisecond},
+		{inHrana, executing(`{"sql":"BEGIN"}`, strings.Replace(endlessQuery, "SELECT", "CREATE TEMP TABLE z AS SELECT", 1)), "", stopped, 50 * time.Millisecond},
 		{inJSON, `{"sql":"SELECT 'in time'"}`, "3600000", "in time", -time.Minute},
 	} {
 		ctx, cancel := context.WithCancel(withPassage(t.Context(), &passage{arrived: time.Now().Add(q.left - defaultLimit), admitted: true}))
