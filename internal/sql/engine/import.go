@@ -75,6 +75,9 @@ func describeImportError(ctx context.Context, path string, err error) error {
 
 // origin says whether a file is a strand's export, or a dump of one, and who that strand's members are.
 type origin struct {
+	// shared is a position up to which the file has had all the strand's commits, or 0. Only a restore knows it.
+	shared uint64
+
 	exported bool
 	members  [][]any
 	// mark is set if it is an export that is unchanged, and sound if nothing in that was in quarantine.

@@ -63,12 +63,13 @@ func (c *conn) noteKeys(_ sqlite3.Context, args ...sqlite3.Value) {
 }
 
 // noteOrigin is the function by which a restore's program says what its file was. It is called with the queues and the position
-// that the file claims, and then with its proved mark. A leader that knows only the second call forgets the first.
+// that the file claims, and the one that it shares, and then with its proved mark. A leader that knows only the second call forgets the first.
 const noteOrigin = "strand_restore_of"
 
 func (c *conn) noteOrigin(_ sqlite3.Context, args ...sqlite3.Value) {
 	if args[0].Type() == sqlite3.BLOB {
 		c.restored.claimed = Mark{Queues: string(args[0].RawBlob()), Position: uint64(args[1].Int64())}
+		c.restored.shared = uint64(args[2].Int64())
 		return
 	}
 	c.restored.mark, c.restored.sound = Mark{Position: uint64(args[0].Int64()), Tenure: uint64(args[1].Int64())}, args[2].Bool()
@@ -138,7 +139,7 @@ func (b *Backup) Program(ctx context.Context, current pages.Source, position uin
 		}
 		r := &restore{file: f, origin: b.origin, suspect: suspect}
 		if b.Kinship == Ancestor {
-			r.claimed.Keys = ""
+			r.claimed.Keys, r.shared = "", r.claimed.Position
 		}
 		if err := cmp.Or(b.checkOrigin(f), b.checkVersion(f), b.checkKeys(), r.listObjects()); err != nil {
 			return err
@@ -273,7 +274,7 @@ func (r *restore) write(guard string, value any, kept map[string]bool) ([]byte, 
 	h := programs.Header{Mode: programs.ModeOneShot, Flags: programs.FlagForeignKeysOff | programs.FlagRestore}
 	r.steps, r.err = programs.StepWriter{Steps: h.Append(nil)}, nil
 	r.add("SELECT require("+guard+" = ?, ?)", value, overtaken)
-	r.add("SELECT "+noteOrigin+"(ifnull(?, x''), ?, 0)", []byte(r.claimed.Queues), int64(r.claimed.Position))
+	r.add("SELECT "+noteOrigin+"(ifnull(?, x''), ?, ?)", []byte(r.claimed.Queues), int64(r.claimed.Position), int64(r.shared))
 	r.add("SELECT "+noteOrigin+"(?, ?, ?)", int64(r.mark.Position), int64(r.mark.Tenure), r.sound)
 	if r.claimed.Keys != "" {
 		r.add("SELECT "+noteKeys+"(?)", []byte(r.claimed.Keys))

@@ -7,23 +7,29 @@ import (
 )
 
 // AUTOINCREMENT promises that no id is given twice, and readers keep cursors by it. So a restore must not take a counter back,
-// though the mistake that it undoes may itself have dropped, renamed or reset the counter. Each of those therefore leaves a row:
+// though the mistake that it undoes may itself have dropped, renamed or reset the counter. Each of those therefore leaves a row
+// in lostCounters:
 //
-//   - highest is the most that a counter had reached under the name.
+//   - highest is what the counter had reached under the name, when it was lost at position.
 //   - renamed_to is the name under which it went on, or "".
-//   - owed says that a restore has undone ids up to highest, and that the next table of that name must start above them.
+//
+// A restore undoes the ids of those that were lost after its file was made. It marks them as owed in owedCounters,
+// and the next table of that name must start above them.
 //
 // Without a restore the rows have no effect, and dropping a table resets its counter as in SQLite.
 
 const (
-	formerCounters       = "strand_private_counters"
-	createFormerCounters = `CREATE TABLE IF NOT EXISTS strand_private_counters(name TEXT COLLATE NOCASE, renamed_to TEXT COLLATE NOCASE,
-  highest INT NOT NULL, owed INT NOT NULL, PRIMARY KEY(name, renamed_to)) WITHOUT ROWID`
-	keepCounter = `INSERT INTO strand_private_counters VALUES(?, ?, ?, 0) ON CONFLICT DO UPDATE SET highest = max(highest, excluded.highest)`
-	oweCounters = `WITH RECURSIVE heirs(name, heir) AS (SELECT name, name FROM strand_private_counters
-			UNION SELECT h.name, c.renamed_to FROM heirs h JOIN strand_private_counters c ON c.name = h.heir)
-		UPDATE strand_private_counters AS own SET owed = 1,
-			highest = (SELECT max(c.highest) FROM heirs h JOIN strand_private_counters c ON c.name = h.heir WHERE own.name = h.name)`
+	lostCounters, owedCounters = "strand_private_lost_counters", "strand_private_counters"
+	// Earlier releases kept lost counters among the owed ones, with no position.
+	createCounters = `CREATE TABLE IF NOT EXISTS strand_private_counters(name TEXT COLLATE NOCASE, renamed_to TEXT COLLATE NOCASE,
+  highest INT NOT NULL, owed INT NOT NULL, PRIMARY KEY(name, renamed_to)) WITHOUT ROWID;
+CREATE TABLE strand_private_lost_counters(name TEXT COLLATE NOCASE, renamed_to TEXT COLLATE NOCASE,
+  highest INT NOT NULL, position INT, PRIMARY KEY(name, renamed_to, position)) WITHOUT ROWID`
+	dateCounters = `INSERT INTO strand_private_lost_counters SELECT name, renamed_to, highest, ? FROM strand_private_counters`
+	oweCounters  = `WITH RECURSIVE lost AS (SELECT * FROM strand_private_lost_counters WHERE position > ?),
+			heirs(name, heir) AS (SELECT name, name FROM lost UNION SELECT h.name, c.renamed_to FROM heirs h JOIN lost c ON c.name = h.heir)
+		INSERT INTO strand_private_counters SELECT h.name, '', max(c.highest), 1 FROM heirs h JOIN lost c ON c.name = h.heir GROUP BY h.name
+		ON CONFLICT DO UPDATE SET highest = max(iif(owed, highest, 0), excluded.highest), owed = 1`
 )
 
 // counter is a row of sqlite_sequence.
@@ -93,28 +99,36 @@ func (c *conn) keepLostCounters(before []counter) error {
 }
 
 func (c *conn) keepCounter(was counter, renamedTo string) error {
-	if !c.hasTable(formerCounters) {
-		if err := c.exec(createFormerCounters); err != nil {
-			return err
-		}
+	return inTurn(c.createCounters,
+		func() error {
+			return c.exec(`DELETE FROM strand_private_lost_counters WHERE name = ? AND renamed_to = ? AND highest <= ?`, was.name, renamedTo, was.value)
+		},
+		func() error {
+			return c.exec(`INSERT OR IGNORE INTO strand_private_lost_counters VALUES(?, ?, ?, ?)`, was.name, renamedTo, was.value, int64(c.world.own))
+		})
+}
+
+func (c *conn) createCounters() error {
+	if c.hasTable(lostCounters) {
+		return nil
 	}
-	return c.exec(keepCounter, was.name, renamedTo, was.value)
+	if err := c.exec(createCounters); err != nil {
+		return err
+	}
+	return c.exec(dateCounters, int64(c.world.own))
 }
 
 // restoreCounters ends a restore, whose own statements have left a row for each counter that the strand had.
 func (c *conn) restoreCounters() error {
-	if !c.hasTable(formerCounters) {
+	if !c.hasTable(owedCounters) {
 		return nil
 	}
-	if err := c.exec(oweCounters); err != nil {
-		return err
-	}
-	return c.raiseCounters()
+	return inTurn(c.createCounters, func() error { return c.exec(oweCounters, int64(min(c.restored.shared, c.world.own-1))) }, c.raiseCounters)
 }
 
 // raiseCounters pays what is owed to the tables that now exist.
 func (c *conn) raiseCounters() error {
-	if !c.hasTable(formerCounters) {
+	if !c.hasTable(owedCounters) {
 		return nil
 	}
 	owed, err := c.query(`SELECT name, max(highest) FROM strand_private_counters WHERE owed GROUP BY name`)
