@@ -169,12 +169,11 @@ func (c *conn) refill(table, changed string) error {
 	}
 	var columns, slots []string
 	if t.hasRowID && t.rowIDColumn == "" {
-		names := []string{"rowid", "oid", "_rowid_"}
-		i := slices.IndexFunc(names, t.isHiddenRowID)
+		i := slices.IndexFunc(hiddenRowIDs, t.isHiddenRowID)
 		if i < 0 {
 			return failure.New(failure.SQL, "the columns of %s take every name of its row id: rename one first", table)
 		}
-		columns = append(columns, names[i])
+		columns = append(columns, hiddenRowIDs[i])
 	}
 	for _, column := range stored {
 		columns = append(columns, sqlite3.QuoteIdentifier(text(column[1])))

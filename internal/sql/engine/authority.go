@@ -103,7 +103,7 @@ func (c *conn) watchRows(p *prepared) (err error) {
 		}
 	}
 	if p.Verb == caps.Insert && p.target == nil {
-		if p.target, err = c.describeTable(p.Table); err != nil {
+		if p.target, err = c.describeTarget(p.Table); err != nil {
 			return err
 		}
 	}
@@ -117,7 +117,7 @@ func (c *conn) watchRows(p *prepared) (err error) {
 	case t == nil:
 	case command:
 		return forbidden("a command to %s needs the write capability", p.Table)
-	case t.hasRowID && slices.ContainsFunc(p.Columns, t.isHiddenRowID):
+	case t.hasRowID && p.mayGiveHiddenID():
 		return errChosenRowID(p.Table)
 	case t.rowIDColumn != "" && (p.Columns == nil || slices.Contains(p.Columns, t.rowIDColumn)):
 		c.rows.checkIDs = true

@@ -25,31 +25,49 @@ type table struct {
 	stored        *StoredTable // nil until it is needed
 }
 
+var hiddenRowIDs = []string{"rowid", "oid", "_rowid_"}
+
 // isHiddenRowID reports whether column is one of the row id's built-in names.
 func (t *table) isHiddenRowID(column string) bool {
-	return (column == "rowid" || column == "oid" || column == "_rowid_") && !slices.Contains(t.columns, column)
+	return slices.Contains(hiddenRowIDs, column) && !slices.Contains(t.columns, column)
 }
 
 func (c *conn) describeTable(name string) (*table, error) {
 	if t := c.tables[name]; t != nil {
 		return t, nil
 	}
+	t, err := c.describeIn("main", name)
+	if err == nil {
+		c.tables[name] = t
+	}
+	return t, err
+}
+
+// describeTarget is describeTable for a table that may be temporary. No name is in both schemas.
+func (c *conn) describeTarget(name string) (*table, error) {
+	t, err := c.describeTable(name)
+	if err == nil && t.columns == nil && c.hasTemporary {
+		return c.describeIn("temp", name)
+	}
+	return t, err
+}
+
+func (c *conn) describeIn(schema, name string) (*table, error) {
 	t := &table{name: name}
-	found, err := c.query(`SELECT rootpage = 0, sql, name FROM sqlite_schema WHERE type = 'table' AND name = ? COLLATE NOCASE`, name)
+	found, err := c.query(`SELECT rootpage = 0, sql, name FROM `+schema+`.sqlite_schema WHERE type = 'table' AND name = ? COLLATE NOCASE`, name)
 	if err == nil && len(found) > 0 {
 		t.virtual, t.replaces, t.spelt = found[0][0] == int64(1), hasReplaceClause(text(found[0][1])), text(found[0][2])
-		err = c.describeKey(t)
+		err = c.describeKey(schema, t)
 	}
 	if err != nil {
 		return nil, err
 	}
-	c.tables[name] = t
 	return t, nil
 }
 
-func (c *conn) describeKey(t *table) error {
+func (c *conn) describeKey(schema string, t *table) error {
 	const columnName, columnInKey, indexOrigin = 1, 5, 3
-	columns, err := c.query(pragmaOn("table_xinfo", t.name))
+	columns, err := c.query(pragmaIn(schema, "table_xinfo", t.name))
 	if err != nil {
 		return err
 	}
@@ -61,17 +79,17 @@ func (c *conn) describeKey(t *table) error {
 		}
 	}
 	// index_info describes a table only if it is WITHOUT ROWID.
-	clustered, err := c.query(pragmaOn("index_info", t.name))
+	clustered, err := c.query(pragmaIn(schema, "index_info", t.name))
 	if t.hasRowID = len(clustered) == 0; err != nil || !t.hasRowID || t.virtual || key == "" {
 		return err
 	}
 	// A primary key that needs no index of its own is the row id.
-	indexes, err := c.query(pragmaOn("index_list", t.name))
+	indexes, err := c.query(pragmaIn(schema, "index_list", t.name))
 	if err != nil || slices.ContainsFunc(indexes, func(index []any) bool { return index[indexOrigin] == "pk" }) {
 		return err
 	}
 	t.rowIDColumn = key
-	_, _, _, _, t.autoIncrement, err = c.db.TableColumnMetadata("main", t.name, key)
+	_, _, _, _, t.autoIncrement, err = c.db.TableColumnMetadata(schema, t.name, key)
 	return c.world.explain(err)
 }
 

@@ -78,6 +78,8 @@ func errTimeZone(modifier string) *failure.Error {
 }
 
 // pragmaOn returns a pragma about one table. The pragma_ functions won't do, since a member's table can take their names.
-func pragmaOn(pragma, table string) string {
-	return "PRAGMA main." + pragma + "(" + sqlite3.QuoteIdentifier(table) + ")"
+func pragmaOn(pragma, table string) string { return pragmaIn("main", pragma, table) }
+
+func pragmaIn(schema, pragma, table string) string {
+	return "PRAGMA " + schema + "." + pragma + "(" + sqlite3.QuoteIdentifier(table) + ")"
 }

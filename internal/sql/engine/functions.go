@@ -81,7 +81,7 @@ func (w *world) forgetWrites(db *sqlite3.Conn) {
 func (w *world) install(db *sqlite3.Conn, m module) error {
 	errs := []error{
 		fts5.Register(db), rtree.Register(db), m.setClock(w.tellTime), m.screenDateModifiers(w.allowModifiers), m.keepSignOfZero(),
-		m.keepAddedDefaults(db), m.renumberSearches(w.noteSearch), defineHashes(db),
+		m.keepAddedDefaults(db), m.renumberSearches(w.noteSearch), defineHashes(db), m.seedRowIDs(w.fillRandomly),
 	}
 	define := func(name string, args int, fn sqlite3.ScalarFunction) {
 		errs = append(errs, db.CreateFunction(name, args, sqlite3.INNOCUOUS, fn))
@@ -229,8 +229,12 @@ func (w *world) randomBlob(ctx sqlite3.Context, args ...sqlite3.Value) {
 		return
 	}
 	blob := make([]byte, n)
-	_, _ = w.source().Read(blob) // never fails
+	w.fillRandomly(blob)
 	ctx.ResultBlob(blob)
+}
+
+func (w *world) fillRandomly(b []byte) {
+	_, _ = w.source().Read(b) // never fails
 }
 
 // uuid7 follows RFC 9562: the time, an 18-bit counter that keeps a transaction's ids in order, and 56 random bits.

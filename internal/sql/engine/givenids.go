@@ -89,6 +89,17 @@ func (c *conn) compileNoting(p *prepared) error {
 	return nil
 }
 
+// mayGiveHiddenID reports whether an INSERT has more than the word NULL for any of the row id's built-in names.
+func (p *prepared) mayGiveHiddenID() bool {
+	return slices.ContainsFunc(hiddenRowIDs, func(column string) bool {
+		if !slices.Contains(p.Columns, column) || !p.target.isHiddenRowID(column) {
+			return false
+		}
+		start := sqltext.ShapeOf(p.text).Source
+		return mayGiveID(p.text[start:endOfSource(sqltext.Lexer{Text: p.text, End: start})], p.Columns, column)
+	})
+}
+
 // notingSource returns a VALUES or SELECT that gives the same rows as source, and notes the values of one of their columns.
 func notingSource(source string, columns []string, id string) string {
 	l := sqltext.Lexer{Text: source}

@@ -6,10 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/ncruces/go-sqlite3"
 
 	"github.com/strandline/strandline/internal/disk/pages"
+	"github.com/strandline/strandline/internal/sql/caps"
 )
 
 // This file moves an index's pages from one database into an open transaction of another. Page numbers count from 1.
@@ -106,6 +108,7 @@ func (c *conn) abandon(cause error) error {
 
 // graft makes a tree the contents of an empty index.
 func (c *conn) graft(tree looseTree, root uint32) error {
+	c.grafted = true
 	var numbers []uint32
 	for len(numbers) < len(tree.pointers) {
 		more, err := c.allocate(min(len(tree.pointers)-len(numbers), maxAllocation))
@@ -126,6 +129,13 @@ func (c *conn) graft(tree looseTree, root uint32) error {
 		c.file.written[number-1] = tree.pages[i]
 	}
 	return nil
+}
+
+// showsLayout reports whether a statement may show root pages or the count of schema changes, which a graft leaves
+// otherwise than an ordinary build.
+func showsLayout(sql string) bool {
+	sql = caps.Fold(sql)
+	return strings.Contains(sql, "pragma") || strings.Contains(sql, "sqlite_")
 }
 
 // maxAllocation keeps allocate's value within the limit on any.

@@ -221,3 +221,15 @@ func TestTwoBuildsOnOneTable(t *testing.T) {
 		}
 	}))
 }
+
+func TestAGraftMakesNoReaderOfTheCatalogConflict(t *testing.T) {
+	for _, query := range []string{`PRAGMA schema_version`, `SELECT * FROM sqlite_master`} {
+		s := newStrand(t, `CREATE TABLE t(k, a, b, u)`+indexedRows)
+		tx := s.begin(admin)
+		for _, sql := range []string{`CREATE INDEX i ON t(a)`, `CREATE TABLE later(x)`, query} {
+			s.run(tx, sql)
+		}
+		tx.Close()
+		buildBeside(t, s, tx.Program(true), func() {})
+	}
+}

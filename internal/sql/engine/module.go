@@ -160,6 +160,26 @@ func (m module) setClock(unixMilli func() int64) error {
 	})
 }
 
+// seedRowIDs makes fill the source of the ids that SQLite draws once a table has the largest. SQLite also draws for its
+// journal, as often as its cache happens to spill. So it is made to ask for a seed at every draw, and only statements get fill's.
+func (m module) seedRowIDs(fill func([]byte)) error {
+	type randomness = func(vfs, size, out int32) int32
+	unseed := func() { m.Xsqlite3_randomness(0, 0) }
+	unseed()
+	return intercept(m, "go_randomness", func(original randomness) randomness {
+		return func(vfs, size, out int32) int32 {
+			unseed()
+			var drawer [1]uintptr
+			runtime.Callers(3, drawer[:]) // past this function and sqlite3_randomness
+			if nameInC(runtime.FuncForPC(drawer[0]-1).Name()) != "sqlite3VdbeExec" {
+				return original(vfs, size, out)
+			}
+			fill(m.Buf[uint32(out):][:size])
+			return size
+		}
+	})
+}
+
 // screenDateModifiers calls allow before each date function that has modifiers. If allow returns false, it has
 // set the function's result.
 func (m module) screenDateModifiers(allow func(sqlite3.Context, []sqlite3.Value) bool) error {

@@ -173,6 +173,7 @@ func (c *conn) replay(r *programs.Reader, s programs.Step) (programs.Effect, err
 		if p.inexact {
 			advice += " Round the results of exp, ln, pow and trigonometry, whose last bit depends on the processor."
 		}
+		c.graftShowed = c.grafted && showsLayout(p.sql)
 		return e, c.conflict(s, "now returns different rows", advice)
 	}
 	for t, ok := r.NextTaking(c.world.statement); ok; t, ok = r.NextTaking(c.world.statement) {

@@ -42,6 +42,8 @@ type transaction struct {
 	queried          bool // a step whose result goes back to the device was a query
 	undid            bool // a statement or savepoint may have been rolled back
 	reloaded         bool // see reloadSchema
+	grafted          bool // an index has taken a draft's pages
+	graftShowed      bool // that may be why it conflicts: see showsLayout
 	deferring        bool // defer_foreign_keys has been set since the script's last transaction ended
 	foreignKeysOff   bool
 	keysStayOff      bool // once they are off, as in a SQLite transaction; a script without BEGIN can switch them on again

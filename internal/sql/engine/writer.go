@@ -103,6 +103,11 @@ func (w *Writer) runOnce(ctx context.Context, env programs.Env, program []byte, 
 		return Outcome{Err: err}
 	}
 	o := w.conn.runProgram(ctx, env, program, false, b, known)
+	if errors.Is(o.Err, failure.Conflict) && w.conn.graftShowed && b.Indexes != nil {
+		w.settle(false)
+		b.Indexes = nil
+		return w.runOnce(ctx, env, program, b, known)
+	}
 	o.Err, o.ToldTime = asShortage(o.Err), w.conn.world.toldTime
 	if o.Wrote && w.conn.restoring {
 		o.Restored = &Restored{Mark: w.conn.restored.mark, Claimed: w.conn.restored.claimed}
