@@ -6,10 +6,12 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/strandline/strandline/internal/lab/bubble"
 )
 
 func TestAPlainDiskThatHangsKeepsNoCallWaiting(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		for want, beginsFirst := range map[error]bool{ErrUnfinished: true, ErrHung: false} {
 			disk, mended, changes := new(Plain), make(chan struct{}), make(chan bool, 3)
 			change := func() error {
