@@ -16,11 +16,11 @@ type oldState struct {
 	tx *engine.Tx
 }
 
-// goBehind sends a Fresh transaction to a voter if the replica is far from a read index, and reports whether it did.
+// goBehind sends a transaction to a voter if the replica is far from a read index, and reports whether it did.
 // One that can only read waits instead, so that its position says how fresh it is.
 func (t *transaction) goBehind(ctx context.Context, readIndex uint64) bool {
 	m := t.manager
-	if t.options.Level != txn.Fresh || t.options.ReadOnly || !m.strand.Verified() || m.reaches(ctx, readIndex, false) {
+	if t.options.ReadOnly || !m.strand.Verified() || m.reaches(ctx, readIndex, false) {
 		return false
 	}
 	reading, err := m.reader.Stale(ctx, 0)

@@ -182,3 +182,44 @@ func TestALostSessionShowsNothingThatTheOldReplicaLacks(t *testing.T) {
 		w.wantCode(errOf(w.run(tx, "SELECT sum(balance) FROM account")), failure.CatchingUp)
 	})
 }
+
+func TestEveryWayToBeginPaysFromAReplicaThatIsFarBehind(t *testing.T) {
+	for _, level := range []txn.Level{txn.Optimistic, txn.Chained} {
+		simulate(t, func(w *world) {
+			old := w.leaveBehind(credit)
+			w.begin(declared).Close() // which shows the phone that it is behind
+			tx := w.begin(txn.Options{Level: level})
+			w.sees(tx, balance, "[[100]]")
+			w.wantStamp(tx, txn.Stamp{Position: old, Behind: true})
+			must(w.run(tx, debit))
+			must(tx.Finish(w.Context(), true))
+			w.want(balance, "[[90]]")
+			w.wantCode(errOf(w.run(w.begin(txn.Options{Level: level}), balance)), failure.CatchingUp)
+		})
+	}
+}
+
+func TestAnUpdateIsRetriedFromAReplicaThatIsFarBehind(t *testing.T) {
+	simulate(t, func(w *world) {
+		w.leaveBehind("INSERT INTO orders(note) VALUES ('missed')")
+		var id int64
+		attempts, err := w.update(optimistic, func(tx *txn.Tx) error {
+			id = w.insert(tx, "INSERT INTO orders(note) VALUES ('mine')")
+			return nil
+		})
+		if err != nil || attempts != 2 || id != 2 {
+			w.Errorf("%d attempts gave row id %d and %v", attempts, id, err)
+		}
+	})
+}
+
+// Expected to fail: only eight at once can run on a voter.
+func TestANinthTransactionFromBehindWaitsForTheReplica(t *testing.T) {
+	simulate(t, func(w *world) {
+		w.leaveBehind(credit)
+		for range 8 {
+			w.sees(w.begin(declared), balance, "[[100]]")
+		}
+		w.wantCode(errOf(w.phone.Transactions().Begin(w.Context(), declared)), failure.CatchingUp)
+	})
+}

@@ -11,7 +11,7 @@ import (
 	"github.com/strandline/strandline/internal/sql/programs"
 )
 
-// A Fresh transaction whose replica is far behind runs on a voter, so all its answers hold at one fresh position.
+// A transaction that needs more than its far-behind replica has runs on a voter, so all its answers hold at one fresh position.
 // But no later read of the replica may go back on what it has shown. So an answer is shown only once
 //
 //   - the old replica has given the same one, and all before it, and the stamp is then the replica's; or

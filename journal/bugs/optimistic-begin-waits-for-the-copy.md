@@ -1,0 +1,13 @@
+# Optimistic and chained transactions couldn't begin on a replica that was far behind
+
+A model found this, in the part `phones`.
+
+**How it showed.** A phone whose copy had paused paid with `Begin()`, but got `catching_up` from `Begin(Optimistic())` and `Begin(Chained())`. So did the second attempt of `Update`.
+
+**Cause.** Only the default level could run on a voter beside the old replica. The others waited for the replica.
+
+**Fix.** They take the same path. Its answers all hold at one fresh position, which is more than those levels promise.
+
+**Cost.** A round trip for each statement, where it had failed. A ninth such transaction that is open at once still waits for the replica, since a voter keeps few sessions for a device.
+
+**Test.** `TestEveryWayToBeginPaysFromAReplicaThatIsFarBehind` and `TestAnUpdateIsRetriedFromAReplicaThatIsFarBehind`. `TestANinthTransactionFromBehindWaitsForTheReplica` shows what is left.
