@@ -5,7 +5,6 @@ import (
 
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/sql/programs"
-	"github.com/strandline/strandline/internal/sql/sqltext"
 )
 
 // BeginFor starts the Tx that is to answer a [Proxy]'s whole request. It has the snapshot's own position,
@@ -88,7 +87,7 @@ func (c *conn) answer(r *programs.Reader, answer []byte, replayed func(programs.
 		}
 		c.out.reset(programs.MaxResult)
 		p, e, err := c.run(s.SQL, s.Args, true)
-		answer = programs.AppendBool(answer, p != nil && p.Class != sqltext.ClassQuery)
+		answer = append(answer, byte(c.reachOf(p)))
 		if err != nil {
 			return programs.AppendFailure(answer, failure.From(err), c.ended), nil
 		}

@@ -245,6 +245,18 @@ func (c *conn) run(sql, args []byte, mayContinue bool) (p *prepared, e programs.
 	return p, e, err
 }
 
+// reachOf says what a statement that has just run can write. p is nil if it didn't compile.
+// Temporary writes may never be sent, so SQLite must agree that it has not opened the strand's file for writing.
+func (c *conn) reachOf(p *prepared) programs.Reach {
+	switch {
+	case p == nil || p.Class == sqltext.ClassQuery:
+		return 0
+	case c.hasTemporary && !p.writesMain && (p.Temporary || p.Class == sqltext.ClassChange) && c.db.TxnState("main") != sqlite3.TXN_WRITE:
+		return programs.WritesTemporary
+	}
+	return programs.WritesStrand
+}
+
 // forgetSchemaAfter drops what was learned of a schema that p may have changed, or rolled back.
 func (c *conn) forgetSchemaAfter(p *prepared) {
 	if p.Kind == sqltext.Savepoint { // rows that a proof didn't see may be back

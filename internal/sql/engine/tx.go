@@ -130,6 +130,7 @@ func (t *Tx) Run(ctx context.Context, s programs.Statement) (*programs.Result, e
 	c.out.reset(programs.MaxResult)
 	err = c.guard(ctx, func() (err error) {
 		p, e, err = c.run(c.scratch, t.args, true)
+		t.NoteReach(c.reachOf(p))
 		return err
 	})
 	t.NoteUse(c.world.used)
@@ -183,9 +184,6 @@ func (t *Tx) failed(sql string, p *prepared, err error) error {
 
 func (t *Tx) remember(p *prepared) {
 	t.last = p
-	if p.Class != sqltext.ClassQuery {
-		t.NoteWrite()
-	}
 	if len(t.ran) <= maxRan && !slices.Contains(t.ran, p) {
 		t.ran = append(t.ran, p)
 	}

@@ -19,7 +19,7 @@ func markAsked(program []byte, asked []int) {
 			return
 		}
 		if statement == asked[0] {
-			program[len(program)-len(r.Rest)-len(AppendBytes(nil, s.Seen))-1], asked = StepAsked, asked[1:]
+			program[r.stateOffset(program, s)], asked = StepAsked, asked[1:]
 		}
 	}
 }

@@ -274,6 +274,11 @@ func (r *Reader) Next() (s Step, ok bool) {
 	return s, !r.Bad
 }
 
+// stateOffset returns where a recorded program has the state of the step that was just read.
+func (r *Reader) stateOffset(program []byte, s Step) int {
+	return len(program) - len(r.Rest) - len(AppendBytes(nil, s.Seen)) - 1
+}
+
 // NextTaking returns the next taking if it belongs to the given statement.
 func (r *Reader) NextTaking(statement int) (Taking, bool) {
 	d := Decoder{Rest: r.Taken}

@@ -62,6 +62,34 @@ func (p *Proxy) Request(whole bool) []byte {
 	return p.appendOpen(h.Append(nil), nil)
 }
 
+// Part asks for up to size recorded statements to be replayed, by a Tx that has replayed the first done.
+func (p *Proxy) Part(done, size int) []byte {
+	var r Reader
+	whole := p.Resumption()
+	if r.Open(whole) != nil {
+		return whole // which is refused in the same words
+	}
+	var w StepWriter
+	var takings []Taking
+	for statement := 1; statement <= done+size; statement++ {
+		s, ok := r.Next()
+		if !ok {
+			break
+		}
+		for t, ok := r.NextTaking(statement); ok; t, ok = r.NextTaking(statement) {
+			takings = append(takings, t)
+		}
+		if statement <= done {
+			takings = nil
+			continue
+		}
+		w.Add(string(s.SQL), s.Args)
+		w.Steps = AppendBytes(append(w.Steps, whole[r.stateOffset(whole, s)]), s.Seen)
+	}
+	r.Taken = encodeTakings(takings)
+	return append(r.Append(nil), w.Steps...)
+}
+
 // Program is the record, followed by the open statements. The leader runs those as in a one-shot program.
 func (p *Proxy) Program(commit bool) []byte {
 	return p.appendOpen(p.Record.Program(commit), p.record.texts)
@@ -115,8 +143,8 @@ func (p *Proxy) Absorb(answer []byte, position uint64) error {
 func (p *Proxy) absorbStep(d *Decoder) error {
 	s := p.open[0]
 	p.open, p.openBytes, p.statements = p.open[1:], p.openBytes-len(s.sql)-len(s.args)-maxStepOverhead, p.statements+1
-	canWrite, seen, failed := d.Byte() != 0, d.Bytes(), d.Byte() != 0
-	p.wrote = p.wrote || canWrite
+	p.NoteReach(Reach(d.Byte()))
+	seen, failed := d.Bytes(), d.Byte() != 0
 	if len(seen) > 0 {
 		p.record.Add(s.sql, s.args)
 		p.record.addSeen(seen, failed)

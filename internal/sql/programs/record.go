@@ -20,7 +20,7 @@ type Record struct {
 	asked      []int // see AskEffects
 	unshown    []int // see Unshown
 	statements int
-	wrote      bool
+	reach      Reach
 	guards     uint64 // a bit for each of the first statements that answered yes or no
 	sawValues  bool   // a query answered with more than that
 }
@@ -54,8 +54,17 @@ func (t *Record) NoteRun(statements int) { t.statements = statements }
 // NoteUse notes, as a header's flags, the parts of the Env that the statements have used.
 func (t *Record) NoteUse(flags byte) { t.header.Flags = flags }
 
-// NoteWrite notes that a statement that can write has run.
-func (t *Record) NoteWrite() { t.wrote = true }
+// Reach is the set of things that statements can write.
+type Reach byte
+
+// Its members. An earlier release takes either for WritesStrand.
+const (
+	WritesStrand Reach = 1 << iota
+	WritesTemporary
+)
+
+// NoteReach notes what a statement that has run can write.
+func (t *Record) NoteReach(r Reach) { t.reach |= r }
 
 // Continue takes over all but the header of an earlier record, which stays as it is.
 func (t *Record) Continue(earlier Record) {
@@ -126,7 +135,10 @@ func (t *Record) take(taken Taking) {
 }
 
 // Wrote reports whether any statement that can write has been run, so that there is something to commit.
-func (t *Record) Wrote() bool { return t.wrote }
+func (t *Record) Wrote() bool { return t.reach != 0 }
+
+// WroteOnlyTemporary reports that it wrote, but nothing that would outlast it.
+func (t *Record) WroteOnlyTemporary() bool { return t.reach == WritesTemporary }
 
 // IsGuard reports whether a statement, counted from 1, gave only a 0 or a 1. It works after Close.
 func (t *Record) IsGuard(statement int) bool { return t.guards>>uint(statement)&1 != 0 }

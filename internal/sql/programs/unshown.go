@@ -28,7 +28,7 @@ func markUnshown(program []byte, statements []int) {
 			if s.Asked {
 				state = StepUnshownAsked
 			}
-			program[len(program)-len(r.Rest)-len(AppendBytes(nil, s.Seen))-1] = state
+			program[r.stateOffset(program, s)] = state
 		}
 	}
 }

@@ -15,10 +15,19 @@ import (
 // finish is [Tx.Finish], but for asking after a key that it has not sent.
 func (t *Tx) finish(ctx context.Context, commit bool) (Receipt, error) {
 	defer t.Close()
-	if t.committing = commit; t.remote != nil {
-		return t.finishRemote(ctx, commit)
+	if t.committing = commit && !t.leavesNothing(); t.remote != nil {
+		return t.finishRemote(ctx, t.committing)
 	}
-	return t.local.Finish(ctx, commit)
+	return t.local.Finish(ctx, t.committing)
+}
+
+// leavesNothing reports that the transaction wrote only temporary tables, and needs the leader for nothing else.
+// It then takes its place in the order at its snapshot, as one that only reads does.
+func (t *Tx) leavesNothing() bool {
+	if r := t.remote; r != nil && (r.Waiting() || r.moved > 0 && len(t.effects) > 0) { // only the commit can tell those results
+		return false
+	}
+	return t.record().WroteOnlyTemporary() && t.Err() == nil && t.ending == nil && t.options.Level < Optimistic && !t.Ahead()
 }
 
 // FinishWith runs a transaction's last statements and commits it. If one of them fails, nothing is committed.
@@ -32,7 +41,7 @@ func (t *Tx) FinishWith(ctx context.Context, last []programs.Statement) (results
 		defer func() { err = Renumber(err, before) }()
 	}
 	switch {
-	case t.remote != nil && !t.options.ReadOnly && (t.remote.writes || slices.ContainsFunc(last, writes)):
+	case t.remote != nil && !t.options.ReadOnly && (t.remote.writes && !t.leavesNothing() || slices.ContainsFunc(last, writes)):
 		results, err = t.remote.add(last)
 	case t.remote == nil && t.AsksKey() && len(last) > 0 && (t.record().Wrote() || slices.ContainsFunc(last, writes)):
 		results, err = t.endWith(last)

@@ -143,18 +143,20 @@ func (r *remote) ask(ctx context.Context, describe string) (reply *wire.Reply, e
 		var stop func()
 		ctx, stop = r.manager.whileQuorum(ctx) // so that the silence and the search after it aren't waited for in turn
 		defer stop()
-		reply, err = r.manager.client.askSession(ctx, r.voter, &wire.Step{Session: r.session, Program: r.Request(false), Describe: wire.Text(describe)})
+		reply, err = r.step(ctx, r.Request(false), describe)
 		if !Passing(err) || ctx.Err() != nil {
 			return reply, err
 		}
 		r.hangUp()
 	}
-	step := &wire.Step{Open: true, Needs: r.needs, ReadOnly: r.readOnly, Program: r.Request(true), Describe: wire.Text(describe)}
-	reply, voter, session, err := r.manager.client.openSession(ctx, step)
+	reply, err = r.open(ctx, r.Request(true), describe)
+	if errors.Is(err, failure.TooLarge) && r.Statements() > 0 {
+		reply, err = r.openInParts(ctx, describe, failure.From(err).Statement)
+	}
 	if err != nil {
+		r.hangUp()
 		return nil, ExplainLoss(err, r.writes)
 	}
-	r.voter, r.session = voter, session
 	if err := r.awaitCopy(ctx, reply); err != nil {
 		r.hangUp()
 		return nil, err
@@ -165,6 +167,51 @@ func (r *remote) ask(ctx context.Context, describe string) (reply *wire.Reply, e
 	r.position, r.needs = reply.GetPosition(), max(r.needs, reply.GetIndex())
 	return reply, nil
 }
+
+// step sends a request to the session.
+func (r *remote) step(ctx context.Context, request []byte, describe string) (*wire.Reply, error) {
+	return r.manager.client.askSession(ctx, r.voter, &wire.Step{Session: r.session, Program: request, Describe: wire.Text(describe)})
+}
+
+// open sends a request to a new session.
+func (r *remote) open(ctx context.Context, request []byte, describe string) (*wire.Reply, error) {
+	step := &wire.Step{Open: true, Needs: r.needs, ReadOnly: r.readOnly, Program: request, Describe: wire.Text(describe)}
+	reply, voter, session, err := r.manager.client.openSession(ctx, step)
+	if err == nil {
+		r.voter, r.session = voter, session
+	}
+	return reply, err
+}
+
+// openInParts follows a whole request that passed a limit at a statement. A voter's limits are for each step,
+// and the record was made in many. Every try halves the parts, until one statement alone is too much.
+func (r *remote) openInParts(ctx context.Context, describe string, tooMany int) (reply *wire.Reply, err error) {
+	for {
+		size, done := max(tooMany/2, 1), 0
+		if _, err = r.open(ctx, r.Part(0, size), ""); Passing(err) {
+			return nil, err
+		}
+		for err == nil {
+			if done += size; done >= r.Statements() {
+				reply, err = r.step(ctx, r.Request(false), describe)
+				break
+			}
+			_, err = r.step(ctx, r.Part(done, size), "")
+		}
+		if Passing(err) {
+			return nil, errLostAgain
+		}
+		if !errors.Is(err, failure.TooLarge) || done >= r.Statements() {
+			return reply, err
+		}
+		if tooMany = min(failure.From(err).Statement-done, size); tooMany <= 1 {
+			return nil, err
+		}
+		r.hangUp()
+	}
+}
+
+var errLostAgain = failure.New(failure.SnapshotExpired, "the transaction's snapshot was lost, and so was the next: begin again")
 
 // awaitCopy holds back the answer from a new snapshot until a copy that the device has begun has that state, or the next
 // stale read would go back. A transaction that has shown nothing is sent to the copy instead.
