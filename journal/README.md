@@ -33,6 +33,7 @@ An entry is true of its day. [The manual](../README.md#manual) describes the pro
 - [Contention](contention.md)
 - [Committed reads under contention](committed-reads.md)
 - [Rivals and turns](rivals-and-turns.md)
+- [Turns for remote transactions](remote-turns.md)
 - [Guards that flip](guards.md)
 - [Counts and row ids that are read late](late-effects.md)
 - [Paying from far behind](remote-transactions.md)

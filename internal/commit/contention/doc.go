@@ -26,6 +26,8 @@ const (
 	MaxChainBytes = 256 << 10
 	// MaxChainPages ends a chain whose transactions have written this many, which the device holds in memory.
 	MaxChainPages = 2048
+	// LongestTurn is the most that a round waits for the device that is first in line.
+	LongestTurn = time.Second
 	// maxBuildTime bounds the making of a chain, which the other contenders may be waiting for.
 	maxBuildTime = 100 * time.Millisecond
 )

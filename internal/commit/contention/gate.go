@@ -96,6 +96,13 @@ func (g *Gate[T]) Note(conflict bool) {
 	}
 }
 
+// Close has transactions line up for a while, since the leader has asked for that.
+func (g *Gate[T]) Close() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.closedUntil = time.Now().Add(timing.LoadMemory)
+}
+
 // NoteLostID records a conflict over an automatic row id, which closes the gate at once. Two devices that want such ids
 // each win half the time, and taking turns spares them all the rest.
 func (g *Gate[T]) NoteLostID() {

@@ -11,7 +11,7 @@ import (
 
 const (
 	// A round waits for the first in line for twice as long as it last took to answer, within these bounds.
-	minPatience, maxPatience = 30 * time.Millisecond, time.Second
+	minPatience, maxPatience = 30 * time.Millisecond, LongestTurn
 	// firstTrip is assumed of a device that has not answered before.
 	firstTrip = 200 * time.Millisecond
 	// Once the first has answered, the others get this fraction of its time more.
@@ -39,7 +39,7 @@ type Rounds[T any] struct {
 	tickets  uint64
 	finished time.Time // the last round
 
-	hushUntil, nextHush time.Time
+	spoiled, hushUntil, nextHush time.Time
 	turns[T]
 }
 
@@ -181,6 +181,7 @@ func (r *Rounds[T]) Finish(now time.Time) {
 	for i, p := range r.running {
 		if p.lost && p.turn && i == 0 && (!p.rivals || p.losses > maxLosses) {
 			p.wasted++
+			r.spoiled = now
 		}
 		if !p.lost && !p.rivals && (p.turn || p.sent > shortChain) {
 			turnsUsed++
@@ -234,6 +235,9 @@ func (r *Rounds[T]) Rest(d ids.Device) time.Duration { return r.places[d].rest }
 
 // Hush returns for how much longer only rounds should run, so that a starving device's reads stay true.
 func (r *Rounds[T]) Hush(now time.Time) time.Duration { return max(r.hushUntil.Sub(now), 0) }
+
+// Spoiled returns when a device last lost its turn to transactions outside the rounds.
+func (r *Rounds[T]) Spoiled() time.Time { return r.spoiled }
 
 // HasTurn reports whether a device should send all that it has.
 func (r *Rounds[T]) HasTurn(d ids.Device) bool { return r.places[d].turn }

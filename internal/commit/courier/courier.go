@@ -204,10 +204,26 @@ func (c *Courier) Poll(ctx context.Context) error {
 // Deliver sends transactions, in order, until each has a verdict. Otherwise it returns why it gave up.
 // The leader drops them if it can't run them before the deadline of ctx. No two calls may carry the same transaction at once.
 func (c *Courier) Deliver(ctx context.Context, submit *wire.Submit) ([]Answer, error) {
+	return c.Prepare(submit).complete(ctx)
+}
+
+// DeliverInRound is Deliver for a transaction that ran on a voter. It sends that as a chain of one, which gives the device
+// a place in the leader's line, unless another chain has that place.
+func (c *Courier) DeliverInRound(ctx context.Context, submit *wire.Submit) ([]Answer, error) {
+	if !c.chaining.TryLock() {
+		return c.Deliver(ctx, submit)
+	}
+	defer c.chaining.Unlock()
+	submit.Chain = true
 	d := c.Prepare(submit)
+	d.delivery.lone = true
+	return d.complete(ctx)
+}
+
+func (d *Delivery) complete(ctx context.Context) ([]Answer, error) {
 	err := d.Run(ctx)
-	answers := make([]Answer, len(submit.GetTransactions()))
-	c.step(func(m *machine, now time.Time) {
+	answers := make([]Answer, len(d.delivery.submit.GetTransactions()))
+	d.courier.step(func(m *machine, now time.Time) {
 		for i := range answers {
 			answers[i] = m.collect(now, d.delivery, i)
 		}
@@ -242,7 +258,7 @@ func (c *Courier) Prepare(submit *wire.Submit) *Delivery {
 // Run sends the transactions until each has a verdict or has been collected. Otherwise it returns why it gave up.
 func (d *Delivery) Run(ctx context.Context) error {
 	c, submit := d.courier, d.delivery.submit
-	if submit.GetChain() {
+	if submit.GetChain() && !d.delivery.lone {
 		c.chaining.Lock()
 		defer c.chaining.Unlock()
 	} else if slices.ContainsFunc(submit.GetTransactions(), (*wire.Transaction).GetCancel) {

@@ -72,6 +72,8 @@ type delivery struct {
 	notBefore, refusedAt time.Time
 	refusals             int
 	watch
+	// lone marks a chain of [Courier.DeliverInRound]. Its device has no use for the entry that an early verdict would bring.
+	lone bool
 }
 
 // deliveries holds each delivery that has begun in one of three lists, oldest first.

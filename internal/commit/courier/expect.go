@@ -50,7 +50,7 @@ func (m *machine) renewalDue(now time.Time) bool {
 // Any write would gain 20 ms on broadband, but cost the relays 0.6 kB, of the 7 that volunteers' can spend. So a write asks
 // only if its app has said that somebody will be waiting, or if a strand's rate depends on it. See journal/early-verdicts.md.
 func (m *machine) earlyFrom(now time.Time, d *delivery) (seats []uint64) {
-	if d.submit.GetOrdered() || !d.submit.GetChain() && !m.expects(now) {
+	if d.submit.GetOrdered() || d.lone || !d.submit.GetChain() && !m.expects(now) {
 		return nil
 	}
 	for _, voter := range m.quickest {

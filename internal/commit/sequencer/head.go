@@ -77,6 +77,8 @@ type head struct {
 	claims   []claim
 	proposer *loop.Task
 	proposals
+	// turnSpoiled is [contention.Rounds.Spoiled], for use without the lock.
+	turnSpoiled time.Time
 }
 
 func openHead(s *Sequencer) (*head, error) {
@@ -386,6 +388,7 @@ func (h *head) hand(j *job, verdict *wire.Verdict) {
 	if j.label(verdict); j.chain != nil {
 		j.chain.add(j, verdict)
 	} else {
+		verdict.Contended = h.shouldLineUp(j, verdict)
 		h.open.add(j.from, verdict)
 	}
 }
@@ -489,9 +492,6 @@ func (h *head) runProgram(j *job, env programs.Env) (*wire.Verdict, error) {
 			return h.conclude(engine.Outcome{Err: err})
 		}
 		j.permit, env.Caps = permit, permit.Caps
-	}
-	if h.isBeaten(j) {
-		return rejection(failure.Conflict, reasonBeaten), nil
 	}
 	if err := h.sweep(j, sweepPages); err != nil {
 		return nil, err

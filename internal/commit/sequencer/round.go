@@ -1,11 +1,11 @@
 package sequencer
 
 import (
-	"slices"
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/commit/contention"
 	"github.com/strandline/strandline/internal/network/wire"
 )
@@ -22,7 +22,6 @@ type chain struct {
 	verdicts []*wire.Verdict
 	// conflicts counts those of its transactions that lost to another device's, or to their rivals.
 	conflicts int
-	overdue   bool
 }
 
 // asksForTurn reports that it is no chain, but a question that stands in for one.
@@ -60,16 +59,6 @@ type round struct {
 	request *chain
 	// competing is as [contention.Match] gives it.
 	competing map[ids.Device]bool
-	// taken has the rows of the transactions that have committed.
-	taken map[uint32]bool
-}
-
-const reasonBeaten = "another transaction has just changed a row that this one read. Run the transaction again"
-
-// isBeaten reports whether a rival can be given its conflict without being run, which spares the round most of its time.
-// A conflict is never a wrong answer. An overdue device's rivals are always run, so no false word on rows can starve it.
-func (h *head) isBeaten(j *job) bool {
-	return j.chain != nil && j.tx.GetRival() && !j.chain.overdue && slices.ContainsFunc(j.rows(), func(row uint32) bool { return h.round.taken[row] })
 }
 
 func (j *job) rows() []uint32 { return j.tx.GetRows()[:min(len(j.tx.GetRows()), contention.MaxRows)] }
@@ -118,10 +107,10 @@ func (h *head) schedule() time.Duration {
 }
 
 func (h *head) startRound(now time.Time) {
-	h.round = round{chains: h.rounds.Start(), taken: map[uint32]bool{}}
+	h.round = round{chains: h.rounds.Start()}
 	var entries []contention.Entry[[]*job]
 	for _, c := range h.round.chains {
-		entries, c.overdue = append(entries, c.entries(h.rounds.Losses(c.from))...), h.rounds.IsOverdue(c.from)
+		entries = append(entries, c.entries(h.rounds.Losses(c.from))...)
 	}
 	h.round.competing = contention.Match(entries, h.rounds.IsOverdue)
 	if request, granted := h.rounds.Grant(now); granted {
@@ -140,9 +129,6 @@ func (h *head) judgeInRound(j *job) (err error) {
 	slow := c.took > firstBudget
 	if !slow {
 		err = h.judge(j)
-	}
-	for _, row := range j.rows() {
-		h.round.taken[row] = h.round.taken[row] || j.committed
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -178,6 +164,7 @@ func (h *head) finishRound() {
 		}
 	}
 	h.rounds.Finish(time.Now())
+	h.turnSpoiled = h.rounds.Spoiled()
 	for _, c := range h.round.chains {
 		h.answerChain(c, h.round.competing[c.from] && winners > 1) // where only one can win, a choice is no help
 	}
@@ -192,4 +179,10 @@ func (h *head) answerChain(c *chain, contended bool) {
 		v.Turn, v.RestMs, v.Contended = h.rounds.HasTurn(c.from), uint32(h.rounds.Rest(c.from).Milliseconds()), contended
 		h.open.add(c.from, v)
 	}
+}
+
+// shouldLineUp reports whether a device that has lost outside the rounds should join them. One that stays out wins while they
+// wait for a slow device, and so never conflicts often enough to join by itself.
+func (h *head) shouldLineUp(j *job, v *wire.Verdict) bool {
+	return v.GetFailure().Is(failure.Conflict) && !j.submit.GetChain() && time.Since(h.turnSpoiled) < timing.LoadMemory
 }

@@ -2122,6 +2122,7 @@ type Verdict struct {
 	// The device is so far from the front that its chains would lose for this long.
 	RestMs uint32 `protobuf:"varint,20,opt,name=rest_ms,json=restMs,proto3" json:"rest_ms,omitempty"`
 	// To a chain: other devices want its rows, and rivals would help. To a request for the turn: others want that too.
+	// To a conflict outside chains: turns are being spoiled, so the device should send chains.
 	Contended bool `protobuf:"varint,50,opt,name=contended,proto3" json:"contended,omitempty"`
 	// To a check: the leader doesn't hold the transaction. That is no refusal, since its verdict may have been lost.
 	Missing bool `protobuf:"varint,10,opt,name=missing,proto3" json:"missing,omitempty"`

@@ -48,7 +48,7 @@ func (t *transaction) Run(ctx context.Context, s programs.Statement) (*programs.
 	if t.ahead {
 		// Its row ids hold only in this chain, so it can't wait, and no committed state has them. Its like must not follow others.
 		m.openings.keepAlone(t.opening)
-		return nil, t.local.End(errFollowed)
+		return nil, t.local.End(failure.AtStatement(errFollowed, before.Statements()+1))
 	}
 	if err := t.lineUp(ctx, before, contention.Claim{Alone: true, Numbered: t.claim.Numbered}); err != nil {
 		return nil, err
@@ -73,7 +73,7 @@ func (t *transaction) runPlainly(ctx context.Context, s programs.Statement) (*pr
 		return nil, err
 	}
 	if t.reading.Base.Provisional {
-		return nil, t.local.End(errFollowed)
+		return nil, t.local.End(failure.AtStatement(errFollowed, before.Statements()+1))
 	}
 	return t.runPlainly(ctx, s)
 }

@@ -43,7 +43,9 @@ func (t *transaction) Finish(ctx context.Context, commit bool) (txn.Receipt, err
 	// A guard that flips is not contention. Its retry usually stands, and a chain would only make it wait.
 	misread := conflict && !t.local.IsGuard(failure.From(err).Statement)
 	if t.options.Level == txn.Chained || t.options.Level == txn.Fresh {
-		m.gate.Note(misread)
+		if m.gate.Note(misread); misread && receipt.LineUp {
+			m.gate.Close()
+		}
 	}
 	if misread {
 		m.misread.Store(true)

@@ -1,10 +1,13 @@
 package txn
 
-import "context"
+import (
+	"context"
+	"time"
+)
 
 // Begin starts a transaction, which the caller must Close.
 func (m *Manager) Begin(ctx context.Context, o Options) (_ *Tx, err error) {
-	t := &Tx{manager: m, options: o, effects: map[int]*effect{}}
+	t := &Tx{manager: m, options: o, began: time.Now(), effects: map[int]*effect{}}
 	// A voter's snapshot is ahead of a replica, and the next stale read would go back. So with a copy, only a caller may choose one.
 	onVoter := o.Level == Remote || (m.strand.KeepsNoCopy() && o.Level != Stale && o.Level != Queued)
 	switch {

@@ -130,7 +130,7 @@ func (t *Tx) finishRemote(ctx context.Context, commit bool) (Receipt, error) {
 		return Receipt{}, err
 	}
 	t.release()
-	receipt, err := submitter.Track(ctx, tx, true, func(ctx context.Context) (Receipt, error) { return submitter.Send(ctx, tx, true) })
+	receipt, err := submitter.Track(ctx, tx, true, func(ctx context.Context) (Receipt, error) { return t.sendRemote(ctx, tx) })
 	if err == nil {
 		return receipt, t.learnEffects(receipt.Results)
 	}

@@ -23,6 +23,8 @@ type Receipt struct {
 	// Index is the log index of the verdict, and is set for a rejection or a conflict too.
 	Index   uint64
 	Results []byte
+	// LineUp says that the leader wants the device's next transactions in chains.
+	LineUp bool
 }
 
 // Request is one transaction: a program from package engine, or an Op from package roster.
@@ -190,18 +192,25 @@ func (s *Submitter) Track(ctx context.Context, tx *wire.Transaction, writes bool
 // SubmitOwn sends a transaction that the device makes for itself, and that is harmless to repeat.
 // The device needn't be a member, since this is also how it becomes one.
 func (s *Submitter) SubmitOwn(ctx context.Context, tx *wire.Transaction) (Receipt, error) {
-	return s.deliver(ctx, tx, false)
+	return s.deliver(ctx, tx, false, s.Courier.Deliver)
 }
 
 // Send hands a transaction in doubt to the outbox if settle is set. Otherwise it must be harmless to repeat.
 func (s *Submitter) Send(ctx context.Context, tx *wire.Transaction, settle bool) (Receipt, error) {
+	return s.sendBy(ctx, tx, settle, s.Courier.Deliver)
+}
+
+// carrier is one of the courier's ways to deliver.
+type carrier func(context.Context, *wire.Submit) ([]courier.Answer, error)
+
+func (s *Submitter) sendBy(ctx context.Context, tx *wire.Transaction, settle bool, carry carrier) (Receipt, error) {
 	if s.Removed() {
 		return s.answerRemoved(ctx, tx)
 	}
-	return s.deliver(ctx, tx, settle)
+	return s.deliver(ctx, tx, settle, carry)
 }
 
-func (s *Submitter) deliver(ctx context.Context, tx *wire.Transaction, settle bool) (Receipt, error) {
+func (s *Submitter) deliver(ctx context.Context, tx *wire.Transaction, settle bool, carry carrier) (Receipt, error) {
 	if ctx.Err() != nil {
 		return Receipt{}, context.Cause(ctx)
 	}
@@ -213,7 +222,7 @@ func (s *Submitter) deliver(ctx context.Context, tx *wire.Transaction, settle bo
 		s.own.Expect()
 	}
 	ended, committedAt := s.own.Sending(tx.GetProgram()), uint64(0)
-	answers, err := s.Courier.Deliver(ctx, m)
+	answers, err := carry(ctx, m)
 	receipt, err := s.conclude(ctx, m, 0, answers[0], err, settle)
 	if err == nil {
 		committedAt = receipt.Index
@@ -248,7 +257,9 @@ func (s *Submitter) conclude(ctx context.Context, m *wire.Submit, i int, answer 
 	if verdict == nil {
 		return Receipt{}, undelivered
 	}
-	return receiptOf(verdict.GetPosition(), answer.Index, verdict.GetResults(), errorOf(m.GetTransactions()[i], verdict))
+	receipt, err := receiptOf(verdict.GetPosition(), answer.Index, verdict.GetResults(), errorOf(m.GetTransactions()[i], verdict))
+	receipt.LineUp = verdict.GetContended() && !m.GetChain()
+	return receipt, err
 }
 
 // errorOf returns a verdict's rejection, or else says that a restore has undone its commit.

@@ -3,6 +3,7 @@ package txn
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/sql/programs"
@@ -12,6 +13,7 @@ import (
 type Tx struct {
 	manager *Manager
 	options Options
+	began   time.Time
 	ran     bool
 	closed  bool
 	// described says that its record depends on the schema.

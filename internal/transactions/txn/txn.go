@@ -68,6 +68,8 @@ type Manager struct {
 	behind atomic.Int32
 	// onVoters counts the others that run on one.
 	onVoters atomic.Int32
+	// misread is when one of either kind last lost to another transaction.
+	misread atomic.Pointer[time.Time]
 }
 
 // Idle reports whether no transaction is open on a voter. The rest show by their snapshots.
