@@ -1,6 +1,7 @@
 package outbox
 
 import (
+	"cmp"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -17,9 +18,12 @@ func TestNoWrongClockShortensAKeyedWritesWait(t *testing.T) {
 		// The device is offline for a time before it queues, and then waits.
 		offline, waits              time.Duration
 		rebootsBefore, rebootsAfter bool
-		outwaited                   bool
+		// slow is how far behind its clock is from then on. Otherwise that is fast only as it queues.
+		slow      time.Duration
+		outwaited bool
 	}{
 		"a short wait":                      {waits: short, rebootsBefore: true, rebootsAfter: true},
+		"long offline, with a slow clock":   {offline: long, rebootsBefore: true, slow: 10 * life},
 		"a long wait":                       {waits: long, outwaited: true},
 		"a long wait after a reboot":        {waits: long, rebootsBefore: true, outwaited: true},
 		"a long wait between reboots":       {waits: long, rebootsBefore: true, rebootsAfter: true, outwaited: true},
@@ -45,11 +49,11 @@ func TestNoWrongClockShortensAKeyedWritesWait(t *testing.T) {
 				restart(true, 0, true)
 				o.NoteVerdict(t.Context(), new(wire.Transaction), nil)
 				time.Sleep(c.offline)
-				restart(c.rebootsBefore, life, false)
+				restart(c.rebootsBefore, cmp.Or(-c.slow, life), false)
 				_, err := o.Add(t.Context(), []byte("pay"), "rent", time.Time{})
 				noError(t, err)
 				time.Sleep(c.waits)
-				restart(c.rebootsAfter, 0, false)
+				restart(c.rebootsAfter, -c.slow, false)
 				defer o.Close()
 				w, err := o.load(1)
 				if noError(t, err); protocol.HasOutwaitedKeys(o.dated(w), time.Now(), life) != c.outwaited {

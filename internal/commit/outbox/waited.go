@@ -13,7 +13,7 @@ import (
 // been put right, leaves no trace. So the device's own clock may lengthen the wait, but is never what shows it to be short.
 
 // stamp notes the strand's time in a keyed write that is being queued. If the device doesn't know that, it notes
-// the earliest that it can be, and starts the count of WaitedMs.
+// the earliest that it can be.
 func (o *Outbox) stamp(w *wire.QueuedWrite) {
 	tx := w.GetTransaction()
 	if tx.GetKey() == "" {
@@ -25,11 +25,11 @@ func (o *Outbox) stamp(w *wire.QueuedWrite) {
 	}
 	now := o.readUptime()
 	w.Boot, w.UptimeMs = now.Boot, now.Elapsed.Milliseconds()
-	tx.QueuedMs, tx.WaitedMs = o.earliestMs(now), 1
+	tx.QueuedMs = o.earliestMs(now)
 }
 
 // dated returns a queued write's transaction, with what [protocol.HasOutwaitedKeys] needs. The device's clock may
-// have been put right since, so it counts only if the strand's time was not known.
+// have been put right since, so it counts only if the strand's time had never been known.
 // One that has committed, and is sent again after a recovery, has shown that its key was free.
 func (o *Outbox) dated(w *wire.QueuedWrite) *wire.Transaction {
 	tx := w.GetTransaction()
@@ -37,23 +37,17 @@ func (o *Outbox) dated(w *wire.QueuedWrite) *wire.Transaction {
 		tx.QueuedMs = 0
 	} else if tx.GetQueuedMs() == 0 || tx.GetWaitedMs() != 0 {
 		tx.QueuedMs, tx.WaitedMs = max(cmp.Or(tx.GetQueuedMs(), w.GetQueuedMs()), 1), max(o.Now().UnixMilli()-w.GetQueuedMs(), 1)
-		o.dateByUptime(w)
+	}
+	if up := o.readUptime(); w.GetBoot() != 0 && w.GetBoot() == up.Boot {
+		// The uptime may have stood still, in a browser or a paused virtual machine.
+		tx.WaitedAtMostMs = max(up.Elapsed.Milliseconds()-w.GetUptimeMs(), o.Now().UnixMilli()-w.GetQueuedMs(), 1)
+		if tx.GetWaitedMs() != 0 {
+			tx.WaitedMs = tx.GetWaitedAtMostMs()
+		}
+	} else {
+		tx.WaitedAtMostMs = 0 // an earlier boot's may have been stored with the entry
 	}
 	return tx
-}
-
-// dateByUptime gives a write its true wait, if it was queued in this boot.
-func (o *Outbox) dateByUptime(w *wire.QueuedWrite) {
-	up := o.readUptime()
-	if w.GetBoot() == 0 || w.GetBoot() != up.Boot {
-		return
-	}
-	now, known := o.readStrandTime()
-	if !known {
-		now = o.Now()
-	}
-	tx, waited := w.GetTransaction(), up.Elapsed.Milliseconds()-w.GetUptimeMs()
-	tx.QueuedMs, tx.WaitedMs = max(tx.GetQueuedMs(), now.UnixMilli()-waited), max(tx.GetWaitedMs(), waited)
 }
 
 // hasOutwaitedKeys foresees the leader's judgement, at the given time of the strand.
@@ -62,7 +56,7 @@ func (o *Outbox) hasOutwaitedKeys(w *wire.QueuedWrite, at time.Time) bool {
 		return false
 	}
 	r, tx := o.Roster(), o.dated(w)
-	return r != nil && protocol.HasOutwaitedKeys(tx, at, r.KeyLifetimeSince(time.UnixMilli(tx.GetQueuedMs())))
+	return r != nil && protocol.HasOutwaitedKeys(tx, at, r.KeyLifetimeSince(protocol.QueuedAt(tx, at)))
 }
 
 // mayHaveOutlivedKey reports whether a settled entry is so old that only the leader can say if its key is still taken.

@@ -16,5 +16,13 @@ func HasOutwaitedKeys(tx *wire.Transaction, now time.Time, life time.Duration) b
 		return false
 	}
 	// The first is too short if the device's clock is fast, and the second if that has stood still or gone back.
-	return max(now.UnixMilli()-tx.GetQueuedMs(), tx.GetWaitedMs()) > (life - life/16).Milliseconds()
+	return max(now.UnixMilli()-QueuedAt(tx, now).UnixMilli(), tx.GetWaitedMs()) > (life - life/16).Milliseconds()
+}
+
+// QueuedAt returns the date of a queued write that has a key.
+func QueuedAt(tx *wire.Transaction, now time.Time) time.Time {
+	if tx.GetWaitedAtMostMs() == 0 {
+		return time.UnixMilli(tx.GetQueuedMs())
+	}
+	return time.UnixMilli(max(tx.GetQueuedMs(), now.UnixMilli()-tx.GetWaitedAtMostMs()))
 }

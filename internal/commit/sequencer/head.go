@@ -434,7 +434,7 @@ func (h *head) runOnce(j *job, env programs.Env) (*wire.Verdict, error) {
 	}
 	var verdict *wire.Verdict
 	expired := tx.GetExpiresMs() != 0 && h.open.now.UnixMilli() > tx.GetExpiresMs()
-	outwaited := protocol.HasOutwaitedKeys(tx, h.open.now, h.roster.KeyLifetimeSince(time.UnixMilli(tx.GetQueuedMs())))
+	outwaited := protocol.HasOutwaitedKeys(tx, h.open.now, h.roster.KeyLifetimeSince(protocol.QueuedAt(tx, h.open.now)))
 	unrun := tx.GetCancel() || j.cancelled || expired || outwaited || outOfTurn || isWithdrawal(tx)
 	err = h.measureFullness(j, unrun || env.Caps.Has(caps.Admin))
 	switch {

@@ -1620,6 +1620,8 @@ type Transaction struct {
 	// With a queued write that has a key: when it was queued, in Unix milliseconds, and how long ago that is by its device's clock.
 	QueuedMs int64 `protobuf:"varint,70,opt,name=queued_ms,json=queuedMs,proto3" json:"queued_ms,omitempty"`
 	WaitedMs int64 `protobuf:"varint,71,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"`
+	// Unless 0, it is known to have waited no longer than this, however early queued_ms is.
+	WaitedAtMostMs int64 `protobuf:"varint,72,opt,name=waited_at_most_ms,json=waitedAtMostMs,proto3" json:"waited_at_most_ms,omitempty"`
 	// With a queued write: the member who queued it, if its device knew. It runs as no other.
 	QueuedBy string `protobuf:"bytes,80,opt,name=queued_by,json=queuedBy,proto3" json:"queued_by,omitempty"`
 	// With a queued write that is sent again: the lowest position at which it has committed, in any history, and a position up to
@@ -1805,6 +1807,13 @@ func (x *Transaction) GetQueuedMs() int64 {
 func (x *Transaction) GetWaitedMs() int64 {
 	if x != nil {
 		return x.WaitedMs
+	}
+	return 0
+}
+
+func (x *Transaction) GetWaitedAtMostMs() int64 {
+	if x != nil {
+		return x.WaitedAtMostMs
 	}
 	return 0
 }
@@ -4958,7 +4967,7 @@ const file_messages_proto_rawDesc = "" +
 	"\apatient\x18\x1e \x01(\bR\apatient\x12\x18\n" +
 	"\aflooded\x183 \x01(\bR\aflooded\x12\x1d\n" +
 	"\n" +
-	"early_from\x18\r \x03(\x06R\tearlyFrom\"\x85\x06\n" +
+	"early_from\x18\r \x03(\x06R\tearlyFrom\"\xb0\x06\n" +
 	"\vTransaction\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x18\n" +
 	"\aprogram\x18\x02 \x01(\fR\aprogram\x12\x0e\n" +
@@ -4983,7 +4992,8 @@ const file_messages_proto_rawDesc = "" +
 	"\n" +
 	"of_request\x18\x0e \x01(\bR\tofRequest\x12\x1b\n" +
 	"\tqueued_ms\x18F \x01(\x03R\bqueuedMs\x12\x1b\n" +
-	"\twaited_ms\x18G \x01(\x03R\bwaitedMs\x12\x1b\n" +
+	"\twaited_ms\x18G \x01(\x03R\bwaitedMs\x12)\n" +
+	"\x11waited_at_most_ms\x18H \x01(\x03R\x0ewaitedAtMostMs\x12\x1b\n" +
 	"\tqueued_by\x18P \x01(\tR\bqueuedBy\x12!\n" +
 	"\fcommitted_at\x18Q \x01(\x04R\vcommittedAt\x12#\n" +
 	"\rafter_restore\x18R \x01(\x04R\fafterRestore\x12%\n" +
