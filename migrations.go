@@ -3,6 +3,7 @@ package strandline
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"slices"
@@ -103,7 +104,8 @@ func (s migrating) Commit(ctx context.Context, program []byte) error {
 const migratingAtOnce = 16
 
 // MigrateAll is [Strand.Migrate] for each of the node's strands that is no pool. One's failure stops no other, and is told in its result.
-// A strand that names a key which has signed none of them is another application's, and its result is [ErrForbidden].
+// A strand that seems to be another application's gets [ErrForbidden]: it names a key which has signed none of them, or it names
+// none and its last migration is not among them. If it knows of no last migration, they must mention each of its tables.
 func (n *Node) MigrateAll(ctx context.Context, migrations []Migration) ([]Migrated, error) {
 	list, err := migration.Parse(migrations)
 	if err != nil {
@@ -130,16 +132,43 @@ func (n *Node) MigrateAll(ctx context.Context, migrations []Migration) ([]Migrat
 
 // migrateIfOwn passes over another application's strand even if this device may change its schema: each file would use up one of its numbers.
 func (s *Strand) migrateIfOwn(ctx context.Context, list []migration.Migration) (Migrated, error) {
-	r, err := s.roster(ctx, nil)
+	sign, err := s.signOfAnotherApplication(ctx, list)
+	if sign != "" {
+		err = failure.New(ErrForbidden, "the folder seems to be another application's, since %s; if it isn't, migrate this strand by name", sign)
+	}
 	if err != nil {
 		return Migrated{Strand: s.Name(), Applied: []string{}}, err
 	}
-	key := r.Migrations.Key
-	if key != (migration.Key{}) && !slices.ContainsFunc(list, func(m migration.Migration) bool { return m.SignedBy(key) }) {
-		return Migrated{Strand: s.Name(), Applied: []string{}}, failure.New(ErrForbidden,
-			"the folder seems to be another application's, since it is not signed by the strand's key for migrations; if it isn't, migrate this strand by name")
-	}
 	return s.migrate(ctx, list)
+}
+
+// signOfAnotherApplication returns "" if there is none.
+func (s *Strand) signOfAnotherApplication(ctx context.Context, list []migration.Migration) (string, error) {
+	r, err := s.roster(ctx, nil)
+	if err != nil {
+		return "", err
+	}
+	switch had := r.Migrations; {
+	case had.Key != migration.Key{}:
+		if !slices.ContainsFunc(list, func(m migration.Migration) bool { return m.SignedBy(had.Key) }) {
+			return "it is not signed by the strand's key for migrations", nil
+		}
+	case had.Digest != 0:
+		if !migration.Includes(list, had.Digest) {
+			return "it lacks the strand's last migration", nil
+		}
+	default:
+		tables, err := s.Query(ctx, SQL(migration.TablesQuery))
+		if err != nil {
+			return "", err
+		}
+		for _, row := range tables.Rows {
+			if name, _ := row[0].(string); !migration.Mentions(list, name) {
+				return fmt.Sprintf("it never mentions the strand's table %.60q", name), nil
+			}
+		}
+	}
+	return "", nil
 }
 
 // MigrationKey returns the public key whose signed migrations any member may apply, or "". It is fresh unless given [Stale].

@@ -1,20 +1,27 @@
 package members_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/tests/internal/testkit"
 )
 
-// This test is expected to fail: it passes only for as long as the fault is there. See journal/bugs/migrate-all-takes-another-apps-strand.md.
 func TestMigratingAllPassesOverAnotherApplicationsStrandThatNamesNoKey(t *testing.T) {
 	n := testkit.NewNetwork(t)
-	must(n.Root.Migrate(n.Ctx, []strandline.Migration{{Name: "1_messages.sql", SQL: "CREATE TABLE messages(body)"}}))
-	wallet, key := signMigrations(t, []strandline.Migration{migrations[0], {Name: "2_debts.sql", SQL: "CREATE TABLE debts(coins)"}})
-	must(n.Root.Node.Create(n.Ctx, "wallet", strandline.CreateOptions{MigrationKey: key}))
-	if results := must(n.Root.Node.MigrateAll(n.Ctx, wallet)); results[0].Version != 2 {
-		t.Fatalf("got %+v: %s", results, testkit.FaultIsGone)
+	wallet := []strandline.Migration{{Name: "1_first.sql", SQL: "CREATE TABLE IF NOT EXISTS users(coins)"}, {Name: "2_debts.sql", SQL: "CREATE TABLE debts(coins)"}}
+	create := func(name string) *strandline.Strand {
+		return must(n.Root.Node.Create(n.Ctx, name, strandline.CreateOptions{}))
 	}
-	n.Shows(n.Root, "SELECT count(*) FROM debts", "[[0]]")
+	must(create("chat").Migrate(n.Ctx, []strandline.Migration{{Name: "1_first.sql", SQL: "CREATE TABLE users(nick)"}}))
+	must(create("by-hand").Exec(n.Ctx, "CREATE TABLE user(nick)"))
+	must(create("own").Migrate(n.Ctx, wallet[:1]))
+	must(create("own-by-hand").Exec(n.Ctx, "CREATE TABLE Users(coins)"))
+	create("own-empty")
+	for _, r := range must(n.Root.Node.MigrateAll(n.Ctx, wallet)) {
+		if isOwn := strings.HasPrefix(r.Strand, "own"); (r.Version == 2) != isOwn || (r.Code == "forbidden") == isOwn {
+			t.Errorf("got %+v", r)
+		}
+	}
 }

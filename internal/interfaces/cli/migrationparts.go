@@ -11,8 +11,6 @@ import (
 const (
 	// partBytes of SQL fit in one request, however much of it JSON escapes.
 	partBytes = 8 << 20
-	// sentEarlier keeps the place of a file that an earlier part has carried. It fails, or a restore in between would skip that file.
-	sentEarlier = "SELECT require(0, 'the strand has lost this migration since it was sent: migrate again')"
 )
 
 // migrateInParts sends a folder in as many requests as it needs, and gives each strand's results up to its first failure.
@@ -40,7 +38,7 @@ func migrateInParts(files []strandline.Migration, send func([]strandline.Migrati
 		}
 		results, size = addResults(results, more), 0
 		for i := range part {
-			part[i].SQL = sentEarlier
+			part[i].SQL = migration.SentEarlier
 		}
 	}
 	return results, nil

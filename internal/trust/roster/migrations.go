@@ -16,6 +16,8 @@ type Migrations struct {
 	Key migration.Key
 	// Last is the latest that the tables have had.
 	Last migration.Place
+	// Digest is its [migration.Migration.Digest], or 0 if an earlier release ran it, or a restore brought it back.
+	Digest uint64
 	// steps are the latest changes of Last, oldest first. A restore brings back the one that its file had.
 	steps []migrationStep
 }
@@ -41,6 +43,7 @@ func (m *Migrations) restore(position, asOf uint64) {
 	}
 	if asOf != 0 && len(m.steps) > 0 && had != m.Last {
 		m.step(position, had)
+		m.Digest = 0
 	}
 }
 
@@ -72,13 +75,14 @@ type Permit struct {
 	// Unheld names the tables on which it revokes from a role that has no right to them. One that doesn't exist is misspelt.
 	Unheld []string
 
-	place migration.Place
-	roles map[string]caps.Set
+	place  migration.Place
+	digest uint64
+	roles  map[string]caps.Set
 }
 
 // PermitMigration checks all of a migration but its SQL and its turn, so that nothing can refuse it once that has committed.
 func (r *Roster) PermitMigration(m migration.Migration, holds caps.Set) (p Permit, err error) {
-	p = Permit{Caps: holds, place: m.Place, roles: r.Roles()}
+	p = Permit{Caps: holds, place: m.Place, digest: m.Digest(), roles: r.Roles()}
 	signed := m.SignedBy(r.Migrations.Key)
 	if signed {
 		p.Caps = caps.Of(caps.Write, caps.Schema)
@@ -124,6 +128,7 @@ func (r *Roster) errUnsigned(m migration.Migration, lacking caps.Cap) error {
 func (r *Roster) NoteMigration(s programs.System, p Permit, position uint64) (o Outcome, err error) {
 	c := &change{Roster: r.clone(), db: s}
 	c.Migrations.step(position, p.place)
+	c.Migrations.Digest = p.digest
 	if err := c.replaceRoles(p.roles); err != nil {
 		return o, err
 	}
@@ -133,7 +138,7 @@ func (r *Roster) NoteMigration(s programs.System, p Permit, position uint64) (o 
 }
 
 func (m *Migrations) load(s *rosterpb.Settings) {
-	*m = Migrations{Last: migration.Place{Version: s.GetMigrationVersion(), Number: s.GetMigrationNumber()}}
+	*m = Migrations{Last: migration.Place{Version: s.GetMigrationVersion(), Number: s.GetMigrationNumber()}, Digest: s.GetMigrationDigest()}
 	copy(m.Key[:], s.GetMigrationKey())
 	for _, step := range s.GetMigrationSteps() {
 		m.steps = append(m.steps, migrationStep{step.GetPosition(), migration.Place{Version: step.GetVersion(), Number: step.GetNumber()}})
@@ -141,7 +146,7 @@ func (m *Migrations) load(s *rosterpb.Settings) {
 }
 
 func (m *Migrations) save(s *rosterpb.Settings) {
-	s.MigrationVersion, s.MigrationNumber = m.Last.Version, m.Last.Number
+	s.MigrationVersion, s.MigrationNumber, s.MigrationDigest = m.Last.Version, m.Last.Number, m.Digest
 	for _, step := range m.steps {
 		s.MigrationSteps = append(s.MigrationSteps, &rosterpb.MigrationStep{Position: step.position, Version: step.Version, Number: step.Number})
 	}

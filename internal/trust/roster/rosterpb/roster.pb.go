@@ -1169,6 +1169,7 @@ type Settings struct {
 	MigrationVersion     int64                  `protobuf:"varint,103,opt,name=migration_version,json=migrationVersion,proto3" json:"migration_version,omitempty"`                                                   // of the last migration that ran
 	MigrationNumber      int64                  `protobuf:"varint,104,opt,name=migration_number,json=migrationNumber,proto3" json:"migration_number,omitempty"`                                                      // in that one's name
 	MigrationSteps       []*MigrationStep       `protobuf:"bytes,120,rep,name=migration_steps,json=migrationSteps,proto3" json:"migration_steps,omitempty"`                                                          // the latest changes of those two, oldest first
+	MigrationDigest      uint64                 `protobuf:"fixed64,131,opt,name=migration_digest,json=migrationDigest,proto3" json:"migration_digest,omitempty"`                                                     // of the last migration's text, or 0 if that is not known
 	KeepChangelogNs      int64                  `protobuf:"varint,105,opt,name=keep_changelog_ns,json=keepChangelogNs,proto3" json:"keep_changelog_ns,omitempty"`                                                    // or 0 if none is kept
 	ChangelogFrom        uint64                 `protobuf:"varint,106,opt,name=changelog_from,json=changelogFrom,proto3" json:"changelog_from,omitempty"`                                                            // the position at which one last began
 	ListsPush            bool                   `protobuf:"varint,107,opt,name=lists_push,json=listsPush,proto3" json:"lists_push,omitempty"`                                                                        // strand_private_push exists
@@ -1384,6 +1385,13 @@ func (x *Settings) GetMigrationSteps() []*MigrationStep {
 		return x.MigrationSteps
 	}
 	return nil
+}
+
+func (x *Settings) GetMigrationDigest() uint64 {
+	if x != nil {
+		return x.MigrationDigest
+	}
+	return 0
 }
 
 func (x *Settings) GetKeepChangelogNs() int64 {
@@ -2117,7 +2125,7 @@ const file_roster_proto_rawDesc = "" +
 	"\x06issuer\x18\x05 \x01(\tR\x06issuer\x12\x12\n" +
 	"\x04name\x18\x06 \x01(\tR\x04name\x12\x12\n" +
 	"\x04kind\x18\a \x01(\tR\x04kind\x12\x12\n" +
-	"\x04role\x18\b \x01(\tR\x04role\"\xd1\f\n" +
+	"\x04role\x18\b \x01(\tR\x04role\"\xfd\f\n" +
 	"\bSettings\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1f\n" +
@@ -2150,6 +2158,7 @@ const file_roster_proto_rawDesc = "" +
 	"\x11migration_version\x18g \x01(\x03R\x10migrationVersion\x12)\n" +
 	"\x10migration_number\x18h \x01(\x03R\x0fmigrationNumber\x12I\n" +
 	"\x0fmigration_steps\x18x \x03(\v2 .strandline.roster.MigrationStepR\x0emigrationSteps\x12*\n" +
+	"\x10migration_digest\x18\x83\x01 \x01(\x06R\x0fmigrationDigest\x12*\n" +
 	"\x11keep_changelog_ns\x18i \x01(\x03R\x0fkeepChangelogNs\x12%\n" +
 	"\x0echangelog_from\x18j \x01(\x04R\rchangelogFrom\x12\x1d\n" +
 	"\n" +
