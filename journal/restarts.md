@@ -127,6 +127,9 @@ One case that was caught by luck now passes: a snapshot of a machine's memory, t
 **Two of five reboot while a third is away.** Call the two A and B, and the absent one C. A commit may be on just those three. If the disks of A and B have both gone back, which is a minority, the four that run hold exactly what they would after two plain reboots and no commit. Any rule that lets them go on in the one case loses the commit in the other. The manual said that a majority of the others would do, and now says that most of all must still be voting.
 
 **A trusted disk has no mark at any relay.** This happens when a host was off while its strand changed relays. Letting `--trust-disk` excuse that was considered and left out: `TestATrustedDiskWithNoMarkWaitsForTheOthers` has a rollback that only this wait catches. One `vouch` ends it.
+No rule can end only the harmless wait. In one run the host was off since before the move. In another it went on after the move, committed with the absent voter over a direct path, and was put back to the same disk. The host, the voter that runs and the new relay hold the same bytes in both.
+
+**A second of five dies while a rebooted one changes its seat.** One voter is away, and the old seat has been removed, so two of four are left. `vouch` has no seat to return to. That lasts about two round trips for each such reboot, and the strand goes on when the absent voters return, or by `recover`. Swapping both seats in one step would end it, but needs joint consensus, in the councils' signatures too: with single steps, a clone on the old seat and two voters are a majority beside the new seat and the other two. That has not been built. `TestVouchingBringsBackAVoterThatIsBetweenTwoSeats` is expected to fail.
 
 ## Tests that changed
 

@@ -12,4 +12,4 @@ Choosing between the lines was dropped. The keeper has signed both, so with only
 
 **Cost.** `pool status` prints another address after each change of the pool's voters, and it is about 200 characters longer. A search takes one to two seconds more while a relay still names a dead host. A former keeper can make its own address fail.
 
-**Test.** `TestARemovedKeeperGetsNoNewStrandForHostsOfItsOwn`.
+**Test.** `TestARemovedKeeperGetsNoNewStrandForHostsOfItsOwn`. `TestAPoolsFirstAddressLeadsToNoRivalWhileItsHostsAreSilent` is expected to fail.

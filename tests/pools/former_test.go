@@ -13,6 +13,7 @@ import (
 	"github.com/strandline/strandline/internal/network/relay"
 	"github.com/strandline/strandline/internal/strands/strand"
 	"github.com/strandline/strandline/internal/trust/roster"
+	"github.com/strandline/strandline/tests/internal/testkit"
 )
 
 func (w *world) startRelay() *relay.Server {
@@ -37,35 +38,55 @@ func (m *machine) backUp() vfs.FS {
 	return backup
 }
 
+// forkByFirstKeeper has the removed first keeper start a backup, and admit outsiders. It returns the true pool's address and hosts.
+func (w *world) forkByFirstKeeper() (today string, hosts, outsiders []*machine) {
+	ctx, first := w.Context(), w.keeper
+	backup := first.backUp()
+	for range 3 {
+		hosts = append(hosts, w.addHost("", node.HostQuota{}))
+	}
+	first.start()
+	link := must(must(first.Strand("commons")).Invite(ctx, strandline.InviteOptions{Can: "admin"})).Link
+	must(must(w.newMachine(nil).Join(ctx, link, strandline.JoinOptions{})).Remove(ctx, "keeper"))
+	first.stop()
+	today = w.status().Address
+
+	relayIP := first.ip.Prev()
+	w.cut.Store(relayIP, true) // its mark would show that the backup is old
+	w.relay = w.startRelay().Address()
+	rival := w.newMachine(nil)
+	rival.stop()
+	rival.config.FS = backup
+	rival.start()
+	time.Sleep(time.Minute)
+	rival.Vouch(ctx)
+	rival.changePool(roster.AddRelay(w.relay))
+	w.keeper = rival
+	outsiders = []*machine{w.addHost("", node.HostQuota{}), w.addHost("", node.HostQuota{}), w.addHost("", node.HostQuota{})}
+	rival.stop()
+	w.cut.Delete(relayIP)
+	time.Sleep(2 * time.Minute)
+	return today, hosts, outsiders
+}
+
+// This test is expected to fail: it passes only for as long as the fault is there. See journal/bugs/removed-keeper-takes-new-strands.md.
+func TestAPoolsFirstAddressLeadsToNoRivalWhileItsHostsAreSilent(t *testing.T) {
+	inPool(t, nil, func(w *world) {
+		_, hosts, outsiders := w.forkByFirstKeeper()
+		for _, host := range hosts {
+			host.stop()
+		}
+		_, err := w.newMachine(nil).Create(w.Context(), "club", strandline.CreateOptions{Pool: w.address})
+		if taken := must(outsiders[0].Guests(w.Context())).Guests; len(taken) == 0 {
+			w.Errorf("it gave %v: %s", err, testkit.FaultIsGone)
+		}
+	})
+}
+
 func TestARemovedKeeperGetsNoNewStrandForHostsOfItsOwn(t *testing.T) {
 	inPool(t, nil, func(w *world) {
-		ctx, first := w.Context(), w.keeper
-		backup := first.backUp()
-		for range 3 {
-			w.addHost("", node.HostQuota{})
-		}
-		first.start()
-		link := must(must(first.Strand("commons")).Invite(ctx, strandline.InviteOptions{Can: "admin"})).Link
-		must(must(w.newMachine(nil).Join(ctx, link, strandline.JoinOptions{})).Remove(ctx, "keeper"))
-		first.stop()
-		today := w.status().Address
-
-		relayIP := first.ip.Prev()
-		w.cut.Store(relayIP, true) // its mark would show that the backup is old
-		w.relay = w.startRelay().Address()
-		rival := w.newMachine(nil)
-		rival.stop()
-		rival.config.FS = backup
-		rival.start()
-		time.Sleep(time.Minute)
-		rival.Vouch(ctx)
-		rival.changePool(roster.AddRelay(w.relay))
-		w.keeper = rival
-		outsiders := []*machine{w.addHost("", node.HostQuota{}), w.addHost("", node.HostQuota{}), w.addHost("", node.HostQuota{})}
-		rival.stop()
-		w.cut.Delete(relayIP)
-		time.Sleep(2 * time.Minute)
-
+		ctx := w.Context()
+		today, _, outsiders := w.forkByFirstKeeper()
 		app := w.newMachine(nil)
 		for i := range 5 {
 			must(app.Create(ctx, fmt.Sprint("s", i), strandline.CreateOptions{Pool: today}))

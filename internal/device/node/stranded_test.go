@@ -181,3 +181,29 @@ func TestVouchingTakesBackASeatThatWasAboutToBeReplaced(t *testing.T) {
 		leader.mustExec(increment)
 	})
 }
+
+// This test is expected to fail: it passes only for as long as the fault is there. See journal/restarts.md.
+func TestVouchingBringsBackAVoterThatIsBetweenTwoSeats(t *testing.T) {
+	run(t, 5, 0, func(c *cluster) {
+		leader, rebooted := c.leader(), c.devices[2]
+		c.devices[4].crash()
+		rebooted.crash()
+		rebooted.start()
+		for began := time.Now(); len(leader.strand().Councils()[len(leader.strand().Councils())-1].GetDevices()) != 4; time.Sleep(oneWay / 2) {
+			if time.Since(began) > time.Minute {
+				c.Fatal("its old seat has not been removed")
+			}
+		}
+		c.devices[3].crash()
+		time.Sleep(10 * time.Second)
+		_, err := rebooted.strand().Vouch(c.Context())
+		c.must(err)
+		time.Sleep(time.Minute)
+		if _, err := leader.exec(increment); err == nil {
+			c.Fatal(faultIsGone)
+		}
+		c.devices[4].start()
+		c.devices[3].start()
+		leader.commitsWithin(time.Minute)
+	})
+}
