@@ -12,6 +12,6 @@ Keeping the whole table of keys in the file would have given a repeat its first 
 
 A file that holds lost commits without all their keys is refused. Nothing else is safe: a new key and one that only the lost history knew are the same to every device that is left. An admin who prefers the rows says so by editing the file. A file that names no position, such as a script, is the admin's own rows, and brings back no key.
 
-**Cost.** An export reads the table of keys, and grows by 15 bytes for each, up to about 4 MiB. A restore of lost commits carries those within its 32 MiB.
+**Cost.** An export reads the table of keys, and grows by 15 bytes for each, up to about 4 MiB. A restore of lost commits carries those within its 32 MiB. With the most keys, all lost, one restore took 7 s on a busy machine, and an export 1 s.
 
 **Test.** `TestADirectWriteThatIsRestoredAfterARecoveryKeepsItsKey`, `TestAnExportPassesOnWhatARestoreBroughtBack`, `TestLostCommitsAreNotRestoredWithoutTheirKeys`, `TestAListOfKeysSaysFromWhereItIsWhole` and `TestAnExportThroughTheAPIHasItsKeys`.
