@@ -61,6 +61,7 @@ func (w *world) forkByFirstKeeper() (today string, hosts, outsiders []*machine) 
 	time.Sleep(time.Minute)
 	rival.Vouch(ctx)
 	rival.changePool(roster.AddRelay(w.relay))
+	time.Sleep(time.Minute) // a link that it made before it had reached that relay would end at the next election
 	w.keeper = rival
 	outsiders = []*machine{w.addHost("", node.HostQuota{}), w.addHost("", node.HostQuota{}), w.addHost("", node.HostQuota{})}
 	rival.stop()
