@@ -24,6 +24,8 @@ const (
 	// callsPerTurn are answered before the loop gets its turn. Each brings work for the loop, and on one core
 	// a crowd's handshakes would leave no time for that.
 	callsPerTurn = 4
+	// Where turns are long that would be far too few, so calls also get a part of the time that they have waited for one.
+	turnParts = 4
 )
 
 // job is public-key work, which runs without the lock. What it returns runs under it.
@@ -74,6 +76,7 @@ func (m *Mesh) work(a *awake) {
 	h := &m.calls
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	var shareEnds time.Time
 	for done := 1; len(h.own)+len(h.incoming) > 0; done++ {
 		j := h.next()
 		m.mu.Unlock()
@@ -85,9 +88,11 @@ func (m *Mesh) work(a *awake) {
 			m.deliver()
 			m.kick()
 		}
-		if done%callsPerTurn == 0 && len(h.incoming) > 0 {
+		if done%callsPerTurn == 0 && len(h.incoming) > 0 && !time.Now().Before(shareEnds) {
 			m.mu.Unlock()
+			began := time.Now()
 			m.loop.AwaitTurn()
+			shareEnds = time.Now().Add(time.Since(began) / turnParts)
 			m.mu.Lock()
 		}
 	}
