@@ -17,6 +17,7 @@ import (
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/memory"
 	"github.com/strandline/strandline/internal/basics/task"
+	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/device/node"
 	"github.com/strandline/strandline/internal/device/placement"
 	"github.com/strandline/strandline/internal/network/link"
@@ -374,7 +375,14 @@ func (s *Strand) finishJoining(ctx context.Context, l invite.Link, o JoinOptions
 	if err != nil || o.NoWait {
 		return err
 	}
-	return s.WaitReady(ctx, o.Progress)
+	if err := s.WaitReady(ctx, o.Progress); err != nil {
+		return err
+	}
+	// A copy can be read a moment before its transfer has ended, and until then the status says that it is catching up.
+	brief, cancel := context.WithTimeout(ctx, timing.TryElsewhere)
+	defer cancel()
+	s.strand().AwaitEndOfCopy(brief)
+	return nil
 }
 
 // Forget deletes the local replica and outbox of a strand that this device has left or was removed from.

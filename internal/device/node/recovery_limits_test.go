@@ -92,7 +92,6 @@ func TestAMemberFollowsARecoveryThatAThiefDisputes(t *testing.T) {
 	})
 }
 
-// This test is expected to fail: it passes only for as long as the fault is there. See journal/bugs/copy-hides-only-voter.md.
 func TestMembersReachAnOnlyVoterBesideARunningCopyOfIt(t *testing.T) {
 	runWorld(t, 1, func(w *world) {
 		original := w.foundWith(1)[0]
@@ -104,13 +103,18 @@ func TestMembersReachAnOnlyVoterBesideARunningCopyOfIt(t *testing.T) {
 		w.restartWith(twin)
 		time.Sleep(3 * time.Minute)
 		original.mustExec(increment)
-		if _, err := phone.count(strand.Fresh); !errors.Is(err, failure.NoQuorum) {
-			w.Errorf("a fresh read gave %v: %s", err, faultIsGone)
+		phone.wantCount(strand.Fresh, 2)
+		for range 3 { // the phone calls while the copy has the place
+			w.restartWith(twin)
+			time.Sleep(time.Second)
+			w.restartWith(phone)
+			phone.commitsWithin(time.Minute)
+			time.Sleep(time.Minute)
+			phone.commitsWithin(time.Second)
+			time.Sleep(5 * time.Minute)
 		}
-
-		// Meanwhile stopping the copy must mend it.
 		twin.stop()
-		phone.commitsWithin(time.Minute)
-		phone.wantCount(strand.Fresh, 3)
+		phone.commitsWithin(time.Second)
+		phone.wantCount(strand.Fresh, 9)
 	})
 }

@@ -188,3 +188,20 @@ func TestAFellowsTicketDoesNotUnmaskAnEmptiedDevice(t *testing.T) {
 		hidden.commitsWithin(soon)
 	})
 }
+
+// The voter has another relay, and so lets this one rest for minutes.
+func TestAPhoneFindsItsVoterSoonAfterTheirOnlySharedRelayReturns(t *testing.T) {
+	runWorld(t, 2, func(w *world) {
+		shared, voter := w.relays[0], w.found(w.newNode(w.relays...))
+		phone := w.admit(voter, w.newNode(), "write")
+		w.block(w.hosts[phone], w.relays[1].host, true)
+		for _, outage := range []time.Duration{11 * time.Minute, 23 * time.Minute, 37 * time.Minute} {
+			shared.kill()
+			time.Sleep(outage)
+			shared.start()
+			phone.commitsWithin(time.Minute)
+			time.Sleep(3 * time.Minute)
+			phone.commitsWithin(5 * time.Second)
+		}
+	})
+}

@@ -264,6 +264,7 @@ func (p *port) Spread(ids.Device, int) {}
 
 // StandAside has nothing to do, since only one copy of a device is connected at a time.
 func (p *port) StandAside(ids.Strand) {}
+func (p *port) TakeBack(ids.Strand)   {}
 
 func (p *port) Publish(secret [32]byte, _ []string, record []byte) {
 	p.net.mu.Lock()

@@ -213,6 +213,9 @@ type Network interface {
 	// StandAside leaves all peers to another running copy of this device, for as long as that has its place at one of
 	// a strand's relays. Meanwhile no message is sent or received.
 	StandAside(strand ids.Strand)
+	// TakeBack regains the device's places at a strand's relays from another running copy. It does so ever more rarely
+	// if that does the same.
+	TakeBack(strand ids.Strand)
 
 	// Suspend closes every socket and stops every timer, until Resume.
 	Suspend()

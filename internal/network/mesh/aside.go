@@ -27,6 +27,16 @@ func (m *Mesh) StandAside(strand ids.Strand) {
 	}
 }
 
+// TakeBack implements [link.Network].
+func (m *Mesh) TakeBack(strand ids.Strand) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, a := range m.directory.relaysOf(strand) {
+		m.relays.Conn(a).TakeBack(time.Now())
+	}
+	m.kick()
+}
+
 // standsAside reports whether that still lasts.
 func (m *Mesh) standsAside(now time.Time) bool {
 	displaced := func(a relayaddr.Address) bool { return m.relays.Conn(a).State(now, a).Displaced }

@@ -40,6 +40,8 @@ type Conn struct {
 
 	// wanted says that the device would like a reservation here, and needed that some pool has none to take its place.
 	wanted, needed bool
+	// stores says that the device stores a strand which lists the relay.
+	stores bool
 	// spare says that it would like one only to be found by those who can't use its homes.
 	spare            bool
 	standing         hop.Standing
@@ -50,6 +52,9 @@ type Conn struct {
 	// relayTime is what the relay's clock said at relayTimeAt.
 	relayTime, relayTimeAt time.Time
 	order
+	// The reservation has been taken back so many times in a row, and is not again before takeBackAt.
+	takeBacks  int
+	takeBackAt time.Time
 
 	sentAt, heardAt, usedAt time.Time
 }

@@ -38,6 +38,10 @@ type health struct {
 	// jitter spreads the devices that come back to a relay.
 	jitter  float64
 	problem string
+	// Storage visits a relay during its rest, to hold a place for the members who can use no other. visiting says that the
+	// pings are such a visit's. Whatever comes of that, the rest ends at restEnd.
+	visiting bool
+	restEnd  time.Time
 
 	busy      int
 	busyUntil time.Time
@@ -111,7 +115,7 @@ func (c *Conn) HeardAt() time.Time { return c.heardAt }
 func (c *Conn) Check(now time.Time) {
 	due := c.pings == 0 && !now.Before(c.busyUntil) && (!c.confirmed || now.Sub(c.answeredAt) > timing.PingGap/2)
 	if due && (!c.active || c.set.Retries.Spend(now)) {
-		c.paid = c.active
+		c.paid, c.visiting = c.active, false
 		c.ping(now)
 	}
 }
@@ -136,12 +140,27 @@ func (c *Conn) Retry(now time.Time, needed bool) bool {
 
 // retryAt lets a relay rest for longer the longer it has been in trouble, so that one that flaps is left alone.
 func (c *Conn) retryAt(needed bool) time.Time {
+	if !needed && !c.failedAt.IsZero() && c.checkAt.Before(c.restEnd) {
+		return c.restEnd
+	}
 	trouble := c.failedAt.Sub(c.troubleSince)
 	rest := min(max(trouble, timing.MinRelayRest), timing.MaxRelayRest)
 	if needed {
 		rest = min(max(trouble/8, timing.PingGap), timing.Keepalive)
 	}
 	return c.failedAt.Add(time.Duration(float64(rest) * c.jitter))
+}
+
+// visitAt is when storage next calls at a relay that is resting, or the zero time.
+func (c *Conn) visitAt() time.Time {
+	switch {
+	case !c.stores || c.needed || c.leaving:
+		return time.Time{}
+	case c.confirmed:
+		return c.pingAt.Add(timing.Keepalive)
+	default:
+		return c.pingAt.Add(time.Duration(float64(2*timing.Keepalive) * c.jitter))
+	}
 }
 
 func (c *Conn) ping(now time.Time) {
@@ -223,8 +242,9 @@ func (c *Conn) answered(now time.Time, s hop.Status) {
 	switch {
 	case c.leaving:
 		c.failedAt = now // which starts its next rest
+	case c.down && c.visiting && !c.needed:
 	case c.down:
-		c.down, c.problem, c.set.rehome = false, "", true
+		c.down, c.problem, c.restEnd, c.set.rehome = false, "", time.Time{}, true
 		c.set.recovered(c)
 	default:
 		c.problem = ""

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/network/hop"
 )
@@ -13,7 +14,7 @@ import (
 // chooseHomes walks down each ranking until it has enough relays that work. The device goes on wanting those that
 // it passed over, and so returns when they do. Otherwise it would drift to where no fellow member looks for it.
 func (s *Set) chooseHomes(now time.Time) {
-	var wanted, needed, spare []*Conn
+	var wanted, needed, spare, stores []*Conn
 	s.keepalive = timing.Keepalive
 	standIns := standIns{}
 	for _, need := range s.needs {
@@ -30,7 +31,7 @@ func (s *Set) chooseHomes(now time.Time) {
 			s.keepalive = timing.HubKeepalive
 		}
 		if wanted = append(wanted, conns[:passed]...); need.Spares {
-			spare = append(spare, conns[passed:]...)
+			spare, stores = append(spare, conns[passed:]...), append(stores, conns...)
 		}
 		needed = append(needed, need.indispensable(conns, passed)...)
 	}
@@ -45,6 +46,7 @@ func (s *Set) chooseHomes(now time.Time) {
 	for _, c := range s.tended {
 		was, wasKept := c.wanted, c.kept()
 		c.wanted, c.needed, c.spare = slices.Contains(wanted, c), slices.Contains(needed, c), slices.Contains(spare, c)
+		c.stores = slices.Contains(stores, c)
 		switch {
 		case wasKept && !c.kept():
 			c.usedAt = now // callers may be on their way, so the reservation lasts until the next ping
@@ -81,6 +83,20 @@ func (s standIns) offer(conns []*Conn) {
 			s[c] = worst
 		}
 	}
+}
+
+// TakeBack starts a new connection if this one has been displaced, since a relay gives the place to the newest.
+func (c *Conn) TakeBack(now time.Time) {
+	if c.standing != hop.Displaced || now.Before(c.takeBackAt) {
+		return
+	}
+	if c.takeBacks++; now.Sub(c.takeBackAt) > timing.Rarely {
+		c.takeBacks = 1
+	}
+	c.takeBackAt = now.Add(task.Backoff(c.takeBacks, timing.Keepalive, timing.MaxRelayRest))
+	c.close(now)
+	c.forgetKey()
+	c.set.rehome = true
 }
 
 func (c *Conn) canBeHome() bool {

@@ -301,7 +301,7 @@ func (c *Conn) tend(now time.Time, keepalives bool) time.Time {
 	var pingAt time.Time
 	switch {
 	case c.down && c.kept():
-		pingAt = c.retryAt(c.needed)
+		pingAt = timing.Earlier(c.retryAt(c.needed), c.visitAt())
 	case c.down || !c.active && !c.kept():
 		return closeAt
 	case !c.confirmed:
@@ -319,6 +319,10 @@ func (c *Conn) tend(now time.Time, keepalives bool) time.Time {
 	}
 	if c.active && (c.down || !c.confirmed) && !c.mayPingAgain(now) {
 		return now.Add(timing.MaxResendGap)
+	}
+	restEnd := c.retryAt(c.needed)
+	if c.visiting = c.down && now.Before(restEnd); c.visiting {
+		c.restEnd = restEnd
 	}
 	c.testUDP(now)
 	c.ping(now)

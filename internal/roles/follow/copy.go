@@ -78,6 +78,7 @@ func (c *Copier) Obstacle() error {
 // Meanwhile it stays readable.
 func (c *Copier) FromVoters(ctx context.Context, floor uint64) error {
 	c.progress.Store(new(catchup.Progress))
+	defer c.Advanced().Broadcast()
 	defer c.progress.Store(nil)
 	err := c.fetch(ctx, catchup.Options{
 		Trusted: c.donors, Failed: c.ProbeSoon, Lag: c.Courier.Lag, AtLeast: max(floor, c.lowestAcceptable()),

@@ -55,3 +55,11 @@ func (c copyStanding) mayResume() bool {
 		return true
 	}
 }
+
+// KeepPlace has an only voter take its places at the relays back from a copy of it, which can't serve the members
+// who would find it there.
+func (s *Seat) KeepPlace() {
+	if s.isOnlyVoter() && s.Status().Voting && !s.InDoubt() {
+		s.Device.Network.TakeBack(s.ID)
+	}
+}

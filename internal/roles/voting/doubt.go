@@ -160,7 +160,7 @@ func (s *Seat) reclaim(ctx context.Context) {
 	before, disk, voters := s.Membership(), w.Disk(), s.Courier.Voters()
 	fate := w.FateOf(before.GetSeatDisk())
 	standing := s.copyOf(before.GetSeatDisk(), voters)
-	if standing.voters == 2 && council.Has(voters, s.Device.Self) && standing.displaced && fate.Change > store.Touched {
+	if standing.voters <= 2 && council.Has(voters, s.Device.Self) && standing.displaced && fate.Change > store.Touched {
 		s.Device.Network.StandAside(s.ID) // every commit needs the other copy, whose messages this one would draw
 	}
 	if !standing.mayCallRoll() {

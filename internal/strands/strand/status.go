@@ -79,10 +79,16 @@ func (s *Strand) Reach(ctx context.Context) error {
 	return s.local.Courier.Find(ctx)
 }
 
-// CheckSeat has a voter ask the others whether it still is one. It wakes none of them.
+// AwaitEndOfCopy returns once no copy is running, or ctx has ended.
+func (s *Strand) AwaitEndOfCopy(ctx context.Context) {
+	_ = s.local.Advanced().Until(ctx, func() bool { return s.copier.Progress() == nil })
+}
+
+// CheckSeat has a voter ask the others whether it still is one, now that a copy of its device has run. It wakes none of them.
 func (s *Strand) CheckSeat() {
 	if s.seat.Occupied() {
 		s.local.ProbeSoon()
+		s.seat.KeepPlace()
 	}
 }
 
