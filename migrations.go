@@ -82,17 +82,17 @@ func (s *Strand) migrate(ctx context.Context, list []migration.Migration) (Migra
 // migrating is a strand as a [migration.Strand].
 type migrating struct{ *Strand }
 
-func (s migrating) Progress(ctx context.Context) (version int64, last migration.Place, _ error) {
+func (s migrating) Progress(ctx context.Context) (had migration.Progress, _ error) {
 	result, err := s.Query(ctx, SQL(migration.VersionQuery))
 	if err != nil {
-		return 0, last, err
+		return had, err
 	}
 	r, err := s.roster(ctx, nil)
 	if err != nil {
-		return 0, last, err
+		return had, err
 	}
-	version, _ = result.Rows[0][0].(int64)
-	return version, r.Migrations.Last, nil
+	version, _ := result.Rows[0][0].(int64)
+	return r.Migrations.Progress(version), nil
 }
 
 func (s migrating) Commit(ctx context.Context, program []byte) error {

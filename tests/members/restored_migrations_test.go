@@ -1,10 +1,13 @@
 package members_test
 
 import (
+	"fmt"
+	"os"
 	"path/filepath"
 	"testing"
 
 	"github.com/strandline/strandline"
+	"github.com/strandline/strandline/internal/sql/migration"
 	"github.com/strandline/strandline/tests/internal/testkit"
 )
 
@@ -63,4 +66,32 @@ func TestAnIdleCreateNeedsNoRightThoughAViewHasTheTablesName(t *testing.T) {
 	n.Is(errOf(ada.Exec(n.Ctx, "CREATE TABLE IF NOT EXISTS Old(x)")), nil)
 	n.Is(errOf(ada.Exec(n.Ctx, "CREATE VIEW IF NOT EXISTS accounts AS SELECT 1")), nil)
 	n.Is(errOf(ada.Exec(n.Ctx, "CREATE TRIGGER IF NOT EXISTS old AFTER INSERT ON accounts BEGIN SELECT 1; END")), strandline.ErrForbidden)
+}
+
+func TestOnlyAnAdminMakesTheChangesOfRolesThatARestoredCountSkipped(t *testing.T) {
+	n := testkit.NewNetwork(t)
+	list, key, err := migration.Sign([]strandline.Migration{
+		{Name: "1.sql", SQL: "-- strandline: grant update:a to clerk\nCREATE TABLE a(x)"},
+		{Name: "2.sql", SQL: "CREATE TABLE pay(x)"},
+		{Name: "3.sql", SQL: "-- strandline: grant insert:pay,delete:pay to clerk"},
+		{Name: "4.sql", SQL: "-- strandline: revoke update:a,delete:pay from clerk\nDROP TABLE a"},
+		{Name: "5.sql", SQL: "INSERT INTO pay VALUES (5)"},
+	}, migration.NewSecret())
+	n.Is(err, nil)
+	must(n.Root.SetMigrationKey(n.Ctx, key.String()))
+	ben, path := n.Join("ben", "read"), filepath.Join(n.TempDir(), "backup.sql")
+	must(ben.Migrate(n.Ctx, list[:1]))
+	n.Is(os.WriteFile(path, []byte("CREATE TABLE pay(x); PRAGMA user_version = 4;"), 0o600), nil)
+	must(n.Root.Restore(n.Ctx, path))
+
+	n.Is(errOf(ben.Migrate(n.Ctx, list)), strandline.ErrForbidden)
+	n.Is(errOf(n.Root.Migrate(n.Ctx, list[:3])), strandline.ErrInvalid)
+	for _, want := range []string{"[3.sql 4.sql 5.sql] insert:pay", "[5.sql] insert:pay"} {
+		applied := must(n.Root.Migrate(n.Ctx, list)).Applied
+		if got := fmt.Sprint(applied, " ", must(n.Root.Roles(n.Ctx))[0].Can); got != want {
+			t.Errorf("got %s, want %s", got, want)
+		}
+		n.Shows(n.Root, "SELECT * FROM pay, pragma_user_version", "[[5 5]]")
+		must(n.Root.Restore(n.Ctx, path))
+	}
 }

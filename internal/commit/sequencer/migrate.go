@@ -27,7 +27,14 @@ func (h *head) permitMigration(program []byte, holds caps.Set) (*roster.Permit, 
 	if err != nil {
 		return nil, err
 	}
-	if version := column[int64](rows[0], 0); version != m.Version-1 {
+	version := column[int64](rows[0], 0)
+	switch next := h.roster.Migrations.Skipped.Next(version); {
+	case next <= version && next == m.Version:
+		permit, err := h.roster.PermitSkipped(m, holds, version)
+		return &permit, err
+	case next <= version:
+		return nil, failure.New(failure.Rejected, "it follows version %d, and the strand's roles have had only %d migrations: an admin must migrate it first", m.Version-1, next-1)
+	case next != m.Version:
 		return nil, failure.New(failure.Rejected, "it follows version %d, and the strand's user_version is %d", m.Version-1, version)
 	}
 	permit, err := h.roster.PermitMigration(m, holds)

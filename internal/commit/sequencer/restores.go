@@ -33,6 +33,11 @@ func (h *head) noteRestore(j *job, file engine.Restored) error {
 		} else if err := h.noteForeignFile(s, file.Claimed); err != nil {
 			return err
 		}
+		counted, err := h.roster.NoteRestoredCount(s, file.ReplacedVersion)
+		if err != nil {
+			return err
+		}
+		h.changeRoster(counted)
 		return h.listRestore(s, j, restore, max(mark.Position, file.Claimed.Position))
 	})
 }

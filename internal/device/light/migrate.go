@@ -20,17 +20,17 @@ func (d *Device) Migrate(ctx context.Context, files []migration.File) (version i
 // migrating is a device as a [migration.Strand].
 type migrating struct{ *Device }
 
-func (d migrating) Progress(ctx context.Context) (version int64, last migration.Place, _ error) {
+func (d migrating) Progress(ctx context.Context) (had migration.Progress, _ error) {
 	reply, err := d.Read(ctx, programs.Statement{SQL: migration.VersionQuery})
 	if err != nil {
-		return 0, last, err
+		return had, err
 	}
 	r, _, err := d.contact.Remote.AskOutline(ctx, false)
 	if err != nil {
-		return 0, last, err
+		return had, err
 	}
-	version, _ = reply.Results[0].Rows[0][0].(int64)
-	return version, r.Migrations.Last, nil
+	version, _ := reply.Results[0].Rows[0][0].(int64)
+	return r.Migrations.Progress(version), nil
 }
 
 func (d migrating) Commit(ctx context.Context, program []byte) error {

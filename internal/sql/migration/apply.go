@@ -3,6 +3,7 @@ package migration
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/strandline/strandline/internal/basics/failure"
 )
@@ -10,10 +11,18 @@ import (
 // VersionQuery reads how many migrations a strand has had.
 const VersionQuery = "PRAGMA main.user_version"
 
+// Progress is how far a strand has been migrated.
+type Progress struct {
+	Version int64
+	// Last is the last migration that it ran.
+	Last    Place
+	Skipped Skipped
+}
+
 // Strand is what [Apply] needs of a device.
 type Strand interface {
-	// Progress is a fresh read of the strand's version, and of the last migration that it ran.
-	Progress(ctx context.Context) (version int64, last Place, _ error)
+	// Progress is a fresh read.
+	Progress(ctx context.Context) (Progress, error)
 	Commit(ctx context.Context, program []byte) error
 }
 
@@ -23,18 +32,21 @@ func Apply(ctx context.Context, s Strand, list []Migration) (version int64, appl
 	applied = []string{}
 	version, pending, err := lacking(ctx, s, list)
 	if err == nil {
-		err = checkSlips(pending)
+		err = checkSlips(slices.DeleteFunc(slices.Clone(pending), func(m Migration) bool { return m.Version <= version }))
 	}
 	for err == nil && len(pending) > 0 {
 		m := pending[0]
 		switch refusal := s.Commit(ctx, m.Program()); {
 		case refusal == nil:
-			version, pending, applied = m.Version, pending[1:], append(applied, m.Name)
+			if m.Version > version || m.changesRoles() {
+				applied = append(applied, m.Name)
+			}
+			version, pending = max(version, m.Version), pending[1:]
 		case errors.Is(refusal, failure.Rejected): // perhaps because another device was first
 			switch reached, rest, unread := lacking(ctx, s, list); {
 			case unread != nil: // the rejection would pass for a fault of the file
 				err = reword(unread, "migration %.100q was refused, perhaps because it had just been applied, and the strand's version can't be read to tell: %v", m.Name, unread)
-			case reached >= m.Version:
+			case reached >= m.Version && (len(rest) == 0 || rest[0].Version > m.Version):
 				version, pending = reached, rest
 			default:
 				err = InFile(m.Name, refusal)
@@ -50,9 +62,12 @@ func Apply(ctx context.Context, s Strand, list []Migration) (version int64, appl
 }
 
 func lacking(ctx context.Context, s Strand, list []Migration) (version int64, pending []Migration, err error) {
-	version, last, err := s.Progress(ctx)
+	had, err := s.Progress(ctx)
 	if err == nil {
-		pending, err = Pending(list, version, last)
+		pending, err = Pending(list, had.Version, had.Last)
 	}
-	return version, pending, err
+	if err == nil {
+		pending, err = had.Skipped.before(pending, list, had.Version)
+	}
+	return had.Version, pending, err
 }

@@ -11,7 +11,7 @@ import (
 // overtaken is a strand that rejects a migration, and then can't be read.
 type overtaken struct{ unread error }
 
-func (s *overtaken) Progress(context.Context) (int64, Place, error) { return 0, Place{}, s.unread }
+func (s *overtaken) Progress(context.Context) (Progress, error) { return Progress{}, s.unread }
 
 func (s *overtaken) Commit(context.Context, []byte) error {
 	s.unread = failure.New(failure.NoQuorum, "nobody answers")

@@ -52,6 +52,9 @@ func Genesis(s programs.System, f Founding) error {
 			return err
 		}
 	}
+	if err := c.Migrations.takeCount(s, 0); err != nil {
+		return err
+	}
 	c.rotateDiscoveryKey()
 	if err := c.saveSettings(s); err != nil {
 		return err

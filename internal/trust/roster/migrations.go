@@ -18,6 +18,8 @@ type Migrations struct {
 	Last migration.Place
 	// Digest is its [migration.Migration.Digest], or 0 if an earlier release ran it, or a restore brought it back.
 	Digest uint64
+	// Skipped are those whose changes the roles lack. Even if there are none, its After is the last that they are known to have had.
+	Skipped migration.Skipped `json:",omitzero"`
 	// steps are the latest changes of Last, oldest first. A restore brings back the one that its file had.
 	steps []migrationStep
 }
@@ -49,6 +51,39 @@ func (m *Migrations) restore(position, asOf uint64) {
 
 func (m *Migrations) hasRun(p migration.Place) bool {
 	return m.Last == p || slices.ContainsFunc(m.steps, func(s migrationStep) bool { return s.Place == p })
+}
+
+// Progress describes a strand with the given user_version.
+func (m *Migrations) Progress(version int64) migration.Progress {
+	return migration.Progress{Version: version, Last: m.Last, Skipped: m.Skipped}
+}
+
+// takeCount follows a file's replacing the tables of s, whose user_version had been before.
+func (m *Migrations) takeCount(s programs.System, before int64) error {
+	rows, err := s.Query(migration.VersionQuery)
+	if err != nil {
+		return err
+	}
+	if m.Skipped.Through == 0 {
+		m.Skipped.After = max(m.Skipped.After, m.Last.Version, before)
+	}
+	m.Skipped.Through = 0
+	if version, _ := rows[0][0].(int64); version > m.Skipped.After && version <= migration.MaxFiles { // a higher one is another tool's
+		m.Skipped.Through = version
+	}
+	return nil
+}
+
+// NoteRestoredCount follows a restore of s, whose roster is r, and whose user_version had been before.
+func (r *Roster) NoteRestoredCount(s programs.System, before int64) (o Outcome, err error) {
+	next := r.clone()
+	if err = next.Migrations.takeCount(s, before); err == nil {
+		err = next.saveSettings(s)
+	}
+	if err == nil {
+		o.Roster, err = r.Refresh(s, nil)
+	}
+	return o, err
 }
 
 // SetMigrationKey replaces [Migrations.Key].
@@ -114,6 +149,20 @@ func (r *Roster) PermitMigration(m migration.Migration, holds caps.Set) (p Permi
 	return p, checkRoles(p.roles)
 }
 
+// PermitSkipped is PermitMigration for one of [Migrations.Skipped], in a strand with the given user_version. A signature is not
+// enough to change a role by it: a member could send a grant, and withhold the later file that revokes it.
+func (r *Roster) PermitSkipped(m migration.Migration, holds caps.Set, version int64) (p Permit, err error) {
+	if _, grants, _ := m.Compile(); len(grants) > 0 && !holds.Has(caps.Admin) {
+		return p, failure.New(failure.Forbidden, "the strand's tables came from a file that had had it, and its roles lack its changes: an admin must migrate the strand first")
+	}
+	if p, err = r.PermitMigration(m, holds); err != nil {
+		return p, err
+	}
+	p.Unheld = nil // a later file may have dropped those
+	p.Program, _, err = migration.Migration{Place: migration.Place{Version: version}}.Compile()
+	return p, err
+}
+
 func (r *Roster) errUnsigned(m migration.Migration, lacking caps.Cap) error {
 	why := "it has changed since it was signed, or another key signed it"
 	if r.Migrations.Key == (migration.Key{}) {
@@ -129,6 +178,9 @@ func (r *Roster) NoteMigration(s programs.System, p Permit, position uint64) (o 
 	c := &change{Roster: r.clone(), db: s}
 	c.Migrations.step(position, p.place)
 	c.Migrations.Digest = p.digest
+	if c.Migrations.Skipped.After = p.place.Version; p.place.Version >= c.Migrations.Skipped.Through {
+		c.Migrations.Skipped.Through = 0
+	}
 	if err := c.replaceRoles(p.roles); err != nil {
 		return o, err
 	}
@@ -139,6 +191,7 @@ func (r *Roster) NoteMigration(s programs.System, p Permit, position uint64) (o 
 
 func (m *Migrations) load(s *rosterpb.Settings) {
 	*m = Migrations{Last: migration.Place{Version: s.GetMigrationVersion(), Number: s.GetMigrationNumber()}, Digest: s.GetMigrationDigest()}
+	m.Skipped = migration.Skipped{After: s.GetSkippedAfter(), Through: s.GetSkippedThrough()}
 	copy(m.Key[:], s.GetMigrationKey())
 	for _, step := range s.GetMigrationSteps() {
 		m.steps = append(m.steps, migrationStep{step.GetPosition(), migration.Place{Version: step.GetVersion(), Number: step.GetNumber()}})
@@ -147,6 +200,7 @@ func (m *Migrations) load(s *rosterpb.Settings) {
 
 func (m *Migrations) save(s *rosterpb.Settings) {
 	s.MigrationVersion, s.MigrationNumber, s.MigrationDigest = m.Last.Version, m.Last.Number, m.Digest
+	s.SkippedAfter, s.SkippedThrough = m.Skipped.After, m.Skipped.Through
 	for _, step := range m.steps {
 		s.MigrationSteps = append(s.MigrationSteps, &rosterpb.MigrationStep{Position: step.position, Version: step.Version, Number: step.Number})
 	}

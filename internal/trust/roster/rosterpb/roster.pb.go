@@ -1170,6 +1170,8 @@ type Settings struct {
 	MigrationNumber      int64                  `protobuf:"varint,104,opt,name=migration_number,json=migrationNumber,proto3" json:"migration_number,omitempty"`                                                      // in that one's name
 	MigrationSteps       []*MigrationStep       `protobuf:"bytes,120,rep,name=migration_steps,json=migrationSteps,proto3" json:"migration_steps,omitempty"`                                                          // the latest changes of those two, oldest first
 	MigrationDigest      uint64                 `protobuf:"fixed64,131,opt,name=migration_digest,json=migrationDigest,proto3" json:"migration_digest,omitempty"`                                                     // of the last migration's text, or 0 if that is not known
+	SkippedAfter         int64                  `protobuf:"varint,141,opt,name=skipped_after,json=skippedAfter,proto3" json:"skipped_after,omitempty"`                                                               // the last migration whose changes the roles are known to have had
+	SkippedThrough       int64                  `protobuf:"varint,142,opt,name=skipped_through,json=skippedThrough,proto3" json:"skipped_through,omitempty"`                                                         // the user_version of a file that has taken the tables further, or 0
 	KeepChangelogNs      int64                  `protobuf:"varint,105,opt,name=keep_changelog_ns,json=keepChangelogNs,proto3" json:"keep_changelog_ns,omitempty"`                                                    // or 0 if none is kept
 	ChangelogFrom        uint64                 `protobuf:"varint,106,opt,name=changelog_from,json=changelogFrom,proto3" json:"changelog_from,omitempty"`                                                            // the position at which one last began
 	ListsPush            bool                   `protobuf:"varint,107,opt,name=lists_push,json=listsPush,proto3" json:"lists_push,omitempty"`                                                                        // strand_private_push exists
@@ -1390,6 +1392,20 @@ func (x *Settings) GetMigrationSteps() []*MigrationStep {
 func (x *Settings) GetMigrationDigest() uint64 {
 	if x != nil {
 		return x.MigrationDigest
+	}
+	return 0
+}
+
+func (x *Settings) GetSkippedAfter() int64 {
+	if x != nil {
+		return x.SkippedAfter
+	}
+	return 0
+}
+
+func (x *Settings) GetSkippedThrough() int64 {
+	if x != nil {
+		return x.SkippedThrough
 	}
 	return 0
 }
@@ -2125,7 +2141,7 @@ const file_roster_proto_rawDesc = "" +
 	"\x06issuer\x18\x05 \x01(\tR\x06issuer\x12\x12\n" +
 	"\x04name\x18\x06 \x01(\tR\x04name\x12\x12\n" +
 	"\x04kind\x18\a \x01(\tR\x04kind\x12\x12\n" +
-	"\x04role\x18\b \x01(\tR\x04role\"\xfd\f\n" +
+	"\x04role\x18\b \x01(\tR\x04role\"\xcd\r\n" +
 	"\bSettings\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1f\n" +
@@ -2158,7 +2174,9 @@ const file_roster_proto_rawDesc = "" +
 	"\x11migration_version\x18g \x01(\x03R\x10migrationVersion\x12)\n" +
 	"\x10migration_number\x18h \x01(\x03R\x0fmigrationNumber\x12I\n" +
 	"\x0fmigration_steps\x18x \x03(\v2 .strandline.roster.MigrationStepR\x0emigrationSteps\x12*\n" +
-	"\x10migration_digest\x18\x83\x01 \x01(\x06R\x0fmigrationDigest\x12*\n" +
+	"\x10migration_digest\x18\x83\x01 \x01(\x06R\x0fmigrationDigest\x12$\n" +
+	"\rskipped_after\x18\x8d\x01 \x01(\x03R\fskippedAfter\x12(\n" +
+	"\x0fskipped_through\x18\x8e\x01 \x01(\x03R\x0eskippedThrough\x12*\n" +
 	"\x11keep_changelog_ns\x18i \x01(\x03R\x0fkeepChangelogNs\x12%\n" +
 	"\x0echangelog_from\x18j \x01(\x04R\rchangelogFrom\x12\x1d\n" +
 	"\n" +
