@@ -332,7 +332,7 @@ func (o *Outbox) Add(ctx context.Context, program []byte, key string, expires ti
 
 // mayBeQueued is the error for an entry that may yet reach the disk.
 func mayBeQueued(id string, err error) error {
-	doubt := failure.New(failure.UnknownOutcome, "%v. The write is queued only if the outbox lists %s once the disk works, or the node is open again", err, id)
+	doubt := failure.New(failure.UnknownOutcome, "%v. The write is queued only if the outbox lists %s once the disk works", err, id)
 	doubt.ID = id
 	return doubt
 }

@@ -166,6 +166,11 @@ func (p Progress) With(other Progress) Progress {
 	return Progress{max(p.Batches, other.Batches), max(p.Log, other.Log)}
 }
 
+// Within returns what p and another both have.
+func (p Progress) Within(other Progress) Progress {
+	return Progress{min(p.Batches, other.Batches), min(p.Log, other.Log)}
+}
+
 // sum rises with either count.
 func (p Progress) sum() uint64 { return p.Batches + uint64(p.Log) }
 
@@ -176,7 +181,8 @@ func decodeProgress(b []byte) Progress {
 	return Progress{in.next(), LogMark(in.next())}
 }
 
-// Synced returns how much has been made durable. The disk holds the counts.
+// Synced returns how much has been made durable. The disk holds the counts. Until this run has synced, they are
+// what the start found, of which the last may be only in the kernel's cache.
 func (kv *keyValues) Synced() Progress {
 	kv.syncs.mu.Lock()
 	defer kv.syncs.mu.Unlock()

@@ -182,3 +182,36 @@ func TestAStoreOpensForReadingWhileItsSyncsFail(t *testing.T) {
 		ok(t, put(s, "key", "later"))
 	})
 }
+
+func TestASyncWaitsForTheRecordsThatARestartCouldNotMakeDurable(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		disk := newThinDisk()
+		s := open(t, "data", Options{FS: disk.fs()})
+		s.StopWaiting()
+		disk.FailSyncs(syscall.ENOSPC)
+		_, _ = put(s, "key", "value"), s.Close() // which fail
+
+		s = open(t, "data", Options{FS: disk.fs()})
+		expect(t, s, "key", "value")
+		mend := time.AfterFunc(time.Minute, func() { disk.FailSyncs(nil) })
+		defer mend.Stop()
+		ok(t, s.SyncRecords())
+		expect(t, open(t, "data", Options{FS: disk.CrashClone(vfs.CrashCloneCfg{})}), "key", "value")
+	})
+}
+
+// This test is expected to fail: it passes only for as long as the fault is there. See journal/bugs/position-falls-after-failed-sync.md.
+func TestASyncedWriteIsShownThoughSyncsFailAfterAPowerCut(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		fs := vfs.NewCrashableMem()
+		l := logOf(t, open(t, "data", Options{FS: fs}), 1)
+		addTo(l, 10)
+		ok(t, l.Secure(1))
+		disk := pagecache.New(fs.CrashClone(vfs.CrashCloneCfg{}))
+		disk.FailSyncs(syscall.ENOSPC)
+		defer disk.FailSyncs(nil)
+		if logOf(t, open(t, "data", Options{FS: disk}), 1).Showable() >= 1 {
+			t.Error(faultIsGone)
+		}
+	})
+}

@@ -95,7 +95,11 @@ func (kv *keyValues) open() error {
 	}
 	if err = kv.note(kv.writable()); errors.Is(err, ErrFull) && kv.db != nil {
 		kv.log.Warn("the disk is full; writes will wait for space")
-		if err := errors.Join(kv.syncLogs(), kv.nodeLog.repeatLastWrite()); err != nil { // reads must go on even so
+		unsynced := kv.syncLogs()
+		if unsynced != nil {
+			kv.syncs.committed.Add(1) // so a sync has work to do, and waits until Pebble has written them again
+		}
+		if err := errors.Join(unsynced, kv.nodeLog.repeatLastWrite()); err != nil { // reads must go on even so
 			kv.log.Warn("the last writes before the restart may not survive a power cut", "error", err)
 		}
 		return nil

@@ -44,6 +44,8 @@ type Log struct {
 	// mark follows the strand's last record, whose commit index was loggedCommit.
 	mark         LogMark
 	loggedCommit uint64
+	// commitBefore is the commit index before the last write that the start found.
+	commitBefore uint64
 	// archived is the state that the archive has, and owed the first record that it can't do without.
 	archived *wire.LogState
 	owed     LogMark
@@ -96,6 +98,7 @@ func (n *nodeLog) adopt(strand ids.Strand, archived *wire.LogState, t terms) *Lo
 	defer n.mu.Unlock()
 	if n.strands[strand] == nil {
 		l := &Log{node: n, strand: strand, terms: t, loggedCommit: archived.GetCommit(), archived: archived, owed: nowhere}
+		l.commitBefore = l.loggedCommit
 		l.state.Store(archived)
 		n.strands[strand] = l
 	}
@@ -299,8 +302,22 @@ func (l *Log) Unsynced() LogMark {
 	return l.mark
 }
 
+// Showable returns the last index that may be shown while an earlier run's last write can't be synced, and otherwise the greatest.
+func (l *Log) Showable() uint64 {
+	if last := l.node.doubted.Load(); last != nil && last.cached.Load() {
+		return l.commitBefore
+	}
+	return math.MaxUint64
+}
+
 // Secure makes sure that a restart will find an index committed.
 func (l *Log) Secure(index uint64) error {
+	if index > l.Showable() {
+		l.waiting()
+		if err := l.node.kv.awaitWritable(); err != nil {
+			return err
+		}
+	}
 	l.mu.Lock()
 	mark, logged := l.mark, l.loggedCommit >= index
 	l.mu.Unlock()

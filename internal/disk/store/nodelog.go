@@ -35,6 +35,7 @@ type nodeLog struct {
 	added, durable atomic.Uint64 // marks
 	// doubted is an earlier run's last write, for as long as that may be only in the kernel's cache. It counts as
 	// durable for readers, who must be served on a disk that takes no writes, but no promise may rest on it.
+	// See [Log.Showable] for the exception.
 	doubted atomic.Pointer[foundWrite]
 	// failure ends the log. A refused write is repeated, so that happens only as the store closes.
 	failure atomic.Pointer[error]

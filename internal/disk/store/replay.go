@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -59,6 +60,14 @@ func (n *nodeLog) replay(db *pebble.DB) (loss string, err error) {
 	if last.logged >= end {
 		n.doubted.Store(nil)
 	}
+	if found := n.doubted.Load(); found != nil {
+		found.followsPulse = last.logged == found.at
+		for _, l := range n.strands {
+			if l.mark <= found.at {
+				l.commitBefore = l.loggedCommit
+			}
+		}
+	}
 	return loss, err
 }
 
@@ -103,6 +112,9 @@ func (n *nodeLog) replaySegment(db *pebble.DB, s *segment, limit LogMark) (damag
 		if binary.LittleEndian.Uint32(data[at-s.start:])&startsWrite != 0 {
 			lastWrite = at
 		}
+		if l.mark <= lastWrite {
+			l.commitBefore = l.loggedCommit
+		}
 		l.passedOver = !l.continues(record)
 		if !l.passedOver {
 			l.take(record, at, end)
@@ -113,7 +125,7 @@ func (n *nodeLog) replaySegment(db *pebble.DB, s *segment, limit LogMark) (damag
 		return nil
 	})
 	if s.end > lastWrite {
-		n.doubted.Store(&foundWrite{*s, lastWrite, data[lastWrite-s.start : s.end-s.start]})
+		n.doubted.Store(&foundWrite{segment: *s, at: lastWrite, frames: data[lastWrite-s.start : s.end-s.start]})
 	}
 	return damaged || reader.file.scratched, err
 }
@@ -156,6 +168,10 @@ type foundWrite struct {
 	segment
 	at     LogMark
 	frames []byte
+	// followsPulse says that the pulse vouches for all before it. One that lags further shows a power cut, which this outlasted.
+	followsPulse bool
+	// cached says that its sync has failed again too, so that it is taken to be on no disk, and never to have been shown.
+	cached atomic.Bool
 }
 
 // repeatLastWrite makes sure of the one write that an earlier run may not have synced. A sync alone would not, if that
@@ -170,7 +186,11 @@ func (n *nodeLog) repeatLastWrite() error {
 		return err
 	}
 	_, err = file.WriteAt(last.frames, int64(last.at-last.start))
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+	unsynced := file.Sync()
+	if unsynced != nil && last.followsPulse {
+		last.cached.Store(true)
+	}
+	if err := errors.Join(err, unsynced, file.Close()); err != nil {
 		return err
 	}
 	n.doubted.Store(nil)

@@ -56,17 +56,17 @@ func (r *Replica) Apply(entries []*raftpb.Entry) error {
 	if r.State().Diverged {
 		return errDiverged
 	}
-	if err := r.applyAll(entries); err != nil {
+	if err := r.applyAll(entries, r.sync); err != nil {
 		return r.Damage(err)
 	}
 	return nil
 }
 
-func (r *Replica) applyAll(entries []*raftpb.Entry) error {
+func (r *Replica) applyAll(entries []*raftpb.Entry, secureUpTo func(index uint64) error) error {
 	r.touch()
 	defer r.advanced.Broadcast()
 	// One sync serves them all, and they may hold hundreds of joins.
-	secure := sync.OnceValue(func() error { return r.sync(entries[len(entries)-1].GetIndex()) })
+	secure := sync.OnceValue(func() error { return secureUpTo(entries[len(entries)-1].GetIndex()) })
 	for rest := entries; len(rest) > 0; {
 		applied, err := r.applyStep(rest, secure)
 		if err != nil {

@@ -168,6 +168,7 @@ func Open(o Options) (*Replica, error) {
 	if err := r.reload(); err != nil && (!r.State().Damaged || !errors.Is(err, store.ErrDamaged)) {
 		r.upkeep.Close()
 		r.securing.Close()
+		r.setSafe(Snapshot{})
 		r.restTimer.Close()
 		return nil, err
 	}
@@ -221,23 +222,43 @@ func (r *Replica) reload() error {
 	r.checkpointed.Store(r.pages.Saved().Index) // an open that failed may have left the head ahead of it
 	r.tables = []string{engine.AnyTable}
 	r.begin(next)
-	for r.State().Index < commit {
-		entries, err := r.log.toApply(r.State().Index, commit)
-		if err == nil {
-			err = r.applyAll(entries)
-		}
-		if err != nil {
-			return r.Damage(err)
-		}
+	showable := r.log.Showable()
+	err := r.replay(min(commit, showable), r.sync)
+	if err == nil && showable < commit { // the rest is applied, but is shown only once the disk has it
+		shown := *r.State()
+		shown.Damaged = false
+		r.setSafe(Snapshot{&shown, r.pages.Head(), r})
+		err = r.replay(commit, func(uint64) error { return nil })
+	}
+	if err != nil {
+		return r.Damage(err)
 	}
 	r.mu.Lock()
 	sound := *r.State()
 	sound.Damaged = false
 	r.state.Store(&sound)
 	r.mu.Unlock()
-	r.secureHead()
+	if showable < commit {
+		r.securing.Kick()
+	} else {
+		r.secureHead()
+	}
 	r.advanced.Broadcast()
 	r.Changed()
+	return nil
+}
+
+// replay applies the log up to an index.
+func (r *Replica) replay(last uint64, secure func(index uint64) error) error {
+	for r.State().Index < last {
+		entries, err := r.log.toApply(r.State().Index, last)
+		if err == nil {
+			err = r.applyAll(entries, secure)
+		}
+		if err != nil {
+			return err
+		}
+	}
 	return nil
 }
 

@@ -73,7 +73,8 @@ func (w *Witness) announce(slate Slate, trusted bool) error {
 		return fmt.Errorf("read the machine's memory: %w", err)
 	}
 	if note.proves(found) {
-		w.start.incarnation, note = last.GetIncarnation(), found
+		// Only step 4 may raise the count, since what the disk shows beyond it may never have been synced.
+		w.start.incarnation, note = last.GetIncarnation(), Note{Token: found.Token, Folder: found.Folder, Synced: found.Synced.Within(note.Synced)}
 		// A kill is then no more than a pause. But trust may have let the last run resume unproved, and then it must have heard its relays.
 		w.marks.needless = w.marks.needless || !trusted || w.lineage().GetMarker() == last.GetToken()
 	} else {
