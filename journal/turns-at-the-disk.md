@@ -11,6 +11,7 @@
 
 A copy knows about what remains, and borrows that. A voter that takes entries from its leader doesn't, so after 1 MiB of entries that were committed without it, it allows for a rewrite of the strand.
 If it is refused, it becomes a copy, since that has a loop in which to wait: an idle leader would not send the entries again. Entries that a commit waits for never need a loan.
+The first version left the feed out, since a follower that is far behind becomes a copy anyway. With a phone in the voter's place, one run of two then stuck as before, so the feed asks too.
 
 Loans lapse after 10 s, so a strand whose peers have gone holds nobody up. They don't lapse while the disk is full, or the next strand would take the room that the first was waiting for. Small strands may use room that large ones may not, so each kind has a turn of its own.
 

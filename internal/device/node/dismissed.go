@@ -1,6 +1,8 @@
 package node
 
 import (
+	"time"
+
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/basics/timing"
@@ -12,10 +14,15 @@ import (
 
 // deleteSpareCopies runs until the node stops.
 func (n *Node) deleteSpareCopies() {
+	retry := time.AfterFunc(time.Hour, n.device.Dismissed)
+	retry.Stop()
+	defer retry.Stop()
 	n.onEach(n.dismissed, func() {
 		for _, slot := range n.allSlots() {
 			if s := slot.strand.Load(); s != nil && s.Spare() && worthKeeping(s) == nil {
-				n.deleteDismissed(s)
+				if n.deleteDismissed(s); !n.hasForgotten(s) {
+					retry.Reset(timing.OutageRetry) // the disk may have been too full, and a removed strand soon stops signalling
+				}
 			}
 		}
 	})

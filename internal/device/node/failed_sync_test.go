@@ -25,6 +25,7 @@ func (d *device) startCached() *pagecache.Cache {
 func (d *device) remount(cache *pagecache.Cache) {
 	d.stopFailing()
 	d.fs, d.adapt = cache.CrashClone(vfs.CrashCloneCfg{}), nil
+	d.slateFor = d.fs
 	d.start()
 }
 
@@ -75,5 +76,26 @@ func TestAVoterThatRestartedWhileItsSyncsFailedVotesAfterARemount(t *testing.T) 
 		time.Sleep(time.Second)
 		voter.remount(cache)
 		voter.commitsWithin(time.Minute)
+	})
+}
+
+func TestHealthCountsAFailingDiskAgainstStrandsThatAreIdle(t *testing.T) {
+	run(t, 3, 0, func(c *cluster) {
+		voter := c.devices[2]
+		cache := voter.startCached()
+		voter.commitsWithin(time.Minute)
+		degraded := func() int {
+			time.Sleep(time.Minute)
+			voter.strand() // so that it isn't dormant
+			health, err := voter.node.Health(c.Context())
+			c.must(err)
+			return health.Degraded
+		}
+		cache.FailSyncs(syscall.EIO)
+		go voter.node.Bar([]byte{1}, true) //nolint:errcheck // it is any write that is no strand's
+		failing := degraded()
+		if cache.FailSyncs(nil); failing != 1 || degraded() != 0 {
+			c.Error(failing, "strands were degraded while the disk failed, and afterwards", degraded())
+		}
 	})
 }

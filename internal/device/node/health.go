@@ -13,7 +13,6 @@ import (
 
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/task"
-	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/strands/strand"
 )
 
@@ -120,7 +119,7 @@ func (n *Node) turnoutOf(s heldStrand, absent []ids.Device) strand.Turnout {
 		return open.Turnout(absent)
 	}
 	disk := n.device.Disk
-	return strand.TurnoutOf(s.voters(), absent, n.Device(), !disk.Full() && disk.Stalled() < timing.Search)
+	return strand.TurnoutOf(s.voters(), absent, n.Device(), !disk.Full() && !disk.Failing())
 }
 
 // pollFellows fills in all but the counts of strands in trouble. The caller holds the lock.

@@ -6,13 +6,17 @@ import (
 	"errors"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/device/node"
+	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/sql/caps"
 	"github.com/strandline/strandline/internal/strands/strand"
 	"github.com/strandline/strandline/internal/trust/roster"
@@ -330,5 +334,70 @@ func TestAVoterThatIsBehindWaitsItsTurnAtAShortDisk(t *testing.T) {
 			}
 		}
 		c.eventually("its turn, with no further write", isCurrent)
+	})
+}
+
+func TestAHostThatWasTooFullToDeleteItsCopyDoesSoLater(t *testing.T) {
+	run(t, 2, 0, func(c *cluster) {
+		host := c.thirdVoterAsHost()
+		var full atomic.Bool
+		free := new(atomic.Uint64)
+		free.Store(900 * megabyte)
+		host.stop()
+		host.adapt = func(config *node.Config) { // the logs have room in their own files
+			config.FS = measuredDisk{errorfs.Wrap(config.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+				if full.Load() && op.Kind == errorfs.OpCreate && strings.HasSuffix(op.Path, "probe") {
+					return syscall.ENOSPC
+				}
+				return nil
+			})), free}
+		}
+		host.start()
+		c.devices[0].commitsWithin(time.Minute)
+		time.Sleep(time.Minute)
+		free.Store(0)
+		full.Store(true)
+		time.Sleep(time.Minute)
+		c.devices[0].remove(host)
+		c.eventually("it knows", func() bool { _ = host.strand().Poll(c.Context()); return host.strand().Spare() })
+		if time.Sleep(10 * time.Minute); len(host.node.Unopened()) != 0 || host.node.Disk().PageFileBytes(c.devices[0].strand().ID()) == 0 {
+			c.Fatal("the disk was not too full to delete the strand")
+		}
+		free.Store(900 * megabyte)
+		full.Store(false)
+		if time.Sleep(10 * time.Minute); host.node.Disk().PageFileBytes(c.devices[0].strand().ID()) != 0 {
+			c.Error("it has kept its copy")
+		}
+	})
+}
+
+func TestAFollowerThatIsBehindWaitsItsTurnAtAShortDisk(t *testing.T) {
+	run(t, 1, 1, func(c *cluster) {
+		voter, phone := c.devices[0], c.devices[1]
+		phone.startWithFree(90 * megabyte)
+		phone.awaitFresh(0)
+		phone.stop()
+		for range 28 {
+			voter.mustExec("INSERT INTO t VALUES (0, randomblob(250000))")
+		}
+		var large atomic.Int64
+		c.net.SetFate(func(_, _ ids.Device, _ link.Lane, message []byte) (time.Duration, bool) {
+			if len(message) > 200_000 { // the entries arrive one by one
+				return oneWay + time.Duration(large.Add(1))*time.Millisecond, false
+			}
+			return oneWay, false
+		})
+		phone.start()
+		other, err := phone.node.Disk().Pages(ids.Strand{1})
+		c.must(err)
+		other.Borrow(0, 90*megabyte)
+		began := time.Now()
+		c.eventually("the replica has it all", func() bool {
+			_, _ = phone.count(strand.Fresh) // which a voter may answer in its place
+			return phone.strand().Status().Bytes >= voter.strand().Status().Bytes
+		})
+		if took := time.Since(began); took < 10*time.Second {
+			c.Error("it took the room that was lent to another strand, within", took)
+		}
 	})
 }

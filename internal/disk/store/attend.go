@@ -34,6 +34,9 @@ func (kv *keyValues) Writable() error {
 	return nil
 }
 
+// Failing reports that a write keeps being refused, or has long been waiting.
+func (kv *keyValues) Failing() bool { return kv.fs.refused.Load() > 0 || kv.Stalled() >= timing.Search }
+
 // Await waits for what the disk is doing, and reports false if it gave up first: because ctx ended, or the disk has hung.
 func (h *health) Await(ctx context.Context, done <-chan struct{}) bool {
 	ended, look := ctx.Done(), time.NewTimer(slowAfter)

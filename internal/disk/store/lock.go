@@ -5,31 +5,56 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"path/filepath"
+	"sync"
 )
 
 const lockFile = "lock"
 
+// ownLocks counts this process's locks by path. On Unix it can't ask after those: closing any descriptor of the file releases them.
+var ownLocks = struct {
+	sync.Mutex
+	count map[string]int
+}{count: map[string]int{}}
+
+func countLock(path string, change int) {
+	ownLocks.Lock()
+	defer ownLocks.Unlock()
+	if ownLocks.count[path] += change; ownLocks.count[path] == 0 {
+		delete(ownLocks.count, path)
+	}
+}
+
+type countedLock struct {
+	io.Closer
+	path string
+}
+
+func (l countedLock) Close() error {
+	defer countLock(l.path, -1)
+	return l.Closer.Close()
+}
+
 func (f folder) lock() (io.Closer, error) {
-	lock, err := f.fs.Lock(f.path(lockFile))
+	path := f.path(lockFile)
+	countLock(path, 1)
+	lock, err := f.fs.Lock(path)
+	if err == nil {
+		return countedLock{lock, path}, nil
+	}
+	countLock(path, -1)
 	// Lock names the file only if it couldn't open it, which on Unix is not for being locked.
-	if _, unopened := errors.AsType[*fs.PathError](err); err == nil || unopened {
-		return lock, err
+	if _, unopened := errors.AsType[*fs.PathError](err); unopened {
+		return nil, err
 	}
 	return nil, fmt.Errorf("%w (%w)", ErrLocked, err)
 }
 
-// IsIdle reports whether dir is known to be a data folder that no node has open. It holds the lock for an instant.
+// IsIdle reports whether dir is known to be a data folder that no node has open. On Unix it works on a disk that hangs for writes.
 func IsIdle(dir string) bool {
 	dir, err := canonical(dir)
-	f := folder{vfs.Default, dir}
-	if used, _ := f.has(lockFile); err != nil || !used {
-		return false
-	}
-	lock, err := f.lock()
-	if err != nil {
-		return !errors.Is(err, ErrLocked) && isUnlocked(f.path(lockFile)) // as in a snapshot, which can't be written
-	}
-	return lock.Close() == nil
+	path := filepath.Join(dir, lockFile)
+	ownLocks.Lock()
+	defer ownLocks.Unlock()
+	return err == nil && ownLocks.count[path] == 0 && isUnlocked(path)
 }

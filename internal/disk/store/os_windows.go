@@ -29,5 +29,8 @@ func isOutOfSpace(err error) bool {
 		errors.Is(err, syscall.ENOSPC)
 }
 
-// isUnlocked can't tell, since here the lock is what keeps the file from opening.
-func isUnlocked(string) bool { return false }
+// isUnlocked goes by whether the file opens, which here is what the lock prevents.
+func isUnlocked(path string) bool {
+	file, err := vfs.Default.Open(path)
+	return err == nil && file.Close() == nil
+}

@@ -359,7 +359,10 @@ func (f *Follower) absorb(inbox []*wire.Feed) (r report) {
 		}
 	}
 	if len(entries) > 0 {
-		err := advance(f.Replica, entries)
+		err := pages.ErrHeavy
+		if f.Replica.Full() || f.Replica.HasTurn(entries, r.sourceApplied >= next) {
+			err = advance(f.Replica, entries)
+		}
 		if r.advanced = err == nil; r.advanced {
 			f.Applied()
 		} else if errors.Is(err, pages.ErrHeavy) {

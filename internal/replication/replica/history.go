@@ -10,6 +10,7 @@ import (
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/disk/pages"
+	"github.com/strandline/strandline/internal/disk/store"
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/trust/council"
 )
@@ -251,6 +252,9 @@ func (r *Replica) Replaced() error {
 	}
 	if r.pages.Allocated() > r.UsedBytes()+minLogBytes {
 		r.touch() // so that the upkeep gives the old pages' disk back, even if nothing uses the new ones
+	}
+	if used := r.UsedBytes(); r.pages.RoomToStage(used) < store.LogCost(used) {
+		r.pages.Shrink() // another strand may be waiting its turn for that
 	}
 	return err
 }

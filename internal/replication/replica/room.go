@@ -23,7 +23,7 @@ type room struct {
 	transientBytes atomic.Int64
 	// refusal is the last of entries for which the disk had no room.
 	refusal atomic.Pointer[refusal]
-	// backlogBytes counts the entries that were committed before they arrived, since the last that was not.
+	// backlogBytes counts the entries that the replica has taken since it was last level with its source.
 	backlogBytes atomic.Int64
 }
 
@@ -83,10 +83,10 @@ func (r *Replica) Takes(entries []*raftpb.Entry) bool {
 	return r.Quota.Takes(r.Strand, next)
 }
 
-// HasTurn reports whether a voter may take entries, which may have been committed without it. If a short disk is lent
+// HasTurn reports whether the replica may take entries. If it is behind, and a short disk is lent
 // to other strands that are catching up, it must wait its turn as a copy does. No commit waits for such entries.
-func (r *Replica) HasTurn(entries []*raftpb.Entry, committed bool) bool {
-	if !committed {
+func (r *Replica) HasTurn(entries []*raftpb.Entry, behind bool) bool {
+	if !behind {
 		if r.backlogBytes.Swap(0) > minLogBytes {
 			r.pages.Repay()
 		}

@@ -36,5 +36,5 @@ func TurnoutOf(voters, absent []ids.Device, self ids.Device, canVote bool) (t Tu
 
 func (s *Strand) canVote() bool {
 	seat := s.seat.Status()
-	return seat.Voting && !seat.Hung && !s.local.Replica.Full()
+	return seat.Voting && !seat.Hung && !s.local.Replica.Full() && !s.local.Device.Disk.Failing()
 }
