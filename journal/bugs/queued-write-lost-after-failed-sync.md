@@ -8,6 +8,8 @@ A model found it, testing voters and failed syncs, in [an earlier fix](failed-sy
 
 **Fix.** That failure now counts as one unsynced batch. So a sync waits until Pebble has opened for writing, which writes all that it replayed again. The error no longer says that reopening the node settles the doubt.
 
-**Cost.** After a start on a disk that refuses even to overwrite, as a full btrfs does, queued writes are sent only once there is room.
+**Cost.** After such a start, queued writes are sent only once syncs work.
+
+**One case stays open.** If the start can't even overwrite the file, as on a full btrfs, a bare sync that succeeds is still believed. The first version waited there too, which `TestWhatARestartFindsOnAFullDiskIsDurable` forbids: no queued write would be sent after any start on such a disk. `TestRecordsThatARestartCouldNotOverwriteAreNotCalledDurable` is expected to fail.
 
 **Test.** `TestASyncWaitsForTheRecordsThatARestartCouldNotMakeDurable`.

@@ -215,3 +215,28 @@ func TestASyncedWriteIsShownThoughSyncsFailAfterAPowerCut(t *testing.T) {
 		}
 	})
 }
+
+// This test is expected to fail: it passes only for as long as the fault is there. See journal/bugs/queued-write-lost-after-failed-sync.md.
+func TestRecordsThatARestartCouldNotOverwriteAreNotCalledDurable(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		disk := newThinDisk()
+		s := open(t, "data", Options{FS: disk.fs()})
+		s.StopWaiting()
+		disk.FailSyncs(syscall.ENOSPC)
+		_, _ = put(s, "key", "value"), s.Close() // which fail
+		disk.FailSyncs(nil)
+
+		began := time.Now()
+		s = open(t, "data", Options{FS: errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if time.Since(began) < time.Minute {
+				return noSpace(op)
+			}
+			return nil
+		}))})
+		expect(t, s, "key", "value")
+		ok(t, s.SyncRecords())
+		if kept, _ := open(t, "data", Options{FS: disk.CrashClone(vfs.CrashCloneCfg{})}).Get([]byte("key")); kept != nil {
+			t.Error(faultIsGone)
+		}
+	})
+}

@@ -95,11 +95,7 @@ func (kv *keyValues) open() error {
 	}
 	if err = kv.note(kv.writable()); errors.Is(err, ErrFull) && kv.db != nil {
 		kv.log.Warn("the disk is full; writes will wait for space")
-		unsynced := kv.syncLogs()
-		if unsynced != nil {
-			kv.syncs.committed.Add(1) // so a sync has work to do, and waits until Pebble has written them again
-		}
-		if err := errors.Join(unsynced, kv.nodeLog.repeatLastWrite()); err != nil { // reads must go on even so
+		if err := errors.Join(kv.syncLogs(), kv.nodeLog.repeatLastWrite()); err != nil { // reads must go on even so
 			kv.log.Warn("the last writes before the restart may not survive a power cut", "error", err)
 		}
 		return nil
@@ -128,7 +124,10 @@ func (kv *keyValues) syncLogs() (err error) {
 		if i == len(paths)-1 { // no log follows one whose sync has failed
 			err = errors.Join(err, f.rewrite(name))
 		}
-		err = errors.Join(err, f.settle(name))
+		if unsynced := f.settle(name); unsynced != nil {
+			kv.syncs.committed.Add(1) // so a sync has work to do, and waits until Pebble has written them again
+			err = errors.Join(err, unsynced)
+		}
 	}
 	return err
 }
