@@ -102,3 +102,14 @@ At the peak, TCP and its handshakes took 37% of a relay's time, and phones sent 
 
 Only the relay's rule was kept. A relay that crawls also says that it is busy, so the last change would hold its phones for 8 s. The first would slow the search for a voter that is no hub.
 Our first form turned tickets away too, and so the hosts as they came back. In the lab it answered almost nobody, though at a load average of 267.
+
+**On real processes, the collapse still outlasts its cause.** These are single runs of `payday --scale 0.01 --load 4 --cap-mbit 1 --phases steady,x2,steady`, with 11,966 devices on six shared cores. Each cell has the share answered, and the goodput a second.
+
+| Build | Steady | Twice that | Steady, from 15 to 45 s afterwards |
+|---|---|---|---|
+| With the relay's rule | 100%; 96 | 21%; 20 | 30%; 3 |
+| Handshakes also get [a share of the time](bugs/long-turns-starve-handshakes.md) | 100%; 96 | 25%; 26 | 29%; 4 |
+| And a relay goes on making newcomers wait for 2 s after it was crowded | 33%; 11 | 15%; 12 | 32%; 10 |
+
+The last was dropped, since it spoils the steady load too. After the first run's peak, relays took 2,068 connections in 10 s where they had taken 1,184, and over a third of what hosts sent was resent.
+Meshes in virtual time, with hosts that only echo, mostly recover within 16 s. So what sustains it may lie in the strands' own retries. No Go test shows it yet.
