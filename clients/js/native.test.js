@@ -97,7 +97,7 @@ test("once a BEGIN shows that a transaction was left open, no write joins that",
   alone().exec("CREATE TABLE orphans(n)");
   db.exec("BEGIN");
   assert.throws(db.transaction(insert), /the open one is undone/);
-  assert.throws(insert, /nothing was run/);
+  assert.throws(insert, /send ROLLBACK/);
   db.exec("ROLLBACK");
   db.transaction(insert)();
   assert.equal(alone().prepare("SELECT n FROM orphans").all().length, 1);
@@ -115,7 +115,8 @@ test("after a lost ROLLBACK, every write that succeeds is stored", async () => {
   assert.throws(db.transaction(() => insert(db, 0) && db.exec(outage)));
   assert.equal(db.inTransaction, true);
   insert(single, 1);
-  assert.throws(db.transaction(() => insert(db, 0)), /begin again/);
+  assert.throws(db.transaction(() => insert(db, 0)), /Send ROLLBACK/);
+  db.exec("ROLLBACK");
   db.transaction(() => insert(db, 2))();
   assert.deepEqual(single.prepare("SELECT n FROM survivors").raw().all(), [[1], [2]]);
 });

@@ -11,7 +11,7 @@ A model found this, in the part `clients`.
 - The `libsql` package's `BEGIN` is refused on a strand's own URL. Beneath `tx/`, it gets nothing but transactions. There the request after a lost `ROLLBACK` is always a `BEGIN`, which shows the loss.
 - The Go driver's pool closes a stream before each reuse, so only a `sql.Conn` was at risk. Its baton says that it has held a transaction, and its lone writes are then refused. Its reads aren't, since migration tools read their version on the same connection; after a `Rollback` that returned an error they see the open transaction, as in SQLite.
 
-A first fix only let a `BEGIN` show the loss, and expired the stream on a timer. Writes before that `BEGIN` still vanished. The timer is gone. What else was weighed:
+A first fix only let a `BEGIN` show the loss. Writes before that `BEGIN` still vanished. What else was weighed:
 
 | Option | Why not |
 |---|---|

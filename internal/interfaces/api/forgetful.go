@@ -5,6 +5,7 @@ import (
 	"iter"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/interfaces/api/hrana"
@@ -134,4 +135,12 @@ func (s *stream) abort() {
 	doubt := s.doubt
 	s.discard()
 	s.abortAfter(doubt)
+}
+
+// forsake aborts a transaction whose ROLLBACK may never come. Its stream then expires however often it is used, which frees the client.
+func (s *stream) forsake() {
+	if s.forsaken.IsZero() {
+		s.abort()
+		s.forsaken = time.Now()
+	}
 }

@@ -70,7 +70,7 @@ func TestASecondBeginDoesNotSplitTheNativeClientsUndoneTransaction(t *testing.T)
 	c.send(execing("BEGIN", debit), getAutocommit)
 	c.send(running(credit), getAutocommit, closeStream).want(t, 400) // prepared long before
 	c.send(execing("BEGIN"), getAutocommit)
-	c.send(execing(credit), getAutocommit).want(t, 400, "nothing was run")
+	c.send(execing(credit), getAutocommit).want(t, 200, refused)
 	c.send(execing("COMMIT"), getAutocommit, closeStream)
 	c.d.wantBalances(t, 100, 100)
 }

@@ -161,7 +161,7 @@ func (s *stream) vet(client string, p hranaPath, asked hrana.Pipeline) (err erro
 	forgetful := isForgetful(client)
 	switch {
 	case forgetful && !s.autocommit() && (beginsAnew(asked.Requests) || opening(asked).IsBegin()):
-		s.discard() // the rest of it can't commit alone: see checkUnmixed
+		s.forsake() // the BEGIN may be nested, and so may the next
 		return errLeftOpen
 	case s.cutsOff(asked):
 		err = errCutOff

@@ -3,6 +3,9 @@ package api
 import (
 	"net/http"
 	"testing"
+	"time"
+
+	"github.com/strandline/strandline/internal/lab/bubble"
 )
 
 func TestTheRollbackAfterAFailedCommitIsNotRefusedForLoad(t *testing.T) {
@@ -20,4 +23,18 @@ func TestTheRollbackAfterAFailedCommitIsNotRefusedForLoad(t *testing.T) {
 	refuse(1)
 	one.expect(http.StatusServiceUnavailable, "nothing was run")
 	c.want(0)
+}
+
+func TestAForsakenStreamExpiresThoughItIsUsed(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		table, s := newStreams(1, streamTimeout), new(stream)
+		s.forsake()
+		for _, lasts := range []bool{true, false} {
+			baton := table.put(s)
+			time.Sleep(streamTimeout * 2 / 3)
+			if found := table.remove(baton) != nil; found != lasts {
+				t.Fatalf("found: %t, want %t", found, lasts)
+			}
+		}
+	})
 }

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/basics/failure"
@@ -34,6 +35,8 @@ type stream struct {
 	aborted bool
 	// doubt is the unknown_outcome after which it was aborted, if it was. Then the transaction may not have been undone.
 	doubt error
+	// forsaken is when [stream.forsake] aborted it, or zero.
+	forsaken time.Time
 	// transacted is set once a transaction has outlasted a request.
 	transacted bool
 	session    sqltext.Session

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"crypto/rand"
 	"slices"
 	"strconv"
@@ -127,7 +128,8 @@ func (t *streams) insert(baton string, s *stream) (evicted *stream) {
 	if len(t.waiting) >= t.limit {
 		evicted = t.expireLocked(t.oldestLocked())
 	}
-	t.waiting[baton] = waitingStream{s, time.Now(), time.AfterFunc(t.timeout, func() { t.expire(baton) })}
+	since := cmp.Or(s.forsaken, time.Now())
+	t.waiting[baton] = waitingStream{s, since, time.AfterFunc(t.timeout-time.Since(since), func() { t.expire(baton) })}
 	return evicted
 }
 

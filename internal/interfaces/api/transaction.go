@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/basics/failure"
@@ -120,7 +121,7 @@ func (s *stream) discard() {
 		s.note(s.tx.Stamp())
 		s.tx.Discard()
 	}
-	s.tx, s.aborted, s.doubt, s.unbegun = nil, false, nil, nil
+	s.tx, s.aborted, s.doubt, s.unbegun, s.forsaken = nil, false, nil, nil, time.Time{}
 }
 
 var errAfterDoubt = failure.New(failure.SQL, "this was not run: its transaction has already been sent, and may have committed; send ROLLBACK")

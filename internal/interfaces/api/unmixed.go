@@ -21,7 +21,7 @@ var (
 		"so nothing was run: put it in a transaction, or send it through the sql.DB")
 	// errLeftOpen answers a BEGIN inside a transaction, which is the first request to show that a ROLLBACK was lost.
 	errLeftOpen = failure.New(failure.SQL, "cannot start a transaction within a transaction, so the open one is undone. "+
-		"If its ROLLBACK was lost, begin again")
+		"Send ROLLBACK, since an earlier one may have been lost")
 )
 
 // checkUnmixed refuses a forgetful client's pipeline that would mix transactions and lone statements on its connection.

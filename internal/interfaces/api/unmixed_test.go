@@ -48,7 +48,9 @@ func TestABeginShowsThatARollbackWasLost(t *testing.T) {
 		c.send(begin...)
 		c.send(sending(debit))
 		c.send(begin...).want(t, 400, "the open one is undone")
-		c.send(sending(credit)).want(t, 400, "nothing was run") // that BEGIN may have been nested
+		c.send(sending(credit)).want(t, 200, "STRANDLINE_SQL: ", refused)
+		c.send(begin...).want(t, 400, "the open one is undone") // it may be nested, so this can't start afresh
+		c.send(sending("ROLLBACK"))
 		c.send(begin...).want(t, 200)
 		c.send(sending(credit))
 		c.send(sending("COMMIT"))
