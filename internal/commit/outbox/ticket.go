@@ -93,10 +93,12 @@ func (o *Outbox) check(id ID, queued bool, key string) string {
 func (o *Outbox) standIn(t ticket) *wire.QueuedWrite {
 	w := doubtOf(t.ID, t.key)
 	w.TicketTail = t.tail
-	if w.Former = t.key.GetMember() != "" && t.key.GetMember() != o.member(); !w.Former {
+	// A device that has come back from an empty folder has no record of its own member.
+	known := t.key.GetMember() != "" && o.member() != ""
+	if w.Former = known && t.key.GetMember() != o.member(); !w.Former {
 		w.Transaction.Member = ""
 	}
-	w.Transaction.MemberUnknown = t.key.GetKey() != "" && t.key.GetMember() == ""
+	w.Transaction.MemberUnknown = t.key.GetKey() != "" && !known
 	key := strings.TrimLeft(t.tail, "-0123456789abcdef")
 	switch t.tail {
 	case o.check(t.ID, false, key) + key:

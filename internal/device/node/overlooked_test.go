@@ -1,10 +1,13 @@
 package node_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/commit/outbox"
 	"github.com/strandline/strandline/internal/sql/caps"
 	"github.com/strandline/strandline/internal/trust/roster"
 )
@@ -40,6 +43,27 @@ func TestAVoterThatMissedTheLossOfItsStorageHeedsANewGrant(t *testing.T) {
 		time.Sleep(2 * time.Minute)
 		if voters := admin.strand().Voters(); len(voters) != 3 {
 			c.Error("the voters are", voters)
+		}
+	})
+}
+
+func TestAnEmptiedDeviceDoesNotTakeItsOwnWritesForAFormerMembers(t *testing.T) {
+	run(t, 3, 0, func(c *cluster) {
+		d := c.devices[2]
+		made, err := d.queueWithin("made", increment)
+		c.must(err)
+		d.settled(made)
+		c.isolate(d)
+		lost, err := d.queueWithin("lost", increment)
+		c.must(err)
+		d.empty()
+		c.isolate()
+		d.start()
+		c.devices[0].mustExec(increment)
+		time.Sleep(time.Minute)
+		d.wantOutcome(made, outbox.Committed)
+		if w, err := d.strand().Outbox().Await(c.Context(), lost); err != nil || !errors.Is(w.Reason, failure.Rejected) {
+			c.Error("the lost write:", w.Reason, err)
 		}
 	})
 }
