@@ -6,8 +6,11 @@ A model found this, in the part `hosts`.
 
 **Cause.** The folder named no seat that was in the group, so it called no roll. A new seat needs a commit by both.
 
-**Fix.** Such a voter adopts the seat that its copy lists for it, with no disk to answer for it. That is the state of a disk known to be old, so the same roll call, claim and floor apply, and `vouch` is refused. If the other disk is known to be old too, the strand stays stopped.
+**Fix.** None yet. One was built (f44c6bf4) and undone. The voter adopted the seat that its copy listed, as a disk known to be old. A second model then showed, on the real programs, two cases that had stopped before and now went wrong, both with the relay's marks lost:
 
-**Cost.** If the other disk has gone back too, and no relay or peer can show that, the strand now goes on from it, as it does when both are restored from later backups. A strand that has two voters for some seconds, while a third changes seats, still isn't shown as degraded.
+- The other voter was restored from an older backup. The strand went on without a confirmed payment.
+- The strand had since moved to three hosts. A former voter was restored from its days as one of two, its old partner was emptied, and the other two hosts were off. That pair committed a fork, though only one of the three present voters had lost a disk.
 
-**Test.** `TestOneOfTwoVotersTakesASeatThatItsDiskNeverKnew`. `TestAnEmptiedVoterTakesNoSeatBesideOneThatWasRolledBack` guards the other side.
+A stop is the lesser harm. Left to try: adopt the seat only if the other voter's folder shows no sign of a restore, or after its `vouch`.
+
+**Test.** `known-issues/hosts/restored-one-of-two-never-votes.py`. `TestAnEmptiedVoterTakesNoSeatBesideOneThatWasRolledBack` guards the other side.

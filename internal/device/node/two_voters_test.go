@@ -139,38 +139,6 @@ func TestTwoVotersGoOnBesideASecondRunningCopyOfOne(t *testing.T) {
 	}
 }
 
-func TestOneOfTwoVotersTakesASeatThatItsDiskNeverKnew(t *testing.T) {
-	for _, disk := range []string{"emptied", "from before the strand", "from an earlier seat"} {
-		t.Run(disk, func(t *testing.T) {
-			runWorld(t, 1, func(w *world) {
-				other, restored := w.found(w.newNode(w.relays[0])), w.newNode(w.relays[0])
-				backup := restored.image()
-				w.admit(other, restored, "write,storage")
-				w.awaitVoters(2, other, restored)
-				if disk == "from an earlier seat" {
-					backup = restored.image()
-					other.commitsSoon()
-					other.grant(restored, "write")
-					w.awaitVoters(1, other)
-					other.grant(restored, "write,storage")
-					w.awaitVoters(2, other, restored)
-				}
-				other.commitsWithin(time.Minute)
-				time.Sleep(10 * time.Second)
-				if disk == "emptied" {
-					restored.empty()
-					restored.start()
-				} else {
-					restored.restore(backup)
-				}
-				time.Sleep(2 * time.Minute)
-				other.mustExec(increment)
-				restored.wantCount(strand.Fresh, 2)
-			})
-		})
-	}
-}
-
 func TestAnEmptiedVoterTakesNoSeatBesideOneThatWasRolledBack(t *testing.T) {
 	runWorld(t, 1, func(w *world) {
 		other := w.found(w.newNode(w.relays[0]))

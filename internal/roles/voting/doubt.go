@@ -1,7 +1,6 @@
 package voting
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -152,7 +151,7 @@ func (s *Seat) reclaimSoon() {
 
 // reclaim is one try. The caller holds s.proving.
 func (s *Seat) reclaim(ctx context.Context) {
-	if s.adoptListedSeat(ctx); !s.InDoubt() {
+	if !s.InDoubt() {
 		s.latest.Store(nil)
 		return
 	}
@@ -188,29 +187,6 @@ func (s *Seat) reclaim(ctx context.Context) {
 	afterLoss := answers[s.Device.Self].change() > store.Touched || (before.GetFloorAfterLoss() && s.BelowFloor())
 	err := s.retake(ctx, before, disk, term, floor, afterLoss)
 	s.Log.Debug("all the storage devices have confirmed this one, which votes again", "error", err)
-}
-
-// adoptListedSeat puts one of two voters in doubt on its seat, if its disk is from before it took that. A new seat would
-// need a commit, and so the old one's vote. No disk answers for the seat, so it counts as lost, and nobody can vouch for it.
-func (s *Seat) adoptListedSeat(ctx context.Context) {
-	f := s.Facts()
-	own := f.Membership.GetSeat()
-	if len(f.Voters.GetDevices()) != 2 || !f.Continuable() || council.Compare(f.Replica.Council(), f.Voters) != 0 || f.Replica.Seat(own) != nil {
-		return
-	}
-	if own != 0 && s.merelyUnproven() && !f.Replica.Config.HasDeparted(own) { // it may be a newer one than the replica knows
-		return
-	}
-	for _, listed := range f.Replica.Config.GetSeats() {
-		if listed.GetVoting() && bytes.Equal(listed.GetDevice(), f.Self[:]) {
-			_ = s.RememberWithin(ctx, func(m *wire.Membership) { // if this fails, the caller tries again
-				if m.GetSeat() == own {
-					m.TakeSeat(listed.GetId(), 0)
-					m.UnprovenSeat, m.Unproven = 0, nil
-				}
-			})
-		}
-	}
 }
 
 // seekRoll calls the roll, and reports whether it confirms this device. A seat that has a new holder then calls it again
