@@ -94,7 +94,7 @@ func (f *slotFile) open(need access) error {
 		file, err = f.folder.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	}
 	readOnly := err != nil
-	if readOnly && need == toRead && MayPass(err) { // as when the kernel has made the disk read-only
+	if readOnly && need == toRead && errors.Is(err, syscall.EROFS) { // any other refusal must show as a strand that can't be opened
 		if readable, refusal := f.folder.fs.Open(path); refusal == nil {
 			file, err = readable, nil
 		}
