@@ -240,3 +240,21 @@ func TestRecordsThatARestartCouldNotOverwriteAreNotCalledDurable(t *testing.T) {
 		}
 	})
 }
+
+func TestAStartOutlastsOneFailureToRepeatTheLastWrite(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	s := open(t, "data", Options{FS: fs})
+	addTo(logOf(t, s, 1), 100)
+	ok(t, s.Sync())
+	disk := &faultyDisk{MemFS: fs.CrashClone(vfs.CrashCloneCfg{})}
+	var failed atomic.Bool
+	disk.set(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileWriteAt && strings.HasSuffix(op.Path, ".seg") && !failed.Swap(true) {
+			return syscall.EIO
+		}
+		return nil
+	})
+	if sameLog(t, logOf(t, open(t, "data", Options{FS: disk.fs()}), 1), logOf(t, s, 1)); !failed.Load() {
+		t.Error("the write was not repeated")
+	}
+}

@@ -160,7 +160,8 @@ func (n *nodeLog) prepare() error {
 	if err := n.folder.make(); err != nil {
 		return err
 	}
-	return errors.Join(n.removeLeftovers(), n.repeatLastWrite())
+	const tries = 16 // a running node outlasts a failed write too
+	return errors.Join(n.removeLeftovers(), tryUpTo(tries, n.repeatLastWrite))
 }
 
 // foundWrite is a write that the replay has read.
