@@ -19,6 +19,8 @@ const (
 	sharedPart, leastShared = 4, 32 << 20
 	// Claims of over small bytes leave a quarter of that to the others.
 	small = 4 << 20
+	// A modest reply takes at most one part in modestPart of what is shared.
+	modestPart = 8
 	// leastAlone is taken for granted. A limit that is set lower is more likely a wish than a cap.
 	leastAlone = 256 << 20
 	// A member may hold memberShare times what is still free, and a strand strandShare times. So neither can take it all.
@@ -50,8 +52,9 @@ type Budget struct {
 	shared, alone int64
 
 	mu sync.Mutex
-	// taken is the part of shared that is in use. owed is what replies hold besides.
-	taken, owed int64
+	// taken is the part of shared that is in use. owed is what replies hold besides, and owedModestly the modest ones' part of that.
+	taken, owed, owedModestly int64
+
 	strands     tally[ids.Strand]
 	members     tally[Owner]
 	debts       tally[ids.Strand]
@@ -120,9 +123,15 @@ func (b *Budget) fits(c *Claim, bytes int64) bool {
 }
 
 // awaitsReplies reports whether a large result must wait until some of its strand's replies have been taken.
+// Modest ones have room of their own, since a single long download may be all that is owed.
 func (b *Budget) awaitsReplies(c *Claim) bool {
-	return c.makesReply && b.owed > b.shared && b.debts[c.owner.Strand] > 0
+	if !c.makesReply || b.owed <= b.shared || b.debts[c.owner.Strand] == 0 {
+		return false
+	}
+	return !b.isModest(c.wanted) || b.owedModestly+c.wanted > b.shared/2 || !b.fits(c, c.wanted)
 }
+
+func (b *Budget) isModest(bytes int64) bool { return bytes <= b.shared/modestPart }
 
 // set changes a claim's size, and whether it has the floor.
 func (b *Budget) set(c *Claim, bytes int64, onFloor bool) {
@@ -140,7 +149,9 @@ func (b *Budget) count(c *Claim, bytes int64) {
 	switch {
 	case bytes == 0, c.hasFloor():
 	case c.isDebt:
-		b.owed += bytes
+		if b.owed += bytes; b.isModest(c.bytes) {
+			b.owedModestly += bytes
+		}
 		b.debts.add(c.owner.Strand, bytes)
 	default:
 		b.taken += bytes

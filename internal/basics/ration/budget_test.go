@@ -118,3 +118,26 @@ func TestUntakenRepliesHoldUpOnlyTheirStrandsLargeResults(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestALongDownloadLeavesBoundedRoomForModestReplies(t *testing.T) {
+	b := NewBudget(512 * mib)
+	answer := func(bytes int64) bool {
+		ctx, c := new(Tab).Open(t.Context()), b.Claim(Read, owner(1, "ann"))
+		defer c.Release()
+		if c.MakesReply(ctx); c.Grow(ctx, bytes, 0) != nil {
+			return false
+		}
+		c.HandOver(ctx, bytes)
+		return true
+	}
+	if !answer(144 * mib) {
+		t.Fatal("the download was refused")
+	}
+	answered := 0
+	for answered < 100 && answer(4*mib) {
+		answered++
+	}
+	if answered != 16 {
+		t.Errorf("%d untaken replies of 4 MiB were made beside it, want 16", answered)
+	}
+}

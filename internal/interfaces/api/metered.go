@@ -27,6 +27,7 @@ type metered struct {
 	node    *strandline.Node
 	request *ration.Claim // nil unless it is large
 	results ration.Tab
+	passage *passage // nil if the request came by no socket
 }
 
 // Unwrap is for [http.ResponseController].
@@ -53,6 +54,9 @@ func (m *metered) Write(reply []byte) (written int, _ error) {
 	claim := m.results.Claim()
 	if claim == nil {
 		return m.ResponseWriter.Write(reply)
+	}
+	if m.passage != nil && m.passage.socket != nil {
+		limitUnsent(m.passage.Conn, 2*freeBytes)
 	}
 	for part := range slices.Chunk(reply, freeBytes) {
 		n, err := awaitClient(claim, http.NewResponseController(m).SetWriteDeadline, m.ResponseWriter.Write, part)

@@ -188,6 +188,7 @@ func (s *Server) serve(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	m := &metered{ResponseWriter: w, node: s.node}
+	m.passage, _ = r.Context().Value(passageKey{}).(*passage)
 	defer m.close()
 	w, r = m, r.WithContext(m.results.Open(r.Context()))
 	r, cancel, badHeader := withTimeout(r)
