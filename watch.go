@@ -26,7 +26,8 @@ import (
 // A query that asks for the time is run again every second. A result with LacksOwnWrites is followed by one without.
 //
 // Once it has given a result, it waits out an outage, a repair, and a lack of memory or disk. Until then it fails as a read
-// would, after trying for 15 seconds if the trouble may soon pass.
+// would, after trying for 15 seconds if the trouble may soon pass. A query that needs more memory than the device has
+// ends with [ErrOverloaded], and one that works for 25 seconds on one result with [ErrTooLarge].
 func (s *Strand) Watch(ctx context.Context, query Statement, opts ...Option) iter.Seq2[*Result, error] {
 	return s.watch(ctx, liveQuery{query: query, queued: gather(opts).queued})
 }
@@ -81,7 +82,7 @@ func (q *liveQuery) follow(ctx context.Context, p *part) error {
 }
 
 func (q *liveQuery) outlasts(err error) bool {
-	brief := failure.IsShortage(err) || errors.Is(err, ErrCatchingUp) || errors.Is(err, store.ErrDamaged) || store.MayPass(err)
+	brief := live.Starves(err) || errors.Is(err, ErrCatchingUp) || errors.Is(err, store.ErrDamaged) || store.MayPass(err)
 	if q.patient {
 		return brief || errors.Is(err, ErrSnapshotExpired)
 	}

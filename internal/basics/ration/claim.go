@@ -2,6 +2,7 @@ package ration
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -21,6 +22,12 @@ var ErrBusy = failure.New(failure.Overloaded, "the device's memory is taken by o
 var tooMuch = map[Kind]error{
 	Read:    failure.New(failure.Overloaded, "the device that ran the transaction lacks the memory for it: work on fewer rows at a time, or give it more"),
 	Request: failure.New(failure.TooLarge, "this node lacks the memory for so large a request: split it, or give the node more"),
+}
+
+// NeverFits reports whether a read was refused for needing more than its device has, so that waiting won't help.
+// It goes by the message, which is all that tells that apart once it has come from another device.
+func NeverFits(err error) bool {
+	return errors.Is(err, failure.Overloaded) && failure.From(err).Message == tooMuch[Read].Error()
 }
 
 // Claim is the memory of one piece of work. Any goroutine may release it, and one at a time does the rest.

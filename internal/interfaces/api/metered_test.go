@@ -1,13 +1,17 @@
 package api_test
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/strandline/strandline"
+	"github.com/strandline/strandline/internal/basics/ration"
 	"github.com/strandline/strandline/internal/device/node"
 )
 
@@ -57,5 +61,20 @@ func TestALargeHranaReplyIsSentAsItIsEncoded(t *testing.T) {
 		for line := range strings.Lines(r.body) {
 			equal(t, json.Valid([]byte(line)), true)
 		}
+	}
+}
+
+func TestALiveQueryThatOutgrowsTheNodeEnds(t *testing.T) {
+	t.Parallel()
+	d := startSmallBank(t)
+	d.raw(t, "POST", "/v1/strands/bank/sql", `{"sql": "CREATE TABLE t AS SELECT value AS n FROM generate_series(1, 4)"}`).want(t, http.StatusOK)
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+	defer cancel()
+	var ended error
+	for _, ended = range d.node.Strands()[0].Watch(ctx, strandline.SQL("SELECT CAST(zeroblob(n) || '' AS BLOB) AS s FROM t ORDER BY s")) {
+		d.raw(t, "POST", "/v1/strands/bank/sql", `{"sql": "UPDATE t SET n = 16000000"}`).want(t, http.StatusOK)
+	}
+	if !ration.NeverFits(ended) {
+		t.Error("it ended with", ended)
 	}
 }

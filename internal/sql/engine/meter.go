@@ -81,8 +81,10 @@ func (c *conn) draw(more int64) error {
 	if c.meter.claim == nil || ctx == nil {
 		return nil
 	}
-	if c.file.err == nil {
-		c.file.err = c.meter.cover(ctx, c.held()+more)
+	if needed := c.held() + more; c.file.err == nil && needed > c.meter.claimed {
+		c.watchdog.awaitsMemory.Store(true)
+		c.file.err = c.meter.cover(ctx, needed)
+		c.watchdog.awaitsMemory.Store(false)
 	}
 	return c.file.err
 }

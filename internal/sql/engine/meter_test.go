@@ -1,7 +1,9 @@
 package engine
 
 import (
+	"context"
 	"testing"
+	"time"
 
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ration"
@@ -55,5 +57,35 @@ func TestAbandonedTransactionsGiveWayToNewOnes(t *testing.T) {
 		_, err := open[0].Run(t.Context(), stmt(`SELECT 1`))
 		wantFailure(t, err, failure.SnapshotExpired, "memory")
 		s.run(open[29], `SELECT 1`)
+	})
+}
+
+func runLive(ctx context.Context, s *testStrand, sql string) error {
+	return s.pool.InBackground(ctx, func(ctx context.Context) error {
+		tx := s.begin(admin)
+		defer tx.Close()
+		_, err := tx.Run(ctx, stmt(sql))
+		return err
+	})
+}
+
+func TestAnEndlessLiveQueryIsStoppedAndGivesUpItsMemory(t *testing.T) {
+	s, write := crampedStrand(t)
+	write.Release()
+	s.pool.longestLiveRun = 50 * time.Millisecond
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	err := runLive(ctx, s, `WITH RECURSIVE c(b) AS (SELECT randomblob(9000000) UNION ALL SELECT b FROM c) SELECT max(length(b)) FROM c`)
+	wantFailure(t, err, failure.TooLarge, "50ms")
+	if held := s.pool.Memory().Held(); held != 0 {
+		t.Error(held, "bytes are still held")
+	}
+}
+
+func TestALiveQuerysWaitForMemoryIsNotCountedAsWork(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		s, write := crampedStrand(t)
+		time.AfterFunc(2*longestLiveRun, write.Release)
+		must(t, runLive(t.Context(), s, `SELECT v, v, v FROM t`))
 	})
 }

@@ -38,6 +38,8 @@ type Pool struct {
 	background *semaphore.Weighted
 	memory     *ration.Budget
 
+	longestLiveRun time.Duration
+
 	awaitedTurns, backgroundTurns readTurns
 
 	mu        sync.Mutex
@@ -68,7 +70,7 @@ func (p *Pool) TempDir() string { return p.spareDir }
 
 // NewPool returns an empty pool. spareDir, unless empty, takes the temporary files that don't fit in TMPDIR.
 func NewPool(spareDir string) *Pool {
-	p := &Pool{spareDir: spareDir, background: semaphore.NewWeighted(maxBackground)}
+	p := &Pool{longestLiveRun: longestLiveRun, spareDir: spareDir, background: semaphore.NewWeighted(maxBackground)}
 	p.resting.bySchema = map[schemaName][]*list.Element{}
 	p.FitMemory(0)
 	p.awaitedTurns, p.backgroundTurns = newReadTurns()

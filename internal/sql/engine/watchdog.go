@@ -11,6 +11,9 @@ import (
 // watchTick is how often a running statement's deadline and context are looked at.
 const watchTick = 5 * time.Millisecond
 
+// longestLiveRun limits a run in the background that has no limit of its own, since no caller's deadline ever ends that.
+const longestLiveRun = 25 * time.Second
+
 // watchdog stops a connection that runs too long.
 //
 // First it asks: SQLite polls Err every thousand VM steps. But one step can take minutes (instr, replace or LIKE on
@@ -25,6 +28,8 @@ type watchdog struct {
 	turns   readTurns
 	polls   int
 	hasTurn atomic.Bool // changed under mu
+	// awaitsMemory is set while the run may be waiting for that.
+	awaitsMemory atomic.Bool
 
 	mu        sync.Mutex
 	memory    []byte
@@ -34,6 +39,9 @@ type watchdog struct {
 	caller    context.Context // nil between runs
 	stopwatch stopwatch
 	limit     time.Duration // 0 means none
+	// ticked is for how long a run with no limit has worked. It counts ticks, since none come while the device stands still.
+	ticked       time.Duration
+	inBackground bool
 }
 
 func newWatchdog(memory []byte) *watchdog {
@@ -56,11 +64,12 @@ func (w *watchdog) start(ctx context.Context, b Budget) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.caller, w.limit, w.stopwatch = ctx, cmp.Or(b.Elapsed, b.Time), stopwatch{}
-	if w.limit > 0 {
+	if w.ticked = 0; w.limit > 0 {
 		w.stopwatch.start(b.Elapsed == 0)
 	}
 	if w.pool != nil {
 		w.turns = w.pool.turnsFor(ctx)
+		w.inBackground = ctx.Value(backgroundKey{}) != nil
 	}
 	switch {
 	case ctx != context.Background():
@@ -121,6 +130,11 @@ func (w *watchdog) tick() {
 		freeze(w.memory)
 	case w.caller.Err() != nil, w.limit > 0 && w.stopwatch.read() > w.limit:
 		w.stop.Store(true)
+	case w.limit == 0 && w.pool != nil && w.inBackground && !w.awaitsMemory.Load():
+		if w.ticked += watchTick; w.ticked > w.pool.longestLiveRun {
+			w.limit = w.pool.longestLiveRun
+			w.stop.Store(true)
+		}
 	}
 	w.timer.Reset(watchTick)
 	w.armedFor = watchTick

@@ -8,6 +8,7 @@ import (
 
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/ration"
 	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/network/wire"
@@ -63,7 +64,7 @@ func (l *Queries) run() {
 		} else if err := l.end(r, err); err != nil {
 			failures++
 			gap = task.Backoff(failures, pollGap/4, timing.AwaitedRetry)
-		} else if failures = 0; failure.IsShortage(r.nextFailed) {
+		} else if failures = 0; Starves(r.nextFailed) {
 			gap = time.Since(began) + pollGap
 		} else if r.done < len(r.queries) && r.position != from { // a busy strand's rounds would never be held, and so never rest
 			gap = time.Since(began) + pollGap/2
@@ -164,6 +165,9 @@ func (r *round) take(reply *wire.Reply) error {
 	return nil
 }
 
+// Starves reports whether a live query has failed for a lack of memory or disk that it should wait out.
+func Starves(err error) bool { return failure.IsShortage(err) && !ration.NeverFits(err) }
+
 // end lets the watchers see what has become of a round, and returns any trouble that may pass.
 func (l *Queries) end(r *round, err error) error {
 	if l.client.Context().Err() != nil {
@@ -192,7 +196,7 @@ func (l *Queries) end(r *round, err error) error {
 	}
 	if r.nextFailed != nil {
 		q, reason := r.queries[r.done], failure.AtStatement(r.nextFailed, 1)
-		if q.tried, q.ended, q.trouble, q.starved = r.number, r.number, reason, failure.IsShortage(reason); !q.starved {
+		if q.tried, q.ended, q.trouble, q.starved = r.number, r.number, reason, Starves(reason); !q.starved {
 			q.err = reason
 			l.prune()
 			l.hurry() // which also erases its kept result
