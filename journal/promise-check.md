@@ -508,3 +508,8 @@ Reading the changes since 8946a050 found no loss or wrong answer, but these:
 | Each probe that names an outline has the leader walk the roster on its loop, with no ration | **Open.** Read, and not run |
 
 The browser's program is now rewritten after it is built. As a check, the short tests of nine of Go's packages, among them `reflect`, `math` and three of `crypto`, and of our `session` and `courier`, were rewritten so and run in Node.js. All passed. `encoding/json` gave no verdict, since Node.js refused its test's HTTP request.
+
+## At bdce1856
+
+A model that had written none of the code recorded 713,992 requests and stream events, with 54,266 payments, in six runs with one to five voters on thin volumes. There were 317 faults: regrants, failed syncs, cuts, kills, rollbacks, power cuts, loss, full disks and pauses.
+No commit was lost, repeated or reordered, and no read or verdict was wrong. One node hung at its start (`known-issues/voters/start-hangs-while-syncs-fail.py`). It did not check removals, invitations, clocks, clones, recovery, pools or the deadlines.

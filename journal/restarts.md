@@ -131,6 +131,12 @@ No rule can end only the harmless wait. In one run the host was off since before
 
 **A second of five dies while a rebooted one changes its seat.** One voter is away, and the old seat has been removed, so two of four are left. `vouch` has no seat to return to. That lasts about two round trips for each such reboot, and the strand goes on when the absent voters return, or by `recover`. Swapping both seats in one step would end it, but needs joint consensus, in the councils' signatures too: with single steps, a clone on the old seat and two voters are a majority beside the new seat and the other two. That has not been built. `TestVouchingBringsBackAVoterThatIsBetweenTwoSeats` is expected to fail.
 
+### A reader's verdict on five voters
+
+A model that had not written the proof found it sound for any rule that decides at the restart, but no proof that nothing can be done. The four that run can take the absent voter's vote away beforehand. Every commit is then on a voter that didn't reboot.
+Done by hand, once each, that gave a commit 0.1 s after the two reboots, against none in 40 s. Its price is a stop if two of the four die before the fifth has its vote back. So only the case in which the fifth vanishes together with the reboots is proved.
+Four and six voters wait too, though there every majority has a voter that never stopped.
+
 ## Tests that changed
 
 `crash()` in `internal/device/node` is a power cut, and now clears the memory. `killProcess()` loses the same unsynced writes and keeps it. No rig sets `--trust-disk`.

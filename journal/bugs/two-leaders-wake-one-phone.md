@@ -17,3 +17,5 @@ Only giving up the first step avoids that. The phone could deal each strand a tu
 All posts have one `Topic`, so a service that has yet to deliver the first replaces it with the second.
 
 **Test.** `known-issues/network/two-leaders-wake-one-phone.py` shows it.
+
+No tester has tried to refute that argument yet, so the manual's promise stands, and this is a known issue.
