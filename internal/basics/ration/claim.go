@@ -190,8 +190,22 @@ func (c *Claim) endIdling() (held, outstayed bool) {
 	if c.released {
 		return false, false
 	}
-	return true, c.hasFloor() && time.Since(c.floor().since) > longestFloor &&
-		slices.ContainsFunc(b.waiting, func(other *Claim) bool {
+	return true, c.outstays()
+}
+
+// Outstays reports whether a read that is running should stop, since it has had the floor for long and others wait for that.
+func (c *Claim) Outstays() bool {
+	if c == nil || c.kind != Read {
+		return false
+	}
+	c.budget.mu.Lock()
+	defer c.budget.mu.Unlock()
+	return c.outstays()
+}
+
+func (c *Claim) outstays() bool {
+	return c.hasFloor() && time.Since(c.floor().since) > longestFloor &&
+		slices.ContainsFunc(c.budget.waiting, func(other *Claim) bool {
 			return other.floor() == c.floor() && (other.owner != c.owner || c.kind == Request)
 		})
 }

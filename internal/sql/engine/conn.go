@@ -176,7 +176,7 @@ func (c *conn) guardWithin(ctx context.Context, budget Budget, fn func() error) 
 	if c.dead {
 		return errors.New("the connection was lost after an earlier error")
 	}
-	c.watchdog.start(ctx, budget)
+	c.watchdog.start(ctx, budget, c.meter.claim)
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() {
 		p := recover()
@@ -184,6 +184,8 @@ func (c *conn) guardWithin(ctx context.Context, budget Budget, fn func() error) 
 		switch {
 		case stopped && ctx.Err() != nil:
 			err = ctx.Err()
+		case stopped && c.watchdog.outstayed:
+			err = errOutstayed
 		case stopped:
 			c.timedOut = true
 			err = c.explainTimeout(limit)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ration"
 	"github.com/strandline/strandline/internal/disk/pages"
 	"github.com/strandline/strandline/internal/sql/programs"
@@ -19,6 +20,8 @@ const (
 	// backgroundPatience is long, since a live query that was refused would only ask again.
 	backgroundPatience = time.Hour
 )
+
+var errOutstayed = failure.New(failure.Overloaded, "the transaction has long held memory that others are waiting for: work on fewer rows at a time, or try again")
 
 // meter charges what a transaction holds to the node's budget. The zero value charges nothing.
 type meter struct {

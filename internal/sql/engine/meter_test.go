@@ -89,3 +89,28 @@ func TestALiveQuerysWaitForMemoryIsNotCountedAsWork(t *testing.T) {
 		must(t, runLive(t.Context(), s, `SELECT v, v, v FROM t`))
 	})
 }
+
+func TestARunningReadGivesUpTheFloorOnlyOnceOthersWait(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		s, write := crampedStrand(t)
+		write.Release()
+		c, err := s.pool.acquire(s.base(), true)
+		must(t, err)
+		defer s.pool.release(c)
+		c.meter, err = s.pool.newMeter(t.Context(), s.base(), admin, Budget{})
+		must(t, err)
+		must(t, c.meter.cover(t.Context(), 90<<20))
+		began, other := time.Now(), s.pool.Memory().Claim(ration.Write, ration.Owner{Member: "another"})
+		defer other.Release()
+		time.AfterFunc(time.Minute, func() { _ = other.Grow(t.Context(), 90<<20, ration.Patience) }) // it has only to wait
+		err = c.guard(t.Context(), func() error {
+			for !c.watchdog.stop.Load() && time.Since(began) < time.Minute+ration.Patience { // real SQL takes no virtual time
+				time.Sleep(time.Second)
+			}
+			return nil
+		})
+		if wantFailure(t, err, failure.Overloaded, "others are waiting"); time.Since(began) < time.Minute {
+			t.Error("it was stopped while in nobody's way")
+		}
+	})
+}

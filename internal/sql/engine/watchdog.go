@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/strandline/strandline/internal/basics/ration"
 )
 
 // watchTick is how often a running statement's deadline and context are looked at.
@@ -42,6 +44,9 @@ type watchdog struct {
 	// ticked is for how long a run with no limit has worked. It counts ticks, since none come while the device stands still.
 	ticked       time.Duration
 	inBackground bool
+	// outstayed says that the run was stopped because others need the memory of its claim.
+	outstayed bool
+	claim     *ration.Claim
 }
 
 func newWatchdog(memory []byte) *watchdog {
@@ -60,11 +65,11 @@ func (w *watchdog) Err() error {
 }
 
 // start and finish are called by the goroutine that runs SQLite.
-func (w *watchdog) start(ctx context.Context, b Budget) {
+func (w *watchdog) start(ctx context.Context, b Budget, claim *ration.Claim) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.caller, w.limit, w.stopwatch = ctx, cmp.Or(b.Elapsed, b.Time), stopwatch{}
-	if w.ticked = 0; w.limit > 0 {
+	if w.ticked, w.claim = 0, claim; w.limit > 0 {
 		w.stopwatch.start(b.Elapsed == 0)
 	}
 	if w.pool != nil {
@@ -129,6 +134,9 @@ func (w *watchdog) tick() {
 	case w.stop.Load():
 		freeze(w.memory)
 	case w.caller.Err() != nil, w.limit > 0 && w.stopwatch.read() > w.limit:
+		w.stop.Store(true)
+	case w.limit == 0 && !w.inBackground && w.claim.Outstays(): // a live query would start again, and never reach its limit
+		w.outstayed = true
 		w.stop.Store(true)
 	case w.limit == 0 && w.pool != nil && w.inBackground && !w.awaitsMemory.Load():
 		if w.ticked += watchTick; w.ticked > w.pool.longestLiveRun {
