@@ -80,3 +80,25 @@ func TestACommittedIDThatNamesNoMemberIsNotRejectedOnceItsDeviceIsAnotherMembers
 		t.Errorf("a write that never committed is %+v", w)
 	}
 }
+
+// This test is expected to fail: it passes only for as long as the fault is there. See journal/bugs/reading-phone-has-new-payment-rejected.md.
+func TestAPhoneThatOnlyReadsMayQueueAKeyedWriteBetweenReboots(t *testing.T) {
+	testkit.Uninterrupted(t, func(e *testkit.Errands) {
+		ctx, disk := e.Context(), vfs.NewMem()
+		must(e.Voter.Exec(ctx, "CREATE TABLE payments(coins)"))
+		must(e.Voter.SetKeyLifetime(ctx, time.Hour))
+		phone := e.OpenOn(disk, nil)
+		club := must(phone.Join(ctx, e.Link(strandline.InviteOptions{Can: "write"}), strandline.JoinOptions{}))
+		time.Sleep(2 * time.Hour)
+		must(club.Query(ctx, strandline.SQL("SELECT * FROM payments")))
+		time.Sleep(time.Second)
+		phone.Close()
+		nowhere := simnet.New(func(_, _ ids.Device, _ link.Lane, _ []byte) (time.Duration, bool) { return 0, true })
+		phone = testkit.Wrap(must(node.Open(node.Config{Dir: "/data", FS: disk, Connect: nowhere.Connect})))
+		id := must(phone.Strands()[0].Queue(ctx, testkit.Statements("INSERT INTO payments VALUES (1)"), strandline.Key("rent")))
+		phone.Close()
+		if w := must(e.OpenOn(disk, nil).Strands()[0].Await(ctx, id)); w.State != strandline.Rejected {
+			e.Errorf("it is %+v: %s", w, testkit.FaultIsGone)
+		}
+	})
+}

@@ -164,6 +164,9 @@ func (h *head) runNext() (bool, error) {
 	var j *job
 	began, expired := time.Now(), false
 	task.Locked(&h.mu, func() {
+		if h.mustLeap() { // for a job that has only just come, and has kicked the task
+			return
+		}
 		j = h.queue.next()
 		expired = j != nil && j.chain == nil && j.expired(h.ClockMs())
 		if j != nil && !expired {

@@ -5,8 +5,10 @@ import (
 	"encoding/binary"
 	"time"
 
+	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/sql/programs"
 	"github.com/strandline/strandline/internal/trust/council"
+	"github.com/strandline/strandline/internal/trust/roster"
 )
 
 // A consumer of the feed stores a bare position, so a strand that keeps a changelog must never give one out twice. But a
@@ -49,6 +51,19 @@ func (h *head) examineContinuity() error {
 	return err
 }
 
+// mustLeap lets a history close without a leap, which would take it past the recovery that holds all its commits. The caller holds h.mu.
+func (h *head) mustLeap() bool {
+	if h.continuity != doubted || h.roster.Changelog.Keep == 0 || h.roster.Closed() != nil {
+		return false
+	}
+	for _, j := range h.queue.queued {
+		if !roster.IsClosing(j.tx.GetOp()) && !j.tx.RunsNothing() {
+			return true
+		}
+	}
+	return len(h.queue.queued) == 0 || !h.rounds.Empty() || h.round.left > 0
+}
+
 // leap precedes each job, and reports whether it has had to fill a batch.
 func (h *head) leap() (bool, error) {
 	if h.continuity > doubted || h.roster.Changelog.Keep == 0 {
@@ -59,6 +74,10 @@ func (h *head) leap() (bool, error) {
 	}
 	if err := h.examineContinuity(); err != nil || h.continuity != doubted {
 		return false, err
+	}
+	var due bool
+	if task.Locked(&h.mu, func() { due = h.mustLeap() }); !due {
+		return false, nil
 	}
 	b, from := h.open, h.position
 	if b.commits != 0 || !b.recorded {
