@@ -1,8 +1,8 @@
 # A phone in two strands gets two wake-ups at once
 
-A model found it, testing membership and the network (`network`). **It is a limit, and the manual was wrong.**
+A model found it, testing membership and the network (`network`).
 
-**How it shows.** A phone is paid in two strands with different leaders, and gets a message from each. The manual said that a device gets at most one in 10 s.
+**How it shows.** A phone is paid in two strands with different leaders, and gets a message from each. The manual says that a device gets at most one in 10 s.
 
 **Cause.** Each node spaces its own posts.
 
