@@ -6,7 +6,7 @@ A model found this, in the part `phones`.
 
 **Cause.** Only the default level could run on a voter beside the old replica. The others waited for the replica.
 
-**Fix.** They take the same path. Its answers all hold at one fresh position, which is more than those levels promise.
+**Fix.** They take the same path. Its answers all hold at one fresh position, which is more than those levels promise. They keep their level's label, and say if the replica's position lacks the device's own commits. At first they did neither, which the lab's checker caught.
 
 **Cost.** A round trip for each statement, where it had failed. A ninth such transaction that is open at once still waits for the replica, since a voter keeps few sessions for a device.
 

@@ -39,7 +39,7 @@ func (t *transaction) goBehind(ctx context.Context, readIndex uint64) bool {
 	return false
 }
 
-func (o *oldState) Position() uint64 { return o.reading.Env.Position }
+func (o *oldState) Stamp() txn.Stamp { return o.reading.Stamp() }
 
 func (o *oldState) Agrees(ctx context.Context, statements []programs.Statement, results []*programs.Result, record *programs.Record) bool {
 	for i, s := range statements {

@@ -190,7 +190,7 @@ func TestEveryWayToBeginPaysFromAReplicaThatIsFarBehind(t *testing.T) {
 			w.begin(declared).Close() // which shows the phone that it is behind
 			tx := w.begin(txn.Options{Level: level})
 			w.sees(tx, balance, "[[100]]")
-			w.wantStamp(tx, txn.Stamp{Position: old, Behind: true})
+			w.wantStamp(tx, txn.Stamp{Position: old, Stale: true, Behind: true})
 			must(w.run(tx, debit))
 			must(tx.Finish(w.Context(), true))
 			w.want(balance, "[[90]]")

@@ -41,7 +41,7 @@ type behind struct {
 
 // OldState is a transaction's twin on a replica that is far behind.
 type OldState interface {
-	Position() uint64
+	Stamp() Stamp
 	// Agrees runs the statements that a voter has just answered. It reports whether the twin has then seen all that record has.
 	Agrees(ctx context.Context, statements []programs.Statement, results []*programs.Result, record *programs.Record) bool
 	// Close may be called again.
@@ -69,11 +69,14 @@ func (b *behind) close() {
 	}
 }
 
-func (b *behind) stamp(onVoter uint64) Stamp {
+// stamp keeps the label that a level has on the replica, since the transaction may move there.
+func (b *behind) stamp(level Level, onVoter uint64) Stamp {
+	stale := level != Fresh
 	if b.old == nil {
-		return Stamp{Position: onVoter}
+		return Stamp{Position: onVoter, Stale: stale}
 	}
-	return Stamp{Position: b.old.Position(), Behind: true}
+	old := b.old.Stamp()
+	return Stamp{Position: old.Position, Stale: stale, LacksOwnWrites: stale && old.LacksOwnWrites, Behind: true}
 }
 
 // runBehind is [remote.run], but holds back the answers that can't be shown yet.

@@ -47,7 +47,7 @@ func (t *Tx) record() *programs.Record {
 // Stamp names the state that the transaction shows. On a voter its position is known once a statement has been answered.
 func (t *Tx) Stamp() Stamp {
 	if t.remote != nil && t.remote.behind != nil {
-		return t.remote.behind.stamp(t.remote.position)
+		return t.remote.behind.stamp(t.options.Level, t.remote.position)
 	}
 	if t.remote != nil {
 		return Stamp{Position: t.remote.position, Remote: true}
