@@ -12,6 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
+RELEASE = "b063cec2"
 LIMIT_S = 400
 # Some of the bugs are races, and one run that shows a bug is proof of it.
 ATTEMPTS = 3
@@ -25,7 +26,11 @@ def listed():
 def build(folder):
     """Builds the programs, and returns the environment that names them."""
     subprocess.run(["go", "build", "-o", f"{folder}/new/", "./cmd/..."], cwd=HERE.parent, check=True)
-    return {**os.environ, "BIN": f"{folder}/new", "SRC": str(HERE.parent), "PYTHONPATH": str(HERE), "PYTHONDONTWRITEBYTECODE": "1"}
+    (folder / RELEASE).mkdir()
+    source = subprocess.run(["git", "archive", RELEASE], cwd=HERE.parent, check=True, stdout=subprocess.PIPE).stdout
+    subprocess.run(["tar", "-x"], cwd=folder / RELEASE, input=source, check=True)
+    subprocess.run(["go", "build", "-trimpath", "./cmd/strandline"], cwd=folder / RELEASE, check=True)
+    return {**os.environ, "BIN": f"{folder}/new", "RELEASES": str(folder), "SRC": str(HERE.parent), "PYTHONPATH": str(HERE), "PYTHONDONTWRITEBYTECODE": "1"}
 
 
 def attempt(command, env):

@@ -12,7 +12,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/strandline/strandline"
+	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/device/node"
+	"github.com/strandline/strandline/internal/network/relayaddr"
 )
 
 func TestRecoverWaitsForAHostThatCannotOpenTheStrand(t *testing.T) {
@@ -108,5 +110,18 @@ func TestErasedHistoryDoesNotComeBackWithAHostThatWasOff(t *testing.T) {
 			other.start()
 			time.Sleep(time.Minute)
 		}
+	})
+}
+
+func TestAHostWhoseOwnRelayIsGoneTakesItsPoolsGuests(t *testing.T) {
+	inPool(t, unnamed(3), func(w *world) {
+		moved, folder := w.hosts[0], vfs.NewMem()
+		moved.stop()
+		must(vfs.Clone(moved.config.FS, folder, "/data", "/data"))
+		moved.config.FS, moved.config.Relays = folder, []string{relayaddr.Address{HostPort: w.newIP().String() + ":1", Key: ids.Device{1}}.String()}
+		moved.start()
+		time.Sleep(time.Minute)
+		w.found(1)
+		w.within(replaceAfter, "all three hosts have it", w.whole)
 	})
 }

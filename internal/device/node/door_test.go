@@ -112,8 +112,11 @@ func TestReadersWhoClaimToHaveWaitedShutNobodyOut(t *testing.T) {
 		d := newDoor(l, func(_ *slot, a arrival) { admitted[a.size]++ }, func(*slot, arrival) {})
 		d.opener.Close()
 		d.readers.lines[ranks-1], d.readers.waiting = line{{at: time.Now()}}, 1
+		knocks := 0
 		knock := func(who int, p *wire.Probe) {
-			d.knock(nil, arrival{size: who, envelope: &wire.Envelope{Body: &wire.Envelope_Probe{Probe: p}}})
+			knocks++ // each has a key of its own, since one device gets few places
+			from := ids.Device{byte(knocks), byte(knocks >> 8), byte(knocks >> 16)}
+			d.knock(nil, arrival{from: from, size: who, envelope: &wire.Envelope{Body: &wire.Envelope_Probe{Probe: p}}})
 		}
 		for range doorRoom {
 			knock(liar, &wire.Probe{WaitedS: 99})

@@ -158,7 +158,8 @@ func (n *Node) beEnlisted(ctx context.Context, sender ids.Device, request *wire.
 		}
 	}()
 	if n.config.Host != nil {
-		if err := n.recallRefusals(); err != nil {
+		// A pool may have left the host's own relays behind for good.
+		if err := n.recallRefusals(); err != nil && hmac.Equal(request.GetToken(), n.hostToken()) {
 			return err
 		}
 	}
