@@ -361,3 +361,27 @@ Models that had made none of these changes judged them, by reading unless a row 
 | `FuzzDecodeChanges` now loops over all three ways of undoing | Stricter. That closes the gap above |
 | Both runs of the known issue `operator/index-holds-up-payments` are marked as depending on timing, since a quick machine could pass them and so fail CI | **Looser.** They may now pass, or fail to set up, unnoticed |
 | `web/test/app.ts` also hands out Kysely's `Migrator` | As strict |
+| 39472c2d: the lab's `checkFeed` accepts a jump of over 100,000 positions, and `followHistory` makes one last commit | **Looser.** Leaps need it, but it excuses a jump anywhere, with or without a reboot. Commits that the feed drops beside a leap are now caught only if an export was taken at one, or if their rows are missed later. No test of the checker covers the new rule |
+| 1c6c2b86: `TestAFeedEndsWhenAnotherHistoryIsChosen` resumes from each kept commit, and not from each number | **Slightly looser.** A leap has too many numbers to try, and it now counts the commits. But it tries none that has no commit, not even the leap's end, at which the strand can stand |
+| 70c5d84a: `TestReadersWhoClaimToHaveWaitedShutNobodyOut` is unchanged, but the door now rations each device's claims | **Looser, by accident.** Its flood has one device id, so nearly all of it now waits among the repeats. With the lowest rank's turn (`lowestEvery`) taken out, it fails on the old door, and all five tests of door_test.go pass on the new. The flood should have many ids |
+| 1b8d8c47: `TestALiveQueryMovesToTheCopyThatItsDeviceFetches` makes one more commit, and demands that only that one's result is local | **Slightly looser, and justified** by docs/phones.md: a commit made during the copy may now be shown by a remote read. Two new tests check that the copy never goes back from it |
+| 7cb3ac2e: `TestNoWrongClockShortensAKeyedWritesWait` replaces `TestARestartedOutboxAllowsForAClockThatWasFast` | Stricter against paying twice, with seven cases for one. **Slightly looser** against false rejections: the wait that must pass fell from 50 minutes of the hour to 20, though it passes with 50. No case has a clock that is fast while online. The change did bring a false rejection, which `TestAPhoneThatOnlyReadsMayQueueAKeyedWriteBetweenReboots` shows |
+| 7bbcf4d0: the old dump in `TestAnExportThatIsRestoredAfterARecoveryPaysNothingTwice` has no keys and a null tenure | **Slightly looser, and justified.** The assertions are the same, but an earlier release's file now needs the waiver of docs/recovery.md. `TestLostCommitsAreNotRestoredWithoutTheirKeys` checks the refusal |
+| 7bbcf4d0: the forged mark in `TestAnExportOfAnotherHistorySaysNothingOfWhatItHolds` has an empty list of keys | As strict. It still demands `maybe_undone`, which the list can't supply |
+| 1cb6e920: `native.test.js`, `ended.test.js`, three tests of drivers_test.go and `TestASecondBeginDoesNotSplitTheNativeClientsUndoneTransaction` use the URL for transactions | As strict. The outcomes are the same, and rows are now read over another connection. The old inputs are refused on purpose, so an application that mixes the two on one connection breaks, as docs/libsql.md says |
+| 1cb6e920, 3527839e: `TestABeginShowsThatARollbackWasLost` (moved), `TestTheNativeClientCanWriteOnceItsTransactionHasEnded` and "nor does one whose error is caught" make their later write in a transaction; a nested `BEGIN` must say "the open one is undone" | As strict under the new rule, with the same balances and rows. A lone write there is now refused, which unmixed_test.go demands |
+| 1cb6e920 deletes `TestAWriteStraightAfterALostRollbackPassesForItsTransactionsOwn` | Sound. It required the fault, and its `BEGIN` is now refused. A new case in `native.test.js` loses a real client's `ROLLBACK` |
+| 1cb6e920: the proxy in `mishaps.js` passes on the client's version, and can drop two requests | Stricter. The node now knows which client is behind it |
+| 39472c2d: `TestACursorDoesNotOutliveItsCommitInARollback` runs its three cases under `TrustDisk`, and three more with a leap | As strict. The old cases try the same three cursors where positions are still reused. With a leap it leaves out a member with a copy that doesn't follow, which passes when added |
+| 39472c2d: `TestAConsumerOnARolledBackOnlyVoterIsNotToldOfTheLoss` becomes `TestAConsumerOfARolledBackOnlyVoterIsToldOfTheLoss` | Stricter. It demands the fix over three rollbacks, and of `ExportAt` too |
+| 70c5d84a: the readers of `TestNoReaderOfACrowdStarvesOrIsLeftInSilence` each have a device id | As strict. They always stood for 300 devices, and the load and limits are the same |
+| 74dc72e0: `TestAnIDThatNamesNoMemberKeepsItsCommit…` becomes `TestACommittedIDThatNamesNoMemberIsNotRejected…` | Stricter. It had pinned `rejected`, which an unpaid write must still get. It demands `unknown_outcome`, which is less than its old name hoped for |
+| f4034974: `TestMigratingAllPassesOverAnotherApplicationsStrandThatNamesNoKey` demands the fix, with five kinds of strand | Stricter, since it had pinned the fault. But it judges only the results that it is given: it would pass on an empty list, and reads no strand's tables |
+| `TestMembersReachAnOnlyVoterBesideARunningCopyOfIt`, `TestAMarkSurvivesARestartWithTheClockFarAhead`, `TestALiveQueryOutlastsADiskWithNoRoomForItsSort`, `TestAStrandThatWasLeftAndCannotBeOpenedCanBeForgotten`, `TestADirectWriteThatIsRestoredAfterARecoveryKeepsItsKey` and `TestAQueuedRepeatPaysOnceThoughTheClockWasFastOnlyOffline` are no longer expected to fail | Stricter. Each had pinned its fault, and now demands the fix |
+| 9943007d: the body of `TestAnOvertakenReplicaNeedsNoRoomForAThirdCopy` is now `…NeedsNoThirdCopyWhereFilesHaveNoHoles` | As strict. It is unchanged and still expected to fail, so the fault stays open on such disks |
+| c04d7ec0, df6e9990: the set-up of `TestARemovedKeeperGetsNoNewStrandForHostsOfItsOwn` moves to a helper, and waits a minute after adding the relay | As strict. The wait helps only the rival, and the assertions are the same. It avoids one failed invitation, whose cause was read from the code and not proved |
+| Cases or checks are added to `TestAQueuedWriteThatOutwaitsItsKeyIsNotRunAsNew`, `TestARequestThatNamesNoTimeoutIsAnsweredAllTheSame`, `TestARelayGetsItsCertificateByACMEAndKeepsIt`, `TestAHistoryThatWasGivenUpAnswersOnlyStaleReads`, `TestADumpKeepsTheCountOfMigrationsOrIsRefused` and `TestALiveQueryWakesForAllThatCanChangeIt` | Stricter |
+| 2260c0c7 deletes `TestOneOfTwoVotersTakesASeatThatItsDiskNeverKnew` (newer than bdce1856) | Sound. Its fix could fork a strand and was undone, and `TestAnEmptiedVoterTakesNoSeatBesideOneThatWasRolledBack` guards against that |
+| a1f38240: `TestEveryWayToBeginPaysFromAReplicaThatIsFarBehind` (newer than bdce1856) expects a stale stamp | As strict. It had pinned a wrong label, and the other checks are unchanged |
+| Mechanical: new signatures of `Takes`, `Restore`, `BeginFor`, `Progress`, `Redeem` and `OwnVoters`, and inside `Occupy`; `Outbox.Whole` in parts_test.go; the body of `TestARollCallWaitsForASlowDisk` in a helper; simnet's empty `TakeBack` and `CheckRelay`; options in `web/test/phone.ts` and in the helpers of tests/copies, history and recovery | As strict. No assertion, limit or fault changes. On simnet every relay passes its check |
+| `TestReadersWhoClaimToHaveWaitedShutNobodyOut` then got a device id for each knock, as that reader had asked | Not read again. It fails once more with `lowestEvery` disabled |

@@ -39,8 +39,10 @@ Seen once each, with no script:
 - The outbox accepts unparsable trigger bodies, `ALTER COLUMN` and pragmas. `PRAGMA page_count` before a write of 2 MB conflicts at every other try.
 - Two devices that had been full for 13 minutes had equal replicas 20 s after they got room, but their feeds were far behind.
 - Rebooted old storage that got only stale reads did not follow a lossless recovery within 25 s. That was 6 runs of 7.
+- With all nodes two hours ahead of the relay, `create` with three hosts failed at the third, as expired. A voter that restarted 6 s after its pool had followed a successor reached no relay (at bdce1856).
 
 From reading:
+- A slow host that shares its clock with the only relay should still commit an expired write. Two tries didn't show it.
 - `choose` of a recovery, after the old history has leapt past it, should lower positions. A restore of a lost history's file may bring back the wrong last migration. A key that is withdrawn between `recover` and `restore` says rejected beside its restored rows. The feed's editions and a history's progress count a leap as commits.
 - Old applications apply a bad signed migration again after it has been restored away. Misspelt `-- strandline` directives are ignored. Shortening `key-lifetime` for a moment rejects all older keyed writes that wait offline.
 - A node that starts while syncs fail sends stamps with a counter that only the cache has. A lagging voter of an idle strand stays behind if the last leader never returns.
