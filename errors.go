@@ -5,7 +5,7 @@ import (
 	"github.com/strandline/strandline/internal/strands/strand"
 )
 
-// Error is a failure with its code and explanation. Its ID is set for [ErrUnknownOutcome].
+// Error is a failure with its code and explanation. Its ID is set for an [ErrUnknownOutcome] that the outbox can settle.
 type Error = failure.Error
 
 // Code classifies an [Error]. Its text is the same in Go, JSON and the outbox.
@@ -38,5 +38,6 @@ const (
 )
 
 // ErrClosed is the error of a call that [Node.Close] ended, or that came after it. So it is when the call's strand is deleted or reopened.
+// Over HTTP, on phones and in browsers, which see only codes, it is "overloaded".
 // Nothing has happened, unless the error is [ErrUnknownOutcome] too.
 var ErrClosed = strand.ErrClosed

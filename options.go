@@ -27,7 +27,8 @@ type options struct {
 // That costs a round trip. It is for a function that lets what it reads escape before Update has returned.
 func Fresh() Option { return func(o *options) { o.fresh, o.Options = true, o.Careful() } }
 
-// Stale reads the local replica at once, without asking whether it is current. It works with no network.
+// Stale reads the local replica, without asking whether it is current. It works with no network, and waits at most
+// half a second, for the device's own commits.
 func Stale() Option { return func(o *options) { o.stale = true } }
 
 // WithQueued is [Stale], and also shows what this device's queued writes would do if they ran now, so that an offline

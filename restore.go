@@ -59,6 +59,7 @@ func restoreWarnings(r *roster.Roster, now time.Time) (warnings []string) {
 const restoreAttempts = 3
 
 // Restore makes the strand's schema and rows those of an export, or of any file that [CreateOptions.From] takes, in one commit.
+// It refuses an empty file, and another strand's export.
 // Members, devices and invitations stay as they are now. Only an admin may restore.
 // The writes that it undoes become [Undone], their keys give [ErrUndone], and no AUTOINCREMENT id is given again.
 //

@@ -13,8 +13,8 @@ func (n *Node) JoinWithoutCopy(link, name string) (*Strand, error) {
 	})
 }
 
-// DropCopy deletes the phone's replica, and keeps its membership and its outbox. From then on transactions and fresh
-// reads run on a storage device, and stale reads and Watch fail. It needs the network.
+// DropCopy deletes the phone's replica, and keeps its membership and its outbox. From then on transactions, fresh
+// reads and Watch run on a storage device, and stale reads fail. It needs the network.
 func (s *Strand) DropCopy() error {
 	_, err := call(s, func(ctx context.Context) (any, error) { return nil, s.strand.DropCopy(ctx) })
 	return err

@@ -12,7 +12,7 @@ import (
 const (
 	// ReadFresh reflects every commit acknowledged before it started.
 	ReadFresh = "fresh"
-	// ReadStale answers at once from the local replica, with no network.
+	// ReadStale answers from the local replica, with no network. It waits at most half a second, for the phone's own commits.
 	ReadStale = "stale"
 	// ReadWithQueued is ReadStale, and also shows what this device's queued writes would do. Stamp.Queued counts them.
 	ReadWithQueued = "queued"

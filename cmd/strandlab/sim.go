@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/strandline/strandline/internal/lab/rig"
 	"github.com/strandline/strandline/internal/lab/sim/exact"
 )
 
@@ -30,7 +31,7 @@ func simCommand() *cobra.Command {
 	cmd.MarkFlagsMutuallyExclusive("pulses", "upgrades", "pools")
 	flags.BoolVar(&o.Twice, "twice", false, "play each seed twice, and demand the same trace")
 	flags.BoolVar(&trace, "trace", false, "print every message, request and log line")
-	flags.StringVar(&plant, "plant", "", "first put a bug in the product, one of: "+strings.Join(exact.Plants(), ", "))
+	flags.StringVar(&plant, "plant", "", "put a bug in the product, and succeed as soon as a seed catches it; one of: "+strings.Join(exact.Plants(), ", "))
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		dir, err := os.MkdirTemp("", "strandlab-sim")
 		if err != nil {
@@ -44,7 +45,15 @@ func simCommand() *cobra.Command {
 		if trace {
 			o.Trace, o.Jobs = os.Stdout, 1
 		}
-		return report(exact.Sweep(cmd.Context(), o))
+		o.UntilFailure = plant != ""
+		summary := exact.Sweep(cmd.Context(), o)
+		if plant != "" {
+			summary.Verdict = rig.Verdict{}
+			if len(summary.Failed) == 0 {
+				summary.Violate("none of %d seeds caught %s", summary.Seeds, plant)
+			}
+		}
+		return report(summary)
 	}
 	return cmd
 }

@@ -72,7 +72,7 @@ func TestAHostWithTooManyReadersAnswersSomeInTime(t *testing.T) {
 // Each reader of a crowd that needs nine seconds to be served asks again as a device does, and begins another read once it is answered.
 func TestNoReaderOfACrowdStarvesOrIsLeftInSilence(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		const crowd, stepTime = 300, 30 * time.Millisecond
+		const crowd, stepTime = 900, 10 * time.Millisecond
 		l := loop.New()
 		defer l.Close()
 		var readers [crowd]struct{ began, asked, heard time.Time }

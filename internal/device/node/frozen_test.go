@@ -152,7 +152,7 @@ func TestAFollowerThatHaltedGoesBackOnceTheRecoveryHasBeenGivenUp(t *testing.T) 
 func TestAChoiceOutlastsAPowerCutAtAnyMoment(t *testing.T) {
 	for on := range 2 {
 		for keeps := range 2 {
-			for wait := time.Duration(0); wait < 30*oneWay; wait += 7 * oneWay {
+			for wait := time.Duration(0); wait < 30*oneWay; wait += sweepStride * oneWay {
 				t.Run(fmt.Sprint(on, keeps, wait), func(t *testing.T) {
 					run(t, 3, 1, func(c *cluster) { c.chooseAmidPowerCut(on, keeps, wait) })
 				})

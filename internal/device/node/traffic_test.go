@@ -35,7 +35,7 @@ func TestTrafficOfAPayment(t *testing.T) {
 		"a phone wakes to pay":               {habit{payers: 1, sleeps: true, gap: 30 * time.Second, payments: 6}, 4000},
 		"a phone announces its payment":      {habit{payers: 1, sleeps: true, expects: true, gap: 30 * time.Second, payments: 6}, 5500},
 		"a phone wakes after hours":          {habit{payers: 1, sleeps: true, gap: 125 * time.Minute, payments: 1}, 8000},
-		"twenty phones wake to pay and read": {habit{payers: 20, sleeps: true, reads: true, gap: 4 * time.Second, payments: 40}, 7800},
+		"twenty phones wake to pay and read": {habit{payers: 20, sleeps: true, reads: true, gap: 4 * time.Second, payments: 40}, 7200},
 		"ten replicas idle in a quiet one":   {habit{payers: 1, idlers: 10, gap: 2 * time.Second, payments: 40}, 5200},
 		"twenty pay into a busy one":         {habit{payers: 20, gap: 100 * time.Millisecond, payments: 300}, 3500},
 	} {

@@ -146,13 +146,13 @@ func (n *network) audit(ctx context.Context) (v rig.Verdict, _ error) {
 		return v, ctx.Err()
 	}
 	// A host that was slow may still be given its share back. It can't be audited for a strand that has just left it.
-	for {
+	for tries := 1; ; tries++ {
 		holders := n.holders
 		for i, book := range n.books {
 			book.Replicas = testbed.DBsOf(nameOf(i), holders[i]...)
 		}
 		v, err := n.books.Audit(ctx)
-		if v.Violations == 0 && err == nil || !onlyAbsences(v, err) {
+		if v.Violations == 0 && err == nil || !onlyAbsences(v, err) || tries == mostAudits {
 			return v, err
 		}
 		if census := n.takeCensus(ctx, new(Phase)); census.Violations > 0 || slices.EqualFunc(holders, n.holders, slices.Equal) {
@@ -161,6 +161,9 @@ func (n *network) audit(ctx context.Context) (v rig.Verdict, _ error) {
 		}
 	}
 }
+
+// mostAudits makes a pool that keeps moving its strands a violation.
+const mostAudits = 3
 
 // onlyAbsences reports whether all that an audit found wrong is that hosts lacked strands.
 func onlyAbsences(v rig.Verdict, err error) bool {

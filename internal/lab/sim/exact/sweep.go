@@ -26,6 +26,8 @@ type Options struct {
 	Pools bool
 	// Twice plays each seed again, and compares the traces.
 	Twice bool
+	// UntilFailure ends the sweep at the first seed that fails.
+	UntilFailure bool
 	Trace io.Writer
 }
 
@@ -45,6 +47,8 @@ type Summary struct {
 func Sweep(ctx context.Context, o Options) Summary {
 	const progressEvery = 1000
 	s := Summary{Broken: map[check.Promise]int{}, Counts: map[string]int{}}
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
 	var mu sync.Mutex
 	var jobs errgroup.Group
 	jobs.SetLimit(o.Jobs)
@@ -61,6 +65,9 @@ func Sweep(ctx context.Context, o Options) Summary {
 				s.Repeated++
 			} else if o.Twice {
 				s.Violate("seed %d did not repeat exactly", r.Seed)
+			}
+			if o.UntilFailure && len(s.Failed) > 0 {
+				stop()
 			}
 			if s.Seeds%progressEvery == 0 {
 				log.Printf("%d seeds played, %d failed", s.Seeds, len(s.Failed))
