@@ -22,9 +22,9 @@ type Draft struct {
 	pages.Overlay
 	Index, Term, Position uint64
 	Config                *wire.Config
+	Checksum              pages.Checksum
 
-	checksum pages.Checksum
-	head     Snapshot
+	head Snapshot
 	// spills hold the pages that memory can't, each on top of the one before.
 	spills []*engine.Spill
 }
@@ -36,10 +36,14 @@ func (r *Replica) Draft() (*Draft, error) {
 	if err != nil {
 		return nil, err
 	}
+	return draftOf(head), nil
+}
+
+func draftOf(head Snapshot) *Draft {
 	return &Draft{
 		Overlay: pages.Overlay{Base: head, Changes: pages.Changes{Count: head.Count(), Pages: map[uint32]*pages.Page{}}},
-		Index:   head.Index, Term: head.Term, Position: head.Position, Config: head.Config, checksum: head.Checksum, head: head,
-	}, nil
+		Index:   head.Index, Term: head.Term, Position: head.Position, Config: head.Config, Checksum: head.Checksum, head: head,
+	}
 }
 
 // Release frees the snapshot beneath the draft.
@@ -70,7 +74,7 @@ func (d *Draft) Add(e *raftpb.Entry) error {
 }
 
 func (d *Draft) addBatch(batch *wire.Batch) error {
-	if batch.GetBefore() != uint64(d.checksum) {
+	if batch.GetBefore() != uint64(d.Checksum) {
 		return nil // every replica skips a batch that was built on other pages
 	}
 	changes, err := decodeBatch(d, batch, d.memoryPages())
@@ -84,7 +88,7 @@ func (d *Draft) addBatch(batch *wire.Batch) error {
 		d.Changes.Pages[n] = pages.Blank // or the snapshot's would show through if the file grew again
 	}
 	maps.Copy(d.Changes.Pages, changes.Pages)
-	d.Changes.Count, d.checksum = changes.Count, pages.Checksum(batch.GetAfter())
+	d.Changes.Count, d.Checksum = changes.Count, pages.Checksum(batch.GetAfter())
 	d.Position += batch.GetCommits()
 	if len(d.Changes.Pages) > d.memoryPages() {
 		return d.spillChanges()
@@ -122,7 +126,7 @@ func (d *Draft) spillBatch(batch *wire.Batch) (uint32, error) {
 	}
 	next, scratch := d.newSpill(d.Base, delta.Count), d.newSpill(pages.Empty{}, 0)
 	defer scratch.Close()
-	sum, err := delta.Stream(d.checksum, scratch, next.Put)
+	sum, err := delta.Stream(d.Checksum, scratch, next.Put)
 	if err = judgeDecoding(batch, sum, err); err != nil {
 		return 0, errors.Join(err, next.Close())
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/disk/pages"
@@ -61,7 +62,23 @@ func (s *State) Point() council.Point {
 // An entry of an earlier term is in the recovery only if the leader of the recovery's term had it. A log that passes over that
 // term doesn't show so, since the entry may have been committed afterwards (figure 8 of Raft's paper). So it stops there.
 func (r *Replica) AtLastCommit(recovery *wire.Council) *State {
-	s, adopted := *r.State(), recovery.GetAdoptedTerm()
+	return r.backToLastCommit(*r.State(), recovery)
+}
+
+// AtLastStored is AtLastCommit for all that the log holds, since a leader acknowledges an entry before its followers hear of that.
+// The position is not that of the point.
+func (r *Replica) AtLastStored(recovery *wire.Council) *State {
+	s := *r.State()
+	if end := r.log.State(); end.GetLastIndex() > s.Index {
+		s.Index, s.Term = end.GetLastIndex(), end.GetLastTerm()
+	}
+	last := r.backToLastCommit(s, recovery)
+	last.Position = s.Position
+	return last
+}
+
+func (r *Replica) backToLastCommit(s State, recovery *wire.Council) *State {
+	adopted := recovery.GetAdoptedTerm()
 	for range maxRecent {
 		entries, err := r.log.Entries(s.Index, s.Index+1, 0)
 		if err != nil || len(entries) == 0 || entries[0].GetTerm() != s.Term {
@@ -213,9 +230,9 @@ func (r *Replica) HasAbandoned() bool {
 	return r.log.State().GetDivergence() == wire.LogState_KEPT && r.log.Unsynced() == 0
 }
 
-// Abandon gives up the history of a replica that has diverged. It first calls keep with the last state, unless that
-// has been done. Some of its pages may be damaged. They all stay on disk, since most of them needn't be fetched again.
-func (r *Replica) Abandon(keep func(Snapshot) error) error {
+// Abandon gives up the history of a replica that has diverged. It first calls keep with the state after the whole log, unless
+// that has been done. Some of its pages may be damaged. They all stay on disk, since most of them needn't be fetched again.
+func (r *Replica) Abandon(keep func(*Draft) error) error {
 	if !r.MustAbandon() {
 		return nil
 	}
@@ -227,11 +244,10 @@ func (r *Replica) Abandon(keep func(Snapshot) error) error {
 		last, err = Snapshot{state, r.pages.Head(), r}, nil
 	}
 	if err == nil {
-		defer last.Release()
 		if used := r.UsedBytes(); r.pages.RoomToStage(used) < used {
 			r.pages.GiveBackStaged() // those can be fetched again
 		}
-		err = keep(last)
+		err = r.keepStored(draftOf(last), keep)
 	} else if errors.Is(err, ErrCopying) { // there are no pages to keep. A failure to decode postponed entries may pass
 		err = nil
 	}
@@ -239,6 +255,17 @@ func (r *Replica) Abandon(keep func(Snapshot) error) error {
 		return err
 	}
 	return r.log.setDivergence(wire.LogState_KEPT)
+}
+
+// keepStored gives keep as much of the log as can ever be read, and releases the draft.
+func (r *Replica) keepStored(draft *Draft, keep func(*Draft) error) error {
+	defer draft.Release()
+	if err := draft.AddStored(); store.MayPass(err) || errors.Is(err, failure.DiskFull) {
+		return err
+	} else if err != nil {
+		r.Logger.Warn("the last entries of the log can't be saved", "error", err)
+	}
+	return keep(draft)
 }
 
 // Replaced continues from pages that have just been installed.

@@ -212,7 +212,7 @@ func TestAFailedReadDoesNotAbandonPostponedCommitsUnkept(t *testing.T) {
 	}
 	r.Diverge(errDiverged)
 	var kept pages.Checksum
-	keep := func(last Snapshot) (err error) {
+	keep := func(last *Draft) (err error) {
 		kept, err = pages.Sum(last)
 		return err
 	}

@@ -18,7 +18,7 @@ func (s *Strand) Preserve(joining *wire.Council) error {
 		return err
 	}
 	defer done()
-	state := s.local.Replica.AtLastCommit(joining)
+	state := s.local.Replica.AtLastStored(joining)
 	if joining != nil && state.Roster != nil && state.History() != council.History(joining) && !council.Continues(joining, state.History(), state.Point()) {
 		s.local.Replica.Diverge(errOtherHistory)
 	}

@@ -96,7 +96,7 @@ func (h *histories) moveExclusively(m arbiter.Move) error {
 	if m.Unasked && !h.holdsOnlyQueuedWrites(m.From) {
 		return errNeedsUser
 	}
-	if m.Abandons(recovery.StateOf(h.Replica.AtLastCommit(m.RecoveryOf(h.Replica.State().History())))) {
+	if m.Abandons(recovery.StateOf(h.Replica.AtLastStored(m.RecoveryOf(h.Replica.State().History())))) {
 		h.Replica.Diverge(errRecoveredWithout)
 	}
 	if err := h.Replica.SaveDivergence(); err != nil {
@@ -179,7 +179,7 @@ func (h *histories) leave(ctx context.Context) error {
 			return err
 		}
 	}
-	return h.Replica.Abandon(func(last replica.Snapshot) error {
+	return h.Replica.Abandon(func(last *replica.Draft) error {
 		// Damaged pages may leave the mark without its lists. The rows are saved all the same.
 		mark, _ := sequencer.State{Pages: last, Position: last.Position}.Mark(h.Replica.Pool)
 		path, err := h.copies.Keep(ctx, last, last.Position, last.Checksum, mark)

@@ -23,8 +23,8 @@ func (s *Strand) AskChangelog() changelog.Ask { return local.AskChangelog(s.remo
 func (s *Strand) Cursors() *changelog.Cursors { return s.local.Cursors() }
 
 // noteAbandoned precedes the loss of a state. Any read or export may have given a consumer one of its positions.
-func (h *histories) noteAbandoned(last replica.Snapshot) error {
-	if last.Roster == nil || last.Roster.Changelog.From == 0 {
+func (h *histories) noteAbandoned(last *replica.Draft) error {
+	if r := h.Replica.State().Roster; r == nil || r.Changelog.From == 0 {
 		return nil
 	}
 	spans, err := sequencer.State{Pages: last, Position: last.Position}.Spans(h.Device.Pool)
