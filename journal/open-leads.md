@@ -14,8 +14,8 @@ Keys and the outbox:
 Clients:
 - A serverless app that lines statements up behind a `BEGIN` that it doesn't await commits them alone if that fails.
 - A Hrana stream's state is still decided in several places, and the seeded test doesn't compare replies with SQLite's.
-- The manual's rebuild script, run by `db.Exec`, leaves foreign keys off on a pooled connection. Lines that are pasted into the shell go on after that pragma is refused, and cascade.
-- The shell stores U+FFFD for typed bytes that aren't UTF-8, and doubles pasted line breaks. A `time.Time` argument compares wrongly with `CURRENT_TIMESTAMP`.
+- The manual's rebuild script, run by `db.Exec`, leaves foreign keys off on a pooled connection.
+- The shell doubles line breaks that a terminal pastes as CR LF. A `time.Time` argument compares wrongly with `CURRENT_TIMESTAMP`.
 
 Recovery, history and pools:
 - `histories` checks no room for its three copies, so it may erase a kept history. It lists no difference of schema.
@@ -26,7 +26,7 @@ Recovery, history and pools:
 - After a pool's own recovery, its frozen old hosts answer the old address. A lone old host that returns after a guest's recovery keeps that guest.
 - `undo` doesn't follow foreign keys through generated columns. `forget` deletes a device's memory of its feeds' cursors.
 - `/health` counts a fellow beyond the 512th as present until it has been asked. Abandoned copies count against no quota.
-- A search table that a script for `create --from` makes has no secure delete. A relay's certificates keep the modes that a restore gave them.
+- A relay's certificates keep the modes that a restore gave them.
 
 Seen once each, with no script:
 - `recover` passed over a survivor whose `kv/` had been deleted, though its pages were whole. They ended in an `abandoned-*` file.
@@ -35,7 +35,7 @@ Seen once each, with no script:
 - A restore of a newer export after `recover` left rows of a member whom the recovery lacks, with no word.
 - A folder that was emptied 3 s after `create` didn't find its strand: `Create` files no ticket at once.
 - `histories` fails on a table of 1,100 columns, and seems to miss text that differs only after a NUL. A restore fails for a table of 2,000 columns.
-- A restricted member can raise an `AUTOINCREMENT` counter by calling `strand_given_id(NULL)`. `sql` says "committed" for `SAVEPOINT`, `ROLLBACK TO` and `RELEASE`. Negative times in milliseconds scan as the year -51901.
+- Negative times in milliseconds scan as the year -51901.
 - The outbox accepts unparsable trigger bodies, `ALTER COLUMN` and pragmas. `PRAGMA page_count` before a write of 2 MB conflicts at every other try.
 - Two devices that had been full for 13 minutes had equal replicas 20 s after they got room, but their feeds were far behind.
 - Rebooted old storage that got only stale reads did not follow a lossless recovery within 25 s. That was 6 runs of 7.
@@ -44,11 +44,11 @@ Seen once each, with no script:
 From reading:
 - A slow host that shares its clock with the only relay should still commit an expired write. Two tries didn't show it.
 - `choose` of a recovery, after the old history has leapt past it, should lower positions. A restore of a lost history's file may bring back the wrong last migration. A key that is withdrawn between `recover` and `restore` says rejected beside its restored rows. The feed's editions and a history's progress count a leap as commits.
-- Old applications apply a bad signed migration again after it has been restored away. Misspelt `-- strandline` directives are ignored. Shortening `key-lifetime` for a moment rejects all older keyed writes that wait offline.
+- Old applications apply a bad signed migration again after it has been restored away. Shortening `key-lifetime` for a moment rejects all older keyed writes that wait offline.
 - A node that starts while syncs fail sends stamps with a counter that only the cache has. A lagging voter of an idle strand stays behind if the last leader never returns.
 - `hosts pool` after a recovery succeeds though all three old hosts refuse. A pooled strand with two voters, while a third changes seats, isn't shown as degraded. A strand that can't be opened pins the node's log until it is evicted or forgotten.
 - A migration's trial keeps a small node's one place for large work for up to two minutes, while other strands' large work waits only 10 s. A reply to a slow phone can't be evicted from the budget.
-- A transaction whose only lasting write failed can conflict. So can one that reads root pages through a view after a large `CREATE INDEX`. A bound NULL for a hidden `rowid` is forbidden without `write`.
+- A transaction whose only lasting write failed can conflict. So can one that reads root pages through a view after a large `CREATE INDEX`.
 
 Not tried: strands near 8 GiB; operators' commands on failing or hung disks; the tests of large writes, full disks and moves with history on; a sleeper behind a full relay after a removal.
 A lagging voter, crossed with a second membership, was the richest ground.

@@ -40,6 +40,8 @@ type shell struct {
 	nesting []string
 	// unbegun is a transaction whose start was dropped with an error before it. The rest must not commit statement by statement.
 	unbegun []string
+	// session has the settings that outlast a transaction.
+	session sqltext.Session
 	// lines are those of the statement that is being typed.
 	lines []string
 }
@@ -155,9 +157,18 @@ func finished(text string) (_ string, open bool) {
 // whole reports whether text is ready to run. A transaction can only be queued in one piece, so that waits for its end.
 // So does one whose BEGIN is in a text that will be refused, or the rest of it would commit statement by statement.
 func (s *shell) whole(text string) bool {
-	_, fault := sqltext.Split(text) // running it reports what is wrong
+	_, fault := splitTyped(text) // running it reports what is wrong
 	_, open := finished(text)
 	return sqltext.Complete(text) && (!s.options.queue && fault == nil || !open)
+}
+
+// splitTyped is [sqltext.Split] for what the editor has read, which has U+FFFD for each byte that isn't UTF-8.
+func splitTyped(text string) ([]string, error) {
+	if strings.ContainsRune(text, unicode.ReplacementChar) {
+		return nil, withHint(failure.New(failure.Invalid, "that is not UTF-8 text, or holds the sign U+FFFD that stands for such"),
+			"Set the terminal to UTF-8. Write the sign itself as char(65533).")
+	}
+	return sqltext.Split(text)
 }
 
 // plainSpace reads a no-break or invisible space as its writer meant it.
@@ -206,7 +217,7 @@ func (s *shell) execute(ctx context.Context, text string) error {
 	if isDotCommand(text) {
 		return s.dotCommand(ctx, text)
 	}
-	statements, err := sqltext.Split(text)
+	statements, err := splitTyped(text)
 	for err == nil && len(statements) > 0 {
 		n := 1
 		switch {
@@ -214,7 +225,7 @@ func (s *shell) execute(ctx context.Context, text string) error {
 			n, err = 0, errUnbegun
 		case s.options.queue && s.tx == nil && unended(statements[:1]) != nil:
 			n, _ = engine.FirstTransaction(statements)
-			err = s.transact(ctx, s.node.Strand(s.name), s.name, strings.Join(statements[:n], ";\n"), s.options)
+			err = s.runScript(ctx, strings.Join(statements[:n], ";\n"), s.options)
 		default:
 			err = s.statement(ctx, statements[0])
 		}
@@ -242,19 +253,21 @@ func (s *shell) statement(ctx context.Context, sql string) error {
 	case s.tx != nil:
 		return s.inTransaction(ctx, kind, sql)
 	case kind == sqltext.Savepoint && unended(s.nesting) != nil:
-		s.tx = s.node.DB(s.name, s.options.level()).Begin()
+		s.tx = s.node.DB(s.name, s.options.level()).Begin().Under(s.session.Prelude())
 		return s.inTransaction(ctx, kind, sql)
 	case kind == sqltext.BeginReadOnly:
 		s.tx = s.node.DB(s.name, s.options.level()).BeginReadOnly()
 		return nil
 	case kind == sqltext.BeginImmediate:
-		s.tx = s.node.DB(s.name, s.options.level()).BeginImmediate()
+		s.tx = s.node.DB(s.name, s.options.level()).BeginImmediate().Under(s.session.Prelude())
 		return nil
 	case kind.IsBegin():
-		s.tx = s.node.DB(s.name, s.options.level()).Begin()
+		s.tx = s.node.DB(s.name, s.options.level()).Begin().Under(s.session.Prelude())
 		return nil
 	case kind == sqltext.Commit || kind == sqltext.Rollback:
 		return failure.New(failure.Invalid, "no transaction is open; outside one, each statement commits by itself")
+	case s.session.Set(sql):
+		return say(s.stdout, "(set for this shell)")
 	case sqltext.LeavesState(sql):
 		return withHint(failure.New(failure.Invalid, "that would last for one transaction only"), "Put it after a BEGIN.")
 	}
@@ -262,7 +275,17 @@ func (s *shell) statement(ctx context.Context, sql string) error {
 	if o.queue && !sqltext.Writes(sql) {
 		o = sqlOptions{withQueued: true} // whoever queues writes is probably offline
 	}
-	return s.transact(ctx, s.node.Strand(s.name), s.name, sql, o)
+	return s.runScript(ctx, s.session.Answer(sql), o)
+}
+
+// runScript runs or queues one transaction, under the session's settings.
+func (s *shell) runScript(ctx context.Context, script string, o sqlOptions) error {
+	if statements, _ := sqltext.Split(script); slices.ContainsFunc(statements, sqltext.Writes) {
+		for _, setting := range s.session.Prelude() {
+			o.prelude += setting + "; " // on the script's first line, so that an error names the right one
+		}
+	}
+	return s.transact(ctx, s.node.Strand(s.name), s.name, script, o)
 }
 
 func (s *shell) inTransaction(ctx context.Context, kind sqltext.Kind, sql string) error {
@@ -297,6 +320,7 @@ func (s *shell) inTransaction(ctx context.Context, kind sqltext.Kind, sql string
 	if err != nil {
 		return err
 	}
+	s.session.Observe(sql)
 	result := reply.Results[0]
 	var columns []string
 	for _, column := range result.Columns {

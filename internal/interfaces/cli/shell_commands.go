@@ -113,7 +113,7 @@ func (s *shell) readFile(ctx context.Context, path string) error {
 	if err != nil {
 		return err
 	}
-	return s.transact(ctx, s.node.Strand(s.name), s.name, script, s.options)
+	return s.runScript(ctx, script, s.options)
 }
 
 // complete offers endings for the word before the cursor, which is at a count of characters into the line.

@@ -82,3 +82,25 @@ func TestAScriptsErrorNamesTheLineOfItsStatement(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestPastedLinesRunUnderTheSettingThatHeadsThem(t *testing.T) {
+	const tables = "CREATE TABLE p(id INTEGER PRIMARY KEY); DROP TABLE t; CREATE TABLE t(n REFERENCES p ON DELETE CASCADE); INSERT INTO p VALUES (1); INSERT INTO t VALUES (1);"
+	for _, queue := range []bool{false, true} {
+		for _, begin := range [][2]string{{"BEGIN;", "COMMIT;"}, {"BEGIN IMMEDIATE;", "COMMIT;"}, {"SAVEPOINT a;", "RELEASE a;"}} {
+			lines := []string{tables, "PRAGMA foreign_keys = OFF;", begin[0], "DELETE FROM p;", "INSERT INTO p VALUES (1);", begin[1], "REPLACE INTO p VALUES (1);"}
+			if rows, err := typeInto(t, queue, lines...); rows != "[[1]]" || err != nil {
+				t.Errorf("after %s, queued %v, the table holds %s, %v", begin[0], queue, rows, err)
+			}
+		}
+		if rows, err := typeInto(t, queue, tables, "PRAGMA foreign_keys = OFF;", "PRAGMA foreign_keys = ON;", "DELETE FROM p;"); rows != "[]" || err != nil {
+			t.Errorf("with keys on again, the table holds %s, %v", rows, err)
+		}
+	}
+}
+
+func TestTheShellStoresNoSignForBytesThatItCouldNotRead(t *testing.T) {
+	rows, err := typeInto(t, false, "INSERT INTO t VALUES ('caf\uFFFD');", "BEGIN; INSERT INTO t VALUES ('\uFFFD');", "INSERT INTO t VALUES (1);", "COMMIT;")
+	if rows != "[]" || err == nil {
+		t.Errorf("the table holds %s, after %v", rows, err)
+	}
+}

@@ -26,6 +26,8 @@ type sqlOptions struct {
 	withQueued           bool
 	key                  string
 	expires              lifetime
+	// prelude is the shell's settings, as SQL that goes before the script.
+	prelude string
 }
 
 func (o sqlOptions) level() client.Level {
@@ -110,11 +112,12 @@ func strandTime(ctx context.Context, s *client.Strand) time.Time {
 
 // transact runs or queues a script as one transaction, and prints the outcome.
 func (a *app) transact(ctx context.Context, s *client.Strand, name, script string, o sqlOptions) error {
+	script = o.prelude + script
 	t := client.Transaction{SQL: cmp.Or(script, " "), Key: keyOr(o.key)} // to the node an empty one is a missing one
 	if o.queue {
 		t.Key = queueingKeyOr(o.key)
 	}
-	hint := repeatHint(name, t.Key, o.queue)
+	hint := repeatHint(name, t.Key, o.queue) + when(o.prelude != "", " Put `"+o.prelude+"` before it.")
 	statements, _ := sqltext.Split(script) // the node reports whatever is wrong with it
 	undoes, keeps := rollsBack(statements)
 	if o.queue && undoes && !keeps {

@@ -46,6 +46,9 @@ func (c *conn) authorize(action sqlite3.AuthorizerActionCode, name, detail, sche
 	if reason == nil && action == sqlite3.AUTH_READ {
 		reason = c.forbidPrivateView(name)
 	}
+	if action == sqlite3.AUTH_FUNCTION && detail == noteGivenID && c.compiling != nil && !c.compiling.notesIDs {
+		reason = forbidden("%s() is private to the system", noteGivenID)
+	}
 	if reason != nil {
 		if reason.SQLite = int(sqlite3.AUTH); c.world.refusal == nil {
 			c.world.refusal = reason

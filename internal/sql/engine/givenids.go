@@ -80,7 +80,7 @@ func (c *conn) compileNoting(p *prepared) error {
 		return forbidden("giving row ids from a query whose inner VALUES of several rows holds a CAST or a subquery, or starts a compound, needs the write capability: " +
 			"give NULL, or use a plain list")
 	}
-	noting := &prepared{Shape: p.Shape, sql: p.sql}
+	noting := &prepared{Shape: p.Shape, sql: p.sql, notesIDs: true}
 	noting.text = p.text[:s.Source] + " " + notingSource(source, columns, p.target.rowIDColumn) + " " + p.text[end:]
 	if _, err := c.compile(noting, &c.members); err != nil {
 		return err

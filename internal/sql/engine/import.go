@@ -10,13 +10,13 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
 	"github.com/ncruces/go-sqlite3"
 
 	"github.com/strandline/strandline/internal/basics/failure"
-	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/disk/pages"
 	"github.com/strandline/strandline/internal/sql/sqltext"
 )
@@ -232,7 +232,7 @@ func (f *plainFile) runScript(script io.Reader) error {
 }
 
 func (f *plainFile) runStatement(sql string) error {
-	f.callsStrand = false
+	f.callsStrand, f.searchTable = false, ""
 	switch {
 	case strings.IndexByte(sql, 0) >= 0 || !utf8.ValidString(sql):
 		return errors.New("it is neither a SQLite database nor SQL in UTF-8")
@@ -241,23 +241,22 @@ func (f *plainFile) runStatement(sql string) error {
 	case sqltext.HasPrefix(sql, "drop"):
 		return f.runDrop(sql)
 	}
-	return f.exec(sql)
+	if err := f.exec(sql); err != nil || f.searchTable == "" || sqltext.HasPrefix(sql, "explain") {
+		return err
+	}
+	return deleteSecurely(f.query, f.searchTable)
 }
 
 // strandFunctions have no answer in a script, which runs before its commit has a member or a place. Only a CHECK is given
-// one, since it stores nothing: that of a stranger to every id in the file.
-var strandFunctions = map[string]func(sqlite3.Context){
-	"strand_member":   func(ctx sqlite3.Context) { ctx.ResultText("") },
-	"strand_device":   func(ctx sqlite3.Context) { ctx.ResultText(ids.Device{}.String()) },
-	"strand_position": func(ctx sqlite3.Context) { ctx.ResultInt(0) },
-}
+// one, since it stores nothing. That is NULL, so that what the check says of the writer is unknown, and the rest still counts.
+var strandFunctions = []string{"strand_member", "strand_device", "strand_position"}
 
 // withholdStrand has those fail in a statement that calls them outside its checks.
 func (f *plainFile) withholdStrand() (err error) {
-	for name, answer := range strandFunctions {
+	for _, name := range strandFunctions {
 		err = errors.Join(err, f.db.CreateFunction(name, 0, sqlite3.INNOCUOUS, func(ctx sqlite3.Context, _ ...sqlite3.Value) {
 			if !f.callsStrand {
-				answer(ctx)
+				ctx.ResultNull()
 				return
 			}
 			f.world.fail(ctx, failure.New(failure.SQL, "%s() has no value in a script that is imported: run this statement in the strand afterwards", name))
@@ -283,10 +282,14 @@ func splitWholeStatements(data []byte, atEOF bool) (advance int, chunk []byte, e
 }
 
 // authorizeScript keeps a script inside its own file, and ignores its wishes about that file's layout.
-func (f *plainFile) authorizeScript(action sqlite3.AuthorizerActionCode, name, value, _, _ string) sqlite3.AuthorizerReturnCode {
+func (f *plainFile) authorizeScript(action sqlite3.AuthorizerActionCode, name, value, schema, _ string) sqlite3.AuthorizerReturnCode {
 	switch action {
 	case sqlite3.AUTH_FUNCTION: // in the statement, a trigger, a view or a default, but not in a stored CHECK
-		f.callsStrand = f.callsStrand || strandFunctions[strings.ToLower(value)] != nil
+		f.callsStrand = f.callsStrand || slices.Contains(strandFunctions, strings.ToLower(value))
+	case sqlite3.AUTH_CREATE_VTABLE:
+		if schema == "main" && strings.EqualFold(value, "fts5") {
+			f.searchTable = name
+		}
 	case sqlite3.AUTH_ATTACH:
 		f.world.refusal = forbid(action, "", "", "")
 		return sqlite3.AUTH_DENY

@@ -61,3 +61,27 @@ func TestImportNamesTriggersAndTokenizersThatCannotWork(t *testing.T) {
 		}
 	}
 }
+
+func TestADumpIsImportedThoughItsChecksAskWhoWrote(t *testing.T) {
+	s := importStrand(t, writeFile(t, `CREATE TABLE notes(author CHECK (author = strand_member()), device CHECK (device IN (strand_device(), 'none')));
+		INSERT INTO notes VALUES('ann', 'phone')`))
+	s.want(`SELECT * FROM notes`, "ann|phone")
+}
+
+// This is expected to fail.
+func TestADumpIsImportedThoughItsChecksRequireAWriter(t *testing.T) {
+	script := writeFile(t, `CREATE TABLE notes(author CHECK (require(author = strand_member(), 'not yours'))); INSERT INTO notes VALUES('ann')`)
+	_, _, err := Import(background, script, TempSpace{Dir: t.TempDir()})
+	if !errors.Is(err, failure.Rejected) {
+		t.Errorf("the fault is gone (%v): have this test demand that, and take the fault out of the manual", err)
+	}
+}
+
+func TestASearchTableThatAScriptMakesDeletesSecurely(t *testing.T) {
+	s := importStrand(t, writeFile(t, `CREATE VIRTUAL TABLE words USING fts5(a); CREATE VIRTUAL TABLE quick USING fts5(a);
+		INSERT INTO quick(quick, rank) VALUES('secure-delete', 0); CREATE VIRTUAL TABLE IF NOT EXISTS quick USING fts5(a);
+		CREATE VIRTUAL TABLE bare USING fts5(a, content='', contentless_delete=1); CREATE VIRTUAL TABLE temp.scratch USING fts5(a);
+		EXPLAIN CREATE VIRTUAL TABLE unmade USING fts5(a)`))
+	s.want(`SELECT v FROM words_config WHERE k = 'secure-delete'`, "1")
+	s.want(`SELECT v FROM quick_config WHERE k = 'secure-delete'`, "0")
+}

@@ -29,3 +29,11 @@ func TestAColumnsNameMayBeAsLongAsItsStatement(t *testing.T) {
 	equal(t, r.Rows, [][]any{{int64(programs.MaxSQL - 100)}})
 	equal(t, r.Columns[0].Name == name, true)
 }
+
+// This is expected to fail.
+func TestAJoinThatNamesARowIDListsNoSystemTables(t *testing.T) {
+	s := newStrand(t, `CREATE TABLE a(v); INSERT INTO a VALUES(1)`)
+	if len(s.query(`SELECT m.name FROM sqlite_schema m, a ORDER BY m.rowid`)) == 1 {
+		t.Error("the fault is gone: have this test demand that, and take the fault out of the manual")
+	}
+}

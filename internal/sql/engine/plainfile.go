@@ -25,6 +25,8 @@ type plainFile struct {
 	pragmasSet map[string]bool
 	// callsStrand says that a script's statement in hand names one of [strandFunctions].
 	callsStrand bool
+	// searchTable is the FTS5 table that it creates.
+	searchTable string
 }
 
 func fileURI(path, query string) (string, error) {
@@ -84,11 +86,14 @@ func (f *plainFile) attachTables(path, schema string) error {
 	return f.exec(`PRAGMA writable_schema = ON; ATTACH ` + sqlite3.Quote(path) + ` AS ` + schema)
 }
 
-// query takes no arguments.
-func (f *plainFile) query(sql string, _ ...any) (rows [][]any, err error) {
+// query takes only integers as arguments.
+func (f *plainFile) query(sql string, args ...any) (rows [][]any, err error) {
 	stmt, _, err := f.db.Prepare(sql)
 	if err != nil {
 		return nil, f.world.explain(err)
+	}
+	for i, arg := range args {
+		err = errors.Join(err, stmt.BindInt64(i+1, integer(arg)))
 	}
 	for err == nil && stmt.Step() {
 		row := make([]any, stmt.ColumnCount())

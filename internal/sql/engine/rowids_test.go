@@ -42,3 +42,11 @@ func TestRowIDsThatAreDrawnAtRandomAreTheSameOnReplay(t *testing.T) {
 	}
 	s.want(`SELECT count(*) FROM t`, "604")
 }
+
+func TestAMemberCannotCallTheFunctionThatNotesRowIDs(t *testing.T) {
+	s := newStrand(t, `CREATE TABLE t(id INTEGER PRIMARY KEY AUTOINCREMENT, v UNIQUE); INSERT INTO t(v) VALUES('taken')`)
+	const raise = `WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 900)
+		INSERT INTO t SELECT 500 + count(strand_given_id(nullif(i, i))), 'taken' FROM n WHERE 1 ON CONFLICT DO NOTHING`
+	wantFailure(t, s.try(member("eve", "insert:t,update:t"), raise), failure.Forbidden, "private")
+	s.want(`SELECT seq FROM sqlite_sequence`, "1")
+}

@@ -98,7 +98,7 @@ func (c *conn) changeSchema(p *prepared, args []byte) error {
 		c.quotedBodies = append(c.quotedBodies, p.Object)
 	}
 	if p.searchTable != "" {
-		if err := c.deleteSecurely(p.searchTable); err != nil {
+		if err := deleteSecurely(c.query, p.searchTable); err != nil {
 			return err
 		}
 	}
@@ -113,12 +113,13 @@ func (c *conn) changeSchema(p *prepared, args []byte) error {
 
 // deleteSecurely keeps a new FTS5 table from holding the words of deleted rows, in their order, for every later member to read.
 // One with contentless_delete can't be told to. It is known by a column, since FTS5 takes that option under several names.
-func (c *conn) deleteSecurely(index string) error {
-	sizes, err := c.query(pragmaOn("table_info", index+sizesSuffix))
+func deleteSecurely(query queryFunc, index string) error {
+	sizes, err := query(pragmaOn("table_info", index+sizesSuffix))
 	if err != nil || slices.ContainsFunc(sizes, func(column []any) bool { return column[1] == "origin" }) {
 		return err
 	}
-	return c.exec(rankedCommand(index, "secure-delete"), int64(1))
+	_, err = query(rankedCommand(index, "secure-delete"), int64(1))
+	return err
 }
 
 // defineWithoutHiding runs a definition, unless that gives something the name of a pragma's function.

@@ -46,6 +46,7 @@ type prepared struct {
 	nestedUses []string
 
 	noting        *prepared // see compileNoting
+	notesIDs      bool      // it is such a form
 	givesNoID     bool      // and so needs no such form
 	copiesRecords bool      // see planCopy
 	skippedChecks []check

@@ -15,6 +15,11 @@ var downSection = sync.OnceValue(func() *regexp.Regexp {
 	return regexp.MustCompile(`(?im)^[ \t]*--[- \t]*(migrate:down|\+(goose|migrate)[ \t]+down|create above / drop below|//[ \t]*@undo|!downs|down( migration)?[- \t]*$)`)
 })
 
+// nearDirective matches a comment that goes on as a change of a role would, after anything like the directive's first word.
+var nearDirective = sync.OnceValue(func() *regexp.Regexp {
+	return regexp.MustCompile(`(?i)(--|/\*)[-* \t]*\+?st\w*[- ]?\w*[ \t]*\W?[ \t]*\b(grant|revoke)[ \t]+(insert|update|delete):.*`)
+})
+
 // checkSlips refuses migrations that would run, but not as their author meant.
 // It is no part of [Parse], since a file that a strand has had must not stop those after it.
 func checkSlips(list []Migration) error {
@@ -25,6 +30,11 @@ func checkSlips(list []Migration) error {
 		}
 		if line := downSection().FindString(m.SQL); line != "" {
 			err = failure.New(failure.Invalid, "%q is only a comment here, so what follows it would run too: delete both, or move them to a .down.sql file", strings.TrimSpace(line))
+		}
+		for line := range strings.Lines(m.SQL) {
+			if line = strings.TrimSpace(line); nearDirective().MatchString(line) && !anyDirective().MatchString(line) {
+				err = failure.New(failure.Invalid, "%.80q would change no role: put it on a line of its own before the SQL, and start that with %q", line, directive)
+			}
 		}
 		if err != nil {
 			return InFile(m.Name, err)

@@ -88,6 +88,14 @@ type Tx struct {
 	begin string // the statement that has yet to start it
 	baton string
 	key   string
+	// settings go to its stream before it starts.
+	settings []string
+}
+
+// Under has a transaction that has yet to start run under settings such as PRAGMA foreign_keys = OFF.
+func (t *Tx) Under(settings []string) *Tx {
+	t.settings = settings
+	return t
 }
 
 // SetKey gives the transaction an idempotency key.
@@ -133,6 +141,9 @@ func (t *Tx) send(ctx context.Context, statements []Stmt, commit bool) (Reply, e
 	}
 	steps := make([]hrana.Step, 0, len(statements)+2)
 	if t.begin != "" {
+		for _, setting := range t.settings {
+			steps = chain(steps, SQL(setting))
+		}
 		steps = chain(steps, SQL(t.begin))
 	}
 	first := len(steps)

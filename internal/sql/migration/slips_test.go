@@ -1,0 +1,21 @@
+package migration
+
+import "testing"
+
+func TestAMisspeltDirectiveIsRefused(t *testing.T) {
+	for line, refused := range map[string]bool{
+		"-- strandline: revoke insert:pay from member":             false,
+		"--Strandline:revoke insert:pay from member":               false,
+		"-- step 2 is for an admin to grant insert:pay":            false,
+		"-- strandline revoke insert:pay from member":              true,
+		"-- strandline : revoke insert:pay from member":            true,
+		"-- standline: revoke insert:pay from member":              true,
+		"--- strandline: grant insert:pay to member":               true,
+		"/* strandline: grant insert:pay to member */":             true,
+		"CREATE TABLE t(v); -- strandline: grant insert:t to shop": true,
+	} {
+		if err := checkSlips([]Migration{{SQL: line + "\nSELECT 1"}}); (err != nil) != refused {
+			t.Errorf("%s: %v", line, err)
+		}
+	}
+}

@@ -1,0 +1,11 @@
+# A migration's misspelt `revoke` was taken for a comment
+
+A model found this, in the part `sql`.
+
+**How it showed.** With `-- strandline revoke insert:pay from member`, which lacks a colon, `migrate` succeeded and members kept the right.
+
+**Cause.** Only the exact prefix made a directive.
+
+**Fix.** A file that has yet to be applied or signed is refused if a comment has a first word in `st` and goes on as a directive does. That covers block comments, and one after SQL on its line. Applied files are not judged again. Such a comment must now be reworded.
+
+**Test.** `TestAMisspeltDirectiveIsRefused`.
