@@ -14,6 +14,13 @@ npx tsc -p ../examples/tallyfield/web
 (cd .. && web/node_modules/.bin/eslint --config web/eslint.config.js web/src web/test examples/tallyfield/web)
 go build -o "$outside/bin/" ../cmd/strandline ../examples/tallyfield
 
+# The last release's package, whose page upgrade.test.ts visits first.
+mkdir "$outside/released"
+git -C .. archive b063cec2 | tar -x -C "$outside/released"
+cp -a node_modules "$outside/released/web"
+ln -s .. "$outside/released/web/node_modules/strandline"
+(cd "$outside/released/web" && GOFLAGS=-trimpath npm run build)
+
 export CHECKOUT=$PWD/.. PATH=$outside/bin:$PATH
 cp -a test/. package.json package-lock.json node_modules "$outside"
 cd "$outside"
@@ -22,6 +29,7 @@ npm pkg delete exports peerDependencies scripts
 npm install --no-audit --no-fund --prefer-offline ./strandline-*.tgz
 npx tsc
 npx vite build --logLevel warn
+npx vite build released/web/test --logLevel warn --emptyOutDir --base /released/ --outDir "$outside/dist/released"
 
 tests=()
 for name in "$@"; do tests+=("out/$name.test.js"); done

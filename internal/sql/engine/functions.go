@@ -43,6 +43,10 @@ type world struct {
 	// counted is set if the running statement's triggers ask for changes(), and holds SQLite's counts from before it.
 	counted *counts
 
+	// onlyChecksRequire says that any require() is in a CHECK of an imported script, where NULL may be the unknown writer.
+	// The import verifies the checks that ask for no writer afterwards.
+	onlyChecksRequire bool
+
 	// notified are the members that strand_notify() has named, even in what was rolled back: a needless wake-up does no harm.
 	notified map[string]struct{}
 
@@ -137,7 +141,7 @@ func (w *world) recall(ctx sqlite3.Context, function, source string, value int64
 }
 
 func (w *world) require(ctx sqlite3.Context, args ...sqlite3.Value) {
-	if args[0].Bool() {
+	if args[0].Bool() || w.onlyChecksRequire && args[0].Type() == sqlite3.NULL {
 		ctx.ResultInt64(1)
 		return
 	}

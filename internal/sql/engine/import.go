@@ -232,7 +232,8 @@ func (f *plainFile) runScript(script io.Reader) error {
 }
 
 func (f *plainFile) runStatement(sql string) error {
-	f.callsStrand, f.searchTable = false, ""
+	f.callsStrand, f.searchTable, f.world.onlyChecksRequire = false, "", true
+	defer func() { f.world.onlyChecksRequire = false }()
 	switch {
 	case strings.IndexByte(sql, 0) >= 0 || !utf8.ValidString(sql):
 		return errors.New("it is neither a SQLite database nor SQL in UTF-8")
@@ -286,6 +287,7 @@ func (f *plainFile) authorizeScript(action sqlite3.AuthorizerActionCode, name, v
 	switch action {
 	case sqlite3.AUTH_FUNCTION: // in the statement, a trigger, a view or a default, but not in a stored CHECK
 		f.callsStrand = f.callsStrand || slices.Contains(strandFunctions, strings.ToLower(value))
+		f.world.onlyChecksRequire = f.world.onlyChecksRequire && !strings.EqualFold(value, "require")
 	case sqlite3.AUTH_CREATE_VTABLE:
 		if schema == "main" && strings.EqualFold(value, "fts5") {
 			f.searchTable = name

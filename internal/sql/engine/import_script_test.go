@@ -68,9 +68,24 @@ func TestADumpIsImportedThoughItsChecksAskWhoWrote(t *testing.T) {
 	s.want(`SELECT * FROM notes`, "ann|phone")
 }
 
+func TestOnlyARequirementOfTheWriterIsWaivedInAScript(t *testing.T) {
+	const table = `CREATE TABLE t(author, n, CHECK (require(author = strand_member() AND n > 0, 'no')));`
+	importStrand(t, writeFile(t, table+`INSERT INTO t VALUES('ann', 1)`)).want(`SELECT * FROM t`, "ann|1")
+	for _, script := range []string{
+		table + `INSERT INTO t VALUES('ann', 0)`,
+		table + `CREATE TRIGGER g AFTER INSERT ON t BEGIN SELECT require(NULL, 'no'); END; INSERT INTO t VALUES('ann', 1)`,
+		table + `SELECT require(NULL, 'no')`,
+		`CREATE TABLE t(n CHECK (require(n > 0, 'no'))); INSERT INTO t VALUES(NULL)`,
+	} {
+		if _, _, err := Import(background, writeFile(t, script), TempSpace{Dir: t.TempDir()}); err == nil {
+			t.Error("it took", script)
+		}
+	}
+}
+
 // This is expected to fail.
-func TestADumpIsImportedThoughItsChecksRequireAWriter(t *testing.T) {
-	script := writeFile(t, `CREATE TABLE notes(author CHECK (require(author = strand_member(), 'not yours'))); INSERT INTO notes VALUES('ann')`)
+func TestADumpIsImportedThoughItsChecksAskWhoTheWriterIs(t *testing.T) {
+	script := writeFile(t, `CREATE TABLE notes(author CHECK (author IS strand_member())); INSERT INTO notes VALUES('ann')`)
 	_, _, err := Import(background, script, TempSpace{Dir: t.TempDir()})
 	if !errors.Is(err, failure.Rejected) {
 		t.Errorf("the fault is gone (%v): have this test demand that, and take the fault out of the manual", err)

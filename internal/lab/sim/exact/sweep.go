@@ -28,7 +28,7 @@ type Options struct {
 	Twice bool
 	// UntilFailure ends the sweep at the first seed that fails.
 	UntilFailure bool
-	Trace io.Writer
+	Trace        io.Writer
 }
 
 // Summary is the verdict on a sweep.
