@@ -8,7 +8,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/strandline/strandline/internal/lab/rig"
 	"github.com/strandline/strandline/internal/lab/sim/exact"
 )
 
@@ -48,7 +47,7 @@ func simCommand() *cobra.Command {
 		o.UntilFailure = plant != ""
 		summary := exact.Sweep(cmd.Context(), o)
 		if plant != "" {
-			summary.Verdict = rig.Verdict{}
+			summary.Violations = 0 // those are what was asked for
 			if len(summary.Failed) == 0 {
 				summary.Violate("none of %d seeds caught %s", summary.Seeds, plant)
 			}
