@@ -64,6 +64,18 @@ func (n relayed) Publish(secret [32]byte, at []string, record []byte) {
 	}
 }
 
+func (n relayed) Filed(ctx context.Context, _ [32]byte, at string) error {
+	time.Sleep(2 * oneWay)
+	n.mu.Lock()
+	down := n.down[at] || n.Path(n.self).Offline
+	n.mu.Unlock()
+	if down {
+		<-ctx.Done()
+		return ctx.Err()
+	}
+	return nil
+}
+
 func (n relayed) Lookup(ctx context.Context, secret [32]byte, at []string, found func(ids.Device, []byte)) error {
 	time.Sleep(10 * oneWay) // long enough for an election, if the voter didn't wait
 	n.mu.Lock()

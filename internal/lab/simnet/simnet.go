@@ -280,6 +280,8 @@ func (p *port) Publish(secret [32]byte, _ []string, record []byte) {
 	}
 }
 
+func (*port) Filed(context.Context, [32]byte, string) error { return nil }
+
 func (p *port) Lookup(_ context.Context, secret [32]byte, _ []string, found func(ids.Device, []byte)) error {
 	p.net.mu.Lock()
 	records := maps.Clone(p.net.records[secret])

@@ -117,6 +117,24 @@ func (m *Mesh) Publish(secret [32]byte, relays []string, record []byte) {
 	m.kick()
 }
 
+// Filed implements [link.Network].
+func (m *Mesh) Filed(ctx context.Context, secret [32]byte, relay string) error {
+	m.mu.Lock()
+	addresses := m.directory.parse([]string{relay})
+	if len(addresses) == 0 {
+		m.mu.Unlock()
+		return errNoRelay
+	}
+	if f := m.records.filings[addresses[0]]; f != nil && !f.notBefore.IsZero() { // somebody is waiting, so the pause is over
+		f.notBefore, m.records.changed = time.Time{}, true
+		m.kick()
+	}
+	m.mu.Unlock()
+	return m.publisher.Await(ctx, secret, addresses[0])
+}
+
+var errNoRelay = errors.New("there is no relay to ask")
+
 // fileRecords starts filing at each relay that lacks something.
 func (m *Mesh) fileRecords(now time.Time) {
 	r := &m.records
@@ -238,7 +256,7 @@ func (m *Mesh) lookups(search *rendezvous.Search, relays []string) (gets []func(
 	pool := m.directory.pool(relays)
 	conns := m.relays.Conns(slices.Concat(pool.homes, pool.others))
 	if len(conns) == 0 {
-		return nil, errors.New("there is no relay to ask")
+		return nil, errNoRelay
 	}
 	cost := func(c *relayconn.Conn) int {
 		switch {

@@ -2,12 +2,14 @@ package rendezvous
 
 import (
 	"bytes"
+	"context"
 	"crypto/ed25519"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/task"
 )
 
 const (
@@ -26,6 +28,8 @@ type Publisher[R comparable] struct {
 	notes   map[Secret]*note[R]
 	shelves map[R]*shelf
 	stamp   time.Time
+	// answered follows each batch.
+	answered task.Signal
 }
 
 type note[R comparable] struct {
@@ -39,6 +43,7 @@ type note[R comparable] struct {
 type shelf struct {
 	notes    int
 	due      map[Secret]struct{}
+	sent     []Secret // in the batch that awaits its answer
 	instance uint64
 	renewed  time.Time
 }
@@ -146,15 +151,35 @@ func (p *Publisher[R]) Flush(relay R, now time.Time, file func([]Filing) error) 
 		if len(batch) == 0 {
 			return nil
 		}
-		if err := file(batch); err != nil {
-			p.mu.Lock()
-			defer p.mu.Unlock()
+		err := file(batch)
+		p.mu.Lock()
+		if s := p.shelves[relay]; s != nil {
+			s.sent = nil
+		}
+		if err != nil {
 			for _, secret := range taken {
 				p.touch(secret, []R{relay}, 0, now)
 			}
+		}
+		p.mu.Unlock()
+		if p.answered.Broadcast(); err != nil {
 			return err
 		}
 	}
+}
+
+// Await returns once a relay has answered for all that it is owed under a secret. One Flush at a time may serve that relay.
+func (p *Publisher[R]) Await(ctx context.Context, secret Secret, relay R) error {
+	return p.answered.Until(ctx, func() bool {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		s, n := p.shelves[relay], p.notes[secret]
+		if s == nil || n == nil || !slices.Contains(n.relays, relay) {
+			return false
+		}
+		_, due := s.due[secret]
+		return !due && !slices.Contains(s.sent, secret)
+	})
 }
 
 // take returns the filings for one due secret, or nil.
@@ -167,6 +192,7 @@ func (p *Publisher[R]) take(relay R, now time.Time) (Secret, []Filing) {
 	}
 	for secret := range s.due {
 		delete(s.due, secret)
+		s.sent = append(s.sent, secret)
 		tag := secret.tag(p.keyOf(relay), now)
 		n := p.notes[secret]
 		// A relay that is now known by another address is still owed the record, which a withdrawal could overtake.

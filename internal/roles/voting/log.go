@@ -12,11 +12,12 @@ import (
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/loop"
 	"github.com/strandline/strandline/internal/disk/store"
+	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/replication/replica"
 )
 
 // groupLog is a voter's [consensus.Log]. It raises the node's counter whenever a vote or an entry has become durable,
-// and lets none be acknowledged under a disk id that has ended.
+// and lets none be acknowledged under a disk id that has ended. To an only voter, a write is durable once a relay has its mark too.
 type groupLog struct {
 	*replica.Log
 	voter *voter
@@ -32,6 +33,7 @@ func (l groupLog) Backlogged() bool { return l.voter.Device.Disk.Backlogged() }
 
 func (l groupLog) Flush(mark uint64, within time.Duration, then *loop.Task) {
 	v := l.voter
+	v.syncer.Store(then)
 	if within == 0 && v.sequencer.Load() == nil {
 		within = v.shared.Syncs.space(v.ID, v.nearestVoter()/syncsPerTrip)
 	}
@@ -59,7 +61,17 @@ func (l groupLog) Durable() (uint64, error) {
 		return 0, errDisowned
 	}
 	w.Worked()
+	if len(v.fellows().others) == 0 && err == nil {
+		mark = w.Marked(mark, v.syncer.Load(), v.relayWorks)
+	}
+	if w.Disk() != v.disk { // the relay may have shown another copy's mark
+		return 0, errDisowned
+	}
 	return uint64(mark), err
+}
+
+func (s *Seat) relayWorks() bool {
+	return slices.ContainsFunc(s.Device.Network.Relays(s.ID), func(r link.RelayState) bool { return r.Problem == "" })
 }
 
 // Syncs asks for one sync at the end of a turn, for all the voters of a node, and tells each when its writes are durable.

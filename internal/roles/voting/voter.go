@@ -9,6 +9,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/loop"
 	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/commit/consensus"
@@ -29,6 +30,8 @@ type voter struct {
 	halted    atomic.Pointer[halt]
 	oversized sequencer.Oversized
 	appends   appends
+	// syncer is the group's task that asks what is durable.
+	syncer atomic.Pointer[loop.Task]
 	// counted is the second in which it last compared the voters' levels.
 	counted atomic.Int64
 	// confirmed is the period in which the voter last checked that it still is one.

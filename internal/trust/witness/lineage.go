@@ -59,8 +59,10 @@ func (w *Witness) judge(mark *wire.Mark, lineage uint64) {
 
 // judgeNews takes a mark, or nil, that was filed after this run began. If it is another's, that copy of the node has
 // run beside this one, whatever the file system says. This one gives way, and leaves it the marks.
+// A mark in this run's name that it never filed is a twin's: the machine was resumed or cloned from a snapshot of its memory.
 func (w *Witness) judgeNews(mark *wire.Mark, lineage uint64) {
-	if mark == nil || mark.GetGeneration() <= w.generation && (w.isOwn(mark) || mark.GetCounter() <= w.disownedAt.Load()) {
+	twin := mark.GetRun() == w.run && mark.GetCounter() > w.marks.filed.Load()
+	if mark == nil || !twin && mark.GetGeneration() <= w.generation && (w.isOwn(mark) || mark.GetCounter() <= w.disownedAt.Load()) {
 		return
 	}
 	w.mu.Lock()
@@ -69,7 +71,7 @@ func (w *Witness) judgeNews(mark *wire.Mark, lineage uint64) {
 		w.amend(func(l *wire.Lineage) { l.Id = ids.Nonce() })
 	}
 	w.mu.Unlock()
-	w.disown(evidence{witness: "another running copy of this device", counter: mark.GetCounter(), rival: true, present: shared && w.mayDescend(mark.GetGeneration())})
+	w.disown(evidence{witness: "another running copy of this device", counter: mark.GetCounter(), rival: true, present: shared && (twin || w.mayDescend(mark.GetGeneration()))})
 }
 
 // mayMark reports whether this run may overwrite the mark. One that began on an old disk leaves the evidence alone,

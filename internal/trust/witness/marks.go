@@ -31,6 +31,7 @@ const (
 // Rendezvous is the part of [link.Network] that keeps records at relays.
 type Rendezvous interface {
 	Publish(secret [32]byte, relays []string, record []byte)
+	Filed(ctx context.Context, secret [32]byte, relay string) error
 	Lookup(ctx context.Context, secret [32]byte, relays []string, found func(publisher ids.Device, record []byte)) error
 }
 
@@ -43,6 +44,12 @@ type marks struct {
 	cancel    context.CancelFunc
 	askers    sync.WaitGroup
 	publisher *task.Worker
+	receipts  receipts
+	// questions are the receipts' requests, which may outlast the answer that they were for.
+	questions sync.WaitGroup
+	// filed is the highest count that this run has put in a mark. It is set under filing.
+	filed  atomic.Uint64
+	filing sync.Mutex
 	// firstLineage names the marks that earlier runs left.
 	firstLineage uint64
 	// needless says that none did, or that the slate has proved the disk. A relay with no mark is then as good as one with the last.
@@ -83,6 +90,7 @@ func newMarks(w *Witness) *marks {
 	m.firstLineage, m.needless = l.GetId(), l.GetPredatesMarks() && l.GetMarker() == 0
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	m.publisher = task.NewWorker(m.renew)
+	m.receipts.fetcher, m.receipts.waiters = task.NewWorker(m.fetchReceipt), map[Waiter]struct{}{}
 	return m
 }
 
@@ -336,15 +344,25 @@ func (m *marks) publish(ctx context.Context, within time.Duration, stopped bool)
 		return nil
 	}
 	m.doubtUnlessShown()
+	_, relays = m.file(stopped)
+	return relays
+}
+
+// file leaves a mark of the present count, if it may. It returns where.
+func (m *marks) file(stopped bool) (secret [32]byte, relays []string) {
+	m.filing.Lock() // so that a lower count can't follow a higher
+	defer m.filing.Unlock()
 	if saved := m.w.saved.Load(); saved.salt != m.w.self.Load().salt || saved.lineage.GetMarker() != m.w.run {
 		m.w.counter.Kick() // a mark must not outlast a crash that the account of it doesn't
-		return nil
+		return secret, nil
 	}
 	if relays = m.markable(); relays != nil {
 		mark := &wire.Mark{Run: m.w.run, Counter: m.w.count.Load(), Stopped: stopped, Generation: m.w.generation}
-		m.network.Publish(m.secret(m.w.lineage().GetId()), relays, wire.Marshal(mark))
+		m.filed.Store(mark.GetCounter())
+		secret = m.secret(m.w.lineage().GetId())
+		m.network.Publish(secret, relays, wire.Marshal(mark))
 	}
-	return relays
+	return secret, relays
 }
 
 func (m *marks) close() {
@@ -352,6 +370,8 @@ func (m *marks) close() {
 	m.cancel()
 	m.mu.Unlock()
 	m.askers.Wait()
+	m.receipts.fetcher.Close()
+	m.questions.Wait()
 	m.publisher.Close()
 	relays := m.publish(context.Background(), lastMarkTime, true)
 	ctx, cancel := context.WithTimeout(context.Background(), lastMarkTime)

@@ -60,6 +60,7 @@ type Witness struct {
 	inherited bool
 	counter   *task.Worker
 	start     start
+	raising   task.LongLock
 
 	// count and saved are as the disk has them.
 	count  atomic.Uint64
@@ -101,7 +102,7 @@ type Options struct {
 // Open reads the node's counter.
 func Open(o Options) (*Witness, error) {
 	w := &Witness{
-		disk: o.Disk, now: o.Now, log: o.Logger, changed: o.Changed, run: ids.Nonce(),
+		disk: o.Disk, now: o.Now, log: o.Logger, changed: o.Changed, run: ids.Nonce(), raising: task.NewLongLock(),
 		peers: map[ids.Device]*peer{}, unsaved: map[ids.Device]*wire.Stamp{},
 	}
 	// A backup that has no lineage yet must arrive at the same one as its folder did, though its restore changes the disk id.
@@ -160,6 +161,8 @@ func (w *Witness) save() {
 
 // raise announces a count only once it is durable, so that no crash looks like a rollback.
 func (w *Witness) raise() error {
+	w.raising.Lock()
+	defer w.raising.Unlock()
 	if !w.Settled() {
 		if err := w.settle(); err != nil {
 			return err

@@ -1,0 +1,119 @@
+package node_test
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/network/wire"
+	"github.com/strandline/strandline/internal/strands/strand"
+)
+
+func (r *relays) setAllDown(down bool) {
+	for i := range r.addresses {
+		r.setDown(i, down)
+	}
+}
+
+// timeCommit returns how long an increment takes.
+func (d *device) timeCommit() time.Duration {
+	d.Helper()
+	began := time.Now()
+	d.mustExec(increment)
+	return time.Since(began)
+}
+
+func TestAnOnlyVoterThatIsRolledBackPastItsLastAnswerIsNoticed(t *testing.T) {
+	for name, before := range map[string]func(*device, *relays){
+		"when idle":            func(*device, *relays) {},
+		"amid commits":         func(d *device, _ *relays) { d.timeCommit(); d.timeCommit() },
+		"with two relays down": func(_ *device, r *relays) { r.setDown(0, true); r.setDown(2, true) },
+		"just after a start":   func(d *device, _ *relays) { d.crash(); d.start(); d.commitsWithin(time.Minute) },
+		"after an outage": func(d *device, r *relays) {
+			r.setAllDown(true)
+			d.timeCommit()
+			time.Sleep(10 * time.Minute)
+			r.setAllDown(false)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runRelayed(t, 1, nil, func(c *cluster, r *relays) {
+				d := c.devices[0]
+				before(d, r)
+				old := d.snapshot()
+				d.mustExec(increment)
+				d.crash()
+				d.fs = old
+				d.start()
+				time.Sleep(time.Minute)
+				d.wantNoQuorum()
+			})
+		})
+	}
+}
+
+func TestAnOnlyVoterThatLosesPowerAtAnyMomentOfACommitGoesOn(t *testing.T) {
+	runRelayed(t, 1, nil, func(c *cluster, _ *relays) {
+		d := c.devices[0]
+		for after := time.Duration(0); after < 16*oneWay; after += oneWay {
+			s, program := d.strand(), d.program(increment)
+			go s.Submit(t.Context(), strand.Request{Program: program}) //nolint:errcheck // any outcome will do
+			time.Sleep(after)
+			d.crash()
+			d.start()
+			d.commitsWithin(10 * time.Second)
+		}
+	})
+}
+
+func TestAnOnlyVoterWaitsOnceForRelaysThatAreGone(t *testing.T) {
+	runRelayed(t, 1, nil, func(c *cluster, r *relays) {
+		d := c.devices[0]
+		r.setAllDown(true)
+		if took := d.timeCommit(); took > 2500*time.Millisecond {
+			c.Error("the first commit took", took)
+		}
+		for pause := time.Millisecond; pause < time.Hour; pause *= 2 {
+			time.Sleep(pause)
+			if took := d.timeCommit(); took > oneWay {
+				c.Errorf("after %v a commit took %v", pause, took)
+			}
+		}
+	})
+}
+
+// showLaterWork leaves the relays as a machine finds them that is resumed from a snapshot of its memory: the same run has gone on.
+func (r *relays) showLaterWork(d *device) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for f, record := range r.records {
+		if mark := new(wire.Mark); f.publisher == d.id && wire.Unmarshal(record, mark) == nil && mark.GetGeneration() != 0 {
+			mark.Counter++
+			r.records[f] = wire.Marshal(mark)
+		}
+	}
+}
+
+func TestAMachineThatIsResumedFromItsMemoryFindsItsLaterMark(t *testing.T) {
+	for _, voters := range []int{1, 3} {
+		t.Run(fmt.Sprint(voters, " voters"), func(t *testing.T) {
+			runRelayed(t, voters, nil, func(c *cluster, r *relays) {
+				d := c.devices[0]
+				if r.showLaterWork(d); voters > 1 { // an only voter need not even notice the pause
+					c.devices[1].crash()
+					d.node.Suspend()
+					d.node.Resume()
+				}
+				if _, err := d.exec(increment); !errors.Is(err, failure.NoQuorum) && !errors.Is(err, failure.UnknownOutcome) {
+					c.Fatal("the write gave", err)
+				}
+				if d.wantNoQuorum(); voters > 1 {
+					c.devices[1].start()
+					d.commitsWithin(2 * time.Minute)
+				}
+			})
+		})
+	}
+}

@@ -1,0 +1,133 @@
+package witness
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/strandline/strandline/internal/basics/task"
+	"github.com/strandline/strandline/internal/basics/timing"
+	"github.com/strandline/strandline/internal/disk/store"
+)
+
+// An only voter has no fellow to hold its commits against it. So it acknowledges a write only once a relay has taken a
+// mark whose count was raised after that write had been synced. Any state of the disk that lacks the write has a lower
+// count, and the mark accuses it. With no relay in reach it goes on without, since it must work offline.
+
+// A Waiter is told when it is worth asking [Witness.Marked] again. Kick must not block.
+type Waiter interface{ Kick() }
+
+// receipts is how far the relays have witnessed the node's log. One mark serves all the writes that wait.
+type receipts struct {
+	fetcher *task.Worker
+
+	mu          sync.Mutex
+	wanted, had store.LogMark
+	waiters     map[Waiter]struct{}
+	// failed is when the relays last gave none, unless they have given one since.
+	failed time.Time
+}
+
+// Marked returns how much of a log that is durable up to a mark an only voter may acknowledge. If that is less, it kicks
+// the waiter later. inReach says whether the network thinks that some relay works, though none has lately taken a mark.
+func (w *Witness) Marked(durable store.LogMark, waiter Waiter, inReach func() bool) store.LogMark {
+	if w.marks.answered() == nil {
+		return durable
+	}
+	r := &w.marks.receipts
+	r.mu.Lock()
+	failed := r.failed
+	r.mu.Unlock()
+	returned := !failed.IsZero() && time.Since(failed) > timing.AwaitedRetry && inReach()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if returned {
+		r.failed = time.Time{}
+	}
+	if durable <= r.had {
+		return durable
+	}
+	r.wanted = max(r.wanted, durable)
+	if r.fetcher.Kick(); !r.failed.IsZero() {
+		return durable
+	}
+	r.waiters[waiter] = struct{}{}
+	return r.had
+}
+
+var errNoReceipt = errors.New("no relay has taken the mark")
+
+// fetchReceipt is the fetcher's work.
+func (m *marks) fetchReceipt() {
+	r := &m.receipts
+	r.mu.Lock()
+	needless := r.wanted <= r.had
+	r.mu.Unlock()
+	if needless {
+		return
+	}
+	began := time.Now()
+	covered, err := m.markLog()
+	r.mu.Lock()
+	if errors.Is(err, errNoReceipt) {
+		r.failed = time.Now()
+	} else if covered != 0 {
+		r.had, r.failed = covered, time.Time{}
+	}
+	waiters := r.waiters
+	r.waiters = map[Waiter]struct{}{}
+	r.mu.Unlock()
+	for waiter := range waiters {
+		waiter.Kick()
+	}
+	if err != nil {
+		m.w.log.Debug("an only voter's writes have no mark", "cause", err)
+		task.Sleep(m.ctx, markEvery-time.Since(began))
+	}
+}
+
+// markLog has a relay take a mark, and returns how much of the log that covers. It is 0 if the disk's id has just changed.
+func (m *marks) markLog() (store.LogMark, error) {
+	lineage := m.w.lineage().GetId()
+	read := func(ctx context.Context, address string) error {
+		found, err := m.lookUp(ctx, relayPatience, lineage, []string{address})
+		m.w.judgeNews(found, lineage)
+		return err
+	}
+	if err := m.untilOneAnswers(m.answered(), read); err != nil {
+		return 0, err
+	}
+	m.doubtUnlessShown()
+	m.receipts.mu.Lock()
+	covered := m.receipts.wanted
+	m.receipts.mu.Unlock()
+	if err := m.w.raise(); err != nil {
+		return 0, err
+	}
+	m.w.AwaitAlert() // or a pause since the reading could let this mark replace a clone's
+	secret, relays := m.file(false)
+	if relays == nil {
+		return 0, nil
+	}
+	return covered, m.untilOneAnswers(relays, func(ctx context.Context, address string) error { return m.network.Filed(ctx, secret, address) })
+}
+
+// untilOneAnswers puts a question to all the given relays at once, for up to [relayPatience].
+func (m *marks) untilOneAnswers(relays []string, ask func(ctx context.Context, address string) error) error {
+	ctx, cancel := context.WithTimeout(m.ctx, relayPatience)
+	defer cancel()
+	answers := make(chan error, len(relays))
+	for _, address := range relays {
+		m.questions.Go(func() { answers <- ask(ctx, address) })
+	}
+	failures := errNoReceipt
+	for range relays {
+		err := <-answers
+		if err == nil {
+			return nil
+		}
+		failures = errors.Join(failures, err)
+	}
+	return failures
+}
