@@ -59,7 +59,7 @@ func TestAnOnlyVoterThatLosesPowerAtAnyMomentOfACommitGoesOn(t *testing.T) {
 		d := c.devices[0]
 		for after := time.Duration(0); after < 16*oneWay; after += oneWay {
 			s, program := d.strand(), d.program(increment)
-			go s.Submit(t.Context(), strand.Request{Program: program}) //nolint:errcheck // any outcome will do
+			go s.Submit(c.Context(), strand.Request{Program: program}) //nolint:errcheck // any outcome will do
 			time.Sleep(after)
 			d.crash()
 			d.start()
