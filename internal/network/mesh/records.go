@@ -112,7 +112,15 @@ func (m *Mesh) Publish(secret [32]byte, relays []string, record []byte) {
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.publisher.Set(secret, m.directory.parse(relays), slices.Clone(record), time.Now())
+	at := m.directory.parse(relays)
+	if rendezvous.Lasting(secret) == secret { // a commit may wait for a mark, and either copy of a relay may be the one that runs
+		for _, other := range m.directory.pool(relays).others {
+			if conn := m.relays.Conn(other); !slices.ContainsFunc(at, func(a relayaddr.Address) bool { return m.relays.Conn(a) == conn }) {
+				at = append(slices.Clip(at), unweighted(other))
+			}
+		}
+	}
+	m.publisher.Set(secret, at, slices.Clone(record), time.Now())
 	m.records.changed = true
 	m.kick()
 }

@@ -26,6 +26,9 @@ type groupLog struct {
 var errDisowned = errors.New("this device's disk no longer answers for its seat")
 
 func (l groupLog) Add(entries []*raftpb.Entry, term, vote, commit uint64) uint64 {
+	if len(entries) > 0 {
+		l.voter.appended.Store(true)
+	}
 	return uint64(l.Log.Add(entries, &raftpb.HardState{Term: &term, Vote: &vote, Commit: &commit}))
 }
 
@@ -61,7 +64,7 @@ func (l groupLog) Durable() (uint64, error) {
 		return 0, errDisowned
 	}
 	w.Worked()
-	if len(v.fellows().others) == 0 && err == nil {
+	if len(v.fellows().others) == 0 && v.appended.Load() && err == nil {
 		mark = w.Marked(mark, v.syncer.Load(), v.relayWorks)
 	}
 	if w.Disk() != v.disk { // the relay may have shown another copy's mark

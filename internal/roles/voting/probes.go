@@ -56,6 +56,9 @@ func (s *Seat) ReceiveProbe(from ids.Device, history uint64, p *wire.Probe) {
 	} else if v != nil {
 		v.group.Recall()
 	} else {
+		if p.GetNeed() != wire.Probe_CURIOUS && s.isOnlyVoter() && s.IsStorage(s.Device.Self) {
+			s.askers.note(from, a)
+		}
 		s.reclaimSoon()
 	}
 	s.answerProbe(from, a)
@@ -75,6 +78,18 @@ func (w *askers) note(from ids.Device, a asker) {
 	}
 	a.at = time.Now()
 	w.waiting[from] = a
+}
+
+// anyLive reports whether some device may still be waiting.
+func (w *askers) anyLive() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, a := range w.waiting {
+		if time.Since(a.at) < courier.ProbeLife {
+			return true
+		}
+	}
+	return false
 }
 
 func (w *askers) take() map[ids.Device]asker {

@@ -126,6 +126,9 @@ func (s *Seat) Start(seat uint64) (started bool) {
 	s.voter.Store(v)
 	v.group.Greet()
 	s.reachFloor()
+	if s.isOnlyVoter() && s.askers.anyLive() { // its tenure waits for a relay, which the next probe may leave no time for
+		v.group.Wake()
+	}
 	return true
 }
 

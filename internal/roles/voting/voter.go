@@ -32,6 +32,8 @@ type voter struct {
 	appends   appends
 	// syncer is the group's task that asks what is durable.
 	syncer atomic.Pointer[loop.Task]
+	// appended says that the group has added entries to the log. An only voter loses nothing if it forgets a mere vote.
+	appended atomic.Bool
 	// counted is the second in which it last compared the voters' levels.
 	counted atomic.Int64
 	// confirmed is the period in which the voter last checked that it still is one.
