@@ -13,7 +13,7 @@ With three voters, commits that need two and restarts that need two can't surviv
 | | After kills, with one of three away | After a reboot, the same | Unwitnessed rollback | Unwitnessed clone |
 |---|---|---|---|---|
 | Marks alone, as in the third release | Goes on | Goes on | Lost | Lost |
-| A mark before each acknowledgement | Not built: it makes the relay a voter | | | |
+| A mark before each acknowledgement | It makes the relay a voter. Built later, [for an only voter](receipts.md) | | | |
 | A roll call at every start (prototype) | Waits | Waits | Kept | Kept |
 | **That, unless the machine's memory answers for the disk** | 1.3 to 1.9 s | Waits, until 2.1 s after the third is back | Kept | Kept |
 

@@ -1,0 +1,60 @@
+# An only voter's commit waits for a relay
+
+**Decision:** an only voter acknowledges a write once a relay has taken a mark from after that write's sync. With no relay in reach it goes on without.
+`internal/trust/witness/receipts.go` has the argument.
+
+## The problem
+
+A new strand has one storage device. Its marks lagged its commits by a second or more, so a disk that went back by less than that passed for a sound one.
+On real processes: a snapshot, one acknowledged insert, a kill, the old bytes written back, and a reboot. A fresh read then counted 3,207 rows of 3,208, with the relay running throughout.
+
+## The options
+
+| Option | Verdict |
+|---|---|
+| Demand `vouch` after every reboot | Each power cut stops the strand, and an operator who must always say yes says it of an old disk too |
+| File "work is under way" before the first commit, and "idle" after the last | Commits cost nothing, but every power cut under load needs `vouch` |
+| Refuse commits while no relay answers | A laptop couldn't write offline, and a relay's death would stop the strand |
+| **A mark before each acknowledgement, while a relay answers** | Chosen. A power cut needs nobody, since a mark only ever holds a durable count |
+
+One mark serves all the writes of a node that are waiting. The mark is read before it is written, as every mark is, or it could replace a clone's. Skipping that under load would save a round trip, and was left out.
+
+## What it costs
+
+Real processes, with one Python client over HTTP, on a busy machine. One run each.
+
+| Round trip to the relay | One writer's median, before; after | Commits a second of 32 writers, before; after |
+|---|---|---|
+| None added | 1.6; 3.1 ms | 909; 972, which is the client's limit |
+| 20 ms | 1.7; 46 ms | 874; 467 |
+
+Each round also takes a second sync, and two small requests to each relay. When the relay was killed one commit took 1.1 s, and the next 10 ms. Strands with two or more voters pay nothing.
+
+Two tests found delays that were not needed. An only voter's vote waited for a mark as well, and its election for the next probe, so a read just after a start with one dead relay ran out of time. And marks went to only one of two running copies of a relay, whose death then held a commit up.
+
+## A snapshot of memory
+
+A resumed machine carries on the same run, so a mark that its lost future had filed passed for its own. A run now remembers the highest count that it has filed, and a higher one is a rival's.
+An only voter reads its mark before each commit, and so needs no sign of the pause. Any other voter reads it after a pause that its clocks show, and otherwise with its next mark, about a round trip after its first vote or entry.
+
+| Also considered | Why not |
+|---|---|
+| A roll call after a jump of the clock | A laptop's sleep and a stopped process look the same, so a mere pause would stop a strand while one voter is away. And a guest's clock is often put right only later |
+| The hypervisor's generation id | Not built: there was no hypervisor to try it on, and it covers no hibernated disk |
+
+The tests give the relays the mark that such a future leaves. No real machine was resumed.
+
+## What stays
+
+In each case the node receives the same bytes as after a harmless event, so any rule that goes on there goes on here.
+
+| Loses a commit | Looks like |
+|---|---|
+| The commit, or the start after the rollback, had no relay in reach | A restart offline |
+| The relays have lost the mark too. They save it within a second | A restart beside an emptied relay |
+| One of several voters is resumed with its clocks, or from less than a mark's lag before the commit, and works with a laggard while the third is away | A voter that never stopped. Only a mark before every voter's acknowledgement would tell, and then no commit would be faster than a relay |
+| An only voter's memory was saved between its reading of the mark and its filing | A slow filing. The relay can't compare sealed marks |
+
+## Tests
+
+`TestAnOnlyVoterThatIsRolledBackPastItsLastAnswerIsNoticed` and `TestAMachineThatIsResumedFromItsMemoryFindsItsLaterMark` fail without this. `TestAnOnlyVoterThatLosesPowerAtAnyMomentOfACommitGoesOn` and `TestAnOnlyVoterWaitsOnceForRelaysThatAreGone` guard the other side.
