@@ -28,6 +28,22 @@ A question is a cancellation of a fresh id. A message with only a key would have
 Rows of the earlier releases have no places, and their two numberings differ. They are matched by digest, and a write that matches none doesn't run.
 Each part also leaves a row under its old number, since an older voter may lead next during an upgrade.
 
+## Ages
+
+A repeat may be queued at the end of its key's life, and then wait. The leader must still know the key when it arrives, and yet treat a write that is made after that life as new.
+
+| Option | Why not, or why |
+|---|---|
+| Tell users to queue a repeat within a sixteenth of the life | A caveat. Nothing enforced it |
+| Date a repeat by its device's doubt | The first attempt may be another device's, or an HTTP request whose answer was lost |
+| Split the life between the two | It halves both of the times that were promised |
+| **Keep a key for a second life, and judge each write by when it was made** | Kept. A key is dropped at T only if it expired before T less the patience, and a write that was made before that has waited too long. It doubles the room for keys |
+
+One case is open. An earlier release dated a queued write only by its device's clock. If that was fast by over a key's life and is put right, and the write waits for two lives, it passes for a young one.
+Dating it by its replica's last commit would reject the new writes of every idle strand at the upgrade, and a device with no copy has no such date. `TestAnEarlierReleasesRepeatPaysOnceThoughItsClockWasFast` is expected to fail.
+
+A key's digest has 32 bits, so one misuse in 4×10⁹ passes for a repeat. Only the whole transaction, of up to 32 MiB, could make that never: any shorter record is the same for two transactions. The write that is mistaken doesn't run, and is told the outcome of its own member's key.
+
 ## Wrong guesses
 
 - With exact ranges, the repeat in the first report no longer paid twice, but it did give the bonus that its first attempt had skipped. A transaction now also spans what was skipped just before it.

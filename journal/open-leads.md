@@ -4,13 +4,6 @@ Models saw each of these once, or found it by reading. They are where to look ne
 
 ## Could lose data or answer wrongly
 
-Keys and the outbox:
-- A repeat that is queued over a sixteenth of a key's life after its first attempt can still arrive after the key has lapsed.
-- A leader honours an expired key until its page is next packed. A rejected doubt turns `committed` if its key is used again much later, and stays `rejected` if another device makes the repeat.
-- A direct write's doubt is called rejected, though a restored export holds it.
-- A batch that stays open behind over 125 MB in flight gives later writes an old time, so one could commit past its expiry.
-- A queued write that misused a key keeps the true repeat from being queued. After a second join, queueing under a key gives a former entry that still waits.
-
 Clients:
 - A serverless app that lines statements up behind a `BEGIN` that it doesn't await commits them alone if that fails.
 - A Hrana stream's state is still decided in several places, and the seeded test doesn't compare replies with SQLite's.
@@ -43,8 +36,8 @@ Seen once each, with no script:
 
 From reading:
 - A slow host that shares its clock with the only relay should still commit an expired write. Two tries didn't show it.
-- `choose` of a recovery, after the old history has leapt past it, should lower positions. A restore of a lost history's file may bring back the wrong last migration. A key that is withdrawn between `recover` and `restore` says rejected beside its restored rows. The feed's editions and a history's progress count a leap as commits.
-- Old applications apply a bad signed migration again after it has been restored away. Shortening `key-lifetime` for a moment rejects all older keyed writes that wait offline.
+- `choose` of a recovery, after the old history has leapt past it, should lower positions. A restore of a lost history's file may bring back the wrong last migration. The feed's editions and a history's progress count a leap as commits.
+- Old applications apply a bad signed migration again after it has been restored away.
 - A node that starts while syncs fail sends stamps with a counter that only the cache has. A lagging voter of an idle strand stays behind if the last leader never returns.
 - `hosts pool` after a recovery succeeds though all three old hosts refuse. A pooled strand with two voters, while a third changes seats, isn't shown as degraded. A strand that can't be opened pins the node's log until it is evicted or forgotten.
 - A migration's trial keeps a small node's one place for large work for up to two minutes, while other strands' large work waits only 10 s. A reply to a slow phone can't be evicted from the budget.

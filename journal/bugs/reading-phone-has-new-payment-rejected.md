@@ -6,6 +6,6 @@ A model found this, in the part `disk-fixes`. It came with [the dating of queued
 
 **Cause.** A device with a copy saved the strand's time only at verdicts.
 
-**Still open.** Saving it after each read was tried, and changed nothing. A read's probe seems not to bring the leader's time, which is the thing to try next.
+**Fix.** The outbox saves the strand's time at each voter's answer to a probe, at most once a minute.
 
-**Test.** `TestAPhoneThatOnlyReadsMayQueueAKeyedWriteBetweenReboots` is expected to fail.
+**Test.** `TestAPhoneThatOnlyReadsMayQueueAKeyedWriteBetweenReboots`.

@@ -192,3 +192,41 @@ func TestARestoredWriteOfAMemberWhoseAdmissionWasLostIsNotCalledRejected(t *test
 		c.shows(c.admin, payments, "[[1]]")
 	})
 }
+
+func TestADirectWriteInDoubtIsNotCalledRejectedBesideItsRestoredRows(t *testing.T) {
+	for _, settledFirst := range []bool{false, true} {
+		t.Run(fmt.Sprint("settled first: ", settledFirst), func(t *testing.T) {
+			inClub(t, func(c *club) {
+				c.losesVerdicts.Store(true)
+				_, err := c.ben.Exec(c.Context(), pay)
+				doubt, _ := errors.AsType[*strandline.Error](err)
+				c.shows(c.server, payments, "[[1]]")
+				must(c.server.Export(c.Context(), c.export))
+				address := c.recover()
+				if c.losesVerdicts.Store(false); settledFirst {
+					c.follow(address)
+					c.ends(doubt.ID, strandline.Rejected)
+				}
+				must(c.admin.Restore(c.Context(), c.export))
+				c.follow(address)
+				c.shows(c.ben, payments, "[[1]]")
+				c.ends(doubt.ID, strandline.MaybeUndone)
+			})
+		})
+	}
+}
+
+func TestAKeyThatIsWithdrawnBeforeItsRowsAreRestoredIsNotCalledRejected(t *testing.T) {
+	inClub(t, func(c *club) {
+		must(c.ben.Batch(c.Context(), testkit.Statements(pay), strandline.Key("eggs")))
+		must(c.server.Export(c.Context(), c.export))
+		c.follow(c.recover())
+		time.Sleep(time.Minute)
+		for _, want := range []error{strandline.ErrRejected, strandline.ErrMaybeUndone} {
+			if _, err := c.ben.Withdraw(c.Context(), "eggs"); !errors.Is(err, want) {
+				c.Errorf("the withdrawal gave %v, want %v", err, want)
+			}
+			must(c.admin.Restore(c.Context(), c.export))
+		}
+	})
+}

@@ -81,7 +81,6 @@ func TestACommittedIDThatNamesNoMemberIsNotRejectedOnceItsDeviceIsAnotherMembers
 	}
 }
 
-// This test is expected to fail: it passes only for as long as the fault is there. See journal/bugs/reading-phone-has-new-payment-rejected.md.
 func TestAPhoneThatOnlyReadsMayQueueAKeyedWriteBetweenReboots(t *testing.T) {
 	testkit.Uninterrupted(t, func(e *testkit.Errands) {
 		ctx, disk := e.Context(), vfs.NewMem()
@@ -97,8 +96,8 @@ func TestAPhoneThatOnlyReadsMayQueueAKeyedWriteBetweenReboots(t *testing.T) {
 		phone = testkit.Wrap(must(node.Open(node.Config{Dir: "/data", FS: disk, Connect: nowhere.Connect})))
 		id := must(phone.Strands()[0].Queue(ctx, testkit.Statements("INSERT INTO payments VALUES (1)"), strandline.Key("rent")))
 		phone.Close()
-		if w := must(e.OpenOn(disk, nil).Strands()[0].Await(ctx, id)); w.State != strandline.Rejected {
-			e.Errorf("it is %+v: %s", w, testkit.FaultIsGone)
+		if w := must(e.OpenOn(disk, nil).Strands()[0].Await(ctx, id)); w.State != strandline.Committed {
+			e.Errorf("it is %+v", w)
 		}
 	})
 }

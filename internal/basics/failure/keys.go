@@ -24,3 +24,9 @@ func OfOneAttempt(err error) error {
 	worded.Message = err.Error() + "; an earlier attempt under this key, if there was one, may still have committed"
 	return &worded
 }
+
+// MayBeBack is the verdict of a write whose rows a restore may have brought back from a history that was lost.
+func MayBeBack(restore uint64) error {
+	return New(MaybeUndone, "the strand has no record of its commit, but the restore at position %d may have brought one back, "+
+		"so it was not run again: look for its rows before making it anew", restore)
+}

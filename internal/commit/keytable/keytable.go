@@ -44,6 +44,8 @@ type Entry struct {
 	Outcome []byte
 	// RowID is a number that Outcome may hold as a varint, or 0.
 	RowID int64
+	// Expiry is read, and not given.
+	Expiry time.Time
 }
 
 // nameBytes is how much of a key's SHA-256 is kept. Names are compared only within one member, so nobody can make
@@ -150,7 +152,7 @@ func (slot *Slot) Entry(s programs.System) (Entry, error) {
 }
 
 func (r *record) entry(s programs.System) (e Entry, err error) {
-	e = Entry{Digest: r.digest, Position: r.numbers[position]}
+	e = Entry{Digest: r.digest, Position: r.numbers[position], Expiry: time.Unix(int64(r.numbers[expiry]), 0)}
 	if r.form.isLarge() {
 		large, err := queryOne(s, selectLarge, r.largeName())
 		e.Outcome = large.data
@@ -163,7 +165,7 @@ func (r *record) entry(s programs.System) (e Entry, err error) {
 	return e, err
 }
 
-// Fill gives a free slot an entry, which is kept for at least life after latest. Entries that had expired by earliest may be dropped.
+// Fill gives a slot an entry, in place of any that it had. That is kept for at least life after latest. Entries that had expired by earliest may be dropped.
 // After an error, the caller must undo s.
 func (slot *Slot) Fill(s programs.System, e Entry, earliest, latest time.Time, life time.Duration) error {
 	t := tidier{System: s, now: seconds(earliest), overdue: seconds(earliest.Add(-life / 4))}
@@ -177,13 +179,18 @@ func (slot *Slot) fill(t tidier, e Entry, expires uint64) error {
 	r := record{place: slot.place, digest: e.Digest, form: formOf(e.Outcome, e.RowID)}
 	r.numbers[position], r.numbers[expiry] = e.Position, expires
 	r.setRowID(e.RowID)
+	if slot.Taken {
+		if _, err := query(s, deleteLarge, slot.largeName()); err != nil {
+			return err
+		}
+	}
 	if r.form.isLarge() {
 		if err := s.Exec(insertLarge, slot.largeName(), e.Outcome); err != nil {
 			return err
 		}
 	}
 	var err error
-	if slot.page.hasExpired(t.overdue) || !slot.page.insert(slot.index, r) {
+	if slot.Taken || slot.page.hasExpired(t.overdue) || !slot.page.insert(slot.index, r) {
 		err = t.rewrite(slot.row, r)
 	} else if !s.TryOverwrite(table, slot.row.id, slot.row.data) {
 		err = s.Exec(updatePage, slot.row.data, slot.row.id)

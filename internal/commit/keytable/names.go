@@ -42,15 +42,22 @@ func Each(s programs.System, wanted func(outcome []byte) bool, visit func(Name, 
 	}
 }
 
-// Adopt gives an entry to a key that another table has named, unless it has one here, or has expired by now.
-// After an error, the caller must undo s.
-func Adopt(s programs.System, n Name, e Entry, now time.Time) error {
-	if n.Expiry <= seconds(now) {
+// Adopt gives an entry to a key that another table has named, unless that had expired by earliest, or stands accepts one
+// that it has here. After an error, the caller must undo s.
+func Adopt(s programs.System, n Name, e Entry, earliest time.Time, stands func(Entry) bool) error {
+	if n.Expiry <= seconds(earliest) {
 		return nil
 	}
 	slot, err := place{n.Member, n.Hash}.find(s)
-	if err != nil || slot.Taken {
+	if err != nil {
 		return err
 	}
-	return slot.fill(tidier{System: s, now: seconds(now)}, e, n.Expiry)
+	if slot.Taken {
+		own, err := slot.Entry(s)
+		if err != nil || stands(own) {
+			return err
+		}
+		n.Expiry = max(n.Expiry, seconds(own.Expiry))
+	}
+	return slot.fill(tidier{System: s, now: seconds(earliest)}, e, n.Expiry)
 }

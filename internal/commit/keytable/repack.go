@@ -63,16 +63,22 @@ func (t *tidier) sweep(random [nameBytes]byte) error {
 	return nil
 }
 
-// rewrite packs a page afresh, with any new records.
+// rewrite packs a page afresh, with any new records in place of those that their keys had.
 func (t *tidier) rewrite(at row, added ...record) (err error) {
 	s := scratches.Get().(*scratch)
 	defer scratches.Put(s)
-	if s.own, err = t.unexpired(s.own[:0], at); err != nil {
+	if s.own, err = unpack(s.own[:0], at.data); err != nil {
 		return err
 	}
 	for _, r := range added {
-		i, _ := slices.BinarySearchFunc(s.own, r.place, record.compare)
-		s.own = slices.Insert(s.own, i, r)
+		if i, found := slices.BinarySearchFunc(s.own, r.place, record.compare); found {
+			s.own[i] = r
+		} else {
+			s.own = slices.Insert(s.own, i, r)
+		}
+	}
+	if s.own, err = t.dropExpired(s.own, 0); err != nil {
+		return err
 	}
 	if count, size := fitting(s.own, pageBytes); count == len(s.own) && size >= sparseBytes {
 		return t.Exec(updatePage, pack(s.own), at.id)
@@ -95,7 +101,7 @@ func (t *tidier) rewrite(at row, added ...record) (err error) {
 	return t.replace(slices.Concat(before, []row{at}, after), divide(s.all))
 }
 
-// unexpired appends the records of pages that are about to be rewritten, and deletes the large outcomes of the others.
+// unexpired appends the records of pages that are about to be rewritten.
 func (t *tidier) unexpired(records []record, pages ...row) (_ []record, err error) {
 	kept := len(records)
 	for _, p := range pages {
@@ -103,6 +109,11 @@ func (t *tidier) unexpired(records []record, pages ...row) (_ []record, err erro
 			return nil, err
 		}
 	}
+	return t.dropExpired(records, kept)
+}
+
+// dropExpired passes over the first so many records. It deletes the large outcomes of those that it drops.
+func (t *tidier) dropExpired(records []record, kept int) ([]record, error) {
 	for _, r := range records[kept:] {
 		if r.numbers[expiry] > t.now || (r.form.isLarge() && t.freed >= maxFreedBytes) {
 			records[kept] = r

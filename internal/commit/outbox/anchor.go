@@ -61,3 +61,6 @@ func (o *Outbox) saveAnchor() {
 		}
 	}
 }
+
+// NoteTime follows word from a voter, which may have brought the strand's time. It never waits.
+func (o *Outbox) NoteTime() { o.readStrandTime() }

@@ -32,8 +32,13 @@ func (o *Outbox) listedMember() string {
 }
 
 // noteLeaving adds what only the history that is being left can say of an entry, and reports whether that was news.
-func (o *Outbox) noteLeaving(w *wire.QueuedWrite) bool {
+// The next has its commits up to shared.
+func (o *Outbox) noteLeaving(w *wire.QueuedWrite, shared uint64) bool {
 	changed := o.noteUndoing(w)
+	// An export says nothing of direct writes, so one in doubt may be in any that has a later commit.
+	if !w.GetOrdered() && w.GetVerdict() == nil && w.GetDoubtedFrom() == 0 && !w.GetChangesMembers() {
+		w.DoubtedFrom, changed = shared+1, true
+	}
 	if member := o.listedMember(); w.GetOrdered() && !w.GetFormer() && w.GetTransaction().GetQueuedBy() == "" && member != "" {
 		w.Transaction.QueuedBy, changed = member, true
 	}
@@ -65,7 +70,11 @@ func firstCommit(w *wire.QueuedWrite) uint64 {
 func carry(w *wire.QueuedWrite, tx *wire.Transaction) {
 	own := w.GetTransaction()
 	after := own.GetAfterRestore()
-	if tx.QueuedBy, tx.CommittedAt, tx.AfterRestore = own.GetQueuedBy(), firstCommit(w), 0; tx.GetCommittedAt() != 0 {
+	tx.QueuedBy, tx.CommittedAt, tx.AfterRestore = own.GetQueuedBy(), firstCommit(w), 0
+	if own.GetKey() == "" { // a file names its keys, and one that it doesn't must stay free
+		tx.CommittedAt = cmp.Or(tx.GetCommittedAt(), w.GetDoubtedFrom())
+	}
+	if tx.GetCommittedAt() != 0 {
 		tx.AfterRestore = after
 	}
 }
@@ -73,7 +82,7 @@ func carry(w *wire.QueuedWrite, tx *wire.Transaction) {
 // strangersVerdict ends a write whose device the strand doesn't know, and so tells nothing of its restores.
 func strangersVerdict(tx *wire.Transaction, denial error) *wire.Verdict {
 	if tx.GetCommittedAt() != 0 {
-		denial = failure.New(failure.MaybeUndone, "the strand has lost its commit, along with this device's admission, and it was not run again. "+
+		denial = failure.New(failure.MaybeUndone, "the strand has lost this device's admission, with any commit that it made, and it was not run again. "+
 			"A restore may have brought it back, so look for its rows before making it anew")
 	}
 	return &wire.Verdict{Failure: wire.FailureOf(denial)}

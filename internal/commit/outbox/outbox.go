@@ -342,12 +342,14 @@ var errNoRoom = failure.New(failure.DiskFull, "this device's disk has no room fo
 // enqueue gives the write's ticket to begin before it changes anything. The caller holds o.writing.
 func (o *Outbox) enqueue(tx *wire.Transaction, known uint64, begin func(string) error) error {
 	if tx.GetKey() != "" {
-		switch earlier, err := o.withKey(tx.GetKey()); {
+		earlier, err := o.withKey(tx.GetKey())
+		switch isAnother := !slices.Equal(earlier.GetTransaction().GetProgram(), tx.GetProgram()); {
 		case err != nil:
 			return err
 		case earlier == nil:
-		case !slices.Equal(earlier.GetTransaction().GetProgram(), tx.GetProgram()):
-			return failure.New(failure.Invalid, "the key %q already names a different queued write", tx.GetKey())
+		case isAnother && earlier.GetVerdict().GetFailure().Is(failure.Invalid): // that one may have misused this one's key
+		case isAnother:
+			return failure.OfOneAttempt(failure.New(failure.Invalid, "the key %q already names a different queued write", tx.GetKey()))
 		default:
 			if err := begin(ticketOf(earlier)); !errors.Is(err, failure.DiskFull) { // it needs no room, only a sync
 				return err
@@ -481,6 +483,9 @@ func (o *Outbox) Drain(ctx context.Context) error {
 	return err
 }
 
+// moment is how long a call that works offline waits for the leader.
+const moment = 2 * time.Second
+
 // Cancel asks for a write to be rejected, and waits a moment for the answer. It may be too late: only the leader knows
 // whether a copy has already committed, so the write stays queued until the leader has been asked.
 func (o *Outbox) Cancel(ctx context.Context, id string) error {
@@ -495,7 +500,7 @@ func (o *Outbox) Cancel(ctx context.Context, id string) error {
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	ctx, cancel := context.WithTimeout(ctx, moment)
 	defer cancel()
 	_, _ = o.Await(ctx, id) // running out of time leaves it marked
 	return nil

@@ -33,7 +33,7 @@ func (o *Outbox) Recheck(after uint64) (resume func(), err error) {
 	var anyChanged bool
 	var entries []*wire.QueuedWrite
 	err = o.each(func(ordinal uint64, w *wire.QueuedWrite) {
-		v, changed := w.GetVerdict(), o.noteLeaving(w)
+		v, changed := w.GetVerdict(), o.noteLeaving(w, after)
 		if !awaitsVerdict(w) && (v.GetFailure() != nil || max(v.GetPosition(), v.GetUndoneBy()) > after || v.GetPosition() == 0) {
 			w.Recheck, changed = true, true
 			again, entries = append(again, ordinal), append(entries, w)

@@ -77,19 +77,35 @@ func (r *repeats) outcomeOf(w *wire.QueuedWrite) *wire.Verdict {
 	return nil
 }
 
-// amend gives an entry that has its own verdict that of a repeat, if one has committed. The caller holds Outbox.writing.
-func (r *repeats) amend(w *wire.QueuedWrite) {
-	if outcome := r.outcomeOf(w); outcome != nil && mayBeRepeated(w) {
+// amend gives an entry that has its own verdict that of a repeat, if one has committed. After a key's life, a write
+// under it is a new one. The caller holds o.writing.
+func (o *Outbox) amend(w *wire.QueuedWrite) {
+	if outcome := o.repeats.outcomeOf(w); outcome != nil && mayBeRepeated(w) && !o.mayHaveOutlivedKey(w) {
 		w.Verdict = outcome
 	}
-	if r.follow(w); !mayBeRepeated(w) {
-		r.forget(w)
+	if o.repeats.follow(w); !mayBeRepeated(w) {
+		o.repeats.forget(w)
 	}
+}
+
+// lookForRepeat amends a doubt that was rejected before the call, if another of the member's devices has committed its repeat.
+// With no answer it stays as it is, since its reason speaks only of its own attempt.
+func (o *Outbox) lookForRepeat(ctx context.Context, t ticket) {
+	_, w, err := o.withID(t.ID)
+	if err != nil || !t.names(w) || awaitsVerdict(w) || !mayBeRepeated(w) || o.mayHaveOutlivedKey(w) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, moment)
+	defer cancel()
+	tx := cancellationOf(w)
+	tx.QueuedMs = w.GetTransaction().GetQueuedMs()
+	verdict, _ := o.ask(ctx, &wire.Submit{Incarnation: t.Incarnation, Transactions: []*wire.Transaction{tx}})
+	o.NoteVerdict(ctx, tx, verdict)
 }
 
 // NoteVerdict is told of each of the device's transactions before its caller is. The verdict may be nil.
 func (o *Outbox) NoteVerdict(ctx context.Context, tx *wire.Transaction, v *wire.Verdict) {
-	o.readStrandTime()                                                                    // a write may be queued when that is no longer known
+	o.NoteTime()                                                                          // a write may be queued when that is no longer known
 	isWithdrawal := len(tx.GetProgram()) == 0 && tx.GetOp() == nil && tx.GetDigest() == 0 // which doesn't learn what has committed
 	if v == nil || v.GetFailure() != nil || tx.GetKey() == "" || isWithdrawal {
 		return
@@ -103,7 +119,7 @@ func (o *Outbox) NoteVerdict(ctx context.Context, tx *wire.Transaction, v *wire.
 			if err := begin(); err != nil {
 				return err
 			}
-			o.repeats.amend(w)
+			o.amend(w)
 			batch := o.Disk.NewBatch()
 			o.put(batch, ordinal, w)
 			return batch.Commit(false)

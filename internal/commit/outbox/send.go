@@ -241,6 +241,9 @@ func (o *Outbox) outgoing(ordinal uint64, w *wire.QueuedWrite, removed bool) (*w
 	c := cancellationOf(w)
 	isOldDoubt := !w.GetOrdered() && w.GetTicketTail() == "" // an earlier release stored it, and didn't say
 	c.OfRequest = c.GetOfRequest() || isOldDoubt
+	if w.GetFirstCommit() == 0 && ownCommit(w) == 0 && w.GetTransaction().GetWaitedMs() == 0 { // so an outcome that had expired by then is another's
+		c.QueuedMs = w.GetTransaction().GetQueuedMs()
+	}
 	return c, nil
 }
 
@@ -283,7 +286,7 @@ func (o *Outbox) record(line *[]uint64, ordinals []uint64, sent *wire.Submit, an
 				w.Transaction.Cancel, w.Transaction.Cause = true, wire.Cause_CAUSE_DAMAGE
 			}
 			setVerdict(w, v)
-			o.repeats.amend(w)
+			o.amend(w)
 			settled, done = append(settled, w), append(done, ordinals[i])
 		}
 	}

@@ -1,6 +1,8 @@
 package outbox
 
 import (
+	"slices"
+
 	"google.golang.org/protobuf/proto"
 
 	"github.com/strandline/strandline/internal/basics/failure"
@@ -17,6 +19,9 @@ func (o *Outbox) show(w *wire.QueuedWrite) Write {
 	if write.State == Rejected && w.GetVerdict().GetFailure().Is(failure.MaybeUndone) { // it was not run, since it may stand already
 		write.State = MaybeUndone
 	}
+	if restore := o.restoreOfDoubt(w); write.State == Rejected && restore != 0 {
+		write.State, write.Reason = MaybeUndone, failure.MayBeBack(restore)
+	}
 	if write.State != Committed || w.GetChangesMembers() {
 		return write
 	}
@@ -31,6 +36,21 @@ func (o *Outbox) show(w *wire.QueuedWrite) Write {
 		write.Reason = failure.New(failure.Code(part.GetCode()), "only a part of the request committed, since a statement failed: %s", part.GetMessage())
 	}
 	return write
+}
+
+// restoreOfDoubt returns a restore that may have brought back a direct write from a history that was left, or 0.
+// It may have come after the verdict that this history lacks the write.
+func (o *Outbox) restoreOfDoubt(w *wire.QueuedWrite) uint64 {
+	if w.GetOrdered() || max(w.GetFirstCommit(), w.GetDoubtedFrom()) == 0 || !w.GetVerdict().GetFailure().Is(failure.NoQuorum) {
+		return 0
+	}
+	restores := o.restores()
+	for _, r := range slices.Backward(restores) {
+		if r.Unsure && r.Position > w.GetTransaction().GetAfterRestore() && restores.MayStand(r.Position) {
+			return r.Position
+		}
+	}
+	return 0
 }
 
 // undoing returns what has become of an entry's commit.

@@ -56,7 +56,7 @@ func (o *Outbox) hasOutwaitedKeys(w *wire.QueuedWrite, at time.Time) bool {
 		return false
 	}
 	r, tx := o.Roster(), o.dated(w)
-	return r != nil && protocol.HasOutwaitedKeys(tx, at, r.KeyLifetimeSince(protocol.QueuedAt(tx, at)))
+	return r != nil && protocol.HasOutwaitedKeys(tx, at, r.KeyPatienceSince(protocol.QueuedAt(tx, at), at))
 }
 
 // mayHaveOutlivedKey reports whether a settled entry is so old that only the leader can say if its key is still taken.

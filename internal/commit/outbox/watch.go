@@ -45,6 +45,7 @@ func (o *Outbox) Await(ctx context.Context, id string) (Write, error) {
 	if err := o.awaitEntry(ctx, t); err != nil {
 		return Write{}, err
 	}
+	o.lookForRepeat(ctx, t)
 	ordinal, w, err := o.awaitListed(ctx, t)
 	if err != nil {
 		return Write{}, err

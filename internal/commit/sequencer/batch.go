@@ -33,6 +33,9 @@ const (
 	// maxPagesProposedInPlace bounds what the task that runs SQL encodes itself.
 	maxPagesProposedInPlace = 64
 
+	// maxBatchAge bounds how far a transaction's time, which is its batch's, lags while that can't be cut.
+	maxBatchAge = time.Second
+
 	maxFlights     = 256
 	maxFlightPages = 32_000
 )
@@ -125,7 +128,7 @@ func (b *batch) keepResults(position uint64, results []byte) {
 // full reports that nothing more may join. A removal ends its batch, so that it has an exact place.
 // A round's commits get their verdicts only at its end.
 func (b *batch) full(w *engine.Writer) bool {
-	return b.rosterNarrowed || b.leap != 0 || b.roundEnded || b.parcel != nil || b.bulky || b.count >= maxBatchVerdicts ||
+	return b.rosterNarrowed || b.leap != 0 || b.roundEnded || b.parcel != nil || b.bulky || b.count >= maxBatchVerdicts || time.Since(b.opened) > maxBatchAge ||
 		w.Dirty() >= min(maxBatchPages, bulkyPages+pagesPerVerdict*max(b.count, int(b.commits))) || b.answerBytes > maxKeptResults
 }
 

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
-	"fmt"
 	"maps"
 	"math"
 	"slices"
@@ -112,19 +111,13 @@ func (h *head) noteForeignFile(s programs.System, claimed engine.Mark) error {
 	return s.Exec(upsertRow, fileRow(h.position), binary.BigEndian.AppendUint64(nil, claimed.Position))
 }
 
-// mayStand reports whether a restore's rows may still be there. A later one of an edited export may have kept them.
-func (h *head) mayStand(restore uint64) bool {
-	undoing := h.roster.Restores.Undoing(restore)
-	return undoing.By == 0 || undoing.Unsure
-}
-
 // restoreOfCommit returns a restore whose file may hold the position at which a transaction says that it committed, or 0.
 func (h *head) restoreOfCommit(tx *wire.Transaction) (uint64, error) {
 	for _, r := range slices.Backward(h.roster.Restores) {
 		if tx.GetCommittedAt() == 0 || r.Position <= tx.GetAfterRestore() {
 			break
 		}
-		if !r.Unsure || !h.mayStand(r.Position) {
+		if !r.Unsure || !h.roster.Restores.MayStand(r.Position) {
 			continue
 		}
 		row, err := h.memory.row(selectRow, fileRow(r.Position))
@@ -141,7 +134,7 @@ func (h *head) restoreOfQueue(j *job) (uint64, error) {
 	rows, err := h.writer.Query(selectRows, queueRow(0, j.from, run), queueRow(math.MaxUint64, j.from, run))
 	for _, row := range rows {
 		name, end := column[[]byte](row, 0), column[[]byte](row, 1)
-		if restore := binary.BigEndian.Uint64(name[len(name)-8:]); binary.BigEndian.Uint64(end) >= j.tx.GetSequence() && h.mayStand(restore) {
+		if restore := binary.BigEndian.Uint64(name[len(name)-8:]); binary.BigEndian.Uint64(end) >= j.tx.GetSequence() && h.roster.Restores.MayStand(restore) {
 			return restore, nil
 		}
 	}
@@ -161,8 +154,7 @@ func (h *head) broughtBack(j *job) (verdict *wire.Verdict, _ error) {
 }
 
 func mayBeBack(restore uint64) *wire.Verdict {
-	return rejection(failure.MaybeUndone, fmt.Sprintf("the strand had lost its commit, but the restore at position %d may have brought that back, "+
-		"so it was not run again: look for its rows before making it anew", restore))
+	return &wire.Verdict{Failure: wire.FailureOf(failure.MayBeBack(restore))}
 }
 
 // runUnlessCarried is [head.runOnce], but for a transaction from another history that must not run in this one.
@@ -182,8 +174,8 @@ func (h *head) runUnlessCarried(j *job, env programs.Env) (*wire.Verdict, error)
 	if j.tx.GetKey() == "" {
 		return verdict, nil
 	}
-	if first, err := h.memory.recallKey(env.Member, j.tx); first != nil || err != nil {
+	if first, err := h.memory.recallKeyFor(env.Member, j); first != nil || err != nil {
 		return first, err
 	}
-	return verdict, h.memory.recordKey(env.Member, j, verdict, h.roster.KeyLifetime())
+	return verdict, h.memory.recordKey(env.Member, j, verdict, h.roster)
 }

@@ -158,7 +158,8 @@ func decodeKeys(encoded string) (l keyList, ok bool) {
 	return l, true
 }
 
-// adoptKeys takes each free key that the file of the restore which has just committed names.
+// adoptKeys takes each key that the file of the restore which has just committed names, unless that has committed here too.
+// A rejection or a withdrawal since the loss of its commit is not true beside its rows.
 func (h *head) adoptKeys(s programs.System, claimed engine.Mark) error {
 	list, _ := decodeKeys(claimed.Keys)
 	if len(list.names) == 0 {
@@ -171,7 +172,10 @@ func (h *head) adoptKeys(s programs.System, claimed engine.Mark) error {
 		if _, known := h.roster.Members[n.Member]; !known {
 			continue // its admission was lost too, and no device can act as it
 		}
-		if err := keytable.Adopt(s, n, entry, h.memory.clock); err != nil {
+		stands := func(own keytable.Entry) bool {
+			return mayHaveRows(own.Outcome) && (own.Expiry.After(h.memory.clock) || own.Expiry.Unix() >= int64(n.Expiry))
+		}
+		if err := keytable.Adopt(s, n, entry, h.memory.clock.Add(-h.roster.KeyPatience(h.memory.clock)), stands); err != nil {
 			return err
 		}
 	}

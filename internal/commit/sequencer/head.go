@@ -284,11 +284,11 @@ func (h *head) findVerdict(j *job) error {
 		return err
 	case verdict.GetFailure().GetMessage() == reasonPassedOver && j.tx.GetKey() != "" && denial == nil:
 		var outcome *wire.Verdict
-		outcome, err = h.memory.recallKey(member, j.tx)
+		outcome, err = h.memory.recallKeyFor(member, j)
 		verdict = cmp.Or(outcome, verdict)
 	case verdict.GetFailure().Is(failure.NoQuorum) && j.tx.GetCancel() && j.tx.GetKey() != "" && denial == nil: // a repeat may have committed since
 		var outcome *wire.Verdict
-		if outcome, err = h.memory.recallKey(member, j.tx); outcome.GetOfKey() {
+		if outcome, err = h.memory.recallKeyFor(member, j); outcome.GetOfKey() {
 			verdict = outcome
 		}
 	case verdict != nil:
@@ -298,7 +298,7 @@ func (h *head) findVerdict(j *job) error {
 		return nil
 	case j.tx.GetQuestion() != nil:
 		// Its device forgets it whatever the answer, so it leaves no trace.
-		verdict, err = h.memory.answerQuestion(member, j.tx)
+		verdict, err = h.memory.answerQuestion(member, j)
 		h.open.uncertain = true
 	default:
 		var lacking error
@@ -335,7 +335,7 @@ func (h *head) deny(j *job, denial error) error {
 	verdict = cmp.Or(verdict, &wire.Verdict{Failure: wire.FailureOf(denial)})
 	// A device's former member is known only by its own word, so it must know the whole write as well as the key.
 	if former := j.tx.GetMember(); j.tx.GetKey() != "" && (former == "" || standsFor(j.tx) != withdrawn) {
-		first, err := h.memory.recallKey(cmp.Or(former, device.Member), j.tx)
+		first, err := h.memory.recallKeyFor(cmp.Or(former, device.Member), j)
 		switch {
 		case err != nil:
 			return err
@@ -426,7 +426,7 @@ func (h *head) runOnce(j *job, env programs.Env) (*wire.Verdict, error) {
 		return &wire.Verdict{Failure: wire.FailureOf(wire.CheckKey(tx.GetKey()))}, nil
 	}
 	if tx.GetKey() != "" {
-		verdict, err := h.memory.recallKey(env.Member, tx)
+		verdict, err := h.memory.recallKeyFor(env.Member, j)
 		if verdict != nil || err != nil {
 			return verdict, err
 		}
@@ -437,7 +437,7 @@ func (h *head) runOnce(j *job, env programs.Env) (*wire.Verdict, error) {
 	}
 	var verdict *wire.Verdict
 	expired := tx.GetExpiresMs() != 0 && h.open.now.UnixMilli() > tx.GetExpiresMs()
-	outwaited := protocol.HasOutwaitedKeys(tx, h.open.now, h.roster.KeyLifetimeSince(protocol.QueuedAt(tx, h.open.now)))
+	outwaited := protocol.HasOutwaitedKeys(tx, h.open.now, h.roster.KeyPatienceSince(protocol.QueuedAt(tx, h.open.now), h.open.now))
 	unrun := tx.GetCancel() || j.cancelled || expired || outwaited || outOfTurn || isWithdrawal(tx)
 	err = h.measureFullness(j, unrun || env.Caps.Has(caps.Admin))
 	switch {
@@ -470,7 +470,7 @@ func (h *head) runOnce(j *job, env programs.Env) (*wire.Verdict, error) {
 		h.stillness.note(j, verdict)
 	}
 	if err == nil && tx.GetKey() != "" && !leavesKeyFree(tx, verdict.GetFailure()) {
-		err = h.memory.recordKey(env.Member, j, verdict, h.roster.KeyLifetime())
+		err = h.memory.recordKey(env.Member, j, verdict, h.roster)
 	}
 	if err == nil && isWithdrawal(tx) {
 		return h.memory.unlessUnproved(tx, verdict)

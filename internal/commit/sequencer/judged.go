@@ -1,6 +1,8 @@
 package sequencer
 
 import (
+	"time"
+
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/commit/keytable"
 	"github.com/strandline/strandline/internal/network/wire"
@@ -38,6 +40,6 @@ func (v *Verdicts) Cover(w *wire.QueuedWrite) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	first, err := v.memory.recallKey(v.member, tx)
+	first, err := v.memory.recallKeyAt(v.member, tx, time.UnixMilli(tx.GetQueuedMs()).Add(-inTransit))
 	return first != nil, err
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/strandline/strandline/internal/commit/keytable"
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/sql/programs"
+	"github.com/strandline/strandline/internal/trust/roster"
 )
 
 // keyRow is a key's outcome, with the [shortDigest] of the transaction that had it.
@@ -47,13 +48,13 @@ func (k *keySlot) find(s programs.System, member, key string) (err error) {
 	return err
 }
 
-// keyRows returns a key's outcomes. There is at most one, unless they are those of oldkeys.go.
+// keyRows returns a key's outcomes, but for one that had expired by a time. There is at most one, unless they are those of oldkeys.go.
 // isWhole says that there can be no more, under the numbers that an earlier release gave to the key.
-func (m *memory) keyRows(member, key string) (found []keyRow, isWhole bool, _ error) {
+func (m *memory) keyRows(member, key string, at time.Time) (found []keyRow, isWhole bool, _ error) {
 	err := m.writer.System(func(s programs.System) (err error) {
 		if !m.old.isAll {
 			// A transaction took the key only after it had looked under all its own numbers.
-			if found, err = m.readKeyRow(s, member, key); err != nil || (len(found) > 0 && !found[0].isWithdrawal()) {
+			if found, err = m.readKeyRow(s, member, key, at); err != nil || (len(found) > 0 && !found[0].isWithdrawal()) {
 				isWhole = true
 				return err
 			}
@@ -69,12 +70,12 @@ func (m *memory) keyRows(member, key string) (found []keyRow, isWhole bool, _ er
 	return found, isWhole, err
 }
 
-func (m *memory) readKeyRow(s programs.System, member, key string) ([]keyRow, error) {
+func (m *memory) readKeyRow(s programs.System, member, key string, at time.Time) ([]keyRow, error) {
 	if err := m.slot.find(s, member, key); err != nil || !m.slot.Taken {
 		return nil, err
 	}
 	entry, err := m.slot.Entry(s)
-	if err != nil {
+	if err != nil || entry.Expiry.Before(at) {
 		return nil, err
 	}
 	outcome := new(wire.KeyOutcome)
@@ -83,8 +84,9 @@ func (m *memory) readKeyRow(s programs.System, member, key string) ([]keyRow, er
 	return []keyRow{{outcome, entry.Digest}}, err
 }
 
-// insertKeyRow stores the outcome of a key that has none.
-func (m *memory) insertKeyRow(member, key string, row keyRow, life time.Duration) error {
+// insertKeyRow stores the outcome of a key that has none which counts. Others are kept for as long after their expiry
+// as a queued write may wait, since that may be a repeat which was made in time.
+func (m *memory) insertKeyRow(member, key string, row keyRow, r *roster.Roster) error {
 	entry := keytable.Entry{Digest: row.digest, Position: row.GetPosition(), RowID: programs.LastRowID(row.GetResults())}
 	row.Position = 0
 	entry.Outcome = wire.Marshal(row.KeyOutcome)
@@ -97,6 +99,6 @@ func (m *memory) insertKeyRow(member, key string, row keyRow, life time.Duration
 			return err
 		}
 		// The strand's time may lag and then jump, so a key is dated by the latest time that it can be.
-		return m.slot.Fill(s, entry, m.clock, task.Later(m.clock, m.latest), life)
+		return m.slot.Fill(s, entry, m.clock.Add(-r.KeyPatience(m.clock)), task.Later(m.clock, m.latest), r.KeyLifetime())
 	})
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/strandline/strandline/internal/commit/protocol"
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/sql/programs"
+	"github.com/strandline/strandline/internal/trust/roster"
 )
 
 // A member's idempotency key has one outcome, which every way of ending a transaction asks for. The outcome is stored in
@@ -40,9 +41,34 @@ func standsFor(tx *wire.Transaction) uint64 {
 	return protocol.KeyDigest(tx)
 }
 
-// recallKey returns the verdict that a member's idempotency key gives a transaction, or nil if the key is free for it.
+// inTransit is longer than a transaction takes from its caller to its verdict, behind a migration too.
+const inTransit = 3 * time.Minute
+
+// madeAt returns a time by which a transaction had not yet been made, or zero if none is known.
+// A key counts for it if it hadn't expired by then, however late it arrives.
+func madeAt(tx *wire.Transaction, queued bool, now time.Time) time.Time {
+	switch {
+	case tx.GetQueuedMs() != 0:
+		return now.Add(-protocol.Wait(tx, now)).Add(-inTransit)
+	case queued || tx.GetCancel():
+		return time.Time{}
+	}
+	return now.Add(-inTransit)
+}
+
+// recallKeyFor is [memory.recallKeyAt] for when a job was made.
+func (m *memory) recallKeyFor(member string, j *job) (*wire.Verdict, error) {
+	return m.recallKeyAt(member, j.tx, madeAt(j.tx, j.submit.GetOrdered(), m.clock))
+}
+
+// recallKey is [memory.recallKeyAt] for an outcome of any age.
 func (m *memory) recallKey(member string, tx *wire.Transaction) (*wire.Verdict, error) {
-	rows, isWhole, err := m.keyRows(member, tx.GetKey())
+	return m.recallKeyAt(member, tx, time.Time{})
+}
+
+// recallKeyAt returns the verdict that a member's idempotency key gives a transaction which was made at a time, or nil if the key is free for it.
+func (m *memory) recallKeyAt(member string, tx *wire.Transaction, made time.Time) (*wire.Verdict, error) {
+	rows, isWhole, err := m.keyRows(member, tx.GetKey(), made)
 	if err != nil {
 		return nil, err
 	}
@@ -75,8 +101,8 @@ func (r keyRow) verdictForAnother(digest uint64) *wire.Verdict {
 }
 
 // answerQuestion tells what a key holds, and leaves no trace.
-func (m *memory) answerQuestion(member string, question *wire.Transaction) (*wire.Verdict, error) {
-	verdict, err := m.recallKey(member, question)
+func (m *memory) answerQuestion(member string, question *job) (*wire.Verdict, error) {
+	verdict, err := m.recallKeyFor(member, question)
 	return cmp.Or(verdict, &wire.Verdict{KeyIsFree: true}), err
 }
 
@@ -91,7 +117,7 @@ func leavesKeyFree(tx *wire.Transaction, f *wire.Failure) bool {
 }
 
 // recordKey stores the verdict of a transaction for which its key was free.
-func (m *memory) recordKey(member string, j *job, v *wire.Verdict, life time.Duration) error {
+func (m *memory) recordKey(member string, j *job, v *wire.Verdict, r *roster.Roster) error {
 	outcome := &wire.KeyOutcome{Position: v.GetPosition(), Failure: protocol.Brief(v.GetFailure()), Results: v.GetResults(), FailedPart: v.GetFailedPart()}
 	if len(v.GetResults()) > maxKeptResults || !keepsResults(j.tx) || (j.tried != nil && j.tried.noKeptResults) {
 		outcome.Results, outcome.ResultsLost = nil, len(v.GetResults()) > 0
@@ -99,7 +125,7 @@ func (m *memory) recordKey(member string, j *job, v *wire.Verdict, life time.Dur
 	if v.GetFailure() == nil && !strings.HasPrefix(j.tx.GetKey(), wire.AutomaticKey) {
 		outcome.Survived, _ = programs.HashesOfFailures(j.tx.GetProgram(), maxSurvived)
 	}
-	return m.insertKeyRow(member, j.tx.GetKey(), keyRow{outcome, shortDigest(standsFor(j.tx))}, life)
+	return m.insertKeyRow(member, j.tx.GetKey(), keyRow{outcome, shortDigest(standsFor(j.tx))}, r)
 }
 
 // doubtIfAnothers keeps a write from being called rejected if it may have committed under the key of a member whose
@@ -115,7 +141,7 @@ func (h *head) doubtIfAnothers(j *job, v *wire.Verdict) error {
 	h.takeTime()
 	isSame := func(r keyRow) bool { return r.GetFailure() == nil && r.digest == shortDigest(standsFor(j.tx)) }
 	for member := range h.roster.Members {
-		rows, _, err := h.memory.keyRows(member, j.tx.GetKey())
+		rows, _, err := h.memory.keyRows(member, j.tx.GetKey(), time.Time{})
 		if err != nil {
 			return err
 		}

@@ -13,6 +13,7 @@ import (
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/sql/engine"
 	"github.com/strandline/strandline/internal/sql/programs"
+	"github.com/strandline/strandline/internal/trust/roster"
 )
 
 // newMemory returns one whose database has the tables of an earlier release.
@@ -60,7 +61,7 @@ func TestOldRowsLastTheirTimeAndAreThenNoLongerLookedFor(t *testing.T) {
 	for i, wait := range []time.Duration{oldKeyLifetime, time.Second} {
 		m.clock = m.clock.Add(wait)
 		for n := range 10 {
-			must(m.insertKeyRow("ada", fmt.Sprint("new", i, n), keyRow{new(wire.KeyOutcome), 1}, time.Hour))
+			must(m.insertKeyRow("ada", fmt.Sprint("new", i, n), keyRow{new(wire.KeyOutcome), 1}, new(roster.Roster)))
 		}
 		v, err := m.recallKey("ada", &wire.Transaction{Key: "old0"})
 		if kept := i == 0; err != nil || (v.GetPosition() == 7) != kept || m.old.areLeft != kept {

@@ -14,6 +14,7 @@ import (
 	"github.com/strandline/strandline/internal/sql/caps"
 	"github.com/strandline/strandline/internal/sql/engine"
 	"github.com/strandline/strandline/internal/sql/programs"
+	"github.com/strandline/strandline/internal/trust/roster"
 )
 
 // till makes the lab's keyed payments, with all that the leader records of them, and encodes their deltas.
@@ -73,7 +74,7 @@ func (l *till) pay() {
 	outcome := l.writer.Run(env, program, engine.Budget{Time: time.Minute})
 	l.position++
 	verdict := &wire.Verdict{Position: l.position, Results: outcome.Results}
-	l.must(errors.Join(outcome.Err, l.recordKey(env.Member, j, verdict, oldKeyLifetime), l.record(s, j, verdict)))
+	l.must(errors.Join(outcome.Err, l.recordKey(env.Member, j, verdict, new(roster.Roster)), l.record(s, j, verdict)))
 }
 
 // cut checks that the delta gives the leader's pages.

@@ -26,22 +26,23 @@ func TestAQueuedWriteThatOutwaitsItsKeyIsNotRunAsNew(t *testing.T) {
 		before, after time.Duration
 		want          outbox.State
 	}{
-		"a repeat":                       {key: "used", away: 2 * life, want: outbox.Rejected},
-		"a withdrawn write":              {key: "used", withdrawn: true, away: 2 * life, want: outbox.Rejected},
-		"keys now last longer":           {key: "used", lengthens: true, away: 2 * life, want: outbox.Rejected},
-		"its clock is fast":              {key: "used", away: 2 * life, before: 2 * life, after: 2 * life, want: outbox.Rejected},
-		"its clock stood still":          {key: "used", away: 2 * life, after: -2 * life, want: outbox.Rejected},
-		"a short wait by a slow clock":   {key: "new", away: life / 2, before: -2 * life, after: -2 * life, want: outbox.Committed},
-		"its fast clock is put right":    {key: "used", away: 2 * life, before: 2 * life, want: outbox.Rejected},
-		"its slow clock is put right":    {key: "new", before: -2 * life, want: outbox.Committed},
-		"an automatic key":               {key: wire.AutomaticKey + "k", away: 2 * life, want: outbox.Committed},
-		"a direct write's automatic key": {key: wire.DirectKey + "k", away: 2 * life, want: outbox.Rejected},
-		"no key":                         {away: 2 * life, want: outbox.Committed},
+		"a repeat":                       {key: "used", away: 3 * life, want: outbox.Rejected},
+		"a withdrawn write":              {key: "used", withdrawn: true, away: 3 * life, want: outbox.Rejected},
+		"keys now last longer":           {key: "used", lengthens: true, away: 3 * life, want: outbox.Rejected},
+		"its clock is fast":              {key: "used", away: 3 * life, before: 3 * life, after: 3 * life, want: outbox.Rejected},
+		"its clock stood still":          {key: "used", away: 3 * life, after: -3 * life, want: outbox.Rejected},
+		"a short wait by a slow clock":   {key: "new", away: life / 2, before: -3 * life, after: -3 * life, want: outbox.Committed},
+		"its fast clock is put right":    {key: "used", away: 3 * life, before: 3 * life, want: outbox.Rejected},
+		"its slow clock is put right":    {key: "new", before: -3 * life, want: outbox.Committed},
+		"an automatic key":               {key: wire.AutomaticKey + "k", away: 3 * life, want: outbox.Committed},
+		"a direct write's automatic key": {key: wire.DirectKey + "k", away: 3 * life, want: outbox.Rejected},
+		"no key":                         {away: 3 * life, want: outbox.Committed},
 	} {
 		t.Run(name, func(t *testing.T) {
 			run(t, 1, 1, func(c *cluster) {
 				admin, phone := c.devices[0], c.devices[1]
 				c.must(admin.op(roster.SetKeyLifetime(life)))
+				time.Sleep(time.Hour) // for the shortening to count
 				phone.clockError.Store(int64(way.before))
 				first := strand.Request{Program: phone.program(increment), Key: "used"}
 				if way.withdrawn {
@@ -53,18 +54,18 @@ func TestAQueuedWriteThatOutwaitsItsKeyIsNotRunAsNew(t *testing.T) {
 				c.isolate(phone)
 				id, err := phone.strand().Outbox().Add(c.Context(), phone.program(increment), way.key, time.Time{})
 				c.must(err)
-				if way.lengthens {
-					c.must(admin.op(roster.SetKeyLifetime(3 * life)))
-					c.must(admin.op(roster.SetKeyLifetime(roster.DefaultKeyLifetime)))
-					admin.crash()
-					admin.start()
-				}
 				admin.clockError.Store(int64(way.away))
 				phone.clockError.Store(int64(way.away + way.after))
 				time.Sleep(time.Minute)
 				admin.mustExec("CREATE TABLE later(a)")
 				_, err = admin.strand().Submit(c.Context(), strand.Request{Program: admin.program("DROP TABLE later"), Key: "sweeps"})
 				c.must(err)
+				if way.lengthens {
+					c.must(admin.op(roster.SetKeyLifetime(3 * life)))
+					c.must(admin.op(roster.SetKeyLifetime(roster.DefaultKeyLifetime)))
+					admin.crash()
+					admin.start()
+				}
 				c.net.SetFate(healthy)
 				phone.wantOutcome(id, way.want)
 			})
@@ -114,6 +115,32 @@ func TestARejectedDoubtShowsTheCommitOfItsRepeat(t *testing.T) {
 				c.must(err)
 				resume()
 				phone.wantOutcome(id, outbox.Committed)
+			})
+		})
+	}
+}
+
+func TestARejectedDoubtShowsAnotherDevicesRepeatButNoLaterUseOfItsKey(t *testing.T) {
+	for _, later := range []bool{false, true} {
+		t.Run(fmt.Sprint("later ", later), func(t *testing.T) {
+			run(t, 1, 0, func(c *cluster) {
+				laptop := c.join("write,devices")
+				phone := laptop.addPhone()
+				payment := strand.Request{Program: phone.program(increment), Key: "k"}
+				id := c.doubt(phone, payment, func(e *wire.Envelope) bool { return e.GetSubmit() != nil })
+				phone.wantOutcome(id, outbox.Rejected)
+				repeater, want := laptop, outbox.Committed
+				if later {
+					repeater, want = phone, outbox.Rejected
+					for _, d := range c.devices {
+						d.clockError.Store(int64(2 * roster.DefaultKeyLifetime))
+					}
+					time.Sleep(time.Minute)
+				}
+				c.eventually("the repeat", func() bool { _, err := repeater.strand().Submit(c.Context(), payment); return err == nil })
+				if w, err := phone.strand().Outbox().Await(c.Context(), id); w.State != want {
+					c.Errorf("the doubt is %+v, %v", w, err)
+				}
 			})
 		})
 	}

@@ -13,8 +13,8 @@ func (a *app) keyLifetimeCommand() *cobra.Command {
 	return &cobra.Command{
 		Use: "key-lifetime NAME [TIME]", Short: "Show or change how long a strand remembers idempotency keys",
 		Long: `Shows or changes how long a strand remembers idempotency keys: from 1h to 30d, which is the default.
-Each takes about 22 bytes on every device. A repeat that arrives after its key's time may commit again, even if it
-was queued before. So choose longer than members stay offline.
+Each takes about 22 bytes on every device, for twice that time. A write that is made after its key's time is a new one,
+and a keyed write that waits in the outbox for about that long is rejected. So choose longer than members stay offline.
 A change takes an admin, and applies to keys that are used after it.`,
 		Example: "  strandline key-lifetime market 2d",
 		Args:    arguments(1, 2), ValidArgsFunction: a.completing(strandNames),

@@ -1428,8 +1428,10 @@ type QueuedWrite struct {
 	// The lowest position at which an earlier verdict said that it had committed.
 	FirstCommit uint64 `protobuf:"varint,82,opt,name=first_commit,json=firstCommit,proto3" json:"first_commit,omitempty"`
 	// When it was queued, by a clock that nobody can set, if it has a key and the strand's time was not known.
-	Boot          uint64 `protobuf:"fixed64,83,opt,name=boot,proto3" json:"boot,omitempty"`
-	UptimeMs      int64  `protobuf:"varint,84,opt,name=uptime_ms,json=uptimeMs,proto3" json:"uptime_ms,omitempty"`
+	Boot     uint64 `protobuf:"fixed64,83,opt,name=boot,proto3" json:"boot,omitempty"`
+	UptimeMs int64  `protobuf:"varint,84,opt,name=uptime_ms,json=uptimeMs,proto3" json:"uptime_ms,omitempty"`
+	// For a direct write that was in doubt when its history was left: the lowest position at which only that may have it.
+	DoubtedFrom   uint64 `protobuf:"varint,85,opt,name=doubted_from,json=doubtedFrom,proto3" json:"doubted_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1572,6 +1574,13 @@ func (x *QueuedWrite) GetBoot() uint64 {
 func (x *QueuedWrite) GetUptimeMs() int64 {
 	if x != nil {
 		return x.UptimeMs
+	}
+	return 0
+}
+
+func (x *QueuedWrite) GetDoubtedFrom() uint64 {
+	if x != nil {
+		return x.DoubtedFrom
 	}
 	return 0
 }
@@ -1723,7 +1732,7 @@ const file_records_proto_rawDesc = "" +
 	"\aresults\x18< \x01(\fR\aresults\x12\x15\n" +
 	"\x06of_key\x18= \x01(\bR\x05ofKey\x129\n" +
 	"\vfailed_part\x18F \x01(\v2\x18.strandline.wire.FailureR\n" +
-	"failedPart\"\xb8\x04\n" +
+	"failedPart\"\xdb\x04\n" +
 	"\vQueuedWrite\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x18\n" +
 	"\aordered\x18\x02 \x01(\bR\aordered\x12>\n" +
@@ -1741,7 +1750,8 @@ const file_records_proto_rawDesc = "" +
 	"\tundone_by\x18Q \x01(\x04R\bundoneBy\x12!\n" +
 	"\ffirst_commit\x18R \x01(\x04R\vfirstCommit\x12\x12\n" +
 	"\x04boot\x18S \x01(\x06R\x04boot\x12\x1b\n" +
-	"\tuptime_ms\x18T \x01(\x03R\buptimeMsJ\x04\b=\x10>B8Z6github.com/strandline/strandline/internal/network/wireb\x06proto3"
+	"\tuptime_ms\x18T \x01(\x03R\buptimeMs\x12!\n" +
+	"\fdoubted_from\x18U \x01(\x04R\vdoubtedFromJ\x04\b=\x10>B8Z6github.com/strandline/strandline/internal/network/wireb\x06proto3"
 
 var (
 	file_records_proto_rawDescOnce sync.Once

@@ -52,6 +52,7 @@ func (c *Contact) Heard(standing *wire.Standing) {
 	if m := c.Membership(); !m.GetRemoved() && m.GetJoinedAt() != 0 && showRemoval(c.Courier.Vouched(), m.GetJoinedAt()) {
 		c.Go(c.NoteRemoval)
 	}
+	c.Submitter.Outbox.NoteTime() // any voter's answer may be the one that confirms the leader's
 	if standing.GetLeading() {
 		if state := c.Held(); state.Usable && standing.GetApplied() > 0 {
 			c.Presence.Reached(standing.GetApplied(), state.Index)

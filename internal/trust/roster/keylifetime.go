@@ -50,10 +50,32 @@ func (s shorterKeys) with(life time.Duration, now time.Time) shorterKeys {
 	return append(s, keyEra{life.Milliseconds(), now.Add(life).UnixMilli()})
 }
 
-// KeyLifetimeSince is the shortest life of any key that has been remembered since a time.
+// longerKeys is the life from before a shortening, which queued writes may go on waiting for until endMs.
+// So a shortening that is taken back in time rejects none.
+type longerKeys struct{ lifeMs, endMs int64 }
+
+const timeToTakeBack = time.Hour
+
+// KeyPatience is how long a queued write that has a key may wait, and so how long keys are kept past their expiry.
+func (r *Roster) KeyPatience(now time.Time) time.Duration {
+	if now.UnixMilli() < r.longerKeys.endMs {
+		return time.Duration(r.longerKeys.lifeMs) * time.Millisecond
+	}
+	return r.KeyLifetime()
+}
+
+// KeyPatienceSince is at most the least that [Roster.KeyPatience] has been from a time until now.
+func (r *Roster) KeyPatienceSince(t, now time.Time) time.Duration {
+	return r.shorterKeys.least(t, r.KeyPatience(now))
+}
+
+// KeyLifetimeSince is the shortest life of any key that has been remembered since a time, but for lives that were taken back.
 func (r *Roster) KeyLifetimeSince(t time.Time) time.Duration {
-	life := r.KeyLifetime()
-	for _, era := range r.shorterKeys {
+	return r.shorterKeys.least(t, r.KeyLifetime())
+}
+
+func (s shorterKeys) least(t time.Time, life time.Duration) time.Duration {
+	for _, era := range s {
 		if t.UnixMilli() <= era.endMs {
 			life = min(life, time.Duration(era.lifeMs)*time.Millisecond)
 		}
@@ -73,8 +95,11 @@ func (c *change) setKeyLifetime(ms int64) error {
 	if ms < MinKeyLifetime.Milliseconds() || ms > DefaultKeyLifetime.Milliseconds() {
 		return failure.New(failure.Invalid, "an idempotency key may last from an hour to 30 days")
 	}
-	if old := c.KeyLifetime(); ms > old.Milliseconds() {
+	old := c.KeyPatience(c.Now)
+	if c.longerKeys = (longerKeys{}); ms > old.Milliseconds() {
 		c.shorterKeys = c.shorterKeys.with(old, c.Now)
+	} else if ms < old.Milliseconds() {
+		c.longerKeys = longerKeys{old.Milliseconds(), c.Now.Add(timeToTakeBack).UnixMilli()}
 	}
 	c.keyLifetime = time.Duration(ms) * time.Millisecond
 	return c.saveSettings(c.db)

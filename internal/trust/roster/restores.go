@@ -36,6 +36,12 @@ type Undoing struct {
 	Unsure bool
 }
 
+// MayStand reports whether a restore's rows may still be there. A later one of an edited export may have kept them.
+func (list Restores) MayStand(restore uint64) bool {
+	undoing := list.Undoing(restore)
+	return undoing.By == 0 || undoing.Unsure
+}
+
 // Undoing returns what has become of the commit at a position. The position 0 stands for a commit whose own is not known.
 func (list Restores) Undoing(position uint64) Undoing {
 	var standing Restores

@@ -60,6 +60,7 @@ type Roster struct {
 	// keyLifetime is 0 until an admin has chosen one.
 	keyLifetime time.Duration
 	shorterKeys shorterKeys
+	longerKeys  longerKeys
 	// otherRoles are all but the default one, and listsRoles says that the table of who has which exists.
 	otherRoles map[string]caps.Set
 	listsRoles bool

@@ -169,6 +169,7 @@ func (r *Roster) addSettings(w *row) {
 	r.Restores = decodeRestores(s.Restores)
 	r.Pool, r.Pooled = pool.Decode(s.Pool), decodePooled(s.Pooled)
 	r.shorterKeys = shorterKeysOf(s.ShorterKeyLifetimeMs, s.ShorterKeysEndMs)
+	r.longerKeys = longerKeys{s.LongerKeyLifetimeMs, s.LongerKeysEndMs}
 	r.keyLifetime = time.Duration(s.KeyLifetimeMs) * time.Millisecond
 	w.fail(r.DefaultCaps.UnmarshalText([]byte(s.DefaultCan)))
 	r.loadRoles(&s, w)
@@ -233,6 +234,7 @@ func (r *Roster) saveSettings(s programs.System) error {
 	m.Pool, m.Pooled = r.Pool.Encode(), r.Pooled.encode()
 	m.Restores, m.KeyLifetimeMs = r.Restores.encode(), r.keyLifetime.Milliseconds()
 	m.ShorterKeyLifetimeMs, m.ShorterKeysEndMs = r.shorterKeys.columns()
+	m.LongerKeyLifetimeMs, m.LongerKeysEndMs = r.longerKeys.lifeMs, r.longerKeys.endMs
 	r.saveRoles(m)
 	r.Migrations.save(m)
 	m.ListsPush = r.listsPush

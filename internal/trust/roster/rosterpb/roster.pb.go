@@ -1163,6 +1163,8 @@ type Settings struct {
 	KeyLifetimeMs        int64                  `protobuf:"varint,80,opt,name=key_lifetime_ms,json=keyLifetimeMs,proto3" json:"key_lifetime_ms,omitempty"`                                                           // of idempotency keys, or 0 for the default
 	ShorterKeyLifetimeMs []int64                `protobuf:"varint,81,rep,packed,name=shorter_key_lifetime_ms,json=shorterKeyLifetimeMs,proto3" json:"shorter_key_lifetime_ms,omitempty"`                             // each that has been lengthened lately
 	ShorterKeysEndMs     []int64                `protobuf:"varint,82,rep,packed,name=shorter_keys_end_ms,json=shorterKeysEndMs,proto3" json:"shorter_keys_end_ms,omitempty"`                                         // for each of those, when the last key that was given it expires
+	LongerKeyLifetimeMs  int64                  `protobuf:"varint,83,opt,name=longer_key_lifetime_ms,json=longerKeyLifetimeMs,proto3" json:"longer_key_lifetime_ms,omitempty"`                                       // the life before the last shortening, for which queued writes may go on waiting
+	LongerKeysEndMs      int64                  `protobuf:"varint,84,opt,name=longer_keys_end_ms,json=longerKeysEndMs,proto3" json:"longer_keys_end_ms,omitempty"`                                                   // until this time
 	Roles                map[string]string      `protobuf:"bytes,100,rep,name=roles,proto3" json:"roles,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`                        // the capabilities of each but the default one
 	ListsRoles           bool                   `protobuf:"varint,101,opt,name=lists_roles,json=listsRoles,proto3" json:"lists_roles,omitempty"`                                                                     // strand_private_roles exists
 	MigrationKey         []byte                 `protobuf:"bytes,102,opt,name=migration_key,json=migrationKey,proto3" json:"migration_key,omitempty"`                                                                // signs the migrations that any member may apply
@@ -1345,6 +1347,20 @@ func (x *Settings) GetShorterKeysEndMs() []int64 {
 		return x.ShorterKeysEndMs
 	}
 	return nil
+}
+
+func (x *Settings) GetLongerKeyLifetimeMs() int64 {
+	if x != nil {
+		return x.LongerKeyLifetimeMs
+	}
+	return 0
+}
+
+func (x *Settings) GetLongerKeysEndMs() int64 {
+	if x != nil {
+		return x.LongerKeysEndMs
+	}
+	return 0
 }
 
 func (x *Settings) GetRoles() map[string]string {
@@ -2141,7 +2157,7 @@ const file_roster_proto_rawDesc = "" +
 	"\x06issuer\x18\x05 \x01(\tR\x06issuer\x12\x12\n" +
 	"\x04name\x18\x06 \x01(\tR\x04name\x12\x12\n" +
 	"\x04kind\x18\a \x01(\tR\x04kind\x12\x12\n" +
-	"\x04role\x18\b \x01(\tR\x04role\"\xcd\r\n" +
+	"\x04role\x18\b \x01(\tR\x04role\"\xaf\x0e\n" +
 	"\bSettings\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1f\n" +
@@ -2166,7 +2182,9 @@ const file_roster_proto_rawDesc = "" +
 	"\brestores\x182 \x03(\v2\x1a.strandline.roster.RestoreR\brestores\x12&\n" +
 	"\x0fkey_lifetime_ms\x18P \x01(\x03R\rkeyLifetimeMs\x125\n" +
 	"\x17shorter_key_lifetime_ms\x18Q \x03(\x03R\x14shorterKeyLifetimeMs\x12-\n" +
-	"\x13shorter_keys_end_ms\x18R \x03(\x03R\x10shorterKeysEndMs\x12<\n" +
+	"\x13shorter_keys_end_ms\x18R \x03(\x03R\x10shorterKeysEndMs\x123\n" +
+	"\x16longer_key_lifetime_ms\x18S \x01(\x03R\x13longerKeyLifetimeMs\x12+\n" +
+	"\x12longer_keys_end_ms\x18T \x01(\x03R\x0flongerKeysEndMs\x12<\n" +
 	"\x05roles\x18d \x03(\v2&.strandline.roster.Settings.RolesEntryR\x05roles\x12\x1f\n" +
 	"\vlists_roles\x18e \x01(\bR\n" +
 	"listsRoles\x12#\n" +
