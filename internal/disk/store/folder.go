@@ -86,6 +86,16 @@ func (f folder) write(name string, data []byte) error {
 	return f.sync()
 }
 
+// overwrite changes part of a file, which stays the same file.
+func (f folder) overwrite(name string, data []byte, offset int64) error {
+	file, err := f.fs.OpenReadWrite(f.path(name), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt(data, offset)
+	return errors.Join(err, file.Sync(), file.Close())
+}
+
 // probe fails unless size bytes can be written. A thin volume takes any write, and fails only at a sync.
 func (f folder) probe(size int64, sync bool) error {
 	file, err := f.fs.Create(f.path("probe"), vfs.WriteCategoryUnspecified)

@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"hash/crc32"
 	"strings"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // The seal's first line names the folder's format, and a program refuses a format that it doesn't know.
@@ -62,10 +60,5 @@ func raiseFormat(f folder) (raised bool, err error) {
 	if !isEarlierFormat(format) {
 		return false, err
 	}
-	file, err := f.fs.OpenReadWrite(f.path(sealFile), vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return false, err
-	}
-	_, err = file.WriteAt(sealText(formatLine+rest), 0)
-	return true, errors.Join(err, file.Sync(), file.Close())
+	return true, f.overwrite(sealFile, sealText(formatLine+rest), 0)
 }

@@ -250,6 +250,17 @@ func (kv *keyValues) writing(use func(*pebble.DB) error) error {
 	return cmp.Or(kv.reading(use), kv.fs.err())
 }
 
+// insist repeats a write until the disk takes it. Meanwhile the store counts as refusing writes.
+func (kv *keyValues) insist(write func() error) error {
+	err := write()
+	if err == nil {
+		return nil
+	}
+	kv.fs.refused.Add(1)
+	defer kv.fs.refused.Add(-1)
+	return kv.retry(err, write)
+}
+
 func (kv *keyValues) awaitWritable() error {
 	return kv.writing(func(*pebble.DB) error { return nil })
 }

@@ -197,11 +197,13 @@ func (n *nodeLog) writePending() error {
 		writer, frames, at := n.takePending()
 		end = at + LogMark(len(frames))
 		writer.stamp(frames, at)
-		if err := n.insist(func() error { return writer.writeDurably(frames, at) }); err != nil {
+		if err := n.kv.insist(func() error { return writer.writeDurably(frames, at) }); err != nil {
 			return err
 		}
-		n.kv.seal.pulse.logSynced(end)
-		return n.insist(func() error { return n.kv.afterSync(Progress{Log: end}) })
+		if err := n.kv.insist(func() error { return n.kv.seal.pulse.logSynced(end) }); err != nil {
+			return err
+		}
+		return n.kv.insist(func() error { return n.kv.afterSync(Progress{Log: end}) })
 	})
 	if err != nil {
 		return err
@@ -215,17 +217,6 @@ func (n *nodeLog) writePending() error {
 		n.worker.Kick()
 	}
 	return nil
-}
-
-// insist repeats a write until the disk takes it. Meanwhile the store counts as refusing writes.
-func (n *nodeLog) insist(write func() error) error {
-	err := write()
-	if err == nil {
-		return nil
-	}
-	n.kv.fs.refused.Add(1)
-	defer n.kv.fs.refused.Add(-1)
-	return n.kv.retry(err, write)
 }
 
 // takePending returns the frames of the next write, their place, and the writer of their segment.

@@ -17,7 +17,7 @@ type patientFS struct {
 	vfs.FS
 	health *health
 	// vouch is told what each sync of a manifest has made durable.
-	vouch func(manifestPrefix)
+	vouch func(manifestPrefix) error
 	// running is false while Pebble opens. A write then gives up at once, since the open can be reported as failed.
 	running atomic.Bool
 	// created says that Pebble has made a file since it began to open.
@@ -298,6 +298,5 @@ func (f *manifestFile) Sync() error {
 		return err
 	}
 	// Pebble takes a last record that has rotted for one that was torn, and silently loses the tables that it added.
-	f.fs.vouch(manifestPrefix{f.fs.PathBase(f.name), f.synced, f.hash.Sum64()})
-	return nil
+	return f.fs.insist(f.name, func() error { return f.fs.vouch(manifestPrefix{f.fs.PathBase(f.name), f.synced, f.hash.Sum64()}) })
 }

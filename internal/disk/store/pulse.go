@@ -76,39 +76,76 @@ func (m manifestPrefix) isDamaged(f folder) (bool, error) {
 	return err == nil && hash.Sum64() != m.hash, err
 }
 
-// pulse keeps the pulse file current. The file is never synced and its errors are ignored, since lagging is harmless.
+// pulse keeps the pulse file current. It is synced after each sync that it tells of, and before anyone hears of that one.
+// Nothing else could tell a last write that has rotted from one that was torn. See journal/synced-pulse.md.
 type pulse struct {
 	mu   sync.Mutex
-	file vfs.File // nil until the key-value space is writable
 	last beat
+	// files are nil until the key-value space is writable. Each reporter has its own, since their syncs overlap, and
+	// Linux tells of a failure once for each time that a file was opened.
+	files [reporters]vfs.File
 }
+
+// A reporter changes one part of the beat, and makes one change at a time.
+type reporter int
+
+const (
+	ofCommits reporter = iota
+	ofLog
+	ofManifest
+	reporters
+)
 
 func (p *pulse) open(f folder, held Progress) error {
-	file, err := f.fs.OpenReadWrite(f.path(pulseFile), vfs.WriteCategoryUnspecified)
-	if err == nil {
-		p.update(func() { p.file, p.last.commits, p.last.logged = file, held.Batches, held.Log })
-	}
-	return err
-}
-
-func (p *pulse) commitsSynced(commits uint64) { p.update(func() { p.last.commits = commits }) }
-
-func (p *pulse) logSynced(end LogMark) { p.update(func() { p.last.logged = end }) }
-
-func (p *pulse) manifestSynced(m manifestPrefix) { p.update(func() { p.last.manifest = m }) }
-
-func (p *pulse) update(change func()) {
+	var files [reporters]vfs.File
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if change(); p.file != nil {
-		_, _ = p.file.WriteAt(p.last.encode(), 0)
+	p.last.commits, p.last.logged = held.Batches, held.Log
+	err := f.overwrite(pulseFile, p.last.encode(), 0)
+	for i := 0; i < len(files) && err == nil; i++ {
+		files[i], err = f.fs.OpenReadWrite(f.path(pulseFile), vfs.WriteCategoryUnspecified)
 	}
+	if err == nil {
+		p.files, files = files, p.files
+	}
+	return errors.Join(err, closeAll(files[:]))
+}
+
+func (p *pulse) commitsSynced(commits uint64) error {
+	return p.update(ofCommits, func() { p.last.commits = commits })
+}
+
+func (p *pulse) logSynced(end LogMark) error { return p.update(ofLog, func() { p.last.logged = end }) }
+
+func (p *pulse) manifestSynced(m manifestPrefix) error {
+	return p.update(ofManifest, func() { p.last.manifest = m })
+}
+
+func (p *pulse) update(by reporter, change func()) error {
+	file, err := p.write(by, change)
+	if file == nil || err != nil {
+		return err
+	}
+	return file.SyncData()
+}
+
+func (p *pulse) write(by reporter, change func()) (file vfs.File, err error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if change(); p.files[by] != nil {
+		_, err = p.files[by].WriteAt(p.last.encode(), 0)
+	}
+	return p.files[by], err
 }
 
 // close is called after Pebble's, so nothing else is using the pulse.
-func (p *pulse) close() error {
-	if p.file == nil {
-		return nil
+func (p *pulse) close() error { return closeAll(p.files[:]) }
+
+func closeAll(files []vfs.File) (err error) {
+	for _, file := range files {
+		if file != nil {
+			err = errors.Join(err, file.Close())
+		}
 	}
-	return p.file.Close()
+	return err
 }

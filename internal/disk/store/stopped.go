@@ -1,11 +1,6 @@
 package store
 
-import (
-	"encoding/binary"
-	"errors"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
-)
+import "encoding/binary"
 
 // A chown changes the same times as a restore in place. After a stop in good order the two can still be told apart,
 // because each such stop makes a new file and writes in it which file that is. A restore leaves an older stop's words
@@ -41,13 +36,8 @@ func (s *seal) noteStop() error {
 	if err != nil {
 		return err
 	}
-	file, err := f.fs.OpenReadWrite(f.path(stoppedFile), vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
 	text, _ := binary.Append(nil, binary.LittleEndian, stopNote{disk, held.sum(), identity.Inode, identity.Born}) // its size is fixed
-	_, err = file.WriteAt(text, 0)
-	return errors.Join(err, file.Sync(), file.Close())
+	return f.overwrite(stoppedFile, text, 0)
 }
 
 // readLastStop reads stoppedFile. It returns the zero value, which proves nothing, if that is missing or torn.
