@@ -14,10 +14,7 @@ func (n *Node) doubtOwnCommits() error {
 		s.membership.Forgetful = true
 		local.PutMembership(batch, id, s.membership)
 	}
-	if disk.Exhausted() {
-		return nil
-	}
-	if err := batch.Commit(true); err != nil {
+	if saved, err := batch.CommitAtStart(true); !saved {
 		return err
 	}
 	_ = disk.MarkComplete() // without it, the next run is only more careful

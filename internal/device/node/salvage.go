@@ -30,10 +30,8 @@ func (n *Node) loadSalvaged() error {
 		s.membership.SalvagedMs = n.salvagedMs
 		local.PutMembership(batch, id, s.membership)
 	}
-	if n.device.Disk.Exhausted() { // the note stays for the next start
-		return nil
-	}
-	return batch.Commit(true)
+	_, err = batch.CommitAtStart(true) // or else the note stays for the next start
+	return err
 }
 
 // Salvaged returns when the node's records were found damaged, if that is recent enough to be told.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -123,6 +124,35 @@ func (b *Batch) Commit(sync bool) error {
 		return b.kv.SyncRecords()
 	}
 	return nil
+}
+
+// CommitAtStart is Commit for a node's start, which must go on to serve reads whatever the disk refuses. It then reports
+// false, and the batch may or may not become durable later. Nothing may have been added to a [Log] yet.
+func (b *Batch) CommitAtStart(sync bool) (committed bool, err error) {
+	kv := b.kv
+	if b.err != nil || kv.Exhausted() || kv.writable() != nil {
+		return false, b.err
+	}
+	if !b.changes.Empty() {
+		if err := kv.reading(func(db *pebble.DB) error { return db.Apply(&b.changes, pebble.NoSync) }); err != nil {
+			return false, err
+		}
+		kv.syncs.committed.Add(1)
+	}
+	if !sync {
+		return true, nil
+	}
+	synced := make(chan error, 1)
+	go func() { synced <- kv.SyncRecords() }()
+	for refusals := 0; refusals < 2; { // a single failure is repeated at once
+		select {
+		case err := <-synced:
+			return err == nil, err
+		case <-time.After(recheck):
+			refusals += int(min(kv.fs.refused.Load(), 1))
+		}
+	}
+	return false, nil
 }
 
 // Sync makes everything committed or added so far durable. Concurrent calls share their fsyncs, and with nothing new it is free.

@@ -200,7 +200,6 @@ func TestASyncWaitsForTheRecordsThatARestartCouldNotMakeDurable(t *testing.T) {
 	})
 }
 
-// This test is expected to fail: it passes only for as long as the fault is there. See journal/bugs/position-falls-after-failed-sync.md.
 func TestASyncedWriteIsShownThoughSyncsFailAfterAPowerCut(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		fs := vfs.NewCrashableMem()
@@ -210,13 +209,12 @@ func TestASyncedWriteIsShownThoughSyncsFailAfterAPowerCut(t *testing.T) {
 		disk := pagecache.New(fs.CrashClone(vfs.CrashCloneCfg{}))
 		disk.FailSyncs(syscall.ENOSPC)
 		defer disk.FailSyncs(nil)
-		if logOf(t, open(t, "data", Options{FS: disk}), 1).Showable() >= 1 {
-			t.Error(faultIsGone)
+		if logOf(t, open(t, "data", Options{FS: disk}), 1).Showable() < 1 {
+			t.Error("a write that may have been shown is hidden")
 		}
 	})
 }
 
-// This test is expected to fail: it passes only for as long as the fault is there. See journal/bugs/queued-write-lost-after-failed-sync.md.
 func TestRecordsThatARestartCouldNotOverwriteAreNotCalledDurable(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		disk := newThinDisk()
@@ -235,8 +233,8 @@ func TestRecordsThatARestartCouldNotOverwriteAreNotCalledDurable(t *testing.T) {
 		}))})
 		expect(t, s, "key", "value")
 		ok(t, s.SyncRecords())
-		if kept, _ := open(t, "data", Options{FS: disk.CrashClone(vfs.CrashCloneCfg{})}).Get([]byte("key")); kept != nil {
-			t.Error(faultIsGone)
+		if kept, _ := open(t, "data", Options{FS: disk.CrashClone(vfs.CrashCloneCfg{})}).Get([]byte("key")); kept == nil {
+			t.Error("a record that was called durable is lost")
 		}
 	})
 }
@@ -257,4 +255,41 @@ func TestAStartOutlastsOneFailureToRepeatTheLastWrite(t *testing.T) {
 	if sameLog(t, logOf(t, open(t, "data", Options{FS: disk.fs()}), 1), logOf(t, s, 1)); !failed.Load() {
 		t.Error("the write was not repeated")
 	}
+}
+
+// Queued writes are sent only once a sync has succeeded.
+func TestADiskThatRefusesToOverwriteHoldsUpASyncOnlyIfItsRecordsAreInDoubt(t *testing.T) {
+	for _, inDoubt := range []bool{false, true} {
+		bubble.Test(t, func(t *testing.T) {
+			disk := &faultyDisk{MemFS: vfs.NewMem()}
+			s := open(t, "data", Options{FS: disk.fs()})
+			if ok(t, put(s, "synced", "value")); inDoubt {
+				b := s.NewBatch()
+				b.Set([]byte("unsynced"), []byte("value"))
+				ok(t, b.Commit(false))
+			}
+			ok(t, s.Close())
+			disk.set(noSpace)
+			s = open(t, "data", Options{FS: disk.fs()})
+			if s.StopWaiting(); (s.Sync() != nil) != inDoubt {
+				t.Errorf("in doubt: %t, but a sync gives %v", inDoubt, s.Sync())
+			}
+		})
+	}
+}
+
+func TestAWriteThatARestartCouldNotOverwriteIsNotShown(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		disk := newThinDisk()
+		s := open(t, "data", Options{FS: disk.fs()})
+		s.StopWaiting()
+		disk.FailSyncs(syscall.ENOSPC)
+		addTo(logOf(t, s, 1), 10)
+		_, _ = logOf(t, s, 1).Secure(1), s.Close() // which fail
+		disk.FailSyncs(nil)
+		s = open(t, "data", Options{FS: errorfs.Wrap(disk, errorfs.InjectorFunc(noSpace))})
+		if l := logOf(t, s, 1); l.State().GetCommit() != 1 || l.Showable() != 0 {
+			t.Errorf("it may show %d of %v", l.Showable(), l.State())
+		}
+	})
 }

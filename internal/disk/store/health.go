@@ -1,14 +1,17 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"golang.org/x/time/rate"
 
+	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/timing"
 )
 
@@ -206,6 +209,20 @@ func (h *health) note(err error) error {
 		h.measureAgain()
 	}
 	return explainFull(err)
+}
+
+var errNoWrites = failure.New(failure.DiskFull, "this device's disk takes no writes; it may be read-only, failing, or a thin volume that is full")
+
+// noteUnwritable is note for a store that has not written since it opened. A disk that refuses that for another reason
+// counts as full too, so that the node starts and serves reads.
+func (h *health) noteUnwritable(err error) error {
+	if errors.Is(err, syscall.EROFS) || errors.Is(err, syscall.EIO) {
+		err = fmt.Errorf("%w (%w)", errNoWrites, err)
+	}
+	if errors.Is(err, ErrFull) {
+		h.refused.Store(new(time.Now()))
+	}
+	return err
 }
 
 // retry repeats a write that failed with err until it succeeds, or until StopWaiting.

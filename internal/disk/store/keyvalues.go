@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/batchrepr"
 
 	"github.com/strandline/strandline/internal/basics/ids"
 )
@@ -74,16 +76,19 @@ func openKeyValues(f folder, device ids.Device, o Options) (*keyValues, error) {
 }
 
 // open checks Pebble while it is read-only, because opening it for writing deletes whatever a damaged manifest
-// has forgotten. It stays read-only for as long as the disk is full.
+// has forgotten. It stays read-only for as long as the disk takes no writes.
 func (kv *keyValues) open() error {
+	last, err := readPulse(kv.folder)
+	if err != nil {
+		return err
+	}
+	kv.fs.hasPulse = last != beat{}
 	there, err := kv.folder.has(pebbleFolder)
 	if there {
 		err = kv.openAs(true)
 	}
 	if !there && err == nil || errors.Is(err, pebble.ErrDBDoesNotExist) {
-		if last, err := readPulse(kv.folder); err != nil {
-			return err
-		} else if last.commits > 0 {
+		if last.commits > 0 {
 			return fmt.Errorf("%w: the key-value space is missing", ErrDamaged)
 		}
 		if err := kv.folder.remove(logFolder); err != nil { // it would continue an archive that has gone
@@ -94,8 +99,8 @@ func (kv *keyValues) open() error {
 		return err
 	}
 	if err = kv.note(kv.writable()); errors.Is(err, ErrFull) && kv.db != nil {
-		kv.log.Warn("the disk is full; writes will wait for space")
-		if err := errors.Join(kv.syncLogs(), kv.nodeLog.repeatLastWrite()); err != nil { // reads must go on even so
+		kv.log.Warn("writes will wait until the disk takes them", "cause", err)
+		if err := errors.Join(kv.syncLogs(), kv.confirmLog()); err != nil { // reads must go on even so
 			kv.log.Warn("the last writes before the restart may not survive a power cut", "error", err)
 		}
 		return nil
@@ -115,21 +120,47 @@ func (kv *keyValues) checkRoom() error {
 	return kv.folder.probe(size, true)
 }
 
+// confirmLog does for the node's log what arm would, on a disk that has no room for more.
+func (kv *keyValues) confirmLog() error {
+	if err := kv.nodeLog.repeatLastWrite(); err != nil {
+		return err
+	}
+	if err := kv.seal.noteLog(kv.Synced().Log); err != nil {
+		return err
+	}
+	kv.nodeLog.endDoubt()
+	return nil
+}
+
 // syncLogs makes durable what a read-only Pebble has replayed, whose sync may have failed or never come.
 // Opened for writing, it does that by flushing.
 func (kv *keyValues) syncLogs() (err error) {
 	f, paths := kv.folder.sub(pebbleFolder), kv.logs()
 	for i, path := range paths {
 		name := f.fs.PathBase(path)
-		if i == len(paths)-1 { // no log follows one whose sync has failed
+		if i == len(paths)-1 && !kv.endsWithSync() { // no log follows one whose sync has failed
 			err = errors.Join(err, f.rewrite(name))
 		}
-		if unsynced := f.settle(name); unsynced != nil {
-			kv.syncs.committed.Add(1) // so a sync has work to do, and waits until Pebble has written them again
-			err = errors.Join(err, unsynced)
-		}
+		err = errors.Join(err, f.settle(name))
+	}
+	if err != nil {
+		kv.syncs.committed.Add(1) // so a sync has work to do, and waits until Pebble has written them again
 	}
 	return err
+}
+
+// endsWithSync reports that the last batch which Pebble has replayed is that of a sync, and that the pulse saw it succeed.
+func (kv *keyValues) endsWithSync() bool {
+	last, err := readPulse(kv.folder)
+	if err != nil || last.commits != kv.Synced().Batches {
+		return false
+	}
+	_, batch := readWALs(kv.fs, kv.fs.replayed)
+	key := pulseKey // if there is no batch, all is in tables
+	for changes := batchrepr.Read(batch); len(changes) > 0 && err == nil; {
+		_, key, _, _, err = changes.Next()
+	}
+	return err == nil && bytes.Equal(key, pulseKey)
 }
 
 // logs returns the paths of Pebble's write-ahead logs.
@@ -160,7 +191,7 @@ func (kv *keyValues) openAs(readOnly bool) error {
 		return errors.Join(err, db.Close())
 	}
 	if kv.db, kv.readOnly = db, readOnly; readOnly {
-		kv.unflushed = recordBytes(kv.folder.fs, kv.fs.replayed)
+		kv.unflushed, _ = readWALs(kv.fs, kv.fs.replayed)
 	}
 	return nil
 }
@@ -179,7 +210,11 @@ func (kv *keyValues) arm(db *pebble.DB) error {
 			return fmt.Errorf("salvage the log: %w", err)
 		}
 	}
-	return kv.seal.arm(db, kv.Synced())
+	if err := kv.seal.arm(db, kv.Synced()); err != nil {
+		return err
+	}
+	kv.nodeLog.endDoubt()
+	return nil
 }
 
 func (kv *keyValues) check(db *pebble.DB) error {
@@ -275,6 +310,11 @@ func (kv *keyValues) writable() error {
 	if !kv.readOnly || kv.closed {
 		return nil
 	}
+	return kv.noteUnwritable(kv.reopenForWriting())
+}
+
+// reopenForWriting leaves the database read-only if it fails. The caller holds kv.mu.
+func (kv *keyValues) reopenForWriting() error {
 	if err := kv.checkRoom(); err != nil {
 		return err
 	}

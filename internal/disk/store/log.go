@@ -302,9 +302,9 @@ func (l *Log) Unsynced() LogMark {
 	return l.mark
 }
 
-// Showable returns the last index that may be shown while an earlier run's last write can't be synced, and otherwise the greatest.
+// Showable returns the last index that may be shown while an earlier run's last write can't be made sure of, and otherwise the greatest.
 func (l *Log) Showable() uint64 {
-	if last := l.node.doubted.Load(); last != nil && last.cached.Load() {
+	if last := l.node.doubted.Load(); last != nil && last.untold {
 		return l.commitBefore
 	}
 	return math.MaxUint64

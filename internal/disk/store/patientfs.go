@@ -2,6 +2,8 @@ package store
 
 import (
 	"errors"
+	"io"
+	"math"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -18,6 +20,8 @@ type patientFS struct {
 	health *health
 	// vouch is told what each sync of a manifest has made durable.
 	vouch func(manifestPrefix) error
+	// hasPulse says that the start has found a pulse, which will show any synced batch that is missing.
+	hasPulse bool
 	// running is false while Pebble opens. A write then gives up at once, since the open can be reported as failed.
 	running atomic.Bool
 	// created says that Pebble has made a file since it began to open.
@@ -174,7 +178,9 @@ func (p *patientFS) Open(name string, options ...vfs.OpenOption) (vfs.File, erro
 		p.replayed = append(p.replayed, name)
 	}
 	file, err := p.FS.Open(name, options...)
-	if !isTable(name) {
+	if isWAL(name) && err == nil && p.hasPulse {
+		return scratchedWAL{file, io.NewSectionReader(&salvagedFile{File: file, isLog: true}, 0, math.MaxInt64)}, nil
+	} else if !isTable(name) {
 		return file, err
 	} else if err != nil {
 		return nil, p.pauseAfter(err)

@@ -1,11 +1,15 @@
 package store
 
 import (
+	"errors"
+	"io"
+	"os"
 	"runtime"
 	"syscall"
 	_ "unsafe" // for linkname
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
 )
 
 // Go lets a thread keep its processor during a system call, until the runtime's monitor has seen the same call twice. In a busy
@@ -27,6 +31,26 @@ func (f yieldingFS) ReuseForWrite(old, name string, category vfs.DiskWriteCatego
 
 func (f yieldingFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
 	return yielding(f.FS.OpenReadWrite(name, category, options...))
+}
+
+// Lock also locks a file on a read-only disk, where no lock for writing can be had.
+func (f yieldingFS) Lock(name string) (io.Closer, error) {
+	lock, err := f.FS.Lock(name)
+	if !errors.Is(err, syscall.EROFS) {
+		return lock, err
+	}
+	file, err := os.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	// The first lock keeps out a node that can write, and the second another that can't.
+	err = errors.Join(
+		unix.FcntlFlock(file.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_RDLCK}),
+		unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB))
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
 }
 
 func yielding(file vfs.File, err error) (vfs.File, error) {

@@ -5,10 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/strandline/strandline/internal/basics/ids"
 )
@@ -29,15 +27,21 @@ func (n *nodeLog) replay(db *pebble.DB) (loss string, err error) {
 	if err != nil {
 		return "", err
 	}
+	last, err := readPulse(n.kv.folder)
+	if err != nil {
+		return "", err
+	}
 	for i, s := range found {
 		limit := nowhere
 		if i+1 < len(found) {
 			limit = found[i+1].start
 		}
-		damaged, err := n.replaySegment(db, &s, limit)
+		damaged, scratched, err := n.replaySegment(db, &s, limit)
 		if err != nil {
 			return "", err
 		}
+		// ext4 may refuse to read what it has failed to sync. Whether more was lost shows in the next segment, or in the pulse.
+		damaged = damaged || scratched && limit == nowhere && last == beat{}
 		if damaged || s.start != end || s.start == limit { // two at one place are from a restore over another history
 			loss = fmt.Sprintf("part of its log is damaged or missing, in or before %s", s.name())
 		}
@@ -56,19 +60,18 @@ func (n *nodeLog) replay(db *pebble.DB) (loss string, err error) {
 	n.writingFrom, n.pendingFrom = end, end
 	n.added.Store(uint64(end))
 	n.durable.Store(uint64(end))
-	last, err := readPulse(n.kv.folder)
 	if last.logged >= end {
 		n.doubted.Store(nil)
 	}
 	if found := n.doubted.Load(); found != nil {
-		found.followsPulse = last.logged == found.at
+		found.untold = last != beat{} && last.logged == found.at
 		for _, l := range n.strands {
 			if l.mark <= found.at {
 				l.commitBefore = l.loggedCommit
 			}
 		}
 	}
-	return loss, err
+	return loss, nil
 }
 
 // listSegments returns those from a place on, oldest first.
@@ -88,15 +91,15 @@ func (n *nodeLog) listSegments(from LogMark) (found []segment, err error) {
 }
 
 // replaySegment stops at limit, where the next one starts. What lies beyond is a write that an earlier start found torn.
-func (n *nodeLog) replaySegment(db *pebble.DB, s *segment, limit LogMark) (damaged bool, err error) {
+func (n *nodeLog) replaySegment(db *pebble.DB, s *segment, limit LogMark) (damaged, scratched bool, err error) {
 	reader, err := s.open(n.folder)
 	if err != nil {
-		return false, err
+		return false, false, err
 	}
 	defer reader.close()
 	data, err := reader.readAll()
 	if err != nil {
-		return false, err
+		return false, false, err
 	}
 	lastWrite := s.start
 	damaged, err = s.scan(data[:min(LogMark(len(data)), limit-s.start)], func(at LogMark, payload []byte) error {
@@ -127,7 +130,7 @@ func (n *nodeLog) replaySegment(db *pebble.DB, s *segment, limit LogMark) (damag
 	if s.end > lastWrite {
 		n.doubted.Store(&foundWrite{segment: *s, at: lastWrite, frames: data[lastWrite-s.start : s.end-s.start]})
 	}
-	return damaged || reader.file.scratched, err
+	return damaged, reader.file.scratched, err
 }
 
 // continues reports whether a replayed record fits the log as it is so far, by Raft's own rule: two logs that have an
@@ -169,10 +172,9 @@ type foundWrite struct {
 	segment
 	at     LogMark
 	frames []byte
-	// followsPulse says that the pulse vouches for all before it. One that lags further shows a power cut, which this outlasted.
-	followsPulse bool
-	// cached says that its sync has failed again too, so that it is taken to be on no disk, and never to have been shown.
-	cached atomic.Bool
+	// untold says that the pulse ends just before it, so that nobody has heard of it. A pulse that lags further has been
+	// lost, or is from a program that didn't sync it.
+	untold bool
 }
 
 // repeatLastWrite makes sure of the one write that an earlier run may not have synced. A sync alone would not, if that
@@ -182,21 +184,14 @@ func (n *nodeLog) repeatLastWrite() error {
 	if last == nil {
 		return nil
 	}
-	file, err := n.folder.fs.OpenReadWrite(n.folder.path(last.name()), vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
+	return n.folder.overwrite(last.name(), last.frames, int64(last.at-last.start))
+}
+
+// endDoubt is called once the last write has been repeated, and the pulse says so.
+func (n *nodeLog) endDoubt() {
+	if n.doubted.Swap(nil) != nil {
+		n.announce()
 	}
-	_, err = file.WriteAt(last.frames, int64(last.at-last.start))
-	unsynced := file.Sync()
-	if unsynced != nil && last.followsPulse {
-		last.cached.Store(true)
-	}
-	if err := errors.Join(err, unsynced, file.Close()); err != nil {
-		return err
-	}
-	n.doubted.Store(nil)
-	n.announce()
-	return nil
 }
 
 // salvage retires all that is left of a damaged log, so that the next start finds no damage. Nothing else is writing.

@@ -177,6 +177,16 @@ func (s *seal) arm(db *pebble.DB, held Progress) error {
 	return s.pulse.open(s.folder, held)
 }
 
+// noteLog tells the pulse how far the log is durable, before arm. The pulse of a broken seal is evidence, and is left alone.
+func (s *seal) noteLog(end LogMark) error {
+	last, err := readPulse(s.folder)
+	if err != nil || !s.intact {
+		return err
+	}
+	last.logged = end
+	return s.folder.overwrite(pulseFile, last.encode(), 0)
+}
+
 // renew replaces a broken seal first, so that a crash part-way leaves it broken rather than the evidence erased.
 func (s *seal) renew(db *pebble.DB, held Progress) error {
 	if !s.intact {

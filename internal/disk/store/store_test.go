@@ -236,7 +236,7 @@ func TestWhatARestartFindsOnAFullDiskIsDurable(t *testing.T) {
 		}
 		_ = s.Close()
 
-		disk.set(noSpace)
+		disk.set(failing(syscall.ENOSPC, errorfs.OpCreate, errorfs.OpFileWrite))
 		again := open(t, "data", Options{FS: disk.fs()})
 		expect(t, again, "written", "but not synced")
 		ok(t, again.Sync())
@@ -290,7 +290,6 @@ func TestDamagedKeyValuesAreSetAside(t *testing.T) {
 		}
 		first, m = s, m.advance(p, rng, 5, 5)
 		checkpoint(t, p)
-		ok(t, s.seal.pulse.file.Sync())
 		ok(t, s.Close())
 	}
 	names, err := clean.List("data/kv")

@@ -1,8 +1,10 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -204,9 +206,6 @@ func TestReplacedEntriesLeaveALogsSize(t *testing.T) {
 	}
 }
 
-const faultIsGone = "the fault is gone: have this test demand that, and take the fault out of the manual"
-
-// This test is expected to fail: it passes only for as long as the fault is there. See journal/bugs/last-write-of-the-log-is-misjudged.md.
 func TestAWriteThatWasNeverSyncedIsNoDamageIfItCannotBeRead(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		disk := &faultyDisk{MemFS: vfs.NewMem()}
@@ -216,13 +215,27 @@ func TestAWriteThatWasNeverSyncedIsNoDamageIfItCannotBeRead(t *testing.T) {
 		s.FlushLog()
 		time.Sleep(time.Second)
 		_ = s.Close() // its last sync has failed
-		if open(t, "data", Options{FS: &scratchedFS{FS: disk.MemFS, suffix: ".seg", from: sectorSize, to: 1 << 20}}).DiskID() == s.DiskID() {
-			t.Error(faultIsGone)
+		if open(t, "data", Options{FS: &scratchedFS{FS: disk.MemFS, suffix: ".seg", from: sectorSize, to: 1 << 20}}).DiskID() != s.DiskID() {
+			t.Error("the disk has a new id")
 		}
 	})
 }
 
-// This test is expected to fail: it passes only for as long as the fault is there. See journal/bugs/last-write-of-the-log-is-misjudged.md.
+func TestABatchThatWasNeverSyncedIsNoDamageIfItCannotBeRead(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		disk := &faultyDisk{MemFS: vfs.NewMem()}
+		s := open(t, "data", Options{FS: disk.fs()})
+		ok(t, put(s, "synced", "kept"))
+		disk.set(failing(syscall.EIO, errorfs.OpFileSyncData))
+		s.StopWaiting()
+		_, _ = put(s, "unsynced", randomText(10*sectorSize)), s.Close() // which fail
+		again := open(t, "data", Options{FS: &scratchedFS{FS: disk.MemFS, suffix: ".log", from: sectorSize, to: 1 << 20}})
+		if expect(t, again, "synced", "kept"); again.DiskID() != s.DiskID() {
+			t.Error("the disk has a new id")
+		}
+	})
+}
+
 func TestASyncedLastWriteThatRotsAfterAPowerCutIsNoticed(t *testing.T) {
 	fs := vfs.NewCrashableMem()
 	s := open(t, "data", Options{FS: fs})
@@ -234,7 +247,20 @@ func TestASyncedLastWriteThatRotsAfterAPowerCutIsNoticed(t *testing.T) {
 	ok(t, err)
 	_, err = file.WriteAt([]byte("rot"), 500)
 	ok(t, errors.Join(err, file.Close()))
-	if again := open(t, "data", Options{FS: fs}); again.DiskID() != s.DiskID() || hasEntries(logOf(t, again, 1).State()) {
-		t.Error(faultIsGone)
+	if again := open(t, "data", Options{FS: fs}); again.ChangeSince(s.DiskID()) != Replaced {
+		t.Error("the disk has lost an entry, and kept its id")
+	}
+}
+
+func TestASyncedLastBatchThatRotsAfterAPowerCutIsNoticed(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	s := open(t, "data", Options{FS: fs})
+	ok(t, put(s, "key", "the last value"))
+	fs = fs.CrashClone(vfs.CrashCloneCfg{})
+	log, err := fs.UnsafeGetFileDataBuffer(slices.Max(s.logs()))
+	ok(t, err)
+	log[bytes.Index(log, []byte("the last value"))] ^= 1
+	if !open(t, "data", Options{FS: fs}).Rebuilt() {
+		t.Error("a record is lost unnoticed")
 	}
 }

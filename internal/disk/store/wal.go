@@ -50,9 +50,18 @@ func (f *walFile) SyncData() error {
 	return f.logFile.SyncData()
 }
 
-// recordBytes returns the size of the records that can be read from some write-ahead logs. The file of one that has been
-// reused may be far larger.
-func recordBytes(fs vfs.FS, paths []string) (size int64) {
+// scratchedWAL reads bad sectors as zeros, which end the log as a torn write does. They may hold nothing that was ever
+// synced: ext4 refuses to read the blocks of a failed sync.
+type scratchedWAL struct {
+	vfs.File
+	around io.Reader
+}
+
+func (f scratchedWAL) Read(b []byte) (int, error) { return f.around.Read(b) }
+
+// readWALs returns the size of the records that can be read from some write-ahead logs, and the last whole one.
+// The file of a log that has been reused may be far larger.
+func readWALs(fs vfs.FS, paths []string) (size int64, last []byte) {
 	for _, path := range paths {
 		file, err := fs.Open(path)
 		if err != nil {
@@ -61,10 +70,12 @@ func recordBytes(fs vfs.FS, paths []string) (size int64) {
 		number, _ := strconv.ParseUint(strings.TrimSuffix(fs.PathBase(path), ".log"), 10, 64) // Pebble has parsed it
 		log := openLog(record.NewReader, file, number)
 		for r, err := log.Next(); err == nil; r, err = log.Next() {
-			n, _ := io.Copy(io.Discard, r) // the next record then fails too
-			size += n
+			batch, torn := io.ReadAll(r) // the next record then fails too
+			if size += int64(len(batch)); torn == nil {
+				last = batch
+			}
 		}
 		_ = file.Close() // nothing was written
 	}
-	return size
+	return size, last
 }

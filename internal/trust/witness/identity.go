@@ -72,7 +72,7 @@ func (w *Witness) FateOf(disk uint64) Fate {
 }
 
 // begin starts this run's identity. What a copy of the folder must inherit is written before anything else that the run writes.
-func (w *Witness) begin(own *wire.Stamp, lineage *wire.Lineage) error {
+func (w *Witness) begin(own *wire.Stamp, lineage *wire.Lineage) (err error) {
 	migrate(lineage, w.disk.DiskID(), own.GetDisk())
 	if own.GetCounter() > 0 && len(lineage.GetRuns()) == 0 { // later releases save a run with each count
 		lineage.PredatesMarks = true
@@ -80,12 +80,10 @@ func (w *Witness) begin(own *wire.Stamp, lineage *wire.Lineage) error {
 	w.startedFrom, w.generation = own.GetCounter(), max(lineage.GetGeneration()+1, uint64(max(w.now().UnixMilli(), 0)))
 	lineage.Generation = w.generation
 	w.noteOrigin(own, lineage)
-	if w.inherited = !w.disk.Exhausted(); w.inherited {
-		batch := w.disk.NewBatch()
-		batch.Set(lineageKey, wire.Marshal(lineage))
-		if err := batch.Commit(false); err != nil {
-			return err
-		}
+	batch := w.disk.NewBatch()
+	batch.Set(lineageKey, wire.Marshal(lineage))
+	if w.inherited, err = batch.CommitAtStart(false); err != nil {
+		return err
 	}
 	// Runs that filed nothing must not push out the last that did, or the next, which says where that one ended.
 	// A run with no generation may be an earlier version's, which doesn't say whether it filed.

@@ -50,7 +50,7 @@ type start struct {
 // Incarnation names an unbroken line of runs, each of which is known to have found the disk as the one before left it.
 func (w *Witness) Incarnation() uint64 { return w.start.incarnation }
 
-// Settled reports whether the node may speak for its disk. Only a disk that is full at the start delays that.
+// Settled reports whether the node may speak for its disk. Only a disk that takes no writes at the start delays that.
 func (w *Witness) Settled() bool { return w.start.settled.Load() }
 
 // announce is steps 1 and 2. A trusted disk resumes without proof, but not against it.
@@ -93,14 +93,16 @@ func (n Note) proves(disk Note) bool {
 	return disk.Token != 0 && (disk.Token == n.Next || (disk.Token == n.Token && disk.Synced.Covers(n.Synced)))
 }
 
-// settle is steps 3 and 4. It waits while the disk is full.
-func (w *Witness) settle() error {
+// startBatch is for step 3.
+func (w *Witness) startBatch() *store.Batch {
 	batch := w.disk.NewBatch()
 	batch.Set(startKey, wire.Marshal(&wire.Start{Token: w.run, Incarnation: w.start.incarnation}))
 	w.PutDisk(batch)
-	if err := batch.Commit(true); err != nil {
-		return err
-	}
+	return batch
+}
+
+// settle is step 4.
+func (w *Witness) settle() error {
 	s := &w.start
 	s.mu.Lock()
 	defer s.mu.Unlock()

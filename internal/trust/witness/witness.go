@@ -126,8 +126,9 @@ func Open(o Options) (*Witness, error) {
 	if err := w.announce(o.Slate, o.TrustDisk); err != nil {
 		return nil, err
 	}
-	if w.disk.Exhausted() {
-		return w, nil // the counter's first turn settles it
+	if saved, err := w.startBatch().CommitAtStart(true); !saved {
+		w.inherited = false
+		return w, err // the counter's first turn settles it
 	}
 	return w, w.settle()
 }
@@ -164,6 +165,9 @@ func (w *Witness) raise() error {
 	w.raising.Lock()
 	defer w.raising.Unlock()
 	if !w.Settled() {
+		if err := w.startBatch().Commit(true); err != nil {
+			return err
+		}
 		if err := w.settle(); err != nil {
 			return err
 		}
