@@ -11,8 +11,8 @@ import (
 var (
 	// ErrClosed ends whatever is waiting when a node stops.
 	ErrClosed = failure.ErrClosed
-	// ErrFull means that a write was refused for lack of space.
-	ErrFull error = failure.New(failure.DiskFull, "the disk is full; free some space and the node will resume by itself")
+	// ErrFull means that a write was refused for lack of space, or that the disk has taken none since the node started.
+	ErrFull error = failure.New(failure.DiskFull, "the disk is full or takes no writes; free some space or mend it, and the node will resume by itself")
 	// ErrHung means that the disk is not answering, and that nothing was changed.
 	ErrHung error = failure.New(failure.Overloaded, "this device's disk is not answering, so nothing was changed")
 	// ErrUnfinished means that the disk is holding up a change, which it may yet take.

@@ -243,7 +243,8 @@ func TestAStartOutlastsOneFailureToRepeatTheLastWrite(t *testing.T) {
 	fs := vfs.NewCrashableMem()
 	s := open(t, "data", Options{FS: fs})
 	addTo(logOf(t, s, 1), 100)
-	ok(t, s.Sync())
+	before, err := s.folder.read(pulseFile)
+	ok(t, errors.Join(err, s.Sync(), s.folder.overwrite(pulseFile, before, 0))) // as if the power had failed between the two syncs
 	disk := &faultyDisk{MemFS: fs.CrashClone(vfs.CrashCloneCfg{})}
 	var failed atomic.Bool
 	disk.set(func(op errorfs.Op) error {

@@ -11,7 +11,6 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/timing"
 )
 
@@ -211,13 +210,11 @@ func (h *health) note(err error) error {
 	return explainFull(err)
 }
 
-var errNoWrites = failure.New(failure.DiskFull, "this device's disk takes no writes; it may be read-only, failing, or a thin volume that is full")
-
 // noteUnwritable is note for a store that has not written since it opened. A disk that refuses that for another reason
 // counts as full too, so that the node starts and serves reads.
 func (h *health) noteUnwritable(err error) error {
 	if errors.Is(err, syscall.EROFS) || errors.Is(err, syscall.EIO) {
-		err = fmt.Errorf("%w (%w)", errNoWrites, err)
+		err = fmt.Errorf("%w (%w)", ErrFull, err)
 	}
 	if errors.Is(err, ErrFull) {
 		h.refused.Store(new(time.Now()))

@@ -119,7 +119,7 @@ func TestOneSyncServesAllStrandsAndAddingNeverWaits(t *testing.T) {
 		var syncs, calls atomic.Int32
 		var noted atomic.Uint64
 		disk.set(func(op errorfs.Op) error {
-			if op.Kind == errorfs.OpFileSyncData {
+			if op.Kind == errorfs.OpFileSyncData && syncsData(op) {
 				syncs.Add(1)
 				time.Sleep(10 * time.Second)
 			}

@@ -121,13 +121,18 @@ func failing(err error, kinds ...errorfs.OpKind) func(errorfs.Op) error {
 
 var noSpace = failing(syscall.ENOSPC, errorfs.OpCreate, errorfs.OpFileWrite, errorfs.OpFileWriteAt)
 
+// syncsData reports a sync other than the pulse's, which follows each.
+func syncsData(op errorfs.Op) bool {
+	return (op.Kind == errorfs.OpFileSyncData || op.Kind == errorfs.OpFileSync) && op.Path != "data/"+pulseFile
+}
+
 func TestConcurrentSyncsShareAnFsync(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		disk := &faultyDisk{MemFS: vfs.NewMem()}
 		s := open(t, "data", Options{FS: disk.fs()})
 		var syncs atomic.Int32
 		disk.set(func(op errorfs.Op) error {
-			if op.Kind == errorfs.OpFileSyncData || op.Kind == errorfs.OpFileSync {
+			if syncsData(op) {
 				syncs.Add(1)
 				time.Sleep(10 * time.Second)
 			}

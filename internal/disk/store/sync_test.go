@@ -17,7 +17,7 @@ func TestAPatientSyncSharesAnothersOrMakesItsOwn(t *testing.T) {
 		var syncs atomic.Int32
 		disk := vfs.NewCrashableMem()
 		s := open(t, "data", Options{FS: errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
-			if op.Kind == errorfs.OpFileSyncData || op.Kind == errorfs.OpFileSync {
+			if syncsData(op) {
 				syncs.Add(1)
 			}
 			return nil

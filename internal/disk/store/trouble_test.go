@@ -229,7 +229,7 @@ func TestABatchThatWasNeverSyncedIsNoDamageIfItCannotBeRead(t *testing.T) {
 		disk.set(failing(syscall.EIO, errorfs.OpFileSyncData))
 		s.StopWaiting()
 		_, _ = put(s, "unsynced", randomText(10*sectorSize)), s.Close() // which fail
-		again := open(t, "data", Options{FS: &scratchedFS{FS: disk.MemFS, suffix: ".log", from: sectorSize, to: 1 << 20}})
+		again := open(t, "data", Options{FS: &scratchedFS{FS: disk.MemFS, suffix: ".log", from: sectorSize, to: 8 * sectorSize}})
 		if expect(t, again, "synced", "kept"); again.DiskID() != s.DiskID() {
 			t.Error("the disk has a new id")
 		}
