@@ -72,6 +72,7 @@ An entry is true of its day. [The manual](../README.md#manual) describes the pro
 - [What a log entry carries](replication-payload.md)
 - [Where pages live](page-store.md)
 - [One log for the node](node-log.md)
+- [A second sync, to record the first](synced-pulse.md)
 - [What a payment costs its leader](leader-execution.md)
 - [Building an index beside the payments](index-builds.md)
 - [What a feed costs](feed.md)

@@ -94,7 +94,7 @@ A program from before the log would have opened the folder and ignored `log/`, s
 **What held.** No fault was found in `plan`, `finish` and `continues`. `TestChangesDuringARetirementOutlastAPowerCut` makes replacements, leaps, trims and installs in the middle of retirements, and finds the earlier loss in its first seed when that is put back.
 It passes 150 seeds. One failed at first, since the model told empty data from none. Recycling and the two orders were checked by reading only. A folder whose `log/` is missing or older gets a new disk id.
 
-**What no log can tell.** After a power cut, the last write may have been synced and have rotted since, and then passes for torn if the unsynced pulse was lost too. Pebble's log had the same limit. A start after a power cut needs a roll call in any case.
+**What no log can tell.** After a power cut, the last write may have been synced and have rotted since, and then passes for torn if the unsynced pulse was lost too. Pebble's log had the same limit. That was wrong as a limit: [a second sync](synced-pulse.md) tells them apart.
 
 ## Tests
 

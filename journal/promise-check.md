@@ -512,4 +512,4 @@ The browser's program is now rewritten after it is built. As a check, the short 
 ## At bdce1856
 
 A model that had written none of the code recorded 713,992 requests and stream events, with 54,266 payments, in six runs with one to five voters on thin volumes. There were 317 faults: regrants, failed syncs, cuts, kills, rollbacks, power cuts, loss, full disks and pauses.
-No commit was lost, repeated or reordered, and no read or verdict was wrong. One node hung at its start (`known-issues/voters/start-hangs-while-syncs-fail.py`). It did not check removals, invitations, clocks, clones, recovery, pools or the deadlines.
+No commit was lost, repeated or reordered, and no read or verdict was wrong. One node [hung at its start](bugs/start-hangs-while-syncs-fail.md). It did not check removals, invitations, clocks, clones, recovery, pools or the deadlines.

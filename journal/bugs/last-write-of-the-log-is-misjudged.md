@@ -1,6 +1,6 @@
 # A start can misjudge the log's last write
 
-Models found both cases, one by reading and one [on ext4](failed-sync-then-restart-loses-commits.md). **Both are open,** and no fix was built.
+Models found both cases, one by reading and one [on ext4](failed-sync-then-restart-loses-commits.md).
 
 | The last write | The start takes it for | Harm |
 |---|---|---|
@@ -9,6 +9,8 @@ Models found both cases, one by reading and one [on ext4](failed-sync-then-resta
 
 **Cause.** Nothing durable says whether the last sync ended. A write that was torn, and one that was whole and then rotted in the same sectors, leave the same bytes.
 
-**Why they stay.** Only a second sync before each acknowledgement could record that, which would double the disk's part of every commit. Taking an unreadable end for torn would cure the second case, but extend the first to bad sectors, and so trade a wait for a loss. Doing that only if the machine has not rebooted would be safe, but the store doesn't know.
+**Fix.** [The pulse is synced](../synced-pulse.md) before anyone hears of a write. So what it lacks was never relied on, whether that is torn or unreadable, and a loss of what it has is damage. The same goes for Pebble's log and its manifest.
 
-**Tests.** `TestASyncedLastWriteThatRotsAfterAPowerCutIsNoticed` and `TestAWriteThatWasNeverSyncedIsNoDamageIfItCannotBeRead` are expected to fail.
+**Cost.** A second sync for each.
+
+**Tests.** `TestASyncedLastWriteThatRotsAfterAPowerCutIsNoticed`, `TestASyncedLastBatchThatRotsAfterAPowerCutIsNoticed`, `TestAWriteThatWasNeverSyncedIsNoDamageIfItCannotBeRead` and `TestABatchThatWasNeverSyncedIsNoDamageIfItCannotBeRead`.

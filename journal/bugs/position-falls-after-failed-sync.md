@@ -6,8 +6,9 @@ A model found it, testing voters and failed syncs, in [an earlier fix](failed-sy
 
 **Cause.** Readers were shown all that the start had replayed, including a last write that it could not sync.
 
-**Fix.** If the pulse vouches for all but that write, and its sync fails again, readers get the state from before it until the disk has taken it. The entries are still applied, so that the replica and its log agree. Hiding every write that the pulse doesn't vouch for would be wrong: the pulse is never synced, so after a power cut it may lack one that was shown.
+**Fix.** If the pulse vouches for all but that write, readers get the state from before it until the disk has taken it. The entries are still applied, so that the replica and its log agree.
+At first the pulse was not synced, so a power cut could take its last line, and a write that had been shown was then hidden. Now [it is synced](../synced-pulse.md) before anything is shown. The write is also hidden if the disk refuses to overwrite it, though a bare sync succeeds.
 
-**Cost.** **One case stays open.** If a power cut takes just the pulse's last line, and syncs fail from the moment that the machine is back, reads lack that one write until the disk works. The files look the same in both cases.
+**Cost.** A second sync. One case [can't be cured](../synced-pulse.md#what-no-order-of-writes-can-do).
 
-**Test.** `TestAPositionOutlastsARestartWhileSyncsFailAndAPowerCut`. `TestASyncedWriteIsShownThoughSyncsFailAfterAPowerCut` is expected to fail.
+**Test.** `TestAPositionOutlastsARestartWhileSyncsFailAndAPowerCut`, `TestASyncedWriteIsShownThoughSyncsFailAfterAPowerCut` and `TestAWriteThatARestartCouldNotOverwriteIsNotShown`.

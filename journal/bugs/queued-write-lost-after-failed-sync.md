@@ -10,6 +10,6 @@ A model found it, testing voters and failed syncs, in [an earlier fix](failed-sy
 
 **Cost.** After such a start, queued writes are sent only once syncs work.
 
-**One case stays open.** If the start can't even overwrite the file, as on a full btrfs, a bare sync that succeeds is still believed. The first version waited there too, which `TestWhatARestartFindsOnAFullDiskIsDurable` forbids: no queued write would be sent after any start on such a disk. `TestRecordsThatARestartCouldNotOverwriteAreNotCalledDurable` is expected to fail.
+**A disk that refuses even to overwrite,** as a full btrfs does, was at first still believed when a bare sync succeeded. Waiting there would have kept queued writes from being sent after any start on such a disk. Now a start waits only if there is a doubt: unless the last batch in Pebble's log is that of a sync, and the pulse says that this succeeded.
 
-**Test.** `TestASyncWaitsForTheRecordsThatARestartCouldNotMakeDurable`.
+**Test.** `TestASyncWaitsForTheRecordsThatARestartCouldNotMakeDurable`, `TestRecordsThatARestartCouldNotOverwriteAreNotCalledDurable` and `TestADiskThatRefusesToOverwriteHoldsUpASyncOnlyIfItsRecordsAreInDoubt`.

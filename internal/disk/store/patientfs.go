@@ -5,6 +5,7 @@ import (
 	"io"
 	"math"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -24,6 +25,10 @@ type patientFS struct {
 	hasPulse bool
 	// running is false while Pebble opens. A write then gives up at once, since the open can be reported as failed.
 	running atomic.Bool
+	// opening orders the end of an open and the writes that fail it.
+	opening sync.Mutex
+	// unwritten has the paths of the tables that a failed open believes it has written.
+	unwritten sync.Map
 	// created says that Pebble has made a file since it began to open.
 	created atomic.Bool
 	// replayed lists the write-ahead logs that Pebble read as it last opened. Any others are spent.
@@ -46,33 +51,53 @@ func (p *patientFS) open(open func() (*pebble.DB, error)) (*pebble.DB, error) {
 	p.created.Store(false)
 	p.replayed = nil
 	db, err := open()
+	p.opening.Lock()
 	p.running.Store(true)
+	p.opening.Unlock()
 	if failed := p.err(); failed != nil {
 		if db != nil {
 			_ = db.Close() // it has been writing to nowhere
 		}
+		for path := range p.unwritten.Range {
+			_ = p.FS.Remove(path.(string)) // or else the next open does, once it has room to get so far
+		}
+		p.unwritten.Clear()
 		p.abandoned.Store(nil)
 		return nil, failed
 	}
 	return db, err
 }
 
+// failsOpen reports whether Pebble is opening, and if so fails that. Pebble must be told that the write succeeded, since
+// it would repeat a failed flush for ever. It can't then open the file.
+func (p *patientFS) failsOpen(name string, cause error) bool {
+	p.opening.Lock()
+	defer p.opening.Unlock()
+	if p.running.Load() {
+		return false
+	}
+	if p.abandoned.CompareAndSwap(nil, &cause); isTable(name) {
+		p.unwritten.Store(name, true)
+	}
+	return true
+}
+
 // insist runs a write until it succeeds or is abandoned. Only a table's failure is reported to Pebble, which reads
 // tables back and so can't be misled about them. No manifest on disk lists a table that was written too late.
 func (p *patientFS) insist(name string, write func() error) error {
-	if p.err() != nil {
-		if isTable(name) {
+	if err := p.err(); err != nil {
+		if isTable(name) && !p.failsOpen(name, err) {
 			return p.pauseAfter(write())
 		}
 		return nil
 	}
 	err := write()
-	// Even while opening, Pebble would repeat a failed flush for ever, and without a pause.
-	if err != nil && (p.running.Load() || isTable(name)) {
-		p.refused.Add(1)
-		defer p.refused.Add(-1)
-		err = p.health.retry(err, write)
+	if err == nil || p.failsOpen(name, err) {
+		return nil
 	}
+	p.refused.Add(1)
+	defer p.refused.Add(-1)
+	err = p.health.retry(err, write)
 	if err == nil {
 		return nil
 	}
@@ -174,6 +199,9 @@ func (p *patientFS) OpenDir(name string) (vfs.File, error) {
 }
 
 func (p *patientFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	if _, unwritten := p.unwritten.Load(name); unwritten {
+		return nil, p.pauseAfter(p.err())
+	}
 	if isWAL(name) && !p.running.Load() {
 		p.replayed = append(p.replayed, name)
 	}
@@ -233,7 +261,12 @@ func (f tableFile) ReadAt(b []byte, offset int64) (int, error) {
 	return n, f.fs.pauseAfter(err)
 }
 
-func (f tableFile) SyncData() error { return f.fs.pauseAfter(f.File.SyncData()) }
+func (f tableFile) SyncData() error {
+	if err := f.File.SyncData(); err != nil && !f.fs.failsOpen(f.name, err) {
+		return f.fs.pauseAfter(err)
+	}
+	return nil
+}
 
 // Preallocate does nothing. Pebble would reserve megabytes for the log of every idle node.
 func (tableFile) Preallocate(_, _ int64) error { return nil }

@@ -264,3 +264,28 @@ func TestASyncedLastBatchThatRotsAfterAPowerCutIsNoticed(t *testing.T) {
 		t.Error("a record is lost unnoticed")
 	}
 }
+
+// The probe of a thin volume may land on blocks that it has already been given.
+func TestAStartDoesNotWaitForATableThatTheDiskRefuses(t *testing.T) {
+	for _, kind := range []errorfs.OpKind{errorfs.OpCreate, errorfs.OpFileWrite, errorfs.OpFileSyncData} {
+		bubble.Test(t, func(t *testing.T) {
+			disk := &faultyDisk{MemFS: diskWithRecords(t, false)}
+			disk.set(func(op errorfs.Op) error {
+				if op.Kind == kind && isTable(op.Path) {
+					return syscall.ENOSPC
+				}
+				return nil
+			})
+			began := time.Now()
+			time.AfterFunc(time.Second, func() { disk.set(nil) })
+			s := open(t, "data", Options{FS: disk.fs()})
+			if time.Since(began) >= time.Second || !s.Exhausted() || countKeys(t, s) != scratchedKeys {
+				t.Errorf("call %d failed. It opened after %v with %d keys", kind, time.Since(began), countKeys(t, s))
+			}
+			ok(t, put(s, "later", "value"))
+			if s = open(t, "data", Options{FS: disk.CrashClone(vfs.CrashCloneCfg{})}); s.Rebuilt() || countKeys(t, s) != scratchedKeys+1 {
+				t.Errorf("call %d failed, and %d keys are left", kind, countKeys(t, s))
+			}
+		})
+	}
+}
