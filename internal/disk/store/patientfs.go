@@ -206,11 +206,12 @@ func (p *patientFS) Open(name string, options ...vfs.OpenOption) (vfs.File, erro
 		p.replayed = append(p.replayed, name)
 	}
 	file, err := p.FS.Open(name, options...)
-	if isWAL(name) && err == nil && p.hasPulse {
+	switch {
+	case isWAL(name) && err == nil && p.hasPulse:
 		return scratchedWAL{file, io.NewSectionReader(&salvagedFile{File: file, isLog: true}, 0, math.MaxInt64)}, nil
-	} else if !isTable(name) {
+	case !isTable(name):
 		return file, err
-	} else if err != nil {
+	case err != nil:
 		return nil, p.pauseAfter(err)
 	}
 	return tableFile{file, p, name}, nil
