@@ -122,29 +122,59 @@ func (n *Node) Evict(ctx context.Context, what string, opts ...EvictOption) ([]E
 	creator, err := ids.ParseDevice(what)
 	var named ids.Strand
 	var barred []string // before this call
-	if err == nil {     // an id comes first, since a guest chooses its own name
-		barred, err = onDisk(ctx, inner, true, func() ([]string, error) {
+	bar := func() error {
+		before, err := onDisk(ctx, inner, true, func() ([]string, error) {
 			before, err := inner.Barred()
 			if err != nil {
 				return nil, err
 			}
 			return before, inner.Bar(creator[:], true)
 		})
+		barred = before
+		return err
+	}
+	var unbarred error
+	if err == nil { // an id comes first, since a guest chooses its own name
+		if err = bar(); options.force && errors.Is(err, ErrDiskFull) { // a full host takes no strand meanwhile
+			unbarred, err = err, nil
+		}
 	} else {
 		named, err = inner.Find(what)
 	}
 	if err != nil {
 		return nil, err
 	}
+	evicted, failures := n.evictGuests(ctx, named, creator, options.force)
+	if unbarred != nil {
+		if err := bar(); err != nil && len(evicted)+len(failures) == 0 {
+			return nil, err
+		} else if err != nil {
+			return evicted, failure.Unfinished(err, "this host has deleted %d of the creator's strands, but has not barred it: %v. Repeat the eviction",
+				len(evicted), errors.Join(append(failures, err)...))
+		}
+	}
+	switch {
+	case creator.IsZero() && len(evicted)+len(failures) == 0:
+		return nil, failure.New(ErrOverloaded, "the strand is being deleted or reopened; try again")
+	case len(failures) == 0:
+		return evicted, nil
+	case creator.IsZero():
+		return nil, failures[0]
+	}
+	return evicted, partlyEvicted(evicted, failures, slices.Contains(barred, ids.Encoding.EncodeToString(creator[:])))
+}
+
+// evictGuests deletes the named strand, or those of a creator.
+func (n *Node) evictGuests(ctx context.Context, named ids.Strand, creator ids.Device, force bool) (_ []Eviction, failures []error) {
 	type outcome struct {
 		evicted []Eviction
 		err     error
 	}
-	evicted, failures := []Eviction{}, []error(nil)
+	inner, evicted := n.node(), []Eviction{}
 	var unopened []outcome
 	for _, u := range inner.Unopened() {
 		if u.ID == named || !creator.IsZero() && u.Creator == creator {
-			err := changeOnDisk(ctx, inner, false, func() error { return inner.EvictUnopened(u, options.force) })
+			err := changeOnDisk(ctx, inner, false, func() error { return inner.EvictUnopened(u, force) })
 			unopened = append(unopened, outcome{[]Eviction{{Strand: u.Name, ID: u.ID.String()}}, err})
 		}
 	}
@@ -157,7 +187,7 @@ func (n *Node) Evict(ctx context.Context, what string, opts ...EvictOption) ([]E
 		if part.ID() != named && (creator.IsZero() || inner.Creator(part) != creator) {
 			return outcome{}
 		}
-		told, err := onDisk(ctx, inner, false, func() (bool, error) { return inner.Evict(ctx, part, options.force) })
+		told, err := onDisk(ctx, inner, false, func() (bool, error) { return inner.Evict(ctx, part, force) })
 		return outcome{[]Eviction{{Strand: s.Name(), ID: s.ID(), Told: told, SavedCopy: part.Membership().GetAbandonedCopy()}}, err}
 	})) {
 		if o.err != nil {
@@ -166,15 +196,7 @@ func (n *Node) Evict(ctx context.Context, what string, opts ...EvictOption) ([]E
 			evicted = append(evicted, o.evicted...)
 		}
 	}
-	switch {
-	case creator.IsZero() && len(evicted)+len(failures) == 0:
-		return nil, failure.New(ErrOverloaded, "the strand is being deleted or reopened; try again")
-	case len(failures) == 0:
-		return evicted, nil
-	case creator.IsZero():
-		return nil, failures[0]
-	}
-	return evicted, partlyEvicted(evicted, failures, slices.Contains(barred, ids.Encoding.EncodeToString(creator[:])))
+	return evicted, failures
 }
 
 // partlyEvicted says all that became of a creator's strands.

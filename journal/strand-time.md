@@ -18,3 +18,19 @@ A probe reads the clock without setting it. Otherwise a jump ahead that no trans
 
 What is left: a new leader starts from the last commit's time, and can't know how long the strand was idle. It also learns that time only with its first transaction,
 which may conflict once if a slow clock is in play. The verdict carries the time, so the retry stands.
+
+## A verdict outlasts the voter that gave it
+
+The third row above failed because an old reading stayed in the median whatever happened afterwards. It is sound in a narrower form. If the two clocks that are left differ now by just what they did when the third was read, neither has been set or paused since, unless both were, equally.
+That would be two wrong clocks. So the one that the third then agreed with is still right. A voter that finds a dispute shows its clock to all the others, since followers seldom speak. The verdict is kept in memory, since nothing says what a clock did while its node was stopped.
+
+## What two clocks can't settle
+
+Three voters stop. A and B start again, and A's clock says 12:00 while B's says 10:00. The last commit was at 9:00.
+
+1. Either it is 10:00 and A is fast, or it is 12:00 and B is slow. Each has one wrong clock, which is allowed.
+2. The voters' disks and messages are the same in both. So are the relays' and the devices', whose clocks may be wrong by any amount.
+3. They must commit, since they are a majority, and a commit has a time. Whichever they give is two hours out in one of the two cases.
+
+The earlier is chosen, since the strand's time can't go back: a lag mends itself when the third voter returns, and a lead would stay. Likewise a write that expires at 11:00 must not commit in one case, and has not expired in the other. It waits.
+The relays are heeded only when they side with the earlier clock. So a slow voter that shares its clock with the only relay can commit such a write: relays are then the last witness, as for a lone voter.

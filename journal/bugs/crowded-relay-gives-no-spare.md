@@ -8,6 +8,8 @@ A model found it by reading, while it built [spare reservations](../spare-reserv
 
 **Fix.** It knows. A spare takes any free place. At a full relay a home takes a spare's place in the same ping, before any other home has to give way.
 
-**Cost.** A relay that spares have filled shows as full in its `reservations` gauge, though it still takes homes. A full one gives no further spare: that is what `--max-reservations` means.
+A relay that homes had filled still cut such a member off. But a voter keeps its connection there while it waits for a place, so a call for storage now goes to that.
 
-**Tests.** `TestAVoterIsFoundAtAThirdRelayThatIsOverHalfFull`, `TestAHomeTakesASparesPlaceAtOnceAndTheSpareComesBack`.
+**Cost.** A relay that spares have filled shows as full in its `reservations` gauge, though it still takes homes.
+
+**Tests.** `TestAVoterIsFoundAtAThirdRelayThatIsOverHalfFull`, `TestAHomeTakesASparesPlaceAtOnceAndTheSpareComesBack`, `TestAVoterIsFoundAtAThirdRelayThatPhonesHaveFilled`.

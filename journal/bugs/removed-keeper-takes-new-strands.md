@@ -8,8 +8,20 @@ A model found this, in the part `pools`.
 
 **Fix.** An address names the voters of the day that it is printed, so nobody who had left by then counts. Earlier addresses still work. A search hears out every device that the relays name, and refuses if two of them prove different lines.
 
-Choosing between the lines was dropped. The keeper has signed both, so with only the first address nothing tells them apart: the rival can be made longer, or list the true hosts among its former voters. For the same reason, the holder of such an address is still misled if it hears from no true host at all. Only a newer address ends that.
+Choosing between the lines was dropped. The keeper has signed both, so with only the first address nothing tells them apart: the rival can be made longer, or list the true hosts among its former voters.
+
+That still needed a true host to answer within a second or two. So each host's record of last resort now holds the first steps of its line, signed, and the lookup itself shows the fork. A relay keeps a record for three days.
 
 **Cost.** `pool status` prints another address after each change of the pool's voters, and it is about 200 characters longer. A search takes one to two seconds more while a relay still names a dead host. A former keeper can make its own address fail.
 
-**Test.** `TestARemovedKeeperGetsNoNewStrandForHostsOfItsOwn`. `TestAPoolsFirstAddressLeadsToNoRivalWhileItsHostsAreSilent` is expected to fail.
+**Test.** `TestARemovedKeeperGetsNoNewStrandForHostsOfItsOwn`. `TestAPoolsFirstAddressLeadsToNoRivalWhileItsHostsAreSilent`.
+
+## What no address can tell
+
+Take a device with only the address, which gets nothing that a true host has made: they have been off for days, or the relays drop or have lost their records, or the rival has crowded those out.
+
+1. All that it gets was made by the first keeper, from a state that the keeper truly had, and by hosts that the keeper admitted.
+2. An honest keeper who had admitted those same hosts would have produced the same bytes.
+3. There the device must store its strand, or no address would work. So it does here too.
+
+Only an address that ends could avoid that, and apps have theirs built in. An address that is printed later narrows whom it trusts, but its voters can leave too.

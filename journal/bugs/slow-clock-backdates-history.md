@@ -8,6 +8,6 @@ A model found this, in the part `hosts`.
 
 **Fix.** A record also says how late it may have been. A time between the two is refused, with a position to look near.
 
-**Cost.** Such times must be given as positions. `log` and `datetime('now')` still show the lagging time.
+**Cost.** Such times must be given as positions. `log` and `datetime('now')` show the lagging time, which [can't be helped](../strand-time.md#what-two-clocks-cant-settle).
 
 **Test.** `TestOneWrongClockOfTwoDoesNotBackdateTheHistory`.

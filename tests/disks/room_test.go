@@ -116,3 +116,16 @@ func TestALiveQueryOutlastsADiskWithNoRoomForItsSort(t *testing.T) {
 		}
 	})
 }
+
+func TestAFullHostEvictsACreator(t *testing.T) {
+	d := testkit.NewTroubled(t, "write")
+	guestOfItsOwn(d, "guest")
+	d.Node.Close()
+	d.Disk.FreedByPages = true
+	d.Disk.Full.Store(true)
+	d.Restart()
+	must(d.Node.Evict(d.Ctx, d.Founder.Device(), strandline.Force()))
+	if guests := must(d.Node.Guests(d.Ctx)); len(guests.Guests) > 0 || !slices.Contains(guests.Barred, d.Founder.Device()) {
+		t.Fatalf("the host has %+v", guests)
+	}
+}

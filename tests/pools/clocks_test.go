@@ -1,6 +1,7 @@
 package pools_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -62,4 +63,38 @@ func TestOneWrongClockOfTwoDoesNotBackdateTheHistory(t *testing.T) {
 			w.Error("the time before", mistake, "gives", at, err)
 		}
 	})
+}
+
+// outvoted gives one host a wrong clock while all three run, and then stops another.
+func (w *world) outvoted(s *strandline.Strand, wrong, stopped *machine, wrongBy time.Duration) {
+	w.within(replaceAfter, "the hosts vote", w.whole)
+	wrong.stop()
+	wrong.config.Now = func() time.Time { return time.Now().Add(wrongBy) }
+	wrong.start()
+	time.Sleep(10 * time.Second)
+	must(s.Exec(w.Context(), "UPDATE t SET n = 2"))
+	stopped.stop()
+	time.Sleep(10 * time.Minute)
+}
+
+func TestAClockThatWasOutvotedStaysSoWhenTheThirdVoterStops(t *testing.T) {
+	for wrong := range 3 {
+		for _, next := range []int{1, 2} {
+			t.Run(fmt.Sprint(wrong, next), func(t *testing.T) {
+				withEachWrongClock(t, func(w *world, s *strandline.Strand, wrongBy time.Duration) {
+					w.outvoted(s, w.hosts[wrong], w.hosts[(wrong+next)%3], wrongBy)
+					must(s.Exec(w.Context(), "UPDATE t SET n = unixepoch()"))
+					if n := must(s.Query(w.Context(), strandline.SQL("SELECT n FROM t"))).Rows[0][0].(int64); time.Since(time.Unix(n, 0)).Abs() > 5*time.Second {
+						w.Error("the strand's time is behind by", time.Since(time.Unix(n, 0)))
+					}
+					time.Sleep(time.Minute)
+					queued := must(s.Queue(w.Context(), []strandline.Statement{strandline.SQL("DELETE FROM t")}, strandline.Expires(time.Now().Add(time.Minute))))
+					time.Sleep(10 * time.Second)
+					if rows := must(s.Query(w.Context(), strandline.SQL("SELECT n FROM t"))).Rows; len(rows) > 0 {
+						w.Error("it has not committed:", queued)
+					}
+				})
+			})
+		}
+	}
 }

@@ -13,7 +13,6 @@ import (
 	"github.com/strandline/strandline/internal/network/relay"
 	"github.com/strandline/strandline/internal/strands/strand"
 	"github.com/strandline/strandline/internal/trust/roster"
-	"github.com/strandline/strandline/tests/internal/testkit"
 )
 
 func (w *world) startRelay() *relay.Server {
@@ -70,7 +69,6 @@ func (w *world) forkByFirstKeeper() (today string, hosts, outsiders []*machine) 
 	return today, hosts, outsiders
 }
 
-// This test is expected to fail: it passes only for as long as the fault is there. See journal/bugs/removed-keeper-takes-new-strands.md.
 func TestAPoolsFirstAddressLeadsToNoRivalWhileItsHostsAreSilent(t *testing.T) {
 	inPool(t, nil, func(w *world) {
 		_, hosts, outsiders := w.forkByFirstKeeper()
@@ -78,9 +76,10 @@ func TestAPoolsFirstAddressLeadsToNoRivalWhileItsHostsAreSilent(t *testing.T) {
 			host.stop()
 		}
 		_, err := w.newMachine(nil).Create(w.Context(), "club", strandline.CreateOptions{Pool: w.address})
-		if taken := must(outsiders[0].Guests(w.Context())).Guests; len(taken) == 0 {
-			w.Errorf("it gave %v: %s", err, testkit.FaultIsGone)
+		if taken := must(outsiders[0].Guests(w.Context())).Guests; len(taken) > 0 {
+			w.Fatal("an outsider stores", taken)
 		}
+		w.is(err, strandline.ErrForbidden)
 	})
 }
 

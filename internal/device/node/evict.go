@@ -47,6 +47,9 @@ func (n *Node) Evict(ctx context.Context, s *strand.Strand, force bool) (left bo
 	}
 	err = n.barAndForget(s)
 	if err != nil && (left || begun) {
+		if id := s.ID(); errors.Is(err, failure.DiskFull) { // once there is room the guest deletes itself, and no repeat would find it
+			n.keepTrying(func() error { return n.Bar(id[:], true) })
+		}
 		err = failure.Unfinished(err, "this host has left %q, or begun to, but has not deleted and barred it: %v. Repeat the eviction", s.Name(), err)
 	}
 	return left, err

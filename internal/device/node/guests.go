@@ -1,14 +1,13 @@
 package node
 
 import (
-	"encoding/binary"
-	"errors"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/replication/quota"
 	"github.com/strandline/strandline/internal/strands/strand"
 )
@@ -18,13 +17,11 @@ import (
 const (
 	// creatorPrefix is followed by a guest's id, and holds its creator's.
 	creatorPrefix = 'c'
-	// barPrefix is followed by the id of a strand or a device that the operator has turned away.
+	// barPrefix is followed by the id of a strand or a device that the operator has turned away, and holds a [barChange].
 	barPrefix = 'b'
-	// addressKey holds what makes the present host address differ from earlier ones.
+	// addressKey holds what makes the present host address differ from earlier ones. Followed by a 1, it holds the folder's own salt.
 	addressKey = 'a'
 )
-
-var errBarred = failure.New(failure.Forbidden, "the host's operator has turned this strand or this device away")
 
 func hostKey(prefix byte, id []byte) []byte { return append([]byte{prefix}, id...) }
 
@@ -43,17 +40,23 @@ func (n *Node) record(key, value []byte) error {
 	return batch.Commit(true)
 }
 
+// keepTrying repeats a write that the disk has refused, in the background, until it is taken or the node closes.
+func (n *Node) keepTrying(write func() error) {
+	n.spawn(func() {
+		for task.Sleep(n.ctx, time.Second) && write() != nil {
+		}
+	})
+}
+
 // loadGuests runs once the strands are known.
 func (n *Node) loadGuests() error {
-	salt, err := n.device.Disk.Get([]byte{addressKey})
-	n.addressSalt.Store(&salt)
-	return errors.Join(err, n.device.Disk.Scan([]byte{creatorPrefix}, []byte{creatorPrefix + 1}, func(key, value []byte) bool {
+	return n.device.Disk.Scan([]byte{creatorPrefix}, []byte{creatorPrefix + 1}, func(key, value []byte) bool {
 		id, _ := ids.StrandFrom(key[1:])
 		if creator, ok := ids.DeviceFrom(value); ok && n.slotOf(id) != nil {
 			n.device.Quota.Credit(id, creator)
 		}
 		return true
-	}))
+	})
 }
 
 // Creator returns who brought a guest, or the zero device if that was not recorded.
@@ -82,61 +85,6 @@ func (n *Node) MayHaveBrought(device ids.Device, s *strand.Strand) bool {
 // IsGuest tells the strands that this node stores for others from those of its own member.
 func (n *Node) IsGuest(s *strand.Strand) bool {
 	return s.Hosted() || !n.Creator(s).IsZero()
-}
-
-func (n *Node) checkBars(id ids.Strand, creator ids.Device) error {
-	for _, barred := range [][]byte{id[:], creator[:]} {
-		if value, err := n.device.Disk.Get(hostKey(barPrefix, barred)); err != nil {
-			return err
-		} else if value != nil {
-			return errBarred
-		}
-	}
-	return nil
-}
-
-// Bar turns a strand or a creator away from now on, given its id, or lets it come again.
-func (n *Node) Bar(id []byte, barred bool) error {
-	defer n.fileTicketsNow()
-	if !barred {
-		return n.record(hostKey(barPrefix, id), nil)
-	}
-	return n.record(hostKey(barPrefix, id), []byte{1})
-}
-
-// Barred lists the ids of what has been turned away.
-func (n *Node) Barred() (barred []string, err error) {
-	err = n.device.Disk.Scan([]byte{barPrefix}, []byte{barPrefix + 1}, func(key, _ []byte) bool {
-		barred = append(barred, ids.Encoding.EncodeToString(key[1:]))
-		return true
-	})
-	return barred, err
-}
-
-// RenewHostAddress makes the present host address useless for bringing more strands.
-func (n *Node) RenewHostAddress() error {
-	defer n.fileTicketsNow()
-	n.salting.Lock()
-	defer n.salting.Unlock()
-	secret, serial := ids.NewStrand(), max(saltSerial(*n.addressSalt.Load())+1, n.device.Now().UnixMilli())
-	return n.setSalt(binary.BigEndian.AppendUint64(secret[:], uint64(serial)))
-}
-
-// saltSerial orders a host's salts. It follows the random part, and goes by the clock, in case a later salt has been lost.
-func saltSerial(salt []byte) int64 {
-	if random := len(ids.Strand{}); len(salt) == random+8 {
-		return int64(binary.BigEndian.Uint64(salt[random:]))
-	}
-	return int64(min(len(salt), 1)) // an older program's has none
-}
-
-// setSalt changes the host address. The caller holds n.salting.
-func (n *Node) setSalt(salt []byte) error {
-	if err := n.record([]byte{addressKey}, salt); err != nil {
-		return err
-	}
-	n.addressSalt.Store(&salt)
-	return nil
 }
 
 // HostUsage returns a host's limits and how much of them is taken. Both are zero unless the node is a host.

@@ -3,8 +3,6 @@ package node
 import (
 	"cmp"
 	"context"
-	"crypto/hmac"
-	"crypto/sha256"
 	"errors"
 	"strings"
 	"time"
@@ -35,14 +33,6 @@ func startQuota(h *HostQuota, diskSize int64) *quota.Quota {
 	limits := *h
 	limits.Strands, limits.Bytes = cmp.Or(h.Strands, 10_000), cmp.Or(h.Bytes, diskSize/2)
 	return quota.New(limits)
-}
-
-// hostToken is the secret part of the host address. It follows from the key, so the address lasts until it is renewed.
-func (n *Node) hostToken() []byte {
-	mac := hmac.New(sha256.New, n.device.Key.Seed())
-	mac.Write([]byte("strandline host token 1"))
-	mac.Write(*n.addressSalt.Load())
-	return mac.Sum(nil)[:16]
 }
 
 // HostAddress returns the address with which others make this node a storage member, or "" if it is no host.
@@ -130,7 +120,7 @@ var errDraining = failure.New(failure.Forbidden, "the host is draining")
 // creatorFor checks the token in a request to store a strand, and returns the device against whose share that counts.
 func (n *Node) creatorFor(ctx context.Context, sender ids.Device, request *wire.Enlist) (ids.Device, error) {
 	switch p, own, _ := n.tender.Pool(); { // the zero pool admits nobody
-	case n.config.Host != nil && hmac.Equal(request.GetToken(), n.hostToken()):
+	case n.config.Host != nil && n.isHostToken(request.GetToken()):
 	case !p.Admits(request.GetToken()):
 		return sender, failure.New(failure.Forbidden, "that device is not a host, or the address is wrong")
 	case p.Host(n.device.Self).Draining:
@@ -159,8 +149,10 @@ func (n *Node) beEnlisted(ctx context.Context, sender ids.Device, request *wire.
 	}()
 	if n.config.Host != nil {
 		// A pool may have left the host's own relays behind for good.
-		if err := n.recallRefusals(); err != nil && hmac.Equal(request.GetToken(), n.hostToken()) {
-			return err
+		if err := n.recallRefusals(); err != nil {
+			if p, _, _ := n.tender.Pool(); !p.Admits(request.GetToken()) {
+				return err
+			}
 		}
 	}
 	creator, err := n.creatorFor(ctx, sender, request)

@@ -125,9 +125,9 @@ type Node struct {
 	salvagedMs int64
 	// counted is done once the quota knows the size of every strand.
 	counted sync.Once
-	// addressSalt is empty until the host address has been renewed.
-	addressSalt atomic.Pointer[[]byte]
-	salting     sync.Mutex
+	salts   atomic.Pointer[salts]
+	// refusing is held while the host address or a bar is changed.
+	refusing sync.Mutex
 	// changing is held while a strand is added or dropped. naming is taken after it, from the choice of a name until
 	// the strand has that, which keeps names unique. Nothing waits for a strand to close while it holds naming.
 	changing, naming sync.Mutex
@@ -204,6 +204,9 @@ func Open(c Config) (*Node, error) {
 func (n *Node) start() (err error) {
 	d := n.device
 	if err := n.startPusher(); err != nil {
+		return err
+	}
+	if err := n.loadSalts(); err != nil {
 		return err
 	}
 	if err := n.openWitness(); err != nil {

@@ -31,7 +31,7 @@ const (
 	filedKey = 't'
 	// refileEvery is well within the life of a lasting record.
 	refileEvery = rendezvous.LastingLifetime / 10
-	// Tickets are filed at ticketRelays of the node's relays, and each names ticketHints of its strand's.
+	// Tickets are filed at ticketRelays of the node's relays, or at all of a host's, and each names ticketHints of its strand's.
 	ticketRelays, ticketHints = 2, 4
 	// They take up to ticketRecords numbered records, which end at the first that is empty.
 	ticketRecords  = 16
@@ -44,6 +44,9 @@ var errNotFiled = errors.New("no relay shows the node's tickets yet")
 func (n *Node) keepTickets() {
 	// A relay that loses its records gets back only those that this run has filed. A phone's many starts can't afford that.
 	anew := n.config.Host != nil
+	if anew {
+		n.fileTicketsNow() // its address has been printed
+	}
 	for tries, rereads := 1, 0; len(n.config.Relays) > 0; tries++ {
 		select {
 		case <-time.After(task.Backoff(tries, timing.Sweep, timing.MaxRelayRest)):
@@ -59,7 +62,10 @@ func (n *Node) keepTickets() {
 			n.device.Logger.Debug("the node's tickets are not read yet", "cause", err)
 		}
 		read, unread := n.ownRelays()
-		if err := n.fileTickets(read[:min(len(read), ticketRelays)], anew); err != nil {
+		if n.config.Host == nil { // a host takes strands once it has read any one, so each must have its refusals
+			read = read[:min(len(read), ticketRelays)]
+		}
+		if err := n.fileTickets(read, anew); err != nil {
 			n.device.Logger.Debug("the node's tickets are not filed yet", "cause", err)
 			continue
 		}
@@ -114,7 +120,7 @@ func (n *Node) readNewRelays() error {
 	}
 	reading.Wait()
 	for i, address := range unread { // the likeliest to be current come first
-		if errs[i] = errors.Join(errs[i], n.takeBack(filed[i], true)); errs[i] == nil {
+		if errs[i] = errors.Join(errs[i], n.takeBack(filed[i])); errs[i] == nil {
 			errs[i] = n.record(readKey(address), n.diskName())
 		}
 	}
@@ -160,7 +166,7 @@ func (n *Node) fileTickets(relays []string, anew bool) error {
 		return err
 	}
 	filed, err := n.lookUpTickets(relays)
-	if err = errors.Join(err, n.takeBack(filed, false)); err != nil {
+	if err = errors.Join(err, n.takeBack(filed)); err != nil {
 		return err
 	}
 	records := n.tickets(refusals)
@@ -242,15 +248,14 @@ func (n *Node) worthATicket() []heldStrand {
 }
 
 // takeBack adds the strands of filed records that the node neither holds nor has left.
-// Bars are taken only from another disk's records, since this one may have lifted those that it filed.
-func (n *Node) takeBack(records [][]byte, ofAnotherDisk bool) (err error) {
+func (n *Node) takeBack(records [][]byte) (err error) {
 	for _, record := range records {
-		err = errors.Join(err, n.takeBackRecord(record, ofAnotherDisk))
+		err = errors.Join(err, n.takeBackRecord(record))
 	}
 	return err
 }
 
-func (n *Node) takeBackRecord(record []byte, ofAnotherDisk bool) error {
+func (n *Node) takeBackRecord(record []byte) error {
 	all := new(wire.OwnTickets)
 	plain, err := pages.Decompress(nil, record, maxTicketBytes)
 	if err != nil {
@@ -259,10 +264,7 @@ func (n *Node) takeBackRecord(record []byte, ofAnotherDisk bool) error {
 	if err := wire.Unmarshal(plain, all); err != nil {
 		return err
 	}
-	if !ofAnotherDisk {
-		all.Barred = nil
-	}
-	if err := errors.Join(n.takeBackSalt(all.GetAddressSalt()), n.takeBackBars(all.GetBarred())); err != nil {
+	if err := errors.Join(n.takeBackAddress(all), n.takeBackBars(all)); err != nil {
 		return err
 	}
 	for _, t := range all.GetTickets() {

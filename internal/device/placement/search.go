@@ -94,7 +94,12 @@ func (s *search) await(ctx context.Context) (found Pool, refusal error) {
 // lookAt asks whomever some relays name. One may have only records of hosts that are gone, so each look after the first asks one of them in turn.
 func (s *search) lookAt(ctx context.Context, relays []string) {
 	look := func(at []string) {
-		_ = s.device.Network.Lookup(ctx, discovery.LastResort(s.address.Strand), at, func(voter ids.Device, _ []byte) { s.ask(ctx, voter) }) // it is repeated
+		_ = s.device.Network.Lookup(ctx, discovery.LastResort(s.address.Strand), at, func(voter ids.Device, record []byte) {
+			if where := new(wire.Whereabouts); wire.Unmarshal(record, where) == nil {
+				s.learn(ctx, where.GetDescent())
+			}
+			s.ask(ctx, voter)
+		}) // it is repeated
 	}
 	look(relays)
 	s.heard()
@@ -154,14 +159,22 @@ func (s *search) call(ctx context.Context, d ids.Device) error {
 	if err := wire.Unmarshal(reply.GetBody(), table); err != nil {
 		return err
 	}
-	s.mu.Lock()
-	s.answers[d] = Pool{s.address.Strand, reply.GetRelays(), pool.Decode(table)}
-	s.follow(reply.GetCouncils())
-	voters := s.voters()
-	s.mu.Unlock()
-	s.ask(ctx, council.Devices(voters)...)
+	s.learn(ctx, reply.GetCouncils())
+	task.Locked(&s.mu, func() { s.answers[d] = Pool{s.address.Strand, reply.GetRelays(), pool.Decode(table)} })
 	s.news.Broadcast()
 	return nil
+}
+
+// learn follows a chain, and calls the voters to which it leads.
+func (s *search) learn(ctx context.Context, chain []*wire.Council) {
+	s.mu.Lock()
+	s.follow(chain)
+	voters := s.voters()
+	s.mu.Unlock()
+	if len(chain) > 0 {
+		s.ask(ctx, council.Devices(voters)...)
+	}
+	s.news.Broadcast()
 }
 
 // follow extends the descent by a chain, or finds that the chain proves another. The caller holds s.mu.

@@ -73,3 +73,21 @@ func TestARestartedVoterGetsItsPlaceBackAtAFullRelay(t *testing.T) {
 		x.awaitHomes(t, 1)
 	})
 }
+
+func TestAVoterIsFoundAtAThirdRelayThatPhonesHaveFilled(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		var addresses []string
+		for range 3 {
+			addresses = append(addresses, startRelay(t, relay.Config{MaxReservations: 4}).Address())
+		}
+		third := addresses[place("x", addresses, 2):][:1]
+		x := startDevice(t, "x", relayedOnly).join(addresses, true, "a", "b").awaitHomes(t, 2)
+		time.Sleep(2 * timing.Keepalive)
+		for i := range 4 {
+			startDevice(t, fmt.Sprint("phone", i), relayedOnly).join(third, false).awaitHomes(t, 1)
+		}
+		startDevice(t, "a", relayedOnly).join(third, false, "x").reach(t, x.id, time.Second)
+		time.Sleep(timing.ConnIdle + 4*timing.Keepalive)
+		startDevice(t, "b", relayedOnly).join(third, false, "x").reach(t, x.id, time.Second)
+	})
+}

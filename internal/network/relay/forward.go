@@ -199,6 +199,9 @@ func (t *turn) receiver(f *hop.Frame) *guest {
 	if to := t.registry.reservation(f.Device); to != nil || !f.ToStorage {
 		return to
 	}
+	if to := t.registry.standingBy(f.Device); to != nil {
+		return to
+	}
 	seated, displaced := t.registry.seatStorage(f.Device)
 	for _, g := range []*guest{seated, displaced} {
 		if g != nil {

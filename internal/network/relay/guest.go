@@ -54,6 +54,8 @@ type guest struct {
 
 	// The registry's lock guards these.
 	standing hop.Standing
+	// standsBy says that it asked for a spare place when there was none.
+	standsBy bool
 	// source is unknown until an address has been proved, since anyone can claim one.
 	source fairshare.Source
 }

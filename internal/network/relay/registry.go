@@ -176,6 +176,7 @@ func (r *registry) reserve(g *guest, at fairshare.Source, ping hop.Ping, now tim
 	r.locate(g, at)
 	holder := r.reservations[g.Device]
 	full := holder == nil && len(r.reservations) >= r.maxReservations
+	g.standsBy = full && ping.Spare && !ping.Reserve
 	switch {
 	case !ping.Reserve && (!ping.Spare || full) || r.guests[g.id] != g:
 		r.release(g)
@@ -185,6 +186,7 @@ func (r *registry) reserve(g *guest, at fairshare.Source, ping hop.Ping, now tim
 			break
 		}
 		r.pass(displaced, hop.Unreserved, g)
+		displaced.standsBy = true
 	case full:
 		g.standing, r.turnedAway = hop.Full, now
 		if displaced = yielding(r.reserved, at, r.reservations); displaced != nil {
@@ -202,6 +204,17 @@ func (r *registry) reserve(g *guest, at fairshare.Source, ping hop.Ping, now tim
 		r.spares[g] = struct{}{}
 	}
 	return displaced
+}
+
+// standingBy returns the newest connection of a device that has no reservation, if that has gone without a spare one.
+// Calls for storage still reach it there, since some member may share no other relay with it.
+func (r *registry) standingBy(device ids.Device) *guest {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	if own := r.byDevice[device]; len(own) > 0 && own[len(own)-1].standsBy {
+		return own[len(own)-1]
+	}
+	return nil
 }
 
 // seatStorage gives a place to a device that has been refused one, now that a caller says that it stores a strand.

@@ -4786,8 +4786,10 @@ func (x *Ticket) GetEndorsement() []byte {
 
 // Whereabouts is the rendezvous record of a storage member.
 type Whereabouts struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Relays        []string               `protobuf:"bytes,1,rep,name=relays,proto3" json:"relays,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Relays []string               `protobuf:"bytes,1,rep,name=relays,proto3" json:"relays,omitempty"`
+	// In a pool's record of last resort: as many as fit of the councils that followed its first.
+	Descent       []*Council `protobuf:"bytes,2,rep,name=descent,proto3" json:"descent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4825,6 +4827,13 @@ func (*Whereabouts) Descriptor() ([]byte, []int) {
 func (x *Whereabouts) GetRelays() []string {
 	if x != nil {
 		return x.Relays
+	}
+	return nil
+}
+
+func (x *Whereabouts) GetDescent() []*Council {
+	if x != nil {
+		return x.Descent
 	}
 	return nil
 }
@@ -5266,9 +5275,10 @@ const file_messages_proto_rawDesc = "" +
 	"\bcouncils\x18\x03 \x03(\v2\x18.strandline.wire.CouncilR\bcouncils\x12\x18\n" +
 	"\aconsent\x18\x04 \x01(\fR\aconsent\x12\x1b\n" +
 	"\tjoined_at\x18\x05 \x01(\x04R\bjoinedAt\x12 \n" +
-	"\vendorsement\x18\x06 \x01(\fR\vendorsement\"%\n" +
+	"\vendorsement\x18\x06 \x01(\fR\vendorsement\"Y\n" +
 	"\vWhereabouts\x12\x16\n" +
-	"\x06relays\x18\x01 \x03(\tR\x06relays*F\n" +
+	"\x06relays\x18\x01 \x03(\tR\x06relays\x122\n" +
+	"\adescent\x18\x02 \x03(\v2\x18.strandline.wire.CouncilR\adescent*F\n" +
 	"\x05Cause\x12\x12\n" +
 	"\x0eCAUSE_UNWANTED\x10\x00\x12\x10\n" +
 	"\fCAUSE_DAMAGE\x10\x02\x12\x11\n" +
@@ -5396,11 +5406,12 @@ var file_messages_proto_depIdxs = []int32{
 	4,  // 58: strandline.wire.Reply.next_failed:type_name -> strandline.wire.Failure
 	5,  // 59: strandline.wire.Reply.councils:type_name -> strandline.wire.Council
 	5,  // 60: strandline.wire.Ticket.councils:type_name -> strandline.wire.Council
-	61, // [61:61] is the sub-list for method output_type
-	61, // [61:61] is the sub-list for method input_type
-	61, // [61:61] is the sub-list for extension type_name
-	61, // [61:61] is the sub-list for extension extendee
-	0,  // [0:61] is the sub-list for field type_name
+	5,  // 61: strandline.wire.Whereabouts.descent:type_name -> strandline.wire.Council
+	62, // [62:62] is the sub-list for method output_type
+	62, // [62:62] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_messages_proto_init() }

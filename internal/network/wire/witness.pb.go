@@ -603,8 +603,12 @@ type OwnTickets struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Tickets []*OwnTicket           `protobuf:"bytes,1,rep,name=tickets,proto3" json:"tickets,omitempty"`
 	// What makes a host's address differ from its first, and the ids of the devices and strands that it has turned away.
-	AddressSalt   []byte   `protobuf:"bytes,2,opt,name=address_salt,json=addressSalt,proto3" json:"address_salt,omitempty"`
-	Barred        [][]byte `protobuf:"bytes,3,rep,name=barred,proto3" json:"barred,omitempty"`
+	AddressSalt []byte   `protobuf:"bytes,2,opt,name=address_salt,json=addressSalt,proto3" json:"address_salt,omitempty"`
+	Barred      [][]byte `protobuf:"bytes,3,rep,name=barred,proto3" json:"barred,omitempty"`
+	// For each of barred, its last change: twice a serial, plus 1 unless that lifted the bar. A missing one is 1.
+	BarChanges []uint64 `protobuf:"varint,4,rep,packed,name=bar_changes,json=barChanges,proto3" json:"bar_changes,omitempty"`
+	// The host has the address that an earlier release gave it, which has no salt.
+	Unsalted      bool `protobuf:"varint,5,opt,name=unsalted,proto3" json:"unsalted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -658,6 +662,20 @@ func (x *OwnTickets) GetBarred() [][]byte {
 		return x.Barred
 	}
 	return nil
+}
+
+func (x *OwnTickets) GetBarChanges() []uint64 {
+	if x != nil {
+		return x.BarChanges
+	}
+	return nil
+}
+
+func (x *OwnTickets) GetUnsalted() bool {
+	if x != nil {
+		return x.Unsalted
+	}
+	return false
 }
 
 type OwnTicket struct {
@@ -777,12 +795,15 @@ const file_witness_proto_rawDesc = "" +
 	"\n" +
 	"votes_from\x18\f \x01(\x04R\tvotesFrom\x12\x19\n" +
 	"\bvotes_in\x18\r \x01(\x04R\avotesIn\x12!\n" +
-	"\fseen_further\x18\x0e \x01(\fR\vseenFurtherJ\x04\b\x06\x10\aJ\x04\b\a\x10\b\"}\n" +
+	"\fseen_further\x18\x0e \x01(\fR\vseenFurtherJ\x04\b\x06\x10\aJ\x04\b\a\x10\b\"\xba\x01\n" +
 	"\n" +
 	"OwnTickets\x124\n" +
 	"\atickets\x18\x01 \x03(\v2\x1a.strandline.wire.OwnTicketR\atickets\x12!\n" +
 	"\faddress_salt\x18\x02 \x01(\fR\vaddressSalt\x12\x16\n" +
-	"\x06barred\x18\x03 \x03(\fR\x06barred\"`\n" +
+	"\x06barred\x18\x03 \x03(\fR\x06barred\x12\x1f\n" +
+	"\vbar_changes\x18\x04 \x03(\x04R\n" +
+	"barChanges\x12\x1a\n" +
+	"\bunsalted\x18\x05 \x01(\bR\bunsalted\"`\n" +
 	"\tOwnTicket\x12\x16\n" +
 	"\x06strand\x18\x01 \x01(\fR\x06strand\x12;\n" +
 	"\n" +

@@ -32,6 +32,8 @@ func (s *Seat) ReceivePeer(from ids.Device, m *wire.Peer) {
 		return
 	case witness.Unchecked:
 		return
+	case witness.Disputed:
+		s.showClock()
 	case witness.Unchanged, witness.Restarted:
 	}
 	if s.learnInPassing(m.GetClaims()) != nil {
@@ -49,6 +51,16 @@ func (s *Seat) ReceivePeer(from ids.Device, m *wire.Peer) {
 		s.tellOfLeaving(from)
 	} else if m.GetPing() {
 		s.Send(from, link.Urgent, &wire.Envelope{Body: &wire.Envelope_Peer{Peer: &wire.Peer{NotLeading: true, Stamp: s.Device.Witness.Stamp()}}})
+	}
+}
+
+// showClock lets the other voters read this one's clock. Followers seldom speak to each other, and either may come to lead
+// with no third clock to settle the matter.
+func (s *Seat) showClock() {
+	if v := s.voter.Load(); v != nil {
+		for _, d := range v.otherVoters() {
+			v.Send(d, link.Urgent, new(wire.Peer))
+		}
 	}
 }
 

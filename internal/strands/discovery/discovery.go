@@ -64,6 +64,8 @@ type View struct {
 	Voters     *wire.Council
 	// Roster is nil until the database has been copied.
 	Roster *roster.Roster
+	// Councils are all that the strand has had, if the device has a copy.
+	Councils []*wire.Council
 }
 
 // Presence is one strand's standing in the network. It is safe for concurrent use.
@@ -94,6 +96,7 @@ type Presence struct {
 	// The rest is what the network has been told.
 	circle, hinted link.Circle
 	published      map[[32]byte]bool
+	lastResort     []byte
 }
 
 // New returns a Presence. Its first call must be Update.
@@ -109,7 +112,7 @@ func CircleOf(m *wire.Membership, self ids.Device) link.Circle {
 func (p *Presence) Update(v View) (removed []ids.Device) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	republish := v.Roster != p.view.Roster || v.Membership.GetRemoved() != p.view.Membership.GetRemoved()
+	republish := v.Roster != p.view.Roster || v.Membership.GetRemoved() != p.view.Membership.GetRemoved() || len(v.Councils) != len(p.view.Councils)
 	if v.Roster != p.view.Roster {
 		p.foundPeers = nil // the roster has caught up, or they will be found again
 	}

@@ -28,7 +28,7 @@ func (p *Presence) Fold() Dormant {
 
 // Resume is [New] for a strand that may have been folded, with the same roster. The network is told only of what changes.
 func (d Dormant) Resume(o Options, r *roster.Roster) *Presence {
-	if d.view == (View{}) {
+	if d.view.Membership == nil {
 		return New(o)
 	}
 	p := &Presence{Options: o, detour: d.detour, view: d.view, published: map[[32]byte]bool{}}

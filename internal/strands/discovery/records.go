@@ -1,8 +1,11 @@
 package discovery
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"slices"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/network/relayaddr"
@@ -16,7 +19,7 @@ import (
 const keepers = 3
 
 // LastResort is the secret that every device which was ever invited can work out: one that slept before it had a copy,
-// or was removed in its sleep, or has lost all but its tickets. So its records say only who has filed them.
+// or was removed in its sleep, or has lost all but its tickets. So its records say only who has filed them, and a pool's its first voters.
 func LastResort(strand ids.Strand) [32]byte {
 	return sha256.Sum256(append([]byte("strandline storage\x00"), strand[:]...))
 }
@@ -59,6 +62,11 @@ func (p *Presence) publish(secrets map[[32]byte]bool, moved bool) {
 	var record []byte
 	for secret, namesRelays := range secrets {
 		switch {
+		case secret == LastResort(p.Strand):
+			if descent := p.descent(); !p.published[secret] || moved || !bytes.Equal(descent, p.lastResort) {
+				p.lastResort = descent
+				p.Network.Publish(secret, p.relaysFor(secret), descent)
+			}
 		case p.published[secret] && !moved:
 		case !namesRelays:
 			p.Network.Publish(secret, p.relaysFor(secret), wire.Marshal(new(wire.Whereabouts)))
@@ -70,6 +78,24 @@ func (p *Presence) publish(secrets map[[32]byte]bool, moved bool) {
 		}
 	}
 	p.published = secrets
+}
+
+// descent is the record of last resort. A pool's first address trusts its first keeper alone, who could sign a second
+// line of councils. The true line's first steps show that up, though none of its hosts answers.
+func (p *Presence) descent() []byte {
+	record := new(wire.Whereabouts)
+	if p.view.Roster.Pool != nil {
+		for _, c := range p.view.Councils {
+			if c.GetNumber() == 0 {
+				continue
+			}
+			if record.Descent = append(record.Descent, c); proto.Size(record) > rendezvous.MaxRecord {
+				record.Descent = record.Descent[:len(record.Descent)-1]
+				break
+			}
+		}
+	}
+	return wire.Marshal(record)
 }
 
 // whereabouts names only listed relays, since the passes of the node's own are not the strand's to know.

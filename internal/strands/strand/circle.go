@@ -69,7 +69,7 @@ func (c *circle) update() {
 		c.onPool(c.ID, r.Pool)
 	}
 	c.Device.Witness.Times(c.ID, r != nil && r.Devices[c.Device.Self].Storage && len(r.Invitations) > 0)
-	for _, d := range c.presence.Update(discovery.View{Membership: c.Membership(), Voters: voters, Roster: c.KnownState().Roster}) {
+	for _, d := range c.presence.Update(discovery.View{Membership: c.Membership(), Voters: voters, Roster: c.KnownState().Roster, Councils: state.Config.GetCouncils()}) {
 		c.Device.Donor.Drop(c.ID, d)
 	}
 }

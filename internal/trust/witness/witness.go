@@ -43,8 +43,7 @@ func peerKey(d ids.Device, disk uint64) []byte {
 
 type peer struct {
 	stamp *wire.Stamp // the highest seen from its present disk
-	clock time.Time   // what its clock said
-	at    time.Time   // when, by this node's monotonic clock
+	reading
 }
 
 // Witness is one node's record. It is safe for concurrent use.
@@ -133,6 +132,12 @@ func Open(o Options) (*Witness, error) {
 	return w, w.settle()
 }
 
+// HasRun reports whether a disk has the counter of an earlier start.
+func HasRun(disk *store.Store) (bool, error) {
+	saved, err := disk.Get(ownKey)
+	return saved != nil, err
+}
+
 // Close stops the counter, and tells the relays that the node has stopped. The network must still be open.
 func (w *Witness) Close() {
 	w.counter.Close()
@@ -213,6 +218,7 @@ type Finding int
 const (
 	Unchanged  Finding = iota
 	Restarted          // it has started again, or is heard for the first time
+	Disputed           // its clock has begun to disagree with this node's
 	RolledBack         // its disk is older than it was; nothing that it says may count
 	Unchecked          // what was seen of it can't be read just now, so nothing that it says may count either
 )
@@ -236,8 +242,9 @@ func (w *Witness) Check(from ids.Device, stamp *wire.Stamp) (finding Finding) {
 		p.stamp, w.unsaved[from] = stamp, stamp
 		w.counter.Kick()
 	}
-	p.clock = time.UnixMilli(stamp.GetTimeMs())
-	p.at = time.Now()
+	if p.read(time.UnixMilli(stamp.GetTimeMs()), w.now()) && stamp.GetTimeMs() != 0 {
+		finding = Disputed
+	}
 	w.sleeps.lastEnded(w.now())
 	return finding
 }
@@ -289,37 +296,4 @@ func (w *Witness) peer(d ids.Device, disk uint64) *peer {
 		w.peers[d] = &peer{stamp: seen}
 	}
 	return w.peers[d]
-}
-
-// Time returns bounds on the time that no single wrong clock can move. Both are the median of this node's clock and the
-// other voters' if there is one. Between two clocks nobody can say, and without a majority of fresh readings all count.
-func (w *Witness) Time(others []ids.Device) (earliest, latest time.Time) {
-	earliest = w.now().Round(0)
-	latest = earliest
-	fresh := append(make([]time.Time, 0, 8), earliest)
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	// What a peer said before a sleep may arrive just after it.
-	trustedFrom := w.sleeps.lastEnded(w.now()).Add(freshFor)
-	for _, d := range others {
-		p := w.peers[d]
-		if p == nil || p.at.IsZero() {
-			continue
-		}
-		age := time.Since(p.at)
-		clock := p.clock.Add(age)
-		if age < freshFor && p.at.After(trustedFrom) {
-			fresh = append(fresh, clock)
-		}
-		if clock.Before(earliest) {
-			earliest = clock
-		} else if clock.After(latest) {
-			latest = clock
-		}
-	}
-	if len(fresh) <= (len(others)+1)/2 {
-		return earliest, latest
-	}
-	slices.SortFunc(fresh, time.Time.Compare)
-	return fresh[(len(fresh)-1)/2], fresh[len(fresh)/2]
 }

@@ -1,0 +1,123 @@
+package node
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/network/rendezvous"
+	"github.com/strandline/strandline/internal/network/wire"
+)
+
+const (
+	// barsPerRecord leaves room for the framing.
+	barsPerRecord = (rendezvous.MaxRecord - 64) / (len(ids.Device{}) + 2 + binary.MaxVarintLen32)
+	maxFiledBars  = 168
+)
+
+var errBarred = failure.New(failure.Forbidden, "the host's operator has turned this strand or this device away")
+
+// barChange is the last word on a strand or a creator: twice a serial, plus 1 if it is barred. Of two, the higher stands.
+// A lifted bar keeps its record, or an old relay's would bring it back.
+type barChange uint64
+
+func (c barChange) bars() bool { return c%2 == 1 }
+
+func decodeBar(value []byte) barChange {
+	c, _ := binary.Uvarint(value)
+	return barChange(c)
+}
+
+type bar struct {
+	id []byte
+	barChange
+}
+
+func (n *Node) readBar(id []byte) (barChange, error) {
+	value, err := n.device.Disk.Get(hostKey(barPrefix, id))
+	return decodeBar(value), err
+}
+
+// changeBar stores what next returns, if that is later.
+func (n *Node) changeBar(id []byte, next func(last barChange) barChange) error {
+	n.refusing.Lock()
+	defer n.refusing.Unlock()
+	last, err := n.readBar(id)
+	if c := next(last); err == nil && c > last {
+		err = n.record(hostKey(barPrefix, id), binary.AppendUvarint(nil, uint64(c)))
+	}
+	return err
+}
+
+func (n *Node) allBars() (bars []bar, err error) {
+	err = n.device.Disk.Scan([]byte{barPrefix}, []byte{barPrefix + 1}, func(key, value []byte) bool {
+		bars = append(bars, bar{bytes.Clone(key[1:]), decodeBar(value)})
+		return true
+	})
+	return bars, err
+}
+
+func (n *Node) checkBars(id ids.Strand, creator ids.Device) error {
+	for _, barred := range [][]byte{id[:], creator[:]} {
+		if c, err := n.readBar(barred); err != nil {
+			return err
+		} else if c.bars() {
+			return errBarred
+		}
+	}
+	return nil
+}
+
+// Bar turns a strand or a creator away from now on, given its id, or lets it come again.
+func (n *Node) Bar(id []byte, barred bool) error {
+	defer n.fileTicketsNow()
+	return n.changeBar(id, func(last barChange) barChange {
+		c := 2 * max(last/2+1, barChange(max(n.device.Now().Unix(), 0))) // by the clock, in case later changes have been lost
+		if barred {
+			c++
+		}
+		return c
+	})
+}
+
+// Barred lists the ids of what has been turned away.
+func (n *Node) Barred() (barred []string, err error) {
+	bars, err := n.allBars()
+	for _, b := range bars {
+		if b.bars() {
+			barred = append(barred, ids.Encoding.EncodeToString(b.id))
+		}
+	}
+	return barred, err
+}
+
+// barsToFile leaves out lifted bars first, and then those of strands, if not all fit.
+func (n *Node) barsToFile() (records []*wire.OwnTickets, err error) {
+	bars, err := n.allBars()
+	slices.SortStableFunc(bars, func(a, b bar) int {
+		return cmp.Or(cmp.Compare(b.barChange%2, a.barChange%2), len(b.id)-len(a.id), cmp.Compare(b.barChange, a.barChange))
+	})
+	for some := range slices.Chunk(bars[:min(len(bars), maxFiledBars)], barsPerRecord) {
+		record := new(wire.OwnTickets)
+		for _, b := range some {
+			record.Barred, record.BarChanges = append(record.Barred, b.id), append(record.BarChanges, uint64(b.barChange))
+		}
+		records = append(records, record)
+	}
+	return records, err
+}
+
+func (n *Node) takeBackBars(filed *wire.OwnTickets) (err error) {
+	for i, id := range filed.GetBarred() {
+		c := barChange(1)
+		if i < len(filed.GetBarChanges()) {
+			c = barChange(filed.GetBarChanges()[i])
+		}
+		err = errors.Join(err, n.changeBar(id, func(barChange) barChange { return c }))
+	}
+	return err
+}
