@@ -176,6 +176,9 @@ func (m *mistake) checkReferences(later Position, d engine.Difference) error {
 		return !slices.ContainsFunc(m.references, func(ref *engine.Reference) bool { return ref.IsMadeBy(r) })
 	})
 	what := "made " + nameRows(referring)
+	if slices.ContainsFunc(m.references, (*engine.Reference).IsGenerated) {
+		what = "may have " + what
+	}
 	if d.Truncated {
 		what = "may have made a row"
 	} else if len(referring) == 0 {

@@ -10,4 +10,4 @@ A model found this, in the part `disk-fixes`. It came with [the leap](feed-skips
 
 **Cost.** A write that reaches the old history before the closing still causes the leap, even if it is rejected.
 
-**Test.** Only the script that found it, which now passes. A Go test with one voter passed without the fix too, and was dropped.
+**Test.** `TestOldVotersThatReturnFromARebootCloseWithoutALeap`. It needs three voters: with one it passed without the fix too.

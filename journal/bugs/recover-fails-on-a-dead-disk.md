@@ -8,7 +8,7 @@ A model found it, testing the fixes to recovery (`late-rec`).
 
 **Fix.** It goes on to the next log that ends at the same index and term, and so holds the same entries. The finder's script passes 6 of 6, three with a dead voter first.
 
-**What is left.** If only a dead disk has the longest log, `recover` still fails until that node is stopped. Taking a shorter log could lose a commit.
+**What is left.** If only a dead disk has the longest log, taking a shorter one could lose a commit, so that [needs the admin's word](recover-cannot-leave-a-dead-disk.md).
 
 **Cost.** None.
 

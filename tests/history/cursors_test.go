@@ -285,3 +285,88 @@ func TestTheHistoryIsWholeAcrossReboots(t *testing.T) {
 		hasNotes(1)
 	})
 }
+
+func TestACursorStaysRefusedAfterItsDeviceHasJoinedAgain(t *testing.T) {
+	testkit.Uninterrupted(t, func(e *testkit.Errands) {
+		disk := vfs.NewCrashableMem()
+		server, backend := openSaving(e, disk), openSaving(e, vfs.NewMem())
+		s := foundOn(e, server)
+		member := s.admit(backend, "admin", strandline.JoinOptions{NoCopy: true})
+		server.Close()
+		backup := disk.CrashClone(vfs.CrashCloneCfg{})
+		server = openTrusted(e, disk)
+		s.Admin = must(server.Strand("club"))
+		lost := s.writeNotes(1)
+		must(s.log(member, 0))
+		server.Close()
+		backend.Suspend()
+		s.Admin = must(openTrusted(e, backup).Strand("club"))
+		time.Sleep(time.Minute)
+		s.writeNotes(3)
+		backend.Resume()
+
+		must(member.Leave(s.Context()))
+		s.is(backend.Forget("club"), nil)
+		s.is(errOf(s.log(s.admit(backend, "admin", strandline.JoinOptions{}), lost)), strandline.ErrHistoryGone)
+	})
+}
+
+func TestAQueuedWriteAfterALeapIsNotPaidTwiceByARestoreOnTheChosenRecovery(t *testing.T) {
+	testkit.Uninterrupted(t, func(e *testkit.Errands) {
+		disk, phonesDisk := vfs.NewMem(), vfs.NewMem()
+		server, laptop, phone := openSaving(e, disk), openSaving(e, vfs.NewMem()), openSaving(e, phonesDisk)
+		s := foundOn(e, server)
+		s.admit(phone, "write", strandline.JoinOptions{})
+		s.admit(laptop, "admin", strandline.JoinOptions{})
+		server.Close()
+		phone.Close()
+		admin, apart := must(laptop.Strand("club")), must(ids.ParseDevice(laptop.Device()))
+		must(admin.Recover(e.Context(), "founder"))
+		e.Net.SetFate(func(from, to ids.Device, _ link.Lane, _ []byte) (time.Duration, bool) {
+			return testkit.Hop, (from == apart) != (to == apart)
+		})
+
+		time.Sleep(time.Hour) // by which the old history leaps past the recovery
+		s.Admin = must(openSaving(e, disk).Strand("club"))
+		for range 2 { // an export names only the last run's queue
+			phone = openSaving(e, phonesDisk)
+			member := must(phone.Strand("club"))
+			must(member.Await(e.Context(), must(member.Queue(e.Context(), testkit.Statements("INSERT INTO notes VALUES (1)")))))
+			phone.Close()
+		}
+		s.Admin = admin
+		e.Net.SetFate(func(_, _ ids.Device, _ link.Lane, _ []byte) (time.Duration, bool) { return testkit.Hop, false })
+		time.Sleep(10 * time.Minute)
+		histories := must(s.Admin.Histories(e.Context()))
+		s.is(s.Admin.Choose(e.Context(), histories[1].Name), nil)
+		must(s.Admin.Restore(e.Context(), histories[0].File))
+		member := must(openSaving(e, phonesDisk).Strand("club"))
+		time.Sleep(10 * time.Minute)
+		must(member.Exec(e.Context(), "INSERT INTO notes VALUES (0)"))
+		s.shows("SELECT sum(body) FROM notes", "[[2]]")
+	})
+}
+
+func TestComparingHistoriesCostsNoKeptHistory(t *testing.T) {
+	testkit.Uninterrupted(t, func(e *testkit.Errands) {
+		disk, adminsDisk := &tightDisk{FS: vfs.NewMem()}, vfs.NewMem()
+		disk.free.Store(1 << 40)
+		server, laptop := openSaving(e, disk), openSaving(e, adminsDisk)
+		s := foundOn(e, server)
+		s.admit(laptop, "admin", strandline.JoinOptions{})
+		laptop.Close()
+		for range 8 {
+			s.write("INSERT INTO notes VALUES (randomblob(1000000))")
+		}
+		s.write("UPDATE notes SET body = zeroblob(1000000) WHERE rowid <= 6")
+		server.Close()
+		must(must(openSaving(e, adminsDisk).Strand("club")).Recover(e.Context(), "founder"))
+		s.Admin = must(openSaving(e, disk).Strand("club"))
+		time.Sleep(2 * time.Minute)
+		must(s.log(s.Admin, s.start))
+		disk.free.Store(70 << 20) // which holds the copies, but not the history beside them
+		s.is(errOf(s.Admin.Histories(e.Context())), strandline.ErrDiskFull)
+		disk.free.Store(1 << 40)
+		s.is(errOf(s.Admin.Histories(e.Context())), nil)
+	})
+}

@@ -69,3 +69,22 @@ func TestAnUndoIsRefusedOnceASearchIndexHasComeToCoverItsTable(t *testing.T) {
 		})
 	}
 }
+
+func TestAnUndoFollowsForeignKeysThroughGeneratedColumns(t *testing.T) {
+	for _, c := range []struct{ key, reference, payment string }{
+		{"upper(card)", "REFERENCES members(code)", "INSERT INTO payments(code) VALUES ('A')"},
+		{"upper(card)", "AS (upper(typed)) REFERENCES members(code)", "INSERT INTO payments(typed) VALUES ('a')"},
+		{"NULL", "AS (lower(typed)) REFERENCES members(card)", "INSERT INTO payments(typed) VALUES ('A')"},
+	} {
+		tell(t, "CREATE TABLE members(name, card UNIQUE, code AS ("+c.key+") UNIQUE); CREATE TABLE payments(typed, code "+c.reference+");"+
+			"INSERT INTO members VALUES ('ada', 'a'), ('ben', 'b')", func(s story) {
+			swap := s.write("UPDATE members SET card = 'x' WHERE name = 'ada'; UPDATE members SET card = 'a' WHERE name = 'ben'; UPDATE members SET card = 'b' WHERE name = 'ada'")
+			renaming := s.write("UPDATE members SET name = 'bo' WHERE name = 'ben'")
+			paid := s.write(c.payment)
+			must(s.Admin.Undo(s.Context(), renaming))
+			s.is(errOf(s.Admin.Undo(s.Context(), swap)), strandline.ErrConflict)
+			must(s.Admin.Undo(s.Context(), paid))
+			must(s.Admin.Undo(s.Context(), swap))
+		})
+	}
+}

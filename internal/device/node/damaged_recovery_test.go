@@ -140,3 +140,19 @@ func TestADamagedPageKeepsNoOtherOutOfAnAbandonedCopy(t *testing.T) {
 		member.reportsTwenty()
 	})
 }
+
+func TestARecoveryDoesNotPassOverADamagedMember(t *testing.T) {
+	run(t, 1, 1, func(c *cluster) {
+		voter, member, admin := c.devices[0], c.devices[1], c.join("admin")
+		admin.stop()
+		voter.fillArchive()
+		member.mustExec("UPDATE t SET n = 20")
+		member.awaitFresh(20)
+		voter.crash()
+		member.rot()
+		member.findRot()
+		admin.start()
+		admin.isRefusedARecovery(failure.NoQuorum, member)
+		admin.mustRecover(member)
+	})
+}

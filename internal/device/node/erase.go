@@ -207,7 +207,7 @@ func (n *Node) commitErasure(id ids.Strand, e erasure, next *wire.Membership) er
 	if !e.keepsOutbox {
 		outbox.Erase(batch, id)
 	}
-	batch.DeleteRange(changelog.RangeOf(id))
+	changelog.Erase(batch, id)
 	putRecords(batch, id, next, e.creator)
 	batch.Set(erasingKey(id), []byte{1})
 	return batch.Commit(true)

@@ -7,11 +7,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/level"
 	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/replication/changelog/changelogpb"
 	"github.com/strandline/strandline/internal/sql/engine"
+	"github.com/strandline/strandline/internal/strands/strand"
 	"github.com/strandline/strandline/internal/trust/roster"
 )
 
@@ -117,4 +120,65 @@ func TestAVoterFetchesBackTheHistoryThatItOnceHadNoRoomFor(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestANewVoterThatRestartsStillWaitsForTheHistory(t *testing.T) {
+	run(t, 1, 0, func(c *cluster) {
+		admin, heirs := c.join("admin"), []*device{c.join("write"), c.join("write")}
+		start := admin.beginHistory()
+		var first atomic.Uint64
+		c.loseMending(func(q *changelogpb.Query) bool { return q.GetBackFrom().GetPosition() <= first.Load() })
+		for _, d := range heirs {
+			admin.grant(d, "write,storage")
+		}
+		first.Store(admin.mustExec(increment).Position)
+		time.Sleep(time.Minute)
+		for _, d := range heirs {
+			d.stop()
+			d.start()
+		}
+		c.mendUnlessListed(3, heirs...)
+		admin.wantHistoryWithout(c.devices[0], start)
+	})
+}
+
+func TestAnOlderDeviceIsToldToUpgradeToGoBackOverALeap(t *testing.T) {
+	run(t, 1, 1, func(c *cluster) {
+		voter, phone := c.devices[0], c.devices[1]
+		before := voter.beginHistory()
+		voter.crash()
+		voter.start()
+		voter.commitsWithin(time.Minute)
+		after := voter.mustExec(increment).Position - 1
+		goBack := func(to uint64) error {
+			phone.awaitFresh(3)
+			return phone.strand().AtPosition(c.Context(), to, func(engine.Base, engine.Mark) error { return nil })
+		}
+		c.must(goBack(before))
+		phone.install(level.Strict - 1)
+		c.must(goBack(after))
+		c.wantCode(goBack(before), failure.UpgradeRequired)
+	})
+}
+
+func TestOldVotersThatReturnFromARebootCloseWithoutALeap(t *testing.T) {
+	run(t, 3, 0, func(c *cluster) {
+		admin, voters := c.join("admin"), c.devices[:3]
+		admin.beginHistory()
+		admin.awaitFresh(1)
+		for _, d := range voters {
+			d.crash()
+		}
+		admin.mustRecover(voters...)
+		for _, d := range voters {
+			d.start()
+		}
+		admin.mustExec(increment)
+		time.Sleep(10 * time.Minute)
+		for _, d := range voters {
+			if d.wantCount(strand.Stale, 2); len(d.abandoned()) > 0 {
+				c.Error(d.name, "has abandoned", d.abandoned())
+			}
+		}
+	})
 }

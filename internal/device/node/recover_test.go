@@ -177,3 +177,36 @@ func TestARequestAcrossARecoveryIsAnsweredInTime(t *testing.T) {
 		}
 	})
 }
+
+func TestARecoveryGoesOnWithoutADeadDiskOnceItIsSaidToBeLost(t *testing.T) {
+	var unreadable atomic.Value
+	runRelayed(t, 3, failingReads(func(device string, _ int64) bool { return unreadable.Load() == device }), func(c *cluster, _ *relays) {
+		admin := c.join("admin")
+		c.loseMajorityDuring(func(leader *device) { leader.mustExec(increment) })
+		survivor := c.devices[slices.IndexFunc(c.devices, func(d *device) bool { return d.node != nil })]
+		time.Sleep(2 * time.Minute) // the replicas forget their pages
+		unreadable.Store(survivor.name)
+		admin.isRefusedARecovery(failure.NoQuorum, survivor)
+		if recovery, err := admin.strand().Recover(c.Context(), survivor.id); err != nil || !slices.Contains(recovery.Unheard, survivor.id) {
+			c.Fatalf("recovered as %+v, %v", recovery, err)
+		}
+		admin.mustExec(increment)
+	})
+}
+
+func TestAnAdminWhoWasAppointedWhileOffRecovers(t *testing.T) {
+	run(t, 1, 2, func(c *cluster) {
+		voter, witness, heir := c.devices[0], c.devices[1], c.devices[2]
+		heir.stop()
+		voter.grant(heir, "admin")
+		voter.mustExec(increment)
+		witness.awaitFresh(1)
+		voter.crash()
+		heir.start()
+		if _, err := witness.strand().Recover(c.Context()); !errors.Is(err, failure.Forbidden) {
+			c.Fatal("a member's recovery gave", err)
+		}
+		heir.mustRecover()
+		heir.wantCount(strand.Fresh, 1)
+	})
+}

@@ -61,3 +61,6 @@ func (h *health) measureAgain() {
 	last := h.space.Load()
 	h.space.Store(&space{free: last.free, quarter: last.quarter})
 }
+
+// WriteCost returns how much of the disk [Store.Spare] counts for some bytes of growth.
+func WriteCost(bytes int64) int64 { return writeCost * bytes }

@@ -1,8 +1,12 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"io"
+	"os"
 
 	"github.com/spf13/cobra"
 
@@ -46,6 +50,9 @@ func (a *app) recoveryKeyCommand() *cobra.Command {
 			if err := a.confirm(ctx, agreed, "Any recovery key that this device made earlier will stop working."); err != nil {
 				return err
 			}
+			if err := checkRoomToPrint(a.stdout); err != nil {
+				return fmt.Errorf("no key was made, since it could not be printed: %w", err)
+			}
 			draft, err := s.DraftRecoveryKey(ctx) // so that the key is here, whatever becomes of the answer
 			if err != nil {
 				return err
@@ -61,11 +68,31 @@ func (a *app) recoveryKeyCommand() *cobra.Command {
 			defer a.note("\nWrite it down, and keep it away from this device. Whoever has it can take your place as admin.\n"+
 				"If this device is lost, run `strandline join ADDRESS --recovery-key KEY` on a new one.\n"+
 				"The address admits nobody, so save it anywhere. Any member can print it with `strandline address %s`.\n\n%s", args[0], key.Address)
-			return a.tell(key, "%s", key.Key)
+			if err := a.tell(key, "%s", key.Key); err != nil {
+				return withHint(err, "Any earlier key has ended, so run it again now.")
+			}
+			return nil
 		}),
 	}
 	yesFlag(cmd, &agreed)
 	return cmd
+}
+
+// checkRoomToPrint fails if out is a new file or a device that takes no result. A file that others may be adding to is left alone.
+func checkRoomToPrint(out io.Writer) error {
+	const longestResult = 16 << 10
+	file, ok := out.(*os.File)
+	if !ok {
+		return nil
+	}
+	if info, err := file.Stat(); err != nil || !info.Mode().IsRegular() || info.Size() > 0 {
+		_, err := file.Write(nil)
+		return err
+	}
+	_, err := file.Write(make([]byte, longestResult))
+	err = cmp.Or(err, file.Sync())
+	_, rewound := file.Seek(0, io.SeekStart)
+	return cmp.Or(err, rewound, file.Truncate(0))
 }
 
 // showKeyInDoubt returns the error to report. It keeps the key off standard error, which may be a log.

@@ -56,6 +56,13 @@ func RangeOf(strand ids.Strand) (from, to []byte) {
 	return PrefixOf(strand), append(PrefixOf(strand), 0xff)
 }
 
+// Erase deletes a strand's archive. Its [Cursors] stay, since a consumer may outlast the device's membership.
+func Erase(batch kv.Batch, strand ids.Strand) {
+	contents, end := RangeOf(strand)
+	batch.Delete(contents)
+	batch.DeleteRange((&Archive{Prefix: contents}).key(0, 0), end)
+}
+
 func (a *Archive) key(position, index uint64) []byte {
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(slices.Clip(a.Prefix), position), index)
 }

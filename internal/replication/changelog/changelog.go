@@ -10,6 +10,7 @@ package changelog
 
 import (
 	"errors"
+	"slices"
 	"strings"
 
 	"github.com/strandline/strandline/internal/basics/failure"
@@ -42,6 +43,11 @@ func IsUnreached(err error) bool {
 
 // IsCommit reports whether a step took a position.
 func IsCommit(s *pb.Step) bool { return len(s.GetDevice()) > 0 }
+
+// HasLeap reports whether an answer has the record of one. Only an answer that goes backwards can.
+func HasLeap(a *pb.Answer) bool {
+	return slices.ContainsFunc(a.GetRecords(), func(r *pb.Record) bool { return r.GetLeap() != 0 })
+}
 
 // advances reports whether a record is the first at its position.
 func advances(r *pb.Record) bool { return startOf(r).GetPosition() != r.GetPosition() }

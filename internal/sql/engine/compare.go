@@ -13,9 +13,9 @@ import (
 	"github.com/strandline/strandline/internal/basics/failure"
 )
 
-// RowsOnlyIn calls each, table by table, with an INSERT for every row that the database at path holds and the one at
-// otherPath lacks. A row counts by its values, so one that has been updated is among them.
-func RowsOnlyIn(ctx context.Context, path, otherPath string, each func(insert string) error) error {
+// RowsOnlyIn calls each with every definition, and then table by table with an INSERT for every row, that the database at path
+// holds and the one at otherPath lacks. A row counts by its values, so one that has been updated is among them.
+func RowsOnlyIn(ctx context.Context, path, otherPath string, each func(statement string) error) error {
 	return withFile(ctx, path, "ro", func(f *plainFile) error {
 		err := f.db.CreateFunction("strand_digest", 1, sqlite3.DIRECTONLY, func(call sqlite3.Context, args ...sqlite3.Value) {
 			digest := digestRow(args[0].RawText())
@@ -24,13 +24,21 @@ func RowsOnlyIn(ctx context.Context, path, otherPath string, each func(insert st
 		if err := errors.Join(err, f.attachTables(otherPath, "other")); err != nil {
 			return err
 		}
+		if err := f.definitionsOnlyInMain(each); err != nil {
+			return err
+		}
 		tables, err := f.query(`SELECT name, type FROM pragma_table_list
 			WHERE schema = 'main' AND type IN ('table', 'virtual') AND name NOT LIKE 'sqlite\_%' ESCAPE '\' ORDER BY name`)
 		for _, row := range tables {
 			table := text(row[0])
-			err := f.rowsOnlyInMain(table, each)
-			// A search index may store no text, or its content may have gone. A copy may have been saved with damaged pages.
-			if errors.Is(err, failure.SQL) && row[1] == "virtual" || strings.Contains(errorText(err), "database disk image is malformed") {
+			err := f.rowsOnlyInMain(table, wholeTable, each)
+			if isMalformed(err) && row[1] == "table" { // a copy may have been saved with damaged pages
+				if err = each(fmt.Sprintf("%s%q is damaged, so only the rows at its two ends are compared", Remark, table)); err == nil {
+					err = f.rowsOnlyInMain(table, f.readableEnds, each)
+				}
+			}
+			// A search index may store no text, or its content may have gone.
+			if errors.Is(err, failure.SQL) && row[1] == "virtual" || isMalformed(err) {
 				err = each(fmt.Sprintf("%s%q can't be compared: %q", Remark, table, err.Error()))
 			}
 			if err != nil {
@@ -41,10 +49,79 @@ func RowsOnlyIn(ctx context.Context, path, otherPath string, each func(insert st
 	})
 }
 
-// Remark starts the line that [RowsOnlyIn] gives for a table which it can't read.
+// Remark starts the line that [RowsOnlyIn] gives for a table which it can't read in full.
 const Remark = "-- "
 
-func (f *plainFile) rowsOnlyInMain(table string, each func(insert string) error) error {
+func isMalformed(err error) bool {
+	return strings.Contains(errorText(err), "database disk image is malformed")
+}
+
+func (f *plainFile) definitionsOnlyInMain(each func(statement string) error) error {
+	return f.eachRow(`SELECT sql FROM main.sqlite_schema WHERE sql NOT IN (SELECT sql FROM other.sqlite_schema WHERE sql NOT NULL)
+		AND sql NOT NULL AND name NOT LIKE 'sqlite\_%' ESCAPE '\' AND tbl_name NOT LIKE 'strand\_%' ESCAPE '\'
+		AND name NOT IN (SELECT name FROM pragma_table_list WHERE schema = 'main' AND type = 'shadow') ORDER BY rowid`,
+		func(row *sqlite3.Stmt) error { return each(row.ColumnText(0) + ";") })
+}
+
+// A scan returns a query that gives an expression, as v, for rows of one of main's tables.
+type scan func(table, expression string) (query string, _ error)
+
+func wholeTable(table, expression string) (string, error) {
+	return "SELECT " + expression + " AS v FROM main." + sqlite3.QuoteIdentifier(table) + " t", nil
+}
+
+// readableEnds is a [scan] of the rows before the first damaged page, and of those after the last, which are the latest.
+func (f *plainFile) readableEnds(table, expression string) (string, error) {
+	key, err := f.keyOf(table)
+	if err != nil {
+		return "", err
+	}
+	all, _ := wholeTable(table, expression)
+	orders := []string{""}
+	if key != nil {
+		orders = []string{orderBy(key, false), orderBy(key, true)}
+	}
+	var ends []string
+	for _, order := range orders {
+		query, count := all+" NOT INDEXED"+order, 0
+		if err := f.eachRow(query, func(*sqlite3.Stmt) error { count++; return nil }); err == nil {
+			return query, nil // only an index is damaged
+		} else if !isMalformed(err) {
+			return "", err
+		}
+		ends = append(ends, fmt.Sprintf("SELECT v FROM (%s LIMIT %d)", query, count))
+	}
+	return strings.Join(ends, " UNION ALL "), nil
+}
+
+func orderBy(key []keyColumn, backwards bool) string {
+	var terms []string
+	for _, c := range key {
+		term := "t." + c.name + c.collation
+		if c.descending != backwards {
+			term += " DESC"
+		}
+		terms = append(terms, term)
+	}
+	return " ORDER BY " + strings.Join(terms, ", ")
+}
+
+// literalsOf returns an expression for the values of some columns, as an INSERT would list them.
+func literalsOf(columns []string) string {
+	// quote ends a text at its first NUL, and a function takes fewer arguments than a table has columns.
+	const literal, atOnce = "iif(typeof(%[1]s) = 'text' AND instr(%[1]s, char(0)), 'CAST(' || quote(CAST(%[1]s AS BLOB)) || ' AS TEXT)', quote(%[1]s))", 100
+	var parts []string
+	for some := range slices.Chunk(columns, atOnce) {
+		part := "concat_ws(', '"
+		for _, column := range some {
+			part += ", " + fmt.Sprintf(literal, column)
+		}
+		parts = append(parts, part+")")
+	}
+	return strings.Join(parts, " || ', ' || ")
+}
+
+func (f *plainFile) rowsOnlyInMain(table string, read scan, each func(statement string) error) error {
 	columns, err := f.storedColumns("main", table)
 	if err != nil {
 		return err
@@ -53,9 +130,13 @@ func (f *plainFile) rowsOnlyInMain(table string, each func(insert string) error)
 	if err != nil {
 		return err
 	}
-	name, values := sqlite3.QuoteIdentifier(table), "concat_ws(', ', quote("+strings.Join(columns, "), quote(")+"))"
+	name, values := sqlite3.QuoteIdentifier(table), literalsOf(columns)
+	own, err := read(table, values)
+	if err != nil {
+		return err
+	}
 	// Counting, unlike EXCEPT, also finds the second of two equal rows. Large rows would not fit the sorter, and their digests do.
-	rows := fmt.Sprintf(`SELECT strand_digest(%s) AS digest, 1 AS n FROM main.%s`, values, name)
+	rows := `SELECT strand_digest(v) AS digest, 1 AS n FROM (` + own + `)`
 	if !slices.ContainsFunc(columns, func(c string) bool { return !slices.Contains(others, c) }) {
 		rows += fmt.Sprintf(` UNION ALL SELECT strand_digest(%s), -1 FROM other.%s`, values, name)
 	}
@@ -68,7 +149,7 @@ func (f *plainFile) rowsOnlyInMain(table string, each func(insert string) error)
 		return err
 	}
 	start := fmt.Sprintf("INSERT INTO %s(%s) VALUES (", name, strings.Join(columns, ", "))
-	return f.eachRow(fmt.Sprintf(`SELECT %s FROM main.%s`, values, name), func(row *sqlite3.Stmt) error {
+	return f.eachRow(own, func(row *sqlite3.Stmt) error {
 		digest := digestRow(row.ColumnRawText(0))
 		if lacking[digest] == 0 {
 			return nil
@@ -104,4 +185,29 @@ func (f *plainFile) storedColumns(schema, table string) (columns []string, err e
 		columns = append(columns, sqlite3.QuoteIdentifier(text(row[0])))
 	}
 	return columns, err
+}
+
+// keyColumn is one of those that identify a row. Its name is quoted, and its collation is a clause or empty.
+type keyColumn struct {
+	name, collation string
+	descending      bool
+}
+
+// keyOf returns those by which one of main's tables is stored, or none if its columns have taken every name of its row id.
+func (f *plainFile) keyOf(table string) (key []keyColumn, _ error) {
+	name := sqlite3.Quote(table)
+	// index_xinfo describes a table only if it is WITHOUT ROWID.
+	rows, err := f.query(`SELECT name, coll, "desc" FROM pragma_index_xinfo(` + name + `, 'main') WHERE key`)
+	for _, row := range rows {
+		key = append(key, keyColumn{sqlite3.QuoteIdentifier(text(row[0])), " COLLATE " + sqlite3.QuoteIdentifier(text(row[1])), row[2] == int64(1)})
+	}
+	if err != nil || key != nil {
+		return key, err
+	}
+	rows, err = f.query(`SELECT column1 FROM (VALUES ('rowid'), ('oid'), ('_rowid_'))
+		WHERE column1 NOT IN (SELECT lower(name) FROM pragma_table_xinfo(` + name + `, 'main'))`)
+	if len(rows) == 0 {
+		return nil, err
+	}
+	return []keyColumn{{name: text(rows[0][0])}}, nil
 }

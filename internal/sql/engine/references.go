@@ -21,29 +21,40 @@ type Reference struct {
 	from, to      []string
 	// moved has the keys by their [likeness].
 	moved map[string][]any
+	// A change has no values for generated columns. So if the parent's key has one, any key may be handed over,
+	// and if the child's has, any of its rows may have come to refer to one that is.
+	anyMoved, anyRefers bool
 }
 
 // ListReferences is the query whose rows [MovedReferences] takes.
-const ListReferences = `SELECT s.name, k."table", k.seq, k."from", coalesce(k."to", (SELECT name FROM pragma_table_info(k."table") WHERE pk = k.seq + 1))
+const ListReferences = `SELECT s.name, k."table", k.seq, k."from", coalesce(k."to", (SELECT name FROM pragma_table_info(k."table") WHERE pk = k.seq + 1)),
+	(SELECT hidden > 1 FROM pragma_table_xinfo(s.name) WHERE name = k."from" COLLATE NOCASE)
 	FROM sqlite_schema s, pragma_foreign_key_list(s.name) k WHERE s.type = 'table' ORDER BY s.name, k.id, k.seq`
 
 // MovedReferences returns the foreign keys for which undoing some changes hands a key over. own is their commit's footprint.
 func MovedReferences(listed [][]any, changes []RowChange, own programs.Footprint) (all []*Reference) {
-	const child, parent, place, from, to = 0, 1, 2, 3, 4
+	const child, parent, place, from, to, generated = 0, 1, 2, 3, 4, 5
 	for _, row := range listed {
 		if len(all) == 0 || integer(row[place]) == 0 {
 			all = append(all, &Reference{child: text(row[child]), parent: caps.Fold(text(row[parent])), moved: map[string][]any{}})
 		}
 		ref := all[len(all)-1]
 		ref.from, ref.to = append(ref.from, text(row[from])), append(ref.to, text(row[to]))
+		ref.anyRefers = ref.anyRefers || integer(row[generated]) == 1
 	}
-	return slices.DeleteFunc(all, func(ref *Reference) bool { ref.findMoved(changes, own); return len(ref.moved) == 0 })
+	return slices.DeleteFunc(all, func(ref *Reference) bool { ref.findMoved(changes, own); return len(ref.moved) == 0 && !ref.anyMoved })
 }
 
 func (ref *Reference) findMoved(changes []RowChange, own programs.Footprint) {
 	givenUp, taken := map[string]bool{}, map[string][]any{}
+	var mayGiveUp, mayTake, rows int
 	for _, r := range changes {
 		if caps.Fold(r.Table.Name) != ref.parent {
+			continue
+		}
+		if slices.ContainsFunc(ref.to, func(name string) bool { return r.Table.placeOf(name) < 0 }) {
+			mayGiveUp, mayTake, rows = mayGiveUp+min(len(r.Old), 1), mayTake+min(len(r.New), 1), rows+1
+			ref.anyMoved = mayGiveUp > 0 && mayTake > 0 && (rows > 1 || r.Claim(own).Columns == nil)
 			continue
 		}
 		old, key := r.Table.valuesOf(ref.to, r.Old), r.Table.valuesOf(ref.to, r.New)
@@ -58,10 +69,15 @@ func (ref *Reference) findMoved(changes []RowChange, own programs.Footprint) {
 	}
 }
 
+// placeOf returns -1 for a generated column.
+func (t *StoredTable) placeOf(name string) int {
+	return slices.IndexFunc(t.Columns, func(column string) bool { return strings.EqualFold(column, name) })
+}
+
 // valuesOf returns some of a row's values, or nil if there is no row, or any is NULL or generated.
 func (t *StoredTable) valuesOf(columns []string, row []any) (values []any) {
 	for _, name := range columns {
-		place := slices.IndexFunc(t.Columns, func(column string) bool { return strings.EqualFold(column, name) })
+		place := t.placeOf(name)
 		if row == nil || place < 0 || row[place] == nil {
 			return nil
 		}
@@ -83,18 +99,25 @@ func likeness(key []any) string {
 	return fmt.Sprintf("%q", parts)
 }
 
-// IsMadeBy reports whether a change has its row refer to a key that is handed over.
+// IsMadeBy reports whether a change has its row refer to a key that is handed over, or may.
 func (ref *Reference) IsMadeBy(r RowChange) bool {
 	if r.Table.Name != ref.child {
 		return false
 	}
-	like := likeness(r.Table.valuesOf(ref.from, r.New))
-	return ref.moved[like] != nil && like != likeness(r.Table.valuesOf(ref.from, r.Old))
+	if ref.anyRefers {
+		return r.New != nil
+	}
+	key := r.Table.valuesOf(ref.from, r.New)
+	like := likeness(key)
+	return (ref.moved[like] != nil || ref.anyMoved && key != nil) && like != likeness(r.Table.valuesOf(ref.from, r.Old))
 }
 
-// Counts returns queries that count the rows which refer to those keys.
+// Counts returns queries whose results change if another row comes to refer to those keys.
 func (ref *Reference) Counts() (queries []programs.Statement) {
 	const keysAtOnce = 500
+	if ref.anyMoved { // no count would show a row that passes from one key to another
+		return []programs.Statement{{SQL: "SELECT strand_position()"}}
+	}
 	var keys []any
 	for _, key := range ref.moved {
 		keys = append(keys, key...)
@@ -113,3 +136,6 @@ func (ref *Reference) Counts() (queries []programs.Statement) {
 func StillGives(query programs.Statement, value any) programs.Statement {
 	return programs.Statement{SQL: "SELECT require((" + query.SQL + ") = ?, ?)", Args: slices.Concat(query.Args, []any{value, overtaken})}
 }
+
+// IsGenerated reports whether a generated column hides to which rows the key refers.
+func (ref *Reference) IsGenerated() bool { return ref.anyMoved || ref.anyRefers }

@@ -130,6 +130,21 @@ func (b *Backup) Program(ctx context.Context, current pages.Source, position uin
 	if err != nil {
 		return nil, err
 	}
+	r := &restore{origin: b.origin, suspect: suspect}
+	if program, err = b.write(ctx, r, held, current.Count() <= maxRebuiltPages, position); errors.Is(err, failure.TooLarge) {
+		if r.prelude, err = realign(ctx, held, b.wanted(), suspect); err == nil {
+			program, err = b.write(ctx, r, held, false, position)
+		}
+	}
+	if errors.Is(err, failure.TooLarge) {
+		return nil, failure.New(failure.TooLarge, "the rows of %s that differ from the strand's take over %d MiB, which is the most that one "+
+			"transaction carries: restore a newer export, or put some of the rows back by hand first", b.path, programs.MaxProgram>>20)
+	}
+	return program, err
+}
+
+// write compares the file with the copy of the strand at held.
+func (b *Backup) write(ctx context.Context, r *restore, held string, mayRebuild bool, position uint64) (program []byte, err error) {
 	err = withFile(ctx, b.wanted(), "ro", func(f *plainFile) error {
 		if err := f.attachTables(held, "held"); strings.Contains(errorText(err), "same text encoding") {
 			return failure.New(failure.Invalid, "%s stores its text in another encoding than the strand: "+
@@ -137,8 +152,7 @@ func (b *Backup) Program(ctx context.Context, current pages.Source, position uin
 		} else if err != nil {
 			return err
 		}
-		r := &restore{file: f, origin: b.origin, suspect: suspect}
-		if b.Kinship == Ancestor {
+		if r.file = f; b.Kinship == Ancestor {
 			r.claimed.Keys, r.shared = "", r.claimed.Position
 		}
 		if err := cmp.Or(b.checkOrigin(f), b.checkVersion(f), b.checkKeys(), r.listObjects()); err != nil {
@@ -147,15 +161,12 @@ func (b *Backup) Program(ctx context.Context, current pages.Source, position uin
 		if len(r.wanted) == 0 {
 			return failure.New(failure.Invalid, "%s holds no table, so restoring it would only empty the strand", b.path)
 		}
-		if current.Count() <= maxRebuiltPages {
+		if mayRebuild {
 			if program, err = r.rebuild(); !errors.Is(err, failure.TooLarge) {
 				return err
 			}
 		}
-		if program, err = r.patch(position); errors.Is(err, failure.TooLarge) {
-			return failure.New(failure.TooLarge, "the rows of %s that differ from the strand's take over %d MiB, which is the most that one "+
-				"transaction carries: restore a newer export, or put some of the rows back by hand first", b.path, programs.MaxProgram>>20)
-		}
+		program, err = r.patch(position)
 		return err
 	})
 	return program, err
@@ -208,7 +219,9 @@ type restore struct {
 	file *plainFile
 	origin
 	// suspect names the held tables that can't be trusted to differ from the file's only as they seem to.
-	suspect      []string
+	suspect []string
+	// prelude has the statements that make the strand what held is.
+	prelude      []string
 	wanted, held []object
 	steps        programs.StepWriter
 	args         []byte
@@ -217,14 +230,14 @@ type restore struct {
 }
 
 func (r *restore) listObjects() (err error) {
-	if r.wanted, err = r.objectsOf("main"); err == nil {
-		r.held, err = r.objectsOf("held")
+	if r.wanted, err = r.file.objectsOf("main"); err == nil {
+		r.held, err = r.file.objectsOf("held")
 	}
 	return err
 }
 
-func (r *restore) objectsOf(schema string) (objects []object, err error) {
-	rows, err := r.file.query(fmt.Sprintf(`SELECT iif(s.type = 'table' AND rootpage = 0, 'virtual', s.type), s.name, tbl_name, sql, t.type IS 'shadow'
+func (f *plainFile) objectsOf(schema string) (objects []object, err error) {
+	rows, err := f.query(fmt.Sprintf(`SELECT iif(s.type = 'table' AND rootpage = 0, 'virtual', s.type), s.name, tbl_name, sql, t.type IS 'shadow'
 		FROM %s.sqlite_schema s LEFT JOIN pragma_table_list t ON t.schema = '%[1]s' AND t.name = s.name AND s.type = 'table'
 		WHERE sql NOT NULL ORDER BY s.rowid`, schema))
 	for _, row := range rows {
@@ -278,6 +291,9 @@ func (r *restore) write(guard string, value any, kept map[string]bool) ([]byte, 
 	r.add("SELECT "+noteOrigin+"(?, ?, ?)", int64(r.mark.Position), int64(r.mark.Tenure), r.sound)
 	if r.claimed.Keys != "" {
 		r.add("SELECT "+noteKeys+"(?)", []byte(r.claimed.Keys))
+	}
+	for _, statement := range r.prelude {
+		r.add(statement)
 	}
 	each := func(objects []object, kind string, do func(object)) {
 		for _, o := range objects {
@@ -379,18 +395,23 @@ func (r *restore) putRows(table object, kept bool) error {
 		return fmt.Sprintf(" WHERE NOT EXISTS (SELECT 1 FROM %s.%s b WHERE (b.%s) = (%s) AND %s)",
 			schema, name, strings.Join(key, ", b."), strings.Join(ownKey, ", "), allSame(own, theirs))
 	}
-	missing := "SELECT " + all + " FROM main." + name + " a"
+	missing := " FROM main." + name + " a"
 	switch {
 	case kept && key == nil:
 		r.add("DELETE FROM main." + name)
 	case kept:
 		missing += lackedBy("held")
 		remove := "DELETE FROM main." + name + " WHERE (" + keys + ") IN (SELECT " + strings.Join(givenKey, ", ") + " FROM (VALUES %s))"
-		if err := r.copyRows("SELECT "+keys+" FROM held."+name+" a"+lackedBy("main"), remove); err != nil {
+		if err := r.copyRows(remove, "SELECT "+keys+" FROM held."+name+" a"+lackedBy("main")); err != nil {
 			return err
 		}
 	}
-	return r.copyRows(missing, "INSERT INTO main."+name+"("+all+") VALUES %s")
+	insert := "INSERT INTO main." + name + "(" + all + ") VALUES %s"
+	if len(columns) > r.file.db.Limit(sqlite3.LIMIT_COLUMN, -1) { // by its row id
+		missing += " ORDER BY a." + columns[0]
+		return r.copyRows(insert, "SELECT "+columns[0]+missing, "SELECT "+strings.Join(columns[1:], ", ")+missing)
+	}
+	return r.copyRows(insert, "SELECT "+all+missing)
 }
 
 // allSame compares two lists of values, in parts, since a row value holds no more than a table has columns at most.
@@ -410,32 +431,33 @@ func (r *restore) columnsOf(table object) (key, collations, columns []string, er
 	if columns, err = r.file.storedColumns("main", table.name); err != nil {
 		return nil, nil, nil, err
 	}
-	name := sqlite3.Quote(table.name)
-	// index_xinfo describes a table only if it is WITHOUT ROWID.
-	rows, err := r.file.query(`SELECT name, coll FROM pragma_index_xinfo(` + name + `, 'main') WHERE key`)
-	for _, row := range rows {
-		key = append(key, sqlite3.QuoteIdentifier(text(row[0])))
-		collations = append(collations, " COLLATE "+sqlite3.QuoteIdentifier(text(row[1])))
+	stored, err := r.file.keyOf(table.name)
+	for _, c := range stored {
+		key, collations = append(key, c.name), append(collations, c.collation)
+		if !slices.Contains(columns, c.name) {
+			columns = append([]string{c.name}, columns...)
+		}
 	}
-	if err != nil || key != nil {
-		return key, collations, columns, err
-	}
-	rows, err = r.file.query(`SELECT column1 FROM (VALUES ('rowid'), ('oid'), ('_rowid_'))
-		WHERE column1 NOT IN (SELECT lower(name) FROM pragma_table_xinfo(` + name + `, 'main'))`)
-	if len(rows) == 0 {
-		return nil, nil, columns, err
-	}
-	rowID := text(rows[0][0])
-	return []string{rowID}, []string{""}, append([]string{rowID}, columns...), nil
+	return key, collations, columns, err
 }
 
 // copyRows adds statements for a query's rows, many at a time. Their parameters replace the last %s in template.
-func (r *restore) copyRows(query, template string) error {
-	stmt, _, err := r.file.db.Prepare(query)
-	if err != nil {
-		return r.file.world.explain(err)
+// A row that is too wide for one query comes in parts, and has a statement to itself.
+func (r *restore) copyRows(template string, queries ...string) (err error) {
+	var parts []*sqlite3.Stmt
+	defer func() {
+		for _, part := range parts {
+			err = cmp.Or(r.file.world.explain(errors.Join(part.Err(), part.Close())), err)
+		}
+	}()
+	width, at := 0, strings.LastIndex(template, "%s")
+	for _, query := range queries {
+		part, _, err := r.file.db.Prepare(query)
+		if err != nil {
+			return r.file.world.explain(err)
+		}
+		parts, width = append(parts, part), width+part.ColumnCount()
 	}
-	width, at := stmt.ColumnCount(), strings.LastIndex(template, "%s")
 	row := ",(?" + strings.Repeat(",?", width-1) + ")"
 	var args []any
 	var size int
@@ -445,10 +467,13 @@ func (r *restore) copyRows(query, template string) error {
 		}
 		args, size = args[:0], 0
 	}
-	for r.err == nil && stmt.Step() {
+	for r.err == nil && !slices.ContainsFunc(parts, func(part *sqlite3.Stmt) bool { return !part.Step() }) {
 		args = append(args, make([]any, width)...)
 		values := args[len(args)-width:]
-		r.err = readColumns(stmt, values)
+		for rest, i := values, 0; i < len(parts) && r.err == nil; i++ {
+			count := parts[i].ColumnCount()
+			r.err, rest = readColumns(parts[i], rest[:count]), rest[count:]
+		}
 		for _, value := range values {
 			switch value := value.(type) {
 			case string:
@@ -457,14 +482,11 @@ func (r *restore) copyRows(query, template string) error {
 				size += len(value)
 			}
 		}
-		if len(args) == maxRowsPerStep*width || len(args)+width > maxArgsPerStep || size > programs.MaxValue/16 {
+		if len(parts) > 1 || len(args) == maxRowsPerStep*width || len(args)+width > maxArgsPerStep || size > programs.MaxValue/16 {
 			flush()
 		}
 	}
 	flush()
-	if err := r.file.world.explain(errors.Join(stmt.Err(), stmt.Close())); err != nil {
-		return err
-	}
 	return r.err
 }
 
@@ -482,5 +504,5 @@ func (r *restore) putSettings() error {
 	}
 	r.add("CREATE TABLE IF NOT EXISTS sqlite_sequence(name, seq)")
 	r.add("DELETE FROM sqlite_sequence")
-	return r.copyRows("SELECT name, seq FROM main.sqlite_sequence", "INSERT INTO sqlite_sequence VALUES %s")
+	return r.copyRows("INSERT INTO sqlite_sequence VALUES %s", "SELECT name, seq FROM main.sqlite_sequence")
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/disk/kv"
 	"github.com/strandline/strandline/internal/disk/pages"
+	"github.com/strandline/strandline/internal/disk/store"
 	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/replication/changelog"
@@ -55,8 +56,21 @@ func (s *Strand) spareForArchive() int64 {
 	if _, ever := temp.Used(); !ever {
 		return s.largestSize() - size
 	}
-	used := func() int64 { bytes, _ := temp.Used(); return bytes }
-	return min(s.Device.Disk.SpareWithout(used, s.Replica.UsedBytes(), s.grantedToOthers()), s.Device.Quota.Room(s.ID)-size)
+	return min(s.spareWithoutTemp(), s.Device.Quota.Room(s.ID)-size)
+}
+
+func (s *Strand) spareWithoutTemp() int64 {
+	used := func() int64 { bytes, _ := engine.TempSpace{Dir: s.Device.Pool.TempDir()}.Used(); return bytes }
+	return s.Device.Disk.SpareWithout(used, s.Replica.UsedBytes(), s.grantedToOthers())
+}
+
+// RoomBesideArchive returns how many bytes a file that stays may take, without the archive having to give way.
+func (s *Strand) RoomBesideArchive() int64 {
+	room := s.Device.Disk.SpareForTemp()
+	if contents, _ := s.Archive().Contents(); contents.GetBytes() > 0 { // one that can't be read is fetched again anyway
+		room = min(room, max(store.WriteCost(s.spareWithoutTemp()-contents.GetBytes()), 0))
+	}
+	return room
 }
 
 // Cursors returns what this device has told its feeds' consumers.

@@ -1,6 +1,7 @@
 package arbiter
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -9,11 +10,11 @@ import (
 )
 
 // LastComparable returns the highest position of the history being left that can be compared with those of the next.
-// A recovery's positions start above all of its parent's, so going on to one loses none. Any other move keeps only
+// Going on to a recovery keeps those up to its first, which its parent can have passed only by a later leap. Any other move keeps only
 // those up to the fork, or none if the device can't tell where that was. The membership is that from before the move.
 func (m Move) LastComparable(before *wire.Membership, s State) uint64 {
-	if m.RecoveryOf(council.History(m.From)) != nil {
-		return math.MaxUint64
+	if c := m.RecoveryOf(council.History(m.From)); c != nil {
+		return cmp.Or(c.GetOrigin(), math.MaxUint64) // an earlier release's names none
 	}
 	followed := slices.Clone(s.Councils)
 	for _, n := range before.GetNotices() {

@@ -23,6 +23,8 @@ import (
 type Copies struct {
 	Dir    string
 	Strand ids.Strand
+	// Temp holds what is needed only for a comparison, where it doesn't count against the room for a kept history.
+	Temp engine.TempSpace
 }
 
 const copySuffix, reportSuffix = ".sqlite", ".sql"
@@ -98,29 +100,44 @@ func (c Copies) Report(ctx context.Context, current pages.Source, position uint6
 			continue
 		}
 		if exported == "" {
-			exported = filepath.Join(c.Dir, ".compared-"+c.Strand.String())
-			defer os.Remove(exported)
+			if err := c.Temp.CheckExport(current); err != nil {
+				return err
+			}
+			dir, err := c.Temp.NewFolder("the strand")
+			if err != nil {
+				return err
+			}
+			defer os.RemoveAll(dir)
+			exported = filepath.Join(dir, "compared")
 			if err := engine.Export(ctx, current, exported); err != nil {
 				return err
 			}
 		}
 		heading := fmt.Sprintf("Rows of an abandoned history that the strand lacked, or held with other values, at position %d.", position)
-		if _, err := writeReport(ctx, path, exported, report, heading); err != nil {
+		if _, err := writeReport(ctx, path, exported, report, heading, c.Temp); err != nil {
 			return fmt.Errorf("compare %s with the strand: %w", path, err)
 		}
 	}
 	return nil
 }
 
-// writeReport lists the rows of one export that another lacks, and counts them.
-func writeReport(ctx context.Context, path, other, report, heading string) (rows int, _ error) {
+// writeReport lists the definitions and rows of one export that another lacks, and counts them.
+func writeReport(ctx context.Context, path, other, report, heading string, within engine.TempSpace) (rows int, _ error) {
+	const step = 1 << 20 // bytes between two looks at the room
 	err := writeWhole(report, func(out io.Writer) error {
 		fmt.Fprintln(out, "--", heading)
-		return engine.RowsOnlyIn(ctx, path, other, func(insert string) error {
-			if !strings.HasPrefix(insert, engine.Remark) {
+		unchecked := 0
+		return engine.RowsOnlyIn(ctx, path, other, func(statement string) error {
+			if unchecked += len(statement); unchecked > step {
+				if err := within.Check(int64(unchecked)); err != nil {
+					return err
+				}
+				unchecked = 0
+			}
+			if !strings.HasPrefix(statement, engine.Remark) {
 				rows++
 			}
-			_, err := fmt.Fprintln(out, insert)
+			_, err := fmt.Fprintln(out, statement)
 			return err
 		})
 	})
@@ -130,12 +147,12 @@ func writeReport(ctx context.Context, path, other, report, heading string) (rows
 // Warnings tells the user of each copy.
 func (c Copies) Warnings() (warnings []string) {
 	for _, path := range c.list() {
-		where := "The database as this device held it is in " + path
+		where, listed := "The database as this device held it is in "+path, "each row that the strand lacks"
 		if strings.HasSuffix(path, damagedSuffix) {
-			where += ", but for some pages that its disk had damaged"
+			where, listed = where+", but for some pages that its disk had damaged", "the rows that the strand lacks as far as they can be read, and names each damaged table"
 		}
 		if report, exists := reportOf(path); exists {
-			where += ", and " + report + " lists each row that the strand lacks"
+			where += ", and " + report + " lists " + listed
 		}
 		warnings = append(warnings, "the strand went on without some commits that this device held. "+where+
 			". Queued writes have been sent again: repeat any others that are still wanted, and then delete the copy")

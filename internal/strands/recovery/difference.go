@@ -49,6 +49,8 @@ type Comparer struct {
 	Replica *replica.Replica
 	// Level is this program's.
 	Level level.Level
+	// Temp is for the other history's pages, and Lasting has the room for the files that stay.
+	Temp, Lasting engine.TempSpace
 
 	comparing atomic.Bool
 }
@@ -78,10 +80,10 @@ func (c *Comparer) Compare(ctx context.Context, dir string) ([]History, error) {
 			side.File, side.Position = path, position
 		}
 	}
-	return sides, reportBoth(ctx, sides)
+	return sides, c.reportBoth(ctx, sides)
 }
 
-func reportBoth(ctx context.Context, sides []History) (err error) {
+func (c *Comparer) reportBoth(ctx context.Context, sides []History) (err error) {
 	if sides[0].File == "" || sides[1].File == "" {
 		return nil
 	}
@@ -89,7 +91,7 @@ func reportBoth(ctx context.Context, sides []History) (err error) {
 		side, other := &sides[i], sides[1-i]
 		heading := fmt.Sprintf("Rows of %s that %s lacked, or held with other values, at position %d.", side.Name, other.Name, other.Position)
 		side.Report, _ = reportOf(side.File)
-		side.Rows, err = writeReport(ctx, side.File, other.File, side.Report, heading)
+		side.Rows, err = writeReport(ctx, side.File, other.File, side.Report, heading, c.Lasting)
 		if err != nil {
 			return err
 		}
@@ -111,8 +113,8 @@ func (c *Comparer) export(ctx context.Context, holders arbiter.Side, path string
 		}
 	}
 	// A store of its own keeps the other history's pages away from the replica's.
-	dir := filepath.Join(filepath.Dir(path), ".fetched-"+c.Strand.String())
-	if err := os.RemoveAll(dir); err != nil { // a crash may have left one
+	dir, err := c.Temp.NewFolder("the other history")
+	if err != nil {
 		return 0, err
 	}
 	defer os.RemoveAll(dir)
@@ -151,6 +153,10 @@ func (c *Comparer) exportReadable(ctx context.Context, state pages.Source, posit
 	}); err != nil {
 		return err
 	}
+	_ = os.Remove(path) // an earlier comparison's is out of date, and takes room
+	if err := c.Lasting.CheckExport(state); err != nil {
+		return err
+	}
 	return engine.ExportAt(ctx, state, mark, path)
 }
 
@@ -168,6 +174,13 @@ func (c *Comparer) fetch(ctx context.Context, holders arbiter.Side, into *store.
 	done, gainedAt := uint64(0), time.Now()
 	_, err = catchup.Fetch(ctx, into, catchup.Options{
 		Trusted: func() []ids.Device { return donors },
+		Reserve: func(bytes, _ int64) error {
+			err := c.Temp.Check(bytes)
+			if err != nil {
+				stop(err) // or the fetch would wait for room
+			}
+			return err
+		},
 		Call: func(ctx context.Context, to ids.Device, lane link.Lane, request []byte) ([]byte, error) {
 			reply, err := c.Call(ctx, to, lane, &wire.Call{Request: &wire.Call_Pages{Pages: request}, History: council.History(holders.Voters)})
 			return reply.GetBody(), err

@@ -61,6 +61,8 @@ type Survivor struct {
 	began time.Time
 	// first are the voters that the device believed in when it began.
 	first *wire.Council
+	// givenUp are the lost devices that answer, but have failed to give what they hold.
+	givenUp []ids.Device
 }
 
 // ErrNotAdmin refuses a recovery, or the uncommitted entries that one asks for.
@@ -105,7 +107,15 @@ func (s Survivor) Recover(ctx context.Context) (Result, error) {
 		return Result{}, err
 	}
 	for attempts := 1; ; attempts++ {
-		switch news, err := s.attempt(ctx, &result); {
+		news, err := s.attempt(ctx, &result)
+		switch failed, ofDonor := errors.AsType[donorError](err); {
+		case ofDonor && slices.Contains(s.Lost, failed.donor):
+			s.givenUp = append(s.givenUp, failed.donor)
+			attempts--
+		case ofDonor:
+			name, flag := s.name([]progress{{device: failed.donor}})
+			return Result{}, failure.New(failure.NoQuorum, "the strand was not recovered, since %s holds commits that nobody else does, and can't give them: %v. "+
+				"Try again, or to give them up, say that it is lost (%s)", name, failed.error, flag)
 		case err != nil:
 			return Result{}, err
 		case len(news) == 0:
@@ -134,7 +144,7 @@ func (s Survivor) copyFirst(ctx context.Context) error {
 	return cmp.Or(context.Cause(ctx), err)
 }
 
-// checkAuthority comes before any move to another history. For a key that the replica doesn't know, it first catches up on its own.
+// checkAuthority comes before any move to another history. For a key or an appointment that the replica doesn't know, it first catches up on its own.
 func (s Survivor) checkAuthority(ctx context.Context) error {
 	mayRecover := func() bool { return MayRecover(s.Replica.State().Roster, s.authority()) }
 	if mayRecover() {

@@ -51,6 +51,8 @@ type progress struct {
 	unproven bool
 	// silent says that the device may have something to offer, but has not said so.
 	silent bool
+	// busy says that it is running all the same, and is overloaded or mending its pages.
+	busy bool
 	// aside is set if the device has answered from a history that is neither this one nor a later one. The index is then 0.
 	aside *aside
 }
@@ -129,7 +131,7 @@ func (s Survivor) survey(ctx context.Context, voters []ids.Device) ([]progress, 
 	}
 	if silent := slices.DeleteFunc(slices.Clone(answers), func(a progress) bool { return !a.silent }); len(silent) > 0 {
 		names, flags := s.name(silent)
-		return nil, failure.New(failure.NoQuorum, "the strand was not recovered, since storage that may still be running has not answered, or is damaged, and may hold "+
+		return nil, failure.New(failure.NoQuorum, "the strand was not recovered, since a device that may still be running has not answered, or is damaged, and may hold "+
 			"commits that nobody else does: %s. Try again, or if it is gone for good, say that it is lost (%s)", names, flags)
 	}
 	slices.SortStableFunc(answers, func(a, b progress) int {
@@ -194,15 +196,17 @@ func (s Survivor) askLost(ctx, waiting context.Context, d ids.Device) progress {
 
 // awaitMember asks a device that doesn't vote until it answers, or the recovery may go on without it. What its relays say
 // doesn't count, since it may be resting, or be at one that has yet to be asked. A later survey doesn't wait out the rest again.
+// One that has said that it is busy stays silent, since only a person may give up what is within reach.
 func (s Survivor) awaitMember(ctx context.Context, d ids.Device) progress {
 	ctx, cancel := context.WithTimeout(ctx, max(memberTime-time.Since(s.began), 2*timing.Answer))
 	defer cancel()
-	for tries := 1; ; tries++ {
-		if answer := s.askProgress(ctx, d); !answer.silent {
+	for tries, isRunning := 1, false; ; tries++ {
+		answer := s.askProgress(ctx, d)
+		if !answer.silent {
 			return answer
 		}
-		if !task.Sleep(ctx, task.Backoff(tries, timing.FirstRetry, timing.MaxResendGap)) {
-			return progress{device: d}
+		if isRunning = isRunning || answer.busy; !task.Sleep(ctx, task.Backoff(tries, timing.FirstRetry, timing.MaxResendGap)) {
+			return progress{device: d, silent: isRunning}
 		}
 	}
 }
@@ -226,6 +230,9 @@ func (s Survivor) name(answers []progress) (names, flags string) {
 
 // askProgress gives the index 0 for a device that has nothing to offer, or is silent.
 func (s Survivor) askProgress(ctx context.Context, d ids.Device) progress {
+	if slices.Contains(s.givenUp, d) {
+		return progress{device: d, silent: true}
+	}
 	ctx, cancel := context.WithTimeout(ctx, timing.Answer)
 	defer cancel()
 	call := &wire.Call{Request: &wire.Call_Progress{Progress: true}, History: council.History(s.Voters.Voters())}
@@ -233,7 +240,7 @@ func (s Survivor) askProgress(ctx context.Context, d ids.Device) progress {
 	if err != nil {
 		// One that is too busy to answer, or is about to restart, has refused nothing.
 		refused := errors.Is(err, failure.CatchingUp) || errors.Is(err, failure.Forbidden) || errors.Is(err, failure.Removed)
-		answer := progress{device: d, silent: !refused}
+		answer := progress{device: d, silent: !refused, busy: errors.Is(err, failure.Overloaded)}
 		if refused && call.GetHistory() != 0 && !errors.Is(err, failure.CatchingUp) { // its history may be one that lacks this device
 			answer.aside = new(aside)
 		}
@@ -343,9 +350,18 @@ func (s Survivor) copyBest(ctx context.Context, answers []progress) (err error) 
 		if err = s.Copy(ctx, donor.device, donor.index); !errors.Is(err, failure.NoQuorum) {
 			break
 		}
+		err = donorError{donor.device, err}
 	}
 	return err
 }
+
+// donorError says that a device has not given what only it has offered, as when its disk has died.
+type donorError struct {
+	donor ids.Device
+	error
+}
+
+func (e donorError) Unwrap() error { return e.error }
 
 // checkDead fails unless a later history's majority is gone too. One that works is for the admin to follow, or not:
 // its founder may have been removed, and would be sent this device's queued writes.
@@ -388,11 +404,13 @@ func (s Survivor) adoptStored(ctx context.Context, draft *replica.Draft, answers
 	for draft.Index < end.GetIndex() {
 		reply, err := s.askHolder(ctx, best[0], entriesTime, &wire.Call{Request: &wire.Call_LogEntries{LogEntries: s.endOf(draft)}})
 		// A device whose disk has failed still knows where its log ends, and logs that end alike are alike.
-		if errors.Is(err, failure.Internal) && len(best) > 1 {
+		switch unreadable := errors.Is(err, failure.Internal); {
+		case unreadable && len(best) > 1:
 			best = best[1:]
 			continue
-		}
-		if err != nil {
+		case unreadable:
+			return donorError{best[0], err}
+		case err != nil:
 			return err
 		}
 		if len(reply.GetEntries()) == 0 {
@@ -456,8 +474,10 @@ func serveLogEntries(strand ids.Strand, r *replica.Replica, to ids.Device, after
 		return new(wire.Reply), err
 	}
 	entries, err := r.Log().Entries(after.GetIndex()+1, end.GetIndex()+1, entriesBytes)
-	if err != nil {
+	if errors.Is(err, raft.ErrCompacted) || errors.Is(err, raft.ErrUnavailable) {
 		return nil, errLogChanged
+	} else if err != nil {
+		return nil, err
 	}
 	draft, err := r.Draft()
 	if err != nil {

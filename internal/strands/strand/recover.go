@@ -98,14 +98,19 @@ func (h *histories) checkRecoverable(ctx context.Context, key ed25519.PrivateKey
 	} else if r == nil && !h.Joined() {
 		return replica.ErrCopying
 	}
-	// A key may be newer than the replica, and an emptied disk has none. The recovery then checks on the best copy in reach.
-	if h.Removed() || key == nil && r != nil && !recovery.MayRecover(r, h.Device.Self) {
+	if h.Removed() {
 		return recovery.ErrNotAdmin
 	}
-	if h.Membership().Halted() {
-		return failure.New(failure.Invalid, "%s", h.arbiter.Advice())
+	refusal := error(failure.New(failure.Invalid, "%s", h.arbiter.Advice()))
+	if !h.Membership().Halted() {
+		refusal = h.checkNeed(ctx, lost)
 	}
-	return h.checkNeed(ctx, lost)
+	// A key or an appointment may be newer than the replica, and an emptied disk has none. So a recovery that is needed
+	// checks on the best copy in reach.
+	if r = h.Replica.State().Roster; refusal != nil && key == nil && r != nil && !recovery.MayRecover(r, h.Device.Self) {
+		return recovery.ErrNotAdmin
+	}
+	return refusal
 }
 
 // checkNeed searches twice before it refuses on the voters' word, since the first may bring the last word of one that has just stopped.
@@ -185,8 +190,7 @@ func (h *histories) awaitStall(ctx context.Context, donor ids.Device) error {
 		case p.Done != done:
 			done, since = p.Done, time.Now()
 		case p.Waiting && time.Since(since) >= timing.Pursuit:
-			return cmp.Or[error](p.NoRoom, failure.New(failure.NoQuorum, "the strand was not recovered, since the most advanced copy, on device %s, "+
-				"can't be fetched: %s. Try again, which goes on without that device if it is off", name, p.Problem))
+			return cmp.Or[error](p.NoRoom, failure.New(failure.NoQuorum, "the copy on device %s can't be fetched: %s", name, p.Problem))
 		}
 	}
 	return nil

@@ -7,6 +7,7 @@ import (
 
 	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/basics/timing"
+	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/roles/follow"
 	"github.com/strandline/strandline/internal/roles/voting"
 	"github.com/strandline/strandline/internal/state/local"
@@ -26,10 +27,7 @@ type roles struct {
 	playing   role.Role
 	following bool
 	// stopCopy ends the latest copy, which holds the lock while it runs.
-	stopCopy atomic.Pointer[context.CancelFunc]
-	// heir is a seat that this run has asked for, until the device has the history up to where that seat's log starts.
-	// Raft has never run under it, so nobody can be waiting for its vote.
-	heir       atomic.Uint64
+	stopCopy   atomic.Pointer[context.CancelFunc]
 	inheriting atomic.Bool
 }
 
@@ -72,18 +70,20 @@ func (r *roles) take() (beganVoting bool) {
 }
 
 // hasInherited holds back a new seat until the device has the records of what the feed brought while it fetched the rest.
-// The replica stands still meanwhile, so that no further gap opens.
+// The replica stands still meanwhile, so that no further gap opens. Raft has never run under that seat, so nobody can be waiting for its vote.
 func (r *roles) hasInherited(seat uint64) bool {
-	if r.heir.Load() != seat || !r.KeepsChangelog() {
-		r.heir.CompareAndSwap(seat, 0)
+	if r.Membership().GetHeirSeat() != seat {
 		return true
 	}
 	r.Chore(&r.inheriting, func(ctx context.Context) error {
-		err := r.InheritArchive(ctx)
-		if err == nil {
-			r.heir.CompareAndSwap(seat, 0)
+		if err := r.InheritArchive(ctx); err != nil {
+			return err
 		}
-		return err
+		return r.Remember(func(m *wire.Membership) {
+			if m.GetHeirSeat() == seat {
+				m.HeirSeat = 0
+			}
+		})
 	})
 	return false
 }

@@ -169,7 +169,10 @@ func (s *steward) takeSeat(ctx context.Context) error {
 		return err
 	}
 	if isNew {
-		s.roles.heir.Store(s.Facts().Seat())
+		seat := s.Facts().Seat()
+		if err := s.Remember(func(m *wire.Membership) { m.HeirSeat = seat }); err != nil {
+			return err
+		}
 	}
 	receipt, err := s.submitter.SubmitOwn(ctx, &wire.Transaction{Op: op})
 	if err != nil {

@@ -15,6 +15,7 @@ import (
 	"github.com/strandline/strandline/internal/replication/replica"
 	"github.com/strandline/strandline/internal/roles/follow"
 	"github.com/strandline/strandline/internal/roles/voting"
+	"github.com/strandline/strandline/internal/sql/engine"
 	"github.com/strandline/strandline/internal/state/local"
 	"github.com/strandline/strandline/internal/state/member"
 	"github.com/strandline/strandline/internal/strands/contact"
@@ -144,11 +145,13 @@ func (s *Strand) assemble(l *local.Strand, d *Device, dormant Dormant) (_ *stewa
 	s.contact = &contact.Contact{Strand: l.Strand, Submitter: s.submitter, Remote: s.remote, Presence: s.circle.presence, Update: s.circle.update}
 	s.histories = &histories{
 		Strand: l, roles: s.roles, circle: s.circle, copier: s.copier, reader: s.reader, outbox: s.submitter.Outbox,
-		submitter: s.submitter, copies: recovery.Copies{Dir: d.CopiesDir, Strand: l.ID}, moved: d.Moved, contact: s.contact,
+		submitter: s.submitter, copies: recovery.Copies{Dir: d.CopiesDir, Strand: l.ID, Temp: s.tempSpace()}, moved: d.Moved, contact: s.contact,
 	}
 	s.histories.arbiter, s.roles.enterOwn = s.histories.newArbiter(), s.histories.enterOwn
 	s.contact.Arbiter = s.histories.arbiter
-	s.histories.comparer = &recovery.Comparer{Arbiter: s.histories.arbiter, Replica: l.Replica, Level: l.Device.Level}
+	s.histories.comparer = &recovery.Comparer{
+		Arbiter: s.histories.arbiter, Replica: l.Replica, Level: l.Device.Level, Temp: s.tempSpace(), Lasting: engine.TempSpace{Room: l.RoomBesideArchive},
+	}
 	s.admission = &Admission{Strand: l, submitter: s.submitter, contact: s.contact, circle: s.circle}
 	s.admission.joiner = s.admission.newJoiner(d)
 	s.router = &Router{

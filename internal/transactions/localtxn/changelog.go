@@ -7,6 +7,7 @@ import (
 
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/level"
 	"github.com/strandline/strandline/internal/disk/kv"
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/replication/changelog"
@@ -36,9 +37,16 @@ func (s *Server) Changelog(ctx context.Context, from ids.Device, query []byte, p
 	return s.inTurn(ctx, from, promise, func(ctx context.Context) (*wire.Reply, error) {
 		defer s.MendArchiveSoon()
 		answer, err := s.fromArchives(ctx, q, floor)
+		if !q.GetMending() && changelog.HasLeap(answer) && s.Device.Network.Level(from) < level.Strict {
+			err = errBeforeLeap
+		}
 		return s.replyWith(from, answer, err)
 	})
 }
+
+// errBeforeLeap answers a program that counts positions back one at a time, and would take a leap for a part that is gone.
+var errBeforeLeap = failure.New(failure.UpgradeRequired, "the history is whole, but the strand's positions have leapt since then, "+
+	"and this device's program can't go back over that: upgrade it")
 
 // replyWith checks the asker last, since the archive may be newer than any snapshot, and so hold its removal.
 func (s *Server) replyWith(to ids.Device, answer *changelogpb.Answer, err error) (*wire.Reply, error) {

@@ -1,0 +1,72 @@
+package recovery_test
+
+import (
+	"fmt"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/strandline/strandline"
+	"github.com/strandline/strandline/tests/internal/testkit"
+)
+
+const tooManyToCarry = `CREATE TABLE messages(body, author TEXT UNIQUE); CREATE INDEX by_author ON messages(author DESC);
+	CREATE TABLE replies(author REFERENCES messages(author)); CREATE VIEW authors AS SELECT author FROM messages;
+	INSERT INTO messages SELECT zeroblob(1000000), 'a' || value FROM generate_series(1, 34); INSERT INTO replies VALUES ('a1')`
+
+func TestARestoreTakesBackAMigrationOfALargeTable(t *testing.T) {
+	n, file := testkit.NewNetwork(t), filepath.Join(t.TempDir(), "before.db")
+	run := func(script string) { must(n.Root.Batch(n.Ctx, must(strandline.Script(script)))) }
+	describe := func() (all string) {
+		for _, query := range []string{
+			"SELECT type, name, tbl_name, sql FROM sqlite_schema ORDER BY 1, 2", "SELECT rowid, length(body), author FROM messages", "SELECT * FROM replies",
+			"SELECT * FROM authors", "PRAGMA integrity_check",
+		} {
+			all += fmt.Sprintln(must(n.Root.Query(n.Ctx, strandline.SQL(query))).Rows)
+		}
+		return all
+	}
+	run(tooManyToCarry)
+	must(n.Root.KeepHistory(n.Ctx, time.Hour))
+	must(n.Root.Export(n.Ctx, file))
+	want := describe()
+	for _, migration := range []string{
+		"ALTER TABLE messages ADD COLUMN seen DEFAULT 0; CREATE INDEX by_seen ON messages(seen); UPDATE messages SET seen = 7, author = 'x' WHERE rowid = 2",
+		"ALTER TABLE messages ADD COLUMN seen; SELECT require(count(seen) = 0, 'an old value is back') FROM messages",
+		"ALTER TABLE messages RENAME TO posts; ALTER TABLE posts ADD COLUMN seen",
+		"ALTER TABLE messages RENAME author TO writer; DELETE FROM messages WHERE rowid = 3",
+	} {
+		run(migration + "; DELETE FROM replies")
+		if _, err := n.Root.Restore(n.Ctx, file); err != nil {
+			t.Fatal("after", migration, "the restore gave", err)
+		}
+		if got := describe(); got != want {
+			t.Fatalf("after %s it restored\n%s\nwant\n%s", migration, got, want)
+		}
+	}
+}
+
+func TestARestoreCarriesMoreRowsThanOneTransactionDoes(t *testing.T) {
+	n, file := testkit.NewNetwork(t), filepath.Join(t.TempDir(), "before.db")
+	must(n.Root.Batch(n.Ctx, must(strandline.Script(tooManyToCarry))))
+	must(n.Root.Export(n.Ctx, file))
+	must(n.Root.Batch(n.Ctx, testkit.Statements("DROP TABLE replies", "DROP TABLE messages")))
+	if _, err := n.Root.Restore(n.Ctx, file); err == nil {
+		t.Fatal(testkit.FaultIsGone)
+	} else {
+		n.Is(err, strandline.ErrTooLarge)
+	}
+}
+
+func TestTheWidestTableIsRestored(t *testing.T) {
+	n, file := testkit.NewNetwork(t), filepath.Join(t.TempDir(), "before.db")
+	create := "CREATE TABLE wide(c0"
+	for i := 1; i < 2000; i++ {
+		create += fmt.Sprint(", c", i)
+	}
+	must(n.Root.Batch(n.Ctx, testkit.Statements(create+")", "INSERT INTO wide(rowid, c0, c1999) VALUES (5, 1, 2), (9, 3, 4)")))
+	must(n.Root.Export(n.Ctx, file))
+	must(n.Root.Exec(n.Ctx, "DELETE FROM wide"))
+	must(n.Root.Restore(n.Ctx, file))
+	n.Shows(n.Root, "SELECT rowid, c0, c1999 FROM wide", "[[5 1 2] [9 3 4]]")
+}
