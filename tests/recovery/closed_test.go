@@ -119,3 +119,29 @@ func TestAHistoryThatWasGivenUpAnswersOnlyStaleReads(t *testing.T) {
 		must(laptop.Query(ctx, strandline.SQL(query), strandline.Stale()))
 	})
 }
+
+func TestARecoveryThatLacksOnlyAWithdrawalFreezesTheOldHistory(t *testing.T) {
+	onIslands(t, func(w *islands) {
+		ctx, laptop := w.Context(), w.open(nil)
+		old := must(w.open(nil).Create(ctx, "club", strandline.CreateOptions{}))
+		admin := w.admit(old, laptop, "admin", strandline.JoinOptions{})
+		must(old.Exec(ctx, "CREATE TABLE payments(payer)"))
+		time.Sleep(time.Minute)
+		w.shows(admin, payments, "[[0]]")
+		w.cutOff(laptop)
+		if _, err := old.Withdraw(ctx, "eggs"); !errors.Is(err, strandline.ErrRejected) {
+			w.Fatal("the withdrawal gave", err)
+		}
+		must(admin.Recover(ctx, "founder"))
+		w.apart.Clear()
+		time.Sleep(2 * time.Minute)
+		histories := must(admin.Histories(ctx))
+		if len(histories) != 2 {
+			w.Fatal("the old history has been closed")
+		}
+		w.succeeds(admin.Choose(ctx, histories[0].Name))
+		if _, err := old.Batch(ctx, testkit.Statements(pay), strandline.Key("eggs")); !errors.Is(err, strandline.ErrRejected) {
+			w.Error("the withdrawn write gave", err)
+		}
+	})
+}

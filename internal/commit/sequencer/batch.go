@@ -54,6 +54,8 @@ type batch struct {
 	// rosterNarrowed says that someone may have lost something by the last change of roster.
 	rosterNarrowed bool
 	roundEnded     bool
+	// endsKeys says that a key has got its outcome without a commit.
+	endsKeys bool
 	// uncertain says that a verdict rests on this member still being the leader, though no page changed.
 	uncertain bool
 
@@ -232,7 +234,7 @@ func (h *head) propose(b *batch) {
 	}
 	b.base.release()
 	entry := &wire.Batch{Before: uint64(h.sum), After: uint64(after), Commits: b.commits + b.leap, Seats: b.seats + b.leap, Delta: delta}
-	entry.RosterChanged, entry.RosterIds = b.rosterChanged, b.rosterIDs
+	entry.RosterChanged, entry.RosterIds, entry.EndsKeys = b.rosterChanged, b.rosterIDs, b.endsKeys && b.commits == b.seats
 	if tables := applicationTables(b.tables); len(tables) > 0 && !slices.Equal(tables, h.named) {
 		entry.Tables, h.named = tables, tables
 	}
@@ -325,10 +327,12 @@ func (f *flights) count() int {
 
 func isBulky(b *batch) bool { return b.bulky }
 
-func (f *flights) hasBulky() bool {
+func (f *flights) hasBulky() bool { return f.has(isBulky) }
+
+func (f *flights) has(matches func(*batch) bool) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return slices.ContainsFunc(f.batches, isBulky)
+	return slices.ContainsFunc(f.batches, matches)
 }
 
 // takeOff adds a batch. The caller may propose it if it wants to, and all before it have been. Otherwise the proposer will.

@@ -14,7 +14,8 @@ func (h *head) history() roster.History {
 }
 
 func (h *head) lastCommit(recovery *wire.Council) council.Point {
-	if h.Replica.State().Position == h.position {
+	endsKeys := func(b *batch) bool { return b != nil && b.endsKeys }
+	if !endsKeys(h.open) && !h.flights.has(endsKeys) && h.Replica.State().Position == h.position {
 		return h.Replica.AtLastCommit(recovery).Point()
 	}
 	return council.Point{Index: math.MaxUint64, Term: h.Term, Position: h.position} // it is in flight, and may have no index yet

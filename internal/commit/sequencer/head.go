@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io/fs"
 	mathrand "math/rand/v2"
+	"strings"
 	"syscall"
 	"time"
 
@@ -471,6 +472,8 @@ func (h *head) runOnce(j *job, env programs.Env) (*wire.Verdict, error) {
 	}
 	if err == nil && tx.GetKey() != "" && !leavesKeyFree(tx, verdict.GetFailure()) {
 		err = h.memory.recordKey(env.Member, j, verdict, h.roster)
+		// Nobody repeats an automatic key but its own device, which asks a new history again.
+		h.open.endsKeys = h.open.endsKeys || verdict.GetFailure() != nil && !strings.HasPrefix(tx.GetKey(), wire.AutomaticKey)
 	}
 	if err == nil && isWithdrawal(tx) {
 		return h.memory.unlessUnproved(tx, verdict)

@@ -3,6 +3,7 @@ package sequencer
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/task"
@@ -38,12 +39,14 @@ func (h *head) examineContinuity() error {
 	}
 	row, err := h.memory.row(selectRow, []byte(leaderRow))
 	// An earlier run may have had the reboot. Among several voters, another leader's name is no sign of that.
-	mayHaveRebooted := h.OldSeat && h.roster.Changelog.From <= h.openedAt && len(council.Devices(h.Replica.State().Council())) == 1
+	voters := council.Devices(h.Replica.State().Council())
+	mayHaveRebooted := h.OldSeat && h.roster.Changelog.From <= h.openedAt && len(voters) == 1
 	switch {
 	case err != nil:
 	case bytes.Equal(column[[]byte](row, 0), h.incarnation()):
 		h.continuity = named
-	case h.Unproven || mayHaveRebooted:
+	// With an older voter there are several, and so a rollback of one loses nothing.
+	case (h.Unproven || mayHaveRebooted) && (h.LacksLeaps == nil || !slices.ContainsFunc(voters, h.LacksLeaps)):
 		h.continuity = doubted
 	default:
 		h.continuity = unnamed

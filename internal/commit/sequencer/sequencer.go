@@ -80,6 +80,8 @@ type Options struct {
 	// the one that did, and OldSeat that its seat is from an earlier run.
 	Incarnation       uint64
 	Unproven, OldSeat bool
+	// LacksLeaps reports whether a device is known to run a program that can't keep a changelog across a leap. It may be nil.
+	LacksLeaps func(ids.Device) bool
 	// BackedUp reports whether entries are waiting for room on the links to a majority. It may be nil.
 	BackedUp func() bool
 	// WakeUp has a device woken, without waiting. It is nil if this node wakes none.

@@ -182,3 +182,20 @@ func TestOldVotersThatReturnFromARebootCloseWithoutALeap(t *testing.T) {
 		}
 	})
 }
+
+func TestPositionsDoNotLeapBesideAnOlderVoter(t *testing.T) {
+	run(t, 3, 0, func(c *cluster) {
+		start := c.devices[0].beginHistory()
+		c.devices[2].install(level.Strict - 1)
+		for _, d := range c.devices[:2] {
+			d.crash()
+		}
+		for _, d := range c.devices[:2] {
+			d.start()
+		}
+		c.devices[0].commitsWithin(time.Minute)
+		if position := c.devices[0].mustExec(increment).Position; position > start+100 {
+			c.Error("the strand has leapt to", position)
+		}
+	})
+}

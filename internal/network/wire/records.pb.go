@@ -82,7 +82,9 @@ type Batch struct {
 	Commits uint64 `protobuf:"varint,3,opt,name=commits,proto3" json:"commits,omitempty"`
 	// How many of those only gave a voter a new seat.
 	Seats uint64 `protobuf:"varint,31,opt,name=seats,proto3" json:"seats,omitempty"`
-	Delta []byte `protobuf:"bytes,4,opt,name=delta,proto3" json:"delta,omitempty"`
+	// Said only if there are no other commits: it has rejected or withdrawn an idempotency key.
+	EndsKeys bool   `protobuf:"varint,32,opt,name=ends_keys,json=endsKeys,proto3" json:"ends_keys,omitempty"`
+	Delta    []byte `protobuf:"bytes,4,opt,name=delta,proto3" json:"delta,omitempty"`
 	// The tables that changed, or none if they are the same as in the batch before.
 	Tables        []string `protobuf:"bytes,5,rep,name=tables,proto3" json:"tables,omitempty"`
 	RosterChanged bool     `protobuf:"varint,6,opt,name=roster_changed,json=rosterChanged,proto3" json:"roster_changed,omitempty"`
@@ -150,6 +152,13 @@ func (x *Batch) GetSeats() uint64 {
 		return x.Seats
 	}
 	return 0
+}
+
+func (x *Batch) GetEndsKeys() bool {
+	if x != nil {
+		return x.EndsKeys
+	}
+	return false
 }
 
 func (x *Batch) GetDelta() []byte {
@@ -1598,12 +1607,13 @@ var File_records_proto protoreflect.FileDescriptor
 
 const file_records_proto_rawDesc = "" +
 	"\n" +
-	"\rrecords.proto\x12\x0fstrandline.wire\x1a\rhistory.proto\x1a\x0emessages.proto\"\xf8\x01\n" +
+	"\rrecords.proto\x12\x0fstrandline.wire\x1a\rhistory.proto\x1a\x0emessages.proto\"\x95\x02\n" +
 	"\x05Batch\x12\x16\n" +
 	"\x06before\x18\x01 \x01(\x06R\x06before\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x06R\x05after\x12\x18\n" +
 	"\acommits\x18\x03 \x01(\x04R\acommits\x12\x14\n" +
-	"\x05seats\x18\x1f \x01(\x04R\x05seats\x12\x14\n" +
+	"\x05seats\x18\x1f \x01(\x04R\x05seats\x12\x1b\n" +
+	"\tends_keys\x18  \x01(\bR\bendsKeys\x12\x14\n" +
 	"\x05delta\x18\x04 \x01(\fR\x05delta\x12\x16\n" +
 	"\x06tables\x18\x05 \x03(\tR\x06tables\x12%\n" +
 	"\x0eroster_changed\x18\x06 \x01(\bR\rrosterChanged\x12\x1d\n" +

@@ -171,6 +171,9 @@ func (a *Archive) gather(r *replica.Replica, unlessEmpty bool) (*pb.Run, error) 
 			return replica.ErrCopying
 		}
 		head, end := &pb.Point{Position: e.state.Position, Checksum: uint64(e.state.Checksum)}, a.key(e.state.Position, e.state.Index+1)
+		if err := e.joinAtLeaps(); err != nil {
+			return err
+		}
 		switch e.reopen(); {
 		case e.state.Roster.Changelog.Keep == 0:
 			return e.clear()
@@ -203,6 +206,28 @@ func (a *Archive) gather(r *replica.Replica, unlessEmpty bool) (*pb.Run, error) 
 		}
 		return e.expire()
 	})
+}
+
+// joinAtLeaps mends what a program that knew of no leaps has stored. That took a leap to start where it ends, so each opened
+// a gap before a state that never was.
+func (e *edit) joinAtLeaps() (err error) {
+	mended := false
+	for _, run := range e.Runs {
+		if run.GetComplete() || err != nil {
+			continue
+		}
+		err = e.scan(run.GetFirstKey(), run.GetEndKey(), func(first *pb.Record, _ int) bool {
+			if first.GetLeap() != 0 && run.GetFrom().GetPosition() == first.GetPosition() && run.GetFrom().GetChecksum() == first.GetBefore() {
+				run.From, run.FromTimeMs, mended = startOf(first), 0, true
+			}
+			return false
+		})
+	}
+	for runs := 0; mended && err == nil && runs != len(e.Runs) && !e.last().GetComplete(); {
+		runs = len(e.Runs)
+		_, err = e.link()
+	}
+	return err
 }
 
 // reopen wants back what was dropped for lack of room, or voters that were short of it in turn would lose it all.

@@ -56,28 +56,31 @@ func (s *State) Point() council.Point {
 }
 
 // AtLastCommit returns the state with the point that it had before any last entries that a recovery may do without:
-// those that committed nothing, such as an election's, or only seats, which it replaces. It goes back only as far as the log
+// those that committed nothing, such as an election's, or only seats, which it replaces. A key's outcome counts as a commit, since
+// a withdrawn write would otherwise run. It goes back only as far as the log
 // shows, and only its [State.Point] is of that time. The recovery may be nil.
 //
 // An entry of an earlier term is in the recovery only if the leader of the recovery's term had it. A log that passes over that
 // term doesn't show so, since the entry may have been committed afterwards (figure 8 of Raft's paper). So it stops there.
 func (r *Replica) AtLastCommit(recovery *wire.Council) *State {
-	return r.backToLastCommit(*r.State(), recovery)
+	return r.backTo(*r.State(), recovery, func(b *wire.Batch) bool { return hasCommits(b) || b.GetEndsKeys() })
 }
 
 // AtLastStored is AtLastCommit for all that the log holds, since a leader acknowledges an entry before its followers hear of that.
-// The position is not that of the point.
+// It passes over the outcomes of keys, which no copy of the rows would keep. The position is not that of the point.
 func (r *Replica) AtLastStored(recovery *wire.Council) *State {
 	s := *r.State()
 	if end := r.log.State(); end.GetLastIndex() > s.Index {
 		s.Index, s.Term = end.GetLastIndex(), end.GetLastTerm()
 	}
-	last := r.backToLastCommit(s, recovery)
+	last := r.backTo(s, recovery, hasCommits)
 	last.Position = s.Position
 	return last
 }
 
-func (r *Replica) backToLastCommit(s State, recovery *wire.Council) *State {
+func hasCommits(b *wire.Batch) bool { return b.GetCommits() > b.GetSeats() }
+
+func (r *Replica) backTo(s State, recovery *wire.Council, matters func(*wire.Batch) bool) *State {
 	adopted := recovery.GetAdoptedTerm()
 	for range maxRecent {
 		entries, err := r.log.Entries(s.Index, s.Index+1, 0)
@@ -87,7 +90,7 @@ func (r *Replica) backToLastCommit(s State, recovery *wire.Council) *State {
 		batch, unreadable := batchOf(entries[0])
 		term, err := r.log.Term(s.Index - 1)
 		passesOver := term < adopted && adopted < s.Term
-		if unreadable != nil || err != nil || batch.GetCommits() > batch.GetSeats() || passesOver {
+		if unreadable != nil || err != nil || matters(batch) || passesOver {
 			break
 		}
 		s.Index, s.Term, s.Position = s.Index-1, term, s.Position-batch.GetCommits()

@@ -163,6 +163,7 @@ func (v *voter) Lead(t consensus.Tenure) {
 		Credits:     gauge{v, quota.Credit},
 		Unasked:     gauge{v, quota.Unasked},
 		RelayClocks: v.relayClocks,
+		LacksLeaps:  v.LacksLeaps,
 		Incarnation: v.Device.Witness.Incarnation(), Unproven: v.excused.Load(), OldSeat: v.shared.OldSeats[v.Membership().GetSeat()],
 		Oversized: &v.oversized, Seated: v.group.Seated, Now: v.votersTime, SoleClock: v.soleClock(v.beganAt, v.ledSince), Send: v.Strand.Send, Logger: v.Log,
 		SendEarly: func(index uint64, after pages.Checksum, wanted []sequencer.EarlyVerdicts) {

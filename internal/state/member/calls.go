@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/level"
 	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/network/wire"
 )
@@ -88,4 +89,10 @@ func (d *Device) Call(ctx context.Context, to ids.Device, lane link.Lane, strand
 // for a failure, and ask another voter.
 func RunsSQL(call *wire.Call) bool {
 	return call.GetRemoteRead() != nil || call.GetStep() != nil || call.GetOutline() != nil || call.GetChangelog() != nil
+}
+
+// LacksLeaps reports whether a device has been heard to run a program that takes a leap for a gap in the changelog.
+func (s *Strand) LacksLeaps(d ids.Device) bool {
+	heard := s.Device.Network.Level(d)
+	return heard != 0 && heard < level.Strict
 }

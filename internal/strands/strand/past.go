@@ -17,7 +17,7 @@ import (
 )
 
 // AskChangelog puts queries to the voters.
-func (s *Strand) AskChangelog() changelog.Ask { return local.AskChangelog(s.remote.Ask) }
+func (s *Strand) AskChangelog() changelog.Ask { return local.AskChangelog(s.remote.AskOfHistory) }
 
 // Cursors returns what this device has told its feeds' consumers.
 func (s *Strand) Cursors() *changelog.Cursors { return s.local.Cursors() }

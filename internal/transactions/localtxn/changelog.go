@@ -7,7 +7,6 @@ import (
 
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
-	"github.com/strandline/strandline/internal/basics/level"
 	"github.com/strandline/strandline/internal/disk/kv"
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/replication/changelog"
@@ -37,7 +36,7 @@ func (s *Server) Changelog(ctx context.Context, from ids.Device, query []byte, p
 	return s.inTurn(ctx, from, promise, func(ctx context.Context) (*wire.Reply, error) {
 		defer s.MendArchiveSoon()
 		answer, err := s.fromArchives(ctx, q, floor)
-		if !q.GetMending() && changelog.HasLeap(answer) && s.Device.Network.Level(from) < level.Strict {
+		if !q.GetMending() && changelog.HasLeap(answer) && s.LacksLeaps(from) {
 			err = errBeforeLeap
 		}
 		return s.replyWith(from, answer, err)

@@ -116,7 +116,11 @@ type attempt struct {
 }
 
 // askAny calls the leader, and the other voters in turn if it fails or falls silent, until one gives a real answer.
-func (c *RemoteClient) askAny(ctx context.Context, call callFor) (_ *wire.Reply, answered attempt, _ error) {
+func (c *RemoteClient) askAny(ctx context.Context, call callFor) (*wire.Reply, attempt, error) {
+	return c.askAmong(ctx, c.targets, call)
+}
+
+func (c *RemoteClient) askAmong(ctx context.Context, targets func() []ids.Device, call callFor) (_ *wire.Reply, answered attempt, _ error) {
 	ctx, done, err := c.Bind(ctx)
 	if err != nil {
 		return nil, answered, err
@@ -132,13 +136,13 @@ func (c *RemoteClient) askAny(ctx context.Context, call callFor) (_ *wire.Reply,
 	// A read may rightly take longer than it takes to see that there is no quorum, so that is watched for beside it.
 	ctx, stop := WhileAnswered(ctx, c.Strand, began, c.Courier.ReadIndex)
 	defer stop()
-	asked := c.targets()
+	asked := targets()
 	reply, answered, err := c.ask(ctx, call, asked, RemoteTimeout)
 	if Passing(err) && ctx.Err() == nil { // they may all have handed over to others, whom a read index finds
 		if _, err := c.Courier.ReadIndex(ctx); err != nil {
 			return nil, answered, err
 		}
-		if now := c.targets(); slices.ContainsFunc(now, func(d ids.Device) bool { return !slices.Contains(asked, d) }) {
+		if now := targets(); slices.ContainsFunc(now, func(d ids.Device) bool { return !slices.Contains(asked, d) }) {
 			reply, answered, err = c.ask(ctx, call, now, RemoteTimeout)
 		}
 	}
@@ -147,7 +151,7 @@ func (c *RemoteClient) askAny(ctx context.Context, call callFor) (_ *wire.Reply,
 		if !task.Sleep(ctx, task.Backoff(tries, timing.FirstRetry, HedgeAfter/2)) {
 			return nil, answered, context.Cause(ctx)
 		}
-		reply, answered, err = c.ask(ctx, call, c.targets(), RemoteTimeout)
+		reply, answered, err = c.ask(ctx, call, targets(), RemoteTimeout)
 	}
 	c.noteReply(reply, err)
 	return reply, answered, err

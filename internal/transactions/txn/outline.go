@@ -87,8 +87,15 @@ func (c *RemoteClient) renewOutlineSoon() {
 	})
 }
 
-// Ask puts a call that any voter can answer to one of them.
-func (c *RemoteClient) Ask(ctx context.Context, call *wire.Call) (*wire.Reply, error) {
-	reply, _, err := c.askAny(ctx, func(ids.Device) *wire.Call { return proto.CloneOf(call) })
+// AskOfHistory puts a query of the changelog to a voter. Once the leader knows of leaps, one that doesn't could wrongly say that a part is gone.
+func (c *RemoteClient) AskOfHistory(ctx context.Context, call *wire.Call) (*wire.Reply, error) {
+	targets := func() []ids.Device {
+		all := c.targets()
+		if c.LacksLeaps(all[0]) {
+			return all
+		}
+		return slices.DeleteFunc(all, c.LacksLeaps)
+	}
+	reply, _, err := c.askAmong(ctx, targets, func(ids.Device) *wire.Call { return proto.CloneOf(call) })
 	return reply, err
 }
