@@ -111,7 +111,7 @@ func (s *Strand) planRestore(ctx context.Context, backup *engine.Backup) ([]byte
 		return nil, err
 	}
 	defer reading.Release()
-	if backup.Kinship, err = s.strand().KinshipOf(reading, backup.Claimed()); err != nil {
+	if backup.Kinship, backup.Queues, err = s.strand().KinshipOf(reading, backup.Claimed()); err != nil {
 		return nil, err
 	}
 	return backup.Program(ctx, reading.Base.Pages, reading.Env.Position)

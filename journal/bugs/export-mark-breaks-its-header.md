@@ -6,8 +6,8 @@ A model found this, in the part `connectors`.
 
 **Cause.** The mark's account of the devices' queues is binary, and was sent as a JSON string. That replaced most of its bytes, and left any 0x7F bare.
 
-**Fix.** It travels in base64.
+**Fix.** It travelled in base64, and [now](backup-and-export-pay-twice.md) in the body.
 
 **Cost.** None.
 
-**Test.** `TestAMarkTravelsWholeInAHeader`.
+**Test.** `TestAnExportOverHTTPListsEachRunsWritesAndItsKeys`.

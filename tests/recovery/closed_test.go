@@ -45,9 +45,11 @@ func onIslands(t *testing.T, test func(*islands)) {
 	})
 }
 
-func (w *islands) open(host *node.HostQuota) *strandline.Node {
+func (w *islands) open(host *node.HostQuota) *strandline.Node { return w.openOn(vfs.NewMem(), host) }
+
+func (w *islands) openOn(disk vfs.FS, host *node.HostQuota) *strandline.Node {
 	relays := []string{relayaddr.Address{HostPort: "relay.invalid:1"}.String()}
-	n := must(node.Open(node.Config{Dir: "/data", FS: vfs.NewMem(), CopiesDir: w.TempDir(), Connect: w.net.Connect, Relays: relays, Host: host}))
+	n := must(node.Open(node.Config{Dir: "/data", FS: disk, CopiesDir: w.TempDir(), Connect: w.net.Connect, Relays: relays, Host: host}))
 	w.Cleanup(func() { n.Close() })
 	return testkit.Wrap(n)
 }

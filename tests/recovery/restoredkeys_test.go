@@ -3,9 +3,11 @@ package recovery_test
 import (
 	"errors"
 	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/tests/internal/testkit"
 )
@@ -91,5 +93,34 @@ func TestLostCommitsAreNotRestoredWithoutTheirKeys(t *testing.T) {
 		}
 		c.shows(c.admin, payments, "[[0]]")
 		must(c.admin.Restore(c.Context(), older))
+	})
+}
+
+func TestARestoredWriteOfAnEarlierRunDoesNotRunAgainFromABackup(t *testing.T) {
+	onIslands(t, func(w *islands) {
+		ctx, file := w.Context(), filepath.Join(w.TempDir(), "nightly.db")
+		server, laptop, disk := w.open(nil), w.open(nil), vfs.NewCrashableMem()
+		old := must(server.Create(ctx, "club", strandline.CreateOptions{}))
+		must(old.Exec(ctx, "CREATE TABLE payments(payer)"))
+		phone := w.openOn(disk, nil)
+		ben, admin := w.admit(old, phone, "write", strandline.JoinOptions{}), w.admit(old, laptop, "admin", strandline.JoinOptions{})
+		w.cutOff(phone)
+		must(ben.Queue(ctx, testkit.Statements(pay)))
+		w.succeeds(phone.Close())
+		backup := disk.CrashClone(vfs.CrashCloneCfg{})
+		w.apart.Clear()
+		w.cutOff(laptop)
+		phone = w.openOn(disk, nil)
+		ben = must(phone.Strand("club"))
+		must(ben.Await(ctx, must(ben.Queue(ctx, testkit.Statements(pay)))))
+		must(old.Export(ctx, file))
+		w.succeeds(errors.Join(phone.Close(), server.Close()))
+
+		address := must(admin.Recover(ctx, "founder")).Address
+		must(admin.Restore(ctx, file))
+		w.apart.Clear()
+		must(w.openOn(backup, nil).Join(ctx, address, strandline.JoinOptions{NoWait: true}))
+		time.Sleep(10 * time.Minute)
+		w.shows(admin, payments, "[[2]]")
 	})
 }

@@ -9,22 +9,20 @@ import (
 	"slices"
 
 	"github.com/strandline/strandline/internal/basics/failure"
-	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/sql/engine"
 	"github.com/strandline/strandline/internal/sql/programs"
-	"github.com/strandline/strandline/internal/trust/roster"
 )
 
 // After a recovery, an admin may restore an export that has some of the lost commits. That brings back their rows, but not
 // their verdicts, so a queued write among them would count twice. Two things show which those may be. A device that has
-// heard of the commit gives its position. For one that hasn't, the export says how far that device's queue had got.
+// heard of the commit gives its position. For one that hasn't, the export says how far each run had got.
 
 // Such a restore leaves rows in the table of sessions, whose names have lengths that no others do.
 const (
 	// A restore's position follows. The row has the position that its file claimed.
 	filePrefix = "restored file"
-	// A device, a run and a restore's position follow. The row has the sequence number of the file's [queueEnd].
+	// A run's name and a restore's position follow. The row has the sequence number of the file's [queueEnd].
 	queuePrefix = "restored queue"
 
 	upsertRow  = `INSERT INTO strand_private_sessions(name, state) VALUES(?, ?) ON CONFLICT DO UPDATE SET state = excluded.state`
@@ -36,25 +34,29 @@ func fileRow(restore uint64) []byte {
 	return binary.BigEndian.AppendUint64([]byte(filePrefix), restore)
 }
 
-func queueRow(restore uint64, device ids.Device, run uint64) []byte {
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(append([]byte(queuePrefix), device[:]...), run), restore)
+func queueRow(restore uint64, run []byte) []byte {
+	return binary.BigEndian.AppendUint64(append([]byte(queuePrefix), run...), restore)
 }
 
-// queueEnd is a device's last queued write that has a verdict, in the last run that has committed one.
-// An outbox sends no run before it has all the verdicts of the one before.
+// queueEnd is the last transaction that has a verdict in one run of a device. A file lists every run: a phone that is
+// restored from a backup, or has an earlier release, sends an earlier run's writes again without saying that they committed.
 type queueEnd struct {
-	Device        ids.Device
-	Run, Sequence uint64
+	// Run is the name of its session.
+	Run      [16]byte
+	Sequence uint64
 }
+
+// maxQueueEnds take 12 MiB. Beyond them, a file leaves out the runs that began first.
+const maxQueueEnds = 1 << 19
 
 // restoredEnds returns those of the files that have been restored, whose rows an export passes on.
 func restoredEnds(s programs.System) (ends []queueEnd, _ error) {
-	first := queueRow(0, ids.Device{}, 0)
+	first := queueRow(0, make([]byte, len(queueEnd{}.Run)))
 	rows, err := s.Query(selectRows+` AND length(name) = ?`, first, append([]byte(queuePrefix), bytes.Repeat([]byte{0xff}, len(first))...), len(first))
 	for _, row := range rows {
 		var end queueEnd
-		deviceAndRun := column[[]byte](row, 0)[len(queuePrefix) : len(first)-8]
-		if _, err := binary.Decode(slices.Concat(deviceAndRun, column[[]byte](row, 1)), binary.BigEndian, &end); err != nil {
+		run := column[[]byte](row, 0)[len(queuePrefix) : len(first)-8]
+		if _, err := binary.Decode(slices.Concat(run, column[[]byte](row, 1)), binary.BigEndian, &end); err != nil {
 			return nil, err
 		}
 		ends = append(ends, end)
@@ -63,45 +65,65 @@ func restoredEnds(s programs.System) (ends []queueEnd, _ error) {
 }
 
 // queueEnds returns [engine.Mark.Queues] for a state.
-func queueEnds(s programs.System, r *roster.Roster) (string, error) {
-	ends, err := restoredEnds(s)
-	if err != nil {
-		return "", err
-	}
-	for _, d := range slices.SortedFunc(maps.Keys(r.Devices), ids.Device.Compare) {
-		queue := queueName(d).unread()
-		if err := queue.read(s); err != nil {
+func queueEnds(s programs.System) (string, error) {
+	var ends []queueEnd
+	for after, more := int64(0), true; more; {
+		highest, last, err := highestNumbersIn(s, after)
+		if err != nil {
 			return "", err
 		}
-		if queue.GetLatestRun() == 0 {
-			continue
+		for _, run := range slices.Sorted(maps.Keys(highest)) {
+			if highest[run] > 0 {
+				ends = append(ends, queueEnd{[16]byte([]byte(run)), highest[run]})
+			}
 		}
-		run := sessionName{device: d, incarnation: queue.GetLatestRun()}.unread()
-		if err := run.read(s); err != nil {
-			return "", err
-		}
-		ends = append(ends, queueEnd{d, queue.GetLatestRun(), run.GetHighest()})
+		ends, after, more = ends[max(len(ends)-maxQueueEnds, 0):], last, len(highest) > 0
 	}
-	encoded, err := binary.Append(nil, binary.BigEndian, ends)
-	return string(encoded), err
+	restored, err := restoredEnds(s)
+	ends = append(ends, restored...)
+	return encodeEnds(ends[max(len(ends)-maxQueueEnds, 0):]), err
 }
 
-// noteForeignFile records what the file of the restore at a position claims to hold. It may be any length, since it can be edited.
+func encodeEnds(ends []queueEnd) string {
+	encoded, _ := binary.Append(nil, binary.BigEndian, ends) // they have a fixed size
+	return string(encoded)
+}
+
+// endsBeyond returns those of a file's that a state has not reached. The list may be any length, since a file can be edited.
+func endsBeyond(s programs.System, queues string) (beyond []queueEnd, _ error) {
+	ends := make([]queueEnd, len(queues)/binary.Size(queueEnd{}))
+	if _, err := binary.Decode([]byte(queues), binary.BigEndian, ends); err != nil {
+		return nil, err
+	}
+	for _, end := range ends {
+		run := session{name: end.Run[:]}
+		if err := run.read(s); err != nil {
+			return nil, err
+		} else if run.GetHighest() < end.Sequence {
+			beyond = append(beyond, end)
+		}
+	}
+	return beyond, nil
+}
+
+// QueuesBeyond returns as much of a file's [engine.Mark.Queues] as its restore on a state, or a later one, must carry.
+func QueuesBeyond(s programs.System, queues string) (string, error) {
+	ends, err := endsBeyond(s, queues)
+	return encodeEnds(ends), err
+}
+
+// noteForeignFile records what the file of the restore at a position claims to hold.
 func (h *head) noteForeignFile(s programs.System, claimed engine.Mark) error {
 	if claimed.Position == 0 {
 		return nil
 	}
-	ends := make([]queueEnd, len(claimed.Queues)/binary.Size(queueEnd{}))
-	if _, err := binary.Decode([]byte(claimed.Queues), binary.BigEndian, ends); err != nil {
+	ends, err := endsBeyond(s, claimed.Queues)
+	if err != nil {
 		return err
 	}
+	slices.SortFunc(ends, func(a, b queueEnd) int { return cmp.Compare(a.Sequence, b.Sequence) }) // a run's highest stays
 	for _, end := range ends {
-		run := sessionName{device: end.Device, incarnation: end.Run}.unread()
-		err := run.read(s)
-		if err == nil && run.GetHighest() < end.Sequence {
-			err = s.Exec(upsertRow, queueRow(h.position, end.Device, end.Run), binary.BigEndian.AppendUint64(nil, end.Sequence))
-		}
-		if err != nil {
+		if err := s.Exec(upsertRow, queueRow(h.position, end.Run[:]), binary.BigEndian.AppendUint64(nil, end.Sequence)); err != nil {
 			return err
 		}
 	}
@@ -130,8 +152,8 @@ func (h *head) restoreOfCommit(tx *wire.Transaction) (uint64, error) {
 
 // restoreOfQueue returns a restore whose file says that a queued write's run had got past it, or 0.
 func (h *head) restoreOfQueue(j *job) (uint64, error) {
-	run := j.submit.GetIncarnation()
-	rows, err := h.writer.Query(selectRows, queueRow(0, j.from, run), queueRow(math.MaxUint64, j.from, run))
+	run := sessionName{device: j.from, incarnation: j.submit.GetIncarnation()}.unread().name
+	rows, err := h.writer.Query(selectRows, queueRow(0, run), queueRow(math.MaxUint64, run))
 	for _, row := range rows {
 		name, end := column[[]byte](row, 0), column[[]byte](row, 1)
 		if restore := binary.BigEndian.Uint64(name[len(name)-8:]); binary.BigEndian.Uint64(end) >= j.tx.GetSequence() && h.roster.Restores.MayStand(restore) {

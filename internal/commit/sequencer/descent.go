@@ -125,11 +125,16 @@ func lacksVerdicts(ctx context.Context, before, now *engine.Writer) (bool, error
 
 // highestNumbers returns, by name, those of the next sessions after a row, and the last one's row.
 func highestNumbers(w *engine.Writer, after int64) (highest map[string]uint64, last int64, err error) {
-	var rows [][]any
-	if err := w.System(func(s programs.System) (err error) {
-		rows, err = s.Query(selectSessions, after, int64(sessionsPerQuery))
+	err = w.System(func(s programs.System) (err error) {
+		highest, last, err = highestNumbersIn(s, after)
 		return err
-	}); err != nil {
+	})
+	return highest, last, err
+}
+
+func highestNumbersIn(sys programs.System, after int64) (highest map[string]uint64, last int64, _ error) {
+	rows, err := sys.Query(selectSessions, after, int64(sessionsPerQuery))
+	if err != nil {
 		return nil, 0, err
 	}
 	highest = make(map[string]uint64, len(rows))

@@ -11,7 +11,6 @@ import (
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/sql/engine"
 	"github.com/strandline/strandline/internal/sql/programs"
-	"github.com/strandline/strandline/internal/trust/roster"
 )
 
 // An export names the idempotency keys of its latest commits. A strand that has lost those commits takes the keys over
@@ -21,12 +20,12 @@ import (
 const maxExportedKeys = 1 << 18
 
 // MarkAt returns the mark of an export of a state, or of an earlier position of it.
-func MarkAt(s programs.System, r *roster.Roster, position uint64) (mark engine.Mark, err error) {
+func MarkAt(s programs.System, position uint64) (mark engine.Mark, err error) {
 	mark.Position = position
 	if mark.Tenure, err = TenureAt(s, position); err != nil {
 		return mark, err
 	}
-	if mark.Queues, err = queueEnds(s, r); err != nil { // of an earlier position, they say too much, which is safe
+	if mark.Queues, err = queueEnds(s); err != nil { // of an earlier position, they say too much, which is safe
 		return mark, err
 	}
 	keys, err := listKeys(s, position, maxExportedKeys)
@@ -43,11 +42,8 @@ func (s State) Mark(pool *engine.Pool) (mark engine.Mark, _ error) {
 		return mark, err
 	}
 	defer w.Close()
-	err = w.System(func(sys programs.System) error {
-		r, err := roster.Load(sys)
-		if err == nil {
-			mark, err = MarkAt(sys, r, s.Position)
-		}
+	err = w.System(func(sys programs.System) (err error) {
+		mark, err = MarkAt(sys, s.Position)
 		return err
 	})
 	return mark, err

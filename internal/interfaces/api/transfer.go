@@ -137,15 +137,16 @@ func (s *Server) pastPages(ctx context.Context, held *strand.Strand, at string, 
 func (s *Server) sendPages(ctx context.Context, w http.ResponseWriter, public pages.Source, at strandline.Stamp, mark engine.Mark, withKeys bool) {
 	stamp, _ := json.Marshal(at) // it has only numbers and flags
 	w.Header().Set(jsonapi.StampHeader, string(stamp))
-	marked, _ := json.Marshal(mark) // and this only numbers and bytes
+	marked, _ := json.Marshal(mark) // and this only numbers
 	w.Header().Set(jsonapi.MarkHeader, string(marked))
 	w.Header().Set("Content-Type", "application/octet-stream")
 	if !withKeys {
-		mark.Keys = ""
+		mark.Keys, mark.Queues = "", ""
 	}
 	w.Header().Set(jsonapi.KeyBytesHeader, strconv.Itoa(len(mark.Keys)))
-	w.Header().Set("Content-Length", strconv.FormatInt(int64(len(mark.Keys))+int64(public.Count())*pages.Size, 10))
-	_, _ = io.WriteString(w, mark.Keys) // if it fails, so do the pages
+	w.Header().Set(jsonapi.QueueBytesHeader, strconv.Itoa(len(mark.Queues)))
+	w.Header().Set("Content-Length", strconv.FormatInt(int64(len(mark.Keys)+len(mark.Queues))+int64(public.Count())*pages.Size, 10))
+	_, _ = io.WriteString(w, mark.Keys+mark.Queues) // if it fails, so do the pages
 	if err := engine.WritePages(ctx, public, w); err != nil && ctx.Err() == nil {
 		s.logger.Warn("an export was cut short", "error", err) // which the client sees by its length
 	}

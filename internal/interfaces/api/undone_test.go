@@ -4,6 +4,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/ncruces/go-sqlite3"
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/interfaces/api/client"
 	"github.com/strandline/strandline/internal/interfaces/api/hrana"
@@ -33,4 +34,22 @@ func TestTheRepeatOfARequestThatARestoreHasUndoneShowsNoResults(t *testing.T) {
 	}
 	equal(t, told(d.pipeline(t, "before", requests["steps"]...)), told(kept))
 	d.wantBalances(t, 90, 110)
+}
+
+func TestAnExportOverHTTPListsEachRunsWritesAndItsKeys(t *testing.T) {
+	t.Parallel()
+	d, dir := startBank(t), t.TempDir()
+	d.pipeline(t, "eggs", executing(debit))
+	must(d.Strand("bank").Export(t.Context(), filepath.Join(dir, "sent.db"), client.Fresh))
+	must(must(d.node.Strand("bank")).Export(t.Context(), filepath.Join(dir, "local.db")))
+	markOf := func(name string) string {
+		db := must(sqlite3.Open(filepath.Join(dir, name)))
+		defer db.Close()
+		row, _, err := db.Prepare("SELECT hex(queues) || ' ' || hex(keys) FROM strand_export WHERE length(queues) > 0")
+		check(err)
+		defer row.Close()
+		equal(t, row.Step(), true)
+		return row.ColumnText(0)
+	}
+	equal(t, markOf("sent.db"), markOf("local.db"))
 }

@@ -112,11 +112,11 @@ func literalsOf(columns []string) string {
 	const literal, atOnce = "iif(typeof(%[1]s) = 'text' AND instr(%[1]s, char(0)), 'CAST(' || quote(CAST(%[1]s AS BLOB)) || ' AS TEXT)', quote(%[1]s))", 100
 	var parts []string
 	for some := range slices.Chunk(columns, atOnce) {
-		part := "concat_ws(', '"
+		var literals []string
 		for _, column := range some {
-			part += ", " + fmt.Sprintf(literal, column)
+			literals = append(literals, fmt.Sprintf(literal, column))
 		}
-		parts = append(parts, part+")")
+		parts = append(parts, "concat_ws(', ', "+strings.Join(literals, ", ")+")")
 	}
 	return strings.Join(parts, " || ', ' || ")
 }

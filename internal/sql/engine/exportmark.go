@@ -17,9 +17,9 @@ type Mark struct {
 	Position uint64
 	// Tenure is the one that committed the position. After a recovery or a rollback, another commit may have the same position.
 	Tenure uint64
-	// Queues says how far each device's queued writes had got, as package sequencer encodes it.
-	Queues string
-	// Keys names the idempotency keys of its latest commits, likewise. It is too large for a header.
+	// Queues says how far each run's writes had got, as package sequencer encodes it.
+	Queues string `json:"-"`
+	// Keys names the idempotency keys of its latest commits, likewise. Both are too large for a header.
 	Keys string `json:"-"`
 }
 

@@ -91,8 +91,10 @@ type Backup struct {
 	tmp       TempSpace
 	// What a strand has held is put back even if it breaks a foreign key.
 	origin
-	// Kinship is that of the mark which it claims. The caller sets it for [Backup.Program].
+	// Kinship is that of the mark which it claims, and Queues the part of its queues that the strand has not reached.
+	// The caller sets them for [Backup.Program].
 	Kinship Kinship
+	Queues  string
 }
 
 // Claimed returns the mark that the file bears, even as a dump or after an edit.
@@ -152,7 +154,7 @@ func (b *Backup) write(ctx context.Context, r *restore, held string, mayRebuild 
 		} else if err != nil {
 			return err
 		}
-		if r.file = f; b.Kinship == Ancestor {
+		if r.file, r.claimed.Queues = f, b.Queues; b.Kinship == Ancestor {
 			r.claimed.Keys, r.shared = "", r.claimed.Position
 		}
 		if err := cmp.Or(b.checkOrigin(f), b.checkVersion(f), b.checkKeys(), r.listObjects()); err != nil {

@@ -148,7 +148,7 @@ func (c *Comparer) exportReadable(ctx context.Context, state pages.Source, posit
 		if err := cmp.Or(err, r.Readable(c.Level)); err != nil {
 			return err
 		}
-		mark, err = sequencer.MarkAt(s, r, position)
+		mark, err = sequencer.MarkAt(s, position)
 		return err
 	}); err != nil {
 		return err

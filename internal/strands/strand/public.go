@@ -20,17 +20,19 @@ func (s *Strand) MarkOf(r *localtxn.Reading) (engine.Mark, error) { return s.mar
 
 func (s *Strand) markAt(r *localtxn.Reading, position uint64) (mark engine.Mark, _ error) {
 	err := s.local.Device.Pool.System(r.Base, func(sys programs.System) (err error) {
-		mark, err = sequencer.MarkAt(sys, r.Snapshot.Roster, position)
+		mark, err = sequencer.MarkAt(sys, position)
 		return err
 	})
 	return mark, err
 }
 
-// KinshipOf compares the mark that a file claims with a reading.
-func (s *Strand) KinshipOf(r *localtxn.Reading, claimed engine.Mark) (kinship engine.Kinship, _ error) {
+// KinshipOf compares the mark that a file claims with a reading. It also returns what [sequencer.QueuesBeyond] does.
+func (s *Strand) KinshipOf(r *localtxn.Reading, claimed engine.Mark) (kinship engine.Kinship, queues string, _ error) {
 	err := s.local.Device.Pool.System(r.Base, func(sys programs.System) (err error) {
-		kinship, err = sequencer.KinshipOf(sys, r.Env.Position, claimed)
+		if kinship, err = sequencer.KinshipOf(sys, r.Env.Position, claimed); err == nil {
+			queues, err = sequencer.QueuesBeyond(sys, claimed.Queues)
+		}
 		return err
 	})
-	return kinship, err
+	return kinship, queues, err
 }

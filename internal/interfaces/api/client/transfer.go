@@ -70,13 +70,17 @@ func (s *Strand) export(ctx context.Context, path, query string, at *strandline.
 	if err := json.Unmarshal([]byte(cmp.Or(response.Header.Get(jsonapi.MarkHeader), "{}")), &mark); err != nil {
 		return stamp, err
 	}
-	var keys strings.Builder
-	keyBytes, _ := strconv.ParseInt(response.Header.Get(jsonapi.KeyBytesHeader), 10, 64) // an earlier release sends none
-	if _, err := io.CopyN(&keys, response.Body, keyBytes); err != nil {
+	var lists strings.Builder
+	lengthIn := func(header string) int64 {
+		bytes, _ := strconv.ParseUint(response.Header.Get(header), 10, 31) // an earlier release sends none
+		return int64(bytes)
+	}
+	keyBytes, queueBytes := lengthIn(jsonapi.KeyBytesHeader), lengthIn(jsonapi.QueueBytesHeader)
+	if _, err := io.CopyN(&lists, response.Body, keyBytes+queueBytes); err != nil {
 		return stamp, fmt.Errorf("export to %s: %w", path, err)
 	}
-	mark.Keys = keys.String()
-	return stamp, engine.ExportStream(ctx, response.Body, response.ContentLength-keyBytes, mark, path)
+	mark.Keys, mark.Queues = lists.String()[:keyBytes], lists.String()[keyBytes:]
+	return stamp, engine.ExportStream(ctx, response.Body, response.ContentLength-keyBytes-queueBytes, mark, path)
 }
 
 func upload[T any](ctx context.Context, c *Client, path string, request any, file io.Reader) (reply T, err error) {

@@ -7,8 +7,8 @@ const (
 	StampHeader = "Strandline-Stamp"
 	// MarkHeader holds the JSON of the mark that an export of those pages bears.
 	MarkHeader = "Strandline-Mark"
-	// KeysParameter asks for that mark's keys to precede the pages.
+	// KeysParameter asks for that mark's keys, and then its queues, to precede the pages.
 	KeysParameter = "keys"
-	// KeyBytesHeader gives their length.
-	KeyBytesHeader = "Strandline-Key-Bytes"
+	// KeyBytesHeader and QueueBytesHeader give their lengths.
+	KeyBytesHeader, QueueBytesHeader = "Strandline-Key-Bytes", "Strandline-Queue-Bytes"
 )
