@@ -11,13 +11,8 @@ Clients:
 - The shell doubles line breaks that a terminal pastes as CR LF. A `time.Time` argument compares wrongly with `CURRENT_TIMESTAMP`.
 
 Recovery, history and pools:
-- `histories` checks no room for its three copies, so it may erase a kept history. It lists no difference of schema.
-- If an abandoned copy has a rotten byte in the table of its lost payments, its report lists none of them. `status` still says that it lists them all, and advises deleting the copy.
-- `recover` passes over a damaged member without storage that can't mend in time, even if that holds the most commits.
 - An only voter files no ticket, so once emptied it doesn't find its strand, though a member has a copy. That member must recover it, with a recovery key.
-- `recovery-key > FILE` on a full disk ends the old key and loses the new one.
 - After a pool's own recovery, its frozen old hosts answer the old address. A lone old host that returns after a guest's recovery keeps that guest.
-- `undo` doesn't follow foreign keys through generated columns. `forget` deletes a device's memory of its feeds' cursors.
 - `/health` counts a fellow beyond the 512th as present until it has been asked. Abandoned copies count against no quota.
 - A relay's certificates keep the modes that a restore gave them.
 
@@ -27,7 +22,6 @@ Seen once each, with no script:
 - Rebooted hosts of b063cec2 never froze after an upgraded admin's recovery that the third had followed.
 - A restore of a newer export after `recover` left rows of a member whom the recovery lacks, with no word.
 - A folder that was emptied 3 s after `create` didn't find its strand: `Create` files no ticket at once.
-- `histories` fails on a table of 1,100 columns, and seems to miss text that differs only after a NUL. A restore fails for a table of 2,000 columns.
 - Negative times in milliseconds scan as the year -51901.
 - The outbox accepts unparsable trigger bodies, `ALTER COLUMN` and pragmas. `PRAGMA page_count` before a write of 2 MB conflicts at every other try.
 - Two devices that had been full for 13 minutes had equal replicas 20 s after they got room, but their feeds were far behind.
@@ -36,7 +30,7 @@ Seen once each, with no script:
 
 From reading:
 - A slow host that shares its clock with the only relay should still commit an expired write. Two tries didn't show it.
-- `choose` of a recovery, after the old history has leapt past it, should lower positions. A restore of a lost history's file may bring back the wrong last migration. The feed's editions and a history's progress count a leap as commits.
+- A restore of a lost history's file may bring back the wrong last migration.
 - Old applications apply a bad signed migration again after it has been restored away.
 - A node that starts while syncs fail sends stamps with a counter that only the cache has. A lagging voter of an idle strand stays behind if the last leader never returns.
 - `hosts pool` after a recovery succeeds though all three old hosts refuse. A pooled strand with two voters, while a third changes seats, isn't shown as degraded. A strand that can't be opened pins the node's log until it is evicted or forgotten.
@@ -58,7 +52,6 @@ When all three pairs of voters end up at one full relay, and the phones at anoth
 
 ## Not traced
 
-- A new voter that restarts just after it is seated votes before it has the last stretch of the kept history, which it then fetches in the background. That is from reading.
 - At 6d7de8cf, three patient callers with writes of 1 MB got `overloaded` within 2 s, on starved machines. They had not at 466cf17e. The lab now sends those again.
 - Of two [storms on one cluster](storm.md#the-third-cluster), the first refused payments for 7 s and the second none. We don't know if the code, the machines or the strands' size made it so.
 - A join got no answer in 31 s, [partly while the machine stood still](closing-the-losses.md#what-found-the-new-faults) (`strandlab faults`, seed 270105).
