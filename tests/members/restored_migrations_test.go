@@ -95,3 +95,19 @@ func TestOnlyAnAdminMakesTheChangesOfRolesThatARestoredCountSkipped(t *testing.T
 		must(n.Root.Restore(n.Ctx, path))
 	}
 }
+
+func TestAnOldAppDoesNotApplyAMigrationThatWasRestoredAway(t *testing.T) {
+	n := testkit.NewNetwork(t)
+	secret, first := migration.NewSecret(), strandline.Migration{Name: "1.sql", SQL: "CREATE TABLE prices AS SELECT 6 AS cents"}
+	old, key, err := migration.Sign([]strandline.Migration{first, {Name: "2.sql", SQL: "DELETE FROM prices"}}, secret)
+	n.Is(err, nil)
+	mended, _, err := migration.Sign([]strandline.Migration{first, {Name: "3.sql", SQL: "UPDATE prices SET cents = 600"}}, secret)
+	n.Is(err, nil)
+	must(n.Root.SetMigrationKey(n.Ctx, key.String()))
+	ben, before := n.Join("ben", "read"), migratedExport(n, old[0])
+	must(ben.Migrate(n.Ctx, old))
+	must(n.Root.Restore(n.Ctx, before))
+	n.Is(errOf(ben.Migrate(n.Ctx, old)), strandline.ErrForbidden)
+	n.Is(errOf(ben.Migrate(n.Ctx, mended)), nil)
+	n.Shows(n.Root, "SELECT * FROM prices", "[[600]]")
+}

@@ -7,6 +7,9 @@
 //
 // A fence takes room. With none, a worker goes on under its predecessor's number and only deletes, until it finds room
 // and is replaced.
+//
+// Only a verdict lets a queued write be dismissed, and a verdict takes room too. So new records are stored only beside a
+// ballast, which gives way to a change of old ones.
 
 export type Change = { key: Bytes, value: Bytes } | { from: Bytes, to: Bytes }
 export type Entry = [key: ArrayBuffer, value: Bytes]
@@ -14,13 +17,17 @@ type Bytes = Uint8Array<ArrayBuffer>
 
 /** No tab stays frozen while so many others start. */
 const fencesKept = 10_000
+/** The ballast's key, below every fence's. */
+const ballast = 0
+/** Twice what the outbox sends, and so rewrites, at a time. */
+const ballastBytes = 1 << 20
 
 export interface Storage {
   /** The records as they were when it opened. */
   entries: Entry[]
   /** Resolves once the changes are durable. If it rejects, they may all be there at the next start: a failed sync leaves them in the browser's log. */
-  commit(changes: Change[]): Promise<void>
-  /** Is `commit` for changes that take back a failed one. If they only delete, they need no room. */
+  commit(changes: Change[], onlyAdds: boolean): Promise<void>
+  /** Is `commit` for changes that take back a failed one. They need no room if that stored nothing. */
   revert(changes: Change[]): Promise<void>
 }
 
@@ -49,18 +56,19 @@ export async function openStorage(name: string, lost: () => void): Promise<Stora
   async function load(unreadable: IDBValidKey[]) {
     const first = begin(), { records, fences, transaction, durable } = first
     for (const key of unreadable) records.delete(key)
-    const [last, keys] = await Promise.all([succeeded(fences.openKeyCursor(null, 'prev')), succeeded(records.getAllKeys())])
+    const [last, ballasts, keys] = await Promise.all([succeeded(fences.openKeyCursor(null, 'prev')), succeeded(fences.count(ballast)), succeeded(records.getAllKeys())])
     const values = await Promise.all(keys.map(key => unlessLost(records.get(key) as IDBRequest<Bytes>)))
-    if (values.every(Boolean)) return { first, last, entries: keys.map((key, i) => [key, values[i]] as Entry) }
+    if (values.every(Boolean)) return { first, last, ballasts, entries: keys.map((key, i) => [key, values[i]] as Entry) }
     transaction.abort() // Chromium would not commit it now
     await Promise.allSettled([durable])
     return load([...unreadable, ...keys.filter((_, i) => !values[i])])
   }
-  const { first, last, entries } = await load([])
+  const { first, last, ballasts, entries } = await load([])
+  let hasBallast = ballasts > 0
   const predecessor = Number(last?.key ?? 0) + 1
   const shutOutPredecessor = ({ fences, transaction, durable }: typeof first) => {
     fences.put(true, predecessor)
-    fences.delete(IDBKeyRange.upperBound(predecessor - fencesKept))
+    if (predecessor > fencesKept) fences.delete(IDBKeyRange.bound(ballast, predecessor - fencesKept, true))
     transaction.commit()
     return durable
   }
@@ -80,26 +88,61 @@ export async function openStorage(name: string, lost: () => void): Promise<Stora
     await durable
   }
 
-  const store = (changes: Change[]) => !alone ? shutOutPredecessor(begin()).then(() => new Promise<void>(lost)) : write(changes, (transaction, fences) => {
+  const store = (changes: Change[], first?: (fences: IDBObjectStore) => void) => !alone ? shutOutPredecessor(begin()).then(() => new Promise<void>(lost)) : write(changes, (transaction, fences) => {
+    first?.(fences)
     fences.add(true, own)
     fences.delete(own)
     transaction.commit()
   })
-  const storeWithoutFence = (changes: Change[]) => write(changes, (transaction, fences) => {
+  const storeWithoutFence = (changes: Change[], first?: (fences: IDBObjectStore) => void) => write(changes, (transaction, fences) => {
+    first?.(fences)
     const count = fences.count(own)
     count.onsuccess = () => count.result > 0 && transaction.abort()
   })
+  const dropBallast = (fences: IDBObjectStore) => {
+    hasBallast = false
+    fences.delete(ballast)
+  }
+
+  async function add(changes: Change[]) {
+    await store(changes, hasBallast ? undefined : fences => fences.put(noise(ballastBytes), ballast))
+    hasBallast = true
+  }
+
+  const replace = (changes: Change[]) => store(changes).catch(withoutRoom(async refusal => {
+    if (!hasBallast) throw refusal
+    await storeWithoutFence([], dropBallast)
+    await store(changes)
+  }))
+
+  /** Leaves out the values that are there already. What remains still writes, so it fails if a failed sync is pending. */
+  async function revertWithoutRoom(changes: Change[]) {
+    const records = db.transaction('records').objectStore('records')
+    const isThere = await Promise.all(changes.map(async change => {
+      if (!('key' in change)) return false
+      const value = await unlessLost(records.get(change.key) as IDBRequest<Bytes | undefined>)
+      return !!value && indexedDB.cmp(value, change.value) === 0
+    }))
+    await storeWithoutFence(changes.filter((_, i) => !isThere[i]), fences => fences.delete(ballast - 1))
+  }
+
   return {
     entries,
-    commit: changes => changes.some(change => 'key' in change) ? store(changes) : store(changes).catch(withoutRoom(() => storeWithoutFence(changes))),
-    revert: changes => alone ? storeWithoutFence(changes) : Promise.resolve(),
+    commit(changes, onlyAdds) {
+      if (!changes.some(change => 'key' in change)) return store(changes).catch(withoutRoom(() => storeWithoutFence(changes)))
+      return onlyAdds ? add(changes) : replace(changes)
+    },
+    revert: changes => alone ? storeWithoutFence(changes).catch(withoutRoom(() => revertWithoutRoom(changes))) : Promise.resolve(),
   }
 }
 
+/** Gives bytes that the browser can't compress. */
+const noise = (length: number) => new Uint8Array(length).map(() => Math.random() * 256)
+
 /** Handles a refusal for want of room, and no other. */
-const withoutRoom = <T>(instead: () => T) => (error: unknown) => {
+const withoutRoom = <T>(instead: (refusal: DOMException) => T) => (error: unknown) => {
   if (!(error instanceof DOMException) || error.name !== 'QuotaExceededError') throw error
-  return instead()
+  return instead(error)
 }
 
 function unlessLost<T>(request: IDBRequest<T>): Promise<T | undefined> {

@@ -12,7 +12,7 @@ interface Host {
   tell(id: string, event: unknown): Promise<unknown>
   finish(id: string, value: unknown, failure?: Failure): void
   takeRecords(): Entry[]
-  commit(changes: Change[]): Promise<void>
+  commit(changes: Change[], onlyAdds: boolean): Promise<void>
   revert(changes: Change[]): Promise<void>
   socket(url: string): Promise<WebSocket>
 }
@@ -84,7 +84,7 @@ async function serve({ name, run }: Start) {
       calls.delete(id)
     },
     takeRecords: () => storage.entries.splice(0),
-    commit: changes => storage.commit(changes),
+    commit: (changes, onlyAdds) => storage.commit(changes, onlyAdds),
     revert: changes => storage.revert(changes),
     socket: url => new Promise(resolve => resolve(Object.assign(new WebSocket(url), { binaryType: 'arraybuffer' }))),
   }

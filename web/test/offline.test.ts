@@ -110,3 +110,36 @@ void test('a removed device is shown nothing more, and can be erased to join aga
   await page.evaluate(() => device.erase())
   assert.equal(await (await join(phone)).evaluate(() => app.codeOf(device.query('SELECT 1'))), 'ok')
 })
+
+void test('an outbox that has filled the quota is sent', async t => {
+  const phone = await Phone.start(t), control = await phone.context.newCDPSession(await phone.context.newPage())
+  await control.send('Storage.overrideQuotaForOrigin', { origin: new URL(url).origin, quotaSize: 3_000_000 })
+  const page = await join(phone)
+  isolate(phone)
+  const { queued, refusal } = await page.evaluate(async () => {
+    for (let queued = 0; ; queued++) {
+      const photo = new Uint8Array(100_000).map(() => Math.random() * 256)
+      const refusal = await app.codeOf(device.queue([app.sql`SELECT length(${photo})`]))
+      if (refusal !== 'ok' || queued > 100) return { queued, refusal }
+    }
+  })
+  assert.equal(refusal, 'disk_full')
+  assert.ok(queued > 10)
+  phone.link.ports = undefined
+  await eventually(() => page.evaluate(async () => (await device.outbox()).map(write => write.state)), Array(queued).fill('committed'))
+})
+
+void test('a record that could not be replaced for want of room stops no read and no dismissal', async t => {
+  const phone = await Phone.start(t), page = await join(phone), control = await phone.context.newCDPSession(page)
+  const settled = await page.evaluate(() => device.queue(['SELECT 1']))
+  await eventually(() => page.evaluate(async () => (await device.outbox())[0].state), 'committed')
+  isolate(phone)
+  const waiting = await page.evaluate(() => device.queue([app.sql`SELECT length(${new Uint8Array(100_000).map(() => Math.random() * 256)})`]))
+  await control.send('Storage.overrideQuotaForOrigin', { origin: new URL(url).origin, quotaSize: 1 })
+  let refusal = 'ok'
+  await eventually(async () => (refusal = await page.evaluate(id => app.codeOf(device.cancel(id)), waiting)) !== 'ok', true)
+  assert.equal(refusal, 'disk_full')
+  assert.equal(await page.evaluate(id => app.codeOf(device.dismiss(id)), settled), 'ok')
+  phone.link.ports = undefined
+  await eventually(() => page.evaluate(() => app.codeOf(device.query('SELECT 1'))), 'ok')
+})

@@ -40,6 +40,7 @@ type batch struct {
 	// changes are of the type Change, in storage.ts.
 	changes []any
 	spans   []span
+	set     [][]byte // keys
 }
 
 // span is the keys in [from, to).
@@ -47,6 +48,7 @@ type span struct{ from, to string }
 
 func (b *batch) Set(key, value []byte) {
 	b.spans = append(b.spans, span{string(key), string(key) + "\x00"})
+	b.set = append(b.set, slices.Clone(key))
 	b.mirror.Set(key, value)
 	b.changes = append(b.changes, object{"key": bytesTo(key), "value": bytesTo(value)})
 }
@@ -65,6 +67,14 @@ func (b *batch) covers(key string) bool {
 	return slices.ContainsFunc(b.spans, func(s span) bool { return s.from <= key && key < s.to })
 }
 
+// replaces reports whether it sets a record that is there.
+func (b *batch) replaces() bool {
+	return slices.ContainsFunc(b.set, func(key []byte) bool {
+		value, _ := b.records.Get(key) // memory never fails
+		return value != nil
+	})
+}
+
 // Commit fails for certain only once the database has taken the batch back. The error's name can't settle that, since a
 // sync that finds no room fails just as a refusal for the site's quota does.
 func (b *batch) Commit(bool) error {
@@ -74,7 +84,7 @@ func (b *batch) Commit(bool) error {
 	r := b.records
 	r.committing.Lock()
 	defer r.committing.Unlock()
-	err := r.write("commit", append(r.reversal(b.covers), b.changes...))
+	err := r.write("commit", append(r.reversal(b.covers), b.changes...), !b.replaces())
 	if err == nil {
 		return b.mirror.Commit(true)
 	}
@@ -89,8 +99,8 @@ func (b *batch) Commit(bool) error {
 }
 
 // write must be given changes that settle every doubtful key.
-func (r *records) write(method string, changes []any) error {
-	_, err := await(context.Background(), host.Call(method, changes))
+func (r *records) write(method string, args ...any) error {
+	_, err := await(context.Background(), host.Call(method, args...))
 	if err == nil {
 		clear(r.doubtful)
 	}

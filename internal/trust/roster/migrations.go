@@ -119,6 +119,10 @@ type Permit struct {
 func (r *Roster) PermitMigration(m migration.Migration, holds caps.Set) (p Permit, err error) {
 	p = Permit{Caps: holds, place: m.Place, digest: m.Digest(), roles: r.Roles()}
 	signed := m.SignedBy(r.Migrations.Key)
+	if signed && r.Migrations.hasRun(m.Place) && !holds.Has(caps.Schema) { // or any old app would undo the admin's restore
+		return p, failure.New(failure.Forbidden, "it has run before, and an admin has since restored the strand to an earlier state: "+
+			"only a member with the %s capability can apply it again", caps.Schema)
+	}
 	if signed {
 		p.Caps = caps.Of(caps.Write, caps.Schema)
 	} else if !holds.Has(caps.Schema) {
