@@ -31,7 +31,7 @@ Seen once each, with no script:
 From reading:
 - A slow host that shares its clock with the only relay should still commit an expired write. Two tries didn't show it.
 - A restore of a lost history's file may bring back the wrong last migration.
-- Old applications apply a bad signed migration again after it has been restored away.
+- An admin's own old application applies a bad migration again after it has been restored away.
 - A node that starts while syncs fail sends stamps with a counter that only the cache has. A lagging voter of an idle strand stays behind if the last leader never returns.
 - `hosts pool` after a recovery succeeds though all three old hosts refuse. A pooled strand with two voters, while a third changes seats, isn't shown as degraded. A strand that can't be opened pins the node's log until it is evicted or forgotten.
 - A migration's trial keeps a small node's one place for large work for up to two minutes, while other strands' large work waits only 10 s. A reply to a slow phone can't be evicted from the budget.

@@ -43,10 +43,7 @@ export class Connection {
     this.#shared = new BroadcastChannel(sharedName(name))
     this.#shared.onmessage = ({ data }: MessageEvent<Shared>) => this.#overhear(data)
     this.#own.onmessage = ({ data }: MessageEvent<Addressed>) => void this.#receive(data)
-    this.#hosting = new Hosting(name, failure => {
-      this.#post({ kind: 'failed', failure })
-      this.#fail(failure)
-    })
+    this.#hosting = new Hosting(name, failure => this.#fail(failure))
     this.#hosting.volunteer()
     this.#ping()
     addEventListener('pagehide', () => this.#leave(), { signal: this.closed })
@@ -111,8 +108,7 @@ export class Connection {
     if (message.kind === 'started') {
       this.#hosting.heard(message.run)
       this.#adopt(message.run)
-    } else if (message.kind === 'failed') this.#fail(message.failure)
-    else if (message.kind === 'ping' && this.#hosting.held) {
+    } else if (message.kind === 'ping' && this.#hosting.held) {
       const asker = new BroadcastChannel(tabName(message.tab)), { run, serving } = this.#hosting.held
       asker.postMessage({ kind: 'pong', run: serving ? run : undefined, serial: message.serial } satisfies Addressed)
       asker.close()

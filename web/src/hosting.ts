@@ -42,7 +42,7 @@ export class Hosting {
 
   /**
    * With no problem, the lock or the records were only taken away, so the tab gets in line again. A problem may be this
-   * tab's alone, as when its release is no longer served, so only the last in line gives up for all.
+   * tab's alone, as when its release is no longer served, so it ends only this tab's calls, and only if none is in line.
    */
   async #end(problem?: Problem) {
     if (!problem) {

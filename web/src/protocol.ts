@@ -53,7 +53,6 @@ export type Shared =
   | { kind: 'ping', tab: string, serial: number }
   | { kind: 'leaving', tab: string }
   | { kind: 'started', run: string }
-  | { kind: 'failed', failure: Failure }
 
 /** On one tab's own channel. A pong has no run while the worker is starting. */
 export type Addressed =

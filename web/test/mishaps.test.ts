@@ -73,6 +73,23 @@ void test('a tab whose release is no longer served leaves the device to the next
   await eventually(() => seen(current), ['fresh'])
 })
 
+void test('such a tab ends no call of one that it took for frozen', async t => {
+  const phone = await Phone.start(t), current = await join(phone), old = await phone.visit(url)
+  await old.evaluate(() => device.membership())
+  await old.route('**/worker*', route => route.abort())
+  await watch(current, 'SELECT 1')
+  await eventually(() => seen(current), ['fresh'])
+  const thawed = current.evaluate(() => {
+    for (document.cookie = 'frozen'; document.cookie === 'frozen';);
+  })
+  await eventually(() => old.evaluate(() => document.cookie), 'frozen')
+  assert.equal(await old.evaluate(() => app.codeOf(device.query('SELECT 1'))), 'internal')
+  await old.evaluate(() => document.cookie = 'thawed')
+  await thawed
+  await current.evaluate(() => device.query('SELECT 1'))
+  await eventually(() => seen(current), ['fresh'])
+})
+
 void test('records whose files are lost take nothing else with them', async t => {
   const phone = await Phone.start(t), large = 'SELECT value * 2654435761 % 4294967291 FROM generate_series(1, 40000)'
   let page = await join(phone)

@@ -79,6 +79,8 @@ type query struct {
 	trouble              error
 	// starved says that the voter had too little memory or disk for it.
 	starved bool
+	// satOut says that it has missed a round since it came to be misplaced.
+	satOut bool
 	// err ends its watchers. It has then left the list.
 	err error
 }

@@ -98,8 +98,14 @@ func (l *Queries) begin() *round {
 
 // newRound returns a round with the listed queries and their last results. The caller holds l.mu.
 func (l *Queries) newRound() *round {
-	// One that has just proved to be misplaced sits a round out, in which its watchers move it.
-	staying := slices.DeleteFunc(slices.Clone(l.list), func(q *query) bool { return q.answered > 0 && q.answered == l.ended && l.misplaced(q) })
+	// One that has just proved to be misplaced sits a round out, in which its watchers move it. If they don't, it stays,
+	// since each such round is followed by one that waits for no change.
+	staying := slices.DeleteFunc(slices.Clone(l.list), func(q *query) bool {
+		misplaced := q.answered > 0 && l.misplaced(q)
+		sitsOut := misplaced && q.answered == l.ended && !q.satOut
+		q.satOut = misplaced && (q.satOut || sitsOut)
+		return sitsOut
+	})
 	r := &round{number: l.begun, position: l.position, behind: l.hurried || len(staying) < len(l.list)}
 	r.queries, r.slice = plan(staying)
 	for _, q := range r.queries {
