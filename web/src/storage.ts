@@ -52,8 +52,8 @@ export async function openStorage(name: string, lost: () => void): Promise<Stora
     return { transaction, durable, records: transaction.objectStore('records'), fences: transaction.objectStore('fences') }
   }
 
-  /** Chromium keeps a large value in a file of its own, which can be lost. That record is dropped, and the device mends the damage. */
-  async function load(unreadable: IDBValidKey[]) {
+  /** Chromium keeps a large value in a file of its own, which can be lost. If it fails twice, that record is dropped, and the device mends the damage. */
+  async function load(unreadable: IDBValidKey[], suspect: IDBValidKey[]) {
     const first = begin(), { records, fences, transaction, durable } = first
     for (const key of unreadable) records.delete(key)
     const [last, ballasts, keys] = await Promise.all([succeeded(fences.openKeyCursor(null, 'prev')), succeeded(fences.count(ballast)), succeeded(records.getAllKeys())])
@@ -61,9 +61,10 @@ export async function openStorage(name: string, lost: () => void): Promise<Stora
     if (values.every(Boolean)) return { first, last, ballasts, entries: keys.map((key, i) => [key, values[i]] as Entry) }
     transaction.abort() // Chromium would not commit it now
     await Promise.allSettled([durable])
-    return load([...unreadable, ...keys.filter((_, i) => !values[i])])
+    const failed = keys.filter((_, i) => !values[i])
+    return load([...unreadable, ...failed.filter(key => suspect.some(other => indexedDB.cmp(key, other) === 0))], [...suspect, ...failed])
   }
-  const { first, last, ballasts, entries } = await load([])
+  const { first, last, ballasts, entries } = await load([], [])
   let hasBallast = ballasts > 0
   const predecessor = Number(last?.key ?? 0) + 1
   const shutOutPredecessor = ({ fences, transaction, durable }: typeof first) => {
@@ -146,7 +147,8 @@ const withoutRoom = <T>(instead: (refusal: DOMException) => T) => (error: unknow
 }
 
 function unlessLost<T>(request: IDBRequest<T>): Promise<T | undefined> {
-  const isLost = () => request.error?.name === 'NotReadableError'
+  // A file that is cut short gives an UnknownError, as does a fault of the whole database, for which nothing may be dropped.
+  const isLost = () => request.error?.name === 'NotReadableError' || !!request.error?.message.includes('large IndexedDB value')
   request.addEventListener('error', event => isLost() && event.preventDefault()) // or the other reads would fail with it
   return succeeded(request).catch((error: unknown) => {
     if (!isLost()) throw error

@@ -1,7 +1,7 @@
 // One tab's fate, one lost record or a full store ends nothing else.
 
 import assert from 'node:assert/strict'
-import { readdirSync, rmSync, statSync } from 'node:fs'
+import { readdirSync, readFileSync, rmSync, statSync, truncateSync, writeFileSync } from 'node:fs'
 import { test } from 'node:test'
 import type { Page } from 'playwright-core'
 import { Phone } from './phone.js'
@@ -83,30 +83,38 @@ void test('such a tab ends no call of one that it took for frozen', async t => {
     for (document.cookie = 'frozen'; document.cookie === 'frozen';);
   })
   await eventually(() => old.evaluate(() => document.cookie), 'frozen')
-  assert.equal(await old.evaluate(() => app.codeOf(device.query('SELECT 1'))), 'internal')
+  await watch(old, 'SELECT 2')
+  await eventually(async () => String((await seen(old))[1]).includes('could not be loaded'), true)
   await old.evaluate(() => document.cookie = 'thawed')
   await thawed
   await current.evaluate(() => device.query('SELECT 1'))
   await eventually(() => seen(current), ['fresh'])
 })
 
-void test('records whose files are lost take nothing else with them', async t => {
+const harms: Record<string, (path: string) => void> = {
+  lost: rmSync,
+  'cut short': path => truncateSync(path, 1000),
+  damaged: path => writeFileSync(path, readFileSync(path).fill(0, 40_960, 45_056)),
+}
+
+for (const [fate, harm] of Object.entries(harms)) void test(`records whose files are ${fate} take nothing else with them`, async t => {
   const phone = await Phone.start(t), large = 'SELECT value * 2654435761 % 4294967291 FROM generate_series(1, 40000)'
   let page = await join(phone)
   await watch(page, large)
   await eventually(() => seen(page), ['fresh'])
   isolate(phone)
-  for (const [body, bytes] of [['before', 0], ['lost', 200_000], ['after', 0]] as const) assert.equal(await queue(page, body, bytes), 'ok')
+  for (const [body, bytes] of [['before', 0], ['lost', fate === 'damaged' ? 100_000 : 200_000], ['after', 0]] as const) assert.equal(await queue(page, body, bytes), 'ok')
   await phone.context.close()
   const files = readdirSync(phone.profile, { recursive: true, encoding: 'utf8' }).map(name => `${phone.profile}/${name}`)
     .filter(path => path.includes('.indexeddb.blob/') && statSync(path).isFile())
   assert.ok(files.length >= 2)
-  files.forEach(path => rmSync(path))
+  files.forEach(path => harm(path))
 
   phone.link.ports = undefined
   await phone.launch()
   await watch(page = await phone.visit(url), large)
-  await eventually(() => states(page), ['committed', 'rejected', 'committed'])
+  await eventually(() => states(page), fate === 'damaged' ? ['committed', 'committed'] : ['committed', 'rejected', 'committed'])
+  assert.equal(await count('lost'), 0)
   await eventually(() => seen(page), ['fresh'])
 })
 
@@ -144,6 +152,17 @@ void test('queueing on a hung store ends in doubt, and refuses the writes behind
     strandlineHost.commit = changes => changes.some(hangs) ? new Promise(() => null) : commit(changes)
   } null`)
   assert.deepEqual(await Promise.all([queue(page, 'hung'), queue(page, 'hung')]), ['unknown_outcome', 'overloaded'])
+})
+
+void test('a read is answered though its kept results meet a hung store', async t => {
+  const page = await join(await Phone.start(t))
+  await watch(page, 'SELECT count(*) FROM notes')
+  await eventually(() => seen(page), ['fresh'])
+  await page.workers()[0].evaluate('strandlineHost.commit = () => new Promise(() => null), null')
+  await rows("INSERT INTO notes(body) VALUES ('unseen')")
+  let code: string | undefined
+  void page.evaluate(() => app.codeOf(device.query('SELECT 1'))).then(given => code = given, () => null)
+  await eventually(() => code, 'overloaded')
 })
 
 void test('an admin\'s browser removes a device that votes', async t => {

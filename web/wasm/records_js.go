@@ -26,7 +26,12 @@ func loadRecords() *records {
 	r, entries := &records{doubtful: map[string]bool{}}, host.Call("takeRecords")
 	mirror := r.Memory.NewBatch()
 	for i := range entries.Length() {
-		mirror.Set(bytesOf(entries.Index(i).Index(0)), bytesOf(entries.Index(i).Index(1)))
+		key := bytesOf(entries.Index(i).Index(0))
+		if value, sound := unseal(entries.Index(i).Index(1)); sound {
+			mirror.Set(key, value)
+		} else { // it counts as lost, and the next batch deletes it
+			r.doubtful[string(key)] = true
+		}
 	}
 	_ = mirror.Commit(true) // memory never fails
 	return r
@@ -50,7 +55,7 @@ func (b *batch) Set(key, value []byte) {
 	b.spans = append(b.spans, span{string(key), string(key) + "\x00"})
 	b.set = append(b.set, slices.Clone(key))
 	b.mirror.Set(key, value)
-	b.changes = append(b.changes, object{"key": bytesTo(key), "value": bytesTo(value)})
+	b.changes = append(b.changes, object{"key": bytesTo(key), "value": seal(value)})
 }
 
 func (b *batch) Delete(key []byte) { b.DeleteRange(key, append(slices.Clip(key), 0)) }

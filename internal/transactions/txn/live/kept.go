@@ -81,14 +81,18 @@ func (l *Queries) encode(r *round) (record []byte, needed bool) {
 
 func (l *Queries) write(record []byte) error {
 	records, key := l.client.Device.Records, keptKey(l.client.ID)
-	if old, err := records.Get(key); err != nil || !slices.Equal(old, record) {
+	// It never says that it has begun, since a record that lands late leaves no caller's write in doubt.
+	if err := records.Attend(l.client.Context(), func(func() error) error {
+		if old, err := records.Get(key); err == nil && slices.Equal(old, record) {
+			return nil
+		}
 		batch := records.NewBatch()
 		if batch.Delete(key); record != nil {
 			batch.Set(key, record)
 		}
-		if err := batch.Commit(true); err != nil {
-			return err
-		}
+		return batch.Commit(true)
+	}); err != nil {
+		return err
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
