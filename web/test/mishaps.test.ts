@@ -113,7 +113,7 @@ for (const [fate, harm] of Object.entries(harms)) void test(`records whose files
   phone.link.ports = undefined
   await phone.launch()
   await watch(page = await phone.visit(url), large)
-  await eventually(() => states(page), fate === 'damaged' ? ['committed', 'committed'] : ['committed', 'rejected', 'committed'])
+  await eventually(() => states(page), ['committed', 'rejected', 'committed'])
   assert.equal(await count('lost'), 0)
   await eventually(() => seen(page), ['fresh'])
 })
