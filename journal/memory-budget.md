@@ -21,7 +21,7 @@ Requests have their own floor, since each waits for its SQL. A member may hold t
 
 - **SQLite** is charged where its module grows. Its polls would not do, since one instruction can take 16 MB.
 - **A trial** never waits while it holds memory: sixteen half-done migrations would fill what is shared for minutes. It starts again. Its claim lasts until its batch is applied. This shortage passes, so the lead doesn't move for it.
-- **An open transaction** can hold memory for as long as its client likes. So one that is idle is evicted when another waits. Its record survives, so it can still commit.
+- **An open transaction** can hold memory for as long as its client likes. So one that is idle is evicted when another waits. Its record and its snapshot survive, so it can still commit, or [go on](bugs/idle-transaction-expires.md).
 - **A reply** can't be refused once its write has committed. It is a debt until it has left, and while debts are high, their strands' next large results wait.
 
 ## Measured

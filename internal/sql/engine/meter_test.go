@@ -2,6 +2,8 @@ package engine
 
 import (
 	"context"
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -54,10 +56,65 @@ func TestAbandonedTransactionsGiveWayToNewOnes(t *testing.T) {
 			s.run(tx, `SELECT max(v) FROM t`)
 			open = append(open, tx)
 		}
-		_, err := open[0].Run(t.Context(), stmt(`SELECT 1`))
-		wantFailure(t, err, failure.SnapshotExpired, "memory")
+		if open[0].wake(t.Context()) == nil {
+			t.Error("the oldest has kept its memory")
+		}
+		s.run(open[0], `SELECT 1`)
 		s.run(open[29], `SELECT 1`)
 	})
+}
+
+// crowdOut has others take a transaction's memory.
+func crowdOut(t *testing.T, s *testStrand, tx *Tx) {
+	t.Helper()
+	var others []*Tx
+	for range 30 {
+		others = append(others, s.begin(admin))
+		s.run(others[len(others)-1], `SELECT max(v) FROM t`)
+	}
+	for _, other := range others {
+		other.Close()
+	}
+	if tx.wake(t.Context()) == nil {
+		t.Fatal("it has kept its memory")
+	}
+}
+
+func TestATransactionThatGaveWayGoesOnAsIfItHadNot(t *testing.T) {
+	reads := []string{`SELECT count(*), random(), uuid7() FROM t`, `SAVEPOINT a`, `SELECT nonsense`, `SELECT random(), uuid7()`, `ROLLBACK TO a`, `RELEASE a`, `RELEASE a`}
+	writes := []string{
+		`CREATE TABLE kept AS SELECT random() AS x`, `INSERT INTO t VALUES (random()), (datetime('now'))`, `SAVEPOINT a`, `DELETE FROM t WHERE rowid < 9`,
+		`INSERT INTO t(rowid) VALUES (5000), (10)`, `ROLLBACK TO a`, `SELECT changes(), last_insert_rowid(), x, (SELECT group_concat(v) FROM t WHERE rowid > 3000) FROM kept`,
+	}
+	for name, test := range map[string]struct {
+		statements       []string
+		writable, remote bool
+	}{"a reader": {reads, false, false}, "a writer": {writes, true, false}, "a remote reader": {reads, false, true}, "a remote writer": {writes, true, true}} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				s, _ := crampedStrand(t)
+				env := admin
+				env.Now = time.Now()
+				play := func(between func(*Tx)) (seen []string) {
+					tx, err := s.pool.Begin(s.base(), env, test.writable)
+					must(t, err)
+					defer tx.Close()
+					for _, sql := range test.statements {
+						between(tx)
+						if test.remote {
+							seen = append(seen, fmt.Sprint(tx.Answer(t.Context(), script(t, sql), Budget{})))
+						} else {
+							seen = append(seen, fmt.Sprint(tx.Run(t.Context(), stmt(sql))))
+						}
+					}
+					return append(seen, fmt.Sprint(tx.Err(), tx.Program(true)))
+				}
+				if got, want := play(func(tx *Tx) { crowdOut(t, s, tx) }), play(func(*Tx) {}); !slices.Equal(got, want) {
+					t.Errorf("\n got %q\nwant %q", got, want)
+				}
+			})
+		})
+	}
 }
 
 func runLive(ctx context.Context, s *testStrand, sql string) error {

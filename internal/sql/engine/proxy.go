@@ -40,7 +40,11 @@ const enoughAnswer = 1 << 20
 // Answer replays a request's recorded statements and runs its open ones. The request is untrusted.
 // An error ends the transaction. A statement's own failure is part of the answer.
 func (t *Tx) Answer(ctx context.Context, request []byte, budget Budget) ([]byte, error) {
-	return t.answer(ctx, request, budget, func(programs.Effect) {})
+	answer, err := t.answer(ctx, request, budget, func(programs.Effect) {})
+	if err == nil && (t.Writable() || t.hasSettings) {
+		t.keep(request, budget)
+	}
+	return answer, err
 }
 
 func (t *Tx) answer(ctx context.Context, request []byte, budget Budget, replayed func(programs.Effect)) ([]byte, error) {
@@ -48,18 +52,8 @@ func (t *Tx) answer(ctx context.Context, request []byte, budget Budget, replayed
 		return nil, err
 	}
 	defer t.rest()
-	c, answer := t.conn, []byte{0}
-	var r programs.Reader
-	err := r.Open(request)
-	if err == nil {
-		err = c.guardWithin(ctx, budget, func() (err error) {
-			if c.budget.SchemaTime = budget.SchemaTime; c.schemaChanged { // by an earlier request
-				c.watchdog.extend(budget.SchemaTime)
-			}
-			answer, err = c.answer(&r, answer, replayed)
-			return err
-		})
-	}
+	c := t.conn
+	answer, err := c.answerWithin(ctx, request, budget, replayed)
 	if err != nil {
 		return nil, t.End(failure.AtStatement(err, c.world.statement))
 	}
@@ -70,6 +64,21 @@ func (t *Tx) answer(ctx context.Context, request []byte, budget Budget, replayed
 	answer[0] = c.world.used
 	c.meter.handOver(ctx, len(answer))
 	return answer, nil
+}
+
+func (c *conn) answerWithin(ctx context.Context, request []byte, budget Budget, replayed func(programs.Effect)) (answer []byte, _ error) {
+	var r programs.Reader
+	if err := r.Open(request); err != nil {
+		return nil, err
+	}
+	err := c.guardWithin(ctx, budget, func() (err error) {
+		if c.budget.SchemaTime = budget.SchemaTime; c.schemaChanged { // by an earlier request
+			c.watchdog.extend(budget.SchemaTime)
+		}
+		answer, err = c.answer(&r, []byte{0}, replayed)
+		return err
+	})
+	return answer, err
 }
 
 func (c *conn) answer(r *programs.Reader, answer []byte, replayed func(programs.Effect)) ([]byte, error) {
@@ -101,4 +110,4 @@ func (c *conn) answer(r *programs.Reader, answer []byte, replayed func(programs.
 }
 
 // Size is about the memory that the transaction holds, in bytes.
-func (t *Tx) Size() int64 { return t.size }
+func (t *Tx) Size() int64 { return t.size + int64(t.keptBytes) }

@@ -36,7 +36,7 @@ func (p *Pool) Speculate(ctx context.Context, record programs.Record, committed,
 	}
 	if !pending.Provisional {
 		s := &Speculation{Tx: first, rewrites: rewrites{shown: map[any]bool{}}}
-		if err := first.wake(ctx); err != nil {
+		if err := first.use(ctx); err != nil {
 			return nil, err
 		}
 		defer first.rest()
@@ -165,6 +165,7 @@ func (t *Tx) renumber(ctx context.Context, ids rowIDs, inserted int64) error {
 		return err
 	}
 	defer t.rest()
+	t.unrepeatable = true
 	return t.conn.guard(ctx, func() error { return t.conn.renumber(ids, inserted) })
 }
 

@@ -24,19 +24,16 @@ type Tx struct {
 	replayed []programs.Effect
 
 	// meter and size are as the last statement left them.
-	meter   meter
-	size    int64
-	evict   func()
-	evicted bool
+	meter meter
+	size  int64
+	evict func()
+	revival
 }
 
 // maxRan bounds the statements that a Tx remembers for [Tx.Tables].
 const maxRan = 64
 
-var (
-	errClosed  = failure.New(failure.Invalid, "the transaction has ended")
-	errEvicted = failure.New(failure.SnapshotExpired, "the transaction was idle while the device needed its memory for others: begin again")
-)
+var errClosed = failure.New(failure.Invalid, "the transaction has ended")
 
 // Begin starts a transaction on base, whose pages must stay readable until [Tx.Close].
 // Only a writable transaction keeps a record.
@@ -45,7 +42,21 @@ func (p *Pool) Begin(base Base, env programs.Env, writable bool) (*Tx, error) {
 }
 
 // BeginUntil is Begin for a caller that may give up waiting for memory.
-func (p *Pool) BeginUntil(ctx context.Context, base Base, env programs.Env, writable bool) (_ *Tx, err error) {
+func (p *Pool) BeginUntil(ctx context.Context, base Base, env programs.Env, writable bool) (*Tx, error) {
+	if env.Now.IsZero() {
+		env.Now = time.Now()
+	}
+	t := &Tx{pool: p, Record: programs.NewRecord(env, writable), revival: revival{base: base, env: env}}
+	if err := t.connect(ctx); err != nil {
+		return nil, err
+	}
+	t.rest()
+	return t, nil
+}
+
+// connect begins SQLite's transaction, and leaves it awake.
+func (t *Tx) connect(ctx context.Context) (err error) {
+	p, base, env := t.pool, t.base, t.env
 	m, err := p.newMeter(ctx, base, env, Budget{})
 	defer func() {
 		if err != nil {
@@ -53,18 +64,15 @@ func (p *Pool) BeginUntil(ctx context.Context, base Base, env programs.Env, writ
 		}
 	}()
 	if err != nil {
-		return nil, err
+		return err
 	}
 	c, err := p.acquire(base, true)
 	if err != nil {
-		return nil, err
-	}
-	if env.Now.IsZero() {
-		env.Now = time.Now()
+		return err
 	}
 	err = c.guard(context.Background(), func() error {
 		budget := Budget{MaxDirtyPages: maxOverlayPages, ProvesSuspects: true}
-		if writable {
+		if t.Writable() {
 			return c.begin(env, false, budget)
 		}
 		c.beginReading(env, budget)
@@ -73,17 +81,16 @@ func (p *Pool) BeginUntil(ctx context.Context, base Base, env programs.Env, writ
 	if err != nil {
 		c.spoiled = true
 		p.release(c)
-		return nil, err
+		return err
 	}
 	c.keysStayOff = true
-	t := &Tx{pool: p, conn: c, Record: programs.NewRecord(env, writable)}
+	t.conn = c
 	c.meter, t.evict = m, func() {
 		c.spoiled = true
 		c.file.forgetWritten()
 		p.release(c)
 	}
-	t.rest()
-	return t, nil
+	return nil
 }
 
 // rest leaves the connection to the pool, which takes it if the transaction stays idle while others lack memory.
@@ -91,6 +98,7 @@ func (t *Tx) rest() {
 	c := t.conn
 	c.out.reset(0)
 	t.size = c.held()
+	t.note(c.conn)
 	t.meter, c.meter = c.meter, meter{}
 	t.meter.claimed = min(t.meter.claimed, inSteps(t.size))
 	t.meter.claim.Idle(t.meter.claimed, t.evict)
@@ -99,7 +107,7 @@ func (t *Tx) rest() {
 // wake precedes each use of the connection, and rest follows unless it fails.
 func (t *Tx) wake(ctx context.Context) error {
 	if t.conn != nil && !t.meter.claim.Resume() {
-		t.conn, t.ran, t.last, t.evict, t.evicted = nil, nil, nil, nil, true
+		t.conn, t.ran, t.last, t.evict, t.evicted, t.forgotRan = nil, nil, nil, nil, true, true
 	}
 	switch {
 	case t.evicted:
@@ -139,7 +147,7 @@ func (t *Tx) Run(ctx context.Context, s programs.Statement) (*programs.Result, e
 		return nil, t.failed(s.SQL, p, err)
 	}
 	t.remember(p)
-	if t.Writable() {
+	if t.Writable() || p.Kind != sqltext.Other || p.Pragma != "" { // a reader would have to run no others again
 		t.AddStep(s.SQL, t.args, programs.AppendDigest(c.scratch[:0], c.out.buf), false)
 	}
 	d := programs.Decoder{Rest: c.out.buf[len(p.header):]}
@@ -161,7 +169,11 @@ func (t *Tx) use(ctx context.Context) error {
 	case ctx.Err() != nil:
 		return ctx.Err()
 	}
-	if err := t.wake(ctx); err != nil {
+	err := t.wake(ctx)
+	if t.evicted {
+		err = t.revive(ctx)
+	}
+	if err != nil {
 		return t.End(err)
 	}
 	return nil
@@ -225,7 +237,7 @@ func (t *Tx) Describe(ctx context.Context, sql string, budget Budget) (d program
 // and must come before Close. The name "*" means that they can't be listed, so that any change may matter.
 func (t *Tx) Tables() (names []string) {
 	anything := []string{AnyTable}
-	if len(t.ran) > maxRan || t.UsedPosition() || t.wake(context.Background()) != nil {
+	if len(t.ran) > maxRan || t.forgotRan || t.UsedPosition() || t.wake(context.Background()) != nil {
 		return anything
 	}
 	defer t.rest()
@@ -249,7 +261,8 @@ func (t *Tx) Tables() (names []string) {
 
 // Close throws the overlay away and frees the connection. It may be called again.
 func (t *Tx) Close() {
-	if t.wake(context.Background()) != nil {
+	awake := t.wake(context.Background()) == nil
+	if t.revival = (revival{}); !awake {
 		return
 	}
 	defer t.meter.claim.Release()

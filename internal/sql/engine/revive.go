@@ -1,0 +1,85 @@
+package engine
+
+import (
+	"bytes"
+	"context"
+	"errors"
+
+	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/sql/programs"
+)
+
+// A transaction that is idle while others lack memory loses its connection, but not its snapshot. Its statements give
+// the same answers there every time, so its next one first runs them again.
+
+// maxKept bounds the requests that are kept for that. A transaction that sends more could not commit.
+const maxKept = 2 * programs.MaxProgram
+
+var errEvicted = failure.New(failure.SnapshotExpired, "the transaction was idle while the device needed its memory for others: begin again")
+
+// revival is what a [Tx] needs, besides its record, to go on without its connection.
+type revival struct {
+	base Base
+	env  programs.Env
+	// requests are those that it has answered for another device, which has the record.
+	requests  []keptRequest
+	keptBytes int
+
+	// These are as the last statement left them.
+	statement int
+	used      byte
+	uuids     uint64
+	rewrites  *rewrites
+	// hasSettings says that even a reader's connection may no longer be as a new one.
+	hasSettings bool
+
+	evicted, forgotRan bool
+	// unrepeatable says that the statements alone don't lead to its state.
+	unrepeatable bool
+}
+
+type keptRequest struct {
+	request []byte
+	budget  Budget
+}
+
+func (r *revival) note(c *conn) {
+	r.statement, r.used, r.uuids, r.rewrites = c.world.statement, c.world.used, c.world.uuids, c.world.rewrites
+	r.hasSettings = c.undid || c.deferring || c.foreignKeysOff
+}
+
+func (r *revival) keep(request []byte, budget Budget) {
+	if r.unrepeatable = r.unrepeatable || r.keptBytes+len(request) > maxKept; r.unrepeatable {
+		r.requests, r.keptBytes = nil, 0
+		return
+	}
+	r.requests, r.keptBytes = append(r.requests, keptRequest{bytes.Clone(request), budget}), r.keptBytes+len(request)
+}
+
+// revive is wake for a transaction that has been evicted.
+func (t *Tx) revive(ctx context.Context) error {
+	if t.unrepeatable {
+		return errEvicted
+	}
+	requests := t.requests
+	if requests == nil {
+		requests = []keptRequest{{request: t.Resumption()}}
+	}
+	if err := t.connect(ctx); err != nil {
+		return err
+	}
+	c := t.conn
+	t.evicted, c.world.rewrites = false, t.rewrites
+	for _, r := range requests {
+		if _, err := c.answerWithin(ctx, r.request, r.budget, func(programs.Effect) {}); err != nil {
+			t.rest()
+			if errors.Is(err, failure.Conflict) {
+				return errEvicted
+			}
+			return err
+		}
+	}
+	c.meter.handOver(ctx, 0)
+	c.world.statement, c.world.used, c.world.uuids = t.statement, t.used, t.uuids // a reader's queries were left out
+	return nil
+}
