@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/memory"
 	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/basics/timing"
@@ -251,7 +252,7 @@ func (n *Node) Create(ctx context.Context, name string, o CreateOptions) (*Stran
 		options := node.CreateOptions{DefaultCaps: defaults, MigrationKey: key, MemberName: o.As}
 		if o.From != "" {
 			var cleanUp func() error
-			if options.From, cleanUp, err = engine.Import(ctx, o.From, n.tempSpace()); err != nil {
+			if options.From, cleanUp, err = engine.Import(inner.Pool().ChargingFiles(ctx, ids.Strand{}), o.From, n.tempSpace()); err != nil {
 				return nil, err
 			}
 			defer cleanUp() //nolint:errcheck // it only deletes a temporary copy

@@ -73,6 +73,7 @@ func (s *Strand) Restore(ctx context.Context, path string) (Position, error) {
 	if _, can, err := r.Authority(s.owner.node().Device()); err != nil || !can.Has(caps.Admin) {
 		return 0, failure.New(ErrForbidden, "only an admin can restore a strand")
 	}
+	ctx = s.chargingFiles(ctx)
 	backup, err := engine.OpenBackup(ctx, path, s.owner.tempSpace())
 	if err != nil {
 		return 0, err

@@ -5,7 +5,10 @@ import (
 	"errors"
 	"slices"
 	"sync/atomic"
+	"time"
 
+	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/sql/engine"
 	"github.com/strandline/strandline/internal/sql/sqltext"
@@ -231,10 +234,28 @@ func (s *Strand) Export(ctx context.Context, path string, opts ...Option) (Stamp
 	if err != nil {
 		return Stamp{}, err
 	}
-	defer reading.Release()
-	mark, err := s.strand().MarkOf(reading)
-	if err != nil {
-		return Stamp{}, err
+	return Stamp(reading.Stamp()), awaitExport(ctx, path, func() error {
+		defer reading.Release()
+		mark, err := s.strand().MarkOf(reading)
+		if err != nil {
+			return err
+		}
+		return engine.ExportAt(s.chargingFiles(ctx), reading.Base.Pages, mark, path)
+	})
+}
+
+func (s *Strand) chargingFiles(ctx context.Context) context.Context {
+	return s.owner.node().Pool().ChargingFiles(ctx, s.strand().ID())
+}
+
+var hungExports task.Abandoned
+
+// awaitExport stops waiting soon after ctx has ended. An export looks at ctx before its last step, which replaces the
+// file, so it is in doubt only if the disk has hung in that very step.
+func awaitExport(ctx context.Context, path string, export func() error) error {
+	var err error
+	if !hungExports.Await(ctx, time.Second, func() { err = export() }) {
+		return errors.Join(failure.New(ErrUnknownOutcome, "export to %s: a disk is not answering, and may yet replace the file", path), ctx.Err())
 	}
-	return Stamp(reading.Stamp()), engine.ExportAt(ctx, reading.Base.Pages, mark, path)
+	return err
 }

@@ -28,7 +28,7 @@ func (s *Strand) PositionAt(ctx context.Context, t time.Time) (Position, error) 
 
 // ExportAt is [Strand.Export] as it would have been at a position of the strand's history.
 func (s *Strand) ExportAt(ctx context.Context, path string, position Position) error {
-	return s.exportAt(ctx, path, position, engine.TempSpace{})
+	return awaitExport(ctx, path, func() error { return s.exportAt(ctx, path, position, engine.TempSpace{}) })
 }
 
 func (s *Strand) exportAt(ctx context.Context, path string, position Position, within engine.TempSpace) error {
@@ -36,7 +36,7 @@ func (s *Strand) exportAt(ctx context.Context, path string, position Position, w
 		if err := within.CheckExport(past.Pages); err != nil {
 			return err
 		}
-		return engine.ExportAt(ctx, past.Pages, mark, path)
+		return engine.ExportAt(s.chargingFiles(ctx), past.Pages, mark, path)
 	})
 }
 

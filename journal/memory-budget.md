@@ -40,5 +40,5 @@ On three hosts of 700 MiB, migrating 12 strands of 55 MB peaked at 507. Twelve r
 
 ## What is not charged
 
-The estimates are rough, and Go frees its part late. Each strand's first 50 ms of a write, the node's own queries, exports and imports, a feed's comparisons, and the last result of each live query are bounded only one by one.
+The estimates are rough, and Go frees its part late. Each strand's first 50 ms of a write, the node's own queries and exports, a restore's program, a feed's comparisons, and the last result of each live query are bounded only one by one.
 Pages that wait for a checkpoint and idle connections have their own parts of the limit. Outside Linux the limit is known only from `GOMEMLIMIT`.

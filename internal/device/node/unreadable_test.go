@@ -3,6 +3,7 @@ package node_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -92,11 +93,10 @@ func TestANewLeaderThatCannotReadItsLogForAWhileStillFindsResults(t *testing.T) 
 	})
 }
 
-// This test is expected to fail: it shows an open fault, and passes only for as long as that is there.
-// It runs on the real clock, as the virtual one stops while anything waits for a mutex that the read holds.
+// This test runs on the real clock, as the virtual one stops while anything waits for a mutex that the read holds.
 func TestAReadOnADiskThatHangsForReadsEndsByItsDeadline(t *testing.T) {
 	t.Parallel()
-	const deadline, hangsFor = time.Second, 5 * time.Second
+	const deadline, hangsFor = time.Second, time.Minute
 	d := (&cluster{T: t, net: simnet.New(healthy)}).newDevice()
 	defer d.stop()
 	_, err := d.node.Create(t.Context(), "s", node.CreateOptions{})
@@ -115,10 +115,11 @@ func TestAReadOnADiskThatHangsForReadsEndsByItsDeadline(t *testing.T) {
 	_, err = tx.Run(t.Context(), programs.Statement{SQL: "SELECT 1"})
 	d.must(err)
 	hung.Store(true)
-	time.AfterFunc(hangsFor, func() { hung.Store(false) })
+	defer time.AfterFunc(hangsFor, func() { hung.Store(false) }).Stop()
 	ctx, cancel := context.WithTimeout(t.Context(), deadline)
 	defer cancel()
-	if _, err := tx.Run(ctx, programs.Statement{SQL: "SELECT max(v) FROM cold"}); hung.Load() {
-		t.Errorf("it gave %v: %s", err, faultIsGone)
+	if _, err := tx.Run(ctx, programs.Statement{SQL: "SELECT max(v) FROM cold"}); !hung.Load() || !errors.Is(err, context.DeadlineExceeded) {
+		t.Error("it waited for the disk, or gave", err)
 	}
+	hung.Store(false)
 }

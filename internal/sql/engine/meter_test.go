@@ -2,12 +2,16 @@ package engine
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/ration"
 	"github.com/strandline/strandline/internal/lab/bubble"
 )
@@ -168,6 +172,39 @@ func TestARunningReadGivesUpTheFloorOnlyOnceOthersWait(t *testing.T) {
 		})
 		if wantFailure(t, err, failure.Overloaded, "others are waiting"); time.Since(began) < time.Minute {
 			t.Error("it was stopped while in nobody's way")
+		}
+	})
+}
+
+func TestAnImportAndAnExportDrawOnTheBudget(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		s, write := crampedStrand(t)
+		dir := t.TempDir()
+		path := filepath.Join(dir, "script.sql")
+		must(t, os.WriteFile(path, []byte(`CREATE TABLE t AS SELECT length(randomblob(15000000) || randomblob(15000000)) AS n`), 0o600))
+		run := func() error {
+			_, cleanUp, err := Import(s.pool.ChargingFiles(t.Context(), ids.Strand{}), path, TempSpace{Dir: dir})
+			if err != nil {
+				return err
+			}
+			return cleanUp()
+		}
+		wantFailure(t, run(), failure.Overloaded, "memory")
+
+		var small []*ration.Claim
+		for full := false; !full; {
+			small = append(small, s.pool.Memory().Claim(ration.Write, ration.Owner{}))
+			full = small[len(small)-1].Grow(t.Context(), claimStep/2, 0) != nil
+		}
+		export := func() error {
+			return Export(s.pool.ChargingFiles(t.Context(), ids.Strand{}), s.base().Pages, filepath.Join(dir, "export.db"))
+		}
+		wantFailure(t, export(), failure.Overloaded, "memory")
+		for _, claim := range append(small, write) {
+			claim.Release()
+		}
+		if must(t, errors.Join(run(), export())); s.pool.Memory().Held() != 0 {
+			t.Error(s.pool.Memory().Held(), "bytes are still held")
 		}
 	})
 }

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -45,6 +46,8 @@ func withFile(ctx context.Context, path, mode string, fn func(*plainFile) error)
 	if err != nil {
 		return err
 	}
+	endCharge, err := chargeFile(ctx, m)
+	defer func() { err = cmp.Or(endCharge(), err) }()        // SQLite says only that it is out of memory
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true)) // which is how the stack's guard works
 	defer func() {
 		if p := recover(); p != nil {
@@ -57,6 +60,9 @@ func withFile(ctx context.Context, path, mode string, fn func(*plainFile) error)
 		}
 		err = errors.Join(err, db.Close())
 	}()
+	if err != nil {
+		return err
+	}
 	f := &plainFile{db: db}
 	env := programs.Env{Now: time.Now()}
 	rand.Read(env.Seed[:])

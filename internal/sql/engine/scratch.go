@@ -21,8 +21,8 @@ type scratchFile struct {
 	private
 	owner  *file
 	memory blocks
-	disk   *os.File // nil while memory holds the contents
-	dir    string   // where that is
+	disk   *awaitedFile // nil while memory holds the contents
+	dir    string       // where that is
 	size   int64
 }
 
@@ -94,28 +94,30 @@ func (s *scratchFile) moveTo(dir string, contents io.ReaderAt) error {
 	if dir == "" || dir == s.dir {
 		return errors.New("there is no other folder for temporary files")
 	}
-	if dir == s.owner.spareDir {
-		_ = os.Mkdir(dir, 0o700) // it may exist, and any other failure shows below
-	}
-	next, err := createTemp(dir, "strandline-")
-	if err != nil {
+	var created *os.File
+	var err error
+	isSpare, create := dir == s.owner.spareDir, createTemp
+	left := s.owner.await(func() {
+		if isSpare {
+			_ = os.Mkdir(dir, 0o700) // it may exist, and any other failure shows below
+		}
+		if created, err = create(dir, "strandline-"); err == nil {
+			_ = os.Remove(created.Name()) // so that a crash leaves nothing; Windows refuses until Close
+		}
+	})
+	if left != nil {
+		return left
+	} else if err != nil {
 		return err
 	}
-	_ = os.Remove(next.Name()) // so that a crash leaves nothing; Windows refuses until Close
-	if _, err := io.Copy(next, io.NewSectionReader(contents, 0, s.size)); err != nil {
-		discard(next)
+	next := &awaitedFile{created, s.owner}
+	if _, err := io.Copy(io.NewOffsetWriter(next, 0), io.NewSectionReader(contents, 0, s.size)); err != nil {
+		next.discard()
 		return err
 	}
-	discard(s.disk)
+	s.disk.discard()
 	s.disk, s.dir = next, dir
 	return nil
-}
-
-func discard(f *os.File) {
-	if f != nil {
-		_ = f.Close() // the contents are unwanted
-		_ = os.Remove(f.Name())
-	}
 }
 
 func errScratch(cause error) error {
@@ -134,7 +136,7 @@ func (s *scratchFile) Size() (int64, error) { return s.size, nil }
 
 // Close leaves s empty and usable.
 func (s *scratchFile) Close() error {
-	discard(s.disk)
+	s.disk.discard()
 	s.owner.scratchBytes -= s.size
 	s.emptyMemory()
 	s.disk, s.dir, s.size = nil, "", 0

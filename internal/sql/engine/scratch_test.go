@@ -3,6 +3,7 @@ package engine
 import (
 	"bytes"
 	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -27,8 +28,9 @@ func TestTemporaryFilesMoveToTheSpareFolder(t *testing.T) {
 			_, err = s.WriteAt(head[100:], 100)
 			must(t, err)
 			if trouble == "filled" { // as if: a file that can only be read
-				discard(s.disk)
-				s.disk, err = os.Open(writeFile(t, string(head)))
+				s.disk.discard()
+				s.disk = &awaitedFile{owner: s.owner}
+				s.disk.file, err = os.Open(writeFile(t, string(head)))
 				must(t, err)
 			}
 			_, err = s.WriteAt(tail, int64(len(head)))
@@ -51,13 +53,12 @@ func TestAMachinesTroubleIsNoVerdict(t *testing.T) {
 	scratch := &scratchFile{owner: newFile("")}
 	defer scratch.Close()
 	must(t, scratch.grow(maxScratchMemory+1))
-	must(t, scratch.disk.Close())
+	must(t, scratch.disk.file.Close())
 	if _, err := scratch.ReadAt(make([]byte, 1), 0); err == nil || !failure.IsShortage(scratch.owner.err) {
 		t.Errorf("an unreadable temporary file gave %v, because of %v", err, scratch.owner.err)
 	}
 }
 
-// This is expected to fail: it shows an open fault, and passes only for as long as that is there.
 func TestALargeSortOnAHungDiskEndsWithItsContext(t *testing.T) {
 	tx := newStrand(t, "").begin(admin)
 	ctx, cancel := context.WithCancel(t.Context())
@@ -69,7 +70,7 @@ func TestALargeSortOnAHungDiskEndsWithItsContext(t *testing.T) {
 			cancel()
 			select {
 			case <-returned:
-			case <-time.After(time.Second):
+			case <-time.After(time.Minute):
 				held <- true
 			}
 		}
@@ -79,7 +80,7 @@ func TestALargeSortOnAHungDiskEndsWithItsContext(t *testing.T) {
 	if close(returned); ctx.Err() == nil {
 		t.Fatal("the sort needed no file, and gave", err)
 	}
-	if len(held) == 0 {
-		t.Error("the fault is gone: have this test demand that, and take the fault out of the manual")
+	if len(held) > 0 || !errors.Is(err, context.Canceled) {
+		t.Error("it waited for the disk, or gave", err)
 	}
 }

@@ -15,11 +15,12 @@ import (
 // [Tx.Program] to the leader. One goroutine at a time uses it.
 type Tx struct {
 	programs.Record
-	pool *Pool
-	conn *pooled // nil once closed
-	args []byte
-	ran  []*prepared // to name the tables read
-	last *prepared   // the latest that compiled
+	pool   *Pool
+	source awaitedPages
+	conn   *pooled // nil once closed
+	args   []byte
+	ran    []*prepared // to name the tables read
+	last   *prepared   // the latest that compiled
 	// replayed has the effect of each statement that [Pool.Resume] ran again.
 	replayed []programs.Effect
 
@@ -46,7 +47,9 @@ func (p *Pool) BeginUntil(ctx context.Context, base Base, env programs.Env, writ
 	if env.Now.IsZero() {
 		env.Now = time.Now()
 	}
-	t := &Tx{pool: p, Record: programs.NewRecord(env, writable), revival: revival{base: base, env: env}}
+	t := &Tx{pool: p, Record: programs.NewRecord(env, writable), source: awaitedPages{base.Pages, ctx}}
+	base.Pages = &t.source
+	t.base, t.env = base, env
 	if err := t.connect(ctx); err != nil {
 		return nil, err
 	}
@@ -106,6 +109,7 @@ func (t *Tx) rest() {
 
 // wake precedes each use of the connection, and rest follows unless it fails.
 func (t *Tx) wake(ctx context.Context) error {
+	t.source.caller = ctx
 	if t.conn != nil && !t.meter.claim.Resume() {
 		t.conn, t.ran, t.last, t.evict, t.evicted, t.forgotRan = nil, nil, nil, nil, true, true
 	}

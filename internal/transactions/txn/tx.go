@@ -112,7 +112,7 @@ func (t *Tx) RunAll(ctx context.Context, statements []programs.Statement) (resul
 	for i, s := range statements {
 		result, err := t.local.Run(ctx, s)
 		if err != nil {
-			return results, t.manager.explainClosing(err)
+			return results, t.explainLack(t.manager.explainClosing(err))
 		}
 		t.track(s, result) // before the next can move the transaction
 		t.noteUnwanted(ctx, i, result)
@@ -168,7 +168,17 @@ func (t *Tx) Describe(ctx context.Context, sql string) (programs.Description, er
 		return t.remote.describe(ctx, sql)
 	}
 	d, err := t.local.Describe(ctx, sql)
-	return d, t.manager.explainClosing(err)
+	return d, t.explainLack(t.manager.explainClosing(err))
+}
+
+// explainLack has an error of SQL say what a result's stamp would, since "no such table" is an answer too.
+func (t *Tx) explainLack(err error) error {
+	if level := t.options.Level; level != Stale && level != Queued || !errors.Is(err, failure.SQL) || !t.Stamp().LacksOwnWrites {
+		return err
+	}
+	e := *failure.From(err)
+	e.Message += " (in a stale read, perhaps without this device's latest writes)"
+	return &e
 }
 
 // RolledBack is Err, worded for a later statement.
