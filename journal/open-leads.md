@@ -18,7 +18,6 @@ Recovery, history and pools:
 
 Seen once each, with no script:
 - `recover` passed over a survivor whose `kv/` had been deleted, though its pages were whole. They ended in an `abandoned-*` file.
-- A stale read on a disk that had just frozen said "no such table" of the device's own last commit.
 - Rebooted hosts of b063cec2 never froze after an upgraded admin's recovery that the third had followed.
 - A restore of a newer export after `recover` left rows of a member whom the recovery lacks, with no word.
 - A folder that was emptied 3 s after `create` didn't find its strand: `Create` files no ticket at once.
@@ -58,7 +57,6 @@ When all three pairs of voters end up at one full relay, and the phones at anoth
 - A handover for distance may pick a voter that is caught up and of the strand's level, but can't be elected. That is from reading, and would cost one election.
 - Just after its machine has slept, an only voter still has its place at a relay but no longer trusts that relay's time, and `Invite` doesn't wait for it. Such a link would end at a reboot. That is from reading.
 - A former fellow can have a host that deleted a strand list it again, empty and within its creator's quota, since a ticket's date of joining is not signed. That is from reading.
-- Go's `Strand.Export` waits past its deadline if the disk that it writes to hangs. Returning sooner would let it replace the file after it had reported failure.
 
 ## Tests
 

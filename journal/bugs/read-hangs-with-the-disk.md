@@ -1,14 +1,14 @@
 # A call waits for a read that hangs
 
-A model found this by reading, and a Go test then showed it. **It is open.** Nothing is lost.
+A model found this by reading, and a Go test then showed it. Nothing was lost.
 
-**How it shows.** A disk stops answering reads too, as a network volume can. A call that needs a page which is not in memory waits past its deadline, until the disk answers.
+**How it showed.** A disk stopped answering reads too, as a network volume can. A call that needed a page which was not in memory waited past its deadline. So did a sort of over 16 MiB, and Go's `Strand.Export`, on a disk that hung for writes.
 
 **Cause.** SQLite reads pages on the caller's goroutine, and nothing can interrupt a system call.
 
-**Options.** The last was built, and taken out again.
+**Options.** The last was built first, and taken out again.
 
-| Option | Why not yet |
+| Option | Against it |
 |---|---|
 | Run the whole call on another goroutine, [as for writes](../waiting-for-the-disk.md) | An open transaction's connection stays busy, so its `Rollback` would wait instead. The caller's arguments would be in use after it had returned |
 | Hand each read of a page to another goroutine, in the engine | Attaching a connection and reading ahead have no context. A read that was left behind could race with the overlay that it came through |
@@ -16,6 +16,13 @@ A model found this by reading, and a Go test then showed it. **It is open.** Not
 
 That read each page on another goroutine, and gave up after 15 s. On a loaded machine a page in the kernel's cache then took 5.5 µs and not 1.8. From a thread that is locked, as the leader's is to time a transaction, it took 80 to 120 µs and not 1.4. So a leader that read cold pages would have been overloaded by ordinary work, and a call would still have missed its deadline.
 
-`preadv2` with `RWF_NOWAIT` would spare cached pages that cost, but only on Linux, and was not tried. What is left is the first option, for each call and not each page, with a transaction that can be abandoned while it runs.
+`preadv2` with `RWF_NOWAIT` would spare cached pages that cost, but only on Linux, and was not tried.
 
-**Test.** `TestAReadOnADiskThatHangsForReadsEndsByItsDeadline`, which is expected to fail.
+**Fix.** The second option, for a device's own transactions alone. Their source of pages knows the present call's context, so attaching and reading ahead have one too. It looks through overlays on the caller's goroutine, and reads into a buffer of its own. Temporary files go the same way. The caller stops waiting 100 ms after its context has ended, and beyond 1,024 hung calls the next is refused. Timed work, with its locked thread, reads as before.
+An export is left as a whole. It looks at its context before it replaces the file, but the disk may hang in that very step, so its error is also `unknown_outcome`.
+
+**Cost.** About the 4 µs above, for each page that isn't in memory or each 16 of a scan.
+
+**Still open.** A strand that has yet to be opened, or has gone dormant, is opened on its first caller's goroutine.
+
+**Tests.** `TestAReadOnADiskThatHangsForReadsEndsByItsDeadline`, `TestALargeSortOnAHungDiskEndsWithItsContext` and `TestReadsAndExportsEndByTheirDeadlinesWhilePagesCannotBeRead`. `TestAStrandIsOpenedByItsCallersDeadline` is expected to fail.

@@ -8,6 +8,6 @@ A model found it, testing the clients.
 
 **A fix that was undone.** A live query that had answered before was run again every 2 s until there was room. A second model showed that each run filled the disk to zero, since temporary files ignore the reserve. On an only voter with 170 MB free, 215 of 1,360 small writes were then refused, and none without the fix. That was worse than an error that names its cause.
 
-**Still open.** Such a read is `disk_full`, since a phone hasn't the memory to sort in, and that ends a live query. On a hung disk it waits past its deadline, because SQLite writes the file on the caller's goroutine. No fix was tried for that.
+**Since then.** Such a read is `disk_full`, since a phone hasn't the memory to sort in. A live query [outlasts that](damaged-page-ends-live-query.md), and on a hung disk a read [ends by its deadline](read-hangs-with-the-disk.md).
 
-**Tests.** `TestALiveQueryOutlastsADiskWithNoRoomForItsSort` and `TestALargeSortOnAHungDiskEndsWithItsContext` are expected to fail.
+**Tests.** `TestALiveQueryOutlastsADiskWithNoRoomForItsSort` and `TestALargeSortOnAHungDiskEndsWithItsContext`.

@@ -54,7 +54,7 @@ func TestAStaleReadThatFailsSaysThatItLacksTheDevicesCommit(t *testing.T) {
 	}
 }
 
-// This test is expected to fail: it passes only for as long as the fault is there. See journal/bugs/calls-outlast-a-hung-disk.md.
+// This test is expected to fail: it passes only for as long as the fault is there. See journal/bugs/read-hangs-with-the-disk.md.
 func TestAStrandIsOpenedByItsCallersDeadline(t *testing.T) {
 	d := testkit.NewTroubled(t, "write")
 	d.Node.Close()

@@ -40,6 +40,14 @@ type awaitedPages struct {
 	caller context.Context
 }
 
+// spare has the present call read on its own goroutine if it is timed. That locks its thread, from which each handover
+// takes a tenth of a millisecond. Such a call is another device's, which has a deadline of its own.
+func (a *awaitedPages) spare(budget Budget) {
+	if budget.Time > 0 {
+		a.caller = context.Background()
+	}
+}
+
 func (a *awaitedPages) Lend(n uint32) *pages.Page { return pages.Borrow(a.Source, n) }
 
 func (a *awaitedPages) Read(n uint32, dst *pages.Page) error {

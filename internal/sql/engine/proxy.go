@@ -53,6 +53,7 @@ func (t *Tx) answer(ctx context.Context, request []byte, budget Budget, replayed
 	}
 	defer t.rest()
 	c := t.conn
+	t.source.spare(budget)
 	answer, err := c.answerWithin(ctx, request, budget, replayed)
 	if err != nil {
 		return nil, t.End(failure.AtStatement(err, c.world.statement))
