@@ -253,6 +253,9 @@ func (g *Group) mayYetWin() bool {
 
 // answeredCandidate follows this member's answer to a request for its vote.
 func (g *Group) answeredCandidate(answer rpc) {
+	if answer.reject && g.leader == none && time.Since(g.wanted) >= timing.Pursuit {
+		g.wanted = time.Now() // the candidate needs a leader, and can't be that itself
+	}
 	switch {
 	case g.leader != none || time.Since(g.wanted) >= timing.Pursuit:
 	case !answer.reject:

@@ -177,3 +177,18 @@ func TestADeviceThatIsNotLookingGetsLeapsAndCanStillBecomeAVoter(t *testing.T) {
 		}
 	})
 }
+
+func TestALaggingVoterOfAnIdleStrandCatchesUpThoughTheLeaderIsGone(t *testing.T) {
+	runWorld(t, 1, func(w *world) {
+		voters := w.foundWith(3)
+		time.Sleep(time.Minute)
+		leader := w.leader()
+		lagging := voters[(slices.Index(voters, leader)+1)%3]
+		lagging.stop()
+		position := leader.mustExec(increment).Position
+		time.Sleep(time.Minute)
+		leader.stop()
+		lagging.start()
+		w.eventually("it has the commit", func() bool { return lagging.strand().Status().Position >= position }) // a read would wake the strand
+	})
+}

@@ -339,3 +339,36 @@ func TestAnAdminWhoseDiskWasEmptiedRecoversFromASurvivingVoter(t *testing.T) {
 		admin.mustExec(increment)
 	})
 }
+
+func TestAFounderFilesItsTicketAsSoonAsItHasAFellowVoter(t *testing.T) {
+	runWorld(t, 1, func(w *world) {
+		founder := w.found(w.newNode(w.relays[0]))
+		time.Sleep(time.Minute)
+		hosts := []*device{w.admit(founder, w.newNode(), "write,storage"), w.admit(founder, w.newNode(), "write,storage")}
+		w.awaitVoters(3, append(hosts, founder)...)
+		time.Sleep(time.Second)
+		founder.empty()
+		time.Sleep(10 * time.Minute) // so that the idle voters have stopped calling it
+		founder.start()
+		w.eventually("the strand", func() bool { return len(founder.node.Strands()) == 1 })
+		founder.awaitFresh(0)
+	})
+}
+
+func TestAVoterThatIsEmptiedAsSoonAsItHasJoinedComesBack(t *testing.T) {
+	for after := time.Duration(0); after <= time.Second; after += time.Second / 4 {
+		t.Run(after.String(), func(t *testing.T) {
+			runWorld(t, 1, func(w *world) {
+				voters := w.foundWith(3)
+				joiner := w.admit(voters[0], w.newNode(w.relays[0]), "write,storage")
+				time.Sleep(after)
+				joiner.empty()
+				joiner.start()
+				began := time.Now()
+				if w.awaitVoters(4, joiner); time.Since(began) > time.Minute {
+					w.Error("it took", time.Since(began))
+				}
+			})
+		})
+	}
+}

@@ -155,3 +155,74 @@ func TestAnEmptiedVoterTakesNoSeatBesideOneThatWasRolledBack(t *testing.T) {
 		other.wantNoQuorum()
 	})
 }
+
+// foundPair returns a founder and a second voter, with an image of that one's disk from before it had the strand.
+func (w *world) foundPair() (founder, second *device, before *vfs.MemFS) {
+	founder, second = w.found(w.newNode(w.relays[0])), w.newNode(w.relays[0])
+	before = second.image()
+	w.admit(founder, second, "write,storage")
+	w.awaitVoters(2, founder, second)
+	founder.commitsWithin(time.Minute)
+	time.Sleep(10 * time.Second)
+	return founder, second, before
+}
+
+func TestOneOfTwoVotersThatHasForgottenItsSeatTakesItAgain(t *testing.T) {
+	for name, forget := range map[string]func(*device, *vfs.MemFS){
+		"emptied":  func(d *device, _ *vfs.MemFS) { d.empty(); d.start() },
+		"restored": (*device).restore,
+	} {
+		for _, rebooted := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", the other rebooted: ", rebooted), func(t *testing.T) {
+				runWorld(t, 1, func(w *world) {
+					founder, second, before := w.foundPair()
+					if rebooted {
+						founder.stop()
+						founder.fs = founder.snapshot()
+					}
+					if forget(second, before); rebooted {
+						founder.start()
+						time.Sleep(3 * time.Minute)
+						if founder.wantNoQuorum(); !founder.warnsOf("vouch") {
+							w.Fatal("it warns:", founder.strand().Status().Warnings)
+						}
+						founder.mustVouch()
+					}
+					founder.commitsWithin(2 * time.Minute)
+					second.awaitFresh(2)
+					w.awaitVoters(2, founder, second)
+				})
+			})
+		}
+	}
+}
+
+// Only one of the three present voters has lost anything, and the relay has lost its marks.
+func TestAFormerPairForksNoStrand(t *testing.T) {
+	runRelayed(t, 2, nil, func(c *cluster, r *relays) {
+		stayer, former := c.devices[0], c.devices[1]
+		old := stayer.snapshot()
+		others := []*device{c.join("write,storage"), c.join("write,storage")}
+		c.awaitVoters(4, c.devices...)
+		c.eventually("the withdrawal", func() bool { return stayer.op(roster.Unseat(former.id.String())) == nil })
+		c.awaitVoters(3, stayer, others[0], others[1])
+		stayer.mustExec(increment)
+		for _, d := range c.devices {
+			d.crash()
+		}
+		former.empty()
+		stayer.fs = old
+		for i := range r.addresses {
+			r.restart(i, false)
+		}
+		former.start()
+		stayer.start()
+		for range 5 {
+			time.Sleep(time.Minute)
+			stayer.wantNoQuorum()
+		}
+		if len(former.node.Strands()) == 0 {
+			c.Fatal("the emptied device never got a ticket")
+		}
+	})
+}

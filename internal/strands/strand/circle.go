@@ -19,12 +19,15 @@ type circle struct {
 	herald      *herald
 	onDismissal func()
 	onPool      func(ids.Strand, *pool.Table)
+	// onJoined is called when an only voter has got a fellow, which could give the strand back to it.
+	onJoined func()
+	alone    bool
 	// lock is held while the roster is passed on.
 	lock task.LongLock
 }
 
 func newCircle(l *local.Strand, d *Device, seat *voting.Seat, folded discovery.Dormant) *circle {
-	c := &circle{Strand: l, herald: &herald{Strand: l, seat: seat}, onDismissal: d.Dismissed, onPool: d.PoolChanged, lock: task.NewLongLock()}
+	c := &circle{Strand: l, herald: &herald{Strand: l, seat: seat}, onDismissal: d.Dismissed, onPool: d.PoolChanged, onJoined: d.Moved, lock: task.NewLongLock()}
 	c.presence = folded.Resume(discovery.Options{
 		Strand: l.ID, Self: d.Self, Network: d.Network, OwnRelays: d.Relays, Hidden: d.Hidden, Now: d.Now, Logger: l.Log,
 		Introduce: l.Courier.Introduce,
@@ -58,6 +61,10 @@ func (c *circle) update() {
 				m.JoinedAt, m.Member = me.Since, me.Member
 			}
 		})
+	}
+	saved, wasAlone := c.Membership().GetCouncil(), c.alone
+	if c.alone = len(saved.GetDevices()) == 1 && council.Has(saved, c.Device.Self); wasAlone && !c.alone {
+		c.onJoined()
 	}
 	c.herald.review()
 	dismissed := c.dismissed()
