@@ -71,7 +71,7 @@ func (s *Seat) callOn(ctx context.Context, d ids.Device) *wire.Attendance {
 	defer cancel()
 	silence := time.AfterFunc(timing.Answer, cancel)
 	defer silence.Stop()
-	answer, stamp := new(wire.Attendance), s.Device.Witness.Stamp()
+	answer, stamp := new(wire.Attendance), s.Device.Witness.StampToCompare()
 	call := &wire.Call{Request: &wire.Call_RollCall{RollCall: true}, Claims: s.liveClaims(), History: s.History(), Stamp: stamp}
 	reply, err := s.Device.Call(ctx, d, link.Urgent, s.ID, call, func(time.Duration) { silence.Reset(syncPromise) })
 	if err == nil {

@@ -206,8 +206,17 @@ func (w *Witness) raise() error {
 	return nil
 }
 
-// Stamp returns what goes on a message to a storage member.
+// Stamp returns what goes on a message to a storage member. Until the start has been synced it names no disk: the count
+// that was read may be in the kernel's cache alone, and a peer that had seen it would take a power cut for a rollback.
 func (w *Witness) Stamp() *wire.Stamp {
+	if !w.Settled() {
+		return &wire.Stamp{TimeMs: w.now().UnixMilli()}
+	}
+	return w.StampToCompare()
+}
+
+// StampToCompare is Stamp for a peer's [Witness.SeenFurther], which keeps nothing.
+func (w *Witness) StampToCompare() *wire.Stamp {
 	return &wire.Stamp{Disk: w.Disk(), Run: w.run, StartedFrom: w.startedFrom, Counter: w.count.Load(), TimeMs: w.now().UnixMilli(), Generation: w.generation}
 }
 

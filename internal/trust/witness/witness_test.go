@@ -2,6 +2,7 @@ package witness
 
 import (
 	"log/slog"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -98,5 +99,35 @@ func TestFullDiskDoesNotHoldUpMessages(t *testing.T) {
 			t.Error("a stamp took", time.Since(began))
 		}
 		time.Sleep(2 * time.Minute)
+	})
+}
+
+func TestACountThatMayOnlyBeCachedAccusesNobody(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		peerFS, peer := vfs.NewCrashableMem(), ids.Device{1}
+		own, first := open(t, vfs.NewMem()), open(t, peerFS)
+		must(t, first.raise())
+		own.Check(peer, first.Stamp())
+		afterPowerCut := peerFS.CrashClone(vfs.CrashCloneCfg{})
+		must(t, first.raise()) // as far as the cache, let us say
+
+		var failing atomic.Bool
+		disk, err := store.Open("/data", store.Options{FS: errorfs.Wrap(peerFS.CrashClone(vfs.CrashCloneCfg{}), errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if failing.Load() && (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) {
+				return syscall.ENOSPC
+			}
+			return nil
+		}))})
+		must(t, err)
+		failing.Store(true)
+		troubled, err := Open(Options{Disk: disk, Now: time.Now, Logger: slog.New(slog.DiscardHandler), Changed: func() {}})
+		must(t, err)
+		own.Check(peer, troubled.Stamp())
+		if got := own.Check(peer, open(t, afterPowerCut).Stamp()); got != Restarted {
+			t.Error("a power cut passed as", got)
+		}
+		failing.Store(false)
+		troubled.Close()
+		must(t, disk.Close())
 	})
 }
