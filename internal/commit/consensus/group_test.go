@@ -45,7 +45,8 @@ type memoryLog struct {
 	mu      sync.Mutex
 	hard    *raftpb.HardState
 	entries []*raftpb.Entry // from index 1
-	leaptTo uint64
+	// base, unless 0, is the last entry that has been dropped.
+	base, leaptTo uint64
 	// added and durable are marks. waiting are the tasks to kick after the next sync, and syncer makes that.
 	added, durable uint64
 	waiting        []*loop.Task
@@ -107,23 +108,26 @@ func runTrio(t *testing.T, test func(t *testing.T, c *trio)) {
 func (m *memoryLog) State() *wire.LogState {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	last := m.entries[len(m.entries)-1]
+	base, last := m.entries[max(m.base, 1)-1], m.entries[len(m.entries)-1]
 	return &wire.LogState{
 		Term: m.hard.GetTerm(), Vote: m.hard.GetVote(),
-		BaseIndex: 1, BaseTerm: 1, LeaptTo: m.leaptTo, LastIndex: last.GetIndex(), LastTerm: last.GetTerm(),
+		BaseIndex: base.GetIndex(), BaseTerm: base.GetTerm(), LeaptTo: m.leaptTo, LastIndex: last.GetIndex(), LastTerm: last.GetTerm(),
 	}
 }
 
 func (m *memoryLog) Entries(lo, hi, _ uint64) ([]*raftpb.Entry, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if lo <= m.leaptTo {
+	if lo <= max(m.base, m.leaptTo) {
 		return nil, raft.ErrCompacted
 	}
 	return slices.Clone(m.entries[lo-1 : hi-1]), nil
 }
 
 func (m *memoryLog) Term(index uint64) (uint64, error) {
+	if state := m.State(); index == state.GetBaseIndex() && index > 1 {
+		return state.GetBaseTerm(), nil
+	}
 	entries, err := m.Entries(index, index+1, 0)
 	if err != nil {
 		return 0, err
@@ -140,6 +144,14 @@ func (m *memoryLog) Add(entries []*raftpb.Entry, term, vote, commit uint64) uint
 	}
 	m.added++
 	return m.added
+}
+
+// copyFrom stands for a copy of another's pages at an index. Later entries stay if they follow from that.
+func (m *memoryLog) copyFrom(donor *memoryLog, index uint64) {
+	if index > uint64(len(m.entries)) || m.entries[index-1].GetTerm() != donor.entries[index-1].GetTerm() {
+		m.entries = slices.Clone(donor.entries[:index])
+	}
+	m.base = index
 }
 
 func (*memoryLog) Backlogged() bool { return false }

@@ -58,6 +58,9 @@ func (g *Group) seconds(seat uint64) bool {
 // leaversSecond reports whether a removal would let fewer than a majority of the present voters go on.
 func (g *Group) leaversSecond() bool { return g.voters()%2 == 0 && g.voters() > 2 }
 
+// mayProposeRemoval reports whether a leader may take a voter's seat away now. If not, it works towards that.
+func (g *Group) mayProposeRemoval() bool { return !g.leaversSecond() || g.shutOutFormerVoters() }
+
 // shutOutFormerVoters precedes such a removal. It reports whether an entry has committed that was proposed under the present
 // seats, and sees to it that one will. Whoever holds that entry has saved, with it, that those seats are committed. Whoever
 // lacks it is refused by most of them, and so by some voter in each majority of the seats before.

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -40,12 +41,14 @@ type lockstep struct {
 	seen    map[string]int
 	// committed has the term of each entry that any member has applied.
 	committed map[uint64]uint64
+	// compacts has the members drop applied entries, so that those who lag must copy.
+	compacts bool
 }
 
 func TestRaftAgreesWithEtcdsLibraryAtEveryStep(t *testing.T) {
 	seen := map[string]int{}
-	for seed := range uint64(60) {
-		l := &lockstep{T: t, random: rand.New(rand.NewPCG(seed, 1)), seen: seen, committed: map[uint64]uint64{}}
+	for seed := range uint64(120) {
+		l := &lockstep{T: t, random: rand.New(rand.NewPCG(seed, 1)), seen: seen, committed: map[uint64]uint64{}, compacts: seed >= 60}
 		config := new(wire.Config)
 		for seat := range 1 + seed%5 {
 			config = changed(config, &raftpb.ConfChange{Type: raftpb.ConfChangeAddNode.Enum(), NodeId: new(seat + 1)})
@@ -61,7 +64,7 @@ func TestRaftAgreesWithEtcdsLibraryAtEveryStep(t *testing.T) {
 			}
 		}
 	}
-	for _, event := range []string{"elected", "replaced", "refused", "MsgTimeoutNow", "ConfChangeAddNode", "ConfChangeAddLearnerNode", "ConfChangeRemoveNode"} {
+	for _, event := range []string{"elected", "replaced", "refused", "MsgTimeoutNow", "ConfChangeAddNode", "ConfChangeAddLearnerNode", "ConfChangeRemoveNode", "copied"} {
 		if seen[event] < 10 {
 			t.Errorf("too little was tried: %v", seen)
 		}
@@ -88,20 +91,25 @@ func (l *lockstep) must(err error) {
 	}
 }
 
-// start opens both halves on the member's log. No task ever runs, so only the test makes anything happen.
-func (l *lockstep) start(w *twin, seat, applied uint64, config *wire.Config) {
+// openIdle opens a group in which no task ever runs, so that only the test makes anything happen.
+func (m *member) openIdle(seat, applied uint64, config *wire.Config, log Log) (err error) {
 	turns := loop.New()
 	turns.Close()
 	idle := turns.NewTask(nil)
 	idle.Close()
-	var err error
-	w.group, err = Open(Options{
-		Seat: seat, Applied: applied, Config: config, Log: w.member, Host: w.member, NewTask: func(func()) *loop.Task { return idle },
-		Liveness: NewLiveness(w), Vitals: w.monitor(turns), Elections: new(Elections), Logger: slog.New(slog.DiscardHandler),
+	m.group, err = Open(Options{
+		Seat: seat, Applied: applied, Config: config, Log: log, Host: m, NewTask: func(func()) *loop.Task { return idle },
+		Liveness: NewLiveness(m), Vitals: m.monitor(turns), Elections: new(Elections), Logger: slog.New(slog.DiscardHandler),
 	})
-	l.must(err)
-	w.group.now = time.Now()
+	if err == nil {
+		m.group.now = time.Now()
+	}
+	return err
+}
 
+// start opens both halves on the member's log.
+func (l *lockstep) start(w *twin, seat, applied uint64, config *wire.Config) {
+	l.must(w.openIdle(seat, applied, config, w.member))
 	seats := new(raftpb.ConfState)
 	for _, s := range config.GetSeats() {
 		if s.GetVoting() {
@@ -111,9 +119,11 @@ func (l *lockstep) start(w *twin, seat, applied uint64, config *wire.Config) {
 		}
 	}
 	*w = twin{member: w.member, storage: raft.NewMemoryStorage()}
-	l.must(w.storage.ApplySnapshot(&raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: new(uint64(1)), Term: new(uint64(1)), ConfState: seats}}))
-	l.must(w.storage.Append(w.entries[1:]))
+	saved := w.State()
+	l.must(w.storage.ApplySnapshot(&raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: &saved.BaseIndex, Term: &saved.BaseTerm, ConfState: seats}}))
+	l.must(w.storage.Append(w.entries[saved.GetBaseIndex():]))
 	l.must(w.storage.SetHardState(&raftpb.HardState{Term: new(max(w.hard.GetTerm(), 1)), Vote: new(w.hard.GetVote()), Commit: &applied}))
+	var err error
 	w.theirs, err = raft.NewRawNode(&raft.Config{
 		ID: seat, ElectionTick: 2, HeartbeatTick: 1, Storage: w.storage, Applied: applied, AsyncStorageWrites: true,
 		MaxSizePerMsg: maxAppendBytes, MaxInflightMsgs: maxFlights, MaxInflightBytes: maxFlightBytes, PreVote: true, StepDownOnRemoval: true,
@@ -129,6 +139,10 @@ func (l *lockstep) act() *twin {
 	}
 	w := l.twins[l.random.IntN(len(l.twins))]
 	switch g, chance := w.group, l.random.IntN(200); {
+	case l.compacts && chance >= 190 && g.Applied > max(w.base, 1):
+		w.base = g.Applied
+		_, err := w.storage.CreateSnapshot(w.base, nil, nil)
+		l.must(errors.Join(err, w.storage.Compact(w.base)))
 	case chance < 3:
 		g.campaign(false)
 		l.must(w.theirs.Campaign())
@@ -164,7 +178,16 @@ func (l *lockstep) deliver() *twin {
 	}
 	l.network = slices.Delete(l.network, i, i+1)
 	w := l.twins[m.to-1]
-	if l.random.IntN(10) > 0 {
+	if m.kind == raftpb.MsgSnap { // pages travel outside Raft, and the group opens again on them
+		if donor := l.twins[m.from-1]; m.at.Index > w.group.commit {
+			l.seen["copied"]++
+			w.copyFrom(donor.memoryLog, donor.group.Applied)
+			if term := w.State().GetLastTerm(); term > w.hard.GetTerm() {
+				w.hard = &raftpb.HardState{Term: &term}
+			}
+			l.start(w, m.to, donor.group.Applied, donor.group.Config)
+		}
+	} else if l.random.IntN(10) > 0 {
 		end, led := w.group.end(), w.group.isLeader()
 		w.group.obey(m, entries)
 		_ = w.theirs.Step(theirs) // it refuses an answer from outside the group
@@ -294,6 +317,9 @@ func (l *lockstep) compare(w *twin) {
 		}
 	}
 	for _, m := range w.sent {
+		if m.GetType() == raftpb.MsgSnap {
+			w.theirs.ReportSnapshot(m.GetTo(), raft.SnapshotFinish) // the leader goes on asking until the member is back
+		}
 		repeated := m.GetType() == raftpb.MsgAppResp && !m.GetReject() && w.acknowledged == Position{m.GetTerm(), m.GetIndex()}
 		if ours[describe(m)] || !repeated && g.participant(m.GetTo()) != nil {
 			theirs[describe(m)] = true
@@ -314,6 +340,9 @@ func (l *lockstep) compare(w *twin) {
 }
 
 func describe(m *raftpb.Message) string {
+	if m.GetType() == raftpb.MsgSnap {
+		return fmt.Sprint(m.GetTo(), " must copy, in term ", m.GetTerm(), ", up to ", m.GetSnapshot().GetMetadata().GetIndex())
+	}
 	return raft.DescribeMessage(m, nil) + string(m.GetContext())
 }
 

@@ -167,7 +167,7 @@ func (g *Group) arrangeSeats() {
 	}
 	detail := &wire.SeatChange{Device: change.device[:]}
 	if change.voters != nil {
-		safe := change.kind != raftpb.ConfChangeRemoveNode || !g.leaversSecond() || g.shutOutFormerVoters()
+		safe := change.kind != raftpb.ConfChangeRemoveNode || g.mayProposeRemoval()
 		if detail.Council = g.endorsed(change.voters); detail.GetCouncil() == nil || !safe {
 			return
 		}
