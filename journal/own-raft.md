@@ -26,7 +26,10 @@ The last two rows are from three seeds with 2,500 strands, side by side on a qui
 `TestRaftAgreesWithEtcdsLibraryAtEveryStep` gives both the same random events, and compares them after each. It found one mistake: an answer from a seat that has been removed must be ignored.
 
 - It caught five of six planted mistakes. The sixth was to grant a vote while a leader is known.
-- **It doesn't cover snapshots.** Only the other tests and the simulator do.
+- Half of its seeds compact the logs. It compares when a member is told to copy, and what the leader sends it afterwards.
 - Two differences are meant: an acknowledgement beyond the log's end is ignored, and a leaver may second a candidate.
+
+The library can't judge the rules for leavers. `TestNoCommitIsLostWhileSeatsComeAndGo` runs those under partitions, copies and crashes that undo applying, and demands one leader in a term and one commit at an index.
+It passed 3,000 seeds, and caught two of four planted changes. The two that it missed let a leaver second a candidate among two voters, or a leader in its own term. The first is there for clones, which the test lacks.
 
 Sending each append to only one follower was rejected without a trial, since a slow follower would then delay the payment.

@@ -234,7 +234,33 @@ func (w *world) grantStorage() bool {
 	return w.setStorage(true, func(m *machine) bool { return !isStorage(m) })
 }
 
+// regrantStorage takes a voter's storage away and gives it back, before, during or just after the removal of its seat.
+func (w *world) regrantStorage() bool {
+	m := w.claimRole(isStorage)
+	if m == nil {
+		return true
+	}
+	defer m.role.release()
+	w.note(m.name, "storage granted again at once")
+	actor := w.memberBut(m)
+	for range 1 + w.IntN(2) {
+		m.storage.Store(false)
+		if _, ok := w.commit(actor, "unseat", roster.Unseat(m.id.String())); !ok {
+			return false
+		}
+		w.wait(0, 6*w.network.latency)
+		m.storage.Store(true)
+		if _, ok := w.commit(actor, "grant", roster.Grant(m.id.String(), caps.Of(caps.Storage))); !ok {
+			return false
+		}
+	}
+	return w.awaitWhole(m)
+}
+
 func (w *world) withdrawStorage() bool {
+	if len(w.all(isStorage)) >= 3 && !w.oneIn(3) {
+		return w.regrantStorage()
+	}
 	return w.setStorage(false, func(m *machine) bool { return isStorage(m) && w.canSpare(m) })
 }
 
