@@ -20,7 +20,6 @@ Seen once each, with no script:
 - `recover` passed over a survivor whose `kv/` had been deleted, though its pages were whole. They ended in an `abandoned-*` file.
 - Rebooted hosts of b063cec2 never froze after an upgraded admin's recovery that the third had followed.
 - A restore of a newer export after `recover` left rows of a member whom the recovery lacks, with no word.
-- A folder that was emptied 3 s after `create` didn't find its strand: `Create` files no ticket at once.
 - Negative times in milliseconds scan as the year -51901.
 - The outbox accepts unparsable trigger bodies, `ALTER COLUMN` and pragmas. `PRAGMA page_count` before a write of 2 MB conflicts at every other try.
 - Two devices that had been full for 13 minutes had equal replicas 20 s after they got room, but their feeds were far behind.
@@ -31,7 +30,6 @@ From reading:
 - A slow host that shares its clock with the only relay should still commit an expired write. Two tries didn't show it.
 - A restore of a lost history's file may bring back the wrong last migration.
 - An admin's own old application applies a bad migration again after it has been restored away.
-- A node that starts while syncs fail sends stamps with a counter that only the cache has. A lagging voter of an idle strand stays behind if the last leader never returns.
 - `hosts pool` after a recovery succeeds though all three old hosts refuse. A pooled strand with two voters, while a third changes seats, isn't shown as degraded. A strand that can't be opened pins the node's log until it is evicted or forgotten.
 - A migration's trial keeps a small node's one place for large work for up to two minutes, while other strands' large work waits only 10 s. A reply to a slow phone can't be evicted from the budget.
 - A transaction whose only lasting write failed can conflict. So can one that reads root pages through a view after a large `CREATE INDEX`.
@@ -42,7 +40,6 @@ A lagging voter, crossed with a second membership, was the richest ground.
 ## Could stop a strand or a device
 
 - A voter with room for one copy that catches up on a rewrite by the log can fill its disk to the last byte. Its checkpoints then fail, and [so does `recover`](bugs/stuck-voter-cannot-recover.md). That was 6 runs of 9.
-- A voter that was emptied within a second of joining an idle strand stayed out for over 60 s.
 - In one run of three, [an emptied host](bugs/restored-host-misses-strands.md) of 400 idle strands had only 380 after a minute: `limited` may drop tickets.
 
 ## Slower than before
@@ -54,7 +51,6 @@ When all three pairs of voters end up at one full relay, and the phones at anoth
 - At 6d7de8cf, three patient callers with writes of 1 MB got `overloaded` within 2 s, on starved machines. They had not at 466cf17e. The lab now sends those again.
 - Of two [storms on one cluster](storm.md#the-third-cluster), the first refused payments for 7 s and the second none. We don't know if the code, the machines or the strands' size made it so.
 - A join got no answer in 31 s, [partly while the machine stood still](closing-the-losses.md#what-found-the-new-faults) (`strandlab faults`, seed 270105).
-- A handover for distance may pick a voter that is caught up and of the strand's level, but can't be elected. That is from reading, and would cost one election.
 - Just after its machine has slept, an only voter still has its place at a relay but no longer trusts that relay's time, and `Invite` doesn't wait for it. Such a link would end at a reboot. That is from reading.
 - A former fellow can have a host that deleted a strand list it again, empty and within its creator's quota, since a ticket's date of joining is not signed. That is from reading.
 

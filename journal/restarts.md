@@ -56,7 +56,7 @@ With five voters and one disk full or hung, a rebooted voter has a new seat in 4
 
 - **A removed voter need not be asked,** said the model, since a new leader applies the change before it serves. But Raft's leader first commits an empty entry, under the old voters. So a clone's original and the removed voter made a log of a later term. When the original came back by a roll call, that log won, and a commit was lost in about one run of ten. A superseded log now counts for nothing, and its device copies afresh if it ends in a later term.
 - **A voter that had asked for a new seat counted as a lost disk.** With one real loss that made a majority, and 2 of 150 seeds stopped for good. It now answers for its old seat's log, and among fewer than five it doesn't ask.
-- **A learner's log set a floor,** with entries that the leader had sent but never synced. A learner can't stand, so nobody could be elected. Its log now counts only if its promotion may have committed. That case needed `vouch` until writes [waited for changes of seats](#found-in-a-second-review). Two voters whose third dies just after their roll call still need it. Fetching the best log, in place of waiting for it, would free them.
+- **A learner's log set a floor,** with entries that the leader had sent but never synced. A learner can't stand, so nobody could be elected. Its log now counts only if its promotion may have committed. That case needed `vouch` until writes [waited for changes of seats](#found-in-a-second-review). Two voters whose third dies just after their roll call still need it. That [can't be helped](#the-third-voter-dies-just-after-a-roll-call).
 - **A new seat took 23 s in one run of ten.** The leader's pings of the node all went to the device's old seat, which nobody answered, so on the simulated network it took the node for dead. A first guess, that the pings only used up the learner's turns, changed nothing. Such a ping is now answered.
 - **A host that had deleted the strand blocked every roll call,** though it was running. `strandlab faults` found that on seed 71. It now answers as a lost disk.
 
@@ -134,8 +134,30 @@ No rule can end only the harmless wait. In one run the host was off since before
 ### A reader's verdict on five voters
 
 A model that had not written the proof found it sound for any rule that decides at the restart, but no proof that nothing can be done. The four that run can take the absent voter's vote away beforehand. Every commit is then on a voter that didn't reboot.
-Done by hand, once each, that gave a commit 0.1 s after the two reboots, against none in 40 s. Its price is a stop if two of the four die before the fifth has its vote back. So only the case in which the fifth vanishes together with the reboots is proved.
-Four and six voters wait too, though there every majority has a voter that never stopped.
+Done by hand, once each, that gave a commit 0.1 s after the two reboots, against none in 40 s.
+
+That only moves the stop, to where the manual promises none. The whole proof takes two promises: any three of five that run, and have not rebooted, commit; and any two disks may go back.
+
+1. C has been away for as long as you like. Take snapshots of A and B.
+2. D and E are paused, and C returns. By the first promise A, B and C commit a write, whatever was done beforehand.
+3. C goes away again, A and B go back to their snapshots, and D and E resume.
+
+The four now hold what they would if C had never returned, and A and B had only rebooted. To go on there is to lose the write here. Taking C's vote away fails step 2.
+`TestTwoOfFiveThatRebootTogetherMayHoldACommitWithTheAbsentOne` plays these steps.
+
+### Four and six voters
+
+They wait too, though there every majority has a voter that never stopped. A roll call of just those voters was designed, and not built. By argument alone, it needs two more rules:
+
+- **An absent leader may hold an acknowledgement that the rebooted voter has forgotten,** and count it later. Whoever learns of a claim would have to forget all that the seat had said.
+- **The absent voter may not know of the last change.** B, X and D add Y. D has not applied that, and B's vote alone elects it in a late term. B goes back, and X and Y, which never heard of that term, confirm it. The three commit, and D returns with the log that wins. Only D's answer shows the term. So a candidate whose log adds a voter would need a majority of both sets.
+
+Both change how votes are counted, where each earlier change has [lost a commit](#found-in-a-second-review) before it was right. The wait is the lesser harm. `TestAMajorityOfFourOrSixGoesOnThoughSomeOfItHasRebooted` is expected to fail.
+
+### The third voter dies just after a roll call
+
+Fetching its log would not end that wait. An entry that only it holds may have committed with a disk that has gone back, so nobody may go on until that entry has crossed the network. A voter that dies before then leaves the two as if it had died before it answered, which is [the first case](#the-problem).
+The strand is woken as soon as the roll call ends, so fetching would shorten the exposed time by one election. `TestVotersThatNeverGotTheBestLogGoOnAtTheirOperatorsWord` shows the wait.
 
 ## Tests that changed
 

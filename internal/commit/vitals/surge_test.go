@@ -46,6 +46,40 @@ func TestASurgeExcusesNoProcessorThatHasFailed(t *testing.T) {
 	}
 }
 
+const faultIsGone = "the fault is gone: have this test demand that, and take the fault out of the manual"
+
+// This test is expected to fail: it passes only for as long as the fault is there. See journal/floods.md.
+// These are the figures of three voters that shared a core with busy loops.
+func TestAnOverloadThatComesAsFewerAndLargerEntriesMovesNoLead(t *testing.T) {
+	w := newWorld(3, 1)
+	for _, n := range w.nodes {
+		n.figures = func(n *node, v *wire.Vitals) {
+			v.JobNs = uint64([]time.Duration{5 * ms, 5 * ms, 15 * ms}[(n.now.Second()+n.place)%3])
+		}
+	}
+	w.commit(330, 10*time.Second)
+	w.nodes[0].ailment = delayed(100 * ms)
+	w.nodes[0].figures = func(_ *node, v *wire.Vitals) { v.JobNs, v.WorkUs = uint64(38*ms), Micros(145*ms) }
+	if w.commit(90, 10*time.Second); w.moves == 0 { // each has six times the bytes, which no panel is told
+		t.Error(faultIsGone)
+	}
+}
+
+// This test is expected to fail too.
+func TestOnlyTimeSpentInSurgesUsesUpTheExcuse(t *testing.T) {
+	var l load
+	now := time.Unix(1e9, 0)
+	for range 2 {
+		now = now.Add(longestSurge / 2)
+		for end := now.Add(longestSurge * 2 / 5); now.Before(end); now = now.Add(roundGap) {
+			l.excuse(now)
+		}
+	}
+	if l.excuses(now) {
+		t.Error(faultIsGone)
+	}
+}
+
 func TestASpellOfFarRelaysExcusesItsBacklogButRelaysThatAreAlwaysFarExcuseNothing(t *testing.T) {
 	for usual, want := range map[time.Duration]int{20 * ms: 0, 600 * ms: 1} {
 		w, trip := newWorld(3, 1), usual

@@ -42,7 +42,7 @@ type Device struct {
 	Storing func()
 	// Rerouted is called when a strand's relays or members have changed, or the device has left it. It must not block.
 	Rerouted func()
-	// Moved is called when the device has moved to another history of a strand. It must not block.
+	// Moved is called when the device has moved to another history of a strand, or is no longer its only voter. It must not block.
 	Moved func()
 	// Dismissed is called at each change in a strand that has removed this device as a host. It must not block.
 	Dismissed func()
