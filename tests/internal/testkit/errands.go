@@ -64,7 +64,13 @@ func InterruptEverywhere(t *testing.T, story func(e *Errands, interrupt func(fun
 				ctx, cancel := context.WithTimeout(t.Context(), after)
 				defer cancel()
 				defer e.Stalled.Store(false)
-				defer time.AfterFunc(after, func() { e.Stalled.Store(true) }).Stop()
+				stalled := make(chan struct{})
+				stall := time.AfterFunc(after, func() { e.Stalled.Store(true); close(stalled) })
+				defer func() {
+					if !stall.Stop() { // it fires with the deadline, and must not stall the network after that has been mended
+						<-stalled
+					}
+				}()
 				err := command(ctx)
 				finished = err == nil || after > 40*Hop
 				return err
