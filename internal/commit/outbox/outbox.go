@@ -373,11 +373,9 @@ func (o *Outbox) enqueue(tx *wire.Transaction, known uint64, begin func(string) 
 	if err := begin(ticketOf(w)); err != nil {
 		return err
 	}
-	if err := o.insert(w); err != nil {
-		return err
-	}
+	// The id is out, so no other write may have it, even if this one is never stored. The leader passes over a gap.
 	o.last.Sequence = id.Sequence // the incarnation is read without the lock
-	return nil
+	return o.insert(w)
 }
 
 // change runs an application's change under o.writing, and syncs it. See [kv.Disk.Attend].
