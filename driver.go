@@ -81,6 +81,15 @@ type conn struct {
 	opts    []Option
 	tx      *Tx
 	session sqltext.Session
+	// pooled is the session as calls that only change settings have left it. The pool's next user gets that.
+	pooled sqltext.Session
+}
+
+// ResetSession ends the settings that a script made for its own work, such as a table's rebuild. The connection's next
+// user knows nothing of them.
+func (c *conn) ResetSession(context.Context) error {
+	c.session = c.pooled
+	return nil
 }
 
 func (c *conn) Close() error {
@@ -151,6 +160,7 @@ func (c *conn) run(ctx context.Context, text string, args []driver.NamedValue) (
 	case c.tx != nil:
 		return c.runInside(ctx, bare(texts))
 	case c.session.Absorb(texts):
+		c.pooled.Absorb(texts)
 		return &Result{}, nil
 	}
 	after := c.session
@@ -160,7 +170,7 @@ func (c *conn) run(ctx context.Context, text string, args []driver.NamedValue) (
 	}
 	result, err := c.runAll(ctx, bare(flat))
 	if err == nil {
-		c.session = after
+		c.session, c.pooled = after, c.pooled.Within(after)
 	}
 	return result, err
 }
@@ -184,6 +194,7 @@ func (c *conn) runInside(ctx context.Context, statements []Statement) (last *Res
 			return nil, err
 		}
 		c.session.Observe(s.SQL)
+		c.pooled = c.pooled.Within(c.session)
 	}
 	return last, nil
 }

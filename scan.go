@@ -4,7 +4,9 @@ import (
 	"database/sql"
 	"errors"
 	"fmt"
+	"math"
 	"reflect"
+	"strconv"
 	"time"
 
 	"github.com/ncruces/go-sqlite3"
@@ -77,11 +79,27 @@ func as[T any](to reflect.Value, value any) error {
 	return nil
 }
 
-// decodeTime reads any of SQLite's forms of a time. A small integer, such as 0, is a Unix time and not a Julian day before the year 0.
+// decodeTime reads any of SQLite's forms of a time. No integer is taken for one before the year 0: a small one, such as 0,
+// is a Unix time and not a Julian day, and a large negative one is in a finer unit, as a positive one would be.
 func decodeTime(value any) (time.Time, error) {
-	const julianYear0 = 1_721_060
-	if seconds, ok := value.(int64); ok && 0 <= seconds && seconds < julianYear0 {
-		return time.Unix(seconds, 0).UTC(), nil
+	const julianYear0, unixYear0 = 1_721_060, -62_167_219_200
+	n, ok := value.(int64)
+	if f, isFloat := value.(float64); isFloat && f < unixYear0 {
+		n, ok = int64(max(f, math.MinInt64)), true
+	} else if text, isText := value.(string); isText {
+		parsed, err := strconv.ParseInt(text, 10, 64)
+		n, ok = parsed, err == nil
 	}
-	return sqlite3.TimeFormatAuto.Decode(value)
+	switch {
+	case !ok || n >= julianYear0:
+		return sqlite3.TimeFormatAuto.Decode(value)
+	case n >= unixYear0:
+		return time.Unix(n, 0).UTC(), nil
+	case n >= unixYear0*1e3:
+		return time.UnixMilli(n).UTC(), nil
+	case n >= unixYear0*1e6:
+		return time.UnixMicro(n).UTC(), nil
+	default:
+		return time.Unix(0, n).UTC(), nil
+	}
 }

@@ -5,10 +5,7 @@ Models saw each of these once, or found it by reading. They are where to look ne
 ## Could lose data or answer wrongly
 
 Clients:
-- A serverless app that lines statements up behind a `BEGIN` that it doesn't await commits them alone if that fails.
-- A Hrana stream's state is still decided in several places, and the seeded test doesn't compare replies with SQLite's.
-- The manual's rebuild script, run by `db.Exec`, leaves foreign keys off on a pooled connection.
-- The shell doubles line breaks that a terminal pastes as CR LF. A `time.Time` argument compares wrongly with `CURRENT_TIMESTAMP`.
+- The shell doubles line breaks that a terminal pastes as CR LF.
 
 Recovery, history and pools:
 - An only voter files no ticket, so once emptied it doesn't find its strand, though a member has a copy. That member must recover it, with a recovery key.
@@ -20,8 +17,7 @@ Seen once each, with no script:
 - `recover` passed over a survivor whose `kv/` had been deleted, though its pages were whole. They ended in an `abandoned-*` file.
 - Rebooted hosts of b063cec2 never froze after an upgraded admin's recovery that the third had followed.
 - A restore of a newer export after `recover` left rows of a member whom the recovery lacks, with no word.
-- Negative times in milliseconds scan as the year -51901.
-- The outbox accepts unparsable trigger bodies, `ALTER COLUMN` and pragmas. `PRAGMA page_count` before a write of 2 MB conflicts at every other try.
+- `PRAGMA page_count` before a write of 2 MB conflicts at every other try.
 - Two devices that had been full for 13 minutes had equal replicas 20 s after they got room, but their feeds were far behind.
 - Rebooted old storage that got only stale reads did not follow a lossless recovery within 25 s. That was 6 runs of 7.
 - With all nodes two hours ahead of the relay, `create` with three hosts failed at the third, as expired. A voter that restarted 6 s after its pool had followed a successor reached no relay (at bdce1856).
@@ -70,4 +66,3 @@ When all three pairs of voters end up at one full relay, and the phones at anoth
 - A write that waited behind [another on a slow relay](bugs/slow-relay-holds-up-payments.md) failed with "is a copy of this device running?", which is said of any leader that answers probes but gives no verdict for 15 s. In three later stalls the write committed.
 - A storage device held a payment and a remote read for 25 s, and then said `catching_up`, though it was current all the while (`strandlab faults`, seed 44001, on a machine at three times its load).
 - With no network, `--expires` [goes by the device's clock](bugs/expires-by-wrong-clock.md), as `invitations` always does.
-- The `libsql` package sends no named arguments.

@@ -120,3 +120,11 @@ test("after a lost ROLLBACK, every write that succeeds is stored", async () => {
   db.transaction(() => insert(db, 2))();
   assert.deepEqual(single.prepare("SELECT n FROM survivors").raw().all(), [[1], [2]]);
 });
+
+test("named arguments, which this package drops, give an error and no NULL", () => {
+  const db = alone();
+  db.exec("CREATE TABLE named(a, b)");
+  assert.throws(() => db.prepare("INSERT INTO named VALUES (:a, :b)").run({ a: 1, b: 2 }), /given 0 arguments/);
+  db.prepare("INSERT INTO named VALUES (:a, :b)").run(1, 2);
+  assert.deepEqual(db.prepare("SELECT * FROM named").all(), [{ a: 1, b: 2 }]);
+});

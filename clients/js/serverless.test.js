@@ -105,6 +105,15 @@ test("without its URL it begins nothing, but statements and batches work", async
   assert.deepEqual(await coins(db), [85, 10]);
 });
 
+test("what is lined up behind a BEGIN that fails commits nothing", async () => {
+  const db = await withTins(phone);
+  const begun = db.exec("BEGIN", { requestHeaders: { "Strandline-Timeout": "soon" } });
+  const ends = await Promise.allSettled([begun, db.run(debit), db.run(credit), db.exec("COMMIT")]);
+  assert.deepEqual(ends.map((end) => end.status), ["fulfilled", "rejected", "rejected", "rejected"]);
+  assert.equal(db.inTransaction, false);
+  assert.deepEqual(await coins(db), [100, 0]);
+});
+
 test("a setting that a new stream would lack is refused", async () => {
   const db = await withTins(phone);
   await assert.rejects(db.exec("PRAGMA foreign_keys = OFF"), /silently lose/);

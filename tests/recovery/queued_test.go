@@ -230,3 +230,27 @@ func TestAKeyThatIsWithdrawnBeforeItsRowsAreRestoredIsNotCalledRejected(t *testi
 		}
 	})
 }
+
+func TestALostCommitIsSentAgainOnlyWhileARepeatSinceTheRecoveryWouldBeKnown(t *testing.T) {
+	for _, late := range []bool{false, true} {
+		t.Run(fmt.Sprint("late: ", late), func(t *testing.T) {
+			inClub(t, func(c *club) {
+				c.apart.Clear()
+				must(c.server.SetKeyLifetime(c.Context(), time.Hour))
+				c.shows(c.admin, payments, "[[0]]")
+				c.cutOff(c.laptop)
+				id := c.ends(c.queue(strandline.Key("rent")), strandline.Committed)
+				c.phone.Suspend()
+				time.Sleep(2 * time.Hour)
+				address, want := c.recover(), strandline.Committed
+				if late {
+					time.Sleep(2 * time.Hour)
+					want = strandline.Rejected
+				}
+				c.phone.Resume()
+				c.follow(address)
+				c.ends(id, want)
+			})
+		})
+	}
+}

@@ -67,3 +67,25 @@ func TestAContextThatEndsOverTheRowsOfACommittedWriteGivesNoRefusal(t *testing.T
 		t.Error("the error has the code", code)
 	}
 }
+
+func TestAScriptsSettingsDoNotReachThePoolsNextUser(t *testing.T) {
+	n := testkit.NewNetwork(t)
+	db := n.Root.DB()
+	defer db.Close()
+	db.SetMaxOpenConns(1)
+	keysAre := func(want bool) {
+		t.Helper()
+		var on bool
+		if n.Is(db.QueryRow("PRAGMA foreign_keys").Scan(&on), nil); on != want {
+			t.Errorf("foreign keys are on: %t", on)
+		}
+	}
+	must(db.Exec("CREATE TABLE people(id INTEGER PRIMARY KEY); CREATE TABLE pets(owner REFERENCES people)"))
+	must(db.Exec("PRAGMA foreign_keys = OFF; CREATE TABLE new_people(id INTEGER PRIMARY KEY); DROP TABLE people; ALTER TABLE new_people RENAME TO people"))
+	keysAre(true)
+	must(db.Exec("PRAGMA foreign_keys = OFF")) // as migration tools send it
+	must(db.Exec("DELETE FROM people"))
+	keysAre(false)
+	must(db.Exec("DELETE FROM people; PRAGMA foreign_keys = ON"))
+	keysAre(true)
+}

@@ -28,7 +28,10 @@ func TestALiveQueryFollowsATableWhoseNameIsNotUTF8(t *testing.T) {
 }
 
 func TestASmallIntegerIsAUnixTime(t *testing.T) {
-	for value, want := range map[int64]string{0: "1970-01-01", 86400: "1970-01-02", 2458850: "2020-01-01", 1577880000: "2020-01-01"} {
+	for value, want := range map[int64]string{
+		0: "1970-01-01", 86400: "1970-01-02", 2458850: "2020-01-01", 1577880000: "2020-01-01",
+		-315_619_200: "1960-01-01", -315_619_200e3: "1960-01-01", -315_619_200e6: "1960-01-01", -315_619_200e9: "1960-01-01",
+	} {
 		var got time.Time
 		row := strandline.Result{Columns: make([]strandline.Column, 1), Rows: [][]any{{value}}}
 		if err := row.Scan(&got); err != nil || got.UTC().Format(time.DateOnly) != want {

@@ -30,10 +30,9 @@ func (o *Outbox) stamp(w *wire.QueuedWrite) {
 
 // dated returns a queued write's transaction, with what [protocol.HasOutwaitedKeys] needs. The device's clock may
 // have been put right since, so it counts only if the strand's time had never been known.
-// One that has committed, and is sent again after a recovery, has shown that its key was free.
 func (o *Outbox) dated(w *wire.QueuedWrite) *wire.Transaction {
 	tx := w.GetTransaction()
-	if tx.GetKey() == "" || ownCommit(w) != 0 {
+	if tx.CommittedItself = tx.GetKey() != "" && ownCommit(w) != 0; tx.GetKey() == "" {
 		tx.QueuedMs = 0
 	} else if tx.GetQueuedMs() == 0 || tx.GetWaitedMs() != 0 {
 		tx.QueuedMs, tx.WaitedMs = max(cmp.Or(tx.GetQueuedMs(), w.GetQueuedMs()), 1), max(o.Now().UnixMilli()-w.GetQueuedMs(), 1)

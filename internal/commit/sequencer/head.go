@@ -438,7 +438,7 @@ func (h *head) runOnce(j *job, env programs.Env) (*wire.Verdict, error) {
 	}
 	var verdict *wire.Verdict
 	expired := tx.GetExpiresMs() != 0 && h.open.now.UnixMilli() > tx.GetExpiresMs()
-	outwaited := protocol.HasOutwaitedKeys(tx, h.open.now, h.roster.KeyPatienceSince(protocol.QueuedAt(tx, h.open.now), h.open.now))
+	outwaited := h.hasOutwaitedKeys(tx)
 	unrun := tx.GetCancel() || j.cancelled || expired || outwaited || outOfTurn || isWithdrawal(tx)
 	err = h.measureFullness(j, unrun || env.Caps.Has(caps.Admin))
 	switch {

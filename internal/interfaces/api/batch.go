@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/basics/failure"
@@ -13,9 +14,16 @@ import (
 
 // batch runs steps one by one, but for each chain among them, which it sends to the leader whole.
 func (s *stream) batch(ctx context.Context, steps []hrana.Step) []hrana.Outcome {
+	return s.batchFrom(ctx, steps, nil)
+}
+
+// batchFrom is batch for steps of which the first have their outcomes.
+func (s *stream) batchFrom(ctx context.Context, steps []hrana.Step, done []hrana.Outcome) []hrana.Outcome {
 	outcomes := make([]hrana.Outcome, len(steps))
+	copy(outcomes, done)
 	scanned := 0 // no run that starts before this step can share a round trip
-	for i := 0; i < len(steps); i++ {
+	for i := len(done); i < len(steps); i++ {
+		first, wasOpen := i, !s.autocommit()
 		if !steps[i].If.Holds(outcomes[:i], s.autocommit()) {
 			continue
 		}
@@ -34,8 +42,16 @@ func (s *stream) batch(ctx context.Context, steps []hrana.Step) []hrana.Outcome 
 		} else {
 			outcomes[i].Result = result
 		}
+		s.settle(wasOpen, steps[first:], outcomes[first:i+1], firstError(outcomes[first:i+1]))
 	}
 	return outcomes
+}
+
+func firstError(outcomes []hrana.Outcome) *hrana.Error {
+	if i := slices.IndexFunc(outcomes, hasFailed); i >= 0 {
+		return outcomes[i].Err
+	}
+	return nil
 }
 
 // A chain is a whole transaction within a batch: BEGIN, statements and COMMIT, each of which runs exactly when the one
@@ -93,9 +109,6 @@ func (s *stream) concludeChain(c chain, reply strandline.Reply, err error, steps
 		last = c.steps[f.Statement-1]
 	} else if err != nil && !errors.Is(err, failure.Rejected) {
 		last = c.steps[0]
-	}
-	if last != c.commit { // a client that is shown its COMMIT as skipped takes the transaction to go on
-		s.abortAfter(err)
 	}
 	for i := c.begin; i <= last; i++ {
 		outcomes[i].Result = noResult

@@ -6,6 +6,7 @@ import (
 	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/interfaces/api/client"
+	"github.com/strandline/strandline/internal/interfaces/api/jsonapi"
 )
 
 // startCopyingPhone starts a bank, and a member whose first copy of it is held back.
@@ -55,4 +56,26 @@ func TestARemoteBeginImmediateWorksWhileTheReplicaIsCopied(t *testing.T) {
 		wantCode(t, errOf(tx.Commit(ctx, client.SQL(credit), client.SQL(overdraft))), failure.Rejected)
 	}
 	d.wantBalances(t, 60, 120)
+}
+
+func TestWhatTheServerlessClientLinesUpBehindAFailedBeginDoesNotCommitAlone(t *testing.T) {
+	t.Parallel()
+	d, phone := startCopyingPhone(t)
+	c := phone.connectServerless(t, "/stale/bank")
+	for _, way := range []struct {
+		says  string
+		begin func() reply
+	}{
+		{"CATCHING_UP", func() reply { return c.exec("BEGIN") }},
+		{"CATCHING_UP", func() reply { return c.run("BEGIN") }},
+		{"CATCHING_UP", func() reply { return c.exec("BEGIN; " + debit) }},
+		{"whole number", func() reply { return c.run("BEGIN IMMEDIATE", jsonapi.TimeoutHeader, "soon") }},
+	} {
+		way.begin().want(t, 200)
+		c.run(credit).want(t, 200, way.says)
+		c.exec("ROLLBACK").want(t, 200, inAutocommit)
+		d.wantBalances(t, 100, 100)
+	}
+	c.run(credit)
+	d.wantBalances(t, 100, 110)
 }

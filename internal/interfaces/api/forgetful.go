@@ -5,7 +5,6 @@ import (
 	"iter"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/interfaces/api/hrana"
@@ -128,19 +127,4 @@ func firstFailure(batch hrana.Response) error {
 		}
 	}
 	return errCutOff
-}
-
-// abort undoes the open transaction, and leaves the stream in it until the client's ROLLBACK.
-func (s *stream) abort() {
-	doubt := s.doubt
-	s.discard()
-	s.abortAfter(doubt)
-}
-
-// forsake aborts a transaction whose ROLLBACK may never come. Its stream then expires however often it is used, which frees the client.
-func (s *stream) forsake() {
-	if s.forsaken.IsZero() {
-		s.abort()
-		s.forsaken = time.Now()
-	}
 }

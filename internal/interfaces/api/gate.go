@@ -163,7 +163,7 @@ func (g *gate) submit(s *socket, request glance) {
 		return
 	}
 	arrived := time.Now()
-	if s.used = true; request.mayContinueAStream(s.unread) || request.mayOnlyRollBack(s.unread) {
+	if s.used = true; request.mayContinueAStream(s.unread) || request.mayNeedAnswer(s.unread) {
 		go g.pass(&passage{socket: s, arrived: arrived})
 		return
 	}

@@ -95,10 +95,12 @@ func (g *glance) mayContinueAStream(request []byte) bool {
 	return found && !bytes.HasPrefix(value, []byte("null")) && !bytes.HasPrefix(value, []byte(`"`+blankBaton))
 }
 
-// mayOnlyRollBack reports whether a whole request's first statement is a ROLLBACK. [onlyRollsBack] then decides.
-func (g *glance) mayOnlyRollBack(request []byte) bool {
-	const word = "ROLLBACK"
-	_, value, _ := bytes.Cut(request[g.head:g.size], []byte(`"sql"`))
+// mayNeedAnswer reports whether a whole request's first statement is a ROLLBACK, or a BEGIN as the serverless client sends it.
+// [onlyRollsBack] and [opensTransaction] then decide.
+func (g *glance) mayNeedAnswer(request []byte) bool {
+	body := request[g.head:g.size]
+	_, value, _ := bytes.Cut(body, []byte(`"sql"`))
 	value = bytes.TrimLeft(value, `: "`)
-	return g.isHrana && len(value) > len(word) && is(value[:len(word)], word)
+	startsWith := func(word string) bool { return g.isHrana && len(value) > len(word) && is(value[:len(word)], word) }
+	return startsWith("ROLLBACK") || startsWith("BEGIN") && (bytes.Contains(body, []byte(`"sequence"`)) || bytes.Contains(body, []byte(`"SELECT 1"`)))
 }

@@ -59,16 +59,10 @@ func staysOpen(q *hrana.Request, open bool) bool {
 	return open
 }
 
-// refuseAll undoes the open transaction for requests of which none is run. Unless they were sure to end it, it awaits its ROLLBACK.
-func (s *stream) refuseAll(requests []hrana.Request) {
-	continues := !s.autocommit()
-	believedOpen := continues
+// leaveOpen is [staysOpen] for several requests.
+func leaveOpen(requests []hrana.Request, open bool) bool {
 	for i := range requests {
-		believedOpen = staysOpen(&requests[i], believedOpen)
+		open = staysOpen(&requests[i], open)
 	}
-	if continues && believedOpen {
-		s.abort()
-	} else {
-		s.discard()
-	}
+	return open
 }

@@ -90,6 +90,10 @@ func (s *Server) serveHrana(w http.ResponseWriter, r *http.Request, p hranaPath,
 	if err == nil {
 		err = s.servePipeline(w, r, p, strand, pipeline)
 	}
+	if err != nil && cmp.Or(badURL, missing, unreadable) == nil && opensTransaction(r.Header, pipeline) {
+		writeReply(w, r, p, s.answerUnbegun(strand, p, pipeline, err))
+		return nil
+	}
 	if err == nil || !needsBatonBack(r.Header, pipeline) {
 		return err
 	}
@@ -99,7 +103,7 @@ func (s *Server) serveHrana(w http.ResponseWriter, r *http.Request, p hranaPath,
 }
 
 func (s *Server) servePipeline(w http.ResponseWriter, r *http.Request, p hranaPath, strand *strandline.Strand, pipeline hrana.Pipeline) (err error) {
-	if beginsUnguarded(r.Header, pipeline) {
+	if r.Header.Get(hrana.URLHeader) == "" && begins(r.Header, pipeline) {
 		writeReply(w, r, p, refuseUnguarded(pipeline))
 		return nil
 	}
@@ -148,6 +152,9 @@ func (s *Server) servePipeline(w http.ResponseWriter, r *http.Request, p hranaPa
 	reply, err := s.runPipeline(courier.WithOneSearch(r.Context()), stream, dueOf(r), r.Header, pipeline, w.Header())
 	if err != nil {
 		return err
+	}
+	if why := whyUnbegun(r.Header, pipeline, reply); why != nil {
+		return why
 	}
 	if forgetful {
 		reply.PrefixCodes() // those clients drop them, and their users couldn't tell a conflict from a rejection

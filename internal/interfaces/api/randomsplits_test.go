@@ -68,9 +68,8 @@ func (a *stubborn) run(texts []string, between func()) (err error) {
 	return err
 }
 
-func TestNoFailureAtAnyStepSplitsATransaction(t *testing.T) {
-	t.Parallel()
-	const notes = "SELECT coalesce(group_concat(n, ''), '') FROM log"
+// startEachKindOfDevice returns a bank with the family's tables, a device with a copy, and one without.
+func startEachKindOfDevice(t *testing.T) []*device {
 	relay := startRelay(t)
 	server := startBank(t, relay)
 	check(runScript(t, server, "bank", familySchema))
@@ -81,6 +80,14 @@ func TestNoFailureAtAnyStepSplitsATransaction(t *testing.T) {
 		must(d.Join(t.Context(), link, strandline.JoinOptions{NoCopy: noCopy}))
 		devices = append(devices, d)
 	}
+	return devices
+}
+
+func TestNoFailureAtAnyStepSplitsATransaction(t *testing.T) {
+	t.Parallel()
+	const notes = "SELECT coalesce(group_concat(n, ''), '') FROM log"
+	devices := startEachKindOfDevice(t)
+	server := devices[0]
 	levels := []client.Level{client.Fresh, client.Stale, client.WithQueued, client.Remote, client.Optimistic}
 	failures := []string{overdraft, "UPDATE OR ROLLBACK accounts SET balance = -1", "SELECT nonsense", "INSERT INTO late VALUES (8)", "SELECT 'fine'", "SELECT 'fine'"}
 	starts := []string{balance, balance, "CREATE TEMP TABLE scratch(a)", "PRAGMA defer_foreign_keys = ON", "SAVEPOINT a"}

@@ -1,9 +1,12 @@
 package api
 
 import (
+	"cmp"
 	"net/http"
 	"slices"
+	"strings"
 
+	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/interfaces/api/hrana"
 	"github.com/strandline/strandline/internal/sql/sqltext"
@@ -36,10 +39,10 @@ func asksAutocommit(step *hrana.Step) bool {
 	return step.If.Kind == hrana.IsAutocommit && step.Stmt.SQL == "SELECT 1"
 }
 
-// beginsUnguarded reports whether that client's application begins a transaction, and has not stated its URL.
-// The BEGIN that the client itself puts around a batch wants no rows, and never outlasts its request.
-func beginsUnguarded(h http.Header, p hrana.Pipeline) bool {
-	if h.Get(hrana.URLHeader) != "" || !isServerless(h, p) {
+// begins reports whether a request of that client's holds a BEGIN of its application's.
+// The one that the client itself puts around a batch wants no rows, and never outlasts its request.
+func begins(h http.Header, p hrana.Pipeline) bool {
+	if !isServerless(h, p) {
 		return false
 	}
 	first := &p.Requests[0]
@@ -50,7 +53,52 @@ func beginsUnguarded(h http.Header, p hrana.Pipeline) bool {
 	})
 }
 
+// opensTransaction reports whether that client's application enters a transaction with a request, and may have lined up
+// the rest behind it. One that states no URL must never believe that it has entered one.
+func opensTransaction(h http.Header, p hrana.Pipeline) bool {
+	return h.Get(hrana.URLHeader) != "" && !strings.HasPrefix(p.Baton, openBaton) && begins(h, p) &&
+		!new(stream).endsLastTransaction(stepsOf(&p.Requests[0]))
+}
+
 // refuseUnguarded answers with status 200, since the client shows no other reply's message. Its stream stays as it was.
 func refuseUnguarded(p hrana.Pipeline) hrana.Reply {
 	return hrana.Reply{Baton: p.Baton, Responses: slices.Repeat([]hrana.Response{{Err: hranaError(errURLNotStated)}}, len(p.Requests))}
+}
+
+// answerUnbegun answers a request that was to open a transaction and has not. What is lined up behind it would commit alone,
+// so its stream is held. A lone BEGIN then seems to succeed, and the next statement gets its error: the client sends
+// ROLLBACK only for a transaction that has begun.
+func (s *Server) answerUnbegun(strand *strandline.Strand, at hranaPath, p hrana.Pipeline, why error) hrana.Reply {
+	held := &stream{strand: strand, level: at.level}
+	held.holdUnbegun(why)
+	reply := hrana.Reply{Baton: s.streams.put(held), Responses: []hrana.Response{{Err: hranaError(why)}, {Op: hrana.GetAutocommit}}[:len(p.Requests)]}
+	first := &p.Requests[0]
+	steps := stepsOf(first)
+	if len(p.Requests) == 1 { // a cursor, whose last step asks about autocommit
+		steps = steps[:1]
+	}
+	if len(steps) == 1 && sqltext.Classify(steps[0].Stmt.SQL).IsBegin() {
+		reply.Responses[0] = hrana.Response{Op: first.Op}
+		if first.Op == hrana.Batch {
+			reply.Responses[0].Steps = make([]hrana.Outcome, len(first.Steps))
+			reply.Responses[0].Steps[0].Result = noResult
+		}
+	}
+	return reply
+}
+
+// whyUnbegun returns the error with which a request that was to open a transaction has left none, or nil.
+// A failure that may have come before its BEGIN doesn't count, since it would leave none in SQLite either.
+func whyUnbegun(h http.Header, p hrana.Pipeline, reply hrana.Reply) error {
+	if strings.HasPrefix(reply.Baton, openBaton) || len(reply.Responses) == 0 {
+		return nil
+	}
+	failed := cmp.Or(reply.Responses[0].Err, firstError(reply.Responses[0].Steps))
+	if failed == nil || !opensTransaction(h, p) {
+		return nil
+	}
+	if steps := stepsOf(&p.Requests[0]); len(steps) == 0 || !sqltext.Classify(steps[0].Stmt.SQL).IsBegin() {
+		return nil
+	}
+	return failed.Failure()
 }

@@ -111,10 +111,7 @@ func (s *stream) sequence(ctx context.Context, q *hrana.Stmt) error {
 	steps, continues := scriptSteps(texts[:end]), !s.autocommit()
 	outcomes := s.batch(ctx, steps)
 	if i := slices.IndexFunc(outcomes, hasFailed); i >= 0 {
-		// The client isn't told which statement failed. Unless it knows that COMMIT was reached, it may send those before it again.
-		if continues && i > 0 && i == slices.IndexFunc(steps, s.endsTransaction) {
-			s.abortAfter(outcomes[i].Err.Failure())
-		}
+		s.settleScript(continues, steps, outcomes, i)
 		return outcomes[i].Err.Failure()
 	}
 	return stray

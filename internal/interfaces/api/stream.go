@@ -3,13 +3,11 @@ package api
 import (
 	"context"
 	"errors"
-	"time"
 
 	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/interfaces/api/hrana"
 	"github.com/strandline/strandline/internal/interfaces/api/jsonapi"
-	"github.com/strandline/strandline/internal/sql/engine"
 	"github.com/strandline/strandline/internal/sql/sqltext"
 	"github.com/strandline/strandline/internal/transactions/txn"
 )
@@ -30,13 +28,7 @@ type stream struct {
 	tx         *strandline.Tx
 	optimistic bool // tx is validated at its commit even if it only read
 	keyed      bool // tx has an idempotency key
-	// aborted is set between a one-shot chain's failed statement and the ROLLBACK that the client owes. In SQLite the
-	// transaction would still be open, so what follows must not commit on its own.
-	aborted bool
-	// doubt is the unknown_outcome after which it was aborted, if it was. Then the transaction may not have been undone.
-	doubt error
-	// forsaken is when [stream.forsake] aborted it, or zero.
-	forsaken time.Time
+	held       *hold
 	// transacted is set once a transaction has outlasted a request.
 	transacted bool
 	session    sqltext.Session
@@ -67,7 +59,7 @@ type turn struct {
 	unbegun error
 }
 
-func (s *stream) autocommit() bool { return s.tx == nil && !s.aborted }
+func (s *stream) autocommit() bool { return s.tx == nil && s.held == nil }
 
 func (s *stream) isBlank() bool {
 	return s.autocommit() && s.session == sqltext.Session{} && len(s.stored) == 0
@@ -193,10 +185,8 @@ func (s *stream) execute(ctx context.Context, q *hrana.Stmt) (*hrana.Result, err
 	statement.SQL = s.session.Answer(statement.SQL)
 	var result *strandline.Result
 	switch {
-	case s.doubt != nil:
-		err = errAfterDoubt
-	case s.aborted:
-		err = engine.ErrAborted
+	case s.held != nil:
+		err = s.held.statements
 	case s.unbegun != nil:
 		err = s.unbegun
 	case s.replyBytes > maxReplyBytes:

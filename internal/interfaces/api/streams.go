@@ -1,7 +1,6 @@
 package api
 
 import (
-	"cmp"
 	"crypto/rand"
 	"slices"
 	"strconv"
@@ -128,7 +127,7 @@ func (t *streams) insert(baton string, s *stream) (evicted *stream) {
 	if len(t.waiting) >= t.limit {
 		evicted = t.expireLocked(t.oldestLocked())
 	}
-	since := cmp.Or(s.forsaken, time.Now())
+	since := s.idleSince()
 	t.waiting[baton] = waitingStream{s, since, time.AfterFunc(t.timeout-time.Since(since), func() { t.expire(baton) })}
 	return evicted
 }

@@ -16,7 +16,7 @@ func TestStreamsExpireAndAreBounded(t *testing.T) {
 			batons [3]string
 		)
 		for i := range all {
-			all[i] = &stream{aborted: true}
+			all[i] = &stream{held: new(hold)}
 			batons[i] = table.put(all[i])
 			time.Sleep(25 * time.Second)
 			if i == 1 && table.put(&stream{}) == "" {

@@ -3,7 +3,6 @@ package api
 import (
 	"context"
 	"errors"
-	"time"
 
 	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/basics/failure"
@@ -80,10 +79,8 @@ func (s *stream) begin(ctx context.Context, kind sqltext.Kind) error {
 func (s *stream) commit(ctx context.Context) error {
 	defer s.discard()
 	switch {
-	case s.doubt != nil:
-		return s.doubt
-	case s.aborted:
-		return failure.New(failure.SQL, "cannot commit - an earlier statement failed, which undid the transaction")
+	case s.held != nil:
+		return s.held.commit
 	case s.unbegun != nil:
 		return s.unbegun
 	case s.tx == nil:
@@ -121,14 +118,5 @@ func (s *stream) discard() {
 		s.note(s.tx.Stamp())
 		s.tx.Discard()
 	}
-	s.tx, s.aborted, s.doubt, s.unbegun, s.forsaken = nil, false, nil, nil, time.Time{}
-}
-
-var errAfterDoubt = failure.New(failure.SQL, "this was not run: its transaction has already been sent, and may have committed; send ROLLBACK")
-
-// abortAfter holds the stream in a transaction that has ended with err, for a client that takes it to go on.
-func (s *stream) abortAfter(err error) {
-	if s.aborted = true; errors.Is(err, failure.UnknownOutcome) {
-		s.doubt = err
-	}
+	s.tx, s.held, s.unbegun = nil, nil, nil
 }

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/strandline/strandline"
@@ -27,6 +28,8 @@ type whole struct {
 // piece is the actions of one request.
 type piece struct {
 	from, to int
+	// steps are those that the actions stand for, unless it is a flattened script.
+	steps []hrana.Step
 	// after is set for a flattened script, and is the session that its success leaves.
 	after *sqltext.Session
 }
@@ -110,7 +113,7 @@ func (w *whole) addSteps(steps []hrana.Step) {
 		statement := programs.Statement{SQL: step.Stmt.SQL, Args: step.Stmt.Args, Named: step.Stmt.Named}
 		w.actions = append(w.actions, programs.Action{If: conditionOf(step.If, from, i), Statement: statement, NoRows: step.Stmt.NoRows})
 	}
-	w.pieces = append(w.pieces, piece{from: from, to: len(w.actions)})
+	w.pieces = append(w.pieces, piece{from: from, to: len(w.actions), steps: steps})
 }
 
 // conditionOf converts that of a batch's step, where the batch starts at the action first.
@@ -159,11 +162,34 @@ func (w *whole) addScript(session sqltext.Session, texts []string) bool {
 }
 
 // send gets w's verdict. A request that committed nothing is rejected, and has its outcomes all the same.
+//
+// If its last queries pass a commit's limits, it is sent again with those skipped, and has outcomes only for the rest.
+// A repeat then finds that the key is another program's, and so tries that form too.
 func (s *stream) send(ctx context.Context, w *whole) ([]programs.Outcome, error) {
 	program, err := programs.Request(w.actions)
 	if err != nil {
 		return nil, err
 	}
+	outcomes, firstErr := s.sendProgram(ctx, w, program)
+	if !programs.SparesKey(program, firstErr) && (!errors.Is(firstErr, failure.Invalid) || programs.LastQueries(program) == 0) {
+		return outcomes, firstErr
+	}
+	actions, kept := slices.Clone(w.actions), len(w.actions)-programs.LastQueries(program)
+	for i := kept; i < len(actions); i++ {
+		actions[i].If = programs.IfAny() // which never holds
+	}
+	if program, err = programs.Request(actions); err != nil {
+		return nil, firstErr
+	}
+	if outcomes, err = s.sendProgram(ctx, w, program); errors.Is(err, failure.Invalid) {
+		return nil, firstErr
+	} else if err != nil {
+		return nil, err
+	}
+	return outcomes[:kept], nil
+}
+
+func (s *stream) sendProgram(ctx context.Context, w *whole, program []byte) ([]programs.Outcome, error) {
 	held, err := node.Unwrap(s.node).Strand(s.strand.ID())
 	if err != nil {
 		return nil, err
@@ -175,7 +201,7 @@ func (s *stream) send(ctx context.Context, w *whole) ([]programs.Outcome, error)
 		s.note(strandline.Stamp{Position: position})
 	}
 	if err != nil && len(receipt.Results) == 0 {
-		s.aborted = w.isInsideScript(failure.From(err).Statement)
+		s.mirror(w.isInsideScript(failure.From(err).Statement))
 		return nil, err
 	}
 	return programs.DecodeOutcomes(receipt.Results, len(w.actions))
@@ -202,14 +228,21 @@ func (s *stream) answerFrom(ctx context.Context, w *whole, op hrana.Op) (hrana.R
 	}
 	p := w.pieces[0]
 	w.pieces = w.pieces[1:]
-	steps := make([]hrana.Outcome, p.to-p.from)
-	for i := range steps {
-		steps[i] = s.follow(&w.actions[p.from+i], &w.outcomes[p.from+i])
+	var steps []hrana.Outcome
+	wasOpen := !s.autocommit()
+	for i := p.from; i < min(p.to, len(w.outcomes)); i++ {
+		steps = append(steps, s.follow(&w.actions[i], &w.outcomes[i]))
+	}
+	if len(steps) < p.to-p.from {
+		steps = s.batchFrom(ctx, p.steps, steps)
 	}
 	if op == hrana.Batch {
 		return hrana.Response{Op: op, Steps: steps}, nil
 	}
 	if i := slices.IndexFunc(steps, hasFailed); i >= 0 {
+		if len(w.pieces) == 0 && p.steps != nil { // the leader has run any later piece already
+			s.settleScript(wasOpen, p.steps, steps, i)
+		}
 		return hrana.Response{Err: steps[i].Err}, nil
 	}
 	if op == hrana.Sequence && len(steps) > 1 && steps[len(steps)-1].Result == nil { // nothing else stops one that hasn't failed
@@ -226,7 +259,7 @@ func (s *stream) answerFrom(ctx context.Context, w *whole, op hrana.Op) (hrana.R
 
 // follow brings the stream up to date with an action that the leader has run, and converts its outcome.
 func (s *stream) follow(a *programs.Action, o *programs.Outcome) hrana.Outcome {
-	s.aborted = o.InTransaction // the leader undoes one that the request leaves open
+	s.mirror(o.InTransaction) // the leader undoes one that the request leaves open
 	switch o.Fate {
 	case programs.Skipped:
 		return hrana.Outcome{}

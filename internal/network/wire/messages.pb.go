@@ -1630,8 +1630,10 @@ type Transaction struct {
 	AfterRestore uint64 `protobuf:"varint,82,opt,name=after_restore,json=afterRestore,proto3" json:"after_restore,omitempty"`
 	// With a cancellation that has a key: its device may have been another member's when it made the write.
 	MemberUnknown bool `protobuf:"varint,83,opt,name=member_unknown,json=memberUnknown,proto3" json:"member_unknown,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// With committed_at and a key: that commit was its own, and not another attempt's.
+	CommittedItself bool `protobuf:"varint,95,opt,name=committed_itself,json=committedItself,proto3" json:"committed_itself,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Transaction) Reset() {
@@ -1842,6 +1844,13 @@ func (x *Transaction) GetAfterRestore() uint64 {
 func (x *Transaction) GetMemberUnknown() bool {
 	if x != nil {
 		return x.MemberUnknown
+	}
+	return false
+}
+
+func (x *Transaction) GetCommittedItself() bool {
+	if x != nil {
+		return x.CommittedItself
 	}
 	return false
 }
@@ -4976,7 +4985,7 @@ const file_messages_proto_rawDesc = "" +
 	"\apatient\x18\x1e \x01(\bR\apatient\x12\x18\n" +
 	"\aflooded\x183 \x01(\bR\aflooded\x12\x1d\n" +
 	"\n" +
-	"early_from\x18\r \x03(\x06R\tearlyFrom\"\xb0\x06\n" +
+	"early_from\x18\r \x03(\x06R\tearlyFrom\"\xdb\x06\n" +
 	"\vTransaction\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x18\n" +
 	"\aprogram\x18\x02 \x01(\fR\aprogram\x12\x0e\n" +
@@ -5006,7 +5015,8 @@ const file_messages_proto_rawDesc = "" +
 	"\tqueued_by\x18P \x01(\tR\bqueuedBy\x12!\n" +
 	"\fcommitted_at\x18Q \x01(\x04R\vcommittedAt\x12#\n" +
 	"\rafter_restore\x18R \x01(\x04R\fafterRestore\x12%\n" +
-	"\x0emember_unknown\x18S \x01(\bR\rmemberUnknownJ\x04\b<\x10=\"$\n" +
+	"\x0emember_unknown\x18S \x01(\bR\rmemberUnknown\x12)\n" +
+	"\x10committed_itself\x18_ \x01(\bR\x0fcommittedItselfJ\x04\b<\x10=\"$\n" +
 	"\bQuestion\x12\x18\n" +
 	"\afailure\x18\x01 \x01(\x06R\afailure\"\x88\x02\n" +
 	"\n" +

@@ -17,22 +17,29 @@ import (
 
 // columnEditOf recognizes libSQL's ALTER TABLE t ALTER COLUMN c TO c ..., which replaces a column's whole definition.
 func columnEditOf(sql string) edit {
+	table, column, replacement, ok := parseColumnEdit(sql)
+	if !ok {
+		return nil
+	}
+	return func(c *conn) error { return c.replaceColumn(table, column, replacement) }
+}
+
+func parseColumnEdit(sql string) (table, column, replacement string, ok bool) {
 	l := sqltext.Lexer{Text: sql[:sqltext.CutStatement(sql).End]}
 	l.SkipSemicolons()
 	if !l.Accept("alter") || !l.Accept("table") {
-		return nil
+		return "", "", "", false
 	}
-	table := l.QualifiedName()
+	table = l.QualifiedName()
 	if !l.Accept("alter") {
-		return nil
+		return "", "", "", false
 	}
 	l.Accept("column")
-	column := l.Next().Name()
+	column = l.Next().Name()
 	if !l.Accept("to") {
-		return nil
+		return "", "", "", false
 	}
-	replacement := l.Text[l.End+sqltext.SpaceLen(l.Text[l.End:]):]
-	return func(c *conn) error { return c.replaceColumn(table, column, replacement) }
+	return table, column, l.Text[l.End+sqltext.SpaceLen(l.Text[l.End:]):], true
 }
 
 func (c *conn) replaceColumn(table, column, replacement string) error {

@@ -170,6 +170,13 @@ func TestCheckSyntax(t *testing.T) {
 		`INSRT INTO t VALUES(1)`: "syntax error", `INSERT INTO t VALUES(1) oops`: "syntax error", `UPDATE t SET`: "incomplete input",
 		`DELETE FROM t WHERE v = 'open`: "unrecognized token", `DELETE FROM t; DELETE FROM u`: "several", `COMMIT`: "SAVEPOINT",
 		`CREATE TRIGGER g AFTER INSERT ON later BEGIN UPDAT t SET v = 1; END`: "syntax error", `ALTER TABLE later ADD c INT NOT NUL`: "syntax error",
+		`CREATE TRIGGER g INSTEAD OF INSERT ON later BEGIN UPDAT t SET v = 1; END`: "syntax error", `CREATE TRIGGER g INSTEAD OF INSERT ON later BEGIN SELECT 1; END`: "",
+		`CREATE TRIGGER IF NOT EXISTS main.g BEFORE UPDATE OF c ON "a b" WHEN new.c BEGIN DELETE t; END`: "syntax error",
+		`CREATE TRIGGER g AFTER INSERT ON strand_members BEGIN SELECT 1; INSERT INTO t VALUES (; END`:    "syntax error",
+		`CREATE TRIGGER g AFTER INSERT ON later BEGIN UPDATE t SET v = 1 END`:                            "syntax error",
+		`ALTER TABLE t ALTER c TO c INT NOT NUL`:                                                         "syntax error", `ALTER TABLE t ALTER COLUMN c TO c INT CHECK (c > d) REFERENCES u -- why`: "",
+		`PRAGMA user_version = 1 2`: "syntax error", `PRAGMA main.user_version =`: "incomplete input", `PRAGMA table_info('t'`: "incomplete input",
+		`PRAGMA foreign_keys = OFF;`: "", `PRAGMA main.table_info(t)`: "", `PRAGMA user_version = -1`: "", `PRAGMA journal_mode = DELETE`: "",
 	} {
 		err := pool.CheckSyntax(background, []string{`SELECT 1`, sql})
 		if reason == "" {

@@ -42,22 +42,43 @@ func (c *conn) checkSyntax(sql string) error {
 	if err := screen(sql, &s, false); errors.Is(err, failure.SQL) {
 		return err
 	}
-	if s.Pragma != "" || editOf(sql, &s) != nil { // compiling a pragma may set it
+	if s.Pragma != "" {
+		sql = harmlessPragma(sql)
+	} else if _, _, definition, ok := parseColumnEdit(sql); ok {
+		sql = "CREATE TABLE strand_lent(" + definition + "\n)"
+	} else if editOf(sql, &s) != nil {
 		return nil
 	}
 	err := c.parse(sql)
-	// The parser gives up on a trigger or an ALTER as soon as it misses the table, so it is lent one.
+	// The parser gives up on a trigger or an ALTER as soon as it misses the table, so it is lent one, or else a view.
 	if _, table, missed := strings.Cut(errorText(err), "no such table: "); missed && s.Action != "" {
+		name := sqlite3.QuoteIdentifier(strings.TrimPrefix(table, "main."))
 		c.spoiled = true
-		if c.exec("CREATE TABLE "+sqlite3.QuoteIdentifier(strings.TrimPrefix(table, "main."))+"(strand_lent)") == nil {
-			err = c.parse(sql)
+		for _, lent := range [][2]string{{"TABLE " + name, "(strand_lent)"}, {"VIEW " + name, " AS SELECT 1"}} {
+			if !isSyntaxError(err) && c.exec("CREATE "+lent[0]+lent[1]) == nil {
+				err = c.parse(sql)
+				_ = c.exec("DROP " + lent[0]) // if it stays, it is only not lent again
+			}
 		}
 	}
-	message := errorText(err)
-	if slices.ContainsFunc(syntaxMessages, func(m string) bool { return strings.HasPrefix(message, m) || strings.HasSuffix(message, m) }) {
+	if isSyntaxError(err) {
 		return err
 	}
 	return nil
+}
+
+// harmlessPragma gives a pragma a name that SQLite passes over, since compiling it may set it.
+func harmlessPragma(sql string) string {
+	l := sqltext.Lexer{Text: sql}
+	l.SkipSemicolons()
+	l.Accept("pragma")
+	l.QualifiedName()
+	return "PRAGMA strand_unknown " + sql[l.End:]
+}
+
+func isSyntaxError(err error) bool {
+	message := errorText(err)
+	return slices.ContainsFunc(syntaxMessages, func(m string) bool { return strings.HasPrefix(message, m) || strings.HasSuffix(message, m) })
 }
 
 // parse compiles a statement and throws it away.

@@ -1,7 +1,10 @@
 package programs
 
 import (
+	"errors"
+
 	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/sql/sqltext"
 )
 
 // A request is a program that holds what a client would send down a SQLite connection, one action after another.
@@ -93,4 +96,35 @@ func (w *requestWriter) addStep(s Statement, role Role, condition Condition) (er
 	w.Add(s.SQL, w.args)
 	w.Steps = AppendBytes(append(w.Steps, byte(role)), []byte(condition))
 	return nil
+}
+
+// LastQueries counts the actions at the end of a request that only read, and that don't bear on what it commits.
+// It returns 0 for any other program.
+func LastQueries(program []byte) int {
+	_, queries := countSteps(program)
+	return queries
+}
+
+// SparesKey reports whether a request has passed a limit in one of its [LastQueries]. That is no outcome for its
+// idempotency key, so that it can be sent again without them.
+func SparesKey(program []byte, err error) bool {
+	if !errors.Is(err, failure.TooLarge) {
+		return false
+	}
+	steps, queries := countSteps(program)
+	return queries > 0 && failure.From(err).Statement > steps-queries
+}
+
+func countSteps(program []byte) (steps, lastQueries int) {
+	var r Reader
+	if r.Open(program) != nil || r.Mode != ModeRequest {
+		return 0, 0
+	}
+	for s, ok := r.Next(); ok; s, ok = r.Next() {
+		sql := string(s.SQL)
+		if steps, lastQueries = steps+1, lastQueries+1; s.Role&RoleScript != 0 || sqltext.Classify(sql) != sqltext.Other || sqltext.Writes(sql) {
+			lastQueries = 0
+		}
+	}
+	return steps, lastQueries
 }

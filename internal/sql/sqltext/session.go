@@ -34,6 +34,11 @@ func (s *Session) Observe(sql string) bool {
 	return true
 }
 
+// Within keeps only the changed settings that another session has too.
+func (s *Session) Within(other Session) Session {
+	return Session{s.foreignKeysOff && other.foreignKeysOff, s.legacyAlterTable && other.legacyAlterTable}
+}
+
 // Prelude returns the statements that put the settings into force in a new transaction.
 func (s *Session) Prelude() (statements []string) {
 	if s.foreignKeysOff {
