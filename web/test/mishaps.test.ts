@@ -91,6 +91,10 @@ void test('such a tab ends no call of one that it took for frozen', async t => {
   await eventually(() => seen(current), ['fresh'])
 })
 
+/** Lists the files in which Chromium keeps them. */
+const largeValues = ({ profile }: Phone) => readdirSync(profile, { recursive: true, encoding: 'utf8' }).map(name => `${profile}/${name}`)
+  .filter(path => path.includes('.indexeddb.blob/') && statSync(path).isFile())
+
 const harms: Record<string, (path: string) => void> = {
   lost: rmSync,
   'cut short': path => truncateSync(path, 1000),
@@ -105,8 +109,7 @@ for (const [fate, harm] of Object.entries(harms)) void test(`records whose files
   isolate(phone)
   for (const [body, bytes] of [['before', 0], ['lost', fate === 'damaged' ? 100_000 : 200_000], ['after', 0]] as const) assert.equal(await queue(page, body, bytes), 'ok')
   await phone.context.close()
-  const files = readdirSync(phone.profile, { recursive: true, encoding: 'utf8' }).map(name => `${phone.profile}/${name}`)
-    .filter(path => path.includes('.indexeddb.blob/') && statSync(path).isFile())
+  const files = largeValues(phone)
   assert.ok(files.length >= 2)
   files.forEach(path => harm(path))
 
@@ -143,6 +146,23 @@ void test('a device starts with no room, reads and writes online, and queues onc
   await eventually(() => queue(page, 'cramped'), 'ok')
   await eventually(() => states(page), ['committed', 'committed'])
   assert.equal(await count('cramped'), 3)
+})
+
+void test('a device that has no room to mend its outbox says so, and starts once it has', async t => {
+  const phone = await Phone.start(t), origin = new URL(url).origin
+  let page = await join(phone)
+  isolate(phone)
+  assert.equal(await queue(page, 'lost', 100_000), 'ok')
+  await phone.context.close()
+  largeValues(phone).forEach(path => rmSync(path))
+  await phone.launch()
+  const control = await phone.context.newCDPSession(await phone.context.newPage())
+  await control.send('Storage.overrideQuotaForOrigin', { origin, quotaSize: 1 })
+  page = await phone.visit(url)
+  assert.equal(await page.evaluate(() => app.codeOf(device.membership())), 'disk_full')
+  await control.send('Storage.overrideQuotaForOrigin', { origin })
+  phone.link.ports = undefined
+  await eventually(() => states(page).catch(String), ['rejected'])
 })
 
 void test('queueing on a hung store ends in doubt, and refuses the writes behind it', async t => {

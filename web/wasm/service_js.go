@@ -42,15 +42,22 @@ func newService() *service {
 	s.lock.Lock()
 	go func() {
 		defer s.lock.Unlock()
-		var err error
-		if s.device, err = light.Open(context.Background(), s.config); err == nil || errors.Is(err, failure.NotFound) {
-			return
-		}
-		if log.Warn("the device can't start", "error", err); failure.From(err).Code == failure.Internal { // any other is of a join, which can be repeated
-			s.broken = err
-		}
+		s.open()
 	}()
 	return s
+}
+
+// open starts the device that the records hold, if they hold one. The caller holds s.lock.
+func (s *service) open() {
+	var err error
+	s.broken = nil
+	if s.device, err = light.Open(context.Background(), s.config); err == nil || errors.Is(err, failure.NotFound) {
+		return
+	}
+	s.config.Logger.Warn("the device can't start", "error", err)
+	if failure.From(err).Code == failure.Internal || light.HasJoined(s.config.Records) { // any other is of a join, which can be repeated
+		s.broken = err
+	}
 }
 
 var errNotJoined = failure.New(failure.NotFound, "this browser has joined no strand: it needs a link")
@@ -63,6 +70,9 @@ func (s *service) serve(op string, c call) (any, error) {
 	}
 	if err := s.lock.LockUnless(c.ctx); err != nil {
 		return nil, c.doubtIfRepeated(op, err)
+	}
+	if s.broken != nil { // it may have lacked only the room to mend them
+		s.open()
 	}
 	d, broken := s.device, s.broken
 	if onDevice := deviceOperations[op]; onDevice != nil {

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/disk/kv"
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/strands/arbiter"
 	"github.com/strandline/strandline/internal/strands/join"
@@ -35,6 +36,12 @@ func Open(ctx context.Context, c Config) (*Device, error) {
 		return nil, err
 	}
 	return d, nil
+}
+
+// HasJoined reports whether the records hold a device whose join has ended.
+func HasJoined(records kv.Store) bool {
+	_, m, _ := loadMembership(records) // Open reports that
+	return m.GetJoinedAt() != 0
 }
 
 // redeem uses the link in the membership. It names no room, so the leader refuses a link for storage and leaves it unused.

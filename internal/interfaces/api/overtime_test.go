@@ -2,13 +2,17 @@ package api
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/strandline/strandline"
+	"github.com/strandline/strandline/internal/commit/sequencer"
 	"github.com/strandline/strandline/internal/interfaces/api/jsonapi"
+	"github.com/strandline/strandline/internal/lab/bubble"
 )
 
 const endlessQuery = `{"sql":"SELECT count(*) FROM generate_series(1, 1e15)"}`
@@ -54,4 +58,18 @@ func TestARequestThatOutlastsAShutdownIsAnswered(t *testing.T) {
 	defer cancel()
 	c.must(c.server.Shutdown(ctx))
 	one.expect(http.StatusServiceUnavailable, "shutting down")
+}
+
+func TestAChangeOfTheSchemaHasItsOwnTimeAndNoMore(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		change, began := []strandline.Statement{{SQL: "CREATE INDEX i ON t(n)"}}, time.Now()
+		d := due{began.Add(defaultLimit)}
+		err := d.limit(t.Context(), change, func(ctx context.Context) error { <-ctx.Done(); return ctx.Err() })
+		if took := time.Since(began); !errors.Is(err, errOvertime) || took != defaultLimit+sequencer.MaxSchemaTime {
+			t.Errorf("after %v: %v", took, err)
+		}
+		if err := d.start(t.Context(), nil, func(context.Context) error { return nil }); err != nil {
+			t.Errorf("its time counted against the next statement: %v", err)
+		}
+	})
 }

@@ -3,8 +3,10 @@ package relay
 import (
 	"errors"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
+	"syscall"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -32,13 +34,17 @@ type lastingLog struct {
 	behind bool
 }
 
-func openLastingLog(dir string, board *rendezvous.Board) (*lastingLog, error) {
+func openLastingLog(dir string, board *rendezvous.Board, log *slog.Logger) (*lastingLog, error) {
 	l := &lastingLog{path: filepath.Join(dir, lastingFile), board: board}
 	saved, err := secretfile.Read(l.path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return l, nil
 	}
 	board.Restore(saved, time.Now())
+	if errors.Is(err, syscall.EIO) { // a failed sync leaves such an end, which counts as a torn one
+		log.Warn("the marks of storage devices can be read only in part", "error", err)
+		return l, nil
+	}
 	return l, err
 }
 

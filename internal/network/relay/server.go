@@ -152,7 +152,7 @@ func (s *Server) start(c Config) (err error) {
 	if err := s.listenForBrowsers(c.Web); err != nil {
 		return err
 	}
-	lasting, err := openLastingLog(c.Dir, &s.board)
+	lasting, err := openLastingLog(c.Dir, &s.board, s.log)
 	if err != nil {
 		return err
 	}
