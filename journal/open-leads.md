@@ -66,3 +66,17 @@ When all three pairs of voters end up at one full relay, and the phones at anoth
 - A write that waited behind [another on a slow relay](bugs/slow-relay-holds-up-payments.md) failed with "is a copy of this device running?", which is said of any leader that answers probes but gives no verdict for 15 s. In three later stalls the write committed.
 - A storage device held a payment and a remote read for 25 s, and then said `catching_up`, though it was current all the while (`strandlab faults`, seed 44001, on a machine at three times its load).
 - With no network, `--expires` [goes by the device's clock](bugs/expires-by-wrong-clock.md), as `invitations` always does.
+
+## From the searches of members, devices and upgrades
+
+All are from reading, unless they say otherwise.
+
+- After the old history is chosen, a device that was admitted again on the recovered one keeps that position of joining, and that member. Its checks for a revived backup then never fire.
+- A device whose admission a recovery lost knows the newest discovery key, and so may learn later relays' passes.
+- A phone with a fast clock that runs `create --pool` or `recover` is briefly the only voter, and may move the strand's time on for good.
+- A browser's start grows with its outbox, to 21 s at 98,000 writes, and loading its records is limited to 15 s.
+- A tab that only watches may never renew its anchor in the strand's time. `unsent` is set for a queued repeat whose key has committed by a direct write.
+- A push service that answers `Retry-After: 3600` to all can fill the pusher's places, which all services share.
+- A relay deletes its ACME certificate after any error in reading it, and doesn't start if that fails.
+- A voter that applied a removal under the last release doesn't list that seat as departed. An old phone shows `maybe_undone` as `rejected`.
+- Seen once each: a false `history_gone` from an old voter across a leap; "restored or copied" for a read after a live query ran ahead of a first copy; two of 360 `Update` calls ran out their 20 s at a round trip of 200 ms.

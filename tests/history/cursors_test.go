@@ -206,6 +206,21 @@ func TestAMemberKeepsItsHistoryThroughNewDevices(t *testing.T) {
 	})
 }
 
+func TestAMemberSeesAHistoryThatBeganWhileItHadNoDevice(t *testing.T) {
+	tell(t, "CREATE TABLE notes(body)", func(s story) {
+		must(s.Admin.KeepHistory(s.Context(), 0))
+		lost := s.Open(nil)
+		member := must(s.admit(lost, "write", strandline.JoinOptions{}).Status(s.Context())).Member
+		must(s.Admin.Remove(s.Context(), lost.Device()))
+		must(s.Admin.KeepHistory(s.Context(), time.Hour))
+		first := s.writeNotes(1)
+		phone := must(s.Open(nil).Join(s.Context(), s.Link(strandline.InviteOptions{For: member}), strandline.JoinOptions{}))
+		if s.writeNotes(1); must(s.log(phone, 0))[0].Position != first {
+			s.Fatalf("the new phone's log is %+v", must(s.log(phone, 0)))
+		}
+	})
+}
+
 func TestTheTimeBeforeTheFirstKeptCommitHasAPosition(t *testing.T) {
 	tell(t, "CREATE TABLE notes(body)", func(s story) {
 		s.is(errOf(s.Admin.PositionAt(s.Context(), time.Now().Add(-time.Second))), strandline.ErrHistoryGone)

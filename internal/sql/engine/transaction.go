@@ -160,7 +160,8 @@ func (c *conn) prepare(sql []byte, allow func(*conn, *sqltext.Shape) error) (*pr
 		}
 	}
 	tail, err := c.compile(p, &c.members)
-	if err == nil && p.Temporary && p.writesMain { // a virtual table prepares writes of its own when it is first used
+	mayBeTemporary := p.Temporary || c.hasTemporary && p.Class == sqltext.ClassChange
+	if err == nil && mayBeTemporary && p.writesMain { // a virtual table prepares writes of its own when it is first used
 		p.release()
 		p.writesMain = false
 		tail, err = c.compile(p, &c.members)

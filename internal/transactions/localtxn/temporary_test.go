@@ -35,6 +35,15 @@ func TestWritingOnlyTemporaryTablesNeverConflicts(t *testing.T) {
 	})
 }
 
+func TestCopyingAMapToATemporaryTableNeverConflicts(t *testing.T) {
+	simulate(t, func(w *world) {
+		w.exec("CREATE VIRTUAL TABLE places USING rtree(id, a, b)", "INSERT INTO places VALUES (1, 0, 1)")
+		tx := w.withScratch(declared, "INSERT INTO scratch SELECT id FROM places; "+balance)
+		w.exec(debit)
+		must(tx.Finish(w.Context(), true))
+	})
+}
+
 func TestALastingWriteBesideTemporaryOnesIsCommitted(t *testing.T) {
 	const noise, later = "SELECT count(*) FROM noise", "SELECT count(*) FROM sqlite_schema WHERE name = 'later'"
 	for script, once := range map[string]string{

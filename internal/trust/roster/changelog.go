@@ -46,6 +46,7 @@ func (c *change) keepChangelog(keep time.Duration) error {
 	}
 	if c.Changelog.Keep == 0 && keep != 0 {
 		c.Changelog = Changelog{From: c.Position, BeganMs: c.Now.UnixMilli()}
+		c.keepDeviceless()
 	}
 	if keep != 0 && keep < c.Changelog.Keep {
 		c.Changelog.ErasedMs = max(c.Changelog.ErasedMs, c.Now.Add(-keep).UnixMilli())
@@ -79,7 +80,7 @@ func (r *Roster) joining(device Device) uint64 {
 
 // keepJoining precedes a removal, which may take the device by which a member joined. The caller saves the settings.
 func (c *change) keepJoining(t Target) {
-	if c.Changelog.Keep == 0 { // any later changelog begins after all its devices have joined
+	if c.Changelog.Keep == 0 { // any later changelog begins after the member has joined
 		return
 	}
 	joinedAt := map[string]uint64{}
@@ -90,4 +91,22 @@ func (c *change) keepJoining(t Target) {
 		joinedAt[d.Member] = d.Since
 	}
 	c.joinedAt = joinedAt
+}
+
+// keepDeviceless notes that the members who have no device as a changelog begins joined before it.
+func (c *change) keepDeviceless() {
+	joinedAt := map[string]uint64{}
+	for id, m := range c.Members {
+		if !m.Removed {
+			joinedAt[id] = c.Position - 1
+		}
+	}
+	for _, d := range c.Devices {
+		if !d.Removed {
+			delete(joinedAt, d.Member)
+		}
+	}
+	if len(joinedAt) > 0 {
+		c.joinedAt = joinedAt
+	}
 }
