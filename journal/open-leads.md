@@ -58,9 +58,7 @@ When all three pairs of voters end up at one full relay, and the phones at anoth
 
 ## Wrong refusals and messages
 
-- Two callers that run out of time within 4 s [pass for a flood](slow-or-full.md#what-a-review-found), however many patient ones wait beside them. When one was enough, a pool whose refused workers came straight back lost three quarters of its writes. Their share of the callers would be better evidence.
 - An overloaded API learns one patience for all the clients that state none. One that hangs up early has the others told after 0.4 s for a minute, which slows a flood less. Requests that bypass the gate teach it nothing. That is from reading.
-- A device that only reads gets `no_quorum` for a fresh read if [two or three probes of the leader in a row are lost](bugs/lost-probes-refuse-a-read.md), though its remote reads succeed. That is from reading.
 - Evicting a creator [says nothing](bugs/restored-host-forgets-creators.md) of a guest that has no recorded creator and can't be opened.
 - After a move, `doctor` on [an only device](bugs/moved-lone-folder-needs-recover.md) speaks of other storage devices.
 - A write that waited behind [another on a slow relay](bugs/slow-relay-holds-up-payments.md) failed with "is a copy of this device running?", which is said of any leader that answers probes but gives no verdict for 15 s. In three later stalls the write committed.

@@ -10,4 +10,4 @@ A model found this, in the part `phones`.
 
 **Cost.** A round trip for each statement, where it had failed. A ninth such transaction that is open at once still waits for the replica, since a voter keeps few sessions for a device.
 
-**Test.** `TestEveryWayToBeginPaysFromAReplicaThatIsFarBehind` and `TestAnUpdateIsRetriedFromAReplicaThatIsFarBehind`. `TestANinthTransactionFromBehindWaitsForTheReplica` shows what is left.
+**Test.** `TestEveryWayToBeginPaysFromAReplicaThatIsFarBehind` and `TestAnUpdateIsRetriedFromAReplicaThatIsFarBehind`. A ninth [now waits only for a place](ninth-transaction-waits-for-the-copy.md).

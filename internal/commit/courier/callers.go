@@ -14,20 +14,32 @@ const (
 	fixedAfter = 16
 	// fixedWindow is how many of a fixed number may always be in flight. They bound the leader's queue by themselves.
 	fixedWindow = 8
+	// mostToShowFlood is how many callers that run out of time show one, however many wait.
+	mostToShowFlood = 8
 )
 
 // callers follows how many wait on a device at once.
 type callers struct {
 	// most is their recent peak, and verdicts counts those that have come since it rose.
 	most, verdicts int
-	// These are when one last came, when one last ran out of time in a wait, and when the one before that did.
-	arrivedAt, lostAt, lostBefore time.Time
+	arrivedAt      time.Time
+	// lost is when the latest ran out of time in a wait, newest first.
+	lost [mostToShowFlood]time.Time
 	// othersFloodedAt is when the leader last said that members are refusing theirs.
 	othersFloodedAt time.Time
 }
 
-// lose notes a caller that has run out of time. One alone may just be hastier than the rest, so it takes two to show a flood.
-func (c *callers) lose(now time.Time) { c.lostAt, c.lostBefore = now, c.lostAt }
+// lose notes a caller that has run out of time.
+func (c *callers) lose(now time.Time) {
+	copy(c.lost[1:], c.lost[:])
+	c.lost[0] = now
+}
+
+// showFlood reports whether enough have lately run out of time, if so many more do. A few may just be hastier than the
+// rest, so it takes a quarter of them, and at least two.
+func (c *callers) showFlood(now time.Time, more int) bool {
+	return now.Sub(c.lost[min(max(c.most/4, 2), mostToShowFlood)-1-more]) < timing.Search
+}
 
 func (c *callers) arrive(now time.Time, waiting int, rested bool) {
 	c.arrivedAt = now
@@ -56,12 +68,12 @@ func (m *machine) mayBePatient(now time.Time, d *delivery) bool {
 }
 
 func (m *machine) floodedLately(now time.Time) bool {
-	return m.stoodLately(now) || now.Sub(m.callers.lostBefore) < timing.Search || now.Sub(m.callers.othersFloodedAt) < freshFor
+	return m.stoodLately(now) || m.callers.showFlood(now, 0) || now.Sub(m.callers.othersFloodedAt) < freshFor
 }
 
-// isAloneInHaste reports whether a delivery would be the first to run out of time, among callers who have more.
+// isAloneInHaste reports whether a delivery would be one of a few to run out of time, among callers who have more.
 func (m *machine) isAloneInHaste(now time.Time, d *delivery) bool {
-	if outlastsCrowd(d.began, d.deadline) || m.stoodLately(now) || now.Sub(m.callers.lostAt) < timing.Search {
+	if outlastsCrowd(d.began, d.deadline) || m.stoodLately(now) || m.callers.showFlood(now, 1) {
 		return false
 	}
 	for e := m.line.Front(); e != nil; e = e.Next() {

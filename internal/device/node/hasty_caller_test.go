@@ -13,21 +13,23 @@ import (
 	"github.com/strandline/strandline/internal/strands/strand"
 )
 
-// failuresBesideAHastyCaller starts 32 workers with no deadline over a second, and counts how many of their 192 writes fail.
-// One other caller comes at a time, and waits as long as limit lets it.
-func (c *cluster) failuresBesideAHastyCaller(limit limiter, comesAt, patience time.Duration) int64 {
+// failuresBesideHastyCallers starts 32 workers with no deadline over a second, and counts how many of their 192 writes fail.
+// So many other callers come at a time, and wait as long as limit lets them.
+func (c *cluster) failuresBesideHastyCallers(hasty int, limit limiter, comesAt, patience time.Duration) int64 {
 	const workers, turns = 32, 6
 	phone := c.devices[1]
 	c.devices[0].slowTo(25)
 	phone.mustExec(increment)
 	var callers sync.WaitGroup
 	var failed atomic.Int64
-	callers.Go(func() {
-		time.Sleep(comesAt)
-		ctx, cancel := limit(c.Context(), patience)
-		defer cancel()
-		_, _ = phone.strand().Submit(ctx, strand.Request{Program: phone.program(increment)}) // it may well fail
-	})
+	for range hasty {
+		callers.Go(func() {
+			time.Sleep(comesAt)
+			ctx, cancel := limit(c.Context(), patience)
+			defer cancel()
+			_, _ = phone.strand().Submit(ctx, strand.Request{Program: phone.program(increment)}) // it may well fail
+		})
+	}
 	for range workers {
 		time.Sleep(time.Second / workers)
 		callers.Go(func() {
@@ -42,14 +44,18 @@ func (c *cluster) failuresBesideAHastyCaller(limit limiter, comesAt, patience ti
 	return failed.Load()
 }
 
-func TestOneHastyCallerGetsNoPatientOneRefused(t *testing.T) {
+func TestOneHastyCallerGetsNoPatientOneRefused(t *testing.T) { wantNoFailuresBeside(t, 1) }
+
+func TestAFewHastyCallersAmongManyAreNoFlood(t *testing.T) { wantNoFailuresBeside(t, 3) }
+
+func wantNoFailuresBeside(t *testing.T, hasty int) {
 	const ms = time.Millisecond
 	for name, limit := range map[string]limiter{"hangs up": hangUpAfter, "has a deadline": context.WithTimeout} {
 		for _, comesAt := range []time.Duration{200 * ms, 600 * ms, 900 * ms, 3 * time.Second} {
 			for _, patience := range []time.Duration{450 * ms, time.Second} {
 				t.Run(fmt.Sprintf("comes at %v and %s after %v", comesAt, name, patience), func(t *testing.T) {
 					run(t, 1, 1, func(c *cluster) {
-						if failed := c.failuresBesideAHastyCaller(limit, comesAt, patience); failed > 0 {
+						if failed := c.failuresBesideHastyCallers(hasty, limit, comesAt, patience); failed > 0 {
 							t.Errorf("%d writes of the patient callers failed", failed)
 						}
 					})

@@ -60,13 +60,22 @@ const bankSchema = `
 // startBank starts a device with the strand "bank", of which it is the only member.
 func startBank(t testing.TB, relays ...string) *device {
 	t.Helper()
+	noCopy := strings.HasPrefix(t.Name(), "TestWithoutACopy/")
+	if noCopy && len(relays) == 0 {
+		relays = []string{startRelay(t)}
+	}
 	d := startDevice(t, relays...)
 	must(d.Create(t.Context(), "bank", strandline.CreateOptions{As: "ada"}))
 	must(d.Strand("bank").Run(t.Context(), client.Transaction{SQL: bankSchema}))
+	if noCopy {
+		link := must(must(d.node.Strand("bank")).Invite(t.Context(), strandline.InviteOptions{Device: true})).Link
+		d = startDevice(t, relays...)
+		must(d.Join(t.Context(), link, strandline.JoinOptions{NoCopy: true}))
+	}
 	return d
 }
 
-func startRelay(t *testing.T) string {
+func startRelay(t testing.TB) string {
 	relay := must(strandline.StartRelay(strandline.RelayConfig{Dir: t.TempDir(), Listen: "127.0.0.1:0"}))
 	t.Cleanup(func() { _ = relay.Close() })
 	return relay.Address()

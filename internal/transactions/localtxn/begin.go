@@ -2,6 +2,7 @@ package localtxn
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/strandline/strandline/internal/commit/contention"
@@ -78,10 +79,15 @@ func (t *transaction) beginFresh(ctx context.Context) (txn.Local, error) {
 	if !t.options.ReadOnly && m.replica.State().Index < needs {
 		m.noteFeedWait()
 	}
-	if t.goBehind(ctx, needs) {
-		return nil, nil
+	for {
+		went, place := t.goBehind(ctx, needs)
+		if went {
+			return nil, nil
+		}
+		if err := t.readUnlessPlace(ctx, began, needs, place); !errors.Is(err, errPlaceFreed) {
+			return t.open(ctx, err)
+		}
 	}
-	return t.open(ctx, t.readAt(ctx, began, needs))
 }
 
 // readAt waits for a state that covers a read index, which was asked for at began.

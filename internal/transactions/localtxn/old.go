@@ -2,8 +2,10 @@ package localtxn
 
 import (
 	"context"
+	"errors"
 	"time"
 
+	"github.com/strandline/strandline/internal/replication/replica"
 	"github.com/strandline/strandline/internal/sql/engine"
 	"github.com/strandline/strandline/internal/sql/programs"
 	"github.com/strandline/strandline/internal/transactions/txn"
@@ -17,26 +19,52 @@ type oldState struct {
 }
 
 // goBehind sends a transaction to a voter if the replica is far from a read index, and reports whether it did.
-// One that can only read waits instead, so that its position says how fresh it is.
-func (t *transaction) goBehind(ctx context.Context, readIndex uint64) bool {
+// One that can only read waits instead, so that its position says how fresh it is. place is as for [txn.Handle.GoBehind].
+func (t *transaction) goBehind(ctx context.Context, readIndex uint64) (went bool, place <-chan struct{}) {
 	m := t.manager
 	if t.options.ReadOnly || !m.strand.Verified() || m.reaches(ctx, readIndex, false) {
-		return false
+		return false, nil
 	}
 	reading, err := m.reader.Stale(ctx, 0)
 	if err != nil {
-		return false
+		return false, nil
 	}
 	if reading.Snapshot.History() == m.strand.History() {
 		if tx, err := m.pool.BeginUntil(ctx, reading.Base, reading.Env, true); err == nil {
-			if t.GoBehind(readIndex, reading.Env, &oldState{reading, tx}) {
-				return true
+			if place = t.GoBehind(readIndex, reading.Env, &oldState{reading, tx}); place == nil {
+				return true, nil
 			}
 			tx.Close()
 		}
 	}
 	reading.Release()
-	return false
+	return false, place
+}
+
+var errPlaceFreed = errors.New("a transaction from behind has ended")
+
+// readUnlessPlace is [transaction.readAt], which gives up with errPlaceFreed once place is closed. That may be nil.
+func (t *transaction) readUnlessPlace(ctx context.Context, began time.Time, index uint64, place <-chan struct{}) error {
+	if place == nil {
+		return t.readAt(ctx, began, index)
+	}
+	waiting, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	go func() {
+		select {
+		case <-place:
+			stop(errPlaceFreed)
+		case <-waiting.Done():
+		}
+	}()
+	err := t.readAt(waiting, began, index)
+	switch {
+	case err == nil || !errors.Is(context.Cause(waiting), errPlaceFreed):
+		return err
+	case time.Since(began) > longestRequest:
+		return replica.ErrCopying
+	}
+	return errPlaceFreed
 }
 
 func (o *oldState) Stamp() txn.Stamp { return o.reading.Stamp() }

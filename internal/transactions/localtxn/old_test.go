@@ -2,6 +2,7 @@ package localtxn_test
 
 import (
 	"context"
+	"sync"
 	"testing"
 	"time"
 
@@ -213,13 +214,29 @@ func TestAnUpdateIsRetriedFromAReplicaThatIsFarBehind(t *testing.T) {
 	})
 }
 
-// Expected to fail: only eight at once can run on a voter.
-func TestANinthTransactionFromBehindWaitsForTheReplica(t *testing.T) {
+func TestANinthTransactionFromBehindWaitsOnlyForAnotherToEnd(t *testing.T) {
 	simulate(t, func(w *world) {
 		w.leaveBehind(credit)
+		var last *txn.Tx
 		for range 8 {
-			w.sees(w.begin(declared), balance, "[[100]]")
+			last = w.begin(declared)
+			w.sees(last, balance, "[[100]]")
 		}
 		w.wantCode(errOf(w.phone.Transactions().Begin(w.Context(), declared)), failure.CatchingUp)
+		var others sync.WaitGroup
+		for range 20 {
+			others.Go(func() {
+				tx, err := w.phone.Transactions().Begin(w.Context(), declared)
+				if err != nil {
+					w.Error(err)
+					return
+				}
+				defer tx.Close()
+				w.sees(tx, balance, "[[100]]")
+			})
+		}
+		time.Sleep(time.Second)
+		last.Close()
+		others.Wait()
 	})
 }

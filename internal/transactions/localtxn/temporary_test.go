@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/sql/sqltext"
 	"github.com/strandline/strandline/internal/transactions/txn"
 )
@@ -72,12 +71,25 @@ func TestALastingWriteBesideTemporaryOnesIsCommitted(t *testing.T) {
 	}
 }
 
-// Expected to fail: nothing says that a write is temporary until it has run.
-func TestATemporaryWriteThatTravelsWithTheCommitConflicts(t *testing.T) {
+func TestATemporaryWriteThatIsSentWithTheCommitNeverConflicts(t *testing.T) {
 	simulate(t, func(w *world) {
-		tx := w.withScratch(onAVoter, balance)
-		w.exec(debit)
-		_, _, err := tx.FinishWith(w.Context(), statements("INSERT INTO scratch VALUES (1)"))
-		w.wantCode(err, failure.Conflict)
+		keyed := declared
+		keyed.Key = "k"
+		for _, o := range []txn.Options{onAVoter, keyed} {
+			for _, last := range [][]string{{"INSERT INTO Scratch VALUES (1)"}, {"CREATE TEMP TABLE more(n)", "DELETE FROM more", "DROP TABLE scratch"}, {balance}} {
+				tx := w.withScratch(o, balance)
+				w.exec(debit)
+				if _, _, err := tx.FinishWith(w.Context(), statements(last...)); err != nil {
+					w.Errorf("%+v, ending with %q: %v", o, last, err)
+				}
+			}
+		}
+		for _, o := range []txn.Options{onAVoter, keyed} { // a name that only looks temporary
+			_, _, err := w.withScratch(o, "DROP TABLE scratch").FinishWith(w.Context(), statements("CREATE TABLE scratch(n)", "INSERT INTO scratch VALUES (1)"))
+			if w.want("SELECT count(*) FROM scratch", "[[1]]"); err != nil {
+				w.Error(err)
+			}
+			w.exec("DROP TABLE scratch")
+		}
 	})
 }

@@ -20,7 +20,7 @@ import (
 // Automatic row ids are always the voter's, as those of a commit are the leader's.
 
 const (
-	// maxBehind bounds a strand's transactions of this kind on one device, and the rest wait for the replica.
+	// maxBehind bounds a strand's transactions of this kind on one device, and the rest wait for a place or for the replica.
 	// A voter keeps only a few sessions for a device, and nobody has asked for a snapshot that can be lost.
 	maxBehind = 8
 	// longestPause is for how long after a statement the device keeps such a session alive.
@@ -49,16 +49,22 @@ type OldState interface {
 }
 
 // GoBehind has the transaction run on a voter, at or after a read index, beside a twin that has env's time and seed.
-// It reports false if too many do so already.
-func (h Handle) GoBehind(readIndex uint64, env programs.Env, old OldState) bool {
+// If too many do so already, it returns a channel that is closed once one of them has ended.
+func (h Handle) GoBehind(readIndex uint64, env programs.Env, old OldState) (place <-chan struct{}) {
 	m := h.tx.manager
-	b := &behind{old: old, stopKeeping: func() {}, leave: sync.OnceFunc(func() { m.behind.Add(-1) })}
-	if m.behind.Add(1) > maxBehind {
-		b.leave()
-		return false
+	for place = m.leftBehind.Next(); ; {
+		if open := m.behind.Load(); open >= maxBehind {
+			return place
+		} else if m.behind.CompareAndSwap(open, open+1) {
+			break
+		}
 	}
+	b := &behind{old: old, stopKeeping: func() {}, leave: sync.OnceFunc(func() {
+		m.behind.Add(-1)
+		m.leftBehind.Broadcast()
+	})}
 	h.tx.remote = &remote{Proxy: programs.NewProxy(env), manager: m, needs: readIndex, behind: b}
-	return true
+	return nil
 }
 
 func (b *behind) close() {

@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/commit/courier"
 	"github.com/strandline/strandline/internal/network/wire"
+	"github.com/strandline/strandline/internal/sql/caps"
 	"github.com/strandline/strandline/internal/sql/programs"
 	"github.com/strandline/strandline/internal/sql/sqltext"
 )
@@ -40,10 +42,10 @@ func (t *Tx) FinishWith(ctx context.Context, last []programs.Statement) (results
 	if before := t.record().Statements(); len(last) > 0 {
 		defer func() { err = Renumber(err, before) }()
 	}
-	switch {
-	case t.remote != nil && !t.options.ReadOnly && (t.remote.writes && !t.leavesNothing() || slices.ContainsFunc(last, writes)):
+	switch lasts := t.mayLast(last); {
+	case t.remote != nil && !t.options.ReadOnly && (t.remote.writes && !t.leavesNothing() || lasts):
 		results, err = t.remote.add(last)
-	case t.remote == nil && t.AsksKey() && len(last) > 0 && (t.record().Wrote() || slices.ContainsFunc(last, writes)):
+	case t.remote == nil && t.AsksKey() && len(last) > 0 && (t.record().Wrote() && !t.leavesNothing() || lasts):
 		results, err = t.endWith(last)
 	default:
 		results, err = t.RunAll(ctx, last)
@@ -60,6 +62,26 @@ func (t *Tx) FinishWith(ctx context.Context, last []programs.Statement) (results
 	}
 	receipt, err := t.Finish(ctx, true)
 	return results, receipt, err
+}
+
+// mayLast reports, from their text, whether statements may write more than the transaction's temporary tables.
+// A wrong no costs only a round trip, since they are then run before the commit.
+func (t *Tx) mayLast(statements []programs.Statement) bool {
+	var temporary []string
+	isTemporary := func(s sqltext.Shape) bool {
+		name := caps.Fold(cmp.Or(s.Table, s.Subject, s.Object))
+		if s.Temporary && name != "" {
+			temporary = append(temporary, name)
+		}
+		return s.Temporary || slices.Contains(temporary, name)
+	}
+	var r programs.Reader
+	if t.record().WroteOnlyTemporary() && r.Open(t.record().Program(false)) == nil {
+		for s, ok := r.Next(); ok; s, ok = r.Next() {
+			isTemporary(sqltext.ShapeOf(string(s.SQL)))
+		}
+	}
+	return slices.ContainsFunc(statements, func(s programs.Statement) bool { return writes(s) && !isTemporary(sqltext.ShapeOf(s.SQL)) })
 }
 
 // endWith keeps a local transaction's last statements for the leader to run.

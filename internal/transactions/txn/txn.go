@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/sql/programs"
 	"github.com/strandline/strandline/internal/state/member"
@@ -66,6 +67,8 @@ type Manager struct {
 	copy      Copy
 	// behind counts the open transactions that [Handle.GoBehind] has sent to a voter.
 	behind atomic.Int32
+	// leftBehind is broadcast as one of those ends.
+	leftBehind task.Signal
 	// onVoters counts the others that run on one.
 	onVoters atomic.Int32
 	// misread is when one of either kind last lost to another transaction.

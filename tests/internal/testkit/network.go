@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -69,10 +70,11 @@ func (p *Peer) Restart() {
 	p.Strand = must(p.Node.Strand("market"))
 }
 
+// Join adds a member. Beneath a test named TestWithoutACopy, that keeps none.
 func (n *Network) Join(name, can string) *Peer {
 	p := n.Open(strandline.Config{})
 	invitation := must(n.Root.Invite(n.Ctx, strandline.InviteOptions{Can: can}))
-	p.Strand = must(p.Node.Join(n.Ctx, invitation.Link, strandline.JoinOptions{As: name}))
+	p.Strand = must(p.Node.Join(n.Ctx, invitation.Link, strandline.JoinOptions{As: name, NoCopy: strings.HasPrefix(n.Name(), "TestWithoutACopy/")}))
 	return p
 }
 
