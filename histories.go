@@ -25,6 +25,8 @@ type History struct {
 	// Report is a file that lists its Rows that the other lacks, or holds with other values. It is empty unless both were fetched.
 	Report string `json:"report,omitempty"`
 	Rows   int    `json:"rows"`
+	// Removed describes the devices that it has removed, and that are members of the other. Choosing the other lets them back in.
+	Removed []string `json:"removed,omitempty"`
 }
 
 // Histories shows what an admin must choose between, when storage that a recovery took for lost has come back with more commits.

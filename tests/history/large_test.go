@@ -75,7 +75,11 @@ func TestAPaymentIsAnsweredWhileALargeWriteCrossesASlowLink(t *testing.T) {
 		})
 		time.Sleep(2 * time.Second)
 		began := time.Now()
-		if s.is(errOf(payer.Exec(s.Context(), "INSERT INTO notes VALUES (1)")), strandline.ErrOverloaded); time.Since(began) > timing.Call {
+		_, err := payer.Exec(s.Context(), "INSERT INTO notes VALUES (1)")
+		if err == nil {
+			s.Fatal(testkit.FaultIsGone)
+		}
+		if s.is(err, strandline.ErrOverloaded); time.Since(began) > timing.Call {
 			s.Error("the answer took", time.Since(began))
 		}
 		s.Net.SetFate(func(_, _ ids.Device, _ link.Lane, _ []byte) (time.Duration, bool) { return testkit.Hop, false })

@@ -70,3 +70,24 @@ func TestTheWidestTableIsRestored(t *testing.T) {
 	must(n.Root.Restore(n.Ctx, file))
 	n.Shows(n.Root, "SELECT rowid, c0, c1999 FROM wide", "[[5 1 2] [9 3 4]]")
 }
+
+func TestARestoreOfAnotherHistorysFileDoesNotKeepThisOnesLastMigration(t *testing.T) {
+	onIslands(t, func(w *islands) {
+		ctx, laptop := w.Context(), w.open(nil)
+		first := strandline.Migration{Name: "1.sql", SQL: "CREATE TABLE prices AS SELECT 6 AS cents"}
+		own, theirs := strandline.Migration{Name: "2.sql", SQL: "UPDATE prices SET cents = 60"}, strandline.Migration{Name: "3.sql", SQL: "UPDATE prices SET cents = 600"}
+		old := must(w.open(nil).Create(ctx, "club", strandline.CreateOptions{}))
+		must(old.Migrate(ctx, []strandline.Migration{first}))
+		recovered := w.admit(old, laptop, "admin", strandline.JoinOptions{})
+		w.cutOff(laptop)
+		must(recovered.Recover(ctx, "founder"))
+		must(recovered.Migrate(ctx, []strandline.Migration{first, theirs}))
+		must(old.Migrate(ctx, []strandline.Migration{first, own}))
+		w.apart.Clear()
+		time.Sleep(2 * time.Minute)
+		histories := must(recovered.Histories(ctx))
+		w.succeeds(recovered.Choose(ctx, histories[0].Name))
+		must(old.Restore(ctx, histories[1].File))
+		w.succeeds(errOf(old.Migrate(ctx, []strandline.Migration{first, theirs})))
+	})
+}

@@ -254,3 +254,27 @@ func TestALostCommitIsSentAgainOnlyWhileARepeatSinceTheRecoveryWouldBeKnown(t *t
 		})
 	}
 }
+
+func TestAResentWriteIsCalledRejectedOnlyIfNoRestoreMayHoldIt(t *testing.T) {
+	for _, restoresFirst := range []bool{true, false} {
+		t.Run(fmt.Sprint("the restore comes first: ", restoresFirst), func(t *testing.T) {
+			inClub(t, func(c *club) {
+				const closed = "CREATE TRIGGER closed BEFORE INSERT ON payments BEGIN SELECT RAISE(ABORT, 'closed'); END"
+				must(c.server.Exec(c.Context(), "CREATE TABLE lost(since)"))
+				must(c.server.Export(c.Context(), c.export+"before"))
+				id := c.ends(c.queue(), strandline.Committed)
+				must(c.server.Export(c.Context(), c.export))
+				address := c.recover()
+				if restoresFirst {
+					must(c.admin.Restore(c.Context(), c.export+"before"))
+				}
+				must(c.admin.Exec(c.Context(), closed))
+				c.follow(address)
+				c.ends(id, strandline.Rejected)
+				must(c.admin.Restore(c.Context(), c.export))
+				c.shows(c.ben, payments, "[[1]]")
+				c.ends(id, strandline.MaybeUndone)
+			})
+		})
+	}
+}

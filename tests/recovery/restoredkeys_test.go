@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/tests/internal/testkit"
 )

@@ -285,6 +285,7 @@ func (o *Outbox) record(line *[]uint64, ordinals []uint64, sent *wire.Submit, an
 			if v.GetFailure() != nil && sent.GetTransactions()[i].GetCause() == wire.Cause_CAUSE_DAMAGE {
 				w.Transaction.Cancel, w.Transaction.Cause = true, wire.Cause_CAUSE_DAMAGE
 			}
+			noteRuledOut(w, answer)
 			setVerdict(w, v)
 			o.amend(w)
 			settled, done = append(settled, w), append(done, ordinals[i])

@@ -6,6 +6,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/commit/courier"
+	"github.com/strandline/strandline/internal/commit/protocol"
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/trust/roster"
 )
@@ -38,10 +40,10 @@ func (o *Outbox) show(w *wire.QueuedWrite) Write {
 	return write
 }
 
-// restoreOfDoubt returns a restore that may have brought back a direct write from a history that was left, or 0.
+// restoreOfDoubt returns a restore that may have brought back a write from a history that was left, or 0.
 // It may have come after the verdict that this history lacks the write.
 func (o *Outbox) restoreOfDoubt(w *wire.QueuedWrite) uint64 {
-	if w.GetOrdered() || max(w.GetFirstCommit(), w.GetDoubtedFrom()) == 0 || !w.GetVerdict().GetFailure().Is(failure.NoQuorum) {
+	if max(w.GetFirstCommit(), w.GetDoubtedFrom()) == 0 || !w.GetOrdered() && !w.GetVerdict().GetFailure().Is(failure.NoQuorum) {
 		return 0
 	}
 	restores := o.restores()
@@ -51,6 +53,15 @@ func (o *Outbox) restoreOfDoubt(w *wire.QueuedWrite) uint64 {
 		}
 	}
 	return 0
+}
+
+// noteRuledOut precedes a verdict. A leader that rejects a write which once committed has found it in no restore so far.
+func noteRuledOut(w *wire.QueuedWrite, answer courier.Answer) {
+	v, earlier := answer.Verdict, w.GetVerdict()
+	isRecalled := earlier != nil && protocol.Upholds(v, earlier)
+	if w.GetOrdered() && firstCommit(w) != 0 && v.GetFailure() != nil && !v.GetFailure().Is(failure.MaybeUndone) && !isRecalled {
+		w.Transaction.AfterRestore = max(w.GetTransaction().GetAfterRestore(), answer.RestoredAt)
+	}
 }
 
 // undoing returns what has become of an entry's commit.

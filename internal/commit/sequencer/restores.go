@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/failure"
@@ -38,8 +39,23 @@ func (h *head) noteRestore(j *job, file engine.Restored) error {
 			return err
 		}
 		h.changeRoster(counted)
-		return h.listRestore(s, j, restore, max(mark.Position, file.Claimed.Position))
+		asOf := max(mark.Position, file.Claimed.Position)
+		if restore.Unsure && !file.IsAncestor {
+			asOf = h.beforeForks(asOf)
+		}
+		return h.listRestore(s, j, restore, asOf)
 	})
+}
+
+// beforeForks lowers a position of another history to one that this history is sure to share with it.
+func (h *head) beforeForks(position uint64) uint64 {
+	for _, c := range h.Replica.State().Config.GetCouncils() {
+		position = min(position, cmp.Or(c.GetAdoptedPosition(), position))
+	}
+	for _, choice := range h.roster.Closure.GetKept() {
+		position = min(position, cmp.Or(choice.GetVoters().GetAdoptedPosition(), 1)) // only a history's first voters name its fork
+	}
+	return position
 }
 
 // checkUndo lets a commit be undone only while it counts. Rows that look like those of one that doesn't are a later write's.

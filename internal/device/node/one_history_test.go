@@ -197,3 +197,38 @@ func TestAFounderThatGoesBackDoesNotSpeakForItsHosts(t *testing.T) {
 		c.devices[0].chooseOldWithoutClosing(nil, name)
 	})
 }
+
+func TestARecoveryFromBetweenTwoAdmissionsLeavesTheDeviceAsItWas(t *testing.T) {
+	run(t, 1, 1, func(c *cluster) {
+		voter, member, admin := c.devices[0], c.devices[1], c.join("admin")
+		voter.remove(member)
+		admin.awaitFresh(0)
+		admin.stop()
+		member.joinBy(voter.invite("write"), "again")
+		voter.crash()
+		member.stop()
+		admin.start()
+		admin.mustRecover(voter)
+		member.start()
+		queued := member.queue(increment)
+		_, err := member.node.Join(c.Context(), admin.linkWith(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))), "")
+		c.wantCode(err, failure.InviteInvalid)
+		time.Sleep(time.Minute)
+		if w, err := member.strand().Outbox().Get(queued); err != nil || w.State != outbox.Queued {
+			c.Fatalf("the write is %+v (%v)", w, err)
+		}
+		member.wantCount(strand.Stale, 0)
+		member.joinBy(admin.invite("write"), "anew").mustExec(increment)
+	})
+}
+
+func TestTheRemovalsThatAChoiceWouldGiveUpAreShown(t *testing.T) {
+	run(t, 3, 0, func(c *cluster) {
+		founder, follower := c.freeze()
+		founder.remove(follower)
+		sides := founder.histories()
+		if removed := sides[recoveredSide].Removed; len(removed) != 1 || !strings.Contains(removed[0], follower.name) || sides[oldSide].Removed != nil {
+			c.Errorf("the histories are %+v", sides)
+		}
+	})
+}

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"errors"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -51,6 +52,9 @@ func (a *app) showHistories(strand string, histories []strandline.History) (err 
 		}
 		if h.Report != "" {
 			show("  The rows that only it has (%d): %s", h.Rows, h.Report)
+		}
+		if len(h.Removed) > 0 {
+			show("  Only it has removed %s. If you choose the other, remove them there at once, unless that was a mistake or a thief's doing.", strings.Join(h.Removed, ", "))
 		}
 	}
 	show("\nAn admin says which goes on with `strandline choose %s HISTORY`. Delete the files afterwards.", strand)

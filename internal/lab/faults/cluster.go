@@ -38,6 +38,8 @@ type cluster struct {
 	turn sync.RWMutex
 	// recoveredAt is when the admin last recovered the strand, if ever. It is guarded by turn.
 	recoveredAt time.Time
+	// firstReboot is nil until one of the machines has had one.
+	firstReboot atomic.Pointer[time.Time]
 
 	rosterMu sync.Mutex
 	machines []*machine

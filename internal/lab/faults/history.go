@@ -93,11 +93,13 @@ func (f *fault) unlessGone(err error) error {
 }
 
 func (f *fault) checkFeed(commits []jsonapi.Commit, start strandline.Position, taken map[strandline.Position]rowSet) {
-	// After a reboot, positions leap by the microseconds since the last leap, which are more than a run's commits.
+	// Only after a reboot do positions leap, to the time in microseconds. That is further than a run has commits.
 	const leastLeap = 100_000
 	rebuilt, at := maps.Clone(taken[start]), start
 	for _, commit := range commits {
-		if at++; commit.Position > at+leastLeap && !slices.ContainsFunc(slices.Collect(maps.Keys(taken)), func(p uint64) bool { return at <= p && p < at+leastLeap }) {
+		reboot := f.firstReboot.Load()
+		mayLeap := reboot != nil && commit.Time.After(reboot.Add(-time.Second)) // the strand's time is a lower bound
+		if at++; mayLeap && commit.Position > at+leastLeap && !slices.ContainsFunc(slices.Collect(maps.Keys(taken)), func(p uint64) bool { return at <= p && p < at+leastLeap }) {
 			at = commit.Position
 		}
 		switch err := rebuilt.apply(commit); {

@@ -205,7 +205,7 @@ func (f *fault) watchOutage(watched []*machine, restarted *machine) error {
 		if m == restarted {
 			err := f.takeDown(f.ctx, m, kill, func() error {
 				if f.bed == nil {
-					return loseMemory(m)
+					return f.loseMemory(m)
 				}
 				return f.losePower(m)
 			})

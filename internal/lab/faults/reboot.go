@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/task"
@@ -17,7 +18,8 @@ import (
 )
 
 // loseMemory makes a node's next start one after a reboot, and not after a kill. The node must be down.
-func loseMemory(m *machine) error {
+func (f *fault) loseMemory(m *machine) error {
+	f.firstReboot.CompareAndSwap(nil, new(time.Now()))
 	own, err := os.Stat(m.process.Data)
 	if err != nil {
 		return err
@@ -31,7 +33,7 @@ func loseMemory(m *machine) error {
 
 // losePower drops the memory, and whatever the disk had not synced. The node must be down.
 func (f *fault) losePower(m *machine) error {
-	return errors.Join(f.volume(m).losePower(), loseMemory(m))
+	return errors.Join(f.volume(m).losePower(), f.loseMemory(m))
 }
 
 // mayReboot loses the memory half the time.
@@ -40,12 +42,12 @@ func (f *fault) mayReboot(m *machine) error {
 		return nil
 	}
 	f.note("%s reboots", m.name)
-	return loseMemory(m)
+	return f.loseMemory(m)
 }
 
 func (f *fault) reboot() error {
 	m := f.claimNode()
-	return f.takeDown(f.ctx, m, (*devnet.Process).Stop, func() error { return errors.Join(loseMemory(m), f.stayDown()) })
+	return f.takeDown(f.ctx, m, (*devnet.Process).Stop, func() error { return errors.Join(f.loseMemory(m), f.stayDown()) })
 }
 
 // outlastKills kills every voter, and keeps one away until all other nodes have worked without it.
@@ -57,7 +59,7 @@ func (f *fault) outlastKills() error {
 func (f *fault) outlastReboots() error {
 	return f.withoutAVoter(func(others []*machine) error {
 		return each(others, func(m *machine) error {
-			if err := f.takeDown(f.ctx, m, kill, func() error { return loseMemory(m) }); err != nil {
+			if err := f.takeDown(f.ctx, m, kill, func() error { return f.loseMemory(m) }); err != nil {
 				return err
 			}
 			f.await(f.ctx, check.Converges, m.name+" to take its operator's word", func(ctx context.Context) error {

@@ -27,6 +27,8 @@ type Mark struct {
 type Restored struct {
 	// Mark is zero unless it was an export, and unchanged. Claimed is the one that it bore, even as a dump or after an edit.
 	Mark, Claimed Mark
+	// IsAncestor says that the strand holds all the commits that it claims.
+	IsAncestor bool
 	// ReplacedVersion is the user_version that the strand had before.
 	ReplacedVersion int64
 }

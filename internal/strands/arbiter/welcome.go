@@ -22,16 +22,17 @@ var errUnwelcome = failure.New(failure.InviteInvalid, "the recovery went on from
 	"so the device stays as it was: ask an admin of the recovered strand for a new link")
 
 // ServeWouldAdmit fails with invite_invalid if a history has neither heard of a device, nor has an open invitation with an id.
-// Strangers ask, so it makes no fresh read.
-func (a *Arbiter) ServeWouldAdmit(d ids.Device, invitation string, history uint64) error {
+// If it has only removed the device, the reply has the position of that. Strangers ask, so it makes no fresh read.
+func (a *Arbiter) ServeWouldAdmit(d ids.Device, invitation string, history uint64) (*wire.Reply, error) {
 	switch s := a.State(); {
 	case !s.Usable || s.History != history:
-		return failure.New(failure.CatchingUp, "this device holds no copy of that history")
-	case s.Roster.Admits(d), s.Roster.HasRemoved(d),
-		slices.ContainsFunc(s.Roster.Invitations, func(v roster.Invitation) bool { return v.ID == invitation }):
-		return nil
+		return nil, failure.New(failure.CatchingUp, "this device holds no copy of that history")
+	case s.Roster.Admits(d), slices.ContainsFunc(s.Roster.Invitations, func(v roster.Invitation) bool { return v.ID == invitation }):
+		return new(wire.Reply), nil
+	case s.Roster.HasRemoved(d):
+		return &wire.Reply{Position: s.Roster.Devices[d].Since}, nil
 	}
-	return errUnwelcome
+	return nil, errUnwelcome
 }
 
 // checkWelcome fails if some of a history's voters say that the device has no place there, and none says that it has.
@@ -46,9 +47,13 @@ func (a *Arbiter) checkWelcome(ctx context.Context, voters *wire.Council, invita
 	answers := make(chan error, len(devices))
 	for _, d := range devices {
 		asking.Go(func() {
-			var err error
-			defer func() { answers <- err }()
-			_, err = a.Call(ctx, d, link.Urgent, &wire.Call{Request: &wire.Call_WouldAdmit{WouldAdmit: invitation}, History: council.History(voters)})
+			var answer error
+			defer func() { answers <- answer }()
+			reply, err := a.Call(ctx, d, link.Urgent, &wire.Call{Request: &wire.Call_WouldAdmit{WouldAdmit: invitation}, History: council.History(voters)})
+			if removedAt := reply.GetPosition(); removedAt != 0 && removedAt < a.Membership().GetJoinedAt() { // which ended an earlier membership
+				err = errUnwelcome
+			}
+			answer = err
 		})
 	}
 	for range devices {

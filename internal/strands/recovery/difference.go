@@ -41,6 +41,8 @@ type History struct {
 	// Report lists its Rows that the other side lacks, or holds with other values. It is empty unless both were fetched.
 	Report string
 	Rows   int
+	// Removed describes the devices that it has removed, and that are members on the other side.
+	Removed []string
 }
 
 // Comparer shows an admin the sides of a fork. It is safe for concurrent use.
@@ -66,21 +68,34 @@ func (c *Comparer) Compare(ctx context.Context, dir string) ([]History, error) {
 	if len(found) == 0 {
 		return nil, err
 	}
-	sides := make([]History, len(found))
+	sides, rosters := make([]History, len(found)), make([]*roster.Roster, len(found))
 	for i, holders := range found {
 		side := &sides[i]
 		side.Name, side.RecoveredBy, side.Current = holders.Name, holders.RecoveredBy, holders.Current
 		path := filepath.Join(dir, fmt.Sprintf("history-%s-%s%s", c.Strand, side.Name, copySuffix))
-		switch position, err := c.export(ctx, holders, path); {
+		switch state, err := c.export(ctx, holders, path); {
 		case errors.Is(err, failure.NoQuorum) || holders.Barred != nil: // a recovery may have died with its founder
 			side.Problem = err.Error()
 		case err != nil:
 			return nil, err
 		default:
-			side.File, side.Position = path, position
+			side.File, side.Position, rosters[i] = path, state.position, state.roster
+		}
+	}
+	for i, r := range rosters {
+		if other := rosters[1-i]; r != nil && other != nil {
+			for _, d := range other.Active(func(d roster.Device) bool { return r.HasRemoved(d.ID) }) {
+				sides[i].Removed = append(sides[i].Removed, other.Describe(d.ID))
+			}
 		}
 	}
 	return sides, c.reportBoth(ctx, sides)
+}
+
+// exported is the state that a file holds.
+type exported struct {
+	position uint64
+	roster   *roster.Roster
 }
 
 func (c *Comparer) reportBoth(ctx context.Context, sides []History) (err error) {
@@ -100,46 +115,47 @@ func (c *Comparer) reportBoth(ctx context.Context, sides []History) (err error) 
 }
 
 // export saves every commit of the history that some voters hold, from the replica if that is shown to have them.
-func (c *Comparer) export(ctx context.Context, holders arbiter.Side, path string) (position uint64, err error) {
+func (c *Comparer) export(ctx context.Context, holders arbiter.Side, path string) (none exported, err error) {
 	if holders.Barred != nil {
-		return 0, holders.Barred
+		return none, holders.Barred
 	}
 	if holders.Current && c.CatchUp(ctx) == nil {
 		if head, err := c.Replica.Head(); err == nil {
 			defer head.Release()
 			if head.History() == council.History(c.Voters.Voters()) && head.History() == council.History(holders.Voters) {
-				return head.Position, c.exportReadable(ctx, head, head.Position, path)
+				return c.exportReadable(ctx, head, head.Position, path)
 			}
 		}
 	}
 	// A store of its own keeps the other history's pages away from the replica's.
 	dir, err := c.Temp.NewFolder("the other history")
 	if err != nil {
-		return 0, err
+		return none, err
 	}
 	defer os.RemoveAll(dir)
 	scratch, err := store.Open(dir, store.Options{})
 	if err != nil {
-		return 0, err
+		return none, err
 	}
 	defer scratch.Close()
 	fetched, err := scratch.Pages(c.Strand)
 	if err != nil {
-		return 0, err
+		return none, err
 	}
 	if err := c.fetch(ctx, holders, fetched); err != nil {
-		return 0, err
+		return none, err
 	}
 	head := fetched.Head()
 	defer head.Release()
-	return head.Mark().Position, c.exportReadable(ctx, head, head.Mark().Position, path)
+	return c.exportReadable(ctx, head, head.Mark().Position, path)
 }
 
 // exportReadable refuses pages that a later SQLite wrote, since a choice would rest on what this one made of them.
-func (c *Comparer) exportReadable(ctx context.Context, state pages.Source, position uint64, path string) error {
+func (c *Comparer) exportReadable(ctx context.Context, state pages.Source, position uint64, path string) (exported, error) {
+	result := exported{position: position}
 	w, err := c.Replica.Pool.NewWriter(state) // a shared connection would remember pages that may be no replica's
 	if err != nil {
-		return err
+		return result, err
 	}
 	defer w.Close()
 	var mark engine.Mark
@@ -148,16 +164,17 @@ func (c *Comparer) exportReadable(ctx context.Context, state pages.Source, posit
 		if err := cmp.Or(err, r.Readable(c.Level)); err != nil {
 			return err
 		}
+		result.roster = r
 		mark, err = sequencer.MarkAt(s, position)
 		return err
 	}); err != nil {
-		return err
+		return result, err
 	}
 	_ = os.Remove(path) // an earlier comparison's is out of date, and takes room
 	if err := c.Lasting.CheckExport(state); err != nil {
-		return err
+		return result, err
 	}
-	return engine.ExportAt(ctx, state, mark, path)
+	return result, engine.ExportAt(ctx, state, mark, path)
 }
 
 // fetch copies the pages that some voters hold. It fails with no_quorum once that has long gained nothing.

@@ -120,7 +120,7 @@ func (r *Router) Serve(ctx context.Context, from ids.Device, call *wire.Call, pr
 		return r.arbiter.ServeClose(ctx, from, request)
 	}
 	if asked, ok := call.GetRequest().(*wire.Call_WouldAdmit); ok {
-		return new(wire.Reply), r.arbiter.ServeWouldAdmit(from, asked.WouldAdmit, call.GetHistory())
+		return r.arbiter.ServeWouldAdmit(from, asked.WouldAdmit, call.GetHistory())
 	}
 	if call.GetRollCall() {
 		if voters := r.leftBehind(from, call.GetHistory()); voters != nil {

@@ -9,6 +9,8 @@ const (
 	MarkHeader = "Strandline-Mark"
 	// KeysParameter asks for that mark's keys, and then its queues, to precede the pages.
 	KeysParameter = "keys"
-	// KeyBytesHeader and QueueBytesHeader give their lengths.
-	KeyBytesHeader, QueueBytesHeader = "Strandline-Key-Bytes", "Strandline-Queue-Bytes"
+	// KeyBytesHeader gives the length of the keys.
+	KeyBytesHeader = "Strandline-Key-Bytes"
+	// QueueBytesHeader gives that of the queues.
+	QueueBytesHeader = "Strandline-Queue-Bytes"
 )
