@@ -102,7 +102,7 @@ A pool could replace the only voter that held the history while that was silent.
 | A removed host hands its records in when it returns | A removed device is not trusted, and a record's author is not signed |
 | No removal while a voter that stays is still fetching | A stolen device's removal would wait for up to 8 GiB |
 
-So what a majority has no room for can still go with one device, and so can a gap that a returning voter has yet to fill when all the others are removed. The manual says both. A new voter that restarts between getting its seat and that second fetch is like such a returning one: it votes, and fills the gap in the background. An emptied voter is now out for as long as the history takes to copy, as a new one is.
+So what a majority has no room for can still go with one device, and so can a gap that a returning voter has yet to fill when all the others are removed. The manual says both. A pool's move is no such case: it adds a voter that has the whole history before it removes one. An emptied voter is now out for as long as the history takes to copy, as a new one is.
 
 ## Row ids that are given again
 

@@ -31,6 +31,8 @@ The attempt had members file a record under a secret made from each discovery ke
 It was not kept. Every member knows that secret, and can file under a fresh device key. So any of them, a reader too, could have a replica with any balances adopted, and `recover` could no longer say whose it was.
 Besides, a relay keeps 32 records for a secret, and every phone would call every relay of each strand.
 
+An admission that a voter has signed would tell a true newcomer from a stranger. It was not built. It would keep the commits of one that calls on the admin during the survey, but an idle or sleeping newcomer sends nothing, as one that was never admitted doesn't.
+
 So the member is left out, and saves its commits when it joins again.
 
 ## A thief who keeps the old majority running
@@ -49,3 +51,39 @@ Sending each write elsewhere before queueing returns would end offline queueing.
 
 That release filed no mark and recorded no stop, so its moved folder is byte for byte a backup of it, whose original may have gone on to acknowledge more. Members that aren't ahead prove nothing, since those commits needn't have reached any.
 Going on would use their positions again without a word. `recover` loses nothing if the folder was only moved, and starting the new release once before the move avoids it.
+
+## A write that is queued after a restore, and waits through a reboot
+
+A phone is restored, queues W offline, and reboots. The strand has its commit V, which the backup lacks.
+In one run V came first, from the disk that was lost. In the other the phone was then backed up with W, committed V from another copy of the first backup, and had its disk put back during the reboot.
+A mark that says "queued after a noticed restore" is on W in both, and the strand has the same V from a run that the phone never knew. Only clocks differ, and a phone's may be wrong. So W must be rejected in both, or commit out of order in the second.
+
+## Old voters that commit before they hear of a recovery
+
+Old voters that share a LAN, or a relay that the admin can't reach, get the same packets whether or not there was a recovery. They must commit if there was none, so they do if there was one.
+A fence at the relays could only reach voters whose relay has heard, and would have to hold up their first commit after every outage until a relay had answered. It would shorten the time, as their call to the admins does, and leave the limit as it is. It was not built.
+
+## A dismissed write that a recovery has lost
+
+The device could keep dismissed writes for a while, and send them again. But every release has said that it doesn't, so an admin or a program may have made such a write anew, from any device and under another key.
+The phone is the same in a run where they have and in one where they haven't. Sending pays twice in the first, and with no entry left, nobody would be told. Not sending leaves the write where a direct one is: in the `abandoned-*` file.
+
+## A rejection by a history that was given up
+
+It is put to the chosen history as a cancellation, and its reason then says that it came from another. Running it again would be wrong wherever its payer has acted on the rejection, which the device can't see.
+
+## Removals that a choice gives up
+
+A thief with the old storage and an admin's device can remove members there, as a true admin can, and both leave the same roster. A removal can't be undone, since the member's id goes with it.
+So carrying removals over would let the thief put members out of the history that was chosen to be rid of him. And a recovery usually removes the old storage, which the old history can't do without. Only a person can tell, so `histories` lists them.
+A removal that no copy in reach holds is lost like any other commit.
+
+## A member's copy
+
+Pages carry checksums against damage, and no signature. When the voters are gone, nobody who could vouch for a member's further copy is left, and an altered one looks like a true one.
+Refusing it loses acknowledged commits in every honest case, so `recover` takes it and names the member. Voters could sign each state, but that needs a cryptographic hash of the whole database at every commit.
+
+## A recovery whose founder has died
+
+Old voters that are shown a recovery can't tell a dead founder from one that is cut off and committing. If they went on by themselves, both histories would spend the same credit for as long as that lasted.
+So they wait for an admin. With no admin or recovery key left, nobody has the right to give either up, and the members `export` and start anew.

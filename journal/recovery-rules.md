@@ -11,4 +11,6 @@ Recovery had been mended three times, a case at a time, and a fourth test found 
 
 A clear refusal keeps any of these, provided that the strand has some way to go on. [What a recovery can't know](recovery-limits.md) lists what no rule can reach.
 
-`TestTwoRecoveriesAndTheirChoicesEndInOneHistory` checks rules 2, 4 and 6 on whole nodes, with two recoveries, sleepers and random choices. A separate model would have had to copy the arbiter. Its first 200 seeds found [one more bug](bugs/second-choice-leaves-followers-behind.md), and 400 passed after that. It has no restores, reboots or devices without a copy, which have only fixed cases.
+`TestTwoRecoveriesAndTheirChoicesEndInOneHistory` checks rules 2, 4 and 6 on whole nodes, with two recoveries, sleepers and random choices. A separate model would have had to copy the arbiter. Its first 200 seeds found [one more bug](bugs/second-choice-leaves-followers-behind.md), and 400 passed after that.
+
+`TestAQueuedWriteCountsOnceInAnyOrderOfTheWorstDay` checks rule 4 with one recovery, and adds restores, undos, reboots, phones that are put back from backups, devices with no copy and a kept history. Of its first 300 seeds, one found [a bug](bugs/resent-write-rejected-beside-its-rows.md).
