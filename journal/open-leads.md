@@ -14,17 +14,14 @@ Recovery, history and pools:
 - A relay's certificates keep the modes that a restore gave them.
 
 Seen once each, with no script:
-- `recover` passed over a survivor whose `kv/` had been deleted, though its pages were whole. They ended in an `abandoned-*` file.
 - Rebooted hosts of b063cec2 never froze after an upgraded admin's recovery that the third had followed.
 - A restore of a newer export after `recover` left rows of a member whom the recovery lacks, with no word.
 - `PRAGMA page_count` before a write of 2 MB conflicts at every other try.
 - Two devices that had been full for 13 minutes had equal replicas 20 s after they got room, but their feeds were far behind.
-- Rebooted old storage that got only stale reads did not follow a lossless recovery within 25 s. That was 6 runs of 7.
 - With all nodes two hours ahead of the relay, `create` with three hosts failed at the third, as expired. A voter that restarted 6 s after its pool had followed a successor reached no relay (at bdce1856).
 
 From reading:
 - A slow host that shares its clock with the only relay should still commit an expired write. Two tries didn't show it.
-- A restore of a lost history's file may bring back the wrong last migration.
 - An admin's own old application applies a bad migration again after it has been restored away.
 - `hosts pool` after a recovery succeeds though all three old hosts refuse. A pooled strand with two voters, while a third changes seats, isn't shown as degraded. A strand that can't be opened pins the node's log until it is evicted or forgotten.
 - A migration's trial keeps a small node's one place for large work for up to two minutes, while other strands' large work waits only 10 s. A reply to a slow phone can't be evicted from the budget.
