@@ -8,7 +8,6 @@ Clients:
 - The shell doubles line breaks that a terminal pastes as CR LF.
 
 Recovery, history and pools:
-- An only voter files no ticket, so once emptied it doesn't find its strand, though a member has a copy. That member must recover it, with a recovery key.
 - After a pool's own recovery, its frozen old hosts answer the old address. A lone old host that returns after a guest's recovery keeps that guest.
 - `/health` counts a fellow beyond the 512th as present until it has been asked. Abandoned copies count against no quota.
 - A relay's certificates keep the modes that a restore gave them.

@@ -372,3 +372,36 @@ func TestAVoterThatIsEmptiedAsSoonAsItHasJoinedComesBack(t *testing.T) {
 		})
 	}
 }
+
+func TestAnEmptiedOnlyVoterRecoversFromAMembersCopy(t *testing.T) {
+	runWorld(t, 1, func(w *world) {
+		founder := w.found(w.newNode(w.relays[0]))
+		_, err := founder.node.Create(w.Context(), "private", node.CreateOptions{})
+		w.must(err)
+		gone, behind := w.admit(founder, w.newNode(), "write"), w.admit(founder, w.newNode(), "write")
+		for range 2 {
+			w.admit(founder, w.newNode(), "write").stop()
+		}
+		furthest := w.admit(founder, w.newNode(), "write") // whom the ticket has no room for
+		behind.awaitFresh(0)
+		gone.stop()
+		behind.stop()
+		furthest.commitsWithin(time.Minute)
+		furthest.awaitFresh(1)
+		time.Sleep(time.Minute)
+		founder.empty()
+		behind.start()
+		founder.start()
+		if time.Sleep(time.Minute); len(founder.node.Strands()) != 1 {
+			w.Fatal("it has", len(founder.node.Strands()), "strands")
+		}
+		founder.wantNoQuorum()
+		recovery, err := founder.strand().Recover(w.Context())
+		if w.must(err); recovery.Unvouched == "" {
+			w.Error("nothing says whose copy it has gone on from")
+		}
+		founder.awaitFresh(1)
+		furthest.follow(founder)
+		furthest.commitsWithin(time.Minute)
+	})
+}

@@ -217,7 +217,7 @@ func (n *Node) tickets(first []*wire.OwnTickets) (records [][]byte) {
 		m, voters := held.membership, council.Devices(held.membership.GetCouncil())
 		t := &wire.OwnTicket{Strand: held.id[:], Membership: &wire.Membership{
 			Name: m.GetName(), Relays: relayaddr.Hints(m.GetRelays(), voters, ticketHints), JoinedAt: m.GetJoinedAt(), NoCopy: m.GetNoCopy(),
-			Council: council.Renumbered(m.GetCouncil(), m.GetCouncil().GetNumber(), voters...),
+			Council: council.Renumbered(m.GetCouncil(), m.GetCouncil().GetNumber(), voters...), CopyHolders: m.GetCopyHolders(),
 		}}
 		if record := pack(append(last, t)...); last != nil && len(record) <= rendezvous.MaxRecord {
 			last, records[len(records)-1] = append(last, t), record
@@ -230,10 +230,10 @@ func (n *Node) tickets(first []*wire.OwnTickets) (records [][]byte) {
 	return records
 }
 
-// worthATicket lists the strands that another device could give back, and opens none. Those in which the node votes
-// come last, since their voters call on it at the next commit anyway.
+// worthATicket lists the strands that another device could give back, and opens none. Those in which the node is one
+// of several voters come last, since their voters call on it at the next commit anyway.
 func (n *Node) worthATicket() []heldStrand {
-	var followed, stored []heldStrand
+	var followed, stored, alone []heldStrand
 	for _, held := range n.heldStrands() {
 		m := held.membership
 		switch voters := m.GetCouncil(); {
@@ -242,9 +242,11 @@ func (n *Node) worthATicket() []heldStrand {
 			followed = append(followed, held)
 		case len(voters.GetDevices()) > 1:
 			stored = append(stored, held)
+		case len(m.GetCopyHolders()) > 0:
+			alone = append(alone, held)
 		}
 	}
-	return append(followed, stored...)
+	return slices.Concat(followed, alone, stored)
 }
 
 // takeBack adds the strands of filed records that the node neither holds nor has left.

@@ -658,6 +658,8 @@ type Membership struct {
 	FloorIndex uint64 `protobuf:"varint,41,opt,name=floor_index,json=floorIndex,proto3" json:"floor_index,omitempty"`
 	// The disk was known to be a copy or an old one then, so that nobody can vouch for it in place of reaching that.
 	FloorAfterLoss bool `protobuf:"varint,46,opt,name=floor_after_loss,json=floorAfterLoss,proto3" json:"floor_after_loss,omitempty"`
+	// On an only voter: a few other devices with copies, which its own ticket names in case it loses its disk.
+	CopyHolders [][]byte `protobuf:"bytes,310,rep,name=copy_holders,json=copyHolders,proto3" json:"copy_holders,omitempty"`
 	// The latest claim on each seat that has been taken again.
 	Claims []*Claim `protobuf:"bytes,42,rep,name=claims,proto3" json:"claims,omitempty"`
 	// The recoveries that the device follows, and that have yet to close the history before them, oldest first.
@@ -904,6 +906,13 @@ func (x *Membership) GetFloorAfterLoss() bool {
 		return x.FloorAfterLoss
 	}
 	return false
+}
+
+func (x *Membership) GetCopyHolders() [][]byte {
+	if x != nil {
+		return x.CopyHolders
+	}
+	return nil
 }
 
 func (x *Membership) GetClaims() []*Claim {
@@ -1669,7 +1678,7 @@ const file_records_proto_rawDesc = "" +
 	"Divergence\x12\b\n" +
 	"\x04NONE\x10\x00\x12\t\n" +
 	"\x05FOUND\x10\x01\x12\b\n" +
-	"\x04KEPT\x10\x02\"\xb7\f\n" +
+	"\x04KEPT\x10\x02\"\xdb\f\n" +
 	"\n" +
 	"Membership\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -1703,7 +1712,8 @@ const file_records_proto_rawDesc = "" +
 	"floor_term\x18( \x01(\x04R\tfloorTerm\x12\x1f\n" +
 	"\vfloor_index\x18) \x01(\x04R\n" +
 	"floorIndex\x12(\n" +
-	"\x10floor_after_loss\x18. \x01(\bR\x0efloorAfterLoss\x12.\n" +
+	"\x10floor_after_loss\x18. \x01(\bR\x0efloorAfterLoss\x12\"\n" +
+	"\fcopy_holders\x18\xb6\x02 \x03(\fR\vcopyHolders\x12.\n" +
 	"\x06claims\x18* \x03(\v2\x16.strandline.wire.ClaimR\x06claims\x121\n" +
 	"\anotices\x18\x1e \x03(\v2\x17.strandline.wire.NoticeR\anotices\x12.\n" +
 	"\x06closed\x18  \x03(\v2\x16.strandline.wire.CloseR\x06closed\x12?\n" +

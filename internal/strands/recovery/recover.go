@@ -130,15 +130,31 @@ func (s Survivor) Recover(ctx context.Context) (Result, error) {
 	}
 }
 
-// copyFirst gives a device whose disk was emptied a replica to start from. The voters are all that it knows of.
+// copyFirst gives a device whose disk was emptied a replica to start from. It knows only of the voters, and of the
+// members that it named in its own ticket as the only one.
 func (s Survivor) copyFirst(ctx context.Context) error {
 	var err error = failure.New(failure.NoQuorum, "the strand was not recovered, since this device has no copy of it, and none of its storage devices offers one. "+
 		"Bring one of those back, or run `strandline recover` on a device that has a copy, with a recovery key unless it is an admin's")
-	for _, voter := range s.voters() {
-		if answer := s.askProgress(ctx, voter); answer.index != 0 {
-			if err = s.Copy(ctx, voter, answer.index); !errors.Is(err, failure.NoQuorum) {
+	donors := s.voters()
+	for _, id := range s.Membership().GetCopyHolders() {
+		if d, ok := ids.DeviceFrom(id); ok {
+			donors = append(donors, d)
+		}
+	}
+	for _, donor := range donors {
+		answer := s.askProgress(ctx, donor)
+		if answer.index == 0 {
+			continue
+		}
+		if !slices.Contains(s.voters(), donor) { // only its own copy says whose it is, so the warning can't rest on that
+			if err := s.Remember(func(m *wire.Membership) { m.Unvouched = donor.Short() }); err != nil {
 				return err
 			}
+		}
+		if err = s.Copy(ctx, donor, answer.index); err == nil {
+			return s.noteDonor(donor)
+		} else if !errors.Is(err, failure.NoQuorum) {
+			return err
 		}
 	}
 	return cmp.Or(context.Cause(ctx), err)

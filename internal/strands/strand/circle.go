@@ -1,6 +1,9 @@
 package strand
 
 import (
+	"cmp"
+	"slices"
+
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/network/link"
@@ -10,6 +13,7 @@ import (
 	"github.com/strandline/strandline/internal/strands/discovery"
 	"github.com/strandline/strandline/internal/trust/council"
 	"github.com/strandline/strandline/internal/trust/pool"
+	"github.com/strandline/strandline/internal/trust/roster"
 )
 
 // circle tells the network, and the rest of the node, who is in the strand and where.
@@ -22,6 +26,9 @@ type circle struct {
 	// onJoined is called when an only voter has got a fellow, which could give the strand back to it.
 	onJoined func()
 	alone    bool
+	// holders is what copyHolders last found, in holdersIn.
+	holders   [][]byte
+	holdersIn *roster.Roster
 	// lock is held while the roster is passed on.
 	lock task.LongLock
 }
@@ -50,9 +57,10 @@ func (c *circle) update() {
 	state, voters := c.Replica.State(), c.Courier.Voters()
 	r := state.Roster
 	if r != nil && !state.Diverged && council.Compare(state.Council(), voters) >= 0 {
-		me := r.Devices[c.Device.Self]
+		me, holders := r.Devices[c.Device.Self], c.copyHolders(r, voters)
 		c.RememberIfRoom(func(m *wire.Membership) { // a strand must open on a full disk, and the replica will say it again
 			noteRelays(m, state, council.Has(voters, c.Device.Self))
+			m.CopyHolders = holders
 			// A device that has joined again may be replaying its earlier removal. If its disk is from a backup, it may
 			// not even know that it has, so only the voters can tell it.
 			m.Council, m.Removed = voters, m.GetRemoved() || verified && me.Removed && me.Since > m.GetJoinedAt()
@@ -79,6 +87,25 @@ func (c *circle) update() {
 	for _, d := range c.presence.Update(discovery.View{Membership: c.Membership(), Voters: voters, Roster: c.KnownState().Roster, Councils: state.Config.GetCouncils()}) {
 		c.Device.Donor.Drop(c.ID, d)
 	}
+}
+
+// ticketHolders is how many devices an only voter's ticket names. One is enough, since its copy lists the rest.
+const ticketHolders = 4
+
+// copyHolders returns the devices with copies that have been members longest, which seldom changes, if this is the only voter.
+func (c *circle) copyHolders(r *roster.Roster, voters *wire.Council) [][]byte {
+	if len(voters.GetDevices()) != 1 || !council.Has(voters, c.Device.Self) {
+		return nil
+	}
+	if !roster.SameDevices(r, c.holdersIn) {
+		devices := r.Active(func(d roster.Device) bool { return d.ID != c.Device.Self && !d.NoCopy })
+		slices.SortStableFunc(devices, func(a, b roster.Device) int { return cmp.Compare(a.Since, b.Since) })
+		c.holders, c.holdersIn = nil, r
+		for _, d := range devices[:min(len(devices), ticketHolders)] {
+			c.holders = append(c.holders, slices.Clone(d.ID[:]))
+		}
+	}
+	return c.holders
 }
 
 // markAt has the node keep its mark at a strand's relays for as long as it stores the strand.
