@@ -137,7 +137,8 @@ func TestACopyWhoseSyncFailedIsMadeDurableByTheNextStart(t *testing.T) {
 }
 
 func TestARootsCopyThatNeverReachedTheDiskIsNotReliedOn(t *testing.T) {
-	for checkpoints := range uint64(rootSlots) { // so that either slot has the copy
+	for variant := range uint64(2 * rootSlots) {
+		checkpoints, evicted := variant%rootSlots, variant >= rootSlots // so that either slot has the copy
 		bubble.Test(t, func(t *testing.T) {
 			disk := newThinDisk()
 			s, p := openStrand(t, disk.fs())
@@ -151,7 +152,9 @@ func TestARootsCopyThatNeverReachedTheDiskIsNotReliedOn(t *testing.T) {
 			disk.FailSyncs(nil)
 			ok(t, s.Close())
 
-			_, p = openStrand(t, disk.fs())
+			if _, p = openStrand(t, disk.fs()); evicted {
+				disk.Evict()
+			}
 			model{}.advance(p, rand.New(rand.NewPCG(9, 0)), 20, 20)
 			checkpoint(t, p)
 			torn := disk.CrashClone(vfs.CrashCloneCfg{})
@@ -293,4 +296,29 @@ func TestAWriteThatARestartCouldNotOverwriteIsNotShown(t *testing.T) {
 			t.Errorf("it may show %d of %v", l.Showable(), l.State())
 		}
 	})
+}
+
+func TestWhatARestartFoundOutlastsTheKernelsCache(t *testing.T) {
+	for failsAt, failed := int32(1), true; failed; failsAt++ {
+		bubble.Test(t, func(t *testing.T) {
+			disk := newThinDisk()
+			s, p := openStrand(t, disk.fs())
+			ok(t, writeEverywhere(t, s, p, 1))
+			s.StopWaiting()
+			disk.syncsLeft.Store(failsAt)
+			failed = writeEverywhere(t, s, p, 2) != nil || s.nodeLog.retireWhile(func() bool { return true }) != nil
+			_ = s.Close() // it may fail too
+			disk.syncsLeft.Store(0)
+			disk.FailSyncs(syscall.ENOSPC)
+
+			s, p = openStrand(t, disk.fs())
+			want := holdings(t, s, p)
+			disk.Evict()
+			disk.FailSyncs(nil)
+			ok(t, errors.Join(put(s, "room", "again"), p.ConfirmSaved()))
+			if s, p = openStrand(t, disk.CrashClone(vfs.CrashCloneCfg{})); holdings(t, s, p) != want {
+				t.Errorf("sync %d failed\n got %.200s\nwant %.200s", failsAt, holdings(t, s, p), want)
+			}
+		})
+	}
 }

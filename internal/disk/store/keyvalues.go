@@ -38,6 +38,8 @@ type keyValues struct {
 	closed   bool
 	// unflushed is how many bytes of its logs a read-only Pebble has replayed.
 	unflushed int64
+	// foundBatches is the count that the start found saved.
+	foundBatches uint64
 }
 
 func openKeyValues(f folder, device ids.Device, o Options) (*keyValues, error) {
@@ -82,7 +84,7 @@ func (kv *keyValues) open() error {
 	if err != nil {
 		return err
 	}
-	kv.fs.hasPulse = last != beat{}
+	kv.fs.found.begin(last)
 	there, err := kv.folder.has(pebbleFolder)
 	if there {
 		err = kv.openAs(true)
@@ -139,7 +141,11 @@ func (kv *keyValues) syncLogs() (err error) {
 	for i, path := range paths {
 		name := f.fs.PathBase(path)
 		if i == len(paths)-1 && !kv.endsWithSync() { // no log follows one whose sync has failed
-			err = errors.Join(err, f.rewrite(name))
+			data, unwritten := kv.fs.found.read(kv.sectors, path)
+			if unwritten == nil {
+				unwritten = f.overwrite(name, data, 0)
+			}
+			err = errors.Join(err, unwritten)
 		}
 		err = errors.Join(err, f.settle(name))
 	}
@@ -183,9 +189,11 @@ func (kv *keyValues) openAs(readOnly bool) error {
 	}
 	if kv.seal.id == 0 {
 		err = kv.check(db)
+	} else {
+		err = kv.checkAgain(db)
 	}
 	if err == nil && !readOnly {
-		err = cmp.Or(kv.arm(db), kv.fs.err())
+		err = kv.arm(db)
 	}
 	if err != nil {
 		return errors.Join(err, db.Close())
@@ -210,9 +218,14 @@ func (kv *keyValues) arm(db *pebble.DB) error {
 			return fmt.Errorf("salvage the log: %w", err)
 		}
 	}
-	if err := kv.seal.arm(db, kv.Synced()); err != nil {
+	intact, files := kv.seal.intact, kv.seal.past.files
+	if err := cmp.Or(kv.seal.arm(db, kv.Synced()), kv.fs.err()); err != nil {
+		if kv.fs.err() != nil { // Pebble was told that its writes succeeded
+			kv.seal.intact, kv.seal.past.files = intact, files
+		}
 		return err
 	}
+	kv.fs.found.end()
 	kv.nodeLog.endDoubt()
 	return nil
 }
@@ -234,7 +247,17 @@ func (kv *keyValues) check(db *pebble.DB) error {
 		kv.log.Warn("the data folder has a new identity, and will not vote until the other storage devices have confirmed it", "reason", broken)
 	}
 	kv.syncs.committed.Store(commits)
-	kv.syncs.durable = commits
+	kv.syncs.durable, kv.foundBatches = commits, commits
+	return err
+}
+
+// checkAgain is for a later open of the same run. If that has less, nothing may be written or deleted until the node has started afresh.
+func (kv *keyValues) checkAgain(db *pebble.DB) error {
+	saved, err := get(db, pulseKey)
+	if err == nil && decodeProgress(saved).Batches < kv.foundBatches {
+		err = errReplayDiffers
+		kv.reportDamage("the key-value space", err)
+	}
 	return err
 }
 

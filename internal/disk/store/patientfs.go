@@ -2,8 +2,6 @@ package store
 
 import (
 	"errors"
-	"io"
-	"math"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -21,8 +19,7 @@ type patientFS struct {
 	health *health
 	// vouch is told what each sync of a manifest has made durable.
 	vouch func(manifestPrefix) error
-	// hasPulse says that the start has found a pulse, which will show any synced batch that is missing.
-	hasPulse bool
+	found replayed
 	// running is false while Pebble opens. A write then gives up at once, since the open can be reported as failed.
 	running atomic.Bool
 	// opening orders the end of an open and the writes that fail it.
@@ -131,6 +128,7 @@ func (p *patientFS) ReuseForWrite(old, name string, category vfs.DiskWriteCatego
 
 func (p *patientFS) create(name string, open func() (vfs.File, error)) (vfs.File, error) {
 	p.created.Store(true)
+	p.found.forget(name)
 	var file vfs.File
 	var info vfs.FileInfo
 	create := func() error {
@@ -156,7 +154,7 @@ func (p *patientFS) create(name string, open func() (vfs.File, error)) (vfs.File
 		return tableFile{file, p, name}, nil
 	}
 	log := &logFile{tableFile: tableFile{file, p, name}}
-	if strings.HasPrefix(p.PathBase(name), "MANIFEST-") {
+	if isManifest(name, p) {
 		return &manifestFile{logFile: log}, nil
 	}
 	if isWAL(name) {
@@ -205,13 +203,13 @@ func (p *patientFS) Open(name string, options ...vfs.OpenOption) (vfs.File, erro
 	if isWAL(name) && !p.running.Load() {
 		p.replayed = append(p.replayed, name)
 	}
+	if isWAL(name) || isManifest(name, p) {
+		return p.found.open(p.FS, name)
+	}
 	file, err := p.FS.Open(name, options...)
-	switch {
-	case isWAL(name) && err == nil && p.hasPulse:
-		return scratchedWAL{file, io.NewSectionReader(&salvagedFile{File: file, isLog: true}, 0, math.MaxInt64)}, nil
-	case !isTable(name):
+	if !isTable(name) {
 		return file, err
-	case err != nil:
+	} else if err != nil {
 		return nil, p.pauseAfter(err)
 	}
 	return tableFile{file, p, name}, nil

@@ -90,3 +90,5 @@ func entersyscallblock()
 
 //go:linkname exitsyscall runtime.exitsyscall
 func exitsyscall()
+
+func dropFromCache(fd uintptr) bool { return unix.Fadvise(int(fd), 0, 0, unix.FADV_DONTNEED) == nil }

@@ -5,3 +5,5 @@ package store
 import "github.com/cockroachdb/pebble/v2/vfs"
 
 var realDisk = vfs.Default
+
+func dropFromCache(uintptr) bool { return false }

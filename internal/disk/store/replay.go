@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -128,7 +129,9 @@ func (n *nodeLog) replaySegment(db *pebble.DB, s *segment, limit LogMark) (damag
 		return nil
 	})
 	if s.end > lastWrite {
-		n.doubted.Store(&foundWrite{segment: *s, at: lastWrite, frames: data[lastWrite-s.start : s.end-s.start]})
+		from, to := int64(lastWrite-s.start)/sectorSize*sectorSize, int64(s.end-s.start)
+		sectors := slices.Concat(data[from:to], zeroSector[:-to&(sectorSize-1)])
+		n.doubted.Store(&foundWrite{segment: *s, at: lastWrite, sectors: sectors, offset: from})
 	}
 	return damaged, reader.file.scratched, err
 }
@@ -170,8 +173,10 @@ func (n *nodeLog) prepare() error {
 // foundWrite is a write that the replay has read.
 type foundWrite struct {
 	segment
-	at     LogMark
-	frames []byte
+	at LogMark
+	// sectors are all that it touches, from an offset in the file. To write part of one, the kernel may have to read it, and fail.
+	sectors []byte
+	offset  int64
 	// untold says that the pulse ends just before it, so that nobody has heard of it. A pulse that lags further has been
 	// lost, or is from a program that didn't sync it.
 	untold bool
@@ -184,7 +189,7 @@ func (n *nodeLog) repeatLastWrite() error {
 	if last == nil {
 		return nil
 	}
-	return n.folder.overwrite(last.name(), last.frames, int64(last.at-last.start))
+	return n.folder.overwrite(last.name(), last.sectors, last.offset)
 }
 
 // endDoubt is called once the last write has been repeated, and the pulse says so.

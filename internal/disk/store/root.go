@@ -45,7 +45,14 @@ type root struct {
 	linked     bool   // the file's name is durable
 	// inDoubt says that a restart might find another root than the good one. No slot may be reused until settle.
 	inDoubt bool
+	// found is the good root of a file whose roots differed when it was opened, until that is settled.
+	// It may be only in the kernel's cache, which can drop it.
+	found *pages.Page
+	// sum is the good root's hash.
+	sum uint64
 }
+
+func sumOf(link *pages.Page) uint64 { return binary.LittleEndian.Uint64(link[:]) }
 
 // commit makes s durable, atomically.
 func (r *root) commit(s state) error {
@@ -112,11 +119,28 @@ func tryUpTo(tries int, write func() error) (err error) {
 
 // rewriteGood has the next sync write the good root, even if an earlier one failed to.
 func (r *root) rewriteGood() (*pages.Page, error) {
-	good := new(pages.Page)
-	if err := r.file.readSlot(r.good, good); err != nil && !errors.Is(err, ErrDamaged) {
+	good, err := r.readGood()
+	if err != nil {
 		return nil, err
 	}
 	return good, r.file.write(r.good, good[:])
+}
+
+// readGood takes the other of two roots that were equal, if the good slot had only a copy that the kernel has since dropped.
+func (r *root) readGood() (*pages.Page, error) {
+	if r.found != nil {
+		return r.found, nil
+	}
+	var copies [rootSlots]pages.Page
+	for _, slot := range []uint32{r.good, 1 - r.good} {
+		if err := r.file.readSlot(slot, &copies[slot]); err != nil && !errors.Is(err, ErrDamaged) {
+			return nil, err
+		}
+		if sumOf(&copies[slot]) == r.sum {
+			return &copies[slot], nil
+		}
+	}
+	return &copies[r.good], nil
 }
 
 func (r *root) writeDurably(slot uint32, link *pages.Page) error {
@@ -129,7 +153,7 @@ func (r *root) writeDurably(slot uint32, link *pages.Page) error {
 // mirror copies a root that is durable. Without a copy, a root that rots would be taken for a torn one, which would
 // undo its commit. Nothing depends on the copy yet, so it needs no sync and may fail.
 func (r *root) mirror(good *pages.Page) {
-	r.inDoubt = false
+	r.inDoubt, r.found, r.sum = false, nil, sumOf(good)
 	defer r.file.dirty.Store(r.file.dirty.Load())
 	_ = r.file.write(1-r.good, good[:])
 }
@@ -187,7 +211,7 @@ func (r *root) newest() (*pages.Page, error) {
 		if err := r.file.readSlot(slot, link); err != nil && !errors.Is(err, ErrDamaged) {
 			return nil, err
 		}
-		if binary.LittleEndian.Uint64(link[:]) != xxh3.Hash(link[magicAt:]) {
+		if sumOf(link) != xxh3.Hash(link[magicAt:]) {
 			continue
 		}
 		if string(link[magicAt:versionAt]) != fileMagic || link[versionAt] != fileVersion {
@@ -197,7 +221,8 @@ func (r *root) newest() (*pages.Page, error) {
 			r.generation, r.good = generation, slot
 		}
 	}
-	if copies[0] != copies[1] {
+	if r.sum = sumOf(&copies[r.good]); copies[0] != copies[1] {
+		r.found = new(copies[r.good])
 		if err := r.confirm(); err != nil {
 			return nil, err
 		}

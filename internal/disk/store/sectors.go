@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -120,20 +121,24 @@ func (f *sectorFile) hasBadSector(offset int64, length int) bool {
 		return false
 	}
 	scratch, sectors := make([]byte, sectorSize), (info.Size()+sectorSize-1)/sectorSize
+	// A few bad sectors can take all of a short file, so the key stands in for the rest of that. All of a log may be
+	// from a sync that failed.
+	const shortFile = 8
+	isLog := isWAL(f.name) || strings.HasSuffix(f.name, segmentSuffix)
 	fails := func(sector int64) bool {
-		if sector == elsewhere {
+		if sector == elsewhere && sectors > shortFile {
+			return !isLog || !readsBack(f.fs.probes, "read.probe")
+		} else if sector == elsewhere {
 			key, err := f.fs.probes.read(keyFile)
 			return err != nil || key == nil
 		}
 		_, err := f.File.ReadAt(scratch, sector*sectorSize)
 		return err != nil && !errors.Is(err, io.EOF)
 	}
-	// A few bad sectors can take all of a short file, so the key stands in for the rest of that.
-	const shortFile = 8
 	for at := offset / sectorSize; at*sectorSize < min(offset+int64(length), info.Size()); at++ {
 		if fails(at) {
 			other := soundSector(fails, at, sectors)
-			return (other != elsewhere || sectors <= shortFile && !fails(other)) &&
+			return (other != elsewhere || !fails(other)) &&
 				f.fs.isBad(f.name, func() bool { return fails(at) }, func() bool { return failsAlone(fails, at, other) })
 		}
 	}

@@ -19,7 +19,8 @@ const (
 	// startsWrite is a bit of the length. It says that all before the frame was durable when the frame was written.
 	startsWrite = 1 << 31
 
-	segmentFormat = "%016x-%016x.seg"
+	segmentSuffix = ".seg"
+	segmentFormat = "%016x-%016x" + segmentSuffix
 )
 
 // A LogMark is a place in the node's log: the number of bytes that were ever put before it.

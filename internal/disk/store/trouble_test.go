@@ -289,3 +289,50 @@ func TestAStartDoesNotWaitForATableThatTheDiskRefuses(t *testing.T) {
 		})
 	}
 }
+
+func TestAnUnreadableEndOfTheManifestThatWasNeverSyncedIsNoDamage(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		fs, id := usedDisk(t)
+		last, err := readPulse(folder{fs, "data"})
+		ok(t, errors.Join(err, folder{fs, "data/kv"}.overwrite(last.manifest.name, make([]byte, 2*sectorSize), last.manifest.size)))
+		disk := &scratchedFS{FS: fs, suffix: last.manifest.name, from: sectorSize, to: 2 * sectorSize}
+		if s := open(t, "data", Options{FS: disk}); s.DiskID() != id || disk.failures.Load() == 0 {
+			t.Error("the disk has a new id, after", disk.failures.Load(), "failed reads")
+		}
+	})
+}
+
+func TestAPageFileThatCannotBeReadAtAllIsDamagedIfANewOneCanBe(t *testing.T) {
+	for _, diskWorks := range []bool{true, false} {
+		bubble.Test(t, func(t *testing.T) {
+			disk := &faultyDisk{MemFS: vfs.NewMem()}
+			s, p, m := savedStrand(t, disk.fs())
+			disk.set(func(op errorfs.Op) error {
+				if op.Kind == errorfs.OpFileReadAt && (!diskWorks || strings.HasSuffix(op.Path, strand.String())) {
+					return syscall.EIO
+				}
+				return nil
+			})
+			_ = m.compareHead(p) // the first failure
+			time.Sleep(badSectorAfter)
+			if err := m.compareHead(p); errors.Is(err, ErrDamaged) != diskWorks {
+				t.Errorf("the disk works: %t, and a read gave %v", diskWorks, err)
+			}
+			ok(t, s.Close())
+		})
+	}
+}
+
+func TestANewSegmentThatWasNeverSyncedIsNoDamageIfNoneOfItCanBeRead(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		disk := &faultyDisk{MemFS: vfs.NewMem()}
+		s := open(t, "data", Options{FS: disk.fs()})
+		disk.set(failing(syscall.EIO, errorfs.OpFileSyncData))
+		flushed(s, addTo(logOf(t, s, 1), 100*sectorSize))
+		time.Sleep(time.Second)
+		_ = s.Close() // its last sync has failed
+		if open(t, "data", Options{FS: &scratchedFS{FS: disk.MemFS, suffix: ".seg", to: 1 << 20}}).DiskID() != s.DiskID() {
+			t.Error("the disk has a new id")
+		}
+	})
+}

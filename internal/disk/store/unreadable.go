@@ -5,6 +5,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/strandline/strandline/internal/disk/pages"
 )
 
@@ -51,7 +53,7 @@ func failsAlone(fails func(sector int64) bool, suspect, other int64) bool {
 }
 
 // isBadSector is asked when a slot has just given EIO. It reports true once some slot of the file has failed for a while,
-// and still does although the file can otherwise be read, and the disk written.
+// and still does although the rest of the file or a new one can be read, and the disk written.
 func (u *unreadable) isBadSector(f *slotFile, slot uint32) bool {
 	var scratch pages.Page
 	u.mu.Lock()
@@ -70,9 +72,13 @@ func (u *unreadable) isBadSector(f *slotFile, slot uint32) bool {
 	if time.Since(first.at) < badSectorAfter || err != nil {
 		return false
 	}
-	fails := func(slot int64) bool { return f.readAt(uint32(slot), &scratch) != nil }
-	other := soundSector(fails, int64(slot), info.Size()/pages.Size)
-	return other != elsewhere && failsAlone(fails, int64(slot), other) &&
+	fails := func(slot int64) bool {
+		if slot == elsewhere {
+			return !readsBack(f.folder, f.name+".probe")
+		}
+		return f.readAt(uint32(slot), &scratch) != nil
+	}
+	return failsAlone(fails, int64(slot), soundSector(fails, int64(slot), info.Size()/pages.Size)) &&
 		failsOnASoundDisk(f.folder, f.name+".probe", func() bool { return fails(int64(slot)) })
 }
 
@@ -80,4 +86,22 @@ func (u *unreadable) isBadSector(f *slotFile, slot uint32) bool {
 // the kernel's cache, but a synced write can't. The disk may have come back just in time for it, or have kept it waiting.
 func failsOnASoundDisk(f folder, probe string, fails func() bool) bool {
 	return f.write(probe, []byte{0}) == nil && f.remove(probe) == nil && fails()
+}
+
+// readsBack reports whether a new file can be read from the disk itself, and not just from the kernel's cache.
+func readsBack(f folder, probe string) bool {
+	defer f.remove(probe) //nolint:errcheck // the next probe replaces it
+	if f.write(probe, make([]byte, sectorSize)) != nil {
+		return false
+	}
+	file, err := f.fs.Open(f.path(probe))
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	if file.Fd() != vfs.InvalidFd && !dropFromCache(file.Fd()) {
+		return false
+	}
+	_, err = file.ReadAt(make([]byte, sectorSize), 0)
+	return err == nil
 }

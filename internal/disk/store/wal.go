@@ -50,15 +50,6 @@ func (f *walFile) SyncData() error {
 	return f.logFile.SyncData()
 }
 
-// scratchedWAL reads bad sectors as zeros, which end the log as a torn write does. They may hold nothing that was ever
-// synced: ext4 refuses to read the blocks of a failed sync.
-type scratchedWAL struct {
-	vfs.File
-	around io.Reader
-}
-
-func (f scratchedWAL) Read(b []byte) (int, error) { return f.around.Read(b) }
-
 // readWALs returns the size of the records that can be read from some write-ahead logs, and the last whole one.
 // The file of a log that has been reused may be far larger.
 func readWALs(fs vfs.FS, paths []string) (size int64, last []byte) {

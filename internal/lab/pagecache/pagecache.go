@@ -39,6 +39,17 @@ func (c *Cache) FailSyncs(err error) {
 	c.failure = err
 }
 
+// Evict drops the pages that only the cache holds, as the kernel may at any time.
+func (c *Cache) Evict() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, file := range c.files {
+		if file != nil {
+			clear(file.unwritten)
+		}
+	}
+}
+
 // Create implements [vfs.FS].
 func (c *Cache) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	return c.open(name, func() (vfs.File, error) {
