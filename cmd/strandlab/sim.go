@@ -47,7 +47,10 @@ func simCommand() *cobra.Command {
 		o.UntilFailure = plant != ""
 		summary := exact.Sweep(cmd.Context(), o)
 		if plant != "" {
-			summary.Violations = 0 // those are what was asked for
+			for _, breach := range summary.Details {
+				log.Print("caught: ", breach)
+			}
+			summary.Violations, summary.Details = 0, nil // those are what was asked for
 			if len(summary.Failed) == 0 {
 				summary.Violate("none of %d seeds caught %s", summary.Seeds, plant)
 			}
