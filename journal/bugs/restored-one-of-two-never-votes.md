@@ -13,8 +13,11 @@ A model found this, in the part `hosts`.
 
 In both, the empty disk's answer to a roll call had confirmed the old one, which then vouched for the empty one in turn.
 
-**Fix.** A voter that has forgotten its seat counts as absent from its partner's roll call. It adopts the seat only once the partner votes on a proof of its own, and no log holds a change of voters. Nothing commits among two without both, so that partner has every commit.
+**A second fix** (5f8f6687) counted such a voter as absent from its partner's roll call, and let it adopt the seat only once the partner voted on a proof of its own. That closed both cases, and was undone too.
+A model showed a third on the real programs: the voter had run `recover` without its partner, and gone on with others, before it was restored. It adopted its seat in the old history, where a fresh read missed a commit and a write was acknowledged.
 
-**Cost.** If the partner has rebooted too, it needs `vouch`, as `status` says. Both must run this release. `Attendance` has two more fields, which earlier releases ignore.
+**Why it stays.** Both disks hold the same bytes whether or not the lost one had made or followed a recovery. So a rule that goes on in the harmless case forks in the other.
+Only a witness could tell, such as the device's own ticket. But `recover` must work with no relay in reach, so that may be out of date. `vouch` is no help, since the partner's disk is truly sound.
+`recover` on the partner is the way out. It loses nothing, and first looks for a later history.
 
-**Test.** `TestOneOfTwoVotersThatHasForgottenItsSeatTakesItAgain`. `TestAFormerPairForksNoStrand` and `TestAnEmptiedVoterTakesNoSeatBesideOneThatWasRolledBack` guard the other side. The first of those forks if the absence is left out.
+**Test.** `known-issues/hosts/restored-one-of-two-never-votes.py`. `TestAnEmptiedVoterTakesNoSeatBesideOneThatWasRolledBack`, `TestAFormerPairForksNoStrand` and `TestAVoterThatHasForgottenItsSeatRevivesNoHistoryThatItLeft` guard the other side.

@@ -156,45 +156,23 @@ func TestAnEmptiedVoterTakesNoSeatBesideOneThatWasRolledBack(t *testing.T) {
 	})
 }
 
-// foundPair returns a founder and a second voter, with an image of that one's disk from before it had the strand.
-func (w *world) foundPair() (founder, second *device, before *vfs.MemFS) {
-	founder, second = w.found(w.newNode(w.relays[0])), w.newNode(w.relays[0])
-	before = second.image()
-	w.admit(founder, second, "write,storage")
-	w.awaitVoters(2, founder, second)
-	founder.commitsWithin(time.Minute)
-	time.Sleep(10 * time.Second)
-	return founder, second, before
-}
-
-func TestOneOfTwoVotersThatHasForgottenItsSeatTakesItAgain(t *testing.T) {
-	for name, forget := range map[string]func(*device, *vfs.MemFS){
-		"emptied":  func(d *device, _ *vfs.MemFS) { d.empty(); d.start() },
-		"restored": (*device).restore,
-	} {
-		for _, rebooted := range []bool{false, true} {
-			t.Run(fmt.Sprint(name, ", the other rebooted: ", rebooted), func(t *testing.T) {
-				runWorld(t, 1, func(w *world) {
-					founder, second, before := w.foundPair()
-					if rebooted {
-						founder.stop()
-						founder.fs = founder.snapshot()
-					}
-					if forget(second, before); rebooted {
-						founder.start()
-						time.Sleep(3 * time.Minute)
-						if founder.wantNoQuorum(); !founder.warnsOf("vouch") {
-							w.Fatal("it warns:", founder.strand().Status().Warnings)
-						}
-						founder.mustVouch()
-					}
-					founder.commitsWithin(2 * time.Minute)
-					second.awaitFresh(2)
-					w.awaitVoters(2, founder, second)
-				})
-			})
-		}
-	}
+// The one that stayed has proof of its disk, and every commit of their history. Only the lost disk knew of the recovery.
+func TestAVoterThatHasForgottenItsSeatRevivesNoHistoryThatItLeft(t *testing.T) {
+	run(t, 1, 0, func(c *cluster) {
+		stayer, leaver := c.devices[0], c.join("admin")
+		backup := leaver.image()
+		stayer.grant(leaver, "admin,storage")
+		c.awaitVoters(2, c.devices...)
+		stayer.killProcess()
+		time.Sleep(time.Minute)
+		_, err := leaver.strand().Recover(c.Context())
+		c.must(err)
+		leaver.mustExec(increment)
+		leaver.restore(backup)
+		stayer.start()
+		time.Sleep(3 * time.Minute)
+		leaver.wantNoQuorum()
+	})
 }
 
 // Only one of the three present voters has lost anything, and the relay has lost its marks.

@@ -479,11 +479,7 @@ type Attendance struct {
 	// The number of the council which that entry makes, or 0.
 	VotesIn uint64 `protobuf:"varint,13,opt,name=votes_in,json=votesIn,proto3" json:"votes_in,omitempty"`
 	// An earlier Stamp of the caller's, if that shows its disk to have gone back.
-	SeenFurther []byte `protobuf:"bytes,14,opt,name=seen_further,json=seenFurther,proto3" json:"seen_further,omitempty"`
-	// It has none of the seats that its replica lists.
-	Seatless bool `protobuf:"varint,15,opt,name=seatless,proto3" json:"seatless,omitempty"`
-	// It votes, and so has proof of its disk.
-	Proven        bool `protobuf:"varint,16,opt,name=proven,proto3" json:"proven,omitempty"`
+	SeenFurther   []byte `protobuf:"bytes,14,opt,name=seen_further,json=seenFurther,proto3" json:"seen_further,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -600,20 +596,6 @@ func (x *Attendance) GetSeenFurther() []byte {
 		return x.SeenFurther
 	}
 	return nil
-}
-
-func (x *Attendance) GetSeatless() bool {
-	if x != nil {
-		return x.Seatless
-	}
-	return false
-}
-
-func (x *Attendance) GetProven() bool {
-	if x != nil {
-		return x.Proven
-	}
-	return false
 }
 
 // OwnTickets is the record that a node keeps at its own relays, to find its strands if it loses its disk.
@@ -793,7 +775,7 @@ const file_witness_proto_rawDesc = "" +
 	"\bRIVALLED\x10\x00\x12\r\n" +
 	"\tOVERTAKEN\x10\x01\x12\f\n" +
 	"\bOUTDATED\x10\x02\x12\x0f\n" +
-	"\vUNWITNESSED\x10\x03\"\xea\x03\n" +
+	"\vUNWITNESSED\x10\x03\"\xb6\x03\n" +
 	"\n" +
 	"Attendance\x12\x16\n" +
 	"\x06change\x18\x01 \x01(\rR\x06change\x12\x12\n" +
@@ -813,9 +795,7 @@ const file_witness_proto_rawDesc = "" +
 	"\n" +
 	"votes_from\x18\f \x01(\x04R\tvotesFrom\x12\x19\n" +
 	"\bvotes_in\x18\r \x01(\x04R\avotesIn\x12!\n" +
-	"\fseen_further\x18\x0e \x01(\fR\vseenFurther\x12\x1a\n" +
-	"\bseatless\x18\x0f \x01(\bR\bseatless\x12\x16\n" +
-	"\x06proven\x18\x10 \x01(\bR\x06provenJ\x04\b\x06\x10\aJ\x04\b\a\x10\b\"\xba\x01\n" +
+	"\fseen_further\x18\x0e \x01(\fR\vseenFurtherJ\x04\b\x06\x10\aJ\x04\b\a\x10\b\"\xba\x01\n" +
 	"\n" +
 	"OwnTickets\x124\n" +
 	"\atickets\x18\x01 \x03(\v2\x1a.strandline.wire.OwnTicketR\atickets\x12!\n" +

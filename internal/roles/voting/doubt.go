@@ -151,7 +151,7 @@ func (s *Seat) reclaimSoon() {
 
 // reclaim is one try. The caller holds s.proving.
 func (s *Seat) reclaim(ctx context.Context) {
-	if s.adoptListedSeat(ctx); !s.InDoubt() {
+	if !s.InDoubt() {
 		s.latest.Store(nil)
 		return
 	}
@@ -194,7 +194,6 @@ func (s *Seat) reclaim(ctx context.Context) {
 func (s *Seat) seekRoll(ctx context.Context, voters *wire.Council, m *wire.Membership, disk uint64) (roll, bool) {
 	ask := func() (roll, bool) {
 		answers, absent := s.callRoll(ctx, voters)
-		absent = append(absent, answers.seatlessPartner(s.Device.Self, voters)...)
 		s.latest.Store(&attempt{disk, voters, absent, time.Now()})
 		if s.learn(ctx, answers.claims()) != nil || len(absent) > 0 {
 			return nil, false

@@ -302,7 +302,6 @@ func (s *Seat) attendance(term uint64) (*wire.Attendance, error) {
 	voters := cmp.Or(state.Council(), s.Courier.Voters())
 	answer.Council = council.Renumbered(voters, voters.GetNumber())
 	seated := state.Seat(m.GetSeat()) != nil || state.Seat(m.GetUnprovenSeat()) != nil
-	answer.Seatless, answer.Proven = !seated, s.Status().Voting
 	if !seated || answer.GetSuperseded() {
 		answer.Change = uint32(store.Replaced)
 	}
