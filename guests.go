@@ -173,7 +173,10 @@ func (n *Node) evictGuests(ctx context.Context, named ids.Strand, creator ids.De
 	inner, evicted := n.node(), []Eviction{}
 	var unopened []outcome
 	for _, u := range inner.Unopened() {
-		if u.ID == named || !creator.IsZero() && u.Creator == creator {
+		if !creator.IsZero() && u.Creator.IsZero() {
+			unopened = append(unopened, outcome{err: failure.New(ErrForbidden, "%q (%s) was not deleted: that device may have brought it, "+
+				"but it can't be opened, and this host has no record of who did", u.Name, u.ID)})
+		} else if u.ID == named || !creator.IsZero() && u.Creator == creator {
 			err := changeOnDisk(ctx, inner, false, func() error { return inner.EvictUnopened(u, force) })
 			unopened = append(unopened, outcome{[]Eviction{{Strand: u.Name, ID: u.ID.String()}}, err})
 		}

@@ -21,8 +21,8 @@ A voter is believed to be busy for 4 s, so a request that begins in an outage ge
 | The newest first (8946a050) | Some are served in time, but chance decides who, and among 432,664 reads some lose three times. It remains the rule within one rank |
 | **The probe carries its age** | Only devices that have just asked are answered, and the host remembers nobody. In a model of 300 readers who need 9 s in all, none waits 15 s |
 
-**What it costs.** A member can claim to have waited, and so pass other readers. A review shut out all of them that way, so the lowest rank now gets one turn in four. The answer to a call can't be authenticated without the very work that it saves, so a relay can make an outage look like an overload. That also holds up `recover`, until the relay is out of reach.
-A host whose socket overflows, or that gets no processor time at all, is still silent.
+**What it costs.** A member can claim to have waited, and so pass other readers. A review shut out all of them that way, so the lowest rank now gets one turn in four. The answer to a call can't be authenticated without the very work that it saves, so a relay can make an outage look like an overload. That also holds up `recover`, until the admin names the voters as lost.
+A host whose socket overflows [has its relays speak for it](bugs/swamped-host-passes-for-dead.md). One that gets no processor time at all is still silent.
 
 ## Handshakes took the core
 

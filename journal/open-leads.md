@@ -10,17 +10,15 @@ Clients:
 Recovery, history and pools:
 - After a pool's own recovery, its frozen old hosts answer the old address. A lone old host that returns after a guest's recovery keeps that guest.
 - `/health` counts a fellow beyond the 512th as present until it has been asked. Abandoned copies count against no quota.
-- A relay's certificates keep the modes that a restore gave them.
 
 Seen once each, with no script:
 - Rebooted hosts of b063cec2 never froze after an upgraded admin's recovery that the third had followed.
 - A restore of a newer export after `recover` left rows of a member whom the recovery lacks, with no word.
 - `PRAGMA page_count` before a write of 2 MB conflicts at every other try.
 - Two devices that had been full for 13 minutes had equal replicas 20 s after they got room, but their feeds were far behind.
-- With all nodes two hours ahead of the relay, `create` with three hosts failed at the third, as expired. A voter that restarted 6 s after its pool had followed a successor reached no relay (at bdce1856).
+- A voter that restarted 6 s after its pool had followed a successor reached no relay (at bdce1856).
 
 From reading:
-- A slow host that shares its clock with the only relay should still commit an expired write. Two tries didn't show it.
 - An admin's own old application applies a bad migration again after it has been restored away.
 - `hosts pool` after a recovery succeeds though all three old hosts refuse. A pooled strand with two voters, while a third changes seats, isn't shown as degraded. A strand that can't be opened pins the node's log until it is evicted or forgotten.
 - A migration's trial keeps a small node's one place for large work for up to two minutes, while other strands' large work waits only 10 s. A reply to a slow phone can't be evicted from the budget.
@@ -32,7 +30,6 @@ A lagging voter, crossed with a second membership, was the richest ground.
 ## Could stop a strand or a device
 
 - A voter with room for one copy that catches up on a rewrite by the log can fill its disk to the last byte. Its checkpoints then fail, and [so does `recover`](bugs/stuck-voter-cannot-recover.md). That was 6 runs of 9.
-- In one run of three, [an emptied host](bugs/restored-host-misses-strands.md) of 400 idle strands had only 380 after a minute: `limited` may drop tickets.
 
 ## Slower than before
 
@@ -43,7 +40,6 @@ When all three pairs of voters end up at one full relay, and the phones at anoth
 - At 6d7de8cf, three patient callers with writes of 1 MB got `overloaded` within 2 s, on starved machines. They had not at 466cf17e. The lab now sends those again.
 - Of two [storms on one cluster](storm.md#the-third-cluster), the first refused payments for 7 s and the second none. We don't know if the code, the machines or the strands' size made it so.
 - A join got no answer in 31 s, [partly while the machine stood still](closing-the-losses.md#what-found-the-new-faults) (`strandlab faults`, seed 270105).
-- Just after its machine has slept, an only voter still has its place at a relay but no longer trusts that relay's time, and `Invite` doesn't wait for it. Such a link would end at a reboot. That is from reading.
 - A former fellow can have a host that deleted a strand list it again, empty and within its creator's quota, since a ticket's date of joining is not signed. That is from reading.
 
 ## Tests
@@ -55,9 +51,6 @@ When all three pairs of voters end up at one full relay, and the phones at anoth
 ## Wrong refusals and messages
 
 - An overloaded API learns one patience for all the clients that state none. One that hangs up early has the others told after 0.4 s for a minute, which slows a flood less. Requests that bypass the gate teach it nothing. That is from reading.
-- Evicting a creator [says nothing](bugs/restored-host-forgets-creators.md) of a guest that has no recorded creator and can't be opened.
-- After a move, `doctor` on [an only device](bugs/moved-lone-folder-needs-recover.md) speaks of other storage devices.
-- A write that waited behind [another on a slow relay](bugs/slow-relay-holds-up-payments.md) failed with "is a copy of this device running?", which is said of any leader that answers probes but gives no verdict for 15 s. In three later stalls the write committed.
 - A storage device held a payment and a remote read for 25 s, and then said `catching_up`, though it was current all the while (`strandlab faults`, seed 44001, on a machine at three times its load).
 - With no network, `--expires` [goes by the device's clock](bugs/expires-by-wrong-clock.md), as `invitations` always does.
 

@@ -112,4 +112,6 @@ Our first form turned tickets away too, and so the hosts as they came back. In t
 | And a relay goes on making newcomers wait for 2 s after it was crowded | 33%; 11 | 15%; 12 | 32%; 10 |
 
 The last was dropped, since it spoils the steady load too. After the first run's peak, relays took 2,068 connections in 10 s where they had taken 1,184, and over a third of what hosts sent was resent.
-Meshes in virtual time, with hosts that only echo, mostly recover within 16 s. So what sustains it may lie in the strands' own retries. No Go test shows it yet.
+Meshes in virtual time, with hosts that only echo, mostly recover within 16 s. So what sustains it may lie in the strands' own retries.
+
+A Go test now does, and [found one cause](bugs/thin-relays-stay-full.md).

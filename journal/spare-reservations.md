@@ -8,7 +8,7 @@ And the voter didn't notice when a third relay restarted and lost its records.
 | Relays save records on disk | It cures only the restart |
 | A lost phone leaves a note at its relay, and voters look for notes | To be quick they must look about as often as they would ping |
 | Storage reserves at every relay, as a hub does | 25,000 strands may have 75,000 storage devices, and every relay would be full, with no place for a latecomer's home |
-| A relay forwards to any device that is connected | It would empty `--max-reservations` of meaning |
+| A relay forwards to any device that is connected | It would empty `--max-reservations` of meaning. It now does so for storage that has had to go without a spare |
 | A spare reservation at every other relay, given only while half the places are free | Built first. The relay needed no mark of which were spare, but [cut members off](bugs/crowded-relay-gives-no-spare.md) with half its places empty |
 | **A spare reservation at every other relay, which gives way to a home** | Chosen |
 

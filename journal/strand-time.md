@@ -32,5 +32,5 @@ Three voters stop. A and B start again, and A's clock says 12:00 while B's says 
 2. The voters' disks and messages are the same in both. So are the relays' and the devices', whose clocks may be wrong by any amount.
 3. They must commit, since they are a majority, and a commit has a time. Whichever they give is two hours out in one of the two cases.
 
-The earlier is chosen, since the strand's time can't go back: a lag mends itself when the third voter returns, and a lead would stay. Likewise a write that expires at 11:00 must not commit in one case, and has not expired in the other. It waits.
-The relays are heeded only when they side with the earlier clock. So a slow voter that shares its clock with the only relay can commit such a write: relays are then the last witness, as for a lone voter.
+The earlier is chosen, since the strand's time can't go back: a lag mends itself when the third voter returns, and a lead would stay. Likewise a write that expires at 11:00 must not commit in one case, and has not expired in the other. It waits, unless its own device's clock says that it has not expired.
+That clock may be wrong too, but it is the one by which the write's author would judge. For a device that gives none, the relays are heeded if they side with the earlier voter.

@@ -1,13 +1,20 @@
-# An only relay's fast clock ends good links
+# An only relay's wrong clock ended good links
 
-A model found it, testing the core. It is still open.
+A model found it, testing the core.
 
-**How it showed.** An only voter had one relay, whose clock was two days ahead. After the voter's restart its unexpired links got `invite_expired`, and `doctor` said nothing of the relay's clock.
+**How it showed.** An only voter had one relay, whose clock was two days ahead. After the voter's restart its unexpired links got `invite_expired`. With a relay two hours behind, `create` with three hosts failed at the third, as expired.
 
-**Cause.** After a restart the voter goes by the median of its own clock and its relays', and of two that is the later.
+**Cause.** After a restart the voter goes by the later of its own clock and its relay's. Once there are several voters, they go by the earlier as it stood when the link was made.
 
-**Why it stays.** The voter sees the same two clocks if its own is two days slow and the link has expired. Taking the earlier would admit that link. A second relay or three voters settle it.
+**Fix.** We first called this permanent, since the voter sees the same two clocks if its own is slow. But the link records both as they were. If they are still as far apart, they agree on its age.
+Likewise the relay's old reading is not needed while the voters' clocks and the maker's uptime agree on what is left.
 
-**What was changed.** `doctor` [names the difference](hints-that-cannot-work.md), and the guarantees list the case.
+A clock that is set forward, or a sleep, spoils the reading of a relay's time. It is now asked for again at once, and `Invite` waits for it.
 
-**Test.** `TestALinkLastsOverARestartThoughTheOnlyRelayIsFast` is expected to fail.
+**Cost.** One ping after each such leap.
+
+**Tests.** `TestALinkLastsOverARestartThoughTheOnlyRelayIsFast`, `TestALinkOfAnOnlyVoterWithASlowRelayLastsOnceThereAreSeveral`, `TestAClockThatIsSetForwardAsksTheRelaysForTheirs`.
+
+## What is left
+
+If the relay's clock jumps ahead while the voter is stopped, the voter sees just what it would had it been stopped for that long, with a clock that stood still. A board with no battery does that. It must refuse the link there, so it does here.

@@ -8,6 +8,8 @@ A model found this, in the part `backups`.
 
 **Fix.** So now do the key, the subfolders, abandoned copies, the shell's history, and a relay's key and pass. The folder itself is left alone, since it may be one that others share. So are `seal` and `pulse`, whose times of change count.
 
+A relay's folder of certificates is closed likewise.
+
 **Cost.** A group can no longer be given those files, as for a backup's user.
 
 **Test.** `TestFoldersThatAreRestoredWithoutTheirModesBecomePrivateAgain`.

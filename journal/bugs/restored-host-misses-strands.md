@@ -10,6 +10,8 @@ A model found it, in the operator's tools.
 
 **Cost.** After a move or a restore, each fellow goes through its strands four times. Each start of a host reads and writes up to 16 records at two relays.
 
-**Not covered.** A strand whose ticket is missing, and none of whose voters the backup knows, still waits for its next request. So does one whose voters are away for all four rounds, or if the host restarts in between with all its seats renewed.
+**Later.** A strand whose ticket was missing, and none of whose voters the backup knew, still waited for its next request. So each host now polls its fellows once an hour, as `/health` does, and one that lacks a strand is sent its tickets.
 
-**Tests.** `TestARestoredHostGetsBackTheIdleStrandsThatItTookOnSince`, `TestAHostFilesItsTicketsAgainAtEachStart`. The finder's script passes for all three causes. `TestARestoredHostGetsBackAnIdleStrandWhoseTicketAndVotersItLacks` is expected to fail.
+An emptied host also got back only 110 of 280 idle strands. Tickets come 500 a second, and those of a stranger are rationed, as its fellows are at first. A host that has got a strand back now asks its sender again after 35 s, until a round brings nothing new.
+
+**Tests.** `TestARestoredHostGetsBackTheIdleStrandsThatItTookOnSince`, `TestAHostFilesItsTicketsAgainAtEachStart`, `TestARestoredHostGetsBackAnIdleStrandWhoseTicketAndVotersItLacks`, `TestAnEmptiedHostGetsBackMoreIdleStrandsThanItHasTimeForAtOnce`.

@@ -94,3 +94,17 @@ func TestStrandsThatCannotBeOpenedAreDeletedFromAFullDiskUnlessTheyAreNeeded(t *
 		t.Error("the page files are", files)
 	}
 }
+
+func TestEvictingACreatorNamesAStrandThatCannotBeOpenedOrPlaced(t *testing.T) {
+	d := testkit.NewTroubled(t, "write")
+	d.Node.Close()
+	d.Node = d.Start(errorfs.Wrap(d.Disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpOpen && strings.Contains(op.Path, "pages") {
+			return syscall.EACCES
+		}
+		return nil
+	})))
+	if _, err := d.Node.Evict(d.Ctx, d.Founder.Device(), strandline.Force()); err == nil || !strings.Contains(err.Error(), `"market"`) {
+		t.Error("it gave", err)
+	}
+}

@@ -2,6 +2,7 @@ package pools_test
 
 import (
 	"bytes"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -128,5 +129,19 @@ func TestARestoredHostTakesTheLaterOfTwoAddressesThatAnEarlierReleaseMade(t *tes
 		host.config.FS = backup
 		host.restartWithout("seal")
 		w.is(app.bring("welcome", latest), nil)
+	})
+}
+
+func TestTheDoctorOfAMovedOnlyDeviceSpeaksOfNoOthers(t *testing.T) {
+	inPool(t, nil, func(w *world) {
+		only := w.newMachine(nil)
+		must(only.Create(w.Context(), "club", strandline.CreateOptions{}))
+		only.stop()
+		only.cutOff()
+		only.restartWithout("seal")
+		time.Sleep(time.Minute)
+		if findings := fmt.Sprint(only.Doctor(w.Context())); strings.Contains(findings, "other storage") || !strings.Contains(findings, "vouch") {
+			w.Error("it finds", findings)
+		}
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/strandline/strandline"
+	"github.com/strandline/strandline/internal/device/node"
 )
 
 // outage stops all three hosts for ten minutes. Two come back, one of them with a wrong clock.
@@ -96,5 +97,43 @@ func TestAClockThatWasOutvotedStaysSoWhenTheThirdVoterStops(t *testing.T) {
 				})
 			})
 		}
+	}
+}
+
+// A relay here always tells the real time. So all else runs on another, and the relay and one host are wrong by that.
+func TestAHostAndARelayThatShareAWrongClockDoNotDecideAWritesExpiry(t *testing.T) {
+	for _, wrongBy := range []time.Duration{-2 * time.Hour, 2 * time.Hour} {
+		t.Run(wrongBy.String(), func(t *testing.T) {
+			inPool(t, nil, func(w *world) {
+				right := func() time.Time { return time.Now().Add(-wrongBy) }
+				boot := func(quota *node.HostQuota) *machine {
+					m := w.newMachine(quota)
+					m.config.Now = right
+					m.empty() // so that it has never known another time
+					return m
+				}
+				admin, hosts := boot(nil), []*machine{boot(new(node.HostQuota)), boot(new(node.HostQuota)), boot(new(node.HostQuota))}
+				s := must(admin.Create(w.Context(), "club", strandline.CreateOptions{}))
+				must(s.Exec(w.Context(), "CREATE TABLE t AS SELECT 1 AS n"))
+				for _, host := range hosts {
+					w.is(s.AddHost(w.Context(), host.HostAddress()), nil)
+					time.Sleep(time.Minute)
+				}
+				for _, host := range hosts {
+					host.stop()
+				}
+				for sql, life := range map[string]time.Duration{"UPDATE t SET n = n + 10": 2 * time.Minute, "UPDATE t SET n = n + 100": time.Hour} {
+					must(s.Queue(w.Context(), []strandline.Statement{strandline.SQL(sql)}, strandline.Expires(right().Add(life))))
+				}
+				time.Sleep(10 * time.Minute)
+				hosts[0].config.Now = time.Now
+				hosts[0].start()
+				hosts[1].start()
+				time.Sleep(10 * time.Minute)
+				if n := must(s.Query(w.Context(), strandline.SQL("SELECT n FROM t"))).Rows[0][0]; n != int64(101) {
+					w.Error("the count is", n)
+				}
+			})
+		})
 	}
 }

@@ -89,6 +89,8 @@ const (
 	ShedAfter = 100 * time.Millisecond
 	// ShedStep is the wait at which bulk is then dropped. Each class above it gets a step more.
 	ShedStep = 8 * time.Millisecond
+	// Swamped is how long a relay tells callers that a device's socket overflows, once the device has said so.
+	Swamped = 600 * time.Millisecond
 	// CappedQueue is the longest that a packet waits for its share of a bandwidth cap.
 	CappedQueue = 100 * time.Millisecond
 )

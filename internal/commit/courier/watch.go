@@ -73,7 +73,7 @@ func (m *machine) reviewDelivery(now time.Time, d *delivery) {
 		m.end(now, d, m.noQuorum(now))
 	case m.due(now, task.Later(d.aliveAt, m.busyAt).Add(timing.Pursuit)):
 		// The leader answers probes, and isn't busy with long work, but gives no verdict.
-		m.end(now, d, failure.New(failure.NoQuorum, "the leader is there, but its answers don't arrive; is a copy of this device running?"))
+		m.end(now, d, failure.New(failure.NoQuorum, "the leader is there, but has given no verdict: its links may be slow, or a copy of this device may be running"))
 	}
 }
 

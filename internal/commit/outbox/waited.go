@@ -37,6 +37,9 @@ func (o *Outbox) dated(w *wire.QueuedWrite) *wire.Transaction {
 	} else if tx.GetQueuedMs() == 0 || tx.GetWaitedMs() != 0 {
 		tx.QueuedMs, tx.WaitedMs = max(cmp.Or(tx.GetQueuedMs(), w.GetQueuedMs()), 1), max(o.Now().UnixMilli()-w.GetQueuedMs(), 1)
 	}
+	if tx.GetExpiresMs() != 0 {
+		tx.Clock = o.Now().Unix()
+	}
 	if up := o.readUptime(); w.GetBoot() != 0 && w.GetBoot() == up.Boot {
 		// The uptime may have stood still, in a browser or a paused virtual machine.
 		tx.WaitedAtMostMs = max(up.Elapsed.Milliseconds()-w.GetUptimeMs(), o.Now().UnixMilli()-w.GetQueuedMs(), 1)

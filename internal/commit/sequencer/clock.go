@@ -9,6 +9,7 @@ import (
 
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/task"
+	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/sql/programs"
 )
 
@@ -97,6 +98,19 @@ func (s *Sequencer) mayBeAsLateAs(now, latest time.Time) time.Time {
 		return now
 	}
 	return latest
+}
+
+// mayHaveExpired is for a write that has not by the strand's time. If a voter's clock says that it has, the clock of the
+// device that set the expiry decides: a relay may run on either voter's machine. One that is plainly slow has no say.
+func (h *head) mayHaveExpired(tx *wire.Transaction) bool {
+	expires, own, now := time.UnixMilli(tx.GetExpiresMs()), time.Unix(tx.GetClock(), 0), h.open.now
+	switch {
+	case tx.GetExpiresMs() == 0 || !h.memory.latest.After(expires) || h.memory.latest.Sub(now) <= clockSlack:
+		return false
+	case now.Sub(own) > time.Minute: // or an older program has given none
+		return h.open.latest.After(expires)
+	}
+	return own.After(expires)
 }
 
 var errMayHaveExpired = failure.New(failure.Overloaded, "the storage members' clocks disagree on whether the write has expired")

@@ -458,7 +458,7 @@ func (h *head) runOnce(j *job, env programs.Env) (*wire.Verdict, error) {
 		verdict = rejection(failure.Rejected, reasonOutOfTurn)
 	case isWithdrawal(tx):
 		verdict = rejection(failure.Rejected, reasonWithdrawn)
-	case tx.GetExpiresMs() != 0 && h.open.latest.UnixMilli() > tx.GetExpiresMs():
+	case h.mayHaveExpired(tx):
 		h.giveRoomBack(j)
 		h.refuse(errMayHaveExpired, j)
 		return nil, errNoVerdict

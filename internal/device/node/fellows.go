@@ -49,3 +49,10 @@ func (n *Node) askFellows() {
 		}
 	}
 }
+
+// lookAfterFellows serves a restored host that doesn't know of this one, and so can't ask. A poll has it find what it lacks.
+func (n *Node) lookAfterFellows() {
+	for task.Sleep(n.ctx, timing.Rarely) && n.device.Awake(n.ctx) == nil {
+		n.AbsentFellows(n.ctx)
+	}
+}

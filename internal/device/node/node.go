@@ -137,6 +137,8 @@ type Node struct {
 	names    map[string]*slot
 	left     map[ids.Strand]bool
 	ticketed map[ids.Device]time.Time
+	// ticketsOwed holds the devices that are to be asked for theirs again.
+	ticketsOwed map[ids.Device]bool
 }
 
 // Open starts a node. Its strands open in the background, or sooner when they are used.
@@ -156,6 +158,7 @@ func Open(c Config) (*Node, error) {
 		config: c, ready: make(chan struct{}), calls: newCalls(), recalling: task.NewLongLock(), health: lastHealth{lock: task.NewLongLock()},
 		dismissed: make(chan struct{}, 1), rerouted: make(chan struct{}, 1), hurried: make(chan struct{}, 1),
 		slots: map[ids.Strand]*slot{}, names: map[string]*slot{}, left: map[ids.Strand]bool{}, ticketed: map[ids.Device]time.Time{},
+		ticketsOwed: map[ids.Device]bool{},
 	}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	n.folder = task.NewWorker(n.foldIdleStrands)
@@ -256,6 +259,7 @@ func (n *Node) start() (err error) {
 	n.spawn(n.deleteSpareCopies)
 	if d.Quota != nil {
 		n.spawn(n.reclaimRoom)
+		n.spawn(n.lookAfterFellows)
 		n.spawn(n.trimHistories)
 		n.spawn(func() { n.tender.Run(n.ctx) })
 	}

@@ -101,7 +101,11 @@ func (n *Node) handle(a arrival) {
 	case *wire.Envelope_Cancel:
 		n.calls.cancel(callID{from, body.Cancel.GetId()})
 	case *wire.Envelope_Ticket:
-		n.limited(allowance{peer: from}, func() { n.restore(from, id, body.Ticket) })
+		n.limited(allowance{peer: from}, func() {
+			if n.restore(from, id, body.Ticket); slot == nil && n.slotOf(id) != nil {
+				n.askAgainForTickets(from, id)
+			}
+		})
 	case *wire.Envelope_Unknown:
 		if s != nil && s.Router().Knows(from) {
 			n.sendTickets(from, s)
@@ -135,5 +139,21 @@ func (n *Node) sendTickets(to ids.Device, missed *strand.Strand) {
 	n.mu.Unlock()
 	if due {
 		n.sweep(func(s *strand.Strand) { s.Router().SendTicket(to) })
+	}
+}
+
+// askAgainForTickets goes on until a round has brought nothing new. Tickets come in crowds, of which some are dropped
+// while their sender is still a stranger or the disk is slow, and nobody would send one again while its strand is idle.
+func (n *Node) askAgainForTickets(from ids.Device, missed ids.Strand) {
+	n.mu.Lock()
+	due := !n.ticketsOwed[from]
+	n.ticketsOwed[from] = true
+	n.mu.Unlock()
+	if due {
+		n.spawn(func() {
+			task.Sleep(n.ctx, ticketPause+timing.Answer)
+			task.Locked(&n.mu, func() { delete(n.ticketsOwed, from) })
+			n.device.Send(from, link.Urgent, missed, &wire.Envelope{Body: &wire.Envelope_Unknown{Unknown: new(wire.Unknown)}})
+		})
 	}
 }

@@ -60,7 +60,6 @@ func TestAHostFilesItsTicketsAgainAtEachStart(t *testing.T) {
 	})
 }
 
-// This test is expected to fail: it passes only for as long as the fault is there. See journal/bugs/restored-host-misses-strands.md.
 func TestARestoredHostGetsBackAnIdleStrandWhoseTicketAndVotersItLacks(t *testing.T) {
 	run(t, 1, 0, func(c *cluster) {
 		restored := c.hostedOnly(0)[0]
@@ -75,10 +74,8 @@ func TestARestoredHostGetsBackAnIdleStrandWhoseTicketAndVotersItLacks(t *testing
 		restored.stop()
 		restored.startFrom(backup)
 		time.Sleep(3 * time.Hour)
-		if holds() {
-			c.Fatal(faultIsGone)
+		if !holds() {
+			c.Fatal("it has not got the strand back")
 		}
-		founder.mustExec("CREATE TABLE used (x)")
-		c.eventually("a use of the strand brings it back", holds)
 	})
 }

@@ -169,8 +169,9 @@ type socket struct {
 	address netip.AddrPort
 	news    chan struct{}
 	// flights are in the order in which they are due.
-	flights []flight
-	closed  bool
+	flights   []flight
+	closed    bool
+	overflows uint32
 }
 
 // dueBy counts the packets that have arrived by some time.
@@ -182,6 +183,7 @@ func (s *socket) dueBy(at time.Time) int {
 func (s *socket) add(f flight) {
 	if s.dueBy(time.Now()) >= socketBuffer {
 		s.net.host(s.address.Addr()).Overflows++
+		s.overflows++
 		return
 	}
 	i := s.dueBy(f.due)
@@ -197,7 +199,7 @@ func (s *socket) Serve(handle func([]datagram.Packet)) {
 		s.net.mu.Lock()
 		n := min(s.dueBy(time.Now()), readBatch)
 		for _, f := range s.flights[:n] {
-			packets = append(packets, datagram.Packet{Data: f.data, Peer: datagram.Endpoint{Addr: f.from}, Waited: time.Since(f.due)})
+			packets = append(packets, datagram.Packet{Data: f.data, Peer: datagram.Endpoint{Addr: f.from}, Waited: time.Since(f.due), Overflows: s.overflows})
 		}
 		if s.flights = s.flights[n:]; n == 0 && len(s.flights) > 0 {
 			next = time.After(time.Until(s.flights[0].due))

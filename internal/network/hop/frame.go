@@ -127,6 +127,14 @@ func Frames(b []byte) iter.Seq[Frame] {
 	}
 }
 
+// Swamped is the frame by which storage says that its socket is overflowing. It is a ping that older relays ignore.
+func Swamped() Frame { return Frame{Type: TypePing, Body: []byte{1}} }
+
+// SaysSwamped reports whether a frame is that of [Swamped], or a relay's word of it: a call with no packet.
+func (f *Frame) SaysSwamped() bool {
+	return f.Type == TypePing && len(f.Body) == 1 || f.Type == TypeCalled && len(f.Body) == 0
+}
+
 // Ping asks a relay for a [Status].
 type Ping struct {
 	// Reserve asks that calls for this device come to this connection.

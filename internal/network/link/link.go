@@ -182,7 +182,7 @@ type Network interface {
 	Delay(peer ids.Device) time.Duration
 	// Heard returns when a packet last came from a peer, or the zero time.
 	Heard(peer ids.Device) time.Time
-	// TurnedAway returns when a peer last said that it was too busy for a handshake, or the zero time. A relay could make that up.
+	// TurnedAway returns when a peer last said that it was too busy for a handshake or to read its socket, or the zero time. A relay could make that up.
 	TurnedAway(peer ids.Device) time.Time
 	// BulkFrom counts the bytes that have come from a peer in the Bulk lane, those of unfinished messages included.
 	BulkFrom(peer ids.Device) int64

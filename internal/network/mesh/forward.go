@@ -152,7 +152,12 @@ func (c *circuit) probeThroughVoter(now time.Time, turn int) {
 	if !c.peer.wanted { // or two voters would ask each other for ever, each to deliver the other's last probe
 		return
 	}
+	// A forwarded packet crosses the relays twice, the second time ahead of others and on the voters' own link. A crowd that
+	// took that way round a full relay would keep it full. See journal/bugs/thin-relays-stay-full.md.
 	m := c.peer.mesh
+	if m.relays.InCrowd(now) {
+		return
+	}
 	var voters []*peer
 	for _, device := range m.directory.fellowVoters(c.peer.id) {
 		if v := m.peers.byID[device]; v != nil && v.isAnswering(now) && !v.isForwarded() {

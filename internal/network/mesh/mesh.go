@@ -269,7 +269,10 @@ func (m *Mesh) Relays(strand ids.Strand) (states []link.RelayState) {
 		if m.awake == nil {
 			states = append(states, link.RelayState{Address: a.Public(), Problem: errSuspended.Error()})
 		} else {
-			states = append(states, m.relays.Conn(a).State(time.Now(), a))
+			at, now := m.relays.Conn(a), time.Now()
+			if states = append(states, at.State(now, a)); at.RenewTime(now) {
+				m.kick()
+			}
 		}
 	}
 	return states

@@ -43,6 +43,8 @@ type peer struct {
 	search   search
 	// retries counts those since the peer was last heard.
 	retries int
+	// swampedAt is when a relay last said that its socket overflows, and retriedAt when it was last tried again in spite of that.
+	swampedAt, retriedAt time.Time
 	// wanted says that this device has had a message of its own for the peer since it last gave up.
 	wanted bool
 

@@ -29,6 +29,7 @@ func (m *Mesh) receive(packets []datagram.Packet) {
 	for i := range packets {
 		p := &packets[i]
 		m.counts.receivedBytes += int64(len(p.Data))
+		m.relays.NoteOverflows(now, p.Overflows)
 		prefix, ok := hop.ParsePrefix(p.Data)
 		switch {
 		case !ok:
@@ -77,7 +78,10 @@ func (m *Mesh) receiveFrame(now time.Time, at *relayconn.Conn, f hop.Frame) {
 		m.records.replied(at, f.Body)
 	case hop.TypeSend, hop.TypeCalled:
 		// No connection is 0, which in a route stands for one that has yet to be called.
-		if f.Conn != 0 {
+		if p := m.peers.byID[f.Device]; p != nil && f.SaysSwamped() {
+			p.swampedAt = now
+			p.facts.turnedAway.set(m.began, now)
+		} else if f.Conn != 0 {
 			m.receivePacket(now, route{relay: at, conn: f.Conn}, f)
 		}
 	}
@@ -173,7 +177,7 @@ func (c *circuit) follow(now time.Time, from route, a *session.Arrival) {
 func (c *circuit) heard(now time.Time, a *session.Arrival) {
 	p, m := c.peer, c.peer.mesh
 	c.activeAt, p.heardAt, p.usedAt, p.flags, p.search = now.Round(0), now, now, a.Flags, search{}
-	p.retries, p.otherVersion = 0, 0
+	p.retries, p.otherVersion, p.swampedAt = 0, 0, time.Time{}
 	p.publish(now, c)
 	c.punch.messages += len(a.Messages)
 	m.counts.refused += int64(a.TooLarge)

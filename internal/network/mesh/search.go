@@ -177,6 +177,14 @@ func (m *Mesh) absent(at *relayconn.Conn, f hop.Frame) {
 // mayRetry reports whether the budget allows a resend to the peer, or a probe for it, and counts it if so.
 // A peer that stays silent soon moves to a budget of its kind, and so leaves enough to find a way to the others.
 func (p *peer) mayRetry(now time.Time) bool {
+	// A crowd's resends are what swamps a host. But only a resend brings fresh word that it is there, so the budget has no say.
+	if now.Sub(p.swampedAt) < timing.Search {
+		due := now.Sub(p.retriedAt) >= timing.Search/3
+		if due {
+			p.retriedAt = now
+		}
+		return due
+	}
 	budget := &p.mesh.relays.Retries
 	if p.retries >= relayconn.PeersShare {
 		budget = &p.mesh.relays.LateRetries

@@ -140,6 +140,8 @@ func (t *turn) read(g *guest, up hop.Up, p *datagram.Packet, frames []byte) bool
 				stamp, owesStatus = ping.Stamp, true
 			} else if len(f.Body) == 0 {
 				owesTally = true
+			} else if f.SaysSwamped() {
+				g.swampedUntil.Store(t.now.Add(timing.Swamped).UnixNano())
 			}
 		case hop.TypeRequest:
 			t.request(g, f.Body)
@@ -176,6 +178,7 @@ func (t *turn) forward(from *guest, f *hop.Frame, waited time.Duration) {
 	}
 	if f.ToStorage {
 		t.favours.add(from, to)
+		t.tellIfSwamped(from, to)
 	}
 	if f.Class == hop.Quorum && (!f.ToStorage || !t.favours.has(to, from)) {
 		f.Class = hop.Live

@@ -84,12 +84,15 @@ func (c *Conn) Send(now time.Time, f hop.Frame) {
 	if c.confirmed && now.Round(0).Sub(c.heardAt) > timing.RouteIdle {
 		c.confirmed = false
 	}
-	if !c.confirmed {
+	switch {
+	case !c.confirmed:
 		c.Check(now)
-	} else if c.isDueMeasuring(now) {
+	case c.isDueMeasuring(now):
 		c.unmeasured = 0
 		c.testUDP(now)
 		c.Check(now)
+	default:
+		c.RenewTime(now)
 	}
 	if !now.Before(c.busyUntil) {
 		c.write(now, &f)

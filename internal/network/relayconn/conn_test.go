@@ -56,17 +56,16 @@ func TestARelaysClockIsUnknownAfterASleepUntilItSpeaksAgain(t *testing.T) {
 	}
 }
 
-// This is expected to fail: it shows an open fault, and passes only for as long as that is there.
 func TestAClockThatIsSetForwardAsksTheRelaysForTheirs(t *testing.T) {
 	s, now := newSet(), time.Now()
 	c := s.Conn(addressOf(1))
 	c.Check(now)
 	c.noteStatus(now, hop.Status{Time: 1000})
-	c.confirmed, c.heardAt, c.answeredAt, c.pings = true, now, now, 0
+	c.confirmed, c.heardAt, c.answeredAt, c.pings = true, now, now.Add(-time.Second), 0
 	later := timingtest.Stepped(t, now, 2*time.Second)
 	c.Send(later, hop.Frame{Type: hop.TypeCall})
-	if s.Tend(later); c.pings > 0 || !c.State(later, addressOf(1)).Time.IsZero() {
-		t.Error("the fault is gone: have this test demand that, and take the fault out of the manual")
+	if s.Tend(later); c.pings != 1 {
+		t.Error("it has sent", c.pings, "pings")
 	}
 }
 

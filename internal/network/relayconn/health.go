@@ -77,9 +77,8 @@ func (c *Conn) State(now time.Time, listed relayaddr.Address) link.RelayState {
 		Address: listed.Public(), Reserved: c.wanted && c.standing == hop.Reserved && (!c.down || c.leaving),
 		Crowded: now.Before(c.busyUntil), Problem: c.problem, Displaced: c.standing == hop.Displaced, Total: c.unavoidable,
 	}
-	// The monotonic clock stands still in a sleep, so a reading from before one would pass for that of a slow relay.
-	if since := now.Sub(c.relayTimeAt); !c.relayTimeAt.IsZero() && now.Round(0).Sub(c.relayTimeAt)-since < time.Second {
-		s.Time = c.relayTime.Add(since)
+	if !c.relayTimeAt.IsZero() && !c.hasLeapt(now) {
+		s.Time = c.relayTime.Add(now.Sub(c.relayTimeAt))
 	}
 	if c.active {
 		s.RoundTrip, s.TimedAt = c.trip, c.timedAt[fairSample-1]
@@ -101,6 +100,21 @@ func (c *Conn) State(now time.Time, listed relayaddr.Address) link.RelayState {
 		s.Problem = "another copy of this device has taken its place at the relay; stop one of them"
 	}
 	return s
+}
+
+// hasLeapt reports whether the wall clock has run ahead of the monotonic one since the relay told the time. The latter
+// stands still in a sleep, so a reading from before one would pass for that of a slow relay.
+func (c *Conn) hasLeapt(now time.Time) bool {
+	return !c.relayTimeAt.IsZero() && now.Round(0).Sub(c.relayTimeAt)-now.Sub(c.relayTimeAt) >= time.Second
+}
+
+// RenewTime asks for the relay's time if the last reading has been spoilt, and reports whether it did.
+func (c *Conn) RenewTime(now time.Time) bool {
+	if !c.active || c.down || c.pings > 0 || !c.hasLeapt(now) {
+		return false
+	}
+	c.Check(now)
+	return c.pings > 0
 }
 
 func (c *Conn) worksAt(a relayaddr.Address) bool {
@@ -280,10 +294,16 @@ func (c *Conn) refused(now time.Time, version uint8, r hop.Refusal) {
 	}
 }
 
+// InCrowd reports whether a relay has lately told the device to wait.
+func (s *Set) InCrowd(now time.Time) bool { return now.Sub(s.crowdedAt) < timing.GiveUp }
+
 // wait keeps the device's place in a crowd. Trying other relays would only spread the crowd to them.
 func (c *Conn) wait(now time.Time, about time.Duration) {
 	if now.Before(c.busyUntil) {
 		return
+	}
+	if !c.down { // one that never has room is no sign of a crowd
+		c.set.crowdedAt = now
 	}
 	if c.busy++; c.busy >= busyToFail {
 		c.fail(now, "it has had no room for another connection for some time")

@@ -84,6 +84,10 @@ type Set struct {
 	// overflows is the socket's last count of the packets that it had no room for, which changed at overflowedAt.
 	overflows    uint32
 	overflowedAt time.Time
+	// swampedAt is when the relays were last told of that.
+	swampedAt time.Time
+	// crowdedAt is when a relay that had not failed last told the device to wait.
+	crowdedAt time.Time
 	// udpAt is when a relay last answered by UDP on this network. udpBlocked says that lately they have only by TCP.
 	udpAt      time.Time
 	udpBlocked bool
@@ -184,9 +188,6 @@ func (s *Set) Take() *datagram.Batch {
 
 // Receive takes a packet from a relay, and passes the frames that are about peers or records to handle.
 func (s *Set) Receive(now time.Time, prefix hop.Prefix, p *datagram.Packet, handle func(*Conn, hop.Frame)) {
-	if p.Overflows != 0 && p.Overflows != s.overflows {
-		s.overflows, s.overflowedAt = p.Overflows, now
-	}
 	c := s.byID[prefix.Conn|testBit]
 	refusal, refused := hop.ParseRefusal(p.Data)
 	switch {
@@ -199,6 +200,24 @@ func (s *Set) Receive(now time.Time, prefix hop.Prefix, p *datagram.Packet, hand
 	case c.stream != nil:
 		s.udpAt, s.udpBlocked, c.byTCP = now, false, false
 		c.leaveStream(now)
+	}
+}
+
+// NoteOverflows takes a socket's count of the packets that it has had no room for. If that grows on storage, the relays are to
+// tell callers that it is only too busy to hear them.
+func (s *Set) NoteOverflows(now time.Time, count uint32) {
+	if count == 0 || count == s.overflows {
+		return
+	}
+	s.overflows, s.overflowedAt = count, now
+	if !s.storage || now.Sub(s.swampedAt) < timing.Swamped/3 {
+		return
+	}
+	s.swampedAt = now
+	for _, c := range s.tended {
+		if c.active && !c.heardAt.IsZero() {
+			c.write(now, new(hop.Swamped()))
+		}
 	}
 }
 

@@ -1598,7 +1598,7 @@ type Transaction struct {
 	Rival bool `protobuf:"varint,51,opt,name=rival,proto3" json:"rival,omitempty"`
 	// With a redemption: the largest strand for which the joiner has room. 0 if it keeps no copy.
 	RoomPages uint32 `protobuf:"varint,20,opt,name=room_pages,json=roomPages,proto3" json:"room_pages,omitempty"`
-	// With a redemption: what the joiner's clock says, in Unix seconds.
+	// With a redemption, or a queued write that expires: what the sender's clock says, in Unix seconds.
 	Clock int64 `protobuf:"varint,41,opt,name=clock,proto3" json:"clock,omitempty"`
 	// With a queued write: the latest one that its device holds as committed. If the strand lacks that, this one is refused as a conflict.
 	After *TransactionId `protobuf:"bytes,40,opt,name=after,proto3" json:"after,omitempty"`

@@ -122,6 +122,9 @@ func (h *histories) checkNeed(ctx context.Context, lost []ids.Device) (refusal e
 			return cmp.Or(h.arbiter.Shut(), h.checkMajorityGone(began, lost))
 		case err == nil:
 			return cmp.Or[error](h.arbiter.Shut(), failure.New(failure.Invalid, "the strand has a working majority, so it needs no recovery"))
+		case errors.Is(err, failure.Overloaded) && h.isFatal(lost): // that they are busy may be only a relay's word
+		case errors.Is(err, failure.Overloaded):
+			return failure.New(failure.Overloaded, "the strand was not recovered, since %v. If most of them are really gone, say that they are lost (--lost WHO)", err)
 		case !courier.Unreached(err):
 			return err
 		}
@@ -133,6 +136,12 @@ func (h *histories) checkNeed(ctx context.Context, lost []ids.Device) (refusal e
 		}
 	}
 	return refusal
+}
+
+// isFatal reports whether the voters have no majority without some devices.
+func (h *histories) isFatal(lost []ids.Device) bool {
+	voters := h.Courier.Voters()
+	return len(slices.DeleteFunc(council.Devices(voters), func(d ids.Device) bool { return slices.Contains(lost, d) })) < council.Majority(voters)
 }
 
 // checkMajorityGone fails if most voters have said that they vote since a time, not counting the lost. They may be electing

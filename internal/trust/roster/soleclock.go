@@ -55,9 +55,14 @@ func (c *change) endedByOutsideClocks(v Invitation) bool {
 	if len(others) == 0 {
 		others = []time.Time{c.ActorsClock}
 	}
-	return !median(c.Now, others...).Before(v.Expires) || !median(c.Latest, others...).Before(v.byWall) ||
-		!v.byMost.Equal(oneClock) && !earlyMedian(c.Latest, others...).Before(v.byMost)
+	early, late, timedByTwo := earlyMedian(c.Latest, others...), median(c.Latest, others...), !v.byMost.Equal(oneClock)
+	// Clocks that are as far apart as when it was made agree on its age, whatever the time is.
+	asThen := timedByTwo && len(c.Sole.Relays) > 0 && late.Sub(early) > inStep && (late.Sub(early)-v.byWall.Sub(v.byMost)).Abs() <= inStep
+	return !asThen && !median(c.Now, others...).Before(v.Expires) || !late.Before(v.byWall) || timedByTwo && !early.Before(v.byMost)
 }
+
+// inStep is how far two measures of one span may differ, since relays and invitations count whole seconds.
+const inStep = 3 * time.Second
 
 // oneClock stands in for byMost if no second clock saw the invitation made.
 var oneClock = time.Unix(1, 0).UTC()
@@ -81,8 +86,10 @@ func (c *change) endedByUptime(v Invitation) bool {
 }
 
 // endedByMost is for several voters. They may all have slept, and Expires carries any lead that the strand's time had.
+// It is not needed if their clocks and the maker's uptime agree on what is left.
 func (c *change) endedByMost(v Invitation) bool {
-	return c.Sole.Steady.IsZero() && !v.byMost.Equal(oneClock) && !c.Earliest.Before(v.byMost)
+	agreed := c.sameBoot(v) && (v.byWall.Sub(c.Latest)-(v.byUptime.Elapsed-c.Sole.Uptime.Elapsed)).Abs() <= inStep
+	return c.Sole.Steady.IsZero() && !v.byMost.Equal(oneClock) && !agreed && !c.Earliest.Before(v.byMost)
 }
 
 // median takes the later of two.

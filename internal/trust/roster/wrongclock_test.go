@@ -88,11 +88,20 @@ func TestALinkEndsInTimeThoughNoOtherClockTimedIt(t *testing.T) {
 	}
 }
 
-// This is expected to fail: it shows an open fault, and passes only for as long as that is there.
 func TestALinkLastsOverARestartThoughTheOnlyRelayIsFast(t *testing.T) {
 	fast := clocks{relays: []time.Duration{48 * time.Hour}}
-	if _, err := redeemAfter(t, time.Minute, fast, fast); !errors.Is(err, failure.InviteExpired) {
-		t.Errorf("it gave %v, so the fault is gone: have this test demand that, and take the fault out of the manual", err)
+	for passed, want := range map[time.Duration]error{59 * time.Minute: nil, 61 * time.Minute: failure.InviteExpired} {
+		w, err := redeemAfter(t, passed, fast, fast)
+		w.is(err, want)
+	}
+	w, err := redeemAfter(t, 61*time.Minute, fast, clocks{voter: -time.Hour, relays: []time.Duration{0}}) // the relay is corrected, and the voter set back
+	w.is(err, failure.InviteExpired)
+}
+
+func TestALinkOfAnOnlyVoterWithASlowRelayLastsOnceThereAreSeveral(t *testing.T) {
+	for passed, want := range map[time.Duration]error{59 * time.Minute: nil, 61 * time.Minute: failure.InviteExpired} {
+		w, err := redeemAfter(t, passed, clocks{relays: []time.Duration{-2 * time.Hour}, boot: 1}, clocks{several: true, sameLeader: true, boot: 1})
+		w.is(err, want)
 	}
 }
 

@@ -14,6 +14,8 @@ import (
 	"github.com/caddyserver/certmagic"
 	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
+
+	"github.com/strandline/strandline/internal/basics/secretfile"
 )
 
 // LetsEncrypt stands for the URL of that authority's directory.
@@ -43,6 +45,7 @@ type Automatic struct {
 func ByACME(o Order) *Automatic {
 	warnings := zapcore.AddSync(slog.NewLogLogger(o.Log.Handler(), slog.LevelWarn).Writer())
 	log := zap.New(zapcore.NewCore(zapcore.NewConsoleEncoder(zapcore.EncoderConfig{MessageKey: "message"}), warnings, zap.WarnLevel))
+	secretfile.Narrow(o.Dir) // which closes all that is in it
 	a := &Automatic{host: o.Host}
 	a.cache = certmagic.NewCache(certmagic.CacheOptions{
 		Logger: log, GetConfigForCert: func(certmagic.Certificate) (*certmagic.Config, error) { return a.config, nil },

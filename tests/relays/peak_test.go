@@ -1,0 +1,132 @@
+//go:build !race
+
+package relays_test
+
+import (
+	"context"
+	"crypto/ed25519"
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/strandline/strandline"
+	"github.com/strandline/strandline/internal/device/light"
+	"github.com/strandline/strandline/internal/device/node"
+	"github.com/strandline/strandline/internal/disk/kv"
+	"github.com/strandline/strandline/internal/lab/bubble"
+	"github.com/strandline/strandline/internal/lab/packetnet"
+	"github.com/strandline/strandline/internal/network/link"
+	"github.com/strandline/strandline/internal/network/mesh"
+	"github.com/strandline/strandline/internal/network/relay"
+	"github.com/strandline/strandline/internal/sql/programs"
+	"github.com/strandline/strandline/tests/internal/testkit"
+)
+
+// payday is three hosts, thin relays, and phones that wake to pay, on UDP in memory and a virtual clock.
+type payday struct {
+	*testing.T
+	packets *packetnet.Net
+	lastIP  netip.Addr
+	relays  []string
+	asleep  chan light.Config
+	random  *rand.Rand
+	paying  sync.WaitGroup
+}
+
+func (p *payday) newIP(l packetnet.Link) string {
+	p.lastIP = p.lastIP.Next()
+	p.packets.SetLink(p.lastIP.String(), l)
+	return p.lastIP.String()
+}
+
+func (p *payday) connect(l packetnet.Link, relays []string) func(ed25519.PrivateKey, link.Handler) (link.Network, error) {
+	o := mesh.Options{Listen: p.newIP(l) + ":0", Relays: relays, RelayedOnly: true, Sockets: p.packets.Listen}
+	return func(key ed25519.PrivateKey, h link.Handler) (link.Network, error) { return mesh.New(key, h, o) }
+}
+
+func newPayday(t *testing.T) *payday {
+	const relays, uplink, strands, members = 6, 125_000, 48, 25
+	p := &payday{
+		T: t, packets: packetnet.New(1), lastIP: netip.MustParseAddr("127.0.0.1"), asleep: make(chan light.Config, strands*members),
+		random: rand.New(rand.NewPCG(1, 1)),
+	}
+	for range relays {
+		ip := p.newIP(packetnet.Link{Delay: time.Millisecond, Up: uplink})
+		server := must(relay.Start(relay.Config{Dir: t.TempDir(), Listen: ip + ":4710", Sockets: p.packets.Listen, Bandwidth: uplink * 9 / 10}))
+		t.Cleanup(func() { server.Close() })
+		p.relays = append(p.relays, server.Address())
+	}
+	var hosts [3]*strandline.Node
+	for i := range hosts {
+		hosts[i] = testkit.Wrap(must(node.Open(node.Config{
+			Dir: "/data", CopiesDir: t.TempDir(), FS: vfs.NewMem(), Relays: p.relays, RelayedOnly: true, Host: new(node.HostQuota),
+			Connect: p.connect(packetnet.Link{Delay: 5 * time.Millisecond}, p.relays),
+		})))
+		t.Cleanup(func() { hosts[i].Close() })
+	}
+	var phones []light.Config
+	for i, ctx := 0, t.Context(); i < strands; i++ {
+		s := must(hosts[i%3].Create(ctx, fmt.Sprint("s", i), strandline.CreateOptions{Hosts: []string{hosts[(i+1)%3].HostAddress(), hosts[(i+2)%3].HostAddress()}}))
+		must(s.Exec(ctx, "CREATE TABLE paid(id TEXT PRIMARY KEY, amount)"))
+		must(s.Exec(ctx, "CREATE TABLE account AS SELECT 0 AS n"))
+		for range members {
+			c := light.Config{Records: new(kv.Memory), Connect: p.connect(packetnet.Link{Delay: 35 * time.Millisecond, Loss: 0.005}, nil)}
+			phone := must(light.Join(ctx, c, must(s.Invite(ctx, strandline.InviteOptions{Can: "write"})).Link, ""))
+			must(0, phone.Sync(ctx))
+			must(0, phone.Close())
+			phones = append(phones, c)
+		}
+	}
+	for _, i := range p.random.Perm(len(phones)) {
+		p.asleep <- phones[i]
+	}
+	time.Sleep(90 * time.Second)
+	return p
+}
+
+// offer wakes phones for a while. Once they have all gone back to sleep, the result gives the share that paid within a second.
+func (p *payday) offer(perSecond float64, while time.Duration) (quickShare func() float64) {
+	var offered, quick atomic.Int64
+	for began := time.Now(); time.Since(began) < while; time.Sleep(time.Duration(p.random.ExpFloat64() * float64(time.Second) / perSecond)) {
+		c, key := <-p.asleep, fmt.Sprint(p.random.Uint64())
+		offered.Add(1)
+		p.paying.Go(func() {
+			woke, phone := time.Now(), must(light.Open(p.Context(), c))
+			ctx, cancel := context.WithTimeout(p.Context(), 6*time.Second)
+			defer cancel()
+			_, err := phone.Commit(ctx, key, programs.Statement{SQL: "INSERT INTO paid VALUES (?, 1)", Args: []any{key}}, programs.Statement{SQL: "UPDATE account SET n = n + 1"})
+			if err == nil && time.Since(woke) < time.Second {
+				quick.Add(1)
+			}
+			time.Sleep(3 * time.Second)
+			must(0, phone.Close())
+			p.asleep <- c
+		})
+	}
+	return func() float64 { return float64(quick.Load()) / float64(offered.Load()) }
+}
+
+// Its handshakes would take many minutes under the race detector.
+func TestThinRelaysRecoverOnceAPeakHasPassed(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		t.Cleanup(func() { time.Sleep(time.Minute) }) // for what is still in the network
+		const usual = 60
+		p := newPayday(t)
+		p.offer(usual, 5*time.Second)
+		peak := p.offer(2*usual, 15*time.Second)
+		p.offer(usual, 25*time.Second)
+		after := p.offer(usual, 5*time.Second)
+		p.paying.Wait()
+		t.Logf("%.2f paid within a second at the peak, and %.2f afterwards", peak(), after())
+		if peak() > 0.6 || after() < 0.7 {
+			t.Error("the peak must fill the relays, and the usual load must not")
+		}
+	})
+}
