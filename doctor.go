@@ -125,7 +125,7 @@ func (s *Strand) examine(ctx context.Context, wake bool, absentFellows func() no
 	// Whoever restarts the voters in turn waits for this one to pass, and then stops the next.
 	if known.Abstains || errors.Is(err, ErrCatchingUp) && slices.Contains(status.Storage, status.Device) {
 		absent := Finding{Strand: status.Strand, Severity: Problem, Summary: "This device stores the strand, but commits can't count on it now."}
-		if absent.Advice = "Keep the other storage devices running until it has caught up and votes."; slices.Equal(status.Storage, []string{status.Device}) {
+		if absent.Advice = "Keep the other storage devices running until it has caught up and votes."; slices.Equal(s.strand().Voters(), []ids.Device{s.strand().node.Device()}) {
 			absent.Advice = "It is the only storage device, so nothing commits until it votes."
 		}
 		findings = append(findings, absent)

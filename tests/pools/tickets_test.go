@@ -31,3 +31,15 @@ func TestAnEmptiedHostGetsBackMoreIdleStrandsThanItHasTimeForAtOnce(t *testing.T
 		}
 	})
 }
+
+func TestARestoredHostDeletesTheStrandsThatHaveReplacedItMeanwhile(t *testing.T) {
+	inPool(t, unnamed(4), func(w *world) {
+		w.found(1)
+		w.within(replaceAfter, "the hosts vote", w.whole)
+		restored := w.holders("s0")[0]
+		restored.stop()
+		w.within(3*replaceAfter, "it is replaced", w.whole)
+		restored.restartWithout("seal")
+		w.within(5*replaceAfter, "only three hosts hold the strand", w.whole)
+	})
+}

@@ -92,7 +92,7 @@ func (s *Strand) Spare() bool {
 	if state.Index == 0 { // a part of a copy is of no use to anyone
 		return true
 	}
-	if !s.local.Verified() { // a restored host may have been added again since
+	if !s.local.Verified() && !s.openedAsMember { // a restored host may have been added again since
 		return false
 	}
 	if state.Diverged || state.History() != council.History(voters) {

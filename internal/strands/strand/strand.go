@@ -76,6 +76,8 @@ type Strand struct {
 	steward atomic.Pointer[task.Worker]
 
 	copyReport copyReport
+	// openedAsMember says that any removal has been heard of since, and so is not just an old folder's memory.
+	openedAsMember bool
 
 	// unused counts the calls of Lapsed since the last of Use. quiet is what the last of them found.
 	unused atomic.Int32
@@ -85,7 +87,7 @@ type Strand struct {
 // Open loads a strand. Nothing happens until Start, which one that was dormant doesn't need.
 // It calls readmit, which must not block, if m turns out to be an earlier membership of a device that has joined again.
 func Open(d *Device, id ids.Strand, m *wire.Membership, dormant Dormant, readmit func()) (*Strand, error) {
-	s := new(Strand)
+	s := &Strand{openedAsMember: !m.GetRemoved()}
 	l, err := local.Open(&d.Device, id, m, member.Hooks{
 		Changed: s.changed,
 		Receive: func(from ids.Device, e *wire.Envelope) { s.router.Receive(from, e) },

@@ -40,7 +40,7 @@ func (s *Strand) warnings(status Status) (warnings []string) {
 	if cause := s.seat.Failure(); cause != nil {
 		warn(true, "this device has stopped voting after an error, and keeps trying to start again: %v", cause)
 	}
-	warn(state.Roster != nil && state.Roster.Devices[s.local.Device.Self].Storage && !state.Seat(s.local.Facts().Seat()).GetVoting(),
+	warn(state.Roster != nil && state.Roster.Devices[s.local.Device.Self].Storage && !state.Seat(s.local.Facts().Seat()).GetVoting() && !s.seat.AwaitsOperator(),
 		"this device stores the strand but doesn't vote yet; keep the other storage devices running until it does")
 	warn(m.GetNoCopy() && s.local.KnownState().Roster != nil && s.local.KnownState().Roster.Devices[s.local.Device.Self].Storage,
 		"this device is meant to store the strand, but keeps no copy. Fetch one with `strandline copy`")
