@@ -26,3 +26,8 @@ Kept results must have one position. Their rounds get 5 s, as before. One that a
 ## What it costs
 
 A device's slow queries run one after another, so eight of a second each show a change within about 8 s, where a copy on eight cores takes one. A new query's cost is unknown, so it can hold up the quick ones once. A voter whose rests have reached their cap spends more than the quarter of a core that it used to, up to its spare turns.
+
+## Why slow ones can't all keep to 5 s
+
+With no copy, every run is on a voter. After a change that touches k queries of t seconds each, the last result needs k·t seconds of its processor, and k may be 256. No voter can give that within 5 s, least of all to each of its members at once.
+So some queries must be late, and the only choice is which. A device gets one lane for its quick queries and one for its slow, so a slow one delays only its like.

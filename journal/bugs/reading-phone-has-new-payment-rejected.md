@@ -6,6 +6,6 @@ A model found this, in the part `disk-fixes`. It came with [the dating of queued
 
 **Cause.** A device with a copy saved the strand's time only at verdicts.
 
-**Fix.** The outbox saves the strand's time at each voter's answer to a probe, at most once a minute.
+**Fix.** The outbox saves the strand's time at each voter's answer to a probe, at most once a minute. A phone that only watches sends no probes, and one would wake an idle strand. So each message of its feed moves the saved time on by the uptime, at most every ten minutes.
 
-**Test.** `TestAPhoneThatOnlyReadsMayQueueAKeyedWriteBetweenReboots`.
+**Test.** `TestAPhoneThatOnlyReadsMayQueueAKeyedWriteBetweenReboots` and `TestAPhoneThatOnlyWatchesMayQueueAKeyedWriteBetweenReboots`.

@@ -82,7 +82,7 @@ func TestAnExpiredKeyIsFreeThoughNothingHasSweptItAway(t *testing.T) {
 				case "direct":
 					must(c.phone.Batch(ctx, large, key))
 				case "withdrawn":
-					if _, err := c.phone.Withdraw(ctx, "rent"); !errors.Is(err, strandline.ErrRejected) {
+					if _, err := c.phone.Withdraw(ctx, "rent"); !errors.Is(err, strandline.ErrRejected) || !strings.Contains(err.Error(), "had expired") {
 						c.Error("the withdrawal gave", err)
 					}
 					state, payments = strandline.Rejected, 1

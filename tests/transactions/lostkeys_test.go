@@ -1,6 +1,7 @@
 package transactions_test
 
 import (
+	"context"
 	"crypto/sha256"
 	"encoding/base64"
 	"fmt"
@@ -82,14 +83,37 @@ func TestACommittedIDThatNamesNoMemberIsNotRejectedOnceItsDeviceIsAnotherMembers
 }
 
 func TestAPhoneThatOnlyReadsMayQueueAKeyedWriteBetweenReboots(t *testing.T) {
+	queueBetweenReboots(t, func(e *testkit.Errands, club *strandline.Strand) {
+		time.Sleep(2 * time.Hour)
+		must(club.Query(e.Context(), strandline.SQL("SELECT * FROM payments")))
+	})
+}
+
+func TestAPhoneThatOnlyWatchesMayQueueAKeyedWriteBetweenReboots(t *testing.T) {
+	for _, busy := range []bool{false, true} {
+		queueBetweenReboots(t, func(e *testkit.Errands, club *strandline.Strand) {
+			ctx, stop := context.WithTimeout(e.Context(), 2*time.Hour)
+			defer stop()
+			go func() {
+				for ; busy && ctx.Err() == nil; time.Sleep(time.Minute) {
+					_, _ = e.Voter.Exec(ctx, "INSERT INTO payments VALUES (2)") // the last may be cut short
+				}
+			}()
+			for _, err := range club.Watch(ctx, strandline.SQL("SELECT count(*) FROM payments")) {
+				must(0, err)
+			}
+		})
+	}
+}
+
+func queueBetweenReboots(t *testing.T, use func(*testkit.Errands, *strandline.Strand)) {
 	testkit.Uninterrupted(t, func(e *testkit.Errands) {
 		ctx, disk := e.Context(), vfs.NewMem()
 		must(e.Voter.Exec(ctx, "CREATE TABLE payments(coins)"))
 		must(e.Voter.SetKeyLifetime(ctx, time.Hour))
 		phone := e.OpenOn(disk, nil)
 		club := must(phone.Join(ctx, e.Link(strandline.InviteOptions{Can: "write"}), strandline.JoinOptions{}))
-		time.Sleep(2 * time.Hour)
-		must(club.Query(ctx, strandline.SQL("SELECT * FROM payments")))
+		use(e, club)
 		time.Sleep(time.Second)
 		phone.Close()
 		nowhere := simnet.New(func(_, _ ids.Device, _ link.Lane, _ []byte) (time.Duration, bool) { return 0, true })

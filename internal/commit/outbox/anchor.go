@@ -64,3 +64,19 @@ func (o *Outbox) saveAnchor() {
 
 // NoteTime follows word from a voter, which may have brought the strand's time. It never waits.
 func (o *Outbox) NoteTime() { o.readStrandTime() }
+
+// carryEvery is how old an anchor must be for [Outbox.CarryTime] to move it.
+const carryEvery = 10 * time.Minute
+
+// CarryTime moves the anchor on by the uptime, which a reboot would lose. It is for a device that is running, but
+// asks nobody the time. It never waits.
+func (o *Outbox) CarryTime() {
+	last := o.heard.anchor.Load()
+	if last == nil {
+		return
+	}
+	if now := o.readUptime(); now.Boot == last.Boot && now.Elapsed-last.Elapsed >= carryEvery &&
+		o.heard.anchor.CompareAndSwap(last, &anchor{last.StrandMs + (now.Elapsed - last.Elapsed).Milliseconds(), now}) {
+		o.sender.Kick()
+	}
+}

@@ -457,7 +457,7 @@ func (h *head) runOnce(j *job, env programs.Env) (*wire.Verdict, error) {
 	case outOfTurn:
 		verdict = rejection(failure.Rejected, reasonOutOfTurn)
 	case isWithdrawal(tx):
-		verdict = rejection(failure.Rejected, reasonWithdrawn)
+		verdict, err = h.memory.withdraw(env.Member, tx)
 	case h.mayHaveExpired(tx):
 		h.giveRoomBack(j)
 		h.refuse(errMayHaveExpired, j)

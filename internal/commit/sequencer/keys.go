@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -31,6 +32,16 @@ var withdrawn = digest(nil)
 // isWithdrawal reports whether a transaction only asks for its key's verdict, and makes that a rejection if there is none.
 func isWithdrawal(tx *wire.Transaction) bool {
 	return tx.GetKey() != "" && !tx.RunsNothing() && len(tx.GetProgram()) == 0 && tx.GetOp() == nil
+}
+
+// withdraw returns the verdict of a withdrawal whose key is free. The asker may be late, so a commit that has expired is named.
+func (m *memory) withdraw(member string, tx *wire.Transaction) (*wire.Verdict, error) {
+	rows, _, err := m.keyRows(member, tx.GetKey(), time.Time{})
+	if len(rows) == 0 || rows[0].GetFailure() != nil {
+		return rejection(failure.Rejected, reasonWithdrawn), err
+	}
+	return rejection(failure.Rejected, fmt.Sprintf("a transaction committed under this key at position %d, but the key had expired when it was withdrawn. "+
+		"None has committed since, and now none will", rows[0].GetPosition())), err
 }
 
 // standsFor returns the key digest of a transaction, or of the one that a cancellation or question is about.
