@@ -139,3 +139,8 @@ Its first run failed because the checker took a `create` for a row. The consumer
 
 Not built. Sending the rows is only the first limit: one commit's delta and record must also fit 64 MiB, so running the restore on the leader would gain little.
 Several commits would show members a ledger that is half restored, and leave it so if the admin's device died. It needs pages that are staged out of sight and switched to by one commit, as an index's are.
+
+## The other tests, with a history
+
+The tests of the node, disks, pools, hosts, copies, transactions and recovery were run once with a history in every strand, and so were 60 seeds of the simulator.
+That found [one bug](bugs/removed-voter-spins-on-its-history.md). The other failures all demand that a large write, its results or an index is staged, which such a strand doesn't do, or that a strand has no history.

@@ -125,3 +125,56 @@ func TestARestoredWriteOfAnEarlierRunDoesNotRunAgainFromABackup(t *testing.T) {
 		w.shows(admin, payments, "[[2]]")
 	})
 }
+
+func TestALostWriteThatALaterOnePassedOverIsNotCalledRejectedBesideItsRows(t *testing.T) {
+	onIslands(t, func(w *islands) {
+		ctx, file := w.Context(), filepath.Join(w.TempDir(), "nightly.db")
+		server, laptop, disk := w.open(nil), w.open(nil), vfs.NewCrashableMem()
+		old := must(server.Create(ctx, "club", strandline.CreateOptions{}))
+		must(old.Exec(ctx, "CREATE TABLE payments(payer)"))
+		phone := w.openOn(disk, nil)
+		ben, admin := w.admit(old, phone, "write", strandline.JoinOptions{}), w.admit(old, laptop, "admin", strandline.JoinOptions{})
+		w.cutOff(laptop)
+		backup := disk.CrashClone(vfs.CrashCloneCfg{})
+		first, second := must(ben.Queue(ctx, testkit.Statements(pay))), must(ben.Queue(ctx, testkit.Statements(pay)))
+		must(ben.Await(ctx, second))
+		must(old.Export(ctx, file))
+		w.succeeds(errors.Join(phone.Close(), server.Close()))
+
+		address := must(admin.Recover(ctx, "founder")).Address
+		must(admin.Restore(ctx, file))
+		w.apart.Clear()
+		ben = must(w.openOn(backup, nil).Join(ctx, address, strandline.JoinOptions{}))
+		for _, id := range []string{second, first} {
+			if write := must(ben.Await(ctx, id)); write.State != strandline.MaybeUndone {
+				w.Errorf("the write is %+v", write)
+			}
+		}
+	})
+}
+
+func TestARestoreKeepsTheKeysOfAMemberWhoJoinsAgainByTheSameLink(t *testing.T) {
+	onIslands(t, func(w *islands) {
+		ctx, file := w.Context(), filepath.Join(w.TempDir(), "nightly.db")
+		server, laptop, phone := w.open(nil), w.open(nil), w.open(nil)
+		old := must(server.Create(ctx, "club", strandline.CreateOptions{}))
+		must(old.Exec(ctx, "CREATE TABLE payments(payer)"))
+		admin := w.admit(old, laptop, "admin", strandline.JoinOptions{})
+		second := w.open(nil) // a lone voter's link would end with it
+		w.admit(old, second, "storage", strandline.JoinOptions{})
+		time.Sleep(time.Minute)
+		link := must(admin.Invite(ctx, strandline.InviteOptions{})).Link
+		w.cutOff(laptop)
+		must(must(phone.Join(ctx, link, strandline.JoinOptions{})).Batch(ctx, testkit.Statements(pay), strandline.Key("rent")))
+		must(old.Export(ctx, file))
+		w.succeeds(errors.Join(phone.Close(), server.Close(), second.Close()))
+
+		must(admin.Recover(ctx, "founder", second.Device()))
+		must(admin.Restore(ctx, file))
+		w.apart.Clear()
+		ben := must(w.open(nil).Join(ctx, link, strandline.JoinOptions{}))
+		if _, err := ben.Batch(ctx, testkit.Statements(pay), strandline.Key("rent")); !errors.Is(err, strandline.ErrMaybeUndone) {
+			w.Error("the repeat gave", err)
+		}
+	})
+}

@@ -164,10 +164,7 @@ func (h *head) adoptKeys(s programs.System, claimed engine.Mark) error {
 	h.takeTime()
 	h.memory.slot = keySlot{}
 	entry := keytable.Entry{Position: h.position, Outcome: wire.Marshal(&wire.KeyOutcome{Failure: mayBeBack(h.position).GetFailure()})}
-	for _, n := range list.names {
-		if _, known := h.roster.Members[n.Member]; !known {
-			continue // its admission was lost too, and no device can act as it
-		}
+	for _, n := range list.names { // even of a member whose admission was lost, since its link gives it the same id again
 		stands := func(own keytable.Entry) bool {
 			return mayHaveRows(own.Outcome) && (own.Expiry.After(h.memory.clock) || own.Expiry.Unix() >= int64(n.Expiry))
 		}

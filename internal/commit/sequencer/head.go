@@ -283,9 +283,14 @@ func (h *head) findVerdict(j *job) error {
 	switch {
 	case err != nil:
 		return err
-	case verdict.GetFailure().GetMessage() == reasonPassedOver && j.tx.GetKey() != "" && denial == nil:
+	case verdict.GetFailure().GetMessage() == reasonPassedOver:
 		var outcome *wire.Verdict
-		outcome, err = h.memory.recallKeyFor(member, j)
+		if j.tx.GetKey() != "" && denial == nil {
+			outcome, err = h.memory.recallKeyFor(member, j)
+		}
+		if outcome == nil && err == nil {
+			outcome, err = h.broughtBack(j)
+		}
 		verdict = cmp.Or(outcome, verdict)
 	case verdict.GetFailure().Is(failure.NoQuorum) && j.tx.GetCancel() && j.tx.GetKey() != "" && denial == nil: // a repeat may have committed since
 		var outcome *wire.Verdict

@@ -232,3 +232,18 @@ func TestTheRemovalsThatAChoiceWouldGiveUpAreShown(t *testing.T) {
 		}
 	})
 }
+
+func TestADeviceThatIsInvitedBackAfterALosslessRecoveryAbandonsNothing(t *testing.T) {
+	run(t, 1, 1, func(c *cluster) {
+		voter, member, admin := c.devices[0], c.devices[1], c.join("admin")
+		voter.remove(member)
+		c.eventually("it knows", func() bool { _, _ = member.count(strand.Fresh); return member.strand().Removed() })
+		voter.mustExec(increment)
+		admin.awaitFresh(1)
+		voter.crash()
+		admin.mustRecover(voter)
+		if member.joinBy(admin.invite("write"), "again").awaitFresh(1); len(member.abandoned()) > 0 {
+			c.Error("it has abandoned", member.abandoned())
+		}
+	})
+}

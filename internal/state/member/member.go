@@ -93,8 +93,9 @@ func (s *Strand) advice() string {
 func (s *Strand) Changed() { s.hooks.Changed() }
 
 // Chore repeats fn until it succeeds, and then calls Changed. One runs at a time for each flag.
+// A removed device starts none, or that call would ask for it again for ever.
 func (s *Strand) Chore(running *atomic.Bool, fn func(context.Context) error) {
-	if !running.CompareAndSwap(false, true) {
+	if s.Removed() || !running.CompareAndSwap(false, true) {
 		return
 	}
 	s.Go(func() {

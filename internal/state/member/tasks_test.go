@@ -1,11 +1,15 @@
 package member
 
 import (
+	"context"
 	"log/slog"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/loop"
+	"github.com/strandline/strandline/internal/lab/bubble"
 	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/network/wire"
 )
@@ -44,4 +48,18 @@ func TestNoTaskOfAStrandRunsAfterAPanic(t *testing.T) {
 			t.Errorf("the faulty task ran: %v, its fellow: %v, and another strand's: %v", len(reported) > 0, fellowRan, otherRan)
 		}
 	}
+}
+
+func TestARemovedDeviceDoesNotSpinOnAChore(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		var changes atomic.Int32
+		d := &Device{Network: onlyLoop{loop: loop.New()}, Logger: slog.New(slog.DiscardHandler)}
+		defer d.Network.Loop().Close()
+		s := Open(d, ids.Strand{1}, &wire.Membership{Removed: true}, Hooks{Changed: func() { changes.Add(1) }}, nil)
+		defer s.Close()
+		s.Chore(new(atomic.Bool), func(context.Context) error { return nil })
+		if time.Sleep(time.Second); changes.Load() != 0 {
+			t.Error("a chore that never ran has called for the next")
+		}
+	})
 }

@@ -19,7 +19,9 @@ func (s *Strand) Preserve(joining *wire.Council) error {
 	}
 	defer done()
 	state := s.local.Replica.AtLastStored(joining)
-	if joining != nil && state.Roster != nil && state.History() != council.History(joining) && !council.Continues(joining, state.History(), state.Point()) {
+	// A move has judged the replica already, by more than a link names. A ticket has not.
+	hasMoved := s.local.History() == council.History(joining) && s.local.Membership().GetRestoredMs() == 0
+	if joining != nil && !hasMoved && state.Roster != nil && state.History() != council.History(joining) && !council.Continues(joining, state.History(), state.Point()) {
 		s.local.Replica.Diverge(errOtherHistory)
 	}
 	if !s.HoldsUnsaved() {
