@@ -56,7 +56,6 @@ func TestARemovedDeviceDoesNotSpinOnAChore(t *testing.T) {
 		d := &Device{Network: onlyLoop{loop: loop.New()}, Logger: slog.New(slog.DiscardHandler)}
 		defer d.Network.Loop().Close()
 		s := Open(d, ids.Strand{1}, &wire.Membership{Removed: true}, Hooks{Changed: func() { changes.Add(1) }}, nil)
-		defer s.Close()
 		s.Chore(new(atomic.Bool), func(context.Context) error { return nil })
 		if time.Sleep(time.Second); changes.Load() != 0 {
 			t.Error("a chore that never ran has called for the next")
