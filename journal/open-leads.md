@@ -24,7 +24,7 @@ From reading:
 - A migration's trial keeps a small node's one place for large work for up to two minutes, while other strands' large work waits only 10 s. A reply to a slow phone can't be evicted from the budget.
 - A transaction whose only lasting write failed can conflict. So can one that reads root pages through a view after a large `CREATE INDEX`.
 
-Not tried: strands near 8 GiB; operators' commands on failing or hung disks; the tests of large writes, full disks and moves with history on; a sleeper behind a full relay after a removal.
+Not tried: strands near 8 GiB; operators' commands on failing or hung disks; a sleeper behind a full relay after a removal.
 A lagging voter, crossed with a second membership, was the richest ground.
 
 ## Could stop a strand or a device
