@@ -111,7 +111,7 @@ func TestATransactionThatGaveWayGoesOnAsIfItHadNot(t *testing.T) {
 							seen = append(seen, fmt.Sprint(tx.Run(t.Context(), stmt(sql))))
 						}
 					}
-					return append(seen, fmt.Sprint(tx.Err(), tx.Program(true)))
+					return append(seen, fmt.Sprint(tx.Err(), string(tx.Program(true))))
 				}
 				if got, want := play(func(tx *Tx) { crowdOut(t, s, tx) }), play(func(*Tx) {}); !slices.Equal(got, want) {
 					t.Errorf("\n got %q\nwant %q", got, want)

@@ -109,7 +109,7 @@ func (t *Tx) rest() {
 
 // wake precedes each use of the connection, and rest follows unless it fails.
 func (t *Tx) wake(ctx context.Context) error {
-	t.source.caller = ctx
+	t.source.caller = ctx //nolint:fatcontext // it replaces the last caller's
 	if t.conn != nil && !t.meter.claim.Resume() {
 		t.conn, t.ran, t.last, t.evict, t.evicted, t.forgotRan = nil, nil, nil, nil, true, true
 	}
