@@ -171,9 +171,12 @@ func TestWatchYieldsOnlyChanges(t *testing.T) {
 	defer cancel()
 	next, stop := iter.Pull2(ada.Watch(ctx, strandline.SQL("SELECT balance FROM accounts WHERE id = 1")))
 	defer stop()
-	for _, want := range []int64{100, 101, 102} {
+	for _, want := range []int64{100, 101, 102, 103} {
 		if r, err, _ := next(); err != nil || r.Rows[0][0] != want {
 			t.Fatalf("got %+v, %v; want %d", r, err, want)
+		}
+		if want == 103 { // a result that was left unread could still come before the error
+			break
 		}
 		must(n.Root.Exec(n.Ctx, "UPDATE accounts SET balance = balance + 1 WHERE id = 2"))
 		must(n.Root.Exec(n.Ctx, "UPDATE accounts SET balance = balance + 1 WHERE id = 1"))
