@@ -66,6 +66,25 @@ const restoreAttempts = 3
 // A file with over 32 MiB of rows, or a strand of over 256 MiB, is restored by the rows that differ. Those must then fit 32 MiB.
 // If anything commits while they are found, they are found again, and for up to two minutes of that other writes get [ErrOverloaded].
 func (s *Strand) Restore(ctx context.Context, path string) (Position, error) {
+	return s.attendRestore(ctx, func(ctx context.Context, begin func() error) (Position, error) { return s.restore(ctx, path, begin) })
+}
+
+// attendRestore leaves a restore behind if the disk hangs beneath its copies. It can't then begin to commit.
+func (s *Strand) attendRestore(ctx context.Context, restore func(_ context.Context, begin func() error) (Position, error)) (Position, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var position Position
+	err := s.owner.node().Disk().AttendFiles(ctx, func(begin func() error) (err error) {
+		position, err = restore(ctx, begin)
+		return err
+	})
+	if err != nil {
+		return 0, err
+	}
+	return position, nil
+}
+
+func (s *Strand) restore(ctx context.Context, path string, begin func() error) (Position, error) {
 	r, err := s.roster(ctx, nil)
 	if err != nil {
 		return 0, err
@@ -88,6 +107,9 @@ func (s *Strand) Restore(ctx context.Context, path string) (Position, error) {
 			reminding.Go(func() { s.remindOfRestore(ctx) })
 		}
 		program, err := s.planRestore(ctx, backup)
+		if err == nil {
+			err = begin()
+		}
 		if err != nil {
 			return 0, err
 		}

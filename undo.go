@@ -42,6 +42,10 @@ func (s *Strand) exportAt(ctx context.Context, path string, position Position, w
 
 // RestoreAt is [Strand.Restore] of an export at a position.
 func (s *Strand) RestoreAt(ctx context.Context, position Position) (Position, error) {
+	return s.attendRestore(ctx, func(ctx context.Context, begin func() error) (Position, error) { return s.restoreAt(ctx, position, begin) })
+}
+
+func (s *Strand) restoreAt(ctx context.Context, position Position, begin func() error) (Position, error) {
 	dir, err := s.owner.tempSpace().NewFolder("the earlier state")
 	if err != nil {
 		return 0, err
@@ -51,7 +55,7 @@ func (s *Strand) RestoreAt(ctx context.Context, position Position) (Position, er
 	if err := s.exportAt(ctx, path, position, s.owner.tempSpace()); err != nil {
 		return 0, err
 	}
-	return s.Restore(ctx, path)
+	return s.restore(ctx, path, begin)
 }
 
 // Undo reverses the rows of the commit at a position, in a new commit, and keeps all later ones. No trigger fires. It takes an admin.

@@ -9,8 +9,7 @@ Clients:
 
 Recovery, history and pools:
 - After a pool's own recovery, its frozen old hosts answer the old address. A lone old host that returns after a guest's recovery keeps that guest.
-- `/health` counts a fellow beyond the 512th as present until it has been asked. Abandoned copies count against no quota.
-
+- `/health` counts a fellow beyond the 512th as present until it has been asked.
 Seen once each, with no script:
 - Rebooted hosts of b063cec2 never froze after an upgraded admin's recovery that the third had followed.
 - A restore of a newer export after `recover` left rows of a member whom the recovery lacks, with no word.

@@ -261,6 +261,7 @@ func (n *Node) start() (err error) {
 		n.spawn(n.reclaimRoom)
 		n.spawn(n.lookAfterFellows)
 		n.spawn(n.trimHistories)
+		n.spawn(n.countAbandoned)
 		n.spawn(func() { n.tender.Run(n.ctx) })
 	}
 	n.registerGauges(n.config.Metrics)

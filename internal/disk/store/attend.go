@@ -6,6 +6,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/basics/timing"
 	keyvalue "github.com/strandline/strandline/internal/disk/kv"
 )
@@ -71,7 +72,6 @@ func (h *health) Await(ctx context.Context, done <-chan struct{}) bool {
 
 // AwaitClosing is Await for the closing of the node, which may be held up by any file. So it tries the disk now and then.
 func (h *health) AwaitClosing(closed <-chan struct{}) bool {
-	const probe = "close.probe"
 	for {
 		select {
 		case <-closed:
@@ -81,13 +81,43 @@ func (h *health) AwaitClosing(closed <-chan struct{}) bool {
 		tried := make(chan struct{})
 		go func() {
 			defer close(tried)
-			defer h.watch()()
-			_, _ = h.folder.write(probe, nil), h.folder.remove(probe) // a refusal is an answer too
+			h.try()
 		}()
 		if !h.Await(context.Background(), tried) {
 			return false
 		}
 	}
+}
+
+// try has a disk that hangs show in Stalled, though nothing is being committed.
+func (h *health) try() {
+	const probe = "hang.probe"
+	defer h.watch()()
+	_, _ = h.folder.write(probe, nil), h.folder.remove(probe) // a refusal is an answer too
+}
+
+// AttendFiles is Attend for work on other files of the data folder, whose waits the store doesn't see.
+// Its begin is for its one change that matters, and doesn't fail for lack of space.
+func (kv *keyValues) AttendFiles(ctx context.Context, work func(begin func() error) error) error {
+	trying, stop := context.WithCancel(context.Background())
+	defer stop()
+	go func() {
+		for task.Sleep(trying, timing.Answer) {
+			kv.try()
+		}
+	}()
+	err := kv.Attend(ctx, func(begin func() error) error {
+		return work(func() error {
+			if err := begin(); errors.Is(err, ErrHung) {
+				return err
+			}
+			return nil
+		})
+	})
+	if err == ErrHung { //nolint:errorlint // it is Attend's own
+		return cmp.Or(ctx.Err(), err)
+	}
+	return err
 }
 
 // Attend runs work, and waits for it as Await does. Work must call begin before it changes anything, and stop if that

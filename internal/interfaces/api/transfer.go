@@ -42,7 +42,7 @@ func withUpload[Body any](s *Server, h func(context.Context, call, Body) (any, e
 		}
 		path, name := pathOf(&body), *pathOf(&body)
 		var err error
-		if *path, err = receiveFile(c, s.dir, node.Unwrap(s.node).Disk()); *path != "" {
+		if *path, err = receiveFile(ctx, c, s.dir, node.Unwrap(s.node).Disk()); *path != "" {
 			defer os.RemoveAll(filepath.Dir(*path)) // with any files that SQLite has put beside it
 		}
 		if err != nil {
@@ -59,15 +59,21 @@ func withUpload[Body any](s *Server, h func(context.Context, call, Body) (any, e
 }
 
 // receiveFile gives the file a folder of its own. Once it has made that, it returns the path even with an error.
-func receiveFile(c call, dataDir string, disk *store.Store) (path string, err error) {
+func receiveFile(ctx context.Context, c call, dataDir string, disk *store.Store) (path string, err error) {
 	dir, err := filepath.Abs(filepath.Join(dataDir, uploadDir))
 	if err != nil {
 		return "", err
 	}
-	_ = os.Mkdir(dir, 0o700) // it may exist, and any other failure shows below
+	var own string
+	err = disk.AttendFiles(ctx, func(func() error) (err error) { // what it leaves behind goes at the next start
+		if err = os.MkdirAll(dir, 0o700); err == nil {
+			own, err = os.MkdirTemp(dir, "upload-")
+		}
+		return err
+	})
 	var file *os.File
-	if dir, err = os.MkdirTemp(dir, "upload-"); err == nil {
-		path = filepath.Join(dir, "file")
+	if err == nil {
+		path = filepath.Join(own, "file")
 		file, err = os.Create(path)
 	}
 	if err == nil {

@@ -44,7 +44,7 @@ func TestAnUploadLeavesTheDisksReservesAlone(t *testing.T) {
 		}
 		defer disk.Close()
 		upload := call{Request: httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/", io.LimitReader(zeros{}, size))}
-		_, err = receiveFile(upload, free.dir, disk)
+		_, err = receiveFile(t.Context(), upload, free.dir, disk)
 		if usage, _ := free.GetDiskUsage(""); !errors.Is(err, want) || usage.AvailBytes < 128<<20 {
 			t.Errorf("%d MiB gave %v, and left %d MiB", size>>20, err, usage.AvailBytes>>20)
 		}

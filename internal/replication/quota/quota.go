@@ -43,6 +43,8 @@ type Quota struct {
 	total  int64
 	// archived is the part of the total that changelogs take.
 	archived int64
+	// abandoned is the part of it that the files of abandoned histories take.
+	abandoned int64
 	// granted is how much more all the strands may grow by their grants.
 	granted int64
 	// dismissed is the part of the total that belongs to strands which have removed this host.
@@ -262,6 +264,13 @@ func (q *Quota) CountArchive(id ids.Strand, bytes int64) {
 		held.archive = bytes
 		q.set(id, held)
 	}
+}
+
+// CountAbandoned notes what the files of abandoned histories take. They count against no creator, who can't delete them.
+func (q *Quota) CountAbandoned(bytes int64) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.total, q.abandoned = q.total+bytes-q.abandoned, bytes
 }
 
 // Curb notes whether a strand's leader is keeping it from growing past this host's room. The host then goes on taking

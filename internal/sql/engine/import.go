@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"unicode/utf8"
 
 	"github.com/ncruces/go-sqlite3"
@@ -54,9 +55,11 @@ func Import(ctx context.Context, path string, tmp TempSpace) (src pages.Source, 
 }
 
 func importFolder(path, tmpDir string) (string, error) {
-	_ = os.Mkdir(tmpDir, 0o700) // it may exist, and any other failure shows below
+	unmade := os.Mkdir(tmpDir, 0o700) // it may exist
 	dir, err := os.MkdirTemp(tmpDir, "import-")
-	if err != nil {
+	if err != nil && errors.Is(errors.Join(unmade, err), syscall.ENOSPC) {
+		return "", errNoTempSpace(0)
+	} else if err != nil {
 		return "", fmt.Errorf("import %s: %w", path, err)
 	}
 	return dir, nil
@@ -69,6 +72,10 @@ func describeImportError(ctx context.Context, path string, err error) error {
 	code := blameFor(err)
 	if f, ok := errors.AsType[*failure.Error](err); ok {
 		code = f.Code
+		switch sqlite3.ExtendedErrorCode(f.SQLite) { //nolint:exhaustive // only the copy is ever written
+		case sqlite3.IOERR_WRITE, sqlite3.IOERR_FSYNC, sqlite3.IOERR_DIR_FSYNC:
+			return failure.New(failure.DiskFull, "import %s: this device's disk refused the copy that is made of it (%v)", path, err)
+		}
 	}
 	return failure.New(code, "import %s: %v", path, err)
 }
