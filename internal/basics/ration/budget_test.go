@@ -141,3 +141,29 @@ func TestALongDownloadLeavesBoundedRoomForModestReplies(t *testing.T) {
 		t.Errorf("%d untaken replies of 4 MiB were made beside it, want 16", answered)
 	}
 }
+
+const faultIsGone = "the fault is gone: have this test demand that, and take the fault out of the manual"
+
+// This test is expected to fail: it passes only for as long as the fault is there. See journal/memory-budget.md.
+func TestLargeWorkOfTwoStrandsRunsTogetherIfBothFit(t *testing.T) {
+	const limit = 1 << 30
+	b := NewBudget(limit)
+	if err := b.Claim(Write, Owner{Strand: ids.Strand{1}}).Grow(t.Context(), limit/4, 0); err != nil {
+		t.Fatal(err)
+	}
+	if b.Claim(Read, Owner{Strand: ids.Strand{2}}).Grow(t.Context(), limit/4, 0) == nil {
+		t.Error(faultIsGone)
+	}
+}
+
+// This test is expected to fail: it passes only for as long as the fault is there. See journal/memory-budget.md.
+func TestAllClaimsTogetherStayWithinTheLimit(t *testing.T) {
+	const limit = 1 << 30
+	b := NewBudget(limit)
+	for _, kind := range []Kind{Read, Request} {
+		_ = b.Claim(kind, Owner{}).Grow(t.Context(), limit*2/3, 0) // the second should be refused
+	}
+	if b.Held() <= limit {
+		t.Error(faultIsGone)
+	}
+}

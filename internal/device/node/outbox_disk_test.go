@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -191,6 +192,7 @@ func TestAwaitDoesNotDenyAWriteThatAHungDiskIsStillTaking(t *testing.T) {
 		phone := c.devices[1]
 		hung := phone.hangable()
 		phone.wantCount(strand.Fresh, 0)
+		synctest.Wait() // a record that waited for Pebble's mutex behind the hung write would stop the virtual clock
 		hung.Store(true)
 		defer hung.Store(false)
 		padding := "SELECT '" + strings.Repeat("x", 900_000) + "'" // two need a new log, and so hold up the entry behind them

@@ -68,6 +68,7 @@ func (r *Replica) applyAll(entries []*raftpb.Entry, secureUpTo func(index uint64
 	// One sync serves them all, and they may hold hundreds of joins.
 	secure := sync.OnceValue(func() error { return secureUpTo(entries[len(entries)-1].GetIndex()) })
 	for rest := entries; len(rest) > 0; {
+		r.saveIfCrowded()
 		applied, err := r.applyStep(rest, secure)
 		if err != nil {
 			return fmt.Errorf("apply entry %d: %w", rest[applied].GetIndex(), err)

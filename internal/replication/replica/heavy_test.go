@@ -201,3 +201,45 @@ func TestADraftKeepsToItsShareOfMemory(t *testing.T) {
 		t.Error("its pages differ from the leader's, or its files are", len(draft.spills))
 	}
 }
+
+// smallDisk has room for so many bytes of a strand's pages.
+type smallDisk struct {
+	vfs.FS
+	size int64
+}
+
+func (d smallDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	free := d.size
+	if info, err := d.Stat("/data/pages/" + ids.Strand{1}.String()); err == nil {
+		free -= info.Size()
+	}
+	return vfs.DiskUsage{TotalBytes: uint64(d.size), AvailBytes: uint64(max(free, 0))}, nil
+}
+
+func TestARewriteBySmallEntriesNeedsNoRoomForASecondCopy(t *testing.T) {
+	const parts, each = 5, maxStepPages
+	h := newHistory(t)
+	first := h.first.Count()
+	for version := range byte(2) {
+		for part := range uint32(parts) {
+			c := pages.Changes{Count: first + max(part+1, parts*uint32(version))*each, Pages: map[uint32]*pages.Page{}}
+			for n := first + part*each; n < first+(part+1)*each; n++ {
+				c.Pages[n] = &pages.Page{1 + version, byte(n), byte(n >> 8)}
+			}
+			h.add(c, "wide")
+		}
+	}
+	disk := smallDisk{vfs.NewMem(), (parts + 3) * each * pages.Size}
+	r := quiet(h.open(t, disk, "/data"))
+	rewrite := len(h.entries) - parts
+	follow(r, h.entries[:rewrite])
+	if err := r.checkpoint(); err != nil {
+		t.Fatal(err)
+	}
+	r.secureHead()
+	follow(r, h.entries[rewrite:])
+	if err := r.checkpoint(); err != nil {
+		t.Fatal(err)
+	}
+	h.wantApplied(t, r, false)
+}

@@ -96,6 +96,24 @@ func (r *Replica) checkpointDue() bool {
 		r.State().Index > r.checkpointed.Load()+checkpointEntries
 }
 
+// saveIfCrowded precedes each step. A few small entries can rewrite a whole strand sooner than the upkeep saves it, and a
+// checkpoint needs room for all its pages beside their old versions. One step at a time, each can have the last one's room.
+func (r *Replica) saveIfCrowded() {
+	const least, mostOfAStep = maxStepPages * pages.Size / 4, (maxStepPages + maxLightPages) * pages.Size
+	dirty := int64(r.pages.Dirty())
+	if dirty < least || dirty < max(4*checkpointBytes, r.Memory/8) && r.Disk.Holds(dirty+mostOfAStep) {
+		return
+	}
+	if r.failed.Load() || r.State().Diverged || r.Disk.Exhausted() || r.Disk.Failing() { // reads must go on
+		return
+	}
+	r.Waiting()
+	if _, err := r.pages.Checkpoint(); err == nil { // the upkeep reports any failure
+		r.heavy.Store(true) // so that it trims the log
+		r.secureHead()      // or readers' snapshot would keep the old versions
+	}
+}
+
 func (r *Replica) tidy() {
 	resting := !r.checkpointDue() && !r.used.Swap(false)
 	r.setLingering(0)
