@@ -42,7 +42,9 @@ func (s *Strand) exportAt(ctx context.Context, path string, position Position, w
 
 // RestoreAt is [Strand.Restore] of an export at a position.
 func (s *Strand) RestoreAt(ctx context.Context, position Position) (Position, error) {
-	return s.attendRestore(ctx, func(ctx context.Context, begin func() error) (Position, error) { return s.restoreAt(ctx, position, begin) })
+	return s.attendRestore(ctx, func(ctx context.Context, begin func() error) (Position, error) {
+		return s.restoreAt(ctx, position, begin)
+	})
 }
 
 func (s *Strand) restoreAt(ctx context.Context, position Position, begin func() error) (Position, error) {

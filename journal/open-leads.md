@@ -20,7 +20,7 @@ Seen once each, with no script:
 From reading:
 - An admin's own old application applies a bad migration again after it has been restored away.
 - `hosts pool` after a recovery succeeds though all three old hosts refuse. A pooled strand with two voters, while a third changes seats, isn't shown as degraded. A strand that can't be opened pins the node's log until it is evicted or forgotten.
-- A migration's trial keeps a small node's one place for large work for up to two minutes, while other strands' large work waits only 10 s. A reply to a slow phone can't be evicted from the budget.
+- A reply to a slow phone can't be evicted from the budget.
 - A transaction whose only lasting write failed can conflict. So can one that reads root pages through a view after a large `CREATE INDEX`.
 
 Not tried: strands near 8 GiB; operators' commands on failing or hung disks; a sleeper behind a full relay after a removal.
@@ -28,7 +28,6 @@ A lagging voter, crossed with a second membership, was the richest ground.
 
 ## Could stop a strand or a device
 
-- A voter with room for one copy that catches up on a rewrite by the log can fill its disk to the last byte. Its checkpoints then fail, and [so does `recover`](bugs/stuck-voter-cannot-recover.md). That was 6 runs of 9.
 
 ## Slower than before
 

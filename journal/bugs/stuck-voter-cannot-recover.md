@@ -10,6 +10,6 @@ A model found it, testing the operator's tools. It is fixed in part.
 
 **Cost.** If the recovery then fails and the voters return, the copy starts again.
 
-**Still open.** Only on Linux does the page file give disk back. And a disk that is full to its last reserve refuses the recovery's own records before that step. If the same voter catches up by the log and not by pages, the log can fill the disk so, and no repeat helps. That was seen before the fix too.
+**Still open.** Only on Linux does the page file give disk back. And a disk that is full to its last reserve refuses the recovery's own records before that step. Catching up by the log [had a fault of its own](rewrite-outruns-its-checkpoint.md).
 
 **Tests.** `TestABeginningTakesNoDiskBesideAnUnfinishedCopy`. `TestADeviceRecoversThoughItsUnfinishedCopyFillsItsDisk` is expected to fail, on a simulated disk that gives nothing back.
