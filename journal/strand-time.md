@@ -22,7 +22,7 @@ which may conflict once if a slow clock is in play. The verdict carries the time
 ## A verdict outlasts the voter that gave it
 
 The third row above failed because an old reading stayed in the median whatever happened afterwards. It is sound in a narrower form. If the two clocks that are left differ now by just what they did when the third was read, neither has been set or paused since, unless both were, equally.
-That would be two wrong clocks. So the one that the third then agreed with is still right. A voter that finds a dispute shows its clock to all the others, since followers seldom speak. The verdict is kept in memory, since nothing says what a clock did while its node was stopped.
+That would be two wrong clocks. So the one that the third then agreed with is still right. A voter that finds a dispute shows its clock to all the others and asks for theirs, since followers seldom speak. The verdict is kept in memory, since nothing says what a clock did while its node was stopped.
 
 ## What two clocks can't settle
 

@@ -2,6 +2,7 @@ package pools_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -73,7 +74,13 @@ func (w *world) outvoted(s *strandline.Strand, wrong, stopped *machine, wrongBy 
 	wrong.config.Now = func() time.Time { return time.Now().Add(wrongBy) }
 	wrong.start()
 	time.Sleep(10 * time.Second)
-	must(s.Exec(w.Context(), "UPDATE t SET n = 2"))
+	commit := must(s.Exec(w.Context(), "UPDATE t SET n = 2")).Position
+	w.within(time.Minute, "the others have heard from the wrong one", func() bool { // which the commit needn't wait for
+		return !slices.ContainsFunc(w.hosts, func(m *machine) bool {
+			return must(node.Unwrap(m.Node).Strand("s0")).Status().Position < commit
+		})
+	})
+	time.Sleep(5 * time.Second)
 	stopped.stop()
 	time.Sleep(10 * time.Minute)
 }

@@ -3020,7 +3020,9 @@ type Peer struct {
 	// The latest claim that the sender knows on each seat in the group.
 	Claims []*Claim `protobuf:"bytes,40,rep,name=claims,proto3" json:"claims,omitempty"`
 	// An AskSynced.
-	AskSynced     []byte `protobuf:"bytes,13,opt,name=ask_synced,json=askSynced,proto3" json:"ask_synced,omitempty"`
+	AskSynced []byte `protobuf:"bytes,13,opt,name=ask_synced,json=askSynced,proto3" json:"ask_synced,omitempty"`
+	// Asks for any message, for the time in its stamp.
+	AskClock      bool `protobuf:"varint,97,opt,name=ask_clock,json=askClock,proto3" json:"ask_clock,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3228,6 +3230,13 @@ func (x *Peer) GetAskSynced() []byte {
 		return x.AskSynced
 	}
 	return nil
+}
+
+func (x *Peer) GetAskClock() bool {
+	if x != nil {
+		return x.AskClock
+	}
+	return false
 }
 
 // Challenge is a follower's bid to replace a leader that is clearly slower, or another voter's backing of that.
@@ -5121,7 +5130,7 @@ const file_messages_proto_rawDesc = "" +
 	"\x04type\x18\x03 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04data\x18\x04 \x01(\fR\x04data\x12\x18\n" +
 	"\askipped\x18\x05 \x01(\x04R\askipped\x12\x10\n" +
-	"\x03run\x18\x06 \x01(\bR\x03run\"\xe5\x06\n" +
+	"\x03run\x18\x06 \x01(\bR\x03run\"\x82\a\n" +
 	"\x04Peer\x12#\n" +
 	"\rclaims_digest\x18\x0e \x01(\x06R\fclaimsDigest\x12,\n" +
 	"\x05stamp\x18\x01 \x01(\v2\x16.strandline.wire.StampR\x05stamp\x12\x12\n" +
@@ -5154,7 +5163,8 @@ const file_messages_proto_rawDesc = "" +
 	"\tleft_term\x18+ \x01(\x04R\bleftTerm\x12.\n" +
 	"\x06claims\x18( \x03(\v2\x16.strandline.wire.ClaimR\x06claims\x12\x1d\n" +
 	"\n" +
-	"ask_synced\x18\r \x01(\fR\taskSyncedB\t\n" +
+	"ask_synced\x18\r \x01(\fR\taskSynced\x12\x1b\n" +
+	"\task_clock\x18a \x01(\bR\baskClockB\t\n" +
 	"\a_curbedJ\x04\b\x06\x10\aJ\x04\b[\x10^\"\xa8\x01\n" +
 	"\tChallenge\x12\x12\n" +
 	"\x04seat\x18\x01 \x01(\x06R\x04seat\x12\x12\n" +

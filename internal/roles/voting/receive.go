@@ -33,7 +33,7 @@ func (s *Seat) ReceivePeer(from ids.Device, m *wire.Peer) {
 	case witness.Unchecked:
 		return
 	case witness.Disputed:
-		s.showClock()
+		s.compareClocks(from)
 	case witness.Unchanged, witness.Restarted:
 	}
 	if s.learnInPassing(m.GetClaims()) != nil {
@@ -45,7 +45,9 @@ func (s *Seat) ReceivePeer(from ids.Device, m *wire.Peer) {
 		s.showClaims(from)
 	} else if v := s.voter.Load(); v != nil {
 		v.receive(from, m)
-		v.hearOfLeaving(from, m)
+		if v.hearOfLeaving(from, m); m.GetAskClock() {
+			v.Send(from, link.Urgent, new(wire.Peer))
+		}
 	} else if len(m.GetRaft()) > 0 {
 		s.expected() // the feed has the entry that gives this device its seat, or takes it away
 		s.tellOfLeaving(from)
@@ -54,12 +56,13 @@ func (s *Seat) ReceivePeer(from ids.Device, m *wire.Peer) {
 	}
 }
 
-// showClock lets the other voters read this one's clock. Followers seldom speak to each other, and either may come to lead
+// compareClocks shows the other voters this one's clock, and asks for theirs. Followers seldom speak to each other, and either may come to lead
 // with no third clock to settle the matter.
-func (s *Seat) showClock() {
-	if v := s.voter.Load(); v != nil {
+func (s *Seat) compareClocks(disputed ids.Device) {
+	if v := s.voter.Load(); v != nil { // or a later message will do
+		s.Device.Witness.Compared(disputed)
 		for _, d := range v.otherVoters() {
-			v.Send(d, link.Urgent, new(wire.Peer))
+			v.Send(d, link.Urgent, &wire.Peer{AskClock: true})
 		}
 	}
 }

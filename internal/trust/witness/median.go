@@ -18,16 +18,21 @@ type reading struct {
 	// lead is how far it was then ahead of this node's. It has been about steadyLead at each reading from steadySince on.
 	lead, steadyLead time.Duration
 	steadySince      time.Time
+	disputed         bool
 }
 
-// read reports whether the clock has just been found to disagree with this node's.
-func (r *reading) read(clock, own time.Time) (disputed bool) {
+func (r *reading) read(clock, own time.Time) {
 	r.clock, r.at, r.lead = clock, time.Now(), clock.Sub(own)
 	if r.steadySince.IsZero() || (r.lead-r.steadyLead).Abs() > agreeWithin {
-		r.steadyLead, r.steadySince = r.lead, r.at
-		return r.lead.Abs() > 2*agreeWithin
+		r.steadyLead, r.steadySince, r.disputed = r.lead, r.at, r.lead.Abs() > 2*agreeWithin && clock.UnixMilli() != 0
 	}
-	return false
+}
+
+// Compared says that the other voters have been asked about a peer's clock, which ends its being [Disputed].
+func (w *Witness) Compared(d ids.Device) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.peers[d].disputed = false
 }
 
 // Time returns bounds on the time that no single wrong clock can move. Both are the median of this node's clock and the

@@ -251,7 +251,7 @@ func (w *Witness) Check(from ids.Device, stamp *wire.Stamp) (finding Finding) {
 		p.stamp, w.unsaved[from] = stamp, stamp
 		w.counter.Kick()
 	}
-	if p.read(time.UnixMilli(stamp.GetTimeMs()), w.now()) && stamp.GetTimeMs() != 0 {
+	if p.read(time.UnixMilli(stamp.GetTimeMs()), w.now()); p.disputed {
 		finding = Disputed
 	}
 	w.sleeps.lastEnded(w.now())
