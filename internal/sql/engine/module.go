@@ -2,6 +2,7 @@ package engine
 
 import (
 	"bytes"
+	"crypto/rand"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -166,16 +167,19 @@ func (m module) seedRowIDs(fill func([]byte)) error {
 	type randomness = func(vfs, size, out int32) int32
 	unseed := func() { m.Xsqlite3_randomness(0, 0) }
 	unseed()
-	return intercept(m, "go_randomness", func(original randomness) randomness {
-		return func(vfs, size, out int32) int32 {
+	return intercept(m, "go_randomness", func(randomness) randomness {
+		return func(_, size, out int32) int32 {
 			unseed()
 			var drawer [1]uintptr
 			runtime.Callers(3, drawer[:]) // past this function and sqlite3_randomness
-			if nameInC(runtime.FuncForPC(drawer[0]-1).Name()) != "sqlite3VdbeExec" {
-				return original(vfs, size, out)
+			// The system must not write to the module's memory itself. If that is frozen meanwhile, its fault can't be recovered.
+			drawn := make([]byte, size)
+			if nameInC(runtime.FuncForPC(drawer[0]-1).Name()) == "sqlite3VdbeExec" {
+				fill(drawn)
+			} else {
+				rand.Read(drawn)
 			}
-			fill(m.Buf[uint32(out):][:size])
-			return size
+			return int32(copy(m.Buf[uint32(out):][:size], drawn))
 		}
 	})
 }
