@@ -206,11 +206,18 @@ func (s *Strand) handOver(ctx context.Context, to placement.Pool) error {
 	if _, err := s.adoptRelays(ctx, r, to.Relays); err != nil {
 		return err
 	}
-	// A recovery has taken these hosts' storage. One that doesn't take it back is replaced.
-	for _, host := range r.Active(func(d roster.Device) bool { return r.IsPools(d.ID) && !d.Storage && to.Well(to.Host(d.ID)) }) {
-		_ = s.resumeHost(ctx, node.AddressIn(to, host.ID).String(), host)
+	// A recovery has taken these hosts' votes. One that doesn't come back is replaced, but only by a host that has.
+	part, refusal := s.strand(), error(nil)
+	isIdle := func(d roster.Device) bool {
+		return r.IsPools(d.ID) && (!d.Storage || !slices.Contains(part.Voters(), d.ID))
 	}
-	return s.strand().node.HandOver(ctx, s.strand().Strand, size, to)
+	for _, host := range r.Active(func(d roster.Device) bool { return isIdle(d) && to.Well(to.Host(d.ID)) }) {
+		refusal = cmp.Or(refusal, s.resumeHost(ctx, node.AddressIn(to, host.ID).String(), host))
+	}
+	if err := part.node.HandOver(ctx, part.Strand, size, to); err != nil || refusal == nil || len(part.AsGuest().Voting) > 0 {
+		return err
+	}
+	return failure.Unfinished(refusal, "the strand has been handed to the pool, but none of its hosts stores it yet: %v", refusal)
 }
 
 // LeavePool takes the choice of hosts back from the strand's pool. The present hosts stay until an admin removes them.

@@ -19,7 +19,7 @@ Seen once each, with no script:
 
 From reading:
 - An admin's own old application applies a bad migration again after it has been restored away.
-- `hosts pool` after a recovery succeeds though all three old hosts refuse. A pooled strand with two voters, while a third changes seats, isn't shown as degraded. A strand that can't be opened pins the node's log until it is evicted or forgotten.
+- A pooled strand with two voters, while a third changes seats, isn't shown as degraded. A strand that can't be opened pins the node's log until it is evicted or forgotten.
 - A reply to a slow phone can't be evicted from the budget.
 - A transaction whose only lasting write failed can conflict. So can one that reads root pages through a view after a large `CREATE INDEX`.
 

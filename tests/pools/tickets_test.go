@@ -7,6 +7,7 @@ import (
 
 	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/device/node"
+	"github.com/strandline/strandline/tests/internal/testkit"
 )
 
 // The tickets pile up while the host waits for a dead relay.
@@ -41,5 +42,50 @@ func TestARestoredHostDeletesTheStrandsThatHaveReplacedItMeanwhile(t *testing.T)
 		w.within(3*replaceAfter, "it is replaced", w.whole)
 		restored.restartWithout("seal")
 		w.within(5*replaceAfter, "only three hosts hold the strand", w.whole)
+	})
+}
+
+// This test is expected to fail: it passes only for as long as the fault is there. See journal/bugs/emptied-phone-without-relay-finds-nothing.md.
+func TestAnEmptiedPhoneThatHadNoRelayOfItsOwnFindsItsStrand(t *testing.T) {
+	inPool(t, nil, func(w *world) {
+		ctx, server, phone := w.Context(), w.newMachine(nil), w.newMachine(nil)
+		phone.config.Relays = nil
+		phone.restartWithout()
+		link := must(must(server.Create(ctx, "club", strandline.CreateOptions{})).Invite(ctx, strandline.InviteOptions{})).Link
+		must(phone.Join(ctx, link, strandline.JoinOptions{}))
+		time.Sleep(10 * time.Minute)
+		phone.config.Relays = []string{w.relay}
+		phone.empty()
+		time.Sleep(10 * time.Minute)
+		if len(phone.Strands()) > 0 {
+			w.Error(testkit.FaultIsGone)
+		}
+	})
+}
+
+func TestHandingARecoveredStrandToAPoolWhoseHostsAllRefuseFails(t *testing.T) {
+	inPool(t, unnamed(3), func(w *world) {
+		admin := w.found(1)
+		w.within(replaceAfter, "the hosts vote", w.whole)
+		admin.start()
+		time.Sleep(time.Minute)
+		must(must(admin.Strand("s0")).Query(w.Context(), strandline.SQL("SELECT n FROM t"))) // so that the recovery lacks nothing
+		s, creator, mend := must(admin.Strand("s0")), node.Unwrap(admin.Node).Device(), admin.cutOff()
+		must(s.Recover(w.Context(), w.hosts[0].id, w.hosts[1].id, w.hosts[2].id))
+		for _, host := range w.hosts {
+			w.is(node.Unwrap(host.Node).Bar(creator[:], true), nil)
+		}
+		mend()
+		time.Sleep(time.Minute)
+		for range 2 {
+			if err := s.SetPool(w.Context(), w.address); err == nil {
+				w.Error("it succeeded, with the storage", must(s.Status(w.Context())).Storage)
+			}
+		}
+		for _, host := range w.hosts {
+			w.is(host.Unbar(admin.id), nil)
+		}
+		w.is(s.SetPool(w.Context(), w.address), nil)
+		w.within(replaceAfter, "the strand has three hosts", w.whole)
 	})
 }
