@@ -13,9 +13,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/disk/pages"
 	"github.com/strandline/strandline/internal/lab/bubble"
 	"github.com/strandline/strandline/internal/lab/pagecache"
+	"github.com/strandline/strandline/internal/network/wire"
 )
 
 // thinDisk takes writes into the kernel's cache, and fails its syncs once it has made a number of them.
@@ -321,4 +323,19 @@ func TestWhatARestartFoundOutlastsTheKernelsCache(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestTheLastWriteOfAProgramThatDidNotSyncItsPulseIsShown(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		disk := &faultyDisk{MemFS: vfs.NewMem()}
+		s := open(t, "data", Options{FS: disk.fs()})
+		ok(t, s.Close())
+		old, state := segment{salt: 1}, &wire.LogState{Commit: 1, LastIndex: 1, LastTerm: 1}
+		record := logRecord{strand: ids.Strand{1}, state: state, entry: entryAt(1, 1, 10)}
+		ok(t, s.nodeLog.folder.write(old.name(), framed(old, 0, record.appendTo(nil))))
+		disk.set(noSpace)
+		if l := logOf(t, open(t, "data", Options{FS: disk.fs()}), 1); l.State().GetCommit() != 1 || l.Showable() < 1 {
+			t.Errorf("it may show %d of %v", l.Showable(), l.State())
+		}
+	})
 }

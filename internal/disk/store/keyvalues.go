@@ -61,7 +61,7 @@ func openKeyValues(f folder, device ids.Device, o Options) (*keyValues, error) {
 		return nil, err
 	}
 	if err = ErrDamaged; !flagged {
-		err = kv.sectors.patiently(kv.open)
+		err = kv.sectors.open(kv.open)
 	}
 	if errors.Is(err, ErrDamaged) {
 		kv.log.Error("the key-value space is damaged; setting it aside", "error", err, "kept", f.path(damagedFolder))
@@ -90,7 +90,7 @@ func (kv *keyValues) open() error {
 		err = kv.openAs(true)
 	}
 	if !there && err == nil || errors.Is(err, pebble.ErrDBDoesNotExist) {
-		if last.commits > 0 {
+		if last.commits > 0 || kv.sectors.presuming.Load() {
 			return fmt.Errorf("%w: the key-value space is missing", ErrDamaged)
 		}
 		if err := kv.folder.remove(logFolder); err != nil { // it would continue an archive that has gone
@@ -243,6 +243,9 @@ func (kv *keyValues) check(db *pebble.DB) error {
 		return fmt.Errorf("read the log: %w", err)
 	}
 	commits, broken, err := kv.seal.check(db, LogMark(kv.nodeLog.durable.Load()), loss)
+	if kv.sectors.presuming.Load() && (kv.seal.lostLog || broken != "") {
+		return errBadSector
+	}
 	if broken != "" && sealed {
 		kv.log.Warn("the data folder has a new identity, and will not vote until the other storage devices have confirmed it", "reason", broken)
 	}

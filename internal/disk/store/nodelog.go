@@ -231,7 +231,7 @@ func (n *nodeLog) takePending() (*segmentWriter, []byte, LogMark) {
 		n.flushTimer.Stop()
 	}
 	if n.writer == nil {
-		next := segment{start: at, end: at, salt: ids.Nonce()}
+		next := segment{start: at, end: at, salt: newSalt()}
 		n.segments, n.writer = append(n.segments, next), &segmentWriter{segment: next, folder: n.folder}
 	}
 	return n.writer, frames, at

@@ -42,7 +42,7 @@ func (n *nodeLog) replay(db *pebble.DB) (loss string, err error) {
 			return "", err
 		}
 		// ext4 may refuse to read what it has failed to sync. Whether more was lost shows in the next segment, or in the pulse.
-		damaged = damaged || scratched && limit == nowhere && last == beat{}
+		damaged = damaged || scratched && limit == nowhere && (last == beat{} || !s.isPulsed())
 		if damaged || s.start != end || s.start == limit { // two at one place are from a restore over another history
 			loss = fmt.Sprintf("part of its log is damaged or missing, in or before %s", s.name())
 		}
@@ -65,7 +65,7 @@ func (n *nodeLog) replay(db *pebble.DB) (loss string, err error) {
 		n.doubted.Store(nil)
 	}
 	if found := n.doubted.Load(); found != nil {
-		found.untold = last != beat{} && last.logged == found.at
+		found.untold = found.isPulsed() && last != beat{} && last.logged == found.at
 		for _, l := range n.strands {
 			if l.mark <= found.at {
 				l.commitBefore = l.loggedCommit
@@ -177,8 +177,7 @@ type foundWrite struct {
 	// sectors are all that it touches, from an offset in the file. To write part of one, the kernel may have to read it, and fail.
 	sectors []byte
 	offset  int64
-	// untold says that the pulse ends just before it, so that nobody has heard of it. A pulse that lags further has been
-	// lost, or is from a program that didn't sync it.
+	// untold says that the pulse ends just before it, so that nobody has heard of it. A pulse that lags further has been lost.
 	untold bool
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"syscall"
 
 	"github.com/zeebo/xxh3"
 	"google.golang.org/protobuf/proto"
@@ -241,7 +242,10 @@ func (r *root) confirm() error {
 	if r.inDoubt = true; r.settleWithin(tries) == nil {
 		return nil
 	}
-	return tryUpTo(tries, r.file.sync)
+	if err := tryUpTo(tries, r.file.sync); !errors.Is(err, syscall.EROFS) { // a read-only disk has nothing left to write
+		return err
+	}
+	return nil
 }
 
 func (s state) encode() *storepb.Manifest {

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -28,6 +29,9 @@ type sectorFS struct {
 	vfs.FS
 	// probes is where to try whether the disk takes a write.
 	probes folder
+
+	// logFailed says that a read of a log or a manifest has given EIO. While presuming is set, any such counts as a bad sector.
+	logFailed, presuming atomic.Bool
 
 	mu       sync.Mutex
 	suspects map[string]suspect // by file
@@ -57,6 +61,23 @@ func (s *sectorFS) patiently(work func() error) error {
 		}
 		time.Sleep(badSectorAfter)
 	}
+}
+
+// open is patiently for the store's open. A disk that takes no writes can't confirm a bad sector, and it is just there
+// that ext4 has blocks which it failed to sync, and won't read. So a last try presumes that those hold nothing. It must
+// fail, and change nothing, unless all that was synced is there.
+func (s *sectorFS) open(work func() error) error {
+	began, err := time.Now(), s.patiently(work)
+	if !errors.Is(err, syscall.EIO) || !s.logFailed.Load() {
+		return err
+	}
+	time.Sleep(badSectorAfter - time.Since(began))
+	s.presuming.Store(true)
+	defer s.presuming.Store(false)
+	if work() == nil {
+		return nil
+	}
+	return err
 }
 
 func (s *sectorFS) newSuspect(since time.Time) bool {
@@ -116,6 +137,12 @@ func (f *sectorFile) ReadAt(b []byte, offset int64) (int, error) {
 
 // hasBadSector looks for one in a range of bytes whose read has just failed.
 func (f *sectorFile) hasBadSector(offset int64, length int) bool {
+	isLog := isWAL(f.name) || strings.HasSuffix(f.name, segmentSuffix)
+	if isLog || isManifest(f.name, f.fs) {
+		if f.fs.logFailed.Store(true); f.fs.presuming.Load() {
+			return true
+		}
+	}
 	info, err := f.Stat()
 	if err != nil {
 		return false
@@ -124,7 +151,6 @@ func (f *sectorFile) hasBadSector(offset int64, length int) bool {
 	// A few bad sectors can take all of a short file, so the key stands in for the rest of that. All of a log may be
 	// from a sync that failed.
 	const shortFile = 8
-	isLog := isWAL(f.name) || strings.HasSuffix(f.name, segmentSuffix)
 	fails := func(sector int64) bool {
 		if sector == elsewhere && sectors > shortFile {
 			return !isLog || !readsBack(f.fs.probes, "read.probe")
@@ -158,7 +184,7 @@ func dropUnreadable(f folder, log *slog.Logger) error {
 			log.Error("a file can't be read, and is deleted", "file", f.path(name))
 			err = f.remove(name)
 		}
-		if err != nil {
+		if err != nil && (name != stoppedFile || !errors.Is(err, syscall.EIO)) { // see readLastStop
 			return err
 		}
 	}

@@ -9,6 +9,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
+
+	"github.com/strandline/strandline/internal/basics/ids"
 )
 
 const (
@@ -32,6 +34,14 @@ type segment struct {
 	// salt is random and part of every check, so that no bytes which a member has stored can pass for a frame.
 	salt uint64
 }
+
+// pulsedMark ends the salt of a segment whose writer syncs the pulse, as earlier programs didn't.
+const pulsedMark, markBits = 0x5ced, 16
+
+func newSalt() uint64 { return ids.Nonce()<<markBits | pulsedMark }
+
+// isPulsed reports whether nobody has heard of any of its writes that the pulse lacks.
+func (s segment) isPulsed() bool { return s.salt&(1<<markBits-1) == pulsedMark }
 
 func (s segment) name() string { return fmt.Sprintf(segmentFormat, s.start, s.salt) }
 

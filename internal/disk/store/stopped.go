@@ -1,6 +1,10 @@
 package store
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"errors"
+	"syscall"
+)
 
 // A chown changes the same times as a restore in place. After a stop in good order the two can still be told apart,
 // because each such stop makes a new file and writes in it which file that is. A restore leaves an older stop's words
@@ -40,9 +44,12 @@ func (s *seal) noteStop() error {
 	return f.overwrite(stoppedFile, text, 0)
 }
 
-// readLastStop reads stoppedFile. It returns the zero value, which proves nothing, if that is missing or torn.
+// readLastStop reads stoppedFile. It returns the zero value, which proves nothing, if that is missing, torn or unreadable.
 func readLastStop(f folder) (last lastStop, err error) {
 	text, err := f.read(stoppedFile)
+	if errors.Is(err, syscall.EIO) { // its sync may have failed, on a disk that still can't delete it
+		return lastStop{}, nil
+	}
 	if _, torn := binary.Decode(text, binary.LittleEndian, &last.said); err != nil || torn != nil {
 		return lastStop{}, err
 	}

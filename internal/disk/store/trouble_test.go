@@ -336,3 +336,43 @@ func TestANewSegmentThatWasNeverSyncedIsNoDamageIfNoneOfItCanBeRead(t *testing.T
 		}
 	})
 }
+
+func TestBlocksOfAFailedSyncStopNoStartOnADiskThatStillTakesNoWrites(t *testing.T) {
+	for _, suffix := range []string{".seg", ".log", stoppedFile} {
+		for _, from := range []int64{0, sectorSize} { // the first sector of each log has been synced
+			bubble.Test(t, func(t *testing.T) {
+				disk := &faultyDisk{MemFS: vfs.NewMem()}
+				s := open(t, "data", Options{FS: disk.fs()})
+				addTo(logOf(t, s, 1), 10)
+				ok(t, errors.Join(put(s, "key", "kept"), s.Close()))
+				disk.set(noSpace)
+				again, err := Open("data", Options{FS: &scratchedFS{FS: disk.fs(), suffix: suffix, from: from, to: 3 * sectorSize}})
+				if lost := from == 0 && suffix != stoppedFile; lost != errors.Is(err, syscall.EIO) {
+					t.Errorf("%s is unreadable from %d, and the start gave %v", suffix, from, err)
+				}
+				if err == nil {
+					expect(t, again, "key", "kept")
+					_ = again.Close() // it can't note its stop
+				}
+				disk.set(nil)
+				if again = open(t, "data", Options{FS: disk.fs()}); again.DiskID() != s.DiskID() || !hasEntries(logOf(t, again, 1).State()) {
+					t.Errorf("%s was unreadable from %d, and something is lost", suffix, from)
+				}
+			})
+		}
+	}
+}
+
+func TestPagesWhoseRootsDifferAreReadFromAReadOnlyDisk(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	_, _, m := savedStrand(t, fs)
+	disk := &protectedDisk{FS: fs.CrashClone(vfs.CrashCloneCfg{})} // which loses the root's copy
+	s := open(t, "data", Options{FS: disk})
+	disk.readOnly = true
+	p, err := s.Pages(strand)
+	ok(t, err)
+	if ok(t, m.compareHead(p)); p.ConfirmSaved() == nil {
+		t.Error("its root is beyond doubt")
+	}
+	disk.readOnly = false
+}

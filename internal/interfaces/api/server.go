@@ -120,7 +120,8 @@ func listen(c Config) (net.Listener, error) {
 		}
 		// Whoever has the port may have been sent the token. Applications need a new URL anyway.
 		if err := os.Remove(filepath.Join(c.Dir, jsonapi.TokenFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return nil, err
+			return nil, fmt.Errorf("its last port is taken, by a program that may have been sent the token, which can't be replaced (%w): "+
+				"free the port, or choose another with --api", err)
 		}
 	}
 	listener, err := listenTCP(loopback + ":0")

@@ -13,7 +13,9 @@ import (
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/ration"
+	"github.com/strandline/strandline/internal/disk/pages"
 	"github.com/strandline/strandline/internal/lab/bubble"
+	"github.com/strandline/strandline/internal/sql/programs"
 )
 
 // crampedStrand has 32 MiB to share, and a write has taken the rest until it is released.
@@ -205,6 +207,32 @@ func TestAnImportAndAnExportDrawOnTheBudget(t *testing.T) {
 		}
 		if must(t, errors.Join(run(), export())); s.pool.Memory().Held() != 0 {
 			t.Error(s.pool.Memory().Held(), "bytes are still held")
+		}
+	})
+}
+
+func TestATransactionThatWasGivenRowIDsInAdvanceGoesOnAfterGivingWay(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		s, _ := crampedStrand(t)
+		s.exec(`CREATE TABLE notes(id INTEGER PRIMARY KEY, v)`)
+		const insert = `INSERT INTO notes(v) VALUES (7) RETURNING id`
+		earlier := s.begin(admin)
+		s.run(earlier, `INSERT INTO notes(v) VALUES (1)`)
+		changes, _ := earlier.Conclude()
+		earlier.Close()
+		pending := s.base()
+		pending.Pages, pending.Provisional = pages.Overlay{Base: pending.Pages, Changes: changes}, true
+		env := admin
+		env.Now = time.Now()
+		behind, err := s.pool.Speculate(t.Context(), programs.NewRecord(env, true), s.base(), pending, env)
+		must(t, err)
+		defer behind.Close()
+		for _, step := range [][2]string{{insert, "[[2]]"}, {insert, "[[3]]"}, {`SELECT id FROM notes WHERE v = 7`, "[[2] [3]]"}} {
+			result, differs, err := behind.Run(t.Context(), stmt(step[0]))
+			if must(t, err); differs || fmt.Sprint(result.Rows) != step[1] {
+				t.Fatalf("%s gave %v; it differs: %t", step[0], result.Rows, differs)
+			}
+			crowdOut(t, s, behind.committed)
 		}
 	})
 }

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 
@@ -24,6 +25,8 @@ type revival struct {
 	// requests are those that it has answered for another device, which has the record.
 	requests  []keptRequest
 	keptBytes int
+	// renumberings are what a [Speculation] has done between its statements.
+	renumberings []renumbering
 
 	// These are as the last statement left them.
 	statement int
@@ -34,8 +37,14 @@ type revival struct {
 	hasSettings bool
 
 	evicted, forgotRan bool
-	// unrepeatable says that the statements alone don't lead to its state.
+	// unrepeatable says that it has answered too much to keep.
 	unrepeatable bool
+}
+
+type renumbering struct {
+	after    int // the statement
+	ids      rowIDs
+	inserted int64
 }
 
 type keptRequest struct {
@@ -70,8 +79,16 @@ func (t *Tx) revive(ctx context.Context) error {
 	}
 	c := t.conn
 	t.evicted, c.world.rewrites = false, t.rewrites
+	var unmoved error
+	due := t.renumberings
+	renumber := func(programs.Effect) {
+		if len(due) > 0 && due[0].after == c.world.statement {
+			unmoved, due = cmp.Or(unmoved, c.renumber(due[0].ids, due[0].inserted)), due[1:]
+		}
+	}
 	for _, r := range requests {
-		if _, err := c.answerWithin(ctx, r.request, r.budget, func(programs.Effect) {}); err != nil {
+		_, err := c.answerWithin(ctx, r.request, r.budget, renumber)
+		if err = cmp.Or(unmoved, err); err != nil {
 			t.rest()
 			if errors.Is(err, failure.Conflict) {
 				return errEvicted

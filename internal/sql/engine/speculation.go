@@ -77,6 +77,11 @@ func (s *Speculation) Run(ctx context.Context, statement programs.Statement) (_ 
 	if s.agrees(ctx, guess, truth, guessErr, err, ids) {
 		return guess, false, guessErr
 	}
+	for _, lack := range []error{guessErr, err} {
+		if s.ahead && failure.IsShortage(lack) { // which is no answer, and one that is ahead can't go on with one state alone
+			return nil, false, s.End(lack)
+		}
+	}
 	// Both have run the same texts in the same order, so the twin's last step fits behind the steps that were shown.
 	twin := s.committed
 	twin.ReplaceStart(&before, &shown)
@@ -165,8 +170,11 @@ func (t *Tx) renumber(ctx context.Context, ids rowIDs, inserted int64) error {
 		return err
 	}
 	defer t.rest()
-	t.unrepeatable = true
-	return t.conn.guard(ctx, func() error { return t.conn.renumber(ids, inserted) })
+	if err := t.conn.guard(ctx, func() error { return t.conn.renumber(ids, inserted) }); err != nil {
+		return err
+	}
+	t.renumberings = append(t.renumberings, renumbering{t.Statements(), ids, inserted})
+	return nil
 }
 
 // renumber moves the rows just inserted to their ids on the pending state. It changes nothing if it fails.
