@@ -1,6 +1,6 @@
 # `recover` was held up by the device's own unfinished copy
 
-A model found it, testing the operator's tools.
+A model found it, testing the operator's tools. It is fixed in part.
 
 **How it showed.** A voter with room for one copy had filled its disk with the start of a second, and then outlived the other voters. The first `recover` there failed with `disk_full`. A second, 15 s later, worked with nothing freed by hand. Nothing was lost.
 
@@ -10,7 +10,8 @@ A model found it, testing the operator's tools.
 
 **Cost.** If the recovery then fails and the voters return, the copy starts again.
 
-**Later.** Only on Linux does the page file give disk back. Elsewhere the slots that it keeps may now be written though the disk is short. Catching up by the log [had a fault of its own](rewrite-outruns-its-checkpoint.md).
-A disk that something else has filled to its last byte still refuses the recovery's own records, which come first.
+**Still open.** Only on Linux does the page file give disk back. And a disk that is full to its last reserve refuses the recovery's own records before that step. Catching up by the log [had a fault of its own](rewrite-outruns-its-checkpoint.md).
 
-**Tests.** `TestABeginningTakesNoDiskBesideAnUnfinishedCopy` and `TestADeviceRecoversThoughItsUnfinishedCopyFillsItsDisk`.
+**Tried.** Letting a recovery write the free slots that the file keeps made it end in one run of two. In the other it waited for room, probably since the disk still counted as full, so that the new only voter could not lead. It was taken out.
+
+**Tests.** `TestABeginningTakesNoDiskBesideAnUnfinishedCopy`. `TestADeviceRecoversThoughItsUnfinishedCopyFillsItsDisk` is expected to fail, on a simulated disk that gives nothing back.

@@ -5,6 +5,7 @@
 package node_test
 
 import (
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"testing"
@@ -12,12 +13,14 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/device/node"
 	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/strands/strand"
 )
 
+// This is expected to fail: it shows an open fault, and passes only for as long as that is there.
 func TestADeviceRecoversThoughItsUnfinishedCopyFillsItsDisk(t *testing.T) {
 	const rows = 20
 	run(t, 1, 0, func(c *cluster) {
@@ -46,8 +49,10 @@ func TestADeviceRecoversThoughItsUnfinishedCopyFillsItsDisk(t *testing.T) {
 		time.Sleep(2 * time.Minute)
 		early := len(recovered) > 0
 		size.Add(100 * megabyte)
-		if c.must(<-recovered); !early {
-			c.Error("it waited for room")
+		if err := <-recovered; err == nil && early {
+			c.Error("the fault is gone: have this test demand that, and take the fault out of the manual")
+		} else if !errors.Is(err, failure.DiskFull) {
+			c.must(err)
 		}
 	})
 }

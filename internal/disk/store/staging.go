@@ -28,7 +28,7 @@ func (p *Pages) Stage() (*Staging, error) {
 func (g *Staging) Write(n uint32, page *pages.Page) error {
 	p, digest := g.p, pages.DigestOf(page[:])
 	p.store.willGrow(pages.Size)
-	if p.store.lacks(reserveFor(int64(min(n, p.slotsTaken()))*pages.Size)) && !p.keepsFreeSlots() {
+	if p.store.lacks(reserveFor(int64(min(n, p.slotsTaken())) * pages.Size)) {
 		return ErrFull
 	}
 	return p.writing("stage a page", func() error {
@@ -41,14 +41,6 @@ func (g *Staging) Write(n uint32, page *pages.Page) error {
 		p.stage.write(n, page, digest)
 		return p.stage.err
 	})
-}
-
-// keepsFreeSlots reports whether the file has free slots that it can't give back, so that writing one takes no more disk.
-func (p *Pages) keepsFreeSlots() bool {
-	p.writer.Lock()
-	defer p.writer.Unlock()
-	info, err := p.file.stat()
-	return err == nil && allocated(info) == 0 && p.findFreeSlots() == nil && info.Size()/pages.Size > int64(rootSlots+p.file.busy.count())
 }
 
 // slotsTaken is at most how many the file has in use. A strand with many free pages has far fewer than its page numbers say.
