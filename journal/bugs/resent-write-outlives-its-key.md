@@ -8,6 +8,8 @@ A model found this, in the part `members`.
 
 **Fix.** Its wait counts from the recovery, whose first position is its time. Counting from its queueing would have rejected every lost commit of a strand whose keys last an hour.
 
-**Cost.** A device that follows a recovery a key's life late gets a rejection for such a write. After a rollback that was no recovery, the wait counts from its queueing.
+**What a second model found.** That position is one laptop's clock, which may be fast (`fast-recovery-lets-lost-write-outlive-its-key`). And a later recovery passed for the one that had lost the commit (`second-recovery-lets-lost-write-outlive-its-key`). So the write now names its history, and the strand notes its own time at a recovered history's first key.
 
-**Test.** `TestALostCommitIsSentAgainOnlyWhileARepeatSinceTheRecoveryWouldBeKnown`.
+**Cost.** A device that follows a recovery a key's life late gets a rejection for such a write. After a rollback or a choice of history, the wait counts from its queueing.
+
+**Test.** `TestALostCommitIsSentAgainOnlyWhileARepeatSinceTheRecoveryWouldBeKnown` and `TestALostCommitIsDatedByItsOwnRecoveryAndTheStrandsTime`.

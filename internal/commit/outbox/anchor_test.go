@@ -63,3 +63,27 @@ func TestNoWrongClockShortensAKeyedWritesWait(t *testing.T) {
 		})
 	}
 }
+
+func TestAWriteIsSentWithADateThatNoDelayChanges(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		o, online, queued := openOffline(t), false, time.Now()
+		o.Close()
+		next := o.Options
+		next.StrandTime = func() (time.Time, bool) { return time.Now(), online }
+		o, err := Open(next)
+		noError(t, err)
+		defer o.Close()
+		_, err = o.Add(t.Context(), []byte("pay"), "rent", time.Time{})
+		noError(t, err)
+		time.Sleep(time.Minute)
+		for _, online = range []bool{false, true} {
+			w, err := o.load(1)
+			noError(t, err)
+			tx := o.dated(w)
+			if date := protocol.QueuedAt(tx, time.Now().Add(time.Hour)); lacksDate(tx) == online || online && !date.Equal(queued) {
+				t.Errorf("online: %t; an hour later %v dates from %v", online, tx, date)
+			}
+			synctest.Wait()
+		}
+	})
+}

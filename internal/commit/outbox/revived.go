@@ -92,7 +92,8 @@ func (o *Outbox) LeaveHistory(left, last uint64, holds func(history uint64) uint
 		return err
 	}
 	err = o.each(func(ordinal uint64, w *wire.QueuedWrite) {
-		if changed := noteSharedRestores(w, last); changed || w.GetQueuedAfter() > last {
+		committed := noteOwnCommit(w, left)
+		if changed := noteSharedRestores(w, last); committed || changed || w.GetQueuedAfter() > last {
 			w.QueuedAfter = min(w.GetQueuedAfter(), last)
 			batch.Set(storeKey(o.Strand, byOrdinal, ordinal), wire.Marshal(w))
 		}

@@ -118,6 +118,11 @@ func (o *Outbox) sendOldest(line *[]uint64) error {
 	ctx, recall := context.WithCancel(o.ctx)
 	defer recall()
 	ordinals, m, err := o.oldest(line, recall)
+	if err == nil && slices.ContainsFunc(m.GetTransactions(), lacksDate) {
+		if _, err = o.Courier.ReadIndex(ctx); !courier.Unreached(err) { // which brings the strand's time
+			ordinals, m, err = o.oldest(line, recall)
+		}
+	}
 	if err != nil || len(ordinals) == 0 {
 		return err
 	}

@@ -32,7 +32,7 @@ func (o *Outbox) stamp(w *wire.QueuedWrite) {
 // have been put right since, so it counts only if the strand's time had never been known.
 func (o *Outbox) dated(w *wire.QueuedWrite) *wire.Transaction {
 	tx := w.GetTransaction()
-	if tx.CommittedItself = tx.GetKey() != "" && ownCommit(w) != 0; tx.GetKey() == "" {
+	if tx.GetKey() == "" {
 		tx.QueuedMs = 0
 	} else if tx.GetQueuedMs() == 0 || tx.GetWaitedMs() != 0 {
 		tx.QueuedMs, tx.WaitedMs = max(cmp.Or(tx.GetQueuedMs(), w.GetQueuedMs()), 1), max(o.Now().UnixMilli()-w.GetQueuedMs(), 1)
@@ -49,7 +49,28 @@ func (o *Outbox) dated(w *wire.QueuedWrite) *wire.Transaction {
 	} else {
 		tx.WaitedAtMostMs = 0 // an earlier boot's may have been stored with the entry
 	}
+	if now, known := o.readStrandTime(); known && tx.GetWaitedAtMostMs() != 0 { // a date stays true however long it is on its way
+		date := now.UnixMilli() - tx.GetWaitedAtMostMs()
+		if tx.GetWaitedMs() == 0 {
+			date = max(date, tx.GetQueuedMs())
+		}
+		tx.QueuedMs, tx.WaitedMs, tx.WaitedAtMostMs = max(date, 1), 0, 0
+	}
 	return tx
+}
+
+// lacksDate reports whether a transaction says only how long it has waited. If the machine slept with that on its way, it would pass for younger.
+func lacksDate(tx *wire.Transaction) bool { return tx.GetWaitedAtMostMs() != 0 }
+
+// noteOwnCommit precedes a move from a history, and reports whether it has changed the entry. A keyed write's wait may count
+// from a recovery only if that went on from the very history in which it had its one commit.
+func noteOwnCommit(w *wire.QueuedWrite, left uint64) bool {
+	tx := w.GetTransaction()
+	if tx.GetKey() == "" || tx.CommittedIn != nil || w.GetFirstCommit() != 0 || ownCommit(w) == 0 {
+		return false
+	}
+	tx.CommittedIn = &left
+	return true
 }
 
 // hasOutwaitedKeys foresees the leader's judgement, at the given time of the strand.

@@ -199,5 +199,5 @@ func (h *head) runUnlessCarried(j *job, env programs.Env) (*wire.Verdict, error)
 	if first, err := h.memory.recallKeyFor(env.Member, j); first != nil || err != nil {
 		return first, err
 	}
-	return verdict, h.memory.recordKey(env.Member, j, verdict, h.roster)
+	return verdict, h.recordKey(env.Member, j, verdict)
 }

@@ -64,6 +64,8 @@ type head struct {
 	stillness  stillness
 	footprints footprints
 	continuity continuity
+	// datedHistory is the first, or one that is known to have its [firstKeyRow].
+	datedHistory uint64
 
 	round   round
 	open    *batch
@@ -443,7 +445,10 @@ func (h *head) runOnce(j *job, env programs.Env) (*wire.Verdict, error) {
 	}
 	var verdict *wire.Verdict
 	expired := tx.GetExpiresMs() != 0 && h.open.now.UnixMilli() > tx.GetExpiresMs()
-	outwaited := h.hasOutwaitedKeys(tx)
+	outwaited, err := h.hasOutwaitedKeys(tx)
+	if err != nil {
+		return nil, err
+	}
 	unrun := tx.GetCancel() || j.cancelled || expired || outwaited || outOfTurn || isWithdrawal(tx)
 	err = h.measureFullness(j, unrun || env.Caps.Has(caps.Admin))
 	switch {
@@ -476,7 +481,7 @@ func (h *head) runOnce(j *job, env programs.Env) (*wire.Verdict, error) {
 		h.stillness.note(j, verdict)
 	}
 	if err == nil && tx.GetKey() != "" && !leavesKeyFree(tx, verdict.GetFailure()) {
-		err = h.memory.recordKey(env.Member, j, verdict, h.roster)
+		err = h.recordKey(env.Member, j, verdict)
 		// Nobody repeats an automatic key but its own device, which asks a new history again.
 		h.open.endsKeys = h.open.endsKeys || verdict.GetFailure() != nil && !strings.HasPrefix(tx.GetKey(), wire.AutomaticKey)
 	}

@@ -67,20 +67,6 @@ func madeAt(tx *wire.Transaction, queued bool, now time.Time) time.Time {
 	return now.Add(-inTransit)
 }
 
-// hasOutwaitedKeys counts the wait of a write whose commit a recovery has lost from that recovery. Its key was free until
-// then, but not since: the member may have repeated it on this history. A recovery's first position is its time.
-func (h *head) hasOutwaitedKeys(tx *wire.Transaction) bool {
-	if tx.GetCommittedItself() {
-		councils := h.Replica.State().Config.GetCouncils()
-		if i := slices.IndexFunc(councils, func(c *wire.Council) bool { return c.GetOrigin() > tx.GetCommittedAt() }); i >= 0 {
-			if recovered := time.UnixMicro(int64(councils[i].GetOrigin())); h.open.now.Sub(recovered) < protocol.Wait(tx, h.open.now) {
-				tx = &wire.Transaction{Key: tx.GetKey(), QueuedMs: recovered.UnixMilli()}
-			}
-		}
-	}
-	return protocol.HasOutwaitedKeys(tx, h.open.now, h.roster.KeyPatienceSince(protocol.QueuedAt(tx, h.open.now), h.open.now))
-}
-
 // recallKeyFor is [memory.recallKeyAt] for when a job was made.
 func (m *memory) recallKeyFor(member string, j *job) (*wire.Verdict, error) {
 	return m.recallKeyAt(member, j.tx, madeAt(j.tx, j.submit.GetOrdered(), m.clock))

@@ -1630,10 +1630,10 @@ type Transaction struct {
 	AfterRestore uint64 `protobuf:"varint,82,opt,name=after_restore,json=afterRestore,proto3" json:"after_restore,omitempty"`
 	// With a cancellation that has a key: its device may have been another member's when it made the write.
 	MemberUnknown bool `protobuf:"varint,83,opt,name=member_unknown,json=memberUnknown,proto3" json:"member_unknown,omitempty"`
-	// With committed_at and a key: that commit was its own, and not another attempt's.
-	CommittedItself bool `protobuf:"varint,95,opt,name=committed_itself,json=committedItself,proto3" json:"committed_itself,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// With committed_at and a key: the history in which it committed, if that commit was its own and not another attempt's.
+	CommittedIn   *uint64 `protobuf:"fixed64,96,opt,name=committed_in,json=committedIn,proto3,oneof" json:"committed_in,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Transaction) Reset() {
@@ -1848,11 +1848,11 @@ func (x *Transaction) GetMemberUnknown() bool {
 	return false
 }
 
-func (x *Transaction) GetCommittedItself() bool {
-	if x != nil {
-		return x.CommittedItself
+func (x *Transaction) GetCommittedIn() uint64 {
+	if x != nil && x.CommittedIn != nil {
+		return *x.CommittedIn
 	}
-	return false
+	return 0
 }
 
 type Question struct {
@@ -4994,7 +4994,7 @@ const file_messages_proto_rawDesc = "" +
 	"\apatient\x18\x1e \x01(\bR\apatient\x12\x18\n" +
 	"\aflooded\x183 \x01(\bR\aflooded\x12\x1d\n" +
 	"\n" +
-	"early_from\x18\r \x03(\x06R\tearlyFrom\"\xdb\x06\n" +
+	"early_from\x18\r \x03(\x06R\tearlyFrom\"\xef\x06\n" +
 	"\vTransaction\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x18\n" +
 	"\aprogram\x18\x02 \x01(\fR\aprogram\x12\x0e\n" +
@@ -5024,8 +5024,9 @@ const file_messages_proto_rawDesc = "" +
 	"\tqueued_by\x18P \x01(\tR\bqueuedBy\x12!\n" +
 	"\fcommitted_at\x18Q \x01(\x04R\vcommittedAt\x12#\n" +
 	"\rafter_restore\x18R \x01(\x04R\fafterRestore\x12%\n" +
-	"\x0emember_unknown\x18S \x01(\bR\rmemberUnknown\x12)\n" +
-	"\x10committed_itself\x18_ \x01(\bR\x0fcommittedItselfJ\x04\b<\x10=\"$\n" +
+	"\x0emember_unknown\x18S \x01(\bR\rmemberUnknown\x12&\n" +
+	"\fcommitted_in\x18` \x01(\x06H\x00R\vcommittedIn\x88\x01\x01B\x0f\n" +
+	"\r_committed_inJ\x04\b<\x10=J\x04\b_\x10`\"$\n" +
 	"\bQuestion\x12\x18\n" +
 	"\afailure\x18\x01 \x01(\x06R\afailure\"\x88\x02\n" +
 	"\n" +
@@ -5461,6 +5462,7 @@ func file_messages_proto_init() {
 		(*Envelope_Busy)(nil),
 	}
 	file_messages_proto_msgTypes[6].OneofWrappers = []any{}
+	file_messages_proto_msgTypes[10].OneofWrappers = []any{}
 	file_messages_proto_msgTypes[21].OneofWrappers = []any{}
 	file_messages_proto_msgTypes[23].OneofWrappers = []any{}
 	file_messages_proto_msgTypes[29].OneofWrappers = []any{
