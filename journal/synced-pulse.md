@@ -38,3 +38,8 @@ The start would have to know whether it reads the disk or the cache:
 
 - The boot's id doesn't say. A container can get a new one and keep the cache, and a volume can lose power beneath a machine that keeps it.
 - A read that bypasses the kernel's cache still sees the drive's own, and says nothing of whether the file's size and blocks are recorded. Some file systems serve it from the cache anyway.
+
+We first called that a permanent limit. A second model showed that the argument holds only for a start that has nothing but the files, and a run that does nothing about the failure:
+
+- A run whose sync of the pulse fails now writes the former pulse back, so a restart hides the commit (`TestAPositionOutlastsAFailedSyncOfThePulse`).
+- **It is open** if the run is killed before that (`TestAPositionOutlastsAKillDuringAFailedSyncOfThePulse`, which is expected to fail). On Linux the machine's memory knows what was told and could settle it, but the store opens before that is read.

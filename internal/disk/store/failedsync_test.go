@@ -339,3 +339,44 @@ func TestTheLastWriteOfAProgramThatDidNotSyncItsPulseIsShown(t *testing.T) {
 		}
 	})
 }
+
+// hidesWhatItShowed fails every sync from the pulse's on, through a restart and then a power cut. It reports whether
+// the first start shows a commit, and the second doesn't. A killed run has no time to act on the failure.
+func hidesWhatItShowed(t *testing.T, killed bool) (falls bool) {
+	bubble.Test(t, func(t *testing.T) {
+		disk := newThinDisk()
+		var failing atomic.Bool
+		s := open(t, "data", Options{FS: errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if killed && failing.Load() && op.Kind == errorfs.OpFileWriteAt {
+				return syscall.EIO
+			}
+			if op.Kind == errorfs.OpFileSyncData && op.Path == "data/"+pulseFile {
+				disk.FailSyncs(syscall.EIO)
+				failing.Store(true)
+			}
+			return nil
+		}))})
+		s.StopWaiting()
+		addTo(logOf(t, s, 1), 10)
+		_, _ = logOf(t, s, 1).Secure(1), s.Close() // which fail
+		shows := func(fs vfs.FS) bool { return logOf(t, open(t, "data", Options{FS: fs}), 1).Showable() >= 1 }
+		shown := shows(disk)
+		after := pagecache.New(disk.CrashClone(vfs.CrashCloneCfg{}))
+		after.FailSyncs(syscall.EIO)
+		falls = !shows(after) && shown
+	})
+	return falls
+}
+
+func TestAPositionOutlastsAFailedSyncOfThePulse(t *testing.T) {
+	if hidesWhatItShowed(t, false) {
+		t.Error("the position has fallen")
+	}
+}
+
+// This test is expected to fail: it passes only for as long as the fault is there. See journal/synced-pulse.md.
+func TestAPositionOutlastsAKillDuringAFailedSyncOfThePulse(t *testing.T) {
+	if !hidesWhatItShowed(t, true) {
+		t.Error("the fault is gone: have this test demand that, and take the fault out of the manual")
+	}
+}

@@ -116,11 +116,12 @@ func TestOneSyncServesAllStrandsAndAddingNeverWaits(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		disk := &faultyDisk{MemFS: vfs.NewMem()}
 		s := open(t, "data", Options{FS: disk.fs()})
-		var syncs, calls atomic.Int32
+		var syncs syncCount
+		defer syncs.wantOnePulseEach(t)
+		var calls atomic.Int32
 		var noted atomic.Uint64
 		disk.set(func(op errorfs.Op) error {
-			if op.Kind == errorfs.OpFileSyncData && syncsData(op) {
-				syncs.Add(1)
+			if op.Kind == errorfs.OpFileSyncData && syncs.note(op) {
 				time.Sleep(10 * time.Second)
 			}
 			return nil

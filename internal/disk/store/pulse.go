@@ -115,7 +115,15 @@ func (p *pulse) commitsSynced(commits uint64) error {
 	return p.update(ofCommits, func() { p.last.commits = commits })
 }
 
-func (p *pulse) logSynced(end LogMark) error { return p.update(ofLog, func() { p.last.logged = end }) }
+// logSynced takes back what it could not sync. A restart would read that from the kernel's cache, and show the write.
+func (p *pulse) logSynced(end LogMark) error {
+	var before LogMark
+	err := p.update(ofLog, func() { before, p.last.logged = p.last.logged, end })
+	if err != nil {
+		_, _ = p.write(ofLog, func() { p.last.logged = before }) // the caller tries it all again
+	}
+	return err
+}
 
 func (p *pulse) manifestSynced(m manifestPrefix) error {
 	return p.update(ofManifest, func() { p.last.manifest = m })

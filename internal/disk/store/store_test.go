@@ -121,19 +121,40 @@ func failing(err error, kinds ...errorfs.OpKind) func(errorfs.Op) error {
 
 var noSpace = failing(syscall.ENOSPC, errorfs.OpCreate, errorfs.OpFileWrite, errorfs.OpFileWriteAt)
 
-// syncsData reports a sync other than the pulse's, which follows each.
-func syncsData(op errorfs.Op) bool {
-	return (op.Kind == errorfs.OpFileSyncData || op.Kind == errorfs.OpFileSync) && op.Path != "data/"+pulseFile
+// syncCount counts the syncs of data, and apart from them the pulse's, of which one follows each.
+type syncCount struct {
+	atomic.Int32
+	ofPulse atomic.Int32
+}
+
+// note reports whether an operation is a sync of data.
+func (c *syncCount) note(op errorfs.Op) bool {
+	switch {
+	case op.Kind != errorfs.OpFileSyncData && op.Kind != errorfs.OpFileSync:
+		return false
+	case op.Path == "data/"+pulseFile:
+		c.ofPulse.Add(1)
+		return false
+	}
+	c.Add(1)
+	return true
+}
+
+func (c *syncCount) wantOnePulseEach(t *testing.T) {
+	t.Helper()
+	if c.ofPulse.Load() != c.Load() {
+		t.Errorf("%d syncs of the pulse follow %d of data", c.ofPulse.Load(), c.Load())
+	}
 }
 
 func TestConcurrentSyncsShareAnFsync(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		disk := &faultyDisk{MemFS: vfs.NewMem()}
 		s := open(t, "data", Options{FS: disk.fs()})
-		var syncs atomic.Int32
+		var syncs syncCount
+		defer syncs.wantOnePulseEach(t)
 		disk.set(func(op errorfs.Op) error {
-			if syncsData(op) {
-				syncs.Add(1)
+			if syncs.note(op) {
 				time.Sleep(10 * time.Second)
 			}
 			return nil

@@ -2,7 +2,6 @@ package store
 
 import (
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -14,18 +13,17 @@ import (
 
 func TestAPatientSyncSharesAnothersOrMakesItsOwn(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		var syncs atomic.Int32
+		var syncs syncCount
 		disk := vfs.NewCrashableMem()
 		s := open(t, "data", Options{FS: errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
-			if syncsData(op) {
-				syncs.Add(1)
-			}
+			syncs.note(op)
 			return nil
 		}))})
 		for key, shared := range map[string]bool{"shared": true, "alone": false} {
 			l := logOf(t, s, 1)
 			ok(t, s.nodeLog.await(flushed(s, addTo(l, 10)))) // which makes the file
 			syncs.Store(0)
+			syncs.ofPulse.Store(0)
 			mark := addTo(l, 10)
 			var other sync.WaitGroup
 			began, want := time.Now(), time.Second
@@ -38,6 +36,7 @@ func TestAPatientSyncSharesAnothersOrMakesItsOwn(t *testing.T) {
 			if other.Wait(); time.Since(began) != want || syncs.Load() != 1 {
 				t.Errorf("%s: %d syncs in %v", key, syncs.Load(), time.Since(began))
 			}
+			syncs.wantOnePulseEach(t)
 			sameLog(t, logOf(t, open(t, "data", Options{FS: disk.CrashClone(vfs.CrashCloneCfg{})}), 1), l)
 		}
 	})
