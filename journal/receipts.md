@@ -32,6 +32,8 @@ Each round also takes a second sync, and two small requests to each relay. When 
 
 Two tests found delays that were not needed. An only voter's vote waited for a mark as well, and its election for the next probe, so a read just after a start with one dead relay ran out of time. And marks went to only one of two running copies of a relay, whose death then held a commit up.
 
+A model that attacked it on the real programs found three ways for a mark to be missing: [a late packet](bugs/late-packet-takes-a-mark-back.md), [a change of relays](bugs/change-of-relay-erases-the-mark.md) and [a relay that had been down](bugs/returned-relay-witnesses-nothing.md).
+
 ## A snapshot of memory
 
 A resumed machine carries on the same run, so a mark that its lost future had filed passed for its own. A run now remembers the highest count that it has filed, and a higher one is a rival's.

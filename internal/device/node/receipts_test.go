@@ -31,6 +31,22 @@ func TestAnOnlyVoterThatIsRolledBackPastItsLastAnswerIsNoticed(t *testing.T) {
 		"amid commits":         func(d *device, _ *relays) { d.timeCommit(); d.timeCommit() },
 		"with two relays down": func(_ *device, r *relays) { r.setDown(0, true); r.setDown(2, true) },
 		"just after a start":   func(d *device, _ *relays) { d.crash(); d.start(); d.commitsWithin(time.Minute) },
+		"at a relay that was down at its start": func(d *device, r *relays) {
+			d.stop()
+			r.setDown(0, true)
+			d.start()
+			time.Sleep(10 * time.Minute)
+			r.setAllDown(true)
+			r.setDown(0, false)
+		},
+		"after a start offline": func(d *device, r *relays) {
+			d.stop()
+			r.setAllDown(true)
+			d.start()
+			d.commitsWithin(time.Minute)
+			time.Sleep(10 * time.Minute)
+			r.setAllDown(false)
+		},
 		"after an outage": func(d *device, r *relays) {
 			r.setAllDown(true)
 			d.timeCommit()

@@ -144,7 +144,7 @@ func (t *turn) read(g *guest, up hop.Up, p *datagram.Packet, frames []byte) bool
 				g.swampedUntil.Store(t.now.Add(timing.Swamped).UnixNano())
 			}
 		case hop.TypeRequest:
-			t.request(g, f.Body)
+			t.request(g, f.Body, up.Counter)
 		case hop.TypeBye:
 			// A goodbye that was overtaken is from before the device woke again.
 			if a.newest {
@@ -288,13 +288,14 @@ func (t *turn) status(g *guest, stamp uint64, withTicket bool) {
 	t.offer(g, g, &f)
 }
 
-func (t *turn) request(g *guest, body []byte) {
+func (t *turn) request(g *guest, body []byte, counter uint64) {
 	const idSize = 4
 	if len(body) < idSize {
 		return
 	}
 	// A replayed filing would bring an old record back, so none is taken before the address has been proved.
-	if rendezvous.IsPut(body[idSize:]) && !g.proven.Load() {
+	// So would one that a later filing has overtaken. If that is still wanted, the device sends it again.
+	if rendezvous.IsPut(body[idSize:]) && (!g.proven.Load() || !g.filesInOrder(counter)) {
 		return
 	}
 	reply := t.board.Serve(append(t.scratch[:0], body[:idSize]...), g.Device, t.registry.source(g), body[idSize:], t.now)

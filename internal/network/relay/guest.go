@@ -50,8 +50,8 @@ type guest struct {
 	challenge uint64
 	credit    int
 	held      []hop.Frame
-	// pinged is the counter of the latest ping that was acted on.
-	pinged uint64
+	// pinged and filed are the counters of the latest ping and filing that were acted on.
+	pinged, filed uint64
 
 	// The registry's lock guards these.
 	standing hop.Standing
@@ -156,3 +156,11 @@ func (g *guest) spend(f *hop.Frame, allHeld *atomic.Int32) (datagram.Endpoint, b
 }
 
 func (g *guest) silentFor(now time.Time) time.Duration { return now.Sub(time.Unix(0, g.heard.Load())) }
+
+// filesInOrder notes a packet with a filing, and reports whether none that was sent later has come before it.
+func (g *guest) filesInOrder(counter uint64) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.filed = max(g.filed, counter)
+	return g.filed == counter
+}

@@ -179,3 +179,20 @@ func TestPacketThatHundredsHaveOvertakenIsTakenOnce(t *testing.T) {
 		}
 	})
 }
+
+func TestOvertakenFilingBringsNoOldRecordBack(t *testing.T) {
+	withRelay(t, Config{}, func(t *testing.T, r *rig) {
+		v := r.visitor("storage").connect(true)
+		var late []byte
+		must(rendezvous.Put(t.Context(), func(_ context.Context, request []byte) ([]byte, error) {
+			late = v.seal(hop.KindUp, nil, hop.Frame{Type: hop.TypeRequest, Body: append(make([]byte, 4), request...)})
+			return nil, nil
+		}, []rendezvous.Filing{{Sealed: []byte("old")}}))
+		must(rendezvous.Put(t.Context(), v.ask, []rendezvous.Filing{{Sealed: []byte("new")}}))
+		v.exchange(late)
+		v.take()
+		if found := must(rendezvous.Get(t.Context(), v.ask, []rendezvous.Tag{{}})); len(found) != 1 || string(found[0].Sealed) != "new" {
+			t.Errorf("found %q", found)
+		}
+	})
+}

@@ -54,6 +54,7 @@ func NewPublisher[R comparable](key ed25519.PrivateKey, keyOf func(R) ids.Device
 }
 
 // Set replaces the record under secret, and keeps both slices. Nil content withdraws it.
+// So does leaving a relay out, but for a lasting record: a disk that goes back in time looks for it there.
 func (p *Publisher[R]) Set(secret Secret, relays []R, content []byte, now time.Time) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -63,6 +64,11 @@ func (p *Publisher[R]) Set(secret Secret, relays []R, content []byte, now time.T
 		}
 		delete(p.notes, secret)
 		p.touch(secret, old.relays, -1, now)
+		if content != nil && secret.lasts() {
+			for _, r := range old.relays {
+				delete(p.shelves[r].due, secret)
+			}
+		}
 	}
 	if content == nil {
 		return
@@ -158,7 +164,9 @@ func (p *Publisher[R]) Flush(relay R, now time.Time, file func([]Filing) error) 
 		}
 		if err != nil {
 			for _, secret := range taken {
-				p.touch(secret, []R{relay}, 0, now)
+				if n := p.notes[secret]; n == nil || !secret.lasts() || slices.Contains(n.relays, relay) {
+					p.touch(secret, []R{relay}, 0, now)
+				}
 			}
 		}
 		p.mu.Unlock()

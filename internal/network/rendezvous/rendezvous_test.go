@@ -202,3 +202,20 @@ func TestARecordIsFiledOnlyOnceItsRelayHasAnswered(t *testing.T) {
 	want(true, relay, "after the answer")
 	want(false, ids.Device{9}, "at another relay")
 }
+
+func TestALastingRecordStaysAtARelayThatIsLeftOut(t *testing.T) {
+	for _, s := range []Secret{secret, Lasting(secret)} {
+		w := newWorld()
+		w.Set(s, []ids.Device{relay}, []byte("old"), epoch)
+		w.sync(epoch)
+		w.Set(s, []ids.Device{relay}, []byte("lost"), epoch)
+		_ = w.Flush(relay, epoch, func([]Filing) error {
+			w.Set(s, []ids.Device{{9}}, []byte("new"), epoch)
+			return errors.New("lost")
+		})
+		w.sync(epoch)
+		if found, _ := w.find(NewSearch(s).Tags(relay, epoch), epoch); (len(found) > 0) != s.lasts() {
+			t.Errorf("lasting: %v, and the relay has %d records", s.lasts(), len(found))
+		}
+	}
+}

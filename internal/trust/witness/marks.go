@@ -59,6 +59,8 @@ type marks struct {
 	goneOnline sync.Once
 	doubting   sync.Once
 	progress   atomic.Uint32
+	// heard follows each first question to a relay.
+	heard task.Signal
 
 	mu       sync.Mutex
 	network  Rendezvous // nil until Start
@@ -82,6 +84,8 @@ type markedRelay struct {
 	stop    context.CancelFunc
 	// A relay is given no mark until it has answered, since that would overwrite the evidence.
 	tried, answered bool
+	// hurry ends the pause before it is asked again.
+	hurry chan struct{}
 }
 
 func newMarks(w *Witness) *marks {
@@ -100,7 +104,7 @@ func (w *Witness) UseRelays(strand ids.Strand, relays []string) {
 	m.mu.Lock()
 	for _, address := range relays {
 		if m.relays[address] == nil {
-			m.relays[address] = new(markedRelay)
+			m.relays[address] = &markedRelay{hurry: make(chan struct{}, 1)}
 			m.startAsking(address)
 		}
 		m.relays[address].strands++
@@ -241,6 +245,7 @@ func (m *marks) startAsking(address string) {
 			}
 			select {
 			case <-time.After(pause):
+			case <-relay.hurry:
 			case <-online:
 				online, failures = nil, 0 // the relay's time has just begun to run
 			case <-ctx.Done():
@@ -273,7 +278,7 @@ func (m *marks) ask(ctx context.Context, address string, relay *markedRelay) boo
 	relay.tried, relay.answered = true, err == nil && ctx.Err() == nil
 	m.mu.Unlock()
 	m.review()
-	if err == nil {
+	if m.heard.Broadcast(); err == nil {
 		m.w.counter.Kick() // which leaves a mark there too
 	}
 	return err == nil

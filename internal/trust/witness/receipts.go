@@ -3,6 +3,8 @@ package witness
 import (
 	"context"
 	"errors"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -32,7 +34,7 @@ type receipts struct {
 // Marked returns how much of a log that is durable up to a mark an only voter may acknowledge. If that is less, it kicks
 // the waiter later. inReach says whether the network thinks that some relay works, though none has lately taken a mark.
 func (w *Witness) Marked(durable store.LogMark, waiter Waiter, inReach func() bool) store.LogMark {
-	if w.marks.answered() == nil {
+	if len(w.marks.listed()) == 0 || w.marks.answered() == nil && !inReach() {
 		return durable
 	}
 	r := &w.marks.receipts
@@ -89,13 +91,7 @@ func (m *marks) fetchReceipt() {
 
 // markLog has a relay take a mark, and returns how much of the log that covers. It is 0 if the disk's id has just changed.
 func (m *marks) markLog() (store.LogMark, error) {
-	lineage := m.w.lineage().GetId()
-	read := func(ctx context.Context, address string) error {
-		found, err := m.lookUp(ctx, relayPatience, lineage, []string{address})
-		m.w.judgeNews(found, lineage)
-		return err
-	}
-	if err := m.untilOneAnswers(m.answered(), read); err != nil {
+	if err := m.untilOneAnswers(m.listed(), m.read); err != nil {
 		return 0, err
 	}
 	m.doubtUnlessShown()
@@ -111,6 +107,29 @@ func (m *marks) markLog() (store.LogMark, error) {
 		return 0, nil
 	}
 	return covered, m.untilOneAnswers(relays, func(ctx context.Context, address string) error { return m.network.Filed(ctx, secret, address) })
+}
+
+// listed returns all the relays, whether or not they have answered.
+func (m *marks) listed() []string {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return slices.Sorted(maps.Keys(m.relays))
+}
+
+// read judges the mark at a relay. One that has yet to answer in this run is asked at once, since it may be back.
+func (m *marks) read(ctx context.Context, address string) error {
+	if answered := func() bool { return slices.Contains(m.answered(), address) }; !answered() {
+		m.mu.Lock()
+		if relay := m.relays[address]; relay != nil {
+			task.Notify(relay.hurry)
+		}
+		m.mu.Unlock()
+		return m.heard.Until(ctx, answered)
+	}
+	lineage := m.w.lineage().GetId()
+	found, err := m.lookUp(ctx, relayPatience, lineage, []string{address})
+	m.w.judgeNews(found, lineage)
+	return err
 }
 
 // untilOneAnswers puts a question to all the given relays at once, for up to [relayPatience].
