@@ -388,6 +388,7 @@ func (s *Strand) finishJoining(ctx context.Context, l invite.Link, o JoinOptions
 
 // Forget deletes the local replica and outbox of a strand that this device has left or was removed from.
 // It also gives up a join that has not finished. If that had been accepted, the member stays until an admin removes it.
+// And it gives up a strand of which this device was the only storage, and has lost its copy.
 func (n *Node) Forget(name string) error {
 	inner := n.node()
 	s, err := inner.Strand(name)
@@ -402,7 +403,7 @@ func (n *Node) Forget(name string) error {
 	if !s.Removed() && !s.Admission().Joined() {
 		return changeOnDisk(context.Background(), inner, false, func() error { return inner.ForgetUnjoined(s) })
 	}
-	if !s.Removed() {
+	if !s.Removed() && !s.IsLostWithItsDisk() {
 		return failure.New(ErrInvalid, "this device is still a member of %q: leave the strand first", s.Name())
 	}
 	return changeOnDisk(context.Background(), inner, false, func() error { return inner.Forget(s) })

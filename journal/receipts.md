@@ -30,6 +30,9 @@ Real processes, with one Python client over HTTP, on a busy machine. One run eac
 
 Each round also takes a second sync, and two small requests to each relay. When the relay was killed one commit took 1.1 s, and the next 10 ms. Strands with two or more voters pay nothing.
 
+The model that attacked it measured more. At a round trip of 1.5 s, 4 of 9 sparse commits took 3.5 s, and at 3 s each took 2 s. At 0.8 s the first call after a restart got `no_quorum`, in 4 runs of 4.
+A pause of 7 s under load left 5 of 6 writers with `unknown_outcome`, against none before, since writes are in flight for longer.
+
 Two tests found delays that were not needed. An only voter's vote waited for a mark as well, and its election for the next probe, so a read just after a start with one dead relay ran out of time. And marks went to only one of two running copies of a relay, whose death then held a commit up.
 
 A model that attacked it on the real programs found three ways for a mark to be missing: [a late packet](bugs/late-packet-takes-a-mark-back.md), [a change of relays](bugs/change-of-relay-erases-the-mark.md) and [a relay that had been down](bugs/returned-relay-witnesses-nothing.md).
@@ -44,7 +47,7 @@ An only voter reads its mark before each commit, and so needs no sign of the pau
 | A roll call after a jump of the clock | A laptop's sleep and a stopped process look the same, so a mere pause would stop a strand while one voter is away. And a guest's clock is often put right only later |
 | The hypervisor's generation id | Not built: there was no hypervisor to try it on, and it covers no hibernated disk |
 
-The tests give the relays the mark that such a future leaves. No real machine was resumed.
+The tests give the relays the mark that such a future leaves. A model then resumed a real process with CRIU, and found that [a renewal could erase that mark](bugs/resumed-machine-overwrites-its-later-mark.md).
 
 ## What stays
 
@@ -55,7 +58,9 @@ In each case the node receives the same bytes as after a harmless event, so any 
 | The commit, or the start after the rollback, had no relay in reach | A restart offline |
 | The relays have lost the mark too. They save it within a second | A restart beside an emptied relay |
 | One of several voters is resumed with its clocks, or from less than a mark's lag before the commit, and works with a laggard while the third is away | A voter that never stopped. Only a mark before every voter's acknowledgement would tell, and then no commit would be faster than a relay |
-| An only voter's memory was saved between its reading of the mark and its filing | A slow filing. The relay can't compare sealed marks |
+
+We had also listed an only voter whose memory was saved between its reading of the mark and its filing. That is a bug, and no limit: a filing could be made conditional on the version that the relay gave with the reading.
+It needs a new request at the relays, and has not been built. `TestAMachineThatIsResumedBetweenReadingAndFilingItsMarkIsNoticed` is expected to fail. A relay could likewise sync before it answers.
 
 ## Tests
 

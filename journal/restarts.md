@@ -128,6 +128,7 @@ One case that was caught by luck now passes: a snapshot of a machine's memory, t
 
 **A trusted disk has no mark at any relay.** This happens when a host was off while its strand changed relays. Letting `--trust-disk` excuse that was considered and left out: `TestATrustedDiskWithNoMarkWaitsForTheOthers` has a rollback that only this wait catches. One `vouch` ends it.
 No rule can end only the harmless wait. In one run the host was off since before the move. In another it went on after the move, committed with the absent voter over a direct path, and was put back to the same disk. The host, the voter that runs and the new relay hold the same bytes in both.
+A reader refuted that as a proof. The harmful run trusts an old disk, which the manual already excludes. And a missing mark could count only at a relay where the disk has filed before, which keeps that test. It would let a trusted disk pass that went back to before a move, if the new relay had lost its mark, and has not been built.
 
 **A second of five dies while a rebooted one changes its seat.** One voter is away, and the old seat has been removed, so two of four are left. `vouch` has no seat to return to. That lasts about two round trips for each such reboot, and the strand goes on when the absent voters return, or by `recover`. Swapping both seats in one step would end it, but needs joint consensus, in the councils' signatures too: with single steps, a clone on the old seat and two voters are a majority beside the new seat and the other two. That has not been built. `TestVouchingBringsBackAVoterThatIsBetweenTwoSeats` is expected to fail.
 
@@ -140,7 +141,7 @@ That only moves the stop, to where the manual promises none. The whole proof tak
 
 1. C has been away for as long as you like. Take snapshots of A and B.
 2. D and E are paused, and C returns. By the first promise A, B and C commit a write, whatever was done beforehand.
-3. C goes away again, A and B go back to their snapshots, and D and E resume.
+3. C goes away again, A and B go back to their snapshots, and D and E resume. No relay has their later marks, as is allowed among several voters.
 
 The four now hold what they would if C had never returned, and A and B had only rebooted. To go on there is to lose the write here. Taking C's vote away fails step 2.
 `TestTwoOfFiveThatRebootTogetherMayHoldACommitWithTheAbsentOne` plays these steps.
@@ -156,7 +157,7 @@ Both change how votes are counted, where each earlier change has [lost a commit]
 
 ### The third voter dies just after a roll call
 
-Fetching its log would not end that wait. An entry that only it holds may have committed with a disk that has gone back, so nobody may go on until that entry has crossed the network. A voter that dies before then leaves the two as if it had died before it answered, which is [the first case](#the-problem).
+Fetching its log would not end that wait. Unless it has proof of its disk and led that term, an entry that only it holds may have committed with a disk that has gone back. So nobody may go on until that entry has crossed the network. A voter that dies before then leaves the two as if it had died before it answered, which is [the first case](#the-problem).
 The strand is woken as soon as the roll call ends, so fetching would shorten the exposed time by one election. `TestVotersThatNeverGotTheBestLogGoOnAtTheirOperatorsWord` shows the wait.
 
 ## Tests that changed

@@ -1,12 +1,16 @@
 package node_test
 
 import (
+	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/device/node"
+	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/strands/strand"
 )
@@ -132,4 +136,36 @@ func TestAMachineThatIsResumedFromItsMemoryFindsItsLaterMark(t *testing.T) {
 			})
 		})
 	}
+}
+
+// resumed bumps the marks just after one has been read, as a machine finds them whose memory was saved at that moment.
+type resumed struct {
+	link.Network
+	then *atomic.Pointer[func()]
+}
+
+func (n resumed) Publish(secret [32]byte, at []string, record []byte) {
+	if bump := n.then.Swap(nil); bump != nil {
+		(*bump)()
+	}
+	n.Network.Publish(secret, at, record)
+}
+
+// This test is expected to fail: it passes only for as long as the fault is there. See journal/receipts.md.
+func TestAMachineThatIsResumedBetweenReadingAndFilingItsMarkIsNoticed(t *testing.T) {
+	var then atomic.Pointer[func()]
+	runRelayed(t, 1, func(_ *device, config *node.Config) {
+		connect := config.Connect
+		config.Connect = func(key ed25519.PrivateKey, h link.Handler) (link.Network, error) {
+			network, err := connect(key, h)
+			return resumed{network, &then}, err
+		}
+	}, func(c *cluster, r *relays) {
+		d := c.devices[0]
+		time.Sleep(time.Minute)
+		then.Store(new(func() { r.showLaterWork(d) }))
+		if _, err := d.exec(increment); err != nil || then.Load() != nil {
+			c.Error(faultIsGone)
+		}
+	})
 }

@@ -405,3 +405,24 @@ func TestAnEmptiedOnlyVoterRecoversFromAMembersCopy(t *testing.T) {
 		furthest.commitsWithin(time.Minute)
 	})
 }
+
+func TestAnEmptiedOnlyVoterMayGiveUpAStrandThatNobodyHolds(t *testing.T) {
+	runWorld(t, 1, func(w *world) {
+		founder := w.found(w.newNode(w.relays[0]))
+		w.admit(founder, w.newNode(), "write").stop()
+		if time.Sleep(time.Minute); founder.strand().IsLostWithItsDisk() {
+			w.Fatal("a sound strand could be forgotten")
+		}
+		founder.empty()
+		founder.start()
+		if time.Sleep(time.Minute); !founder.strand().IsLostWithItsDisk() {
+			w.Fatal("the strand can't be forgotten")
+		}
+		w.must(founder.node.Forget(founder.strand()))
+		_, err := founder.node.Create(w.Context(), "s", node.CreateOptions{})
+		w.must(err)
+		if time.Sleep(time.Minute); len(founder.node.Strands()) != 1 {
+			w.Error("it has come back")
+		}
+	})
+}

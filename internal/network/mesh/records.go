@@ -178,13 +178,20 @@ func (m *Mesh) file(now time.Time, address relayaddr.Address, f *filing) {
 	m.publisher.Met(address, at.Run(), now)
 	f.running = true
 	m.background(func(ctx context.Context) func(time.Time) {
-		err := m.publisher.Flush(address, time.Now(), func(batch []rendezvous.Filing) error {
+		put := func(batch []rendezvous.Filing) error {
 			refused, err := rendezvous.Put(ctx, ask, batch)
 			if refused > 0 {
 				m.log.Warn("a relay has no room for rendezvous records", "relay", address.HostPort, "refused", refused)
 			}
 			return err
-		})
+		}
+		get := func(tags []rendezvous.Tag) ([]rendezvous.Filing, error) { return rendezvous.Get(ctx, ask, tags) }
+		var err error
+		for more := true; more && err == nil; {
+			if err = m.publisher.Flush(address, time.Now(), put); err == nil {
+				more, err = m.publisher.Review(address, time.Now(), get)
+			}
+		}
 		return func(now time.Time) {
 			m.publisher.Met(address, at.Run(), now) // the address may have come to lead to another copy meanwhile
 			failures := f.failures + 1

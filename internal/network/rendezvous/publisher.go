@@ -44,6 +44,7 @@ type shelf struct {
 	notes    int
 	due      map[Secret]struct{}
 	sent     []Secret // in the batch that awaits its answer
+	unsure   []Secret // lasting records that are to be renewed, once the relay has shown that it has no later one
 	instance uint64
 	renewed  time.Time
 }
@@ -115,10 +116,42 @@ func (p *Publisher[R]) Met(relay R, instance uint64, now time.Time) {
 func (p *Publisher[R]) renew(relay R, s *shelf, now time.Time) {
 	s.renewed = now.Round(0) // by the wall clock, which runs on while a device sleeps
 	for secret, n := range p.notes {
-		if slices.Contains(n.relays, relay) {
+		switch {
+		case !slices.Contains(n.relays, relay):
+		case !secret.lasts():
 			s.owe(secret)
+		case !slices.Contains(s.unsure, secret):
+			s.unsure = append(s.unsure, secret)
 		}
 	}
+}
+
+// Review reads one lasting record that is to be renewed, and reports whether there was any. It becomes due unless the relay
+// has a later one, as it does if this machine was resumed from a snapshot of its memory. That is the only evidence of it.
+func (p *Publisher[R]) Review(relay R, now time.Time, get func([]Tag) ([]Filing, error)) (reviewed bool, err error) {
+	p.mu.Lock()
+	s := p.shelves[relay]
+	if s == nil || len(s.unsure) == 0 {
+		p.mu.Unlock()
+		return false, nil
+	}
+	secret := s.unsure[0]
+	p.mu.Unlock()
+	search := NewSearch(secret)
+	found, err := get(search.Tags(p.keyOf(relay), now))
+	if err != nil {
+		return true, err
+	}
+	records := search.Sift(found)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	s.unsure = s.unsure[1:]
+	n := p.notes[secret]
+	later := func(r Record) bool { return r.Publisher == ids.DeviceOf(p.key) && r.stamp > n.at.UnixNano() }
+	if n != nil && slices.Contains(n.relays, relay) && !slices.ContainsFunc(records, later) {
+		s.owe(secret)
+	}
+	return true, nil
 }
 
 // Due returns the relays at which something is waiting to be filed.
@@ -134,7 +167,7 @@ func (p *Publisher[R]) Due(now time.Time) (relays []R) {
 		if stale {
 			p.renew(relay, s, now)
 		}
-		if len(s.due) > 0 {
+		if len(s.due)+len(s.unsure) > 0 {
 			relays = append(relays, relay)
 		}
 	}

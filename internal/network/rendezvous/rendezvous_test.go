@@ -219,3 +219,34 @@ func TestALastingRecordStaysAtARelayThatIsLeftOut(t *testing.T) {
 		}
 	}
 }
+
+func TestRenewingALastingRecordOverwritesNoLaterOne(t *testing.T) {
+	s := Lasting(secret)
+	for name, c := range map[string]struct {
+		filedAt time.Time
+		want    string
+	}{"none": {want: "own"}, "an earlier one": {epoch.Add(-time.Second), "own"}, "a later one": {epoch.Add(time.Second), "other"}} {
+		for _, now := range []time.Time{epoch, epoch.Add(2 * Renewal)} { // the relay has restarted, or a day has passed
+			w := newWorld()
+			w.Set(s, []ids.Device{relay}, []byte("own"), epoch)
+			w.Met(relay, 1, epoch)
+			w.sync(epoch)
+			left := Filing{Tag: s.tag(relay, epoch)}
+			if !c.filedAt.IsZero() {
+				left = s.seal(left.Tag, s.sign(key, c.filedAt, []byte("other")))
+			}
+			if w.File(ids.DeviceOf(key), 0, left, epoch); now.Equal(epoch) {
+				w.Met(relay, 2, epoch)
+			}
+			get := func(tags []Tag) ([]Filing, error) { found, _ := w.find(tags, now); return found, nil }
+			w.sync(now)
+			_, _ = w.Review(relay, now, get)
+			w.sync(now)
+			search := NewSearch(s)
+			found, _ := get(search.Tags(relay, now))
+			if got := search.Sift(found); len(got) != 1 || string(got[0].Content) != c.want || w.Due(now) != nil {
+				t.Errorf("where the relay had %s, it has %v", name, got)
+			}
+		}
+	}
+}

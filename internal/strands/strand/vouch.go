@@ -34,3 +34,10 @@ func (s *Strand) VotersNumber() *wire.Council {
 
 // AwaitsOperator is [voting.Seat.AwaitsOperator].
 func (s *Strand) AwaitsOperator() bool { return s.seat.AwaitsOperator() }
+
+// IsLostWithItsDisk reports whether this device is the only voter, and knows that only from its own ticket.
+func (s *Strand) IsLostWithItsDisk() bool {
+	m := s.local.Membership()
+	return len(m.GetCopyHolders()) > 0 && m.GetSeat() == 0 && len(s.local.Courier.Voters().GetDevices()) == 1 &&
+		council.Has(s.local.Courier.Voters(), s.local.Device.Self) && s.local.Replica.State().Roster == nil
+}
