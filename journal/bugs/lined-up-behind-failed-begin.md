@@ -10,6 +10,8 @@ A model found this, by reading the code behind the clients.
 
 **Cost.** The error comes one statement later. If `BEGIN` never arrives, or its token is refused, the next request is the same as a new connection's lone write, so no node can refuse it.
 
+**What a second model found.** A script's `BEGIN` was held only if it came first (`setting-before-failed-begin-splits`). Now any failure counts, in a request that was to leave a transaction open.
+
 **What failed.** The first fix also let `BEGIN` seem to succeed for a client that states no URL. That brought back [the split](k14-split-after-restart.md): after a lost request, its next statement committed alone. So that `BEGIN` still fails, and holds nothing, since the client's next request is then the same whether it was lined up or not.
 
 **Test.** `TestWhatTheServerlessClientLinesUpBehindAFailedBeginDoesNotCommitAlone`, and with the real client in `serverless.test.js`.

@@ -12,4 +12,4 @@ A model found it, testing the clients and connectors. It is fixed for a context 
 
 **Test.** `TestAQueryThatCommitsAsItsContextEndsDoesNotFailForGood`.
 
-**Still open** for a context that ends after the call and before the rows are read: `TestTheRowsOfACommittedWriteDoNotFailForGood` is expected to fail. No driver can fix that, since `Rows.Err` returns the context's error without calling it.
+**What is left** is a context that ends after the call and before the rows are read. No driver can fix that, since `Rows.Err` returns the context's error without calling it.

@@ -14,7 +14,7 @@ func TestWithoutACopy(t *testing.T) {
 		TestAKeyedAttemptThatReachesNobodySpeaksOnlyForItself, TestACommittedIDThatNamesNoMemberIsNotRejectedOnceItsDeviceIsAnotherMembers,
 		TestUpdateIgnoresWithQueuedAndScansNullableTimes, TestWritesRecordThePositionsThatTheyAreGiven, TestAMemberThatOnlyReadsCommitsNothing,
 		TestAFormerMembersKeyIsFreeForTheNextOnItsDevice, TestAnIDKeepsItsCommitOnceItsDeviceIsAnotherMembers,
-		TestSlowWritesAreJudgedAfterTheirMembersEarlierOnes, TestOneShotWrites, TestOnlyWhatWasSeenConflicts,
+		TestSlowWritesAreJudgedAfterTheirMembersEarlierOnes, TestOneShotWrites, TestOnlyWhatWasSeenConflicts, TestWatchYieldsOnlyChanges,
 	} {
 		t.Run(path.Ext(runtime.FuncForPC(reflect.ValueOf(test).Pointer()).Name())[1:], test)
 	}

@@ -21,28 +21,38 @@ func TestAQueuedWriteThatOutwaitsItsKeyIsNotRunAsNew(t *testing.T) {
 	for name, way := range map[string]struct {
 		key                  string
 		withdrawn, lengthens bool
-		away                 time.Duration
+		// kept says that it returns in its key's second life.
+		kept bool
+		away time.Duration
 		// The phone's clock is wrong by before as it queues, and by after as it returns.
 		before, after time.Duration
 		want          outbox.State
 	}{
-		"a repeat":                       {key: "used", away: 3 * life, want: outbox.Rejected},
-		"a withdrawn write":              {key: "used", withdrawn: true, away: 3 * life, want: outbox.Rejected},
-		"keys now last longer":           {key: "used", lengthens: true, away: 3 * life, want: outbox.Rejected},
-		"its clock is fast":              {key: "used", away: 3 * life, before: 3 * life, after: 3 * life, want: outbox.Rejected},
-		"its clock stood still":          {key: "used", away: 3 * life, after: -3 * life, want: outbox.Rejected},
-		"a short wait by a slow clock":   {key: "new", away: life / 2, before: -3 * life, after: -3 * life, want: outbox.Committed},
-		"its fast clock is put right":    {key: "used", away: 3 * life, before: 3 * life, want: outbox.Rejected},
-		"its slow clock is put right":    {key: "new", before: -3 * life, want: outbox.Committed},
-		"an automatic key":               {key: wire.AutomaticKey + "k", away: 3 * life, want: outbox.Committed},
-		"a direct write's automatic key": {key: wire.DirectKey + "k", away: 3 * life, want: outbox.Rejected},
-		"no key":                         {away: 3 * life, want: outbox.Committed},
+		"a repeat":                         {key: "used", away: 3 * life, want: outbox.Rejected},
+		"a withdrawn write":                {key: "used", withdrawn: true, away: 3 * life, want: outbox.Rejected},
+		"keys now last longer":             {key: "used", lengthens: true, away: 3 * life, want: outbox.Rejected},
+		"its clock is fast":                {key: "used", away: 3 * life, before: 3 * life, after: 3 * life, want: outbox.Rejected},
+		"its clock stood still":            {key: "used", away: 3 * life, after: -3 * life, want: outbox.Rejected},
+		"a short wait by a slow clock":     {key: "new", away: life / 2, before: -3 * life, after: -3 * life, want: outbox.Committed},
+		"its fast clock is put right":      {key: "used", away: 3 * life, before: 3 * life, want: outbox.Rejected},
+		"its slow clock is put right":      {key: "new", before: -3 * life, want: outbox.Committed},
+		"an automatic key":                 {key: wire.AutomaticKey + "k", away: 3 * life, want: outbox.Committed},
+		"a direct write's automatic key":   {key: wire.DirectKey + "k", away: 3 * life, want: outbox.Rejected},
+		"a kept key":                       {key: "used", kept: true, away: 2 * life, want: outbox.Committed},
+		"a kept withdrawal":                {key: "used", kept: true, withdrawn: true, away: 2 * life, want: outbox.Rejected},
+		"kept, and now for longer":         {key: "used", kept: true, lengthens: true, away: 2 * life, want: outbox.Committed},
+		"kept, and its clock is fast":      {key: "used", kept: true, away: 2 * life, before: 2 * life, after: 2 * life, want: outbox.Committed},
+		"kept, and its clock stood still":  {key: "used", kept: true, away: 2 * life, after: -2 * life, want: outbox.Committed},
+		"kept, and its clock is put right": {key: "used", kept: true, away: 2 * life, before: 2 * life, want: outbox.Committed},
+		"no key":                           {away: 3 * life, want: outbox.Committed},
 	} {
 		t.Run(name, func(t *testing.T) {
 			run(t, 1, 1, func(c *cluster) {
 				admin, phone := c.devices[0], c.devices[1]
 				c.must(admin.op(roster.SetKeyLifetime(life)))
-				time.Sleep(time.Hour) // for the shortening to count
+				if !way.kept {
+					time.Sleep(time.Hour) // for the shortening to count
+				}
 				phone.clockError.Store(int64(way.before))
 				first := strand.Request{Program: phone.program(increment), Key: "used"}
 				if way.withdrawn {
@@ -54,20 +64,27 @@ func TestAQueuedWriteThatOutwaitsItsKeyIsNotRunAsNew(t *testing.T) {
 				c.isolate(phone)
 				id, err := phone.strand().Outbox().Add(c.Context(), phone.program(increment), way.key, time.Time{})
 				c.must(err)
+				lengthenIf := func(now bool) {
+					if now && way.lengthens {
+						c.must(admin.op(roster.SetKeyLifetime(3 * life)))
+						c.must(admin.op(roster.SetKeyLifetime(roster.DefaultKeyLifetime)))
+						admin.crash()
+						admin.start()
+					}
+				}
+				lengthenIf(way.kept)
 				admin.clockError.Store(int64(way.away))
 				phone.clockError.Store(int64(way.away + way.after))
 				time.Sleep(time.Minute)
 				admin.mustExec("CREATE TABLE later(a)")
 				_, err = admin.strand().Submit(c.Context(), strand.Request{Program: admin.program("DROP TABLE later"), Key: "sweeps"})
 				c.must(err)
-				if way.lengthens {
-					c.must(admin.op(roster.SetKeyLifetime(3 * life)))
-					c.must(admin.op(roster.SetKeyLifetime(roster.DefaultKeyLifetime)))
-					admin.crash()
-					admin.start()
-				}
+				lengthenIf(!way.kept)
 				c.net.SetFate(healthy)
 				phone.wantOutcome(id, way.want)
+				if way.key == "used" && !way.withdrawn {
+					phone.wantCount(strand.Fresh, 1)
+				}
 			})
 		})
 	}

@@ -88,16 +88,13 @@ func (s *Server) answerUnbegun(strand *strandline.Strand, at hranaPath, p hrana.
 }
 
 // whyUnbegun returns the error with which a request that was to open a transaction has left none, or nil.
-// A failure that may have come before its BEGIN doesn't count, since it would leave none in SQLite either.
+// Its client can't tell whether that came before its BEGIN.
 func whyUnbegun(h http.Header, p hrana.Pipeline, reply hrana.Reply) error {
 	if strings.HasPrefix(reply.Baton, openBaton) || len(reply.Responses) == 0 {
 		return nil
 	}
 	failed := cmp.Or(reply.Responses[0].Err, firstError(reply.Responses[0].Steps))
 	if failed == nil || !opensTransaction(h, p) {
-		return nil
-	}
-	if steps := stepsOf(&p.Requests[0]); len(steps) == 0 || !sqltext.Classify(steps[0].Stmt.SQL).IsBegin() {
 		return nil
 	}
 	return failed.Failure()
