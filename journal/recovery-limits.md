@@ -52,11 +52,12 @@ Sending each write elsewhere before queueing returns would end offline queueing.
 That release filed no mark and recorded no stop, so its moved folder is byte for byte a backup of it, whose original may have gone on to acknowledge more. Members that aren't ahead prove nothing, since those commits needn't have reached any.
 Going on would use their positions again without a word. `recover` loses nothing if the folder was only moved, and starting the new release once before the move avoids it.
 
-## A write that is queued after a restore, and waits through a reboot
+## A write that is queued after a restore, and waits through a restart
 
-A phone is restored, queues W offline, and reboots. The strand has its commit V, which the backup lacks.
-In one run V came first, from the disk that was lost. In the other the phone was then backed up with W, committed V from another copy of the first backup, and had its disk put back during the reboot.
-A mark that says "queued after a noticed restore" is on W in both, and the strand has the same V from a run that the phone never knew. Only clocks differ, and a phone's may be wrong. So W must be rejected in both, or commit out of order in the second.
+A phone is restored, queues W offline, and stops. When it starts, the strand has a commit V of its own that it has never heard of.
+In one run V came first, from the disk that was lost. In the other it came later, from another copy of the backup. W's disk and the strand are the same in both, with any mark that says "queued after a noticed restore". Only clocks differ, and a phone's may be wrong. So W must be rejected in both, or commit out of order in the second.
+
+The attempt let W commit if the machine's memory proved that the disk had not gone back since it was queued. A model then showed the second run on real nodes: that proof says nothing of copies elsewhere. It was taken out again.
 
 ## Old voters that commit before they hear of a recovery
 

@@ -31,7 +31,7 @@ The test for a device with no copy found another fault: it never warned that its
 
 Every queued write says how far its device's commits are known to come before it, and the leader compares that with the device's latest queued commit.
 
-- **A write of an earlier run** is rejected if another run has committed beyond that. It used to be checked only if the disk's id had changed. The price is that a write is rejected, with its reason, if it was queued after a restore that lost commits, before the device had caught up, and the machine rebooted before it was sent. The two cases [can't be told apart](recovery-limits.md#a-write-that-is-queued-after-a-restore-and-waits-through-a-reboot).
+- **A write of an earlier run** is rejected if another run has committed beyond that. It used to be checked only if the disk's id had changed. The price is that a write is rejected, with its reason, if it was queued after a restore that lost commits, before the device had caught up, and the application restarted before sending it. The two cases [can't be told apart](recovery-limits.md#a-write-that-is-queued-after-a-restore-and-waits-through-a-restart).
 - **A write of the present run** used to be exempt. It is now refused, and the refusal names the commit. A run that hears that is still alive after that commit, so it sends the write again with the later position. A dead run's delayed message is never sent again.
 
 A read index before each run's first write would have done too, but costs every waking phone a round trip. The refusal costs one only after a disk has lost commits.

@@ -6,7 +6,7 @@ A model found this, in the part `members`.
 
 **Cause.** The first question had the leader note the gap before it as passed over, and that verdict was recalled without a look at the restore.
 
-**Fix.** A write that was passed over is compared with the restored files too.
+**Fix.** A write that was passed over is compared with the restored files too. A second model showed that the gap may come before the restore, so a restore also notes the file's end of each run that has one.
 
 **Cost.** None.
 

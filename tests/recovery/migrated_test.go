@@ -35,6 +35,9 @@ func TestARestoreTakesBackAMigrationOfALargeTable(t *testing.T) {
 		"ALTER TABLE messages ADD COLUMN seen; SELECT require(count(seen) = 0, 'an old value is back') FROM messages",
 		"ALTER TABLE messages RENAME TO posts; ALTER TABLE posts ADD COLUMN seen",
 		"ALTER TABLE messages RENAME author TO writer; DELETE FROM messages WHERE rowid = 3",
+		"ALTER TABLE messages ADD COLUMN day; DROP INDEX by_author; CREATE INDEX by_author ON messages(author, day)",
+		"ALTER TABLE messages RENAME TO posts; ALTER TABLE posts RENAME body TO text; CREATE TABLE other(a, b)",
+		"ALTER TABLE messages RENAME TO posts; ALTER TABLE posts RENAME TO Messages",
 	} {
 		run(migration + "; DELETE FROM replies")
 		if _, err := n.Root.Restore(n.Ctx, file); err != nil {

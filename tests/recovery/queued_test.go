@@ -278,3 +278,50 @@ func TestAResentWriteIsCalledRejectedOnlyIfNoRestoreMayHoldIt(t *testing.T) {
 		})
 	}
 }
+
+func TestAnUnheardWriteThatARecoveryRejectsIsInDoubtOnceItsFileIsRestored(t *testing.T) {
+	inClub(t, func(c *club) {
+		c.losesVerdicts.Store(true)
+		id := c.queue()
+		time.Sleep(time.Minute)
+		must(c.server.Export(c.Context(), c.export))
+		address := c.recover()
+		c.losesVerdicts.Store(false)
+		must(c.admin.Exec(c.Context(), "CREATE TRIGGER closed BEFORE INSERT ON payments BEGIN SELECT RAISE(ABORT, 'closed'); END"))
+		c.follow(address)
+		c.ends(id, strandline.Rejected)
+		must(c.admin.Restore(c.Context(), c.export))
+		c.shows(c.ben, payments, "[[1]]")
+		c.ends(id, strandline.MaybeUndone)
+	})
+}
+
+func TestAnEditedExportOfTheRecoveryHoldsBackNoLostWrite(t *testing.T) {
+	inClub(t, func(c *club) {
+		id := c.ends(c.queue(), strandline.Committed)
+		address := c.recover()
+		must(c.admin.Export(c.Context(), c.export))
+		c.succeeds(os.WriteFile(c.export, []byte(dumpOf(c.export)), 0o600))
+		must(c.admin.Restore(c.Context(), c.export))
+		c.follow(address)
+		c.ends(id, strandline.Committed)
+		c.shows(c.admin, payments, "[[1]]")
+	})
+}
+
+func TestAWriteIsInDoubtIfItsUndoingBringsBackAFileThatHeldIt(t *testing.T) {
+	inClub(t, func(c *club) {
+		id := c.ends(c.queue(), strandline.Committed)
+		must(c.server.Export(c.Context(), c.export))
+		address := c.recover()
+		must(c.admin.Export(c.Context(), c.export+"without"))
+		must(c.admin.Restore(c.Context(), c.export))
+		must(c.admin.Export(c.Context(), c.export+"with"))
+		must(c.admin.Restore(c.Context(), c.export+"without"))
+		c.follow(address)
+		c.ends(id, strandline.Committed)
+		must(c.admin.Restore(c.Context(), c.export+"with"))
+		c.shows(c.ben, payments, "[[1]]")
+		c.ends(id, strandline.MaybeUndone)
+	})
+}

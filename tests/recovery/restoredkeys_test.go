@@ -127,30 +127,37 @@ func TestARestoredWriteOfAnEarlierRunDoesNotRunAgainFromABackup(t *testing.T) {
 }
 
 func TestALostWriteThatALaterOnePassedOverIsNotCalledRejectedBesideItsRows(t *testing.T) {
-	onIslands(t, func(w *islands) {
-		ctx, file := w.Context(), filepath.Join(w.TempDir(), "nightly.db")
-		server, laptop, disk := w.open(nil), w.open(nil), vfs.NewCrashableMem()
-		old := must(server.Create(ctx, "club", strandline.CreateOptions{}))
-		must(old.Exec(ctx, "CREATE TABLE payments(payer)"))
-		phone := w.openOn(disk, nil)
-		ben, admin := w.admit(old, phone, "write", strandline.JoinOptions{}), w.admit(old, laptop, "admin", strandline.JoinOptions{})
-		w.cutOff(laptop)
-		backup := disk.CrashClone(vfs.CrashCloneCfg{})
-		first, second := must(ben.Queue(ctx, testkit.Statements(pay))), must(ben.Queue(ctx, testkit.Statements(pay)))
-		must(ben.Await(ctx, second))
-		must(old.Export(ctx, file))
-		w.succeeds(errors.Join(phone.Close(), server.Close()))
+	for _, restoresFirst := range []bool{true, false} {
+		onIslands(t, func(w *islands) {
+			ctx, file := w.Context(), filepath.Join(w.TempDir(), "nightly.db")
+			server, laptop, disk := w.open(nil), w.open(nil), vfs.NewCrashableMem()
+			old := must(server.Create(ctx, "club", strandline.CreateOptions{}))
+			must(old.Exec(ctx, "CREATE TABLE payments(payer)"))
+			phone := w.openOn(disk, nil)
+			ben, admin := w.admit(old, phone, "write", strandline.JoinOptions{}), w.admit(old, laptop, "admin", strandline.JoinOptions{})
+			w.cutOff(laptop)
+			backup := disk.CrashClone(vfs.CrashCloneCfg{})
+			first, second := must(ben.Queue(ctx, testkit.Statements(pay))), must(ben.Queue(ctx, testkit.Statements(pay)))
+			must(ben.Await(ctx, second))
+			must(old.Export(ctx, file))
+			w.succeeds(errors.Join(phone.Close(), server.Close()))
 
-		address := must(admin.Recover(ctx, "founder")).Address
-		must(admin.Restore(ctx, file))
-		w.apart.Clear()
-		ben = must(w.openOn(backup, nil).Join(ctx, address, strandline.JoinOptions{}))
-		for _, id := range []string{second, first} {
-			if write := must(ben.Await(ctx, id)); write.State != strandline.MaybeUndone {
+			address := must(admin.Recover(ctx, "founder")).Address
+			if restoresFirst {
+				must(admin.Restore(ctx, file))
+			}
+			w.apart.Clear()
+			ben = must(w.openOn(backup, nil).Join(ctx, address, strandline.JoinOptions{}))
+			if later := must(ben.Await(ctx, second)); !restoresFirst {
+				must(admin.Restore(ctx, file))
+			} else if later.State != strandline.MaybeUndone {
+				w.Errorf("the later write is %+v", later)
+			}
+			if write := must(ben.Await(ctx, first)); write.State != strandline.MaybeUndone {
 				w.Errorf("the write is %+v", write)
 			}
-		}
-	})
+		})
+	}
 }
 
 func TestARestoreKeepsTheKeysOfAMemberWhoJoinsAgainByTheSameLink(t *testing.T) {

@@ -35,8 +35,8 @@ func (o *Outbox) listedMember() string {
 // The next has its commits up to shared.
 func (o *Outbox) noteLeaving(w *wire.QueuedWrite, shared uint64) bool {
 	changed := o.noteUndoing(w)
-	// An export says nothing of direct writes, so one in doubt may be in any that has a later commit.
-	if !w.GetOrdered() && w.GetVerdict() == nil && w.GetDoubtedFrom() == 0 && !w.GetChangesMembers() {
+	// A write that has no verdict may be in any file that has a later commit.
+	if w.GetVerdict() == nil && w.GetDoubtedFrom() == 0 && !w.GetChangesMembers() {
 		w.DoubtedFrom, changed = shared+1, true
 	}
 	if member := o.listedMember(); w.GetOrdered() && !w.GetFormer() && w.GetTransaction().GetQueuedBy() == "" && member != "" {
@@ -71,7 +71,7 @@ func carry(w *wire.QueuedWrite, tx *wire.Transaction) {
 	own := w.GetTransaction()
 	after := own.GetAfterRestore()
 	tx.QueuedBy, tx.CommittedAt, tx.AfterRestore = own.GetQueuedBy(), firstCommit(w), 0
-	if own.GetKey() == "" { // a file names its keys, and one that it doesn't must stay free
+	if own.GetKey() == "" && !w.GetOrdered() { // a file names its keys and queues, and a write that they lack must stay free
 		tx.CommittedAt = cmp.Or(tx.GetCommittedAt(), w.GetDoubtedFrom())
 	}
 	if tx.GetCommittedAt() != 0 {

@@ -69,8 +69,6 @@ type Options struct {
 	Known func() uint64
 	// StrandTime is [courier.Courier.LeaderTime]. It may be nil.
 	StrandTime func() (time.Time, bool)
-	// ProvenRuns names the line of runs over which the disk is proved not to have gone back, or is 0.
-	ProvenRuns uint64
 	// Uptime may be nil.
 	Uptime func() uptime.Reading
 	// Roster returns the newest roster that the device has, or nil. It may be nil.
@@ -369,7 +367,7 @@ func (o *Outbox) enqueue(tx *wire.Transaction, known uint64, begin func(string) 
 	o.setEntering(id)
 	defer o.setEntering(ID{})
 	tx.Sequence = id.Sequence
-	w := &wire.QueuedWrite{Incarnation: id.Incarnation, Ordered: true, Transaction: tx, QueuedAfter: known, ProvenRuns: o.ProvenRuns}
+	w := &wire.QueuedWrite{Incarnation: id.Incarnation, Ordered: true, Transaction: tx, QueuedAfter: known}
 	o.stamp(w)
 	w.TicketTail = o.tailFor(w)
 	if err := begin(ticketOf(w)); err != nil {

@@ -23,15 +23,10 @@ func (o *Outbox) unknownFrom(w *wire.QueuedWrite) uint64 {
 	if o.JoinedAt != nil { // even one that was queued during the join comes after all of an earlier membership's
 		known = max(known, o.JoinedAt())
 	}
-	if o.isOwn(w) {
+	if w.GetIncarnation() == o.last.Incarnation {
 		known = max(known, o.outlived)
 	}
 	return known + 1
-}
-
-// isOwn reports whether an entry can't have come back from a backup: this run queued it, or one whose disk it has proved to have.
-func (o *Outbox) isOwn(w *wire.QueuedWrite) bool {
-	return w.GetIncarnation() == o.last.Incarnation || o.ProvenRuns != 0 && w.GetProvenRuns() == o.ProvenRuns
 }
 
 // outlive reports whether a refusal names a commit that this run had not heard of, so that another try will do better.

@@ -238,7 +238,7 @@ func (o *Outbox) outgoing(ordinal uint64, w *wire.QueuedWrite, removed bool) (*w
 		w.Transaction.Cancel, w.Transaction.Cause = true, wire.Cause_CAUSE_REMOVAL
 	}
 	if !goesAsCancellation(w) {
-		w.Transaction.UnknownFrom, w.Transaction.OwnRun = o.unknownFrom(w), o.isOwn(w)
+		w.Transaction.UnknownFrom, w.Transaction.OwnRun = o.unknownFrom(w), w.GetIncarnation() == o.last.Incarnation
 		if err := o.loadParts(ordinal, w); err != nil || !goesAsCancellation(w) {
 			return o.dated(w), err
 		}

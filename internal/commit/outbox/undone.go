@@ -55,11 +55,11 @@ func (o *Outbox) restoreOfDoubt(w *wire.QueuedWrite) uint64 {
 	return 0
 }
 
-// noteRuledOut precedes a verdict. A leader that rejects a write which once committed has found it in no restore so far.
+// noteRuledOut precedes a verdict. A leader that rejects a write from another history has found it in no restore so far.
 func noteRuledOut(w *wire.QueuedWrite, answer courier.Answer) {
 	v, earlier := answer.Verdict, w.GetVerdict()
 	isRecalled := earlier != nil && protocol.Upholds(v, earlier)
-	if w.GetOrdered() && firstCommit(w) != 0 && v.GetFailure() != nil && !v.GetFailure().Is(failure.MaybeUndone) && !isRecalled {
+	if w.GetOrdered() && max(firstCommit(w), w.GetDoubtedFrom()) != 0 && v.GetFailure() != nil && !v.GetFailure().Is(failure.MaybeUndone) && !isRecalled {
 		w.Transaction.AfterRestore = max(w.GetTransaction().GetAfterRestore(), answer.RestoredAt)
 	}
 }

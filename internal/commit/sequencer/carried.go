@@ -20,7 +20,7 @@ import (
 
 // Such a restore leaves rows in the table of sessions, whose names have lengths that no others do.
 const (
-	// A restore's position follows. The row has the position that its file claimed.
+	// A restore's position follows. The row has the highest position of another history that its file may hold.
 	filePrefix = "restored file"
 	// A run's name and a restore's position follow. The row has the sequence number of the file's [queueEnd].
 	queuePrefix = "restored queue"
@@ -89,17 +89,25 @@ func encodeEnds(ends []queueEnd) string {
 	return string(encoded)
 }
 
-// endsBeyond returns those of a file's that a state has not reached. The list may be any length, since a file can be edited.
+// endsBeyond returns those of a file's that a state has not reached, or has only by passing some writes over. The list may be any length, since a file can be edited.
 func endsBeyond(s programs.System, queues string) (beyond []queueEnd, _ error) {
 	ends := make([]queueEnd, len(queues)/binary.Size(queueEnd{}))
 	if _, err := binary.Decode([]byte(queues), binary.BigEndian, ends); err != nil {
 		return nil, err
 	}
+	rows, err := s.Query(`SELECT DISTINCT session FROM strand_private_outcomes WHERE instr(outcome, ?)`, []byte(reasonPassedOver))
+	if err != nil {
+		return nil, err
+	}
+	hasGap := map[int64]bool{}
+	for _, row := range rows {
+		hasGap[column[int64](row, 0)] = true
+	}
 	for _, end := range ends {
 		run := session{name: end.Run[:]}
 		if err := run.read(s); err != nil {
 			return nil, err
-		} else if run.GetHighest() < end.Sequence {
+		} else if run.GetHighest() < end.Sequence || hasGap[run.row] {
 			beyond = append(beyond, end)
 		}
 	}
@@ -113,7 +121,8 @@ func QueuesBeyond(s programs.System, queues string) (string, error) {
 }
 
 // noteForeignFile records what the file of the restore at a position claims to hold.
-func (h *head) noteForeignFile(s programs.System, claimed engine.Mark) error {
+func (h *head) noteForeignFile(s programs.System, file engine.Restored) error {
+	claimed := file.Claimed
 	if claimed.Position == 0 {
 		return nil
 	}
@@ -130,7 +139,28 @@ func (h *head) noteForeignFile(s programs.System, claimed engine.Mark) error {
 	if err := h.adoptKeys(s, claimed); err != nil {
 		return err
 	}
-	return s.Exec(upsertRow, fileRow(h.position), binary.BigEndian.AppendUint64(nil, claimed.Position))
+	reach := claimed.Position
+	if file.IsAncestor {
+		if reach, err = h.reachOfFilesBefore(s, claimed.Position); err != nil {
+			return err
+		}
+	}
+	return s.Exec(upsertRow, fileRow(h.position), binary.BigEndian.AppendUint64(nil, reach))
+}
+
+// reachOfFilesBefore returns the highest position of another history that a state of this one may hold, by the restores before it.
+func (h *head) reachOfFilesBefore(s programs.System, position uint64) (reach uint64, _ error) {
+	for _, r := range h.roster.Restores {
+		if !r.Unsure || r.Position > position {
+			continue
+		}
+		rows, err := s.Query(selectRow, fileRow(r.Position))
+		if err != nil || len(rows) == 0 { // that file claimed nothing, and so may hold anything
+			return math.MaxUint64, err
+		}
+		reach = max(reach, binary.BigEndian.Uint64(column[[]byte](rows[0], 0)))
+	}
+	return reach, nil
 }
 
 // restoreOfCommit returns a restore whose file may hold the position at which a transaction says that it committed, or 0.
@@ -173,6 +203,16 @@ func (h *head) broughtBack(j *job) (verdict *wire.Verdict, _ error) {
 		verdict = mayBeBack(restore)
 	}
 	return verdict, err
+}
+
+// outcomeElsewhere returns what its key or a restore has made of a write that was passed over, or nil.
+func (h *head) outcomeElsewhere(j *job, member string, denial error) (*wire.Verdict, error) {
+	if j.tx.GetKey() != "" && denial == nil {
+		if outcome, err := h.memory.recallKeyFor(member, j); outcome != nil || err != nil {
+			return outcome, err
+		}
+	}
+	return h.broughtBack(j)
 }
 
 func mayBeBack(restore uint64) *wire.Verdict {

@@ -287,12 +287,7 @@ func (h *head) findVerdict(j *job) error {
 		return err
 	case verdict.GetFailure().GetMessage() == reasonPassedOver:
 		var outcome *wire.Verdict
-		if j.tx.GetKey() != "" && denial == nil {
-			outcome, err = h.memory.recallKeyFor(member, j)
-		}
-		if outcome == nil && err == nil {
-			outcome, err = h.broughtBack(j)
-		}
+		outcome, err = h.outcomeElsewhere(j, member, denial)
 		verdict = cmp.Or(outcome, verdict)
 	case verdict.GetFailure().Is(failure.NoQuorum) && j.tx.GetCancel() && j.tx.GetKey() != "" && denial == nil: // a repeat may have committed since
 		var outcome *wire.Verdict

@@ -31,7 +31,7 @@ func (h *head) noteRestore(j *job, file engine.Restored) error {
 		restore := roster.Restore{Through: h.position - 1, Unsure: true}
 		if mark.Position != 0 && mark.Position < h.position && mark.Tenure == tenure {
 			restore.After, restore.Unsure = mark.Position, false
-		} else if err := h.noteForeignFile(s, file.Claimed); err != nil {
+		} else if err := h.noteForeignFile(s, file); err != nil {
 			return err
 		}
 		counted, err := h.roster.NoteRestoredCount(s, file.ReplacedVersion)

@@ -221,14 +221,14 @@ func TestTheWritesOfSeveralRunsCommitFromAFolderThatWasMoved(t *testing.T) {
 }
 
 func TestAWriteThatIsQueuedAfterARestoreCommits(t *testing.T) {
-	for _, then := range []string{"restarted", "rebooted", "moved"} {
+	for _, then := range []string{"restarted", "moved"} {
 		t.Run(then, func(t *testing.T) {
 			run(t, 1, 1, func(c *cluster) {
 				phone := c.devices[1]
 				backup := phone.backUp()
 				phone.start()
 				phone.settled(phone.queue(increment))
-				if then != "moved" {
+				if then == "restarted" {
 					c.isolate(phone)
 				}
 				if phone.restore(backup); then == "moved" { // its replica then shows which came first
@@ -238,12 +238,10 @@ func TestAWriteThatIsQueuedAfterARestoreCommits(t *testing.T) {
 				later := phone.queue(increment)
 				if phone.stop(); then == "moved" {
 					phone.copyFolder()
-				} else if then == "rebooted" {
-					phone.crash()
 				}
 				c.net.SetFate(healthy)
 				phone.start()
-				if then == "rebooted" { // it can't be told from a write that an unnoticed rollback has brought back
+				if then == "restarted" { // it can't be told from a write that an unnoticed rollback has brought back
 					phone.wantOutcome(later, outbox.Rejected)
 				} else {
 					phone.wantOutcome(later, outbox.Committed)

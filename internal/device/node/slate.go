@@ -15,9 +15,6 @@ func (n *Node) openWitness() (err error) {
 	d.Witness, err = witness.Open(witness.Options{
 		Disk: d.Disk, Now: d.Now, Logger: d.Logger, Changed: n.reconsider, Slate: n.slate, TrustDisk: n.config.TrustDisk,
 	})
-	if err == nil && !n.config.TrustDisk {
-		d.ProvenRuns = d.Witness.Incarnation()
-	}
 	return err
 }
 

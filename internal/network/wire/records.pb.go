@@ -1458,9 +1458,7 @@ type QueuedWrite struct {
 	Boot     uint64 `protobuf:"fixed64,83,opt,name=boot,proto3" json:"boot,omitempty"`
 	UptimeMs int64  `protobuf:"varint,84,opt,name=uptime_ms,json=uptimeMs,proto3" json:"uptime_ms,omitempty"`
 	// For a direct write that was in doubt when its history was left: the lowest position at which only that may have it.
-	DoubtedFrom uint64 `protobuf:"varint,85,opt,name=doubted_from,json=doubtedFrom,proto3" json:"doubted_from,omitempty"`
-	// The line of runs in which it was queued, if restarts in that line prove that the disk has not gone back.
-	ProvenRuns    uint64 `protobuf:"fixed64,99,opt,name=proven_runs,json=provenRuns,proto3" json:"proven_runs,omitempty"`
+	DoubtedFrom   uint64 `protobuf:"varint,85,opt,name=doubted_from,json=doubtedFrom,proto3" json:"doubted_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1610,13 +1608,6 @@ func (x *QueuedWrite) GetUptimeMs() int64 {
 func (x *QueuedWrite) GetDoubtedFrom() uint64 {
 	if x != nil {
 		return x.DoubtedFrom
-	}
-	return 0
-}
-
-func (x *QueuedWrite) GetProvenRuns() uint64 {
-	if x != nil {
-		return x.ProvenRuns
 	}
 	return 0
 }
@@ -1771,7 +1762,7 @@ const file_records_proto_rawDesc = "" +
 	"\aresults\x18< \x01(\fR\aresults\x12\x15\n" +
 	"\x06of_key\x18= \x01(\bR\x05ofKey\x129\n" +
 	"\vfailed_part\x18F \x01(\v2\x18.strandline.wire.FailureR\n" +
-	"failedPart\"\xfc\x04\n" +
+	"failedPart\"\xdb\x04\n" +
 	"\vQueuedWrite\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x18\n" +
 	"\aordered\x18\x02 \x01(\bR\aordered\x12>\n" +
@@ -1790,9 +1781,7 @@ const file_records_proto_rawDesc = "" +
 	"\ffirst_commit\x18R \x01(\x04R\vfirstCommit\x12\x12\n" +
 	"\x04boot\x18S \x01(\x06R\x04boot\x12\x1b\n" +
 	"\tuptime_ms\x18T \x01(\x03R\buptimeMs\x12!\n" +
-	"\fdoubted_from\x18U \x01(\x04R\vdoubtedFrom\x12\x1f\n" +
-	"\vproven_runs\x18c \x01(\x06R\n" +
-	"provenRunsJ\x04\b=\x10>B8Z6github.com/strandline/strandline/internal/network/wireb\x06proto3"
+	"\fdoubted_from\x18U \x01(\x04R\vdoubtedFromJ\x04\b=\x10>B8Z6github.com/strandline/strandline/internal/network/wireb\x06proto3"
 
 var (
 	file_records_proto_rawDescOnce sync.Once

@@ -3,12 +3,14 @@ package engine
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"fmt"
 	"slices"
 
 	"github.com/ncruces/go-sqlite3"
 
 	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/sql/caps"
 	"github.com/strandline/strandline/internal/sql/sqltext"
 )
 
@@ -46,9 +48,9 @@ func realign(ctx context.Context, held, wanted string, suspect []string) (statem
 			return err
 		}
 		a.dropDependents(objects)
-		for _, o := range objects {
-			if o.isPlainTable() && !slices.Contains(a.wanted, o) && !slices.Contains(suspect, o.name) {
-				if err := a.reshape(o.name, objects, columns); err != nil {
+		for _, o := range a.wanted {
+			if o.isPlainTable() && !slices.Contains(objects, o) {
+				if err := a.reshape(o, columns[o.name], suspect); err != nil {
 					return err
 				}
 			}
@@ -91,32 +93,60 @@ func (a *realignment) dropDependents(objects []object) {
 
 func (o object) isNamesake(other object) bool { return o.kind == other.kind && o.name == other.name }
 
-// reshape gives a table the name and the columns' names that it seems to have had.
-func (a *realignment) reshape(table string, held []object, wanted map[string][]string) error {
-	columns, err := a.file.allColumns(table)
-	if err != nil {
-		return err
-	}
-	for _, o := range a.wanted {
-		former := wanted[o.name]
-		fits := o.isPlainTable() && len(former) <= len(columns) && slices.Equal(former, columns[:len(former)])
-		if wanted[table] == nil && fits && !slices.ContainsFunc(held, o.isNamesake) &&
-			a.try("ALTER TABLE main.%s RENAME TO %s", sqlite3.QuoteIdentifier(table), o.quoted()) {
-			table = o.name
+// likeliest returns the table that a wanted one seems to have become, with its columns. It has none if there is no such table.
+func (a *realignment) likeliest(wanted object, former, suspect []string) (table object, columns []string, _ error) {
+	held, err := a.file.objectsOf("main")
+	isStillThere, most := slices.ContainsFunc(held, wanted.isNamesake), -1
+	for _, o := range held {
+		mayBe := o.isNamesake(wanted) || !isStillThere && !slices.ContainsFunc(a.wanted, o.isNamesake)
+		if !o.isPlainTable() || !mayBe || slices.Contains(suspect, o.name) {
+			continue
+		}
+		own, err := a.file.allColumns(o.name)
+		if err != nil {
+			return table, nil, err
+		}
+		shared := len(slices.DeleteFunc(slices.Clone(former), func(name string) bool { return !slices.Contains(own, name) }))
+		if len(own) >= len(former) && shared > most {
+			table, columns, most = o, own, shared
 		}
 	}
-	former, name := wanted[table], sqlite3.QuoteIdentifier(table)
-	if former == nil || len(former) > len(columns) {
-		return nil
+	return table, columns, err
+}
+
+// reshape gives that table the name and the columns that the file has for it.
+func (a *realignment) reshape(wanted object, former, suspect []string) error {
+	table, columns, err := a.likeliest(wanted, former, suspect)
+	if columns == nil {
+		return err
+	}
+	name := table.quoted()
+	if table.name != wanted.name { // by way of a third name, since the two may differ only in case
+		for _, next := range []string{"restore_" + rand.Text(), wanted.quoted()} {
+			if a.try("ALTER TABLE main.%s RENAME TO %s", name, next) {
+				name = next
+			}
+		}
 	}
 	for i, column := range slices.Backward(columns) {
 		if i >= len(former) {
+			err = cmp.Or(err, a.dropIndexesOf(wanted.name, column))
 			a.try("ALTER TABLE main.%s DROP COLUMN %s", name, sqlite3.QuoteIdentifier(column))
 		} else if column != former[i] {
 			a.try("ALTER TABLE main.%s RENAME COLUMN %s TO %s", name, sqlite3.QuoteIdentifier(column), sqlite3.QuoteIdentifier(former[i]))
 		}
 	}
-	return nil
+	return err
+}
+
+func (a *realignment) dropIndexesOf(table, column string) error {
+	held, err := a.file.objectsOf("main")
+	for _, o := range held {
+		if o.kind == "index" && o.table == table && slices.Contains(unquotedTokens(o.sql), caps.Fold(column)) {
+			a.try("DROP INDEX main.%s", o.quoted())
+		}
+	}
+	return err
 }
 
 // respell puts back each definition that differs only in the quotes which a renaming adds.

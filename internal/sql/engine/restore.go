@@ -139,8 +139,8 @@ func (b *Backup) Program(ctx context.Context, current pages.Source, position uin
 		}
 	}
 	if errors.Is(err, failure.TooLarge) {
-		return nil, failure.New(failure.TooLarge, "the rows of %s that differ from the strand's take over %d MiB, which is the most that one "+
-			"transaction carries: restore a newer export, or put some of the rows back by hand first", b.path, programs.MaxProgram>>20)
+		return nil, failure.New(failure.TooLarge, "the rows that differ from the strand's take over %d MiB, which is the most that one "+
+			"transaction carries: restore a later state, or put some of the rows or tables back by hand first", programs.MaxProgram>>20)
 	}
 	return program, err
 }

@@ -28,8 +28,6 @@ type Device struct {
 	Counts  Counts
 	// Uptime is nil in a browser, and in a simulation, whose clock the machine's doesn't follow.
 	Uptime func() uptime.Reading
-	// ProvenRuns names the line of runs over which the disk is proved not to have gone back, or is 0.
-	ProvenRuns uint64
 	// Hidden says that members must not learn the device's address, so that it calls no relay on a mere member's word.
 	Hidden bool
 	// CallSelf serves a voter's calls to itself. It is nil on a device that never votes.

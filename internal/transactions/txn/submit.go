@@ -110,7 +110,6 @@ func (d Dormant) Resume(strand *member.Strand, own OwnWrites) (_ *Submitter, err
 		Known:      s.knownPosition,
 		StrandTime: s.Courier.LeaderTime,
 		Uptime:     s.Device.Uptime,
-		ProvenRuns: s.Device.ProvenRuns,
 		Dormant:    d.outbox,
 	})
 	return s, err

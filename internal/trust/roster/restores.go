@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -38,12 +39,29 @@ type Undoing struct {
 
 // MayStand reports whether a restore's rows may still be there. A later one of an edited export may have kept them.
 func (list Restores) MayStand(restore uint64) bool {
-	undoing := list.Undoing(restore)
+	undoing := list.lastUndoing(restore)
 	return undoing.By == 0 || undoing.Unsure
 }
 
 // Undoing returns what has become of the commit at a position. The position 0 stands for a commit whose own is not known.
 func (list Restores) Undoing(position uint64) Undoing {
+	undoing := list.lastUndoing(position)
+	if undoing.By == 0 || undoing.Unsure {
+		return undoing
+	}
+	// The state that it went back to may have the same write's rows, from another history's file that was out of force when it ran.
+	by := list.upTo(undoing.By)
+	then, before := list.upTo(by[len(by)-1].After), list.upTo(position)
+	undoing.Unsure = slices.ContainsFunc(then, func(r Restore) bool { return r.Unsure && then.MayStand(r.Position) && !before.MayStand(r.Position) })
+	return undoing
+}
+
+func (list Restores) upTo(position uint64) Restores {
+	count, _ := slices.BinarySearchFunc(list, position+1, func(r Restore, position uint64) int { return cmp.Compare(r.Position, position) })
+	return list[:count]
+}
+
+func (list Restores) lastUndoing(position uint64) Undoing {
 	var standing Restores
 	for _, r := range slices.Backward(list) {
 		if r.Position <= position { // so a new commit costs nothing, however long the list is
