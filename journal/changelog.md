@@ -143,4 +143,4 @@ Several commits would show members a ledger that is half restored, and leave it 
 ## The other tests, with a history
 
 The tests of the node, disks, pools, hosts, copies, transactions and recovery were run once with a history in every strand, and so were 60 seeds of the simulator.
-That found [one bug](bugs/removed-voter-spins-on-its-history.md). The other failures all demand that a large write, its results or an index is staged, which such a strand doesn't do, or that a strand has no history.
+That found [one bug](bugs/removed-voter-spins-on-its-history.md). The other failures all demand that a large write, its results or an index is staged, which such a strand doesn't do, or that a strand has no history. The node's sweeps of failed calls didn't finish in the time allowed.
