@@ -67,7 +67,8 @@ A fence at the relays could only reach voters whose relay has heard, and would h
 ## A dismissed write that a recovery has lost
 
 The device could keep dismissed writes for a while, and send them again. But every release has said that it doesn't, so an admin or a program may have made such a write anew, from any device and under another key.
-The phone is the same in a run where they have and in one where they haven't. Sending pays twice in the first, and with no entry left, nobody would be told. Not sending leaves the write where a direct one is: in the `abandoned-*` file.
+The phone is the same in a run where they have and in one where they haven't. Sending pays twice in the first, and with no entry left, nobody would be told. Not sending leaves the write where a direct one is: in an `abandoned-*` file if some device had a copy with it, and otherwise nowhere.
+That rules out only sending. A device could keep such writes and list them for its user, which has not been built.
 
 ## A rejection by a history that was given up
 
@@ -77,12 +78,13 @@ It is put to the chosen history as a cancellation, and its reason then says that
 
 A thief with the old storage and an admin's device can remove members there, as a true admin can, and both leave the same roster. A removal can't be undone, since the member's id goes with it.
 So carrying removals over would let the thief put members out of the history that was chosen to be rid of him. And a recovery usually removes the old storage, which the old history can't do without. Only a person can tell, so `histories` lists them.
+That rules out only carrying them over unasked. The chooser could name removals that take effect with the choice, which has not been built: until `remove`, such a device is a member.
 A removal that no copy in reach holds is lost like any other commit.
 
 ## A member's copy
 
 Pages carry checksums against damage, and no signature. When the voters are gone, nobody who could vouch for a member's further copy is left, and an altered one looks like a true one.
-Refusing it loses acknowledged commits in every honest case, so `recover` takes it and names the member. Voters could sign each state, but that needs a cryptographic hash of the whole database at every commit.
+Refusing it loses acknowledged commits in every honest case, so `recover` takes it and names the member. That is no proof. Voters could sign each state, given a cryptographic hash that is kept up page by page. It would change the formats of pages and entries, and has not been built.
 
 ## A recovery whose founder has died
 

@@ -79,7 +79,7 @@ func TestAnUndoFollowsForeignKeysThroughGeneratedColumns(t *testing.T) {
 		tell(t, "CREATE TABLE members(name, card UNIQUE, code AS ("+c.key+") UNIQUE); CREATE TABLE payments(typed, code "+c.reference+");"+
 			"INSERT INTO members VALUES ('ada', 'a'), ('ben', 'b')", func(s story) {
 			swap := s.write("UPDATE members SET card = 'x' WHERE name = 'ada'; UPDATE members SET card = 'a' WHERE name = 'ben'; UPDATE members SET card = 'b' WHERE name = 'ada'")
-			renaming := s.write("UPDATE members SET name = 'bo' WHERE name = 'ben'")
+			renaming := s.write("UPDATE members SET name = upper(name)")
 			paid := s.write(c.payment)
 			must(s.Admin.Undo(s.Context(), renaming))
 			s.is(errOf(s.Admin.Undo(s.Context(), swap)), strandline.ErrConflict)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/strandline/strandline/internal/sql/caps"
 	"github.com/strandline/strandline/internal/sql/programs"
+	"github.com/strandline/strandline/internal/sql/sqltext"
 )
 
 // An undo may hand a key from one row to another, as when its commit swapped two, or gave a deleted row's id again.
@@ -24,19 +25,23 @@ type Reference struct {
 	// A change has no values for generated columns. So if the parent's key has one, any key may be handed over,
 	// and if the child's has, any of its rows may have come to refer to one that is.
 	anyMoved, anyRefers bool
+	// inputs are the names that the parent's generated columns use.
+	inputs []string
 }
 
 // ListReferences is the query whose rows [MovedReferences] takes.
 const ListReferences = `SELECT s.name, k."table", k.seq, k."from", coalesce(k."to", (SELECT name FROM pragma_table_info(k."table") WHERE pk = k.seq + 1)),
-	(SELECT hidden > 1 FROM pragma_table_xinfo(s.name) WHERE name = k."from" COLLATE NOCASE)
+	(SELECT hidden > 1 FROM pragma_table_xinfo(s.name) WHERE name = k."from" COLLATE NOCASE),
+	(SELECT sql FROM sqlite_schema WHERE type = 'table' AND name = k."table" COLLATE NOCASE)
 	FROM sqlite_schema s, pragma_foreign_key_list(s.name) k WHERE s.type = 'table' ORDER BY s.name, k.id, k.seq`
 
 // MovedReferences returns the foreign keys for which undoing some changes hands a key over. own is their commit's footprint.
 func MovedReferences(listed [][]any, changes []RowChange, own programs.Footprint) (all []*Reference) {
-	const child, parent, place, from, to, generated = 0, 1, 2, 3, 4, 5
+	const child, parent, place, from, to, generated, definition = 0, 1, 2, 3, 4, 5, 6
 	for _, row := range listed {
 		if len(all) == 0 || integer(row[place]) == 0 {
 			all = append(all, &Reference{child: text(row[child]), parent: caps.Fold(text(row[parent])), moved: map[string][]any{}})
+			all[len(all)-1].inputs = namesInGenerated(text(row[definition]))
 		}
 		ref := all[len(all)-1]
 		ref.from, ref.to = append(ref.from, text(row[from])), append(ref.to, text(row[to]))
@@ -53,6 +58,9 @@ func (ref *Reference) findMoved(changes []RowChange, own programs.Footprint) {
 			continue
 		}
 		if slices.ContainsFunc(ref.to, func(name string) bool { return r.Table.placeOf(name) < 0 }) {
+			if written := r.Claim(own).Columns; written != nil && r.New != nil && !slices.ContainsFunc(written, ref.mayChangeKey) {
+				continue
+			}
 			mayGiveUp, mayTake, rows = mayGiveUp+min(len(r.Old), 1), mayTake+min(len(r.New), 1), rows+1
 			ref.anyMoved = mayGiveUp > 0 && mayTake > 0 && (rows > 1 || r.Claim(own).Columns == nil)
 			continue
@@ -67,6 +75,31 @@ func (ref *Reference) findMoved(changes []RowChange, own programs.Footprint) {
 			ref.moved[like] = key
 		}
 	}
+}
+
+// mayChangeKey takes the folded name of one of the parent's columns.
+func (ref *Reference) mayChangeKey(column string) bool {
+	return slices.Contains(ref.inputs, column) || slices.ContainsFunc(ref.to, func(key string) bool { return caps.Fold(key) == column })
+}
+
+// namesInGenerated returns the folded words between the parentheses that follow each AS in a table's definition.
+func namesInGenerated(definition string) (names []string) {
+	l, depth := sqltext.Lexer{Text: definition}, 0
+	for t := l.Next(); t.Kind != sqltext.TokenEnd; t = l.Next() {
+		switch {
+		case depth == 0:
+			if t.Is("as") && l.Accept("(") {
+				depth++
+			}
+		case t.Is("("):
+			depth++
+		case t.Is(")"):
+			depth--
+		default:
+			names = append(names, t.Name())
+		}
+	}
+	return names
 }
 
 // placeOf returns -1 for a generated column.
