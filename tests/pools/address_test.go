@@ -145,3 +145,27 @@ func TestTheDoctorOfAMovedOnlyDeviceSpeaksOfNoOthers(t *testing.T) {
 		}
 	})
 }
+
+func TestARolledBackHostDoesNotEraseItsLatestAddressAtARelayThatWasAway(t *testing.T) {
+	inPool(t, nil, func(w *world) {
+		host, app, stale := w.newMachine(new(node.HostQuota)), w.newMachine(nil), w.relay
+		good := w.startRelay().Address()
+		goodIP := w.lastIP
+		host.config.Relays = []string{stale, good}
+		host.restartWithout()
+		time.Sleep(time.Minute)
+		snapshot := host.backUp()
+		host.config.Relays = []string{good}
+		host.restartWithout()
+		latest := must(host.RenewHostAddress())
+		time.Sleep(time.Minute)
+		host.stop()
+		w.cut.Store(goodIP, true)
+		host.config.FS, host.config.Relays = snapshot, []string{stale, good}
+		host.start()
+		time.Sleep(time.Minute)
+		w.cut.Delete(goodIP)
+		time.Sleep(15 * time.Minute)
+		w.is(app.bring("welcome", latest), nil)
+	})
+}

@@ -58,10 +58,11 @@ func (n *Node) keepTickets() {
 		if n.device.Awake(n.ctx) != nil {
 			return
 		}
-		if err := n.readNewRelays(); err != nil {
+		_, unread := n.relaysToFileAt()
+		if err := n.readRelays(unread); err != nil {
 			n.device.Logger.Debug("the node's tickets are not read yet", "cause", err)
 		}
-		read, unread := n.ownRelays()
+		read, unread := n.relaysToFileAt()
 		if n.config.Host == nil { // a host takes strands once it has read any one, so each must have its refusals
 			read = read[:min(len(read), ticketRelays)]
 		}
@@ -102,6 +103,20 @@ func (n *Node) ownRelays() (read, unread []string) {
 	return read, unread
 }
 
+// relaysToFileAt is ownRelays, but a host must have read each in this run. A disk that was rolled back keeps its id, and
+// would overwrite the only record of a later address.
+func (n *Node) relaysToFileAt() (read, unread []string) {
+	byThisDisk, unread := n.ownRelays()
+	for _, address := range byThisDisk {
+		if _, inThisRun := n.relaysRead.Load(address); inThisRun || n.config.Host == nil {
+			read = append(read, address)
+		} else {
+			unread = append(unread, address)
+		}
+	}
+	return read, unread
+}
+
 func readKey(address string) []byte {
 	sum := sha256.Sum256([]byte(address))
 	return append([]byte{filedKey}, sum[:16]...)
@@ -109,10 +124,8 @@ func readKey(address string) []byte {
 
 func (n *Node) diskName() []byte { return binary.BigEndian.AppendUint64(nil, n.device.Disk.DiskID()) }
 
-// readNewRelays takes back the tickets at each relay that this disk has yet to read. Any may have them, since the node
-// may have had other relays before.
-func (n *Node) readNewRelays() error {
-	_, unread := n.ownRelays()
+// readRelays takes back the tickets at each of some relays. Any may have them, since the node may have had other relays before.
+func (n *Node) readRelays(unread []string) error {
 	filed, errs := make([][][]byte, len(unread)), make([]error, len(unread))
 	var reading sync.WaitGroup
 	for i := range unread {
@@ -121,6 +134,7 @@ func (n *Node) readNewRelays() error {
 	reading.Wait()
 	for i, address := range unread { // the likeliest to be current come first
 		if errs[i] = errors.Join(errs[i], n.takeBack(filed[i])); errs[i] == nil {
+			n.relaysRead.Store(address, true)
 			errs[i] = n.record(readKey(address), n.diskName())
 		}
 	}
@@ -142,7 +156,8 @@ func (n *Node) recallOnce() {
 	n.recalling.Lock()
 	defer n.recalling.Unlock()
 	if !n.recalled {
-		_ = n.readNewRelays() // keepTickets tries again
+		_, unread := n.ownRelays()
+		_ = n.readRelays(unread) // keepTickets tries again
 		n.recalled = true
 	}
 }
