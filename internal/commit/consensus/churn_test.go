@@ -49,7 +49,10 @@ type churn struct {
 func TestNoCommitIsLostWhileSeatsComeAndGo(t *testing.T) {
 	t.Parallel()
 	seen := map[string]int{}
-	for seed := uint64(1200); seed < 1500; seed++ { // 1432 is the first to need [Group.shutOutFormerVoters]
+	for seed := range uint64(700) {
+		if seed >= 400 {
+			seed += 800 // 1432 is the first to need [Group.shutOutFormerVoters]
+		}
 		c := &churn{T: t, random: rand.New(rand.NewPCG(seed, 2)), leaders: map[uint64]uint64{}, committed: map[uint64]uint64{}, seen: seen}
 		config := new(wire.Config)
 		for seat := range 2 + seed%4 {

@@ -258,8 +258,8 @@ func (w *world) regrantStorage() bool {
 }
 
 func (w *world) withdrawStorage() bool {
-	if len(w.all(isStorage)) >= 3 && !w.oneIn(3) {
-		return w.regrantStorage()
+	if len(w.all(isStorage)) >= 3 && !w.oneIn(3) && !w.regrantStorage() {
+		return false
 	}
 	return w.setStorage(false, func(m *machine) bool { return isStorage(m) && w.canSpare(m) })
 }
