@@ -32,18 +32,20 @@ Pacing admits mostly phones that have waited, and give up before they have paid.
 
 ## What is open
 
-`strandlab payday --scale 0.01 --load 4 --cap-mbit 1` runs nearer the caps than that model, and the fix is not enough there. These are single runs, on a machine with three to five times more work than cores, where most stalled for up to 1.4 s.
+`strandlab payday --scale 0.01 --load 4 --cap-mbit 1` runs nearer the caps than that model. There the fix ends the outage within about 40 s, but not if the machine is starved as well.
+These are single runs. Most had three to five times more work than cores, and their phones stalled for up to 1.4 s. The machine was calmer for the first row, and for those that end at 100%.
 Each cell has the share answered, and the goodput a second of 100 offered.
 
 | Build | 15 to 40 s after the peak | 40 to 65 s |
 |---|---|---|
 | Before, from 15 to 45 s | 27%; 2 | |
-| The fix | 52%; 17 | 69%; 29 |
+| **The fix** | 87%; 42 | 100%; 97 |
+| The fix, starved | 52%; 17 | 69%; 29 |
 | And hosts ask nobody to forward to a phone | 60%; 23 | 30%; 7 |
 | That, and a phone keeps to a relay that has told it to wait | 84%; 42 | |
 | That, with 3 and 4 below | 27%; 2 | 24%; 7 |
 | All of 1 to 4 and 6 | 49%; 5 | 82%; 33 |
-| All of 1 to 5 | 82%; 41 | 100%; 97 |
+| All of 1 to 5, in two runs | 82%; 41 and 80%; 32 | 100%; 97 and 92 |
 | All of 1 to 6 | 80%; 42 | 100%; 96 |
 | All of 1 to 5, and voters never resend early | 68%; 22 | 99%; 84 |
 
@@ -54,5 +56,5 @@ Each cell has the share answered, and the goodput a second of 100 offered.
 5. A relay tells one connection to wait at most once in 0.1 s.
 6. Voters resend after half a round trip only while the round trip is within 100 ms of the shortest.
 
-Two more things seem to sustain it. Each phone makes nearly three connections. And in some runs voters lost packets at a full relay, and their early resends doubled their own traffic.
-None of the six has been kept yet. They were not measured apart, and the last fails `TestAQuorumPressesOnAfterALateAndPartialAcknowledgement`, where one late sample passes for a queue. Allowing for the round trip's variation may mend that.
+Two more things seem to slow the recovery. Each phone makes nearly three connections. And in some runs voters lost packets at a full relay, and their early resends doubled their own traffic.
+None of the six was kept, since on a calm machine they did no better than the fix alone. The last also fails `TestAQuorumPressesOnAfterALateAndPartialAcknowledgement`, where one late sample passes for a queue. Allowing for the round trip's variation may mend that.
