@@ -25,3 +25,9 @@ Take a device with only the address, which gets nothing that a true host has mad
 3. There the device must store its strand, or no address would work. So it does here too.
 
 Only an address that ends could avoid that, and apps have theirs built in. An address that is printed later narrows whom it trusts, but its voters can leave too.
+
+## What is open
+
+A model then showed that the records help only against a fork in the first few councils, which are all that fit. If a later address's voters have been replaced and start their backups, an app takes them for the pool while the true hosts are silent, though its relay has those hosts' records.
+
+A record that merely claimed a later council would let any holder of the address stop the pool. So the whole chain must be filed, in numbered records. That has not been built. `known-issues/stream-fixes/later-pool-address-leads-to-a-rival.py` shows it.
