@@ -2,10 +2,29 @@
 
 Each [bug's entry](bugs/) has its own cost. This is their sum, which has not been split among them.
 
-The two builds ran in turns, on a machine of 32 cores that ran nothing else.
+Each later build ran in turns with b063cec2, on a machine of 32 cores that ran nothing else. Every run is listed, in order.
 
-| `strandlab` command | Measure | b063cec2 | d8beff58 |
+`strandlab peak --clients 256 --duration 5s --warmup 1s`, in commits a second:
+
+| Build | b063cec2 beside it | That build | Median |
 |---|---|---|---|
-| `peak --clients 256 --duration 5s --warmup 1s` | Commits a second, in four runs | 13,721; 13,068; 14,272; 14,143 | 11,908; 13,183; 13,518; 13,334 |
+| d8beff58 | 13,721; 13,068; 14,272; 14,143 | 11,908; 13,183; 13,518; 13,334 | 5% lower |
+| f3e03c32 | 13,539; 14,644; 12,325; 13,978 | 11,179; 13,150; 11,850; 12,795 | 10% lower |
+| 14fea4bb | 9,667; 12,090; 13,562 | 9,175; 11,884; 12,226 | 2% lower, on a noisier machine |
 
-The median is 5% lower, which is within the earlier build's range. `hammer`, `density` and `cold` have not been compared.
+The later build was the slower in every pair but one.
+
+| `strandlab` command | Measure | b063cec2 | 357e719f |
+|---|---|---|---|
+| `hammer --warmup 2s --duration 10s` | Commits a second | 386; 386; 386 | 387; 386; 386 |
+| | p99, in ms | 109; 110; 114 | 133; 116; 112 |
+| `density --strands 200 --devices 2 --rounds 1 --rates 500 --duration 8s --settle 2s --trial 0` | Hosts' processor time for a payment, in ms | 1.45; 1.65; 1.29 | 1.74; 2.05; 1.45 |
+| | `disk_kb` for a payment | 12.9; 12.8; 13.1 | 17.7; 17.7; 17.9 |
+| | `device_kb` for a payment | 20.4; 20.5; 20.2 | 30.6; 30.7; 30.6 |
+| `cold --samples 30 --fully-cold 5 --joins 3 --idle 3s --behind 12 --phones 2 --rate 40` | p50, in ms | 164; 164; 166 | 165; 173; 166 |
+| | p99, in ms | 166; 166; 171 | 167; 276; 171 |
+| | p99 from 12 MB behind, in ms | 289; 236; 234 | 409; 417; 416 |
+
+A payment writes about a third more, which fits [the pulse's sync](synced-pulse.md). These disks synced in under 5 ms, so a slow one will lose more than this shows.
+A payment from far behind takes some 180 ms longer. That has not been traced.
+None of these has a strand with one voter, which now [waits for a relay](receipts.md).

@@ -65,3 +65,18 @@ All are from reading, unless they say otherwise.
 - A relay deletes its ACME certificate after any error in reading it, and doesn't start if that fails.
 - A voter that applied a removal under the last release doesn't list that seat as departed. An old phone shows `maybe_undone` as `rejected`.
 - Seen once each: a false `history_gone` from an old voter across a leap; "restored or copied" for a read after a live query ran ahead of a first copy; two of 360 `Update` calls ran out their 20 s at a round trip of 200 ms.
+
+## From attacks on the fixes
+
+All are from reading, unless they say otherwise.
+
+- A paused virtual machine counts neither uptime nor wall time, so its queued repeat would look young. A new write under an expired key, queued offline between two reboots, would get the old outcome.
+- After `choose`, a keyed write that the other history committed waits from its queueing, so with short keys it is rejected and not sent again. A doubt stays `rejected` after its repeat if the device's clock is ahead.
+- After a recovery, the devices that an only voter's ticket names may all be dead hosts. A device that was once restored may still report a false loss when it is invited back.
+- A transaction that goes on from its record ignores a step that fails only on replay, until its commit.
+- A relay with no room for an only voter's mark counts as its witness. Two voters that reject each other may keep each other awake for ever.
+- Seen: a 7 s pause of a busy only voter gave five of six writers `unknown_outcome`, and b063cec2 none. A direct write on a read-only disk commits, and gets `unknown_outcome` after 15 s.
+- Seen: the first start after ext4's journal aborted failed to open `lock`. A node on a read-only disk whose last port is taken needs `--api`, since it can't replace its token.
+- Seen once each, under load: `go test ./internal/device/node` hung, and `TestGuardsThatWaitedDeclineTruly` failed.
+- A migration's comment such as `-- Step 2: grant insert:orders by hand` may be refused as a misspelt directive.
+- Two admins who each remove a relay at once can leave only dead ones.

@@ -280,12 +280,21 @@ func (s *shell) statement(ctx context.Context, sql string) error {
 
 // runScript runs or queues one transaction, under the session's settings.
 func (s *shell) runScript(ctx context.Context, script string, o sqlOptions) error {
-	if statements, _ := sqltext.Split(script); slices.ContainsFunc(statements, sqltext.Writes) {
+	statements, _ := sqltext.Split(script) // running it reports what is wrong
+	if slices.ContainsFunc(statements, sqltext.Writes) {
 		for _, setting := range s.session.Prelude() {
 			o.prelude += setting + "; " // on the script's first line, so that an error names the right one
 		}
 	}
-	return s.transact(ctx, s.node.Strand(s.name), s.name, script, o)
+	if err := s.transact(ctx, s.node.Strand(s.name), s.name, script, o); err != nil {
+		return err
+	}
+	// A script can end a setting. One that it begins ends with it, or a dump would leave foreign keys off.
+	after := s.session
+	if _, err := after.Flattened(statements); err == nil {
+		s.session = s.session.Within(after)
+	}
+	return nil
 }
 
 func (s *shell) inTransaction(ctx context.Context, kind sqltext.Kind, sql string) error {

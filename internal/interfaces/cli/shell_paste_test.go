@@ -2,7 +2,9 @@ package cli
 
 import (
 	"errors"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"reflect"
 	"regexp"
 	"runtime"
@@ -102,5 +104,21 @@ func TestTheShellStoresNoSignForBytesThatItCouldNotRead(t *testing.T) {
 	rows, err := typeInto(t, false, "INSERT INTO t VALUES ('caf\uFFFD');", "BEGIN; INSERT INTO t VALUES ('\uFFFD');", "INSERT INTO t VALUES (1);", "COMMIT;")
 	if rows != "[]" || err == nil {
 		t.Errorf("the table holds %s, after %v", rows, err)
+	}
+}
+
+func TestAFileEndsTheShellsSettingAndAnEmptyTransactionMayHaveIt(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "rows.sql")
+	if err := os.WriteFile(path, []byte("INSERT INTO p VALUES (1); INSERT INTO t VALUES (1); PRAGMA foreign_keys = ON;"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	s, _, _ := openBehindProxy(t, new(atomic.Int32))
+	for _, line := range []string{
+		"CREATE TABLE p(id INTEGER PRIMARY KEY); DROP TABLE t; CREATE TABLE t(n REFERENCES p ON DELETE CASCADE);",
+		"PRAGMA foreign_keys = OFF;", "BEGIN; COMMIT;", ".read " + path, "DELETE FROM p;",
+	} {
+		if err := s.execute(t.Context(), line); err != nil {
+			t.Errorf("%s: %v", line, err)
+		}
 	}
 }

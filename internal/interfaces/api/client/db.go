@@ -141,8 +141,10 @@ func (t *Tx) send(ctx context.Context, statements []Stmt, commit bool) (Reply, e
 	}
 	steps := make([]hrana.Step, 0, len(statements)+2)
 	if t.begin != "" {
-		for _, setting := range t.settings {
-			steps = chain(steps, SQL(setting))
+		if len(statements) > 0 { // the node refuses settings that would bear on nothing
+			for _, setting := range t.settings {
+				steps = chain(steps, SQL(setting))
+			}
 		}
 		steps = chain(steps, SQL(t.begin))
 	}
