@@ -139,11 +139,13 @@ func (w *world) emptyDisk() bool {
 		return true
 	}
 	defer m.role.release()
-	return w.harmDisk(m, "fault: emptied disk", func() error {
-		old, key := m.fs, path.Join(m.name, "device.key")
-		m.fs = vfs.NewCrashableMem()
-		return errors.Join(m.fs.MkdirAll(m.name, 0o700), vfs.CopyAcrossFS(old, key, m.fs, key))
-	})
+	return w.harmDisk(m, "fault: emptied disk", m.keepOnlyKey)
+}
+
+func (m *machine) keepOnlyKey() error {
+	old, key := m.fs, path.Join(m.name, "device.key")
+	m.fs = vfs.NewCrashableMem()
+	return errors.Join(m.fs.MkdirAll(m.name, 0o700), vfs.CopyAcrossFS(old, key, m.fs, key))
 }
 
 func (w *world) holding(m *machine, fn func()) {

@@ -44,6 +44,8 @@ type machine struct {
 
 	// What the machine is meant to be. Only changeMembers writes these.
 	member, storage, removed, host atomic.Bool
+	// toldToUpgrade is set once a leader has refused the machine for its level.
+	toldToUpgrade atomic.Bool
 	// A fault holds process while it may stop the node or slow its disk, and role while the node may not be whole.
 	process, role claim
 	fs            *vfs.MemFS         // belongs to the holder of process

@@ -120,6 +120,8 @@ func (n *network) fate(sender, receiver ids.Device, _ link.Lane, message []byte)
 	what := "to "
 	if lost {
 		what = "lost to "
+	} else if n.upgrading.Load() && demandsUpgrade(decode(message)) {
+		to.toldToUpgrade.Store(true)
 	}
 	n.world.add(event{who: from.name, what: what + to.name, message: message})
 	return delay, lost

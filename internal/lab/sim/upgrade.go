@@ -2,8 +2,10 @@ package sim
 
 import (
 	"crypto/ed25519"
+	"slices"
 	"time"
 
+	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/level"
 	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/network/wire"
@@ -21,6 +23,7 @@ func (n *network) Connect(key ed25519.PrivateKey, h link.Handler) (link.Network,
 }
 
 // upgrade restarts one machine after another, among the other faults, until none runs the old program.
+// A calm holds that up, except for a machine that has been told to upgrade: it gets no seat before, and a calm waits for every seat.
 func (w *world) upgrade() {
 	w.wait(0, 5*time.Second)
 	w.network.upgrading.Store(true)
@@ -29,8 +32,12 @@ func (w *world) upgrade() {
 		if m == nil {
 			return
 		}
+		told := w.all(runsOldProgram, wasToldToUpgrade)
+		if len(told) > 0 && w.calm.Load() {
+			m = told[0]
+		}
 		w.activeFaults.Add(1)
-		if !w.calm.Load() && m.process.try() {
+		if (!w.calm.Load() || wasToldToUpgrade(m)) && m.process.try() {
 			w.note(m.name, "fault: upgrade")
 			m.takeDown((*machine).stop, func() {})
 			m.process.release()
@@ -43,6 +50,15 @@ func (w *world) upgrade() {
 func runsOldProgram(m *machine) bool {
 	l := m.life.Load()
 	return l != nil && l.node.Network().Level(m.id) < nextLevel
+}
+
+func wasToldToUpgrade(m *machine) bool { return m.toldToUpgrade.Load() }
+
+// demandsUpgrade reports whether a message refuses a request for its sender's level. At nextLevel that is a request for a seat.
+func demandsUpgrade(e *wire.Envelope) bool {
+	return slices.ContainsFunc(e.GetVerdicts().GetVerdicts(), func(v *wire.Verdict) bool {
+		return v.GetFailure().GetCode() == string(failure.UpgradeRequired)
+	})
 }
 
 func namesNextLevel(e *wire.Envelope) bool { return e.GetStanding().GetLevel() == uint32(nextLevel) }
