@@ -385,3 +385,36 @@ Models that had made none of these changes judged them, by reading unless a row 
 | a1f38240: `TestEveryWayToBeginPaysFromAReplicaThatIsFarBehind` (newer than bdce1856) expects a stale stamp | As strict. It had pinned a wrong label, and the other checks are unchanged |
 | Mechanical: new signatures of `Takes`, `Restore`, `BeginFor`, `Progress`, `Redeem` and `OwnVoters`, and inside `Occupy`; `Outbox.Whole` in parts_test.go; the body of `TestARollCallWaitsForASlowDisk` in a helper; simnet's empty `TakeBack` and `CheckRelay`; options in `web/test/phone.ts` and in the helpers of tests/copies, history and recovery | As strict. No assertion, limit or fault changes. On simnet every relay passes its check |
 | `TestReadersWhoClaimToHaveWaitedShutNobodyOut` then got a device id for each knock, as that reader had asked | Not read again. It fails once more with `lowestEvery` disabled |
+| 36311875 deletes `leap-breaks-an-older-devices-history.py` | **Looser.** The old script still fails: it demands that a device of b063cec2 reads its feed and exports across a leap, and both now give `upgrade_required`. `TestAnOlderDeviceIsToldToUpgradeToGoBackOverALeap` demands only that true error, and [its entry](bugs/leap-breaks-an-older-devices-history.md) argues that no voter can do more |
+| 36311875, d3db8659, 87aa34e0, 5ef45158, 960b5f49 and 19e98b57 delete `added-column-bars-restore.py`, `slow-query-sinks-keyed-write.py`, `joined-host-saves-no-abandoned-file.py`, `lifted-bar-comes-back.py`, `fast-server-holds-expiring-writes.py` and `start-hangs-while-syncs-fail.py` | Sound. Each old script passed in one run on the new code. The last depends on timing, so its pass proves less |
+| 227965ea: `restored-one-of-two-never-votes.py` leaves `expected-failures.txt` | As strict since d02662a9, which lists it again. For a while CI would not have run it, though b1a50b46 had undone its fix |
+| b1a50b46 deletes `TestOneOfTwoVotersThatHasForgottenItsSeatTakesItAgain` (newer than f3e03c32) | Sound. Its fix could revive an old history and was undone, and `TestAVoterThatHasForgottenItsSeatRevivesNoHistoryThatItLeft` guards against that |
+| eaa9236d, b0a5b914: the rejecting cases of `TestAQueuedWriteThatOutwaitsItsKeyIsNotRunAsNew` wait three lives, not two, after an hour for the shortening to count | As strict under the new rule that keys are kept for a second life. Five old cases fail as written, since the repeat now gets its first commit. b0a5b914 brings their inputs back with that outcome, and adds a check that the repeat pays once |
+| 732663ba takes `TestWatchYieldsOnlyChanges` out of `TestWithoutACopy` (newer than f3e03c32) | As strict since b0a5b914, which puts it back. 3ad44a71 mended its race, and it passed 20 runs of 20 there |
+| 3ad44a71: `TestWatchYieldsOnlyChanges` reads a fourth result before the table is dropped | As strict. The old test was wrong to leave a result unread, since that may come before the error. It now checks that value too |
+| 52716db4, 0850a0d4: `TestConcurrentSyncsShareAnFsync`, `TestOneSyncServesAllStrandsAndAddingNeverWaits` and `TestAPatientSyncSharesAnothersOrMakesItsOwn` count the pulse's syncs apart | **Looser, and justified** by [synced-pulse.md](synced-pulse.md): they allow twice the syncs in all. The limits on those of data are the same, and since 0850a0d4 there must be exactly one of the pulse for each |
+| fa79e644: the full disk of `TestWhatARestartFindsOnAFullDiskIsDurable` lets files be overwritten | **A milder fault, and justified.** The old test demanded that a bare sync be believed after a failed one, which loses records. `TestADiskThatRefusesToOverwriteHoldsUpASyncOnlyIfItsRecordsAreInDoubt` has the old disk, and demands an error there |
+| `TestAStartOutlastsOneFailureToRepeatTheLastWrite` sets the pulse back by hand, and `TestDamagedKeyValuesAreSetAside` no longer syncs it by hand | As strict, and stricter. The first still demands that the write is repeated, and the second now relies on the product's own sync |
+| ad943720, 5fea2fd4: with three voters or more, the simulator precedes two withdrawals of storage in three with a withdrawal and a quick grant | Stricter. At first those replaced the lasting withdrawal, which 5fea2fd4 makes as frequent as it was. No checker changes, but seeds that draw one play differently |
+| ad943720, 5fea2fd4: `TestNoCommitIsLostWhileSeatsComeAndGo` (newer than f3e03c32) adds seeds 1200 to 1499 | Stricter. At first they replaced seeds 0 to 399, which pass and are back |
+| a72c966f: `TestAClockThatWasOutvotedStaysSoWhenTheThirdVoterStops` (newer than f3e03c32) lets every voter catch up, and waits 5 s, before it stops one | **Slightly looser.** It failed in some runs, and the product was changed too. A clock that nobody has heard can't have been outvoted, so the first wait is sound, but the 5 s also spare the product; the old form passed six runs of six on the new code |
+| 960b5f49: `TestAClockThatIsSetForwardAsksTheRelaysForTheirs` demands a ping, and its relay last answered a second earlier | Stricter, since it had pinned the fault, but the input is easier. With the old one there is still no ping, because a relay that has just answered is not asked again at once |
+| 1736c49c: `TestAReadOnADiskThatHangsForReadsEndsByItsDeadline` and `TestALargeSortOnAHungDiskEndsWithItsContext` demand the fix, and their disks hang for a minute, not 5 s and 1 s | Stricter, since they had pinned the faults. They show that the call doesn't wait for the disk, but would pass one that overran its deadline by most of a minute |
+| e212ec39: `TestAbandonedTransactionsGiveWayToNewOnes` demands that the oldest loses its memory and goes on, not `snapshot_expired` | As strict. The load is the same, and a new test compares such a transaction's answers with an undisturbed one's |
+| cd49e0de: `TestAwaitDoesNotDenyAWriteThatAHungDiskIsStillTaking` lets background work settle before the disk hangs | As strict in what it demands. It no longer meets a hang in the middle of an earlier record's write, which stopped the virtual clock and so could not be judged |
+| 80ee57bc: `TestANinthTransactionFromBehindWaitsOnlyForAnotherToEnd` and `TestATemporaryWriteThatIsSentWithTheCommitNeverConflicts` replace two expected failures | Stricter. The first still demands `catching_up` while all eight stay open, now as a limit, and that twenty more get in once one ends |
+| 8ff86e42 and 6615b372 have `TestAWriteThatIsQueuedAfterARestoreCommits` and `TestADeviceRecoversThoughItsUnfinishedCopyFillsItsDisk` demand fixes, and cc38f198 and 7e3a4d42 put them back | As strict as at f3e03c32. Both fixes were undone, since one could commit out of order and the other worked only by chance. The first still demands the rejection, and the second is still expected to fail |
+| 7886a31e: `TestADumpIsImportedThoughItsChecksRequireAWriter` (newer than f3e03c32) becomes `…AskWhoTheWriterIs` | Stricter. A new test demands the fix for `require`, and the expected failure pins the `IS` form that remains |
+| `TestARestoredHostGetsBackAnIdleStrandWhoseTicketAndVotersItLacks`, `TestAPoolsFirstAddressLeadsToNoRivalWhileItsHostsAreSilent`, `TestALinkLastsOverARestartThoughTheOnlyRelayIsFast`, `TestAPhoneThatOnlyReadsMayQueueAKeyedWriteBetweenReboots`, `TestASyncedWriteIsShownThoughSyncsFailAfterAPowerCut`, `TestRecordsThatARestartCouldNotOverwriteAreNotCalledDurable`, `TestAWriteThatWasNeverSyncedIsNoDamageIfItCannotBeRead` and `TestASyncedLastWriteThatRotsAfterAPowerCutIsNoticed` are no longer expected to fail | Stricter. Each had pinned its fault, and now demands the fix with the same set-up |
+| e5737fa7: `TestAChoiceOutlastsAPowerCutAtAnyMoment` tries 30 moments, not 5; `TestTrafficOfAPayment` allows 7,200 bytes, not 7,800; `TestNoReaderOfACrowdStarvesOrIsLeftInSilence` has 900 readers, served three times as fast; the churn audit is tried at most three times | Stricter. The race detector keeps the 5 moments. The crowd still needs nine seconds, and the old one of 300 passes too |
+| b97e67c6: the lab's `checkFeed` accepts a leap only after the run's first reboot | Stricter. After that it still excuses a jump anywhere, whichever machine rebooted |
+| e5737fa7, ed21f4f9: `strandlab sim --plant` stops at the first failing seed and then succeeds, and CI runs it for every plant | Stricter, since CI ran none. Any broken promise counts as a catch, even one that the plant did not cause |
+| c5914b08: `TestRaftAgreesWithEtcdsLibraryAtEveryStep` adds 60 seeds that compact | Stricter. The first 60 draw the same events, though the count of each kind of event is now taken over all 120 |
+| 4ee5fd01 deletes `TestAMarkTravelsWholeInAHeader` | Sound. Its code has gone, and `TestAnExportOverHTTPListsEachRunsWritesAndItsKeys` compares the mark of a sent file with a local one's |
+| d89ab280: `InterruptEverywhere` waits for its timer before it mends the network | As strict. The stall begins at the same moment, and can no longer begin after the mending |
+| d3db8659: `TestAStreamNeverCallsATransactionInDoubtUndone` also calls `settle`, and `TestStreamsExpireAndAreBounded` uses `held` | As strict. They follow the stream's new state, with the same assertions |
+| b97e67c6: `TestAPaymentIsAnsweredWhileALargeWriteCrossesASlowLink` says that the fault is gone if the payment commits | As strict. Only the message of that failure is new |
+| 73b36cb1: `TestAnUndoFollowsForeignKeysThroughGeneratedColumns` (newer than f3e03c32) renames both members, not one | Stricter. The undo that must pass now touches the row that a payment refers to |
+| 0fb2fde6: the simulator upgrades a machine during a calm, once a leader has told it `upgrade_required` | **Slightly looser, and justified.** A seed failed by waiting for a seat that [rule 5](../docs/formats/levels.md#the-rules) denies to an old program, so the simulator was wrong, and no limit changes. But it doesn't check that the refusal was due, so a false `upgrade_required` in a calm would now be mended by the upgrade and not reported |
+| Cases or checks are added to `TestARootsCopyThatNeverReachedTheDiskIsNotReliedOn`, `TestRowsOnlyInCountsRowsByTheirExactValues`, `TestASmallIntegerIsAUnixTime`, `TestCheckSyntax`, `TestAnExpiredKeyIsFreeThoughNothingHasSweptItAway`, `TestALostWriteThatALaterOnePassedOverIsNotCalledRejectedBesideItsRows` and the browser's "records whose files are lost"; `web/check.sh` builds the last release too; packetnet reports overflows to its sockets; pagecache can evict | Stricter. The old cases keep their inputs |
+| Mechanical: new signatures of `insertKeyRow`, `recordKey`, `receiveFile` and `Abandon`'s callback; the temporary file's wrapper in scratch_test.go; `Filed` in the fake networks; helpers in the tests of hasty callers, random splits and islands; members with no copy beneath `TestWithoutACopy`; the rigs of known-issues/ that no script uses are deleted | As strict. No assertion, limit or fault changes, though the new keys in oldkeys_test.go now last 30 days, not an hour. On simnet `Filed` always succeeds at once |

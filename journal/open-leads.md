@@ -77,6 +77,7 @@ All are from reading, unless they say otherwise.
 - A relay with no room for an only voter's mark counts as its witness. Two voters that reject each other may keep each other awake for ever.
 - Seen: a 7 s pause of a busy only voter gave five of six writers `unknown_outcome`, and b063cec2 none. A direct write on a read-only disk commits, and gets `unknown_outcome` after 15 s.
 - Seen: the first start after ext4's journal aborted failed to open `lock`. A node on a read-only disk whose last port is taken needs `--api`, since it can't replace its token.
-- Seen once each, under load: `go test ./internal/device/node` hung, and `TestGuardsThatWaitedDeclineTruly` failed.
+- Seen once, under load: `go test ./internal/device/node` hung.
+- Just after its machine has slept, an only voter has its place at a relay but not that relay's time, so a link that it makes would end at a reboot. [One fix was undone](bugs/short-stall-passes-for-a-flood.md).
 - A migration's comment such as `-- Step 2: grant insert:orders by hand` may be refused as a misspelt directive.
 - Two admins who each remove a relay at once can leave only dead ones.

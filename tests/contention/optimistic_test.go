@@ -142,6 +142,24 @@ func TestGuardsThatWaitedDeclineTruly(t *testing.T) {
 	})
 }
 
+// This is expected to fail. The moment draws the payments, and one draw in twenty has the fault in many of its runs.
+func TestAShortStallRefusesNoPaymentThatHasTimeToWait(t *testing.T) {
+	refused := false
+	for try := 0; try < 40 && !refused; try++ {
+		testkit.Simulate(t, testkit.Uneven, load.Economy{Accounts: 12, Members: 8}, func(b *testkit.BusyStrand) {
+			for i, db := range b.Payers {
+				b.Payers[i] = stepwise{db.(load.Embedded)}
+			}
+			time.Sleep(time.Until(time.Unix(946684807, 96e6)))
+			s, _ := b.Offer(load.Guarded, 160, 0, 0, 10*time.Second)
+			refused = len(s.Misses) > 0
+		})
+	}
+	if !refused {
+		t.Error(testkit.FaultIsGone)
+	}
+}
+
 func TestADeclineNeverRestsOnAStateBeforeAnAcknowledgedCommit(t *testing.T) {
 	testkit.OnePayer(t, func(b *testkit.BusyStrand, device, leader *strandline.Strand) {
 		for want := 1; want <= 20; want++ {
