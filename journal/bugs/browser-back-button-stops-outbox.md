@@ -8,4 +8,6 @@ A model found this, in the part `field`.
 
 **Fix.** The same as for [a stalled tab](stalled-tab-never-takes-over.md).
 
+**Cost.** That of the same fix, and no more.
+
 **Test.** In `web/test/mishaps.test.ts`: "a page that comes back from the back/forward cache…".

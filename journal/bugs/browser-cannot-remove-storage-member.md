@@ -8,4 +8,6 @@ A model found this, in the part `browser-fixes`.
 
 **Fix.** Both call `txn.Remove`. A browser's attempts need a key each: under one key, the first refusal was given again until the time ran out.
 
+**Cost.** None: the removal never succeeded before.
+
 **Test.** In `web/test/mishaps.test.ts`: "an admin's browser removes a device that votes".

@@ -8,4 +8,6 @@ A model found this, in the part `field`.
 
 **Fix.** Each record is read by itself. One that gives `NotReadableError` is deleted, in the transaction that fences the last worker out, so that an old kept result can't come back. The outbox already treats a missing entry as damage, and asks the leader for its verdict. A first try deleted the record in the transaction whose read had failed. Chromium then refused the commit with a bare `UnknownError`, so the load starts again.
 
+**Cost.** A start makes one request for each record, where it made one for all.
+
 **Test.** In `web/test/mishaps.test.ts`: "records whose files are lost take nothing else with them".

@@ -8,4 +8,6 @@ A model found this, in the part `field`.
 
 **Fix.** It looks at the lock's line first, and leaves quietly if another tab waits there. Only the last gives up for all. A tab volunteers only for its first waiting call, or two broken tabs with steady callers would pass the lock back and forth and fail nothing.
 
+**Cost.** A tab that fails to host reads the lock's line once. Calls wait while the next tab tries.
+
 **Test.** In `web/test/mishaps.test.ts`: "a tab whose release is no longer served…".

@@ -8,4 +8,6 @@ A model found this, in the part `field`.
 
 **Fix.** It shares the node's `kv.Attend`: after 15 s, work that has begun gives `unknown_outcome`, and any other is refused and never begins. Calls behind it are refused at once. Opening the store has the same limit.
 
+**Cost.** A store that is only slow, and needs over 15 s, now gives an error where it would have answered in the end.
+
 **Test.** `TestAPlainDiskThatHangsKeepsNoCallWaiting`. In `web/test/mishaps.test.ts`: "queueing on a hung store…".

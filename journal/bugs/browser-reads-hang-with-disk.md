@@ -8,4 +8,6 @@ A model found this, in the part `devices`.
 
 **Fix.** That write is attended as the outbox's are. The read fails with `overloaded` after 15 s, and later ones at once. It can't be answered, since the kept results can be neither refreshed nor dropped.
 
+**Cost.** On a store that is only slow, a read that would have been answered after 15 s now fails.
+
 **Test.** In `web/test/mishaps.test.ts`: "a read is answered though…".

@@ -8,4 +8,6 @@ A model found this, in the part `field`.
 
 **Fix.** If the fence is refused for room, the worker goes on under its predecessor's number. It only deletes, which it must do to drop kept results before it shows a newer read. Each write tries the fence again, and when that succeeds the worker is replaced, so nothing is written from records that were loaded unfenced. Where Chromium won't even open the database, the code is `disk_full`.
 
+**Cost.** When room returns, the worker is replaced once.
+
 **Test.** In `web/test/mishaps.test.ts`: "a device starts with no room…".

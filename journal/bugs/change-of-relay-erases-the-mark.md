@@ -8,4 +8,6 @@ A model found this, in the part `voter-fixes`.
 
 **Fix.** A lasting record stays. It takes up its place there for 400 days, as that of a device which has gone does.
 
+**Cost.** That place at the former relay.
+
 **Test.** `TestALastingRecordStaysAtARelayThatIsLeftOut`.

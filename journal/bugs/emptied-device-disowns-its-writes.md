@@ -8,4 +8,6 @@ The simulator found this, in a run that a model made (seed 91, at b28ef1ab).
 
 **Fix.** With no member of its own on record, the device asks as it does for an id that names none.
 
+**Cost.** Such a wait asks the voters, where it failed at once.
+
 **Test.** `TestAnEmptiedDeviceDoesNotTakeItsOwnWritesForAFormerMembers`.

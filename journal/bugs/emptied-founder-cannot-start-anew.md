@@ -8,4 +8,6 @@ A model found this, in the part `restore-fixes`.
 
 **Fix.** `forget` gives up a strand that an only voter knows from its ticket alone.
 
+**Cost.** `forget` can now be run while a member that is away still has a copy.
+
 **Test.** `TestAnEmptiedOnlyVoterMayGiveUpAStrandThatNobodyHolds`.

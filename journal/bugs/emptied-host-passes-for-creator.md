@@ -8,4 +8,6 @@ A model found this, in the part `hosts`.
 
 **Fix.** It names the admins' oldest device. That is the creator, unless it has been removed or another admin brought the strand to the pool. The strand then counts against one of its own admins, and never against a host.
 
+**Cost.** The strand may count against an admin who didn't create it.
+
 **Test.** `TestAHostThatWasEmptiedDoesNotMoveGuestsAsItsOwn`.

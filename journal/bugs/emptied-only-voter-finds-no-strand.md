@@ -9,4 +9,6 @@ A model found this, in the part `voters`.
 **Fix.** Its ticket now names the four devices with copies that joined first. `recover` starts from one of them, asks all whom that copy lists, and says whose word it has gone on. A strand with no other copy still gets no ticket.
 Taking the copy from whoever calls would need no list, but a removed device could then supply the strand. The price is up to 136 bytes in a ticket, and that one of those four must be running.
 
+**Cost.** That ticket, which an only voter didn't file before.
+
 **Test.** `TestAnEmptiedOnlyVoterRecoversFromAMembersCopy`.

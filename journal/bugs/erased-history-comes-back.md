@@ -8,4 +8,6 @@ A model found this, in the part `hosts`.
 
 **Fix.** The settings keep the latest time that a shortening has reached, and no voter keeps or fetches anything before it. Lengthening records nothing, since on an idle strand that is how an admin saves a history which the next commit would expire.
 
+**Cost.** One more time in the strand's settings.
+
 **Test.** `TestErasedHistoryDoesNotComeBackWithAHostThatWasOff`.

@@ -8,4 +8,6 @@ A model found this, in the part `hosts`.
 
 **Fix.** For a host, the later clock counts the ten minutes from its own reading at the start. Links for people keep the stricter rule, since they show their expiry.
 
+**Cost.** A host's invitation lasts its ten minutes even where the later clock is the right one.
+
 **Test.** `TestOneFastClockKeepsNoHostOut`.

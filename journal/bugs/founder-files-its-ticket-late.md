@@ -8,4 +8,6 @@ A model found this, in the part `voters`.
 
 **Fix.** That change files at once, for one more record at the relays.
 
+**Cost.** That one record.
+
 **Test.** `TestAFounderFilesItsTicketAsSoonAsItHasAFellowVoter`.

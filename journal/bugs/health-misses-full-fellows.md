@@ -8,4 +8,6 @@ A model found this, in the part `hosts`.
 
 **Fix.** It also reads whether the fellow is full.
 
+**Cost.** None.
+
 **Test.** `TestHealthCountsFullFellowsOfAnIdleStrandAsDown`.

@@ -8,4 +8,6 @@ A model found this, in the part `apps`.
 
 **Fix.** So they are to the check.
 
+**Cost.** None.
+
 **Test.** `TestAnIdleCreateNeedsNoRightThoughAViewHasTheTablesName`.

@@ -8,4 +8,6 @@ A model found this, in the part `voters`.
 
 **Fix.** It follows up each that has not said that it has caught up.
 
+**Cost.** A restarted leader sends more probes while a voter is away.
+
 **Test.** `TestAVoterCatchesUpThoughItReturnedWhileItsLeaderWasStopped`.

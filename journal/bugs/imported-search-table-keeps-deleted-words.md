@@ -8,4 +8,6 @@ A model found this, in the part `sql`.
 
 **Fix.** The import sets it just after the statement, so a script can still switch it off. Deleting from such a table is now as slow as from any other. Existing tables are left alone, since their owners may rely on the speed: the changelog gives the statement.
 
+**Cost.** That slower deletion.
+
 **Test.** `TestASearchTableThatAScriptMakesDeletesSecurely`.

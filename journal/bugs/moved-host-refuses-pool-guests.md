@@ -8,4 +8,6 @@ A model found this, in the part `host-fixes`.
 
 **Fix.** Only the host's own address waits. For its pool's guests it tries the relays, and then goes on.
 
+**Cost.** A moved host may take a pool's guest before it has read its own bars.
+
 **Test.** `TestAHostWhoseOwnRelayIsGoneTakesItsPoolsGuests`.

@@ -6,6 +6,8 @@ A model found this, by reading the code behind the clients.
 
 **Fix.** A negative number is read in the coarsest unit that gives a year from 0 on.
 
+**Cost.** None.
+
 **Test.** `TestASmallIntegerIsAUnixTime`.
 
 ## What no rule can mend

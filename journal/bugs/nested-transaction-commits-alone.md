@@ -8,4 +8,6 @@ A model found this, in the part `memory-fixes`.
 
 **Fix.** The stream stays aborted until `ROLLBACK`, or until it expires two minutes later.
 
+**Cost.** After a lost `ROLLBACK`, the connection's transactions fail for up to two minutes, unless it repeats that.
+
 **Test.** `TestABeginShowsThatARollbackWasLost`.

@@ -8,4 +8,6 @@ A model found this, in the part `apps`.
 
 **Fix.** It passes if every row has the bare word `NULL` there. A parameter or an expression is still refused.
 
+**Cost.** None.
+
 **Test.** `TestNullForAHiddenRowIDChoosesNone`.

@@ -8,4 +8,6 @@ A model found this, in the part `disk-fixes`. It came with [the dating of queued
 
 **Fix.** The outbox saves the strand's time at each voter's answer to a probe, at most once a minute. A phone that only watches sends no probes, and one would wake an idle strand. So each message of its feed moves the saved time on by the uptime, at most every ten minutes.
 
+**Cost.** At most one more small write a minute for each strand that is in use.
+
 **Test.** `TestAPhoneThatOnlyReadsMayQueueAKeyedWriteBetweenReboots` and `TestAPhoneThatOnlyWatchesMayQueueAKeyedWriteBetweenReboots`.

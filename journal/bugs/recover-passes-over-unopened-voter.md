@@ -8,4 +8,6 @@ A model found this, in the part `hosts`.
 
 **Fix.** To the survey alone, such a node answers as a busy one, which counts as silent. Other callers keep the old answer, on which they turn to another voter at once.
 
+**Cost.** `recover` now waits for such a host, or needs `--lost`.
+
 **Test.** `TestRecoverWaitsForAHostThatCannotOpenTheStrand`.

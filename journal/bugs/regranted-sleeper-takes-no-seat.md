@@ -8,4 +8,6 @@ A model found this, in the part `voters`.
 
 **Fix.** The summons also has it probe the voters, whose answer shows that the seat is gone.
 
+**Cost.** One probe for each summons.
+
 **Test.** `TestAVoterThatMissedTheLossOfItsStorageHeedsANewGrant`.

@@ -8,4 +8,6 @@ A model found this, in the part `apps`.
 
 **Fix.** A migration that is in [the roster's list](restore-swaps-replaced-migration.md) has passed that check already.
 
+**Cost.** None.
+
 **Test.** `TestAMigrationRevokesAgainAfterARestore`.

@@ -8,4 +8,6 @@ A model found this, in the part `apps`.
 
 **Fix.** The roster lists the last 64 changes of that number with their positions. A restore brings back the one at the position that its file claims, which a dump of an export does too. That needs nothing new in the file, so it serves `restore --at` and older exports. A file that claims no position changes nothing.
 
+**Cost.** Up to 64 more entries in the roster.
+
 **Test.** `TestARestoreBringsBackWhichMigrationItsFileHad`.

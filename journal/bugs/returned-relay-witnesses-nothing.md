@@ -8,4 +8,6 @@ A model found this, in the part `voter-fixes`.
 
 **Fix.** A write that waits for its mark has such a relay asked at once, and waits for that too. So the first commit of a strand whose relays are dead may also take 2 s.
 
+**Cost.** Those 2 s.
+
 **Test.** `TestAnOnlyVoterThatIsRolledBackPastItsLastAnswerIsNoticed`, in its cases of a start.

@@ -8,4 +8,6 @@ A model found this, in the part `apps`.
 
 **Fix.** `Batch` sends a script that keeps nothing without its key, and `Queue` refuses it. Every interface but Hrana, which was right, goes through those two.
 
+**Cost.** Such a script can no longer be queued.
+
 **Test.** `TestAScriptThatRollsEverythingBackIsNoCommitUnderItsKey`.

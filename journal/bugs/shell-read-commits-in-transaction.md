@@ -8,4 +8,6 @@ A model found this, in the part `apps`.
 
 **Fix.** Both ask one function.
 
+**Cost.** None.
+
 **Test.** `TestTheShellReadsNoFileInATransactionThatItDoesNotRun`.

@@ -8,4 +8,6 @@ A model found this, in the part `phones`.
 
 **Fix.** The estimate lapses, like the gate's other memories of load, when there has been no chain for `timing.LoadMemory`. On a network that stays slow, a few such callers then get `unknown_outcome` in place of a plain timeout, until it is learnt again.
 
+**Cost.** Those few unknown outcomes.
+
 **Test.** `TestASlowSpellKeepsNobodyOutForGood`.

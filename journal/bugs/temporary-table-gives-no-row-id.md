@@ -8,4 +8,6 @@ A model found this, in the part `apps`.
 
 **Fix.** An insert's target is looked up in `temp` too.
 
+**Cost.** None.
+
 **Test.** `TestAnInsertIntoATemporaryTableGivesItsRowID`.

@@ -8,4 +8,6 @@ A model found this, in the part `apps`.
 
 **Fix.** They attach with `writable_schema` on, under which SQLite passes over such objects. They read only the copy's tables and its list of objects, on a read-only connection.
 
+**Cost.** None.
+
 **Test.** `TestAStrandWhoseSchemaSaysMainCanBeRestored` and `TestRowsAreComparedThoughAViewSaysMain`.

@@ -8,4 +8,6 @@ A model found this, in the part `wallet`.
 
 **Fix.** A link is refused only once the ledger is fresh, and silently if this tab tried it. A dialog takes no taps for half a second. Waiting payments still can't be cancelled, which would be a new feature.
 
+**Cost.** The half second before a dialog takes a tap.
+
 **Test.** `web/test/fumbles.test.ts`.
