@@ -46,6 +46,8 @@ type machine struct {
 	member, storage, removed, host atomic.Bool
 	// toldToUpgrade is set once a leader has refused the machine for its level.
 	toldToUpgrade atomic.Bool
+	// upgraded is set once the machine has started the new program.
+	upgraded atomic.Bool
 	// A fault holds process while it may stop the node or slow its disk, and role while the node may not be whole.
 	process, role claim
 	fs            *vfs.MemFS         // belongs to the holder of process

@@ -121,7 +121,7 @@ func (n *network) fate(sender, receiver ids.Device, _ link.Lane, message []byte)
 	if lost {
 		what = "lost to "
 	} else if n.upgrading.Load() && demandsUpgrade(decode(message)) {
-		to.toldToUpgrade.Store(true)
+		n.world.tellToUpgrade(from, to)
 	}
 	n.world.add(event{who: from.name, what: what + to.name, message: message})
 	return delay, lost

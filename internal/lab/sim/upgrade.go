@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/level"
+	"github.com/strandline/strandline/internal/lab/check"
 	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/network/wire"
 )
@@ -17,6 +19,11 @@ const nextLevel = level.TrialMigration
 // Connect gives the next level to each node that starts once the upgrade has begun.
 func (n *network) Connect(key ed25519.PrivateKey, h link.Handler) (link.Network, error) {
 	if n.upgrading.Load() {
+		n.mu.Lock()
+		if m := n.machines[ids.DeviceOf(key)]; m != nil {
+			m.upgraded.Store(true)
+		}
+		n.mu.Unlock()
 		return n.ConnectAt(nextLevel, key, h), nil
 	}
 	return n.Net.Connect(key, h)
@@ -50,6 +57,16 @@ func (w *world) upgrade() {
 func runsOldProgram(m *machine) bool {
 	l := m.life.Load()
 	return l != nil && l.node.Network().Level(m.id) < nextLevel
+}
+
+// tellToUpgrade notes a refusal for a machine's level. Only a leader of the new program has cause for one,
+// and upgrading the machine would hide any other.
+func (w *world) tellToUpgrade(leader, refused *machine) {
+	if !leader.upgraded.Load() {
+		w.report(check.Answered, "%s told %s to upgrade, though it runs the old program itself", leader.name, refused.name)
+		return
+	}
+	refused.toldToUpgrade.Store(true)
 }
 
 func wasToldToUpgrade(m *machine) bool { return m.toldToUpgrade.Load() }

@@ -54,3 +54,14 @@ func loseAnOldVotersDisk(t *testing.T, w *world) {
 		t.Error("the calm should let the refused voter be upgraded, and nobody else")
 	}
 }
+
+func TestARefusalByTheOldProgramIsReportedAndUpgradesNobody(t *testing.T) {
+	inBubble(t, 1, func() {
+		w := &world{dice: newDice(1), journal: newJournal()}
+		leader, refused := &machine{name: "d1"}, &machine{name: "d2"}
+		w.tellToUpgrade(leader, refused)
+		if findings := w.recorder.Finish(check.Audit{}).Findings; len(findings) != 1 || wasToldToUpgrade(refused) {
+			t.Errorf("findings: %v; told to upgrade: %v", findings, wasToldToUpgrade(refused))
+		}
+	})
+}
