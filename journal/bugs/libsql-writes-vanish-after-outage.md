@@ -21,6 +21,6 @@ A first fix only let a `BEGIN` show the loss. Writes before that `BEGIN` still v
 | End a transaction after a second's silence | It misses a shorter outage, and fails sound transactions on a busy machine |
 | Let a second `BEGIN` start afresh | A program that tries `BEGIN` to learn whether it is in a transaction would have that split |
 
-**Cost.** Every application of the `libsql` package that uses transactions must open a second connection. Its first `BEGIN` gives the line to add. The first script, which mixes the two, now finds every confirmed write stored and every `transaction()` refused.
+**Cost.** Every application of the `libsql` package that uses transactions must open a second connection. Its first `BEGIN` gives the line to add. The first script, which mixes the two, now finds every confirmed write stored and every `transaction()` refused. With the second connection added, every confirmed write is stored too, but the script still fails: it wants a transaction within six seconds of the outage, and those are refused for two minutes.
 
 **Test.** `TestTheNativeClientGetsNoTransactionWhereItMayWriteAlone`, `TestAConnectionForTransactionsRunsNothingOutsideOne`, `TestTheGoDriverWritesNothingAloneOnAConnectionThatHeldATransaction`, `TestABeginShowsThatARollbackWasLost`, and the last of `native.test.js`, with the real client behind a failing proxy.
