@@ -8,7 +8,7 @@ Clients:
 - The shell doubles line breaks that a terminal pastes as CR LF.
 
 Recovery, history and pools:
-- After a pool's own recovery, its frozen old hosts answer the old address. A lone old host that returns after a guest's recovery keeps that guest.
+- A lone old host that returns after a guest's recovery keeps that guest.
 - `/health` counts a fellow beyond the 512th as present until it has been asked.
 Seen once each, with no script:
 - Rebooted hosts of b063cec2 never froze after an upgraded admin's recovery that the third had followed.

@@ -10,7 +10,7 @@ A model found this, in the part `pools`.
 
 Choosing between the lines was dropped. The keeper has signed both, so with only the first address nothing tells them apart: the rival can be made longer, or list the true hosts among its former voters.
 
-That still needed a true host to answer within a second or two. So each host's record of last resort now holds the first steps of its line, signed, and the lookup itself shows the fork. A relay keeps a record for three days.
+That still needed a true host to answer within a second or two. So the relays' records [now show the fork](later-pool-address-leads-to-a-rival.md) too.
 
 **Cost.** `pool status` prints another address after each change of the pool's voters, and it is about 200 characters longer. A search takes one to two seconds more while a relay still names a dead host. A former keeper can make its own address fail.
 
@@ -18,7 +18,7 @@ That still needed a true host to answer within a second or two. So each host's r
 
 ## What no address can tell
 
-Take a device with only the address, which gets nothing that a true host has made: they have been off for days, or the relays drop or have lost their records, or the rival has crowded those out.
+Take a device with only the address, which gets nothing that a true host has made: they have been off for days, or the relays that it knows are silent or have lost their records, or the rival has crowded those out.
 
 1. All that it gets was made by the first keeper, from a state that the keeper truly had, and by hosts that the keeper admitted.
 2. An honest keeper who had admitted those same hosts would have produced the same bytes.
@@ -26,8 +26,6 @@ Take a device with only the address, which gets nothing that a true host has mad
 
 Only an address that ends could avoid that, and apps have theirs built in. An address that is printed later narrows whom it trusts, but its voters can leave too.
 
-## What is open
+A dead relay and a slow one are alike until the slow one answers, so a search that works beside a dead relay must stop waiting at some time.
 
-A model then showed that the records help only against a fork in the first few councils, which are all that fit. If a later address's voters have been replaced and start their backups, an app takes them for the pool while the true hosts are silent, though its relay has those hosts' records.
-
-A record that merely claimed a later council would let any holder of the address stop the pool. So the whole chain must be filed, in numbered records. That has not been built. `known-issues/stream-fixes/later-pool-address-leads-to-a-rival.py` shows it.
+A recovery is signed by a keeper or a recovery key, which an address doesn't name and which may have been added since. If a record that merely claimed one ended an address, any holder of the address could stop the pool. So old voters that have not heard of it look just as they would without it.

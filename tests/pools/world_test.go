@@ -55,11 +55,7 @@ func inPool(t *testing.T, sites []string, test func(*world)) {
 	bubble.Test(t, func(t *testing.T) {
 		t.Cleanup(func() { time.Sleep(time.Minute) }) // for what is still in the network
 		w := &world{T: t, packets: packetnet.New(1), lastIP: netip.MustParseAddr("127.0.0.1")}
-		w.packets.SetFilter(func(from, to netip.AddrPort, _ []byte) bool {
-			_, deaf := w.cut.Load(to.Addr())
-			_, dumb := w.cut.Load(from.Addr())
-			return !deaf && !dumb
-		})
+		w.packets.SetFilter(w.passes)
 		server := must(relay.Start(relay.Config{Dir: t.TempDir(), Listen: w.newIP().String() + ":4710", Sockets: w.packets.Listen}))
 		t.Cleanup(func() { server.Close() })
 		w.relay = server.Address()
@@ -71,6 +67,12 @@ func inPool(t *testing.T, sites []string, test func(*world)) {
 		w.keeper.stop()
 		test(w)
 	})
+}
+
+func (w *world) passes(from, to netip.AddrPort, _ []byte) bool {
+	_, deaf := w.cut.Load(to.Addr())
+	_, dumb := w.cut.Load(from.Addr())
+	return !deaf && !dumb
 }
 
 func unnamed(sites int) []string { return make([]string, sites) }

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/hmac"
@@ -69,7 +70,7 @@ func ServeTable(ctx context.Context, s *strand.Strand, token []byte) (*wire.Repl
 		return nil, errWrongAddress
 	}
 	p, err := Read(ctx, s)
-	if err != nil {
+	if err = cmp.Or(err, s.Shut()); err != nil { // after a recovery, this table is no longer the pool's
 		return nil, err
 	}
 	return &wire.Reply{Body: wire.Marshal(p.Encode()), Councils: s.Councils(), Relays: p.Relays}, nil

@@ -23,7 +23,7 @@ import (
 const (
 	// maxAsked bounds the devices that one search calls.
 	maxAsked = 2 * pool.MaxHosts
-	// dissentTime is how long a search that has its answer waits for the devices that have given none, beyond the time that it took.
+	// dissentTime is how long a search that has its answer waits for the devices and relays that have given none, beyond the time that it took.
 	dissentTime = time.Second
 )
 
@@ -43,7 +43,9 @@ type search struct {
 	// descent is the address's council, and those that have been proved to follow it.
 	descent []*wire.Council
 	forked  bool
-	asked   []ids.Device
+	// claims are what the relays' records say of the newest council.
+	claims map[claim]bool
+	asked  []ids.Device
 	// unheard counts the first calls and lookups that have not ended.
 	unheard int
 	answers map[ids.Device]Pool
@@ -58,22 +60,25 @@ func Find(ctx context.Context, d *member.Device, address invite.Link, ownRelays 
 	}
 	s := &search{
 		device: d, address: address, errands: map[ids.Strand][]string{ids.NewStrand(): address.Relays},
-		descent: []*wire.Council{first}, answers: map[ids.Device]Pool{},
+		descent: []*wire.Council{first}, answers: map[ids.Device]Pool{}, claims: map[claim]bool{},
 	}
 	if others := slices.DeleteFunc(slices.Clone(ownRelays), func(r string) bool { return slices.Contains(address.Relays, r) }); len(others) > 0 {
 		s.errands[ids.NewStrand()] = others
 	}
 	ctx, cancel := context.WithTimeoutCause(ctx, 2*timing.Search, failure.New(failure.NoQuorum,
 		"the pool %q did not answer: check that most of its hosts are running, and that this device can reach its relays", address.Name))
-	for errand := range s.errands {
+	ctx = link.Awaited(ctx)
+	for errand, relays := range s.errands {
 		defer d.Network.DropCircle(errand)
+		s.unheard += len(relays)
 	}
 	defer s.calls.Wait()
 	defer cancel()
-	s.unheard = len(s.errands)
 	s.ask(ctx)
 	for _, relays := range s.errands {
-		s.calls.Go(func() { s.lookAt(ctx, relays) })
+		for _, relay := range relays {
+			s.calls.Go(func() { s.lookAt(ctx, relay, time.Duration(len(relays))*time.Second/2) })
+		}
 	}
 	return s.await(ctx)
 }
@@ -86,25 +91,27 @@ func (s *search) await(ctx context.Context) (found Pool, refusal error) {
 		moment, cancel := context.WithTimeout(ctx, dissentTime+min(time.Since(began), dissentTime))
 		_ = s.news.Until(moment, s.allHeard) // the rest may be dead
 		cancel()
-		found, refusal = s.agreed() // a late answer may have brought newer voters
+		for s.traceClaims(ctx) {
+		}
+		if ctx.Err() != nil { // a claim may be untraced
+			return Pool{}, context.Cause(ctx)
+		}
+		found, refusal = s.agreed() // a late answer or a record may have brought newer voters
 	}
 	return found, refusal
 }
 
-// lookAt asks whomever some relays name. One may have only records of hosts that are gone, so each look after the first asks one of them in turn.
-func (s *search) lookAt(ctx context.Context, relays []string) {
-	look := func(at []string) {
-		_ = s.device.Network.Lookup(ctx, discovery.LastResort(s.address.Strand), at, func(voter ids.Device, record []byte) {
-			if where := new(wire.Whereabouts); wire.Unmarshal(record, where) == nil {
-				s.learn(ctx, where.GetDescent())
-			}
+// lookAt asks whomever a relay names. Every relay is heard out, since any one may be the last with a true host's records.
+func (s *search) lookAt(ctx context.Context, relay string, pause time.Duration) {
+	look := func() {
+		_ = s.device.Network.Lookup(ctx, discovery.LastResort(s.address.Strand), []string{relay}, func(voter ids.Device, record []byte) {
+			s.noteClaim(relay, voter, record)
 			s.ask(ctx, voter)
 		}) // it is repeated
 	}
-	look(relays)
-	s.heard()
-	for i := 0; task.Sleep(ctx, time.Second/2); i++ {
-		look(relays[i%len(relays):][:1])
+	look()
+	for s.heard(); task.Sleep(ctx, pause); {
+		look()
 	}
 }
 

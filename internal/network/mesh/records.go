@@ -13,6 +13,7 @@ import (
 	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/network/hop"
+	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/network/relayaddr"
 	"github.com/strandline/strandline/internal/network/relayconn"
 	"github.com/strandline/strandline/internal/network/rendezvous"
@@ -212,7 +213,7 @@ type lookupAnswer struct {
 // Every relay should hold every record, and devices look when storage is slow to answer, which is the worst time for
 // each to ask a dozen. So it asks two, those in use first, and others in turn only until one has had something.
 func (m *Mesh) Lookup(ctx context.Context, secret [32]byte, relays []string, found func(ids.Device, []byte)) error {
-	if rendezvous.Lasting(secret) != secret { // a node's own marks and tickets are few, and its vote may wait for them
+	if rendezvous.Lasting(secret) != secret && !link.IsAwaited(ctx) { // a node's own marks and tickets are few, and its vote may wait for them
 		select {
 		case m.records.looking <- struct{}{}:
 			defer func() { <-m.records.looking }()

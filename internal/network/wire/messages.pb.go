@@ -4806,8 +4806,8 @@ func (x *Ticket) GetEndorsement() []byte {
 type Whereabouts struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Relays []string               `protobuf:"bytes,1,rep,name=relays,proto3" json:"relays,omitempty"`
-	// In a pool's record of last resort: as many as fit of the councils that followed its first.
-	Descent       []*Council `protobuf:"bytes,2,rep,name=descent,proto3" json:"descent,omitempty"`
+	// In a pool's record of last resort: the newest council that the publisher has of each history, newest first.
+	Tips          []*Tip `protobuf:"bytes,3,rep,name=tips,proto3" json:"tips,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4849,9 +4849,71 @@ func (x *Whereabouts) GetRelays() []string {
 	return nil
 }
 
-func (x *Whereabouts) GetDescent() []*Council {
+func (x *Whereabouts) GetTips() []*Tip {
 	if x != nil {
-		return x.Descent
+		return x.Tips
+	}
+	return nil
+}
+
+// Tip names a council that its publisher has filed, with those before it.
+type Tip struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	History uint64                 `protobuf:"fixed64,1,opt,name=history,proto3" json:"history,omitempty"`
+	Number  uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	// The SHA-256 of its devices.
+	Voters        []byte `protobuf:"bytes,3,opt,name=voters,proto3" json:"voters,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Tip) Reset() {
+	*x = Tip{}
+	mi := &file_messages_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Tip) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Tip) ProtoMessage() {}
+
+func (x *Tip) ProtoReflect() protoreflect.Message {
+	mi := &file_messages_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Tip.ProtoReflect.Descriptor instead.
+func (*Tip) Descriptor() ([]byte, []int) {
+	return file_messages_proto_rawDescGZIP(), []int{41}
+}
+
+func (x *Tip) GetHistory() uint64 {
+	if x != nil {
+		return x.History
+	}
+	return 0
+}
+
+func (x *Tip) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Tip) GetVoters() []byte {
+	if x != nil {
+		return x.Voters
 	}
 	return nil
 }
@@ -5296,10 +5358,14 @@ const file_messages_proto_rawDesc = "" +
 	"\bcouncils\x18\x03 \x03(\v2\x18.strandline.wire.CouncilR\bcouncils\x12\x18\n" +
 	"\aconsent\x18\x04 \x01(\fR\aconsent\x12\x1b\n" +
 	"\tjoined_at\x18\x05 \x01(\x04R\bjoinedAt\x12 \n" +
-	"\vendorsement\x18\x06 \x01(\fR\vendorsement\"Y\n" +
+	"\vendorsement\x18\x06 \x01(\fR\vendorsement\"U\n" +
 	"\vWhereabouts\x12\x16\n" +
-	"\x06relays\x18\x01 \x03(\tR\x06relays\x122\n" +
-	"\adescent\x18\x02 \x03(\v2\x18.strandline.wire.CouncilR\adescent*F\n" +
+	"\x06relays\x18\x01 \x03(\tR\x06relays\x12(\n" +
+	"\x04tips\x18\x03 \x03(\v2\x14.strandline.wire.TipR\x04tipsJ\x04\b\x02\x10\x03\"O\n" +
+	"\x03Tip\x12\x18\n" +
+	"\ahistory\x18\x01 \x01(\x06R\ahistory\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x16\n" +
+	"\x06voters\x18\x03 \x01(\fR\x06voters*F\n" +
 	"\x05Cause\x12\x12\n" +
 	"\x0eCAUSE_UNWANTED\x10\x00\x12\x10\n" +
 	"\fCAUSE_DAMAGE\x10\x02\x12\x11\n" +
@@ -5318,7 +5384,7 @@ func file_messages_proto_rawDescGZIP() []byte {
 }
 
 var file_messages_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_messages_proto_goTypes = []any{
 	(Cause)(0),            // 0: strandline.wire.Cause
 	(Probe_Need)(0),       // 1: strandline.wire.Probe.Need
@@ -5364,6 +5430,7 @@ var file_messages_proto_goTypes = []any{
 	(*Unknown)(nil),       // 41: strandline.wire.Unknown
 	(*Ticket)(nil),        // 42: strandline.wire.Ticket
 	(*Whereabouts)(nil),   // 43: strandline.wire.Whereabouts
+	(*Tip)(nil),           // 44: strandline.wire.Tip
 }
 var file_messages_proto_depIdxs = []int32{
 	7,  // 0: strandline.wire.Envelope.probe:type_name -> strandline.wire.Probe
@@ -5427,7 +5494,7 @@ var file_messages_proto_depIdxs = []int32{
 	4,  // 58: strandline.wire.Reply.next_failed:type_name -> strandline.wire.Failure
 	5,  // 59: strandline.wire.Reply.councils:type_name -> strandline.wire.Council
 	5,  // 60: strandline.wire.Ticket.councils:type_name -> strandline.wire.Council
-	5,  // 61: strandline.wire.Whereabouts.descent:type_name -> strandline.wire.Council
+	44, // 61: strandline.wire.Whereabouts.tips:type_name -> strandline.wire.Tip
 	62, // [62:62] is the sub-list for method output_type
 	62, // [62:62] is the sub-list for method input_type
 	62, // [62:62] is the sub-list for extension type_name
@@ -5488,7 +5555,7 @@ func file_messages_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_messages_proto_rawDesc), len(file_messages_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   41,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

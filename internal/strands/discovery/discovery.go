@@ -96,7 +96,7 @@ type Presence struct {
 	// The rest is what the network has been told.
 	circle, hinted link.Circle
 	published      map[[32]byte]bool
-	lastResort     []byte
+	tips           []byte
 }
 
 // New returns a Presence. Its first call must be Update.

@@ -5,8 +5,6 @@ import (
 	"crypto/sha256"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/network/relayaddr"
 	"github.com/strandline/strandline/internal/network/rendezvous"
@@ -19,7 +17,7 @@ import (
 const keepers = 3
 
 // LastResort is the secret that every device which was ever invited can work out: one that slept before it had a copy,
-// or was removed in its sleep, or has lost all but its tickets. So its records say only who has filed them, and a pool's its first voters.
+// or was removed in its sleep, or has lost all but its tickets. So its records say only who has filed them, and a pool's its latest voters.
 func LastResort(strand ids.Strand) [32]byte {
 	return sha256.Sum256(append([]byte("strandline storage\x00"), strand[:]...))
 }
@@ -54,6 +52,10 @@ func (p *Presence) relaysFor(secret [32]byte) []string {
 // publish files the device's whereabouts under these secrets, and under no others. Unless the relays have moved,
 // it leaves alone those that are filed already, of which a strand with many open invitations has thousands.
 func (p *Presence) publish(secrets map[[32]byte]bool, moved bool) {
+	tips, line := p.lineRecords(secrets)
+	for secret := range line {
+		secrets[secret] = false
+	}
 	for secret := range p.published {
 		if _, wanted := secrets[secret]; !wanted {
 			p.Network.Publish(secret, nil, nil)
@@ -62,10 +64,9 @@ func (p *Presence) publish(secrets map[[32]byte]bool, moved bool) {
 	var record []byte
 	for secret, namesRelays := range secrets {
 		switch {
-		case secret == LastResort(p.Strand):
-			if descent := p.descent(); !p.published[secret] || moved || !bytes.Equal(descent, p.lastResort) {
-				p.lastResort = descent
-				p.Network.Publish(secret, p.relaysFor(secret), descent)
+		case line[secret] != nil:
+			if !p.published[secret] || moved || !bytes.Equal(tips, p.tips) {
+				p.Network.Publish(secret, p.allRelays(), line[secret])
 			}
 		case p.published[secret] && !moved:
 		case !namesRelays:
@@ -77,25 +78,7 @@ func (p *Presence) publish(secrets map[[32]byte]bool, moved bool) {
 			p.Network.Publish(secret, p.relaysFor(secret), record)
 		}
 	}
-	p.published = secrets
-}
-
-// descent is the record of last resort. A pool's first address trusts its first keeper alone, who could sign a second
-// line of councils. The true line's first steps show that up, though none of its hosts answers.
-func (p *Presence) descent() []byte {
-	record := new(wire.Whereabouts)
-	if p.view.Roster.Pool != nil {
-		for _, c := range p.view.Councils {
-			if c.GetNumber() == 0 {
-				continue
-			}
-			if record.Descent = append(record.Descent, c); proto.Size(record) > rendezvous.MaxRecord {
-				record.Descent = record.Descent[:len(record.Descent)-1]
-				break
-			}
-		}
-	}
-	return wire.Marshal(record)
+	p.published, p.tips = secrets, tips
 }
 
 // whereabouts names only listed relays, since the passes of the node's own are not the strand's to know.

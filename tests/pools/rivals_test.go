@@ -1,0 +1,154 @@
+package pools_test
+
+import (
+	"crypto/ed25519"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/strandline/strandline"
+	"github.com/strandline/strandline/internal/device/node"
+	"github.com/strandline/strandline/internal/network/link"
+	"github.com/strandline/strandline/internal/network/mesh"
+	"github.com/strandline/strandline/internal/network/wire"
+	"github.com/strandline/strandline/internal/strands/discovery"
+	"github.com/strandline/strandline/internal/trust/invite"
+	"github.com/strandline/strandline/internal/trust/roster"
+	"github.com/strandline/strandline/internal/trust/witness"
+)
+
+// replaceHosts gives the pool three new hosts in place of all that it has, and stops those.
+func (w *world) replaceHosts() (former []*machine) {
+	former, w.hosts = w.hosts, nil
+	for range 3 {
+		w.addHost("", node.HostQuota{})
+	}
+	for _, m := range former {
+		w.asKeeper(func(p *strandline.Pool) { must(p.Remove(w.Context(), m.id)) })
+		time.Sleep(replaceAfter)
+		m.stop()
+	}
+	return former
+}
+
+// keepApart drops what some machines and one address send each other.
+func (w *world) keepApart(machines []*machine, other netip.Addr) {
+	isOne := func(ip netip.Addr) bool {
+		return slices.ContainsFunc(machines, func(m *machine) bool { return m.ip == ip })
+	}
+	w.packets.SetFilter(func(from, to netip.AddrPort, packet []byte) bool {
+		apart := from.Addr() == other && isOne(to.Addr()) || to.Addr() == other && isOne(from.Addr())
+		return !apart && w.passes(from, to, packet)
+	})
+}
+
+// outliveHosts replaces a pool's hosts and stops the new ones. The old ones and the keeper then run their backups, at three
+// relays of their own. It returns the address that the old ones had printed, of whose relays only the first has true records.
+func (w *world) outliveHosts() (address string) {
+	trueRelay := w.keeper.ip.Prev()
+	w.replaceHosts()
+	var theirs []netip.Addr
+	for range 3 {
+		relay := w.startRelay().Address()
+		theirs = append(theirs, w.lastIP)
+		w.asKeeper(func(*strandline.Pool) { w.keeper.changePool(roster.AddRelay(relay)) })
+	}
+	time.Sleep(time.Minute)
+	address = w.status().Address
+	for _, ip := range theirs {
+		w.cut.Store(ip, true)
+	}
+	rivals, backups := append(slices.Clone(w.hosts), w.keeper), map[*machine]vfs.FS{}
+	for _, m := range rivals {
+		m.stop()
+		backups[m] = m.backUp()
+	}
+	for _, m := range w.hosts {
+		m.start()
+	}
+	former := w.replaceHosts()
+	for _, m := range w.hosts {
+		m.stop()
+	}
+
+	w.keepApart(rivals, trueRelay) // its marks would show that the backups are old
+	for _, ip := range theirs {
+		w.cut.Delete(ip)
+	}
+	for _, m := range rivals {
+		slate := new(witness.HeapSlate)
+		m.config.FS, m.config.Slate = backups[m], func(ed25519.PrivateKey, string) (witness.Slate, error) { return slate, nil }
+		m.start()
+	}
+	time.Sleep(time.Minute)
+	for _, m := range rivals {
+		m.Vouch(w.Context())
+	}
+	time.Sleep(time.Minute)
+	w.hosts = former
+	w.status() // they have a majority
+	return address
+}
+
+func (w *world) storesNothingBy(address string, refusal error) {
+	w.Helper()
+	for range 3 {
+		err := errOf(w.newMachine(nil).Create(w.Context(), "club", strandline.CreateOptions{Pool: address}))
+		w.is(err, refusal)
+	}
+}
+
+func TestALaterAddressLeadsToNoFormerHostsWhileOneRelayHasATrueRecord(t *testing.T) {
+	inPool(t, unnamed(3), func(w *world) { w.storesNothingBy(w.outliveHosts(), strandline.ErrNoQuorum) })
+}
+
+func TestALaterAddressLeadsToNoHostsThatFormerOnesAdmit(t *testing.T) {
+	inPool(t, unnamed(3), func(w *world) {
+		address := w.outliveHosts()
+		w.replaceHosts()
+		for _, m := range w.hosts {
+			w.is(errOf(must(m.Pool("commons")).Status(w.Context())), nil)
+		}
+		w.storesNothingBy(address, strandline.ErrForbidden)
+	})
+}
+
+func TestAPoolsFrozenHostsDoNotAnswerItsOldAddress(t *testing.T) {
+	inPool(t, unnamed(3), func(w *world) {
+		var lost []string
+		var mends []func()
+		for _, m := range w.hosts {
+			lost, mends = append(lost, m.id), append(mends, m.cutOff())
+		}
+		w.keeper.start()
+		time.Sleep(replaceAfter)
+		must(must(w.keeper.Strand("commons")).Recover(w.Context(), lost...))
+		mend := w.keeper.cutOff()
+		for _, mend := range mends {
+			mend()
+		}
+		time.Sleep(replaceAfter) // they commit their reports
+		mend()
+		w.within(10*time.Minute, "the old hosts freeze", func() bool {
+			return !slices.ContainsFunc(w.hosts, func(m *machine) bool { return must(node.Unwrap(m.Node).Strand("commons")).Shut() == nil })
+		})
+		w.storesNothingBy(w.address, strandline.ErrNoQuorum)
+	})
+}
+
+func TestAFalseClaimOfLaterVotersStopsNoPool(t *testing.T) {
+	inPool(t, unnamed(3), func(w *world) {
+		id := must(invite.ParsePoolAddress(w.address)).Strand
+		for _, number := range []uint64{1, 3, 1 << 63} {
+			_, key, _ := ed25519.GenerateKey(nil)
+			liar := must(mesh.New(key, link.Handler(nil), mesh.Options{Listen: w.newIP().String() + ":0", RelayedOnly: true, Sockets: w.packets.Listen}))
+			defer liar.Close()
+			liar.Publish(discovery.LastResort(id), []string{w.relay}, wire.Marshal(&wire.Whereabouts{Tips: []*wire.Tip{{Number: number}}}))
+			w.is(liar.Filed(w.Context(), discovery.LastResort(id), w.relay), nil)
+		}
+		w.found(1)
+	})
+}
