@@ -60,7 +60,8 @@ func (s *Strand) Queue(ctx context.Context, statements []Statement, opts ...Opti
 	return s.strand().Outbox().Add(ctx, program, o.Key, o.expires)
 }
 
-// Outbox lists the writes that have not been dismissed, oldest first.
+// Outbox lists the writes that have not been dismissed, oldest first. If a recovery loses the commit of one that has,
+// it is listed again as MaybeUndone, without its statements.
 func (s *Strand) Outbox() ([]Write, error) {
 	writes, err := s.strand().Outbox().List()
 	return convert(writes, writeOf), err

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
@@ -324,20 +323,5 @@ func TestAWriteIsInDoubtIfItsUndoingBringsBackAFileThatHeldIt(t *testing.T) {
 		must(c.admin.Restore(c.Context(), c.export+"with"))
 		c.shows(c.ben, payments, "[[1]]")
 		c.ends(id, strandline.MaybeUndone)
-	})
-}
-
-func TestADismissedWriteThatARecoveryLosesIsReportedWithoutACopy(t *testing.T) {
-	inClub(t, func(c *club) {
-		c.succeeds(c.ben.Dismiss(c.ends(c.queue(), strandline.Committed)))
-		c.follow(c.recover())
-		time.Sleep(10 * time.Minute)
-		c.shows(c.ben, payments, "[[0]]")
-		status := must(c.ben.Status(c.Context()))
-		if isTold := strings.Contains(fmt.Sprint(status.Warnings), "went on without"); isTold && status.NoCopy {
-			c.Fatal(testkit.FaultIsGone)
-		} else if !isTold && !status.NoCopy {
-			c.Fatal("the warnings are", status.Warnings)
-		}
 	})
 }

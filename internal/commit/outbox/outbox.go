@@ -117,6 +117,8 @@ type Outbox struct {
 	sentUpTo atomic.Uint64
 	// savedRestore is that of the last one whose undoings are on disk. Only the sender touches it.
 	savedRestore uint64
+	// dismissed is replaced only under writing. It may be nil.
+	dismissed atomic.Pointer[dismissals]
 	// drainBegan is when Drain was last called.
 	drainBegan atomic.Pointer[time.Time]
 
@@ -170,6 +172,8 @@ const (
 	byID      = 'i'
 	byKey     = 'k'
 	byPart    = 'p'
+	// ofDismissed is followed by an id, and outlasts the entry.
+	ofDismissed = 'd'
 	// These are one record each for the whole outbox.
 	ofLatestCommit  = 'c'
 	ofAnchor        = 's'
@@ -205,7 +209,7 @@ func Open(options Options) (*Outbox, error) {
 		o.heard.position.Store(o.Dormant.heard)
 		return o, nil
 	}
-	if err := errors.Join(o.mend(), o.loadLatestCommit(), o.loadHeard()); err != nil {
+	if err := errors.Join(o.mend(), o.loadLatestCommit(), o.loadHeard(), o.loadDismissals()); err != nil {
 		return o, err
 	}
 	err := o.each(func(ordinal uint64, w *wire.QueuedWrite) {
@@ -420,8 +424,13 @@ func (o *Outbox) announce() error {
 	return err
 }
 
-// List returns every write that has not been dismissed, oldest first.
+// List returns every write that has not been dismissed, oldest first, after the dismissed ones that a recovery has lost.
 func (o *Outbox) List() (writes []Write, err error) {
+	for _, d := range o.dismissals().where(true) {
+		if _, entry, _ := o.withID(idOf(d.GetWrite())); entry == nil { // awaiting a doubt can enter it anew
+			writes = append(writes, showLost(d))
+		}
+	}
 	err = o.eachWhole(func(w *wire.QueuedWrite) { writes = append(writes, o.show(w)) })
 	return writes, err
 }
@@ -431,6 +440,8 @@ func (o *Outbox) Get(id string) (Write, error) {
 	ordinal, w, err := o.find(id)
 	if err == nil {
 		err = o.loadParts(ordinal, w)
+	} else if d := o.relisted(id); d != nil {
+		return showLost(d), nil
 	}
 	return o.show(w), err
 }
@@ -488,7 +499,7 @@ const moment = 2 * time.Second
 // whether a copy has already committed, so the write stays queued until the leader has been asked.
 func (o *Outbox) Cancel(ctx context.Context, id string) error {
 	err := o.edit(ctx, id, func(ordinal uint64, w *wire.QueuedWrite, batch kv.Batch) error {
-		if awaitsVerdict(w) {
+		if awaitsVerdict(w) { // which a trace never does
 			o.recall()
 			w.Transaction.Cancel = true
 			batch.Set(storeKey(o.Strand, byOrdinal, ordinal), wire.Marshal(w))
@@ -507,6 +518,12 @@ func (o *Outbox) Cancel(ctx context.Context, id string) error {
 // Dismiss drops a write that has its verdict.
 func (o *Outbox) Dismiss(ctx context.Context, id string) error {
 	return o.edit(ctx, id, func(ordinal uint64, w *wire.QueuedWrite, batch kv.Batch) error {
+		if o.relisted(id) != nil {
+			o.dropTrace(batch, idOf(w))
+		}
+		if ordinal == 0 {
+			return nil
+		}
 		if w.GetVerdict() == nil {
 			return failure.New(failure.Invalid, "write %s is still queued; cancel it or wait for its outcome", id)
 		}
@@ -516,6 +533,7 @@ func (o *Outbox) Dismiss(ctx context.Context, id string) error {
 		if err := o.remove(batch, ordinal, w); err != nil {
 			return err
 		}
+		o.keepTrace(batch, w)
 		o.repeats.forget(w)
 		if i, found := slices.BinarySearch(o.committed, ordinal); found {
 			o.committed = slices.Delete(o.committed, i, i+1)
@@ -524,9 +542,13 @@ func (o *Outbox) Dismiss(ctx context.Context, id string) error {
 	})
 }
 
+// edit gives a write that is listed again the ordinal 0, with its trace for an entry.
 func (o *Outbox) edit(ctx context.Context, id string, edit func(uint64, *wire.QueuedWrite, kv.Batch) error) error {
 	return o.change(ctx, func(begin func() error) error {
 		ordinal, w, err := o.find(id)
+		if d := o.relisted(id); d != nil && errors.Is(err, failure.NotFound) {
+			w, err = d.GetWrite(), nil
+		}
 		if err == nil {
 			err = begin()
 		}

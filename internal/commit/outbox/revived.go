@@ -76,13 +76,23 @@ func (o *Outbox) noteLeft(batch kv.Batch, left uint64, holds func(history uint64
 	return latest, err
 }
 
-// LeaveHistory precedes a move to one in which positions after last mean nothing, and would vouch for commits that the device has
-// never heard of. holds gives the position up to which that has another's commits. The outbox must be held for a [Outbox.Recheck].
-func (o *Outbox) LeaveHistory(left, last uint64, holds func(history uint64) uint64) error {
+// Move describes the history that a device is entering.
+type Move struct {
+	// Left is the one that it leaves, whose commits the next is known to have up to Shared.
+	Left, Shared uint64
+	// Last is the position after which Left's mean nothing there, and would vouch for commits that the device has never heard of.
+	Last uint64
+	// Holds gives the position up to which it has another history's commits.
+	Holds func(history uint64) uint64
+}
+
+// LeaveHistory precedes a move. The outbox must be held for a [Outbox.Recheck].
+func (o *Outbox) LeaveHistory(m Move) error {
+	left, last := m.Left, m.Last
 	o.writing.Lock()
 	defer o.writing.Unlock()
 	batch := o.Disk.NewBatch()
-	regained, err := o.noteLeft(batch, left, holds)
+	regained, err := o.noteLeft(batch, left, m.Holds)
 	if err != nil {
 		return err
 	}
@@ -99,7 +109,13 @@ func (o *Outbox) LeaveHistory(left, last uint64, holds func(history uint64) uint
 	o.latestCommit, o.outlived = max(min(o.latestCommit, last), regained), min(o.outlived, last)
 	batch.Set(storeKey(o.Strand, ofLatestCommit), binary.AppendUvarint(nil, o.latestCommit))
 	batch.Set(storeKey(o.Strand, ofHeard), binary.AppendUvarint(nil, min(o.heard.position.Load(), last)))
-	return batch.Commit(true)
+	traces := o.moveTraces(batch, m)
+	if err := batch.Commit(true); err != nil {
+		return err
+	}
+	o.dismissed.Store(&traces)
+	o.changed.Broadcast()
+	return nil
 }
 
 // ownCommit returns where an entry itself committed, or 0. Another attempt under its key may have come after later writes.

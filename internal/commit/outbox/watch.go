@@ -54,6 +54,9 @@ func (o *Outbox) Await(ctx context.Context, id string) (Write, error) {
 		err = o.loadParts(ordinal, w)
 		return o.show(w), err
 	}
+	if d := o.relisted(id); d != nil {
+		return showLost(d), nil
+	}
 	w, err = o.awaitMissing(ctx, t)
 	if w == nil || err != nil {
 		return Write{}, cmp.Or(err, notFound(id))

@@ -56,7 +56,7 @@ func (d *Device) move(m arbiter.Move, last *member.LastCommit) error {
 	if err != nil {
 		return err
 	}
-	if err := d.outbox.LeaveHistory(s.History(), m.LastComparable(s.Membership(), d.contact.Arbiter.State()), m.Holds); err != nil {
+	if err := d.outbox.LeaveHistory(m.ForOutbox(s.Membership(), d.contact.Arbiter.State())); err != nil {
 		return err
 	}
 	if err := s.Remember(func(to *wire.Membership) { m.Record(to, d.contact.Arbiter.State(), d.ID(), s.Device.Now()) }); err != nil {

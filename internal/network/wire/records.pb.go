@@ -1612,6 +1612,61 @@ func (x *QueuedWrite) GetDoubtedFrom() uint64 {
 	return 0
 }
 
+// DismissedWrite is what an outbox keeps of a committed write that has been dismissed.
+type DismissedWrite struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Only its id, key, date and position.
+	Write *QueuedWrite `protobuf:"bytes,1,opt,name=write,proto3" json:"write,omitempty"`
+	// The history that had its commit, if the device has left that for one which may lack it.
+	LostWith      *uint64 `protobuf:"fixed64,2,opt,name=lost_with,json=lostWith,proto3,oneof" json:"lost_with,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DismissedWrite) Reset() {
+	*x = DismissedWrite{}
+	mi := &file_records_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DismissedWrite) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DismissedWrite) ProtoMessage() {}
+
+func (x *DismissedWrite) ProtoReflect() protoreflect.Message {
+	mi := &file_records_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DismissedWrite.ProtoReflect.Descriptor instead.
+func (*DismissedWrite) Descriptor() ([]byte, []int) {
+	return file_records_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *DismissedWrite) GetWrite() *QueuedWrite {
+	if x != nil {
+		return x.Write
+	}
+	return nil
+}
+
+func (x *DismissedWrite) GetLostWith() uint64 {
+	if x != nil && x.LostWith != nil {
+		return *x.LostWith
+	}
+	return 0
+}
+
 var File_records_proto protoreflect.FileDescriptor
 
 const file_records_proto_rawDesc = "" +
@@ -1781,7 +1836,12 @@ const file_records_proto_rawDesc = "" +
 	"\ffirst_commit\x18R \x01(\x04R\vfirstCommit\x12\x12\n" +
 	"\x04boot\x18S \x01(\x06R\x04boot\x12\x1b\n" +
 	"\tuptime_ms\x18T \x01(\x03R\buptimeMs\x12!\n" +
-	"\fdoubted_from\x18U \x01(\x04R\vdoubtedFromJ\x04\b=\x10>B8Z6github.com/strandline/strandline/internal/network/wireb\x06proto3"
+	"\fdoubted_from\x18U \x01(\x04R\vdoubtedFromJ\x04\b=\x10>\"t\n" +
+	"\x0eDismissedWrite\x122\n" +
+	"\x05write\x18\x01 \x01(\v2\x1c.strandline.wire.QueuedWriteR\x05write\x12 \n" +
+	"\tlost_with\x18\x02 \x01(\x06H\x00R\blostWith\x88\x01\x01B\f\n" +
+	"\n" +
+	"_lost_withB8Z6github.com/strandline/strandline/internal/network/wireb\x06proto3"
 
 var (
 	file_records_proto_rawDescOnce sync.Once
@@ -1796,7 +1856,7 @@ func file_records_proto_rawDescGZIP() []byte {
 }
 
 var file_records_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_records_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_records_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_records_proto_goTypes = []any{
 	(LogState_Divergence)(0), // 0: strandline.wire.LogState.Divergence
 	(*Batch)(nil),            // 1: strandline.wire.Batch
@@ -1812,38 +1872,40 @@ var file_records_proto_goTypes = []any{
 	(*PositionRun)(nil),      // 11: strandline.wire.PositionRun
 	(*Outcome)(nil),          // 12: strandline.wire.Outcome
 	(*QueuedWrite)(nil),      // 13: strandline.wire.QueuedWrite
-	(*Council)(nil),          // 14: strandline.wire.Council
-	(*Claim)(nil),            // 15: strandline.wire.Claim
-	(*Close)(nil),            // 16: strandline.wire.Close
-	(*Failure)(nil),          // 17: strandline.wire.Failure
-	(*Transaction)(nil),      // 18: strandline.wire.Transaction
-	(*Verdict)(nil),          // 19: strandline.wire.Verdict
+	(*DismissedWrite)(nil),   // 14: strandline.wire.DismissedWrite
+	(*Council)(nil),          // 15: strandline.wire.Council
+	(*Claim)(nil),            // 16: strandline.wire.Claim
+	(*Close)(nil),            // 17: strandline.wire.Close
+	(*Failure)(nil),          // 18: strandline.wire.Failure
+	(*Transaction)(nil),      // 19: strandline.wire.Transaction
+	(*Verdict)(nil),          // 20: strandline.wire.Verdict
 }
 var file_records_proto_depIdxs = []int32{
 	1,  // 0: strandline.wire.Run.rests:type_name -> strandline.wire.Batch
 	5,  // 1: strandline.wire.Config.seats:type_name -> strandline.wire.Seat
-	14, // 2: strandline.wire.Config.councils:type_name -> strandline.wire.Council
-	14, // 3: strandline.wire.SeatChange.council:type_name -> strandline.wire.Council
+	15, // 2: strandline.wire.Config.councils:type_name -> strandline.wire.Council
+	15, // 3: strandline.wire.SeatChange.council:type_name -> strandline.wire.Council
 	0,  // 4: strandline.wire.LogState.divergence:type_name -> strandline.wire.LogState.Divergence
-	14, // 5: strandline.wire.Membership.council:type_name -> strandline.wire.Council
-	15, // 6: strandline.wire.Membership.claims:type_name -> strandline.wire.Claim
+	15, // 5: strandline.wire.Membership.council:type_name -> strandline.wire.Council
+	16, // 6: strandline.wire.Membership.claims:type_name -> strandline.wire.Claim
 	9,  // 7: strandline.wire.Membership.notices:type_name -> strandline.wire.Notice
-	16, // 8: strandline.wire.Membership.closed:type_name -> strandline.wire.Close
-	14, // 9: strandline.wire.Membership.gone_back_from:type_name -> strandline.wire.Council
+	17, // 8: strandline.wire.Membership.closed:type_name -> strandline.wire.Close
+	15, // 9: strandline.wire.Membership.gone_back_from:type_name -> strandline.wire.Council
 	8,  // 10: strandline.wire.Membership.unproven:type_name -> strandline.wire.Membership
-	14, // 11: strandline.wire.Notice.former:type_name -> strandline.wire.Council
-	14, // 12: strandline.wire.Notice.recovery:type_name -> strandline.wire.Council
+	15, // 11: strandline.wire.Notice.former:type_name -> strandline.wire.Council
+	15, // 12: strandline.wire.Notice.recovery:type_name -> strandline.wire.Council
 	12, // 13: strandline.wire.Session.outcomes:type_name -> strandline.wire.Outcome
 	11, // 14: strandline.wire.Session.positions:type_name -> strandline.wire.PositionRun
-	17, // 15: strandline.wire.Outcome.failure:type_name -> strandline.wire.Failure
-	17, // 16: strandline.wire.Outcome.failed_part:type_name -> strandline.wire.Failure
-	18, // 17: strandline.wire.QueuedWrite.transaction:type_name -> strandline.wire.Transaction
-	19, // 18: strandline.wire.QueuedWrite.verdict:type_name -> strandline.wire.Verdict
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	18, // 15: strandline.wire.Outcome.failure:type_name -> strandline.wire.Failure
+	18, // 16: strandline.wire.Outcome.failed_part:type_name -> strandline.wire.Failure
+	19, // 17: strandline.wire.QueuedWrite.transaction:type_name -> strandline.wire.Transaction
+	20, // 18: strandline.wire.QueuedWrite.verdict:type_name -> strandline.wire.Verdict
+	13, // 19: strandline.wire.DismissedWrite.write:type_name -> strandline.wire.QueuedWrite
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_records_proto_init() }
@@ -1853,13 +1915,14 @@ func file_records_proto_init() {
 	}
 	file_history_proto_init()
 	file_messages_proto_init()
+	file_records_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_records_proto_rawDesc), len(file_records_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

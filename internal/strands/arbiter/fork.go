@@ -5,17 +5,37 @@ import (
 	"math"
 	"slices"
 
+	"github.com/strandline/strandline/internal/commit/outbox"
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/trust/council"
 )
 
-// LastComparable returns the highest position of the history being left that can be compared with those of the next.
+// ForOutbox describes the move to the device's outbox. The membership is that from before it.
+func (m Move) ForOutbox(before *wire.Membership, s State) outbox.Move {
+	return outbox.Move{Left: council.History(m.From), Shared: m.lastShared(before, s), Last: m.lastComparable(before, s), Holds: m.Holds}
+}
+
+// lastComparable returns the highest position of the history being left that can be compared with those of the next.
 // Going on to a recovery keeps those up to its first, which its parent can have passed only by a later leap. Any other move keeps only
-// those up to the fork, or none if the device can't tell where that was. The membership is that from before the move.
-func (m Move) LastComparable(before *wire.Membership, s State) uint64 {
+// those up to the fork, or none if the device can't tell where that was.
+func (m Move) lastComparable(before *wire.Membership, s State) uint64 {
 	if c := m.RecoveryOf(council.History(m.From)); c != nil {
 		return cmp.Or(c.GetOrigin(), math.MaxUint64) // an earlier release's names none
 	}
+	return m.forkLeft(before, s).GetAdoptedPosition()
+}
+
+// lastShared returns the position up to which the history being entered is known to have the commits of the one being left.
+func (m Move) lastShared(before *wire.Membership, s State) uint64 {
+	if c := m.RecoveryOf(council.History(m.From)); c != nil {
+		return c.GetAdoptedPosition()
+	}
+	fork := m.forkLeft(before, s)
+	return min(fork.GetAdoptedPosition(), m.Holds(fork.GetParent()))
+}
+
+// forkLeft returns the recovery that a move turns back from, or nil if the device can't tell.
+func (m Move) forkLeft(before *wire.Membership, s State) *wire.Council {
 	followed := slices.Clone(s.Councils)
 	for _, n := range before.GetNotices() {
 		followed = append(followed, n.GetRecovery())
@@ -23,10 +43,10 @@ func (m Move) LastComparable(before *wire.Membership, s State) uint64 {
 	for _, c := range slices.Backward(followed) {
 		hasRival := council.IsRecovery(c) && m.RecoveryOf(c.GetParent()) != nil
 		if hasRival || council.IsChildOf(c, council.History(m.To)) {
-			return c.GetAdoptedPosition()
+			return c
 		}
 	}
-	return 0
+	return nil
 }
 
 // Holds returns the position up to which the history being entered is known to have another's commits.

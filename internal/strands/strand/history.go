@@ -3,6 +3,7 @@ package strand
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync/atomic"
 
 	"github.com/strandline/strandline/internal/commit/consensus"
@@ -139,7 +140,7 @@ func (h *histories) enter(m arbiter.Move, state *replica.State) error {
 	if err != nil {
 		return err
 	}
-	if err := h.outbox.LeaveHistory(council.History(m.From), m.LastComparable(h.Membership(), recovery.StateOf(state)), m.Holds); err != nil {
+	if err := h.outbox.LeaveHistory(m.ForOutbox(h.Membership(), recovery.StateOf(state))); err != nil {
 		return err
 	}
 	h.circle.lock.Lock()
@@ -244,6 +245,10 @@ func (h *histories) warnings() (warnings []string) {
 	}
 	if h.Membership().GetAbandonedCopy() != "" {
 		warnings = append(warnings, h.copies.Warnings()...)
+	}
+	if lost := h.outbox.Relisted(); lost > 0 {
+		warnings = append(warnings, fmt.Sprintf("the strand went on without the history in which %d dismissed writes committed. "+
+			"The outbox lists them again: make anew those that are missing and still wanted, and then dismiss them", lost))
 	}
 	return append(warnings, h.arbiter.Warnings()...)
 }
