@@ -71,11 +71,15 @@ func (s *Strand) Address() (string, error) {
 // RecoverWithKey is [Strand.Recover] for any member's device, when the admin's own was lost along with the majority.
 // It leaves the key unused, for the admin to [Node.Join] with at once, given this device's new [Strand.Address].
 func (s *Strand) RecoverWithKey(ctx context.Context, key string, lost ...string) (Recovery, error) {
-	private, err := s.parseRecoveryKey(key)
+	return s.recoverWithKey(ctx, RecoverOptions{RecoveryKey: key, Lost: lost})
+}
+
+func (s *Strand) recoverWithKey(ctx context.Context, o RecoverOptions) (Recovery, error) {
+	private, err := s.parseRecoveryKey(o.RecoveryKey)
 	if err != nil {
 		return Recovery{}, err
 	}
-	return s.recover(ctx, private, lost)
+	return s.recover(ctx, private, o)
 }
 
 // removeLost removes the device that made a recovery key, once this one has used the key. Repeating it does no harm,

@@ -187,8 +187,29 @@ type Recovery struct {
 //
 // It waits up to 75 s for a storage device that is silent, but that its relays don't know to be gone, and then fails
 // with [ErrNoQuorum] and names it. One that they say is gone gets 25 s to return. lost lists the devices or members that it needn't wait for.
+//
+// If the latest copy is on a device of another member who is no admin and has no storage, it fails with [ErrInvalid], and
+// names that device for [Strand.RecoverWith].
 func (s *Strand) Recover(ctx context.Context, lost ...string) (Recovery, error) {
-	return s.recover(ctx, nil, lost)
+	return s.RecoverWith(ctx, RecoverOptions{Lost: lost})
+}
+
+// RecoverOptions are for [Strand.RecoverWith]. Each list names devices or members.
+type RecoverOptions struct {
+	// RecoveryKey is as in [Strand.RecoverWithKey], unless it is empty.
+	RecoveryKey string `json:"recovery_key,omitempty"`
+	// Lost are not waited for. What only they hold may be given up.
+	Lost []string `json:"lost,omitempty"`
+	// Trust are those whose copy may be adopted, though they have no storage and could have altered it.
+	Trust []string `json:"trust,omitempty"`
+}
+
+// RecoverWith is [Strand.Recover] with all its options.
+func (s *Strand) RecoverWith(ctx context.Context, o RecoverOptions) (Recovery, error) {
+	if o.RecoveryKey != "" {
+		return s.recoverWithKey(ctx, o)
+	}
+	return s.recover(ctx, nil, o)
 }
 
 // devicesCalled finds devices by their ids, which the roster may lack, or by any name for them or their members.
@@ -215,13 +236,18 @@ func (s *Strand) devicesCalled(names []string) (devices []ids.Device, err error)
 	return devices, nil
 }
 
-func (s *Strand) recover(ctx context.Context, key ed25519.PrivateKey, lost []string) (Recovery, error) {
-	devices, err := s.devicesCalled(lost)
+func (s *Strand) recover(ctx context.Context, key ed25519.PrivateKey, o RecoverOptions) (Recovery, error) {
+	lost, err := s.devicesCalled(o.Lost)
 	if err != nil {
 		return Recovery{}, err
 	}
+	trusted, err := s.devicesCalled(o.Trust)
+	if err != nil {
+		return Recovery{}, err
+	}
+	options := strand.RecoverOptions{Key: key, Lost: lost, Trusts: func(d ids.Device) bool { return slices.Contains(trusted, d) }}
 	p := s.strand()
-	r, err := onDisk(ctx, p.node, true, func() (strand.Recovery, error) { return p.RecoverWith(ctx, key, devices...) })
+	r, err := onDisk(ctx, p.node, true, func() (strand.Recovery, error) { return p.RecoverWith(ctx, options) })
 	if err != nil {
 		return Recovery{}, err
 	}

@@ -67,8 +67,8 @@ A fence at the relays could only reach voters whose relay has heard, and would h
 ## A dismissed write that a recovery has lost
 
 The device could keep dismissed writes for a while, and send them again. But every release has said that it doesn't, so an admin or a program may have made such a write anew, from any device and under another key.
-The phone is the same in a run where they have and in one where they haven't. Sending pays twice in the first, and with no entry left, nobody would be told. Not sending leaves the write where a direct one is: in an `abandoned-*` file if some device had a copy with it, and otherwise nowhere.
-That rules out only sending. A device could keep such writes and list them for its user, which has not been built.
+The phone is the same in a run where they have and in one where they haven't. Sending pays twice in the first, and with no entry left, nobody would be told.
+That rules out only sending, so the device [lists it again](bugs/dismissed-write-lost-unreported.md).
 
 ## A rejection by a history that was given up
 
@@ -84,7 +84,7 @@ A removal that no copy in reach holds is lost like any other commit.
 ## A member's copy
 
 Pages carry checksums against damage, and no signature. When the voters are gone, nobody who could vouch for a member's further copy is left, and an altered one looks like a true one.
-Refusing it loses acknowledged commits in every honest case, so `recover` takes it and names the member. That is no proof. Voters could sign each state, given a cryptographic hash that is kept up page by page. It would change the formats of pages and entries, and has not been built.
+Leaving it loses acknowledged commits in every honest case, so `recover` [stops and asks](bugs/members-copy-adopted-unasked.md). To spare the question, voters could sign each state, given a cryptographic hash that is kept up page by page. It would change the formats of pages and entries, and has not been built.
 
 ## A recovery whose founder has died
 

@@ -59,11 +59,14 @@ func (s *Strand) RecoverWithKey(key string, timeoutMillis int64) (*Recovery, err
 // RecoverWithout is Recover, or with a key RecoverWithKey, that doesn't wait for some storage devices, which are gone for good.
 // lost has their ids, separated by spaces.
 func (s *Strand) RecoverWithout(lost, key string, timeoutMillis int64) (*Recovery, error) {
+	return s.RecoverTrusting("", lost, key, timeoutMillis)
+}
+
+// RecoverTrusting is RecoverWithout that may adopt the copy of some devices without storage, whose users could have altered it.
+// trust has their ids, separated by spaces.
+func (s *Strand) RecoverTrusting(trust, lost, key string, timeoutMillis int64) (*Recovery, error) {
 	return s.runRecovery(timeoutMillis, func(ctx context.Context) (strandline.Recovery, error) {
-		if key != "" {
-			return s.strand.RecoverWithKey(ctx, key, strings.Fields(lost)...)
-		}
-		return s.strand.Recover(ctx, strings.Fields(lost)...)
+		return s.strand.RecoverWith(ctx, strandline.RecoverOptions{RecoveryKey: key, Lost: strings.Fields(lost), Trust: strings.Fields(trust)})
 	})
 }
 

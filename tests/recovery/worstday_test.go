@@ -151,7 +151,11 @@ func (d *worstDay) recover() {
 	if d.half() { // the phones are in reach
 		d.apart.Clear()
 	}
-	recovery := must(d.admin.club().Recover(d.Context(), lost...))
+	o := strandline.RecoverOptions{Lost: lost}
+	for _, phone := range d.phones {
+		o.Trust = append(o.Trust, phone.Device())
+	}
+	recovery := must(d.admin.club().RecoverWith(d.Context(), o))
 	d.Log("recovered from", recovery.Adopted, "at", recovery.Position)
 	d.mayRestore(d.exports)
 	d.apart.Clear()

@@ -50,7 +50,7 @@ func TestAKeyThatItsAdminHasJoinedWithClosesTheRecovery(t *testing.T) {
 				voter, member, key := c.devices[0], c.devices[1], c.devices[0].recoveryKey()
 				member.awaitFresh(0)
 				c.isolate(voter)
-				_, err := member.strand().RecoverWith(c.Context(), key, voter.id)
+				_, err := member.recoverWith(key, voter.id)
 				c.must(err)
 				admin := c.newDevice().joinBy(member.linkWith(key), "")
 				admin.handToThreeHosts()

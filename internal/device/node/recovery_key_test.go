@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/strands/strand"
 	"github.com/strandline/strandline/internal/trust/invite"
 	"github.com/strandline/strandline/internal/trust/roster"
@@ -19,9 +20,14 @@ func (d *device) recoveryKey() ed25519.PrivateKey {
 	return key
 }
 
+// recoverWith is [strand.Strand.Recover] on the authority of a key.
+func (d *device) recoverWith(key ed25519.PrivateKey, lost ...ids.Device) (strand.Recovery, error) {
+	return d.strand().RecoverWith(d.Context(), strand.RecoverOptions{Key: key, Lost: lost, Trusts: func(ids.Device) bool { return true }})
+}
+
 func (d *device) mayNotRecoverWith(key ed25519.PrivateKey) {
 	d.Helper()
-	if recovery, err := d.strand().RecoverWith(d.Context(), key); !errors.Is(err, failure.Forbidden) {
+	if recovery, err := d.recoverWith(key); !errors.Is(err, failure.Forbidden) {
 		d.Fatalf("recovered as %+v, %v", recovery, err)
 	}
 }
@@ -40,7 +46,7 @@ func TestARecoveryKeyContinuesAStrandThatOnlyTheLostPhoneStored(t *testing.T) {
 		ben.mayNotRecoverWith(nil)
 		ben.mayNotRecoverWith(replaced)
 		ben.mayNotRecoverWith(unusedLink.Key)
-		_, err := ben.strand().RecoverWith(c.Context(), key)
+		_, err := ben.recoverWith(key)
 		c.must(err)
 		if err := ben.op(roster.Remove(lost.id.String())); !errors.Is(err, failure.Forbidden) {
 			c.Fatal("the recovery made its device an admin's:", err)
@@ -69,7 +75,7 @@ func TestARecoveryKeyKeepsACommitThatASurvivorHasOnlyStored(t *testing.T) {
 	run(t, 3, 0, func(c *cluster) {
 		key, member := c.devices[0].recoveryKey(), c.join("write")
 		c.loseMajorityDuring(func(leader *device) { leader.mustExec(increment) })
-		_, err := member.strand().RecoverWith(c.Context(), key)
+		_, err := member.recoverWith(key)
 		c.must(err)
 		member.wantCount(strand.Fresh, 1)
 	})
@@ -85,7 +91,7 @@ func TestARecoveryByARevokedKeyIsUndone(t *testing.T) {
 		admin.recoveryKey()
 		admin.mustExec(increment)
 		time.Sleep(time.Minute)
-		_, err := finder.strand().RecoverWith(c.Context(), key, admin.id)
+		_, err := finder.recoverWith(key, admin.id)
 		c.must(err)
 		finder.mustExec("UPDATE t SET n = 100")
 		sleeper.follow(finder)

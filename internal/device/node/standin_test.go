@@ -53,7 +53,7 @@ func TestAMemberWhoRecoveredWithTheAdminsKeyDoesNotStandIn(t *testing.T) {
 		voter, helper, key := c.devices[0], c.devices[1], c.devices[0].recoveryKey()
 		helper.awaitFresh(0)
 		voter.stop()
-		_, err := helper.strand().RecoverWith(c.Context(), key, voter.id)
+		_, err := helper.recoverWith(key, voter.id)
 		c.must(err)
 		admin := c.newDevice().joinBy(helper.linkWith(key), "")
 		for range 3 {

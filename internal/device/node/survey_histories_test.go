@@ -181,7 +181,7 @@ func TestARecoveryNamesTheMemberWhoseCopyARefusedOneAdopted(t *testing.T) {
 		time.Sleep(10 * time.Minute) // until what was sent to the sleeper has lapsed
 		behind.start()
 		behind.mayNotRecoverWith(replaced)
-		recovery, err := behind.strand().RecoverWith(c.Context(), key, voter.id)
+		recovery, err := behind.recoverWith(key, voter.id)
 		if c.must(err); recovery.Unvouched != donor.name {
 			c.Errorf("the recovery is %+v", recovery)
 		}

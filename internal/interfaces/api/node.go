@@ -75,11 +75,8 @@ func (s *Server) forget(_ context.Context, c call) (any, error) {
 
 func strandStatus(ctx context.Context, c call) (any, error) { return c.strand.Status(ctx) }
 
-func recoverStrand(ctx context.Context, c call, q jsonapi.Recover) (any, error) {
-	if q.RecoveryKey != "" {
-		return c.strand.RecoverWithKey(ctx, q.RecoveryKey, q.Lost...)
-	}
-	return c.strand.Recover(ctx, q.Lost...)
+func recoverStrand(ctx context.Context, c call, q strandline.RecoverOptions) (any, error) {
+	return c.strand.RecoverWith(ctx, q)
 }
 
 func export(ctx context.Context, c call, q jsonapi.Export) (any, error) {

@@ -208,8 +208,7 @@ Every other member must then join again, with the address that this prints.`
 func (a *app) recoverCommand() *cobra.Command {
 	var (
 		agreed bool
-		key    string
-		lost   []string
+		o      strandline.RecoverOptions
 	)
 	cmd := &cobra.Command{
 		Use: "recover NAME", Short: "As an admin, continue a strand whose storage majority is lost", Long: recoverWarning,
@@ -218,20 +217,20 @@ func (a *app) recoverCommand() *cobra.Command {
 			if err := a.confirm(ctx, agreed, recoverWarning); err != nil {
 				return err
 			}
-			if err := a.fromInput(ctx, &key); err != nil {
+			if err := a.fromInput(ctx, &o.RecoveryKey); err != nil {
 				return err
 			}
 			progress := screen.NewProgress(a.stderr)
 			if !a.json {
 				progress.Show("Asking the other devices what they hold. A silent storage device is given 75 s...")
 			}
-			r, err := s.RecoverWithKey(ctx, key, lost...)
+			r, err := s.RecoverWith(ctx, o)
 			if progress.Clear(); errors.Is(err, strandline.ErrNoQuorum) {
 				return withHint(err, "`strandline doctor` shows which storage devices can be reached.")
 			} else if err != nil {
 				return err
 			}
-			if key != "" {
+			if o.RecoveryKey != "" {
 				defer a.note("The key is still unused. The admin runs `strandline join ADDRESS --recovery-key KEY` on their new device, with that address.")
 			}
 			return a.tell(r, "Recovered %[1]s from position %[2]d. It continues at %[3]d.\n%[4]s\n"+
@@ -241,7 +240,8 @@ func (a *app) recoverCommand() *cobra.Command {
 		}),
 	}
 	yesFlag(cmd, &agreed)
-	cmd.Flags().StringArrayVar(&lost, "lost", nil, "don't wait for `WHO`, a device that is gone for good; may be repeated")
-	cmd.Flags().StringVar(&key, "recovery-key", "", "act on an admin's `KEY`, on a device that is no admin's; - reads it from standard input")
+	cmd.Flags().StringArrayVar(&o.Lost, "lost", nil, "don't wait for `WHO`, a device that is gone for good; may be repeated")
+	cmd.Flags().StringArrayVar(&o.Trust, "trust", nil, "take the copy of `WHO`, who has no storage and could have altered it; may be repeated")
+	cmd.Flags().StringVar(&o.RecoveryKey, "recovery-key", "", "act on an admin's `KEY`, on a device that is no admin's; - reads it from standard input")
 	return cmd
 }

@@ -82,7 +82,7 @@ func (f *fault) recoverWithout(founder *machine, away []*machine) bool {
 		lost = append(lost, m.device)
 	}
 	return f.await(f.ctx, check.Converges, "a recovery", func(ctx context.Context) error {
-		_, err := founder.strand.Recover(ctx, lost...)
+		_, err := f.recoverOn(ctx, founder.node, "", lost)
 		return err
 	})
 }

@@ -136,7 +136,7 @@ func TestRecoveryWaitsOutVotersThatNobodyNames(t *testing.T) {
 		s.must(failureOf(s.read(s.devices[1].node, check.Fresh)))
 		s.stayDead(s.voters...)
 	})
-	recovery, err := admin.strand.Recover(s.ctx)
+	recovery, err := s.recoverOn(s.ctx, admin.node, "", nil)
 	s.must(err)
 	if recovery.Adopted < last.Position {
 		t.Errorf("with %d committed, the recovery is %+v", last.Position, recovery)

@@ -123,7 +123,7 @@ func (f *fault) awaitReport(m *machine, lost check.Transfer) {
 // recoverAlone recovers, and then commits fewer or more transactions than the absent devices hold.
 func (f *fault) recoverAlone(s *session, voter *node) bool {
 	recovered := s.await(f.ctx, check.Converges, "a recovery", func(ctx context.Context) error {
-		_, err := voter.strand.Recover(ctx)
+		_, err := s.recoverOn(ctx, voter, "", nil)
 		if errors.Is(err, failure.Invalid) && s.read(voter, check.Fresh).Code == "" {
 			return nil // it hasn't noticed the loss, which the devices still must
 		}

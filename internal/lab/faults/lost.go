@@ -32,7 +32,7 @@ func (f *fault) recoverWithKey() error {
 		}
 		var address string
 		f.await(f.ctx, check.Converges, "a recovery", func(ctx context.Context) (err error) {
-			_, err = member.strand.RecoverWithKey(ctx, key.Key, lost...)
+			_, err = f.recoverOn(ctx, member.node, key.Key, lost)
 			return err
 		})
 		f.await(f.ctx, check.Converges, "an address", func(ctx context.Context) (err error) {

@@ -12,6 +12,15 @@ import (
 	"github.com/strandline/strandline/internal/lab/netlab"
 )
 
+// recoverOn trusts every device, since the lab's are honest, and the checker demands all that they hold.
+func (s *session) recoverOn(ctx context.Context, n *node, key string, lost []string) (strandline.Recovery, error) {
+	o := strandline.RecoverOptions{RecoveryKey: key, Lost: lost}
+	for _, other := range s.nodes() {
+		o.Trust = append(o.Trust, other.device)
+	}
+	return n.strand.RecoverWith(ctx, o)
+}
+
 // recoverStrand destroys a majority of the voters under load, has the admin recover, and adds storage again.
 func (f *fault) recoverStrand() error {
 	admin, doomed := f.admin(), len(f.lasting(devnet.Storage))/2+1
@@ -21,7 +30,7 @@ func (f *fault) recoverStrand() error {
 	}
 	f.recoveredAt = time.Now()
 	recovered := f.await(f.ctx, check.Converges, "a recovery", func(ctx context.Context) error {
-		recovery, err := admin.strand.Recover(ctx, lost...)
+		recovery, err := f.recoverOn(ctx, admin.node, "", lost)
 		f.note("from position %d, or %v", recovery.Adopted, err)
 		return err
 	})

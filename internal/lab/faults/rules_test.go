@@ -247,7 +247,7 @@ func TestRecoveryAdoptsTheBestReplica(t *testing.T) {
 	for _, m := range s.voters {
 		lost = append(lost, m.device)
 	}
-	recovery, err := admin.strand.Recover(s.ctx, lost...)
+	recovery, err := s.recoverOn(s.ctx, admin.node, "", lost)
 	s.must(err)
 	_, err = s.devices[1].client.Join(s.ctx, recovery.Address, strandline.JoinOptions{})
 	s.must(err)

@@ -44,6 +44,8 @@ type Survivor struct {
 	Replica     *replica.Replica
 	// Lost are the devices that the admin says are gone for good.
 	Lost []ids.Device
+	// Trusts reports whether the admin will take the copy of a device that the strand doesn't trust with its data.
+	Trusts func(ids.Device) bool
 	// CheckNeed fails if the strand has a working majority, or may have one among the devices that are not lost.
 	CheckNeed func(ctx context.Context, lost []ids.Device) error
 	// Disk is the present identity of the device's disk.
@@ -141,9 +143,14 @@ func (s Survivor) copyFirst(ctx context.Context) error {
 			donors = append(donors, d)
 		}
 	}
+	var untrusted []progress
 	for _, donor := range donors {
 		answer := s.askProgress(ctx, donor)
 		if answer.index == 0 {
+			continue
+		}
+		if !s.isTrusted(answer) {
+			untrusted = append(untrusted, answer)
 			continue
 		}
 		if !slices.Contains(s.voters(), donor) { // only its own copy says whose it is, so the warning can't rest on that
@@ -156,6 +163,10 @@ func (s Survivor) copyFirst(ctx context.Context) error {
 		} else if !errors.Is(err, failure.NoQuorum) {
 			return err
 		}
+	}
+	if len(untrusted) > 0 {
+		slices.SortStableFunc(untrusted, func(a, b progress) int { return cmp.Compare(b.index, a.index) })
+		err = s.errUntrusted(untrusted)
 	}
 	return cmp.Or(context.Cause(ctx), err)
 }

@@ -247,6 +247,9 @@ func (s Survivor) askProgress(ctx context.Context, d ids.Device) progress {
 		return answer
 	}
 	if reply.GetHistory() == call.GetHistory() {
+		if slices.Contains(s.Lost, d) && !s.isTrusted(progress{device: d}) {
+			return progress{device: d, silent: true}
+		}
 		return progress{device: d, index: reply.GetIndex()}
 	}
 	state := s.Replica.State()
@@ -295,6 +298,9 @@ func (s Survivor) adoptCommitted(ctx context.Context) (answers []progress, unvou
 			// A replica that stayed behind may show that the founder had lost its right, so the move is judged again by that.
 			donors = s.stayedWithMore(answers)
 			if len(donors) == 0 || slices.Equal(asked, consulted) {
+				if _, err := s.furthestTrusted(answers); err != nil { // while nothing has changed
+					return nil, "", err
+				}
 				if err := s.Leave(*answers[0].move); err != nil {
 					return nil, "", err
 				}
@@ -339,11 +345,9 @@ func (s Survivor) lacks(a progress) bool {
 }
 
 // copyBest copies the first replica of a survey, or failing that one that is as far. Taking less would lose commits.
-func (s Survivor) copyBest(ctx context.Context, answers []progress) (err error) {
-	for _, donor := range answers {
-		if donor.index < answers[0].index {
-			break
-		}
+func (s Survivor) copyBest(ctx context.Context, answers []progress) error {
+	donors, err := s.furthestTrusted(answers)
+	for _, donor := range donors {
 		if err := s.noteDonor(donor.device); err != nil {
 			return err
 		}

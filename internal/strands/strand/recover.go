@@ -23,14 +23,22 @@ import (
 // Recovery says where a recovered strand went on from.
 type Recovery = recovery.Result
 
-// Recover continues a strand whose majority is gone for good. See [recovery.Survivor.Recover].
-func (s *Strand) Recover(ctx context.Context, lost ...ids.Device) (Recovery, error) {
-	return s.RecoverWith(ctx, nil, lost...)
+// RecoverOptions are an admin's word on a recovery. See [recovery.Survivor].
+type RecoverOptions struct {
+	// Key is nil unless the recovery is to rest on an admin's recovery key.
+	Key    ed25519.PrivateKey
+	Lost   []ids.Device
+	Trusts func(ids.Device) bool
 }
 
-// RecoverWith is Recover on the authority of an admin's recovery key, unless that is nil.
-func (s *Strand) RecoverWith(ctx context.Context, key ed25519.PrivateKey, lost ...ids.Device) (Recovery, error) {
-	return s.histories.recover(ctx, key, lost)
+// Recover is [Strand.RecoverWith] for an admin who trusts every member, as in a simulation.
+func (s *Strand) Recover(ctx context.Context, lost ...ids.Device) (Recovery, error) {
+	return s.RecoverWith(ctx, RecoverOptions{Lost: lost, Trusts: func(ids.Device) bool { return true }})
+}
+
+// RecoverWith continues a strand whose majority is gone for good. See [recovery.Survivor.Recover].
+func (s *Strand) RecoverWith(ctx context.Context, o RecoverOptions) (Recovery, error) {
+	return s.histories.recover(ctx, o)
 }
 
 // History is one side of a fork.
@@ -60,14 +68,14 @@ func (s *Strand) Choose(ctx context.Context, key ed25519.PrivateKey, history str
 func (s *Strand) Shut() error { return s.histories.arbiter.Shut() }
 
 // recover continues a strand whose majority is gone for good, on the authority of this device or of a recovery key.
-func (h *histories) recover(ctx context.Context, key ed25519.PrivateKey, lost []ids.Device) (Recovery, error) {
+func (h *histories) recover(ctx context.Context, o RecoverOptions) (Recovery, error) {
 	ctx, done, err := h.Bind(ctx)
 	if err != nil {
 		return Recovery{}, err
 	}
 	defer done()
 	history := h.History()
-	if err := h.checkRecoverable(ctx, key, lost); err != nil {
+	if err := h.checkRecoverable(ctx, o.Key, o.Lost); err != nil {
 		return Recovery{}, err
 	}
 	release, err := h.roles.seize(ctx)
@@ -80,8 +88,8 @@ func (h *histories) recover(ctx context.Context, key ed25519.PrivateKey, lost []
 	}
 	h.roles.drop()
 	result, err := recovery.Survivor{
-		Arbiter: h.arbiter, Key: h.Device.Key, RecoveryKey: key, Replica: h.Replica, Disk: h.Device.Witness.Disk(),
-		Level: h.Device.Level, Lost: lost, CheckNeed: h.checkNeed, Copy: h.copyFrom, Abandon: h.leave, Leave: h.moveExclusively, Enter: h.enter,
+		Arbiter: h.arbiter, Key: h.Device.Key, RecoveryKey: o.Key, Replica: h.Replica, Disk: h.Device.Witness.Disk(),
+		Level: h.Device.Level, Lost: o.Lost, Trusts: o.Trusts, CheckNeed: h.checkNeed, Copy: h.copyFrom, Abandon: h.leave, Leave: h.moveExclusively, Enter: h.enter,
 	}.Recover(ctx)
 	if err == nil {
 		h.roles.change()

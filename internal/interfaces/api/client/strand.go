@@ -188,12 +188,12 @@ func (s *Strand) RemoveHost(ctx context.Context, address string) (strandline.Pos
 
 // Recover continues a strand whose storage majority is gone for good.
 func (s *Strand) Recover(ctx context.Context, lost ...string) (strandline.Recovery, error) {
-	return s.RecoverWithKey(ctx, "", lost...)
+	return s.RecoverWith(ctx, strandline.RecoverOptions{Lost: lost})
 }
 
-// RecoverWithKey is Recover on the authority of an admin's recovery key, unless that is empty.
-func (s *Strand) RecoverWithKey(ctx context.Context, key string, lost ...string) (strandline.Recovery, error) {
-	return call[strandline.Recovery](ctx, s.client, http.MethodPost, s.path+"/recover", jsonapi.Recover{RecoveryKey: key, Lost: lost})
+// RecoverWith is Recover with all its options.
+func (s *Strand) RecoverWith(ctx context.Context, o strandline.RecoverOptions) (strandline.Recovery, error) {
+	return call[strandline.Recovery](ctx, s.client, http.MethodPost, s.path+"/recover", o)
 }
 
 func (s *Strand) commit(ctx context.Context, method, path string, request any) (strandline.Position, error) {
