@@ -6,7 +6,7 @@ A model found this while it tried to refute [the proof](../recovery-limits.md#a-
 
 **Cause.** Dismissing deleted the only record on that device.
 
-**Fix.** The outbox keeps the id, key and position of its last 256 dismissed commits. When the device leaves a history, those past the fork are listed again as `maybe_undone`, and `status` counts them. A choice that brings their history back hides them again.
+**Fix.** The outbox keeps the id, key and position of its last 256 dismissed commits. When the device leaves a history, those past the fork are listed again as `maybe_undone`, and `status` counts them. A choice that brings their history back hides them again. Awaiting such an id after a restart still asks the leader, which is now told where it had committed, so that it isn't called rejected beside rows that a restore brought back.
 
 | Option | Why not |
 |---|---|

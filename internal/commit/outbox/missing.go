@@ -17,7 +17,8 @@ import (
 // Nothing is stored here, or a write that had been dismissed would be listed again.
 
 // awaitMissing returns the verdict of a write that the outbox lacks, or nil if the ticket names none.
-func (o *Outbox) awaitMissing(ctx context.Context, t ticket) (*wire.QueuedWrite, error) {
+// lostAt is where it committed in a history that the device has left, or 0.
+func (o *Outbox) awaitMissing(ctx context.Context, t ticket, lostAt uint64) (*wire.QueuedWrite, error) {
 	if o.isOfThisRun(t.ID) { // so it was dismissed, or never queued
 		return nil, nil //nolint:nilnil // the caller words that
 	}
@@ -25,6 +26,7 @@ func (o *Outbox) awaitMissing(ctx context.Context, t ticket) (*wire.QueuedWrite,
 	if w == nil {
 		return o.lookUpBare(ctx, t)
 	}
+	w.FirstCommit, w.Transaction.CommittedAt = lostAt, lostAt // a restore may have brought it back
 	m := &wire.Submit{Incarnation: t.Incarnation, Ordered: w.GetOrdered(), Transactions: []*wire.Transaction{w.GetTransaction()}}
 	if w.GetFormer() {
 		m.JoinedAt = formerJoin

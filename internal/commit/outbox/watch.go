@@ -54,10 +54,11 @@ func (o *Outbox) Await(ctx context.Context, id string) (Write, error) {
 		err = o.loadParts(ordinal, w)
 		return o.show(w), err
 	}
-	if d := o.relisted(id); d != nil {
-		return showLost(d), nil
+	lost := o.relisted(id)
+	w, err = o.awaitMissing(ctx, t, positionOf(lost))
+	if w == nil && err == nil && lost != nil {
+		return showLost(lost), nil
 	}
-	w, err = o.awaitMissing(ctx, t)
 	if w == nil || err != nil {
 		return Write{}, cmp.Or(err, notFound(id))
 	}
