@@ -74,7 +74,7 @@ All are from reading, unless they say otherwise.
 - After `choose`, a keyed write that the other history committed waits from its queueing, so with short keys it is rejected and not sent again. A doubt stays `rejected` after its repeat if the device's clock is ahead.
 - After a recovery, the devices that an only voter's ticket names may all be dead hosts. A device that was once restored may still report a false loss when it is invited back.
 - A transaction that goes on from its record ignores a step that fails only on replay, until its commit.
-- A relay with no room for an only voter's mark counts as its witness. Two voters that reject each other may keep each other awake for ever.
+- Two voters that reject each other may keep each other awake for ever.
 - Seen: a 7 s pause of a busy only voter gave five of six writers `unknown_outcome`, and b063cec2 none. A direct write on a read-only disk commits, and gets `unknown_outcome` after 15 s.
 - Seen: the first start after ext4's journal aborted failed to open `lock`. A node on a read-only disk whose last port is taken needs `--api`, since it can't replace its token.
 - Seen once, under load: `go test ./internal/device/node` hung.

@@ -59,8 +59,20 @@ In each case the node receives the same bytes as after a harmless event, so any 
 | The relays have lost the mark too. They save it within a second | A restart beside an emptied relay |
 | One of several voters is resumed with its clocks, or from less than a mark's lag before the commit, and works with a laggard while the third is away | A voter that never stopped. Only a mark before every voter's acknowledgement would tell, and then no commit would be faster than a relay |
 
-We had also listed an only voter whose memory was saved between its reading of the mark and its filing. That is a bug, and no limit: a filing could be made conditional on the version that the relay gave with the reading.
-It needs a new request at the relays, and has not been built. `TestAMachineThatIsResumedBetweenReadingAndFilingItsMarkIsNoticed` is expected to fail. A relay could likewise sync before it answers.
+We had also listed an only voter whose memory was saved between its reading of the mark and its filing. That was [a bug](bugs/resumed-between-reading-and-filing.md), and no limit.
+A relay could likewise sync before it answers, which would leave only the relay that loses its disk.
+
+### Why it can't wait for ever
+
+Take any rule by which an only voter refuses to commit, or to start, until a relay has taken or shown its mark.
+
+- **No relay answers.** Promise 5 refuses commits only without a majority, and an only voter is one. So a laptop with no network must commit. Until a relay's first packet arrives, one that is slow looks just like that.
+- **The relays have no room.** They still carry packets, and promise 5 has a member commit within a minute through one that does. A relay can't make room, since [it would evict another device's evidence](bugs/pass-holder-fills-marks.md). Nor is its own disk any evidence: an old one is whole, and was once the latest.
+
+So in both cases there is an acknowledged commit of which nothing outside the disk knows. Put the disk back and reboot, and the node meets the same bytes as if there had been no such commit, where it must go on.
+
+That shows that the wait has an end, but not that 2 s is the right one. A relay that is further away can be told from none, once it has answered a ping, and still witnesses nothing. That is a bug (`TestARelayThatIsThreeSecondsAwayWitnessesAnOnlyVoter`, which is expected to fail).
+A wait that follows the round trip would mend it for commits. A start knows no round trip, so it would need the last run's on disk, or would hold up every start with no network. Neither has been built.
 
 ## Tests
 

@@ -29,6 +29,10 @@ type Config struct {
 	Relays string
 	// RelayedOnly forbids direct connections.
 	RelayedOnly bool
+	// TrustDisk says that the device's disk never goes back to a snapshot, as an emulator's may. If it is one of three or
+	// more storage devices, it then votes after the app has restarted without waiting for one that is away. It is off
+	// because one restored snapshot of a trusted disk can lose acknowledged commits. See journal/restarts.md.
+	TrustDisk bool
 	// TimeoutMillis bounds each call that takes no time limit of its own. The default is 30 seconds.
 	TimeoutMillis int64
 	// Logger receives the node's log.
@@ -67,8 +71,7 @@ func Open(c *Config) (*Node, error) {
 	if c == nil {
 		return nil, missing("configuration")
 	}
-	config := strandline.Config{Dir: c.Dir, Relays: strings.Fields(c.Relays), RelayedOnly: c.RelayedOnly}
-	config.TrustDisk = true // a phone has no memory that outlasts an app, and its backups copy files, which the seal notices
+	config := strandline.Config{Dir: c.Dir, Relays: strings.Fields(c.Relays), RelayedOnly: c.RelayedOnly, TrustDisk: c.TrustDisk}
 	if c.Logger != nil {
 		config.Logger = slog.New(slog.NewTextHandler(logWriter{c.Logger}, nil))
 	}

@@ -2,6 +2,8 @@ package mobile_test
 
 import (
 	"encoding/json"
+	"errors"
+	"fmt"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -33,6 +35,39 @@ func (p pair) addHost(t *testing.T) *strandline.Node {
 	t.Cleanup(func() { _ = host.Close() })
 	check(p.server.AddHost(host.HostAddress()))
 	return host
+}
+
+func TestAStoringPhoneVouchesForItsDiskOnlyIfItsAppSaysSo(t *testing.T) {
+	for _, trusted := range []bool{false, true} {
+		t.Run(fmt.Sprint("trusted: ", trusted), func(t *testing.T) {
+			t.Setenv("RUNTIME_DIRECTORY", filepath.Join(t.TempDir(), "none")) // a phone has no memory that outlasts an app
+			relay := must(strandline.StartRelay(strandline.RelayConfig{Dir: t.TempDir(), Listen: "127.0.0.1:0"}))
+			t.Cleanup(func() { _ = relay.Close() })
+			config := &mobile.Config{Dir: t.TempDir(), Relays: relay.Address(), RelayedOnly: true, TrustDisk: trusted}
+			phone := must(mobile.Open(config))
+			t.Cleanup(func() { _ = phone.Close() })
+			p := pair{server: must(phone.Create("jar", nil))}
+			write := func() error {
+				return errOf(must(phone.Strand("jar")).Commit(mobile.NewBatch().Add(sql("CREATE TABLE IF NOT EXISTS jar(coins)"))))
+			}
+			p.addHost(t)
+			away := p.addHost(t)
+			awaitVoters(t, p.server, 3)
+			check(write())
+			check(errors.Join(away.Close(), phone.Close()))
+
+			phone = must(mobile.Open(config))
+			if !trusted {
+				wantCode(t, write(), "no_quorum")
+				must(phone.Call("POST", "/v1/vouch", ""))
+			}
+			for giveUp := time.Now().Add(patience * time.Millisecond); write() != nil; {
+				if time.Now().After(giveUp) {
+					t.Fatal("the phone never voted again")
+				}
+			}
+		})
+	}
 }
 
 func TestRelaysAndHosts(t *testing.T) {

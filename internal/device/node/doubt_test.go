@@ -22,6 +22,7 @@ import (
 
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/device/node"
 	"github.com/strandline/strandline/internal/disk/pages"
 	"github.com/strandline/strandline/internal/lab/bubble"
@@ -40,6 +41,8 @@ type relays struct {
 	mu      sync.Mutex
 	records map[filing][]byte
 	down    map[string]bool
+	// delay is added to the time of each answer.
+	delay atomic.Int64
 }
 
 type filing struct {
@@ -52,20 +55,45 @@ type relayed struct {
 	link.Network
 	*relays
 	self ids.Device
+	// guards holds a func([]byte) bool for each secret. filed and refused are by filing, and say what this run last did there.
+	guards, filed, refused *sync.Map
+}
+
+func (n relayed) Guard(secret [32]byte, mayReplace func([]byte) bool) {
+	n.guards.LoadOrStore(secret, mayReplace)
 }
 
 func (n relayed) Publish(secret [32]byte, at []string, record []byte) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
 	for _, address := range at {
-		if unplugged := n.Path(n.self).Offline; !unplugged && !n.down[address] && len(record) <= rendezvous.MaxRecord {
-			n.records[filing{address, secret, n.self}] = record
+		f := filing{address, secret, n.self}
+		n.mu.Lock()
+		held, down := n.records[f], n.down[address]
+		n.mu.Unlock()
+		if unplugged := n.Path(n.self).Offline; unplugged || down || len(record) > rendezvous.MaxRecord {
+			continue
 		}
+		last, _ := n.filed.Load(f)
+		if guard, guarded := n.guards.Load(secret); guarded && held != nil && last != string(held) && !guard.(func([]byte) bool)(held) {
+			n.refused.Store(f, true)
+			continue
+		}
+		n.refused.Delete(f)
+		n.filed.Store(f, string(record))
+		n.mu.Lock()
+		n.records[f] = record
+		n.mu.Unlock()
 	}
 }
 
-func (n relayed) Filed(ctx context.Context, _ [32]byte, at string) error {
-	time.Sleep(2 * oneWay)
+func (r *relays) answersInTime(ctx context.Context) bool {
+	delay := time.Duration(r.delay.Load())
+	return delay == 0 || task.Sleep(ctx, delay)
+}
+
+func (n relayed) Filed(ctx context.Context, secret [32]byte, at string) error {
+	if time.Sleep(2 * oneWay); !n.answersInTime(ctx) {
+		return ctx.Err()
+	}
 	n.mu.Lock()
 	down := n.down[at] || n.Path(n.self).Offline
 	n.mu.Unlock()
@@ -73,11 +101,17 @@ func (n relayed) Filed(ctx context.Context, _ [32]byte, at string) error {
 		<-ctx.Done()
 		return ctx.Err()
 	}
+	if _, refused := n.refused.Load(filing{at, secret, n.self}); refused {
+		return rendezvous.ErrOvertaken
+	}
 	return nil
 }
 
 func (n relayed) Lookup(ctx context.Context, secret [32]byte, at []string, found func(ids.Device, []byte)) error {
 	time.Sleep(10 * oneWay) // long enough for an election, if the voter didn't wait
+	if !n.answersInTime(ctx) {
+		return ctx.Err()
+	}
 	n.mu.Lock()
 	var answers [][]byte
 	for _, address := range at {
@@ -158,7 +192,7 @@ func runRelayed(t *testing.T, voters int, prepare func(*device, *node.Config), t
 				config.Relays = r.addresses
 				config.Connect = func(key ed25519.PrivateKey, h link.Handler) (link.Network, error) {
 					network, err := c.net.Connect(key, h)
-					return relayed{network, r, ids.DeviceOf(key)}, err
+					return relayed{network, r, ids.DeviceOf(key), new(sync.Map), new(sync.Map), new(sync.Map)}, err
 				}
 				if prepare != nil {
 					prepare(d, config)

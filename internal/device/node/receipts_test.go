@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/device/node"
 	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/network/wire"
@@ -105,12 +106,15 @@ func TestAnOnlyVoterWaitsOnceForRelaysThatAreGone(t *testing.T) {
 }
 
 // showLaterWork leaves the relays as a machine finds them that is resumed from a snapshot of its memory: the same run has gone on.
-func (r *relays) showLaterWork(d *device) {
+func (r *relays) showLaterWork(d *device) { r.showWork(d, 1) }
+
+// showWork is showLaterWork for a run that has raised its count so many times.
+func (r *relays) showWork(d *device, raises uint64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for f, record := range r.records {
 		if mark := new(wire.Mark); f.publisher == d.id && wire.Unmarshal(record, mark) == nil && mark.GetGeneration() != 0 {
-			mark.Counter++
+			mark.Counter, mark.Nonce = mark.GetCounter()+raises, ids.Nonce()
 			r.records[f] = wire.Marshal(mark)
 		}
 	}
@@ -151,20 +155,41 @@ func (n resumed) Publish(secret [32]byte, at []string, record []byte) {
 	n.Network.Publish(secret, at, record)
 }
 
-// This test is expected to fail: it passes only for as long as the fault is there. See journal/receipts.md.
 func TestAMachineThatIsResumedBetweenReadingAndFilingItsMarkIsNoticed(t *testing.T) {
-	var then atomic.Pointer[func()]
-	runRelayed(t, 1, func(_ *device, config *node.Config) {
-		connect := config.Connect
-		config.Connect = func(key ed25519.PrivateKey, h link.Handler) (link.Network, error) {
-			network, err := connect(key, h)
-			return resumed{network, &then}, err
-		}
-	}, func(c *cluster, r *relays) {
+	for _, raises := range []uint64{1, 2, 1000} { // the first two are counts that the resumed machine reaches too
+		t.Run(fmt.Sprint(raises, " raises"), func(t *testing.T) {
+			var then atomic.Pointer[func()]
+			runRelayed(t, 1, func(_ *device, config *node.Config) {
+				connect := config.Connect
+				config.Connect = func(key ed25519.PrivateKey, h link.Handler) (link.Network, error) {
+					network, err := connect(key, h)
+					return resumed{network, &then}, err
+				}
+			}, func(c *cluster, r *relays) {
+				d := c.devices[0]
+				time.Sleep(time.Minute)
+				then.Store(new(func() { r.showWork(d, raises) }))
+				if _, err := d.exec(increment); err == nil || then.Load() != nil {
+					c.Fatal("the write gave", err)
+				}
+				d.wantNoQuorum()
+			})
+		})
+	}
+}
+
+// This test is expected to fail: it passes only for as long as the fault is there. See journal/receipts.md.
+func TestARelayThatIsThreeSecondsAwayWitnessesAnOnlyVoter(t *testing.T) {
+	runRelayed(t, 1, nil, func(c *cluster, r *relays) {
 		d := c.devices[0]
+		r.delay.Store(int64(3 * time.Second))
+		old := d.snapshot()
+		d.mustExec(increment)
+		d.crash()
+		d.fs = old
+		d.start()
 		time.Sleep(time.Minute)
-		then.Store(new(func() { r.showLaterWork(d) }))
-		if _, err := d.exec(increment); err != nil || then.Load() != nil {
+		if n, err := d.count(strand.Fresh); n != 0 || err != nil {
 			c.Error(faultIsGone)
 		}
 	})

@@ -280,6 +280,9 @@ func (p *port) Publish(secret [32]byte, _ []string, record []byte) {
 	}
 }
 
+// Guard has nothing to do, since only one copy of a device is connected at a time.
+func (*port) Guard([32]byte, func([]byte) bool) {}
+
 func (*port) Filed(context.Context, [32]byte, string) error { return nil }
 
 func (p *port) Lookup(_ context.Context, secret [32]byte, _ []string, found func(ids.Device, []byte)) error {

@@ -199,7 +199,10 @@ type Network interface {
 	// Publish keeps a record filed at relays, where only holders of secret can find or read it,
 	// until it is called again for that secret. A nil record withdraws it. It doesn't block.
 	Publish(secret [32]byte, relays []string, record []byte)
-	// Filed returns once a relay has answered for the record that was last published there under secret.
+	// Guard has what is published under a lasting secret replace a record that this run has not just filed only if
+	// mayReplace accepts that. The first call for a secret counts.
+	Guard(secret [32]byte, mayReplace func(record []byte) bool)
+	// Filed returns nil once a relay has taken the record that was last published there under a guarded secret.
 	Filed(ctx context.Context, secret [32]byte, relay string) error
 	// Lookup calls found with each record filed under secret, and its verified publisher, as relays answer.
 	// It returns once a relay has given records, all have answered, or ctx ends.

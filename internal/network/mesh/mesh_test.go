@@ -10,6 +10,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -19,6 +20,7 @@ import (
 	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/network/relay"
 	"github.com/strandline/strandline/internal/network/relayaddr"
+	"github.com/strandline/strandline/internal/network/rendezvous"
 	"github.com/strandline/strandline/internal/network/session"
 )
 
@@ -277,6 +279,27 @@ func TestQueuesAreBoundedAndEmptyInTime(t *testing.T) {
 		a.Send(b.id, link.Message{Lane: link.Urgent, Data: []byte("after")})
 		if got := b.next(t); string(got.message) != "after" {
 			t.Errorf("%d bytes were kept for a device that is offline", len(got.message))
+		}
+	})
+}
+
+func TestARelayKeepsARecordThatAGuardedOneMayNotReplace(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		_, addresses := startRelays(t, 1)
+		a, secret := startDevice(t, "a", relayedOnly).join(addresses, true), rendezvous.Lasting([32]byte{31: 1})
+		a.Publish(secret, addresses, []byte("evidence"))
+		time.Sleep(time.Second)
+		var allowed atomic.Bool
+		a.Guard(secret, func([]byte) bool { return allowed.Load() })
+		for _, want := range []string{"evidence", "mark"} {
+			a.Publish(secret, addresses, []byte("mark"))
+			var held string
+			refusal := a.Filed(t.Context(), secret, addresses[0])
+			err := a.Lookup(t.Context(), secret, addresses, func(_ ids.Device, record []byte) { held = string(record) })
+			if err != nil || held != want || (refusal == nil) != allowed.Swap(true) {
+				t.Errorf("the filing gave %v, and the relay holds %q: %v", refusal, held, err)
+			}
+			a.Publish(secret, nil, []byte("none"))
 		}
 	})
 }

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/basics/timing"
@@ -37,7 +39,8 @@ type records struct {
 	lastID  uint32
 	waiting map[request]chan []byte
 	// looking holds a place for each lookup. It needs no lock.
-	looking chan struct{}
+	looking    chan struct{}
+	complaints *rate.Sometimes
 }
 
 type filing struct {
@@ -52,7 +55,10 @@ type request struct {
 }
 
 func newRecords() records {
-	return records{filings: map[relayaddr.Address]*filing{}, waiting: map[request]chan []byte{}, looking: make(chan struct{}, lookupsAtOnce)}
+	return records{
+		filings: map[relayaddr.Address]*filing{}, waiting: map[request]chan []byte{}, looking: make(chan struct{}, lookupsAtOnce),
+		complaints: &rate.Sometimes{Interval: time.Minute},
+	}
 }
 
 func (r *records) replied(at *relayconn.Conn, body []byte) {
@@ -126,6 +132,11 @@ func (m *Mesh) Publish(secret [32]byte, relays []string, record []byte) {
 	m.kick()
 }
 
+// Guard implements [link.Network].
+func (m *Mesh) Guard(secret [32]byte, mayReplace func(record []byte) bool) {
+	m.publisher.Guard(secret, mayReplace)
+}
+
 // Filed implements [link.Network].
 func (m *Mesh) Filed(ctx context.Context, secret [32]byte, relay string) error {
 	m.mu.Lock()
@@ -179,7 +190,18 @@ func (m *Mesh) file(now time.Time, address relayaddr.Address, f *filing) {
 	m.publisher.Met(address, at.Run(), now)
 	f.running = true
 	m.background(func(ctx context.Context) func(time.Time) {
+		putGuarded := func() error {
+			err := m.publisher.FlushGuarded(ctx, address, time.Now(), ask)
+			if !errors.Is(err, rendezvous.ErrNoRoom) {
+				return err
+			}
+			m.records.complaints.Do(func() { m.log.Warn("a relay has no room for this device's mark", "relay", address.HostPort) })
+			return nil
+		}
 		put := func(batch []rendezvous.Filing) error {
+			if err := putGuarded(); err != nil { // a commit may be waiting, and there may be many batches
+				return err
+			}
 			refused, err := rendezvous.Put(ctx, ask, batch)
 			if refused > 0 {
 				m.log.Warn("a relay has no room for rendezvous records", "relay", address.HostPort, "refused", refused)
@@ -189,7 +211,10 @@ func (m *Mesh) file(now time.Time, address relayaddr.Address, f *filing) {
 		get := func(tags []rendezvous.Tag) ([]rendezvous.Filing, error) { return rendezvous.Get(ctx, ask, tags) }
 		var err error
 		for more := true; more && err == nil; {
-			if err = m.publisher.Flush(address, time.Now(), put); err == nil {
+			if err = putGuarded(); err == nil {
+				err = m.publisher.Flush(address, time.Now(), put)
+			}
+			if err == nil {
 				more, err = m.publisher.Review(address, time.Now(), get)
 			}
 		}
@@ -244,6 +269,7 @@ func (m *Mesh) Lookup(ctx context.Context, secret [32]byte, relays []string, fou
 			pending, answered, failures = pending-1, answered || a.err == nil, append(failures, a.err)
 			for _, r := range search.Sift(a.filings) {
 				satisfied = true
+				m.publisher.Saw(secret, a.filings)
 				found(r.Publisher, r.Content)
 			}
 			if pending == 0 {

@@ -1,6 +1,7 @@
 package rendezvous
 
 import (
+	"bytes"
 	"slices"
 	"sync"
 	"time"
@@ -48,8 +49,22 @@ type Board struct {
 
 // File replaces what publisher has under f's tag, and reports whether that was within the quotas.
 func (b *Board) File(publisher ids.Device, from fairshare.Source, f Filing, now time.Time) bool {
+	filed, _ := b.fileOver(nil, publisher, from, f, now)
+	return filed
+}
+
+// fileOver is File, unless a version is given and the publisher has another record there, which it then returns.
+// A repeat finds its own.
+func (b *Board) fileOver(over *Version, publisher ids.Device, from fairshare.Source, f Filing, now time.Time) (filed bool, inTheWay []byte) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	if held := b.entryAt(place{publisher, f.Tag}).sealed; over != nil && held != nil && versionOf(held) != *over && !bytes.Equal(held, f.Sealed) {
+		return false, held
+	}
+	return b.file(publisher, from, f, now), nil
+}
+
+func (b *Board) file(publisher ids.Device, from fairshare.Source, f Filing, now time.Time) bool {
 	if b.entries == nil {
 		b.entries, b.usage, b.room = map[Tag][]entry{}, map[ids.Device]int{}, fairshare.NewRoom(boardBytes)
 		b.lasting = lasting{tags: map[ids.Device][]Tag{}, unsaved: map[place]struct{}{}, began: now}
@@ -173,9 +188,9 @@ func (b *Board) remove(tag Tag, unwanted func(entry) bool) {
 	}
 }
 
-func (b *Board) charge(publisher ids.Device, bytes int) {
-	b.bytes += bytes
-	if b.usage[publisher] += bytes; b.usage[publisher] == 0 {
+func (b *Board) charge(publisher ids.Device, cost int) {
+	b.bytes += cost
+	if b.usage[publisher] += cost; b.usage[publisher] == 0 {
 		delete(b.usage, publisher)
 	}
 }

@@ -26,6 +26,7 @@ const (
 	opGet
 
 	// A put lists filings, as an answer does: a tag, a size and the sealed record. Its reply counts those refused.
+	// One that a [Version] follows replaces no other record than that, and the reply then ends with the one in its way.
 	filingHeader = len(Tag{}) + 2
 	// A get is an offset and some tags. Its reply is the version and size of the whole answer, and a page of it.
 	searchTags = 3
@@ -146,8 +147,16 @@ func (b *Board) Serve(reply []byte, from ids.Device, at fairshare.Source, reques
 	}
 	var refused byte
 	for f := (Filing{}); op == opPut && f.read(&request); {
-		if !b.File(from, at, Filing{f.Tag, bytes.Clone(f.Sealed)}, now) {
+		var over *Version
+		if len(request) == len(Version{}) {
+			over = (*Version)(request)
+		}
+		filed, inTheWay := b.fileOver(over, from, at, Filing{f.Tag, bytes.Clone(f.Sealed)}, now)
+		if !filed {
 			refused++
+		}
+		if over != nil {
+			return append(append(reply, refused), inTheWay...)
 		}
 	}
 	return append(reply, refused)

@@ -2,7 +2,6 @@ package rendezvous
 
 import (
 	"bytes"
-	"context"
 	"crypto/ed25519"
 	"slices"
 	"sync"
@@ -27,8 +26,9 @@ type Publisher[R comparable] struct {
 	mu      sync.Mutex
 	notes   map[Secret]*note[R]
 	shelves map[R]*shelf
+	guards  map[Secret]*guard[R]
 	stamp   time.Time
-	// answered follows each batch.
+	// answered follows each filing of a guarded record.
 	answered task.Signal
 }
 
@@ -43,7 +43,6 @@ type note[R comparable] struct {
 type shelf struct {
 	notes    int
 	due      map[Secret]struct{}
-	sent     []Secret // in the batch that awaits its answer
 	unsure   []Secret // lasting records that are to be renewed, once the relay has shown that it has no later one
 	instance uint64
 	renewed  time.Time
@@ -51,7 +50,7 @@ type shelf struct {
 
 // NewPublisher returns a publisher that signs with key.
 func NewPublisher[R comparable](key ed25519.PrivateKey, keyOf func(R) ids.Device) *Publisher[R] {
-	return &Publisher[R]{key: key, keyOf: keyOf, notes: map[Secret]*note[R]{}, shelves: map[R]*shelf{}}
+	return &Publisher[R]{key: key, keyOf: keyOf, notes: map[Secret]*note[R]{}, shelves: map[R]*shelf{}, guards: map[Secret]*guard[R]{}}
 }
 
 // Set replaces the record under secret, and keeps both slices. Nil content withdraws it.
@@ -174,7 +173,7 @@ func (p *Publisher[R]) Due(now time.Time) (relays []R) {
 	return relays
 }
 
-// Flush passes file batches until nothing is due at relay. What a failed batch held stays due.
+// Flush passes file batches until nothing is due at relay, but for guarded records. What a failed batch held stays due.
 func (p *Publisher[R]) Flush(relay R, now time.Time, file func([]Filing) error) error {
 	for {
 		var batch []Filing
@@ -190,37 +189,17 @@ func (p *Publisher[R]) Flush(relay R, now time.Time, file func([]Filing) error) 
 		if len(batch) == 0 {
 			return nil
 		}
-		err := file(batch)
-		p.mu.Lock()
-		if s := p.shelves[relay]; s != nil {
-			s.sent = nil
-		}
-		if err != nil {
+		if err := file(batch); err != nil {
+			p.mu.Lock()
+			defer p.mu.Unlock()
 			for _, secret := range taken {
 				if n := p.notes[secret]; n == nil || !secret.lasts() || slices.Contains(n.relays, relay) {
 					p.touch(secret, []R{relay}, 0, now)
 				}
 			}
-		}
-		p.mu.Unlock()
-		if p.answered.Broadcast(); err != nil {
 			return err
 		}
 	}
-}
-
-// Await returns once a relay has answered for all that it is owed under a secret. One Flush at a time may serve that relay.
-func (p *Publisher[R]) Await(ctx context.Context, secret Secret, relay R) error {
-	return p.answered.Until(ctx, func() bool {
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		s, n := p.shelves[relay], p.notes[secret]
-		if s == nil || n == nil || !slices.Contains(n.relays, relay) {
-			return false
-		}
-		_, due := s.due[secret]
-		return !due && !slices.Contains(s.sent, secret)
-	})
 }
 
 // take returns the filings for one due secret, or nil.
@@ -232,20 +211,28 @@ func (p *Publisher[R]) take(relay R, now time.Time) (Secret, []Filing) {
 		return Secret{}, nil
 	}
 	for secret := range s.due {
+		if p.isGuarded(secret) {
+			continue
+		}
 		delete(s.due, secret)
-		s.sent = append(s.sent, secret)
 		tag := secret.tag(p.keyOf(relay), now)
 		n := p.notes[secret]
 		// A relay that is now known by another address is still owed the record, which a withdrawal could overtake.
 		if n == nil || !slices.ContainsFunc(n.relays, func(r R) bool { return p.keyOf(r) == p.keyOf(relay) }) {
 			return secret, []Filing{{Tag: tag}, {Tag: secret.tag(p.keyOf(relay), now.Add(-period))}}
 		}
-		if n.signed == nil {
-			n.signed = secret.sign(p.key, n.at, n.content)
-			n.content = n.signed[signedHeader:]
-		}
-		return secret, []Filing{secret.seal(tag, n.signed)}
+		return secret, []Filing{p.seal(secret, tag, n)}
 	}
-	s.due = nil // an emptied map keeps its memory
+	if len(s.due) == 0 {
+		s.due = nil // an emptied map keeps its memory
+	}
 	return Secret{}, nil
+}
+
+func (p *Publisher[R]) seal(secret Secret, tag Tag, n *note[R]) Filing {
+	if n.signed == nil {
+		n.signed = secret.sign(p.key, n.at, n.content)
+		n.content = n.signed[signedHeader:]
+	}
+	return secret.seal(tag, n.signed)
 }

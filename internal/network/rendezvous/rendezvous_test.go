@@ -2,7 +2,6 @@ package rendezvous
 
 import (
 	"bytes"
-	"context"
 	"crypto/ed25519"
 	"errors"
 	"slices"
@@ -175,32 +174,6 @@ func FuzzOpen(f *testing.F) {
 			}
 		}
 	})
-}
-
-func TestARecordIsFiledOnlyOnceItsRelayHasAnswered(t *testing.T) {
-	over, cancel := context.WithCancel(t.Context())
-	cancel()
-	w := newWorld()
-	want := func(filed bool, at ids.Device, when string) {
-		t.Helper()
-		if err := w.Await(over, secret, at); (err == nil) != filed {
-			t.Errorf("%s: %v", when, err)
-		}
-	}
-	w.Set(secret, []ids.Device{relay}, []byte("old"), epoch)
-	want(false, relay, "before it is sent")
-	_ = w.Flush(relay, epoch, func([]Filing) error { return errors.New("lost") })
-	want(false, relay, "after it was lost")
-	replaced := false
-	_ = w.Flush(relay, epoch, func([]Filing) error {
-		if want(false, relay, "on its way"); !replaced {
-			replaced = true
-			w.Set(secret, []ids.Device{relay}, []byte("new"), epoch)
-		}
-		return nil
-	})
-	want(true, relay, "after the answer")
-	want(false, ids.Device{9}, "at another relay")
 }
 
 func TestALastingRecordStaysAtARelayThatIsLeftOut(t *testing.T) {

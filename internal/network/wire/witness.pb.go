@@ -86,7 +86,9 @@ type Mark struct {
 	// The run has ended, so a copy of the folder is not a second running one.
 	Stopped bool `protobuf:"varint,3,opt,name=stopped,proto3" json:"stopped,omitempty"`
 	// As in a Stamp.
-	Generation    uint64 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
+	Generation uint64 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
+	// Drawn for each count, so that it differs between two machines that carry on one run.
+	Nonce         uint64 `protobuf:"fixed64,5,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -145,6 +147,13 @@ func (x *Mark) GetStopped() bool {
 func (x *Mark) GetGeneration() uint64 {
 	if x != nil {
 		return x.Generation
+	}
+	return 0
+}
+
+func (x *Mark) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
 	}
 	return 0
 }
@@ -735,14 +744,15 @@ var File_witness_proto protoreflect.FileDescriptor
 
 const file_witness_proto_rawDesc = "" +
 	"\n" +
-	"\rwitness.proto\x12\x0fstrandline.wire\x1a\x0emessages.proto\x1a\rrecords.proto\"l\n" +
+	"\rwitness.proto\x12\x0fstrandline.wire\x1a\x0emessages.proto\x1a\rrecords.proto\"\x82\x01\n" +
 	"\x04Mark\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x18\n" +
 	"\acounter\x18\x02 \x01(\x04R\acounter\x12\x18\n" +
 	"\astopped\x18\x03 \x01(\bR\astopped\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x04 \x01(\x04R\n" +
-	"generation\"?\n" +
+	"generation\x12\x14\n" +
+	"\x05nonce\x18\x05 \x01(\x06R\x05nonce\"?\n" +
 	"\x05Start\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x06R\x05token\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\"\xae\x04\n" +

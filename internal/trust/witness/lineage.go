@@ -61,7 +61,7 @@ func (w *Witness) judge(mark *wire.Mark, lineage uint64) {
 // run beside this one, whatever the file system says. This one gives way, and leaves it the marks.
 // A mark in this run's name that it never filed is a twin's: the machine was resumed or cloned from a snapshot of its memory.
 func (w *Witness) judgeNews(mark *wire.Mark, lineage uint64) {
-	twin := mark.GetRun() == w.run && mark.GetCounter() > w.marks.filed.Load()
+	twin := mark.GetRun() == w.run && !w.marks.filed.mayHave(mark)
 	if mark == nil || !twin && mark.GetGeneration() <= w.generation && (w.isOwn(mark) || mark.GetCounter() <= w.disownedAt.Load()) {
 		return
 	}

@@ -31,6 +31,7 @@ const (
 // Rendezvous is the part of [link.Network] that keeps records at relays.
 type Rendezvous interface {
 	Publish(secret [32]byte, relays []string, record []byte)
+	Guard(secret [32]byte, mayReplace func(record []byte) bool)
 	Filed(ctx context.Context, secret [32]byte, relay string) error
 	Lookup(ctx context.Context, secret [32]byte, relays []string, found func(publisher ids.Device, record []byte)) error
 }
@@ -47,8 +48,8 @@ type marks struct {
 	receipts  receipts
 	// questions are the receipts' requests, which may outlast the answer that they were for.
 	questions sync.WaitGroup
-	// filed is the highest count that this run has put in a mark. It is set under filing.
-	filed  atomic.Uint64
+	// filed is added to under filing.
+	filed  ownMarks
 	filing sync.Mutex
 	// firstLineage names the marks that earlier runs left.
 	firstLineage uint64
@@ -142,6 +143,7 @@ func (w *Witness) Start(network Rendezvous, awake func(context.Context) error) {
 		m.progress.Store(uint32(allTried | allAnswered))
 		return
 	}
+	m.guard(m.firstLineage)
 	for address := range m.relays {
 		m.startAsking(address)
 	}
@@ -262,6 +264,9 @@ func (m *marks) ask(ctx context.Context, address string, relay *markedRelay) boo
 	if err == nil {
 		m.w.Online()
 	}
+	if mark.GetRun() == m.w.run {
+		m.w.judgeNews(mark, m.firstLineage) // it may be a twin's
+	}
 	if mark != nil && mark.GetRun() != m.w.run {
 		m.w.judge(mark, m.firstLineage)
 		if !mark.GetStopped() && task.Sleep(ctx, rivalTime) {
@@ -300,6 +305,18 @@ func (m *marks) lookUp(ctx context.Context, within time.Duration, lineage uint64
 // secret is known to this device alone, so its marks tell nobody anything.
 func (m *marks) secret(lineage uint64) [32]byte {
 	return rendezvous.Lasting(sha256.Sum256(fmt.Appendf(nil, "strandline mark %x %x", m.w.disk.Key().Seed(), lineage)))
+}
+
+// guard has any mark that a filing would replace unread judged first. It returns the lineage's secret.
+func (m *marks) guard(lineage uint64) [32]byte {
+	secret := m.secret(lineage)
+	m.network.Guard(secret, func(record []byte) bool {
+		if mark := new(wire.Mark); wire.Unmarshal(record, mark) == nil {
+			m.w.judgeNews(mark, lineage)
+		}
+		return m.w.lineage().GetId() == lineage && m.w.mayMark()
+	})
+	return secret
 }
 
 // markable returns the relays at which this run may leave a mark now.
@@ -363,8 +380,8 @@ func (m *marks) file(stopped bool) (secret [32]byte, relays []string) {
 	}
 	if relays = m.markable(); relays != nil {
 		mark := &wire.Mark{Run: m.w.run, Counter: m.w.count.Load(), Stopped: stopped, Generation: m.w.generation}
-		m.filed.Store(mark.GetCounter())
-		secret = m.secret(m.w.lineage().GetId())
+		mark.Nonce = m.filed.add(mark.GetCounter())
+		secret = m.guard(m.w.lineage().GetId())
 		m.network.Publish(secret, relays, wire.Marshal(mark))
 	}
 	return secret, relays

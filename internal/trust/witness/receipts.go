@@ -106,7 +106,11 @@ func (m *marks) markLog() (store.LogMark, error) {
 	if relays == nil {
 		return 0, nil
 	}
-	return covered, m.untilOneAnswers(relays, func(ctx context.Context, address string) error { return m.network.Filed(ctx, secret, address) })
+	err := m.untilOneAnswers(relays, func(ctx context.Context, address string) error { return m.network.Filed(ctx, secret, address) })
+	if err != nil && secret != m.secret(m.w.lineage().GetId()) {
+		return 0, nil // the relays are not to blame
+	}
+	return covered, err
 }
 
 // listed returns all the relays, whether or not they have answered.
