@@ -63,7 +63,7 @@ func (d *Draft) Add(e *raftpb.Entry) error {
 	case !follows(e, batch, d.Index):
 		return fmt.Errorf("entry %d doesn't follow entry %d", e.GetIndex(), d.Index)
 	case e.GetType() == raftpb.EntryConfChange:
-		next := State{Config: d.Config}
+		next := State{Config: d.Config, Roster: d.head.Roster} // for its level, which decides only what a recovery then drops
 		err = changeSeats(&next, e.GetData())
 		d.Config = next.Config
 	case batch != nil:
