@@ -100,9 +100,9 @@ A pool could replace the only voter that held the history while that was silent.
 |---|---|
 | The pool keeps a silent voter that may hold more | If that is dead, the strand has four voters for good, can spare none, and gets no further repair. That risks the data for the history |
 | A removed host hands its records in when it returns | A removed device is not trusted, and a record's author is not signed |
-| No removal while a voter that stays is still fetching | A stolen device's removal would wait for up to 8 GiB |
+| No removal while any voter that stays is still fetching | A stolen device's removal would wait for up to 8 GiB. It [waits only if all of them are](bugs/removal-takes-unfetched-history.md) |
 
-So what a majority has no room for can still go with one device, and so can a gap that a returning voter has yet to fill when all the others are removed. The manual says both. A pool's move is no such case: it adds a voter that has the whole history before it removes one. An emptied voter is now out for as long as the history takes to copy, as a new one is.
+So what a majority has no room for can still go with one device. A pool's move is no such case: it adds a voter that has the whole history before it removes one. An emptied voter is now out for as long as the history takes to copy, as a new one is.
 
 ## Row ids that are given again
 

@@ -29,7 +29,7 @@ func (d *Device) Invite(ctx context.Context, key string, offer roster.Offer) (in
 
 // Change commits an operation on the roster, such as [roster.Revoke], and returns its position. The key is as for [Device.Commit].
 func (d *Device) Change(ctx context.Context, key string, op []byte) (uint64, error) {
-	receipt, err := d.contact.Submitter.Submit(ctx, txn.Request{Op: op, Key: key})
+	receipt, err := d.contact.Submit(ctx, txn.Request{Op: op, Key: key})
 	if err == nil {
 		_ = d.contact.Remote.RenewOutline(ctx) // which is how a device learns that it has removed itself
 	}
@@ -41,7 +41,7 @@ func (d *Device) Remove(ctx context.Context, key, who string) (uint64, error) {
 	attempt := 0
 	return txn.Remove(ctx, who, func(r txn.Request) (txn.Receipt, error) {
 		if r.Harmless {
-			return d.contact.Submitter.Submit(ctx, r)
+			return d.contact.Submit(ctx, r)
 		}
 		attempt++ // under the same key, it would get the same refusal
 		position, err := d.Change(ctx, fmt.Sprint(key, "-", attempt), r.Op)

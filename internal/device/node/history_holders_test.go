@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -13,6 +14,7 @@ import (
 	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/replication/changelog/changelogpb"
+	"github.com/strandline/strandline/internal/sql/caps"
 	"github.com/strandline/strandline/internal/sql/engine"
 	"github.com/strandline/strandline/internal/strands/strand"
 	"github.com/strandline/strandline/internal/trust/roster"
@@ -197,5 +199,34 @@ func TestPositionsDoNotLeapBesideAnOlderVoter(t *testing.T) {
 		if position := c.devices[0].mustExec(increment).Position; position > start+100 {
 			c.Error("the strand has leapt to", position)
 		}
+	})
+}
+
+func TestTheLastHolderOfAStretchOfHistoryKeepsItsStorage(t *testing.T) {
+	run(t, 3, 0, func(c *cluster) {
+		admin, returning := c.join("admin"), c.devices[2]
+		start := admin.beginHistory()
+		returning.stop()
+		for range 40 {
+			admin.mustExec("UPDATE t SET pad = randomblob(500000)")
+		}
+		time.Sleep(time.Hour)
+		for _, d := range c.devices[:2] {
+			d.node.Settle(c.Context())
+		}
+		c.loseMending(nil)
+		returning.start()
+		c.awaitVoters(3, returning)
+		admin.remove(c.devices[1])
+		last := c.devices[0].id.String()
+		for _, op := range [][]byte{roster.Unseat(last), roster.Grant(last, caps.Of(caps.Admin))} {
+			if err := admin.op(op); !errors.Is(err, failure.Overloaded) {
+				c.Fatal("taking its storage gave", err)
+			}
+		}
+		c.net.SetFate(healthy)
+		c.eventually("the handover", func() bool { return admin.op(roster.Unseat(last)) == nil })
+		c.awaitVoters(1, returning)
+		admin.wantHistoryWithout(c.devices[0], start)
 	})
 }

@@ -44,6 +44,8 @@ type Archive struct {
 	Lock, Mending task.LongLock
 
 	unasked atomic.Bool
+	// unfillable is the last state before which every other voter has said that it has nothing.
+	unfillable atomic.Pointer[pb.Point]
 	// crampedAt is the allowance that last proved too small in this run. Lock guards it.
 	crampedAt int64
 }

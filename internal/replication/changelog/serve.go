@@ -31,6 +31,9 @@ func (a *Archive) Mend(ctx context.Context, r *replica.Replica, fellows []Ask) (
 	// They may have different parts, so it ends only once all have been asked in vain for the same one.
 	for i, inVain := 0, 0; err == nil && run != nil && !run.GetComplete(); {
 		if inVain == len(fellows) {
+			if silent == 0 {
+				a.unfillable.Store(run.GetFrom())
+			}
 			return run, silent, nil
 		}
 		from := run.GetFrom()
@@ -55,6 +58,19 @@ func (a *Archive) Progress() (*pb.Answer, error) {
 	for _, run := range contents.GetRuns() {
 		answer.Lacking += max(run.GetFrom().GetPosition(), reached) - reached
 		reached = max(run.GetFrom().GetPosition(), run.GetTo().GetPosition())
+	}
+	return answer, err
+}
+
+// Handover says whether the other voters could go without any record being lost that this one may yet get from them.
+// If they couldn't, the gap counts as new, so that they are asked again.
+func (a *Archive) Handover(r *replica.Replica) (*pb.Answer, error) {
+	state := r.State()
+	run, err := a.gather(r, true)
+	isSettled := run.GetComplete() || run != nil && same(run.GetFrom(), a.unfillable.Load())
+	answer := &pb.Answer{Applied: state.Index, Fetching: !isSettled || run.GetTo().GetPosition() < state.Position}
+	if answer.GetFetching() {
+		a.unasked.Store(true)
 	}
 	return answer, err
 }

@@ -69,7 +69,7 @@ func (s *Strand) Expect() { s.local.Expect() }
 
 // Submit sends a transaction to the leader and waits for its verdict. See [txn.Submitter.Submit].
 func (s *Strand) Submit(ctx context.Context, r Request) (Receipt, error) {
-	return s.submitter.Submit(ctx, r)
+	return s.contact.Submit(ctx, r)
 }
 
 // Transactions returns what runs the device's interactive transactions.

@@ -20,6 +20,13 @@ func (s *Server) Changelog(ctx context.Context, from ids.Device, query []byte, p
 	if wire.Unmarshal(query, q) != nil {
 		return nil, failure.New(failure.Invalid, "the query is malformed")
 	}
+	if q.GetHandover() && s.CheckMember(from) == nil && s.KeepsChangelog() {
+		answer, err := s.Archive().Handover(s.Replica)
+		s.MendArchiveSoon()
+		return s.replyWith(from, answer, err)
+	} else if q.GetHandover() {
+		return s.replyWith(from, &changelogpb.Answer{Fetching: true}, nil)
+	}
 	if q.GetProgress() {
 		answer, err := s.Archive().Progress()
 		return s.replyWith(from, answer, err)

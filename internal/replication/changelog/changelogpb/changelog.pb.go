@@ -467,7 +467,9 @@ type Query struct {
 	// Asks only how many positions the archive lacks. A storage device answers that before it votes.
 	Progress bool `protobuf:"varint,6,opt,name=progress,proto3" json:"progress,omitempty"`
 	// The answer may start later than after, if no step before then meets this footprint.
-	Meeting       []byte `protobuf:"bytes,8,opt,name=meeting,proto3,oneof" json:"meeting,omitempty"`
+	Meeting []byte `protobuf:"bytes,8,opt,name=meeting,proto3,oneof" json:"meeting,omitempty"`
+	// With progress: asks instead how far the archive goes, and whether the voter is still fetching.
+	Handover      bool `protobuf:"varint,9,opt,name=handover,proto3" json:"handover,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -551,6 +553,13 @@ func (x *Query) GetMeeting() []byte {
 	return nil
 }
 
+func (x *Query) GetHandover() bool {
+	if x != nil {
+		return x.Handover
+	}
+	return false
+}
+
 type Answer struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Records []*Record              `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
@@ -563,8 +572,11 @@ type Answer struct {
 	Tenure uint64 `protobuf:"fixed64,5,opt,name=tenure,proto3" json:"tenure,omitempty"`
 	// If a leap led to that position, the tenure that committed the one before the leap.
 	TenureBeforeLeap uint64 `protobuf:"fixed64,6,opt,name=tenure_before_leap,json=tenureBeforeLeap,proto3" json:"tenure_before_leap,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// For a handover: the replica's log index, and whether the archive has a gap up to there that another voter may yet fill.
+	Applied       uint64 `protobuf:"varint,7,opt,name=applied,proto3" json:"applied,omitempty"`
+	Fetching      bool   `protobuf:"varint,8,opt,name=fetching,proto3" json:"fetching,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Answer) Reset() {
@@ -637,6 +649,20 @@ func (x *Answer) GetTenureBeforeLeap() uint64 {
 		return x.TenureBeforeLeap
 	}
 	return 0
+}
+
+func (x *Answer) GetApplied() uint64 {
+	if x != nil {
+		return x.Applied
+	}
+	return 0
+}
+
+func (x *Answer) GetFetching() bool {
+	if x != nil {
+		return x.Fetching
+	}
+	return false
 }
 
 // Span is positions that one tenure committed, with both ends.
@@ -789,7 +815,7 @@ const file_changelog_proto_rawDesc = "" +
 	"fromTenure\"O\n" +
 	"\bContents\x12-\n" +
 	"\x04runs\x18\x01 \x03(\v2\x19.strandline.changelog.RunR\x04runs\x12\x14\n" +
-	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\"\x87\x02\n" +
+	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\"\xa3\x02\n" +
 	"\x05Query\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x1d\n" +
 	"\n" +
@@ -798,18 +824,21 @@ const file_changelog_proto_rawDesc = "" +
 	"\atime_ms\x18\x04 \x01(\x03H\x00R\x06timeMs\x88\x01\x01\x12\x18\n" +
 	"\amending\x18\x05 \x01(\bR\amending\x12\x1a\n" +
 	"\bprogress\x18\x06 \x01(\bR\bprogress\x12\x1d\n" +
-	"\ameeting\x18\b \x01(\fH\x01R\ameeting\x88\x01\x01B\n" +
+	"\ameeting\x18\b \x01(\fH\x01R\ameeting\x88\x01\x01\x12\x1a\n" +
+	"\bhandover\x18\t \x01(\bR\bhandoverB\n" +
 	"\n" +
 	"\b_time_msB\n" +
 	"\n" +
-	"\b_meetingJ\x04\b\a\x10\b\"\xd4\x01\n" +
+	"\b_meetingJ\x04\b\a\x10\b\"\x8a\x02\n" +
 	"\x06Answer\x126\n" +
 	"\arecords\x18\x01 \x03(\v2\x1c.strandline.changelog.RecordR\arecords\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06latest\x18\x03 \x01(\x04R\x06latest\x12\x18\n" +
 	"\alacking\x18\x04 \x01(\x04R\alacking\x12\x16\n" +
 	"\x06tenure\x18\x05 \x01(\x06R\x06tenure\x12,\n" +
-	"\x12tenure_before_leap\x18\x06 \x01(\x06R\x10tenureBeforeLeap\"H\n" +
+	"\x12tenure_before_leap\x18\x06 \x01(\x06R\x10tenureBeforeLeap\x12\x18\n" +
+	"\aapplied\x18\a \x01(\x04R\aapplied\x12\x1a\n" +
+	"\bfetching\x18\b \x01(\bR\bfetching\"H\n" +
 	"\x04Span\x12\x16\n" +
 	"\x06tenure\x18\x01 \x01(\x06R\x06tenure\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x04R\x05first\x12\x12\n" +
