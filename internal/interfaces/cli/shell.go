@@ -65,6 +65,7 @@ func (a *app) runShell(ctx context.Context, node *client.Client, name string, o 
 
 	editor := liner.NewLiner()
 	defer editor.Close()
+	joinLineEnds(editor)
 	editor.SetCtrlCAborts(true)
 	editor.SetMultiLineMode(true)
 	editor.SetTabCompletionStyle(liner.TabPrints)
