@@ -15,10 +15,27 @@ var downSection = sync.OnceValue(func() *regexp.Regexp {
 	return regexp.MustCompile(`(?im)^[ \t]*--[- \t]*(migrate:down|\+(goose|migrate)[ \t]+down|create above / drop below|//[ \t]*@undo|!downs|down( migration)?[- \t]*$)`)
 })
 
-// nearDirective matches a comment that goes on as a change of a role would, after anything like the directive's first word.
-var nearDirective = sync.OnceValue(func() *regexp.Regexp {
-	return regexp.MustCompile(`(?i)(--|/\*)[-* \t]*\+?st\w*[- ]?\w*[ \t]*\W?[ \t]*\b(grant|revoke)[ \t]+(insert|update|delete):.*`)
+// roleChange matches a comment that goes on as a change of a role would, after a word or two.
+var roleChange = sync.OnceValue(func() *regexp.Regexp {
+	return regexp.MustCompile(`(?i)(?:--|/\*)[-* \t]*\+?(st\w*)[- ]?(\w*)[ \t]*\W?[ \t]*\b(?:grant|revoke)[ \t]+(?:insert|update|delete):`)
 })
+
+// isNearDirective reports whether a line is meant as a directive: its first word is "strand", or within two slips of "strandline".
+func isNearDirective(line string) bool {
+	words := roleChange().FindStringSubmatch(strings.ToLower(line))
+	return words != nil && (words[1] == "strand" || withinSlips(words[1], "strandline", 2) || withinSlips(words[1]+words[2], "strandline", 2))
+}
+
+// withinSlips reports whether a becomes b by adding, dropping or replacing at most so many letters.
+func withinSlips(a, b string, slips int) bool {
+	for a != "" && b != "" && a[0] == b[0] {
+		a, b = a[1:], b[1:]
+	}
+	if a == "" || b == "" {
+		return len(a)+len(b) <= slips
+	}
+	return slips > 0 && (withinSlips(a[1:], b, slips-1) || withinSlips(a, b[1:], slips-1) || withinSlips(a[1:], b[1:], slips-1))
+}
 
 // checkSlips refuses migrations that would run, but not as their author meant.
 // It is no part of [Parse], since a file that a strand has had must not stop those after it.
@@ -32,7 +49,7 @@ func checkSlips(list []Migration) error {
 			err = failure.New(failure.Invalid, "%q is only a comment here, so what follows it would run too: delete both, or move them to a .down.sql file", strings.TrimSpace(line))
 		}
 		for line := range strings.Lines(m.SQL) {
-			if line = strings.TrimSpace(line); nearDirective().MatchString(line) && !anyDirective().MatchString(line) {
+			if line = strings.TrimSpace(line); isNearDirective(line) && !anyDirective().MatchString(line) {
 				err = failure.New(failure.Invalid, "%.80q would change no role: put it on a line of its own before the SQL, and start that with %q", line, directive)
 			}
 		}
