@@ -123,6 +123,20 @@ func TestATransactionThatGaveWayGoesOnAsIfItHadNot(t *testing.T) {
 	}
 }
 
+func TestATransactionEndsIfAStepFailsOnlyWhenItIsRunAgain(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		s, _ := crampedStrand(t)
+		tx := s.begin(admin)
+		defer tx.Close()
+		_, err := tx.Answer(t.Context(), script(t, `INSERT INTO t(rowid) VALUES (5000)`), Budget{})
+		must(t, err)
+		crowdOut(t, s, tx)
+		tx.requests[0].request = script(t, `INSERT INTO t(rowid) VALUES (1)`) // no statement is known to fail so by itself
+		_, err = tx.Answer(t.Context(), script(t, `SELECT max(rowid) FROM t`), Budget{})
+		wantFailure(t, err, failure.SnapshotExpired, "begin again")
+	})
+}
+
 func runLive(ctx context.Context, s *testStrand, sql string) error {
 	return s.pool.InBackground(ctx, func(ctx context.Context) error {
 		tx := s.begin(admin)

@@ -41,8 +41,10 @@ const enoughAnswer = 1 << 20
 // An error ends the transaction. A statement's own failure is part of the answer.
 func (t *Tx) Answer(ctx context.Context, request []byte, budget Budget) ([]byte, error) {
 	answer, err := t.answer(ctx, request, budget, func(programs.Effect) {})
-	if err == nil && (t.Writable() || t.hasSettings) {
-		t.keep(request, budget)
+	if err == nil && t.Writable() {
+		t.keep(request, budget, digestOfAnswer(answer))
+	} else if err == nil && t.hasSettings {
+		t.keep(request, budget, nil)
 	}
 	return answer, err
 }

@@ -50,6 +50,8 @@ type renumbering struct {
 type keptRequest struct {
 	request []byte
 	budget  Budget
+	// answered is the digest of a writer's answer. A reader's may differ, since its earlier queries are left out.
+	answered []byte
 }
 
 func (r *revival) note(c *conn) {
@@ -57,12 +59,12 @@ func (r *revival) note(c *conn) {
 	r.hasSettings = c.undid || c.deferring || c.foreignKeysOff
 }
 
-func (r *revival) keep(request []byte, budget Budget) {
+func (r *revival) keep(request []byte, budget Budget, answered []byte) {
 	if r.unrepeatable = r.unrepeatable || r.keptBytes+len(request) > maxKept; r.unrepeatable {
 		r.requests, r.keptBytes = nil, 0
 		return
 	}
-	r.requests, r.keptBytes = append(r.requests, keptRequest{bytes.Clone(request), budget}), r.keptBytes+len(request)
+	r.requests, r.keptBytes = append(r.requests, keptRequest{bytes.Clone(request), budget, answered}), r.keptBytes+len(request)
 }
 
 // revive is wake for a transaction that has been evicted.
@@ -87,7 +89,10 @@ func (t *Tx) revive(ctx context.Context) error {
 		}
 	}
 	for _, r := range requests {
-		_, err := c.answerWithin(ctx, r.request, r.budget, renumber)
+		answer, err := c.answerWithin(ctx, r.request, r.budget, renumber)
+		if err == nil && r.answered != nil && !bytes.Equal(digestOfAnswer(answer), r.answered) { // a step's failure is only part of that
+			err = errEvicted
+		}
 		if err = cmp.Or(unmoved, err); err != nil {
 			t.rest()
 			if errors.Is(err, failure.Conflict) {
@@ -100,3 +105,6 @@ func (t *Tx) revive(ctx context.Context) error {
 	c.world.statement, c.world.used, c.world.uuids = t.statement, t.used, t.uuids // a reader's queries were left out
 	return nil
 }
+
+// digestOfAnswer leaves out the flags, which are filled in last.
+func digestOfAnswer(answer []byte) []byte { return programs.AppendDigest(nil, answer[1:]) }
