@@ -10,7 +10,6 @@ import (
 	"math"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"syscall"
 	"unicode/utf8"
@@ -239,7 +238,8 @@ func (f *plainFile) runScript(script io.Reader) error {
 }
 
 func (f *plainFile) runStatement(sql string) error {
-	f.callsStrand, f.searchTable, f.world.onlyChecksRequire = false, "", true
+	f.writer.startStatement(sql)
+	f.searchTable, f.world.onlyChecksRequire = "", true
 	defer func() { f.world.onlyChecksRequire = false }()
 	switch {
 	case strings.IndexByte(sql, 0) >= 0 || !utf8.ValidString(sql):
@@ -248,29 +248,13 @@ func (f *plainFile) runStatement(sql string) error {
 		return nil
 	case sqltext.HasPrefix(sql, "drop"):
 		return f.runDrop(sql)
+	case f.writer.matters && sqltext.ShapeOf(sql).Class == sqltext.ClassChange:
+		return f.runAsSomeWriter(sql)
 	}
 	if err := f.exec(sql); err != nil || f.searchTable == "" || sqltext.HasPrefix(sql, "explain") {
 		return err
 	}
 	return deleteSecurely(f.query, f.searchTable)
-}
-
-// strandFunctions have no answer in a script, which runs before its commit has a member or a place. Only a CHECK is given
-// one, since it stores nothing. That is NULL, so that what the check says of the writer is unknown, and the rest still counts.
-var strandFunctions = []string{"strand_member", "strand_device", "strand_position"}
-
-// withholdStrand has those fail in a statement that calls them outside its checks.
-func (f *plainFile) withholdStrand() (err error) {
-	for _, name := range strandFunctions {
-		err = errors.Join(err, f.db.CreateFunction(name, 0, sqlite3.INNOCUOUS, func(ctx sqlite3.Context, _ ...sqlite3.Value) {
-			if !f.callsStrand {
-				ctx.ResultNull()
-				return
-			}
-			f.world.fail(ctx, failure.New(failure.SQL, "%s() has no value in a script that is imported: run this statement in the strand afterwards", name))
-		}))
-	}
-	return err
 }
 
 // splitWholeStatements is a [bufio.SplitFunc] that returns as many whole statements as there are.
@@ -293,7 +277,7 @@ func splitWholeStatements(data []byte, atEOF bool) (advance int, chunk []byte, e
 func (f *plainFile) authorizeScript(action sqlite3.AuthorizerActionCode, name, value, schema, _ string) sqlite3.AuthorizerReturnCode {
 	switch action {
 	case sqlite3.AUTH_FUNCTION: // in the statement, a trigger, a view or a default, but not in a stored CHECK
-		f.callsStrand = f.callsStrand || slices.Contains(strandFunctions, strings.ToLower(value))
+		f.writer.noteCall(strings.ToLower(value))
 		f.world.onlyChecksRequire = f.world.onlyChecksRequire && !strings.EqualFold(value, "require")
 	case sqlite3.AUTH_CREATE_VTABLE:
 		if schema == "main" && strings.EqualFold(value, "fts5") {

@@ -83,12 +83,26 @@ func TestOnlyARequirementOfTheWriterIsWaivedInAScript(t *testing.T) {
 	}
 }
 
-// This is expected to fail.
 func TestADumpIsImportedThoughItsChecksAskWhoTheWriterIs(t *testing.T) {
-	script := writeFile(t, `CREATE TABLE notes(author CHECK (author IS strand_member())); INSERT INTO notes VALUES('ann')`)
-	_, _, err := Import(background, script, TempSpace{Dir: t.TempDir()})
-	if !errors.Is(err, failure.Rejected) {
-		t.Errorf("the fault is gone (%v): have this test demand that, and take the fault out of the manual", err)
+	for _, check := range []string{
+		`author IS strand_member()`, `strand_member() IS NOT NULL`, `iif(strand_member() != 'eve', 1, 0)`, `coalesce(strand_member(), 'eve') != 'eve'`,
+		`author IS strand_member() AND device IS strand_device() AND at IS strand_position()`, `require(author IS strand_member(), 'no')`,
+	} {
+		dump := `BEGIN; CREATE TABLE notes(body, author, device, at, CHECK (body != 'bad' AND ` + check + `)); CREATE TABLE log(n);
+			CREATE TRIGGER logged BEFORE INSERT ON notes BEGIN INSERT INTO log VALUES(1); END;
+			INSERT INTO notes VALUES('hi', 'ann', 'phone', 7); INSERT OR FAIL INTO notes VALUES('ho', 'bob', 'till', 9); COMMIT;`
+		importStrand(t, writeFile(t, dump)).want(`SELECT *, (SELECT count(*) FROM log) FROM notes`, "hi|ann|phone|7|2 ho|bob|till|9|2")
+		for _, verb := range []string{"INSERT", "INSERT OR ROLLBACK"} {
+			_, _, err := Import(background, writeFile(t, dump+verb+` INTO notes VALUES('bad', 'ann', 'phone', 7)`), TempSpace{Dir: t.TempDir()})
+			wantFailure(t, err, failure.Rejected, "line 3: CHECK")
+		}
+	}
+}
+
+func TestAScriptSkipsNoRowForWantOfAWriter(t *testing.T) {
+	for _, check := range []string{`author = strand_member()`, `strand_member() IS NOT NULL`} {
+		s := importStrand(t, writeFile(t, `CREATE TABLE notes(author, n, CHECK (n > 0 AND `+check+`)); INSERT OR IGNORE INTO notes VALUES('ann', 1), ('bob', 0)`))
+		s.want(`SELECT * FROM notes`, "ann|1")
 	}
 }
 

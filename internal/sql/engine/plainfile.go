@@ -24,9 +24,8 @@ type plainFile struct {
 	world world
 	// pragmasSet has those of the application's settings that a script has given a value.
 	pragmasSet map[string]bool
-	// callsStrand says that a script's statement in hand names one of [strandFunctions].
-	callsStrand bool
-	// searchTable is the FTS5 table that it creates.
+	writer     scriptWriter
+	// searchTable is the FTS5 table that a script's statement in hand creates.
 	searchTable string
 }
 
