@@ -142,7 +142,7 @@ func (c *conn) compile(p *prepared, cache *statementCache) (tail string, err err
 	if p.wanted = cache.wants(p); p.wanted {
 		flags = sqlite3.PREPARE_PERSISTENT
 	}
-	c.compiling = p
+	c.compiling, p.result = p, nil // it may have been compiled before
 	p.stmt, tail, err = c.db.PrepareFlags(p.text, flags)
 	for range maxRequotes {
 		requoted, ok := requote(p.text, err != nil && c.definesOwnColumns(&p.Definition), err)

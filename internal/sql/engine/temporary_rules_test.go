@@ -42,3 +42,15 @@ func TestAWriteRecallsNothingOfAnEarlierTransaction(t *testing.T) {
 	s.exec(`UPDATE t SET x = 2 WHERE 0; INSERT INTO t SELECT 3 WHERE changes() = 0; INSERT INTO t VALUES(last_insert_rowid())`)
 	s.want(`SELECT x FROM t`, "1 3 2")
 }
+
+func TestReturningGivesItsColumnsOnceBesideATemporaryTable(t *testing.T) {
+	s := newStrand(t, `CREATE TABLE t(v)`)
+	tx := s.begin(admin)
+	s.run(tx, `CREATE TEMP TABLE scratch(v)`)
+	for _, write := range []string{`INSERT INTO t VALUES(5)`, `UPDATE t SET v = 5`, `DELETE FROM t`, `INSERT INTO scratch VALUES(5)`} {
+		r := s.run(tx, write+` RETURNING v`)
+		equal(t, r.Rows, [][]any{{int64(5)}})
+		equal(t, len(r.Columns), 1)
+	}
+	must(t, s.commit(admin, tx))
+}
