@@ -1,6 +1,7 @@
 package transactions_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -64,6 +65,31 @@ func TestARepeatThatIsQueuedLateInItsKeysLifePaysOnce(t *testing.T) {
 		c.node.Suspend()
 		id := must(c.phone.Queue(c.Context(), payment, strandline.Key("rent")))
 		c.trade(100 * time.Minute)
+		c.ends(id, strandline.Committed, 1)
+	})
+}
+
+func TestAPhoneThatHasOnlyWatchedForLongCanQueueOffline(t *testing.T) {
+	atTill(t, func(c *till) {
+		disk := vfs.NewMem()
+		c.node = c.OpenOn(disk, nil)
+		c.phone = must(c.node.Join(c.Context(), c.Link(strandline.InviteOptions{Can: "write"}), strandline.JoinOptions{NoCopy: true}))
+		watching, stop := context.WithTimeout(c.Context(), 3*tillsKeyLife)
+		defer stop()
+		for _, err := range c.phone.Watch(watching, strandline.SQL("SELECT * FROM payments")) {
+			if watching.Err() == nil {
+				c.Succeeds(err)
+			}
+		}
+		reboot := func() {
+			c.Succeeds(c.node.Close())
+			c.node = c.OpenOn(disk, nil)
+			c.phone = must(c.node.Strand(c.phone.ID()))
+		}
+		reboot()
+		c.node.Suspend()
+		id := must(c.phone.Queue(c.Context(), payment, strandline.Key("rent")))
+		reboot()
 		c.ends(id, strandline.Committed, 1)
 	})
 }

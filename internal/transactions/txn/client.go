@@ -40,6 +40,7 @@ type RemoteClient struct {
 	// outlined is the history that the outline was fetched from.
 	outlined atomic.Uint64
 	renewing atomic.Bool
+	dating   atomic.Bool
 	heard    func(position uint64)
 }
 
@@ -161,8 +162,17 @@ func (c *RemoteClient) askAmong(ctx context.Context, targets func() []ids.Device
 func (c *RemoteClient) noteReply(reply *wire.Reply, err error) {
 	if err == nil {
 		c.heard(reply.GetPosition())
+		c.renewTime()
 	}
 	c.HeardOfRestore(reply.GetRestoredAt())
+}
+
+// renewTime asks for the strand's time once that is no longer known. No answer to a read has it, and a device that only
+// reads would date its next offline write by the last that it heard.
+func (c *RemoteClient) renewTime() {
+	if _, known := c.Courier.LeaderTime(); !known && c.KeepsNoCopy() {
+		c.Once(&c.dating, func(ctx context.Context) { _, _ = c.Courier.ReadIndex(ctx) }) // if it fails, the next answer asks again
+	}
 }
 
 // ownError turns a voter's refusal into what is true of this device. A voter of an older program passes on its own removal,
