@@ -4,9 +4,6 @@ Models saw each of these once, or found it by reading. They are where to look ne
 
 ## Could lose data or answer wrongly
 
-Clients:
-- The shell doubles line breaks that a terminal pastes as CR LF.
-
 Recovery, history and pools:
 - A lone old host that returns after a guest's recovery keeps that guest.
 - `/health` counts a fellow beyond the 512th as present until it has been asked.
@@ -60,7 +57,6 @@ All are from reading, unless they say otherwise.
 - A device whose admission a recovery lost knows the newest discovery key, and so may learn later relays' passes.
 - A phone with a fast clock that runs `create --pool` or `recover` is briefly the only voter, and may move the strand's time on for good.
 - A browser's start grows with its outbox, to 21 s at 98,000 writes, and loading its records is limited to 15 s.
-- A tab that only watches may never renew its anchor in the strand's time. `unsent` is set for a queued repeat whose key has committed by a direct write.
 - A push service that answers `Retry-After: 3600` to all can fill the pusher's places, which all services share.
 - A relay deletes its ACME certificate after any error in reading it, and doesn't start if that fails.
 - A voter that applied a removal under the last release doesn't list that seat as departed. An old phone shows `maybe_undone` as `rejected`.
@@ -73,11 +69,9 @@ All are from reading, unless they say otherwise.
 - A paused virtual machine counts neither uptime nor wall time, so its queued repeat would look young. A new write under an expired key, queued offline between two reboots, would get the old outcome.
 - After `choose`, a keyed write that the other history committed waits from its queueing, so with short keys it is rejected and not sent again. A doubt stays `rejected` after its repeat if the device's clock is ahead.
 - After a recovery, the devices that an only voter's ticket names may all be dead hosts. A device that was once restored may still report a false loss when it is invited back.
-- A transaction that goes on from its record ignores a step that fails only on replay, until its commit.
 - Two voters that reject each other may keep each other awake for ever.
 - Seen: a 7 s pause of a busy only voter gave five of six writers `unknown_outcome`, and b063cec2 none. A direct write on a read-only disk commits, and gets `unknown_outcome` after 15 s.
 - Seen: the first start after ext4's journal aborted failed to open `lock`. A node on a read-only disk whose last port is taken needs `--api`, since it can't replace its token.
 - Seen once, under load: `go test ./internal/device/node` hung.
 - Just after its machine has slept, an only voter has its place at a relay but not that relay's time, so a link that it makes would end at a reboot. [One fix was undone](bugs/short-stall-passes-for-a-flood.md).
-- A migration's comment such as `-- Step 2: grant insert:orders by hand` may be refused as a misspelt directive.
 - Two admins who each remove a relay at once can leave only dead ones.

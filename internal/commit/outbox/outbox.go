@@ -115,6 +115,7 @@ type Outbox struct {
 	lastRestore atomic.Uint64
 	// sentUpTo is the highest sequence of this run's queued writes that [Outbox.NoteSent] has seen.
 	sentUpTo atomic.Uint64
+	sentKeys sentKeys
 	// savedRestore is that of the last one whose undoings are on disk. Only the sender touches it.
 	savedRestore uint64
 	// dismissed is replaced only under writing. It may be nil.

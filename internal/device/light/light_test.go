@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/basics/failure"
@@ -44,6 +45,21 @@ func TestItPaysOnceUnderAKeyAndReadsFresh(t *testing.T) {
 	read := must(p.Read(w.ctx, sql("SELECT amount FROM paid WHERE payer = ?", p.Member())))
 	if got := fmt.Sprint(read.Results[0].Rows); got != "[[7]]" || read.Position <= first.Position {
 		t.Errorf("read %s at %d", got, read.Position)
+	}
+}
+
+func TestARepeatOfAWriteThatHasLeftIsNotCalledUnsent(t *testing.T) {
+	w := startWorld(t)
+	p := w.addPhone()
+	must(p.Commit(w.ctx, "rent", pay("a", 5)))
+	p.Suspend()
+	for _, key := range []string{"rent", "eggs", ""} {
+		must(p.Queue(w.ctx, key, time.Time{}, pay("a", 5)))
+	}
+	for _, write := range must(p.Outbox().List()) {
+		if unsent := p.Outbox().Unsent(write); unsent == (write.Key == "rent") {
+			t.Errorf("under the key %q, unsent is %t", write.Key, unsent)
+		}
 	}
 }
 
