@@ -12,4 +12,4 @@ Going by the last migration's version alone was passed over. It is also below th
 
 **Cost.** One commit for each file of the span, between which the roles pass through the states that they had the first time. Members' `migrate` fails until an admin's has run, if the span has a directive. A gap that an earlier release left is not found.
 
-**Test.** `TestOnlyAnAdminMakesTheChangesOfRolesThatARestoredCountSkipped`.
+**Test.** `TestOnlyAnAdminMakesTheChangesOfRolesThatARestoredCountSkipped` and `TestAStrandThatIsCreatedFromAFileGetsTheChangesOfRolesThatItsCountSkipped`.

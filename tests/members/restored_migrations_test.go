@@ -96,6 +96,27 @@ func TestOnlyAnAdminMakesTheChangesOfRolesThatARestoredCountSkipped(t *testing.T
 	}
 }
 
+func TestAStrandThatIsCreatedFromAFileGetsTheChangesOfRolesThatItsCountSkipped(t *testing.T) {
+	n := testkit.NewNetwork(t)
+	list := []strandline.Migration{
+		{Name: "1.sql", SQL: "-- strandline: grant insert:pay,delete:pay to clerk\nCREATE TABLE pay(x)"},
+		{Name: "2.sql", SQL: "-- strandline: revoke delete:pay from clerk\nINSERT INTO pay VALUES (2)"},
+	}
+	path := filepath.Join(n.TempDir(), "backup.sql")
+	n.Is(os.WriteFile(path, []byte("CREATE TABLE pay(x); INSERT INTO pay VALUES (2); PRAGMA user_version = 2;"), 0o600), nil)
+	copied := must(n.Root.Node.Create(n.Ctx, "copied", strandline.CreateOptions{From: path}))
+	must(copied.Migrate(n.Ctx, list))
+	var clerks []string
+	for _, role := range must(copied.Roles(n.Ctx)) {
+		if role.Name == "clerk" {
+			clerks = append(clerks, role.Can)
+		}
+	}
+	if got := fmt.Sprint(clerks, must(copied.Query(n.Ctx, strandline.SQL("SELECT * FROM pay"))).Rows); got != "[insert:pay] [[2]]" {
+		t.Error("the clerk's rights and the rows are", got)
+	}
+}
+
 func TestAnOldAppDoesNotApplyAMigrationThatWasRestoredAway(t *testing.T) {
 	n := testkit.NewNetwork(t)
 	secret, first := migration.NewSecret(), strandline.Migration{Name: "1.sql", SQL: "CREATE TABLE prices AS SELECT 6 AS cents"}

@@ -22,6 +22,8 @@ type Migrations struct {
 	Skipped migration.Skipped `json:",omitzero"`
 	// steps are the latest changes of Last, oldest first. A restore brings back the one that its file had.
 	steps []migrationStep
+	// floor has the highest version and number that have run with no step to show for it: under an earlier release, or long ago.
+	floor migration.Place
 }
 
 const maxMigrationSteps = 64
@@ -32,7 +34,19 @@ type migrationStep struct {
 }
 
 func (m *Migrations) step(position uint64, to migration.Place) {
-	m.Last, m.steps = to, slices.Concat(m.steps[max(len(m.steps)+1-maxMigrationSteps, 0):], []migrationStep{{position, to}})
+	if m.floor = m.unlisted(); len(m.steps) >= maxMigrationSteps {
+		m.floor = migration.Place{Version: max(m.floor.Version, m.steps[0].Version), Number: max(m.floor.Number, m.steps[0].Number)}
+		m.steps = m.steps[1:]
+	}
+	m.Last, m.steps = to, slices.Concat(m.steps, []migrationStep{{position, to}})
+}
+
+// unlisted returns the floor, which an earlier release has left only as Last.
+func (m *Migrations) unlisted() migration.Place {
+	if len(m.steps) == 0 {
+		return m.Last
+	}
+	return m.floor
 }
 
 // restore follows a restore, at a position, of a file that holds the commits up to asOf. That is 0 if the file doesn't say.
@@ -50,7 +64,8 @@ func (m *Migrations) restore(position, asOf uint64) {
 }
 
 func (m *Migrations) hasRun(p migration.Place) bool {
-	return m.Last == p || slices.ContainsFunc(m.steps, func(s migrationStep) bool { return s.Place == p })
+	floor := m.unlisted()
+	return p.Version <= floor.Version && p.Number <= floor.Number || slices.ContainsFunc(m.steps, func(s migrationStep) bool { return s.Place == p })
 }
 
 // Progress describes a strand with the given user_version.
@@ -196,6 +211,7 @@ func (r *Roster) NoteMigration(s programs.System, p Permit, position uint64) (o 
 func (m *Migrations) load(s *rosterpb.Settings) {
 	*m = Migrations{Last: migration.Place{Version: s.GetMigrationVersion(), Number: s.GetMigrationNumber()}, Digest: s.GetMigrationDigest()}
 	m.Skipped = migration.Skipped{After: s.GetSkippedAfter(), Through: s.GetSkippedThrough()}
+	m.floor = migration.Place{Version: s.GetMigrationFloor().GetVersion(), Number: s.GetMigrationFloor().GetNumber()}
 	copy(m.Key[:], s.GetMigrationKey())
 	for _, step := range s.GetMigrationSteps() {
 		m.steps = append(m.steps, migrationStep{step.GetPosition(), migration.Place{Version: step.GetVersion(), Number: step.GetNumber()}})
@@ -207,6 +223,9 @@ func (m *Migrations) save(s *rosterpb.Settings) {
 	s.SkippedAfter, s.SkippedThrough = m.Skipped.After, m.Skipped.Through
 	for _, step := range m.steps {
 		s.MigrationSteps = append(s.MigrationSteps, &rosterpb.MigrationStep{Position: step.position, Version: step.Version, Number: step.Number})
+	}
+	if m.floor != (migration.Place{}) {
+		s.MigrationFloor = &rosterpb.MigrationStep{Version: m.floor.Version, Number: m.floor.Number}
 	}
 	if m.Key != (migration.Key{}) {
 		s.MigrationKey = m.Key[:]

@@ -1171,6 +1171,7 @@ type Settings struct {
 	MigrationVersion     int64                  `protobuf:"varint,103,opt,name=migration_version,json=migrationVersion,proto3" json:"migration_version,omitempty"`                                                   // of the last migration that ran
 	MigrationNumber      int64                  `protobuf:"varint,104,opt,name=migration_number,json=migrationNumber,proto3" json:"migration_number,omitempty"`                                                      // in that one's name
 	MigrationSteps       []*MigrationStep       `protobuf:"bytes,120,rep,name=migration_steps,json=migrationSteps,proto3" json:"migration_steps,omitempty"`                                                          // the latest changes of those two, oldest first
+	MigrationFloor       *MigrationStep         `protobuf:"bytes,161,opt,name=migration_floor,json=migrationFloor,proto3" json:"migration_floor,omitempty"`                                                          // the highest version and number that have run but are not among those; it has no position
 	MigrationDigest      uint64                 `protobuf:"fixed64,131,opt,name=migration_digest,json=migrationDigest,proto3" json:"migration_digest,omitempty"`                                                     // of the last migration's text, or 0 if that is not known
 	SkippedAfter         int64                  `protobuf:"varint,141,opt,name=skipped_after,json=skippedAfter,proto3" json:"skipped_after,omitempty"`                                                               // the last migration whose changes the roles are known to have had
 	SkippedThrough       int64                  `protobuf:"varint,142,opt,name=skipped_through,json=skippedThrough,proto3" json:"skipped_through,omitempty"`                                                         // the user_version of a file that has taken the tables further, or 0
@@ -1401,6 +1402,13 @@ func (x *Settings) GetMigrationNumber() int64 {
 func (x *Settings) GetMigrationSteps() []*MigrationStep {
 	if x != nil {
 		return x.MigrationSteps
+	}
+	return nil
+}
+
+func (x *Settings) GetMigrationFloor() *MigrationStep {
+	if x != nil {
+		return x.MigrationFloor
 	}
 	return nil
 }
@@ -2157,7 +2165,7 @@ const file_roster_proto_rawDesc = "" +
 	"\x06issuer\x18\x05 \x01(\tR\x06issuer\x12\x12\n" +
 	"\x04name\x18\x06 \x01(\tR\x04name\x12\x12\n" +
 	"\x04kind\x18\a \x01(\tR\x04kind\x12\x12\n" +
-	"\x04role\x18\b \x01(\tR\x04role\"\xaf\x0e\n" +
+	"\x04role\x18\b \x01(\tR\x04role\"\xfb\x0e\n" +
 	"\bSettings\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1f\n" +
@@ -2191,7 +2199,8 @@ const file_roster_proto_rawDesc = "" +
 	"\rmigration_key\x18f \x01(\fR\fmigrationKey\x12+\n" +
 	"\x11migration_version\x18g \x01(\x03R\x10migrationVersion\x12)\n" +
 	"\x10migration_number\x18h \x01(\x03R\x0fmigrationNumber\x12I\n" +
-	"\x0fmigration_steps\x18x \x03(\v2 .strandline.roster.MigrationStepR\x0emigrationSteps\x12*\n" +
+	"\x0fmigration_steps\x18x \x03(\v2 .strandline.roster.MigrationStepR\x0emigrationSteps\x12J\n" +
+	"\x0fmigration_floor\x18\xa1\x01 \x01(\v2 .strandline.roster.MigrationStepR\x0emigrationFloor\x12*\n" +
 	"\x10migration_digest\x18\x83\x01 \x01(\x06R\x0fmigrationDigest\x12$\n" +
 	"\rskipped_after\x18\x8d\x01 \x01(\x03R\fskippedAfter\x12(\n" +
 	"\x0fskipped_through\x18\x8e\x01 \x01(\x03R\x0eskippedThrough\x12*\n" +
@@ -2320,16 +2329,17 @@ var file_roster_proto_depIdxs = []int32{
 	16, // 14: strandline.roster.Settings.restores:type_name -> strandline.roster.Restore
 	20, // 15: strandline.roster.Settings.roles:type_name -> strandline.roster.Settings.RolesEntry
 	15, // 16: strandline.roster.Settings.migration_steps:type_name -> strandline.roster.MigrationStep
-	21, // 17: strandline.roster.Settings.joined_at:type_name -> strandline.roster.Settings.JoinedAtEntry
-	11, // 18: strandline.roster.Settings.pool:type_name -> strandline.roster.Pool
-	14, // 19: strandline.roster.Settings.pooled:type_name -> strandline.roster.Pooled
-	12, // 20: strandline.roster.Pool.hosts:type_name -> strandline.roster.PoolHost
-	13, // 21: strandline.roster.PoolHost.load:type_name -> strandline.roster.PoolLoad
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	15, // 17: strandline.roster.Settings.migration_floor:type_name -> strandline.roster.MigrationStep
+	21, // 18: strandline.roster.Settings.joined_at:type_name -> strandline.roster.Settings.JoinedAtEntry
+	11, // 19: strandline.roster.Settings.pool:type_name -> strandline.roster.Pool
+	14, // 20: strandline.roster.Settings.pooled:type_name -> strandline.roster.Pooled
+	12, // 21: strandline.roster.Pool.hosts:type_name -> strandline.roster.PoolHost
+	13, // 22: strandline.roster.PoolHost.load:type_name -> strandline.roster.PoolLoad
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_roster_proto_init() }
