@@ -6,6 +6,8 @@ A model found this, in the part `devices`.
 
 **Cause.** Any failure to start, other than `internal`, was taken for that of an unfinished join.
 
-**Fix.** If the records hold a finished join, calls give the failure itself, and each tries to start again. That costs nothing. Such a browser still does no work until it has room.
+**Fix.** If the records hold a finished join, calls give the failure itself, and each tries to start again. That still left it unable to read. So the entry that stands in for a lost one is now kept in memory alone if there is no room for it. It follows from what is stored, so the next start makes it again, and its verdict replaces it.
+
+**Cost.** None.
 
 **Test.** In `web/test/mishaps.test.ts`: "a device that has no room to mend its outbox…".

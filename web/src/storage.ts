@@ -31,8 +31,11 @@ export interface Storage {
   revert(changes: Change[]): Promise<void>
 }
 
-/** Takes the records over. It calls lost, and settles nothing more, once they have been cleared or taken over again. */
-export async function openStorage(name: string, lost: () => void): Promise<Storage> {
+/**
+ * Takes the records over, and calls progress as each is read.
+ * It calls lost, and settles nothing more, once they have been cleared or taken over again.
+ */
+export async function openStorage(name: string, progress: () => void, lost: () => void): Promise<Storage> {
   const opening = indexedDB.open(name, 1)
   opening.onupgradeneeded = () => {
     opening.result.createObjectStore('records')
@@ -57,7 +60,7 @@ export async function openStorage(name: string, lost: () => void): Promise<Stora
     const first = begin(), { records, fences, transaction, durable } = first
     for (const key of unreadable) records.delete(key)
     const [last, ballasts, keys] = await Promise.all([succeeded(fences.openKeyCursor(null, 'prev')), succeeded(fences.count(ballast)), succeeded(records.getAllKeys())])
-    const values = await Promise.all(keys.map(key => unlessLost(records.get(key) as IDBRequest<Bytes>)))
+    const values = await Promise.all(keys.map(key => unlessLost(records.get(key) as IDBRequest<Bytes>).finally(progress)))
     if (values.every(Boolean)) return { first, last, ballasts, entries: keys.map((key, i) => [key, values[i]] as Entry) }
     transaction.abort() // Chromium would not commit it now
     await Promise.allSettled([durable])

@@ -20,8 +20,17 @@ interface Host {
 /** A hidden tab's timers, and so its pings, may come only once a minute. */
 const maxSilentMinutes = 3
 
-/** Rejects when a call's time for a disk has passed. */
-const hung = () => new Promise<never>((_, reject) => setTimeout(reject, 15_000, new DOMException("the browser's storage is not answering", 'TimeoutError')))
+/** A call's time for a disk. */
+const maxStillSeconds = 15
+
+/** Fails once the store has stood still for that long. Seconds are counted and not timed, so a worker that was busy or frozen blames nobody. */
+function unlessHung<T>(open: (progress: () => void) => Promise<T>) {
+  return new Promise<T>((resolve, reject) => {
+    let still = 0
+    const timer = setInterval(() => ++still >= maxStillSeconds && reject(new DOMException("the browser's storage is not answering", 'TimeoutError')), 1000)
+    void open(() => still = 0).then(resolve, reject).finally(() => clearInterval(timer))
+  })
+}
 
 interface Tab { channel: BroadcastChannel, silentMinutes: number }
 interface Call { tab: Tab, respond?: (response: unknown) => void }
@@ -38,7 +47,7 @@ async function serve({ name, run }: Start) {
   const go = new Go()
   const [{ instance }, storage] = await Promise.all([
     WebAssembly.instantiateStreaming(fetch(new URL('./strandline.wasm', import.meta.url)), go.importObject),
-    Promise.race([openStorage(sharedName(name), () => report({ kind: 'lost' })), hung()]),
+    unlessHung(progress => openStorage(sharedName(name), progress, () => report({ kind: 'lost' }))),
   ])
   const calls = new Map<string, Call>()
   const tabs = new Map<string, Tab>()

@@ -148,21 +148,71 @@ void test('a device starts with no room, reads and writes online, and queues onc
   assert.equal(await count('cramped'), 3)
 })
 
-void test('a device that has no room to mend its outbox says so, and starts once it has', async t => {
+void test('a device that has no room to mend its outbox reads and writes online, and has its verdict once there is room', async t => {
   const phone = await Phone.start(t), origin = new URL(url).origin
   let page = await join(phone)
+  await watch(page, 'SELECT count(*) FROM notes')
+  await eventually(() => seen(page), ['fresh'])
   isolate(phone)
   assert.equal(await queue(page, 'lost', 100_000), 'ok')
   await phone.context.close()
   largeValues(phone).forEach(path => rmSync(path))
-  await phone.launch()
-  const control = await phone.context.newCDPSession(await phone.context.newPage())
-  await control.send('Storage.overrideQuotaForOrigin', { origin, quotaSize: 1 })
-  page = await phone.visit(url)
-  assert.equal(await page.evaluate(() => app.codeOf(device.membership())), 'disk_full')
-  await control.send('Storage.overrideQuotaForOrigin', { origin })
   phone.link.ports = undefined
-  await eventually(() => states(page).catch(String), ['rejected'])
+  for (const hasRoomAtLast of [false, true]) {
+    await phone.launch()
+    const control = await phone.context.newCDPSession(await phone.context.newPage())
+    await control.send('Storage.overrideQuotaForOrigin', { origin, quotaSize: 1 })
+    page = await phone.visit(url)
+    assert.equal(await page.evaluate(async () => (await device.membership())?.strand), 'dev')
+    await page.evaluate(() => device.run("INSERT INTO notes(body) VALUES ('unmended')"))
+    await page.evaluate(() => device.query('SELECT 1'))
+    assert.deepEqual(await states(page), ['queued'])
+    if (hasRoomAtLast) {
+      await control.send('Storage.overrideQuotaForOrigin', { origin })
+      await eventually(() => states(page), ['rejected'])
+    }
+    await phone.context.close()
+  }
+  await phone.launch()
+  isolate(phone)
+  assert.deepEqual(await states(await phone.visit(url)), ['rejected'])
+  assert.deepEqual([await count('unmended'), await count('lost')], [2, 0])
+})
+
+/** Opens a page whose worker first runs a script. */
+async function visitWith(phone: Phone, script: string) {
+  const page = await phone.context.newPage()
+  await page.route('**/worker*', async route => {
+    const response = await route.fetch()
+    await route.fulfill({ response, body: script + await response.text() })
+  })
+  await page.goto(url)
+  return page
+}
+
+void test('a store that hangs as it opens fails a call, and a later one opens it', async t => {
+  const page = await visitWith(await Phone.start(t), 'indexedDB.open = () => ({});')
+  let code: string | undefined
+  void page.evaluate(() => app.codeOf(device.membership())).then(given => code = given, () => null)
+  await eventually(() => code, 'overloaded')
+  await page.unroute('**/worker*')
+  assert.equal(await page.evaluate(() => app.codeOf(device.membership())), 'ok')
+})
+
+void test('a store that takes long to load is not taken for hung', async t => {
+  const phone = await Phone.start(t), first = await join(phone), writes = 10
+  isolate(phone)
+  for (let i = 0; i < writes; i++) assert.equal(await queue(first, 'slow'), 'ok')
+  await first.close()
+  const page = await visitWith(phone, `{
+    const { get } = IDBObjectStore.prototype
+    IDBObjectStore.prototype.get = function (key) {
+      const request = get.call(this, key)
+      request.addEventListener('success', () => { for (const end = Date.now() + 800; Date.now() < end;); })
+      return request
+    }
+  }`)
+  assert.equal((await states(page)).length, writes)
 })
 
 void test('queueing on a hung store ends in doubt, and refuses the writes behind it', async t => {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"syscall/js"
@@ -20,10 +21,12 @@ type records struct {
 	committing sync.Mutex
 	// doubtful holds the keys that a failed batch may have changed in the database. The next batch sets them from the mirror.
 	doubtful map[string]bool
+	// unstored has the database's value, or nil, for each key that [batch.CommitUnstored] has changed in the mirror alone.
+	unstored map[string][]byte
 }
 
 func loadRecords() *records {
-	r, entries := &records{doubtful: map[string]bool{}}, host.Call("takeRecords")
+	r, entries := &records{doubtful: map[string]bool{}, unstored: map[string][]byte{}}, host.Call("takeRecords")
 	mirror := r.Memory.NewBatch()
 	for i := range entries.Length() {
 		key := bytesOf(entries.Index(i).Index(0))
@@ -91,6 +94,7 @@ func (b *batch) Commit(bool) error {
 	defer r.committing.Unlock()
 	err := r.write("commit", append(r.reversal(b.covers), b.changes...), !b.replaces())
 	if err == nil {
+		maps.DeleteFunc(r.unstored, func(key string, _ []byte) bool { return b.covers(key) })
 		return b.mirror.Commit(true)
 	}
 	r.doubt(b.spans)
@@ -101,6 +105,26 @@ func (b *batch) Commit(bool) error {
 		return failure.New(failure.DiskFull, "the browser has no more room for this site's data")
 	}
 	return fmt.Errorf("write to the browser's storage: %w", err)
+}
+
+// CommitUnstored implements [kv.Derivable].
+func (b *batch) CommitUnstored() error {
+	r := b.records
+	r.committing.Lock()
+	defer r.committing.Unlock()
+	for _, key := range b.set {
+		r.unstored[string(key)] = r.stored(string(key))
+	}
+	return b.mirror.Commit(true)
+}
+
+// stored returns the value that the database should have for a key, or nil.
+func (r *records) stored(key string) []byte {
+	value, differs := r.unstored[key]
+	if !differs {
+		value, _ = r.Get([]byte(key)) // memory never fails
+	}
+	return value
 }
 
 // write must be given changes that settle every doubtful key.
@@ -122,11 +146,11 @@ func (r *records) doubt(spans []span) {
 	}
 }
 
-// reversal returns the changes that give the doubtful keys their values in the mirror.
+// reversal returns the changes that give the doubtful keys their values from before.
 func (r *records) reversal(except func(key string) bool) []any {
 	back := batch{mirror: r.Memory.NewBatch()}
 	for key := range r.doubtful {
-		switch value, _ := r.Get([]byte(key)); {
+		switch value := r.stored(key); {
 		case except(key): // its old value would only take up room
 		case value == nil:
 			back.Delete([]byte(key))

@@ -24,7 +24,7 @@ func Disown(disk kv.Disk, strand ids.Strand, member string, logger *slog.Logger)
 	if err != nil {
 		return err
 	}
-	return o.putAll(marked)
+	return o.putAll(marked, commitUnsynced)
 }
 
 // member returns whose the outbox's new writes are, or "" if that is not known yet.

@@ -3,9 +3,11 @@ package outbox
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"maps"
 	"slices"
 
+	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/disk/kv"
 	"github.com/strandline/strandline/internal/network/wire"
 )
@@ -140,7 +142,7 @@ func (o *Outbox) mend() error {
 		taken[ordinal], mended[ordinal] = true, w
 		o.Logger.Warn("damage has taken an entry of the outbox; the leader will be asked whether it committed", "id", id)
 	}
-	return o.putAll(mended)
+	return o.putAll(mended, commitMended)
 }
 
 // lostWrite stands in for an entry of which only the id's index key is left. If that has no trace of it, as those of
@@ -155,15 +157,26 @@ func lostWrite(id ID, pointer []byte, ordered bool) *wire.QueuedWrite {
 	return w
 }
 
+// commitMended lets a browser with no room start. Its next start mends the same damage again.
+func commitMended(batch kv.Batch) error {
+	err := commitUnsynced(batch)
+	if derivable, ok := batch.(kv.Derivable); ok && errors.Is(err, failure.DiskFull) {
+		return derivable.CommitUnstored()
+	}
+	return err
+}
+
+func commitUnsynced(batch kv.Batch) error { return batch.Commit(false) }
+
 // putAll stores entries in order, so that a key's index points to its latest write, and syncs them.
-func (o *Outbox) putAll(entries map[uint64]*wire.QueuedWrite) error {
+func (o *Outbox) putAll(entries map[uint64]*wire.QueuedWrite, commit func(kv.Batch) error) error {
 	if len(entries) == 0 {
 		return nil
 	}
 	for _, ordinal := range slices.Sorted(maps.Keys(entries)) {
 		batch := o.Disk.NewBatch()
 		o.put(batch, ordinal, entries[ordinal])
-		if err := batch.Commit(false); err != nil {
+		if err := commit(batch); err != nil {
 			return err
 		}
 	}

@@ -45,6 +45,13 @@ type Batch interface {
 	Commit(sync bool) error
 }
 
+// Derivable is a Batch whose store can show values that it has no room for.
+type Derivable interface {
+	// CommitUnstored may follow a Commit that gave disk_full, if the batch only sets values that the next opening can
+	// work out again. They last until then.
+	CommitUnstored() error
+}
+
 // Disk is a Store whose commits may wait for long, because it is full or has hung.
 type Disk interface {
 	Store
