@@ -10,4 +10,4 @@ A model found it, testing membership and the network (`network`).
 
 **Cost.** Each running device looks at its relays' states every five seconds, as storage did.
 
-**Test.** `TestAnIdlePhoneWithNoCopyRemembersASuccessor`.
+**Test.** `TestAnIdlePhoneWithNoCopyRemembersASuccessor`, and `TestAnIdlePhoneRemembersASuccessor` for the device that a browser runs.

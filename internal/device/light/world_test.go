@@ -47,10 +47,11 @@ func pay(id string, amount int) programs.Statement {
 // world is a relay and three voters, on real sockets. The first voter is the admin.
 type world struct {
 	*testing.T
-	ctx    context.Context
-	relay  *strandline.Relay
-	voters []*voter
-	admin  *voter
+	ctx      context.Context
+	relay    *strandline.Relay
+	relayDir string
+	voters   []*voter
+	admin    *voter
 }
 
 type voter struct {
@@ -63,8 +64,8 @@ func startWorld(t *testing.T) *world {
 	t.Parallel()
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	t.Cleanup(cancel)
-	w := &world{T: t, ctx: ctx}
-	w.relay = w.startRelay()
+	w := &world{T: t, ctx: ctx, relayDir: t.TempDir()}
+	w.relay = w.startRelayIn(w.relayDir)
 	w.admin = w.startNode(w.relay.Address())
 	w.admin.Strand = must(w.admin.node.Create(ctx, "club", strandline.CreateOptions{}))
 	must(w.admin.Exec(ctx, "CREATE TABLE paid(id TEXT, amount INT CHECK (amount > 0), payer TEXT)"))
@@ -74,8 +75,10 @@ func startWorld(t *testing.T) *world {
 	return w
 }
 
-func (w *world) startRelay() *strandline.Relay {
-	relay := must(strandline.StartRelay(strandline.RelayConfig{Dir: w.TempDir(), Listen: "127.0.0.1:0"}))
+func (w *world) startRelay() *strandline.Relay { return w.startRelayIn(w.TempDir()) }
+
+func (w *world) startRelayIn(dir string) *strandline.Relay {
+	relay := must(strandline.StartRelay(strandline.RelayConfig{Dir: dir, Listen: "127.0.0.1:0"}))
 	w.Cleanup(func() { relay.Close() })
 	return relay
 }
