@@ -10,7 +10,6 @@ Recovery, history and pools:
 Seen once each, with no script:
 - Rebooted hosts of b063cec2 never froze after an upgraded admin's recovery that the third had followed.
 - A restore of a newer export after `recover` left rows of a member whom the recovery lacks, with no word.
-- `PRAGMA page_count` before a write of 2 MB conflicts at every other try.
 - Two devices that had been full for 13 minutes had equal replicas 20 s after they got room, but their feeds were far behind.
 - A voter that restarted 6 s after its pool had followed a successor reached no relay (at bdce1856).
 
@@ -18,7 +17,6 @@ From reading:
 - An admin's own old application applies a bad migration again after it has been restored away.
 - A pooled strand with two voters, while a third changes seats, isn't shown as degraded. A strand that can't be opened pins the node's log until it is evicted or forgotten.
 - A reply to a slow phone can't be evicted from the budget.
-- A transaction whose only lasting write failed can conflict. So can one that reads root pages through a view after a large `CREATE INDEX`.
 
 Not tried: strands near 8 GiB; operators' commands on failing or hung disks; a sleeper behind a full relay after a removal.
 A lagging voter, crossed with a second membership, was the richest ground.
@@ -56,7 +54,7 @@ All are from reading, unless they say otherwise.
 - After the old history is chosen, a device that was admitted again on the recovered one keeps that position of joining, and that member. Its checks for a revived backup then never fire.
 - A device whose admission a recovery lost knows the newest discovery key, and so may learn later relays' passes.
 - A phone with a fast clock that runs `create --pool` or `recover` is briefly the only voter, and may move the strand's time on for good.
-- A browser's start grows with its outbox, to 21 s at 98,000 writes, and loading its records is limited to 15 s.
+- A browser's start grows with its outbox, to 21 s at 98,000 writes.
 - A push service that answers `Retry-After: 3600` to all can fill the pusher's places, which all services share.
 - A relay deletes its ACME certificate after any error in reading it, and doesn't start if that fails.
 - A voter that applied a removal under the last release doesn't list that seat as departed. An old phone shows `maybe_undone` as `rejected`.
@@ -71,7 +69,7 @@ All are from reading, unless they say otherwise.
 - After a recovery, the devices that an only voter's ticket names may all be dead hosts. A device that was once restored may still report a false loss when it is invited back.
 - Two voters that reject each other may keep each other awake for ever.
 - Seen: a 7 s pause of a busy only voter gave five of six writers `unknown_outcome`, and b063cec2 none. A direct write on a read-only disk commits, and gets `unknown_outcome` after 15 s.
-- Seen: the first start after ext4's journal aborted failed to open `lock`. A node on a read-only disk whose last port is taken needs `--api`, since it can't replace its token.
+- Seen: the first start after ext4's journal aborted failed to open `lock`.
 - Seen once, under load: `go test ./internal/device/node` hung.
 - Just after its machine has slept, an only voter has its place at a relay but not that relay's time, so a link that it makes would end at a reboot. [One fix was undone](bugs/short-stall-passes-for-a-flood.md).
 - Two admins who each remove a relay at once can leave only dead ones.

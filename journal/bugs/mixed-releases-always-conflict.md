@@ -6,6 +6,8 @@ A model found this, in the part `upgrade`.
 
 **Cause.** The leader replays a transaction and compares what it showed. This release [hides the system's tables from that query](schema-by-rowid-lists-system-tables.md), and adds one for lost counters.
 
-**Fix.** None yet. It commits nothing wrong, and ends once both are upgraded. Declaring a change of the requests would refuse every interactive transaction between the releases, which is worse.
+**Fix.** A conflict at such a statement becomes `upgrade_required`, which no client retries, and leaves the key free. Whichever side has this release does that: the leader by the device's level, or the device by the strand's. Declaring a change of the requests would refuse every interactive transaction between the releases. To accept the other release's answer would need each to imitate the other.
 
-**Test.** `known-issues/upgrade/mixed-releases-always-conflict.py` is expected to fail.
+**Cost.** Such a transaction still can't commit until both are upgraded. A true conflict at such a statement is not retried meanwhile. A device of this release whose transaction runs on one voter of this release, while an earlier one leads, still gets `conflict`, until the lead moves as the levels demand.
+
+**Test.** `TestAConflictThatMixedReleasesWouldRepeatAsksForAnUpgrade`.

@@ -8,8 +8,8 @@ A model found this, in the part `sql`.
 
 **Fix.** If such a query reads the schema table alone, the stand-in has the row id as a column, and each `*` is spelled out, so that it shows no more than before.
 
-A join or a nested query that names a row id still reads the real table. The first fix gave those the column too, and a tester showed that it clashed with a table's own `oid`. Telling them apart would need a resolver of names.
+The first fix gave joins and nested queries the column too, and a tester showed that it clashed with a table's own `oid`. They now get it only where nothing can clash or show: every row id has its table's name, and there is no `*` or `NATURAL`. The others still read the real table, since telling them apart would need a resolver of names.
 
 **Cost.** None.
 
-**Test.** `TestASchemaInTheOrderOfItsMakingHasNoSystemTables`.
+**Test.** `TestASchemaInTheOrderOfItsMakingHasNoSystemTables` and `TestAJoinThatNamesARowIDListsNoSystemTables`. `TestAJoinWithAStarAndARowIDListsNoSystemTables` is expected to fail.

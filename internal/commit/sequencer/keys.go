@@ -121,7 +121,7 @@ func (m *memory) answerQuestion(member string, question *job) (*wire.Verdict, er
 // it has conflicted, or a statement that came with its commit has failed. Sent before that, the statement would have led to a rollback.
 // So may a request whose last queries were too much.
 func leavesKeyFree(tx *wire.Transaction, f *wire.Failure) bool {
-	if f.Is(failure.Conflict) || programs.SparesKey(tx.GetProgram(), f.Err()) {
+	if f.Is(failure.Conflict) || f.Is(failure.UpgradeRequired) || programs.SparesKey(tx.GetProgram(), f.Err()) {
 		return true
 	}
 	var r programs.Reader

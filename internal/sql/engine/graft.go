@@ -133,9 +133,9 @@ func (c *conn) graft(tree looseTree, root uint32) error {
 
 // showsLayout reports whether a statement may show root pages or the count of schema changes, which a graft leaves
 // otherwise than an ordinary build.
-func showsLayout(sql string) bool {
-	sql = caps.Fold(sql)
-	return strings.Contains(sql, "pragma") || strings.Contains(sql, "sqlite_")
+func (p *prepared) showsLayout() bool {
+	named := caps.Fold(p.sql) + " " + strings.Join(p.reads, " ") // through views too
+	return strings.Contains(named, "pragma") || strings.Contains(named, "sqlite_")
 }
 
 // maxAllocation keeps allocate's value within the limit on any.

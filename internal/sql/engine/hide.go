@@ -39,11 +39,11 @@ func withoutSystemTables(sql string, s *sqltext.Shape) string {
 	if catalogs == nil {
 		return ""
 	}
-	// The stand-in can't hide a column, so in a join its row id would clash with others' columns.
-	wantsRowID := mentions(sql, "rowid", "_rowid_", "oid") && readsSchemaAlone(sql)
+	// The stand-in can't hide a column, so in a join its row id could clash with others' columns, or show in a *.
+	wantsRowID := mentions(sql, hiddenRowIDs...) && (readsSchemaAlone(sql) || qualifiesRowIDs(sql))
 	if wantsRowID {
 		sql = withoutStars(sql)
-	} else if hasWord(sql, "rowid", "_rowid_", "oid") {
+	} else if hasWord(sql, hiddenRowIDs...) {
 		return ""
 	}
 	for i, name := range catalogs {
@@ -59,6 +59,11 @@ func withoutSystemTables(sql string, s *sqltext.Shape) string {
 		joint = ", "
 	}
 	return "WITH " + strings.Join(catalogs, ", ") + joint + sql[start.End:]
+}
+
+// isNewlyHidden reports whether releases before [level.Strict] would show the system's tables to a query from which this one hides them.
+func (p *prepared) isNewlyHidden() bool {
+	return p.text != p.sql && p.Class == sqltext.ClassQuery && p.Pragma == "" && slices.Contains(p.reads, "sqlite_master") && hasWord(p.sql, hiddenRowIDs...)
 }
 
 // readsSchemaAlone reports whether a query has one FROM, with nothing in it but the schema table.
@@ -78,12 +83,25 @@ func readsSchemaAlone(sql string) bool {
 	return ends(alias) || ends(l.Next())
 }
 
-// withoutStars spells out each * that selects the columns of such a query.
-func withoutStars(sql string) (spelled string) {
-	l, copied := sqltext.Lexer{Text: sql}, 0
+// qualifiesRowIDs reports whether a query names the table of each row id, and takes no column without naming it.
+func qualifiesRowIDs(sql string) bool {
+	l := sqltext.Lexer{Text: sql}
 	var last sqltext.Token
 	for t := l.Next(); t.Kind != sqltext.TokenEnd; last, t = t, l.Next() {
-		if t.Is("*") && slices.ContainsFunc([]string{"select", "distinct", "all", ",", "."}, last.Is) {
+		if t.Is("natural") || slices.Contains(hiddenRowIDs, t.Name()) && !last.Is(".") {
+			return false
+		}
+	}
+	return withoutStars(sql) == sql
+}
+
+// withoutStars spells out each * that selects the columns of a query of the schema table alone.
+func withoutStars(sql string) (spelled string) {
+	l, copied := sqltext.Lexer{Text: sql}, 0
+	var last, beforeLast sqltext.Token
+	for t := l.Next(); t.Kind != sqltext.TokenEnd; beforeLast, last, t = last, t, l.Next() {
+		endsNumber := last.Is(".") && strings.IndexAny(beforeLast.Text, "0123456789") == 0
+		if t.Is("*") && !endsNumber && slices.ContainsFunc([]string{"select", "distinct", "all", ",", "."}, last.Is) {
 			spelled, copied = spelled+sql[copied:l.Start]+" type, name, tbl_name, rootpage, sql ", l.End
 		}
 	}

@@ -223,8 +223,8 @@ func TestTwoBuildsOnOneTable(t *testing.T) {
 }
 
 func TestAGraftMakesNoReaderOfTheCatalogConflict(t *testing.T) {
-	for _, query := range []string{`PRAGMA schema_version`, `SELECT * FROM sqlite_master`} {
-		s := newStrand(t, `CREATE TABLE t(k, a, b, u)`+indexedRows)
+	for _, query := range []string{`PRAGMA schema_version`, `SELECT * FROM sqlite_master`, `SELECT * FROM roots`} {
+		s := newStrand(t, `CREATE VIEW roots AS SELECT rootpage FROM sqlite_schema; CREATE TABLE t(k, a, b, u)`+indexedRows)
 		tx := s.begin(admin)
 		for _, sql := range []string{`CREATE INDEX i ON t(a)`, `CREATE TABLE later(x)`, query} {
 			s.run(tx, sql)

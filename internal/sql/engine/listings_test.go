@@ -16,6 +16,7 @@ func TestASchemaInTheOrderOfItsMakingHasNoSystemTables(t *testing.T) {
 	s.want(`SELECT * FROM sqlite_schema ORDER BY rowid`, show(s.query(`SELECT * FROM main.sqlite_schema`+whole)))
 	s.want(`SELECT rowid, * FROM sqlite_master`, show(s.query(`SELECT rowid, * FROM main.sqlite_schema`+whole)))
 	s.want(`SELECT m.* FROM sqlite_master m ORDER BY rowid`, show(s.query(`SELECT * FROM main.sqlite_schema`+whole)))
+	s.want(`SELECT 2.*length(name) = 2 FROM sqlite_schema ORDER BY rowid`, "1 1")
 	s.exec(`CREATE TABLE objects(oid, name); INSERT INTO objects VALUES(77, 'a')`)
 	for _, join := range []string{`NATURAL JOIN sqlite_schema`, `JOIN sqlite_schema USING (name)`} {
 		s.want(`SELECT oid, type FROM objects `+join, "77|table")
@@ -30,10 +31,19 @@ func TestAColumnsNameMayBeAsLongAsItsStatement(t *testing.T) {
 	equal(t, r.Columns[0].Name == name, true)
 }
 
-// This is expected to fail.
 func TestAJoinThatNamesARowIDListsNoSystemTables(t *testing.T) {
+	s := newStrand(t, `CREATE TABLE b(oid); CREATE TABLE a(v); INSERT INTO a VALUES(1); INSERT INTO b VALUES(77)`)
+	s.want(`SELECT m.name FROM sqlite_schema m, a ORDER BY m.rowid`, "b a")
+	s.want(`SELECT m.name, c.name FROM sqlite_master m JOIN pragma_table_info(m.name) c ORDER BY m."rowid" DESC`, "a|v b|oid")
+	s.want(`SELECT b.oid, b.rowid, count(*) FROM b, sqlite_schema`, "77|1|2")
+	s.want(`SELECT t.name FROM pragma_table_list t, a WHERE a.rowid = 1 AND t.name NOT LIKE 'sqlite%' ORDER BY 1`, "a b")
+	s.want(`SELECT * FROM b, sqlite_schema m WHERE m.name = 'a' ORDER BY m.rowid`, "77|"+show(s.query(`SELECT * FROM sqlite_schema WHERE name = 'a'`)))
+}
+
+// This is expected to fail.
+func TestAJoinWithAStarAndARowIDListsNoSystemTables(t *testing.T) {
 	s := newStrand(t, `CREATE TABLE a(v); INSERT INTO a VALUES(1)`)
-	if len(s.query(`SELECT m.name FROM sqlite_schema m, a ORDER BY m.rowid`)) == 1 {
+	if len(s.query(`SELECT * FROM sqlite_schema m, a ORDER BY m.rowid`)) == 1 {
 		t.Error("the fault is gone: have this test demand that, and take the fault out of the manual")
 	}
 }
