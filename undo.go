@@ -166,9 +166,12 @@ func (s *Strand) checkLaterCommits(ctx context.Context, m *mistake) error {
 	unrecorded := s.strand().Differences()
 	defer unrecorded.Close()
 	return s.readSteps(ctx, &m.checked, meeting, func(at Position, _ *changelogpb.Record, step *changelogpb.Step) error {
-		switch met := changelog.FootprintOf(step).Meeting(m.claim); {
+		switch met := changelog.ReachOf(step).Meeting(m.claim); {
 		case met == nil && len(m.references) == 0 || cancels(at):
 			return nil
+		case step.Footprint == nil && r.Restores.Undoing(m.position).By != at:
+			return failure.New(ErrConflict, "nothing was undone, because the later commit at position %d may have written to the same values: "+
+				"an earlier release led it, and didn't record that. Correct the rows with SQL, or restore the position before", at)
 		case met != nil:
 			return m.conflictWith(at, *met, r.Restores.Undoing(m.position) == roster.Undoing{By: at})
 		}

@@ -10,7 +10,7 @@ The other options were weighed by reasoning, and not built.
 |---|---|
 | Refuse after any later write to the table | It could never mend a limit beside a balance that moves |
 | Refuse after any later change of the schema | One new index or unrelated table would end all undoing |
-| Derive it from each step's rows | A write of the same value has no row, and a large commit would cost a walk back through the pages. It is still done for the steps of earlier releases |
+| Derive it from each step's rows | A write of the same value has no row, and a large commit would cost a walk back through the pages. A later step of an earlier release therefore [bars every undo](bugs/undo-erases-an-old-releases-later-commit.md) |
 | One range for each table and column | Keys are hashed, so a range would hold nearly all rows, and any payment would overtake any undo |
 | A version in each row | It changes what users store |
 

@@ -247,3 +247,18 @@ func TestADeviceThatIsInvitedBackAfterALosslessRecoveryAbandonsNothing(t *testin
 		}
 	})
 }
+
+func TestAFollowerComesOverThoughTheRecoveryWasTooFullToClose(t *testing.T) {
+	run(t, 3, 0, func(c *cluster) {
+		founder, follower := c.freeze()
+		free := founder.startWithFree(1 << 40)
+		time.Sleep(time.Minute)
+		name := founder.histories()[oldSide].Name
+		free.Store(20 * megabyte)
+		time.Sleep(time.Minute)
+		c.must(founder.strand().Choose(c.Context(), nil, name))
+		free.Store(1 << 40)
+		time.Sleep(2 * timing.OutageRetry)
+		follower.awaitFresh(1000)
+	})
+}

@@ -53,7 +53,7 @@ func (all *Differences) At(ctx context.Context, position uint64) (wanted engine.
 		if at != position && (at >= position+all.reach || !step.GetUnrecorded()) {
 			return nil
 		}
-		d, err := engine.DifferenceOf(ctx, before, after, trustedFootprint(step))
+		d, err := engine.DifferenceOf(ctx, before, after, ReachOf(step))
 		if at == position {
 			wanted, found = d, true
 		} else if err == nil && !all.keep(at, d) { // the earlier ones are worth more

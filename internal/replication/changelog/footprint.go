@@ -21,8 +21,8 @@ func FootprintOf(s *pb.Step) programs.Footprint {
 	return engine.ClaimOf(rows, programs.DecodeVacated(s.GetVacated()))
 }
 
-// trustedFootprint is FootprintOf for a reader that doesn't rely on an old step's rows.
-func trustedFootprint(s *pb.Step) programs.Footprint {
+// ReachOf returns all that a commit may have overwritten. An old step's rows don't show a value that was written with an equal one.
+func ReachOf(s *pb.Step) programs.Footprint {
 	if s.Footprint == nil {
 		return programs.EveryValue()
 	}

@@ -28,3 +28,11 @@ func TestAStepOfAnEarlierReleaseHasTheFootprintOfItsRows(t *testing.T) {
 		}
 	}
 }
+
+func TestAStepOfAnEarlierReleaseMayHaveWrittenAnEqualValueAnywhere(t *testing.T) {
+	claim := programs.Footprint{{Table: "t", Columns: []string{"a"}, Rows: []programs.RowRange{{Low: 1, High: 1}}}}
+	old, recent := new(pb.Step), &pb.Step{Footprint: []byte{}}
+	if ReachOf(old).Meeting(claim) == nil || ReachOf(recent).Meeting(claim) != nil {
+		t.Errorf("with no rows, an old step reaches %v, and a recent one %v", ReachOf(old), ReachOf(recent))
+	}
+}

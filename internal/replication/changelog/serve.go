@@ -162,7 +162,7 @@ func (a *Archive) nextMeeting(run *pb.Run, after uint64, encoded []byte) (*pb.An
 	if len(encoded) <= MaxMeeting {
 		wanted = programs.DecodeFootprint(encoded)
 	}
-	isWanted := func(s *pb.Step) bool { return FootprintOf(s).Meeting(wanted) != nil }
+	isWanted := func(s *pb.Step) bool { return ReachOf(s).Meeting(wanted) != nil }
 	scanned := 0
 	err := a.scan(a.key(after+1, 0), run.GetEndKey(), func(r *pb.Record, size int) bool {
 		if dropThrough(r, after); startOf(r).GetPosition() != answer.GetPosition() || slices.ContainsFunc(r.GetSteps(), isWanted) {

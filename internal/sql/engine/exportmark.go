@@ -58,8 +58,8 @@ func (f *plainFile) writeMark(m Mark) error {
 	if m == (Mark{}) {
 		return nil
 	}
-	return f.exec(fmt.Sprintf(`CREATE TABLE %s AS SELECT %d AS position, %d AS tenure, x'%x' AS queues, user_version, application_id, x'%x' AS keys
-		FROM pragma_user_version, pragma_application_id`, markTable, int64(m.Position), int64(m.Tenure), m.Queues, m.Keys))
+	return f.exec(fmt.Sprintf(`CREATE TABLE %s AS SELECT %d AS position, %d AS tenure, x'%x' AS queues, user_version, application_id, x'%x' AS keys,
+		1 AS checksummed FROM pragma_user_version, pragma_application_id`, markTable, int64(m.Position), int64(m.Tenure), m.Queues, m.Keys))
 }
 
 // sealFile must follow SQLite's last write to an export.
@@ -67,13 +67,17 @@ func (m Mark) sealFile(path string) error {
 	if m == (Mark{}) {
 		return nil
 	}
-	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
 	if err != nil {
 		return err
 	}
 	_, first := file.WriteAt(m.seal(), changeCounter)
 	_, second := file.WriteAt(m.seal(), validFor)
-	return errors.Join(first, second, file.Sync(), file.Close())
+	sum, err := checksumOf(file)
+	if err == nil {
+		_, err = file.WriteAt(sum, cookieAt)
+	}
+	return errors.Join(first, second, err, file.Sync(), file.Close())
 }
 
 // readMark returns the mark that a file bears, even if it has been edited since, or is a dump.

@@ -26,7 +26,11 @@ func isLegacy(path string) bool {
 }
 
 // copyWithRowIDs is vacuumInto for a file from elsewhere, which is at path. It fails if that has lost a row, or changed its id.
+// An export's checksum is tested here, since the copy no longer has it.
 func (f *plainFile) copyWithRowIDs(ctx context.Context, path, target string) error {
+	if err := f.checkUndamaged(path); err != nil {
+		return err
+	}
 	if err := f.vacuumInto(target); err != nil {
 		return err
 	}

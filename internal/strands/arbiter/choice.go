@@ -132,11 +132,8 @@ func (a *Arbiter) end(ctx context.Context, recovered *wire.Council, choice *wire
 	const open = "the old history goes on, but the recovered one is not closed yet, and its members may still commit there. "
 	h := a.hear(ctx, a.noticeTo(recovered, nil), choice)
 	isOnIt := func(r *wire.CloseReply) bool { return r.GetHistory() == council.History(recovered) }
-	mayVote := func(v ids.Device) bool { // or may have handed over to others that do
-		return h.replies[v] == nil || h.replies[v].GetHistory() != choice.GetOld() || h.replies[v].GetKnewLater()
-	}
 	switch {
-	case h.ruling == closed || !most(h.voters, mayVote):
+	case h.ruling == closed || h.hasGoneBack(choice):
 		return nil
 	case h.first(func(r *wire.CloseReply) bool { return r != nil }) != nil && a.find(ctx, h.voters).ruling == closed: // for a third history
 		return nil
@@ -145,6 +142,13 @@ func (a *Arbiter) end(ctx context.Context, recovered *wire.Council, choice *wire
 			"repeat the choice, on a device of one of its own admins")
 	}
 	return failure.New(failure.UnknownOutcome, open+"Its storage doesn't answer. If that is gone for good, nothing is left to do. Otherwise repeat the choice once it is back")
+}
+
+// hasGoneBack reports whether so many of a recovered history's voters are back on the chosen one that the rest are no majority.
+func (h hearing) hasGoneBack(choice *wire.Choice) bool {
+	return !most(h.voters, func(v ids.Device) bool { // may vote, or may have handed over to others that do
+		return h.replies[v] == nil || h.replies[v].GetHistory() != choice.GetOld() || h.replies[v].GetKnewLater()
+	})
 }
 
 // find looks for today's voters of a recovered history. Their ruling is "closed" if it has been given up.

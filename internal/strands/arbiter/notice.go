@@ -170,8 +170,10 @@ func (a *Arbiter) withdraw(ctx context.Context, from *wire.Council, n *wire.Noti
 }
 
 // giveUp puts the choice of an older history to the voters of a recovered one, and reports whether they have closed it.
+// Voters that have gone back without closing it never will. The device then checks the chooser's right itself, as they would have.
 func (a *Arbiter) giveUp(ctx context.Context, recovered *wire.Council, choice *wire.Choice) bool {
-	return a.hear(ctx, a.noticeTo(recovered, nil), choice).ruling == closed
+	h, r := a.hear(ctx, a.noticeTo(recovered, nil), choice), a.State().Roster
+	return h.ruling == closed || h.hasGoneBack(choice) && r != nil && r.CheckChoice(a.Strand, choice) == nil && a.GivesUpOwnHistory(choice)
 }
 
 // wayBack returns the move to the history of voters that have rejected a recovery.

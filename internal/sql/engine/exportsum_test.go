@@ -1,0 +1,35 @@
+package engine
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/strandline/strandline/internal/basics/failure"
+)
+
+func TestAnExportWithOneBitFlippedIsRefused(t *testing.T) {
+	s, path := newStrand(t, `CREATE TABLE payments(payee, amount); INSERT INTO payments VALUES ('grocer', 10)`), filepath.Join(t.TempDir(), "export.db")
+	must(t, ExportAt(background, s.head, Mark{Position: 2, Tenure: 3}, path))
+	whole, err := os.ReadFile(path)
+	must(t, err)
+	importing := func(contents []byte, edit string) error {
+		must(t, os.WriteFile(path, contents, 0o600))
+		if edit != "" {
+			must(t, withFile(background, path, "rw", func(f *plainFile) error { return f.exec(edit) }))
+		}
+		_, cleanUp, err := Import(background, path, TempSpace{Dir: t.TempDir()})
+		if err == nil {
+			err = cleanUp()
+		}
+		return err
+	}
+	must(t, importing(whole, ""))
+	must(t, importing(slices.Concat(whole, make([]byte, 512)), ""))
+	must(t, importing(whole, `UPDATE payments SET amount = 11`))
+	damaged := slices.Clone(whole)
+	damaged[bytes.Index(whole, []byte("grocer"))+len("grocer")] ^= 0x40
+	wantFailure(t, importing(damaged, ""), failure.Invalid, "checksum")
+}
