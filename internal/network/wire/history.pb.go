@@ -250,7 +250,9 @@ type CloseReply struct {
 	// Why the asker's choice doesn't count.
 	Refusal *Failure `protobuf:"bytes,6,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// The sender has gone back from the history in question, and knew later voters of it than the asker does.
-	KnewLater     bool `protobuf:"varint,7,opt,name=knew_later,json=knewLater,proto3" json:"knew_later,omitempty"`
+	KnewLater bool `protobuf:"varint,7,opt,name=knew_later,json=knewLater,proto3" json:"knew_later,omitempty"`
+	// It has gone back from there, and is not just a restored disk that has forgotten it.
+	WentBack      bool `protobuf:"varint,8,opt,name=went_back,json=wentBack,proto3" json:"went_back,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -330,6 +332,13 @@ func (x *CloseReply) GetRefusal() *Failure {
 func (x *CloseReply) GetKnewLater() bool {
 	if x != nil {
 		return x.KnewLater
+	}
+	return false
+}
+
+func (x *CloseReply) GetWentBack() bool {
+	if x != nil {
+		return x.WentBack
 	}
 	return false
 }
@@ -422,7 +431,7 @@ const file_history_proto_rawDesc = "" +
 	"\bkeep_old\x18\x03 \x01(\bR\akeepOld\x128\n" +
 	"\tsignature\x18\x04 \x01(\v2\x1a.strandline.wire.SignatureR\tsignature\x126\n" +
 	"\bseconded\x18\x05 \x01(\v2\x1a.strandline.wire.SignatureR\bseconded\x120\n" +
-	"\x06voters\x18\x06 \x01(\v2\x18.strandline.wire.CouncilR\x06voters\"\xab\x02\n" +
+	"\x06voters\x18\x06 \x01(\v2\x18.strandline.wire.CouncilR\x06voters\"\xc8\x02\n" +
 	"\n" +
 	"CloseReply\x12\x18\n" +
 	"\ahistory\x18\x01 \x01(\x06R\ahistory\x124\n" +
@@ -432,7 +441,8 @@ const file_history_proto_rawDesc = "" +
 	"\x06choice\x18\x05 \x01(\v2\x17.strandline.wire.ChoiceR\x06choice\x122\n" +
 	"\arefusal\x18\x06 \x01(\v2\x18.strandline.wire.FailureR\arefusal\x12\x1d\n" +
 	"\n" +
-	"knew_later\x18\a \x01(\bR\tknewLater\"\xb1\x01\n" +
+	"knew_later\x18\a \x01(\bR\tknewLater\x12\x1b\n" +
+	"\twent_back\x18\b \x01(\bR\bwentBack\"\xb1\x01\n" +
 	"\aClosure\x12/\n" +
 	"\x06ruling\x18\x01 \x01(\x0e2\x17.strandline.wire.RulingR\x06ruling\x12,\n" +
 	"\x05cause\x18\x02 \x01(\v2\x16.strandline.wire.CloseR\x05cause\x12\x1a\n" +

@@ -32,9 +32,11 @@ func (a *Arbiter) ServeClose(ctx context.Context, from ids.Device, request []byt
 			a.rule(from, asked, reply)
 		}
 	}
-	reply.KnewLater = slices.ContainsFunc(a.Membership().GetGoneBackFrom(), func(c *wire.Council) bool {
-		return council.History(c) == asked.GetHistory() && c.GetNumber() > asked.GetNumber()
-	})
+	for _, c := range a.Membership().GetGoneBackFrom() {
+		if council.History(c) == asked.GetHistory() {
+			reply.WentBack, reply.KnewLater = true, reply.GetKnewLater() || c.GetNumber() > asked.GetNumber()
+		}
+	}
 	if a.attestClosed(asked) {
 		reply.Ruling = closed
 	}

@@ -2,6 +2,7 @@ package arbiter
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -173,7 +174,11 @@ func (a *Arbiter) withdraw(ctx context.Context, from *wire.Council, n *wire.Noti
 // Voters that have gone back without closing it never will. The device then checks the chooser's right itself, as they would have.
 func (a *Arbiter) giveUp(ctx context.Context, recovered *wire.Council, choice *wire.Choice) bool {
 	h, r := a.hear(ctx, a.noticeTo(recovered, nil), choice), a.State().Roster
-	return h.ruling == closed || h.hasGoneBack(choice) && r != nil && r.CheckChoice(a.Strand, choice) == nil && a.GivesUpOwnHistory(choice)
+	if h.ruling == closed {
+		return true
+	}
+	maps.DeleteFunc(h.replies, func(_ ids.Device, reply *wire.CloseReply) bool { return !reply.GetWentBack() }) // a restored one's original may still run
+	return h.hasGoneBack(choice) && r != nil && r.CheckChoice(a.Strand, choice) == nil && a.GivesUpOwnHistory(choice)
 }
 
 // wayBack returns the move to the history of voters that have rejected a recovery.
