@@ -11,7 +11,7 @@ import (
 
 const lockFile = "lock"
 
-// ownLocks counts this process's locks by path. On Unix it can't ask after those: closing any descriptor of the file releases them.
+// ownLocks counts this process's locks by path. It can't ask after one of the older kind: closing any descriptor of the file releases that.
 var ownLocks = struct {
 	sync.Mutex
 	count map[string]int

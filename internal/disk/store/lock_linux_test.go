@@ -1,6 +1,7 @@
 package store
 
 import (
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -26,5 +27,21 @@ func TestAskingWhetherAFolderIsIdleOpensNothingForWriting(t *testing.T) {
 	idle := IsIdle(dir)
 	if n, _ := unix.Read(events, make([]byte, 1024)); !idle || n > 0 {
 		t.Error("idle:", idle, "opened for writing:", n > 0)
+	}
+}
+
+// The question is the one that another process, of any release, would ask.
+func TestReadingAFoldersFilesDoesNotFreeItsLocks(t *testing.T) {
+	dir := t.TempDir()
+	s := open(t, dir, Options{})
+	for _, path := range []string{filepath.Join(dir, lockFile), filepath.Join(dir, pebbleFolder, "LOCK")} {
+		_, err := os.ReadFile(path)
+		if ok(t, err); isUnlocked(path) {
+			t.Error(path, "is not locked")
+		}
+	}
+	ok(t, s.Close())
+	if !isUnlocked(filepath.Join(dir, lockFile)) {
+		t.Error("it is still locked")
 	}
 }

@@ -10,6 +10,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
+
+	"github.com/strandline/strandline/internal/basics/filelock"
 )
 
 // Go lets a thread keep its processor during a system call, until the runtime's monitor has seen the same call twice. In a busy
@@ -35,7 +37,7 @@ func (f yieldingFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, o
 
 // Lock also locks a file on a read-only disk, where no lock for writing can be had.
 func (f yieldingFS) Lock(name string) (io.Closer, error) {
-	lock, err := f.FS.Lock(name)
+	lock, err := filelock.Lock(name)
 	if !errors.Is(err, syscall.EROFS) {
 		return lock, err
 	}

@@ -19,10 +19,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
+	"github.com/strandline/strandline/internal/basics/filelock"
 	"github.com/strandline/strandline/internal/basics/noisekey"
 	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/basics/timing"
@@ -140,7 +140,7 @@ func (s *Server) start(c Config) (err error) {
 	if err := s.bans.load(); err != nil {
 		return err
 	}
-	if s.lock, err = vfs.Default.Lock(filepath.Join(c.Dir, lockFile)); err != nil {
+	if s.lock, err = filelock.Lock(filepath.Join(c.Dir, lockFile)); err != nil {
 		return fmt.Errorf("%s can't be locked, so another relay may be using it: %w", c.Dir, err)
 	}
 	if s.meter, err = openMeter(c.Dir, c.MonthlyTraffic, time.Now()); err != nil {
