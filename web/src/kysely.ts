@@ -30,12 +30,15 @@ class Connection implements DatabaseConnection {
     })
   }
 
-  /** Kysely also rolls back after a commit that failed, and an error then would hide the first. */
+  /**
+   * A transaction whose commit has failed stays until its rollback, so that nothing more succeeds in its name.
+   * That rollback gives no error, which would hide the first.
+   */
   async end(commit: boolean) {
     const open = this.#open
-    this.#open = undefined
     open?.decide(commit)
     await (commit ? open?.ended : Promise.allSettled([open?.ended]))
+    if (this.#open === open) this.#open = undefined
   }
 
   async savepoint(verb: string, name: string) {

@@ -135,6 +135,30 @@ void test('a member', async t => {
     assert.deepEqual(await rows("SELECT balance FROM accounts WHERE name = 'k1'"), [[4]])
   })
 
+  await t.test('lets nothing succeed in a Kysely transaction whose commit has failed', async () => {
+    const codes = await page.evaluate(async () => {
+      // Kysely's own guards are left out.
+      const driver = app.forKysely.dialect(device).createDriver(), connection = await driver.acquireConnection()
+      const set = (balance: number) => app.kysely.updateTable('accounts').set({ balance }).where('name', '=', 'k1').compile()
+      await driver.beginTransaction(connection, {})
+      await connection.executeQuery(app.kysely.selectFrom('accounts').select('balance').compile())
+      await connection.executeQuery(set(1))
+      await app.kysely.executeQuery(set(2))
+      const commit = () => app.codeOf(driver.commitTransaction(connection))
+      return [await commit(), await app.codeOf(connection.executeQuery(set(3))), await commit(), await app.codeOf(driver.rollbackTransaction(connection))]
+    })
+    assert.deepEqual(codes, ['conflict', 'conflict', 'conflict', 'ok'])
+    assert.deepEqual(await rows("SELECT balance FROM accounts WHERE name = 'k1'"), [[2]])
+  })
+
+  await t.test('runs no statement that comes after Kysely has rolled its transaction back', async () => {
+    await page.evaluate(async () => {
+      const { tx } = await app.kysely.transaction().execute(tx => Promise.reject(Object.assign(new Error('failed'), { tx }))).catch((error: unknown) => error) as { tx: typeof app.kysely }
+      await app.codeOf((async () => tx.updateTable('accounts').set({ balance: 9 }).where('name', '=', 'k1').execute())())
+    })
+    assert.deepEqual(await rows("SELECT balance FROM accounts WHERE name = 'k1'"), [[2]])
+  })
+
   await t.test('applies each migration once', async () => {
     const migrate = () => page.evaluate(() => device.migrate([{ name: '0001_notes.sql', sql: 'CREATE TABLE notes(body)' }]))
     assert.deepEqual([await migrate(), await migrate()], [{ version: 1, applied: ['0001_notes.sql'] }, { version: 1, applied: [] }])
