@@ -67,9 +67,6 @@ All are from reading, unless they say otherwise.
 - A paused virtual machine counts neither uptime nor wall time, so its queued repeat would look young. A new write under an expired key, queued offline between two reboots, would get the old outcome.
 - After `choose`, a keyed write that the other history committed waits from its queueing, so with short keys it is rejected and not sent again. A doubt stays `rejected` after its repeat if the device's clock is ahead.
 - After a recovery, the devices that an only voter's ticket names may all be dead hosts. A device that was once restored may still report a false loss when it is invited back.
-- Two voters that reject each other may keep each other awake for ever.
-- Seen: a 7 s pause of a busy only voter gave five of six writers `unknown_outcome`, and b063cec2 none. A direct write on a read-only disk commits, and gets `unknown_outcome` after 15 s.
-- Seen: the first start after ext4's journal aborted failed to open `lock`.
 - Seen once, under load: `go test ./internal/device/node` hung.
 - Just after its machine has slept, an only voter has its place at a relay but not that relay's time, so a link that it makes would end at a reboot. [One fix was undone](bugs/short-stall-passes-for-a-flood.md).
 - Two admins who each remove a relay at once can leave only dead ones.

@@ -128,7 +128,7 @@ One case that was caught by luck now passes: a snapshot of a machine's memory, t
 
 **A trusted disk has no mark at any relay.** This happens when a host was off while its strand changed relays. Letting `--trust-disk` excuse that was considered and left out: `TestATrustedDiskWithNoMarkWaitsForTheOthers` has a rollback that only this wait catches. One `vouch` ends it.
 No rule can end only the harmless wait. In one run the host was off since before the move. In another it went on after the move, committed with the absent voter over a direct path, and was put back to the same disk. The host, the voter that runs and the new relay hold the same bytes in both.
-A reader refuted that as a proof. The harmful run trusts an old disk, which the manual already excludes. And a missing mark could count only at a relay where the disk has filed before, which keeps that test. It would let a trusted disk pass that went back to before a move, if the new relay had lost its mark, and has not been built.
+A reader refuted that as a proof. The harmful run trusts an old disk, which the manual already excludes. And a missing mark could count only at a relay where the disk has filed before, which keeps that test. It would let a trusted disk pass that went back to before a move, if the new relay had lost its mark, and has not been built: [it gives up a catch to shorten a wait](bugs/trusted-disk-waits-after-relay-move.md).
 
 **A second of five dies while a rebooted one changes its seat.** One voter is away, and the old seat has been removed, so two of four are left. `vouch` has no seat to return to. That lasts about two round trips for each such reboot, and the strand goes on when the absent voters return, or by `recover`. Swapping both seats in one step would end it, but needs joint consensus, in the councils' signatures too: with single steps, a clone on the old seat and two voters are a majority beside the new seat and the other two. That has not been built. `TestVouchingBringsBackAVoterThatIsBetweenTwoSeats` is expected to fail.
 

@@ -42,4 +42,5 @@ The start would have to know whether it reads the disk or the cache:
 We first called that a permanent limit. A second model showed that the argument holds only for a start that has nothing but the files, and a run that does nothing about the failure:
 
 - A run whose sync of the pulse fails now writes the former pulse back, so a restart hides the commit (`TestAPositionOutlastsAFailedSyncOfThePulse`).
-- **It is open** if the run is killed before that (`TestAPositionOutlastsAKillDuringAFailedSyncOfThePulse`, which is expected to fail). On Linux the machine's memory knows what was told and could settle it, but the store opens before that is read.
+- If the run is killed before that, [the machine's memory says what was told](bugs/kill-during-a-failed-sync-of-the-pulse.md), and the next start writes the former pulse back.
+- **It is open** where there is no such memory, as on any system but Linux (`TestAPositionOutlastsAKillDuringAFailedSyncOfThePulse`, which is expected to fail). The argument above holds there, unless the system has some other place that outlasts a process and not a power cut.

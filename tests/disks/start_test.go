@@ -1,6 +1,7 @@
 package disks_test
 
 import (
+	"errors"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -67,5 +68,22 @@ func refusing(err error, picks func(errorfs.Op) bool) func(errorfs.Op) error {
 			return err
 		}
 		return nil
+	}
+}
+
+// This test is expected to fail: it passes only for as long as the fault is there. See journal/bugs/read-only-disk-leaves-writes-in-doubt.md.
+func TestADirectWriteOnAReadOnlyDiskIsRefusedOrAnswered(t *testing.T) {
+	d := testkit.NewTroubled(t, "write")
+	d.Node.Close()
+	var broken atomic.Bool
+	d.Cleanup(func() { broken.Store(false) })
+	d.Node = d.Start(errorfs.Wrap(d.Disk, errorfs.InjectorFunc(refusing(syscall.EROFS, func(op errorfs.Op) bool {
+		return broken.Load() && op.Kind.ReadOrWrite() == errorfs.OpIsWrite && op.Kind != errorfs.OpFileClose
+	}))))
+	d.Strand = must(d.Node.Strand("market"))
+	must(d.Query(d.Ctx, strandline.SQL("SELECT 1")))
+	broken.Store(true)
+	if _, err := d.Exec(d.Ctx, "UPDATE accounts SET balance = 77"); !errors.Is(err, strandline.ErrUnknownOutcome) {
+		t.Error(testkit.FaultIsGone, err)
 	}
 }

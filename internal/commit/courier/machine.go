@@ -24,6 +24,8 @@ const (
 	trustedFor = time.Minute
 	// minPatience is the shortest wait for an answer to a probe.
 	minPatience = 200 * time.Millisecond
+	// standstill is how late the machine must be called for the silence meanwhile to be its own, and not the voters'.
+	standstill = timing.Search / 2
 	// reviewGap is the least time between two passes over all requests.
 	reviewGap = minPatience / 10
 )
@@ -91,6 +93,8 @@ type machine struct {
 	// putOffAt is when each voter last said that it had no time for a probe. It is nil until one has.
 	putOffAt map[ids.Device]time.Time
 	reviewAt time.Time
+	// resumedAt is when the device last found that it had stood still while somebody waited.
+	resumedAt time.Time
 
 	output
 	wake time.Time
@@ -106,6 +110,9 @@ func newMachine(now time.Time, mark uint64, voters *wire.Council) *machine {
 
 // advance does whatever is due, and returns when it must next be called, or the zero time if nobody waits.
 func (m *machine) advance(now time.Time) time.Time {
+	if !m.wake.IsZero() && now.Sub(m.wake) > standstill {
+		m.resumedAt = now
+	}
 	m.wake = time.Time{}
 	if !m.reviewAt.IsZero() && !now.Before(m.reviewAt) {
 		m.review(now)
@@ -162,8 +169,12 @@ func (m *machine) measureDelay() {
 	m.delay = min(m.delay, timing.Search/2)
 }
 
-// searchEnds returns when a search for a quorum that began at a time is given up.
+// searchEnds returns when a search for a quorum that began at a time is given up. An only voter that waits for
+// its relay is a majority, and will soon lead with or without it, so the search counts from when that last said so.
 func (m *machine) searchEnds(began time.Time) time.Time {
+	if m.relayAwaitedAt.After(began) {
+		began = earliest(m.relayAwaitedAt, began.Add(timing.Pursuit-timing.Search))
+	}
 	end := began.Add(timing.Search)
 	if m.crowded {
 		end = end.Add(crowdPatience)

@@ -64,6 +64,8 @@ type quorum struct {
 	// quickest is the leader, and the voters that were first to make a majority with it.
 	quickest []ids.Device
 	clocks   clocks
+	// relayAwaitedAt is when an only voter last said that a relay holds it up.
+	relayAwaitedAt time.Time
 }
 
 // adopt takes a council, if it is news, and reports whether it was.
@@ -122,6 +124,9 @@ func (m *machine) standing(now time.Time, from ids.Device, s *wire.Standing) boo
 		follows = m.answers[from].follows
 	}
 	m.answers[from] = answer{s, r, now, follows}
+	if s.GetAwaitsRelay() && len(m.council.GetDevices()) == 1 {
+		m.relayAwaitedAt = now
+	}
 	if s.GetCrowded() && s.GetLeading() && s.GetTerm() >= m.route.term {
 		m.turnAway(now)
 	}

@@ -29,10 +29,10 @@ import (
 //	write [n=N] [deadline=D] [bytes=N] [cancel=TX] [quiet]
 //	read; find; poll; warm; fed; forget; crowded; curious; refusal
 //	council voters=(V, ...)
-//	standing V [round=N] [term=N] [seat=N] [leading [index=N] [voters=(N, ...)] [denied] [crowded]]
+//	standing V [round=N] [term=N] [seat=N] [leading [index=N] [voters=(N, ...)] [denied] [crowded]] [awaits-relay]
 //	verdict V tx=(TX, ...) [cancel] [refused=CODE [retry=D]] [rejected] [missing]; verdict V [busy] [not-leading]
 //	give-up tx=TX
-//	wait d=D
+//	wait d=D; pause d=D                 time passes; without the machine's being called
 func TestTranscripts(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
 		t.Helper()
@@ -137,6 +137,7 @@ func (s *story) play() {
 		"busy":    func() { s.m.putOff(s.now, s.sender()) },
 		"no-call": func() { s.turnedAway[s.voter(s.line.CmdArgs[0].Key)] = s.now },
 		"flowing": func() { s.flowing = true },
+		"pause":   func() { s.now = s.now.Add(arg(s, "d", time.Duration(0))) },
 	}
 	if commands[s.line.Cmd] == nil {
 		s.line.Fatalf(s.t, "unknown command")
@@ -192,7 +193,7 @@ func (s *story) standing() {
 	from := s.sender()
 	standing := s.standingOf(from, arg(s, "round", s.latest[from]), s.line.HasArg("leading"))
 	standing.Voters = arg(s, "voters", standing.GetVoters())
-	standing.Crowded = s.line.HasArg("crowded")
+	standing.Crowded, standing.AwaitsRelay = s.line.HasArg("crowded"), s.line.HasArg("awaits-relay")
 	if s.line.HasArg("denied") {
 		standing.Denial = &wire.Failure{Code: string(failure.Removed), Message: "removed"}
 	}

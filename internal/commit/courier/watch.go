@@ -66,6 +66,9 @@ func (m *machine) reviewDelivery(now time.Time, d *delivery) {
 	if d.list == &m.flying {
 		end = task.Later(end, m.progressAt.Add(timing.Search+min(m.delay, crowdPatience))) // on a slow path the verdict is still to come
 	}
+	if d.sends > 0 && m.resumedAt.After(d.began) { // to give up now would leave in doubt what the leader may be about to answer
+		end, d.aliveAt = task.Later(end, m.searchEnds(m.resumedAt)), task.Later(d.aliveAt, m.resumedAt)
+	}
 	switch {
 	case m.removed() && proto.Size(d.submit) > MaxIfRemoved:
 		m.end(now, d, failure.New(failure.Removed, "this device has been removed from the strand"))

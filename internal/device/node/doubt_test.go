@@ -85,13 +85,13 @@ func (n relayed) Publish(secret [32]byte, at []string, record []byte) {
 	}
 }
 
-func (r *relays) answersInTime(ctx context.Context) bool {
-	delay := time.Duration(r.delay.Load())
+func (r *relays) answersInTime(ctx context.Context, trips int64) bool {
+	delay := time.Duration(trips * r.delay.Load())
 	return delay == 0 || task.Sleep(ctx, delay)
 }
 
 func (n relayed) Filed(ctx context.Context, secret [32]byte, at string) error {
-	if time.Sleep(2 * oneWay); !n.answersInTime(ctx) {
+	if time.Sleep(2 * oneWay); !n.answersInTime(ctx, 2) { // it may be behind another filing
 		return ctx.Err()
 	}
 	n.mu.Lock()
@@ -109,7 +109,7 @@ func (n relayed) Filed(ctx context.Context, secret [32]byte, at string) error {
 
 func (n relayed) Lookup(ctx context.Context, secret [32]byte, at []string, found func(ids.Device, []byte)) error {
 	time.Sleep(10 * oneWay) // long enough for an election, if the voter didn't wait
-	if !n.answersInTime(ctx) {
+	if !n.answersInTime(ctx, 1) {
 		return ctx.Err()
 	}
 	n.mu.Lock()
@@ -138,7 +138,7 @@ func (n relayed) Relays(ids.Strand) (states []link.RelayState) {
 	defer n.mu.Unlock()
 	for _, address := range n.addresses {
 		if !n.down[address] {
-			states = append(states, link.RelayState{Address: address, Time: time.Now()})
+			states = append(states, link.RelayState{Address: address, Time: time.Now(), RoundTrip: time.Duration(n.delay.Load())})
 		}
 	}
 	return states

@@ -98,10 +98,8 @@ type Node struct {
 	calls  calls
 	tender *placement.Tender
 	health lastHealth
-	// Either the node has a slate, or noSlate says why not.
-	slate   witness.Slate
-	noSlate error
-	door    *door
+	machineMemory
+	door *door
 	// inbox takes the messages for no strand that the node holds, and backlog is the weight of all that wait anywhere.
 	inbox   inbox
 	backlog atomic.Int64
@@ -149,7 +147,7 @@ func Open(c Config) (*Node, error) {
 		c.Now = time.Now
 	}
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
-	disk, err := store.Open(c.Dir, store.Options{FS: c.FS, Logger: c.Logger, SalvageNote: salvagedKey, Salvage: func(key []byte) bool {
+	disk, memory, err := openDisk(c, store.Options{FS: c.FS, Logger: c.Logger, SalvageNote: salvagedKey, Salvage: func(key []byte) bool {
 		return key[0] == member.MembershipPrefix || key[0] == outbox.KeyPrefix || isHostKey(key)
 	}})
 	if err != nil {
@@ -157,7 +155,7 @@ func Open(c Config) (*Node, error) {
 	}
 	c.Relays = relayaddr.First(c.Relays, ids.DeviceOf(disk.Key()), relayaddr.PerNode)
 	n := &Node{
-		config: c, ready: make(chan struct{}), calls: newCalls(), recalling: task.NewLongLock(), health: lastHealth{lock: task.NewLongLock()},
+		config: c, machineMemory: memory, ready: make(chan struct{}), calls: newCalls(), recalling: task.NewLongLock(), health: lastHealth{lock: task.NewLongLock()},
 		dismissed: make(chan struct{}, 1), rerouted: make(chan struct{}, 1), hurried: make(chan struct{}, 1),
 		slots: map[ids.Strand]*slot{}, names: map[string]*slot{}, left: map[ids.Strand]bool{}, ticketed: map[ids.Device]time.Time{},
 		ticketsOwed: map[ids.Device]bool{},

@@ -194,3 +194,42 @@ func TestARelayThatIsThreeSecondsAwayWitnessesAnOnlyVoter(t *testing.T) {
 		}
 	})
 }
+
+func TestAnOnlyVotersFirstCallAfterARestartWaitsForADistantRelay(t *testing.T) {
+	for delay := 200 * time.Millisecond; delay < 2500*time.Millisecond; delay += 300 * time.Millisecond {
+		for name, stop := range map[string]func(*device){"stop": (*device).stop, "kill": (*device).killProcess, "reboot": (*device).crash} {
+			t.Run(fmt.Sprint(name, " at ", delay), func(t *testing.T) {
+				runRelayed(t, 1, nil, func(c *cluster, r *relays) {
+					d := c.devices[0]
+					r.delay.Store(int64(delay))
+					stop(d)
+					d.start()
+					d.mustExec(increment)
+					stop(d)
+					d.start()
+					d.wantCount(strand.Fresh, 1)
+				})
+			})
+		}
+	}
+}
+
+func TestAnOnlyVoterWaitsForARelayThatAnswersWithinTwoSeconds(t *testing.T) {
+	for _, delay := range []time.Duration{700 * time.Millisecond, 1200 * time.Millisecond, 1600 * time.Millisecond} {
+		t.Run(delay.String(), func(t *testing.T) {
+			runRelayed(t, 1, nil, func(c *cluster, r *relays) {
+				d := c.devices[0]
+				d.crash()
+				r.delay.Store(int64(time.Hour)) // the first question waits for a handshake, and runs out
+				d.start()
+				time.Sleep(time.Second)
+				r.delay.Store(int64(delay))
+				for range 3 {
+					if took := d.timeCommit(); took < 3*delay {
+						c.Fatal("a commit did not wait for its mark, and took", took)
+					}
+				}
+			})
+		})
+	}
+}

@@ -1,17 +1,40 @@
 package node
 
 import (
+	"crypto/ed25519"
 	"errors"
 
+	"github.com/strandline/strandline/internal/disk/store"
 	"github.com/strandline/strandline/internal/trust/witness"
 )
+
+// machineMemory is the machine's slate, or the reason why there is none.
+type machineMemory struct {
+	slate   witness.Slate
+	noSlate error
+}
+
+// openDisk opens the slate as soon as the store has its key, since the store needs it too.
+func openDisk(c Config, o store.Options) (_ *store.Store, m machineMemory, _ error) {
+	o.Told = func(key ed25519.PrivateKey) store.LogMark {
+		if c.Slate != nil {
+			m.slate, m.noSlate = c.Slate(key, c.Dir)
+		}
+		if m.slate == nil {
+			return 0
+		}
+		return witness.Told(m.slate)
+	}
+	disk, err := store.Open(c.Dir, o)
+	if err != nil && m.slate != nil {
+		err = errors.Join(err, m.slate.Close())
+	}
+	return disk, m, err
+}
 
 // openWitness decides, with the machine's memory if that can be had, whether this start carries on the last run.
 func (n *Node) openWitness() (err error) {
 	d := n.device
-	if n.config.Slate != nil {
-		n.slate, n.noSlate = n.config.Slate(d.Key, n.config.Dir)
-	}
 	d.Witness, err = witness.Open(witness.Options{
 		Disk: d.Disk, Now: d.Now, Logger: d.Logger, Changed: n.reconsider, Slate: n.slate, TrustDisk: n.config.TrustDisk,
 	})

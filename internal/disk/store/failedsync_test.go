@@ -1,6 +1,7 @@
 package store
 
 import (
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -342,41 +343,60 @@ func TestTheLastWriteOfAProgramThatDidNotSyncItsPulseIsShown(t *testing.T) {
 
 // hidesWhatItShowed fails every sync from the pulse's on, through a restart and then a power cut. It reports whether
 // the first start shows a commit, and the second doesn't. A killed run has no time to act on the failure.
-func hidesWhatItShowed(t *testing.T, killed bool) (falls bool) {
+// If the machine remembers, the first of two such restarts is told what the run had said.
+func hidesWhatItShowed(t *testing.T, killed, remembers bool) (falls bool) {
 	bubble.Test(t, func(t *testing.T) {
 		disk := newThinDisk()
-		var failing atomic.Bool
+		var armed, failing atomic.Bool
 		s := open(t, "data", Options{FS: errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
 			if killed && failing.Load() && op.Kind == errorfs.OpFileWriteAt {
 				return syscall.EIO
 			}
-			if op.Kind == errorfs.OpFileSyncData && op.Path == "data/"+pulseFile {
+			if armed.Load() && op.Kind == errorfs.OpFileSyncData && op.Path == "data/"+pulseFile {
 				disk.FailSyncs(syscall.EIO)
 				failing.Store(true)
 			}
 			return nil
 		}))})
+		addTo(logOf(t, s, 2), 10)
+		ok(t, logOf(t, s, 2).Secure(1))
+		told := s.Synced().Log
+		armed.Store(true)
 		s.StopWaiting()
 		addTo(logOf(t, s, 1), 10)
 		_, _ = logOf(t, s, 1).Secure(1), s.Close() // which fail
-		shows := func(fs vfs.FS) bool { return logOf(t, open(t, "data", Options{FS: fs}), 1).Showable() >= 1 }
-		shown := shows(disk)
+		shows := func(o Options) bool {
+			s := open(t, "data", o)
+			defer s.Close()
+			if s.StopWaiting(); logOf(t, s, 2).Showable() < 1 {
+				t.Error("a commit that was told is hidden")
+			}
+			return logOf(t, s, 1).Showable() >= 1
+		}
+		shown := remembers && shows(Options{FS: disk, Told: func(ed25519.PrivateKey) LogMark { return told }})
+		shown = shows(Options{FS: disk}) || shown
 		after := pagecache.New(disk.CrashClone(vfs.CrashCloneCfg{}))
 		after.FailSyncs(syscall.EIO)
-		falls = !shows(after) && shown
+		falls = !shows(Options{FS: after}) && shown
 	})
 	return falls
 }
 
 func TestAPositionOutlastsAFailedSyncOfThePulse(t *testing.T) {
-	if hidesWhatItShowed(t, false) {
+	if hidesWhatItShowed(t, false, false) {
+		t.Error("the position has fallen")
+	}
+}
+
+func TestAPositionOutlastsAKillDuringAFailedSyncIfTheMachineRemembers(t *testing.T) {
+	if hidesWhatItShowed(t, true, true) {
 		t.Error("the position has fallen")
 	}
 }
 
 // This test is expected to fail: it passes only for as long as the fault is there. See journal/synced-pulse.md.
 func TestAPositionOutlastsAKillDuringAFailedSyncOfThePulse(t *testing.T) {
-	if !hidesWhatItShowed(t, true) {
+	if !hidesWhatItShowed(t, true, false) {
 		t.Error("the fault is gone: have this test demand that, and take the fault out of the manual")
 	}
 }

@@ -42,11 +42,12 @@ type keyValues struct {
 	foundBatches uint64
 }
 
-func openKeyValues(f folder, device ids.Device, o Options) (*keyValues, error) {
+func openKeyValues(f folder, device ids.Device, told LogMark, o Options) (*keyValues, error) {
 	kv := &keyValues{health: newHealth(f, o.Logger), seal: seal{folder: f, device: device}, damaged: make(chan struct{})}
 	kv.sectors = &sectorFS{FS: f.fs, probes: f}
 	kv.fs = &patientFS{FS: kv.sectors, health: kv.health, vouch: kv.seal.pulse.manifestSynced}
 	kv.nodeLog = newNodeLog(kv)
+	kv.nodeLog.told = told
 	kv.lostFolder = func(cause error) { kv.reportDamage("the data folder", cause) }
 	kv.unused.L, kv.syncs.finished.L = &kv.mu, &kv.syncs.mu
 	if err := checkFormat(f); err != nil {
@@ -125,6 +126,9 @@ func (kv *keyValues) checkRoom() error {
 // confirmLog does for the node's log what arm would, on a disk that has no room for more.
 func (kv *keyValues) confirmLog() error {
 	if err := kv.nodeLog.repeatLastWrite(); err != nil {
+		if last := kv.nodeLog.doubted.Load(); last.overstated { // for the next start, which may not be told
+			_ = kv.seal.noteLog(last.at) // the kernel's cache is enough, since only that can have more
+		}
 		return err
 	}
 	if err := kv.seal.noteLog(kv.Synced().Log); err != nil {

@@ -37,6 +37,8 @@ type nodeLog struct {
 	// durable for readers, who must be served on a disk that takes no writes, but no promise may rest on it.
 	// See [Log.Showable] for the exception.
 	doubted atomic.Pointer[foundWrite]
+	// told is from [Options.Told].
+	told LogMark
 	// failure ends the log. A refused write is repeated, so that happens only as the store closes.
 	failure atomic.Pointer[error]
 	// took is the shortest of tooks, which say how long the last few writes and their syncs did. Only the writer uses those.

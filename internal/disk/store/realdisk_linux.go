@@ -36,9 +36,12 @@ func (f yieldingFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, o
 }
 
 // Lock also locks a file on a read-only disk, where no lock for writing can be had.
-func (f yieldingFS) Lock(name string) (io.Closer, error) {
-	lock, err := filelock.Lock(name)
-	if !errors.Is(err, syscall.EROFS) {
+func (f yieldingFS) Lock(name string) (io.Closer, error) { return lockAnyhow(name, filelock.Lock) }
+
+// lockAnyhow also takes EIO for such a disk. Once its journal has aborted, ext4 gives that, and only then turns read-only.
+func lockAnyhow(name string, forWriting func(string) (io.Closer, error)) (io.Closer, error) {
+	lock, err := forWriting(name)
+	if !errors.Is(err, syscall.EROFS) && !errors.Is(err, syscall.EIO) {
 		return lock, err
 	}
 	file, err := os.Open(name)

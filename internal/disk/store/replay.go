@@ -61,6 +61,15 @@ func (n *nodeLog) replay(db *pebble.DB) (loss string, err error) {
 	n.writingFrom, n.pendingFrom = end, end
 	n.added.Store(uint64(end))
 	n.durable.Store(uint64(end))
+	n.judgeLastWrite(last, end)
+	return loss, nil
+}
+
+// judgeLastWrite decides whether the last write that the replay has found is sure, and if not, whether it may be shown.
+func (n *nodeLog) judgeLastWrite(last beat, end LogMark) {
+	if found := n.doubted.Load(); found != nil && n.told != 0 && n.told == found.at && last.logged == end {
+		found.overstated, last.logged = true, n.told
+	}
 	if last.logged >= end {
 		n.doubted.Store(nil)
 	}
@@ -72,7 +81,6 @@ func (n *nodeLog) replay(db *pebble.DB) (loss string, err error) {
 			}
 		}
 	}
-	return loss, nil
 }
 
 // listSegments returns those from a place on, oldest first.
@@ -179,6 +187,8 @@ type foundWrite struct {
 	offset  int64
 	// untold says that the pulse ends just before it, so that nobody has heard of it. A pulse that lags further has been lost.
 	untold bool
+	// overstated says that the pulse has it all the same, though perhaps only in the kernel's cache.
+	overstated bool
 }
 
 // repeatLastWrite makes sure of the one write that an earlier run may not have synced. A sync alone would not, if that

@@ -40,6 +40,9 @@ type Options struct {
 	Salvage func(key []byte) bool
 	// SalvageNote, if set, is a key that is saved with the rescued ones, with a value of one byte. It outlasts a start that fails.
 	SalvageNote []byte
+	// Told, if set, is asked once the folder is locked. It returns the last mark of the log that anyone has heard of, or 0 if
+	// that is unknown. The pulse can't say so of a run that was killed while the pulse's own sync failed.
+	Told func(key ed25519.PrivateKey) LogMark
 }
 
 // Store is an open data folder. Its methods are safe for concurrent use.
@@ -104,7 +107,11 @@ func (s *Store) open(o Options) (err error) {
 		return err
 	}
 	s.complete.Store(complete)
-	s.keyValues, err = openKeyValues(s.folder, ids.DeviceOf(s.key), o)
+	var told LogMark
+	if o.Told != nil {
+		told = o.Told(s.key)
+	}
+	s.keyValues, err = openKeyValues(s.folder, ids.DeviceOf(s.key), told, o)
 	return err
 }
 

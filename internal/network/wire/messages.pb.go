@@ -1036,7 +1036,9 @@ type Standing struct {
 	// From a voter in doubt, whose operator could vouch for it: the voters that have yet to answer its roll call.
 	Awaited [][]byte `protobuf:"bytes,93,rep,name=awaited,proto3" json:"awaited,omitempty"`
 	// From a leader: the outline that the probe named is current.
-	SameOutline   bool `protobuf:"varint,21,opt,name=same_outline,json=sameOutline,proto3" json:"same_outline,omitempty"`
+	SameOutline bool `protobuf:"varint,21,opt,name=same_outline,json=sameOutline,proto3" json:"same_outline,omitempty"`
+	// From an only voter: it can't lead until a relay has answered, or has had its time to.
+	AwaitsRelay   bool `protobuf:"varint,22,opt,name=awaits_relay,json=awaitsRelay,proto3" json:"awaits_relay,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1270,6 +1272,13 @@ func (x *Standing) GetAwaited() [][]byte {
 func (x *Standing) GetSameOutline() bool {
 	if x != nil {
 		return x.SameOutline
+	}
+	return false
+}
+
+func (x *Standing) GetAwaitsRelay() bool {
+	if x != nil {
+		return x.AwaitsRelay
 	}
 	return false
 }
@@ -4989,7 +4998,7 @@ const file_messages_proto_rawDesc = "" +
 	"\aCURIOUS\x10\x00\x12\r\n" +
 	"\tEXPECTANT\x10\x01\x12\r\n" +
 	"\tINSISTENT\x10\x02\"\x06\n" +
-	"\x04Busy\"\xb9\a\n" +
+	"\x04Busy\"\xdc\a\n" +
 	"\bStanding\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x16\n" +
@@ -5026,7 +5035,8 @@ const file_messages_proto_rawDesc = "" +
 	"\vrestored_at\x18x \x01(\x04R\n" +
 	"restoredAt\x12\x18\n" +
 	"\aawaited\x18] \x03(\fR\aawaited\x12!\n" +
-	"\fsame_outline\x18\x15 \x01(\bR\vsameOutlineB\v\n" +
+	"\fsame_outline\x18\x15 \x01(\bR\vsameOutline\x12!\n" +
+	"\fawaits_relay\x18\x16 \x01(\bR\vawaitsRelayB\v\n" +
 	"\t_checksumB\n" +
 	"\n" +
 	"\b_follows\"\x8b\x01\n" +

@@ -1,6 +1,7 @@
 package voting
 
 import (
+	"cmp"
 	"errors"
 	"math"
 	"slices"
@@ -12,7 +13,6 @@ import (
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/loop"
 	"github.com/strandline/strandline/internal/disk/store"
-	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/replication/replica"
 )
 
@@ -65,7 +65,9 @@ func (l groupLog) Durable() (uint64, error) {
 	}
 	w.Worked()
 	if len(v.fellows().others) == 0 && v.appended.Load() && err == nil {
-		mark = w.Marked(mark, v.syncer.Load(), v.relayWorks)
+		durable := mark
+		mark = w.Marked(durable, v.syncer.Load(), v.nearestRelay)
+		v.unmarked.Store(mark < durable)
 	}
 	if w.Disk() != v.disk { // the relay may have shown another copy's mark
 		return 0, errDisowned
@@ -73,8 +75,23 @@ func (l groupLog) Durable() (uint64, error) {
 	return uint64(mark), err
 }
 
-func (s *Seat) relayWorks() bool {
-	return slices.ContainsFunc(s.Device.Network.Relays(s.ID), func(r link.RelayState) bool { return r.Problem == "" })
+// awaitsRelay reports whether this device is an only voter whose tenure is held up by a question to its relays.
+func (s *Seat) awaitsRelay() bool {
+	w := s.Device.Witness
+	if v := s.voter.Load(); v != nil {
+		return v.unmarked.Load() && w.AwaitsReceipt()
+	}
+	return !w.Checked(true) && !s.Device.Suspended.Load() && s.isOnlyVoter() && s.IsStorage(s.Device.Self)
+}
+
+// nearestRelay reports whether any relay works, and the shortest round trip that is known to one that does.
+func (s *Seat) nearestRelay() (trip time.Duration, works bool) {
+	for _, r := range s.Device.Network.Relays(s.ID) {
+		if works = works || r.Problem == ""; r.Problem == "" && r.RoundTrip > 0 {
+			trip = min(cmp.Or(trip, r.RoundTrip), r.RoundTrip)
+		}
+	}
+	return trip, works
 }
 
 // Syncs asks for one sync at the end of a turn, for all the voters of a node, and tells each when its writes are durable.

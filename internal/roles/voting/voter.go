@@ -34,6 +34,8 @@ type voter struct {
 	syncer atomic.Pointer[loop.Task]
 	// appended says that the group has added entries to the log. An only voter loses nothing if it forgets a mere vote.
 	appended atomic.Bool
+	// unmarked says that some of those are durable, and wait for a relay to take a mark.
+	unmarked atomic.Bool
 	// counted is the second in which it last compared the voters' levels.
 	counted atomic.Int64
 	// confirmed is the period in which the voter last checked that it still is one.

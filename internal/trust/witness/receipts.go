@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/task"
@@ -23,6 +24,10 @@ type Waiter interface{ Kick() }
 // receipts is how far the relays have witnessed the node's log. One mark serves all the writes that wait.
 type receipts struct {
 	fetcher *task.Worker
+	// asking says that the fetcher waits for the relays, and not for the disk.
+	asking atomic.Bool
+	// trip is the round trip to the nearest relay that works, as the network last gave it.
+	trip atomic.Int64
 
 	mu          sync.Mutex
 	wanted, had store.LogMark
@@ -31,13 +36,20 @@ type receipts struct {
 	failed time.Time
 }
 
+func (r *receipts) lastTrip() time.Duration { return time.Duration(r.trip.Load()) }
+
 // Marked returns how much of a log that is durable up to a mark an only voter may acknowledge. If that is less, it kicks
-// the waiter later. inReach says whether the network thinks that some relay works, though none has lately taken a mark.
-func (w *Witness) Marked(durable store.LogMark, waiter Waiter, inReach func() bool) store.LogMark {
+// the waiter later. nearest says whether the network thinks that some relay works, though none has lately taken a mark.
+func (w *Witness) Marked(durable store.LogMark, waiter Waiter, nearest func() (trip time.Duration, works bool)) store.LogMark {
+	r := &w.marks.receipts
+	inReach := func() bool {
+		trip, works := nearest()
+		r.trip.Store(int64(trip))
+		return works
+	}
 	if len(w.marks.listed()) == 0 || w.marks.answered() == nil && !inReach() {
 		return durable
 	}
-	r := &w.marks.receipts
 	r.mu.Lock()
 	failed := r.failed
 	r.mu.Unlock()
@@ -57,6 +69,9 @@ func (w *Witness) Marked(durable store.LogMark, waiter Waiter, inReach func() bo
 	r.waiters[waiter] = struct{}{}
 	return r.had
 }
+
+// AwaitsReceipt reports whether a question to the relays is out, for writes that [Witness.Marked] holds back.
+func (w *Witness) AwaitsReceipt() bool { return w.marks.receipts.asking.Load() }
 
 var errNoReceipt = errors.New("no relay has taken the mark")
 
@@ -91,9 +106,12 @@ func (m *marks) fetchReceipt() {
 
 // markLog has a relay take a mark, and returns how much of the log that covers. It is 0 if the disk's id has just changed.
 func (m *marks) markLog() (store.LogMark, error) {
-	if err := m.untilOneAnswers(m.listed(), m.read); err != nil {
+	began := time.Now()
+	if err := m.untilOneAnswers(m.readPatience(), m.listed(), m.read); err != nil {
 		return 0, err
 	}
+	// The filing may have to wait for one that is on its way. A reading that had already begun took less than a round trip.
+	patience := relayPatience + min(max(time.Since(began), m.receipts.lastTrip()), relayPatience)
 	m.doubtUnlessShown()
 	m.receipts.mu.Lock()
 	covered := m.receipts.wanted
@@ -106,11 +124,19 @@ func (m *marks) markLog() (store.LogMark, error) {
 	if relays == nil {
 		return 0, nil
 	}
-	err := m.untilOneAnswers(relays, func(ctx context.Context, address string) error { return m.network.Filed(ctx, secret, address) })
+	err := m.untilOneAnswers(patience, relays, func(ctx context.Context, address string) error { return m.network.Filed(ctx, secret, address) })
 	if err != nil && secret != m.secret(m.w.lineage().GetId()) {
 		return 0, nil // the relays are not to blame
 	}
 	return covered, err
+}
+
+// readPatience allows for the two readings that a run begins with, if a relay is known to be near enough to answer them.
+func (m *marks) readPatience() time.Duration {
+	if trip := m.receipts.lastTrip(); trip == 0 || trip >= relayPatience || m.answered() != nil {
+		return relayPatience
+	}
+	return 3*relayPatience + rivalTime // one question may be about to run out, and a first round trip is only a guess
 }
 
 // listed returns all the relays, whether or not they have answered.
@@ -136,10 +162,12 @@ func (m *marks) read(ctx context.Context, address string) error {
 	return err
 }
 
-// untilOneAnswers puts a question to all the given relays at once, for up to [relayPatience].
-func (m *marks) untilOneAnswers(relays []string, ask func(ctx context.Context, address string) error) error {
-	ctx, cancel := context.WithTimeout(m.ctx, relayPatience)
+// untilOneAnswers puts a question to all the given relays at once.
+func (m *marks) untilOneAnswers(within time.Duration, relays []string, ask func(ctx context.Context, address string) error) error {
+	ctx, cancel := context.WithTimeout(m.ctx, within)
 	defer cancel()
+	m.receipts.asking.Store(true)
+	defer m.receipts.asking.Store(false)
 	answers := make(chan error, len(relays))
 	for _, address := range relays {
 		m.questions.Go(func() { answers <- ask(ctx, address) })

@@ -25,6 +25,14 @@ type Note struct {
 	Synced store.Progress
 }
 
+// Told is for [store.Options.Told]. Only a run that has settled keeps its count on the slate.
+func Told(s Slate) store.LogMark {
+	if note, err := s.Read(); err == nil && note.Token != 0 && note.Next == 0 {
+		return note.Synced.Log
+	}
+	return 0 // the witness reads it again, and reports any failure
+}
+
 // HeapSlate is the [Slate] of a simulated machine. The zero value is that of one which has just booted.
 type HeapSlate struct {
 	mu   sync.Mutex

@@ -138,3 +138,12 @@ func TestBatchesDoNotMakeUpForEntriesThatARollbackHasLost(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyARunThatHasSettledSaysWhatWasTold(t *testing.T) {
+	synced := store.Progress{Log: 7}
+	for note, want := range map[Note]store.LogMark{{Token: 1, Synced: synced}: 7, {Token: 1, Next: 2, Synced: synced}: 0, {Synced: synced}: 0} {
+		if got := Told(&HeapSlate{note: note}); got != want {
+			t.Errorf("%+v gives %d", note, got)
+		}
+	}
+}
