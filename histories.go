@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/strandline/strandline/internal/strands/arbiter"
 	"github.com/strandline/strandline/internal/strands/strand"
 	"github.com/strandline/strandline/internal/trust/invite"
 )
@@ -25,7 +26,7 @@ type History struct {
 	// Report is a file that lists its Rows that the other lacks, or holds with other values. It is empty unless both were fetched.
 	Report string `json:"report,omitempty"`
 	Rows   int    `json:"rows"`
-	// Removed describes the devices that it has removed, and that are members of the other. Choosing the other lets them back in.
+	// Removed describes the devices that it has removed, and that are members of the other. Choosing the other needs a word on them.
 	Removed []string `json:"removed,omitempty"`
 }
 
@@ -40,22 +41,39 @@ func (s *Strand) Histories(ctx context.Context) ([]History, error) {
 
 // Choose is an admin's word on which of the [Strand.Histories] goes on. The other's commits are abandoned, and each device
 // that holds them saves a copy. The first choice is final, and repeating it does no harm.
+//
+// If only the other has removed some devices without storage, it fails with [ErrInvalid], and names them for [Strand.ChooseWith].
 func (s *Strand) Choose(ctx context.Context, history string) error {
-	return s.choose(ctx, nil, history)
+	return s.ChooseWith(ctx, history, ChooseOptions{})
 }
 
 // ChooseWithKey is [Strand.Choose] for any member's device, on the authority of an admin's recovery key, which stays unused.
 func (s *Strand) ChooseWithKey(ctx context.Context, key, history string) error {
-	private, err := s.parseRecoveryKey(key)
-	if err != nil {
+	if _, err := s.parseRecoveryKey(key); err != nil { // even an empty one
 		return err
 	}
-	return s.choose(ctx, private, history)
+	return s.ChooseWith(ctx, history, ChooseOptions{RecoveryKey: key})
 }
 
-func (s *Strand) choose(ctx context.Context, key ed25519.PrivateKey, history string) error {
-	p := s.strand()
-	_, err := onDisk(ctx, p.node, false, func() (struct{}, error) { return struct{}{}, p.Choose(ctx, key, history) })
+// ChooseOptions are for [Strand.ChooseWith].
+type ChooseOptions struct {
+	// RecoveryKey is as in [Strand.ChooseWithKey], unless it is empty.
+	RecoveryKey string `json:"recovery_key,omitempty"`
+	// Remove names members or devices that the old history removes as it reopens. In the recovered one, use [Strand.Remove] first.
+	Remove []string `json:"remove,omitempty"`
+	// Readmit lets any others stay that only the other history has removed.
+	Readmit bool `json:"readmit,omitempty"`
+}
+
+// ChooseWith is [Strand.Choose] with all its options.
+func (s *Strand) ChooseWith(ctx context.Context, history string, o ChooseOptions) (err error) {
+	p, by := s.strand(), arbiter.Chooser{Remove: o.Remove, Readmit: o.Readmit}
+	if o.RecoveryKey != "" {
+		if by.RecoveryKey, err = s.parseRecoveryKey(o.RecoveryKey); err != nil {
+			return err
+		}
+	}
+	_, err = onDisk(ctx, p.node, false, func() (struct{}, error) { return struct{}{}, p.ChooseWith(ctx, by, history) })
 	return err
 }
 

@@ -78,7 +78,7 @@ It is put to the chosen history as a cancellation, and its reason then says that
 
 A thief with the old storage and an admin's device can remove members there, as a true admin can, and both leave the same roster. A removal can't be undone, since the member's id goes with it.
 So carrying removals over would let the thief put members out of the history that was chosen to be rid of him. And a recovery usually removes the old storage, which the old history can't do without. Only a person can tell, so `histories` lists them.
-That rules out only carrying them over unasked. The chooser could name removals that take effect with the choice, which has not been built: until `remove`, such a device is a member.
+That rules out only carrying them over unasked. So `choose` [stops for a word on them](bugs/choice-readmits-removed-device.md), and its removals take effect with it.
 A removal that no copy in reach holds is lost like any other commit.
 
 ## A member's copy

@@ -2,6 +2,7 @@ package mobile
 
 import (
 	"context"
+	"strings"
 
 	"github.com/strandline/strandline"
 )
@@ -14,12 +15,14 @@ func (s *Strand) HistoriesJSON(timeoutMillis int64) (string, error) {
 
 // Choose is an admin's word on which of those goes on, by its name. key is empty, or on another member's device a recovery key.
 func (s *Strand) Choose(history, key string) error {
-	_, err := call(s, func(ctx context.Context) (struct{}, error) {
-		if key != "" {
-			return struct{}{}, s.strand.ChooseWithKey(ctx, key, history)
-		}
-		return struct{}{}, s.strand.Choose(ctx, history)
-	})
+	return s.ChooseRemoving(history, key, "", false)
+}
+
+// ChooseRemoving is Choose when only the other history has removed some devices. remove has the ids of the members or devices
+// that the old history is to remove as it reopens, separated by spaces. readmit lets any others stay.
+func (s *Strand) ChooseRemoving(history, key, remove string, readmit bool) error {
+	o := strandline.ChooseOptions{RecoveryKey: key, Remove: strings.Fields(remove), Readmit: readmit}
+	_, err := call(s, func(ctx context.Context) (struct{}, error) { return struct{}{}, s.strand.ChooseWith(ctx, history, o) })
 	return err
 }
 

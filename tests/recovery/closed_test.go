@@ -147,16 +147,3 @@ func TestARecoveryThatLacksOnlyAWithdrawalFreezesTheOldHistory(t *testing.T) {
 		}
 	})
 }
-
-func TestAChoiceKeepsOutADeviceThatTheOtherHistoryRemoved(t *testing.T) {
-	inClub(t, func(c *club) {
-		must(c.admin.Recover(c.Context(), "founder"))
-		must(c.server.Remove(c.Context(), c.phone.Device()))
-		c.apart.Clear()
-		time.Sleep(2 * time.Minute)
-		c.succeeds(c.admin.Choose(c.Context(), must(c.admin.Histories(c.Context()))[1].Name))
-		if must(c.admin.Query(c.Context(), strandline.SQL("SELECT removed_at FROM strand_devices WHERE id = ?", c.phone.Device()))).Rows[0][0] != nil {
-			c.Fatal(testkit.FaultIsGone)
-		}
-	})
-}

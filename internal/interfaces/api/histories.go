@@ -12,8 +12,5 @@ func histories(ctx context.Context, c call) (any, error) {
 }
 
 func choose(ctx context.Context, c call, q jsonapi.Choose) (any, error) {
-	if q.RecoveryKey != "" {
-		return done, c.strand.ChooseWithKey(ctx, q.RecoveryKey, q.History)
-	}
-	return done, c.strand.Choose(ctx, q.History)
+	return done, c.strand.ChooseWith(ctx, q.History, q.ChooseOptions)
 }

@@ -54,7 +54,7 @@ func (a *app) showHistories(strand string, histories []strandline.History) (err 
 			show("  The rows that only it has (%d): %s", h.Rows, h.Report)
 		}
 		if len(h.Removed) > 0 {
-			show("  Only it has removed %s. If you choose the other, remove them there at once, unless that was a mistake or a thief's doing.", strings.Join(h.Removed, ", "))
+			show("  Only it has removed %s. To choose the other, you must say whether they stay out.", strings.Join(h.Removed, ", "))
 		}
 	}
 	show("\nAn admin says which goes on with `strandline choose %s HISTORY`. Delete the files afterwards.", strand)
@@ -67,26 +67,28 @@ Each device that holds them saves a copy, and sends its queued writes again.`
 func (a *app) chooseCommand() *cobra.Command {
 	var (
 		agreed bool
-		key    string
+		o      strandline.ChooseOptions
 	)
 	cmd := &cobra.Command{
 		Use: "choose NAME HISTORY", Short: "As an admin, say which of two histories goes on",
 		Long: chooseWarning + "\nHISTORY is a name that `strandline histories` has printed.",
 		Args: arguments(2, 2), ValidArgsFunction: a.completing(strandNames),
 		RunE: a.withStrand(func(ctx context.Context, s *client.Strand, args []string) error {
-			if err := a.fromInput(ctx, &key); err != nil {
+			if err := a.fromInput(ctx, &o.RecoveryKey); err != nil {
 				return err
 			}
 			if err := a.confirm(ctx, agreed, chooseWarning); err != nil {
 				return err
 			}
-			if err := s.Choose(ctx, key, args[1]); err != nil {
+			if err := s.Choose(ctx, args[1], o); err != nil {
 				return uncertain(err)
 			}
 			return a.tell(struct{}{}, "%s goes on as %s. The other devices follow by themselves, or `strandline doctor` there says what to do.", args[0], args[1])
 		}),
 	}
 	yesFlag(cmd, &agreed)
-	cmd.Flags().StringVar(&key, "recovery-key", "", "act on an admin's `KEY`, on a device that is no admin's; - reads it from standard input")
+	cmd.Flags().StringArrayVar(&o.Remove, "remove", nil, "remove `WHO` from the old history as it reopens; may be repeated")
+	cmd.Flags().BoolVar(&o.Readmit, "readmit", false, "let any other devices stay that only the other history has removed")
+	cmd.Flags().StringVar(&o.RecoveryKey, "recovery-key", "", "act on an admin's `KEY`, on a device that is no admin's; - reads it from standard input")
 	return cmd
 }

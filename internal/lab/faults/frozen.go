@@ -80,6 +80,8 @@ func (f *fault) choose(admin *machine, records []*check.Record, kept int) {
 	})
 	if compared {
 		f.note("%s chooses %s", admin.name, histories[kept].Name)
-		f.await(f.ctx, check.Converges, "the choice", func(ctx context.Context) error { return admin.strand.Choose(ctx, "", histories[kept].Name) })
+		f.await(f.ctx, check.Converges, "the choice", func(ctx context.Context) error {
+			return admin.strand.Choose(ctx, histories[kept].Name, strandline.ChooseOptions{Readmit: true})
+		})
 	}
 }

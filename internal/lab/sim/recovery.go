@@ -8,6 +8,7 @@ import (
 
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/lab/check"
+	"github.com/strandline/strandline/internal/strands/arbiter"
 	"github.com/strandline/strandline/internal/strands/strand"
 	"github.com/strandline/strandline/internal/trust/council"
 	"github.com/strandline/strandline/internal/trust/invite"
@@ -82,7 +83,9 @@ func (w *world) chooseHistory(admin *machine, lost []*machine, old *check.Record
 		histories, _ = c.strand.Histories(c.ctx) // an error shows none
 		return len(histories) == len(records)
 	})
-	settled = settled && w.eventually(admin.name+" chooses", func() bool { return c.strand.Choose(c.ctx, nil, histories[kept].Name) == nil })
+	settled = settled && w.eventually(admin.name+" chooses", func() bool {
+		return c.strand.ChooseWith(c.ctx, arbiter.Chooser{Readmit: true}, histories[kept].Name) == nil
+	})
 	for _, m := range w.all(isMember) {
 		settled = settled && w.eventually(m.name+" is on the chosen history", func() bool { return m.history() == admin.history() })
 	}

@@ -160,7 +160,11 @@ type Choice struct {
 	// With a recovery key's: that of the device on which it was used. Each history may know only one of the two for an admin's.
 	Seconded *Signature `protobuf:"bytes,5,opt,name=seconded,proto3" json:"seconded,omitempty"`
 	// The recovered history's voters as the chooser knew them, by which a repeat finds them. Only a hint, so it is not signed.
-	Voters        *Council `protobuf:"bytes,6,opt,name=voters,proto3" json:"voters,omitempty"`
+	Voters *Council `protobuf:"bytes,6,opt,name=voters,proto3" json:"voters,omitempty"`
+	// With keep_old: the ids of members and devices that the old history removes as it reopens. They are signed apart, by
+	// the same keys, so that an earlier release can still check the choice.
+	Remove        []string     `protobuf:"bytes,7,rep,name=remove,proto3" json:"remove,omitempty"`
+	Removers      []*Signature `protobuf:"bytes,8,rep,name=removers,proto3" json:"removers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -233,6 +237,20 @@ func (x *Choice) GetSeconded() *Signature {
 func (x *Choice) GetVoters() *Council {
 	if x != nil {
 		return x.Voters
+	}
+	return nil
+}
+
+func (x *Choice) GetRemove() []string {
+	if x != nil {
+		return x.Remove
+	}
+	return nil
+}
+
+func (x *Choice) GetRemovers() []*Signature {
+	if x != nil {
+		return x.Removers
 	}
 	return nil
 }
@@ -424,14 +442,16 @@ const file_history_proto_rawDesc = "" +
 	"\ahistory\x18\x01 \x01(\x06R\ahistory\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x124\n" +
 	"\brecovery\x18\x04 \x01(\v2\x18.strandline.wire.CouncilR\brecovery\x12/\n" +
-	"\x06choice\x18\x06 \x01(\v2\x17.strandline.wire.ChoiceR\x06choiceJ\x04\b\x03\x10\x04J\x04\b\x05\x10\x06\"\xf7\x01\n" +
+	"\x06choice\x18\x06 \x01(\v2\x17.strandline.wire.ChoiceR\x06choiceJ\x04\b\x03\x10\x04J\x04\b\x05\x10\x06\"\xc7\x02\n" +
 	"\x06Choice\x12\x10\n" +
 	"\x03old\x18\x01 \x01(\x06R\x03old\x12\x1c\n" +
 	"\trecovered\x18\x02 \x01(\x06R\trecovered\x12\x19\n" +
 	"\bkeep_old\x18\x03 \x01(\bR\akeepOld\x128\n" +
 	"\tsignature\x18\x04 \x01(\v2\x1a.strandline.wire.SignatureR\tsignature\x126\n" +
 	"\bseconded\x18\x05 \x01(\v2\x1a.strandline.wire.SignatureR\bseconded\x120\n" +
-	"\x06voters\x18\x06 \x01(\v2\x18.strandline.wire.CouncilR\x06voters\"\xc8\x02\n" +
+	"\x06voters\x18\x06 \x01(\v2\x18.strandline.wire.CouncilR\x06voters\x12\x16\n" +
+	"\x06remove\x18\a \x03(\tR\x06remove\x126\n" +
+	"\bremovers\x18\b \x03(\v2\x1a.strandline.wire.SignatureR\bremovers\"\xc8\x02\n" +
 	"\n" +
 	"CloseReply\x12\x18\n" +
 	"\ahistory\x18\x01 \x01(\x06R\ahistory\x124\n" +
@@ -484,18 +504,19 @@ var file_history_proto_depIdxs = []int32{
 	6,  // 2: strandline.wire.Choice.signature:type_name -> strandline.wire.Signature
 	6,  // 3: strandline.wire.Choice.seconded:type_name -> strandline.wire.Signature
 	5,  // 4: strandline.wire.Choice.voters:type_name -> strandline.wire.Council
-	5,  // 5: strandline.wire.CloseReply.councils:type_name -> strandline.wire.Council
-	0,  // 6: strandline.wire.CloseReply.ruling:type_name -> strandline.wire.Ruling
-	2,  // 7: strandline.wire.CloseReply.choice:type_name -> strandline.wire.Choice
-	7,  // 8: strandline.wire.CloseReply.refusal:type_name -> strandline.wire.Failure
-	0,  // 9: strandline.wire.Closure.ruling:type_name -> strandline.wire.Ruling
-	1,  // 10: strandline.wire.Closure.cause:type_name -> strandline.wire.Close
-	2,  // 11: strandline.wire.Closure.kept:type_name -> strandline.wire.Choice
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	6,  // 5: strandline.wire.Choice.removers:type_name -> strandline.wire.Signature
+	5,  // 6: strandline.wire.CloseReply.councils:type_name -> strandline.wire.Council
+	0,  // 7: strandline.wire.CloseReply.ruling:type_name -> strandline.wire.Ruling
+	2,  // 8: strandline.wire.CloseReply.choice:type_name -> strandline.wire.Choice
+	7,  // 9: strandline.wire.CloseReply.refusal:type_name -> strandline.wire.Failure
+	0,  // 10: strandline.wire.Closure.ruling:type_name -> strandline.wire.Ruling
+	1,  // 11: strandline.wire.Closure.cause:type_name -> strandline.wire.Close
+	2,  // 12: strandline.wire.Closure.kept:type_name -> strandline.wire.Choice
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_history_proto_init() }

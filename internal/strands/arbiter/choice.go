@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/network/wire"
@@ -41,8 +43,26 @@ var (
 	errChosenOther  = failure.New(failure.Rejected, "it has been settled already, and the other history goes on")
 )
 
-// Chooser signs a choice. RecoveryKey may be nil.
-type Chooser struct{ Device, RecoveryKey ed25519.PrivateKey }
+// Chooser signs a choice.
+type Chooser struct {
+	// RecoveryKey may be nil.
+	Device, RecoveryKey ed25519.PrivateKey
+	// Remove names the members and devices that go with the choice. Readmit lets any others stay whom only the losing history has removed.
+	Remove  []string
+	Readmit bool
+}
+
+// removing returns a choice that also removes some members and devices.
+func (c Chooser) removing(strand ids.Strand, choice *wire.Choice, remove []string) *wire.Choice {
+	choice = proto.CloneOf(choice)
+	choice.Remove = remove
+	for _, key := range []ed25519.PrivateKey{c.Device, c.RecoveryKey} {
+		if key != nil && len(remove) > 0 {
+			council.SignRemovals(key, strand, choice)
+		}
+	}
+	return choice
+}
 
 // sign uses both keys: an admin who has joined a recovery with her key is known there only by her new device, and in the old
 // history only by that key.
@@ -60,7 +80,10 @@ func (a *Arbiter) Choose(ctx context.Context, by Chooser, name string) error {
 		if keepOld := name == sideOf(fork, true); keepOld || name == sideOf(fork, false) {
 			// Each fork is settled by itself, so with two recoveries the choices could form a ring, and close every history.
 			hasLost := !keepOld && a.find(ctx, fork.GetRecovery()).ruling == closed
-			err := a.settle(ctx, fork, by.sign(a.Strand, council.History(fork.GetFormer()), a.newestOf(fork.GetRecovery()), keepOld || hasLost))
+			if hasLost {
+				by.Remove, by.Readmit = nil, true // they were meant for the other history
+			}
+			err := a.settle(ctx, by, fork, by.sign(a.Strand, council.History(fork.GetFormer()), a.newestOf(fork.GetRecovery()), keepOld || hasLost))
 			if err == nil && hasLost {
 				return errChosenOther
 			}
@@ -87,14 +110,18 @@ func (a *Arbiter) Choose(ctx context.Context, by Chooser, name string) error {
 }
 
 // settle commits a choice in the old history, where the first one wins. Only then does it touch the recovered one.
-func (a *Arbiter) settle(ctx context.Context, fork *wire.Notice, choice *wire.Choice) error {
+func (a *Arbiter) settle(ctx context.Context, by Chooser, fork *wire.Notice, choice *wire.Choice) error {
 	from := a.Voters.Voters()
 	h := a.hear(ctx, fork, nil)
 	if h.ruling == undecided {
 		return errOldUnreached
 	}
 	if h.ruling == frozen {
-		h = a.hear(ctx, fork, choice)
+		remove, err := a.reviewRemovals(ctx, by, fork, h, choice.GetKeepOld())
+		if err != nil {
+			return err
+		}
+		h = a.hear(ctx, fork, by.removing(a.Strand, choice, remove))
 	}
 	refusal := h.first(func(r *wire.CloseReply) bool { return r.GetRefusal() != nil }).GetRefusal()
 	isOnOld := council.History(from) == choice.GetOld()

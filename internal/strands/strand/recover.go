@@ -56,12 +56,18 @@ func (s *Strand) Histories(ctx context.Context) ([]History, error) {
 
 // Choose has one of those go on, on the authority of an admin's recovery key, or of this device if that is nil.
 func (s *Strand) Choose(ctx context.Context, key ed25519.PrivateKey, history string) error {
+	return s.ChooseWith(ctx, arbiter.Chooser{RecoveryKey: key}, history)
+}
+
+// ChooseWith is Choose with a word on removals. It fills in the chooser's device.
+func (s *Strand) ChooseWith(ctx context.Context, by arbiter.Chooser, history string) error {
+	by.Device = s.local.Device.Key
 	ctx, done, err := s.local.Bind(ctx)
 	if err != nil {
 		return err
 	}
 	defer done()
-	return s.histories.arbiter.Choose(ctx, arbiter.Chooser{Device: s.local.Device.Key, RecoveryKey: key}, history)
+	return s.histories.arbiter.Choose(ctx, by, history)
 }
 
 // Shut says why the strand takes no writes, if a recovery has frozen or closed its history, or returns nil.

@@ -47,9 +47,45 @@ func Choose(choice *wire.Choice, recovery *wire.Council) []byte {
 }
 
 // IsClosing reports whether op is a [Close] or a [Choose]. Those take no position: they must not be commits that a recovery lacks.
+// A choice that removes someone is not one: it reopens its history, and a removal needs a position.
 func IsClosing(op []byte) bool {
 	m, err := decode(op)
-	return err == nil && m.GetClose() != nil
+	cause := new(wire.Close)
+	return err == nil && m.GetClose() != nil && (wire.Unmarshal(m.GetClose(), cause) != nil || !removesByChoice(cause))
+}
+
+func removesByChoice(cause *wire.Close) bool {
+	return cause.GetRecovery() != nil && cause.GetChoice().GetKeepOld() && len(cause.GetChoice().GetRemove()) > 0
+}
+
+// RemovableByChoice returns the id by which a choice can remove a member or device, or "" if that is gone already.
+func (r *Roster) RemovableByChoice(who string) (string, error) {
+	t, err := r.Find(who)
+	switch {
+	case err != nil || r.gone(t):
+		return "", err
+	case len(r.Active(func(d Device) bool { return t.has(d) && d.Storage })) > 0:
+		return "", failure.New(failure.Invalid, "%s has storage there, so it can be removed only after the choice", who)
+	case t.Device.IsZero():
+		return t.Member, r.keepsAnAdmin(t)
+	}
+	return t.Device.String(), r.keepsAnAdmin(t)
+}
+
+func (c *change) removeByChoice(choice *wire.Choice) error {
+	if len(choice.GetRemove()) > 0 && !slices.ContainsFunc(council.Removers(c.Strand, choice), c.MayRecover) {
+		return failure.New(failure.Forbidden, "no admin has signed the choice's removals")
+	}
+	for _, who := range choice.GetRemove() {
+		id, err := c.RemovableByChoice(who)
+		if t, _ := c.Find(id); err == nil && id != "" {
+			err = cmp.Or(c.release(t), c.expel(t))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 var (
@@ -196,6 +232,10 @@ func (c *change) choose(voters *wire.Council, cause *wire.Close) error {
 	givesUp := recovery == nil && choice.GetKeepOld() && choice.GetRecovered() != 0 && council.Includes(c.History.Councils, choice.GetRecovered())
 	switch {
 	case isAwaited && choice.GetKeepOld():
+		if err := c.removeByChoice(choice); err != nil {
+			return err
+		}
+		choice.Remove, choice.Removers = nil, nil // they are of no use to the other history
 		return c.setClosure(&wire.Closure{Kept: []*wire.Choice{choice}})
 	case isAwaited:
 		return c.setClosure(&wire.Closure{Ruling: wire.Ruling_RULING_CLOSED, Cause: &wire.Close{History: cause.GetHistory(), Recovery: recovery}})

@@ -14,8 +14,8 @@ func (s *Strand) Histories(ctx context.Context) ([]strandline.History, error) {
 	return found.Histories, err
 }
 
-// Choose has one of them go on, on the authority of an admin's recovery key unless that is empty.
-func (s *Strand) Choose(ctx context.Context, key, history string) error {
-	_, err := call[struct{}](ctx, s.client, http.MethodPost, s.path+"/choose", jsonapi.Choose{History: history, RecoveryKey: key})
+// Choose has one of them go on.
+func (s *Strand) Choose(ctx context.Context, history string, o strandline.ChooseOptions) error {
+	_, err := call[struct{}](ctx, s.client, http.MethodPost, s.path+"/choose", jsonapi.Choose{History: history, ChooseOptions: o})
 	return err
 }

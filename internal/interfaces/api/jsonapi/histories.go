@@ -9,6 +9,6 @@ type Histories struct {
 
 // Choose names the one that goes on. The key is needed only on a device that is no admin's.
 type Choose struct {
-	History     string `json:"history"`
-	RecoveryKey string `json:"recovery_key,omitempty"`
+	History string `json:"history"`
+	strandline.ChooseOptions
 }

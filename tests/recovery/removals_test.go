@@ -1,0 +1,74 @@
+package recovery_test
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/strandline/strandline"
+)
+
+// forkWithRemoval has only one history remove Ben, and returns the other's name. Ben has a write queued for whichever lets him in.
+func (c *club) forkWithRemoval(byRecovered bool) (other string) {
+	must(c.server.Exec(c.Context(), "CREATE TABLE unseen(v)"))
+	must(c.admin.Recover(c.Context(), "founder"))
+	remover, side := c.server, 1
+	if byRecovered {
+		remover, side = c.admin, 0
+	}
+	must(remover.Remove(c.Context(), c.ben.Member()))
+	c.apart.Clear()
+	time.Sleep(2 * time.Minute)
+	c.queue()
+	return must(c.admin.Histories(c.Context()))[side].Name
+}
+
+func (c *club) refusesToChoose(chooser *strandline.Strand, name string, o strandline.ChooseOptions, advice string) {
+	c.Helper()
+	if err := chooser.ChooseWith(c.Context(), name, o); !errors.Is(err, strandline.ErrInvalid) || !strings.Contains(err.Error(), advice) {
+		c.Fatal("the choice gave", err)
+	}
+}
+
+func TestAChoiceKeepsOutADeviceThatTheOtherHistoryRemoved(t *testing.T) {
+	for _, onOld := range []bool{false, true} {
+		inClub(t, func(c *club) {
+			name, chooser := c.forkWithRemoval(true), c.admin
+			if onOld {
+				chooser = c.server
+			}
+			c.refusesToChoose(chooser, name, strandline.ChooseOptions{}, "--remove")
+			c.refusesToChoose(chooser, name, strandline.ChooseOptions{Remove: []string{c.server.Member()}}, "has storage")
+			o := strandline.ChooseOptions{Remove: []string{c.ben.Member()}}
+			for range 2 {
+				c.succeeds(chooser.ChooseWith(c.Context(), name, o))
+			}
+			time.Sleep(10 * time.Minute)
+			c.shows(c.admin, payments, "[[0]]")
+			if _, err := c.ben.Exec(c.Context(), pay); !errors.Is(err, strandline.ErrRemoved) {
+				c.Error("the removed device's write gave", err)
+			}
+			must(c.admin.Exec(c.Context(), pay))
+		})
+	}
+}
+
+func TestAChoiceReadmitsADeviceOnlyWhenToldTo(t *testing.T) {
+	inClub(t, func(c *club) {
+		c.succeeds(c.admin.ChooseWith(c.Context(), c.forkWithRemoval(true), strandline.ChooseOptions{Readmit: true}))
+		time.Sleep(10 * time.Minute)
+		c.shows(c.admin, payments, "[[1]]")
+	})
+}
+
+func TestTheRecoveredHistoryIsChosenOnlyOnceItHasTheOldOnesRemovals(t *testing.T) {
+	inClub(t, func(c *club) {
+		name := c.forkWithRemoval(false)
+		for _, o := range []strandline.ChooseOptions{{}, {Remove: []string{c.ben.Member()}}} {
+			c.refusesToChoose(c.admin, name, o, "strandline remove")
+		}
+		must(c.admin.Remove(c.Context(), c.ben.Member()))
+		c.succeeds(c.admin.Choose(c.Context(), name))
+	})
+}
