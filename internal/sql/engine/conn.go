@@ -120,7 +120,7 @@ func openSQLite(uri string, maxMemory int64) (db *sqlite3.Conn, m module, err er
 			err = fmt.Errorf("start SQLite: %v", p)
 		}
 	}()
-	if db, err = sqlite3.OpenContext(sqlite3.WithMaxMemory(context.Background(), maxMemory), uri); err != nil {
+	if db, err = openWithoutExtensions(sqlite3.WithMaxMemory(context.Background(), maxMemory), uri); err != nil {
 		return nil, m, err
 	}
 	if m, err = moduleOf(db); err != nil {

@@ -15,7 +15,7 @@ import (
 )
 
 // module is one connection's instance of SQLite, which is WebAssembly translated to Go, as an extension sees it.
-// This file, addeddefault.go and virtualtables.go hold all that depends on how the library is built.
+// This file, addeddefault.go, extensions.go and virtualtables.go hold all that depends on how the library is built.
 type module struct {
 	*sqlite3.ExtEnv
 	ownStack, stackEnd int32  // the top of the stack that the module was built with, and the bottom of the one in use
