@@ -26,6 +26,9 @@ func (s *Strand) withUpgradeWarnings(status Status) []string {
 				"Upgrade it: until then it votes, but can't lead", s.describeDevice(device), path.Level, status.Level))
 		}
 	}
+	if advice := s.strand().IrreplaceableLeader(); advice != "" {
+		warnings = append(warnings, advice)
+	}
 	return warnings
 }
 

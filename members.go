@@ -3,6 +3,7 @@ package strandline
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -126,10 +127,16 @@ func (s *Strand) Leave(ctx context.Context) (Position, error) {
 }
 
 func (s *Strand) remove(ctx context.Context, who string) (Position, error) {
-	return txn.Remove(ctx, who, func(r txn.Request) (txn.Receipt, error) {
+	position, err := txn.Remove(ctx, who, func(r txn.Request) (txn.Receipt, error) {
 		if r.Harmless {
 			return s.strand().Submit(ctx, r)
 		}
 		return s.change(ctx, r.Op)
 	})
+	if errors.Is(err, ErrUnknownOutcome) && ctx.Err() == nil {
+		if advice := s.strand().IrreplaceableLeader(); advice != "" {
+			err = failure.Unfinished(err, "%v. But %s", err, advice)
+		}
+	}
+	return position, err
 }

@@ -3,7 +3,9 @@ package transactions_test
 import (
 	"crypto/ed25519"
 	"errors"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -57,6 +59,32 @@ func TestAConflictThatMixedReleasesWouldRepeatAsksForAnUpgrade(t *testing.T) {
 				e.Errorf("%v gave %v", c, err)
 			}
 			must(device.Batch(ctx, payment, key))
+		})
+	}
+}
+
+func TestAnOlderVoterThatCannotHandOverIsNamedForAnUpgrade(t *testing.T) {
+	for _, first := range []level.Level{level.Strict - 1, level.Latest} {
+		testkit.Uninterrupted(t, func(e *testkit.Errands) {
+			ctx, older := e.Context(), openAt(e, first)
+			club := must(older.Create(ctx, "club", strandline.CreateOptions{}))
+			invitation := must(club.Invite(ctx, strandline.InviteOptions{Can: "admin,storage"}))
+			heir := must(openAt(e, level.Latest).Join(ctx, invitation.Link, strandline.JoinOptions{}))
+			time.Sleep(time.Minute)
+			_, err := heir.Remove(ctx, older.Device())
+			if first == level.Latest {
+				if err != nil {
+					e.Error(err)
+				}
+				return
+			}
+			const advice = "Upgrade it, or give storage to one more"
+			if !errors.Is(err, strandline.ErrUnknownOutcome) || !strings.Contains(err.Error(), advice) {
+				e.Errorf("the removal gave %v", err)
+			}
+			if warnings := must(heir.Status(ctx)).Warnings; !strings.Contains(strings.Join(warnings, " "), advice) {
+				e.Errorf("the warnings are %q", warnings)
+			}
 		})
 	}
 }

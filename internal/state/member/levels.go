@@ -54,6 +54,21 @@ func (s *Strand) MismatchWithout(lost []ids.Device) error {
 		"upgrade them to one program", census.Strand, strings.Join(names, ", "))
 }
 
+// IrreplaceableLeader says what to do about a voter that is the only one old enough to lead, or is empty if there is none.
+// Such a voter keeps its seat, whatever the roster says.
+func (s *Strand) IrreplaceableLeader() (advice string) {
+	voters, census := council.Devices(s.Courier.Voters()), level.Census{Strand: s.Level()}
+	for _, d := range voters {
+		census.Voters = append(census.Voters, s.Device.Network.Level(d))
+	}
+	leaders := slices.DeleteFunc(voters, func(d ids.Device) bool { return !census.MayLead(s.Device.Network.Level(d)) })
+	if len(leaders) != 1 || slices.Contains(census.Voters, level.None) || slices.Max(census.Voters) <= census.Due() {
+		return ""
+	}
+	return fmt.Sprintf("storage device %s has an older program, and only it may lead, so it can't give up its storage. "+
+		"Upgrade it, or give storage to one more upgraded device", s.describe(leaders[0]))
+}
+
 // Level returns the strand's level, going by the replica and by what the voters have lately said.
 func (s *Strand) Level() (l level.Level) {
 	if r := s.KnownRoster(); r != nil {

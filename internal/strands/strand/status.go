@@ -159,3 +159,6 @@ func (s *Strand) ClockError() time.Duration {
 
 // Leaderless reports whether this device votes, and has heard from no leader since it last failed to find one.
 func (s *Strand) Leaderless() bool { return s.seat.Leaderless() }
+
+// IrreplaceableLeader is [member.Strand.IrreplaceableLeader].
+func (s *Strand) IrreplaceableLeader() (advice string) { return s.local.IrreplaceableLeader() }
