@@ -105,6 +105,11 @@ func Open(c Config) (*Node, error) {
 	if c.Dir == "" {
 		return nil, failure.New(ErrInvalid, "a node needs a data folder: set Config.Dir")
 	}
+	dir, err := filepath.Abs(c.Dir) // the application may change its working folder
+	if err != nil {
+		return nil, failure.New(ErrInvalid, "the data folder %s can't be found: %v", c.Dir, err)
+	}
+	c.Dir = dir
 	for _, address := range c.Relays {
 		if _, err := relayaddr.ParseAddress(address); err != nil {
 			return nil, failure.New(ErrInvalid, "%v", err)

@@ -105,6 +105,9 @@ func Start(c Config) (*Server, error) {
 	if c.MaxReservations < 0 || c.Bandwidth < 0 || c.MonthlyTraffic < 0 {
 		return nil, errors.New("start relay: the limits on reservations and traffic can't be negative")
 	}
+	if dir, err := filepath.Abs(c.Dir); err == nil && c.Dir != "" { // an application may change its working folder
+		c.Dir = dir
+	}
 	key, pass, err := loadIdentity(c.Dir)
 	if err != nil {
 		return nil, fmt.Errorf("start relay: %w", err)
