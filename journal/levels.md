@@ -97,7 +97,7 @@ Every process was stopped, or killed, and upgraded. In all six runs each key gav
 
 - One flag day, in which an old node still says `no_quorum` and suggests `recover`. Its `recover` does refuse beside two upgraded voters, unless it is given `--lost`.
 - After a level that changes requests, an old phone can only read, and pay by one-shot or queued writes. It can't change members, even as an admin.
-- An old voter that loses its disk gets no new seat until it is upgraded.
+- An old voter that lost its disk got no new seat until it was upgraded. That [also stopped one that had only rebooted](bugs/old-voter-of-five-loses-its-vote-at-a-reboot.md), and has been changed.
 - Voters of three levels can have a majority and no leader. So can two, if upgraded voters are removed after the strand has risen. The error then names the levels.
 
 ## Tests that were changed or deleted

@@ -189,6 +189,35 @@ func TestNoNewSeatGoesBelowTheStrandsLevel(t *testing.T) {
 	})
 }
 
+func TestAnOlderVoterMayReplaceItsSeat(t *testing.T) {
+	for name, harm := range map[string]func(*device){"rebooted": (*device).crash, "emptied": (*device).empty} {
+		t.Run(name, func(t *testing.T) {
+			run(t, 5, 0, func(c *cluster) {
+				first, away, old := c.devices[0], c.devices[1], c.devices[3]
+				c.upgradeVoters(level.TrialMigration, c.devices[:3]...)
+				c.eventually("the level rises", func() bool { // an older leader hands over as the strand is used
+					first.commitsWithin(time.Minute)
+					r, err := first.strand().Roster()
+					return err == nil && r.Level == level.TrialMigration
+				})
+				away.killProcess()
+				harm(old)
+				old.start()
+				for range 30 {
+					first.commitsWithin(time.Minute)
+					time.Sleep(time.Second)
+				}
+				away.start()
+				c.eventually("it votes again", old.listsItselfAsStorage)
+				c.awaitVoters(5, c.devices...)
+				c.devices[2].stop()
+				c.devices[4].stop()
+				first.commitsWithin(time.Minute)
+			})
+		})
+	}
+}
+
 func TestAnOlderSQLiteNeverReadsANewerOnesPages(t *testing.T) {
 	run(t, 3, 2, func(c *cluster) {
 		oldVoter, awake, asleep := c.devices[2], c.devices[3], c.devices[4]

@@ -1,6 +1,8 @@
 package voting
 
 import (
+	"bytes"
+	"slices"
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/failure"
@@ -47,7 +49,7 @@ func (s *Seat) checkLevel(from ids.Device, m *wire.Submit) error {
 		case tx.GetCancel():
 		case tx.GetOp() != nil && roster.IsTakeSeat(tx.GetOp()):
 			// A leader's level is the strand's by the time that it runs anything.
-			if theirs := s.Device.Network.Level(from); theirs < s.Device.Level {
+			if theirs := s.Device.Network.Level(from); theirs < s.Device.Level && !s.hasSeatInGroup(from) {
 				return failure.New(failure.UpgradeRequired, "a new voter needs a program of level %d or higher, and this device's has level %d",
 					s.Device.Level, theirs)
 			}
@@ -57,4 +59,9 @@ func (s *Seat) checkLevel(from ids.Device, m *wire.Submit) error {
 		}
 	}
 	return nil
+}
+
+// hasSeatInGroup reports whether a device votes or is learning to. If it replaces that seat, the voters' levels stay as they were.
+func (s *Seat) hasSeatInGroup(d ids.Device) bool {
+	return slices.ContainsFunc(s.Replica.State().Config.GetSeats(), func(seat *wire.Seat) bool { return bytes.Equal(seat.GetDevice(), d[:]) })
 }
