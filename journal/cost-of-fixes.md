@@ -26,5 +26,6 @@ The later build was the slower in every pair but one.
 | | p99 from 12 MB behind, in ms | 289; 236; 234 | 409; 417; 416 |
 
 A payment writes about a third more, which fits [the pulse's sync](synced-pulse.md). These disks synced in under 5 ms, so a slow one will lose more than this shows.
-A payment from far behind takes some 180 ms longer. That has not been traced.
+A payment from far behind takes some 180 ms longer only through `mobile`, whose `UpdateRemotely` [now runs each write before it returns](bugs/fresh-update-is-told-a-failed-write-worked.md). Go and HTTP still take 230 ms.
+In `cold behind` on a busy machine, its median was 413 and 418 ms, and 237 and 229 ms with that one option taken out.
 None of these has a strand with one voter, which now [waits for a relay](receipts.md).
