@@ -142,21 +142,18 @@ func TestGuardsThatWaitedDeclineTruly(t *testing.T) {
 	})
 }
 
-// This is expected to fail. The moment draws the payments, and one draw in twenty has the fault in many of its runs.
+// The moment draws the payments. In this draw a far device has a burst as it pauses to measure its path, in about half of the runs.
 func TestAShortStallRefusesNoPaymentThatHasTimeToWait(t *testing.T) {
-	refused := false
-	for try := 0; try < 40 && !refused; try++ {
+	for range 5 {
 		testkit.Simulate(t, testkit.Uneven, load.Economy{Accounts: 12, Members: 8}, func(b *testkit.BusyStrand) {
 			for i, db := range b.Payers {
 				b.Payers[i] = stepwise{db.(load.Embedded)}
 			}
 			time.Sleep(time.Until(time.Unix(946684807, 96e6)))
-			s, _ := b.Offer(load.Guarded, 160, 0, 0, 10*time.Second)
-			refused = len(s.Misses) > 0
+			if s, _ := b.Offer(load.Guarded, 160, 0, 0, 10*time.Second); len(s.Misses) > 0 {
+				b.Errorf("payments were not answered: %v", s.Misses)
+			}
 		})
-	}
-	if !refused {
-		t.Error(testkit.FaultIsGone)
 	}
 }
 

@@ -42,13 +42,16 @@ func (s *shedding) stands(now time.Time) bool { return now.Before(s.standingUnti
 
 func (s *shedding) stoodLately(now time.Time) bool { return now.Sub(s.standingUntil) < timing.Search }
 
-func (s *shedding) measure(now time.Time, callers int) {
+// measure takes the number of callers. If that is excused, it may rise without counting as growth.
+func (s *shedding) measure(now time.Time, callers int, excused bool) {
 	if now.Sub(s.measuredAt) > freshFor {
 		s.most, s.hungUp = callers, 0
 	}
 	s.measuredAt = now
 	if callers+s.hungUp > s.most+s.most/16 {
-		s.most, s.grewAt = callers+s.hungUp, now
+		if s.most = callers + s.hungUp; !excused {
+			s.grewAt = now
+		}
 	}
 }
 
@@ -81,7 +84,8 @@ func (m *machine) refusal(now, deadline time.Time) error {
 // shed refuses the oldest delivery in the line if it has waited too long, which leaves the room to newer ones.
 // A window that is still opening, or a leader that has paused, is no congestion.
 func (m *machine) shed(now time.Time, d *delivery) bool {
-	m.measure(now, m.line.Len()+m.window.used)
+	// Any load piles up while the device itself has shut the window. Only a flood makes a long line in that time.
+	m.measure(now, m.line.Len()+m.window.used, m.window.lacksVerdictsOfPause(now) && m.line.Len() <= floodLine)
 	// If it left now, its caller would only be left in doubt.
 	if !d.deadline.IsZero() && now.Sub(d.began) > timing.BurstWait && d.deadline.Sub(now) < m.window.usualWay()+m.window.quickestCommit {
 		m.end(now, d, m.errTooFast())

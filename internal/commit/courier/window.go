@@ -44,6 +44,8 @@ type window struct {
 	measured time.Duration
 	// measuring holds the window at one after a drain, until the empty queue has been measured.
 	measuring bool
+	// resumedAt is when that last ended.
+	resumedAt time.Time
 	// sentAt is when a transaction was last sent, and freeAt when one may be whatever the window.
 	sentAt, freeAt time.Time
 	// wantedAt is when a transaction last waited to be sent.
@@ -170,6 +172,11 @@ func (w *window) drain(now time.Time, leaderMs int64, limiting bool) {
 	}
 }
 
+// lacksVerdictsOfPause reports whether a drain is under way, or what has been sent since has had no time to be answered.
+func (w *window) lacksVerdictsOfPause(now time.Time) bool {
+	return w.measuring || now.Sub(w.resumedAt) < w.newest.total()+timing.QueueTarget
+}
+
 // reopen makes room for the load that the device had when its verdicts were last prompt. A flood gets no more than that.
 func (w *window) reopen(now time.Time) {
 	w.size = max(w.size, w.steadiness.inFlight(2*w.quickestRound))
@@ -233,9 +240,12 @@ func (w *window) answered(now, sent time.Time, took wait) {
 		w.size, w.congestedSince = max(w.size, w.steadiness.inFlight(took.total())), time.Time{} // it has been held down for nothing
 	}
 	w.spanShortest = min(cmp.Or(w.spanShortest, took.way), took.way)
-	w.measuring = w.measuring && sent.Before(w.drainedAt)
+	if w.measuring && !sent.Before(w.drainedAt) {
+		w.measuring, w.resumedAt = false, now
+	}
 	w.steadiness.answered(now, w.isPrompt(took))
-	if !w.isPrompt(took) { // room that was never used has not been proved
+	// Room that was never used has not been proved. But none could use what an earlier verdict of the same message has made.
+	if !w.isPrompt(took) && now.After(w.periodBegan) {
 		w.size = min(w.size, float64(max(w.period.mostUsed, freeBurst)))
 	}
 	w.period.add(took)
