@@ -30,7 +30,7 @@ func (s *Strand) KeyLifetime(ctx context.Context, opts ...Option) (time.Duration
 }
 
 // SetKeyLifetime has later keys last from an hour to 30 days, which is the default. It takes an admin.
-// Each key takes about 22 bytes on every device, for twice that time. A write that is made after its key's time is a new one.
+// Each key takes about 27 bytes on every device, for twice that time. A write that is made after its key's time is a new one.
 func (s *Strand) SetKeyLifetime(ctx context.Context, life time.Duration) (Position, error) {
 	return positionOf(s.change(ctx, roster.SetKeyLifetime(life)))
 }

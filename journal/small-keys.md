@@ -30,7 +30,7 @@ Three things make a record 17 to 21 bytes:
 
 | For one keyed payment | Before | Now |
 |---|---|---|
-| At rest, with 20 members and keys expiring (`TestAKeyTakesUnder24Bytes`) | 85 | 21.8 to 22.9 |
+| At rest, with 20 members and keys expiring (now `TestAKeyTakesUnder29Bytes`) | 85 | 21.8 to 22.9 |
 | The delta alone; in runs of 16 (`BenchmarkDelta`, before [cells](cell-deltas.md)) | 486; 423 | 368; 320 |
 | The same alone, with cells, once the session no longer repeats the key's results | 156 | 147 |
 | Writes that clear an expired burst of 10,000, to a twentieth | 4,750, by arithmetic | Under 200 |
@@ -41,7 +41,7 @@ A recovery from a phone's copy has every key with its results, as before.
 
 - **It saves the leader no time.** Finding and storing a key took about 10 µs, and took 14 in a profile before the last trimming. There are two statements in place of four, but each copies 4 kB, and repacking is a fifth.
 - A write that returns rows, or inserts two with ids of their own, has a form to itself: its results' bytes more. So has a key whose member has few, for the id's 19 bytes.
-- The digest has 32 bits, like a session's. One misuse of a key in 4×10⁹ passes for a repeat.
+- The digest had 32 bits, like a session's, so one misuse of a key in 4×10⁹ passed for a repeat. It [now has 64](bugs/half-a-digest-passes-for-a-repeat.md), and a key takes 27 bytes.
 - The pages now show which member made each keyed commit. The old names hid that from anyone who couldn't guess the key.
 - Old rows are named by a hash of member and key, so they can't be moved. For 30 days after an upgrade each new key is looked up in both tables.
 - An expired key may stay a quarter of its life longer. A shorter life applies only to later keys, since the earlier were promised theirs.

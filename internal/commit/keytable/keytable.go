@@ -1,7 +1,7 @@
-// Package keytable stores the outcomes of a strand's idempotency keys, in about 20 bytes each.
+// Package keytable stores the outcomes of a strand's idempotency keys, in about 26 bytes each.
 //
 // Every replica holds every key, so that a strand which is recovered from any copy still knows them all. A row for each,
-// with its index, would take four times the room. So the keys are sorted by member and name, and packed into rows that
+// with its index, would take three times the room. So the keys are sorted by member and name, and packed into rows that
 // each fill one database page. A new key costs one query and one update in place. docs/formats/keys.md gives the bytes.
 package keytable
 
@@ -37,8 +37,8 @@ var errDamaged = errors.New("the table of idempotency keys is damaged")
 
 // Entry is what a key holds.
 type Entry struct {
-	// Digest tells the key's transaction from others.
-	Digest   uint32
+	// Digest tells the key's transaction from others. A key from before level 3 has only the low half, and 0 above.
+	Digest   uint64
 	Position uint64
 	// Outcome is all the rest. The keys of a page share one copy of it if they differ only in RowID.
 	Outcome []byte

@@ -71,7 +71,7 @@ func (r *rig) bytesInUse() int { return int(r.Size()-r.FreePages()) * pages.Size
 
 // payment is what the nth of a ledger's leaves. One in 32 is declined.
 func payment(n int) Entry {
-	e := Entry{Digest: uint32(n) * 2654435761, Position: uint64(1000 + n + n/20)}
+	e := Entry{Digest: uint64(n) * 0x9e3779b97f4a7c15, Position: uint64(1000 + n + n/20)}
 	if n%32 == 0 {
 		e.Outcome = []byte("rejected: CHECK constraint failed: balance >= -credit")
 		return e
@@ -131,7 +131,7 @@ func TestEveryKeyKeepsItsEntryForItsLife(t *testing.T) {
 	}
 }
 
-func TestAKeyTakesUnder24Bytes(t *testing.T) {
+func TestAKeyTakesUnder29Bytes(t *testing.T) {
 	const perMonth = 12_000
 	r, random := newRig(t), rand.New(rand.NewPCG(1, 0))
 	empty := r.bytesInUse()
@@ -139,7 +139,7 @@ func TestAKeyTakesUnder24Bytes(t *testing.T) {
 		r.now = r.now.Add(month / perMonth)
 		r.add(memberID(random.IntN(20)), fmt.Sprint(n), payment(n), month)
 		if each := float64(r.bytesInUse()-empty) / perMonth; n%perMonth == 0 {
-			if t.Logf("%.1f bytes a key", each); each > 24 {
+			if t.Logf("%.1f bytes a key", each); each > 29 {
 				t.Fail()
 			}
 		}
@@ -229,4 +229,36 @@ func BenchmarkAdd(b *testing.B) {
 		r.add(memberID(n%20), fmt.Sprint(n), payment(n), month)
 	}
 	b.ReportMetric(float64(r.bytesInUse())/float64(b.N), "bytes/key")
+}
+
+// Level 2 left zeros after a page's records, or no room at all.
+func TestAPageOfLevelTwoKeepsItsHalfDigestsBesideWholeOnes(t *testing.T) {
+	const old = 150
+	for _, spare := range []int{0, old*halfBytes - 1, old * halfBytes, old*halfBytes + 200} {
+		r := newRig(t)
+		for n := range old {
+			r.add("ada", fmt.Sprint(n), payment(n), month)
+		}
+		r.do(func(s programs.System) error {
+			only, err := queryOne(s, selectPages)
+			p, _ := parse(only.data)
+			if err != nil || len(p.records) != old*p.recordSize {
+				return fmt.Errorf("the keys are not in one page: %w", err)
+			}
+			end := len(only.data) - cap(p.records) + len(p.records)
+			return s.Exec(updatePage, append(only.data[:end:end], make([]byte, spare)...), only.id)
+		})
+		for n := old; n < 3*old; n++ {
+			r.add("ada", fmt.Sprint(n), payment(n), month)
+		}
+		for n := range 3 * old {
+			want := payment(n).Digest
+			if n < old {
+				want = uint64(uint32(want))
+			}
+			if got, _ := r.find("ada", fmt.Sprint(n)); got.Digest != want {
+				t.Fatalf("with %d bytes to spare, key %d has the digest %x, and not %x", spare, n, got.Digest, want)
+			}
+		}
+	}
 }

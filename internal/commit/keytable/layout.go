@@ -64,7 +64,7 @@ func (l *layout) add(r *record) {
 
 // bytes is at least what the records take in a page.
 func (l *layout) bytes() int {
-	recordSize := fixedBytes
+	recordSize := fixedBytes + halfBytes
 	for i := range l.spans {
 		recordSize += l.spans[i].column().width
 	}
@@ -122,6 +122,9 @@ func pack(records []record) []byte {
 	}
 	for i := range records {
 		data = appendRecord(data, &columns, &records[i], tags[slices.Index(l.forms, records[i].form)])
+	}
+	for i := range records {
+		data = appendHighHalf(data, &records[i])
 	}
 	if len(data) > pageBytes {
 		panic("keytable: the records don't fit in a page")

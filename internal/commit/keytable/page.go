@@ -23,13 +23,17 @@ const (
 	numberCount
 )
 
-// fixedBytes holds a record's name, digest and tag.
-const fixedBytes = nameBytes + 4 + 1
+const (
+	// fixedBytes holds a record's name, the low half of its digest and its tag.
+	fixedBytes = nameBytes + halfBytes + 1
+	// The high halves follow all the records, where a program of level 2 wrote zeros and reads nothing.
+	halfBytes = 4
+)
 
 // record is one key. Its bytes are mostly the same in any page, so the delta of a move is small.
 type record struct {
 	place
-	digest  uint32
+	digest  uint64
 	form    form
 	numbers [numberCount]uint64
 }
@@ -57,7 +61,7 @@ func (c column) expand(stored uint64) uint64 {
 
 // appendRecord encodes a record, whose form has a tag.
 func appendRecord(b []byte, columns *[numberCount]column, r *record, tag byte) []byte {
-	b = append(binary.BigEndian.AppendUint32(append(b, r.name[:]...), r.digest), tag)
+	b = append(binary.BigEndian.AppendUint32(append(b, r.name[:]...), uint32(r.digest)), tag)
 	for i, c := range columns {
 		var stored uint64
 		if r.has(i) {
@@ -70,6 +74,10 @@ func appendRecord(b []byte, columns *[numberCount]column, r *record, tag byte) [
 	return b
 }
 
+func appendHighHalf(b []byte, r *record) []byte {
+	return binary.BigEndian.AppendUint32(b, uint32(r.digest>>32))
+}
+
 // page is a view of a row's data.
 type page struct {
 	columns [numberCount]column
@@ -80,6 +88,8 @@ type page struct {
 	// records are each of one size. Their capacity reaches to the end of the data.
 	records    []byte
 	recordSize int
+	// highHalves is empty if a program of level 2 has left no room for them.
+	highHalves []byte
 }
 
 // run is one member's records in a page.
@@ -117,6 +127,9 @@ func parse(data []byte) (p page, _ error) {
 		return page{}, errDamaged
 	}
 	p.records = slices.Clip(d.Rest)[:total*p.recordSize]
+	if rest := d.Rest[len(p.records):]; len(rest) >= total*halfBytes {
+		p.highHalves = rest[:total*halfBytes]
+	}
 	return p, nil
 }
 
@@ -147,7 +160,10 @@ func (p *page) record(member string, index int) (record, error) {
 	if form < 0 {
 		return record{}, errDamaged
 	}
-	r := record{place: place{member, [nameBytes]byte(b)}, digest: binary.BigEndian.Uint32(b[nameBytes:]), form: p.forms[form]}
+	r := record{place: place{member, [nameBytes]byte(b)}, digest: uint64(binary.BigEndian.Uint32(b[nameBytes:])), form: p.forms[form]}
+	if len(p.highHalves) > 0 {
+		r.digest |= uint64(binary.BigEndian.Uint32(p.highHalves[index*halfBytes:])) << 32
+	}
 	b = b[fixedBytes:]
 	for i, c := range p.columns {
 		var stored [8]byte
@@ -180,7 +196,8 @@ func (p *page) hasExpired(now uint64) bool { return len(p.records) > 0 && p.colu
 func (p *page) insert(index int, r record) bool {
 	run, known := p.runOf(r.member)
 	form := slices.Index(p.forms, r.form)
-	if !known || form < 0 || len(p.records)+p.recordSize > cap(p.records) {
+	count := len(p.records) / p.recordSize
+	if !known || form < 0 || (count+1)*(p.recordSize+halfBytes) > cap(p.records) {
 		return false
 	}
 	for i, c := range p.columns {
@@ -189,7 +206,8 @@ func (p *page) insert(index int, r record) bool {
 		}
 	}
 	var encoded [fixedBytes + 8*numberCount]byte
-	p.records = slices.Insert(p.records, index*p.recordSize, appendRecord(encoded[:0], &p.columns, &r, p.tags[form])...)
+	all := slices.Insert(p.records[:len(p.records)+len(p.highHalves)], len(p.records)+index*halfBytes, appendHighHalf(encoded[:0], &r)...)
+	p.records = slices.Insert(all, index*p.recordSize, appendRecord(encoded[:0], &p.columns, &r, p.tags[form])...)
 	binary.BigEndian.PutUint16(run.count, uint16(run.end()-run.from+1))
 	return true
 }

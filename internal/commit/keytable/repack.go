@@ -141,7 +141,7 @@ func divide(records []record) (shares [][]record) {
 	for ; len(records) > 0 || len(shares) == 0; pages-- {
 		limit := pageBytes
 		if pages > 1 {
-			limit = min(total/pages+fixedBytes, pageBytes)
+			limit = min(total/pages+fixedBytes+halfBytes, pageBytes)
 		}
 		count, size := fitting(records, limit)
 		shares, records, total = append(shares, records[:count]), records[count:], total-size

@@ -10,18 +10,27 @@ import (
 	"github.com/strandline/strandline/internal/trust/roster"
 )
 
-// keyRow is a key's outcome, with the [shortDigest] of the transaction that had it.
+// keyRow is a key's outcome, with the [keptDigest] of the transaction that had it.
 type keyRow struct {
 	*wire.KeyOutcome
-	digest uint32
+	digest uint64
 }
 
-// shortDigest is what is kept of a key digest. Only a withdrawal's is 0.
-func shortDigest(digest uint64) uint32 {
-	if digest == withdrawn {
+// keptDigest is what is kept of a key digest. Only a withdrawal's has a low half of 0.
+func keptDigest(digest uint64) uint64 {
+	switch {
+	case digest == withdrawn:
 		return 0
+	case uint32(digest) == 0:
+		return digest + 1
 	}
-	return max(uint32(digest), 1)
+	return digest
+}
+
+// isOf reports whether the outcome is that of the transaction with a key digest. Level 2 kept only the low half.
+func (r keyRow) isOf(digest uint64) bool {
+	kept := keptDigest(digest)
+	return digest != withdrawn && (r.digest == kept || r.digest == uint64(uint32(kept)))
 }
 
 func (r keyRow) isWithdrawal() bool { return r.digest == 0 }

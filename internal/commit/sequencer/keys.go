@@ -88,7 +88,7 @@ func (m *memory) recallKeyAt(member string, tx *wire.Transaction, made time.Time
 		if slices.Contains(row.GetSurvived(), tx.GetQuestion().GetFailure()) {
 			return nil, nil //nolint:nilnil // so the repeat goes on too, and gets the outcome at its end
 		}
-		if row.digest == shortDigest(own) && own != withdrawn {
+		if row.isOf(own) {
 			return row.verdict(), nil
 		}
 	}
@@ -137,7 +137,7 @@ func (m *memory) recordKey(member string, j *job, v *wire.Verdict, r *roster.Ros
 	if v.GetFailure() == nil && !strings.HasPrefix(j.tx.GetKey(), wire.AutomaticKey) {
 		outcome.Survived, _ = programs.HashesOfFailures(j.tx.GetProgram(), maxSurvived)
 	}
-	return m.insertKeyRow(member, j.tx.GetKey(), keyRow{outcome, shortDigest(standsFor(j.tx))}, r)
+	return m.insertKeyRow(member, j.tx.GetKey(), keyRow{outcome, keptDigest(standsFor(j.tx))}, r)
 }
 
 // doubtIfAnothers keeps a write from being called rejected if it may have committed under the key of a member whose
@@ -151,7 +151,7 @@ func (h *head) doubtIfAnothers(j *job, v *wire.Verdict) error {
 		return nil
 	}
 	h.takeTime()
-	isSame := func(r keyRow) bool { return r.GetFailure() == nil && r.digest == shortDigest(standsFor(j.tx)) }
+	isSame := func(r keyRow) bool { return r.GetFailure() == nil && r.isOf(standsFor(j.tx)) }
 	for member := range h.roster.Members {
 		rows, _, err := h.memory.keyRows(member, j.tx.GetKey(), time.Time{})
 		if err != nil {

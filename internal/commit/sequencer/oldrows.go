@@ -80,7 +80,7 @@ func readOldRows(s programs.System, member, key string) (found []keyRow, _ error
 	last := slices.Concat(name, bytes.Repeat([]byte{0xff}, oldSuffixBytes))
 	rows, err := s.Query(`SELECT digest, verdict FROM strand_private_keys WHERE name BETWEEN ? AND ? ORDER BY name`, name, last)
 	for _, columns := range rows {
-		row := keyRow{new(wire.KeyOutcome), shortDigest(uint64(column[int64](columns, 0)))}
+		row := keyRow{new(wire.KeyOutcome), keptDigest(uint64(column[int64](columns, 0)))}
 		if err := wire.Unmarshal(column[[]byte](columns, 1), row.KeyOutcome); err != nil {
 			return nil, err
 		}

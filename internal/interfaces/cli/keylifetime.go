@@ -13,7 +13,7 @@ func (a *app) keyLifetimeCommand() *cobra.Command {
 	return &cobra.Command{
 		Use: "key-lifetime NAME [TIME]", Short: "Show or change how long a strand remembers idempotency keys",
 		Long: `Shows or changes how long a strand remembers idempotency keys: from 1h to 30d, which is the default.
-Each takes about 22 bytes on every device, for twice that time. A write that is made after its key's time is a new one,
+Each takes about 27 bytes on every device, for twice that time. A write that is made after its key's time is a new one,
 and a keyed write that waits in the outbox for about that long is rejected. So choose longer than members stay offline.
 A change takes an admin, and applies to keys that are used after it.`,
 		Example: "  strandline key-lifetime market 2d",
