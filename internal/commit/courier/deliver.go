@@ -234,7 +234,7 @@ func (m *machine) send(now time.Time, d *delivery) {
 	s := d.submit
 	out := &wire.Submit{
 		Incarnation: s.GetIncarnation(), Floor: s.GetFloor(), Ordered: s.GetOrdered(), Chain: s.GetChain(), Backlog: s.GetBacklog(),
-		JoinedAt: cmp.Or(s.GetJoinedAt(), m.joinedAt()), DeadlineMs: m.clocks.deadlineMs(d.deadline),
+		JoinedAt: cmp.Or(s.GetJoinedAt(), m.joinedAt()), DeadlineMs: m.clocks.deadlineMs(d.deadline), Followed: s.GetFollowed(),
 	}
 	if out.GetDeadlineMs() != 0 {
 		out.DeadlineTerm = m.route.term

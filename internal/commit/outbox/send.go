@@ -222,6 +222,7 @@ func (o *Outbox) oldest(line *[]uint64, recall context.CancelFunc) (ordinals []u
 			break
 		}
 		ordinals, m.Transactions = append(ordinals, ordinal), append(m.Transactions, tx)
+		m.Followed = m.GetOrdered() && len(ordinals) < len(*line)
 	}
 	return ordinals, m, nil
 }

@@ -28,6 +28,20 @@ const (
 var ErrShortOfMemory = failure.New(failure.Overloaded, "the leader lacks the memory for a write that changes so many pages: "+
 	"split it into several, or give the storage devices more memory")
 
+var errNobodyCanLead = failure.New(failure.TooLarge, "no storage device has the memory for a write that changes so many pages, and later writes were waiting behind it: "+
+	"split it into several, or give the storage devices more memory and make it again")
+
+// blocksForGood reports whether a queued write that met a shortage would hold up later ones until somebody added memory.
+// One that has committed before is worth that wait, since a recovery may have left the strand on a small device for a while.
+func (s *Sequencer) blocksForGood(j *job, shortage error) bool {
+	if shortage != ErrShortOfMemory || !j.submit.GetOrdered() { //nolint:errorlint // any failure with its code would match
+		return false
+	}
+	sent := j.submit.GetTransactions()
+	followed := j.submit.GetFollowed() || j.tx != sent[len(sent)-1]
+	return followed && j.tx.GetCommittedAt() == 0 && s.HasMostMemory()
+}
+
 // MemoryPages returns how many pages a leader with so many bytes can hold for a write, or 0 if that is no limit.
 func MemoryPages(bytes int64) uint32 {
 	room := max((bytes-baseMemory)/pages.Size, leastMemory)

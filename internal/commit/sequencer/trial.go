@@ -235,6 +235,9 @@ func (h *head) runTried(j *job, env programs.Env) (*wire.Verdict, error) {
 	case tried.failure != nil:
 		h.giveRoomBack(j)
 		return &wire.Verdict{Failure: wire.FailureOf(tried.failure), Position: tried.position, Results: tried.results}, nil
+	case h.blocksForGood(j, tried.shortage):
+		h.giveRoomBack(j)
+		return &wire.Verdict{Failure: wire.FailureOf(errNobodyCanLead)}, nil
 	case tried.shortage != nil:
 		return h.concludeProgram(j, engine.Outcome{Err: tried.shortage})
 	}

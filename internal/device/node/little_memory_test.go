@@ -177,15 +177,45 @@ func TestTheLeadDoesNotGoBackToAVoterThatLacksTheMemoryForAWrite(t *testing.T) {
 	})
 }
 
-// This test is expected to fail: it shows an open fault, and passes only for as long as that is there.
 func TestAQueuedWriteThatNobodyCanLeadHoldsUpNoLaterOne(t *testing.T) {
-	run(t, 1, 1, func(c *cluster) {
-		voter, member := c.devices[0], c.devices[1]
-		voter.startWithMemory(310 * megabyte)
+	const large = "INSERT INTO t SELECT 0, printf('%.1000000c', 'x') FROM generate_series(1, 72)"
+	travelsAlone := large + " WHERE length('" + strings.Repeat("x", 600<<10) + "') > 0"
+	for voters, write := range map[int]string{1: large, 3: travelsAlone} {
+		t.Run(fmt.Sprint(voters, " voters"), func(t *testing.T) {
+			run(t, voters, 1, func(c *cluster) {
+				member := c.devices[voters]
+				for _, voter := range c.devices[:voters] {
+					voter.startWithMemory(310 * megabyte)
+				}
+				c.eventually("a commit", func() bool { _, err := member.exec("UPDATE t SET pad = NULL"); return err == nil })
+				first := member.queue(write)
+				member.wantOutcome(member.queue(increment), outbox.Committed)
+				member.wantOutcome(first, outbox.Rejected)
+				for _, voter := range c.devices[:voters] {
+					voter.startWithMemory(0)
+				}
+				c.eventually("a commit", func() bool {
+					_, err := member.exec("SELECT require(count(pad) = 0, 'it ran') FROM t")
+					return err == nil
+				})
+			})
+		})
+	}
+}
+
+func TestAQueuedWriteWaitsForAnAbsentVoterThatCanLeadIt(t *testing.T) {
+	run(t, 3, 1, func(c *cluster) {
+		member, large := c.devices[3], c.devices[2]
+		large.stop()
+		for _, voter := range c.devices[:2] {
+			voter.startWithMemory(310 * megabyte)
+		}
 		c.eventually("a commit", func() bool { _, err := member.exec(increment); return err == nil })
-		member.queue("INSERT INTO t SELECT 0, printf('%.1000000c', 'x') FROM generate_series(1, 72)")
+		first := member.queue("INSERT INTO t SELECT 0, printf('%.1000000c', 'x') FROM generate_series(1, 72)")
 		member.queue(increment)
-		time.Sleep(10 * time.Second)
+		time.Sleep(3 * time.Second)
 		member.wantWaiting(2)
+		large.start()
+		member.wantOutcome(first, outbox.Committed)
 	})
 }

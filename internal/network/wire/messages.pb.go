@@ -1462,7 +1462,9 @@ type Submit struct {
 	// The sender is refusing callers, since more keep coming than it can send.
 	Flooded bool `protobuf:"varint,51,opt,name=flooded,proto3" json:"flooded,omitempty"`
 	// The sender asks for early verdicts. These are the seats of followers that it is in touch with, and that make a majority with the leader.
-	EarlyFrom     []uint64 `protobuf:"fixed64,13,rep,packed,name=early_from,json=earlyFrom,proto3" json:"early_from,omitempty"`
+	EarlyFrom []uint64 `protobuf:"fixed64,13,rep,packed,name=early_from,json=earlyFrom,proto3" json:"early_from,omitempty"`
+	// More queued writes wait behind these.
+	Followed      bool `protobuf:"varint,130,opt,name=followed,proto3" json:"followed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1586,6 +1588,13 @@ func (x *Submit) GetEarlyFrom() []uint64 {
 		return x.EarlyFrom
 	}
 	return nil
+}
+
+func (x *Submit) GetFollowed() bool {
+	if x != nil {
+		return x.Followed
+	}
+	return false
 }
 
 type Transaction struct {
@@ -5050,7 +5059,7 @@ const file_messages_proto_rawDesc = "" +
 	"\x06relays\x18\x01 \x03(\tR\x06relays\x12\x18\n" +
 	"\areceipt\x18\x02 \x01(\bR\areceipt\x12\x17\n" +
 	"\afor_all\x18\x03 \x01(\bR\x06forAll\x12\x17\n" +
-	"\ato_seat\x18\x04 \x01(\bR\x06toSeat\"\x96\x03\n" +
+	"\ato_seat\x18\x04 \x01(\bR\x06toSeat\"\xb3\x03\n" +
 	"\x06Submit\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
 	"\x05floor\x18\x02 \x01(\x04R\x05floor\x12\x18\n" +
@@ -5066,7 +5075,8 @@ const file_messages_proto_rawDesc = "" +
 	"\apatient\x18\x1e \x01(\bR\apatient\x12\x18\n" +
 	"\aflooded\x183 \x01(\bR\aflooded\x12\x1d\n" +
 	"\n" +
-	"early_from\x18\r \x03(\x06R\tearlyFrom\"\xef\x06\n" +
+	"early_from\x18\r \x03(\x06R\tearlyFrom\x12\x1b\n" +
+	"\bfollowed\x18\x82\x01 \x01(\bR\bfollowed\"\xef\x06\n" +
 	"\vTransaction\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x18\n" +
 	"\aprogram\x18\x02 \x01(\fR\aprogram\x12\x0e\n" +

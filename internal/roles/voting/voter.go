@@ -167,7 +167,8 @@ func (v *voter) Lead(t consensus.Tenure) {
 		RelayClocks: v.relayClocks,
 		LacksLeaps:  v.LacksLeaps,
 		Incarnation: v.Device.Witness.Incarnation(), Unproven: v.excused.Load(), OldSeat: v.shared.OldSeats[v.Membership().GetSeat()],
-		Oversized: &v.oversized, Seated: v.group.Seated, Now: v.votersTime, SoleClock: v.soleClock(v.beganAt, v.ledSince), Send: v.Strand.Send, Logger: v.Log,
+		HasMostMemory: func() bool { return !slices.ContainsFunc(v.otherVoters(), v.mayHaveMoreMemory) },
+		Oversized:     &v.oversized, Seated: v.group.Seated, Now: v.votersTime, SoleClock: v.soleClock(v.beganAt, v.ledSince), Send: v.Strand.Send, Logger: v.Log,
 		SendEarly: func(index uint64, after pages.Checksum, wanted []sequencer.EarlyVerdicts) {
 			v.sendEarly(consensus.Position{Term: t.Term, Index: index}, after, wanted)
 		},
@@ -191,8 +192,7 @@ func (v *voter) short(cause error) {
 	// The voters name their memory, so the lead need only go to one with more. That can't go round in a circle.
 	named := cause == sequencer.ErrShortOfMemory //nolint:errorlint // any failure with its code would match
 	if named {
-		own := sequencer.MemoryPages(v.shared.Memory)
-		fit := func(d ids.Device) bool { return v.rooms.Of(quota.Memory, d) > own && !v.Cramped(d) }
+		fit := func(d ids.Device) bool { return v.mayHaveMoreMemory(d) && !v.Cramped(d) }
 		v.Go(func() { v.group.Offer(fit, timing.Complaint) })
 	}
 	v.shortages.Do(func() {
@@ -200,6 +200,11 @@ func (v *voter) short(cause error) {
 			v.Go(func() { v.group.Resign() })
 		}
 	})
+}
+
+// mayHaveMoreMemory holds too for a voter that has yet to name its own.
+func (v *voter) mayHaveMoreMemory(d ids.Device) bool {
+	return v.rooms.Of(quota.Memory, d) > sequencer.MemoryPages(v.shared.Memory)
 }
 
 // Yield implements [consensus.Host].
