@@ -42,16 +42,13 @@ func (s *shedding) stands(now time.Time) bool { return now.Before(s.standingUnti
 
 func (s *shedding) stoodLately(now time.Time) bool { return now.Sub(s.standingUntil) < timing.Search }
 
-// measure takes the number of callers. If that is excused, it may rise without counting as growth.
-func (s *shedding) measure(now time.Time, callers int, excused bool) {
+func (s *shedding) measure(now time.Time, callers int) {
 	if now.Sub(s.measuredAt) > freshFor {
 		s.most, s.hungUp = callers, 0
 	}
 	s.measuredAt = now
 	if callers+s.hungUp > s.most+s.most/16 {
-		if s.most = callers + s.hungUp; !excused {
-			s.grewAt = now
-		}
+		s.most, s.grewAt = callers+s.hungUp, now
 	}
 }
 
@@ -84,8 +81,7 @@ func (m *machine) refusal(now, deadline time.Time) error {
 // shed refuses the oldest delivery in the line if it has waited too long, which leaves the room to newer ones.
 // A window that is still opening, or a leader that has paused, is no congestion.
 func (m *machine) shed(now time.Time, d *delivery) bool {
-	// Any load piles up while the device itself has shut the window. Only a flood makes a long line in that time.
-	m.measure(now, m.line.Len()+m.window.used, m.window.lacksVerdictsOfPause(now) && m.line.Len() <= floodLine)
+	m.measure(now, m.line.Len()+m.window.used)
 	// If it left now, its caller would only be left in doubt.
 	if !d.deadline.IsZero() && now.Sub(d.began) > timing.BurstWait && d.deadline.Sub(now) < m.window.usualWay()+m.window.quickestCommit {
 		m.end(now, d, m.errTooFast())
@@ -147,16 +143,20 @@ func (m *machine) longestWait(now time.Time, d *delivery) time.Duration {
 		wait /= 2
 	}
 	hopeless := long && float64(m.line.Len()) > m.window.carries(timing.Patience)
-	flood := (hopeless || hasty) && m.grewBehind(d, wait)
+	since := d.began
+	if !long { // any load piles up while the device itself has shut the window, but only a flood makes a long line in that time
+		since = task.Later(since, m.window.pauseOver(now))
+	}
+	flood := (hopeless || hasty) && m.grewAfter(since, wait)
 	if flood || (m.stoodLately(now) && m.window.isOverloaded(now)) {
 		return wait
 	}
 	return allowance(d.began, d.deadline)
 }
 
-// grewBehind reports whether the line went on growing for most of a wait after a delivery came. A burst would have ended by then.
-func (s *shedding) grewBehind(d *delivery, wait time.Duration) bool {
-	return s.grewAt.Sub(d.began) > wait*3/4
+// grewAfter reports whether the line went on growing for most of a wait after a time. A burst would have ended by then.
+func (s *shedding) grewAfter(since time.Time, wait time.Duration) bool {
+	return s.grewAt.Sub(since) > wait*3/4
 }
 
 // mayReturn reports whether a delivery that the leader has refused for its wait can wait here instead.

@@ -172,9 +172,12 @@ func (w *window) drain(now time.Time, leaderMs int64, limiting bool) {
 	}
 }
 
-// lacksVerdictsOfPause reports whether a drain is under way, or what has been sent since has had no time to be answered.
-func (w *window) lacksVerdictsOfPause(now time.Time) bool {
-	return w.measuring || now.Sub(w.resumedAt) < w.newest.total()+timing.QueueTarget
+// pauseOver returns when verdicts came at their usual rate again after the last drain, or will at the earliest.
+func (w *window) pauseOver(now time.Time) time.Time {
+	if w.measuring {
+		return now
+	}
+	return w.resumedAt.Add(w.newest.total())
 }
 
 // reopen makes room for the load that the device had when its verdicts were last prompt. A flood gets no more than that.
