@@ -45,6 +45,9 @@ func (n *Node) Doctor(ctx context.Context) []Finding {
 	if n.node().Suspended() {
 		return []Finding{{Severity: Problem, Summary: "The node is suspended, so it reaches nobody.", Advice: "Resume it."}}
 	}
+	if err := n.node().AwaitAllOpen(ctx, true); err != nil {
+		return []Finding{{Severity: Problem, Summary: sentence("the strands could not be opened in time: " + err.Error()), Advice: "Check the disk."}}
+	}
 	findings := convert(n.node().Unopened(), func(u node.Unopened) Finding {
 		return Finding{
 			Strand: u.Name, Severity: Problem, Summary: sentence("the strand can't be opened: " + u.Cause.Error()),

@@ -37,6 +37,9 @@ type Peer struct {
 // It asks at most 512 fellows at a time, so any more take turns.
 func (n *Node) Health(ctx context.Context) (Health, error) {
 	inner := n.node()
+	if err := inner.AwaitAllOpen(ctx, false); err != nil {
+		return Health{}, err
+	}
 	h, err := inner.Health(ctx)
 	if err != nil {
 		return Health{}, err

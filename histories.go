@@ -35,6 +35,7 @@ type History struct {
 // It returns none if no history within reach is frozen.
 func (s *Strand) Histories(ctx context.Context) ([]History, error) {
 	p := s.strand()
+	defer p.node.Disk().WatchFiles()()
 	histories, err := onDisk(ctx, p.node, true, func() ([]strand.History, error) { return p.Histories(ctx) })
 	return convert(histories, func(h strand.History) History { return History(h) }), err
 }
@@ -73,6 +74,7 @@ func (s *Strand) ChooseWith(ctx context.Context, history string, o ChooseOptions
 			return err
 		}
 	}
+	defer p.node.Disk().WatchFiles()()
 	_, err = onDisk(ctx, p.node, false, func() (struct{}, error) { return struct{}{}, p.ChooseWith(ctx, by, history) })
 	return err
 }

@@ -163,6 +163,9 @@ type NodeStatus struct {
 
 // Status reports on the node and all its strands, without using the network.
 func (n *Node) Status(ctx context.Context) (NodeStatus, error) {
+	if err := n.node().AwaitAllOpen(ctx, true); err != nil {
+		return NodeStatus{}, err
+	}
 	var warnings []string
 	for _, u := range n.node().Unopened() {
 		warnings = append(warnings, u.Err().Error())

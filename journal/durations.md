@@ -34,3 +34,13 @@ Equal values are no evidence of equal meaning.
 
 About a tenth of those left are no timers, but stated limits and lifetimes, such as a key's 30 days. A better measure of the risk is how many durations can act on one
 payment, and whether a test orders them. No mechanism was removed for the sake of this count.
+
+## What can't end in 30 s
+
+The manual once excepted seven kinds of request by name, with no bound. These are the reasons that hold.
+
+- **Bytes.** A strand may have 8 GiB, and a write 32 MiB. A copy, an import, an export, a restore and a recovery each read or send all of a strand, which in 30 s would take 286 MB a second of every link and disk on the way. A write of 32 MiB takes over four minutes at 1 Mbit a second. An earlier answer could only be a refusal of work that would succeed, or a doubt, and a caller who prefers that sets a deadline.
+- **A change of the schema** may rewrite or index every row, so its processor time grows with the table. Its limit of 2 minutes is a choice, but any limit of under 30 s would leave large tables unalterable.
+- **A silent storage device** in a recovery. One that is running may say nothing for as long as its relay waits before it forgets a connection, which is a minute. Until then, it and a dead one look the same from everywhere. So a recovery that ends sooner has either passed over a device that may hold commits, or refused and must be begun again, which [taught admins to say `--lost`](consent.md).
+
+A stream, and a wait for a verdict or a copy, ask to wait.

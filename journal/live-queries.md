@@ -31,3 +31,5 @@ A device's slow queries run one after another, so eight of a second each show a 
 
 With no copy, every run is on a voter. After a change that touches k queries of t seconds each, the last result needs k·t seconds of its processor, and k may be 256. No voter can give that within 5 s, least of all to each of its members at once.
 So some queries must be late, and the only choice is which. A device gets one lane for its quick queries and one for its slow, so a slow one delays only its like.
+
+More slow lanes were weighed, and not built. On one voter they would need more than the two turns that it gives a device, and those are the other members'. One lane on each voter would treble the share in a strand of three, and still be late for a fourth query. With any share of c cores the last result takes k·t/c, and the order is already cheapest first, so the manual states the share.

@@ -214,7 +214,9 @@ func (n *Node) JoinWithRecoveryKey(address, key string) (*Strand, error) {
 }
 
 // Strand finds a strand by its name or id.
-func (n *Node) Strand(name string) (*Strand, error) { return n.wrap(n.node.Strand(name)) }
+func (n *Node) Strand(name string) (*Strand, error) {
+	return within(n, n.timeout, abandoning(func(context.Context) (*Strand, error) { return n.wrap(n.node.Strand(name)) }))
+}
 
 func (n *Node) wrap(s *strandline.Strand, err error) (*Strand, error) {
 	if err != nil {

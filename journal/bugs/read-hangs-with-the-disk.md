@@ -23,6 +23,9 @@ An export is left as a whole. It looks at its context before it replaces the fil
 
 **Cost.** About the 4 µs above, for each page that isn't in memory or each 16 of a scan.
 
-**Still open.** A strand that has yet to be opened, or has gone dormant, is opened on its first caller's goroutine.
+**Opening.** A request to the API, and a node's status, health and doctor, first have their strands opened on another goroutine. They wait until their deadline, or 15 s for any one strand. A phone's look-up ends at its timeout.
+The same was built for Go's calls on a dormant strand, and taken out: a trace showed that waking reads no page, only records, as any call may.
 
-**Tests.** `TestAReadOnADiskThatHangsForReadsEndsByItsDeadline`, `TestALargeSortOnAHungDiskEndsWithItsContext` and `TestReadsAndExportsEndByTheirDeadlinesWhilePagesCannotBeRead`. `TestAStrandIsOpenedByItsCallersDeadline` is expected to fail.
+**Still open.** Go's `Node.Strand` and `Node.Strands` take no context, and wait for the opening. A fixed limit there would fail a program at every start on a disk that is merely slow to replay its log.
+
+**Tests.** `TestAReadOnADiskThatHangsForReadsEndsByItsDeadline`, `TestALargeSortOnAHungDiskEndsWithItsContext` and `TestReadsAndExportsEndByTheirDeadlinesWhilePagesCannotBeRead`. `TestRequestsEndInTimeThoughTheirStrandHangsAsItOpens` covers the opening. `TestLookingUpAStrandInGoEndsOnADiskThatHangsForReads` is expected to fail.

@@ -10,15 +10,16 @@ The test draws its payments from the virtual time, and a change had made its set
 - The window grows at the verdict that ends a period. The next verdict of the same message took that room back as unused, before anything could have been sent. So a device that offered 20 a second stayed at a window of 4, which carried 19.
 - Every 5 s a congested device pauses to measure its path. That sends nothing for over a round trip, and what piled up meanwhile counted as the line's growth.
 
-**Fix.** Room is taken back only by a later message. A line of up to 128 that grows during the device's own pause, or before the first verdicts after it, shows no flood.
+**Fix.** Room is taken back only by a later message. The growth of a line of up to 128 counts only from the first verdicts after the device's own pause.
 
 | Version | Runs with a refusal |
 |---|---|
 | Before | 11 of 21 of the bad draw, and 4 of 99 other draws |
 | Demanding that the line be longer than the window carries in 400 ms | 41 of 90 of the bad draw, and it changed the transcript of a true overload. Not kept |
-| The pause excused | None of 21, and 1 of 99 |
-| And the room kept | RESULT |
+| Growth during the pause not counted | None of 21, and 1 of 99 |
+| And the room kept | None of 21, and 1 of 279, where a burst came on top of what the pause had left |
+| **Growth must go on for 300 ms after the pause, and the room kept** | None of 21, none of 239, and none of 40 of that last draw |
 
-**Cost.** A flood whose line is still short when a pause begins has its first refusals up to three round trips later.
+**Cost.** A flood whose line is still short when a pause begins has its first refusals up to three round trips and 300 ms later.
 
 **Tests.** `TestAShortStallRefusesNoPaymentThatHasTimeToWait` and `TestAWindowGrowsThoughItsVerdictsComeTogether`.

@@ -55,18 +55,14 @@ func TestAStaleReadThatFailsSaysThatItLacksTheDevicesCommit(t *testing.T) {
 }
 
 // This test is expected to fail: it passes only for as long as the fault is there. See journal/bugs/read-hangs-with-the-disk.md.
-func TestAStrandIsOpenedByItsCallersDeadline(t *testing.T) {
+func TestLookingUpAStrandInGoEndsOnADiskThatHangsForReads(t *testing.T) {
 	d := testkit.NewTroubled(t, "write")
 	d.Node.Close()
 	var hung atomic.Bool
 	hung.Store(true)
 	d.Node = d.Start(hangingPages(d, &hung))
 	defer time.AfterFunc(3*time.Second, func() { hung.Store(false) }).Stop()
-	ctx, cancel := context.WithTimeout(d.Ctx, 100*time.Millisecond)
-	defer cancel()
-	if s, err := d.Node.Strand("market"); err == nil {
-		_, _ = s.Query(ctx, strandline.SQL("SELECT 1"), strandline.Stale()) // only when it returns matters
-	}
+	_, _ = d.Node.Strand("market") // only when it returns matters
 	if hung.Swap(false) {
 		t.Error(testkit.FaultIsGone)
 	}

@@ -111,6 +111,8 @@ type Node struct {
 	folder *task.Worker
 	// sweeps counts those that are under way.
 	sweeps atomic.Int32
+	// hungOpenings are those that their callers have given up.
+	hungOpenings task.Abandoned
 	// joins is broadcast as each call of join returns.
 	joins     task.Signal
 	joinLocks joinLocks

@@ -96,16 +96,21 @@ func (h *health) try() {
 	_, _ = h.folder.write(probe, nil), h.folder.remove(probe) // a refusal is an answer too
 }
 
+// WatchFiles keeps trying the disk until stop, so that work on other files of the data folder is given up if that hangs.
+func (h *health) WatchFiles() (stop func()) {
+	trying, stop := context.WithCancel(context.Background())
+	go func() {
+		for task.Sleep(trying, timing.Answer) {
+			h.try()
+		}
+	}()
+	return stop
+}
+
 // AttendFiles is Attend for work on other files of the data folder, whose waits the store doesn't see.
 // Its begin is for its one change that matters, and doesn't fail for lack of space.
 func (kv *keyValues) AttendFiles(ctx context.Context, work func(begin func() error) error) error {
-	trying, stop := context.WithCancel(context.Background())
-	defer stop()
-	go func() {
-		for task.Sleep(trying, timing.Answer) {
-			kv.try()
-		}
-	}()
+	defer kv.WatchFiles()()
 	err := kv.Attend(ctx, func(begin func() error) error {
 		return work(func() error {
 			if err := begin(); errors.Is(err, ErrHung) {

@@ -15,8 +15,8 @@ import (
 	"github.com/strandline/strandline/internal/device/node"
 )
 
-func startSmallBank(t *testing.T) *device {
-	d := startDevice(t)
+func startSmallBank(t *testing.T, relays ...string) *device {
+	d := startDevice(t, relays...)
 	node.Unwrap(d.node).Pool().FitMemory(128 << 20)
 	d.raw(t, "POST", "/v1/strands", `{"name": "bank", "as": "ada"}`).want(t, http.StatusOK)
 	return d
@@ -66,7 +66,19 @@ func TestALargeHranaReplyIsSentAsItIsEncoded(t *testing.T) {
 
 func TestALiveQueryThatOutgrowsTheNodeEnds(t *testing.T) {
 	t.Parallel()
-	d := startSmallBank(t)
+	wantOutgrownQueryToEnd(t, startSmallBank(t))
+}
+
+func TestALiveQueryThatOutgrowsItsVoterEnds(t *testing.T) {
+	t.Parallel()
+	relay := startRelay(t)
+	voter, phone := startSmallBank(t, relay), startDevice(t, relay)
+	link := must(voter.node.Strands()[0].Invite(t.Context(), strandline.InviteOptions{Device: true})).Link
+	must(phone.Join(t.Context(), link, strandline.JoinOptions{NoCopy: true}))
+	wantOutgrownQueryToEnd(t, phone)
+}
+
+func wantOutgrownQueryToEnd(t *testing.T, d *device) {
 	d.raw(t, "POST", "/v1/strands/bank/sql", `{"sql": "CREATE TABLE t AS SELECT value AS n FROM generate_series(1, 4)"}`).want(t, http.StatusOK)
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
 	defer cancel()

@@ -77,7 +77,7 @@ func (s *Server) serveHrana(w http.ResponseWriter, r *http.Request, p hranaPath,
 	if err := p.check(); err != nil {
 		return err
 	}
-	strand, missing := s.node.Strand(p.name)
+	strand, missing := s.strandCalled(r.Context(), p.name)
 	switch {
 	case r.Method == http.MethodGet && p.endpoint == "":
 		return cmp.Or(badHeader, missing) // success says that the version is supported
@@ -90,7 +90,8 @@ func (s *Server) serveHrana(w http.ResponseWriter, r *http.Request, p hranaPath,
 	if err == nil {
 		err = s.servePipeline(w, r, p, strand, pipeline)
 	}
-	if err != nil && cmp.Or(badURL, missing, unreadable) == nil && opensTransaction(r.Header, pipeline) {
+	// A strand that can't be opened just now may be by the next request.
+	if err != nil && cmp.Or(badURL, unreadable) == nil && !errors.Is(missing, failure.NotFound) && opensTransaction(r.Header, pipeline) {
 		writeReply(w, r, p, s.answerUnbegun(strand, p, pipeline, err))
 		return nil
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/device/node"
 	"github.com/strandline/strandline/internal/interfaces/api/jsonapi"
 )
 
@@ -125,7 +126,7 @@ func (s *Server) answer(w http.ResponseWriter, r *http.Request, h handler) {
 	)
 	c := call{Request: r, w: w}
 	if name := r.PathValue("strand"); name != "" && r.Pattern != forgetRoute {
-		c.strand, err = s.node.Strand(name)
+		c.strand, err = s.strandCalled(r.Context(), name)
 	}
 	if err == nil {
 		reply, err = h(r.Context(), c)
@@ -139,6 +140,13 @@ func (s *Server) answer(w http.ResponseWriter, r *http.Request, h handler) {
 	} else {
 		writeJSON(w, http.StatusOK, reply)
 	}
+}
+
+func (s *Server) strandCalled(ctx context.Context, name string) (*strandline.Strand, error) {
+	if err := node.Unwrap(s.node).AwaitOpen(ctx, name); err != nil {
+		return nil, explainEnd(ctx, err)
+	}
+	return s.node.Strand(name)
 }
 
 func writeFailure(w http.ResponseWriter, err error) {

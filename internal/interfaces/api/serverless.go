@@ -67,7 +67,7 @@ func refuseUnguarded(p hrana.Pipeline) hrana.Reply {
 
 // answerUnbegun answers a request that was to open a transaction and has not. What is lined up behind it would commit alone,
 // so its stream is held. A lone BEGIN then seems to succeed, and the next statement gets its error: the client sends
-// ROLLBACK only for a transaction that has begun.
+// ROLLBACK only for a transaction that has begun. strand is nil if it could not be opened.
 func (s *Server) answerUnbegun(strand *strandline.Strand, at hranaPath, p hrana.Pipeline, why error) hrana.Reply {
 	held := &stream{strand: strand, level: at.level}
 	held.holdUnbegun(why)

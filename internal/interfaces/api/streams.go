@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"crypto/rand"
 	"slices"
 	"strconv"
@@ -72,7 +73,7 @@ func (t *streams) take(baton string, strand *strandline.Strand, level jsonapi.Le
 	if s == nil {
 		return nil, t.explainAbsence(baton)
 	}
-	if s.strand.ID() != strand.ID() || s.level != level {
+	if s.strand = cmp.Or(s.strand, strand); s.strand.ID() != strand.ID() || s.level != level {
 		s.close()
 		return nil, failure.New(failure.Invalid, "the baton belongs to another URL")
 	}

@@ -12,9 +12,11 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/device/node"
 	"github.com/strandline/strandline/internal/disk/pages"
 	"github.com/strandline/strandline/internal/disk/store"
@@ -43,7 +45,7 @@ func withUpload[Body any](s *Server, h func(context.Context, call, Body) (any, e
 		path, name := pathOf(&body), *pathOf(&body)
 		var err error
 		if *path, err = receiveFile(ctx, c, s.dir, node.Unwrap(s.node).Disk()); *path != "" {
-			defer os.RemoveAll(filepath.Dir(*path)) // with any files that SQLite has put beside it
+			defer removeUpload(filepath.Dir(*path)) // with any files that SQLite has put beside it
 		}
 		if err != nil {
 			return nil, err
@@ -58,26 +60,46 @@ func withUpload[Body any](s *Server, h func(context.Context, call, Body) (any, e
 	}
 }
 
-// receiveFile gives the file a folder of its own. Once it has made that, it returns the path even with an error.
+var hungRemovals task.Abandoned
+
+// removeUpload goes on by itself if the disk is slow, so that the reply needn't wait for one that hangs.
+func removeUpload(dir string) {
+	brief, cancel := context.WithTimeout(context.Background(), time.Second)
+	defer cancel()
+	hungRemovals.Await(brief, 0, func() { _ = os.RemoveAll(dir) }) // what is left goes at the next start
+}
+
+// attendedWriter gives up a write to a disk that hangs. The bytes may then still be in use.
+type attendedWriter struct {
+	ctx  context.Context //nolint:containedctx // Write takes none
+	disk *store.Store
+	io.Writer
+}
+
+func (w attendedWriter) Write(b []byte) (int, error) {
+	if err := w.disk.AttendFiles(w.ctx, func(func() error) error {
+		_, err := w.Writer.Write(b)
+		return err
+	}); err != nil {
+		return 0, err
+	}
+	return len(b), nil
+}
+
+// receiveFile gives the file a folder of its own. Once it has made both, it returns the path even with an error.
 func receiveFile(ctx context.Context, c call, dataDir string, disk *store.Store) (path string, err error) {
 	dir, err := filepath.Abs(filepath.Join(dataDir, uploadDir))
 	if err != nil {
 		return "", err
 	}
-	var own string
+	var file *os.File
 	err = disk.AttendFiles(ctx, func(func() error) (err error) { // what it leaves behind goes at the next start
-		if err = os.MkdirAll(dir, 0o700); err == nil {
-			own, err = os.MkdirTemp(dir, "upload-")
-		}
+		file, err = createUpload(dir)
 		return err
 	})
-	var file *os.File
 	if err == nil {
-		path = filepath.Join(own, "file")
-		file, err = os.Create(path)
-	}
-	if err == nil {
-		_, err = io.Copy(disk.Sparing(file), http.MaxBytesReader(c.w, c.Body, maxUpload))
+		path = file.Name()
+		_, err = io.Copy(attendedWriter{ctx, disk, disk.Sparing(file)}, http.MaxBytesReader(c.w, c.Body, maxUpload))
 		err = errors.Join(err, file.Close())
 	}
 	if _, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge {
@@ -86,6 +108,17 @@ func receiveFile(ctx context.Context, c call, dataDir string, disk *store.Store)
 		return path, failure.New(failure.DiskFull, "the node's disk has no room for a copy of the file")
 	}
 	return path, err
+}
+
+func createUpload(dir string) (*os.File, error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	own, err := os.MkdirTemp(dir, "upload-")
+	if err != nil {
+		return nil, err
+	}
+	return os.Create(filepath.Join(own, "file"))
 }
 
 // A download sends a reply that is not JSON.

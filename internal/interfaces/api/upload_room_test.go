@@ -1,13 +1,16 @@
 package api
 
 import (
+	"context"
 	"errors"
 	"io"
 	"io/fs"
 	"net/http"
 	"net/http/httptest"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -48,5 +51,42 @@ func TestAnUploadLeavesTheDisksReservesAlone(t *testing.T) {
 		if usage, _ := free.GetDiskUsage(""); !errors.Is(err, want) || usage.AvailBytes < 128<<20 {
 			t.Errorf("%d MiB gave %v, and left %d MiB", size>>20, err, usage.AvailBytes>>20)
 		}
+	}
+}
+
+// freezingDisk hangs once it is first read as an upload, until that is thawed.
+type freezingDisk struct {
+	vfs.FS
+	frozen atomic.Bool
+	thawed context.Context //nolint:containedctx // it is only a signal
+}
+
+func (d *freezingDisk) Read(b []byte) (int, error) {
+	d.frozen.Store(true)
+	return len(b), io.EOF
+}
+
+func (d *freezingDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	if d.frozen.Load() {
+		<-d.thawed.Done()
+	}
+	return vfs.DiskUsage{TotalBytes: 1 << 40, AvailBytes: 1 << 40}, nil
+}
+
+func TestAnUploadIsGivenUpOnADiskThatHangs(t *testing.T) {
+	t.Parallel()
+	thawed, thaw := context.WithTimeout(t.Context(), time.Minute)
+	freezing := &freezingDisk{FS: vfs.NewMem(), thawed: thawed}
+	disk, err := store.Open("/data", store.Options{FS: freezing})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer disk.Close()
+	defer thaw()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	upload := call{Request: httptest.NewRequestWithContext(ctx, http.MethodPost, "/", freezing)}
+	if _, err = receiveFile(ctx, upload, t.TempDir(), disk); !errors.Is(err, context.DeadlineExceeded) || thawed.Err() != nil {
+		t.Error("it gave", err, "and the wait for the disk", thawed.Err())
 	}
 }
