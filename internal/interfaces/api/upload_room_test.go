@@ -54,7 +54,7 @@ func TestAnUploadLeavesTheDisksReservesAlone(t *testing.T) {
 	}
 }
 
-// freezingDisk hangs once it is first read as an upload, until that is thawed.
+// freezingDisk is also an upload. Once that has been read, the write's look at the free space hangs until it is thawed.
 type freezingDisk struct {
 	vfs.FS
 	frozen atomic.Bool
@@ -67,7 +67,7 @@ func (d *freezingDisk) Read(b []byte) (int, error) {
 }
 
 func (d *freezingDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
-	if d.frozen.Load() {
+	if d.frozen.Swap(false) {
 		<-d.thawed.Done()
 	}
 	return vfs.DiskUsage{TotalBytes: 1 << 40, AvailBytes: 1 << 40}, nil
