@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -244,6 +245,8 @@ func TestACopyIsNotReadUntilItHasWhatALiveQueryShowed(t *testing.T) {
 				t.Fatalf("a read went back from %d to %d", shown, r.Position)
 			} else if err == nil {
 				return
+			} else if strings.Contains(err.Error(), "restored") {
+				t.Fatal("a device that was never restored says:", err)
 			}
 		}
 		t.Error("the copy was never read")

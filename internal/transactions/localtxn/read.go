@@ -141,7 +141,7 @@ func (r *Reader) Stale(ctx context.Context, wait time.Duration) (*Reading, error
 	}
 	doubted := r.MayHaveGoneBack()
 	if doubted && r.Replica.State().Roster != nil {
-		return nil, errMayHaveGoneBack
+		return nil, r.errMayHaveGoneBack()
 	}
 	r.feed.Need(0)
 	if !r.Removed() {
@@ -156,12 +156,17 @@ func (r *Reader) Stale(ctx context.Context, wait time.Duration) (*Reading, error
 	shown, err := r.reading(ctx, r.Device.Self, txn.Stale)
 	if err == nil && doubted { // its first copy has arrived meanwhile
 		shown.Release()
-		return nil, errMayHaveGoneBack
+		return nil, r.errMayHaveGoneBack()
 	}
 	return shown, err
 }
 
-var errMayHaveGoneBack = failure.New(failure.CatchingUp, "this device's data was restored or copied, and it has not reached the strand's storage members since")
+func (r *Reader) errMayHaveGoneBack() error {
+	if r.Membership().GetVerifiedDisk() == 0 { // on no disk, so not on another
+		return failure.New(failure.CatchingUp, "this device's copy may be older than what the device has shown, until it has caught up with the strand's storage members")
+	}
+	return failure.New(failure.CatchingUp, "this device's data was restored or copied, and it has not reached the strand's storage members since")
+}
 
 // MayHaveGoneBack reports whether the replica, or the one that is being copied, may be older than what the device has shown.
 // A device that has been removed can never catch up, so what it holds is all that it will ever have to show.
