@@ -58,7 +58,7 @@ All are from reading, unless they say otherwise.
 - A push service that answers `Retry-After: 3600` to all can fill the pusher's places, which all services share.
 - A relay deletes its ACME certificate after any error in reading it, and doesn't start if that fails.
 - A voter that applied a removal under the last release doesn't list that seat as departed. An old phone shows `maybe_undone` as `rejected`.
-- Seen once each: a false `history_gone` from an old voter across a leap; "restored or copied" for a read after a live query ran ahead of a first copy; two of 360 `Update` calls ran out their 20 s at a round trip of 200 ms.
+- Seen once each: a false `history_gone` from an old voter across a leap; two of 360 `Update` calls ran out their 20 s at a round trip of 200 ms.
 
 ## From attacks on the fixes
 

@@ -10,7 +10,7 @@ The test draws its payments from the virtual time, and a change had made its set
 - The window grows at the verdict that ends a period. The next verdict of the same message took that room back as unused, before anything could have been sent. So a device that offered 20 a second stayed at a window of 4, which carried 19.
 - Every 5 s a congested device pauses to measure its path. That sends nothing for over a round trip, and what piled up meanwhile counted as the line's growth.
 
-**Fix.** Room is taken back only by a later message. The growth of a line of up to 128 counts only from the first verdicts after the device's own pause.
+**Fix.** Room is taken back only by a later message. The growth of a line of up to 128 counts only from the first verdicts after the device's own pause, unless there are other signs of a flood.
 
 | Version | Runs with a refusal |
 |---|---|
@@ -20,6 +20,8 @@ The test draws its payments from the virtual time, and a change had made its set
 | And the room kept | None of 21, and 1 of 279, where a burst came on top of what the pause had left |
 | **Growth must go on for 300 ms after the pause, and the room kept** | None of 21, none of 239, and none of 40 of that last draw |
 
-**Cost.** A flood whose line is still short when a pause begins has its first refusals up to three round trips and 300 ms later.
+Without that exception, 30 flooded devices refused 96.2% in time where they had 97.0, and `TestCallersThatHangUpKeepALeadersGoodput` once failed its 95. With it they refuse 97.0. Each is the mean of 24 runs.
+
+**Cost.** A flood whose line is still short when a pause begins, and that nothing else has shown yet, has its first refusals up to three round trips and 300 ms later.
 
 **Tests.** `TestAShortStallRefusesNoPaymentThatHasTimeToWait` and `TestAWindowGrowsThoughItsVerdictsComeTogether`.

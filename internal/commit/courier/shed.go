@@ -143,8 +143,9 @@ func (m *machine) longestWait(now time.Time, d *delivery) time.Duration {
 		wait /= 2
 	}
 	hopeless := long && float64(m.line.Len()) > m.window.carries(timing.Patience)
+	// Any load piles up while the device itself has shut the window, so with no other sign of a flood that shows none.
 	since := d.began
-	if !long { // any load piles up while the device itself has shut the window, but only a flood makes a long line in that time
+	if !long && !m.window.isOverloaded(now) && !m.floodedLately(now) {
 		since = task.Later(since, m.window.pauseOver(now))
 	}
 	flood := (hopeless || hasty) && m.grewAfter(since, wait)
