@@ -136,3 +136,4 @@ The courier had the same gap before the refusals were seen. What probably expose
 
 A large delivery now goes as `Patient` whenever `mayBePatient` holds, so it may queue for 5 s. `largeWindow` already bounds what a device has in flight.
 In `TestPatientCallersOfLargeTransactionsWaitTheirTurn`, 52 of 72 writes were refused before, and none is now.
+The lab sent such batches again after a refusal, and no longer does. Without that, eight strands of a small `storm` took 160 of them with none refused, on a machine at four times its load.

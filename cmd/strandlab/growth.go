@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log"
 	"slices"
@@ -11,7 +10,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/strandline/strandline"
-	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/lab/crowd"
 	"github.com/strandline/strandline/internal/lab/load"
 )
@@ -114,15 +112,7 @@ func (sp spurt) write(ctx context.Context, p *crowd.Part, s *crowd.Seat) error {
 	for last := had; last*load.MessageBytes < wanted && ctx.Err() == nil; last += load.MessagesPerBatch {
 		group.Go(func() error {
 			batch := load.Messages{Seed: p.Env.Seed, Strand: s.Index}.Batch(last)
-			return p.Step(ctx, "write messages", func(ctx context.Context) error {
-				for { // this fills the servers on purpose, so it sends again after a refusal, as any application must
-					err := s.DB().Batch(ctx, batch)
-					if !errors.Is(err, strandline.ErrOverloaded) || !task.Sleep(ctx, time.Second) {
-						return err
-					}
-					p.Count("write", err)
-				}
-			})
+			return p.Step(ctx, "write messages", func(ctx context.Context) error { return s.DB().Batch(ctx, batch) })
 		})
 	}
 	return group.Wait()
