@@ -265,6 +265,9 @@ func (s *Strand) recover(ctx context.Context, key ed25519.PrivateKey, o RecoverO
 	if r.Unvouched != "" {
 		warning += fmt.Sprintf(" The data came from %q, who had no storage and could have altered it: check it against an export.", r.Unvouched)
 	}
+	if waiting := p.Outbox().Deferred(); waiting > 0 {
+		warning += fmt.Sprintf(" This device's %d queued writes are sent after the next commit, or once you wait for one, so restore any newer export first.", waiting)
+	}
 	warning += " No other device commits here until its user joins again, with the strand's new address or a new link. It keeps its identity and its queued writes."
 	address, _ := s.Address() // a strand with no relay has none
 	return Recovery{Adopted: r.Adopted, Position: r.Position, Warning: warning, Address: address}, nil

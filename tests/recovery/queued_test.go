@@ -325,3 +325,28 @@ func TestAWriteIsInDoubtIfItsUndoingBringsBackAFileThatHeldIt(t *testing.T) {
 		c.ends(id, strandline.MaybeUndone)
 	})
 }
+
+func TestTheRecoverersQueuedWritesWaitForTheRestoreOfANewerExport(t *testing.T) {
+	for next, want := range map[string]string{"restore": "[[2]]", "write": "[[2]]", "wait": "[[1]]"} {
+		inClub(t, func(c *club) {
+			c.ends(c.queue(), strandline.Committed)
+			must(c.server.Export(c.Context(), c.export))
+			id := must(c.admin.Queue(c.Context(), testkit.Statements(pay)))
+			c.recover()
+			time.Sleep(time.Hour)
+			switch next {
+			case "restore":
+				must(c.admin.Restore(c.Context(), c.export))
+			case "write":
+				must(c.admin.Exec(c.Context(), pay))
+			default:
+				must(c.admin.Await(c.Context(), id))
+			}
+			time.Sleep(time.Minute)
+			c.shows(c.admin, payments, want)
+			if w := must(c.admin.Await(c.Context(), id)); w.State != strandline.Committed {
+				c.Errorf("after a %s, the write is %+v", next, w)
+			}
+		})
+	}
+}

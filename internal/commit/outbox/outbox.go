@@ -118,6 +118,9 @@ type Outbox struct {
 	sentKeys sentKeys
 	// savedRestore is that of the last one whose undoings are on disk. Only the sender touches it.
 	savedRestore uint64
+	// deferred is set by [Outbox.Defer], and wanted counts the calls that wait for a verdict.
+	deferred atomic.Bool
+	wanted   atomic.Int64
 	// dismissed is replaced only under writing. It may be nil.
 	dismissed atomic.Pointer[dismissals]
 	// drainBegan is when Drain was last called.
@@ -310,6 +313,7 @@ func (o *Outbox) Add(ctx context.Context, program []byte, key string, expires ti
 		tx.ExpiresMs = max(expires.UnixMilli(), 1) // 0 means never
 	}
 	o.noteOrigin(tx)
+	o.release()
 	var id string
 	var written atomic.Bool
 	err := o.change(ctx, func(begin func() error) error {
@@ -482,6 +486,7 @@ func (o *Outbox) Changed() <-chan struct{} { return o.changed.Next() }
 
 // Drain returns once every write has a verdict.
 func (o *Outbox) Drain(ctx context.Context) error {
+	defer o.want()()
 	o.drainBegan.Store(new(time.Now()))
 	o.Kick()
 	err := o.changed.Until(ctx, func() bool { return o.Waiting() == 0 || o.ctx.Err() != nil })

@@ -44,7 +44,7 @@ func (o *Outbox) send() {
 		o.retry.Reset(timing.BackgroundRetry)
 		return
 	}
-	if !o.MaySend() {
+	if !o.MaySend() || o.deferred.Load() {
 		return
 	}
 	if hold := time.Until(o.Courier.Appointment()); hold > 0 {

@@ -157,9 +157,23 @@ func (h *histories) enter(m arbiter.Move, state *replica.State) error {
 		return err
 	}
 	h.ForgetIndexes()
+	if council.Founder(m.To) == h.Device.Self && installed.History() == council.History(m.To) && installed.Position == m.To.GetOrigin() {
+		h.deferOutbox(installed.History(), installed.Position)
+	}
 	h.contact.Switch(m)
 	h.moved()
 	return nil
+}
+
+// deferOutbox keeps this device's queued writes from being the first commits of its own recovery. That may have to be the
+// restore of a newer export, which would undo them. Other members' wait anyway, until they are given the address.
+func (h *histories) deferOutbox(history, origin uint64) {
+	if release := h.outbox.Defer(); release != nil {
+		h.Go(func() {
+			defer release()
+			_ = h.Advanced().Until(h.Context(), func() bool { return h.Replica.State().Position != origin || h.History() != history })
+		})
+	}
 }
 
 // leave prepares the replica for pages that don't follow from its own. The caller holds the role lock.
@@ -245,6 +259,10 @@ func (h *histories) warnings() (warnings []string) {
 	}
 	if h.Membership().GetAbandonedCopy() != "" {
 		warnings = append(warnings, h.copies.Warnings()...)
+	}
+	if waiting := h.outbox.Deferred(); waiting > 0 {
+		warnings = append(warnings, fmt.Sprintf("%d queued writes wait for the first commit since this device's recovery, so that restoring a newer export can't undo them. "+
+			"To send them now, wait for one with `strandline outbox`", waiting))
 	}
 	if lost := h.outbox.Relisted(); lost > 0 {
 		warnings = append(warnings, fmt.Sprintf("the strand went on without the history in which %d dismissed writes committed. "+

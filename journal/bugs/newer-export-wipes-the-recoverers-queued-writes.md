@@ -1,0 +1,19 @@
+# Restoring a newer export undid the recovering device's queued writes
+
+A model found this by following the manual for a lost majority.
+
+**How it showed.** The admin queued a payment during the outage, ran `recover`, and restored a newer export. Other members' queued writes then committed. Hers had committed as `recover` ended, so the restore undid it, and it was never sent again.
+
+**Cause.** Every other device waits for the address. Nothing made the recovering one wait.
+
+**Fix.** Its outbox waits for the strand's first commit, which is the restore if there is one, and otherwise usually the adding of storage. It doesn't wait while an application awaits a write, or once it queues or cancels one. `recover` and `status` say so.
+
+| Option | Why not |
+|---|---|
+| Send the undone writes again | An undone write may have been made anew, and its key is spent |
+| Wait for some minutes | No time is right for every file and every admin |
+| Have `recover` take the file | Only its result says whether the file is newer |
+
+**Cost.** In a strand where nothing else happens, those writes stay queued until someone waits for one, or the node restarts. An application that is awaiting one during the recovery still has it undone, and is told so.
+
+**Test.** `TestTheRecoverersQueuedWritesWaitForTheRestoreOfANewerExport`.
