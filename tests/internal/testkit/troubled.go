@@ -198,6 +198,8 @@ func (d *Troubled) Calls() (first, last map[string]func(context.Context) error) 
 		"Histories":         func(ctx c) error { return errOf(d.Histories(ctx)) },
 		"Choose":            func(ctx c) error { return d.Choose(ctx, "none") },
 		"ChooseWithKey":     func(ctx c) error { return d.ChooseWithKey(ctx, "no key", "none") },
+		"ChooseWith":        func(ctx c) error { return d.ChooseWith(ctx, "none", strandline.ChooseOptions{Readmit: true}) },
+		"RecoverWith":       func(ctx c) error { return errOf(d.RecoverWith(ctx, strandline.RecoverOptions{})) },
 		"Remove":            func(ctx c) error { return errOf(d.Remove(ctx, host.Device())) },
 		"RemoveHost":        func(ctx c) error { return errOf(d.RemoveHost(ctx, host.HostAddress())) },
 		"RemoveRelay":       func(ctx c) error { return errOf(d.RemoveRelay(ctx, newRelay)) },
