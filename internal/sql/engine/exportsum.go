@@ -13,7 +13,7 @@ import (
 // in its header's schema cookie, which may have any value. That counts only while the seal shows that nobody has edited it.
 
 // These are offsets in the file's header.
-const pageSizeAt, pageCountAt, cookieAt, headerSize = 16, 28, 40, 100
+const pageSizeAt, journalModeAt, pageCountAt, cookieAt, headerSize = 16, 18, 28, 40, 100
 
 // checksumOf returns the cookie that an export must have. It covers the pages, but not what a tape may have added after them.
 func checksumOf(file io.ReaderAt) ([]byte, error) {
@@ -23,6 +23,7 @@ func checksumOf(file io.ReaderAt) ([]byte, error) {
 	}
 	size := int64(binary.BigEndian.Uint16(header[pageSizeAt:])) * int64(binary.BigEndian.Uint32(header[pageCountAt:]))
 	clear(header[cookieAt:][:4])
+	clear(header[journalModeAt:][:2]) // some tools set that without SQLite
 	sum := crc32.New(crc32.MakeTable(crc32.Castagnoli))
 	sum.Write(header)
 	_, err := io.Copy(sum, io.NewSectionReader(file, headerSize, size-headerSize))
