@@ -125,6 +125,8 @@ type Options struct {
 	// Barred, unless nil, reports whether a voter must not lead. If elected it begins no tenure, and only hands over.
 	// It is asked under the group's lock.
 	Barred func(ids.Device) bool
+	// HandedOver, unless nil, is told under that lock that a leader has named this member its heir, and so finds it not barred.
+	HandedOver func()
 	// Liveness, Vitals and Elections are the same for all the groups of a node.
 	Liveness  *Liveness
 	Vitals    *vitals.Monitor

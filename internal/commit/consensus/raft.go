@@ -97,6 +97,9 @@ func (g *Group) obey(m rpc, entries []*raftpb.Entry) {
 		g.countBallot(m)
 	case raftpb.MsgTimeoutNow:
 		if g.role == asFollower {
+			if g.HandedOver != nil {
+				g.HandedOver()
+			}
 			g.campaign(true)
 		}
 	default:

@@ -100,6 +100,24 @@ func TestAStrandIsRaisedOnlyOnceMostVotersAre(t *testing.T) {
 	})
 }
 
+// The second to be upgraded has never heard the first, so only the old leader knows that they are a majority.
+func TestTheLeadSettlesThoughOnlyAnOlderVoterKnowsThatALevelIsDue(t *testing.T) {
+	run(t, 3, 0, func(c *cluster) {
+		old := c.leader()
+		others := c.followersOf(old)
+		c.upgradeVoters(level.TrialMigration, others[0])
+		others[0].stop()
+		others[1].install(level.TrialMigration)
+		for range 20 {
+			old.commitsWithin(time.Minute)
+			time.Sleep(time.Second / 2)
+		}
+		if old.wantLevel(level.TrialMigration); c.leader() != others[1] {
+			c.Fatal("the older program leads")
+		}
+	})
+}
+
 // The voter that may not lead has the only whole log among those that are left, so it alone can be elected.
 func TestAVoterOfAnotherLevelBringsAnHeirUpToDateAndHandsOver(t *testing.T) {
 	for name, levels := range map[string]struct{ strand, odd level.Level }{

@@ -26,7 +26,17 @@ func (v *voter) census() level.Census {
 }
 
 // barred reports whether a voter's level keeps it from leading.
-func (v *voter) barred(d ids.Device) bool { return !v.census().MayLead(v.Device.Network.Level(d)) }
+func (v *voter) barred(d ids.Device) bool {
+	c, l := v.census(), v.Device.Network.Level(d)
+	if then := v.heirAmong.Load(); d == v.Device.Self && then != nil && council.Compare(then, v.Replica.State().Council()) == 0 {
+		return l < c.Strand
+	}
+	return !c.MayLead(l)
+}
+
+// handedOver takes a leader's word that this voter's level is due. The leader may have heard a voter that has since gone
+// away, and to hand the lead back would only have it offered again.
+func (v *voter) handedOver() { v.heirAmong.Store(v.Replica.State().Council()) }
 
 // yieldToNewer passes the lead on once a majority of the voters is above this one's level, so that the strand follows them.
 // It is called for every message, and looks once a second.

@@ -36,6 +36,8 @@ type voter struct {
 	appended atomic.Bool
 	// unmarked says that some of those are durable, and wait for a relay to take a mark.
 	unmarked atomic.Bool
+	// heirAmong is the voters at the time when a leader last named this one its heir, or nil.
+	heirAmong atomic.Pointer[wire.Council]
 	// counted is the second in which it last compared the voters' levels.
 	counted atomic.Int64
 	// confirmed is the period in which the voter last checked that it still is one.
