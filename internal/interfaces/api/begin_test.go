@@ -71,6 +71,8 @@ func TestWhatTheServerlessClientLinesUpBehindAFailedBeginDoesNotCommitAlone(t *t
 		{"CATCHING_UP", func() reply { return c.exec("BEGIN; " + debit) }},
 		{"CATCHING_UP", func() reply { return c.exec("PRAGMA foreign_keys = ON; BEGIN") }},
 		{"nonsense", func() reply { return c.exec("INSERT INTO nonsense VALUES (1); BEGIN") }},
+		{"CATCHING_UP", func() reply { c.exec("BEGIN"); return c.exec("ROLLBACK; BEGIN IMMEDIATE") }},
+		{"nonsense", func() reply { c.exec("BEGIN"); return c.exec("ROLLBACK; INSERT INTO nonsense VALUES (1); BEGIN") }},
 		{"whole number", func() reply { return c.run("BEGIN IMMEDIATE", jsonapi.TimeoutHeader, "soon") }},
 	} {
 		way.begin().want(t, 200)

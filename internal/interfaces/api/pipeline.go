@@ -155,7 +155,8 @@ func (s *Server) servePipeline(w http.ResponseWriter, r *http.Request, p hranaPa
 		return err
 	}
 	if why := whyUnbegun(r.Header, pipeline, reply); why != nil {
-		return why
+		writeReply(w, r, p, s.answerUnbegun(strand, p, pipeline, why))
+		return nil
 	}
 	if forgetful {
 		reply.PrefixCodes() // those clients drop them, and their users couldn't tell a conflict from a rejection

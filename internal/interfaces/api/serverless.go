@@ -56,8 +56,12 @@ func begins(h http.Header, p hrana.Pipeline) bool {
 // opensTransaction reports whether that client's application enters a transaction with a request, and may have lined up
 // the rest behind it. One that states no URL must never believe that it has entered one.
 func opensTransaction(h http.Header, p hrana.Pipeline) bool {
-	return h.Get(hrana.URLHeader) != "" && !strings.HasPrefix(p.Baton, openBaton) && begins(h, p) &&
-		!new(stream).endsLastTransaction(stepsOf(&p.Requests[0]))
+	return !strings.HasPrefix(p.Baton, openBaton) && leavesNewTransaction(h, p)
+}
+
+// leavesNewTransaction is opensTransaction, but also for a request that first ends another.
+func leavesNewTransaction(h http.Header, p hrana.Pipeline) bool {
+	return h.Get(hrana.URLHeader) != "" && begins(h, p) && !new(stream).endsLastTransaction(stepsOf(&p.Requests[0]))
 }
 
 // refuseUnguarded answers with status 200, since the client shows no other reply's message. Its stream stays as it was.
@@ -94,7 +98,7 @@ func whyUnbegun(h http.Header, p hrana.Pipeline, reply hrana.Reply) error {
 		return nil
 	}
 	failed := cmp.Or(reply.Responses[0].Err, firstError(reply.Responses[0].Steps))
-	if failed == nil || !opensTransaction(h, p) {
+	if failed == nil || !leavesNewTransaction(h, p) {
 		return nil
 	}
 	return failed.Failure()
