@@ -238,12 +238,17 @@ func (n *Node) Unbar(id string) error {
 }
 
 // RenewHostAddress gives the host a new address, and returns it. The old one can bring no more strands. Guests stay.
+//
+// It fails with [ErrUnknownOutcome] unless over half of the host's relays take the change, which then might not outlast a restore.
 func (n *Node) RenewHostAddress() (string, error) {
 	if n.HostAddress() == "" {
 		return "", failure.New(ErrInvalid, "this node is not a host")
 	}
 	inner := n.node()
 	if err := changeOnDisk(context.Background(), inner, true, inner.RenewHostAddress); err != nil {
+		return "", err
+	}
+	if err := inner.AwaitAddressFiled(); err != nil {
 		return "", err
 	}
 	return n.HostAddress(), nil

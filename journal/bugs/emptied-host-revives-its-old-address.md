@@ -22,6 +22,16 @@ Each new folder now draws its own salt, and takes an earlier address only from a
 
 **Tests.** `TestAnEmptiedHostWhoseRelayHasNoRecordDoesNotTakeItsEndedAddress`, `TestAnyOneOfAHostsRelaysGivesBackItsRefusals`, `TestAnEmptiedHostTakesItsFirstAddressAndTheOneThatItPrints`.
 
+## When a relay was away
+
+We had called it permanent that a restored host believes a relay which missed the change. A model pointed out that majorities avoid it.
+
+`guests new-address` now succeeds only once over half of the host's relays show the change. A host takes strands by its own address only once it has read at least half of them in this run, since a disk that is rolled back keeps its id. Those two sets always share a relay. With two relays, the change needs both and a start needs one.
+
+Cost: after a start, a host that reaches under half of its relays takes no new strand by its own address. A pool's address still works. With a dead relay, the first one waits up to 3 s. The command gives `unknown_outcome` after 12 s while half of the relays are dead, though the change is in force.
+
+**Tests.** `TestAHostThatGoesBackTakesNoEndedAddressFromARelayThatWasAway`, `TestANewAddressThatTooFewRelaysTakeIsInDoubt`.
+
 ## What is left
 
-A backup from before the change, or a relay that has been away since, is byte for byte what it would be had there been no change. Without the change the host must take that address, or no host could be moved while one of its relays is dead. So it takes it with the change too, until it reads a relay that knows better.
+Take a host that reads only relays without the change: they have lost their disks, or are not those that took it. Its backup and those relays are byte for byte what they would be had there been no change. Without the change the host must take that address, or no host could be moved while a relay is dead, or be given new relays. So it takes it with the change too, until it reads a relay that knows better.

@@ -3,6 +3,7 @@ package pools_test
 import (
 	"bytes"
 	"fmt"
+	"net/netip"
 	"strings"
 	"testing"
 	"time"
@@ -167,5 +168,59 @@ func TestARolledBackHostDoesNotEraseItsLatestAddressAtARelayThatWasAway(t *testi
 		w.cut.Delete(goodIP)
 		time.Sleep(15 * time.Minute)
 		w.is(app.bring("welcome", latest), nil)
+	})
+}
+
+// withRelays gives a host so many more relays, and returns the addresses of all its relays' machines.
+func (m *machine) withRelays(more int) (ips []netip.Addr) {
+	w := m.world
+	ips = append(ips, w.keeper.ip.Prev())
+	for range more {
+		m.config.Relays = append(m.config.Relays, w.startRelay().Address())
+		ips = append(ips, w.lastIP)
+	}
+	m.restartWithout()
+	time.Sleep(time.Minute)
+	return ips
+}
+
+func TestAHostThatGoesBackTakesNoEndedAddressFromARelayThatWasAway(t *testing.T) {
+	for name, lost := range map[string][]string{"rolled back": nil, "restored": {"seal"}, "emptied": {"kv", "log", "pages", "seal", "pulse"}} {
+		t.Run(name, func(t *testing.T) {
+			inPool(t, nil, func(w *world) {
+				host, app := w.newMachine(new(node.HostQuota)), w.newMachine(nil)
+				relays := host.withRelays(2)
+				leaked, backup := host.HostAddress(), host.backUp()
+				w.cut.Store(relays[0], true)
+				latest := must(host.RenewHostAddress())
+				host.stop()
+				w.cut.Delete(relays[0])
+				w.cut.Store(relays[1], true)
+				w.cut.Store(relays[2], true)
+				host.config.FS = backup
+				host.restartWithout(lost...)
+				time.Sleep(time.Minute)
+				if err := app.bring("leaked", leaked); err == nil || !strings.Contains(err.Error(), "1 of its 3 relays") {
+					w.Error("the ended address gave", err)
+				}
+				w.cut.Delete(relays[1])
+				time.Sleep(time.Minute)
+				app.isRefused("still-leaked", leaked)
+				w.is(app.bring("welcome", latest), nil)
+			})
+		})
+	}
+}
+
+func TestANewAddressThatTooFewRelaysTakeIsInDoubt(t *testing.T) {
+	inPool(t, nil, func(w *world) {
+		host, app := w.newMachine(new(node.HostQuota)), w.newMachine(nil)
+		relays := host.withRelays(1)
+		leaked := host.HostAddress()
+		w.cut.Store(relays[1], true)
+		w.is(errOf(host.RenewHostAddress()), strandline.ErrUnknownOutcome)
+		host.restartWithout()
+		app.isRefused("leaked", leaked)
+		w.is(app.bring("welcome", host.HostAddress()), nil)
 	})
 }

@@ -148,9 +148,10 @@ func (n *Node) beEnlisted(ctx context.Context, sender ids.Device, request *wire.
 		}
 	}()
 	if n.config.Host != nil {
+		n.recallOnce()
 		// A pool may have left the host's own relays behind for good.
-		if err := n.recallRefusals(); err != nil {
-			if p, _, _ := n.tender.Pool(); !p.Admits(request.GetToken()) {
+		if p, _, _ := n.tender.Pool(); !p.Admits(request.GetToken()) {
+			if err := n.recallRefusals(ctx); err != nil {
 				return err
 			}
 		}

@@ -121,8 +121,9 @@ type Node struct {
 	// recalled says that the node has tried to read its own tickets ahead of another's word. recalling guards it.
 	recalled  bool
 	recalling task.LongLock
-	// relaysRead holds the addresses of those whose tickets this run has read.
+	// relaysRead holds the addresses of those whose tickets this run has read, and relayRead is broadcast as it grows.
 	relaysRead sync.Map
+	relayRead  task.Signal
 	// salvagedMs is when the records were last found damaged, or 0.
 	salvagedMs int64
 	// counted is done once the quota knows the size of every strand.

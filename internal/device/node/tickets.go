@@ -63,7 +63,7 @@ func (n *Node) keepTickets() {
 			n.device.Logger.Debug("the node's tickets are not read yet", "cause", err)
 		}
 		read, unread := n.relaysToFileAt()
-		if n.config.Host == nil { // a host takes strands once it has read any one, so each must have its refusals
+		if n.config.Host == nil { // a host takes strands once it has read any half, so each must have its refusals
 			read = read[:min(len(read), ticketRelays)]
 		}
 		if err := n.fileTickets(read, anew); err != nil {
@@ -132,6 +132,7 @@ func (n *Node) readRelays(unread []string) error {
 		reading.Go(func() { filed[i], errs[i] = n.lookUpTickets(unread[i : i+1]) })
 	}
 	reading.Wait()
+	defer n.relayRead.Broadcast()
 	for i, address := range unread { // the likeliest to be current come first
 		if errs[i] = errors.Join(errs[i], n.takeBack(filed[i])); errs[i] == nil {
 			n.relaysRead.Store(address, true)
@@ -204,19 +205,24 @@ func (n *Node) ticketSecret(record int) [32]byte {
 // lookUpTickets returns the filed records, or after an error the first of them.
 func (n *Node) lookUpTickets(relays []string) (filed [][]byte, err error) {
 	for i := range ticketRecords {
-		var newest []byte
-		ctx, cancel := context.WithTimeout(n.ctx, timing.Answer)
-		err := n.device.Network.Lookup(ctx, n.ticketSecret(i), relays, func(publisher ids.Device, record []byte) {
-			if publisher == n.device.Self {
-				newest = record
-			}
-		})
-		if cancel(); err != nil || len(newest) == 0 {
+		newest, err := n.lookUpTicket(n.ctx, i, relays)
+		if err != nil || len(newest) == 0 {
 			return filed, err
 		}
 		filed = append(filed, newest)
 	}
 	return filed, nil
+}
+
+func (n *Node) lookUpTicket(ctx context.Context, number int, relays []string) (newest []byte, err error) {
+	ctx, cancel := context.WithTimeout(ctx, timing.Answer)
+	defer cancel()
+	err = n.device.Network.Lookup(ctx, n.ticketSecret(number), relays, func(publisher ids.Device, record []byte) {
+		if publisher == n.device.Self {
+			newest = record
+		}
+	})
+	return newest, err
 }
 
 // tickets returns the records to file, after the given ones. It leaves out the strands that don't fit.
@@ -272,13 +278,18 @@ func (n *Node) takeBack(records [][]byte) (err error) {
 	return err
 }
 
-func (n *Node) takeBackRecord(record []byte) error {
-	all := new(wire.OwnTickets)
+func unpackTickets(record []byte) (*wire.OwnTickets, error) {
 	plain, err := pages.Decompress(nil, record, maxTicketBytes)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	if err := wire.Unmarshal(plain, all); err != nil {
+	all := new(wire.OwnTickets)
+	return all, wire.Unmarshal(plain, all)
+}
+
+func (n *Node) takeBackRecord(record []byte) error {
+	all, err := unpackTickets(record)
+	if err != nil {
 		return err
 	}
 	if err := errors.Join(n.takeBackAddress(all), n.takeBackBars(all)); err != nil {
