@@ -23,6 +23,13 @@ type salts struct {
 
 var ownSaltKey = []byte{addressKey, 1}
 
+func hadSaltKey(salt []byte) []byte { return append([]byte{addressKey, 2}, salt...) }
+
+func (n *Node) hasHad(salt []byte) bool {
+	noted, _ := n.device.Disk.Get(hadSaltKey(salt)) // without the note, the serials decide
+	return noted != nil
+}
+
 // unsalted stands on the disk for an empty salt that a relay has given back.
 var unsalted = []byte{0}
 
@@ -54,7 +61,12 @@ func (n *Node) loadSalts() error {
 		own = newSalt(0)
 		if n.record(ownSaltKey, own) != nil { // a node must start on a full disk
 			n.keepTrying(func() error { return n.record(ownSaltKey, own) })
+		} else {
+			_ = n.record([]byte{addressKey}, own) // only an earlier release needs it, to show the same address
 		}
+	}
+	if saltSerial(present) > 0 && !bytes.Equal(present, unsalted) && !n.hasHad(present) {
+		_ = n.record(hadSaltKey(present), []byte{1}) // the next start tries again
 	}
 	if present == nil {
 		present = own
@@ -94,7 +106,10 @@ func (n *Node) setSalt(salt []byte) error {
 	if len(salt) == 0 {
 		stored = unsalted
 	}
-	if err := n.record([]byte{addressKey}, stored); err != nil {
+	batch := n.device.Disk.NewBatch()
+	batch.Set([]byte{addressKey}, stored)
+	batch.Set(hadSaltKey(salt), []byte{1})
+	if err := batch.Commit(true); err != nil {
 		return err
 	}
 	n.salts.Store(&salts{salt, n.salts.Load().own})
@@ -117,6 +132,9 @@ func (n *Node) takeBackAddress(filed *wire.OwnTickets) error {
 	salt, s := filed.GetAddressSalt(), n.salts.Load()
 	isOwn := s.own != nil && bytes.Equal(s.present, s.own)
 	if len(salt) == 0 && !filed.GetUnsalted() || bytes.Equal(salt, s.present) {
+		return nil
+	}
+	if saltSerial(s.present) == unordered && n.hasHad(salt) { // the folder has since run an earlier release, which ended that address
 		return nil
 	}
 	// Of two that have no order the filed one is the later, since the release that made them filed none.

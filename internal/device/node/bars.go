@@ -1,10 +1,10 @@
 package node
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/binary"
 	"errors"
+	"maps"
 	"slices"
 
 	"github.com/strandline/strandline/internal/basics/failure"
@@ -37,9 +37,18 @@ type bar struct {
 	barChange
 }
 
+// standingBar gives the word of an id's two records. Both are there if an earlier release has barred it again, which was later.
+func standingBar(barred, lifted barChange) barChange {
+	if barred.bars() {
+		return max(barred, lifted+1)
+	}
+	return max(barred, lifted)
+}
+
 func (n *Node) readBar(id []byte) (barChange, error) {
-	value, err := n.device.Disk.Get(hostKey(barPrefix, id))
-	return decodeBar(value), err
+	barred, err1 := n.device.Disk.Get(hostKey(barPrefix, id))
+	lifted, err2 := n.device.Disk.Get(hostKey(liftedPrefix, id))
+	return standingBar(decodeBar(barred), decodeBar(lifted)), errors.Join(err1, err2)
 }
 
 // changeBar stores what next returns, if that is later.
@@ -47,18 +56,38 @@ func (n *Node) changeBar(id []byte, next func(last barChange) barChange) error {
 	n.refusing.Lock()
 	defer n.refusing.Unlock()
 	last, err := n.readBar(id)
-	if c := next(last); err == nil && c > last {
-		err = n.record(hostKey(barPrefix, id), binary.AppendUvarint(nil, uint64(c)))
+	c := next(last)
+	if err != nil || c <= last {
+		return err
 	}
-	return err
+	kept, dropped := hostKey(liftedPrefix, id), hostKey(barPrefix, id)
+	if c.bars() {
+		kept, dropped = dropped, kept
+	}
+	batch := n.device.Disk.NewBatch()
+	batch.Set(kept, binary.AppendUvarint(nil, uint64(c)))
+	batch.Delete(dropped)
+	return batch.Commit(true)
 }
 
 func (n *Node) allBars() (bars []bar, err error) {
-	err = n.device.Disk.Scan([]byte{barPrefix}, []byte{barPrefix + 1}, func(key, value []byte) bool {
-		bars = append(bars, bar{bytes.Clone(key[1:]), decodeBar(value)})
-		return true
-	})
+	found := map[string]barChange{}
+	for _, prefix := range []byte{liftedPrefix, barPrefix} {
+		err = errors.Join(err, n.device.Disk.Scan([]byte{prefix}, []byte{prefix + 1}, func(key, value []byte) bool {
+			found[string(key[1:])] = standingBar(decodeBar(value), found[string(key[1:])])
+			return true
+		}))
+	}
+	for _, id := range slices.Sorted(maps.Keys(found)) {
+		bars = append(bars, bar{[]byte(id), found[id]})
+	}
 	return bars, err
+}
+
+// isBarred reports whether a strand itself has been turned away, as one is that has been evicted.
+func (n *Node) isBarred(id ids.Strand) bool {
+	c, err := n.readBar(id[:])
+	return err == nil && c.bars()
 }
 
 func (n *Node) checkBars(id ids.Strand, creator ids.Device) error {
@@ -118,6 +147,9 @@ func (n *Node) takeBackBars(filed *wire.OwnTickets) (err error) {
 			c = barChange(filed.GetBarChanges()[i])
 		}
 		err = errors.Join(err, n.changeBar(id, func(barChange) barChange { return c }))
+		if guest, ok := ids.StrandFrom(id); ok && c.bars() && n.slotOf(guest) != nil {
+			n.finishEviction(guest)
+		}
 	}
 	return err
 }

@@ -32,6 +32,8 @@ type erasure struct {
 	next func(last *wire.Membership) *wire.Membership
 	// keepsOutbox is for a device that joins again.
 	keepsOutbox bool
+	// dropsUnsaved gives up commits that only this device holds.
+	dropsUnsaved bool
 	// creator, unless zero, is recorded as the device that brought the strand to this host.
 	creator ids.Device
 	// refusal, if set, is a further reason to leave the strand as it is.
@@ -56,7 +58,7 @@ func (e erasure) check(s *strand.Strand) error {
 	if waiting := s.Outbox().Waiting(); waiting > 0 && !e.keepsOutbox {
 		return failure.New(failure.Invalid, "%d queued writes of %q have no outcome yet; try again once the outbox has settled", waiting, s.Name())
 	}
-	if s.HoldsUnsaved() {
+	if s.HoldsUnsaved() && !e.dropsUnsaved {
 		return failure.New(failure.CatchingUp, "this device holds commits that %q lacks, and has yet to save them to a file; try again", s.Name())
 	}
 	if e.refusal != nil {
@@ -70,10 +72,12 @@ func (e erasure) check(s *strand.Strand) error {
 func (n *Node) Forget(s *strand.Strand) error { return n.forget(s, erasure{next: forgotten}) }
 
 func (n *Node) forget(s *strand.Strand, e erasure) error {
-	if err := s.Preserve(nil); err != nil {
-		return err
+	if !e.dropsUnsaved {
+		if err := s.Preserve(nil); err != nil {
+			return err
+		}
 	}
-	if err := n.readyToErase(s); err != nil {
+	if err := n.readyToErase(s, e); err != nil {
 		return err
 	}
 	n.changing.Lock()
@@ -94,18 +98,18 @@ func (n *Node) ForgetUnjoined(s *strand.Strand) error {
 }
 
 // readyToErase fails if a strand can't be erased. On a full disk it deletes the pages at once, to make room for the records.
-func (n *Node) readyToErase(s *strand.Strand) error {
-	if err := n.checkErasable(s); err != nil {
+func (n *Node) readyToErase(s *strand.Strand, e erasure) error {
+	if err := n.checkErasable(s, e); err != nil {
 		return err
 	}
 	return s.MakeRoom()
 }
 
-func (n *Node) checkErasable(s *strand.Strand) error {
+func (n *Node) checkErasable(s *strand.Strand, e erasure) error {
 	if slot := n.slotOf(s.ID()); slot == nil || slot.strand.Load() != s {
 		return strand.ErrClosed
 	}
-	return erasure{}.check(s)
+	return erasure{dropsUnsaved: e.dropsUnsaved}.check(s)
 }
 
 // erase deletes a strand's replica, or changes nothing. The caller holds n.changing.

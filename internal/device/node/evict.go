@@ -5,6 +5,9 @@ import (
 	"errors"
 
 	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/task"
+	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/strands/strand"
 )
@@ -16,10 +19,14 @@ func (n *Node) Evict(ctx context.Context, s *strand.Strand, force bool) (left bo
 		return false, failure.New(failure.Invalid, "%q is a strand of this device's own member, and no guest: leave it instead", s.Name())
 	}
 	// Whatever can refuse comes before leaving, which would stand.
-	if err := s.Preserve(nil); err != nil {
+	e := erasure{next: forgotten}
+	if err := s.Preserve(nil); force && err != nil && s.HoldsUnsaved() { // its own pages may be what takes the room
+		n.device.Logger.Warn("a forced eviction gives up commits that only this host may hold, since they can't be saved", "strand", s.Name(), "error", err)
+		e.dropsUnsaved = true
+	} else if err != nil {
 		return false, err
 	}
-	if err := n.checkErasable(s); err != nil {
+	if err := n.checkErasable(s, e); err != nil {
 		return false, err
 	}
 	if s.Orphaned() && !force {
@@ -45,7 +52,7 @@ func (n *Node) Evict(ctx context.Context, s *strand.Strand, force bool) (left bo
 		return false, failure.New(failure.Forbidden, "%q was not deleted, since this host can't leave it: %v. "+
 			"Its admin can add storage, or bring the rest online. Only a forced eviction deletes it now", s.Name(), err)
 	}
-	err = n.barAndForget(s)
+	err = n.barAndForget(s, e)
 	if err != nil && (left || begun) {
 		if id := s.ID(); errors.Is(err, failure.DiskFull) { // once there is room the guest deletes itself, and no repeat would find it
 			n.keepTrying(func() error { return n.Bar(id[:], true) })
@@ -55,16 +62,35 @@ func (n *Node) Evict(ctx context.Context, s *strand.Strand, force bool) (left bo
 	return left, err
 }
 
-func (n *Node) barAndForget(s *strand.Strand) error {
+// finishEviction leaves a barred guest that a restored disk has brought back. It uses no force, which is the operator's to repeat.
+func (n *Node) finishEviction(id ids.Strand) {
+	if _, running := n.evicting.LoadOrStore(id, true); running {
+		return
+	}
+	n.spawn(func() {
+		defer n.evicting.Delete(id)
+		for tries := 1; task.Sleep(n.ctx, task.Backoff(tries, timing.Sweep, timing.MaxRelayRest)) && n.slotOf(id) != nil && n.isBarred(id); tries++ {
+			s, err := n.StrandByID(id)
+			if err != nil || !n.IsGuest(s) { // only its copy will tell
+				continue
+			}
+			if _, err := n.Evict(n.ctx, s, false); err != nil {
+				n.device.Logger.Warn("this host has got back a guest that it had evicted, and can't leave it yet", "strand", s.Name(), "error", err)
+			}
+		}
+	})
+}
+
+func (n *Node) barAndForget(s *strand.Strand, e erasure) error {
 	id := s.ID()
 	// A host that has left may delete the strand by itself at any moment, which is as good.
-	if err := n.readyToErase(s); err != nil && !n.hasForgotten(s) { // on a full disk, this makes room for the bar
+	if err := n.readyToErase(s, e); err != nil && !n.hasForgotten(s) { // on a full disk, this makes room for the bar
 		return err
 	}
 	if err := n.Bar(id[:], true); err != nil {
 		return err
 	}
-	if err := n.Forget(s); err != nil && !n.hasForgotten(s) {
+	if err := n.forget(s, e); err != nil && !n.hasForgotten(s) {
 		return errOnlyBarred(s.Name(), err)
 	}
 	return nil

@@ -37,7 +37,7 @@ func (n *Node) evictOrphan(s *strand.Strand) error {
 	if err := s.Preserve(new(wire.Council)); err != nil { // of the first history, which no recovered one is
 		return err
 	}
-	return n.barAndForget(s)
+	return n.barAndForget(s, erasure{next: forgotten})
 }
 
 // isOrphaned doesn't open the strand.

@@ -19,14 +19,17 @@ const (
 	creatorPrefix = 'c'
 	// barPrefix is followed by the id of a strand or a device that the operator has turned away, and holds a [barChange].
 	barPrefix = 'b'
+	// liftedPrefix takes its place once the bar is lifted. An earlier release reads any record under barPrefix as a bar.
+	liftedPrefix = 'u'
 	// addressKey holds what makes the present host address differ from earlier ones. Followed by a 1, it holds the folder's own salt.
+	// Followed by a 2 and a salt, it says that the folder has had that one.
 	addressKey = 'a'
 )
 
 func hostKey(prefix byte, id []byte) []byte { return append([]byte{prefix}, id...) }
 
 func isHostKey(key []byte) bool {
-	return key[0] == creatorPrefix || key[0] == barPrefix || key[0] == addressKey
+	return key[0] == creatorPrefix || key[0] == barPrefix || key[0] == liftedPrefix || key[0] == addressKey
 }
 
 // record durably sets one of a host's records, or deletes it given nil.

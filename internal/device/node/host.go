@@ -79,12 +79,12 @@ func (n *Node) Enlist(ctx context.Context, hostAddress string, l invite.Link, by
 }
 
 func (n *Node) enlist(ctx context.Context, host HostAddress, id ids.Strand, request *wire.Enlist) (err error) {
-	errand := ids.NewStrand()
-	n.device.Network.SetCircle(errand, link.Circle{Relays: host.Relays, Peers: []ids.Device{host.Device}})
+	errand, stores := ids.NewStrand(), []ids.Device{host.Device} // a full relay makes room only for storage
+	n.device.Network.SetCircle(errand, link.Circle{Relays: host.Relays, Peers: stores, Stores: stores})
 	defer n.device.Network.DropCircle(errand)
 	// The address may be older than the host's relays.
 	detour := ids.NewStrand()
-	n.device.Network.SetCircle(detour, link.Circle{Relays: n.config.Relays, Peers: []ids.Device{host.Device}})
+	n.device.Network.SetCircle(detour, link.Circle{Relays: n.config.Relays, Peers: stores, Stores: stores})
 	defer n.device.Network.DropCircle(detour)
 	silent := failure.New(failure.NoQuorum, "the host did not answer; check that it is running and can reach its relay")
 	for _, timeout := range enlistTimeouts {

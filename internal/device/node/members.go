@@ -330,6 +330,8 @@ func (n *Node) restored(id ids.Strand, m *wire.Membership) (*strand.Strand, erro
 		return nil, nil //nolint:nilnil // leaving is no error
 	case slot != nil:
 		return n.open(slot)
+	case n.isBarred(id): // the disk has lost its record of leaving
+		return nil, nil //nolint:nilnil // as above
 	}
 	n.device.Logger.Warn("this device has lost a strand that it belongs to, and is fetching it again", "strand", m.GetName())
 	n.naming.Lock()

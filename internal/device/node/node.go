@@ -124,6 +124,8 @@ type Node struct {
 	// relaysRead holds the addresses of those whose tickets this run has read, and relayRead is broadcast as it grows.
 	relaysRead sync.Map
 	relayRead  task.Signal
+	// evicting holds the ids for which finishEviction runs.
+	evicting sync.Map
 	// salvagedMs is when the records were last found damaged, or 0.
 	salvagedMs int64
 	// counted is done once the quota knows the size of every strand.

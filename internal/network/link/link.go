@@ -112,6 +112,8 @@ type Path struct {
 	Problem string `json:"problem,omitempty"`
 	// Offline says that the problem was no silence: the peer's relays answered that it is not there.
 	Offline bool `json:"-"`
+	// MayBeTurnedAway says that one of them has been turning devices away, so that an Offline peer may well be running.
+	MayBeTurnedAway bool `json:"-"`
 	// DroppedAt is when the messages for the peer were last given up, or the zero time.
 	DroppedAt time.Time `json:"-"`
 	// Level is that of the peer's program, if it has been heard.

@@ -227,7 +227,8 @@ func (p *peer) path(now time.Time) link.Path {
 	case p.otherVersion != 0:
 		return pathToVersion(p.otherVersion)
 	case p.search.problem != "":
-		return link.Path{Kind: link.NoPath, Problem: p.search.problem, Offline: p.search.problem == problemOffline}
+		crowded := p.search.problem == problemCrowded
+		return link.Path{Kind: link.NoPath, Problem: p.search.problem, Offline: p.search.problem == problemOffline || crowded, MayBeTurnedAway: crowded}
 	case c == nil || !c.Established() || !c.route.isProven():
 		return link.Path{Kind: link.NoPath}
 	case c.Silence(now) > timing.TryElsewhere+2*p.delay:

@@ -20,6 +20,7 @@ const likelyRelays = 3
 
 const (
 	problemOffline  = "it is not at its relays, so it is offline or asleep"
+	problemCrowded  = "it is not at its relays, so it is offline or asleep, or one that is full or closed to it has turned it away"
 	problemNoRelays = "no relay is known through which to reach it"
 	problemSilent   = "it doesn't answer"
 )
@@ -30,6 +31,8 @@ type search struct {
 	asked []*relayconn.Conn
 	// denials leaves out the relays that have turned devices away, which may have sent this one further.
 	denials int
+	// crowded says that there has been such a relay in this round.
+	crowded bool
 	rounds  int
 	// since is when a round first failed for the messages that are waiting, and retryAt when the next may begin.
 	since, retryAt time.Time
@@ -139,6 +142,9 @@ func (p *peer) endRound(now time.Time, hasRelays bool) {
 	if hasRelays {
 		s.problem, p.otherVersion = problemOffline, 0
 	}
+	if s.crowded {
+		s.problem, s.crowded = problemCrowded, false
+	}
 	s.retryAt = now.Add(task.Backoff(s.rounds, timing.FirstRetry, timing.MaxResendGap))
 	if p.isSleeper() {
 		s.retryAt = now.Add(task.Backoff(s.rounds, timing.MaxResendGap, timing.MaxSearchGap))
@@ -164,7 +170,9 @@ func (m *Mesh) absent(at *relayconn.Conn, f hop.Frame) {
 			continue
 		}
 		if c.leaveRoute(); c == p.current && f.Conn == 0 {
-			if !slices.Equal(f.Body, []byte{1}) && !p.mayBeHub() {
+			if slices.Equal(f.Body, []byte{1}) {
+				p.search.crowded = true
+			} else if !p.mayBeHub() {
 				p.search.denials++
 			}
 			p.search.asked = append(p.search.asked, at)

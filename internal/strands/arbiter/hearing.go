@@ -70,9 +70,9 @@ func (a *Arbiter) hear(ctx context.Context, n *wire.Notice, choice *wire.Choice)
 	return h
 }
 
-// Visit lets the network reach some devices, until the errand's circle is dropped.
+// Visit lets the network reach some voters, until the errand's circle is dropped.
 func (a *Arbiter) Visit(errand ids.Strand, relays []string, devices []ids.Device) {
-	a.Network.SetCircle(errand, link.Circle{Relays: slices.Concat(relays, a.Membership().Hints()), Peers: devices})
+	a.Network.SetCircle(errand, link.Circle{Relays: slices.Concat(relays, a.Membership().Hints()), Peers: devices, Stores: devices})
 }
 
 // askAll returns once the replies make a ruling, or no more are to be expected.

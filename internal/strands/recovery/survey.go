@@ -170,7 +170,8 @@ func (s Survivor) askStranger(ctx context.Context, known []ids.Device) progress 
 func (s Survivor) awaitProgress(ctx context.Context, d ids.Device) progress {
 	began := time.Now()
 	for mayHaveBeenThere := began; ; {
-		answer, absent := s.askProgress(ctx, d), s.Network.Path(d).Offline
+		answer, path := s.askProgress(ctx, d), s.Network.Path(d)
+		absent := path.Offline && !path.MayBeTurnedAway
 		if !absent {
 			mayHaveBeenThere = time.Now()
 		} else if time.Since(mayHaveBeenThere) >= absenceTime {

@@ -1,0 +1,102 @@
+package pools_test
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/strandline/strandline"
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/device/node"
+)
+
+func TestAHostThatGoesBackKeepsNoGuestThatItHadEvicted(t *testing.T) {
+	for name, lost := range map[string][]string{"restored": {"seal"}, "emptied": {"kv", "log", "pages", "seal", "pulse"}} {
+		t.Run(name, func(t *testing.T) {
+			inPool(t, nil, func(w *world) {
+				admin, options := w.newMachine(nil), strandline.CreateOptions{}
+				for range 3 {
+					w.hosts = append(w.hosts, w.newMachine(new(node.HostQuota)))
+					options.Hosts = append(options.Hosts, w.hosts[len(w.hosts)-1].HostAddress())
+				}
+				must(must(admin.Create(w.Context(), "club", options)).Exec(w.Context(), "CREATE TABLE t AS SELECT 1 AS n"))
+				time.Sleep(time.Minute)
+				host := w.hosts[0]
+				backup := host.backUp()
+				mends := []func(){w.hosts[1].cutOff(), w.hosts[2].cutOff()}
+				must(host.Evict(w.Context(), "club", strandline.Force()))
+				time.Sleep(time.Minute)
+				host.stop()
+				for _, mend := range mends {
+					mend()
+				}
+				host.config.FS = backup
+				host.restartWithout(lost...)
+				for range 3 {
+					time.Sleep(time.Minute)
+					admin.pay()
+				}
+				if guests := must(host.Guests(w.Context())).Guests; len(guests) > 0 {
+					w.Error("it stores", guests)
+				}
+			})
+		})
+	}
+}
+
+func TestAForcedEvictionDeletesAGuestWhoseAbandonedHistoryCannotBeSaved(t *testing.T) {
+	inPool(t, unnamed(5), func(w *world) {
+		s, lost, _, sides := w.recoverWithoutACommit()
+		host := lost[0]
+		w.is(errors.Join(os.RemoveAll(host.config.CopiesDir), os.WriteFile(host.config.CopiesDir, nil, 0o600)), nil)
+		w.is(s.Choose(w.Context(), sides[1].Name), nil)
+		if time.Sleep(time.Minute); errOf(host.Evict(w.Context(), "s0")) == nil || len(host.guests()) == 0 {
+			w.Fatal("the guest has gone without force")
+		}
+		if _, err := host.Evict(w.Context(), "s0", strandline.Force()); len(host.guests()) > 0 {
+			w.Fatal("the guest is still there:", err)
+		}
+	})
+}
+
+// asTheLastRelease changes a host's record as a program does that files nothing at its relays.
+func (m *machine) asTheLastRelease(key, value []byte) {
+	batch := node.Unwrap(m.Node).Disk().NewBatch()
+	batch.Set(key, value)
+	m.world.is(batch.Commit(true), nil)
+	m.restartWithout()
+	time.Sleep(time.Minute)
+}
+
+func TestAnAddressThatTheLastReleaseHasEndedStaysEnded(t *testing.T) {
+	inPool(t, nil, func(w *world) {
+		host, app := w.newMachine(new(node.HostQuota)), w.newMachine(nil)
+		must(host.RenewHostAddress())
+		for salt := range byte(2) {
+			leaked := host.HostAddress()
+			host.asTheLastRelease([]byte{'a'}, bytes.Repeat([]byte{salt}, 16))
+			app.isRefused("leaked"+strings.Repeat("x", int(salt)), leaked)
+		}
+	})
+}
+
+func TestTheLastReleaseReadsAndMakesBarsAsThisOneDoes(t *testing.T) {
+	inPool(t, nil, func(w *world) {
+		host, pest := w.newMachine(new(node.HostQuota)), w.newMachine(nil)
+		must(host.Evict(w.Context(), pest.id))
+		w.is(host.Unbar(pest.id), nil)
+		time.Sleep(time.Minute)
+		id := must(ids.ParseDevice(pest.id))
+		key := append([]byte{'b'}, id[:]...)
+		if must(node.Unwrap(host.Node).Disk().Get(key)) != nil {
+			w.Error("it would take the lifted bar for a bar")
+		}
+		host.asTheLastRelease(key, []byte{1})
+		if barred := must(host.Guests(w.Context())).Barred; len(barred) != 1 {
+			w.Error("it has barred", barred)
+		}
+	})
+}
