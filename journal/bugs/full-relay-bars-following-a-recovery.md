@@ -6,7 +6,7 @@ A model found this, in the part `operate`.
 
 **Cause.** A full relay seats a device in a phone's place if the caller says that it is storage. Calls outside a strand's own circle never said so.
 
-**Fix.** Those to a host that is being enlisted, to a pool's hosts, and to another history's voters now do.
+**Fix.** Those to a host that is being enlisted, to another history's voters, and to a device that a link or a record names as a voter now do.
 
 Cost: none.
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -98,5 +99,38 @@ func TestTheLastReleaseReadsAndMakesBarsAsThisOneDoes(t *testing.T) {
 		if barred := must(host.Guests(w.Context())).Barred; len(barred) != 1 {
 			w.Error("it has barred", barred)
 		}
+	})
+}
+
+func TestAGuestIsBarredBeforeItsHostLeavesIt(t *testing.T) {
+	inPool(t, unnamed(4), func(w *world) {
+		w.found(1)
+		host := w.holders("s0")[0]
+		evicting := make(chan error)
+		go func(n *strandline.Node) { evicting <- errOf(n.Evict(w.Context(), "s0")) }(host.Node)
+		time.Sleep(time.Millisecond) // nothing has crossed the network yet
+		barred := must(node.Unwrap(host.Node).Barred())
+		if w.is(<-evicting, nil); len(barred) != 1 {
+			w.Error("a crash would have left it with the bars", barred)
+		}
+	})
+}
+
+func TestACreatorsAbandonedFilesKeepItsNextStrandOut(t *testing.T) {
+	inPool(t, nil, func(w *world) {
+		const share = 1 << 20
+		host, creator, other := w.newMachine(&node.HostQuota{BytesEach: share}), w.newMachine(nil), w.newMachine(nil)
+		w.is(creator.bring("first", host.HostAddress()), nil)
+		abandon := func(name string) {
+			file := filepath.Join(host.config.CopiesDir, "abandoned-"+must(creator.Strand("first")).ID()+"-"+name+".sqlite")
+			w.is(os.WriteFile(file, make([]byte, share*2/3), 0o600), nil)
+		}
+		abandon("1")
+		w.is(creator.bring("second", host.HostAddress()), nil)
+		abandon("2")
+		if err := creator.bring("third", host.HostAddress()); err == nil || !strings.Contains(err.Error(), "abandoned") {
+			w.Error("the third strand gave", err)
+		}
+		w.is(other.bring("welcome", host.HostAddress()), nil)
 	})
 }

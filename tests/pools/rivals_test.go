@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/strandline/strandline"
+	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/device/node"
 	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/network/mesh"
@@ -147,7 +148,10 @@ func TestAFalseClaimOfLaterVotersStopsNoPool(t *testing.T) {
 			liar := must(mesh.New(key, link.Handler(nil), mesh.Options{Listen: w.newIP().String() + ":0", RelayedOnly: true, Sockets: w.packets.Listen}))
 			defer liar.Close()
 			liar.Publish(discovery.LastResort(id), []string{w.relay}, wire.Marshal(&wire.Whereabouts{Tips: []*wire.Tip{{Number: number}}}))
-			w.is(liar.Filed(w.Context(), discovery.LastResort(id), w.relay), nil)
+			w.within(time.Minute, "the claim is filed", func() (filed bool) {
+				w.is(liar.Lookup(w.Context(), discovery.LastResort(id), []string{w.relay}, func(by ids.Device, _ []byte) { filed = filed || by == ids.DeviceOf(key) }), nil)
+				return filed
+			})
 		}
 		w.found(1)
 	})

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/strands/recovery"
@@ -9,6 +11,22 @@ import (
 // countAbandoned runs on a host. It has to look, since the files are its operator's to delete.
 func (n *Node) countAbandoned() {
 	for more := true; more; more = task.Sleep(n.ctx, timing.OutageRetry) {
-		n.device.Quota.CountAbandoned(recovery.SizeOfCopies(n.device.CopiesDir))
+		n.device.Quota.CountAbandoned(recovery.SizeOfCopies(n.device.CopiesDir, func(ids.Strand) bool { return true }))
 	}
+}
+
+var errAbandonedShare = failure.New(failure.Overloaded, "the host keeps more of this device's abandoned histories than it allows one creator, "+
+	"and takes no more from it until its operator deletes those `abandoned-*` files")
+
+// checkAbandoned bounds the files that a creator can leave by recovering again and again. They don't count against its
+// share itself, which would keep a strand from coming back after one recovery.
+func (n *Node) checkAbandoned(creator ids.Device) error {
+	limits, _ := n.HostUsage()
+	if limits.BytesEach == 0 {
+		return nil
+	}
+	if recovery.SizeOfCopies(n.device.CopiesDir, func(of ids.Strand) bool { return n.recordedCreator(of) == creator }) > limits.BytesEach {
+		return errAbandonedShare
+	}
+	return nil
 }

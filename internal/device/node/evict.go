@@ -39,13 +39,21 @@ func (n *Node) Evict(ctx context.Context, s *strand.Strand, force bool) (left bo
 		}
 		ctx = context.WithoutCancel(ctx)
 	}
+	// The bar comes first, since a host that has left deletes the guest by itself, and no repeat would then find it.
+	id := s.ID()
+	justBarred := !n.isBarred(id) && n.Bar(id[:], true) == nil // on a full disk it follows the deletion
 	err = s.LeaveAsHost(ctx, force)
 	left, begun := err == nil, errors.Is(err, failure.UnknownOutcome)
+	if refused := !left && !begun && (!force || ctx.Err() != nil); refused && justBarred {
+		if err := n.Bar(id[:], false); err != nil {
+			return false, errOnlyBarred(s.Name(), err)
+		}
+	}
 	switch {
 	case left, force && ctx.Err() == nil:
 	case begun:
 		return false, failure.Unfinished(err, "%q was not deleted, but this host may have begun to leave it: %v. It then stops voting once "+
-			"the others can take over. Repeat the eviction to finish it, or have the strand's admin undo it with `hosts add`", s.Name(), err)
+			"the others can take over. Repeat the eviction to finish it, or undo it with `guests unbar` and its admin's `hosts add`", s.Name(), err)
 	case ctx.Err() != nil:
 		return false, context.Cause(ctx)
 	default: // with a code that no client retries
@@ -54,7 +62,7 @@ func (n *Node) Evict(ctx context.Context, s *strand.Strand, force bool) (left bo
 	}
 	err = n.barAndForget(s, e)
 	if err != nil && (left || begun) {
-		if id := s.ID(); errors.Is(err, failure.DiskFull) { // once there is room the guest deletes itself, and no repeat would find it
+		if errors.Is(err, failure.DiskFull) { // once there is room the guest deletes itself, and no repeat would find it
 			n.keepTrying(func() error { return n.Bar(id[:], true) })
 		}
 		err = failure.Unfinished(err, "this host has left %q, or begun to, but has not deleted and barred it: %v. Repeat the eviction", s.Name(), err)
@@ -62,7 +70,7 @@ func (n *Node) Evict(ctx context.Context, s *strand.Strand, force bool) (left bo
 	return left, err
 }
 
-// finishEviction leaves a barred guest that a restored disk has brought back. It uses no force, which is the operator's to repeat.
+// finishEviction leaves a barred guest that a restore has brought back, or an interruption has left. It uses no force, which is the operator's to repeat.
 func (n *Node) finishEviction(id ids.Strand) {
 	if _, running := n.evicting.LoadOrStore(id, true); running {
 		return
@@ -75,7 +83,7 @@ func (n *Node) finishEviction(id ids.Strand) {
 				continue
 			}
 			if _, err := n.Evict(n.ctx, s, false); err != nil {
-				n.device.Logger.Warn("this host has got back a guest that it had evicted, and can't leave it yet", "strand", s.Name(), "error", err)
+				n.device.Logger.Warn("this host still has a guest that is barred, and can't leave it yet", "strand", s.Name(), "error", err)
 			}
 		}
 	})

@@ -167,7 +167,7 @@ func (n *Node) beEnlisted(ctx context.Context, sender ids.Device, request *wire.
 			return failure.New(failure.Forbidden, "the host can't open its copy of the strand")
 		}
 		_, err := n.inTheWay(id, creator, max(request.GetBytes(), 0))
-		return cmp.Or(n.checkBars(id, creator), err)
+		return cmp.Or(n.checkBars(id, creator), n.checkAbandoned(creator), err)
 	}
 	l, err := invite.Parse(request.GetLink())
 	if err != nil {
@@ -183,6 +183,9 @@ func (n *Node) beEnlisted(ctx context.Context, sender ids.Device, request *wire.
 	}
 	if onlyFollows {
 		return errDraining
+	}
+	if err := n.checkAbandoned(creator); err != nil {
+		return err
 	}
 	if err := n.dropGivenUp(l); err != nil {
 		return err

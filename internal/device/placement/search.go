@@ -141,8 +141,8 @@ func (s *search) ask(ctx context.Context, devices ...ids.Device) {
 			s.asked = append(s.asked, d)
 		}
 	}
-	for errand, relays := range s.errands { // a full relay makes room only for storage
-		s.device.Network.SetCircle(errand, link.Circle{Relays: relays, Peers: s.asked, Stores: s.asked, Unproven: s.asked})
+	for errand, relays := range s.errands {
+		s.device.Network.SetCircle(errand, link.Circle{Relays: relays, Peers: s.asked, Unproven: s.asked})
 	}
 	for _, d := range s.asked[before:] {
 		s.unheard++

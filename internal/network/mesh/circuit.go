@@ -244,7 +244,8 @@ func (m *Mesh) send(now time.Time, to *peer, way route, class hop.Class, packet 
 		m.peer(way.forwarder.id, now).forward(now, forwardTo, to.id, packet)
 	case way.conn != 0:
 		way.relay.Send(now, hop.Frame{Type: hop.TypeSend, Class: class, ToStorage: to != nil && to.is().voter, Conn: way.conn, Body: packet})
-	default:
-		way.relay.Send(now, hop.Frame{Type: hop.TypeCall, Class: class, ToStorage: to.is().voter, Device: to.id, Body: packet})
+	default: // a full relay makes room only for storage, and a hinted device can't prove that before it is reached
+		stores := to.is().voter || m.directory.unproven[to.id] > 0
+		way.relay.Send(now, hop.Frame{Type: hop.TypeCall, Class: class, ToStorage: stores, Device: to.id, Body: packet})
 	}
 }

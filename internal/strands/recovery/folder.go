@@ -4,7 +4,9 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 
+	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/secretfile"
 )
 
@@ -20,10 +22,12 @@ func allCopies(dir string) []string {
 // NarrowCopies keeps them from other users. See [secretfile.Narrow].
 func NarrowCopies(dir string) { secretfile.Narrow(allCopies(dir)...) }
 
-// SizeOfCopies returns the bytes that they take.
-func SizeOfCopies(dir string) (bytes int64) {
+// SizeOfCopies returns the bytes that those of some strands take.
+func SizeOfCopies(dir string, counts func(ids.Strand) bool) (bytes int64) {
 	for _, path := range allCopies(dir) {
-		if info, err := os.Stat(path); err == nil { // it may just have been deleted
+		name, _, _ := strings.Cut(strings.TrimPrefix(filepath.Base(path), "abandoned-"), "-")
+		id, _ := ids.ParseStrand(name) // a file that has been renamed is the zero strand's
+		if info, err := os.Stat(path); err == nil && counts(id) { // it may just have been deleted
 			bytes += info.Size()
 		}
 	}
