@@ -131,6 +131,11 @@ func (a *Arbiter) awaitClaim(ctx context.Context, named *wire.Council) (Move, er
 	ctx, cancel := context.WithTimeoutCause(ctx, 2*timing.Search, ErrUnreached)
 	defer cancel()
 	history, began := council.History(named), time.Now()
+	if !a.isOnOrPast(history) { // the roster may have them as mere members, for whom a full relay makes no room
+		errand := ids.NewStrand()
+		a.Visit(errand, a.Membership().GetRelays(), council.Devices(named))
+		defer a.Network.DropCircle(errand)
+	}
 	for !a.isOnOrPast(history) {
 		shown := a.shown.Next()
 		if c := a.claim.Load(); c != nil && !c.at.Before(began) {
