@@ -75,7 +75,7 @@ func (s *Strand) Invite(ctx context.Context, o InviteOptions) (Invitation, error
 	return invitation, nil
 }
 
-// awaitRelay gives an only voter that has just started a moment to reach a relay. A link that no second clock saw made
+// awaitRelay gives an only voter that has just started or woken a moment to reach a relay. A link that no second clock saw made
 // would end as soon as another machine led.
 func (s *Strand) awaitRelay(ctx context.Context) {
 	const patience = time.Second
@@ -86,7 +86,7 @@ func (s *Strand) awaitRelay(ctx context.Context) {
 	connecting := func() bool {
 		relays := p.node.Network().Relays(p.ID())
 		return slices.ContainsFunc(relays, func(r link.RelayState) bool { return r.Problem == "" }) &&
-			!slices.ContainsFunc(relays, func(r link.RelayState) bool { return r.Reserved || !r.Time.IsZero() })
+			!slices.ContainsFunc(relays, func(r link.RelayState) bool { return r.Reserved && !r.TimeLapsed || !r.Time.IsZero() })
 	}
 	for began := time.Now(); connecting() && time.Since(began) < patience && ctx.Err() == nil; {
 		task.Sleep(ctx, 10*time.Millisecond)

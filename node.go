@@ -278,6 +278,10 @@ func (n *Node) Create(ctx context.Context, name string, o CreateOptions) (*Stran
 }
 
 func (s *Strand) finishCreating(ctx context.Context, name string, o CreateOptions, found placement.Pool) error {
+	if o.Pool != "" || len(o.Hosts) > 0 {
+		s.strand().StandIn(found.ClockLead)
+		s.awaitRelay(ctx)
+	}
 	if o.From != "" {
 		_ = s.confirm(ctx, options{}) // this only spares a first stale search the wait for the leader's check of the file's indexes
 	}

@@ -6,8 +6,10 @@ A model found this, in the part `operate`.
 
 **Cause.** The bar was written after the leaving.
 
-**Fix.** It is written first, and lifted if the leaving is refused outright. A host finishes by itself an eviction whose bar it finds.
+**Fix.** The host first notes that an eviction has begun, and bars a guest with such a note when it deletes it. A refusal drops the note, as does being added again.
 
-Cost: one more sync. To undo an eviction that is half done now takes `guests unbar` too.
+Writing the bar itself first failed: `hosts add` could no longer undo a half-done eviction, and a refusal on a full disk hung.
 
-**Test.** `TestAGuestIsBarredBeforeItsHostLeavesIt`.
+Cost: one more sync. An eviction that begins on a full disk has no note.
+
+**Test.** `TestAnEvictionThatIsCutShortBarsTheGuestOnceItHasGone`.

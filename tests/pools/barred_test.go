@@ -2,9 +2,11 @@ package pools_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -102,16 +104,22 @@ func TestTheLastReleaseReadsAndMakesBarsAsThisOneDoes(t *testing.T) {
 	})
 }
 
-func TestAGuestIsBarredBeforeItsHostLeavesIt(t *testing.T) {
+func TestAnEvictionThatIsCutShortBarsTheGuestOnceItHasGone(t *testing.T) {
 	inPool(t, unnamed(4), func(w *world) {
 		w.found(1)
-		host := w.holders("s0")[0]
+		host, fellow := w.holders("s0")[0], w.holders("s0")[1]
+		w.within(replaceAfter, "the hosts vote", w.whole)
+		ctx, cancel := context.WithCancel(w.Context())
 		evicting := make(chan error)
-		go func(n *strandline.Node) { evicting <- errOf(n.Evict(w.Context(), "s0")) }(host.Node)
-		time.Sleep(time.Millisecond) // nothing has crossed the network yet
-		barred := must(node.Unwrap(host.Node).Barred())
-		if w.is(<-evicting, nil); len(barred) != 1 {
-			w.Error("a crash would have left it with the bars", barred)
+		go func() { evicting <- errOf(host.Evict(ctx, "s0")) }()
+		for s := must(node.Unwrap(fellow.Node).Strand("s0")); slices.Contains(s.Voters(), must(ids.ParseDevice(host.id))); {
+			time.Sleep(time.Millisecond)
+		}
+		cancel()
+		w.is(<-evicting, strandline.ErrUnknownOutcome)
+		w.within(10*replaceAfter, "the guest has gone", func() bool { return len(host.guests()) == 0 })
+		if barred := must(host.Guests(w.Context())).Barred; len(barred) != 1 {
+			w.Error("it has barred", barred)
 		}
 	})
 }

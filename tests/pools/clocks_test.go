@@ -1,13 +1,17 @@
 package pools_test
 
 import (
+	"crypto/ed25519"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/strandline/strandline"
+	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/device/node"
+	"github.com/strandline/strandline/internal/network/link"
 )
 
 // outage stops all three hosts for ten minutes. Two come back, one of them with a wrong clock.
@@ -143,4 +147,69 @@ func TestAHostAndARelayThatShareAWrongClockDoNotDecideAWritesExpiry(t *testing.T
 			})
 		})
 	}
+}
+
+func TestAFastPhoneThatBeginsAHistoryDoesNotMoveItsTimeOn(t *testing.T) {
+	inPool(t, unnamed(3), func(w *world) {
+		ctx, phone := w.Context(), w.newMachine(nil)
+		phone.config.Relays, phone.config.Now = nil, func() time.Time { return time.Now().Add(48 * time.Hour) }
+		phone.restartWithout()
+		s := must(phone.Create(ctx, "club", strandline.CreateOptions{Pool: w.address, DeviceName: "phone"}))
+		w.strands = []string{"club"}
+		must(s.Exec(ctx, "CREATE TABLE t(at)"))
+		isOnTime := func(after string) {
+			w.within(replaceAfter, "the hosts vote", w.whole)
+			at := must(s.Exec(ctx, "INSERT INTO t VALUES (unixepoch()) RETURNING at")).Rows[0][0].(int64)
+			if lead := time.Until(time.Unix(at, 0)); lead.Abs() > time.Minute {
+				w.Fatal("after", after, "the strand is ahead by", lead)
+			}
+		}
+		isOnTime("its creation")
+
+		for _, host := range w.hosts[1:] {
+			host.stop()
+		}
+		time.Sleep(10 * time.Second)
+		must(s.Recover(ctx, w.hosts[1].id, w.hosts[2].id))
+		must(s.Exec(ctx, "DELETE FROM t"))
+		for _, host := range w.hosts[1:] {
+			host.start()
+		}
+		time.Sleep(replaceAfter)
+		w.is(s.SetPool(ctx, w.address), nil)
+		isOnTime("its recovery")
+	})
+}
+
+// woken is the network of a machine that has slept, so that its relays' times are unknown for a moment.
+type woken struct {
+	link.Network
+	until *atomic.Pointer[time.Time]
+}
+
+func (n woken) Relays(id ids.Strand) []link.RelayState {
+	states := n.Network.Relays(id)
+	for i := range states {
+		if until := n.until.Load(); until != nil && time.Now().Before(*until) {
+			states[i].Time, states[i].TimeLapsed = time.Time{}, true
+		}
+	}
+	return states
+}
+
+func TestALinkThatIsMadeJustAfterASleepOutlastsAReboot(t *testing.T) {
+	inPool(t, nil, func(w *world) {
+		server, until := w.newMachine(nil), new(atomic.Pointer[time.Time])
+		connect := server.config.Connect
+		server.config.Connect = func(key ed25519.PrivateKey, h link.Handler) (link.Network, error) {
+			return woken{must(connect(key, h)), until}, nil
+		}
+		server.restartWithout()
+		s := must(server.Create(w.Context(), "club", strandline.CreateOptions{}))
+		time.Sleep(time.Minute)
+		until.Store(new(time.Now().Add(300 * time.Millisecond)))
+		invitation := must(s.Invite(w.Context(), strandline.InviteOptions{}))
+		server.restartWithout()
+		w.is(errOf(w.newMachine(nil).Join(w.Context(), invitation.Link, strandline.JoinOptions{})), nil)
+	})
 }

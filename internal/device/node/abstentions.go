@@ -38,7 +38,8 @@ func (n *Node) answerSharedStrands(asker ids.Device, theirs []byte) (*wire.Reply
 		return nil, failure.New(failure.Invalid, "the digests are malformed")
 	}
 	voting := slices.DeleteFunc(n.storedStrands(), func(s heldStrand) bool {
-		return !slices.Contains(s.voters(), asker) || n.turnoutOf(s, nil).Degraded()
+		turnout := n.turnoutOf(s, nil)
+		return !slices.Contains(s.voters(), asker) || turnout.Present < turnout.Voters
 	})
 	ours, differs := digestsOf(voting), make([]byte, buckets)
 	for i := range buckets {

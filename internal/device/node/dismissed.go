@@ -59,6 +59,9 @@ func (n *Node) forgetDismissed(chosen func(ids.Strand) bool) {
 
 // deleteDismissed keeps the record of the strand's creator: see [Node.mayReturn].
 func (n *Node) deleteDismissed(s *strand.Strand) {
+	if id := s.ID(); n.isEvicting(id) && !n.isBarred(id) && n.Bar(id[:], true) != nil {
+		return // until the disk takes the bar, a repeat of the eviction must find it
+	}
 	err := n.forget(s, erasure{next: forgotten, creator: n.Creator(s), refusal: func() error {
 		if !s.Removed() { // a restored host has found that it was added again
 			return errWorthKeeping

@@ -212,6 +212,7 @@ func (n *Node) commitErasure(id ids.Strand, e erasure, next *wire.Membership) er
 		outbox.Erase(batch, id)
 	}
 	changelog.Erase(batch, id)
+	batch.Delete(evictingKey(id))
 	putRecords(batch, id, next, e.creator)
 	batch.Set(erasingKey(id), []byte{1})
 	return batch.Commit(true)

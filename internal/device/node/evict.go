@@ -39,21 +39,21 @@ func (n *Node) Evict(ctx context.Context, s *strand.Strand, force bool) (left bo
 		}
 		ctx = context.WithoutCancel(ctx)
 	}
-	// The bar comes first, since a host that has left deletes the guest by itself, and no repeat would then find it.
+	// A host that has left deletes the guest by itself, and no repeat would then find it to bar it.
 	id := s.ID()
-	justBarred := !n.isBarred(id) && n.Bar(id[:], true) == nil // on a full disk it follows the deletion
+	if n.device.Disk.Writable() == nil {
+		_ = n.record(evictingKey(id), []byte{1}) // only an interruption needs it
+	}
 	err = s.LeaveAsHost(ctx, force)
 	left, begun := err == nil, errors.Is(err, failure.UnknownOutcome)
-	if refused := !left && !begun && (!force || ctx.Err() != nil); refused && justBarred {
-		if err := n.Bar(id[:], false); err != nil {
-			return false, errOnlyBarred(s.Name(), err)
-		}
+	if !left && !begun && (!force || ctx.Err() != nil) {
+		n.dropEviction(id)
 	}
 	switch {
 	case left, force && ctx.Err() == nil:
 	case begun:
 		return false, failure.Unfinished(err, "%q was not deleted, but this host may have begun to leave it: %v. It then stops voting once "+
-			"the others can take over. Repeat the eviction to finish it, or undo it with `guests unbar` and its admin's `hosts add`", s.Name(), err)
+			"the others can take over. Repeat the eviction to finish it, or have the strand's admin undo it with `hosts add`", s.Name(), err)
 	case ctx.Err() != nil:
 		return false, context.Cause(ctx)
 	default: // with a code that no client retries
@@ -70,7 +70,21 @@ func (n *Node) Evict(ctx context.Context, s *strand.Strand, force bool) (left bo
 	return left, err
 }
 
-// finishEviction leaves a barred guest that a restore has brought back, or an interruption has left. It uses no force, which is the operator's to repeat.
+func evictingKey(id ids.Strand) []byte { return hostKey(evictingPrefix, id[:]) }
+
+func (n *Node) isEvicting(id ids.Strand) bool {
+	noted, _ := n.device.Disk.Get(evictingKey(id)) // unreadable counts as not noted, which bars nothing
+	return noted != nil
+}
+
+// dropEviction forgets one that has been refused or undone.
+func (n *Node) dropEviction(id ids.Strand) {
+	if n.isEvicting(id) {
+		_ = n.record(evictingKey(id), nil) // at worst the guest is barred once it has gone
+	}
+}
+
+// finishEviction leaves a barred guest that a restored disk has brought back. It uses no force, which is the operator's to repeat.
 func (n *Node) finishEviction(id ids.Strand) {
 	if _, running := n.evicting.LoadOrStore(id, true); running {
 		return

@@ -21,6 +21,8 @@ const (
 	barPrefix = 'b'
 	// liftedPrefix takes its place once the bar is lifted. An earlier release reads any record under barPrefix as a bar.
 	liftedPrefix = 'u'
+	// evictingPrefix is followed by the id of a guest whose eviction has begun. It is barred when it is deleted.
+	evictingPrefix = 'v'
 	// addressKey holds what makes the present host address differ from earlier ones. Followed by a 1, it holds the folder's own salt.
 	// Followed by a 2 and a salt, it says that the folder has had that one.
 	addressKey = 'a'

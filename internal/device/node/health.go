@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/task"
@@ -25,6 +26,8 @@ const (
 	// The mainFellows that share most strands are listed, and asked each time. The rest are mostly founders' phones.
 	// If there are over maxFellows in all, those take turns.
 	mainFellows, maxFellows = 64, 512
+	// pollLife is how long an answer stands for a fellow whose turn it is not.
+	pollLife = 10 * time.Minute
 	// A fellow is absent if it votes in none of so many strands. One strand alone may have a fault of its own there.
 	strandsSampled = 3
 )
@@ -119,7 +122,11 @@ func (n *Node) turnoutOf(s heldStrand, absent []ids.Device) strand.Turnout {
 		return open.Turnout(absent)
 	}
 	disk := n.device.Disk
-	return strand.TurnoutOf(s.voters(), absent, n.Device(), !disk.Full() && !disk.Failing())
+	turnout := strand.TurnoutOf(s.voters(), absent, n.Device(), !disk.Full() && !disk.Failing())
+	if dormant := s.dormant.Load(); dormant != nil {
+		turnout.Unseated = dormant.Unseated
+	}
+	return turnout
 }
 
 // pollFellows fills in all but the counts of strands in trouble. The caller holds the lock.
@@ -137,11 +144,8 @@ func (n *Node) pollFellows(ctx context.Context, stored []heldStrand) (Health, er
 		polls[d] = new(*cmp.Or(n.health.polls[d], new(poll)))
 	}
 	slices.SortStableFunc(devices[min(len(devices), mainFellows):], func(a, b ids.Device) int { return polls[a].at.Compare(polls[b].at) })
-	var asking sync.WaitGroup
-	for _, d := range devices[:min(len(devices), maxFellows)] {
-		asking.Go(func() { *polls[d] = n.pollFellow(ctx, d, shared[d]) })
-	}
-	if asking.Wait(); ctx.Err() != nil { // those who had yet to answer would pass for absent
+	askInTurn(ctx, devices, polls, func(d ids.Device) poll { return n.pollFellow(ctx, d, shared[d]) })
+	if ctx.Err() != nil { // those who had yet to answer would pass for absent
 		return Health{}, ctx.Err()
 	}
 	n.health.polls = polls
@@ -157,6 +161,28 @@ func (n *Node) pollFellows(ctx context.Context, stored []heldStrand) (Health, er
 		}
 	}
 	return health, nil
+}
+
+// askInTurn asks the first maxFellows, and then any others of whom nothing recent is known. Those for whom there is
+// no time count as absent, as most of the rest must have been.
+func askInTurn(ctx context.Context, devices []ids.Device, polls map[ids.Device]*poll, ask func(ids.Device) poll) {
+	var asking errgroup.Group
+	asking.SetLimit(maxFellows)
+	began := time.Now()
+	for i, d := range devices {
+		if i >= maxFellows && began.Sub(polls[d].at) < pollLife {
+			continue
+		}
+		asking.Go(func() error {
+			if time.Since(began) < healthLife && ctx.Err() == nil {
+				*polls[d] = ask(d)
+			} else {
+				polls[d].absent = true
+			}
+			return nil
+		})
+	}
+	_ = asking.Wait() // none fails
 }
 
 func (n *Node) pollFellow(ctx context.Context, fellow ids.Device, shared []heldStrand) poll {

@@ -193,6 +193,7 @@ func (n *Node) beEnlisted(ctx context.Context, sender ids.Device, request *wire.
 	if err := n.makeRoom(l.Strand, creator, max(request.GetBytes(), 0)); err != nil {
 		return err
 	}
+	n.dropEviction(l.Strand)
 	if _, err = n.join(ctx, joining{link: l, creator: creator}); err != nil && n.slotOf(l.Strand) == nil {
 		n.device.Quota.Release(l.Strand)
 	}

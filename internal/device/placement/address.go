@@ -56,7 +56,7 @@ func Last(s *strand.Strand) (Pool, error) {
 	} else if r.Pool == nil {
 		return Pool{}, roster.ErrNoPool
 	}
-	return Pool{s.ID(), r.Relays, r.Pool}, nil
+	return Pool{ID: s.ID(), Relays: r.Relays, Table: r.Pool}, nil
 }
 
 // Admits reports whether a token is that of the pool's address.

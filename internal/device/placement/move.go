@@ -43,6 +43,8 @@ type Pool struct {
 	ID     ids.Strand
 	Relays []string
 	*pool.Table
+	// ClockLead is how far [Find] found the device's clock to be ahead of every relay's.
+	ClockLead time.Duration
 }
 
 // move takes the steps that one guest needs. It keeps nothing that matters: one that is cut short is finished by the next.

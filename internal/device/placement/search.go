@@ -80,7 +80,22 @@ func Find(ctx context.Context, d *member.Device, address invite.Link, ownRelays 
 			s.calls.Go(func() { s.lookAt(ctx, relay, time.Duration(len(relays))*time.Second/2) })
 		}
 	}
-	return s.await(ctx)
+	found, err := s.await(ctx)
+	found.ClockLead = s.clockLead()
+	return found, err
+}
+
+func (s *search) clockLead() time.Duration {
+	var latest time.Time
+	for errand := range s.errands {
+		for _, relay := range s.device.Network.Relays(errand) {
+			latest = task.Later(latest, relay.Time)
+		}
+	}
+	if latest.IsZero() {
+		return 0
+	}
+	return s.device.Now().Sub(latest)
 }
 
 func (s *search) await(ctx context.Context) (found Pool, refusal error) {
@@ -167,7 +182,9 @@ func (s *search) call(ctx context.Context, d ids.Device) error {
 		return err
 	}
 	s.learn(ctx, reply.GetCouncils())
-	task.Locked(&s.mu, func() { s.answers[d] = Pool{s.address.Strand, reply.GetRelays(), pool.Decode(table)} })
+	task.Locked(&s.mu, func() {
+		s.answers[d] = Pool{ID: s.address.Strand, Relays: reply.GetRelays(), Table: pool.Decode(table)}
+	})
 	s.news.Broadcast()
 	return nil
 }
@@ -215,7 +232,7 @@ func (s *search) agreed() (Pool, error) {
 	if len(answers) < council.Majority(s.voters()) {
 		return Pool{}, nil
 	}
-	agreed := Pool{s.address.Strand, answers[0].Relays, answers[0].Clone()}
+	agreed := Pool{ID: s.address.Strand, Relays: answers[0].Relays, Table: answers[0].Clone()}
 	agreed.Hosts = slices.DeleteFunc(agreed.Hosts, func(h pool.Host) bool {
 		return slices.ContainsFunc(answers, func(p Pool) bool { return p.Host(h.Device) == nil })
 	})

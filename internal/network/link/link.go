@@ -149,6 +149,8 @@ type RelayState struct {
 	Working string `json:"-"`
 	// Time is what the relay's clock says by now, to the second. It is zero until the relay has answered.
 	Time time.Time `json:"-"`
+	// TimeLapsed says that it is zero only because the machine has slept since, and that the relay is being asked again.
+	TimeLapsed bool `json:"-"`
 }
 
 // Way is how a kind of device reaches relays.

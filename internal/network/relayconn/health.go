@@ -77,7 +77,7 @@ func (c *Conn) State(now time.Time, listed relayaddr.Address) link.RelayState {
 		Address: listed.Public(), Reserved: c.wanted && c.standing == hop.Reserved && (!c.down || c.leaving),
 		Crowded: now.Before(c.busyUntil), Problem: c.problem, Displaced: c.standing == hop.Displaced, Total: c.unavoidable,
 	}
-	if !c.relayTimeAt.IsZero() && !c.hasLeapt(now) {
+	if s.TimeLapsed = c.hasLeapt(now); !c.relayTimeAt.IsZero() && !s.TimeLapsed {
 		s.Time = c.relayTime.Add(now.Sub(c.relayTimeAt))
 	}
 	if c.active {

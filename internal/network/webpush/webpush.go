@@ -36,7 +36,7 @@ const (
 	postTimeout = 10 * time.Second
 	// maxRetryAfter bounds the pause that a service may ask for.
 	maxRetryAfter = time.Hour
-	// So many addresses may be waiting in all, and for one strand. Each service has its own share of posts under way.
+	// At each service, so many addresses may be waiting in all and for one strand, and so many posts be under way.
 	maxAddresses, maxAddressesEach, maxPosting = 20_000, 4_000, 32
 )
 
@@ -49,9 +49,14 @@ type Pusher struct {
 	ctx       context.Context //nolint:containedctx // its lifetime
 	transport http.RoundTripper
 	logger    *slog.Logger
-	// origins are those that may be posted to, each with its semaphore.
-	origins    map[string]chan struct{}
+	// origins are those that may be posted to.
+	origins    map[string]*line
 	complaints rate.Sometimes
+}
+
+// line is what waits for one service. It shares no room with another, since a service's pauses can keep all of that taken for hours.
+type line struct {
+	posting chan struct{}
 
 	mu sync.Mutex
 	// due has the addresses that have a goroutine, and says of each whether another post is wanted.
@@ -71,14 +76,14 @@ func NewTransport() *http.Transport {
 
 // New returns a Pusher that lasts until ctx ends. It uses a bare transport, and so follows no redirect.
 func New(ctx context.Context, origins []string, transport http.RoundTripper, logger *slog.Logger) (*Pusher, error) {
-	p := &Pusher{ctx: ctx, transport: transport, logger: logger, origins: map[string]chan struct{}{}, due: map[Address]bool{}, count: map[ids.Strand]int{}}
+	p := &Pusher{ctx: ctx, transport: transport, logger: logger, origins: map[string]*line{}}
 	p.complaints.Interval = timing.Complaint
 	for _, origin := range origins {
 		tidy := strings.ToLower(strings.TrimSuffix(strings.TrimSpace(origin), "/"))
 		if tidy == "" || originOf(tidy) != tidy {
 			return nil, failure.New(failure.Invalid, "%.100q is not the origin of a push service, such as https://push.example.org", origin)
 		}
-		p.origins[tidy] = make(chan struct{}, maxPosting)
+		p.origins[tidy] = &line{posting: make(chan struct{}, maxPosting), due: map[Address]bool{}, count: map[ids.Strand]int{}}
 	}
 	return p, nil
 }
@@ -93,27 +98,27 @@ func originOf(address string) string {
 
 // Wake has an address posted to soon, if its origin is allowed. It never waits.
 func (p *Pusher) Wake(strand ids.Strand, a Address) {
-	posting := p.origins[originOf(a.URL)]
-	if posting == nil {
+	s := p.origins[originOf(a.URL)]
+	if s == nil {
 		return
 	}
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if _, running := p.due[a]; !running {
-		if len(p.due) >= maxAddresses || p.count[strand] >= maxAddressesEach {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if _, running := s.due[a]; !running {
+		if len(s.due) >= maxAddresses || s.count[strand] >= maxAddressesEach {
 			return
 		}
-		p.count[strand]++
-		go p.serve(strand, a, posting)
+		s.count[strand]++
+		go p.serve(s, strand, a)
 	}
-	p.due[a] = true
+	s.due[a] = true
 }
 
-func (p *Pusher) serve(strand ids.Strand, a Address, posting chan struct{}) {
-	for failures := 0; p.takeDue(strand, a, failures > 0); {
-		posting <- struct{}{}
+func (p *Pusher) serve(s *line, strand ids.Strand, a Address) {
+	for failures := 0; s.takeDue(p.ctx, strand, a, failures > 0); {
+		s.posting <- struct{}{}
 		again, pause, err := p.post(a)
-		<-posting
+		<-s.posting
 		if failures++; !again || failures == maxAttempts {
 			if failures = 0; err != nil && p.ctx.Err() == nil {
 				p.complaints.Do(func() { p.logger.Warn("a wake-up was not delivered", "origin", originOf(a.URL), "error", err) })
@@ -124,16 +129,16 @@ func (p *Pusher) serve(strand ids.Strand, a Address, posting chan struct{}) {
 }
 
 // takeDue reports whether to post again, and otherwise forgets the address.
-func (p *Pusher) takeDue(strand ids.Strand, a Address, retrying bool) bool {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.ctx.Err() == nil && (retrying || p.due[a]) {
-		p.due[a] = false
+func (s *line) takeDue(ctx context.Context, strand ids.Strand, a Address, retrying bool) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if ctx.Err() == nil && (retrying || s.due[a]) {
+		s.due[a] = false
 		return true
 	}
-	delete(p.due, a)
-	if p.count[strand]--; p.count[strand] == 0 {
-		delete(p.count, strand)
+	delete(s.due, a)
+	if s.count[strand]--; s.count[strand] == 0 {
+		delete(s.count, strand)
 	}
 	return false
 }

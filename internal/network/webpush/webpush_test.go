@@ -163,3 +163,26 @@ func TestAWakeUpOutlastsAConnectionThatGoesSilent(t *testing.T) {
 		}
 	})
 }
+
+type byHost map[string]http.RoundTripper
+
+func (b byHost) RoundTrip(r *http.Request) (*http.Response, error) { return b[r.URL.Host].RoundTrip(r) }
+
+func TestAServiceThatThrottlesEveryoneTakesNoOtherServicesPlaces(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		sound := new(throttling)
+		services := byHost{"slow.test": &throttling{until: time.Now().Add(time.Hour)}, "sound.test": sound}
+		p, err := New(t.Context(), []string{"http://slow.test", "http://sound.test"}, services, slog.New(slog.DiscardHandler))
+		if err != nil {
+			t.Fatal(err)
+		}
+		for i := range maxAddressesEach {
+			p.Wake(ids.Strand{}, Address{URL: fmt.Sprint("http://slow.test/", i)})
+		}
+		time.Sleep(time.Minute)
+		p.Wake(ids.Strand{}, Address{URL: "http://sound.test/phone"})
+		if time.Sleep(time.Second); sound.accepted.Load() != 1 {
+			t.Error("the wake-up was dropped")
+		}
+	})
+}

@@ -71,6 +71,8 @@ type Seat struct {
 	// leaderless says that the last search for a leader failed.
 	leaderless atomic.Bool
 	confirming atomic.Bool
+	// standInLead is nil unless [Seat.StandIn] has been called.
+	standInLead atomic.Pointer[time.Duration]
 	// waking says that the askers wait for the node to look for a clone.
 	waking atomic.Bool
 	askers askers

@@ -231,8 +231,28 @@ func (v *voter) Cramped(d ids.Device) bool {
 	return v.rooms.Of(quota.Size, d) <= v.Replica.Pages().Count()
 }
 
+// StandIn says that the device, often a phone, begins a history that others are to take over. If it has lately read the
+// clock of a relay that the strand may not list yet, lead is how far its own was ahead of that.
+func (s *Seat) StandIn(lead time.Duration) (cancel func()) {
+	before := s.standInLead.Swap(&lead)
+	return func() { s.standInLead.Store(before) }
+}
+
+// votersTime doubts a stand-in's clock that is far ahead of every relay's. A lag mends itself, where a lead would stay.
 func (s *Seat) votersTime() (earliest, latest time.Time) {
-	return s.Device.Witness.Time(s.fellows().others)
+	earliest, latest = s.Device.Witness.Time(s.fellows().others)
+	lead := s.standInLead.Load()
+	if lead == nil || s.Replica.State().Council().GetNumber() != 0 {
+		return earliest, latest
+	}
+	outside := earliest.Add(-*lead)
+	if clocks := s.relayClocks(); len(clocks) > 0 {
+		outside = slices.MaxFunc(clocks, time.Time.Compare)
+	}
+	if earliest.Sub(outside) > time.Minute {
+		return outside, latest
+	}
+	return earliest, latest
 }
 
 // soleClock returns the source of what an only voter knows of the time, in a tenure that begins at a position.

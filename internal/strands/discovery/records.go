@@ -31,7 +31,7 @@ func (p *Presence) secretsToPublish() map[[32]byte]bool {
 		for i, key := range r.DiscoveryKeys {
 			namesRelays[key] = i == 0
 		}
-		lastRemoval := r.LastRemoval()
+		lastRemoval := max(r.LastRemoval(), p.view.Voters.GetOrigin()) // a recovery removes those whose admission it lacks
 		for _, invitation := range r.Invitations {
 			if invitation.Expires.After(p.Now()) {
 				namesRelays[invitation.Secret] = invitation.MadeAfter(lastRemoval)

@@ -24,6 +24,8 @@ type Dormant struct {
 	Guest *pool.Guest
 	// These are what [Strand.Hosted] and [Strand.Orphaned] said.
 	Hosted, Orphaned bool
+	// Unseated is [Turnout.Unseated].
+	Unseated bool
 	// LacksHistory spares the strand being opened by a feed of all that keep one.
 	LacksHistory bool
 }
@@ -67,7 +69,7 @@ func (s *Strand) Fold(shed func(upTo uint64)) (d Dormant) {
 		d.Guest = new(g)
 	}
 	d.LacksHistory = !s.KeepsHistory()
-	d.Hosted, d.Orphaned = s.Hosted(), s.Orphaned()
+	d.Hosted, d.Orphaned, d.Unseated = s.Hosted(), s.Orphaned(), s.lacksUnseated()
 	d.source = s.source.Fold()
 	d.seat = s.seat.Fold(func() { _ = s.Close() }) // it has no checkpoint to make
 	d.replica, d.presence, d.submitter = s.local.Replica.Fold(shed), s.circle.presence.Fold(), s.submitter.Fold()

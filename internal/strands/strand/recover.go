@@ -38,7 +38,12 @@ func (s *Strand) Recover(ctx context.Context, lost ...ids.Device) (Recovery, err
 
 // RecoverWith continues a strand whose majority is gone for good. See [recovery.Survivor.Recover].
 func (s *Strand) RecoverWith(ctx context.Context, o RecoverOptions) (Recovery, error) {
-	return s.histories.recover(ctx, o)
+	history, cancel := s.local.History(), s.seat.StandIn(0)
+	result, err := s.histories.recover(ctx, o)
+	if s.local.History() == history {
+		cancel()
+	}
+	return result, err
 }
 
 // History is one side of a fork.

@@ -8,10 +8,14 @@ import (
 )
 
 // Turnout counts a strand's voters, and those that a commit could count on.
-type Turnout struct{ Voters, Present int }
+type Turnout struct {
+	Voters, Present int
+	// Unseated says that the strand is also short of a voter that is between two seats.
+	Unseated bool
+}
 
 // Degraded reports whether a voter is missing.
-func (t Turnout) Degraded() bool { return t.Present < t.Voters }
+func (t Turnout) Degraded() bool { return t.Present < t.Voters || t.Unseated }
 
 // Fragile reports whether, because of that, the strand can spare no other. One that never could is thin, but as its admin chose.
 func (t Turnout) Fragile() bool { return t.Degraded() && t.Present-1 <= t.Voters/2 }
@@ -21,7 +25,22 @@ func (s *Strand) Voters() []ids.Device { return council.Devices(s.local.Courier.
 
 // Turnout takes the other voters to be present, unless they are listed. It sends nothing.
 func (s *Strand) Turnout(absent []ids.Device) Turnout {
-	return TurnoutOf(s.Voters(), absent, s.local.Device.Self, s.canVote())
+	t := TurnoutOf(s.Voters(), absent, s.local.Device.Self, s.canVote())
+	t.Unseated = s.lacksUnseated()
+	return t
+}
+
+// lacksUnseated reports whether the last change of voters has taken the seat of a device that is to have one, and with
+// it a failure that the strand could stand.
+func (s *Strand) lacksUnseated() bool {
+	state := s.local.Replica.State()
+	chain := state.Config.GetCouncils()
+	if len(chain) < 2 || state.Roster == nil || len(state.Council().GetDevices())%2 == 1 {
+		return false
+	}
+	return slices.ContainsFunc(council.Devices(chain[len(chain)-2]), func(d ids.Device) bool {
+		return state.Roster.Devices[d].Storage && !council.Has(state.Council(), d)
+	})
 }
 
 // TurnoutOf is [Strand.Turnout] for one that need not be open.

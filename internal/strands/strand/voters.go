@@ -3,6 +3,7 @@ package strand
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/network/wire"
@@ -12,6 +13,9 @@ import (
 
 // Councils returns the replica's chain of voters, which is empty without a copy.
 func (s *Strand) Councils() []*wire.Council { return s.local.Replica.State().Config.GetCouncils() }
+
+// StandIn is [voting.Seat.StandIn].
+func (s *Strand) StandIn(lead time.Duration) { s.seat.StandIn(lead) }
 
 // Refresh returns once [Strand.Roster] is as current as a fresh read.
 func (s *Strand) Refresh(ctx context.Context) error {

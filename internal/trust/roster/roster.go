@@ -32,7 +32,7 @@ type Roster struct {
 	Devices map[ids.Device]Device
 	// Invitations are neither used nor cancelled. Some may have expired.
 	Invitations []Invitation
-	// DiscoveryKeys are what storage members publish under, newest first. A removal adds one.
+	// DiscoveryKeys are what storage members publish under, newest first. A removal or a recovery adds one.
 	// An older key stays for as long as a device that joined under it does, so no sleep is too long.
 	DiscoveryKeys [][32]byte
 	Restores      Restores

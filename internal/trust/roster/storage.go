@@ -187,6 +187,7 @@ func Recover(s programs.System, survivor, authority ids.Device, seat uint64) err
 		}
 	}
 	c.defaultStorage, c.hasStoodIn = survivor, false
+	c.rotateDiscoveryKey()                               // a device whose admission is lost has the newest, and can't be removed
 	c.Closure = &wire.Closure{Kept: r.Closure.GetKept()} // the new history takes writes, whatever became of the old
 	return cmp.Or(c.saveSettings(s), c.setStorage(survivor, seat))
 }

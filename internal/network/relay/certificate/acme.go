@@ -5,17 +5,19 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
-	"fmt"
 	"io/fs"
 	"log/slog"
 	"net"
 	"strconv"
+	"time"
 
 	"github.com/caddyserver/certmagic"
 	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
 
 	"github.com/strandline/strandline/internal/basics/secretfile"
+	"github.com/strandline/strandline/internal/basics/task"
+	"github.com/strandline/strandline/internal/basics/timing"
 )
 
 // LetsEncrypt stands for the URL of that authority's directory.
@@ -72,21 +74,41 @@ func (a *Automatic) TLS() *tls.Config { return a.config.TLSConfig() }
 
 // Start works in the background until ctx ends, and tries again after failures. The listener must be open.
 func (a *Automatic) Start(ctx context.Context) error {
-	if err := a.discardUnusable(ctx); err != nil {
-		return fmt.Errorf("discard a stored certificate that can't be used: %w", err)
+	if err := a.discardUnusable(ctx, false); err == nil {
+		return a.config.ManageAsync(ctx, []string{a.host})
 	}
-	return a.config.ManageAsync(ctx, []string{a.host})
+	go func() { // the relay serves all but browsers meanwhile
+		for tries := 1; task.Sleep(ctx, task.Backoff(tries, time.Second, timing.Complaint)); tries++ {
+			err := a.discardUnusable(ctx, tries >= readTries)
+			if err == nil {
+				err = a.config.ManageAsync(ctx, []string{a.host})
+			}
+			if err == nil {
+				return
+			}
+			a.config.Logger.Warn("the stored certificate can't be read or replaced, so browsers can't connect yet", zap.Error(err))
+		}
+	}()
+	return nil
 }
+
+// readTries take a few minutes. A file that is still unreadable then counts as damaged.
+const readTries = 8
 
 // discardUnusable deletes a certificate that doesn't load, since CertMagic orders one only if there is none.
 // It saves a new key and its certificate in two steps, so a crash can leave a pair that doesn't match.
-func (a *Automatic) discardUnusable(ctx context.Context) error {
+// A file that can't be read may be sound, and an authority gives only a few a week.
+func (a *Automatic) discardUnusable(ctx context.Context, evenUnreadable bool) error {
 	stored, err := a.config.CacheManagedCertificate(ctx, a.host)
-	if err == nil {
+	var unread *fs.PathError
+	switch {
+	case err == nil:
 		a.cache.Remove([]string{stored.Hash()}) // or it would not be renewed at once if that is due
-	}
-	if err == nil || errors.Is(err, fs.ErrNotExist) {
 		return nil
+	case errors.Is(err, fs.ErrNotExist):
+		return nil
+	case ctx.Err() != nil || errors.As(err, &unread) && !evenUnreadable:
+		return err
 	}
 	a.config.Logger.Warn("the stored certificate can't be used, so ordering another", zap.Error(err))
 	return a.config.Storage.Delete(ctx, certmagic.StorageKeys.CertsSitePrefix(a.config.Issuers[0].IssuerKey(), a.host))

@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
+	"errors"
 	"log/slog"
 	"net/http/httptest"
 	"net/url"
@@ -64,9 +65,12 @@ func TestARelayGetsItsCertificateByACMEAndKeepsIt(t *testing.T) {
 	browser := &tls.Config{RootCAs: x509.NewCertPool(), NextProtos: []string{"http/1.1"}}
 	browser.RootCAs.AddCert(issuer.GetRootCert(0).Cert)
 
-	serves := func(run string) {
+	serves := func(run string, afterStart ...func()) {
 		automatic.Swap(ByACME(order)).Close()
 		must(0, automatic.Load().Start(t.Context()))
+		for _, do := range afterStart {
+			do()
+		}
 		for began := time.Now(); ; time.Sleep(50 * time.Millisecond) {
 			conn, err := tls.Dial("tcp", web.Host, browser)
 			if err == nil {
@@ -86,6 +90,10 @@ func TestARelayGetsItsCertificateByACMEAndKeepsIt(t *testing.T) {
 
 	authority.Close()
 	serves("after a restart with the authority gone")
+
+	aside := filepath.Join(t.TempDir(), "key")
+	must(0, errors.Join(os.Rename(keyFile, aside), os.Mkdir(keyFile, 0o700))) // which even root can't read
+	serves("after a start at which a read failed", func() { must(0, errors.Join(os.Remove(keyFile), os.Link(aside, keyFile))) })
 }
 
 func TestRenewedFilesAreServedOnceBothAreThere(t *testing.T) {

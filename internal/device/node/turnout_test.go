@@ -1,0 +1,39 @@
+package node_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/strandline/strandline/internal/device/node"
+)
+
+func TestAStrandIsDegradedWhileAVoterIsBetweenTwoSeats(t *testing.T) {
+	run(t, 3, 0, func(c *cluster) {
+		leader := c.leader()
+		rebooted := c.devices[0]
+		if rebooted == leader {
+			rebooted = c.devices[1]
+		}
+		rebooted.crash()
+		rebooted.start()
+		for began := time.Now(); len(leader.strand().Voters()) != 2; time.Sleep(oneWay / 2) {
+			if time.Since(began) > time.Minute {
+				c.Fatal("its old seat has not been removed")
+			}
+		}
+		rebooted.crash()
+		health := func() node.Health {
+			time.Sleep(time.Hour)
+			h, err := leader.node.Health(c.Context())
+			c.must(err)
+			return h
+		}
+		if h := health(); h.Degraded != 1 || h.Fragile != 1 {
+			c.Errorf("with %d voters its health is %+v", len(leader.strand().Voters()), h)
+		}
+		rebooted.start()
+		if h := health(); h.Degraded != 0 {
+			c.Errorf("once the voter is back its health is %+v", h)
+		}
+	})
+}
