@@ -107,12 +107,15 @@ func TestTheLastReleaseReadsAndMakesBarsAsThisOneDoes(t *testing.T) {
 func TestAnEvictionThatIsCutShortBarsTheGuestOnceItHasGone(t *testing.T) {
 	inPool(t, unnamed(4), func(w *world) {
 		w.found(1)
-		host, fellow := w.holders("s0")[0], w.holders("s0")[1]
 		w.within(replaceAfter, "the hosts vote", w.whole)
+		host, fellows := w.holders("s0")[0], w.holders("s0")[1:]
+		hasRemoved := func(m *machine) bool {
+			return must(must(node.Unwrap(m.Node).Strand("s0")).Roster()).Devices[must(ids.ParseDevice(host.id))].Removed
+		}
 		ctx, cancel := context.WithCancel(w.Context())
 		evicting := make(chan error)
 		go func() { evicting <- errOf(host.Evict(ctx, "s0")) }()
-		for s := must(node.Unwrap(fellow.Node).Strand("s0")); slices.Contains(s.Voters(), must(ids.ParseDevice(host.id))); {
+		for !slices.ContainsFunc(fellows, hasRemoved) {
 			time.Sleep(time.Millisecond)
 		}
 		cancel()

@@ -8,6 +8,8 @@ import (
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/device/node"
 	"github.com/strandline/strandline/internal/network/wire"
+	"github.com/strandline/strandline/internal/strands/strand"
+	"github.com/strandline/strandline/internal/trust/roster"
 )
 
 func TestADeviceWhoseAdmissionARecoveryLostLearnsNoLaterRelay(t *testing.T) {
@@ -31,6 +33,7 @@ func TestADeviceWhoseAdmissionARecoveryLostLearnsNoLaterRelay(t *testing.T) {
 		}
 		admin.start()
 		must(must(admin.Strand("s0")).Recover(ctx, lost...))
+		must(must(node.Unwrap(admin.Node).Strand("s0")).Submit(ctx, strand.Request{Op: roster.AddRelay(w.startRelay().Address())}))
 		time.Sleep(time.Minute)
 		for i, secret := range secrets {
 			found := false

@@ -10,18 +10,17 @@ import (
 func TestAStrandIsDegradedWhileAVoterIsBetweenTwoSeats(t *testing.T) {
 	run(t, 3, 0, func(c *cluster) {
 		leader := c.leader()
-		rebooted := c.devices[0]
-		if rebooted == leader {
-			rebooted = c.devices[1]
+		emptied := c.devices[0]
+		if emptied == leader {
+			emptied = c.devices[1]
 		}
-		rebooted.crash()
-		rebooted.start()
+		emptied.empty()
 		for began := time.Now(); len(leader.strand().Voters()) != 2; time.Sleep(oneWay / 2) {
 			if time.Since(began) > time.Minute {
 				c.Fatal("its old seat has not been removed")
 			}
 		}
-		rebooted.crash()
+		emptied.crash()
 		health := func() node.Health {
 			time.Sleep(time.Hour)
 			h, err := leader.node.Health(c.Context())
@@ -31,7 +30,7 @@ func TestAStrandIsDegradedWhileAVoterIsBetweenTwoSeats(t *testing.T) {
 		if h := health(); h.Degraded != 1 || h.Fragile != 1 {
 			c.Errorf("with %d voters its health is %+v", len(leader.strand().Voters()), h)
 		}
-		rebooted.start()
+		emptied.start()
 		if h := health(); h.Degraded != 0 {
 			c.Errorf("once the voter is back its health is %+v", h)
 		}
