@@ -169,6 +169,8 @@ func TestAFastPhoneThatBeginsAHistoryDoesNotMoveItsTimeOn(t *testing.T) {
 		for _, host := range w.hosts[1:] {
 			host.stop()
 		}
+		phone.restartWithout()
+		s = must(phone.Strand("club"))
 		time.Sleep(10 * time.Second)
 		must(s.Recover(ctx, w.hosts[1].id, w.hosts[2].id))
 		must(s.Exec(ctx, "DELETE FROM t"))

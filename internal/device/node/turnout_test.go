@@ -15,6 +15,8 @@ func TestAStrandIsDegradedWhileAVoterIsBetweenTwoSeats(t *testing.T) {
 			emptied = c.devices[1]
 		}
 		emptied.empty()
+		emptied.start()
+		leader.commitsWithin(time.Minute)
 		for began := time.Now(); len(leader.strand().Voters()) != 2; time.Sleep(oneWay / 2) {
 			if time.Since(began) > time.Minute {
 				c.Fatal("its old seat has not been removed")
