@@ -65,3 +65,16 @@ func TestAFullRelayCannotSayThatAVoterIsGone(t *testing.T) {
 		}
 	})
 }
+
+func TestARelayThatTheStrandLacksCannotSayThatAVoterIsGone(t *testing.T) {
+	inPool(t, unnamed(3), func(w *world) {
+		admin := w.found(1)
+		w.within(replaceAfter, "the hosts vote", w.whole)
+		w.cut.Store(w.keeper.ip.Prev(), true)
+		admin.config.Relays = []string{w.startRelay().Address()}
+		admin.start()
+		if _, err := must(admin.Strand("s0")).Recover(w.Context()); err == nil || !strings.Contains(err.Error(), "--lost "+w.hosts[0].id) {
+			w.Fatal("the recovery gave", err)
+		}
+	})
+}

@@ -166,12 +166,17 @@ func (s Survivor) askStranger(ctx context.Context, known []ids.Device) progress 
 	return s.askProgress(ctx, claimant)
 }
 
+// isSaidToBeGone takes no word of a relay that may have turned the voter away, or that the voter may never have heard of.
+func (s Survivor) isSaidToBeGone(d ids.Device) bool {
+	path := s.Network.Path(d)
+	return path.Offline && !path.MayBeTurnedAway && slices.ContainsFunc(s.Network.Relays(s.Strand), func(r link.RelayState) bool { return r.Problem == "" })
+}
+
 // awaitProgress asks a voter until it answers, its relays have said for long enough that it is gone, or the time is up.
 func (s Survivor) awaitProgress(ctx context.Context, d ids.Device) progress {
 	began := time.Now()
 	for mayHaveBeenThere := began; ; {
-		answer, path := s.askProgress(ctx, d), s.Network.Path(d)
-		absent := path.Offline && !path.MayBeTurnedAway
+		answer, absent := s.askProgress(ctx, d), s.isSaidToBeGone(d)
 		if !absent {
 			mayHaveBeenThere = time.Now()
 		} else if time.Since(mayHaveBeenThere) >= absenceTime {
