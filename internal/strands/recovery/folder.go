@@ -26,7 +26,7 @@ func NarrowCopies(dir string) { secretfile.Narrow(allCopies(dir)...) }
 func SizeOfCopies(dir string, counts func(ids.Strand) bool) (bytes int64) {
 	for _, path := range allCopies(dir) {
 		name, _, _ := strings.Cut(strings.TrimPrefix(filepath.Base(path), "abandoned-"), "-")
-		id, _ := ids.ParseStrand(name) // a file that has been renamed is the zero strand's
+		id, _ := ids.ParseStrand(name)                            // a file that has been renamed is the zero strand's
 		if info, err := os.Stat(path); err == nil && counts(id) { // it may just have been deleted
 			bytes += info.Size()
 		}
