@@ -6,7 +6,6 @@ Models saw each of these once, or found it by reading. They are where to look ne
 
 Recovery, history and pools:
 - A lone old host that returns after a guest's recovery keeps that guest.
-- `/health` counts a fellow beyond the 512th as present until it has been asked.
 Seen once each, with no script:
 - Rebooted hosts of b063cec2 never froze after an upgraded admin's recovery that the third had followed.
 - A restore of a newer export after `recover` left rows of a member whom the recovery lacks, with no word.
@@ -15,7 +14,7 @@ Seen once each, with no script:
 
 From reading:
 - An admin's own old application applies a bad migration again after it has been restored away.
-- A pooled strand with two voters, while a third changes seats, isn't shown as degraded. A strand that can't be opened pins the node's log until it is evicted or forgotten.
+- A strand that can't be opened pins the node's log until it is evicted or forgotten.
 - A reply to a slow phone can't be evicted from the budget.
 
 Not tried: strands near 8 GiB; operators' commands on failing or hung disks; a sleeper behind a full relay after a removal.
@@ -51,11 +50,7 @@ When all three pairs of voters end up at one full relay, and the phones at anoth
 All are from reading, unless they say otherwise.
 
 - After the old history is chosen, a device that was admitted again on the recovered one keeps that position of joining, and that member. Its checks for a revived backup then never fire.
-- A device whose admission a recovery lost knows the newest discovery key, and so may learn later relays' passes.
-- A phone with a fast clock that runs `create --pool` or `recover` is briefly the only voter, and may move the strand's time on for good.
 - A browser's start grows with its outbox, to 21 s at 98,000 writes.
-- A push service that answers `Retry-After: 3600` to all can fill the pusher's places, which all services share.
-- A relay deletes its ACME certificate after any error in reading it, and doesn't start if that fails.
 - A voter that applied a removal under the last release doesn't list that seat as departed. An old phone shows `maybe_undone` as `rejected`.
 - Seen once each: a false `history_gone` from an old voter across a leap; two of 360 `Update` calls ran out their 20 s at a round trip of 200 ms.
 
@@ -67,5 +62,3 @@ All are from reading, unless they say otherwise.
 - After `choose`, a keyed write that the other history committed waits from its queueing, so with short keys it is rejected and not sent again. A doubt stays `rejected` after its repeat if the device's clock is ahead.
 - After a recovery, the devices that an only voter's ticket names may all be dead hosts. A device that was once restored may still report a false loss when it is invited back.
 - Seen once, under load: `go test ./internal/device/node` hung.
-- Just after its machine has slept, an only voter has its place at a relay but not that relay's time, so a link that it makes would end at a reboot. [One fix was undone](bugs/short-stall-passes-for-a-flood.md).
-- Two admins who each remove a relay at once can leave only dead ones.
