@@ -2,7 +2,7 @@
 // versions:
 // 	protoc-gen-go v1.36.12
 // 	protoc        v3.21.12
-// source: history.proto
+// source: strandline/wire/history.proto
 
 package wire
 
@@ -62,11 +62,11 @@ func (x Ruling) String() string {
 }
 
 func (Ruling) Descriptor() protoreflect.EnumDescriptor {
-	return file_history_proto_enumTypes[0].Descriptor()
+	return file_strandline_wire_history_proto_enumTypes[0].Descriptor()
 }
 
 func (Ruling) Type() protoreflect.EnumType {
-	return &file_history_proto_enumTypes[0]
+	return &file_strandline_wire_history_proto_enumTypes[0]
 }
 
 func (x Ruling) Number() protoreflect.EnumNumber {
@@ -75,7 +75,7 @@ func (x Ruling) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Ruling.Descriptor instead.
 func (Ruling) EnumDescriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{0}
+	return file_strandline_wire_history_proto_rawDescGZIP(), []int{0}
 }
 
 // Close asks a voter to end a history, and what has come of that. It proves itself, so anyone may carry it.
@@ -93,7 +93,7 @@ type Close struct {
 
 func (x *Close) Reset() {
 	*x = Close{}
-	mi := &file_history_proto_msgTypes[0]
+	mi := &file_strandline_wire_history_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -105,7 +105,7 @@ func (x *Close) String() string {
 func (*Close) ProtoMessage() {}
 
 func (x *Close) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[0]
+	mi := &file_strandline_wire_history_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -118,7 +118,7 @@ func (x *Close) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Close.ProtoReflect.Descriptor instead.
 func (*Close) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{0}
+	return file_strandline_wire_history_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *Close) GetHistory() uint64 {
@@ -171,7 +171,7 @@ type Choice struct {
 
 func (x *Choice) Reset() {
 	*x = Choice{}
-	mi := &file_history_proto_msgTypes[1]
+	mi := &file_strandline_wire_history_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -183,7 +183,7 @@ func (x *Choice) String() string {
 func (*Choice) ProtoMessage() {}
 
 func (x *Choice) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[1]
+	mi := &file_strandline_wire_history_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -196,7 +196,7 @@ func (x *Choice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Choice.ProtoReflect.Descriptor instead.
 func (*Choice) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{1}
+	return file_strandline_wire_history_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *Choice) GetOld() uint64 {
@@ -277,7 +277,7 @@ type CloseReply struct {
 
 func (x *CloseReply) Reset() {
 	*x = CloseReply{}
-	mi := &file_history_proto_msgTypes[2]
+	mi := &file_strandline_wire_history_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -289,7 +289,7 @@ func (x *CloseReply) String() string {
 func (*CloseReply) ProtoMessage() {}
 
 func (x *CloseReply) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[2]
+	mi := &file_strandline_wire_history_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -302,7 +302,7 @@ func (x *CloseReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseReply.ProtoReflect.Descriptor instead.
 func (*CloseReply) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{2}
+	return file_strandline_wire_history_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *CloseReply) GetHistory() uint64 {
@@ -377,7 +377,7 @@ type Closure struct {
 
 func (x *Closure) Reset() {
 	*x = Closure{}
-	mi := &file_history_proto_msgTypes[3]
+	mi := &file_strandline_wire_history_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -389,7 +389,7 @@ func (x *Closure) String() string {
 func (*Closure) ProtoMessage() {}
 
 func (x *Closure) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[3]
+	mi := &file_strandline_wire_history_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -402,7 +402,7 @@ func (x *Closure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Closure.ProtoReflect.Descriptor instead.
 func (*Closure) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{3}
+	return file_strandline_wire_history_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Closure) GetRuling() Ruling {
@@ -433,11 +433,11 @@ func (x *Closure) GetKept() []*Choice {
 	return nil
 }
 
-var File_history_proto protoreflect.FileDescriptor
+var File_strandline_wire_history_proto protoreflect.FileDescriptor
 
-const file_history_proto_rawDesc = "" +
+const file_strandline_wire_history_proto_rawDesc = "" +
 	"\n" +
-	"\rhistory.proto\x12\x0fstrandline.wire\x1a\x0emessages.proto\"\xac\x01\n" +
+	"\x1dstrandline/wire/history.proto\x12\x0fstrandline.wire\x1a\x1estrandline/wire/messages.proto\"\xac\x01\n" +
 	"\x05Close\x12\x18\n" +
 	"\ahistory\x18\x01 \x01(\x06R\ahistory\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x124\n" +
@@ -475,20 +475,20 @@ const file_history_proto_rawDesc = "" +
 	"\x0fRULING_REJECTED\x10\x03B8Z6github.com/strandline/strandline/internal/network/wireb\x06proto3"
 
 var (
-	file_history_proto_rawDescOnce sync.Once
-	file_history_proto_rawDescData []byte
+	file_strandline_wire_history_proto_rawDescOnce sync.Once
+	file_strandline_wire_history_proto_rawDescData []byte
 )
 
-func file_history_proto_rawDescGZIP() []byte {
-	file_history_proto_rawDescOnce.Do(func() {
-		file_history_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_history_proto_rawDesc), len(file_history_proto_rawDesc)))
+func file_strandline_wire_history_proto_rawDescGZIP() []byte {
+	file_strandline_wire_history_proto_rawDescOnce.Do(func() {
+		file_strandline_wire_history_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_strandline_wire_history_proto_rawDesc), len(file_strandline_wire_history_proto_rawDesc)))
 	})
-	return file_history_proto_rawDescData
+	return file_strandline_wire_history_proto_rawDescData
 }
 
-var file_history_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_history_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
-var file_history_proto_goTypes = []any{
+var file_strandline_wire_history_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_strandline_wire_history_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_strandline_wire_history_proto_goTypes = []any{
 	(Ruling)(0),        // 0: strandline.wire.Ruling
 	(*Close)(nil),      // 1: strandline.wire.Close
 	(*Choice)(nil),     // 2: strandline.wire.Choice
@@ -498,7 +498,7 @@ var file_history_proto_goTypes = []any{
 	(*Signature)(nil),  // 6: strandline.wire.Signature
 	(*Failure)(nil),    // 7: strandline.wire.Failure
 }
-var file_history_proto_depIdxs = []int32{
+var file_strandline_wire_history_proto_depIdxs = []int32{
 	5,  // 0: strandline.wire.Close.recovery:type_name -> strandline.wire.Council
 	2,  // 1: strandline.wire.Close.choice:type_name -> strandline.wire.Choice
 	6,  // 2: strandline.wire.Choice.signature:type_name -> strandline.wire.Signature
@@ -519,28 +519,28 @@ var file_history_proto_depIdxs = []int32{
 	0,  // [0:13] is the sub-list for field type_name
 }
 
-func init() { file_history_proto_init() }
-func file_history_proto_init() {
-	if File_history_proto != nil {
+func init() { file_strandline_wire_history_proto_init() }
+func file_strandline_wire_history_proto_init() {
+	if File_strandline_wire_history_proto != nil {
 		return
 	}
-	file_messages_proto_init()
+	file_strandline_wire_messages_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_history_proto_rawDesc), len(file_history_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_strandline_wire_history_proto_rawDesc), len(file_strandline_wire_history_proto_rawDesc)),
 			NumEnums:      1,
 			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
-		GoTypes:           file_history_proto_goTypes,
-		DependencyIndexes: file_history_proto_depIdxs,
-		EnumInfos:         file_history_proto_enumTypes,
-		MessageInfos:      file_history_proto_msgTypes,
+		GoTypes:           file_strandline_wire_history_proto_goTypes,
+		DependencyIndexes: file_strandline_wire_history_proto_depIdxs,
+		EnumInfos:         file_strandline_wire_history_proto_enumTypes,
+		MessageInfos:      file_strandline_wire_history_proto_msgTypes,
 	}.Build()
-	File_history_proto = out.File
-	file_history_proto_goTypes = nil
-	file_history_proto_depIdxs = nil
+	File_strandline_wire_history_proto = out.File
+	file_strandline_wire_history_proto_goTypes = nil
+	file_strandline_wire_history_proto_depIdxs = nil
 }

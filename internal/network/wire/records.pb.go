@@ -2,7 +2,7 @@
 // versions:
 // 	protoc-gen-go v1.36.12
 // 	protoc        v3.21.12
-// source: records.proto
+// source: strandline/wire/records.proto
 
 package wire
 
@@ -56,11 +56,11 @@ func (x LogState_Divergence) String() string {
 }
 
 func (LogState_Divergence) Descriptor() protoreflect.EnumDescriptor {
-	return file_records_proto_enumTypes[0].Descriptor()
+	return file_strandline_wire_records_proto_enumTypes[0].Descriptor()
 }
 
 func (LogState_Divergence) Type() protoreflect.EnumType {
-	return &file_records_proto_enumTypes[0]
+	return &file_strandline_wire_records_proto_enumTypes[0]
 }
 
 func (x LogState_Divergence) Number() protoreflect.EnumNumber {
@@ -69,7 +69,7 @@ func (x LogState_Divergence) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use LogState_Divergence.Descriptor instead.
 func (LogState_Divergence) EnumDescriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{6, 0}
+	return file_strandline_wire_records_proto_rawDescGZIP(), []int{6, 0}
 }
 
 // Batch is the part of a log entry that every replica gets.
@@ -98,7 +98,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_records_proto_msgTypes[0]
+	mi := &file_strandline_wire_records_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -110,7 +110,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[0]
+	mi := &file_strandline_wire_records_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -123,7 +123,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{0}
+	return file_strandline_wire_records_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *Batch) GetBefore() uint64 {
@@ -210,7 +210,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_records_proto_msgTypes[1]
+	mi := &file_strandline_wire_records_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -222,7 +222,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[1]
+	mi := &file_strandline_wire_records_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -235,7 +235,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{1}
+	return file_strandline_wire_records_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *Run) GetChecksums() []uint64 {
@@ -272,7 +272,7 @@ type Results struct {
 
 func (x *Results) Reset() {
 	*x = Results{}
-	mi := &file_records_proto_msgTypes[2]
+	mi := &file_strandline_wire_records_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -284,7 +284,7 @@ func (x *Results) String() string {
 func (*Results) ProtoMessage() {}
 
 func (x *Results) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[2]
+	mi := &file_strandline_wire_records_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -297,7 +297,7 @@ func (x *Results) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Results.ProtoReflect.Descriptor instead.
 func (*Results) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{2}
+	return file_strandline_wire_records_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Results) GetPositions() []uint64 {
@@ -334,7 +334,7 @@ type Config struct {
 
 func (x *Config) Reset() {
 	*x = Config{}
-	mi := &file_records_proto_msgTypes[3]
+	mi := &file_strandline_wire_records_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -346,7 +346,7 @@ func (x *Config) String() string {
 func (*Config) ProtoMessage() {}
 
 func (x *Config) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[3]
+	mi := &file_strandline_wire_records_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -359,7 +359,7 @@ func (x *Config) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Config.ProtoReflect.Descriptor instead.
 func (*Config) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{3}
+	return file_strandline_wire_records_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Config) GetSeats() []*Seat {
@@ -395,7 +395,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_records_proto_msgTypes[4]
+	mi := &file_strandline_wire_records_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -407,7 +407,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[4]
+	mi := &file_strandline_wire_records_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -420,7 +420,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{4}
+	return file_strandline_wire_records_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Seat) GetId() uint64 {
@@ -456,7 +456,7 @@ type SeatChange struct {
 
 func (x *SeatChange) Reset() {
 	*x = SeatChange{}
-	mi := &file_records_proto_msgTypes[5]
+	mi := &file_strandline_wire_records_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -468,7 +468,7 @@ func (x *SeatChange) String() string {
 func (*SeatChange) ProtoMessage() {}
 
 func (x *SeatChange) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[5]
+	mi := &file_strandline_wire_records_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -481,7 +481,7 @@ func (x *SeatChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeatChange.ProtoReflect.Descriptor instead.
 func (*SeatChange) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{5}
+	return file_strandline_wire_records_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SeatChange) GetDevice() []byte {
@@ -518,7 +518,7 @@ type LogState struct {
 
 func (x *LogState) Reset() {
 	*x = LogState{}
-	mi := &file_records_proto_msgTypes[6]
+	mi := &file_strandline_wire_records_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -530,7 +530,7 @@ func (x *LogState) String() string {
 func (*LogState) ProtoMessage() {}
 
 func (x *LogState) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[6]
+	mi := &file_strandline_wire_records_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -543,7 +543,7 @@ func (x *LogState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogState.ProtoReflect.Descriptor instead.
 func (*LogState) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{6}
+	return file_strandline_wire_records_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LogState) GetTerm() uint64 {
@@ -705,7 +705,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_records_proto_msgTypes[7]
+	mi := &file_strandline_wire_records_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -717,7 +717,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[7]
+	mi := &file_strandline_wire_records_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -730,7 +730,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{7}
+	return file_strandline_wire_records_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Membership) GetName() string {
@@ -1084,7 +1084,7 @@ type Notice struct {
 
 func (x *Notice) Reset() {
 	*x = Notice{}
-	mi := &file_records_proto_msgTypes[8]
+	mi := &file_strandline_wire_records_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1096,7 +1096,7 @@ func (x *Notice) String() string {
 func (*Notice) ProtoMessage() {}
 
 func (x *Notice) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[8]
+	mi := &file_strandline_wire_records_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1109,7 +1109,7 @@ func (x *Notice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notice.ProtoReflect.Descriptor instead.
 func (*Notice) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{8}
+	return file_strandline_wire_records_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Notice) GetFormer() *Council {
@@ -1189,7 +1189,7 @@ type Session struct {
 
 func (x *Session) Reset() {
 	*x = Session{}
-	mi := &file_records_proto_msgTypes[9]
+	mi := &file_strandline_wire_records_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1201,7 +1201,7 @@ func (x *Session) String() string {
 func (*Session) ProtoMessage() {}
 
 func (x *Session) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[9]
+	mi := &file_strandline_wire_records_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1214,7 +1214,7 @@ func (x *Session) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Session.ProtoReflect.Descriptor instead.
 func (*Session) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{9}
+	return file_strandline_wire_records_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Session) GetFloor() uint64 {
@@ -1284,7 +1284,7 @@ type PositionRun struct {
 
 func (x *PositionRun) Reset() {
 	*x = PositionRun{}
-	mi := &file_records_proto_msgTypes[10]
+	mi := &file_strandline_wire_records_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1296,7 +1296,7 @@ func (x *PositionRun) String() string {
 func (*PositionRun) ProtoMessage() {}
 
 func (x *PositionRun) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[10]
+	mi := &file_strandline_wire_records_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1309,7 +1309,7 @@ func (x *PositionRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PositionRun.ProtoReflect.Descriptor instead.
 func (*PositionRun) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{10}
+	return file_strandline_wire_records_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PositionRun) GetFirst() uint64 {
@@ -1345,7 +1345,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_records_proto_msgTypes[11]
+	mi := &file_strandline_wire_records_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1357,7 +1357,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[11]
+	mi := &file_strandline_wire_records_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1370,7 +1370,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{11}
+	return file_strandline_wire_records_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Outcome) GetSequence() uint64 {
@@ -1465,7 +1465,7 @@ type QueuedWrite struct {
 
 func (x *QueuedWrite) Reset() {
 	*x = QueuedWrite{}
-	mi := &file_records_proto_msgTypes[12]
+	mi := &file_strandline_wire_records_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1477,7 +1477,7 @@ func (x *QueuedWrite) String() string {
 func (*QueuedWrite) ProtoMessage() {}
 
 func (x *QueuedWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[12]
+	mi := &file_strandline_wire_records_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1490,7 +1490,7 @@ func (x *QueuedWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueuedWrite.ProtoReflect.Descriptor instead.
 func (*QueuedWrite) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{12}
+	return file_strandline_wire_records_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *QueuedWrite) GetIncarnation() uint64 {
@@ -1625,7 +1625,7 @@ type DismissedWrite struct {
 
 func (x *DismissedWrite) Reset() {
 	*x = DismissedWrite{}
-	mi := &file_records_proto_msgTypes[13]
+	mi := &file_strandline_wire_records_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1637,7 +1637,7 @@ func (x *DismissedWrite) String() string {
 func (*DismissedWrite) ProtoMessage() {}
 
 func (x *DismissedWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_records_proto_msgTypes[13]
+	mi := &file_strandline_wire_records_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1650,7 +1650,7 @@ func (x *DismissedWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DismissedWrite.ProtoReflect.Descriptor instead.
 func (*DismissedWrite) Descriptor() ([]byte, []int) {
-	return file_records_proto_rawDescGZIP(), []int{13}
+	return file_strandline_wire_records_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DismissedWrite) GetWrite() *QueuedWrite {
@@ -1667,11 +1667,11 @@ func (x *DismissedWrite) GetLostWith() uint64 {
 	return 0
 }
 
-var File_records_proto protoreflect.FileDescriptor
+var File_strandline_wire_records_proto protoreflect.FileDescriptor
 
-const file_records_proto_rawDesc = "" +
+const file_strandline_wire_records_proto_rawDesc = "" +
 	"\n" +
-	"\rrecords.proto\x12\x0fstrandline.wire\x1a\rhistory.proto\x1a\x0emessages.proto\"\x95\x02\n" +
+	"\x1dstrandline/wire/records.proto\x12\x0fstrandline.wire\x1a\x1dstrandline/wire/history.proto\x1a\x1estrandline/wire/messages.proto\"\x95\x02\n" +
 	"\x05Batch\x12\x16\n" +
 	"\x06before\x18\x01 \x01(\x06R\x06before\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x06R\x05after\x12\x18\n" +
@@ -1844,20 +1844,20 @@ const file_records_proto_rawDesc = "" +
 	"_lost_withB8Z6github.com/strandline/strandline/internal/network/wireb\x06proto3"
 
 var (
-	file_records_proto_rawDescOnce sync.Once
-	file_records_proto_rawDescData []byte
+	file_strandline_wire_records_proto_rawDescOnce sync.Once
+	file_strandline_wire_records_proto_rawDescData []byte
 )
 
-func file_records_proto_rawDescGZIP() []byte {
-	file_records_proto_rawDescOnce.Do(func() {
-		file_records_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_records_proto_rawDesc), len(file_records_proto_rawDesc)))
+func file_strandline_wire_records_proto_rawDescGZIP() []byte {
+	file_strandline_wire_records_proto_rawDescOnce.Do(func() {
+		file_strandline_wire_records_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_strandline_wire_records_proto_rawDesc), len(file_strandline_wire_records_proto_rawDesc)))
 	})
-	return file_records_proto_rawDescData
+	return file_strandline_wire_records_proto_rawDescData
 }
 
-var file_records_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_records_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
-var file_records_proto_goTypes = []any{
+var file_strandline_wire_records_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_strandline_wire_records_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_strandline_wire_records_proto_goTypes = []any{
 	(LogState_Divergence)(0), // 0: strandline.wire.LogState.Divergence
 	(*Batch)(nil),            // 1: strandline.wire.Batch
 	(*Run)(nil),              // 2: strandline.wire.Run
@@ -1880,7 +1880,7 @@ var file_records_proto_goTypes = []any{
 	(*Transaction)(nil),      // 19: strandline.wire.Transaction
 	(*Verdict)(nil),          // 20: strandline.wire.Verdict
 }
-var file_records_proto_depIdxs = []int32{
+var file_strandline_wire_records_proto_depIdxs = []int32{
 	1,  // 0: strandline.wire.Run.rests:type_name -> strandline.wire.Batch
 	5,  // 1: strandline.wire.Config.seats:type_name -> strandline.wire.Seat
 	15, // 2: strandline.wire.Config.councils:type_name -> strandline.wire.Council
@@ -1908,30 +1908,30 @@ var file_records_proto_depIdxs = []int32{
 	0,  // [0:20] is the sub-list for field type_name
 }
 
-func init() { file_records_proto_init() }
-func file_records_proto_init() {
-	if File_records_proto != nil {
+func init() { file_strandline_wire_records_proto_init() }
+func file_strandline_wire_records_proto_init() {
+	if File_strandline_wire_records_proto != nil {
 		return
 	}
-	file_history_proto_init()
-	file_messages_proto_init()
-	file_records_proto_msgTypes[13].OneofWrappers = []any{}
+	file_strandline_wire_history_proto_init()
+	file_strandline_wire_messages_proto_init()
+	file_strandline_wire_records_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_records_proto_rawDesc), len(file_records_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_strandline_wire_records_proto_rawDesc), len(file_strandline_wire_records_proto_rawDesc)),
 			NumEnums:      1,
 			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
-		GoTypes:           file_records_proto_goTypes,
-		DependencyIndexes: file_records_proto_depIdxs,
-		EnumInfos:         file_records_proto_enumTypes,
-		MessageInfos:      file_records_proto_msgTypes,
+		GoTypes:           file_strandline_wire_records_proto_goTypes,
+		DependencyIndexes: file_strandline_wire_records_proto_depIdxs,
+		EnumInfos:         file_strandline_wire_records_proto_enumTypes,
+		MessageInfos:      file_strandline_wire_records_proto_msgTypes,
 	}.Build()
-	File_records_proto = out.File
-	file_records_proto_goTypes = nil
-	file_records_proto_depIdxs = nil
+	File_strandline_wire_records_proto = out.File
+	file_strandline_wire_records_proto_goTypes = nil
+	file_strandline_wire_records_proto_depIdxs = nil
 }

@@ -1,7 +1,7 @@
 // Package wire defines what nodes send one another and what they store. docs/formats/protocol.md tells the story.
 package wire
 
-//go:generate protoc --go_out=. --go_opt=paths=source_relative history.proto messages.proto records.proto witness.proto
+//go:generate protoc -Istrandline/wire=. --go_out=. --go_opt=module=github.com/strandline/strandline/internal/network/wire strandline/wire/history.proto strandline/wire/messages.proto strandline/wire/records.proto strandline/wire/witness.proto
 
 import (
 	"errors"

@@ -2,7 +2,7 @@
 // versions:
 // 	protoc-gen-go v1.36.12
 // 	protoc        v3.21.12
-// source: witness.proto
+// source: strandline/wire/witness.proto
 
 package wire
 
@@ -61,11 +61,11 @@ func (x Ending_Cause) String() string {
 }
 
 func (Ending_Cause) Descriptor() protoreflect.EnumDescriptor {
-	return file_witness_proto_enumTypes[0].Descriptor()
+	return file_strandline_wire_witness_proto_enumTypes[0].Descriptor()
 }
 
 func (Ending_Cause) Type() protoreflect.EnumType {
-	return &file_witness_proto_enumTypes[0]
+	return &file_strandline_wire_witness_proto_enumTypes[0]
 }
 
 func (x Ending_Cause) Number() protoreflect.EnumNumber {
@@ -74,7 +74,7 @@ func (x Ending_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Ending_Cause.Descriptor instead.
 func (Ending_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_witness_proto_rawDescGZIP(), []int{3, 0}
+	return file_strandline_wire_witness_proto_rawDescGZIP(), []int{3, 0}
 }
 
 // Mark is the record that a storage node keeps at its relays, to tell later whether its disk has gone back in time.
@@ -95,7 +95,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_witness_proto_msgTypes[0]
+	mi := &file_strandline_wire_witness_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -107,7 +107,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_witness_proto_msgTypes[0]
+	mi := &file_strandline_wire_witness_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -120,7 +120,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_witness_proto_rawDescGZIP(), []int{0}
+	return file_strandline_wire_witness_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *Mark) GetRun() uint64 {
@@ -171,7 +171,7 @@ type Start struct {
 
 func (x *Start) Reset() {
 	*x = Start{}
-	mi := &file_witness_proto_msgTypes[1]
+	mi := &file_strandline_wire_witness_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -183,7 +183,7 @@ func (x *Start) String() string {
 func (*Start) ProtoMessage() {}
 
 func (x *Start) ProtoReflect() protoreflect.Message {
-	mi := &file_witness_proto_msgTypes[1]
+	mi := &file_strandline_wire_witness_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -196,7 +196,7 @@ func (x *Start) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Start.ProtoReflect.Descriptor instead.
 func (*Start) Descriptor() ([]byte, []int) {
-	return file_witness_proto_rawDescGZIP(), []int{1}
+	return file_strandline_wire_witness_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *Start) GetToken() uint64 {
@@ -256,7 +256,7 @@ type Lineage struct {
 
 func (x *Lineage) Reset() {
 	*x = Lineage{}
-	mi := &file_witness_proto_msgTypes[2]
+	mi := &file_strandline_wire_witness_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -268,7 +268,7 @@ func (x *Lineage) String() string {
 func (*Lineage) ProtoMessage() {}
 
 func (x *Lineage) ProtoReflect() protoreflect.Message {
-	mi := &file_witness_proto_msgTypes[2]
+	mi := &file_strandline_wire_witness_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -281,7 +281,7 @@ func (x *Lineage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
 func (*Lineage) Descriptor() ([]byte, []int) {
-	return file_witness_proto_rawDescGZIP(), []int{2}
+	return file_strandline_wire_witness_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Lineage) GetId() uint64 {
@@ -422,7 +422,7 @@ type Ending struct {
 
 func (x *Ending) Reset() {
 	*x = Ending{}
-	mi := &file_witness_proto_msgTypes[3]
+	mi := &file_strandline_wire_witness_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -434,7 +434,7 @@ func (x *Ending) String() string {
 func (*Ending) ProtoMessage() {}
 
 func (x *Ending) ProtoReflect() protoreflect.Message {
-	mi := &file_witness_proto_msgTypes[3]
+	mi := &file_strandline_wire_witness_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -447,7 +447,7 @@ func (x *Ending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ending.ProtoReflect.Descriptor instead.
 func (*Ending) Descriptor() ([]byte, []int) {
-	return file_witness_proto_rawDescGZIP(), []int{3}
+	return file_strandline_wire_witness_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Ending) GetSalt() uint64 {
@@ -495,7 +495,7 @@ type Attendance struct {
 
 func (x *Attendance) Reset() {
 	*x = Attendance{}
-	mi := &file_witness_proto_msgTypes[4]
+	mi := &file_strandline_wire_witness_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -507,7 +507,7 @@ func (x *Attendance) String() string {
 func (*Attendance) ProtoMessage() {}
 
 func (x *Attendance) ProtoReflect() protoreflect.Message {
-	mi := &file_witness_proto_msgTypes[4]
+	mi := &file_strandline_wire_witness_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -520,7 +520,7 @@ func (x *Attendance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attendance.ProtoReflect.Descriptor instead.
 func (*Attendance) Descriptor() ([]byte, []int) {
-	return file_witness_proto_rawDescGZIP(), []int{4}
+	return file_strandline_wire_witness_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Attendance) GetChange() uint32 {
@@ -624,7 +624,7 @@ type OwnTickets struct {
 
 func (x *OwnTickets) Reset() {
 	*x = OwnTickets{}
-	mi := &file_witness_proto_msgTypes[5]
+	mi := &file_strandline_wire_witness_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -636,7 +636,7 @@ func (x *OwnTickets) String() string {
 func (*OwnTickets) ProtoMessage() {}
 
 func (x *OwnTickets) ProtoReflect() protoreflect.Message {
-	mi := &file_witness_proto_msgTypes[5]
+	mi := &file_strandline_wire_witness_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -649,7 +649,7 @@ func (x *OwnTickets) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwnTickets.ProtoReflect.Descriptor instead.
 func (*OwnTickets) Descriptor() ([]byte, []int) {
-	return file_witness_proto_rawDescGZIP(), []int{5}
+	return file_strandline_wire_witness_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *OwnTickets) GetTickets() []*OwnTicket {
@@ -698,7 +698,7 @@ type OwnTicket struct {
 
 func (x *OwnTicket) Reset() {
 	*x = OwnTicket{}
-	mi := &file_witness_proto_msgTypes[6]
+	mi := &file_strandline_wire_witness_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -710,7 +710,7 @@ func (x *OwnTicket) String() string {
 func (*OwnTicket) ProtoMessage() {}
 
 func (x *OwnTicket) ProtoReflect() protoreflect.Message {
-	mi := &file_witness_proto_msgTypes[6]
+	mi := &file_strandline_wire_witness_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -723,7 +723,7 @@ func (x *OwnTicket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwnTicket.ProtoReflect.Descriptor instead.
 func (*OwnTicket) Descriptor() ([]byte, []int) {
-	return file_witness_proto_rawDescGZIP(), []int{6}
+	return file_strandline_wire_witness_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *OwnTicket) GetStrand() []byte {
@@ -740,11 +740,11 @@ func (x *OwnTicket) GetMembership() *Membership {
 	return nil
 }
 
-var File_witness_proto protoreflect.FileDescriptor
+var File_strandline_wire_witness_proto protoreflect.FileDescriptor
 
-const file_witness_proto_rawDesc = "" +
+const file_strandline_wire_witness_proto_rawDesc = "" +
 	"\n" +
-	"\rwitness.proto\x12\x0fstrandline.wire\x1a\x0emessages.proto\x1a\rrecords.proto\"\x82\x01\n" +
+	"\x1dstrandline/wire/witness.proto\x12\x0fstrandline.wire\x1a\x1estrandline/wire/messages.proto\x1a\x1dstrandline/wire/records.proto\"\x82\x01\n" +
 	"\x04Mark\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x18\n" +
 	"\acounter\x18\x02 \x01(\x04R\acounter\x12\x18\n" +
@@ -821,20 +821,20 @@ const file_witness_proto_rawDesc = "" +
 	"membershipB8Z6github.com/strandline/strandline/internal/network/wireb\x06proto3"
 
 var (
-	file_witness_proto_rawDescOnce sync.Once
-	file_witness_proto_rawDescData []byte
+	file_strandline_wire_witness_proto_rawDescOnce sync.Once
+	file_strandline_wire_witness_proto_rawDescData []byte
 )
 
-func file_witness_proto_rawDescGZIP() []byte {
-	file_witness_proto_rawDescOnce.Do(func() {
-		file_witness_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_witness_proto_rawDesc), len(file_witness_proto_rawDesc)))
+func file_strandline_wire_witness_proto_rawDescGZIP() []byte {
+	file_strandline_wire_witness_proto_rawDescOnce.Do(func() {
+		file_strandline_wire_witness_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_strandline_wire_witness_proto_rawDesc), len(file_strandline_wire_witness_proto_rawDesc)))
 	})
-	return file_witness_proto_rawDescData
+	return file_strandline_wire_witness_proto_rawDescData
 }
 
-var file_witness_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_witness_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
-var file_witness_proto_goTypes = []any{
+var file_strandline_wire_witness_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_strandline_wire_witness_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_strandline_wire_witness_proto_goTypes = []any{
 	(Ending_Cause)(0),  // 0: strandline.wire.Ending.Cause
 	(*Mark)(nil),       // 1: strandline.wire.Mark
 	(*Start)(nil),      // 2: strandline.wire.Start
@@ -848,7 +848,7 @@ var file_witness_proto_goTypes = []any{
 	(*Claim)(nil),      // 10: strandline.wire.Claim
 	(*Membership)(nil), // 11: strandline.wire.Membership
 }
-var file_witness_proto_depIdxs = []int32{
+var file_strandline_wire_witness_proto_depIdxs = []int32{
 	8,  // 0: strandline.wire.Lineage.runs:type_name -> strandline.wire.Stamp
 	4,  // 1: strandline.wire.Lineage.endings:type_name -> strandline.wire.Ending
 	8,  // 2: strandline.wire.Lineage.origin:type_name -> strandline.wire.Stamp
@@ -865,29 +865,29 @@ var file_witness_proto_depIdxs = []int32{
 	0,  // [0:9] is the sub-list for field type_name
 }
 
-func init() { file_witness_proto_init() }
-func file_witness_proto_init() {
-	if File_witness_proto != nil {
+func init() { file_strandline_wire_witness_proto_init() }
+func file_strandline_wire_witness_proto_init() {
+	if File_strandline_wire_witness_proto != nil {
 		return
 	}
-	file_messages_proto_init()
-	file_records_proto_init()
+	file_strandline_wire_messages_proto_init()
+	file_strandline_wire_records_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_witness_proto_rawDesc), len(file_witness_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_strandline_wire_witness_proto_rawDesc), len(file_strandline_wire_witness_proto_rawDesc)),
 			NumEnums:      1,
 			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
-		GoTypes:           file_witness_proto_goTypes,
-		DependencyIndexes: file_witness_proto_depIdxs,
-		EnumInfos:         file_witness_proto_enumTypes,
-		MessageInfos:      file_witness_proto_msgTypes,
+		GoTypes:           file_strandline_wire_witness_proto_goTypes,
+		DependencyIndexes: file_strandline_wire_witness_proto_depIdxs,
+		EnumInfos:         file_strandline_wire_witness_proto_enumTypes,
+		MessageInfos:      file_strandline_wire_witness_proto_msgTypes,
 	}.Build()
-	File_witness_proto = out.File
-	file_witness_proto_goTypes = nil
-	file_witness_proto_depIdxs = nil
+	File_strandline_wire_witness_proto = out.File
+	file_strandline_wire_witness_proto_goTypes = nil
+	file_strandline_wire_witness_proto_depIdxs = nil
 }

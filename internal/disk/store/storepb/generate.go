@@ -1,4 +1,4 @@
 // Package storepb holds the messages that package store writes to disk.
 package storepb
 
-//go:generate protoc --go_out=. --go_opt=paths=source_relative store.proto
+//go:generate protoc -Istrandline/storepb=. --go_out=. --go_opt=module=github.com/strandline/strandline/internal/disk/store/storepb strandline/storepb/store.proto

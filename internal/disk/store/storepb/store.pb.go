@@ -2,7 +2,7 @@
 // versions:
 // 	protoc-gen-go v1.36.12
 // 	protoc        v3.21.12
-// source: store.proto
+// source: strandline/storepb/store.proto
 
 package storepb
 
@@ -34,7 +34,7 @@ type Manifest struct {
 
 func (x *Manifest) Reset() {
 	*x = Manifest{}
-	mi := &file_store_proto_msgTypes[0]
+	mi := &file_strandline_storepb_store_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -46,7 +46,7 @@ func (x *Manifest) String() string {
 func (*Manifest) ProtoMessage() {}
 
 func (x *Manifest) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[0]
+	mi := &file_strandline_storepb_store_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -59,7 +59,7 @@ func (x *Manifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Manifest.ProtoReflect.Descriptor instead.
 func (*Manifest) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{0}
+	return file_strandline_storepb_store_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *Manifest) GetMark() *Mark {
@@ -96,7 +96,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_store_proto_msgTypes[1]
+	mi := &file_strandline_storepb_store_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -108,7 +108,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[1]
+	mi := &file_strandline_storepb_store_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -121,7 +121,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{1}
+	return file_strandline_storepb_store_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *Mark) GetIndex() uint64 {
@@ -171,7 +171,7 @@ type Table struct {
 
 func (x *Table) Reset() {
 	*x = Table{}
-	mi := &file_store_proto_msgTypes[2]
+	mi := &file_strandline_storepb_store_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -183,7 +183,7 @@ func (x *Table) String() string {
 func (*Table) ProtoMessage() {}
 
 func (x *Table) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[2]
+	mi := &file_strandline_storepb_store_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -196,7 +196,7 @@ func (x *Table) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Table.ProtoReflect.Descriptor instead.
 func (*Table) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{2}
+	return file_strandline_storepb_store_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Table) GetCount() uint32 {
@@ -220,11 +220,11 @@ func (x *Table) GetLeafHashes() []uint64 {
 	return nil
 }
 
-var File_store_proto protoreflect.FileDescriptor
+var File_strandline_storepb_store_proto protoreflect.FileDescriptor
 
-const file_store_proto_rawDesc = "" +
+const file_strandline_storepb_store_proto_rawDesc = "" +
 	"\n" +
-	"\vstore.proto\x12\x10strandline.store\"\x94\x01\n" +
+	"\x1estrandline/storepb/store.proto\x12\x10strandline.store\"\x94\x01\n" +
 	"\bManifest\x12*\n" +
 	"\x04mark\x18\x01 \x01(\v2\x16.strandline.store.MarkR\x04mark\x12+\n" +
 	"\x04head\x18\x02 \x01(\v2\x17.strandline.store.TableR\x04head\x12/\n" +
@@ -243,24 +243,24 @@ const file_store_proto_rawDesc = "" +
 	"leafHashesB>Z<github.com/strandline/strandline/internal/disk/store/storepbb\x06proto3"
 
 var (
-	file_store_proto_rawDescOnce sync.Once
-	file_store_proto_rawDescData []byte
+	file_strandline_storepb_store_proto_rawDescOnce sync.Once
+	file_strandline_storepb_store_proto_rawDescData []byte
 )
 
-func file_store_proto_rawDescGZIP() []byte {
-	file_store_proto_rawDescOnce.Do(func() {
-		file_store_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_store_proto_rawDesc), len(file_store_proto_rawDesc)))
+func file_strandline_storepb_store_proto_rawDescGZIP() []byte {
+	file_strandline_storepb_store_proto_rawDescOnce.Do(func() {
+		file_strandline_storepb_store_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_strandline_storepb_store_proto_rawDesc), len(file_strandline_storepb_store_proto_rawDesc)))
 	})
-	return file_store_proto_rawDescData
+	return file_strandline_storepb_store_proto_rawDescData
 }
 
-var file_store_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
-var file_store_proto_goTypes = []any{
+var file_strandline_storepb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_strandline_storepb_store_proto_goTypes = []any{
 	(*Manifest)(nil), // 0: strandline.store.Manifest
 	(*Mark)(nil),     // 1: strandline.store.Mark
 	(*Table)(nil),    // 2: strandline.store.Table
 }
-var file_store_proto_depIdxs = []int32{
+var file_strandline_storepb_store_proto_depIdxs = []int32{
 	1, // 0: strandline.store.Manifest.mark:type_name -> strandline.store.Mark
 	2, // 1: strandline.store.Manifest.head:type_name -> strandline.store.Table
 	2, // 2: strandline.store.Manifest.staged:type_name -> strandline.store.Table
@@ -271,26 +271,26 @@ var file_store_proto_depIdxs = []int32{
 	0, // [0:3] is the sub-list for field type_name
 }
 
-func init() { file_store_proto_init() }
-func file_store_proto_init() {
-	if File_store_proto != nil {
+func init() { file_strandline_storepb_store_proto_init() }
+func file_strandline_storepb_store_proto_init() {
+	if File_strandline_storepb_store_proto != nil {
 		return
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_store_proto_rawDesc), len(file_store_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_strandline_storepb_store_proto_rawDesc), len(file_strandline_storepb_store_proto_rawDesc)),
 			NumEnums:      0,
 			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
-		GoTypes:           file_store_proto_goTypes,
-		DependencyIndexes: file_store_proto_depIdxs,
-		MessageInfos:      file_store_proto_msgTypes,
+		GoTypes:           file_strandline_storepb_store_proto_goTypes,
+		DependencyIndexes: file_strandline_storepb_store_proto_depIdxs,
+		MessageInfos:      file_strandline_storepb_store_proto_msgTypes,
 	}.Build()
-	File_store_proto = out.File
-	file_store_proto_goTypes = nil
-	file_store_proto_depIdxs = nil
+	File_strandline_storepb_store_proto = out.File
+	file_strandline_storepb_store_proto_goTypes = nil
+	file_strandline_storepb_store_proto_depIdxs = nil
 }

@@ -2,7 +2,7 @@
 // versions:
 // 	protoc-gen-go v1.36.12
 // 	protoc        v3.21.12
-// source: catchup.proto
+// source: strandline/catchuppb/catchup.proto
 
 package catchuppb
 
@@ -65,11 +65,11 @@ func (x Refusal_Reason) String() string {
 }
 
 func (Refusal_Reason) Descriptor() protoreflect.EnumDescriptor {
-	return file_catchup_proto_enumTypes[0].Descriptor()
+	return file_strandline_catchuppb_catchup_proto_enumTypes[0].Descriptor()
 }
 
 func (Refusal_Reason) Type() protoreflect.EnumType {
-	return &file_catchup_proto_enumTypes[0]
+	return &file_strandline_catchuppb_catchup_proto_enumTypes[0]
 }
 
 func (x Refusal_Reason) Number() protoreflect.EnumNumber {
@@ -78,7 +78,7 @@ func (x Refusal_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Refusal_Reason.Descriptor instead.
 func (Refusal_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_catchup_proto_rawDescGZIP(), []int{7, 0}
+	return file_strandline_catchuppb_catchup_proto_rawDescGZIP(), []int{7, 0}
 }
 
 type Request struct {
@@ -104,7 +104,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_catchup_proto_msgTypes[0]
+	mi := &file_strandline_catchuppb_catchup_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -116,7 +116,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_catchup_proto_msgTypes[0]
+	mi := &file_strandline_catchuppb_catchup_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -129,7 +129,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_catchup_proto_rawDescGZIP(), []int{0}
+	return file_strandline_catchuppb_catchup_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *Request) GetVersion() uint32 {
@@ -241,7 +241,7 @@ type State struct {
 
 func (x *State) Reset() {
 	*x = State{}
-	mi := &file_catchup_proto_msgTypes[1]
+	mi := &file_strandline_catchuppb_catchup_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -253,7 +253,7 @@ func (x *State) String() string {
 func (*State) ProtoMessage() {}
 
 func (x *State) ProtoReflect() protoreflect.Message {
-	mi := &file_catchup_proto_msgTypes[1]
+	mi := &file_strandline_catchuppb_catchup_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -266,7 +266,7 @@ func (x *State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
-	return file_catchup_proto_rawDescGZIP(), []int{1}
+	return file_strandline_catchuppb_catchup_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *State) GetIndex() uint64 {
@@ -303,7 +303,7 @@ type Open struct {
 
 func (x *Open) Reset() {
 	*x = Open{}
-	mi := &file_catchup_proto_msgTypes[2]
+	mi := &file_strandline_catchuppb_catchup_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -315,7 +315,7 @@ func (x *Open) String() string {
 func (*Open) ProtoMessage() {}
 
 func (x *Open) ProtoReflect() protoreflect.Message {
-	mi := &file_catchup_proto_msgTypes[2]
+	mi := &file_strandline_catchuppb_catchup_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -328,7 +328,7 @@ func (x *Open) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Open.ProtoReflect.Descriptor instead.
 func (*Open) Descriptor() ([]byte, []int) {
-	return file_catchup_proto_rawDescGZIP(), []int{2}
+	return file_strandline_catchuppb_catchup_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Open) GetAtLeast() uint64 {
@@ -384,7 +384,7 @@ type Compare struct {
 
 func (x *Compare) Reset() {
 	*x = Compare{}
-	mi := &file_catchup_proto_msgTypes[3]
+	mi := &file_strandline_catchuppb_catchup_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -396,7 +396,7 @@ func (x *Compare) String() string {
 func (*Compare) ProtoMessage() {}
 
 func (x *Compare) ProtoReflect() protoreflect.Message {
-	mi := &file_catchup_proto_msgTypes[3]
+	mi := &file_strandline_catchuppb_catchup_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -409,7 +409,7 @@ func (x *Compare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Compare.ProtoReflect.Descriptor instead.
 func (*Compare) Descriptor() ([]byte, []int) {
-	return file_catchup_proto_rawDescGZIP(), []int{3}
+	return file_strandline_catchuppb_catchup_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Compare) GetFirstGroup() uint32 {
@@ -437,7 +437,7 @@ type Get struct {
 
 func (x *Get) Reset() {
 	*x = Get{}
-	mi := &file_catchup_proto_msgTypes[4]
+	mi := &file_strandline_catchuppb_catchup_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -449,7 +449,7 @@ func (x *Get) String() string {
 func (*Get) ProtoMessage() {}
 
 func (x *Get) ProtoReflect() protoreflect.Message {
-	mi := &file_catchup_proto_msgTypes[4]
+	mi := &file_strandline_catchuppb_catchup_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -462,7 +462,7 @@ func (x *Get) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Get.ProtoReflect.Descriptor instead.
 func (*Get) Descriptor() ([]byte, []int) {
-	return file_catchup_proto_rawDescGZIP(), []int{4}
+	return file_strandline_catchuppb_catchup_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Get) GetPages() []uint32 {
@@ -491,7 +491,7 @@ type Tail struct {
 
 func (x *Tail) Reset() {
 	*x = Tail{}
-	mi := &file_catchup_proto_msgTypes[5]
+	mi := &file_strandline_catchuppb_catchup_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -503,7 +503,7 @@ func (x *Tail) String() string {
 func (*Tail) ProtoMessage() {}
 
 func (x *Tail) ProtoReflect() protoreflect.Message {
-	mi := &file_catchup_proto_msgTypes[5]
+	mi := &file_strandline_catchuppb_catchup_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -516,7 +516,7 @@ func (x *Tail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tail.ProtoReflect.Descriptor instead.
 func (*Tail) Descriptor() ([]byte, []int) {
-	return file_catchup_proto_rawDescGZIP(), []int{5}
+	return file_strandline_catchuppb_catchup_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Tail) GetAfter() uint64 {
@@ -560,7 +560,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_catchup_proto_msgTypes[6]
+	mi := &file_strandline_catchuppb_catchup_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -572,7 +572,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_catchup_proto_msgTypes[6]
+	mi := &file_strandline_catchuppb_catchup_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -585,7 +585,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_catchup_proto_rawDescGZIP(), []int{6}
+	return file_strandline_catchuppb_catchup_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Reply) GetKind() isReply_Kind {
@@ -698,7 +698,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_catchup_proto_msgTypes[7]
+	mi := &file_strandline_catchuppb_catchup_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -710,7 +710,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_catchup_proto_msgTypes[7]
+	mi := &file_strandline_catchuppb_catchup_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -723,7 +723,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_catchup_proto_rawDescGZIP(), []int{7}
+	return file_strandline_catchuppb_catchup_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Refusal) GetReason() Refusal_Reason {
@@ -759,7 +759,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_catchup_proto_msgTypes[8]
+	mi := &file_strandline_catchuppb_catchup_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -771,7 +771,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_catchup_proto_msgTypes[8]
+	mi := &file_strandline_catchuppb_catchup_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -784,7 +784,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_catchup_proto_rawDescGZIP(), []int{8}
+	return file_strandline_catchuppb_catchup_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Offer) GetState() *State {
@@ -853,7 +853,7 @@ type Differences struct {
 
 func (x *Differences) Reset() {
 	*x = Differences{}
-	mi := &file_catchup_proto_msgTypes[9]
+	mi := &file_strandline_catchuppb_catchup_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -865,7 +865,7 @@ func (x *Differences) String() string {
 func (*Differences) ProtoMessage() {}
 
 func (x *Differences) ProtoReflect() protoreflect.Message {
-	mi := &file_catchup_proto_msgTypes[9]
+	mi := &file_strandline_catchuppb_catchup_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -878,7 +878,7 @@ func (x *Differences) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Differences.ProtoReflect.Descriptor instead.
 func (*Differences) Descriptor() ([]byte, []int) {
-	return file_catchup_proto_rawDescGZIP(), []int{9}
+	return file_strandline_catchuppb_catchup_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Differences) GetGroups() [][]byte {
@@ -901,7 +901,7 @@ type Pages struct {
 
 func (x *Pages) Reset() {
 	*x = Pages{}
-	mi := &file_catchup_proto_msgTypes[10]
+	mi := &file_strandline_catchuppb_catchup_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -913,7 +913,7 @@ func (x *Pages) String() string {
 func (*Pages) ProtoMessage() {}
 
 func (x *Pages) ProtoReflect() protoreflect.Message {
-	mi := &file_catchup_proto_msgTypes[10]
+	mi := &file_strandline_catchuppb_catchup_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -926,7 +926,7 @@ func (x *Pages) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pages.ProtoReflect.Descriptor instead.
 func (*Pages) Descriptor() ([]byte, []int) {
-	return file_catchup_proto_rawDescGZIP(), []int{10}
+	return file_strandline_catchuppb_catchup_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Pages) GetLacking() []uint32 {
@@ -962,7 +962,7 @@ type Piece struct {
 
 func (x *Piece) Reset() {
 	*x = Piece{}
-	mi := &file_catchup_proto_msgTypes[11]
+	mi := &file_strandline_catchuppb_catchup_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -974,7 +974,7 @@ func (x *Piece) String() string {
 func (*Piece) ProtoMessage() {}
 
 func (x *Piece) ProtoReflect() protoreflect.Message {
-	mi := &file_catchup_proto_msgTypes[11]
+	mi := &file_strandline_catchuppb_catchup_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -987,7 +987,7 @@ func (x *Piece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Piece.ProtoReflect.Descriptor instead.
 func (*Piece) Descriptor() ([]byte, []int) {
-	return file_catchup_proto_rawDescGZIP(), []int{11}
+	return file_strandline_catchuppb_catchup_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Piece) GetData() []byte {
@@ -1004,11 +1004,11 @@ func (x *Piece) GetRest() uint64 {
 	return 0
 }
 
-var File_catchup_proto protoreflect.FileDescriptor
+var File_strandline_catchuppb_catchup_proto protoreflect.FileDescriptor
 
-const file_catchup_proto_rawDesc = "" +
+const file_strandline_catchuppb_catchup_proto_rawDesc = "" +
 	"\n" +
-	"\rcatchup.proto\x12\x12strandline.catchup\"\xda\x02\n" +
+	"\"strandline/catchuppb/catchup.proto\x12\x12strandline.catchup\"\xda\x02\n" +
 	"\aRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1c\n" +
 	"\tremaining\x18\x02 \x01(\rR\tremaining\x12/\n" +
@@ -1083,20 +1083,20 @@ const file_catchup_proto_rawDesc = "" +
 	"\x04rest\x18\x02 \x01(\x04R\x04restBIZGgithub.com/strandline/strandline/internal/replication/catchup/catchuppbb\x06proto3"
 
 var (
-	file_catchup_proto_rawDescOnce sync.Once
-	file_catchup_proto_rawDescData []byte
+	file_strandline_catchuppb_catchup_proto_rawDescOnce sync.Once
+	file_strandline_catchuppb_catchup_proto_rawDescData []byte
 )
 
-func file_catchup_proto_rawDescGZIP() []byte {
-	file_catchup_proto_rawDescOnce.Do(func() {
-		file_catchup_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_catchup_proto_rawDesc), len(file_catchup_proto_rawDesc)))
+func file_strandline_catchuppb_catchup_proto_rawDescGZIP() []byte {
+	file_strandline_catchuppb_catchup_proto_rawDescOnce.Do(func() {
+		file_strandline_catchuppb_catchup_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_strandline_catchuppb_catchup_proto_rawDesc), len(file_strandline_catchuppb_catchup_proto_rawDesc)))
 	})
-	return file_catchup_proto_rawDescData
+	return file_strandline_catchuppb_catchup_proto_rawDescData
 }
 
-var file_catchup_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_catchup_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
-var file_catchup_proto_goTypes = []any{
+var file_strandline_catchuppb_catchup_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_strandline_catchuppb_catchup_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_strandline_catchuppb_catchup_proto_goTypes = []any{
 	(Refusal_Reason)(0), // 0: strandline.catchup.Refusal.Reason
 	(*Request)(nil),     // 1: strandline.catchup.Request
 	(*State)(nil),       // 2: strandline.catchup.State
@@ -1111,7 +1111,7 @@ var file_catchup_proto_goTypes = []any{
 	(*Pages)(nil),       // 11: strandline.catchup.Pages
 	(*Piece)(nil),       // 12: strandline.catchup.Piece
 }
-var file_catchup_proto_depIdxs = []int32{
+var file_strandline_catchuppb_catchup_proto_depIdxs = []int32{
 	2,  // 0: strandline.catchup.Request.state:type_name -> strandline.catchup.State
 	3,  // 1: strandline.catchup.Request.open:type_name -> strandline.catchup.Open
 	4,  // 2: strandline.catchup.Request.compare:type_name -> strandline.catchup.Compare
@@ -1132,41 +1132,41 @@ var file_catchup_proto_depIdxs = []int32{
 	0,  // [0:13] is the sub-list for field type_name
 }
 
-func init() { file_catchup_proto_init() }
-func file_catchup_proto_init() {
-	if File_catchup_proto != nil {
+func init() { file_strandline_catchuppb_catchup_proto_init() }
+func file_strandline_catchuppb_catchup_proto_init() {
+	if File_strandline_catchuppb_catchup_proto != nil {
 		return
 	}
-	file_catchup_proto_msgTypes[0].OneofWrappers = []any{
+	file_strandline_catchuppb_catchup_proto_msgTypes[0].OneofWrappers = []any{
 		(*Request_Open)(nil),
 		(*Request_Compare)(nil),
 		(*Request_Get)(nil),
 		(*Request_Tail)(nil),
 	}
-	file_catchup_proto_msgTypes[6].OneofWrappers = []any{
+	file_strandline_catchuppb_catchup_proto_msgTypes[6].OneofWrappers = []any{
 		(*Reply_Refusal)(nil),
 		(*Reply_Offer)(nil),
 		(*Reply_Differences)(nil),
 		(*Reply_Pages)(nil),
 		(*Reply_Piece)(nil),
 	}
-	file_catchup_proto_msgTypes[8].OneofWrappers = []any{}
+	file_strandline_catchuppb_catchup_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_catchup_proto_rawDesc), len(file_catchup_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_strandline_catchuppb_catchup_proto_rawDesc), len(file_strandline_catchuppb_catchup_proto_rawDesc)),
 			NumEnums:      1,
 			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
-		GoTypes:           file_catchup_proto_goTypes,
-		DependencyIndexes: file_catchup_proto_depIdxs,
-		EnumInfos:         file_catchup_proto_enumTypes,
-		MessageInfos:      file_catchup_proto_msgTypes,
+		GoTypes:           file_strandline_catchuppb_catchup_proto_goTypes,
+		DependencyIndexes: file_strandline_catchuppb_catchup_proto_depIdxs,
+		EnumInfos:         file_strandline_catchuppb_catchup_proto_enumTypes,
+		MessageInfos:      file_strandline_catchuppb_catchup_proto_msgTypes,
 	}.Build()
-	File_catchup_proto = out.File
-	file_catchup_proto_goTypes = nil
-	file_catchup_proto_depIdxs = nil
+	File_strandline_catchuppb_catchup_proto = out.File
+	file_strandline_catchuppb_catchup_proto_goTypes = nil
+	file_strandline_catchuppb_catchup_proto_depIdxs = nil
 }

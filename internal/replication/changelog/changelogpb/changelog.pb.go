@@ -2,7 +2,7 @@
 // versions:
 // 	protoc-gen-go v1.36.12
 // 	protoc        v3.21.12
-// source: changelog.proto
+// source: strandline/changelogpb/changelog.proto
 
 package changelogpb
 
@@ -44,7 +44,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_changelog_proto_msgTypes[0]
+	mi := &file_strandline_changelogpb_changelog_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -56,7 +56,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[0]
+	mi := &file_strandline_changelogpb_changelog_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -69,7 +69,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{0}
+	return file_strandline_changelogpb_changelog_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *Record) GetPosition() uint64 {
@@ -158,7 +158,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_changelog_proto_msgTypes[1]
+	mi := &file_strandline_changelogpb_changelog_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -170,7 +170,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[1]
+	mi := &file_strandline_changelogpb_changelog_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -183,7 +183,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{1}
+	return file_strandline_changelogpb_changelog_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *Step) GetUndo() []byte {
@@ -253,7 +253,7 @@ type Point struct {
 
 func (x *Point) Reset() {
 	*x = Point{}
-	mi := &file_changelog_proto_msgTypes[2]
+	mi := &file_strandline_changelogpb_changelog_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -265,7 +265,7 @@ func (x *Point) String() string {
 func (*Point) ProtoMessage() {}
 
 func (x *Point) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[2]
+	mi := &file_strandline_changelogpb_changelog_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -278,7 +278,7 @@ func (x *Point) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Point.ProtoReflect.Descriptor instead.
 func (*Point) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{2}
+	return file_strandline_changelogpb_changelog_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Point) GetPosition() uint64 {
@@ -315,7 +315,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_changelog_proto_msgTypes[3]
+	mi := &file_strandline_changelogpb_changelog_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -327,7 +327,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[3]
+	mi := &file_strandline_changelogpb_changelog_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -340,7 +340,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{3}
+	return file_strandline_changelogpb_changelog_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Run) GetFrom() *Point {
@@ -410,7 +410,7 @@ type Contents struct {
 
 func (x *Contents) Reset() {
 	*x = Contents{}
-	mi := &file_changelog_proto_msgTypes[4]
+	mi := &file_strandline_changelogpb_changelog_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -422,7 +422,7 @@ func (x *Contents) String() string {
 func (*Contents) ProtoMessage() {}
 
 func (x *Contents) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[4]
+	mi := &file_strandline_changelogpb_changelog_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -435,7 +435,7 @@ func (x *Contents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Contents.ProtoReflect.Descriptor instead.
 func (*Contents) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{4}
+	return file_strandline_changelogpb_changelog_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Contents) GetRuns() []*Run {
@@ -476,7 +476,7 @@ type Query struct {
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_changelog_proto_msgTypes[5]
+	mi := &file_strandline_changelogpb_changelog_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -488,7 +488,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[5]
+	mi := &file_strandline_changelogpb_changelog_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -501,7 +501,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{5}
+	return file_strandline_changelogpb_changelog_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Query) GetAfter() uint64 {
@@ -581,7 +581,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_changelog_proto_msgTypes[6]
+	mi := &file_strandline_changelogpb_changelog_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -593,7 +593,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[6]
+	mi := &file_strandline_changelogpb_changelog_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -606,7 +606,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{6}
+	return file_strandline_changelogpb_changelog_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Answer) GetRecords() []*Record {
@@ -677,7 +677,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_changelog_proto_msgTypes[7]
+	mi := &file_strandline_changelogpb_changelog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -689,7 +689,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[7]
+	mi := &file_strandline_changelogpb_changelog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -702,7 +702,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{7}
+	return file_strandline_changelogpb_changelog_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Span) GetTenure() uint64 {
@@ -736,7 +736,7 @@ type Spans struct {
 
 func (x *Spans) Reset() {
 	*x = Spans{}
-	mi := &file_changelog_proto_msgTypes[8]
+	mi := &file_strandline_changelogpb_changelog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -748,7 +748,7 @@ func (x *Spans) String() string {
 func (*Spans) ProtoMessage() {}
 
 func (x *Spans) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[8]
+	mi := &file_strandline_changelogpb_changelog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -761,7 +761,7 @@ func (x *Spans) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Spans.ProtoReflect.Descriptor instead.
 func (*Spans) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{8}
+	return file_strandline_changelogpb_changelog_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Spans) GetSpans() []*Span {
@@ -771,11 +771,11 @@ func (x *Spans) GetSpans() []*Span {
 	return nil
 }
 
-var File_changelog_proto protoreflect.FileDescriptor
+var File_strandline_changelogpb_changelog_proto protoreflect.FileDescriptor
 
-const file_changelog_proto_rawDesc = "" +
+const file_strandline_changelogpb_changelog_proto_rawDesc = "" +
 	"\n" +
-	"\x0fchangelog.proto\x12\x14strandline.changelog\"\xfc\x01\n" +
+	"&strandline/changelogpb/changelog.proto\x12\x14strandline.changelog\"\xfc\x01\n" +
 	"\x06Record\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x120\n" +
@@ -847,19 +847,19 @@ const file_changelog_proto_rawDesc = "" +
 	"\x05spans\x18\x01 \x03(\v2\x1a.strandline.changelog.SpanR\x05spansBMZKgithub.com/strandline/strandline/internal/replication/changelog/changelogpbb\x06proto3"
 
 var (
-	file_changelog_proto_rawDescOnce sync.Once
-	file_changelog_proto_rawDescData []byte
+	file_strandline_changelogpb_changelog_proto_rawDescOnce sync.Once
+	file_strandline_changelogpb_changelog_proto_rawDescData []byte
 )
 
-func file_changelog_proto_rawDescGZIP() []byte {
-	file_changelog_proto_rawDescOnce.Do(func() {
-		file_changelog_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_changelog_proto_rawDesc), len(file_changelog_proto_rawDesc)))
+func file_strandline_changelogpb_changelog_proto_rawDescGZIP() []byte {
+	file_strandline_changelogpb_changelog_proto_rawDescOnce.Do(func() {
+		file_strandline_changelogpb_changelog_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_strandline_changelogpb_changelog_proto_rawDesc), len(file_strandline_changelogpb_changelog_proto_rawDesc)))
 	})
-	return file_changelog_proto_rawDescData
+	return file_strandline_changelogpb_changelog_proto_rawDescData
 }
 
-var file_changelog_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
-var file_changelog_proto_goTypes = []any{
+var file_strandline_changelogpb_changelog_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_strandline_changelogpb_changelog_proto_goTypes = []any{
 	(*Record)(nil),   // 0: strandline.changelog.Record
 	(*Step)(nil),     // 1: strandline.changelog.Step
 	(*Point)(nil),    // 2: strandline.changelog.Point
@@ -870,7 +870,7 @@ var file_changelog_proto_goTypes = []any{
 	(*Span)(nil),     // 7: strandline.changelog.Span
 	(*Spans)(nil),    // 8: strandline.changelog.Spans
 }
-var file_changelog_proto_depIdxs = []int32{
+var file_strandline_changelogpb_changelog_proto_depIdxs = []int32{
 	1, // 0: strandline.changelog.Record.steps:type_name -> strandline.changelog.Step
 	2, // 1: strandline.changelog.Run.from:type_name -> strandline.changelog.Point
 	2, // 2: strandline.changelog.Run.to:type_name -> strandline.changelog.Point
@@ -885,28 +885,28 @@ var file_changelog_proto_depIdxs = []int32{
 	0, // [0:7] is the sub-list for field type_name
 }
 
-func init() { file_changelog_proto_init() }
-func file_changelog_proto_init() {
-	if File_changelog_proto != nil {
+func init() { file_strandline_changelogpb_changelog_proto_init() }
+func file_strandline_changelogpb_changelog_proto_init() {
+	if File_strandline_changelogpb_changelog_proto != nil {
 		return
 	}
-	file_changelog_proto_msgTypes[1].OneofWrappers = []any{}
-	file_changelog_proto_msgTypes[5].OneofWrappers = []any{}
+	file_strandline_changelogpb_changelog_proto_msgTypes[1].OneofWrappers = []any{}
+	file_strandline_changelogpb_changelog_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_changelog_proto_rawDesc), len(file_changelog_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_strandline_changelogpb_changelog_proto_rawDesc), len(file_strandline_changelogpb_changelog_proto_rawDesc)),
 			NumEnums:      0,
 			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
-		GoTypes:           file_changelog_proto_goTypes,
-		DependencyIndexes: file_changelog_proto_depIdxs,
-		MessageInfos:      file_changelog_proto_msgTypes,
+		GoTypes:           file_strandline_changelogpb_changelog_proto_goTypes,
+		DependencyIndexes: file_strandline_changelogpb_changelog_proto_depIdxs,
+		MessageInfos:      file_strandline_changelogpb_changelog_proto_msgTypes,
 	}.Build()
-	File_changelog_proto = out.File
-	file_changelog_proto_goTypes = nil
-	file_changelog_proto_depIdxs = nil
+	File_strandline_changelogpb_changelog_proto = out.File
+	file_strandline_changelogpb_changelog_proto_goTypes = nil
+	file_strandline_changelogpb_changelog_proto_depIdxs = nil
 }

@@ -1,4 +1,4 @@
 // Package changelogpb holds the records and messages of package changelog.
 package changelogpb
 
-//go:generate protoc --go_out=. --go_opt=paths=source_relative changelog.proto
+//go:generate protoc -Istrandline/changelogpb=. --go_out=. --go_opt=module=github.com/strandline/strandline/internal/replication/changelog/changelogpb strandline/changelogpb/changelog.proto

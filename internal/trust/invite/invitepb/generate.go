@@ -1,4 +1,4 @@
 // Package invitepb is the encoding of an invitation link.
 package invitepb
 
-//go:generate protoc --go_out=. --go_opt=paths=source_relative invite.proto
+//go:generate protoc -Istrandline/invitepb=. --go_out=. --go_opt=module=github.com/strandline/strandline/internal/trust/invite/invitepb strandline/invitepb/invite.proto

@@ -2,7 +2,7 @@
 // versions:
 // 	protoc-gen-go v1.36.12
 // 	protoc        v3.21.12
-// source: invite.proto
+// source: strandline/invitepb/invite.proto
 
 package invitepb
 
@@ -39,7 +39,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_invite_proto_msgTypes[0]
+	mi := &file_strandline_invitepb_invite_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -51,7 +51,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_invite_proto_msgTypes[0]
+	mi := &file_strandline_invitepb_invite_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -64,7 +64,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_invite_proto_rawDescGZIP(), []int{0}
+	return file_strandline_invitepb_invite_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *Link) GetStrand() []byte {
@@ -151,7 +151,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_invite_proto_msgTypes[1]
+	mi := &file_strandline_invitepb_invite_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -163,7 +163,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_invite_proto_msgTypes[1]
+	mi := &file_strandline_invitepb_invite_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -176,7 +176,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_invite_proto_rawDescGZIP(), []int{1}
+	return file_strandline_invitepb_invite_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *Relay) GetHostPort() string {
@@ -214,11 +214,11 @@ func (x *Relay) GetWeb() string {
 	return ""
 }
 
-var File_invite_proto protoreflect.FileDescriptor
+var File_strandline_invitepb_invite_proto protoreflect.FileDescriptor
 
-const file_invite_proto_rawDesc = "" +
+const file_strandline_invitepb_invite_proto_rawDesc = "" +
 	"\n" +
-	"\finvite.proto\x12\x11strandline.invite\"\x80\x02\n" +
+	" strandline/invitepb/invite.proto\x12\x11strandline.invite\"\x80\x02\n" +
 	"\x04Link\x12\x16\n" +
 	"\x06strand\x18\x01 \x01(\fR\x06strand\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -239,23 +239,23 @@ const file_invite_proto_rawDesc = "" +
 	"\x03web\x18\x05 \x01(\tR\x03webBAZ?github.com/strandline/strandline/internal/trust/invite/invitepbb\x06proto3"
 
 var (
-	file_invite_proto_rawDescOnce sync.Once
-	file_invite_proto_rawDescData []byte
+	file_strandline_invitepb_invite_proto_rawDescOnce sync.Once
+	file_strandline_invitepb_invite_proto_rawDescData []byte
 )
 
-func file_invite_proto_rawDescGZIP() []byte {
-	file_invite_proto_rawDescOnce.Do(func() {
-		file_invite_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_invite_proto_rawDesc), len(file_invite_proto_rawDesc)))
+func file_strandline_invitepb_invite_proto_rawDescGZIP() []byte {
+	file_strandline_invitepb_invite_proto_rawDescOnce.Do(func() {
+		file_strandline_invitepb_invite_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_strandline_invitepb_invite_proto_rawDesc), len(file_strandline_invitepb_invite_proto_rawDesc)))
 	})
-	return file_invite_proto_rawDescData
+	return file_strandline_invitepb_invite_proto_rawDescData
 }
 
-var file_invite_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
-var file_invite_proto_goTypes = []any{
+var file_strandline_invitepb_invite_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_strandline_invitepb_invite_proto_goTypes = []any{
 	(*Link)(nil),  // 0: strandline.invite.Link
 	(*Relay)(nil), // 1: strandline.invite.Relay
 }
-var file_invite_proto_depIdxs = []int32{
+var file_strandline_invitepb_invite_proto_depIdxs = []int32{
 	1, // 0: strandline.invite.Link.relays:type_name -> strandline.invite.Relay
 	1, // [1:1] is the sub-list for method output_type
 	1, // [1:1] is the sub-list for method input_type
@@ -264,26 +264,26 @@ var file_invite_proto_depIdxs = []int32{
 	0, // [0:1] is the sub-list for field type_name
 }
 
-func init() { file_invite_proto_init() }
-func file_invite_proto_init() {
-	if File_invite_proto != nil {
+func init() { file_strandline_invitepb_invite_proto_init() }
+func file_strandline_invitepb_invite_proto_init() {
+	if File_strandline_invitepb_invite_proto != nil {
 		return
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_invite_proto_rawDesc), len(file_invite_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_strandline_invitepb_invite_proto_rawDesc), len(file_strandline_invitepb_invite_proto_rawDesc)),
 			NumEnums:      0,
 			NumMessages:   2,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
-		GoTypes:           file_invite_proto_goTypes,
-		DependencyIndexes: file_invite_proto_depIdxs,
-		MessageInfos:      file_invite_proto_msgTypes,
+		GoTypes:           file_strandline_invitepb_invite_proto_goTypes,
+		DependencyIndexes: file_strandline_invitepb_invite_proto_depIdxs,
+		MessageInfos:      file_strandline_invitepb_invite_proto_msgTypes,
 	}.Build()
-	File_invite_proto = out.File
-	file_invite_proto_goTypes = nil
-	file_invite_proto_depIdxs = nil
+	File_strandline_invitepb_invite_proto = out.File
+	file_strandline_invitepb_invite_proto_goTypes = nil
+	file_strandline_invitepb_invite_proto_depIdxs = nil
 }

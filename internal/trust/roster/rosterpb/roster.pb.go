@@ -2,7 +2,7 @@
 // versions:
 // 	protoc-gen-go v1.36.12
 // 	protoc        v3.21.12
-// source: roster.proto
+// source: strandline/rosterpb/roster.proto
 
 package rosterpb
 
@@ -63,7 +63,7 @@ type Op struct {
 
 func (x *Op) Reset() {
 	*x = Op{}
-	mi := &file_roster_proto_msgTypes[0]
+	mi := &file_strandline_rosterpb_roster_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -75,7 +75,7 @@ func (x *Op) String() string {
 func (*Op) ProtoMessage() {}
 
 func (x *Op) ProtoReflect() protoreflect.Message {
-	mi := &file_roster_proto_msgTypes[0]
+	mi := &file_strandline_rosterpb_roster_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -88,7 +88,7 @@ func (x *Op) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Op.ProtoReflect.Descriptor instead.
 func (*Op) Descriptor() ([]byte, []int) {
-	return file_roster_proto_rawDescGZIP(), []int{0}
+	return file_strandline_rosterpb_roster_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *Op) GetVersion() uint32 {
@@ -558,7 +558,7 @@ type Invite struct {
 
 func (x *Invite) Reset() {
 	*x = Invite{}
-	mi := &file_roster_proto_msgTypes[1]
+	mi := &file_strandline_rosterpb_roster_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -570,7 +570,7 @@ func (x *Invite) String() string {
 func (*Invite) ProtoMessage() {}
 
 func (x *Invite) ProtoReflect() protoreflect.Message {
-	mi := &file_roster_proto_msgTypes[1]
+	mi := &file_strandline_rosterpb_roster_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -583,7 +583,7 @@ func (x *Invite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invite.ProtoReflect.Descriptor instead.
 func (*Invite) Descriptor() ([]byte, []int) {
-	return file_roster_proto_rawDescGZIP(), []int{1}
+	return file_strandline_rosterpb_roster_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *Invite) GetKey() []byte {
@@ -650,7 +650,7 @@ type Redeem struct {
 
 func (x *Redeem) Reset() {
 	*x = Redeem{}
-	mi := &file_roster_proto_msgTypes[2]
+	mi := &file_strandline_rosterpb_roster_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -662,7 +662,7 @@ func (x *Redeem) String() string {
 func (*Redeem) ProtoMessage() {}
 
 func (x *Redeem) ProtoReflect() protoreflect.Message {
-	mi := &file_roster_proto_msgTypes[2]
+	mi := &file_strandline_rosterpb_roster_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -675,7 +675,7 @@ func (x *Redeem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Redeem.ProtoReflect.Descriptor instead.
 func (*Redeem) Descriptor() ([]byte, []int) {
-	return file_roster_proto_rawDescGZIP(), []int{2}
+	return file_strandline_rosterpb_roster_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Redeem) GetStrand() []byte {
@@ -737,7 +737,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_roster_proto_msgTypes[3]
+	mi := &file_strandline_rosterpb_roster_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -749,7 +749,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_roster_proto_msgTypes[3]
+	mi := &file_strandline_rosterpb_roster_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -762,7 +762,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_roster_proto_rawDescGZIP(), []int{3}
+	return file_strandline_rosterpb_roster_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Grant) GetWho() string {
@@ -789,7 +789,7 @@ type PushAddress struct {
 
 func (x *PushAddress) Reset() {
 	*x = PushAddress{}
-	mi := &file_roster_proto_msgTypes[4]
+	mi := &file_strandline_rosterpb_roster_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -801,7 +801,7 @@ func (x *PushAddress) String() string {
 func (*PushAddress) ProtoMessage() {}
 
 func (x *PushAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_roster_proto_msgTypes[4]
+	mi := &file_strandline_rosterpb_roster_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -814,7 +814,7 @@ func (x *PushAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PushAddress.ProtoReflect.Descriptor instead.
 func (*PushAddress) Descriptor() ([]byte, []int) {
-	return file_roster_proto_rawDescGZIP(), []int{4}
+	return file_strandline_rosterpb_roster_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PushAddress) GetUrl() string {
@@ -841,7 +841,7 @@ type SetRole struct {
 
 func (x *SetRole) Reset() {
 	*x = SetRole{}
-	mi := &file_roster_proto_msgTypes[5]
+	mi := &file_strandline_rosterpb_roster_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -853,7 +853,7 @@ func (x *SetRole) String() string {
 func (*SetRole) ProtoMessage() {}
 
 func (x *SetRole) ProtoReflect() protoreflect.Message {
-	mi := &file_roster_proto_msgTypes[5]
+	mi := &file_strandline_rosterpb_roster_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -866,7 +866,7 @@ func (x *SetRole) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRole.ProtoReflect.Descriptor instead.
 func (*SetRole) Descriptor() ([]byte, []int) {
-	return file_roster_proto_rawDescGZIP(), []int{5}
+	return file_strandline_rosterpb_roster_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SetRole) GetName() string {
@@ -893,7 +893,7 @@ type GrantRole struct {
 
 func (x *GrantRole) Reset() {
 	*x = GrantRole{}
-	mi := &file_roster_proto_msgTypes[6]
+	mi := &file_strandline_rosterpb_roster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -905,7 +905,7 @@ func (x *GrantRole) String() string {
 func (*GrantRole) ProtoMessage() {}
 
 func (x *GrantRole) ProtoReflect() protoreflect.Message {
-	mi := &file_roster_proto_msgTypes[6]
+	mi := &file_strandline_rosterpb_roster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -918,7 +918,7 @@ func (x *GrantRole) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantRole.ProtoReflect.Descriptor instead.
 func (*GrantRole) Descriptor() ([]byte, []int) {
-	return file_roster_proto_rawDescGZIP(), []int{6}
+	return file_strandline_rosterpb_roster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GrantRole) GetWho() string {
@@ -946,7 +946,7 @@ type Retire struct {
 
 func (x *Retire) Reset() {
 	*x = Retire{}
-	mi := &file_roster_proto_msgTypes[7]
+	mi := &file_strandline_rosterpb_roster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -958,7 +958,7 @@ func (x *Retire) String() string {
 func (*Retire) ProtoMessage() {}
 
 func (x *Retire) ProtoReflect() protoreflect.Message {
-	mi := &file_roster_proto_msgTypes[7]
+	mi := &file_strandline_rosterpb_roster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -971,7 +971,7 @@ func (x *Retire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retire.ProtoReflect.Descriptor instead.
 func (*Retire) Descriptor() ([]byte, []int) {
-	return file_roster_proto_rawDescGZIP(), []int{7}
+	return file_strandline_rosterpb_roster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Retire) GetIndex() uint64 {
@@ -998,7 +998,7 @@ type NameDevice struct {
 
 func (x *NameDevice) Reset() {
 	*x = NameDevice{}
-	mi := &file_roster_proto_msgTypes[8]
+	mi := &file_strandline_rosterpb_roster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1010,7 +1010,7 @@ func (x *NameDevice) String() string {
 func (*NameDevice) ProtoMessage() {}
 
 func (x *NameDevice) ProtoReflect() protoreflect.Message {
-	mi := &file_roster_proto_msgTypes[8]
+	mi := &file_strandline_rosterpb_roster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1023,7 +1023,7 @@ func (x *NameDevice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NameDevice.ProtoReflect.Descriptor instead.
 func (*NameDevice) Descriptor() ([]byte, []int) {
-	return file_roster_proto_rawDescGZIP(), []int{8}
+	return file_strandline_rosterpb_roster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *NameDevice) GetWho() string {
@@ -1057,7 +1057,7 @@ type Issued struct {
 
 func (x *Issued) Reset() {
 	*x = Issued{}
-	mi := &file_roster_proto_msgTypes[9]
+	mi := &file_strandline_rosterpb_roster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1069,7 +1069,7 @@ func (x *Issued) String() string {
 func (*Issued) ProtoMessage() {}
 
 func (x *Issued) ProtoReflect() protoreflect.Message {
-	mi := &file_roster_proto_msgTypes[9]
+	mi := &file_strandline_rosterpb_roster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1082,7 +1082,7 @@ func (x *Issued) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Issued.ProtoReflect.Descriptor instead.
 func (*Issued) Descriptor() ([]byte, []int) {
-	return file_roster_proto_rawDescGZIP(), []int{9}
+	return file_strandline_rosterpb_roster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Issued) GetId() string {
@@ -1189,7 +1189,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_roster_proto_msgTypes[10]
+	mi := &file_strandline_rosterpb_roster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1201,7 +1201,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_roster_proto_msgTypes[10]
+	mi := &file_strandline_rosterpb_roster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1214,7 +1214,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_roster_proto_rawDescGZIP(), []int{10}
+	return file_strandline_rosterpb_roster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Settings) GetVersion() uint32 {
@@ -1503,7 +1503,7 @@ type Pool struct {
 
 func (x *Pool) Reset() {
 	*x = Pool{}
-	mi := &file_roster_proto_msgTypes[11]
+	mi := &file_strandline_rosterpb_roster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1515,7 +1515,7 @@ func (x *Pool) String() string {
 func (*Pool) ProtoMessage() {}
 
 func (x *Pool) ProtoReflect() protoreflect.Message {
-	mi := &file_roster_proto_msgTypes[11]
+	mi := &file_strandline_rosterpb_roster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1528,7 +1528,7 @@ func (x *Pool) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pool.ProtoReflect.Descriptor instead.
 func (*Pool) Descriptor() ([]byte, []int) {
-	return file_roster_proto_rawDescGZIP(), []int{11}
+	return file_strandline_rosterpb_roster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Pool) GetToken() []byte {
@@ -1577,7 +1577,7 @@ type PoolHost struct {
 
 func (x *PoolHost) Reset() {
 	*x = PoolHost{}
-	mi := &file_roster_proto_msgTypes[12]
+	mi := &file_strandline_rosterpb_roster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1589,7 +1589,7 @@ func (x *PoolHost) String() string {
 func (*PoolHost) ProtoMessage() {}
 
 func (x *PoolHost) ProtoReflect() protoreflect.Message {
-	mi := &file_roster_proto_msgTypes[12]
+	mi := &file_strandline_rosterpb_roster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1602,7 +1602,7 @@ func (x *PoolHost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PoolHost.ProtoReflect.Descriptor instead.
 func (*PoolHost) Descriptor() ([]byte, []int) {
-	return file_roster_proto_rawDescGZIP(), []int{12}
+	return file_strandline_rosterpb_roster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PoolHost) GetDevice() []byte {
@@ -1690,7 +1690,7 @@ type PoolLoad struct {
 
 func (x *PoolLoad) Reset() {
 	*x = PoolLoad{}
-	mi := &file_roster_proto_msgTypes[13]
+	mi := &file_strandline_rosterpb_roster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1702,7 +1702,7 @@ func (x *PoolLoad) String() string {
 func (*PoolLoad) ProtoMessage() {}
 
 func (x *PoolLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_roster_proto_msgTypes[13]
+	mi := &file_strandline_rosterpb_roster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1715,7 +1715,7 @@ func (x *PoolLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PoolLoad.ProtoReflect.Descriptor instead.
 func (*PoolLoad) Descriptor() ([]byte, []int) {
-	return file_roster_proto_rawDescGZIP(), []int{13}
+	return file_strandline_rosterpb_roster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PoolLoad) GetStrands() int32 {
@@ -1778,7 +1778,7 @@ type Pooled struct {
 
 func (x *Pooled) Reset() {
 	*x = Pooled{}
-	mi := &file_roster_proto_msgTypes[14]
+	mi := &file_strandline_rosterpb_roster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1790,7 +1790,7 @@ func (x *Pooled) String() string {
 func (*Pooled) ProtoMessage() {}
 
 func (x *Pooled) ProtoReflect() protoreflect.Message {
-	mi := &file_roster_proto_msgTypes[14]
+	mi := &file_strandline_rosterpb_roster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1803,7 +1803,7 @@ func (x *Pooled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pooled.ProtoReflect.Descriptor instead.
 func (*Pooled) Descriptor() ([]byte, []int) {
-	return file_roster_proto_rawDescGZIP(), []int{14}
+	return file_strandline_rosterpb_roster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Pooled) GetPool() []byte {
@@ -1832,7 +1832,7 @@ type MigrationStep struct {
 
 func (x *MigrationStep) Reset() {
 	*x = MigrationStep{}
-	mi := &file_roster_proto_msgTypes[15]
+	mi := &file_strandline_rosterpb_roster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1844,7 +1844,7 @@ func (x *MigrationStep) String() string {
 func (*MigrationStep) ProtoMessage() {}
 
 func (x *MigrationStep) ProtoReflect() protoreflect.Message {
-	mi := &file_roster_proto_msgTypes[15]
+	mi := &file_strandline_rosterpb_roster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1857,7 +1857,7 @@ func (x *MigrationStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MigrationStep.ProtoReflect.Descriptor instead.
 func (*MigrationStep) Descriptor() ([]byte, []int) {
-	return file_roster_proto_rawDescGZIP(), []int{15}
+	return file_strandline_rosterpb_roster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *MigrationStep) GetPosition() uint64 {
@@ -1896,7 +1896,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_roster_proto_msgTypes[16]
+	mi := &file_strandline_rosterpb_roster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1908,7 +1908,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_roster_proto_msgTypes[16]
+	mi := &file_strandline_rosterpb_roster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1921,7 +1921,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_roster_proto_rawDescGZIP(), []int{16}
+	return file_strandline_rosterpb_roster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Restore) GetPosition() uint64 {
@@ -1976,7 +1976,7 @@ type DiscoveryKey struct {
 
 func (x *DiscoveryKey) Reset() {
 	*x = DiscoveryKey{}
-	mi := &file_roster_proto_msgTypes[17]
+	mi := &file_strandline_rosterpb_roster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1988,7 +1988,7 @@ func (x *DiscoveryKey) String() string {
 func (*DiscoveryKey) ProtoMessage() {}
 
 func (x *DiscoveryKey) ProtoReflect() protoreflect.Message {
-	mi := &file_roster_proto_msgTypes[17]
+	mi := &file_strandline_rosterpb_roster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2001,7 +2001,7 @@ func (x *DiscoveryKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscoveryKey.ProtoReflect.Descriptor instead.
 func (*DiscoveryKey) Descriptor() ([]byte, []int) {
-	return file_roster_proto_rawDescGZIP(), []int{17}
+	return file_strandline_rosterpb_roster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DiscoveryKey) GetEra() int64 {
@@ -2029,7 +2029,7 @@ type ReplaceRelay struct {
 
 func (x *ReplaceRelay) Reset() {
 	*x = ReplaceRelay{}
-	mi := &file_roster_proto_msgTypes[18]
+	mi := &file_strandline_rosterpb_roster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2041,7 +2041,7 @@ func (x *ReplaceRelay) String() string {
 func (*ReplaceRelay) ProtoMessage() {}
 
 func (x *ReplaceRelay) ProtoReflect() protoreflect.Message {
-	mi := &file_roster_proto_msgTypes[18]
+	mi := &file_strandline_rosterpb_roster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2054,7 +2054,7 @@ func (x *ReplaceRelay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceRelay.ProtoReflect.Descriptor instead.
 func (*ReplaceRelay) Descriptor() ([]byte, []int) {
-	return file_roster_proto_rawDescGZIP(), []int{18}
+	return file_strandline_rosterpb_roster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReplaceRelay) GetListed() string {
@@ -2078,11 +2078,11 @@ func (x *ReplaceRelay) GetBeside() string {
 	return ""
 }
 
-var File_roster_proto protoreflect.FileDescriptor
+var File_strandline_rosterpb_roster_proto protoreflect.FileDescriptor
 
-const file_roster_proto_rawDesc = "" +
+const file_strandline_rosterpb_roster_proto_rawDesc = "" +
 	"\n" +
-	"\froster.proto\x12\x11strandline.roster\"\xb3\n" +
+	" strandline/rosterpb/roster.proto\x12\x11strandline.roster\"\xb3\n" +
 	"\n" +
 	"\x02Op\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x123\n" +
@@ -2275,19 +2275,19 @@ const file_roster_proto_rawDesc = "" +
 	"\x06beside\x18\x03 \x01(\tR\x06besideBAZ?github.com/strandline/strandline/internal/trust/roster/rosterpbb\x06proto3"
 
 var (
-	file_roster_proto_rawDescOnce sync.Once
-	file_roster_proto_rawDescData []byte
+	file_strandline_rosterpb_roster_proto_rawDescOnce sync.Once
+	file_strandline_rosterpb_roster_proto_rawDescData []byte
 )
 
-func file_roster_proto_rawDescGZIP() []byte {
-	file_roster_proto_rawDescOnce.Do(func() {
-		file_roster_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_roster_proto_rawDesc), len(file_roster_proto_rawDesc)))
+func file_strandline_rosterpb_roster_proto_rawDescGZIP() []byte {
+	file_strandline_rosterpb_roster_proto_rawDescOnce.Do(func() {
+		file_strandline_rosterpb_roster_proto_rawDescData = protoimpl.X.CompressGZIP(unsafe.Slice(unsafe.StringData(file_strandline_rosterpb_roster_proto_rawDesc), len(file_strandline_rosterpb_roster_proto_rawDesc)))
 	})
-	return file_roster_proto_rawDescData
+	return file_strandline_rosterpb_roster_proto_rawDescData
 }
 
-var file_roster_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
-var file_roster_proto_goTypes = []any{
+var file_strandline_rosterpb_roster_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_strandline_rosterpb_roster_proto_goTypes = []any{
 	(*Op)(nil),            // 0: strandline.roster.Op
 	(*Invite)(nil),        // 1: strandline.roster.Invite
 	(*Redeem)(nil),        // 2: strandline.roster.Redeem
@@ -2311,7 +2311,7 @@ var file_roster_proto_goTypes = []any{
 	nil,                   // 20: strandline.roster.Settings.RolesEntry
 	nil,                   // 21: strandline.roster.Settings.JoinedAtEntry
 }
-var file_roster_proto_depIdxs = []int32{
+var file_strandline_rosterpb_roster_proto_depIdxs = []int32{
 	1,  // 0: strandline.roster.Op.invite:type_name -> strandline.roster.Invite
 	2,  // 1: strandline.roster.Op.redeem:type_name -> strandline.roster.Redeem
 	3,  // 2: strandline.roster.Op.grant:type_name -> strandline.roster.Grant
@@ -2342,12 +2342,12 @@ var file_roster_proto_depIdxs = []int32{
 	0,  // [0:23] is the sub-list for field type_name
 }
 
-func init() { file_roster_proto_init() }
-func file_roster_proto_init() {
-	if File_roster_proto != nil {
+func init() { file_strandline_rosterpb_roster_proto_init() }
+func file_strandline_rosterpb_roster_proto_init() {
+	if File_strandline_rosterpb_roster_proto != nil {
 		return
 	}
-	file_roster_proto_msgTypes[0].OneofWrappers = []any{
+	file_strandline_rosterpb_roster_proto_msgTypes[0].OneofWrappers = []any{
 		(*Op_Invite)(nil),
 		(*Op_Revoke)(nil),
 		(*Op_Redeem)(nil),
@@ -2381,17 +2381,17 @@ func file_roster_proto_init() {
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
-			RawDescriptor: unsafe.Slice(unsafe.StringData(file_roster_proto_rawDesc), len(file_roster_proto_rawDesc)),
+			RawDescriptor: unsafe.Slice(unsafe.StringData(file_strandline_rosterpb_roster_proto_rawDesc), len(file_strandline_rosterpb_roster_proto_rawDesc)),
 			NumEnums:      0,
 			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
-		GoTypes:           file_roster_proto_goTypes,
-		DependencyIndexes: file_roster_proto_depIdxs,
-		MessageInfos:      file_roster_proto_msgTypes,
+		GoTypes:           file_strandline_rosterpb_roster_proto_goTypes,
+		DependencyIndexes: file_strandline_rosterpb_roster_proto_depIdxs,
+		MessageInfos:      file_strandline_rosterpb_roster_proto_msgTypes,
 	}.Build()
-	File_roster_proto = out.File
-	file_roster_proto_goTypes = nil
-	file_roster_proto_depIdxs = nil
+	File_strandline_rosterpb_roster_proto = out.File
+	file_strandline_rosterpb_roster_proto_goTypes = nil
+	file_strandline_rosterpb_roster_proto_depIdxs = nil
 }
