@@ -35,6 +35,7 @@ When all three pairs of voters end up at one full relay, and the phones at anoth
 
 ## Tests
 
+- `TestCallersThatHangUpKeepALeadersGoodput` has 96.9% of a flood refused in time, give or take 0.7, and demands 95. So about one run in 300 should fail.
 - A feed on `3g` still gets [under half its link](full-relays.md#a-feed-on-3g) in one start of 600.
 - The lab's checker is looser than the manual about queued writes across a lost disk. It accepts [some rejections for order](bugs/revived-write-commits-late.md#what-the-lab-demands) that the manual doesn't.
 - `FuzzFrames` and `TestAStrandWhoseOnlyRelayIsGoneCanBeMended` each failed once, and left no record. They have since passed 300,000 inputs, and some 400 runs on a loaded machine.
@@ -61,4 +62,3 @@ All are from reading, unless they say otherwise.
 - A paused virtual machine counts neither uptime nor wall time, so its queued repeat would look young. A new write under an expired key, queued offline between two reboots, would get the old outcome.
 - After `choose`, a keyed write that the other history committed waits from its queueing, so with short keys it is rejected and not sent again. A doubt stays `rejected` after its repeat if the device's clock is ahead.
 - After a recovery, the devices that an only voter's ticket names may all be dead hosts. A device that was once restored may still report a false loss when it is invited back.
-- Seen once, under load: `go test ./internal/device/node` hung.

@@ -2,8 +2,10 @@ package sequencer
 
 import (
 	"testing"
+	"time"
 
 	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/commit/keytable"
 	"github.com/strandline/strandline/internal/commit/protocol"
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/sql/programs"
@@ -32,5 +34,29 @@ func TestAnotherPaymentWithHalfOfTheDigestIsNoRepeat(t *testing.T) {
 		if v, err := m.recallKey(member, first); v.GetPosition() != 7 || v.GetFailure() != nil {
 			t.Errorf("%s's repeat got %v, %v", member, v, err)
 		}
+	}
+}
+
+// This test is expected to fail: it passes only for as long as the fault is there. See journal/bugs/repeat-queued-before-the-upgrade-pays-twice.md.
+func TestARepeatThatWasQueuedBeforeTheUpgradePaysOnceThoughItsKeyHasExpired(t *testing.T) {
+	m, must := newMemory(t)
+	must(m.migrate())
+	const life = roster.DefaultKeyLifetime
+	useAsLevelTwoDid := func(key string) { // which kept no key past its expiry
+		must(m.writer.System(func(s programs.System) error {
+			slot, err := keytable.Find(s, "ada", key)
+			if err != nil {
+				return err
+			}
+			return slot.Fill(s, keytable.Entry{Digest: 1, Position: 7}, m.clock, m.clock, life)
+		}))
+	}
+	useAsLevelTwoDid("rent")
+	repeat := &wire.Transaction{Key: "rent", Program: []byte{1}, QueuedMs: m.clock.Add(life - time.Hour).UnixMilli()}
+	m.clock = m.clock.Add(life + life/3)
+	useAsLevelTwoDid("another")
+	v, err := m.recallKeyAt("ada", repeat, madeAt(repeat, true, m.clock))
+	if must(err); v != nil || protocol.HasOutwaitedKeys(repeat, m.clock, life) {
+		t.Error("the fault is gone: have this test demand that, and take the fault out of the manual")
 	}
 }

@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/failure"
@@ -11,6 +12,7 @@ import (
 	"github.com/strandline/strandline/internal/sql/caps"
 	"github.com/strandline/strandline/internal/sql/engine"
 	"github.com/strandline/strandline/internal/sql/programs"
+	"github.com/strandline/strandline/internal/trust/council"
 	"github.com/strandline/strandline/internal/trust/roster"
 )
 
@@ -56,6 +58,15 @@ func (h *head) beforeForks(position uint64) uint64 {
 		position = min(position, cmp.Or(choice.GetVoters().GetAdoptedPosition(), 1)) // only a history's first voters name its fork
 	}
 	return position
+}
+
+// checkRestore refuses one that could bring back lost commits without their keys and queues, so that those would count twice.
+func (h *head) checkRestore(j *job) error {
+	if engine.HidesClaim(j.tx.GetProgram()) && slices.ContainsFunc(h.Replica.State().Config.GetCouncils(), council.IsRecovery) {
+		return failure.New(failure.Invalid, "nothing was restored, because the strand has been recovered, and this device's release "+
+			"can't keep the writes that a file brings back from counting twice: upgrade it")
+	}
+	return nil
 }
 
 // checkUndo lets a commit be undone only while it counts. Rows that look like those of one that doesn't are a later write's.

@@ -66,6 +66,20 @@ func (c *conn) noteKeys(_ sqlite3.Context, args ...sqlite3.Value) {
 // that the file claims, and the one that it shares, and then with its proved mark. A leader that knows only the second call forgets the first.
 const noteOrigin = "strand_restore_of"
 
+// noteClaim is the first of those calls, and a restore's second step.
+const noteClaim = "SELECT " + noteOrigin + "(ifnull(?, x''), ?, ?)"
+
+// HidesClaim reports whether a program is a restore from before level 3, which doesn't say what commits its file claims to hold.
+func HidesClaim(program []byte) bool {
+	var r programs.Reader
+	if r.Open(program) != nil || r.Flags&programs.FlagRestore == 0 {
+		return false
+	}
+	r.Next()
+	second, _ := r.Next()
+	return string(second.SQL) != noteClaim
+}
+
 func (c *conn) noteOrigin(_ sqlite3.Context, args ...sqlite3.Value) {
 	if args[0].Type() == sqlite3.BLOB {
 		c.restored.claimed = Mark{Queues: string(args[0].RawBlob()), Position: uint64(args[1].Int64())}
@@ -289,7 +303,7 @@ func (r *restore) write(guard string, value any, kept map[string]bool) ([]byte, 
 	h := programs.Header{Mode: programs.ModeOneShot, Flags: programs.FlagForeignKeysOff | programs.FlagRestore}
 	r.steps, r.err = programs.StepWriter{Steps: h.Append(nil)}, nil
 	r.add("SELECT require("+guard+" = ?, ?)", value, overtaken)
-	r.add("SELECT "+noteOrigin+"(ifnull(?, x''), ?, ?)", []byte(r.claimed.Queues), int64(r.claimed.Position), int64(r.shared))
+	r.add(noteClaim, []byte(r.claimed.Queues), int64(r.claimed.Position), int64(r.shared))
 	r.add("SELECT "+noteOrigin+"(?, ?, ?)", int64(r.mark.Position), int64(r.mark.Tenure), r.sound)
 	if r.claimed.Keys != "" {
 		r.add("SELECT "+noteKeys+"(?)", []byte(r.claimed.Keys))
