@@ -15,7 +15,7 @@ Seen once each, with no script:
 From reading:
 - An admin's own old application applies a bad migration again after it has been restored away.
 - A strand that can't be opened pins the node's log until it is evicted or forgotten.
-- A reply to a slow phone can't be evicted from the budget.
+- A reply to a slow phone can't be evicted from the budget, since the network can't take a message back. While such replies hold a quarter of a voter's memory, their strands' large results wait.
 
 Not tried: strands near 8 GiB; operators' commands on failing or hung disks; a sleeper behind a full relay after a removal.
 A lagging voter, crossed with a second membership, was the richest ground.
@@ -43,7 +43,7 @@ When all three pairs of voters end up at one full relay, and the phones at anoth
 ## Wrong refusals and messages
 
 - An overloaded API learns one patience for all the clients that state none. One that hangs up early has the others told after 0.4 s for a minute, which slows a flood less. Requests that bypass the gate teach it nothing. That is from reading.
-- A storage device held a payment and a remote read for 25 s, and then said `catching_up`, though it was current all the while (`strandlab faults`, seed 44001, on a machine at three times its load).
+- A storage device held a payment and a remote read for 25 s, and then said `catching_up`, though it was current all the while (`strandlab faults`, seed 44001, on a machine at three times its load). A remote read no longer passes on a voter's `catching_up`, but the wait is not traced.
 - With no network, `--expires` [goes by the device's clock](bugs/expires-by-wrong-clock.md), as `invitations` always does.
 
 ## From the searches of members, devices and upgrades

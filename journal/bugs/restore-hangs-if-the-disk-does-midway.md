@@ -10,4 +10,4 @@ A model found this, in the part `operate`, testing [an earlier fix](restore-neve
 
 **Cost.** A goroutine for each 32 KiB of an upload.
 
-**Test.** `TestAnUploadIsGivenUpOnADiskThatHangs` covers the writes. Only the script, on a frozen ext4, covers the deletion.
+**Test.** `TestAnUploadIsGivenUpOnADiskThatHangs` covers the writes. The deletion and `histories` were checked only on real processes, with a frozen ext4.
