@@ -43,7 +43,8 @@ On three hosts of 700 MiB, migrating 12 strands of 55 MB peaked at 507. Twelve r
 The estimates are rough, and Go frees its part late. Each strand's first 50 ms of a write, the node's own queries and exports, a restore's program, a feed's comparisons, and the last result of each live query are bounded only one by one.
 Pages that wait for a checkpoint and idle connections have their own parts of the limit. Outside Linux the limit is known only from `GOMEMLIMIT`.
 
-Two faults of the design are open, and their tests are expected to fail.
+Three faults of the design are open, and their tests are expected to fail.
 
 - **Two large claims never run together, even if both would fit** (`TestLargeWorkOfTwoStrandsRunsTogetherIfBothFit`). A migration's trial can keep the floor for two minutes, while others wait 10 s. Lending what the holder hasn't used would need a way to take it back from work that is running. With estimates this rough, a wrong loan ends the process, where a refusal ends one request.
+- **A reply to a slow phone can't be evicted** (`TestAReplyToASlowPhoneHoldsUpNoOtherMembersRead`), since the network can't take a message back. While it holds more than is shared, its strand's other large results wait. Making only its own member wait would let each of sixty hold as much.
 - **The two floors together can pass the limit** (`TestAllClaimsTogetherStayWithinTheLimit`). A request waits for its SQL, so one floor for both would deadlock.

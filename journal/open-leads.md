@@ -15,7 +15,6 @@ Seen once each, with no script:
 From reading:
 - An admin's own old application applies a bad migration again after it has been restored away.
 - A strand that can't be opened pins the node's log until it is evicted or forgotten.
-- A reply to a slow phone can't be evicted from the budget, since the network can't take a message back. While such replies hold a quarter of a voter's memory, their strands' large results wait.
 
 Not tried: strands near 8 GiB; operators' commands on failing or hung disks; a sleeper behind a full relay after a removal.
 A lagging voter, crossed with a second membership, was the richest ground.

@@ -5,15 +5,19 @@
 package node_test
 
 import (
+	"errors"
 	"fmt"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/ration"
 	"github.com/strandline/strandline/internal/commit/outbox"
 	"github.com/strandline/strandline/internal/device/node"
+	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/strands/strand"
 )
 
@@ -217,5 +221,33 @@ func TestAQueuedWriteWaitsForAnAbsentVoterThatCanLeadIt(t *testing.T) {
 		member.wantWaiting(2)
 		large.start()
 		member.wantOutcome(first, outbox.Committed)
+	})
+}
+
+// This test is expected to fail: it passes only for as long as the fault is there. See journal/memory-budget.md.
+func TestAReplyToASlowPhoneHoldsUpNoOtherMembersRead(t *testing.T) {
+	run(t, 1, 2, func(c *cluster) {
+		voter, slow, other := c.devices[0], c.devices[1], c.devices[2]
+		voter.startWithMemory(128 * megabyte)
+		read := func(d *device, megabytes int) error {
+			_, err := d.strand().Remote(c.Context(), d.program(fmt.Sprintf("SELECT zeroblob(1000000) FROM generate_series(1, %d)", megabytes)))
+			return err
+		}
+		c.eventually("a read", func() bool { return read(other, 8) == nil })
+		c.net.SetFate(func(_, _ ids.Device, _ link.Lane, message []byte) (time.Duration, bool) {
+			if len(message) > 30*megabyte {
+				return 50 * time.Second, false
+			}
+			return oneWay, false
+		})
+		var reading sync.WaitGroup
+		reading.Go(func() { _ = read(slow, 40) }) // only its reply's weight matters
+		time.Sleep(5 * time.Second)
+		if err := read(other, 8); !errors.Is(err, failure.Overloaded) {
+			c.Error("the fault is gone: have this test demand that, and take the fault out of the manual. It gave", err)
+		}
+		reading.Wait()
+		time.Sleep(10 * time.Second)
+		c.must(read(other, 8))
 	})
 }
