@@ -12,6 +12,8 @@ import (
 type anchor struct {
 	StrandMs int64
 	uptime.Reading
+	// OwnMs is the device's own clock then. It shows only whether the uptime has stood still since.
+	OwnMs int64
 }
 
 // anchorEvery is how old an anchor must be for a new one to be worth a write.
@@ -31,26 +33,33 @@ func (o *Outbox) readStrandTime() (now time.Time, known bool) {
 		now, known = o.StrandTime()
 	}
 	if last := o.heard.anchor.Load(); known && (last == nil || now.Sub(time.UnixMilli(last.StrandMs)).Abs() >= anchorEvery) {
-		o.heard.anchor.Store(&anchor{now.UnixMilli(), o.readUptime()})
+		o.heard.anchor.Store(&anchor{now.UnixMilli(), o.readUptime(), o.Now().UnixMilli()})
 		o.sender.Kick()
 	}
 	return now, known
 }
 
 // earliestMs returns the earliest that the strand's time can be, or 0 if the device has never known it.
-func (o *Outbox) earliestMs(now uptime.Reading) int64 {
+// mayBeLater says that there is a sign of time that the uptime hasn't counted.
+func (o *Outbox) earliestMs(now uptime.Reading) (ms int64, mayBeLater bool) {
 	last := o.heard.anchor.Load()
 	if last == nil {
 		last = new(anchor)
 		saved, _ := o.Disk.Get(storeKey(o.Strand, ofAnchor)) // the write's own entry fails if the disk does
 		if _, err := binary.Decode(saved, binary.BigEndian, last); err != nil {
-			return 0
+			return 0, true
 		}
 	}
 	if last.Boot != now.Boot {
-		return last.StrandMs
+		return last.StrandMs, true
 	}
-	return last.StrandMs + (now.Elapsed - last.Elapsed).Milliseconds()
+	carried := last.carriedTo(now)
+	return carried.StrandMs, o.Now().Sub(time.UnixMilli(carried.OwnMs)).Abs() >= anchorEvery
+}
+
+func (a *anchor) carriedTo(now uptime.Reading) *anchor {
+	elapsed := (now.Elapsed - a.Elapsed).Milliseconds()
+	return &anchor{a.StrandMs + elapsed, now, a.OwnMs + elapsed}
 }
 
 func (o *Outbox) saveAnchor() {
@@ -76,7 +85,7 @@ func (o *Outbox) CarryTime() {
 		return
 	}
 	if now := o.readUptime(); now.Boot == last.Boot && now.Elapsed-last.Elapsed >= carryEvery &&
-		o.heard.anchor.CompareAndSwap(last, &anchor{last.StrandMs + (now.Elapsed - last.Elapsed).Milliseconds(), now}) {
+		o.heard.anchor.CompareAndSwap(last, last.carriedTo(now)) {
 		o.sender.Kick()
 	}
 }

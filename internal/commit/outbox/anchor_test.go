@@ -2,6 +2,7 @@ package outbox
 
 import (
 	"cmp"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -86,4 +87,44 @@ func TestAWriteIsSentWithADateThatNoDelayChanges(t *testing.T) {
 			synctest.Wait()
 		}
 	})
+}
+
+func TestAWriteThatWaitsInAPausedMachineGrowsOld(t *testing.T) {
+	const life = time.Hour
+	for _, pausesFirst := range []bool{false, true} {
+		bubble.Test(t, func(t *testing.T) {
+			first := openOffline(t)
+			first.Close()
+			var online atomic.Bool
+			var uncounted, behind atomic.Int64 // by the uptime, and by the clock
+			options, booted := first.Options, time.Now()
+			options.StrandTime = func() (time.Time, bool) { return time.Now(), online.Load() }
+			options.Now = func() time.Time { return time.Now().Add(-time.Duration(behind.Load())) }
+			options.Uptime = func() uptime.Reading {
+				return uptime.Reading{Boot: 1, Elapsed: time.Since(booted) - time.Duration(uncounted.Load())}
+			}
+			o, err := Open(options)
+			noError(t, err)
+			defer o.Close()
+			online.Store(true)
+			o.NoteTime()
+			online.Store(false)
+			if pausesFirst { // and its clock is put right before it queues
+				time.Sleep(2 * life)
+				uncounted.Store(int64(2 * life))
+			}
+			_, err = o.Add(t.Context(), []byte("pay"), "rent", time.Time{})
+			noError(t, err)
+			if !pausesFirst {
+				time.Sleep(2 * life)
+				uncounted.Store(int64(2 * life))
+				behind.Store(int64(2 * life))
+			}
+			online.Store(true)
+			w, err := o.load(1)
+			if noError(t, err); protocol.HasOutwaitedKeys(o.dated(w), time.Now(), life) == pausesFirst {
+				t.Errorf("it paused first: %v, and is sent as %v", pausesFirst, w)
+			}
+		})
+	}
 }

@@ -24,8 +24,11 @@ func (o *Outbox) stamp(w *wire.QueuedWrite) {
 		return
 	}
 	now := o.readUptime()
-	w.Boot, w.UptimeMs = now.Boot, now.Elapsed.Milliseconds()
-	tx.QueuedMs = o.earliestMs(now)
+	var mayBeLater bool
+	// Dating it by its wait is the lesser choice, since a paused virtual machine counts none.
+	if tx.QueuedMs, mayBeLater = o.earliestMs(now); mayBeLater {
+		w.Boot, w.UptimeMs = now.Boot, now.Elapsed.Milliseconds()
+	}
 }
 
 // dated returns a queued write's transaction, with what [protocol.HasOutwaitedKeys] needs. The device's clock may

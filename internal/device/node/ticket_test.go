@@ -406,6 +406,28 @@ func TestAnEmptiedOnlyVoterRecoversFromAMembersCopy(t *testing.T) {
 	})
 }
 
+func TestARecoverersTicketNamesALivingMemberBeforeTheLostVoters(t *testing.T) {
+	runWorld(t, 1, func(w *world) {
+		lost := w.foundWith(5)
+		admin, phone := w.admit(lost[0], w.newNode(w.relays[0]), "admin"), w.admit(lost[0], w.newNode(), "write")
+		admin.awaitFresh(1)
+		for _, d := range lost {
+			d.stop()
+		}
+		admin.mustRecover(lost...)
+		phone.follow(admin)
+		phone.commitsWithin(time.Minute)
+		phone.awaitFresh(2)
+		time.Sleep(time.Minute)
+		admin.empty()
+		admin.start()
+		time.Sleep(time.Minute)
+		_, err := admin.strand().Recover(w.Context(), idsOf(lost...)...)
+		w.must(err)
+		admin.awaitFresh(2)
+	})
+}
+
 func TestAnEmptiedOnlyVoterMayGiveUpAStrandThatNobodyHolds(t *testing.T) {
 	runWorld(t, 1, func(w *world) {
 		founder := w.found(w.newNode(w.relays[0]))

@@ -50,3 +50,10 @@ func (m *Membership) CopySeat(from *Membership) {
 	m.Seat, m.SeatDisk, m.SeatIncarnation, m.ClaimedAs = from.GetSeat(), from.GetSeatDisk(), from.GetSeatIncarnation(), from.GetClaimedAs()
 	m.FloorTerm, m.FloorIndex, m.FloorAfterLoss = from.GetFloorTerm(), from.GetFloorIndex(), from.GetFloorAfterLoss()
 }
+
+// SettleJoining replaces an admission to a history that the device has left by its entry in the present one's roster.
+func (m *Membership) SettleJoining(since uint64, member string) {
+	if m.GetJoinedElsewhere() && m.GetJoinedAt() != 0 && member != "" {
+		m.JoinedAt, m.Member, m.JoinedElsewhere = max(since, 1), member, false
+	}
+}

@@ -670,6 +670,8 @@ type Membership struct {
 	GoneBackFrom []*Council `protobuf:"bytes,235,rep,name=gone_back_from,json=goneBackFrom,proto3" json:"gone_back_from,omitempty"`
 	// The member without storage whose copy an unfinished recovery has adopted.
 	Unvouched string `protobuf:"bytes,236,opt,name=unvouched,proto3" json:"unvouched,omitempty"`
+	// joined_at and member are of a history that the device has gone back from, until it has read the roster of the present one.
+	JoinedElsewhere bool `protobuf:"varint,287,opt,name=joined_elsewhere,json=joinedElsewhere,proto3" json:"joined_elsewhere,omitempty"`
 	// A seat under which Raft has never run, until the device has the kept history up to where that seat's log starts.
 	HeirSeat uint64 `protobuf:"fixed64,249,opt,name=heir_seat,json=heirSeat,proto3" json:"heir_seat,omitempty"`
 	// The incarnation in which the seat was taken or last confirmed, and the one in which this disk last claimed it.
@@ -948,6 +950,13 @@ func (x *Membership) GetUnvouched() string {
 		return x.Unvouched
 	}
 	return ""
+}
+
+func (x *Membership) GetJoinedElsewhere() bool {
+	if x != nil {
+		return x.JoinedElsewhere
+	}
+	return false
 }
 
 func (x *Membership) GetHeirSeat() uint64 {
@@ -1724,7 +1733,7 @@ const file_strandline_wire_records_proto_rawDesc = "" +
 	"Divergence\x12\b\n" +
 	"\x04NONE\x10\x00\x12\t\n" +
 	"\x05FOUND\x10\x01\x12\b\n" +
-	"\x04KEPT\x10\x02\"\xdb\f\n" +
+	"\x04KEPT\x10\x02\"\x87\r\n" +
 	"\n" +
 	"Membership\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -1764,7 +1773,8 @@ const file_strandline_wire_records_proto_rawDesc = "" +
 	"\anotices\x18\x1e \x03(\v2\x17.strandline.wire.NoticeR\anotices\x12.\n" +
 	"\x06closed\x18  \x03(\v2\x16.strandline.wire.CloseR\x06closed\x12?\n" +
 	"\x0egone_back_from\x18\xeb\x01 \x03(\v2\x18.strandline.wire.CouncilR\fgoneBackFrom\x12\x1d\n" +
-	"\tunvouched\x18\xec\x01 \x01(\tR\tunvouched\x12\x1c\n" +
+	"\tunvouched\x18\xec\x01 \x01(\tR\tunvouched\x12*\n" +
+	"\x10joined_elsewhere\x18\x9f\x02 \x01(\bR\x0fjoinedElsewhere\x12\x1c\n" +
 	"\their_seat\x18\xf9\x01 \x01(\x06R\bheirSeat\x12)\n" +
 	"\x10seat_incarnation\x18+ \x01(\x06R\x0fseatIncarnation\x12\x1d\n" +
 	"\n" +

@@ -73,6 +73,9 @@ func (m Move) throughFirst() Move {
 
 // Record notes the move in a membership, with a notice of each recovery that has yet to close the history before it.
 func (m Move) Record(to *wire.Membership, s State, self ids.Device, now time.Time) {
+	if last := m.lastComparable(to, s); last != 0 && to.GetJoinedAt() > last && m.RecoveryOf(council.History(m.From)) == nil {
+		to.JoinedElsewhere = true
+	}
 	// A removal holds on one history. If it holds on the next too, the voters there will say so.
 	to.Council, to.Adopted, to.AdoptedTerm, to.Removed = m.To, 0, 0, m.Removed
 	if m.Removed {

@@ -137,7 +137,7 @@ func (j *Joiner) record(verdict Verdict) error {
 	}
 	return j.Remember(func(m *wire.Membership) {
 		if m.GetJoinedAt() == 0 {
-			m.JoinedAt, m.Member = verdict.Position, member
+			m.JoinedAt, m.Member, m.JoinedElsewhere = verdict.Position, member, false
 		}
 	})
 }

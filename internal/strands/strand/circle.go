@@ -8,6 +8,7 @@ import (
 	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/network/wire"
+	"github.com/strandline/strandline/internal/replication/replica"
 	"github.com/strandline/strandline/internal/roles/voting"
 	"github.com/strandline/strandline/internal/state/local"
 	"github.com/strandline/strandline/internal/strands/discovery"
@@ -57,10 +58,13 @@ func (c *circle) update() {
 	state, voters := c.Replica.State(), c.Courier.Voters()
 	r := state.Roster
 	if r != nil && !state.Diverged && council.Compare(state.Council(), voters) >= 0 {
-		me, holders := r.Devices[c.Device.Self], c.copyHolders(r, voters)
+		me, holders := r.Devices[c.Device.Self], c.copyHolders(state, voters)
 		c.RememberIfRoom(func(m *wire.Membership) { // a strand must open on a full disk, and the replica will say it again
 			noteRelays(m, state, council.Has(voters, c.Device.Self))
 			m.CopyHolders = holders
+			if state.History() == council.History(voters) && state.History() == council.History(m.GetCouncil()) {
+				m.SettleJoining(me.Since, me.Member)
+			}
 			// A device that has joined again may be replaying its earlier removal. If its disk is from a backup, it may
 			// not even know that it has, so only the voters can tell it.
 			m.Council, m.Removed = voters, m.GetRemoved() || verified && me.Removed && me.Since > m.GetJoinedAt()
@@ -93,13 +97,25 @@ func (c *circle) update() {
 const ticketHolders = 4
 
 // copyHolders returns the devices with copies that have been members longest, which seldom changes, if this is the only voter.
-func (c *circle) copyHolders(r *roster.Roster, voters *wire.Council) [][]byte {
+// The voters that a recovery went on without come last, since they are probably dead.
+func (c *circle) copyHolders(state *replica.State, voters *wire.Council) [][]byte {
+	r := state.Roster
 	if len(voters.GetDevices()) != 1 || !council.Has(voters, c.Device.Self) {
 		return nil
 	}
 	if !roster.SameDevices(r, c.holdersIn) {
 		devices := r.Active(func(d roster.Device) bool { return d.ID != c.Device.Self && !d.NoCopy })
-		slices.SortStableFunc(devices, func(a, b roster.Device) int { return cmp.Compare(a.Since, b.Since) })
+		timesLost, chain := map[ids.Device]int{}, state.Config.GetCouncils()
+		for i := 1; i < len(chain); i++ {
+			if council.IsRecovery(chain[i]) {
+				for _, d := range council.Devices(chain[i-1]) {
+					timesLost[d]++
+				}
+			}
+		}
+		slices.SortStableFunc(devices, func(a, b roster.Device) int {
+			return cmp.Or(cmp.Compare(timesLost[a.ID], timesLost[b.ID]), cmp.Compare(a.Since, b.Since))
+		})
 		c.holders, c.holdersIn = nil, r
 		for _, d := range devices[:min(len(devices), ticketHolders)] {
 			c.holders = append(c.holders, slices.Clone(d.ID[:]))

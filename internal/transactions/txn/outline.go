@@ -11,6 +11,7 @@ import (
 	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/network/wire"
+	"github.com/strandline/strandline/internal/trust/council"
 	"github.com/strandline/strandline/internal/trust/roster"
 )
 
@@ -44,6 +45,9 @@ func (c *RemoteClient) RenewOutline(ctx context.Context) error {
 	err = c.RememberWithin(ctx, func(m *wire.Membership) {
 		if m.Outline, m.Link = encoded, ""; slices.Equal(m.GetRelays(), relays) { // or the leader has named a later list meanwhile
 			m.SetRelays(r.Relays)
+		}
+		if me := r.Devices[c.Device.Self]; history == council.History(m.GetCouncil()) {
+			m.SettleJoining(me.Since, me.Member)
 		}
 	})
 	c.NoteOutlineCurrent()

@@ -1,0 +1,13 @@
+# A device kept its admission to a history that was given up
+
+A model found this by reading, and another reproduced it.
+
+**How it showed.** A phone was removed and invited again on a recovered history, and the old one was then chosen. Later a backup brought back one of its queued writes, which committed after a later one.
+
+**Cause.** It still had the position of its second admission, which is above all of the old history's. So it told the leader that it knew of every commit.
+
+**Fix.** A move back marks an admission that lies beyond the fork. The first roster of the chosen history then replaces its position and member.
+
+**Cost.** None.
+
+**Test.** `TestADeviceThatAGivenUpRecoveryAdmittedAgainKeepsItsWritesInOrder`.
