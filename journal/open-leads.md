@@ -49,7 +49,6 @@ When all three pairs of voters end up at one full relay, and the phones at anoth
 
 All are from reading, unless they say otherwise.
 
-- After the old history is chosen, a device that was admitted again on the recovered one keeps that position of joining, and that member. Its checks for a revived backup then never fire.
 - A browser's start grows with its outbox, to 21 s at 98,000 writes.
 - A voter that applied a removal under the last release doesn't list that seat as departed. An old phone shows `maybe_undone` as `rejected`.
 - Seen once each: a false `history_gone` from an old voter across a leap; two of 360 `Update` calls ran out their 20 s at a round trip of 200 ms.
@@ -58,6 +57,6 @@ All are from reading, unless they say otherwise.
 
 All are from reading, unless they say otherwise.
 
-- A paused virtual machine counts neither uptime nor wall time, so its queued repeat would look young. A new write under an expired key, queued offline between two reboots, would get the old outcome.
+- A repeat that is queued offline after a reboot [would look young](bugs/paused-machine-repeat-looks-young.md) if its virtual machine were then paused. A new write under an expired key, queued offline between two reboots, would get the old outcome.
 - After `choose`, a keyed write that the other history committed waits from its queueing, so with short keys it is rejected and not sent again. A doubt stays `rejected` after its repeat if the device's clock is ahead.
-- After a recovery, the devices that an only voter's ticket names may all be dead hosts. A device that was once restored may still report a false loss when it is invited back.
+- A device that was once restored may still report a false loss when it is invited back.
