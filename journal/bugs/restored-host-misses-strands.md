@@ -10,8 +10,8 @@ A model found it, in the operator's tools.
 
 **Cost.** After a move or a restore, each fellow goes through its strands four times. Each start of a host reads and writes up to 16 records at two relays.
 
-**Later.** A strand whose ticket was missing, and none of whose voters the backup knew, still waited for its next request. So each host now polls its fellows once an hour, as `/health` does, and one that lacks a strand is sent its tickets.
+**Later.** A strand whose ticket was missing, and none of whose voters the backup knew, still waited for its next request. So each host now polls its fellows once an hour, as `/health` does, and one that lacks a strand is sent its tickets. So does any other device that votes beside a host, at the cost of that hourly poll.
 
 An emptied host also got back only 110 of 280 idle strands. Tickets come 500 a second, and those of a stranger are rationed, as its fellows are at first. A host that has got a strand back now asks its sender again after 35 s, until a round brings nothing new.
 
-**Tests.** `TestARestoredHostGetsBackTheIdleStrandsThatItTookOnSince`, `TestAHostFilesItsTicketsAgainAtEachStart`, `TestARestoredHostGetsBackAnIdleStrandWhoseTicketAndVotersItLacks`, `TestAnEmptiedHostGetsBackMoreIdleStrandsThanItHasTimeForAtOnce`.
+**Tests.** `TestARestoredHostGetsBackTheIdleStrandsThatItTookOnSince`, `TestAHostFilesItsTicketsAgainAtEachStart`, `TestARestoredHostGetsBackAnIdleStrandWhoseTicketAndVotersItLacks`, `TestARestoredHostGetsBackAnIdleStrandWhoseOtherVotersAreNoHosts`, `TestAnEmptiedHostGetsBackMoreIdleStrandsThanItHasTimeForAtOnce`.

@@ -89,3 +89,24 @@ func TestHandingARecoveredStrandToAPoolWhoseHostsAllRefuseFails(t *testing.T) {
 		w.within(replaceAfter, "the strand has three hosts", w.whole)
 	})
 }
+
+func TestARestoredHostGetsBackAnIdleStrandWhoseOtherVotersAreNoHosts(t *testing.T) {
+	inPool(t, nil, func(w *world) {
+		ctx, server, shared, own := w.Context(), w.newMachine(nil), w.relay, w.startRelay()
+		w.relay = own.Address()
+		host := w.newMachine(new(node.HostQuota))
+		w.relay = shared
+		backup := host.backUp()
+		w.strands = []string{"club"}
+		s := must(server.Create(ctx, "club", strandline.CreateOptions{Hosts: []string{host.HostAddress()}}))
+		must(w.newMachine(nil).Join(ctx, must(s.Invite(ctx, strandline.InviteOptions{Can: "write,storage"})).Link, strandline.JoinOptions{}))
+		time.Sleep(10 * time.Minute)
+		host.stop()
+		own.Close() // which alone had its ticket
+		host.config.FS, host.config.Relays = backup, []string{w.relay}
+		host.restartWithout("seal")
+		if time.Sleep(2 * time.Hour); len(host.guests()) != 1 {
+			w.Error("it still lacks the strand")
+		}
+	})
+}

@@ -130,3 +130,22 @@ func TestThinRelaysRecoverOnceAPeakHasPassed(t *testing.T) {
 		}
 	})
 }
+
+// It is expected to fail: the relays stay full for a while though the load would fit.
+func TestThinRelaysRecoverAsSoonAsAPeaksPaymentsHaveEnded(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		t.Cleanup(func() { time.Sleep(time.Minute) })
+		const usual = 60
+		p := newPayday(t)
+		before := p.offer(usual, 5*time.Second)
+		p.offer(2*usual, 15*time.Second)
+		p.offer(usual, 6*time.Second) // until the last of the peak's payments has run out of time
+		after := p.offer(usual, 3*time.Second)
+		p.paying.Wait()
+		t.Logf("%.2f paid within a second before the peak, and %.2f afterwards", before(), after())
+		if after() > 0.9*before() {
+			t.Error(testkit.FaultIsGone)
+		}
+	})
+}

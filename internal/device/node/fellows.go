@@ -1,6 +1,7 @@
 package node
 
 import (
+	"slices"
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/ids"
@@ -53,6 +54,14 @@ func (n *Node) askFellows() {
 // lookAfterFellows serves a restored host that doesn't know of this one, and so can't ask. A poll has it find what it lacks.
 func (n *Node) lookAfterFellows() {
 	for task.Sleep(n.ctx, timing.Rarely) && n.device.Awake(n.ctx) == nil {
-		n.AbsentFellows(n.ctx)
+		if n.config.Host != nil || slices.ContainsFunc(n.storedStrands(), hasVotingHost) {
+			n.AbsentFellows(n.ctx)
+		}
 	}
+}
+
+// hasVotingHost opens no strand.
+func hasVotingHost(held heldStrand) bool {
+	open, dormant := held.strand.Load(), held.dormant.Load()
+	return open != nil && open.HasVotingHost() || dormant != nil && dormant.HasVotingHost
 }

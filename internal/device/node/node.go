@@ -262,9 +262,9 @@ func (n *Node) start() (err error) {
 	n.spawn(n.keepTickets)
 	n.spawn(n.mendRelays)
 	n.spawn(n.deleteSpareCopies)
+	n.spawn(n.lookAfterFellows)
 	if d.Quota != nil {
 		n.spawn(n.reclaimRoom)
-		n.spawn(n.lookAfterFellows)
 		n.spawn(n.trimHistories)
 		n.spawn(n.countAbandoned)
 		n.spawn(func() { n.tender.Run(n.ctx) })

@@ -181,6 +181,7 @@ func (s *Server) start(c Config) (err error) {
 		s.running.Go(s.checkHellos)
 	}
 	s.running.Go(s.sweep)
+	s.running.Go(s.keepBooks)
 	return s.metrics.register(c.Metrics)
 }
 
@@ -225,16 +226,32 @@ func (s *Server) listen(c Config) (err error) {
 }
 
 // sweep forgets the connections that have fallen silent or may not stay, and now and then the records that have expired.
+// It leaves the disk to keepBooks, since that may hang.
 func (s *Server) sweep() {
-	records, complaints := rate.Sometimes{Interval: time.Hour}, rate.Sometimes{Interval: time.Hour}
-	wasSpent := false
+	records := rate.Sometimes{Interval: time.Hour}
 	for task.Sleep(s.ctx, timing.Sweep) {
-		now, spent, banError := time.Now(), s.meter.overQuota(), s.bans.load()
-		for _, g := range s.registry.all() {
-			if s.meter.collect(g); spent || s.bans.has(g.Device) || g.silentFor(now) > timing.ConnIdle {
-				s.remove(g)
-			}
+		now := time.Now()
+		task.Locked(&s.meter.mu, func() { s.meter.turnMonth(now) })
+		s.expel(now)
+		records.Do(func() { s.board.Sweep(now) })
+	}
+}
+
+func (s *Server) expel(now time.Time) {
+	spent := s.meter.overQuota()
+	for _, g := range s.registry.all() {
+		if s.meter.collect(g); spent || s.bans.has(g.Device) || g.silentFor(now) > timing.ConnIdle {
+			s.remove(g)
 		}
+	}
+}
+
+// keepBooks reads the bans and saves the counts of traffic.
+func (s *Server) keepBooks() {
+	complaints := rate.Sometimes{Interval: time.Hour}
+	for wasSpent := false; task.Sleep(s.ctx, timing.Sweep); {
+		banError, now, spent := s.bans.load(), time.Now(), s.meter.overQuota()
+		s.expel(now) // so that a new ban, and the counts, wait for no sweep
 		if spent && !wasSpent {
 			s.log.Warn("the relay has sent all that it may this month, and turns devices away until the next")
 		}
@@ -242,7 +259,6 @@ func (s *Server) sweep() {
 			complaints.Do(func() { s.log.Warn("can't read the bans, or save the counts of traffic", "error", err) })
 		}
 		wasSpent = spent
-		records.Do(func() { s.board.Sweep(now) })
 	}
 }
 

@@ -76,6 +76,7 @@ type meter struct {
 	// changed says that there is more to save than the answers to pings.
 	changed bool
 	savedAt time.Time
+	write   func(path, text string) error
 }
 
 func openMeter(dir string, limit int64, now time.Time) (*meter, error) {
@@ -83,7 +84,7 @@ func openMeter(dir string, limit int64, now time.Time) (*meter, error) {
 	if err != nil {
 		return nil, err
 	}
-	m := &meter{dir: dir, limit: limit, month: u.Month, otherMonths: u.OtherMonths, devices: map[ids.Device]int64{}}
+	m := &meter{dir: dir, limit: limit, month: u.Month, otherMonths: u.OtherMonths, devices: map[ids.Device]int64{}, write: secretfile.Write}
 	m.sent.Store(u.Sent)
 	for _, d := range u.Devices {
 		if device, err := ids.ParseDevice(d.Device); err == nil {
@@ -134,6 +135,7 @@ func (m *meter) save(now time.Time, must bool) error {
 		all = append(all, tally{device, bytes})
 	}
 	m.changed, m.savedAt = false, now
+	write := m.write
 	m.mu.Unlock()
 
 	// Forwarding takes the lock at each goodbye, so the sorting is done without it.
@@ -146,7 +148,7 @@ func (m *meter) save(now time.Time, must bool) error {
 	if err != nil {
 		return err
 	}
-	return secretfile.Write(filepath.Join(m.dir, usageFile), string(text))
+	return write(filepath.Join(m.dir, usageFile), string(text))
 }
 
 type tally struct {

@@ -113,3 +113,17 @@ func TestWrongFolderAndDamagedCountsAreExplained(t *testing.T) {
 		t.Errorf("Start = %v", err)
 	}
 }
+
+func TestARelayWhoseDiskHangsStillForgetsSilentDevices(t *testing.T) {
+	withRelay(t, Config{}, func(t *testing.T, r *rig) {
+		mended := make(chan struct{})
+		defer close(mended)
+		r.meter.mu.Lock()
+		r.meter.write = func(string, string) error { <-mended; return nil }
+		r.meter.mu.Unlock()
+		r.visitor("dead").connect(true)
+		if time.Sleep(timing.ConnIdle + 2*timing.Sweep); r.Load() != (Load{}) {
+			t.Errorf("it still carries %+v", r.Load())
+		}
+	})
+}

@@ -22,8 +22,8 @@ type Dormant struct {
 	submitter txn.Dormant
 	// Guest, unless nil, lets a pool see whether the strand needs a move. To stay small it bars only hosts.
 	Guest *pool.Guest
-	// These are what [Strand.Hosted] and [Strand.Orphaned] said.
-	Hosted, Orphaned bool
+	// These are what the strand's methods of the same names said.
+	Hosted, Orphaned, HasVotingHost bool
 	// Unseated is [Turnout.Unseated].
 	Unseated bool
 	// LacksHistory spares the strand being opened by a feed of all that keep one.
@@ -70,6 +70,7 @@ func (s *Strand) Fold(shed func(upTo uint64)) (d Dormant) {
 	}
 	d.LacksHistory = !s.KeepsHistory()
 	d.Hosted, d.Orphaned, d.Unseated = s.Hosted(), s.Orphaned(), s.lacksUnseated()
+	d.HasVotingHost = s.HasVotingHost()
 	d.source = s.source.Fold()
 	d.seat = s.seat.Fold(func() { _ = s.Close() }) // it has no checkpoint to make
 	d.replica, d.presence, d.submitter = s.local.Replica.Fold(shed), s.circle.presence.Fold(), s.submitter.Fold()

@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/timing"
 	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/network/wire"
@@ -67,6 +68,12 @@ func (c *circle) dismissed() bool {
 func (s *Strand) Hosted() bool {
 	r, err := s.Roster()
 	return err == nil && r.Devices[s.local.Device.Self].Host && r.Pool == nil
+}
+
+// HasVotingHost reports whether some voter is a host.
+func (s *Strand) HasVotingHost() bool {
+	r, err := s.Roster()
+	return err == nil && slices.ContainsFunc(s.Voters(), func(d ids.Device) bool { return r.Devices[d].Host })
 }
 
 // Dismissed reports whether this device was a host of the strand, and has been removed.
