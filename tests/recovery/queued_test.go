@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -349,4 +350,28 @@ func TestTheRecoverersQueuedWritesWaitForTheRestoreOfANewerExport(t *testing.T) 
 			}
 		})
 	}
+}
+
+func TestAnExportOfThePastHoldsBackNoLaterWrite(t *testing.T) {
+	inClub(t, func(c *club) {
+		must(c.server.KeepHistory(c.Context(), 24*time.Hour))
+		exported := c.ends(c.queue(), strandline.Committed)
+		later := c.ends(c.queue(), strandline.Committed)
+		c.succeeds(c.server.ExportAt(c.Context(), c.export, must(c.ben.Await(c.Context(), exported)).Position))
+		address := c.recover()
+		must(c.admin.Restore(c.Context(), c.export))
+		c.follow(address)
+		c.ends(exported, strandline.MaybeUndone)
+		c.ends(later, strandline.Committed)
+		c.shows(c.admin, payments, "[[2]]")
+	})
+}
+
+func TestARepeatedRecoverySaysWhereTheFirstWentOnFrom(t *testing.T) {
+	inClub(t, func(c *club) {
+		first := must(c.admin.Recover(c.Context(), "founder"))
+		if _, err := c.admin.Recover(c.Context()); !strings.Contains(fmt.Sprint(err), fmt.Sprintf("from position %d,", first.Adopted)) {
+			c.Error("the repeat gave", err)
+		}
+	})
 }

@@ -64,8 +64,8 @@ func restoredEnds(s programs.System) (ends []queueEnd, _ error) {
 	return slices.Compact(ends), err
 }
 
-// queueEnds returns [engine.Mark.Queues] for a state.
-func queueEnds(s programs.System) (string, error) {
+// QueueEnds returns [engine.Mark.Queues] for a state.
+func QueueEnds(s programs.System) (string, error) {
 	var ends []queueEnd
 	for after, more := int64(0), true; more; {
 		highest, last, err := highestNumbersIn(s, after)

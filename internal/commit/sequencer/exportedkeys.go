@@ -25,7 +25,7 @@ func MarkAt(s programs.System, position uint64) (mark engine.Mark, err error) {
 	if mark.Tenure, err = TenureAt(s, position); err != nil {
 		return mark, err
 	}
-	if mark.Queues, err = queueEnds(s); err != nil { // of an earlier position, they say too much, which is safe
+	if mark.Queues, err = QueueEnds(s); err != nil { // of an earlier position, they say too much, which is safe
 		return mark, err
 	}
 	keys, err := listKeys(s, position, maxExportedKeys)

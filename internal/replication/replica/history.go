@@ -9,6 +9,7 @@ import (
 
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/level"
 	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/disk/pages"
 	"github.com/strandline/strandline/internal/disk/store"
@@ -63,7 +64,18 @@ func (s *State) Point() council.Point {
 // An entry of an earlier term is in the recovery only if the leader of the recovery's term had it. A log that passes over that
 // term doesn't show so, since the entry may have been committed afterwards (figure 8 of Raft's paper). So it stops there.
 func (r *Replica) AtLastCommit(recovery *wire.Council) *State {
-	return r.backTo(*r.State(), recovery, func(b *wire.Batch) bool { return hasCommits(b) || b.GetEndsKeys() })
+	s := *r.State()
+	return r.backTo(s, recovery, endsOrCommits(s.Roster == nil || s.Roster.Level < level.Strict))
+}
+
+// endsOrCommits returns a test for batches, from the newest back. A leader below level 3 doesn't say that it has ended a key,
+// so any of its changes may have. The level rose in a batch that changed the roster without a commit.
+func endsOrCommits(mayBeOld bool) func(*wire.Batch) bool {
+	return func(b *wire.Batch) bool {
+		mayEndKeys := b.GetEndsKeys() || mayBeOld && !b.GetRosterChanged() && b.GetCommits() == 0 && b.GetBefore() != b.GetAfter()
+		mayBeOld = mayBeOld || b.GetRosterChanged() && b.GetCommits() == 0
+		return hasCommits(b) || mayEndKeys
+	}
 }
 
 // AtLastStored is AtLastCommit for all that the log holds, since a leader acknowledges an entry before its followers hear of that.

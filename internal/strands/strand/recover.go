@@ -104,6 +104,9 @@ func (h *histories) recover(ctx context.Context, o RecoverOptions) (Recovery, er
 	}.Recover(ctx)
 	if err == nil {
 		h.roles.change()
+		// Its caller may have gone.
+		h.Log.Warn("this device has recovered the strand", "adopted", result.Adopted, "position", result.Position,
+			"could have altered it", result.Unvouched, "may hold more", slices.Concat(result.Missed, result.PassedOver), "unheard", result.Unheard)
 	} else if h.History() != history {
 		err = failure.Unfinished(err, "this device has moved to the history that it meant to go on from, but has not finished the recovery: %v", err)
 	}
@@ -140,7 +143,7 @@ func (h *histories) checkNeed(ctx context.Context, lost []ids.Device) (refusal e
 		case err == nil && h.Courier.NoRoom() != nil: // a full leader still confirms reads
 			return cmp.Or(h.arbiter.Shut(), h.checkMajorityGone(began, lost))
 		case err == nil:
-			return cmp.Or[error](h.arbiter.Shut(), failure.New(failure.Invalid, "the strand has a working majority, so it needs no recovery"))
+			return cmp.Or[error](h.arbiter.Shut(), h.errNoNeed())
 		case errors.Is(err, failure.Overloaded) && h.isFatal(lost): // that they are busy may be only a relay's word
 		case errors.Is(err, failure.Overloaded):
 			return failure.New(failure.Overloaded, "the strand was not recovered, since %v. If most of them are really gone, say that they are lost (--lost WHO)", err)
@@ -155,6 +158,15 @@ func (h *histories) checkNeed(ctx context.Context, lost []ids.Device) (refusal e
 		}
 	}
 	return refusal
+}
+
+// errNoNeed tells the caller of a recovery that was interrupted, and yet took effect, where that went on from.
+func (h *histories) errNoNeed() error {
+	const noNeed = "the strand has a working majority, so it needs no recovery"
+	if since := council.SinceRecovery(h.Replica.State().Config.GetCouncils()); len(since) > 0 && council.Founder(since[0]) == h.Device.Self {
+		return failure.New(failure.Invalid, noNeed+". This device last recovered it from position %d, and `strandline address` prints what the members must join", since[0].GetAdoptedPosition())
+	}
+	return failure.New(failure.Invalid, noNeed)
 }
 
 // isFatal reports whether the voters have no majority without some devices.
