@@ -40,7 +40,7 @@ A repeat may be queued at the end of its key's life, and then wait. The leader m
 | **Keep a key for a second life, and judge each write by when it was made** | Kept. A key is dropped at T only if it expired before T less the patience, and a write that was made before that has waited too long. It doubles the room for keys |
 
 One case is open. An earlier release dated a queued write only by its device's clock. If that was fast by over a key's life and is put right, and the write waits for two lives, it passes for a young one.
-Dating it by its replica's last commit would reject the new writes of every idle strand at the upgrade, and a device with no copy has no such date. `TestAnEarlierReleasesRepeatPaysOnceThoughItsClockWasFast` is expected to fail.
+Dating it by its replica's last commit would reject the new writes of every idle strand at the upgrade, and a device with no copy has no such date. The leader could date it by the position that it was queued after, if a key from before that is still in its first life. But keys are stored by name, so that takes a scan or a new record, and it too would reject new writes where keys are rare. Neither was built. `TestAnEarlierReleasesRepeatPaysOnceThoughItsClockWasFast` is expected to fail.
 
 A key's digest has [64 bits](bugs/half-a-digest-passes-for-a-repeat.md), so one misuse in 10¹⁹ passes for a repeat. Only the whole transaction, of up to 32 MiB, could make that never: any shorter record is the same for two transactions. The write that is mistaken doesn't run, and is told the outcome of its own member's key.
 

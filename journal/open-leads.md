@@ -57,6 +57,6 @@ All are from reading, unless they say otherwise.
 
 All are from reading, unless they say otherwise.
 
-- A repeat that is queued offline after a reboot [would look young](bugs/paused-machine-repeat-looks-young.md) if its virtual machine were then paused. A new write under an expired key, queued offline between two reboots, would get the old outcome.
+- A new write under an expired key, queued offline between two reboots, would get the old outcome.
 - After `choose`, a keyed write that the other history committed waits from its queueing, so with short keys it is rejected and not sent again. A doubt stays `rejected` after its repeat if the device's clock is ahead.
 - A device that was once restored may still report a false loss when it is invited back.

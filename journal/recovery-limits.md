@@ -33,6 +33,8 @@ Besides, a relay keeps 32 records for a secret, and every phone would call every
 
 An admission that a voter has signed would tell a true newcomer from a stranger. It was not built. It would keep the commits of one that calls on the admin during the survey, but an idle or sleeping newcomer sends nothing, as one that was never admitted doesn't.
 
+`--trust` would make a stranger's claim safe to hear, since an admin would have to name it. But the newcomer must still be found, and an idle one calls nobody. That was not built either.
+
 So the member is left out, and saves its commits when it joins again.
 
 ## A thief who keeps the old majority running

@@ -375,3 +375,22 @@ func TestARepeatedRecoverySaysWhereTheFirstWentOnFrom(t *testing.T) {
 		}
 	})
 }
+
+// This test is expected to fail: it passes only for as long as the fault is there. See journal/bugs/export-of-the-past-strands-later-queued-writes.md.
+func TestAnExportOfTheMiddleOfABatchHoldsBackNoLaterWrite(t *testing.T) {
+	inClub(t, func(c *club) {
+		must(c.server.KeepHistory(c.Context(), 24*time.Hour))
+		c.phone.Suspend()
+		exported, later := c.queue(), c.queue()
+		c.phone.Resume()
+		c.ends(later, strandline.Committed)
+		c.succeeds(c.server.ExportAt(c.Context(), c.export, must(c.ben.Await(c.Context(), exported)).Position))
+		address := c.recover()
+		must(c.admin.Restore(c.Context(), c.export))
+		c.follow(address)
+		c.ends(exported, strandline.MaybeUndone)
+		if must(c.ben.Await(c.Context(), later)).State != strandline.MaybeUndone {
+			c.Error(testkit.FaultIsGone)
+		}
+	})
+}

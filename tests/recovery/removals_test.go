@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/strandline/strandline"
+	"github.com/strandline/strandline/tests/internal/testkit"
 )
 
 // forkWithRemoval has only one history remove Ben, and returns the other's name. Ben has a write queued for whichever lets him in.
@@ -70,5 +71,25 @@ func TestTheRecoveredHistoryIsChosenOnlyOnceItHasTheOldOnesRemovals(t *testing.T
 		}
 		must(c.admin.Remove(c.Context(), c.ben.Member()))
 		c.succeeds(c.admin.Choose(c.Context(), name))
+	})
+}
+
+// This test is expected to fail: it passes only for as long as the fault is there. See journal/bugs/choice-readmits-removed-device.md.
+func TestAChoiceKeepsOutStorageThatTheOtherHistoryRemoved(t *testing.T) {
+	inClub(t, func(c *club) {
+		c.apart.Clear()
+		stolen := c.admit(c.server, c.open(nil), "write,storage", strandline.JoinOptions{})
+		time.Sleep(time.Minute)
+		c.shows(c.admin, payments, "[[0]]")
+		c.cutOff(c.laptop)
+		must(c.server.Exec(c.Context(), "CREATE TABLE unseen(v)"))
+		must(c.admin.Recover(c.Context(), "founder", stolen.Member()))
+		must(c.admin.Remove(c.Context(), stolen.Member()))
+		c.apart.Clear()
+		time.Sleep(2 * time.Minute)
+		refusal := c.admin.Choose(c.Context(), must(c.admin.Histories(c.Context()))[0].Name)
+		if _, err := stolen.Exec(c.Context(), pay); refusal != nil || err != nil {
+			c.Error(testkit.FaultIsGone, refusal, err)
+		}
 	})
 }

@@ -128,3 +128,33 @@ func TestAWriteThatWaitsInAPausedMachineGrowsOld(t *testing.T) {
 		})
 	}
 }
+
+// This test is expected to fail: it passes only for as long as the fault is there. See journal/bugs/paused-machine-repeat-looks-young.md.
+func TestAWriteThatIsQueuedAfterARebootGrowsOldInAPausedMachine(t *testing.T) {
+	const life = time.Hour
+	bubble.Test(t, func(t *testing.T) {
+		first := openOffline(t)
+		first.Close()
+		var online atomic.Bool
+		var boot atomic.Uint64
+		options, paused := first.Options, time.Now()
+		options.StrandTime = func() (time.Time, bool) { return time.Now(), online.Load() }
+		options.Now = func() time.Time { return paused }
+		options.Uptime = func() uptime.Reading { return uptime.Reading{Boot: boot.Load()} }
+		o, err := Open(options)
+		noError(t, err)
+		defer o.Close()
+		online.Store(true)
+		o.NoteTime()
+		online.Store(false)
+		boot.Add(1)
+		_, err = o.Add(t.Context(), []byte("pay"), "rent", time.Time{})
+		noError(t, err)
+		time.Sleep(2 * life)
+		online.Store(true)
+		w, err := o.load(1)
+		if noError(t, err); protocol.HasOutwaitedKeys(o.dated(w), time.Now(), life) {
+			t.Error("the fault is gone: have this test demand that, and take the fault out of the manual")
+		}
+	})
+}

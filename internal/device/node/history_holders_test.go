@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -202,21 +203,27 @@ func TestPositionsDoNotLeapBesideAnOlderVoter(t *testing.T) {
 	})
 }
 
+// returnWithGap has the third voter come back by a copy, and vote with none of the history that it has missed.
+func (c *cluster) returnWithGap() (admin, returning *device, start uint64) {
+	admin, returning = c.join("admin"), c.devices[2]
+	start = admin.beginHistory()
+	returning.stop()
+	for range 40 {
+		admin.mustExec("UPDATE t SET pad = randomblob(500000)")
+	}
+	time.Sleep(time.Hour)
+	for _, d := range c.devices[:2] {
+		d.node.Settle(c.Context())
+	}
+	c.loseMending(nil)
+	returning.start()
+	c.awaitVoters(3, returning)
+	return admin, returning, start
+}
+
 func TestTheLastHolderOfAStretchOfHistoryKeepsItsStorage(t *testing.T) {
 	run(t, 3, 0, func(c *cluster) {
-		admin, returning := c.join("admin"), c.devices[2]
-		start := admin.beginHistory()
-		returning.stop()
-		for range 40 {
-			admin.mustExec("UPDATE t SET pad = randomblob(500000)")
-		}
-		time.Sleep(time.Hour)
-		for _, d := range c.devices[:2] {
-			d.node.Settle(c.Context())
-		}
-		c.loseMending(nil)
-		returning.start()
-		c.awaitVoters(3, returning)
+		admin, returning, start := c.returnWithGap()
 		admin.remove(c.devices[1])
 		last := c.devices[0].id.String()
 		for _, op := range [][]byte{roster.Unseat(last), roster.Grant(last, caps.Of(caps.Admin))} {
@@ -228,5 +235,21 @@ func TestTheLastHolderOfAStretchOfHistoryKeepsItsStorage(t *testing.T) {
 		c.eventually("the handover", func() bool { return admin.op(roster.Unseat(last)) == nil })
 		c.awaitVoters(1, returning)
 		admin.wantHistoryWithout(c.devices[0], start)
+	})
+}
+
+// This test is expected to fail: it passes only for as long as the fault is there. See journal/bugs/removal-takes-unfetched-history.md.
+func TestTwoRemovalsAtOnceLeaveAHolderOfAllTheHistory(t *testing.T) {
+	run(t, 3, 0, func(c *cluster) {
+		admin, _, _ := c.returnWithGap()
+		var removing sync.WaitGroup
+		for _, d := range c.devices[:2] {
+			removing.Go(func() {
+				if err := admin.op(roster.Unseat(d.id.String())); err != nil {
+					c.Error("the fault is gone: have this test demand that, and take the fault out of the manual", err)
+				}
+			})
+		}
+		removing.Wait()
 	})
 }
