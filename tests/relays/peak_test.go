@@ -25,6 +25,7 @@ import (
 	"github.com/strandline/strandline/internal/network/mesh"
 	"github.com/strandline/strandline/internal/network/relay"
 	"github.com/strandline/strandline/internal/sql/programs"
+	"github.com/strandline/strandline/internal/trust/witness"
 	"github.com/strandline/strandline/tests/internal/testkit"
 )
 
@@ -37,6 +38,8 @@ type payday struct {
 	asleep  chan light.Config
 	random  *rand.Rand
 	paying  sync.WaitGroup
+	hostIPs [3]string
+	restart [3]func(down time.Duration)
 }
 
 func (p *payday) newIP(l packetnet.Link) string {
@@ -50,24 +53,35 @@ func (p *payday) connect(l packetnet.Link, relays []string) func(ed25519.Private
 	return func(key ed25519.PrivateKey, h link.Handler) (link.Network, error) { return mesh.New(key, h, o) }
 }
 
-func newPayday(t *testing.T) *payday {
-	const relays, uplink, strands, members = 6, 125_000, 48, 25
+func newPayday(t *testing.T) *payday { return newPaydayOf(t, 6, 125_000, 25) }
+
+// newPaydayOf caps no relay if uplink is 0.
+func newPaydayOf(t *testing.T, relays, uplink, members int) *payday {
+	const strands = 48
 	p := &payday{
 		T: t, packets: packetnet.New(1), lastIP: netip.MustParseAddr("127.0.0.1"), asleep: make(chan light.Config, strands*members),
 		random: rand.New(rand.NewPCG(1, 1)),
 	}
 	for range relays {
 		ip := p.newIP(packetnet.Link{Delay: time.Millisecond, Up: uplink})
-		server := must(relay.Start(relay.Config{Dir: t.TempDir(), Listen: ip + ":4710", Sockets: p.packets.Listen, Bandwidth: uplink * 9 / 10}))
+		server := must(relay.Start(relay.Config{Dir: t.TempDir(), Listen: ip + ":4710", Sockets: p.packets.Listen, Bandwidth: int64(uplink) * 9 / 10}))
 		t.Cleanup(func() { server.Close() })
 		p.relays = append(p.relays, server.Address())
 	}
 	var hosts [3]*strandline.Node
 	for i := range hosts {
-		hosts[i] = testkit.Wrap(must(node.Open(node.Config{
-			Dir: "/data", CopiesDir: t.TempDir(), FS: vfs.NewMem(), Relays: p.relays, RelayedOnly: true, Host: new(node.HostQuota),
+		slate := new(witness.HeapSlate)
+		config := node.Config{
+			Slate: func(ed25519.PrivateKey, string) (witness.Slate, error) { return slate, nil },
+			Dir:   "/data", CopiesDir: t.TempDir(), FS: vfs.NewMem(), Relays: p.relays, RelayedOnly: true, Host: new(node.HostQuota),
 			Connect: p.connect(packetnet.Link{Delay: 5 * time.Millisecond}, p.relays),
-		})))
+		}
+		hosts[i], p.hostIPs[i] = testkit.Wrap(must(node.Open(config))), p.lastIP.String()
+		p.restart[i] = func(down time.Duration) {
+			hosts[i].Close()
+			time.Sleep(down)
+			hosts[i] = testkit.Wrap(must(node.Open(config)))
+		}
 		t.Cleanup(func() { hosts[i].Close() })
 	}
 	var phones []light.Config
@@ -145,6 +159,31 @@ func TestThinRelaysRecoverAsSoonAsAPeaksPaymentsHaveEnded(t *testing.T) {
 		p.paying.Wait()
 		t.Logf("%.2f paid within a second before the peak, and %.2f afterwards", before(), after())
 		if after() > 0.9*before() {
+			t.Error(testkit.FaultIsGone)
+		}
+	})
+}
+
+// It is expected to fail: the payments that gathered meanwhile overflow the hosts' sockets, and later ones' resends keep them full.
+func TestBusyHostsRecoverSoonAfterOneOfThemHasRestarted(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		t.Cleanup(func() { time.Sleep(time.Minute) })
+		const usual, down = 100, 4 * time.Second
+		p := newPaydayOf(t, 2, 0, 25)
+		for _, ip := range p.hostIPs { // the load takes about three quarters of what they can read
+			p.packets.SetLink(ip, packetnet.Link{Delay: 5 * time.Millisecond, PacketCost: 1800 * time.Microsecond})
+		}
+		before := p.offer(usual, 4*time.Second)
+		p.offer(usual, 2*time.Second)
+		p.paying.Go(func() { p.restart[0](down) })
+		p.offer(usual, down+10*time.Second)
+		after := p.offer(usual, 3*time.Second)
+		p.paying.Wait()
+		t.Logf("%.2f paid within a second before the restart, and %.2f afterwards", before(), after())
+		if before() < 0.5 {
+			t.Error("the hosts must carry the usual load")
+		} else if after() > 0.9*before() {
 			t.Error(testkit.FaultIsGone)
 		}
 	})
