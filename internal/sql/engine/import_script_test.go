@@ -2,6 +2,8 @@ package engine
 
 import (
 	"errors"
+	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/ncruces/go-sqlite3"
@@ -96,6 +98,35 @@ func TestADumpIsImportedThoughItsChecksAskWhoTheWriterIs(t *testing.T) {
 			_, _, err := Import(background, writeFile(t, dump+verb+` INTO notes VALUES('bad', 'ann', 'phone', 7)`), TempSpace{Dir: t.TempDir()})
 			wantFailure(t, err, failure.Rejected, "line 3: CHECK")
 		}
+	}
+}
+
+func TestAScriptsStatementTakesEffectOnceWhateverWritersAreTried(t *testing.T) {
+	for _, check := range []string{`author = strand_member()`, `author IS strand_member()`, `strand_member() IS NOT NULL`} {
+		for _, verbs := range [][2]string{{"INSERT OR IGNORE", "INSERT"}, {"INSERT", "INSERT OR IGNORE"}, {"INSERT OR FAIL", "INSERT"}} {
+			outer, inner := verbs[0], verbs[1]
+			s := importStrand(t, writeFile(t, `CREATE TABLE notes(id INTEGER PRIMARY KEY AUTOINCREMENT, author CHECK (`+check+`));
+				CREATE TABLE orders(buyer); CREATE VIEW old(author) AS SELECT author FROM notes;
+				CREATE TRIGGER old INSTEAD OF INSERT ON old BEGIN `+inner+` INTO notes(author) VALUES (NEW.author); END;
+				CREATE TRIGGER noted AFTER INSERT ON orders BEGIN `+inner+` INTO notes(author) VALUES (NEW.buyer); END;
+				`+outer+` INTO notes(author) VALUES ('ann'); `+outer+` INTO old VALUES ('bob'); `+outer+` INTO orders VALUES ('cyd');
+				CREATE TABLE counts AS SELECT total_changes(), last_insert_rowid();`))
+			s.want(`SELECT * FROM notes`, "1|ann 2|bob 3|cyd")
+			s.want(`SELECT * FROM orders, counts`, "cyd|4|1")
+		}
+	}
+}
+
+func TestTheSearchForAScriptsWriterIsBounded(t *testing.T) {
+	var rows strings.Builder
+	for i := range 300 {
+		fmt.Fprintf(&rows, "(%d, 'by %[1]d'), ", i)
+	}
+	for last, want := range map[string]string{"(1, 'ann')": "UNIQUE", "(-1, 'ann')": "CHECK"} {
+		script := `CREATE TABLE notes(id INTEGER PRIMARY KEY, author, CHECK (author IN (strand_member(), strand_device(), strand_position()) OR author = author), CHECK (id >= 0));
+			INSERT INTO notes VALUES ` + rows.String() + last + ` /*` + strings.Repeat(" ", 1<<18) + `*/ RETURNING 1`
+		_, _, err := Import(background, writeFile(t, script), TempSpace{Dir: t.TempDir()})
+		wantFailure(t, err, failure.Rejected, "line 2: "+want)
 	}
 }
 

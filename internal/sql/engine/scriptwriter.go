@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"strconv"
@@ -25,11 +26,19 @@ var stranger = answers{"", ids.Device{}.String(), int64(0)}
 // maxNamedWriters bounds the values of one statement that are tried for each function.
 const maxNamedWriters = 64
 
+// A statement is tried for as many writers as its length goes into maxTriedBytes, but at least for all values of one function.
+const (
+	maxTriedBytes = 16 << 20
+	minTries      = maxNamedWriters + 1
+)
+
 // scriptWriter is who a script's checks are told is writing.
 type scriptWriter struct {
 	// matters says that the script has defined a check that asks.
 	matters bool
-	answers answers
+	// maySkip says that it has defined a trigger with IGNORE, and mayKeepPart anything with FAIL.
+	maySkip, mayKeepPart bool
+	answers              answers
 	// The rest is of the statement in hand. asked has the functions that its checks have called, and isCalled says that it
 	// names one elsewhere. recalls says that it asks about the statement before, which a second try would be.
 	asked             [len(strandFunctions)]bool
@@ -38,7 +47,11 @@ type scriptWriter struct {
 
 func (w *scriptWriter) startStatement(sql string) {
 	defines := sqltext.HasPrefix(sql, "create") || sqltext.HasPrefix(sql, "alter")
-	*w = scriptWriter{matters: w.matters || defines && checksIn(sql, func(k check) bool { return mentions(k.text, strandFunctions[:]...) }) != nil}
+	*w = scriptWriter{
+		matters:     w.matters || defines && checksIn(sql, func(k check) bool { return mentions(k.text, strandFunctions[:]...) }) != nil,
+		maySkip:     w.maySkip || defines && hasWord(sql, "trigger") && hasWord(sql, "ignore"),
+		mayKeepPart: w.mayKeepPart || defines && hasWord(sql, "fail"),
+	}
 }
 
 func (w *scriptWriter) noteCall(function string) {
@@ -73,34 +86,89 @@ func (f *plainFile) runAsSomeWriter(sql string) error {
 	if err := f.exec("SAVEPOINT strand_writer"); err != nil {
 		return err
 	}
-	w, total := &f.writer, f.db.TotalChanges()
-	again := func() error {
-		if f.db.TotalChanges() != total { // in a dump, a rollback has SQLite read the schema again
-			if err := f.exec("ROLLBACK TO strand_writer"); err != nil {
-				return err
-			}
-			total = f.db.TotalChanges()
-		}
-		return f.exec(sql)
-	}
-	err := f.exec(sql)
+	w := &f.writer
+	t := tries{f: f, sql: sql, left: max(minTries, maxTriedBytes/len(sql)), total: f.db.TotalChanges(), rowID: f.db.LastInsertRowID()}
+	t.keepsPart = w.mayKeepPart || hasWord(sql, "fail")
+	err := t.run()
 	switch {
 	case w.recalls || !slices.Contains(w.asked[:], true) || f.db.GetAutocommit():
-	case errors.Is(err, failure.Rejected):
-		if w.search(0, sql, func() bool { return !f.db.GetAutocommit() && again() == nil }) {
+	case failsCheck(err):
+		if t.search(func() bool { return t.run() == nil }) {
 			err = nil
 		}
-	case err == nil && hasWord(sql, "ignore"): // which skips a row without failing
-		kept := f.db.Changes()
-		if w.answers = stranger; again() != nil || f.db.Changes() < kept {
-			w.answers = answers{}
-			err = again()
-		}
+	case err == nil && (w.maySkip || hasWord(sql, "ignore")):
+		err = t.skipFewest()
 	}
 	if err != nil {
 		return err
 	}
 	return f.exec("RELEASE strand_writer")
+}
+
+func failsCheck(err error) bool {
+	f, ok := errors.AsType[*failure.Error](err)
+	return ok && (f.SQLite == int(sqlite3.CONSTRAINT_CHECK) || f.SQLite == int(sqlite3.CONSTRAINT_FUNCTION))
+}
+
+// tries runs one statement again and again, each time as if it were the first.
+type tries struct {
+	f    *plainFile
+	sql  string
+	left int
+	// keepsPart says that a try may leave rows though it fails, and hasWritten that the last one may have left some.
+	keepsPart, hasWritten bool
+	// total is SQLite's count of changes before the last try, and rowID its last row id before the first.
+	total, rowID int64
+}
+
+// rows counts what the last try changed, with its triggers.
+func (t *tries) rows() int64 { return t.f.db.TotalChanges() - t.total }
+
+func (t *tries) run() error {
+	if t.hasWritten { // only then, since in a dump a rollback has SQLite read the schema again
+		if err := t.f.exec("ROLLBACK TO strand_writer"); err != nil {
+			return err
+		}
+	}
+	t.f.world.changesWas += t.rows()
+	t.total = t.f.db.TotalChanges()
+	t.f.db.SetLastInsertRowID(t.rowID)
+	err := t.f.exec(t.sql)
+	t.hasWritten = err == nil || t.keepsPart || t.f.db.GetAutocommit()
+	return err
+}
+
+// search reports whether it has found a writer for whom a try is good enough.
+func (t *tries) search(isEnough func() bool) (found bool) {
+	t.f.writer.search(0, t.sql, func() bool {
+		t.left--
+		found = isEnough()
+		return found || t.left == 0 || t.f.db.GetAutocommit()
+	})
+	return found
+}
+
+// skipFewest follows a try that may have skipped rows without failing, and ends with the first writer who loses the fewest.
+func (t *tries) skipFewest() error {
+	best, kept := answers{}, t.rows()
+	if err := t.f.exec(`PRAGMA ignore_check_constraints=ON`); err != nil {
+		return err
+	}
+	unchecked := t.run()
+	all := t.rows()
+	if err := t.f.exec(`PRAGMA ignore_check_constraints=OFF`); err != nil || t.f.db.GetAutocommit() {
+		return cmp.Or(err, unchecked)
+	}
+	if unchecked != nil || all > kept {
+		t.search(func() bool {
+			if t.run() == nil && t.rows() > kept {
+				best, kept = t.f.writer.answers, t.rows()
+			}
+			return unchecked == nil && kept >= all
+		})
+	}
+	t.f.writer.answers = best
+	return t.run()
 }
 
 // search varies the answers of those functions from the ith on that are asked, until a try succeeds.
