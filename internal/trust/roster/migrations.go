@@ -22,7 +22,7 @@ type Migrations struct {
 	Skipped migration.Skipped `json:",omitzero"`
 	// steps are the latest changes of Last, oldest first. A restore brings back the one that its file had.
 	steps []migrationStep
-	// floor has the highest version and number that have run with no step to show for it: under an earlier release, or long ago.
+	// floor bounds those that have run with no step to show for it: under an earlier release, or long ago.
 	floor migration.Place
 }
 
@@ -35,10 +35,21 @@ type migrationStep struct {
 
 func (m *Migrations) step(position uint64, to migration.Place) {
 	if m.floor = m.unlisted(); len(m.steps) >= maxMigrationSteps {
-		m.floor = migration.Place{Version: max(m.floor.Version, m.steps[0].Version), Number: max(m.floor.Number, m.steps[0].Number)}
+		if old := m.steps[0].Place; !mayPrecede(old, m.floor) {
+			version := max(m.floor.Version, old.Version)
+			m.floor = migration.Place{Version: version, Number: version + max(gaps(m.floor), gaps(old))}
+		}
 		m.steps = m.steps[1:]
 	}
 	m.Last, m.steps = to, slices.Concat(m.steps, []migrationStep{{position, to}})
+}
+
+// gaps counts the numbers that the files up to a place leave out. It never falls from one file to the next.
+func gaps(p migration.Place) int64 { return p.Number - p.Version }
+
+// mayPrecede reports whether p is last, or could be before it in one list.
+func mayPrecede(p, last migration.Place) bool {
+	return p.Version <= last.Version && gaps(p) <= gaps(last)
 }
 
 // unlisted returns the floor, which an earlier release has left only as Last.
@@ -64,8 +75,7 @@ func (m *Migrations) restore(position, asOf uint64) {
 }
 
 func (m *Migrations) hasRun(p migration.Place) bool {
-	floor := m.unlisted()
-	return p.Version <= floor.Version && p.Number <= floor.Number || slices.ContainsFunc(m.steps, func(s migrationStep) bool { return s.Place == p })
+	return mayPrecede(p, m.unlisted()) || slices.ContainsFunc(m.steps, func(s migrationStep) bool { return s.Place == p })
 }
 
 // Progress describes a strand with the given user_version.
@@ -136,7 +146,7 @@ func (r *Roster) PermitMigration(m migration.Migration, holds caps.Set) (p Permi
 	signed := m.SignedBy(r.Migrations.Key)
 	if signed && r.Migrations.hasRun(m.Place) && !holds.Has(caps.Schema) { // or any old app would undo the admin's restore
 		return p, failure.New(failure.Forbidden, "it has run before, and an admin has since restored the strand to an earlier state: "+
-			"only a member with the %s capability can apply it again", caps.Schema)
+			"only a member with the %s capability can apply it again, unless it is given a number above all that have run", caps.Schema)
 	}
 	if signed {
 		p.Caps = caps.Of(caps.Write, caps.Schema)

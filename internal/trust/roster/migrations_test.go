@@ -26,3 +26,25 @@ func TestAMigrationIsKnownToHaveRunThoughNoStepListsIt(t *testing.T) {
 		}
 	}
 }
+
+func TestAFileThatMovedUpAPlaceHasNotRunThere(t *testing.T) {
+	for _, c := range []struct{ last, moved migration.Place }{
+		{migration.Place{Version: 3, Number: 30}, migration.Place{Version: 2, Number: 30}},
+		{migration.Place{Version: 9, Number: 9}, migration.Place{Version: 2, Number: 3}},
+	} {
+		if m := (Migrations{Last: c.last}); m.hasRun(c.moved) {
+			t.Errorf("%v is said to have run before %v", c.moved, c.last)
+		}
+	}
+}
+
+func TestAMigrationIsKnownToHaveRunThoughARestoreTookTheCountBelowIt(t *testing.T) {
+	m, again := Migrations{Last: migration.Place{Version: 3, Number: 30}}, migration.Place{Version: 2, Number: 40}
+	m.step(1, again)
+	for range maxMigrationSteps {
+		m.step(2, migration.Place{Version: 1, Number: 10})
+	}
+	if !m.hasRun(again) || !m.hasRun(migration.Place{Version: 3, Number: 30}) {
+		t.Error("the floor is", m.floor)
+	}
+}
