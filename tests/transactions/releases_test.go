@@ -31,6 +31,7 @@ func openAt(e *testkit.Errands, own level.Level) *strandline.Node {
 func TestAConflictThatMixedReleasesWouldRepeatAsksForAnUpgrade(t *testing.T) {
 	const earlier, latest = level.Strict - 1, level.Latest
 	byRowID := []string{"SELECT rowid, name FROM sqlite_schema"}
+	byOthersRowID := []string{"SELECT l.name FROM pragma_table_list l, counted c ORDER BY c.rowid"}
 	afterLostCounter := []string{"DROP TABLE counted", "SELECT rootpage FROM sqlite_schema"}
 	for _, c := range []struct {
 		leader, device level.Level
@@ -39,6 +40,8 @@ func TestAConflictThatMixedReleasesWouldRepeatAsksForAnUpgrade(t *testing.T) {
 	}{
 		{latest, earlier, byRowID, strandline.ErrUpgradeRequired},
 		{earlier, latest, byRowID, strandline.ErrUpgradeRequired},
+		{latest, earlier, byOthersRowID, strandline.ErrUpgradeRequired},
+		{earlier, latest, byOthersRowID, strandline.ErrUpgradeRequired},
 		{latest, earlier, afterLostCounter, strandline.ErrUpgradeRequired},
 		{earlier, latest, afterLostCounter, strandline.ErrUpgradeRequired},
 		{latest, earlier, []string{"SELECT rootpage FROM sqlite_schema"}, strandline.ErrConflict},

@@ -40,7 +40,7 @@ func withoutSystemTables(sql string, s *sqltext.Shape) string {
 		return ""
 	}
 	// The stand-in can't hide a column, so in a join its row id could clash with others' columns, or show in a *.
-	wantsRowID := mentions(sql, hiddenRowIDs...) && (readsSchemaAlone(sql) || qualifiesRowIDs(sql))
+	wantsRowID := mentions(sql, hiddenRowIDs...) && (readsSchemaAlone(sql) || qualifiesRowIDs(sql)) && !needsRealCatalog(sql, catalogs)
 	if wantsRowID {
 		sql = withoutStars(sql)
 	} else if hasWord(sql, hiddenRowIDs...) {
@@ -63,7 +63,7 @@ func withoutSystemTables(sql string, s *sqltext.Shape) string {
 
 // isNewlyHidden reports whether releases before [level.Strict] would show the system's tables to a query from which this one hides them.
 func (p *prepared) isNewlyHidden() bool {
-	return p.text != p.sql && p.Class == sqltext.ClassQuery && p.Pragma == "" && slices.Contains(p.reads, "sqlite_master") && hasWord(p.sql, hiddenRowIDs...)
+	return p.text != p.sql && p.Class == sqltext.ClassQuery && p.Pragma == "" && hasWord(p.sql, hiddenRowIDs...) && withoutSystemTables(p.sql, &p.Shape) != ""
 }
 
 // readsSchemaAlone reports whether a query has one FROM, with nothing in it but the schema table.
@@ -93,6 +93,20 @@ func qualifiesRowIDs(sql string) bool {
 		}
 	}
 	return withoutStars(sql) == sql
+}
+
+// needsRealCatalog reports whether a query may name a column as no stand-in has it: with its schema, by the schema table's
+// other name, or one that is hidden.
+func needsRealCatalog(sql string, catalogs []string) bool {
+	hasBothNames := slices.Contains(catalogs, "sqlite_master") && slices.Contains(catalogs, "sqlite_schema")
+	l := sqltext.Lexer{Text: sql}
+	var last sqltext.Token
+	for t := l.Next(); t.Kind != sqltext.TokenEnd; last, t = t, l.Next() {
+		if next := l; ownCatalogs[t.Name()] != "" && next.Accept(".") && (last.Is(".") || hasBothNames) {
+			return true
+		}
+	}
+	return slices.Contains(catalogs, "pragma_table_list") && mentions(sql, "arg")
 }
 
 // withoutStars spells out each * that selects the columns of a query of the schema table alone.

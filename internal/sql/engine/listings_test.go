@@ -40,6 +40,14 @@ func TestAJoinThatNamesARowIDListsNoSystemTables(t *testing.T) {
 	s.want(`SELECT * FROM b, sqlite_schema m WHERE m.name = 'a' ORDER BY m.rowid`, "77|"+show(s.query(`SELECT * FROM sqlite_schema WHERE name = 'a'`)))
 }
 
+func TestAQueryOfTheCatalogByRowIDMayNameItsColumnsInEveryWay(t *testing.T) {
+	s := newStrand(t, `CREATE TABLE a(v); INSERT INTO a VALUES(1)`)
+	s.want(`SELECT main.sqlite_master.name FROM sqlite_master, a WHERE name = 'a' ORDER BY a.rowid`, "a")
+	s.want(`SELECT sqlite_master.name FROM sqlite_schema, a WHERE name = 'a' ORDER BY a.rowid`, "a")
+	s.want(`SELECT sqlite_master.name FROM sqlite_schema WHERE name = 'a' ORDER BY rowid`, "a")
+	s.want(`SELECT l.name FROM pragma_table_list l, a WHERE l.arg = 'a' ORDER BY a.rowid`, "a")
+}
+
 // This is expected to fail.
 func TestAJoinWithAStarAndARowIDListsNoSystemTables(t *testing.T) {
 	s := newStrand(t, `CREATE TABLE a(v); INSERT INTO a VALUES(1)`)
