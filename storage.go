@@ -198,7 +198,7 @@ func (s *Strand) Recover(ctx context.Context, lost ...string) (Recovery, error) 
 type RecoverOptions struct {
 	// RecoveryKey is as in [Strand.RecoverWithKey], unless it is empty.
 	RecoveryKey string `json:"recovery_key,omitempty"`
-	// Lost are not waited for. What only they hold may be given up.
+	// Lost are not waited for. One that answers all the same, and would need Trust, is given up only if it is named as a device.
 	Lost []string `json:"lost,omitempty"`
 	// Trust are those whose copy may be adopted, though they have no storage and could have altered it.
 	Trust []string `json:"trust,omitempty"`
@@ -213,19 +213,23 @@ func (s *Strand) RecoverWith(ctx context.Context, o RecoverOptions) (Recovery, e
 }
 
 // devicesCalled finds devices by their ids, which the roster may lack, or by any name for them or their members.
-func (s *Strand) devicesCalled(names []string) (devices []ids.Device, err error) {
+// singly are those that were not named by way of their member.
+func (s *Strand) devicesCalled(names []string) (devices, singly []ids.Device, err error) {
 	for _, name := range names {
 		if d, err := ids.ParseDevice(strings.TrimSpace(name)); err == nil {
-			devices = append(devices, d)
+			devices, singly = append(devices, d), append(singly, d)
 			continue
 		}
 		r, err := s.strand().Roster()
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		target, err := r.Find(name)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
+		}
+		if !target.Device.IsZero() {
+			singly = append(singly, target.Device)
 		}
 		for _, d := range r.DevicesOf(target.Member) {
 			if target.Device.IsZero() || target.Device == d.ID {
@@ -233,19 +237,19 @@ func (s *Strand) devicesCalled(names []string) (devices []ids.Device, err error)
 			}
 		}
 	}
-	return devices, nil
+	return devices, singly, nil
 }
 
 func (s *Strand) recover(ctx context.Context, key ed25519.PrivateKey, o RecoverOptions) (Recovery, error) {
-	lost, err := s.devicesCalled(o.Lost)
+	lost, forfeit, err := s.devicesCalled(o.Lost)
 	if err != nil {
 		return Recovery{}, err
 	}
-	trusted, err := s.devicesCalled(o.Trust)
+	trusted, _, err := s.devicesCalled(o.Trust)
 	if err != nil {
 		return Recovery{}, err
 	}
-	options := strand.RecoverOptions{Key: key, Lost: lost, Trusts: func(d ids.Device) bool { return slices.Contains(trusted, d) }}
+	options := strand.RecoverOptions{Key: key, Lost: lost, Forfeit: forfeit, Trusts: func(d ids.Device) bool { return slices.Contains(trusted, d) }}
 	p := s.strand()
 	r, err := onDisk(ctx, p.node, true, func() (strand.Recovery, error) { return p.RecoverWith(ctx, options) })
 	if err != nil {
@@ -266,7 +270,7 @@ func (s *Strand) recover(ctx context.Context, key ed25519.PrivateKey, o RecoverO
 		warning += fmt.Sprintf(" The data came from %q, who had no storage and could have altered it: check it against an export.", r.Unvouched)
 	}
 	if waiting := p.Outbox().Deferred(); waiting > 0 {
-		warning += fmt.Sprintf(" This device's %d queued writes are sent after the next commit, or once you wait for one, so restore any newer export first.", waiting)
+		warning += fmt.Sprintf(" This device's %d queued writes are sent once the strand is written to or given storage, or you wait for one, so restore any newer export first.", waiting)
 	}
 	warning += " No other device commits here until its user joins again, with the strand's new address or a new link. It keeps its identity and its queued writes."
 	address, _ := s.Address() // a strand with no relay has none

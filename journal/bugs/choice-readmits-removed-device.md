@@ -6,7 +6,7 @@ A model found this while it tried to refute [the proof](../recovery-limits.md#re
 
 **Cause.** A frozen history takes no removal, and a choice carried none.
 
-**Fix.** `choose` reads both rosters, and refuses while a device that only the loser has removed is undecided. `--remove` puts its id in the choice, under a second signature, and the entry that reopens the history removes it. Such an entry takes a position. The recovered history needs none of that, since it is open: the admin removes there first.
+**Fix.** `choose` reads both rosters, and refuses while a device that only the loser has removed is undecided. `--remove` puts its id in the choice, under a second signature, and the entry that reopens the history removes it. Such an entry takes a position. The recovered history needs none of that, since it is open: the admin removes there first. A model then found that a repeat of a choice passed over its `--remove` in silence, so `choose` now ends by looking whether they are gone.
 
 | Option | Why not |
 |---|---|

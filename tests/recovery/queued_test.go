@@ -328,7 +328,7 @@ func TestAWriteIsInDoubtIfItsUndoingBringsBackAFileThatHeldIt(t *testing.T) {
 }
 
 func TestTheRecoverersQueuedWritesWaitForTheRestoreOfANewerExport(t *testing.T) {
-	for next, want := range map[string]string{"restore": "[[2]]", "write": "[[2]]", "wait": "[[1]]"} {
+	for next, want := range map[string]string{"restore": "[[2]]", "write": "[[2]]", "storage": "[[1]]", "wait": "[[1]]"} {
 		inClub(t, func(c *club) {
 			c.ends(c.queue(), strandline.Committed)
 			must(c.server.Export(c.Context(), c.export))
@@ -337,9 +337,14 @@ func TestTheRecoverersQueuedWritesWaitForTheRestoreOfANewerExport(t *testing.T) 
 			time.Sleep(time.Hour)
 			switch next {
 			case "restore":
+				c.admit(c.admin, c.open(nil), "admin", strandline.JoinOptions{})
+				must(c.admin.Remove(c.Context(), "founder"))
+				time.Sleep(time.Minute)
 				must(c.admin.Restore(c.Context(), c.export))
 			case "write":
 				must(c.admin.Exec(c.Context(), pay))
+			case "storage":
+				c.admit(c.admin, c.open(nil), "storage", strandline.JoinOptions{})
 			default:
 				must(c.admin.Await(c.Context(), id))
 			}

@@ -63,6 +63,16 @@ func TestAChoiceReadmitsADeviceOnlyWhenToldTo(t *testing.T) {
 	})
 }
 
+func TestARepeatedChoiceSaysThatItHasRemovedNobody(t *testing.T) {
+	inClub(t, func(c *club) {
+		name := c.forkWithRemoval(true)
+		c.succeeds(c.admin.ChooseWith(c.Context(), name, strandline.ChooseOptions{Readmit: true}))
+		for _, chooser := range []*strandline.Strand{c.admin, c.server} {
+			c.refusesToChoose(chooser, name, strandline.ChooseOptions{Remove: []string{c.ben.Member()}}, "had been made already")
+		}
+	})
+}
+
 func TestTheRecoveredHistoryIsChosenOnlyOnceItHasTheOldOnesRemovals(t *testing.T) {
 	inClub(t, func(c *club) {
 		name := c.forkWithRemoval(false)

@@ -14,14 +14,17 @@ func TestAMembersCopyIsAdoptedOnlyOnAnAdminsWord(t *testing.T) {
 		// ahead are the capabilities of two members who hold a payment that the admin lacks.
 		ahead       [2]string
 		trust, lost []int
+		// byMember has the lost named by their members.
+		byMember bool
 		// payments is empty if the recovery must be refused.
 		payments string
 	}{
-		"no word":          {ahead: [2]string{"write", "read"}},
-		"one is given up":  {ahead: [2]string{"write", "read"}, lost: []int{0}},
-		"both are":         {ahead: [2]string{"write", "read"}, lost: []int{0, 1}, payments: "[[0]]"},
-		"one is trusted":   {ahead: [2]string{"write", "read"}, trust: []int{1}, payments: "[[1]]"},
-		"an admin is also": {ahead: [2]string{"write", "admin"}, payments: "[[1]]"},
+		"no word":           {ahead: [2]string{"write", "read"}},
+		"one is given up":   {ahead: [2]string{"write", "read"}, lost: []int{0}},
+		"both are":          {ahead: [2]string{"write", "read"}, lost: []int{0, 1}, payments: "[[0]]"},
+		"their members are": {ahead: [2]string{"write", "read"}, lost: []int{0, 1}, byMember: true},
+		"one is trusted":    {ahead: [2]string{"write", "read"}, trust: []int{1}, payments: "[[1]]"},
+		"an admin is also":  {ahead: [2]string{"write", "admin"}, payments: "[[1]]"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			onIslands(t, func(w *islands) {
@@ -43,7 +46,11 @@ func TestAMembersCopyIsAdoptedOnlyOnAnAdminsWord(t *testing.T) {
 				}
 				o.Lost = []string{"founder"}
 				for _, i := range c.lost {
-					o.Lost = append(o.Lost, phones[i].Device())
+					who := phones[i].Device()
+					if c.byMember {
+						who = must(phones[i].Strand("club")).Member()
+					}
+					o.Lost = append(o.Lost, who)
 				}
 				w.succeeds(server.Close())
 				time.Sleep(10 * time.Minute)

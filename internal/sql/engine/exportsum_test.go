@@ -11,7 +11,8 @@ import (
 )
 
 func TestAnExportWithOneBitFlippedIsRefused(t *testing.T) {
-	s, path := newStrand(t, `CREATE TABLE payments(payee, amount); INSERT INTO payments VALUES ('grocer', 10)`), filepath.Join(t.TempDir(), "export.db")
+	s, path := newStrand(t, `CREATE TABLE payments(payee, amount); INSERT INTO payments VALUES ('grocer', 10);
+		CREATE TABLE kept AS SELECT randomblob(400000); CREATE TABLE gone AS SELECT randomblob(40000); DROP TABLE gone`), filepath.Join(t.TempDir(), "export.db")
 	must(t, ExportAt(background, s.head, Mark{Position: 2, Tenure: 3}, path))
 	whole, err := os.ReadFile(path)
 	must(t, err)
@@ -29,7 +30,9 @@ func TestAnExportWithOneBitFlippedIsRefused(t *testing.T) {
 	must(t, importing(whole, ""))
 	must(t, importing(slices.Concat(whole, make([]byte, 512)), ""))
 	must(t, importing(whole, `UPDATE payments SET amount = 11`))
+	must(t, importing(whole, `PRAGMA cache_size = 1; BEGIN; CREATE TABLE tried AS SELECT randomblob(3000) FROM generate_series(1, 200); ROLLBACK`))
 	damaged := slices.Clone(whole)
 	damaged[bytes.Index(whole, []byte("grocer"))+len("grocer")] ^= 0x40
 	wantFailure(t, importing(damaged, ""), failure.Invalid, "checksum")
+	must(t, importing(damaged, `VACUUM`))
 }

@@ -76,6 +76,13 @@ func (c Chooser) sign(strand ids.Strand, old uint64, recovered *wire.Council, ke
 
 // Choose has the named side of a fork go on, on an admin's word. It succeeds only if the other can commit no more, and may be repeated.
 func (a *Arbiter) Choose(ctx context.Context, by Chooser, name string) error {
+	if err := a.choose(ctx, by, name); err != nil {
+		return err
+	}
+	return a.checkRemoved(ctx, by.Remove)
+}
+
+func (a *Arbiter) choose(ctx context.Context, by Chooser, name string) error {
 	for _, fork := range a.forks(ctx) {
 		if keepOld := name == sideOf(fork, true); keepOld || name == sideOf(fork, false) {
 			// Each fork is settled by itself, so with two recoveries the choices could form a ring, and close every history.

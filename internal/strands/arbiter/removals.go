@@ -2,6 +2,8 @@ package arbiter
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"strings"
 
 	"github.com/strandline/strandline/internal/basics/failure"
@@ -74,6 +76,25 @@ func (a *Arbiter) reviewRemovals(ctx context.Context, by Chooser, fork *wire.Not
 	}
 	return nil, failure.New(failure.Invalid, "nothing was chosen, since only the other history has removed some devices. To keep them out, %s. "+
 		"If that was a mistake or a thief's doing, add --readmit. They are %s", advice, strings.Join(names, ", "))
+}
+
+// checkRemoved follows a choice, and so asks the history that goes on. If that had been chosen already, nobody was removed with it.
+func (a *Arbiter) checkRemoved(ctx context.Context, names []string) error {
+	if len(names) == 0 {
+		return nil
+	}
+	r := a.rosterOf(ctx, a.find(ctx, a.Voters.Voters()))
+	if r == nil {
+		return failure.New(failure.UnknownOutcome, "the choice stands, but its storage doesn't say who its members are: repeat it, or see `strandline members`")
+	}
+	left := slices.DeleteFunc(slices.Clone(names), func(who string) bool {
+		id, err := r.RemovableByChoice(who)
+		return id == "" && err == nil || errors.Is(err, failure.NotFound) // a name goes with its member
+	})
+	if len(left) > 0 {
+		return failure.New(failure.Invalid, "the choice stands, but had been made already, without removing %s: run `strandline remove`", strings.Join(left, ", "))
+	}
+	return nil
 }
 
 // rosterOf returns a fresh roster from a hearing's voters, or nil if they have no majority or don't know this device.

@@ -44,6 +44,8 @@ type Survivor struct {
 	Replica     *replica.Replica
 	// Lost are the devices that the admin says are gone for good.
 	Lost []ids.Device
+	// Forfeit are those of them that were named one by one, so that an untrusted copy on them is passed over even if they answer.
+	Forfeit []ids.Device
 	// Trusts reports whether the admin will take the copy of a device that the strand doesn't trust with its data.
 	Trusts func(ids.Device) bool
 	// CheckNeed fails if the strand has a working majority, or may have one among the devices that are not lost.

@@ -253,7 +253,7 @@ func (s Survivor) askProgress(ctx context.Context, d ids.Device) progress {
 		return answer
 	}
 	if reply.GetHistory() == call.GetHistory() {
-		if slices.Contains(s.Lost, d) && !s.isTrusted(progress{device: d}) {
+		if slices.Contains(s.Forfeit, d) && !s.isTrusted(progress{device: d}) {
 			return progress{device: d, silent: true}
 		}
 		return progress{device: d, index: reply.GetIndex()}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"sync/atomic"
 
 	"github.com/strandline/strandline/internal/commit/consensus"
@@ -12,6 +14,7 @@ import (
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/replication/replica"
 	"github.com/strandline/strandline/internal/roles/follow"
+	"github.com/strandline/strandline/internal/sql/sqltext"
 	"github.com/strandline/strandline/internal/state/local"
 	"github.com/strandline/strandline/internal/strands/arbiter"
 	"github.com/strandline/strandline/internal/strands/contact"
@@ -19,6 +22,7 @@ import (
 	"github.com/strandline/strandline/internal/transactions/localtxn"
 	"github.com/strandline/strandline/internal/transactions/txn"
 	"github.com/strandline/strandline/internal/trust/council"
+	"github.com/strandline/strandline/internal/trust/roster"
 )
 
 // histories moves the device from one history of the strand to another, and saves what it has to abandon.
@@ -158,7 +162,7 @@ func (h *histories) enter(m arbiter.Move, state *replica.State) error {
 	}
 	h.ForgetIndexes()
 	if council.Founder(m.To) == h.Device.Self && installed.History() == council.History(m.To) && installed.Position == m.To.GetOrigin() {
-		h.deferOutbox(installed.History(), installed.Position)
+		h.deferOutbox(installed)
 	}
 	h.contact.Switch(m)
 	h.moved()
@@ -167,13 +171,30 @@ func (h *histories) enter(m arbiter.Move, state *replica.State) error {
 
 // deferOutbox keeps this device's queued writes from being the first commits of its own recovery. That may have to be the
 // restore of a newer export, which would undo them. Other members' wait anyway, until they are given the address.
-func (h *histories) deferOutbox(history, origin uint64) {
-	if release := h.outbox.Defer(); release != nil {
-		h.Go(func() {
-			defer release()
-			_ = h.Advanced().Until(h.Context(), func() bool { return h.Replica.State().Position != origin || h.History() != history })
-		})
+// Changes of members don't end the wait, since the admin may have to join first, or remove what was stolen.
+func (h *histories) deferOutbox(began *replica.State) {
+	release := h.outbox.Defer()
+	if release == nil {
+		return
 	}
+	tables, history, restored := h.Replica.Watch(), began.History(), began.Roster.Restores.Latest()
+	isInUse := func() bool {
+		r := h.Replica.State().Roster
+		return h.History() != history || r == nil || r.Restores.Latest() != restored || len(r.Active(func(d roster.Device) bool { return d.Storage })) > 1 ||
+			slices.ContainsFunc(tables.Changed(), func(name string) bool { return !strings.HasPrefix(name, sqltext.SystemPrefix) })
+	}
+	h.Go(func() {
+		defer release()
+		defer tables.Close()
+		for advanced := h.Advanced().Next(); h.outbox.Deferred() > 0 && !isInUse(); advanced = h.Advanced().Next() {
+			select {
+			case <-advanced:
+			case <-tables.C:
+			case <-h.Context().Done():
+				return
+			}
+		}
+	})
 }
 
 // leave prepares the replica for pages that don't follow from its own. The caller holds the role lock.
@@ -261,7 +282,7 @@ func (h *histories) warnings() (warnings []string) {
 		warnings = append(warnings, h.copies.Warnings()...)
 	}
 	if waiting := h.outbox.Deferred(); waiting > 0 {
-		warnings = append(warnings, fmt.Sprintf("%d queued writes wait for the first commit since this device's recovery, so that restoring a newer export can't undo them. "+
+		warnings = append(warnings, fmt.Sprintf("%d queued writes wait until the recovered strand is written to or given storage, so that restoring a newer export can't undo them. "+
 			"To send them now, wait for one with `strandline outbox`", waiting))
 	}
 	if lost := h.outbox.Relisted(); lost > 0 {

@@ -26,9 +26,9 @@ type Recovery = recovery.Result
 // RecoverOptions are an admin's word on a recovery. See [recovery.Survivor].
 type RecoverOptions struct {
 	// Key is nil unless the recovery is to rest on an admin's recovery key.
-	Key    ed25519.PrivateKey
-	Lost   []ids.Device
-	Trusts func(ids.Device) bool
+	Key           ed25519.PrivateKey
+	Lost, Forfeit []ids.Device
+	Trusts        func(ids.Device) bool
 }
 
 // Recover is [Strand.RecoverWith] for an admin who trusts every member, as in a simulation.
@@ -100,7 +100,7 @@ func (h *histories) recover(ctx context.Context, o RecoverOptions) (Recovery, er
 	h.roles.drop()
 	result, err := recovery.Survivor{
 		Arbiter: h.arbiter, Key: h.Device.Key, RecoveryKey: o.Key, Replica: h.Replica, Disk: h.Device.Witness.Disk(),
-		Level: h.Device.Level, Lost: o.Lost, Trusts: o.Trusts, CheckNeed: h.checkNeed, Copy: h.copyFrom, Abandon: h.leave, Leave: h.moveExclusively, Enter: h.enter,
+		Level: h.Device.Level, Lost: o.Lost, Forfeit: o.Forfeit, Trusts: o.Trusts, CheckNeed: h.checkNeed, Copy: h.copyFrom, Abandon: h.leave, Leave: h.moveExclusively, Enter: h.enter,
 	}.Recover(ctx)
 	if err == nil {
 		h.roles.change()
