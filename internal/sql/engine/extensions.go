@@ -2,6 +2,7 @@ package engine
 
 import (
 	"context"
+	"slices"
 	"sync"
 	_ "unsafe" // for linkname
 
@@ -17,38 +18,39 @@ var autoExtensions []func(*sqlite3.Conn) error
 //go:linkname autoExtensionsLock github.com/ncruces/go-sqlite3.extRegistryMtx
 var autoExtensionsLock sync.RWMutex
 
-// confined is how many of autoExtensions, which only grow, leave the engine's connections alone.
-var confined int
+// confined counts the autoExtensions, which only grow, that leave the engine's connections alone.
+var confined struct {
+	sync.Mutex
+	count int
+}
 
 // ownConnection marks the context with which the engine opens a connection.
 type ownConnection struct{}
 
-// confineExtensions has each of the application's extensions pass over the engine's connections, and counts them.
-func confineExtensions() int {
+func init() {
 	autoExtensionsLock.Lock()
 	defer autoExtensionsLock.Unlock()
-	for ; confined < len(autoExtensions); confined++ {
-		install := autoExtensions[confined]
-		autoExtensions[confined] = func(db *sqlite3.Conn) error {
+	autoExtensions, confined.count = slices.Insert(autoExtensions, 0, confineExtensions), 1
+}
+
+// confineExtensions is the first extension, and has each later one pass over the engine's connections. It needs only the
+// read lock that its caller holds, since every reader of the list comes here before it reads another entry.
+// To wait for the write lock would deadlock with an extension that uses a strand.
+func confineExtensions(*sqlite3.Conn) error {
+	confined.Lock()
+	defer confined.Unlock()
+	for ; confined.count < len(autoExtensions); confined.count++ {
+		install := autoExtensions[confined.count]
+		autoExtensions[confined.count] = func(db *sqlite3.Conn) error {
 			if db.GetInterrupt().Value(ownConnection{}) != nil {
 				return nil
 			}
 			return install(db)
 		}
 	}
-	return confined
+	return nil
 }
 
-// openWithoutExtensions starts again if the application registers one meanwhile.
 func openWithoutExtensions(ctx context.Context, uri string) (*sqlite3.Conn, error) {
-	for {
-		before := confineExtensions()
-		db, err := sqlite3.OpenContext(context.WithValue(ctx, ownConnection{}, true), uri)
-		if err != nil || confineExtensions() == before {
-			return db, err
-		}
-		if err := db.Close(); err != nil {
-			return nil, err
-		}
-	}
+	return sqlite3.OpenContext(context.WithValue(ctx, ownConnection{}, true), uri)
 }

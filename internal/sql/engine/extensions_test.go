@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"context"
 	"sync"
 	"testing"
 
@@ -27,4 +28,26 @@ func TestAnApplicationsExtensionReachesOnlyItsOwnConnections(t *testing.T) {
 	must(t, err)
 	must(t, own.Exec(call))
 	must(t, own.Close())
+}
+
+func TestAnApplicationsExtensionMayUseAStrand(t *testing.T) {
+	type itsOwn struct{}
+	ran := false
+	sqlite3.AutoExtension(func(own *sqlite3.Conn) error {
+		if own.GetInterrupt().Value(itsOwn{}) != t {
+			return nil
+		}
+		_, m, err := openSQLite(":memory:", 64<<20)
+		if err == nil {
+			m.destroy()
+			ran = true
+		}
+		return err
+	})
+	own, err := sqlite3.OpenContext(context.WithValue(t.Context(), itsOwn{}, t), ":memory:")
+	must(t, err)
+	must(t, own.Close())
+	if !ran {
+		t.Error("the extension did not run")
+	}
 }
