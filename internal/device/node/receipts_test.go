@@ -1,15 +1,19 @@
 package node_test
 
 import (
+	"context"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/device/node"
 	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/network/wire"
@@ -231,5 +235,61 @@ func TestAnOnlyVoterWaitsForARelayThatAnswersWithinTwoSeconds(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+// distant puts one relay a round trip away. As on the real network beside a near one, a question is given up early until it has been heard.
+type distant struct {
+	link.Network
+	relay    string
+	trip     time.Duration
+	greeting func() time.Time
+}
+
+func (n distant) Lookup(ctx context.Context, secret [32]byte, at []string, found func(ids.Device, []byte)) error {
+	if slices.Equal(at, []string{n.relay}) {
+		if time.Since(n.greeting()) < n.trip {
+			if task.Sleep(ctx, min(700*time.Millisecond, n.trip)); time.Since(n.greeting()) < n.trip {
+				return errors.New("no answer")
+			}
+		}
+		if !task.Sleep(ctx, n.trip) {
+			return link.SlowRelayError{Cause: ctx.Err()}
+		}
+	}
+	return n.Network.Lookup(ctx, secret, at, found)
+}
+
+func TestAnOnlyVoterAsksADistantRelayThoughANearOneHasAnswered(t *testing.T) {
+	for _, trip := range []time.Duration{800 * time.Millisecond, 1200 * time.Millisecond, 1800 * time.Millisecond} {
+		for _, rolledBack := range []bool{true, false} {
+			t.Run(fmt.Sprint(trip, " rolled back ", rolledBack), func(t *testing.T) {
+				runRelayed(t, 1, nil, func(c *cluster, r *relays) {
+					d := c.devices[0]
+					r.setDown(0, true)
+					r.setDown(1, true)
+					old := d.snapshot()
+					d.mustExec(increment)
+					if d.crash(); rolledBack {
+						d.fs = old
+					}
+					r.setAllDown(false)
+					adapt := d.adapt
+					d.adapt = func(config *node.Config) {
+						adapt(config)
+						connect := config.Connect
+						config.Connect = func(key ed25519.PrivateKey, h link.Handler) (link.Network, error) {
+							network, err := connect(key, h)
+							return distant{network, r.addresses[2], trip, sync.OnceValue(time.Now)}, err
+						}
+					}
+					if d.start(); rolledBack {
+						d.wantNoQuorum()
+					} else {
+						d.wantCount(strand.Fresh, 1)
+					}
+				})
+			})
+		}
 	}
 }

@@ -125,6 +125,12 @@ type Path struct {
 	OtherVersion uint8 `json:"other_version,omitempty"`
 }
 
+// SlowRelayError is the failure of a question to a relay that has lately been heard.
+type SlowRelayError struct{ Cause error }
+
+func (e SlowRelayError) Error() string { return e.Cause.Error() }
+func (e SlowRelayError) Unwrap() error { return e.Cause }
+
 // RelayState describes this device's standing with one relay.
 type RelayState struct {
 	// Address has no pass.

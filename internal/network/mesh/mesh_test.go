@@ -2,6 +2,7 @@ package mesh
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -506,6 +507,22 @@ func TestCallsThatCrossEndInOneSession(t *testing.T) {
 		sendsTo := locked(a, func() uint32 { return a.peers.byID[b.id].current.Peer.Index })
 		if a.counted().handshakes != 2 || sendsTo != locked(b, func() uint32 { return b.peers.byID[a.id].current.Index }) {
 			t.Errorf("after %d handshakes, each side sends by its own session", a.counted().handshakes)
+		}
+	})
+}
+
+func TestALookupSaysThatItsRelayIsOnlySlow(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		_, addresses := startRelays(t, 1)
+		worldOf(t).SetLink(ownHost, packetnet.Link{Delay: 900 * time.Millisecond})
+		a := startDevice(t, "a", onOwnHost)
+		for _, heard := range []bool{false, true} {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			err := a.Lookup(ctx, rendezvous.Lasting([32]byte{31: 1}), addresses, nil)
+			if cancel(); err == nil || errors.As(err, new(link.SlowRelayError)) != heard {
+				t.Errorf("with its relay heard (%v), it gave %v", heard, err)
+			}
+			time.Sleep(time.Second)
 		}
 	})
 }

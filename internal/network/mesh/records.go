@@ -107,7 +107,11 @@ func (m *Mesh) asker(a *awake, at *relayconn.Conn) rendezvous.Ask {
 		if problem == "" {
 			problem = "no answer"
 		}
-		return nil, errors.Join(fmt.Errorf("relay %s: %s", at.Address().HostPort, problem), ctx.Err())
+		err := errors.Join(fmt.Errorf("relay %s: %s", at.Address().HostPort, problem), ctx.Err())
+		if time.Since(at.HeardAt()) < timing.Answer {
+			return nil, link.SlowRelayError{Cause: err}
+		}
+		return nil, err
 	}
 }
 

@@ -62,7 +62,7 @@ func (s *Seat) Vouch(ctx context.Context) (vouched bool, err error) {
 	}
 	asking, cancel := context.WithTimeoutCause(ctx, timing.Pursuit, errUnasked)
 	defer cancel()
-	if err := s.Replica.Advanced().Until(asking, func() bool { return w.Asked(true) }); err != nil {
+	if err := s.Replica.Advanced().Until(asking, func() bool { return w.Asked(true) || w.Asked(s.isOnlyVoter()) }); err != nil {
 		return false, err
 	}
 	if err := s.proving.LockUnless(ctx); err != nil {

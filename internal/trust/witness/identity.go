@@ -183,7 +183,7 @@ func (w *Witness) disown(e evidence) {
 func (w *Witness) endFor(e evidence) bool {
 	w.mu.Lock()
 	cause := wire.Ending_OUTDATED
-	if e.rival && w.Checked(true) {
+	if e.rival && (w.Checked(true) || w.Checked(false)) {
 		cause = wire.Ending_OVERTAKEN
 	} else if e.rival {
 		cause = wire.Ending_RIVALLED

@@ -3,6 +3,7 @@ package witness
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -12,6 +13,7 @@ import (
 	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/basics/task"
 	"github.com/strandline/strandline/internal/basics/timing"
+	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/internal/network/rendezvous"
 	"github.com/strandline/strandline/internal/network/wire"
 )
@@ -22,6 +24,8 @@ const (
 	// relayPatience is how long a relay has to answer, once the network is known to work. A relay that is slower
 	// holds up no vote if another has shown a mark, but is asked until it answers.
 	relayPatience = 2 * time.Second
+	// firstPatience is how long it has for a run's first question, which may need repeating, if it is heard within relayPatience.
+	firstPatience = 3 * relayPatience
 	// rivalTime is how long a run that is still alive has to move its mark, once a copy of it has come to its relays.
 	rivalTime = time.Second
 	// lastMarkTime is how long a node that stops waits for the relays, before its last mark and again after it.
@@ -161,10 +165,14 @@ func (w *Witness) Start(network Rendezvous, awake func(context.Context) error) {
 // Checked reports whether the relays have said all that can be had from them on whether this run began on an old disk:
 // one has shown a mark, or each has answered. If none had one, [Witness.Disk] has changed by then.
 // Until then the node must not vote, unless all its fellow voters vouch for it.
-// A strand's only voter works without a network, so for it, having asked is enough.
+// A strand's only voter works without a network, so for it, having asked is enough. But it must have asked each,
+// since one alone may have witnessed its last commit.
 func (w *Witness) Checked(onlyVoter bool) bool {
 	m := w.marks
-	return m.reached(allAnswered) || m.reached(markShown|patienceOver) || onlyVoter && m.reached(allTried)
+	if onlyVoter {
+		return m.reached(allTried)
+	}
+	return m.reached(allAnswered) || m.reached(markShown|patienceOver)
 }
 
 // HeardAll reports whether every relay has answered in this run. Any one may be alone in having seen the node's latest work.
@@ -172,7 +180,7 @@ func (w *Witness) HeardAll() bool { return w.marks.reached(allAnswered) }
 
 // Asked reports whether the relays have had their chance to answer, though they may not have taken it.
 func (w *Witness) Asked(onlyVoter bool) bool {
-	return w.Checked(onlyVoter) || w.marks.reached(patienceOver)
+	return w.Checked(onlyVoter) || !onlyVoter && w.marks.reached(patienceOver)
 }
 
 // Unwitnessed reports whether some relay has failed to answer, and no other has a mark.
@@ -197,7 +205,7 @@ func (w *Witness) Displaced() {
 func (m *marks) reached(p progress) bool { return progress(m.progress.Load())&p == p }
 
 func (m *marks) advance(p progress) {
-	settled := m.w.Checked(false) && (p&allAnswered == 0 || m.w.HeardAll())
+	settled := m.w.Checked(false) && m.reached(p&(allTried|allAnswered))
 	if progress(m.progress.Or(uint32(p)))&p != p && !settled {
 		m.w.counter.Kick() // which leaves this run's first mark, if it may now
 		m.w.changed()
@@ -260,7 +268,7 @@ func (m *marks) startAsking(address string) {
 // either crashed, or is the original of this copy, and then it moves its mark meanwhile.
 func (m *marks) ask(ctx context.Context, address string, relay *markedRelay) bool {
 	at := []string{address}
-	mark, err := m.lookUp(ctx, relayPatience, m.firstLineage, at)
+	mark, err := m.firstMark(ctx, at, relay)
 	if err == nil {
 		m.w.Online()
 	}
@@ -287,6 +295,24 @@ func (m *marks) ask(ctx context.Context, address string, relay *markedRelay) boo
 		m.w.counter.Kick() // which leaves a mark there too
 	}
 	return err == nil
+}
+
+// firstMark reads the mark that earlier runs left at a relay. An only voter goes on once each has been tried, so the
+// first try lasts its whole time, though the network gives up sooner on a relay that is much slower than another.
+func (m *marks) firstMark(ctx context.Context, at []string, relay *markedRelay) (*wire.Mark, error) {
+	m.mu.Lock()
+	tried := relay.tried
+	m.mu.Unlock()
+	began, within := time.Now(), relayPatience
+	for {
+		mark, err := m.lookUp(ctx, within-time.Since(began), m.firstLineage, at)
+		if errors.As(err, new(link.SlowRelayError)) {
+			within = firstPatience
+		}
+		if err == nil || tried || time.Since(began)+timing.FirstRetry >= within || !task.Sleep(ctx, timing.FirstRetry) {
+			return mark, err
+		}
+	}
 }
 
 // lookUp returns the furthest mark that some relays give within a time, or nil.
