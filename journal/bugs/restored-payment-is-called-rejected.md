@@ -8,6 +8,6 @@ A model found this, in the part `recovery-fixes`.
 
 **Fix.** It asks that first, and keeps what a file says of devices that the roster lacks.
 
-**Cost.** A device that settles its outbox while it is still a stranger, as a browser does, hears nothing of restores, so it says `maybe_undone` of each write that had committed. The new member's keys are its own, so queueing the write again still runs it.
+**Cost.** A device that settles its outbox while it is still a stranger, as a browser does, hears nothing of restores, so it says `maybe_undone` of each write that had committed.
 
 **Test.** `TestARestoredWriteOfAMemberWhoseAdmissionWasLostIsNotCalledRejected`.

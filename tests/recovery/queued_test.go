@@ -194,6 +194,29 @@ func TestARestoredWriteOfAMemberWhoseAdmissionWasLostIsNotCalledRejected(t *test
 	})
 }
 
+func TestARestoredKeyHoldsForADeviceThatCameBackAsANewMember(t *testing.T) {
+	inClub(t, func(c *club) {
+		payment := testkit.Statements(pay)
+		c.phone = c.open(nil)
+		c.ben = c.admit(c.server, c.phone, "write", strandline.JoinOptions{})
+		must(c.ben.Batch(c.Context(), payment, strandline.Key("eggs")))
+		must(c.server.Export(c.Context(), c.export))
+		c.recover()
+		must(c.admin.Restore(c.Context(), c.export))
+		c.ben = c.admit(c.admin, c.phone, "write", strandline.JoinOptions{})
+		_, repeated := c.ben.Batch(c.Context(), payment, strandline.Key("eggs"))
+		c.ends(c.queue(strandline.Key("eggs")), strandline.MaybeUndone)
+		_, withdrawn := c.ben.Withdraw(c.Context(), "eggs")
+		if !errors.Is(repeated, strandline.ErrMaybeUndone) || !errors.Is(withdrawn, strandline.ErrMaybeUndone) {
+			c.Errorf("the repeat gave %v, and the withdrawal %v", repeated, withdrawn)
+		}
+		c.shows(c.admin, payments, "[[1]]")
+		must(c.ben.Batch(c.Context(), payment, strandline.Key("milk")))
+		must(c.admin.Batch(c.Context(), payment, strandline.Key("eggs")))
+		c.shows(c.admin, payments, "[[3]]")
+	})
+}
+
 func TestADirectWriteInDoubtIsNotCalledRejectedBesideItsRestoredRows(t *testing.T) {
 	for _, settledFirst := range []bool{false, true} {
 		t.Run(fmt.Sprint("settled first: ", settledFirst), func(t *testing.T) {

@@ -24,6 +24,8 @@ const (
 	filePrefix = "restored file"
 	// A run's name and a restore's position follow. The row has the sequence number of the file's [queueEnd].
 	queuePrefix = "restored queue"
+	// A device's id follows. The row has its member in the file, whose admission the strand has lost.
+	ownerPrefix = "restored owner"
 
 	upsertRow  = `INSERT INTO strand_private_sessions(name, state) VALUES(?, ?) ON CONFLICT DO UPDATE SET state = excluded.state`
 	selectRow  = `SELECT state FROM strand_private_sessions WHERE name = ?`
@@ -137,6 +139,9 @@ func (h *head) noteForeignFile(s programs.System, file engine.Restored) error {
 		}
 	}
 	if err := h.adoptKeys(s, claimed); err != nil {
+		return err
+	}
+	if err := noteLostOwners(s, file.LostOwners); err != nil {
 		return err
 	}
 	reach := claimed.Position

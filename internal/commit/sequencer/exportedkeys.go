@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"maps"
 	"slices"
 
 	"github.com/strandline/strandline/internal/basics/failure"
+	"github.com/strandline/strandline/internal/basics/ids"
 	"github.com/strandline/strandline/internal/commit/keytable"
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/sql/engine"
@@ -173,4 +175,35 @@ func (h *head) adoptKeys(s programs.System, claimed engine.Mark) error {
 		}
 	}
 	return nil
+}
+
+func noteLostOwners(s programs.System, owners map[string]string) error {
+	for _, name := range slices.Sorted(maps.Keys(owners)) {
+		if device, unparsed := ids.ParseDevice(name); unparsed == nil && owners[name] != "" { // a file can be edited
+			if err := s.Exec(upsertRow, ownerRow(device), []byte(owners[name])); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func ownerRow(device ids.Device) []byte { return []byte(ownerPrefix + device.String()) }
+
+// recallDevicesKey is [memory.recallKeyFor] for a device that may have come back as a new member, since a recovery lost its
+// admission. A key that a restored file has under its former member holds for it too. It learns nothing else of that member's.
+func (h *head) recallDevicesKey(member string, j *job) (*wire.Verdict, error) {
+	own, err := h.memory.recallKeyFor(member, j)
+	if own != nil || err != nil || len(h.roster.Restores) == 0 {
+		return own, err
+	}
+	row, err := h.memory.row(selectRow, ownerRow(j.from))
+	if row == nil || err != nil {
+		return nil, err
+	}
+	former, err := h.memory.recallKeyFor(string(column[[]byte](row, 0)), j)
+	if !former.GetFailure().Is(failure.MaybeUndone) {
+		former = nil
+	}
+	return former, err
 }

@@ -301,7 +301,7 @@ func (h *head) findVerdict(j *job) error {
 		return nil
 	case j.tx.GetQuestion() != nil:
 		// Its device forgets it whatever the answer, so it leaves no trace.
-		verdict, err = h.memory.answerQuestion(member, j)
+		verdict, err = h.answerQuestion(member, j)
 		h.open.uncertain = true
 	default:
 		var lacking error
@@ -429,7 +429,7 @@ func (h *head) runOnce(j *job, env programs.Env) (*wire.Verdict, error) {
 		return &wire.Verdict{Failure: wire.FailureOf(wire.CheckKey(tx.GetKey()))}, nil
 	}
 	if tx.GetKey() != "" {
-		verdict, err := h.memory.recallKeyFor(env.Member, j)
+		verdict, err := h.recallDevicesKey(env.Member, j)
 		if verdict != nil || err != nil {
 			return verdict, err
 		}

@@ -112,8 +112,8 @@ func (r keyRow) verdictForAnother(digest uint64) *wire.Verdict {
 }
 
 // answerQuestion tells what a key holds, and leaves no trace.
-func (m *memory) answerQuestion(member string, question *job) (*wire.Verdict, error) {
-	verdict, err := m.recallKeyFor(member, question)
+func (h *head) answerQuestion(member string, question *job) (*wire.Verdict, error) {
+	verdict, err := h.recallDevicesKey(member, question)
 	return cmp.Or(verdict, &wire.Verdict{KeyIsFree: true}), err
 }
 

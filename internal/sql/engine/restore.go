@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -52,7 +53,8 @@ func (c *conn) beginRestore() error {
 	_, triggers := c.db.Config(sqlite3.DBCONFIG_ENABLE_TRIGGER, false)
 	_, defensive := c.db.Config(sqlite3.DBCONFIG_DEFENSIVE, false)
 	return errors.Join(quotes, triggers, defensive, c.exec("PRAGMA ignore_check_constraints = ON"),
-		c.db.CreateFunction(noteOrigin, 3, sqlite3.DIRECTONLY, c.noteOrigin), c.db.CreateFunction(noteKeys, 1, sqlite3.DIRECTONLY, c.noteKeys))
+		c.db.CreateFunction(noteOrigin, 3, sqlite3.DIRECTONLY, c.noteOrigin), c.db.CreateFunction(noteKeys, 1, sqlite3.DIRECTONLY, c.noteKeys),
+		c.db.CreateFunction(noteKeys, 2, sqlite3.DIRECTONLY, c.noteOwner))
 }
 
 // noteKeys follows [noteOrigin] with the file's keys, if the strand may lack some. A leader that couldn't take them over rejects the call.
@@ -60,6 +62,14 @@ const noteKeys = "strand_restore_keys"
 
 func (c *conn) noteKeys(_ sqlite3.Context, args ...sqlite3.Value) {
 	c.restored.claimed.Keys = string(args[0].RawBlob())
+}
+
+// noteOwner is [noteKeys] with two arguments: one of the file's devices, and its member, whom the strand lacks.
+func (c *conn) noteOwner(_ sqlite3.Context, args ...sqlite3.Value) {
+	if c.restored.owners == nil {
+		c.restored.owners = map[string]string{}
+	}
+	c.restored.owners[args[0].Text()] = args[1].Text()
 }
 
 // noteOrigin is the function by which a restore's program says what its file was. It is called with the queues and the position
@@ -298,6 +308,20 @@ func (o object) owner() string {
 	return o.table
 }
 
+func (r *restore) nameLostOwners() {
+	members, err := r.file.query(`SELECT id FROM held.strand_members`)
+	r.err = cmp.Or(r.err, err)
+	isKnown := map[string]bool{}
+	for _, m := range members {
+		isKnown[text(m[0])] = true
+	}
+	for _, device := range slices.Sorted(maps.Keys(r.owners)) {
+		if !isKnown[r.owners[device]] {
+			r.add("SELECT "+noteKeys+"(?, ?)", device, r.owners[device])
+		}
+	}
+}
+
 // write returns a program that runs only if the expression guard still has a value.
 func (r *restore) write(guard string, value any, kept map[string]bool) ([]byte, error) {
 	h := programs.Header{Mode: programs.ModeOneShot, Flags: programs.FlagForeignKeysOff | programs.FlagRestore}
@@ -307,6 +331,7 @@ func (r *restore) write(guard string, value any, kept map[string]bool) ([]byte, 
 	r.add("SELECT "+noteOrigin+"(?, ?, ?)", int64(r.mark.Position), int64(r.mark.Tenure), r.sound)
 	if r.claimed.Keys != "" {
 		r.add("SELECT "+noteKeys+"(?)", []byte(r.claimed.Keys))
+		r.nameLostOwners()
 	}
 	for _, statement := range r.prelude {
 		r.add(statement)
