@@ -29,3 +29,14 @@ func TestRelativeFoldersStayPutWhenTheWorkingFolderChanges(t *testing.T) {
 		t.Error("the relay has written", strays, "outside its folder")
 	}
 }
+
+func TestARelaysRelativeFolderIsFoundFromALinkedWorkingFolder(t *testing.T) {
+	home := t.TempDir()
+	must(0, os.MkdirAll(filepath.Join(home, "releases", "1"), 0o700))
+	must(0, os.Symlink(filepath.Join("releases", "1"), filepath.Join(home, "current")))
+	t.Chdir(filepath.Join(home, "current"))
+	must(0, must(strandline.StartRelay(strandline.RelayConfig{Dir: "../relay", Listen: "127.0.0.1:0"})).Close())
+	if _, err := os.Stat(filepath.Join(home, "releases", "relay")); err != nil {
+		t.Error(err)
+	}
+}

@@ -11,6 +11,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"os"
 	"path/filepath"
 	"runtime"
 	"slices"
@@ -105,9 +106,7 @@ func Start(c Config) (*Server, error) {
 	if c.MaxReservations < 0 || c.Bandwidth < 0 || c.MonthlyTraffic < 0 {
 		return nil, errors.New("start relay: the limits on reservations and traffic can't be negative")
 	}
-	if dir, err := filepath.Abs(c.Dir); err == nil && c.Dir != "" { // an application may change its working folder
-		c.Dir = dir
-	}
+	c.Dir = anchored(c.Dir)
 	key, pass, err := loadIdentity(c.Dir)
 	if err != nil {
 		return nil, fmt.Errorf("start relay: %w", err)
@@ -333,4 +332,20 @@ func (s *Server) Close() error {
 		}
 	})
 	return nil
+}
+
+// anchored keeps a relative folder in its place if the application changes its working folder. [filepath.Abs] would go by
+// the link through which that was entered, and so take ".." to another parent than the system does.
+func anchored(dir string) string {
+	if dir == "" || os.IsPathSeparator(dir[0]) || filepath.VolumeName(dir) != "" {
+		return dir
+	}
+	working, err := os.Getwd()
+	if err == nil {
+		working, err = filepath.EvalSymlinks(working)
+	}
+	if err != nil {
+		return dir
+	}
+	return filepath.Join(working, dir)
 }
