@@ -119,3 +119,18 @@ void test('a call fails if the program can\'t be fetched, and a later one fetche
   await phone.context.unrouteAll()
   await eventually(() => second.evaluate(() => app.codeOf(device.query('SELECT 1'))), 'ok')
 })
+
+void test('a repeat is not called unsent though its key went with the hosting tab', async t => {
+  const { phone, first, second } = await twoTabs(t)
+  await first.evaluate(() => device.run("INSERT INTO paid VALUES ('rent')", { key: 'rent' }))
+  await second.evaluate(() => device.run("INSERT INTO paid VALUES ('fee')", { key: 'fee' }))
+  isolate(phone)
+  await first.close()
+  await second.evaluate(async () => {
+    await device.membership() // answered by the next worker
+    for (const key of ['rent', 'fee', 'new']) await device.queue([`INSERT INTO paid VALUES ('${key}')`], { key, acceptEviction: true })
+    device.watchOutbox(writes => app.seen = writes.map(write => write.unsent))
+  })
+  assert.deepEqual(await second.evaluate(async () => (await device.outbox()).map(write => write.unsent)), [false, false, true])
+  await eventually(() => second.evaluate(() => app.seen), [false, false, true])
+})
