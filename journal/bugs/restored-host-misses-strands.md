@@ -10,7 +10,7 @@ A model found it, in the operator's tools.
 
 **Cost.** After a move or a restore, each fellow goes through its strands four times. Each start of a host reads and writes up to 16 records at two relays.
 
-**Later.** A strand whose ticket was missing, and none of whose voters the backup knew, still waited for its next request. So each host now polls its fellows once an hour, as `/health` does, and one that lacks a strand is sent its tickets. So does any other device that votes beside a host, at the cost of that hourly poll.
+**Later.** A strand whose ticket was missing, and none of whose voters the backup knew, still waited for its next request. So each host now polls its fellows once an hour, as `/health` does, and one that lacks a strand is sent its tickets. So does any other device that votes beside a strand's only host, at the cost of that hourly poll. At first it did so beside several, and the simulator found that idle strands were no longer quiet.
 
 An emptied host also got back only 110 of 280 idle strands. Tickets come 500 a second, and those of a stranger are rationed, as its fellows are at first. A host that has got a strand back now asks its sender again after 35 s, until a round brings nothing new.
 

@@ -54,14 +54,14 @@ func (n *Node) askFellows() {
 // lookAfterFellows serves a restored host that doesn't know of this one, and so can't ask. A poll has it find what it lacks.
 func (n *Node) lookAfterFellows() {
 	for task.Sleep(n.ctx, timing.Rarely) && n.device.Awake(n.ctx) == nil {
-		if n.config.Host != nil || slices.ContainsFunc(n.storedStrands(), hasVotingHost) {
+		if n.config.Host != nil || slices.ContainsFunc(n.storedStrands(), hasLoneHost) {
 			n.AbsentFellows(n.ctx)
 		}
 	}
 }
 
-// hasVotingHost opens no strand.
-func hasVotingHost(held heldStrand) bool {
+// hasLoneHost opens no strand.
+func hasLoneHost(held heldStrand) bool {
 	open, dormant := held.strand.Load(), held.dormant.Load()
-	return open != nil && open.HasVotingHost() || dormant != nil && dormant.HasVotingHost
+	return open != nil && open.HasLoneHost() || dormant != nil && dormant.HasLoneHost
 }

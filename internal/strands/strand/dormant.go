@@ -23,7 +23,7 @@ type Dormant struct {
 	// Guest, unless nil, lets a pool see whether the strand needs a move. To stay small it bars only hosts.
 	Guest *pool.Guest
 	// These are what the strand's methods of the same names said.
-	Hosted, Orphaned, HasVotingHost bool
+	Hosted, Orphaned, HasLoneHost bool
 	// Unseated is [Turnout.Unseated].
 	Unseated bool
 	// LacksHistory spares the strand being opened by a feed of all that keep one.
@@ -70,7 +70,7 @@ func (s *Strand) Fold(shed func(upTo uint64)) (d Dormant) {
 	}
 	d.LacksHistory = !s.KeepsHistory()
 	d.Hosted, d.Orphaned, d.Unseated = s.Hosted(), s.Orphaned(), s.lacksUnseated()
-	d.HasVotingHost = s.HasVotingHost()
+	d.HasLoneHost = s.HasLoneHost()
 	d.source = s.source.Fold()
 	d.seat = s.seat.Fold(func() { _ = s.Close() }) // it has no checkpoint to make
 	d.replica, d.presence, d.submitter = s.local.Replica.Fold(shed), s.circle.presence.Fold(), s.submitter.Fold()

@@ -70,10 +70,10 @@ func (s *Strand) Hosted() bool {
 	return err == nil && r.Devices[s.local.Device.Self].Host && r.Pool == nil
 }
 
-// HasVotingHost reports whether some voter is a host.
-func (s *Strand) HasVotingHost() bool {
+// HasLoneHost reports whether just one voter is a host, so that no other host looks after it.
+func (s *Strand) HasLoneHost() bool {
 	r, err := s.Roster()
-	return err == nil && slices.ContainsFunc(s.Voters(), func(d ids.Device) bool { return r.Devices[d].Host })
+	return err == nil && len(slices.DeleteFunc(s.Voters(), func(d ids.Device) bool { return !r.Devices[d].Host })) == 1
 }
 
 // Dismissed reports whether this device was a host of the strand, and has been removed.
