@@ -62,7 +62,10 @@ func (h *head) beforeForks(position uint64) uint64 {
 
 // checkRestore refuses one that could bring back lost commits without their keys and queues, so that those would count twice.
 func (h *head) checkRestore(j *job) error {
-	if engine.HidesClaim(j.tx.GetProgram()) && slices.ContainsFunc(h.Replica.State().Config.GetCouncils(), council.IsRecovery) {
+	hasForked := func() bool { // a history that was chosen over a recovery has no council of that
+		return len(h.roster.Closure.GetKept()) > 0 || slices.ContainsFunc(h.Replica.State().Config.GetCouncils(), council.IsRecovery)
+	}
+	if engine.HidesClaim(j.tx.GetProgram()) && hasForked() {
 		return failure.New(failure.Invalid, "nothing was restored, because the strand has been recovered, and this device's release "+
 			"can't keep the writes that a file brings back from counting twice: upgrade it")
 	}

@@ -9,27 +9,37 @@ import (
 	"github.com/strandline/strandline/internal/strands/strand"
 )
 
+func (d *device) restoreAsLevelTwoDid() error {
+	header := programs.Header{Mode: programs.ModeOneShot, Flags: programs.FlagForeignKeysOff | programs.FlagRestore}
+	steps := programs.StepWriter{Steps: header.Append(nil)}
+	noArgs, err := programs.AppendArgs(nil, nil, nil)
+	d.must(err)
+	for _, sql := range []string{"SELECT 1", "SELECT strand_restore_of(0, 0, 0)", increment} {
+		steps.Add(sql, noArgs)
+	}
+	_, err = d.strand().Submit(d.Context(), strand.Request{Program: steps.Steps})
+	return err
+}
+
 func TestAnEarlierReleasesRestoreIsRefusedOnlyAfterARecovery(t *testing.T) {
 	run(t, 1, 0, func(c *cluster) {
 		admin := c.devices[0]
-		restoreAsLevelTwoDid := func() error {
-			header := programs.Header{Mode: programs.ModeOneShot, Flags: programs.FlagForeignKeysOff | programs.FlagRestore}
-			steps := programs.StepWriter{Steps: header.Append(nil)}
-			noArgs, err := programs.AppendArgs(nil, nil, nil)
-			c.must(err)
-			for _, sql := range []string{"SELECT 1", "SELECT strand_restore_of(0, 0, 0)", increment} {
-				steps.Add(sql, noArgs)
-			}
-			_, err = admin.strand().Submit(c.Context(), strand.Request{Program: steps.Steps})
-			return err
-		}
-		c.must(restoreAsLevelTwoDid())
+		c.must(admin.restoreAsLevelTwoDid())
 		admin.restoreAndRecover(admin.image())
 		admin.awaitFresh(1)
-		err := restoreAsLevelTwoDid()
+		err := admin.restoreAsLevelTwoDid()
 		if c.wantCode(err, failure.Invalid); !strings.Contains(err.Error(), "upgrade it") {
 			c.Error("it says", err)
 		}
 		admin.wantCount(strand.Fresh, 1)
+	})
+}
+
+func TestAnEarlierReleasesRestoreIsRefusedAfterAChoice(t *testing.T) {
+	run(t, 3, 0, func(c *cluster) {
+		founder, _ := c.freeze()
+		founder.choose(oldSide)
+		c.devices[0].awaitFresh(1000)
+		c.wantCode(c.devices[0].restoreAsLevelTwoDid(), failure.Invalid)
 	})
 }
