@@ -5,6 +5,7 @@ Models saw each of these once, or found it by reading. They are where to look ne
 ## Could lose data or answer wrongly
 
 Recovery, history and pools:
+- The example wallet shows no outbox entry that lacks statements, so it doesn't tell of a dismissed payment that a recovery has lost.
 - A lone old host that returns after a guest's recovery keeps that guest.
 Seen once each, with no script:
 - Rebooted hosts of b063cec2 never froze after an upgraded admin's recovery that the third had followed.
