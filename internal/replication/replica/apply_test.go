@@ -233,3 +233,9 @@ func (h *history) time(b *testing.B, entries []*raftpb.Entry, atOnce int) {
 	b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*len(h.entries)), "µs/payment")
 	b.ReportMetric(float64(bytes)/float64(len(h.entries)), "B/payment")
 }
+
+// quiet keeps the upkeep from saving what has been applied.
+func quiet(r *Replica) *Replica {
+	r.upkeep.Close()
+	return r
+}

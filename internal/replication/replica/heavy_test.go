@@ -52,12 +52,6 @@ func (h *history) wantApplied(t *testing.T, r *Replica, inMemory bool) {
 	}
 }
 
-// quiet keeps the upkeep from saving what has been applied.
-func quiet(r *Replica) *Replica {
-	r.upkeep.Close()
-	return r
-}
-
 func TestAHeavyEntryGoesStraightToTheDisk(t *testing.T) {
 	h, heavy := heavyHistory(t)
 	r := quiet(h.open(t, vfs.NewMem(), "/data"))
