@@ -523,6 +523,20 @@ func (o *Outbox) Cancel(ctx context.Context, id string) error {
 
 // Dismiss drops a write that has its verdict.
 func (o *Outbox) Dismiss(ctx context.Context, id string) error {
+	var inBrowser atomic.Bool
+	err := o.dismiss(ctx, id, func(batch kv.Batch, w *wire.QueuedWrite) {
+		_, isBrowsers := batch.(kv.Derivable)
+		inBrowser.Store(isBrowsers)
+		o.keepTrace(batch, w)
+	})
+	if inBrowser.Load() && errors.Is(err, failure.DiskFull) {
+		// A full browser can only delete, and this is how it makes room. The first try has left the trace in memory.
+		return o.dismiss(ctx, id, func(kv.Batch, *wire.QueuedWrite) {})
+	}
+	return err
+}
+
+func (o *Outbox) dismiss(ctx context.Context, id string, keepTrace func(kv.Batch, *wire.QueuedWrite)) error {
 	return o.edit(ctx, id, func(ordinal uint64, w *wire.QueuedWrite, batch kv.Batch) error {
 		if o.relisted(id) != nil {
 			o.dropTrace(batch, idOf(w))
@@ -539,7 +553,7 @@ func (o *Outbox) Dismiss(ctx context.Context, id string) error {
 		if err := o.remove(batch, ordinal, w); err != nil {
 			return err
 		}
-		o.keepTrace(batch, w)
+		keepTrace(batch, w)
 		o.repeats.forget(w)
 		if i, found := slices.BinarySearch(o.committed, ordinal); found {
 			o.committed = slices.Delete(o.committed, i, i+1)
