@@ -6,7 +6,7 @@ A model found this, in the part `client-fixes`. No release had it.
 
 **Cause.** The system's tables had been hidden from more joins, but [the check for a difference between releases](mixed-releases-always-conflict.md) knew only the schema table. And the catalog's stand-in has no schema, second name or hidden column.
 
-**Fix.** The check asks whether the query was rewritten. A query by row id that names a column in one of those ways is left as it is.
+**Fix.** The check asks whether the query was rewritten, and knows a quoted row id. A query by row id that names a column in one of those ways is left as it is.
 
 **Cost.** Such a query lists the system's tables, as it did in the last release.
 

@@ -40,6 +40,7 @@ func TestAConflictThatMixedReleasesWouldRepeatAsksForAnUpgrade(t *testing.T) {
 	}{
 		{latest, earlier, byRowID, strandline.ErrUpgradeRequired},
 		{earlier, latest, byRowID, strandline.ErrUpgradeRequired},
+		{earlier, latest, []string{`SELECT "rowid", name FROM sqlite_schema`}, strandline.ErrUpgradeRequired},
 		{latest, earlier, byOthersRowID, strandline.ErrUpgradeRequired},
 		{earlier, latest, byOthersRowID, strandline.ErrUpgradeRequired},
 		{latest, earlier, afterLostCounter, strandline.ErrUpgradeRequired},

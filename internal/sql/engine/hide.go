@@ -63,7 +63,7 @@ func withoutSystemTables(sql string, s *sqltext.Shape) string {
 
 // isNewlyHidden reports whether releases before [level.Strict] would show the system's tables to a query from which this one hides them.
 func (p *prepared) isNewlyHidden() bool {
-	return p.text != p.sql && p.Class == sqltext.ClassQuery && p.Pragma == "" && hasWord(p.sql, hiddenRowIDs...) && withoutSystemTables(p.sql, &p.Shape) != ""
+	return p.text != p.sql && p.Class == sqltext.ClassQuery && p.Pragma == "" && mentions(p.sql, hiddenRowIDs...) && withoutSystemTables(p.sql, &p.Shape) != ""
 }
 
 // readsSchemaAlone reports whether a query has one FROM, with nothing in it but the schema table.
