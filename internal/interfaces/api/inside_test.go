@@ -52,3 +52,16 @@ func TestAWrongStatedURLIsRefused(t *testing.T) {
 	}
 	d.wantBalances(t, 100, 100)
 }
+
+// This is expected to fail. Even a client that is given the URL for transactions alone doesn't stay there.
+func TestWhatTheServerlessClientLinesUpBehindALostBeginDoesNotCommitAlone(t *testing.T) {
+	t.Parallel()
+	d := startBank(t)
+	c := d.connectServerless(t, "/strands/bank")
+	c.url += "/tx"
+	c.exec("BEGIN")
+	c.exec("COMMIT")
+	c.baton = "" // the next BEGIN never arrives
+	c.exec(credit)
+	d.wantBalances(t, 100, 110) // once the fault is gone, demand 100, and take the fault out of the manual
+}
