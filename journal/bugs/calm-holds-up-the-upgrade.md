@@ -10,4 +10,4 @@ A model found this in the simulator, with `sim --upgrades --seed 980315` at 82e6
 
 **Cost.** None to users. A run with upgrades decodes its messages once more.
 
-**Test.** `TestACalmDoesNotHoldUpTheUpgradeThatASeatWaitsFor`.
+**Test.** `TestACalmDoesNotHoldUpTheUpgradeThatASeatWaitsFor`. An older voter may now replace its seat, so the test has one lose its storage and be granted it again, which is still refused.

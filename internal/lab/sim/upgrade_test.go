@@ -2,10 +2,11 @@ package sim
 
 import (
 	"context"
-	"errors"
 	"testing"
 
 	"github.com/strandline/strandline/internal/lab/check"
+	"github.com/strandline/strandline/internal/sql/caps"
+	"github.com/strandline/strandline/internal/trust/roster"
 )
 
 func TestACalmDoesNotHoldUpTheUpgradeThatASeatWaitsFor(t *testing.T) {
@@ -18,7 +19,7 @@ func TestACalmDoesNotHoldUpTheUpgradeThatASeatWaitsFor(t *testing.T) {
 		stop()
 		defer w.shutDown()
 		if w.found() {
-			w.calmly(func() { loseAnOldVotersDisk(t, w) })
+			w.calmly(func() { seatAnOldVoterAgain(t, w) })
 			w.chaos.Wait()
 		}
 		for _, finding := range w.recorder.Finish(check.Audit{}).Findings {
@@ -27,8 +28,8 @@ func TestACalmDoesNotHoldUpTheUpgradeThatASeatWaitsFor(t *testing.T) {
 	})
 }
 
-// loseAnOldVotersDisk raises the strand with two voters, empties the third's disk, and leaves the rest to the upgrade.
-func loseAnOldVotersDisk(t *testing.T, w *world) {
+// seatAnOldVoterAgain raises the strand with two voters, has the third give up its seat and ask for another, and leaves the rest to the upgrade.
+func seatAnOldVoterAgain(t *testing.T, w *world) {
 	voters := w.all(isStorage)
 	old, seat := voters[2], voters[2].seat()
 	w.network.upgrading.Store(true)
@@ -42,13 +43,16 @@ func loseAnOldVotersDisk(t *testing.T, w *world) {
 		return err == nil && r.Level == nextLevel
 	})
 	w.network.upgrading.Store(false)
-	old.takeDown((*machine).stop, func() {
-		if err := errors.Join(old.keepOnlyKey(), old.syncFolder()); err != nil {
-			t.Error(err)
-		}
+	old.storage.Store(false)
+	w.commit(voters[0], "unseat", roster.Unseat(old.id.String()))
+	w.eventually("the seat goes", func() bool {
+		voters[0].client().payNothing()
+		return len(voters[0].strand().Status().Storage) == 2
 	})
 	bystanders := len(w.all(runsOldProgram)) - 1
 	w.chaos.Go(w.upgrade)
+	old.storage.Store(true)
+	w.commit(voters[0], "grant", roster.Grant(old.id.String(), caps.Of(caps.Storage)))
 	w.awaitMended(old, func(now uint64) bool { return now != seat })
 	if runsOldProgram(old) || len(w.all(runsOldProgram)) != bystanders {
 		t.Error("the calm should let the refused voter be upgraded, and nobody else")
