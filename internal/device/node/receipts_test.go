@@ -293,3 +293,23 @@ func TestAnOnlyVoterAsksADistantRelayThoughANearOneHasAnswered(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOnlyVoterThatItsRelayHasAccusedRefusesInTime(t *testing.T) {
+	for delay := time.Duration(0); delay < 2*time.Second; delay += 300 * time.Millisecond {
+		t.Run(delay.String(), func(t *testing.T) {
+			runRelayed(t, 1, nil, func(c *cluster, r *relays) {
+				d := c.devices[0]
+				old := d.snapshot()
+				d.mustExec(increment)
+				d.crash()
+				r.delay.Store(int64(delay))
+				d.fs = old
+				d.start()
+				began := time.Now()
+				if _, err := d.count(strand.Fresh); !errors.Is(err, failure.NoQuorum) || time.Since(began) > 5*time.Second {
+					c.Errorf("after %v it gave %v", time.Since(began), err)
+				}
+			})
+		})
+	}
+}

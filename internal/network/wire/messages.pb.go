@@ -1038,7 +1038,9 @@ type Standing struct {
 	// From a leader: the outline that the probe named is current.
 	SameOutline bool `protobuf:"varint,21,opt,name=same_outline,json=sameOutline,proto3" json:"same_outline,omitempty"`
 	// From an only voter: it can't lead until a relay has answered, or has had its time to.
-	AwaitsRelay   bool `protobuf:"varint,22,opt,name=awaits_relay,json=awaitsRelay,proto3" json:"awaits_relay,omitempty"`
+	AwaitsRelay bool `protobuf:"varint,22,opt,name=awaits_relay,json=awaitsRelay,proto3" json:"awaits_relay,omitempty"`
+	// From an only voter: its disk is known to be an old one, so that nothing came of that wait.
+	Disowned      bool `protobuf:"varint,23,opt,name=disowned,proto3" json:"disowned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1279,6 +1281,13 @@ func (x *Standing) GetSameOutline() bool {
 func (x *Standing) GetAwaitsRelay() bool {
 	if x != nil {
 		return x.AwaitsRelay
+	}
+	return false
+}
+
+func (x *Standing) GetDisowned() bool {
+	if x != nil {
+		return x.Disowned
 	}
 	return false
 }
@@ -5007,7 +5016,7 @@ const file_strandline_wire_messages_proto_rawDesc = "" +
 	"\aCURIOUS\x10\x00\x12\r\n" +
 	"\tEXPECTANT\x10\x01\x12\r\n" +
 	"\tINSISTENT\x10\x02\"\x06\n" +
-	"\x04Busy\"\xdc\a\n" +
+	"\x04Busy\"\xf8\a\n" +
 	"\bStanding\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x16\n" +
@@ -5045,7 +5054,8 @@ const file_strandline_wire_messages_proto_rawDesc = "" +
 	"restoredAt\x12\x18\n" +
 	"\aawaited\x18] \x03(\fR\aawaited\x12!\n" +
 	"\fsame_outline\x18\x15 \x01(\bR\vsameOutline\x12!\n" +
-	"\fawaits_relay\x18\x16 \x01(\bR\vawaitsRelayB\v\n" +
+	"\fawaits_relay\x18\x16 \x01(\bR\vawaitsRelay\x12\x1a\n" +
+	"\bdisowned\x18\x17 \x01(\bR\bdisownedB\v\n" +
 	"\t_checksumB\n" +
 	"\n" +
 	"\b_follows\"\x8b\x01\n" +

@@ -84,6 +84,14 @@ func (s *Seat) awaitsRelay() bool {
 	return !w.Checked(true) && !s.Device.Suspended.Load() && s.isOnlyVoter() && s.IsStorage(s.Device.Self)
 }
 
+// isDisownedAlone reports whether this device is an only voter that no answer of a relay could let lead.
+func (s *Seat) isDisownedAlone() bool {
+	if s.voter.Load() != nil || !s.isOnlyVoter() || !s.InDoubt() {
+		return false
+	}
+	return s.Device.Witness.FateOf(s.Membership().GetSeatDisk()).Change == store.Replaced
+}
+
 // nearestRelay reports whether any relay works, and the shortest round trip that is known to one that does.
 func (s *Seat) nearestRelay() (trip time.Duration, works bool) {
 	for _, r := range s.Device.Network.Relays(s.ID) {

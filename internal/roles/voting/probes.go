@@ -144,7 +144,8 @@ func (s *Seat) answerProbe(to ids.Device, a asker) {
 			standing.Follows = s.liveLeader(status.Leader)
 		}
 	}
-	standing.AwaitsRelay = !standing.GetLeading() && s.awaitsRelay()
+	standing.Disowned = s.isDisownedAlone()
+	standing.AwaitsRelay = !standing.GetLeading() && !standing.GetDisowned() && s.awaitsRelay()
 	if q := s.sequencer.Load(); q != nil {
 		standing.TimeMs, standing.ClockMs = q.Time().UnixMilli(), q.ClockMs()
 		standing.Crowded = a.turnedAway
