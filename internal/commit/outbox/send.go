@@ -222,9 +222,17 @@ func (o *Outbox) oldest(line *[]uint64, recall context.CancelFunc) (ordinals []u
 			break
 		}
 		ordinals, m.Transactions = append(ordinals, ordinal), append(m.Transactions, tx)
-		m.Followed = m.GetOrdered() && len(ordinals) < len(*line)
+	}
+	if m.GetOrdered() && slices.ContainsFunc(m.GetTransactions(), func(tx *wire.Transaction) bool { return !tx.GetCancel() }) {
+		m.Followed = slices.ContainsFunc((*line)[len(ordinals):], o.isToRun)
 	}
 	return ordinals, m, nil
+}
+
+// isToRun is false too of an entry that can't be read, whose turn will report that.
+func (o *Outbox) isToRun(ordinal uint64) bool {
+	w, err := o.load(ordinal)
+	return err == nil && !goesAsCancellation(w)
 }
 
 // follows reports whether an entry can go next in a message. Only a damaged disk leaves a gap before a queued write.

@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"context"
 	"math"
+	"slices"
 
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/disk/pages"
+	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/sql/engine"
 	"github.com/strandline/strandline/internal/sql/programs"
 )
@@ -38,7 +40,8 @@ func (s *Sequencer) blocksForGood(j *job, shortage error) bool {
 		return false
 	}
 	sent := j.submit.GetTransactions()
-	followed := j.submit.GetFollowed() || j.tx != sent[len(sent)-1]
+	isWrite := func(tx *wire.Transaction) bool { return !tx.GetCancel() }
+	followed := j.submit.GetFollowed() || slices.ContainsFunc(sent[slices.Index(sent, j.tx)+1:], isWrite)
 	return followed && j.tx.GetCommittedAt() == 0 && s.HasMostMemory()
 }
 

@@ -56,7 +56,7 @@ type Options struct {
 	Abandon func()
 	// Short is called when a transaction has been refused because this machine lacks the means to run it.
 	Short func(cause error)
-	// HasMostMemory reports whether every other voter has said that it has no more than this one.
+	// HasMostMemory reports whether every other storage device has said that it has no more than this one.
 	HasMostMemory func() bool
 	// Room bounds the strand's size. Disks bounds the pages that it has in use, and has no overdraft for an admin.
 	// Transients bounds the disk that one write takes until it is saved.

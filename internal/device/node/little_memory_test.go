@@ -18,7 +18,9 @@ import (
 	"github.com/strandline/strandline/internal/commit/outbox"
 	"github.com/strandline/strandline/internal/device/node"
 	"github.com/strandline/strandline/internal/network/link"
+	"github.com/strandline/strandline/internal/sql/caps"
 	"github.com/strandline/strandline/internal/strands/strand"
+	"github.com/strandline/strandline/internal/trust/roster"
 )
 
 func (d *device) startWithMemory(bytes int64) {
@@ -72,7 +74,7 @@ func TestTheLeadGoesToTheOneVoterWithMemoryForAWrite(t *testing.T) {
 		c.converge(1, large)
 		time.Sleep(time.Minute)
 		began := time.Now()
-		member.wantOutcome(member.queue("INSERT INTO t SELECT 0, printf('%.1000000c', 'x') FROM generate_series(1, 72)"), outbox.Committed)
+		member.wantOutcome(member.queue(tooLargeToLead), outbox.Committed)
 		if took := time.Since(began); took > 15*time.Second {
 			c.Error("it took", took)
 		}
@@ -181,10 +183,12 @@ func TestTheLeadDoesNotGoBackToAVoterThatLacksTheMemoryForAWrite(t *testing.T) {
 	})
 }
 
+const tooLargeToLead = "INSERT INTO t SELECT 0, printf('%.1000000c', 'x') FROM generate_series(1, 72)"
+
+var tooLargeAndTravelsAlone = tooLargeToLead + " WHERE length('" + strings.Repeat("x", 600<<10) + "') > 0"
+
 func TestAQueuedWriteThatNobodyCanLeadHoldsUpNoLaterOne(t *testing.T) {
-	const large = "INSERT INTO t SELECT 0, printf('%.1000000c', 'x') FROM generate_series(1, 72)"
-	travelsAlone := large + " WHERE length('" + strings.Repeat("x", 600<<10) + "') > 0"
-	for voters, write := range map[int]string{1: large, 3: travelsAlone} {
+	for voters, write := range map[int]string{1: tooLargeToLead, 3: tooLargeAndTravelsAlone} {
 		t.Run(fmt.Sprint(voters, " voters"), func(t *testing.T) {
 			run(t, voters, 1, func(c *cluster) {
 				member := c.devices[voters]
@@ -250,4 +254,39 @@ func TestAReplyToASlowPhoneHoldsUpNoOtherMembersRead(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		c.must(read(other, 8))
 	})
+}
+
+func TestAQueuedWriteWaitsForStorageThatHasYetToVote(t *testing.T) {
+	run(t, 1, 2, func(c *cluster) {
+		voter, member, large := c.devices[0], c.devices[1], c.devices[2]
+		large.stop()
+		voter.startWithMemory(310 * megabyte)
+		c.eventually("a commit", func() bool { _, err := member.exec(increment); return err == nil })
+		_, err := voter.strand().Submit(c.Context(), strand.Request{Op: roster.Grant(large.id.String(), caps.Of(caps.Storage))})
+		c.must(err)
+		first := member.queue(tooLargeToLead)
+		member.queue(increment)
+		time.Sleep(3 * time.Second)
+		member.wantWaiting(2)
+		large.start()
+		member.wantOutcome(first, outbox.Committed)
+	})
+}
+
+func TestAQueuedWriteIsNotRejectedForOneThatWasCancelled(t *testing.T) {
+	for name, write := range map[string]string{"together": tooLargeToLead, "alone": tooLargeAndTravelsAlone} {
+		t.Run(name, func(t *testing.T) {
+			run(t, 1, 1, func(c *cluster) {
+				voter, member := c.devices[0], c.devices[1]
+				voter.stop()
+				first := member.queue(write)
+				c.must(member.strand().Outbox().Cancel(c.Context(), member.queue(increment)))
+				voter.startWithMemory(310 * megabyte)
+				c.eventually("a commit", func() bool { _, err := member.exec(increment); return err == nil })
+				time.Sleep(3 * time.Second)
+				voter.startWithMemory(0)
+				member.wantOutcome(first, outbox.Committed)
+			})
+		})
+	}
 }

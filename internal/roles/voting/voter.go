@@ -1,6 +1,7 @@
 package voting
 
 import (
+	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -169,7 +170,7 @@ func (v *voter) Lead(t consensus.Tenure) {
 		RelayClocks: v.relayClocks,
 		LacksLeaps:  v.LacksLeaps,
 		Incarnation: v.Device.Witness.Incarnation(), Unproven: v.excused.Load(), OldSeat: v.shared.OldSeats[v.Membership().GetSeat()],
-		HasMostMemory: func() bool { return !slices.ContainsFunc(v.otherVoters(), v.mayHaveMoreMemory) },
+		HasMostMemory: v.hasMostMemory,
 		Oversized:     &v.oversized, Seated: v.group.Seated, Now: v.votersTime, SoleClock: v.soleClock(v.beganAt, v.ledSince), Send: v.Strand.Send, Logger: v.Log,
 		SendEarly: func(index uint64, after pages.Checksum, wanted []sequencer.EarlyVerdicts) {
 			v.sendEarly(consensus.Position{Term: t.Term, Index: index}, after, wanted)
@@ -207,6 +208,12 @@ func (v *voter) short(cause error) {
 // mayHaveMoreMemory holds too for a voter that has yet to name its own.
 func (v *voter) mayHaveMoreMemory(d ids.Device) bool {
 	return v.rooms.Of(quota.Memory, d) > sequencer.MemoryPages(v.shared.Memory)
+}
+
+// hasMostMemory counts storage that doesn't vote yet too, since it may have been added for that very reason.
+func (v *voter) hasMostMemory() bool {
+	others := slices.AppendSeq(v.otherVoters(), maps.Keys(storageSeats(v.Replica.State().Roster)))
+	return !slices.ContainsFunc(others, func(d ids.Device) bool { return d != v.Device.Self && v.mayHaveMoreMemory(d) })
 }
 
 // Yield implements [consensus.Host].
