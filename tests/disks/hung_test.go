@@ -2,8 +2,10 @@ package disks_test
 
 import (
 	"context"
+	"errors"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -12,6 +14,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/strandline/strandline"
+	"github.com/strandline/strandline/internal/basics/ids"
+	"github.com/strandline/strandline/internal/disk/store"
+	"github.com/strandline/strandline/internal/network/link"
 	"github.com/strandline/strandline/tests/internal/testkit"
 )
 
@@ -65,6 +70,31 @@ func TestLookingUpAStrandInGoEndsOnADiskThatHangsForReads(t *testing.T) {
 	_, _ = d.Node.Strand("market") // only when it returns matters
 	if hung.Swap(false) {
 		t.Error(testkit.FaultIsGone)
+	}
+}
+
+// Their own files are on the real disk, so the work is held up at its first message instead. The store is idle, and sees no hang by itself.
+func TestHistoriesAndChooseAreGivenUpWhenTheDiskHangsInTheirMidst(t *testing.T) {
+	for name, call := range map[string]func(*testkit.Troubled) error{
+		"histories": func(d *testkit.Troubled) error { return errOf(d.Histories(d.Ctx)) },
+		"choose":    func(d *testkit.Troubled) error { return d.Choose(d.Ctx, "none") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := testkit.NewTroubled(t, "admin")
+			must(d.Query(d.Ctx, strandline.SQL("SELECT 1")))
+			time.Sleep(5 * time.Second)
+			thawed, thaw := context.WithTimeout(d.Ctx, time.Minute)
+			defer thaw()
+			hang := sync.OnceFunc(d.Disk.Hang)
+			d.Net.SetFate(func(_, _ ids.Device, _ link.Lane, _ []byte) (time.Duration, bool) {
+				hang()
+				<-thawed.Done()
+				return 0, false
+			})
+			if err := call(d); !errors.Is(err, strandline.ErrUnknownOutcome) && !errors.Is(err, store.ErrHung) || thawed.Err() != nil {
+				t.Error("it gave", err, "and the wait for the disk", thawed.Err())
+			}
+		})
 	}
 }
 

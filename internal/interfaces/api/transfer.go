@@ -45,7 +45,7 @@ func withUpload[Body any](s *Server, h func(context.Context, call, Body) (any, e
 		path, name := pathOf(&body), *pathOf(&body)
 		var err error
 		if *path, err = receiveFile(ctx, c, s.dir, node.Unwrap(s.node).Disk()); *path != "" {
-			defer removeUpload(filepath.Dir(*path)) // with any files that SQLite has put beside it
+			defer removeUpload(filepath.Dir(*path), os.RemoveAll) // with any files that SQLite has put beside it
 		}
 		if err != nil {
 			return nil, err
@@ -63,10 +63,10 @@ func withUpload[Body any](s *Server, h func(context.Context, call, Body) (any, e
 var hungRemovals task.Abandoned
 
 // removeUpload goes on by itself if the disk is slow, so that the reply needn't wait for one that hangs.
-func removeUpload(dir string) {
+func removeUpload(dir string, remove func(string) error) {
 	brief, cancel := context.WithTimeout(context.Background(), time.Second)
 	defer cancel()
-	hungRemovals.Await(brief, 0, func() { _ = os.RemoveAll(dir) }) // what is left goes at the next start
+	hungRemovals.Await(brief, 0, func() { _ = remove(dir) }) // what is left goes at the next start
 }
 
 // attendedWriter gives up a write to a disk that hangs. The bytes may then still be in use.

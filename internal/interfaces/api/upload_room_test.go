@@ -90,3 +90,20 @@ func TestAnUploadIsGivenUpOnADiskThatHangs(t *testing.T) {
 		t.Error("it gave", err, "and the wait for the disk", thawed.Err())
 	}
 }
+
+func TestAnUploadsDeletionGoesOnByItselfOnADiskThatHangs(t *testing.T) {
+	t.Parallel()
+	thawed, thaw := context.WithTimeout(t.Context(), time.Minute)
+	removed := make(chan string, 1)
+	removeUpload("upload", func(dir string) error {
+		<-thawed.Done()
+		removed <- dir
+		return nil
+	})
+	if thawed.Err() != nil {
+		t.Error("the reply waited for the disk")
+	}
+	if thaw(); <-removed != "upload" {
+		t.Error("another folder was deleted")
+	}
+}
