@@ -35,7 +35,6 @@ When all three pairs of voters end up at one full relay, and the phones at anoth
 
 ## Tests
 
-- `TestCallersThatHangUpKeepALeadersGoodput` has 96.9% of a flood refused in time, give or take 0.7, and demands 95. So about one run in 300 should fail.
 - A feed on `3g` still gets [under half its link](full-relays.md#a-feed-on-3g) in one start of 600.
 - The lab's checker is looser than the manual about queued writes across a lost disk. It accepts [some rejections for order](bugs/revived-write-commits-late.md#what-the-lab-demands) that the manual doesn't.
 - `FuzzFrames` and `TestAStrandWhoseOnlyRelayIsGoneCanBeMended` each failed once, and left no record. They have since passed 300,000 inputs, and some 400 runs on a loaded machine.

@@ -88,7 +88,7 @@ func (m *machine) shed(now time.Time, d *delivery) bool {
 		return true
 	}
 	at, standing := d.began.Add(standingWait), m.stands(now)
-	if m.window.congestedSince.IsZero() && (!standing || m.line.Len() < freeBurst) && !m.outrunsWindow(now) {
+	if m.window.congestedSince.IsZero() && (!standing || m.line.Len() < freeBurst) && !m.outrunsWindow(now) && !m.isLeftInFlood(now, d) {
 		return false
 	}
 	if !standing {
@@ -109,6 +109,12 @@ func (m *machine) shed(now time.Time, d *delivery) bool {
 	}
 	m.end(now, d, m.refuseFromLine(now))
 	return true
+}
+
+// isLeftInFlood reports whether a delivery is being passed over, amid a flood that the leader has told of. The newer ones'
+// verdicts may well be prompt, but it would only wait here until its caller hung up.
+func (m *machine) isLeftInFlood(now time.Time, d *delivery) bool {
+	return now.Sub(m.callers.othersFloodedAt) < freshFor && now.Sub(m.window.congestedAt) <= patientAfter && m.isPassedOver(now, d)
 }
 
 // outrunsWindow reports whether verdicts are coming late, and so many wait that the end of the period would be too late to act.

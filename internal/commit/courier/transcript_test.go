@@ -30,7 +30,7 @@ import (
 //	read; find; poll; warm; fed; forget; crowded; curious; refusal
 //	council voters=(V, ...)
 //	standing V [round=N] [term=N] [seat=N] [leading [index=N] [voters=(N, ...)] [denied] [crowded]] [awaits-relay]
-//	verdict V tx=(TX, ...) [cancel] [refused=CODE [retry=D]] [rejected] [missing]; verdict V [busy] [not-leading]
+//	verdict V tx=(TX, ...) [cancel] [refused=CODE [retry=D]] [rejected] [missing] [flooded]; verdict V [busy] [not-leading]
 //	give-up tx=TX
 //	wait d=D; pause d=D                 time passes; without the machine's being called
 func TestTranscripts(t *testing.T) {
@@ -255,7 +255,7 @@ func nameOf(sequence uint64, cancel bool) string {
 }
 
 func (s *story) verdict() {
-	list := &wire.Verdicts{Busy: s.line.HasArg("busy"), NotLeading: s.line.HasArg("not-leading")}
+	list := &wire.Verdicts{Busy: s.line.HasArg("busy"), NotLeading: s.line.HasArg("not-leading"), Flooded: s.line.HasArg("flooded")}
 	for _, sequence := range arg(s, "tx", []uint64(nil)) {
 		v := &wire.Verdict{Sequence: sequence, Cancel: s.line.HasArg("cancel"), Missing: s.line.HasArg("missing"), Refused: s.line.HasArg("refused")}
 		switch {
