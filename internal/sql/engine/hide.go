@@ -96,13 +96,13 @@ func qualifiesRowIDs(sql string) bool {
 }
 
 // needsRealCatalog reports whether a query may name a column as no stand-in has it: with its schema, by the schema table's
-// other name, or one that is hidden.
+// other name, or one that is hidden. IN takes all the columns, as a * does.
 func needsRealCatalog(sql string, catalogs []string) bool {
 	hasBothNames := slices.Contains(catalogs, "sqlite_master") && slices.Contains(catalogs, "sqlite_schema")
 	l := sqltext.Lexer{Text: sql}
 	var last sqltext.Token
 	for t := l.Next(); t.Kind != sqltext.TokenEnd; last, t = t, l.Next() {
-		if next := l; ownCatalogs[t.Name()] != "" && next.Accept(".") && (last.Is(".") || hasBothNames) {
+		if next := l; ownCatalogs[t.Name()] != "" && (last.Is("in") || next.Accept(".") && (last.Is(".") || hasBothNames)) {
 			return true
 		}
 	}

@@ -45,6 +45,7 @@ func TestAQueryOfTheCatalogByRowIDMayNameItsColumnsInEveryWay(t *testing.T) {
 	s.want(`SELECT main.sqlite_master.name FROM sqlite_master, a WHERE name = 'a' ORDER BY a.rowid`, "a")
 	s.want(`SELECT sqlite_master.name FROM sqlite_schema, a WHERE name = 'a' ORDER BY a.rowid`, "a")
 	s.want(`SELECT sqlite_master.name FROM sqlite_schema WHERE name = 'a' ORDER BY rowid`, "a")
+	s.want(`SELECT a.rowid FROM a WHERE (1, 2, 3, 4, 5) NOT IN sqlite_master`, "1")
 	s.want(`SELECT l.name FROM pragma_table_list l, a WHERE l.arg = 'a' ORDER BY a.rowid`, "a")
 }
 
