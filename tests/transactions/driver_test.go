@@ -89,3 +89,15 @@ func TestAScriptsSettingsDoNotReachThePoolsNextUser(t *testing.T) {
 	must(db.Exec("DELETE FROM people; PRAGMA foreign_keys = ON"))
 	keysAre(true)
 }
+
+// This is expected to fail.
+func TestAQueryOfTheSettingsSeesThatItsConnectionHasForeignKeysOff(t *testing.T) {
+	db := testkit.NewNetwork(t).Root.DB()
+	defer db.Close()
+	db.SetMaxOpenConns(1)
+	must(db.Exec("PRAGMA foreign_keys = OFF"))
+	var on bool
+	if must(0, db.QueryRow("SELECT * FROM pragma_foreign_keys").Scan(&on)); !on {
+		t.Error(testkit.FaultIsGone)
+	}
+}
