@@ -145,3 +145,32 @@ func TestACreatorsAbandonedFilesKeepItsNextStrandOut(t *testing.T) {
 		w.is(other.bring("welcome", host.HostAddress()), nil)
 	})
 }
+
+func TestARestoredHostEvictsNoGuestOnTheWordOfARelayThatMissedItsReturn(t *testing.T) {
+	inPool(t, nil, func(w *world) {
+		ctx, admin, host := w.Context(), w.newMachine(nil), w.newMachine(new(node.HostQuota))
+		relays := host.withRelays(2)
+		w.strands = []string{"club"}
+		hosts := []string{host.HostAddress(), w.newMachine(new(node.HostQuota)).HostAddress(), w.newMachine(new(node.HostQuota)).HostAddress()}
+		s := must(admin.Create(ctx, "club", strandline.CreateOptions{Hosts: hosts}))
+		time.Sleep(time.Minute)
+		backup := host.backUp()
+		must(host.Evict(ctx, "club"))
+		time.Sleep(time.Minute)
+		w.cut.Store(relays[1], true)
+		w.is(host.Unbar(s.ID()), nil)
+		w.is(s.AddHost(ctx, host.HostAddress()), nil)
+		time.Sleep(time.Minute)
+		host.stop()
+		w.cut.Delete(relays[1])
+		w.cut.Store(relays[2], true)
+		host.config.FS, host.config.Relays = backup, host.config.Relays[1:]
+		host.restartWithout("seal")
+		time.Sleep(time.Hour)
+		w.cut.Delete(relays[2])
+		time.Sleep(time.Hour)
+		if guests := must(host.Guests(ctx)); len(guests.Guests) != 1 || len(guests.Barred) > 0 {
+			w.Errorf("it has %+v", guests)
+		}
+	})
+}

@@ -92,6 +92,10 @@ func (n *Node) finishEviction(id ids.Strand) {
 	n.spawn(func() {
 		defer n.evicting.Delete(id)
 		for tries := 1; task.Sleep(n.ctx, task.Backoff(tries, timing.Sweep, timing.MaxRelayRest)) && n.slotOf(id) != nil && n.isBarred(id); tries++ {
+			// Any relay may be the only one that knows of a lifting. The one that was read last may just have brought it.
+			if _, unread := n.relaysToFileAt(); len(unread) > 0 || !n.isBarred(id) {
+				continue
+			}
 			s, err := n.StrandByID(id)
 			if err != nil || !n.IsGuest(s) { // only its copy will tell
 				continue
