@@ -5,6 +5,9 @@ Models saw each of these once, or found it by reading. They are where to look ne
 ## Could lose data or answer wrongly
 
 Recovery, history and pools:
+- An only voter's vouched rollback lists no dismissed write again, and doesn't bar an earlier release's restore. A queued write can expire while its device's recovery holds it back.
+- Seen: after a restart, awaiting a write that is listed again gives `rejected`, with a reason that blames the disk.
+- Seen: on an emptied admin, `recover --trust` takes only a whole id, and gives `catching_up` for a name. An export that is loaded into memory and serialized is called damaged until `VACUUM`.
 - The example wallet shows no outbox entry that lacks statements, so it doesn't tell of a dismissed payment that a recovery has lost.
 - A lone old host that returns after a guest's recovery keeps that guest.
 Seen once each, with no script:
