@@ -25,6 +25,9 @@ A lagging voter, crossed with a second membership, was the richest ground.
 
 ## Could stop a strand or a device
 
+- If the only voter with the memory for a queued write stops just before it, and is back 5 s later, the write waits for about 100 s (2 runs of 2). By reading, `Group.Offer` spends that voter's one offer a minute while it is dead.
+- With a relay of ae54dc6, a new phone got `no_quorum`.
+- By reading, 1,024 abandoned openings of one strand whose file hangs have every dormant strand refused.
 
 ## Slower than before
 

@@ -66,8 +66,8 @@ A relay could likewise sync before it answers, which would leave only the relay 
 
 Take any rule by which an only voter refuses to commit, or to start, until a relay has taken or shown its mark.
 
-- **No relay answers.** Promise 5 refuses commits only without a majority, and an only voter is one. So a laptop with no network must commit. Until a relay's first packet arrives, one that is slow looks just like that.
-- **The relays have no room.** They still carry packets, and promise 5 has a member commit within a minute through one that does. A relay can't make room, since [it would evict another device's evidence](bugs/pass-holder-fills-marks.md). Nor is its own disk any evidence: an old one is whole, and was once the latest.
+- **No relay answers.** A laptop that is its strand's only voter is to commit with no network. That is a choice of the product, on which this rests. Until a relay's first packet arrives, one that is slow looks just like that.
+- **The relays have no room** for a device's first mark; a renewal always fits. They still carry packets, and promise 5 has a member commit within a minute through one that does. A relay can't make room, since [it would evict another device's evidence](bugs/pass-holder-fills-marks.md). Nor is its own disk any evidence: an old one is whole, and was once the latest.
 
 So in both cases there is an acknowledged commit of which nothing outside the disk knows. Put the disk back and reboot, and the node meets the same bytes as if there had been no such commit, where it must go on.
 

@@ -8,6 +8,6 @@ A model found this, in the part `mark-fixes`.
 
 **Fix.** An only voter waits until each relay has been tried. A first try lasts 2 s whatever the network says, and 6 s if the relay has been heard by then.
 
-**Cost.** An only voter starts at the pace of its slowest relay within 2 s: up to 6 s, and 3 more after a crash. A relay that refuses it, or is dead, holds a start up for the whole 2 s.
+**Cost.** An only voter starts at the pace of its slowest relay within 2 s: up to 6 s, and 3 more after a crash. A relay that refuses it, or is dead, holds a start up for the whole 2 s. On real processes, with one relay, the first write after a reboot takes 10.7 s at 1.2 s as it did, 13.1 s at 1.5 s (10.9 before), and 16.3 s at 1.9 s (12.9). Each is one run.
 
 **Tests.** `TestAnOnlyVoterAsksADistantRelayThoughANearOneHasAnswered`, and `TestALookupSaysThatItsRelayIsOnlySlow` for the network's part.
