@@ -33,7 +33,8 @@ func statedURL(h http.Header, p hranaPath) (string, error) {
 	}
 	if u, err := url.Parse(stated); err == nil && u.Scheme != "" && u.Host != "" && !strings.ContainsAny(stated, "?#") {
 		// A proxy may have any path of its own, but a slip must not send a client to another strand.
-		if named, _ := parseHranaPath(u.Path); named.level == "" || named == (hranaPath{origin: p.origin}) {
+		// One that was given the URL for transactions is sent back to it, and so stays there.
+		if named, _ := parseHranaPath(u.Path); named.level == "" || named == (hranaPath{origin: p.origin, inside: named.inside && p.inside}) {
 			return strings.TrimRight(stated, "/"), nil
 		}
 	}

@@ -53,12 +53,30 @@ func TestAWrongStatedURLIsRefused(t *testing.T) {
 	d.wantBalances(t, 100, 100)
 }
 
-// This is expected to fail. Even a client that is given the URL for transactions alone doesn't stay there.
+func TestAClientThatIsGivenTheURLForTransactionsCommitsNothingBehindALostBegin(t *testing.T) {
+	t.Parallel()
+	d := startBank(t)
+	for i, url := range []string{"/strands/bank/tx/", "/strands/bank/tx"} {
+		c, moved := d.connectServerless(t, url), 10*int64(i)
+		for _, end := range []string{"ROLLBACK", "COMMIT"} {
+			c.exec("BEGIN").want(t, 200, `"is_autocommit":false`)
+			c.exec(debit)
+			c.exec(credit)
+			c.exec(end).want(t, 200, inAutocommit)
+			c.baton = "" // the next BEGIN never arrives
+			c.exec(credit).want(t, 200, "got no reply")
+			c.exec("COMMIT").want(t, 200, "UNKNOWN_OUTCOME")
+			c.run(credit).want(t, 200, "got no reply")
+		}
+		d.wantBalances(t, 90-moved, 110+moved)
+	}
+}
+
+// This is expected to fail, on a URL that also serves lone writes.
 func TestWhatTheServerlessClientLinesUpBehindALostBeginDoesNotCommitAlone(t *testing.T) {
 	t.Parallel()
 	d := startBank(t)
 	c := d.connectServerless(t, "/strands/bank")
-	c.url += "/tx"
 	c.exec("BEGIN")
 	c.exec("COMMIT")
 	c.baton = "" // the next BEGIN never arrives
