@@ -8,6 +8,8 @@ A model found these, in the part `client-fixes`. [The search for a writer](dump-
 
 **Fix.** Every try that may have written is rolled back, and hidden from `total_changes()` and `last_insert_rowid()`. Tries are compared by all the rows that they change. A statement that can skip rows, by its own `IGNORE` or a trigger's, is also run with no checks: if that keeps more, the writers are searched for the one who loses the fewest. Otherwise only a failed check begins a search, and a statement has one bound for all its tries.
 
+A tester then showed that the try with no checks could set off a trigger's `RAISE(ROLLBACK)`, so a script that defines one has no such try. And releasing the savepoint has FTS5 write, which reset `changes()`, so the count from before is kept.
+
 **Cost.** In a script that has such a check, a statement that can skip rows runs three times or more. A very long statement may be refused though some pair of its values would pass.
 
-**Test.** `TestAScriptsStatementTakesEffectOnceWhateverWritersAreTried` and `TestTheSearchForAScriptsWriterIsBounded`.
+**Test.** `TestAScriptsStatementTakesEffectOnceWhateverWritersAreTried`, `TestAScriptsTriggerCannotRollBackForARowThatIsSkipped`, `TestAScriptCountsItsChangesBesideAWritersCheckAndASearchIndex` and `TestTheSearchForAScriptsWriterIsBounded`.

@@ -117,6 +117,21 @@ func TestAScriptsStatementTakesEffectOnceWhateverWritersAreTried(t *testing.T) {
 	}
 }
 
+func TestAScriptsTriggerCannotRollBackForARowThatIsSkipped(t *testing.T) {
+	for _, is := range []string{"=", "IS"} {
+		importStrand(t, writeFile(t, `CREATE TABLE t(author CHECK (author `+is+` strand_member()), n CHECK (n >= 0));
+			CREATE TRIGGER guard AFTER INSERT ON t WHEN NEW.n < 0 BEGIN SELECT RAISE(ROLLBACK, 'overdrawn'); END;
+			INSERT OR IGNORE INTO t VALUES ('ann', -2), ('ann', 4)`)).want(`SELECT n FROM t`, "4")
+	}
+}
+
+func TestAScriptCountsItsChangesBesideAWritersCheckAndASearchIndex(t *testing.T) {
+	importStrand(t, writeFile(t, `BEGIN; CREATE TABLE t(author CHECK (author = strand_member())); CREATE VIRTUAL TABLE found USING fts5(body);
+		CREATE TRIGGER indexed AFTER INSERT ON t BEGIN INSERT INTO found VALUES (NEW.author); END; CREATE TABLE loads(last, n);
+		INSERT INTO t VALUES ('ann'), ('bob'), ('cyd'); INSERT INTO loads VALUES (last_insert_rowid(), changes());
+		INSERT INTO loads VALUES (last_insert_rowid(), changes()); COMMIT`)).want(`SELECT * FROM loads`, "3|3 1|1")
+}
+
 func TestTheSearchForAScriptsWriterIsBounded(t *testing.T) {
 	var rows strings.Builder
 	for i := range 300 {

@@ -1,8 +1,8 @@
 package engine
 
 import (
-	"cmp"
 	"errors"
+	"math"
 	"slices"
 	"strconv"
 
@@ -36,9 +36,9 @@ const (
 type scriptWriter struct {
 	// matters says that the script has defined a check that asks.
 	matters bool
-	// maySkip says that it has defined a trigger with IGNORE, and mayKeepPart anything with FAIL.
-	maySkip, mayKeepPart bool
-	answers              answers
+	// maySkip says that it has defined a trigger with IGNORE, mayKeepPart anything with FAIL, and mayRollBack anything with ROLLBACK.
+	maySkip, mayKeepPart, mayRollBack bool
+	answers                           answers
 	// The rest is of the statement in hand. asked has the functions that its checks have called, and isCalled says that it
 	// names one elsewhere. recalls says that it asks about the statement before, which a second try would be.
 	asked             [len(strandFunctions)]bool
@@ -51,6 +51,7 @@ func (w *scriptWriter) startStatement(sql string) {
 		matters:     w.matters || defines && checksIn(sql, func(k check) bool { return mentions(k.text, strandFunctions[:]...) }) != nil,
 		maySkip:     w.maySkip || defines && hasWord(sql, "trigger") && hasWord(sql, "ignore"),
 		mayKeepPart: w.mayKeepPart || defines && hasWord(sql, "fail"),
+		mayRollBack: w.mayRollBack || defines && hasWord(sql, "rollback"),
 	}
 }
 
@@ -102,7 +103,11 @@ func (f *plainFile) runAsSomeWriter(sql string) error {
 	if err != nil {
 		return err
 	}
-	return f.exec("RELEASE strand_writer")
+	changes := f.db.Changes()
+	if err = f.exec("RELEASE strand_writer"); f.db.Changes() != changes { // FTS5 has written out its index
+		f.world.changes, *f.world.counted = changes, countsOf(f.db)
+	}
+	return err
 }
 
 func failsCheck(err error) bool {
@@ -151,24 +156,35 @@ func (t *tries) search(isEnough func() bool) (found bool) {
 // skipFewest follows a try that may have skipped rows without failing, and ends with the first writer who loses the fewest.
 func (t *tries) skipFewest() error {
 	best, kept := answers{}, t.rows()
-	if err := t.f.exec(`PRAGMA ignore_check_constraints=ON`); err != nil {
+	all, err := t.mostRows()
+	if err != nil {
 		return err
 	}
-	unchecked := t.run()
-	all := t.rows()
-	if err := t.f.exec(`PRAGMA ignore_check_constraints=OFF`); err != nil || t.f.db.GetAutocommit() {
-		return cmp.Or(err, unchecked)
-	}
-	if unchecked != nil || all > kept {
+	if all > kept {
 		t.search(func() bool {
 			if t.run() == nil && t.rows() > kept {
 				best, kept = t.f.writer.answers, t.rows()
 			}
-			return unchecked == nil && kept >= all
+			return kept >= all
 		})
 	}
 	t.f.writer.answers = best
 	return t.run()
+}
+
+// mostRows bounds what any writer's try can change, by one with no checks.
+func (t *tries) mostRows() (int64, error) {
+	if t.f.writer.mayRollBack { // a row that should be skipped could end the script
+		return math.MaxInt64, nil
+	}
+	if err := t.f.exec(`PRAGMA ignore_check_constraints=ON`); err != nil {
+		return 0, err
+	}
+	all := int64(math.MaxInt64)
+	if t.run() == nil {
+		all = t.rows()
+	}
+	return all, t.f.exec(`PRAGMA ignore_check_constraints=OFF`)
 }
 
 // search varies the answers of those functions from the ith on that are asked, until a try succeeds.
