@@ -8,6 +8,8 @@ A model found this, in the part `operate`.
 
 **Fix.** The restore tells the leader whose each such device was, by the file's own list. A key that is free for the device's member is then looked up under the former one, and holds if it is `maybe_undone`. The device's own word for its former member was passed over, since it would let anyone probe that member's keys.
 
+At first only devices whose member was lost were named. A tester showed that a known member's late phone comes back as a new member too, and that reads with queued writes needed the same lookup.
+
 **Cost.** One more query for each keyed write, in a strand that has been restored. A device with a new identity and a new link is a stranger, so its keys are its own.
 
-**Test.** `TestARestoredKeyHoldsForADeviceThatCameBackAsANewMember`.
+**Test.** `TestARestoredKeyHoldsForADeviceThatCameBackAsANewMember` and `TestARestoredKeyHoldsForAKnownMembersDeviceThatCameBackAsANewMember`.

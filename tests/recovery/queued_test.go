@@ -217,6 +217,28 @@ func TestARestoredKeyHoldsForADeviceThatCameBackAsANewMember(t *testing.T) {
 	})
 }
 
+func TestARestoredKeyHoldsForAKnownMembersDeviceThatCameBackAsANewMember(t *testing.T) {
+	inClub(t, func(c *club) {
+		payment := testkit.Statements(pay)
+		c.phone = c.open(nil)
+		link := must(c.server.Invite(c.Context(), strandline.InviteOptions{Device: true})).Link
+		must(must(c.phone.Join(c.Context(), link, strandline.JoinOptions{})).Batch(c.Context(), payment, strandline.Key("eggs")))
+		must(c.server.Export(c.Context(), c.export))
+		c.recover()
+		must(c.admin.Restore(c.Context(), c.export))
+		c.ben = c.admit(c.admin, c.phone, "write", strandline.JoinOptions{})
+		c.shows(c.ben, payments, "[[1]]")
+		c.phone.Suspend()
+		id := c.queue(strandline.Key("eggs"))
+		if rows := must(c.ben.Query(c.Context(), strandline.SQL(payments), strandline.WithQueued())).Rows; fmt.Sprint(rows) != "[[1]]" {
+			c.Errorf("with its queued repeat, it counts %v", rows)
+		}
+		c.phone.Resume()
+		c.ends(id, strandline.MaybeUndone)
+		c.shows(c.admin, payments, "[[1]]")
+	})
+}
+
 func TestADirectWriteInDoubtIsNotCalledRejectedBesideItsRestoredRows(t *testing.T) {
 	for _, settledFirst := range []bool{false, true} {
 		t.Run(fmt.Sprint("settled first: ", settledFirst), func(t *testing.T) {

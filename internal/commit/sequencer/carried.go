@@ -24,7 +24,7 @@ const (
 	filePrefix = "restored file"
 	// A run's name and a restore's position follow. The row has the sequence number of the file's [queueEnd].
 	queuePrefix = "restored queue"
-	// A device's id follows. The row has its member in the file, whose admission the strand has lost.
+	// A device's id follows. The row has its member in the file, where the strand has lost the device's admission.
 	ownerPrefix = "restored owner"
 
 	upsertRow  = `INSERT INTO strand_private_sessions(name, state) VALUES(?, ?) ON CONFLICT DO UPDATE SET state = excluded.state`

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/basics/ids"
@@ -197,11 +198,15 @@ func (h *head) recallDevicesKey(member string, j *job) (*wire.Verdict, error) {
 	if own != nil || err != nil || len(h.roster.Restores) == 0 {
 		return own, err
 	}
-	row, err := h.memory.row(selectRow, ownerRow(j.from))
+	return h.memory.recallFormerKey(j.from, j.tx, madeAt(j.tx, j.submit.GetOrdered(), h.memory.clock))
+}
+
+func (m *memory) recallFormerKey(device ids.Device, tx *wire.Transaction, made time.Time) (*wire.Verdict, error) {
+	row, err := m.row(selectRow, ownerRow(device))
 	if row == nil || err != nil {
 		return nil, err
 	}
-	former, err := h.memory.recallKeyFor(string(column[[]byte](row, 0)), j)
+	former, err := m.recallKeyAt(string(column[[]byte](row, 0)), tx, made)
 	if !former.GetFailure().Is(failure.MaybeUndone) {
 		former = nil
 	}

@@ -40,6 +40,10 @@ func (v *Verdicts) Cover(w *wire.QueuedWrite) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	first, err := v.memory.recallKeyAt(v.member, tx, time.UnixMilli(tx.GetQueuedMs()).Add(-inTransit))
+	made := time.UnixMilli(tx.GetQueuedMs()).Add(-inTransit)
+	first, err := v.memory.recallKeyAt(v.member, tx, made)
+	if first == nil && err == nil {
+		first, err = v.memory.recallFormerKey(v.device, tx, made)
+	}
 	return first != nil, err
 }

@@ -29,7 +29,7 @@ type Restored struct {
 	Mark, Claimed Mark
 	// IsAncestor says that the strand holds all the commits that it claims.
 	IsAncestor bool
-	// LostOwners gives the member of each of its devices, by id, if the strand lacks that member.
+	// LostOwners gives the member of each of its devices, by id, if the strand doesn't know it as that member's.
 	LostOwners map[string]string
 	// ReplacedVersion is the user_version that the strand had before.
 	ReplacedVersion int64

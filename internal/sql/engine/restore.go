@@ -64,7 +64,7 @@ func (c *conn) noteKeys(_ sqlite3.Context, args ...sqlite3.Value) {
 	c.restored.claimed.Keys = string(args[0].RawBlob())
 }
 
-// noteOwner is [noteKeys] with two arguments: one of the file's devices, and its member, whom the strand lacks.
+// noteOwner is [noteKeys] with two arguments: one of the file's devices, and its member, as whose the strand doesn't know it.
 func (c *conn) noteOwner(_ sqlite3.Context, args ...sqlite3.Value) {
 	if c.restored.owners == nil {
 		c.restored.owners = map[string]string{}
@@ -309,14 +309,14 @@ func (o object) owner() string {
 }
 
 func (r *restore) nameLostOwners() {
-	members, err := r.file.query(`SELECT id FROM held.strand_members`)
+	devices, err := r.file.query(`SELECT id, member FROM held.strand_devices`)
 	r.err = cmp.Or(r.err, err)
-	isKnown := map[string]bool{}
-	for _, m := range members {
-		isKnown[text(m[0])] = true
+	held := map[string]string{}
+	for _, d := range devices {
+		held[text(d[0])] = text(d[1])
 	}
 	for _, device := range slices.Sorted(maps.Keys(r.owners)) {
-		if !isKnown[r.owners[device]] {
+		if held[device] != r.owners[device] {
 			r.add("SELECT "+noteKeys+"(?, ?)", device, r.owners[device])
 		}
 	}
