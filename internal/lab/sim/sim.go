@@ -48,6 +48,8 @@ type world struct {
 	// ballast counts the writes still to come that are large enough for the voters to trim their logs.
 	ballast    atomic.Int32
 	hasBallast bool
+	// raised says that the strand had the next level once the faults had ended.
+	raised bool
 	// badClock is the one machine whose clock may jump.
 	badClock *machine
 	// retired holds the hosts that have been drained or removed from the pool, once the faults have stopped.
@@ -104,7 +106,7 @@ func run(t *testing.T, seed uint64, p plot, trace io.Writer) exact.Result {
 	if slices.ContainsFunc(w.messagesSince(0), func(e *wire.Envelope) bool { return e.GetPeer().GetChallenge().GetBacks() }) {
 		result.Counts["runs with a backed challenge"] = 1
 	}
-	if p == upgraded && slices.ContainsFunc(w.messagesSince(0), namesNextLevel) {
+	if w.raised {
 		result.Counts["runs with a raised level"] = 1
 	}
 	for _, record := range w.histories {
@@ -184,7 +186,9 @@ func (w *world) play(p plot) {
 	if w.chaos.Wait(); p == pooled {
 		w.settlePool()
 	}
-	if record := w.endHistory(w.converge()); len(record.Findings) == 0 && p != pooled && w.oneIn(3) {
+	audit := w.converge()
+	w.raised = p == upgraded && len(w.all(isStorage, holdsNextLevel)) > 0
+	if record := w.endHistory(audit); len(record.Findings) == 0 && p != pooled && w.oneIn(3) {
 		w.recoverRepeatedly(record)
 	}
 }

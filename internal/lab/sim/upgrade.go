@@ -78,4 +78,11 @@ func demandsUpgrade(e *wire.Envelope) bool {
 	})
 }
 
-func namesNextLevel(e *wire.Envelope) bool { return e.GetStanding().GetLevel() == uint32(nextLevel) }
+func holdsNextLevel(m *machine) bool {
+	s := m.strand()
+	if s == nil {
+		return false
+	}
+	r, err := s.Roster()
+	return err == nil && r.Level == nextLevel
+}
