@@ -30,7 +30,7 @@ Three things make a record 17 to 21 bytes:
 
 | For one keyed payment | Before | Now |
 |---|---|---|
-| At rest, with 20 members and keys expiring (now `TestAKeyTakesUnder29Bytes`) | 85 | 21.8 to 22.9 |
+| At rest, with 20 members and keys expiring (now `TestAKeyTakesUnder28Bytes`) | 85 | 21.8 to 22.9 |
 | The delta alone; in runs of 16 (`BenchmarkDelta`, before [cells](cell-deltas.md)) | 486; 423 | 368; 320 |
 | The same alone, with cells, once the session no longer repeats the key's results | 156 | 147 |
 | Writes that clear an expired burst of 10,000, to a twentieth | 4,750, by arithmetic | Under 200 |

@@ -50,7 +50,10 @@ export interface Failure {
 export interface Write {
   id: string
   state: 'queued' | 'committed' | 'rejected' | 'undone' | 'maybe_undone'
-  /** It is known not to have left this browser yet. Any other queued write may have committed already. */
+  /**
+   * It is known not to have left this browser yet. Any other queued write may have committed already.
+   * That says nothing of an attempt under its key by another device, or from before the page was loaded.
+   */
   unsent: boolean
   statements: Required<BoundStatement>[]
   key?: string

@@ -131,7 +131,7 @@ func TestEveryKeyKeepsItsEntryForItsLife(t *testing.T) {
 	}
 }
 
-func TestAKeyTakesUnder29Bytes(t *testing.T) {
+func TestAKeyTakesUnder28Bytes(t *testing.T) {
 	const perMonth = 12_000
 	r, random := newRig(t), rand.New(rand.NewPCG(1, 0))
 	empty := r.bytesInUse()
@@ -139,7 +139,7 @@ func TestAKeyTakesUnder29Bytes(t *testing.T) {
 		r.now = r.now.Add(month / perMonth)
 		r.add(memberID(random.IntN(20)), fmt.Sprint(n), payment(n), month)
 		if each := float64(r.bytesInUse()-empty) / perMonth; n%perMonth == 0 {
-			if t.Logf("%.1f bytes a key", each); each > 29 {
+			if t.Logf("%.1f bytes a key", each); each > 28 {
 				t.Fail()
 			}
 		}
