@@ -38,6 +38,9 @@ func (sqlDriver) OpenConnector(dsn string) (driver.Connector, error) {
 	dir, query, _ := strings.Cut(dsn, "?")
 	params, err := url.ParseQuery(query)
 	opts, known := map[string][]Option{"": nil, "fresh": nil, "stale": {Stale()}, "queued": {WithQueued()}, "remote": {Remote()}}[params.Get("read")]
+	for name, values := range params {
+		known = known && len(values) == 1 && (name == "strand" || name == "read")
+	}
 	if err != nil || !known || params.Get("strand") == "" {
 		return nil, failure.New(ErrInvalid, "the data source %q should look like DIR?strand=NAME[&read=fresh|stale|queued|remote]", dsn)
 	}

@@ -20,10 +20,10 @@ var roleChange = sync.OnceValue(func() *regexp.Regexp {
 	return regexp.MustCompile(`(?i)(?:--|/\*)[-* \t]*\+?(st\w*)[- ]?(\w*)[ \t]*\W?[ \t]*\b(?:grant|revoke)[ \t]+(?:insert|update|delete):`)
 })
 
-// isNearDirective reports whether a line is meant as a directive: its first word is "strand", or within two slips of "strandline".
+// isNearDirective reports whether a line is meant as a directive: its first word begins with "strand", or is within three slips of "strandline".
 func isNearDirective(line string) bool {
 	words := roleChange().FindStringSubmatch(strings.ToLower(line))
-	return words != nil && (words[1] == "strand" || withinSlips(words[1], "strandline", 2) || withinSlips(words[1]+words[2], "strandline", 2))
+	return words != nil && (strings.HasPrefix(words[1], "strand") || withinSlips(words[1], "strandline", 3) || withinSlips(words[1]+words[2], "strandline", 2))
 }
 
 // withinSlips reports whether a becomes b by adding, dropping or replacing at most so many letters.
