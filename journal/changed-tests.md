@@ -418,3 +418,24 @@ Models that had made none of these changes judged them, by reading unless a row 
 | 0fb2fde6: the simulator upgrades a machine during a calm, once a leader has told it `upgrade_required` | **Slightly looser, and justified.** A seed failed by waiting for a seat that [rule 5](../docs/formats/levels.md#the-rules) denies to an old program, so the simulator was wrong, and no limit changes. But it doesn't check that the refusal was due, so a false `upgrade_required` in a calm would now be mended by the upgrade and not reported |
 | Cases or checks are added to `TestARootsCopyThatNeverReachedTheDiskIsNotReliedOn`, `TestRowsOnlyInCountsRowsByTheirExactValues`, `TestASmallIntegerIsAUnixTime`, `TestCheckSyntax`, `TestAnExpiredKeyIsFreeThoughNothingHasSweptItAway`, `TestALostWriteThatALaterOnePassedOverIsNotCalledRejectedBesideItsRows` and the browser's "records whose files are lost"; `web/check.sh` builds the last release too; packetnet reports overflows to its sockets; pagecache can evict | Stricter. The old cases keep their inputs |
 | Mechanical: new signatures of `insertKeyRow`, `recordKey`, `receiveFile` and `Abandon`'s callback; the temporary file's wrapper in scratch_test.go; `Filed` in the fake networks; helpers in the tests of hasty callers, random splits and islands; members with no copy beneath `TestWithoutACopy`; the rigs of known-issues/ that no script uses are deleted | As strict. No assertion, limit or fault changes, though the new keys in oldkeys_test.go now last 30 days, not an hour. On simnet `Filed` always succeeds at once |
+| b6cb16a1 overwrites realdisk_linux_test.go, and so deletes `TestASyncOnOneCoreReportsItsOutcome` and `BenchmarkWorkBesideSyncs`; 49d6677a puts them back | **Looser** with no reason given, and now restored byte for byte. With a planted fault by which a one-core host ignores a failed sync, only that test failed in its package |
+| b67b5f79, 5d675c18: `TestAKeyTakesUnder24Bytes` becomes `…Under29Bytes` and then `…Under28Bytes`, and the table's tests use digests of 64 bits | **Looser, and justified.** It is a budget and no fault test. A key keeps 4 more bytes, which [mends a wrong answer](bugs/half-a-digest-passes-for-a-repeat.md), and the limit rises by those 4, with the same workload and seed. A run gave 27.3, so the slack is 0.7 bytes where it was 1.1. The manual shows the target of 24 as missed |
+| c3388544: the browser's "a device that has no room to mend its outbox…" demands reads and writes online, not `disk_full` | Stricter in what it demands, since the refusal was the fault. It still demands the rejection once there is room, and now also after a restart, and that the lost write never ran. **Looser** in one respect, which is justified: its device now starts, so no test is left in which a browser that has joined fails to start, says why, and tries again (`light.HasJoined`) |
+| 6b92c3bd: [the manual](../docs/browsers.md#offline) says that `unsent` knows nothing of an attempt under the same key by another device, or from before the page was loaded | **Looser** as a promise, **and justified.** The old sentence had no exception, but was never true of these cases, and the code now clears `unsent` in more of them. Another device's attempt can't be known offline. One from before the load could be, for a sync before each keyed direct write, so that half is a choice of cost and no limit |
+| fc7c723e: in `TestACalmDoesNotHoldUpTheUpgradeThatASeatWaitsFor` the old voter loses its storage and is granted it again, where it lost its disk | As strict, with the same seed and assertions. It had failed in every run since 9253a931, which lets an older voter replace its seat on purpose, so its premise had gone. It passed 100 runs, and failed 10 of 10 for each of two planted faults: a calm that holds up every upgrade, and one that holds up none. `TestAnOlderVoterMayReplaceItsSeat` has the emptied voter |
+| 3d03eb18: the simulator reports an `upgrade_required` from a leader that runs the old program | Stricter. It closes part of the gap that 0fb2fde6 left. An upgraded leader's refusal is still taken as due, even that of a seat's replacement, which it should now grant |
+| ae33c391: `TestUpgrades` learns that the strand was raised from a storage device's roster, and not from answers to probes | As strict, with the same seeds and faults. The old sign was wrong, since a strand can rise with no such answer sent. A strand that doesn't rise still fails. That some answer names the level is no longer checked here |
+| dc82b16c: the lab's recoveries, the node tests' `recoverWith` and `TestAQueuedWriteCountsOnceInAnyOrderOfTheWorstDay` trust the members' devices | As strict. That is what `recover` did unasked, so the same copy is adopted and the same commits are demanded. restore.txtar is stricter, since it first demands the refusal. `TestAMembersCopyIsAdoptedOnlyOnAnAdminsWord` tries the new default, but neither the lab nor the simulator does |
+| ce046e75: the lab's and the simulator's choices pass `Readmit` | As strict. That is what `choose` did before, and the checks are the same. It skips the new review of removals, which therefore meets no faults there |
+| ce046e75: `TestAChoiceKeepsOutADeviceThatTheOtherHistoryRemoved` demands the fix, and has the recovered history make the removal | Stricter. `TestTheRecoveredHistoryIsChosenOnlyOnceItHasTheOldOnesRemovals` has the old direction. Both remove the member, where the old one removed its device. A new expected failure pins the case of storage, which remains |
+| `TestAMachineThatIsResumedBetweenReadingAndFilingItsMarkIsNoticed`, `TestAQueuedWriteThatNobodyCanLeadHoldsUpNoLaterOne`, `TestADismissedWriteThatARecoveryLosesIsReportedWithoutACopy`, `TestADumpIsImportedThoughItsChecksAskWhoTheWriterIs` and `TestAJoinThatNamesARowIDListsNoSystemTables` are no longer expected to fail | Stricter. Each had pinned its fault, and now demands the fix for the same case and more. A new expected failure pins the join with `*`, which remains |
+| 7a6c0812: `TestAShortStallRefusesNoPaymentThatHasTimeToWait` demands 5 clean runs, where it sought a refusal in 40 | Stricter, with the same draw and load. The fault showed in about half of the runs, so one in 30 would miss its return |
+| 8a8e8a6c: `TestAStrandIsOpenedByItsCallersDeadline` becomes `TestLookingUpAStrandInGoEndsOnADiskThatHangsForReads`, and drops its query | As strict. It is still expected to fail, and now pins the call that hangs. `TestRequestsEndInTimeThoughTheirStrandHangsAsItOpens` demands the part that is fixed |
+| b54b7a56: `TestWhatTheServerlessClientLinesUpBehindALostBeginDoesNotCommitAlone` (newer than 371bc261) no longer starts at `tx/` | Stricter. A new test demands the fix there, and the expected failure pins the ordinary URL, where the fault remains |
+| 8372b7ab: `TestARecordIsFiledOnlyOnceItsRelayHasAnswered` files a guarded record; the fake relays of the node's tests model the guard; `showLaterWork` also draws a new nonce | As strict. The five assertions remain, and only marks, which are guarded, are awaited. A real twin draws a nonce too. The fake's guard is a model, so the real one rests on the tests in rendezvous and mesh. On simnet `Guard` does nothing |
+| b6cb16a1: `hidesWhatItShowed` first makes a sound commit, demands that it stays shown, and closes each store | Stricter. The same syncs fail, and its case with a kill still shows the open fault, so the closing hides nothing |
+| 657de44a and 460c760e delete later-pool-address-leads-to-a-rival.py and mixed-releases-always-conflict.py, with their rigs | Sound. Each showed a fault that is now fixed. `TestALaterAddressLeadsToNoFormerHostsWhileOneRelayHasATrueRecord` and `TestAConflictThatMixedReleasesWouldRepeatAsksForAnUpgrade` demand the fixes, though the second runs this program at two levels, and not the earlier release |
+| bfa882e2: the lab's growing strands no longer send a refused batch again without end | Stricter. A refusal now uses one of a step's three tries |
+| 0eb78f53: `newPayday` takes its sizes as arguments, and its hosts have a slate | As strict. `TestThinRelaysRecoverOnceAPeakHasPassed` keeps its sizes, load, seed and limits, and restarts no host |
+| Cases or checks are added to `TestWhatTheServerlessClientLinesUpBehindAFailedBeginDoesNotCommitAlone`, `TestAMisspeltDirectiveIsRefused`, `TestAGraftMakesNoReaderOfTheCatalogConflict`, `TestASchemaInTheOrderOfItsMakingHasNoSystemTables`, `TestACopyIsNotReadUntilItHasWhatALiveQueryShowed`, `TestARelayGetsItsCertificateByACMEAndKeepsIt`, shell.txtar, the courier's transcripts and the calls on a troubled disk; two new scripts are listed as expected to fail | Stricter. The old cases keep their inputs and outputs |
+| Mechanical: helpers and constants in the tests of outgrown live queries, little memory, the pools' packet filter and the light device's world; `quiet` moves to a file that the race detector builds; the transcripts' new commands; a delay in the fake relays that is 0 unless set | As strict. No assertion, limit or fault changes |
