@@ -11,8 +11,9 @@ Each later build ran in turns with b063cec2, on a machine of 32 cores that ran n
 | d8beff58 | 13,721; 13,068; 14,272; 14,143 | 11,908; 13,183; 13,518; 13,334 | 5% lower |
 | f3e03c32 | 13,539; 14,644; 12,325; 13,978 | 11,179; 13,150; 11,850; 12,795 | 10% lower |
 | 14fea4bb | 9,667; 12,090; 13,562 | 9,175; 11,884; 12,226 | 2% lower, on a noisier machine |
+| f1de0225 | 10,959; 13,714; 12,893 | 11,355; 9,595; 12,701 | 12% lower, as noisy |
 
-The later build was the slower in every pair but one.
+The later build was the slower in every pair but two.
 
 | `strandlab` command | Measure | b063cec2 | 357e719f |
 |---|---|---|---|
@@ -24,6 +25,8 @@ The later build was the slower in every pair but one.
 | `cold --samples 30 --fully-cold 5 --joins 3 --idle 3s --behind 12 --phones 2 --rate 40` | p50, in ms | 164; 164; 166 | 165; 173; 166 |
 | | p99, in ms | 166; 166; 171 | 167; 276; 171 |
 | | p99 from 12 MB behind, in ms | 289; 236; 234 | 409; 417; 416 |
+
+At f1de0225, `hammer` made 386 commits a second in all three runs, with a p99 of 111, 111 and 110 ms. b063cec2 beside it made 386, 386 and 387, at 110 ms. `density` and `cold` were not run again.
 
 A payment writes about a third more, which fits [the pulse's sync](synced-pulse.md). These disks synced in under 5 ms, so a slow one will lose more than this shows.
 A payment from far behind takes some 180 ms longer only through `mobile`, whose `UpdateRemotely` [now runs each write before it returns](bugs/fresh-update-is-told-a-failed-write-worked.md). Go and HTTP still take 230 ms.
