@@ -6,10 +6,12 @@ A model found these, in the part `client-fixes`. [The search for a writer](dump-
 
 **Cause.** Tries were compared by `changes()`, which leaves out triggers. A try that changed no row was not rolled back, though it had raised `sqlite_sequence`. Any rejection began a search, which was bounded only for each function.
 
-**Fix.** Every try that may have written is rolled back, and hidden from `total_changes()` and `last_insert_rowid()`. Tries are compared by all the rows that they change. A statement that can skip rows, by its own `IGNORE` or a trigger's, is also run with no checks: if that keeps more, the writers are searched for the one who loses the fewest. Otherwise only a failed check begins a search, and a statement has one bound for all its tries.
+**Fix.** Every try that may have written is rolled back, and hidden from `total_changes()` and `last_insert_rowid()`. Only a failed check begins a search, and a statement has one bound for all its tries. Releasing the savepoint has FTS5 write, which reset `changes()`, so the count from before is kept.
 
-A tester then showed that the try with no checks could set off a trigger's `RAISE(ROLLBACK)`, so a script that defines one has no such try. And releasing the savepoint has FTS5 write, which reset `changes()`, so the count from before is kept.
+**What failed.** For a statement that can skip rows, we took the writer whose try changed the most. A tester broke that three times in the part `last-fixes`. A try with no checks set off a trigger's `RAISE(ROLLBACK)`. And a try that skipped a good row could win, because a trigger then wrote more. No count of rows tells the better try.
 
-**Cost.** In a script that has such a check, a statement that can skip rows runs three times or more. A very long statement may be refused though some pair of its values would pass.
+So such a statement now runs once, as `NULL`. By three-valued logic a plain check then skips only rows that it would skip for every writer. If the script has a writer's check with a word that can test for `NULL`, the statement is refused. That list of words is by hand, and a function that it lacks could still have a row skipped.
 
-**Test.** `TestAScriptsStatementTakesEffectOnceWhateverWritersAreTried`, `TestAScriptsTriggerCannotRollBackForARowThatIsSkipped`, `TestAScriptCountsItsChangesBesideAWritersCheckAndASearchIndex` and `TestTheSearchForAScriptsWriterIsBounded`.
+**Cost.** That refusal, even where no row would have been skipped. A very long statement may be refused though some pair of its values would pass.
+
+**Test.** `TestAScriptsStatementTakesEffectOnceWhateverWritersAreTried`, `TestAScriptKeepsEachAuthorsRowsBesideOneThatIsSkipped`, `TestAScriptSkipsNoRowForWantOfAWriter`, `TestAScriptsTriggerCannotRollBackForARowThatIsSkipped`, `TestAScriptCountsItsChangesBesideAWritersCheckAndASearchIndex` and `TestTheSearchForAScriptsWriterIsBounded`.

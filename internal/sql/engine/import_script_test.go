@@ -105,12 +105,17 @@ func TestAScriptsStatementTakesEffectOnceWhateverWritersAreTried(t *testing.T) {
 	for _, check := range []string{`author = strand_member()`, `author IS strand_member()`, `strand_member() IS NOT NULL`} {
 		for _, verbs := range [][2]string{{"INSERT OR IGNORE", "INSERT"}, {"INSERT", "INSERT OR IGNORE"}, {"INSERT OR FAIL", "INSERT"}} {
 			outer, inner := verbs[0], verbs[1]
-			s := importStrand(t, writeFile(t, `CREATE TABLE notes(id INTEGER PRIMARY KEY AUTOINCREMENT, author CHECK (`+check+`));
+			script := writeFile(t, `CREATE TABLE notes(id INTEGER PRIMARY KEY AUTOINCREMENT, author CHECK (`+check+`));
 				CREATE TABLE orders(buyer); CREATE VIEW old(author) AS SELECT author FROM notes;
 				CREATE TRIGGER old INSTEAD OF INSERT ON old BEGIN `+inner+` INTO notes(author) VALUES (NEW.author); END;
 				CREATE TRIGGER noted AFTER INSERT ON orders BEGIN `+inner+` INTO notes(author) VALUES (NEW.buyer); END;
 				`+outer+` INTO notes(author) VALUES ('ann'); `+outer+` INTO old VALUES ('bob'); `+outer+` INTO orders VALUES ('cyd');
-				CREATE TABLE counts AS SELECT total_changes(), last_insert_rowid();`))
+				CREATE TABLE counts AS SELECT total_changes(), last_insert_rowid();`)
+			if strings.Contains(check, "IS") && strings.Contains(outer+inner, "IGNORE") {
+				wantIgnoreRefused(t, script)
+				continue
+			}
+			s := importStrand(t, script)
 			s.want(`SELECT * FROM notes`, "1|ann 2|bob 3|cyd")
 			s.want(`SELECT * FROM orders, counts`, "cyd|4|1")
 		}
@@ -118,11 +123,25 @@ func TestAScriptsStatementTakesEffectOnceWhateverWritersAreTried(t *testing.T) {
 }
 
 func TestAScriptsTriggerCannotRollBackForARowThatIsSkipped(t *testing.T) {
-	for _, is := range []string{"=", "IS"} {
-		importStrand(t, writeFile(t, `CREATE TABLE t(author CHECK (author `+is+` strand_member()), n CHECK (n >= 0));
+	script := func(is string) string {
+		return writeFile(t, `CREATE TABLE t(author CHECK (author `+is+` strand_member()), n CHECK (n >= 0));
 			CREATE TRIGGER guard AFTER INSERT ON t WHEN NEW.n < 0 BEGIN SELECT RAISE(ROLLBACK, 'overdrawn'); END;
-			INSERT OR IGNORE INTO t VALUES ('ann', -2), ('ann', 4)`)).want(`SELECT n FROM t`, "4")
+			INSERT OR IGNORE INTO t VALUES ('ann', -2), ('ann', 4)`)
 	}
+	importStrand(t, script("=")).want(`SELECT n FROM t`, "4")
+	wantIgnoreRefused(t, script("IS"))
+}
+
+func wantIgnoreRefused(t *testing.T, script string) {
+	t.Helper()
+	_, _, err := Import(background, script, TempSpace{Dir: t.TempDir()})
+	wantFailure(t, err, failure.SQL, "IGNORE could skip good rows")
+}
+
+func TestAScriptKeepsEachAuthorsRowsBesideOneThatIsSkipped(t *testing.T) {
+	importStrand(t, writeFile(t, `CREATE TABLE t(author CHECK (author = strand_member()), n CHECK (n != 0)); CREATE TABLE debts(n);
+		CREATE TRIGGER owed AFTER INSERT ON t WHEN (SELECT sum(n) FROM t) < 0 BEGIN INSERT INTO debts VALUES (1), (2); END;
+		INSERT OR IGNORE INTO t VALUES ('ann', 5), ('bob', -3), ('cyd', 0)`)).want(`SELECT n FROM t`, "5 -3")
 }
 
 func TestAScriptCountsItsChangesBesideAWritersCheckAndASearchIndex(t *testing.T) {
@@ -146,10 +165,12 @@ func TestTheSearchForAScriptsWriterIsBounded(t *testing.T) {
 }
 
 func TestAScriptSkipsNoRowForWantOfAWriter(t *testing.T) {
-	for _, check := range []string{`author = strand_member()`, `strand_member() IS NOT NULL`} {
-		s := importStrand(t, writeFile(t, `CREATE TABLE notes(author, n, CHECK (n > 0 AND `+check+`)); INSERT OR IGNORE INTO notes VALUES('ann', 1), ('bob', 0)`))
-		s.want(`SELECT * FROM notes`, "ann|1")
+	script := func(check string) string {
+		return writeFile(t, `CREATE TABLE notes(author, n, CHECK (n > 0 AND `+check+`)); INSERT OR IGNORE INTO notes VALUES('ann', 1), ('bob', 0)`)
 	}
+	importStrand(t, script(`author = strand_member()`)).want(`SELECT * FROM notes`, "ann|1")
+	wantIgnoreRefused(t, script(`strand_member() IS NOT NULL`))
+	wantIgnoreRefused(t, script(`coalesce(strand_member(), 'eve') != 'eve'`))
 }
 
 func TestASearchTableThatAScriptMakesDeletesSecurely(t *testing.T) {

@@ -2,7 +2,6 @@ package engine
 
 import (
 	"errors"
-	"math"
 	"slices"
 	"strconv"
 
@@ -36,9 +35,11 @@ const (
 type scriptWriter struct {
 	// matters says that the script has defined a check that asks.
 	matters bool
-	// maySkip says that it has defined a trigger with IGNORE, mayKeepPart anything with FAIL, and mayRollBack anything with ROLLBACK.
-	maySkip, mayKeepPart, mayRollBack bool
-	answers                           answers
+	// minds says that one of those may fail for a writer who is NULL, and pass for another.
+	minds bool
+	// maySkip says that it has defined a trigger with IGNORE, and mayKeepPart anything with FAIL.
+	maySkip, mayKeepPart bool
+	answers              answers
 	// The rest is of the statement in hand. asked has the functions that its checks have called, and isCalled says that it
 	// names one elsewhere. recalls says that it asks about the statement before, which a second try would be.
 	asked             [len(strandFunctions)]bool
@@ -48,12 +49,20 @@ type scriptWriter struct {
 func (w *scriptWriter) startStatement(sql string) {
 	defines := sqltext.HasPrefix(sql, "create") || sqltext.HasPrefix(sql, "alter")
 	*w = scriptWriter{
-		matters:     w.matters || defines && checksIn(sql, func(k check) bool { return mentions(k.text, strandFunctions[:]...) }) != nil,
+		matters:     w.matters || defines && checksIn(sql, asksForWriter) != nil,
+		minds:       w.minds || defines && checksIn(sql, func(k check) bool { return asksForWriter(k) && mayTellNull(k.text) }) != nil,
 		maySkip:     w.maySkip || defines && hasWord(sql, "trigger") && hasWord(sql, "ignore"),
 		mayKeepPart: w.mayKeepPart || defines && hasWord(sql, "fail"),
-		mayRollBack: w.mayRollBack || defines && hasWord(sql, "rollback"),
 	}
 }
+
+func asksForWriter(k check) bool { return mentions(k.text, strandFunctions[:]...) }
+
+// nullTests are the words by which an expression can make something definite of NULL.
+var nullTests = []string{"is", "isnull", "notnull", "case", "coalesce", "ifnull", "nullif", "if", "iif", "typeof", "quote",
+	"concat", "concat_ws", "format", "printf", "hex", "char", "zeroblob", "json_array", "json_object", "json_quote"}
+
+func mayTellNull(expression string) bool { return mentions(expression, nullTests...) }
 
 func (w *scriptWriter) noteCall(function string) {
 	w.isCalled = w.isCalled || slices.Contains(strandFunctions[:], function)
@@ -82,6 +91,9 @@ func (f *plainFile) withholdStrand() (err error) {
 	return err
 }
 
+var errSkipsByWriter = failure.New(failure.SQL, "IGNORE could skip good rows here, since a CHECK asks who writes, and a script has no writer: "+
+	"leave IGNORE out, or run this statement in the strand afterwards")
+
 // runAsSomeWriter runs a change of rows. If no writer could have made it, it gives the failure of the first try.
 func (f *plainFile) runAsSomeWriter(sql string) error {
 	if err := f.exec("SAVEPOINT strand_writer"); err != nil {
@@ -93,12 +105,14 @@ func (f *plainFile) runAsSomeWriter(sql string) error {
 	err := t.run()
 	switch {
 	case w.recalls || !slices.Contains(w.asked[:], true) || f.db.GetAutocommit():
+	case w.maySkip || hasWord(sql, "ignore"): // another writer's try could succeed by skipping good rows
+		if w.minds && (err == nil || failsCheck(err)) {
+			err = errSkipsByWriter
+		}
 	case failsCheck(err):
 		if t.search(func() bool { return t.run() == nil }) {
 			err = nil
 		}
-	case err == nil && (w.maySkip || hasWord(sql, "ignore")):
-		err = t.skipFewest()
 	}
 	if err != nil {
 		return err
@@ -151,40 +165,6 @@ func (t *tries) search(isEnough func() bool) (found bool) {
 		return found || t.left == 0 || t.f.db.GetAutocommit()
 	})
 	return found
-}
-
-// skipFewest follows a try that may have skipped rows without failing, and ends with the first writer who loses the fewest.
-func (t *tries) skipFewest() error {
-	best, kept := answers{}, t.rows()
-	all, err := t.mostRows()
-	if err != nil {
-		return err
-	}
-	if all > kept {
-		t.search(func() bool {
-			if t.run() == nil && t.rows() > kept {
-				best, kept = t.f.writer.answers, t.rows()
-			}
-			return kept >= all
-		})
-	}
-	t.f.writer.answers = best
-	return t.run()
-}
-
-// mostRows bounds what any writer's try can change, by one with no checks.
-func (t *tries) mostRows() (int64, error) {
-	if t.f.writer.mayRollBack { // a row that should be skipped could end the script
-		return math.MaxInt64, nil
-	}
-	if err := t.f.exec(`PRAGMA ignore_check_constraints=ON`); err != nil {
-		return 0, err
-	}
-	all := int64(math.MaxInt64)
-	if t.run() == nil {
-		all = t.rows()
-	}
-	return all, t.f.exec(`PRAGMA ignore_check_constraints=OFF`)
 }
 
 // search varies the answers of those functions from the ith on that are asked, until a try succeeds.
