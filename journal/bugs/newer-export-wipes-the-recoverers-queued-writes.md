@@ -6,7 +6,7 @@ A model found this by following the manual for a lost majority.
 
 **Cause.** Every other device waits for the address. Nothing made the recovering one wait.
 
-**Fix.** Its outbox waits until a table changes or storage is added. At first any commit ended the wait, and a model found that an admin who must join with her key before she can restore ended it herself. It doesn't wait while an application awaits a write, or once it queues or cancels one. `recover` and `status` say so.
+**Fix.** Its outbox waits until a table changes or storage is added. At first any commit ended the wait, and a model found that an admin who must join with her key before she can restore ended it herself. Another found, in the part `last-fixes`, that the strand's first device name did, as a change of the schema, so those no longer count. It doesn't wait while an application awaits a write, or once it queues or cancels one. `recover` and `status` say so.
 
 | Option | Why not |
 |---|---|

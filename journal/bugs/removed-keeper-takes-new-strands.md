@@ -29,3 +29,5 @@ Only an address that ends could avoid that, and apps have theirs built in. An ad
 A dead relay and a slow one are alike until the slow one answers, so a search that works beside a dead relay must stop waiting at some time.
 
 A recovery is signed by a keeper or a recovery key, which an address doesn't name and which may have been added since. If a record that merely claimed one ended an address, any holder of the address could stop the pool. So old voters that have not heard of it look just as they would without it.
+
+A tester upheld the three steps, but showed that they don't cover [all that is left](one-quick-relay-of-three-leads-to-a-rival.md).

@@ -384,6 +384,7 @@ func TestTheRecoverersQueuedWritesWaitForTheRestoreOfANewerExport(t *testing.T) 
 			case "restore":
 				c.admit(c.admin, c.open(nil), "admin", strandline.JoinOptions{})
 				must(c.admin.Remove(c.Context(), "founder"))
+				must(c.admin.NameDevice(c.Context(), "", "laptop")) // the first name makes a table
 				time.Sleep(time.Minute)
 				must(c.admin.Restore(c.Context(), c.export))
 			case "write":

@@ -14,6 +14,7 @@ import (
 	"github.com/strandline/strandline/internal/network/wire"
 	"github.com/strandline/strandline/internal/replication/replica"
 	"github.com/strandline/strandline/internal/roles/follow"
+	"github.com/strandline/strandline/internal/sql/engine"
 	"github.com/strandline/strandline/internal/sql/sqltext"
 	"github.com/strandline/strandline/internal/state/local"
 	"github.com/strandline/strandline/internal/strands/arbiter"
@@ -172,6 +173,7 @@ func (h *histories) enter(m arbiter.Move, state *replica.State) error {
 // deferOutbox keeps this device's queued writes from being the first commits of its own recovery. That may have to be the
 // restore of a newer export, which would undo them. Other members' wait anyway, until they are given the address.
 // Changes of members don't end the wait, since the admin may have to join first, or remove what was stolen.
+// Nor do changes of the schema, which some of those bring with them.
 func (h *histories) deferOutbox(began *replica.State) {
 	release := h.outbox.Defer()
 	if release == nil {
@@ -181,7 +183,9 @@ func (h *histories) deferOutbox(began *replica.State) {
 	isInUse := func() bool {
 		r := h.Replica.State().Roster
 		return h.History() != history || r == nil || r.Restores.Latest() != restored || len(r.Active(func(d roster.Device) bool { return d.Storage })) > 1 ||
-			slices.ContainsFunc(tables.Changed(), func(name string) bool { return !strings.HasPrefix(name, sqltext.SystemPrefix) })
+			slices.ContainsFunc(tables.Changed(), func(name string) bool {
+				return name != engine.AnyTable && !strings.HasPrefix(name, sqltext.SystemPrefix)
+			})
 	}
 	h.Go(func() {
 		defer release()
