@@ -44,3 +44,5 @@ The manual once excepted seven kinds of request by name, with no bound. These ar
 - **A silent storage device** in a recovery. One that is running may say nothing for as long as its relay waits before it forgets a connection, which is a minute. Until then, it and a dead one look the same from everywhere. So a recovery that ends sooner has either passed over a device that may hold commits, or refused and must be begun again, which [taught admins to say `--lost`](consent.md).
 
 A stream, and a wait for a verdict or a copy, ask to wait.
+
+A tester upheld the argument for bytes. It covers neither the wait for memory nor `histories`, and the 2 minutes and 75 s are choices.
