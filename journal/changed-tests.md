@@ -439,3 +439,5 @@ Models that had made none of these changes judged them, by reading unless a row 
 | 0eb78f53: `newPayday` takes its sizes as arguments, and its hosts have a slate | As strict. `TestThinRelaysRecoverOnceAPeakHasPassed` keeps its sizes, load, seed and limits, and restarts no host |
 | Cases or checks are added to `TestWhatTheServerlessClientLinesUpBehindAFailedBeginDoesNotCommitAlone`, `TestAMisspeltDirectiveIsRefused`, `TestAGraftMakesNoReaderOfTheCatalogConflict`, `TestASchemaInTheOrderOfItsMakingHasNoSystemTables`, `TestACopyIsNotReadUntilItHasWhatALiveQueryShowed`, `TestARelayGetsItsCertificateByACMEAndKeepsIt`, shell.txtar, the courier's transcripts and the calls on a troubled disk; two new scripts are listed as expected to fail | Stricter. The old cases keep their inputs and outputs |
 | Mechanical: helpers and constants in the tests of outgrown live queries, little memory, the pools' packet filter and the light device's world; `quiet` moves to a file that the race detector builds; the transcripts' new commands; a delay in the fake relays that is 0 unless set | As strict. No assertion, limit or fault changes |
+| 9d26c148: 4 of the 9 cases of `TestAScriptsStatementTakesEffectOnceWhateverWritersAreTried`, and one of the two in each of `TestAScriptsTriggerCannotRollBackForARowThatIsSkipped` and `TestAScriptSkipsNoRowForWantOfAWriter` (all newer than b063cec2), demand a refusal, where they demanded the rows | **Looser, and justified.** These scripts were imported correctly, and now are not imported at all. But the search that took them [could drop a good row unseen](bugs/import-drops-a-triggers-rows.md), a refusal stores nothing wrong, and the manual and the changelog state it. The cases with `=`, or with no `IGNORE`, keep their inputs and rows, and a case with `coalesce` and a test of two authors are new. No test bounds the refusal, which is decided for the whole script and not for the statement's tables |
+| ea742045: `TestTheRecoverersQueuedWritesWaitForTheRestoreOfANewerExport` also names a device before its restore; a new script is listed as one that may fail | Stricter. The write must now also wait through a change of the schema, and all four cases keep their assertions. The script pins an open fault, and replaces no test |

@@ -170,6 +170,9 @@ func TestAScriptSkipsNoRowForWantOfAWriter(t *testing.T) {
 	}
 	importStrand(t, script(`author = strand_member()`)).want(`SELECT * FROM notes`, "ann|1")
 	wantIgnoreRefused(t, script(`strand_member() IS NOT NULL`))
+	wantIgnoreRefused(t, script(`strand_member() NOT NULL`))
+	wantIgnoreRefused(t, script(`json_set('{}', '$.a', strand_member()) = json_set('{}', '$.a', author)`))
+	wantIgnoreRefused(t, writeFile(t, `CREATE TABLE t(a CHECK (a IS strand_member()), n); INSERT OR IGNORE INTO t VALUES('ann', last_insert_rowid())`))
 	wantIgnoreRefused(t, script(`coalesce(strand_member(), 'eve') != 'eve'`))
 }
 

@@ -59,8 +59,9 @@ func (w *scriptWriter) startStatement(sql string) {
 func asksForWriter(k check) bool { return mentions(k.text, strandFunctions[:]...) }
 
 // nullTests are the words by which an expression can make something definite of NULL.
-var nullTests = []string{"is", "isnull", "notnull", "case", "coalesce", "ifnull", "nullif", "if", "iif", "typeof", "quote",
-	"concat", "concat_ws", "format", "printf", "hex", "char", "zeroblob", "json_array", "json_object", "json_quote"}
+var nullTests = []string{"is", "null", "isnull", "notnull", "case", "coalesce", "ifnull", "nullif", "if", "iif", "typeof", "quote",
+	"concat", "concat_ws", "format", "printf", "hex", "char", "zeroblob", "json_array", "json_object", "json_quote", "json_set", "json_insert",
+	"json_replace", "jsonb_array", "jsonb_object", "jsonb_set", "jsonb_insert", "jsonb_replace"}
 
 func mayTellNull(expression string) bool { return mentions(expression, nullTests...) }
 
@@ -104,12 +105,12 @@ func (f *plainFile) runAsSomeWriter(sql string) error {
 	t.keepsPart = w.mayKeepPart || hasWord(sql, "fail")
 	err := t.run()
 	switch {
-	case w.recalls || !slices.Contains(w.asked[:], true) || f.db.GetAutocommit():
+	case !slices.Contains(w.asked[:], true) || f.db.GetAutocommit():
 	case w.maySkip || hasWord(sql, "ignore"): // another writer's try could succeed by skipping good rows
 		if w.minds && (err == nil || failsCheck(err)) {
 			err = errSkipsByWriter
 		}
-	case failsCheck(err):
+	case !w.recalls && failsCheck(err):
 		if t.search(func() bool { return t.run() == nil }) {
 			err = nil
 		}
