@@ -58,3 +58,5 @@ Two more runs of 30 minutes followed at d7cdf7ea, at the same rate, on 32 cores 
 No change had aimed at that failure. So this points to the load as its cause, and it stays open.
 
 `strandlab upgrade` from 81810f18 was clean on seeds 3401 to 3404. Commits paused for 5.4 to 12.6 s at the break of the wire, and for at most 0.42 s at the trial level.
+
+At f1de0225, 30 minutes of `strandlab faults --rate 600` were clean on two new seeds, on a busy machine. Seed 470901 had 1,131,924 operations. Seed 470902, relayed on `broadband`, had 736,125.

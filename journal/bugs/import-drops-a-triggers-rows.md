@@ -10,7 +10,7 @@ A model found these, in the part `client-fixes`. [The search for a writer](dump-
 
 **What failed.** For a statement that can skip rows, we took the writer whose try changed the most. A tester broke that three times in the part `last-fixes`. A try with no checks set off a trigger's `RAISE(ROLLBACK)`. And a try that skipped a good row could win, because a trigger then wrote more. No count of rows tells the better try.
 
-So such a statement now runs once, as `NULL`. By three-valued logic a plain check then skips only rows that it would skip for every writer. If the script has a writer's check with a word that can test for `NULL`, the statement is refused. That list of words is by hand, and a function that it lacks could still have a row skipped. A tester found `NOT NULL` and `json_set` missing, in the part `end-fixes`.
+So such a statement now runs once, as `NULL`. By three-valued logic a plain check then skips only rows that it would skip for every writer. If the script has a writer's check with a word that can test for `NULL`, the statement is refused. That list of words is by hand, and a function that it lacks could still have a row skipped. A tester found `NOT NULL`, `json_set`, `ed25519_verify` and others missing, in the part `end-fixes`.
 
 **Cost.** That refusal, even where no row would have been skipped, or the trigger with `IGNORE` is on another table. A very long statement may be refused though some pair of its values would pass.
 

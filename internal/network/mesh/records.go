@@ -44,7 +44,9 @@ type records struct {
 }
 
 type filing struct {
-	running   bool
+	// at is the connection of the filing that is running, if one is, and abandon ends that.
+	at        *relayconn.Conn
+	abandon   context.CancelFunc
 	failures  int
 	notBefore time.Time
 }
@@ -182,8 +184,10 @@ func (m *Mesh) fileRecords(now time.Time) {
 		}
 		if f := r.filings[address]; now.Before(f.notBefore) {
 			r.retryAt = timing.Earlier(r.retryAt, f.notBefore)
-		} else if !f.running {
+		} else if f.at == nil {
 			m.file(now, address, f)
+		} else if f.at != m.relays.Conn(address) { // the address now leads to another copy, and a commit may be waiting
+			f.abandon()
 		}
 	}
 }
@@ -192,8 +196,13 @@ func (m *Mesh) file(now time.Time, address relayaddr.Address, f *filing) {
 	at := m.relays.Conn(address)
 	ask := m.asker(m.awake, at)
 	m.publisher.Met(address, at.Run(), now)
-	f.running = true
+	wanted, abandon := context.WithCancel(context.Background())
+	f.at, f.abandon = at, abandon
 	m.background(func(ctx context.Context) func(time.Time) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		defer abandon()
+		context.AfterFunc(wanted, cancel)
 		putGuarded := func() error {
 			err := m.publisher.FlushGuarded(ctx, address, time.Now(), ask)
 			if !errors.Is(err, rendezvous.ErrNoRoom) {
@@ -222,10 +231,11 @@ func (m *Mesh) file(now time.Time, address relayaddr.Address, f *filing) {
 				more, err = m.publisher.Review(address, time.Now(), get)
 			}
 		}
+		failed := err != nil && ctx.Err() == nil
 		return func(now time.Time) {
 			m.publisher.Met(address, at.Run(), now) // the address may have come to lead to another copy meanwhile
 			failures := f.failures + 1
-			if *f, m.records.changed = (filing{}), true; err != nil && ctx.Err() == nil {
+			if *f, m.records.changed = (filing{}), true; failed {
 				*f = filing{failures: failures, notBefore: now.Add(task.Backoff(failures, timing.MaxResendGap, timing.MaxRelayRest))}
 			}
 		}

@@ -173,6 +173,7 @@ func TestAScriptSkipsNoRowForWantOfAWriter(t *testing.T) {
 	wantIgnoreRefused(t, script(`strand_member() NOT NULL`))
 	wantIgnoreRefused(t, script(`json_set('{}', '$.a', strand_member()) = json_set('{}', '$.a', author)`))
 	wantIgnoreRefused(t, writeFile(t, `CREATE TABLE t(a CHECK (a IS strand_member()), n); INSERT OR IGNORE INTO t VALUES('ann', last_insert_rowid())`))
+	wantIgnoreRefused(t, script(`ed25519_verify(x'00', strand_member(), x'00')`))
 	wantIgnoreRefused(t, script(`coalesce(strand_member(), 'eve') != 'eve'`))
 }
 

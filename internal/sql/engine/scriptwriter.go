@@ -61,7 +61,9 @@ func asksForWriter(k check) bool { return mentions(k.text, strandFunctions[:]...
 // nullTests are the words by which an expression can make something definite of NULL.
 var nullTests = []string{"is", "null", "isnull", "notnull", "case", "coalesce", "ifnull", "nullif", "if", "iif", "typeof", "quote",
 	"concat", "concat_ws", "format", "printf", "hex", "char", "zeroblob", "json_array", "json_object", "json_quote", "json_set", "json_insert",
-	"json_replace", "jsonb_array", "jsonb_object", "jsonb_set", "jsonb_insert", "jsonb_replace"}
+	"json_replace", "jsonb_array", "jsonb_object", "jsonb_set", "jsonb_insert", "jsonb_replace", "json_array_insert",
+	"jsonb_array_insert", "ed25519_verify", "soundex", "unistr_quote", "randomblob", "subtype", "ieee754", "ieee754_mantissa",
+	"ieee754_exponent", "fts5_locale"}
 
 func mayTellNull(expression string) bool { return mentions(expression, nullTests...) }
 

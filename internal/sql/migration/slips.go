@@ -17,7 +17,7 @@ var downSection = sync.OnceValue(func() *regexp.Regexp {
 
 // roleChange matches a comment that goes on as a change of a role would, after a word or two.
 var roleChange = sync.OnceValue(func() *regexp.Regexp {
-	return regexp.MustCompile(`(?i)(?:--|/\*)[-* \t]*\+?(st\w*)[- ]?(\w*)[ \t]*\W?[ \t]*\b(?:grant|revoke)[ \t]+(?:insert|update|delete):`)
+	return regexp.MustCompile(`(?i)(?:--|/\*)[-* \t]*\+?(\w+)[- ]?(\w*)[ \t]*\W?[ \t]*\b(?:grant|revoke)[ \t]+(?:insert|update|delete):`)
 })
 
 // isNearDirective reports whether a line is meant as a directive: its first word begins with "strand", or is within three slips of "strandline".

@@ -17,6 +17,7 @@ func TestAMisspeltDirectiveIsRefused(t *testing.T) {
 		"-- strandline_role: grant insert:pay to member":           true,
 		"-- strands: grant insert:pay to member":                   true,
 		"-- strndln: grant insert:pay to member":                   true,
+		"-- srandline: revoke insert:pay from member":              true,
 		"-- Strandlien: grant insert:pay to member":                true,
 		"-- strandline migrate: grant insert:pay to member":        true,
 		"-- standline: revoke insert:pay from member":              true,
