@@ -513,3 +513,11 @@ The browser's program is now rewritten after it is built. As a check, the short 
 
 A model that had written none of the code recorded 713,992 requests and stream events, with 54,266 payments, in six runs with one to five voters on thin volumes. There were 317 faults: regrants, failed syncs, cuts, kills, rollbacks, power cuts, loss, full disks and pauses.
 No commit was lost, repeated or reordered, and no read or verdict was wrong. One node [hung at its start](bugs/start-hangs-while-syncs-fail.md). It did not check removals, invitations, clocks, clones, recovery, pools or the deadlines.
+
+## After the fixes since the fourth release
+
+A model that wrote none of the product recorded 26 runs with one, three or five voters: 699,045 requests, 121,595 commits and 991 faults. Fourteen runs were at f1de0225, nine at d89d4ba2 and three at 12a9fb1b. Its checker caught all 33 faults that it planted in a record.
+
+No commit was lost, repeated or reordered, but for 367 that 19 recoveries gave up, as the manual says. It found that the restore of a newer export puts all earlier queued writes in doubt, which is a known issue. It excused three kinds of flag after seeing them, and allowed 6 s for 5 and 36 s for 30.
+
+The load was only 10 to 40 commits a second. It left out NAT, keys' expiry, damaged and cloned disks, roles, `vouch`, `choose`, migrations, pools, upgrades, Go, phones and browsers.
