@@ -441,3 +441,5 @@ Models that had made none of these changes judged them, by reading unless a row 
 | Mechanical: helpers and constants in the tests of outgrown live queries, little memory, the pools' packet filter and the light device's world; `quiet` moves to a file that the race detector builds; the transcripts' new commands; a delay in the fake relays that is 0 unless set | As strict. No assertion, limit or fault changes |
 | 9d26c148: 4 of the 9 cases of `TestAScriptsStatementTakesEffectOnceWhateverWritersAreTried`, and one of the two in each of `TestAScriptsTriggerCannotRollBackForARowThatIsSkipped` and `TestAScriptSkipsNoRowForWantOfAWriter` (all newer than b063cec2), demand a refusal, where they demanded the rows | **Looser, and justified.** These scripts were imported correctly, and now are not imported at all. But the search that took them [could drop a good row unseen](bugs/import-drops-a-triggers-rows.md), a refusal stores nothing wrong, and the manual and the changelog state it. The cases with `=`, or with no `IGNORE`, keep their inputs and rows, and a case with `coalesce` and a test of two authors are new. No test bounds the refusal, which is decided for the whole script and not for the statement's tables |
 | ea742045: `TestTheRecoverersQueuedWritesWaitForTheRestoreOfANewerExport` also names a device before its restore; a new script is listed as one that may fail | Stricter. The write must now also wait through a change of the schema, and all four cases keep their assertions. The script pins an open fault, and replaces no test |
+| a6a709f9: on a device with no copy, `TestADeviceThatAGivenUpRecoveryAdmittedAgainKeepsItsWritesInOrder` (newer than b063cec2) logs a revived write's late commit, where it failed | **Looser, and justified only as the marking of an open bug.** The test was right, and the fault remains. It comes only in some runs, so it can't be demanded. The case with a copy is as strict. But with no copy the test no longer guards the order of writes, and won't say when the fault has gone |
+| d89d4ba2, 12a9fb1b: cases are added to `TestAScriptSkipsNoRowForWantOfAWriter` and `TestAMisspeltDirectiveIsRefused` | Stricter. Nothing is changed or removed |
