@@ -443,3 +443,5 @@ Models that had made none of these changes judged them, by reading unless a row 
 | ea742045: `TestTheRecoverersQueuedWritesWaitForTheRestoreOfANewerExport` also names a device before its restore; a new script is listed as one that may fail | Stricter. The write must now also wait through a change of the schema, and all four cases keep their assertions. The script pins an open fault, and replaces no test |
 | a6a709f9: on a device with no copy, `TestADeviceThatAGivenUpRecoveryAdmittedAgainKeepsItsWritesInOrder` (newer than b063cec2) logs a revived write's late commit, where it failed | **Looser, and justified only as the marking of an open bug.** The test was right, and the fault remains. It comes only in some runs, so it can't be demanded. The case with a copy is as strict. But with no copy the test no longer guards the order of writes, and won't say when the fault has gone |
 | d89d4ba2, 12a9fb1b: cases are added to `TestAScriptSkipsNoRowForWantOfAWriter` and `TestAMisspeltDirectiveIsRefused` | Stricter. Nothing is changed or removed |
+
+## Since the fifth release

@@ -20,6 +20,8 @@ const (
 	SmallKeys
 	// Strict adds checks that a leader makes, and what they need to have recorded.
 	Strict
+	// Ledger keeps every key until an admin forgets it, and has a check name the state that it was made on.
+	Ledger
 
 	// The trials exist for tests of upgrades. No released program has one.
 
@@ -32,7 +34,7 @@ const (
 )
 
 // Latest is the level of a released build of this program.
-const Latest = Strict
+const Latest = Ledger
 
 // changes says what each level changes that a peer must know of. Migrations are in package sequencer.
 // A change of SQLite changes what a recorded transaction saw, so it counts as a change of the requests too.
