@@ -1624,10 +1624,15 @@ func (x *QueuedWrite) GetDoubtedFrom() uint64 {
 // DismissedWrite is what an outbox keeps of a committed write that has been dismissed.
 type DismissedWrite struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Only its id, key, date and position.
+	// Only its id, key, date and position, and whether it was queued.
 	Write *QueuedWrite `protobuf:"bytes,1,opt,name=write,proto3" json:"write,omitempty"`
 	// The history that had its commit, if the device has left that for one which may lack it.
-	LostWith      *uint64 `protobuf:"fixed64,2,opt,name=lost_with,json=lostWith,proto3,oneof" json:"lost_with,omitempty"`
+	LostWith *uint64 `protobuf:"fixed64,2,opt,name=lost_with,json=lostWith,proto3,oneof" json:"lost_with,omitempty"`
+	// It also stands for so many dismissed writes before it, of which the first committed at folded_from.
+	Folded     uint64 `protobuf:"varint,3,opt,name=folded,proto3" json:"folded,omitempty"`
+	FoldedFrom uint64 `protobuf:"varint,4,opt,name=folded_from,json=foldedFrom,proto3" json:"folded_from,omitempty"`
+	// With lost_with: more may have been lost than the traces count.
+	More          bool `protobuf:"varint,5,opt,name=more,proto3" json:"more,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1674,6 +1679,27 @@ func (x *DismissedWrite) GetLostWith() uint64 {
 		return *x.LostWith
 	}
 	return 0
+}
+
+func (x *DismissedWrite) GetFolded() uint64 {
+	if x != nil {
+		return x.Folded
+	}
+	return 0
+}
+
+func (x *DismissedWrite) GetFoldedFrom() uint64 {
+	if x != nil {
+		return x.FoldedFrom
+	}
+	return 0
+}
+
+func (x *DismissedWrite) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
 }
 
 var File_strandline_wire_records_proto protoreflect.FileDescriptor
@@ -1846,10 +1872,14 @@ const file_strandline_wire_records_proto_rawDesc = "" +
 	"\ffirst_commit\x18R \x01(\x04R\vfirstCommit\x12\x12\n" +
 	"\x04boot\x18S \x01(\x06R\x04boot\x12\x1b\n" +
 	"\tuptime_ms\x18T \x01(\x03R\buptimeMs\x12!\n" +
-	"\fdoubted_from\x18U \x01(\x04R\vdoubtedFromJ\x04\b=\x10>\"t\n" +
+	"\fdoubted_from\x18U \x01(\x04R\vdoubtedFromJ\x04\b=\x10>\"\xc1\x01\n" +
 	"\x0eDismissedWrite\x122\n" +
 	"\x05write\x18\x01 \x01(\v2\x1c.strandline.wire.QueuedWriteR\x05write\x12 \n" +
-	"\tlost_with\x18\x02 \x01(\x06H\x00R\blostWith\x88\x01\x01B\f\n" +
+	"\tlost_with\x18\x02 \x01(\x06H\x00R\blostWith\x88\x01\x01\x12\x16\n" +
+	"\x06folded\x18\x03 \x01(\x04R\x06folded\x12\x1f\n" +
+	"\vfolded_from\x18\x04 \x01(\x04R\n" +
+	"foldedFrom\x12\x12\n" +
+	"\x04more\x18\x05 \x01(\bR\x04moreB\f\n" +
 	"\n" +
 	"_lost_withB8Z6github.com/strandline/strandline/internal/network/wireb\x06proto3"
 
