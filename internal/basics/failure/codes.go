@@ -3,7 +3,7 @@ package failure
 // Codes lists every [Code].
 func Codes() []Code {
 	return []Code{
-		Conflict, Rejected, SQL, Forbidden, Removed, NoQuorum, UnknownOutcome, CatchingUp, SnapshotExpired, Undone, MaybeUndone, HistoryGone,
+		Conflict, Rejected, SQL, Forbidden, Removed, NoQuorum, UnknownOutcome, CatchingUp, SnapshotExpired, Undone, MaybeUndone, Spent, HistoryGone,
 		InviteUsed, InviteExpired, InviteInvalid, TooLarge, Overloaded, DiskFull, UpgradeRequired, Frozen, NotFound, Invalid, Internal,
 	}
 }

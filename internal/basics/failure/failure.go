@@ -23,6 +23,7 @@ const (
 	SnapshotExpired Code = "snapshot_expired" // an open transaction has lost the state that it was reading
 	Undone          Code = "undone"           // it committed, and a restore has undone it
 	MaybeUndone     Code = "maybe_undone"     // it committed, and a restore may have undone it
+	Spent           Code = "spent"            // not run, since its key's life is over; an earlier attempt may have committed
 	HistoryGone     Code = "history_gone"     // the strand doesn't keep that position
 	InviteUsed      Code = "invite_used"
 	InviteExpired   Code = "invite_expired"
@@ -53,6 +54,8 @@ type Error struct {
 	Statement int
 	// RetryAfter, if set on an overloaded error, is how long to wait before trying again.
 	RetryAfter time.Duration
+	// CommittedAt, if set on a spent error, is the position at which a transaction committed under the key.
+	CommittedAt uint64
 
 	overtakenAt uint64
 }

@@ -26,6 +26,7 @@ var statuses = map[failure.Code]int{
 	failure.SnapshotExpired: http.StatusConflict,
 	failure.Undone:          http.StatusGone,
 	failure.HistoryGone:     http.StatusGone,
+	failure.Spent:           http.StatusConflict,
 	failure.MaybeUndone:     http.StatusGone,
 	failure.InviteUsed:      http.StatusGone,
 	failure.InviteExpired:   http.StatusGone,

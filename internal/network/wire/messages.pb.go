@@ -21,6 +21,74 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Reason tells apart the failures of one code that a program must treat differently. A message is only for people.
+type Reason int32
+
+const (
+	Reason_REASON_UNSTATED Reason = 0
+	// A queued write was cancelled before it had a verdict.
+	Reason_REASON_CANCELLED Reason = 1
+	// The strand never saw a queued write, and later ones went ahead. So its key was not consulted.
+	Reason_REASON_PASSED_OVER Reason = 2
+	// It stands for a rejection that its device has confirmed hearing on this history.
+	Reason_REASON_CONFIRMED Reason = 3
+	// The key is spent, and a transaction committed under it.
+	Reason_REASON_KEY_COMMITTED Reason = 4
+	// The key is spent, and nothing committed under it.
+	Reason_REASON_KEY_UNCOMMITTED Reason = 5
+	// The strand no longer knows whether anything committed under the key.
+	Reason_REASON_KEY_FORGOTTEN Reason = 6
+)
+
+// Enum value maps for Reason.
+var (
+	Reason_name = map[int32]string{
+		0: "REASON_UNSTATED",
+		1: "REASON_CANCELLED",
+		2: "REASON_PASSED_OVER",
+		3: "REASON_CONFIRMED",
+		4: "REASON_KEY_COMMITTED",
+		5: "REASON_KEY_UNCOMMITTED",
+		6: "REASON_KEY_FORGOTTEN",
+	}
+	Reason_value = map[string]int32{
+		"REASON_UNSTATED":        0,
+		"REASON_CANCELLED":       1,
+		"REASON_PASSED_OVER":     2,
+		"REASON_CONFIRMED":       3,
+		"REASON_KEY_COMMITTED":   4,
+		"REASON_KEY_UNCOMMITTED": 5,
+		"REASON_KEY_FORGOTTEN":   6,
+	}
+)
+
+func (x Reason) Enum() *Reason {
+	p := new(Reason)
+	*p = x
+	return p
+}
+
+func (x Reason) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Reason) Descriptor() protoreflect.EnumDescriptor {
+	return file_strandline_wire_messages_proto_enumTypes[0].Descriptor()
+}
+
+func (Reason) Type() protoreflect.EnumType {
+	return &file_strandline_wire_messages_proto_enumTypes[0]
+}
+
+func (x Reason) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Reason.Descriptor instead.
+func (Reason) EnumDescriptor() ([]byte, []int) {
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{0}
+}
+
 type Cause int32
 
 const (
@@ -57,11 +125,11 @@ func (x Cause) String() string {
 }
 
 func (Cause) Descriptor() protoreflect.EnumDescriptor {
-	return file_strandline_wire_messages_proto_enumTypes[0].Descriptor()
+	return file_strandline_wire_messages_proto_enumTypes[1].Descriptor()
 }
 
 func (Cause) Type() protoreflect.EnumType {
-	return &file_strandline_wire_messages_proto_enumTypes[0]
+	return &file_strandline_wire_messages_proto_enumTypes[1]
 }
 
 func (x Cause) Number() protoreflect.EnumNumber {
@@ -70,7 +138,7 @@ func (x Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Cause.Descriptor instead.
 func (Cause) EnumDescriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{0}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{1}
 }
 
 type Probe_Need int32
@@ -109,11 +177,11 @@ func (x Probe_Need) String() string {
 }
 
 func (Probe_Need) Descriptor() protoreflect.EnumDescriptor {
-	return file_strandline_wire_messages_proto_enumTypes[1].Descriptor()
+	return file_strandline_wire_messages_proto_enumTypes[2].Descriptor()
 }
 
 func (Probe_Need) Type() protoreflect.EnumType {
-	return &file_strandline_wire_messages_proto_enumTypes[1]
+	return &file_strandline_wire_messages_proto_enumTypes[2]
 }
 
 func (x Probe_Need) Number() protoreflect.EnumNumber {
@@ -122,7 +190,7 @@ func (x Probe_Need) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Probe_Need.Descriptor instead.
 func (Probe_Need) EnumDescriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{4, 0}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{5, 0}
 }
 
 // What the subscriber's application does with the strand, from the most demanding down. Lately is in the last 30 s.
@@ -166,11 +234,11 @@ func (x Follow_Use) String() string {
 }
 
 func (Follow_Use) Descriptor() protoreflect.EnumDescriptor {
-	return file_strandline_wire_messages_proto_enumTypes[2].Descriptor()
+	return file_strandline_wire_messages_proto_enumTypes[3].Descriptor()
 }
 
 func (Follow_Use) Type() protoreflect.EnumType {
-	return &file_strandline_wire_messages_proto_enumTypes[2]
+	return &file_strandline_wire_messages_proto_enumTypes[3]
 }
 
 func (x Follow_Use) Number() protoreflect.EnumNumber {
@@ -179,7 +247,7 @@ func (x Follow_Use) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Follow_Use.Descriptor instead.
 func (Follow_Use) EnumDescriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{20, 0}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{21, 0}
 }
 
 // Envelope is every message between two nodes. Any of them may be lost; senders repeat what matters.
@@ -574,13 +642,17 @@ func (*Envelope_Busy) isEnvelope_Body() {}
 
 // Failure is a failure.Error.
 type Failure struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Code          string                 `protobuf:"bytes,1,opt,name=code,proto3" json:"code,omitempty"`
-	Message       string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
-	Sqlite        int32                  `protobuf:"varint,3,opt,name=sqlite,proto3" json:"sqlite,omitempty"`
-	Statement     int32                  `protobuf:"varint,4,opt,name=statement,proto3" json:"statement,omitempty"`
-	RetryAfterMs  uint32                 `protobuf:"varint,5,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
-	OvertakenAt   uint64                 `protobuf:"varint,15,opt,name=overtaken_at,json=overtakenAt,proto3" json:"overtaken_at,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Code         string                 `protobuf:"bytes,1,opt,name=code,proto3" json:"code,omitempty"`
+	Message      string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
+	Sqlite       int32                  `protobuf:"varint,3,opt,name=sqlite,proto3" json:"sqlite,omitempty"`
+	Statement    int32                  `protobuf:"varint,4,opt,name=statement,proto3" json:"statement,omitempty"`
+	RetryAfterMs uint32                 `protobuf:"varint,5,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
+	OvertakenAt  uint64                 `protobuf:"varint,15,opt,name=overtaken_at,json=overtakenAt,proto3" json:"overtaken_at,omitempty"`
+	// Levels below 4 neither send nor store this. Read it with Why.
+	Reason Reason `protobuf:"varint,6,opt,name=reason,proto3,enum=strandline.wire.Reason" json:"reason,omitempty"`
+	// With REASON_KEY_COMMITTED: the position of that commit.
+	CommittedAt   uint64 `protobuf:"varint,7,opt,name=committed_at,json=committedAt,proto3" json:"committed_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -657,6 +729,73 @@ func (x *Failure) GetOvertakenAt() uint64 {
 	return 0
 }
 
+func (x *Failure) GetReason() Reason {
+	if x != nil {
+		return x.Reason
+	}
+	return Reason_REASON_UNSTATED
+}
+
+func (x *Failure) GetCommittedAt() uint64 {
+	if x != nil {
+		return x.CommittedAt
+	}
+	return 0
+}
+
+// Moment is a position in one history.
+type Moment struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	History       uint64                 `protobuf:"fixed64,1,opt,name=history,proto3" json:"history,omitempty"`
+	Position      uint64                 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Moment) Reset() {
+	*x = Moment{}
+	mi := &file_strandline_wire_messages_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Moment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Moment) ProtoMessage() {}
+
+func (x *Moment) ProtoReflect() protoreflect.Message {
+	mi := &file_strandline_wire_messages_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Moment.ProtoReflect.Descriptor instead.
+func (*Moment) Descriptor() ([]byte, []int) {
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Moment) GetHistory() uint64 {
+	if x != nil {
+		return x.History
+	}
+	return 0
+}
+
+func (x *Moment) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
 // Council is one set of voting devices, signed by a majority of the set before it.
 // The first council of an epoch is signed by the admin who recovered the strand.
 type Council struct {
@@ -685,7 +824,7 @@ type Council struct {
 
 func (x *Council) Reset() {
 	*x = Council{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[2]
+	mi := &file_strandline_wire_messages_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -697,7 +836,7 @@ func (x *Council) String() string {
 func (*Council) ProtoMessage() {}
 
 func (x *Council) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[2]
+	mi := &file_strandline_wire_messages_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -710,7 +849,7 @@ func (x *Council) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Council.ProtoReflect.Descriptor instead.
 func (*Council) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{2}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Council) GetEpoch() uint64 {
@@ -800,7 +939,7 @@ type Signature struct {
 
 func (x *Signature) Reset() {
 	*x = Signature{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[3]
+	mi := &file_strandline_wire_messages_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -812,7 +951,7 @@ func (x *Signature) String() string {
 func (*Signature) ProtoMessage() {}
 
 func (x *Signature) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[3]
+	mi := &file_strandline_wire_messages_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -825,7 +964,7 @@ func (x *Signature) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Signature.ProtoReflect.Descriptor instead.
 func (*Signature) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{3}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Signature) GetDevice() []byte {
@@ -865,7 +1004,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[4]
+	mi := &file_strandline_wire_messages_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -877,7 +1016,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[4]
+	mi := &file_strandline_wire_messages_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -890,7 +1029,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{4}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Probe) GetEpoch() uint64 {
@@ -958,7 +1097,7 @@ type Busy struct {
 
 func (x *Busy) Reset() {
 	*x = Busy{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[5]
+	mi := &file_strandline_wire_messages_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -970,7 +1109,7 @@ func (x *Busy) String() string {
 func (*Busy) ProtoMessage() {}
 
 func (x *Busy) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[5]
+	mi := &file_strandline_wire_messages_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -983,7 +1122,7 @@ func (x *Busy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Busy.ProtoReflect.Descriptor instead.
 func (*Busy) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{5}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{6}
 }
 
 // Standing answers a Probe.
@@ -1047,7 +1186,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[6]
+	mi := &file_strandline_wire_messages_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1059,7 +1198,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[6]
+	mi := &file_strandline_wire_messages_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1072,7 +1211,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{6}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Standing) GetTerm() uint64 {
@@ -1310,7 +1449,7 @@ type Upload struct {
 
 func (x *Upload) Reset() {
 	*x = Upload{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[7]
+	mi := &file_strandline_wire_messages_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1322,7 +1461,7 @@ func (x *Upload) String() string {
 func (*Upload) ProtoMessage() {}
 
 func (x *Upload) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[7]
+	mi := &file_strandline_wire_messages_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1335,7 +1474,7 @@ func (x *Upload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upload.ProtoReflect.Descriptor instead.
 func (*Upload) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{7}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Upload) GetId() uint64 {
@@ -1389,7 +1528,7 @@ type Summons struct {
 
 func (x *Summons) Reset() {
 	*x = Summons{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[8]
+	mi := &file_strandline_wire_messages_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1401,7 +1540,7 @@ func (x *Summons) String() string {
 func (*Summons) ProtoMessage() {}
 
 func (x *Summons) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[8]
+	mi := &file_strandline_wire_messages_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1414,7 +1553,7 @@ func (x *Summons) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Summons.ProtoReflect.Descriptor instead.
 func (*Summons) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{8}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Summons) GetRelays() []string {
@@ -1480,7 +1619,7 @@ type Submit struct {
 
 func (x *Submit) Reset() {
 	*x = Submit{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[9]
+	mi := &file_strandline_wire_messages_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1492,7 +1631,7 @@ func (x *Submit) String() string {
 func (*Submit) ProtoMessage() {}
 
 func (x *Submit) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[9]
+	mi := &file_strandline_wire_messages_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1505,7 +1644,7 @@ func (x *Submit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submit.ProtoReflect.Descriptor instead.
 func (*Submit) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{9}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Submit) GetIncarnation() uint64 {
@@ -1658,14 +1797,16 @@ type Transaction struct {
 	// With a cancellation that has a key: its device may have been another member's when it made the write.
 	MemberUnknown bool `protobuf:"varint,83,opt,name=member_unknown,json=memberUnknown,proto3" json:"member_unknown,omitempty"`
 	// With committed_at and a key: the history in which it committed, if that commit was its own and not another attempt's.
-	CommittedIn   *uint64 `protobuf:"fixed64,96,opt,name=committed_in,json=committedIn,proto3,oneof" json:"committed_in,omitempty"`
+	CommittedIn *uint64 `protobuf:"fixed64,96,opt,name=committed_in,json=committedIn,proto3,oneof" json:"committed_in,omitempty"`
+	// With a queued write or a cancellation, from level 4 on: what had committed before the write was made.
+	MadeAfter     *Moment `protobuf:"bytes,97,opt,name=made_after,json=madeAfter,proto3" json:"made_after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Transaction) Reset() {
 	*x = Transaction{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[10]
+	mi := &file_strandline_wire_messages_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1677,7 +1818,7 @@ func (x *Transaction) String() string {
 func (*Transaction) ProtoMessage() {}
 
 func (x *Transaction) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[10]
+	mi := &file_strandline_wire_messages_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1690,7 +1831,7 @@ func (x *Transaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transaction.ProtoReflect.Descriptor instead.
 func (*Transaction) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{10}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Transaction) GetSequence() uint64 {
@@ -1882,6 +2023,13 @@ func (x *Transaction) GetCommittedIn() uint64 {
 	return 0
 }
 
+func (x *Transaction) GetMadeAfter() *Moment {
+	if x != nil {
+		return x.MadeAfter
+	}
+	return nil
+}
+
 type Question struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The hash of the statement that has just failed for the sender, or 0. If the key's commit went on from the same, the key counts as free.
@@ -1892,7 +2040,7 @@ type Question struct {
 
 func (x *Question) Reset() {
 	*x = Question{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[11]
+	mi := &file_strandline_wire_messages_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1904,7 +2052,7 @@ func (x *Question) String() string {
 func (*Question) ProtoMessage() {}
 
 func (x *Question) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[11]
+	mi := &file_strandline_wire_messages_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1917,7 +2065,7 @@ func (x *Question) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Question.ProtoReflect.Descriptor instead.
 func (*Question) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{11}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Question) GetFailure() uint64 {
@@ -1947,7 +2095,7 @@ type KeyOutcome struct {
 
 func (x *KeyOutcome) Reset() {
 	*x = KeyOutcome{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[12]
+	mi := &file_strandline_wire_messages_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1959,7 +2107,7 @@ func (x *KeyOutcome) String() string {
 func (*KeyOutcome) ProtoMessage() {}
 
 func (x *KeyOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[12]
+	mi := &file_strandline_wire_messages_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1972,7 +2120,7 @@ func (x *KeyOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyOutcome.ProtoReflect.Descriptor instead.
 func (*KeyOutcome) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{12}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *KeyOutcome) GetPosition() uint64 {
@@ -2050,7 +2198,7 @@ type Verdicts struct {
 
 func (x *Verdicts) Reset() {
 	*x = Verdicts{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[13]
+	mi := &file_strandline_wire_messages_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2062,7 +2210,7 @@ func (x *Verdicts) String() string {
 func (*Verdicts) ProtoMessage() {}
 
 func (x *Verdicts) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[13]
+	mi := &file_strandline_wire_messages_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2075,7 +2223,7 @@ func (x *Verdicts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdicts.ProtoReflect.Descriptor instead.
 func (*Verdicts) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{13}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Verdicts) GetIndex() uint64 {
@@ -2188,7 +2336,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[14]
+	mi := &file_strandline_wire_messages_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2200,7 +2348,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[14]
+	mi := &file_strandline_wire_messages_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2213,7 +2361,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{14}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Verdict) GetIncarnation() uint64 {
@@ -2357,7 +2505,7 @@ type Synced struct {
 
 func (x *Synced) Reset() {
 	*x = Synced{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[15]
+	mi := &file_strandline_wire_messages_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2369,7 +2517,7 @@ func (x *Synced) String() string {
 func (*Synced) ProtoMessage() {}
 
 func (x *Synced) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[15]
+	mi := &file_strandline_wire_messages_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2382,7 +2530,7 @@ func (x *Synced) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Synced.ProtoReflect.Descriptor instead.
 func (*Synced) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{15}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Synced) GetIndex() uint64 {
@@ -2420,7 +2568,7 @@ type Early struct {
 
 func (x *Early) Reset() {
 	*x = Early{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[16]
+	mi := &file_strandline_wire_messages_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2432,7 +2580,7 @@ func (x *Early) String() string {
 func (*Early) ProtoMessage() {}
 
 func (x *Early) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[16]
+	mi := &file_strandline_wire_messages_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2445,7 +2593,7 @@ func (x *Early) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Early.ProtoReflect.Descriptor instead.
 func (*Early) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{16}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Early) GetVerdicts() *Verdicts {
@@ -2486,7 +2634,7 @@ type AskSynced struct {
 
 func (x *AskSynced) Reset() {
 	*x = AskSynced{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[17]
+	mi := &file_strandline_wire_messages_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2498,7 +2646,7 @@ func (x *AskSynced) String() string {
 func (*AskSynced) ProtoMessage() {}
 
 func (x *AskSynced) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[17]
+	mi := &file_strandline_wire_messages_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2511,7 +2659,7 @@ func (x *AskSynced) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AskSynced.ProtoReflect.Descriptor instead.
 func (*AskSynced) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{17}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AskSynced) GetTerm() uint64 {
@@ -2566,7 +2714,7 @@ type Check struct {
 
 func (x *Check) Reset() {
 	*x = Check{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[18]
+	mi := &file_strandline_wire_messages_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2578,7 +2726,7 @@ func (x *Check) String() string {
 func (*Check) ProtoMessage() {}
 
 func (x *Check) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[18]
+	mi := &file_strandline_wire_messages_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2591,7 +2739,7 @@ func (x *Check) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Check.ProtoReflect.Descriptor instead.
 func (*Check) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{18}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Check) GetTransactions() []*TransactionId {
@@ -2612,7 +2760,7 @@ type TransactionId struct {
 
 func (x *TransactionId) Reset() {
 	*x = TransactionId{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[19]
+	mi := &file_strandline_wire_messages_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2624,7 +2772,7 @@ func (x *TransactionId) String() string {
 func (*TransactionId) ProtoMessage() {}
 
 func (x *TransactionId) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[19]
+	mi := &file_strandline_wire_messages_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2637,7 +2785,7 @@ func (x *TransactionId) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionId.ProtoReflect.Descriptor instead.
 func (*TransactionId) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{19}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *TransactionId) GetIncarnation() uint64 {
@@ -2690,7 +2838,7 @@ type Follow struct {
 
 func (x *Follow) Reset() {
 	*x = Follow{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[20]
+	mi := &file_strandline_wire_messages_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2702,7 +2850,7 @@ func (x *Follow) String() string {
 func (*Follow) ProtoMessage() {}
 
 func (x *Follow) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[20]
+	mi := &file_strandline_wire_messages_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2715,7 +2863,7 @@ func (x *Follow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Follow.ProtoReflect.Descriptor instead.
 func (*Follow) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{20}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Follow) GetApplied() uint64 {
@@ -2821,7 +2969,7 @@ type Feed struct {
 
 func (x *Feed) Reset() {
 	*x = Feed{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[21]
+	mi := &file_strandline_wire_messages_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2833,7 +2981,7 @@ func (x *Feed) String() string {
 func (*Feed) ProtoMessage() {}
 
 func (x *Feed) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[21]
+	mi := &file_strandline_wire_messages_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2846,7 +2994,7 @@ func (x *Feed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Feed.ProtoReflect.Descriptor instead.
 func (*Feed) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{21}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Feed) GetEntries() []*Entry {
@@ -2928,7 +3076,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[22]
+	mi := &file_strandline_wire_messages_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2940,7 +3088,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[22]
+	mi := &file_strandline_wire_messages_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2953,7 +3101,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{22}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Entry) GetIndex() uint64 {
@@ -3056,7 +3204,7 @@ type Peer struct {
 
 func (x *Peer) Reset() {
 	*x = Peer{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[23]
+	mi := &file_strandline_wire_messages_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3068,7 +3216,7 @@ func (x *Peer) String() string {
 func (*Peer) ProtoMessage() {}
 
 func (x *Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[23]
+	mi := &file_strandline_wire_messages_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3081,7 +3229,7 @@ func (x *Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Peer.ProtoReflect.Descriptor instead.
 func (*Peer) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{23}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Peer) GetClaimsDigest() uint64 {
@@ -3284,7 +3432,7 @@ type Challenge struct {
 
 func (x *Challenge) Reset() {
 	*x = Challenge{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[24]
+	mi := &file_strandline_wire_messages_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3296,7 +3444,7 @@ func (x *Challenge) String() string {
 func (*Challenge) ProtoMessage() {}
 
 func (x *Challenge) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[24]
+	mi := &file_strandline_wire_messages_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3309,7 +3457,7 @@ func (x *Challenge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Challenge.ProtoReflect.Descriptor instead.
 func (*Challenge) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{24}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Challenge) GetSeat() uint64 {
@@ -3381,7 +3529,7 @@ type Vitals struct {
 
 func (x *Vitals) Reset() {
 	*x = Vitals{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[25]
+	mi := &file_strandline_wire_messages_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3393,7 +3541,7 @@ func (x *Vitals) String() string {
 func (*Vitals) ProtoMessage() {}
 
 func (x *Vitals) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[25]
+	mi := &file_strandline_wire_messages_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3406,7 +3554,7 @@ func (x *Vitals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vitals.ProtoReflect.Descriptor instead.
 func (*Vitals) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{25}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Vitals) GetPing() uint64 {
@@ -3505,7 +3653,7 @@ type Stamp struct {
 
 func (x *Stamp) Reset() {
 	*x = Stamp{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[26]
+	mi := &file_strandline_wire_messages_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3517,7 +3665,7 @@ func (x *Stamp) String() string {
 func (*Stamp) ProtoMessage() {}
 
 func (x *Stamp) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[26]
+	mi := &file_strandline_wire_messages_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3530,7 +3678,7 @@ func (x *Stamp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stamp.ProtoReflect.Descriptor instead.
 func (*Stamp) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{26}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Stamp) GetDisk() uint64 {
@@ -3594,7 +3742,7 @@ type StaleDisk struct {
 
 func (x *StaleDisk) Reset() {
 	*x = StaleDisk{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[27]
+	mi := &file_strandline_wire_messages_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3606,7 +3754,7 @@ func (x *StaleDisk) String() string {
 func (*StaleDisk) ProtoMessage() {}
 
 func (x *StaleDisk) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[27]
+	mi := &file_strandline_wire_messages_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3619,7 +3767,7 @@ func (x *StaleDisk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StaleDisk.ProtoReflect.Descriptor instead.
 func (*StaleDisk) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{27}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *StaleDisk) GetRun() uint64 {
@@ -3652,7 +3800,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[28]
+	mi := &file_strandline_wire_messages_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3664,7 +3812,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[28]
+	mi := &file_strandline_wire_messages_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3677,7 +3825,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{28}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Claim) GetSeat() uint64 {
@@ -3753,7 +3901,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[29]
+	mi := &file_strandline_wire_messages_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3765,7 +3913,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[29]
+	mi := &file_strandline_wire_messages_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3778,7 +3926,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{29}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Call) GetId() uint64 {
@@ -4078,7 +4226,7 @@ type Live struct {
 
 func (x *Live) Reset() {
 	*x = Live{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[30]
+	mi := &file_strandline_wire_messages_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4090,7 +4238,7 @@ func (x *Live) String() string {
 func (*Live) ProtoMessage() {}
 
 func (x *Live) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[30]
+	mi := &file_strandline_wire_messages_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4103,7 +4251,7 @@ func (x *Live) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Live.ProtoReflect.Descriptor instead.
 func (*Live) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{30}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Live) GetSeen() [][]byte {
@@ -4151,7 +4299,7 @@ type Cancel struct {
 
 func (x *Cancel) Reset() {
 	*x = Cancel{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[31]
+	mi := &file_strandline_wire_messages_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4163,7 +4311,7 @@ func (x *Cancel) String() string {
 func (*Cancel) ProtoMessage() {}
 
 func (x *Cancel) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[31]
+	mi := &file_strandline_wire_messages_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4176,7 +4324,7 @@ func (x *Cancel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cancel.ProtoReflect.Descriptor instead.
 func (*Cancel) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{31}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Cancel) GetId() uint64 {
@@ -4198,7 +4346,7 @@ type ResultsAt struct {
 
 func (x *ResultsAt) Reset() {
 	*x = ResultsAt{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[32]
+	mi := &file_strandline_wire_messages_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4210,7 +4358,7 @@ func (x *ResultsAt) String() string {
 func (*ResultsAt) ProtoMessage() {}
 
 func (x *ResultsAt) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[32]
+	mi := &file_strandline_wire_messages_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4223,7 +4371,7 @@ func (x *ResultsAt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultsAt.ProtoReflect.Descriptor instead.
 func (*ResultsAt) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{32}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ResultsAt) GetIndex() uint64 {
@@ -4252,7 +4400,7 @@ type Outline struct {
 
 func (x *Outline) Reset() {
 	*x = Outline{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[33]
+	mi := &file_strandline_wire_messages_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4264,7 +4412,7 @@ func (x *Outline) String() string {
 func (*Outline) ProtoMessage() {}
 
 func (x *Outline) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[33]
+	mi := &file_strandline_wire_messages_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4277,7 +4425,7 @@ func (x *Outline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outline.ProtoReflect.Descriptor instead.
 func (*Outline) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{33}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Outline) GetWhole() bool {
@@ -4316,7 +4464,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[34]
+	mi := &file_strandline_wire_messages_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4328,7 +4476,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[34]
+	mi := &file_strandline_wire_messages_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4341,7 +4489,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{34}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Step) GetSession() uint64 {
@@ -4412,7 +4560,7 @@ type LogAfter struct {
 
 func (x *LogAfter) Reset() {
 	*x = LogAfter{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[35]
+	mi := &file_strandline_wire_messages_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4424,7 +4572,7 @@ func (x *LogAfter) String() string {
 func (*LogAfter) ProtoMessage() {}
 
 func (x *LogAfter) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[35]
+	mi := &file_strandline_wire_messages_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4437,7 +4585,7 @@ func (x *LogAfter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogAfter.ProtoReflect.Descriptor instead.
 func (*LogAfter) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{35}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *LogAfter) GetIndex() uint64 {
@@ -4478,7 +4626,7 @@ type Enlist struct {
 
 func (x *Enlist) Reset() {
 	*x = Enlist{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[36]
+	mi := &file_strandline_wire_messages_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4490,7 +4638,7 @@ func (x *Enlist) String() string {
 func (*Enlist) ProtoMessage() {}
 
 func (x *Enlist) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[36]
+	mi := &file_strandline_wire_messages_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4503,7 +4651,7 @@ func (x *Enlist) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enlist.ProtoReflect.Descriptor instead.
 func (*Enlist) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{36}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Enlist) GetToken() []byte {
@@ -4571,7 +4719,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[37]
+	mi := &file_strandline_wire_messages_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4583,7 +4731,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[37]
+	mi := &file_strandline_wire_messages_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4596,7 +4744,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{37}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Reply) GetId() uint64 {
@@ -4713,7 +4861,7 @@ type Unknown struct {
 
 func (x *Unknown) Reset() {
 	*x = Unknown{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[38]
+	mi := &file_strandline_wire_messages_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4725,7 +4873,7 @@ func (x *Unknown) String() string {
 func (*Unknown) ProtoMessage() {}
 
 func (x *Unknown) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[38]
+	mi := &file_strandline_wire_messages_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4738,7 +4886,7 @@ func (x *Unknown) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unknown.ProtoReflect.Descriptor instead.
 func (*Unknown) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{38}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{39}
 }
 
 // Ticket gives a device that lost its disk, but not its key, the way back into a strand.
@@ -4759,7 +4907,7 @@ type Ticket struct {
 
 func (x *Ticket) Reset() {
 	*x = Ticket{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[39]
+	mi := &file_strandline_wire_messages_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4771,7 +4919,7 @@ func (x *Ticket) String() string {
 func (*Ticket) ProtoMessage() {}
 
 func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[39]
+	mi := &file_strandline_wire_messages_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4784,7 +4932,7 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{39}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Ticket) GetName() string {
@@ -4841,7 +4989,7 @@ type Whereabouts struct {
 
 func (x *Whereabouts) Reset() {
 	*x = Whereabouts{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[40]
+	mi := &file_strandline_wire_messages_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4853,7 +5001,7 @@ func (x *Whereabouts) String() string {
 func (*Whereabouts) ProtoMessage() {}
 
 func (x *Whereabouts) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[40]
+	mi := &file_strandline_wire_messages_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4866,7 +5014,7 @@ func (x *Whereabouts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Whereabouts.ProtoReflect.Descriptor instead.
 func (*Whereabouts) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{40}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Whereabouts) GetRelays() []string {
@@ -4896,7 +5044,7 @@ type Tip struct {
 
 func (x *Tip) Reset() {
 	*x = Tip{}
-	mi := &file_strandline_wire_messages_proto_msgTypes[41]
+	mi := &file_strandline_wire_messages_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4908,7 +5056,7 @@ func (x *Tip) String() string {
 func (*Tip) ProtoMessage() {}
 
 func (x *Tip) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_wire_messages_proto_msgTypes[41]
+	mi := &file_strandline_wire_messages_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4921,7 +5069,7 @@ func (x *Tip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tip.ProtoReflect.Descriptor instead.
 func (*Tip) Descriptor() ([]byte, []int) {
-	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{41}
+	return file_strandline_wire_messages_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Tip) GetHistory() uint64 {
@@ -4977,14 +5125,19 @@ const file_strandline_wire_messages_proto_rawDesc = "" +
 	"\x06synced\x18\x12 \x01(\v2\x17.strandline.wire.SyncedH\x00R\x06synced\x12+\n" +
 	"\x04busy\x18\x13 \x01(\v2\x15.strandline.wire.BusyH\x00R\x04busyB\x06\n" +
 	"\x04bodyB\v\n" +
-	"\t_checksum\"\xb6\x01\n" +
+	"\t_checksum\"\x8a\x02\n" +
 	"\aFailure\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x16\n" +
 	"\x06sqlite\x18\x03 \x01(\x05R\x06sqlite\x12\x1c\n" +
 	"\tstatement\x18\x04 \x01(\x05R\tstatement\x12$\n" +
 	"\x0eretry_after_ms\x18\x05 \x01(\rR\fretryAfterMs\x12!\n" +
-	"\fovertaken_at\x18\x0f \x01(\x04R\vovertakenAt\"\xe0\x02\n" +
+	"\fovertaken_at\x18\x0f \x01(\x04R\vovertakenAt\x12/\n" +
+	"\x06reason\x18\x06 \x01(\x0e2\x17.strandline.wire.ReasonR\x06reason\x12!\n" +
+	"\fcommitted_at\x18\a \x01(\x04R\vcommittedAt\">\n" +
+	"\x06Moment\x12\x18\n" +
+	"\ahistory\x18\x01 \x01(\x06R\ahistory\x12\x1a\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\"\xe0\x02\n" +
 	"\aCouncil\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x18\n" +
@@ -5086,7 +5239,7 @@ const file_strandline_wire_messages_proto_rawDesc = "" +
 	"\aflooded\x183 \x01(\bR\aflooded\x12\x1d\n" +
 	"\n" +
 	"early_from\x18\r \x03(\x06R\tearlyFrom\x12\x1b\n" +
-	"\bfollowed\x18\x82\x01 \x01(\bR\bfollowed\"\xef\x06\n" +
+	"\bfollowed\x18\x82\x01 \x01(\bR\bfollowed\"\xa7\a\n" +
 	"\vTransaction\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x18\n" +
 	"\aprogram\x18\x02 \x01(\fR\aprogram\x12\x0e\n" +
@@ -5117,7 +5270,9 @@ const file_strandline_wire_messages_proto_rawDesc = "" +
 	"\fcommitted_at\x18Q \x01(\x04R\vcommittedAt\x12#\n" +
 	"\rafter_restore\x18R \x01(\x04R\fafterRestore\x12%\n" +
 	"\x0emember_unknown\x18S \x01(\bR\rmemberUnknown\x12&\n" +
-	"\fcommitted_in\x18` \x01(\x06H\x00R\vcommittedIn\x88\x01\x01B\x0f\n" +
+	"\fcommitted_in\x18` \x01(\x06H\x00R\vcommittedIn\x88\x01\x01\x126\n" +
+	"\n" +
+	"made_after\x18a \x01(\v2\x17.strandline.wire.MomentR\tmadeAfterB\x0f\n" +
 	"\r_committed_inJ\x04\b<\x10=J\x04\b_\x10`\"$\n" +
 	"\bQuestion\x12\x18\n" +
 	"\afailure\x18\x01 \x01(\x06R\afailure\"\x88\x02\n" +
@@ -5395,7 +5550,15 @@ const file_strandline_wire_messages_proto_rawDesc = "" +
 	"\x03Tip\x12\x18\n" +
 	"\ahistory\x18\x01 \x01(\x06R\ahistory\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x16\n" +
-	"\x06voters\x18\x03 \x01(\fR\x06voters*F\n" +
+	"\x06voters\x18\x03 \x01(\fR\x06voters*\xb1\x01\n" +
+	"\x06Reason\x12\x13\n" +
+	"\x0fREASON_UNSTATED\x10\x00\x12\x14\n" +
+	"\x10REASON_CANCELLED\x10\x01\x12\x16\n" +
+	"\x12REASON_PASSED_OVER\x10\x02\x12\x14\n" +
+	"\x10REASON_CONFIRMED\x10\x03\x12\x18\n" +
+	"\x14REASON_KEY_COMMITTED\x10\x04\x12\x1a\n" +
+	"\x16REASON_KEY_UNCOMMITTED\x10\x05\x12\x18\n" +
+	"\x14REASON_KEY_FORGOTTEN\x10\x06*F\n" +
 	"\x05Cause\x12\x12\n" +
 	"\x0eCAUSE_UNWANTED\x10\x00\x12\x10\n" +
 	"\fCAUSE_DAMAGE\x10\x02\x12\x11\n" +
@@ -5413,123 +5576,127 @@ func file_strandline_wire_messages_proto_rawDescGZIP() []byte {
 	return file_strandline_wire_messages_proto_rawDescData
 }
 
-var file_strandline_wire_messages_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_strandline_wire_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_strandline_wire_messages_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_strandline_wire_messages_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_strandline_wire_messages_proto_goTypes = []any{
-	(Cause)(0),            // 0: strandline.wire.Cause
-	(Probe_Need)(0),       // 1: strandline.wire.Probe.Need
-	(Follow_Use)(0),       // 2: strandline.wire.Follow.Use
-	(*Envelope)(nil),      // 3: strandline.wire.Envelope
-	(*Failure)(nil),       // 4: strandline.wire.Failure
-	(*Council)(nil),       // 5: strandline.wire.Council
-	(*Signature)(nil),     // 6: strandline.wire.Signature
-	(*Probe)(nil),         // 7: strandline.wire.Probe
-	(*Busy)(nil),          // 8: strandline.wire.Busy
-	(*Standing)(nil),      // 9: strandline.wire.Standing
-	(*Upload)(nil),        // 10: strandline.wire.Upload
-	(*Summons)(nil),       // 11: strandline.wire.Summons
-	(*Submit)(nil),        // 12: strandline.wire.Submit
-	(*Transaction)(nil),   // 13: strandline.wire.Transaction
-	(*Question)(nil),      // 14: strandline.wire.Question
-	(*KeyOutcome)(nil),    // 15: strandline.wire.KeyOutcome
-	(*Verdicts)(nil),      // 16: strandline.wire.Verdicts
-	(*Verdict)(nil),       // 17: strandline.wire.Verdict
-	(*Synced)(nil),        // 18: strandline.wire.Synced
-	(*Early)(nil),         // 19: strandline.wire.Early
-	(*AskSynced)(nil),     // 20: strandline.wire.AskSynced
-	(*Check)(nil),         // 21: strandline.wire.Check
-	(*TransactionId)(nil), // 22: strandline.wire.TransactionId
-	(*Follow)(nil),        // 23: strandline.wire.Follow
-	(*Feed)(nil),          // 24: strandline.wire.Feed
-	(*Entry)(nil),         // 25: strandline.wire.Entry
-	(*Peer)(nil),          // 26: strandline.wire.Peer
-	(*Challenge)(nil),     // 27: strandline.wire.Challenge
-	(*Vitals)(nil),        // 28: strandline.wire.Vitals
-	(*Stamp)(nil),         // 29: strandline.wire.Stamp
-	(*StaleDisk)(nil),     // 30: strandline.wire.StaleDisk
-	(*Claim)(nil),         // 31: strandline.wire.Claim
-	(*Call)(nil),          // 32: strandline.wire.Call
-	(*Live)(nil),          // 33: strandline.wire.Live
-	(*Cancel)(nil),        // 34: strandline.wire.Cancel
-	(*ResultsAt)(nil),     // 35: strandline.wire.ResultsAt
-	(*Outline)(nil),       // 36: strandline.wire.Outline
-	(*Step)(nil),          // 37: strandline.wire.Step
-	(*LogAfter)(nil),      // 38: strandline.wire.LogAfter
-	(*Enlist)(nil),        // 39: strandline.wire.Enlist
-	(*Reply)(nil),         // 40: strandline.wire.Reply
-	(*Unknown)(nil),       // 41: strandline.wire.Unknown
-	(*Ticket)(nil),        // 42: strandline.wire.Ticket
-	(*Whereabouts)(nil),   // 43: strandline.wire.Whereabouts
-	(*Tip)(nil),           // 44: strandline.wire.Tip
+	(Reason)(0),           // 0: strandline.wire.Reason
+	(Cause)(0),            // 1: strandline.wire.Cause
+	(Probe_Need)(0),       // 2: strandline.wire.Probe.Need
+	(Follow_Use)(0),       // 3: strandline.wire.Follow.Use
+	(*Envelope)(nil),      // 4: strandline.wire.Envelope
+	(*Failure)(nil),       // 5: strandline.wire.Failure
+	(*Moment)(nil),        // 6: strandline.wire.Moment
+	(*Council)(nil),       // 7: strandline.wire.Council
+	(*Signature)(nil),     // 8: strandline.wire.Signature
+	(*Probe)(nil),         // 9: strandline.wire.Probe
+	(*Busy)(nil),          // 10: strandline.wire.Busy
+	(*Standing)(nil),      // 11: strandline.wire.Standing
+	(*Upload)(nil),        // 12: strandline.wire.Upload
+	(*Summons)(nil),       // 13: strandline.wire.Summons
+	(*Submit)(nil),        // 14: strandline.wire.Submit
+	(*Transaction)(nil),   // 15: strandline.wire.Transaction
+	(*Question)(nil),      // 16: strandline.wire.Question
+	(*KeyOutcome)(nil),    // 17: strandline.wire.KeyOutcome
+	(*Verdicts)(nil),      // 18: strandline.wire.Verdicts
+	(*Verdict)(nil),       // 19: strandline.wire.Verdict
+	(*Synced)(nil),        // 20: strandline.wire.Synced
+	(*Early)(nil),         // 21: strandline.wire.Early
+	(*AskSynced)(nil),     // 22: strandline.wire.AskSynced
+	(*Check)(nil),         // 23: strandline.wire.Check
+	(*TransactionId)(nil), // 24: strandline.wire.TransactionId
+	(*Follow)(nil),        // 25: strandline.wire.Follow
+	(*Feed)(nil),          // 26: strandline.wire.Feed
+	(*Entry)(nil),         // 27: strandline.wire.Entry
+	(*Peer)(nil),          // 28: strandline.wire.Peer
+	(*Challenge)(nil),     // 29: strandline.wire.Challenge
+	(*Vitals)(nil),        // 30: strandline.wire.Vitals
+	(*Stamp)(nil),         // 31: strandline.wire.Stamp
+	(*StaleDisk)(nil),     // 32: strandline.wire.StaleDisk
+	(*Claim)(nil),         // 33: strandline.wire.Claim
+	(*Call)(nil),          // 34: strandline.wire.Call
+	(*Live)(nil),          // 35: strandline.wire.Live
+	(*Cancel)(nil),        // 36: strandline.wire.Cancel
+	(*ResultsAt)(nil),     // 37: strandline.wire.ResultsAt
+	(*Outline)(nil),       // 38: strandline.wire.Outline
+	(*Step)(nil),          // 39: strandline.wire.Step
+	(*LogAfter)(nil),      // 40: strandline.wire.LogAfter
+	(*Enlist)(nil),        // 41: strandline.wire.Enlist
+	(*Reply)(nil),         // 42: strandline.wire.Reply
+	(*Unknown)(nil),       // 43: strandline.wire.Unknown
+	(*Ticket)(nil),        // 44: strandline.wire.Ticket
+	(*Whereabouts)(nil),   // 45: strandline.wire.Whereabouts
+	(*Tip)(nil),           // 46: strandline.wire.Tip
 }
 var file_strandline_wire_messages_proto_depIdxs = []int32{
-	7,  // 0: strandline.wire.Envelope.probe:type_name -> strandline.wire.Probe
-	9,  // 1: strandline.wire.Envelope.standing:type_name -> strandline.wire.Standing
-	12, // 2: strandline.wire.Envelope.submit:type_name -> strandline.wire.Submit
-	16, // 3: strandline.wire.Envelope.verdicts:type_name -> strandline.wire.Verdicts
-	21, // 4: strandline.wire.Envelope.check:type_name -> strandline.wire.Check
-	23, // 5: strandline.wire.Envelope.follow:type_name -> strandline.wire.Follow
-	24, // 6: strandline.wire.Envelope.feed:type_name -> strandline.wire.Feed
-	26, // 7: strandline.wire.Envelope.peer:type_name -> strandline.wire.Peer
-	32, // 8: strandline.wire.Envelope.call:type_name -> strandline.wire.Call
-	40, // 9: strandline.wire.Envelope.reply:type_name -> strandline.wire.Reply
-	41, // 10: strandline.wire.Envelope.unknown:type_name -> strandline.wire.Unknown
-	42, // 11: strandline.wire.Envelope.ticket:type_name -> strandline.wire.Ticket
-	30, // 12: strandline.wire.Envelope.stale_disk:type_name -> strandline.wire.StaleDisk
-	11, // 13: strandline.wire.Envelope.summons:type_name -> strandline.wire.Summons
-	10, // 14: strandline.wire.Envelope.upload:type_name -> strandline.wire.Upload
-	34, // 15: strandline.wire.Envelope.cancel:type_name -> strandline.wire.Cancel
-	28, // 16: strandline.wire.Envelope.vitals:type_name -> strandline.wire.Vitals
-	18, // 17: strandline.wire.Envelope.synced:type_name -> strandline.wire.Synced
-	8,  // 18: strandline.wire.Envelope.busy:type_name -> strandline.wire.Busy
-	6,  // 19: strandline.wire.Council.signatures:type_name -> strandline.wire.Signature
-	1,  // 20: strandline.wire.Probe.need:type_name -> strandline.wire.Probe.Need
-	5,  // 21: strandline.wire.Standing.councils:type_name -> strandline.wire.Council
-	4,  // 22: strandline.wire.Standing.denial:type_name -> strandline.wire.Failure
-	29, // 23: strandline.wire.Standing.stamp:type_name -> strandline.wire.Stamp
-	29, // 24: strandline.wire.Standing.witnessed:type_name -> strandline.wire.Stamp
-	10, // 25: strandline.wire.Standing.upload:type_name -> strandline.wire.Upload
-	31, // 26: strandline.wire.Standing.claims:type_name -> strandline.wire.Claim
-	12, // 27: strandline.wire.Upload.submit:type_name -> strandline.wire.Submit
-	13, // 28: strandline.wire.Submit.transactions:type_name -> strandline.wire.Transaction
-	22, // 29: strandline.wire.Transaction.after:type_name -> strandline.wire.TransactionId
-	14, // 30: strandline.wire.Transaction.question:type_name -> strandline.wire.Question
-	0,  // 31: strandline.wire.Transaction.cause:type_name -> strandline.wire.Cause
-	4,  // 32: strandline.wire.KeyOutcome.failure:type_name -> strandline.wire.Failure
-	4,  // 33: strandline.wire.KeyOutcome.failed_part:type_name -> strandline.wire.Failure
-	17, // 34: strandline.wire.Verdicts.verdicts:type_name -> strandline.wire.Verdict
-	4,  // 35: strandline.wire.Verdict.failure:type_name -> strandline.wire.Failure
-	4,  // 36: strandline.wire.Verdict.failed_part:type_name -> strandline.wire.Failure
-	16, // 37: strandline.wire.Early.verdicts:type_name -> strandline.wire.Verdicts
-	25, // 38: strandline.wire.Early.entries:type_name -> strandline.wire.Entry
-	22, // 39: strandline.wire.Check.transactions:type_name -> strandline.wire.TransactionId
-	2,  // 40: strandline.wire.Follow.use:type_name -> strandline.wire.Follow.Use
-	25, // 41: strandline.wire.Feed.entries:type_name -> strandline.wire.Entry
-	29, // 42: strandline.wire.Peer.stamp:type_name -> strandline.wire.Stamp
-	5,  // 43: strandline.wire.Peer.endorse:type_name -> strandline.wire.Council
-	27, // 44: strandline.wire.Peer.challenge:type_name -> strandline.wire.Challenge
-	31, // 45: strandline.wire.Peer.claims:type_name -> strandline.wire.Claim
-	29, // 46: strandline.wire.StaleDisk.seen:type_name -> strandline.wire.Stamp
-	39, // 47: strandline.wire.Call.enlist:type_name -> strandline.wire.Enlist
-	37, // 48: strandline.wire.Call.step:type_name -> strandline.wire.Step
-	36, // 49: strandline.wire.Call.outline:type_name -> strandline.wire.Outline
-	38, // 50: strandline.wire.Call.log_end:type_name -> strandline.wire.LogAfter
-	38, // 51: strandline.wire.Call.log_entries:type_name -> strandline.wire.LogAfter
-	35, // 52: strandline.wire.Call.results_at:type_name -> strandline.wire.ResultsAt
-	31, // 53: strandline.wire.Call.claims:type_name -> strandline.wire.Claim
-	29, // 54: strandline.wire.Call.stamp:type_name -> strandline.wire.Stamp
-	33, // 55: strandline.wire.Call.live:type_name -> strandline.wire.Live
-	6,  // 56: strandline.wire.LogAfter.warrant:type_name -> strandline.wire.Signature
-	4,  // 57: strandline.wire.Reply.failure:type_name -> strandline.wire.Failure
-	4,  // 58: strandline.wire.Reply.next_failed:type_name -> strandline.wire.Failure
-	5,  // 59: strandline.wire.Reply.councils:type_name -> strandline.wire.Council
-	5,  // 60: strandline.wire.Ticket.councils:type_name -> strandline.wire.Council
-	44, // 61: strandline.wire.Whereabouts.tips:type_name -> strandline.wire.Tip
-	62, // [62:62] is the sub-list for method output_type
-	62, // [62:62] is the sub-list for method input_type
-	62, // [62:62] is the sub-list for extension type_name
-	62, // [62:62] is the sub-list for extension extendee
-	0,  // [0:62] is the sub-list for field type_name
+	9,  // 0: strandline.wire.Envelope.probe:type_name -> strandline.wire.Probe
+	11, // 1: strandline.wire.Envelope.standing:type_name -> strandline.wire.Standing
+	14, // 2: strandline.wire.Envelope.submit:type_name -> strandline.wire.Submit
+	18, // 3: strandline.wire.Envelope.verdicts:type_name -> strandline.wire.Verdicts
+	23, // 4: strandline.wire.Envelope.check:type_name -> strandline.wire.Check
+	25, // 5: strandline.wire.Envelope.follow:type_name -> strandline.wire.Follow
+	26, // 6: strandline.wire.Envelope.feed:type_name -> strandline.wire.Feed
+	28, // 7: strandline.wire.Envelope.peer:type_name -> strandline.wire.Peer
+	34, // 8: strandline.wire.Envelope.call:type_name -> strandline.wire.Call
+	42, // 9: strandline.wire.Envelope.reply:type_name -> strandline.wire.Reply
+	43, // 10: strandline.wire.Envelope.unknown:type_name -> strandline.wire.Unknown
+	44, // 11: strandline.wire.Envelope.ticket:type_name -> strandline.wire.Ticket
+	32, // 12: strandline.wire.Envelope.stale_disk:type_name -> strandline.wire.StaleDisk
+	13, // 13: strandline.wire.Envelope.summons:type_name -> strandline.wire.Summons
+	12, // 14: strandline.wire.Envelope.upload:type_name -> strandline.wire.Upload
+	36, // 15: strandline.wire.Envelope.cancel:type_name -> strandline.wire.Cancel
+	30, // 16: strandline.wire.Envelope.vitals:type_name -> strandline.wire.Vitals
+	20, // 17: strandline.wire.Envelope.synced:type_name -> strandline.wire.Synced
+	10, // 18: strandline.wire.Envelope.busy:type_name -> strandline.wire.Busy
+	0,  // 19: strandline.wire.Failure.reason:type_name -> strandline.wire.Reason
+	8,  // 20: strandline.wire.Council.signatures:type_name -> strandline.wire.Signature
+	2,  // 21: strandline.wire.Probe.need:type_name -> strandline.wire.Probe.Need
+	7,  // 22: strandline.wire.Standing.councils:type_name -> strandline.wire.Council
+	5,  // 23: strandline.wire.Standing.denial:type_name -> strandline.wire.Failure
+	31, // 24: strandline.wire.Standing.stamp:type_name -> strandline.wire.Stamp
+	31, // 25: strandline.wire.Standing.witnessed:type_name -> strandline.wire.Stamp
+	12, // 26: strandline.wire.Standing.upload:type_name -> strandline.wire.Upload
+	33, // 27: strandline.wire.Standing.claims:type_name -> strandline.wire.Claim
+	14, // 28: strandline.wire.Upload.submit:type_name -> strandline.wire.Submit
+	15, // 29: strandline.wire.Submit.transactions:type_name -> strandline.wire.Transaction
+	24, // 30: strandline.wire.Transaction.after:type_name -> strandline.wire.TransactionId
+	16, // 31: strandline.wire.Transaction.question:type_name -> strandline.wire.Question
+	1,  // 32: strandline.wire.Transaction.cause:type_name -> strandline.wire.Cause
+	6,  // 33: strandline.wire.Transaction.made_after:type_name -> strandline.wire.Moment
+	5,  // 34: strandline.wire.KeyOutcome.failure:type_name -> strandline.wire.Failure
+	5,  // 35: strandline.wire.KeyOutcome.failed_part:type_name -> strandline.wire.Failure
+	19, // 36: strandline.wire.Verdicts.verdicts:type_name -> strandline.wire.Verdict
+	5,  // 37: strandline.wire.Verdict.failure:type_name -> strandline.wire.Failure
+	5,  // 38: strandline.wire.Verdict.failed_part:type_name -> strandline.wire.Failure
+	18, // 39: strandline.wire.Early.verdicts:type_name -> strandline.wire.Verdicts
+	27, // 40: strandline.wire.Early.entries:type_name -> strandline.wire.Entry
+	24, // 41: strandline.wire.Check.transactions:type_name -> strandline.wire.TransactionId
+	3,  // 42: strandline.wire.Follow.use:type_name -> strandline.wire.Follow.Use
+	27, // 43: strandline.wire.Feed.entries:type_name -> strandline.wire.Entry
+	31, // 44: strandline.wire.Peer.stamp:type_name -> strandline.wire.Stamp
+	7,  // 45: strandline.wire.Peer.endorse:type_name -> strandline.wire.Council
+	29, // 46: strandline.wire.Peer.challenge:type_name -> strandline.wire.Challenge
+	33, // 47: strandline.wire.Peer.claims:type_name -> strandline.wire.Claim
+	31, // 48: strandline.wire.StaleDisk.seen:type_name -> strandline.wire.Stamp
+	41, // 49: strandline.wire.Call.enlist:type_name -> strandline.wire.Enlist
+	39, // 50: strandline.wire.Call.step:type_name -> strandline.wire.Step
+	38, // 51: strandline.wire.Call.outline:type_name -> strandline.wire.Outline
+	40, // 52: strandline.wire.Call.log_end:type_name -> strandline.wire.LogAfter
+	40, // 53: strandline.wire.Call.log_entries:type_name -> strandline.wire.LogAfter
+	37, // 54: strandline.wire.Call.results_at:type_name -> strandline.wire.ResultsAt
+	33, // 55: strandline.wire.Call.claims:type_name -> strandline.wire.Claim
+	31, // 56: strandline.wire.Call.stamp:type_name -> strandline.wire.Stamp
+	35, // 57: strandline.wire.Call.live:type_name -> strandline.wire.Live
+	8,  // 58: strandline.wire.LogAfter.warrant:type_name -> strandline.wire.Signature
+	5,  // 59: strandline.wire.Reply.failure:type_name -> strandline.wire.Failure
+	5,  // 60: strandline.wire.Reply.next_failed:type_name -> strandline.wire.Failure
+	7,  // 61: strandline.wire.Reply.councils:type_name -> strandline.wire.Council
+	7,  // 62: strandline.wire.Ticket.councils:type_name -> strandline.wire.Council
+	46, // 63: strandline.wire.Whereabouts.tips:type_name -> strandline.wire.Tip
+	64, // [64:64] is the sub-list for method output_type
+	64, // [64:64] is the sub-list for method input_type
+	64, // [64:64] is the sub-list for extension type_name
+	64, // [64:64] is the sub-list for extension extendee
+	0,  // [0:64] is the sub-list for field type_name
 }
 
 func init() { file_strandline_wire_messages_proto_init() }
@@ -5558,11 +5725,11 @@ func file_strandline_wire_messages_proto_init() {
 		(*Envelope_Synced)(nil),
 		(*Envelope_Busy)(nil),
 	}
-	file_strandline_wire_messages_proto_msgTypes[6].OneofWrappers = []any{}
-	file_strandline_wire_messages_proto_msgTypes[10].OneofWrappers = []any{}
-	file_strandline_wire_messages_proto_msgTypes[21].OneofWrappers = []any{}
-	file_strandline_wire_messages_proto_msgTypes[23].OneofWrappers = []any{}
-	file_strandline_wire_messages_proto_msgTypes[29].OneofWrappers = []any{
+	file_strandline_wire_messages_proto_msgTypes[7].OneofWrappers = []any{}
+	file_strandline_wire_messages_proto_msgTypes[11].OneofWrappers = []any{}
+	file_strandline_wire_messages_proto_msgTypes[22].OneofWrappers = []any{}
+	file_strandline_wire_messages_proto_msgTypes[24].OneofWrappers = []any{}
+	file_strandline_wire_messages_proto_msgTypes[30].OneofWrappers = []any{
 		(*Call_Pages)(nil),
 		(*Call_RemoteRead)(nil),
 		(*Call_Enlist)(nil),
@@ -5584,8 +5751,8 @@ func file_strandline_wire_messages_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_strandline_wire_messages_proto_rawDesc), len(file_strandline_wire_messages_proto_rawDesc)),
-			NumEnums:      3,
-			NumMessages:   42,
+			NumEnums:      4,
+			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

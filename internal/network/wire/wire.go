@@ -94,7 +94,7 @@ func FailureOf(err error) *Failure {
 	}
 	return &Failure{
 		Code: string(e.Code), Message: Text(e.Message), Sqlite: int32(e.SQLite), Statement: int32(e.Statement),
-		RetryAfterMs: uint32(e.RetryAfter.Milliseconds()), OvertakenAt: failure.OvertakenAt(e),
+		RetryAfterMs: uint32(e.RetryAfter.Milliseconds()), OvertakenAt: failure.OvertakenAt(e), CommittedAt: e.CommittedAt,
 	}
 }
 
@@ -105,7 +105,7 @@ func (f *Failure) Err() error {
 	}
 	return failure.Overtaken(&failure.Error{
 		Code: failure.Code(f.GetCode()), Message: f.GetMessage(), SQLite: int(f.GetSqlite()), Statement: int(f.GetStatement()),
-		RetryAfter: time.Duration(f.GetRetryAfterMs()) * time.Millisecond,
+		RetryAfter: time.Duration(f.GetRetryAfterMs()) * time.Millisecond, CommittedAt: f.GetCommittedAt(),
 	}, f.GetOvertakenAt())
 }
 

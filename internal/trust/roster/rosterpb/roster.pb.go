@@ -42,6 +42,8 @@ type Op struct {
 	//	*Op_Close
 	//	*Op_Retire
 	//	*Op_KeyLifetimeMs
+	//	*Op_ForgetKeys
+	//	*Op_KeepForgettingKeys
 	//	*Op_SetRole
 	//	*Op_GrantRole
 	//	*Op_MigrationKey
@@ -249,6 +251,24 @@ func (x *Op) GetKeyLifetimeMs() int64 {
 	return 0
 }
 
+func (x *Op) GetForgetKeys() bool {
+	if x != nil {
+		if x, ok := x.Change.(*Op_ForgetKeys); ok {
+			return x.ForgetKeys
+		}
+	}
+	return false
+}
+
+func (x *Op) GetKeepForgettingKeys() bool {
+	if x != nil {
+		if x, ok := x.Change.(*Op_KeepForgettingKeys); ok {
+			return x.KeepForgettingKeys
+		}
+	}
+	return false
+}
+
 func (x *Op) GetSetRole() *SetRole {
 	if x != nil {
 		if x, ok := x.Change.(*Op_SetRole); ok {
@@ -439,6 +459,14 @@ type Op_KeyLifetimeMs struct {
 	KeyLifetimeMs int64 `protobuf:"varint,80,opt,name=key_lifetime_ms,json=keyLifetimeMs,proto3,oneof"`
 }
 
+type Op_ForgetKeys struct {
+	ForgetKeys bool `protobuf:"varint,81,opt,name=forget_keys,json=forgetKeys,proto3,oneof"` // those that are spent, once
+}
+
+type Op_KeepForgettingKeys struct {
+	KeepForgettingKeys bool `protobuf:"varint,82,opt,name=keep_forgetting_keys,json=keepForgettingKeys,proto3,oneof"` // gives the standing order, or ends it
+}
+
 type Op_SetRole struct {
 	SetRole *SetRole `protobuf:"bytes,100,opt,name=set_role,json=setRole,proto3,oneof"`
 }
@@ -518,6 +546,10 @@ func (*Op_Close) isOp_Change() {}
 func (*Op_Retire) isOp_Change() {}
 
 func (*Op_KeyLifetimeMs) isOp_Change() {}
+
+func (*Op_ForgetKeys) isOp_Change() {}
+
+func (*Op_KeepForgettingKeys) isOp_Change() {}
 
 func (*Op_SetRole) isOp_Change() {}
 
@@ -1165,6 +1197,8 @@ type Settings struct {
 	ShorterKeysEndMs     []int64                `protobuf:"varint,82,rep,packed,name=shorter_keys_end_ms,json=shorterKeysEndMs,proto3" json:"shorter_keys_end_ms,omitempty"`                                         // for each of those, when the last key that was given it expires
 	LongerKeyLifetimeMs  int64                  `protobuf:"varint,83,opt,name=longer_key_lifetime_ms,json=longerKeyLifetimeMs,proto3" json:"longer_key_lifetime_ms,omitempty"`                                       // the life before the last shortening, for which queued writes may go on waiting
 	LongerKeysEndMs      int64                  `protobuf:"varint,84,opt,name=longer_keys_end_ms,json=longerKeysEndMs,proto3" json:"longer_keys_end_ms,omitempty"`                                                   // until this time
+	ForgetsKeys          bool                   `protobuf:"varint,85,opt,name=forgets_keys,json=forgetsKeys,proto3" json:"forgets_keys,omitempty"`                                                                   // an admin has given the standing order
+	Forgettings          []*Forgetting          `protobuf:"bytes,86,rep,name=forgettings,proto3" json:"forgettings,omitempty"`                                                                                       // the last whose keys may have been dropped, and those since
 	Roles                map[string]string      `protobuf:"bytes,100,rep,name=roles,proto3" json:"roles,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`                        // the capabilities of each but the default one
 	ListsRoles           bool                   `protobuf:"varint,101,opt,name=lists_roles,json=listsRoles,proto3" json:"lists_roles,omitempty"`                                                                     // strand_private_roles exists
 	MigrationKey         []byte                 `protobuf:"bytes,102,opt,name=migration_key,json=migrationKey,proto3" json:"migration_key,omitempty"`                                                                // signs the migrations that any member may apply
@@ -1364,6 +1398,20 @@ func (x *Settings) GetLongerKeysEndMs() int64 {
 	return 0
 }
 
+func (x *Settings) GetForgetsKeys() bool {
+	if x != nil {
+		return x.ForgetsKeys
+	}
+	return false
+}
+
+func (x *Settings) GetForgettings() []*Forgetting {
+	if x != nil {
+		return x.Forgettings
+	}
+	return nil
+}
+
 func (x *Settings) GetRoles() map[string]string {
 	if x != nil {
 		return x.Roles
@@ -1490,6 +1538,59 @@ func (x *Settings) GetPooled() *Pooled {
 	return nil
 }
 
+// Forgetting has made the idempotency keys free that were spent by a time.
+type Forgetting struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	SpentBy       int64                  `protobuf:"varint,2,opt,name=spent_by,json=spentBy,proto3" json:"spent_by,omitempty"` // Unix seconds
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Forgetting) Reset() {
+	*x = Forgetting{}
+	mi := &file_strandline_rosterpb_roster_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Forgetting) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Forgetting) ProtoMessage() {}
+
+func (x *Forgetting) ProtoReflect() protoreflect.Message {
+	mi := &file_strandline_rosterpb_roster_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Forgetting.ProtoReflect.Descriptor instead.
+func (*Forgetting) Descriptor() ([]byte, []int) {
+	return file_strandline_rosterpb_roster_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Forgetting) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *Forgetting) GetSpentBy() int64 {
+	if x != nil {
+		return x.SpentBy
+	}
+	return 0
+}
+
 // Pool is a pool's table. Package pool explains its fields.
 type Pool struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -1503,7 +1604,7 @@ type Pool struct {
 
 func (x *Pool) Reset() {
 	*x = Pool{}
-	mi := &file_strandline_rosterpb_roster_proto_msgTypes[11]
+	mi := &file_strandline_rosterpb_roster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1515,7 +1616,7 @@ func (x *Pool) String() string {
 func (*Pool) ProtoMessage() {}
 
 func (x *Pool) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_rosterpb_roster_proto_msgTypes[11]
+	mi := &file_strandline_rosterpb_roster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1528,7 +1629,7 @@ func (x *Pool) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pool.ProtoReflect.Descriptor instead.
 func (*Pool) Descriptor() ([]byte, []int) {
-	return file_strandline_rosterpb_roster_proto_rawDescGZIP(), []int{11}
+	return file_strandline_rosterpb_roster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Pool) GetToken() []byte {
@@ -1577,7 +1678,7 @@ type PoolHost struct {
 
 func (x *PoolHost) Reset() {
 	*x = PoolHost{}
-	mi := &file_strandline_rosterpb_roster_proto_msgTypes[12]
+	mi := &file_strandline_rosterpb_roster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1589,7 +1690,7 @@ func (x *PoolHost) String() string {
 func (*PoolHost) ProtoMessage() {}
 
 func (x *PoolHost) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_rosterpb_roster_proto_msgTypes[12]
+	mi := &file_strandline_rosterpb_roster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1602,7 +1703,7 @@ func (x *PoolHost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PoolHost.ProtoReflect.Descriptor instead.
 func (*PoolHost) Descriptor() ([]byte, []int) {
-	return file_strandline_rosterpb_roster_proto_rawDescGZIP(), []int{12}
+	return file_strandline_rosterpb_roster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PoolHost) GetDevice() []byte {
@@ -1690,7 +1791,7 @@ type PoolLoad struct {
 
 func (x *PoolLoad) Reset() {
 	*x = PoolLoad{}
-	mi := &file_strandline_rosterpb_roster_proto_msgTypes[13]
+	mi := &file_strandline_rosterpb_roster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1702,7 +1803,7 @@ func (x *PoolLoad) String() string {
 func (*PoolLoad) ProtoMessage() {}
 
 func (x *PoolLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_rosterpb_roster_proto_msgTypes[13]
+	mi := &file_strandline_rosterpb_roster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1715,7 +1816,7 @@ func (x *PoolLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PoolLoad.ProtoReflect.Descriptor instead.
 func (*PoolLoad) Descriptor() ([]byte, []int) {
-	return file_strandline_rosterpb_roster_proto_rawDescGZIP(), []int{13}
+	return file_strandline_rosterpb_roster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PoolLoad) GetStrands() int32 {
@@ -1778,7 +1879,7 @@ type Pooled struct {
 
 func (x *Pooled) Reset() {
 	*x = Pooled{}
-	mi := &file_strandline_rosterpb_roster_proto_msgTypes[14]
+	mi := &file_strandline_rosterpb_roster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1790,7 +1891,7 @@ func (x *Pooled) String() string {
 func (*Pooled) ProtoMessage() {}
 
 func (x *Pooled) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_rosterpb_roster_proto_msgTypes[14]
+	mi := &file_strandline_rosterpb_roster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1803,7 +1904,7 @@ func (x *Pooled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pooled.ProtoReflect.Descriptor instead.
 func (*Pooled) Descriptor() ([]byte, []int) {
-	return file_strandline_rosterpb_roster_proto_rawDescGZIP(), []int{14}
+	return file_strandline_rosterpb_roster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Pooled) GetPool() []byte {
@@ -1832,7 +1933,7 @@ type MigrationStep struct {
 
 func (x *MigrationStep) Reset() {
 	*x = MigrationStep{}
-	mi := &file_strandline_rosterpb_roster_proto_msgTypes[15]
+	mi := &file_strandline_rosterpb_roster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1844,7 +1945,7 @@ func (x *MigrationStep) String() string {
 func (*MigrationStep) ProtoMessage() {}
 
 func (x *MigrationStep) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_rosterpb_roster_proto_msgTypes[15]
+	mi := &file_strandline_rosterpb_roster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1857,7 +1958,7 @@ func (x *MigrationStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MigrationStep.ProtoReflect.Descriptor instead.
 func (*MigrationStep) Descriptor() ([]byte, []int) {
-	return file_strandline_rosterpb_roster_proto_rawDescGZIP(), []int{15}
+	return file_strandline_rosterpb_roster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *MigrationStep) GetPosition() uint64 {
@@ -1896,7 +1997,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_strandline_rosterpb_roster_proto_msgTypes[16]
+	mi := &file_strandline_rosterpb_roster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1908,7 +2009,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_rosterpb_roster_proto_msgTypes[16]
+	mi := &file_strandline_rosterpb_roster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1921,7 +2022,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_strandline_rosterpb_roster_proto_rawDescGZIP(), []int{16}
+	return file_strandline_rosterpb_roster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Restore) GetPosition() uint64 {
@@ -1976,7 +2077,7 @@ type DiscoveryKey struct {
 
 func (x *DiscoveryKey) Reset() {
 	*x = DiscoveryKey{}
-	mi := &file_strandline_rosterpb_roster_proto_msgTypes[17]
+	mi := &file_strandline_rosterpb_roster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1988,7 +2089,7 @@ func (x *DiscoveryKey) String() string {
 func (*DiscoveryKey) ProtoMessage() {}
 
 func (x *DiscoveryKey) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_rosterpb_roster_proto_msgTypes[17]
+	mi := &file_strandline_rosterpb_roster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2001,7 +2102,7 @@ func (x *DiscoveryKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscoveryKey.ProtoReflect.Descriptor instead.
 func (*DiscoveryKey) Descriptor() ([]byte, []int) {
-	return file_strandline_rosterpb_roster_proto_rawDescGZIP(), []int{17}
+	return file_strandline_rosterpb_roster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DiscoveryKey) GetEra() int64 {
@@ -2029,7 +2130,7 @@ type ReplaceRelay struct {
 
 func (x *ReplaceRelay) Reset() {
 	*x = ReplaceRelay{}
-	mi := &file_strandline_rosterpb_roster_proto_msgTypes[18]
+	mi := &file_strandline_rosterpb_roster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2041,7 +2142,7 @@ func (x *ReplaceRelay) String() string {
 func (*ReplaceRelay) ProtoMessage() {}
 
 func (x *ReplaceRelay) ProtoReflect() protoreflect.Message {
-	mi := &file_strandline_rosterpb_roster_proto_msgTypes[18]
+	mi := &file_strandline_rosterpb_roster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2054,7 +2155,7 @@ func (x *ReplaceRelay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceRelay.ProtoReflect.Descriptor instead.
 func (*ReplaceRelay) Descriptor() ([]byte, []int) {
-	return file_strandline_rosterpb_roster_proto_rawDescGZIP(), []int{18}
+	return file_strandline_rosterpb_roster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReplaceRelay) GetListed() string {
@@ -2082,8 +2183,7 @@ var File_strandline_rosterpb_roster_proto protoreflect.FileDescriptor
 
 const file_strandline_rosterpb_roster_proto_rawDesc = "" +
 	"\n" +
-	" strandline/rosterpb/roster.proto\x12\x11strandline.roster\"\xb3\n" +
-	"\n" +
+	" strandline/rosterpb/roster.proto\x12\x11strandline.roster\"\x8a\v\n" +
 	"\x02Op\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x123\n" +
 	"\x06invite\x18\x02 \x01(\v2\x19.strandline.roster.InviteH\x00R\x06invite\x12\x18\n" +
@@ -2103,7 +2203,10 @@ const file_strandline_rosterpb_roster_proto_rawDesc = "" +
 	"\tset_alias\x18( \x01(\tH\x00R\bsetAlias\x12\x16\n" +
 	"\x05close\x18F \x01(\fH\x00R\x05close\x123\n" +
 	"\x06retire\x182 \x01(\v2\x19.strandline.roster.RetireH\x00R\x06retire\x12(\n" +
-	"\x0fkey_lifetime_ms\x18P \x01(\x03H\x00R\rkeyLifetimeMs\x127\n" +
+	"\x0fkey_lifetime_ms\x18P \x01(\x03H\x00R\rkeyLifetimeMs\x12!\n" +
+	"\vforget_keys\x18Q \x01(\bH\x00R\n" +
+	"forgetKeys\x122\n" +
+	"\x14keep_forgetting_keys\x18R \x01(\bH\x00R\x12keepForgettingKeys\x127\n" +
 	"\bset_role\x18d \x01(\v2\x1a.strandline.roster.SetRoleH\x00R\asetRole\x12=\n" +
 	"\n" +
 	"grant_role\x18e \x01(\v2\x1c.strandline.roster.GrantRoleH\x00R\tgrantRole\x12%\n" +
@@ -2165,7 +2268,7 @@ const file_strandline_rosterpb_roster_proto_rawDesc = "" +
 	"\x06issuer\x18\x05 \x01(\tR\x06issuer\x12\x12\n" +
 	"\x04name\x18\x06 \x01(\tR\x04name\x12\x12\n" +
 	"\x04kind\x18\a \x01(\tR\x04kind\x12\x12\n" +
-	"\x04role\x18\b \x01(\tR\x04role\"\xfb\x0e\n" +
+	"\x04role\x18\b \x01(\tR\x04role\"\xdf\x0f\n" +
 	"\bSettings\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1f\n" +
@@ -2192,7 +2295,9 @@ const file_strandline_rosterpb_roster_proto_rawDesc = "" +
 	"\x17shorter_key_lifetime_ms\x18Q \x03(\x03R\x14shorterKeyLifetimeMs\x12-\n" +
 	"\x13shorter_keys_end_ms\x18R \x03(\x03R\x10shorterKeysEndMs\x123\n" +
 	"\x16longer_key_lifetime_ms\x18S \x01(\x03R\x13longerKeyLifetimeMs\x12+\n" +
-	"\x12longer_keys_end_ms\x18T \x01(\x03R\x0flongerKeysEndMs\x12<\n" +
+	"\x12longer_keys_end_ms\x18T \x01(\x03R\x0flongerKeysEndMs\x12!\n" +
+	"\fforgets_keys\x18U \x01(\bR\vforgetsKeys\x12?\n" +
+	"\vforgettings\x18V \x03(\v2\x1d.strandline.roster.ForgettingR\vforgettings\x12<\n" +
 	"\x05roles\x18d \x03(\v2&.strandline.roster.Settings.RolesEntryR\x05roles\x12\x1f\n" +
 	"\vlists_roles\x18e \x01(\bR\n" +
 	"listsRoles\x12#\n" +
@@ -2223,7 +2328,11 @@ const file_strandline_rosterpb_roster_proto_rawDesc = "" +
 	"\rJoinedAtEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\t\x10\n" +
-	"\"\x9a\x01\n" +
+	"\"C\n" +
+	"\n" +
+	"Forgetting\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x19\n" +
+	"\bspent_by\x18\x02 \x01(\x03R\aspentBy\"\x9a\x01\n" +
 	"\x04Pool\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\fR\x05token\x12(\n" +
 	"\x10replace_after_ms\x18\x02 \x01(\x03R\x0ereplaceAfterMs\x12\x1f\n" +
@@ -2286,7 +2395,7 @@ func file_strandline_rosterpb_roster_proto_rawDescGZIP() []byte {
 	return file_strandline_rosterpb_roster_proto_rawDescData
 }
 
-var file_strandline_rosterpb_roster_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_strandline_rosterpb_roster_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_strandline_rosterpb_roster_proto_goTypes = []any{
 	(*Op)(nil),            // 0: strandline.roster.Op
 	(*Invite)(nil),        // 1: strandline.roster.Invite
@@ -2299,47 +2408,49 @@ var file_strandline_rosterpb_roster_proto_goTypes = []any{
 	(*NameDevice)(nil),    // 8: strandline.roster.NameDevice
 	(*Issued)(nil),        // 9: strandline.roster.Issued
 	(*Settings)(nil),      // 10: strandline.roster.Settings
-	(*Pool)(nil),          // 11: strandline.roster.Pool
-	(*PoolHost)(nil),      // 12: strandline.roster.PoolHost
-	(*PoolLoad)(nil),      // 13: strandline.roster.PoolLoad
-	(*Pooled)(nil),        // 14: strandline.roster.Pooled
-	(*MigrationStep)(nil), // 15: strandline.roster.MigrationStep
-	(*Restore)(nil),       // 16: strandline.roster.Restore
-	(*DiscoveryKey)(nil),  // 17: strandline.roster.DiscoveryKey
-	(*ReplaceRelay)(nil),  // 18: strandline.roster.ReplaceRelay
-	nil,                   // 19: strandline.roster.Settings.PromotedEntry
-	nil,                   // 20: strandline.roster.Settings.RolesEntry
-	nil,                   // 21: strandline.roster.Settings.JoinedAtEntry
+	(*Forgetting)(nil),    // 11: strandline.roster.Forgetting
+	(*Pool)(nil),          // 12: strandline.roster.Pool
+	(*PoolHost)(nil),      // 13: strandline.roster.PoolHost
+	(*PoolLoad)(nil),      // 14: strandline.roster.PoolLoad
+	(*Pooled)(nil),        // 15: strandline.roster.Pooled
+	(*MigrationStep)(nil), // 16: strandline.roster.MigrationStep
+	(*Restore)(nil),       // 17: strandline.roster.Restore
+	(*DiscoveryKey)(nil),  // 18: strandline.roster.DiscoveryKey
+	(*ReplaceRelay)(nil),  // 19: strandline.roster.ReplaceRelay
+	nil,                   // 20: strandline.roster.Settings.PromotedEntry
+	nil,                   // 21: strandline.roster.Settings.RolesEntry
+	nil,                   // 22: strandline.roster.Settings.JoinedAtEntry
 }
 var file_strandline_rosterpb_roster_proto_depIdxs = []int32{
 	1,  // 0: strandline.roster.Op.invite:type_name -> strandline.roster.Invite
 	2,  // 1: strandline.roster.Op.redeem:type_name -> strandline.roster.Redeem
 	3,  // 2: strandline.roster.Op.grant:type_name -> strandline.roster.Grant
 	8,  // 3: strandline.roster.Op.name_device:type_name -> strandline.roster.NameDevice
-	18, // 4: strandline.roster.Op.replace_relay:type_name -> strandline.roster.ReplaceRelay
+	19, // 4: strandline.roster.Op.replace_relay:type_name -> strandline.roster.ReplaceRelay
 	7,  // 5: strandline.roster.Op.retire:type_name -> strandline.roster.Retire
 	5,  // 6: strandline.roster.Op.set_role:type_name -> strandline.roster.SetRole
 	6,  // 7: strandline.roster.Op.grant_role:type_name -> strandline.roster.GrantRole
 	4,  // 8: strandline.roster.Op.push_address:type_name -> strandline.roster.PushAddress
-	12, // 9: strandline.roster.Op.join_pool:type_name -> strandline.roster.PoolHost
-	13, // 10: strandline.roster.Op.report:type_name -> strandline.roster.PoolLoad
-	14, // 11: strandline.roster.Op.set_pool:type_name -> strandline.roster.Pooled
-	17, // 12: strandline.roster.Settings.discovery_keys:type_name -> strandline.roster.DiscoveryKey
-	19, // 13: strandline.roster.Settings.promoted:type_name -> strandline.roster.Settings.PromotedEntry
-	16, // 14: strandline.roster.Settings.restores:type_name -> strandline.roster.Restore
-	20, // 15: strandline.roster.Settings.roles:type_name -> strandline.roster.Settings.RolesEntry
-	15, // 16: strandline.roster.Settings.migration_steps:type_name -> strandline.roster.MigrationStep
-	15, // 17: strandline.roster.Settings.migration_floor:type_name -> strandline.roster.MigrationStep
-	21, // 18: strandline.roster.Settings.joined_at:type_name -> strandline.roster.Settings.JoinedAtEntry
-	11, // 19: strandline.roster.Settings.pool:type_name -> strandline.roster.Pool
-	14, // 20: strandline.roster.Settings.pooled:type_name -> strandline.roster.Pooled
-	12, // 21: strandline.roster.Pool.hosts:type_name -> strandline.roster.PoolHost
-	13, // 22: strandline.roster.PoolHost.load:type_name -> strandline.roster.PoolLoad
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	13, // 9: strandline.roster.Op.join_pool:type_name -> strandline.roster.PoolHost
+	14, // 10: strandline.roster.Op.report:type_name -> strandline.roster.PoolLoad
+	15, // 11: strandline.roster.Op.set_pool:type_name -> strandline.roster.Pooled
+	18, // 12: strandline.roster.Settings.discovery_keys:type_name -> strandline.roster.DiscoveryKey
+	20, // 13: strandline.roster.Settings.promoted:type_name -> strandline.roster.Settings.PromotedEntry
+	17, // 14: strandline.roster.Settings.restores:type_name -> strandline.roster.Restore
+	11, // 15: strandline.roster.Settings.forgettings:type_name -> strandline.roster.Forgetting
+	21, // 16: strandline.roster.Settings.roles:type_name -> strandline.roster.Settings.RolesEntry
+	16, // 17: strandline.roster.Settings.migration_steps:type_name -> strandline.roster.MigrationStep
+	16, // 18: strandline.roster.Settings.migration_floor:type_name -> strandline.roster.MigrationStep
+	22, // 19: strandline.roster.Settings.joined_at:type_name -> strandline.roster.Settings.JoinedAtEntry
+	12, // 20: strandline.roster.Settings.pool:type_name -> strandline.roster.Pool
+	15, // 21: strandline.roster.Settings.pooled:type_name -> strandline.roster.Pooled
+	13, // 22: strandline.roster.Pool.hosts:type_name -> strandline.roster.PoolHost
+	14, // 23: strandline.roster.PoolHost.load:type_name -> strandline.roster.PoolLoad
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_strandline_rosterpb_roster_proto_init() }
@@ -2364,6 +2475,8 @@ func file_strandline_rosterpb_roster_proto_init() {
 		(*Op_Close)(nil),
 		(*Op_Retire)(nil),
 		(*Op_KeyLifetimeMs)(nil),
+		(*Op_ForgetKeys)(nil),
+		(*Op_KeepForgettingKeys)(nil),
 		(*Op_SetRole)(nil),
 		(*Op_GrantRole)(nil),
 		(*Op_MigrationKey)(nil),
@@ -2383,7 +2496,7 @@ func file_strandline_rosterpb_roster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_strandline_rosterpb_roster_proto_rawDesc), len(file_strandline_rosterpb_roster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
