@@ -1176,10 +1176,12 @@ type Standing struct {
 	Awaited [][]byte `protobuf:"bytes,93,rep,name=awaited,proto3" json:"awaited,omitempty"`
 	// From a leader: the outline that the probe named is current.
 	SameOutline bool `protobuf:"varint,21,opt,name=same_outline,json=sameOutline,proto3" json:"same_outline,omitempty"`
-	// From an only voter: it can't lead until a relay has answered, or has had its time to.
+	// From an only voter: it can't lead until a relay has answered, which is still likely.
 	AwaitsRelay bool `protobuf:"varint,22,opt,name=awaits_relay,json=awaitsRelay,proto3" json:"awaits_relay,omitempty"`
 	// From an only voter: its disk is known to be an old one, so that nothing came of that wait.
-	Disowned      bool `protobuf:"varint,23,opt,name=disowned,proto3" json:"disowned,omitempty"`
+	Disowned bool `protobuf:"varint,23,opt,name=disowned,proto3" json:"disowned,omitempty"`
+	// From an only voter: it can't lead, since its relays have failed to witness its disk.
+	Unwitnessed   bool `protobuf:"varint,130,opt,name=unwitnessed,proto3" json:"unwitnessed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1427,6 +1429,13 @@ func (x *Standing) GetAwaitsRelay() bool {
 func (x *Standing) GetDisowned() bool {
 	if x != nil {
 		return x.Disowned
+	}
+	return false
+}
+
+func (x *Standing) GetUnwitnessed() bool {
+	if x != nil {
+		return x.Unwitnessed
 	}
 	return false
 }
@@ -2191,7 +2200,9 @@ type Verdicts struct {
 	// Several members have just said that they are flooded.
 	Flooded bool `protobuf:"varint,51,opt,name=flooded,proto3" json:"flooded,omitempty"`
 	// As in a Standing.
-	RestoredAt    uint64 `protobuf:"varint,120,opt,name=restored_at,json=restoredAt,proto3" json:"restored_at,omitempty"`
+	RestoredAt uint64 `protobuf:"varint,120,opt,name=restored_at,json=restoredAt,proto3" json:"restored_at,omitempty"`
+	// With an only voter's refusals: it has waited for a relay in vain, so sending them again at once is no use.
+	Unwitnessed   bool `protobuf:"varint,130,opt,name=unwitnessed,proto3" json:"unwitnessed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2294,6 +2305,13 @@ func (x *Verdicts) GetRestoredAt() uint64 {
 		return x.RestoredAt
 	}
 	return 0
+}
+
+func (x *Verdicts) GetUnwitnessed() bool {
+	if x != nil {
+		return x.Unwitnessed
+	}
+	return false
 }
 
 type Verdict struct {
@@ -5169,7 +5187,7 @@ const file_strandline_wire_messages_proto_rawDesc = "" +
 	"\aCURIOUS\x10\x00\x12\r\n" +
 	"\tEXPECTANT\x10\x01\x12\r\n" +
 	"\tINSISTENT\x10\x02\"\x06\n" +
-	"\x04Busy\"\xf8\a\n" +
+	"\x04Busy\"\x9b\b\n" +
 	"\bStanding\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x16\n" +
@@ -5208,7 +5226,8 @@ const file_strandline_wire_messages_proto_rawDesc = "" +
 	"\aawaited\x18] \x03(\fR\aawaited\x12!\n" +
 	"\fsame_outline\x18\x15 \x01(\bR\vsameOutline\x12!\n" +
 	"\fawaits_relay\x18\x16 \x01(\bR\vawaitsRelay\x12\x1a\n" +
-	"\bdisowned\x18\x17 \x01(\bR\bdisownedB\v\n" +
+	"\bdisowned\x18\x17 \x01(\bR\bdisowned\x12!\n" +
+	"\vunwitnessed\x18\x82\x01 \x01(\bR\vunwitnessedB\v\n" +
 	"\t_checksumB\n" +
 	"\n" +
 	"\b_follows\"\x8b\x01\n" +
@@ -5285,7 +5304,7 @@ const file_strandline_wire_messages_proto_rawDesc = "" +
 	"\x06placed\x18\v \x01(\bR\x06placed\x12\x1a\n" +
 	"\bsurvived\x18\r \x03(\x06R\bsurvived\x129\n" +
 	"\vfailed_part\x18\x0e \x01(\v2\x18.strandline.wire.FailureR\n" +
-	"failedPart\"\xb0\x02\n" +
+	"failedPart\"\xd3\x02\n" +
 	"\bVerdicts\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x124\n" +
@@ -5298,7 +5317,8 @@ const file_strandline_wire_messages_proto_rawDesc = "" +
 	"\tcommit_ms\x18\x0e \x01(\rR\bcommitMs\x12\x18\n" +
 	"\aflooded\x183 \x01(\bR\aflooded\x12\x1f\n" +
 	"\vrestored_at\x18x \x01(\x04R\n" +
-	"restoredAt\"\xba\x04\n" +
+	"restoredAt\x12!\n" +
+	"\vunwitnessed\x18\x82\x01 \x01(\bR\vunwitnessed\"\xba\x04\n" +
 	"\aVerdict\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1a\n" +
