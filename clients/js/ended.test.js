@@ -5,7 +5,7 @@ import { createClient } from "@libsql/client";
 import { connect } from "@tursodatabase/serverless";
 import Database from "libsql";
 import { behindProxy, mishaps } from "./mishaps.js";
-import { phone, stating } from "./network.js";
+import { beneath, phone } from "./network.js";
 
 const direct = createClient(phone);
 const proxied = await behindProxy(phone);
@@ -24,7 +24,7 @@ const clients = {
     return { run: (sql) => tx.execute(sql), commit: () => tx.commit() };
   },
   serverless: async () => {
-    const db = connect(stating(proxied));
+    const db = connect(beneath("tx", proxied));
     await db.exec("BEGIN");
     return { run: (sql) => db.run(sql), commit: () => db.exec("COMMIT") };
   },

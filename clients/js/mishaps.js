@@ -31,8 +31,8 @@ async function serve(request, response) {
   const mishap = /mishap-(\w+)/.exec(body)?.[1];
   const wasDown = down;
   down = mishap === "outage";
-  if (down || wasDown) return response.destroy();
-  const headers = Object.fromEntries(["authorization", "strandline-url", "x-libsql-client-version"].map((name) => [name, request.headers[name] ?? ""]));
+  if (down || wasDown || mishap === "dropped") return response.destroy();
+  const headers = Object.fromEntries(["authorization", "x-libsql-client-version"].map((name) => [name, request.headers[name] ?? ""]));
   const send = (body) => fetch(new URL(request.url, workerData), { method: request.method, headers, body: body.length ? body : undefined });
   if (mishap === "timeout" || mishap === "late") headers["Strandline-Timeout"] = mishap === "late" ? "1" : "100";
   if (mishap === "expired") {

@@ -20,5 +20,4 @@ export async function call(device, path, body) {
 
 export const inStrand = (name, device) => ({ ...device, url: new URL(`/strands/${name}/`, device.url).href });
 
-// stating adds the header that the serverless client needs for transactions.
-export const stating = (device) => ({ ...device, requestHeaders: { "Strandline-Url": device.url } });
+export const beneath = (segment, device) => ({ ...device, url: `${device.url}${segment}/` });

@@ -61,7 +61,7 @@ func TestARemoteBeginImmediateWorksWhileTheReplicaIsCopied(t *testing.T) {
 func TestWhatTheServerlessClientLinesUpBehindAFailedBeginDoesNotCommitAlone(t *testing.T) {
 	t.Parallel()
 	d, phone := startCopyingPhone(t)
-	c := phone.connectServerless(t, "/stale/bank")
+	c := phone.connectServerless(t, "/stale/bank/mixed") // where nothing else would stop it
 	for _, way := range []struct {
 		says  string
 		begin func() reply

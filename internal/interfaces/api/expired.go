@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 	"strings"
 
 	"github.com/strandline/strandline/internal/basics/failure"
@@ -52,6 +53,10 @@ func preparesWayOut(requests []hrana.Request) bool {
 	}
 	kind := sqltext.Classify(requests[0].Stmt.SQL)
 	return kind == sqltext.Rollback || kind.IsBegin()
+}
+
+func onlyDescribes(requests []hrana.Request) bool {
+	return len(requests) > 0 && requests[0].Op == hrana.Describe && !slices.ContainsFunc(requests[1:], func(q hrana.Request) bool { return q.Op != hrana.GetAutocommit })
 }
 
 // describeWayOut answers that with no database. The client keeps its baton, so the rest of the lost transaction still fails.

@@ -21,7 +21,7 @@ var errFleeting = failure.New(failure.SQL, "this client would silently lose the 
 	"put PRAGMA foreign_keys = OFF inside the transaction that needs it, or switch the setting back by the end of the call or transaction that changed it")
 
 var errCutOff = failure.New(failure.SQL, "the client asked to close its stream straight after this statement, so the transaction is undone and awaits its ROLLBACK: "+
-	"with the libsql package, prepare a transaction's statements inside it")
+	"with the libsql package, prepare a transaction's statements inside it, and send BEGIN by exec() or run(). For MikroORM, see docs/libsql.md")
 
 // handleForgetful is handleAll for a client that may lose its stream unknown to the application.
 // It runs nothing that would leave a setting changed outside a transaction.

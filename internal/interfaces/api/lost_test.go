@@ -9,37 +9,26 @@ import (
 	"testing"
 	"time"
 
-	"github.com/strandline/strandline/internal/interfaces/api/hrana"
 	"github.com/strandline/strandline/internal/interfaces/api/jsonapi"
 )
 
-// serverless plays Turso's serverless client, which drops its baton after any status but 200, and goes where replies send it.
+// serverless plays Turso's serverless client, which drops its baton after any status but 200.
 type serverless struct {
 	*testing.T
 	d          *device
 	url, baton string
-	// stated is the URL that it states, if any.
-	stated string
 }
 
-const proxyURL = "https://proxy.test"
-
 func (d *device) connectServerless(t *testing.T, url string) *serverless {
-	return &serverless{T: t, d: d, url: url, stated: proxyURL + url}
+	return &serverless{T: t, d: d, url: url}
 }
 
 func (c *serverless) post(endpoint, fields string, headers ...string) reply {
 	c.Helper()
-	headers = append([]string{hrana.URLHeader, c.stated}, headers...)
 	got := c.d.raw(c, "POST", c.url+"/v3/"+endpoint, fmt.Sprintf(`{"baton": %q, %s}`, c.baton, fields), headers...)
-	var next struct {
-		Baton string `json:"baton"`
-		URL   string `json:"base_url"`
-	}
+	var next struct{ Baton string }
 	check(json.NewDecoder(strings.NewReader(got.body)).Decode(&next))
-	if c.baton = next.Baton; next.URL != "" {
-		c.url = strings.TrimPrefix(next.URL, proxyURL)
-	}
+	c.baton = next.Baton
 	return got
 }
 
@@ -60,11 +49,11 @@ func (c *serverless) exec(sql string) reply {
 
 func TestNoRefusalInsideATransactionLetsTheRestCommitAlone(t *testing.T) {
 	t.Parallel()
-	const url, inTransaction = "/strands/bank", `"is_autocommit":false`
+	const inTransaction = `"is_autocommit":false`
 	at := func(other string) func(*serverless) reply {
 		return func(c *serverless) reply {
-			defer func(url, stated string) { c.url, c.stated = url, stated }(c.url, c.stated)
-			c.url, c.stated = other, proxyURL+other
+			defer func(url string) { c.url = url }(c.url)
+			c.url = other
 			return c.run(balance)
 		}
 	}
@@ -85,9 +74,11 @@ func TestNoRefusalInsideATransactionLetsTheRestCommitAlone(t *testing.T) {
 		},
 	} {
 		t.Run(says, func(t *testing.T) {
-			for _, end := range []string{"ROLLBACK", "COMMIT"} {
-				c := d.connectServerless(t, url)
-				c.exec("UPDATE accounts SET balance = 100; BEGIN")
+			lone := d.connectServerless(t, "/strands/bank")
+			for _, way := range [][2]string{{"tx", "ROLLBACK"}, {"tx", "COMMIT"}, {"mixed", "ROLLBACK"}, {"mixed", "COMMIT"}} {
+				c, end := d.connectServerless(t, "/strands/bank/"+way[0]), way[1]
+				lone.exec("UPDATE accounts SET balance = 100")
+				c.exec("BEGIN")
 				c.run(debit)
 				refused := mishap(c)
 				c.run(credit)
@@ -97,7 +88,11 @@ func TestNoRefusalInsideATransactionLetsTheRestCommitAlone(t *testing.T) {
 				c.exec("ROLLBACK; BEGIN").want(t, 200, `"error"`, inTransaction)
 				c.exec(end+";"+credit).want(t, 200, `"error"`, inAutocommit)
 				d.wantBalances(t, 100, 100)
-				c.run(credit)
+				if way[0] == "tx" {
+					c.exec("BEGIN; " + credit + "; COMMIT")
+				} else {
+					c.run(credit)
+				}
 				d.wantBalances(t, 100, 110)
 			}
 		})
@@ -126,7 +121,7 @@ func TestNoLostReplyLetsTheRestOfATransactionCommitAlone(t *testing.T) {
 			t.Parallel()
 			d := startBank(t)
 			connect := func() *serverless { return d.connectServerless(t, "/strands/bank") }
-			c, older := connect(), connect()
+			c, older := d.connectServerless(t, "/strands/bank/tx"), connect()
 			older.run(balance)
 			c.exec("BEGIN")
 			c.run(debit)
@@ -140,12 +135,12 @@ func TestNoLostReplyLetsTheRestOfATransactionCommitAlone(t *testing.T) {
 			c.run(balance).want(t, 200, "got no reply")
 			c.exec(credit).want(t, 200, "got no reply")
 			c.post("pipeline", `"requests": [{"type": "batch", "batch": {"steps": [{"stmt": {"sql": "BEGIN IMMEDIATE"}}, {"stmt": {"sql": "`+
-				credit+`"}}, {"stmt": {"sql": "COMMIT"}, "condition": {"type": "ok", "step": 1}}]}}, `+getAutocommit+`]`).want(t, 200, "got no reply")
+				credit+`"}}, {"stmt": {"sql": "COMMIT"}}]}}, `+getAutocommit+`]`).want(t, 200, "got no reply")
 			d.wantBalances(t, 100, 100)
 
 			older.run(credit)
 			c.exec("ROLLBACK")
-			c.run(credit)
+			c.exec("BEGIN; " + credit + "; COMMIT")
 			connect().run(credit)
 			d.wantBalances(t, 100, 130)
 		})

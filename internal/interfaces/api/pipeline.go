@@ -17,17 +17,11 @@ import (
 	"github.com/strandline/strandline/internal/sql/sqltext"
 )
 
-// hranaPath is /LEVEL/NAME/VERSION/ENDPOINT. If [insideSegment] follows the name, inside is set.
+// hranaPath is /LEVEL/NAME/VERSION/ENDPOINT. A segment that names a [purpose] may follow the name.
 type hranaPath struct {
-	origin
-	version, endpoint string
-	inside            bool
-}
-
-// origin is the part of a URL that all the requests of one connection share.
-type origin struct {
-	level jsonapi.Level
-	name  string
+	level                   jsonapi.Level
+	name, version, endpoint string
+	purpose                 purpose
 }
 
 var levels = map[string]jsonapi.Level{
@@ -42,9 +36,9 @@ func parseHranaPath(path string) (p hranaPath, ok bool) {
 		return segment
 	}
 	root := next()
-	p = hranaPath{origin: origin{levels[root], next()}, version: next()}
-	if p.inside = p.version == insideSegment; p.inside {
-		p.version = next()
+	p = hranaPath{level: levels[root], name: next(), version: next()}
+	if named := purpose(p.version); named == forTransactions || named == forBoth {
+		p.purpose, p.version = named, next()
 	}
 	p.endpoint = path
 	return p, p.level != "" || isHranaVersion(root)
@@ -85,34 +79,29 @@ func (s *Server) serveHrana(w http.ResponseWriter, r *http.Request, p hranaPath,
 		return cmp.Or[error](missing, failure.New(failure.NotFound, "Hrana takes a POST to pipeline or cursor"))
 	}
 	pipeline, unreadable := readPipeline(w, r, p.endpoint)
-	_, badURL := statedURL(r.Header, p)
-	err := cmp.Or(badHeader, badURL, missing, unreadable)
+	err := cmp.Or(badHeader, missing, unreadable)
 	if err == nil {
 		err = s.servePipeline(w, r, p, strand, pipeline)
 	}
 	// A strand that can't be opened just now may be by the next request.
-	if err != nil && cmp.Or(badURL, unreadable) == nil && !errors.Is(missing, failure.NotFound) && opensTransaction(r.Header, pipeline) {
-		writeReply(w, r, p, s.answerUnbegun(strand, p, pipeline, err))
+	if err != nil && unreadable == nil && !errors.Is(missing, failure.NotFound) && opensTransaction(r.Header, pipeline) {
+		writeReply(w, p, s.answerUnbegun(strand, p, pipeline, err))
 		return nil
 	}
 	if err == nil || !needsBatonBack(r.Header, pipeline) {
 		return err
 	}
 	s.streams.expire(pipeline.Baton)
-	writeReply(w, r, p, refuseInTransaction(pipeline, err))
+	writeReply(w, p, refuseInTransaction(pipeline, err))
 	return nil
 }
 
 func (s *Server) servePipeline(w http.ResponseWriter, r *http.Request, p hranaPath, strand *strandline.Strand, pipeline hrana.Pipeline) (err error) {
-	if r.Header.Get(hrana.URLHeader) == "" && begins(r.Header, pipeline) {
-		writeReply(w, r, p, refuseUnguarded(pipeline))
-		return nil
-	}
 	client := r.Header.Get(clientHeader)
 	forgetful := isForgetful(client)
-	if pipeline.Baton == "" && p.inside && !forgetful {
-		if reply, open, refused := refuseForgotten(p, pipeline); refused {
-			writeReplyTo(w, r, p, reply, open)
+	if !forgetful {
+		if reply, refused := s.refuseMixture(r.Header, strand, p, pipeline); refused {
+			writeReply(w, p, reply)
 			return nil
 		}
 	}
@@ -155,13 +144,16 @@ func (s *Server) servePipeline(w http.ResponseWriter, r *http.Request, p hranaPa
 		return err
 	}
 	if why := whyUnbegun(r.Header, pipeline, reply); why != nil {
-		writeReply(w, r, p, s.answerUnbegun(strand, p, pipeline, why))
+		writeReply(w, p, s.answerUnbegun(strand, p, pipeline, why))
 		return nil
+	}
+	if p.purpose == forTransactions && pipeline.Baton == "" && !forgetful && onlyDescribes(pipeline.Requests) {
+		reply.Baton = "" // a baton would say that no reply has been lost
 	}
 	if forgetful {
 		reply.PrefixCodes() // those clients drop them, and their users couldn't tell a conflict from a rejection
 	}
-	writeReply(w, r, p, reply)
+	writeReply(w, p, reply)
 	return nil
 }
 
@@ -175,7 +167,7 @@ func (s *stream) vet(client string, p hranaPath, asked hrana.Pipeline) (err erro
 	case s.cutsOff(asked):
 		err = errCutOff
 	case forgetful:
-		err = s.checkUnmixed(client, p, asked)
+		err = s.checkUnmixed(client, p.purpose, asked)
 	}
 	if err != nil && !s.autocommit() {
 		s.abort()
@@ -205,13 +197,7 @@ func onlyRollsBack(requests []hrana.Request) bool {
 	return rollbacks == 1
 }
 
-func writeReply(w http.ResponseWriter, r *http.Request, p hranaPath, reply hrana.Reply) {
-	writeReplyTo(w, r, p, reply, strings.HasPrefix(reply.Baton, openBaton))
-}
-
-// writeReplyTo answers a client that is then inside a transaction, or not.
-func writeReplyTo(w http.ResponseWriter, r *http.Request, p hranaPath, reply hrana.Reply, inside bool) {
-	reply.BaseURL = nextURL(r.Header, p, inside)
+func writeReply(w http.ResponseWriter, p hranaPath, reply hrana.Reply) {
 	if hasLargeResults(w) {
 		w.Header()["Content-Type"] = jsonType
 		hrana.Stream(w, reply, p.endpoint == "cursor")

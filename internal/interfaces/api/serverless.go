@@ -7,17 +7,13 @@ import (
 	"strings"
 
 	"github.com/strandline/strandline"
-	"github.com/strandline/strandline/internal/basics/failure"
 	"github.com/strandline/strandline/internal/interfaces/api/hrana"
 	"github.com/strandline/strandline/internal/sql/sqltext"
 )
 
 // When a request gets no reply, Turso's serverless client forgets its transaction, and sends the statements that it has
 // lined up with no baton. Those are strays: each would commit alone, and looks exactly like a new connection's first request.
-// inside.go tells them apart for a client that states its URL. Nothing can for any other, so that gets no transaction.
-
-var errURLNotStated = failure.New(failure.Invalid, "after a lost reply this client would commit the rest of a transaction piece by piece, so nothing was run: "+
-	`state its URL, as in connect({ url, authToken, requestHeaders: { %q: url } }), or use batch(statements, "write")`, hrana.URLHeader)
+// So it gets transactions only where lone writes are refused: see unmixed.go.
 
 // isServerless recognizes that client by how it ends every request, with a question about autocommit. It has no header of its own.
 func isServerless(h http.Header, p hrana.Pipeline) bool {
@@ -54,24 +50,20 @@ func begins(h http.Header, p hrana.Pipeline) bool {
 }
 
 // opensTransaction reports whether that client's application enters a transaction with a request, and may have lined up
-// the rest behind it. One that states no URL must never believe that it has entered one.
+// the rest behind it.
 func opensTransaction(h http.Header, p hrana.Pipeline) bool {
 	return !strings.HasPrefix(p.Baton, openBaton) && leavesNewTransaction(h, p)
 }
 
 // leavesNewTransaction is opensTransaction, but also for a request that first ends another.
 func leavesNewTransaction(h http.Header, p hrana.Pipeline) bool {
-	return h.Get(hrana.URLHeader) != "" && begins(h, p) && !new(stream).endsLastTransaction(stepsOf(&p.Requests[0]))
-}
-
-// refuseUnguarded answers with status 200, since the client shows no other reply's message. Its stream stays as it was.
-func refuseUnguarded(p hrana.Pipeline) hrana.Reply {
-	return hrana.Reply{Baton: p.Baton, Responses: slices.Repeat([]hrana.Response{{Err: hranaError(errURLNotStated)}}, len(p.Requests))}
+	return begins(h, p) && !new(stream).endsLastTransaction(stepsOf(&p.Requests[0]))
 }
 
 // answerUnbegun answers a request that was to open a transaction and has not. What is lined up behind it would commit alone,
 // so its stream is held. A lone BEGIN then seems to succeed, and the next statement gets its error: the client sends
-// ROLLBACK only for a transaction that has begun. strand is nil if it could not be opened.
+// ROLLBACK only for a transaction that has begun. But it must never believe that it has entered one where lone writes are
+// taken. strand is nil if it could not be opened.
 func (s *Server) answerUnbegun(strand *strandline.Strand, at hranaPath, p hrana.Pipeline, why error) hrana.Reply {
 	held := &stream{strand: strand, level: at.level}
 	held.holdUnbegun(why)
@@ -81,7 +73,7 @@ func (s *Server) answerUnbegun(strand *strandline.Strand, at hranaPath, p hrana.
 	if len(p.Requests) == 1 { // a cursor, whose last step asks about autocommit
 		steps = steps[:1]
 	}
-	if len(steps) == 1 && sqltext.Classify(steps[0].Stmt.SQL).IsBegin() {
+	if at.purpose != forLoneWrites && len(steps) == 1 && sqltext.Classify(steps[0].Stmt.SQL).IsBegin() {
 		reply.Responses[0] = hrana.Response{Op: first.Op}
 		if first.Op == hrana.Batch {
 			reply.Responses[0].Steps = make([]hrana.Outcome, len(first.Steps))

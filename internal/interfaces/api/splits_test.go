@@ -2,7 +2,6 @@ package api_test
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 
 	"github.com/strandline/strandline/internal/interfaces/api/client"
@@ -11,16 +10,26 @@ import (
 
 const stillInside = `"is_autocommit":false`
 
-func TestAServerlessClientThatStatesNoURLBeginsNothing(t *testing.T) {
+func TestTheServerlessClientBeginsNothingWhereItMayWriteAlone(t *testing.T) {
 	t.Parallel()
-	c := &serverless{T: t, d: startBank(t), url: "/strands/bank"}
-	c.exec("BEGIN").want(t, 200, hrana.URLHeader)
-	c.run("begin immediate").want(t, 200, hrana.URLHeader)
-	c.exec(debit+"; BEGIN; "+credit+"; COMMIT").want(t, 200, hrana.URLHeader)
-	c.ask(batching(true, []string{debit, "BEGIN"})).want(t, 200, hrana.URLHeader)
+	c := startBank(t).connectServerless(t, "/strands/bank")
+	for _, begin := range []func() reply{
+		func() reply { return c.exec("BEGIN") },
+		func() reply { return c.run("begin immediate") },
+		func() reply { return c.ask(batching(true, []string{debit, "BEGIN"})) },
+	} {
+		for _, end := range []string{"COMMIT", "ROLLBACK"} {
+			begin().want(t, 200, "tx/", "mixed/")
+			c.run(credit).want(t, 200, "tx/") // which was lined up behind it
+			begin().want(t, 200, "tx/")
+			c.exec(credit).want(t, 200, "tx/")
+			c.exec(end).want(t, 200, inAutocommit)
+		}
+	}
+	c.exec(debit+"; BEGIN; "+credit+"; COMMIT").want(t, 200, "tx/")
 	c.d.wantBalances(t, 100, 100)
 
-	c.ask(strings.Replace(batching(true, []string{"BEGIN", debit, credit, "COMMIT"}), `{"sql":`, `{"want_rows": false, "sql":`, 1))
+	c.ask(atomicBatch(debit, credit))
 	c.run(credit)
 	c.d.wantBalances(t, 90, 120)
 }
@@ -28,7 +37,7 @@ func TestAServerlessClientThatStatesNoURLBeginsNothing(t *testing.T) {
 func TestTheServerlessClientKeepsNoSettingForALaterCall(t *testing.T) {
 	t.Parallel()
 	const off, lost = "PRAGMA foreign_keys = OFF", "silently lose"
-	c := startBank(t).connectServerless(t, "/strands/bank")
+	c := startBank(t).connectServerless(t, "/strands/bank/mixed")
 	c.exec(off).want(t, 200, lost)
 	c.run("PRAGMA legacy_alter_table = ON").want(t, 200, lost)
 	c.exec(off + "; BEGIN; " + debit)
@@ -57,8 +66,9 @@ func TestAClientThatCannotSeeItsCommitFailStaysInItsTransaction(t *testing.T) {
 	for _, way := range []struct{ url, last, key string }{
 		{"/remote/bank", inBatch, ""}, {"/strands/bank", inBatch, "k"}, {"/remote/bank", inScript, ""}, {"/strands/bank", inScript, ""},
 	} {
-		c := d.connectServerless(t, way.url)
-		c.exec("UPDATE accounts SET balance = 100; BEGIN IMMEDIATE")
+		c := d.connectServerless(t, way.url+"/tx")
+		d.connectServerless(t, way.url).exec("UPDATE accounts SET balance = 100")
+		c.exec("BEGIN IMMEDIATE")
 		c.run(balance)
 		c.run(debit)
 		must(d.DB("bank", client.Fresh).Exec(t.Context(), "UPDATE accounts SET balance = 50"))
@@ -74,14 +84,16 @@ func TestAClientThatCannotSeeItsCommitFailStaysInItsTransaction(t *testing.T) {
 
 func TestTheServerlessClientCanPrepareItsWayOut(t *testing.T) {
 	t.Parallel()
-	c := startBank(t).connectServerless(t, "/strands/bank")
+	c := startBank(t).connectServerless(t, "/strands/bank/tx")
 	for _, baton := range []string{"", "open-before-a-restart"} {
 		c.exec("BEGIN; " + debit)
 		c.baton = baton
 		c.ask(`{"type": "describe", "sql": "ROLLBACK"}`).want(t, 200, `"params"`, stillInside)
 		c.run(credit)
 		c.run("ROLLBACK")
+		c.run("BEGIN")
 		c.run(balance).want(t, 200, `"100"`)
+		c.run("COMMIT")
 	}
 	c.d.wantBalances(t, 100, 100)
 }

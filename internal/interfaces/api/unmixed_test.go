@@ -57,3 +57,25 @@ func TestABeginShowsThatARollbackWasLost(t *testing.T) {
 	}
 	d.wantBalances(t, 100, 120)
 }
+
+func TestTheMixedURLTakesTransactionsAndLoneWritesFromEveryClient(t *testing.T) {
+	t.Parallel()
+	d := startBank(t)
+	native := &connection{T: t, d: d, client: nativeClient, beneath: "mixed/"}
+	driver := &connection{T: t, d: d, client: goDriver, beneath: "mixed/"}
+	other := &connection{T: t, d: d, client: "any", beneath: "mixed/"}
+	turso := d.connectServerless(t, "/strands/bank/mixed/")
+	for _, text := range []string{credit, "BEGIN", debit, "COMMIT", balance, "BEGIN", debit, "ROLLBACK", credit} {
+		native.send(execing(text), getAutocommit).want(t, 200)
+	}
+	for _, send := range []func(string) reply{
+		func(text string) reply { return driver.send(sending(text)) },
+		func(text string) reply { return other.send(sending(text)) },
+		turso.exec,
+	} {
+		for _, text := range []string{credit, "BEGIN", debit, "COMMIT", balance, "BEGIN", debit, "ROLLBACK", credit} {
+			send(text).want(t, 200)
+		}
+	}
+	d.wantBalances(t, 60, 180)
+}

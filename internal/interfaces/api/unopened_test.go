@@ -65,7 +65,7 @@ func TestRequestsEndInTimeThoughTheirStrandHangsAsItOpens(t *testing.T) {
 func TestNothingCommitsBehindABeginWhoseStrandCouldNotBeOpened(t *testing.T) {
 	t.Parallel()
 	d, mend := restartUnopened(t, func(*atomic.Bool) error { return syscall.EMFILE })
-	c := d.connectServerless(t, "/strands/bank")
+	c := d.connectServerless(t, "/strands/bank/mixed") // where nothing else would stop it
 	c.exec("BEGIN")
 	mend()
 	c.exec(credit)

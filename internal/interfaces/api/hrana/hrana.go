@@ -20,7 +20,6 @@ const (
 	RemoteHeader         = "Strandline-Remote"
 	BehindHeader         = "Strandline-Behind"
 	KeyHeader            = "Idempotency-Key"
-	URLHeader            = "Strandline-Url"
 )
 
 // Pipeline is the body of a request to /pipeline. An empty Baton opens a stream.
@@ -157,9 +156,7 @@ func (c *Cond) Holds(done []Outcome, autocommit bool) bool {
 
 // Reply is the body of the answer to a Pipeline. An empty Baton means that the stream is closed.
 type Reply struct {
-	Baton string
-	// BaseURL, unless empty, is where the client is to send its next requests.
-	BaseURL   string
+	Baton     string
 	Responses []Response
 }
 

@@ -62,8 +62,7 @@ func (w *writer) cursor(reply Reply) {
 func (w *writer) header(reply Reply) {
 	w.raw(`{"baton":`)
 	w.optional(reply.Baton)
-	w.raw(`,"base_url":`)
-	w.optional(reply.BaseURL)
+	w.raw(`,"base_url":null`)
 }
 
 func (w *writer) cursorStep(i int, step Outcome) {
