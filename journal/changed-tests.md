@@ -445,3 +445,14 @@ Models that had made none of these changes judged them, by reading unless a row 
 | d89d4ba2, 12a9fb1b: cases are added to `TestAScriptSkipsNoRowForWantOfAWriter` and `TestAMisspeltDirectiveIsRefused` | Stricter. Nothing is changed or removed |
 
 ## Since the fifth release
+
+### libSQL clients and exact answers
+
+| Change | Why, and what replaces it | Verdict |
+|---|---|---|
+| `TestNoLostReplyLetsTheRestOfATransactionCommitAlone` has its stray batch's unconditional `COMMIT` back | 84b9d83a had eased it needlessly | Not yet judged |
+| `TestWhatTheServerlessClientLinesUpBehindALostBeginDoesNotCommitAlone` is no longer expected to fail | It demands that `BEGIN` fails at the strand's own URL, and that nothing commits behind a lost one at `tx/`. A lone write at the own URL still commits, [as it must](transactions-or-lone-writes.md#what-no-node-can-fix) | Not yet judged |
+| `TestAWrongStatedURLIsRefused` is deleted | The header is gone | Not yet judged |
+| `TestAServerlessClientThatStatesNoURLBeginsNothing` becomes `TestTheServerlessClientBeginsNothingWhereItMayWriteAlone` | It also demands that what follows a refused `BEGIN` is refused, so it ends each with `COMMIT` or `ROLLBACK` | Not yet judged |
+| `TestAClientThatStatesItsURLNeverSplitsATransaction` becomes `TestAClientAtTheURLForTransactionsNeverSplitsOne`. It, `TestNoLostReplyLetsTheRestOfATransactionCommitAlone`, `TestAClientThatCannotSeeItsCommitFailStaysInItsTransaction`, `TestTheServerlessClientCanPrepareItsWayOut` and the transactions of clients/js/{serverless,ended}.test.js connect at `tx/` | They were redirected there. Their lone statements use a second connection, or a transaction. The faults are the same | Not yet judged |
+| `TestNoRefusalInsideATransactionLetsTheRestCommitAlone` runs at `tx/` and `mixed/`. `TestWhatTheServerlessClientLinesUpBehindAFailedBeginDoesNotCommitAlone`, `TestNothingCommitsBehindABeginWhoseStrandCouldNotBeOpened`, `TestTheServerlessClientKeepsNoSettingForALaterCall` and their twins in serverless.test.js run at `mixed/` | They need both kinds on one connection. At `tx/` the new rule would pass them even with no hold | Not yet judged |

@@ -11,7 +11,7 @@ Recovery, history and pools:
 - A handle from `sql.Open` can't dismiss doubts, so each write that is cancelled on its way leaves an outbox entry for good. After a statement's context ends, its transaction's later calls give `internal`.
 - Seen twice: a removed admin who had recovered, and then made a direct write on that history, didn't show `removed` within a minute of the old voter's return. With only a queued write it does.
 - By reading, an export doesn't carry the owners of keys that an earlier restore brought, so a repeat may run after a second recovery. And an eviction never finishes beside a relay that is dead for good.
-- In a Drizzle `batch`, a raw `db.get(sql)` gives the first value for the row. By reading, a query on Drizzle's outer `db` commits alone at each retry of a transaction. A `time.Time` past the year 9999 comes back as text.
+- A `time.Time` past the year 9999 comes back as text.
 - A lone old host that returns after a guest's recovery keeps that guest.
 Seen once each, with no script:
 - Rebooted hosts of b063cec2 never froze after an upgraded admin's recovery that the third had followed.
