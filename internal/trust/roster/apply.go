@@ -160,6 +160,10 @@ func (c *change) applySetting(m *rosterpb.Op) error {
 		return c.setPushAddress(op.PushAddress)
 	case *rosterpb.Op_KeyLifetimeMs:
 		return c.setKeyLifetime(op.KeyLifetimeMs)
+	case *rosterpb.Op_ForgetKeys:
+		return c.forgetKeys()
+	case *rosterpb.Op_KeepForgettingKeys:
+		return c.keepForgettingKeys(op.KeepForgettingKeys)
 	default:
 		return errUnknownOp
 	}

@@ -25,6 +25,8 @@ type outline struct {
 	Invitations []Invitation
 	Restores    Restores            `json:",omitempty"`
 	KeyLifetime time.Duration       `json:",omitempty"`
+	Forgettings Forgettings         `json:",omitempty"`
+	ForgetsKeys bool                `json:",omitempty"`
 	Roles       map[string]caps.Set `json:",omitempty"`
 	Migrations  Migrations          `json:",omitzero"`
 	Changelog   Changelog           `json:",omitzero"`
@@ -43,6 +45,7 @@ func (r *Roster) Outline(reader ids.Device, whole bool) ([]byte, error) {
 	o := outline{Name: r.Name, DefaultCaps: r.DefaultCaps, Relays: r.Relays, DiscoveryKeys: r.DiscoveryKeysOf(reader), Closure: r.encodeClosure()}
 	o.Level, o.Pool, o.Pooled = r.Level, r.Pool, r.Pooled
 	o.Restores, o.KeyLifetime = r.Restores, r.keyLifetime
+	o.Forgettings, o.ForgetsKeys = r.Forgettings, r.ForgetsKeys
 	o.Roles, o.Migrations, o.Changelog = r.otherRoles, r.Migrations, r.Changelog
 	listed, own := map[string]bool{}, r.Devices[reader].Member
 	for _, d := range r.Devices {
@@ -94,6 +97,7 @@ func FromOutline(encoded []byte) (*Roster, error) {
 		eras: []int64{1, 0}[:min(len(o.DiscoveryKeys), 2)], // every device is taken to have joined under the older key
 	}
 	r.Restores, r.keyLifetime = o.Restores, o.KeyLifetime
+	r.Forgettings, r.ForgetsKeys = o.Forgettings, o.ForgetsKeys
 	r.otherRoles, r.Migrations, r.Changelog = o.Roles, o.Migrations, o.Changelog
 	for _, m := range o.Members {
 		r.Members[m.ID] = m

@@ -38,6 +38,9 @@ type Roster struct {
 	Restores      Restores
 	Migrations    Migrations
 	Changelog     Changelog
+	Forgettings   Forgettings
+	// ForgetsKeys says that an admin has given the standing order to forget idempotency keys once they are spent.
+	ForgetsKeys bool
 	// Closure is nil until a recovery has reached this history, or one that it descends from.
 	Closure *wire.Closure
 	// Pool is nil unless the strand is a pool, and Pooled until it has been handed to one.

@@ -171,6 +171,7 @@ func (r *Roster) addSettings(w *row) {
 	r.shorterKeys = shorterKeysOf(s.ShorterKeyLifetimeMs, s.ShorterKeysEndMs)
 	r.longerKeys = longerKeys{s.LongerKeyLifetimeMs, s.LongerKeysEndMs}
 	r.keyLifetime = time.Duration(s.KeyLifetimeMs) * time.Millisecond
+	r.Forgettings, r.ForgetsKeys = decodeForgettings(s.Forgettings), s.ForgetsKeys
 	w.fail(r.DefaultCaps.UnmarshalText([]byte(s.DefaultCan)))
 	r.loadRoles(&s, w)
 	r.Migrations.load(&s)
@@ -235,6 +236,7 @@ func (r *Roster) saveSettings(s programs.System) error {
 	m.Restores, m.KeyLifetimeMs = r.Restores.encode(), r.keyLifetime.Milliseconds()
 	m.ShorterKeyLifetimeMs, m.ShorterKeysEndMs = r.shorterKeys.columns()
 	m.LongerKeyLifetimeMs, m.LongerKeysEndMs = r.longerKeys.lifeMs, r.longerKeys.endMs
+	m.Forgettings, m.ForgetsKeys = r.Forgettings.encode(), r.ForgetsKeys
 	r.saveRoles(m)
 	r.Migrations.save(m)
 	m.ListsPush = r.listsPush

@@ -1,0 +1,113 @@
+package roster
+
+import (
+	"slices"
+	"time"
+
+	"github.com/strandline/strandline/internal/sql/caps"
+	"github.com/strandline/strandline/internal/sql/programs"
+	"github.com/strandline/strandline/internal/trust/roster/rosterpb"
+)
+
+// Forgetting makes the idempotency keys free that were spent by a time, for writes that are made once its position has committed.
+// Its zero value frees none.
+type Forgetting struct {
+	Position uint64
+	// SpentBy is by the strand's clock, in Unix seconds.
+	SpentBy int64
+}
+
+// Forgettings are in order. The first is the horizon: the keys that it freed may be gone. Those that later ones freed are
+// still kept, for the writes that were made before. Rosters share the list, so it is never changed.
+type Forgettings []Forgetting
+
+// Horizon returns the last forgetting whose keys may be gone.
+func (f Forgettings) Horizon() Forgetting {
+	if len(f) == 0 {
+		return Forgetting{}
+	}
+	return f[0]
+}
+
+// Latest returns the forgetting that holds for a write which is made now.
+func (f Forgettings) Latest() Forgetting { return f[max(len(f)-1, 0):].Horizon() }
+
+// At returns the forgetting that holds for a write which was made after a position, or false if that is before the horizon.
+func (f Forgettings) At(position uint64) (_ Forgetting, ok bool) {
+	for _, forgetting := range slices.Backward(f) {
+		if forgetting.Position <= position {
+			return forgetting, true
+		}
+	}
+	return Forgetting{}, len(f) == 0
+}
+
+// Once returns the list after an admin's commit has forgotten all that is spent.
+func (f Forgettings) Once(position uint64, now time.Time) Forgettings {
+	return Forgettings{{position, max(now.Unix(), f.Latest().SpentBy)}}
+}
+
+// stepsPerLife is how often a standing order frees keys.
+const stepsPerLife = 8
+
+// Step returns the list after a standing order has acted at a commit, or false if it isn't due.
+// The horizon stays a life behind, so that only a device which has been away for that long is refused anything.
+func (f Forgettings) Step(position uint64, now time.Time, life time.Duration) (_ Forgettings, due bool) {
+	if now.Add(-life/stepsPerLife).Unix() < f.Latest().SpentBy {
+		return f, false
+	}
+	if len(f) == 0 {
+		f = Forgettings{{}}
+	}
+	for len(f) > 1 && f[1].SpentBy <= now.Add(-life).Unix() {
+		f = f[1:]
+	}
+	return append(slices.Clone(f), Forgetting{position, now.Unix()}), true
+}
+
+func decodeForgettings(stored []*rosterpb.Forgetting) (f Forgettings) {
+	for _, m := range stored {
+		f = append(f, Forgetting{m.GetPosition(), m.GetSpentBy()})
+	}
+	return f
+}
+
+func (f Forgettings) encode() (stored []*rosterpb.Forgetting) {
+	for _, forgetting := range f {
+		stored = append(stored, &rosterpb.Forgetting{Position: forgetting.Position, SpentBy: forgetting.SpentBy})
+	}
+	return stored
+}
+
+// ForgetKeys makes every spent idempotency key free, and gives its room back.
+func ForgetKeys() []byte {
+	return encode(&rosterpb.Op{Change: &rosterpb.Op_ForgetKeys{ForgetKeys: true}})
+}
+
+// KeepForgettingKeys gives the standing order to forget keys once they are spent, or ends it.
+func KeepForgettingKeys(on bool) []byte {
+	return encode(&rosterpb.Op{Change: &rosterpb.Op_KeepForgettingKeys{KeepForgettingKeys: on}})
+}
+
+func (c *change) forgetKeys() error {
+	if err := need(c.holds, caps.Admin, "forgetting keys"); err != nil {
+		return err
+	}
+	c.Forgettings = c.Forgettings.Once(c.Position, c.Now)
+	return c.saveSettings(c.db)
+}
+
+func (c *change) keepForgettingKeys(on bool) error {
+	if err := need(c.holds, caps.Admin, "forgetting keys"); err != nil {
+		return err
+	}
+	c.ForgetsKeys = on
+	return c.saveSettings(c.db)
+}
+
+// NoteForgettings records those that the leader makes: for a standing order, or as the strand's level rises.
+func (r *Roster) NoteForgettings(s programs.System, f Forgettings) (Outcome, error) {
+	next := r.withSamePeople()
+	next.Forgettings = f
+	return Outcome{Roster: next}, next.saveSettings(s)
+}
