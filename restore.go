@@ -59,7 +59,7 @@ func restoreWarnings(r *roster.Roster, now time.Time) (warnings []string) {
 const restoreAttempts = 3
 
 // Restore makes the strand's schema and rows those of an export, or of any file that [CreateOptions.From] takes, in one commit.
-// It refuses an empty file, and another strand's export.
+// It refuses an empty file, another strand's export, and one with commits that the strand lacks: those come back only from a backup.
 // Members, devices and invitations stay as they are now. Only an admin may restore.
 // The writes that it undoes become [Undone], their keys give [ErrUndone], and no AUTOINCREMENT id is given again.
 //
@@ -93,11 +93,11 @@ func (s *Strand) restore(ctx context.Context, path string, begin func() error) (
 		return 0, failure.New(ErrForbidden, "only an admin can restore a strand")
 	}
 	ctx = s.chargingFiles(ctx)
-	backup, err := engine.OpenBackup(ctx, path, s.owner.tempSpace())
+	file, err := engine.OpenRestoreFile(ctx, path, s.owner.tempSpace())
 	if err != nil {
 		return 0, err
 	}
-	defer backup.Close()
+	defer file.Close()
 	var reminding sync.WaitGroup
 	defer reminding.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -106,7 +106,7 @@ func (s *Strand) restore(ctx context.Context, path string, begin func() error) (
 		if attempt == 1 {
 			reminding.Go(func() { s.remindOfRestore(ctx) })
 		}
-		program, err := s.planRestore(ctx, backup)
+		program, err := s.planRestore(ctx, file)
 		if err == nil {
 			err = begin()
 		}
@@ -128,14 +128,14 @@ func (s *Strand) remindOfRestore(ctx context.Context) {
 	}
 }
 
-func (s *Strand) planRestore(ctx context.Context, backup *engine.Backup) ([]byte, error) {
+func (s *Strand) planRestore(ctx context.Context, file *engine.RestoreFile) ([]byte, error) {
 	reading, err := s.strand().Read(ctx, strand.Fresh)
 	if err != nil {
 		return nil, err
 	}
 	defer reading.Release()
-	if backup.Kinship, backup.Queues, err = s.strand().KinshipOf(reading, backup.Claimed()); err != nil {
+	if file.Refusal, err = s.strand().RefusalOf(reading, file.Claim()); err != nil {
 		return nil, err
 	}
-	return backup.Program(ctx, reading.Base.Pages, reading.Env.Position)
+	return file.Program(ctx, reading.Base.Pages, reading.Env.Position)
 }

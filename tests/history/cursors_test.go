@@ -343,7 +343,7 @@ func TestAQueuedWriteAfterALeapIsNotPaidTwiceByARestoreOnTheChosenRecovery(t *te
 
 		time.Sleep(time.Hour) // by which the old history leaps past the recovery
 		s.Admin = must(openSaving(e, disk).Strand("club"))
-		for range 2 { // an export names only the last run's queue
+		for range 2 {
 			phone = openSaving(e, phonesDisk)
 			member := must(phone.Strand("club"))
 			must(member.Await(e.Context(), must(member.Queue(e.Context(), testkit.Statements("INSERT INTO notes VALUES (1)")))))
@@ -354,7 +354,7 @@ func TestAQueuedWriteAfterALeapIsNotPaidTwiceByARestoreOnTheChosenRecovery(t *te
 		time.Sleep(10 * time.Minute)
 		histories := must(s.Admin.Histories(e.Context()))
 		s.is(s.Admin.Choose(e.Context(), histories[1].Name), nil)
-		must(s.Admin.Restore(e.Context(), histories[0].File))
+		s.is(errOf(s.Admin.Restore(e.Context(), histories[0].File)), strandline.ErrInvalid)
 		member := must(openSaving(e, phonesDisk).Strand("club"))
 		time.Sleep(10 * time.Minute)
 		must(member.Exec(e.Context(), "INSERT INTO notes VALUES (0)"))

@@ -90,7 +90,8 @@ func TestARestoreOfAnotherHistorysFileDoesNotKeepThisOnesLastMigration(t *testin
 		time.Sleep(2 * time.Minute)
 		histories := must(recovered.Histories(ctx))
 		w.succeeds(recovered.Choose(ctx, histories[0].Name))
-		must(old.Restore(ctx, histories[1].File))
+		w.refusesToRestore(old, histories[1].File, waiver)
+		must(old.Restore(ctx, edit(histories[1].File, waiver)))
 		w.succeeds(errOf(old.Migrate(ctx, []strandline.Migration{first, theirs})))
 	})
 }

@@ -1,7 +1,6 @@
 package recovery_test
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -43,6 +42,11 @@ func inClub(t *testing.T, test func(*club)) {
 
 func (c *club) queue(opts ...strandline.Option) string {
 	return must(c.ben.Queue(c.Context(), testkit.Statements(pay), opts...))
+}
+
+func (c *club) payUnder(key string) error {
+	_, err := c.ben.Batch(c.Context(), testkit.Statements(pay), strandline.Key(key))
+	return err
 }
 
 func (c *club) ends(id string, want strandline.WriteState) string {
@@ -97,54 +101,6 @@ func TestAWriteWhoseUndoingWasUndoneRunsAgainAfterARecovery(t *testing.T) {
 	})
 }
 
-func TestAnExportThatIsRestoredAfterARecoveryPaysNothingTwice(t *testing.T) {
-	for _, kind := range []string{"export", "dump"} {
-		t.Run(kind, func(t *testing.T) {
-			inClub(t, func(c *club) {
-				exported := c.ends(c.queue(strandline.Key("eggs")), strandline.Committed)
-				must(c.server.Export(c.Context(), c.export))
-				if kind == "dump" { // as of an earlier release's export
-					const edits = "ALTER TABLE strand_export DROP COLUMN queues; ALTER TABLE strand_export DROP COLUMN keys; UPDATE strand_export SET tenure = NULL;"
-					c.succeeds(os.WriteFile(c.export, []byte(dumpOf(c.export)+edits), 0o600))
-				}
-				later := c.ends(c.queue(), strandline.Committed)
-				address := c.recover()
-				unsent := c.queue()
-				must(c.admin.Restore(c.Context(), c.export))
-				c.follow(address)
-				c.ends(exported, strandline.MaybeUndone)
-				c.ends(later, strandline.Committed)
-				c.ends(unsent, strandline.Committed)
-				if _, err := c.ben.Batch(c.Context(), testkit.Statements(pay), strandline.Key("eggs")); !errors.Is(err, strandline.ErrMaybeUndone) {
-					c.Error("a repeat gave", err)
-				}
-				c.shows(c.admin, payments, "[[3]]")
-			})
-		})
-	}
-}
-
-func TestARestoredWriteWhoseVerdictWasNeverHeardDoesNotRunAgain(t *testing.T) {
-	inClub(t, func(c *club) {
-		c.losesVerdicts.Store(true)
-		unheard := c.queue()
-		time.Sleep(time.Minute)
-		c.shows(c.server, payments, "[[1]]")
-		must(c.server.Export(c.Context(), c.export))
-		address := c.recover()
-		if c.losesVerdicts.Store(false); must(c.ben.Outbox())[0].State != strandline.Queued {
-			c.Fatal("the phone has heard")
-		}
-		must(c.admin.Restore(c.Context(), c.export))
-		must(c.admin.Export(c.Context(), c.export))
-		c.succeeds(os.WriteFile(c.export, []byte(dumpOf(c.export)), 0o600))
-		must(c.admin.Restore(c.Context(), c.export)) // which has the rows, but doesn't list the write
-		c.follow(address)
-		c.ends(unheard, strandline.MaybeUndone)
-		c.shows(c.admin, payments, "[[1]]")
-	})
-}
-
 func TestARestoreFromBeforeAWriteDoesNotHoldItBack(t *testing.T) {
 	inClub(t, func(c *club) {
 		c.phone.Suspend() // so that it queues without having heard of the restore
@@ -180,103 +136,6 @@ func TestAQueuedWriteNeverRunsAsTheDevicesEarlierMember(t *testing.T) {
 	})
 }
 
-func TestARestoredWriteOfAMemberWhoseAdmissionWasLostIsNotCalledRejected(t *testing.T) {
-	inClub(t, func(c *club) {
-		c.phone = c.open(nil)
-		c.ben = c.admit(c.server, c.phone, "write", strandline.JoinOptions{})
-		id := c.ends(c.queue(strandline.Key("eggs")), strandline.Committed)
-		must(c.server.Export(c.Context(), c.export))
-		c.recover()
-		must(c.admin.Restore(c.Context(), c.export))
-		c.ben = c.admit(c.admin, c.phone, "write", strandline.JoinOptions{})
-		c.ends(id, strandline.MaybeUndone)
-		c.shows(c.admin, payments, "[[1]]")
-	})
-}
-
-func TestARestoredKeyHoldsForADeviceThatCameBackAsANewMember(t *testing.T) {
-	inClub(t, func(c *club) {
-		payment := testkit.Statements(pay)
-		c.phone = c.open(nil)
-		c.ben = c.admit(c.server, c.phone, "write", strandline.JoinOptions{})
-		must(c.ben.Batch(c.Context(), payment, strandline.Key("eggs")))
-		must(c.server.Export(c.Context(), c.export))
-		c.recover()
-		must(c.admin.Restore(c.Context(), c.export))
-		c.ben = c.admit(c.admin, c.phone, "write", strandline.JoinOptions{})
-		_, repeated := c.ben.Batch(c.Context(), payment, strandline.Key("eggs"))
-		c.ends(c.queue(strandline.Key("eggs")), strandline.MaybeUndone)
-		_, withdrawn := c.ben.Withdraw(c.Context(), "eggs")
-		if !errors.Is(repeated, strandline.ErrMaybeUndone) || !errors.Is(withdrawn, strandline.ErrMaybeUndone) {
-			c.Errorf("the repeat gave %v, and the withdrawal %v", repeated, withdrawn)
-		}
-		c.shows(c.admin, payments, "[[1]]")
-		must(c.ben.Batch(c.Context(), payment, strandline.Key("milk")))
-		must(c.admin.Batch(c.Context(), payment, strandline.Key("eggs")))
-		c.shows(c.admin, payments, "[[3]]")
-	})
-}
-
-func TestARestoredKeyHoldsForAKnownMembersDeviceThatCameBackAsANewMember(t *testing.T) {
-	inClub(t, func(c *club) {
-		payment := testkit.Statements(pay)
-		c.phone = c.open(nil)
-		link := must(c.server.Invite(c.Context(), strandline.InviteOptions{Device: true})).Link
-		must(must(c.phone.Join(c.Context(), link, strandline.JoinOptions{})).Batch(c.Context(), payment, strandline.Key("eggs")))
-		must(c.server.Export(c.Context(), c.export))
-		c.recover()
-		must(c.admin.Restore(c.Context(), c.export))
-		c.ben = c.admit(c.admin, c.phone, "write", strandline.JoinOptions{})
-		c.shows(c.ben, payments, "[[1]]")
-		c.phone.Suspend()
-		id := c.queue(strandline.Key("eggs"))
-		if rows := must(c.ben.Query(c.Context(), strandline.SQL(payments), strandline.WithQueued())).Rows; fmt.Sprint(rows) != "[[1]]" {
-			c.Errorf("with its queued repeat, it counts %v", rows)
-		}
-		c.phone.Resume()
-		c.ends(id, strandline.MaybeUndone)
-		c.shows(c.admin, payments, "[[1]]")
-	})
-}
-
-func TestADirectWriteInDoubtIsNotCalledRejectedBesideItsRestoredRows(t *testing.T) {
-	for _, settledFirst := range []bool{false, true} {
-		t.Run(fmt.Sprint("settled first: ", settledFirst), func(t *testing.T) {
-			inClub(t, func(c *club) {
-				c.losesVerdicts.Store(true)
-				_, err := c.ben.Exec(c.Context(), pay)
-				doubt, _ := errors.AsType[*strandline.Error](err)
-				c.shows(c.server, payments, "[[1]]")
-				must(c.server.Export(c.Context(), c.export))
-				address := c.recover()
-				if c.losesVerdicts.Store(false); settledFirst {
-					c.follow(address)
-					c.ends(doubt.ID, strandline.Rejected)
-				}
-				must(c.admin.Restore(c.Context(), c.export))
-				c.follow(address)
-				c.shows(c.ben, payments, "[[1]]")
-				c.ends(doubt.ID, strandline.MaybeUndone)
-			})
-		})
-	}
-}
-
-func TestAKeyThatIsWithdrawnBeforeItsRowsAreRestoredIsNotCalledRejected(t *testing.T) {
-	inClub(t, func(c *club) {
-		must(c.ben.Batch(c.Context(), testkit.Statements(pay), strandline.Key("eggs")))
-		must(c.server.Export(c.Context(), c.export))
-		c.follow(c.recover())
-		time.Sleep(time.Minute)
-		for _, want := range []error{strandline.ErrRejected, strandline.ErrMaybeUndone} {
-			if _, err := c.ben.Withdraw(c.Context(), "eggs"); !errors.Is(err, want) {
-				c.Errorf("the withdrawal gave %v, want %v", err, want)
-			}
-			must(c.admin.Restore(c.Context(), c.export))
-		}
-	})
-}
-
 func TestALostCommitIsSentAgainOnlyWhileARepeatSinceTheRecoveryWouldBeKnown(t *testing.T) {
 	for _, late := range []bool{false, true} {
 		t.Run(fmt.Sprint("late: ", late), func(t *testing.T) {
@@ -301,47 +160,6 @@ func TestALostCommitIsSentAgainOnlyWhileARepeatSinceTheRecoveryWouldBeKnown(t *t
 	}
 }
 
-func TestAResentWriteIsCalledRejectedOnlyIfNoRestoreMayHoldIt(t *testing.T) {
-	for _, restoresFirst := range []bool{true, false} {
-		t.Run(fmt.Sprint("the restore comes first: ", restoresFirst), func(t *testing.T) {
-			inClub(t, func(c *club) {
-				const closed = "CREATE TRIGGER closed BEFORE INSERT ON payments BEGIN SELECT RAISE(ABORT, 'closed'); END"
-				must(c.server.Exec(c.Context(), "CREATE TABLE lost(since)"))
-				must(c.server.Export(c.Context(), c.export+"before"))
-				id := c.ends(c.queue(), strandline.Committed)
-				must(c.server.Export(c.Context(), c.export))
-				address := c.recover()
-				if restoresFirst {
-					must(c.admin.Restore(c.Context(), c.export+"before"))
-				}
-				must(c.admin.Exec(c.Context(), closed))
-				c.follow(address)
-				c.ends(id, strandline.Rejected)
-				must(c.admin.Restore(c.Context(), c.export))
-				c.shows(c.ben, payments, "[[1]]")
-				c.ends(id, strandline.MaybeUndone)
-			})
-		})
-	}
-}
-
-func TestAnUnheardWriteThatARecoveryRejectsIsInDoubtOnceItsFileIsRestored(t *testing.T) {
-	inClub(t, func(c *club) {
-		c.losesVerdicts.Store(true)
-		id := c.queue()
-		time.Sleep(time.Minute)
-		must(c.server.Export(c.Context(), c.export))
-		address := c.recover()
-		c.losesVerdicts.Store(false)
-		must(c.admin.Exec(c.Context(), "CREATE TRIGGER closed BEFORE INSERT ON payments BEGIN SELECT RAISE(ABORT, 'closed'); END"))
-		c.follow(address)
-		c.ends(id, strandline.Rejected)
-		must(c.admin.Restore(c.Context(), c.export))
-		c.shows(c.ben, payments, "[[1]]")
-		c.ends(id, strandline.MaybeUndone)
-	})
-}
-
 func TestAnEditedExportOfTheRecoveryHoldsBackNoLostWrite(t *testing.T) {
 	inClub(t, func(c *club) {
 		id := c.ends(c.queue(), strandline.Committed)
@@ -355,93 +173,11 @@ func TestAnEditedExportOfTheRecoveryHoldsBackNoLostWrite(t *testing.T) {
 	})
 }
 
-func TestAWriteIsInDoubtIfItsUndoingBringsBackAFileThatHeldIt(t *testing.T) {
-	inClub(t, func(c *club) {
-		id := c.ends(c.queue(), strandline.Committed)
-		must(c.server.Export(c.Context(), c.export))
-		address := c.recover()
-		must(c.admin.Export(c.Context(), c.export+"without"))
-		must(c.admin.Restore(c.Context(), c.export))
-		must(c.admin.Export(c.Context(), c.export+"with"))
-		must(c.admin.Restore(c.Context(), c.export+"without"))
-		c.follow(address)
-		c.ends(id, strandline.Committed)
-		must(c.admin.Restore(c.Context(), c.export+"with"))
-		c.shows(c.ben, payments, "[[1]]")
-		c.ends(id, strandline.MaybeUndone)
-	})
-}
-
-func TestTheRecoverersQueuedWritesWaitForTheRestoreOfANewerExport(t *testing.T) {
-	for next, want := range map[string]string{"restore": "[[2]]", "write": "[[2]]", "storage": "[[1]]", "wait": "[[1]]"} {
-		inClub(t, func(c *club) {
-			c.ends(c.queue(), strandline.Committed)
-			must(c.server.Export(c.Context(), c.export))
-			id := must(c.admin.Queue(c.Context(), testkit.Statements(pay)))
-			c.recover()
-			time.Sleep(time.Hour)
-			switch next {
-			case "restore":
-				c.admit(c.admin, c.open(nil), "admin", strandline.JoinOptions{})
-				must(c.admin.Remove(c.Context(), "founder"))
-				must(c.admin.NameDevice(c.Context(), "", "laptop")) // the first name makes a table
-				time.Sleep(time.Minute)
-				must(c.admin.Restore(c.Context(), c.export))
-			case "write":
-				must(c.admin.Exec(c.Context(), pay))
-			case "storage":
-				c.admit(c.admin, c.open(nil), "storage", strandline.JoinOptions{})
-			default:
-				must(c.admin.Await(c.Context(), id))
-			}
-			time.Sleep(time.Minute)
-			c.shows(c.admin, payments, want)
-			if w := must(c.admin.Await(c.Context(), id)); w.State != strandline.Committed {
-				c.Errorf("after a %s, the write is %+v", next, w)
-			}
-		})
-	}
-}
-
-func TestAnExportOfThePastHoldsBackNoLaterWrite(t *testing.T) {
-	inClub(t, func(c *club) {
-		must(c.server.KeepHistory(c.Context(), 24*time.Hour))
-		exported := c.ends(c.queue(), strandline.Committed)
-		later := c.ends(c.queue(), strandline.Committed)
-		c.succeeds(c.server.ExportAt(c.Context(), c.export, must(c.ben.Await(c.Context(), exported)).Position))
-		address := c.recover()
-		must(c.admin.Restore(c.Context(), c.export))
-		c.follow(address)
-		c.ends(exported, strandline.MaybeUndone)
-		c.ends(later, strandline.Committed)
-		c.shows(c.admin, payments, "[[2]]")
-	})
-}
-
 func TestARepeatedRecoverySaysWhereTheFirstWentOnFrom(t *testing.T) {
 	inClub(t, func(c *club) {
 		first := must(c.admin.Recover(c.Context(), "founder"))
 		if _, err := c.admin.Recover(c.Context()); !strings.Contains(fmt.Sprint(err), fmt.Sprintf("from position %d,", first.Adopted)) {
 			c.Error("the repeat gave", err)
-		}
-	})
-}
-
-// This test is expected to fail: it passes only for as long as the fault is there. See journal/bugs/export-of-the-past-strands-later-queued-writes.md.
-func TestAnExportOfTheMiddleOfABatchHoldsBackNoLaterWrite(t *testing.T) {
-	inClub(t, func(c *club) {
-		must(c.server.KeepHistory(c.Context(), 24*time.Hour))
-		c.phone.Suspend()
-		exported, later := c.queue(), c.queue()
-		c.phone.Resume()
-		c.ends(later, strandline.Committed)
-		c.succeeds(c.server.ExportAt(c.Context(), c.export, must(c.ben.Await(c.Context(), exported)).Position))
-		address := c.recover()
-		must(c.admin.Restore(c.Context(), c.export))
-		c.follow(address)
-		c.ends(exported, strandline.MaybeUndone)
-		if must(c.ben.Await(c.Context(), later)).State != strandline.MaybeUndone {
-			c.Error(testkit.FaultIsGone)
 		}
 	})
 }

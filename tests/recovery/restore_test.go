@@ -229,9 +229,9 @@ func TestAnExportOfAnotherHistorySaysNothingOfWhatItHolds(t *testing.T) {
 	db := must(sqlite3.Open(file))
 	n.Is(errors.Join(db.Exec("DROP TABLE strand_export"), db.Close()), nil)
 	pages := must(os.ReadFile(file))
-	const noKeys = "\x00\x00"
-	n.Is(engine.ExportStream(n.Ctx, bytes.NewReader(pages), int64(len(pages)), engine.Mark{Position: paid.Position, Tenure: 1, Keys: noKeys}, file), nil)
-	must(n.Root.Restore(n.Ctx, file))
+	n.Is(engine.ExportStream(n.Ctx, bytes.NewReader(pages), int64(len(pages)), engine.Mark{Position: paid.Position, Tenure: 1}, file), nil)
+	n.Is(errOf(n.Root.Restore(n.Ctx, file)), strandline.ErrInvalid)
+	must(n.Root.Restore(n.Ctx, edit(file, waiver)))
 	n.Is(errOf(n.Root.Withdraw(n.Ctx, "k")), strandline.ErrMaybeUndone)
 }
 

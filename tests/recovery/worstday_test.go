@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -137,7 +138,10 @@ func (d *worstDay) queue(phone *handset) {
 func (d *worstDay) mayRestore(files []string) {
 	if len(files) > 0 && d.dice.IntN(3) > 0 {
 		i := d.dice.IntN(len(files))
-		d.Log("file", i, "is restored at", must(d.admin.club().Restore(d.Context(), files[i])))
+		position, err := d.admin.club().Restore(d.Context(), files[i])
+		if d.Log("restoring file", i, "gives", position, err); err != nil && !strings.Contains(err.Error(), "commits that the strand lacks") {
+			d.Fatal(err)
+		}
 	}
 }
 

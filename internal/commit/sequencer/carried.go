@@ -1,10 +1,8 @@
 package sequencer
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/binary"
-	"maps"
 	"math"
 	"slices"
 
@@ -22,7 +20,7 @@ import (
 const (
 	// A restore's position follows. The row has the highest position of another history that its file may hold.
 	filePrefix = "restored file"
-	// A run's name and a restore's position follow. The row has the sequence number of the file's [queueEnd].
+	// A run's name and a restore's position follow. The row has the sequence number of the run's last write in the file.
 	queuePrefix = "restored queue"
 	// A device's id follows. The row has its member in the file, where the strand has lost the device's admission.
 	ownerPrefix = "restored owner"
@@ -40,109 +38,11 @@ func queueRow(restore uint64, run []byte) []byte {
 	return binary.BigEndian.AppendUint64(append([]byte(queuePrefix), run...), restore)
 }
 
-// queueEnd is the last transaction that has a verdict in one run of a device. A file lists every run: a phone that is
-// restored from a backup, or has an earlier release, sends an earlier run's writes again without saying that they committed.
-type queueEnd struct {
-	// Run is the name of its session.
-	Run      [16]byte
-	Sequence uint64
-}
-
-// maxQueueEnds take 12 MiB. Beyond them, a file leaves out the runs that began first.
-const maxQueueEnds = 1 << 19
-
-// restoredEnds returns those of the files that have been restored, whose rows an export passes on.
-func restoredEnds(s programs.System) (ends []queueEnd, _ error) {
-	first := queueRow(0, make([]byte, len(queueEnd{}.Run)))
-	rows, err := s.Query(selectRows+` AND length(name) = ?`, first, append([]byte(queuePrefix), bytes.Repeat([]byte{0xff}, len(first))...), len(first))
-	for _, row := range rows {
-		var end queueEnd
-		run := column[[]byte](row, 0)[len(queuePrefix) : len(first)-8]
-		if _, err := binary.Decode(slices.Concat(run, column[[]byte](row, 1)), binary.BigEndian, &end); err != nil {
-			return nil, err
-		}
-		ends = append(ends, end)
-	}
-	return slices.Compact(ends), err
-}
-
-// QueueEnds returns [engine.Mark.Queues] for a state.
-func QueueEnds(s programs.System) (string, error) {
-	var ends []queueEnd
-	for after, more := int64(0), true; more; {
-		highest, last, err := highestNumbersIn(s, after)
-		if err != nil {
-			return "", err
-		}
-		for _, run := range slices.Sorted(maps.Keys(highest)) {
-			if highest[run] > 0 {
-				ends = append(ends, queueEnd{[16]byte([]byte(run)), highest[run]})
-			}
-		}
-		ends, after, more = ends[max(len(ends)-maxQueueEnds, 0):], last, len(highest) > 0
-	}
-	restored, err := restoredEnds(s)
-	ends = append(ends, restored...)
-	return encodeEnds(ends[max(len(ends)-maxQueueEnds, 0):]), err
-}
-
-func encodeEnds(ends []queueEnd) string {
-	encoded, _ := binary.Append(nil, binary.BigEndian, ends) // they have a fixed size
-	return string(encoded)
-}
-
-// endsBeyond returns those of a file's that a state has not reached, or has only by passing some writes over. The list may be any length, since a file can be edited.
-func endsBeyond(s programs.System, queues string) (beyond []queueEnd, _ error) {
-	ends := make([]queueEnd, len(queues)/binary.Size(queueEnd{}))
-	if _, err := binary.Decode([]byte(queues), binary.BigEndian, ends); err != nil {
-		return nil, err
-	}
-	rows, err := s.Query(`SELECT DISTINCT session FROM strand_private_outcomes WHERE instr(outcome, ?)`, []byte(reasonPassedOver))
-	if err != nil {
-		return nil, err
-	}
-	hasGap := map[int64]bool{}
-	for _, row := range rows {
-		hasGap[column[int64](row, 0)] = true
-	}
-	for _, end := range ends {
-		run := session{name: end.Run[:]}
-		if err := run.read(s); err != nil {
-			return nil, err
-		} else if run.GetHighest() < end.Sequence || hasGap[run.row] {
-			beyond = append(beyond, end)
-		}
-	}
-	return beyond, nil
-}
-
-// QueuesBeyond returns as much of a file's [engine.Mark.Queues] as its restore on a state, or a later one, must carry.
-func QueuesBeyond(s programs.System, queues string) (string, error) {
-	ends, err := endsBeyond(s, queues)
-	return encodeEnds(ends), err
-}
-
 // noteForeignFile records what the file of the restore at a position claims to hold.
-func (h *head) noteForeignFile(s programs.System, file engine.Restored) error {
+func (h *head) noteForeignFile(s programs.System, file engine.Restored) (err error) {
 	claimed := file.Claimed
 	if claimed.Position == 0 {
 		return nil
-	}
-	ends, err := endsBeyond(s, claimed.Queues)
-	if err != nil {
-		return err
-	}
-	slices.SortFunc(ends, func(a, b queueEnd) int { return cmp.Compare(a.Sequence, b.Sequence) }) // a run's highest stays
-	for _, end := range ends {
-		if err := s.Exec(upsertRow, queueRow(h.position, end.Run[:]), binary.BigEndian.AppendUint64(nil, end.Sequence)); err != nil {
-			return err
-		}
-	}
-	if err := h.adoptKeys(s, claimed); err != nil {
-		return err
-	}
-	if err := noteLostOwners(s, file.LostOwners); err != nil {
-		return err
 	}
 	reach := claimed.Position
 	if file.IsAncestor {

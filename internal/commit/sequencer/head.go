@@ -492,7 +492,11 @@ func (h *head) runProgram(j *job, env programs.Env) (*wire.Verdict, error) {
 	if h.Oversized.holds(j) {
 		return &wire.Verdict{Failure: wire.FailureOf(errOversized)}, nil
 	}
-	if err := cmp.Or(h.checkRestore(j), h.checkUndo(j)); err != nil {
+	refusal, err := h.checkRestore(j)
+	if err != nil {
+		return nil, err
+	}
+	if err := cmp.Or(refusal, h.checkUndo(j)); err != nil {
 		h.giveRoomBack(j)
 		return h.conclude(engine.Outcome{Err: err})
 	}

@@ -104,19 +104,6 @@ func markOldKeys(s programs.System) error {
 	return s.Exec(`INSERT INTO strand_private_keys(name, digest, at, verdict) SELECT x'', ?, max(at), x'' FROM strand_private_keys HAVING count(*) > 0`, lastUnplaced)
 }
 
-// lastCommit returns the last position, up to a given one, that committed under such a key, or 0.
-func (o *oldRows) lastCommit(s programs.System, through uint64) (last uint64, _ error) {
-	if remain, err := o.remain(s); !remain {
-		return 0, err
-	}
-	err := eachOldCommit(s, func(_ int64, outcome *wire.KeyOutcome) {
-		if outcome.GetPosition() <= through {
-			last = max(last, outcome.GetPosition())
-		}
-	})
-	return last, err
-}
-
 func eachOldCommit(s programs.System, visit func(at int64, outcome *wire.KeyOutcome)) error {
 	const rowsAtOnce = 256
 	for after := int64(0); ; {

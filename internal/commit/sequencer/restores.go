@@ -18,8 +18,7 @@ import (
 
 // noteRestore records, in the same batch, which commits the one that was just made has undone.
 //
-// Those are all since the mark's position, provided that the file is this history's state at that position. After a recovery
-// or a rollback it may be another's, with commits that this one lacks, or has made again at later positions.
+// Those are all since the mark's position, provided that the file is an unchanged export.
 func (h *head) noteRestore(j *job, file engine.Restored) error {
 	mark := file.Mark
 	if err := h.signTenure(); err != nil {
@@ -60,16 +59,69 @@ func (h *head) beforeForks(position uint64) uint64 {
 	return position
 }
 
-// checkRestore refuses one that could bring back lost commits without their keys and queues, so that those would count twice.
-func (h *head) checkRestore(j *job) error {
-	hasForked := func() bool { // a history that was chosen over a recovery has no council of that
-		return len(h.roster.Closure.GetKept()) > 0 || slices.ContainsFunc(h.Replica.State().Config.GetCouncils(), council.IsRecovery)
+// MarkAt returns the mark of an export of a state, or of an earlier position of it.
+func MarkAt(s programs.System, position uint64) (engine.Mark, error) {
+	tenure, err := TenureAt(s, position)
+	return engine.Mark{Position: position, Tenure: tenure}, err
+}
+
+// Mark is [MarkAt] for the state's own position.
+func (s State) Mark(pool *engine.Pool) (engine.Mark, error) {
+	tenure, err := s.Tenure(pool)
+	return engine.Mark{Position: s.Position, Tenure: tenure}, err
+}
+
+// Lineage is what a state knows of its past, beside its tenures.
+type Lineage struct {
+	Position uint64
+	Councils []*wire.Council
+	Roster   *roster.Roster
+}
+
+// hasForked also asks the roster, since a history that was chosen over a recovery has no council of that.
+func (l Lineage) hasForked() bool {
+	return len(l.Roster.Closure.GetKept()) > 0 || slices.ContainsFunc(l.Councils, council.IsRecovery)
+}
+
+// Refusal says why a file may not be restored on the state, or is nil. An export has no verdicts, so rows of commits that the state
+// lacks would be written again by whoever repeats them. Where nothing says who committed the file's position, a fork is reason enough.
+func (l Lineage) Refusal(s programs.System, file engine.Claim) (refusal, _ error) {
+	tenure, err := TenureAt(s, file.Position)
+	var reason string
+	switch {
+	case file.Waived || err != nil:
+		return nil, err
+	case file.Position > l.Position || tenure != 0 && tenure != file.Tenure:
+		reason = "the file holds commits that the strand lacks"
+	case tenure == 0 && file.Position != 1 && l.hasForked(): // every history has the first position
+		reason = "the strand has been recovered, and nothing shows that the file is from its own history"
+	default:
+		return nil, nil
 	}
-	if engine.HidesClaim(j.tx.GetProgram()) && hasForked() {
-		return failure.New(failure.Invalid, "nothing was restored, because the strand has been recovered, and this device's release "+
-			"can't keep the writes that a file brings back from counting twice: upgrade it")
+	upgrade := ""
+	if file.FromOldRelease {
+		upgrade = "This device's release says too little of the file: upgrade it, and try again. "
 	}
-	return nil
+	return failure.New(failure.Invalid, "nothing was restored: %s. Rows would come back without the record of their writes, so one that is repeated, "+
+		"or still queued, could count twice. %sLost commits come back from a backup, with `strandline recover NAME --from FILE`. "+
+		"If you have none and accept the risk, restore a copy on which you have run `%s`, and look for doubled rows once every device has followed",
+		reason, upgrade, file.Waiver()), nil
+}
+
+// checkRestore repeats the device's check, which may have been made on another history, or by a release that allowed more.
+func (h *head) checkRestore(j *job) (refusal, _ error) {
+	claim, isRestore := engine.RestoreClaim(j.tx.GetProgram())
+	if !isRestore {
+		return nil, nil
+	}
+	if err := h.signTenure(); err != nil {
+		return nil, err
+	}
+	err := h.writer.System(func(s programs.System) (err error) {
+		refusal, err = Lineage{h.position, h.Replica.State().Config.GetCouncils(), h.roster}.Refusal(s, claim)
+		return err
+	})
+	return refusal, err
 }
 
 // checkUndo lets a commit be undone only while it counts. Rows that look like those of one that doesn't are a later write's.

@@ -138,9 +138,8 @@ func (s *Server) snapshotPages(ctx context.Context, c call) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	withKeys := c.URL.Query().Has(jsonapi.KeysParameter)
 	if at := c.URL.Query().Get("at"); at != "" {
-		return s.pastPages(ctx, held, at, withKeys)
+		return s.pastPages(ctx, held, at)
 	}
 	reading, err := held.Read(ctx, level)
 	if err != nil {
@@ -154,17 +153,17 @@ func (s *Server) snapshotPages(ctx context.Context, c call) (any, error) {
 	}
 	return download(func(w http.ResponseWriter) {
 		defer reading.Release()
-		s.sendPages(ctx, w, public, strandline.Stamp(reading.Stamp()), mark, withKeys)
+		s.sendPages(ctx, w, public, strandline.Stamp(reading.Stamp()), mark)
 	}), nil
 }
 
-func (s *Server) pastPages(ctx context.Context, held *strand.Strand, at string, withKeys bool) (any, error) {
+func (s *Server) pastPages(ctx context.Context, held *strand.Strand, at string) (any, error) {
 	position, err := parsePosition("at", at)
 	return download(func(w http.ResponseWriter) {
 		if err := held.AtPosition(ctx, position, func(past engine.Base, mark engine.Mark) error {
 			public, err := node.Unwrap(s.node).Pool().Public(ctx, past)
 			if err == nil {
-				s.sendPages(ctx, w, public, strandline.Stamp{Position: position}, mark, withKeys)
+				s.sendPages(ctx, w, public, strandline.Stamp{Position: position}, mark)
 			}
 			return err
 		}); err != nil {
@@ -173,19 +172,13 @@ func (s *Server) pastPages(ctx context.Context, held *strand.Strand, at string, 
 	}), err
 }
 
-func (s *Server) sendPages(ctx context.Context, w http.ResponseWriter, public pages.Source, at strandline.Stamp, mark engine.Mark, withKeys bool) {
+func (s *Server) sendPages(ctx context.Context, w http.ResponseWriter, public pages.Source, at strandline.Stamp, mark engine.Mark) {
 	stamp, _ := json.Marshal(at) // it has only numbers and flags
 	w.Header().Set(jsonapi.StampHeader, string(stamp))
 	marked, _ := json.Marshal(mark) // and this only numbers
 	w.Header().Set(jsonapi.MarkHeader, string(marked))
 	w.Header().Set("Content-Type", "application/octet-stream")
-	if !withKeys {
-		mark.Keys, mark.Queues = "", ""
-	}
-	w.Header().Set(jsonapi.KeyBytesHeader, strconv.Itoa(len(mark.Keys)))
-	w.Header().Set(jsonapi.QueueBytesHeader, strconv.Itoa(len(mark.Queues)))
-	w.Header().Set("Content-Length", strconv.FormatInt(int64(len(mark.Keys)+len(mark.Queues))+int64(public.Count())*pages.Size, 10))
-	_, _ = io.WriteString(w, mark.Keys+mark.Queues) // if it fails, so do the pages
+	w.Header().Set("Content-Length", strconv.FormatInt(int64(public.Count())*pages.Size, 10))
 	if err := engine.WritePages(ctx, public, w); err != nil && ctx.Err() == nil {
 		s.logger.Warn("an export was cut short", "error", err) // which the client sees by its length
 	}

@@ -15,7 +15,6 @@ import (
 
 	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/interfaces/api/client"
-	"github.com/strandline/strandline/internal/sql/engine"
 )
 
 // withPrivateFolder returns a client of a node that sees an empty folder of its own in place of dir, as a service sees /tmp.
@@ -108,22 +107,4 @@ func TestAnUploadLeavesNothingBehind(t *testing.T) {
 	check(os.WriteFile(path, file, 0o600))
 	must(d.Create(t.Context(), "copy", strandline.CreateOptions{From: path}))
 	equal(t, len(must(os.ReadDir(filepath.Join(d.dir, "imports.tmp")))), 0)
-}
-
-func TestAnExportThroughTheAPIHasItsKeys(t *testing.T) {
-	t.Parallel()
-	d, dir := startBank(t), t.TempDir()
-	keyBytes := func() int {
-		must(d.Strand("bank").Export(t.Context(), filepath.Join(dir, "bank.db"), client.Fresh))
-		backup := must(engine.OpenBackup(t.Context(), filepath.Join(dir, "bank.db"), engine.TempSpace{Dir: dir}))
-		defer backup.Close()
-		return len(backup.Claimed().Keys)
-	}
-	before := keyBytes()
-	r := must(http.NewRequestWithContext(t.Context(), http.MethodPost, d.URL()+"/v1/strands/bank/sql", strings.NewReader(`{"sql": "CREATE TABLE t(x)", "key": "k"}`)))
-	r.Header.Set("Authorization", "Bearer "+d.Token())
-	response, err := http.DefaultClient.Do(r)
-	check(err)
-	check(response.Body.Close())
-	equal(t, keyBytes() > before, true)
 }

@@ -37,7 +37,7 @@ func TestTheRepeatOfARequestThatARestoreHasUndoneShowsNoResults(t *testing.T) {
 	d.wantBalances(t, 90, 110)
 }
 
-func TestAnExportOverHTTPListsEachRunsWritesAndItsKeys(t *testing.T) {
+func TestAnExportOverHTTPBearsItsMark(t *testing.T) {
 	t.Parallel()
 	d, dir := startBank(t), t.TempDir()
 	d.pipeline(t, "eggs", executing(debit))
@@ -46,7 +46,7 @@ func TestAnExportOverHTTPListsEachRunsWritesAndItsKeys(t *testing.T) {
 	markOf := func(name string) string {
 		db := must(sqlite3.Open(filepath.Join(dir, name)))
 		defer db.Close()
-		row, _, err := db.Prepare("SELECT hex(queues) || ' ' || hex(keys) FROM strand_export WHERE length(queues) > 0")
+		row, _, err := db.Prepare("SELECT position || ' ' || tenure FROM strand_export WHERE tenure != 0")
 		check(err)
 		defer row.Close()
 		equal(t, row.Step(), true)

@@ -18,8 +18,6 @@ type Past struct {
 	spilled  *engine.Spill
 	position uint64
 	sum      pages.Checksum
-	// midway says that the last record has been taken back only in part.
-	midway bool
 }
 
 // NewPast starts at a snapshot, which must stay open.
@@ -71,7 +69,6 @@ func (p *Past) undo(r *pb.Record, each Visit) error {
 		p.Changes.Absorb(changes)
 		p.sum = sum
 	}
-	p.midway = r.GetBefore() == 0
 	if p.position = startOf(r).GetPosition(); r.GetBefore() != 0 && r.GetBefore() != uint64(p.sum) {
 		return errBroken
 	}
@@ -80,9 +77,6 @@ func (p *Past) undo(r *pb.Record, each Visit) error {
 	}
 	return nil
 }
-
-// IsBetweenBatches reports whether replicas have held this very state. Within a batch, the leader's records of its writes are yet to come.
-func (p *Past) IsBetweenBatches() bool { return !p.midway }
 
 // Close deletes its file.
 func (p *Past) Close() error { return p.spilled.Close() }

@@ -17,10 +17,6 @@ type Mark struct {
 	Position uint64
 	// Tenure is the one that committed the position. After a recovery or a rollback, another commit may have the same position.
 	Tenure uint64
-	// Queues says how far each run's writes had got, as package sequencer encodes it.
-	Queues string `json:"-"`
-	// Keys names the idempotency keys of its latest commits, likewise. Both are too large for a header.
-	Keys string `json:"-"`
 }
 
 // Restored describes the file that a restore has put back.
@@ -29,21 +25,9 @@ type Restored struct {
 	Mark, Claimed Mark
 	// IsAncestor says that the strand holds all the commits that it claims.
 	IsAncestor bool
-	// LostOwners gives the member of each of its devices, by id, if the strand doesn't know it as that member's.
-	LostOwners map[string]string
 	// ReplacedVersion is the user_version that the strand had before.
 	ReplacedVersion int64
 }
-
-// Kinship says how the commits that a file claims stand to a strand's.
-type Kinship int
-
-// The strand holds all of an Ancestor's. It has lost some of the others', and the file may or may not name all the keys of those.
-const (
-	Ancestor Kinship = iota
-	LostWithKeys
-	LostWithoutKeys
-)
 
 const markTable = "strand_export"
 
@@ -60,8 +44,8 @@ func (f *plainFile) writeMark(m Mark) error {
 	if m == (Mark{}) {
 		return nil
 	}
-	return f.exec(fmt.Sprintf(`CREATE TABLE %s AS SELECT %d AS position, %d AS tenure, x'%x' AS queues, user_version, application_id, x'%x' AS keys,
-		1 AS checksummed FROM pragma_user_version, pragma_application_id`, markTable, int64(m.Position), int64(m.Tenure), m.Queues, m.Keys))
+	return f.exec(fmt.Sprintf(`CREATE TABLE %s AS SELECT %d AS position, %d AS tenure, user_version, application_id, 1 AS checksummed
+		FROM pragma_user_version, pragma_application_id`, markTable, int64(m.Position), int64(m.Tenure)))
 }
 
 // sealFile must follow SQLite's last write to an export.
@@ -89,25 +73,7 @@ func (f *plainFile) readMark() (m Mark) {
 		return m
 	}
 	m.Position, m.Tenure = uint64(integer(rows[0][0])), uint64(integer(rows[0][1]))
-	m.Queues, m.Keys = f.markedList("queues"), f.markedList("keys")
 	return m
-}
-
-func (f *plainFile) markedList(column string) string {
-	rows, _ := f.query(`SELECT ` + column + ` FROM ` + markTable) // an earlier release's lacks the column
-	if len(rows) != 1 {
-		return ""
-	}
-	list, _ := rows[0][0].([]byte)
-	return string(list)
-}
-
-// waiveKeys is the edit by which an admin has a file restored although it lacks the keys of lost commits.
-const waiveKeys = `UPDATE ` + markTable + ` SET tenure = NULL`
-
-func (f *plainFile) waivesKeys() bool {
-	rows, _ := f.query(`SELECT 1 FROM ` + markTable + ` WHERE tenure IS NULL`) // as above
-	return len(rows) > 0
 }
 
 // seals reports whether a file's header shows that it is unchanged since it got the mark.

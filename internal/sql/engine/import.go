@@ -86,14 +86,12 @@ type origin struct {
 
 	exported bool
 	members  [][]any
-	// owners has each of its devices' members, by id.
-	owners map[string]string
 	// mark is set if it is an export that is unchanged, and sound if nothing in that was in quarantine.
 	mark  Mark
 	sound bool
 	// claimed is the mark that it bears, changed or not.
-	claimed    Mark
-	waivesKeys bool
+	claimed Mark
+	waived  bool
 	// lacksVersion says that it is a script which doesn't say what its user_version is.
 	lacksVersion bool
 }
@@ -102,7 +100,7 @@ type origin struct {
 func (f *plainFile) readOrigin(header string) (origin, error) {
 	exported, err := f.isExport()
 	if !exported {
-		return origin{}, err
+		return origin{claimed: f.readMark(), waived: f.hasWaiver()}, err
 	}
 	mark, claimed := Mark{}, f.readMark()
 	if claimed.seals(header) {
@@ -111,12 +109,7 @@ func (f *plainFile) readOrigin(header string) (origin, error) {
 	suspects, unlisted := f.query(`SELECT 1 FROM ` + quarantineView)
 	members, err := f.query(`SELECT id FROM strand_members`)
 	sound := mark != Mark{} && unlisted == nil && len(suspects) == 0
-	devices, _ := f.query(`SELECT id, member FROM strand_devices`) // a dump may leave them out
-	owners := map[string]string{}
-	for _, d := range devices {
-		owners[text(d[0])] = text(d[1])
-	}
-	return origin{exported: true, members: members, owners: owners, mark: mark, claimed: claimed, waivesKeys: f.waivesKeys(), sound: sound}, err
+	return origin{exported: true, members: members, mark: mark, claimed: claimed, waived: f.hasWaiver(), sound: sound}, err
 }
 
 func importInto(ctx context.Context, path, target string, tmp TempSpace) (o origin, err error) {

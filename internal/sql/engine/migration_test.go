@@ -107,7 +107,7 @@ func TestImportRefusesAnIndexThatDisagreesWithItsTable(t *testing.T) {
 
 // restoreFrom restores a file by rebuilding, or by sending only what differs, as for a large one.
 func (s *testStrand) restoreFrom(t *testing.T, path string, patch bool) error {
-	b, err := OpenBackup(background, path, TempSpace{Dir: t.TempDir()})
+	b, err := OpenRestoreFile(background, path, TempSpace{Dir: t.TempDir()})
 	if err != nil {
 		return err
 	}

@@ -131,7 +131,7 @@ func TestAQuarantineOutlastsAnExportAndItsRestore(t *testing.T) {
 	must(t, ExportAt(background, s.head, Mark{Position: 1}, exported))
 	for _, path := range []string{old, exported} {
 		must(t, withFile(background, path, "rw", func(f *plainFile) error { return f.exec(`DROP TABLE same_prices`) }))
-		_, err := OpenBackup(background, path, TempSpace{Dir: t.TempDir()})
+		_, err := OpenRestoreFile(background, path, TempSpace{Dir: t.TempDir()})
 		wantFailure(t, err, failure.Invalid, "rows of fees")
 	}
 	must(t, withFile(background, old, "rw", func(f *plainFile) error {

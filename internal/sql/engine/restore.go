@@ -6,7 +6,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -53,50 +52,7 @@ func (c *conn) beginRestore() error {
 	_, triggers := c.db.Config(sqlite3.DBCONFIG_ENABLE_TRIGGER, false)
 	_, defensive := c.db.Config(sqlite3.DBCONFIG_DEFENSIVE, false)
 	return errors.Join(quotes, triggers, defensive, c.exec("PRAGMA ignore_check_constraints = ON"),
-		c.db.CreateFunction(noteOrigin, 3, sqlite3.DIRECTONLY, c.noteOrigin), c.db.CreateFunction(noteKeys, 1, sqlite3.DIRECTONLY, c.noteKeys),
-		c.db.CreateFunction(noteKeys, 2, sqlite3.DIRECTONLY, c.noteOwner))
-}
-
-// noteKeys follows [noteOrigin] with the file's keys, if the strand may lack some. A leader that couldn't take them over rejects the call.
-const noteKeys = "strand_restore_keys"
-
-func (c *conn) noteKeys(_ sqlite3.Context, args ...sqlite3.Value) {
-	c.restored.claimed.Keys = string(args[0].RawBlob())
-}
-
-// noteOwner is [noteKeys] with two arguments: one of the file's devices, and its member, as whose the strand doesn't know it.
-func (c *conn) noteOwner(_ sqlite3.Context, args ...sqlite3.Value) {
-	if c.restored.owners == nil {
-		c.restored.owners = map[string]string{}
-	}
-	c.restored.owners[args[0].Text()] = args[1].Text()
-}
-
-// noteOrigin is the function by which a restore's program says what its file was. It is called with the queues and the position
-// that the file claims, and the one that it shares, and then with its proved mark. A leader that knows only the second call forgets the first.
-const noteOrigin = "strand_restore_of"
-
-// noteClaim is the first of those calls, and a restore's second step.
-const noteClaim = "SELECT " + noteOrigin + "(ifnull(?, x''), ?, ?)"
-
-// HidesClaim reports whether a program is a restore from before level 3, which doesn't say what commits its file claims to hold.
-func HidesClaim(program []byte) bool {
-	var r programs.Reader
-	if r.Open(program) != nil || r.Flags&programs.FlagRestore == 0 {
-		return false
-	}
-	r.Next()
-	second, _ := r.Next()
-	return string(second.SQL) != noteClaim
-}
-
-func (c *conn) noteOrigin(_ sqlite3.Context, args ...sqlite3.Value) {
-	if args[0].Type() == sqlite3.BLOB {
-		c.restored.claimed = Mark{Queues: string(args[0].RawBlob()), Position: uint64(args[1].Int64())}
-		c.restored.shared = uint64(args[2].Int64())
-		return
-	}
-	c.restored.mark, c.restored.sound = Mark{Position: uint64(args[0].Int64()), Tenure: uint64(args[1].Int64())}, args[2].Bool()
+		c.db.CreateFunction(noteOrigin, 3, sqlite3.DIRECTONLY, c.noteOrigin))
 }
 
 // finishRestore precedes the commit. The indexes and rows have been built afresh, but FTS5's parts were copied as they are.
@@ -109,41 +65,39 @@ func (c *conn) finishRestore() error {
 	return inTurn(c.scrubVirtualTables, c.restoreCounters)
 }
 
-// Backup is a file that has been checked, and can be restored. Close it.
-type Backup struct {
+// RestoreFile is a file that has been checked, and can be restored. Close it.
+type RestoreFile struct {
 	path, dir string
 	tmp       TempSpace
 	// What a strand has held is put back even if it breaks a foreign key.
 	origin
-	// Kinship is that of the mark which it claims, and Queues the part of its queues that the strand has not reached.
-	// The caller sets them for [Backup.Program].
-	Kinship Kinship
-	Queues  string
+	// Refusal is why the strand doesn't take its claim, or nil. The caller sets it for [RestoreFile.Program].
+	Refusal error
 }
 
-// Claimed returns the mark that the file bears, even as a dump or after an edit.
-func (b *Backup) Claimed() Mark { return b.claimed }
+// Claim returns what the file says of its commits, even as a dump or after an edit.
+func (b *RestoreFile) Claim() Claim { return Claim{Mark: b.claimed, Waived: b.waived} }
 
-// OpenBackup takes whatever [Import] does. Its copies live in tmp.
-func OpenBackup(ctx context.Context, path string, tmp TempSpace) (*Backup, error) {
+// OpenRestoreFile takes whatever [Import] does. Its copies live in tmp.
+func OpenRestoreFile(ctx context.Context, path string, tmp TempSpace) (*RestoreFile, error) {
 	dir, err := importFolder(path, tmp.Dir)
 	if err != nil {
 		return nil, err
 	}
-	b := &Backup{path: path, dir: dir, tmp: tmp}
+	b := &RestoreFile{path: path, dir: dir, tmp: tmp}
 	if b.origin, err = importInto(ctx, path, b.wanted(), tmp); err != nil {
 		return nil, errors.Join(describeImportError(ctx, path, err), b.Close())
 	}
 	return b, nil
 }
 
-func (b *Backup) wanted() string { return filepath.Join(b.dir, "wanted") }
+func (b *RestoreFile) wanted() string { return filepath.Join(b.dir, "wanted") }
 
 // Close deletes the copies.
-func (b *Backup) Close() error { return os.RemoveAll(b.dir) }
+func (b *RestoreFile) Close() error { return os.RemoveAll(b.dir) }
 
 // Program returns the restore as a program, given the strand's state at a position.
-func (b *Backup) Program(ctx context.Context, current pages.Source, position uint64) (program []byte, err error) {
+func (b *RestoreFile) Program(ctx context.Context, current pages.Source, position uint64) (program []byte, err error) {
 	held := filepath.Join(b.dir, "held")
 	defer os.Remove(held) // the commit may need its room
 	if err := b.tmp.CheckExport(current); err != nil {
@@ -170,7 +124,7 @@ func (b *Backup) Program(ctx context.Context, current pages.Source, position uin
 }
 
 // write compares the file with the copy of the strand at held.
-func (b *Backup) write(ctx context.Context, r *restore, held string, mayRebuild bool, position uint64) (program []byte, err error) {
+func (b *RestoreFile) write(ctx context.Context, r *restore, held string, mayRebuild bool, position uint64) (program []byte, err error) {
 	err = withFile(ctx, b.wanted(), "ro", func(f *plainFile) error {
 		if err := f.attachTables(held, "held"); strings.Contains(errorText(err), "same text encoding") {
 			return failure.New(failure.Invalid, "%s stores its text in another encoding than the strand: "+
@@ -178,10 +132,10 @@ func (b *Backup) write(ctx context.Context, r *restore, held string, mayRebuild 
 		} else if err != nil {
 			return err
 		}
-		if r.file, r.claimed.Queues = f, b.Queues; b.Kinship == Ancestor {
-			r.claimed.Keys, r.shared = "", r.claimed.Position
+		if r.file = f; !b.waived {
+			r.shared = r.claimed.Position
 		}
-		if err := cmp.Or(b.checkOrigin(f), b.checkVersion(f), b.checkKeys(), r.listObjects()); err != nil {
+		if err := cmp.Or(b.checkOrigin(f), b.Refusal, b.checkVersion(f), r.listObjects()); err != nil {
 			return err
 		}
 		if len(r.wanted) == 0 {
@@ -199,7 +153,7 @@ func (b *Backup) write(ctx context.Context, r *restore, held string, mayRebuild 
 }
 
 // checkOrigin refuses another strand's export, whose rows would belong to nobody here.
-func (b *Backup) checkOrigin(f *plainFile) error {
+func (b *RestoreFile) checkOrigin(f *plainFile) error {
 	own, err := f.query(`SELECT id FROM held.strand_members`)
 	isOwn := func(theirs []any) bool {
 		return slices.ContainsFunc(own, func(m []any) bool { return text(m[0]) == text(theirs[0]) })
@@ -210,18 +164,8 @@ func (b *Backup) checkOrigin(f *plainFile) error {
 	return err
 }
 
-// checkKeys refuses to bring back rows whose writes could then count twice.
-func (b *Backup) checkKeys() error {
-	if b.Kinship != LostWithoutKeys || b.waivesKeys {
-		return nil
-	}
-	return failure.New(failure.Invalid, "nothing was restored: %s holds commits that the strand has lost, but not all their idempotency keys, "+
-		"because an earlier release made it or them, or they are very many. A write among them that is repeated, or still queued, would count twice. "+
-		"Restore a copy on which you have run `%s` if you accept that, and look for doubled rows once every device has followed", b.path, waiveKeys)
-}
-
 // checkVersion refuses to guess how many migrations a script's rows have had. Too low a count would run them again.
-func (b *Backup) checkVersion(f *plainFile) error {
+func (b *RestoreFile) checkVersion(f *plainFile) error {
 	held, err := f.query(`PRAGMA held.user_version`)
 	if err != nil || !b.lacksVersion || integer(held[0][0]) == 0 {
 		return err
@@ -308,31 +252,12 @@ func (o object) owner() string {
 	return o.table
 }
 
-func (r *restore) nameLostOwners() {
-	devices, err := r.file.query(`SELECT id, member FROM held.strand_devices`)
-	r.err = cmp.Or(r.err, err)
-	held := map[string]string{}
-	for _, d := range devices {
-		held[text(d[0])] = text(d[1])
-	}
-	for _, device := range slices.Sorted(maps.Keys(r.owners)) {
-		if held[device] != r.owners[device] {
-			r.add("SELECT "+noteKeys+"(?, ?)", device, r.owners[device])
-		}
-	}
-}
-
 // write returns a program that runs only if the expression guard still has a value.
 func (r *restore) write(guard string, value any, kept map[string]bool) ([]byte, error) {
 	h := programs.Header{Mode: programs.ModeOneShot, Flags: programs.FlagForeignKeysOff | programs.FlagRestore}
 	r.steps, r.err = programs.StepWriter{Steps: h.Append(nil)}, nil
 	r.add("SELECT require("+guard+" = ?, ?)", value, overtaken)
-	r.add(noteClaim, []byte(r.claimed.Queues), int64(r.claimed.Position), int64(r.shared))
-	r.add("SELECT "+noteOrigin+"(?, ?, ?)", int64(r.mark.Position), int64(r.mark.Tenure), r.sound)
-	if r.claimed.Keys != "" {
-		r.add("SELECT "+noteKeys+"(?)", []byte(r.claimed.Keys))
-		r.nameLostOwners()
-	}
+	r.addClaim()
 	for _, statement := range r.prelude {
 		r.add(statement)
 	}
@@ -373,9 +298,12 @@ func (r *restore) write(guard string, value any, kept map[string]bool) ([]byte, 
 	if r.err == nil {
 		r.err = r.putSettings()
 	}
+	const orphans = `SELECT require(0, printf('FOREIGN KEY constraint failed: a row of %s refers to a missing row of %s', "table", parent))
+			FROM pragma_foreign_key_check`
 	if !r.exported {
-		r.add(`SELECT require(0, printf('FOREIGN KEY constraint failed: a row of %s refers to a missing row of %s', "table", parent))
-			FROM pragma_foreign_key_check`)
+		r.add(orphans)
+	} else if r.waived { // the file's members and devices may be among what the strand has lost
+		r.add(orphans + ` WHERE parent LIKE 'strand\_%' ESCAPE '\'`)
 	}
 	return r.steps.Steps, r.err
 }

@@ -22,7 +22,7 @@ func TestARestoreFindsChangedRowsByTheirKeys(t *testing.T) {
 		must(t, Export(background, s.head, path))
 		s.exec(`UPDATE t SET v = 0 WHERE a = 'a' COLLATE BINARY`)
 
-		b, err := OpenBackup(background, path, TempSpace{Dir: t.TempDir()})
+		b, err := OpenRestoreFile(background, path, TempSpace{Dir: t.TempDir()})
 		must(t, err)
 		current := s.head.clone()
 		current.Changes.Count = maxRebuiltPages + 1
@@ -54,7 +54,7 @@ func TestARestoreFindsChangedRowsThoughTheStatisticsAreStale(t *testing.T) {
 		must(t, Export(background, s.head, path))
 		s.exec(`UPDATE t SET v = 0`)
 
-		b, err := OpenBackup(background, path, TempSpace{Dir: t.TempDir()})
+		b, err := OpenRestoreFile(background, path, TempSpace{Dir: t.TempDir()})
 		must(t, err)
 		current := s.head.clone()
 		current.Changes.Count = maxRebuiltPages + 1

@@ -15,7 +15,7 @@ func TestARestoreKeepsOneCopyOfAFileThatIsTheNodesOwn(t *testing.T) {
 	users := filepath.Join(t.TempDir(), "export")
 	for _, path := range []string{filepath.Join(upload, "export"), users} {
 		must(t, Export(background, s.head, path))
-		backup, err := OpenBackup(background, path, tmp)
+		backup, err := OpenRestoreFile(background, path, tmp)
 		must(t, err)
 		_, err = backup.Program(background, s.head, 1)
 		if used, _ := tmp.Used(); err != nil || used > size*3/2 {

@@ -89,7 +89,7 @@ func (f *plainFile) checkUsable() error {
 	for _, o := range objects {
 		objectType, name, table, sql := text(o[0]), text(o[1]), text(o[2]), sqltext.Lexer{Text: text(o[3])}
 		switch {
-		case isExport && slices.Contains(exportedTables, name):
+		case isExport && slices.Contains(exportedTables, name), name == markTable && f.hasWaiver():
 		case isSystem(name) || isSystem(table):
 			found.add(objectType, name, fmt.Errorf("names that start with %s belong to the system", sqltext.SystemPrefix))
 		case (objectType == "table" || objectType == "view") && hidesPragma(name):

@@ -111,7 +111,6 @@ func (w *Writer) runOnce(ctx context.Context, env programs.Env, program []byte, 
 	o.Err, o.ToldTime = asShortage(o.Err), w.conn.world.toldTime
 	if o.Wrote && w.conn.restoring {
 		o.Restored = &Restored{Mark: w.conn.restored.mark, Claimed: w.conn.restored.claimed, IsAncestor: w.conn.restored.shared != 0}
-		o.Restored.LostOwners = w.conn.restored.owners
 		o.Restored.ReplacedVersion = int64(int32(userVersion(w.conn.file.first[:])))
 	}
 	if o.Wrote {

@@ -12,7 +12,6 @@ import (
 	"github.com/strandline/strandline/internal/replication/changelog/changelogpb"
 	"github.com/strandline/strandline/internal/replication/replica"
 	"github.com/strandline/strandline/internal/sql/engine"
-	"github.com/strandline/strandline/internal/sql/programs"
 	"github.com/strandline/strandline/internal/state/local"
 	"github.com/strandline/strandline/internal/transactions/localtxn"
 )
@@ -64,12 +63,6 @@ func (s *Strand) AtPosition(ctx context.Context, position uint64, fn func(engine
 		}
 		base := engine.Base{Strand: s.ID(), Pages: past, Provisional: true}
 		mark, err := s.markAt(r, position)
-		if err == nil && past.IsBetweenBatches() { // today's queues would hold back later writes after a restore
-			err = s.local.Device.Pool.System(base, func(sys programs.System) (err error) {
-				mark.Queues, err = sequencer.QueueEnds(sys)
-				return err
-			})
-		}
 		if err != nil {
 			return err
 		}

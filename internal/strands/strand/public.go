@@ -26,13 +26,11 @@ func (s *Strand) markAt(r *localtxn.Reading, position uint64) (mark engine.Mark,
 	return mark, err
 }
 
-// KinshipOf compares the mark that a file claims with a reading. It also returns what [sequencer.QueuesBeyond] does.
-func (s *Strand) KinshipOf(r *localtxn.Reading, claimed engine.Mark) (kinship engine.Kinship, queues string, _ error) {
+// RefusalOf says why a file may not be restored on a reading, or is nil.
+func (s *Strand) RefusalOf(r *localtxn.Reading, file engine.Claim) (refusal, _ error) {
 	err := s.local.Device.Pool.System(r.Base, func(sys programs.System) (err error) {
-		if kinship, err = sequencer.KinshipOf(sys, r.Env.Position, claimed); err == nil {
-			queues, err = sequencer.QueuesBeyond(sys, claimed.Queues)
-		}
+		refusal, err = sequencer.Lineage{Position: r.Env.Position, Councils: r.Snapshot.Config.GetCouncils(), Roster: r.Snapshot.Roster}.Refusal(sys, file)
 		return err
 	})
-	return kinship, queues, err
+	return refusal, err
 }

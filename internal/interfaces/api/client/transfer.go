@@ -4,12 +4,9 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"fmt"
 	"io"
 	"net/http"
 	"net/url"
-	"strconv"
-	"strings"
 
 	"github.com/strandline/strandline"
 	"github.com/strandline/strandline/internal/basics/failure"
@@ -55,7 +52,7 @@ func (s *Strand) Export(ctx context.Context, path string, level Level) (strandli
 
 // export writes nothing unless the node sends the position at, if that is set.
 func (s *Strand) export(ctx context.Context, path, query string, at *strandline.Position) (stamp strandline.Stamp, err error) {
-	response, err := s.client.exchange(ctx, streaming, http.MethodGet, s.path+"/pages?"+jsonapi.KeysParameter+"&"+query, "*/*", nil)
+	response, err := s.client.exchange(ctx, streaming, http.MethodGet, s.path+"/pages?"+query, "*/*", nil)
 	if err != nil {
 		return stamp, err
 	}
@@ -70,17 +67,7 @@ func (s *Strand) export(ctx context.Context, path, query string, at *strandline.
 	if err := json.Unmarshal([]byte(cmp.Or(response.Header.Get(jsonapi.MarkHeader), "{}")), &mark); err != nil {
 		return stamp, err
 	}
-	var lists strings.Builder
-	lengthIn := func(header string) int64 {
-		bytes, _ := strconv.ParseUint(response.Header.Get(header), 10, 31) // an earlier release sends none
-		return int64(bytes)
-	}
-	keyBytes, queueBytes := lengthIn(jsonapi.KeyBytesHeader), lengthIn(jsonapi.QueueBytesHeader)
-	if _, err := io.CopyN(&lists, response.Body, keyBytes+queueBytes); err != nil {
-		return stamp, fmt.Errorf("export to %s: %w", path, err)
-	}
-	mark.Keys, mark.Queues = lists.String()[:keyBytes], lists.String()[keyBytes:]
-	return stamp, engine.ExportStream(ctx, response.Body, response.ContentLength-keyBytes-queueBytes, mark, path)
+	return stamp, engine.ExportStream(ctx, response.Body, response.ContentLength, mark, path)
 }
 
 func upload[T any](ctx context.Context, c *Client, path string, request any, file io.Reader) (reply T, err error) {

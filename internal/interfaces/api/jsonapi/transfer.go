@@ -7,10 +7,4 @@ const (
 	StampHeader = "Strandline-Stamp"
 	// MarkHeader holds the JSON of the mark that an export of those pages bears.
 	MarkHeader = "Strandline-Mark"
-	// KeysParameter asks for that mark's keys, and then its queues, to precede the pages.
-	KeysParameter = "keys"
-	// KeyBytesHeader gives the length of the keys.
-	KeyBytesHeader = "Strandline-Key-Bytes"
-	// QueueBytesHeader gives that of the queues.
-	QueueBytesHeader = "Strandline-Queue-Bytes"
 )
